@@ -1,0 +1,171 @@
+package supervisor
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+)
+
+// Spec says how to run a process.
+type Spec struct {
+	Name    string
+	Command []string
+	// Env is added to the supervisor's own environment.
+	Env []string
+	// DataDir holds all that the process stores, and nothing else: it is what Wipe and Rewind act on.
+	DataDir string
+	// LogFile is appended to with the process's output.
+	LogFile string
+}
+
+// Process is one program, through all its restarts.
+type Process struct {
+	Spec
+	group   int
+	onCrash func(Crash)
+
+	mu      sync.Mutex
+	kills   int // holds that keep it down
+	freezes int // holds that keep it stopped
+	retired bool
+	life    *life // nil while it is held down
+	used    Usage // by the lives that have ended
+}
+
+// life is one run of a process, from start to exit.
+type life struct {
+	cmd    *exec.Cmd
+	doomed atomic.Bool   // the supervisor means it to end
+	ended  chan struct{} // closed once cmd.ProcessState is set
+	frozen bool
+}
+
+func (l *life) alive() bool {
+	select {
+	case <-l.ended:
+		return false
+	default:
+		return true
+	}
+}
+
+// PID returns the process's ID, or 0 if it is not running.
+func (p *Process) PID() int {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.life == nil || !p.life.alive() {
+		return 0
+	}
+	return p.life.cmd.Process.Pid
+}
+
+// Kill sends SIGKILL, waits for the exit, and keeps the process down until release is called.
+func (p *Process) Kill() (release func() error) {
+	return p.hold(&p.kills)
+}
+
+// Freeze sends SIGSTOP, and keeps the process stopped until release is called.
+func (p *Process) Freeze() (release func() error) {
+	return p.hold(&p.freezes)
+}
+
+func (p *Process) hold(count *int) (release func() error) {
+	_ = p.change(func() { *count++ }) // only starting can fail, and a further hold starts nothing
+	return sync.OnceValue(func() error { return p.change(func() { *count-- }) })
+}
+
+// change applies a change to the holds, and then brings the real process into line with them.
+func (p *Process) change(apply func()) error {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	apply()
+	if p.retired {
+		return nil
+	}
+	if p.kills > 0 {
+		p.end(0)
+		return nil
+	}
+	if p.life == nil {
+		if err := p.start(); err != nil {
+			return fmt.Errorf("start %s: %w", p.Name, err)
+		}
+	}
+	p.life.setFrozen(p.freezes > 0)
+	return nil
+}
+
+func (p *Process) start() error {
+	log, err := os.OpenFile(p.LogFile, os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o644)
+	if err != nil {
+		return err
+	}
+	defer log.Close()
+
+	cmd := exec.Command(p.Command[0], p.Command[1:]...)
+	cmd.Env = append(os.Environ(), p.Env...)
+	cmd.Stdout, cmd.Stderr = log, log
+	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pgid: p.group}
+	if err := cmd.Start(); err != nil {
+		return err
+	}
+	l := &life{cmd: cmd, ended: make(chan struct{})}
+	p.life = l
+	go func() {
+		_ = cmd.Wait() // the outcome is in cmd.ProcessState
+		crashed := !l.doomed.Load()
+		close(l.ended)
+		if crashed {
+			p.onCrash(Crash{Name: p.Name, Status: cmd.ProcessState.String(), LogFile: p.LogFile, LastWords: lastLines(p.LogFile)})
+		}
+	}()
+	return nil
+}
+
+func (l *life) setFrozen(frozen bool) {
+	if l.frozen == frozen {
+		return
+	}
+	l.frozen = frozen
+	if !frozen {
+		_ = l.cmd.Process.Signal(syscall.SIGCONT)
+		return
+	}
+	if err := l.cmd.Process.Signal(syscall.SIGSTOP); !errors.Is(err, os.ErrProcessDone) {
+		awaitStopped(l.cmd.Process.Pid)
+	}
+}
+
+// end ends the current life, by SIGTERM if there is any grace and then by SIGKILL.
+func (p *Process) end(grace time.Duration) {
+	l := p.life
+	if l == nil {
+		return
+	}
+	p.used.PeakRSSBytes = p.usage().PeakRSSBytes // the kernel forgets it at exit
+	l.doomed.Store(true)
+	if grace > 0 && !l.frozen {
+		_ = l.cmd.Process.Signal(syscall.SIGTERM)
+		select {
+		case <-l.ended:
+		case <-time.After(grace):
+		}
+	}
+	_ = l.cmd.Process.Kill()
+	<-l.ended
+	p.used = p.usage()
+	p.life = nil
+}
+
+// retire ends the process for good.
+func (p *Process) retire(grace time.Duration) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.retired = true
+	p.end(grace)
+}
