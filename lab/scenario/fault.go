@@ -1,0 +1,150 @@
+package scenario
+
+import (
+	"maps"
+	"slices"
+	"strings"
+	"time"
+)
+
+// Verb is what a fault does.
+type Verb string
+
+// The verbs.
+const (
+	Kill   Verb = "kill"
+	Freeze Verb = "freeze"
+	Cut    Verb = "cut"
+	Slow   Verb = "slow"
+	Wipe   Verb = "wipe"
+	Rewind Verb = "rewind"
+	Lag    Verb = "lag"
+	Reorg  Verb = "reorg"
+	Poison Verb = "poison"
+	Halt   Verb = "halt"
+	Lie    Verb = "lie"
+	Steal  Verb = "steal"
+)
+
+// The ways in which a signer and a coordinator can lie.
+var (
+	SignerModes      = []string{"forge", "equivocate", "eager", "garbage", "stall"}
+	CoordinatorModes = []string{"replay", "reorder", "tamper", "censor", "trickle", "collude"}
+)
+
+// Fault is one thing done to the network. Only the keys of its verb are set.
+type Fault struct {
+	At        Duration `toml:"at"`
+	Do        Verb     `toml:"do"`
+	Target    []Target `toml:"target"`
+	For       Duration `toml:"for,omitempty"` // zero: until the run ends
+	Delay     Duration `toml:"delay,omitempty"`
+	Age       Duration `toml:"age,omitempty"`
+	Behind    Duration `toml:"behind,omitempty"`
+	Depth     int      `toml:"depth,omitempty"`
+	DropShare float64  `toml:"drop_share,omitempty"`
+	Mode      string   `toml:"mode,omitempty"`
+}
+
+// grammar is what one verb accepts. An operator stands for whichever of its
+// processes the verb can act on.
+type grammar struct {
+	targets  []Kind
+	noun     string // the targets, in words
+	needs    string // the extra key that it must have
+	optional string // the extra key that it may have
+}
+
+var (
+	processKinds = []Kind{Signer, SignerNode, Operator, Coordinator, Monitor, MonitorNode, API, WholeLedger, Validator, Leader}
+	nodeKinds    = []Kind{SignerNode, Operator, MonitorNode, Validator, Leader}
+
+	grammars = map[Verb]grammar{
+		Kill:   {targets: processKinds},
+		Freeze: {targets: processKinds},
+		Cut:    {targets: processKinds},
+		Slow:   {targets: processKinds, needs: "delay"},
+		Wipe:   {targets: processKinds},
+		Rewind: {targets: processKinds, needs: "age"},
+		Lag:    {targets: nodeKinds, noun: "a node", needs: "behind"},
+		Poison: {targets: nodeKinds, noun: "a node"},
+		Reorg:  {targets: []Kind{WholeLedger}, noun: "a whole ledger", needs: "depth", optional: "drop_share"},
+		Halt:   {targets: []Kind{WholeLedger}, noun: "a whole ledger"},
+		Lie:    {targets: []Kind{Signer, Operator, Coordinator}, noun: "a signer or a coordinator", needs: "mode"},
+		Steal:  {targets: []Kind{Signer, Operator}, noun: "signers"},
+	}
+)
+
+func (f Fault) validate() *keyError {
+	rules, known := grammars[f.Do]
+	if !known {
+		return badKey("do", "%q is not a verb: use kill, freeze, cut, slow, wipe, rewind, lag, reorg, poison, halt, lie or steal", f.Do)
+	}
+	if err := f.validateExtras(rules); err != nil {
+		return err
+	}
+	if len(f.Target) == 0 {
+		return badKey("target", "is missing: %s", targetHelp)
+	}
+	for i, target := range f.Target {
+		kind := target.Kind()
+		switch {
+		case kind == Unknown:
+			return badKey("target", "%q is not a target: %s", target, targetHelp)
+		case !slices.Contains(rules.targets, kind):
+			return badKey("target", "%s acts on %s, not on %s", f.Do, rules.noun, target)
+		case slices.Contains(f.Target[:i], target):
+			return badKey("target", "%s is listed twice", target)
+		}
+		modes := SignerModes
+		if kind == Coordinator {
+			modes = CoordinatorModes
+		}
+		if f.Do == Lie && !slices.Contains(modes, f.Mode) {
+			return badKey("mode", "%s cannot lie by %q: use one of %s", target, f.Mode, strings.Join(modes, ", "))
+		}
+	}
+	return nil
+}
+
+func (f Fault) validateExtras(rules grammar) *keyError {
+	extras := []struct {
+		key string
+		set bool
+	}{
+		{"delay", f.Delay.Duration != 0}, {"age", f.Age.Duration != 0}, {"behind", f.Behind.Duration != 0},
+		{"depth", f.Depth != 0}, {"drop_share", f.DropShare != 0}, {"mode", f.Mode != ""},
+	}
+	for _, extra := range extras {
+		if extra.key == rules.needs && !extra.set {
+			return badKey(extra.key, "is missing or zero, and %s needs it", f.Do)
+		}
+		if extra.set && extra.key != rules.needs && extra.key != rules.optional {
+			return badKey(extra.key, "means nothing to %s: remove it", f.Do)
+		}
+	}
+	if f.Depth < 0 {
+		return badKey("depth", "must be at least 1")
+	}
+	return checkShare("drop_share", f.DropShare)
+}
+
+// QuorumStolenAt is when a thief first holds three signers' keys, if ever.
+func (s *Scenario) QuorumStolenAt() (at time.Duration, stolen bool) {
+	const quorum = 3
+	since := map[int]time.Duration{}
+	for _, f := range s.Faults {
+		if f.Do != Steal {
+			continue
+		}
+		for _, target := range f.Target {
+			if earlier, ok := since[target.Index()]; !ok || f.At.Duration < earlier {
+				since[target.Index()] = f.At.Duration
+			}
+		}
+	}
+	if len(since) < quorum {
+		return 0, false
+	}
+	return slices.Sorted(maps.Values(since))[quorum-1], true
+}

@@ -1,0 +1,132 @@
+// Package scenario reads and writes scenario files, and turns one into the
+// exact transfers that a run will send. docs/scenarios.md describes the format.
+package scenario
+
+import (
+	"fmt"
+	"time"
+)
+
+// Unit is one dollar in the tokens' base units. Scenario files count whole
+// dollars; schedules and openings count base units.
+const Unit = 1_000_000
+
+// LaneLimits is the largest transfer of each lane, in whole units.
+var LaneLimits = [3]uint64{1_000, 25_000, 250_000}
+
+// Chain names one of the two ledgers. It indexes arrays of two.
+type Chain int
+
+// The two ledgers. Deposits start on Ashgrove, burns on Brindle.
+const (
+	Ashgrove Chain = iota
+	Brindle
+)
+
+// Chains lists both ledgers.
+var Chains = [2]Chain{Ashgrove, Brindle}
+
+func (c Chain) String() string { return [...]string{"ashgrove", "brindle"}[c] }
+
+// Other is the ledger at the far end of the bridge.
+func (c Chain) Other() Chain { return 1 - c }
+
+// Scenario is one scenario file, with its defaults filled in.
+type Scenario struct {
+	Name     string   `toml:"name"`
+	Seed     int64    `toml:"seed"`
+	Duration Duration `toml:"duration"`
+	Drain    Duration `toml:"drain"`
+	Ashgrove Ledger   `toml:"ashgrove"`
+	Brindle  Ledger   `toml:"brindle"`
+	Caps     Caps     `toml:"caps,omitempty"`
+	Users    Users    `toml:"users"`
+	Traffic  []Phase  `toml:"traffic,omitempty"`
+	Faults   []Fault  `toml:"fault,omitempty"`
+	Expect   Expect   `toml:"expect,omitempty"`
+}
+
+// Ledger sets one ledger's pace and how unsettled it is.
+type Ledger struct {
+	BlockTime     Duration `toml:"block_time"`
+	ReorgEvery    Duration `toml:"reorg_every"`   // mean gap between random reorgs; zero means none
+	ReorgDepth    []int    `toml:"reorg_depth"`   // least and most blocks that a random reorg replaces
+	Confirmations []uint64 `toml:"confirmations"` // by lane
+}
+
+// Caps are in whole units. Zero leaves a cap at the network's default.
+type Caps struct {
+	DailyMint   uint64 `toml:"daily_mint,omitempty"`
+	DailyPayout uint64 `toml:"daily_payout,omitempty"`
+	Burst       uint64 `toml:"burst,omitempty"`
+}
+
+// Users describes who sends and receives. The first Hot users are the hot ones.
+type Users struct {
+	Count      int     `toml:"count"`
+	Hot        int     `toml:"hot,omitempty"`
+	HotShare   float64 `toml:"hot_share,omitempty"`
+	FundAll    bool    `toml:"fund_all,omitempty"`
+	IdleSupply uint64  `toml:"idle_supply,omitempty"`
+}
+
+// Phase is steady traffic from At until the next phase begins.
+type Phase struct {
+	At           Duration `toml:"at"`
+	Deposits     float64  `toml:"deposits"` // a second
+	Burns        float64  `toml:"burns"`
+	StuckShare   float64  `toml:"stuck_share,omitempty"`
+	BlockedShare float64  `toml:"blocked_share,omitempty"`
+	Amounts      []Band   `toml:"amounts,inline"`
+}
+
+// Band is a range of whole amounts, drawn log-uniformly.
+type Band struct {
+	Share float64 `toml:"share"`
+	Min   uint64  `toml:"min"`
+	Max   uint64  `toml:"max"`
+}
+
+// Expect is what must hold besides safety. A nil field asserts nothing.
+type Expect struct {
+	MintP99    *Duration `toml:"mint_p99,omitempty"`
+	ReleaseP99 *Duration `toml:"release_p99,omitempty"`
+	Paused     *bool     `toml:"paused,omitempty"`
+	Drained    *bool     `toml:"drained,omitempty"`
+}
+
+// Default is the scenario that a file's keys are laid over. It lacks a duration.
+func Default() *Scenario {
+	return &Scenario{
+		Drain:    Duration{10 * time.Minute},
+		Ashgrove: Ledger{BlockTime: Duration{12 * time.Second}, ReorgDepth: []int{1, 3}, Confirmations: []uint64{8, 16, 32}},
+		Brindle:  Ledger{BlockTime: Duration{time.Second}, ReorgDepth: []int{1, 2}, Confirmations: []uint64{3, 6, 12}},
+		Users:    Users{Count: 10_000},
+	}
+}
+
+// DefaultAmounts is Tessel Pay's mix, for a first phase that names no amounts.
+func DefaultAmounts() []Band {
+	return []Band{{0.950, 10, 1_000}, {0.049, 1_000, 25_000}, {0.001, 25_000, 250_000}}
+}
+
+// Ledger returns one ledger's settings.
+func (s *Scenario) Ledger(c Chain) Ledger {
+	return [...]Ledger{s.Ashgrove, s.Brindle}[c]
+}
+
+// Duration is a time.Duration that files spell as Go does, such as "1m30s".
+type Duration struct{ time.Duration }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (d *Duration) UnmarshalText(text []byte) error {
+	parsed, err := time.ParseDuration(string(text))
+	if err != nil || parsed < 0 {
+		return fmt.Errorf("%q is not a duration: write one such as \"90s\" or \"2m\"", text)
+	}
+	d.Duration = parsed
+	return nil
+}
+
+// MarshalText implements encoding.TextMarshaler.
+func (d Duration) MarshalText() ([]byte, error) { return []byte(d.String()), nil }

@@ -1,0 +1,132 @@
+package scenario
+
+import (
+	"fmt"
+	"math"
+	"slices"
+)
+
+// Bounds that keep a mistyped file from exhausting memory or overflowing a sum.
+const (
+	maxUsers      = 100_000_000
+	maxTransfers  = 100_000_000
+	maxWholeUnits = 1_000_000_000_000
+)
+
+// keyError is a complaint about one key, named by its path: "fault[2].depth".
+type keyError struct{ path, problem string }
+
+func (e *keyError) Error() string { return e.path + ": " + e.problem }
+
+func badKey(path, format string, args ...any) *keyError {
+	return &keyError{path, fmt.Sprintf(format, args...)}
+}
+
+func (e *keyError) within(format string, args ...any) *keyError {
+	return &keyError{fmt.Sprintf(format, args...) + "." + e.path, e.problem}
+}
+
+// Validate reports the first key that a run could not honour.
+func (s *Scenario) Validate() error {
+	if s.Duration.Duration <= 0 {
+		return badKey("duration", "is missing or zero: say how long traffic lasts, such as \"5m\"")
+	}
+	for _, chain := range Chains {
+		if err := s.Ledger(chain).validate(); err != nil {
+			return err.within("%s", chain)
+		}
+	}
+	if err := s.Caps.validate(); err != nil {
+		return err.within("caps")
+	}
+	if err := s.Users.validate(); err != nil {
+		return err.within("users")
+	}
+	transfers := 0.0
+	for i, phase := range s.Traffic {
+		if err := phase.validate(); err != nil {
+			return err.within("traffic[%d]", i)
+		}
+		if i > 0 && phase.At.Duration <= s.Traffic[i-1].At.Duration {
+			return badKey("at", "must be later than the phase before it").within("traffic[%d]", i)
+		}
+		transfers += (phase.Deposits + phase.Burns) * max(0, s.phaseEnd(i)-phase.At.Duration).Seconds()
+	}
+	if transfers > maxTransfers {
+		return badKey("duration", "the traffic comes to %.0f transfers, and a run holds at most %d", transfers, maxTransfers)
+	}
+	for i, fault := range s.Faults {
+		if err := fault.validate(); err != nil {
+			return err.within("fault[%d]", i)
+		}
+	}
+	return nil
+}
+
+func (l Ledger) validate() *keyError {
+	switch {
+	case l.BlockTime.Duration <= 0:
+		return badKey("block_time", "must be above zero")
+	case len(l.ReorgDepth) != 2 || l.ReorgDepth[0] < 1 || l.ReorgDepth[0] > l.ReorgDepth[1]:
+		return badKey("reorg_depth", "must be [least, most], starting at 1 or more")
+	case len(l.Confirmations) != len(LaneLimits) || l.Confirmations[0] < 1 || !slices.IsSorted(l.Confirmations):
+		return badKey("confirmations", "must be three depths, one a lane, that start at 1 or more and never fall")
+	}
+	return nil
+}
+
+func (c Caps) validate() *keyError {
+	keys := []string{"daily_mint", "daily_payout", "burst"}
+	for i, limit := range []uint64{c.DailyMint, c.DailyPayout, c.Burst} {
+		if limit > maxWholeUnits {
+			return badKey(keys[i], "must be at most %d", uint64(maxWholeUnits))
+		}
+	}
+	return nil
+}
+
+func (u Users) validate() *keyError {
+	switch {
+	case u.Count < 1 || u.Count > maxUsers:
+		return badKey("count", "must be from 1 to %d", maxUsers)
+	case u.Hot < 0 || u.Hot > u.Count:
+		return badKey("hot", "must be from 0 to count")
+	case u.IdleSupply > maxWholeUnits:
+		return badKey("idle_supply", "must be at most %d", uint64(maxWholeUnits))
+	}
+	return checkShare("hot_share", u.HotShare)
+}
+
+func (p Phase) validate() *keyError {
+	keys := []string{"deposits", "burns"}
+	for i, rate := range []float64{p.Deposits, p.Burns} {
+		if !(rate >= 0 && rate <= maxTransfers) {
+			return badKey(keys[i], "must be a rate a second, 0 or more")
+		}
+	}
+	total := 0.0
+	for _, band := range p.Amounts {
+		if largest := LaneLimits[len(LaneLimits)-1]; band.Min < 1 || band.Min > band.Max || band.Max > largest {
+			return badKey("amounts", "a band needs 1 <= min <= max <= %d, but has min %d and max %d", largest, band.Min, band.Max)
+		}
+		if err := checkShare("amounts", band.Share); err != nil {
+			return err
+		}
+		total += band.Share
+	}
+	// Thirds written as 0.33 should do.
+	if p.Deposits+p.Burns > 0 && math.Abs(total-1) > 0.02 {
+		return badKey("amounts", "the shares add up to %g, not 1", total)
+	}
+	if err := checkShare("stuck_share", p.StuckShare); err != nil {
+		return err
+	}
+	return checkShare("blocked_share", p.BlockedShare)
+}
+
+func checkShare(key string, share float64) *keyError {
+	if !(share >= 0 && share <= 1) {
+		return badKey(key, "a share must be from 0 to 1, not %g", share)
+	}
+	return nil
+}
