@@ -1,20 +1,53 @@
-.PHONY: build test bindings check-bindings
+# `make build` needs Go alone. The checks also need Node 20 and a C compiler, and fetch their other tools
+# themselves, into node_modules/ and .tools/.
+.PHONY: build test test-go test-contracts test-model lint lint-go lint-contracts fmt bindings check-bindings
 
+GOLANGCI_VERSION := v2.15.0
+GOLANGCI := .tools/golangci-lint-$(GOLANGCI_VERSION)/golangci-lint
 BINDINGS := contracts/bindings/bindings.go
 
 build:
 	go build -o bin/ ./cmd/...
 
-test: build check-bindings
-	go test ./...
+test: check-bindings lint test-model test-contracts test-go
+
+test-go: build node_modules/.installed
+	go test -timeout 20m ./...
+
+test-contracts:
+	scripts/forge test
+
+test-model: .tools/spin
+	model/check
+
+lint: lint-go lint-contracts
+
+lint-go: $(GOLANGCI)
+	$(GOLANGCI) run
+
+lint-contracts:
+	scripts/forge fmt --check
+	scripts/forge lint --deny notes contracts/src
+
+fmt: $(GOLANGCI)
+	$(GOLANGCI) fmt
+	scripts/forge fmt
 
 bindings:
 	scripts/bindings > $(BINDINGS).new
 	mv $(BINDINGS).new $(BINDINGS)
 
 check-bindings:
-	@scripts/bindings | cmp -s - $(BINDINGS) || { echo "$(BINDINGS) is stale: run 'make bindings'"; exit 1; }
+	scripts/bindings > $(BINDINGS).new
+	@cmp -s $(BINDINGS).new $(BINDINGS) || { echo "$(BINDINGS) is stale: run 'make bindings'"; exit 1; }
+	@rm $(BINDINGS).new
 
 node_modules/.installed: package-lock.json
 	npm ci
 	touch $@
+
+$(GOLANGCI):
+	GOBIN=$(abspath $(@D)) go install github.com/golangci/golangci-lint/v2/cmd/golangci-lint@$(GOLANGCI_VERSION)
+
+.tools/spin:
+	scripts/install-spin $@
