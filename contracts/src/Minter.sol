@@ -1,0 +1,88 @@
+// SPDX-License-Identifier: MIT
+pragma solidity ^0.8.28;
+
+import {SignatureChecker} from "@openzeppelin/contracts/utils/cryptography/SignatureChecker.sol";
+import {SafeCast} from "@openzeppelin/contracts/utils/math/SafeCast.sol";
+import {BackedToken} from "./BackedToken.sol";
+import {Endpoint} from "./Endpoint.sol";
+import {IMinter} from "./interfaces/IMinter.sol";
+import {BURN, Config, DEPOSIT, Entry, REFUND} from "./interfaces/Types.sol";
+
+contract Minter is IMinter, Endpoint {
+    bytes32 private constant BURN_TYPE =
+        keccak256("Burn(address owner,uint256 chainId,address recipient,uint256 amount,bytes32 ref,uint256 validBefore)");
+
+    uint256 private _lastDeliveryBlock;
+    mapping(address recipient => bool) public refused;
+    mapping(address owner => mapping(bytes32 ref => bool)) public authorizationUsed;
+
+    /// @dev The token is this contract's first creation, so its address is known before either end exists.
+    constructor(Config memory config) Endpoint(config, address(new BackedToken())) {}
+
+    function burn(Burn calldata order) external payable {
+        _admit(1);
+        _burn(msg.sender, order);
+    }
+
+    function burnMany(Burn[] calldata orders) external payable {
+        _admit(orders.length);
+        for (uint256 i; i < orders.length; i++) {
+            _burn(msg.sender, orders[i]);
+        }
+    }
+
+    function burnFor(address owner, Burn calldata order, uint256 validBefore, bytes calldata signature)
+        external
+        payable
+    {
+        _admit(1);
+        if (block.timestamp >= validBefore) revert AuthorizationExpired(validBefore);
+        if (authorizationUsed[owner][order.ref]) revert AuthorizationUsed(owner, order.ref);
+        bytes32 digest = burnDigest(owner, order, validBefore);
+        if (!SignatureChecker.isValidSignatureNowCalldata(owner, digest, signature)) revert BadAuthorization(owner);
+
+        authorizationUsed[owner][order.ref] = true;
+        _burn(owner, order);
+    }
+
+    function deliver(Attestation[] calldata attestations, Run[3] calldata runs) external {
+        if (_lastDeliveryBlock == block.number) revert AlreadyDeliveredInThisBlock();
+        _lastDeliveryBlock = block.number;
+        _deliver(attestations, runs);
+    }
+
+    function setRefused(address recipient, bool isRefused) external onlyAdmin {
+        refused[recipient] = isRefused;
+        emit RefusalSet(recipient, isRefused);
+    }
+
+    function repair(Repair calldata plan) external timelocked {
+        _repair(plan);
+    }
+
+    function burnDigest(address owner, Burn calldata order, uint256 validBefore) public view returns (bytes32) {
+        return _hashTypedDataV4(keccak256(abi.encode(BURN_TYPE, owner, order, validBefore)));
+    }
+
+    function _accepts(uint8 kind) internal pure override returns (bool) {
+        return kind == DEPOSIT;
+    }
+
+    /// @dev SECURITY: the choice rests on this ledger's state alone. No failure is caught, so running out
+    /// of gas reverts the delivery and cannot turn a mint into a skip.
+    function _settle(uint8 lane, uint64 number, Entry memory entry) internal override {
+        bool expired = block.timestamp > entry.detail;
+        if (!expired && !refused[entry.recipient] && !_isDeadEnd(entry.recipient)) {
+            BackedToken(token).mint(entry.recipient, entry.amount);
+            return;
+        }
+        emit Skipped(lane, number, expired ? SkipReason.Expired : SkipReason.Refused);
+        _append(Entry(REFUND, entry.recipient, entry.sender, entry.amount, SafeCast.toUint40(number)), 0);
+    }
+
+    function _burn(address owner, Burn calldata order) private {
+        if (order.chainId != remoteChainId) revert WrongChain(order.chainId, remoteChainId);
+        _send(BURN, owner, order.recipient, order.amount, 0, order.ref);
+        BackedToken(token).burn(owner, order.amount);
+    }
+}
