@@ -24,6 +24,1234 @@ var (
 	_ = abi.ConvertType
 )
 
+// Config is an auto generated low-level Go binding around an user-defined struct.
+type Config struct {
+	RemoteChainId  *big.Int
+	Remote         common.Address
+	RemoteToken    common.Address
+	Depths         [3]uint32
+	CheckpointSize uint32
+	Signers        []common.Address
+	Threshold      uint8
+	DailyCap       uint64
+	BurstCap       uint64
+	Admin          common.Address
+	Monitors       []common.Address
+	Timelock       uint32
+}
+
+// EndpointStatus is an auto generated low-level Go binding around an user-defined struct.
+type EndpointStatus struct {
+	Paused    bool
+	Epoch     uint64
+	Threshold uint8
+	Signers   []common.Address
+	Outbox    [3]Tally
+	Cursors   [3]IInboxCursor
+	Allowance IInboxAllowance
+}
+
+// IInboxAllowance is an auto generated low-level Go binding around an user-defined struct.
+type IInboxAllowance struct {
+	DailyCap  uint64
+	BurstCap  uint64
+	DailyLeft uint64
+	BurstLeft uint64
+	Room      [3]uint64
+}
+
+// IInboxAttestation is an auto generated low-level Go binding around an user-defined struct.
+type IInboxAttestation struct {
+	Checkpoint [3]Position
+	Signatures []byte
+}
+
+// IInboxCursor is an auto generated low-level Go binding around an user-defined struct.
+type IInboxCursor struct {
+	Count uint64
+	Due   uint64
+	Value *big.Int
+	Hash  [32]byte
+}
+
+// IInboxRepair is an auto generated low-level Go binding around an user-defined struct.
+type IInboxRepair struct {
+	Epoch   uint64
+	Found   [3][32]byte
+	Cursors [3]Tally
+	Voids   []IInboxVoidWord
+}
+
+// IInboxRun is an auto generated low-level Go binding around an user-defined struct.
+type IInboxRun struct {
+	Attestation uint8
+	Entries     []byte
+}
+
+// IInboxVoidWord is an auto generated low-level Go binding around an user-defined struct.
+type IInboxVoidWord struct {
+	Lane  uint8
+	Index uint64
+	Bits  *big.Int
+}
+
+// IMinterBurn is an auto generated low-level Go binding around an user-defined struct.
+type IMinterBurn struct {
+	ChainId   *big.Int
+	Recipient common.Address
+	Amount    *big.Int
+	Ref       [32]byte
+}
+
+// IVaultDebt is an auto generated low-level Go binding around an user-defined struct.
+type IVaultDebt struct {
+	Creditor common.Address
+	Amount   *big.Int
+}
+
+// IVaultDeposit is an auto generated low-level Go binding around an user-defined struct.
+type IVaultDeposit struct {
+	Recipient common.Address
+	Amount    *big.Int
+	Lifetime  uint32
+	Ref       [32]byte
+}
+
+// Position is an auto generated low-level Go binding around an user-defined struct.
+type Position struct {
+	Count uint64
+	Hash  [32]byte
+}
+
+// Tally is an auto generated low-level Go binding around an user-defined struct.
+type Tally struct {
+	Count uint64
+	Value *big.Int
+	Hash  [32]byte
+}
+
+// BackedTokenMetaData contains all meta data concerning the BackedToken contract.
+var BackedTokenMetaData = bind.MetaData{
+	ABI: "[{\"inputs\":[],\"stateMutability\":\"nonpayable\",\"type\":\"constructor\"},{\"inputs\":[],\"name\":\"DOMAIN_SEPARATOR\",\"outputs\":[{\"internalType\":\"bytes32\",\"name\":\"\",\"type\":\"bytes32\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"address\",\"name\":\"owner\",\"type\":\"address\"},{\"internalType\":\"address\",\"name\":\"spender\",\"type\":\"address\"}],\"name\":\"allowance\",\"outputs\":[{\"internalType\":\"uint256\",\"name\":\"\",\"type\":\"uint256\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"address\",\"name\":\"spender\",\"type\":\"address\"},{\"internalType\":\"uint256\",\"name\":\"value\",\"type\":\"uint256\"}],\"name\":\"approve\",\"outputs\":[{\"internalType\":\"bool\",\"name\":\"\",\"type\":\"bool\"}],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"address\",\"name\":\"account\",\"type\":\"address\"}],\"name\":\"balanceOf\",\"outputs\":[{\"internalType\":\"uint256\",\"name\":\"\",\"type\":\"uint256\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"address\",\"name\":\"from\",\"type\":\"address\"},{\"internalType\":\"uint256\",\"name\":\"amount\",\"type\":\"uint256\"}],\"name\":\"burn\",\"outputs\":[],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"decimals\",\"outputs\":[{\"internalType\":\"uint8\",\"name\":\"\",\"type\":\"uint8\"}],\"stateMutability\":\"pure\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"eip712Domain\",\"outputs\":[{\"internalType\":\"bytes1\",\"name\":\"fields\",\"type\":\"bytes1\"},{\"internalType\":\"string\",\"name\":\"name\",\"type\":\"string\"},{\"internalType\":\"string\",\"name\":\"version\",\"type\":\"string\"},{\"internalType\":\"uint256\",\"name\":\"chainId\",\"type\":\"uint256\"},{\"internalType\":\"address\",\"name\":\"verifyingContract\",\"type\":\"address\"},{\"internalType\":\"bytes32\",\"name\":\"salt\",\"type\":\"bytes32\"},{\"internalType\":\"uint256[]\",\"name\":\"extensions\",\"type\":\"uint256[]\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"address\",\"name\":\"to\",\"type\":\"address\"},{\"internalType\":\"uint256\",\"name\":\"amount\",\"type\":\"uint256\"}],\"name\":\"mint\",\"outputs\":[],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"minter\",\"outputs\":[{\"internalType\":\"address\",\"name\":\"\",\"type\":\"address\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"name\",\"outputs\":[{\"internalType\":\"string\",\"name\":\"\",\"type\":\"string\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"address\",\"name\":\"owner\",\"type\":\"address\"}],\"name\":\"nonces\",\"outputs\":[{\"internalType\":\"uint256\",\"name\":\"\",\"type\":\"uint256\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"address\",\"name\":\"owner\",\"type\":\"address\"},{\"internalType\":\"address\",\"name\":\"spender\",\"type\":\"address\"},{\"internalType\":\"uint256\",\"name\":\"value\",\"type\":\"uint256\"},{\"internalType\":\"uint256\",\"name\":\"deadline\",\"type\":\"uint256\"},{\"internalType\":\"uint8\",\"name\":\"v\",\"type\":\"uint8\"},{\"internalType\":\"bytes32\",\"name\":\"r\",\"type\":\"bytes32\"},{\"internalType\":\"bytes32\",\"name\":\"s\",\"type\":\"bytes32\"}],\"name\":\"permit\",\"outputs\":[],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"symbol\",\"outputs\":[{\"internalType\":\"string\",\"name\":\"\",\"type\":\"string\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"totalSupply\",\"outputs\":[{\"internalType\":\"uint256\",\"name\":\"\",\"type\":\"uint256\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"address\",\"name\":\"to\",\"type\":\"address\"},{\"internalType\":\"uint256\",\"name\":\"value\",\"type\":\"uint256\"}],\"name\":\"transfer\",\"outputs\":[{\"internalType\":\"bool\",\"name\":\"\",\"type\":\"bool\"}],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"address\",\"name\":\"from\",\"type\":\"address\"},{\"internalType\":\"address\",\"name\":\"to\",\"type\":\"address\"},{\"internalType\":\"uint256\",\"name\":\"value\",\"type\":\"uint256\"}],\"name\":\"transferFrom\",\"outputs\":[{\"internalType\":\"bool\",\"name\":\"\",\"type\":\"bool\"}],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"anonymous\":false,\"inputs\":[{\"indexed\":true,\"internalType\":\"address\",\"name\":\"owner\",\"type\":\"address\"},{\"indexed\":true,\"internalType\":\"address\",\"name\":\"spender\",\"type\":\"address\"},{\"indexed\":false,\"internalType\":\"uint256\",\"name\":\"value\",\"type\":\"uint256\"}],\"name\":\"Approval\",\"type\":\"event\"},{\"anonymous\":false,\"inputs\":[],\"name\":\"EIP712DomainChanged\",\"type\":\"event\"},{\"anonymous\":false,\"inputs\":[{\"indexed\":true,\"internalType\":\"address\",\"name\":\"from\",\"type\":\"address\"},{\"indexed\":true,\"internalType\":\"address\",\"name\":\"to\",\"type\":\"address\"},{\"indexed\":false,\"internalType\":\"uint256\",\"name\":\"value\",\"type\":\"uint256\"}],\"name\":\"Transfer\",\"type\":\"event\"},{\"inputs\":[],\"name\":\"ECDSAInvalidSignature\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"uint256\",\"name\":\"length\",\"type\":\"uint256\"}],\"name\":\"ECDSAInvalidSignatureLength\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"bytes32\",\"name\":\"s\",\"type\":\"bytes32\"}],\"name\":\"ECDSAInvalidSignatureS\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"address\",\"name\":\"spender\",\"type\":\"address\"},{\"internalType\":\"uint256\",\"name\":\"allowance\",\"type\":\"uint256\"},{\"internalType\":\"uint256\",\"name\":\"needed\",\"type\":\"uint256\"}],\"name\":\"ERC20InsufficientAllowance\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"address\",\"name\":\"sender\",\"type\":\"address\"},{\"internalType\":\"uint256\",\"name\":\"balance\",\"type\":\"uint256\"},{\"internalType\":\"uint256\",\"name\":\"needed\",\"type\":\"uint256\"}],\"name\":\"ERC20InsufficientBalance\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"address\",\"name\":\"approver\",\"type\":\"address\"}],\"name\":\"ERC20InvalidApprover\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"address\",\"name\":\"receiver\",\"type\":\"address\"}],\"name\":\"ERC20InvalidReceiver\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"address\",\"name\":\"sender\",\"type\":\"address\"}],\"name\":\"ERC20InvalidSender\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"address\",\"name\":\"spender\",\"type\":\"address\"}],\"name\":\"ERC20InvalidSpender\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"uint256\",\"name\":\"deadline\",\"type\":\"uint256\"}],\"name\":\"ERC2612ExpiredSignature\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"address\",\"name\":\"signer\",\"type\":\"address\"},{\"internalType\":\"address\",\"name\":\"owner\",\"type\":\"address\"}],\"name\":\"ERC2612InvalidSigner\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"address\",\"name\":\"account\",\"type\":\"address\"},{\"internalType\":\"uint256\",\"name\":\"currentNonce\",\"type\":\"uint256\"}],\"name\":\"InvalidAccountNonce\",\"type\":\"error\"},{\"inputs\":[],\"name\":\"InvalidShortString\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"address\",\"name\":\"caller\",\"type\":\"address\"}],\"name\":\"NotMinter\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"string\",\"name\":\"str\",\"type\":\"string\"}],\"name\":\"StringTooLong\",\"type\":\"error\"}]",
+	ID:  "e03d858f17610f13df3e4950829e560171",
+	Bin: "0x6101806040523461046357604051610018604082610467565b600e8152602081016d2a3932b9ba3632902237b63630b960911b815260405190610043604083610467565b600e82526d2a3932b9ba3632902237b63630b960911b60208301526040519261006d604085610467565b60048452631d1554d160e21b60208501526040519361008d604086610467565b60018552603160f81b60208601908152845190946001600160401b03821161035e5760035490600182811c92168015610459575b60208310146103405781601f8493116103e3575b50602090601f831160011461037d575f92610372575b50508160011b915f199060031b1c1916176003555b8051906001600160401b03821161035e5760045490600182811c92168015610354575b60208310146103405781601f8493116102ca575b50602090601f8311600114610264575f92610259575b50508160011b915f199060031b1c1916176004555b61016b8161048a565b610120526101788461048a565b61014052519020918260e05251902080610100524660a0526040519060208201927f8b73c3c69bb8fe3d512ecc4cf759cc79239f7b179b0ffacaa9a75d522b39400f8452604083015260608201524660808201523060a082015260a081526101e160c082610467565b5190206080523060c052336101605260405161108690816104f6823960805181610d5d015260a05181610e1a015260c05181610d2e015260e05181610dac01526101005181610dd2015261012051816105b3015261014051816105dc0152610160518181816103350152818161076c0152610a7a0152f35b015190505f8061014d565b60045f9081528281209350601f198516905b8181106102b2575090846001959493921061029a575b505050811b01600455610162565b01515f1960f88460031b161c191690555f808061028c565b92936020600181928786015181550195019301610276565b828111156101375760045f52909150601f830160051c7f8a35acfbc15ff81a39ae7d344fd709f28e8600b4aa8c65c6b64bfe7fe36bd19b60208510610338575b849392601f0160051c82900391015f5b828110610328575050610137565b5f8183015585945060010161031a565b5f915061030a565b634e487b7160e01b5f52602260045260245ffd5b91607f1691610123565b634e487b7160e01b5f52604160045260245ffd5b015190505f806100eb565b60035f9081528281209350601f198516905b8181106103cb57509084600195949392106103b3575b505050811b01600355610100565b01515f1960f88460031b161c191690555f80806103a5565b9293602060018192878601518155019501930161038f565b828111156100d55760035f52909150601f830160051c7fc2575a0e9e593c00f959f8c92f12db2869c3395a3b0502d05e2516446f71f85b60208510610451575b849392601f0160051c82900391015f5b8281106104415750506100d5565b5f81830155859450600101610433565b5f9150610423565b91607f16916100c1565b5f80fd5b601f909101601f19168101906001600160401b0382119082101761035e57604052565b601f8151116104b55760208151910151602082106104a6571790565b5f198260200360031b1b161790565b604460209160405192839163305a27a960e01b83528160048401528051918291826024860152018484015e5f828201840152601f01601f19168101030190fdfe60808060405260033611610011575f80fd5b5f3560e01c90816306fdde0314610a9e575080630754617214610a4e578063095ea7b314610a2857806318160ddd14610a0b57806323b872dd14610895578063313ce5671461087a5780633644e5151461085857806340c10f191461073857806370a08231146106f45780637ecebe00146106af57806384b0196e1461059b57806395d89b41146104585780639dc29fac14610301578063a9059cbb146102d0578063d505accf1461013d5763dd62ed3e146100cb575f80fd5b34610139576040600319360112610139576100e4610b99565b73ffffffffffffffffffffffffffffffffffffffff610101610bbc565b91165f52600160205273ffffffffffffffffffffffffffffffffffffffff60405f2091165f52602052602060405f2054604051908152f35b5f80fd5b346101395760e060031936011261013957610156610b99565b61015e610bbc565b604435906064359260843560ff81168103610139578442116102a45761025f61025673ffffffffffffffffffffffffffffffffffffffff9283851697885f52600760205260405f20908154916001830190556040519060208201927f6e71edae12b1b97f4d1f60370fef10105fa2faae0126114a169c64845d6126c984528b6040840152878a1660608401528a608084015260a083015260c082015260c0815261020960e082610bdf565b519020610214610d17565b90604051917f190100000000000000000000000000000000000000000000000000000000000083526002830152602282015260c43591604260a4359220610f14565b90929192610fae565b1684810361027457506102729350610e40565b005b84907f4b800e46000000000000000000000000000000000000000000000000000000005f5260045260245260445ffd5b847f62791302000000000000000000000000000000000000000000000000000000005f5260045260245ffd5b34610139576040600319360112610139576102f66102ec610b99565b6024359033610c4d565b602060405160018152f35b346101395760406003193601126101395761031a610b99565b6024359073ffffffffffffffffffffffffffffffffffffffff7f000000000000000000000000000000000000000000000000000000000000000016330361042c5773ffffffffffffffffffffffffffffffffffffffff16801561040057805f525f60205260405f20548281106103ce576020835f947fddf252ad1be2c89b69c2b068fc378daa952ba7f163c4a11628f55a4df523b3ef938587528684520360408620558060025403600255604051908152a3005b907fe450d38c000000000000000000000000000000000000000000000000000000005f5260045260245260445260645ffd5b7f96c6fd1e000000000000000000000000000000000000000000000000000000005f525f60045260245ffd5b7f361c31f2000000000000000000000000000000000000000000000000000000005f523360045260245ffd5b34610139575f600319360112610139576040515f6004548060011c90600181168015610591575b6020831081146105645782855290811561052257506001146104c4575b6104c0836104ac81850382610bdf565b604051918291602083526020830190610b56565b0390f35b91905060045f527f8a35acfbc15ff81a39ae7d344fd709f28e8600b4aa8c65c6b64bfe7fe36bd19b915f905b808210610508575090915081016020016104ac61049c565b9192600181602092548385880101520191019092916104f0565b7fffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff001660208086019190915291151560051b840190910191506104ac905061049c565b7f4e487b71000000000000000000000000000000000000000000000000000000005f52602260045260245ffd5b91607f169161047f565b34610139575f600319360112610139576106536105d77f0000000000000000000000000000000000000000000000000000000000000000610ebd565b6106007f0000000000000000000000000000000000000000000000000000000000000000610ebd565b6020610661604051926106138385610bdf565b5f84525f3681376040519586957f0f00000000000000000000000000000000000000000000000000000000000000875260e08588015260e0870190610b56565b908582036040870152610b56565b4660608501523060808501525f60a085015283810360c08501528180845192838152019301915f5b82811061069857505050500390f35b835185528695509381019392810192600101610689565b346101395760206003193601126101395773ffffffffffffffffffffffffffffffffffffffff6106dd610b99565b165f526007602052602060405f2054604051908152f35b346101395760206003193601126101395773ffffffffffffffffffffffffffffffffffffffff610722610b99565b165f525f602052602060405f2054604051908152f35b3461013957604060031936011261013957610751610b99565b6024359073ffffffffffffffffffffffffffffffffffffffff7f000000000000000000000000000000000000000000000000000000000000000016330361042c5773ffffffffffffffffffffffffffffffffffffffff1690811561082c57600254908082018092116107ff5760207fddf252ad1be2c89b69c2b068fc378daa952ba7f163c4a11628f55a4df523b3ef915f9360025584845283825260408420818154019055604051908152a3005b7f4e487b71000000000000000000000000000000000000000000000000000000005f52601160045260245ffd5b7fec442f05000000000000000000000000000000000000000000000000000000005f525f60045260245ffd5b34610139575f600319360112610139576020610872610d17565b604051908152f35b34610139575f60031936011261013957602060405160068152f35b34610139576060600319360112610139576108ae610b99565b6108b6610bbc565b6044359073ffffffffffffffffffffffffffffffffffffffff831692835f52600160205260405f2073ffffffffffffffffffffffffffffffffffffffff33165f5260205260405f20547fffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff8110610932575b506102f69350610c4d565b8381106109d75784156109ab57331561097f576102f6945f52600160205260405f2073ffffffffffffffffffffffffffffffffffffffff33165f526020528360405f209103905584610927565b7f94280d62000000000000000000000000000000000000000000000000000000005f525f60045260245ffd5b7fe602df05000000000000000000000000000000000000000000000000000000005f525f60045260245ffd5b83907ffb8f41b2000000000000000000000000000000000000000000000000000000005f523360045260245260445260645ffd5b34610139575f600319360112610139576020600254604051908152f35b34610139576040600319360112610139576102f6610a44610b99565b6024359033610e40565b34610139575f60031936011261013957602060405173ffffffffffffffffffffffffffffffffffffffff7f0000000000000000000000000000000000000000000000000000000000000000168152f35b34610139575f600319360112610139575f6003548060011c90600181168015610b4c575b602083108114610564578285529081156105225750600114610aee576104c0836104ac81850382610bdf565b91905060035f527fc2575a0e9e593c00f959f8c92f12db2869c3395a3b0502d05e2516446f71f85b915f905b808210610b32575090915081016020016104ac61049c565b919260018160209254838588010152019101909291610b1a565b91607f1691610ac2565b907fffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffe0601f602080948051918291828752018686015e5f8582860101520116010190565b6004359073ffffffffffffffffffffffffffffffffffffffff8216820361013957565b6024359073ffffffffffffffffffffffffffffffffffffffff8216820361013957565b90601f7fffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffe0910116810190811067ffffffffffffffff821117610c2057604052565b7f4e487b71000000000000000000000000000000000000000000000000000000005f52604160045260245ffd5b73ffffffffffffffffffffffffffffffffffffffff169081156104005773ffffffffffffffffffffffffffffffffffffffff1691821561082c57815f525f60205260405f2054818110610ce557817fddf252ad1be2c89b69c2b068fc378daa952ba7f163c4a11628f55a4df523b3ef92602092855f525f84520360405f2055845f525f825260405f20818154019055604051908152a3565b827fe450d38c000000000000000000000000000000000000000000000000000000005f5260045260245260445260645ffd5b73ffffffffffffffffffffffffffffffffffffffff7f000000000000000000000000000000000000000000000000000000000000000016301480610e17575b15610d7f577f000000000000000000000000000000000000000000000000000000000000000090565b60405160208101907f8b73c3c69bb8fe3d512ecc4cf759cc79239f7b179b0ffacaa9a75d522b39400f82527f000000000000000000000000000000000000000000000000000000000000000060408201527f000000000000000000000000000000000000000000000000000000000000000060608201524660808201523060a082015260a08152610e1160c082610bdf565b51902090565b507f00000000000000000000000000000000000000000000000000000000000000004614610d56565b73ffffffffffffffffffffffffffffffffffffffff169081156109ab5773ffffffffffffffffffffffffffffffffffffffff1691821561097f5760207f8c5be1e5ebec7d5bd14f71427d1e84f3dd0314c0f7b2291e5b200ac8c7c3b92591835f526001825260405f20855f5282528060405f2055604051908152a3565b60ff811690601f8211610eec5760405191610ed9604084610bdf565b6020808452838101919036833783525290565b7fb3512b0c000000000000000000000000000000000000000000000000000000005f5260045ffd5b91907f7fffffffffffffffffffffffffffffff5d576e7357a4501ddfe92f46681b20a08411610fa3579160209360809260ff5f9560405194855216868401526040830152606082015282805260015afa15610f98575f5173ffffffffffffffffffffffffffffffffffffffff811615610f8e57905f905f90565b505f906001905f90565b6040513d5f823e3d90fd5b5050505f9160039190565b60048110156110595780610fc0575050565b60018103610ff0577ff645eedf000000000000000000000000000000000000000000000000000000005f5260045ffd5b6002810361102457507ffce698f7000000000000000000000000000000000000000000000000000000005f5260045260245ffd5b60031461102e5750565b7fd78bce0c000000000000000000000000000000000000000000000000000000005f5260045260245ffd5b7f4e487b71000000000000000000000000000000000000000000000000000000005f52602160045260245ffd",
+}
+
+// BackedToken is an auto generated Go binding around an Ethereum contract.
+type BackedToken struct {
+	abi abi.ABI
+}
+
+// GetABI returns the ABI associated with this contract binding.
+func (c *BackedToken) GetABI() abi.ABI {
+	return c.abi
+}
+
+// NewBackedToken creates a new instance of BackedToken.
+func NewBackedToken() *BackedToken {
+	parsed, err := BackedTokenMetaData.ParseABI()
+	if err != nil {
+		panic(errors.New("invalid ABI: " + err.Error()))
+	}
+	return &BackedToken{abi: *parsed}
+}
+
+// Instance creates a wrapper for a deployed contract instance at the given address.
+// Use this to create the instance object passed to abigen v2 library functions Call, Transact, etc.
+func (c *BackedToken) Instance(backend bind.ContractBackend, addr common.Address) *bind.BoundContract {
+	return bind.NewBoundContract(addr, c.abi, backend, backend, backend)
+}
+
+// PackDOMAINSEPARATOR is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x3644e515.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function DOMAIN_SEPARATOR() view returns(bytes32)
+func (backedToken *BackedToken) PackDOMAINSEPARATOR() []byte {
+	enc, err := backedToken.abi.Pack("DOMAIN_SEPARATOR")
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackDOMAINSEPARATOR is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x3644e515.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function DOMAIN_SEPARATOR() view returns(bytes32)
+func (backedToken *BackedToken) TryPackDOMAINSEPARATOR() ([]byte, error) {
+	return backedToken.abi.Pack("DOMAIN_SEPARATOR")
+}
+
+// UnpackDOMAINSEPARATOR is the Go binding that unpacks the parameters returned
+// from invoking the contract method with ID 0x3644e515.
+//
+// Solidity: function DOMAIN_SEPARATOR() view returns(bytes32)
+func (backedToken *BackedToken) UnpackDOMAINSEPARATOR(data []byte) ([32]byte, error) {
+	out, err := backedToken.abi.Unpack("DOMAIN_SEPARATOR", data)
+	if err != nil {
+		return *new([32]byte), err
+	}
+	out0 := *abi.ConvertType(out[0], new([32]byte)).(*[32]byte)
+	return out0, nil
+}
+
+// PackAllowance is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xdd62ed3e.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function allowance(address owner, address spender) view returns(uint256)
+func (backedToken *BackedToken) PackAllowance(owner common.Address, spender common.Address) []byte {
+	enc, err := backedToken.abi.Pack("allowance", owner, spender)
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackAllowance is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xdd62ed3e.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function allowance(address owner, address spender) view returns(uint256)
+func (backedToken *BackedToken) TryPackAllowance(owner common.Address, spender common.Address) ([]byte, error) {
+	return backedToken.abi.Pack("allowance", owner, spender)
+}
+
+// UnpackAllowance is the Go binding that unpacks the parameters returned
+// from invoking the contract method with ID 0xdd62ed3e.
+//
+// Solidity: function allowance(address owner, address spender) view returns(uint256)
+func (backedToken *BackedToken) UnpackAllowance(data []byte) (*big.Int, error) {
+	out, err := backedToken.abi.Unpack("allowance", data)
+	if err != nil {
+		return new(big.Int), err
+	}
+	out0 := abi.ConvertType(out[0], new(big.Int)).(*big.Int)
+	return out0, nil
+}
+
+// PackApprove is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x095ea7b3.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function approve(address spender, uint256 value) returns(bool)
+func (backedToken *BackedToken) PackApprove(spender common.Address, value *big.Int) []byte {
+	enc, err := backedToken.abi.Pack("approve", spender, value)
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackApprove is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x095ea7b3.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function approve(address spender, uint256 value) returns(bool)
+func (backedToken *BackedToken) TryPackApprove(spender common.Address, value *big.Int) ([]byte, error) {
+	return backedToken.abi.Pack("approve", spender, value)
+}
+
+// UnpackApprove is the Go binding that unpacks the parameters returned
+// from invoking the contract method with ID 0x095ea7b3.
+//
+// Solidity: function approve(address spender, uint256 value) returns(bool)
+func (backedToken *BackedToken) UnpackApprove(data []byte) (bool, error) {
+	out, err := backedToken.abi.Unpack("approve", data)
+	if err != nil {
+		return *new(bool), err
+	}
+	out0 := *abi.ConvertType(out[0], new(bool)).(*bool)
+	return out0, nil
+}
+
+// PackBalanceOf is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x70a08231.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function balanceOf(address account) view returns(uint256)
+func (backedToken *BackedToken) PackBalanceOf(account common.Address) []byte {
+	enc, err := backedToken.abi.Pack("balanceOf", account)
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackBalanceOf is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x70a08231.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function balanceOf(address account) view returns(uint256)
+func (backedToken *BackedToken) TryPackBalanceOf(account common.Address) ([]byte, error) {
+	return backedToken.abi.Pack("balanceOf", account)
+}
+
+// UnpackBalanceOf is the Go binding that unpacks the parameters returned
+// from invoking the contract method with ID 0x70a08231.
+//
+// Solidity: function balanceOf(address account) view returns(uint256)
+func (backedToken *BackedToken) UnpackBalanceOf(data []byte) (*big.Int, error) {
+	out, err := backedToken.abi.Unpack("balanceOf", data)
+	if err != nil {
+		return new(big.Int), err
+	}
+	out0 := abi.ConvertType(out[0], new(big.Int)).(*big.Int)
+	return out0, nil
+}
+
+// PackBurn is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x9dc29fac.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function burn(address from, uint256 amount) returns()
+func (backedToken *BackedToken) PackBurn(from common.Address, amount *big.Int) []byte {
+	enc, err := backedToken.abi.Pack("burn", from, amount)
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackBurn is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x9dc29fac.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function burn(address from, uint256 amount) returns()
+func (backedToken *BackedToken) TryPackBurn(from common.Address, amount *big.Int) ([]byte, error) {
+	return backedToken.abi.Pack("burn", from, amount)
+}
+
+// PackDecimals is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x313ce567.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function decimals() pure returns(uint8)
+func (backedToken *BackedToken) PackDecimals() []byte {
+	enc, err := backedToken.abi.Pack("decimals")
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackDecimals is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x313ce567.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function decimals() pure returns(uint8)
+func (backedToken *BackedToken) TryPackDecimals() ([]byte, error) {
+	return backedToken.abi.Pack("decimals")
+}
+
+// UnpackDecimals is the Go binding that unpacks the parameters returned
+// from invoking the contract method with ID 0x313ce567.
+//
+// Solidity: function decimals() pure returns(uint8)
+func (backedToken *BackedToken) UnpackDecimals(data []byte) (uint8, error) {
+	out, err := backedToken.abi.Unpack("decimals", data)
+	if err != nil {
+		return *new(uint8), err
+	}
+	out0 := *abi.ConvertType(out[0], new(uint8)).(*uint8)
+	return out0, nil
+}
+
+// PackEip712Domain is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x84b0196e.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function eip712Domain() view returns(bytes1 fields, string name, string version, uint256 chainId, address verifyingContract, bytes32 salt, uint256[] extensions)
+func (backedToken *BackedToken) PackEip712Domain() []byte {
+	enc, err := backedToken.abi.Pack("eip712Domain")
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackEip712Domain is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x84b0196e.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function eip712Domain() view returns(bytes1 fields, string name, string version, uint256 chainId, address verifyingContract, bytes32 salt, uint256[] extensions)
+func (backedToken *BackedToken) TryPackEip712Domain() ([]byte, error) {
+	return backedToken.abi.Pack("eip712Domain")
+}
+
+// Eip712DomainOutput serves as a container for the return parameters of contract
+// method Eip712Domain.
+type Eip712DomainOutput struct {
+	Fields            [1]byte
+	Name              string
+	Version           string
+	ChainId           *big.Int
+	VerifyingContract common.Address
+	Salt              [32]byte
+	Extensions        []*big.Int
+}
+
+// UnpackEip712Domain is the Go binding that unpacks the parameters returned
+// from invoking the contract method with ID 0x84b0196e.
+//
+// Solidity: function eip712Domain() view returns(bytes1 fields, string name, string version, uint256 chainId, address verifyingContract, bytes32 salt, uint256[] extensions)
+func (backedToken *BackedToken) UnpackEip712Domain(data []byte) (Eip712DomainOutput, error) {
+	out, err := backedToken.abi.Unpack("eip712Domain", data)
+	outstruct := new(Eip712DomainOutput)
+	if err != nil {
+		return *outstruct, err
+	}
+	outstruct.Fields = *abi.ConvertType(out[0], new([1]byte)).(*[1]byte)
+	outstruct.Name = *abi.ConvertType(out[1], new(string)).(*string)
+	outstruct.Version = *abi.ConvertType(out[2], new(string)).(*string)
+	outstruct.ChainId = abi.ConvertType(out[3], new(big.Int)).(*big.Int)
+	outstruct.VerifyingContract = *abi.ConvertType(out[4], new(common.Address)).(*common.Address)
+	outstruct.Salt = *abi.ConvertType(out[5], new([32]byte)).(*[32]byte)
+	outstruct.Extensions = *abi.ConvertType(out[6], new([]*big.Int)).(*[]*big.Int)
+	return *outstruct, nil
+}
+
+// PackMint is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x40c10f19.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function mint(address to, uint256 amount) returns()
+func (backedToken *BackedToken) PackMint(to common.Address, amount *big.Int) []byte {
+	enc, err := backedToken.abi.Pack("mint", to, amount)
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackMint is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x40c10f19.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function mint(address to, uint256 amount) returns()
+func (backedToken *BackedToken) TryPackMint(to common.Address, amount *big.Int) ([]byte, error) {
+	return backedToken.abi.Pack("mint", to, amount)
+}
+
+// PackMinter is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x07546172.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function minter() view returns(address)
+func (backedToken *BackedToken) PackMinter() []byte {
+	enc, err := backedToken.abi.Pack("minter")
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackMinter is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x07546172.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function minter() view returns(address)
+func (backedToken *BackedToken) TryPackMinter() ([]byte, error) {
+	return backedToken.abi.Pack("minter")
+}
+
+// UnpackMinter is the Go binding that unpacks the parameters returned
+// from invoking the contract method with ID 0x07546172.
+//
+// Solidity: function minter() view returns(address)
+func (backedToken *BackedToken) UnpackMinter(data []byte) (common.Address, error) {
+	out, err := backedToken.abi.Unpack("minter", data)
+	if err != nil {
+		return *new(common.Address), err
+	}
+	out0 := *abi.ConvertType(out[0], new(common.Address)).(*common.Address)
+	return out0, nil
+}
+
+// PackName is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x06fdde03.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function name() view returns(string)
+func (backedToken *BackedToken) PackName() []byte {
+	enc, err := backedToken.abi.Pack("name")
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackName is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x06fdde03.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function name() view returns(string)
+func (backedToken *BackedToken) TryPackName() ([]byte, error) {
+	return backedToken.abi.Pack("name")
+}
+
+// UnpackName is the Go binding that unpacks the parameters returned
+// from invoking the contract method with ID 0x06fdde03.
+//
+// Solidity: function name() view returns(string)
+func (backedToken *BackedToken) UnpackName(data []byte) (string, error) {
+	out, err := backedToken.abi.Unpack("name", data)
+	if err != nil {
+		return *new(string), err
+	}
+	out0 := *abi.ConvertType(out[0], new(string)).(*string)
+	return out0, nil
+}
+
+// PackNonces is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x7ecebe00.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function nonces(address owner) view returns(uint256)
+func (backedToken *BackedToken) PackNonces(owner common.Address) []byte {
+	enc, err := backedToken.abi.Pack("nonces", owner)
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackNonces is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x7ecebe00.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function nonces(address owner) view returns(uint256)
+func (backedToken *BackedToken) TryPackNonces(owner common.Address) ([]byte, error) {
+	return backedToken.abi.Pack("nonces", owner)
+}
+
+// UnpackNonces is the Go binding that unpacks the parameters returned
+// from invoking the contract method with ID 0x7ecebe00.
+//
+// Solidity: function nonces(address owner) view returns(uint256)
+func (backedToken *BackedToken) UnpackNonces(data []byte) (*big.Int, error) {
+	out, err := backedToken.abi.Unpack("nonces", data)
+	if err != nil {
+		return new(big.Int), err
+	}
+	out0 := abi.ConvertType(out[0], new(big.Int)).(*big.Int)
+	return out0, nil
+}
+
+// PackPermit is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xd505accf.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function permit(address owner, address spender, uint256 value, uint256 deadline, uint8 v, bytes32 r, bytes32 s) returns()
+func (backedToken *BackedToken) PackPermit(owner common.Address, spender common.Address, value *big.Int, deadline *big.Int, v uint8, r [32]byte, s [32]byte) []byte {
+	enc, err := backedToken.abi.Pack("permit", owner, spender, value, deadline, v, r, s)
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackPermit is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xd505accf.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function permit(address owner, address spender, uint256 value, uint256 deadline, uint8 v, bytes32 r, bytes32 s) returns()
+func (backedToken *BackedToken) TryPackPermit(owner common.Address, spender common.Address, value *big.Int, deadline *big.Int, v uint8, r [32]byte, s [32]byte) ([]byte, error) {
+	return backedToken.abi.Pack("permit", owner, spender, value, deadline, v, r, s)
+}
+
+// PackSymbol is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x95d89b41.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function symbol() view returns(string)
+func (backedToken *BackedToken) PackSymbol() []byte {
+	enc, err := backedToken.abi.Pack("symbol")
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackSymbol is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x95d89b41.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function symbol() view returns(string)
+func (backedToken *BackedToken) TryPackSymbol() ([]byte, error) {
+	return backedToken.abi.Pack("symbol")
+}
+
+// UnpackSymbol is the Go binding that unpacks the parameters returned
+// from invoking the contract method with ID 0x95d89b41.
+//
+// Solidity: function symbol() view returns(string)
+func (backedToken *BackedToken) UnpackSymbol(data []byte) (string, error) {
+	out, err := backedToken.abi.Unpack("symbol", data)
+	if err != nil {
+		return *new(string), err
+	}
+	out0 := *abi.ConvertType(out[0], new(string)).(*string)
+	return out0, nil
+}
+
+// PackTotalSupply is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x18160ddd.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function totalSupply() view returns(uint256)
+func (backedToken *BackedToken) PackTotalSupply() []byte {
+	enc, err := backedToken.abi.Pack("totalSupply")
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackTotalSupply is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x18160ddd.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function totalSupply() view returns(uint256)
+func (backedToken *BackedToken) TryPackTotalSupply() ([]byte, error) {
+	return backedToken.abi.Pack("totalSupply")
+}
+
+// UnpackTotalSupply is the Go binding that unpacks the parameters returned
+// from invoking the contract method with ID 0x18160ddd.
+//
+// Solidity: function totalSupply() view returns(uint256)
+func (backedToken *BackedToken) UnpackTotalSupply(data []byte) (*big.Int, error) {
+	out, err := backedToken.abi.Unpack("totalSupply", data)
+	if err != nil {
+		return new(big.Int), err
+	}
+	out0 := abi.ConvertType(out[0], new(big.Int)).(*big.Int)
+	return out0, nil
+}
+
+// PackTransfer is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xa9059cbb.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function transfer(address to, uint256 value) returns(bool)
+func (backedToken *BackedToken) PackTransfer(to common.Address, value *big.Int) []byte {
+	enc, err := backedToken.abi.Pack("transfer", to, value)
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackTransfer is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xa9059cbb.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function transfer(address to, uint256 value) returns(bool)
+func (backedToken *BackedToken) TryPackTransfer(to common.Address, value *big.Int) ([]byte, error) {
+	return backedToken.abi.Pack("transfer", to, value)
+}
+
+// UnpackTransfer is the Go binding that unpacks the parameters returned
+// from invoking the contract method with ID 0xa9059cbb.
+//
+// Solidity: function transfer(address to, uint256 value) returns(bool)
+func (backedToken *BackedToken) UnpackTransfer(data []byte) (bool, error) {
+	out, err := backedToken.abi.Unpack("transfer", data)
+	if err != nil {
+		return *new(bool), err
+	}
+	out0 := *abi.ConvertType(out[0], new(bool)).(*bool)
+	return out0, nil
+}
+
+// PackTransferFrom is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x23b872dd.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function transferFrom(address from, address to, uint256 value) returns(bool)
+func (backedToken *BackedToken) PackTransferFrom(from common.Address, to common.Address, value *big.Int) []byte {
+	enc, err := backedToken.abi.Pack("transferFrom", from, to, value)
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackTransferFrom is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x23b872dd.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function transferFrom(address from, address to, uint256 value) returns(bool)
+func (backedToken *BackedToken) TryPackTransferFrom(from common.Address, to common.Address, value *big.Int) ([]byte, error) {
+	return backedToken.abi.Pack("transferFrom", from, to, value)
+}
+
+// UnpackTransferFrom is the Go binding that unpacks the parameters returned
+// from invoking the contract method with ID 0x23b872dd.
+//
+// Solidity: function transferFrom(address from, address to, uint256 value) returns(bool)
+func (backedToken *BackedToken) UnpackTransferFrom(data []byte) (bool, error) {
+	out, err := backedToken.abi.Unpack("transferFrom", data)
+	if err != nil {
+		return *new(bool), err
+	}
+	out0 := *abi.ConvertType(out[0], new(bool)).(*bool)
+	return out0, nil
+}
+
+// BackedTokenApproval represents a Approval event raised by the BackedToken contract.
+type BackedTokenApproval struct {
+	Owner   common.Address
+	Spender common.Address
+	Value   *big.Int
+	Raw     *types.Log // Blockchain specific contextual infos
+}
+
+const BackedTokenApprovalEventName = "Approval"
+
+// ContractEventName returns the user-defined event name.
+func (BackedTokenApproval) ContractEventName() string {
+	return BackedTokenApprovalEventName
+}
+
+// UnpackApprovalEvent is the Go binding that unpacks the event data emitted
+// by contract.
+//
+// Solidity: event Approval(address indexed owner, address indexed spender, uint256 value)
+func (backedToken *BackedToken) UnpackApprovalEvent(log *types.Log) (*BackedTokenApproval, error) {
+	event := "Approval"
+	if len(log.Topics) == 0 {
+		return nil, bind.ErrNoEventSignature
+	}
+	if log.Topics[0] != backedToken.abi.Events[event].ID {
+		return nil, bind.ErrEventSignatureMismatch
+	}
+	out := new(BackedTokenApproval)
+	if len(log.Data) > 0 {
+		if err := backedToken.abi.UnpackIntoInterface(out, event, log.Data); err != nil {
+			return nil, err
+		}
+	}
+	var indexed abi.Arguments
+	for _, arg := range backedToken.abi.Events[event].Inputs {
+		if arg.Indexed {
+			indexed = append(indexed, arg)
+		}
+	}
+	if err := abi.ParseTopics(out, indexed, log.Topics[1:]); err != nil {
+		return nil, err
+	}
+	out.Raw = log
+	return out, nil
+}
+
+// BackedTokenEIP712DomainChanged represents a EIP712DomainChanged event raised by the BackedToken contract.
+type BackedTokenEIP712DomainChanged struct {
+	Raw *types.Log // Blockchain specific contextual infos
+}
+
+const BackedTokenEIP712DomainChangedEventName = "EIP712DomainChanged"
+
+// ContractEventName returns the user-defined event name.
+func (BackedTokenEIP712DomainChanged) ContractEventName() string {
+	return BackedTokenEIP712DomainChangedEventName
+}
+
+// UnpackEIP712DomainChangedEvent is the Go binding that unpacks the event data emitted
+// by contract.
+//
+// Solidity: event EIP712DomainChanged()
+func (backedToken *BackedToken) UnpackEIP712DomainChangedEvent(log *types.Log) (*BackedTokenEIP712DomainChanged, error) {
+	event := "EIP712DomainChanged"
+	if len(log.Topics) == 0 {
+		return nil, bind.ErrNoEventSignature
+	}
+	if log.Topics[0] != backedToken.abi.Events[event].ID {
+		return nil, bind.ErrEventSignatureMismatch
+	}
+	out := new(BackedTokenEIP712DomainChanged)
+	if len(log.Data) > 0 {
+		if err := backedToken.abi.UnpackIntoInterface(out, event, log.Data); err != nil {
+			return nil, err
+		}
+	}
+	var indexed abi.Arguments
+	for _, arg := range backedToken.abi.Events[event].Inputs {
+		if arg.Indexed {
+			indexed = append(indexed, arg)
+		}
+	}
+	if err := abi.ParseTopics(out, indexed, log.Topics[1:]); err != nil {
+		return nil, err
+	}
+	out.Raw = log
+	return out, nil
+}
+
+// BackedTokenTransfer represents a Transfer event raised by the BackedToken contract.
+type BackedTokenTransfer struct {
+	From  common.Address
+	To    common.Address
+	Value *big.Int
+	Raw   *types.Log // Blockchain specific contextual infos
+}
+
+const BackedTokenTransferEventName = "Transfer"
+
+// ContractEventName returns the user-defined event name.
+func (BackedTokenTransfer) ContractEventName() string {
+	return BackedTokenTransferEventName
+}
+
+// UnpackTransferEvent is the Go binding that unpacks the event data emitted
+// by contract.
+//
+// Solidity: event Transfer(address indexed from, address indexed to, uint256 value)
+func (backedToken *BackedToken) UnpackTransferEvent(log *types.Log) (*BackedTokenTransfer, error) {
+	event := "Transfer"
+	if len(log.Topics) == 0 {
+		return nil, bind.ErrNoEventSignature
+	}
+	if log.Topics[0] != backedToken.abi.Events[event].ID {
+		return nil, bind.ErrEventSignatureMismatch
+	}
+	out := new(BackedTokenTransfer)
+	if len(log.Data) > 0 {
+		if err := backedToken.abi.UnpackIntoInterface(out, event, log.Data); err != nil {
+			return nil, err
+		}
+	}
+	var indexed abi.Arguments
+	for _, arg := range backedToken.abi.Events[event].Inputs {
+		if arg.Indexed {
+			indexed = append(indexed, arg)
+		}
+	}
+	if err := abi.ParseTopics(out, indexed, log.Topics[1:]); err != nil {
+		return nil, err
+	}
+	out.Raw = log
+	return out, nil
+}
+
+// UnpackError attempts to decode the provided error data using user-defined
+// error definitions.
+func (backedToken *BackedToken) UnpackError(raw []byte) (any, error) {
+	if bytes.Equal(raw[:4], backedToken.abi.Errors["ECDSAInvalidSignature"].ID.Bytes()[:4]) {
+		return backedToken.UnpackECDSAInvalidSignatureError(raw[4:])
+	}
+	if bytes.Equal(raw[:4], backedToken.abi.Errors["ECDSAInvalidSignatureLength"].ID.Bytes()[:4]) {
+		return backedToken.UnpackECDSAInvalidSignatureLengthError(raw[4:])
+	}
+	if bytes.Equal(raw[:4], backedToken.abi.Errors["ECDSAInvalidSignatureS"].ID.Bytes()[:4]) {
+		return backedToken.UnpackECDSAInvalidSignatureSError(raw[4:])
+	}
+	if bytes.Equal(raw[:4], backedToken.abi.Errors["ERC20InsufficientAllowance"].ID.Bytes()[:4]) {
+		return backedToken.UnpackERC20InsufficientAllowanceError(raw[4:])
+	}
+	if bytes.Equal(raw[:4], backedToken.abi.Errors["ERC20InsufficientBalance"].ID.Bytes()[:4]) {
+		return backedToken.UnpackERC20InsufficientBalanceError(raw[4:])
+	}
+	if bytes.Equal(raw[:4], backedToken.abi.Errors["ERC20InvalidApprover"].ID.Bytes()[:4]) {
+		return backedToken.UnpackERC20InvalidApproverError(raw[4:])
+	}
+	if bytes.Equal(raw[:4], backedToken.abi.Errors["ERC20InvalidReceiver"].ID.Bytes()[:4]) {
+		return backedToken.UnpackERC20InvalidReceiverError(raw[4:])
+	}
+	if bytes.Equal(raw[:4], backedToken.abi.Errors["ERC20InvalidSender"].ID.Bytes()[:4]) {
+		return backedToken.UnpackERC20InvalidSenderError(raw[4:])
+	}
+	if bytes.Equal(raw[:4], backedToken.abi.Errors["ERC20InvalidSpender"].ID.Bytes()[:4]) {
+		return backedToken.UnpackERC20InvalidSpenderError(raw[4:])
+	}
+	if bytes.Equal(raw[:4], backedToken.abi.Errors["ERC2612ExpiredSignature"].ID.Bytes()[:4]) {
+		return backedToken.UnpackERC2612ExpiredSignatureError(raw[4:])
+	}
+	if bytes.Equal(raw[:4], backedToken.abi.Errors["ERC2612InvalidSigner"].ID.Bytes()[:4]) {
+		return backedToken.UnpackERC2612InvalidSignerError(raw[4:])
+	}
+	if bytes.Equal(raw[:4], backedToken.abi.Errors["InvalidAccountNonce"].ID.Bytes()[:4]) {
+		return backedToken.UnpackInvalidAccountNonceError(raw[4:])
+	}
+	if bytes.Equal(raw[:4], backedToken.abi.Errors["InvalidShortString"].ID.Bytes()[:4]) {
+		return backedToken.UnpackInvalidShortStringError(raw[4:])
+	}
+	if bytes.Equal(raw[:4], backedToken.abi.Errors["NotMinter"].ID.Bytes()[:4]) {
+		return backedToken.UnpackNotMinterError(raw[4:])
+	}
+	if bytes.Equal(raw[:4], backedToken.abi.Errors["StringTooLong"].ID.Bytes()[:4]) {
+		return backedToken.UnpackStringTooLongError(raw[4:])
+	}
+	return nil, errors.New("Unknown error")
+}
+
+// BackedTokenECDSAInvalidSignature represents a ECDSAInvalidSignature error raised by the BackedToken contract.
+type BackedTokenECDSAInvalidSignature struct {
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error ECDSAInvalidSignature()
+func BackedTokenECDSAInvalidSignatureErrorID() common.Hash {
+	return common.HexToHash("0xf645eedf0193584640b6b90cb9477e4c95b98636c148a891d4c0a146dc46e75a")
+}
+
+// UnpackECDSAInvalidSignatureError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error ECDSAInvalidSignature()
+func (backedToken *BackedToken) UnpackECDSAInvalidSignatureError(raw []byte) (*BackedTokenECDSAInvalidSignature, error) {
+	out := new(BackedTokenECDSAInvalidSignature)
+	if err := backedToken.abi.UnpackIntoInterface(out, "ECDSAInvalidSignature", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// BackedTokenECDSAInvalidSignatureLength represents a ECDSAInvalidSignatureLength error raised by the BackedToken contract.
+type BackedTokenECDSAInvalidSignatureLength struct {
+	Length *big.Int
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error ECDSAInvalidSignatureLength(uint256 length)
+func BackedTokenECDSAInvalidSignatureLengthErrorID() common.Hash {
+	return common.HexToHash("0xfce698f7e8e5342cd615f641317bc45fe7e1e4a8b0a14dd1383ff8dc9c41917f")
+}
+
+// UnpackECDSAInvalidSignatureLengthError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error ECDSAInvalidSignatureLength(uint256 length)
+func (backedToken *BackedToken) UnpackECDSAInvalidSignatureLengthError(raw []byte) (*BackedTokenECDSAInvalidSignatureLength, error) {
+	out := new(BackedTokenECDSAInvalidSignatureLength)
+	if err := backedToken.abi.UnpackIntoInterface(out, "ECDSAInvalidSignatureLength", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// BackedTokenECDSAInvalidSignatureS represents a ECDSAInvalidSignatureS error raised by the BackedToken contract.
+type BackedTokenECDSAInvalidSignatureS struct {
+	S [32]byte
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error ECDSAInvalidSignatureS(bytes32 s)
+func BackedTokenECDSAInvalidSignatureSErrorID() common.Hash {
+	return common.HexToHash("0xd78bce0cccb935155ed6428d1c13e50b7f3550fd2b66b9fe266006fea4a5e1eb")
+}
+
+// UnpackECDSAInvalidSignatureSError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error ECDSAInvalidSignatureS(bytes32 s)
+func (backedToken *BackedToken) UnpackECDSAInvalidSignatureSError(raw []byte) (*BackedTokenECDSAInvalidSignatureS, error) {
+	out := new(BackedTokenECDSAInvalidSignatureS)
+	if err := backedToken.abi.UnpackIntoInterface(out, "ECDSAInvalidSignatureS", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// BackedTokenERC20InsufficientAllowance represents a ERC20InsufficientAllowance error raised by the BackedToken contract.
+type BackedTokenERC20InsufficientAllowance struct {
+	Spender   common.Address
+	Allowance *big.Int
+	Needed    *big.Int
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error ERC20InsufficientAllowance(address spender, uint256 allowance, uint256 needed)
+func BackedTokenERC20InsufficientAllowanceErrorID() common.Hash {
+	return common.HexToHash("0xfb8f41b23e99d2101d86da76cdfa87dd51c82ed07d3cb62cbc473e469dbc75c3")
+}
+
+// UnpackERC20InsufficientAllowanceError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error ERC20InsufficientAllowance(address spender, uint256 allowance, uint256 needed)
+func (backedToken *BackedToken) UnpackERC20InsufficientAllowanceError(raw []byte) (*BackedTokenERC20InsufficientAllowance, error) {
+	out := new(BackedTokenERC20InsufficientAllowance)
+	if err := backedToken.abi.UnpackIntoInterface(out, "ERC20InsufficientAllowance", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// BackedTokenERC20InsufficientBalance represents a ERC20InsufficientBalance error raised by the BackedToken contract.
+type BackedTokenERC20InsufficientBalance struct {
+	Sender  common.Address
+	Balance *big.Int
+	Needed  *big.Int
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error ERC20InsufficientBalance(address sender, uint256 balance, uint256 needed)
+func BackedTokenERC20InsufficientBalanceErrorID() common.Hash {
+	return common.HexToHash("0xe450d38cd8d9f7d95077d567d60ed49c7254716e6ad08fc9872816c97e0ffec6")
+}
+
+// UnpackERC20InsufficientBalanceError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error ERC20InsufficientBalance(address sender, uint256 balance, uint256 needed)
+func (backedToken *BackedToken) UnpackERC20InsufficientBalanceError(raw []byte) (*BackedTokenERC20InsufficientBalance, error) {
+	out := new(BackedTokenERC20InsufficientBalance)
+	if err := backedToken.abi.UnpackIntoInterface(out, "ERC20InsufficientBalance", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// BackedTokenERC20InvalidApprover represents a ERC20InvalidApprover error raised by the BackedToken contract.
+type BackedTokenERC20InvalidApprover struct {
+	Approver common.Address
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error ERC20InvalidApprover(address approver)
+func BackedTokenERC20InvalidApproverErrorID() common.Hash {
+	return common.HexToHash("0xe602df05cc75712490294c6c104ab7c17f4030363910a7a2626411c6d3118847")
+}
+
+// UnpackERC20InvalidApproverError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error ERC20InvalidApprover(address approver)
+func (backedToken *BackedToken) UnpackERC20InvalidApproverError(raw []byte) (*BackedTokenERC20InvalidApprover, error) {
+	out := new(BackedTokenERC20InvalidApprover)
+	if err := backedToken.abi.UnpackIntoInterface(out, "ERC20InvalidApprover", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// BackedTokenERC20InvalidReceiver represents a ERC20InvalidReceiver error raised by the BackedToken contract.
+type BackedTokenERC20InvalidReceiver struct {
+	Receiver common.Address
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error ERC20InvalidReceiver(address receiver)
+func BackedTokenERC20InvalidReceiverErrorID() common.Hash {
+	return common.HexToHash("0xec442f055133b72f3b2f9f0bb351c406b178527de2040a7d1feb4e058771f613")
+}
+
+// UnpackERC20InvalidReceiverError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error ERC20InvalidReceiver(address receiver)
+func (backedToken *BackedToken) UnpackERC20InvalidReceiverError(raw []byte) (*BackedTokenERC20InvalidReceiver, error) {
+	out := new(BackedTokenERC20InvalidReceiver)
+	if err := backedToken.abi.UnpackIntoInterface(out, "ERC20InvalidReceiver", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// BackedTokenERC20InvalidSender represents a ERC20InvalidSender error raised by the BackedToken contract.
+type BackedTokenERC20InvalidSender struct {
+	Sender common.Address
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error ERC20InvalidSender(address sender)
+func BackedTokenERC20InvalidSenderErrorID() common.Hash {
+	return common.HexToHash("0x96c6fd1edd0cd6ef7ff0ecc0facdf53148dc0048b57fe58af65755250a7a96bd")
+}
+
+// UnpackERC20InvalidSenderError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error ERC20InvalidSender(address sender)
+func (backedToken *BackedToken) UnpackERC20InvalidSenderError(raw []byte) (*BackedTokenERC20InvalidSender, error) {
+	out := new(BackedTokenERC20InvalidSender)
+	if err := backedToken.abi.UnpackIntoInterface(out, "ERC20InvalidSender", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// BackedTokenERC20InvalidSpender represents a ERC20InvalidSpender error raised by the BackedToken contract.
+type BackedTokenERC20InvalidSpender struct {
+	Spender common.Address
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error ERC20InvalidSpender(address spender)
+func BackedTokenERC20InvalidSpenderErrorID() common.Hash {
+	return common.HexToHash("0x94280d62c347d8d9f4d59a76ea321452406db88df38e0c9da304f58b57b373a2")
+}
+
+// UnpackERC20InvalidSpenderError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error ERC20InvalidSpender(address spender)
+func (backedToken *BackedToken) UnpackERC20InvalidSpenderError(raw []byte) (*BackedTokenERC20InvalidSpender, error) {
+	out := new(BackedTokenERC20InvalidSpender)
+	if err := backedToken.abi.UnpackIntoInterface(out, "ERC20InvalidSpender", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// BackedTokenERC2612ExpiredSignature represents a ERC2612ExpiredSignature error raised by the BackedToken contract.
+type BackedTokenERC2612ExpiredSignature struct {
+	Deadline *big.Int
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error ERC2612ExpiredSignature(uint256 deadline)
+func BackedTokenERC2612ExpiredSignatureErrorID() common.Hash {
+	return common.HexToHash("0x627913023c184eaad13735d5a3d2657ae76ec9a872a70e0fc57522ef1a114d58")
+}
+
+// UnpackERC2612ExpiredSignatureError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error ERC2612ExpiredSignature(uint256 deadline)
+func (backedToken *BackedToken) UnpackERC2612ExpiredSignatureError(raw []byte) (*BackedTokenERC2612ExpiredSignature, error) {
+	out := new(BackedTokenERC2612ExpiredSignature)
+	if err := backedToken.abi.UnpackIntoInterface(out, "ERC2612ExpiredSignature", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// BackedTokenERC2612InvalidSigner represents a ERC2612InvalidSigner error raised by the BackedToken contract.
+type BackedTokenERC2612InvalidSigner struct {
+	Signer common.Address
+	Owner  common.Address
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error ERC2612InvalidSigner(address signer, address owner)
+func BackedTokenERC2612InvalidSignerErrorID() common.Hash {
+	return common.HexToHash("0x4b800e463b323b1d856edf9dec70329a639d13874a57f5c28219ff57128756db")
+}
+
+// UnpackERC2612InvalidSignerError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error ERC2612InvalidSigner(address signer, address owner)
+func (backedToken *BackedToken) UnpackERC2612InvalidSignerError(raw []byte) (*BackedTokenERC2612InvalidSigner, error) {
+	out := new(BackedTokenERC2612InvalidSigner)
+	if err := backedToken.abi.UnpackIntoInterface(out, "ERC2612InvalidSigner", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// BackedTokenInvalidAccountNonce represents a InvalidAccountNonce error raised by the BackedToken contract.
+type BackedTokenInvalidAccountNonce struct {
+	Account      common.Address
+	CurrentNonce *big.Int
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error InvalidAccountNonce(address account, uint256 currentNonce)
+func BackedTokenInvalidAccountNonceErrorID() common.Hash {
+	return common.HexToHash("0x752d88c0de02638abf10e8e31861e4c68dc1f3a1e7d840e580683f2c282bfc7a")
+}
+
+// UnpackInvalidAccountNonceError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error InvalidAccountNonce(address account, uint256 currentNonce)
+func (backedToken *BackedToken) UnpackInvalidAccountNonceError(raw []byte) (*BackedTokenInvalidAccountNonce, error) {
+	out := new(BackedTokenInvalidAccountNonce)
+	if err := backedToken.abi.UnpackIntoInterface(out, "InvalidAccountNonce", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// BackedTokenInvalidShortString represents a InvalidShortString error raised by the BackedToken contract.
+type BackedTokenInvalidShortString struct {
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error InvalidShortString()
+func BackedTokenInvalidShortStringErrorID() common.Hash {
+	return common.HexToHash("0xb3512b0c6163e5f0bafab72bb631b9d58cd7a731b082f910338aa21c83d5c274")
+}
+
+// UnpackInvalidShortStringError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error InvalidShortString()
+func (backedToken *BackedToken) UnpackInvalidShortStringError(raw []byte) (*BackedTokenInvalidShortString, error) {
+	out := new(BackedTokenInvalidShortString)
+	if err := backedToken.abi.UnpackIntoInterface(out, "InvalidShortString", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// BackedTokenNotMinter represents a NotMinter error raised by the BackedToken contract.
+type BackedTokenNotMinter struct {
+	Caller common.Address
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error NotMinter(address caller)
+func BackedTokenNotMinterErrorID() common.Hash {
+	return common.HexToHash("0x361c31f27e729a8322ec0a67a437cd1a685fbc0124c358ce2bac49ea8a779111")
+}
+
+// UnpackNotMinterError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error NotMinter(address caller)
+func (backedToken *BackedToken) UnpackNotMinterError(raw []byte) (*BackedTokenNotMinter, error) {
+	out := new(BackedTokenNotMinter)
+	if err := backedToken.abi.UnpackIntoInterface(out, "NotMinter", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// BackedTokenStringTooLong represents a StringTooLong error raised by the BackedToken contract.
+type BackedTokenStringTooLong struct {
+	Str string
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error StringTooLong(string str)
+func BackedTokenStringTooLongErrorID() common.Hash {
+	return common.HexToHash("0x305a27a93f8e33b7392df0a0f91d6fc63847395853c45991eec52dbf24d72381")
+}
+
+// UnpackStringTooLongError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error StringTooLong(string str)
+func (backedToken *BackedToken) UnpackStringTooLongError(raw []byte) (*BackedTokenStringTooLong, error) {
+	out := new(BackedTokenStringTooLong)
+	if err := backedToken.abi.UnpackIntoInterface(out, "StringTooLong", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // DollarTokenMetaData contains all meta data concerning the DollarToken contract.
 var DollarTokenMetaData = bind.MetaData{
 	ABI: "[{\"inputs\":[{\"internalType\":\"address\",\"name\":\"issuer\",\"type\":\"address\"}],\"stateMutability\":\"nonpayable\",\"type\":\"constructor\"},{\"inputs\":[],\"name\":\"DOMAIN_SEPARATOR\",\"outputs\":[{\"internalType\":\"bytes32\",\"name\":\"\",\"type\":\"bytes32\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"address\",\"name\":\"owner\",\"type\":\"address\"},{\"internalType\":\"address\",\"name\":\"spender\",\"type\":\"address\"}],\"name\":\"allowance\",\"outputs\":[{\"internalType\":\"uint256\",\"name\":\"\",\"type\":\"uint256\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"address\",\"name\":\"spender\",\"type\":\"address\"},{\"internalType\":\"uint256\",\"name\":\"value\",\"type\":\"uint256\"}],\"name\":\"approve\",\"outputs\":[{\"internalType\":\"bool\",\"name\":\"\",\"type\":\"bool\"}],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"address\",\"name\":\"authorizer\",\"type\":\"address\"},{\"internalType\":\"bytes32\",\"name\":\"nonce\",\"type\":\"bytes32\"}],\"name\":\"authorizationState\",\"outputs\":[{\"internalType\":\"bool\",\"name\":\"\",\"type\":\"bool\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"address\",\"name\":\"account\",\"type\":\"address\"}],\"name\":\"balanceOf\",\"outputs\":[{\"internalType\":\"uint256\",\"name\":\"\",\"type\":\"uint256\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"address\",\"name\":\"account\",\"type\":\"address\"}],\"name\":\"blacklist\",\"outputs\":[],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"address\",\"name\":\"authorizer\",\"type\":\"address\"},{\"internalType\":\"bytes32\",\"name\":\"nonce\",\"type\":\"bytes32\"},{\"internalType\":\"uint8\",\"name\":\"v\",\"type\":\"uint8\"},{\"internalType\":\"bytes32\",\"name\":\"r\",\"type\":\"bytes32\"},{\"internalType\":\"bytes32\",\"name\":\"s\",\"type\":\"bytes32\"}],\"name\":\"cancelAuthorization\",\"outputs\":[],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"decimals\",\"outputs\":[{\"internalType\":\"uint8\",\"name\":\"\",\"type\":\"uint8\"}],\"stateMutability\":\"pure\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"eip712Domain\",\"outputs\":[{\"internalType\":\"bytes1\",\"name\":\"fields\",\"type\":\"bytes1\"},{\"internalType\":\"string\",\"name\":\"name\",\"type\":\"string\"},{\"internalType\":\"string\",\"name\":\"version\",\"type\":\"string\"},{\"internalType\":\"uint256\",\"name\":\"chainId\",\"type\":\"uint256\"},{\"internalType\":\"address\",\"name\":\"verifyingContract\",\"type\":\"address\"},{\"internalType\":\"bytes32\",\"name\":\"salt\",\"type\":\"bytes32\"},{\"internalType\":\"uint256[]\",\"name\":\"extensions\",\"type\":\"uint256[]\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"address\",\"name\":\"account\",\"type\":\"address\"}],\"name\":\"isBlacklisted\",\"outputs\":[{\"internalType\":\"bool\",\"name\":\"\",\"type\":\"bool\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"address\",\"name\":\"to\",\"type\":\"address\"},{\"internalType\":\"uint256\",\"name\":\"amount\",\"type\":\"uint256\"}],\"name\":\"mint\",\"outputs\":[],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"name\",\"outputs\":[{\"internalType\":\"string\",\"name\":\"\",\"type\":\"string\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"address\",\"name\":\"owner\",\"type\":\"address\"}],\"name\":\"nonces\",\"outputs\":[{\"internalType\":\"uint256\",\"name\":\"\",\"type\":\"uint256\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"owner\",\"outputs\":[{\"internalType\":\"address\",\"name\":\"\",\"type\":\"address\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"pause\",\"outputs\":[],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"paused\",\"outputs\":[{\"internalType\":\"bool\",\"name\":\"\",\"type\":\"bool\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"address\",\"name\":\"owner\",\"type\":\"address\"},{\"internalType\":\"address\",\"name\":\"spender\",\"type\":\"address\"},{\"internalType\":\"uint256\",\"name\":\"value\",\"type\":\"uint256\"},{\"internalType\":\"uint256\",\"name\":\"deadline\",\"type\":\"uint256\"},{\"internalType\":\"uint8\",\"name\":\"v\",\"type\":\"uint8\"},{\"internalType\":\"bytes32\",\"name\":\"r\",\"type\":\"bytes32\"},{\"internalType\":\"bytes32\",\"name\":\"s\",\"type\":\"bytes32\"}],\"name\":\"permit\",\"outputs\":[],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"address\",\"name\":\"from\",\"type\":\"address\"},{\"internalType\":\"address\",\"name\":\"to\",\"type\":\"address\"},{\"internalType\":\"uint256\",\"name\":\"value\",\"type\":\"uint256\"},{\"internalType\":\"uint256\",\"name\":\"validAfter\",\"type\":\"uint256\"},{\"internalType\":\"uint256\",\"name\":\"validBefore\",\"type\":\"uint256\"},{\"internalType\":\"bytes32\",\"name\":\"nonce\",\"type\":\"bytes32\"},{\"internalType\":\"uint8\",\"name\":\"v\",\"type\":\"uint8\"},{\"internalType\":\"bytes32\",\"name\":\"r\",\"type\":\"bytes32\"},{\"internalType\":\"bytes32\",\"name\":\"s\",\"type\":\"bytes32\"}],\"name\":\"receiveWithAuthorization\",\"outputs\":[],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"renounceOwnership\",\"outputs\":[],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"symbol\",\"outputs\":[{\"internalType\":\"string\",\"name\":\"\",\"type\":\"string\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"totalSupply\",\"outputs\":[{\"internalType\":\"uint256\",\"name\":\"\",\"type\":\"uint256\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"address\",\"name\":\"to\",\"type\":\"address\"},{\"internalType\":\"uint256\",\"name\":\"value\",\"type\":\"uint256\"}],\"name\":\"transfer\",\"outputs\":[{\"internalType\":\"bool\",\"name\":\"\",\"type\":\"bool\"}],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"address\",\"name\":\"from\",\"type\":\"address\"},{\"internalType\":\"address\",\"name\":\"to\",\"type\":\"address\"},{\"internalType\":\"uint256\",\"name\":\"value\",\"type\":\"uint256\"}],\"name\":\"transferFrom\",\"outputs\":[{\"internalType\":\"bool\",\"name\":\"\",\"type\":\"bool\"}],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"address\",\"name\":\"newOwner\",\"type\":\"address\"}],\"name\":\"transferOwnership\",\"outputs\":[],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"address\",\"name\":\"from\",\"type\":\"address\"},{\"internalType\":\"address\",\"name\":\"to\",\"type\":\"address\"},{\"internalType\":\"uint256\",\"name\":\"value\",\"type\":\"uint256\"},{\"internalType\":\"uint256\",\"name\":\"validAfter\",\"type\":\"uint256\"},{\"internalType\":\"uint256\",\"name\":\"validBefore\",\"type\":\"uint256\"},{\"internalType\":\"bytes32\",\"name\":\"nonce\",\"type\":\"bytes32\"},{\"internalType\":\"uint8\",\"name\":\"v\",\"type\":\"uint8\"},{\"internalType\":\"bytes32\",\"name\":\"r\",\"type\":\"bytes32\"},{\"internalType\":\"bytes32\",\"name\":\"s\",\"type\":\"bytes32\"}],\"name\":\"transferWithAuthorization\",\"outputs\":[],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"address\",\"name\":\"account\",\"type\":\"address\"}],\"name\":\"unBlacklist\",\"outputs\":[],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"unpause\",\"outputs\":[],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"anonymous\":false,\"inputs\":[{\"indexed\":true,\"internalType\":\"address\",\"name\":\"owner\",\"type\":\"address\"},{\"indexed\":true,\"internalType\":\"address\",\"name\":\"spender\",\"type\":\"address\"},{\"indexed\":false,\"internalType\":\"uint256\",\"name\":\"value\",\"type\":\"uint256\"}],\"name\":\"Approval\",\"type\":\"event\"},{\"anonymous\":false,\"inputs\":[{\"indexed\":true,\"internalType\":\"address\",\"name\":\"authorizer\",\"type\":\"address\"},{\"indexed\":true,\"internalType\":\"bytes32\",\"name\":\"nonce\",\"type\":\"bytes32\"}],\"name\":\"AuthorizationCanceled\",\"type\":\"event\"},{\"anonymous\":false,\"inputs\":[{\"indexed\":true,\"internalType\":\"address\",\"name\":\"authorizer\",\"type\":\"address\"},{\"indexed\":true,\"internalType\":\"bytes32\",\"name\":\"nonce\",\"type\":\"bytes32\"}],\"name\":\"AuthorizationUsed\",\"type\":\"event\"},{\"anonymous\":false,\"inputs\":[{\"indexed\":true,\"internalType\":\"address\",\"name\":\"account\",\"type\":\"address\"}],\"name\":\"Blacklisted\",\"type\":\"event\"},{\"anonymous\":false,\"inputs\":[],\"name\":\"EIP712DomainChanged\",\"type\":\"event\"},{\"anonymous\":false,\"inputs\":[{\"indexed\":true,\"internalType\":\"address\",\"name\":\"previousOwner\",\"type\":\"address\"},{\"indexed\":true,\"internalType\":\"address\",\"name\":\"newOwner\",\"type\":\"address\"}],\"name\":\"OwnershipTransferred\",\"type\":\"event\"},{\"anonymous\":false,\"inputs\":[{\"indexed\":false,\"internalType\":\"address\",\"name\":\"account\",\"type\":\"address\"}],\"name\":\"Paused\",\"type\":\"event\"},{\"anonymous\":false,\"inputs\":[{\"indexed\":true,\"internalType\":\"address\",\"name\":\"from\",\"type\":\"address\"},{\"indexed\":true,\"internalType\":\"address\",\"name\":\"to\",\"type\":\"address\"},{\"indexed\":false,\"internalType\":\"uint256\",\"name\":\"value\",\"type\":\"uint256\"}],\"name\":\"Transfer\",\"type\":\"event\"},{\"anonymous\":false,\"inputs\":[{\"indexed\":true,\"internalType\":\"address\",\"name\":\"account\",\"type\":\"address\"}],\"name\":\"UnBlacklisted\",\"type\":\"event\"},{\"anonymous\":false,\"inputs\":[{\"indexed\":false,\"internalType\":\"address\",\"name\":\"account\",\"type\":\"address\"}],\"name\":\"Unpaused\",\"type\":\"event\"},{\"inputs\":[{\"internalType\":\"address\",\"name\":\"account\",\"type\":\"address\"}],\"name\":\"AccountBlacklisted\",\"type\":\"error\"},{\"inputs\":[],\"name\":\"ECDSAInvalidSignature\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"uint256\",\"name\":\"length\",\"type\":\"uint256\"}],\"name\":\"ECDSAInvalidSignatureLength\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"bytes32\",\"name\":\"s\",\"type\":\"bytes32\"}],\"name\":\"ECDSAInvalidSignatureS\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"address\",\"name\":\"spender\",\"type\":\"address\"},{\"internalType\":\"uint256\",\"name\":\"allowance\",\"type\":\"uint256\"},{\"internalType\":\"uint256\",\"name\":\"needed\",\"type\":\"uint256\"}],\"name\":\"ERC20InsufficientAllowance\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"address\",\"name\":\"sender\",\"type\":\"address\"},{\"internalType\":\"uint256\",\"name\":\"balance\",\"type\":\"uint256\"},{\"internalType\":\"uint256\",\"name\":\"needed\",\"type\":\"uint256\"}],\"name\":\"ERC20InsufficientBalance\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"address\",\"name\":\"approver\",\"type\":\"address\"}],\"name\":\"ERC20InvalidApprover\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"address\",\"name\":\"receiver\",\"type\":\"address\"}],\"name\":\"ERC20InvalidReceiver\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"address\",\"name\":\"sender\",\"type\":\"address\"}],\"name\":\"ERC20InvalidSender\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"address\",\"name\":\"spender\",\"type\":\"address\"}],\"name\":\"ERC20InvalidSpender\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"uint256\",\"name\":\"deadline\",\"type\":\"uint256\"}],\"name\":\"ERC2612ExpiredSignature\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"address\",\"name\":\"signer\",\"type\":\"address\"},{\"internalType\":\"address\",\"name\":\"owner\",\"type\":\"address\"}],\"name\":\"ERC2612InvalidSigner\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"uint256\",\"name\":\"validAfter\",\"type\":\"uint256\"},{\"internalType\":\"uint256\",\"name\":\"validBefore\",\"type\":\"uint256\"}],\"name\":\"ERC3009InvalidAuthorizationTime\",\"type\":\"error\"},{\"inputs\":[],\"name\":\"ERC3009InvalidSignature\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"address\",\"name\":\"authorizer\",\"type\":\"address\"},{\"internalType\":\"bytes32\",\"name\":\"nonce\",\"type\":\"bytes32\"}],\"name\":\"ERC3009UsedAuthorization\",\"type\":\"error\"},{\"inputs\":[],\"name\":\"EnforcedPause\",\"type\":\"error\"},{\"inputs\":[],\"name\":\"ExpectedPause\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"address\",\"name\":\"account\",\"type\":\"address\"},{\"internalType\":\"uint256\",\"name\":\"currentNonce\",\"type\":\"uint256\"}],\"name\":\"InvalidAccountNonce\",\"type\":\"error\"},{\"inputs\":[],\"name\":\"InvalidShortString\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"address\",\"name\":\"owner\",\"type\":\"address\"}],\"name\":\"OwnableInvalidOwner\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"address\",\"name\":\"account\",\"type\":\"address\"}],\"name\":\"OwnableUnauthorizedAccount\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"uint8\",\"name\":\"bits\",\"type\":\"uint8\"},{\"internalType\":\"uint256\",\"name\":\"value\",\"type\":\"uint256\"}],\"name\":\"SafeCastOverflowedUintDowncast\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"string\",\"name\":\"str\",\"type\":\"string\"}],\"name\":\"StringTooLong\",\"type\":\"error\"},{\"inputs\":[],\"name\":\"SupplyTooLarge\",\"type\":\"error\"}]",
@@ -1987,6 +3215,6955 @@ func DollarTokenSupplyTooLargeErrorID() common.Hash {
 func (dollarToken *DollarToken) UnpackSupplyTooLargeError(raw []byte) (*DollarTokenSupplyTooLarge, error) {
 	out := new(DollarTokenSupplyTooLarge)
 	if err := dollarToken.abi.UnpackIntoInterface(out, "SupplyTooLarge", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// MinterMetaData contains all meta data concerning the Minter contract.
+var MinterMetaData = bind.MetaData{
+	ABI: "[{\"inputs\":[{\"components\":[{\"internalType\":\"uint256\",\"name\":\"remoteChainId\",\"type\":\"uint256\"},{\"internalType\":\"address\",\"name\":\"remote\",\"type\":\"address\"},{\"internalType\":\"address\",\"name\":\"remoteToken\",\"type\":\"address\"},{\"internalType\":\"uint32[3]\",\"name\":\"depths\",\"type\":\"uint32[3]\"},{\"internalType\":\"uint32\",\"name\":\"checkpointSize\",\"type\":\"uint32\"},{\"internalType\":\"address[]\",\"name\":\"signers\",\"type\":\"address[]\"},{\"internalType\":\"uint8\",\"name\":\"threshold\",\"type\":\"uint8\"},{\"internalType\":\"uint64\",\"name\":\"dailyCap\",\"type\":\"uint64\"},{\"internalType\":\"uint64\",\"name\":\"burstCap\",\"type\":\"uint64\"},{\"internalType\":\"address\",\"name\":\"admin\",\"type\":\"address\"},{\"internalType\":\"address[]\",\"name\":\"monitors\",\"type\":\"address[]\"},{\"internalType\":\"uint32\",\"name\":\"timelock\",\"type\":\"uint32\"}],\"internalType\":\"structConfig\",\"name\":\"config\",\"type\":\"tuple\"}],\"stateMutability\":\"nonpayable\",\"type\":\"constructor\"},{\"inputs\":[],\"name\":\"admin\",\"outputs\":[{\"internalType\":\"address\",\"name\":\"\",\"type\":\"address\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"allowance\",\"outputs\":[{\"components\":[{\"internalType\":\"uint64\",\"name\":\"dailyCap\",\"type\":\"uint64\"},{\"internalType\":\"uint64\",\"name\":\"burstCap\",\"type\":\"uint64\"},{\"internalType\":\"uint64\",\"name\":\"dailyLeft\",\"type\":\"uint64\"},{\"internalType\":\"uint64\",\"name\":\"burstLeft\",\"type\":\"uint64\"},{\"internalType\":\"uint64[3]\",\"name\":\"room\",\"type\":\"uint64[3]\"}],\"internalType\":\"structIInbox.Allowance\",\"name\":\"left\",\"type\":\"tuple\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"address\",\"name\":\"owner\",\"type\":\"address\"},{\"internalType\":\"bytes32\",\"name\":\"ref\",\"type\":\"bytes32\"}],\"name\":\"authorizationUsed\",\"outputs\":[{\"internalType\":\"bool\",\"name\":\"\",\"type\":\"bool\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[{\"components\":[{\"internalType\":\"uint256\",\"name\":\"chainId\",\"type\":\"uint256\"},{\"internalType\":\"address\",\"name\":\"recipient\",\"type\":\"address\"},{\"internalType\":\"uint256\",\"name\":\"amount\",\"type\":\"uint256\"},{\"internalType\":\"bytes32\",\"name\":\"ref\",\"type\":\"bytes32\"}],\"internalType\":\"structIMinter.Burn\",\"name\":\"order\",\"type\":\"tuple\"}],\"name\":\"burn\",\"outputs\":[],\"stateMutability\":\"payable\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"address\",\"name\":\"owner\",\"type\":\"address\"},{\"components\":[{\"internalType\":\"uint256\",\"name\":\"chainId\",\"type\":\"uint256\"},{\"internalType\":\"address\",\"name\":\"recipient\",\"type\":\"address\"},{\"internalType\":\"uint256\",\"name\":\"amount\",\"type\":\"uint256\"},{\"internalType\":\"bytes32\",\"name\":\"ref\",\"type\":\"bytes32\"}],\"internalType\":\"structIMinter.Burn\",\"name\":\"order\",\"type\":\"tuple\"},{\"internalType\":\"uint256\",\"name\":\"validBefore\",\"type\":\"uint256\"}],\"name\":\"burnDigest\",\"outputs\":[{\"internalType\":\"bytes32\",\"name\":\"\",\"type\":\"bytes32\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"address\",\"name\":\"owner\",\"type\":\"address\"},{\"components\":[{\"internalType\":\"uint256\",\"name\":\"chainId\",\"type\":\"uint256\"},{\"internalType\":\"address\",\"name\":\"recipient\",\"type\":\"address\"},{\"internalType\":\"uint256\",\"name\":\"amount\",\"type\":\"uint256\"},{\"internalType\":\"bytes32\",\"name\":\"ref\",\"type\":\"bytes32\"}],\"internalType\":\"structIMinter.Burn\",\"name\":\"order\",\"type\":\"tuple\"},{\"internalType\":\"uint256\",\"name\":\"validBefore\",\"type\":\"uint256\"},{\"internalType\":\"bytes\",\"name\":\"signature\",\"type\":\"bytes\"}],\"name\":\"burnFor\",\"outputs\":[],\"stateMutability\":\"payable\",\"type\":\"function\"},{\"inputs\":[{\"components\":[{\"internalType\":\"uint256\",\"name\":\"chainId\",\"type\":\"uint256\"},{\"internalType\":\"address\",\"name\":\"recipient\",\"type\":\"address\"},{\"internalType\":\"uint256\",\"name\":\"amount\",\"type\":\"uint256\"},{\"internalType\":\"bytes32\",\"name\":\"ref\",\"type\":\"bytes32\"}],\"internalType\":\"structIMinter.Burn[]\",\"name\":\"orders\",\"type\":\"tuple[]\"}],\"name\":\"burnMany\",\"outputs\":[],\"stateMutability\":\"payable\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"bytes32\",\"name\":\"id\",\"type\":\"bytes32\"}],\"name\":\"cancel\",\"outputs\":[],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[{\"components\":[{\"internalType\":\"uint64\",\"name\":\"count\",\"type\":\"uint64\"},{\"internalType\":\"bytes32\",\"name\":\"hash\",\"type\":\"bytes32\"}],\"internalType\":\"structPosition[3]\",\"name\":\"checkpoint\",\"type\":\"tuple[3]\"}],\"name\":\"checkpointDigest\",\"outputs\":[{\"internalType\":\"bytes32\",\"name\":\"\",\"type\":\"bytes32\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"checkpointSize\",\"outputs\":[{\"internalType\":\"uint32\",\"name\":\"\",\"type\":\"uint32\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"cursors\",\"outputs\":[{\"components\":[{\"internalType\":\"uint64\",\"name\":\"count\",\"type\":\"uint64\"},{\"internalType\":\"uint64\",\"name\":\"due\",\"type\":\"uint64\"},{\"internalType\":\"uint128\",\"name\":\"value\",\"type\":\"uint128\"},{\"internalType\":\"bytes32\",\"name\":\"hash\",\"type\":\"bytes32\"}],\"internalType\":\"structIInbox.Cursor[3]\",\"name\":\"\",\"type\":\"tuple[3]\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[{\"components\":[{\"components\":[{\"internalType\":\"uint64\",\"name\":\"count\",\"type\":\"uint64\"},{\"internalType\":\"bytes32\",\"name\":\"hash\",\"type\":\"bytes32\"}],\"internalType\":\"structPosition[3]\",\"name\":\"checkpoint\",\"type\":\"tuple[3]\"},{\"internalType\":\"bytes\",\"name\":\"signatures\",\"type\":\"bytes\"}],\"internalType\":\"structIInbox.Attestation[]\",\"name\":\"attestations\",\"type\":\"tuple[]\"},{\"components\":[{\"internalType\":\"uint8\",\"name\":\"attestation\",\"type\":\"uint8\"},{\"internalType\":\"bytes\",\"name\":\"entries\",\"type\":\"bytes\"}],\"internalType\":\"structIInbox.Run[3]\",\"name\":\"runs\",\"type\":\"tuple[3]\"}],\"name\":\"deliver\",\"outputs\":[],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"depths\",\"outputs\":[{\"internalType\":\"uint32[3]\",\"name\":\"\",\"type\":\"uint32[3]\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"eip712Domain\",\"outputs\":[{\"internalType\":\"bytes1\",\"name\":\"fields\",\"type\":\"bytes1\"},{\"internalType\":\"string\",\"name\":\"name\",\"type\":\"string\"},{\"internalType\":\"string\",\"name\":\"version\",\"type\":\"string\"},{\"internalType\":\"uint256\",\"name\":\"chainId\",\"type\":\"uint256\"},{\"internalType\":\"address\",\"name\":\"verifyingContract\",\"type\":\"address\"},{\"internalType\":\"bytes32\",\"name\":\"salt\",\"type\":\"bytes32\"},{\"internalType\":\"uint256[]\",\"name\":\"extensions\",\"type\":\"uint256[]\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"epoch\",\"outputs\":[{\"internalType\":\"uint64\",\"name\":\"\",\"type\":\"uint64\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"fee\",\"outputs\":[{\"internalType\":\"uint128\",\"name\":\"\",\"type\":\"uint128\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"uint8\",\"name\":\"lane\",\"type\":\"uint8\"},{\"internalType\":\"uint64\",\"name\":\"number\",\"type\":\"uint64\"}],\"name\":\"isConsumed\",\"outputs\":[{\"internalType\":\"bool\",\"name\":\"\",\"type\":\"bool\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"address\",\"name\":\"\",\"type\":\"address\"}],\"name\":\"isMonitor\",\"outputs\":[{\"internalType\":\"bool\",\"name\":\"\",\"type\":\"bool\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"uint8\",\"name\":\"lane\",\"type\":\"uint8\"},{\"internalType\":\"uint64\",\"name\":\"number\",\"type\":\"uint64\"}],\"name\":\"isVoid\",\"outputs\":[{\"internalType\":\"bool\",\"name\":\"\",\"type\":\"bool\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"uint64\",\"name\":\"dailyCap\",\"type\":\"uint64\"},{\"internalType\":\"uint64\",\"name\":\"burstCap\",\"type\":\"uint64\"}],\"name\":\"lowerCaps\",\"outputs\":[],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"minimum\",\"outputs\":[{\"internalType\":\"uint48\",\"name\":\"\",\"type\":\"uint48\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"outbox\",\"outputs\":[{\"components\":[{\"internalType\":\"uint64\",\"name\":\"count\",\"type\":\"uint64\"},{\"internalType\":\"uint128\",\"name\":\"value\",\"type\":\"uint128\"},{\"internalType\":\"bytes32\",\"name\":\"hash\",\"type\":\"bytes32\"}],\"internalType\":\"structTally[3]\",\"name\":\"\",\"type\":\"tuple[3]\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"pause\",\"outputs\":[],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"paused\",\"outputs\":[{\"internalType\":\"bool\",\"name\":\"\",\"type\":\"bool\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"bytes32\",\"name\":\"id\",\"type\":\"bytes32\"}],\"name\":\"readyAt\",\"outputs\":[{\"internalType\":\"uint256\",\"name\":\"\",\"type\":\"uint256\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"address\",\"name\":\"recipient\",\"type\":\"address\"}],\"name\":\"refused\",\"outputs\":[{\"internalType\":\"bool\",\"name\":\"\",\"type\":\"bool\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"remote\",\"outputs\":[{\"internalType\":\"address\",\"name\":\"\",\"type\":\"address\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"remoteChainId\",\"outputs\":[{\"internalType\":\"uint256\",\"name\":\"\",\"type\":\"uint256\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"remoteToken\",\"outputs\":[{\"internalType\":\"address\",\"name\":\"\",\"type\":\"address\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[{\"components\":[{\"internalType\":\"uint64\",\"name\":\"epoch\",\"type\":\"uint64\"},{\"internalType\":\"bytes32[3]\",\"name\":\"found\",\"type\":\"bytes32[3]\"},{\"components\":[{\"internalType\":\"uint64\",\"name\":\"count\",\"type\":\"uint64\"},{\"internalType\":\"uint128\",\"name\":\"value\",\"type\":\"uint128\"},{\"internalType\":\"bytes32\",\"name\":\"hash\",\"type\":\"bytes32\"}],\"internalType\":\"structTally[3]\",\"name\":\"cursors\",\"type\":\"tuple[3]\"},{\"components\":[{\"internalType\":\"uint8\",\"name\":\"lane\",\"type\":\"uint8\"},{\"internalType\":\"uint64\",\"name\":\"index\",\"type\":\"uint64\"},{\"internalType\":\"uint256\",\"name\":\"bits\",\"type\":\"uint256\"}],\"internalType\":\"structIInbox.VoidWord[]\",\"name\":\"voids\",\"type\":\"tuple[]\"}],\"internalType\":\"structIInbox.Repair\",\"name\":\"plan\",\"type\":\"tuple\"}],\"name\":\"repair\",\"outputs\":[],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"resume\",\"outputs\":[],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"bytes\",\"name\":\"call\",\"type\":\"bytes\"}],\"name\":\"schedule\",\"outputs\":[{\"internalType\":\"bytes32\",\"name\":\"id\",\"type\":\"bytes32\"}],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"address\",\"name\":\"newAdmin\",\"type\":\"address\"}],\"name\":\"setAdmin\",\"outputs\":[],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"uint64\",\"name\":\"dailyCap\",\"type\":\"uint64\"},{\"internalType\":\"uint64\",\"name\":\"burstCap\",\"type\":\"uint64\"}],\"name\":\"setCaps\",\"outputs\":[],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"address\",\"name\":\"monitor\",\"type\":\"address\"},{\"internalType\":\"bool\",\"name\":\"allowed\",\"type\":\"bool\"}],\"name\":\"setMonitor\",\"outputs\":[],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"address\",\"name\":\"recipient\",\"type\":\"address\"},{\"internalType\":\"bool\",\"name\":\"isRefused\",\"type\":\"bool\"}],\"name\":\"setRefused\",\"outputs\":[],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"address[]\",\"name\":\"newSigners\",\"type\":\"address[]\"},{\"internalType\":\"uint8\",\"name\":\"newThreshold\",\"type\":\"uint8\"}],\"name\":\"setSigners\",\"outputs\":[],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"uint48\",\"name\":\"newMinimum\",\"type\":\"uint48\"},{\"internalType\":\"uint128\",\"name\":\"newFee\",\"type\":\"uint128\"}],\"name\":\"setTerms\",\"outputs\":[],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"signers\",\"outputs\":[{\"internalType\":\"address[]\",\"name\":\"\",\"type\":\"address[]\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"status\",\"outputs\":[{\"components\":[{\"internalType\":\"bool\",\"name\":\"paused\",\"type\":\"bool\"},{\"internalType\":\"uint64\",\"name\":\"epoch\",\"type\":\"uint64\"},{\"internalType\":\"uint8\",\"name\":\"threshold\",\"type\":\"uint8\"},{\"internalType\":\"address[]\",\"name\":\"signers\",\"type\":\"address[]\"},{\"components\":[{\"internalType\":\"uint64\",\"name\":\"count\",\"type\":\"uint64\"},{\"internalType\":\"uint128\",\"name\":\"value\",\"type\":\"uint128\"},{\"internalType\":\"bytes32\",\"name\":\"hash\",\"type\":\"bytes32\"}],\"internalType\":\"structTally[3]\",\"name\":\"outbox\",\"type\":\"tuple[3]\"},{\"components\":[{\"internalType\":\"uint64\",\"name\":\"count\",\"type\":\"uint64\"},{\"internalType\":\"uint64\",\"name\":\"due\",\"type\":\"uint64\"},{\"internalType\":\"uint128\",\"name\":\"value\",\"type\":\"uint128\"},{\"internalType\":\"bytes32\",\"name\":\"hash\",\"type\":\"bytes32\"}],\"internalType\":\"structIInbox.Cursor[3]\",\"name\":\"cursors\",\"type\":\"tuple[3]\"},{\"components\":[{\"internalType\":\"uint64\",\"name\":\"dailyCap\",\"type\":\"uint64\"},{\"internalType\":\"uint64\",\"name\":\"burstCap\",\"type\":\"uint64\"},{\"internalType\":\"uint64\",\"name\":\"dailyLeft\",\"type\":\"uint64\"},{\"internalType\":\"uint64\",\"name\":\"burstLeft\",\"type\":\"uint64\"},{\"internalType\":\"uint64[3]\",\"name\":\"room\",\"type\":\"uint64[3]\"}],\"internalType\":\"structIInbox.Allowance\",\"name\":\"allowance\",\"type\":\"tuple\"}],\"internalType\":\"structEndpoint.Status\",\"name\":\"\",\"type\":\"tuple\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"sweepFees\",\"outputs\":[],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"threshold\",\"outputs\":[{\"internalType\":\"uint8\",\"name\":\"\",\"type\":\"uint8\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"timelock\",\"outputs\":[{\"internalType\":\"uint32\",\"name\":\"\",\"type\":\"uint32\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"token\",\"outputs\":[{\"internalType\":\"address\",\"name\":\"\",\"type\":\"address\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"anonymous\":false,\"inputs\":[{\"indexed\":true,\"internalType\":\"address\",\"name\":\"admin\",\"type\":\"address\"}],\"name\":\"AdminSet\",\"type\":\"event\"},{\"anonymous\":false,\"inputs\":[{\"indexed\":true,\"internalType\":\"bytes32\",\"name\":\"id\",\"type\":\"bytes32\"}],\"name\":\"Cancelled\",\"type\":\"event\"},{\"anonymous\":false,\"inputs\":[{\"indexed\":false,\"internalType\":\"uint64\",\"name\":\"dailyCap\",\"type\":\"uint64\"},{\"indexed\":false,\"internalType\":\"uint64\",\"name\":\"burstCap\",\"type\":\"uint64\"}],\"name\":\"CapsSet\",\"type\":\"event\"},{\"anonymous\":false,\"inputs\":[{\"indexed\":true,\"internalType\":\"uint8\",\"name\":\"lane\",\"type\":\"uint8\"},{\"indexed\":false,\"internalType\":\"uint64\",\"name\":\"count\",\"type\":\"uint64\"},{\"indexed\":false,\"internalType\":\"bytes32\",\"name\":\"hash\",\"type\":\"bytes32\"},{\"indexed\":false,\"internalType\":\"bytes\",\"name\":\"entries\",\"type\":\"bytes\"}],\"name\":\"Delivered\",\"type\":\"event\"},{\"anonymous\":false,\"inputs\":[],\"name\":\"EIP712DomainChanged\",\"type\":\"event\"},{\"anonymous\":false,\"inputs\":[{\"indexed\":true,\"internalType\":\"bytes32\",\"name\":\"id\",\"type\":\"bytes32\"}],\"name\":\"Executed\",\"type\":\"event\"},{\"anonymous\":false,\"inputs\":[{\"indexed\":true,\"internalType\":\"address\",\"name\":\"monitor\",\"type\":\"address\"},{\"indexed\":false,\"internalType\":\"bool\",\"name\":\"allowed\",\"type\":\"bool\"}],\"name\":\"MonitorSet\",\"type\":\"event\"},{\"anonymous\":false,\"inputs\":[{\"indexed\":true,\"internalType\":\"address\",\"name\":\"by\",\"type\":\"address\"}],\"name\":\"Paused\",\"type\":\"event\"},{\"anonymous\":false,\"inputs\":[{\"indexed\":true,\"internalType\":\"uint8\",\"name\":\"lane\",\"type\":\"uint8\"},{\"indexed\":true,\"internalType\":\"address\",\"name\":\"sender\",\"type\":\"address\"},{\"indexed\":false,\"internalType\":\"uint64\",\"name\":\"number\",\"type\":\"uint64\"},{\"indexed\":false,\"internalType\":\"uint8\",\"name\":\"kind\",\"type\":\"uint8\"},{\"indexed\":false,\"internalType\":\"address\",\"name\":\"recipient\",\"type\":\"address\"},{\"indexed\":false,\"internalType\":\"uint48\",\"name\":\"amount\",\"type\":\"uint48\"},{\"indexed\":false,\"internalType\":\"uint40\",\"name\":\"detail\",\"type\":\"uint40\"},{\"indexed\":false,\"internalType\":\"bytes32\",\"name\":\"hash\",\"type\":\"bytes32\"},{\"indexed\":false,\"internalType\":\"bytes32\",\"name\":\"ref\",\"type\":\"bytes32\"}],\"name\":\"Queued\",\"type\":\"event\"},{\"anonymous\":false,\"inputs\":[{\"indexed\":true,\"internalType\":\"address\",\"name\":\"recipient\",\"type\":\"address\"},{\"indexed\":false,\"internalType\":\"bool\",\"name\":\"refused\",\"type\":\"bool\"}],\"name\":\"RefusalSet\",\"type\":\"event\"},{\"anonymous\":false,\"inputs\":[{\"indexed\":true,\"internalType\":\"uint64\",\"name\":\"epoch\",\"type\":\"uint64\"},{\"components\":[{\"internalType\":\"uint64\",\"name\":\"epoch\",\"type\":\"uint64\"},{\"internalType\":\"bytes32[3]\",\"name\":\"found\",\"type\":\"bytes32[3]\"},{\"components\":[{\"internalType\":\"uint64\",\"name\":\"count\",\"type\":\"uint64\"},{\"internalType\":\"uint128\",\"name\":\"value\",\"type\":\"uint128\"},{\"internalType\":\"bytes32\",\"name\":\"hash\",\"type\":\"bytes32\"}],\"internalType\":\"structTally[3]\",\"name\":\"cursors\",\"type\":\"tuple[3]\"},{\"components\":[{\"internalType\":\"uint8\",\"name\":\"lane\",\"type\":\"uint8\"},{\"internalType\":\"uint64\",\"name\":\"index\",\"type\":\"uint64\"},{\"internalType\":\"uint256\",\"name\":\"bits\",\"type\":\"uint256\"}],\"internalType\":\"structIInbox.VoidWord[]\",\"name\":\"voids\",\"type\":\"tuple[]\"}],\"indexed\":false,\"internalType\":\"structIInbox.Repair\",\"name\":\"plan\",\"type\":\"tuple\"}],\"name\":\"Repaired\",\"type\":\"event\"},{\"anonymous\":false,\"inputs\":[],\"name\":\"Resumed\",\"type\":\"event\"},{\"anonymous\":false,\"inputs\":[{\"indexed\":true,\"internalType\":\"bytes32\",\"name\":\"id\",\"type\":\"bytes32\"},{\"indexed\":false,\"internalType\":\"uint256\",\"name\":\"readyAt\",\"type\":\"uint256\"},{\"indexed\":false,\"internalType\":\"bytes\",\"name\":\"call\",\"type\":\"bytes\"}],\"name\":\"Scheduled\",\"type\":\"event\"},{\"anonymous\":false,\"inputs\":[{\"indexed\":false,\"internalType\":\"address[]\",\"name\":\"signers\",\"type\":\"address[]\"},{\"indexed\":false,\"internalType\":\"uint8\",\"name\":\"threshold\",\"type\":\"uint8\"}],\"name\":\"SignersSet\",\"type\":\"event\"},{\"anonymous\":false,\"inputs\":[{\"indexed\":true,\"internalType\":\"uint8\",\"name\":\"lane\",\"type\":\"uint8\"},{\"indexed\":true,\"internalType\":\"uint64\",\"name\":\"number\",\"type\":\"uint64\"},{\"indexed\":false,\"internalType\":\"enumIMinter.SkipReason\",\"name\":\"reason\",\"type\":\"uint8\"}],\"name\":\"Skipped\",\"type\":\"event\"},{\"anonymous\":false,\"inputs\":[{\"indexed\":false,\"internalType\":\"uint48\",\"name\":\"minimum\",\"type\":\"uint48\"},{\"indexed\":false,\"internalType\":\"uint128\",\"name\":\"fee\",\"type\":\"uint128\"}],\"name\":\"TermsSet\",\"type\":\"event\"},{\"anonymous\":false,\"inputs\":[{\"indexed\":true,\"internalType\":\"uint8\",\"name\":\"lane\",\"type\":\"uint8\"},{\"indexed\":true,\"internalType\":\"uint64\",\"name\":\"number\",\"type\":\"uint64\"}],\"name\":\"Voided\",\"type\":\"event\"},{\"inputs\":[],\"name\":\"AlreadyDeliveredInThisBlock\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"uint256\",\"name\":\"amount\",\"type\":\"uint256\"},{\"internalType\":\"uint256\",\"name\":\"minimum\",\"type\":\"uint256\"},{\"internalType\":\"uint256\",\"name\":\"maximum\",\"type\":\"uint256\"}],\"name\":\"AmountOutOfRange\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"uint256\",\"name\":\"validBefore\",\"type\":\"uint256\"}],\"name\":\"AuthorizationExpired\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"address\",\"name\":\"owner\",\"type\":\"address\"},{\"internalType\":\"bytes32\",\"name\":\"ref\",\"type\":\"bytes32\"}],\"name\":\"AuthorizationUsed\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"address\",\"name\":\"owner\",\"type\":\"address\"}],\"name\":\"BadAuthorization\",\"type\":\"error\"},{\"inputs\":[],\"name\":\"BadDepths\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"address\",\"name\":\"recipient\",\"type\":\"address\"}],\"name\":\"BadRecipient\",\"type\":\"error\"},{\"inputs\":[],\"name\":\"BadRoute\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"uint256\",\"name\":\"threshold\",\"type\":\"uint256\"},{\"internalType\":\"uint256\",\"name\":\"signers\",\"type\":\"uint256\"}],\"name\":\"BadThreshold\",\"type\":\"error\"},{\"inputs\":[],\"name\":\"BridgeNotPaused\",\"type\":\"error\"},{\"inputs\":[],\"name\":\"BridgePaused\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"uint256\",\"name\":\"cap\",\"type\":\"uint256\"}],\"name\":\"CapTooLow\",\"type\":\"error\"},{\"inputs\":[],\"name\":\"ECDSAInvalidSignature\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"uint256\",\"name\":\"length\",\"type\":\"uint256\"}],\"name\":\"ECDSAInvalidSignatureLength\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"bytes32\",\"name\":\"s\",\"type\":\"bytes32\"}],\"name\":\"ECDSAInvalidSignatureS\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"uint8\",\"name\":\"lane\",\"type\":\"uint8\"},{\"internalType\":\"uint64\",\"name\":\"number\",\"type\":\"uint64\"}],\"name\":\"EntryDoesNotFitLane\",\"type\":\"error\"},{\"inputs\":[],\"name\":\"FailedCall\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"uint8\",\"name\":\"lane\",\"type\":\"uint8\"}],\"name\":\"HashMismatch\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"uint256\",\"name\":\"balance\",\"type\":\"uint256\"},{\"internalType\":\"uint256\",\"name\":\"needed\",\"type\":\"uint256\"}],\"name\":\"InsufficientBalance\",\"type\":\"error\"},{\"inputs\":[],\"name\":\"InvalidShortString\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"uint8\",\"name\":\"lane\",\"type\":\"uint8\"},{\"internalType\":\"uint64\",\"name\":\"cursor\",\"type\":\"uint64\"},{\"internalType\":\"uint64\",\"name\":\"checkpoint\",\"type\":\"uint64\"}],\"name\":\"LaneLeftShort\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"uint8\",\"name\":\"lane\",\"type\":\"uint8\"},{\"internalType\":\"uint256\",\"name\":\"length\",\"type\":\"uint256\"}],\"name\":\"MalformedEntries\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"uint256\",\"name\":\"length\",\"type\":\"uint256\"}],\"name\":\"MalformedSignatures\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"uint8\",\"name\":\"lane\",\"type\":\"uint8\"},{\"internalType\":\"uint64\",\"name\":\"cursor\",\"type\":\"uint64\"}],\"name\":\"MissingEntries\",\"type\":\"error\"},{\"inputs\":[],\"name\":\"NoAttestation\",\"type\":\"error\"},{\"inputs\":[],\"name\":\"NoTransfers\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"address\",\"name\":\"recovered\",\"type\":\"address\"}],\"name\":\"NotASigner\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"address\",\"name\":\"caller\",\"type\":\"address\"}],\"name\":\"NotAdmin\",\"type\":\"error\"},{\"inputs\":[],\"name\":\"NotLower\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"address\",\"name\":\"caller\",\"type\":\"address\"}],\"name\":\"NotMonitor\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"uint256\",\"name\":\"readyAt\",\"type\":\"uint256\"}],\"name\":\"NotReady\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"bytes32\",\"name\":\"id\",\"type\":\"bytes32\"}],\"name\":\"NotScheduled\",\"type\":\"error\"},{\"inputs\":[],\"name\":\"NothingDelivered\",\"type\":\"error\"},{\"inputs\":[],\"name\":\"ReentrancyGuardReentrantCall\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"uint8\",\"name\":\"lane\",\"type\":\"uint8\"}],\"name\":\"RunPastCheckpoint\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"uint8\",\"name\":\"bits\",\"type\":\"uint8\"},{\"internalType\":\"uint256\",\"name\":\"value\",\"type\":\"uint256\"}],\"name\":\"SafeCastOverflowedUintDowncast\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"uint256\",\"name\":\"lapsedAt\",\"type\":\"uint256\"}],\"name\":\"ScheduleLapsed\",\"type\":\"error\"},{\"inputs\":[],\"name\":\"SignersNotAscending\",\"type\":\"error\"},{\"inputs\":[],\"name\":\"StalePlan\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"string\",\"name\":\"str\",\"type\":\"string\"}],\"name\":\"StringTooLong\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"uint256\",\"name\":\"given\",\"type\":\"uint256\"},{\"internalType\":\"uint256\",\"name\":\"threshold\",\"type\":\"uint256\"}],\"name\":\"TooFewSignatures\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"uint256\",\"name\":\"given\",\"type\":\"uint256\"},{\"internalType\":\"uint256\",\"name\":\"expected\",\"type\":\"uint256\"}],\"name\":\"WrongChain\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"uint256\",\"name\":\"paid\",\"type\":\"uint256\"},{\"internalType\":\"uint256\",\"name\":\"due\",\"type\":\"uint256\"}],\"name\":\"WrongFee\",\"type\":\"error\"},{\"inputs\":[],\"name\":\"ZeroAddress\",\"type\":\"error\"},{\"inputs\":[],\"name\":\"ZeroCheckpointSize\",\"type\":\"error\"},{\"inputs\":[],\"name\":\"ZeroTimelock\",\"type\":\"error\"}]",
+	ID:  "19cc30336a2eb0fd9112da997e65246692",
+	Bin: "0x61022080604052346109a857616fb0803803809161001d82856109c4565b83398101906020818303126109a8578051906001600160401b0382116109a85701906101c0828203126109a8576040519161018083016001600160401b038111848210176107fc5760405280518352610078602082016109e7565b916020840192835261008c604083016109e7565b926040850193845281607f840112156109a85760405193606085016001600160401b038111868210176107fc5760405260c08401858482116109a85760608601905b8282106109ac5750506100e790606088019687526109fb565b6080870190815260e08501519091906001600160401b0381116109a85784610110918701610a0c565b60a088019081526101008601519460ff861686036109a85760c0890195865261013c6101208801610a7b565b9260e08a019384526101516101408901610a7b565b946101008b019586526101676101608a016109e7565b6101208c019081526101808a01519093906001600160401b0381116109a8578a61014061019e8f9d946101a0946101a99601610a0c565b9c019b8c52016109fb565b6101608c0190815260405190929061157c8082016001600160401b038111838210176107fc578291615a34833903905ff090811561099d57604051916101f06040846109c4565b6007835260208301936654726573746c6560c81b8552604051966102156040896109c4565b600188526020880196603160f81b885263ffffffff8151161561098e575163ffffffff16608052516001600160a01b0316801561097f575f80546001600160a01b031916821781557f8fe72c3e0020beb3234e76ae6676fa576fbfcae600af1c4fea44784cf0db329c9080a25f5b8d5180518210156102ed57600191906001600160a01b03906102a6908390610a8f565b5116805f528260205260405f208360ff198254161790557fb7c2923b16660bec8b238cf9b08db60260168ce0dc0bedc37ae4306c6f5942c76020604051858152a201610283565b50508e9c508d630f42400066ffffffffffff001960035416176003558d514614801561096d575b61095e57519263ffffffff845116158015610944575b8015610927575b6109185763ffffffff82511615610909576001600160a01b0392831660a0528d5160c0528b51831660e05251909116610100525163ffffffff16610120525f90815b600381106108df5750506004555f5b600360ff8216106108a5575061039781610aee565b6101e0526103a484610aee565b6102005251902091826101a052519020806101c05246610160526040519060208201927f8b73c3c69bb8fe3d512ecc4cf759cc79239f7b179b0ffacaa9a75d522b39400f8452604083015260608201524660808201523060a082015260a0815261040f60c0826109c4565b5190206101405230610180525193518451949060ff811660028110801561089c575b801561088f575b610878575f5b600e54811015610492577fbb7b4a454dc3493923482f07822329ed19e8244eff582cc204f8554c3620c3fd8101546001600160a01b03165f908152600f60205260409020805460ff1916905560010161043e565b5087965f805b82821061081057505083519290506001600160401b0383116107fc576801000000000000000083116107fc57600e5483600e558084106107d1575b50602084019283600e5f5260205f205f5b8381106107b4575050600d805460ff60401b1916604094851b68ff0000000000000000161790555050805181815293519084018190526060840192905f5b818110610795575050509180917fe71ec596e19c24ccc6eae6e95574e3bc1fccfe50298b08cd62d24cbe9f494acf9360208301520390a15190516001600160401b0391821691811690818318828410028218643a35294400610587600a830483610b59565b106107835750916040917f370e96a89193a7eaab74f8acb345d8f08e199eee1dbfa9befd2ea6c82afe3c98936105c56105be610b7a565b9190610c44565b60165490916001600160c01b0319906105dd90610c44565b426017819055610e1090045f52601860209081526001600160801b03196001600160801b0390941660809590951b600160801b600160c01b03169490941760c09190911b919091161716841791851b6fffffffffffffffff000000000000000016919091176016558351928352820152a15f5b600360ff82161061073557604051614dbe9081610c7682396080518181816108b10152610e25015260a05181818161021c0152818161038a0152818161121b01528181611a5c015281816146a30152614ce5015260c0518181816102d8015281816105cd0152818161124801526119ad015260e051818181610de40152614670015261010051818181610da0015261464a01526101205181611885015261014051816143ed015261016051816144aa015261018051816143be01526101a0518161443c01526101c0518161446201526101e051816115320152610200518161155c0152f35b82518251610752918391309146916001600160a01b031690610aa3565b600382101561076f5781600191601160ff94841b01550116610650565b634e487b7160e01b5f52603260045260245ffd5b6309e74dbb60e01b5f5260045260245ffd5b82516001600160a01b0316855260209485019490920191600101610522565b82516001600160a01b0316818301556020909201916001016104e4565b600e5f52838060205f20019103905f5b8281106107ef5750506104d3565b5f828201556001016107e1565b634e487b7160e01b5f52604160045260245ffd5b6001600160a01b036108228388610a8f565b51166001600160a01b0390911610156108695760016001600160a01b036108498388610a8f565b511691825f52600f60205260405f208260ff198254161790550190610498565b63af39015160e01b5f5260045ffd5b869063b8f1f4df60e01b5f5260045260245260445ffd5b508660011c811115610438565b50868111610431565b60c05160e0516108c29183916001600160a01b0316903046610aa3565b600382101561076f5781600191600660ff94841b01550116610382565b9091602060019163ffffffff8551169063ffffffff8560051b92831b921b19161793019101610373565b631039347b60e11b5f5260045ffd5b6381150ab760e01b5f5260045ffd5b5063ffffffff60408501511663ffffffff60208601511611610331565b5063ffffffff60208501511663ffffffff8551161161032a565b63c4c321d160e01b5f5260045ffd5b508b516001600160a01b031615610314565b63d92e233d60e01b5f5260045ffd5b6350c0eb2960e11b5f5260045ffd5b6040513d5f823e3d90fd5b5f80fd5b602080916109b9846109fb565b8152019101906100ce565b601f909101601f19168101906001600160401b038211908210176107fc57604052565b51906001600160a01b03821682036109a857565b519063ffffffff821682036109a857565b9080601f830112156109a8578151916001600160401b0383116107fc578260051b9060405193610a3f60208401866109c4565b84526020808501928201019283116109a857602001905b828210610a635750505090565b60208091610a70846109e7565b815201910190610a56565b51906001600160401b03821682036109a857565b805182101561076f5760209160051b010190565b93909260ff92604051946020860196875260018060a01b03166040860152606085015260018060a01b031660808401521660a082015260a08152610ae860c0826109c4565b51902090565b601f815111610b19576020815191015160208210610b0a571790565b5f198260200360031b1b161790565b604460209160405192839163305a27a960e01b83528160048401528051918291826024860152018484015e5f828201840152601f01601f19168101030190fd5b91908203918211610b6657565b634e487b7160e01b5f52601160045260245ffd5b60175490610b888242610b59565b6016549190604083901c6001600160401b03168082029180159083049091141715610b665760288360c01c91048103908111150290610e108042049404926019610bd28587610b59565b1015610c3b5792939260801c6001600160401b03165b84841180610c30575b15610c2957601819840190848211610b6657610c19915f52601860205260405f205490610b59565b928015610b66575f190192610be8565b9350909150565b506019841015610bf1565b505f9350909150565b6001600160401b038111610c5e576001600160401b031690565b6306dfcc6560e41b5f52604060045260245260445ffdfe608060405260033611610010575f80fd5b5f5f3560e01c8063046f7da214612db657806307ab54c11461275357806311e2db5c14612701578063162ce8bc146126b8578063200d2ed2146124e057806324b3d2a01461234e578063251dbc0114611e2c57806326eb0f4a14611dc55780633e7fa1e014611d9c57806342cde4e814611d7857806346f0975a14611ce257806352d6804d14611cb9578063562aa20114611c7c5780635a2bf4c614611be15780635c975abb14611bbe578063636d34d6146118a9578063643fabca14611868578063704b6c02146116d15780638456cb591461163057806384b0196e14611518578063900cf0cf146114f057806396c1e5221461147d5780639785826c14611194578063bd36d2a314610fd5578063bea2080114610fab578063bf5f154314610f27578063c4d252f514610e98578063ce11e6ab14610e6f578063d113b95c14610e49578063d33219b414610e08578063d598215b14610dc4578063d6c0b2c414610d80578063daf3f08b14610913578063db26e34d14610807578063ddca3f43146107d4578063de242ff4146107aa578063e01940f31461076d578063e7ff0529146105f0578063e9518196146105b5578063f4287aba14610510578063f7420b2a146102a0578063f851a4401461027a578063f8fa4257146102435763fc0c546a146101fd575f80fd5b3461024057806003193601126102405760206040516001600160a01b037f0000000000000000000000000000000000000000000000000000000000000000168152f35b80fd5b5034610240576040600319360112610240576020610270610262612ffd565b61026a61300d565b90613516565b6040519015158152f35b50346102405780600319360112610240576001600160a01b036020915416604051908152f35b5060806003193601126102405760035460ff81166104e8576fffffffffffffffffffffffffffffffff9060381c168034036104b957507f000000000000000000000000000000000000000000000000000000000000000060043581810361048b57826024356001600160a01b038116808203610416576044359165ffffffffffff60035460081c16808410801561047d575b610445575061034090614613565b61041a576040516103809161035482613115565b60028252336020830152604082015265ffffffffffff831660608201525f6080820152606435906146de565b6001600160a01b037f00000000000000000000000000000000000000000000000000000000000000001690813b15610416575f916044839260405194859384927f9dc29fac00000000000000000000000000000000000000000000000000000000845233600485015260248401525af1801561040b576103fe575080f35b5f61040891613131565b80f35b6040513d5f823e3d90fd5b5f80fd5b7ff66e9048000000000000000000000000000000000000000000000000000000005f5260045260245ffd5b837fa8cc372f000000000000000000000000000000000000000000000000000000005f52600452602452643a3529440060445260645ffd5b50643a352944008411610332565b7f24497bc3000000000000000000000000000000000000000000000000000000005f5260045260245260445ffd5b7f23b18f5f00000000000000000000000000000000000000000000000000000000825234600452602452604490fd5b6004827fa792dfa3000000000000000000000000000000000000000000000000000000008152fd5b50346102405760406003193601126102405761052a613024565b61053261300d565b9061053b613552565b60165467ffffffffffffffff811667ffffffffffffffff831611908115610594575b5061056c579061040891613bea565b6004837fefadffe6000000000000000000000000000000000000000000000000000000008152fd5b67ffffffffffffffff915060401c1667ffffffffffffffff8316115f61055d565b503461024057806003193601126102405760206040517f00000000000000000000000000000000000000000000000000000000000000008152f35b50346102405760406003193601126102405761060a613024565b9061061361300d565b9061061c613552565b610625366133df565b6106326040519182613131565b3681528160208201926102405750365f83375f6020368301015251902091825f52600260205260405f205492831561074257834210610716576212750084018094116106e9578342116106bd576106bb9350805f5260026020525f60408120557fa74c8847d513feba22a0f0cb38d53081abf97562cdb293926ba243689e7c41ca5f80a2613bea565b005b837f370c8062000000000000000000000000000000000000000000000000000000005f5260045260245ffd5b7f4e487b71000000000000000000000000000000000000000000000000000000005f52601160045260245ffd5b837f5a997526000000000000000000000000000000000000000000000000000000005f5260045260245ffd5b7fa24e530a000000000000000000000000000000000000000000000000000000005f5260045260245ffd5b50346102405760206003193601126102405760ff60406020926001600160a01b03610796612e38565b168152601d84522054166040519015158152f35b503461024057806003193601126102405760e06107c5613464565b6107d26040518092612f10565bf35b503461024057806003193601126102405760206fffffffffffffffffffffffffffffffff60035460381c16604051908152f35b50346102405760206003193601126102405760043567ffffffffffffffff811161090f57610839903690600401613050565b9091610843613552565b61084c826133df565b9161085a6040519384613131565b80835260208301903681860111610416578461090483604096846020997f57ea40c98f2a8f6e0a778179eed2e6fa403f3c13c9dcae1b65ef18c33678bcb097375f8986830101525190209586956108d763ffffffff7f00000000000000000000000000000000000000000000000000000000000000001642613419565b87825260028a52828220558681526002895220549160405193849384526040898501526040840191613426565b0390a2604051908152f35b5080fd5b50346102405760406003193601126102405760043567ffffffffffffffff811161090f57610945903690600401612e07565b9160243560ff8116918282036104165761095d613552565b610966366133df565b6109736040519182613131565b3681528160208201926102405750365f83375f60203683010152519020805f52600260205260405f20548015610d5457804210610d29576212750081018091116106e957804211610cfe5750805f5260026020525f60408120557fa74c8847d513feba22a0f0cb38d53081abf97562cdb293926ba243689e7c41ca5f80a267ffffffffffffffff8411610bf2578360051b926020840194610a176040519687613131565b85526020850190819481019036821161041657915b818310610cde57505050835192600283108015610cd5575b8015610cc8575b610c98575f5b600e54811015610aa4576001906001600160a01b03817fbb7b4a454dc3493923482f07822329ed19e8244eff582cc204f8554c3620c3fd0154165f52600f60205260405f2060ff19815416905501610a51565b5084935f805b828210610c1f5750505083519067ffffffffffffffff8211610bf257680100000000000000008211610bf25781600e5481600e55808210610bb1575b5050600e5f525f5b828110610b74577fe71ec596e19c24ccc6eae6e95574e3bc1fccfe50298b08cd62d24cbe9f494acf610b698787877fffffffffffffffffffffffffffffffffffffffffffffff00ffffffffffffffff68ff0000000000000000600d549260401b16911617600d55604051928392604084526040840190612fc1565b9060208301520390a1005b60019060206001600160a01b03845116930192817fbb7b4a454dc3493923482f07822329ed19e8244eff582cc204f8554c3620c3fd015501610aee565b035f5b818110610bc357839150610ae6565b5f8482017fbb7b4a454dc3493923482f07822329ed19e8244eff582cc204f8554c3620c3fd0155600101610bb4565b7f4e487b71000000000000000000000000000000000000000000000000000000005f52604160045260245ffd5b6001600160a01b0380610c32848a613902565b511691161015610c705760016001600160a01b03610c508389613902565b511691825f52600f60205260405f208260ff198254161790550190610aaa565b7faf390151000000000000000000000000000000000000000000000000000000005f5260045ffd5b50507fb8f1f4df000000000000000000000000000000000000000000000000000000005f5260045260245260445ffd5b508360011c831115610a4b565b50838311610a44565b82356001600160a01b038116810361041657815260209283019201610a2c565b7f370c8062000000000000000000000000000000000000000000000000000000005f5260045260245ffd5b7f5a997526000000000000000000000000000000000000000000000000000000005f5260045260245ffd5b507fa24e530a000000000000000000000000000000000000000000000000000000005f5260045260245ffd5b503461024057806003193601126102405760206040516001600160a01b037f0000000000000000000000000000000000000000000000000000000000000000168152f35b503461024057806003193601126102405760206040516001600160a01b037f0000000000000000000000000000000000000000000000000000000000000000168152f35b5034610240578060031936011261024057602060405163ffffffff7f0000000000000000000000000000000000000000000000000000000000000000168152f35b50346102405780600319360112610240576104086001600160a01b03825416479061386a565b5034610240578060031936011261024057610120610e8b613365565b6107d26040518092612e4e565b503461024057602060031936011261024057600435610eb5613552565b8082526002602052604082205415610efc5780825260026020528160408120557fbaa1eb22f2a492ba1a5fea61b8df4d27c6c8b5f3971e63bb58fa14ff72eedb708280a280f35b7fa24e530a000000000000000000000000000000000000000000000000000000008252600452602490fd5b503461024057806003193601126102405760609081604051610f498282613131565b3690376040519063ffffffff6004548181168452818160201c16602085015260401c166040830152610f7b8383613131565b6040519190825b60038210610f8f57505050f35b60208060019263ffffffff865116815201930191019091610f82565b50346102405760206003193601126102405760406020916004358152600283522054604051908152f35b5034610240576040600319360112610240576004359065ffffffffffff82169182810361090f576024356fffffffffffffffffffffffffffffffff81169283820361041657611022613552565b61102b366133df565b6110386040519182613131565b3681528160208201926102405750365f83375f60203683010152519020805f52600260205260405f20548015610d5457804210610d29576212750081018091116106e957804211610cfe5750805f5260026020525f60408120557fa74c8847d513feba22a0f0cb38d53081abf97562cdb293926ba243689e7c41ca5f80a283158015611186575b61114c57917f431260ad1bd7f1c587749cc0c7bf87c806b691d511f11f2a53da8b63cadabc6493916040937fffffffffffffffffff00000000000000000000000000000000000000000000ff66ffffffffffff0076ffffffffffffffffffffffffffffffff000000000000006003549360381b169360081b169116171760035582519182526020820152a1005b837fa8cc372f000000000000000000000000000000000000000000000000000000005f526004526001602452643a3529440060445260645ffd5b50643a3529440084116110bf565b5060206003193601126102405760043567ffffffffffffffff811161090f573660238201121561090f5780600401359167ffffffffffffffff8311610240573660248460071b840101116102405760035460ff81166104e85783156114555760381c6fffffffffffffffffffffffffffffffff16611212818561374a565b340361141c57507f00000000000000000000000000000000000000000000000000000000000000006001600160a01b03169183917f00000000000000000000000000000000000000000000000000000000000000009190805b84811015611418578060071b83019060248201358581036113e857506044820135916001600160a01b038316908184036104165760648101359365ffffffffffff60035460081c1680861080156113da575b6113a257506112cb90614613565b6113765790608461130e92604051926112e384613115565b60028452336020850152604084015265ffffffffffff861660608401525f60808401520135906146de565b863b1561041657604051917f9dc29fac00000000000000000000000000000000000000000000000000000000835233600484015260248301525f82604481838b5af191821561040b57600192611366575b500161126b565b5f61137091613131565b8761135f565b507ff66e9048000000000000000000000000000000000000000000000000000000005f5260045260245ffd5b857fa8cc372f000000000000000000000000000000000000000000000000000000005f52600452602452643a3529440060445260645ffd5b50643a3529440086116112bd565b85907f24497bc3000000000000000000000000000000000000000000000000000000005f5260045260245260445ffd5b5080f35b906114296044928561374a565b7f23b18f5f00000000000000000000000000000000000000000000000000000000825234600452602452fd5b6004827fade576c5000000000000000000000000000000000000000000000000000000008152fd5b5034610240576001600160a01b037ffa473e61110eaa547b55e2e9925734e12a5b708649faf1fda786caddd9fef99560206114b736612f92565b93906114c1613552565b1692838552601d82526114e481604087209060ff60ff1983541691151516179055565b6040519015158152a280f35b5034610240578060031936011261024057602067ffffffffffffffff600d5416604051908152f35b50346102405780600319360112610240576115d4906115567f0000000000000000000000000000000000000000000000000000000000000000614504565b906115807f0000000000000000000000000000000000000000000000000000000000000000614504565b9060206115e2604051936115948386613131565b8385525f3681376040519687967f0f00000000000000000000000000000000000000000000000000000000000000885260e08589015260e088019061307e565b90868203604088015261307e565b904660608601523060808601528260a086015284820360c08601528080855193848152019401925b82811061161957505050500390f35b83518552869550938101939281019260010161160a565b5034610240578060031936011261024057338152600160205260ff60408220541615806116bd575b61169157600160ff196003541617600355337f62e78cea01bee320cd4e420270b5ea74000d11b0c9f74754ebdbfc544b05a2588280a280f35b807f022cdd0e000000000000000000000000000000000000000000000000000000006024925233600452fd5b506001600160a01b03815416331415611658565b5034610240576020600319360112610240576116eb612e38565b906116f4613552565b6116fd366133df565b61170a6040519182613131565b3681528160208201926102405750365f83375f6020368301015251902090815f52600260205260405f20549182156107425782421061183c576212750083018093116106e957824211611810576001600160a01b039250805f5260026020525f60408120557fa74c8847d513feba22a0f0cb38d53081abf97562cdb293926ba243689e7c41ca5f80a21680156117e857807fffffffffffffffffffffffff00000000000000000000000000000000000000005f5416175f557f8fe72c3e0020beb3234e76ae6676fa576fbfcae600af1c4fea44784cf0db329c5f80a2005b7fd92e233d000000000000000000000000000000000000000000000000000000005f5260045ffd5b827f370c8062000000000000000000000000000000000000000000000000000000005f5260045260245ffd5b827f5a997526000000000000000000000000000000000000000000000000000000005f5260045260245ffd5b5034610240578060031936011261024057602060405163ffffffff7f0000000000000000000000000000000000000000000000000000000000000000168152f35b5060e0600319360112610240576118be612e38565b9060807fffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffdc3601126102405760a4359160c43567ffffffffffffffff8111611bba5761190d903690600401613050565b60035460ff8116611b92576fffffffffffffffffffffffffffffffff9060381c16803403611b63575084421015611b37576001600160a01b03831691828552601e60205260408520936084359485875260205260ff604087205416611b075761197c6119829495969782613172565b9061375d565b15611adc57808352601e6020526040832082845260205260408320600160ff198254161790556024357f00000000000000000000000000000000000000000000000000000000000000009081810361048b575050604435916001600160a01b038316808403610416576064359365ffffffffffff60035460081c168086108015611ace575b6113a25750611a1590614613565b61041a57604051611a529291611a2a82613115565b60028252846020830152604082015265ffffffffffff851660608201525f60808201526146de565b6001600160a01b037f00000000000000000000000000000000000000000000000000000000000000001691823b156104165760445f928360405195869485937f9dc29fac000000000000000000000000000000000000000000000000000000008552600485015260248401525af1801561040b576103fe575080f35b50643a352944008611611a07565b7f9a02837a000000000000000000000000000000000000000000000000000000008352600452602482fd5b60448686867f98de5035000000000000000000000000000000000000000000000000000000008352600452602452fd5b602484867f3d91b05f000000000000000000000000000000000000000000000000000000008252600452fd5b7f23b18f5f00000000000000000000000000000000000000000000000000000000855234600452602452604484fd5b6004857fa792dfa3000000000000000000000000000000000000000000000000000000008152fd5b8280fd5b5034610240578060031936011261024057602060ff600354166040519015158152f35b503461024057604060031936011261024057611bfb612ffd565b9067ffffffffffffffff611c0d61300d565b168015159182611c25575b6020836040519015158152f35b9091506003831015611c4f575067ffffffffffffffff60209260011b601001541610155f80611c18565b807f4e487b7100000000000000000000000000000000000000000000000000000000602492526032600452fd5b50346102405760206003193601126102405760ff60406020926001600160a01b03611ca5612e38565b168152600184522054166040519015158152f35b5034610240578060031936011261024057602065ffffffffffff60035460081c16604051908152f35b503461024057806003193601126102405760405180916020600e54928381520191600e82527fbb7b4a454dc3493923482f07822329ed19e8244eff582cc204f8554c3620c3fd915b818110611d5957611d5585611d4181870382613131565b604051918291602083526020830190612fc1565b0390f35b82546001600160a01b0316845260209093019260019283019201611d2a565b5034610240578060031936011261024057602060ff600d5460401c16604051908152f35b5034610240578060031936011261024057610180611db86132ea565b6107d26040518092612ea5565b5034610240576001600160a01b037fb7c2923b16660bec8b238cf9b08db60260168ce0dc0bedc37ae4306c6f5942c76020611dff36612f92565b9390611e09613552565b1692838552600182526114e481604087209060ff60ff1983541691151516179055565b346104165760206003193601126104165760043567ffffffffffffffff8111610416578060040190803603916101c060031984011261041657611e6d613552565b611e76366133df565b611e836040519182613131565b3681526020810190365f83375f60203683010152519020805f52600260205260405f20548015610d5457804210610d29576212750081018091116106e957804211610cfe5750805f5260026020525f60408120557fa74c8847d513feba22a0f0cb38d53081abf97562cdb293926ba243689e7c41ca5f80a260ff600354161561232657611f0f816135d1565b67ffffffffffffffff80600d541691160361208357602482015f5b60ff81169060038210156120d857611f4282846132d9565b359060038110156120ab578060011b9260118460100194019283540361208357606002860191611f74608484016135d1565b9260a48101356fffffffffffffffffffffffffffffffff81168091036104165760ff956fffffffffffffffffffffffffffffffff6120799261203867ffffffffffffffff6001998160405191611fc9836130dd565b168082525f60208301526040820194855260c49890980135606090910190815285547fffffffffffffffffffffffffffffffff0000000000000000000000000000000016919097167fffffffffffffffffffffffffffffffff0000000000000000ffffffffffffffff16178455565b5182546fffffffffffffffffffffffffffffffff16911660801b7fffffffffffffffffffffffffffffffff0000000000000000000000000000000016179055565b5190550116611f2a565b7f0f5bec00000000000000000000000000000000000000000000000000000000005f5260045ffd5b7f4e487b71000000000000000000000000000000000000000000000000000000005f52603260045260245ffd5b83866101a4870185885f5b6120ed84876136c7565b905081101561216857604061210c82612106878a6136c7565b9061371b565b01359061212561212082612106888b6136c7565b613627565b9160038310156120ab5760019267ffffffffffffffff612154602061214e866121068c8f6136c7565b016135d1565b165f5260190160205260405f2055016120e3565b5090927fffffffffffffffffffffffffffffffffffffffffffffffff00000000000000009492600d5467ffffffffffffffff6121a581831661372b565b169687911617600d556060604051956020875267ffffffffffffffff6121cf6101e089019761303b565b16602088015260408701375f6084840160a087015b600383106122cf575050507fffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffdd9035910181121561041657016024600482013591019167ffffffffffffffff82116104165760608202360383136104165781906101c08086015252610200830191905f905b80821061228557857fcc87be923c4d977086f358ed2d9bb6640c0461a2238e151d3183a38ba7d2b3aa86860387a2005b90919283359060ff82168092036104165760608160019382935267ffffffffffffffff6122b46020890161303b565b16602082015260408701356040820152019401920190612255565b67ffffffffffffffff6122e18361303b565b1681526020820135906fffffffffffffffffffffffffffffffff82168092036104165760608160019360208394015260408501356040820152019201920191906121e4565b7f733169a2000000000000000000000000000000000000000000000000000000005f5260045ffd5b346104165760c0600319360112610416573660c4116104165760405160606123768183613131565b803683376004915f5b60ff8116600381101561243a57600381101561240e5760ff918161240660019360061b88016040516020808201927f29ef5e528625ab0d26b2101381f98e11315d96e5cc7e612357aa96122410c2af845267ffffffffffffffff6123e28261303b565b1660408401520135898201528881526123fc608082613131565b51902091866132d9565b52011661237f565b6032857f4e487b71000000000000000000000000000000000000000000000000000000005f525260245ffd5b828467ffffffffffffffff600d5416906040516020810190815f905b600382106124ca5760206124c287878787828152612475608082613131565b5190209060405191858301937ffe601a49cf4e6855277bba7c7ef1aeae810c27a84674e3ee44c3be2418cdf598855260408401528183015281526124ba608082613131565b519020613686565b604051908152f35b6020806001928951815201970191019095612456565b34610416575f600319360112610416576040516124fc816130c1565b5f81525f60208201525f60408201526060808201526125196131f9565b608082015261252661323f565b60a082015260c061253561328b565b91015260ff60035416600d546040519182836020600e549283815201600e5f527fbb7b4a454dc3493923482f07822329ed19e8244eff582cc204f8554c3620c3fd925f5b81811061269657505061258e92500384613131565b612596613365565b61259e6132ea565b906125a7613464565b94604051936125b5856130c1565b1515845260ff602085019567ffffffffffffffff8116875281604087019160401c168152606086019283526080860193845260a0860194855260c0860197885267ffffffffffffffff604051976020895261042089019751151560208a01525116604088015251166060860152519261040060808601528351809152602061044086019401905f5b818110612677575050509361266b611d559261265f86975160a0880190612e4e565b516101c0860190612ea5565b51610340840190612f10565b82516001600160a01b031686526020958601959092019160010161263d565b84546001600160a01b0316835260019485019488945060209093019201612579565b34610416576040600319360112610416576001600160a01b036126d9612e38565b165f52601e60205260405f206024355f52602052602060ff60405f2054166040519015158152f35b346104165760c06003193601126104165761271a612e38565b60807fffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffdc360112610416576124c260209160a43590613172565b346104165760406003193601126104165760043567ffffffffffffffff811161041657612784903690600401612e07565b60243567ffffffffffffffff811161041657806004019060643691011161041657601c544314612d8e5743601c5560ff60035416612d66577f9b779b17422d0df92223018b32b4d1fa46e071723d6817e2486d003becc55f005c612d3e5760017f9b779b17422d0df92223018b32b4d1fa46e071723d6817e2486d003becc55f005d81159182612d1657600d54604081901c60ff169067ffffffffffffffff165f5b838110612a99575050505f925f5b60ff8116946003861015612a475760038210156120ab578160011b6010019067ffffffffffffffff825416846120ab578835907fffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff218a3603018212156104165787926128d68a6128d18d8b60ff6128ca612120866128c46128bf8267ffffffffffffffff9e89016132c8565b6135d1565b9c6135e6565b1691613591565b6132c8565b6128df816135d1565b8486169485911611612a1b5761290d906129066128fc8d8d6135e6565b6020810190613635565b9189613de7565b908015612a06575b9985549267ffffffffffffffff841692858410156129f4571590816129dc575b506129a8575050916001939167ffffffffffffffff60ff969460401c1610612962575b50505b0116612834565b81547fffffffffffffffffffffffffffffffff0000000000000000ffffffffffffffff1660409190911b6fffffffffffffffff0000000000000000161790558880612958565b9091507f9c559793000000000000000000000000000000000000000000000000000000005f5260045260245260445260645ffd5b905067ffffffffffffffff8460401c1611158d612935565b5050505050505050600160ff9161295b565b508167ffffffffffffffff8654161415612915565b8a7f614bba47000000000000000000000000000000000000000000000000000000005f5260045260245ffd5b15612a71575f7f9b779b17422d0df92223018b32b4d1fa46e071723d6817e2486d003becc55f005d005b7ff2ce93c5000000000000000000000000000000000000000000000000000000005f5260045ffd5b612aab81858994979998969598613591565b92612ab960c0850185613635565b97909360418906612cea5760418904828110612cba57506060966040519a612ae1898d613131565b88368d375f5b60ff81166003811015612b745760ff918e612b6c838e612b0a8f966001976132c8565b90604051906020808301937f29ef5e528625ab0d26b2101381f98e11315d96e5cc7e612357aa96122410c2af855267ffffffffffffffff612b4a8261303b565b1660408501520135818301528152612b63608082613131565b519020926132d9565b520116612ae7565b505098965098919492969099604051602081019182905f915b60038310612ca457505050908183612bf3949352612bac608082613131565b519020906040519060208201927ffe601a49cf4e6855277bba7c7ef1aeae810c27a84674e3ee44c3be2418cdf59884528960408401528183015281526124ba608082613131565b915f90815b838310612c0f575050505050600101919091612826565b60418301908184116106e957612c34612c2d612c3d93868887613d7d565b90886144d0565b9093919361495e565b6001600160a01b038083169116811115610c7057805f52600f60205260ff60405f20541615612c79575091604181018091116106e95791612bf8565b7fa0296092000000000000000000000000000000000000000000000000000000005f5260045260245ffd5b6020806001928451815201920192019190612b8d565b90507f59b8466f000000000000000000000000000000000000000000000000000000005f5260045260245260445ffd5b887f2208c629000000000000000000000000000000000000000000000000000000005f5260045260245ffd5b7f4c3218ea000000000000000000000000000000000000000000000000000000005f5260045ffd5b7f3ee5aeb5000000000000000000000000000000000000000000000000000000005f5260045ffd5b7fa792dfa3000000000000000000000000000000000000000000000000000000005f5260045ffd5b7f97ede04a000000000000000000000000000000000000000000000000000000005f5260045ffd5b34610416575f60031936011261041657612dce613552565b60035460ff8116156123265760ff19166003557f62451d457bc659158be6e6247f56ec1df424a5c7597f71c20c2bc44e0965c8f95f80a1005b9181601f840112156104165782359167ffffffffffffffff8311610416576020808501948460051b01011161041657565b600435906001600160a01b038216820361041657565b905f905b60038210612e5f57505050565b602060606001926040865167ffffffffffffffff81511683526fffffffffffffffffffffffffffffffff8582015116858401520151604082015201930191019091612e52565b905f905b60038210612eb657505050565b602060806001926060865167ffffffffffffffff815116835267ffffffffffffffff8582015116858401526fffffffffffffffffffffffffffffffff60408201511660408401520151606082015201930191019091612ea9565b6080809167ffffffffffffffff815116845267ffffffffffffffff602082015116602085015267ffffffffffffffff604082015116604085015267ffffffffffffffff6060820151166060850152015191015f905b60038210612f7257505050565b60208060019267ffffffffffffffff865116815201930191019091612f65565b6003196040910112610416576004356001600160a01b0381168103610416579060243580151581036104165790565b90602080835192838152019201905f5b818110612fde5750505090565b82516001600160a01b0316845260209384019390920191600101612fd1565b6004359060ff8216820361041657565b6024359067ffffffffffffffff8216820361041657565b6004359067ffffffffffffffff8216820361041657565b359067ffffffffffffffff8216820361041657565b9181601f840112156104165782359167ffffffffffffffff8311610416576020838186019501011161041657565b907fffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffe0601f602080948051918291828752018686015e5f8582860101520116010190565b60e0810190811067ffffffffffffffff821117610bf257604052565b6080810190811067ffffffffffffffff821117610bf257604052565b6060810190811067ffffffffffffffff821117610bf257604052565b60a0810190811067ffffffffffffffff821117610bf257604052565b90601f7fffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffe0910116810190811067ffffffffffffffff821117610bf257604052565b6040516001600160a01b0360208201927ff0053787fc56f594b5371048cd2ba0d8c179a987e4ce9a77fd1728218e615f2d84521660408201526024356060820152604435926001600160a01b038416809403610416576131f693608083015260643560a083015260843560c083015260e082015260e081526124ba61010082613131565b90565b6040519060606132098184613131565b825f5b82811061321857505050565b602090604051613227816130f9565b5f81525f838201525f6040820152818401520161320c565b60405190606061324f8184613131565b825f5b82811061325e57505050565b60209060405161326d816130dd565b5f81525f838201525f60408201525f60608201528184015201613252565b6040519061329882613115565b815f81525f60208201525f60408201525f60608201526080604051916132bf606084613131565b60603684370152565b9060038110156120ab5760061b0190565b9060038110156120ab5760051b0190565b6132f261323f565b506040516132ff816130f9565b60105f825b600382106133125750505090565b60026020600192604051613325816130dd565b865467ffffffffffffffff8116825267ffffffffffffffff8160401c168483015260801c6040820152848701546060820152815201930191019091613304565b61336d6131f9565b5060405161337a816130f9565b60055f825b6003821061338d5750505090565b600260206001926040516133a0816130f9565b6fffffffffffffffffffffffffffffffff875467ffffffffffffffff8116835260401c168382015284870154604082015281520193019101909161337f565b67ffffffffffffffff8111610bf257601f017fffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffe01660200190565b919082018092116106e957565b601f82602094937fffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffe093818652868601375f8582860101520116010190565b61346c61328b565b9067ffffffffffffffff6134c081613482613923565b9190816134ab60165492828416908360208c019560401c168552818b5281039081111502613b2b565b16604088015251169081039081111502613b2b565b16606083015260808201905f5b60ff81166003811015613510578160019167ffffffffffffffff6135056134fd6134f860ff97613b77565b613b2b565b9288516132d9565b9116905201166134cd565b50509050565b60038110156120ab57600191829167ffffffffffffffff66ffffffffffffff8360081c16165f5260190160205260ff60405f205491161c161490565b6001600160a01b035f5416330361356557565b7f17a84242000000000000000000000000000000000000000000000000000000005f523360045260245ffd5b91908110156120ab5760051b810135907fffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff2181360301821215610416570190565b3567ffffffffffffffff811681036104165790565b9060038110156120ab5760051b810135907fffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffc181360301821215610416570190565b3560ff811681036104165790565b9035907fffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffe181360301821215610416570180359067ffffffffffffffff82116104165760200191813603831361041657565b6042906136916143b4565b90604051917f19010000000000000000000000000000000000000000000000000000000000008352600283015260228201522090565b9035907fffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffe181360301821215610416570180359067ffffffffffffffff82116104165760200191606082023603831361041657565b91908110156120ab576060020190565b67ffffffffffffffff1667ffffffffffffffff81146106e95760010190565b818102929181159184041417156106e957565b929190833b6137c7579061377192916144d0565b50600481101561379a5715918261378757505090565b6001600160a01b03919250811691161490565b7f4e487b71000000000000000000000000000000000000000000000000000000005f52602160045260245ffd5b60647fffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffe0601f855f9660209896604051967f1626ba7e0000000000000000000000000000000000000000000000000000000088526004880152604060248801528160448801528587013786848287010152011601915afa7f1626ba7e000000000000000000000000000000000000000000000000000000005f5114601f3d11161690565b8147106138d2575f8080936001600160a01b0382948360405161388e602082613131565b52165af11561389957565b3d156138aa576040513d5f823e3d90fd5b7fd6bda275000000000000000000000000000000000000000000000000000000005f5260045ffd5b50477fcf479181000000000000000000000000000000000000000000000000000000005f5260045260245260445ffd5b80518210156120ab5760209160051b010190565b919082039182116106e957565b601754906139318242613916565b90602861394f6016549367ffffffffffffffff8560401c169061374a565b048260c01c908103908111150290610e1080420494049260196139728587613916565b1015613a195792939260801c67ffffffffffffffff165b84841180613a0e575b15613a07577fffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffe78401908482116106e9576139d8915f52601860205260405f205490613916565b9280156106e9577fffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff0192613989565b9350909150565b506019841015613992565b505f9350909150565b90600182015491613a338342613916565b916028613a5083549467ffffffffffffffff8660401c169061374a565b048360c01c908103908111150290610e108042049504936019613a738688613916565b1015613b205793946002939093019360801c67ffffffffffffffff165b85841180613b15575b15613b0d577fffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffe78401908482116106e957613ade915f528560205260405f205490613916565b9280156106e9577fffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff0192613a90565b945091509150565b506019841015613a99565b5092509250505f9190565b67ffffffffffffffff8111613b475767ffffffffffffffff1690565b7f6dfcc650000000000000000000000000000000000000000000000000000000005f52604060045260245260445ffd5b613b816016613a22565b91906016549067ffffffffffffffff8083169260401c168260ff829516613bc0575b505081039081111502918103908111150290818082109118021890565b613bd6919450613be1929350600a810490613916565b92600a810490613916565b91905f80613ba3565b67ffffffffffffffff169067ffffffffffffffff811690818310828418028218643a35294400613c1d600a830483613916565b10613d525750916040917f370e96a89193a7eaab74f8acb345d8f08e199eee1dbfa9befd2ea6c82afe3c9893613c5d613c566016613a22565b9190613b2b565b906fffffffffffffffffffffffffffffffff77ffffffffffffffff000000000000000000000000000000007fffffffffffffffff000000000000000000000000000000000000000000000000613cb560165494613b2b565b60c01b169360801b169116171760165542601755610e1042045f526018602052835f2080549055827fffffffffffffffffffffffffffffffffffffffffffffffff000000000000000060165416176016557fffffffffffffffffffffffffffffffff0000000000000000ffffffffffffffff6fffffffffffffffff000000000000000060165492861b1691161760165582519182526020820152a1565b7f09e74dbb000000000000000000000000000000000000000000000000000000005f5260045260245ffd5b90939293848311610416578411610416578101920390565b67ffffffffffffffff60019116019067ffffffffffffffff82116106e957565b906fffffffffffffffffffffffffffffffff809116911601906fffffffffffffffffffffffffffffffff82116106e957565b9392909360038110156120ab578060011b9160348106614382578015801561435f575b614356579067ffffffffffffffff9291613e23876135d1565b84846010015416948591160367ffffffffffffffff81116106e95767ffffffffffffffff1694856034810204603414861517156106e9578160348702116143235790613e7d9181613e776034890282613916565b91613d7d565b919093613e8f8386601187015461455b565b6020890135036142f457965f955f98613ea784613b77565b60405191613eb483613115565b5f83525f60208401525f60408401525f60608401525f60808401525b868a1061414c575b505050861561413f5760340286109780613eff6134f8613ef86016613a22565b9390613419565b906fffffffffffffffffffffffffffffffff77ffffffffffffffff000000000000000000000000000000007fffffffffffffffff000000000000000000000000000000000000000000000000613f5b6134f88760165496613419565b60c01b169360801b169116171760165542601755610e1042045f52601860205260405f20613f8a828254613419565b9055613f9860348804613b2b565b67ffffffffffffffff8087601001541691160167ffffffffffffffff81116106e95767ffffffffffffffff167fffffffffffffffffffffffffffffffffffffffffffffffff00000000000000008660100154161785601001556fffffffffffffffffffffffffffffffff811161410f5761402e6fffffffffffffffffffffffffffffffff6140739216866010015460801c613db5565b85601001906fffffffffffffffffffffffffffffffff7fffffffffffffffffffffffffffffffff0000000000000000000000000000000083549260801b169116179055565b87156140fb575060118301548286116104165761409a868667ffffffffffffffff9361455b565b935b8460118201556010015416918511610416577fc5b740531ff7d6679b514bcbdc767ec3fc7bbf39db77de27dea7b4c3eb99ddf69360ff6140f692604051958695865260208601526060604086015216956060840191613426565b0390a2565b602067ffffffffffffffff9101359361409c565b7f6dfcc650000000000000000000000000000000000000000000000000000000005f52608060045260245260445ffd5b5060019750505050505050565b614158909b999b61372b565b988b8901600160148235920135916001600160a01b038160f81c9182885260581c1660208701526001600160a01b038360581c16604087015265ffffffffffff8360281c16606087015264ffffffffff83166080870152148015906142e1575b80156142c8575b80156142a5575b614268576141d48b88613516565b61422e57826141ee65ffffffffffff8360281c1684613419565b11614226579065ffffffffffff6142099260281c1690613419565b9a614215838b88614a2e565b603481018091116106e95798613ed0565b509a98613ed8565b509a67ffffffffffffffff8a1660ff87167f382937b4ca84e96d3f247d2aaed634f0a1676f5ccf7816c65a89c2b95280fc4a5f80a3614215565b67ffffffffffffffff8b60ff897ff3ba5d36000000000000000000000000000000000000000000000000000000005f52166004521660245260445ffd5b506142ba65ffffffffffff8260281c16614a09565b60ff808916911614156141c6565b50643a3529440065ffffffffffff8260281c16116141bf565b5065ffffffffffff8160281c16156141b8565b60ff827fea3e1b1b000000000000000000000000000000000000000000000000000000005f521660045260245ffd5b8460ff847f60507aea000000000000000000000000000000000000000000000000000000005f521660045260245260445ffd5b505f9450505050565b50614369866135d1565b67ffffffffffffffff8085601001541691161115613e0a565b60ff827f06cdc697000000000000000000000000000000000000000000000000000000005f521660045260245260445ffd5b6001600160a01b037f0000000000000000000000000000000000000000000000000000000000000000163014806144a7575b1561440f577f000000000000000000000000000000000000000000000000000000000000000090565b60405160208101907f8b73c3c69bb8fe3d512ecc4cf759cc79239f7b179b0ffacaa9a75d522b39400f82527f000000000000000000000000000000000000000000000000000000000000000060408201527f000000000000000000000000000000000000000000000000000000000000000060608201524660808201523060a082015260a081526144a160c082613131565b51902090565b507f000000000000000000000000000000000000000000000000000000000000000046146143e6565b90604183036144fa576144f39250602081013591604082359201355f1a90614591565b9192909190565b50505f9160029190565b60ff811690601f82116145335760405191614520604084613131565b6020808452838101919036833783525290565b7fb3512b0c000000000000000000000000000000000000000000000000000000005f5260045ffd5b6040519092820190602081015b828410614576575050505090565b90919293825260348482376034605483209401929190614568565b91907f7fffffffffffffffffffffffffffffff5d576e7357a4501ddfe92f46681b20a08411614608579160209360809260ff5f9560405194855216868401526040830152606082015282805260015afa1561040b575f516001600160a01b038116156145fe57905f905f90565b505f906001905f90565b5050505f9160039190565b6001600160a01b031680159081156146d4575b81156146a1575b811561466e575b811561463e575090565b90506001600160a01b037f0000000000000000000000000000000000000000000000000000000000000000161490565b7f00000000000000000000000000000000000000000000000000000000000000006001600160a01b031681149150614634565b7f00000000000000000000000000000000000000000000000000000000000000006001600160a01b03168114915061462d565b3081149150614626565b9060608201906146f665ffffffffffff835116614a09565b9060038210156120ab578160011b9283600501805467ffffffffffffffff811661471f90613d95565b956006019283549188519360208a019182519460408c01968751968d87519060800198895192604051946020860196875260f81b7fff0000000000000000000000000000000000000000000000000000000000000016604086015260601b7fffffffffffffffffffffffffffffffffffffffff00000000000000000000000016604185015260601b7fffffffffffffffffffffffffffffffffffffffff00000000000000000000000016605584015260d01b7fffffffffffff000000000000000000000000000000000000000000000000000016606983015260d81b7fffffffffff00000000000000000000000000000000000000000000000000000016606f82015260548152614831607482613131565b5190209687855165ffffffffffff168360401c6fffffffffffffffffffffffffffffffff169061486091613db5565b915560401b77ffffffffffffffffffffffffffffffff000000000000000016907fffffffffffffffff00000000000000000000000000000000ffffffffffffffff1617815567ffffffffffffffff891681547fffffffffffffffffffffffffffffffffffffffffffffffff000000000000000016179055516001600160a01b0316975160ff1692516001600160a01b0316905165ffffffffffff16915164ffffffffff16926040519767ffffffffffffffff168852602088015260408701526060860152608085015260a084015260c083015260ff169060e07fc61a7ded0716bb7f78c697ac51062ae3f1eaa7d86eb23591400e46717fcd201791a3565b600481101561379a5780614970575050565b600181036149a0577ff645eedf000000000000000000000000000000000000000000000000000000005f5260045ffd5b600281036149d457507ffce698f7000000000000000000000000000000000000000000000000000000005f5260045260245ffd5b6003146149de5750565b7fd78bce0c000000000000000000000000000000000000000000000000000000005f5260045260245ffd5b633b9aca008111614a1957505f90565b6405d21dba0010614a2957600190565b600290565b90608083015164ffffffffff5f91164211801580614d9a575b80614d7d575b614cd75715614cd15760015b67ffffffffffffffff831693604051916002811015614ca457602060ff84937f90494c355c66c43ee4713ee9d150a881ad12db862e68755833724fda60daf6f6938996521692a36001600160a01b0360408501511665ffffffffffff60606001600160a01b03602088015116960151169364ffffffffff8111614c74575060405194614ae486613115565b6003865260208601918252604086019081526060860194855264ffffffffff6080870194168452614b1d65ffffffffffff865116614a09565b936003851015614c47578460011b95866005019384549467ffffffffffffffff8616614b4890613d95565b986006019586548b5184518851875190895192604051946020860196875260f81b7fff0000000000000000000000000000000000000000000000000000000000000016604086015260601b7fffffffffffffffffffffffffffffffffffffffff00000000000000000000000016604185015260601b7fffffffffffffffffffffffffffffffffffffffff00000000000000000000000016605584015260d01b7fffffffffffff000000000000000000000000000000000000000000000000000016606983015260d81b7fffffffffff00000000000000000000000000000000000000000000000000000016606f82015260548152614831607482613131565b6024847f4e487b710000000000000000000000000000000000000000000000000000000081526032600452fd5b7f6dfcc6500000000000000000000000000000000000000000000000000000000083526028600452602452604482fd5b6024847f4e487b710000000000000000000000000000000000000000000000000000000081526021600452fd5b80614a59565b505050506001600160a01b037f0000000000000000000000000000000000000000000000000000000000000000169065ffffffffffff60606001600160a01b0360408401511692015116823b156104165760445f928360405195869485937f40c10f19000000000000000000000000000000000000000000000000000000008552600485015260248401525af1801561040b57614d715750565b5f614d7b91613131565b565b50614d946001600160a01b03604087015116614613565b15614a4d565b506001600160a01b036040860151165f52601d60205260ff60405f20541615614a47566101806040523461046357604051610018604082610467565b600e8152602081016d2a3932b9ba3632902237b63630b960911b815260405190610043604083610467565b600e82526d2a3932b9ba3632902237b63630b960911b60208301526040519261006d604085610467565b60048452631d1554d160e21b60208501526040519361008d604086610467565b60018552603160f81b60208601908152845190946001600160401b03821161035e5760035490600182811c92168015610459575b60208310146103405781601f8493116103e3575b50602090601f831160011461037d575f92610372575b50508160011b915f199060031b1c1916176003555b8051906001600160401b03821161035e5760045490600182811c92168015610354575b60208310146103405781601f8493116102ca575b50602090601f8311600114610264575f92610259575b50508160011b915f199060031b1c1916176004555b61016b8161048a565b610120526101788461048a565b61014052519020918260e05251902080610100524660a0526040519060208201927f8b73c3c69bb8fe3d512ecc4cf759cc79239f7b179b0ffacaa9a75d522b39400f8452604083015260608201524660808201523060a082015260a081526101e160c082610467565b5190206080523060c052336101605260405161108690816104f6823960805181610d5d015260a05181610e1a015260c05181610d2e015260e05181610dac01526101005181610dd2015261012051816105b3015261014051816105dc0152610160518181816103350152818161076c0152610a7a0152f35b015190505f8061014d565b60045f9081528281209350601f198516905b8181106102b2575090846001959493921061029a575b505050811b01600455610162565b01515f1960f88460031b161c191690555f808061028c565b92936020600181928786015181550195019301610276565b828111156101375760045f52909150601f830160051c7f8a35acfbc15ff81a39ae7d344fd709f28e8600b4aa8c65c6b64bfe7fe36bd19b60208510610338575b849392601f0160051c82900391015f5b828110610328575050610137565b5f8183015585945060010161031a565b5f915061030a565b634e487b7160e01b5f52602260045260245ffd5b91607f1691610123565b634e487b7160e01b5f52604160045260245ffd5b015190505f806100eb565b60035f9081528281209350601f198516905b8181106103cb57509084600195949392106103b3575b505050811b01600355610100565b01515f1960f88460031b161c191690555f80806103a5565b9293602060018192878601518155019501930161038f565b828111156100d55760035f52909150601f830160051c7fc2575a0e9e593c00f959f8c92f12db2869c3395a3b0502d05e2516446f71f85b60208510610451575b849392601f0160051c82900391015f5b8281106104415750506100d5565b5f81830155859450600101610433565b5f9150610423565b91607f16916100c1565b5f80fd5b601f909101601f19168101906001600160401b0382119082101761035e57604052565b601f8151116104b55760208151910151602082106104a6571790565b5f198260200360031b1b161790565b604460209160405192839163305a27a960e01b83528160048401528051918291826024860152018484015e5f828201840152601f01601f19168101030190fdfe60808060405260033611610011575f80fd5b5f3560e01c90816306fdde0314610a9e575080630754617214610a4e578063095ea7b314610a2857806318160ddd14610a0b57806323b872dd14610895578063313ce5671461087a5780633644e5151461085857806340c10f191461073857806370a08231146106f45780637ecebe00146106af57806384b0196e1461059b57806395d89b41146104585780639dc29fac14610301578063a9059cbb146102d0578063d505accf1461013d5763dd62ed3e146100cb575f80fd5b34610139576040600319360112610139576100e4610b99565b73ffffffffffffffffffffffffffffffffffffffff610101610bbc565b91165f52600160205273ffffffffffffffffffffffffffffffffffffffff60405f2091165f52602052602060405f2054604051908152f35b5f80fd5b346101395760e060031936011261013957610156610b99565b61015e610bbc565b604435906064359260843560ff81168103610139578442116102a45761025f61025673ffffffffffffffffffffffffffffffffffffffff9283851697885f52600760205260405f20908154916001830190556040519060208201927f6e71edae12b1b97f4d1f60370fef10105fa2faae0126114a169c64845d6126c984528b6040840152878a1660608401528a608084015260a083015260c082015260c0815261020960e082610bdf565b519020610214610d17565b90604051917f190100000000000000000000000000000000000000000000000000000000000083526002830152602282015260c43591604260a4359220610f14565b90929192610fae565b1684810361027457506102729350610e40565b005b84907f4b800e46000000000000000000000000000000000000000000000000000000005f5260045260245260445ffd5b847f62791302000000000000000000000000000000000000000000000000000000005f5260045260245ffd5b34610139576040600319360112610139576102f66102ec610b99565b6024359033610c4d565b602060405160018152f35b346101395760406003193601126101395761031a610b99565b6024359073ffffffffffffffffffffffffffffffffffffffff7f000000000000000000000000000000000000000000000000000000000000000016330361042c5773ffffffffffffffffffffffffffffffffffffffff16801561040057805f525f60205260405f20548281106103ce576020835f947fddf252ad1be2c89b69c2b068fc378daa952ba7f163c4a11628f55a4df523b3ef938587528684520360408620558060025403600255604051908152a3005b907fe450d38c000000000000000000000000000000000000000000000000000000005f5260045260245260445260645ffd5b7f96c6fd1e000000000000000000000000000000000000000000000000000000005f525f60045260245ffd5b7f361c31f2000000000000000000000000000000000000000000000000000000005f523360045260245ffd5b34610139575f600319360112610139576040515f6004548060011c90600181168015610591575b6020831081146105645782855290811561052257506001146104c4575b6104c0836104ac81850382610bdf565b604051918291602083526020830190610b56565b0390f35b91905060045f527f8a35acfbc15ff81a39ae7d344fd709f28e8600b4aa8c65c6b64bfe7fe36bd19b915f905b808210610508575090915081016020016104ac61049c565b9192600181602092548385880101520191019092916104f0565b7fffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff001660208086019190915291151560051b840190910191506104ac905061049c565b7f4e487b71000000000000000000000000000000000000000000000000000000005f52602260045260245ffd5b91607f169161047f565b34610139575f600319360112610139576106536105d77f0000000000000000000000000000000000000000000000000000000000000000610ebd565b6106007f0000000000000000000000000000000000000000000000000000000000000000610ebd565b6020610661604051926106138385610bdf565b5f84525f3681376040519586957f0f00000000000000000000000000000000000000000000000000000000000000875260e08588015260e0870190610b56565b908582036040870152610b56565b4660608501523060808501525f60a085015283810360c08501528180845192838152019301915f5b82811061069857505050500390f35b835185528695509381019392810192600101610689565b346101395760206003193601126101395773ffffffffffffffffffffffffffffffffffffffff6106dd610b99565b165f526007602052602060405f2054604051908152f35b346101395760206003193601126101395773ffffffffffffffffffffffffffffffffffffffff610722610b99565b165f525f602052602060405f2054604051908152f35b3461013957604060031936011261013957610751610b99565b6024359073ffffffffffffffffffffffffffffffffffffffff7f000000000000000000000000000000000000000000000000000000000000000016330361042c5773ffffffffffffffffffffffffffffffffffffffff1690811561082c57600254908082018092116107ff5760207fddf252ad1be2c89b69c2b068fc378daa952ba7f163c4a11628f55a4df523b3ef915f9360025584845283825260408420818154019055604051908152a3005b7f4e487b71000000000000000000000000000000000000000000000000000000005f52601160045260245ffd5b7fec442f05000000000000000000000000000000000000000000000000000000005f525f60045260245ffd5b34610139575f600319360112610139576020610872610d17565b604051908152f35b34610139575f60031936011261013957602060405160068152f35b34610139576060600319360112610139576108ae610b99565b6108b6610bbc565b6044359073ffffffffffffffffffffffffffffffffffffffff831692835f52600160205260405f2073ffffffffffffffffffffffffffffffffffffffff33165f5260205260405f20547fffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff8110610932575b506102f69350610c4d565b8381106109d75784156109ab57331561097f576102f6945f52600160205260405f2073ffffffffffffffffffffffffffffffffffffffff33165f526020528360405f209103905584610927565b7f94280d62000000000000000000000000000000000000000000000000000000005f525f60045260245ffd5b7fe602df05000000000000000000000000000000000000000000000000000000005f525f60045260245ffd5b83907ffb8f41b2000000000000000000000000000000000000000000000000000000005f523360045260245260445260645ffd5b34610139575f600319360112610139576020600254604051908152f35b34610139576040600319360112610139576102f6610a44610b99565b6024359033610e40565b34610139575f60031936011261013957602060405173ffffffffffffffffffffffffffffffffffffffff7f0000000000000000000000000000000000000000000000000000000000000000168152f35b34610139575f600319360112610139575f6003548060011c90600181168015610b4c575b602083108114610564578285529081156105225750600114610aee576104c0836104ac81850382610bdf565b91905060035f527fc2575a0e9e593c00f959f8c92f12db2869c3395a3b0502d05e2516446f71f85b915f905b808210610b32575090915081016020016104ac61049c565b919260018160209254838588010152019101909291610b1a565b91607f1691610ac2565b907fffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffe0601f602080948051918291828752018686015e5f8582860101520116010190565b6004359073ffffffffffffffffffffffffffffffffffffffff8216820361013957565b6024359073ffffffffffffffffffffffffffffffffffffffff8216820361013957565b90601f7fffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffe0910116810190811067ffffffffffffffff821117610c2057604052565b7f4e487b71000000000000000000000000000000000000000000000000000000005f52604160045260245ffd5b73ffffffffffffffffffffffffffffffffffffffff169081156104005773ffffffffffffffffffffffffffffffffffffffff1691821561082c57815f525f60205260405f2054818110610ce557817fddf252ad1be2c89b69c2b068fc378daa952ba7f163c4a11628f55a4df523b3ef92602092855f525f84520360405f2055845f525f825260405f20818154019055604051908152a3565b827fe450d38c000000000000000000000000000000000000000000000000000000005f5260045260245260445260645ffd5b73ffffffffffffffffffffffffffffffffffffffff7f000000000000000000000000000000000000000000000000000000000000000016301480610e17575b15610d7f577f000000000000000000000000000000000000000000000000000000000000000090565b60405160208101907f8b73c3c69bb8fe3d512ecc4cf759cc79239f7b179b0ffacaa9a75d522b39400f82527f000000000000000000000000000000000000000000000000000000000000000060408201527f000000000000000000000000000000000000000000000000000000000000000060608201524660808201523060a082015260a08152610e1160c082610bdf565b51902090565b507f00000000000000000000000000000000000000000000000000000000000000004614610d56565b73ffffffffffffffffffffffffffffffffffffffff169081156109ab5773ffffffffffffffffffffffffffffffffffffffff1691821561097f5760207f8c5be1e5ebec7d5bd14f71427d1e84f3dd0314c0f7b2291e5b200ac8c7c3b92591835f526001825260405f20855f5282528060405f2055604051908152a3565b60ff811690601f8211610eec5760405191610ed9604084610bdf565b6020808452838101919036833783525290565b7fb3512b0c000000000000000000000000000000000000000000000000000000005f5260045ffd5b91907f7fffffffffffffffffffffffffffffff5d576e7357a4501ddfe92f46681b20a08411610fa3579160209360809260ff5f9560405194855216868401526040830152606082015282805260015afa15610f98575f5173ffffffffffffffffffffffffffffffffffffffff811615610f8e57905f905f90565b505f906001905f90565b6040513d5f823e3d90fd5b5050505f9160039190565b60048110156110595780610fc0575050565b60018103610ff0577ff645eedf000000000000000000000000000000000000000000000000000000005f5260045ffd5b6002810361102457507ffce698f7000000000000000000000000000000000000000000000000000000005f5260045260245ffd5b60031461102e5750565b7fd78bce0c000000000000000000000000000000000000000000000000000000005f5260045260245ffd5b7f4e487b71000000000000000000000000000000000000000000000000000000005f52602160045260245ffd",
+}
+
+// Minter is an auto generated Go binding around an Ethereum contract.
+type Minter struct {
+	abi abi.ABI
+}
+
+// GetABI returns the ABI associated with this contract binding.
+func (c *Minter) GetABI() abi.ABI {
+	return c.abi
+}
+
+// NewMinter creates a new instance of Minter.
+func NewMinter() *Minter {
+	parsed, err := MinterMetaData.ParseABI()
+	if err != nil {
+		panic(errors.New("invalid ABI: " + err.Error()))
+	}
+	return &Minter{abi: *parsed}
+}
+
+// Instance creates a wrapper for a deployed contract instance at the given address.
+// Use this to create the instance object passed to abigen v2 library functions Call, Transact, etc.
+func (c *Minter) Instance(backend bind.ContractBackend, addr common.Address) *bind.BoundContract {
+	return bind.NewBoundContract(addr, c.abi, backend, backend, backend)
+}
+
+// PackConstructor is the Go binding used to pack the parameters required for
+// contract deployment.
+//
+// Solidity: constructor((uint256,address,address,uint32[3],uint32,address[],uint8,uint64,uint64,address,address[],uint32) config) returns()
+func (minter *Minter) PackConstructor(config Config) []byte {
+	enc, err := minter.abi.Pack("", config)
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// PackAdmin is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xf851a440.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function admin() view returns(address)
+func (minter *Minter) PackAdmin() []byte {
+	enc, err := minter.abi.Pack("admin")
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackAdmin is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xf851a440.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function admin() view returns(address)
+func (minter *Minter) TryPackAdmin() ([]byte, error) {
+	return minter.abi.Pack("admin")
+}
+
+// UnpackAdmin is the Go binding that unpacks the parameters returned
+// from invoking the contract method with ID 0xf851a440.
+//
+// Solidity: function admin() view returns(address)
+func (minter *Minter) UnpackAdmin(data []byte) (common.Address, error) {
+	out, err := minter.abi.Unpack("admin", data)
+	if err != nil {
+		return *new(common.Address), err
+	}
+	out0 := *abi.ConvertType(out[0], new(common.Address)).(*common.Address)
+	return out0, nil
+}
+
+// PackAllowance is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xde242ff4.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function allowance() view returns((uint64,uint64,uint64,uint64,uint64[3]) left)
+func (minter *Minter) PackAllowance() []byte {
+	enc, err := minter.abi.Pack("allowance")
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackAllowance is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xde242ff4.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function allowance() view returns((uint64,uint64,uint64,uint64,uint64[3]) left)
+func (minter *Minter) TryPackAllowance() ([]byte, error) {
+	return minter.abi.Pack("allowance")
+}
+
+// UnpackAllowance is the Go binding that unpacks the parameters returned
+// from invoking the contract method with ID 0xde242ff4.
+//
+// Solidity: function allowance() view returns((uint64,uint64,uint64,uint64,uint64[3]) left)
+func (minter *Minter) UnpackAllowance(data []byte) (IInboxAllowance, error) {
+	out, err := minter.abi.Unpack("allowance", data)
+	if err != nil {
+		return *new(IInboxAllowance), err
+	}
+	out0 := *abi.ConvertType(out[0], new(IInboxAllowance)).(*IInboxAllowance)
+	return out0, nil
+}
+
+// PackAuthorizationUsed is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x162ce8bc.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function authorizationUsed(address owner, bytes32 ref) view returns(bool)
+func (minter *Minter) PackAuthorizationUsed(owner common.Address, ref [32]byte) []byte {
+	enc, err := minter.abi.Pack("authorizationUsed", owner, ref)
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackAuthorizationUsed is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x162ce8bc.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function authorizationUsed(address owner, bytes32 ref) view returns(bool)
+func (minter *Minter) TryPackAuthorizationUsed(owner common.Address, ref [32]byte) ([]byte, error) {
+	return minter.abi.Pack("authorizationUsed", owner, ref)
+}
+
+// UnpackAuthorizationUsed is the Go binding that unpacks the parameters returned
+// from invoking the contract method with ID 0x162ce8bc.
+//
+// Solidity: function authorizationUsed(address owner, bytes32 ref) view returns(bool)
+func (minter *Minter) UnpackAuthorizationUsed(data []byte) (bool, error) {
+	out, err := minter.abi.Unpack("authorizationUsed", data)
+	if err != nil {
+		return *new(bool), err
+	}
+	out0 := *abi.ConvertType(out[0], new(bool)).(*bool)
+	return out0, nil
+}
+
+// PackBurn is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xf7420b2a.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function burn((uint256,address,uint256,bytes32) order) payable returns()
+func (minter *Minter) PackBurn(order IMinterBurn) []byte {
+	enc, err := minter.abi.Pack("burn", order)
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackBurn is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xf7420b2a.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function burn((uint256,address,uint256,bytes32) order) payable returns()
+func (minter *Minter) TryPackBurn(order IMinterBurn) ([]byte, error) {
+	return minter.abi.Pack("burn", order)
+}
+
+// PackBurnDigest is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x11e2db5c.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function burnDigest(address owner, (uint256,address,uint256,bytes32) order, uint256 validBefore) view returns(bytes32)
+func (minter *Minter) PackBurnDigest(owner common.Address, order IMinterBurn, validBefore *big.Int) []byte {
+	enc, err := minter.abi.Pack("burnDigest", owner, order, validBefore)
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackBurnDigest is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x11e2db5c.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function burnDigest(address owner, (uint256,address,uint256,bytes32) order, uint256 validBefore) view returns(bytes32)
+func (minter *Minter) TryPackBurnDigest(owner common.Address, order IMinterBurn, validBefore *big.Int) ([]byte, error) {
+	return minter.abi.Pack("burnDigest", owner, order, validBefore)
+}
+
+// UnpackBurnDigest is the Go binding that unpacks the parameters returned
+// from invoking the contract method with ID 0x11e2db5c.
+//
+// Solidity: function burnDigest(address owner, (uint256,address,uint256,bytes32) order, uint256 validBefore) view returns(bytes32)
+func (minter *Minter) UnpackBurnDigest(data []byte) ([32]byte, error) {
+	out, err := minter.abi.Unpack("burnDigest", data)
+	if err != nil {
+		return *new([32]byte), err
+	}
+	out0 := *abi.ConvertType(out[0], new([32]byte)).(*[32]byte)
+	return out0, nil
+}
+
+// PackBurnFor is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x636d34d6.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function burnFor(address owner, (uint256,address,uint256,bytes32) order, uint256 validBefore, bytes signature) payable returns()
+func (minter *Minter) PackBurnFor(owner common.Address, order IMinterBurn, validBefore *big.Int, signature []byte) []byte {
+	enc, err := minter.abi.Pack("burnFor", owner, order, validBefore, signature)
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackBurnFor is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x636d34d6.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function burnFor(address owner, (uint256,address,uint256,bytes32) order, uint256 validBefore, bytes signature) payable returns()
+func (minter *Minter) TryPackBurnFor(owner common.Address, order IMinterBurn, validBefore *big.Int, signature []byte) ([]byte, error) {
+	return minter.abi.Pack("burnFor", owner, order, validBefore, signature)
+}
+
+// PackBurnMany is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x9785826c.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function burnMany((uint256,address,uint256,bytes32)[] orders) payable returns()
+func (minter *Minter) PackBurnMany(orders []IMinterBurn) []byte {
+	enc, err := minter.abi.Pack("burnMany", orders)
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackBurnMany is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x9785826c.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function burnMany((uint256,address,uint256,bytes32)[] orders) payable returns()
+func (minter *Minter) TryPackBurnMany(orders []IMinterBurn) ([]byte, error) {
+	return minter.abi.Pack("burnMany", orders)
+}
+
+// PackCancel is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xc4d252f5.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function cancel(bytes32 id) returns()
+func (minter *Minter) PackCancel(id [32]byte) []byte {
+	enc, err := minter.abi.Pack("cancel", id)
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackCancel is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xc4d252f5.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function cancel(bytes32 id) returns()
+func (minter *Minter) TryPackCancel(id [32]byte) ([]byte, error) {
+	return minter.abi.Pack("cancel", id)
+}
+
+// PackCheckpointDigest is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x24b3d2a0.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function checkpointDigest((uint64,bytes32)[3] checkpoint) view returns(bytes32)
+func (minter *Minter) PackCheckpointDigest(checkpoint [3]Position) []byte {
+	enc, err := minter.abi.Pack("checkpointDigest", checkpoint)
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackCheckpointDigest is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x24b3d2a0.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function checkpointDigest((uint64,bytes32)[3] checkpoint) view returns(bytes32)
+func (minter *Minter) TryPackCheckpointDigest(checkpoint [3]Position) ([]byte, error) {
+	return minter.abi.Pack("checkpointDigest", checkpoint)
+}
+
+// UnpackCheckpointDigest is the Go binding that unpacks the parameters returned
+// from invoking the contract method with ID 0x24b3d2a0.
+//
+// Solidity: function checkpointDigest((uint64,bytes32)[3] checkpoint) view returns(bytes32)
+func (minter *Minter) UnpackCheckpointDigest(data []byte) ([32]byte, error) {
+	out, err := minter.abi.Unpack("checkpointDigest", data)
+	if err != nil {
+		return *new([32]byte), err
+	}
+	out0 := *abi.ConvertType(out[0], new([32]byte)).(*[32]byte)
+	return out0, nil
+}
+
+// PackCheckpointSize is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x643fabca.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function checkpointSize() view returns(uint32)
+func (minter *Minter) PackCheckpointSize() []byte {
+	enc, err := minter.abi.Pack("checkpointSize")
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackCheckpointSize is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x643fabca.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function checkpointSize() view returns(uint32)
+func (minter *Minter) TryPackCheckpointSize() ([]byte, error) {
+	return minter.abi.Pack("checkpointSize")
+}
+
+// UnpackCheckpointSize is the Go binding that unpacks the parameters returned
+// from invoking the contract method with ID 0x643fabca.
+//
+// Solidity: function checkpointSize() view returns(uint32)
+func (minter *Minter) UnpackCheckpointSize(data []byte) (uint32, error) {
+	out, err := minter.abi.Unpack("checkpointSize", data)
+	if err != nil {
+		return *new(uint32), err
+	}
+	out0 := *abi.ConvertType(out[0], new(uint32)).(*uint32)
+	return out0, nil
+}
+
+// PackCursors is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x3e7fa1e0.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function cursors() view returns((uint64,uint64,uint128,bytes32)[3])
+func (minter *Minter) PackCursors() []byte {
+	enc, err := minter.abi.Pack("cursors")
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackCursors is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x3e7fa1e0.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function cursors() view returns((uint64,uint64,uint128,bytes32)[3])
+func (minter *Minter) TryPackCursors() ([]byte, error) {
+	return minter.abi.Pack("cursors")
+}
+
+// UnpackCursors is the Go binding that unpacks the parameters returned
+// from invoking the contract method with ID 0x3e7fa1e0.
+//
+// Solidity: function cursors() view returns((uint64,uint64,uint128,bytes32)[3])
+func (minter *Minter) UnpackCursors(data []byte) ([3]IInboxCursor, error) {
+	out, err := minter.abi.Unpack("cursors", data)
+	if err != nil {
+		return *new([3]IInboxCursor), err
+	}
+	out0 := *abi.ConvertType(out[0], new([3]IInboxCursor)).(*[3]IInboxCursor)
+	return out0, nil
+}
+
+// PackDeliver is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x07ab54c1.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function deliver(((uint64,bytes32)[3],bytes)[] attestations, (uint8,bytes)[3] runs) returns()
+func (minter *Minter) PackDeliver(attestations []IInboxAttestation, runs [3]IInboxRun) []byte {
+	enc, err := minter.abi.Pack("deliver", attestations, runs)
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackDeliver is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x07ab54c1.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function deliver(((uint64,bytes32)[3],bytes)[] attestations, (uint8,bytes)[3] runs) returns()
+func (minter *Minter) TryPackDeliver(attestations []IInboxAttestation, runs [3]IInboxRun) ([]byte, error) {
+	return minter.abi.Pack("deliver", attestations, runs)
+}
+
+// PackDepths is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xbf5f1543.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function depths() view returns(uint32[3])
+func (minter *Minter) PackDepths() []byte {
+	enc, err := minter.abi.Pack("depths")
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackDepths is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xbf5f1543.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function depths() view returns(uint32[3])
+func (minter *Minter) TryPackDepths() ([]byte, error) {
+	return minter.abi.Pack("depths")
+}
+
+// UnpackDepths is the Go binding that unpacks the parameters returned
+// from invoking the contract method with ID 0xbf5f1543.
+//
+// Solidity: function depths() view returns(uint32[3])
+func (minter *Minter) UnpackDepths(data []byte) ([3]uint32, error) {
+	out, err := minter.abi.Unpack("depths", data)
+	if err != nil {
+		return *new([3]uint32), err
+	}
+	out0 := *abi.ConvertType(out[0], new([3]uint32)).(*[3]uint32)
+	return out0, nil
+}
+
+// PackEip712Domain is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x84b0196e.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function eip712Domain() view returns(bytes1 fields, string name, string version, uint256 chainId, address verifyingContract, bytes32 salt, uint256[] extensions)
+func (minter *Minter) PackEip712Domain() []byte {
+	enc, err := minter.abi.Pack("eip712Domain")
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackEip712Domain is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x84b0196e.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function eip712Domain() view returns(bytes1 fields, string name, string version, uint256 chainId, address verifyingContract, bytes32 salt, uint256[] extensions)
+func (minter *Minter) TryPackEip712Domain() ([]byte, error) {
+	return minter.abi.Pack("eip712Domain")
+}
+
+// Eip712DomainOutput serves as a container for the return parameters of contract
+// method Eip712Domain.
+type Eip712DomainOutput struct {
+	Fields            [1]byte
+	Name              string
+	Version           string
+	ChainId           *big.Int
+	VerifyingContract common.Address
+	Salt              [32]byte
+	Extensions        []*big.Int
+}
+
+// UnpackEip712Domain is the Go binding that unpacks the parameters returned
+// from invoking the contract method with ID 0x84b0196e.
+//
+// Solidity: function eip712Domain() view returns(bytes1 fields, string name, string version, uint256 chainId, address verifyingContract, bytes32 salt, uint256[] extensions)
+func (minter *Minter) UnpackEip712Domain(data []byte) (Eip712DomainOutput, error) {
+	out, err := minter.abi.Unpack("eip712Domain", data)
+	outstruct := new(Eip712DomainOutput)
+	if err != nil {
+		return *outstruct, err
+	}
+	outstruct.Fields = *abi.ConvertType(out[0], new([1]byte)).(*[1]byte)
+	outstruct.Name = *abi.ConvertType(out[1], new(string)).(*string)
+	outstruct.Version = *abi.ConvertType(out[2], new(string)).(*string)
+	outstruct.ChainId = abi.ConvertType(out[3], new(big.Int)).(*big.Int)
+	outstruct.VerifyingContract = *abi.ConvertType(out[4], new(common.Address)).(*common.Address)
+	outstruct.Salt = *abi.ConvertType(out[5], new([32]byte)).(*[32]byte)
+	outstruct.Extensions = *abi.ConvertType(out[6], new([]*big.Int)).(*[]*big.Int)
+	return *outstruct, nil
+}
+
+// PackEpoch is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x900cf0cf.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function epoch() view returns(uint64)
+func (minter *Minter) PackEpoch() []byte {
+	enc, err := minter.abi.Pack("epoch")
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackEpoch is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x900cf0cf.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function epoch() view returns(uint64)
+func (minter *Minter) TryPackEpoch() ([]byte, error) {
+	return minter.abi.Pack("epoch")
+}
+
+// UnpackEpoch is the Go binding that unpacks the parameters returned
+// from invoking the contract method with ID 0x900cf0cf.
+//
+// Solidity: function epoch() view returns(uint64)
+func (minter *Minter) UnpackEpoch(data []byte) (uint64, error) {
+	out, err := minter.abi.Unpack("epoch", data)
+	if err != nil {
+		return *new(uint64), err
+	}
+	out0 := *abi.ConvertType(out[0], new(uint64)).(*uint64)
+	return out0, nil
+}
+
+// PackFee is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xddca3f43.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function fee() view returns(uint128)
+func (minter *Minter) PackFee() []byte {
+	enc, err := minter.abi.Pack("fee")
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackFee is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xddca3f43.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function fee() view returns(uint128)
+func (minter *Minter) TryPackFee() ([]byte, error) {
+	return minter.abi.Pack("fee")
+}
+
+// UnpackFee is the Go binding that unpacks the parameters returned
+// from invoking the contract method with ID 0xddca3f43.
+//
+// Solidity: function fee() view returns(uint128)
+func (minter *Minter) UnpackFee(data []byte) (*big.Int, error) {
+	out, err := minter.abi.Unpack("fee", data)
+	if err != nil {
+		return new(big.Int), err
+	}
+	out0 := abi.ConvertType(out[0], new(big.Int)).(*big.Int)
+	return out0, nil
+}
+
+// PackIsConsumed is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x5a2bf4c6.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function isConsumed(uint8 lane, uint64 number) view returns(bool)
+func (minter *Minter) PackIsConsumed(lane uint8, number uint64) []byte {
+	enc, err := minter.abi.Pack("isConsumed", lane, number)
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackIsConsumed is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x5a2bf4c6.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function isConsumed(uint8 lane, uint64 number) view returns(bool)
+func (minter *Minter) TryPackIsConsumed(lane uint8, number uint64) ([]byte, error) {
+	return minter.abi.Pack("isConsumed", lane, number)
+}
+
+// UnpackIsConsumed is the Go binding that unpacks the parameters returned
+// from invoking the contract method with ID 0x5a2bf4c6.
+//
+// Solidity: function isConsumed(uint8 lane, uint64 number) view returns(bool)
+func (minter *Minter) UnpackIsConsumed(data []byte) (bool, error) {
+	out, err := minter.abi.Unpack("isConsumed", data)
+	if err != nil {
+		return *new(bool), err
+	}
+	out0 := *abi.ConvertType(out[0], new(bool)).(*bool)
+	return out0, nil
+}
+
+// PackIsMonitor is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x562aa201.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function isMonitor(address ) view returns(bool)
+func (minter *Minter) PackIsMonitor(arg0 common.Address) []byte {
+	enc, err := minter.abi.Pack("isMonitor", arg0)
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackIsMonitor is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x562aa201.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function isMonitor(address ) view returns(bool)
+func (minter *Minter) TryPackIsMonitor(arg0 common.Address) ([]byte, error) {
+	return minter.abi.Pack("isMonitor", arg0)
+}
+
+// UnpackIsMonitor is the Go binding that unpacks the parameters returned
+// from invoking the contract method with ID 0x562aa201.
+//
+// Solidity: function isMonitor(address ) view returns(bool)
+func (minter *Minter) UnpackIsMonitor(data []byte) (bool, error) {
+	out, err := minter.abi.Unpack("isMonitor", data)
+	if err != nil {
+		return *new(bool), err
+	}
+	out0 := *abi.ConvertType(out[0], new(bool)).(*bool)
+	return out0, nil
+}
+
+// PackIsVoid is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xf8fa4257.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function isVoid(uint8 lane, uint64 number) view returns(bool)
+func (minter *Minter) PackIsVoid(lane uint8, number uint64) []byte {
+	enc, err := minter.abi.Pack("isVoid", lane, number)
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackIsVoid is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xf8fa4257.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function isVoid(uint8 lane, uint64 number) view returns(bool)
+func (minter *Minter) TryPackIsVoid(lane uint8, number uint64) ([]byte, error) {
+	return minter.abi.Pack("isVoid", lane, number)
+}
+
+// UnpackIsVoid is the Go binding that unpacks the parameters returned
+// from invoking the contract method with ID 0xf8fa4257.
+//
+// Solidity: function isVoid(uint8 lane, uint64 number) view returns(bool)
+func (minter *Minter) UnpackIsVoid(data []byte) (bool, error) {
+	out, err := minter.abi.Unpack("isVoid", data)
+	if err != nil {
+		return *new(bool), err
+	}
+	out0 := *abi.ConvertType(out[0], new(bool)).(*bool)
+	return out0, nil
+}
+
+// PackLowerCaps is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xf4287aba.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function lowerCaps(uint64 dailyCap, uint64 burstCap) returns()
+func (minter *Minter) PackLowerCaps(dailyCap uint64, burstCap uint64) []byte {
+	enc, err := minter.abi.Pack("lowerCaps", dailyCap, burstCap)
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackLowerCaps is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xf4287aba.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function lowerCaps(uint64 dailyCap, uint64 burstCap) returns()
+func (minter *Minter) TryPackLowerCaps(dailyCap uint64, burstCap uint64) ([]byte, error) {
+	return minter.abi.Pack("lowerCaps", dailyCap, burstCap)
+}
+
+// PackMinimum is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x52d6804d.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function minimum() view returns(uint48)
+func (minter *Minter) PackMinimum() []byte {
+	enc, err := minter.abi.Pack("minimum")
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackMinimum is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x52d6804d.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function minimum() view returns(uint48)
+func (minter *Minter) TryPackMinimum() ([]byte, error) {
+	return minter.abi.Pack("minimum")
+}
+
+// UnpackMinimum is the Go binding that unpacks the parameters returned
+// from invoking the contract method with ID 0x52d6804d.
+//
+// Solidity: function minimum() view returns(uint48)
+func (minter *Minter) UnpackMinimum(data []byte) (*big.Int, error) {
+	out, err := minter.abi.Unpack("minimum", data)
+	if err != nil {
+		return new(big.Int), err
+	}
+	out0 := abi.ConvertType(out[0], new(big.Int)).(*big.Int)
+	return out0, nil
+}
+
+// PackOutbox is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xce11e6ab.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function outbox() view returns((uint64,uint128,bytes32)[3])
+func (minter *Minter) PackOutbox() []byte {
+	enc, err := minter.abi.Pack("outbox")
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackOutbox is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xce11e6ab.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function outbox() view returns((uint64,uint128,bytes32)[3])
+func (minter *Minter) TryPackOutbox() ([]byte, error) {
+	return minter.abi.Pack("outbox")
+}
+
+// UnpackOutbox is the Go binding that unpacks the parameters returned
+// from invoking the contract method with ID 0xce11e6ab.
+//
+// Solidity: function outbox() view returns((uint64,uint128,bytes32)[3])
+func (minter *Minter) UnpackOutbox(data []byte) ([3]Tally, error) {
+	out, err := minter.abi.Unpack("outbox", data)
+	if err != nil {
+		return *new([3]Tally), err
+	}
+	out0 := *abi.ConvertType(out[0], new([3]Tally)).(*[3]Tally)
+	return out0, nil
+}
+
+// PackPause is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x8456cb59.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function pause() returns()
+func (minter *Minter) PackPause() []byte {
+	enc, err := minter.abi.Pack("pause")
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackPause is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x8456cb59.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function pause() returns()
+func (minter *Minter) TryPackPause() ([]byte, error) {
+	return minter.abi.Pack("pause")
+}
+
+// PackPaused is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x5c975abb.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function paused() view returns(bool)
+func (minter *Minter) PackPaused() []byte {
+	enc, err := minter.abi.Pack("paused")
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackPaused is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x5c975abb.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function paused() view returns(bool)
+func (minter *Minter) TryPackPaused() ([]byte, error) {
+	return minter.abi.Pack("paused")
+}
+
+// UnpackPaused is the Go binding that unpacks the parameters returned
+// from invoking the contract method with ID 0x5c975abb.
+//
+// Solidity: function paused() view returns(bool)
+func (minter *Minter) UnpackPaused(data []byte) (bool, error) {
+	out, err := minter.abi.Unpack("paused", data)
+	if err != nil {
+		return *new(bool), err
+	}
+	out0 := *abi.ConvertType(out[0], new(bool)).(*bool)
+	return out0, nil
+}
+
+// PackReadyAt is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xbea20801.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function readyAt(bytes32 id) view returns(uint256)
+func (minter *Minter) PackReadyAt(id [32]byte) []byte {
+	enc, err := minter.abi.Pack("readyAt", id)
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackReadyAt is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xbea20801.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function readyAt(bytes32 id) view returns(uint256)
+func (minter *Minter) TryPackReadyAt(id [32]byte) ([]byte, error) {
+	return minter.abi.Pack("readyAt", id)
+}
+
+// UnpackReadyAt is the Go binding that unpacks the parameters returned
+// from invoking the contract method with ID 0xbea20801.
+//
+// Solidity: function readyAt(bytes32 id) view returns(uint256)
+func (minter *Minter) UnpackReadyAt(data []byte) (*big.Int, error) {
+	out, err := minter.abi.Unpack("readyAt", data)
+	if err != nil {
+		return new(big.Int), err
+	}
+	out0 := abi.ConvertType(out[0], new(big.Int)).(*big.Int)
+	return out0, nil
+}
+
+// PackRefused is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xe01940f3.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function refused(address recipient) view returns(bool)
+func (minter *Minter) PackRefused(recipient common.Address) []byte {
+	enc, err := minter.abi.Pack("refused", recipient)
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackRefused is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xe01940f3.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function refused(address recipient) view returns(bool)
+func (minter *Minter) TryPackRefused(recipient common.Address) ([]byte, error) {
+	return minter.abi.Pack("refused", recipient)
+}
+
+// UnpackRefused is the Go binding that unpacks the parameters returned
+// from invoking the contract method with ID 0xe01940f3.
+//
+// Solidity: function refused(address recipient) view returns(bool)
+func (minter *Minter) UnpackRefused(data []byte) (bool, error) {
+	out, err := minter.abi.Unpack("refused", data)
+	if err != nil {
+		return *new(bool), err
+	}
+	out0 := *abi.ConvertType(out[0], new(bool)).(*bool)
+	return out0, nil
+}
+
+// PackRemote is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xd598215b.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function remote() view returns(address)
+func (minter *Minter) PackRemote() []byte {
+	enc, err := minter.abi.Pack("remote")
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackRemote is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xd598215b.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function remote() view returns(address)
+func (minter *Minter) TryPackRemote() ([]byte, error) {
+	return minter.abi.Pack("remote")
+}
+
+// UnpackRemote is the Go binding that unpacks the parameters returned
+// from invoking the contract method with ID 0xd598215b.
+//
+// Solidity: function remote() view returns(address)
+func (minter *Minter) UnpackRemote(data []byte) (common.Address, error) {
+	out, err := minter.abi.Unpack("remote", data)
+	if err != nil {
+		return *new(common.Address), err
+	}
+	out0 := *abi.ConvertType(out[0], new(common.Address)).(*common.Address)
+	return out0, nil
+}
+
+// PackRemoteChainId is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xe9518196.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function remoteChainId() view returns(uint256)
+func (minter *Minter) PackRemoteChainId() []byte {
+	enc, err := minter.abi.Pack("remoteChainId")
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackRemoteChainId is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xe9518196.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function remoteChainId() view returns(uint256)
+func (minter *Minter) TryPackRemoteChainId() ([]byte, error) {
+	return minter.abi.Pack("remoteChainId")
+}
+
+// UnpackRemoteChainId is the Go binding that unpacks the parameters returned
+// from invoking the contract method with ID 0xe9518196.
+//
+// Solidity: function remoteChainId() view returns(uint256)
+func (minter *Minter) UnpackRemoteChainId(data []byte) (*big.Int, error) {
+	out, err := minter.abi.Unpack("remoteChainId", data)
+	if err != nil {
+		return new(big.Int), err
+	}
+	out0 := abi.ConvertType(out[0], new(big.Int)).(*big.Int)
+	return out0, nil
+}
+
+// PackRemoteToken is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xd6c0b2c4.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function remoteToken() view returns(address)
+func (minter *Minter) PackRemoteToken() []byte {
+	enc, err := minter.abi.Pack("remoteToken")
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackRemoteToken is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xd6c0b2c4.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function remoteToken() view returns(address)
+func (minter *Minter) TryPackRemoteToken() ([]byte, error) {
+	return minter.abi.Pack("remoteToken")
+}
+
+// UnpackRemoteToken is the Go binding that unpacks the parameters returned
+// from invoking the contract method with ID 0xd6c0b2c4.
+//
+// Solidity: function remoteToken() view returns(address)
+func (minter *Minter) UnpackRemoteToken(data []byte) (common.Address, error) {
+	out, err := minter.abi.Unpack("remoteToken", data)
+	if err != nil {
+		return *new(common.Address), err
+	}
+	out0 := *abi.ConvertType(out[0], new(common.Address)).(*common.Address)
+	return out0, nil
+}
+
+// PackRepair is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x251dbc01.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function repair((uint64,bytes32[3],(uint64,uint128,bytes32)[3],(uint8,uint64,uint256)[]) plan) returns()
+func (minter *Minter) PackRepair(plan IInboxRepair) []byte {
+	enc, err := minter.abi.Pack("repair", plan)
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackRepair is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x251dbc01.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function repair((uint64,bytes32[3],(uint64,uint128,bytes32)[3],(uint8,uint64,uint256)[]) plan) returns()
+func (minter *Minter) TryPackRepair(plan IInboxRepair) ([]byte, error) {
+	return minter.abi.Pack("repair", plan)
+}
+
+// PackResume is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x046f7da2.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function resume() returns()
+func (minter *Minter) PackResume() []byte {
+	enc, err := minter.abi.Pack("resume")
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackResume is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x046f7da2.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function resume() returns()
+func (minter *Minter) TryPackResume() ([]byte, error) {
+	return minter.abi.Pack("resume")
+}
+
+// PackSchedule is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xdb26e34d.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function schedule(bytes call) returns(bytes32 id)
+func (minter *Minter) PackSchedule(call []byte) []byte {
+	enc, err := minter.abi.Pack("schedule", call)
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackSchedule is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xdb26e34d.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function schedule(bytes call) returns(bytes32 id)
+func (minter *Minter) TryPackSchedule(call []byte) ([]byte, error) {
+	return minter.abi.Pack("schedule", call)
+}
+
+// UnpackSchedule is the Go binding that unpacks the parameters returned
+// from invoking the contract method with ID 0xdb26e34d.
+//
+// Solidity: function schedule(bytes call) returns(bytes32 id)
+func (minter *Minter) UnpackSchedule(data []byte) ([32]byte, error) {
+	out, err := minter.abi.Unpack("schedule", data)
+	if err != nil {
+		return *new([32]byte), err
+	}
+	out0 := *abi.ConvertType(out[0], new([32]byte)).(*[32]byte)
+	return out0, nil
+}
+
+// PackSetAdmin is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x704b6c02.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function setAdmin(address newAdmin) returns()
+func (minter *Minter) PackSetAdmin(newAdmin common.Address) []byte {
+	enc, err := minter.abi.Pack("setAdmin", newAdmin)
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackSetAdmin is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x704b6c02.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function setAdmin(address newAdmin) returns()
+func (minter *Minter) TryPackSetAdmin(newAdmin common.Address) ([]byte, error) {
+	return minter.abi.Pack("setAdmin", newAdmin)
+}
+
+// PackSetCaps is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xe7ff0529.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function setCaps(uint64 dailyCap, uint64 burstCap) returns()
+func (minter *Minter) PackSetCaps(dailyCap uint64, burstCap uint64) []byte {
+	enc, err := minter.abi.Pack("setCaps", dailyCap, burstCap)
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackSetCaps is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xe7ff0529.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function setCaps(uint64 dailyCap, uint64 burstCap) returns()
+func (minter *Minter) TryPackSetCaps(dailyCap uint64, burstCap uint64) ([]byte, error) {
+	return minter.abi.Pack("setCaps", dailyCap, burstCap)
+}
+
+// PackSetMonitor is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x26eb0f4a.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function setMonitor(address monitor, bool allowed) returns()
+func (minter *Minter) PackSetMonitor(monitor common.Address, allowed bool) []byte {
+	enc, err := minter.abi.Pack("setMonitor", monitor, allowed)
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackSetMonitor is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x26eb0f4a.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function setMonitor(address monitor, bool allowed) returns()
+func (minter *Minter) TryPackSetMonitor(monitor common.Address, allowed bool) ([]byte, error) {
+	return minter.abi.Pack("setMonitor", monitor, allowed)
+}
+
+// PackSetRefused is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x96c1e522.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function setRefused(address recipient, bool isRefused) returns()
+func (minter *Minter) PackSetRefused(recipient common.Address, isRefused bool) []byte {
+	enc, err := minter.abi.Pack("setRefused", recipient, isRefused)
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackSetRefused is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x96c1e522.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function setRefused(address recipient, bool isRefused) returns()
+func (minter *Minter) TryPackSetRefused(recipient common.Address, isRefused bool) ([]byte, error) {
+	return minter.abi.Pack("setRefused", recipient, isRefused)
+}
+
+// PackSetSigners is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xdaf3f08b.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function setSigners(address[] newSigners, uint8 newThreshold) returns()
+func (minter *Minter) PackSetSigners(newSigners []common.Address, newThreshold uint8) []byte {
+	enc, err := minter.abi.Pack("setSigners", newSigners, newThreshold)
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackSetSigners is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xdaf3f08b.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function setSigners(address[] newSigners, uint8 newThreshold) returns()
+func (minter *Minter) TryPackSetSigners(newSigners []common.Address, newThreshold uint8) ([]byte, error) {
+	return minter.abi.Pack("setSigners", newSigners, newThreshold)
+}
+
+// PackSetTerms is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xbd36d2a3.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function setTerms(uint48 newMinimum, uint128 newFee) returns()
+func (minter *Minter) PackSetTerms(newMinimum *big.Int, newFee *big.Int) []byte {
+	enc, err := minter.abi.Pack("setTerms", newMinimum, newFee)
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackSetTerms is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xbd36d2a3.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function setTerms(uint48 newMinimum, uint128 newFee) returns()
+func (minter *Minter) TryPackSetTerms(newMinimum *big.Int, newFee *big.Int) ([]byte, error) {
+	return minter.abi.Pack("setTerms", newMinimum, newFee)
+}
+
+// PackSigners is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x46f0975a.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function signers() view returns(address[])
+func (minter *Minter) PackSigners() []byte {
+	enc, err := minter.abi.Pack("signers")
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackSigners is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x46f0975a.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function signers() view returns(address[])
+func (minter *Minter) TryPackSigners() ([]byte, error) {
+	return minter.abi.Pack("signers")
+}
+
+// UnpackSigners is the Go binding that unpacks the parameters returned
+// from invoking the contract method with ID 0x46f0975a.
+//
+// Solidity: function signers() view returns(address[])
+func (minter *Minter) UnpackSigners(data []byte) ([]common.Address, error) {
+	out, err := minter.abi.Unpack("signers", data)
+	if err != nil {
+		return *new([]common.Address), err
+	}
+	out0 := *abi.ConvertType(out[0], new([]common.Address)).(*[]common.Address)
+	return out0, nil
+}
+
+// PackStatus is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x200d2ed2.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function status() view returns((bool,uint64,uint8,address[],(uint64,uint128,bytes32)[3],(uint64,uint64,uint128,bytes32)[3],(uint64,uint64,uint64,uint64,uint64[3])))
+func (minter *Minter) PackStatus() []byte {
+	enc, err := minter.abi.Pack("status")
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackStatus is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x200d2ed2.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function status() view returns((bool,uint64,uint8,address[],(uint64,uint128,bytes32)[3],(uint64,uint64,uint128,bytes32)[3],(uint64,uint64,uint64,uint64,uint64[3])))
+func (minter *Minter) TryPackStatus() ([]byte, error) {
+	return minter.abi.Pack("status")
+}
+
+// UnpackStatus is the Go binding that unpacks the parameters returned
+// from invoking the contract method with ID 0x200d2ed2.
+//
+// Solidity: function status() view returns((bool,uint64,uint8,address[],(uint64,uint128,bytes32)[3],(uint64,uint64,uint128,bytes32)[3],(uint64,uint64,uint64,uint64,uint64[3])))
+func (minter *Minter) UnpackStatus(data []byte) (EndpointStatus, error) {
+	out, err := minter.abi.Unpack("status", data)
+	if err != nil {
+		return *new(EndpointStatus), err
+	}
+	out0 := *abi.ConvertType(out[0], new(EndpointStatus)).(*EndpointStatus)
+	return out0, nil
+}
+
+// PackSweepFees is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xd113b95c.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function sweepFees() returns()
+func (minter *Minter) PackSweepFees() []byte {
+	enc, err := minter.abi.Pack("sweepFees")
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackSweepFees is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xd113b95c.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function sweepFees() returns()
+func (minter *Minter) TryPackSweepFees() ([]byte, error) {
+	return minter.abi.Pack("sweepFees")
+}
+
+// PackThreshold is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x42cde4e8.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function threshold() view returns(uint8)
+func (minter *Minter) PackThreshold() []byte {
+	enc, err := minter.abi.Pack("threshold")
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackThreshold is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x42cde4e8.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function threshold() view returns(uint8)
+func (minter *Minter) TryPackThreshold() ([]byte, error) {
+	return minter.abi.Pack("threshold")
+}
+
+// UnpackThreshold is the Go binding that unpacks the parameters returned
+// from invoking the contract method with ID 0x42cde4e8.
+//
+// Solidity: function threshold() view returns(uint8)
+func (minter *Minter) UnpackThreshold(data []byte) (uint8, error) {
+	out, err := minter.abi.Unpack("threshold", data)
+	if err != nil {
+		return *new(uint8), err
+	}
+	out0 := *abi.ConvertType(out[0], new(uint8)).(*uint8)
+	return out0, nil
+}
+
+// PackTimelock is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xd33219b4.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function timelock() view returns(uint32)
+func (minter *Minter) PackTimelock() []byte {
+	enc, err := minter.abi.Pack("timelock")
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackTimelock is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xd33219b4.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function timelock() view returns(uint32)
+func (minter *Minter) TryPackTimelock() ([]byte, error) {
+	return minter.abi.Pack("timelock")
+}
+
+// UnpackTimelock is the Go binding that unpacks the parameters returned
+// from invoking the contract method with ID 0xd33219b4.
+//
+// Solidity: function timelock() view returns(uint32)
+func (minter *Minter) UnpackTimelock(data []byte) (uint32, error) {
+	out, err := minter.abi.Unpack("timelock", data)
+	if err != nil {
+		return *new(uint32), err
+	}
+	out0 := *abi.ConvertType(out[0], new(uint32)).(*uint32)
+	return out0, nil
+}
+
+// PackToken is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xfc0c546a.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function token() view returns(address)
+func (minter *Minter) PackToken() []byte {
+	enc, err := minter.abi.Pack("token")
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackToken is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xfc0c546a.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function token() view returns(address)
+func (minter *Minter) TryPackToken() ([]byte, error) {
+	return minter.abi.Pack("token")
+}
+
+// UnpackToken is the Go binding that unpacks the parameters returned
+// from invoking the contract method with ID 0xfc0c546a.
+//
+// Solidity: function token() view returns(address)
+func (minter *Minter) UnpackToken(data []byte) (common.Address, error) {
+	out, err := minter.abi.Unpack("token", data)
+	if err != nil {
+		return *new(common.Address), err
+	}
+	out0 := *abi.ConvertType(out[0], new(common.Address)).(*common.Address)
+	return out0, nil
+}
+
+// MinterAdminSet represents a AdminSet event raised by the Minter contract.
+type MinterAdminSet struct {
+	Admin common.Address
+	Raw   *types.Log // Blockchain specific contextual infos
+}
+
+const MinterAdminSetEventName = "AdminSet"
+
+// ContractEventName returns the user-defined event name.
+func (MinterAdminSet) ContractEventName() string {
+	return MinterAdminSetEventName
+}
+
+// UnpackAdminSetEvent is the Go binding that unpacks the event data emitted
+// by contract.
+//
+// Solidity: event AdminSet(address indexed admin)
+func (minter *Minter) UnpackAdminSetEvent(log *types.Log) (*MinterAdminSet, error) {
+	event := "AdminSet"
+	if len(log.Topics) == 0 {
+		return nil, bind.ErrNoEventSignature
+	}
+	if log.Topics[0] != minter.abi.Events[event].ID {
+		return nil, bind.ErrEventSignatureMismatch
+	}
+	out := new(MinterAdminSet)
+	if len(log.Data) > 0 {
+		if err := minter.abi.UnpackIntoInterface(out, event, log.Data); err != nil {
+			return nil, err
+		}
+	}
+	var indexed abi.Arguments
+	for _, arg := range minter.abi.Events[event].Inputs {
+		if arg.Indexed {
+			indexed = append(indexed, arg)
+		}
+	}
+	if err := abi.ParseTopics(out, indexed, log.Topics[1:]); err != nil {
+		return nil, err
+	}
+	out.Raw = log
+	return out, nil
+}
+
+// MinterCancelled represents a Cancelled event raised by the Minter contract.
+type MinterCancelled struct {
+	Id  [32]byte
+	Raw *types.Log // Blockchain specific contextual infos
+}
+
+const MinterCancelledEventName = "Cancelled"
+
+// ContractEventName returns the user-defined event name.
+func (MinterCancelled) ContractEventName() string {
+	return MinterCancelledEventName
+}
+
+// UnpackCancelledEvent is the Go binding that unpacks the event data emitted
+// by contract.
+//
+// Solidity: event Cancelled(bytes32 indexed id)
+func (minter *Minter) UnpackCancelledEvent(log *types.Log) (*MinterCancelled, error) {
+	event := "Cancelled"
+	if len(log.Topics) == 0 {
+		return nil, bind.ErrNoEventSignature
+	}
+	if log.Topics[0] != minter.abi.Events[event].ID {
+		return nil, bind.ErrEventSignatureMismatch
+	}
+	out := new(MinterCancelled)
+	if len(log.Data) > 0 {
+		if err := minter.abi.UnpackIntoInterface(out, event, log.Data); err != nil {
+			return nil, err
+		}
+	}
+	var indexed abi.Arguments
+	for _, arg := range minter.abi.Events[event].Inputs {
+		if arg.Indexed {
+			indexed = append(indexed, arg)
+		}
+	}
+	if err := abi.ParseTopics(out, indexed, log.Topics[1:]); err != nil {
+		return nil, err
+	}
+	out.Raw = log
+	return out, nil
+}
+
+// MinterCapsSet represents a CapsSet event raised by the Minter contract.
+type MinterCapsSet struct {
+	DailyCap uint64
+	BurstCap uint64
+	Raw      *types.Log // Blockchain specific contextual infos
+}
+
+const MinterCapsSetEventName = "CapsSet"
+
+// ContractEventName returns the user-defined event name.
+func (MinterCapsSet) ContractEventName() string {
+	return MinterCapsSetEventName
+}
+
+// UnpackCapsSetEvent is the Go binding that unpacks the event data emitted
+// by contract.
+//
+// Solidity: event CapsSet(uint64 dailyCap, uint64 burstCap)
+func (minter *Minter) UnpackCapsSetEvent(log *types.Log) (*MinterCapsSet, error) {
+	event := "CapsSet"
+	if len(log.Topics) == 0 {
+		return nil, bind.ErrNoEventSignature
+	}
+	if log.Topics[0] != minter.abi.Events[event].ID {
+		return nil, bind.ErrEventSignatureMismatch
+	}
+	out := new(MinterCapsSet)
+	if len(log.Data) > 0 {
+		if err := minter.abi.UnpackIntoInterface(out, event, log.Data); err != nil {
+			return nil, err
+		}
+	}
+	var indexed abi.Arguments
+	for _, arg := range minter.abi.Events[event].Inputs {
+		if arg.Indexed {
+			indexed = append(indexed, arg)
+		}
+	}
+	if err := abi.ParseTopics(out, indexed, log.Topics[1:]); err != nil {
+		return nil, err
+	}
+	out.Raw = log
+	return out, nil
+}
+
+// MinterDelivered represents a Delivered event raised by the Minter contract.
+type MinterDelivered struct {
+	Lane    uint8
+	Count   uint64
+	Hash    [32]byte
+	Entries []byte
+	Raw     *types.Log // Blockchain specific contextual infos
+}
+
+const MinterDeliveredEventName = "Delivered"
+
+// ContractEventName returns the user-defined event name.
+func (MinterDelivered) ContractEventName() string {
+	return MinterDeliveredEventName
+}
+
+// UnpackDeliveredEvent is the Go binding that unpacks the event data emitted
+// by contract.
+//
+// Solidity: event Delivered(uint8 indexed lane, uint64 count, bytes32 hash, bytes entries)
+func (minter *Minter) UnpackDeliveredEvent(log *types.Log) (*MinterDelivered, error) {
+	event := "Delivered"
+	if len(log.Topics) == 0 {
+		return nil, bind.ErrNoEventSignature
+	}
+	if log.Topics[0] != minter.abi.Events[event].ID {
+		return nil, bind.ErrEventSignatureMismatch
+	}
+	out := new(MinterDelivered)
+	if len(log.Data) > 0 {
+		if err := minter.abi.UnpackIntoInterface(out, event, log.Data); err != nil {
+			return nil, err
+		}
+	}
+	var indexed abi.Arguments
+	for _, arg := range minter.abi.Events[event].Inputs {
+		if arg.Indexed {
+			indexed = append(indexed, arg)
+		}
+	}
+	if err := abi.ParseTopics(out, indexed, log.Topics[1:]); err != nil {
+		return nil, err
+	}
+	out.Raw = log
+	return out, nil
+}
+
+// MinterEIP712DomainChanged represents a EIP712DomainChanged event raised by the Minter contract.
+type MinterEIP712DomainChanged struct {
+	Raw *types.Log // Blockchain specific contextual infos
+}
+
+const MinterEIP712DomainChangedEventName = "EIP712DomainChanged"
+
+// ContractEventName returns the user-defined event name.
+func (MinterEIP712DomainChanged) ContractEventName() string {
+	return MinterEIP712DomainChangedEventName
+}
+
+// UnpackEIP712DomainChangedEvent is the Go binding that unpacks the event data emitted
+// by contract.
+//
+// Solidity: event EIP712DomainChanged()
+func (minter *Minter) UnpackEIP712DomainChangedEvent(log *types.Log) (*MinterEIP712DomainChanged, error) {
+	event := "EIP712DomainChanged"
+	if len(log.Topics) == 0 {
+		return nil, bind.ErrNoEventSignature
+	}
+	if log.Topics[0] != minter.abi.Events[event].ID {
+		return nil, bind.ErrEventSignatureMismatch
+	}
+	out := new(MinterEIP712DomainChanged)
+	if len(log.Data) > 0 {
+		if err := minter.abi.UnpackIntoInterface(out, event, log.Data); err != nil {
+			return nil, err
+		}
+	}
+	var indexed abi.Arguments
+	for _, arg := range minter.abi.Events[event].Inputs {
+		if arg.Indexed {
+			indexed = append(indexed, arg)
+		}
+	}
+	if err := abi.ParseTopics(out, indexed, log.Topics[1:]); err != nil {
+		return nil, err
+	}
+	out.Raw = log
+	return out, nil
+}
+
+// MinterExecuted represents a Executed event raised by the Minter contract.
+type MinterExecuted struct {
+	Id  [32]byte
+	Raw *types.Log // Blockchain specific contextual infos
+}
+
+const MinterExecutedEventName = "Executed"
+
+// ContractEventName returns the user-defined event name.
+func (MinterExecuted) ContractEventName() string {
+	return MinterExecutedEventName
+}
+
+// UnpackExecutedEvent is the Go binding that unpacks the event data emitted
+// by contract.
+//
+// Solidity: event Executed(bytes32 indexed id)
+func (minter *Minter) UnpackExecutedEvent(log *types.Log) (*MinterExecuted, error) {
+	event := "Executed"
+	if len(log.Topics) == 0 {
+		return nil, bind.ErrNoEventSignature
+	}
+	if log.Topics[0] != minter.abi.Events[event].ID {
+		return nil, bind.ErrEventSignatureMismatch
+	}
+	out := new(MinterExecuted)
+	if len(log.Data) > 0 {
+		if err := minter.abi.UnpackIntoInterface(out, event, log.Data); err != nil {
+			return nil, err
+		}
+	}
+	var indexed abi.Arguments
+	for _, arg := range minter.abi.Events[event].Inputs {
+		if arg.Indexed {
+			indexed = append(indexed, arg)
+		}
+	}
+	if err := abi.ParseTopics(out, indexed, log.Topics[1:]); err != nil {
+		return nil, err
+	}
+	out.Raw = log
+	return out, nil
+}
+
+// MinterMonitorSet represents a MonitorSet event raised by the Minter contract.
+type MinterMonitorSet struct {
+	Monitor common.Address
+	Allowed bool
+	Raw     *types.Log // Blockchain specific contextual infos
+}
+
+const MinterMonitorSetEventName = "MonitorSet"
+
+// ContractEventName returns the user-defined event name.
+func (MinterMonitorSet) ContractEventName() string {
+	return MinterMonitorSetEventName
+}
+
+// UnpackMonitorSetEvent is the Go binding that unpacks the event data emitted
+// by contract.
+//
+// Solidity: event MonitorSet(address indexed monitor, bool allowed)
+func (minter *Minter) UnpackMonitorSetEvent(log *types.Log) (*MinterMonitorSet, error) {
+	event := "MonitorSet"
+	if len(log.Topics) == 0 {
+		return nil, bind.ErrNoEventSignature
+	}
+	if log.Topics[0] != minter.abi.Events[event].ID {
+		return nil, bind.ErrEventSignatureMismatch
+	}
+	out := new(MinterMonitorSet)
+	if len(log.Data) > 0 {
+		if err := minter.abi.UnpackIntoInterface(out, event, log.Data); err != nil {
+			return nil, err
+		}
+	}
+	var indexed abi.Arguments
+	for _, arg := range minter.abi.Events[event].Inputs {
+		if arg.Indexed {
+			indexed = append(indexed, arg)
+		}
+	}
+	if err := abi.ParseTopics(out, indexed, log.Topics[1:]); err != nil {
+		return nil, err
+	}
+	out.Raw = log
+	return out, nil
+}
+
+// MinterPaused represents a Paused event raised by the Minter contract.
+type MinterPaused struct {
+	By  common.Address
+	Raw *types.Log // Blockchain specific contextual infos
+}
+
+const MinterPausedEventName = "Paused"
+
+// ContractEventName returns the user-defined event name.
+func (MinterPaused) ContractEventName() string {
+	return MinterPausedEventName
+}
+
+// UnpackPausedEvent is the Go binding that unpacks the event data emitted
+// by contract.
+//
+// Solidity: event Paused(address indexed by)
+func (minter *Minter) UnpackPausedEvent(log *types.Log) (*MinterPaused, error) {
+	event := "Paused"
+	if len(log.Topics) == 0 {
+		return nil, bind.ErrNoEventSignature
+	}
+	if log.Topics[0] != minter.abi.Events[event].ID {
+		return nil, bind.ErrEventSignatureMismatch
+	}
+	out := new(MinterPaused)
+	if len(log.Data) > 0 {
+		if err := minter.abi.UnpackIntoInterface(out, event, log.Data); err != nil {
+			return nil, err
+		}
+	}
+	var indexed abi.Arguments
+	for _, arg := range minter.abi.Events[event].Inputs {
+		if arg.Indexed {
+			indexed = append(indexed, arg)
+		}
+	}
+	if err := abi.ParseTopics(out, indexed, log.Topics[1:]); err != nil {
+		return nil, err
+	}
+	out.Raw = log
+	return out, nil
+}
+
+// MinterQueued represents a Queued event raised by the Minter contract.
+type MinterQueued struct {
+	Lane      uint8
+	Sender    common.Address
+	Number    uint64
+	Kind      uint8
+	Recipient common.Address
+	Amount    *big.Int
+	Detail    *big.Int
+	Hash      [32]byte
+	Ref       [32]byte
+	Raw       *types.Log // Blockchain specific contextual infos
+}
+
+const MinterQueuedEventName = "Queued"
+
+// ContractEventName returns the user-defined event name.
+func (MinterQueued) ContractEventName() string {
+	return MinterQueuedEventName
+}
+
+// UnpackQueuedEvent is the Go binding that unpacks the event data emitted
+// by contract.
+//
+// Solidity: event Queued(uint8 indexed lane, address indexed sender, uint64 number, uint8 kind, address recipient, uint48 amount, uint40 detail, bytes32 hash, bytes32 ref)
+func (minter *Minter) UnpackQueuedEvent(log *types.Log) (*MinterQueued, error) {
+	event := "Queued"
+	if len(log.Topics) == 0 {
+		return nil, bind.ErrNoEventSignature
+	}
+	if log.Topics[0] != minter.abi.Events[event].ID {
+		return nil, bind.ErrEventSignatureMismatch
+	}
+	out := new(MinterQueued)
+	if len(log.Data) > 0 {
+		if err := minter.abi.UnpackIntoInterface(out, event, log.Data); err != nil {
+			return nil, err
+		}
+	}
+	var indexed abi.Arguments
+	for _, arg := range minter.abi.Events[event].Inputs {
+		if arg.Indexed {
+			indexed = append(indexed, arg)
+		}
+	}
+	if err := abi.ParseTopics(out, indexed, log.Topics[1:]); err != nil {
+		return nil, err
+	}
+	out.Raw = log
+	return out, nil
+}
+
+// MinterRefusalSet represents a RefusalSet event raised by the Minter contract.
+type MinterRefusalSet struct {
+	Recipient common.Address
+	Refused   bool
+	Raw       *types.Log // Blockchain specific contextual infos
+}
+
+const MinterRefusalSetEventName = "RefusalSet"
+
+// ContractEventName returns the user-defined event name.
+func (MinterRefusalSet) ContractEventName() string {
+	return MinterRefusalSetEventName
+}
+
+// UnpackRefusalSetEvent is the Go binding that unpacks the event data emitted
+// by contract.
+//
+// Solidity: event RefusalSet(address indexed recipient, bool refused)
+func (minter *Minter) UnpackRefusalSetEvent(log *types.Log) (*MinterRefusalSet, error) {
+	event := "RefusalSet"
+	if len(log.Topics) == 0 {
+		return nil, bind.ErrNoEventSignature
+	}
+	if log.Topics[0] != minter.abi.Events[event].ID {
+		return nil, bind.ErrEventSignatureMismatch
+	}
+	out := new(MinterRefusalSet)
+	if len(log.Data) > 0 {
+		if err := minter.abi.UnpackIntoInterface(out, event, log.Data); err != nil {
+			return nil, err
+		}
+	}
+	var indexed abi.Arguments
+	for _, arg := range minter.abi.Events[event].Inputs {
+		if arg.Indexed {
+			indexed = append(indexed, arg)
+		}
+	}
+	if err := abi.ParseTopics(out, indexed, log.Topics[1:]); err != nil {
+		return nil, err
+	}
+	out.Raw = log
+	return out, nil
+}
+
+// MinterRepaired represents a Repaired event raised by the Minter contract.
+type MinterRepaired struct {
+	Epoch uint64
+	Plan  IInboxRepair
+	Raw   *types.Log // Blockchain specific contextual infos
+}
+
+const MinterRepairedEventName = "Repaired"
+
+// ContractEventName returns the user-defined event name.
+func (MinterRepaired) ContractEventName() string {
+	return MinterRepairedEventName
+}
+
+// UnpackRepairedEvent is the Go binding that unpacks the event data emitted
+// by contract.
+//
+// Solidity: event Repaired(uint64 indexed epoch, (uint64,bytes32[3],(uint64,uint128,bytes32)[3],(uint8,uint64,uint256)[]) plan)
+func (minter *Minter) UnpackRepairedEvent(log *types.Log) (*MinterRepaired, error) {
+	event := "Repaired"
+	if len(log.Topics) == 0 {
+		return nil, bind.ErrNoEventSignature
+	}
+	if log.Topics[0] != minter.abi.Events[event].ID {
+		return nil, bind.ErrEventSignatureMismatch
+	}
+	out := new(MinterRepaired)
+	if len(log.Data) > 0 {
+		if err := minter.abi.UnpackIntoInterface(out, event, log.Data); err != nil {
+			return nil, err
+		}
+	}
+	var indexed abi.Arguments
+	for _, arg := range minter.abi.Events[event].Inputs {
+		if arg.Indexed {
+			indexed = append(indexed, arg)
+		}
+	}
+	if err := abi.ParseTopics(out, indexed, log.Topics[1:]); err != nil {
+		return nil, err
+	}
+	out.Raw = log
+	return out, nil
+}
+
+// MinterResumed represents a Resumed event raised by the Minter contract.
+type MinterResumed struct {
+	Raw *types.Log // Blockchain specific contextual infos
+}
+
+const MinterResumedEventName = "Resumed"
+
+// ContractEventName returns the user-defined event name.
+func (MinterResumed) ContractEventName() string {
+	return MinterResumedEventName
+}
+
+// UnpackResumedEvent is the Go binding that unpacks the event data emitted
+// by contract.
+//
+// Solidity: event Resumed()
+func (minter *Minter) UnpackResumedEvent(log *types.Log) (*MinterResumed, error) {
+	event := "Resumed"
+	if len(log.Topics) == 0 {
+		return nil, bind.ErrNoEventSignature
+	}
+	if log.Topics[0] != minter.abi.Events[event].ID {
+		return nil, bind.ErrEventSignatureMismatch
+	}
+	out := new(MinterResumed)
+	if len(log.Data) > 0 {
+		if err := minter.abi.UnpackIntoInterface(out, event, log.Data); err != nil {
+			return nil, err
+		}
+	}
+	var indexed abi.Arguments
+	for _, arg := range minter.abi.Events[event].Inputs {
+		if arg.Indexed {
+			indexed = append(indexed, arg)
+		}
+	}
+	if err := abi.ParseTopics(out, indexed, log.Topics[1:]); err != nil {
+		return nil, err
+	}
+	out.Raw = log
+	return out, nil
+}
+
+// MinterScheduled represents a Scheduled event raised by the Minter contract.
+type MinterScheduled struct {
+	Id      [32]byte
+	ReadyAt *big.Int
+	Call    []byte
+	Raw     *types.Log // Blockchain specific contextual infos
+}
+
+const MinterScheduledEventName = "Scheduled"
+
+// ContractEventName returns the user-defined event name.
+func (MinterScheduled) ContractEventName() string {
+	return MinterScheduledEventName
+}
+
+// UnpackScheduledEvent is the Go binding that unpacks the event data emitted
+// by contract.
+//
+// Solidity: event Scheduled(bytes32 indexed id, uint256 readyAt, bytes call)
+func (minter *Minter) UnpackScheduledEvent(log *types.Log) (*MinterScheduled, error) {
+	event := "Scheduled"
+	if len(log.Topics) == 0 {
+		return nil, bind.ErrNoEventSignature
+	}
+	if log.Topics[0] != minter.abi.Events[event].ID {
+		return nil, bind.ErrEventSignatureMismatch
+	}
+	out := new(MinterScheduled)
+	if len(log.Data) > 0 {
+		if err := minter.abi.UnpackIntoInterface(out, event, log.Data); err != nil {
+			return nil, err
+		}
+	}
+	var indexed abi.Arguments
+	for _, arg := range minter.abi.Events[event].Inputs {
+		if arg.Indexed {
+			indexed = append(indexed, arg)
+		}
+	}
+	if err := abi.ParseTopics(out, indexed, log.Topics[1:]); err != nil {
+		return nil, err
+	}
+	out.Raw = log
+	return out, nil
+}
+
+// MinterSignersSet represents a SignersSet event raised by the Minter contract.
+type MinterSignersSet struct {
+	Signers   []common.Address
+	Threshold uint8
+	Raw       *types.Log // Blockchain specific contextual infos
+}
+
+const MinterSignersSetEventName = "SignersSet"
+
+// ContractEventName returns the user-defined event name.
+func (MinterSignersSet) ContractEventName() string {
+	return MinterSignersSetEventName
+}
+
+// UnpackSignersSetEvent is the Go binding that unpacks the event data emitted
+// by contract.
+//
+// Solidity: event SignersSet(address[] signers, uint8 threshold)
+func (minter *Minter) UnpackSignersSetEvent(log *types.Log) (*MinterSignersSet, error) {
+	event := "SignersSet"
+	if len(log.Topics) == 0 {
+		return nil, bind.ErrNoEventSignature
+	}
+	if log.Topics[0] != minter.abi.Events[event].ID {
+		return nil, bind.ErrEventSignatureMismatch
+	}
+	out := new(MinterSignersSet)
+	if len(log.Data) > 0 {
+		if err := minter.abi.UnpackIntoInterface(out, event, log.Data); err != nil {
+			return nil, err
+		}
+	}
+	var indexed abi.Arguments
+	for _, arg := range minter.abi.Events[event].Inputs {
+		if arg.Indexed {
+			indexed = append(indexed, arg)
+		}
+	}
+	if err := abi.ParseTopics(out, indexed, log.Topics[1:]); err != nil {
+		return nil, err
+	}
+	out.Raw = log
+	return out, nil
+}
+
+// MinterSkipped represents a Skipped event raised by the Minter contract.
+type MinterSkipped struct {
+	Lane   uint8
+	Number uint64
+	Reason uint8
+	Raw    *types.Log // Blockchain specific contextual infos
+}
+
+const MinterSkippedEventName = "Skipped"
+
+// ContractEventName returns the user-defined event name.
+func (MinterSkipped) ContractEventName() string {
+	return MinterSkippedEventName
+}
+
+// UnpackSkippedEvent is the Go binding that unpacks the event data emitted
+// by contract.
+//
+// Solidity: event Skipped(uint8 indexed lane, uint64 indexed number, uint8 reason)
+func (minter *Minter) UnpackSkippedEvent(log *types.Log) (*MinterSkipped, error) {
+	event := "Skipped"
+	if len(log.Topics) == 0 {
+		return nil, bind.ErrNoEventSignature
+	}
+	if log.Topics[0] != minter.abi.Events[event].ID {
+		return nil, bind.ErrEventSignatureMismatch
+	}
+	out := new(MinterSkipped)
+	if len(log.Data) > 0 {
+		if err := minter.abi.UnpackIntoInterface(out, event, log.Data); err != nil {
+			return nil, err
+		}
+	}
+	var indexed abi.Arguments
+	for _, arg := range minter.abi.Events[event].Inputs {
+		if arg.Indexed {
+			indexed = append(indexed, arg)
+		}
+	}
+	if err := abi.ParseTopics(out, indexed, log.Topics[1:]); err != nil {
+		return nil, err
+	}
+	out.Raw = log
+	return out, nil
+}
+
+// MinterTermsSet represents a TermsSet event raised by the Minter contract.
+type MinterTermsSet struct {
+	Minimum *big.Int
+	Fee     *big.Int
+	Raw     *types.Log // Blockchain specific contextual infos
+}
+
+const MinterTermsSetEventName = "TermsSet"
+
+// ContractEventName returns the user-defined event name.
+func (MinterTermsSet) ContractEventName() string {
+	return MinterTermsSetEventName
+}
+
+// UnpackTermsSetEvent is the Go binding that unpacks the event data emitted
+// by contract.
+//
+// Solidity: event TermsSet(uint48 minimum, uint128 fee)
+func (minter *Minter) UnpackTermsSetEvent(log *types.Log) (*MinterTermsSet, error) {
+	event := "TermsSet"
+	if len(log.Topics) == 0 {
+		return nil, bind.ErrNoEventSignature
+	}
+	if log.Topics[0] != minter.abi.Events[event].ID {
+		return nil, bind.ErrEventSignatureMismatch
+	}
+	out := new(MinterTermsSet)
+	if len(log.Data) > 0 {
+		if err := minter.abi.UnpackIntoInterface(out, event, log.Data); err != nil {
+			return nil, err
+		}
+	}
+	var indexed abi.Arguments
+	for _, arg := range minter.abi.Events[event].Inputs {
+		if arg.Indexed {
+			indexed = append(indexed, arg)
+		}
+	}
+	if err := abi.ParseTopics(out, indexed, log.Topics[1:]); err != nil {
+		return nil, err
+	}
+	out.Raw = log
+	return out, nil
+}
+
+// MinterVoided represents a Voided event raised by the Minter contract.
+type MinterVoided struct {
+	Lane   uint8
+	Number uint64
+	Raw    *types.Log // Blockchain specific contextual infos
+}
+
+const MinterVoidedEventName = "Voided"
+
+// ContractEventName returns the user-defined event name.
+func (MinterVoided) ContractEventName() string {
+	return MinterVoidedEventName
+}
+
+// UnpackVoidedEvent is the Go binding that unpacks the event data emitted
+// by contract.
+//
+// Solidity: event Voided(uint8 indexed lane, uint64 indexed number)
+func (minter *Minter) UnpackVoidedEvent(log *types.Log) (*MinterVoided, error) {
+	event := "Voided"
+	if len(log.Topics) == 0 {
+		return nil, bind.ErrNoEventSignature
+	}
+	if log.Topics[0] != minter.abi.Events[event].ID {
+		return nil, bind.ErrEventSignatureMismatch
+	}
+	out := new(MinterVoided)
+	if len(log.Data) > 0 {
+		if err := minter.abi.UnpackIntoInterface(out, event, log.Data); err != nil {
+			return nil, err
+		}
+	}
+	var indexed abi.Arguments
+	for _, arg := range minter.abi.Events[event].Inputs {
+		if arg.Indexed {
+			indexed = append(indexed, arg)
+		}
+	}
+	if err := abi.ParseTopics(out, indexed, log.Topics[1:]); err != nil {
+		return nil, err
+	}
+	out.Raw = log
+	return out, nil
+}
+
+// UnpackError attempts to decode the provided error data using user-defined
+// error definitions.
+func (minter *Minter) UnpackError(raw []byte) (any, error) {
+	if bytes.Equal(raw[:4], minter.abi.Errors["AlreadyDeliveredInThisBlock"].ID.Bytes()[:4]) {
+		return minter.UnpackAlreadyDeliveredInThisBlockError(raw[4:])
+	}
+	if bytes.Equal(raw[:4], minter.abi.Errors["AmountOutOfRange"].ID.Bytes()[:4]) {
+		return minter.UnpackAmountOutOfRangeError(raw[4:])
+	}
+	if bytes.Equal(raw[:4], minter.abi.Errors["AuthorizationExpired"].ID.Bytes()[:4]) {
+		return minter.UnpackAuthorizationExpiredError(raw[4:])
+	}
+	if bytes.Equal(raw[:4], minter.abi.Errors["AuthorizationUsed"].ID.Bytes()[:4]) {
+		return minter.UnpackAuthorizationUsedError(raw[4:])
+	}
+	if bytes.Equal(raw[:4], minter.abi.Errors["BadAuthorization"].ID.Bytes()[:4]) {
+		return minter.UnpackBadAuthorizationError(raw[4:])
+	}
+	if bytes.Equal(raw[:4], minter.abi.Errors["BadDepths"].ID.Bytes()[:4]) {
+		return minter.UnpackBadDepthsError(raw[4:])
+	}
+	if bytes.Equal(raw[:4], minter.abi.Errors["BadRecipient"].ID.Bytes()[:4]) {
+		return minter.UnpackBadRecipientError(raw[4:])
+	}
+	if bytes.Equal(raw[:4], minter.abi.Errors["BadRoute"].ID.Bytes()[:4]) {
+		return minter.UnpackBadRouteError(raw[4:])
+	}
+	if bytes.Equal(raw[:4], minter.abi.Errors["BadThreshold"].ID.Bytes()[:4]) {
+		return minter.UnpackBadThresholdError(raw[4:])
+	}
+	if bytes.Equal(raw[:4], minter.abi.Errors["BridgeNotPaused"].ID.Bytes()[:4]) {
+		return minter.UnpackBridgeNotPausedError(raw[4:])
+	}
+	if bytes.Equal(raw[:4], minter.abi.Errors["BridgePaused"].ID.Bytes()[:4]) {
+		return minter.UnpackBridgePausedError(raw[4:])
+	}
+	if bytes.Equal(raw[:4], minter.abi.Errors["CapTooLow"].ID.Bytes()[:4]) {
+		return minter.UnpackCapTooLowError(raw[4:])
+	}
+	if bytes.Equal(raw[:4], minter.abi.Errors["ECDSAInvalidSignature"].ID.Bytes()[:4]) {
+		return minter.UnpackECDSAInvalidSignatureError(raw[4:])
+	}
+	if bytes.Equal(raw[:4], minter.abi.Errors["ECDSAInvalidSignatureLength"].ID.Bytes()[:4]) {
+		return minter.UnpackECDSAInvalidSignatureLengthError(raw[4:])
+	}
+	if bytes.Equal(raw[:4], minter.abi.Errors["ECDSAInvalidSignatureS"].ID.Bytes()[:4]) {
+		return minter.UnpackECDSAInvalidSignatureSError(raw[4:])
+	}
+	if bytes.Equal(raw[:4], minter.abi.Errors["EntryDoesNotFitLane"].ID.Bytes()[:4]) {
+		return minter.UnpackEntryDoesNotFitLaneError(raw[4:])
+	}
+	if bytes.Equal(raw[:4], minter.abi.Errors["FailedCall"].ID.Bytes()[:4]) {
+		return minter.UnpackFailedCallError(raw[4:])
+	}
+	if bytes.Equal(raw[:4], minter.abi.Errors["HashMismatch"].ID.Bytes()[:4]) {
+		return minter.UnpackHashMismatchError(raw[4:])
+	}
+	if bytes.Equal(raw[:4], minter.abi.Errors["InsufficientBalance"].ID.Bytes()[:4]) {
+		return minter.UnpackInsufficientBalanceError(raw[4:])
+	}
+	if bytes.Equal(raw[:4], minter.abi.Errors["InvalidShortString"].ID.Bytes()[:4]) {
+		return minter.UnpackInvalidShortStringError(raw[4:])
+	}
+	if bytes.Equal(raw[:4], minter.abi.Errors["LaneLeftShort"].ID.Bytes()[:4]) {
+		return minter.UnpackLaneLeftShortError(raw[4:])
+	}
+	if bytes.Equal(raw[:4], minter.abi.Errors["MalformedEntries"].ID.Bytes()[:4]) {
+		return minter.UnpackMalformedEntriesError(raw[4:])
+	}
+	if bytes.Equal(raw[:4], minter.abi.Errors["MalformedSignatures"].ID.Bytes()[:4]) {
+		return minter.UnpackMalformedSignaturesError(raw[4:])
+	}
+	if bytes.Equal(raw[:4], minter.abi.Errors["MissingEntries"].ID.Bytes()[:4]) {
+		return minter.UnpackMissingEntriesError(raw[4:])
+	}
+	if bytes.Equal(raw[:4], minter.abi.Errors["NoAttestation"].ID.Bytes()[:4]) {
+		return minter.UnpackNoAttestationError(raw[4:])
+	}
+	if bytes.Equal(raw[:4], minter.abi.Errors["NoTransfers"].ID.Bytes()[:4]) {
+		return minter.UnpackNoTransfersError(raw[4:])
+	}
+	if bytes.Equal(raw[:4], minter.abi.Errors["NotASigner"].ID.Bytes()[:4]) {
+		return minter.UnpackNotASignerError(raw[4:])
+	}
+	if bytes.Equal(raw[:4], minter.abi.Errors["NotAdmin"].ID.Bytes()[:4]) {
+		return minter.UnpackNotAdminError(raw[4:])
+	}
+	if bytes.Equal(raw[:4], minter.abi.Errors["NotLower"].ID.Bytes()[:4]) {
+		return minter.UnpackNotLowerError(raw[4:])
+	}
+	if bytes.Equal(raw[:4], minter.abi.Errors["NotMonitor"].ID.Bytes()[:4]) {
+		return minter.UnpackNotMonitorError(raw[4:])
+	}
+	if bytes.Equal(raw[:4], minter.abi.Errors["NotReady"].ID.Bytes()[:4]) {
+		return minter.UnpackNotReadyError(raw[4:])
+	}
+	if bytes.Equal(raw[:4], minter.abi.Errors["NotScheduled"].ID.Bytes()[:4]) {
+		return minter.UnpackNotScheduledError(raw[4:])
+	}
+	if bytes.Equal(raw[:4], minter.abi.Errors["NothingDelivered"].ID.Bytes()[:4]) {
+		return minter.UnpackNothingDeliveredError(raw[4:])
+	}
+	if bytes.Equal(raw[:4], minter.abi.Errors["ReentrancyGuardReentrantCall"].ID.Bytes()[:4]) {
+		return minter.UnpackReentrancyGuardReentrantCallError(raw[4:])
+	}
+	if bytes.Equal(raw[:4], minter.abi.Errors["RunPastCheckpoint"].ID.Bytes()[:4]) {
+		return minter.UnpackRunPastCheckpointError(raw[4:])
+	}
+	if bytes.Equal(raw[:4], minter.abi.Errors["SafeCastOverflowedUintDowncast"].ID.Bytes()[:4]) {
+		return minter.UnpackSafeCastOverflowedUintDowncastError(raw[4:])
+	}
+	if bytes.Equal(raw[:4], minter.abi.Errors["ScheduleLapsed"].ID.Bytes()[:4]) {
+		return minter.UnpackScheduleLapsedError(raw[4:])
+	}
+	if bytes.Equal(raw[:4], minter.abi.Errors["SignersNotAscending"].ID.Bytes()[:4]) {
+		return minter.UnpackSignersNotAscendingError(raw[4:])
+	}
+	if bytes.Equal(raw[:4], minter.abi.Errors["StalePlan"].ID.Bytes()[:4]) {
+		return minter.UnpackStalePlanError(raw[4:])
+	}
+	if bytes.Equal(raw[:4], minter.abi.Errors["StringTooLong"].ID.Bytes()[:4]) {
+		return minter.UnpackStringTooLongError(raw[4:])
+	}
+	if bytes.Equal(raw[:4], minter.abi.Errors["TooFewSignatures"].ID.Bytes()[:4]) {
+		return minter.UnpackTooFewSignaturesError(raw[4:])
+	}
+	if bytes.Equal(raw[:4], minter.abi.Errors["WrongChain"].ID.Bytes()[:4]) {
+		return minter.UnpackWrongChainError(raw[4:])
+	}
+	if bytes.Equal(raw[:4], minter.abi.Errors["WrongFee"].ID.Bytes()[:4]) {
+		return minter.UnpackWrongFeeError(raw[4:])
+	}
+	if bytes.Equal(raw[:4], minter.abi.Errors["ZeroAddress"].ID.Bytes()[:4]) {
+		return minter.UnpackZeroAddressError(raw[4:])
+	}
+	if bytes.Equal(raw[:4], minter.abi.Errors["ZeroCheckpointSize"].ID.Bytes()[:4]) {
+		return minter.UnpackZeroCheckpointSizeError(raw[4:])
+	}
+	if bytes.Equal(raw[:4], minter.abi.Errors["ZeroTimelock"].ID.Bytes()[:4]) {
+		return minter.UnpackZeroTimelockError(raw[4:])
+	}
+	return nil, errors.New("Unknown error")
+}
+
+// MinterAlreadyDeliveredInThisBlock represents a AlreadyDeliveredInThisBlock error raised by the Minter contract.
+type MinterAlreadyDeliveredInThisBlock struct {
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error AlreadyDeliveredInThisBlock()
+func MinterAlreadyDeliveredInThisBlockErrorID() common.Hash {
+	return common.HexToHash("0x97ede04a4d7b35e1819e8f0cc7f045ec80e0ae2566026e053f3fbeb623b4a10e")
+}
+
+// UnpackAlreadyDeliveredInThisBlockError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error AlreadyDeliveredInThisBlock()
+func (minter *Minter) UnpackAlreadyDeliveredInThisBlockError(raw []byte) (*MinterAlreadyDeliveredInThisBlock, error) {
+	out := new(MinterAlreadyDeliveredInThisBlock)
+	if err := minter.abi.UnpackIntoInterface(out, "AlreadyDeliveredInThisBlock", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// MinterAmountOutOfRange represents a AmountOutOfRange error raised by the Minter contract.
+type MinterAmountOutOfRange struct {
+	Amount  *big.Int
+	Minimum *big.Int
+	Maximum *big.Int
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error AmountOutOfRange(uint256 amount, uint256 minimum, uint256 maximum)
+func MinterAmountOutOfRangeErrorID() common.Hash {
+	return common.HexToHash("0xa8cc372fe064e158aa6e1021e50973ef74d2485bf95091271d28522b14f411cb")
+}
+
+// UnpackAmountOutOfRangeError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error AmountOutOfRange(uint256 amount, uint256 minimum, uint256 maximum)
+func (minter *Minter) UnpackAmountOutOfRangeError(raw []byte) (*MinterAmountOutOfRange, error) {
+	out := new(MinterAmountOutOfRange)
+	if err := minter.abi.UnpackIntoInterface(out, "AmountOutOfRange", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// MinterAuthorizationExpired represents a AuthorizationExpired error raised by the Minter contract.
+type MinterAuthorizationExpired struct {
+	ValidBefore *big.Int
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error AuthorizationExpired(uint256 validBefore)
+func MinterAuthorizationExpiredErrorID() common.Hash {
+	return common.HexToHash("0x3d91b05fdcd2d1cf4f2afc5066ced64e8f51b3c6231d2520419fdf3611015311")
+}
+
+// UnpackAuthorizationExpiredError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error AuthorizationExpired(uint256 validBefore)
+func (minter *Minter) UnpackAuthorizationExpiredError(raw []byte) (*MinterAuthorizationExpired, error) {
+	out := new(MinterAuthorizationExpired)
+	if err := minter.abi.UnpackIntoInterface(out, "AuthorizationExpired", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// MinterAuthorizationUsed represents a AuthorizationUsed error raised by the Minter contract.
+type MinterAuthorizationUsed struct {
+	Owner common.Address
+	Ref   [32]byte
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error AuthorizationUsed(address owner, bytes32 ref)
+func MinterAuthorizationUsedErrorID() common.Hash {
+	return common.HexToHash("0x98de503528ee59b575ef0c0a2576a82497bfc029a5685b209e9ec333479b10a5")
+}
+
+// UnpackAuthorizationUsedError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error AuthorizationUsed(address owner, bytes32 ref)
+func (minter *Minter) UnpackAuthorizationUsedError(raw []byte) (*MinterAuthorizationUsed, error) {
+	out := new(MinterAuthorizationUsed)
+	if err := minter.abi.UnpackIntoInterface(out, "AuthorizationUsed", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// MinterBadAuthorization represents a BadAuthorization error raised by the Minter contract.
+type MinterBadAuthorization struct {
+	Owner common.Address
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error BadAuthorization(address owner)
+func MinterBadAuthorizationErrorID() common.Hash {
+	return common.HexToHash("0x9a02837a507e23bc84197068d73a8c683b9caa4eea43822deb820abb555a6d63")
+}
+
+// UnpackBadAuthorizationError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error BadAuthorization(address owner)
+func (minter *Minter) UnpackBadAuthorizationError(raw []byte) (*MinterBadAuthorization, error) {
+	out := new(MinterBadAuthorization)
+	if err := minter.abi.UnpackIntoInterface(out, "BadAuthorization", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// MinterBadDepths represents a BadDepths error raised by the Minter contract.
+type MinterBadDepths struct {
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error BadDepths()
+func MinterBadDepthsErrorID() common.Hash {
+	return common.HexToHash("0x81150ab7a4438ed50d6a5c3d9c35a2a7b0e1e080da4b79ebd8813d23d4cf4553")
+}
+
+// UnpackBadDepthsError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error BadDepths()
+func (minter *Minter) UnpackBadDepthsError(raw []byte) (*MinterBadDepths, error) {
+	out := new(MinterBadDepths)
+	if err := minter.abi.UnpackIntoInterface(out, "BadDepths", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// MinterBadRecipient represents a BadRecipient error raised by the Minter contract.
+type MinterBadRecipient struct {
+	Recipient common.Address
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error BadRecipient(address recipient)
+func MinterBadRecipientErrorID() common.Hash {
+	return common.HexToHash("0xf66e904851b37b80accff44adee209ff00dc29eeb445bb1edb327e45cf1f9315")
+}
+
+// UnpackBadRecipientError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error BadRecipient(address recipient)
+func (minter *Minter) UnpackBadRecipientError(raw []byte) (*MinterBadRecipient, error) {
+	out := new(MinterBadRecipient)
+	if err := minter.abi.UnpackIntoInterface(out, "BadRecipient", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// MinterBadRoute represents a BadRoute error raised by the Minter contract.
+type MinterBadRoute struct {
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error BadRoute()
+func MinterBadRouteErrorID() common.Hash {
+	return common.HexToHash("0xc4c321d1b7eff1a5ecccbce5d9575efbe9350780bfd6b77fecc531ef33de1cc4")
+}
+
+// UnpackBadRouteError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error BadRoute()
+func (minter *Minter) UnpackBadRouteError(raw []byte) (*MinterBadRoute, error) {
+	out := new(MinterBadRoute)
+	if err := minter.abi.UnpackIntoInterface(out, "BadRoute", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// MinterBadThreshold represents a BadThreshold error raised by the Minter contract.
+type MinterBadThreshold struct {
+	Threshold *big.Int
+	Signers   *big.Int
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error BadThreshold(uint256 threshold, uint256 signers)
+func MinterBadThresholdErrorID() common.Hash {
+	return common.HexToHash("0xb8f1f4dfbff2a4f608cc635a071f50b3cc3109a9eba0d5550608469ccde08e87")
+}
+
+// UnpackBadThresholdError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error BadThreshold(uint256 threshold, uint256 signers)
+func (minter *Minter) UnpackBadThresholdError(raw []byte) (*MinterBadThreshold, error) {
+	out := new(MinterBadThreshold)
+	if err := minter.abi.UnpackIntoInterface(out, "BadThreshold", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// MinterBridgeNotPaused represents a BridgeNotPaused error raised by the Minter contract.
+type MinterBridgeNotPaused struct {
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error BridgeNotPaused()
+func MinterBridgeNotPausedErrorID() common.Hash {
+	return common.HexToHash("0x733169a23e3351fb2f4906c76eeea36a98063ad44179539d06e177f8ac17bbd6")
+}
+
+// UnpackBridgeNotPausedError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error BridgeNotPaused()
+func (minter *Minter) UnpackBridgeNotPausedError(raw []byte) (*MinterBridgeNotPaused, error) {
+	out := new(MinterBridgeNotPaused)
+	if err := minter.abi.UnpackIntoInterface(out, "BridgeNotPaused", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// MinterBridgePaused represents a BridgePaused error raised by the Minter contract.
+type MinterBridgePaused struct {
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error BridgePaused()
+func MinterBridgePausedErrorID() common.Hash {
+	return common.HexToHash("0xa792dfa3fb24493cee8b0e7ac02691be17dc3a12379ad382ad5d670c97361673")
+}
+
+// UnpackBridgePausedError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error BridgePaused()
+func (minter *Minter) UnpackBridgePausedError(raw []byte) (*MinterBridgePaused, error) {
+	out := new(MinterBridgePaused)
+	if err := minter.abi.UnpackIntoInterface(out, "BridgePaused", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// MinterCapTooLow represents a CapTooLow error raised by the Minter contract.
+type MinterCapTooLow struct {
+	Cap *big.Int
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error CapTooLow(uint256 cap)
+func MinterCapTooLowErrorID() common.Hash {
+	return common.HexToHash("0x09e74dbb46475514ba1ae00cd765b110b23291d885875d4ce589d75be042353b")
+}
+
+// UnpackCapTooLowError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error CapTooLow(uint256 cap)
+func (minter *Minter) UnpackCapTooLowError(raw []byte) (*MinterCapTooLow, error) {
+	out := new(MinterCapTooLow)
+	if err := minter.abi.UnpackIntoInterface(out, "CapTooLow", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// MinterECDSAInvalidSignature represents a ECDSAInvalidSignature error raised by the Minter contract.
+type MinterECDSAInvalidSignature struct {
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error ECDSAInvalidSignature()
+func MinterECDSAInvalidSignatureErrorID() common.Hash {
+	return common.HexToHash("0xf645eedf0193584640b6b90cb9477e4c95b98636c148a891d4c0a146dc46e75a")
+}
+
+// UnpackECDSAInvalidSignatureError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error ECDSAInvalidSignature()
+func (minter *Minter) UnpackECDSAInvalidSignatureError(raw []byte) (*MinterECDSAInvalidSignature, error) {
+	out := new(MinterECDSAInvalidSignature)
+	if err := minter.abi.UnpackIntoInterface(out, "ECDSAInvalidSignature", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// MinterECDSAInvalidSignatureLength represents a ECDSAInvalidSignatureLength error raised by the Minter contract.
+type MinterECDSAInvalidSignatureLength struct {
+	Length *big.Int
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error ECDSAInvalidSignatureLength(uint256 length)
+func MinterECDSAInvalidSignatureLengthErrorID() common.Hash {
+	return common.HexToHash("0xfce698f7e8e5342cd615f641317bc45fe7e1e4a8b0a14dd1383ff8dc9c41917f")
+}
+
+// UnpackECDSAInvalidSignatureLengthError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error ECDSAInvalidSignatureLength(uint256 length)
+func (minter *Minter) UnpackECDSAInvalidSignatureLengthError(raw []byte) (*MinterECDSAInvalidSignatureLength, error) {
+	out := new(MinterECDSAInvalidSignatureLength)
+	if err := minter.abi.UnpackIntoInterface(out, "ECDSAInvalidSignatureLength", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// MinterECDSAInvalidSignatureS represents a ECDSAInvalidSignatureS error raised by the Minter contract.
+type MinterECDSAInvalidSignatureS struct {
+	S [32]byte
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error ECDSAInvalidSignatureS(bytes32 s)
+func MinterECDSAInvalidSignatureSErrorID() common.Hash {
+	return common.HexToHash("0xd78bce0cccb935155ed6428d1c13e50b7f3550fd2b66b9fe266006fea4a5e1eb")
+}
+
+// UnpackECDSAInvalidSignatureSError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error ECDSAInvalidSignatureS(bytes32 s)
+func (minter *Minter) UnpackECDSAInvalidSignatureSError(raw []byte) (*MinterECDSAInvalidSignatureS, error) {
+	out := new(MinterECDSAInvalidSignatureS)
+	if err := minter.abi.UnpackIntoInterface(out, "ECDSAInvalidSignatureS", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// MinterEntryDoesNotFitLane represents a EntryDoesNotFitLane error raised by the Minter contract.
+type MinterEntryDoesNotFitLane struct {
+	Lane   uint8
+	Number uint64
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error EntryDoesNotFitLane(uint8 lane, uint64 number)
+func MinterEntryDoesNotFitLaneErrorID() common.Hash {
+	return common.HexToHash("0xf3ba5d3632fc2e1da900403e0ba902ee5e49aa6efa8262655d4ac60efc58d6b5")
+}
+
+// UnpackEntryDoesNotFitLaneError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error EntryDoesNotFitLane(uint8 lane, uint64 number)
+func (minter *Minter) UnpackEntryDoesNotFitLaneError(raw []byte) (*MinterEntryDoesNotFitLane, error) {
+	out := new(MinterEntryDoesNotFitLane)
+	if err := minter.abi.UnpackIntoInterface(out, "EntryDoesNotFitLane", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// MinterFailedCall represents a FailedCall error raised by the Minter contract.
+type MinterFailedCall struct {
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error FailedCall()
+func MinterFailedCallErrorID() common.Hash {
+	return common.HexToHash("0xd6bda27508c0fb6d8a39b4b122878dab26f731a7d4e4abe711dd3731899052a4")
+}
+
+// UnpackFailedCallError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error FailedCall()
+func (minter *Minter) UnpackFailedCallError(raw []byte) (*MinterFailedCall, error) {
+	out := new(MinterFailedCall)
+	if err := minter.abi.UnpackIntoInterface(out, "FailedCall", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// MinterHashMismatch represents a HashMismatch error raised by the Minter contract.
+type MinterHashMismatch struct {
+	Lane uint8
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error HashMismatch(uint8 lane)
+func MinterHashMismatchErrorID() common.Hash {
+	return common.HexToHash("0xea3e1b1b94cd8cafee2d4df3d0f7c97cf9c166d0c098bd4989c2c23920163d6b")
+}
+
+// UnpackHashMismatchError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error HashMismatch(uint8 lane)
+func (minter *Minter) UnpackHashMismatchError(raw []byte) (*MinterHashMismatch, error) {
+	out := new(MinterHashMismatch)
+	if err := minter.abi.UnpackIntoInterface(out, "HashMismatch", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// MinterInsufficientBalance represents a InsufficientBalance error raised by the Minter contract.
+type MinterInsufficientBalance struct {
+	Balance *big.Int
+	Needed  *big.Int
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error InsufficientBalance(uint256 balance, uint256 needed)
+func MinterInsufficientBalanceErrorID() common.Hash {
+	return common.HexToHash("0xcf4791818fba6e019216eb4864093b4947f674afada5d305e57d598b641dad1d")
+}
+
+// UnpackInsufficientBalanceError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error InsufficientBalance(uint256 balance, uint256 needed)
+func (minter *Minter) UnpackInsufficientBalanceError(raw []byte) (*MinterInsufficientBalance, error) {
+	out := new(MinterInsufficientBalance)
+	if err := minter.abi.UnpackIntoInterface(out, "InsufficientBalance", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// MinterInvalidShortString represents a InvalidShortString error raised by the Minter contract.
+type MinterInvalidShortString struct {
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error InvalidShortString()
+func MinterInvalidShortStringErrorID() common.Hash {
+	return common.HexToHash("0xb3512b0c6163e5f0bafab72bb631b9d58cd7a731b082f910338aa21c83d5c274")
+}
+
+// UnpackInvalidShortStringError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error InvalidShortString()
+func (minter *Minter) UnpackInvalidShortStringError(raw []byte) (*MinterInvalidShortString, error) {
+	out := new(MinterInvalidShortString)
+	if err := minter.abi.UnpackIntoInterface(out, "InvalidShortString", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// MinterLaneLeftShort represents a LaneLeftShort error raised by the Minter contract.
+type MinterLaneLeftShort struct {
+	Lane       uint8
+	Cursor     uint64
+	Checkpoint uint64
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error LaneLeftShort(uint8 lane, uint64 cursor, uint64 checkpoint)
+func MinterLaneLeftShortErrorID() common.Hash {
+	return common.HexToHash("0x9c5597937e8fd68d49942fe7e4a010160355da30371c0505f25f5b2c7d29745f")
+}
+
+// UnpackLaneLeftShortError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error LaneLeftShort(uint8 lane, uint64 cursor, uint64 checkpoint)
+func (minter *Minter) UnpackLaneLeftShortError(raw []byte) (*MinterLaneLeftShort, error) {
+	out := new(MinterLaneLeftShort)
+	if err := minter.abi.UnpackIntoInterface(out, "LaneLeftShort", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// MinterMalformedEntries represents a MalformedEntries error raised by the Minter contract.
+type MinterMalformedEntries struct {
+	Lane   uint8
+	Length *big.Int
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error MalformedEntries(uint8 lane, uint256 length)
+func MinterMalformedEntriesErrorID() common.Hash {
+	return common.HexToHash("0x06cdc697308c2ca0ae40905cd7c0cf1d788b498ccb50291e1ed8f1486141dc95")
+}
+
+// UnpackMalformedEntriesError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error MalformedEntries(uint8 lane, uint256 length)
+func (minter *Minter) UnpackMalformedEntriesError(raw []byte) (*MinterMalformedEntries, error) {
+	out := new(MinterMalformedEntries)
+	if err := minter.abi.UnpackIntoInterface(out, "MalformedEntries", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// MinterMalformedSignatures represents a MalformedSignatures error raised by the Minter contract.
+type MinterMalformedSignatures struct {
+	Length *big.Int
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error MalformedSignatures(uint256 length)
+func MinterMalformedSignaturesErrorID() common.Hash {
+	return common.HexToHash("0x2208c6294dd86c318abc5df0632aed3e704d538d181fa8e0c4f290acb2ea872d")
+}
+
+// UnpackMalformedSignaturesError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error MalformedSignatures(uint256 length)
+func (minter *Minter) UnpackMalformedSignaturesError(raw []byte) (*MinterMalformedSignatures, error) {
+	out := new(MinterMalformedSignatures)
+	if err := minter.abi.UnpackIntoInterface(out, "MalformedSignatures", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// MinterMissingEntries represents a MissingEntries error raised by the Minter contract.
+type MinterMissingEntries struct {
+	Lane   uint8
+	Cursor uint64
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error MissingEntries(uint8 lane, uint64 cursor)
+func MinterMissingEntriesErrorID() common.Hash {
+	return common.HexToHash("0x60507aea813e8ee190527da394d2b1c06400089e60be1fd886b4ae7bf65a870d")
+}
+
+// UnpackMissingEntriesError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error MissingEntries(uint8 lane, uint64 cursor)
+func (minter *Minter) UnpackMissingEntriesError(raw []byte) (*MinterMissingEntries, error) {
+	out := new(MinterMissingEntries)
+	if err := minter.abi.UnpackIntoInterface(out, "MissingEntries", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// MinterNoAttestation represents a NoAttestation error raised by the Minter contract.
+type MinterNoAttestation struct {
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error NoAttestation()
+func MinterNoAttestationErrorID() common.Hash {
+	return common.HexToHash("0x4c3218eabfdb1c461133c102fe4dd7a1075c8f3e7a650e812540b50d001fe9af")
+}
+
+// UnpackNoAttestationError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error NoAttestation()
+func (minter *Minter) UnpackNoAttestationError(raw []byte) (*MinterNoAttestation, error) {
+	out := new(MinterNoAttestation)
+	if err := minter.abi.UnpackIntoInterface(out, "NoAttestation", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// MinterNoTransfers represents a NoTransfers error raised by the Minter contract.
+type MinterNoTransfers struct {
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error NoTransfers()
+func MinterNoTransfersErrorID() common.Hash {
+	return common.HexToHash("0xade576c50ff003dda99aafc7a42505cfef37c25c8bdac7538037b99eaeb141ac")
+}
+
+// UnpackNoTransfersError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error NoTransfers()
+func (minter *Minter) UnpackNoTransfersError(raw []byte) (*MinterNoTransfers, error) {
+	out := new(MinterNoTransfers)
+	if err := minter.abi.UnpackIntoInterface(out, "NoTransfers", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// MinterNotASigner represents a NotASigner error raised by the Minter contract.
+type MinterNotASigner struct {
+	Recovered common.Address
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error NotASigner(address recovered)
+func MinterNotASignerErrorID() common.Hash {
+	return common.HexToHash("0xa0296092d31483952e1e1b5b5d99b5b142144d707496ac7219fdeb36b1c058f5")
+}
+
+// UnpackNotASignerError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error NotASigner(address recovered)
+func (minter *Minter) UnpackNotASignerError(raw []byte) (*MinterNotASigner, error) {
+	out := new(MinterNotASigner)
+	if err := minter.abi.UnpackIntoInterface(out, "NotASigner", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// MinterNotAdmin represents a NotAdmin error raised by the Minter contract.
+type MinterNotAdmin struct {
+	Caller common.Address
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error NotAdmin(address caller)
+func MinterNotAdminErrorID() common.Hash {
+	return common.HexToHash("0x17a8424239494df835a470bd5e48f10a94b5febfef662a1917fe31decebbedeb")
+}
+
+// UnpackNotAdminError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error NotAdmin(address caller)
+func (minter *Minter) UnpackNotAdminError(raw []byte) (*MinterNotAdmin, error) {
+	out := new(MinterNotAdmin)
+	if err := minter.abi.UnpackIntoInterface(out, "NotAdmin", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// MinterNotLower represents a NotLower error raised by the Minter contract.
+type MinterNotLower struct {
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error NotLower()
+func MinterNotLowerErrorID() common.Hash {
+	return common.HexToHash("0xefadffe65ab7668d0de6e17a0398f327cafd95559ebfb9f56e1f27cc60cd0271")
+}
+
+// UnpackNotLowerError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error NotLower()
+func (minter *Minter) UnpackNotLowerError(raw []byte) (*MinterNotLower, error) {
+	out := new(MinterNotLower)
+	if err := minter.abi.UnpackIntoInterface(out, "NotLower", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// MinterNotMonitor represents a NotMonitor error raised by the Minter contract.
+type MinterNotMonitor struct {
+	Caller common.Address
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error NotMonitor(address caller)
+func MinterNotMonitorErrorID() common.Hash {
+	return common.HexToHash("0x022cdd0e1eba3207256401dddc058da6ba729e5b14740857762c3304df564a80")
+}
+
+// UnpackNotMonitorError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error NotMonitor(address caller)
+func (minter *Minter) UnpackNotMonitorError(raw []byte) (*MinterNotMonitor, error) {
+	out := new(MinterNotMonitor)
+	if err := minter.abi.UnpackIntoInterface(out, "NotMonitor", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// MinterNotReady represents a NotReady error raised by the Minter contract.
+type MinterNotReady struct {
+	ReadyAt *big.Int
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error NotReady(uint256 readyAt)
+func MinterNotReadyErrorID() common.Hash {
+	return common.HexToHash("0x5a99752647584ead558edddd1f1addfad4f0de89e1c388850fa33af4e893b9cc")
+}
+
+// UnpackNotReadyError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error NotReady(uint256 readyAt)
+func (minter *Minter) UnpackNotReadyError(raw []byte) (*MinterNotReady, error) {
+	out := new(MinterNotReady)
+	if err := minter.abi.UnpackIntoInterface(out, "NotReady", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// MinterNotScheduled represents a NotScheduled error raised by the Minter contract.
+type MinterNotScheduled struct {
+	Id [32]byte
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error NotScheduled(bytes32 id)
+func MinterNotScheduledErrorID() common.Hash {
+	return common.HexToHash("0xa24e530a45ad482ead18863ba352c1e5f64205628c79ff9671a42e9031ef0b5d")
+}
+
+// UnpackNotScheduledError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error NotScheduled(bytes32 id)
+func (minter *Minter) UnpackNotScheduledError(raw []byte) (*MinterNotScheduled, error) {
+	out := new(MinterNotScheduled)
+	if err := minter.abi.UnpackIntoInterface(out, "NotScheduled", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// MinterNothingDelivered represents a NothingDelivered error raised by the Minter contract.
+type MinterNothingDelivered struct {
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error NothingDelivered()
+func MinterNothingDeliveredErrorID() common.Hash {
+	return common.HexToHash("0xf2ce93c5a637974441c9babef6cd12bef89b0af34eec0804aa9ea6708dada653")
+}
+
+// UnpackNothingDeliveredError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error NothingDelivered()
+func (minter *Minter) UnpackNothingDeliveredError(raw []byte) (*MinterNothingDelivered, error) {
+	out := new(MinterNothingDelivered)
+	if err := minter.abi.UnpackIntoInterface(out, "NothingDelivered", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// MinterReentrancyGuardReentrantCall represents a ReentrancyGuardReentrantCall error raised by the Minter contract.
+type MinterReentrancyGuardReentrantCall struct {
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error ReentrancyGuardReentrantCall()
+func MinterReentrancyGuardReentrantCallErrorID() common.Hash {
+	return common.HexToHash("0x3ee5aeb571de7fc460830b4d0017439a1ca56fb0bc39062227ade4fe4a24c1ca")
+}
+
+// UnpackReentrancyGuardReentrantCallError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error ReentrancyGuardReentrantCall()
+func (minter *Minter) UnpackReentrancyGuardReentrantCallError(raw []byte) (*MinterReentrancyGuardReentrantCall, error) {
+	out := new(MinterReentrancyGuardReentrantCall)
+	if err := minter.abi.UnpackIntoInterface(out, "ReentrancyGuardReentrantCall", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// MinterRunPastCheckpoint represents a RunPastCheckpoint error raised by the Minter contract.
+type MinterRunPastCheckpoint struct {
+	Lane uint8
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error RunPastCheckpoint(uint8 lane)
+func MinterRunPastCheckpointErrorID() common.Hash {
+	return common.HexToHash("0x614bba47679d8f1be2d1f1b71ffa689fa381871a5f53fb7e41c1bc605e3950b1")
+}
+
+// UnpackRunPastCheckpointError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error RunPastCheckpoint(uint8 lane)
+func (minter *Minter) UnpackRunPastCheckpointError(raw []byte) (*MinterRunPastCheckpoint, error) {
+	out := new(MinterRunPastCheckpoint)
+	if err := minter.abi.UnpackIntoInterface(out, "RunPastCheckpoint", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// MinterSafeCastOverflowedUintDowncast represents a SafeCastOverflowedUintDowncast error raised by the Minter contract.
+type MinterSafeCastOverflowedUintDowncast struct {
+	Bits  uint8
+	Value *big.Int
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error SafeCastOverflowedUintDowncast(uint8 bits, uint256 value)
+func MinterSafeCastOverflowedUintDowncastErrorID() common.Hash {
+	return common.HexToHash("0x6dfcc6503a32754ce7a89698e18201fc5294fd4aad43edefee786f88423b1a12")
+}
+
+// UnpackSafeCastOverflowedUintDowncastError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error SafeCastOverflowedUintDowncast(uint8 bits, uint256 value)
+func (minter *Minter) UnpackSafeCastOverflowedUintDowncastError(raw []byte) (*MinterSafeCastOverflowedUintDowncast, error) {
+	out := new(MinterSafeCastOverflowedUintDowncast)
+	if err := minter.abi.UnpackIntoInterface(out, "SafeCastOverflowedUintDowncast", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// MinterScheduleLapsed represents a ScheduleLapsed error raised by the Minter contract.
+type MinterScheduleLapsed struct {
+	LapsedAt *big.Int
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error ScheduleLapsed(uint256 lapsedAt)
+func MinterScheduleLapsedErrorID() common.Hash {
+	return common.HexToHash("0x370c8062bd2699fe9d10d032919c7a5ac1fa4fc3af82c0700d98e905b2ec3094")
+}
+
+// UnpackScheduleLapsedError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error ScheduleLapsed(uint256 lapsedAt)
+func (minter *Minter) UnpackScheduleLapsedError(raw []byte) (*MinterScheduleLapsed, error) {
+	out := new(MinterScheduleLapsed)
+	if err := minter.abi.UnpackIntoInterface(out, "ScheduleLapsed", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// MinterSignersNotAscending represents a SignersNotAscending error raised by the Minter contract.
+type MinterSignersNotAscending struct {
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error SignersNotAscending()
+func MinterSignersNotAscendingErrorID() common.Hash {
+	return common.HexToHash("0xaf390151c73b5ec7a799f9d6a3bc3ef13638ed328f158bb2acb6fae7d7a3e65f")
+}
+
+// UnpackSignersNotAscendingError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error SignersNotAscending()
+func (minter *Minter) UnpackSignersNotAscendingError(raw []byte) (*MinterSignersNotAscending, error) {
+	out := new(MinterSignersNotAscending)
+	if err := minter.abi.UnpackIntoInterface(out, "SignersNotAscending", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// MinterStalePlan represents a StalePlan error raised by the Minter contract.
+type MinterStalePlan struct {
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error StalePlan()
+func MinterStalePlanErrorID() common.Hash {
+	return common.HexToHash("0x0f5bec00c5cc4b21a22e9fdf3b4ee347668612cc4648c89fc2df7c4d50df51ad")
+}
+
+// UnpackStalePlanError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error StalePlan()
+func (minter *Minter) UnpackStalePlanError(raw []byte) (*MinterStalePlan, error) {
+	out := new(MinterStalePlan)
+	if err := minter.abi.UnpackIntoInterface(out, "StalePlan", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// MinterStringTooLong represents a StringTooLong error raised by the Minter contract.
+type MinterStringTooLong struct {
+	Str string
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error StringTooLong(string str)
+func MinterStringTooLongErrorID() common.Hash {
+	return common.HexToHash("0x305a27a93f8e33b7392df0a0f91d6fc63847395853c45991eec52dbf24d72381")
+}
+
+// UnpackStringTooLongError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error StringTooLong(string str)
+func (minter *Minter) UnpackStringTooLongError(raw []byte) (*MinterStringTooLong, error) {
+	out := new(MinterStringTooLong)
+	if err := minter.abi.UnpackIntoInterface(out, "StringTooLong", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// MinterTooFewSignatures represents a TooFewSignatures error raised by the Minter contract.
+type MinterTooFewSignatures struct {
+	Given     *big.Int
+	Threshold *big.Int
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error TooFewSignatures(uint256 given, uint256 threshold)
+func MinterTooFewSignaturesErrorID() common.Hash {
+	return common.HexToHash("0x59b8466f13c4d54554d5f64f08f5b02563132f906fa1ae1e30fbc1e6780e4f08")
+}
+
+// UnpackTooFewSignaturesError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error TooFewSignatures(uint256 given, uint256 threshold)
+func (minter *Minter) UnpackTooFewSignaturesError(raw []byte) (*MinterTooFewSignatures, error) {
+	out := new(MinterTooFewSignatures)
+	if err := minter.abi.UnpackIntoInterface(out, "TooFewSignatures", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// MinterWrongChain represents a WrongChain error raised by the Minter contract.
+type MinterWrongChain struct {
+	Given    *big.Int
+	Expected *big.Int
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error WrongChain(uint256 given, uint256 expected)
+func MinterWrongChainErrorID() common.Hash {
+	return common.HexToHash("0x24497bc308635bccbc06f4997297d2158da178be2267eeead419bfdb19d42d4b")
+}
+
+// UnpackWrongChainError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error WrongChain(uint256 given, uint256 expected)
+func (minter *Minter) UnpackWrongChainError(raw []byte) (*MinterWrongChain, error) {
+	out := new(MinterWrongChain)
+	if err := minter.abi.UnpackIntoInterface(out, "WrongChain", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// MinterWrongFee represents a WrongFee error raised by the Minter contract.
+type MinterWrongFee struct {
+	Paid *big.Int
+	Due  *big.Int
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error WrongFee(uint256 paid, uint256 due)
+func MinterWrongFeeErrorID() common.Hash {
+	return common.HexToHash("0x23b18f5f5e83b64f64fb1b28a90cb03c4f9ce8ceb2693b31fe14ebed9321256f")
+}
+
+// UnpackWrongFeeError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error WrongFee(uint256 paid, uint256 due)
+func (minter *Minter) UnpackWrongFeeError(raw []byte) (*MinterWrongFee, error) {
+	out := new(MinterWrongFee)
+	if err := minter.abi.UnpackIntoInterface(out, "WrongFee", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// MinterZeroAddress represents a ZeroAddress error raised by the Minter contract.
+type MinterZeroAddress struct {
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error ZeroAddress()
+func MinterZeroAddressErrorID() common.Hash {
+	return common.HexToHash("0xd92e233df2717d4a40030e20904abd27b68fcbeede117eaaccbbdac9618c8c73")
+}
+
+// UnpackZeroAddressError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error ZeroAddress()
+func (minter *Minter) UnpackZeroAddressError(raw []byte) (*MinterZeroAddress, error) {
+	out := new(MinterZeroAddress)
+	if err := minter.abi.UnpackIntoInterface(out, "ZeroAddress", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// MinterZeroCheckpointSize represents a ZeroCheckpointSize error raised by the Minter contract.
+type MinterZeroCheckpointSize struct {
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error ZeroCheckpointSize()
+func MinterZeroCheckpointSizeErrorID() common.Hash {
+	return common.HexToHash("0x207268f6adeb9d2e01da696ba5eb48ea1075ef4bdee77834a057230dd712bd54")
+}
+
+// UnpackZeroCheckpointSizeError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error ZeroCheckpointSize()
+func (minter *Minter) UnpackZeroCheckpointSizeError(raw []byte) (*MinterZeroCheckpointSize, error) {
+	out := new(MinterZeroCheckpointSize)
+	if err := minter.abi.UnpackIntoInterface(out, "ZeroCheckpointSize", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// MinterZeroTimelock represents a ZeroTimelock error raised by the Minter contract.
+type MinterZeroTimelock struct {
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error ZeroTimelock()
+func MinterZeroTimelockErrorID() common.Hash {
+	return common.HexToHash("0xa181d65281ce59e5d5aa9cb4661b2ab7ed36c216d6193024c090b7ca009837aa")
+}
+
+// UnpackZeroTimelockError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error ZeroTimelock()
+func (minter *Minter) UnpackZeroTimelockError(raw []byte) (*MinterZeroTimelock, error) {
+	out := new(MinterZeroTimelock)
+	if err := minter.abi.UnpackIntoInterface(out, "ZeroTimelock", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// VaultMetaData contains all meta data concerning the Vault contract.
+var VaultMetaData = bind.MetaData{
+	ABI: "[{\"inputs\":[{\"components\":[{\"internalType\":\"uint256\",\"name\":\"remoteChainId\",\"type\":\"uint256\"},{\"internalType\":\"address\",\"name\":\"remote\",\"type\":\"address\"},{\"internalType\":\"address\",\"name\":\"remoteToken\",\"type\":\"address\"},{\"internalType\":\"uint32[3]\",\"name\":\"depths\",\"type\":\"uint32[3]\"},{\"internalType\":\"uint32\",\"name\":\"checkpointSize\",\"type\":\"uint32\"},{\"internalType\":\"address[]\",\"name\":\"signers\",\"type\":\"address[]\"},{\"internalType\":\"uint8\",\"name\":\"threshold\",\"type\":\"uint8\"},{\"internalType\":\"uint64\",\"name\":\"dailyCap\",\"type\":\"uint64\"},{\"internalType\":\"uint64\",\"name\":\"burstCap\",\"type\":\"uint64\"},{\"internalType\":\"address\",\"name\":\"admin\",\"type\":\"address\"},{\"internalType\":\"address[]\",\"name\":\"monitors\",\"type\":\"address[]\"},{\"internalType\":\"uint32\",\"name\":\"timelock\",\"type\":\"uint32\"}],\"internalType\":\"structConfig\",\"name\":\"config\",\"type\":\"tuple\"},{\"internalType\":\"address\",\"name\":\"dollar\",\"type\":\"address\"}],\"stateMutability\":\"nonpayable\",\"type\":\"constructor\"},{\"inputs\":[],\"name\":\"admin\",\"outputs\":[{\"internalType\":\"address\",\"name\":\"\",\"type\":\"address\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"allowance\",\"outputs\":[{\"components\":[{\"internalType\":\"uint64\",\"name\":\"dailyCap\",\"type\":\"uint64\"},{\"internalType\":\"uint64\",\"name\":\"burstCap\",\"type\":\"uint64\"},{\"internalType\":\"uint64\",\"name\":\"dailyLeft\",\"type\":\"uint64\"},{\"internalType\":\"uint64\",\"name\":\"burstLeft\",\"type\":\"uint64\"},{\"internalType\":\"uint64[3]\",\"name\":\"room\",\"type\":\"uint64[3]\"}],\"internalType\":\"structIInbox.Allowance\",\"name\":\"left\",\"type\":\"tuple\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[{\"components\":[{\"internalType\":\"address\",\"name\":\"recipient\",\"type\":\"address\"},{\"internalType\":\"uint256\",\"name\":\"amount\",\"type\":\"uint256\"},{\"internalType\":\"uint32\",\"name\":\"lifetime\",\"type\":\"uint32\"},{\"internalType\":\"bytes32\",\"name\":\"ref\",\"type\":\"bytes32\"}],\"internalType\":\"structIVault.Deposit\",\"name\":\"order\",\"type\":\"tuple\"}],\"name\":\"authorizationNonce\",\"outputs\":[{\"internalType\":\"bytes32\",\"name\":\"\",\"type\":\"bytes32\"}],\"stateMutability\":\"pure\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"backing\",\"outputs\":[{\"internalType\":\"uint256\",\"name\":\"\",\"type\":\"uint256\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"bytes32\",\"name\":\"id\",\"type\":\"bytes32\"}],\"name\":\"cancel\",\"outputs\":[],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[{\"components\":[{\"internalType\":\"uint64\",\"name\":\"count\",\"type\":\"uint64\"},{\"internalType\":\"bytes32\",\"name\":\"hash\",\"type\":\"bytes32\"}],\"internalType\":\"structPosition[3]\",\"name\":\"checkpoint\",\"type\":\"tuple[3]\"}],\"name\":\"checkpointDigest\",\"outputs\":[{\"internalType\":\"bytes32\",\"name\":\"\",\"type\":\"bytes32\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"checkpointSize\",\"outputs\":[{\"internalType\":\"uint32\",\"name\":\"\",\"type\":\"uint32\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"cursors\",\"outputs\":[{\"components\":[{\"internalType\":\"uint64\",\"name\":\"count\",\"type\":\"uint64\"},{\"internalType\":\"uint64\",\"name\":\"due\",\"type\":\"uint64\"},{\"internalType\":\"uint128\",\"name\":\"value\",\"type\":\"uint128\"},{\"internalType\":\"bytes32\",\"name\":\"hash\",\"type\":\"bytes32\"}],\"internalType\":\"structIInbox.Cursor[3]\",\"name\":\"\",\"type\":\"tuple[3]\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[{\"components\":[{\"components\":[{\"internalType\":\"uint64\",\"name\":\"count\",\"type\":\"uint64\"},{\"internalType\":\"bytes32\",\"name\":\"hash\",\"type\":\"bytes32\"}],\"internalType\":\"structPosition[3]\",\"name\":\"checkpoint\",\"type\":\"tuple[3]\"},{\"internalType\":\"bytes\",\"name\":\"signatures\",\"type\":\"bytes\"}],\"internalType\":\"structIInbox.Attestation[]\",\"name\":\"attestations\",\"type\":\"tuple[]\"},{\"components\":[{\"internalType\":\"uint8\",\"name\":\"attestation\",\"type\":\"uint8\"},{\"internalType\":\"bytes\",\"name\":\"entries\",\"type\":\"bytes\"}],\"internalType\":\"structIInbox.Run[3]\",\"name\":\"runs\",\"type\":\"tuple[3]\"}],\"name\":\"deliver\",\"outputs\":[],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[{\"components\":[{\"internalType\":\"address\",\"name\":\"recipient\",\"type\":\"address\"},{\"internalType\":\"uint256\",\"name\":\"amount\",\"type\":\"uint256\"},{\"internalType\":\"uint32\",\"name\":\"lifetime\",\"type\":\"uint32\"},{\"internalType\":\"bytes32\",\"name\":\"ref\",\"type\":\"bytes32\"}],\"internalType\":\"structIVault.Deposit\",\"name\":\"order\",\"type\":\"tuple\"}],\"name\":\"deposit\",\"outputs\":[],\"stateMutability\":\"payable\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"address\",\"name\":\"owner\",\"type\":\"address\"},{\"components\":[{\"internalType\":\"address\",\"name\":\"recipient\",\"type\":\"address\"},{\"internalType\":\"uint256\",\"name\":\"amount\",\"type\":\"uint256\"},{\"internalType\":\"uint32\",\"name\":\"lifetime\",\"type\":\"uint32\"},{\"internalType\":\"bytes32\",\"name\":\"ref\",\"type\":\"bytes32\"}],\"internalType\":\"structIVault.Deposit\",\"name\":\"order\",\"type\":\"tuple\"},{\"internalType\":\"uint256\",\"name\":\"validBefore\",\"type\":\"uint256\"},{\"internalType\":\"uint8\",\"name\":\"v\",\"type\":\"uint8\"},{\"internalType\":\"bytes32\",\"name\":\"r\",\"type\":\"bytes32\"},{\"internalType\":\"bytes32\",\"name\":\"s\",\"type\":\"bytes32\"}],\"name\":\"depositFor\",\"outputs\":[],\"stateMutability\":\"payable\",\"type\":\"function\"},{\"inputs\":[{\"components\":[{\"internalType\":\"address\",\"name\":\"recipient\",\"type\":\"address\"},{\"internalType\":\"uint256\",\"name\":\"amount\",\"type\":\"uint256\"},{\"internalType\":\"uint32\",\"name\":\"lifetime\",\"type\":\"uint32\"},{\"internalType\":\"bytes32\",\"name\":\"ref\",\"type\":\"bytes32\"}],\"internalType\":\"structIVault.Deposit[]\",\"name\":\"orders\",\"type\":\"tuple[]\"}],\"name\":\"depositMany\",\"outputs\":[],\"stateMutability\":\"payable\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"depths\",\"outputs\":[{\"internalType\":\"uint32[3]\",\"name\":\"\",\"type\":\"uint32[3]\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"eip712Domain\",\"outputs\":[{\"internalType\":\"bytes1\",\"name\":\"fields\",\"type\":\"bytes1\"},{\"internalType\":\"string\",\"name\":\"name\",\"type\":\"string\"},{\"internalType\":\"string\",\"name\":\"version\",\"type\":\"string\"},{\"internalType\":\"uint256\",\"name\":\"chainId\",\"type\":\"uint256\"},{\"internalType\":\"address\",\"name\":\"verifyingContract\",\"type\":\"address\"},{\"internalType\":\"bytes32\",\"name\":\"salt\",\"type\":\"bytes32\"},{\"internalType\":\"uint256[]\",\"name\":\"extensions\",\"type\":\"uint256[]\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"epoch\",\"outputs\":[{\"internalType\":\"uint64\",\"name\":\"\",\"type\":\"uint64\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"fee\",\"outputs\":[{\"internalType\":\"uint128\",\"name\":\"\",\"type\":\"uint128\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"uint8\",\"name\":\"lane\",\"type\":\"uint8\"},{\"internalType\":\"uint64\",\"name\":\"number\",\"type\":\"uint64\"}],\"name\":\"isConsumed\",\"outputs\":[{\"internalType\":\"bool\",\"name\":\"\",\"type\":\"bool\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"address\",\"name\":\"\",\"type\":\"address\"}],\"name\":\"isMonitor\",\"outputs\":[{\"internalType\":\"bool\",\"name\":\"\",\"type\":\"bool\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"uint8\",\"name\":\"lane\",\"type\":\"uint8\"},{\"internalType\":\"uint64\",\"name\":\"number\",\"type\":\"uint64\"}],\"name\":\"isVoid\",\"outputs\":[{\"internalType\":\"bool\",\"name\":\"\",\"type\":\"bool\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"uint64\",\"name\":\"dailyCap\",\"type\":\"uint64\"},{\"internalType\":\"uint64\",\"name\":\"burstCap\",\"type\":\"uint64\"}],\"name\":\"lowerCaps\",\"outputs\":[],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"minimum\",\"outputs\":[{\"internalType\":\"uint48\",\"name\":\"\",\"type\":\"uint48\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"outbox\",\"outputs\":[{\"components\":[{\"internalType\":\"uint64\",\"name\":\"count\",\"type\":\"uint64\"},{\"internalType\":\"uint128\",\"name\":\"value\",\"type\":\"uint128\"},{\"internalType\":\"bytes32\",\"name\":\"hash\",\"type\":\"bytes32\"}],\"internalType\":\"structTally[3]\",\"name\":\"\",\"type\":\"tuple[3]\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"address\",\"name\":\"creditor\",\"type\":\"address\"}],\"name\":\"owed\",\"outputs\":[{\"internalType\":\"uint256\",\"name\":\"\",\"type\":\"uint256\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"pause\",\"outputs\":[],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"paused\",\"outputs\":[{\"internalType\":\"bool\",\"name\":\"\",\"type\":\"bool\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"address\",\"name\":\"creditor\",\"type\":\"address\"}],\"name\":\"payDebt\",\"outputs\":[],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"bytes32\",\"name\":\"id\",\"type\":\"bytes32\"}],\"name\":\"readyAt\",\"outputs\":[{\"internalType\":\"uint256\",\"name\":\"\",\"type\":\"uint256\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"remote\",\"outputs\":[{\"internalType\":\"address\",\"name\":\"\",\"type\":\"address\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"remoteChainId\",\"outputs\":[{\"internalType\":\"uint256\",\"name\":\"\",\"type\":\"uint256\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"remoteToken\",\"outputs\":[{\"internalType\":\"address\",\"name\":\"\",\"type\":\"address\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[{\"components\":[{\"internalType\":\"uint64\",\"name\":\"epoch\",\"type\":\"uint64\"},{\"internalType\":\"bytes32[3]\",\"name\":\"found\",\"type\":\"bytes32[3]\"},{\"components\":[{\"internalType\":\"uint64\",\"name\":\"count\",\"type\":\"uint64\"},{\"internalType\":\"uint128\",\"name\":\"value\",\"type\":\"uint128\"},{\"internalType\":\"bytes32\",\"name\":\"hash\",\"type\":\"bytes32\"}],\"internalType\":\"structTally[3]\",\"name\":\"cursors\",\"type\":\"tuple[3]\"},{\"components\":[{\"internalType\":\"uint8\",\"name\":\"lane\",\"type\":\"uint8\"},{\"internalType\":\"uint64\",\"name\":\"index\",\"type\":\"uint64\"},{\"internalType\":\"uint256\",\"name\":\"bits\",\"type\":\"uint256\"}],\"internalType\":\"structIInbox.VoidWord[]\",\"name\":\"voids\",\"type\":\"tuple[]\"}],\"internalType\":\"structIInbox.Repair\",\"name\":\"plan\",\"type\":\"tuple\"},{\"components\":[{\"internalType\":\"address\",\"name\":\"creditor\",\"type\":\"address\"},{\"internalType\":\"uint256\",\"name\":\"amount\",\"type\":\"uint256\"}],\"internalType\":\"structIVault.Debt[]\",\"name\":\"forgedDebts\",\"type\":\"tuple[]\"},{\"internalType\":\"uint256\",\"name\":\"neededBacking\",\"type\":\"uint256\"}],\"name\":\"repair\",\"outputs\":[],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"resume\",\"outputs\":[],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"bytes\",\"name\":\"call\",\"type\":\"bytes\"}],\"name\":\"schedule\",\"outputs\":[{\"internalType\":\"bytes32\",\"name\":\"id\",\"type\":\"bytes32\"}],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"address\",\"name\":\"newAdmin\",\"type\":\"address\"}],\"name\":\"setAdmin\",\"outputs\":[],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"uint64\",\"name\":\"dailyCap\",\"type\":\"uint64\"},{\"internalType\":\"uint64\",\"name\":\"burstCap\",\"type\":\"uint64\"}],\"name\":\"setCaps\",\"outputs\":[],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"address\",\"name\":\"monitor\",\"type\":\"address\"},{\"internalType\":\"bool\",\"name\":\"allowed\",\"type\":\"bool\"}],\"name\":\"setMonitor\",\"outputs\":[],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"address[]\",\"name\":\"newSigners\",\"type\":\"address[]\"},{\"internalType\":\"uint8\",\"name\":\"newThreshold\",\"type\":\"uint8\"}],\"name\":\"setSigners\",\"outputs\":[],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"uint48\",\"name\":\"newMinimum\",\"type\":\"uint48\"},{\"internalType\":\"uint128\",\"name\":\"newFee\",\"type\":\"uint128\"}],\"name\":\"setTerms\",\"outputs\":[],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"signers\",\"outputs\":[{\"internalType\":\"address[]\",\"name\":\"\",\"type\":\"address[]\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"status\",\"outputs\":[{\"components\":[{\"internalType\":\"bool\",\"name\":\"paused\",\"type\":\"bool\"},{\"internalType\":\"uint64\",\"name\":\"epoch\",\"type\":\"uint64\"},{\"internalType\":\"uint8\",\"name\":\"threshold\",\"type\":\"uint8\"},{\"internalType\":\"address[]\",\"name\":\"signers\",\"type\":\"address[]\"},{\"components\":[{\"internalType\":\"uint64\",\"name\":\"count\",\"type\":\"uint64\"},{\"internalType\":\"uint128\",\"name\":\"value\",\"type\":\"uint128\"},{\"internalType\":\"bytes32\",\"name\":\"hash\",\"type\":\"bytes32\"}],\"internalType\":\"structTally[3]\",\"name\":\"outbox\",\"type\":\"tuple[3]\"},{\"components\":[{\"internalType\":\"uint64\",\"name\":\"count\",\"type\":\"uint64\"},{\"internalType\":\"uint64\",\"name\":\"due\",\"type\":\"uint64\"},{\"internalType\":\"uint128\",\"name\":\"value\",\"type\":\"uint128\"},{\"internalType\":\"bytes32\",\"name\":\"hash\",\"type\":\"bytes32\"}],\"internalType\":\"structIInbox.Cursor[3]\",\"name\":\"cursors\",\"type\":\"tuple[3]\"},{\"components\":[{\"internalType\":\"uint64\",\"name\":\"dailyCap\",\"type\":\"uint64\"},{\"internalType\":\"uint64\",\"name\":\"burstCap\",\"type\":\"uint64\"},{\"internalType\":\"uint64\",\"name\":\"dailyLeft\",\"type\":\"uint64\"},{\"internalType\":\"uint64\",\"name\":\"burstLeft\",\"type\":\"uint64\"},{\"internalType\":\"uint64[3]\",\"name\":\"room\",\"type\":\"uint64[3]\"}],\"internalType\":\"structIInbox.Allowance\",\"name\":\"allowance\",\"type\":\"tuple\"}],\"internalType\":\"structEndpoint.Status\",\"name\":\"\",\"type\":\"tuple\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"sweepFees\",\"outputs\":[],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"threshold\",\"outputs\":[{\"internalType\":\"uint8\",\"name\":\"\",\"type\":\"uint8\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"timelock\",\"outputs\":[{\"internalType\":\"uint32\",\"name\":\"\",\"type\":\"uint32\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"token\",\"outputs\":[{\"internalType\":\"address\",\"name\":\"\",\"type\":\"address\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"totalOwed\",\"outputs\":[{\"internalType\":\"uint256\",\"name\":\"\",\"type\":\"uint256\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"anonymous\":false,\"inputs\":[{\"indexed\":true,\"internalType\":\"address\",\"name\":\"admin\",\"type\":\"address\"}],\"name\":\"AdminSet\",\"type\":\"event\"},{\"anonymous\":false,\"inputs\":[{\"indexed\":true,\"internalType\":\"bytes32\",\"name\":\"id\",\"type\":\"bytes32\"}],\"name\":\"Cancelled\",\"type\":\"event\"},{\"anonymous\":false,\"inputs\":[{\"indexed\":false,\"internalType\":\"uint64\",\"name\":\"dailyCap\",\"type\":\"uint64\"},{\"indexed\":false,\"internalType\":\"uint64\",\"name\":\"burstCap\",\"type\":\"uint64\"}],\"name\":\"CapsSet\",\"type\":\"event\"},{\"anonymous\":false,\"inputs\":[{\"indexed\":true,\"internalType\":\"address\",\"name\":\"creditor\",\"type\":\"address\"},{\"indexed\":false,\"internalType\":\"uint256\",\"name\":\"amount\",\"type\":\"uint256\"}],\"name\":\"DebtPaid\",\"type\":\"event\"},{\"anonymous\":false,\"inputs\":[{\"indexed\":true,\"internalType\":\"address\",\"name\":\"creditor\",\"type\":\"address\"},{\"indexed\":false,\"internalType\":\"uint256\",\"name\":\"amount\",\"type\":\"uint256\"}],\"name\":\"DebtVoided\",\"type\":\"event\"},{\"anonymous\":false,\"inputs\":[{\"indexed\":true,\"internalType\":\"uint8\",\"name\":\"lane\",\"type\":\"uint8\"},{\"indexed\":false,\"internalType\":\"uint64\",\"name\":\"count\",\"type\":\"uint64\"},{\"indexed\":false,\"internalType\":\"bytes32\",\"name\":\"hash\",\"type\":\"bytes32\"},{\"indexed\":false,\"internalType\":\"bytes\",\"name\":\"entries\",\"type\":\"bytes\"}],\"name\":\"Delivered\",\"type\":\"event\"},{\"anonymous\":false,\"inputs\":[],\"name\":\"EIP712DomainChanged\",\"type\":\"event\"},{\"anonymous\":false,\"inputs\":[{\"indexed\":true,\"internalType\":\"bytes32\",\"name\":\"id\",\"type\":\"bytes32\"}],\"name\":\"Executed\",\"type\":\"event\"},{\"anonymous\":false,\"inputs\":[{\"indexed\":true,\"internalType\":\"address\",\"name\":\"monitor\",\"type\":\"address\"},{\"indexed\":false,\"internalType\":\"bool\",\"name\":\"allowed\",\"type\":\"bool\"}],\"name\":\"MonitorSet\",\"type\":\"event\"},{\"anonymous\":false,\"inputs\":[{\"indexed\":true,\"internalType\":\"uint8\",\"name\":\"lane\",\"type\":\"uint8\"},{\"indexed\":true,\"internalType\":\"uint64\",\"name\":\"number\",\"type\":\"uint64\"},{\"indexed\":true,\"internalType\":\"address\",\"name\":\"creditor\",\"type\":\"address\"},{\"indexed\":false,\"internalType\":\"uint256\",\"name\":\"amount\",\"type\":\"uint256\"}],\"name\":\"Parked\",\"type\":\"event\"},{\"anonymous\":false,\"inputs\":[{\"indexed\":true,\"internalType\":\"address\",\"name\":\"by\",\"type\":\"address\"}],\"name\":\"Paused\",\"type\":\"event\"},{\"anonymous\":false,\"inputs\":[{\"indexed\":true,\"internalType\":\"uint8\",\"name\":\"lane\",\"type\":\"uint8\"},{\"indexed\":true,\"internalType\":\"address\",\"name\":\"sender\",\"type\":\"address\"},{\"indexed\":false,\"internalType\":\"uint64\",\"name\":\"number\",\"type\":\"uint64\"},{\"indexed\":false,\"internalType\":\"uint8\",\"name\":\"kind\",\"type\":\"uint8\"},{\"indexed\":false,\"internalType\":\"address\",\"name\":\"recipient\",\"type\":\"address\"},{\"indexed\":false,\"internalType\":\"uint48\",\"name\":\"amount\",\"type\":\"uint48\"},{\"indexed\":false,\"internalType\":\"uint40\",\"name\":\"detail\",\"type\":\"uint40\"},{\"indexed\":false,\"internalType\":\"bytes32\",\"name\":\"hash\",\"type\":\"bytes32\"},{\"indexed\":false,\"internalType\":\"bytes32\",\"name\":\"ref\",\"type\":\"bytes32\"}],\"name\":\"Queued\",\"type\":\"event\"},{\"anonymous\":false,\"inputs\":[{\"indexed\":true,\"internalType\":\"uint64\",\"name\":\"epoch\",\"type\":\"uint64\"},{\"components\":[{\"internalType\":\"uint64\",\"name\":\"epoch\",\"type\":\"uint64\"},{\"internalType\":\"bytes32[3]\",\"name\":\"found\",\"type\":\"bytes32[3]\"},{\"components\":[{\"internalType\":\"uint64\",\"name\":\"count\",\"type\":\"uint64\"},{\"internalType\":\"uint128\",\"name\":\"value\",\"type\":\"uint128\"},{\"internalType\":\"bytes32\",\"name\":\"hash\",\"type\":\"bytes32\"}],\"internalType\":\"structTally[3]\",\"name\":\"cursors\",\"type\":\"tuple[3]\"},{\"components\":[{\"internalType\":\"uint8\",\"name\":\"lane\",\"type\":\"uint8\"},{\"internalType\":\"uint64\",\"name\":\"index\",\"type\":\"uint64\"},{\"internalType\":\"uint256\",\"name\":\"bits\",\"type\":\"uint256\"}],\"internalType\":\"structIInbox.VoidWord[]\",\"name\":\"voids\",\"type\":\"tuple[]\"}],\"indexed\":false,\"internalType\":\"structIInbox.Repair\",\"name\":\"plan\",\"type\":\"tuple\"}],\"name\":\"Repaired\",\"type\":\"event\"},{\"anonymous\":false,\"inputs\":[],\"name\":\"Resumed\",\"type\":\"event\"},{\"anonymous\":false,\"inputs\":[{\"indexed\":true,\"internalType\":\"bytes32\",\"name\":\"id\",\"type\":\"bytes32\"},{\"indexed\":false,\"internalType\":\"uint256\",\"name\":\"readyAt\",\"type\":\"uint256\"},{\"indexed\":false,\"internalType\":\"bytes\",\"name\":\"call\",\"type\":\"bytes\"}],\"name\":\"Scheduled\",\"type\":\"event\"},{\"anonymous\":false,\"inputs\":[{\"indexed\":false,\"internalType\":\"address[]\",\"name\":\"signers\",\"type\":\"address[]\"},{\"indexed\":false,\"internalType\":\"uint8\",\"name\":\"threshold\",\"type\":\"uint8\"}],\"name\":\"SignersSet\",\"type\":\"event\"},{\"anonymous\":false,\"inputs\":[{\"indexed\":false,\"internalType\":\"uint48\",\"name\":\"minimum\",\"type\":\"uint48\"},{\"indexed\":false,\"internalType\":\"uint128\",\"name\":\"fee\",\"type\":\"uint128\"}],\"name\":\"TermsSet\",\"type\":\"event\"},{\"anonymous\":false,\"inputs\":[{\"indexed\":true,\"internalType\":\"uint8\",\"name\":\"lane\",\"type\":\"uint8\"},{\"indexed\":true,\"internalType\":\"uint64\",\"name\":\"number\",\"type\":\"uint64\"}],\"name\":\"Voided\",\"type\":\"event\"},{\"inputs\":[{\"internalType\":\"uint256\",\"name\":\"amount\",\"type\":\"uint256\"},{\"internalType\":\"uint256\",\"name\":\"minimum\",\"type\":\"uint256\"},{\"internalType\":\"uint256\",\"name\":\"maximum\",\"type\":\"uint256\"}],\"name\":\"AmountOutOfRange\",\"type\":\"error\"},{\"inputs\":[],\"name\":\"BadDepths\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"address\",\"name\":\"recipient\",\"type\":\"address\"}],\"name\":\"BadRecipient\",\"type\":\"error\"},{\"inputs\":[],\"name\":\"BadRoute\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"uint256\",\"name\":\"threshold\",\"type\":\"uint256\"},{\"internalType\":\"uint256\",\"name\":\"signers\",\"type\":\"uint256\"}],\"name\":\"BadThreshold\",\"type\":\"error\"},{\"inputs\":[],\"name\":\"BridgeNotPaused\",\"type\":\"error\"},{\"inputs\":[],\"name\":\"BridgePaused\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"uint256\",\"name\":\"cap\",\"type\":\"uint256\"}],\"name\":\"CapTooLow\",\"type\":\"error\"},{\"inputs\":[],\"name\":\"ECDSAInvalidSignature\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"uint256\",\"name\":\"length\",\"type\":\"uint256\"}],\"name\":\"ECDSAInvalidSignatureLength\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"bytes32\",\"name\":\"s\",\"type\":\"bytes32\"}],\"name\":\"ECDSAInvalidSignatureS\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"uint8\",\"name\":\"lane\",\"type\":\"uint8\"},{\"internalType\":\"uint64\",\"name\":\"number\",\"type\":\"uint64\"}],\"name\":\"EntryDoesNotFitLane\",\"type\":\"error\"},{\"inputs\":[],\"name\":\"FailedCall\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"uint8\",\"name\":\"lane\",\"type\":\"uint8\"}],\"name\":\"HashMismatch\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"uint256\",\"name\":\"balance\",\"type\":\"uint256\"},{\"internalType\":\"uint256\",\"name\":\"needed\",\"type\":\"uint256\"}],\"name\":\"InsufficientBalance\",\"type\":\"error\"},{\"inputs\":[],\"name\":\"InvalidShortString\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"uint8\",\"name\":\"lane\",\"type\":\"uint8\"},{\"internalType\":\"uint64\",\"name\":\"cursor\",\"type\":\"uint64\"},{\"internalType\":\"uint64\",\"name\":\"checkpoint\",\"type\":\"uint64\"}],\"name\":\"LaneLeftShort\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"uint32\",\"name\":\"lifetime\",\"type\":\"uint32\"},{\"internalType\":\"uint32\",\"name\":\"minimum\",\"type\":\"uint32\"}],\"name\":\"LifetimeTooShort\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"uint8\",\"name\":\"lane\",\"type\":\"uint8\"},{\"internalType\":\"uint256\",\"name\":\"length\",\"type\":\"uint256\"}],\"name\":\"MalformedEntries\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"uint256\",\"name\":\"length\",\"type\":\"uint256\"}],\"name\":\"MalformedSignatures\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"uint8\",\"name\":\"lane\",\"type\":\"uint8\"},{\"internalType\":\"uint64\",\"name\":\"cursor\",\"type\":\"uint64\"}],\"name\":\"MissingEntries\",\"type\":\"error\"},{\"inputs\":[],\"name\":\"NoAttestation\",\"type\":\"error\"},{\"inputs\":[],\"name\":\"NoTransfers\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"address\",\"name\":\"recovered\",\"type\":\"address\"}],\"name\":\"NotASigner\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"address\",\"name\":\"caller\",\"type\":\"address\"}],\"name\":\"NotAdmin\",\"type\":\"error\"},{\"inputs\":[],\"name\":\"NotLower\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"address\",\"name\":\"caller\",\"type\":\"address\"}],\"name\":\"NotMonitor\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"uint256\",\"name\":\"readyAt\",\"type\":\"uint256\"}],\"name\":\"NotReady\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"bytes32\",\"name\":\"id\",\"type\":\"bytes32\"}],\"name\":\"NotScheduled\",\"type\":\"error\"},{\"inputs\":[],\"name\":\"NothingDelivered\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"address\",\"name\":\"creditor\",\"type\":\"address\"}],\"name\":\"NothingOwed\",\"type\":\"error\"},{\"inputs\":[],\"name\":\"ReentrancyGuardReentrantCall\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"uint8\",\"name\":\"lane\",\"type\":\"uint8\"}],\"name\":\"RunPastCheckpoint\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"uint8\",\"name\":\"bits\",\"type\":\"uint8\"},{\"internalType\":\"uint256\",\"name\":\"value\",\"type\":\"uint256\"}],\"name\":\"SafeCastOverflowedUintDowncast\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"address\",\"name\":\"token\",\"type\":\"address\"}],\"name\":\"SafeERC20FailedOperation\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"uint256\",\"name\":\"lapsedAt\",\"type\":\"uint256\"}],\"name\":\"ScheduleLapsed\",\"type\":\"error\"},{\"inputs\":[],\"name\":\"SignersNotAscending\",\"type\":\"error\"},{\"inputs\":[],\"name\":\"StalePlan\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"string\",\"name\":\"str\",\"type\":\"string\"}],\"name\":\"StringTooLong\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"uint256\",\"name\":\"given\",\"type\":\"uint256\"},{\"internalType\":\"uint256\",\"name\":\"threshold\",\"type\":\"uint256\"}],\"name\":\"TooFewSignatures\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"uint256\",\"name\":\"balance\",\"type\":\"uint256\"},{\"internalType\":\"uint256\",\"name\":\"needed\",\"type\":\"uint256\"}],\"name\":\"TooLittleBacking\",\"type\":\"error\"},{\"inputs\":[],\"name\":\"TooLittleGas\",\"type\":\"error\"},{\"inputs\":[],\"name\":\"VaultCannotPay\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"uint256\",\"name\":\"received\",\"type\":\"uint256\"},{\"internalType\":\"uint256\",\"name\":\"asked\",\"type\":\"uint256\"}],\"name\":\"WrongAmountReceived\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"uint256\",\"name\":\"paid\",\"type\":\"uint256\"},{\"internalType\":\"uint256\",\"name\":\"due\",\"type\":\"uint256\"}],\"name\":\"WrongFee\",\"type\":\"error\"},{\"inputs\":[],\"name\":\"ZeroAddress\",\"type\":\"error\"},{\"inputs\":[],\"name\":\"ZeroCheckpointSize\",\"type\":\"error\"},{\"inputs\":[],\"name\":\"ZeroTimelock\",\"type\":\"error\"}]",
+	ID:  "152a83ec69a144b8093a173ad8d9e57938",
+	Bin: "0x61022080604052346109a4576163ed803803809161001d82856109c0565b83398101906040818303126109a45780516001600160401b0381116109a45781016101c0818403126109a4576040519261018084016001600160401b038111858210176108125760405281518452610077602083016109e3565b926020850193845261008b604084016109e3565b936040860194855282607f850112156109a45760405194606086016001600160401b038111878210176108125760405260c08501868582116109a45760608701905b8282106109a85750506100e690606089019788526109f7565b6080880190815260e08601519093906001600160401b0381116109a4578561010f918801610a08565b60a089019081526101008701519560ff871687036109a45760c08a0196875261013b6101208901610a77565b9260e08b019384526101506101408a01610a77565b946101008c019586526101666101608b016109e3565b6101208d019081526101808b01519093906001600160401b0381116109a4578b019061019191610a08565b996101408d019a8b526101a0016101a7906109f7565b916101608d019283526020016101bc906109e3565b97604051906101cc6040836109c0565b6007825260208201926654726573746c6560c81b8452604051956101f16040886109c0565b600187526020870195603160f81b8752805163ffffffff1615610995575163ffffffff16608052516001600160a01b03168015610986575f80546001600160a01b031916821781557f8fe72c3e0020beb3234e76ae6676fa576fbfcae600af1c4fea44784cf0db329c9080a25f5b8d5180518210156102c957600191906001600160a01b0390610282908390610a8b565b5116805f528260205260405f208360ff198254161790557fb7c2923b16660bec8b238cf9b08db60260168ce0dc0bedc37ae4306c6f5942c76020604051858152a20161025f565b50508e9c508d630f42400066ffffffffffff001960035416176003558d5146148015610974575b61073c57519163ffffffff83511615801561095a575b801561093d575b61092e5763ffffffff8151161561091f5760a08c90528d5160c0528a516001600160a01b0390811660e0529151909116610100525163ffffffff16610120525f90815b600381106108f55750506004555f5b600360ff8216106108bb575061037481610aea565b6101e05261038184610aea565b6102005251902091826101a052519020806101c05246610160526040519060208201927f8b73c3c69bb8fe3d512ecc4cf759cc79239f7b179b0ffacaa9a75d522b39400f8452604083015260608201524660808201523060a082015260a081526103ec60c0826109c0565b5190206101405230610180525194518551959060ff81166002811080156108b2575b80156108a5575b61088e575f5b600e5481101561046f577fbb7b4a454dc3493923482f07822329ed19e8244eff582cc204f8554c3620c3fd8101546001600160a01b03165f908152600f60205260409020805460ff1916905560010161041b565b5088975f805b82821061082657505083519290506001600160401b0383116108125768010000000000000000831161081257600e5483600e558084106107e7575b50602084019283600e5f5260205f205f5b8381106107ca575050600d805460ff60401b1916604094851b68ff0000000000000000161790555050805181815293519084018190526060840192905f5b8181106107ab575050509180917fe71ec596e19c24ccc6eae6e95574e3bc1fccfe50298b08cd62d24cbe9f494acf9360208301520390a15190516001600160401b0391821691811690818318828410028218643a35294400610564600a830483610b55565b106107995750916040917f370e96a89193a7eaab74f8acb345d8f08e199eee1dbfa9befd2ea6c82afe3c98936105a261059b610b76565b9190610c40565b60165490916001600160c01b0319906105ba90610c40565b426017819055610e1090045f52601860209081526001600160801b03196001600160801b0390941660809590951b600160801b600160c01b03169490941760c09190911b919091161716841791851b6fffffffffffffffff000000000000000016919091176016558351928352820152a15f5b600360ff82161061074b57823b1561073c5760405161577b9081610c728239608051818181611455015261197f015260a05181818161022701528181610e400152818161104b01528181611b8a015281816125fc01528181612aee01528181613038015281816131890152818161463e015261571e015260c05181611170015260e0518181816110190152818161193e01528181612abc0152613157015261010051818181610fe7015281816118fa01528181612a8a015261312501526101205181612346015261014051816152b9015261016051816153760152610180518161528a01526101a0518161530801526101c0518161532e01526101e05181611fda015261020051816120040152f35b63c4c321d160e01b5f5260045ffd5b83518251610768918391309146916001600160a01b031690610a9f565b60038210156107855781600191601160ff94841b0155011661062d565b634e487b7160e01b5f52603260045260245ffd5b6309e74dbb60e01b5f5260045260245ffd5b82516001600160a01b03168552602094850194909201916001016104ff565b82516001600160a01b0316818301556020909201916001016104c1565b600e5f52838060205f20019103905f5b8281106108055750506104b0565b5f828201556001016107f7565b634e487b7160e01b5f52604160045260245ffd5b6001600160a01b036108388388610a8b565b51166001600160a01b03909116101561087f5760016001600160a01b0361085f8388610a8b565b511691825f52600f60205260405f208260ff198254161790550190610475565b63af39015160e01b5f5260045ffd5b879063b8f1f4df60e01b5f5260045260245260445ffd5b508760011c811115610415565b5087811161040e565b60c05160e0516108d89183916001600160a01b0316903046610a9f565b60038210156107855781600191600660ff94841b0155011661035f565b9091602060019163ffffffff8551169063ffffffff8560051b92831b921b19161793019101610350565b631039347b60e11b5f5260045ffd5b6381150ab760e01b5f5260045ffd5b5063ffffffff60408401511663ffffffff6020850151161161030d565b5063ffffffff60208401511663ffffffff84511611610306565b508a516001600160a01b0316156102f0565b63d92e233d60e01b5f5260045ffd5b6350c0eb2960e11b5f5260045ffd5b5f80fd5b602080916109b5846109f7565b8152019101906100cd565b601f909101601f19168101906001600160401b0382119082101761081257604052565b51906001600160a01b03821682036109a457565b519063ffffffff821682036109a457565b9080601f830112156109a4578151916001600160401b038311610812578260051b9060405193610a3b60208401866109c0565b84526020808501928201019283116109a457602001905b828210610a5f5750505090565b60208091610a6c846109e3565b815201910190610a52565b51906001600160401b03821682036109a457565b80518210156107855760209160051b010190565b93909260ff92604051946020860196875260018060a01b03166040860152606085015260018060a01b031660808401521660a082015260a08152610ae460c0826109c0565b51902090565b601f815111610b15576020815191015160208210610b06571790565b5f198260200360031b1b161790565b604460209160405192839163305a27a960e01b83528160048401528051918291826024860152018484015e5f828201840152601f01601f19168101030190fd5b91908203918211610b6257565b634e487b7160e01b5f52601160045260245ffd5b60175490610b848242610b55565b6016549190604083901c6001600160401b03168082029180159083049091141715610b625760288360c01c91048103908111150290610e108042049404926019610bce8587610b55565b1015610c375792939260801c6001600160401b03165b84841180610c2c575b15610c2557601819840190848211610b6257610c15915f52601860205260405f205490610b55565b928015610b62575f190192610be4565b9350909150565b506019841015610bed565b505f9350909150565b6001600160401b038111610c5a576001600160401b031690565b6306dfcc6560e41b5f52604060045260245260445ffdfe608060405260033611610010575f80fd5b5f5f3560e01c8063046f7da214613dae57806307ab54c11461376b578063200d2ed2146134d457806324b3d2a01461330957806326eb0f4a1461326b5780633db078aa14612cc45780633e7fa1e014612c335780634076e0701461254857806342cde4e81461252457806346f0975a1461248e57806352d6804d14612465578063562aa201146124285780635a2bf4c61461238d5780635c975abb1461236a578063643fabca14612329578063704b6c02146121975780638456cb59146120d857806384b0196e14611fc0578063900cf0cf14611f985780639bdd961c14611f29578063bd36d2a314611d6a578063bea2080114611d40578063bf5f154314611cbc578063bf7b69ee14611b01578063c4d252f514611a72578063c9503fe214611a46578063ce11e6ab146119c9578063d113b95c146119a3578063d33219b414611962578063d598215b1461191e578063d6c0b2c4146118da578063daf3f08b146114b3578063db26e34d14611396578063ddca3f4314611363578063de242ff414611339578063df18e04714611301578063e7fa9f7d146112e3578063e7ff052914611193578063e951819614611158578063ec2cb2ee14610a77578063f4287aba146109cf578063f851a440146109a9578063f8fa425714610972578063fa1be0491461024e5763fc0c546a14610208575f80fd5b3461024b578060031936011261024b5760206040516001600160a01b037f0000000000000000000000000000000000000000000000000000000000000000168152f35b80fd5b503461024b57606060031936011261024b5760043567ffffffffffffffff811161096e5780600401918136036101c060031982011261096e576024359367ffffffffffffffff851161096a573660238601121561096a5784600401359167ffffffffffffffff8311610966576024860195602436918560061b01011161096657604435936102da614407565b6102e336614291565b6102f06040519182614028565b36815281602082019261024b5750365f83375f60203683010152519020805f52600260205260405f2054801561093a5780421061090f576212750081018091116108e2578042116108b75750805f5260026020525f60408120557fa74c8847d513feba22a0f0cb38d53081abf97562cdb293926ba243689e7c41ca5f80a260ff600354161561088f5761038282614486565b67ffffffffffffffff80600d54169116036104fe5791926024850192905f5b60ff8116906003821015610553576103b98287614149565b35906003811015610526578060011b926011846010019401928354036104fe576060028901916103eb60848401614486565b9260a48101356fffffffffffffffffffffffffffffffff81168091036104fa5760ff956fffffffffffffffffffffffffffffffff6104f0926104af67ffffffffffffffff600199816040519161044083613fd4565b168082525f60208301526040820194855260c49890980135606090910190815285547fffffffffffffffffffffffffffffffff0000000000000000000000000000000016919097167fffffffffffffffffffffffffffffffff0000000000000000ffffffffffffffff16178455565b5182546fffffffffffffffffffffffffffffffff16911660801b7fffffffffffffffffffffffffffffffff0000000000000000000000000000000016179055565b51905501166103a1565b5f80fd5b7f0f5bec00000000000000000000000000000000000000000000000000000000005f5260045ffd5b7f4e487b71000000000000000000000000000000000000000000000000000000005f52603260045260245ffd5b50508487879394955f946101a48101955b61056e878a614bb1565b90508110156105e95788906105a56105a0826105928b60406105988484848b614bb1565b90614c05565b013596614bb1565b6144dc565b9160038310156105265760019267ffffffffffffffff6105d560206105cf8f6105928f8992614bb1565b01614486565b165f5260190160205260405f205501610564565b5090877fffffffffffffffffffffffffffffffffffffffffffffffff0000000000000000928888600d5467ffffffffffffffff610627818316614c15565b169687911617600d556060604051956020875267ffffffffffffffff6106516101e0890197613f60565b16602088015260408701375f6084840160a087015b60038310610838575050507fffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffdd903591018112156104fa57016024600482013591019167ffffffffffffffff82116104fa5760608202360383136104fa5781906101c08086015252610200830191905f905b8082106107ee5750505090807fcc87be923c4d977086f358ed2d9bb6640c0461a2238e151d3183a38ba7d2b3aa920390a25f5b828110610769578361071a614602565b90601d549061072981836141e5565b831061073157005b61073a916141e5565b907ff86ca763000000000000000000000000000000000000000000000000000000005f5260045260245260445ffd5b8061079761078261077d60019487876143f7565b6141f2565b602061078f8488886143f7565b0135906145cf565b6107a561077d8286866143f7565b7f14d63923c936c06954e136d2d9a1e048b1a9c9cd4771d95c56bb345c2a10e7f360206001600160a01b03816107dc868a8a6143f7565b0135936040519485521692a20161070a565b90919283359060ff82168092036104fa5760608160019382935267ffffffffffffffff61081d60208901613f60565b166020820152604087013560408201520194019201906106d7565b67ffffffffffffffff61084a83613f60565b1681526020820135906fffffffffffffffffffffffffffffffff82168092036104fa576060816001936020839401526040850135604082015201920192019190610666565b7f733169a2000000000000000000000000000000000000000000000000000000005f5260045ffd5b7f370c8062000000000000000000000000000000000000000000000000000000005f5260045260245ffd5b7f4e487b71000000000000000000000000000000000000000000000000000000005f52601160045260245ffd5b7f5a997526000000000000000000000000000000000000000000000000000000005f5260045260245ffd5b507fa24e530a000000000000000000000000000000000000000000000000000000005f5260045260245ffd5b8380fd5b8280fd5b5080fd5b503461024b57604060031936011261024b57602061099f610991613f22565b610999613f32565b906143bb565b6040519015158152f35b503461024b578060031936011261024b576001600160a01b036020915416604051908152f35b503461024b57604060031936011261024b576109e9613f49565b6109f1613f32565b906109fa614407565b60165467ffffffffffffffff811667ffffffffffffffff831611908115610a56575b50610a2e5790610a2b91614a1e565b80f35b6004837fefadffe6000000000000000000000000000000000000000000000000000000008152fd5b67ffffffffffffffff915060401c1667ffffffffffffffff8316115f610a1c565b5061012060031936011261024b57610a8d613ed0565b9060807fffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffdc36011261024b5760c4359160ff83168093036104fa57610acf61453b565b60443592610adb614602565b9160035460ff8116611130576fffffffffffffffffffffffffffffffff9060381c1680340361110157506064359063ffffffff82168083141590816104fa57806110f35763ffffffff610e105b169161038483106110c157602435946001600160a01b038616938487036104fa57610b5964ffffffffff91426141e5565b16916084359265ffffffffffff60035460081c16808d1080156110b3575b61107b575085158015611072575b8015611040575b801561100e575b8015610fdc575b610fb05765ffffffffffff8c1660405191610bb48361400c565b600183526001600160a01b036020840199169889815260408401898152610be8606086019480865260808701948552615535565b926003841015610526578360011b94856005019384549467ffffffffffffffff8616610c1390614c4c565b976006019586548a5184518851875190895192604051946020860196875260f81b7fff0000000000000000000000000000000000000000000000000000000000000016604086015260601b7fffffffffffffffffffffffffffffffffffffffff00000000000000000000000016604185015260601b7fffffffffffffffffffffffffffffffffffffffff00000000000000000000000016605584015260d01b7fffffffffffff000000000000000000000000000000000000000000000000000016606983015260d81b7fffffffffff00000000000000000000000000000000000000000000000000000016606f82015260548152610d12607482614028565b5190209687855165ffffffffffff168360401c6fffffffffffffffffffffffffffffffff1690610d4191614c6c565b915560401b77ffffffffffffffffffffffffffffffff000000000000000016907fffffffffffffffff00000000000000000000000000000000ffffffffffffffff1617815567ffffffffffffffff881681547fffffffffffffffffffffffffffffffffffffffffffffffff000000000000000016179055516001600160a01b0316965160ff1692516001600160a01b0316905165ffffffffffff16915164ffffffffff16926040519667ffffffffffffffff168752602087015260408601526060850152608084015260a08301528560c083015260ff169060e07fc61a7ded0716bb7f78c697ac51062ae3f1eaa7d86eb23591400e46717fcd201791a37f00000000000000000000000000000000000000000000000000000000000000006001600160a01b031696506104fa575060405191602083019384526040830152606082015260608152610e93608082614028565b51902091803b15610fac57859291836101249260405196879586947fef55bec600000000000000000000000000000000000000000000000000000000865260048601523060248601528b604486015283606486015260a435608486015260a485015260c484015260e43560e4840152610104356101048401525af18015610fa1578390610f8a575b5050610f25614602565b908103908111150291808303610f5c5750807f9b779b17422d0df92223018b32b4d1fa46e071723d6817e2486d003becc55f005d80f35b6044927f1ff641ae000000000000000000000000000000000000000000000000000000008352600452602452fd5b610f9391614028565b815f1261096e575f82610f1b565b6040513d85823e3d90fd5b8580fd5b857ff66e9048000000000000000000000000000000000000000000000000000000005f5260045260245ffd5b506001600160a01b037f0000000000000000000000000000000000000000000000000000000000000000168614610b9a565b506001600160a01b037f0000000000000000000000000000000000000000000000000000000000000000168614610b93565b506001600160a01b037f0000000000000000000000000000000000000000000000000000000000000000168614610b8c565b50308614610b85565b8c7fa8cc372f000000000000000000000000000000000000000000000000000000005f52600452602452643a3529440060445260645ffd5b50643a352944008d11610b77565b827f85884ce3000000000000000000000000000000000000000000000000000000005f5260045261038460245260445ffd5b5f915063ffffffff84610b28565b7f23b18f5f00000000000000000000000000000000000000000000000000000000855234600452602452604484fd5b6004857fa792dfa3000000000000000000000000000000000000000000000000000000008152fd5b503461024b578060031936011261024b5760206040517f00000000000000000000000000000000000000000000000000000000000000008152f35b503461024b57604060031936011261024b576111ad613f49565b906111b6613f32565b906111bf614407565b6111c836614291565b6111d56040519182614028565b36815281602082019261024b5750365f83375f6020368301015251902091825f52600260205260405f20549283156112b85783421061128c576212750084018094116108e2578342116112605761125e9350805f5260026020525f60408120557fa74c8847d513feba22a0f0cb38d53081abf97562cdb293926ba243689e7c41ca5f80a2614a1e565b005b837f370c8062000000000000000000000000000000000000000000000000000000005f5260045260245ffd5b837f5a997526000000000000000000000000000000000000000000000000000000005f5260045260245ffd5b7fa24e530a000000000000000000000000000000000000000000000000000000005f5260045260245ffd5b503461024b578060031936011261024b576020601d54604051908152f35b503461024b57602060031936011261024b5760406020916001600160a01b03611328613ed0565b168152601c83522054604051908152f35b503461024b578060031936011261024b5760e0611354614309565b6113616040518092613e4e565bf35b503461024b578060031936011261024b5760206fffffffffffffffffffffffffffffffff60035460381c16604051908152f35b503461024b57602060031936011261024b5760043567ffffffffffffffff811161096e573660238201121561096e5780600401359067ffffffffffffffff821161096a576024810190602483369201011161096a57917f57ea40c98f2a8f6e0a778179eed2e6fa403f3c13c9dcae1b65ef18c33678bcb060409260209461141b614407565b6114a861142783614291565b61143387519182614028565b83815287810190848483375f89868301015251902095869561147b63ffffffff7f000000000000000000000000000000000000000000000000000000000000000016426141e5565b87825260028a528282205586815260028952205491604051938493845260408985015260408401916142cb565b0390a2604051908152f35b503461024b57604060031936011261024b5760043567ffffffffffffffff811161096e576114e5903690600401613e1d565b9160243560ff8116918282036104fa576114fd614407565b61150636614291565b6115136040519182614028565b36815281602082019261024b5750365f83375f60203683010152519020805f52600260205260405f2054801561093a5780421061090f576212750081018091116108e2578042116108b75750805f5260026020525f60408120557fa74c8847d513feba22a0f0cb38d53081abf97562cdb293926ba243689e7c41ca5f80a267ffffffffffffffff84116117b0578360051b9260208401946115b76040519687614028565b8552602085019081948101903682116104fa57915b8183106118ba575050508351926002831080156118b1575b80156118a4575b611874575f5b600e54811015611662576001906001600160a01b03817fbb7b4a454dc3493923482f07822329ed19e8244eff582cc204f8554c3620c3fd0154165f52600f60205260405f207fffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff008154169055016115f1565b5084935f805b8282106117dd5750505083519067ffffffffffffffff82116117b0576801000000000000000082116117b05781600e5481600e5580821061176f575b5050600e5f525f5b828110611732577fe71ec596e19c24ccc6eae6e95574e3bc1fccfe50298b08cd62d24cbe9f494acf6117278787877fffffffffffffffffffffffffffffffffffffffffffffff00ffffffffffffffff68ff0000000000000000600d549260401b16911617600d55604051928392604084526040840190613ee6565b9060208301520390a1005b60019060206001600160a01b03845116930192817fbb7b4a454dc3493923482f07822329ed19e8244eff582cc204f8554c3620c3fd0155016116ac565b035f5b818110611781578391506116a4565b5f8482017fbb7b4a454dc3493923482f07822329ed19e8244eff582cc204f8554c3620c3fd0155600101611772565b7f4e487b71000000000000000000000000000000000000000000000000000000005f52604160045260245ffd5b6001600160a01b03806117f0848a614743565b51169116101561184c5760016001600160a01b0361180e8389614743565b511691825f52600f60205260405f20827fffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff008254161790550190611668565b7faf390151000000000000000000000000000000000000000000000000000000005f5260045ffd5b50507fb8f1f4df000000000000000000000000000000000000000000000000000000005f5260045260245260445ffd5b508360011c8311156115eb565b508383116115e4565b82356001600160a01b03811681036104fa578152602092830192016115cc565b503461024b578060031936011261024b5760206040516001600160a01b037f0000000000000000000000000000000000000000000000000000000000000000168152f35b503461024b578060031936011261024b5760206040516001600160a01b037f0000000000000000000000000000000000000000000000000000000000000000168152f35b503461024b578060031936011261024b57602060405163ffffffff7f0000000000000000000000000000000000000000000000000000000000000000168152f35b503461024b578060031936011261024b57610a2b6001600160a01b0382541647906146ab565b503461024b578060031936011261024b576119e2614217565b60405191825b600382106119f65761012084f35b6020611a3b600192855190604060609267ffffffffffffffff81511683526fffffffffffffffffffffffffffffffff6020820151166020840152015160408201520190565b9301910190916119e8565b503461024b578060031936011261024b576020611a61614602565b601d54810360405191811115028152f35b503461024b57602060031936011261024b57600435611a8f614407565b8082526002602052604082205415611ad65780825260026020528160408120557fbaa1eb22f2a492ba1a5fea61b8df4d27c6c8b5f3971e63bb58fa14ff72eedb708280a280f35b7fa24e530a000000000000000000000000000000000000000000000000000000008252600452602490fd5b503461024b57602060031936011261024b57611b1b613ed0565b60ff60035416611c9457611b2d61453b565b6001600160a01b038116808352601c6020526040832054918215611c685782611b55916145cf565b807fc75e95ca1d8e8b97e6452ce2acc93a4f8f9f5779fbced06e43809b0d4e4e3ce46020604051858152a26001600160a01b037f00000000000000000000000000000000000000000000000000000000000000001691604051917fa9059cbb00000000000000000000000000000000000000000000000000000000855260045260245260208360448180865af1906001845114821615611c48575b5015611c1d5750807f9b779b17422d0df92223018b32b4d1fa46e071723d6817e2486d003becc55f005d80f35b7f5274afe7000000000000000000000000000000000000000000000000000000008252600452602490fd5b6001821516611c605750813b15153d1516165f611bf0565b3d84823e3d90fd5b602484837f751b0fda000000000000000000000000000000000000000000000000000000008252600452fd5b6004827fa792dfa3000000000000000000000000000000000000000000000000000000008152fd5b503461024b578060031936011261024b5760609081604051611cde8282614028565b3690376040519063ffffffff6004548181168452818160201c16602085015260401c166040830152611d108383614028565b6040519190825b60038210611d2457505050f35b60208060019263ffffffff865116815201930191019091611d17565b503461024b57602060031936011261024b5760406020916004358152600283522054604051908152f35b503461024b57604060031936011261024b576004359065ffffffffffff82169182810361096e576024356fffffffffffffffffffffffffffffffff8116928382036104fa57611db7614407565b611dc036614291565b611dcd6040519182614028565b36815281602082019261024b5750365f83375f60203683010152519020805f52600260205260405f2054801561093a5780421061090f576212750081018091116108e2578042116108b75750805f5260026020525f60408120557fa74c8847d513feba22a0f0cb38d53081abf97562cdb293926ba243689e7c41ca5f80a283158015611f1b575b611ee157917f431260ad1bd7f1c587749cc0c7bf87c806b691d511f11f2a53da8b63cadabc6493916040937fffffffffffffffffff00000000000000000000000000000000000000000000ff66ffffffffffff0076ffffffffffffffffffffffffffffffff000000000000006003549360381b169360081b169116171760035582519182526020820152a1005b837fa8cc372f000000000000000000000000000000000000000000000000000000005f526004526001602452643a3529440060445260645ffd5b50643a352944008411611e54565b503461024b57608060031936011261024b576004356001600160a01b038116908181036104fa57506044359063ffffffff82168083036104fa5760209250604051908382019283526040820152606435606082015260608152611f8d608082614028565b519020604051908152f35b503461024b578060031936011261024b57602067ffffffffffffffff600d5416604051908152f35b503461024b578060031936011261024b5761207c90611ffe7f000000000000000000000000000000000000000000000000000000000000000061539c565b906120287f000000000000000000000000000000000000000000000000000000000000000061539c565b90602061208a6040519361203c8386614028565b8385525f3681376040519687967f0f00000000000000000000000000000000000000000000000000000000000000885260e08589015260e0880190613f75565b908682036040880152613f75565b904660608601523060808601528260a086015284820360c08601528080855193848152019401925b8281106120c157505050500390f35b8351855286955093810193928101926001016120b2565b503461024b578060031936011261024b57338152600160205260ff6040822054161580612183575b6121575760017fffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff006003541617600355337f62e78cea01bee320cd4e420270b5ea74000d11b0c9f74754ebdbfc544b05a2588280a280f35b807f022cdd0e000000000000000000000000000000000000000000000000000000006024925233600452fd5b506001600160a01b03815416331415612100565b503461024b57602060031936011261024b576121b1613ed0565b906121ba614407565b6121c336614291565b6121d06040519182614028565b368152602081019150365f83375f6020368301015251902090815f52600260205260405f20549182156112b8578242106122fd576212750083018093116108e2578242116122d1576001600160a01b039250805f5260026020525f60408120557fa74c8847d513feba22a0f0cb38d53081abf97562cdb293926ba243689e7c41ca5f80a21680156122a957807fffffffffffffffffffffffff00000000000000000000000000000000000000005f5416175f557f8fe72c3e0020beb3234e76ae6676fa576fbfcae600af1c4fea44784cf0db329c5f80a2005b7fd92e233d000000000000000000000000000000000000000000000000000000005f5260045ffd5b827f370c8062000000000000000000000000000000000000000000000000000000005f5260045260245ffd5b827f5a997526000000000000000000000000000000000000000000000000000000005f5260045260245ffd5b503461024b578060031936011261024b57602060405163ffffffff7f0000000000000000000000000000000000000000000000000000000000000000168152f35b503461024b578060031936011261024b57602060ff600354166040519015158152f35b503461024b57604060031936011261024b576123a7613f22565b9067ffffffffffffffff6123b9613f32565b1680151591826123d1575b6020836040519015158152f35b90915060038310156123fb575067ffffffffffffffff60209260011b601001541610155f806123c4565b807f4e487b7100000000000000000000000000000000000000000000000000000000602492526032600452fd5b503461024b57602060031936011261024b5760ff60406020926001600160a01b03612451613ed0565b168152600184522054166040519015158152f35b503461024b578060031936011261024b57602065ffffffffffff60035460081c16604051908152f35b503461024b578060031936011261024b5760405180916020600e54928381520191600e82527fbb7b4a454dc3493923482f07822329ed19e8244eff582cc204f8554c3620c3fd915b81811061250557612501856124ed81870382614028565b604051918291602083526020830190613ee6565b0390f35b82546001600160a01b03168452602090930192600192830192016124d6565b503461024b578060031936011261024b57602060ff600d5460401c16604051908152f35b50602060031936011261024b576004359067ffffffffffffffff821161024b573660238301121561024b57816004013567ffffffffffffffff811161096e576024830192602436918360071b01011161096e576125a361453b565b60035460ff8116612c0b578115612be35760381c6fffffffffffffffffffffffffffffffff166125d381836145af565b3403612baa575091819282915b8183106126c7575050506125f2614602565b6001600160a01b037f0000000000000000000000000000000000000000000000000000000000000000166040517f23b872dd00000000000000000000000000000000000000000000000000000000845233600452306024528460445260208460648180865af19060018551148216156126a6575b604052836060521561267b5750610f25614602565b7f5274afe7000000000000000000000000000000000000000000000000000000008352600452602482fd5b9060018115166126be57823b15153d15161690612666565b503d84823e3d90fd5b9091936126d58584846141d5565b6040810163ffffffff6126e782614206565b16612b97575063ffffffff610e105b16906103848210612b655761270a816141f2565b64ffffffffff61271f602084013594426141e5565b169065ffffffffffff60035460081c168085108015612b57575b612b1e57506001600160a01b03169283158015612b15575b8015612ae3575b8015612ab1575b8015612a7f575b612a535765ffffffffffff1691604051936127808561400c565b600185526020850190338252604086019081526127aa606087019580875260808801958652615535565b936003851015612a26578460011b95866005019384549467ffffffffffffffff86166127d590614c4c565b986006019586548b5184518851875190895192604051946020860196875260f81b7fff0000000000000000000000000000000000000000000000000000000000000016604086015260601b7fffffffffffffffffffffffffffffffffffffffff00000000000000000000000016604185015260601b7fffffffffffffffffffffffffffffffffffffffff00000000000000000000000016605584015260d01b7fffffffffffff000000000000000000000000000000000000000000000000000016606983015260d81b7fffffffffff00000000000000000000000000000000000000000000000000000016606f820152605481526128d4607482614028565b5190209687855165ffffffffffff168360401c6fffffffffffffffffffffffffffffffff169061290391614c6c565b915560401b77ffffffffffffffffffffffffffffffff000000000000000016907fffffffffffffffff00000000000000000000000000000000ffffffffffffffff1617815567ffffffffffffffff891681547fffffffffffffffffffffffffffffffffffffffffffffffff000000000000000016179055516001600160a01b0316975160ff1692516001600160a01b0316905165ffffffffffff16915164ffffffffff16926040519767ffffffffffffffff168852602088015260408701526060860152608085015260a08401526060013560c083015260ff169060e07fc61a7ded0716bb7f78c697ac51062ae3f1eaa7d86eb23591400e46717fcd201791a3612a0e8584846141d5565b60200135612a1b916141e5565b9360010191906125e0565b60248b7f4e487b710000000000000000000000000000000000000000000000000000000081526032600452fd5b602488857ff66e9048000000000000000000000000000000000000000000000000000000008252600452fd5b506001600160a01b037f0000000000000000000000000000000000000000000000000000000000000000168414612766565b506001600160a01b037f000000000000000000000000000000000000000000000000000000000000000016841461275f565b506001600160a01b037f0000000000000000000000000000000000000000000000000000000000000000168414612758565b50308414612751565b88606491867fa8cc372f000000000000000000000000000000000000000000000000000000008352600452602452643a35294400604452fd5b50643a352944008511612739565b604486837f85884ce3000000000000000000000000000000000000000000000000000000008252600452610384602452fd5b612ba563ffffffff91614206565b6126f6565b60449350612bb7916145af565b7f23b18f5f00000000000000000000000000000000000000000000000000000000825234600452602452fd5b6004837fade576c5000000000000000000000000000000000000000000000000000000008152fd5b6004837fa792dfa3000000000000000000000000000000000000000000000000000000008152fd5b503461024b578060031936011261024b57612c4c61415a565b60405191825b60038210612c605761018084f35b6020612cb9600192855190606060809267ffffffffffffffff815116835267ffffffffffffffff60208201511660208401526fffffffffffffffffffffffffffffffff6040820151166040840152015160608201520190565b930191019091612c52565b50608060031936011261024b57612cd961453b565b60035460ff8116611c94576fffffffffffffffffffffffffffffffff9060381c1680340361323c575060443563ffffffff811680820361096a57613231575063ffffffff610e105b16906103848210613200576004356001600160a01b0381169081810361096a575064ffffffffff612d5560243594426141e5565b1665ffffffffffff60035460081c1680851080156131f2575b6131b95750811580156131b0575b801561317e575b801561314c575b801561311a575b6130ee5765ffffffffffff84169060405192612dac8461400c565b60018452602084019033825260408501908152612dd6606086019480865260808701948552615535565b9260038410156130c1578360011b94856005019384549467ffffffffffffffff8616612e0190614c4c565b976006019586548a5184518851875190895192604051946020860196875260f81b7fff0000000000000000000000000000000000000000000000000000000000000016604086015260601b7fffffffffffffffffffffffffffffffffffffffff00000000000000000000000016604185015260601b7fffffffffffffffffffffffffffffffffffffffff00000000000000000000000016605584015260d01b7fffffffffffff000000000000000000000000000000000000000000000000000016606983015260d81b7fffffffffff00000000000000000000000000000000000000000000000000000016606f82015260548152612f00607482614028565b5190209687855165ffffffffffff168360401c6fffffffffffffffffffffffffffffffff1690612f2f91614c6c565b915560401b77ffffffffffffffffffffffffffffffff000000000000000016907fffffffffffffffff00000000000000000000000000000000ffffffffffffffff1617815567ffffffffffffffff881681547fffffffffffffffffffffffffffffffffffffffffffffffff000000000000000016179055516001600160a01b0316965160ff1692516001600160a01b0316905165ffffffffffff16915164ffffffffff16926040519667ffffffffffffffff168752602087015260408601526060850152608084015260a083015260643560c083015260ff169060e07fc61a7ded0716bb7f78c697ac51062ae3f1eaa7d86eb23591400e46717fcd201791a3613036614602565b7f00000000000000000000000000000000000000000000000000000000000000006001600160a01b03166040517f23b872dd000000000000000000000000000000000000000000000000000000008452336004523060245284604452838083815a93606492602095f19084516001148216156126a657604052836060521561267b5750610f25614602565b6024877f4e487b710000000000000000000000000000000000000000000000000000000081526032600452fd5b602483837ff66e9048000000000000000000000000000000000000000000000000000000008252600452fd5b506001600160a01b037f0000000000000000000000000000000000000000000000000000000000000000168214612d91565b506001600160a01b037f0000000000000000000000000000000000000000000000000000000000000000168214612d8a565b506001600160a01b037f0000000000000000000000000000000000000000000000000000000000000000168214612d83565b50308214612d7c565b83606491867fa8cc372f000000000000000000000000000000000000000000000000000000008352600452602452643a35294400604452fd5b50643a352944008511612d6e565b6044917f85884ce3000000000000000000000000000000000000000000000000000000008252600452610384602452fd5b63ffffffff90612d21565b7f23b18f5f00000000000000000000000000000000000000000000000000000000825234600452602452604490fd5b503461024b57604060031936011261024b57613285613ed0565b6024359081151580920361096a5760206001600160a01b037fb7c2923b16660bec8b238cf9b08db60260168ce0dc0bedc37ae4306c6f5942c7926132c7614407565b169283855260018252604085207fffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff0081541660ff8316179055604051908152a280f35b503461024b5760c060031936011261024b573660c41161024b5760606040516133328282614028565b81368237826004935b60ff811660038110156133f65760038110156133ca5760ff91816133c260019360061b89016040516020808201927f29ef5e528625ab0d26b2101381f98e11315d96e5cc7e612357aa96122410c2af845267ffffffffffffffff61339e82613f60565b16604084015201358a8201528981526133b8608082614028565b5190209187614149565b52011661333b565b6032867f4e487b71000000000000000000000000000000000000000000000000000000005f525260245ffd5b5050908267ffffffffffffffff600d5416916040516020810191829095905b600382106134be576020604287878787828152613433608082614028565b5190209060405191858301937ffe601a49cf4e6855277bba7c7ef1aeae810c27a84674e3ee44c3be2418cdf59885526040840152818301528152613478608082614028565b519020613483615280565b90604051917f190100000000000000000000000000000000000000000000000000000000000083526002830152602282015220604051908152f35b6020806001928951815201970191019095613415565b503461024b578060031936011261024b576040516134f181613fb8565b81815281602082015281604082015260608082015261350e614069565b608082015261351b6140af565b60a082015260c061352a6140fb565b91015260ff60035416600d54906040519283846020600e549283815201600e84527fbb7b4a454dc3493923482f07822329ed19e8244eff582cc204f8554c3620c3fd92845b81811061374957505061358492500385614028565b61358c614217565b61359461415a565b9061359d614309565b95604051946135ab86613fb8565b1515855260ff602086019667ffffffffffffffff8116885281604088019160401c168152606087019283526080870193845260a0870194855260c0870198895267ffffffffffffffff6040519860208a526104208a019851151560208b0152511660408901525116606087015251936104006080870152845180915260206104408701950190845b81811061372a575050505160a0850183905b600382106136da57505050516101c084019091905b6003821061367657505050612501829351610340840190613e4e565b60206136cf600192855190606060809267ffffffffffffffff815116835267ffffffffffffffff60208201511660208401526fffffffffffffffffffffffffffffffff6040820151166040840152015160608201520190565b93019101909161365a565b602061371f600192855190604060609267ffffffffffffffff81511683526fffffffffffffffffffffffffffffffff6020820151166020840152015160408201520190565b930191019091613645565b82516001600160a01b0316875260209687019690920191600101613633565b84546001600160a01b031683526001948501948994506020909301920161356f565b346104fa5760406003193601126104fa5760043567ffffffffffffffff81116104fa5761379c903690600401613e1d565b60243567ffffffffffffffff81116104fa5780600401906064369101116104fa5760ff60035416613d86576137cf61453b565b81159182613d5e57600d54604081901c60ff169067ffffffffffffffff165f5b838110613aa3575050505f925f5b60ff8116946003861015613a10576003821015610526578160011b6010019067ffffffffffffffff82541684610526578835907fffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff218a3603018212156104fa57879261389f8a61389a8d8b60ff6138936105a08661388d6138888267ffffffffffffffff9e8901614138565b614486565b9c61449b565b1691614446565b614138565b6138a881614486565b84861694859116116139e4576138d6906138cf6138c58d8d61449b565b60208101906144ea565b9189614c9e565b9080156139cf575b9985549267ffffffffffffffff841692858410156139bd571590816139a5575b50613971575050916001939167ffffffffffffffff60ff969460401c161061392b575b50505b01166137fd565b81547fffffffffffffffffffffffffffffffff0000000000000000ffffffffffffffff1660409190911b6fffffffffffffffff0000000000000000161790558880613921565b9091507f9c559793000000000000000000000000000000000000000000000000000000005f5260045260245260445260645ffd5b905067ffffffffffffffff8460401c1611158d6138fe565b5050505050505050600160ff91613924565b508167ffffffffffffffff86541614156138de565b8a7f614bba47000000000000000000000000000000000000000000000000000000005f5260045260245ffd5b15613a7b575f7f9b779b17422d0df92223018b32b4d1fa46e071723d6817e2486d003becc55f005d613a40614602565b601d5490818110613a4d57005b7ff86ca763000000000000000000000000000000000000000000000000000000005f5260045260245260445ffd5b7ff2ce93c5000000000000000000000000000000000000000000000000000000005f5260045ffd5b613ab581858994979998969598614446565b92613ac360c08501856144ea565b97909360418906613d325760418904828110613d0257506060966040519a613aeb898d614028565b88368d375f5b60ff81166003811015613b7e5760ff918e613b76838e613b148f96600197614138565b90604051906020808301937f29ef5e528625ab0d26b2101381f98e11315d96e5cc7e612357aa96122410c2af855267ffffffffffffffff613b5482613f60565b1660408501520135818301528152613b6d608082614028565b51902092614149565b520116613af1565b505098965098919492969099604051602081019182905f915b60038310613cec575050509081836042949352613bb5608082614028565b519020906040519060208201927ffe601a49cf4e6855277bba7c7ef1aeae810c27a84674e3ee44c3be2418cdf5988452896040840152818301528152613bfc608082614028565b519020613c07615280565b90604051917f190100000000000000000000000000000000000000000000000000000000000083526002830152602282015220915f905f915b838310613c575750505050506001019190916137ef565b60418301908184116108e257613c7c613c75613c8593868887614c34565b9088615429565b9093919361545d565b6001600160a01b03808316911681111561184c57805f52600f60205260ff60405f20541615613cc1575091604181018091116108e25791613c40565b7fa0296092000000000000000000000000000000000000000000000000000000005f5260045260245ffd5b6020806001928451815201920192019190613b97565b90507f59b8466f000000000000000000000000000000000000000000000000000000005f5260045260245260445ffd5b887f2208c629000000000000000000000000000000000000000000000000000000005f5260045260245ffd5b7f4c3218ea000000000000000000000000000000000000000000000000000000005f5260045ffd5b7fa792dfa3000000000000000000000000000000000000000000000000000000005f5260045ffd5b346104fa575f6003193601126104fa57613dc6614407565b60035460ff81161561088f577fffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff00166003557f62451d457bc659158be6e6247f56ec1df424a5c7597f71c20c2bc44e0965c8f95f80a1005b9181601f840112156104fa5782359167ffffffffffffffff83116104fa576020808501948460051b0101116104fa57565b6080809167ffffffffffffffff815116845267ffffffffffffffff602082015116602085015267ffffffffffffffff604082015116604085015267ffffffffffffffff6060820151166060850152015191015f905b60038210613eb057505050565b60208060019267ffffffffffffffff865116815201930191019091613ea3565b600435906001600160a01b03821682036104fa57565b90602080835192838152019201905f5b818110613f035750505090565b82516001600160a01b0316845260209384019390920191600101613ef6565b6004359060ff821682036104fa57565b6024359067ffffffffffffffff821682036104fa57565b6004359067ffffffffffffffff821682036104fa57565b359067ffffffffffffffff821682036104fa57565b907fffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffe0601f602080948051918291828752018686015e5f8582860101520116010190565b60e0810190811067ffffffffffffffff8211176117b057604052565b6080810190811067ffffffffffffffff8211176117b057604052565b6060810190811067ffffffffffffffff8211176117b057604052565b60a0810190811067ffffffffffffffff8211176117b057604052565b90601f7fffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffe0910116810190811067ffffffffffffffff8211176117b057604052565b6040519060606140798184614028565b825f5b82811061408857505050565b60209060405161409781613ff0565b5f81525f838201525f6040820152818401520161407c565b6040519060606140bf8184614028565b825f5b8281106140ce57505050565b6020906040516140dd81613fd4565b5f81525f838201525f60408201525f606082015281840152016140c2565b604051906141088261400c565b815f81525f60208201525f60408201525f606082015260806040519161412f606084614028565b60603684370152565b9060038110156105265760061b0190565b9060038110156105265760051b0190565b6141626140af565b5060405161416f81613ff0565b60105f825b600382106141825750505090565b6002602060019260405161419581613fd4565b865467ffffffffffffffff8116825267ffffffffffffffff8160401c168483015260801c6040820152848701546060820152815201930191019091614174565b91908110156105265760071b0190565b919082018092116108e257565b356001600160a01b03811681036104fa5790565b3563ffffffff811681036104fa5790565b61421f614069565b5060405161422c81613ff0565b60055f825b6003821061423f5750505090565b6002602060019260405161425281613ff0565b6fffffffffffffffffffffffffffffffff875467ffffffffffffffff8116835260401c1683820152848701546040820152815201930191019091614231565b67ffffffffffffffff81116117b057601f017fffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffe01660200190565b601f82602094937fffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffe093818652868601375f8582860101520116010190565b6143116140fb565b9067ffffffffffffffff61436581614327614757565b91908161435060165492828416908360208c019560401c168552818b528103908111150261495f565b1660408801525116908103908111150261495f565b16606083015260808201905f5b60ff811660038110156143b5578160019167ffffffffffffffff6143aa6143a261439d60ff976149ab565b61495f565b928851614149565b911690520116614372565b50509050565b600381101561052657600191829167ffffffffffffffff66ffffffffffffff8360081c16165f5260190160205260ff60405f205491161c161490565b91908110156105265760061b0190565b6001600160a01b035f5416330361441a57565b7f17a84242000000000000000000000000000000000000000000000000000000005f523360045260245ffd5b91908110156105265760051b810135907fffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff21813603018212156104fa570190565b3567ffffffffffffffff811681036104fa5790565b9060038110156105265760051b810135907fffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffc1813603018212156104fa570190565b3560ff811681036104fa5790565b9035907fffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffe1813603018212156104fa570180359067ffffffffffffffff82116104fa576020019181360383136104fa57565b7f9b779b17422d0df92223018b32b4d1fa46e071723d6817e2486d003becc55f005c6145875760017f9b779b17422d0df92223018b32b4d1fa46e071723d6817e2486d003becc55f005d565b7f3ee5aeb5000000000000000000000000000000000000000000000000000000005f5260045ffd5b818102929181159184041417156108e257565b919082039182116108e257565b906001600160a01b036145fd92165f52601c60205260405f206145f38282546145c2565b9055601d546145c2565b601d55565b6040517f70a082310000000000000000000000000000000000000000000000000000000081523060048201526020816024816001600160a01b037f0000000000000000000000000000000000000000000000000000000000000000165afa9081156146a0575f91614671575090565b90506020813d602011614698575b8161468c60209383614028565b810103126104fa575190565b3d915061467f565b6040513d5f823e3d90fd5b814710614713575f8080936001600160a01b038294836040516146cf602082614028565b52165af1156146da57565b3d156146eb576040513d5f823e3d90fd5b7fd6bda275000000000000000000000000000000000000000000000000000000005f5260045ffd5b50477fcf479181000000000000000000000000000000000000000000000000000000005f5260045260245260445ffd5b80518210156105265760209160051b010190565b6017549061476582426145c2565b9060286147836016549367ffffffffffffffff8560401c16906145af565b048260c01c908103908111150290610e1080420494049260196147a685876145c2565b101561484d5792939260801c67ffffffffffffffff165b84841180614842575b1561483b577fffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffe78401908482116108e25761480c915f52601860205260405f2054906145c2565b9280156108e2577fffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff01926147bd565b9350909150565b5060198410156147c6565b505f9350909150565b9060018201549161486783426145c2565b91602861488483549467ffffffffffffffff8660401c16906145af565b048360c01c908103908111150290610e1080420495049360196148a786886145c2565b10156149545793946002939093019360801c67ffffffffffffffff165b85841180614949575b15614941577fffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffe78401908482116108e257614912915f528560205260405f2054906145c2565b9280156108e2577fffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff01926148c4565b945091509150565b5060198410156148cd565b5092509250505f9190565b67ffffffffffffffff811161497b5767ffffffffffffffff1690565b7f6dfcc650000000000000000000000000000000000000000000000000000000005f52604060045260245260445ffd5b6149b56016614856565b91906016549067ffffffffffffffff8083169260401c168260ff8295166149f4575b505081039081111502918103908111150290818082109118021890565b614a0a919450614a15929350600a8104906145c2565b92600a8104906145c2565b91905f806149d7565b67ffffffffffffffff169067ffffffffffffffff811690818310828418028218643a35294400614a51600a8304836145c2565b10614b865750916040917f370e96a89193a7eaab74f8acb345d8f08e199eee1dbfa9befd2ea6c82afe3c9893614a91614a8a6016614856565b919061495f565b906fffffffffffffffffffffffffffffffff77ffffffffffffffff000000000000000000000000000000007fffffffffffffffff000000000000000000000000000000000000000000000000614ae96016549461495f565b60c01b169360801b169116171760165542601755610e1042045f526018602052835f2080549055827fffffffffffffffffffffffffffffffffffffffffffffffff000000000000000060165416176016557fffffffffffffffffffffffffffffffff0000000000000000ffffffffffffffff6fffffffffffffffff000000000000000060165492861b1691161760165582519182526020820152a1565b7f09e74dbb000000000000000000000000000000000000000000000000000000005f5260045260245ffd5b9035907fffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffe1813603018212156104fa570180359067ffffffffffffffff82116104fa576020019160608202360383136104fa57565b9190811015610526576060020190565b67ffffffffffffffff1667ffffffffffffffff81146108e25760010190565b909392938483116104fa5784116104fa578101920390565b67ffffffffffffffff60019116019067ffffffffffffffff82116108e257565b906fffffffffffffffffffffffffffffffff809116911601906fffffffffffffffffffffffffffffffff82116108e257565b939290936003811015610526578060011b916034810661524e578015801561522b575b615222579067ffffffffffffffff9291614cda87614486565b84846010015416948591160367ffffffffffffffff81116108e25767ffffffffffffffff1694856034810204603414861517156108e2578160348702116151ef5790614d349181614d2e60348902826145c2565b91614c34565b919093614d46838660118701546153f3565b6020890135036151c057965f955f98614d5e846149ab565b60405191614d6b8361400c565b5f83525f60208401525f60408401525f60608401525f60808401525b868a10615003575b5050508615614ff65760340286109780614db661439d614daf6016614856565b93906141e5565b906fffffffffffffffffffffffffffffffff77ffffffffffffffff000000000000000000000000000000007fffffffffffffffff000000000000000000000000000000000000000000000000614e1261439d87601654966141e5565b60c01b169360801b169116171760165542601755610e1042045f52601860205260405f20614e418282546141e5565b9055614e4f6034880461495f565b67ffffffffffffffff8087601001541691160167ffffffffffffffff81116108e25767ffffffffffffffff167fffffffffffffffffffffffffffffffffffffffffffffffff00000000000000008660100154161785601001556fffffffffffffffffffffffffffffffff8111614fc657614ee56fffffffffffffffffffffffffffffffff614f2a9216866010015460801c614c6c565b85601001906fffffffffffffffffffffffffffffffff7fffffffffffffffffffffffffffffffff0000000000000000000000000000000083549260801b169116179055565b8715614fb2575060118301548286116104fa57614f51868667ffffffffffffffff936153f3565b935b84601182015560100154169185116104fa577fc5b740531ff7d6679b514bcbdc767ec3fc7bbf39db77de27dea7b4c3eb99ddf69360ff614fad926040519586958652602086015260606040860152169560608401916142cb565b0390a2565b602067ffffffffffffffff91013593614f53565b7f6dfcc650000000000000000000000000000000000000000000000000000000005f52608060045260245260445ffd5b5060019750505050505050565b61500f909b999b614c15565b988b890160148135910135906001600160a01b038160f81c9182875260581c1660208601526001600160a01b038260581c16604086015265ffffffffffff8260281c16606086015264ffffffffff82166080860152600281149081156151b5575b501580156151a2575b8015615189575b8015615166575b615129576150958b886143bb565b6150ef57826150af65ffffffffffff8360281c16846141e5565b116150e7579065ffffffffffff6150ca9260281c16906141e5565b9a6150d6838b8861555a565b603481018091116108e25798614d87565b509a98614d8f565b509a67ffffffffffffffff8a1660ff87167f382937b4ca84e96d3f247d2aaed634f0a1676f5ccf7816c65a89c2b95280fc4a5f80a36150d6565b67ffffffffffffffff8b60ff897ff3ba5d36000000000000000000000000000000000000000000000000000000005f52166004521660245260445ffd5b5061517b65ffffffffffff8260281c16615535565b60ff80891691161415615087565b50643a3529440065ffffffffffff8260281c1611615080565b5065ffffffffffff8160281c1615615079565b60039150145f615070565b60ff827fea3e1b1b000000000000000000000000000000000000000000000000000000005f521660045260245ffd5b8460ff847f60507aea000000000000000000000000000000000000000000000000000000005f521660045260245260445ffd5b505f9450505050565b5061523586614486565b67ffffffffffffffff8085601001541691161115614cc1565b60ff827f06cdc697000000000000000000000000000000000000000000000000000000005f521660045260245260445ffd5b6001600160a01b037f000000000000000000000000000000000000000000000000000000000000000016301480615373575b156152db577f000000000000000000000000000000000000000000000000000000000000000090565b60405160208101907f8b73c3c69bb8fe3d512ecc4cf759cc79239f7b179b0ffacaa9a75d522b39400f82527f000000000000000000000000000000000000000000000000000000000000000060408201527f000000000000000000000000000000000000000000000000000000000000000060608201524660808201523060a082015260a0815261536d60c082614028565b51902090565b507f000000000000000000000000000000000000000000000000000000000000000046146152b2565b60ff811690601f82116153cb57604051916153b8604084614028565b6020808452838101919036833783525290565b7fb3512b0c000000000000000000000000000000000000000000000000000000005f5260045ffd5b6040519092820190602081015b82841061540e575050505090565b90919293825260348482376034605483209401929190615400565b90604183036154535761544c9250602081013591604082359201355f1a9061564e565b9192909190565b50505f9160029190565b6004811015615508578061546f575050565b6001810361549f577ff645eedf000000000000000000000000000000000000000000000000000000005f5260045ffd5b600281036154d357507ffce698f7000000000000000000000000000000000000000000000000000000005f5260045260245ffd5b6003146154dd5750565b7fd78bce0c000000000000000000000000000000000000000000000000000000005f5260045260245ffd5b7f4e487b71000000000000000000000000000000000000000000000000000000005f52602160045260245ffd5b633b9aca00811161554557505f90565b6405d21dba001061555557600190565b600290565b906040830161558260606001600160a01b0383511695019465ffffffffffff865116906156d0565b6156485761559965ffffffffffff855116306156d0565b1561562057602060ff67ffffffffffffffff65ffffffffffff6001600160a01b037f2bd55b59f03321c1e2e1ec4160e1763e2fc0503672b258b616f798e1687ad5d095828a5116828251165f52601c87526155f960405f209182546141e5565b905561560a838b5116601d546141e5565b601d5551169751169460405195865216941692a4565b7fe36dafc4000000000000000000000000000000000000000000000000000000005f5260045ffd5b50505050565b91907f7fffffffffffffffffffffffffffffff5d576e7357a4501ddfe92f46681b20a084116156c5579160209360809260ff5f9560405194855216868401526040830152606082015282805260015afa156146a0575f516001600160a01b038116156156bb57905f905f90565b505f906001905f90565b5050505f9160039190565b620340b65a106157535760445f916020936001600160a01b03604051927fa9059cbb0000000000000000000000000000000000000000000000000000000084521660048301526024820152827f000000000000000000000000000000000000000000000000000000000000000062030d40f160015f5114601f3d11163d15171690565b7f5dd42bb6000000000000000000000000000000000000000000000000000000005f5260045ffd",
+}
+
+// Vault is an auto generated Go binding around an Ethereum contract.
+type Vault struct {
+	abi abi.ABI
+}
+
+// GetABI returns the ABI associated with this contract binding.
+func (c *Vault) GetABI() abi.ABI {
+	return c.abi
+}
+
+// NewVault creates a new instance of Vault.
+func NewVault() *Vault {
+	parsed, err := VaultMetaData.ParseABI()
+	if err != nil {
+		panic(errors.New("invalid ABI: " + err.Error()))
+	}
+	return &Vault{abi: *parsed}
+}
+
+// Instance creates a wrapper for a deployed contract instance at the given address.
+// Use this to create the instance object passed to abigen v2 library functions Call, Transact, etc.
+func (c *Vault) Instance(backend bind.ContractBackend, addr common.Address) *bind.BoundContract {
+	return bind.NewBoundContract(addr, c.abi, backend, backend, backend)
+}
+
+// PackConstructor is the Go binding used to pack the parameters required for
+// contract deployment.
+//
+// Solidity: constructor((uint256,address,address,uint32[3],uint32,address[],uint8,uint64,uint64,address,address[],uint32) config, address dollar) returns()
+func (vault *Vault) PackConstructor(config Config, dollar common.Address) []byte {
+	enc, err := vault.abi.Pack("", config, dollar)
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// PackAdmin is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xf851a440.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function admin() view returns(address)
+func (vault *Vault) PackAdmin() []byte {
+	enc, err := vault.abi.Pack("admin")
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackAdmin is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xf851a440.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function admin() view returns(address)
+func (vault *Vault) TryPackAdmin() ([]byte, error) {
+	return vault.abi.Pack("admin")
+}
+
+// UnpackAdmin is the Go binding that unpacks the parameters returned
+// from invoking the contract method with ID 0xf851a440.
+//
+// Solidity: function admin() view returns(address)
+func (vault *Vault) UnpackAdmin(data []byte) (common.Address, error) {
+	out, err := vault.abi.Unpack("admin", data)
+	if err != nil {
+		return *new(common.Address), err
+	}
+	out0 := *abi.ConvertType(out[0], new(common.Address)).(*common.Address)
+	return out0, nil
+}
+
+// PackAllowance is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xde242ff4.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function allowance() view returns((uint64,uint64,uint64,uint64,uint64[3]) left)
+func (vault *Vault) PackAllowance() []byte {
+	enc, err := vault.abi.Pack("allowance")
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackAllowance is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xde242ff4.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function allowance() view returns((uint64,uint64,uint64,uint64,uint64[3]) left)
+func (vault *Vault) TryPackAllowance() ([]byte, error) {
+	return vault.abi.Pack("allowance")
+}
+
+// UnpackAllowance is the Go binding that unpacks the parameters returned
+// from invoking the contract method with ID 0xde242ff4.
+//
+// Solidity: function allowance() view returns((uint64,uint64,uint64,uint64,uint64[3]) left)
+func (vault *Vault) UnpackAllowance(data []byte) (IInboxAllowance, error) {
+	out, err := vault.abi.Unpack("allowance", data)
+	if err != nil {
+		return *new(IInboxAllowance), err
+	}
+	out0 := *abi.ConvertType(out[0], new(IInboxAllowance)).(*IInboxAllowance)
+	return out0, nil
+}
+
+// PackAuthorizationNonce is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x9bdd961c.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function authorizationNonce((address,uint256,uint32,bytes32) order) pure returns(bytes32)
+func (vault *Vault) PackAuthorizationNonce(order IVaultDeposit) []byte {
+	enc, err := vault.abi.Pack("authorizationNonce", order)
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackAuthorizationNonce is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x9bdd961c.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function authorizationNonce((address,uint256,uint32,bytes32) order) pure returns(bytes32)
+func (vault *Vault) TryPackAuthorizationNonce(order IVaultDeposit) ([]byte, error) {
+	return vault.abi.Pack("authorizationNonce", order)
+}
+
+// UnpackAuthorizationNonce is the Go binding that unpacks the parameters returned
+// from invoking the contract method with ID 0x9bdd961c.
+//
+// Solidity: function authorizationNonce((address,uint256,uint32,bytes32) order) pure returns(bytes32)
+func (vault *Vault) UnpackAuthorizationNonce(data []byte) ([32]byte, error) {
+	out, err := vault.abi.Unpack("authorizationNonce", data)
+	if err != nil {
+		return *new([32]byte), err
+	}
+	out0 := *abi.ConvertType(out[0], new([32]byte)).(*[32]byte)
+	return out0, nil
+}
+
+// PackBacking is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xc9503fe2.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function backing() view returns(uint256)
+func (vault *Vault) PackBacking() []byte {
+	enc, err := vault.abi.Pack("backing")
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackBacking is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xc9503fe2.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function backing() view returns(uint256)
+func (vault *Vault) TryPackBacking() ([]byte, error) {
+	return vault.abi.Pack("backing")
+}
+
+// UnpackBacking is the Go binding that unpacks the parameters returned
+// from invoking the contract method with ID 0xc9503fe2.
+//
+// Solidity: function backing() view returns(uint256)
+func (vault *Vault) UnpackBacking(data []byte) (*big.Int, error) {
+	out, err := vault.abi.Unpack("backing", data)
+	if err != nil {
+		return new(big.Int), err
+	}
+	out0 := abi.ConvertType(out[0], new(big.Int)).(*big.Int)
+	return out0, nil
+}
+
+// PackCancel is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xc4d252f5.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function cancel(bytes32 id) returns()
+func (vault *Vault) PackCancel(id [32]byte) []byte {
+	enc, err := vault.abi.Pack("cancel", id)
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackCancel is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xc4d252f5.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function cancel(bytes32 id) returns()
+func (vault *Vault) TryPackCancel(id [32]byte) ([]byte, error) {
+	return vault.abi.Pack("cancel", id)
+}
+
+// PackCheckpointDigest is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x24b3d2a0.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function checkpointDigest((uint64,bytes32)[3] checkpoint) view returns(bytes32)
+func (vault *Vault) PackCheckpointDigest(checkpoint [3]Position) []byte {
+	enc, err := vault.abi.Pack("checkpointDigest", checkpoint)
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackCheckpointDigest is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x24b3d2a0.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function checkpointDigest((uint64,bytes32)[3] checkpoint) view returns(bytes32)
+func (vault *Vault) TryPackCheckpointDigest(checkpoint [3]Position) ([]byte, error) {
+	return vault.abi.Pack("checkpointDigest", checkpoint)
+}
+
+// UnpackCheckpointDigest is the Go binding that unpacks the parameters returned
+// from invoking the contract method with ID 0x24b3d2a0.
+//
+// Solidity: function checkpointDigest((uint64,bytes32)[3] checkpoint) view returns(bytes32)
+func (vault *Vault) UnpackCheckpointDigest(data []byte) ([32]byte, error) {
+	out, err := vault.abi.Unpack("checkpointDigest", data)
+	if err != nil {
+		return *new([32]byte), err
+	}
+	out0 := *abi.ConvertType(out[0], new([32]byte)).(*[32]byte)
+	return out0, nil
+}
+
+// PackCheckpointSize is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x643fabca.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function checkpointSize() view returns(uint32)
+func (vault *Vault) PackCheckpointSize() []byte {
+	enc, err := vault.abi.Pack("checkpointSize")
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackCheckpointSize is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x643fabca.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function checkpointSize() view returns(uint32)
+func (vault *Vault) TryPackCheckpointSize() ([]byte, error) {
+	return vault.abi.Pack("checkpointSize")
+}
+
+// UnpackCheckpointSize is the Go binding that unpacks the parameters returned
+// from invoking the contract method with ID 0x643fabca.
+//
+// Solidity: function checkpointSize() view returns(uint32)
+func (vault *Vault) UnpackCheckpointSize(data []byte) (uint32, error) {
+	out, err := vault.abi.Unpack("checkpointSize", data)
+	if err != nil {
+		return *new(uint32), err
+	}
+	out0 := *abi.ConvertType(out[0], new(uint32)).(*uint32)
+	return out0, nil
+}
+
+// PackCursors is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x3e7fa1e0.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function cursors() view returns((uint64,uint64,uint128,bytes32)[3])
+func (vault *Vault) PackCursors() []byte {
+	enc, err := vault.abi.Pack("cursors")
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackCursors is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x3e7fa1e0.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function cursors() view returns((uint64,uint64,uint128,bytes32)[3])
+func (vault *Vault) TryPackCursors() ([]byte, error) {
+	return vault.abi.Pack("cursors")
+}
+
+// UnpackCursors is the Go binding that unpacks the parameters returned
+// from invoking the contract method with ID 0x3e7fa1e0.
+//
+// Solidity: function cursors() view returns((uint64,uint64,uint128,bytes32)[3])
+func (vault *Vault) UnpackCursors(data []byte) ([3]IInboxCursor, error) {
+	out, err := vault.abi.Unpack("cursors", data)
+	if err != nil {
+		return *new([3]IInboxCursor), err
+	}
+	out0 := *abi.ConvertType(out[0], new([3]IInboxCursor)).(*[3]IInboxCursor)
+	return out0, nil
+}
+
+// PackDeliver is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x07ab54c1.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function deliver(((uint64,bytes32)[3],bytes)[] attestations, (uint8,bytes)[3] runs) returns()
+func (vault *Vault) PackDeliver(attestations []IInboxAttestation, runs [3]IInboxRun) []byte {
+	enc, err := vault.abi.Pack("deliver", attestations, runs)
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackDeliver is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x07ab54c1.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function deliver(((uint64,bytes32)[3],bytes)[] attestations, (uint8,bytes)[3] runs) returns()
+func (vault *Vault) TryPackDeliver(attestations []IInboxAttestation, runs [3]IInboxRun) ([]byte, error) {
+	return vault.abi.Pack("deliver", attestations, runs)
+}
+
+// PackDeposit is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x3db078aa.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function deposit((address,uint256,uint32,bytes32) order) payable returns()
+func (vault *Vault) PackDeposit(order IVaultDeposit) []byte {
+	enc, err := vault.abi.Pack("deposit", order)
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackDeposit is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x3db078aa.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function deposit((address,uint256,uint32,bytes32) order) payable returns()
+func (vault *Vault) TryPackDeposit(order IVaultDeposit) ([]byte, error) {
+	return vault.abi.Pack("deposit", order)
+}
+
+// PackDepositFor is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xec2cb2ee.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function depositFor(address owner, (address,uint256,uint32,bytes32) order, uint256 validBefore, uint8 v, bytes32 r, bytes32 s) payable returns()
+func (vault *Vault) PackDepositFor(owner common.Address, order IVaultDeposit, validBefore *big.Int, v uint8, r [32]byte, s [32]byte) []byte {
+	enc, err := vault.abi.Pack("depositFor", owner, order, validBefore, v, r, s)
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackDepositFor is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xec2cb2ee.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function depositFor(address owner, (address,uint256,uint32,bytes32) order, uint256 validBefore, uint8 v, bytes32 r, bytes32 s) payable returns()
+func (vault *Vault) TryPackDepositFor(owner common.Address, order IVaultDeposit, validBefore *big.Int, v uint8, r [32]byte, s [32]byte) ([]byte, error) {
+	return vault.abi.Pack("depositFor", owner, order, validBefore, v, r, s)
+}
+
+// PackDepositMany is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x4076e070.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function depositMany((address,uint256,uint32,bytes32)[] orders) payable returns()
+func (vault *Vault) PackDepositMany(orders []IVaultDeposit) []byte {
+	enc, err := vault.abi.Pack("depositMany", orders)
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackDepositMany is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x4076e070.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function depositMany((address,uint256,uint32,bytes32)[] orders) payable returns()
+func (vault *Vault) TryPackDepositMany(orders []IVaultDeposit) ([]byte, error) {
+	return vault.abi.Pack("depositMany", orders)
+}
+
+// PackDepths is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xbf5f1543.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function depths() view returns(uint32[3])
+func (vault *Vault) PackDepths() []byte {
+	enc, err := vault.abi.Pack("depths")
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackDepths is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xbf5f1543.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function depths() view returns(uint32[3])
+func (vault *Vault) TryPackDepths() ([]byte, error) {
+	return vault.abi.Pack("depths")
+}
+
+// UnpackDepths is the Go binding that unpacks the parameters returned
+// from invoking the contract method with ID 0xbf5f1543.
+//
+// Solidity: function depths() view returns(uint32[3])
+func (vault *Vault) UnpackDepths(data []byte) ([3]uint32, error) {
+	out, err := vault.abi.Unpack("depths", data)
+	if err != nil {
+		return *new([3]uint32), err
+	}
+	out0 := *abi.ConvertType(out[0], new([3]uint32)).(*[3]uint32)
+	return out0, nil
+}
+
+// PackEip712Domain is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x84b0196e.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function eip712Domain() view returns(bytes1 fields, string name, string version, uint256 chainId, address verifyingContract, bytes32 salt, uint256[] extensions)
+func (vault *Vault) PackEip712Domain() []byte {
+	enc, err := vault.abi.Pack("eip712Domain")
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackEip712Domain is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x84b0196e.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function eip712Domain() view returns(bytes1 fields, string name, string version, uint256 chainId, address verifyingContract, bytes32 salt, uint256[] extensions)
+func (vault *Vault) TryPackEip712Domain() ([]byte, error) {
+	return vault.abi.Pack("eip712Domain")
+}
+
+// Eip712DomainOutput serves as a container for the return parameters of contract
+// method Eip712Domain.
+type Eip712DomainOutput struct {
+	Fields            [1]byte
+	Name              string
+	Version           string
+	ChainId           *big.Int
+	VerifyingContract common.Address
+	Salt              [32]byte
+	Extensions        []*big.Int
+}
+
+// UnpackEip712Domain is the Go binding that unpacks the parameters returned
+// from invoking the contract method with ID 0x84b0196e.
+//
+// Solidity: function eip712Domain() view returns(bytes1 fields, string name, string version, uint256 chainId, address verifyingContract, bytes32 salt, uint256[] extensions)
+func (vault *Vault) UnpackEip712Domain(data []byte) (Eip712DomainOutput, error) {
+	out, err := vault.abi.Unpack("eip712Domain", data)
+	outstruct := new(Eip712DomainOutput)
+	if err != nil {
+		return *outstruct, err
+	}
+	outstruct.Fields = *abi.ConvertType(out[0], new([1]byte)).(*[1]byte)
+	outstruct.Name = *abi.ConvertType(out[1], new(string)).(*string)
+	outstruct.Version = *abi.ConvertType(out[2], new(string)).(*string)
+	outstruct.ChainId = abi.ConvertType(out[3], new(big.Int)).(*big.Int)
+	outstruct.VerifyingContract = *abi.ConvertType(out[4], new(common.Address)).(*common.Address)
+	outstruct.Salt = *abi.ConvertType(out[5], new([32]byte)).(*[32]byte)
+	outstruct.Extensions = *abi.ConvertType(out[6], new([]*big.Int)).(*[]*big.Int)
+	return *outstruct, nil
+}
+
+// PackEpoch is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x900cf0cf.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function epoch() view returns(uint64)
+func (vault *Vault) PackEpoch() []byte {
+	enc, err := vault.abi.Pack("epoch")
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackEpoch is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x900cf0cf.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function epoch() view returns(uint64)
+func (vault *Vault) TryPackEpoch() ([]byte, error) {
+	return vault.abi.Pack("epoch")
+}
+
+// UnpackEpoch is the Go binding that unpacks the parameters returned
+// from invoking the contract method with ID 0x900cf0cf.
+//
+// Solidity: function epoch() view returns(uint64)
+func (vault *Vault) UnpackEpoch(data []byte) (uint64, error) {
+	out, err := vault.abi.Unpack("epoch", data)
+	if err != nil {
+		return *new(uint64), err
+	}
+	out0 := *abi.ConvertType(out[0], new(uint64)).(*uint64)
+	return out0, nil
+}
+
+// PackFee is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xddca3f43.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function fee() view returns(uint128)
+func (vault *Vault) PackFee() []byte {
+	enc, err := vault.abi.Pack("fee")
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackFee is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xddca3f43.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function fee() view returns(uint128)
+func (vault *Vault) TryPackFee() ([]byte, error) {
+	return vault.abi.Pack("fee")
+}
+
+// UnpackFee is the Go binding that unpacks the parameters returned
+// from invoking the contract method with ID 0xddca3f43.
+//
+// Solidity: function fee() view returns(uint128)
+func (vault *Vault) UnpackFee(data []byte) (*big.Int, error) {
+	out, err := vault.abi.Unpack("fee", data)
+	if err != nil {
+		return new(big.Int), err
+	}
+	out0 := abi.ConvertType(out[0], new(big.Int)).(*big.Int)
+	return out0, nil
+}
+
+// PackIsConsumed is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x5a2bf4c6.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function isConsumed(uint8 lane, uint64 number) view returns(bool)
+func (vault *Vault) PackIsConsumed(lane uint8, number uint64) []byte {
+	enc, err := vault.abi.Pack("isConsumed", lane, number)
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackIsConsumed is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x5a2bf4c6.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function isConsumed(uint8 lane, uint64 number) view returns(bool)
+func (vault *Vault) TryPackIsConsumed(lane uint8, number uint64) ([]byte, error) {
+	return vault.abi.Pack("isConsumed", lane, number)
+}
+
+// UnpackIsConsumed is the Go binding that unpacks the parameters returned
+// from invoking the contract method with ID 0x5a2bf4c6.
+//
+// Solidity: function isConsumed(uint8 lane, uint64 number) view returns(bool)
+func (vault *Vault) UnpackIsConsumed(data []byte) (bool, error) {
+	out, err := vault.abi.Unpack("isConsumed", data)
+	if err != nil {
+		return *new(bool), err
+	}
+	out0 := *abi.ConvertType(out[0], new(bool)).(*bool)
+	return out0, nil
+}
+
+// PackIsMonitor is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x562aa201.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function isMonitor(address ) view returns(bool)
+func (vault *Vault) PackIsMonitor(arg0 common.Address) []byte {
+	enc, err := vault.abi.Pack("isMonitor", arg0)
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackIsMonitor is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x562aa201.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function isMonitor(address ) view returns(bool)
+func (vault *Vault) TryPackIsMonitor(arg0 common.Address) ([]byte, error) {
+	return vault.abi.Pack("isMonitor", arg0)
+}
+
+// UnpackIsMonitor is the Go binding that unpacks the parameters returned
+// from invoking the contract method with ID 0x562aa201.
+//
+// Solidity: function isMonitor(address ) view returns(bool)
+func (vault *Vault) UnpackIsMonitor(data []byte) (bool, error) {
+	out, err := vault.abi.Unpack("isMonitor", data)
+	if err != nil {
+		return *new(bool), err
+	}
+	out0 := *abi.ConvertType(out[0], new(bool)).(*bool)
+	return out0, nil
+}
+
+// PackIsVoid is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xf8fa4257.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function isVoid(uint8 lane, uint64 number) view returns(bool)
+func (vault *Vault) PackIsVoid(lane uint8, number uint64) []byte {
+	enc, err := vault.abi.Pack("isVoid", lane, number)
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackIsVoid is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xf8fa4257.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function isVoid(uint8 lane, uint64 number) view returns(bool)
+func (vault *Vault) TryPackIsVoid(lane uint8, number uint64) ([]byte, error) {
+	return vault.abi.Pack("isVoid", lane, number)
+}
+
+// UnpackIsVoid is the Go binding that unpacks the parameters returned
+// from invoking the contract method with ID 0xf8fa4257.
+//
+// Solidity: function isVoid(uint8 lane, uint64 number) view returns(bool)
+func (vault *Vault) UnpackIsVoid(data []byte) (bool, error) {
+	out, err := vault.abi.Unpack("isVoid", data)
+	if err != nil {
+		return *new(bool), err
+	}
+	out0 := *abi.ConvertType(out[0], new(bool)).(*bool)
+	return out0, nil
+}
+
+// PackLowerCaps is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xf4287aba.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function lowerCaps(uint64 dailyCap, uint64 burstCap) returns()
+func (vault *Vault) PackLowerCaps(dailyCap uint64, burstCap uint64) []byte {
+	enc, err := vault.abi.Pack("lowerCaps", dailyCap, burstCap)
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackLowerCaps is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xf4287aba.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function lowerCaps(uint64 dailyCap, uint64 burstCap) returns()
+func (vault *Vault) TryPackLowerCaps(dailyCap uint64, burstCap uint64) ([]byte, error) {
+	return vault.abi.Pack("lowerCaps", dailyCap, burstCap)
+}
+
+// PackMinimum is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x52d6804d.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function minimum() view returns(uint48)
+func (vault *Vault) PackMinimum() []byte {
+	enc, err := vault.abi.Pack("minimum")
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackMinimum is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x52d6804d.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function minimum() view returns(uint48)
+func (vault *Vault) TryPackMinimum() ([]byte, error) {
+	return vault.abi.Pack("minimum")
+}
+
+// UnpackMinimum is the Go binding that unpacks the parameters returned
+// from invoking the contract method with ID 0x52d6804d.
+//
+// Solidity: function minimum() view returns(uint48)
+func (vault *Vault) UnpackMinimum(data []byte) (*big.Int, error) {
+	out, err := vault.abi.Unpack("minimum", data)
+	if err != nil {
+		return new(big.Int), err
+	}
+	out0 := abi.ConvertType(out[0], new(big.Int)).(*big.Int)
+	return out0, nil
+}
+
+// PackOutbox is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xce11e6ab.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function outbox() view returns((uint64,uint128,bytes32)[3])
+func (vault *Vault) PackOutbox() []byte {
+	enc, err := vault.abi.Pack("outbox")
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackOutbox is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xce11e6ab.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function outbox() view returns((uint64,uint128,bytes32)[3])
+func (vault *Vault) TryPackOutbox() ([]byte, error) {
+	return vault.abi.Pack("outbox")
+}
+
+// UnpackOutbox is the Go binding that unpacks the parameters returned
+// from invoking the contract method with ID 0xce11e6ab.
+//
+// Solidity: function outbox() view returns((uint64,uint128,bytes32)[3])
+func (vault *Vault) UnpackOutbox(data []byte) ([3]Tally, error) {
+	out, err := vault.abi.Unpack("outbox", data)
+	if err != nil {
+		return *new([3]Tally), err
+	}
+	out0 := *abi.ConvertType(out[0], new([3]Tally)).(*[3]Tally)
+	return out0, nil
+}
+
+// PackOwed is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xdf18e047.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function owed(address creditor) view returns(uint256)
+func (vault *Vault) PackOwed(creditor common.Address) []byte {
+	enc, err := vault.abi.Pack("owed", creditor)
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackOwed is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xdf18e047.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function owed(address creditor) view returns(uint256)
+func (vault *Vault) TryPackOwed(creditor common.Address) ([]byte, error) {
+	return vault.abi.Pack("owed", creditor)
+}
+
+// UnpackOwed is the Go binding that unpacks the parameters returned
+// from invoking the contract method with ID 0xdf18e047.
+//
+// Solidity: function owed(address creditor) view returns(uint256)
+func (vault *Vault) UnpackOwed(data []byte) (*big.Int, error) {
+	out, err := vault.abi.Unpack("owed", data)
+	if err != nil {
+		return new(big.Int), err
+	}
+	out0 := abi.ConvertType(out[0], new(big.Int)).(*big.Int)
+	return out0, nil
+}
+
+// PackPause is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x8456cb59.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function pause() returns()
+func (vault *Vault) PackPause() []byte {
+	enc, err := vault.abi.Pack("pause")
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackPause is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x8456cb59.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function pause() returns()
+func (vault *Vault) TryPackPause() ([]byte, error) {
+	return vault.abi.Pack("pause")
+}
+
+// PackPaused is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x5c975abb.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function paused() view returns(bool)
+func (vault *Vault) PackPaused() []byte {
+	enc, err := vault.abi.Pack("paused")
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackPaused is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x5c975abb.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function paused() view returns(bool)
+func (vault *Vault) TryPackPaused() ([]byte, error) {
+	return vault.abi.Pack("paused")
+}
+
+// UnpackPaused is the Go binding that unpacks the parameters returned
+// from invoking the contract method with ID 0x5c975abb.
+//
+// Solidity: function paused() view returns(bool)
+func (vault *Vault) UnpackPaused(data []byte) (bool, error) {
+	out, err := vault.abi.Unpack("paused", data)
+	if err != nil {
+		return *new(bool), err
+	}
+	out0 := *abi.ConvertType(out[0], new(bool)).(*bool)
+	return out0, nil
+}
+
+// PackPayDebt is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xbf7b69ee.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function payDebt(address creditor) returns()
+func (vault *Vault) PackPayDebt(creditor common.Address) []byte {
+	enc, err := vault.abi.Pack("payDebt", creditor)
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackPayDebt is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xbf7b69ee.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function payDebt(address creditor) returns()
+func (vault *Vault) TryPackPayDebt(creditor common.Address) ([]byte, error) {
+	return vault.abi.Pack("payDebt", creditor)
+}
+
+// PackReadyAt is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xbea20801.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function readyAt(bytes32 id) view returns(uint256)
+func (vault *Vault) PackReadyAt(id [32]byte) []byte {
+	enc, err := vault.abi.Pack("readyAt", id)
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackReadyAt is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xbea20801.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function readyAt(bytes32 id) view returns(uint256)
+func (vault *Vault) TryPackReadyAt(id [32]byte) ([]byte, error) {
+	return vault.abi.Pack("readyAt", id)
+}
+
+// UnpackReadyAt is the Go binding that unpacks the parameters returned
+// from invoking the contract method with ID 0xbea20801.
+//
+// Solidity: function readyAt(bytes32 id) view returns(uint256)
+func (vault *Vault) UnpackReadyAt(data []byte) (*big.Int, error) {
+	out, err := vault.abi.Unpack("readyAt", data)
+	if err != nil {
+		return new(big.Int), err
+	}
+	out0 := abi.ConvertType(out[0], new(big.Int)).(*big.Int)
+	return out0, nil
+}
+
+// PackRemote is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xd598215b.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function remote() view returns(address)
+func (vault *Vault) PackRemote() []byte {
+	enc, err := vault.abi.Pack("remote")
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackRemote is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xd598215b.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function remote() view returns(address)
+func (vault *Vault) TryPackRemote() ([]byte, error) {
+	return vault.abi.Pack("remote")
+}
+
+// UnpackRemote is the Go binding that unpacks the parameters returned
+// from invoking the contract method with ID 0xd598215b.
+//
+// Solidity: function remote() view returns(address)
+func (vault *Vault) UnpackRemote(data []byte) (common.Address, error) {
+	out, err := vault.abi.Unpack("remote", data)
+	if err != nil {
+		return *new(common.Address), err
+	}
+	out0 := *abi.ConvertType(out[0], new(common.Address)).(*common.Address)
+	return out0, nil
+}
+
+// PackRemoteChainId is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xe9518196.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function remoteChainId() view returns(uint256)
+func (vault *Vault) PackRemoteChainId() []byte {
+	enc, err := vault.abi.Pack("remoteChainId")
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackRemoteChainId is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xe9518196.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function remoteChainId() view returns(uint256)
+func (vault *Vault) TryPackRemoteChainId() ([]byte, error) {
+	return vault.abi.Pack("remoteChainId")
+}
+
+// UnpackRemoteChainId is the Go binding that unpacks the parameters returned
+// from invoking the contract method with ID 0xe9518196.
+//
+// Solidity: function remoteChainId() view returns(uint256)
+func (vault *Vault) UnpackRemoteChainId(data []byte) (*big.Int, error) {
+	out, err := vault.abi.Unpack("remoteChainId", data)
+	if err != nil {
+		return new(big.Int), err
+	}
+	out0 := abi.ConvertType(out[0], new(big.Int)).(*big.Int)
+	return out0, nil
+}
+
+// PackRemoteToken is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xd6c0b2c4.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function remoteToken() view returns(address)
+func (vault *Vault) PackRemoteToken() []byte {
+	enc, err := vault.abi.Pack("remoteToken")
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackRemoteToken is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xd6c0b2c4.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function remoteToken() view returns(address)
+func (vault *Vault) TryPackRemoteToken() ([]byte, error) {
+	return vault.abi.Pack("remoteToken")
+}
+
+// UnpackRemoteToken is the Go binding that unpacks the parameters returned
+// from invoking the contract method with ID 0xd6c0b2c4.
+//
+// Solidity: function remoteToken() view returns(address)
+func (vault *Vault) UnpackRemoteToken(data []byte) (common.Address, error) {
+	out, err := vault.abi.Unpack("remoteToken", data)
+	if err != nil {
+		return *new(common.Address), err
+	}
+	out0 := *abi.ConvertType(out[0], new(common.Address)).(*common.Address)
+	return out0, nil
+}
+
+// PackRepair is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xfa1be049.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function repair((uint64,bytes32[3],(uint64,uint128,bytes32)[3],(uint8,uint64,uint256)[]) plan, (address,uint256)[] forgedDebts, uint256 neededBacking) returns()
+func (vault *Vault) PackRepair(plan IInboxRepair, forgedDebts []IVaultDebt, neededBacking *big.Int) []byte {
+	enc, err := vault.abi.Pack("repair", plan, forgedDebts, neededBacking)
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackRepair is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xfa1be049.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function repair((uint64,bytes32[3],(uint64,uint128,bytes32)[3],(uint8,uint64,uint256)[]) plan, (address,uint256)[] forgedDebts, uint256 neededBacking) returns()
+func (vault *Vault) TryPackRepair(plan IInboxRepair, forgedDebts []IVaultDebt, neededBacking *big.Int) ([]byte, error) {
+	return vault.abi.Pack("repair", plan, forgedDebts, neededBacking)
+}
+
+// PackResume is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x046f7da2.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function resume() returns()
+func (vault *Vault) PackResume() []byte {
+	enc, err := vault.abi.Pack("resume")
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackResume is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x046f7da2.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function resume() returns()
+func (vault *Vault) TryPackResume() ([]byte, error) {
+	return vault.abi.Pack("resume")
+}
+
+// PackSchedule is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xdb26e34d.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function schedule(bytes call) returns(bytes32 id)
+func (vault *Vault) PackSchedule(call []byte) []byte {
+	enc, err := vault.abi.Pack("schedule", call)
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackSchedule is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xdb26e34d.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function schedule(bytes call) returns(bytes32 id)
+func (vault *Vault) TryPackSchedule(call []byte) ([]byte, error) {
+	return vault.abi.Pack("schedule", call)
+}
+
+// UnpackSchedule is the Go binding that unpacks the parameters returned
+// from invoking the contract method with ID 0xdb26e34d.
+//
+// Solidity: function schedule(bytes call) returns(bytes32 id)
+func (vault *Vault) UnpackSchedule(data []byte) ([32]byte, error) {
+	out, err := vault.abi.Unpack("schedule", data)
+	if err != nil {
+		return *new([32]byte), err
+	}
+	out0 := *abi.ConvertType(out[0], new([32]byte)).(*[32]byte)
+	return out0, nil
+}
+
+// PackSetAdmin is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x704b6c02.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function setAdmin(address newAdmin) returns()
+func (vault *Vault) PackSetAdmin(newAdmin common.Address) []byte {
+	enc, err := vault.abi.Pack("setAdmin", newAdmin)
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackSetAdmin is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x704b6c02.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function setAdmin(address newAdmin) returns()
+func (vault *Vault) TryPackSetAdmin(newAdmin common.Address) ([]byte, error) {
+	return vault.abi.Pack("setAdmin", newAdmin)
+}
+
+// PackSetCaps is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xe7ff0529.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function setCaps(uint64 dailyCap, uint64 burstCap) returns()
+func (vault *Vault) PackSetCaps(dailyCap uint64, burstCap uint64) []byte {
+	enc, err := vault.abi.Pack("setCaps", dailyCap, burstCap)
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackSetCaps is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xe7ff0529.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function setCaps(uint64 dailyCap, uint64 burstCap) returns()
+func (vault *Vault) TryPackSetCaps(dailyCap uint64, burstCap uint64) ([]byte, error) {
+	return vault.abi.Pack("setCaps", dailyCap, burstCap)
+}
+
+// PackSetMonitor is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x26eb0f4a.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function setMonitor(address monitor, bool allowed) returns()
+func (vault *Vault) PackSetMonitor(monitor common.Address, allowed bool) []byte {
+	enc, err := vault.abi.Pack("setMonitor", monitor, allowed)
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackSetMonitor is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x26eb0f4a.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function setMonitor(address monitor, bool allowed) returns()
+func (vault *Vault) TryPackSetMonitor(monitor common.Address, allowed bool) ([]byte, error) {
+	return vault.abi.Pack("setMonitor", monitor, allowed)
+}
+
+// PackSetSigners is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xdaf3f08b.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function setSigners(address[] newSigners, uint8 newThreshold) returns()
+func (vault *Vault) PackSetSigners(newSigners []common.Address, newThreshold uint8) []byte {
+	enc, err := vault.abi.Pack("setSigners", newSigners, newThreshold)
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackSetSigners is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xdaf3f08b.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function setSigners(address[] newSigners, uint8 newThreshold) returns()
+func (vault *Vault) TryPackSetSigners(newSigners []common.Address, newThreshold uint8) ([]byte, error) {
+	return vault.abi.Pack("setSigners", newSigners, newThreshold)
+}
+
+// PackSetTerms is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xbd36d2a3.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function setTerms(uint48 newMinimum, uint128 newFee) returns()
+func (vault *Vault) PackSetTerms(newMinimum *big.Int, newFee *big.Int) []byte {
+	enc, err := vault.abi.Pack("setTerms", newMinimum, newFee)
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackSetTerms is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xbd36d2a3.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function setTerms(uint48 newMinimum, uint128 newFee) returns()
+func (vault *Vault) TryPackSetTerms(newMinimum *big.Int, newFee *big.Int) ([]byte, error) {
+	return vault.abi.Pack("setTerms", newMinimum, newFee)
+}
+
+// PackSigners is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x46f0975a.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function signers() view returns(address[])
+func (vault *Vault) PackSigners() []byte {
+	enc, err := vault.abi.Pack("signers")
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackSigners is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x46f0975a.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function signers() view returns(address[])
+func (vault *Vault) TryPackSigners() ([]byte, error) {
+	return vault.abi.Pack("signers")
+}
+
+// UnpackSigners is the Go binding that unpacks the parameters returned
+// from invoking the contract method with ID 0x46f0975a.
+//
+// Solidity: function signers() view returns(address[])
+func (vault *Vault) UnpackSigners(data []byte) ([]common.Address, error) {
+	out, err := vault.abi.Unpack("signers", data)
+	if err != nil {
+		return *new([]common.Address), err
+	}
+	out0 := *abi.ConvertType(out[0], new([]common.Address)).(*[]common.Address)
+	return out0, nil
+}
+
+// PackStatus is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x200d2ed2.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function status() view returns((bool,uint64,uint8,address[],(uint64,uint128,bytes32)[3],(uint64,uint64,uint128,bytes32)[3],(uint64,uint64,uint64,uint64,uint64[3])))
+func (vault *Vault) PackStatus() []byte {
+	enc, err := vault.abi.Pack("status")
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackStatus is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x200d2ed2.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function status() view returns((bool,uint64,uint8,address[],(uint64,uint128,bytes32)[3],(uint64,uint64,uint128,bytes32)[3],(uint64,uint64,uint64,uint64,uint64[3])))
+func (vault *Vault) TryPackStatus() ([]byte, error) {
+	return vault.abi.Pack("status")
+}
+
+// UnpackStatus is the Go binding that unpacks the parameters returned
+// from invoking the contract method with ID 0x200d2ed2.
+//
+// Solidity: function status() view returns((bool,uint64,uint8,address[],(uint64,uint128,bytes32)[3],(uint64,uint64,uint128,bytes32)[3],(uint64,uint64,uint64,uint64,uint64[3])))
+func (vault *Vault) UnpackStatus(data []byte) (EndpointStatus, error) {
+	out, err := vault.abi.Unpack("status", data)
+	if err != nil {
+		return *new(EndpointStatus), err
+	}
+	out0 := *abi.ConvertType(out[0], new(EndpointStatus)).(*EndpointStatus)
+	return out0, nil
+}
+
+// PackSweepFees is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xd113b95c.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function sweepFees() returns()
+func (vault *Vault) PackSweepFees() []byte {
+	enc, err := vault.abi.Pack("sweepFees")
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackSweepFees is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xd113b95c.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function sweepFees() returns()
+func (vault *Vault) TryPackSweepFees() ([]byte, error) {
+	return vault.abi.Pack("sweepFees")
+}
+
+// PackThreshold is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x42cde4e8.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function threshold() view returns(uint8)
+func (vault *Vault) PackThreshold() []byte {
+	enc, err := vault.abi.Pack("threshold")
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackThreshold is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x42cde4e8.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function threshold() view returns(uint8)
+func (vault *Vault) TryPackThreshold() ([]byte, error) {
+	return vault.abi.Pack("threshold")
+}
+
+// UnpackThreshold is the Go binding that unpacks the parameters returned
+// from invoking the contract method with ID 0x42cde4e8.
+//
+// Solidity: function threshold() view returns(uint8)
+func (vault *Vault) UnpackThreshold(data []byte) (uint8, error) {
+	out, err := vault.abi.Unpack("threshold", data)
+	if err != nil {
+		return *new(uint8), err
+	}
+	out0 := *abi.ConvertType(out[0], new(uint8)).(*uint8)
+	return out0, nil
+}
+
+// PackTimelock is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xd33219b4.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function timelock() view returns(uint32)
+func (vault *Vault) PackTimelock() []byte {
+	enc, err := vault.abi.Pack("timelock")
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackTimelock is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xd33219b4.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function timelock() view returns(uint32)
+func (vault *Vault) TryPackTimelock() ([]byte, error) {
+	return vault.abi.Pack("timelock")
+}
+
+// UnpackTimelock is the Go binding that unpacks the parameters returned
+// from invoking the contract method with ID 0xd33219b4.
+//
+// Solidity: function timelock() view returns(uint32)
+func (vault *Vault) UnpackTimelock(data []byte) (uint32, error) {
+	out, err := vault.abi.Unpack("timelock", data)
+	if err != nil {
+		return *new(uint32), err
+	}
+	out0 := *abi.ConvertType(out[0], new(uint32)).(*uint32)
+	return out0, nil
+}
+
+// PackToken is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xfc0c546a.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function token() view returns(address)
+func (vault *Vault) PackToken() []byte {
+	enc, err := vault.abi.Pack("token")
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackToken is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xfc0c546a.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function token() view returns(address)
+func (vault *Vault) TryPackToken() ([]byte, error) {
+	return vault.abi.Pack("token")
+}
+
+// UnpackToken is the Go binding that unpacks the parameters returned
+// from invoking the contract method with ID 0xfc0c546a.
+//
+// Solidity: function token() view returns(address)
+func (vault *Vault) UnpackToken(data []byte) (common.Address, error) {
+	out, err := vault.abi.Unpack("token", data)
+	if err != nil {
+		return *new(common.Address), err
+	}
+	out0 := *abi.ConvertType(out[0], new(common.Address)).(*common.Address)
+	return out0, nil
+}
+
+// PackTotalOwed is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xe7fa9f7d.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function totalOwed() view returns(uint256)
+func (vault *Vault) PackTotalOwed() []byte {
+	enc, err := vault.abi.Pack("totalOwed")
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackTotalOwed is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xe7fa9f7d.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function totalOwed() view returns(uint256)
+func (vault *Vault) TryPackTotalOwed() ([]byte, error) {
+	return vault.abi.Pack("totalOwed")
+}
+
+// UnpackTotalOwed is the Go binding that unpacks the parameters returned
+// from invoking the contract method with ID 0xe7fa9f7d.
+//
+// Solidity: function totalOwed() view returns(uint256)
+func (vault *Vault) UnpackTotalOwed(data []byte) (*big.Int, error) {
+	out, err := vault.abi.Unpack("totalOwed", data)
+	if err != nil {
+		return new(big.Int), err
+	}
+	out0 := abi.ConvertType(out[0], new(big.Int)).(*big.Int)
+	return out0, nil
+}
+
+// VaultAdminSet represents a AdminSet event raised by the Vault contract.
+type VaultAdminSet struct {
+	Admin common.Address
+	Raw   *types.Log // Blockchain specific contextual infos
+}
+
+const VaultAdminSetEventName = "AdminSet"
+
+// ContractEventName returns the user-defined event name.
+func (VaultAdminSet) ContractEventName() string {
+	return VaultAdminSetEventName
+}
+
+// UnpackAdminSetEvent is the Go binding that unpacks the event data emitted
+// by contract.
+//
+// Solidity: event AdminSet(address indexed admin)
+func (vault *Vault) UnpackAdminSetEvent(log *types.Log) (*VaultAdminSet, error) {
+	event := "AdminSet"
+	if len(log.Topics) == 0 {
+		return nil, bind.ErrNoEventSignature
+	}
+	if log.Topics[0] != vault.abi.Events[event].ID {
+		return nil, bind.ErrEventSignatureMismatch
+	}
+	out := new(VaultAdminSet)
+	if len(log.Data) > 0 {
+		if err := vault.abi.UnpackIntoInterface(out, event, log.Data); err != nil {
+			return nil, err
+		}
+	}
+	var indexed abi.Arguments
+	for _, arg := range vault.abi.Events[event].Inputs {
+		if arg.Indexed {
+			indexed = append(indexed, arg)
+		}
+	}
+	if err := abi.ParseTopics(out, indexed, log.Topics[1:]); err != nil {
+		return nil, err
+	}
+	out.Raw = log
+	return out, nil
+}
+
+// VaultCancelled represents a Cancelled event raised by the Vault contract.
+type VaultCancelled struct {
+	Id  [32]byte
+	Raw *types.Log // Blockchain specific contextual infos
+}
+
+const VaultCancelledEventName = "Cancelled"
+
+// ContractEventName returns the user-defined event name.
+func (VaultCancelled) ContractEventName() string {
+	return VaultCancelledEventName
+}
+
+// UnpackCancelledEvent is the Go binding that unpacks the event data emitted
+// by contract.
+//
+// Solidity: event Cancelled(bytes32 indexed id)
+func (vault *Vault) UnpackCancelledEvent(log *types.Log) (*VaultCancelled, error) {
+	event := "Cancelled"
+	if len(log.Topics) == 0 {
+		return nil, bind.ErrNoEventSignature
+	}
+	if log.Topics[0] != vault.abi.Events[event].ID {
+		return nil, bind.ErrEventSignatureMismatch
+	}
+	out := new(VaultCancelled)
+	if len(log.Data) > 0 {
+		if err := vault.abi.UnpackIntoInterface(out, event, log.Data); err != nil {
+			return nil, err
+		}
+	}
+	var indexed abi.Arguments
+	for _, arg := range vault.abi.Events[event].Inputs {
+		if arg.Indexed {
+			indexed = append(indexed, arg)
+		}
+	}
+	if err := abi.ParseTopics(out, indexed, log.Topics[1:]); err != nil {
+		return nil, err
+	}
+	out.Raw = log
+	return out, nil
+}
+
+// VaultCapsSet represents a CapsSet event raised by the Vault contract.
+type VaultCapsSet struct {
+	DailyCap uint64
+	BurstCap uint64
+	Raw      *types.Log // Blockchain specific contextual infos
+}
+
+const VaultCapsSetEventName = "CapsSet"
+
+// ContractEventName returns the user-defined event name.
+func (VaultCapsSet) ContractEventName() string {
+	return VaultCapsSetEventName
+}
+
+// UnpackCapsSetEvent is the Go binding that unpacks the event data emitted
+// by contract.
+//
+// Solidity: event CapsSet(uint64 dailyCap, uint64 burstCap)
+func (vault *Vault) UnpackCapsSetEvent(log *types.Log) (*VaultCapsSet, error) {
+	event := "CapsSet"
+	if len(log.Topics) == 0 {
+		return nil, bind.ErrNoEventSignature
+	}
+	if log.Topics[0] != vault.abi.Events[event].ID {
+		return nil, bind.ErrEventSignatureMismatch
+	}
+	out := new(VaultCapsSet)
+	if len(log.Data) > 0 {
+		if err := vault.abi.UnpackIntoInterface(out, event, log.Data); err != nil {
+			return nil, err
+		}
+	}
+	var indexed abi.Arguments
+	for _, arg := range vault.abi.Events[event].Inputs {
+		if arg.Indexed {
+			indexed = append(indexed, arg)
+		}
+	}
+	if err := abi.ParseTopics(out, indexed, log.Topics[1:]); err != nil {
+		return nil, err
+	}
+	out.Raw = log
+	return out, nil
+}
+
+// VaultDebtPaid represents a DebtPaid event raised by the Vault contract.
+type VaultDebtPaid struct {
+	Creditor common.Address
+	Amount   *big.Int
+	Raw      *types.Log // Blockchain specific contextual infos
+}
+
+const VaultDebtPaidEventName = "DebtPaid"
+
+// ContractEventName returns the user-defined event name.
+func (VaultDebtPaid) ContractEventName() string {
+	return VaultDebtPaidEventName
+}
+
+// UnpackDebtPaidEvent is the Go binding that unpacks the event data emitted
+// by contract.
+//
+// Solidity: event DebtPaid(address indexed creditor, uint256 amount)
+func (vault *Vault) UnpackDebtPaidEvent(log *types.Log) (*VaultDebtPaid, error) {
+	event := "DebtPaid"
+	if len(log.Topics) == 0 {
+		return nil, bind.ErrNoEventSignature
+	}
+	if log.Topics[0] != vault.abi.Events[event].ID {
+		return nil, bind.ErrEventSignatureMismatch
+	}
+	out := new(VaultDebtPaid)
+	if len(log.Data) > 0 {
+		if err := vault.abi.UnpackIntoInterface(out, event, log.Data); err != nil {
+			return nil, err
+		}
+	}
+	var indexed abi.Arguments
+	for _, arg := range vault.abi.Events[event].Inputs {
+		if arg.Indexed {
+			indexed = append(indexed, arg)
+		}
+	}
+	if err := abi.ParseTopics(out, indexed, log.Topics[1:]); err != nil {
+		return nil, err
+	}
+	out.Raw = log
+	return out, nil
+}
+
+// VaultDebtVoided represents a DebtVoided event raised by the Vault contract.
+type VaultDebtVoided struct {
+	Creditor common.Address
+	Amount   *big.Int
+	Raw      *types.Log // Blockchain specific contextual infos
+}
+
+const VaultDebtVoidedEventName = "DebtVoided"
+
+// ContractEventName returns the user-defined event name.
+func (VaultDebtVoided) ContractEventName() string {
+	return VaultDebtVoidedEventName
+}
+
+// UnpackDebtVoidedEvent is the Go binding that unpacks the event data emitted
+// by contract.
+//
+// Solidity: event DebtVoided(address indexed creditor, uint256 amount)
+func (vault *Vault) UnpackDebtVoidedEvent(log *types.Log) (*VaultDebtVoided, error) {
+	event := "DebtVoided"
+	if len(log.Topics) == 0 {
+		return nil, bind.ErrNoEventSignature
+	}
+	if log.Topics[0] != vault.abi.Events[event].ID {
+		return nil, bind.ErrEventSignatureMismatch
+	}
+	out := new(VaultDebtVoided)
+	if len(log.Data) > 0 {
+		if err := vault.abi.UnpackIntoInterface(out, event, log.Data); err != nil {
+			return nil, err
+		}
+	}
+	var indexed abi.Arguments
+	for _, arg := range vault.abi.Events[event].Inputs {
+		if arg.Indexed {
+			indexed = append(indexed, arg)
+		}
+	}
+	if err := abi.ParseTopics(out, indexed, log.Topics[1:]); err != nil {
+		return nil, err
+	}
+	out.Raw = log
+	return out, nil
+}
+
+// VaultDelivered represents a Delivered event raised by the Vault contract.
+type VaultDelivered struct {
+	Lane    uint8
+	Count   uint64
+	Hash    [32]byte
+	Entries []byte
+	Raw     *types.Log // Blockchain specific contextual infos
+}
+
+const VaultDeliveredEventName = "Delivered"
+
+// ContractEventName returns the user-defined event name.
+func (VaultDelivered) ContractEventName() string {
+	return VaultDeliveredEventName
+}
+
+// UnpackDeliveredEvent is the Go binding that unpacks the event data emitted
+// by contract.
+//
+// Solidity: event Delivered(uint8 indexed lane, uint64 count, bytes32 hash, bytes entries)
+func (vault *Vault) UnpackDeliveredEvent(log *types.Log) (*VaultDelivered, error) {
+	event := "Delivered"
+	if len(log.Topics) == 0 {
+		return nil, bind.ErrNoEventSignature
+	}
+	if log.Topics[0] != vault.abi.Events[event].ID {
+		return nil, bind.ErrEventSignatureMismatch
+	}
+	out := new(VaultDelivered)
+	if len(log.Data) > 0 {
+		if err := vault.abi.UnpackIntoInterface(out, event, log.Data); err != nil {
+			return nil, err
+		}
+	}
+	var indexed abi.Arguments
+	for _, arg := range vault.abi.Events[event].Inputs {
+		if arg.Indexed {
+			indexed = append(indexed, arg)
+		}
+	}
+	if err := abi.ParseTopics(out, indexed, log.Topics[1:]); err != nil {
+		return nil, err
+	}
+	out.Raw = log
+	return out, nil
+}
+
+// VaultEIP712DomainChanged represents a EIP712DomainChanged event raised by the Vault contract.
+type VaultEIP712DomainChanged struct {
+	Raw *types.Log // Blockchain specific contextual infos
+}
+
+const VaultEIP712DomainChangedEventName = "EIP712DomainChanged"
+
+// ContractEventName returns the user-defined event name.
+func (VaultEIP712DomainChanged) ContractEventName() string {
+	return VaultEIP712DomainChangedEventName
+}
+
+// UnpackEIP712DomainChangedEvent is the Go binding that unpacks the event data emitted
+// by contract.
+//
+// Solidity: event EIP712DomainChanged()
+func (vault *Vault) UnpackEIP712DomainChangedEvent(log *types.Log) (*VaultEIP712DomainChanged, error) {
+	event := "EIP712DomainChanged"
+	if len(log.Topics) == 0 {
+		return nil, bind.ErrNoEventSignature
+	}
+	if log.Topics[0] != vault.abi.Events[event].ID {
+		return nil, bind.ErrEventSignatureMismatch
+	}
+	out := new(VaultEIP712DomainChanged)
+	if len(log.Data) > 0 {
+		if err := vault.abi.UnpackIntoInterface(out, event, log.Data); err != nil {
+			return nil, err
+		}
+	}
+	var indexed abi.Arguments
+	for _, arg := range vault.abi.Events[event].Inputs {
+		if arg.Indexed {
+			indexed = append(indexed, arg)
+		}
+	}
+	if err := abi.ParseTopics(out, indexed, log.Topics[1:]); err != nil {
+		return nil, err
+	}
+	out.Raw = log
+	return out, nil
+}
+
+// VaultExecuted represents a Executed event raised by the Vault contract.
+type VaultExecuted struct {
+	Id  [32]byte
+	Raw *types.Log // Blockchain specific contextual infos
+}
+
+const VaultExecutedEventName = "Executed"
+
+// ContractEventName returns the user-defined event name.
+func (VaultExecuted) ContractEventName() string {
+	return VaultExecutedEventName
+}
+
+// UnpackExecutedEvent is the Go binding that unpacks the event data emitted
+// by contract.
+//
+// Solidity: event Executed(bytes32 indexed id)
+func (vault *Vault) UnpackExecutedEvent(log *types.Log) (*VaultExecuted, error) {
+	event := "Executed"
+	if len(log.Topics) == 0 {
+		return nil, bind.ErrNoEventSignature
+	}
+	if log.Topics[0] != vault.abi.Events[event].ID {
+		return nil, bind.ErrEventSignatureMismatch
+	}
+	out := new(VaultExecuted)
+	if len(log.Data) > 0 {
+		if err := vault.abi.UnpackIntoInterface(out, event, log.Data); err != nil {
+			return nil, err
+		}
+	}
+	var indexed abi.Arguments
+	for _, arg := range vault.abi.Events[event].Inputs {
+		if arg.Indexed {
+			indexed = append(indexed, arg)
+		}
+	}
+	if err := abi.ParseTopics(out, indexed, log.Topics[1:]); err != nil {
+		return nil, err
+	}
+	out.Raw = log
+	return out, nil
+}
+
+// VaultMonitorSet represents a MonitorSet event raised by the Vault contract.
+type VaultMonitorSet struct {
+	Monitor common.Address
+	Allowed bool
+	Raw     *types.Log // Blockchain specific contextual infos
+}
+
+const VaultMonitorSetEventName = "MonitorSet"
+
+// ContractEventName returns the user-defined event name.
+func (VaultMonitorSet) ContractEventName() string {
+	return VaultMonitorSetEventName
+}
+
+// UnpackMonitorSetEvent is the Go binding that unpacks the event data emitted
+// by contract.
+//
+// Solidity: event MonitorSet(address indexed monitor, bool allowed)
+func (vault *Vault) UnpackMonitorSetEvent(log *types.Log) (*VaultMonitorSet, error) {
+	event := "MonitorSet"
+	if len(log.Topics) == 0 {
+		return nil, bind.ErrNoEventSignature
+	}
+	if log.Topics[0] != vault.abi.Events[event].ID {
+		return nil, bind.ErrEventSignatureMismatch
+	}
+	out := new(VaultMonitorSet)
+	if len(log.Data) > 0 {
+		if err := vault.abi.UnpackIntoInterface(out, event, log.Data); err != nil {
+			return nil, err
+		}
+	}
+	var indexed abi.Arguments
+	for _, arg := range vault.abi.Events[event].Inputs {
+		if arg.Indexed {
+			indexed = append(indexed, arg)
+		}
+	}
+	if err := abi.ParseTopics(out, indexed, log.Topics[1:]); err != nil {
+		return nil, err
+	}
+	out.Raw = log
+	return out, nil
+}
+
+// VaultParked represents a Parked event raised by the Vault contract.
+type VaultParked struct {
+	Lane     uint8
+	Number   uint64
+	Creditor common.Address
+	Amount   *big.Int
+	Raw      *types.Log // Blockchain specific contextual infos
+}
+
+const VaultParkedEventName = "Parked"
+
+// ContractEventName returns the user-defined event name.
+func (VaultParked) ContractEventName() string {
+	return VaultParkedEventName
+}
+
+// UnpackParkedEvent is the Go binding that unpacks the event data emitted
+// by contract.
+//
+// Solidity: event Parked(uint8 indexed lane, uint64 indexed number, address indexed creditor, uint256 amount)
+func (vault *Vault) UnpackParkedEvent(log *types.Log) (*VaultParked, error) {
+	event := "Parked"
+	if len(log.Topics) == 0 {
+		return nil, bind.ErrNoEventSignature
+	}
+	if log.Topics[0] != vault.abi.Events[event].ID {
+		return nil, bind.ErrEventSignatureMismatch
+	}
+	out := new(VaultParked)
+	if len(log.Data) > 0 {
+		if err := vault.abi.UnpackIntoInterface(out, event, log.Data); err != nil {
+			return nil, err
+		}
+	}
+	var indexed abi.Arguments
+	for _, arg := range vault.abi.Events[event].Inputs {
+		if arg.Indexed {
+			indexed = append(indexed, arg)
+		}
+	}
+	if err := abi.ParseTopics(out, indexed, log.Topics[1:]); err != nil {
+		return nil, err
+	}
+	out.Raw = log
+	return out, nil
+}
+
+// VaultPaused represents a Paused event raised by the Vault contract.
+type VaultPaused struct {
+	By  common.Address
+	Raw *types.Log // Blockchain specific contextual infos
+}
+
+const VaultPausedEventName = "Paused"
+
+// ContractEventName returns the user-defined event name.
+func (VaultPaused) ContractEventName() string {
+	return VaultPausedEventName
+}
+
+// UnpackPausedEvent is the Go binding that unpacks the event data emitted
+// by contract.
+//
+// Solidity: event Paused(address indexed by)
+func (vault *Vault) UnpackPausedEvent(log *types.Log) (*VaultPaused, error) {
+	event := "Paused"
+	if len(log.Topics) == 0 {
+		return nil, bind.ErrNoEventSignature
+	}
+	if log.Topics[0] != vault.abi.Events[event].ID {
+		return nil, bind.ErrEventSignatureMismatch
+	}
+	out := new(VaultPaused)
+	if len(log.Data) > 0 {
+		if err := vault.abi.UnpackIntoInterface(out, event, log.Data); err != nil {
+			return nil, err
+		}
+	}
+	var indexed abi.Arguments
+	for _, arg := range vault.abi.Events[event].Inputs {
+		if arg.Indexed {
+			indexed = append(indexed, arg)
+		}
+	}
+	if err := abi.ParseTopics(out, indexed, log.Topics[1:]); err != nil {
+		return nil, err
+	}
+	out.Raw = log
+	return out, nil
+}
+
+// VaultQueued represents a Queued event raised by the Vault contract.
+type VaultQueued struct {
+	Lane      uint8
+	Sender    common.Address
+	Number    uint64
+	Kind      uint8
+	Recipient common.Address
+	Amount    *big.Int
+	Detail    *big.Int
+	Hash      [32]byte
+	Ref       [32]byte
+	Raw       *types.Log // Blockchain specific contextual infos
+}
+
+const VaultQueuedEventName = "Queued"
+
+// ContractEventName returns the user-defined event name.
+func (VaultQueued) ContractEventName() string {
+	return VaultQueuedEventName
+}
+
+// UnpackQueuedEvent is the Go binding that unpacks the event data emitted
+// by contract.
+//
+// Solidity: event Queued(uint8 indexed lane, address indexed sender, uint64 number, uint8 kind, address recipient, uint48 amount, uint40 detail, bytes32 hash, bytes32 ref)
+func (vault *Vault) UnpackQueuedEvent(log *types.Log) (*VaultQueued, error) {
+	event := "Queued"
+	if len(log.Topics) == 0 {
+		return nil, bind.ErrNoEventSignature
+	}
+	if log.Topics[0] != vault.abi.Events[event].ID {
+		return nil, bind.ErrEventSignatureMismatch
+	}
+	out := new(VaultQueued)
+	if len(log.Data) > 0 {
+		if err := vault.abi.UnpackIntoInterface(out, event, log.Data); err != nil {
+			return nil, err
+		}
+	}
+	var indexed abi.Arguments
+	for _, arg := range vault.abi.Events[event].Inputs {
+		if arg.Indexed {
+			indexed = append(indexed, arg)
+		}
+	}
+	if err := abi.ParseTopics(out, indexed, log.Topics[1:]); err != nil {
+		return nil, err
+	}
+	out.Raw = log
+	return out, nil
+}
+
+// VaultRepaired represents a Repaired event raised by the Vault contract.
+type VaultRepaired struct {
+	Epoch uint64
+	Plan  IInboxRepair
+	Raw   *types.Log // Blockchain specific contextual infos
+}
+
+const VaultRepairedEventName = "Repaired"
+
+// ContractEventName returns the user-defined event name.
+func (VaultRepaired) ContractEventName() string {
+	return VaultRepairedEventName
+}
+
+// UnpackRepairedEvent is the Go binding that unpacks the event data emitted
+// by contract.
+//
+// Solidity: event Repaired(uint64 indexed epoch, (uint64,bytes32[3],(uint64,uint128,bytes32)[3],(uint8,uint64,uint256)[]) plan)
+func (vault *Vault) UnpackRepairedEvent(log *types.Log) (*VaultRepaired, error) {
+	event := "Repaired"
+	if len(log.Topics) == 0 {
+		return nil, bind.ErrNoEventSignature
+	}
+	if log.Topics[0] != vault.abi.Events[event].ID {
+		return nil, bind.ErrEventSignatureMismatch
+	}
+	out := new(VaultRepaired)
+	if len(log.Data) > 0 {
+		if err := vault.abi.UnpackIntoInterface(out, event, log.Data); err != nil {
+			return nil, err
+		}
+	}
+	var indexed abi.Arguments
+	for _, arg := range vault.abi.Events[event].Inputs {
+		if arg.Indexed {
+			indexed = append(indexed, arg)
+		}
+	}
+	if err := abi.ParseTopics(out, indexed, log.Topics[1:]); err != nil {
+		return nil, err
+	}
+	out.Raw = log
+	return out, nil
+}
+
+// VaultResumed represents a Resumed event raised by the Vault contract.
+type VaultResumed struct {
+	Raw *types.Log // Blockchain specific contextual infos
+}
+
+const VaultResumedEventName = "Resumed"
+
+// ContractEventName returns the user-defined event name.
+func (VaultResumed) ContractEventName() string {
+	return VaultResumedEventName
+}
+
+// UnpackResumedEvent is the Go binding that unpacks the event data emitted
+// by contract.
+//
+// Solidity: event Resumed()
+func (vault *Vault) UnpackResumedEvent(log *types.Log) (*VaultResumed, error) {
+	event := "Resumed"
+	if len(log.Topics) == 0 {
+		return nil, bind.ErrNoEventSignature
+	}
+	if log.Topics[0] != vault.abi.Events[event].ID {
+		return nil, bind.ErrEventSignatureMismatch
+	}
+	out := new(VaultResumed)
+	if len(log.Data) > 0 {
+		if err := vault.abi.UnpackIntoInterface(out, event, log.Data); err != nil {
+			return nil, err
+		}
+	}
+	var indexed abi.Arguments
+	for _, arg := range vault.abi.Events[event].Inputs {
+		if arg.Indexed {
+			indexed = append(indexed, arg)
+		}
+	}
+	if err := abi.ParseTopics(out, indexed, log.Topics[1:]); err != nil {
+		return nil, err
+	}
+	out.Raw = log
+	return out, nil
+}
+
+// VaultScheduled represents a Scheduled event raised by the Vault contract.
+type VaultScheduled struct {
+	Id      [32]byte
+	ReadyAt *big.Int
+	Call    []byte
+	Raw     *types.Log // Blockchain specific contextual infos
+}
+
+const VaultScheduledEventName = "Scheduled"
+
+// ContractEventName returns the user-defined event name.
+func (VaultScheduled) ContractEventName() string {
+	return VaultScheduledEventName
+}
+
+// UnpackScheduledEvent is the Go binding that unpacks the event data emitted
+// by contract.
+//
+// Solidity: event Scheduled(bytes32 indexed id, uint256 readyAt, bytes call)
+func (vault *Vault) UnpackScheduledEvent(log *types.Log) (*VaultScheduled, error) {
+	event := "Scheduled"
+	if len(log.Topics) == 0 {
+		return nil, bind.ErrNoEventSignature
+	}
+	if log.Topics[0] != vault.abi.Events[event].ID {
+		return nil, bind.ErrEventSignatureMismatch
+	}
+	out := new(VaultScheduled)
+	if len(log.Data) > 0 {
+		if err := vault.abi.UnpackIntoInterface(out, event, log.Data); err != nil {
+			return nil, err
+		}
+	}
+	var indexed abi.Arguments
+	for _, arg := range vault.abi.Events[event].Inputs {
+		if arg.Indexed {
+			indexed = append(indexed, arg)
+		}
+	}
+	if err := abi.ParseTopics(out, indexed, log.Topics[1:]); err != nil {
+		return nil, err
+	}
+	out.Raw = log
+	return out, nil
+}
+
+// VaultSignersSet represents a SignersSet event raised by the Vault contract.
+type VaultSignersSet struct {
+	Signers   []common.Address
+	Threshold uint8
+	Raw       *types.Log // Blockchain specific contextual infos
+}
+
+const VaultSignersSetEventName = "SignersSet"
+
+// ContractEventName returns the user-defined event name.
+func (VaultSignersSet) ContractEventName() string {
+	return VaultSignersSetEventName
+}
+
+// UnpackSignersSetEvent is the Go binding that unpacks the event data emitted
+// by contract.
+//
+// Solidity: event SignersSet(address[] signers, uint8 threshold)
+func (vault *Vault) UnpackSignersSetEvent(log *types.Log) (*VaultSignersSet, error) {
+	event := "SignersSet"
+	if len(log.Topics) == 0 {
+		return nil, bind.ErrNoEventSignature
+	}
+	if log.Topics[0] != vault.abi.Events[event].ID {
+		return nil, bind.ErrEventSignatureMismatch
+	}
+	out := new(VaultSignersSet)
+	if len(log.Data) > 0 {
+		if err := vault.abi.UnpackIntoInterface(out, event, log.Data); err != nil {
+			return nil, err
+		}
+	}
+	var indexed abi.Arguments
+	for _, arg := range vault.abi.Events[event].Inputs {
+		if arg.Indexed {
+			indexed = append(indexed, arg)
+		}
+	}
+	if err := abi.ParseTopics(out, indexed, log.Topics[1:]); err != nil {
+		return nil, err
+	}
+	out.Raw = log
+	return out, nil
+}
+
+// VaultTermsSet represents a TermsSet event raised by the Vault contract.
+type VaultTermsSet struct {
+	Minimum *big.Int
+	Fee     *big.Int
+	Raw     *types.Log // Blockchain specific contextual infos
+}
+
+const VaultTermsSetEventName = "TermsSet"
+
+// ContractEventName returns the user-defined event name.
+func (VaultTermsSet) ContractEventName() string {
+	return VaultTermsSetEventName
+}
+
+// UnpackTermsSetEvent is the Go binding that unpacks the event data emitted
+// by contract.
+//
+// Solidity: event TermsSet(uint48 minimum, uint128 fee)
+func (vault *Vault) UnpackTermsSetEvent(log *types.Log) (*VaultTermsSet, error) {
+	event := "TermsSet"
+	if len(log.Topics) == 0 {
+		return nil, bind.ErrNoEventSignature
+	}
+	if log.Topics[0] != vault.abi.Events[event].ID {
+		return nil, bind.ErrEventSignatureMismatch
+	}
+	out := new(VaultTermsSet)
+	if len(log.Data) > 0 {
+		if err := vault.abi.UnpackIntoInterface(out, event, log.Data); err != nil {
+			return nil, err
+		}
+	}
+	var indexed abi.Arguments
+	for _, arg := range vault.abi.Events[event].Inputs {
+		if arg.Indexed {
+			indexed = append(indexed, arg)
+		}
+	}
+	if err := abi.ParseTopics(out, indexed, log.Topics[1:]); err != nil {
+		return nil, err
+	}
+	out.Raw = log
+	return out, nil
+}
+
+// VaultVoided represents a Voided event raised by the Vault contract.
+type VaultVoided struct {
+	Lane   uint8
+	Number uint64
+	Raw    *types.Log // Blockchain specific contextual infos
+}
+
+const VaultVoidedEventName = "Voided"
+
+// ContractEventName returns the user-defined event name.
+func (VaultVoided) ContractEventName() string {
+	return VaultVoidedEventName
+}
+
+// UnpackVoidedEvent is the Go binding that unpacks the event data emitted
+// by contract.
+//
+// Solidity: event Voided(uint8 indexed lane, uint64 indexed number)
+func (vault *Vault) UnpackVoidedEvent(log *types.Log) (*VaultVoided, error) {
+	event := "Voided"
+	if len(log.Topics) == 0 {
+		return nil, bind.ErrNoEventSignature
+	}
+	if log.Topics[0] != vault.abi.Events[event].ID {
+		return nil, bind.ErrEventSignatureMismatch
+	}
+	out := new(VaultVoided)
+	if len(log.Data) > 0 {
+		if err := vault.abi.UnpackIntoInterface(out, event, log.Data); err != nil {
+			return nil, err
+		}
+	}
+	var indexed abi.Arguments
+	for _, arg := range vault.abi.Events[event].Inputs {
+		if arg.Indexed {
+			indexed = append(indexed, arg)
+		}
+	}
+	if err := abi.ParseTopics(out, indexed, log.Topics[1:]); err != nil {
+		return nil, err
+	}
+	out.Raw = log
+	return out, nil
+}
+
+// UnpackError attempts to decode the provided error data using user-defined
+// error definitions.
+func (vault *Vault) UnpackError(raw []byte) (any, error) {
+	if bytes.Equal(raw[:4], vault.abi.Errors["AmountOutOfRange"].ID.Bytes()[:4]) {
+		return vault.UnpackAmountOutOfRangeError(raw[4:])
+	}
+	if bytes.Equal(raw[:4], vault.abi.Errors["BadDepths"].ID.Bytes()[:4]) {
+		return vault.UnpackBadDepthsError(raw[4:])
+	}
+	if bytes.Equal(raw[:4], vault.abi.Errors["BadRecipient"].ID.Bytes()[:4]) {
+		return vault.UnpackBadRecipientError(raw[4:])
+	}
+	if bytes.Equal(raw[:4], vault.abi.Errors["BadRoute"].ID.Bytes()[:4]) {
+		return vault.UnpackBadRouteError(raw[4:])
+	}
+	if bytes.Equal(raw[:4], vault.abi.Errors["BadThreshold"].ID.Bytes()[:4]) {
+		return vault.UnpackBadThresholdError(raw[4:])
+	}
+	if bytes.Equal(raw[:4], vault.abi.Errors["BridgeNotPaused"].ID.Bytes()[:4]) {
+		return vault.UnpackBridgeNotPausedError(raw[4:])
+	}
+	if bytes.Equal(raw[:4], vault.abi.Errors["BridgePaused"].ID.Bytes()[:4]) {
+		return vault.UnpackBridgePausedError(raw[4:])
+	}
+	if bytes.Equal(raw[:4], vault.abi.Errors["CapTooLow"].ID.Bytes()[:4]) {
+		return vault.UnpackCapTooLowError(raw[4:])
+	}
+	if bytes.Equal(raw[:4], vault.abi.Errors["ECDSAInvalidSignature"].ID.Bytes()[:4]) {
+		return vault.UnpackECDSAInvalidSignatureError(raw[4:])
+	}
+	if bytes.Equal(raw[:4], vault.abi.Errors["ECDSAInvalidSignatureLength"].ID.Bytes()[:4]) {
+		return vault.UnpackECDSAInvalidSignatureLengthError(raw[4:])
+	}
+	if bytes.Equal(raw[:4], vault.abi.Errors["ECDSAInvalidSignatureS"].ID.Bytes()[:4]) {
+		return vault.UnpackECDSAInvalidSignatureSError(raw[4:])
+	}
+	if bytes.Equal(raw[:4], vault.abi.Errors["EntryDoesNotFitLane"].ID.Bytes()[:4]) {
+		return vault.UnpackEntryDoesNotFitLaneError(raw[4:])
+	}
+	if bytes.Equal(raw[:4], vault.abi.Errors["FailedCall"].ID.Bytes()[:4]) {
+		return vault.UnpackFailedCallError(raw[4:])
+	}
+	if bytes.Equal(raw[:4], vault.abi.Errors["HashMismatch"].ID.Bytes()[:4]) {
+		return vault.UnpackHashMismatchError(raw[4:])
+	}
+	if bytes.Equal(raw[:4], vault.abi.Errors["InsufficientBalance"].ID.Bytes()[:4]) {
+		return vault.UnpackInsufficientBalanceError(raw[4:])
+	}
+	if bytes.Equal(raw[:4], vault.abi.Errors["InvalidShortString"].ID.Bytes()[:4]) {
+		return vault.UnpackInvalidShortStringError(raw[4:])
+	}
+	if bytes.Equal(raw[:4], vault.abi.Errors["LaneLeftShort"].ID.Bytes()[:4]) {
+		return vault.UnpackLaneLeftShortError(raw[4:])
+	}
+	if bytes.Equal(raw[:4], vault.abi.Errors["LifetimeTooShort"].ID.Bytes()[:4]) {
+		return vault.UnpackLifetimeTooShortError(raw[4:])
+	}
+	if bytes.Equal(raw[:4], vault.abi.Errors["MalformedEntries"].ID.Bytes()[:4]) {
+		return vault.UnpackMalformedEntriesError(raw[4:])
+	}
+	if bytes.Equal(raw[:4], vault.abi.Errors["MalformedSignatures"].ID.Bytes()[:4]) {
+		return vault.UnpackMalformedSignaturesError(raw[4:])
+	}
+	if bytes.Equal(raw[:4], vault.abi.Errors["MissingEntries"].ID.Bytes()[:4]) {
+		return vault.UnpackMissingEntriesError(raw[4:])
+	}
+	if bytes.Equal(raw[:4], vault.abi.Errors["NoAttestation"].ID.Bytes()[:4]) {
+		return vault.UnpackNoAttestationError(raw[4:])
+	}
+	if bytes.Equal(raw[:4], vault.abi.Errors["NoTransfers"].ID.Bytes()[:4]) {
+		return vault.UnpackNoTransfersError(raw[4:])
+	}
+	if bytes.Equal(raw[:4], vault.abi.Errors["NotASigner"].ID.Bytes()[:4]) {
+		return vault.UnpackNotASignerError(raw[4:])
+	}
+	if bytes.Equal(raw[:4], vault.abi.Errors["NotAdmin"].ID.Bytes()[:4]) {
+		return vault.UnpackNotAdminError(raw[4:])
+	}
+	if bytes.Equal(raw[:4], vault.abi.Errors["NotLower"].ID.Bytes()[:4]) {
+		return vault.UnpackNotLowerError(raw[4:])
+	}
+	if bytes.Equal(raw[:4], vault.abi.Errors["NotMonitor"].ID.Bytes()[:4]) {
+		return vault.UnpackNotMonitorError(raw[4:])
+	}
+	if bytes.Equal(raw[:4], vault.abi.Errors["NotReady"].ID.Bytes()[:4]) {
+		return vault.UnpackNotReadyError(raw[4:])
+	}
+	if bytes.Equal(raw[:4], vault.abi.Errors["NotScheduled"].ID.Bytes()[:4]) {
+		return vault.UnpackNotScheduledError(raw[4:])
+	}
+	if bytes.Equal(raw[:4], vault.abi.Errors["NothingDelivered"].ID.Bytes()[:4]) {
+		return vault.UnpackNothingDeliveredError(raw[4:])
+	}
+	if bytes.Equal(raw[:4], vault.abi.Errors["NothingOwed"].ID.Bytes()[:4]) {
+		return vault.UnpackNothingOwedError(raw[4:])
+	}
+	if bytes.Equal(raw[:4], vault.abi.Errors["ReentrancyGuardReentrantCall"].ID.Bytes()[:4]) {
+		return vault.UnpackReentrancyGuardReentrantCallError(raw[4:])
+	}
+	if bytes.Equal(raw[:4], vault.abi.Errors["RunPastCheckpoint"].ID.Bytes()[:4]) {
+		return vault.UnpackRunPastCheckpointError(raw[4:])
+	}
+	if bytes.Equal(raw[:4], vault.abi.Errors["SafeCastOverflowedUintDowncast"].ID.Bytes()[:4]) {
+		return vault.UnpackSafeCastOverflowedUintDowncastError(raw[4:])
+	}
+	if bytes.Equal(raw[:4], vault.abi.Errors["SafeERC20FailedOperation"].ID.Bytes()[:4]) {
+		return vault.UnpackSafeERC20FailedOperationError(raw[4:])
+	}
+	if bytes.Equal(raw[:4], vault.abi.Errors["ScheduleLapsed"].ID.Bytes()[:4]) {
+		return vault.UnpackScheduleLapsedError(raw[4:])
+	}
+	if bytes.Equal(raw[:4], vault.abi.Errors["SignersNotAscending"].ID.Bytes()[:4]) {
+		return vault.UnpackSignersNotAscendingError(raw[4:])
+	}
+	if bytes.Equal(raw[:4], vault.abi.Errors["StalePlan"].ID.Bytes()[:4]) {
+		return vault.UnpackStalePlanError(raw[4:])
+	}
+	if bytes.Equal(raw[:4], vault.abi.Errors["StringTooLong"].ID.Bytes()[:4]) {
+		return vault.UnpackStringTooLongError(raw[4:])
+	}
+	if bytes.Equal(raw[:4], vault.abi.Errors["TooFewSignatures"].ID.Bytes()[:4]) {
+		return vault.UnpackTooFewSignaturesError(raw[4:])
+	}
+	if bytes.Equal(raw[:4], vault.abi.Errors["TooLittleBacking"].ID.Bytes()[:4]) {
+		return vault.UnpackTooLittleBackingError(raw[4:])
+	}
+	if bytes.Equal(raw[:4], vault.abi.Errors["TooLittleGas"].ID.Bytes()[:4]) {
+		return vault.UnpackTooLittleGasError(raw[4:])
+	}
+	if bytes.Equal(raw[:4], vault.abi.Errors["VaultCannotPay"].ID.Bytes()[:4]) {
+		return vault.UnpackVaultCannotPayError(raw[4:])
+	}
+	if bytes.Equal(raw[:4], vault.abi.Errors["WrongAmountReceived"].ID.Bytes()[:4]) {
+		return vault.UnpackWrongAmountReceivedError(raw[4:])
+	}
+	if bytes.Equal(raw[:4], vault.abi.Errors["WrongFee"].ID.Bytes()[:4]) {
+		return vault.UnpackWrongFeeError(raw[4:])
+	}
+	if bytes.Equal(raw[:4], vault.abi.Errors["ZeroAddress"].ID.Bytes()[:4]) {
+		return vault.UnpackZeroAddressError(raw[4:])
+	}
+	if bytes.Equal(raw[:4], vault.abi.Errors["ZeroCheckpointSize"].ID.Bytes()[:4]) {
+		return vault.UnpackZeroCheckpointSizeError(raw[4:])
+	}
+	if bytes.Equal(raw[:4], vault.abi.Errors["ZeroTimelock"].ID.Bytes()[:4]) {
+		return vault.UnpackZeroTimelockError(raw[4:])
+	}
+	return nil, errors.New("Unknown error")
+}
+
+// VaultAmountOutOfRange represents a AmountOutOfRange error raised by the Vault contract.
+type VaultAmountOutOfRange struct {
+	Amount  *big.Int
+	Minimum *big.Int
+	Maximum *big.Int
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error AmountOutOfRange(uint256 amount, uint256 minimum, uint256 maximum)
+func VaultAmountOutOfRangeErrorID() common.Hash {
+	return common.HexToHash("0xa8cc372fe064e158aa6e1021e50973ef74d2485bf95091271d28522b14f411cb")
+}
+
+// UnpackAmountOutOfRangeError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error AmountOutOfRange(uint256 amount, uint256 minimum, uint256 maximum)
+func (vault *Vault) UnpackAmountOutOfRangeError(raw []byte) (*VaultAmountOutOfRange, error) {
+	out := new(VaultAmountOutOfRange)
+	if err := vault.abi.UnpackIntoInterface(out, "AmountOutOfRange", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// VaultBadDepths represents a BadDepths error raised by the Vault contract.
+type VaultBadDepths struct {
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error BadDepths()
+func VaultBadDepthsErrorID() common.Hash {
+	return common.HexToHash("0x81150ab7a4438ed50d6a5c3d9c35a2a7b0e1e080da4b79ebd8813d23d4cf4553")
+}
+
+// UnpackBadDepthsError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error BadDepths()
+func (vault *Vault) UnpackBadDepthsError(raw []byte) (*VaultBadDepths, error) {
+	out := new(VaultBadDepths)
+	if err := vault.abi.UnpackIntoInterface(out, "BadDepths", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// VaultBadRecipient represents a BadRecipient error raised by the Vault contract.
+type VaultBadRecipient struct {
+	Recipient common.Address
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error BadRecipient(address recipient)
+func VaultBadRecipientErrorID() common.Hash {
+	return common.HexToHash("0xf66e904851b37b80accff44adee209ff00dc29eeb445bb1edb327e45cf1f9315")
+}
+
+// UnpackBadRecipientError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error BadRecipient(address recipient)
+func (vault *Vault) UnpackBadRecipientError(raw []byte) (*VaultBadRecipient, error) {
+	out := new(VaultBadRecipient)
+	if err := vault.abi.UnpackIntoInterface(out, "BadRecipient", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// VaultBadRoute represents a BadRoute error raised by the Vault contract.
+type VaultBadRoute struct {
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error BadRoute()
+func VaultBadRouteErrorID() common.Hash {
+	return common.HexToHash("0xc4c321d1b7eff1a5ecccbce5d9575efbe9350780bfd6b77fecc531ef33de1cc4")
+}
+
+// UnpackBadRouteError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error BadRoute()
+func (vault *Vault) UnpackBadRouteError(raw []byte) (*VaultBadRoute, error) {
+	out := new(VaultBadRoute)
+	if err := vault.abi.UnpackIntoInterface(out, "BadRoute", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// VaultBadThreshold represents a BadThreshold error raised by the Vault contract.
+type VaultBadThreshold struct {
+	Threshold *big.Int
+	Signers   *big.Int
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error BadThreshold(uint256 threshold, uint256 signers)
+func VaultBadThresholdErrorID() common.Hash {
+	return common.HexToHash("0xb8f1f4dfbff2a4f608cc635a071f50b3cc3109a9eba0d5550608469ccde08e87")
+}
+
+// UnpackBadThresholdError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error BadThreshold(uint256 threshold, uint256 signers)
+func (vault *Vault) UnpackBadThresholdError(raw []byte) (*VaultBadThreshold, error) {
+	out := new(VaultBadThreshold)
+	if err := vault.abi.UnpackIntoInterface(out, "BadThreshold", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// VaultBridgeNotPaused represents a BridgeNotPaused error raised by the Vault contract.
+type VaultBridgeNotPaused struct {
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error BridgeNotPaused()
+func VaultBridgeNotPausedErrorID() common.Hash {
+	return common.HexToHash("0x733169a23e3351fb2f4906c76eeea36a98063ad44179539d06e177f8ac17bbd6")
+}
+
+// UnpackBridgeNotPausedError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error BridgeNotPaused()
+func (vault *Vault) UnpackBridgeNotPausedError(raw []byte) (*VaultBridgeNotPaused, error) {
+	out := new(VaultBridgeNotPaused)
+	if err := vault.abi.UnpackIntoInterface(out, "BridgeNotPaused", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// VaultBridgePaused represents a BridgePaused error raised by the Vault contract.
+type VaultBridgePaused struct {
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error BridgePaused()
+func VaultBridgePausedErrorID() common.Hash {
+	return common.HexToHash("0xa792dfa3fb24493cee8b0e7ac02691be17dc3a12379ad382ad5d670c97361673")
+}
+
+// UnpackBridgePausedError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error BridgePaused()
+func (vault *Vault) UnpackBridgePausedError(raw []byte) (*VaultBridgePaused, error) {
+	out := new(VaultBridgePaused)
+	if err := vault.abi.UnpackIntoInterface(out, "BridgePaused", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// VaultCapTooLow represents a CapTooLow error raised by the Vault contract.
+type VaultCapTooLow struct {
+	Cap *big.Int
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error CapTooLow(uint256 cap)
+func VaultCapTooLowErrorID() common.Hash {
+	return common.HexToHash("0x09e74dbb46475514ba1ae00cd765b110b23291d885875d4ce589d75be042353b")
+}
+
+// UnpackCapTooLowError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error CapTooLow(uint256 cap)
+func (vault *Vault) UnpackCapTooLowError(raw []byte) (*VaultCapTooLow, error) {
+	out := new(VaultCapTooLow)
+	if err := vault.abi.UnpackIntoInterface(out, "CapTooLow", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// VaultECDSAInvalidSignature represents a ECDSAInvalidSignature error raised by the Vault contract.
+type VaultECDSAInvalidSignature struct {
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error ECDSAInvalidSignature()
+func VaultECDSAInvalidSignatureErrorID() common.Hash {
+	return common.HexToHash("0xf645eedf0193584640b6b90cb9477e4c95b98636c148a891d4c0a146dc46e75a")
+}
+
+// UnpackECDSAInvalidSignatureError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error ECDSAInvalidSignature()
+func (vault *Vault) UnpackECDSAInvalidSignatureError(raw []byte) (*VaultECDSAInvalidSignature, error) {
+	out := new(VaultECDSAInvalidSignature)
+	if err := vault.abi.UnpackIntoInterface(out, "ECDSAInvalidSignature", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// VaultECDSAInvalidSignatureLength represents a ECDSAInvalidSignatureLength error raised by the Vault contract.
+type VaultECDSAInvalidSignatureLength struct {
+	Length *big.Int
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error ECDSAInvalidSignatureLength(uint256 length)
+func VaultECDSAInvalidSignatureLengthErrorID() common.Hash {
+	return common.HexToHash("0xfce698f7e8e5342cd615f641317bc45fe7e1e4a8b0a14dd1383ff8dc9c41917f")
+}
+
+// UnpackECDSAInvalidSignatureLengthError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error ECDSAInvalidSignatureLength(uint256 length)
+func (vault *Vault) UnpackECDSAInvalidSignatureLengthError(raw []byte) (*VaultECDSAInvalidSignatureLength, error) {
+	out := new(VaultECDSAInvalidSignatureLength)
+	if err := vault.abi.UnpackIntoInterface(out, "ECDSAInvalidSignatureLength", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// VaultECDSAInvalidSignatureS represents a ECDSAInvalidSignatureS error raised by the Vault contract.
+type VaultECDSAInvalidSignatureS struct {
+	S [32]byte
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error ECDSAInvalidSignatureS(bytes32 s)
+func VaultECDSAInvalidSignatureSErrorID() common.Hash {
+	return common.HexToHash("0xd78bce0cccb935155ed6428d1c13e50b7f3550fd2b66b9fe266006fea4a5e1eb")
+}
+
+// UnpackECDSAInvalidSignatureSError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error ECDSAInvalidSignatureS(bytes32 s)
+func (vault *Vault) UnpackECDSAInvalidSignatureSError(raw []byte) (*VaultECDSAInvalidSignatureS, error) {
+	out := new(VaultECDSAInvalidSignatureS)
+	if err := vault.abi.UnpackIntoInterface(out, "ECDSAInvalidSignatureS", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// VaultEntryDoesNotFitLane represents a EntryDoesNotFitLane error raised by the Vault contract.
+type VaultEntryDoesNotFitLane struct {
+	Lane   uint8
+	Number uint64
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error EntryDoesNotFitLane(uint8 lane, uint64 number)
+func VaultEntryDoesNotFitLaneErrorID() common.Hash {
+	return common.HexToHash("0xf3ba5d3632fc2e1da900403e0ba902ee5e49aa6efa8262655d4ac60efc58d6b5")
+}
+
+// UnpackEntryDoesNotFitLaneError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error EntryDoesNotFitLane(uint8 lane, uint64 number)
+func (vault *Vault) UnpackEntryDoesNotFitLaneError(raw []byte) (*VaultEntryDoesNotFitLane, error) {
+	out := new(VaultEntryDoesNotFitLane)
+	if err := vault.abi.UnpackIntoInterface(out, "EntryDoesNotFitLane", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// VaultFailedCall represents a FailedCall error raised by the Vault contract.
+type VaultFailedCall struct {
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error FailedCall()
+func VaultFailedCallErrorID() common.Hash {
+	return common.HexToHash("0xd6bda27508c0fb6d8a39b4b122878dab26f731a7d4e4abe711dd3731899052a4")
+}
+
+// UnpackFailedCallError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error FailedCall()
+func (vault *Vault) UnpackFailedCallError(raw []byte) (*VaultFailedCall, error) {
+	out := new(VaultFailedCall)
+	if err := vault.abi.UnpackIntoInterface(out, "FailedCall", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// VaultHashMismatch represents a HashMismatch error raised by the Vault contract.
+type VaultHashMismatch struct {
+	Lane uint8
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error HashMismatch(uint8 lane)
+func VaultHashMismatchErrorID() common.Hash {
+	return common.HexToHash("0xea3e1b1b94cd8cafee2d4df3d0f7c97cf9c166d0c098bd4989c2c23920163d6b")
+}
+
+// UnpackHashMismatchError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error HashMismatch(uint8 lane)
+func (vault *Vault) UnpackHashMismatchError(raw []byte) (*VaultHashMismatch, error) {
+	out := new(VaultHashMismatch)
+	if err := vault.abi.UnpackIntoInterface(out, "HashMismatch", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// VaultInsufficientBalance represents a InsufficientBalance error raised by the Vault contract.
+type VaultInsufficientBalance struct {
+	Balance *big.Int
+	Needed  *big.Int
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error InsufficientBalance(uint256 balance, uint256 needed)
+func VaultInsufficientBalanceErrorID() common.Hash {
+	return common.HexToHash("0xcf4791818fba6e019216eb4864093b4947f674afada5d305e57d598b641dad1d")
+}
+
+// UnpackInsufficientBalanceError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error InsufficientBalance(uint256 balance, uint256 needed)
+func (vault *Vault) UnpackInsufficientBalanceError(raw []byte) (*VaultInsufficientBalance, error) {
+	out := new(VaultInsufficientBalance)
+	if err := vault.abi.UnpackIntoInterface(out, "InsufficientBalance", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// VaultInvalidShortString represents a InvalidShortString error raised by the Vault contract.
+type VaultInvalidShortString struct {
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error InvalidShortString()
+func VaultInvalidShortStringErrorID() common.Hash {
+	return common.HexToHash("0xb3512b0c6163e5f0bafab72bb631b9d58cd7a731b082f910338aa21c83d5c274")
+}
+
+// UnpackInvalidShortStringError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error InvalidShortString()
+func (vault *Vault) UnpackInvalidShortStringError(raw []byte) (*VaultInvalidShortString, error) {
+	out := new(VaultInvalidShortString)
+	if err := vault.abi.UnpackIntoInterface(out, "InvalidShortString", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// VaultLaneLeftShort represents a LaneLeftShort error raised by the Vault contract.
+type VaultLaneLeftShort struct {
+	Lane       uint8
+	Cursor     uint64
+	Checkpoint uint64
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error LaneLeftShort(uint8 lane, uint64 cursor, uint64 checkpoint)
+func VaultLaneLeftShortErrorID() common.Hash {
+	return common.HexToHash("0x9c5597937e8fd68d49942fe7e4a010160355da30371c0505f25f5b2c7d29745f")
+}
+
+// UnpackLaneLeftShortError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error LaneLeftShort(uint8 lane, uint64 cursor, uint64 checkpoint)
+func (vault *Vault) UnpackLaneLeftShortError(raw []byte) (*VaultLaneLeftShort, error) {
+	out := new(VaultLaneLeftShort)
+	if err := vault.abi.UnpackIntoInterface(out, "LaneLeftShort", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// VaultLifetimeTooShort represents a LifetimeTooShort error raised by the Vault contract.
+type VaultLifetimeTooShort struct {
+	Lifetime uint32
+	Minimum  uint32
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error LifetimeTooShort(uint32 lifetime, uint32 minimum)
+func VaultLifetimeTooShortErrorID() common.Hash {
+	return common.HexToHash("0x85884ce318447586d0da0c5380f758f190af69d3b2f02280c36a3f76990a9578")
+}
+
+// UnpackLifetimeTooShortError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error LifetimeTooShort(uint32 lifetime, uint32 minimum)
+func (vault *Vault) UnpackLifetimeTooShortError(raw []byte) (*VaultLifetimeTooShort, error) {
+	out := new(VaultLifetimeTooShort)
+	if err := vault.abi.UnpackIntoInterface(out, "LifetimeTooShort", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// VaultMalformedEntries represents a MalformedEntries error raised by the Vault contract.
+type VaultMalformedEntries struct {
+	Lane   uint8
+	Length *big.Int
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error MalformedEntries(uint8 lane, uint256 length)
+func VaultMalformedEntriesErrorID() common.Hash {
+	return common.HexToHash("0x06cdc697308c2ca0ae40905cd7c0cf1d788b498ccb50291e1ed8f1486141dc95")
+}
+
+// UnpackMalformedEntriesError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error MalformedEntries(uint8 lane, uint256 length)
+func (vault *Vault) UnpackMalformedEntriesError(raw []byte) (*VaultMalformedEntries, error) {
+	out := new(VaultMalformedEntries)
+	if err := vault.abi.UnpackIntoInterface(out, "MalformedEntries", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// VaultMalformedSignatures represents a MalformedSignatures error raised by the Vault contract.
+type VaultMalformedSignatures struct {
+	Length *big.Int
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error MalformedSignatures(uint256 length)
+func VaultMalformedSignaturesErrorID() common.Hash {
+	return common.HexToHash("0x2208c6294dd86c318abc5df0632aed3e704d538d181fa8e0c4f290acb2ea872d")
+}
+
+// UnpackMalformedSignaturesError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error MalformedSignatures(uint256 length)
+func (vault *Vault) UnpackMalformedSignaturesError(raw []byte) (*VaultMalformedSignatures, error) {
+	out := new(VaultMalformedSignatures)
+	if err := vault.abi.UnpackIntoInterface(out, "MalformedSignatures", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// VaultMissingEntries represents a MissingEntries error raised by the Vault contract.
+type VaultMissingEntries struct {
+	Lane   uint8
+	Cursor uint64
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error MissingEntries(uint8 lane, uint64 cursor)
+func VaultMissingEntriesErrorID() common.Hash {
+	return common.HexToHash("0x60507aea813e8ee190527da394d2b1c06400089e60be1fd886b4ae7bf65a870d")
+}
+
+// UnpackMissingEntriesError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error MissingEntries(uint8 lane, uint64 cursor)
+func (vault *Vault) UnpackMissingEntriesError(raw []byte) (*VaultMissingEntries, error) {
+	out := new(VaultMissingEntries)
+	if err := vault.abi.UnpackIntoInterface(out, "MissingEntries", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// VaultNoAttestation represents a NoAttestation error raised by the Vault contract.
+type VaultNoAttestation struct {
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error NoAttestation()
+func VaultNoAttestationErrorID() common.Hash {
+	return common.HexToHash("0x4c3218eabfdb1c461133c102fe4dd7a1075c8f3e7a650e812540b50d001fe9af")
+}
+
+// UnpackNoAttestationError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error NoAttestation()
+func (vault *Vault) UnpackNoAttestationError(raw []byte) (*VaultNoAttestation, error) {
+	out := new(VaultNoAttestation)
+	if err := vault.abi.UnpackIntoInterface(out, "NoAttestation", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// VaultNoTransfers represents a NoTransfers error raised by the Vault contract.
+type VaultNoTransfers struct {
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error NoTransfers()
+func VaultNoTransfersErrorID() common.Hash {
+	return common.HexToHash("0xade576c50ff003dda99aafc7a42505cfef37c25c8bdac7538037b99eaeb141ac")
+}
+
+// UnpackNoTransfersError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error NoTransfers()
+func (vault *Vault) UnpackNoTransfersError(raw []byte) (*VaultNoTransfers, error) {
+	out := new(VaultNoTransfers)
+	if err := vault.abi.UnpackIntoInterface(out, "NoTransfers", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// VaultNotASigner represents a NotASigner error raised by the Vault contract.
+type VaultNotASigner struct {
+	Recovered common.Address
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error NotASigner(address recovered)
+func VaultNotASignerErrorID() common.Hash {
+	return common.HexToHash("0xa0296092d31483952e1e1b5b5d99b5b142144d707496ac7219fdeb36b1c058f5")
+}
+
+// UnpackNotASignerError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error NotASigner(address recovered)
+func (vault *Vault) UnpackNotASignerError(raw []byte) (*VaultNotASigner, error) {
+	out := new(VaultNotASigner)
+	if err := vault.abi.UnpackIntoInterface(out, "NotASigner", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// VaultNotAdmin represents a NotAdmin error raised by the Vault contract.
+type VaultNotAdmin struct {
+	Caller common.Address
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error NotAdmin(address caller)
+func VaultNotAdminErrorID() common.Hash {
+	return common.HexToHash("0x17a8424239494df835a470bd5e48f10a94b5febfef662a1917fe31decebbedeb")
+}
+
+// UnpackNotAdminError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error NotAdmin(address caller)
+func (vault *Vault) UnpackNotAdminError(raw []byte) (*VaultNotAdmin, error) {
+	out := new(VaultNotAdmin)
+	if err := vault.abi.UnpackIntoInterface(out, "NotAdmin", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// VaultNotLower represents a NotLower error raised by the Vault contract.
+type VaultNotLower struct {
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error NotLower()
+func VaultNotLowerErrorID() common.Hash {
+	return common.HexToHash("0xefadffe65ab7668d0de6e17a0398f327cafd95559ebfb9f56e1f27cc60cd0271")
+}
+
+// UnpackNotLowerError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error NotLower()
+func (vault *Vault) UnpackNotLowerError(raw []byte) (*VaultNotLower, error) {
+	out := new(VaultNotLower)
+	if err := vault.abi.UnpackIntoInterface(out, "NotLower", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// VaultNotMonitor represents a NotMonitor error raised by the Vault contract.
+type VaultNotMonitor struct {
+	Caller common.Address
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error NotMonitor(address caller)
+func VaultNotMonitorErrorID() common.Hash {
+	return common.HexToHash("0x022cdd0e1eba3207256401dddc058da6ba729e5b14740857762c3304df564a80")
+}
+
+// UnpackNotMonitorError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error NotMonitor(address caller)
+func (vault *Vault) UnpackNotMonitorError(raw []byte) (*VaultNotMonitor, error) {
+	out := new(VaultNotMonitor)
+	if err := vault.abi.UnpackIntoInterface(out, "NotMonitor", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// VaultNotReady represents a NotReady error raised by the Vault contract.
+type VaultNotReady struct {
+	ReadyAt *big.Int
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error NotReady(uint256 readyAt)
+func VaultNotReadyErrorID() common.Hash {
+	return common.HexToHash("0x5a99752647584ead558edddd1f1addfad4f0de89e1c388850fa33af4e893b9cc")
+}
+
+// UnpackNotReadyError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error NotReady(uint256 readyAt)
+func (vault *Vault) UnpackNotReadyError(raw []byte) (*VaultNotReady, error) {
+	out := new(VaultNotReady)
+	if err := vault.abi.UnpackIntoInterface(out, "NotReady", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// VaultNotScheduled represents a NotScheduled error raised by the Vault contract.
+type VaultNotScheduled struct {
+	Id [32]byte
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error NotScheduled(bytes32 id)
+func VaultNotScheduledErrorID() common.Hash {
+	return common.HexToHash("0xa24e530a45ad482ead18863ba352c1e5f64205628c79ff9671a42e9031ef0b5d")
+}
+
+// UnpackNotScheduledError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error NotScheduled(bytes32 id)
+func (vault *Vault) UnpackNotScheduledError(raw []byte) (*VaultNotScheduled, error) {
+	out := new(VaultNotScheduled)
+	if err := vault.abi.UnpackIntoInterface(out, "NotScheduled", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// VaultNothingDelivered represents a NothingDelivered error raised by the Vault contract.
+type VaultNothingDelivered struct {
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error NothingDelivered()
+func VaultNothingDeliveredErrorID() common.Hash {
+	return common.HexToHash("0xf2ce93c5a637974441c9babef6cd12bef89b0af34eec0804aa9ea6708dada653")
+}
+
+// UnpackNothingDeliveredError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error NothingDelivered()
+func (vault *Vault) UnpackNothingDeliveredError(raw []byte) (*VaultNothingDelivered, error) {
+	out := new(VaultNothingDelivered)
+	if err := vault.abi.UnpackIntoInterface(out, "NothingDelivered", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// VaultNothingOwed represents a NothingOwed error raised by the Vault contract.
+type VaultNothingOwed struct {
+	Creditor common.Address
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error NothingOwed(address creditor)
+func VaultNothingOwedErrorID() common.Hash {
+	return common.HexToHash("0x751b0fdaa408a0c7537afaf0af96a92598192bff093a0ad0f684a7c83bc223c9")
+}
+
+// UnpackNothingOwedError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error NothingOwed(address creditor)
+func (vault *Vault) UnpackNothingOwedError(raw []byte) (*VaultNothingOwed, error) {
+	out := new(VaultNothingOwed)
+	if err := vault.abi.UnpackIntoInterface(out, "NothingOwed", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// VaultReentrancyGuardReentrantCall represents a ReentrancyGuardReentrantCall error raised by the Vault contract.
+type VaultReentrancyGuardReentrantCall struct {
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error ReentrancyGuardReentrantCall()
+func VaultReentrancyGuardReentrantCallErrorID() common.Hash {
+	return common.HexToHash("0x3ee5aeb571de7fc460830b4d0017439a1ca56fb0bc39062227ade4fe4a24c1ca")
+}
+
+// UnpackReentrancyGuardReentrantCallError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error ReentrancyGuardReentrantCall()
+func (vault *Vault) UnpackReentrancyGuardReentrantCallError(raw []byte) (*VaultReentrancyGuardReentrantCall, error) {
+	out := new(VaultReentrancyGuardReentrantCall)
+	if err := vault.abi.UnpackIntoInterface(out, "ReentrancyGuardReentrantCall", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// VaultRunPastCheckpoint represents a RunPastCheckpoint error raised by the Vault contract.
+type VaultRunPastCheckpoint struct {
+	Lane uint8
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error RunPastCheckpoint(uint8 lane)
+func VaultRunPastCheckpointErrorID() common.Hash {
+	return common.HexToHash("0x614bba47679d8f1be2d1f1b71ffa689fa381871a5f53fb7e41c1bc605e3950b1")
+}
+
+// UnpackRunPastCheckpointError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error RunPastCheckpoint(uint8 lane)
+func (vault *Vault) UnpackRunPastCheckpointError(raw []byte) (*VaultRunPastCheckpoint, error) {
+	out := new(VaultRunPastCheckpoint)
+	if err := vault.abi.UnpackIntoInterface(out, "RunPastCheckpoint", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// VaultSafeCastOverflowedUintDowncast represents a SafeCastOverflowedUintDowncast error raised by the Vault contract.
+type VaultSafeCastOverflowedUintDowncast struct {
+	Bits  uint8
+	Value *big.Int
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error SafeCastOverflowedUintDowncast(uint8 bits, uint256 value)
+func VaultSafeCastOverflowedUintDowncastErrorID() common.Hash {
+	return common.HexToHash("0x6dfcc6503a32754ce7a89698e18201fc5294fd4aad43edefee786f88423b1a12")
+}
+
+// UnpackSafeCastOverflowedUintDowncastError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error SafeCastOverflowedUintDowncast(uint8 bits, uint256 value)
+func (vault *Vault) UnpackSafeCastOverflowedUintDowncastError(raw []byte) (*VaultSafeCastOverflowedUintDowncast, error) {
+	out := new(VaultSafeCastOverflowedUintDowncast)
+	if err := vault.abi.UnpackIntoInterface(out, "SafeCastOverflowedUintDowncast", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// VaultSafeERC20FailedOperation represents a SafeERC20FailedOperation error raised by the Vault contract.
+type VaultSafeERC20FailedOperation struct {
+	Token common.Address
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error SafeERC20FailedOperation(address token)
+func VaultSafeERC20FailedOperationErrorID() common.Hash {
+	return common.HexToHash("0x5274afe73c98b4749fc91ffae6b7b574e7842cb2144a159e9377a5f20b32edf9")
+}
+
+// UnpackSafeERC20FailedOperationError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error SafeERC20FailedOperation(address token)
+func (vault *Vault) UnpackSafeERC20FailedOperationError(raw []byte) (*VaultSafeERC20FailedOperation, error) {
+	out := new(VaultSafeERC20FailedOperation)
+	if err := vault.abi.UnpackIntoInterface(out, "SafeERC20FailedOperation", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// VaultScheduleLapsed represents a ScheduleLapsed error raised by the Vault contract.
+type VaultScheduleLapsed struct {
+	LapsedAt *big.Int
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error ScheduleLapsed(uint256 lapsedAt)
+func VaultScheduleLapsedErrorID() common.Hash {
+	return common.HexToHash("0x370c8062bd2699fe9d10d032919c7a5ac1fa4fc3af82c0700d98e905b2ec3094")
+}
+
+// UnpackScheduleLapsedError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error ScheduleLapsed(uint256 lapsedAt)
+func (vault *Vault) UnpackScheduleLapsedError(raw []byte) (*VaultScheduleLapsed, error) {
+	out := new(VaultScheduleLapsed)
+	if err := vault.abi.UnpackIntoInterface(out, "ScheduleLapsed", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// VaultSignersNotAscending represents a SignersNotAscending error raised by the Vault contract.
+type VaultSignersNotAscending struct {
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error SignersNotAscending()
+func VaultSignersNotAscendingErrorID() common.Hash {
+	return common.HexToHash("0xaf390151c73b5ec7a799f9d6a3bc3ef13638ed328f158bb2acb6fae7d7a3e65f")
+}
+
+// UnpackSignersNotAscendingError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error SignersNotAscending()
+func (vault *Vault) UnpackSignersNotAscendingError(raw []byte) (*VaultSignersNotAscending, error) {
+	out := new(VaultSignersNotAscending)
+	if err := vault.abi.UnpackIntoInterface(out, "SignersNotAscending", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// VaultStalePlan represents a StalePlan error raised by the Vault contract.
+type VaultStalePlan struct {
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error StalePlan()
+func VaultStalePlanErrorID() common.Hash {
+	return common.HexToHash("0x0f5bec00c5cc4b21a22e9fdf3b4ee347668612cc4648c89fc2df7c4d50df51ad")
+}
+
+// UnpackStalePlanError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error StalePlan()
+func (vault *Vault) UnpackStalePlanError(raw []byte) (*VaultStalePlan, error) {
+	out := new(VaultStalePlan)
+	if err := vault.abi.UnpackIntoInterface(out, "StalePlan", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// VaultStringTooLong represents a StringTooLong error raised by the Vault contract.
+type VaultStringTooLong struct {
+	Str string
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error StringTooLong(string str)
+func VaultStringTooLongErrorID() common.Hash {
+	return common.HexToHash("0x305a27a93f8e33b7392df0a0f91d6fc63847395853c45991eec52dbf24d72381")
+}
+
+// UnpackStringTooLongError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error StringTooLong(string str)
+func (vault *Vault) UnpackStringTooLongError(raw []byte) (*VaultStringTooLong, error) {
+	out := new(VaultStringTooLong)
+	if err := vault.abi.UnpackIntoInterface(out, "StringTooLong", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// VaultTooFewSignatures represents a TooFewSignatures error raised by the Vault contract.
+type VaultTooFewSignatures struct {
+	Given     *big.Int
+	Threshold *big.Int
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error TooFewSignatures(uint256 given, uint256 threshold)
+func VaultTooFewSignaturesErrorID() common.Hash {
+	return common.HexToHash("0x59b8466f13c4d54554d5f64f08f5b02563132f906fa1ae1e30fbc1e6780e4f08")
+}
+
+// UnpackTooFewSignaturesError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error TooFewSignatures(uint256 given, uint256 threshold)
+func (vault *Vault) UnpackTooFewSignaturesError(raw []byte) (*VaultTooFewSignatures, error) {
+	out := new(VaultTooFewSignatures)
+	if err := vault.abi.UnpackIntoInterface(out, "TooFewSignatures", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// VaultTooLittleBacking represents a TooLittleBacking error raised by the Vault contract.
+type VaultTooLittleBacking struct {
+	Balance *big.Int
+	Needed  *big.Int
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error TooLittleBacking(uint256 balance, uint256 needed)
+func VaultTooLittleBackingErrorID() common.Hash {
+	return common.HexToHash("0xf86ca7637f9bf1654fe6f940888d96bd50d6259f0cae437c9d55737b1b565bfe")
+}
+
+// UnpackTooLittleBackingError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error TooLittleBacking(uint256 balance, uint256 needed)
+func (vault *Vault) UnpackTooLittleBackingError(raw []byte) (*VaultTooLittleBacking, error) {
+	out := new(VaultTooLittleBacking)
+	if err := vault.abi.UnpackIntoInterface(out, "TooLittleBacking", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// VaultTooLittleGas represents a TooLittleGas error raised by the Vault contract.
+type VaultTooLittleGas struct {
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error TooLittleGas()
+func VaultTooLittleGasErrorID() common.Hash {
+	return common.HexToHash("0x5dd42bb600374752ec882c5cc10522a55f1659aecd3d4b7f69bda1d572e0426a")
+}
+
+// UnpackTooLittleGasError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error TooLittleGas()
+func (vault *Vault) UnpackTooLittleGasError(raw []byte) (*VaultTooLittleGas, error) {
+	out := new(VaultTooLittleGas)
+	if err := vault.abi.UnpackIntoInterface(out, "TooLittleGas", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// VaultVaultCannotPay represents a VaultCannotPay error raised by the Vault contract.
+type VaultVaultCannotPay struct {
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error VaultCannotPay()
+func VaultVaultCannotPayErrorID() common.Hash {
+	return common.HexToHash("0xe36dafc40c08e3237bb860354e092508acaf6dfd1b6b95d5b6fc717780203b84")
+}
+
+// UnpackVaultCannotPayError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error VaultCannotPay()
+func (vault *Vault) UnpackVaultCannotPayError(raw []byte) (*VaultVaultCannotPay, error) {
+	out := new(VaultVaultCannotPay)
+	if err := vault.abi.UnpackIntoInterface(out, "VaultCannotPay", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// VaultWrongAmountReceived represents a WrongAmountReceived error raised by the Vault contract.
+type VaultWrongAmountReceived struct {
+	Received *big.Int
+	Asked    *big.Int
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error WrongAmountReceived(uint256 received, uint256 asked)
+func VaultWrongAmountReceivedErrorID() common.Hash {
+	return common.HexToHash("0x1ff641ae1e10906ee8d94b5401e1d335c0cd001d74f6a2f60dad0c489583b2b2")
+}
+
+// UnpackWrongAmountReceivedError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error WrongAmountReceived(uint256 received, uint256 asked)
+func (vault *Vault) UnpackWrongAmountReceivedError(raw []byte) (*VaultWrongAmountReceived, error) {
+	out := new(VaultWrongAmountReceived)
+	if err := vault.abi.UnpackIntoInterface(out, "WrongAmountReceived", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// VaultWrongFee represents a WrongFee error raised by the Vault contract.
+type VaultWrongFee struct {
+	Paid *big.Int
+	Due  *big.Int
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error WrongFee(uint256 paid, uint256 due)
+func VaultWrongFeeErrorID() common.Hash {
+	return common.HexToHash("0x23b18f5f5e83b64f64fb1b28a90cb03c4f9ce8ceb2693b31fe14ebed9321256f")
+}
+
+// UnpackWrongFeeError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error WrongFee(uint256 paid, uint256 due)
+func (vault *Vault) UnpackWrongFeeError(raw []byte) (*VaultWrongFee, error) {
+	out := new(VaultWrongFee)
+	if err := vault.abi.UnpackIntoInterface(out, "WrongFee", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// VaultZeroAddress represents a ZeroAddress error raised by the Vault contract.
+type VaultZeroAddress struct {
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error ZeroAddress()
+func VaultZeroAddressErrorID() common.Hash {
+	return common.HexToHash("0xd92e233df2717d4a40030e20904abd27b68fcbeede117eaaccbbdac9618c8c73")
+}
+
+// UnpackZeroAddressError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error ZeroAddress()
+func (vault *Vault) UnpackZeroAddressError(raw []byte) (*VaultZeroAddress, error) {
+	out := new(VaultZeroAddress)
+	if err := vault.abi.UnpackIntoInterface(out, "ZeroAddress", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// VaultZeroCheckpointSize represents a ZeroCheckpointSize error raised by the Vault contract.
+type VaultZeroCheckpointSize struct {
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error ZeroCheckpointSize()
+func VaultZeroCheckpointSizeErrorID() common.Hash {
+	return common.HexToHash("0x207268f6adeb9d2e01da696ba5eb48ea1075ef4bdee77834a057230dd712bd54")
+}
+
+// UnpackZeroCheckpointSizeError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error ZeroCheckpointSize()
+func (vault *Vault) UnpackZeroCheckpointSizeError(raw []byte) (*VaultZeroCheckpointSize, error) {
+	out := new(VaultZeroCheckpointSize)
+	if err := vault.abi.UnpackIntoInterface(out, "ZeroCheckpointSize", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// VaultZeroTimelock represents a ZeroTimelock error raised by the Vault contract.
+type VaultZeroTimelock struct {
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error ZeroTimelock()
+func VaultZeroTimelockErrorID() common.Hash {
+	return common.HexToHash("0xa181d65281ce59e5d5aa9cb4661b2ab7ed36c216d6193024c090b7ca009837aa")
+}
+
+// UnpackZeroTimelockError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error ZeroTimelock()
+func (vault *Vault) UnpackZeroTimelockError(raw []byte) (*VaultZeroTimelock, error) {
+	out := new(VaultZeroTimelock)
+	if err := vault.abi.UnpackIntoInterface(out, "ZeroTimelock", raw); err != nil {
 		return nil, err
 	}
 	return out, nil

@@ -1,5 +1,5 @@
 // SPDX-License-Identifier: MIT
-pragma solidity ^0.8.28;
+pragma solidity ^0.8.30;
 
 import {SignatureChecker} from "@openzeppelin/contracts/utils/cryptography/SignatureChecker.sol";
 import {SafeCast} from "@openzeppelin/contracts/utils/math/SafeCast.sol";
@@ -9,8 +9,9 @@ import {IMinter} from "./interfaces/IMinter.sol";
 import {BURN, Config, DEPOSIT, Entry, REFUND} from "./interfaces/Types.sol";
 
 contract Minter is IMinter, Endpoint {
-    bytes32 private constant BURN_TYPE =
-        keccak256("Burn(address owner,uint256 chainId,address recipient,uint256 amount,bytes32 ref,uint256 validBefore)");
+    bytes32 private constant BURN_TYPE = keccak256(
+        "Burn(address owner,uint256 chainId,address recipient,uint256 amount,bytes32 ref,uint256 validBefore)"
+    );
 
     uint256 private _lastDeliveryBlock;
     mapping(address recipient => bool) public refused;

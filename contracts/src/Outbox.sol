@@ -1,5 +1,5 @@
 // SPDX-License-Identifier: MIT
-pragma solidity ^0.8.28;
+pragma solidity ^0.8.30;
 
 import {Address} from "@openzeppelin/contracts/utils/Address.sol";
 import {Governed} from "./Governed.sol";
@@ -77,10 +77,10 @@ abstract contract Outbox is IOutbox, Governed {
     function _append(Entry memory entry, bytes32 ref) internal {
         uint8 lane = Entries.laneOf(entry.amount);
         Tally storage tally = _lanes[lane];
-        (uint64 number, bytes32 hash) = (tally.count + 1, Entries.extend(tally.hash, entry));
-        (tally.count, tally.value, tally.hash) = (number, tally.value + entry.amount, hash);
+        (uint64 number, bytes32 previous) = (tally.count + 1, tally.hash);
+        (tally.count, tally.value, tally.hash) = (number, tally.value + entry.amount, Entries.extend(previous, entry));
 
-        emit Queued(lane, entry.sender, number, entry.kind, entry.recipient, entry.amount, entry.detail, hash, ref);
+        emit Queued(lane, entry.sender, number, entry.kind, entry.recipient, entry.amount, entry.detail, previous, ref);
     }
 
     /// @dev Addresses that nobody could spend from. Those of both ledgers, since pasting the wrong one is easy.

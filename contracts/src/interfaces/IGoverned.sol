@@ -1,5 +1,5 @@
 // SPDX-License-Identifier: MIT
-pragma solidity ^0.8.28;
+pragma solidity ^0.8.30;
 
 /// @notice Who may stop the bridge, and how its rules change.
 /// Whatever makes it safer is immediate. Whatever could move money takes public notice.

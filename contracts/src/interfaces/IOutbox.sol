@@ -1,5 +1,5 @@
 // SPDX-License-Identifier: MIT
-pragma solidity ^0.8.28;
+pragma solidity ^0.8.30;
 
 import {Tally} from "./Types.sol";
 
@@ -7,7 +7,8 @@ import {Tally} from "./Types.sol";
 /// Amounts have 6 decimals. Lane 0 takes up to 1,000 units, lane 1 up to 25,000 and lane 2 up to 250,000.
 /// A reorg may renumber an entry, so until it is final, know it by its transaction.
 interface IOutbox {
-    /// @param hash The lane's running hash, this entry included.
+    /// @param previous The lane's running hash before this entry. The hash after it can be computed from the
+    /// log, so a reader can start at any log without asking for old state.
     /// @param ref The sender's own label. It is not part of the entry, and is not delivered.
     event Queued(
         uint8 indexed lane,
@@ -17,7 +18,7 @@ interface IOutbox {
         address recipient,
         uint48 amount,
         uint40 detail,
-        bytes32 hash,
+        bytes32 previous,
         bytes32 ref
     );
     event TermsSet(uint48 minimum, uint128 fee);

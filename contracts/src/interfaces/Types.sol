@@ -1,5 +1,5 @@
 // SPDX-License-Identifier: MIT
-pragma solidity ^0.8.28;
+pragma solidity ^0.8.30;
 
 /// @dev Each amount tier has its own sequence, so that a remittance never waits out a whale's depth.
 uint8 constant LANES = 3;

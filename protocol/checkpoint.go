@@ -1,0 +1,97 @@
+package protocol
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math/big"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/ethereum/go-ethereum/crypto"
+)
+
+// Checkpoint is a position in every lane. It is the only thing that a signer signs.
+type Checkpoint [Lanes]Position
+
+// Total counts the entries of all lanes. It rises along a source's checkpoints, so it also orders them.
+func (c Checkpoint) Total() (total uint64) {
+	for _, position := range c {
+		total += position.Count
+	}
+	return total
+}
+
+// Within reports whether no lane of c is longer than that of other. It does not compare hashes.
+func (c Checkpoint) Within(other Checkpoint) bool {
+	for lane := range c {
+		if c[lane].Count > other[lane].Count {
+			return false
+		}
+	}
+	return true
+}
+
+func (c Checkpoint) String() string {
+	return fmt.Sprintf("%d:%x/%d:%x/%d:%x", c[0].Count, c[0].Hash[:4], c[1].Count, c[1].Hash[:4], c[2].Count, c[2].Hash[:4])
+}
+
+var (
+	domainType     = keccak("EIP712Domain(string name,string version,uint256 chainId,address verifyingContract)")
+	domainName     = keccak("Trestle")
+	domainVersion  = keccak("1")
+	positionType   = keccak("Position(uint64 count,bytes32 hash)")
+	checkpointType = keccak("Checkpoint(uint64 epoch,Position[] lanes)Position(uint64 count,bytes32 hash)")
+)
+
+// Digest is the EIP-712 hash of a checkpoint, bound to the route's destination and its repair epoch.
+func (r Route) Digest(epoch uint64, checkpoint Checkpoint) common.Hash {
+	lanes := make([][]byte, Lanes)
+	for lane, position := range checkpoint {
+		lanes[lane] = crypto.Keccak256(positionType, word(position.Count), position.Hash[:])
+	}
+	domain := crypto.Keccak256(
+		domainType, domainName, domainVersion, word(r.Destination.ChainID), addressWord(r.Destination.Bridge))
+	message := crypto.Keccak256(checkpointType, word(epoch), crypto.Keccak256(lanes...))
+	return crypto.Keccak256Hash([]byte{0x19, 0x01}, domain, message)
+}
+
+// Signature is r, s and v as the contracts take them: s in the lower half, and v 27 or 28.
+type Signature [crypto.SignatureLength]byte
+
+const contractV = 27
+
+// NewSignature converts from go-ethereum's form, whose v is 0 or 1.
+func NewSignature(raw [crypto.SignatureLength]byte) Signature {
+	raw[crypto.RecoveryIDOffset] += contractV
+	return raw
+}
+
+// Recover returns who signed digest. It refuses every encoding that the contracts would refuse,
+// or one liar's signature could spoil a whole batch.
+func (s Signature) Recover(digest common.Hash) (common.Address, error) {
+	s[crypto.RecoveryIDOffset] -= contractV
+	r, sValue := new(big.Int).SetBytes(s[:32]), new(big.Int).SetBytes(s[32:64])
+	if !crypto.ValidateSignatureValues(s[crypto.RecoveryIDOffset], r, sValue, true) {
+		return common.Address{}, errors.New("the signature is not in canonical form")
+	}
+	key, err := crypto.SigToPub(digest[:], s[:])
+	if err != nil {
+		return common.Address{}, fmt.Errorf("recover the signer: %w", err)
+	}
+	return crypto.PubkeyToAddress(*key), nil
+}
+
+// MarshalText implements encoding.TextMarshaler.
+func (s Signature) MarshalText() ([]byte, error) { return hexutil.Bytes(s[:]).MarshalText() }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (s *Signature) UnmarshalText(text []byte) error {
+	return hexutil.UnmarshalFixedText("signature", text, s[:])
+}
+
+func keccak(text string) []byte { return crypto.Keccak256([]byte(text)) }
+
+func word(value uint64) []byte { return binary.BigEndian.AppendUint64(make([]byte, 24, 32), value) }
+
+func addressWord(address common.Address) []byte { return common.LeftPadBytes(address[:], 32) }
