@@ -1,0 +1,260 @@
+// SPDX-License-Identifier: MIT
+pragma solidity ^0.8.30;
+
+import {IInbox} from "../../src/interfaces/IInbox.sol";
+import {IMinter} from "../../src/interfaces/IMinter.sol";
+import {IOutbox} from "../../src/interfaces/IOutbox.sol";
+import {IVault} from "../../src/interfaces/IVault.sol";
+import {Config, Entry, Position} from "../../src/interfaces/Types.sol";
+import {Backed, Dollar, Endpoint, Minter, Vault} from "./Interfaces.sol";
+import {Vm, vm} from "./Vm.sol";
+import {Batch, Wire} from "./Wire.sol";
+
+/// @notice Both ends of the bridge in one EVM, with five signers. The ledgers share a clock, and differ by chain ID:
+/// call `on(end)` before calling an end directly with a signature.
+abstract contract Fixture {
+    uint256 internal constant ASHGROVE = 1001;
+    uint256 internal constant BRINDLE = 1002;
+    uint48 internal constant UNIT = 1e6;
+    uint48 internal constant MAX_AMOUNT = 250_000e6;
+    uint64 internal constant DAILY_CAP = 2_000_000_000e6;
+    uint64 internal constant BURST_CAP = 40_000_000e6;
+    uint32 internal constant TIMELOCK = 2 days;
+    /// @dev Sets of signers are bit masks over `signerKeys`.
+    uint256 internal constant QUORUM = 0x07;
+
+    uint256 internal constant ALICE_KEY = 0xa11ce;
+    address internal alice = vm.addr(ALICE_KEY);
+    address internal bob = address(0xb0b);
+    address internal mallory = address(0xbad);
+    address internal admin = address(0xad);
+    address internal monitor = address(0x3031);
+
+    /// @dev In ascending order of address.
+    uint256[] internal signerKeys;
+    /// @dev This contract is its issuer.
+    Dollar internal dollar;
+    Backed internal backed;
+    Vault internal vault;
+    Minter internal minter;
+    /// @dev The packed entries that `deposit`, `burn` and `deliver` saw each end queue.
+    mapping(Endpoint source => bytes[3]) internal queued;
+
+    function setUp() public virtual {
+        vm.warp(1_800_000_000);
+        signerKeys = sortedKeys(1, 5);
+        vm.chainId(ASHGROVE);
+        dollar = Dollar(deploy("DollarToken", abi.encode(this)));
+        deployBridge(address(dollar));
+    }
+
+    // Deployment
+
+    function deploy(string memory name, bytes memory args) public returns (address deployed) {
+        bytes memory code = bytes.concat(vm.getCode(string.concat("contracts/out/", name, ".sol/", name, ".json")), args);
+        assembly {
+            deployed := create(0, add(code, 32), mload(code))
+            if iszero(deployed) {
+                returndatacopy(0, 0, returndatasize())
+                revert(0, returndatasize())
+            }
+        }
+        vm.label(deployed, name);
+    }
+
+    function deployBridge(address lockedToken) internal {
+        address nextMinter = vm.computeCreateAddress(address(this), vm.getNonce(address(this)) + 1);
+        backed = Backed(vm.computeCreateAddress(nextMinter, 1));
+        vm.chainId(ASHGROVE);
+        vault = Vault(deploy("Vault", abi.encode(config(BRINDLE, nextMinter, address(backed)), lockedToken)));
+        vm.chainId(BRINDLE);
+        minter = Minter(deploy("Minter", abi.encode(config(ASHGROVE, address(vault), lockedToken))));
+    }
+
+    function config(uint256 remoteChainId, address remote, address remoteToken)
+        internal
+        view
+        virtual
+        returns (Config memory c)
+    {
+        (c.remoteChainId, c.remote, c.remoteToken) = (remoteChainId, remote, remoteToken);
+        c.depths = remoteChainId == BRINDLE ? [uint32(8), 16, 32] : [uint32(3), 6, 12];
+        c.checkpointSize = 100;
+        (c.signers, c.threshold) = (addressesOf(signerKeys), 3);
+        (c.dailyCap, c.burstCap) = (DAILY_CAP, BURST_CAP);
+        (c.admin, c.timelock) = (admin, TIMELOCK);
+        c.monitors = new address[](1);
+        c.monitors[0] = monitor;
+    }
+
+    function sortedKeys(uint256 first, uint256 size) internal pure returns (uint256[] memory keys) {
+        keys = new uint256[](size);
+        for (uint256 i; i < size; i++) {
+            keys[i] = first + i;
+            for (uint256 j = i; j > 0 && vm.addr(keys[j]) < vm.addr(keys[j - 1]); j--) {
+                (keys[j], keys[j - 1]) = (keys[j - 1], keys[j]);
+            }
+        }
+    }
+
+    function addressesOf(uint256[] memory keys) internal pure returns (address[] memory accounts) {
+        accounts = new address[](keys.length);
+        for (uint256 i; i < keys.length; i++) {
+            accounts[i] = vm.addr(keys[i]);
+        }
+    }
+
+    // Ledgers
+
+    function chainOf(Endpoint end) internal view returns (uint256) {
+        return end == vault ? ASHGROVE : BRINDLE;
+    }
+
+    function otherThan(Endpoint end) internal view returns (Endpoint) {
+        return end == vault ? Endpoint(minter) : Endpoint(vault);
+    }
+
+    function on(Endpoint end) internal {
+        vm.chainId(chainOf(end));
+    }
+
+    function pass(uint256 secs) internal {
+        vm.warp(vm.getBlockTimestamp() + secs);
+    }
+
+    // Users and the admin
+
+    /// @dev Gives `user` dollars, which the vault may take.
+    function fund(address user, uint256 amount) internal {
+        dollar.mint(user, amount);
+        vm.prank(user);
+        dollar.approve(address(vault), type(uint256).max);
+    }
+
+    /// @dev Funds `sender` and deposits, with the default lifetime.
+    function deposit(address sender, address recipient, uint256 amount) internal {
+        fund(sender, amount);
+        vm.recordLogs();
+        vm.prank(sender);
+        vault.deposit(IVault.Deposit(recipient, amount, 0, 0));
+        noteQueued();
+    }
+
+    function burn(address sender, address recipient, uint256 amount) internal {
+        vm.recordLogs();
+        vm.prank(sender);
+        minter.burn(IMinter.Burn(ASHGROVE, recipient, amount, 0));
+        noteQueued();
+    }
+
+    /// @dev Adds to `queued` what was logged since `vm.recordLogs()`. Forge also records the logs of calls that revert.
+    function noteQueued() internal {
+        Vm.Log[] memory logs = vm.getRecordedLogs();
+        for (uint256 i; i < logs.length; i++) {
+            if (logs[i].topics[0] != IOutbox.Queued.selector) continue;
+            Entry memory entry;
+            entry.sender = address(uint160(uint256(logs[i].topics[2])));
+            (, entry.kind, entry.recipient, entry.amount, entry.detail) =
+                abi.decode(logs[i].data, (uint64, uint8, address, uint48, uint40));
+            bytes[3] storage lanes = queued[Endpoint(logs[i].emitter)];
+            uint256 lane = uint256(logs[i].topics[1]);
+            lanes[lane] = bytes.concat(lanes[lane], Wire.pack(entry));
+        }
+    }
+
+    /// @dev Schedules `call` and waits out the timelock.
+    function giveNotice(Endpoint end, bytes memory call) internal {
+        vm.prank(admin);
+        end.schedule(call);
+        pass(TIMELOCK);
+    }
+
+    /// @dev Takes `call` through the timelock and makes it.
+    function govern(Endpoint end, bytes memory call) internal {
+        giveNotice(end, call);
+        callAs(admin, end, call);
+    }
+
+    /// @dev Makes one call, so `vm.expectRevert` may precede it. (Forge then reports success.)
+    function callAs(address caller, Endpoint end, bytes memory call) internal {
+        vm.prank(caller);
+        (bool ok, bytes memory reason) = address(end).call(call);
+        assembly {
+            if iszero(ok) { revert(add(reason, 32), mload(reason)) }
+        }
+    }
+
+    // Signers and coordinators
+
+    function positions(Endpoint to) internal view returns (Position[3] memory at) {
+        IInbox.Cursor[3] memory cursors = to.cursors();
+        for (uint256 lane; lane < 3; lane++) {
+            at[lane] = Position(cursors[lane].count, cursors[lane].hash);
+        }
+    }
+
+    function digestOf(Endpoint to, Position[3] memory checkpoint) internal view returns (bytes32) {
+        return Wire.digest("Trestle", chainOf(to), address(to), Wire.hashCheckpoint(to.epoch(), checkpoint));
+    }
+
+    function signAll(bytes32 digest, uint256 signers) internal view returns (bytes memory signatures) {
+        for (uint256 i; i < signerKeys.length; i++) {
+            if (signers & (1 << i) != 0) signatures = bytes.concat(signatures, Wire.sign(signerKeys[i], digest));
+        }
+    }
+
+    function attest(Endpoint to, Position[3] memory checkpoint, uint256 signers)
+        internal
+        view
+        returns (IInbox.Attestation memory)
+    {
+        return IInbox.Attestation(checkpoint, signAll(digestOf(to, checkpoint), signers));
+    }
+
+    /// @dev A batch of any entries, true or forged, that follow `to`'s cursors.
+    function batchOf(Endpoint to, bytes[3] memory entries, uint256 signers) internal view returns (Batch memory batch) {
+        Position[3] memory checkpoint = positions(to);
+        for (uint256 lane; lane < 3; lane++) {
+            checkpoint[lane] = Wire.fold(checkpoint[lane], entries[lane]);
+            batch.runs[lane].entries = entries[lane];
+        }
+        batch.attestations = new IInbox.Attestation[](1);
+        batch.attestations[0] = attest(to, checkpoint, signers);
+    }
+
+    /// @dev What honest signers and an honest coordinator make of the source's whole history, wherever the cursors are.
+    function honestBatch(Endpoint to) internal view returns (Batch memory batch) {
+        Endpoint from = otherThan(to);
+        Position[3] memory checkpoint;
+        for (uint8 lane; lane < 3; lane++) {
+            checkpoint[lane] = Wire.fold(start(from, lane), queued[from][lane]);
+            batch.runs[lane].entries = queued[from][lane];
+        }
+        batch.attestations = new IInbox.Attestation[](1);
+        batch.attestations[0] = attest(to, checkpoint, QUORUM);
+    }
+
+    /// @dev An empty lane of `from`'s outbox.
+    function start(Endpoint from, uint8 lane) internal view returns (Position memory) {
+        Endpoint to = otherThan(from);
+        return Position(0, keccak256(abi.encode(chainOf(from), from, chainOf(to), to, lane)));
+    }
+
+    /// @dev Submits in a new block. It makes one call, so `vm.expectRevert` may precede it.
+    function submit(Endpoint to, Batch memory batch) internal {
+        on(to);
+        vm.roll(vm.getBlockNumber() + 1);
+        to.deliver(batch.attestations, batch.runs);
+    }
+
+    /// @dev Submits a batch that must succeed, and notes the refunds that it queues.
+    function deliver(Endpoint to, Batch memory batch) internal {
+        vm.recordLogs();
+        submit(to, batch);
+        noteQueued();
+    }
+
+    function relay(Endpoint to) internal {
+        deliver(to, honestBatch(to));
+    }
+}
