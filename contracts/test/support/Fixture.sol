@@ -51,7 +51,8 @@ abstract contract Fixture {
     // Deployment
 
     function deploy(string memory name, bytes memory args) public returns (address deployed) {
-        bytes memory code = bytes.concat(vm.getCode(string.concat("contracts/out/", name, ".sol/", name, ".json")), args);
+        bytes memory code =
+            bytes.concat(vm.getCode(string.concat("contracts/out/", name, ".sol/", name, ".json")), args);
         assembly {
             deployed := create(0, add(code, 32), mload(code))
             if iszero(deployed) {
@@ -106,12 +107,16 @@ abstract contract Fixture {
 
     // Ledgers
 
+    function isVault(Endpoint end) internal view returns (bool) {
+        return address(end) == address(vault);
+    }
+
     function chainOf(Endpoint end) internal view returns (uint256) {
-        return end == vault ? ASHGROVE : BRINDLE;
+        return isVault(end) ? ASHGROVE : BRINDLE;
     }
 
     function otherThan(Endpoint end) internal view returns (Endpoint) {
-        return end == vault ? Endpoint(minter) : Endpoint(vault);
+        return isVault(end) ? Endpoint(minter) : Endpoint(vault);
     }
 
     function on(Endpoint end) internal {
@@ -186,10 +191,10 @@ abstract contract Fixture {
 
     // Signers and coordinators
 
-    function positions(Endpoint to) internal view returns (Position[3] memory at) {
+    function positions(Endpoint to) internal view returns (Position[3] memory checkpoint) {
         IInbox.Cursor[3] memory cursors = to.cursors();
         for (uint256 lane; lane < 3; lane++) {
-            at[lane] = Position(cursors[lane].count, cursors[lane].hash);
+            checkpoint[lane] = Position(cursors[lane].count, cursors[lane].hash);
         }
     }
 
