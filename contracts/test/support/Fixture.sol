@@ -5,7 +5,7 @@ import {IInbox} from "../../src/interfaces/IInbox.sol";
 import {IMinter} from "../../src/interfaces/IMinter.sol";
 import {IOutbox} from "../../src/interfaces/IOutbox.sol";
 import {IVault} from "../../src/interfaces/IVault.sol";
-import {Config, Entry, Position} from "../../src/interfaces/Types.sol";
+import {Config, Entry, Position, Tally} from "../../src/interfaces/Types.sol";
 import {Backed, Dollar, Endpoint, Minter, Vault} from "./Interfaces.sol";
 import {Vm, vm} from "./Vm.sol";
 import {Batch, Wire} from "./Wire.sol";
@@ -25,10 +25,10 @@ abstract contract Fixture {
 
     uint256 internal constant ALICE_KEY = 0xa11ce;
     address internal alice = vm.addr(ALICE_KEY);
-    address internal bob = address(0xb0b);
-    address internal mallory = address(0xbad);
-    address internal admin = address(0xad);
-    address internal monitor = address(0x3031);
+    address internal constant bob = address(0xb0b);
+    address internal constant mallory = address(0xbad);
+    address internal constant admin = address(0xad);
+    address internal constant monitor = address(0x3031);
 
     /// @dev In ascending order of address.
     uint256[] internal signerKeys;
@@ -187,6 +187,22 @@ abstract contract Fixture {
         assembly {
             if iszero(ok) { revert(add(reason, 32), mload(reason)) }
         }
+    }
+
+    /// @dev A repair that leaves the cursors as they are.
+    function emptyPlan(Endpoint end) internal view returns (IInbox.Repair memory plan) {
+        plan.epoch = end.epoch();
+        IInbox.Cursor[3] memory cursors = end.cursors();
+        for (uint256 lane; lane < 3; lane++) {
+            plan.found[lane] = cursors[lane].hash;
+            plan.cursors[lane] = Tally(cursors[lane].count, cursors[lane].value, cursors[lane].hash);
+        }
+    }
+
+    /// @dev The calldata of a repair that voids no debt and asks for no backing.
+    function repairCall(Endpoint end, IInbox.Repair memory plan) internal view returns (bytes memory) {
+        if (isVault(end)) return abi.encodeCall(IVault.repair, (plan, new IVault.Debt[](0), 0));
+        return abi.encodeCall(IMinter.repair, plan);
     }
 
     // Signers and coordinators

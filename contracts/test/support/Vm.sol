@@ -63,3 +63,21 @@ Vm constant vm = Vm(0x7109709ECfa91a80626fF3989D68f67F5b1DD12D);
 function bound(uint256 value, uint256 least, uint256 most) pure returns (uint256) {
     return least + value % (most - least + 1);
 }
+
+// Revert data, for `vm.expectRevert`.
+
+function err(bytes4 selector) pure returns (bytes memory) {
+    return abi.encodeWithSelector(selector);
+}
+
+function err(bytes4 selector, uint256 a) pure returns (bytes memory) {
+    return abi.encodeWithSelector(selector, a);
+}
+
+function err(bytes4 selector, address a) pure returns (bytes memory) {
+    return abi.encodeWithSelector(selector, a);
+}
+
+function err(bytes4 selector, uint256 a, uint256 b) pure returns (bytes memory) {
+    return abi.encodeWithSelector(selector, a, b);
+}

@@ -1,0 +1,86 @@
+// SPDX-License-Identifier: MIT
+pragma solidity ^0.8.30;
+
+import {IGoverned} from "../src/interfaces/IGoverned.sol";
+import {IInbox} from "../src/interfaces/IInbox.sol";
+import {Tally} from "../src/interfaces/Types.sol";
+import {AtMinter, AtVault, OneEnd} from "./support/OneEnd.sol";
+import {err, vm} from "./support/Vm.sol";
+import {Batch} from "./support/Wire.sol";
+
+abstract contract RepairTest is OneEnd {
+    function testNeedsAPause() public {
+        rejectsPlan(emptyPlan(end), err(IGoverned.BridgeNotPaused.selector));
+    }
+
+    function testRejectsAPlanMadeBeforeACursorMoved() public {
+        IInbox.Repair memory plan = emptyPlan(end);
+        submit(end, signed(inLane(2, toBob(1, MAX_AMOUNT))));
+        pause();
+        rejectsPlan(plan, err(IInbox.StalePlan.selector));
+    }
+
+    function testRejectsAPlanMadeBeforeAnotherRepair() public {
+        IInbox.Repair memory plan = emptyPlan(end);
+        repair(plan);
+        pause();
+        rejectsPlan(plan, err(IInbox.StalePlan.selector));
+    }
+
+    function testSignaturesOnAnOrphanedBranchCannotBeReplayed() public {
+        Batch memory orphaned = simpleBatch();
+        Tally memory empty = emptyPlan(end).cursors[0];
+        submit(end, orphaned);
+
+        IInbox.Repair memory plan = emptyPlan(end);
+        plan.cursors[0] = empty;
+        repair(plan);
+        assertCounts(0, 0, 0);
+        vm.expectPartialRevert(IInbox.NotASigner.selector);
+        submit(end, orphaned);
+    }
+
+    function testAVoidEntryIsConsumedWithoutEffect() public {
+        IInbox.Repair memory plan = emptyPlan(end);
+        plan.voids = new IInbox.VoidWord[](2);
+        plan.voids[0] = IInbox.VoidWord(0, 0, 1 << 2);
+        plan.voids[1] = IInbox.VoidWord(0, 1, 1);
+        repair(plan);
+        vm.assertTrue(end.isVoid(0, 256));
+        vm.assertFalse(end.isVoid(0, 258) || end.isVoid(1, 2));
+
+        Batch memory batch = signed(inLane(0, bytes.concat(entry(bob, UNIT), entry(mallory, UNIT), entry(bob, UNIT))));
+        vm.expectEmit(address(end));
+        emit IInbox.Voided(0, 2);
+        submit(end, batch);
+        assertCounts(3, 0, 0);
+        vm.assertEq(token.balanceOf(mallory), 0);
+        vm.assertEq(end.allowance().dailyLeft, DAILY_CAP - 2 * UNIT);
+    }
+
+    function testClearsABacklogThatAThiefInvented() public {
+        lowerCaps(DAILY_CAP, 2 * MAX_AMOUNT);
+        submit(end, signed(inLane(2, toBob(9, MAX_AMOUNT))));
+        vm.assertEq(end.cursors()[2].due, 9);
+        repair(emptyPlan(end));
+        vm.assertEq(end.cursors()[2].due, 0);
+    }
+
+    function repair(IInbox.Repair memory plan) private {
+        pause();
+        govern(end, repairCall(end, plan));
+        vm.prank(admin);
+        end.resume();
+    }
+
+    function rejectsPlan(IInbox.Repair memory plan, bytes memory reason) private {
+        bytes memory call = repairCall(end, plan);
+        giveNotice(end, call);
+        vm.expectRevert(reason);
+        callAs(admin, end, call);
+    }
+}
+
+contract RepairAtVaultTest is RepairTest, AtVault {}
+
+contract RepairAtMinterTest is RepairTest, AtMinter {}
