@@ -1,6 +1,6 @@
 # `make build` needs Go alone. The checks also need Node 20 and a C compiler, and fetch their other tools
 # themselves, into node_modules/ and .tools/.
-.PHONY: build test test-go test-contracts test-model lint lint-go lint-contracts fmt bindings check-bindings
+.PHONY: build test test-go test-contracts test-model lint lint-go lint-contracts fmt bindings check-bindings mutate
 
 GOLANGCI_VERSION := v2.15.0
 GOLANGCI := .tools/golangci-lint-$(GOLANGCI_VERSION)/golangci-lint
@@ -19,6 +19,10 @@ test-contracts:
 
 test-model: .tools/spin
 	model/check
+
+# Shows that the contracts' tests notice the removal of any one guard. It takes minutes, so `make test` leaves it out.
+mutate: node_modules/.installed
+	scripts/mutate
 
 lint: lint-go lint-contracts
 

@@ -13,10 +13,8 @@ import {Wire} from "./support/Wire.sol";
 
 contract BurnTest is AtMinter {
     function testBurnsAndAnnouncesTheEntry(bytes32 ref) public {
-        bytes32 hash = Wire.fold(start(minter, 0), Wire.pack(Entry(BURN, alice, bob, UNIT, 0))).hash;
-
         vm.expectEmit(address(minter));
-        emit IOutbox.Queued(0, alice, 1, BURN, bob, UNIT, 0, hash, ref);
+        emit IOutbox.Queued(0, alice, 1, BURN, bob, UNIT, 0, start(minter, 0).hash, ref);
         vm.prank(alice);
         minter.burn(IMinter.Burn(ASHGROVE, bob, UNIT, ref));
         vm.assertEq(backed.totalSupply(), PLENTY - UNIT);
@@ -113,10 +111,12 @@ contract BurnForTest is AtMinter {
     }
 
     function digestFor(address owner) private view returns (bytes32) {
-        bytes32 typeHash =
-            keccak256("Burn(address owner,uint256 chainId,address recipient,uint256 amount,bytes32 ref,uint256 validBefore)");
-        bytes32 message =
-            keccak256(abi.encode(typeHash, owner, order.chainId, order.recipient, order.amount, order.ref, validBefore));
+        bytes32 typeHash = keccak256(
+            "Burn(address owner,uint256 chainId,address recipient,uint256 amount,bytes32 ref,uint256 validBefore)"
+        );
+        bytes32 message = keccak256(
+            abi.encode(typeHash, owner, order.chainId, order.recipient, order.amount, order.ref, validBefore)
+        );
         return Wire.digest("Trestle", BRINDLE, address(minter), message);
     }
 

@@ -104,11 +104,11 @@ abstract contract CapsTest is OneEnd {
         for (uint256 i; i < waits.length; i++) {
             pass(waits[i] % (i % 3 == 0 ? 30 hours : 6 hours));
             hourOf[i] = vm.getBlockTimestamp() / 1 hours;
-            submit(end, signed(inLane(0, entry(bob, UNIT << i))));
+            submit(end, signed(inLane(0, entry(bob, UNIT * (1 << i)))));
 
             uint256 spent;
             for (uint256 j; j <= i; j++) {
-                if (hourOf[i] - hourOf[j] < 25) spent += UNIT << j;
+                if (hourOf[i] - hourOf[j] < 25) spent += UNIT * (1 << j);
             }
             vm.assertEq(end.allowance().dailyLeft, DAILY_CAP - spent);
         }

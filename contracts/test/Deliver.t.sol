@@ -12,7 +12,9 @@ import {Batch, Wire} from "./support/Wire.sol";
 abstract contract DeliverTest is OneEnd {
     function testMovesEveryLaneToTheCheckpoint() public {
         Batch memory batch = signed([toBob(3, UNIT), toBob(2, 2_000e6), toBob(1, MAX_AMOUNT)]);
-        vm.assertEq(end.checkpointDigest(batch.attestations[0].checkpoint), digestOf(end, batch.attestations[0].checkpoint));
+        vm.assertEq(
+            end.checkpointDigest(batch.attestations[0].checkpoint), digestOf(end, batch.attestations[0].checkpoint)
+        );
         vm.expectEmit(address(end));
         emit IInbox.Delivered(1, 2, batch.attestations[0].checkpoint[1].hash, batch.runs[1].entries);
         submit(end, batch);
@@ -93,10 +95,14 @@ abstract contract DeliverTest is OneEnd {
     }
 
     function testRejectsAnAmountThatItsLaneCannotHoldWhoeverSigned() public {
-        uint48[2][3] memory outside = [[uint48(0), 1_000e6 + 1], [uint48(1_000e6), 25_000e6 + 1], [25_000e6, MAX_AMOUNT + 1]];
+        uint48[2][3] memory outside =
+            [[uint48(0), 1_000e6 + 1], [uint48(1_000e6), 25_000e6 + 1], [25_000e6, MAX_AMOUNT + 1]];
         for (uint256 i; i < 6; i++) {
             uint256 lane = i / 2;
-            rejects(signed(inLane(lane, entry(bob, outside[lane][i % 2]))), err(IInbox.EntryDoesNotFitLane.selector, lane, 1));
+            rejects(
+                signed(inLane(lane, entry(bob, outside[lane][i % 2]))),
+                err(IInbox.EntryDoesNotFitLane.selector, lane, 1)
+            );
         }
     }
 
@@ -108,7 +114,9 @@ abstract contract DeliverTest is OneEnd {
 
     function testACoordinatorCannotHoldALaneAtAnOlderCheckpoint() public {
         Batch memory batch = signed(inLane(0, toBob(2, UNIT)));
-        rejects(withOwnCheckpoint(batch, 0, simpleBatch()), abi.encodeWithSelector(IInbox.LaneLeftShort.selector, 0, 1, 2));
+        rejects(
+            withOwnCheckpoint(batch, 0, simpleBatch()), abi.encodeWithSelector(IInbox.LaneLeftShort.selector, 0, 1, 2)
+        );
     }
 
     function testACoordinatorCannotRunOneLaneAheadOfTheOthers() public {

@@ -14,10 +14,9 @@ contract DepositTest is AtVault {
     function testLocksAndAnnouncesTheEntry(uint256 lifetime, bytes32 ref) public {
         lifetime = bound(lifetime, 15 minutes, type(uint32).max);
         uint40 deadline = uint40(block.timestamp + lifetime);
-        bytes32 hash = Wire.fold(start(vault, 0), Wire.pack(Entry(DEPOSIT, alice, bob, UNIT, deadline))).hash;
 
         vm.expectEmit(address(vault));
-        emit IOutbox.Queued(0, alice, 1, DEPOSIT, bob, UNIT, deadline, hash, ref);
+        emit IOutbox.Queued(0, alice, 1, DEPOSIT, bob, UNIT, deadline, start(vault, 0).hash, ref);
         vm.prank(alice);
         vault.deposit(IVault.Deposit(bob, UNIT, uint32(lifetime), ref));
         vm.assertEq(vault.backing(), PLENTY + UNIT);
@@ -58,7 +57,9 @@ contract DepositForTest is AtVault {
         bytes32 typeHash = keccak256(
             "ReceiveWithAuthorization(address from,address to,uint256 value,uint256 validAfter,uint256 validBefore,bytes32 nonce)"
         );
-        bytes32 message = keccak256(abi.encode(typeHash, alice, vault, order.amount, 0, validBefore, vault.authorizationNonce(order)));
+        bytes32 message = keccak256(
+            abi.encode(typeHash, alice, vault, order.amount, 0, validBefore, vault.authorizationNonce(order))
+        );
         (v, r, s) = vm.sign(ALICE_KEY, Wire.digest("Stand-in Dollar", ASHGROVE, address(dollar), message));
     }
 

@@ -171,7 +171,10 @@ abstract contract IncidentsTest is OneEnd {
 
     // Gravity, 2026: fields joined as text let two claims share a hash.
 
-    function testGravityEveryBitOfACheckpointIsSigned(Position[3] memory checkpoint, uint256 lane, uint256 bit) public view {
+    function testGravityEveryBitOfACheckpointIsSigned(Position[3] memory checkpoint, uint256 lane, uint256 bit)
+        public
+        view
+    {
         bytes32 digest = end.checkpointDigest(checkpoint);
         vm.assertEq(digest, digestOf(end, checkpoint));
 
@@ -203,7 +206,9 @@ abstract contract IncidentsTest is OneEnd {
         try end.deliver(batch.attestations, batch.runs) {
             revert("delivered");
         } catch (bytes memory reason) {
-            vm.assertTrue(bytes4(reason) == IInbox.NotASigner.selector || bytes4(reason) == IInbox.SignersNotAscending.selector);
+            vm.assertTrue(
+                bytes4(reason) == IInbox.NotASigner.selector || bytes4(reason) == IInbox.SignersNotAscending.selector
+            );
         }
     }
 }

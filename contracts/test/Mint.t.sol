@@ -34,7 +34,8 @@ contract MintTest is AtMinter {
 
     function testARefusedRecipientIsSkippedAndHoldsUpNobody() public {
         refuse(mallory, true);
-        Batch memory batch = signed(inLane(1, bytes.concat(toBob(1, 2_000e6), entry(mallory, 3_000e6), toBob(1, 2_000e6))));
+        Batch memory batch =
+            signed(inLane(1, bytes.concat(toBob(1, 2_000e6), entry(mallory, 3_000e6), toBob(1, 2_000e6))));
 
         vm.expectEmit(address(minter));
         emit IMinter.Skipped(1, 2, IMinter.SkipReason.Refused);

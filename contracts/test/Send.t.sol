@@ -77,7 +77,9 @@ abstract contract SendTest is OneEnd {
         uint256 seen;
         Vm.Log[] memory logs = vm.getRecordedLogs();
         for (uint256 i; i < logs.length; i++) {
-            if (logs[i].topics[0] == IOutbox.Queued.selector) vm.assertEq(abi.decode(logs[i].data, (uint256[7]))[6], ++seen);
+            if (logs[i].topics[0] == IOutbox.Queued.selector) {
+                vm.assertEq(abi.decode(logs[i].data, (uint256[7]))[6], ++seen);
+            }
         }
         vm.assertEq(seen, 2);
         vm.assertEq(token.balanceOf(alice), PLENTY - UNIT - MAX_AMOUNT);

@@ -62,9 +62,17 @@ contract AwkwardToken is ERC20("Awkward", "AWK") {
     }
 
     /// @dev Takes any signature.
-    function receiveWithAuthorization(address from, address to, uint256 value, uint256, uint256, bytes32, uint8, bytes32, bytes32)
-        external
-    {
+    function receiveWithAuthorization(
+        address from,
+        address to,
+        uint256 value,
+        uint256,
+        uint256,
+        bytes32,
+        uint8,
+        bytes32,
+        bytes32
+    ) external {
         _transfer(from, to, value);
     }
 

@@ -57,7 +57,11 @@ abstract contract OneEnd is Fixture {
     }
 
     /// @dev `batch`, but with `lane`'s run taken from `other`, and ending at `other`'s checkpoint.
-    function withOwnCheckpoint(Batch memory batch, uint256 lane, Batch memory other) internal pure returns (Batch memory) {
+    function withOwnCheckpoint(Batch memory batch, uint256 lane, Batch memory other)
+        internal
+        pure
+        returns (Batch memory)
+    {
         IInbox.Attestation[] memory both = new IInbox.Attestation[](2);
         (both[0], both[1]) = (batch.attestations[0], other.attestations[0]);
         batch.attestations = both;
