@@ -1,0 +1,71 @@
+package genesis
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"encoding/hex"
+	"fmt"
+	"iter"
+	"maps"
+	"slices"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/crypto"
+
+	"trestle.example/trestle/lab/scenario"
+)
+
+// Both tokens keep these in their first three slots. Writing them directly takes seconds for millions of users,
+// where calling mint and approve would take minutes; a test reads them back through the contracts.
+var (
+	balancesSlot    = word(0)
+	allowancesSlot  = word(1)
+	totalSupplySlot = word(2)
+)
+
+func word(n uint64) (w common.Hash) {
+	binary.BigEndian.PutUint64(w[common.HashLength-8:], n)
+	return w
+}
+
+// entrySlot is where Solidity keeps one entry of the mapping at slot.
+func entrySlot(slot common.Hash, key common.Address) common.Hash {
+	return crypto.Keccak256Hash(common.LeftPadBytes(key[:], common.HashLength), slot[:])
+}
+
+// users is the large part of a ledger's opening state. It depends on no key that a network generates.
+type users struct {
+	chain    scenario.Chain
+	balances map[common.Address]uint64
+}
+
+// accounts gives each user coin, its tokens and, on Ashgrove, an unlimited allowance for the vault.
+func (u users) accounts() iter.Seq2[common.Address, types.Account] {
+	return func(yield func(common.Address, types.Account) bool) {
+		storage := make(map[common.Hash]common.Hash, 2*len(u.balances))
+		for user, balance := range u.balances {
+			storage[entrySlot(balancesSlot, user)] = word(balance)
+			if u.chain == scenario.Ashgrove {
+				storage[entrySlot(entrySlot(allowancesSlot, user), End(u.chain).Bridge)] = common.MaxHash
+			}
+			if !yield(user, types.Account{Balance: coin}) {
+				return
+			}
+		}
+		yield(End(u.chain).Token, types.Account{Nonce: 1, Storage: storage})
+	}
+}
+
+// fingerprint names the state that accounts gives. It takes in one sample user's accounts, so that a change to
+// what users are given does not meet a stale cache.
+func (u users) fingerprint() string {
+	digest := sha256.New()
+	for address, account := range (users{u.chain, map[common.Address]uint64{{}: 1}}).accounts() {
+		_, _ = fmt.Fprint(digest, address, account)
+	}
+	for _, user := range slices.SortedFunc(maps.Keys(u.balances), common.Address.Cmp) {
+		digest.Write(binary.BigEndian.AppendUint64(user[:], u.balances[user]))
+	}
+	return fmt.Sprintf("%s-%s", u.chain, hex.EncodeToString(digest.Sum(nil)[:12]))
+}
