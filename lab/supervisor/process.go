@@ -15,8 +15,8 @@ import (
 type Spec struct {
 	Name    string
 	Command []string
-	// Env is added to the supervisor's own environment.
-	Env []string
+	// Dir is the working directory.
+	Dir string
 	// DataDir holds all that the process stores, and nothing else: it is what Wipe and Rewind act on.
 	DataDir string
 	// LogFile is appended to with the process's output.
@@ -108,7 +108,7 @@ func (p *Process) start() error {
 	defer log.Close()
 
 	cmd := exec.Command(p.Command[0], p.Command[1:]...)
-	cmd.Env = append(os.Environ(), p.Env...)
+	cmd.Dir = p.Dir
 	cmd.Stdout, cmd.Stderr = log, log
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pgid: p.group}
 	if err := cmd.Start(); err != nil {

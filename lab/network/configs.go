@@ -1,0 +1,128 @@
+package network
+
+import (
+	"fmt"
+	"net"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/pelletier/go-toml/v2"
+
+	"trestle.example/trestle/lab/genesis"
+	"trestle.example/trestle/lab/ledger"
+	"trestle.example/trestle/lab/scenario"
+)
+
+// edge is one member's way to one port of another, in a linked network.
+type edge struct{ client, server, listen, target string }
+
+// wiring builds the members' configs. A config can name another member only through dial, so the edges that it
+// collects are exactly the connections that the network makes.
+type wiring struct {
+	*Plan
+	configs  map[string]any
+	edges    []edge
+	nextPort int
+}
+
+func (p *Plan) wire() *wiring {
+	members := p.Members()
+	last := members[len(members)-1]
+	w := &wiring{Plan: p, configs: map[string]any{}, nextPort: last.firstPort + int(last.portCount())}
+	for _, m := range members {
+		w.configs[m.Name] = configBuilders[m.Role](w, m)
+	}
+	if w.nextPort > p.FirstPort+PortsPerNetwork {
+		panic("the network has outgrown PortsPerNetwork")
+	}
+	return w
+}
+
+// configBuilders is where a new service joins the network, besides Shape.members.
+var configBuilders = map[Role]func(*wiring, Member) any{
+	Validator:   (*wiring).nodeConfig,
+	Follower:    (*wiring).nodeConfig,
+	Signer:      (*wiring).signerConfig,
+	Coordinator: (*wiring).coordinatorConfig,
+}
+
+// dial returns the address at which client reaches one of server's ports.
+func (w *wiring) dial(client, server Member, port Port) string {
+	if !w.Linked {
+		return server.Address(port)
+	}
+	listen := net.JoinHostPort(loopback, strconv.Itoa(w.nextPort))
+	w.nextPort++
+	w.edges = append(w.edges, edge{client: client.Name, server: server.Name, listen: listen, target: server.Address(port)})
+	return listen
+}
+
+func (w *wiring) listen(m Member, port Port) string {
+	m.Host = w.listenHost()
+	return m.Address(port)
+}
+
+// shared is the path of one of the network's files, as seen from a member's folder.
+func shared(elements ...string) string {
+	return filepath.Join(append([]string{"..", ".."}, elements...)...)
+}
+
+func (w *wiring) nodeConfig(m Member) any {
+	rules, parties := w.Scenario.Ledger(m.Chain), w.parties()
+	config := ledger.Config{
+		ID:           m.Name,
+		DataDir:      dataDir,
+		GenesisDir:   shared(genesisDir, m.Chain.String()),
+		ControlToken: w.ControlToken,
+		Listen:       ledger.Listen{RPC: w.listen(m, PublicPort), Control: w.listen(m, ControlPort)},
+		Chain:        ledger.Chain{ID: genesis.End(m.Chain).ChainID, BlockTime: ledger.Duration(rules.BlockTime.Duration)},
+		Reorgs: ledger.Reorgs{
+			Every:  ledger.Duration(rules.ReorgEvery.Duration),
+			Depth:  [2]int(rules.ReorgDepth),
+			Seed:   uint64(w.Scenario.Seed) << 1 >> 1, // TOML has no integer with the top bit set
+			Exempt: slices.Concat(parties.Senders, parties.Signers),
+		},
+	}
+	if m.Role == Validator {
+		config.Listen.Peer, config.Listen.Raft = w.listen(m, PeerPort), w.listen(m, RaftPort)
+	}
+	for _, other := range w.Validators(m.Chain) {
+		validator := ledger.Validator{ID: other.Name}
+		if other.Name != m.Name {
+			validator.Peer = w.dial(m, other, PeerPort)
+			if m.Role == Validator {
+				validator.Raft = w.dial(m, other, RaftPort)
+			}
+		}
+		config.Validators = append(config.Validators, validator)
+	}
+	return config
+}
+
+// checkBlockTime says early what every node of the ledger would say on reading its config.
+func checkBlockTime(s *scenario.Scenario, chain scenario.Chain) error {
+	if blockTime := s.Ledger(chain).BlockTime.Duration; blockTime < time.Second || blockTime%time.Second != 0 {
+		return fmt.Errorf("%s's block time is %s: it must be whole seconds, because block timestamps are", chain, blockTime)
+	}
+	return nil
+}
+
+func (p *Plan) writeConfigs() error {
+	w := p.wire()
+	for _, m := range p.Members() {
+		if err := writeTOML(p.ConfigFile(m), w.configs[m.Name]); err != nil {
+			return err
+		}
+	}
+	return writeTOML(p.DeploymentFile(), genesis.Deployment)
+}
+
+func writeTOML(path string, value any) error {
+	text, err := toml.Marshal(value)
+	if err != nil {
+		return fmt.Errorf("write %s: %w", path, err)
+	}
+	return writeWhole(path, text)
+}

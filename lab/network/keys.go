@@ -1,0 +1,109 @@
+package network
+
+import (
+	"crypto/ecdsa"
+	"crypto/rand"
+	"fmt"
+	"os"
+	"strings"
+
+	"github.com/ethereum/go-ethereum/accounts/keystore"
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/crypto"
+	"github.com/google/uuid"
+	"golang.org/x/sync/errgroup"
+
+	"trestle.example/trestle/lab/genesis"
+)
+
+// Keys that belong to no process. A service's key has the service's name.
+const (
+	AdminKey    = "admin"
+	IssuerKey   = "issuer"   // of the dollar token
+	AttackerKey = "attacker" // has coin on both ledgers, and no role
+	monitorKey  = "monitor"
+)
+
+const passwordFile = "password"
+
+// WalletKey names the key of the nth wallet, counted from 1.
+func WalletKey(n int) string { return fmt.Sprintf("wallet-%d", n) }
+
+// keyNames does not depend on the shape, so that a light network has the same contracts as a full one.
+func (p *Plan) keyNames() []string {
+	names := []string{AdminKey, IssuerKey, AttackerKey, monitorKey}
+	for _, m := range Full.members() {
+		if !m.IsNode() && m.Name != monitorKey {
+			names = append(names, m.Name)
+		}
+	}
+	for n := 1; n <= p.Wallets; n++ {
+		names = append(names, WalletKey(n))
+	}
+	return names
+}
+
+func (p *Plan) parties() genesis.Parties {
+	parties := genesis.Parties{Admin: p.Accounts[AdminKey], Issuer: p.Accounts[IssuerKey], Monitor: p.Accounts[monitorKey]}
+	for _, name := range p.keyNames() {
+		switch kind, _, _ := strings.Cut(name, "-"); kind {
+		case string(Signer):
+			parties.Signers = append(parties.Signers, p.Accounts[name])
+		case "wallet":
+			parties.Wallets = append(parties.Wallets, p.Accounts[name])
+		default:
+			parties.Senders = append(parties.Senders, p.Accounts[name])
+		}
+	}
+	return parties
+}
+
+// generateKeys writes a standard encrypted keystore for each key. The scrypt is light, since their one password
+// lies beside them: what is exercised is the path that a real operator's key takes.
+func (p *Plan) generateKeys() error {
+	password := rand.Text()
+	if err := writeWhole(p.PasswordFile(), []byte(password+"\n")); err != nil {
+		return err
+	}
+	p.Accounts = map[string]common.Address{}
+	var encrypting errgroup.Group
+	for _, name := range p.keyNames() {
+		private, err := crypto.GenerateKey()
+		if err != nil {
+			return err
+		}
+		key := &keystore.Key{Id: uuid.New(), Address: crypto.PubkeyToAddress(private.PublicKey), PrivateKey: private}
+		p.Accounts[name] = key.Address
+		encrypting.Go(func() error {
+			data, err := keystore.EncryptKey(key, password, keystore.LightScryptN, 1)
+			if err != nil {
+				return err
+			}
+			return writeWhole(p.Keystore(name), data)
+		})
+	}
+	return encrypting.Wait()
+}
+
+// Keystore is the path of the named key's file.
+func (p *Plan) Keystore(name string) string { return p.path(keysDir, name+".json") }
+
+// PasswordFile is the path of the file that opens every keystore.
+func (p *Plan) PasswordFile() string { return p.path(keysDir, passwordFile) }
+
+// Key decrypts the named key.
+func (p *Plan) Key(name string) (*ecdsa.PrivateKey, error) {
+	password, err := os.ReadFile(p.PasswordFile())
+	if err != nil {
+		return nil, err
+	}
+	data, err := os.ReadFile(p.Keystore(name))
+	if err != nil {
+		return nil, err
+	}
+	key, err := keystore.DecryptKey(data, strings.TrimSpace(string(password)))
+	if err != nil {
+		return nil, fmt.Errorf("open %s: %w", p.Keystore(name), err)
+	}
+	return key.PrivateKey, nil
+}

@@ -1,0 +1,69 @@
+package network
+
+import (
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/ethereum/go-ethereum/crypto"
+
+	"trestle.example/trestle/lab/genesis"
+	"trestle.example/trestle/protocol"
+)
+
+// Manifest is network.json: what a person or a script needs to use a network. It exists while the network is up.
+type Manifest struct {
+	Processes    []ProcessInfo       `json:"processes"`
+	Ledgers      protocol.Deployment `json:"ledgers"`
+	Deployment   string              `json:"deployment"`
+	PasswordFile string              `json:"password_file"`
+	ControlToken string              `json:"control_token"`
+	Wallets      []WalletInfo        `json:"wallets,omitempty"`
+}
+
+// ProcessInfo describes a process on this host.
+type ProcessInfo struct {
+	Name   string `json:"name"`
+	PID    int    `json:"pid"`
+	Ledger string `json:"ledger,omitempty"`
+	RPC    string `json:"rpc,omitempty"`
+	URL    string `json:"url,omitempty"`
+	// Control is a node's fault controls, or a service's health and metrics.
+	Control string `json:"control"`
+	// Command starts it again by hand, from Dir.
+	Command []string `json:"command"`
+	Dir     string   `json:"dir"`
+}
+
+// WalletInfo is a funded account.
+type WalletInfo struct {
+	Address    common.Address `json:"address"`
+	Keystore   string         `json:"keystore"`
+	PrivateKey hexutil.Bytes  `json:"private_key"`
+}
+
+// ManifestFile is the path of network.json.
+func (p *Plan) ManifestFile() string { return p.path(manifestFile) }
+
+func (n *Network) writeManifest() error {
+	manifest := Manifest{
+		Ledgers: genesis.Deployment, Deployment: n.DeploymentFile(), PasswordFile: n.PasswordFile(), ControlToken: n.ControlToken,
+	}
+	for _, m := range n.local {
+		process := n.Process(m.Name)
+		info := ProcessInfo{Name: m.Name, PID: process.PID(), Control: m.ControlURL(), Command: process.Command, Dir: process.Dir}
+		if m.IsNode() {
+			info.Ledger, info.RPC = m.Chain.String(), m.URL()
+		} else {
+			info.URL = m.URL()
+		}
+		manifest.Processes = append(manifest.Processes, info)
+	}
+	for i := 1; i <= n.Wallets; i++ {
+		name := WalletKey(i)
+		key, err := n.Key(name)
+		if err != nil {
+			return err
+		}
+		manifest.Wallets = append(manifest.Wallets, WalletInfo{n.Accounts[name], n.Keystore(name), crypto.FromECDSA(key)})
+	}
+	return writeJSON(n.ManifestFile(), manifest)
+}

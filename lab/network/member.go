@@ -1,0 +1,121 @@
+package network
+
+import (
+	"fmt"
+	"net"
+	"path/filepath"
+	"strconv"
+	"strings"
+
+	"trestle.example/trestle/lab/scenario"
+)
+
+// Role is what a process does.
+type Role string
+
+// The roles. A service's role is also its subcommand of trestle.
+const (
+	Validator   Role = "validator"
+	Follower    Role = "follower"
+	Signer      Role = "signer"
+	Coordinator Role = "coordinator"
+)
+
+// Port is one of the addresses that a member listens on, as an offset from its first port.
+type Port int
+
+// A validator has all four ports, and any other member the first two.
+const (
+	PublicPort  Port = iota // a node's JSON-RPC, or a service's HTTP
+	ControlPort             // a node's status and faults, or a service's health and metrics
+	PeerPort
+	RaftPort
+)
+
+// Shape says how much of the network to run. The contracts always know all five signers.
+type Shape struct {
+	Validators   int `json:"validators"` // on each ledger
+	Signers      int `json:"signers"`
+	Coordinators int `json:"coordinators"`
+	// OwnNodes gives each signer its two followers. Without them it reads from a validator.
+	OwnNodes bool `json:"own_nodes"`
+}
+
+var (
+	// Full is the network as designed.
+	Full = Shape{Validators: 3, Signers: signerCount, Coordinators: 2, OwnNodes: true}
+	// Light is the least that carries a transfer.
+	Light = Shape{Validators: 1, Signers: 3, Coordinators: 1}
+)
+
+const signerCount = 5
+
+// Member is one process of a network.
+type Member struct {
+	Name  string // as scenario files name it
+	Role  Role
+	Chain scenario.Chain // of a node
+	Host  string
+
+	site      string // members of one site share a host
+	firstPort int
+}
+
+// IsNode tells a ledger's node from a service of the bridge.
+func (m Member) IsNode() bool { return m.Role == Validator || m.Role == Follower }
+
+// Address is the host:port at which others reach one of the member's ports.
+func (m Member) Address(port Port) string {
+	return net.JoinHostPort(m.Host, strconv.Itoa(m.firstPort+int(port)))
+}
+
+// URL is where a node serves JSON-RPC, over HTTP and WebSocket, or a service its HTTP.
+func (m Member) URL() string {
+	if m.Role == Coordinator { // it serves the public nothing
+		return m.ControlURL()
+	}
+	return "http://" + m.Address(PublicPort)
+}
+
+// ControlURL is where a node takes faults, or a service serves /readyz and /metrics.
+func (m Member) ControlURL() string { return "http://" + m.Address(ControlPort) }
+
+func (m Member) portCount() Port {
+	if m.Role == Validator {
+		return RaftPort + 1
+	}
+	return ControlPort + 1
+}
+
+// folder is the member's working directory, within the network's.
+func (m Member) folder() string {
+	return filepath.Join(processesDir, strings.ReplaceAll(m.Name, "/", "-"))
+}
+
+// members lists the shape's processes, in the order in which their sites are dealt to hosts.
+func (s Shape) members() []Member {
+	var members []Member
+	for n := 1; n <= s.Validators; n++ {
+		site := numbered(Validator, n)
+		for _, chain := range scenario.Chains {
+			members = append(members, Member{Name: chain.String() + "/" + site, Role: Validator, Chain: chain, site: site})
+		}
+	}
+	service := func(name string, role Role, ownNodes bool) {
+		members = append(members, Member{Name: name, Role: role, site: name})
+		for _, chain := range scenario.Chains {
+			if ownNodes {
+				members = append(members, Member{Name: name + "/" + chain.String(), Role: Follower, Chain: chain, site: name})
+			}
+		}
+	}
+	for n := 1; n <= s.Signers; n++ {
+		service(numbered(Signer, n), Signer, s.OwnNodes)
+	}
+	for n := 1; n <= s.Coordinators; n++ {
+		service(numbered(Coordinator, n), Coordinator, false)
+	}
+	return members
+}
+
+func numbered(role Role, n int) string { return fmt.Sprintf("%s-%d", role, n) }

@@ -1,0 +1,154 @@
+// Package networktest starts real networks for end-to-end tests.
+package networktest
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/gofrs/flock"
+
+	"trestle.example/trestle/lab/network"
+	"trestle.example/trestle/lab/scenario"
+)
+
+// Patience bounds every wait. It is for a slow, busy machine: no test should come near it.
+const Patience = 3 * time.Minute
+
+// Root returns the repository's folder.
+func Root(t testing.TB) string {
+	t.Helper()
+	root, err := findRoot()
+	if err != nil {
+		t.Fatal(err)
+	}
+	return root
+}
+
+var findRoot = sync.OnceValues(func() (string, error) {
+	module, err := exec.Command("go", "env", "GOMOD").Output()
+	return filepath.Dir(strings.TrimSpace(string(module))), err
+})
+
+// Programs brings the binaries in bin/ up to date, once for each test binary, and returns their paths.
+func Programs(t testing.TB) network.Programs {
+	t.Helper()
+	programs, err := build()
+	if err != nil {
+		t.Fatal(err)
+	}
+	return programs
+}
+
+var build = sync.OnceValues(func() (network.Programs, error) {
+	root, err := findRoot()
+	if err != nil {
+		return network.Programs{}, err
+	}
+	bin := filepath.Join(root, "bin")
+	if err := os.MkdirAll(bin, 0o750); err != nil {
+		return network.Programs{}, err
+	}
+	// Packages are tested side by side. The first builds, and the rest find nothing left to do.
+	lock := flock.New(filepath.Join(bin, ".lock"))
+	if err := lock.Lock(); err != nil {
+		return network.Programs{}, err
+	}
+	defer lock.Close()
+	command := exec.Command("go", "build", "-o", bin, "./cmd/...")
+	command.Dir = root
+	if output, err := command.CombinedOutput(); err != nil {
+		return network.Programs{}, fmt.Errorf("build the programs: %w\n%s", err, output)
+	}
+	programs := network.Programs{Trestle: filepath.Join(bin, "trestle"), Lab: filepath.Join(bin, "trestle-lab")}
+	// go test caches a result until a file that the test looked at changes, and it cannot see what the build read.
+	for _, program := range []string{programs.Trestle, programs.Lab} {
+		if _, err := os.Stat(program); err != nil {
+			return network.Programs{}, err
+		}
+	}
+	return programs, nil
+})
+
+// Quick is a scenario without traffic, with one-second blocks and shallow lanes, for a test to adjust.
+func Quick() *scenario.Scenario {
+	s := scenario.Default()
+	s.Name, s.Duration.Duration = "test", time.Second
+	for _, ledger := range []*scenario.Ledger{&s.Ashgrove, &s.Brindle} {
+		ledger.BlockTime.Duration, ledger.Confirmations = time.Second, []uint64{2, 3, 4}
+	}
+	return s
+}
+
+// Start starts a network that stops with the test. The test fails if a process crashes, and if it fails it shows
+// the end of every log. Options left out default to Quick, the Light shape and three wallets.
+func Start(t testing.TB, options network.Options) *network.Network {
+	t.Helper()
+	if options.Scenario == nil {
+		options.Scenario = Quick()
+	}
+	if options.Shape == (network.Shape{}) {
+		options.Shape = network.Light
+	}
+	if options.Wallets == 0 {
+		options.Wallets = 3
+	}
+	plan, err := network.Create(t.TempDir(), options)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return Resume(t, plan, "")
+}
+
+// Resume is Start for a plan that exists. host is empty unless the plan has hosts.
+func Resume(t testing.TB, plan *network.Plan, host string) *network.Network {
+	t.Helper()
+	programs := Programs(t)
+	ShowLogsOnFailure(t, plan.Dir)
+	ctx, cancel := context.WithTimeout(t.Context(), Patience)
+	defer cancel()
+	n, err := plan.Start(ctx, network.StartOptions{Programs: programs, Host: host, Progress: func(line string) { t.Log(line) }})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() {
+		n.Close()
+		for len(n.Crashes) > 0 {
+			t.Error(<-n.Crashes)
+		}
+	})
+	return n
+}
+
+// ShowLogsOnFailure prints the end of each log of the network in dir, if the test fails.
+func ShowLogsOnFailure(t testing.TB, dir string) {
+	const shownBytes = 2 << 10
+	t.Cleanup(func() {
+		plan, err := network.Load(dir)
+		if err != nil || !t.Failed() {
+			return
+		}
+		for _, m := range plan.Members() {
+			log, _ := os.ReadFile(plan.LogFile(m))
+			t.Logf("the log of %s ends with:\n%s", m.Name, log[max(0, len(log)-shownBytes):])
+		}
+	})
+}
+
+// Eventually waits until check returns nil, and fails the test with its last error if that takes too long.
+func Eventually(t testing.TB, check func() error) {
+	t.Helper()
+	deadline := time.Now().Add(Patience)
+	for err := check(); err != nil; err = check() {
+		if time.Now().After(deadline) {
+			t.Fatalf("after %s: %v", Patience, err)
+		}
+		time.Sleep(50 * time.Millisecond)
+	}
+}

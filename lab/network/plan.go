@@ -1,0 +1,283 @@
+package network
+
+import (
+	"crypto/rand"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"trestle.example/trestle/lab/ledger/control"
+	"trestle.example/trestle/lab/scenario"
+)
+
+// What a network's folder holds. Paths in its configs are relative, so the folder can be moved or copied.
+const (
+	planFile       = "plan.json"
+	manifestFile   = "network.json"
+	deploymentFile = "deployment.toml"
+	keysDir        = "keys"
+	genesisDir     = "genesis"
+	scratchDir     = "scratch"
+	processesDir   = "processes" // a folder for each member, which holds the next three
+	configFile     = "config.toml"
+	logFile        = "log"
+	dataDir        = "data"
+)
+
+const loopback = "127.0.0.1"
+
+// Options describe a network to create.
+type Options struct {
+	// Scenario gives the block times, the depths, the caps and the users. Its faults are not played.
+	Scenario *scenario.Scenario `json:"-"`
+	Shape    Shape              `json:"shape"`
+	// Wallets is how many funded accounts to make for people to use.
+	Wallets int `json:"wallets,omitempty"`
+	// Hosts are the machines to spread over. Without any, all runs on loopback.
+	Hosts []string `json:"hosts,omitempty"`
+	// BasePort is the first of PortsPerNetwork ports. Zero picks a free range, on loopback only.
+	BasePort int `json:"base_port,omitempty"`
+	// Linked puts a link of the supervisor on every edge, which Cut and Slow need. It is for loopback only:
+	// real machines have a real network to cut.
+	Linked bool `json:"linked,omitempty"`
+}
+
+// Plan is a network's folder: all that was decided when it was created. Everything else in the folder either
+// follows from the plan or belongs to one process.
+type Plan struct {
+	Dir string `json:"-"`
+	Options
+	ScenarioTOML string `json:"scenario"`
+	FirstPort    int    `json:"first_port"` // BasePort, or the range that was picked
+	ControlToken string `json:"control_token"`
+	// Accounts has the address of each key in the folder, by name.
+	Accounts map[string]common.Address `json:"accounts"`
+}
+
+// ErrNoNetwork means that a folder holds no network.
+var ErrNoNetwork = errors.New("holds no network")
+
+// Create makes the keys and the plan of a new network in dir.
+func Create(dir string, options Options) (*Plan, error) {
+	if err := options.validate(); err != nil {
+		return nil, err
+	}
+	dir, err := filepath.Abs(dir)
+	if err != nil {
+		return nil, err
+	}
+	text, err := options.Scenario.Marshal()
+	if err != nil {
+		return nil, err
+	}
+	p := &Plan{Dir: dir, Options: options, ScenarioTOML: string(text), FirstPort: options.BasePort, ControlToken: rand.Text()}
+	for _, name := range []string{planFile, keysDir, genesisDir, scratchDir, processesDir} {
+		if _, err := os.Lstat(p.path(name)); err == nil {
+			return nil, fmt.Errorf("%s exists already, and a new network would overwrite it: choose another folder", p.path(name))
+		}
+	}
+	if err := p.generateKeys(); err != nil {
+		return nil, err
+	}
+	if p.FirstPort != 0 {
+		if err := p.writeConfigs(); err != nil {
+			return nil, err
+		}
+	}
+	return p, p.save()
+}
+
+func (o Options) validate() error {
+	switch {
+	case o.Shape.Validators%2 != 1 || o.Shape.Validators > Full.Validators || o.Shape.Signers > Full.Signers:
+		return fmt.Errorf("a network has 1 or 3 validators a ledger and up to 5 signers, not %+v", o.Shape)
+	case len(o.Hosts) > 0 && (o.Linked || o.BasePort == 0):
+		return errors.New("a network over several hosts needs a base port, and has no links")
+	case slices.Contains(o.Hosts, ""):
+		return errors.New("a host's name is empty")
+	case o.BasePort < 0 || o.BasePort+PortsPerNetwork > 1<<16:
+		return fmt.Errorf("base port %d leaves no room for %d ports", o.BasePort, PortsPerNetwork)
+	}
+	for _, chain := range scenario.Chains {
+		if err := checkBlockTime(o.Scenario, chain); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Load reads the plan of the network in dir. The error is ErrNoNetwork if there is none.
+func Load(dir string) (*Plan, error) {
+	dir, err := filepath.Abs(dir)
+	if err != nil {
+		return nil, err
+	}
+	p := &Plan{Dir: dir}
+	data, err := os.ReadFile(p.path(planFile))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("%s %w: it has no %s", dir, ErrNoNetwork, planFile)
+	}
+	if err == nil {
+		err = json.Unmarshal(data, p)
+	}
+	if err == nil {
+		p.Scenario, err = scenario.Parse("its scenario", []byte(p.ScenarioTOML))
+	}
+	if err == nil {
+		err = p.validate()
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%s is damaged; restore it, or start in a new folder: %w", p.path(planFile), err)
+	}
+	return p, nil
+}
+
+// Erase removes the network in dir, if there is one, and leaves any other files. It refuses one that is running.
+func Erase(dir string) error {
+	p, err := Load(dir)
+	if errors.Is(err, ErrNoNetwork) {
+		return nil
+	}
+	if err != nil {
+		return err
+	}
+	return p.remove(manifestFile, deploymentFile, processesDir, scratchDir, genesisDir, keysDir, planFile)
+}
+
+// EraseData removes what a stopped network has stored, which is nearly all of its size. Configs and logs stay.
+func (p *Plan) EraseData() error {
+	names := []string{genesisDir, scratchDir}
+	for _, m := range p.Members() {
+		names = append(names, filepath.Join(m.folder(), dataDir))
+	}
+	return p.remove(names...)
+}
+
+func (p *Plan) remove(names ...string) error {
+	lock, err := p.lock()
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	for _, name := range names {
+		if err := os.RemoveAll(p.path(name)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Members lists the network's processes, each with its host and ports.
+func (p *Plan) Members() []Member {
+	members := p.Shape.members()
+	hosts := p.Hosts
+	if len(hosts) == 0 {
+		hosts = []string{loopback}
+	}
+	port, site := p.FirstPort+1, 0 // the first port is the range's guard
+	for i := range members {
+		if i > 0 && members[i].site != members[i-1].site {
+			site++
+		}
+		members[i].Host, members[i].firstPort = hosts[site%len(hosts)], port
+		port += int(members[i].portCount())
+	}
+	return members
+}
+
+// Member finds a process by its name.
+func (p *Plan) Member(name string) (Member, bool) {
+	found := p.where(func(m Member) bool { return m.Name == name })
+	if len(found) == 0 {
+		return Member{}, false
+	}
+	return found[0], true
+}
+
+// WithRole lists the members that have a role, in order of their numbers.
+func (p *Plan) WithRole(role Role) []Member {
+	return p.where(func(m Member) bool { return m.Role == role })
+}
+
+// Validators lists one ledger's validators, in order of their numbers.
+func (p *Plan) Validators(chain scenario.Chain) []Member {
+	return p.where(func(m Member) bool { return m.Role == Validator && m.Chain == chain })
+}
+
+func (p *Plan) where(wanted func(Member) bool) []Member {
+	return slices.DeleteFunc(p.Members(), func(m Member) bool { return !wanted(m) })
+}
+
+// URLs gives the members' URLs. Like Control's, they bypass the links: no cut hides a process from the lab.
+func URLs(members []Member) []string {
+	urls := make([]string, len(members))
+	for i, m := range members {
+		urls[i] = m.URL()
+	}
+	return urls
+}
+
+// Control is the client of a node's control port.
+func (p *Plan) Control(node Member) control.Node {
+	return control.Node{URL: node.ControlURL(), Token: p.ControlToken}
+}
+
+// Ledger is the client of one ledger's validators, in the order of Validators.
+func (p *Plan) Ledger(chain scenario.Chain) control.Ledger {
+	var ledger control.Ledger
+	for _, validator := range p.Validators(chain) {
+		ledger = append(ledger, p.Control(validator))
+	}
+	return ledger
+}
+
+// ConfigFile is the path of a member's config. Paths in it are relative to its folder.
+func (p *Plan) ConfigFile(m Member) string { return p.path(m.folder(), configFile) }
+
+// LogFile is the path of a member's output.
+func (p *Plan) LogFile(m Member) string { return p.path(m.folder(), logFile) }
+
+// DeploymentFile is the path of the public file that tells clients where the bridge is.
+func (p *Plan) DeploymentFile() string { return p.path(deploymentFile) }
+
+// ScratchDir is where faults may keep files. It is erased with the network's data.
+func (p *Plan) ScratchDir() string { return p.path(scratchDir) }
+
+func (p *Plan) path(elements ...string) string {
+	return filepath.Join(append([]string{p.Dir}, elements...)...)
+}
+
+func (p *Plan) save() error { return writeJSON(p.path(planFile), p) }
+
+func writeJSON(path string, value any) error {
+	data, err := json.MarshalIndent(value, "", "  ")
+	if err != nil {
+		return err
+	}
+	return writeWhole(path, append(data, '\n'))
+}
+
+// writeWhole writes a file so that a reader, or a restart after a power cut, finds all of it or none.
+func writeWhole(path string, data []byte) error {
+	if err := os.MkdirAll(filepath.Dir(path), 0o750); err != nil {
+		return err
+	}
+	draft, err := os.CreateTemp(filepath.Dir(path), ".draft-")
+	if err != nil {
+		return err
+	}
+	_, err = draft.Write(data)
+	if err = errors.Join(err, draft.Sync(), draft.Close()); err == nil {
+		err = os.Rename(draft.Name(), path)
+	}
+	if err != nil {
+		return errors.Join(fmt.Errorf("write %s: %w", path, err), os.Remove(draft.Name()))
+	}
+	return nil
+}

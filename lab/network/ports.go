@@ -1,0 +1,106 @@
+package network
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net"
+	"strconv"
+	"time"
+)
+
+// PortsPerNetwork is the size of the range that a network's members and links listen in.
+const PortsPerNetwork = 256
+
+// Ranges are picked from below the ports that kernels hand to outgoing connections. Otherwise one of those
+// could take the port of a process while it is killed.
+const (
+	lowestPickedPort = 40 * PortsPerNetwork
+	ephemeralPorts   = 32768
+	rangeCount       = (ephemeralPorts - lowestPickedPort) / PortsPerNetwork
+)
+
+// ClaimPorts finds a range of free ports, and keeps other networks on this machine out of it until the guard is
+// closed. The guard is a listener on the range's first port: the kernel settles any race for that, and frees it
+// however its holder ends.
+func ClaimPorts() (first int, guard io.Closer, err error) {
+	for _, n := range rand.Perm(rangeCount) {
+		first = lowestPickedPort + n*PortsPerNetwork
+		if guard, err = listenOn(loopback, first); err != nil {
+			continue
+		}
+		if rangeIsFree(first) {
+			return first, guard, nil
+		}
+		_ = guard.Close()
+	}
+	return 0, nil, fmt.Errorf("no %d ports in a row are free from %d to %d", PortsPerNetwork, lowestPickedPort, ephemeralPorts)
+}
+
+func rangeIsFree(first int) bool {
+	for port := first + 1; port < first+PortsPerNetwork; port++ {
+		if probe(loopback, port) != nil {
+			return false
+		}
+	}
+	return true
+}
+
+// claimPorts gives a plan without a BasePort its range: the one it had last time, unless another network has
+// that now. Only a move rewrites the configs.
+func (p *Plan) claimPorts(progress func(string)) (guard io.Closer, err error) {
+	if p.FirstPort != 0 {
+		if guard, err := listenOn(loopback, p.FirstPort); err == nil {
+			return guard, nil
+		}
+		progress(fmt.Sprintf("another network has the ports from %d: moving, and writing the configs anew", p.FirstPort))
+	}
+	if p.FirstPort, guard, err = ClaimPorts(); err != nil {
+		return nil, err
+	}
+	if err = p.writeConfigs(); err == nil {
+		err = p.save()
+	}
+	if err != nil {
+		return nil, errors.Join(err, guard.Close())
+	}
+	return guard, nil
+}
+
+// checkPorts fails if a port of one of the members is taken. It waits a moment, for the processes of a
+// supervisor that has just been killed.
+func (p *Plan) checkPorts(members []Member) error {
+	deadline := time.Now().Add(2 * time.Second)
+	for _, m := range members {
+		for offset := range m.portCount() {
+			port := m.firstPort + int(offset)
+			for err := probe(p.listenHost(), port); err != nil; err = probe(p.listenHost(), port) {
+				if time.Now().After(deadline) {
+					return fmt.Errorf("%s needs port %d; stop what is using it, and start again: %w", m.Name, port, err)
+				}
+				time.Sleep(50 * time.Millisecond)
+			}
+		}
+	}
+	return nil
+}
+
+func (p *Plan) listenHost() string {
+	if len(p.Hosts) > 0 {
+		return "0.0.0.0"
+	}
+	return loopback
+}
+
+func probe(host string, port int) error {
+	listener, err := listenOn(host, port)
+	if err != nil {
+		return err
+	}
+	return listener.Close()
+}
+
+func listenOn(host string, port int) (net.Listener, error) {
+	return net.Listen("tcp", net.JoinHostPort(host, strconv.Itoa(port)))
+}

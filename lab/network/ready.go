@@ -1,0 +1,86 @@
+package network
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+	"sync"
+	"time"
+)
+
+const (
+	probeTimeout  = 2 * time.Second
+	probeInterval = 100 * time.Millisecond
+	reportEvery   = 3 * time.Second
+)
+
+// Ready returns nil if the member answers and has caught up, and otherwise says why not.
+func (p *Plan) Ready(ctx context.Context, m Member) error {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	if m.IsNode() {
+		status, err := p.Control(m).Status(ctx)
+		if err == nil && !status.Ready {
+			return fmt.Errorf("catching up, at block %d", status.Head.Number)
+		}
+		return err
+	}
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, m.ControlURL()+"/readyz", nil)
+	if err != nil {
+		return err
+	}
+	response, err := http.DefaultClient.Do(request)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		reason, _ := io.ReadAll(io.LimitReader(response.Body, 300))
+		return errors.New(strings.Join(strings.Fields(string(reason)), " "))
+	}
+	return nil
+}
+
+// AwaitReady returns once each of the members has been seen ready. Meanwhile it says what it is waiting for.
+func (p *Plan) AwaitReady(ctx context.Context, members []Member, progress func(line string)) error {
+	waiting, reported := members, time.Now()
+	for {
+		var first error
+		if waiting, first = p.unready(ctx, waiting); len(waiting) == 0 {
+			return nil
+		}
+		state := fmt.Sprintf("%d of %d processes are ready; waiting for %s: %v",
+			len(members)-len(waiting), len(members), waiting[0].Name, first)
+		if time.Since(reported) > reportEvery {
+			progress(state)
+			reported = time.Now()
+		}
+		select {
+		case <-ctx.Done():
+			return fmt.Errorf("%w: %s", ctx.Err(), state)
+		case <-time.After(probeInterval):
+		}
+	}
+}
+
+// unready returns the members that are not ready, and the reason of the first.
+func (p *Plan) unready(ctx context.Context, members []Member) (waiting []Member, first error) {
+	reasons := make([]error, len(members))
+	var probing sync.WaitGroup
+	for i, m := range members {
+		probing.Go(func() { reasons[i] = p.Ready(ctx, m) })
+	}
+	probing.Wait()
+	for i, reason := range reasons {
+		if reason != nil {
+			waiting = append(waiting, members[i])
+			if first == nil {
+				first = reason
+			}
+		}
+	}
+	return waiting, first
+}

@@ -1,0 +1,50 @@
+package network
+
+import (
+	"trestle.example/trestle/internal/coordinator"
+	"trestle.example/trestle/internal/keys"
+	"trestle.example/trestle/internal/signer"
+	"trestle.example/trestle/lab/scenario"
+)
+
+// deliveryGas lets a delivery fill a transaction of the largest size, which Prague's rules allow.
+const deliveryGas = 120_000_000
+
+func (w *wiring) signerConfig(m Member) any {
+	config := signer.DefaultConfig()
+	config.Deployment, config.DataDir, config.Key = shared(deploymentFile), dataDir, keyConfig(m)
+	config.Listen, config.Ops.Listen = w.listen(m, PublicPort), w.listen(m, ControlPort)
+	config.Ashgrove.URL, config.Brindle.URL = w.ownNode(m, scenario.Ashgrove), w.ownNode(m, scenario.Brindle)
+	return config
+}
+
+func (w *wiring) coordinatorConfig(m Member) any {
+	config := coordinator.DefaultConfig()
+	config.Deployment, config.Key, config.Ops.Listen = shared(deploymentFile), keyConfig(m), w.listen(m, ControlPort)
+	config.Standby = m.Name != numbered(Coordinator, 1)
+	config.Signers = w.dialAll("http", m, w.WithRole(Signer))
+	config.Ashgrove.URLs, config.Ashgrove.MaxTxGas = w.dialAll("ws", m, w.Validators(scenario.Ashgrove)), deliveryGas
+	config.Brindle.URLs, config.Brindle.MaxTxGas = w.dialAll("ws", m, w.Validators(scenario.Brindle)), deliveryGas
+	return config
+}
+
+// ownNode returns the URL of a service's own node, or of a validator in a shape without those.
+func (w *wiring) ownNode(m Member, chain scenario.Chain) string {
+	node, found := w.Member(m.Name + "/" + chain.String())
+	if !found {
+		node = w.Validators(chain)[0]
+	}
+	return "ws://" + w.dial(m, node, PublicPort)
+}
+
+func (w *wiring) dialAll(scheme string, client Member, servers []Member) []string {
+	urls := make([]string, len(servers))
+	for i, server := range servers {
+		urls[i] = scheme + "://" + w.dial(client, server, PublicPort)
+	}
+	return urls
+}
+
+func keyConfig(m Member) keys.Config {
+	return keys.Config{Keystore: shared(keysDir, m.Name+".json"), PasswordFile: shared(keysDir, passwordFile)}
+}
