@@ -1,0 +1,249 @@
+// Package fault plays a scenario's faults against a running network, and gathers evidence that each took effect.
+//
+// Each fault runs on its own clock, and each of its targets in its own goroutine. Faults may overlap on one
+// target: a verb takes a counted hold and gives it back, and never sets a state outright.
+//
+// To add a verb, write its begin function and list it in verbs.
+package fault
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"trestle.example/trestle/lab/network"
+	"trestle.example/trestle/lab/scenario"
+	"trestle.example/trestle/lab/supervisor"
+)
+
+// verb is how one word of the scenario format is carried out.
+type verb struct {
+	// expand turns one target of the file into those that begin is called for. A leader is resolved later.
+	expand func(scenario.Target) []scenario.Target
+	// remote verbs need no supervisor, so they also work on a network that runs on other machines.
+	remote bool
+	// prepare, if any, is called when the run starts, and must have returned before the fault begins.
+	prepare func(context.Context, *act) error
+	begin   func(context.Context, *act) (effect, error)
+}
+
+var verbs = map[scenario.Verb]verb{
+	scenario.Kill:   {expand: scenario.Target.Processes, begin: kill},
+	scenario.Freeze: {expand: scenario.Target.Processes, begin: freeze},
+	scenario.Cut:    {expand: scenario.Target.Processes, begin: cut},
+	scenario.Slow:   {expand: scenario.Target.Processes, begin: slow},
+	scenario.Wipe:   {expand: scenario.Target.Processes, begin: wipe},
+	scenario.Rewind: {expand: scenario.Target.Processes, begin: rewind, prepare: snapshot},
+	scenario.Lag:    {expand: nodes, begin: lag, remote: true},
+	scenario.Reorg:  {expand: itself, begin: reorg, remote: true},
+	scenario.Halt:   {expand: itself, begin: halt, remote: true},
+}
+
+func itself(target scenario.Target) []scenario.Target { return []scenario.Target{target} }
+
+func nodes(target scenario.Target) []scenario.Target {
+	return slices.DeleteFunc(target.Processes(), func(t scenario.Target) bool { return t.Kind() == scenario.Signer })
+}
+
+// effect is a fault in force. Either function may be nil.
+type effect struct {
+	// witness is called last thing while it is in force. It adds to the evidence, and fails if there was no effect.
+	witness func() error
+	// undo ends it. It is not called for a fault that lasts until the run ends.
+	undo func(context.Context) error
+}
+
+// act is one fault on one target.
+type act struct {
+	*Player
+	scenario.Fault
+	id       int
+	target   scenario.Target
+	evidence Evidence
+	failure  error
+}
+
+// Evidence is what was observed of one fault on one target.
+type Evidence map[string]any
+
+// Record is a fault's entry in the report.
+type Record struct {
+	Do         scenario.Verb     `json:"do"`
+	Target     []scenario.Target `json:"target"`
+	AtSeconds  float64           `json:"at_s"`
+	ForSeconds *float64          `json:"for_s"` // null: until the run ended
+	TookEffect bool              `json:"took_effect"`
+	Error      string            `json:"error,omitempty"`
+	Evidence   []Evidence        `json:"evidence"`
+}
+
+// Player plays one run's faults.
+type Player struct {
+	plan       *network.Plan
+	supervisor *supervisor.Supervisor
+	say        func(line string)
+	start      time.Time
+	acts       [][]*act // by fault
+
+	halts [2]haltState
+	lags  lagState
+
+	pending sync.WaitGroup // acts that have something left to do before the run's last moment
+	running sync.WaitGroup
+}
+
+// NewPlayer checks that the plan's network has each target, and that each verb can be played. Unless local, the
+// network's processes belong to other machines.
+func NewPlayer(plan *network.Plan, faults []scenario.Fault, local bool, say func(line string)) (*Player, error) {
+	p := &Player{plan: plan, say: say, acts: make([][]*act, len(faults))}
+	id := 0
+	for i, fault := range faults {
+		how, known := verbs[fault.Do]
+		if !known {
+			return nil, fmt.Errorf("fault %d: this build of trestle-lab cannot %s", i+1, fault.Do)
+		}
+		if !local && !how.remote {
+			return nil, fmt.Errorf("fault %d: only the process's own machine can %s it: take the fault out, and inject it there", i+1, fault.Do)
+		}
+		for _, listed := range fault.Target {
+			for _, target := range how.expand(listed) {
+				_, exists := plan.Member(string(target))
+				if kind := target.Kind(); !exists && kind != scenario.Leader && kind != scenario.WholeLedger {
+					return nil, fmt.Errorf("fault %d: this network has no %s", i+1, target)
+				}
+				id++
+				p.acts[i] = append(p.acts[i], &act{Player: p, Fault: fault, id: id, target: target, evidence: Evidence{"target": target}})
+			}
+		}
+	}
+	return p, nil
+}
+
+// Play starts the faults' clock at start, and returns at once. The run ends when ctx does, at the latest at
+// deadline. The channel is closed when nothing is left to begin or undo before then.
+func (p *Player) Play(ctx context.Context, processes *supervisor.Supervisor, start, deadline time.Time) <-chan struct{} {
+	p.supervisor, p.start = processes, start
+	for _, a := range slices.Concat(p.acts...) {
+		p.pending.Add(1)
+		settled := sync.OnceFunc(p.pending.Done)
+		p.running.Go(func() {
+			defer settled()
+			if a.failure = a.play(ctx, deadline, settled); a.failure != nil {
+				p.say(fmt.Sprintf("%s %s failed: %v", a.Do, a.target, a.failure))
+			}
+		})
+	}
+	played := make(chan struct{})
+	go func() {
+		p.pending.Wait()
+		close(played)
+	}()
+	return played
+}
+
+func (a *act) play(ctx context.Context, deadline time.Time, settled func()) error {
+	how, at := verbs[a.Do], a.start.Add(a.At.Duration)
+	if at.After(deadline) {
+		return errors.New("it is due after the run's duration and drain are over")
+	}
+	if how.prepare != nil {
+		if err := how.prepare(ctx, a); err != nil {
+			return err
+		}
+	}
+	if !sleepUntil(ctx, at) {
+		return errors.New("the run ended before it was due")
+	}
+	if err := a.resolveLeader(ctx); err != nil {
+		return err
+	}
+	end := time.Now().Add(a.For.Duration)
+	a.evidence["began_s"] = seconds(time.Since(a.start))
+	inForce, err := how.begin(ctx, a)
+	if err != nil {
+		return err
+	}
+	a.say(fmt.Sprintf("%s %s", a.Do, a.target))
+
+	if a.For.Duration == 0 || end.After(deadline) {
+		settled()
+		<-ctx.Done()
+	}
+	timed := sleepUntil(ctx, end)
+	if inForce.witness != nil {
+		err = inForce.witness()
+	}
+	if !timed || inForce.undo == nil {
+		return err
+	}
+	if failure := inForce.undo(ctx); failure != nil && ctx.Err() == nil {
+		return errors.Join(err, fmt.Errorf("undo: %w", failure))
+	}
+	a.evidence["ended_s"] = seconds(time.Since(a.start))
+	a.say(fmt.Sprintf("%s %s is over", a.Do, a.target))
+	settled()
+	a.timeRecovery(ctx)
+	return err
+}
+
+// resolveLeader replaces a leader by the validator that leads now, waiting out an election if need be.
+func (a *act) resolveLeader(ctx context.Context) error {
+	if a.target.Kind() != scenario.Leader {
+		return nil
+	}
+	i, status, err := a.plan.Ledger(a.target.Chain()).Leader(ctx)
+	if err != nil {
+		return err
+	}
+	a.target = scenario.Target(a.plan.Validators(a.target.Chain())[i].Name)
+	a.evidence["leader"], a.evidence["term"] = a.target, status.Term
+	return nil
+}
+
+// timeRecovery notes how long a process took to be ready again, if it got there before the run ended.
+func (a *act) timeRecovery(ctx context.Context) {
+	member, isProcess := a.plan.Member(string(a.target))
+	if !isProcess {
+		return
+	}
+	undone := time.Now()
+	a.evidence["ready_after_s"] = nil
+	if a.plan.AwaitReady(ctx, []network.Member{member}, func(string) {}) == nil {
+		a.evidence["ready_after_s"] = seconds(time.Since(undone))
+	}
+}
+
+// Records waits for the faults to give their evidence, which they do once Play's context has ended.
+func (p *Player) Records() []Record {
+	p.running.Wait()
+	records := make([]Record, len(p.acts))
+	for i, acts := range p.acts {
+		fault := acts[0].Fault
+		record := Record{Do: fault.Do, Target: fault.Target, AtSeconds: fault.At.Seconds(), TookEffect: true}
+		if fault.For.Duration > 0 {
+			record.ForSeconds = new(fault.For.Seconds())
+		}
+		for _, a := range acts {
+			record.Evidence = append(record.Evidence, a.evidence)
+			if a.failure != nil && record.TookEffect {
+				record.TookEffect, record.Error = false, fmt.Sprintf("%s %s: %v", a.Do, a.target, a.failure)
+			}
+		}
+		records[i] = record
+	}
+	return records
+}
+
+// sleepUntil returns false if ctx ends first.
+func sleepUntil(ctx context.Context, moment time.Time) bool {
+	select {
+	case <-ctx.Done():
+	case <-time.After(time.Until(moment)):
+	}
+	return ctx.Err() == nil
+}
+
+func seconds(d time.Duration) float64 { return float64(d.Milliseconds()) / 1000 }
