@@ -17,6 +17,7 @@ const (
 	DefaultGasLimit = 2_000_000_000
 	DefaultPoolSize = 200_000
 	DefaultCacheMiB = 384
+	DefaultRaftLogSize = 64
 )
 
 // Config is one node's config file. A node whose ID is among Validators is a validator; any other follows.
@@ -28,6 +29,7 @@ type Config struct {
 	ControlToken string `toml:"control_token"`
 	PoolSize     int    `toml:"pool_size,omitempty"` // transactions
 	CacheMiB     int    `toml:"cache_mib,omitempty"`
+	RaftLogSize uint64 `toml:"raft_log_size,omitempty"` // entries kept after a snapshot
 
 	Listen     Listen      `toml:"listen"`
 	Chain      Chain       `toml:"chain"`
@@ -77,6 +79,7 @@ func (c *Config) IsValidator() bool {
 func (c *Config) Validate() error {
 	setDefault(&c.PoolSize, DefaultPoolSize)
 	setDefault(&c.CacheMiB, DefaultCacheMiB)
+	setDefault(&c.RaftLogSize, DefaultRaftLogSize)
 	setDefault(&c.Chain.GasLimit, DefaultGasLimit)
 	setDefault(&c.Chain.Fork, "prague")
 

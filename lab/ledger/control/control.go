@@ -144,12 +144,14 @@ func call[Reply any](ctx context.Context, n Node, method, path string, request a
 	return reply, json.Unmarshal(data, &reply)
 }
 
+func (n Node) header() http.Header { return http.Header{"Authorization": {"Bearer " + n.Token}} }
+
 func (n Node) fetch(ctx context.Context, method, path string, body []byte) ([]byte, error) {
 	request, err := http.NewRequestWithContext(ctx, method, n.URL+path, bytes.NewReader(body))
 	if err != nil {
 		return nil, err
 	}
-	request.Header.Set("Authorization", "Bearer "+n.Token)
+	request.Header = n.header()
 	response, err := http.DefaultClient.Do(request)
 	if err != nil {
 		return nil, err

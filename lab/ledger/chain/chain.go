@@ -1,0 +1,222 @@
+// Package chain embeds go-ethereum: it keeps blocks and state, builds and imports blocks, and answers
+// JSON-RPC reads. It decides nothing: its caller says which blocks count.
+package chain
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"math"
+	"math/big"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core"
+	"github.com/ethereum/go-ethereum/core/rawdb"
+	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/eth"
+	"github.com/ethereum/go-ethereum/eth/ethconfig"
+	"github.com/ethereum/go-ethereum/eth/filters"
+	"github.com/ethereum/go-ethereum/ethdb"
+	"github.com/ethereum/go-ethereum/ethdb/pebble"
+	"github.com/ethereum/go-ethereum/node"
+	"github.com/ethereum/go-ethereum/p2p"
+	"github.com/ethereum/go-ethereum/params"
+	"github.com/ethereum/go-ethereum/rpc"
+
+	"trestle.example/trestle/lab/ledger/statedir"
+)
+
+// Config says where a chain lives, and what its block 0 is.
+type Config struct {
+	DataDir    string
+	GenesisDir string
+	ChainID    uint64
+	GasLimit   uint64
+	Osaka      bool
+	CacheMiB   int
+}
+
+// Chain is an open chain. Reads may be concurrent; one goroutine at a time may move the head.
+type Chain struct {
+	stack  *node.Node
+	eth    *eth.Ethereum
+	blocks *core.BlockChain
+	signer types.Signer
+}
+
+// Open locks the data folder, clones the genesis folder if there is no chain yet, and starts go-ethereum.
+func Open(cfg Config) (*Chain, error) {
+	root, err := statedir.Root(cfg.GenesisDir)
+	if err != nil {
+		return nil, err
+	}
+	stack, err := node.New(&node.Config{
+		Name:    "chain",
+		DataDir: cfg.DataDir,
+		P2P:     p2p.Config{NoDiscovery: true, NoDial: true},
+	})
+	if err != nil {
+		return nil, fmt.Errorf("open %s: %w", cfg.DataDir, err)
+	}
+	backend, err := start(stack, cfg, root)
+	if err != nil {
+		return nil, errors.Join(err, stack.Close())
+	}
+	blocks := backend.BlockChain()
+	return &Chain{stack: stack, eth: backend, blocks: blocks, signer: types.LatestSigner(blocks.Config())}, nil
+}
+
+func start(stack *node.Node, cfg Config, root common.Hash) (*eth.Ethereum, error) {
+	path, genesis := stack.ResolvePath("chaindata"), cfg.genesis(root)
+	if _, err := os.Stat(path); errors.Is(err, fs.ErrNotExist) {
+		if err := create(path, cfg, genesis); err != nil {
+			return nil, err
+		}
+	}
+	stored, err := storedGenesis(path)
+	if err != nil {
+		return nil, corrupt(cfg.DataDir, err)
+	}
+	if stored != genesis.Hash() {
+		return nil, fmt.Errorf("%s holds another ledger: its block 0 is %s, but genesis_dir and [chain] give %s; "+
+			"put the config back, or use an empty data_dir", cfg.DataDir, stored, genesis.Hash())
+	}
+	backend, err := eth.New(stack, cfg.geth())
+	if err != nil {
+		return nil, corrupt(cfg.DataDir, err)
+	}
+	return backend, stack.Start()
+}
+
+func corrupt(dir string, cause error) error {
+	return fmt.Errorf("the chain in %s is unreadable (%w): move the folder away, and the node will catch up from the validators", dir, cause)
+}
+
+func create(path string, cfg Config, genesis *types.Block) error {
+	drafts, _ := filepath.Glob(path + ".draft-*") // left by a crash during an earlier attempt
+	for _, draft := range drafts {
+		if err := os.RemoveAll(draft); err != nil {
+			return err
+		}
+	}
+	return statedir.Clone(cfg.GenesisDir, path, func(db ethdb.Database) error {
+		hash := genesis.Hash()
+		rawdb.WriteBlock(db, genesis)
+		rawdb.WriteReceipts(db, hash, 0, nil)
+		rawdb.WriteCanonicalHash(db, hash, 0)
+		rawdb.WriteHeadBlockHash(db, hash)
+		rawdb.WriteHeadFastBlockHash(db, hash)
+		rawdb.WriteHeadHeaderHash(db, hash)
+		rawdb.WriteChainConfig(db, hash, cfg.rules())
+		rawdb.WriteTxIndexTail(db, 0) // or receipts would answer "indexing in progress" until block 1
+		return nil
+	})
+}
+
+// storedGenesis opens the database read-only, since go-ethereum would "repair" a damaged one by resetting it.
+func storedGenesis(path string) (hash common.Hash, err error) {
+	defer func() {
+		if cause := recover(); cause != nil { // pebble panics on some kinds of damage
+			err = fmt.Errorf("%v", cause)
+		}
+	}()
+	store, err := pebble.New(path, 0, 0, "", true)
+	if err != nil {
+		return hash, err
+	}
+	defer store.Close()
+	db := rawdb.NewDatabase(store)
+	head := rawdb.ReadHeadBlock(db)
+	if head == nil {
+		return hash, errors.New("its head block is missing")
+	}
+	if !rawdb.HasLegacyTrieNode(db, head.Root()) {
+		return hash, errors.New("the state of its head block is missing")
+	}
+	return rawdb.ReadCanonicalHash(db, 0), nil
+}
+
+func (cfg Config) rules() *params.ChainConfig {
+	zero, always := new(big.Int), new(uint64)
+	rules := &params.ChainConfig{
+		ChainID:        new(big.Int).SetUint64(cfg.ChainID),
+		HomesteadBlock: zero, EIP150Block: zero, EIP155Block: zero, EIP158Block: zero,
+		ByzantiumBlock: zero, ConstantinopleBlock: zero, PetersburgBlock: zero, IstanbulBlock: zero,
+		MuirGlacierBlock: zero, BerlinBlock: zero, LondonBlock: zero, TerminalTotalDifficulty: zero,
+		ShanghaiTime: always, CancunTime: always, PragueTime: always,
+		BlobScheduleConfig: params.AllDevChainProtocolChanges.BlobScheduleConfig,
+	}
+	if cfg.Osaka {
+		rules.OsakaTime = always
+	}
+	return rules
+}
+
+// genesis commits to all the rules, so that nodes which agree on block 0 agree on them too.
+func (cfg Config) genesis(root common.Hash) *types.Block {
+	block := (&core.Genesis{
+		Config:    cfg.rules(),
+		GasLimit:  cfg.GasLimit,
+		Nonce:     cfg.ChainID,
+		ExtraData: fmt.Appendf(nil, "osaka=%t", cfg.Osaka),
+	}).ToBlock()
+	header := block.Header()
+	header.Root = root
+	return block.WithSeal(header)
+}
+
+// geth departs from go-ethereum's defaults for the reasons in journal/ledger-storage.md.
+func (cfg Config) geth() *ethconfig.Config {
+	c := ethconfig.Defaults
+	c.SyncMode = ethconfig.FullSync
+	c.StateScheme, c.NoPruning = rawdb.HashScheme, true
+	c.DatabaseCache, c.TrieCleanCache = cfg.CacheMiB/3, cfg.CacheMiB-cfg.CacheMiB/3
+	c.TrieDirtyCache, c.SnapshotCache = 0, 0
+	c.DatabaseHandles = 1024
+	c.TransactionHistory = 0
+	c.LogNoHistory = true
+	c.RPCGasCap, c.RPCTxFeeCap = cfg.GasLimit, 0
+	c.Miner.GasCeil = cfg.GasLimit
+	c.GPO.Blocks = 3
+	// go-ethereum's pools cannot be left out, so they are priced to stay empty. Package pool says why.
+	c.TxPool.PriceLimit, c.TxPool.NoLocals, c.TxPool.Journal = math.MaxInt64, true, ""
+	c.BlobPool.Datadir = ""
+	return &c
+}
+
+// Close stops go-ethereum and unlocks the folder.
+func (c *Chain) Close() error { return c.stack.Close() }
+
+// DB is the chain's database. Writes to it survive a crash in the order that they were made.
+func (c *Chain) DB() ethdb.KeyValueStore { return c.eth.ChainDb() }
+
+// Genesis returns the hash of block 0.
+func (c *Chain) Genesis() common.Hash { return c.blocks.Genesis().Hash() }
+
+// Head returns the latest header.
+func (c *Chain) Head() *types.Header { return c.blocks.CurrentBlock() }
+
+// Signer recovers the senders of this chain's transactions.
+func (c *Chain) Signer() types.Signer { return c.signer }
+
+// Receipts returns the stored form of any block's receipts, or nil if the block is unknown.
+func (c *Chain) Receipts(block common.Hash) []byte { return c.blocks.GetReceiptsRLP(block) }
+
+// Serve registers go-ethereum's public JSON-RPC methods, and no others.
+func (c *Chain) Serve(server *rpc.Server) error {
+	for _, api := range c.eth.APIs() {
+		if api.Namespace == "eth" || api.Namespace == "net" {
+			if err := server.RegisterName(api.Namespace, api.Service); err != nil {
+				return err
+			}
+		}
+	}
+	system := filters.NewFilterSystem(c.eth.APIBackend, filters.Config{LogCacheSize: 16, Timeout: 5 * time.Minute, LogQueryLimit: 1000})
+	return server.RegisterName("eth", filters.NewFilterAPI(system))
+}
+
+// Attach returns a client of go-ethereum's own methods, for the methods that wrap them.
+func (c *Chain) Attach() *rpc.Client { return c.stack.Attach() }

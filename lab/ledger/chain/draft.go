@@ -1,0 +1,157 @@
+package chain
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math/big"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/consensus/misc/eip1559"
+	"github.com/ethereum/go-ethereum/core"
+	"github.com/ethereum/go-ethereum/core/rawdb"
+	"github.com/ethereum/go-ethereum/core/state"
+	"github.com/ethereum/go-ethereum/core/txpool"
+	"github.com/ethereum/go-ethereum/core/txpool/txorder"
+	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/core/vm"
+	"github.com/ethereum/go-ethereum/params"
+	"github.com/holiman/uint256"
+)
+
+// maxBodySize leaves room for the header under the protocol's limit on a block.
+const maxBodySize = params.MaxBlockSize - 1<<20
+
+var errBlockFull = errors.New("the block is full")
+
+// Draft is a block under construction. Unlike go-ethereum's miner it keeps the resulting state, so that
+// the leader can store its own block without executing it again. Every draft must be sealed.
+type Draft struct {
+	chain    *Chain
+	header   *types.Header
+	world    *state.StateDB
+	evm      *vm.EVM
+	gas      *core.GasPool
+	size     uint64
+	txs      []*types.Transaction
+	receipts []*types.Receipt
+	block    *types.Block // once sealed
+}
+
+// Draft starts a block on any stored parent. Salt tells it from a block with the same contents.
+func (c *Chain) Draft(parent *types.Header, timestamp, salt uint64) (*Draft, error) {
+	rules := c.blocks.Config()
+	header := &types.Header{
+		ParentHash:       parent.Hash(),
+		Number:           new(big.Int).Add(parent.Number, common.Big1),
+		Time:             timestamp,
+		GasLimit:         parent.GasLimit,
+		BaseFee:          eip1559.CalcBaseFee(rules, parent),
+		Extra:            binary.BigEndian.AppendUint64(nil, salt),
+		Difficulty:       new(big.Int),
+		BlobGasUsed:      new(uint64),
+		ExcessBlobGas:    new(uint64),
+		ParentBeaconRoot: new(common.Hash),
+	}
+	world, err := c.blocks.StateAt(parent.Root, parent.Number, parent.Time)
+	if err != nil {
+		return nil, fmt.Errorf("open the state of block %d: %w", parent.Number, err)
+	}
+	world.StartPrefetcher("draft", nil)
+	evm := vm.NewEVM(core.NewEVMBlockContext(header, c.blocks, &header.Coinbase), world, rules, vm.Config{})
+	evm.SetJumpDestCache(c.blocks.JumpDestCache())
+	core.PreExecution(context.Background(), header.ParentBeaconRoot, parent, rules, evm, header.Number, header.Time)
+	return &Draft{chain: c, header: header, world: world, evm: evm, gas: core.NewGasPool(header.GasLimit)}, nil
+}
+
+// Add executes a transaction, or leaves the draft as it was and says why it cannot go in.
+func (d *Draft) Add(tx *types.Transaction) error {
+	if d.size+tx.Size() > maxBodySize {
+		return errBlockFull
+	}
+	message, err := core.TransactionToMessage(tx, d.chain.signer, d.header.BaseFee)
+	if err != nil {
+		return err
+	}
+	d.world.SetTxContext(tx.Hash(), len(d.txs), uint32(len(d.txs)+1))
+	world, gas := d.world.Snapshot(), d.gas.Snapshot()
+	receipt, _, err := core.ApplyTransactionWithEVM(context.Background(), message, d.gas, d.world,
+		d.header.Number, common.Hash{}, d.header.Time, tx, d.evm)
+	if err != nil {
+		d.world.RevertToSnapshot(world)
+		d.gas.Set(gas)
+		return err
+	}
+	d.txs, d.receipts, d.size = append(d.txs, tx), append(d.receipts, receipt), d.size+tx.Size()
+	return nil
+}
+
+// Fill adds pooled transactions, each sender's by nonce, the highest tip first and then the oldest,
+// until the deadline. What does not fit waits for a later block.
+func (d *Draft) Fill(pooled map[common.Address][]*types.Transaction, deadline time.Time) {
+	queue := txorder.NewTransactionsByPriceAndNonce(d.chain.signer, lazily(pooled), d.header.BaseFee)
+	for next, _ := queue.Peek(); next != nil && time.Now().Before(deadline); next, _ = queue.Peek() {
+		if err := d.Add(next.Tx); err == nil || errors.Is(err, core.ErrNonceTooLow) {
+			queue.Shift()
+		} else {
+			queue.Pop()
+		}
+	}
+}
+
+func lazily(pooled map[common.Address][]*types.Transaction) map[common.Address][]*txpool.LazyTransaction {
+	lazy := make(map[common.Address][]*txpool.LazyTransaction, len(pooled))
+	for sender, txs := range pooled {
+		for _, tx := range txs {
+			lazy[sender] = append(lazy[sender], &txpool.LazyTransaction{
+				Tx: tx, Time: tx.Time(),
+				GasFeeCap: uint256.MustFromBig(tx.GasFeeCap()), GasTipCap: uint256.MustFromBig(tx.GasTipCap()),
+			})
+		}
+	}
+	return lazy
+}
+
+// Seal finishes the block. Nothing is written until Store.
+func (d *Draft) Seal() (*types.Block, error) {
+	defer d.evm.Release()
+	defer d.world.StopPrefetcher()
+	var logs []*types.Log
+	for _, receipt := range d.receipts {
+		logs = append(logs, receipt.Logs...)
+	}
+	blocks := d.chain.blocks
+	body := &types.Body{Transactions: d.txs, Withdrawals: types.Withdrawals{}}
+	requests, _, err := core.PostExecution(context.Background(), blocks.Config(), d.header.Number, d.header.Time,
+		logs, body.Withdrawals, d.evm, uint32(len(d.txs)+1))
+	if err != nil {
+		return nil, err
+	}
+	requestsHash := types.CalcRequestsHash(requests)
+	d.header.RequestsHash, d.header.GasUsed = &requestsHash, d.gas.Used()
+	blocks.Engine().Finalize(blocks, d.header, d.world, body)
+	d.block = core.AssembleBlock(blocks, d.header, d.world, body, d.receipts, nil)
+	if err := d.world.Error(); err != nil {
+		return nil, fmt.Errorf("read state for block %d: %w", d.header.Number, err)
+	}
+	return d.block, nil
+}
+
+// Store writes the sealed block and its state, as Import would have.
+func (d *Draft) Store() error {
+	blocks, number := d.chain.blocks, d.block.NumberU64()
+	root, err := d.world.Commit(blocks.Config().Rules(d.block.Number(), true, d.block.Time()), number)
+	if err == nil {
+		err = blocks.TrieDB().Commit(root, false)
+	}
+	if err != nil {
+		return fmt.Errorf("store the state of block %d: %w", number, err)
+	}
+	batch := d.chain.DB().NewBatch()
+	defer batch.Close()
+	rawdb.WriteBlock(batch, d.block)
+	rawdb.WriteReceipts(batch, d.block.Hash(), number, d.receipts)
+	return batch.Write()
+}

@@ -1,0 +1,64 @@
+package chain
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/types"
+)
+
+// Last returns the header that the latest n blocks build on, and those blocks, oldest first.
+func (c *Chain) Last(n uint64) (*types.Header, []*types.Block, error) {
+	header := c.Head()
+	if n > header.Number.Uint64() {
+		return nil, nil, fmt.Errorf("cannot replace %d blocks of a chain of %d", n, header.Number)
+	}
+	blocks := make([]*types.Block, n)
+	for i := len(blocks) - 1; i >= 0; i-- {
+		number := header.Number.Uint64()
+		blocks[i] = c.blocks.GetBlock(header.Hash(), number)
+		if header = c.blocks.GetHeader(header.ParentHash, number-1); header == nil || blocks[i] == nil {
+			return nil, nil, fmt.Errorf("block %d or its parent is missing from the database", number)
+		}
+	}
+	return header, blocks, nil
+}
+
+// Import executes and stores a branch that starts on parent, and leaves the head alone.
+// Blocks that are already stored are not executed again.
+func (c *Chain) Import(parent *types.Header, branch []*types.Block) error {
+	for _, block := range branch {
+		if block.ParentHash() != parent.Hash() {
+			return fmt.Errorf("block %d (%s) does not build on this node's block %d (%s)",
+				block.Number(), block.Hash(), parent.Number, parent.Hash())
+		}
+		if !c.blocks.HasBlockAndState(block.Hash(), block.NumberU64()) {
+			if _, err := c.blocks.InsertBlockWithoutSetHead(context.Background(), block, false); err != nil {
+				return fmt.Errorf("block %d (%s) is invalid: %w", block.Number(), block.Hash(), err)
+			}
+		}
+		parent = block.Header()
+	}
+	return nil
+}
+
+// SetHead makes a stored block the latest, and tells subscribers what came and went.
+func (c *Chain) SetHead(block *types.Block) error {
+	if _, err := c.blocks.SetCanonical(block); err != nil {
+		return fmt.Errorf("make block %d the head: %w", block.Number(), err)
+	}
+	return nil
+}
+
+// Rewind makes an earlier head the latest again.
+func (c *Chain) Rewind(head common.Hash) error {
+	if c.Head().Hash() == head {
+		return nil
+	}
+	block := c.blocks.GetBlockByHash(head)
+	if block == nil {
+		return corrupt(c.stack.DataDir(), fmt.Errorf("block %s is missing", head))
+	}
+	return c.SetHead(block)
+}

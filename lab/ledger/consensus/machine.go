@@ -1,0 +1,53 @@
+package consensus
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"io"
+
+	"github.com/hashicorp/raft"
+)
+
+// machine presents a Ledger as Raft's state machine.
+type machine struct {
+	ctx    context.Context
+	ledger Ledger
+}
+
+func (m *machine) Apply(log *raft.Log) any { return m.ledger.Commit(log.Data) }
+
+func (m *machine) Snapshot() (raft.FSMSnapshot, error) {
+	return snapshot{m.ledger, m.ledger.Applied()}, nil
+}
+
+// Restore blocks until the entries are here, so the validator acknowledges nothing that follows a gap.
+func (m *machine) Restore(from io.ReadCloser) error {
+	var seq uint64
+	if err := binary.Read(from, binary.BigEndian, &seq); err != nil {
+		return err
+	}
+	if err := m.ledger.Fetch(m.ctx, seq); err != nil {
+		return err
+	}
+	return m.ledger.Sync()
+}
+
+type snapshot struct {
+	ledger Ledger
+	seq    uint64
+}
+
+// Persist syncs the ledger first: Raft forgets the entries once a snapshot covers them.
+func (s snapshot) Persist(sink raft.SnapshotSink) error {
+	err := s.ledger.Sync()
+	if err == nil {
+		err = binary.Write(sink, binary.BigEndian, s.seq)
+	}
+	if err != nil {
+		return errors.Join(err, sink.Cancel())
+	}
+	return sink.Close()
+}
+
+func (snapshot) Release() {}

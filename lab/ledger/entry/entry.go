@@ -1,0 +1,55 @@
+// Package entry defines the log that a ledger is: every node applies the same entries in the same order.
+package entry
+
+import (
+	"fmt"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/rlp"
+)
+
+// Entry is one block, a reorg, or, with no blocks, the start or end of a halt.
+type Entry struct {
+	Seq      uint64         // counts from 1
+	Blocks   []*types.Block // oldest first
+	Replaced uint64         // how many blocks they orphan
+	Dropped  []common.Hash  // orphaned transactions that may never return
+	Halted   bool           // whether the ledger is halted from here on
+}
+
+// Record is an entry as it is stored and streamed. It is decoded only by a node that lacks it.
+type Record struct {
+	Seq uint64
+	// PublishedNs is when this copy's validator learned that the entry was committed and let it out, in
+	// Unix time. The leader is the first to learn it, so the least of the validators' figures is the true one.
+	PublishedNs uint64
+	Data        []byte
+}
+
+// Encode returns the entry's bytes.
+func (e *Entry) Encode() ([]byte, error) {
+	return rlp.EncodeToBytes(e)
+}
+
+// Decode returns the entry that the record holds.
+func (r Record) Decode() (*Entry, error) {
+	var e Entry
+	if err := rlp.DecodeBytes(r.Data, &e); err != nil {
+		return nil, fmt.Errorf("entry %d is malformed: %w", r.Seq, err)
+	}
+	if e.Seq != r.Seq {
+		return nil, fmt.Errorf("entry %d was sent as entry %d", e.Seq, r.Seq)
+	}
+	return &e, nil
+}
+
+// SeqOf reads the number of an encoded entry, and nothing else.
+func SeqOf(data []byte) (uint64, error) {
+	fields, _, err := rlp.SplitList(data)
+	if err != nil {
+		return 0, err
+	}
+	seq, _, err := rlp.SplitUint64(fields)
+	return seq, err
+}

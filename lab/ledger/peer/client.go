@@ -1,0 +1,107 @@
+// Package peer is what nodes say to validators, over HTTP: entries stream out, transactions go in.
+//
+// A node talks to all the validators at once, and never has to know which one leads. It takes each entry
+// from whichever delivers it first, so a silent validator costs no timeout.
+package peer
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/ethereum/go-ethereum/rlp"
+)
+
+const (
+	// genesisHeader names the caller's block 0, so that a node of another ledger is turned away.
+	genesisHeader = "Trestle-Genesis"
+
+	maxMessageSize = 1 << 30 // a deep reorg of full blocks
+	requestTimeout = 5 * time.Second
+	retryInterval  = 200 * time.Millisecond
+)
+
+// Client calls one validator.
+type Client struct {
+	ID     string
+	url    string
+	header http.Header
+	http   *http.Client
+}
+
+// NewClient returns a client of the server at url, which sends header with every request.
+func NewClient(id, url string, header http.Header) *Client {
+	return &Client{ID: id, url: url, header: header, http: &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 4}}}
+}
+
+// Dial returns a client of a validator's peer port, for a node whose block 0 is genesis.
+func Dial(id, address string, genesis fmt.Stringer) *Client {
+	return NewClient(id, "http://"+address, http.Header{genesisHeader: {genesis.String()}})
+}
+
+// Close drops the idle connections.
+func (c *Client) Close() { c.http.CloseIdleConnections() }
+
+// ConfirmedSeq returns the log's last entry, if this validator leads and a majority still says so.
+func (c *Client) ConfirmedSeq(ctx context.Context) (seq uint64, err error) {
+	return seq, c.call(ctx, "/confirmed", nil, &seq)
+}
+
+// Position returns the end of the validator's Raft log, whether or not it is taking part in Raft yet.
+func (c *Client) Position(ctx context.Context) (position Position, err error) {
+	return position, c.call(ctx, "/position", nil, &position)
+}
+
+// Position is where a validator's Raft state stands.
+type Position struct {
+	Term         uint64
+	LastLogTerm  uint64
+	LastLogIndex uint64
+}
+
+func (c *Client) call(ctx context.Context, path string, request []byte, reply any) error {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	body, err := c.open(ctx, path, request)
+	if err != nil {
+		return err
+	}
+	defer body.Close()
+	data, err := io.ReadAll(io.LimitReader(body, maxMessageSize))
+	if err != nil {
+		return err
+	}
+	return rlp.DecodeBytes(data, reply)
+}
+
+func (c *Client) open(ctx context.Context, path string, body []byte) (io.ReadCloser, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, c.url+path, bytes.NewReader(body))
+	if err != nil {
+		return nil, err
+	}
+	request.Header = c.header.Clone()
+	response, err := c.http.Do(request)
+	if err != nil {
+		return nil, err
+	}
+	if response.StatusCode != http.StatusOK {
+		defer response.Body.Close()
+		reason, _ := io.ReadAll(io.LimitReader(response.Body, 1024)) // the status alone will do otherwise
+		return nil, fmt.Errorf("%s: %s", response.Status, strings.TrimSpace(string(reason)))
+	}
+	return response.Body, nil
+}
+
+// Pause waits before another attempt, and reports whether to make one.
+func Pause(ctx context.Context) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(retryInterval):
+		return true
+	}
+}

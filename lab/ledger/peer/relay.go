@@ -1,0 +1,187 @@
+package peer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/rlp"
+)
+
+const (
+	maxBatchSize  = 1 << 20 // bytes
+	probeInterval = time.Second
+)
+
+// ErrNoQuorum means that too few validators answered. Those that did may still include the transaction.
+var ErrNoQuorum = errors.New("too few validators answered: the transaction may or may not be included, and it is safe to send it again")
+
+// Relay carries transactions to the other validators.
+type Relay struct {
+	links  []*link
+	pooled func() []*types.Transaction
+}
+
+// NewRelay returns a relay that offers pooled() again to any validator that may have missed or lost some.
+func NewRelay(validators []*Client, pooled func() []*types.Transaction) *Relay {
+	r := &Relay{pooled: pooled}
+	for _, validator := range validators {
+		r.links = append(r.links, &link{client: validator, wake: make(chan struct{}, 1)})
+	}
+	return r
+}
+
+// Run works until ctx ends.
+func (r *Relay) Run(ctx context.Context) {
+	var links sync.WaitGroup
+	for _, l := range r.links {
+		links.Go(func() { l.run(ctx, r.pooled) })
+	}
+	links.Wait()
+}
+
+// Ballot collects the validators' verdicts on one transaction.
+type Ballot chan error
+
+// Offer sends a transaction to every validator at once. Its ballot may be ignored.
+func (r *Relay) Offer(tx *types.Transaction) Ballot {
+	ballot := make(Ballot, len(r.links))
+	for _, l := range r.links {
+		l.enqueue(offer{tx, ballot})
+	}
+	return ballot
+}
+
+// Await returns nil once that many validators hold the transaction, or else a validator's reason.
+func (b Ballot) Await(ctx context.Context, holders int) error {
+	reason := ErrNoQuorum
+	for waiting := cap(b); holders > 0; waiting-- {
+		if waiting < holders {
+			return reason
+		}
+		verdict, ok := b.next(ctx)
+		switch {
+		case !ok:
+			return reason
+		case verdict == nil:
+			holders--
+		case !errors.Is(verdict, ErrNoQuorum):
+			reason = verdict
+		}
+	}
+	return nil
+}
+
+// next prefers a verdict to the end of ctx, which a whole batch of ballots may share.
+func (b Ballot) next(ctx context.Context) (verdict error, ok bool) { //nolint:revive,staticcheck // the error is the value
+	if len(b) > 0 {
+		return <-b, true
+	}
+	select {
+	case verdict := <-b:
+		return verdict, true
+	case <-ctx.Done():
+		return nil, false
+	}
+}
+
+type offer struct {
+	tx     *types.Transaction
+	ballot Ballot // nil when offering again
+}
+
+func (o offer) settle(verdict error) {
+	if o.ballot != nil {
+		o.ballot <- verdict
+	}
+}
+
+// link has one request in flight, so batches grow with the load and an idle link adds no delay.
+type link struct {
+	client *Client
+	wake   chan struct{}
+	mu     sync.Mutex
+	queue  []offer
+}
+
+func (l *link) enqueue(offers ...offer) {
+	l.mu.Lock()
+	l.queue = append(l.queue, offers...)
+	l.mu.Unlock()
+	select {
+	case l.wake <- struct{}{}:
+	default:
+	}
+}
+
+// take removes about limit bytes from the queue, and reports whether more is waiting.
+func (l *link) take(limit uint64) (batch []offer, more bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	n := 0
+	for size := uint64(0); n < len(l.queue) && size < limit; n++ {
+		size += l.queue[n].tx.Size()
+	}
+	batch, l.queue = l.queue[:n], l.queue[n:]
+	return batch, len(l.queue) > 0
+}
+
+func (l *link) run(ctx context.Context, pooled func() []*types.Transaction) {
+	probe := time.NewTicker(probeInterval)
+	defer probe.Stop()
+	var upToDate string // the validator's run that has been offered the whole pool
+	for ctx.Err() == nil {
+		batch, more := l.take(maxBatchSize)
+		run, err := l.send(ctx, batch)
+		switch {
+		case err != nil:
+			// The queue must not grow while the validator is away. The pool stands in for it on its return.
+			queued, _ := l.take(maxMessageSize)
+			for _, o := range append(queued, batch...) {
+				o.settle(ErrNoQuorum)
+			}
+			upToDate = ""
+			Pause(ctx)
+		case run != upToDate:
+			for _, tx := range pooled() {
+				l.enqueue(offer{tx: tx})
+			}
+			upToDate = run
+		case !more:
+			select {
+			case <-l.wake:
+			case <-probe.C:
+			case <-ctx.Done():
+			}
+		}
+	}
+}
+
+func (l *link) send(ctx context.Context, batch []offer) (run string, err error) {
+	txs := make([]*types.Transaction, len(batch))
+	for i, o := range batch {
+		txs[i] = o.tx
+	}
+	request, err := rlp.EncodeToBytes(txs)
+	if err != nil {
+		return "", err
+	}
+	var reply verdicts
+	if err := l.client.call(ctx, "/transactions", request, &reply); err != nil {
+		return "", err
+	}
+	if len(reply.Refusals) != len(batch) {
+		return "", fmt.Errorf("%d verdicts on %d transactions", len(reply.Refusals), len(batch))
+	}
+	for i, refusal := range reply.Refusals {
+		if refusal == "" {
+			batch[i].settle(nil)
+		} else {
+			batch[i].settle(errors.New(refusal))
+		}
+	}
+	return reply.Run, nil
+}

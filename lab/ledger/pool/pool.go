@@ -1,0 +1,278 @@
+// Package pool holds transactions that wait for a block.
+//
+// It stands in for go-ethereum's pool, which evicts what it has accepted without a word, cannot forget a
+// transaction that a reorg dropped, and trails the head. This one refuses at the door instead of evicting,
+// and moves with the head.
+package pool
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"math/big"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/lru"
+	"github.com/ethereum/go-ethereum/core"
+	"github.com/ethereum/go-ethereum/core/txpool"
+	"github.com/ethereum/go-ethereum/core/types"
+)
+
+const (
+	// Lifetime is how long a transaction may wait, as it does behind a missing nonce.
+	Lifetime = 30 * time.Minute
+
+	slotSize         = 1024 // bytes; a larger transaction counts as several
+	priceBumpPercent = 10
+	rememberedExits  = 1 << 16
+)
+
+// Refusals that go-ethereum has no error for.
+var (
+	ErrFull    = errors.New("txpool is full")
+	ErrDropped = errors.New("dropped by a reorg: sign another transaction with this nonce")
+)
+
+// Ledger is what the pool needs to know of the head.
+type Ledger interface {
+	Account(common.Address) (nonce uint64, balance *big.Int, err error)
+	Included(tx common.Hash) bool
+	Dropped(tx common.Hash) bool
+}
+
+// Pool is safe for concurrent use. It reads the ledger under its lock, and Advance follows every move of
+// the head, so a transaction that races with a block is judged either before Advance or after the move.
+type Pool struct {
+	ledger   Ledger
+	signer   types.Signer
+	capacity int
+
+	mu       sync.Mutex
+	byHash   map[common.Hash]*types.Transaction
+	accounts map[common.Address]*account
+	slots    int
+	tips     big.Int // summed over the pool
+	exits    lru.BasicLRU[common.Hash, string]
+}
+
+type account struct {
+	byNonce map[uint64]*types.Transaction
+	cost    big.Int
+}
+
+// New returns an empty pool for that many transactions.
+func New(ledger Ledger, signer types.Signer, capacity int) *Pool {
+	return &Pool{
+		ledger: ledger, signer: signer, capacity: capacity,
+		byHash:   map[common.Hash]*types.Transaction{},
+		accounts: map[common.Address]*account{},
+		exits:    lru.NewBasicLRU[common.Hash, string](rememberedExits),
+	}
+}
+
+// Add admits a transaction or says why not. One that is already pooled or included is no error, but not fresh.
+func (p *Pool) Add(tx *types.Transaction) (fresh bool, err error) {
+	sender, err := types.Sender(p.signer, tx)
+	if err != nil {
+		return false, err
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.byHash[tx.Hash()] != nil {
+		return false, nil
+	}
+	if p.ledger.Dropped(tx.Hash()) {
+		return false, ErrDropped
+	}
+	next, balance, err := p.ledger.Account(sender)
+	if err != nil {
+		return false, err
+	}
+	if tx.Nonce() < next {
+		if p.ledger.Included(tx.Hash()) {
+			return false, nil
+		}
+		return false, fmt.Errorf("%w: next nonce %d, tx nonce %d", core.ErrNonceTooLow, next, tx.Nonce())
+	}
+	if err := p.judge(tx, cmp.Or(p.accounts[sender], &account{}), next, balance); err != nil {
+		return false, err
+	}
+	p.insert(sender, tx)
+	return true, nil
+}
+
+func (p *Pool) judge(tx *types.Transaction, from *account, next uint64, balance *big.Int) error {
+	cost := new(big.Int).Add(&from.cost, tx.Cost())
+	rival := from.byNonce[tx.Nonce()]
+	if rival != nil {
+		if !bumped(tx.GasTipCap(), rival.GasTipCap()) || !bumped(tx.GasFeeCap(), rival.GasFeeCap()) {
+			return txpool.ErrReplaceUnderpriced
+		}
+		cost.Sub(cost, rival.Cost())
+	}
+	if balance.Cmp(cost) < 0 {
+		return fmt.Errorf("%w: balance %s, cost with the sender's other pooled transactions %s", core.ErrInsufficientFunds, balance, cost)
+	}
+	// A tenth more room is kept for what a full pool must not shut out: a pause that outbids the crowd,
+	// and a transaction that frees others.
+	room := p.capacity
+	if rival != nil || (tx.Nonce() == next && len(from.byNonce) > 0) || p.outbids(tx) {
+		room += p.capacity/10 + 1
+	}
+	if p.slots+slots(tx) > room {
+		return fmt.Errorf("%w: it holds %d transactions; send this one again later, or with a higher tip", ErrFull, len(p.byHash))
+	}
+	return nil
+}
+
+func bumped(offer, old *big.Int) bool {
+	least := new(big.Int).Mul(old, big.NewInt(100+priceBumpPercent))
+	return offer.Cmp(old) > 0 && offer.Cmp(least.Div(least, big.NewInt(100))) >= 0
+}
+
+// outbids reports whether the tip is above the pool's mean.
+func (p *Pool) outbids(tx *types.Transaction) bool {
+	return new(big.Int).Mul(tx.GasTipCap(), big.NewInt(int64(len(p.byHash)))).Cmp(&p.tips) > 0
+}
+
+func slots(tx *types.Transaction) int { return 1 + int(tx.Size()/slotSize) }
+
+func (p *Pool) insert(sender common.Address, tx *types.Transaction) {
+	if rival := p.at(sender, tx.Nonce()); rival != nil {
+		p.evict(rival, "replaced by "+tx.Hash().Hex())
+	}
+	from := p.accounts[sender]
+	if from == nil {
+		from = &account{byNonce: map[uint64]*types.Transaction{}}
+		p.accounts[sender] = from
+	}
+	from.byNonce[tx.Nonce()], p.byHash[tx.Hash()] = tx, tx
+	from.cost.Add(&from.cost, tx.Cost())
+	p.tips.Add(&p.tips, tx.GasTipCap())
+	p.slots += slots(tx)
+}
+
+func (p *Pool) remove(tx *types.Transaction) {
+	sender := p.sender(tx)
+	from := p.accounts[sender]
+	delete(p.byHash, tx.Hash())
+	delete(from.byNonce, tx.Nonce())
+	from.cost.Sub(&from.cost, tx.Cost())
+	p.tips.Sub(&p.tips, tx.GasTipCap())
+	p.slots -= slots(tx)
+	if len(from.byNonce) == 0 {
+		delete(p.accounts, sender)
+	}
+}
+
+func (p *Pool) evict(tx *types.Transaction, reason string) {
+	p.remove(tx)
+	p.exits.Add(tx.Hash(), reason)
+}
+
+func (p *Pool) at(sender common.Address, nonce uint64) *types.Transaction {
+	if from := p.accounts[sender]; from != nil {
+		return from.byNonce[nonce]
+	}
+	return nil
+}
+
+// sender cannot fail: the transaction was admitted, or is in a valid block.
+func (p *Pool) sender(tx *types.Transaction) common.Address {
+	sender, _ := types.Sender(p.signer, tx)
+	return sender
+}
+
+// Advance follows a move of the head. Orphaned transactions come back, even to a full pool, unless they
+// were dropped or are among the included.
+func (p *Pool) Advance(included, orphaned []*types.Transaction, dropped []common.Hash, now time.Time) {
+	gone := make(map[common.Hash]bool, len(included)+len(dropped))
+	for _, tx := range included {
+		gone[tx.Hash()] = true
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, hash := range dropped {
+		gone[hash] = true
+		if tx := p.byHash[hash]; tx != nil {
+			p.remove(tx)
+		}
+	}
+	for _, tx := range orphaned {
+		if !gone[tx.Hash()] && p.byHash[tx.Hash()] == nil {
+			p.insert(p.sender(tx), tx)
+		}
+	}
+	for _, tx := range included {
+		if pooled := p.byHash[tx.Hash()]; pooled != nil {
+			p.remove(pooled)
+		} else if rival := p.at(p.sender(tx), tx.Nonce()); rival != nil {
+			p.evict(rival, "its nonce was used by "+tx.Hash().Hex())
+		}
+	}
+	for _, tx := range p.byHash {
+		if now.Sub(tx.Time()) > Lifetime {
+			p.evict(tx, fmt.Sprintf("no block could take it for %s: check its nonce, fee and sender's balance", Lifetime))
+		}
+	}
+}
+
+// BySender returns every pooled transaction, each sender's in order of nonce.
+func (p *Pool) BySender() map[common.Address][]*types.Transaction {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	all := make(map[common.Address][]*types.Transaction, len(p.accounts))
+	for sender, from := range p.accounts {
+		all[sender] = slices.SortedFunc(maps.Values(from.byNonce), func(a, b *types.Transaction) int {
+			return cmp.Compare(a.Nonce(), b.Nonce())
+		})
+	}
+	return all
+}
+
+// All returns every pooled transaction, in no order.
+func (p *Pool) All() []*types.Transaction {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return slices.Collect(maps.Values(p.byHash))
+}
+
+// Len returns the number of pooled transactions.
+func (p *Pool) Len() int {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return len(p.byHash)
+}
+
+// Get returns a pooled transaction, or nil.
+func (p *Pool) Get(hash common.Hash) *types.Transaction {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.byHash[hash]
+}
+
+// Exit says why a transaction recently left the pool without being included, or returns "".
+func (p *Pool) Exit(hash common.Hash) string {
+	if p.ledger.Dropped(hash) {
+		return ErrDropped.Error()
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	reason, _ := p.exits.Peek(hash)
+	return reason
+}
+
+// NextNonce returns the first nonce of the sender that is neither used nor pooled.
+func (p *Pool) NextNonce(sender common.Address) (uint64, error) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	nonce, _, err := p.ledger.Account(sender)
+	for p.at(sender, nonce) != nil {
+		nonce++
+	}
+	return nonce, err
+}

@@ -1,0 +1,130 @@
+package ledger
+
+import (
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/types"
+
+	"trestle.example/trestle/lab/ledger/control"
+	"trestle.example/trestle/lab/ledger/entry"
+)
+
+// draw returns the depth of the random reorg that follows a block, or 0. It depends on the seed and the
+// number alone, so a change of leader does not change it.
+func (r *Reorgs) draw(number uint64, blockTime time.Duration) int {
+	random := rand.New(rand.NewPCG(r.Seed, number))
+	if r.Every == 0 || random.Float64() >= float64(blockTime)/float64(r.Every) {
+		return 0
+	}
+	return min(r.Depth[0]+random.IntN(r.Depth[1]-r.Depth[0]+1), int(number))
+}
+
+// reorg replaces the last blocks with as many new ones, which keep their timestamps.
+func (p *producer) reorg(request control.Reorg) (evidence control.Reorged, err error) {
+	if request.Depth < 1 || request.DropShare < 0 || request.DropShare > 1 {
+		return evidence, fmt.Errorf("cannot reorg %d blocks and drop a share of %g: the depth is at least 1, the share from 0 to 1",
+			request.Depth, request.DropShare)
+	}
+	cursor := p.replica.Cursor()
+	parent, orphans, err := p.replica.Last(uint64(request.Depth))
+	if err != nil {
+		return evidence, err
+	}
+	e := &entry.Entry{Seq: cursor.Seq + 1, Replaced: uint64(request.Depth), Halted: cursor.Halted}
+	sent, err := p.senders(orphans)
+	if err != nil {
+		return evidence, err
+	}
+	random := rand.New(rand.NewPCG(p.cfg.Reorgs.Seed, e.Seq))
+	sent, e.Dropped = drop(sent, request.DropShare, p.cfg.Reorgs.Exempt, random)
+	returning := reorder(sent, random)
+
+	for i, orphan := range orphans {
+		share := returning[i*len(returning)/len(orphans) : (i+1)*len(returning)/len(orphans)]
+		block, err := p.rebuild(parent, orphan.Time(), e.Seq, share)
+		if err != nil {
+			return evidence, err
+		}
+		parent, e.Blocks = block.Header(), append(e.Blocks, block)
+		evidence.Orphaned, evidence.Added = append(evidence.Orphaned, headOf(orphan.Header())), append(evidence.Added, headOf(parent))
+		evidence.Returned += len(block.Transactions())
+	}
+	evidence.Dropped, evidence.Waiting = e.Dropped, len(returning)-evidence.Returned
+	return evidence, p.propose(e, nil)
+}
+
+// rebuild stores the block at once, since the next one builds on it. Nobody can ask for it yet.
+func (p *producer) rebuild(parent *types.Header, timestamp, seq uint64, txs []*types.Transaction) (*types.Block, error) {
+	draft, err := p.replica.Draft(parent, timestamp, seq)
+	if err != nil {
+		return nil, err
+	}
+	for _, tx := range txs {
+		_ = draft.Add(tx) // one that cannot go in, as behind a dropped nonce, goes back to the pool
+	}
+	block, err := draft.Seal()
+	if err != nil {
+		return nil, err
+	}
+	return block, draft.Store()
+}
+
+type sentTx struct {
+	*types.Transaction
+	from common.Address
+}
+
+func (p *producer) senders(blocks []*types.Block) (sent []sentTx, err error) {
+	p.replica.RecoverSenders(blocks)
+	for _, block := range blocks {
+		for _, tx := range block.Transactions() {
+			from, err := types.Sender(p.replica.Signer(), tx)
+			if err != nil {
+				return nil, err
+			}
+			sent = append(sent, sentTx{tx, from})
+		}
+	}
+	return sent, nil
+}
+
+// drop picks the given share of the users' transactions, rounded up so that a share above 0 always bites.
+func drop(sent []sentTx, share float64, exempt []common.Address, random *rand.Rand) (kept []sentTx, dropped []common.Hash) {
+	var users []common.Hash
+	for _, tx := range sent {
+		if !slices.Contains(exempt, tx.from) {
+			users = append(users, tx.Hash())
+		}
+	}
+	random.Shuffle(len(users), func(i, j int) { users[i], users[j] = users[j], users[i] })
+	dropped = users[:int(math.Ceil(share*float64(len(users))))]
+	gone := make(map[common.Hash]bool, len(dropped))
+	for _, hash := range dropped {
+		gone[hash] = true
+	}
+	return slices.DeleteFunc(sent, func(tx sentTx) bool { return gone[tx.Hash()] }), dropped
+}
+
+// reorder shuffles whose turn it is, and keeps each sender's transactions in order of nonce.
+// Given two senders or more, the order is never the old one.
+func reorder(sent []sentTx, random *rand.Rand) []*types.Transaction {
+	queues := map[common.Address][]*types.Transaction{}
+	old := make([]common.Address, len(sent))
+	for i, tx := range sent {
+		queues[tx.from], old[i] = append(queues[tx.from], tx.Transaction), tx.from
+	}
+	turns := slices.Clone(old)
+	for len(queues) > 1 && slices.Equal(turns, old) {
+		random.Shuffle(len(turns), func(i, j int) { turns[i], turns[j] = turns[j], turns[i] })
+	}
+	order := make([]*types.Transaction, len(turns))
+	for i, sender := range turns {
+		order[i], queues[sender] = queues[sender][0], queues[sender][1:]
+	}
+	return order
+}

@@ -1,0 +1,156 @@
+package ledger
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"io"
+	"net/http"
+	"strconv"
+	"strings"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/node"
+	"github.com/ethereum/go-ethereum/rpc"
+)
+
+const (
+	maxRequestSize  = 16 << 20
+	maxBatchCalls   = 1000
+	maxResponseSize = 512 << 20
+
+	codeUnavailable = -32002 // EIP-1474's "resource unavailable"
+)
+
+// rpcHandler serves JSON-RPC over HTTP and WebSocket.
+func (n *Node) rpcHandler() (http.Handler, error) {
+	server, geth := rpc.NewServer(), n.replica.Attach()
+	server.SetHTTPBodyLimit(maxRequestSize)
+	server.SetBatchLimits(maxBatchCalls, maxResponseSize)
+	n.tasks.Go(func() {
+		<-n.ctx.Done()
+		server.Stop()
+		geth.Close()
+	})
+	err := errors.Join(
+		n.replica.Serve(server),
+		server.RegisterName("eth", ethMethods{n, geth}), // after go-ethereum's, which it overrides
+		server.RegisterName("lab", labMethods{n}),
+		server.RegisterName("web3", web3Methods{}),
+	)
+	anywhere := []string{"*"}
+	sockets := server.WebsocketHandler(anywhere)
+	calls := node.NewHTTPHandlerStack(n.serveCalls(server), anywhere, anywhere, nil, true)
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		switch {
+		case !strings.EqualFold(r.Header.Get("Upgrade"), "websocket"):
+			calls.ServeHTTP(w, r)
+		case n.ready.Load():
+			sockets.ServeHTTP(backlogged{w}, r)
+		default:
+			http.Error(w, errCatchingUp.Error(), http.StatusServiceUnavailable)
+		}
+	}), err
+}
+
+func (n *Node) serveCalls(server http.Handler) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		body, err := io.ReadAll(http.MaxBytesReader(w, r.Body, maxRequestSize))
+		if err != nil {
+			http.Error(w, err.Error(), http.StatusRequestEntityTooLarge)
+			return
+		}
+		if !n.ready.Load() {
+			n.answerWhileCatchingUp(w, body)
+			return
+		}
+		r = r.WithContext(n.submitBatch(r.Context(), body))
+		r.Body = io.NopCloser(bytes.NewReader(body))
+		server.ServeHTTP(w, r)
+	}
+}
+
+type call struct {
+	ID     json.RawMessage `json:"id"`
+	Method string          `json:"method"`
+	Params json.RawMessage `json:"params"`
+}
+
+func (n *Node) answerWhileCatchingUp(w http.ResponseWriter, body []byte) {
+	var (
+		single call
+		batch  []call
+		reply  any
+	)
+	switch {
+	case json.Unmarshal(body, &single) == nil:
+		reply = n.earlyAnswer(single)
+	case json.Unmarshal(body, &batch) == nil:
+		replies := make([]any, len(batch))
+		for i, c := range batch {
+			replies[i] = n.earlyAnswer(c)
+		}
+		reply = replies
+	default:
+		http.Error(w, errCatchingUp.Error(), http.StatusServiceUnavailable)
+		return
+	}
+	writeJSON(w, reply)
+}
+
+// earlyAnswer answers only what cannot be stale.
+func (n *Node) earlyAnswer(c call) map[string]any {
+	reply := map[string]any{"jsonrpc": "2.0", "id": c.ID}
+	switch c.Method {
+	case "eth_chainId":
+		reply["result"] = hexutil.Uint64(n.cfg.Chain.ID)
+	case "net_version":
+		reply["result"] = strconv.FormatUint(n.cfg.Chain.ID, 10)
+	case "eth_syncing":
+		// The highest block is an estimate: an entry is usually one block, and the target may be unknown.
+		head, applied := n.replica.Head().Number.Uint64(), n.replica.Applied()
+		highest := head + max(n.target.Load(), applied+1) - applied
+		reply["result"] = map[string]hexutil.Uint64{"startingBlock": 0, "currentBlock": hexutil.Uint64(head), "highestBlock": hexutil.Uint64(highest)}
+	default:
+		reply["error"] = map[string]any{"code": codeUnavailable, "message": errCatchingUp.Error()}
+	}
+	return reply
+}
+
+type submittedKey struct{}
+
+// submitBatch submits all of a batch's transactions together, and leaves the verdicts in the context.
+// The server runs a batch's calls one by one, which would cost a round trip to the validators for each.
+func (n *Node) submitBatch(ctx context.Context, body []byte) context.Context {
+	var batch []call
+	if !bytes.HasPrefix(bytes.TrimSpace(body), []byte("[")) || json.Unmarshal(body, &batch) != nil || len(batch) > maxBatchCalls {
+		return ctx
+	}
+	var txs []*types.Transaction
+	for _, c := range batch {
+		var params []hexutil.Bytes
+		tx := new(types.Transaction)
+		if c.Method == "eth_sendRawTransaction" && json.Unmarshal(c.Params, &params) == nil &&
+			len(params) == 1 && tx.UnmarshalBinary(params[0]) == nil {
+			txs = append(txs, tx)
+		}
+	}
+	verdicts := make(map[common.Hash]error, len(txs))
+	for i, verdict := range n.submit(ctx, txs) {
+		verdicts[txs[i].Hash()] = verdict
+	}
+	return context.WithValue(ctx, submittedKey{}, verdicts)
+}
+
+func submitted(ctx context.Context) map[common.Hash]error {
+	verdicts, _ := ctx.Value(submittedKey{}).(map[common.Hash]error)
+	return verdicts
+}
+
+func writeJSON(w http.ResponseWriter, reply any) {
+	w.Header().Set("Content-Type", "application/json")
+	_ = json.NewEncoder(w).Encode(reply) // the client has gone
+}
