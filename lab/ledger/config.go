@@ -9,14 +9,16 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/params"
+
+	"trestle.example/trestle/internal/service"
 )
 
 // Defaults for the keys that a config may leave out.
 const (
 	// DefaultGasLimit keeps three times peak under the base fee's target, which is half the limit.
-	DefaultGasLimit = 2_000_000_000
-	DefaultPoolSize = 200_000
-	DefaultCacheMiB = 384
+	DefaultGasLimit    = 2_000_000_000
+	DefaultPoolSize    = 200_000
+	DefaultCacheMiB    = 384
 	DefaultRaftLogSize = 64
 )
 
@@ -29,7 +31,7 @@ type Config struct {
 	ControlToken string `toml:"control_token"`
 	PoolSize     int    `toml:"pool_size,omitempty"` // transactions
 	CacheMiB     int    `toml:"cache_mib,omitempty"`
-	RaftLogSize uint64 `toml:"raft_log_size,omitempty"` // entries kept after a snapshot
+	RaftLogSize  uint64 `toml:"raft_log_size,omitempty"` // entries kept after a snapshot
 
 	Listen     Listen      `toml:"listen"`
 	Chain      Chain       `toml:"chain"`
@@ -47,18 +49,18 @@ type Listen struct {
 
 // Chain holds the rules of a ledger, which are the same on all its nodes.
 type Chain struct {
-	ID        uint64   `toml:"id"`
-	BlockTime Duration `toml:"block_time"` // whole seconds
-	GasLimit  uint64   `toml:"gas_limit,omitempty"`
-	Fork      string   `toml:"fork,omitempty"` // "prague" (the default) or "osaka"
+	ID        uint64           `toml:"id"`
+	BlockTime service.Duration `toml:"block_time"` // whole seconds
+	GasLimit  uint64           `toml:"gas_limit,omitempty"`
+	Fork      string           `toml:"fork,omitempty"` // "prague" (the default) or "osaka"
 }
 
 // Reorgs says how the leader reorganises the chain. Followers ignore it.
 type Reorgs struct {
-	Every     Duration `toml:"every"`      // mean gap between random reorgs; 0 means none
-	Depth     [2]int   `toml:"depth"`      // least and most blocks that a random reorg replaces
-	DropShare float64  `toml:"drop_share"` // of a random reorg
-	Seed      uint64   `toml:"seed"`
+	Every     service.Duration `toml:"every"`      // mean gap between random reorgs; 0 means none
+	Depth     [2]int           `toml:"depth"`      // least and most blocks that a random reorg replaces
+	DropShare float64          `toml:"drop_share"` // of a random reorg
+	Seed      uint64           `toml:"seed"`
 	// Exempt lists the senders that are not users: no reorg drops their transactions.
 	Exempt []common.Address `toml:"exempt"`
 }
@@ -99,7 +101,7 @@ func (c *Config) Validate() error {
 }
 
 func (c *Chain) check(p *problems) {
-	blockTime := time.Duration(c.BlockTime)
+	blockTime := c.BlockTime.Duration
 	p.require(c.ID != 0, "chain.id is missing")
 	p.require(blockTime >= time.Second && blockTime%time.Second == 0,
 		"chain.block_time is %s: it must be whole seconds, at least 1s, because block timestamps are", blockTime)
@@ -108,8 +110,8 @@ func (c *Chain) check(p *problems) {
 }
 
 func (r *Reorgs) check(p *problems) {
-	p.require(r.Every >= 0, "reorgs.every must not be negative")
-	p.require(r.Every == 0 || (1 <= r.Depth[0] && r.Depth[0] <= r.Depth[1]),
+	p.require(r.Every.Duration >= 0, "reorgs.every must not be negative")
+	p.require(r.Every.Duration == 0 || (1 <= r.Depth[0] && r.Depth[0] <= r.Depth[1]),
 		"reorgs.depth is %v: it must be [least, most], with 1 <= least <= most", r.Depth)
 	p.require(r.DropShare >= 0 && r.DropShare <= 1, "reorgs.drop_share must be from 0 to 1")
 }

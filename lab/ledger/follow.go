@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"trestle.example/trestle/internal/service"
 	"trestle.example/trestle/lab/ledger/entry"
 	"trestle.example/trestle/lab/ledger/peer"
 	"trestle.example/trestle/lab/ledger/replica"
@@ -28,9 +29,7 @@ func (n *Node) sitOutLag(ctx context.Context, published time.Time) error {
 		if wait <= 0 {
 			break
 		}
-		select {
-		case <-time.After(min(wait, 100*time.Millisecond)):
-		case <-ctx.Done():
+		if !service.Sleep(ctx, min(wait, 100*time.Millisecond)) {
 			return ctx.Err()
 		}
 	}

@@ -38,7 +38,7 @@ func (m ethMethods) SendRawTransactionSync(ctx context.Context, raw hexutil.Byte
 	if err != nil {
 		return nil, err
 	}
-	timeout := 3 * time.Duration(m.node.cfg.Chain.BlockTime)
+	timeout := 3 * m.node.cfg.Chain.BlockTime.Duration
 	if timeoutMs != nil && *timeoutMs > 0 {
 		timeout = time.Duration(*timeoutMs) * time.Millisecond
 	}

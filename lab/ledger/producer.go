@@ -75,7 +75,7 @@ func (p *producer) run(ctx context.Context) error {
 }
 
 func (p *producer) nextSlot() time.Time {
-	return time.Unix(int64(p.replica.Head().Time), 0).Add(time.Duration(p.cfg.Chain.BlockTime))
+	return time.Unix(int64(p.replica.Head().Time), 0).Add(p.cfg.Chain.BlockTime.Duration)
 }
 
 func (p *producer) useSlot() error {
@@ -91,7 +91,7 @@ func (p *producer) useSlot() error {
 	if err != nil {
 		return err
 	}
-	draft.Fill(p.replica.Pool.BySender(), start.Add(time.Duration(fillShare*float64(p.cfg.Chain.BlockTime))))
+	draft.Fill(p.replica.Pool.BySender(), start.Add(time.Duration(fillShare*float64(p.cfg.Chain.BlockTime.Duration))))
 	block, err := draft.Seal()
 	if err != nil {
 		return err
@@ -100,7 +100,7 @@ func (p *producer) useSlot() error {
 	if err := p.propose(&entry.Entry{Seq: cursor.Seq + 1, Blocks: []*types.Block{block}}, draft); err != nil {
 		return err
 	}
-	if depth := p.cfg.Reorgs.draw(block.NumberU64(), time.Duration(p.cfg.Chain.BlockTime)); depth > 0 {
+	if depth := p.cfg.Reorgs.draw(block.NumberU64(), p.cfg.Chain.BlockTime.Duration); depth > 0 {
 		_, err = p.reorg(control.Reorg{Depth: depth, DropShare: p.cfg.Reorgs.DropShare})
 	}
 	return err

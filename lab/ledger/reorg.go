@@ -18,7 +18,7 @@ import (
 // number alone, so a change of leader does not change it.
 func (r *Reorgs) draw(number uint64, blockTime time.Duration) int {
 	random := rand.New(rand.NewPCG(r.Seed, number))
-	if r.Every == 0 || random.Float64() >= float64(blockTime)/float64(r.Every) {
+	if r.Every.Duration == 0 || random.Float64() >= float64(blockTime)/float64(r.Every.Duration) {
 		return 0
 	}
 	return min(r.Depth[0]+random.IntN(r.Depth[1]-r.Depth[0]+1), int(number))

@@ -14,6 +14,8 @@ import (
 	"time"
 
 	"github.com/ethereum/go-ethereum/rlp"
+
+	"trestle.example/trestle/internal/service"
 )
 
 const (
@@ -97,11 +99,4 @@ func (c *Client) open(ctx context.Context, path string, body []byte) (io.ReadClo
 }
 
 // Pause waits before another attempt, and reports whether to make one.
-func Pause(ctx context.Context) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(retryInterval):
-		return true
-	}
-}
+func Pause(ctx context.Context) bool { return service.Sleep(ctx, retryInterval) }

@@ -91,7 +91,9 @@ func (r *Replica) Applied() uint64 { return r.Cursor().Seq }
 func (r *Replica) Released() uint64 { return r.released.get() }
 
 // AwaitApplied waits until entry seq is applied.
-func (r *Replica) AwaitApplied(ctx context.Context, seq uint64) error { return r.applied.await(ctx, seq) }
+func (r *Replica) AwaitApplied(ctx context.Context, seq uint64) error {
+	return r.applied.await(ctx, seq)
+}
 
 // Record waits until entry seq is released, and returns it.
 func (r *Replica) Record(ctx context.Context, seq uint64) (record entry.Record, err error) {
