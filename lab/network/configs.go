@@ -10,6 +10,7 @@ import (
 
 	"github.com/pelletier/go-toml/v2"
 
+	"trestle.example/trestle/internal/service"
 	"trestle.example/trestle/lab/genesis"
 	"trestle.example/trestle/lab/ledger"
 	"trestle.example/trestle/lab/scenario"
@@ -77,9 +78,9 @@ func (w *wiring) nodeConfig(m Member) any {
 		GenesisDir:   shared(genesisDir, m.Chain.String()),
 		ControlToken: w.ControlToken,
 		Listen:       ledger.Listen{RPC: w.listen(m, PublicPort), Control: w.listen(m, ControlPort)},
-		Chain:        ledger.Chain{ID: genesis.End(m.Chain).ChainID, BlockTime: ledger.Duration(rules.BlockTime.Duration)},
+		Chain:        ledger.Chain{ID: genesis.End(m.Chain).ChainID, BlockTime: service.Duration{Duration: rules.BlockTime.Duration}},
 		Reorgs: ledger.Reorgs{
-			Every:  ledger.Duration(rules.ReorgEvery.Duration),
+			Every:  service.Duration{Duration: rules.ReorgEvery.Duration},
 			Depth:  [2]int(rules.ReorgDepth),
 			Seed:   uint64(w.Scenario.Seed) << 1 >> 1, // TOML has no integer with the top bit set
 			Exempt: slices.Concat(parties.Senders, parties.Signers),
