@@ -1,0 +1,143 @@
+// Package load plays a schedule as real signed transactions, open loop: each is
+// sent when it is due, whatever became of those before it.
+//
+// A transfer's nonce is fixed by the schedule, so its transaction can be signed
+// again, byte for byte, at any time. tracker.go decides what to send, without
+// I/O; nodes.go finds a node that takes it.
+package load
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
+
+	"trestle.example/trestle/lab/ledger/control"
+	"trestle.example/trestle/lab/record"
+	"trestle.example/trestle/lab/scenario"
+)
+
+const (
+	// tick is how long a due transfer may wait for others to share its request.
+	tick = 25 * time.Millisecond
+	// resendPause spares a ledger that takes nothing, and the CPU, between rounds of resending.
+	resendPause = 100 * time.Millisecond
+	maxBatch    = 250
+)
+
+// Ledger is where one ledger's transfers go.
+type Ledger struct {
+	ChainID uint64
+	Bridge  common.Address // the Vault or the Minter
+	URLs    []string       // HTTP JSON-RPC of validators or public nodes
+}
+
+// Generator offers one schedule to both ledgers. It is safe for concurrent use.
+type Generator struct {
+	streams [2]*stream
+
+	mu    sync.Mutex
+	start time.Time
+}
+
+// stream is the load on one ledger.
+type stream struct {
+	wallet  wallet
+	nodes   *nodes
+	tracker *tracker
+}
+
+// New prepares the load. Ledgers are indexed by scenario.Chain.
+func New(schedule *scenario.Schedule, ledgers [2]Ledger) (*Generator, error) {
+	g := &Generator{}
+	for _, chain := range scenario.Chains {
+		nodes, err := dial(ledgers[chain].URLs)
+		if err != nil {
+			return nil, fmt.Errorf("load on %s: %w", chain, err)
+		}
+		g.streams[chain] = &stream{newWallet(chain, ledgers), nodes, newTracker(schedule.Transfers[chain])}
+	}
+	return g, nil
+}
+
+// Run sends each transfer at its time after start. It returns when ctx ends and
+// not before, since a reorg during the drain may still undo a transfer.
+func (g *Generator) Run(ctx context.Context, start time.Time) {
+	g.mu.Lock()
+	g.start = start
+	g.mu.Unlock()
+
+	var wg sync.WaitGroup
+	for _, s := range g.streams {
+		wg.Go(func() {
+			every(ctx, tick, func() {
+				for batch := range slices.Chunk(s.tracker.due(time.Since(start)), maxBatch) {
+					wg.Go(func() { s.send(ctx, start, batch) })
+				}
+			})
+		})
+		// Resending is closed loop, one request at a time, so that a backlog cannot swamp a recovering ledger.
+		wg.Go(func() {
+			every(ctx, resendPause, func() {
+				for batch := s.tracker.overdue(maxBatch); len(batch) > 0 && s.send(ctx, start, batch); {
+					batch = s.tracker.overdue(maxBatch)
+				}
+			})
+		})
+	}
+	wg.Wait()
+	for _, s := range g.streams {
+		s.nodes.close()
+	}
+}
+
+func every(ctx context.Context, period time.Duration, do func()) {
+	ticker := time.NewTicker(period)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+			do()
+		}
+	}
+}
+
+// send tells whether a node took the whole batch.
+func (s *stream) send(ctx context.Context, start time.Time, batch []order) bool {
+	raw := make([]hexutil.Bytes, len(batch))
+	for i := range batch {
+		batch[i].tx, raw[i] = s.wallet.sign(batch[i])
+	}
+	s.tracker.sending(batch, time.Since(start))
+	errs := s.nodes.send(ctx, raw)
+	s.tracker.answered(batch, errs, time.Since(start))
+	return allTaken(errs)
+}
+
+// Observe takes each of a ledger's publications, in order from the first.
+func (g *Generator) Observe(chain scenario.Chain, p control.Publication) {
+	g.streams[chain].tracker.observe(p)
+}
+
+// Pending is how many transfers are yet to be settled on the branch that ends at head:
+// neither their transactions nor, if those were dropped, fillers are in it.
+func (g *Generator) Pending(chain scenario.Chain) (count int, head common.Hash) {
+	return g.streams[chain].tracker.pending()
+}
+
+// Record is what has been sent so far.
+func (g *Generator) Record() record.Record {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	r := record.Record{Start: g.start}
+	for chain, s := range g.streams {
+		r.Sent[chain] = s.tracker.record()
+	}
+	return r
+}
