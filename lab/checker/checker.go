@@ -1,0 +1,159 @@
+// Package checker judges a run from the outside. It reads what the clients sent
+// and every block of both ledgers, orphans included. It shares no logic with the
+// bridge, knows a transfer by its transaction, and believes a credit only when
+// the token logged it.
+//
+// A verdict is made in two passes, neither of which does any I/O:
+//
+//   - As each block arrives, decode.go and inspect.go boil it down to a few facts
+//     and check all that one ledger can show alone, such as the caps.
+//   - For the report, replay.go plays both ledgers' blocks in the order in which
+//     they were published, undoing orphans, and matches every delivery to a transfer.
+//
+// Only collect.go touches the network.
+package checker
+
+import (
+	"fmt"
+	"maps"
+	"math/big"
+	"sync"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/types"
+
+	"trestle.example/trestle/lab/scenario"
+)
+
+// Setup is what was deployed.
+type Setup struct {
+	Vault, Dollar  common.Address // on Ashgrove
+	Minter, Backed common.Address // on Brindle
+
+	DailyMint, DailyPayout, Burst uint64 // base units
+
+	// Wallets are the dollars that genesis gives to accounts outside the schedule.
+	Wallets map[common.Address]uint64
+}
+
+// Block is one block as its ledger published it.
+type Block struct {
+	Header    *types.Header
+	Receipts  types.Receipts
+	Published time.Time
+	// Dropped lists the transactions that the reorg which made this block dropped for good.
+	Dropped []common.Hash
+	// Holding is what the ledger's state says at this block, if it could be read:
+	// the vault's token balance on Ashgrove, the total supply on Brindle.
+	Holding *big.Int
+}
+
+// Checker gathers the history of one run. It is safe for concurrent use.
+type Checker struct {
+	schedule *scenario.Schedule
+
+	mu      sync.Mutex
+	ledgers [2]*ledger
+	sealed  bool
+}
+
+// ledger is every block that one ledger has published.
+type ledger struct {
+	chain         scenario.Chain
+	bridge, token common.Address
+	confirmations []uint64
+	opening       map[common.Address]uint64
+	// refusable is who may ever have been refused a credit, on any branch.
+	refusable map[common.Address]bool
+	dropped   map[common.Hash]bool
+
+	genesis *block
+	blocks  []*block // in the order of publication, so the last is the head
+	byHash  map[common.Hash]*block
+}
+
+// New makes a checker for a network whose genesis came from the schedule.
+func New(schedule *scenario.Schedule, setup Setup) *Checker {
+	openings := [2]scenario.Opening{schedule.Opening(scenario.Ashgrove), schedule.Opening(scenario.Brindle)}
+	supply := openings[scenario.Brindle].Supply
+	openings[scenario.Ashgrove].Balances[setup.Vault] = supply
+	maps.Copy(openings[scenario.Ashgrove].Balances, setup.Wallets)
+
+	c := &Checker{schedule: schedule}
+	for _, chain := range scenario.Chains {
+		l := &ledger{
+			chain:         chain,
+			bridge:        [2]common.Address{setup.Vault, setup.Minter}[chain],
+			token:         [2]common.Address{setup.Dollar, setup.Backed}[chain],
+			confirmations: schedule.Scenario.Ledger(chain).Confirmations,
+			opening:       openings[chain].Balances,
+			refusable:     map[common.Address]bool{},
+			dropped:       map[common.Hash]bool{},
+			byHash:        map[common.Hash]*block{},
+			genesis: &block{tally: tally{
+				holding: int64(supply),
+				caps:    caps{daily: int64([2]uint64{setup.DailyPayout, setup.DailyMint}[chain]), burst: int64(setup.Burst)},
+			}},
+		}
+		for _, refused := range append(openings[chain].Refused, common.Address{}, setup.Vault, setup.Dollar, setup.Minter, setup.Backed) {
+			l.refusable[refused] = true
+		}
+		c.ledgers[chain] = l
+	}
+	return c
+}
+
+// Observe takes what a ledger published at one moment: a block, or the new
+// branch of a reorg. Each ledger's blocks must come in order, from block 1.
+func (c *Checker) Observe(chain scenario.Chain, blocks ...Block) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.sealed {
+		return nil
+	}
+	for _, b := range blocks {
+		if err := c.ledgers[chain].add(b); err != nil {
+			return fmt.Errorf("%s block %d: %w", chain, b.Header.Number, err)
+		}
+	}
+	return nil
+}
+
+func (l *ledger) add(raw Block) error {
+	parent := l.byHash[raw.Header.ParentHash]
+	if raw.Header.Number.Uint64() == 1 {
+		parent = l.genesis
+	}
+	if parent == nil {
+		return fmt.Errorf("its parent %s was never published, so the history has a gap", raw.Header.ParentHash)
+	}
+	b, err := l.inspect(raw, parent)
+	if err != nil {
+		return err
+	}
+	for _, tx := range raw.Dropped {
+		l.dropped[tx] = true
+	}
+	l.blocks = append(l.blocks, b)
+	l.byHash[b.hash] = b
+	return nil
+}
+
+func (l *ledger) head() *block {
+	if len(l.blocks) == 0 {
+		return l.genesis
+	}
+	return l.blocks[len(l.blocks)-1]
+}
+
+// finalCount is how many of a lane's entries are final on the branch that ends at head.
+func (l *ledger) finalCount(head *block, lane int) uint64 {
+	for range l.confirmations[lane] - 1 {
+		if head.parent == nil {
+			break
+		}
+		head = head.parent
+	}
+	return head.queuedCount[lane]
+}

@@ -1,0 +1,165 @@
+package checker
+
+import (
+	"encoding/json"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"time"
+)
+
+// Seconds is a delay. Infinite and not applicable (NaN) are both null in JSON.
+type Seconds float64
+
+var (
+	never         = Seconds(math.Inf(1))
+	notApplicable = Seconds(math.NaN())
+)
+
+func (s Seconds) finite() bool { return !math.IsInf(float64(s), 0) && !math.IsNaN(float64(s)) }
+
+// MarshalJSON keeps milliseconds.
+func (s Seconds) MarshalJSON() ([]byte, error) {
+	if !s.finite() {
+		return []byte("null"), nil
+	}
+	return json.Marshal(math.Round(float64(s)*1000) / 1000)
+}
+
+// UnmarshalJSON reads null as infinite, so that no limit is met by mistake.
+func (s *Seconds) UnmarshalJSON(text []byte) error {
+	*s = never
+	return json.Unmarshal(text, (*float64)(s))
+}
+
+func (s Seconds) String() string {
+	switch {
+	case s == never:
+		return "never"
+	case !s.finite():
+		return "-"
+	}
+	return fmt.Sprintf("%.2fs", float64(s))
+}
+
+// Spread describes the delays from finality to first delivery.
+type Spread struct {
+	Count       int     `json:"count"`
+	Undelivered int     `json:"undelivered"` // of Count; they are infinitely late
+	P50         Seconds `json:"p50_s"`
+	P99         Seconds `json:"p99_s"`
+	Max         Seconds `json:"max_s"`
+}
+
+// Latency is the clock's reading for mints, releases or refunds.
+type Latency struct {
+	Spread
+	WorstMinuteP99 Seconds       `json:"worst_minute_p99_s"`
+	SurvivingP99   Seconds       `json:"surviving_p99_s"`
+	FromSubmitP99  Seconds       `json:"from_submit_p99_s"`
+	ByLane         [lanes]Spread `json:"by_lane"`
+	Series         []Point       `json:"series"`
+}
+
+// Point covers the transfers that became final in one second of the run.
+type Point struct {
+	Second int `json:"t_s"`
+	Spread
+}
+
+// sample is one finalized transfer's timing.
+type sample struct {
+	lane                         int
+	finalAt                      time.Duration // from the start of the run
+	first, surviving, fromSubmit Seconds
+}
+
+// samples times every transfer that is final on the surviving branch. A deposit
+// that was skipped, or is bound to be, is timed apart, to its refund.
+func (r *replay) samples(s *side, start time.Time) (direct, refunded []sample) {
+	for lane, outbox := range s.outbox {
+		for _, t := range outbox {
+			if t.final == nil || t.entry.kind == refund {
+				continue
+			}
+			first, isRefund := t.first, t.entry.kind == deposit && r.other(s).refusable[t.entry.recipient]
+			if first != nil {
+				isRefund = first.outcome == skipped
+			}
+			if isRefund {
+				if first = nil; t.refund != nil {
+					first = t.refund.first
+				}
+			}
+			timed := sample{
+				lane:       lane,
+				finalAt:    t.final.published.Sub(start),
+				first:      delay(t.final.published, first),
+				surviving:  delay(t.final.published, t.ending()),
+				fromSubmit: delay(t.submitted, first),
+			}
+			if isRefund {
+				refunded = append(refunded, timed)
+			} else {
+				direct = append(direct, timed)
+			}
+		}
+	}
+	return direct, refunded
+}
+
+func delay(from time.Time, to *credit) Seconds {
+	switch {
+	case from.IsZero():
+		return notApplicable
+	case to == nil:
+		return never
+	}
+	return Seconds(to.in.published.Sub(from).Seconds())
+}
+
+func latencyOf(samples []sample) Latency {
+	var first, surviving, fromSubmit []Seconds
+	var byLane [lanes][]Seconds
+	byMinute, bySecond := map[int][]Seconds{}, map[int][]Seconds{}
+	for _, s := range samples {
+		first, surviving = append(first, s.first), append(surviving, s.surviving)
+		if !math.IsNaN(float64(s.fromSubmit)) {
+			fromSubmit = append(fromSubmit, s.fromSubmit)
+		}
+		minute, second := int(s.finalAt/time.Minute), int(s.finalAt/time.Second)
+		byLane[s.lane] = append(byLane[s.lane], s.first)
+		byMinute[minute] = append(byMinute[minute], s.first)
+		bySecond[second] = append(bySecond[second], s.first)
+	}
+	latency := Latency{Spread: spreadOf(first), SurvivingP99: p99Of(surviving), FromSubmitP99: p99Of(fromSubmit), Series: []Point{}}
+	for lane, delays := range byLane {
+		latency.ByLane[lane] = spreadOf(delays)
+	}
+	var minutes []Seconds
+	for _, delays := range byMinute {
+		minutes = append(minutes, p99Of(delays))
+	}
+	latency.WorstMinuteP99 = spreadOf(minutes).Max
+	for _, second := range slices.Sorted(maps.Keys(bySecond)) {
+		latency.Series = append(latency.Series, Point{second, spreadOf(bySecond[second])})
+	}
+	return latency
+}
+
+// spreadOf sorts delays in place.
+func spreadOf(delays []Seconds) Spread {
+	slices.Sort(delays)
+	// The nearest rank, so that a percentile is always a delay that some transfer had.
+	percentile := func(percent int) Seconds {
+		if len(delays) == 0 {
+			return notApplicable
+		}
+		return delays[(len(delays)*percent+99)/100-1]
+	}
+	delivered, _ := slices.BinarySearch(delays, never)
+	return Spread{len(delays), len(delays) - delivered, percentile(50), percentile(99), percentile(100)}
+}
+
+func p99Of(delays []Seconds) Seconds { return spreadOf(delays).P99 }

@@ -1,0 +1,77 @@
+package checker
+
+import (
+	"context"
+	"fmt"
+	"math/big"
+	"time"
+
+	"github.com/ethereum/go-ethereum"
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/ethclient"
+
+	"trestle.example/trestle/lab/ledger/control"
+	"trestle.example/trestle/lab/scenario"
+)
+
+// readingTimeout bounds the wait for a state reading, which is a cross-check that a block can do without.
+const readingTimeout = 500 * time.Millisecond
+
+// Source is one ledger's validators.
+type Source struct {
+	Feed control.Ledger
+	URLs []string // JSON-RPC
+}
+
+// Collect observes every block that a ledger has published or will, until ctx
+// ends. It shows each publication to also, so that the load sees the same branch.
+func (c *Checker) Collect(ctx context.Context, chain scenario.Chain, source Source, also func(scenario.Chain, control.Publication)) error {
+	var nodes []*ethclient.Client
+	for _, url := range source.URLs {
+		node, err := ethclient.DialContext(ctx, url)
+		if err != nil {
+			return fmt.Errorf("collect %s: %w", chain, err)
+		}
+		defer node.Close()
+		nodes = append(nodes, node)
+	}
+	err := source.Feed.Follow(ctx, func(p control.Publication) error {
+		also(chain, p)
+		blocks := make([]Block, len(p.Blocks))
+		for i, b := range p.Blocks {
+			blocks[i] = Block{Header: b.Header(), Receipts: b.Receipts, Published: p.At}
+		}
+		if len(blocks) > 0 {
+			head := &blocks[len(blocks)-1]
+			head.Dropped, head.Holding = p.Dropped, c.ledgers[chain].readHolding(ctx, nodes, head.Header.Hash())
+		}
+		return c.Observe(chain, blocks...)
+	})
+	if ctx.Err() != nil {
+		return nil
+	}
+	return fmt.Errorf("collect %s: %w", chain, err)
+}
+
+// readHolding asks every node at once, since any may be frozen or behind. It returns nil if none answers.
+func (l *ledger) readHolding(ctx context.Context, nodes []*ethclient.Client, block common.Hash) *big.Int {
+	ctx, cancel := context.WithTimeout(ctx, readingTimeout)
+	defer cancel()
+	call := ethereum.CallMsg{To: &l.token, Data: tokenABI.PackTotalSupply()}
+	if l.chain == scenario.Ashgrove {
+		call.Data = tokenABI.PackBalanceOf(l.bridge)
+	}
+	answers := make(chan []byte, len(nodes))
+	for _, node := range nodes {
+		go func() {
+			word, _ := node.CallContractAtHash(ctx, call, block) // an error leaves it empty
+			answers <- word
+		}()
+	}
+	for range nodes {
+		if word := <-answers; len(word) == common.HashLength {
+			return new(big.Int).SetBytes(word)
+		}
+	}
+	return nil
+}

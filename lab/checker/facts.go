@@ -1,0 +1,149 @@
+package checker
+
+import (
+	"fmt"
+	"strconv"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"trestle.example/trestle/lab/scenario"
+)
+
+const lanes = len(scenario.LaneLimits)
+
+type kind uint8
+
+// The kinds of entry, as the contracts number them.
+const (
+	deposit kind = iota + 1
+	burn
+	refund
+)
+
+func (k kind) String() string {
+	if k < deposit || k > refund {
+		return fmt.Sprintf("entry of kind %d", uint8(k))
+	}
+	return [...]string{"deposit", "burn", "refund"}[k-deposit]
+}
+
+// place is an entry's position in an outbox. A reorg may give it to another entry.
+type place struct {
+	lane   int
+	number uint64 // from 1
+}
+
+func (p place) String() string { return fmt.Sprintf("%d/%d", p.lane, p.number) }
+
+// terms is who pays whom how much: the part of an entry that no reorg changes.
+type terms struct {
+	kind              kind
+	sender, recipient common.Address
+	amount            int64
+}
+
+func (t terms) String() string {
+	return fmt.Sprintf("%s of %s to %s", t.kind, dollars(t.amount), t.recipient)
+}
+
+// entry is an outbox entry, or what an inbox was told is one.
+type entry struct {
+	place
+	terms
+	detail uint64       // a deposit's deadline, or the number of the deposit that a refund is for
+	tx     *common.Hash // the transaction that queued or consumed it
+}
+
+func (e *entry) sameAs(other *entry) bool { return e.terms == other.terms && e.detail == other.detail }
+
+// outcome is what an inbox did with an entry.
+type outcome uint8
+
+const (
+	credited outcome = iota
+	skipped          // refunded instead of minted
+	parked           // recorded as owed
+	voided           // passed over by order of a repair
+	lost             // consumed, but the token shows no credit
+)
+
+func (o outcome) String() string {
+	return [...]string{"credited", "refunded", "recorded as owed", "voided", "lost"}[o]
+}
+
+// delivery is an entry that an inbox consumed.
+type delivery struct {
+	entry
+	outcome outcome
+}
+
+// move is one Transfer event of a token. The zero address stands for minting and burning.
+type move struct {
+	from, to common.Address
+	amount   int64
+}
+
+// debt is a change in what the vault owes.
+type debt struct {
+	creditor common.Address
+	amount   int64
+}
+
+// gap is a run of entries that a cursor moved past without consuming them.
+type gap struct {
+	lane        int
+	first, last uint64
+}
+
+// reverted is a transaction that failed.
+type reverted struct {
+	tx          common.Hash
+	whilePaused bool
+}
+
+type caps struct{ daily, burst int64 }
+
+// tally is a ledger's state after a block, worked out from events alone.
+type tally struct {
+	queuedCount [lanes]uint64
+	cursor      [lanes]uint64
+	holding     int64 // the vault's balance on Ashgrove, the supply on Brindle
+	owed        int64
+	paused      bool
+	caps        caps
+	spent       int64   // all that the inbox has consumed
+	burstSpent  float64 // what is missing from the burst bucket
+}
+
+// block is all that the checker keeps of a block. It never changes once inspected.
+type block struct {
+	tally
+	parent    *block
+	hash      common.Hash
+	number    uint64
+	timestamp uint64
+	published time.Time
+
+	queued    []entry
+	delivered []delivery
+	gaps      []gap
+	moves     []move
+	debts     []debt
+	reverted  []reverted
+	findings  []finding
+}
+
+// dollars writes base units as whole units.
+func dollars(amount int64) string {
+	return strconv.FormatFloat(units(amount), 'f', -1, 64)
+}
+
+func laneOf(amount int64) int {
+	for lane, limit := range scenario.LaneLimits {
+		if amount <= int64(limit)*scenario.Unit {
+			return lane
+		}
+	}
+	return lanes - 1
+}

@@ -1,0 +1,162 @@
+package checker
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"trestle.example/trestle/lab/record"
+	"trestle.example/trestle/lab/scenario"
+)
+
+// A run has offered its load if nearly all of it was sent on time and soon
+// included, and all of it was included in the end.
+const (
+	sendTolerance  = 5 * time.Second
+	lateSendShare  = 0.01
+	queueTolerance = 30 * time.Second // and graceBlocks block times
+	slowQueueShare = 0.05
+	// graceBlocks is how many blocks a transfer may have missed when the run ends.
+	graceBlocks = 3
+	// recoveryBlocks takes its place on a ledger that the scenario disturbs.
+	recoveryBlocks = 15
+)
+
+// Counts follows the scheduled transfers of one direction.
+type Counts struct {
+	Scheduled int `json:"scheduled"`
+	Included  int `json:"included"`  // on the surviving branch
+	Finalized int `json:"finalized"` // of those included
+	Ended     int `json:"ended"`     // of those finalized: credited, refunded or recorded as owed
+	Dropped   int `json:"dropped"`   // for good, by a reorg
+	Refused   int `json:"refused"`   // by a paused bridge
+	Owed      int `json:"owed"`      // of those ended
+
+	SendLagP99   Seconds `json:"send_lag_p99_s"`  // from the schedule to the first attempt
+	InclusionP99 Seconds `json:"inclusion_p99_s"` // from the schedule to the first block
+}
+
+// offer checks one ledger's share of the load.
+type offer struct {
+	*replay
+	*side
+	start     time.Time
+	blockTime time.Duration
+	disturbed bool                 // the scenario stops the ledger or its validators
+	reverts   map[common.Hash]bool // true if the bridge was paused
+
+	counts           Counts
+	late, slow       []*common.Hash
+	sendLag, waiting []Seconds
+}
+
+func (r *replay) checkOffer(s *side, schedule *scenario.Schedule, sent record.Record) Counts {
+	o := offer{
+		replay: r, side: s, start: sent.Start,
+		blockTime: schedule.Scenario.Ledger(s.chain).BlockTime.Duration,
+		disturbed: disturbs(schedule.Scenario, s.chain),
+		reverts:   map[common.Hash]bool{},
+		counts:    Counts{Scheduled: len(schedule.Transfers[s.chain])},
+	}
+	for b := s.tip; b != nil; b = b.parent {
+		for _, tx := range b.reverted {
+			o.reverts[tx.tx] = tx.whilePaused
+		}
+	}
+	for i, scheduled := range schedule.Transfers[s.chain] {
+		if all := sent.Sent[s.chain]; i >= len(all) || all[i].Transfer != scheduled || all[i].Attempts == 0 {
+			o.fail(fmt.Sprintf("the transfer due at %s was never sent", scheduled.At.Round(time.Millisecond)))
+		} else {
+			o.follow(&all[i])
+		}
+	}
+	if total := float64(o.counts.Scheduled); float64(len(o.late)) > lateSendShare*total {
+		o.fail(fmt.Sprintf("%d of %.0f transfers were sent more than %s late", len(o.late), total, sendTolerance), o.late...)
+	} else if !o.disturbed && float64(len(o.slow)) > slowQueueShare*total {
+		o.fail(fmt.Sprintf("the ledger fell behind: %d of %.0f transfers waited more than %s for a block", len(o.slow), total, o.patience()), o.slow...)
+	}
+	o.counts.SendLagP99, o.counts.InclusionP99 = p99Of(o.sendLag), p99Of(o.waiting)
+	return o.counts
+}
+
+func (o *offer) patience() time.Duration { return queueTolerance + graceBlocks*o.blockTime }
+
+func (o *offer) fail(message string, txs ...*common.Hash) {
+	o.report(LoadNotOffered, o.start, fmt.Sprintf("on %s, %s", o.chain, message), txs...)
+}
+
+func (o *offer) follow(sent *record.Sent) {
+	o.sendLag = append(o.sendLag, Seconds((sent.SentAt - sent.At).Seconds()))
+	if sent.SentAt-sent.At > sendTolerance {
+		o.late = append(o.late, &sent.Tx)
+	}
+	waitingSince := o.start.Add(sent.SentAt)
+	t := o.transfers[origin{tx: sent.Tx}]
+	if t != nil {
+		t.submitted = waitingSince
+		wait := t.included.published.Sub(o.start.Add(sent.At))
+		if o.waiting = append(o.waiting, Seconds(wait.Seconds())); wait > o.patience() {
+			o.slow = append(o.slow, &sent.Tx)
+		}
+		if t.orphaned != nil {
+			waitingSince = t.orphaned.published
+		}
+	}
+	switch whilePaused, reverted := o.reverts[sent.Tx]; {
+	case t != nil && t.queuedIn != nil:
+		o.count(sent, t)
+	case o.dropped[sent.Tx]:
+		o.counts.Dropped++
+	case reverted && whilePaused:
+		o.counts.Refused++
+	case reverted:
+		o.fail("a transfer reverted though the bridge was not paused", &sent.Tx)
+	case o.overdue(waitingSince):
+		o.fail(fmt.Sprintf("the transfer due at %s is in no block (last error: %q)", sent.At.Round(time.Millisecond), sent.LastError), &sent.Tx)
+	}
+}
+
+func (o *offer) count(sent *record.Sent, t *transfer) {
+	if asked := (terms{t.entry.kind, sent.From, sent.To, int64(sent.Amount)}); asked != t.entry.terms {
+		o.report(BrokenRule, t.queuedIn.published, fmt.Sprintf("a %s was queued as a %s from %s", asked, t.entry.terms, t.entry.sender), &sent.Tx)
+	}
+	o.counts.Included++
+	if t.final == nil {
+		return
+	}
+	o.counts.Finalized++
+	if end := t.ending(); end != nil {
+		o.counts.Ended++
+		if end.outcome == parked {
+			o.counts.Owed++
+		}
+	}
+}
+
+// overdue tells whether a transaction that has waited since then should be in a block by now.
+func (o *offer) overdue(since time.Time) bool {
+	if !o.disturbed {
+		// By the clock, not by blocks: a ledger that stopped unasked is no excuse.
+		return o.lastPublished().Sub(since) > graceBlocks*o.blockTime+sendTolerance
+	}
+	return len(o.blocks) >= recoveryBlocks && o.blocks[len(o.blocks)-recoveryBlocks].published.After(since)
+}
+
+func (r *replay) lastPublished() time.Time {
+	return slices.MaxFunc([]time.Time{r.sides[0].tip.published, r.sides[1].tip.published}, time.Time.Compare)
+}
+
+func disturbs(s *scenario.Scenario, chain scenario.Chain) bool {
+	for _, fault := range s.Faults {
+		for _, target := range fault.Target {
+			kind := target.Kind()
+			onLedger := kind == scenario.WholeLedger || kind == scenario.Validator || kind == scenario.Leader
+			if onLedger && target.Chain() == chain && fault.Do != scenario.Reorg {
+				return true
+			}
+		}
+	}
+	return false
+}

@@ -1,0 +1,93 @@
+package checker
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"trestle.example/trestle/lab/scenario"
+)
+
+// Flow counts one outbox's entries, refunds included, on the present branches.
+type Flow struct {
+	Height                   uint64
+	Queued, Final, Delivered uint64
+	Paused                   bool
+}
+
+// Progress is a glance at a run, by source ledger. It only counts; Report matches.
+type Progress [2]Flow
+
+// Progress is cheap enough to call many times a second.
+func (c *Checker) Progress() Progress {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.progress()
+}
+
+func (c *Checker) progress() (p Progress) {
+	for chain, l := range c.ledgers {
+		source, destination := l.head(), c.ledgers[l.chain.Other()].head()
+		flow := Flow{Height: source.number, Paused: source.paused}
+		for lane := range lanes {
+			flow.Queued += source.queuedCount[lane]
+			flow.Final += l.finalCount(source, lane)
+			flow.Delivered += min(destination.cursor[lane], source.queuedCount[lane])
+		}
+		p[chain] = flow
+	}
+	return p
+}
+
+// Ended tells whether everything queued so far has been delivered.
+func (p Progress) Ended() bool { return p[0].Delivered == p[0].Queued && p[1].Delivered == p[1].Queued }
+
+// Paused tells whether both ledgers are paused.
+func (p Progress) Paused() bool { return p[0].Paused && p[1].Paused }
+
+func (p Progress) String() string {
+	return fmt.Sprintf("ashgrove %s | brindle %s", p[scenario.Ashgrove], p[scenario.Brindle])
+}
+
+func (f Flow) String() string {
+	text := fmt.Sprintf("#%d: %d queued, %d final, %d delivered", f.Height, f.Queued, f.Final, f.Delivered)
+	if f.Paused {
+		text += ", PAUSED"
+	}
+	return text
+}
+
+// Pending tells how many of the load's transactions are not in a ledger's
+// branch, and which branch that is.
+type Pending func(scenario.Chain) (count int, head common.Hash)
+
+// Drain waits until the load is all in and nothing more can be delivered, or
+// until ctx ends. Then it stops observing, so that a later reorg cannot reopen
+// what had ended.
+func (c *Checker) Drain(ctx context.Context, pending Pending) {
+	tick := time.NewTicker(50 * time.Millisecond)
+	defer tick.Stop()
+	for !c.seal(pending, ctx.Err() != nil) {
+		select {
+		case <-tick.C:
+		case <-ctx.Done():
+		}
+	}
+}
+
+func (c *Checker) seal(pending Pending, regardless bool) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	progress := c.progress()
+	// A pause that the scenario expects may come after the last delivery.
+	expectPause := c.schedule.Scenario.Expect.Paused
+	done := progress.Paused() || (progress.Ended() && (expectPause == nil || !*expectPause))
+	for _, l := range c.ledgers {
+		count, head := pending(l.chain)
+		done = done && count == 0 && head == l.head().hash
+	}
+	c.sealed = done || regardless
+	return c.sealed
+}

@@ -1,0 +1,158 @@
+package checker
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"trestle.example/trestle/lab/record"
+	"trestle.example/trestle/lab/scenario"
+)
+
+// Report is the verdict on a run. Amounts are in whole units.
+type Report struct {
+	Name       string     `json:"name"`
+	Seed       int64      `json:"seed"`
+	OK         bool       `json:"ok"`
+	Violations Violations `json:"violations"`
+	// Tolerated would be violations, had three keys not been stolen.
+	Tolerated Violations `json:"tolerated"`
+
+	Deposits Counts  `json:"deposits"`
+	Burns    Counts  `json:"burns"`
+	Drained  bool    `json:"drained"`
+	Mint     Latency `json:"mint"`
+	Release  Latency `json:"release"`
+	Refund   Latency `json:"refund"`
+
+	Paused     bool    `json:"paused"` // both ledgers ended paused
+	PauseAfter Seconds `json:"pause_after_s"`
+	Stolen     struct {
+		Minted  float64 `json:"minted"`
+		PaidOut float64 `json:"paid_out"`
+	} `json:"stolen"`
+	CapSpent struct {
+		Mint   float64 `json:"mint"`
+		Payout float64 `json:"payout"`
+	} `json:"cap_spent"`
+	Reserve struct {
+		Supply   float64 `json:"supply"`
+		InFlight float64 `json:"in_flight"`
+		Backing  float64 `json:"backing"`
+		Owed     float64 `json:"owed"`
+	} `json:"reserve"`
+	Ashgrove LedgerReport `json:"ashgrove"`
+	Brindle  LedgerReport `json:"brindle"`
+}
+
+// LedgerReport is what one ledger went through.
+type LedgerReport struct {
+	Height     uint64  `json:"height"`
+	Reorgs     int     `json:"reorgs"`
+	Orphans    int     `json:"orphans"`
+	Paused     bool    `json:"paused"`
+	PausedAt   Seconds `json:"paused_at_s"`   // when it was first paused, from the start of the run
+	PauseAfter Seconds `json:"pause_after_s"` // the same, from the first forgery
+}
+
+// Fail adds a violation that the caller found itself.
+func (r *Report) Fail(kind Kind, message string) {
+	r.OK = false
+	r.Violations = append(r.Violations, &Violation{Kind: kind, Message: message, Count: 1, Transactions: []common.Hash{}})
+}
+
+// Report judges all that has been observed.
+func (c *Checker) Report(sent record.Record) *Report {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	s := c.schedule.Scenario
+	var stolenFrom time.Time
+	if at, stolen := s.QuorumStolenAt(); stolen {
+		stolenFrom = sent.Start.Add(at)
+	}
+	r := newReplay(c.ledgers, stolenFrom)
+	r.run()
+
+	ashgrove, brindle := r.sides[scenario.Ashgrove], r.sides[scenario.Brindle]
+	report := &Report{
+		Name:     s.Name,
+		Seed:     s.Seed,
+		Deposits: r.checkOffer(ashgrove, c.schedule, sent),
+		Burns:    r.checkOffer(brindle, c.schedule, sent),
+		Ashgrove: r.describe(ashgrove, sent.Start),
+		Brindle:  r.describe(brindle, sent.Start),
+		Paused:   ashgrove.tip.paused && brindle.tip.paused,
+	}
+	mints, refunds := r.samples(ashgrove, sent.Start)
+	releases, _ := r.samples(brindle, sent.Start)
+	report.Mint, report.Release, report.Refund = latencyOf(mints), latencyOf(releases), latencyOf(refunds)
+	report.PauseAfter = max(report.Ashgrove.PauseAfter, report.Brindle.PauseAfter)
+	report.Stolen.Minted, report.Stolen.PaidOut = units(brindle.stolen()), units(ashgrove.stolen())
+	report.CapSpent.Mint, report.CapSpent.Payout = units(brindle.tip.spentInLastDay()), units(ashgrove.tip.spentInLastDay())
+	report.Reserve.Supply, report.Reserve.InFlight = units(r.supply()), units(r.inFlight)
+	report.Reserve.Backing, report.Reserve.Owed = units(r.backing()), units(ashgrove.tip.owed)
+
+	unended := r.unended()
+	report.Drained = len(unended) == 0
+	report.Violations, report.Tolerated = r.violations, r.tolerated
+	report.OK = len(report.Violations) == 0
+	report.checkExpectations(s.Expect, unended)
+	return report
+}
+
+func (r *replay) describe(s *side, start time.Time) LedgerReport {
+	l := LedgerReport{Height: s.tip.number, Reorgs: s.reorgs, Orphans: s.orphans, Paused: s.tip.paused, PausedAt: never, PauseAfter: never}
+	if !s.pausedAt.IsZero() {
+		l.PausedAt = Seconds(s.pausedAt.Sub(start).Seconds())
+		if !r.firstForgery.IsZero() {
+			l.PauseAfter = Seconds(max(0, s.pausedAt.Sub(r.firstForgery)).Seconds())
+		}
+	}
+	return l
+}
+
+// unended lists the finalized deposits and burns that have not reached their end.
+func (r *replay) unended() (txs []*common.Hash) {
+	for _, s := range r.sides {
+		for _, outbox := range s.outbox {
+			for _, t := range outbox {
+				if t.entry.kind != refund && t.final != nil && t.ending() == nil {
+					txs = append(txs, t.tx())
+				}
+			}
+		}
+	}
+	return txs
+}
+
+func (r *Report) checkExpectations(expect scenario.Expect, unended []*common.Hash) {
+	if expect.Drained != nil && *expect.Drained && !r.Drained {
+		r.OK = false
+		r.Violations.add(finding{kind: NotDrained, txs: unended,
+			message: fmt.Sprintf("%d finalized transfers were not minted, refunded, released or recorded as owed", len(unended))})
+	}
+	if expect.Drained != nil && !*expect.Drained && r.Drained {
+		r.Fail(Unexpected, "drained = false, but every finalized transfer ended")
+	}
+	checkLimit := func(key string, limit *scenario.Duration, got Latency) {
+		if limit != nil && got.Count > 0 && float64(got.P99) > limit.Seconds() {
+			r.Fail(Unexpected, fmt.Sprintf("%s is %s, and the limit is %s", key, got.P99, limit))
+		}
+	}
+	checkLimit("mint_p99", expect.MintP99, r.Mint)
+	checkLimit("release_p99", expect.ReleaseP99, r.Release)
+	if expect.Paused == nil {
+		return
+	}
+	for chain, l := range []LedgerReport{r.Ashgrove, r.Brindle} {
+		if *expect.Paused && !l.Paused {
+			r.Fail(Unexpected, fmt.Sprintf("paused = true, but %s did not end paused", scenario.Chain(chain)))
+		}
+		if !*expect.Paused && l.PausedAt != never {
+			r.Fail(Unexpected, fmt.Sprintf("paused = false, but %s was paused at %s", scenario.Chain(chain), l.PausedAt))
+		}
+	}
+}
+
+func units(amount int64) float64 { return float64(amount) / scenario.Unit }

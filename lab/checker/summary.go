@@ -1,0 +1,79 @@
+package checker
+
+import (
+	"fmt"
+	"io"
+	"strings"
+	"text/tabwriter"
+)
+
+// shownTransactions is how many of a violation's transactions the summary prints.
+const shownTransactions = 5
+
+// Summary writes the report for a person.
+func (r *Report) Summary(w io.Writer) error {
+	var out strings.Builder
+	r.writeTables(&out)
+	fmt.Fprintf(&out, "\nsupply %.0f + in flight %.0f, backing %.0f, owed %.0f\n", r.Reserve.Supply, r.Reserve.InFlight, r.Reserve.Backing, r.Reserve.Owed)
+	fmt.Fprintf(&out, "caps spent: mint %.0f, payout %.0f\n", r.CapSpent.Mint, r.CapSpent.Payout)
+	if r.Stolen.Minted+r.Stolen.PaidOut > 0 {
+		fmt.Fprintf(&out, "stolen: %.0f minted, %.0f paid out\n", r.Stolen.Minted, r.Stolen.PaidOut)
+	}
+	r.Ashgrove.write(&out, "ashgrove")
+	r.Brindle.write(&out, "brindle")
+
+	for _, v := range r.Tolerated {
+		fmt.Fprintf(&out, "\ntolerated, with three keys stolen: %s (%d)\n  %s\n", v.Kind, v.Count, v.Message)
+	}
+	for _, v := range r.Violations {
+		fmt.Fprintf(&out, "\nVIOLATION %s (%d)\n  %s\n", v.Kind, v.Count, v.Message)
+		for _, tx := range v.Transactions[:min(len(v.Transactions), shownTransactions)] {
+			fmt.Fprintf(&out, "    %s\n", tx)
+		}
+		if more := len(v.Transactions) - shownTransactions; more > 0 {
+			fmt.Fprintf(&out, "    and %d more in report.json\n", more)
+		}
+	}
+	verdict := "FAILED"
+	if r.OK {
+		verdict = "ok"
+	}
+	_, err := fmt.Fprintf(w, "%s\n%s: %s\n", out.String(), r.Name, verdict)
+	return err
+}
+
+func (r *Report) writeTables(out *strings.Builder) {
+	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', tabwriter.AlignRight)
+	row := func(cells ...any) {
+		for _, cell := range cells {
+			fmt.Fprintf(table, "%v\t", cell)
+		}
+		fmt.Fprintln(table)
+	}
+	counts := func(name string, c Counts) {
+		row(name, c.Scheduled, c.Included, c.Finalized, c.Ended, c.Owed, c.Dropped, c.Refused)
+	}
+	latency := func(name string, l Latency) {
+		row(name, l.Count, l.P50, l.P99, l.Max, l.WorstMinuteP99, l.SurvivingP99, l.FromSubmitP99)
+	}
+	row("", "scheduled", "included", "finalized", "ended", "owed", "dropped", "refused")
+	counts("deposits", r.Deposits)
+	counts("burns", r.Burns)
+	row()
+	row("from finality", "count", "p50", "p99", "max", "worst minute p99", "surviving p99", "from submit p99")
+	latency("mint", r.Mint)
+	latency("release", r.Release)
+	latency("refund", r.Refund)
+	_ = table.Flush() // a strings.Builder cannot fail
+}
+
+func (l LedgerReport) write(out *strings.Builder, name string) {
+	fmt.Fprintf(out, "%s: height %d, %d reorgs, %d orphaned blocks", name, l.Height, l.Reorgs, l.Orphans)
+	if l.PausedAt != never {
+		fmt.Fprintf(out, ", paused at %s", l.PausedAt)
+	}
+	if l.PauseAfter != never {
+		fmt.Fprintf(out, ", %s after the first forgery", l.PauseAfter)
+	}
+	out.WriteString("\n")
+}
