@@ -14,8 +14,6 @@ import (
 	"time"
 
 	"github.com/ethereum/go-ethereum/rlp"
-
-	"trestle.example/trestle/internal/service"
 )
 
 const (
@@ -99,4 +97,10 @@ func (c *Client) open(ctx context.Context, path string, body []byte) (io.ReadClo
 }
 
 // Pause waits before another attempt, and reports whether to make one.
-func Pause(ctx context.Context) bool { return service.Sleep(ctx, retryInterval) }
+func Pause(ctx context.Context) bool {
+	// Not service.Sleep: the checker reads its feed through this package, and may link none of the services' code.
+	wait, cancel := context.WithTimeout(ctx, retryInterval)
+	defer cancel()
+	<-wait.Done()
+	return ctx.Err() == nil
+}
