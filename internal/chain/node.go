@@ -1,0 +1,215 @@
+package chain
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/ethereum/go-ethereum/rpc"
+)
+
+const (
+	maxReplyBytes = 64 << 20
+	callTimeout   = 15 * time.Second
+	// A node that is frozen or cut off closes nothing, so silence has to be probed for.
+	probeEvery   = 2 * time.Second
+	probeTimeout = 4 * time.Second
+	pollEvery    = 500 * time.Millisecond // where there are no subscriptions
+	redialAfter  = 250 * time.Millisecond
+)
+
+var errSyncing = errors.New("the node is syncing")
+
+// node is one JSON-RPC endpoint.
+type node struct {
+	url     string
+	name    string // the host alone, since the rest of a URL may be an API key
+	chainID uint64
+
+	mu     sync.Mutex
+	client *rpc.Client
+}
+
+func newNode(address string, chainID uint64) *node {
+	n := &node{url: address, name: "node", chainID: chainID}
+	if parsed, err := url.Parse(address); err == nil {
+		n.name += " " + parsed.Host
+	}
+	return n
+}
+
+func (n *node) call(ctx context.Context, result any, method string, args ...any) error {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	client, err := n.connect(ctx)
+	if err == nil {
+		err = client.CallContext(ctx, result, method, args...)
+	}
+	if withURL, ok := errors.AsType[*url.Error](err); ok {
+		err = withURL.Err
+	}
+	if err != nil {
+		return fmt.Errorf("%s: %s: %w", n.name, method, err)
+	}
+	return nil
+}
+
+// connect returns the open connection, or makes one and checks that it leads to the right ledger.
+func (n *node) connect(ctx context.Context) (*rpc.Client, error) {
+	n.mu.Lock()
+	client := n.client
+	n.mu.Unlock()
+	if client != nil {
+		return client, nil
+	}
+
+	client, err := rpc.DialOptions(ctx, n.url,
+		rpc.WithWebsocketMessageSizeLimit(maxReplyBytes),
+		rpc.WithHTTPClient(&http.Client{Transport: limitedTransport{}}))
+	if err != nil {
+		return nil, err
+	}
+	var chainID hexutil.Uint64
+	if err = client.CallContext(ctx, &chainID, "eth_chainId"); err == nil && uint64(chainID) != n.chainID {
+		err = fmt.Errorf("it serves chain %d where the deployment has %d; check the URL", chainID, n.chainID)
+	}
+	if err != nil {
+		client.Close()
+		return nil, err
+	}
+
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.client == nil {
+		n.client = client
+	} else {
+		go client.Close()
+	}
+	return n.client, nil
+}
+
+func (n *node) disconnect() {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.client != nil {
+		go n.client.Close() // Closing waits for a peer that may be silent.
+		n.client = nil
+	}
+}
+
+// head asks for the newest block of a node that is not syncing.
+func (n *node) head(ctx context.Context) (Header, error) {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	if err := n.checkSynced(ctx); err != nil {
+		return Header{}, err
+	}
+	var header wireHeader
+	if err := n.call(ctx, &header, "eth_getBlockByNumber", "latest", false); err != nil {
+		return Header{}, err
+	}
+	return header.decode()
+}
+
+func (n *node) checkSynced(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	var syncing any
+	if err := n.call(ctx, &syncing, "eth_syncing"); err != nil {
+		return err
+	}
+	if syncing != false {
+		return fmt.Errorf("%s: %w", n.name, errSyncing)
+	}
+	return nil
+}
+
+// follow reports each new head until the connection fails.
+func (n *node) follow(ctx context.Context, report func(Header)) error {
+	if strings.HasPrefix(n.url, "ws") {
+		return n.subscribe(ctx, report)
+	}
+	for {
+		head, err := n.head(ctx)
+		if err != nil {
+			return err
+		}
+		report(head)
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-time.After(pollEvery):
+		}
+	}
+}
+
+func (n *node) subscribe(ctx context.Context, report func(Header)) error {
+	setup, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	client, err := n.connect(setup)
+	if err != nil {
+		return fmt.Errorf("%s: %w", n.name, err)
+	}
+	heads := make(chan wireHeader, 64)
+	subscription, err := client.EthSubscribe(setup, heads, "newHeads")
+	if err != nil {
+		return fmt.Errorf("%s: subscribe to new heads: %w", n.name, err)
+	}
+	head, err := n.head(ctx)
+	if err != nil {
+		return err
+	}
+	report(head)
+
+	// The probe runs apart, so that a slow answer to it never holds back a head.
+	ctx, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	go func() { stop(n.probe(ctx)) }()
+	for {
+		select {
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		case err := <-subscription.Err():
+			return fmt.Errorf("%s: the subscription ended: %w", n.name, err)
+		case announced := <-heads:
+			if head, err = announced.decode(); err != nil {
+				return err
+			}
+			report(head)
+		}
+	}
+}
+
+func (n *node) probe(ctx context.Context) error {
+	for {
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-time.After(probeEvery):
+		}
+		if err := n.checkSynced(ctx); err != nil {
+			return err
+		}
+	}
+}
+
+// limitedTransport cuts off replies that are too long, which go-ethereum's HTTP client does not.
+type limitedTransport struct{}
+
+func (limitedTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	response, err := http.DefaultTransport.RoundTrip(request)
+	if err == nil {
+		response.Body = struct {
+			io.Reader
+			io.Closer
+		}{io.LimitReader(response.Body, maxReplyBytes), response.Body}
+	}
+	return response, err
+}

@@ -1,0 +1,131 @@
+package chain
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math/big"
+
+	"github.com/ethereum/go-ethereum"
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/ethereum/go-ethereum/core/types"
+)
+
+// Request makes any JSON-RPC call. A result of null is ErrNotFound.
+func Request[T any](ctx context.Context, n *Nodes, method string, args ...any) (T, error) {
+	return ask(ctx, n, func(ctx context.Context, node *node) (answer T, err error) {
+		var result *T
+		if err := node.call(ctx, &result, method, args...); err != nil {
+			return answer, err
+		}
+		if result == nil {
+			return answer, fmt.Errorf("%s: %s: %w", node.name, method, ErrNotFound)
+		}
+		return *result, nil
+	})
+}
+
+// wireHeader takes the node's word for the hash, since chains differ in what else a header holds.
+type wireHeader struct {
+	Number  *hexutil.Uint64 `json:"number"`
+	Hash    common.Hash     `json:"hash"`
+	Parent  common.Hash     `json:"parentHash"`
+	Time    hexutil.Uint64  `json:"timestamp"`
+	BaseFee hexutil.Big     `json:"baseFeePerGas"`
+}
+
+func (w wireHeader) decode() (Header, error) {
+	if w.Number == nil || w.Hash == (common.Hash{}) {
+		return Header{}, errors.New("the node sent a block without its number or hash")
+	}
+	return Header{uint64(*w.Number), w.Hash, w.Parent, uint64(w.Time), w.BaseFee.ToInt()}, nil
+}
+
+// HeaderByHash implements Ledger.
+func (n *Nodes) HeaderByHash(ctx context.Context, hash common.Hash) (Header, error) {
+	return n.header(ctx, "eth_getBlockByHash", hash)
+}
+
+// HeaderByNumber implements Ledger.
+func (n *Nodes) HeaderByNumber(ctx context.Context, number uint64) (Header, error) {
+	return n.header(ctx, "eth_getBlockByNumber", hexutil.Uint64(number))
+}
+
+func (n *Nodes) header(ctx context.Context, method string, block any) (Header, error) {
+	header, err := Request[wireHeader](ctx, n, method, block, false)
+	if err != nil {
+		return Header{}, err
+	}
+	return header.decode()
+}
+
+// Logs implements Ledger.
+func (n *Nodes) Logs(ctx context.Context, query ethereum.FilterQuery) ([]types.Log, error) {
+	filter := map[string]any{"address": query.Addresses}
+	if len(query.Topics) > 0 {
+		filter["topics"] = query.Topics
+	}
+	if query.BlockHash != nil {
+		filter["blockHash"] = query.BlockHash
+	} else {
+		filter["fromBlock"], filter["toBlock"] = (*hexutil.Big)(query.FromBlock), (*hexutil.Big)(query.ToBlock)
+	}
+	return Request[[]types.Log](ctx, n, "eth_getLogs", filter)
+}
+
+// Call implements Ledger.
+func (n *Nodes) Call(ctx context.Context, call ethereum.CallMsg, at common.Hash) ([]byte, error) {
+	message := map[string]any{"from": call.From, "to": call.To, "input": hexutil.Bytes(call.Data)}
+	if call.Gas != 0 {
+		message["gas"] = hexutil.Uint64(call.Gas)
+	}
+	if call.Value != nil {
+		message["value"] = (*hexutil.Big)(call.Value)
+	}
+	return Request[hexutil.Bytes](ctx, n, "eth_call", message, atBlock(at))
+}
+
+// Nonce implements Ledger.
+func (n *Nodes) Nonce(ctx context.Context, account common.Address, at common.Hash) (uint64, error) {
+	nonce, err := Request[hexutil.Uint64](ctx, n, "eth_getTransactionCount", account, atBlock(at))
+	return uint64(nonce), err
+}
+
+// Balance implements Ledger.
+func (n *Nodes) Balance(ctx context.Context, account common.Address, at common.Hash) (*big.Int, error) {
+	balance, err := Request[hexutil.Big](ctx, n, "eth_getBalance", account, atBlock(at))
+	return balance.ToInt(), err
+}
+
+// SuggestTip implements Ledger.
+func (n *Nodes) SuggestTip(ctx context.Context) (*big.Int, error) {
+	tip, err := Request[hexutil.Big](ctx, n, "eth_maxPriorityFeePerGas")
+	return tip.ToInt(), err
+}
+
+// Send implements Ledger.
+func (n *Nodes) Send(ctx context.Context, tx *types.Transaction) error {
+	raw, err := tx.MarshalBinary()
+	if err != nil {
+		return fmt.Errorf("encode a transaction: %w", err)
+	}
+	_, err = Request[json.RawMessage](ctx, n, "eth_sendRawTransaction", hexutil.Bytes(raw))
+	return err
+}
+
+// Outcome implements Ledger.
+func (n *Nodes) Outcome(ctx context.Context, tx common.Hash) (Outcome, error) {
+	receipt, err := Request[struct {
+		Block     hexutil.Uint64 `json:"blockNumber"`
+		BlockHash common.Hash    `json:"blockHash"`
+		Status    hexutil.Uint64 `json:"status"`
+		GasUsed   hexutil.Uint64 `json:"gasUsed"`
+	}](ctx, n, "eth_getTransactionReceipt", tx)
+	succeeded := uint64(receipt.Status) == types.ReceiptStatusSuccessful
+	return Outcome{uint64(receipt.Block), receipt.BlockHash, succeeded, uint64(receipt.GasUsed)}, err
+}
+
+// atBlock names a block as EIP-1898 does.
+func atBlock(hash common.Hash) any { return map[string]common.Hash{"blockHash": hash} }
