@@ -99,7 +99,7 @@ func (w *wiring) nodeConfig(m Member) any {
 		}
 		config.Validators = append(config.Validators, validator)
 	}
-	return config
+	return &config
 }
 
 // checkBlockTime says early what every node of the ledger would say on reading its config.

@@ -15,7 +15,7 @@ func (w *wiring) signerConfig(m Member) any {
 	config.Deployment, config.DataDir, config.Key = shared(deploymentFile), dataDir, keyConfig(m)
 	config.Listen, config.Ops.Listen = w.listen(m, PublicPort), w.listen(m, ControlPort)
 	config.Ashgrove.URL, config.Brindle.URL = w.ownNode(m, scenario.Ashgrove), w.ownNode(m, scenario.Brindle)
-	return config
+	return &config
 }
 
 func (w *wiring) coordinatorConfig(m Member) any {
@@ -25,7 +25,7 @@ func (w *wiring) coordinatorConfig(m Member) any {
 	config.Signers = w.dialAll("http", m, w.WithRole(Signer))
 	config.Ashgrove.URLs, config.Ashgrove.MaxTxGas = w.dialAll("ws", m, w.Validators(scenario.Ashgrove)), deliveryGas
 	config.Brindle.URLs, config.Brindle.MaxTxGas = w.dialAll("ws", m, w.Validators(scenario.Brindle)), deliveryGas
-	return config
+	return &config
 }
 
 // ownNode returns the URL of a service's own node, or of a validator in a shape without those.

@@ -1,0 +1,197 @@
+package network
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/ethereum/go-ethereum/crypto"
+
+	"trestle.example/trestle/internal/keys"
+	"trestle.example/trestle/internal/service"
+	"trestle.example/trestle/lab/scenario"
+)
+
+func create(t *testing.T, options Options) *Plan {
+	t.Helper()
+	options.Scenario, options.Shape = scenario.Default(), Full
+	options.Scenario.Duration.Duration = time.Second
+	plan, err := Create(t.TempDir(), options)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return plan
+}
+
+func readConfig(t *testing.T, plan *Plan, m Member) string {
+	t.Helper()
+	text, err := os.ReadFile(plan.ConfigFile(m))
+	if err != nil {
+		t.Fatal(err)
+	}
+	return string(text)
+}
+
+func TestEveryMemberIsATargetWithAValidConfigAndPortsOfItsOwn(t *testing.T) {
+	plan := create(t, Options{BasePort: 9000, Linked: true})
+	w := plan.wire()
+	var addresses []string
+	for _, m := range plan.Members() {
+		if scenario.Target(m.Name).Kind() == scenario.Unknown {
+			t.Errorf("no scenario can name %s", m.Name)
+		}
+		if err := service.LoadTOML(plan.ConfigFile(m), w.configs[m.Name].(service.Validator)); err != nil {
+			t.Error(err)
+		}
+		for port := range m.portCount() {
+			addresses = append(addresses, m.Address(port))
+		}
+	}
+	for _, e := range w.edges {
+		addresses = append(addresses, e.listen)
+	}
+	slices.Sort(addresses)
+	if count := len(addresses); len(slices.Compact(addresses)) != count {
+		t.Error("two listeners share a port")
+	}
+}
+
+// A config that named another process directly would be a way round a cut.
+func TestLinkedConfigsNameNoOtherProcess(t *testing.T) {
+	plan := create(t, Options{BasePort: 9000, Linked: true})
+	for _, m := range plan.Members() {
+		config := readConfig(t, plan, m)
+		for _, other := range plan.Members() {
+			for port := range other.portCount() {
+				if other != m && strings.Contains(config, other.Address(port)) {
+					t.Errorf("%s reaches %s directly", m.Name, other.Name)
+				}
+			}
+		}
+	}
+}
+
+func TestSignersAndTheirNodesKeepToThemselves(t *testing.T) {
+	plan := create(t, Options{BasePort: 9000, Linked: true})
+	for _, e := range plan.wire().edges {
+		client, _ := plan.Member(e.client)
+		server, _ := plan.Member(e.server)
+		if (client.Role == Signer || server.Role == Follower) && !strings.HasPrefix(server.Name, client.Name+"/") {
+			t.Errorf("%s dials %s", client.Name, server.Name)
+		}
+	}
+}
+
+func TestLayoutOverHosts(t *testing.T) {
+	plan := create(t, Options{BasePort: 9000, Hosts: []string{"alder", "birch", "cedar", "dogwood"}})
+	for _, m := range plan.Members() {
+		if config := readConfig(t, plan, m); strings.Contains(config, loopback) || strings.Contains(config, plan.Dir) {
+			t.Errorf("the config of %s assumes this machine:\n%s", m.Name, config)
+		}
+		if owner, _, _ := strings.Cut(m.Name, "/"); m.Role == Follower {
+			if service, _ := plan.Member(owner); service.Host != m.Host {
+				t.Errorf("%s is not beside %s", m.Name, owner)
+			}
+		}
+	}
+	for i, validator := range plan.Validators(scenario.Brindle) {
+		if validator.Host != plan.Hosts[i] {
+			t.Errorf("%s is on %s", validator.Name, validator.Host)
+		}
+	}
+	_, err := plan.Start(t.Context(), StartOptions{Host: "elm"})
+	if err == nil || !strings.Contains(err.Error(), "alder, birch") {
+		t.Errorf("starting an unknown host's share: %v", err)
+	}
+}
+
+func TestKeystoresOpenAsAServiceWouldOpenThem(t *testing.T) {
+	plan := create(t, Options{})
+	key, err := keys.Open(keys.Config{Keystore: plan.Keystore("signer-2"), PasswordFile: plan.PasswordFile()})
+	if err != nil || key.Address() != plan.parties().Signers[1] {
+		t.Fatalf("%v, %v", key, err)
+	}
+	admin, err := plan.Key(AdminKey)
+	if err != nil || crypto.PubkeyToAddress(admin.PublicKey) != plan.parties().Admin {
+		t.Fatal(err)
+	}
+}
+
+func TestNetworksThatStartTogetherGetDifferentPorts(t *testing.T) {
+	firsts := make([]int, 24)
+	var claiming sync.WaitGroup
+	for i := range firsts {
+		claiming.Go(func() {
+			first, guard, err := ClaimPorts()
+			if err != nil {
+				t.Error(err)
+				return
+			}
+			t.Cleanup(func() { _ = guard.Close() })
+			firsts[i] = first
+		})
+	}
+	claiming.Wait()
+	slices.Sort(firsts)
+	if len(slices.Compact(slices.Clone(firsts))) != len(firsts) {
+		t.Fatal(firsts)
+	}
+}
+
+func TestResumingMovesOffPortsThatAnotherNetworkTook(t *testing.T) {
+	plan := create(t, Options{})
+	rival, err := plan.claimPorts(nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer rival.Close()
+	taken := plan.FirstPort
+
+	guard, err := plan.claimPorts(func(string) {})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer guard.Close()
+	saved, err := Load(plan.Dir)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if m := saved.Members()[0]; saved.FirstPort == taken || !strings.Contains(readConfig(t, saved, m), m.Address(PublicPort)) {
+		t.Fatalf("from port %d it moved to %d, with the config\n%s", taken, saved.FirstPort, readConfig(t, saved, m))
+	}
+}
+
+func TestDamagedFolderIsNeverOverwritten(t *testing.T) {
+	plan := create(t, Options{})
+	if err := os.WriteFile(plan.path(planFile), []byte(`{"shape": {"valid`), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := Load(plan.Dir); err == nil || errors.Is(err, ErrNoNetwork) || !strings.Contains(err.Error(), "plan.json is damaged") {
+		t.Errorf("loading half a plan: %v", err)
+	}
+	if err := os.Remove(plan.path(planFile)); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := Create(plan.Dir, plan.Options); err == nil || !strings.Contains(err.Error(), "would overwrite") {
+		t.Errorf("creating over the keys of a lost plan: %v", err)
+	}
+}
+
+func TestEraseLeavesOtherFiles(t *testing.T) {
+	plan := create(t, Options{BasePort: 9000})
+	notes := filepath.Join(plan.Dir, "notes")
+	if err := errors.Join(os.WriteFile(notes, nil, 0o600), Erase(plan.Dir)); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := os.Stat(notes); err != nil {
+		t.Error(err)
+	}
+	if _, err := Create(plan.Dir, plan.Options); err != nil {
+		t.Error(err)
+	}
+}
