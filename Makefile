@@ -1,6 +1,6 @@
 # `make build` needs Go alone. The checks also need Node 20 and a C compiler, and fetch their other tools
 # themselves, into node_modules/ and .tools/.
-.PHONY: build test test-go test-contracts test-model lint lint-go lint-contracts fmt bindings check-bindings mutate
+.PHONY: build test test-go test-contracts test-model lint lint-go lint-contracts fmt bindings check-bindings mutate gas
 
 GOLANGCI_VERSION := v2.15.0
 GOLANGCI := .tools/golangci-lint-$(GOLANGCI_VERSION)/golangci-lint
@@ -37,9 +37,14 @@ fmt: $(GOLANGCI)
 	$(GOLANGCI) fmt
 	scripts/forge fmt
 
+gas:
+	go run ./contracts/gas
+
+# Run after any change to the contracts.
 bindings:
 	scripts/bindings > $(BINDINGS).new
 	mv $(BINDINGS).new $(BINDINGS)
+	go run ./contracts/gas > contracts/gas/gas.json
 
 check-bindings:
 	scripts/bindings > $(BINDINGS).new

@@ -21,7 +21,7 @@ contract BackedToken is ERC20Permit {
         _mint(to, amount);
     }
 
-    function burn(address from, uint256 amount) external onlyMinter {
+    function redeem(address from, uint256 amount) external onlyMinter {
         _burn(from, amount);
     }
 

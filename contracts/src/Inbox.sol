@@ -43,7 +43,7 @@ abstract contract Inbox is Quorum, ReentrancyGuardTransient {
     }
 
     function isVoid(uint8 lane, uint64 number) public view returns (bool) {
-        return (_voids[lane][number >> 8] >> (number & 255)) & 1 == 1;
+        return _isMarked(_voids[lane][number >> 8], number);
     }
 
     function allowance() public view returns (Allowance memory left) {
@@ -134,23 +134,32 @@ abstract contract Inbox is Quorum, ReentrancyGuardTransient {
         returns (uint256 length, uint256 value)
     {
         uint256 room = _caps.room(lane);
+        (uint256 least, uint256 most) = Entries.range(lane);
+        uint256 voids = _voids[lane][number >> 8];
         Entry memory entry;
-        for (; length < entries.length; length += Entries.SIZE) {
-            number++;
-            entry.read(entries, length);
-            uint256 amount = entry.amount;
-            if (!_accepts(entry.kind) || amount == 0 || amount > Entries.MAX_AMOUNT || Entries.laneOf(amount) != lane) {
-                revert EntryDoesNotFitLane(lane, number);
-            }
-            if (isVoid(lane, number)) {
-                emit Voided(lane, number);
-                continue;
-            }
-            if (value + amount > room) break;
+        // Nothing overflows: `number` ends at a checkpoint's count, and `value` stays within `room`.
+        unchecked {
+            for (; length < entries.length; length += Entries.SIZE) {
+                number++;
+                entry.read(entries, length);
+                uint256 amount = entry.amount;
+                if (!_accepts(entry.kind) || amount < least || amount > most) revert EntryDoesNotFitLane(lane, number);
 
-            value += amount;
-            _settle(lane, number, entry);
+                if (number & 255 == 0) voids = _voids[lane][number >> 8];
+                if (_isMarked(voids, number)) {
+                    emit Voided(lane, number);
+                    continue;
+                }
+                if (value + amount > room) break;
+
+                value += amount;
+                _settle(lane, number, entry);
+            }
         }
+    }
+
+    function _isMarked(uint256 voids, uint64 number) private pure returns (bool) {
+        return (voids >> (number & 255)) & 1 == 1;
     }
 
     function _setCaps(uint64 dailyCap, uint64 burstCap) private {

@@ -62,7 +62,8 @@ contract Minter is IMinter, Endpoint {
     }
 
     function burnDigest(address owner, Burn calldata order, uint256 validBefore) public view returns (bytes32) {
-        return _hashTypedDataV4(keccak256(abi.encode(BURN_TYPE, owner, order, validBefore)));
+        bytes memory fields = abi.encode(owner, order.chainId, order.recipient, order.amount, order.ref, validBefore);
+        return _hashTypedDataV4(keccak256(bytes.concat(BURN_TYPE, fields)));
     }
 
     function _accepts(uint8 kind) internal pure override returns (bool) {
@@ -72,18 +73,20 @@ contract Minter is IMinter, Endpoint {
     /// @dev SECURITY: the choice rests on this ledger's state alone. No failure is caught, so running out
     /// of gas reverts the delivery and cannot turn a mint into a skip.
     function _settle(uint8 lane, uint64 number, Entry memory entry) internal override {
-        bool expired = block.timestamp > entry.detail;
-        if (!expired && !refused[entry.recipient] && !_isDeadEnd(entry.recipient)) {
-            BackedToken(token).mint(entry.recipient, entry.amount);
-            return;
-        }
-        emit Skipped(lane, number, expired ? SkipReason.Expired : SkipReason.Refused);
+        address recipient = entry.recipient;
+        if (block.timestamp > entry.detail) _skip(lane, number, entry, SkipReason.Expired);
+        else if (refused[recipient] || _isDeadEnd(recipient)) _skip(lane, number, entry, SkipReason.Refused);
+        else BackedToken(token).mint(recipient, entry.amount);
+    }
+
+    function _skip(uint8 lane, uint64 number, Entry memory entry, SkipReason reason) private {
+        emit Skipped(lane, number, reason);
         _append(Entry(REFUND, entry.recipient, entry.sender, entry.amount, SafeCast.toUint40(number)), 0);
     }
 
     function _burn(address owner, Burn calldata order) private {
         if (order.chainId != remoteChainId) revert WrongChain(order.chainId, remoteChainId);
         _send(BURN, owner, order.recipient, order.amount, 0, order.ref);
-        BackedToken(token).burn(owner, order.amount);
+        BackedToken(token).redeem(owner, order.amount);
     }
 }

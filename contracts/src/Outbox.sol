@@ -77,8 +77,14 @@ abstract contract Outbox is IOutbox, Governed {
     function _append(Entry memory entry, bytes32 ref) internal {
         uint8 lane = Entries.laneOf(entry.amount);
         Tally storage tally = _lanes[lane];
-        (uint64 number, bytes32 previous) = (tally.count + 1, tally.hash);
-        (tally.count, tally.value, tally.hash) = (number, tally.value + entry.amount, Entries.extend(previous, entry));
+        uint64 number;
+        // 2**64 entries will never be paid for, and even their amounts would fit 128 bits.
+        unchecked {
+            number = tally.count + 1;
+            (tally.count, tally.value) = (number, tally.value + entry.amount);
+        }
+        bytes32 previous = tally.hash;
+        tally.hash = Entries.extend(previous, entry);
 
         emit Queued(lane, entry.sender, number, entry.kind, entry.recipient, entry.amount, entry.detail, previous, ref);
     }

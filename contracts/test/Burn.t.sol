@@ -16,7 +16,7 @@ contract BurnTest is AtMinter {
         vm.expectEmit(address(minter));
         emit IOutbox.Queued(0, alice, 1, BURN, bob, UNIT, 0, start(minter, 0).hash, ref);
         vm.prank(alice);
-        minter.burn(IMinter.Burn(ASHGROVE, bob, UNIT, ref));
+        minter.burn(IMinter.Burn(UNIT, ASHGROVE, bob, ref));
         vm.assertEq(backed.totalSupply(), PLENTY - UNIT);
     }
 
@@ -24,7 +24,7 @@ contract BurnTest is AtMinter {
         vm.assume(chainId != ASHGROVE);
         vm.expectRevert(err(IMinter.WrongChain.selector, chainId, ASHGROVE));
         vm.prank(alice);
-        minter.burn(IMinter.Burn(chainId, bob, UNIT, 0));
+        minter.burn(IMinter.Burn(UNIT, chainId, bob, 0));
     }
 
     function testNotEvenTheAdminChangesTheSupply() public {
@@ -32,13 +32,13 @@ contract BurnTest is AtMinter {
         vm.expectRevert(err(Backed.NotMinter.selector, admin));
         backed.mint(admin, UNIT);
         vm.expectRevert(err(Backed.NotMinter.selector, admin));
-        backed.burn(alice, UNIT);
+        backed.redeem(alice, UNIT);
     }
 }
 
 /// @notice Alice signs; Mallory relays.
 contract BurnForTest is AtMinter {
-    IMinter.Burn private order = IMinter.Burn(ASHGROVE, bob, 5 * UNIT, "invoice 7");
+    IMinter.Burn private order = IMinter.Burn(5 * UNIT, ASHGROVE, bob, "invoice 7");
     uint256 private validBefore;
     bytes private signature;
 

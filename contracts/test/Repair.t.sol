@@ -58,6 +58,22 @@ abstract contract RepairTest is OneEnd {
         vm.assertEq(end.allowance().dailyLeft, DAILY_CAP - 2 * UNIT);
     }
 
+    function testVoidMarksCarryAcrossWords(bool inOneBatch) public {
+        IInbox.Repair memory plan = emptyPlan(end);
+        plan.cursors[0].count = 254;
+        plan.voids = new IInbox.VoidWord[](2);
+        plan.voids[0] = IInbox.VoidWord(0, 0, 1 << 1 | 1 << 255);
+        plan.voids[1] = IInbox.VoidWord(0, 1, 1);
+        repair(plan);
+
+        // Numbers 255 and 256 are void. 257 has the bit that the first word marks for number 1.
+        (bytes memory voided, bytes memory paid) = (entry(mallory, UNIT), entry(bob, UNIT));
+        if (!inOneBatch) submit(end, signed(inLane(0, voided)));
+        submit(end, signed(inLane(0, bytes.concat(inOneBatch ? voided : bytes(""), voided, paid))));
+        vm.assertEq(token.balanceOf(mallory), 0);
+        vm.assertEq(token.balanceOf(bob), UNIT);
+    }
+
     function testClearsABacklogThatAThiefInvented() public {
         lowerCaps(DAILY_CAP, 2 * MAX_AMOUNT);
         submit(end, signed(inLane(2, toBob(9, MAX_AMOUNT))));

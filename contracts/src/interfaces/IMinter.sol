@@ -10,9 +10,9 @@ interface IMinter {
     /// @param recipient Who is paid on Ashgrove.
     /// @param ref Any label of the sender's own.
     struct Burn {
+        uint256 amount;
         uint256 chainId;
         address recipient;
-        uint256 amount;
         bytes32 ref;
     }
 

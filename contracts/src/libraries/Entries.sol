@@ -15,6 +15,8 @@ import {Entry} from "../interfaces/Types.sol";
 /// Every field has a fixed width, so two different entries never share their bytes.
 library Entries {
     uint256 internal constant SIZE = 52;
+    uint256 private constant LANE_0_MAX = 1_000e6;
+    uint256 private constant LANE_1_MAX = 25_000e6;
     uint256 internal constant MAX_AMOUNT = 250_000e6;
 
     /// @dev The hash of an empty lane. It ties every later hash to one lane of one deployment.
@@ -27,7 +29,14 @@ library Entries {
     }
 
     function laneOf(uint256 amount) internal pure returns (uint8) {
-        return amount <= 1_000e6 ? 0 : amount <= 25_000e6 ? 1 : 2;
+        return amount <= LANE_0_MAX ? 0 : amount <= LANE_1_MAX ? 1 : 2;
+    }
+
+    /// @dev The amounts that `lane` holds.
+    function range(uint8 lane) internal pure returns (uint256 least, uint256 most) {
+        if (lane == 0) (least, most) = (1, LANE_0_MAX);
+        else if (lane == 1) (least, most) = (LANE_0_MAX + 1, LANE_1_MAX);
+        else (least, most) = (LANE_1_MAX + 1, MAX_AMOUNT);
     }
 
     function extend(bytes32 hash, Entry memory entry) internal pure returns (bytes32) {

@@ -148,7 +148,7 @@ abstract contract Fixture {
     function burn(address sender, address recipient, uint256 amount) internal {
         vm.recordLogs();
         vm.prank(sender);
-        minter.burn(IMinter.Burn(ASHGROVE, recipient, amount, 0));
+        minter.burn(IMinter.Burn(amount, ASHGROVE, recipient, 0));
         noteQueued();
     }
 

@@ -28,7 +28,7 @@ interface Token is IERC20Metadata, IERC20Permit {
 interface Backed is Token {
     error NotMinter(address caller);
 
-    function burn(address from, uint256 amount) external;
+    function redeem(address from, uint256 amount) external;
 }
 
 interface Dollar is Token, IERC3009, IERC3009Cancel {

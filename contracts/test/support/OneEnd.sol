@@ -137,13 +137,13 @@ abstract contract AtMinter is OneEnd {
     }
 
     function sendCall(address recipient, uint256 amount) internal pure override returns (bytes memory) {
-        return abi.encodeCall(IMinter.burn, IMinter.Burn(ASHGROVE, recipient, amount, 0));
+        return abi.encodeCall(IMinter.burn, IMinter.Burn(amount, ASHGROVE, recipient, 0));
     }
 
     function sendManyCall(uint256[] memory amounts) internal pure override returns (bytes memory) {
         IMinter.Burn[] memory orders = new IMinter.Burn[](amounts.length);
         for (uint256 i; i < amounts.length; i++) {
-            orders[i] = IMinter.Burn(ASHGROVE, bob, amounts[i], bytes32(i + 1));
+            orders[i] = IMinter.Burn(amounts[i], ASHGROVE, bob, bytes32(i + 1));
         }
         return abi.encodeCall(IMinter.burnMany, orders);
     }
