@@ -73,9 +73,12 @@ func FreeAddress(t testing.TB) string {
 	t.Helper()
 	for range 1000 {
 		address := fmt.Sprint("127.0.0.1:", 5000+(firstPort+portsTried.Add(1))%15000)
-		if listener, err := net.Listen("tcp", address); err == nil && listener.Close() == nil {
+		// Probing with a listener would not do: a child being forked just then would hold the port for a moment.
+		conn, err := net.Dial("tcp", address)
+		if err != nil {
 			return address
 		}
+		_ = conn.Close()
 	}
 	t.Fatal("no free port")
 	return ""

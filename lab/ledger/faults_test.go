@@ -1,0 +1,319 @@
+package ledger_test
+
+import (
+	"context"
+	"math/big"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/ethclient"
+
+	"trestle.example/trestle/lab/ledger"
+	"trestle.example/trestle/lab/ledger/control"
+	"trestle.example/trestle/lab/ledger/ledgertest"
+)
+
+const (
+	// outageLimit is what losing a validator may cost, on top of the block time.
+	outageLimit = 5 * time.Second
+	// quietSpell is how long a test watches for what must not happen: several elections' worth.
+	quietSpell = 4 * time.Second
+)
+
+func threeAndOne(adjust func(*ledger.Config)) ledgertest.Options {
+	return ledgertest.Options{Validators: 3, Followers: 1, Alloc: funded(), Adjust: adjust}
+}
+
+// TestLosingTheLeaderCostsSecondsAndNothingElse is not parallel, because it is timed.
+func TestLosingTheLeaderCostsSecondsAndNothingElse(t *testing.T) {
+	c := startCluster(t, threeAndOne(nil))
+	follower, feed := c.members[3], record(t, c.control)
+	seen := watchHeads(t, follower)
+	stopSending := sendSteadily(t, c)
+
+	for _, fault := range []func(member) func() error{
+		func(m member) func() error { return m.process.Kill() },
+		func(m member) func() error { return m.process.Freeze() },
+		func(m member) func() error { heal := c.Cut(m.Config.ID); return func() error { heal(); return nil } },
+	} {
+		follower.advance(1)
+		leader, _, _ := c.roles()
+		release := fault(leader)
+		reached := follower.advance(3)
+		check(t, release())
+		leader.reach(reached.Seq + 1)
+	}
+
+	accepted, client := stopSending(), dial(t, follower.HTTP)
+	for _, tx := range accepted {
+		awaitReceipt(t, client, tx)
+	}
+	final := must(c.control.Halt(t.Context(), true))
+	for _, m := range c.members {
+		if got := m.reach(final.Seq); got.Head != final.Head {
+			t.Errorf("%s ends at %+v, the leader at %+v", m.Config.ID, got.Head, final.Head)
+		}
+	}
+	published := map[common.Hash]time.Time{}
+	for _, p := range feed.through(t, final.Seq-1) {
+		published[p.Blocks[0].Hash()] = p.At
+	}
+	var longest time.Duration
+	heads := seen()
+	for i, head := range heads {
+		if canonical := must(client.HeaderByNumber(t.Context(), head.Number)); canonical.Hash() != head.Hash() {
+			t.Errorf("block %d was published, and then lost", head.Number)
+		}
+		if at := published[head.Hash()]; at.After(head.at) || at.Unix() < int64(head.Time) {
+			t.Errorf("block %d of time %d was seen at %s, but the feed says %s", head.Number, head.Time, head.at, at)
+		}
+		if i > 0 {
+			longest = max(longest, head.at.Sub(heads[i-1].at))
+		}
+	}
+	t.Logf("%d transactions accepted and included; the longest gap between blocks was %s", len(accepted), longest)
+	if longest > time.Second+outageLimit {
+		t.Errorf("the ledger stood still for %s", longest)
+	}
+}
+
+type seenHead struct {
+	*types.Header
+	at time.Time
+}
+
+func watchHeads(t *testing.T, m member) (stop func() []seenHead) {
+	var (
+		seen     []seenHead
+		watching sync.WaitGroup
+	)
+	heads := make(chan *types.Header)
+	subscription := must(dial(t, m.WS).SubscribeNewHead(t.Context(), heads))
+	watching.Go(func() {
+		for {
+			select {
+			case head := <-heads:
+				seen = append(seen, seenHead{head, time.Now()})
+			case <-subscription.Err():
+				return
+			}
+		}
+	})
+	return func() []seenHead { subscription.Unsubscribe(); watching.Wait(); return seen }
+}
+
+// sendSteadily has one account send 100 transactions a second through the follower, and others 10 a second
+// through each validator. A transaction is sent again only for as long as it is not accepted.
+func sendSteadily(t *testing.T, c *cluster) (stop func() []*types.Transaction) {
+	ctx, cancel := context.WithCancel(t.Context())
+	var (
+		senders  sync.WaitGroup
+		mu       sync.Mutex
+		accepted []*types.Transaction
+	)
+	for i, m := range c.members {
+		user, client, interval := newWallet(i), dial(t, m.HTTP), 100*time.Millisecond
+		if !m.Config.IsValidator() {
+			interval = 10 * time.Millisecond
+		}
+		senders.Go(func() {
+			pace := time.NewTicker(interval)
+			defer pace.Stop()
+			for tx := user.next(); ctx.Err() == nil; <-pace.C {
+				if err := client.SendTransaction(ctx, tx); err == nil || strings.Contains(err.Error(), "already in a block") {
+					mu.Lock()
+					accepted, tx = append(accepted, tx), user.next()
+					mu.Unlock()
+				}
+			}
+		})
+	}
+	return func() []*types.Transaction { cancel(); senders.Wait(); return accepted }
+}
+
+func TestAcceptedTransactionsAndAHaltOutliveTheNodesThatTookThem(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, threeAndOne(nil))
+	halted := must(c.control.Halt(t.Context(), true))
+	leader, second, third := c.roles()
+	third.reach(halted.Seq)
+
+	// Only the leader and the second hold the transaction. Then each validator in turn loses its pool.
+	restart := third.process.Kill()
+	tx := send(t, dial(t, leader.HTTP), newWallet(0).next())
+	for _, m := range []member{third, leader, second} {
+		if m != third {
+			restart = m.process.Kill()
+		}
+		check(t, restart())
+		m.Await("to be offered the transaction", func(s control.Status) bool { return s.Pooled == 1 })
+	}
+
+	if resumed := must(c.control.Halt(t.Context(), false)); resumed.Head != halted.Head {
+		t.Errorf("halted at %+v, but resumed at %+v", halted.Head, resumed.Head)
+	}
+	awaitReceipt(t, dial(t, c.members[3].HTTP), tx)
+}
+
+func TestMinorityMakesNoBlocksAndTakesNoTransactions(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, threeAndOne(nil))
+	leader, second, third := c.roles()
+	follower := c.members[3]
+	restart := second.process.Kill()
+	third.process.Kill()
+	stopped := leader.Await("to step down", func(s control.Status) bool { return !s.Leader })
+	for _, m := range []member{leader, follower} {
+		if err := dial(t, m.HTTP).SendTransaction(t.Context(), newWallet(0).next()); err == nil || !strings.Contains(err.Error(), "too few validators") {
+			t.Errorf("%s, sent a transaction: %v", m.Config.ID, err)
+		}
+	}
+	// A follower that restarts now cannot know that it is current.
+	check(t, follower.process.Kill()())
+	follower.status()
+	time.Sleep(quietSpell)
+	if now := leader.status(); now.Seq > stopped.Seq+1 { // one entry may have been committed and not yet applied
+		t.Errorf("alone, a validator went from entry %d to %d", stopped.Seq, now.Seq)
+	}
+	expectRefusal(t, follower)
+
+	check(t, restart()) // two of three are enough again, as long as their disks are their own
+	follower.reach(stopped.Seq + 3)
+}
+
+func expectRefusal(t *testing.T, m member) {
+	t.Helper()
+	client := dial(t, m.HTTP)
+	if _, err := client.BlockNumber(t.Context()); err == nil || !strings.Contains(err.Error(), "catching up") {
+		t.Errorf("%s, asked for its head: %v", m.Config.ID, err)
+	}
+	if progress, err := client.SyncProgress(t.Context()); err != nil || progress == nil || progress.Done() {
+		t.Errorf("%s, asked eth_syncing: %+v, %v", m.Config.ID, progress, err)
+	}
+	if _, err := ethclient.Dial(m.WS); err == nil {
+		t.Errorf("%s took a WebSocket", m.Config.ID)
+	}
+}
+
+// The third validator misses some blocks, which the leader and the second commit. Then the leader dies and
+// the second loses them. Plain Raft would now elect the third, and the ledger would fork.
+func TestValidatorThatLostBlocksElectsNobodyWhoLacksThem(t *testing.T) {
+	t.Parallel()
+	for _, loss := range []string{"wipe", "rewind"} {
+		t.Run(loss, func(t *testing.T) {
+			t.Parallel()
+			c := startCluster(t, threeAndOne(nil))
+			leader, second, third := c.roles()
+			old := filepath.Join(t.TempDir(), "old")
+			second.advance(1)
+			check(t, second.process.Snapshot(old))
+			returnThird := third.process.Kill()
+			published := c.members[3].advance(3)
+
+			returnLeader := leader.process.Kill()
+			if loss == "wipe" {
+				check(t, must(second.process.Wipe())())
+			} else {
+				check(t, must(second.process.Rewind(old))())
+			}
+			check(t, returnThird())
+			second.status()
+			third.status()
+			time.Sleep(quietSpell)
+			for _, m := range []member{second, third} {
+				if s := m.status(); s.Leader || s.Ready {
+					t.Errorf("without the leader: %+v", s)
+				}
+			}
+			expectRefusal(t, second)
+
+			check(t, returnLeader())
+			for _, m := range c.members {
+				m.reach(published.Seq + 2)
+				expectBlock(t, m, published.Head)
+			}
+		})
+	}
+}
+
+func expectBlock(t *testing.T, m member, want control.Head) {
+	t.Helper()
+	if got := must(dial(t, m.HTTP).HeaderByNumber(t.Context(), new(big.Int).SetUint64(want.Number))); got.Hash() != want.Hash {
+		t.Errorf("%s has block %d as %s, but %s was published", m.Config.ID, want.Number, got.Hash(), want.Hash)
+	}
+}
+
+func TestRaftLogStaysShortAndWipedNodesReplayEverything(t *testing.T) {
+	t.Parallel()
+	const logSize, entries = 4, 60
+	c := startCluster(t, threeAndOne(func(c *ledger.Config) { c.RaftLogSize = logSize }))
+	leader, second, _ := c.roles()
+	follower, client := c.members[3], dial(t, leader.HTTP)
+	dropped := send(t, client, newWallet(0).next())
+	number := awaitReceipt(t, client, dropped).BlockNumber.Uint64()
+	halted := must(c.control.Halt(t.Context(), true))
+	reorg := must(c.control.Reorg(t.Context(), control.Reorg{Depth: int(halted.Head.Number-number) + 1, DropShare: 1}))
+	for range entries {
+		must(c.control.Halt(t.Context(), true))
+	}
+	final := must(c.control.Halt(t.Context(), false))
+	for _, m := range c.members[:3] {
+		m.Await("to cut its Raft log", func(s control.Status) bool { return s.Seq >= final.Seq && s.RaftLog <= 3*logSize })
+	}
+	before := record(t, c.control).through(t, final.Seq)
+
+	for _, m := range []member{second, follower} {
+		check(t, must(m.process.Wipe())())
+		if first := m.Await("to be ready", func(s control.Status) bool { return s.Ready }); first.Seq < final.Seq {
+			t.Errorf("%s was ready at entry %d of %d", m.Config.ID, first.Seq, final.Seq)
+		}
+		expectBlock(t, m, reorg.Added[0])
+		if status := statusOf(t, dial(t, m.HTTP), dropped.Hash()); status.Status != "dropped" {
+			t.Errorf("%s has forgotten the drop: %+v", m.Config.ID, status)
+		}
+	}
+	second.advance(1)
+	leader.process.Kill()
+	follower.advance(2) // so the wiped validator votes again
+	for i, p := range record(t, c.control).through(t, final.Seq) {
+		if len(p.Blocks) != len(before[i].Blocks) || (len(p.Blocks) > 0 && p.Blocks[0].Hash() != before[i].Blocks[0].Hash()) {
+			t.Errorf("entry %d has changed", p.Seq)
+		}
+	}
+}
+
+// The chain's database is synced only for a Raft snapshot, so a loss of power can take everything since.
+// Putting an earlier copy of it back, on every validator at once, is the worst case of that.
+func TestPublishedBlocksSurviveTheLossOfEveryUnsyncedWrite(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, threeAndOne(nil))
+	for _, m := range c.members[:3] {
+		check(t, m.process.Snapshot(m.Config.DataDir+".synced"))
+	}
+	client := dial(t, c.members[3].HTTP)
+	tx := send(t, client, newWallet(0).next())
+	awaitReceipt(t, client, tx)
+	published := c.members[3].advance(1)
+
+	var restarts []func() error
+	for _, m := range c.members[:3] {
+		restarts = append(restarts, m.process.Kill())
+	}
+	for i, m := range c.members[:3] {
+		chain := filepath.Join(m.Config.DataDir, "chain")
+		check(t, os.RemoveAll(chain))
+		check(t, os.Rename(filepath.Join(m.Config.DataDir+".synced", "chain"), chain))
+		check(t, restarts[i]())
+	}
+	for _, m := range c.members {
+		m.reach(published.Seq + 1)
+		expectBlock(t, m, published.Head)
+		awaitReceipt(t, dial(t, m.HTTP), tx)
+	}
+}

@@ -1,0 +1,109 @@
+package pool
+
+import (
+	"errors"
+	"math/big"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core"
+	"github.com/ethereum/go-ethereum/core/txpool"
+	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/crypto"
+)
+
+var signer = types.LatestSignerForChainID(common.Big1)
+
+// head is a ledger on which every account has the same nonce, and can pay for ten transactions.
+type head struct {
+	nonce             uint64
+	included, dropped common.Hash
+}
+
+func (h *head) Account(common.Address) (uint64, *big.Int, error) {
+	return h.nonce, big.NewInt(10 * 1000), nil
+}
+func (h *head) Included(tx common.Hash) bool { return tx == h.included }
+func (h *head) Dropped(tx common.Hash) bool  { return tx == h.dropped }
+
+func sign(sender byte, nonce uint64, tip, feeCap int64) *types.Transaction {
+	return types.MustSignNewTx(crypto.ToECDSAUnsafe(crypto.Keccak256([]byte{sender})), signer,
+		&types.DynamicFeeTx{Nonce: nonce, Gas: 1, GasTipCap: big.NewInt(tip), GasFeeCap: big.NewInt(feeCap)})
+}
+
+func plain(sender byte, nonce uint64) *types.Transaction { return sign(sender, nonce, 100, 1000) }
+
+func expect(t *testing.T, p *Pool, tx *types.Transaction, want error) {
+	t.Helper()
+	if _, err := p.Add(tx); !errors.Is(err, want) {
+		t.Errorf("nonce %d: got %v, want %v", tx.Nonce(), err, want)
+	}
+}
+
+func TestRefusesWhatItCouldNotInclude(t *testing.T) {
+	p := New(&head{nonce: 2, included: plain(1, 1).Hash(), dropped: plain(1, 20).Hash()}, signer, 100)
+	expect(t, p, plain(1, 0), core.ErrNonceTooLow)
+	expect(t, p, plain(1, 1), nil)
+	expect(t, p, plain(1, 20), ErrDropped)
+	for nonce := range uint64(10) {
+		expect(t, p, plain(1, 2+nonce), nil)
+	}
+	expect(t, p, plain(1, 2), nil)
+	expect(t, p, plain(1, 12), core.ErrInsufficientFunds)
+	if p.Len() != 10 {
+		t.Errorf("it holds %d", p.Len())
+	}
+}
+
+func TestReplacementPaysATenthMoreAndIsOnRecord(t *testing.T) {
+	p, old := New(&head{}, signer, 100), plain(1, 0)
+	expect(t, p, old, nil)
+	expect(t, p, sign(1, 0, 109, 1100), txpool.ErrReplaceUnderpriced)
+	expect(t, p, sign(1, 0, 110, 1099), txpool.ErrReplaceUnderpriced)
+	expect(t, p, sign(1, 0, 110, 1100), nil)
+	if p.Len() != 1 || !strings.HasPrefix(p.Exit(old.Hash()), "replaced by") {
+		t.Errorf("it holds %d, and says %q", p.Len(), p.Exit(old.Hash()))
+	}
+}
+
+func TestFullPoolEvictsNothingAndKeepsRoomForTheUrgent(t *testing.T) {
+	p := New(&head{}, signer, 10)
+	for sender := range byte(10) {
+		expect(t, p, plain(sender, 1), nil)
+	}
+	expect(t, p, plain(10, 0), ErrFull)
+	expect(t, p, plain(1, 2), ErrFull)
+	expect(t, p, plain(1, 0), nil)
+	expect(t, p, sign(10, 0, 500, 1000), nil)
+	expect(t, p, sign(11, 0, 900, 1000), ErrFull)
+	if p.Len() != 12 {
+		t.Errorf("it holds %d", p.Len())
+	}
+}
+
+func TestFollowsBlocksAndReorgs(t *testing.T) {
+	ledger := &head{}
+	p := New(ledger, signer, 2)
+	txs := []*types.Transaction{plain(1, 0), plain(1, 1), plain(1, 2), plain(1, 3), plain(1, 4)}
+	sender, rival := p.sender(txs[0]), sign(1, 1, 1, 1000)
+	expect(t, p, txs[0], nil)
+	expect(t, p, rival, nil)
+	p.Advance(txs, nil, nil, time.Now())
+	if p.Len() != 0 || p.slots != 0 || p.tips.Sign() != 0 || !strings.HasPrefix(p.Exit(rival.Hash()), "its nonce was used") {
+		t.Errorf("it holds %d, and says %q", p.Len(), p.Exit(rival.Hash()))
+	}
+
+	ledger.nonce = 1
+	p.Advance(txs[:1], txs, []common.Hash{txs[2].Hash()}, time.Now())
+	back := p.BySender()[sender]
+	if next, _ := p.NextNonce(sender); next != 2 || len(back) != 3 || back[0] != txs[1] || back[1] != txs[3] || back[2] != txs[4] {
+		t.Errorf("next nonce %d, with %d back in the pool", next, len(back))
+	}
+
+	p.Advance(nil, nil, nil, time.Now().Add(Lifetime+time.Second))
+	if p.Len() != 0 || p.Exit(txs[4].Hash()) == "" {
+		t.Errorf("it holds %d, and says %q", p.Len(), p.Exit(txs[4].Hash()))
+	}
+}
