@@ -19,6 +19,8 @@ func main() {
 		SilenceErrors: true,
 	}
 
+	root.AddCommand(signerCommand(), coordinatorCommand())
+
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	err := root.ExecuteContext(ctx)
 	stop()

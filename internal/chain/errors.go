@@ -17,10 +17,14 @@ import (
 // A node's refusals arrive as text, which differs between clients. Only this file reads it.
 
 // IsUnderpriced reports that a transaction offered too little, alone or to replace another.
-func IsUnderpriced(err error) bool { return says(err, "underpriced", "fee too low", "less than block base fee") }
+func IsUnderpriced(err error) bool {
+	return says(err, "underpriced", "fee too low", "less than block base fee")
+}
 
 // IsAlreadyKnown reports that the node has that very transaction.
-func IsAlreadyKnown(err error) bool { return says(err, "already known", "already imported", "known transaction") }
+func IsAlreadyKnown(err error) bool {
+	return says(err, "already known", "already imported", "known transaction")
+}
 
 // IsRevert reports that a call ran and failed.
 func IsRevert(err error) bool { return says(err, "revert", "out of gas") }

@@ -36,6 +36,8 @@ type Ledger struct {
 	MaxTxBytes uint64   `toml:"max_tx_bytes"`
 	// GasPerEntry is the most that one entry can cost here. On Ashgrove it depends on the token.
 	GasPerEntry uint64 `toml:"gas_per_entry"`
+	// MaxEntriesInFlight keeps a backlog from swamping one block. Brindle takes one batch at a time anyway.
+	MaxEntriesInFlight uint64 `toml:"max_entries_in_flight"`
 	// MaxFeeGwei bounds the price of gas, however often a delivery is outbid.
 	MaxFeeGwei uint64 `toml:"max_fee_gwei"`
 }
@@ -43,7 +45,9 @@ type Ledger struct {
 // DefaultConfig holds the settings that a file may leave out. They suit any EVM chain.
 func DefaultConfig() Config {
 	ledger := func(gasPerEntry uint64) Ledger {
-		return Ledger{MaxTxGas: 1 << 24, MaxTxBytes: 128 << 10, GasPerEntry: gasPerEntry, MaxFeeGwei: 500}
+		return Ledger{
+			MaxTxGas: 1 << 24, MaxTxBytes: 128 << 10, GasPerEntry: gasPerEntry, MaxEntriesInFlight: 20_000, MaxFeeGwei: 500,
+		}
 	}
 	return Config{
 		Patience: service.Duration{Duration: 2 * time.Second},
@@ -77,8 +81,8 @@ func (c Config) Validate() error {
 }
 
 func (l Ledger) validate(name string) error {
-	if l.MaxTxGas == 0 || l.MaxTxBytes == 0 || l.GasPerEntry == 0 || l.MaxFeeGwei == 0 {
-		return fmt.Errorf("[%s] max_tx_gas, max_tx_bytes, gas_per_entry and max_fee_gwei must be positive", name)
+	if l.MaxTxGas == 0 || l.MaxTxBytes == 0 || l.GasPerEntry == 0 || l.MaxEntriesInFlight == 0 || l.MaxFeeGwei == 0 {
+		return fmt.Errorf("every limit under [%s] must be positive", name)
 	}
 	return chain.CheckURLs(name+".urls", l.URLs...)
 }

@@ -106,3 +106,11 @@ func (s *Service) serve(ctx context.Context, address string, handler http.Handle
 	}
 	return server.Close()
 }
+
+// Indicator is the value of a gauge that tells whether something holds.
+func Indicator(holds bool) float64 {
+	if holds {
+		return 1
+	}
+	return 0
+}

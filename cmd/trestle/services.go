@@ -1,0 +1,39 @@
+package main
+
+import (
+	"context"
+
+	"github.com/spf13/cobra"
+
+	"trestle.example/trestle/internal/coordinator"
+	"trestle.example/trestle/internal/signer"
+)
+
+func signerCommand() *cobra.Command {
+	return serviceCommand("signer", "Attest what this operator's own nodes show", signer.LoadConfig, signer.Run)
+}
+
+func coordinatorCommand() *cobra.Command {
+	return serviceCommand("coordinator", "Gather signatures and deliver transfers", coordinator.LoadConfig, coordinator.Run)
+}
+
+// serviceCommand runs a service from one configuration file, until it is interrupted.
+func serviceCommand[Config any](
+	name, summary string, load func(path string) (Config, error), run func(context.Context, Config) error,
+) *cobra.Command {
+	var path string
+	command := &cobra.Command{
+		Use:   name,
+		Short: summary,
+		Args:  cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			config, err := load(path)
+			if err != nil {
+				return err
+			}
+			return run(command.Context(), config)
+		},
+	}
+	command.Flags().StringVar(&path, "config", name+".toml", "the TOML configuration `file`")
+	return command
+}

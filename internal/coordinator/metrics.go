@@ -1,0 +1,56 @@
+package coordinator
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"trestle.example/trestle/internal/chain"
+	"trestle.example/trestle/internal/service"
+	"trestle.example/trestle/protocol"
+)
+
+type metrics struct {
+	active, backlog, consumed, feeBalance prometheus.Gauge
+	batches, gas, replies                 *prometheus.CounterVec
+}
+
+func newMetrics(registry prometheus.Registerer, direction protocol.Direction) *metrics {
+	const prefix = "trestle_coordinator_"
+	factory, labels := promauto.With(registry), prometheus.Labels{"direction": string(direction)}
+	gauge := func(name, help string) prometheus.Gauge {
+		return factory.NewGauge(prometheus.GaugeOpts{Name: prefix + name, Help: help, ConstLabels: labels})
+	}
+	counter := func(name, help string, by ...string) *prometheus.CounterVec {
+		return factory.NewCounterVec(prometheus.CounterOpts{Name: prefix + name, Help: help, ConstLabels: labels}, by)
+	}
+	return &metrics{
+		active:     gauge("active", "1 while sending, 0 while watching another coordinator."),
+		backlog:    gauge("backlog_entries", "Entries that have a quorum and are not yet consumed."),
+		consumed:   gauge("consumed_entries", "Entries that the destination has consumed, whoever delivered them."),
+		feeBalance: gauge("fee_balance", "The destination's coin left to pay for gas, in whole coins."),
+		batches:    counter("batches_total", "Our batches that were included.", "result"),
+		gas:        counter("gas_total", "Gas used by our batches. What reverted was wasted.", "result"),
+		replies:    counter("signer_replies_total", "Replies from each signer's feed.", "signer", "result"),
+	}
+}
+
+func (m *metrics) observe(active bool, consumed protocol.Checkpoint, attested []*slot) {
+	var backlog uint64
+	if len(attested) > 0 {
+		for lane, signed := range attested[len(attested)-1].checkpoint {
+			backlog += signed.Count - min(consumed[lane].Count, signed.Count)
+		}
+	}
+	m.active.Set(service.Indicator(active))
+	m.backlog.Set(float64(backlog))
+	m.consumed.Set(float64(consumed.Total()))
+}
+
+func (m *metrics) count(outcome chain.Outcome) {
+	result := "reverted"
+	if outcome.Succeeded {
+		result = "delivered"
+	}
+	m.batches.WithLabelValues(result).Inc()
+	m.gas.WithLabelValues(result).Add(float64(outcome.GasUsed))
+}

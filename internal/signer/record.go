@@ -1,0 +1,54 @@
+package signer
+
+import (
+	"fmt"
+
+	"trestle.example/trestle/internal/outbox"
+	"trestle.example/trestle/protocol"
+)
+
+// Record is all that a signer has to remember of one direction and epoch.
+// The newest checkpoint is enough, because its running hashes cover every earlier one.
+type Record struct {
+	// Signed is all that was final at Height. The zero Record has signed nothing.
+	Height uint64              `json:"height"`
+	Signed protocol.Checkpoint `json:"signed"`
+	// Halt says what contradicted the record. Once set, it stays for the epoch.
+	Halt string `json:"halt,omitempty"`
+}
+
+type verdict int
+
+const (
+	agrees verdict = iota
+	// tooShort is a chain that has not reached the record. It proves nothing: a node that is replaying
+	// history passes through orphaned branches too.
+	tooShort
+	contradicts
+)
+
+// judge compares the chain that a mirror shows with what has been signed.
+func judge(record Record, mirror *outbox.Mirror) (verdict, string) {
+	if record.Signed.Total() == 0 {
+		return agrees, ""
+	}
+	if mirror.Height() < record.Height {
+		return tooShort, fmt.Sprintf("the node is at height %d, and has not reached height %d, which was signed before",
+			mirror.Height(), record.Height)
+	}
+
+	height := max(record.Height, mirror.Oldest())
+	final := mirror.At(height)
+	consistent := final == record.Signed
+	if height > record.Height {
+		// The record is older than the mirror, which happens only once all of it has been delivered.
+		// It must then be a prefix, as far as the mirror can still tell.
+		_, conflict := mirror.Conflicts(record.Signed)
+		consistent = record.Signed.Within(final) && !conflict
+	}
+	if !consistent {
+		return contradicts, fmt.Sprintf("%s was signed at height %d, but the node now shows %s at height %d",
+			record.Signed, record.Height, final, height)
+	}
+	return agrees, ""
+}

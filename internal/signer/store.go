@@ -1,0 +1,142 @@
+package signer
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"trestle.example/trestle/protocol"
+)
+
+// Store keeps one direction's records.
+type Store interface {
+	// Load returns an epoch's record, or the zero Record if none was ever saved.
+	Load(epoch uint64) (Record, error)
+	// Save returns once the record would survive a power cut. After an error, Load gives either record.
+	Save(epoch uint64, record Record) error
+}
+
+// copySize is fixed, so that a record is overwritten in place and needs no free space after the first.
+const copySize = 1024
+
+// FileStore writes each record twice, syncing one copy before it touches the other. A crash tears at most
+// one, and either whole copy covers every signature that was published.
+type FileStore struct {
+	Dir   string
+	Route protocol.Route
+}
+
+// stored is a copy's content. It names its deployment, so that a folder reused for another is noticed.
+type stored struct {
+	Origin common.Hash `json:"origin"`
+	Epoch  uint64      `json:"epoch"`
+	Record
+}
+
+// Load implements Store.
+func (s FileStore) Load(epoch uint64) (Record, error) {
+	var failures []error
+	// Copies differ only after a crash in Save, and then the newer was never acted on. Either will do.
+	for _, path := range s.paths(epoch) {
+		record, err := s.read(path, epoch)
+		if err == nil {
+			return record, nil
+		}
+		if !errors.Is(err, fs.ErrNotExist) {
+			failures = append(failures, err)
+		}
+	}
+	if len(failures) > 0 {
+		// SECURITY: an unreadable record is not an absent one. It may hold a halt.
+		return Record{}, fmt.Errorf("no usable record of what was signed (see docs/signer.md): %w", errors.Join(failures...))
+	}
+	return Record{}, nil
+}
+
+// Save implements Store.
+func (s FileStore) Save(epoch uint64, record Record) error {
+	text, err := json.Marshal(stored{s.Route.Origin()[0].Hash, epoch, record})
+	if err != nil {
+		return fmt.Errorf("encode the record: %w", err)
+	}
+	content := fmt.Appendf(nil, "%08x %s", crc32.ChecksumIEEE(text), text)
+	content = fmt.Appendf(nil, "%-*s\n", copySize-1, content)
+
+	paths := s.paths(epoch)
+	if _, err := s.read(paths[1], epoch); err != nil {
+		// The first copy may be the only whole one, and must not be put at risk until there is another.
+		paths[0], paths[1] = paths[1], paths[0]
+	}
+	for _, path := range paths {
+		if err := writeSynced(path, content); err != nil {
+			return fmt.Errorf("save the record: %w", err)
+		}
+	}
+	return nil
+}
+
+func (s FileStore) paths(epoch uint64) [2]string {
+	name := filepath.Join(s.Dir, fmt.Sprintf("%s-epoch-%d", s.Route.Direction, epoch))
+	return [2]string{name + ".a", name + ".b"}
+}
+
+func (s FileStore) read(path string, epoch uint64) (Record, error) {
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return Record{}, err
+	}
+	sum, text, _ := bytes.Cut(bytes.TrimSpace(content), []byte(" "))
+	var saved stored
+	if string(sum) != fmt.Sprintf("%08x", crc32.ChecksumIEEE(text)) || json.Unmarshal(text, &saved) != nil {
+		return Record{}, fmt.Errorf("%s is damaged", path)
+	}
+	if saved.Origin != s.Route.Origin()[0].Hash || saved.Epoch != epoch {
+		return Record{}, fmt.Errorf("%s belongs to another deployment or epoch", path)
+	}
+	return saved.Record, nil
+}
+
+// writeSynced overwrites a file in place. A new one appears whole or not at all.
+func writeSynced(path string, content []byte) error {
+	if file, err := os.OpenFile(path, os.O_WRONLY, 0); !errors.Is(err, fs.ErrNotExist) {
+		if err != nil {
+			return err
+		}
+		return writeAndClose(file, content)
+	}
+
+	file, err := os.Create(path + ".new")
+	if err != nil {
+		return err
+	}
+	if err := writeAndClose(file, content); err != nil {
+		return err
+	}
+	if err := os.Rename(file.Name(), path); err != nil {
+		return err
+	}
+	return syncDir(filepath.Dir(path))
+}
+
+func writeAndClose(file *os.File, content []byte) error {
+	_, err := file.Write(content)
+	if err == nil {
+		err = errors.Join(file.Truncate(int64(len(content))), file.Sync())
+	}
+	return errors.Join(err, file.Close())
+}
+
+func syncDir(path string) error {
+	dir, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(dir.Sync(), dir.Close())
+}
