@@ -1,0 +1,162 @@
+// SPDX-License-Identifier: MIT
+pragma solidity ^0.8.30;
+
+import {IGoverned} from "../../src/interfaces/IGoverned.sol";
+import {IInbox} from "../../src/interfaces/IInbox.sol";
+import {IMinter} from "../../src/interfaces/IMinter.sol";
+import {IVault} from "../../src/interfaces/IVault.sol";
+import {BURN, DEPOSIT, Entry, Position, Tally} from "../../src/interfaces/Types.sol";
+import {Endpoint} from "../support/Interfaces.sol";
+import {vm} from "../support/Vm.sol";
+import {Batch, Wire} from "../support/Wire.sol";
+import {Coordinators} from "./Coordinators.sol";
+
+/// @notice The actions of someone who holds signers' keys, and the repair that follows.
+/// The keys are never rotated, so that a repaired bridge is robbed and repaired again.
+abstract contract Thief is Coordinators {
+    /// @dev Whether a quorum of stolen keys has delivered since the last repair.
+    bool internal robbed;
+
+    function stolenKeys() internal pure virtual returns (uint256);
+
+    /// @dev Forges for up to three refills of the burst bucket, which is enough to empty a day's cap.
+    function steal(uint256 seed) public action(seed) {
+        Endpoint to = anyEnd();
+        for (uint256 rounds = draw(1, 4); rounds > 0; rounds--) {
+            bytes[3] memory entries = [forgeRun(to, 0), forgeRun(to, 1), forgeRun(to, 2)];
+            Batch memory batch = batchOf(to, entries, (1 << stolenKeys()) - 1);
+            if (stolenKeys() < 3) bluff(to, batch);
+            else if (check(to, batch)) robbed = true;
+            if (rounds > 1) pass(oneIn(2) ? 40 : draw(0, 40));
+        }
+    }
+
+    /// @dev Also repairs a bridge that needs none, which must do no harm.
+    function repair(uint256 seed) public action(seed) {
+        if (robbed || oneIn(4)) repairBothEnds();
+    }
+
+    function repairBothEnds() internal {
+        Batch memory stale = latestBatch(minter);
+        must(monitor, vault, abi.encodeCall(IGoverned.pause, ()));
+        must(monitor, minter, abi.encodeCall(IGoverned.pause, ()));
+
+        IVault.Debt[] memory forged = new IVault.Debt[](USERS);
+        for (uint256 i; i < USERS; i++) {
+            forged[i] = IVault.Debt(user(i), forgedDebt[user(i)]);
+            if (forged[i].amount > 0) reached["debt voided"]++;
+            loot -= forged[i].amount;
+            debt[user(i)] -= forged[i].amount;
+            forgedDebt[user(i)] = 0;
+        }
+        dollar.mint(address(vault), loot);
+        govern(minter, abi.encodeCall(IMinter.repair, (plan(minter))));
+        govern(vault, abi.encodeCall(IVault.repair, (plan(vault), forged, backed.totalSupply() + inFlight())));
+        if (robbed) reached[reached["repair"] == 0 ? "repair" : "second repair"]++;
+        (loot, robbed) = (0, false);
+
+        must(admin, vault, abi.encodeCall(IGoverned.resume, ()));
+        must(admin, minter, abi.encodeCall(IGoverned.resume, ()));
+        expectBadSignatures(attempt(mallory, minter, deliverCall(stale), gasleft()));
+    }
+
+    /// @dev Rewinds each lane to where it last agreed with the source, and voids what must not take effect after that.
+    function plan(Endpoint to) private returns (IInbox.Repair memory result) {
+        result = emptyPlan(to);
+        result.voids = new IInbox.VoidWord[](3);
+        for (uint8 lane; lane < 3; lane++) {
+            Position memory prefix = truePrefix(to, lane, agreed[to][lane]);
+            result.cursors[lane] = Tally(prefix.count, 0, prefix.hash);
+            result.voids[lane].lane = lane;
+
+            bytes memory entries = queued[otherThan(to)][lane];
+            require(Wire.count(entries) < 256, "a lane outgrew one word of void marks: lower the depth");
+            for (uint256 number = 1; number <= Wire.count(entries); number++) {
+                uint48 amount = amountAt(entries, number - 1);
+                bool isVoid = number > prefix.count && (transfers[amount].forged || isSettled(to, amount));
+                voids[to][lane][number] = isVoid;
+                if (isVoid) result.voids[lane].bits |= 1 << number;
+                if (isVoid || number <= prefix.count) result.cursors[lane].value += amount;
+            }
+        }
+    }
+
+    function isSettled(Endpoint to, uint256 amount) private view returns (bool) {
+        Transfer storage transfer = transfers[amount];
+        return (isVault(to) ? transfer.payouts : transfer.mints + transfer.refunds) > 0;
+    }
+
+    /// @dev Forgeries, mixed with a genuine entry out of its turn. To an inbox, a too-deep reorg looks the same.
+    function forgeRun(Endpoint to, uint8 lane) private returns (bytes memory run) {
+        for (uint256 n = draw(lane == 2 ? 1 : 0, 2); n > 0; n--) {
+            run = bytes.concat(run, forgeEntry(to, lane));
+        }
+        bytes memory entries = queued[otherThan(to)][lane];
+        if (Wire.count(entries) <= agreed[to][lane]) return run;
+        uint256 index = draw(agreed[to][lane], Wire.count(entries) - 1);
+        if (isSettled(to, amountAt(entries, index))) return run;
+
+        bytes memory genuine = Wire.slice(entries, index, index + 1);
+        if (stolenKeys() >= 3 && oneIn(2)) {
+            genuine[Wire.ENTRY_SIZE - 1] ^= 0x0c; // A reorg restamps a deadline, and renumbers a refund's deposit.
+            transfers[amountAt(entries, index)].tampered = true;
+        }
+        return oneIn(2) ? bytes.concat(genuine, run) : bytes.concat(run, genuine);
+    }
+
+    /// @dev Half of the deposits have expired, to draw a real refund. A blocked accomplice makes a payout a debt.
+    function forgeEntry(Endpoint to, uint8 lane) private returns (bytes memory) {
+        Entry memory entry = Entry(isVault(to) ? BURN : DEPOSIT, anyUser(), anyUser(), 0, 0);
+        entry.amount = open(entry.kind, entry.sender, entry.recipient, lane);
+        if (!isVault(to) && oneIn(2)) entry.detail = type(uint40).max;
+        (transfers[entry.amount].forged, transfers[entry.amount].deadline) = (true, entry.detail);
+        return Wire.pack(entry);
+    }
+
+    /// @dev Tries to pass a batch that has too few signatures.
+    function bluff(Endpoint to, Batch memory batch) private {
+        IInbox.Attestation memory forged = batch.attestations[0];
+        IInbox.Attestation memory honest = latestBatch(to).attestations[0];
+        uint256 trick = draw(0, 5);
+        if (trick == 1) {
+            forged.signatures = bytes.concat(forged.signatures, forged.signatures, forged.signatures);
+        } else if (trick == 2) {
+            forged.signatures = paddedWithOutsiders(digestOf(to, forged.checkpoint));
+        } else if (trick == 3) {
+            forged.signatures = bytes.concat(forged.signatures, honest.signatures);
+        } else if (trick == 4) {
+            // A true checkpoint leads, and the lanes end at the forged one.
+            batch.attestations = new IInbox.Attestation[](2);
+            (batch.attestations[0], batch.attestations[1]) = (honest, forged);
+            (batch.runs[0].attestation, batch.runs[1].attestation, batch.runs[2].attestation) = (1, 1, 1);
+        } else if (trick == 5) {
+            // Forged entries under true signatures. Whatever refuses them, the books show if anything moved.
+            batch.attestations[0] = honest;
+            attempt(mallory, to, deliverCall(batch), gasleft());
+            return;
+        }
+        expectBadSignatures(attempt(mallory, to, deliverCall(batch), gasleft()));
+    }
+
+    /// @dev The stolen keys and fresh ones, three in all and in proper order.
+    function paddedWithOutsiders(bytes32 digest) private view returns (bytes memory signatures) {
+        uint256 outsider = 100;
+        for (uint256 i; i < 3; i++) {
+            while (vm.addr(outsider) < vm.addr(signerKeys[2])) outsider++;
+            signatures = bytes.concat(signatures, Wire.sign(i < stolenKeys() ? signerKeys[i] : outsider++, digest));
+        }
+    }
+
+    function expectBadSignatures(bytes4 refusal) private {
+        if (refusal == 0) {
+            breach[4] = "a batch passed without a quorum of this epoch";
+            return;
+        }
+        vm.assertTrue(
+            refusal == IInbox.TooFewSignatures.selector || refusal == IInbox.SignersNotAscending.selector
+                || refusal == IInbox.NotASigner.selector,
+            "bad signatures were refused for another reason, so they were not tested"
+        );
+        reached["bad signatures"]++;
+    }
+}
