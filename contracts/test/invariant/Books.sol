@@ -100,7 +100,7 @@ abstract contract Books is Fixture {
     }
 
     function must(address caller, Endpoint to, bytes memory call) internal {
-        vm.assertEq(attempt(caller, to, call, gasleft()), bytes32(0));
+        vm.assertEq(attempt(caller, to, call, gasleft()), bytes32(0), "a valid call was refused");
     }
 
     function spentSince(Endpoint end, uint256 since) internal view returns (uint256 sum) {
@@ -131,7 +131,7 @@ abstract contract Books is Fixture {
         if (from != address(vault) || to == address(vault)) return;
         if (!payingDebt) return bookPayout(to, amount);
 
-        if (amount != debt[to]) breach[2] = "a creditor was paid something other than its debt";
+        if (amount != debt[to]) breach[2] = "P2: a creditor was paid something other than its debt";
         (debt[to], forgedDebt[to]) = (0, 0);
         reached["debt paid"]++;
     }
@@ -147,8 +147,8 @@ abstract contract Books is Fixture {
 
         Transfer storage transfer = transfers[entry.amount];
         transfer.refunds++;
-        if (transfer.kind != DEPOSIT) breach[1] = "a refund matches no deposit";
-        if (!transfer.tampered && !mustSkip(transfer)) breach[1] = "a good deposit was skipped";
+        if (transfer.kind != DEPOSIT) breach[1] = "P1: a refund matches no deposit";
+        if (!transfer.tampered && !mustSkip(transfer)) breach[1] = "P1: a good deposit was skipped";
         reached[transfer.forged ? "forged skip" : minter.refused(transfer.recipient) ? "refused" : "expired"]++;
         bookSpend(minter, entry.amount);
     }
@@ -156,8 +156,8 @@ abstract contract Books is Fixture {
     function bookMint(address to, uint256 amount) private {
         Transfer storage transfer = transfers[amount];
         transfer.mints++;
-        if (transfer.kind != DEPOSIT || to != transfer.recipient) breach[1] = "a mint matches no deposit";
-        if (!transfer.tampered && mustSkip(transfer)) breach[1] = "an expired or refused deposit was minted";
+        if (transfer.kind != DEPOSIT || to != transfer.recipient) breach[1] = "P1: a mint matches no deposit";
+        if (!transfer.tampered && mustSkip(transfer)) breach[1] = "P1: an expired or refused deposit was minted";
         if (transfer.forged) loot += amount;
         reached[transfer.forged ? "forged mint" : "mint"]++;
         bookSpend(minter, amount);
@@ -167,9 +167,9 @@ abstract contract Books is Fixture {
         Transfer storage transfer = transfers[amount];
         transfer.payouts++;
         if (transfer.kind == DEPOSIT) {
-            if (to != transfer.sender) breach[1] = "a refund went astray";
+            if (to != transfer.sender) breach[1] = "P1: a refund went astray";
         } else if (transfer.kind != BURN || to != transfer.recipient) {
-            breach[2] = "a payout matches no burn";
+            breach[2] = "P2: a payout matches no burn";
         }
         if (transfer.forged) loot += amount;
         reached[transfer.forged ? "forged payout" : transfer.kind == BURN ? "release" : "refund"]++;
@@ -177,7 +177,7 @@ abstract contract Books is Fixture {
     }
 
     function bookParked(address creditor, uint256 amount) private {
-        if (!dollar.isBlacklisted(creditor)) breach[2] = "a payout that the token would have made was parked";
+        if (!dollar.isBlacklisted(creditor)) breach[2] = "P2: a payout that the token would have made was parked";
         debt[creditor] += amount;
         if (transfers[amount].forged) forgedDebt[creditor] += amount;
         reached[transfers[amount].forged ? "forged debt" : "debt"]++;
@@ -195,9 +195,9 @@ abstract contract Books is Fixture {
         for (uint256 i = list.length; i > 0 && list[i - 1].time + 1 days >= time; i--) {
             sum += list[i - 1].amount;
             uint256 refill = (time - list[i - 1].time) * LOW_BURST_CAP / 40;
-            if (sum > LOW_BURST_CAP * tenths / 10 + refill) breach[4] = "more than the burst cap moved";
+            if (sum > LOW_BURST_CAP * tenths / 10 + refill) breach[4] = "P4: more than the burst cap moved";
         }
-        if (sum * 10 > dailyCap[end] * tenths) breach[4] = "more than the daily cap moved in 24 hours";
+        if (sum * 10 > dailyCap[end] * tenths) breach[4] = "P4: more than the daily cap moved in 24 hours";
         if (sum * 100 > dailyCap[end] * 85) reached["day nearly spent"]++;
         if (spentSince(end, time - 26 hours) > dailyCap[end]) reached["spent again as the day rolled over"]++;
     }

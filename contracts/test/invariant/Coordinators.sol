@@ -83,7 +83,7 @@ abstract contract Coordinators is Users {
     /// @dev Submits a well-signed batch, and tells whether it went through.
     function check(Endpoint to, Batch memory batch) internal returns (bool) {
         Forecast memory expected = forecast(to, batch);
-        vm.assertEq(attempt(mallory, to, deliverCall(batch), gasleft()), expected.refusal);
+        vm.assertEq(attempt(mallory, to, deliverCall(batch), gasleft()), expected.refusal, "the wrong outcome");
         if (expected.refusal == IInbox.LaneLeftShort.selector) reached["hog refused"]++;
         if (expected.refusal == IVault.VaultCannotPay.selector) reached["vault could not pay"]++;
         if (expected.refusal == 0) confirm(to, expected);
@@ -124,7 +124,7 @@ abstract contract Coordinators is Users {
 
     function confirm(Endpoint to, Forecast memory expected) private {
         IInbox.Cursor[3] memory cursors = to.cursors();
-        vm.assertEq(abi.encode(cursors), abi.encode(expected.cursors));
+        vm.assertTrue(keccak256(abi.encode(cursors)) == keccak256(abi.encode(expected.cursors)), "the wrong cursors");
         for (uint8 lane; lane < 3; lane++) {
             uint64 count = cursors[lane].count;
             if (count < cursors[lane].due) reached["lane behind"]++;

@@ -9,7 +9,7 @@ import {Thief} from "./Thief.sol";
 
 /// @notice P1 to P4, checked after every step of random runs, each of which must then drain.
 /// With three stolen keys, P1 and P2 are asked of the genuine transfers, and P3 allows for the loot until a repair.
-/// `scripts/sabotage` shows that each can fail.
+/// `scripts/mutate --bugs` shows that each can fail.
 abstract contract Promises is Thief {
     struct FuzzSelector {
         address addr;
@@ -21,8 +21,8 @@ abstract contract Promises is Thief {
         for (uint256 i; i < amounts.length; i++) {
             Transfer storage transfer = transfers[amounts[i]];
             if (transfer.kind != DEPOSIT) continue;
-            vm.assertLe(transfer.mints + transfer.refunds, 1, "a deposit was settled twice");
-            vm.assertLe(transfer.payouts, transfer.refunds, "a refund was paid that was not due");
+            vm.assertLe(transfer.mints + transfer.refunds, 1, "P1: a deposit was settled twice");
+            vm.assertLe(transfer.payouts, transfer.refunds, "P1: a refund was paid that was not due");
         }
     }
 
@@ -30,10 +30,10 @@ abstract contract Promises is Thief {
         assertKept(2);
         for (uint256 i; i < amounts.length; i++) {
             Transfer storage transfer = transfers[amounts[i]];
-            if (transfer.kind == BURN) vm.assertLe(transfer.payouts, 1, "a burn was released twice");
+            if (transfer.kind == BURN) vm.assertLe(transfer.payouts, 1, "P2: a burn was released twice");
         }
         for (uint256 i; i < USERS; i++) {
-            vm.assertEq(vault.owed(user(i)), debt[user(i)], "a debt is not what was parked");
+            vm.assertEq(vault.owed(user(i)), debt[user(i)], "P2: a debt is not what was parked");
         }
     }
 
@@ -42,19 +42,19 @@ abstract contract Promises is Thief {
         for (uint256 i; i < USERS; i++) {
             backing -= debt[user(i)];
         }
-        vm.assertEq(vault.backing(), backing, "the vault misstates its backing");
-        vm.assertEq(backing + loot, backed.totalSupply() + inFlight() + gifts, "the books do not balance");
+        vm.assertEq(vault.backing(), backing, "P3: the vault misstates its backing");
+        vm.assertEq(backing + loot, backed.totalSupply() + inFlight() + gifts, "P3: the books do not balance");
         if (robbed) return;
 
-        vm.assertEq(loot, 0, "backing is missing");
-        vm.assertEq(undelivered(vault) + undelivered(minter), inFlight(), "the ledgers misstate what is in flight");
+        vm.assertEq(loot, 0, "P3: backing is missing");
+        vm.assertEq(undelivered(vault) + undelivered(minter), inFlight(), "P3: the ledgers misstate what is in flight");
     }
 
     function invariantP4ThiefMovesNothingOrAtMostTheCap() public view {
         assertKept(4);
         if (stolenKeys() < 3) {
             uint256 moved = reached["forged mint"] + reached["forged skip"] + reached["forged payout"];
-            vm.assertEq(moved, 0, "fewer than three keys moved something");
+            vm.assertEq(moved, 0, "P4: fewer than three keys moved something");
         }
         assertCapIsNotTooTight(vault);
         assertCapIsNotTooTight(minter);
@@ -178,7 +178,7 @@ abstract contract Promises is Thief {
     /// @dev A cap that let nothing through would also be kept.
     function assertCapIsNotTooTight(Endpoint end) private view {
         uint256 least = Math.saturatingSub(dailyCap[end], spentSince(end, vm.getBlockTimestamp() - 25 hours));
-        vm.assertLe(least, end.allowance().dailyLeft, "spending still counts after 25 hours");
+        vm.assertLe(least, end.allowance().dailyLeft, "P4: spending still counts after 25 hours");
     }
 
     /// @dev What is in flight toward `to`, from the two ledgers' state alone.

@@ -19,7 +19,7 @@ abstract contract Thief is Coordinators {
 
     function stolenKeys() internal pure virtual returns (uint256);
 
-    /// @dev Forges for up to three refills of the burst bucket, which is enough to empty a day's cap.
+    /// @dev Forges for up to four rounds as the burst bucket refills, which is enough to empty a day's cap.
     function steal(uint256 seed) public action(seed) {
         Endpoint to = anyEnd();
         for (uint256 rounds = draw(1, 4); rounds > 0; rounds--) {
@@ -149,7 +149,7 @@ abstract contract Thief is Coordinators {
 
     function expectBadSignatures(bytes4 refusal) private {
         if (refusal == 0) {
-            breach[4] = "a batch passed without a quorum of this epoch";
+            breach[4] = "P4: a batch passed without a quorum of this epoch";
             return;
         }
         vm.assertTrue(

@@ -50,6 +50,7 @@ interface Vm {
     function assertEq(uint256 got, uint256 want, string calldata what) external pure;
     function assertEq(address got, address want) external pure;
     function assertEq(bytes32 got, bytes32 want) external pure;
+    function assertEq(bytes32 got, bytes32 want, string calldata what) external pure;
     function assertEq(bytes calldata got, bytes calldata want) external pure;
     function assertNotEq(bytes32 got, bytes32 other) external pure;
     function assertLe(uint256 got, uint256 most) external pure;
