@@ -71,7 +71,7 @@ contract AcceptedRisksAtMinterTest is AtMinter {
     }
 
     function testARelayerCanHoldAnOrderUntilItsOwnerHasSentItAnotherWay() public {
-        IMinter.Burn memory order = IMinter.Burn(ASHGROVE, bob, UNIT, "invoice 7");
+        IMinter.Burn memory order = IMinter.Burn({chainId: ASHGROVE, recipient: bob, amount: UNIT, ref: "invoice 7"});
         uint256 validBefore = vm.getBlockTimestamp() + 1 hours;
         bytes memory signature = Wire.sign(ALICE_KEY, minter.burnDigest(alice, order, validBefore));
 

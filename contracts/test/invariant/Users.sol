@@ -173,7 +173,7 @@ abstract contract Users is Books {
     function burnOrder(uint256 from) private returns (IMinter.Burn memory) {
         address recipient = anyUser();
         uint256 amount = open(BURN, user(from), recipient, anyLane());
-        return IMinter.Burn(ASHGROVE, recipient, amount, bytes32(amount));
+        return IMinter.Burn({chainId: ASHGROVE, recipient: recipient, amount: amount, ref: bytes32(amount)});
     }
 
     function unblockedUser() private returns (uint256 index) {
