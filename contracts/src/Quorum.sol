@@ -13,6 +13,8 @@ abstract contract Quorum is IInbox, Governed, EIP712 {
     bytes32 private constant CHECKPOINT_TYPE =
         keccak256("Checkpoint(uint64 epoch,Position[] lanes)Position(uint64 count,bytes32 hash)");
     uint256 private constant SIGNATURE_SIZE = 65;
+    /// @dev Two dishonest signers must move nothing, even once the set has shrunk to three.
+    uint8 private constant MIN_THRESHOLD = 3;
 
     uint64 public epoch;
     uint8 public threshold;
@@ -58,7 +60,7 @@ abstract contract Quorum is IInbox, Governed, EIP712 {
 
     function _setSigners(address[] memory newSigners, uint8 newThreshold) private {
         uint256 size = newSigners.length;
-        if (newThreshold < 2 || newThreshold > size || newThreshold <= size / 2) {
+        if (newThreshold < MIN_THRESHOLD || newThreshold > size || newThreshold <= size / 2) {
             revert BadThreshold(newThreshold, size);
         }
 

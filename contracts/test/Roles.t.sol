@@ -57,7 +57,7 @@ abstract contract RolesTest is OneEnd {
         pause();
         bytes[5] memory calls = [
             abi.encodeCall(IInbox.setCaps, (2 * DAILY_CAP, BURST_CAP)),
-            abi.encodeCall(IInbox.setSigners, (addressesOf(sortedKeys(10, 3)), 2)),
+            abi.encodeCall(IInbox.setSigners, (addressesOf(sortedKeys(10, 3)), 3)),
             abi.encodeCall(IOutbox.setTerms, (UNIT, 1)),
             repairCall(end, emptyPlan(end)),
             handOver

@@ -19,12 +19,12 @@ abstract contract SetSignersTest is OneEnd {
         submit(end, batch);
     }
 
-    function testTheThresholdIsAMajorityOfAtLeastTwo() public {
+    function testTheThresholdIsAMajorityOfAtLeastThree() public {
         for (uint8 size; size <= 6; size++) {
             for (uint8 threshold; threshold <= 7; threshold++) {
                 bytes memory call = abi.encodeCall(IInbox.setSigners, (addressesOf(sortedKeys(10, size)), threshold));
                 giveNotice(end, call);
-                bool sound = threshold >= 2 && threshold <= size && 2 * threshold > size;
+                bool sound = threshold >= 3 && threshold <= size && 2 * threshold > size;
                 if (!sound) vm.expectRevert(err(IInbox.BadThreshold.selector, threshold, size));
                 callAs(admin, end, call);
             }

@@ -52,6 +52,7 @@ interface IInbox {
     /// @param cursors True prefixes of the source. Each `value` includes the void entries beyond it.
     /// @param voids Source entries that later deliveries consume without effect: those already carried
     /// out under another number, and refunds of deposits that were never made.
+    /// Marks outlive a repair, so a later plan overwrites those that no longer hold.
     struct Repair {
         uint64 epoch;
         bytes32[3] found;
@@ -95,7 +96,7 @@ interface IInbox {
     ///  4. A delivery that consumes nothing reverts.
     function deliver(Attestation[] calldata attestations, Run[3] calldata runs) external;
 
-    /// @notice Timelocked. The threshold must be a majority, and at least 2.
+    /// @notice Timelocked. The threshold must be a majority, and at least 3.
     /// Signatures by signers who stay remain good, so a rotation strands nothing.
     /// @param newSigners In ascending order.
     function setSigners(address[] calldata newSigners, uint8 newThreshold) external;

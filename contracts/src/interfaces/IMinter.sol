@@ -39,6 +39,7 @@ interface IMinter {
 
     /// @notice Burns for `owner`, who needs no coin, and has signed `burnDigest` (ECDSA or ERC-1271).
     /// An owner's `ref` can be used this way once, so an order that is signed twice is carried out once.
+    /// `burn` does not use up a `ref`: before sending a signed order another way, let it expire.
     function burnFor(address owner, Burn calldata order, uint256 validBefore, bytes calldata signature) external payable;
 
     /// @notice Deposits to a refused recipient are refunded. Tokens that it holds are not frozen. Admin only.
