@@ -20,9 +20,11 @@ test-contracts:
 test-model: .tools/spin
 	model/check
 
-# Shows that the contracts' tests notice the removal of any one guard. It takes minutes, so `make test` leaves it out.
+# Shows that the contracts' tests notice the removal of any one guard, and that the invariants notice planted bugs.
+# It takes minutes, so `make test` leaves it out.
 mutate: node_modules/.installed
 	scripts/mutate
+	scripts/mutate --bugs
 
 lint: lint-go lint-contracts
 

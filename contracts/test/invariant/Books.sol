@@ -33,7 +33,7 @@ abstract contract Books is Fixture {
     }
 
     // Low enough that a few large transfers reach them.
-    uint64 internal constant LOW_DAILY_CAP = 1_000_000e6;
+    uint64 internal constant LOW_DAILY_CAP = 600_000e6;
     uint64 internal constant LOW_BURST_CAP = 400_000e6;
 
     uint48[] internal amounts;

@@ -19,7 +19,7 @@ abstract contract Thief is Coordinators {
 
     function stolenKeys() internal pure virtual returns (uint256);
 
-    /// @dev Forges for up to four rounds as the burst bucket refills, which is enough to empty a day's cap.
+    /// @dev Forges in rounds, as the burst bucket refills and as the day rolls over.
     function steal(uint256 seed) public action(seed) {
         Endpoint to = anyEnd();
         for (uint256 rounds = draw(1, 4); rounds > 0; rounds--) {
@@ -27,7 +27,9 @@ abstract contract Thief is Coordinators {
             Batch memory batch = batchOf(to, entries, (1 << stolenKeys()) - 1);
             if (stolenKeys() < 3) bluff(to, batch);
             else if (check(to, batch)) robbed = true;
-            if (rounds > 1) pass(oneIn(2) ? 40 : draw(0, 40));
+            if (rounds == 1) break;
+            if (oneIn(4)) waitForRollover(to);
+            else pass(oneIn(2) ? 40 : draw(0, 40));
         }
     }
 

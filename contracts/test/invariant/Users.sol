@@ -106,11 +106,15 @@ abstract contract Users is Books {
         if (choice < 2) return pass(draw(1, 60));
         if (choice == 2) return pass(draw(1, 30 hours));
         if (choice == 3) return pass(1 hours - time % 1 hours - draw(0, 1));
+        waitForRollover(anyEnd());
+    }
 
-        Spend[] storage list = spends[anyEnd()];
+    /// @dev To the first second at which the last spend has aged out, or would have with one bucket too few.
+    function waitForRollover(Endpoint end) internal {
+        Spend[] storage list = spends[end];
         if (list.length == 0) return;
         uint256 dayLater = (list[list.length - 1].time / 1 hours + draw(24, 25)) * 1 hours;
-        if (dayLater > time) vm.warp(dayLater);
+        if (dayLater > vm.getBlockTimestamp()) vm.warp(dayLater);
     }
 
     function user(uint256 index) internal pure returns (address) {
