@@ -13,10 +13,14 @@ import (
 const askTimeout = 2 * time.Second
 
 func reorg(ctx context.Context, a *act) (effect, error) {
-	done, err := a.plan.Ledger(a.target.Chain()).Reorg(ctx, control.Reorg{Depth: a.Depth, DropShare: a.DropShare})
+	// If a lost answer makes it happen twice, the second is no deeper than the first.
+	done, err := insist(ctx, a, time.Minute, func(ctx context.Context) (control.Reorged, error) {
+		return a.plan.Ledger(a.target.Chain()).Reorg(ctx, control.Reorg{Depth: a.Depth, DropShare: a.DropShare})
+	})
 	if err != nil {
 		return effect{}, err
 	}
+	a.evidence["committed_s"] = seconds(time.Since(a.start))
 	a.evidence["orphaned"], a.evidence["added"] = done.Orphaned, done.Added
 	a.evidence["transactions_dropped"], a.evidence["transactions_returned"] = len(done.Dropped), done.Returned+done.Waiting
 	if len(done.Orphaned) != a.Depth {
@@ -61,13 +65,27 @@ func (a *act) changeHalt(ctx context.Context, by int) (control.Status, error) {
 	state.mu.Lock()
 	defer state.mu.Unlock()
 	state.holds += by
+	return insist(ctx, a, 5*time.Second, func(ctx context.Context) (control.Status, error) {
+		return a.plan.Ledger(a.target.Chain()).Halt(ctx, state.holds > 0)
+	})
+}
+
+// insist repeats a command until the ledger takes it. Another fault may take the leader away in mid-call, and
+// a young chain may be too short for a reorg.
+func insist[Reply any](ctx context.Context, a *act, timeout time.Duration, command func(context.Context) (Reply, error)) (Reply, error) {
+	var first error
 	for {
-		// Another fault may take the leader away in mid-call. Saying it twice does no harm.
-		attempt, cancel := context.WithTimeout(ctx, 5*time.Second)
-		status, err := a.plan.Ledger(a.target.Chain()).Halt(attempt, state.holds > 0)
+		attempt, cancel := context.WithTimeout(ctx, timeout)
+		reply, err := command(attempt)
 		cancel()
-		if err == nil || !sleepUntil(ctx, time.Now().Add(100*time.Millisecond)) {
-			return status, err
+		if err == nil {
+			return reply, nil
+		}
+		if first == nil {
+			first, a.evidence["retried_after"] = err, err.Error()
+		}
+		if !sleepUntil(ctx, time.Now().Add(200*time.Millisecond)) {
+			return reply, first
 		}
 	}
 }

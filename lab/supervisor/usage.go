@@ -48,7 +48,12 @@ func (p *Process) usage() Usage {
 // State is the kernel's letter for what the process is doing, "T" when frozen. It is empty if the process
 // is not running, or there is no /proc.
 func (p *Process) State() string {
-	proc, err := procfs.NewProc(p.PID())
+	p.mu.Lock() // or another fault could kill it between the two steps
+	defer p.mu.Unlock()
+	if p.life == nil {
+		return ""
+	}
+	proc, err := procfs.NewProc(p.life.cmd.Process.Pid)
 	if err != nil {
 		return ""
 	}
