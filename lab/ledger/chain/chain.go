@@ -88,6 +88,11 @@ func start(stack *node.Node, cfg Config, root common.Hash) (*eth.Ethereum, error
 	if err != nil {
 		return nil, corrupt(cfg.DataDir, err)
 	}
+	// A reorg puts orphaned transactions into go-ethereum's pool whatever they pay, dropped ones too.
+	// They must stay out of the "pending" state, on which wallets estimate gas.
+	if err := backend.Miner().SetGasTip(big.NewInt(math.MaxInt64)); err != nil {
+		return nil, err
+	}
 	return backend, stack.Start()
 }
 

@@ -1,0 +1,7 @@
+# Bugs
+
+Every real bug that reached the main branch.
+
+| Bug | How it was found | Test that guards it |
+| --- | --- | --- |
+| After a reorg a node's "pending" state still held the dropped transactions, so a wallet's gas estimate came out too low and its deposit ran out of gas. | cast's deposit reverted in 6 runs of 6, when it followed a dropped one | `TestWalletsWorkOnAnyNode` |
