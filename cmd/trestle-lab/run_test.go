@@ -1,0 +1,117 @@
+package main
+
+import (
+	"encoding/json"
+	"os"
+	"path/filepath"
+	"strconv"
+	"testing"
+
+	"trestle.example/trestle/lab/fault"
+	"trestle.example/trestle/lab/network"
+	"trestle.example/trestle/lab/network/networktest"
+	"trestle.example/trestle/lab/run"
+)
+
+// report is what these tests read of report.json.
+type report struct {
+	OK         bool
+	Violations []struct {
+		Kind         string
+		Transactions []string
+	}
+	Deposits, Burns struct{ Scheduled, Ended int }
+	Refund          struct{ Count int }
+	Faults          []fault.Record
+	Processes       map[string]run.ProcessUsage
+}
+
+// play runs a scenario file, and checks that the exit code agrees with the report.
+func play(t *testing.T, file string, flags ...string) (r report) {
+	t.Helper()
+	out := t.TempDir()
+	networktest.ShowLogsOnFailure(t, out)
+	command := lab(t, append([]string{"run", file, "--out", out}, flags...)...)
+	command.Stdout, command.Stderr = t.Output(), t.Output()
+	failure := command.Run()
+	data, err := os.ReadFile(filepath.Join(out, run.ReportFile))
+	must(t, err)
+	must(t, json.Unmarshal(data, &r))
+	if r.OK != (failure == nil) {
+		t.Fatalf("the report says ok = %t, and the exit code %v", r.OK, failure)
+	}
+	return r
+}
+
+func (r report) mustHaveCarriedTransfers(t *testing.T) {
+	t.Helper()
+	if !r.OK || r.Deposits.Ended == 0 || r.Burns.Ended == 0 {
+		t.Fatalf("ok = %t, with deposits %+v and burns %+v", r.OK, r.Deposits, r.Burns)
+	}
+}
+
+func TestSmokeScenario(t *testing.T) {
+	t.Parallel()
+	r := play(t, filepath.Join(networktest.Root(t), "scenarios", "smoke.toml"))
+	r.mustHaveCarriedTransfers(t)
+	if r.Deposits.Ended != r.Deposits.Scheduled || r.Burns.Ended != r.Burns.Scheduled || r.Refund.Count == 0 {
+		t.Errorf("deposits %+v, burns %+v, %d refunds", r.Deposits, r.Burns, r.Refund.Count)
+	}
+	if killed := r.Processes["signer-4"]; killed.CPUSeconds == 0 {
+		t.Errorf("the usage of a killed process is %+v", killed)
+	}
+}
+
+func TestEveryFaultTakesEffectAndTheBridgeRecovers(t *testing.T) {
+	r := play(t, filepath.Join(networktest.Root(t), "scenarios", "every-fault.toml"))
+	r.mustHaveCarriedTransfers(t)
+	proofs := map[string]string{
+		"kill": "killed_pid", "freeze": "pid", "cut": "streams_held", "slow": "bytes_delayed", "wipe": "bytes_before",
+		"rewind": "bytes_after", "lag": "most_blocks_behind", "reorg": "transactions_dropped", "halt": "halted_at_block",
+	}
+	for verb, key := range proofs {
+		proved := false
+		for _, record := range r.Faults {
+			amount, _ := record.Evidence[0][key].(float64)
+			proved = proved || (string(record.Do) == verb && amount > 0)
+		}
+		if !proved {
+			t.Errorf("no %s has evidence of %s", verb, key)
+		}
+	}
+}
+
+// The control: a run that cannot fail would prove nothing.
+func TestTooDeepAReorgFailsTheRun(t *testing.T) {
+	t.Parallel()
+	r := play(t, "testdata/too-deep.toml", "--light")
+	for _, violation := range r.Violations {
+		if violation.Kind == "vanished" && len(violation.Transactions) > 0 {
+			return
+		}
+	}
+	t.Fatalf("no vanished deposit is named in %+v", r.Violations)
+}
+
+// Each host has its own copy of the folder, under another path, and knows the other by name.
+func TestRunAttachesToANetworkOverHosts(t *testing.T) {
+	t.Parallel()
+	basePort, guard, err := network.ClaimPorts()
+	must(t, err)
+	defer guard.Close()
+	planned, file := t.TempDir(), "testdata/calm.toml"
+	plan := lab(t, "plan", "--dir", planned, "--hosts", "localhost,127.0.0.1", "--base-port", strconv.Itoa(basePort), "--scenario", file, "--light")
+	must(t, plan.Run())
+
+	var shares []*upProcess
+	for _, host := range []string{"localhost", "127.0.0.1"} {
+		dir := filepath.Join(t.TempDir(), "copy")
+		must(t, os.CopyFS(dir, os.DirFS(planned)))
+		shares = append(shares, startUp(t, dir, "--host", host))
+	}
+	for _, share := range shares {
+		share.awaitReady(t)
+	}
+	refused(t, []string{"run", "testdata/too-deep.toml", "--out", t.TempDir(), "--attach", planned}, "made for other")
+	play(t, file, "--attach", planned).mustHaveCarriedTransfers(t)
+}
