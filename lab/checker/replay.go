@@ -89,8 +89,9 @@ type side struct {
 
 // replay follows both ledgers at once.
 type replay struct {
-	sides    [2]*side
-	inFlight int64 // queued on one present branch, and not delivered on the other
+	sides     [2]*side
+	inFlight  int64 // queued on one present branch, and not delivered on the other
+	shortfall int64 // of the backing, at the present tips
 
 	violations, tolerated Violations
 	stolenFrom            time.Time // when a quorum was stolen; zero if never
@@ -272,14 +273,18 @@ func (r *replay) moveTokens(s *side, b *block, direction int64) {
 // form a cut. Every other cut has the same surplus but for gifts, because inspect
 // has matched each token that left the reserve to an entry.
 func (r *replay) checkBacking(s *side, b *block) {
-	if supply, backing := r.supply(), r.backing(); supply+r.inFlight > backing {
-		var txs []*common.Hash
-		for _, d := range b.delivered {
-			txs = append(txs, d.tx)
-		}
-		r.report(SupplyAboveBacking, b.published, fmt.Sprintf("after %s block %d, a supply of %s and %s in flight exceed the backing of %s",
-			s.chain, b.number, dollars(supply), dollars(r.inFlight), dollars(backing)), slices.Compact(txs)...)
+	before := r.shortfall
+	r.shortfall = max(0, r.supply()+r.inFlight-r.backing())
+	// A shortfall lasts, and the blocks that merely inherit it are not to blame.
+	if r.shortfall <= before {
+		return
 	}
+	var txs []*common.Hash
+	for _, d := range b.delivered {
+		txs = append(txs, d.tx)
+	}
+	r.report(SupplyAboveBacking, b.published, fmt.Sprintf("after %s block %d, a supply of %s and %s in flight exceed the backing of %s",
+		s.chain, b.number, dollars(r.supply()), dollars(r.inFlight), dollars(r.backing())), slices.Compact(txs)...)
 }
 
 func (r *replay) supply() int64 { return r.sides[scenario.Brindle].tip.holding }

@@ -113,24 +113,26 @@ func (r *replay) describe(s *side, start time.Time) LedgerReport {
 }
 
 // unended lists the finalized deposits and burns that have not reached their end.
-func (r *replay) unended() (txs []*common.Hash) {
+func (r *replay) unended() (transfers []*transfer) {
 	for _, s := range r.sides {
 		for _, outbox := range s.outbox {
 			for _, t := range outbox {
 				if t.entry.kind != refund && t.final != nil && t.ending() == nil {
-					txs = append(txs, t.tx())
+					transfers = append(transfers, t)
 				}
 			}
 		}
 	}
-	return txs
+	return transfers
 }
 
-func (r *Report) checkExpectations(expect scenario.Expect, unended []*common.Hash) {
+func (r *Report) checkExpectations(expect scenario.Expect, unended []*transfer) {
 	if expect.Drained != nil && *expect.Drained && !r.Drained {
 		r.OK = false
-		r.Violations.add(finding{kind: NotDrained, txs: unended,
-			message: fmt.Sprintf("%d finalized transfers were not minted, refunded, released or recorded as owed", len(unended))})
+		for _, t := range unended {
+			r.Violations.add(finding{kind: NotDrained, txs: []*common.Hash{t.tx()},
+				message: fmt.Sprintf("a finalized %s, queued as %s, had not ended when the run did", t.entry.terms, t.entry.place)})
+		}
 	}
 	if expect.Drained != nil && !*expect.Drained && r.Drained {
 		r.Fail(Unexpected, "drained = false, but every finalized transfer ended")

@@ -133,7 +133,12 @@ func TestCatchesSupplyAboveBacking(t *testing.T) {
 			w := newWorld(t)
 			w.finalize(ashgrove, bob, 1_000) // funds in flight must not hide it
 			w.mine(c.chain, w.tx(c.run))
-			w.expect(SupplyAboveBacking, UnexplainedTokens)
+			w.idle(c.chain, 2)
+			for _, v := range w.expect(SupplyAboveBacking, UnexplainedTokens).Violations {
+				if v.Count != 1 {
+					t.Errorf("one bad block made %d findings of %s", v.Count, v.Kind)
+				}
+			}
 		})
 	}
 }
