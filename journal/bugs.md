@@ -5,3 +5,4 @@ Every real bug that reached the main branch.
 | Bug | How it was found | Test that guards it |
 | --- | --- | --- |
 | After a reorg a node's "pending" state still held the dropped transactions, so a wallet's gas estimate came out too low and its deposit ran out of gas. | cast's deposit reverted in 6 runs of 6, when it followed a dropped one | `TestWalletsWorkOnAnyNode` |
+| A signer or coordinator crashed on a node whose logs disagreed with the contract: the error message read the mirror that had just been thrown away. | Writing the test | `outbox.TestLogsThatDisagreeWithTheContractAreRefused` |

@@ -91,7 +91,7 @@ func (f *Follower) follow(ctx context.Context, head chain.Header) error {
 	}
 	for _, hash := range slices.Backward(branch) {
 		if err := f.appendBlock(ctx, hash); err != nil {
-			return fmt.Errorf("read block %d: %w", f.mirror.tipBlock+1, err)
+			return fmt.Errorf("read block %s: %w", hash, err)
 		}
 	}
 	return nil

@@ -1,0 +1,96 @@
+package protocol_test
+
+import (
+	"fmt"
+	"math/big"
+	"slices"
+	"testing"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/math"
+	"github.com/ethereum/go-ethereum/signer/core/apitypes"
+
+	"trestle.example/trestle/protocol"
+)
+
+func TestAmountsAreExact(t *testing.T) {
+	for text, want := range map[string]protocol.Amount{
+		"0": 0, "1": 1_000_000, "12.50": 12_500_000, "0.000001": 1, "0.1000000000": 100_000, "007": 7_000_000,
+	} {
+		if got, err := protocol.ParseAmount(text); err != nil || got != want {
+			t.Errorf("%q is %d, %v; want %d", text, got, err, want)
+		}
+	}
+	for _, text := range []string{"", "-1", "+1", "1.", ".5", "1e3", "1,000", " 1", "0.0000001", "18446744073710", "1\n"} {
+		if got, err := protocol.ParseAmount(text); err == nil {
+			t.Errorf("%q was taken for %s", text, got)
+		}
+	}
+}
+
+func FuzzAmountSurvivesItsText(f *testing.F) {
+	f.Add("12.50")
+	f.Add("100")
+	f.Fuzz(func(t *testing.T, text string) {
+		amount, err := protocol.ParseAmount(text)
+		if err != nil {
+			return
+		}
+		if again, err := protocol.ParseAmount(amount.String()); err != nil || again != amount {
+			t.Fatalf("%q is %d, prints as %s, and reads back as %d, %v", text, amount, amount, again, err)
+		}
+	})
+}
+
+// If every byte string unpacks to entries that pack to it again, no two lists of entries share their bytes.
+func FuzzEntriesHaveOneEncoding(f *testing.F) {
+	f.Add(slices.Repeat([]byte{0xff, 1, 2, 3}, protocol.EntrySize/2))
+	f.Add([]byte{1})
+	f.Fuzz(func(t *testing.T, packed []byte) {
+		entries, err := protocol.UnpackEntries(packed)
+		if err != nil {
+			return
+		}
+		var again []byte
+		for _, entry := range entries {
+			again = entry.Append(again)
+		}
+		if !slices.Equal(again, packed) {
+			t.Fatalf("%x packs again as %x", packed, again)
+		}
+	})
+}
+
+// The digest is written out by hand, so it is checked against go-ethereum's general EIP-712 encoder.
+// That the contracts agree with it is shown by every delivery in the end-to-end tests.
+func TestDigestIsEIP712(t *testing.T) {
+	route := protocol.Route{Destination: protocol.End{ChainID: 7_002, Bridge: common.Address{0xb}}}
+	checkpoint := route.Origin()
+	var lanes []any
+	for lane := range checkpoint {
+		checkpoint[lane].Count = uint64(100 + lane)
+		lanes = append(lanes, map[string]any{"count": fmt.Sprint(100 + lane), "hash": checkpoint[lane].Hash.Hex()})
+	}
+	want, _, err := apitypes.TypedDataAndHash(apitypes.TypedData{
+		Types: apitypes.Types{
+			"EIP712Domain": {
+				{Name: "name", Type: "string"}, {Name: "version", Type: "string"},
+				{Name: "chainId", Type: "uint256"}, {Name: "verifyingContract", Type: "address"},
+			},
+			"Checkpoint": {{Name: "epoch", Type: "uint64"}, {Name: "lanes", Type: "Position[]"}},
+			"Position":   {{Name: "count", Type: "uint64"}, {Name: "hash", Type: "bytes32"}},
+		},
+		PrimaryType: "Checkpoint",
+		Domain: apitypes.TypedDataDomain{
+			Name: "Trestle", Version: "1", ChainId: (*math.HexOrDecimal256)(big.NewInt(7_002)),
+			VerifyingContract: route.Destination.Bridge.Hex(),
+		},
+		Message: apitypes.TypedDataMessage{"epoch": "3", "lanes": lanes},
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if got := route.Digest(3, checkpoint); got != common.Hash(want) {
+		t.Fatalf("the digest is %s, want %x", got, want)
+	}
+}
