@@ -27,7 +27,7 @@ Changing a cap first settles the bucket at the old rate and keeps what was spent
 
 The caps are gross, so an attacker with honest round trips can spend them. With 40,000,000 of its own, in
 lane 0, a round trip takes about two minutes and 40,000 transfers each way. Spending a daily cap of 2,000,000,000
-takes 50 such trips: 2,000,000 deposits at about 66,000 gas and as many burns at 55,000, less when batched. In
+takes 50 such trips: 2,000,000 deposits at about 62,000 gas and as many burns at 55,000, less when batched. In
 lane 2 it takes only 7,200 of each, but stops at nine tenths, and remittances keep the rest. The attacker risks
 nothing but gas, so where gas is cheap the defence is the fee: at f a transfer, the last tenth costs 400,000 f.
 Dust is bounded the same way. Filling the Minter's slot takes 2,450 deposits a second, each of at least the minimum.
