@@ -1,12 +1,16 @@
 package main
 
 import (
-	"encoding/json"
+	"bufio"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
+	"strings"
+	"syscall"
 	"testing"
 
+	"trestle.example/trestle/lab/checker"
 	"trestle.example/trestle/lab/fault"
 	"trestle.example/trestle/lab/network"
 	"trestle.example/trestle/lab/network/networktest"
@@ -15,28 +19,31 @@ import (
 
 // report is what these tests read of report.json.
 type report struct {
-	OK         bool
-	Violations []struct {
-		Kind         string
-		Transactions []string
-	}
+	OK              bool
+	Violations      []checker.Violation
 	Deposits, Burns struct{ Scheduled, Ended int }
 	Refund          struct{ Count int }
 	Faults          []fault.Record
 	Processes       map[string]run.ProcessUsage
 }
 
-// play runs a scenario file, and checks that the exit code agrees with the report.
-func play(t *testing.T, file string, flags ...string) (r report) {
+func (r report) has(kind checker.Kind) bool {
+	return slices.ContainsFunc(r.Violations, func(v checker.Violation) bool { return v.Kind == kind })
+}
+
+func play(t *testing.T, file string, flags ...string) report {
 	t.Helper()
 	out := t.TempDir()
 	networktest.ShowLogsOnFailure(t, out)
 	command := lab(t, append([]string{"run", file, "--out", out}, flags...)...)
 	command.Stdout, command.Stderr = t.Output(), t.Output()
-	failure := command.Run()
-	data, err := os.ReadFile(filepath.Join(out, run.ReportFile))
-	must(t, err)
-	must(t, json.Unmarshal(data, &r))
+	return readReport(t, out, command.Run())
+}
+
+// readReport also checks that the way in which the run exited agrees with its report.
+func readReport(t *testing.T, out string, failure error) (r report) {
+	t.Helper()
+	must(t, readJSON(filepath.Join(out, run.ReportFile), &r))
 	if r.OK != (failure == nil) {
 		t.Fatalf("the report says ok = %t, and the exit code %v", r.OK, failure)
 	}
@@ -86,11 +93,34 @@ func TestTooDeepAReorgFailsTheRun(t *testing.T) {
 	t.Parallel()
 	r := play(t, "testdata/too-deep.toml", "--light")
 	for _, violation := range r.Violations {
-		if violation.Kind == "vanished" && len(violation.Transactions) > 0 {
+		if violation.Kind == checker.Vanished && len(violation.Transactions) > 0 {
 			return
 		}
 	}
 	t.Fatalf("no vanished deposit is named in %+v", r.Violations)
+}
+
+// A run in which a process dies unasked, or that is interrupted, is not the run that its file describes.
+func TestCrashAndInterruptFailTheRun(t *testing.T) {
+	t.Parallel()
+	out := t.TempDir()
+	command := lab(t, "run", "testdata/calm.toml", "--out", out, "--light")
+	progress, err := command.StdoutPipe()
+	must(t, err)
+	must(t, command.Start())
+	for lines := bufio.NewScanner(progress); lines.Scan(); {
+		if strings.Contains(lines.Text(), "the clock starts") {
+			var manifest network.Manifest
+			must(t, readJSON(filepath.Join(out, "network.json"), &manifest))
+			must(t, syscall.Kill(manifest.Processes[2].PID, syscall.SIGKILL))
+		}
+		if strings.Contains(lines.Text(), "signer-1 stopped") {
+			must(t, command.Process.Signal(os.Interrupt))
+		}
+	}
+	if r := readReport(t, out, command.Wait()); !r.has(run.ProcessCrashed) || !r.has(run.CutShort) {
+		t.Fatalf("the violations are %+v", r.Violations)
+	}
 }
 
 // Each host has its own copy of the folder, under another path, and knows the other by name.

@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"syscall"
@@ -25,6 +26,14 @@ func must(t *testing.T, err error) {
 	if err != nil {
 		t.Fatal(err)
 	}
+}
+
+func readJSON(path string, value any) error {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	return json.Unmarshal(data, value)
 }
 
 func lab(t *testing.T, args ...string) *exec.Cmd {
@@ -73,11 +82,7 @@ func (u *upProcess) awaitReady(t *testing.T) *upProcess {
 		if len(u.exited) > 0 {
 			t.Fatalf("up ended: %v", <-u.exited)
 		}
-		data, err := os.ReadFile(filepath.Join(u.dir, "network.json"))
-		if err != nil {
-			return err
-		}
-		return json.Unmarshal(data, &u.Manifest)
+		return readJSON(filepath.Join(u.dir, "network.json"), &u.Manifest)
 	})
 	return u
 }
@@ -140,9 +145,11 @@ func TestUpFailsClearlyAndResumes(t *testing.T) {
 	refused(t, again, node.Name, "needs port", "in use")
 	must(t, squatter.Close())
 
-	whileDamaged(t, filepath.Join(signer.Dir, "config.toml"), "\ncolour = 'red'\n", func() { refused(t, again, "signer-1 stopped", "config.toml", "colour") })
-	whileDamaged(t, filepath.Join(node.Dir, "config.toml"), "\n[[", func() { refused(t, again, node.Name+" stopped", "config.toml") })
-	whileDamaged(t, filepath.Join(dir, "plan.json"), "}", func() { refused(t, again, "plan.json is damaged") })
+	whileDamaged(t, filepath.Join(signer.Dir, "config.toml"), appending("\ncolour = 'red'\n"), func() { refused(t, again, "signer-1 stopped", "config.toml", "colour") })
+	whileDamaged(t, filepath.Join(node.Dir, "config.toml"), appending("\n[["), func() { refused(t, again, node.Name+" stopped", "config.toml") })
+	whileDamaged(t, filepath.Join(dir, "plan.json"), appending("}"), func() { refused(t, again, "plan.json is damaged") })
+	manifests, _ := filepath.Glob(filepath.Join(node.Dir, "data", "chain", "chaindata", "MANIFEST-*"))
+	whileDamaged(t, slices.Max(manifests), func([]byte) []byte { return nil }, func() { refused(t, again, node.Name+" stopped", "is unreadable") })
 
 	second := startUp(t, dir).awaitReady(t)
 	_ = second.stop(t, syscall.SIGKILL)
@@ -155,11 +162,15 @@ func TestUpFailsClearlyAndResumes(t *testing.T) {
 	must(t, third.stop(t, syscall.SIGINT))
 }
 
-func whileDamaged(t *testing.T, path, appended string, check func()) {
+func appending(text string) func([]byte) []byte {
+	return func(original []byte) []byte { return slices.Concat(original, []byte(text)) }
+}
+
+func whileDamaged(t *testing.T, path string, damage func([]byte) []byte, check func()) {
 	t.Helper()
 	original, err := os.ReadFile(path)
 	must(t, err)
-	must(t, os.WriteFile(path, append(original, appended...), 0o600))
+	must(t, os.WriteFile(path, damage(original), 0o600))
 	check()
 	must(t, os.WriteFile(path, original, 0o600))
 }

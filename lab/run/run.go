@@ -39,12 +39,12 @@ func Run(ctx context.Context, options Options) (*Report, error) {
 	if err := os.MkdirAll(options.Out, 0o750); err != nil {
 		return nil, err
 	}
-	plan, err := options.plan()
-	if err != nil {
-		return nil, err
-	}
 	// An old report must not pass for this run's.
 	if err := os.RemoveAll(filepath.Join(options.Out, ReportFile)); err != nil {
+		return nil, err
+	}
+	plan, err := options.plan()
+	if err != nil {
 		return nil, err
 	}
 	r := &run{Options: options, plan: plan}
