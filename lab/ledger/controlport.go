@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"net/http"
+	"net/http/pprof"
 	"strconv"
 	"time"
 
@@ -24,6 +25,8 @@ func (n *Node) controlHandler() http.Handler {
 	mux.Handle("POST /lag", handle(n.setLag))
 	mux.Handle("POST /reorg", handle(n.reorg))
 	mux.Handle("POST /halt", handle(n.halt))
+	mux.HandleFunc("GET /debug/pprof/", pprof.Index)
+	mux.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
 	if n.validator != nil {
 		mux.Handle(peer.StreamPattern, peer.StreamHandler(n.replica))
 		mux.HandleFunc("GET /receipts/{seq}/{block}", n.serveReceipts)

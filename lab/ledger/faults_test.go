@@ -100,7 +100,10 @@ func watchHeads(t *testing.T, m member) (stop func() []seenHead) {
 			select {
 			case head := <-heads:
 				seen = append(seen, seenHead{head, time.Now()})
-			case <-subscription.Err():
+			case err := <-subscription.Err():
+				if err != nil {
+					t.Error(err)
+				}
 				return
 			}
 		}

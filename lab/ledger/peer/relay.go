@@ -62,30 +62,22 @@ func (b Ballot) Await(ctx context.Context, holders int) error {
 		if waiting < holders {
 			return reason
 		}
-		verdict, ok := b.next(ctx)
-		switch {
-		case !ok:
-			return reason
-		case verdict == nil:
+		var verdict error
+		select {
+		case verdict = <-b:
+		case <-ctx.Done():
+			if len(b) == 0 { // a whole batch shares ctx, and this ballot may have been settled in time
+				return reason
+			}
+			verdict = <-b
+		}
+		if verdict == nil {
 			holders--
-		case !errors.Is(verdict, ErrNoQuorum):
+		} else if !errors.Is(verdict, ErrNoQuorum) {
 			reason = verdict
 		}
 	}
 	return nil
-}
-
-// next prefers a verdict to the end of ctx, which a whole batch of ballots may share.
-func (b Ballot) next(ctx context.Context) (verdict error, ok bool) { //nolint:revive,staticcheck // the error is the value
-	if len(b) > 0 {
-		return <-b, true
-	}
-	select {
-	case verdict := <-b:
-		return verdict, true
-	case <-ctx.Done():
-		return nil, false
-	}
 }
 
 type offer struct {
