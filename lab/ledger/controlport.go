@@ -81,11 +81,12 @@ func headOf(header *types.Header) control.Head {
 	return control.Head{Number: header.Number.Uint64(), Hash: header.Hash(), Time: header.Time}
 }
 
-func (n *Node) setLag(_ context.Context, behind time.Duration) (control.Status, error) {
-	if n.validator != nil {
-		return control.Status{}, errors.New("only a follower can lag: a validator must see each block to make the next")
+func (n *Node) setLag(ctx context.Context, behind time.Duration) (control.Status, error) {
+	if len(n.peers) == 0 {
+		return control.Status{}, errors.New("a ledger's only validator cannot lag: it must see each block to make the next")
 	}
 	n.lag.Store(int64(max(behind, 0)))
+	_ = n.command(ctx, func() error { return nil }) // wakes the producer, if there is one, to resign
 	return n.status(), nil
 }
 

@@ -30,10 +30,10 @@ func (n *Node) sitOutLag(ctx context.Context, published time.Time) error {
 			break
 		}
 		if !service.Sleep(ctx, min(wait, 100*time.Millisecond)) {
-			return ctx.Err()
+			break
 		}
 	}
-	return nil
+	return ctx.Err()
 }
 
 // catchUp opens the RPC port once the node is level with a leader that a majority has just confirmed.
@@ -103,8 +103,8 @@ type agreed struct {
 }
 
 // Commit stops the node if an agreed entry cannot be applied, because no later one could be either.
-func (a agreed) Commit(data []byte) error {
-	if err := context.Cause(a.node.ctx); err != nil {
+func (a agreed) Commit(data []byte, proposed time.Time) error {
+	if err := a.node.sitOutLag(a.node.ctx, proposed); err != nil {
 		return err
 	}
 	err := a.Replica.Commit(data)

@@ -161,7 +161,7 @@ func (n *Node) startValidator(ports listeners) (err error) {
 		return err
 	}
 	n.own(n.validator)
-	n.producer = &producer{cfg: &n.cfg, log: n.log, replica: n.replica, validator: n.validator, commands: make(chan command)}
+	n.producer = &producer{cfg: &n.cfg, log: n.log, replica: n.replica, validator: n.validator, lag: &n.lag, commands: make(chan command)}
 	n.run(func() error { return n.validator.Run(n.ctx, agreed{n.replica, n}) })
 	n.run(func() error { return n.producer.run(n.ctx) })
 	n.serve(ports.peer, peer.Validator{

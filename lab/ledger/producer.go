@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"sync/atomic"
 	"time"
 
 	"github.com/ethereum/go-ethereum/core/types"
@@ -29,6 +30,7 @@ type producer struct {
 	log       *slog.Logger
 	replica   *replica.Replica
 	validator *consensus.Validator
+	lag       *atomic.Int64
 	commands  chan command
 }
 
@@ -50,16 +52,20 @@ func (p *producer) do(ctx context.Context, run func() error) error {
 
 func (p *producer) run(ctx context.Context) error {
 	for {
-		var slot <-chan time.Time
-		if p.validator.Lead() && !p.replica.Cursor().Halted {
+		var slot, again <-chan time.Time
+		if p.lag.Load() > 0 {
+			p.validator.Resign()
+			again = time.After(100 * time.Millisecond)
+		} else if p.leads() && !p.replica.Cursor().Halted {
 			slot = time.After(time.Until(p.nextSlot()))
 		}
 		select {
 		case <-ctx.Done():
 			return nil
 		case <-p.validator.Changed():
+		case <-again:
 		case c := <-p.commands:
-			if p.validator.Lead() {
+			if p.leads() {
 				c.done <- c.run()
 			} else {
 				c.done <- consensus.ErrNotLeader
@@ -74,6 +80,9 @@ func (p *producer) run(ctx context.Context) error {
 	}
 }
 
+// leads is false on a lagging validator, which still votes but does not know the latest block.
+func (p *producer) leads() bool { return p.lag.Load() == 0 && p.validator.Lead() }
+
 func (p *producer) nextSlot() time.Time {
 	return time.Unix(int64(p.replica.Head().Time), 0).Add(p.cfg.Chain.BlockTime.Duration)
 }
@@ -83,7 +92,7 @@ func (p *producer) useSlot() error {
 	// taken, and every node ignores this entry.
 	cursor := p.replica.Cursor()
 	start := time.Now()
-	if cursor.Halted || start.Before(p.nextSlot()) {
+	if !p.leads() || cursor.Halted || start.Before(p.nextSlot()) {
 		return nil
 	}
 	// The timestamp is the clock's, not the parent's plus a block time: missed slots are not made up for.
@@ -91,7 +100,7 @@ func (p *producer) useSlot() error {
 	if err != nil {
 		return err
 	}
-	draft.Fill(p.replica.Pool.BySender(), start.Add(time.Duration(fillShare*float64(p.cfg.Chain.BlockTime.Duration))))
+	draft.Fill(draft.ByTip(p.replica.Pool.BySender()), start.Add(time.Duration(fillShare*float64(p.cfg.Chain.BlockTime.Duration))))
 	block, err := draft.Seal()
 	if err != nil {
 		return err

@@ -64,9 +64,7 @@ func (p *producer) rebuild(parent *types.Header, timestamp, seq uint64, txs []*t
 	if err != nil {
 		return nil, err
 	}
-	for _, tx := range txs {
-		_ = draft.Add(tx) // one that cannot go in, as behind a dropped nonce, goes back to the pool
-	}
+	draft.Fill(txs, time.Time{})
 	block, err := draft.Seal()
 	if err != nil {
 		return nil, err

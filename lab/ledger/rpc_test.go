@@ -180,7 +180,7 @@ func TestLaggingFollowerSeesEveryBlockLateAndStillAnswers(t *testing.T) {
 	l := ledgertest.Start(t, ledgertest.Options{Followers: 1, Alloc: funded()})
 	ctx, follower, feed := t.Context(), l.Nodes[1], record(t, l.Control)
 	if _, err := l.Nodes[0].Control.Lag(ctx, behind); err == nil {
-		t.Error("a validator agreed to lag")
+		t.Error("the only validator agreed to lag")
 	}
 	heads := make(chan *types.Header, 100)
 	defer must(dial(t, follower.WS).SubscribeNewHead(ctx, heads)).Unsubscribe()
@@ -202,6 +202,24 @@ func TestLaggingFollowerSeesEveryBlockLateAndStillAnswers(t *testing.T) {
 	}
 	awaitHead(reorg.Orphaned[0].Hash, published[halted.Seq-2].At)
 	awaitHead(reorg.Added[0].Hash, published[halted.Seq].At)
+}
+
+func TestLaggingLeaderHandsOverAndKeepsVoting(t *testing.T) {
+	t.Parallel()
+	l := ledgertest.Start(t, ledgertest.Options{Validators: 3})
+	i, _, err := l.Control.Leader(t.Context())
+	check(t, err)
+	lagging, others := l.Nodes[i], slices.Delete(slices.Clone(l.Nodes), i, i+1)
+	stuck := must(lagging.Control.Lag(t.Context(), time.Hour))
+	others[0].Await("to go on", func(s control.Status) bool { return s.Seq >= stuck.Seq+2 })
+	others[0].Stop()
+	alone := must(others[1].Control.Status(t.Context()))
+	ahead := others[1].Await("to go on with the lagging one's vote", func(s control.Status) bool { return s.Seq >= alone.Seq+2 })
+	if number := must(dial(t, lagging.HTTP).BlockNumber(t.Context())); number != stuck.Head.Number {
+		t.Errorf("it went from block %d to %d", stuck.Head.Number, number)
+	}
+	must(lagging.Control.Lag(t.Context(), 0))
+	lagging.Await("to catch up", func(s control.Status) bool { return s.Seq > ahead.Seq })
 }
 
 func TestRandomReorgsKeepTheirDepthAndLoseNothing(t *testing.T) {

@@ -45,6 +45,7 @@ type Chain struct {
 	eth    *eth.Ethereum
 	blocks *core.BlockChain
 	signer types.Signer
+	caches blockCaches
 }
 
 // Open locks the data folder, clones the genesis folder if there is no chain yet, and starts go-ethereum.
@@ -66,7 +67,7 @@ func Open(cfg Config) (*Chain, error) {
 		return nil, errors.Join(err, stack.Close())
 	}
 	blocks := backend.BlockChain()
-	return &Chain{stack: stack, eth: backend, blocks: blocks, signer: types.LatestSigner(blocks.Config())}, nil
+	return &Chain{stack: stack, eth: backend, blocks: blocks, signer: types.LatestSigner(blocks.Config()), caches: findCaches(blocks)}, nil
 }
 
 func start(stack *node.Node, cfg Config, root common.Hash) (*eth.Ethereum, error) {
@@ -180,6 +181,7 @@ func (cfg Config) geth() *ethconfig.Config {
 	c.StateScheme, c.NoPruning = rawdb.HashScheme, true
 	c.DatabaseCache, c.TrieCleanCache = cfg.CacheMiB/3, cfg.CacheMiB-cfg.CacheMiB/3
 	c.TrieDirtyCache, c.SnapshotCache = 0, 0
+	c.NoPrefetch = true // see warm
 	c.DatabaseHandles = 1024
 	c.TransactionHistory = 0
 	c.LogNoHistory = true

@@ -30,6 +30,7 @@ var errBlockFull = errors.New("the block is full")
 // the leader can store its own block without executing it again. Every draft must be sealed.
 type Draft struct {
 	chain    *Chain
+	parent   *types.Header
 	header   *types.Header
 	world    *state.StateDB
 	evm      *vm.EVM
@@ -63,11 +64,11 @@ func (c *Chain) Draft(parent *types.Header, timestamp, salt uint64) (*Draft, err
 	evm := vm.NewEVM(core.NewEVMBlockContext(header, c.blocks, &header.Coinbase), world, rules, vm.Config{})
 	evm.SetJumpDestCache(c.blocks.JumpDestCache())
 	core.PreExecution(context.Background(), header.ParentBeaconRoot, parent, rules, evm, header.Number, header.Time)
-	return &Draft{chain: c, header: header, world: world, evm: evm, gas: core.NewGasPool(header.GasLimit)}, nil
+	return &Draft{chain: c, parent: parent, header: header, world: world, evm: evm, gas: core.NewGasPool(header.GasLimit)}, nil
 }
 
-// Add executes a transaction, or leaves the draft as it was and says why it cannot go in.
-func (d *Draft) Add(tx *types.Transaction) error {
+// add executes a transaction, or leaves the draft as it was and says why it cannot go in.
+func (d *Draft) add(tx *types.Transaction) error {
 	if d.size+tx.Size() > maxBodySize {
 		return errBlockFull
 	}
@@ -88,17 +89,25 @@ func (d *Draft) Add(tx *types.Transaction) error {
 	return nil
 }
 
-// Fill adds pooled transactions, each sender's by nonce, the highest tip first and then the oldest,
-// until the deadline. What does not fit waits for a later block.
-func (d *Draft) Fill(pooled map[common.Address][]*types.Transaction, deadline time.Time) {
-	queue := txorder.NewTransactionsByPriceAndNonce(d.chain.signer, lazily(pooled), d.header.BaseFee)
-	for next, _ := queue.Peek(); next != nil && time.Now().Before(deadline); next, _ = queue.Peek() {
-		if err := d.Add(next.Tx); err == nil || errors.Is(err, core.ErrNonceTooLow) {
-			queue.Shift()
-		} else {
-			queue.Pop()
+// Fill adds what it can of txs, in that order, until the deadline, if there is one.
+func (d *Draft) Fill(txs []*types.Transaction, deadline time.Time) {
+	defer d.chain.warm(d.parent, d.header, txs)()
+	for _, tx := range txs {
+		if !deadline.IsZero() && time.Now().After(deadline) {
+			return
 		}
+		_ = d.add(tx) // it stays in the pool, or goes back there, for a later block
 	}
+}
+
+// ByTip orders pooled transactions: each sender's by nonce, the highest tip first and then the oldest.
+func (d *Draft) ByTip(pooled map[common.Address][]*types.Transaction) (ordered []*types.Transaction) {
+	queue := txorder.NewTransactionsByPriceAndNonce(d.chain.signer, lazily(pooled), d.header.BaseFee)
+	for ; !queue.Empty(); queue.Shift() {
+		next, _ := queue.Peek()
+		ordered = append(ordered, next.Tx)
+	}
+	return ordered
 }
 
 func lazily(pooled map[common.Address][]*types.Transaction) map[common.Address][]*txpool.LazyTransaction {

@@ -34,7 +34,9 @@ func (c *Chain) Import(parent *types.Header, branch []*types.Block) error {
 				block.Number(), block.Hash(), parent.Number, parent.Hash())
 		}
 		if !c.blocks.HasBlockAndState(block.Hash(), block.NumberU64()) {
-			if _, err := c.blocks.InsertBlockWithoutSetHead(context.Background(), block, false); err != nil {
+			stop := c.warm(parent, block.Header(), block.Transactions())
+			_, err := c.blocks.InsertBlockWithoutSetHead(context.Background(), block, false)
+			if stop(); err != nil {
 				return fmt.Errorf("block %d (%s) is invalid: %w", block.Number(), block.Hash(), err)
 			}
 		}
@@ -45,6 +47,7 @@ func (c *Chain) Import(parent *types.Header, branch []*types.Block) error {
 
 // SetHead makes a stored block the latest, and tells subscribers what came and went.
 func (c *Chain) SetHead(block *types.Block) error {
+	c.caches.admit(block)
 	if _, err := c.blocks.SetCanonical(block); err != nil {
 		return fmt.Errorf("make block %d the head: %w", block.Number(), err)
 	}

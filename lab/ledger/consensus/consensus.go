@@ -32,7 +32,7 @@ var ErrNotLeader = raft.ErrNotLeader
 // Ledger is the state that the entries drive.
 type Ledger interface {
 	// Commit applies an agreed entry. The proposer gets the error; any but a harmless one must stop the node.
-	Commit(entry []byte) error
+	Commit(entry []byte, proposed time.Time) error
 	// Applied is the number of the last entry applied.
 	Applied() uint64
 	// Sync makes what is applied survive a loss of power.
@@ -148,6 +148,13 @@ func (v *Validator) Lead() bool {
 		v.settled.Store(term)
 	}
 	return true
+}
+
+// Resign hands the lead to another validator, if this one has it and another will take it.
+func (v *Validator) Resign() {
+	if r := v.raft.Load(); r != nil && r.State() == raft.Leader {
+		_ = r.LeadershipTransfer().Error() // the caller tries again
+	}
 }
 
 // Confirm returns nil if a majority says that this node still leads, and it has applied every earlier entry.

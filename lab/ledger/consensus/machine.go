@@ -15,7 +15,7 @@ type machine struct {
 	ledger Ledger
 }
 
-func (m *machine) Apply(log *raft.Log) any { return m.ledger.Commit(log.Data) }
+func (m *machine) Apply(log *raft.Log) any { return m.ledger.Commit(log.Data, log.AppendedAt) }
 
 func (m *machine) Snapshot() (raft.FSMSnapshot, error) {
 	return snapshot{m.ledger, m.ledger.Applied()}, nil

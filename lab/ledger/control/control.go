@@ -67,7 +67,8 @@ func (n Node) Status(ctx context.Context) (Status, error) {
 	return call[Status](ctx, n, http.MethodGet, "/status", nil)
 }
 
-// Lag makes a follower see every block that much after it was published. Zero ends the lag, as does a restart.
+// Lag makes the node see every block that much after it was published; a validator also hands over the lead.
+// Zero ends the lag, as does a restart.
 func (n Node) Lag(ctx context.Context, behind time.Duration) (Status, error) {
 	return call[Status](ctx, n, http.MethodPost, "/lag", behind)
 }
