@@ -2,14 +2,12 @@ package fault
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"sync"
 	"time"
 
 	"trestle.example/trestle/lab/ledger/control"
-	"trestle.example/trestle/lab/scenario"
 )
 
 // lagInterval is how often a lagging node is told again: a restart makes it forget, and a frozen one cannot hear.
@@ -22,9 +20,6 @@ type lagState struct {
 }
 
 func lag(ctx context.Context, a *act) (effect, error) {
-	if a.target.Kind() == scenario.Validator {
-		return lagValidator(a)
-	}
 	a.lags.mu.Lock()
 	a.lags.acts = append(a.lags.acts, a)
 	a.lags.mu.Unlock()
@@ -47,15 +42,6 @@ func lag(ctx context.Context, a *act) (effect, error) {
 			return nil
 		},
 	}, nil
-}
-
-// lagValidator delays the validator's links. It applies each entry as Raft commits it, so the only way for it to
-// see blocks late is to hear of them late.
-func lagValidator(a *act) (effect, error) {
-	if a.supervisor == nil {
-		return effect{}, errors.New("only its own machine can make a validator lag, by delaying its traffic")
-	}
-	return a.onLinks(a.supervisor.Slow(string(a.target), a.Behind.Duration))
 }
 
 // keepLagging holds the node to its lag until ctx ends, and records how far behind it got.

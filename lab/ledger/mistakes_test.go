@@ -11,6 +11,7 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -158,8 +159,11 @@ func TestInvalidBlockFromAPeerIsRefusedAndTheTrueOneStillImports(t *testing.T) {
 		return must((&entry.Entry{Seq: 1, Blocks: []*types.Block{block}}).Encode())
 	}
 	for want, data := range map[string][]byte{
-		"invalid merkle root":    forge(func(h *types.Header) { h.Root = common.Hash{1} }),
-		"transaction root hash":  forge(func(*types.Header) {}, newWallet(0).next()),
+		"invalid merkle root":   forge(func(h *types.Header) { h.Root = common.Hash{1} }),
+		"transaction root hash": forge(func(*types.Header) {}, newWallet(0).next()),
+		"missing baseFee": forge(func(h *types.Header) {
+			h.BaseFee, h.WithdrawalsHash, h.BlobGasUsed, h.ExcessBlobGas, h.ParentBeaconRoot, h.RequestsHash = nil, nil, nil, nil, nil, nil
+		}, slices.Repeat([]*types.Transaction{newWallet(0).next()}, 64)...),
 		"does not build on":      forge(func(h *types.Header) { h.ParentHash = common.Hash{1} }),
 		"entry 1 is malformed":   []byte("garbage"),
 		"cannot replace 1 block": must((&entry.Entry{Seq: 1, Blocks: []*types.Block{first.Block}, Replaced: 1}).Encode()),

@@ -95,7 +95,7 @@ func (n *Node) start() error {
 			n.closers = append(n.closers, func() error { client.Close(); return nil })
 		}
 	}
-	n.relay = peer.NewRelay(n.peers, n.replica.Pool.All)
+	n.relay = peer.NewRelay(n.peers, n.replica.Pool)
 	rpc, err := n.rpcHandler()
 	if err != nil {
 		return err

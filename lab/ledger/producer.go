@@ -21,6 +21,9 @@ import (
 // transactions wait, and the block time holds.
 const fillShare = 0.5
 
+// idleInterval is how often a validator with no block to make looks again.
+const idleInterval = 200 * time.Millisecond
+
 // errNotAgreed marks the failures that come of losing the lead, which the next leader makes good.
 var errNotAgreed = errors.New("the validators did not confirm the entry, though they may yet commit it")
 
@@ -52,25 +55,23 @@ func (p *producer) do(ctx context.Context, run func() error) error {
 
 func (p *producer) run(ctx context.Context) error {
 	for {
-		var slot, again <-chan time.Time
+		wait := idleInterval
 		if p.lag.Load() > 0 {
 			p.validator.Resign()
-			again = time.After(100 * time.Millisecond)
 		} else if p.leads() && !p.replica.Cursor().Halted {
-			slot = time.After(time.Until(p.nextSlot()))
+			wait = time.Until(p.nextSlot())
 		}
 		select {
 		case <-ctx.Done():
 			return nil
 		case <-p.validator.Changed():
-		case <-again:
 		case c := <-p.commands:
 			if p.leads() {
 				c.done <- c.run()
 			} else {
 				c.done <- consensus.ErrNotLeader
 			}
-		case <-slot:
+		case <-time.After(wait):
 			if err := p.useSlot(); errors.Is(err, errNotAgreed) {
 				p.log.Warn("lost the lead while making a block", "error", err)
 			} else if err != nil {
@@ -88,11 +89,14 @@ func (p *producer) nextSlot() time.Time {
 }
 
 func (p *producer) useSlot() error {
+	if !p.leads() {
+		return nil
+	}
 	// The number is read before the head. If another leader moves the head after that, the number is
 	// taken, and every node ignores this entry.
 	cursor := p.replica.Cursor()
 	start := time.Now()
-	if !p.leads() || cursor.Halted || start.Before(p.nextSlot()) {
+	if cursor.Halted || start.Before(p.nextSlot()) {
 		return nil
 	}
 	// The timestamp is the clock's, not the parent's plus a block time: missed slots are not made up for.
@@ -100,7 +104,8 @@ func (p *producer) useSlot() error {
 	if err != nil {
 		return err
 	}
-	draft.Fill(draft.ByTip(p.replica.Pool.BySender()), start.Add(time.Duration(fillShare*float64(p.cfg.Chain.BlockTime.Duration))))
+	waiting := draft.ByTip(p.replica.Pool.BySender()) // not on the clock, or a huge pool could starve itself
+	draft.Fill(waiting, time.Now().Add(time.Duration(fillShare*float64(p.cfg.Chain.BlockTime.Duration))))
 	block, err := draft.Seal()
 	if err != nil {
 		return err

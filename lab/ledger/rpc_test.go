@@ -103,6 +103,28 @@ func TestHaltedLedgerFillsItsPoolSaysSoAndThenOrdersByTip(t *testing.T) {
 	ledgertest.Eventually(t, "the whole pool", func() bool { return must(client.NonceAt(ctx, user.address, nil)) == poolSize })
 }
 
+func TestTransactionThatOnlyTheLeaderHadNoRoomForIsStillIncluded(t *testing.T) {
+	t.Parallel()
+	l := ledgertest.Start(t, ledgertest.Options{Validators: 3, Alloc: funded(), Adjust: func(c *ledger.Config) {
+		if c.ID == "validator-1" {
+			c.PoolSize = 2
+		}
+	}})
+	others := l.Nodes[1:]
+	for _, node := range others {
+		must(node.Control.Lag(t.Context(), time.Millisecond)) // which leaves the lead to validator 1
+	}
+	l.Nodes[0].Await("to lead", func(s control.Status) bool { return s.Leader })
+	must(l.Control[:1].Halt(t.Context(), true))
+	client, user := dial(t, others[0].HTTP), newWallet(0)
+	var last *types.Transaction
+	for range 6 {
+		last = send(t, client, user.next())
+	}
+	must(l.Control[:1].Halt(t.Context(), false))
+	awaitReceipt(t, client, last)
+}
+
 func TestReorgDropsUsersForGoodAndReturnsTheRest(t *testing.T) {
 	t.Parallel()
 	user, bridge := newWallet(0), newWallet(1)

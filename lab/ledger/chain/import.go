@@ -2,10 +2,12 @@ package chain
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/trie"
 )
 
 // Last returns the header that the latest n blocks build on, and those blocks, oldest first.
@@ -33,16 +35,28 @@ func (c *Chain) Import(parent *types.Header, branch []*types.Block) error {
 			return fmt.Errorf("block %d (%s) does not build on this node's block %d (%s)",
 				block.Number(), block.Hash(), parent.Number, parent.Hash())
 		}
-		if !c.blocks.HasBlockAndState(block.Hash(), block.NumberU64()) {
-			stop := c.warm(parent, block.Header(), block.Transactions())
-			_, err := c.blocks.InsertBlockWithoutSetHead(context.Background(), block, false)
-			if stop(); err != nil {
-				return fmt.Errorf("block %d (%s) is invalid: %w", block.Number(), block.Hash(), err)
-			}
+		if err := c.execute(parent, block); err != nil {
+			return fmt.Errorf("block %d (%s) is invalid: %w", block.Number(), block.Hash(), err)
 		}
 		parent = block.Header()
 	}
 	return nil
+}
+
+func (c *Chain) execute(parent *types.Header, block *types.Block) error {
+	if c.blocks.HasBlockAndState(block.Hash(), block.NumberU64()) {
+		// A hash covers only the header, and this copy's body is about to be indexed.
+		if types.DeriveSha(block.Transactions(), trie.NewStackTrie(nil)) != block.TxHash() {
+			return errors.New("its transactions do not match its header")
+		}
+		return nil
+	}
+	if err := c.blocks.Engine().VerifyHeader(c.blocks, block.Header()); err != nil { // warm trusts the header
+		return err
+	}
+	defer c.warm(parent, block.Header(), block.Transactions())()
+	_, err := c.blocks.InsertBlockWithoutSetHead(context.Background(), block, false)
+	return err
 }
 
 // SetHead makes a stored block the latest, and tells subscribers what came and went.

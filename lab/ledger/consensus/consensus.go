@@ -65,6 +65,7 @@ type Validator struct {
 	disk    *disk
 	raft    atomic.Pointer[raft.Raft] // nil until it has joined
 	changed chan struct{}
+	stopped chan struct{}
 	// settled is the term in which this node, as leader, has applied all that earlier leaders committed.
 	settled atomic.Uint64
 }
@@ -76,7 +77,7 @@ func Open(cfg Config) (*Validator, error) {
 		return nil, fmt.Errorf("the Raft state in %s is unreadable (%w): move the data folder away, "+
 			"and the node will catch up from the other validators", cfg.Dir, err)
 	}
-	return &Validator{cfg: cfg, disk: d, changed: make(chan struct{}, 1)}, nil
+	return &Validator{cfg: cfg, disk: d, changed: make(chan struct{}, 1), stopped: make(chan struct{})}, nil
 }
 
 // Close releases the disk, after Run has returned.
@@ -84,6 +85,7 @@ func (v *Validator) Close() error { return v.disk.log.Close() }
 
 // Run takes part in Raft until ctx ends.
 func (v *Validator) Run(ctx context.Context, ledger Ledger) error {
+	defer close(v.stopped)
 	floor, err := v.rejoin(ctx)
 	if err != nil {
 		return err
@@ -142,7 +144,7 @@ func (v *Validator) Lead() bool {
 	}
 	term := r.CurrentTerm()
 	if v.settled.Load() != term {
-		if r.Barrier(0).Error() != nil {
+		if v.await(r.Barrier(0)) != nil {
 			return false
 		}
 		v.settled.Store(term)
@@ -153,7 +155,7 @@ func (v *Validator) Lead() bool {
 // Resign hands the lead to another validator, if this one has it and another will take it.
 func (v *Validator) Resign() {
 	if r := v.raft.Load(); r != nil && r.State() == raft.Leader {
-		_ = r.LeadershipTransfer().Error() // the caller tries again
+		_ = v.await(r.LeadershipTransfer()) // the caller tries again
 	}
 }
 
@@ -163,18 +165,30 @@ func (v *Validator) Confirm() error {
 	if r == nil || r.State() != raft.Leader || v.settled.Load() != r.CurrentTerm() {
 		return ErrNotLeader
 	}
-	return r.VerifyLeader().Error()
+	return v.await(r.VerifyLeader())
 }
 
 // Propose returns once the entry is committed and applied here. After any error but ErrNotLeader, it may
 // be committed yet.
 func (v *Validator) Propose(entry []byte) error {
 	future := v.raft.Load().Apply(entry, 0)
-	if err := future.Error(); err != nil {
+	if err := v.await(future); err != nil {
 		return err
 	}
 	err, _ := future.Response().(error)
 	return err
+}
+
+// await gives up once Raft has stopped, which leaves the futures that it had queued unanswered.
+func (v *Validator) await(future raft.Future) error {
+	answer := make(chan error, 1)
+	go func() { answer <- future.Error() }()
+	select {
+	case err := <-answer:
+		return err
+	case <-v.stopped:
+		return raft.ErrRaftShutdown
+	}
 }
 
 // Position returns where this validator's Raft state stands on disk.

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/rlp"
 )
@@ -19,17 +20,21 @@ const (
 // ErrNoQuorum means that too few validators answered. Those that did may still include the transaction.
 var ErrNoQuorum = errors.New("too few validators answered: the transaction may or may not be included, and it is safe to send it again")
 
-// Relay carries transactions to the other validators.
-type Relay struct {
-	links  []*link
-	pooled func() []*types.Transaction
+// Pool is the transactions that this node holds.
+type Pool interface {
+	All() []*types.Transaction
+	Get(common.Hash) *types.Transaction
 }
 
-// NewRelay returns a relay that offers pooled() again to any validator that may have missed or lost some.
-func NewRelay(validators []*Client, pooled func() []*types.Transaction) *Relay {
-	r := &Relay{pooled: pooled}
+// Relay carries transactions to the other validators.
+type Relay struct{ links []*link }
+
+// NewRelay returns a relay that keeps offering what is in the pool to any validator that may have missed,
+// lost or refused it: the one validator that lacks a transaction may be the leader.
+func NewRelay(validators []*Client, pool Pool) *Relay {
+	r := &Relay{}
 	for _, validator := range validators {
-		r.links = append(r.links, &link{client: validator, wake: make(chan struct{}, 1)})
+		r.links = append(r.links, &link{client: validator, pool: pool, refused: map[common.Hash]bool{}, wake: make(chan struct{}, 1)})
 	}
 	return r
 }
@@ -38,7 +43,7 @@ func NewRelay(validators []*Client, pooled func() []*types.Transaction) *Relay {
 func (r *Relay) Run(ctx context.Context) {
 	var links sync.WaitGroup
 	for _, l := range r.links {
-		links.Go(func() { l.run(ctx, r.pooled) })
+		links.Go(func() { l.run(ctx) })
 	}
 	links.Wait()
 }
@@ -93,10 +98,12 @@ func (o offer) settle(verdict error) {
 
 // link has one request in flight, so batches grow with the load and an idle link adds no delay.
 type link struct {
-	client *Client
-	wake   chan struct{}
-	mu     sync.Mutex
-	queue  []offer
+	client  *Client
+	pool    Pool
+	refused map[common.Hash]bool // since the last probe
+	wake    chan struct{}
+	mu      sync.Mutex
+	queue   []offer
 }
 
 func (l *link) enqueue(offers ...offer) {
@@ -121,7 +128,7 @@ func (l *link) take(limit uint64) (batch []offer, more bool) {
 	return batch, len(l.queue) > 0
 }
 
-func (l *link) run(ctx context.Context, pooled func() []*types.Transaction) {
+func (l *link) run(ctx context.Context) {
 	probe := time.NewTicker(probeInterval)
 	defer probe.Stop()
 	var upToDate string // the validator's run that has been offered the whole pool
@@ -138,7 +145,7 @@ func (l *link) run(ctx context.Context, pooled func() []*types.Transaction) {
 			upToDate = ""
 			Pause(ctx)
 		case run != upToDate:
-			for _, tx := range pooled() {
+			for _, tx := range l.pool.All() {
 				l.enqueue(offer{tx: tx})
 			}
 			upToDate = run
@@ -146,10 +153,20 @@ func (l *link) run(ctx context.Context, pooled func() []*types.Transaction) {
 			select {
 			case <-l.wake:
 			case <-probe.C:
+				l.offerRefusedAgain()
 			case <-ctx.Done():
 			}
 		}
 	}
+}
+
+func (l *link) offerRefusedAgain() {
+	for hash := range l.refused {
+		if tx := l.pool.Get(hash); tx != nil {
+			l.enqueue(offer{tx: tx})
+		}
+	}
+	clear(l.refused)
 }
 
 func (l *link) send(ctx context.Context, batch []offer) (run string, err error) {
@@ -173,6 +190,7 @@ func (l *link) send(ctx context.Context, batch []offer) (run string, err error) 
 			batch[i].settle(nil)
 		} else {
 			batch[i].settle(errors.New(refusal))
+			l.refused[batch[i].tx.Hash()] = true
 		}
 	}
 	return reply.Run, nil
