@@ -124,7 +124,7 @@ func (l *link) take(limit uint64) (batch []offer, more bool) {
 	for size := uint64(0); n < len(l.queue) && size < limit; n++ {
 		size += l.queue[n].tx.Size()
 	}
-	batch, l.queue = l.queue[:n], l.queue[n:]
+	batch, l.queue = l.queue[:n:n], l.queue[n:] // capped, or appending to the batch would overwrite the queue
 	return batch, len(l.queue) > 0
 }
 
