@@ -7,3 +7,4 @@ Every real bug that reached the main branch.
 | After a reorg a node's "pending" state still held the dropped transactions, so a wallet's gas estimate came out too low and its deposit ran out of gas. | cast's deposit reverted in 6 runs of 6, when it followed a dropped one | `TestWalletsWorkOnAnyNode` |
 | A signer or coordinator crashed on a node whose logs disagreed with the contract: the error message read the mirror that had just been thrown away. | Writing the test | `outbox.TestLogsThatDisagreeWithTheContractAreRefused` |
 | When a validator was away, failing a batch of forwarded transactions could overwrite those still queued for it: their senders got no verdict, and others got two. | `scenarios/every-fault.toml` on a build with the race detector | `TestGrowingABatchLeavesTheQueueAlone` |
+| `depositFor` was once for each recipient, lifetime and reference, where `burnFor` was once for each reference. A retry with a corrected recipient took the owner's dollars twice. | Writing the Go client's retries | `testAReferenceWorksOnceEvenIfTheOrderIsCorrected` |

@@ -15,7 +15,6 @@ contract Minter is IMinter, Endpoint {
 
     uint256 private _lastDeliveryBlock;
     mapping(address recipient => bool) public refused;
-    mapping(address owner => mapping(bytes32 ref => bool)) public authorizationUsed;
 
     /// @dev The token is this contract's first creation, so its address is known before either end exists.
     constructor(Config memory config) Endpoint(config, address(new BackedToken())) {}
@@ -38,11 +37,10 @@ contract Minter is IMinter, Endpoint {
     {
         _admit(1);
         if (block.timestamp >= validBefore) revert AuthorizationExpired(validBefore);
-        if (authorizationUsed[owner][order.ref]) revert AuthorizationUsed(owner, order.ref);
+        _useReference(owner, order.ref);
         bytes32 digest = burnDigest(owner, order, validBefore);
         if (!SignatureChecker.isValidSignatureNowCalldata(owner, digest, signature)) revert BadAuthorization(owner);
 
-        authorizationUsed[owner][order.ref] = true;
         _burn(owner, order);
     }
 

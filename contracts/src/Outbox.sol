@@ -18,6 +18,7 @@ abstract contract Outbox is IOutbox, Governed {
     uint128 public fee;
     uint32[3] private _depths;
     Tally[3] private _lanes;
+    mapping(address owner => mapping(bytes32 ref => bool)) public authorizationUsed;
 
     constructor(Config memory config, address localToken) {
         if (config.remoteChainId == block.chainid || config.remote == address(0)) revert BadRoute();
@@ -61,6 +62,12 @@ abstract contract Outbox is IOutbox, Governed {
     function _admit(uint256 transfers) internal view whenRunning {
         if (transfers == 0) revert NoTransfers();
         if (msg.value != transfers * fee) revert WrongFee(msg.value, transfers * fee);
+    }
+
+    /// @dev Every signed order comes through here, so that a corrected retry cannot be carried out as well.
+    function _useReference(address owner, bytes32 ref) internal {
+        if (authorizationUsed[owner][ref]) revert AuthorizationUsed(owner, ref);
+        authorizationUsed[owner][ref] = true;
     }
 
     /// @dev Queues a user's transfer. The caller takes the tokens.

@@ -69,6 +69,7 @@ contract Vault is IVault, Endpoint {
         receives(order.amount)
     {
         _admit(1);
+        _useReference(owner, order.ref);
         _queue(owner, order);
         IReceiveWithAuthorization(token)
             .receiveWithAuthorization(

@@ -81,7 +81,7 @@ contract BurnForTest is AtMinter {
         relayOrder(alice, order);
         validBefore++;
         signature = Wire.sign(ALICE_KEY, digestFor(alice));
-        vm.expectRevert(abi.encodeWithSelector(IMinter.AuthorizationUsed.selector, alice, order.ref));
+        vm.expectRevert(abi.encodeWithSelector(IOutbox.AuthorizationUsed.selector, alice, order.ref));
         relayOrder(alice, order);
     }
 

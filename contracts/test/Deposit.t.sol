@@ -54,13 +54,7 @@ contract DepositForTest is AtVault {
         dollar.approve(address(vault), 0);
 
         validBefore = block.timestamp + 1 hours;
-        bytes32 typeHash = keccak256(
-            "ReceiveWithAuthorization(address from,address to,uint256 value,uint256 validAfter,uint256 validBefore,bytes32 nonce)"
-        );
-        bytes32 message = keccak256(
-            abi.encode(typeHash, alice, vault, order.amount, 0, validBefore, vault.authorizationNonce(order))
-        );
-        (v, r, s) = vm.sign(ALICE_KEY, Wire.digest("Stand-in Dollar", ASHGROVE, address(dollar), message));
+        signOrder();
     }
 
     function testARefundGoesToTheOwnerAndNotTheRelayer() public {
@@ -87,9 +81,11 @@ contract DepositForTest is AtVault {
         }
     }
 
-    function testWorksOnce() public {
+    function testAReferenceWorksOnceEvenIfTheOrderIsCorrected(bool corrected) public {
         relayOrder(order);
-        vm.expectPartialRevert(bytes4(keccak256("ERC3009UsedAuthorization(address,bytes32)")));
+        if (corrected) order.recipient = alice;
+        signOrder();
+        vm.expectRevert(abi.encodeWithSelector(IOutbox.AuthorizationUsed.selector, alice, order.ref));
         relayOrder(order);
     }
 
@@ -110,6 +106,16 @@ contract DepositForTest is AtVault {
         pause();
         vm.expectRevert(err(IGoverned.BridgePaused.selector));
         relayOrder(order);
+    }
+
+    function signOrder() private {
+        bytes32 typeHash = keccak256(
+            "ReceiveWithAuthorization(address from,address to,uint256 value,uint256 validAfter,uint256 validBefore,bytes32 nonce)"
+        );
+        bytes32 message = keccak256(
+            abi.encode(typeHash, alice, vault, order.amount, 0, validBefore, vault.authorizationNonce(order))
+        );
+        (v, r, s) = vm.sign(ALICE_KEY, Wire.digest("Stand-in Dollar", ASHGROVE, address(dollar), message));
     }
 
     function relayOrder(IVault.Deposit memory relayed) private {

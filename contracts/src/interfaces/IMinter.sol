@@ -28,7 +28,6 @@ interface IMinter {
     error WrongChain(uint256 given, uint256 expected);
     error AlreadyDeliveredInThisBlock();
     error AuthorizationExpired(uint256 validBefore);
-    error AuthorizationUsed(address owner, bytes32 ref);
     error BadAuthorization(address owner);
 
     /// @notice Burns the caller's tokens; no allowance is needed. Send `fee()` along.
@@ -49,6 +48,5 @@ interface IMinter {
     function repair(IInbox.Repair calldata plan) external;
 
     function burnDigest(address owner, Burn calldata order, uint256 validBefore) external view returns (bytes32);
-    function authorizationUsed(address owner, bytes32 ref) external view returns (bool);
     function refused(address recipient) external view returns (bool);
 }

@@ -27,6 +27,7 @@ interface IOutbox {
     error BadRecipient(address recipient);
     error WrongFee(uint256 paid, uint256 due);
     error NoTransfers();
+    error AuthorizationUsed(address owner, bytes32 ref);
     error BadRoute();
     error BadDepths();
     error ZeroCheckpointSize();
@@ -41,6 +42,9 @@ interface IOutbox {
     function outbox() external view returns (Tally[3] memory);
     function minimum() external view returns (uint48);
     function fee() external view returns (uint128);
+
+    /// @notice Whether a signed order of `owner` with this reference has been carried out.
+    function authorizationUsed(address owner, bytes32 ref) external view returns (bool);
 
     /// @notice The confirmations that make each lane's entries final. An entry's own block is the first.
     function depths() external view returns (uint32[3] memory);

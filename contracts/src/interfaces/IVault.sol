@@ -47,8 +47,8 @@ interface IVault {
     /// @notice Deposits for `owner`, who needs neither coin nor allowance, and gets any refund.
     /// `v`, `r` and `s` sign the token's EIP-3009 `ReceiveWithAuthorization` of `order.amount` to this
     /// vault, valid after 0, with `authorizationNonce(order)` as its nonce. So a relayer can change
-    /// nothing, and an order that is signed twice is still carried out once. The nonce is made of the
-    /// recipient, the lifetime and `ref`: give each deposit a `ref` of its own, and change nothing on a retry.
+    /// nothing. An owner's `ref` can be used this way once, so an order that is signed twice, even with
+    /// corrections, is carried out once. `deposit` does not use up a `ref`.
     function depositFor(address owner, Deposit calldata order, uint256 validBefore, uint8 v, bytes32 r, bytes32 s)
         external
         payable;
