@@ -26,8 +26,8 @@ A fault that set a state and later cleared it would let the first of two kills b
 a counted hold instead, and the supervisor derives each process's and link's state from the counts.
 `scenarios/every-fault.toml` kills a frozen signer, restarts a lagging node and halts a halted ledger.
 
-A node forgets its lag when it restarts, so the fault says it again ten times a second. A validator cannot lag by
-itself, since it applies what Raft commits; its links are delayed instead.
+A node forgets its lag when it restarts, so the fault says it again ten times a second. Lag on a validator was
+at first a delay on its links, which also took its vote away; now the node itself applies blocks late.
 
 ## No process left behind
 `Pdeathsig` is Linux's alone and follows the parent's thread, not its process. The children instead share a process
