@@ -48,6 +48,8 @@ abstract contract Books is Fixture {
 
     /// @dev What went wrong, by the number of the promise that it broke.
     mapping(uint256 => string) internal breach;
+    /// @dev What departed from the rules of delivery, whether or not a promise has suffered for it yet.
+    string internal surprise;
     /// @dev How often each situation worth testing came up.
     mapping(string => uint256) internal reached;
 
@@ -199,7 +201,7 @@ abstract contract Books is Fixture {
         }
         if (sum * 10 > dailyCap[end] * tenths) breach[4] = "P4: more than the daily cap moved in 24 hours";
         if (sum * 100 > dailyCap[end] * 85) reached["day nearly spent"]++;
-        if (spentSince(end, time - 26 hours) > dailyCap[end]) reached["spent again as the day rolled over"]++;
+        if (spentSince(end, time - 26 hours) > dailyCap[end]) reached["day rolled over"]++;
     }
 
     function mustSkip(Transfer storage transfer) private view returns (bool) {

@@ -12,7 +12,7 @@ import {Batch, Wire} from "../support/Wire.sol";
 import {Users} from "./Users.sol";
 
 /// @notice The actions of those who hold no key, but may submit whatever honest signers have published.
-/// Every well-signed batch is forecast from the rules of delivery first, and any other outcome fails the run.
+/// Every well-signed batch is forecast from the rules of delivery first, and any revert that was not fails the run.
 abstract contract Coordinators is Users {
     /// @param refusal The error that the batch must meet, or zero.
     struct Forecast {
@@ -83,11 +83,14 @@ abstract contract Coordinators is Users {
     /// @dev Submits a well-signed batch, and tells whether it went through.
     function check(Endpoint to, Batch memory batch) internal returns (bool) {
         Forecast memory expected = forecast(to, batch);
-        vm.assertEq(attempt(mallory, to, deliverCall(batch), gasleft()), expected.refusal, "the wrong outcome");
+        bytes4 refusal = attempt(mallory, to, deliverCall(batch), gasleft());
+        if (refusal != 0) vm.assertEq(refusal, expected.refusal, "an unexpected revert");
+        else if (expected.refusal != 0) surprise = "a batch went through that should have been refused";
+
         if (expected.refusal == IInbox.LaneLeftShort.selector) reached["hog refused"]++;
         if (expected.refusal == IVault.VaultCannotPay.selector) reached["vault could not pay"]++;
-        if (expected.refusal == 0) confirm(to, expected);
-        return expected.refusal == 0;
+        if (refusal == 0) confirm(to, expected);
+        return refusal == 0;
     }
 
     function latestBatch(Endpoint to) internal view returns (Batch memory batch) {
@@ -124,7 +127,7 @@ abstract contract Coordinators is Users {
 
     function confirm(Endpoint to, Forecast memory expected) private {
         IInbox.Cursor[3] memory cursors = to.cursors();
-        vm.assertTrue(keccak256(abi.encode(cursors)) == keccak256(abi.encode(expected.cursors)), "the wrong cursors");
+        if (keccak256(abi.encode(cursors)) != keccak256(abi.encode(expected.cursors))) surprise = "a cursor is wrong";
         for (uint8 lane; lane < 3; lane++) {
             uint64 count = cursors[lane].count;
             if (count < cursors[lane].due) reached["lane behind"]++;

@@ -60,6 +60,10 @@ abstract contract Promises is Thief {
         assertCapIsNotTooTight(minter);
     }
 
+    function invariantRulesOfDeliveryAreFollowed() public view {
+        vm.assertTrue(bytes(surprise).length == 0, surprise);
+    }
+
     /// @dev Whatever a run did, a repair if it needs one and honest delivery bring every genuine transfer to its end.
     function afterInvariant() public {
         if (robbed) repairBothEnds();
@@ -69,7 +73,6 @@ abstract contract Promises is Thief {
             moved = check(vault, latestBatch(vault)) || moved;
             vm.assertTrue(moved || !rested, "transfers are stuck, though the caps have refilled");
             rested = !moved;
-            reached["drained"]++;
             pass(moved ? 40 : 25 hours);
         }
         for (uint256 i; i < USERS; i++) {
@@ -88,33 +91,14 @@ abstract contract Promises is Thief {
             vm.assertTrue(ok, "an action reverted");
         }
         afterInvariant();
+        invariantRulesOfDeliveryAreFollowed();
 
-        assertReached(["mint", "release", "expired", "refused", "refund", "debt", "debt paid", "vault could not pay"]);
-        assertReached(
-            [
-                "lane behind",
-                "backlog left out",
-                "hog refused",
-                "starved",
-                "bad signatures",
-                "day nearly spent",
-                "spent again as the day rolled over",
-                "drained"
-            ]
-        );
+        assertReached(["mint", "release", "expired", "refused", "refund"]);
+        assertReached(["debt", "debt paid", "vault could not pay", "starved", "bad signatures"]);
+        assertReached(["lane behind", "backlog left out", "hog refused", "day nearly spent", "day rolled over"]);
         if (stolenKeys() < 3) return;
-        assertReached(
-            [
-                "forged mint",
-                "forged skip",
-                "forged payout",
-                "forged debt",
-                "repair",
-                "second repair",
-                "void",
-                "debt voided"
-            ]
-        );
+        assertReached(["forged mint", "forged skip", "forged payout", "forged debt", "mixed batch"]);
+        assertReached(["repair", "second repair", "void", "debt voided", "refund voided"]);
     }
 
     /// @dev Tells forge what to call.
@@ -169,7 +153,7 @@ abstract contract Promises is Thief {
         vm.assertTrue(bytes(breach[number]).length == 0, breach[number]);
     }
 
-    function assertReached(string[8] memory cases) private view {
+    function assertReached(string[5] memory cases) private view {
         for (uint256 i; i < cases.length; i++) {
             vm.assertTrue(reached[cases[i]] > 0, string.concat("never reached: ", cases[i]));
         }

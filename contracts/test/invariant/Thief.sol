@@ -76,6 +76,7 @@ abstract contract Thief is Coordinators {
             for (uint256 number = 1; number <= Wire.count(entries); number++) {
                 uint48 amount = amountAt(entries, number - 1);
                 bool isVoid = number > prefix.count && (transfers[amount].forged || isSettled(to, amount));
+                if (isVoid) reached[transfers[amount].forged ? "refund voided" : "mixed batch"]++;
                 voids[to][lane][number] = isVoid;
                 if (isVoid) result.voids[lane].bits |= 1 << number;
                 if (isVoid || number <= prefix.count) result.cursors[lane].value += amount;
@@ -132,9 +133,11 @@ abstract contract Thief is Coordinators {
             (batch.attestations[0], batch.attestations[1]) = (honest, forged);
             (batch.runs[0].attestation, batch.runs[1].attestation, batch.runs[2].attestation) = (1, 1, 1);
         } else if (trick == 5) {
-            // Forged entries under true signatures. Whatever refuses them, the books show if anything moved.
-            batch.attestations[0] = honest;
-            attempt(mallory, to, deliverCall(batch), gasleft());
+            // True signatures, over entries of which one has had its recipient changed.
+            batch = latestBatch(to);
+            bytes memory entries = batch.runs[anyLane()].entries;
+            if (entries.length > 0) entries[entries.length - 12] ^= 0x01;
+            check(to, batch);
             return;
         }
         expectBadSignatures(attempt(mallory, to, deliverCall(batch), gasleft()));
@@ -150,15 +153,10 @@ abstract contract Thief is Coordinators {
     }
 
     function expectBadSignatures(bytes4 refusal) private {
-        if (refusal == 0) {
-            breach[4] = "P4: a batch passed without a quorum of this epoch";
-            return;
-        }
-        vm.assertTrue(
-            refusal == IInbox.TooFewSignatures.selector || refusal == IInbox.SignersNotAscending.selector
-                || refusal == IInbox.NotASigner.selector,
-            "bad signatures were refused for another reason, so they were not tested"
-        );
-        reached["bad signatures"]++;
+        bool forItsSignatures = refusal == IInbox.TooFewSignatures.selector
+            || refusal == IInbox.SignersNotAscending.selector || refusal == IInbox.NotASigner.selector;
+        if (forItsSignatures) reached["bad signatures"]++;
+        else if (refusal == 0) breach[4] = "P4: a batch passed without a quorum of this epoch";
+        else surprise = "a batch got past the check of its bad signatures";
     }
 }
