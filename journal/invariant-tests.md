@@ -35,6 +35,9 @@ These are the distinct runs, of 80 steps each, that met a case before they were 
 
 `testRunsReachTheHardCases` keeps this from rotting: it plays 400 steps of the same actions and demands every case.
 
+One longer search, of 2,000 runs with another seed, found nothing either:
+`FOUNDRY_INVARIANT_RUNS=100 scripts/forge test --fuzz-seed 0x2027 --match-test '^invariant'`.
+
 ## Left out
 One EVM cannot roll back one ledger alone, so runs have no reorgs. The thief's mixed batches are what a too-deep reorg
 looks like to an inbox; `DeepReorg.t.sol` and the model cover the rest. Runs do not rotate signers, and the vault never
