@@ -19,7 +19,7 @@ func main() {
 		SilenceErrors: true,
 	}
 
-	root.AddCommand(signerCommand(), coordinatorCommand())
+	root.AddCommand(signerCommand(), coordinatorCommand(), monitorCommand())
 
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	err := root.ExecuteContext(ctx)

@@ -6,6 +6,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"trestle.example/trestle/internal/coordinator"
+	"trestle.example/trestle/internal/monitor"
 	"trestle.example/trestle/internal/signer"
 )
 
@@ -15,6 +16,10 @@ func signerCommand() *cobra.Command {
 
 func coordinatorCommand() *cobra.Command {
 	return serviceCommand("coordinator", "Gather signatures and deliver transfers", coordinator.LoadConfig, coordinator.Run)
+}
+
+func monitorCommand() *cobra.Command {
+	return serviceCommand("monitor", "Check the backing and every delivery, and pause if they are wrong", monitor.LoadConfig, monitor.Run)
 }
 
 // serviceCommand runs a service from one configuration file, until it is interrupted.

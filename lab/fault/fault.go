@@ -40,6 +40,7 @@ var verbs = map[scenario.Verb]verb{
 	scenario.Lag:    {expand: nodes, begin: lag, remote: true},
 	scenario.Reorg:  {expand: itself, begin: reorg, remote: true},
 	scenario.Halt:   {expand: itself, begin: halt, remote: true},
+	scenario.Steal:  {expand: signers, begin: steal, remote: true},
 }
 
 func itself(target scenario.Target) []scenario.Target { return []scenario.Target{target} }
@@ -89,6 +90,7 @@ type Player struct {
 	acts       [][]*act // by fault
 
 	halts [2]haltState
+	theft theftState
 	lags  lagState
 
 	pending sync.WaitGroup // acts that have something left to do before the run's last moment
@@ -111,6 +113,7 @@ func NewPlayer(plan *network.Plan, faults []scenario.Fault, local bool, say func
 		for _, listed := range fault.Target {
 			for _, target := range how.expand(listed) {
 				_, exists := plan.Member(string(target))
+				exists = exists || fault.Do == scenario.Steal // every network has all five keys
 				if kind := target.Kind(); !exists && kind != scenario.Leader && kind != scenario.WholeLedger {
 					return nil, fmt.Errorf("fault %d: this network has no %s", i+1, target)
 				}

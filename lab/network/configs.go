@@ -47,6 +47,7 @@ var configBuilders = map[Role]func(*wiring, Member) any{
 	Follower:    (*wiring).nodeConfig,
 	Signer:      (*wiring).signerConfig,
 	Coordinator: (*wiring).coordinatorConfig,
+	Monitor:     (*wiring).monitorConfig,
 }
 
 // dial returns the address at which client reaches one of server's ports.

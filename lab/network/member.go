@@ -19,6 +19,7 @@ const (
 	Follower    Role = "follower"
 	Signer      Role = "signer"
 	Coordinator Role = "coordinator"
+	Monitor     Role = "monitor"
 )
 
 // Port is one of the addresses that a member listens on, as an offset from its first port.
@@ -34,18 +35,19 @@ const (
 
 // Shape says how much of the network to run. The contracts always know all five signers.
 type Shape struct {
-	Validators   int `json:"validators"` // on each ledger
-	Signers      int `json:"signers"`
-	Coordinators int `json:"coordinators"`
-	// OwnNodes gives each signer its two followers. Without them it reads from a validator.
+	Validators   int  `json:"validators"` // on each ledger
+	Signers      int  `json:"signers"`
+	Coordinators int  `json:"coordinators"`
+	Monitor      bool `json:"monitor"`
+	// OwnNodes gives each signer, and the monitor, its two followers. Without them it reads from a validator.
 	OwnNodes bool `json:"own_nodes"`
 }
 
 var (
 	// Full is the network as designed.
-	Full = Shape{Validators: 3, Signers: signerCount, Coordinators: 2, OwnNodes: true}
-	// Light is the least that carries a transfer.
-	Light = Shape{Validators: 1, Signers: 3, Coordinators: 1}
+	Full = Shape{Validators: 3, Signers: signerCount, Coordinators: 2, Monitor: true, OwnNodes: true}
+	// Light is the least that carries a transfer, and watches over it.
+	Light = Shape{Validators: 1, Signers: 3, Coordinators: 1, Monitor: true}
 )
 
 const signerCount = 5
@@ -71,7 +73,7 @@ func (m Member) Address(port Port) string {
 
 // URL is where a node serves JSON-RPC, over HTTP and WebSocket, or a service its HTTP.
 func (m Member) URL() string {
-	if m.Role == Coordinator { // it serves the public nothing
+	if m.Role == Coordinator || m.Role == Monitor { // they serve the public nothing
 		return m.ControlURL()
 	}
 	return "http://" + m.Address(PublicPort)
@@ -114,6 +116,9 @@ func (s Shape) members() []Member {
 	}
 	for n := 1; n <= s.Coordinators; n++ {
 		service(numbered(Coordinator, n), Coordinator, false)
+	}
+	if s.Monitor {
+		service(monitorKey, Monitor, s.OwnNodes)
 	}
 	return members
 }

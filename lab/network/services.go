@@ -3,6 +3,7 @@ package network
 import (
 	"trestle.example/trestle/internal/coordinator"
 	"trestle.example/trestle/internal/keys"
+	"trestle.example/trestle/internal/monitor"
 	"trestle.example/trestle/internal/signer"
 	"trestle.example/trestle/lab/scenario"
 )
@@ -25,6 +26,17 @@ func (w *wiring) coordinatorConfig(m Member) any {
 	config.Signers = w.dialAll("http", m, w.WithRole(Signer))
 	config.Ashgrove.URLs, config.Ashgrove.MaxTxGas = w.dialAll("ws", m, w.Validators(scenario.Ashgrove)), deliveryGas
 	config.Brindle.URLs, config.Brindle.MaxTxGas = w.dialAll("ws", m, w.Validators(scenario.Brindle)), deliveryGas
+	return &config
+}
+
+func (w *wiring) monitorConfig(m Member) any {
+	config := monitor.DefaultConfig()
+	config.Deployment, config.DataDir, config.Key = shared(deploymentFile), dataDir, keyConfig(m)
+	config.Ops.Listen = w.listen(m, ControlPort)
+	for chain, ledger := range []*monitor.Ledger{&config.Ashgrove, &config.Brindle} {
+		ledger.URL = w.ownNode(m, scenario.Chain(chain))
+		ledger.MaxHeadAge.Duration = max(ledger.MaxHeadAge.Duration, 3*w.Scenario.Ledger(scenario.Chain(chain)).BlockTime.Duration)
+	}
 	return &config
 }
 

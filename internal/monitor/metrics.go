@@ -1,0 +1,62 @@
+package monitor
+
+import (
+	"math/big"
+	"slices"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"trestle.example/trestle/internal/service"
+	"trestle.example/trestle/protocol"
+)
+
+// newMetrics returns what brings the metrics up to date after a step.
+func newMetrics(registry prometheus.Registerer) func(*Monitor, []Alert, time.Time) {
+	gauge := func(name, help string, labels ...string) *prometheus.GaugeVec {
+		options := prometheus.GaugeOpts{Name: "trestle_monitor_" + name, Help: help}
+		return promauto.With(registry).NewGaugeVec(options, append([]string{"ledger"}, labels...))
+	}
+	var (
+		firing     = gauge("alert", "1 while the alert is firing.", "alert")
+		height     = gauge("height", "The newest block checked.")
+		age        = gauge("head_age_seconds", "The age of that block.")
+		reviewed   = gauge("reviewed_height", "The block up to which deliveries have been checked for coming too early.")
+		paused     = gauge("paused", "1 if the bridge is paused at that block.")
+		reserve    = gauge("reserve_dollars", "The backing on Ashgrove, the supply on Brindle.")
+		slack      = gauge("slack_dollars", "Summed over both ledgers: the backing less the supply and what is in flight.")
+		unverified = gauge("unverified_dollars", "What the inbox has consumed beyond what the other node shows as final.")
+		capLeft    = gauge("daily_cap_left_dollars", "What the inbox may still consume today.")
+		balance    = gauge("fee_balance_wei", "What the pause key can spend.")
+	)
+	return func(m *Monitor, alerts []Alert, now time.Time) {
+		for _, p := range m.posts {
+			ledger := p.side.String()
+			for _, name := range alertNames {
+				fires := slices.ContainsFunc(alerts, func(a Alert) bool { return a.Name == name && a.Ledger == ledger })
+				firing.WithLabelValues(ledger, name).Set(service.Indicator(fires))
+			}
+			if p.outbox == nil {
+				continue
+			}
+			height.WithLabelValues(ledger).Set(float64(p.head.Number))
+			age.WithLabelValues(ledger).Set(now.Sub(p.state.Block.Time).Seconds())
+			reviewed.WithLabelValues(ledger).Set(float64(p.bookmark.Reviewed))
+			paused.WithLabelValues(ledger).Set(service.Indicator(p.state.Paused))
+			reserve.WithLabelValues(ledger).Set(dollars(p.state.Reserve))
+			slack.WithLabelValues(ledger).Set(dollars(p.state.Slack(p.side)))
+			unverified.WithLabelValues(ledger).Set(dollars(p.unverified()))
+			capLeft.WithLabelValues(ledger).Set(float64(p.allowance.DailyLeft) / float64(protocol.Unit))
+			if p.pauser.balance != nil {
+				wei, _ := p.pauser.balance.Float64()
+				balance.WithLabelValues(ledger).Set(wei)
+			}
+		}
+	}
+}
+
+func dollars(amount *big.Int) float64 {
+	baseUnits, _ := amount.Float64()
+	return baseUnits / float64(protocol.Unit)
+}

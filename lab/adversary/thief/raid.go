@@ -1,0 +1,238 @@
+package thief
+
+import (
+	"context"
+	"log/slog"
+	"math/big"
+	"slices"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/params"
+
+	"trestle.example/trestle/internal/chain"
+	"trestle.example/trestle/internal/keys"
+	"trestle.example/trestle/protocol"
+)
+
+const (
+	lookEvery = 50 * time.Millisecond
+	// maxLurk is how long it waits for the best moment to open.
+	maxLurk = 3 * time.Second
+
+	// The first is twice what a coordinator will ever pay, and the second three times the monitor's opening bid.
+	usualTipGwei  = 1_000
+	racingTipGwei = 30_000
+)
+
+var quiet = slog.New(slog.DiscardHandler)
+
+// raid is the attack on one inbox.
+type raid struct {
+	*Thief
+	route         protocol.Route
+	nodes         *chain.Nodes
+	inbox, source chain.Bridge
+
+	played      play // the last
+	lurkedSince time.Time
+	opened      bool
+	tricks      int
+	offers      map[uint64]offer // by nonce, until it is used
+}
+
+// play is what a round of transactions answers. Nothing more is sent until some of it changes.
+type play struct {
+	head   common.Hash
+	keys   int
+	racing bool
+}
+
+type offer struct {
+	tip uint64 // gwei
+	txs []common.Hash
+}
+
+func newRaid(t *Thief, direction protocol.Direction, destination, source *chain.Nodes) *raid {
+	route := t.Deployment.Route(direction)
+	return &raid{
+		Thief: t, route: route, nodes: destination, offers: map[uint64]offer{},
+		inbox:  chain.Bridge{Ledger: destination, End: route.Destination},
+		source: chain.Bridge{Ledger: source, End: route.Source},
+	}
+}
+
+func (r *raid) step(ctx context.Context) error {
+	head, err := r.nodes.Head(ctx)
+	if err != nil {
+		return err
+	}
+	stolen := r.keys()
+	next := play{head.Hash, len(stolen), r.opened && r.pauseIsWaiting(ctx, head)}
+	if next == r.played {
+		return nil
+	}
+	nonce, err := r.nodes.Nonce(ctx, r.Wallet.Address(), head.Hash)
+	if err != nil {
+		return err
+	}
+	r.settle(ctx, nonce)
+	if len(stolen) == 0 {
+		r.played = next
+		return nil
+	}
+	deliveries, err := r.plan(ctx, head, stolen)
+	if err != nil || deliveries == nil {
+		return err
+	}
+
+	tip := uint64(usualTipGwei)
+	if next.racing {
+		tip = racingTipGwei
+		if !r.played.racing {
+			r.note(r.route.Direction, func(t *Tally) { t.Outbids++ })
+		}
+	}
+	r.played = next
+	for i, d := range deliveries {
+		if err := r.send(ctx, head, nonce+uint64(i), tip, d); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *raid) pauseIsWaiting(ctx context.Context, head chain.Header) bool {
+	included, err := r.nodes.Nonce(ctx, r.Monitor, head.Hash)
+	if err != nil {
+		return false
+	}
+	pending, err := chain.Request[hexutil.Uint64](ctx, r.nodes, "eth_getTransactionCount", r.Monitor, "pending")
+	return err == nil && uint64(pending) > included
+}
+
+// plan returns the deliveries for the next block, or nil while it lurks.
+func (r *raid) plan(ctx context.Context, head chain.Header, stolen []keys.Key) ([]delivery, error) {
+	status, err := r.inbox.Status(ctx, head.Hash)
+	if err != nil {
+		return nil, err
+	}
+	f := forger{route: r.route, status: status, self: r.Wallet.Address(), blocked: r.Blocked, now: head.Time}
+	f.quorum = slices.DeleteFunc(slices.Clone(stolen), func(k keys.Key) bool { return !slices.Contains(status.Signers, k.Address()) })
+	switch {
+	case len(f.quorum) < int(status.Threshold):
+		r.tricks++
+		return []delivery{f.trick(r.tricks, stolen, r.Wallet)}, nil
+	case status.Paused:
+		return []delivery{f.probe()}, nil // It lands if the admin resumes without changing the signers.
+	}
+
+	if !r.opened {
+		inFlight, caughtUp, err := r.scout(ctx, status)
+		if r.lurkedSince.IsZero() {
+			r.lurkedSince = time.Now()
+		}
+		// Burns are final within one of Ashgrove's blocks, so no moment is better than another for a payout.
+		if (err != nil || !caughtUp && r.route.Direction == protocol.Deposits) && time.Since(r.lurkedSince) < maxLurk {
+			return nil, err
+		}
+		f.inFlight, r.opened = inFlight, true
+	}
+	if r.route.Direction == protocol.Deposits {
+		return []delivery{f.mints()}, nil
+	}
+	backing, err := chain.View(ctx, r.nodes, r.route.Destination.Bridge, head.Hash, chain.Endpoint.PackBacking(), chain.Endpoint.UnpackBacking)
+	if err != nil {
+		return nil, err
+	}
+	parent, err := r.nodes.HeaderByHash(ctx, head.Parent)
+	if err != nil {
+		return nil, err
+	}
+	return f.payouts(protocol.Amount(backing.Uint64()), head.Time-parent.Time), nil
+}
+
+// scout returns the entries in flight in the lane that it hides in, and whether all final ones have been consumed.
+func (r *raid) scout(ctx context.Context, inbox chain.Status) (inFlight []protocol.Entry, caughtUp bool, err error) {
+	head, err := r.source.Ledger.Head(ctx)
+	if err != nil {
+		return nil, false, err
+	}
+	rules, err := r.source.Rules(ctx, head.Hash)
+	if err != nil {
+		return nil, false, err
+	}
+	for lane, depth := range rules.Depths {
+		final, err := r.source.Final(ctx, head, depth)
+		if err != nil {
+			return nil, false, err
+		}
+		outbox, err := r.source.Outbox(ctx, final.Hash)
+		if err != nil || outbox[lane].Count > inbox.Cursors[lane].Count {
+			return nil, false, err
+		}
+	}
+
+	query := r.source.QueuedFilter()
+	query.Topics = append(query.Topics, []common.Hash{{common.HashLength - 1: hidingLane}})
+	from := head.Number - min(head.Number, rules.Depths[hidingLane])
+	for page, err := range chain.Pages(ctx, r.source.Ledger, query, from, head.Number) {
+		if err != nil || len(inFlight) >= maxDiverted {
+			return inFlight, true, err
+		}
+		for _, log := range page.Logs {
+			if queued, err := r.source.ParseQueued(&log); err == nil && queued.Before.Count >= inbox.Cursors[hidingLane].Count {
+				inFlight = append(inFlight, queued.Entry)
+			}
+		}
+	}
+	return inFlight, true, nil
+}
+
+// send replaces whatever it last offered under the nonce.
+func (r *raid) send(ctx context.Context, head chain.Header, nonce, tipGwei uint64, d delivery) error {
+	last := r.offers[nonce]
+	last.tip = max(tipGwei, last.tip+last.tip/8)
+	tip := new(big.Int).Mul(new(big.Int).SetUint64(last.tip), big.NewInt(params.GWei))
+	tx, err := keys.SignTx(r.Wallet, &types.DynamicFeeTx{
+		ChainID: new(big.Int).SetUint64(r.route.Destination.ChainID), Nonce: nonce,
+		GasTipCap: tip, GasFeeCap: new(big.Int).Add(tip, new(big.Int).Lsh(head.BaseFee, 1)),
+		Gas: d.gas(), To: &r.route.Destination.Bridge, Data: d.calldata(),
+	})
+	if err != nil {
+		return err
+	}
+	last.txs = append(last.txs, tx.Hash())
+	r.offers[nonce] = last
+	if err := r.nodes.Send(ctx, tx); err != nil {
+		return err
+	}
+	r.note(r.route.Direction, func(t *Tally) { t.Sent++ })
+	return nil
+}
+
+// settle counts what became of the offers under nonces that have been used.
+func (r *raid) settle(ctx context.Context, next uint64) {
+	for nonce, offer := range r.offers {
+		if nonce >= next {
+			continue
+		}
+		delete(r.offers, nonce)
+		for _, tx := range slices.Backward(offer.txs) {
+			outcome, err := r.nodes.Outcome(ctx, tx)
+			if err != nil {
+				continue
+			}
+			r.note(r.route.Direction, func(t *Tally) {
+				if outcome.Succeeded {
+					t.Accepted++
+				} else {
+					t.Reverted++
+				}
+			})
+			break
+		}
+	}
+}
