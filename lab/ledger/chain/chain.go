@@ -188,7 +188,7 @@ func (cfg Config) geth() *ethconfig.Config {
 	c.RPCGasCap, c.RPCTxFeeCap = cfg.GasLimit, 0
 	c.Miner.GasCeil = cfg.GasLimit
 	c.GPO.Blocks = 3
-	// go-ethereum's pools cannot be left out, so they are priced to stay empty. Package pool says why.
+	// go-ethereum's pools cannot be left out, so they are priced to refuse everything. Package pool says why.
 	c.TxPool.PriceLimit, c.TxPool.NoLocals, c.TxPool.Journal = math.MaxInt64, true, ""
 	c.BlobPool.Datadir = ""
 	return &c
