@@ -1,6 +1,6 @@
-# `make build` needs Go alone. The checks also need Node 20 and a C compiler, and fetch their other tools
+# `make build` and `make demo` need Go alone. The checks also need Node 20 and a C compiler, and fetch their other tools
 # themselves, into node_modules/ and .tools/.
-.PHONY: build test test-go test-contracts test-model lint lint-go lint-contracts fmt bindings check-bindings mutate gas
+.PHONY: build demo test test-go test-contracts test-model lint lint-go lint-contracts fmt bindings check-bindings mutate gas
 
 GOLANGCI_VERSION := v2.15.0
 GOLANGCI := .tools/golangci-lint-$(GOLANGCI_VERSION)/golangci-lint
@@ -8,6 +8,9 @@ BINDINGS := contracts/bindings/bindings.go
 
 build:
 	go build -o bin/ ./cmd/...
+
+demo: build
+	@exec bin/trestle-lab demo --dir .run/demo $(DEMO_FLAGS)
 
 test: check-bindings lint test-model test-contracts test-go
 

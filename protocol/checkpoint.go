@@ -50,10 +50,13 @@ func (r Route) Digest(epoch uint64, checkpoint Checkpoint) common.Hash {
 	for lane, position := range checkpoint {
 		lanes[lane] = crypto.Keccak256(positionType, word(position.Count), position.Hash[:])
 	}
-	domain := crypto.Keccak256(
-		domainType, domainName, domainVersion, word(r.Destination.ChainID), addressWord(r.Destination.Bridge))
-	message := crypto.Keccak256(checkpointType, word(epoch), crypto.Keccak256(lanes...))
-	return crypto.Keccak256Hash([]byte{0x19, 0x01}, domain, message)
+	return r.Destination.TypedDigest(crypto.Keccak256Hash(checkpointType, word(epoch), crypto.Keccak256(lanes...)))
+}
+
+// TypedDigest binds the hash of an EIP-712 message to this end's contract.
+func (e End) TypedDigest(message common.Hash) common.Hash {
+	domain := crypto.Keccak256(domainType, domainName, domainVersion, word(e.ChainID), addressWord(e.Bridge))
+	return crypto.Keccak256Hash([]byte{0x19, 0x01}, domain, message[:])
 }
 
 // Signature is r, s and v as the contracts take them: s in the lower half, and v 27 or 28.

@@ -30,7 +30,7 @@ Ctrl-C stops everything.`,
 			if err != nil {
 				return err
 			}
-			return up(command.Context(), plan, host, say)
+			return up(command.Context(), plan, host, say, nil)
 		},
 	}
 	layout.register(command)
@@ -38,7 +38,8 @@ Ctrl-C stops everything.`,
 	return command
 }
 
-func up(ctx context.Context, plan *network.Plan, host string, say func(string)) error {
+// up runs a network until ctx ends. Once it is ready, it calls then, if there is one.
+func up(ctx context.Context, plan *network.Plan, host string, say func(string), then func(network.Programs) error) error {
 	programs, err := network.FindPrograms()
 	if err != nil {
 		return err
@@ -57,6 +58,12 @@ func up(ctx context.Context, plan *network.Plan, host string, say func(string)) 
 		say(fmt.Sprintf("%s is at %s", chain, plan.Validators(chain)[0].URL()))
 	}
 	say(fmt.Sprintf("ready: %s lists every process. Ctrl-C stops them all", plan.ManifestFile()))
+	say("to use it: export TRESTLE_CLIENT=" + plan.ClientFile())
+	if then != nil {
+		if err := then(programs); err != nil && ctx.Err() == nil {
+			return err
+		}
+	}
 	for {
 		select {
 		case crash := <-running.Crashes:

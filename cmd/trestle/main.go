@@ -3,12 +3,15 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"os/signal"
 	"syscall"
 
 	"github.com/spf13/cobra"
+
+	"trestle.example/trestle/client"
 )
 
 func main() {
@@ -20,12 +23,24 @@ func main() {
 	}
 
 	root.AddCommand(signerCommand(), coordinatorCommand(), monitorCommand())
+	root.AddCommand(depositCommand(), burnCommand(), statusCommand(), balanceCommand(), relayCommand())
 
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	err := root.ExecuteContext(ctx)
 	stop()
 	if err != nil {
 		fmt.Fprintln(os.Stderr, "trestle:", err)
-		os.Exit(1)
+		os.Exit(exitCode(err))
 	}
+}
+
+// exitCode lets a script tell where the money is. Any other failure may be retried.
+func exitCode(err error) int {
+	switch {
+	case errors.Is(err, client.ErrRefused):
+		return 2
+	case errors.Is(err, errUnpaid):
+		return 3
+	}
+	return 1
 }

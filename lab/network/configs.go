@@ -118,6 +118,9 @@ func (p *Plan) writeConfigs() error {
 			return err
 		}
 	}
+	if err := writeTOML(p.ClientFile(), p.clientFile()); err != nil {
+		return err
+	}
 	return writeTOML(p.DeploymentFile(), genesis.Deployment)
 }
 

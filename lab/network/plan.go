@@ -21,6 +21,7 @@ const (
 	planFile       = "plan.json"
 	manifestFile   = "network.json"
 	deploymentFile = "deployment.toml"
+	clientFile     = "client.toml"
 	keysDir        = "keys"
 	genesisDir     = "genesis"
 	scratchDir     = "scratch"
@@ -147,7 +148,7 @@ func Erase(dir string) error {
 	if err != nil {
 		return err
 	}
-	return p.remove(manifestFile, deploymentFile, processesDir, scratchDir, genesisDir, keysDir, planFile)
+	return p.remove(manifestFile, deploymentFile, clientFile, processesDir, scratchDir, genesisDir, keysDir, planFile)
 }
 
 // EraseData removes what a stopped network has stored, which is nearly all of its size. Configs and logs stay.

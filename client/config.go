@@ -1,0 +1,86 @@
+package client
+
+import (
+	"crypto/ecdsa"
+	"errors"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"trestle.example/trestle/internal/chain"
+	"trestle.example/trestle/internal/keys"
+	"trestle.example/trestle/internal/service"
+	"trestle.example/trestle/protocol"
+)
+
+// Config says where the bridge is.
+type Config struct {
+	Deployment protocol.Deployment `toml:"-"`
+	// Signers are the base URLs of the signers' feeds.
+	Signers  []string `toml:"signers"`
+	Ashgrove Ledger   `toml:"ashgrove"`
+	Brindle  Ledger   `toml:"brindle"`
+}
+
+// Ledger says how to reach one ledger.
+type Ledger struct {
+	// URLs are ws or http nodes. Whichever has the newest block is asked first.
+	URLs []string `toml:"urls"`
+	// MaxFeeGwei bounds the price of gas. Zero means 500.
+	MaxFeeGwei uint64 `toml:"max_fee_gwei,omitempty"`
+}
+
+func (c Config) checkURLs() error {
+	return errors.Join(
+		chain.CheckURLs("signers", c.Signers...),
+		chain.CheckURLs("ashgrove.urls", c.Ashgrove.URLs...),
+		chain.CheckURLs("brindle.urls", c.Brindle.URLs...))
+}
+
+// File is a client's TOML file. Its paths are relative to its own folder.
+type File struct {
+	DeploymentFile string `toml:"deployment"`
+	Config
+	Key KeyFile `toml:"key"` // may be left out by those who only look
+}
+
+// LoadFile reads a client's file, and the deployment file that it names.
+func LoadFile(path string) (file File, err error) {
+	if err := service.LoadTOML(path, &file); err != nil {
+		return File{}, err
+	}
+	service.Resolve(path, &file.DeploymentFile, &file.Key.Keystore, &file.Key.PasswordFile)
+	file.Deployment, err = service.LoadDeployment(file.DeploymentFile)
+	return file, err
+}
+
+// Validate reports what the file lacks.
+func (f File) Validate() error {
+	if f.DeploymentFile == "" {
+		return errors.New("deployment is required")
+	}
+	return f.checkURLs()
+}
+
+// Key signs for one account. Implement it to keep the key in a hardware module.
+type Key interface {
+	Address() common.Address
+	// Sign returns r, s and v, with s in the lower half and v 0 or 1.
+	Sign(digest common.Hash) ([65]byte, error)
+}
+
+// NewKey wraps a key that the process holds.
+func NewKey(private *ecdsa.PrivateKey) Key { return keys.InMemory(private) }
+
+// KeyFile is an encrypted keystore, in the Web3 Secret Storage format.
+type KeyFile struct {
+	Keystore     string `toml:"keystore"`
+	PasswordFile string `toml:"password_file"`
+}
+
+// Open decrypts the key.
+func (k KeyFile) Open() (Key, error) {
+	if err := keys.Config(k).Validate(); err != nil {
+		return nil, err
+	}
+	return keys.Open(keys.Config(k))
+}

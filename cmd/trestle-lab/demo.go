@@ -1,0 +1,44 @@
+package main
+
+import (
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"trestle.example/trestle/lab/demo"
+	"trestle.example/trestle/lab/network"
+	"trestle.example/trestle/lab/scenario"
+)
+
+// demoBlockTime is Ashgrove's, a sixth of the real one. The lanes keep their real depths.
+const demoBlockTime = 2 * time.Second
+
+func demoCommand() *cobra.Command {
+	var layout layoutFlags
+	command := &cobra.Command{
+		Use:   "demo --dir DIR",
+		Short: "Start a new network with short blocks, show three transfers, and keep it running",
+		Long: `Like up, but it replaces any network in DIR, and Ashgrove's blocks take 2s unless you say otherwise.
+It shows a deposit minted, a burn released and a stuck deposit refunded. Ctrl-C stops everything.`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			if layout.blockTimes[scenario.Ashgrove] == 0 {
+				layout.blockTimes[scenario.Ashgrove] = demoBlockTime
+			}
+			layout.options.Wallets = max(layout.options.Wallets, demo.Wallets)
+			if err := network.Erase(layout.dir); err != nil {
+				return err
+			}
+			plan, err := layout.create()
+			if err != nil {
+				return err
+			}
+			ctx, out := command.Context(), command.OutOrStdout()
+			return up(ctx, plan, "", progressTo(out), func(programs network.Programs) error {
+				return demo.Tour{Plan: plan, Trestle: programs.Trestle, Out: out}.Run(ctx)
+			})
+		},
+	}
+	layout.register(command)
+	return command
+}

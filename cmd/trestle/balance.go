@@ -1,0 +1,37 @@
+package main
+
+import (
+	"context"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/spf13/cobra"
+)
+
+func balanceCommand() *cobra.Command {
+	return walletCommand(&cobra.Command{
+		Use:   "balance [ADDRESS]",
+		Short: "Show what an address has on both ledgers",
+		Args:  cobra.MaximumNArgs(1),
+	}, func(ctx context.Context, w *wallet, args []string) error {
+		address, err := w.whose(args)
+		if err != nil {
+			return err
+		}
+		balance, err := w.Balance(ctx, address)
+		if err != nil {
+			return err
+		}
+		return w.result(balance, describeBalance(balance))
+	})
+}
+
+func (w *wallet) whose(args []string) (common.Address, error) {
+	if len(args) > 0 {
+		return parseAddress(args[0])
+	}
+	key, err := w.file.Key.Open()
+	if err != nil {
+		return common.Address{}, err
+	}
+	return key.Address(), nil
+}

@@ -1,0 +1,31 @@
+package main
+
+import (
+	"context"
+
+	"github.com/spf13/cobra"
+)
+
+func relayCommand() *cobra.Command {
+	return walletCommand(&cobra.Command{
+		Use:   "relay TX|ID",
+		Short: "Finish a transfer yourself, from the signers' public signatures",
+		Long: `Delivers a transfer without any coordinator, and its refund if it gets one. If it is owed, has the debt paid.
+It need not be your transfer. Your key pays the gas, also of the other transfers that are signed and waiting.`,
+		Args: cobra.ExactArgs(1),
+	}, func(ctx context.Context, w *wallet, args []string) error {
+		tx, _, err := w.lookUp(ctx, args[0])
+		if err != nil {
+			return err
+		}
+		key, err := w.file.Key.Open()
+		if err != nil {
+			return err
+		}
+		transfers, err := w.Relay(ctx, key, tx, w.watching(false))
+		if err != nil {
+			return err
+		}
+		return w.conclude(args[0], transfers, waitFlags{})
+	})
+}

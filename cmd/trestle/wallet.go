@@ -1,0 +1,109 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/spf13/cobra"
+
+	"trestle.example/trestle/client"
+)
+
+const clientFileVariable = "TRESTLE_CLIENT"
+
+// wallet is what the commands for users share: a client, and a way to speak.
+// Results go to stdout, and progress to stderr, so that --json always prints exactly one value.
+type wallet struct {
+	*client.Client
+	file       client.File
+	json       bool
+	out, aside io.Writer
+	started    time.Time
+}
+
+// walletCommand completes a command that needs a wallet.
+func walletCommand(command *cobra.Command, run func(context.Context, *wallet, []string) error) *cobra.Command {
+	var w wallet
+	var path string
+	var timeout time.Duration
+	flags := command.Flags()
+	flags.StringVar(&path, "config", "", "the client's TOML `file` (default $"+clientFileVariable+", or client.toml)")
+	flags.BoolVar(&w.json, "json", false, "print the result as JSON")
+	flags.DurationVar(&timeout, "timeout", 0, "give up after this long, which does not stop a transfer (default never)")
+
+	command.RunE = func(command *cobra.Command, args []string) (err error) {
+		w.out, w.aside, w.started = command.OutOrStdout(), command.ErrOrStderr(), time.Now()
+		w.file, err = client.LoadFile(cmp.Or(path, os.Getenv(clientFileVariable), "client.toml"))
+		if errors.Is(err, fs.ErrNotExist) {
+			return fmt.Errorf("%w\nName a client's file with --config or $%s; docs/client.md describes it", err, clientFileVariable)
+		}
+		if err != nil {
+			return err
+		}
+		if w.Client, err = client.Open(w.file.Config); err != nil {
+			return err
+		}
+		defer w.Close()
+
+		ctx := command.Context()
+		if timeout > 0 {
+			var cancel context.CancelFunc
+			ctx, cancel = context.WithTimeout(ctx, timeout)
+			defer cancel()
+		}
+		return run(ctx, &w, args)
+	}
+	return command
+}
+
+// say reports progress.
+func (w *wallet) say(format string, args ...any) {
+	fmt.Fprintf(w.aside, "%6.1fs  %s\n", time.Since(w.started).Seconds(), fmt.Sprintf(format, args...))
+}
+
+// result prints a value as JSON, or else the text.
+func (w *wallet) result(value any, text string) error {
+	if w.json {
+		encoder := json.NewEncoder(w.out)
+		encoder.SetIndent("", "  ")
+		return encoder.Encode(value)
+	}
+	_, err := io.WriteString(w.out, text)
+	return err
+}
+
+// watching returns options that say each new thing about a wait.
+func (w *wallet) watching(final bool) client.WaitOptions {
+	var said string
+	return client.WaitOptions{
+		Final:   final,
+		Trouble: func(err error) { w.say("still trying: %v", err) },
+		Progress: func(transfers []client.Transfer) {
+			if line := progressLine(transfers); line != said {
+				said = line
+				w.say("%s", line)
+			}
+		},
+	}
+}
+
+// parseAddress is strict, since money sent to a mistyped address is gone.
+func parseAddress(text string) (common.Address, error) {
+	address := common.HexToAddress(text)
+	switch {
+	case !strings.HasPrefix(text, "0x") || !common.IsHexAddress(text):
+		return address, fmt.Errorf("%q is not an address, which is 0x and 40 hexadecimal digits", text)
+	case text != strings.ToLower(text) && text != address.Hex():
+		return address, fmt.Errorf("%s fails its checksum, so it is probably mistyped", text)
+	}
+	return address, nil
+}

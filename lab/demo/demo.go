@@ -1,0 +1,134 @@
+// Package demo takes a visitor through the three ways in which a transfer ends, on a running network.
+// It runs the real trestle program and shows each command, so that what one sees is what one can type.
+package demo
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"time"
+
+	"trestle.example/trestle/client"
+	"trestle.example/trestle/contracts/bindings"
+	"trestle.example/trestle/lab/network"
+	"trestle.example/trestle/lab/scenario"
+	"trestle.example/trestle/protocol"
+)
+
+// Wallets is how many the tour needs: the visitor's, a friend's, and one that Brindle comes to refuse.
+const Wallets = 3
+
+// exitUnpaid is how trestle --wait says that a transfer ended without paying its recipient.
+const exitUnpaid = 3
+
+// Tour shows one network.
+type Tour struct {
+	Plan    *network.Plan
+	Trestle string // the program's path
+	Out     io.Writer
+}
+
+// Run shows a deposit minted, a burn released and a stuck deposit refunded, and then what to try next.
+func (t Tour) Run(ctx context.Context) error {
+	t.heading("1 of 3. A deposit: dollars are locked on Ashgrove, and as many backed tokens are minted on Brindle.")
+	if err := t.run(ctx, "deposit", "250", "--wait"); err != nil {
+		return err
+	}
+
+	t.heading("2 of 3. A burn: backed tokens are destroyed on Brindle, and the Vault releases dollars to a friend.")
+	if err := t.run(ctx, "burn", "99.50", "--to", t.Plan.Accounts[network.WalletKey(2)].String(), "--wait"); err != nil {
+		return err
+	}
+
+	t.heading("3 of 3. A stuck deposit: Brindle's admin refuses its recipient just after the sender has signed it.\n" +
+		"It cannot be minted. Instead of blocking those behind it, it is skipped and refunded.")
+	if err := t.showRefund(ctx); err != nil {
+		return fmt.Errorf("show a refund: %w", err)
+	}
+	if err := t.run(ctx, "balance"); err != nil {
+		return err
+	}
+	t.suggest()
+	return nil
+}
+
+func (t Tour) showRefund(ctx context.Context) error {
+	file, err := client.LoadFile(t.Plan.ClientFile())
+	if err != nil {
+		return err
+	}
+	key, err := file.Key.Open()
+	if err != nil {
+		return err
+	}
+	bridge, err := client.Open(file.Config)
+	if err != nil {
+		return err
+	}
+	defer bridge.Close()
+
+	// trestle deposit would see the refusal and send nothing, so the order is signed first.
+	recipient := t.Plan.Accounts[network.WalletKey(3)]
+	signed, err := bridge.Authorize(ctx, key, client.Deposit(recipient, 40*protocol.Unit, "stuck"), time.Hour)
+	if err != nil {
+		return err
+	}
+	refuse := bindings.NewMinter().PackSetRefused(recipient, true)
+	if err := t.Plan.Transact(ctx, network.AdminKey, scenario.Brindle, file.Deployment.Brindle.Bridge, refuse); err != nil {
+		return err
+	}
+	sent, err := bridge.Submit(ctx, key, signed)
+	if err != nil {
+		return err
+	}
+	err = t.run(ctx, "status", sent.Tx.String(), "--wait")
+	if exit, ok := errors.AsType[*exec.ExitError](err); ok && exit.ExitCode() == exitUnpaid {
+		return nil
+	}
+	return cmp.Or(err, errors.New("the deposit was minted"))
+}
+
+func (t Tour) heading(text string) { fmt.Fprintf(t.Out, "\n%s\n", text) }
+
+func (t Tour) run(ctx context.Context, args ...string) error {
+	fmt.Fprintf(t.Out, "\n$ trestle %s\n", strings.Join(args, " "))
+	command := exec.CommandContext(ctx, t.Trestle, append(args, "--config", t.Plan.ClientFile())...)
+	command.Stdout, command.Stderr = t.Out, t.Out
+	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true} // Ctrl-C reaches it through ctx, and so is no failure.
+	if err := command.Run(); err != nil {
+		return fmt.Errorf("trestle %s: %w", args[0], err)
+	}
+	return nil
+}
+
+func (t Tour) suggest() {
+	t.heading(strings.NewReplacer("PROGRAM", nearby(t.Trestle), "CONFIG", t.Plan.ClientFile(), "MANIFEST", nearby(t.Plan.ManifestFile())).
+		Replace(`The network is still running. In another terminal, from this folder, try:
+
+  export TRESTLE_CLIENT=CONFIG
+  PROGRAM deposit 12.50 --ref invoice-1 --wait    # run it twice: it pays once
+  PROGRAM deposit 30000 --quote                   # a larger amount waits for more confirmations
+  PROGRAM burn 5 --wait --json
+  PROGRAM status deposits/0/2
+  PROGRAM balance
+
+MANIFEST has the ID of every process. Kill two signers, and transfers still arrive.
+Kill the coordinators, and finish a transfer yourself with: PROGRAM relay TX
+Ctrl-C here stops everything.`))
+}
+
+// nearby shortens a path that lies under the working directory.
+func nearby(path string) string {
+	here, _ := os.Getwd()
+	if relative, err := filepath.Rel(here, path); err == nil && filepath.IsLocal(relative) && filepath.Dir(relative) != "." {
+		return relative
+	}
+	return path
+}
