@@ -40,7 +40,7 @@ func (l *ledger) filter(event, field common.Hash) ethereum.FilterQuery {
 func (l *ledger) newest(
 	ctx context.Context, query ethereum.FilterQuery, from, to uint64, wanted func(*types.Log) (bool, error),
 ) (*types.Log, error) {
-	for page, err := range chain.PagesBackward(ctx, l.nodes, query, from, to) {
+	for page, err := range chain.PagesBackward(ctx, l.Ledger, query, from, to) {
 		if err != nil {
 			return nil, err
 		}
@@ -85,7 +85,7 @@ func (l *ledger) search(
 
 // lastPage returns the newest page in a range that has logs, or an empty one.
 func (l *ledger) lastPage(ctx context.Context, query ethereum.FilterQuery, from, to uint64) (chain.Page, error) {
-	for page, err := range chain.PagesBackward(ctx, l.nodes, query, from, to) {
+	for page, err := range chain.PagesBackward(ctx, l.Ledger, query, from, to) {
 		if err != nil || len(page.Logs) > 0 {
 			return page, err
 		}

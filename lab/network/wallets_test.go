@@ -17,7 +17,6 @@ import (
 	"github.com/ethereum/go-ethereum/core/types"
 
 	"trestle.example/trestle/lab/genesis"
-	"trestle.example/trestle/lab/ledger/control"
 	"trestle.example/trestle/lab/network"
 	"trestle.example/trestle/lab/network/networktest"
 	"trestle.example/trestle/lab/scenario"
@@ -32,22 +31,6 @@ func TestWalletsWorkOnAnyNode(t *testing.T) {
 		node, _ := n.Member(name)
 		t.Run("cast/"+name, func(t *testing.T) { useCast(t, n, node, network.WalletKey(2*i+1)) })
 		t.Run("viem/"+name, func(t *testing.T) { useViem(t, n, node, 2*i+1) })
-	}
-}
-
-// reorgFrom replaces Ashgrove's blocks from the given one on, and drops their transactions.
-func reorgFrom(t *testing.T, n *network.Network, block uint64) {
-	t.Helper()
-	ledger := n.Ledger(scenario.Ashgrove)
-	status, err := ledger.Halt(t.Context(), true) // so that the depth is still right when the reorg comes
-	if err == nil {
-		_, err = ledger.Reorg(t.Context(), control.Reorg{Depth: int(status.Head.Number - block + 1), DropShare: 1})
-	}
-	if err == nil {
-		_, err = ledger.Halt(t.Context(), false)
-	}
-	if err != nil {
-		t.Fatal(err)
 	}
 }
 
@@ -73,7 +56,7 @@ func useViem(t *testing.T, n *network.Network, node network.Member, wallet int) 
 	}
 	var block uint64
 	if _, err := fmt.Fscanf(bufio.NewReader(output), "reorg %d", &block); err == nil {
-		reorgFrom(t, n, block)
+		networktest.ReorgFrom(t, n, scenario.Ashgrove, block)
 	}
 	if err := script.Wait(); err != nil || block == 0 {
 		t.Fatalf("viem: %v", err)
@@ -115,7 +98,7 @@ func useCast(t *testing.T, n *network.Network, node network.Member, wallet strin
 	if !isLogged() {
 		t.Error("the deposit has no log")
 	}
-	reorgFrom(t, n, block)
+	networktest.ReorgFrom(t, n, scenario.Ashgrove, block)
 	networktest.Eventually(t, func() error {
 		if isLogged() {
 			return fmt.Errorf("%s still has the deposit's log", node.Name)

@@ -14,6 +14,7 @@ import (
 
 	"github.com/gofrs/flock"
 
+	"trestle.example/trestle/lab/ledger/control"
 	"trestle.example/trestle/lab/network"
 	"trestle.example/trestle/lab/scenario"
 )
@@ -138,6 +139,34 @@ func ShowLogsOnFailure(t testing.TB, dir string) {
 			log, _ := os.ReadFile(plan.LogFile(m))
 			t.Logf("the log of %s ends with:\n%s", m.Name, log[max(0, len(log)-shownBytes):])
 		}
+	})
+}
+
+// ReorgFrom replaces a ledger's blocks from the given one on, and drops their transactions.
+func ReorgFrom(t testing.TB, n *network.Network, chain scenario.Chain, block uint64) {
+	t.Helper()
+	ledger := n.Ledger(chain)
+	status, err := ledger.Halt(t.Context(), true) // so that the depth is still right when the reorg comes
+	if err == nil {
+		_, err = ledger.Reorg(t.Context(), control.Reorg{Depth: int(status.Head.Number - block + 1), DropShare: 1})
+	}
+	if err == nil {
+		_, err = ledger.Halt(t.Context(), false)
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// AwaitPooled waits until that many transactions wait for a block of the ledger.
+func AwaitPooled(t testing.TB, n *network.Network, chain scenario.Chain, count int) {
+	t.Helper()
+	Eventually(t, func() error {
+		status, err := n.Ledger(chain)[0].Status(t.Context())
+		if err == nil && status.Pooled < count {
+			err = fmt.Errorf("the pool has %d transactions, not %d", status.Pooled, count)
+		}
+		return err
 	})
 }
 
