@@ -77,7 +77,7 @@ func (c *Client) SendBatch(ctx context.Context, key Key, batch Batch) (Sent, err
 	if err != nil {
 		return Sent{}, err
 	}
-	_, tx, err := source.findOrder(ctx, batch.From, batch.Orders[0], batch.Since, head.Number)
+	_, tx, err := source.findOrder(ctx, batch.From, batch.Orders[0].Ref(), batch.Since, head.Number)
 	if errors.Is(err, errNoLog) {
 		return Sent{}, fmt.Errorf("%w: look at transaction %d of %s on %s", ErrNonceTaken, batch.Nonce, batch.From, source.name)
 	}

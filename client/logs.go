@@ -101,15 +101,15 @@ func (l *ledger) findEntry(ctx context.Context, lane int, number, newest uint64)
 	})
 }
 
-// findOrder returns a sender's newest entry under an order's reference, and its transaction.
+// findOrder returns a sender's newest entry under a reference, and its transaction.
 func (l *ledger) findOrder(
-	ctx context.Context, sender common.Address, order Order, from, to uint64,
+	ctx context.Context, sender common.Address, ref common.Hash, from, to uint64,
 ) (entry chain.Queued, tx common.Hash, err error) {
 	query := l.QueuedFilter()
 	query.Topics = append(query.Topics, nil, []common.Hash{addressTopic(sender)})
 	log, err := l.newest(ctx, query, from, to, func(log *types.Log) (_ bool, err error) {
 		entry, err = l.ParseQueued(log)
-		return order.names(entry), err
+		return entry.Ref == ref, err
 	})
 	if err != nil {
 		return entry, tx, err

@@ -13,7 +13,6 @@ import (
 	"github.com/ethereum/go-ethereum/crypto"
 
 	"trestle.example/trestle/contracts/bindings"
-	"trestle.example/trestle/internal/chain"
 	"trestle.example/trestle/protocol"
 )
 
@@ -25,9 +24,7 @@ type Order struct {
 	To        common.Address     `json:"to"`
 	Amount    protocol.Amount    `json:"amount"`
 	// Reference is the sender's own name for the payment. Only its hash goes on the ledger.
-	//
-	// A burn is carried out once for each sender and reference. A deposit is carried out once for each sender,
-	// reference, recipient and lifetime, so a deposit with another To or Lifetime is another payment.
+	// Each ledger carries out one order for each sender and reference.
 	Reference string `json:"reference"`
 	// Lifetime is how long a deposit may go undelivered before it is refunded instead. Zero means an hour.
 	Lifetime time.Duration `json:"lifetime,omitempty"`
@@ -126,11 +123,6 @@ func (o Order) asDeposit() bindings.IVaultDeposit {
 
 func (o Order) asBurn(d protocol.Deployment) bindings.IMinterBurn {
 	return bindings.IMinterBurn{Amount: bigOf(uint64(o.Amount)), ChainId: bigOf(d.Ashgrove.ChainID), Recipient: o.To, Ref: o.Ref()}
-}
-
-// names reports whether an entry has the order's reference, within the scope in which that is unique.
-func (o Order) names(entry chain.Queued) bool {
-	return entry.Ref == o.Ref() && (o.Direction == protocol.Payouts || entry.Recipient == o.To)
 }
 
 func bigOf(n uint64) *big.Int { return new(big.Int).SetUint64(n) }

@@ -51,7 +51,7 @@ func (c *Client) Pay(ctx context.Context, key Key, order Order, options WaitOpti
 		if err != nil {
 			return Transfer{}, err
 		}
-		transfers, err := c.Wait(ctx, sent.Tx, options)
+		transfers, err := (&waiter{WaitOptions: options, client: c, tx: sent.Tx, included: true}).run(ctx)
 		ours := slices.IndexFunc(transfers, func(t Transfer) bool { return t.Sender == key.Address() && t.Ref == order.Ref() })
 		switch {
 		case errors.Is(err, ErrReorged) || errors.Is(err, ErrUnknown) || (err == nil && ours < 0):
@@ -139,16 +139,14 @@ func (c *Client) Submit(ctx context.Context, payer Key, a Authorization) (Sent, 
 
 // isPaid asks the very state that makes the ledger refuse a second payment.
 func (c *Client) isPaid(ctx context.Context, head chain.Header, from common.Address, order Order) (bool, error) {
-	if order.Direction == protocol.Payouts {
-		return c.brindle.flag(ctx, c.brindle.contract, head, minter.PackAuthorizationUsed(from, order.Ref()))
-	}
-	return c.ashgrove.flag(ctx, c.ashgrove.Token, head, token.PackAuthorizationState(from, authorizationNonce(order)))
+	source := c.source(order.Direction)
+	return source.flag(ctx, source.contract, head, chain.Endpoint.PackAuthorizationUsed(from, order.Ref()))
 }
 
 // findPayment finds the transaction of an order that isPaid. ours are the transactions that this call sent.
 func (c *Client) findPayment(ctx context.Context, head chain.Header, from common.Address, order Order, ours []common.Hash) (Sent, error) {
 	source := c.source(order.Direction)
-	entry, tx, err := source.findOrder(ctx, from, order, source.DeployedAt, head.Number)
+	entry, tx, err := source.findOrder(ctx, from, order.Ref(), source.DeployedAt, head.Number)
 	switch {
 	case err != nil:
 		return Sent{}, fmt.Errorf("%s shows the reference %q as used, but its transaction was not found: %w", source.name, order.Reference, err)

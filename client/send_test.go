@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -52,6 +53,7 @@ func TestEachReferenceIsPaidOnce(t *testing.T) {
 	}
 	w.refuses(w.alice, client.Burn(to, 30*dollar, "all of it"), "already paid 30 to "+w.bob.Address().String())
 	w.refuses(w.alice, client.Deposit(to, 11*dollar, "invoice 0"), "already paid 10")
+	w.refuses(w.alice, client.Deposit(w.bob.Address(), 10*dollar, "invoice 0"), "already paid 10 to "+to.String())
 	w.holds(w.alice, opening-30*dollar, 0)
 	w.holds(w.bob, opening+30*dollar, 0)
 }
@@ -176,8 +178,24 @@ func TestPayResendsWhatAReorgDropped(t *testing.T) {
 		!slices.Equal(stages[:3], []client.Stage{client.Confirming, client.Reorged, client.Confirming}) {
 		t.Fatalf("went through %v to %+v", stages, transfer)
 	}
+	if got, err := w.Status(w.ctx, dropped); !errors.Is(err, client.ErrUnknown) {
+		t.Fatalf("the dropped transaction is %+v, %v", got, err)
+	}
 	w.holds(w.alice, opening-7*dollar, 0)
 	w.holds(w.bob, opening, 7*dollar)
+}
+
+func TestWaitSaysThatAReorgDroppedIt(t *testing.T) {
+	w := start(t, deepAshgrove())
+	tx := w.send(w.alice, client.Deposit(w.bob.Address(), dollar, "r"))
+	var once sync.Once
+	transfers, err := w.Wait(w.ctx, tx, client.WaitOptions{Progress: func(transfers []client.Transfer) {
+		once.Do(func() { networktest.ReorgFrom(t, w.net, scenario.Ashgrove, transfers[0].Source.Block) })
+	}})
+	if !errors.Is(err, client.ErrReorged) || transfers[0].Stage != client.Reorged {
+		t.Fatalf("got %+v, %v", transfers, err)
+	}
+	w.holds(w.alice, opening, 0)
 }
 
 func TestABatchOutlivesAReorgThatDropsItsApproval(t *testing.T) {

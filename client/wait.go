@@ -33,8 +33,11 @@ type WaitOptions struct {
 // Wait follows a transaction's transfers until all have ended, and returns them. Look at their stages: not every
 // end is the one hoped for. With an error, it returns what it last saw.
 func (c *Client) Wait(ctx context.Context, tx common.Hash, options WaitOptions) ([]Transfer, error) {
-	w := waiter{WaitOptions: options, client: c, tx: tx}
-	for {
+	return (&waiter{WaitOptions: options, client: c, tx: tx}).run(ctx)
+}
+
+func (w *waiter) run(ctx context.Context) ([]Transfer, error) {
+	for c := w.client; ; {
 		heads := c.heads(ctx)
 		if over, err := w.look(ctx); over {
 			return w.last, err
@@ -58,6 +61,9 @@ type waiter struct {
 	WaitOptions
 	client *Client
 	tx     common.Hash
+	// included means that the transaction has been in a block, and that the caller can send it anew. One that a
+	// reorg has put back in the pool then counts as lost, since it may sit behind a dropped nonce for ever.
+	included bool
 
 	last    []Transfer
 	trouble error
@@ -66,6 +72,9 @@ type waiter struct {
 
 func (w *waiter) look(ctx context.Context) (over bool, err error) {
 	transfers, err := w.client.Status(ctx, w.tx)
+	if err == nil && w.included && transfers[0].Stage == Pending {
+		err = ErrUnknown
+	}
 	switch {
 	case errors.Is(err, ErrUnknown) && w.last == nil:
 		return true, err

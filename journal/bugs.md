@@ -10,3 +10,4 @@ Every real bug that reached the main branch.
 | `depositFor` was once for each recipient, lifetime and reference, where `burnFor` was once for each reference. A retry with a corrected recipient took the owner's dollars twice. | Writing the Go client's retries | `testAReferenceWorksOnceEvenIfTheOrderIsCorrected` |
 | The contracts accepted a threshold of 2 of 3, under which two dishonest signers could move money. | A review of the contracts against P4 | `testTheThresholdIsAMajorityOfAtLeastThree` |
 | A transaction that two validators accepted, and a leader with a full pool refused, was never offered to the leader again. | Reading the relay against the promise that accepted means included | `ledger.TestTransactionThatOnlyTheLeaderHadNoRoomForIsStillIncluded` |
+| A node called a transaction that a reorg had dropped for good "pending", so a wallet waited for ever. | The client's reorg test hung | `client.TestWaitSaysThatAReorgDroppedIt` |

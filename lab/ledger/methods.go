@@ -68,8 +68,11 @@ func (m ethMethods) GetTransactionCount(ctx context.Context, address common.Addr
 
 func (m ethMethods) GetTransactionByHash(ctx context.Context, hash common.Hash) (fields map[string]any, err error) {
 	pooled := m.node.replica.Pool.Get(hash) // first, since it leaves the pool only after it is in the chain
-	if err := m.geth.CallContext(ctx, &fields, "eth_getTransactionByHash", hash); err != nil || fields != nil || pooled == nil {
+	if err := m.geth.CallContext(ctx, &fields, "eth_getTransactionByHash", hash); err != nil || fields["blockHash"] != nil {
 		return fields, err
+	}
+	if pooled == nil {
+		return nil, nil // go-ethereum's own pool, which no block is built from, keeps what a reorg dropped.
 	}
 	encoded, err := pooled.MarshalJSON()
 	if err != nil {
