@@ -16,7 +16,8 @@ than a Brindle block does, so blocks arrive in another order than they were publ
   wrong count can end the drain too early or too late, but cannot make a bad run pass.
 
 `BenchmarkPeak` (72,000 transfers): 422 bytes kept for each transfer, 189 more during the replay, and 21 µs for both
-passes. An hour of peak would so be about 1.3 GB; no run that long has been made.
+passes. An hour of peak would so be about 1.3 GB; no run that long has been made. Over `peak.toml`
+(181,000 transfers) the whole of `trestle-lab run`, load and links included, peaked at about 400 MiB before its report.
 
 ## P3 without listing the cuts
 There are too many cuts to visit. The replay checks supply + in flight ≤ backing at the two tips after every block,
@@ -34,3 +35,6 @@ also what keeps a gift from hiding a leak.
 The test that forbids the checker to link the bridge's code failed the first time that it met the real feed. The
 feed's client used a sleep helper from `internal/service`, which imports `protocol`. A test of direct imports would
 have missed that; this one reads `go list -deps`.
+
+On `too-shallow.toml` the first version reported supply above backing 94 times, once for every block from the
+reorg on, and named their honest deliveries as the culprits. It now reports only a block that widens the shortfall.

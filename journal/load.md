@@ -25,6 +25,10 @@ and no bridge, on 32 shared cores. All 240,004 were included. The p99 from the s
 and sending took 29 CPU seconds, which is 0.7 of a core. Ashgrove's validators were the limit: the p99 to inclusion
 was 21.7 s with 12 s blocks, against 1.4 s on Brindle.
 
+At peak on the full network, with the validator in use on each ledger frozen for 20 s, no transfer waited more than
+1.02 s for a node to take it. In the same run a 6-block reorg dropped 10,880 of 33,227 deposits; none of them came
+back, and all the other 22,347 ended.
+
 **A wrong guess.** The profile showed that deriving the sender's key, a curve multiplication, costs more than signing.
 decred's secp256k1 has a table for the base point and go-ethereum's `ToECDSA` uses none, so it looked faster.
 `BenchmarkSign` said otherwise: 97 to 99 µs a transfer against 86 to 89 µs (and 130 µs either way without cgo). It was
