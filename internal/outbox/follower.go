@@ -38,6 +38,13 @@ func (f *Follower) Mirror() *Mirror { return f.mirror }
 // Revision changes whenever the mirror did more than grow at its tip and get pruned.
 func (f *Follower) Revision() uint64 { return f.revision }
 
+// Foresees reports that the mirror, as it is, holds all that is final at head. That is so when head is the
+// very next block, and no lane's depth reaches that block itself.
+func (f *Follower) Foresees(head chain.Header) bool {
+	return f.mirror != nil && head.Number == f.mirror.tipBlock+1 && head.Parent == f.hashes[len(f.hashes)-1] &&
+		f.mirror.Oldest() <= head.Number && head.Number <= f.mirror.Horizon()
+}
+
 // Sync makes the mirror end at head, and reach back to the oldest checkpoint that is not within settled.
 // After an error the mirror is still sound, but may cover less; the next call carries on from there.
 func (f *Follower) Sync(ctx context.Context, head chain.Header, settled protocol.Checkpoint) error {

@@ -81,7 +81,11 @@ func (a *Attester) Settle(ctx context.Context) error {
 // Step signs and publishes whatever has become final. Its error is why it abstains or has halted.
 func (a *Attester) Step(ctx context.Context, now time.Time) error {
 	err := a.attest(ctx, now)
+	a.publish(err)
+	return err
+}
 
+func (a *Attester) publish(err error) {
 	page := protocol.Page{Signer: a.key.Address(), State: protocol.Signing, Height: a.height}
 	if a.epoch != nil {
 		page.Epoch, page.Checkpoints = a.epoch.number, a.epoch.signed
@@ -93,7 +97,6 @@ func (a *Attester) Step(ctx context.Context, now time.Time) error {
 		page.State, page.Checkpoints = protocol.Halted, nil
 	}
 	a.board.post(page)
-	return err
 }
 
 func (a *Attester) attest(ctx context.Context, now time.Time) error {
@@ -116,19 +119,31 @@ func (a *Attester) attest(ctx context.Context, now time.Time) error {
 		return fmt.Errorf("the %s node is stale: its newest block, %d, is older than %s",
 			a.route.Direction.Source(), head.Number, a.maxHeadAge)
 	}
+
+	// What a new block makes final was read and checked blocks ago, so it need not wait for that block's logs.
+	if a.follower.Foresees(head) {
+		err := a.judgeAndSign(head.Number)
+		if errors.Is(err, ErrHalted) {
+			return err
+		}
+		a.publish(err)
+	}
 	if err := a.follower.Sync(ctx, head, settlement.Consumed); err != nil {
 		return err
 	}
+	return a.judgeAndSign(head.Number)
+}
 
+func (a *Attester) judgeAndSign(height uint64) error {
 	mirror := a.follower.Mirror()
-	switch verdict, reason := judge(a.epoch.record, mirror); verdict {
+	switch verdict, reason := judge(a.epoch.record, mirror, height); verdict {
 	case tooShort:
 		return errors.New(reason)
 	case contradicts:
 		a.epoch.record.Halt, a.epoch.unsaved = reason, true
 		return a.stayHalted()
 	default:
-		return a.sign(mirror)
+		return a.sign(mirror, height)
 	}
 }
 
@@ -157,8 +172,8 @@ func (a *Attester) stayHalted() error {
 	return halted
 }
 
-func (a *Attester) sign(mirror *outbox.Mirror) error {
-	epoch, height := a.epoch, mirror.Height()
+func (a *Attester) sign(mirror *outbox.Mirror, height uint64) error {
+	epoch := a.epoch
 	// SECURITY: the record reaches the disk before any signature that it covers exists.
 	if final := mirror.At(height); final.Total() > epoch.record.Signed.Total() {
 		record := Record{Height: height, Signed: final}

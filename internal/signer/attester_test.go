@@ -8,6 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ethereum/go-ethereum"
+	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/crypto"
 
 	"trestle.example/trestle/internal/chain"
@@ -89,6 +91,24 @@ func TestSignsAtDepthAndNotABlockSooner(t *testing.T) {
 	w.expect(protocol.Signing)
 	w.source.Idle(1)
 	w.expect(protocol.Signing, 1)
+}
+
+func TestPublishesBeforeReadingTheNewBlocksOwnLogs(t *testing.T) {
+	w := newWorld(t)
+	w.source.Mine(10)
+	w.source.Idle(1)
+	w.expect(protocol.Signing)
+
+	w.source.Mine(10)
+	served := 0
+	w.source.TamperLogs = func(_ ethereum.FilterQuery, logs []types.Log) ([]types.Log, error) {
+		served = len(w.attester.Board().Page(0).Checkpoints)
+		return logs, nil
+	}
+	w.expect(protocol.Signing, 1)
+	if served != 1 {
+		t.Fatal("the signature waited for logs that it does not depend on")
+	}
 }
 
 func TestAReorgWithinTheDepthChangesNothingSigned(t *testing.T) {

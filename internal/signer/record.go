@@ -27,20 +27,20 @@ const (
 	contradicts
 )
 
-// judge compares the chain that a mirror shows with what has been signed.
-func judge(record Record, mirror *outbox.Mirror) (verdict, string) {
+// judge compares what has been signed with the chain that a mirror shows, which has reached height.
+func judge(record Record, mirror *outbox.Mirror, height uint64) (verdict, string) {
 	if record.Signed.Total() == 0 {
 		return agrees, ""
 	}
-	if mirror.Height() < record.Height {
+	if height < record.Height {
 		return tooShort, fmt.Sprintf("the node is at height %d, and has not reached height %d, which was signed before",
-			mirror.Height(), record.Height)
+			height, record.Height)
 	}
 
-	height := max(record.Height, mirror.Oldest())
-	final := mirror.At(height)
+	at := max(record.Height, mirror.Oldest())
+	final := mirror.At(at)
 	consistent := final == record.Signed
-	if height > record.Height {
+	if at > record.Height {
 		// The record is older than the mirror, which happens only once all of it has been delivered.
 		// It must then be a prefix, as far as the mirror can still tell.
 		_, conflict := mirror.Conflicts(record.Signed)
@@ -48,7 +48,7 @@ func judge(record Record, mirror *outbox.Mirror) (verdict, string) {
 	}
 	if !consistent {
 		return contradicts, fmt.Sprintf("%s was signed at height %d, but the node now shows %s at height %d",
-			record.Signed, record.Height, final, height)
+			record.Signed, record.Height, final, at)
 	}
 	return agrees, ""
 }
