@@ -1,12 +1,14 @@
 package client
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
 
 	"trestle.example/trestle/contracts/bindings"
 	"trestle.example/trestle/internal/chain"
@@ -67,8 +69,9 @@ func (c *Client) SendBatch(ctx context.Context, key Key, batch Batch) (Sent, err
 		return Sent{}, err
 	}
 
+	data := batch.calldata(c.deployment)
 	head, ours, err := source.transact(ctx, key, errand{
-		to: source.contract, data: batch.calldata(c.deployment), transfers: len(batch.Orders), nonce: &batch.Nonce,
+		to: source.contract, data: data, transfers: len(batch.Orders), nonce: &batch.Nonce,
 		done: func(head chain.Header) (bool, error) {
 			included, err := source.nodes.Nonce(ctx, batch.From, head.Hash)
 			return included > batch.Nonce, err
@@ -78,10 +81,25 @@ func (c *Client) SendBatch(ctx context.Context, key Key, batch Batch) (Sent, err
 		return Sent{}, err
 	}
 	_, tx, err := source.findOrder(ctx, batch.From, batch.Orders[0].Ref(), batch.Since, head.Number)
+	if err == nil {
+		err = source.checkCarries(ctx, tx, batch.Nonce, data)
+	}
 	if errors.Is(err, errNoLog) {
 		return Sent{}, fmt.Errorf("%w: look at transaction %d of %s on %s", ErrNonceTaken, batch.Nonce, batch.From, source.name)
 	}
 	return Sent{Tx: tx, Repeat: err == nil && !slices.Contains(ours, tx)}, err
+}
+
+// checkCarries makes sure that a transaction is the batch, and not another payment under its first reference.
+func (l *ledger) checkCarries(ctx context.Context, tx common.Hash, nonce uint64, data []byte) error {
+	found, err := chain.Request[struct {
+		Nonce hexutil.Uint64 `json:"nonce"`
+		Input hexutil.Bytes  `json:"input"`
+	}](ctx, l.nodes, "eth_getTransactionByHash", tx)
+	if err == nil && (uint64(found.Nonce) != nonce || !bytes.Equal(found.Input, data)) {
+		return errNoLog
+	}
+	return err
 }
 
 // approve lets the Vault take a batch of deposits, and no more than that.

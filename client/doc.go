@@ -13,6 +13,8 @@
 //  2. Call [Client.Pay], which sends it and waits for its end.
 //  3. After any error that is not [ErrRefused], or after a restart, go back to 2 with the order unchanged.
 //
+// A refusal speaks of that call alone. If an earlier one was cut short, its transaction may still go through.
+//
 // [Client.Send] is Pay without the wait. [Client.Authorize] and [Client.Submit] split it in two, for a sender
 // who has no coin for gas. A [Batch] is cheaper, and is kept from repeating in another way.
 //

@@ -19,9 +19,9 @@ var (
 	// ErrReorged means that a reorg took a transaction off the ledger, and no node holds it any longer.
 	ErrReorged = errors.New("a reorg undid the transaction, so the money is still the sender's")
 
-	// ErrNonceTaken means that a batch cannot be sent, because its nonce went to a transaction that left no
-	// trace of it. A reorg could still change that, so let that transaction become final before starting anew.
-	ErrNonceTaken = errors.New("another transaction has used the batch's nonce")
+	// ErrNonceTaken means that a batch cannot be sent, because its nonce went to another transaction or to
+	// one that reverted. A reorg could still change that, so let it become final before starting anew.
+	ErrNonceTaken = errors.New("the batch's nonce is used, and the ledger's logs do not show the batch")
 )
 
 func refuse(format string, args ...any) error {
@@ -30,6 +30,8 @@ func refuse(format string, args ...any) error {
 
 // refusedAgain rewords the refusal of a second attempt, of which "nothing was sent" would be untrue.
 func refusedAgain(refusal error) error {
-	reason := strings.TrimPrefix(refusal.Error(), ErrRefused.Error()+": ")
-	return fmt.Errorf("%w, but cannot be sent again now: %s", ErrUnconfirmed, reason)
+	return fmt.Errorf("%w, but cannot be sent again now: %s", ErrUnconfirmed, reasonOf(refusal))
 }
+
+// reasonOf is an error's text, without any claim that nothing was sent.
+func reasonOf(err error) string { return strings.TrimPrefix(err.Error(), ErrRefused.Error()+": ") }

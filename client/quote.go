@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"math/big"
 
 	"trestle.example/trestle/internal/chain"
@@ -27,11 +28,8 @@ type Quote struct {
 
 // Quote describes a transfer before it is sent.
 func (c *Client) Quote(ctx context.Context, direction protocol.Direction, amount protocol.Amount) (Quote, error) {
-	if err := checkDirection(direction); err != nil {
-		return Quote{}, err
-	}
-	if err := checkSize(amount); err != nil {
-		return Quote{}, err
+	if err := errors.Join(checkDirection(direction), checkSize(amount)); err != nil {
+		return Quote{}, refuse("%w", err)
 	}
 	v, err := c.look(ctx, direction)
 	if err != nil {
@@ -48,9 +46,7 @@ func (v *view) quote(ctx context.Context, amount protocol.Amount) (Quote, error)
 		Signatures:    uint64(v.inbox.Threshold),
 		Paused:        v.outbox.Paused || v.inbox.Paused,
 		Room:          protocol.Amount(v.inbox.Allowance.Room[lane]),
-	}
-	if ahead := new(big.Int).Sub(v.outbox.Outbox[lane].Value, v.inbox.Cursors[lane].Value); ahead.IsUint64() {
-		q.Ahead = protocol.Amount(ahead.Uint64())
+		Ahead:         v.inFlight(lane),
 	}
 	q.Fits = q.Ahead <= q.Room && amount <= q.Room-q.Ahead
 
@@ -60,4 +56,13 @@ func (v *view) quote(ctx context.Context, amount protocol.Amount) (Quote, error)
 	}
 	q.FeeWei, err = v.source.fee(ctx, v.sourceHead)
 	return q, err
+}
+
+// inFlight is the value that a lane's outbox has taken and its inbox has not.
+func (v *view) inFlight(lane int) protocol.Amount {
+	value := new(big.Int).Sub(v.outbox.Outbox[lane].Value, v.inbox.Cursors[lane].Value)
+	if !value.IsUint64() {
+		return 0 // The source's node lags, or the inbox has taken a forgery.
+	}
+	return protocol.Amount(value.Uint64())
 }

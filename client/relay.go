@@ -29,7 +29,7 @@ func (c *Client) Relay(ctx context.Context, payer Key, tx common.Hash, options W
 		if creditor := t.leg().Recipient; t.Stage == Owed && !creditors[creditor] {
 			creditors[creditor] = true
 			if _, err := c.PayDebt(ctx, payer, creditor); err != nil {
-				return transfers, fmt.Errorf("the Vault still keeps what it owes %s: %w", creditor, err)
+				return transfers, fmt.Errorf("the Vault still keeps what it owes %s: %s", creditor, reasonOf(err))
 			}
 		}
 	}

@@ -145,9 +145,11 @@ func TestBatchesAreSentOnce(t *testing.T) {
 	}
 	w.holds(w.alice, opening, 0)
 
-	overtaken, err := w.NewBatch(w.ctx, w.alice, []client.Order{client.Deposit(w.bob.Address(), dollar, "overtaken")})
+	overtaken, err := w.NewBatch(w.ctx, w.alice, []client.Order{
+		client.Deposit(w.bob.Address(), dollar, "overtaken"), client.Deposit(w.bob.Address(), dollar, "never sent"),
+	})
 	w.must(err)
-	w.send(w.alice, client.Deposit(w.bob.Address(), dollar, "in between"))
+	w.send(w.alice, overtaken.Orders[0])
 	if _, err := w.SendBatch(w.ctx, w.alice, overtaken); !errors.Is(err, client.ErrNonceTaken) {
 		t.Fatalf("want ErrNonceTaken, got %v", err)
 	}

@@ -84,7 +84,7 @@ func TestARefundThatIsOwedAndThenPaid(t *testing.T) {
 	}
 	w.issuerCalls(token.PackUnpause())
 	parked := w.reaches(tx, client.Owed, "")
-	if err := <-relayed; !errors.Is(err, client.ErrRefused) || !strings.Contains(err.Error(), "AccountBlacklisted") {
+	if err := <-relayed; err == nil || errors.Is(err, client.ErrRefused) || !strings.Contains(err.Error(), "AccountBlacklisted") {
 		t.Fatalf("paying a blocked creditor gave %v", err)
 	}
 	if balance, err := w.Balance(w.ctx, w.alice.Address()); err != nil || balance.Owed != 9*dollar {

@@ -118,7 +118,8 @@ func (v *view) obstacle(ctx context.Context, entry chain.Queued) (Reason, error)
 		}
 	}
 	cursor, room := v.inbox.Cursors[entry.Lane], protocol.Amount(v.inbox.Allowance.Room[entry.Lane])
-	if cursor.Count < cursor.Due || max(front.Amount, entry.Amount) > room {
+	backlogged := cursor.Count < cursor.Due && v.inFlight(entry.Lane) > room
+	if backlogged || max(front.Amount, entry.Amount) > room {
 		return ForCap, nil
 	}
 	return ForDelivery, nil

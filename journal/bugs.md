@@ -11,3 +11,4 @@ Every real bug that reached the main branch.
 | The contracts accepted a threshold of 2 of 3, under which two dishonest signers could move money. | A review of the contracts against P4 | `testTheThresholdIsAMajorityOfAtLeastThree` |
 | A transaction that two validators accepted, and a leader with a full pool refused, was never offered to the leader again. | Reading the relay against the promise that accepted means included | `ledger.TestTransactionThatOnlyTheLeaderHadNoRoomForIsStillIncluded` |
 | A node called a transaction that a reorg had dropped for good "pending", so a wallet waited for ever. | The client's reorg test hung | `client.TestWaitSaysThatAReorgDroppedIt` |
+| `SendBatch` took any payment under its first reference for the batch, so a batch whose nonce had gone to that one payment was reported as sent. | Rereading the code | `client.TestBatchesAreSentOnce` |

@@ -5,6 +5,7 @@ import (
 	"math/big"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/ethereum/go-ethereum/params"
 
@@ -47,6 +48,9 @@ func describe(transfers ...client.Transfer) string {
 		if t.Refund != nil {
 			row("refund", "%s", t.Refund.ID)
 			crossing(*t.Refund)
+		}
+		if t.Destination == nil && !t.Ended() && !t.Deadline.IsZero() {
+			row("deadline", "%s, after which it is refunded and not minted", t.Deadline.Format(time.RFC3339))
 		}
 		if t.Reason == client.ForDelivery || t.Stage == client.Owed {
 			row("to finish", "trestle relay %s", t.ID)

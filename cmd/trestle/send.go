@@ -69,7 +69,7 @@ func (s *sending) run(ctx context.Context, w *wallet, args []string) (err error)
 	}
 	quote, err := w.Quote(ctx, order.Direction, order.Amount)
 	if err != nil {
-		return fmt.Errorf("%w: %w", client.ErrRefused, err)
+		return err
 	}
 	if s.quote {
 		return w.result(quote, describeQuote(quote))
