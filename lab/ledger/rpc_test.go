@@ -293,3 +293,11 @@ func TestControlPortWantsTheToken(t *testing.T) {
 		t.Errorf("got %v", err)
 	}
 }
+
+func TestOsakaCapsATransactionsGas(t *testing.T) {
+	t.Parallel()
+	l := ledgertest.Start(t, ledgertest.Options{Followers: 1, Alloc: funded(), Adjust: func(c *ledger.Config) { c.Chain.Fork = "osaka" }})
+	client := dial(t, l.Nodes[1].HTTP)
+	expectError(t, client.SendTransaction(t.Context(), newWallet(0).next(func(tx *types.DynamicFeeTx) { tx.Gas = params.MaxTxGas + 1 })), "gas limit too high")
+	awaitReceipt(t, client, send(t, client, newWallet(0).next(func(tx *types.DynamicFeeTx) { tx.Gas = params.MaxTxGas })))
+}
