@@ -14,8 +14,8 @@ const maxBacklog = 128 << 20
 
 var errSlowSubscriber = errors.New("the subscriber is not reading")
 
-// backlogged gives a WebSocket a connection whose writes never block. go-ethereum moves the head only
-// once every subscriber has been told, so one frozen client would otherwise stall the node.
+// backlogged gives a WebSocket a connection whose writes never block. go-ethereum tells its subscribers one
+// after another, so one frozen client would otherwise keep new heads from all the rest.
 type backlogged struct{ http.ResponseWriter }
 
 func (w backlogged) Hijack() (net.Conn, *bufio.ReadWriter, error) {

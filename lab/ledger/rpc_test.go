@@ -259,7 +259,7 @@ func TestRandomReorgsKeepTheirDepthAndLoseNothing(t *testing.T) {
 	awaitReceipt(t, client, tx)
 }
 
-func TestSubscriberThatStopsReadingDoesNotStallTheNode(t *testing.T) {
+func TestSubscriberThatStopsReadingDoesNotStallTheOthers(t *testing.T) {
 	t.Parallel()
 	l := ledgertest.Start(t, ledgertest.Options{Alloc: funded()})
 	socket, response, err := websocket.DefaultDialer.Dial(l.Nodes[0].WS, nil)
@@ -275,12 +275,19 @@ func TestSubscriberThatStopsReadingDoesNotStallTheNode(t *testing.T) {
 		}
 	}
 	// Each block owes the socket 10 MB. go-ethereum would give up on it only after blocking for 10 s.
-	client, user := dial(t, l.Nodes[0].HTTP), newWallet(0)
+	client, user := dial(t, l.Nodes[0].WS), newWallet(0)
+	heads := make(chan *types.Header, 100)
+	defer must(client.SubscribeNewHead(t.Context(), heads)).Unsubscribe()
 	for range 4 {
 		start := time.Now()
-		awaitReceipt(t, client, send(t, client, user.next(func(tx *types.DynamicFeeTx) { tx.Data, tx.Gas = make([]byte, 100_000), 5_000_000 })))
+		receipt := awaitReceipt(t, client, send(t, client, user.next(func(tx *types.DynamicFeeTx) { tx.Data, tx.Gas = make([]byte, 100_000), 5_000_000 })))
+		for head := range heads {
+			if head.Hash() == receipt.BlockHash {
+				break
+			}
+		}
 		if took := time.Since(start); took > 7*time.Second {
-			t.Fatalf("a block took %s", took)
+			t.Fatalf("a block took %s to be announced", took)
 		}
 	}
 }
