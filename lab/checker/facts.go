@@ -114,6 +114,7 @@ type tally struct {
 	caps        caps
 	spent       int64   // all that the inbox has consumed
 	burstSpent  float64 // what is missing from the burst bucket
+	gas         Gas
 }
 
 // block is all that the checker keeps of a block. It never changes once inspected.

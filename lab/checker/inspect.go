@@ -34,12 +34,16 @@ func (l *ledger) inspect(raw Block, parent *block) (*block, error) {
 	for _, receipt := range raw.Receipts {
 		if receipt.Status != types.ReceiptStatusSuccessful {
 			in.reverted = append(in.reverted, reverted{receipt.TxHash, in.paused})
+			if !in.paused {
+				in.gas.Wasted += receipt.GasUsed
+			}
 			continue
 		}
 		e, err := l.decode(receipt)
 		if err != nil {
 			return nil, err
 		}
+		in.gas.count(e, receipt.GasUsed)
 		if err := in.transaction(e); err != nil {
 			return nil, fmt.Errorf("transaction %s: %w", e.tx, err)
 		}

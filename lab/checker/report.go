@@ -54,6 +54,27 @@ type LedgerReport struct {
 	Paused     bool    `json:"paused"`
 	PausedAt   Seconds `json:"paused_at_s"`   // when it was first paused, from the start of the run
 	PauseAfter Seconds `json:"pause_after_s"` // the same, from the first forgery
+	Gas        Gas     `json:"gas"`
+}
+
+// Gas is what the bridge cost on a ledger's surviving chain.
+type Gas struct {
+	Transfers  uint64 `json:"transfers"` // sent from this ledger by users
+	Sending    uint64 `json:"sending"`
+	Batches    uint64 `json:"batches"`
+	Entries    uint64 `json:"entries"` // delivered to this ledger
+	Delivering uint64 `json:"delivering"`
+	// Wasted went on transactions that reverted, pauses aside: coordinators getting in each other's way.
+	Wasted uint64 `json:"wasted"`
+}
+
+func (g *Gas) count(e *events, used uint64) {
+	switch {
+	case len(e.delivered) > 0:
+		g.Batches, g.Entries, g.Delivering = g.Batches+1, g.Entries+uint64(len(e.delivered)), g.Delivering+used
+	case len(e.queued) > 0:
+		g.Transfers, g.Sending = g.Transfers+uint64(len(e.queued)), g.Sending+used
+	}
 }
 
 // Fail adds a violation that the caller found itself.
@@ -103,6 +124,7 @@ func (c *Checker) Report(sent record.Record) *Report {
 
 func (r *replay) describe(s *side, start time.Time) LedgerReport {
 	l := LedgerReport{Height: s.tip.number, Reorgs: s.reorgs, Orphans: s.orphans, Paused: s.tip.paused, PausedAt: never, PauseAfter: never}
+	l.Gas = s.tip.gas
 	if !s.pausedAt.IsZero() {
 		l.PausedAt = Seconds(s.pausedAt.Sub(start).Seconds())
 		if !r.firstForgery.IsZero() {

@@ -75,5 +75,9 @@ func (l LedgerReport) write(out *strings.Builder, name string) {
 	if l.PauseAfter != never {
 		fmt.Fprintf(out, ", %s after the first forgery", l.PauseAfter)
 	}
+	if gas := l.Gas; gas.Delivering > 0 {
+		fmt.Fprintf(out, "; %d batches at %d gas an entry, and %.1f%% more wasted",
+			gas.Batches, gas.Delivering/gas.Entries, 100*float64(gas.Wasted)/float64(gas.Delivering))
+	}
 	out.WriteString("\n")
 }

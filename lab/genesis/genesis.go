@@ -26,7 +26,6 @@ import (
 
 // What the lab deploys with, where a scenario does not say.
 const (
-	threshold       = 3
 	timelockSeconds = 5 // short enough to rehearse a repair; a real deployment wants days
 
 	// WalletDollars is what each of Parties.Wallets starts with on Ashgrove.
@@ -158,7 +157,7 @@ func (s Spec) config(chain scenario.Chain) bindings.Config {
 		RemoteToken:    End(chain.Other()).Token,
 		CheckpointSize: [2]uint32{protocol.DefaultDepositCheckpointSize, protocol.DefaultPayoutCheckpointSize}[chain],
 		Signers:        slices.SortedFunc(slices.Values(s.Parties.Signers), common.Address.Cmp),
-		Threshold:      threshold,
+		Threshold:      uint8(len(s.Parties.Signers)/2 + 1),
 		Admin:          s.Parties.Admin,
 		Monitors:       []common.Address{s.Parties.Monitor},
 		Timelock:       timelockSeconds,

@@ -29,10 +29,12 @@ const passwordFile = "password"
 // WalletKey names the key of the nth wallet, counted from 1.
 func WalletKey(n int) string { return fmt.Sprintf("wallet-%d", n) }
 
-// keyNames does not depend on the shape, so that a light network has the same contracts as a full one.
+// keyNames covers at least the full shape, so that a light network has the same contracts as a full one.
 func (p *Plan) keyNames() []string {
 	names := []string{AdminKey, IssuerKey, AttackerKey, monitorKey}
-	for _, m := range Full.members() {
+	shape := Full
+	shape.Signers = max(shape.Signers, p.Shape.Signers)
+	for _, m := range shape.members() {
 		if !m.IsNode() && m.Name != monitorKey {
 			names = append(names, m.Name)
 		}

@@ -33,7 +33,7 @@ const (
 	RaftPort
 )
 
-// Shape says how much of the network to run. The contracts always know all five signers.
+// Shape says how much of the network to run. The contracts know at least five signers, and need a majority.
 type Shape struct {
 	Validators   int  `json:"validators"` // on each ledger
 	Signers      int  `json:"signers"`
@@ -50,7 +50,10 @@ var (
 	Light = Shape{Validators: 1, Signers: 3, Coordinators: 1, Monitor: true}
 )
 
-const signerCount = 5
+const (
+	signerCount = 5
+	maxSigners  = 19 // and only without links, which would need too many ports
+)
 
 // Member is one process of a network.
 type Member struct {

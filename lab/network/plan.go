@@ -96,8 +96,10 @@ func Create(dir string, options Options) (*Plan, error) {
 
 func (o Options) validate() error {
 	switch {
-	case o.Shape.Validators%2 != 1 || o.Shape.Validators > Full.Validators || o.Shape.Signers > Full.Signers:
-		return fmt.Errorf("a network has 1 or 3 validators a ledger and up to 5 signers, not %+v", o.Shape)
+	case o.Shape.Validators%2 != 1 || o.Shape.Validators > Full.Validators || o.Shape.Signers > maxSigners:
+		return fmt.Errorf("a network has 1 or 3 validators a ledger and up to %d signers, not %+v", maxSigners, o.Shape)
+	case o.Linked && o.Shape.Signers > Full.Signers:
+		return fmt.Errorf("faults can be played on at most %d signers", Full.Signers)
 	case len(o.Hosts) > 0 && (o.Linked || o.BasePort == 0):
 		return errors.New("a network over several hosts needs a base port, and has no links")
 	case slices.Contains(o.Hosts, ""):

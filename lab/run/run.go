@@ -80,7 +80,7 @@ func (o Options) plan() (*network.Plan, error) {
 		if err := network.Erase(o.Out); err != nil {
 			return nil, err
 		}
-		return network.Create(o.Out, network.Options{Scenario: o.Scenario, Shape: o.Shape, Linked: true})
+		return network.Create(o.Out, network.Options{Scenario: o.Scenario, Shape: o.Shape, Linked: len(o.Scenario.Faults) > 0})
 	}
 	plan, err := network.Load(o.Attach)
 	if err != nil {
