@@ -1,6 +1,6 @@
 # `make build` and `make demo` need Go alone. The checks also need Node 20 and a C compiler, and fetch their other tools
 # themselves, into node_modules/ and .tools/.
-.PHONY: build demo test test-go test-contracts test-model lint lint-go lint-contracts fmt bindings check-bindings mutate gas
+.PHONY: build demo test test-go test-contracts test-model lint lint-go lint-contracts fmt bindings check-bindings mutate gas bench
 
 GOLANGCI_VERSION := v2.15.0
 GOLANGCI := .tools/golangci-lint-$(GOLANGCI_VERSION)/golangci-lint
@@ -44,6 +44,10 @@ fmt: $(GOLANGCI)
 
 gas:
 	go run ./contracts/gas
+
+# About 50 minutes. For some of them: make bench ONLY="peak failover"
+bench: build
+	bin/trestle-lab bench $(ONLY)
 
 # Run after any change to the contracts.
 bindings:

@@ -1,0 +1,109 @@
+// Package bench lists the benchmarks that one machine can run, and holds their reports against the targets.
+// Each is an ordinary checked run: a fast wrong answer is a failure, and a missed target is only a miss.
+package bench
+
+import (
+	"fmt"
+	"io"
+	"strings"
+	"text/tabwriter"
+
+	"trestle.example/trestle/lab/run"
+)
+
+// Benchmark is a scenario, the network to play it on, and what to read from its report.
+type Benchmark struct {
+	Name     string
+	Scenario string // a file in scenarios/
+	Signers  int
+	figures  []figure
+}
+
+// figure is one number. A target of zero means that there is none.
+type figure struct {
+	name, unit string
+	target     float64
+	read       func(report *run.Report, trafficSeconds float64) float64
+}
+
+// All is in the order in which they run.
+var All = []Benchmark{
+	{"peak", "peak.toml", 5, []figure{
+		mintP99(4), releaseP99(15),
+		cores("signer", 0.1), memory("signer", 128),
+		cores("coordinator", 0.25), memory("coordinator", 256),
+		cores("monitor", 0.25), memory("monitor", 256),
+		wastedGas,
+	}},
+	{"failover", "failover.toml", 5, []figure{
+		{"mint p99, worst minute", "s", 10, func(r *run.Report, _ float64) float64 { return float64(r.Mint.WorstMinuteP99) }},
+		{"release p99, worst minute", "s", 27, func(r *run.Report, _ float64) float64 { return float64(r.Release.WorstMinuteP99) }},
+	}},
+	{"triple-peak", "triple-peak.toml", 5, []figure{mintP99(30), releaseP99(30)}},
+	{"signers-5", "signers.toml", 5, growth},
+	{"signers-9", "signers.toml", 9, growth},
+	{"signers-19", "signers.toml", 19, growth},
+}
+
+var (
+	growth = []figure{
+		mintP99(0), releaseP99(0),
+		{"gas a mint", "", 0, func(r *run.Report, _ float64) float64 {
+			return float64(r.Brindle.Gas.Delivering) / float64(r.Brindle.Gas.Entries)
+		}},
+		{"gas a release", "", 0, func(r *run.Report, _ float64) float64 {
+			return float64(r.Ashgrove.Gas.Delivering) / float64(r.Ashgrove.Gas.Entries)
+		}},
+	}
+	wastedGas = figure{"gas wasted", "%", 5, func(r *run.Report, _ float64) float64 {
+		a, b := r.Ashgrove.Gas, r.Brindle.Gas
+		return 100 * float64(a.Wasted+b.Wasted) / float64(a.Delivering+b.Delivering)
+	}}
+)
+
+func mintP99(target float64) figure {
+	return figure{"mint p99", "s", target, func(r *run.Report, _ float64) float64 { return float64(r.Mint.P99) }}
+}
+
+func releaseP99(target float64) figure {
+	return figure{"release p99", "s", target, func(r *run.Report, _ float64) float64 { return float64(r.Release.P99) }}
+}
+
+// cores charges the whole run's CPU, drain included, to the time of the traffic, so it errs high.
+func cores(service string, target float64) figure {
+	return figure{service + " CPU", "cores", target, func(r *run.Report, trafficSeconds float64) float64 {
+		return heaviest(r, service).CPUSeconds / trafficSeconds
+	}}
+}
+
+func memory(service string, target float64) figure {
+	return figure{service + " memory", "MB", target, func(r *run.Report, _ float64) float64 {
+		return heaviest(r, service).PeakRSSMiB * (1 << 20) / 1e6
+	}}
+}
+
+// heaviest is the most that any process of a service used, its nodes aside.
+func heaviest(r *run.Report, service string) (most run.ProcessUsage) {
+	for name, used := range r.Processes {
+		if strings.HasPrefix(name, service) && !strings.Contains(name, "/") {
+			most.CPUSeconds, most.PeakRSSMiB = max(most.CPUSeconds, used.CPUSeconds), max(most.PeakRSSMiB, used.PeakRSSMiB)
+		}
+	}
+	return most
+}
+
+// Write prints a report's figures beside their targets.
+func (b Benchmark) Write(w io.Writer, report *run.Report, trafficSeconds float64) error {
+	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
+	for _, f := range b.figures {
+		value, verdict := f.read(report, trafficSeconds), ""
+		if f.target > 0 {
+			verdict = fmt.Sprintf("MISSED: the target is %g", f.target)
+		}
+		if value <= f.target {
+			verdict = fmt.Sprintf("within %g", f.target)
+		}
+		fmt.Fprintf(table, "%s\t%s\t%.5g %s\t%s\n", b.Name, f.name, value, f.unit, verdict)
+	}
+	return table.Flush()
+}
