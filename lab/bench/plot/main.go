@@ -56,7 +56,6 @@ func drawFigure(args []string) error {
 		return fmt.Errorf("%s: %w", args[1], err)
 	}
 	p.Legend.Add("the promise", promise)
-	p.Legend.Top = true
 	p.X.Max += (p.X.Max - p.X.Min) / 5 // room for the legend
 	return p.Save(24*vg.Centimeter, 10*vg.Centimeter, args[2])
 }
