@@ -1,0 +1,70 @@
+package audit
+
+import (
+	"fmt"
+	"strings"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"trestle.example/trestle/protocol"
+)
+
+// historyShown keeps an old incident from burying today's verdict. Faults are always shown in full.
+const historyShown = 10
+
+// String is the report for a person to read. The verdict comes last.
+func (r *Report) String() string {
+	var text strings.Builder
+	line := func(format string, args ...any) { fmt.Fprintf(&text, format+"\n", args...) }
+
+	if len(r.History) > 0 {
+		line("History, since put right (%d):", len(r.History))
+		for _, finding := range r.History[:min(len(r.History), historyShown)] {
+			line("  %s", finding)
+		}
+		if more := len(r.History) - historyShown; more > 0 {
+			line("  and %d more, which --json lists", more)
+		}
+		line("")
+	}
+	if len(r.Faults) > 0 {
+		line("Faults (%d):", len(r.Faults))
+		for _, finding := range r.Faults {
+			line("  %s", finding)
+		}
+		line("")
+	}
+
+	line("ashgrove   %s", r.Ashgrove)
+	line("brindle    %s", r.Brindle)
+	line("supply     %s", r.Supply)
+	line("in flight  %s (%s to brindle, %s to ashgrove)", r.InFlight.total(), r.InFlight.Deposits, r.InFlight.Payouts)
+	line("backing    %s", r.Backing)
+	line("owed       %s (held by the Vault, and not backing)", r.Owed)
+	if r.Sound {
+		line("surplus    %s", r.Backing-r.Supply-r.InFlight.total())
+		line("\nSound: P1, P2 and P3 hold.")
+	} else {
+		line("shortfall  %s", r.Shortfall)
+		line("\nUNSOUND. docs/runbooks/recovery.md says what to do.")
+	}
+	return text.String()
+}
+
+func (f InFlight) total() protocol.Amount { return f.Deposits + f.Payouts }
+
+func (s Scope) String() string {
+	state := "running"
+	if s.Paused {
+		state = "paused"
+	}
+	return fmt.Sprintf("blocks %d to %d (%s), %d entries delivered, epoch %d, %s", s.From, s.To, s.Time, s.Delivered, s.Epoch, state)
+}
+
+func (f Finding) String() string {
+	text := fmt.Sprintf("%s %s block %d: %s", f.Promise, f.Ledger, f.Block, f.Text)
+	if f.Tx != (common.Hash{}) {
+		text += fmt.Sprintf(" (transaction %s)", f.Tx)
+	}
+	return text
+}
