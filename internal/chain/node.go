@@ -77,7 +77,7 @@ func (n *node) connect(ctx context.Context) (*rpc.Client, error) {
 		return nil, err
 	}
 	var chainID hexutil.Uint64
-	if err = client.CallContext(ctx, &chainID, "eth_chainId"); err == nil && uint64(chainID) != n.chainID {
+	if err = client.CallContext(ctx, &chainID, "eth_chainId"); err == nil && n.chainID != anyChain && uint64(chainID) != n.chainID {
 		err = fmt.Errorf("it serves chain %d where the deployment has %d; check the URL", chainID, n.chainID)
 	}
 	if err != nil {

@@ -1,0 +1,83 @@
+package main
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"strconv"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"trestle.example/trestle/internal/audit"
+)
+
+func auditCommand() *cobra.Command {
+	var (
+		where             bridgeFlags
+		ashgrove, brindle blockRange
+		asJSON            bool
+	)
+	command := &cobra.Command{
+		Use:   "audit",
+		Short: "Verify from the ledgers alone that every transfer is accounted for and every token backed",
+		Long: "Verify P1 to P3 from the two ledgers alone. No key and no bridge service is needed.\n" +
+			"It exits 0 only if the bridge is sound, and otherwise names each bad transfer.",
+		Example: "  trestle audit --deployment deployment.toml --ashgrove http://a:8545 --brindle http://b:8545",
+		Args:    cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			if (ashgrove.to == nil) != (brindle.to == nil) {
+				return errors.New("name the last block of both ledgers or of neither: only blocks of about the same time can be compared")
+			}
+			bridge, err := where.open(command.Context())
+			if err != nil {
+				return err
+			}
+			snapshot, err := audit.Read(command.Context(), bridge.Ledgers(), audit.Heights{Ashgrove: ashgrove.to, Brindle: brindle.to})
+			if err != nil {
+				return fmt.Errorf("no verdict: %w", err)
+			}
+			report := audit.Judge(snapshot, ashgrove.from, brindle.from)
+			if asJSON {
+				encoder := json.NewEncoder(command.OutOrStdout())
+				encoder.SetIndent("", "  ")
+				err = encoder.Encode(report)
+			} else {
+				_, err = fmt.Fprint(command.OutOrStdout(), report)
+			}
+			if err == nil && !report.Sound {
+				err = fmt.Errorf("the bridge is unsound: %d faults", len(report.Faults))
+			}
+			return err
+		},
+	}
+	where.register(command.Flags())
+	command.Flags().Var(&ashgrove, "ashgrove-blocks", "the blocks to audit; either end may be left out (default: all)")
+	command.Flags().Var(&brindle, "brindle-blocks", "the same for Brindle")
+	command.Flags().BoolVar(&asJSON, "json", false, "print the report as JSON")
+	return command
+}
+
+// blockRange is a flag's value: FROM:TO, inclusive.
+type blockRange struct {
+	from uint64
+	to   *uint64
+}
+
+func (r *blockRange) Type() string   { return "FROM:TO" }
+func (r *blockRange) String() string { return "" }
+
+func (r *blockRange) Set(text string) (err error) {
+	from, to, valid := strings.Cut(text, ":")
+	if from != "" {
+		r.from, err = strconv.ParseUint(from, 10, 64)
+	}
+	if to != "" && err == nil {
+		r.to = new(uint64)
+		*r.to, err = strconv.ParseUint(to, 10, 64)
+	}
+	if !valid || err != nil || r.to != nil && *r.to < r.from {
+		return errors.New("write it as 100:200, 100: or :200")
+	}
+	return nil
+}
