@@ -25,6 +25,8 @@ func main() {
 	root.AddCommand(signerCommand(), coordinatorCommand(), monitorCommand())
 	root.AddCommand(depositCommand(), burnCommand(), statusCommand(), balanceCommand(), relayCommand())
 
+	root.AddCommand(auditCommand(), adminCommand())
+
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	err := root.ExecuteContext(ctx)
 	stop()

@@ -54,9 +54,10 @@ func (e *End) scheduled(ctx context.Context) (notices []pending, err error) {
 
 // decode names a call of either contract, with its arguments unless it is a repair, whose plan is too long to read.
 func decode(data []byte) (method, summary string) {
-	called, err := chain.Endpoint.GetABI().MethodById(data)
+	vault, minter := chain.Endpoint.GetABI(), bindings.NewMinter().GetABI()
+	called, err := vault.MethodById(data)
 	if err != nil {
-		called, err = bindings.NewMinter().GetABI().MethodById(data)
+		called, err = minter.MethodById(data)
 	}
 	if err != nil {
 		return "", fmt.Sprintf("%d bytes that call nothing", len(data))
@@ -93,7 +94,9 @@ func Status(ctx context.Context, ends []*End, out io.Writer) error {
 			return err
 		}
 
-		line := func(label, format string, args ...any) { fmt.Fprintf(out, "  %-10s %s\n", label, fmt.Sprintf(format, args...)) }
+		line := func(label, format string, args ...any) {
+			fmt.Fprintf(out, "  %-10s %s\n", label, fmt.Sprintf(format, args...))
+		}
 		state, caps := map[bool]string{true: "paused", false: "running"}[status.Paused], status.Allowance
 		fmt.Fprintf(out, "%s: %s, epoch %d, at block %d\n", end.Name, state, status.Epoch, r.head.Number)
 		line("admin", "%s, with a timelock of %s", admin, time.Duration(timelock)*time.Second)

@@ -130,7 +130,7 @@ var token = bindings.NewBackedToken()
 func (r *replay) run(ctx context.Context) error {
 	err := r.readLogs(ctx)
 	if err == nil {
-		err = r.verify()
+		err = errors.Join(r.verify(), r.dateRepairs(ctx))
 	}
 	// Logs are asked for by number, so they are those of Head only if it is still on the chain.
 	if now, askErr := r.bridge.Ledger.HeaderByNumber(ctx, r.end.Head.Number); askErr != nil {
@@ -139,6 +139,22 @@ func (r *replay) run(ctx context.Context) error {
 		return errReorged
 	}
 	return err
+}
+
+func (r *replay) dateRepairs(ctx context.Context) error {
+	for i := range r.in.Repairs {
+		applied := &r.in.Repairs[i]
+		header, err := r.bridge.Ledger.HeaderByNumber(ctx, applied.Block)
+		applied.Time = header.Time
+		if block, resumed := r.resumes[i]; resumed && err == nil {
+			header, err = r.bridge.Ledger.HeaderByNumber(ctx, block)
+			applied.ResumedAt = header.Time
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (r *replay) readLogs(ctx context.Context) error {

@@ -28,23 +28,19 @@ type replay struct {
 	values        [protocol.Lanes]*big.Int
 	// notes are the outcomes logged ahead of the Delivered event that they belong to, by entry number.
 	notes  [protocol.Lanes]map[uint64]repair.Consumed
-	unpaid map[common.Address][]parking
+	unpaid map[common.Address]*repair.Debt
 	owed   protocol.Amount
 	paused bool
+	// resumes has the block in which the inbox went back to work, by the index of its last repair before that.
+	resumes map[int]uint64
 }
-
-// parking locates a parked entry in a lane's Consumed.
-type parking struct{ lane, index int }
 
 func newReplay(s *Snapshot, bridge chain.Bridge, outbound protocol.Direction) *replay {
 	r := &replay{
 		snapshot: s, end: s.Destination(outbound.Reverse()), bridge: bridge, outbound: outbound,
-		out: s.Flow(outbound), in: s.Flow(outbound.Reverse()), unpaid: map[common.Address][]parking{},
+		out: s.Flow(outbound), in: s.Flow(outbound.Reverse()), unpaid: map[common.Address]*repair.Debt{}, resumes: map[int]uint64{},
 	}
 	r.end.Unexplained = map[uint64]int64{}
-	if outbound == protocol.Deposits {
-		s.Struck = map[common.Address]protocol.Amount{}
-	}
 	for lane := range protocol.Lanes {
 		r.tips[lane].Hash, r.cursors[lane].Hash = r.out.Lanes[lane].Seed, r.in.Lanes[lane].Seed
 		r.values[lane], r.notes[lane] = new(big.Int), map[uint64]repair.Consumed{}
@@ -91,7 +87,9 @@ func (r *replay) apply(log *types.Log) error {
 	return nil
 }
 
-func placeOf(log *types.Log) repair.Place { return repair.Place{Block: log.BlockNumber, Tx: log.TxHash} }
+func placeOf(log *types.Log) repair.Place {
+	return repair.Place{Block: log.BlockNumber, Tx: log.TxHash}
+}
 
 // account notes a change of the Vault's balance or of the supply: the token's events add it, and the bridge's take it off.
 func (r *replay) account(block uint64, change int64) {
@@ -148,7 +146,14 @@ func (r *replay) skipped(e *bindings.MinterSkipped) error {
 }
 
 func (r *replay) parked(e *bindings.VaultParked) error {
-	return r.note(e.Lane, e.Number, repair.Consumed{Outcome: repair.Parked, Unpaid: true})
+	return r.note(e.Lane, e.Number, repair.Consumed{Outcome: repair.Parked, Debt: r.debtTo(e.Creditor)})
+}
+
+func (r *replay) debtTo(creditor common.Address) *repair.Debt {
+	if r.unpaid[creditor] == nil {
+		r.unpaid[creditor] = &repair.Debt{Creditor: creditor}
+	}
+	return r.unpaid[creditor]
 }
 
 func (r *replay) delivered(e *bindings.VaultDelivered) error {
@@ -165,7 +170,6 @@ func (r *replay) delivered(e *bindings.VaultDelivered) error {
 		case consumed.Outcome == repair.Credited:
 			r.explain(consumed.Block, entry)
 		case consumed.Outcome == repair.Parked:
-			r.unpaid[entry.Recipient] = append(r.unpaid[entry.Recipient], parking{int(e.Lane), len(lane.Consumed)})
 			r.owed += entry.Amount
 		case consumed.Outcome == repair.Skipped && consumed.Refund == 0:
 			return fmt.Errorf("%w: a skip has no refund", errBadLogs)
@@ -183,18 +187,15 @@ func (r *replay) delivered(e *bindings.VaultDelivered) error {
 }
 
 func (r *replay) debtPaid(e *bindings.VaultDebtPaid) error {
-	for _, at := range r.unpaid[e.Creditor] {
-		r.in.Lanes[at.lane].Consumed[at.index].Unpaid = false
-	}
+	r.debtTo(e.Creditor).Paid = true
 	delete(r.unpaid, e.Creditor)
-	delete(r.snapshot.Struck, e.Creditor)
 	r.owed -= protocol.Amount(e.Amount.Uint64())
 	r.account(e.Raw.BlockNumber, e.Amount.Int64())
 	return nil
 }
 
 func (r *replay) debtVoided(e *bindings.VaultDebtVoided) error {
-	r.snapshot.Struck[e.Creditor] += protocol.Amount(e.Amount.Uint64())
+	r.debtTo(e.Creditor).Struck += protocol.Amount(e.Amount.Uint64())
 	r.owed -= protocol.Amount(e.Amount.Uint64())
 	return nil
 }
@@ -202,6 +203,9 @@ func (r *replay) debtVoided(e *bindings.VaultDebtVoided) error {
 func (r *replay) repaired(e *bindings.VaultRepaired) error {
 	r.in.Repairs = append(r.in.Repairs, repair.Applied{IInboxRepair: e.Plan, Place: placeOf(e.Raw)})
 	for lane, cursor := range e.Plan.Cursors {
+		if r.cursors[lane].Hash != e.Plan.Found[lane] {
+			return fmt.Errorf("%w: a repair found lane %d elsewhere than they leave it", errBadLogs, lane)
+		}
 		r.cursors[lane] = protocol.Position{Count: cursor.Count, Hash: cursor.Hash}
 		r.values[lane].Set(cursor.Value)
 	}
@@ -215,10 +219,10 @@ func (r *replay) pause(log *types.Log) error {
 	return nil
 }
 
-func (r *replay) resume(*types.Log) error {
+func (r *replay) resume(log *types.Log) error {
 	r.paused = false
-	if repairs := r.in.Repairs; len(repairs) > 0 {
-		repairs[len(repairs)-1].Resumed = true
+	if last := len(r.in.Repairs) - 1; r.resumes[last] == 0 {
+		r.resumes[last] = log.BlockNumber
 	}
 	return nil
 }

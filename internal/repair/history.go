@@ -3,7 +3,7 @@
 //
 // Reckon has three steps:
 //  1. match.go pairs each consumed entry with the source entry that it settled, if there is one;
-//  2. mend.go derives the cursors and void marks that each inbox should have;
+//  2. mend.go derives the cursors and void marks that each inbox should have, and debts.go the debts to void;
 //  3. calls.go encodes the difference as calls of repair, none too large for a transaction.
 //
 // A bridge is sound exactly when there is no difference and no shortfall, so the audit is built on this too.
@@ -24,8 +24,13 @@ type History struct {
 	Supply            protocol.Amount // of the backed token
 	Balance           protocol.Amount // the Vault's dollars
 	Owed              protocol.Amount
-	// Struck is what repairs have voided of each creditor's debt since it was last paid.
-	Struck map[common.Address]protocol.Amount
+}
+
+// Debt is all that was parked for one creditor between two payments. The Vault keeps it as one sum.
+type Debt struct {
+	Creditor common.Address
+	Struck   protocol.Amount // what repairs have voided of it
+	Paid     bool
 }
 
 // Flow returns one direction's part.
@@ -83,7 +88,7 @@ type Consumed struct {
 	Epoch   uint64
 	Outcome Outcome
 	Refund  uint64 // if Skipped: the number of its refund, in the same lane of Brindle's outbox
-	Unpaid  bool   // if Parked: its creditor has not been paid since
+	Debt    *Debt  // if Parked: what it became part of
 	Place
 }
 
@@ -91,8 +96,9 @@ type Consumed struct {
 type Applied struct {
 	bindings.IInboxRepair
 	Place
-	// Resumed means that it was the last repair before the inbox went back to work.
-	Resumed bool
+	Time uint64 // of its block
+	// ResumedAt is the time at which the inbox went back to work, if this was its last repair before that.
+	ResumedAt uint64
 }
 
 // isTrue reports whether a position is a prefix of the source.

@@ -42,6 +42,8 @@ type book struct {
 	*Lane
 	lane    int
 	repairs []Applied
+	// cancelled are parked payouts whose debt was voided, though they look due.
+	cancelled map[*Consumed]bool
 
 	fates    []fate // like Sent
 	read     int    // how much of Consumed has been matched
@@ -50,45 +52,49 @@ type book struct {
 	closedEpochs uint64
 }
 
-func newBook(flow *Flow, lane int) *book {
-	return &book{Lane: &flow.Lanes[lane], lane: lane, repairs: flow.Repairs, fates: make([]fate, len(flow.Lanes[lane].Sent))}
+func newBook(flow *Flow, lane int, cancelled map[*Consumed]bool) *book {
+	record := &flow.Lanes[lane]
+	return &book{Lane: record, lane: lane, repairs: flow.Repairs, cancelled: cancelled, fates: make([]fate, len(record.Sent))}
 }
 
 // incident is a stretch of an inbox's life that is matched by itself.
 type incident struct {
-	endEpoch uint64
+	endEpoch              uint64
+	repairedAt, resumedAt uint64
 	// covers holds the source entries that its deliveries can have settled. A forgery that a repair wrote off
 	// stays written off: it must not swallow an equal transfer that somebody makes a month later.
 	covers func(number uint64) bool
 }
 
-var present = incident{math.MaxUint64, func(uint64) bool { return true }}
+var present = incident{endEpoch: math.MaxUint64, covers: func(uint64) bool { return true }}
 
-// incidents lists those that were repaired and resumed from. One whose repair is no longer true of the source,
-// because a reorg reached back past it, is nil: it is matched anew, together with the next.
-func (b *book) incidents() (past []*incident) {
+// incidents lists those that were repaired and resumed from. It leaves out one whose repair is no longer true of
+// the source, because a reorg reached back past it: that is matched anew, together with the next.
+func (b *book) incidents() (past []incident) {
 	for i, applied := range b.repairs {
-		if !applied.Resumed {
+		if applied.ResumedAt == 0 {
 			continue
 		}
 		cursor, voids := applied.Cursors[b.lane], marksAfter(b.repairs[:i+1], b.lane)
-		closed := &incident{uint64(i + 1), func(number uint64) bool { return number <= cursor.Count || voids.has(number) }}
-		if !b.isTrue(position(cursor)) || b.valueOf(closed.covers).Cmp(cursor.Value) != 0 {
-			closed = nil
+		covers := func(number uint64) bool { return number <= cursor.Count || voids.has(number) }
+		if b.isTrue(position(cursor)) && b.valueOf(covers).Cmp(cursor.Value) == 0 {
+			past = append(past, incident{uint64(i + 1), applied.Time, applied.ResumedAt, covers})
 		}
-		past = append(past, closed)
 	}
 	return past
 }
 
-// match settles one lane in both directions, which refunds tie together. Both ends are always repaired
-// together, so the nth incident of one is the nth of the other.
+// match settles one lane in both directions, which refunds tie together.
+// An incident is over if both ends were repaired, and only then resumed.
 func match(deposits, payouts *book) {
-	minter, vault := deposits.incidents(), payouts.incidents()
-	for i := range min(len(minter), len(vault)) {
-		if minter[i] != nil && vault[i] != nil {
-			matchIncident(deposits, payouts, *minter[i], *vault[i])
-			deposits.closedEpochs, payouts.closedEpochs = minter[i].endEpoch, vault[i].endEpoch
+	atVault := payouts.incidents()
+	for _, minter := range deposits.incidents() {
+		i := slices.IndexFunc(atVault, func(vault incident) bool {
+			return max(minter.repairedAt, vault.repairedAt) <= min(minter.resumedAt, vault.resumedAt)
+		})
+		if i >= 0 {
+			matchIncident(deposits, payouts, minter, atVault[i])
+			deposits.closedEpochs, payouts.closedEpochs = minter.endEpoch, atVault[i].endEpoch
 		}
 	}
 	matchIncident(deposits, payouts, present, present)
@@ -113,8 +119,8 @@ func matchIncident(deposits, payouts *book, minter, vault incident) {
 func (b *book) byNumber(during incident) (strays []*Consumed) {
 	for ; b.read < len(b.Consumed) && b.Consumed[b.read].Epoch < during.endEpoch; b.read++ {
 		switch consumed := &b.Consumed[b.read]; {
-		case consumed.Outcome == Voided: // Nothing was carried out, whatever its content.
-		case b.isTrue(consumed.After) && b.fates[consumed.After.Count-1] == due:
+		case consumed.Outcome == Voided || b.cancelled[consumed]: // Nothing was carried out, whatever its content.
+		case b.isTrue(consumed.After) && during.covers(consumed.After.Count) && b.fates[consumed.After.Count-1] == due:
 			b.fates[consumed.After.Count-1] = carriedOut
 		default:
 			strays = append(strays, consumed)

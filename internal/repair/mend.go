@@ -5,8 +5,6 @@ import (
 	"math/big"
 	"slices"
 
-	"github.com/ethereum/go-ethereum/common"
-
 	"trestle.example/trestle/contracts/bindings"
 	"trestle.example/trestle/protocol"
 )
@@ -16,7 +14,8 @@ type Plan struct {
 	Minter, Vault Mend
 	// ForgedDebts are the still unpaid parts of parked payouts that nobody was due, in order of creditor.
 	ForgedDebts []bindings.IVaultDebt
-	// StruckDebts are true debts that an earlier repair voided. No repair can bring them back.
+	// StruckDebts are sums that a wrong repair took off true debts, and that no whole payouts add up to,
+	// so that delivering some again cannot restore them.
 	StruckDebts []bindings.IVaultDebt
 	// NeededBacking is the supply, forged tokens included since nobody can tell them apart, and all that is due.
 	NeededBacking protocol.Amount
@@ -94,45 +93,34 @@ func (p *Plan) Sound() bool {
 // Reckon makes the plan. It is worth acting on only if both ends are paused, and both pauses are final.
 func Reckon(h *History) *Plan {
 	plan := &Plan{Minter: newMend(&h.Deposits), Vault: newMend(&h.Payouts)}
-	for lane := range protocol.Lanes {
-		deposits, payouts := newBook(&h.Deposits, lane), newBook(&h.Payouts, lane)
-		match(deposits, payouts)
-		plan.Minter.Lanes[lane], plan.Vault.Lanes[lane] = deposits.mend(), payouts.mend()
+	plan.mendLanes(h, nil)
+	debts := weighDebts(&h.Payouts, &plan.Vault, nil)
+	if cancelled := debts.cancelled(); len(cancelled) > 0 {
+		plan.mendLanes(h, cancelled)
+		debts = weighDebts(&h.Payouts, &plan.Vault, cancelled)
 	}
+	plan.ForgedDebts, plan.StruckDebts = debts.corrections()
 
-	trulyOwed := h.Owed - plan.weighDebts(h.Struck)
+	trulyOwed := h.Owed
+	for _, forged := range plan.ForgedDebts {
+		trulyOwed -= protocol.Amount(forged.Amount.Uint64())
+	}
 	plan.NeededBacking = h.Supply + plan.Minter.InFlight() + plan.Vault.InFlight()
 	plan.Shortfall = max(plan.NeededBacking+trulyOwed, h.Balance) - h.Balance
 	return plan
 }
 
-func newMend(flow *Flow) Mend {
-	epoch := len(flow.Repairs)
-	return Mend{Epoch: uint64(epoch), Fresh: epoch > 0 && !flow.Repairs[epoch-1].Resumed}
+func (p *Plan) mendLanes(h *History, cancelled map[*Consumed]bool) {
+	for lane := range protocol.Lanes {
+		deposits, payouts := newBook(&h.Deposits, lane, nil), newBook(&h.Payouts, lane, cancelled)
+		match(deposits, payouts)
+		p.Minter.Lanes[lane], p.Vault.Lanes[lane] = deposits.mend(), payouts.mend()
+	}
 }
 
-// weighDebts compares each creditor's forged debts with what has been voided so far, and returns the total left to void.
-func (p *Plan) weighDebts(struck map[common.Address]protocol.Amount) (total protocol.Amount) {
-	excess := map[common.Address]int64{}
-	for creditor, amount := range struck {
-		excess[creditor] -= int64(amount)
-	}
-	for _, lane := range p.Vault.Lanes {
-		for _, payout := range lane.Unbacked {
-			if payout.Unpaid {
-				excess[payout.Recipient] += int64(payout.Amount)
-			}
-		}
-	}
-	for _, creditor := range slices.SortedFunc(maps.Keys(excess), common.Address.Cmp) {
-		if amount := excess[creditor]; amount > 0 {
-			p.ForgedDebts = append(p.ForgedDebts, bindings.IVaultDebt{Creditor: creditor, Amount: big.NewInt(amount)})
-			total += protocol.Amount(amount)
-		} else if amount < 0 {
-			p.StruckDebts = append(p.StruckDebts, bindings.IVaultDebt{Creditor: creditor, Amount: big.NewInt(-amount)})
-		}
-	}
-	return total
+func newMend(flow *Flow) Mend {
+	epoch := len(flow.Repairs)
+	return Mend{Epoch: uint64(epoch), Fresh: epoch > 0 && flow.Repairs[epoch-1].ResumedAt == 0}
 }
 
 func (b *book) mend() LaneMend {

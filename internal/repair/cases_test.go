@@ -1,0 +1,197 @@
+package repair_test
+
+import (
+	"bytes"
+	"math/big"
+	"slices"
+	"testing"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/params"
+
+	"trestle.example/trestle/contracts/bindings"
+	"trestle.example/trestle/internal/audit"
+	"trestle.example/trestle/internal/audit/audittest"
+	"trestle.example/trestle/internal/chain"
+	"trestle.example/trestle/protocol"
+)
+
+const ten = 10 * protocol.Unit
+
+var alice, bob, mallory = common.Address{0xa}, common.Address{0xb}, common.Address{0xe}
+
+func wantBalance(t *testing.T, w *audittest.World, on protocol.Direction, holder common.Address, want protocol.Amount) {
+	t.Helper()
+	ledger, token := w.Source(on), audittest.Deployment.Route(on).Source.Token
+	got, err := chain.View(t.Context(), ledger, token, ledger.Tip().Hash, audittest.Dollar.PackBalanceOf(holder), audittest.Dollar.UnpackBalanceOf)
+	if err != nil || protocol.Amount(got.Uint64()) != want {
+		t.Errorf("%s has %v millionths on %s, want %s dollars (%v)", holder, got, on.Source(), want, err)
+	}
+}
+
+func finish(t *testing.T, w *audittest.World) {
+	t.Helper()
+	w.Repair()
+	w.Resume()
+	w.Relay()
+	if report := w.Audit(); !report.Sound || report.InFlight != (audit.InFlight{}) {
+		t.Errorf("not at rest:\n%s", report)
+	}
+}
+
+// Brindle skips a deposit and the Vault refunds it. Then a reorg undoes the skip, so the deposit looks due again.
+func TestARefundedDepositIsNotDeliveredAgain(t *testing.T) {
+	w := audittest.New(t, alice)
+	w.Must(w.Govern(protocol.Deposits, bindings.NewMinter().PackSetRefused(bob, true)))
+	w.Send(protocol.Deposits, alice, bob, ten)
+	w.Relay()
+	w.Brindle.Rewind(0)
+
+	if plan := w.Plan(); plan.Shortfall != 0 {
+		t.Errorf("nothing was lost, and the plan asks for %s", plan.Shortfall)
+	}
+	finish(t, w)
+	wantBalance(t, w, protocol.Deposits, alice, audittest.Opening)
+	wantBalance(t, w, protocol.Payouts, bob, 0)
+}
+
+// A burn has no deadline, so sending it again gives the very hash that the orphaned one was paid under.
+func TestAWrittenOffPayoutDoesNotSettleALaterOne(t *testing.T) {
+	w := audittest.New(t, alice)
+	w.Send(protocol.Payouts, alice, bob, ten)
+	w.Relay()
+	w.Brindle.Rewind(0)
+	finish(t, w)
+
+	w.Send(protocol.Payouts, alice, bob, ten)
+	if report := w.Audit(); !report.Sound || report.InFlight.Payouts != ten {
+		t.Errorf("the new burn should be in flight:\n%s", report)
+	}
+	finish(t, w)
+	wantBalance(t, w, protocol.Deposits, bob, 2*ten)
+}
+
+func TestAReorgPastARepairReopensIt(t *testing.T) {
+	w := audittest.New(t, alice)
+	start := w.Ashgrove.Tip().Number
+	send := func(order ...protocol.Amount) {
+		w.Ashgrove.Rewind(start)
+		for _, amount := range order {
+			w.Send(protocol.Deposits, alice, bob, amount*ten)
+		}
+	}
+	send(1, 2)
+	w.Relay()
+	send(4, 2, 1)
+	finish(t, w)
+	send(8, 1, 4, 2)
+	finish(t, w)
+	wantBalance(t, w, protocol.Payouts, bob, 15*ten)
+}
+
+func TestOnlyTheUnpaidForgedPartOfADebtIsVoided(t *testing.T) {
+	w := audittest.New(t, alice)
+	forged := protocol.Entry{Kind: protocol.Burn, Sender: mallory, Recipient: bob, Amount: 3 * ten}
+	payDebt := func() {
+		w.Issue(audittest.Dollar.PackUnBlacklist(bob))
+		w.Must(w.Govern(protocol.Payouts, chain.Endpoint.PackPayDebt(bob)))
+	}
+	w.Issue(audittest.Dollar.PackBlacklist(bob))
+	w.Must(w.Deliver(protocol.Payouts, forged))
+	payDebt()
+	w.Issue(audittest.Dollar.PackBlacklist(bob))
+	w.Send(protocol.Payouts, alice, bob, ten)
+	w.Must(w.Deliver(protocol.Payouts, forged, protocol.Entry{Kind: protocol.Burn, Sender: alice, Recipient: bob, Amount: ten}))
+
+	if plan := w.Plan(); plan.Shortfall != 3*ten {
+		t.Errorf("the shortfall is %s, want only the debt that was paid", plan.Shortfall)
+	}
+	finish(t, w)
+	payDebt()
+	wantBalance(t, w, protocol.Deposits, bob, 4*ten)
+}
+
+// A refund is parked, and voided as a second copy of a deposit that was minted. Then a reorg undoes the mint.
+func TestAVoidedDebtSettlesNothing(t *testing.T) {
+	w := audittest.New(t, alice)
+	w.Send(protocol.Deposits, alice, bob, ten)
+	w.Relay()
+	w.Issue(audittest.Dollar.PackBlacklist(alice))
+	w.Must(w.Deliver(protocol.Payouts, protocol.Entry{Kind: protocol.Refund, Sender: bob, Recipient: alice, Amount: ten}))
+	w.Repair()
+	w.Brindle.Rewind(0)
+
+	finish(t, w)
+	wantBalance(t, w, protocol.Payouts, bob, ten)
+}
+
+func TestTheVaultIsNotRepairedUntilItIsBacked(t *testing.T) {
+	w := audittest.New(t, alice)
+	w.Must(w.Deliver(protocol.Deposits, protocol.Entry{Kind: protocol.Deposit, Recipient: mallory, Amount: ten, Detail: 1 << 39}))
+	w.OnBoth(chain.Endpoint.PackPause())
+	call := w.Plan().Calls(protocol.Payouts)[0]
+
+	w.Issue(audittest.Dollar.PackMint(audittest.Deployment.Ashgrove.Bridge, big.NewInt(int64(ten-1))))
+	if w.Execute(protocol.Payouts, call) == nil {
+		t.Fatal("it was repaired a millionth short")
+	}
+	w.Issue(audittest.Dollar.PackMint(audittest.Deployment.Ashgrove.Bridge, big.NewInt(1)))
+	w.Must(w.Execute(protocol.Payouts, call))
+}
+
+func TestAPlanUndoesAWrongRepair(t *testing.T) {
+	w := audittest.New(t, alice)
+	w.Send(protocol.Deposits, alice, bob, ten)
+	w.Send(protocol.Deposits, alice, bob, 2*ten)
+	w.OnBoth(chain.Endpoint.PackPause())
+	var wrong bindings.IInboxRepair
+	for lane, mend := range w.Plan().Minter.Lanes {
+		wrong.Found[lane], wrong.Cursors[lane] = mend.Found.Hash, mend.Cursor
+	}
+	wrong.Voids = []bindings.IInboxVoidWord{{Bits: big.NewInt(1 << 1)}}
+	w.Must(w.Execute(protocol.Deposits, bindings.NewMinter().PackRepair(wrong)))
+	w.Resume()
+	w.Relay()
+
+	if faults := w.Audit().Faults; !slices.ContainsFunc(faults, func(f audit.Finding) bool { return f.Kind == audit.Lost && f.Transfer.Amount == ten }) {
+		t.Errorf("the swallowed deposit is not named: %v", faults)
+	}
+	finish(t, w)
+	wantBalance(t, w, protocol.Payouts, bob, 3*ten)
+}
+
+// A thief who parks dust to many creditors, and skips over a hundred thousand forged deposits, needs several calls.
+func TestALargePlanIsSplit(t *testing.T) {
+	t.Parallel()
+	w := audittest.New(t, alice)
+	var debts []protocol.Entry
+	for i := range 300 {
+		debts = append(debts, protocol.Entry{Kind: protocol.Burn, Recipient: common.Address{0xd, byte(i >> 8), byte(i)}, Amount: ten})
+		w.Issue(audittest.Dollar.PackBlacklist(debts[i].Recipient))
+	}
+	w.Must(w.Deliver(protocol.Payouts, debts...))
+	for range 5 {
+		w.Must(w.Deliver(protocol.Deposits, slices.Repeat([]protocol.Entry{{Kind: protocol.Deposit, Sender: mallory, Amount: 1}}, 21_000)...))
+	}
+	w.OnBoth(chain.Endpoint.PackPause())
+
+	calls := w.Plan().Calls(protocol.Payouts)
+	if len(calls) != 2 {
+		t.Fatalf("the plan has %d calls", len(calls))
+	}
+	for i, call := range calls {
+		if rest := w.Plan().Calls(protocol.Payouts); !slices.EqualFunc(rest, calls[i:], bytes.Equal) {
+			t.Fatalf("after %d calls, a new plan is not the rest of the old", i)
+		}
+		w.Must(w.Execute(protocol.Payouts, call))
+		gas := w.Ashgrove.Tip().GasUsed + params.TxGas + uint64(len(call))*params.TxDataNonZeroGasEIP2028
+		t.Logf("call %d: %d bytes, at most %d gas", i+1, len(call), gas)
+		if len(call) > 120<<10 || gas+gas/4 > params.MaxTxGas {
+			t.Error("that does not fit a transaction, with the sender's margin")
+		}
+	}
+	w.Repair()
+	if plan := w.Plan(); !plan.Sound() || plan.Vault.Epoch != 2 || plan.Vault.Lanes[0].Voids != 105_000 {
+		t.Errorf("%d refunds are void after %d calls; sound: %t", plan.Vault.Lanes[0].Voids, plan.Vault.Epoch, plan.Sound())
+	}
+}
