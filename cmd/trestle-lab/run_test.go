@@ -145,3 +145,12 @@ func TestRunAttachesToANetworkOverHosts(t *testing.T) {
 	refused(t, []string{"run", "testdata/too-deep.toml", "--out", t.TempDir(), "--attach", planned}, "made for other")
 	play(t, file, "--attach", planned).mustHaveCarriedTransfers(t)
 }
+
+func TestRotatingASignerStrandsNothing(t *testing.T) {
+	t.Parallel()
+	r := play(t, filepath.Join("testdata", "rotation.toml"), "--light")
+	r.mustHaveCarriedTransfers(t)
+	if r.Deposits.Ended != r.Deposits.Scheduled || r.Burns.Ended != r.Burns.Scheduled || r.Faults[0].Evidence[0]["executed_s"] == nil {
+		t.Errorf("deposits %+v, burns %+v, rotation %+v", r.Deposits, r.Burns, r.Faults[0])
+	}
+}

@@ -41,6 +41,7 @@ var verbs = map[scenario.Verb]verb{
 	scenario.Reorg:  {expand: itself, begin: reorg, remote: true},
 	scenario.Halt:   {expand: itself, begin: halt, remote: true},
 	scenario.Steal:  {expand: signers, begin: steal, remote: true},
+	scenario.Rotate: {expand: signers, begin: rotate},
 }
 
 func itself(target scenario.Target) []scenario.Target { return []scenario.Target{target} }
@@ -91,7 +92,9 @@ type Player struct {
 
 	halts [2]haltState
 	theft theftState
-	lags  lagState
+	// governing is held by whoever sends from the admin's account.
+	governing sync.Mutex
+	lags      lagState
 
 	pending sync.WaitGroup // acts that have something left to do before the run's last moment
 	running sync.WaitGroup

@@ -3,6 +3,7 @@ package network
 import (
 	"crypto/ecdsa"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"os"
 	"strings"
@@ -14,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"trestle.example/trestle/lab/genesis"
+	"trestle.example/trestle/lab/supervisor"
 )
 
 // Keys that belong to no process. A service's key has the service's name.
@@ -70,21 +72,52 @@ func (p *Plan) generateKeys() error {
 	p.Accounts = map[string]common.Address{}
 	var encrypting errgroup.Group
 	for _, name := range p.keyNames() {
-		private, err := crypto.GenerateKey()
+		key, err := newKey()
 		if err != nil {
 			return err
 		}
-		key := &keystore.Key{Id: uuid.New(), Address: crypto.PubkeyToAddress(private.PublicKey), PrivateKey: private}
 		p.Accounts[name] = key.Address
-		encrypting.Go(func() error {
-			data, err := keystore.EncryptKey(key, password, keystore.LightScryptN, 1)
-			if err != nil {
-				return err
-			}
-			return writeWhole(p.Keystore(name), data)
-		})
+		encrypting.Go(func() error { return p.writeKey(name, key, password) })
 	}
 	return encrypting.Wait()
+}
+
+func newKey() (*keystore.Key, error) {
+	private, err := crypto.GenerateKey()
+	if err != nil {
+		return nil, err
+	}
+	return &keystore.Key{Id: uuid.New(), Address: crypto.PubkeyToAddress(private.PublicKey), PrivateKey: private}, nil
+}
+
+func (p *Plan) writeKey(name string, key *keystore.Key, password string) error {
+	data, err := keystore.EncryptKey(key, password, keystore.LightScryptN, 1)
+	if err != nil {
+		return err
+	}
+	return writeWhole(p.Keystore(name), data)
+}
+
+// Rekey makes a new key for a service. install puts it in place of the old one and restarts the service.
+// Accounts goes on naming the key that genesis knew.
+func (p *Plan) Rekey(process *supervisor.Process) (address common.Address, install func() error, err error) {
+	password, err := p.password()
+	if err != nil {
+		return address, nil, err
+	}
+	key, err := newKey()
+	if err != nil {
+		return address, nil, err
+	}
+	return key.Address, func() error {
+		err := p.writeKey(process.Name, key, password)
+		return errors.Join(err, process.Kill()())
+	}, nil
+}
+
+func (p *Plan) password() (string, error) {
+	text, err := os.ReadFile(p.PasswordFile())
+	return strings.TrimSpace(string(text)), err
 }
 
 // Keystore is the path of the named key's file.
@@ -95,7 +128,7 @@ func (p *Plan) PasswordFile() string { return p.path(keysDir, passwordFile) }
 
 // Key decrypts the named key.
 func (p *Plan) Key(name string) (*ecdsa.PrivateKey, error) {
-	password, err := os.ReadFile(p.PasswordFile())
+	password, err := p.password()
 	if err != nil {
 		return nil, err
 	}
@@ -103,7 +136,7 @@ func (p *Plan) Key(name string) (*ecdsa.PrivateKey, error) {
 	if err != nil {
 		return nil, err
 	}
-	key, err := keystore.DecryptKey(data, strings.TrimSpace(string(password)))
+	key, err := keystore.DecryptKey(data, password)
 	if err != nil {
 		return nil, fmt.Errorf("open %s: %w", p.Keystore(name), err)
 	}

@@ -24,6 +24,7 @@ const (
 	Halt   Verb = "halt"
 	Lie    Verb = "lie"
 	Steal  Verb = "steal"
+	Rotate Verb = "rotate"
 )
 
 // The ways in which a signer and a coordinator can lie.
@@ -72,13 +73,14 @@ var (
 		Halt:   {targets: []Kind{WholeLedger}, noun: "a whole ledger"},
 		Lie:    {targets: []Kind{Signer, Operator, Coordinator}, noun: "a signer or a coordinator", needs: "mode"},
 		Steal:  {targets: []Kind{Signer, Operator}, noun: "signers"},
+		Rotate: {targets: []Kind{Signer, Operator}, noun: "signers"},
 	}
 )
 
 func (f Fault) validate() *keyError {
 	rules, known := grammars[f.Do]
 	if !known {
-		return badKey("do", "%q is not a verb: use kill, freeze, cut, slow, wipe, rewind, lag, reorg, poison, halt, lie or steal", f.Do)
+		return badKey("do", "%q is not a verb: use kill, freeze, cut, slow, wipe, rewind, lag, reorg, poison, halt, lie, steal or rotate", f.Do)
 	}
 	if err := f.validateExtras(rules); err != nil {
 		return err
@@ -122,6 +124,9 @@ func (f Fault) validateExtras(rules grammar) *keyError {
 		if extra.set && extra.key != rules.needs && extra.key != rules.optional {
 			return badKey(extra.key, "means nothing to %s: remove it", f.Do)
 		}
+	}
+	if f.Do == Rotate && f.For.Duration != 0 {
+		return badKey("for", "means nothing to rotate, which is for good: remove it")
 	}
 	if f.Depth < 0 {
 		return badKey("depth", "must be at least 1")

@@ -1,0 +1,61 @@
+# Repair: rewind, mark, and deliver as usual
+
+## The problem
+One forged entry, or one too-deep reorg, parts an inbox's hash from its source for good. By then the inbox has usually
+carried out true entries too, under the wrong numbers. Rewinding alone pays those twice. Jumping ahead strands the rest.
+
+## Why it differs from the starting design
+The starting design had a repair move the cursor *past* every entry that came back, and itself carry out those not yet
+credited. That makes the repair a second way to mint and pay: on the admin's word alone, outside the caps, with its own
+rules for skips and debts, and with every outstanding transfer in one transaction.
+
+What was built pays nobody. It rewinds each cursor to the last true prefix, marks the numbers beyond it that must have no
+effect, voids forged debts, checks the backing, and raises the epoch. What is still due goes through `deliver`, signed
+anew and under the caps. A wrong plan can make a transfer late, or let one through twice within the caps, but it cannot
+name a recipient. And it can be undone by the next (`TestAPlanUndoesAWrongRepair`). The first design was not built, so
+there are no figures to compare. The price of this one is a bit for each void entry, and delivering those entries again.
+
+A call holds 400 words of 256 marks and 250 debts. A full one measured 55,012 bytes and at most 12.5M gas
+(`TestALargePlanIsSplit`). A larger plan is split so that planning again after any part gives exactly the remaining
+parts. So all are scheduled under one timelock, and an interrupted command needs no memory.
+
+## One core for the planner and the audit
+"Sound" is defined as "the planner would change nothing, and no backing is missing". Two separate definitions could
+leave a bridge that the audit rejects and no repair mends, and `resume` depends on the audit. The independent checks are
+elsewhere: the monitor, the lab's checker, and the tests here, which judge by token events alone.
+
+## Matching
+A reorg rewrites a deposit's deadline and a refund's deposit number, so entries are matched by kind, sender, recipient
+and amount, as a multiset. What was consumed on the true history is matched by number first. Of equal strays, a
+credited one counts as the true one before a skipped or parked one, whose refund or debt can still be cancelled.
+A refund that was paid, and whose skip a reorg of Brindle then undid, settles its *deposit*.
+
+Matching the whole history as one multiset is wrong. Remittances repeat: the same people, the same sum, each month. A mint
+that a repair wrote off would match next month's deposit, and the next repair would void it. So each incident is matched
+only against the entries that its own repair counted as settled. An incident ends when both ends have been repaired and then
+resumed, which is told by block times: pairing the two ends' repairs by count fails once a reorg removes one of them.
+
+## What the random histories found
+`TestRandomHistories` plays three incidents in a row on the shipped bytecode: mixed batches, forged skips and debts,
+replays, reorgs that renumber and drop, and reorgs that overtake a repair. It found two mistakes before the code landed.
+
+| Seed | Mistake | Guard |
+| --- | --- | --- |
+| 2 | A burn has no deadline. So when a dropped burn was sent again, the lane got the very hash under which the orphan had been paid, and the written-off payout looked regular. | `TestAWrittenOffPayoutDoesNotSettleALaterOne` |
+| 432 | A parked refund was rightly voided, a reorg then undid the mint that it duplicated, and the voided debt was taken to have settled the deposit. | `TestAVoidedDebtSettlesNothing` |
+
+After both fixes 1,500 histories pass (`go test ./internal/repair -run Random -histories 1500`). Hiding each log in turn
+showed a third: the last delivery before a repair could be missing unnoticed, until the replay checked the repair's `found`.
+
+## Not done
+- If a transfer was truly skipped or parked, and a thief then credits a copy, the copy is the loss and the refund or debt
+  stands. Cancelling that instead would be cheaper, but would take money from a true transfer on account of a forged one.
+- The history is read from the deployment on, into memory. Starting from a trusted later state needs the void marks and
+  debts as of that state, and an archive node.
+
+## The admin's commands
+Each is a goal, compared with the ledgers on every run; there is no file of pending operations to lose or to go stale.
+Changes execute on Ashgrove first, and only when both notices are ready. The two signer sets then differ for one of
+Brindle's blocks, where the other order would make it one of Ashgrove's. `resume` waits until the repair is final,
+because a reorg could put the repair before the payment that restores the backing: the repair would fail, and the resume
+would not.
