@@ -62,17 +62,13 @@ func (f *bridgeFlags) locate(ctx context.Context) (deployment protocol.Deploymen
 	return deployment, deployment.Validate()
 }
 
-// parseAddresses refuses an address in mixed case whose checksum is wrong.
-func parseAddresses(texts ...string) ([]common.Address, error) {
-	addresses := make([]common.Address, len(texts))
-	for i, text := range texts {
-		parsed, err := common.NewMixedcaseAddressFromString(text)
+func parseAddresses(texts ...string) (addresses []common.Address, err error) {
+	for _, text := range texts {
+		address, err := parseAddress(text)
 		if err != nil {
-			return nil, fmt.Errorf("%q is not an address: it must be 0x and 40 hex digits", text)
+			return nil, err
 		}
-		if addresses[i] = parsed.Address(); !parsed.ValidChecksum() && text != fmt.Sprintf("%#x", addresses[i]) {
-			return nil, fmt.Errorf("the checksum of %s is wrong: look for a mistyped digit", text)
-		}
+		addresses = append(addresses, address)
 	}
 	return addresses, nil
 }

@@ -24,7 +24,6 @@ func main() {
 
 	root.AddCommand(signerCommand(), coordinatorCommand(), monitorCommand())
 	root.AddCommand(depositCommand(), burnCommand(), statusCommand(), balanceCommand(), relayCommand())
-
 	root.AddCommand(auditCommand(), adminCommand())
 
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)

@@ -100,6 +100,7 @@ func (o Options) say(format string, args ...any) { fmt.Fprintf(o.Out, format+"\n
 
 func (o Options) propose(ctx context.Context, task Task) (Proposal, error) {
 	for said := false; ; said = true {
+		began := time.Now()
 		proposal, err := task(ctx)
 		if !errors.Is(err, ErrTooEarly) {
 			return proposal, err
@@ -110,7 +111,7 @@ func (o Options) propose(ctx context.Context, task Task) (Proposal, error) {
 		if !said {
 			o.say("Waiting: %v.", err)
 		}
-		if !service.Sleep(ctx, time.Second) {
+		if !service.Sleep(ctx, max(time.Second, time.Since(began))) { // A task may read the whole history.
 			return proposal, ctx.Err()
 		}
 	}

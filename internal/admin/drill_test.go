@@ -10,6 +10,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ethereum/go-ethereum/core/types"
+
 	"trestle.example/trestle/internal/audit"
 	"trestle.example/trestle/internal/feed"
 	"trestle.example/trestle/internal/keys"
@@ -62,6 +64,8 @@ type drill struct {
 	operator
 	users     *load.Generator
 	stopUsers func()
+	// succeeded has every transaction that ever succeeded in a block, even an orphaned one.
+	succeeded sync.Map
 }
 
 func startDrill(t *testing.T) *drill {
@@ -81,12 +85,23 @@ func startDrill(t *testing.T) *drill {
 		d.background(func(ctx context.Context) {
 			_ = d.Ledger(ledger).Follow(ctx, func(p control.Publication) error { // It ends only with ctx.
 				d.users.Observe(ledger, p)
+				d.noteSuccesses(p)
 				return nil
 			})
 		})
 	}
 	d.awaitTraffic(audit.Report{}, 40)
 	return d
+}
+
+func (d *drill) noteSuccesses(p control.Publication) {
+	for _, block := range p.Blocks {
+		for _, receipt := range block.Receipts {
+			if receipt.Status == types.ReceiptStatusSuccessful {
+				d.succeeded.Store(receipt.TxHash, true)
+			}
+		}
+	}
 }
 
 func (d *drill) background(task func(context.Context)) (stop func()) {

@@ -221,9 +221,8 @@ func (j *judge) debts() {
 	}
 }
 
-// totals completes P3. Between two cuts, backing less supply less in flight changes only by unbacked deliveries
-// and by what no transfer explains. So if neither ever lowers it, and it is not negative now, then it was never
-// negative before, unless it opened so and a gift made up for that.
+// totals completes P3. From one cut to the next, backing less supply less in flight falls only by unbacked
+// deliveries and by what no transfer explains. Without either, a bridge that opened backed was backed at every height.
 func (j *judge) totals() {
 	for _, end := range []*End{&j.snapshot.Ashgrove, &j.snapshot.Brindle} {
 		for _, block := range slices.Sorted(maps.Keys(end.Unexplained)) {
