@@ -47,6 +47,19 @@ replays, reorgs that renumber and drop, and reorgs that overtake a repair. It fo
 After both fixes 1,500 histories pass (`go test ./internal/repair -run Random -histories 1500`). Hiding each log in turn
 showed a third: the last delivery before a repair could be missing unnoticed, until the replay checked the repair's `found`.
 
+The oracle can fail. With one rule of the planner removed at a time, this many of the 40 default seeds fail: forged
+refunds are void, 21; a paid refund settles its deposit, 8; an incident covers only what its repair settled, 24; a `Voided`
+entry was not carried out, 40; stale marks are cleared, 3; forged debts are voided, 19.
+
+## The drills
+`TestDrill…` run the [runbook](../docs/runbooks/recovery.md) with the real commands, at 5 + 5 transfers a second that never
+stop, and a thief that never gives up. Over three runs each, 242 to 260 transfers ended exactly once around a theft, and
+151 to 197 around a reorg of 10 blocks. With matching by content removed, the Ashgrove drill reports the second endings.
+
+One earlier run failed on the test's own mistake. It excused a delivery whose source was gone only if the sender had filled
+its nonce. But the transfer in question followed its sender's previous one by 50 ms, and one that waits behind a dropped
+nonce can be refused by the pause instead. The test now asks for an orphaned receipt.
+
 ## Not done
 - If a transfer was truly skipped or parked, and a thief then credits a copy, the copy is the loss and the refund or debt
   stands. Cancelling that instead would be cheaper, but would take money from a true transfer on account of a forged one.
