@@ -21,6 +21,11 @@ With Raft's timeouts at 500 ms, killing, freezing and cutting off the leader in 
 longest gap between 1 s blocks at a follower was 1.2 to 1.5 s in five runs. That test strikes just after a block, which
 hides up to a second (`TestLosingTheLeaderCostsSecondsAndNothingElse`).
 
+On the full network at peak, the same three faults and a wipe of Brindle's leader left gaps of 1.3 to 1.8 s. Wiped after
+140 s, a Brindle validator was ready again in 11 s and an Ashgrove one in 16 s. A validator that had been dead for 15 s took 7 s,
+far longer than 15 blocks need. We put that down to the library, which backs off from a dead peer for up to 10 s, by a
+constant. It costs the ledger no blocks.
+
 ## A validator that has forgotten
 
 Raft assumes that a disk keeps what was synced. Suppose A and B commit blocks while C is down; then A dies, and B returns

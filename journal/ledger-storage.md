@@ -61,5 +61,10 @@ the caches outside it are 384 MiB.
 
 Idle, the 23 processes of `up` were ready in 2.2 s, and after 4.5 minutes had 1.7 GB and 0.3 cores in all.
 
+On the full network at peak, with nine Ashgrove nodes importing the same block at once and other work on the machine, a
+signer's node took a median of 1.05 s (1.41 s in an earlier run of the first version), and 78 ms on Brindle. The largest node
+peaked at 1,404 MiB, through a reorg of six full blocks that took 5 s to build. That run lasted three minutes; none has
+lasted an hour.
+
 Not tried: writing a block's trie nodes after moving the head instead of before. It would save at most the 0.15 s by which
 the two schemes' stores differ, and a crash could then leave a head without its state.
