@@ -40,6 +40,8 @@ var verbs = map[scenario.Verb]verb{
 	scenario.Lag:    {expand: nodes, begin: lag, remote: true},
 	scenario.Reorg:  {expand: itself, begin: reorg, remote: true},
 	scenario.Halt:   {expand: itself, begin: halt, remote: true},
+	scenario.Poison: {expand: nodes, begin: poisonNode},
+	scenario.Lie:    {expand: services, begin: lie},
 	scenario.Steal:  {expand: signers, begin: steal, remote: true},
 	scenario.Rotate: {expand: signers, begin: rotate},
 }
@@ -86,6 +88,7 @@ type Record struct {
 type Player struct {
 	plan       *network.Plan
 	supervisor *supervisor.Supervisor
+	programs   network.Programs
 	say        func(line string)
 	start      time.Time
 	acts       [][]*act // by fault
@@ -95,6 +98,7 @@ type Player struct {
 	// governing is held by whoever sends from the admin's account.
 	governing sync.Mutex
 	lags      lagState
+	poisons   poisonState
 
 	pending sync.WaitGroup // acts that have something left to do before the run's last moment
 	running sync.WaitGroup
@@ -130,8 +134,11 @@ func NewPlayer(plan *network.Plan, faults []scenario.Fault, local bool, say func
 
 // Play starts the faults' clock at start, and returns at once. The run ends when ctx does, at the latest at
 // deadline. The channel is closed when nothing is left to begin or undo before then.
-func (p *Player) Play(ctx context.Context, processes *supervisor.Supervisor, start, deadline time.Time) <-chan struct{} {
-	p.supervisor, p.start = processes, start
+func (p *Player) Play(ctx context.Context, local *network.Network, start, deadline time.Time) <-chan struct{} {
+	p.start = start
+	if local != nil {
+		p.supervisor, p.programs = local.Supervisor, local.Programs
+	}
 	for _, a := range slices.Concat(p.acts...) {
 		p.pending.Add(1)
 		settled := sync.OnceFunc(p.pending.Done)

@@ -58,6 +58,7 @@ type StartOptions struct {
 type Network struct {
 	*Plan
 	*supervisor.Supervisor
+	Programs Programs
 	// Crashes reports each process that ends by itself, or is ended by anyone but the supervisor.
 	Crashes <-chan supervisor.Crash
 
@@ -68,7 +69,7 @@ type Network struct {
 
 // Start starts the processes and returns once all are ready. If it fails, none is left running.
 func (p *Plan) Start(ctx context.Context, options StartOptions) (*Network, error) {
-	n := &Network{Plan: p}
+	n := &Network{Plan: p, Programs: options.Programs}
 	if err := n.start(ctx, options); err != nil {
 		n.Close()
 		return nil, err

@@ -46,7 +46,7 @@ func (r *run) play(ctx context.Context) (*Report, error) {
 	deadline := trafficEnds.Add(r.Scenario.Drain.Duration)
 	r.Progress("every process is ready: the clock starts")
 
-	played := r.faults.Play(ctx, processes, start, deadline)
+	played := r.faults.Play(ctx, r.network, start, deadline)
 	for _, chain := range scenario.Chains {
 		source := checker.Source{Feed: r.plan.Ledger(chain), URLs: network.URLs(r.plan.Validators(chain))}
 		tasks.Go(func() error { return judge.Collect(ctx, chain, source, generator.Observe) })

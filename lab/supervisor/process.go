@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -32,9 +33,11 @@ type Process struct {
 	mu      sync.Mutex
 	kills   int // holds that keep it down
 	freezes int // holds that keep it stopped
-	retired bool
-	life    *life // nil while it is held down
-	used    Usage // by the lives that have ended
+	// standIns are commands to run in place of its own. The last one counts.
+	standIns []*[]string
+	retired  bool
+	life     *life // nil while it is held down
+	used     Usage // by the lives that have ended
 }
 
 // life is one run of a process, from start to exit.
@@ -74,6 +77,24 @@ func (p *Process) Freeze() (release func() error) {
 	return p.hold(&p.freezes)
 }
 
+// Replace kills the process and runs another command in its place, until release is called. Other holds apply
+// to that as they would to the process itself.
+func (p *Process) Replace(command []string) (release func() error, err error) {
+	err = p.change(func() { p.standIns = append(p.standIns, &command) })
+	return sync.OnceValue(func() error {
+		return p.change(func() {
+			p.standIns = slices.DeleteFunc(p.standIns, func(other *[]string) bool { return other == &command })
+		})
+	}), err
+}
+
+func (p *Process) command() []string {
+	if len(p.standIns) == 0 {
+		return p.Command
+	}
+	return *p.standIns[len(p.standIns)-1]
+}
+
 func (p *Process) hold(count *int) (release func() error) {
 	_ = p.change(func() { *count++ }) // only starting can fail, and a further hold starts nothing
 	return sync.OnceValue(func() error { return p.change(func() { *count-- }) })
@@ -91,6 +112,9 @@ func (p *Process) change(apply func()) error {
 		p.end(0)
 		return nil
 	}
+	if p.life != nil && !slices.Equal(p.life.cmd.Args, p.command()) {
+		p.end(0)
+	}
 	if p.life == nil {
 		if err := p.start(); err != nil {
 			return fmt.Errorf("start %s: %w", p.Name, err)
@@ -107,7 +131,7 @@ func (p *Process) start() error {
 	}
 	defer log.Close()
 
-	cmd := exec.Command(p.Command[0], p.Command[1:]...)
+	cmd := exec.Command(p.command()[0], p.command()[1:]...)
 	cmd.Dir = p.Dir
 	cmd.Stdout, cmd.Stderr = log, log
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pgid: p.group}

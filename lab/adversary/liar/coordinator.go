@@ -1,0 +1,203 @@
+package liar
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"math/big"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/params"
+
+	"trestle.example/trestle/internal/coordinator"
+	"trestle.example/trestle/internal/feed"
+	"trestle.example/trestle/internal/keys"
+	"trestle.example/trestle/internal/service"
+	"trestle.example/trestle/protocol"
+)
+
+const (
+	// tipFactor times what an honest coordinator will ever pay puts a hostile one first in every block.
+	tipFactor = 2
+	// A feed is read again from its start this often, in case a reorg or a lie has changed it.
+	rereadEvery = 2 * time.Second
+)
+
+// RunCoordinator is hostile as a coordinator until ctx ends.
+func RunCoordinator(ctx context.Context, options Options) error {
+	plot, known := coordinatorModes[options.Mode]
+	if !known {
+		return fmt.Errorf("a coordinator cannot lie by %q", options.Mode)
+	}
+	config, err := coordinator.LoadConfig(options.ConfigFile)
+	if err != nil {
+		return err
+	}
+	svc := service.New("hostile coordinator", config.Ops)
+	deployment, key, counts, err := equip(svc, options, config.Deployment, config.Key)
+	if err != nil {
+		return err
+	}
+
+	sources := map[protocol.Direction]coordinator.Ledger{protocol.Deposits: config.Ashgrove, protocol.Payouts: config.Brindle}
+	for _, direction := range protocol.Directions {
+		destination := sources[direction.Reverse()]
+		h := &hostile{
+			lookout: newLookout(svc, deployment.Route(direction), sources[direction].URLs, destination.URLs),
+			key:     key, tally: counts, limits: destination, plot: plot,
+			votes: map[statement]map[protocol.Signature]common.Address{}, offers: map[uint64]*offer{},
+		}
+		svc.Go(func(ctx context.Context) { service.Loop(ctx, svc.Log, h.news, retryEvery, h.step) })
+		for _, url := range config.Signers {
+			svc.Go(func(ctx context.Context) { h.gather(ctx, url) })
+		}
+	}
+	return svc.Run(ctx, func() error { return nil })
+}
+
+// hostile is a hostile coordinator's work on one direction.
+type hostile struct {
+	*lookout
+	key    keys.Key
+	tally  *tally
+	limits coordinator.Ledger
+	plot   func(*scene) *delivery
+
+	mu    sync.Mutex
+	votes map[statement]map[protocol.Signature]common.Address
+
+	playedAt common.Hash // the head at which it last had something to send
+	turns    int
+	withheld int
+	offers   map[uint64]*offer // by nonce, until it is used
+}
+
+type offer struct {
+	tip *big.Int
+	txs []common.Hash
+}
+
+// gather keeps every signature that a feed serves, whatever it is over.
+func (h *hostile) gather(ctx context.Context, url string) {
+	for ctx.Err() == nil {
+		for after, began := uint64(0), time.Now(); ; {
+			page, err := feed.Fetch(ctx, url, h.route.Direction, after, rereadEvery/2)
+			asked := after
+			for _, signed := range page.Checkpoints {
+				h.keep(statement{page.Epoch, signed.Lanes}, signed.Signature)
+				after = max(after, signed.Lanes.Total())
+			}
+			if err != nil || after == asked {
+				service.Sleep(ctx, pollEvery*5)
+			}
+			if ctx.Err() != nil || len(page.Checkpoints) < protocol.MaxPageSize && time.Since(began) > rereadEvery {
+				break
+			}
+		}
+	}
+}
+
+func (h *hostile) keep(signed statement, signature protocol.Signature) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if _, known := h.votes[signed][signature]; known {
+		return
+	}
+	if h.votes[signed] == nil {
+		h.votes[signed] = map[protocol.Signature]common.Address{}
+	}
+	// A bad signature is kept as nobody's, so that it is checked only once.
+	h.votes[signed][signature], _ = signature.Recover(h.route.Digest(signed.epoch, signed.checkpoint))
+	h.news.Poke()
+}
+
+// quorum returns a checkpoint's signatures as the inbox takes them, or nil if there are too few.
+func (h *hostile) quorum(checkpoint protocol.Checkpoint) (signatures []byte) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	bySigner := map[common.Address]protocol.Signature{}
+	for signature, signer := range h.votes[statement{h.status.Epoch, checkpoint}] {
+		if slices.Contains(h.status.Signers, signer) {
+			bySigner[signer] = signature
+		}
+	}
+	if len(bySigner) < int(h.status.Threshold) {
+		return nil
+	}
+	for _, signer := range slices.SortedFunc(maps.Keys(bySigner), common.Address.Cmp)[:h.status.Threshold] {
+		signature := bySigner[signer]
+		signatures = append(signatures, signature[:]...)
+	}
+	return signatures
+}
+
+// step sends at most one transaction for each block, as early as it can.
+func (h *hostile) step(ctx context.Context) error {
+	mirror, err := h.look(ctx)
+	if err != nil || h.head.Hash == h.playedAt {
+		return err
+	}
+	nonce, err := h.destination.Nonce(ctx, h.key.Address(), h.head.Hash)
+	if err != nil {
+		return err
+	}
+	defer h.settle(ctx, nonce)
+	next := h.plot(h.survey(mirror))
+	if next == nil {
+		return nil
+	}
+	if err := h.send(ctx, nonce, next); err != nil {
+		return err
+	}
+	h.playedAt = h.head.Hash
+	h.turns++
+	return nil
+}
+
+// send replaces whatever it last offered under the nonce.
+func (h *hostile) send(ctx context.Context, nonce uint64, d *delivery) error {
+	last := h.offers[nonce]
+	if last == nil {
+		last = &offer{tip: new(big.Int).SetUint64(tipFactor * h.limits.MaxFeeGwei * params.GWei)}
+		h.offers[nonce] = last
+	} else {
+		last.tip = new(big.Int).Add(last.tip, new(big.Int).Rsh(last.tip, 3))
+	}
+	tx, err := keys.SignTx(h.key, &types.DynamicFeeTx{
+		ChainID: new(big.Int).SetUint64(h.route.Destination.ChainID), Nonce: nonce,
+		GasTipCap: last.tip, GasFeeCap: new(big.Int).Add(last.tip, new(big.Int).Lsh(h.head.BaseFee, 1)),
+		Gas: d.gas, To: &h.route.Destination.Bridge, Data: d.calldata(),
+	})
+	if err != nil {
+		return err
+	}
+	last.txs = append(last.txs, tx.Hash())
+	if err := h.destination.Send(ctx, tx); err != nil {
+		return err
+	}
+	h.count("sent", 1)
+	return nil
+}
+
+// settle counts what became of the offers under the nonces before next.
+func (h *hostile) settle(ctx context.Context, next uint64) {
+	for nonce, offer := range h.offers {
+		if nonce >= next {
+			continue
+		}
+		delete(h.offers, nonce)
+		for _, tx := range offer.txs {
+			if outcome, err := h.destination.Outcome(ctx, tx); err == nil && outcome.Succeeded {
+				h.count("accepted", 1)
+			} else if err == nil {
+				h.count("reverted", 1)
+			}
+		}
+	}
+}
+
+func (h *hostile) count(what string, n int) { h.tally.add(h.route.Direction.Destination()+"_"+what, n) }
