@@ -72,3 +72,9 @@ Changes execute on Ashgrove first, and only when both notices are ready. The two
 Brindle's blocks, where the other order would make it one of Ashgrove's. `resume` waits until the repair is final,
 because a reorg could put the repair before the payment that restores the backing: the repair would fail, and the resume
 would not.
+
+## What a rotation costs
+With a bare quorum, 12 s blocks on Ashgrove, reorgs on Brindle and 10 + 10 transfers a second, a rotation took 27 s from
+notice to execution, and the signer was ready 1 s later. Nothing was stranded. Mint p99 stayed at 1.0 s, but release p99
+was 23.0 s: one Ashgrove block late. The likely cause, which was not traced, is that deliveries waiting in the pool carry the old
+key's signature, and fail if the change comes before them in their block.
