@@ -18,6 +18,7 @@ const (
 const (
 	Incident       = "incident"
 	NotPaused      = "not_paused"
+	Unrepaired     = "unrepaired"
 	Blind          = "blind"
 	ClockBehind    = "clock_behind"
 	CapNearlySpent = "cap_nearly_spent"
@@ -25,7 +26,7 @@ const (
 	NotAuthorized  = "not_authorized"
 )
 
-var alertNames = []string{Incident, NotPaused, Blind, ClockBehind, CapNearlySpent, FeeBalanceLow, NotAuthorized}
+var alertNames = []string{Incident, NotPaused, Unrepaired, Blind, ClockBehind, CapNearlySpent, FeeBalanceLow, NotAuthorized}
 
 // Alert is something that a person should look at. It is also the body of a webhook's request.
 type Alert struct {
@@ -53,6 +54,9 @@ func (m *Monitor) Alerts(now time.Time) (alerts []Alert) {
 		}
 		if m.docket.MustPause(p.side) && !p.state.Paused {
 			fire(NotPaused, "The %s has to be paused, and has not been seen paused yet. If this lasts, pause it as the admin.", contract)
+		}
+		if lanes := p.inquiry.Unrepaired(); len(lanes) > 0 {
+			fire(Unrepaired, "The %s was resumed with lanes %v at odds with %s. They deliver nothing until repaired.", contract, lanes, p.side.Other())
 		}
 		if ahead := p.state.Block.Time.Sub(now); ahead > m.config.Skew.Duration {
 			fire(ClockBehind, "The head of %s is %s ahead of this machine's clock, which is more than skew allows.", p.side, ahead.Round(time.Second))

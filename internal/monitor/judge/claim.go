@@ -23,8 +23,11 @@ type Claim struct {
 	MadeBy time.Time
 
 	cleared  bool // it has matched a final prefix
+	refuted  bool
 	accepted bool // it was standing when the admin resumed
 }
+
+func (c *Claim) isCount() bool { return c.End.Hash == (common.Hash{}) }
 
 // First is the number of the first of Entries.
 func (c *Claim) First() uint64 { return c.End.Count - uint64(len(c.Entries)) + 1 }
@@ -53,7 +56,7 @@ func (c *Claim) judge(source Source, witness Witness, skew time.Duration) (verdi
 		return sound, nil
 	}
 	final := source.Final[c.Lane]
-	if at := min(c.End.Count, final.Count); c.End.Hash != (common.Hash{}) && at+1 >= c.First() {
+	if at := min(c.End.Count, final.Count); !c.isCount() && at+1 >= c.First() {
 		position := final.Position
 		if at < final.Count {
 			hash, err := witness(c.Lane, at)
@@ -113,7 +116,7 @@ func (c *Claim) condemn(inbox Side, why verdict, source Source) Finding {
 
 func (c *Claim) finding(inbox Side, kind Kind, reason string) Finding {
 	did := "consumed"
-	if c.End.Hash == (common.Hash{}) {
+	if c.isCount() {
 		did = "took a signed checkpoint for"
 	}
 	return Finding{

@@ -9,8 +9,7 @@ import (
 	"trestle.example/trestle/protocol"
 )
 
-// maxPending bounds memory while the source is out of sight. Dropping the oldest claims hides no forgery,
-// because each cursor's hash covers them.
+// maxPending bounds memory while the source is out of sight.
 const maxPending = 512
 
 // Inquiry follows one inbox, and holds its claims until the source has borne them out or refuted them.
@@ -64,29 +63,22 @@ func (q *Inquiry) Observe(state State, deliveries []*Claim, accepted *State) {
 			q.trusted[lane] = cursor.Value
 		}
 	}
-	for i := 0; len(q.pending) > maxPending; {
-		if claim := q.pending[i]; claim == q.cursors[claim.Lane] || claim.End.Count == q.due[claim.Lane] {
-			i++
-			if i == len(q.pending) {
-				break
-			}
-			continue
-		}
-		q.pending = slices.Delete(q.pending, i, i+1)
+	// SECURITY: the oldest claims are kept, since the source reaches them first. Were they dropped, a thief who kept
+	// going would stay ahead of a lagging node for ever. The cursors' hashes cover those that are left out.
+	if len(q.pending) > maxPending {
+		kept := slices.DeleteFunc(q.pending[maxPending:], func(c *Claim) bool {
+			return c != q.cursors[c.Lane] && (!c.isCount() || c.End.Count != q.due[c.Lane])
+		})
+		q.pending = q.pending[:maxPending+len(kept)]
 	}
 }
 
 // Stamp dates the claims that have no date yet, and reports whether there were any.
 // SECURITY: now must have been read after they were, or a process frozen in between would date them too early.
 func (q *Inquiry) Stamp(now time.Time) (stamped bool) {
-	for _, claim := range q.pending {
-		if claim.MadeBy.IsZero() {
-			claim.MadeBy, stamped = now, true
-		}
-	}
-	for _, claim := range q.cursors {
+	for _, claim := range slices.Concat(q.pending, q.cursors[:]) {
 		if claim != nil && claim.MadeBy.IsZero() {
-			claim.MadeBy = now
+			claim.MadeBy, stamped = now, true
 		}
 	}
 	return stamped
@@ -95,7 +87,7 @@ func (q *Inquiry) Stamp(now time.Time) (stamped bool) {
 // Judge tries every claim against the source. One that the witness cannot speak to stays pending.
 func (q *Inquiry) Judge(source Source, witness Witness) (findings []Finding, err error) {
 	for _, claim := range q.cursors {
-		if claim != nil && claim.cleared && !slices.Contains(q.pending, claim) {
+		if claim != nil && (claim.cleared || claim.accepted) && !slices.Contains(q.pending, claim) {
 			q.pending = append(q.pending, claim)
 		}
 	}
@@ -110,11 +102,22 @@ func (q *Inquiry) Judge(source Source, witness Witness) (findings []Finding, err
 		}
 		if verdict != sound && (claim.cleared || !claim.accepted) {
 			findings = append(findings, claim.condemn(q.inbox, verdict, source))
+			claim.accepted = false
 		}
-		claim.cleared = verdict == sound
+		claim.cleared, claim.refuted = verdict == sound, verdict != sound
 		return true
 	})
 	return findings, errors.Join(failures[:]...)
+}
+
+// Unrepaired lists the lanes with which the admin resumed, although the source does not bear their cursors out.
+func (q *Inquiry) Unrepaired() (lanes []int) {
+	for lane, claim := range q.cursors {
+		if claim != nil && claim.accepted && claim.refuted {
+			lanes = append(lanes, lane)
+		}
+	}
+	return lanes
 }
 
 // Unverified is the value that the inbox has consumed beyond what the source, if it has been seen, shows as final.

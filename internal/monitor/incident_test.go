@@ -1,0 +1,313 @@
+package monitor_test
+
+import (
+	"fmt"
+	"math/big"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/params"
+
+	"trestle.example/trestle/contracts/bindings"
+	"trestle.example/trestle/internal/monitor"
+	"trestle.example/trestle/internal/monitor/judge"
+	"trestle.example/trestle/protocol"
+)
+
+// incident is something that must pause the bridge.
+type incident struct {
+	name   string
+	kinds  []judge.Kind
+	commit func(*world)
+}
+
+var (
+	// A forged number that the source has queued too is premature, until the true entry is final.
+	forged      = []judge.Kind{judge.Forgery, judge.Premature}
+	unexplained = []judge.Kind{judge.Unexplained}
+)
+
+var incidents = []incident{
+	{"forged mint", forged, func(w *world) { w.forge(brindle, 1, w.loot(brindle, 900*unit)) }},
+	{"forged mints beyond the source's end", forged, func(w *world) { w.forge(brindle, 20, w.loot(brindle, 250_000*unit)) }},
+	{"forged payout", forged, func(w *world) { w.forge(ashgrove, 1, w.loot(ashgrove, 900*unit)) }},
+	{"forged skip", forged, func(w *world) {
+		expired := w.loot(brindle, 20_000*unit)
+		expired.Detail = 1
+		w.forge(brindle, 1, expired)
+	}},
+	{"forged debt", forged, func(w *world) {
+		parked := w.loot(ashgrove, 20_000*unit)
+		parked.Recipient = blocked
+		w.forge(ashgrove, 1, parked)
+	}},
+	{"diverted deposit, which no total shows", forged, func(w *world) {
+		diverted := w.undelivered(brindle, [3]uint32{})[1][0]
+		diverted.Recipient = robber
+		w.forge(brindle, 1, diverted)
+	}},
+	{"true deposits, too early", []judge.Kind{judge.Premature}, func(w *world) {
+		w.relay(brindle, [3]uint32{1, 16, 32})
+		w.nextBlock(brindle)
+	}},
+	{"reorg deeper than lane 0", []judge.Kind{judge.DeepReorg, judge.Forgery}, func(w *world) { w.ledgers[ashgrove].reorg(12, false) }},
+	{"drained vault", unexplained, func(w *world) { w.drain(1); w.nextBlock(ashgrove) }},
+	{"inflated supply", unexplained, func(w *world) { w.inflate(1); w.nextBlock(brindle) }},
+}
+
+func forEachIncident(t *testing.T, test func(*world, incident)) {
+	for _, i := range incidents {
+		t.Run(i.name, func(t *testing.T) {
+			w := start(t)
+			w.run(2 * time.Second) // Every final deposit has just been minted: the best moment for a thief.
+			test(w, i)
+		})
+	}
+}
+
+func TestIncidentPausesInTimeAndOnce(t *testing.T) {
+	forEachIncident(t, func(w *world, i incident) {
+		i.commit(w)
+		if took := w.wantPaused(30*time.Second, i.kinds...); took[brindle] > 16*time.Second {
+			w.Errorf("the Minter took %s", took[brindle])
+		}
+		w.resume(ashgrove, func() {})
+		w.wantRunning()
+		for _, mishap := range []func(){w.restart, w.wipe} {
+			mishap()
+			w.run(time.Minute)
+			w.wantRunning()
+		}
+
+		w.forge(brindle, 2, w.loot(brindle, 800*unit))
+		w.wantPaused(30*time.Second, forged...)
+	})
+}
+
+func TestIncidentInTheMonitorsAbsenceIsFound(t *testing.T) {
+	for name, comeBack := range map[string]func(*world){"restart": (*world).restart, "wipe": (*world).wipe} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			forEachIncident(t, func(w *world, i incident) {
+				w.stop()
+				i.commit(w)
+				w.run(3 * time.Minute)
+				comeBack(w)
+				w.wantPaused(40*time.Second, i.kinds...)
+
+				w.resume(brindle, w.wipe)
+				w.wantRunning()
+			})
+		})
+	}
+}
+
+// At any moment of Ashgrove's block, a forgery is found by the first block stamped later than skew allows.
+func TestTimeToPauseAtEveryPhase(t *testing.T) {
+	for phase := range 12 {
+		t.Run(fmt.Sprint(phase), func(t *testing.T) {
+			w := start(t)
+			w.run(time.Duration(phase) * time.Second)
+			w.forge(brindle, 1, w.loot(brindle, 250_000*unit))
+			took := w.wantPaused(27*time.Second, forged...)
+			if t.Log(took); took[brindle] > 15*time.Second {
+				t.Errorf("the Minter took %s", took[brindle])
+			}
+		})
+	}
+}
+
+func TestConflictWithAFinalEntryPausesAtOnceWithEvidence(t *testing.T) {
+	w := start(t)
+	w.idle = true
+	w.run(26 * time.Second)
+	w.halted[ashgrove] = true // So that no later block can be what gives it away.
+	entries := w.undelivered(brindle, [3]uint32{1, 99, 99})
+	entries[0][1].Recipient = robber
+	number := w.status(brindle).Cursors[0].Count + 2
+	w.deliver(brindle, entries)
+	w.run(2 * time.Second)
+	if !w.status(brindle).Paused || !w.fires(monitor.NotPaused, ashgrove) {
+		t.Fatalf("the alerts are %+v", w.monitor.Alerts(w.now))
+	}
+	evidence := w.monitor.Alerts(w.now)[0].Evidence
+	for _, want := range []string{"FORGERY on brindle", "Transaction", fmt.Sprintf("Entry %d was delivered as", number), robber.Hex()} {
+		if !strings.Contains(evidence, want) {
+			t.Errorf("the evidence lacks %q:\n%s", want, evidence)
+		}
+	}
+}
+
+func TestSignedCheckpointThatOnlyRaisesDueIsFound(t *testing.T) {
+	w := start(t)
+	w.idle = true
+	w.run(26 * time.Second)
+	w.asAdmin(brindle, vault.PackLowerCaps(uint64(278_000*unit), uint64(278_000*unit)))
+	// A true entry makes the delivery count, and the cap keeps the forged ones out.
+	before, whales := w.status(brindle).Cursors[2].Count, slices.Repeat([]protocol.Entry{w.loot(brindle, 250_000*unit)}, 5)
+	w.deliver(brindle, [3][]protocol.Entry{w.undelivered(brindle, depths[ashgrove])[0][:1], nil, whales})
+	w.wantPaused(30*time.Second, forged...)
+	if cursor := w.status(brindle).Cursors[2]; cursor.Count != before || cursor.Due <= before {
+		t.Fatalf("the cursor went from %d to %+v, so due alone was not tested", before, cursor)
+	}
+}
+
+func TestBusyThiefCannotStayAheadOfALaggingNode(t *testing.T) {
+	w := start(t)
+	w.idle, w.nodes[ashgrove].lag = true, 200*time.Second
+	for range 230 {
+		w.deliver(brindle, [3][]protocol.Entry{{w.loot(brindle, unit)}, {w.loot(brindle, 1_001*unit)}, {w.loot(brindle, 25_001*unit)}})
+		w.run(time.Second)
+	}
+	w.wantPaused(0, forged...)
+}
+
+func TestResumeWithoutRepairIsReported(t *testing.T) {
+	w := start(t)
+	w.forge(brindle, 1, w.loot(brindle, 900*unit))
+	w.wantPaused(30*time.Second, forged...)
+	w.resume(brindle, w.wipe)
+	w.wantRunning()
+	if !w.fires(monitor.Unrepaired, brindle) || w.fires(monitor.Unrepaired, ashgrove) {
+		t.Errorf("the alerts are %+v", w.monitor.Alerts(w.now))
+	}
+}
+
+func TestGiftDoesNotCoverALaterLoss(t *testing.T) {
+	w := start(t)
+	w.gift(1_000 * unit)
+	w.run(7 * time.Minute)
+	w.stop()
+	w.drain(10 * unit)
+	w.run(time.Minute)
+	w.restart()
+	w.wantPaused(15*time.Second, judge.Unexplained)
+}
+
+func TestShortfallIsFoundWithoutAnyHistory(t *testing.T) {
+	w := start(t)
+	w.stop()
+	w.inflate(unit)
+	w.run(3 * time.Minute)
+	w.nodes[ashgrove].keepsStates, w.nodes[brindle].keepsStates = 33, 128
+	w.wipe()
+	w.wantPaused(15*time.Second, judge.Shortfall)
+}
+
+func TestPauseSurvivesReorgsLostPoolsAndRestarts(t *testing.T) {
+	w := start(t)
+	w.forge(ashgrove, 1, w.loot(ashgrove, 900*unit))
+	w.wantPaused(30*time.Second, forged...)
+
+	// The forgery goes too, but the keys that made it are still out there.
+	w.stop()
+	w.ledgers[ashgrove].reorg(6, false)
+	w.ledgers[brindle].reorg(30, false)
+	if w.status(ashgrove).Paused || w.status(brindle).Paused {
+		t.Fatal("the reorgs left a pause in place")
+	}
+	w.restart()
+	w.run(3 * time.Second)
+	w.ledgers[ashgrove].pooled = nil
+	w.wantPaused(12*time.Second, forged...)
+}
+
+func TestPauseOutbidsAsFarAsTheKeyCanPay(t *testing.T) {
+	w := start(t)
+	w.fund(brindle, 100) // 1,250,000 gwei for each unit of gas
+	w.ledgers[brindle].floorTip = big.NewInt(1_200_000 * params.GWei)
+	w.inflate(unit)
+	if took := w.wantPaused(15*time.Second, judge.Unexplained); took[brindle] > 6*time.Second {
+		t.Errorf("the Minter took %s", took[brindle])
+	}
+}
+
+func TestLaggingNodeDoesNotUndoAResume(t *testing.T) {
+	w := start(t)
+	w.nodes[ashgrove].lag = 3 * time.Minute
+	w.inflate(unit)
+	w.wantPaused(15*time.Second, judge.Unexplained)
+	w.resume(ashgrove, func() {})
+	w.run(4 * time.Minute)
+	w.wantRunning()
+}
+
+func TestRepairIsNoIncidentAndTheNextTheftIs(t *testing.T) {
+	for _, lags := range [][2]time.Duration{{0, 0}, {time.Minute, 0}, {0, time.Minute}} {
+		t.Run(fmt.Sprint(lags), func(t *testing.T) {
+			w := start(t)
+			w.run(2 * time.Second)
+			sound := w.status(brindle).Cursors[2]
+			w.forge(brindle, 2, w.loot(brindle, 250_000*unit))
+			w.wantPaused(30*time.Second, forged...)
+			w.nodes[ashgrove].lag, w.nodes[brindle].lag = lags[ashgrove], lags[brindle]
+
+			w.gift(500_000 * unit)
+			for _, side := range judge.Sides {
+				plan := bindings.IInboxRepair{}
+				for lane, cursor := range w.status(side).Cursors {
+					if plan.Found[lane] = cursor.Hash; side == brindle && lane == 2 {
+						cursor = sound
+					}
+					plan.Cursors[lane] = bindings.Tally{Count: cursor.Count, Value: cursor.Value, Hash: cursor.Hash}
+				}
+				call := [][]byte{vault.PackRepair(plan, nil, common.Big0), minter.PackRepair(plan)}[side]
+				w.asAdmin(side, vault.PackSchedule(call))
+				w.asAdmin(side, call)
+			}
+			w.resume(brindle, func() {})
+			w.nodes[ashgrove].lag, w.nodes[brindle].lag = 0, 0
+			w.wipe()
+			w.run(time.Minute)
+			w.wantCalm()
+			if status := w.status(brindle); status.Epoch != 1 || status.Cursors[2].Count <= sound.Count {
+				t.Fatalf("the repair did not bring lane 2 back: %+v", status)
+			}
+
+			w.drain(1)
+			w.wantPaused(30*time.Second, judge.Unexplained)
+		})
+	}
+}
+
+func TestBlindMonitorPausesOnlyPastItsLimit(t *testing.T) {
+	w := start(t)
+	w.nodes[ashgrove].down = true
+	w.forge(brindle, 4, w.loot(brindle, 250_000*unit))
+	w.run(time.Minute)
+	w.wantRunning()
+	if !w.fires(monitor.Blind, ashgrove) {
+		t.Error("the monitor does not say that it is blind")
+	}
+
+	w.config.MaxUnverified = 400_000 * unit
+	w.restart()
+	w.run(30 * time.Second)
+	w.wantRunning()
+	w.forge(brindle, 2, w.loot(brindle, 250_000*unit))
+	w.run(2 * time.Second)
+	if !w.status(brindle).Paused {
+		t.Fatal("the Minter is not paused")
+	}
+	w.nodes[ashgrove].down = false
+	w.wantPaused(15*time.Second, judge.Unverified)
+}
+
+func TestWarnings(t *testing.T) {
+	w := start(t)
+	w.wantCalm()
+	left := w.status(brindle).Allowance
+	w.asAdmin(brindle, vault.PackLowerCaps(max(left.DailyCap-left.DailyLeft, uint64(280_000*unit)), left.BurstCap))
+	w.asAdmin(brindle, vault.PackSetMonitor(pauseKey.Address(), false))
+	w.fund(ashgrove, 1)
+	w.run(2 * time.Minute)
+	for name, side := range map[string]judge.Side{monitor.CapNearlySpent: brindle, monitor.NotAuthorized: brindle, monitor.FeeBalanceLow: ashgrove} {
+		if !w.fires(name, side) || w.fires(name, side.Other()) {
+			t.Errorf("%s should fire on %s alone: %+v", name, side, w.monitor.Alerts(w.now))
+		}
+	}
+	w.wantRunning()
+}
