@@ -23,8 +23,13 @@ type report struct {
 	Violations      []checker.Violation
 	Deposits, Burns struct{ Scheduled, Ended int }
 	Refund          struct{ Count int }
-	Faults          []fault.Record
-	Processes       map[string]run.ProcessUsage
+	Stolen          struct {
+		Minted  float64
+		PaidOut float64 `json:"paid_out"`
+	}
+	CapSpent  struct{ Mint, Payout float64 } `json:"cap_spent"`
+	Faults    []fault.Record
+	Processes map[string]run.ProcessUsage
 }
 
 func (r report) has(kind checker.Kind) bool {

@@ -157,6 +157,7 @@ func TestSignedCheckpointThatOnlyRaisesDueIsFound(t *testing.T) {
 
 func TestBusyThiefCannotStayAheadOfALaggingNode(t *testing.T) {
 	w := start(t)
+	w.run(2 * time.Second) // Nothing final is left to conflict with.
 	w.idle, w.nodes[ashgrove].lag = true, 200*time.Second
 	for range 230 {
 		w.deliver(brindle, [3][]protocol.Entry{{w.loot(brindle, unit)}, {w.loot(brindle, 1_001*unit)}, {w.loot(brindle, 25_001*unit)}})
