@@ -12,3 +12,4 @@ Every real bug that reached the main branch.
 | A transaction that two validators accepted, and a leader with a full pool refused, was never offered to the leader again. | Reading the relay against the promise that accepted means included | `ledger.TestTransactionThatOnlyTheLeaderHadNoRoomForIsStillIncluded` |
 | A node called a transaction that a reorg had dropped for good "pending", so a wallet waited for ever. | The client's reorg test hung | `client.TestWaitSaysThatAReorgDroppedIt` |
 | `SendBatch` took any payment under its first reference for the batch, so a batch whose nonce had gone to that one payment was reported as sent. | Rereading the code | `client.TestBatchesAreSentOnce` |
+| The monitor dropped its oldest unproven deliveries first, so a thief who forged in every block stayed ahead of a node that lagged by more than 170 s. | Rereading the bound on memory as a thief would | `monitor.TestBusyThiefCannotStayAheadOfALaggingNode` |

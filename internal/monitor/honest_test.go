@@ -6,11 +6,14 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
 
+	"trestle.example/trestle/contracts/bindings"
 	"trestle.example/trestle/internal/chain"
 	"trestle.example/trestle/internal/monitor"
 	"trestle.example/trestle/internal/monitor/judge"
+	"trestle.example/trestle/protocol"
 )
 
 func TestLaggingNodesAndReorgsPauseNothing(t *testing.T) {
@@ -33,6 +36,31 @@ func TestLaggingNodesAndReorgsPauseNothing(t *testing.T) {
 			w.run(7 * time.Minute) // until the review has been through all of it
 			w.wantCalm()
 		})
+	}
+}
+
+func TestShorterBranchPausesNothing(t *testing.T) {
+	w := start(t)
+	w.run(8 * time.Second) // Deposits have been minted on their eighth confirmation, which now goes.
+	w.ledgers[ashgrove].shorten()
+	w.run(2 * time.Minute)
+	w.wantCalm()
+}
+
+func TestNodeThatGoesBackInTimePausesNothing(t *testing.T) {
+	w := start(t)
+	w.forge(brindle, 1, w.loot(brindle, 900*unit))
+	w.forge(brindle, 1, w.loot(brindle, 901*unit))
+	w.wantPaused(30*time.Second, forged...)
+	w.resume(ashgrove, func() {})
+	w.gift(unit)
+	w.run(7 * time.Minute)
+	for _, n := range w.nodes {
+		n.seen, n.lag = 0, 10*time.Minute
+	}
+	for range 4 * 60 {
+		w.run(time.Second)
+		w.wantRunning()
 	}
 }
 
@@ -85,10 +113,20 @@ func TestSlowClockAlarmsAndPausesNothing(t *testing.T) {
 
 func TestNodeThatLosesLogsAlarmsAndPausesNothing(t *testing.T) {
 	w := start(t)
-	w.nodes[brindle].losesLog = func(log types.Log) bool { return log.Topics[0] == chain.QueuedTopic }
-	w.run(8 * time.Minute)
+	for range 9 { // Burns in one block, of which the delivery takes only some.
+		w.ledgers[brindle].call(user, ends[brindle].Bridge, minter.PackBurn(bindings.IMinterBurn{Recipient: user, Amount: wide(unit), ChainId: common.Big1}))
+	}
+	w.idle = true
+	w.run(5 * time.Second)
+	part := w.undelivered(ashgrove, depths[brindle])[0]
+	lost := w.status(ashgrove).Cursors[0].Count + uint64(len(part)) - 4
+	w.nodes[brindle].losesLog = func(log types.Log) bool {
+		return log.Topics[0] == chain.QueuedTopic && uint64(log.Data[31]) == lost
+	}
+	w.deliver(ashgrove, [3][]protocol.Entry{part[:len(part)-2]})
+	w.run(time.Minute)
 	w.wantRunning()
-	if !w.fires(monitor.Blind, brindle) && !w.fires(monitor.Blind, ashgrove) {
+	if !w.fires(monitor.Blind, brindle) {
 		t.Error("the monitor does not say that it is blind")
 	}
 	w.nodes[brindle].losesLog = nil

@@ -54,6 +54,11 @@ var incidents = []incident{
 		w.nextBlock(brindle)
 	}},
 	{"reorg deeper than lane 0", []judge.Kind{judge.DeepReorg, judge.Forgery}, func(w *world) { w.ledgers[ashgrove].reorg(12, false) }},
+	{"deep reorg that only reorders", []judge.Kind{judge.DeepReorg, judge.Forgery}, func(w *world) {
+		w.idle = true
+		w.run(24 * time.Second)
+		w.ledgers[ashgrove].reorg(14, true)
+	}},
 	{"drained vault", unexplained, func(w *world) { w.drain(1); w.nextBlock(ashgrove) }},
 	{"inflated supply", unexplained, func(w *world) { w.inflate(1); w.nextBlock(brindle) }},
 }
@@ -98,7 +103,7 @@ func TestIncidentInTheMonitorsAbsenceIsFound(t *testing.T) {
 				comeBack(w)
 				w.wantPaused(40*time.Second, i.kinds...)
 
-				w.resume(brindle, w.wipe)
+				w.resume(brindle, func() { w.run(15 * time.Second); w.wipe() })
 				w.wantRunning()
 			})
 		})
@@ -111,7 +116,10 @@ func TestTimeToPauseAtEveryPhase(t *testing.T) {
 		t.Run(fmt.Sprint(phase), func(t *testing.T) {
 			w := start(t)
 			w.run(time.Duration(phase) * time.Second)
-			w.forge(brindle, 1, w.loot(brindle, 250_000*unit))
+			// It comes after all that is queued, so that no final entry can give it away.
+			w.deliver(brindle, [3][]protocol.Entry{2: append(w.undelivered(brindle, [3]uint32{})[2], w.loot(brindle, 250_000*unit))})
+			w.idle = true
+			w.nextBlock(brindle)
 			took := w.wantPaused(27*time.Second, forged...)
 			if t.Log(took); took[brindle] > 15*time.Second {
 				t.Errorf("the Minter took %s", took[brindle])
@@ -258,6 +266,10 @@ func TestRepairIsNoIncidentAndTheNextTheftIs(t *testing.T) {
 				call := [][]byte{vault.PackRepair(plan, nil, common.Big0), minter.PackRepair(plan)}[side]
 				w.asAdmin(side, vault.PackSchedule(call))
 				w.asAdmin(side, call)
+			}
+			w.run(time.Minute)
+			if found := w.findings(); slices.Contains(found, judge.Unexplained) || slices.Contains(found, judge.Shortfall) {
+				t.Errorf("the repair was taken for %v", found)
 			}
 			w.resume(brindle, func() {})
 			w.nodes[ashgrove].lag, w.nodes[brindle].lag = 0, 0

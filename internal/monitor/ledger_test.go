@@ -114,7 +114,7 @@ func (l *ledger) mine() {
 	l.waiting = nil
 }
 
-// reorg replaces the last blocks. Their transactions are either lost, or all moved into the first new one.
+// reorg replaces the last blocks. Their transactions are either lost, or all moved into the first new one, last first.
 func (l *ledger) reorg(depth int, keep bool) {
 	old := l.blocks()
 	blocks, orphans := old[:len(old)-depth], old[len(old)-depth:]
@@ -124,10 +124,16 @@ func (l *ledger) reorg(depth int, keep bool) {
 			actions = append(actions, orphan.actions...)
 		}
 	}
+	slices.Reverse(actions)
 	for _, orphan := range orphans {
 		blocks, actions = l.build(blocks, orphan.Time, actions), nil
 	}
 	l.history = append(l.history, branch{*l.clock, blocks})
+}
+
+// shorten replaces the last two blocks with one, stamped now.
+func (l *ledger) shorten() {
+	l.history = append(l.history, branch{*l.clock, l.build(l.blocks()[:len(l.blocks())-2], uint64(l.clock.Unix()), nil)})
 }
 
 // node is a view of a ledger, with what can be wrong with one.
