@@ -55,12 +55,14 @@ func TestNodeThatGoesBackInTimePausesNothing(t *testing.T) {
 	w.resume(ashgrove, func() {})
 	w.gift(unit)
 	w.run(7 * time.Minute)
-	for _, n := range w.nodes {
-		n.seen, n.lag = 0, 10*time.Minute
-	}
-	for range 4 * 60 {
-		w.run(time.Second)
-		w.wantRunning()
+	for _, lag := range []time.Duration{450 * time.Second, 13 * time.Minute} { // to before the gift, and before the resume
+		for _, n := range w.nodes {
+			n.seen, n.lag = 0, lag
+		}
+		for range 3 * 60 {
+			w.run(time.Second)
+			w.wantRunning()
+		}
 	}
 }
 
