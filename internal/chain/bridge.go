@@ -122,6 +122,13 @@ func (b Bridge) QueuedFilter() ethereum.FilterQuery {
 	return ethereum.FilterQuery{Addresses: []common.Address{b.Bridge}, Topics: [][]common.Hash{{QueuedTopic}}}
 }
 
+// LaneFilter is QueuedFilter for one lane.
+func (b Bridge) LaneFilter(lane int) ethereum.FilterQuery {
+	query := b.QueuedFilter()
+	query.Topics = append(query.Topics, []common.Hash{{common.HashLength - 1: byte(lane)}})
+	return query
+}
+
 // ParseQueued decodes a Queued event. It refuses one from any other contract.
 func (b Bridge) ParseQueued(log *types.Log) (Queued, error) {
 	if log.Address != b.Bridge {

@@ -26,12 +26,15 @@ func IsAlreadyKnown(err error) bool {
 	return says(err, "already known", "already imported", "known transaction")
 }
 
+// IsUnaffordable reports that the account cannot cover the most that a transaction might cost.
+func IsUnaffordable(err error) bool { return says(err, "insufficient funds") }
+
 // IsRevert reports that a call ran and failed.
 func IsRevert(err error) bool { return says(err, "revert", "out of gas") }
 
 // isVerdict tells an answer that any other node would repeat from one node's trouble.
 func isVerdict(err error) bool {
-	return IsRevert(err) || IsUnderpriced(err) || IsAlreadyKnown(err) || says(err, "nonce too low", "insufficient funds")
+	return IsRevert(err) || IsUnderpriced(err) || IsAlreadyKnown(err) || IsUnaffordable(err) || says(err, "nonce too low")
 }
 
 func says(err error, phrases ...string) bool {

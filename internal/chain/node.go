@@ -9,6 +9,7 @@ import (
 	"net/url"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common/hexutil"
@@ -118,11 +119,16 @@ func (n *node) head(ctx context.Context) (Header, error) {
 	return header.decode()
 }
 
-func (n *node) checkSynced(ctx context.Context) error {
+// callBriefly is call for what a healthy node answers at once.
+func (n *node) callBriefly(ctx context.Context, result any, method string) error {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
+	return n.call(ctx, result, method)
+}
+
+func (n *node) checkSynced(ctx context.Context) error {
 	var syncing any
-	if err := n.call(ctx, &syncing, "eth_syncing"); err != nil {
+	if err := n.callBriefly(ctx, &syncing, "eth_syncing"); err != nil {
 		return err
 	}
 	if syncing != false {
@@ -167,11 +173,13 @@ func (n *node) subscribe(ctx context.Context, report func(Header)) error {
 		return err
 	}
 	report(head)
+	var height atomic.Uint64
+	height.Store(head.Number)
 
 	// The probe runs apart, so that a slow answer to it never holds back a head.
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
-	go func() { stop(n.probe(ctx)) }()
+	go func() { stop(n.probe(ctx, &height)) }()
 	for {
 		select {
 		case <-ctx.Done():
@@ -182,17 +190,27 @@ func (n *node) subscribe(ctx context.Context, report func(Header)) error {
 			if head, err = announced.decode(); err != nil {
 				return err
 			}
+			height.Store(head.Number)
 			report(head)
 		}
 	}
 }
 
-func (n *node) probe(ctx context.Context) error {
+// probe returns when the node is silent or syncing, or has grown without announcing it.
+func (n *node) probe(ctx context.Context, announced *atomic.Uint64) error {
 	for {
+		var height hexutil.Uint64
+		before := announced.Load()
+		if err := n.callBriefly(ctx, &height, "eth_blockNumber"); err != nil {
+			return err
+		}
 		select {
 		case <-ctx.Done():
 			return ctx.Err()
 		case <-time.After(probeEvery):
+		}
+		if uint64(height) > before && announced.Load() == before {
+			return fmt.Errorf("%s: it has block %d, and did not announce it", n.name, height)
 		}
 		if err := n.checkSynced(ctx); err != nil {
 			return err

@@ -80,6 +80,7 @@ func (b *ballot) govern(epoch uint64, signers []common.Address, threshold int) {
 }
 
 // hear takes a feed's signatures up to the first bad one, and tells how many were of use.
+// A checkpoint that is not ours costs no signature check, and does not hide those that follow it.
 func (b *ballot) hear(feed int, page protocol.Page) (useful int, err error) {
 	if len(page.Checkpoints) > 0 && page.Epoch != b.epoch {
 		return 0, fmt.Errorf("the signer is in epoch %d, and the destination in epoch %d", page.Epoch, b.epoch)
@@ -87,7 +88,8 @@ func (b *ballot) hear(feed int, page protocol.Page) (useful int, err error) {
 	for _, signed := range page.Checkpoints {
 		index := b.search(signed.Lanes.Total())
 		if index == len(b.slots) || b.slots[index].checkpoint != signed.Lanes {
-			return useful, errUnknownCheckpoint
+			err = errUnknownCheckpoint
+			continue
 		}
 		slot := b.slots[index]
 		if !slot.wants(feed) {
@@ -107,7 +109,7 @@ func (b *ballot) hear(feed int, page protocol.Page) (useful int, err error) {
 		slot.count(b.threshold)
 		useful++
 	}
-	return useful, nil
+	return useful, err
 }
 
 // after tells what to ask a feed for: everything from the first undelivered slot that still wants it.

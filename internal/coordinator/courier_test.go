@@ -303,3 +303,32 @@ func TestTheLargestBatchFitsATransaction(t *testing.T) {
 		t.Fatalf("%d entries in %d bytes", entries, size)
 	}
 }
+
+// A deep reorg that keeps every entry can still move the cuts, and signers go on serving the old ones.
+func TestAStrangeCheckpointDoesNotHideThoseAfterIt(t *testing.T) {
+	w := newWorld(t, protocol.Deposits, false)
+	w.mine(2, small, small)
+	for signer := range 3 {
+		page := w.page(signer, signer)
+		page.Checkpoints[0].Lanes[0].Count++
+		_, _ = w.courier.Hear(signer, page)
+	}
+	w.expect("0: [4 0 0]")
+}
+
+func TestSpendsNothingOnABatchThatWouldFailAgain(t *testing.T) {
+	w := newWorld(t, protocol.Payouts, false)
+	w.mine(1, small)
+	w.sign(0, 1, 2)
+	w.expect("0: [1 0 0]")
+	w.destination.Revert = errors.New("execution reverted: the token is paused")
+	w.land(false, 0)
+	for range 3 {
+		if err := w.step(); !errors.Is(err, w.destination.Revert) || len(w.destination.Sent) != 1 {
+			t.Fatalf("sent %d transactions, with error %v", len(w.destination.Sent), err)
+		}
+		w.destination.Mine()
+	}
+	w.destination.Revert = nil
+	w.expect("1: [1 0 0]")
+}

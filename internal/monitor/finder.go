@@ -82,8 +82,7 @@ func (f *finder) find(ctx context.Context, lane int, number, near uint64) (chain
 // search moves the window until it has reached or passed the entry.
 func (f *finder) search(ctx context.Context, lane int, number, near uint64) error {
 	source, w := f.source, &f.lanes[lane]
-	query := source.QueuedFilter()
-	query.Topics = append(query.Topics, []common.Hash{{common.HashLength - 1: byte(lane)}})
+	query := source.LaneFilter(lane)
 	top := source.head.Number + 1 - min(source.rules.Depths[lane], source.head.Number+1)
 
 	forward := len(w.entries) > 0 && number > w.entries[0].Before.Count

@@ -17,6 +17,9 @@ import (
 // prunes keeps 128 blocks' worth. After a longer gap the mirror is built again.
 const maxGap = 96
 
+// maxIdlePages bounds the search for an idle lane's last entry: about 160,000 blocks, if pages are not limited.
+const maxIdlePages = 32
+
 var errUnrelated = errors.New("the head does not descend from a block that the mirror holds")
 
 // Follower keeps a Mirror on the chain that a ledger shows, through reorgs and gaps.
@@ -27,6 +30,8 @@ type Follower struct {
 	// hashes are those of the newest blocks in the mirror, oldest first.
 	hashes   []common.Hash
 	revision uint64
+	// synced is whether the last Sync succeeded. baseInDoubt is whether only logs say where the mirror starts.
+	synced, baseInDoubt bool
 }
 
 // NewFollower returns a follower that has read nothing yet.
@@ -39,32 +44,46 @@ func (f *Follower) Mirror() *Mirror { return f.mirror }
 func (f *Follower) Revision() uint64 { return f.revision }
 
 // Foresees reports that the mirror, as it is, holds all that is final at head. That is so when head is the
-// very next block, and no lane's depth reaches that block itself.
+// very next block after a Sync that succeeded, and no lane's depth reaches that block itself.
 func (f *Follower) Foresees(head chain.Header) bool {
-	return f.mirror != nil && head.Number == f.mirror.tipBlock+1 && head.Parent == f.hashes[len(f.hashes)-1] &&
+	return f.synced && head.Number == f.mirror.tipBlock+1 && head.Parent == f.hashes[len(f.hashes)-1] &&
 		f.mirror.Oldest() <= head.Number && head.Number <= f.mirror.Horizon()
 }
 
 // Sync makes the mirror end at head, and reach back to the oldest checkpoint that is not within settled.
-// After an error the mirror is still sound, but may cover less; the next call carries on from there.
+// After an error the mirror's entries are still true, but it may cover less and is not fit to sign from.
+// The next call carries on from there.
 func (f *Follower) Sync(ctx context.Context, head chain.Header, settled protocol.Checkpoint) error {
-	err := errUnrelated
-	if f.mirror != nil {
-		err = f.follow(ctx, head)
-	}
-	if errors.Is(err, errUnrelated) {
-		if err = f.restart(ctx, head); err == nil {
-			err = f.follow(ctx, head)
-		}
-	}
-	if err != nil {
+	f.synced = false
+	if err := f.catchUp(ctx, head); err != nil {
 		return err
 	}
-	if !f.mirror.Covers(settled) {
-		return f.reachBack(ctx, settled)
+	if f.mirror.Covers(settled) {
+		f.mirror.Prune(settled)
+	} else if err := f.reachBack(ctx, settled); err != nil {
+		return err
 	}
-	f.mirror.Prune(settled)
+	if err := f.confirmBase(ctx); err != nil {
+		return err
+	}
+	f.synced = true
 	return nil
+}
+
+// catchUp goes on from the mirror's tip if it can, and otherwise starts again.
+func (f *Follower) catchUp(ctx context.Context, head chain.Header) error {
+	if f.mirror != nil {
+		err := f.follow(ctx, head)
+		// A node need not keep the state of more blocks than the deepest lane has.
+		mayBePruned := f.mirror != nil && head.Number > f.mirror.tipBlock+f.mirror.rules.Deepest()
+		if !mayBePruned && !errors.Is(err, errUnrelated) {
+			return err
+		}
+	}
+	if err := f.restart(ctx, head); err != nil {
+		return err
+	}
+	return f.follow(ctx, head)
 }
 
 // restart begins again at the newest block that is final in every lane.
@@ -82,6 +101,7 @@ func (f *Follower) restart(ctx context.Context, head chain.Header) error {
 		return err
 	}
 	f.mirror, f.hashes = NewMirror(rules, anchor.Number, base), []common.Hash{anchor.Hash}
+	f.baseInDoubt = false
 	f.revision++
 	return nil
 }
@@ -166,6 +186,7 @@ func (f *Follower) appendBlock(ctx context.Context, hash common.Hash) error {
 // read by range, and their fold must arrive at a state that the contract has confirmed.
 func (f *Follower) reachBack(ctx context.Context, settled protocol.Checkpoint) error {
 	f.revision++
+	f.baseInDoubt = true
 	first := max(f.bridge.DeployedAt, 1)
 	for page, err := range chain.PagesBackward(ctx, f.bridge.Ledger, f.bridge.QueuedFilter(), first, f.mirror.baseBlock) {
 		if err != nil {
@@ -185,6 +206,50 @@ func (f *Follower) reachBack(ctx context.Context, settled protocol.Checkpoint) e
 	}
 	f.mirror = nil
 	return errors.New("the node lacks the logs of transfers that are still under way; use one that keeps them")
+}
+
+// confirmBase looks before the mirror for each lane's last entry, which must be where the lane starts.
+//
+// SECURITY: a fold does not miss logs that are left out at its very start. Those entries would count as final
+// at earlier heights than they were, and the checkpoints of those heights would be nobody else's.
+func (f *Follower) confirmBase(ctx context.Context) error {
+	if !f.baseInDoubt {
+		return nil
+	}
+	for lane, base := range f.mirror.base() {
+		if base.Count == 0 {
+			continue
+		}
+		last, known, err := f.lastBefore(ctx, lane)
+		if err != nil {
+			return err
+		}
+		if known && last != base {
+			f.mirror = nil
+			return fmt.Errorf("the node left out the log of lane %d, entry %d", lane, base.Count)
+		}
+	}
+	f.baseInDoubt = false
+	return nil
+}
+
+// lastBefore is where the node's logs leave a lane before the mirror. That is not known if the lane was idle for
+// longer than is searched. It is the zero Position if there are no logs at all.
+func (f *Follower) lastBefore(ctx context.Context, lane int) (last protocol.Position, known bool, err error) {
+	pages, first := 0, max(f.bridge.DeployedAt, 1)
+	for page, err := range chain.PagesBackward(ctx, f.bridge.Ledger, f.bridge.LaneFilter(lane), first, f.mirror.baseBlock) {
+		if err != nil {
+			return last, false, err
+		}
+		if len(page.Logs) > 0 {
+			entry, err := f.bridge.ParseQueued(&page.Logs[len(page.Logs)-1])
+			return entry.Before.Extend(entry.Entry), true, err
+		}
+		if pages++; pages == maxIdlePages {
+			return last, false, nil
+		}
+	}
+	return last, true, nil
 }
 
 func (f *Follower) parse(logs []types.Log) (entries []chain.Queued, err error) {

@@ -195,3 +195,42 @@ func TestPagesShrinkToAProvidersLimit(t *testing.T) {
 		t.Fatalf("%d checkpoints, want 298", got)
 	}
 }
+
+// Logs that are left out at the start of what is read break no fold. But the checkpoints would not be the others'.
+func TestOldLogsOfADeliveredLaneCannotBeLeftOut(t *testing.T) {
+	ledger := chaintest.New(protocol.Deposits, rules)
+	ledger.Mine(small)
+	ledger.Idle(600)
+	ledger.Mine(large)
+	ledger.Idle(10)
+	hidden := ledger.Mine(small).Number
+	ledger.Idle(200)
+	settled := origin
+	settled[0] = ledger.Outbox(hidden)[0]
+	want := unsettled(mustSync(t, outbox.NewFollower(ledger.Bridge()), ledger, origin), settled)
+
+	ledger.TamperLogs = func(_ ethereum.FilterQuery, logs []types.Log) ([]types.Log, error) {
+		return slices.DeleteFunc(logs, func(log types.Log) bool { return log.BlockNumber == hidden }), nil
+	}
+	follower := outbox.NewFollower(ledger.Bridge())
+	if sync(t, follower, ledger, settled) == nil {
+		t.Fatalf("it cuts %v, where others cut %v", unsettled(follower.Mirror(), settled), want)
+	}
+	ledger.TamperLogs = nil
+	if got := unsettled(mustSync(t, follower, ledger, settled), settled); !slices.Equal(got, want) {
+		t.Fatalf("with honest logs again, it cuts %v", got)
+	}
+}
+
+func TestTheDeepestLanesWorthOfStateIsEnough(t *testing.T) {
+	ledger := chaintest.New(protocol.Deposits, rules)
+	ledger.StateKept = rules.Deepest()
+	follower := outbox.NewFollower(ledger.Bridge())
+	for gap := range 20 {
+		ledger.Mine(small)
+		head := ledger.Idle(gap)
+		if tip := mustSync(t, follower, ledger, origin).Tip(); tip != ledger.Outbox(head.Number) {
+			t.Fatalf("after a gap of %d blocks the mirror is at %s", gap, tip)
+		}
+	}
+}

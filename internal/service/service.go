@@ -24,8 +24,9 @@ type Service struct {
 	Log     *slog.Logger
 	Metrics *prometheus.Registry
 
-	ops   Ops
-	tasks []func(context.Context) error
+	maxConnections int
+	ops            Ops
+	tasks          []func(context.Context) error
 }
 
 // New returns a service that logs JSON to standard error.
@@ -33,7 +34,7 @@ func New(name string, ops Ops) *Service {
 	metrics := prometheus.NewRegistry()
 	metrics.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	log := slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: ops.LogLevel}))
-	return &Service{Log: log.With("service", name), Metrics: metrics, ops: ops}
+	return &Service{Log: log.With("service", name), Metrics: metrics, ops: ops, maxConnections: maxConnections}
 }
 
 // Go adds a task for Run to start. A task returns when its context ends.
@@ -85,6 +86,7 @@ func (s *Service) serve(ctx context.Context, address string, handler http.Handle
 	server := &http.Server{
 		Handler:        handler,
 		BaseContext:    func(net.Listener) context.Context { return ctx },
+		ConnState:      newCrowd(s.maxConnections).track,
 		ReadTimeout:    10 * time.Second,
 		WriteTimeout:   time.Minute,
 		IdleTimeout:    2 * time.Minute,

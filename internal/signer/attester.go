@@ -16,6 +16,15 @@ import (
 // ErrHalted wraps the reason why a signer has stopped attesting a direction for the rest of an epoch.
 var ErrHalted = errors.New("halted")
 
+// confidential is an error from a node, the disk or the key. The world is told only its summary.
+type confidential struct {
+	summary string
+	cause   error
+}
+
+func (c confidential) Error() string { return c.summary + ": " + c.cause.Error() }
+func (c confidential) Unwrap() error { return c.cause }
+
 // Attester signs one direction's checkpoints.
 // Settle and Step may run at the same time as each other, but neither with itself.
 type Attester struct {
@@ -27,18 +36,25 @@ type Attester struct {
 	board      *Board
 
 	settlements outbox.SettlementReader
-	settlement  atomic.Pointer[outbox.Settlement]
+	latest      atomic.Pointer[settlement] // from Settle
 
-	follower *outbox.Follower
-	height   uint64
-	epoch    *epoch // nil until the record has been loaded
+	settlement *settlement // the one in force
+	follower   *outbox.Follower
+	height     uint64
+	epoch      *epoch // nil until the record has been loaded
+}
+
+// settlement is the destination's, under a head of that time.
+type settlement struct {
+	outbox.Settlement
+	headTime uint64
 }
 
 // epoch is everything that a repair makes void.
 type epoch struct {
 	number  uint64
 	record  Record
-	unsaved bool // a halt that the disk has yet to take
+	unsaved bool // the record is not known to be safely on the disk
 	// signed are the checkpoints that follow start.
 	start  protocol.Checkpoint
 	signed []protocol.SignedCheckpoint
@@ -54,7 +70,7 @@ func NewAttester(
 		key:         key,
 		store:       store,
 		maxHeadAge:  maxHeadAge,
-		board:       newBoard(protocol.Page{Signer: key.Address(), State: protocol.Abstaining, Reason: "starting"}),
+		board:       newBoard(key.Address()),
 		settlements: outbox.SettlementReader{Destination: chain.Bridge{Ledger: destination, End: route.Destination}},
 		follower:    outbox.NewFollower(chain.Bridge{Ledger: source, End: route.Source}),
 	}
@@ -70,11 +86,11 @@ func (a *Attester) Settle(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	settlement, err := a.settlements.Read(ctx, head)
+	read, err := a.settlements.Read(ctx, head)
 	if err != nil {
 		return err
 	}
-	a.settlement.Store(&settlement)
+	a.latest.Store(&settlement{read, head.Time})
 	return nil
 }
 
@@ -93,31 +109,33 @@ func (a *Attester) publish(err error) {
 	if err != nil {
 		page.State, page.Reason = protocol.Abstaining, err.Error()
 	}
-	if errors.Is(err, ErrHalted) {
-		page.State, page.Checkpoints = protocol.Halted, nil
+	if hidden, ok := errors.AsType[confidential](err); ok {
+		page.Reason = hidden.summary
 	}
-	a.board.post(page)
+	if errors.Is(err, ErrHalted) {
+		page.State, page.Reason, page.Checkpoints = protocol.Halted, a.epoch.record.Halt, nil
+	}
+	a.board.post(page, err)
 }
 
 func (a *Attester) attest(ctx context.Context, now time.Time) error {
-	settlement := a.settlement.Load()
-	if settlement == nil {
+	if a.adoptSettlement(now); a.settlement == nil {
 		return fmt.Errorf("the %s node has not yet told the epoch", a.route.Direction.Destination())
 	}
-	if err := a.enter(settlement.Epoch); err != nil {
+	if err := a.enter(a.settlement.Epoch); err != nil {
 		return err
 	}
 	if a.epoch.record.Halt != "" {
 		return a.stayHalted()
 	}
 
+	node := "the " + a.route.Direction.Source() + " node"
 	head, err := a.source.Head(ctx)
 	if err != nil {
-		return err
+		return confidential{node + " is syncing or out of reach", err}
 	}
-	if age := now.Sub(time.Unix(int64(head.Time), 0)); age > a.maxHeadAge {
-		return fmt.Errorf("the %s node is stale: its newest block, %d, is older than %s",
-			a.route.Direction.Source(), head.Number, a.maxHeadAge)
+	if a.isStale(head.Time, now) {
+		return fmt.Errorf("%s is stale: its newest block, %d, is older than %s", node, head.Number, a.maxHeadAge)
 	}
 
 	// What a new block makes final was read and checked blocks ago, so it need not wait for that block's logs.
@@ -128,10 +146,23 @@ func (a *Attester) attest(ctx context.Context, now time.Time) error {
 		}
 		a.publish(err)
 	}
-	if err := a.follower.Sync(ctx, head, settlement.Consumed); err != nil {
-		return err
+	if err := a.follower.Sync(ctx, head, a.settlement.Consumed); err != nil {
+		return confidential{node + " has not given logs that agree with the contract", err}
 	}
 	return a.judgeAndSign(head.Number)
+}
+
+// adoptSettlement takes the latest, unless the destination's node has gone back to replay its past.
+// Following it there would mean reading all of history, and signing nothing new meanwhile.
+func (a *Attester) adoptSettlement(now time.Time) {
+	latest := a.latest.Load()
+	if a.settlement == nil || latest.headTime >= a.settlement.headTime || !a.isStale(latest.headTime, now) {
+		a.settlement = latest
+	}
+}
+
+func (a *Attester) isStale(headTime uint64, now time.Time) bool {
+	return now.Sub(time.Unix(int64(headTime), 0)) > a.maxHeadAge
 }
 
 func (a *Attester) judgeAndSign(height uint64) error {
@@ -151,43 +182,58 @@ func (a *Attester) enter(number uint64) error {
 	if a.epoch != nil && a.epoch.number == number {
 		return nil
 	}
+	// A node may yet take the new epoch back, and the halt has to be there if it does.
+	if a.epoch != nil && a.epoch.record.Halt != "" && a.flush() != nil {
+		return a.stayHalted()
+	}
 	a.epoch = nil
 	record, err := a.store.Load(number)
 	if err != nil {
-		return err
+		return confidential{"its record of what it signed cannot be read", err}
 	}
-	a.epoch = &epoch{number: number, record: record}
+	// SECURITY: after a crash, a record that can be read may be in one copy only, or never have been synced.
+	a.epoch = &epoch{number: number, record: record, unsaved: record != Record{}}
+	return nil
+}
+
+// flush saves the record, unless it is known to be on the disk.
+func (a *Attester) flush() error {
+	if !a.epoch.unsaved {
+		return nil
+	}
+	return a.save(a.epoch.record)
+}
+
+func (a *Attester) save(record Record) error {
+	if err := a.store.Save(a.epoch.number, record); err != nil {
+		return confidential{"its disk does not take the record", err}
+	}
+	a.epoch.record, a.epoch.unsaved = record, false
 	return nil
 }
 
 // stayHalted holds whether or not the disk takes the halt, and keeps offering it until it does.
 func (a *Attester) stayHalted() error {
-	halted := fmt.Errorf("%w: %s", ErrHalted, a.epoch.record.Halt)
-	if a.epoch.unsaved {
-		if err := a.store.Save(a.epoch.number, a.epoch.record); err != nil {
-			return errors.Join(halted, err)
-		}
-		a.epoch.unsaved = false
-	}
-	return halted
+	return errors.Join(fmt.Errorf("%w: %s", ErrHalted, a.epoch.record.Halt), a.flush())
 }
 
 func (a *Attester) sign(mirror *outbox.Mirror, height uint64) error {
 	epoch := a.epoch
 	// SECURITY: the record reaches the disk before any signature that it covers exists.
 	if final := mirror.At(height); final.Total() > epoch.record.Signed.Total() {
-		record := Record{Height: height, Signed: final}
-		if err := a.store.Save(epoch.number, record); err != nil {
+		if err := a.save(Record{Height: height, Signed: final}); err != nil {
 			return err
 		}
-		epoch.record = record
+	}
+	if err := a.flush(); err != nil {
+		return err
 	}
 
 	last := epoch.serveFrom(mirror.At(mirror.Oldest()))
 	for checkpoint := range mirror.Checkpoints(last, height) {
 		signature, err := a.key.Sign(a.route.Digest(epoch.number, checkpoint))
 		if err != nil {
-			return fmt.Errorf("sign a checkpoint: %w", err)
+			return confidential{"its key does not sign", err}
 		}
 		epoch.signed = append(epoch.signed, protocol.SignedCheckpoint{
 			Lanes: checkpoint, Signature: protocol.NewSignature(signature),

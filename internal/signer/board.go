@@ -2,10 +2,13 @@ package signer
 
 import (
 	"context"
+	"errors"
 	"math"
 	"slices"
 	"sort"
 	"sync"
+
+	"github.com/ethereum/go-ethereum/common"
 
 	"trestle.example/trestle/protocol"
 )
@@ -14,18 +17,20 @@ import (
 type Board struct {
 	mu      sync.Mutex
 	current protocol.Page // with every checkpoint that is being served
+	trouble error         // why it is not signing, in full. It may name hosts and paths, so it is never served.
 	changed chan struct{}
 }
 
-func newBoard(page protocol.Page) *Board {
-	return &Board{current: page, changed: make(chan struct{})}
+func newBoard(signer common.Address) *Board {
+	page := protocol.Page{Signer: signer, State: protocol.Abstaining, Reason: "starting"}
+	return &Board{current: page, trouble: errors.New(page.Reason), changed: make(chan struct{})}
 }
 
 // post replaces the board. The caller may go on appending to page.Checkpoints, but not change them.
-func (b *Board) post(page protocol.Page) {
+func (b *Board) post(page protocol.Page, trouble error) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	b.current = page
+	b.current, b.trouble = page, trouble
 	close(b.changed)
 	b.changed = make(chan struct{})
 }
@@ -60,6 +65,13 @@ func (b *Board) page(after uint64) (protocol.Page, <-chan struct{}) {
 		page.Checkpoints = []protocol.SignedCheckpoint{} // [] in JSON, not null
 	}
 	return page, b.changed
+}
+
+// Trouble is why the signer abstains or has halted, for its operator's eyes.
+func (b *Board) Trouble() error {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.trouble
 }
 
 // status is the board without its checkpoints.

@@ -23,12 +23,13 @@ func Handler(boards map[protocol.Direction]*Board) http.Handler {
 }
 
 func (b *Board) serve(w http.ResponseWriter, r *http.Request) {
-	after, err := strconv.ParseUint(cmp.Or(r.FormValue("after"), "0"), 10, 64)
+	query := r.URL.Query() // FormValue would take in an upload, even with a GET.
+	after, err := strconv.ParseUint(cmp.Or(query.Get("after"), "0"), 10, 64)
 	if err != nil {
 		http.Error(w, "after must be a whole number", http.StatusBadRequest)
 		return
 	}
-	wait, err := time.ParseDuration(cmp.Or(r.FormValue("wait"), "0s"))
+	wait, err := time.ParseDuration(cmp.Or(query.Get("wait"), "0s"))
 	if err != nil {
 		http.Error(w, "wait must be a duration, such as 2s", http.StatusBadRequest)
 		return

@@ -1,6 +1,7 @@
 package signer
 
 import (
+	"cmp"
 	"fmt"
 
 	"trestle.example/trestle/internal/outbox"
@@ -15,6 +16,11 @@ type Record struct {
 	Signed protocol.Checkpoint `json:"signed"`
 	// Halt says what contradicted the record. Once set, it stays for the epoch.
 	Halt string `json:"halt,omitempty"`
+}
+
+// compare orders the records of one epoch as they were made.
+func (r Record) compare(other Record) int {
+	return cmp.Or(cmp.Compare(r.Halt, other.Halt), cmp.Compare(r.Signed.Total(), other.Signed.Total()))
 }
 
 type verdict int

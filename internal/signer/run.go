@@ -110,8 +110,8 @@ func newReporter(registry prometheus.Registerer, log *slog.Logger, direction pro
 func readiness(boards map[protocol.Direction]*Board) error {
 	var reasons []error
 	for _, direction := range protocol.Directions {
-		if page := boards[direction].status(); page.State != protocol.Signing {
-			reasons = append(reasons, fmt.Errorf("%s: %s", direction, page.Reason))
+		if err := boards[direction].Trouble(); err != nil {
+			reasons = append(reasons, fmt.Errorf("%s: %w", direction, err))
 		}
 	}
 	return errors.Join(reasons...)

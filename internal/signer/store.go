@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
 
@@ -43,15 +44,17 @@ type stored struct {
 // Load implements Store.
 func (s FileStore) Load(epoch uint64) (Record, error) {
 	var failures []error
-	// Copies differ only after a crash in Save, and then the newer was never acted on. Either will do.
+	var records []Record
 	for _, path := range s.paths(epoch) {
 		record, err := s.read(path, epoch)
 		if err == nil {
-			return record, nil
-		}
-		if !errors.Is(err, fs.ErrNotExist) {
+			records = append(records, record)
+		} else if !errors.Is(err, fs.ErrNotExist) {
 			failures = append(failures, err)
 		}
+	}
+	if len(records) > 0 {
+		return slices.MaxFunc(records, Record.compare), nil // Copies differ after a crash in Save.
 	}
 	if len(failures) > 0 {
 		// SECURITY: an unreadable record is not an absent one. It may hold a halt.

@@ -100,6 +100,10 @@ func (s *Sender) Send(ctx context.Context, to common.Address, data []byte, gas u
 		case err == nil || chain.IsAlreadyKnown(err):
 			s.next++
 			return Sent{tx.Nonce(), tx.Hash()}, nil
+		case chain.IsUnaffordable(err):
+			// Only a success would lower the fees otherwise, so a rival who bid them up could stop us for good.
+			s.premium = max(s.premium*2/3, par)
+			return Sent{}, fmt.Errorf("send from %s: %w", s.key.Address(), err)
 		case !chain.IsUnderpriced(err):
 			return Sent{}, fmt.Errorf("send from %s: %w", s.key.Address(), err)
 		case tip.Cmp(s.maxFee) == 0:

@@ -78,3 +78,23 @@ func TestOutbidsWhatIsInThePoolUpToItsLimit(t *testing.T) {
 		t.Fatalf("past the limit: %v", err)
 	}
 }
+
+// A rival can bid the fees up until the account cannot cover one transaction, and then leave.
+func TestFeesComeBackDownToWhatTheAccountCanPay(t *testing.T) {
+	ledger, sender, _ := start(t, 500)
+	for range 20 {
+		sender.Outbid()
+	}
+	ledger.Refuse = func(tx *types.Transaction) error {
+		if tx.GasFeeCap().Cmp(big.NewInt(20e9)) > 0 {
+			return errors.New("insufficient funds for gas * price + value")
+		}
+		return nil
+	}
+	for range 20 {
+		if _, err := sender.Send(t.Context(), common.Address{}, nil, 21_000); err == nil {
+			return
+		}
+	}
+	t.Fatal("it goes on offering what it cannot pay")
+}

@@ -38,6 +38,10 @@ type Ledger struct {
 	AccountNonce uint64
 	// Down fails every request.
 	Down error
+	// StateKept is how many of the newest blocks can be called, as on a node that prunes.
+	StateKept uint64
+	// Revert fails every trial of a transaction.
+	Revert error
 	// TamperLogs may change or refuse the answer to a query for logs.
 	TamperLogs func(ethereum.FilterQuery, []types.Log) ([]types.Log, error)
 	// Refuse may refuse a transaction. Those that it lets through are in Sent.
@@ -62,7 +66,7 @@ type block struct {
 // New returns the source ledger of a direction, with block 0 made and ample room under the caps.
 func New(direction protocol.Direction, rules chain.Rules) *Ledger {
 	l := &Ledger{
-		route: Deployment.Route(direction), rules: rules,
+		route: Deployment.Route(direction), rules: rules, StateKept: 128,
 		byHash: map[common.Hash]*block{}, Outcomes: map[common.Hash]chain.Outcome{},
 	}
 	l.Consume(Deployment.Route(direction.Reverse()).Origin())
@@ -178,19 +182,22 @@ func (l *Ledger) Logs(_ context.Context, query ethereum.FilterQuery) (logs []typ
 			}
 		}
 	}
+	if len(query.Topics) > 1 {
+		logs = slices.DeleteFunc(logs, func(log types.Log) bool { return !slices.Contains(query.Topics[1], log.Topics[1]) })
+	}
 	if l.TamperLogs != nil && l.Down == nil {
 		return l.TamperLogs(query, logs)
 	}
 	return logs, l.Down
 }
 
-// Call implements chain.Ledger. Like a node that prunes, it has the state of 128 blocks.
+// Call implements chain.Ledger.
 func (l *Ledger) Call(_ context.Context, call ethereum.CallMsg, at common.Hash) ([]byte, error) {
 	b, err := l.block(at)
 	if err != nil {
 		return nil, err
 	}
-	if b.Number+128 <= l.tip().Number {
+	if b.Number+l.StateKept <= l.tip().Number {
 		return nil, errors.New("historical state is not available")
 	}
 	definition := chain.Endpoint.GetABI()
@@ -212,7 +219,7 @@ func (l *Ledger) Call(_ context.Context, call ethereum.CallMsg, at common.Hash) 
 		}
 		return method.Outputs.Pack(lanes)
 	}
-	return nil, nil
+	return nil, l.Revert
 }
 
 // Nonce implements chain.Ledger.
