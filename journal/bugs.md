@@ -13,3 +13,5 @@ Every real bug that reached the main branch.
 | A node called a transaction that a reorg had dropped for good "pending", so a wallet waited for ever. | The client's reorg test hung | `client.TestWaitSaysThatAReorgDroppedIt` |
 | `SendBatch` took any payment under its first reference for the batch, so a batch whose nonce had gone to that one payment was reported as sent. | Rereading the code | `client.TestBatchesAreSentOnce` |
 | The monitor dropped its oldest unproven deliveries first, so a thief who forged in every block stayed ahead of a node that lagged by more than 170 s. | Rereading the bound on memory as a thief would | `monitor.TestBusyThiefCannotStayAheadOfALaggingNode` |
+| A coordinator that trickled one checkpoint into each of Ashgrove's blocks held releases up for three blocks. The standby held it only to the first batch that it saw, and once active gave way again whenever its own first batch was beaten. | `lie` by `trickle`, with 12 s blocks | `coordinator.TestATrickleOnTheVaultNeitherKeepsAStandbyAwayNorDrivesItOff` |
+| One lying node stopped both coordinators for as long as it lied, though each had two honest nodes: they always asked the quickest, and no signer signed what it showed. | `poison` on a ledger's leader | `coordinator.TestTurnsFromANodeThatShowsWhatNobodySigns` |

@@ -21,6 +21,8 @@ type Nodes struct {
 
 	mu    sync.Mutex
 	views map[*node]view // nil unless Watch is running
+	// favourite is asked first, while it keeps up. There is none until Rotate is called.
+	favourite *node
 }
 
 // view is the last that was heard from a node.
@@ -107,7 +109,21 @@ func (n *Nodes) ranked() (nodes []*node, best view, watched bool) {
 			return first.since.Compare(second.since)
 		}
 	})
+	if view := n.views[n.favourite]; n.favourite != nil && view.err == nil && view.head.Number+1 >= n.views[nodes[0]].head.Number {
+		index := slices.Index(nodes, n.favourite)
+		nodes = slices.Insert(slices.Delete(nodes, index, index+1), 0, n.favourite)
+	}
 	return nodes, n.views[nodes[0]], n.views != nil
+}
+
+// Rotate is for a caller who doubts the answers. Each call gives the next node its turn to be asked first,
+// even though another is quicker.
+func (n *Nodes) Rotate() {
+	ranked, _, _ := n.ranked()
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	doubted := cmp.Or(n.favourite, ranked[0])
+	n.favourite = n.nodes[(slices.Index(n.nodes, doubted)+1)%len(n.nodes)]
 }
 
 // Head implements Ledger.

@@ -138,6 +138,17 @@ func (b *ballot) attested(consumed protocol.Checkpoint) (slots []*slot) {
 	return slots
 }
 
+// firstUnsigned returns the Total of the oldest final checkpoint that no quorum has reached, or 0 if there is none.
+func (b *ballot) firstUnsigned(consumed, final protocol.Checkpoint) (total uint64) {
+	for _, slot := range slices.Backward(b.slots[:b.search(final.Total()+1)]) {
+		if slot.quorum != nil || slot.checkpoint.Within(consumed) {
+			break
+		}
+		total = slot.checkpoint.Total()
+	}
+	return total
+}
+
 // search returns the index of the first slot with at least total entries.
 func (b *ballot) search(total uint64) int {
 	return sort.Search(len(b.slots), func(i int) bool { return b.slots[i].checkpoint.Total() >= total })

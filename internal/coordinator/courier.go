@@ -21,12 +21,14 @@ import (
 type Options struct {
 	Route               protocol.Route
 	Source, Destination chain.Ledger
-	Key                 keys.Key
-	Limits              Ledger // the destination's; its URLs are not used
-	Standby             bool
-	Patience            time.Duration
-	Log                 *slog.Logger
-	Metrics             prometheus.Registerer // may be nil
+	// SwitchSource, if any, has Source prefer another of its nodes.
+	SwitchSource func()
+	Key          keys.Key
+	Limits       Ledger // the destination's; its URLs are not used
+	Standby      bool
+	Patience     time.Duration
+	Log          *slog.Logger
+	Metrics      prometheus.Registerer // may be nil
 }
 
 // Courier delivers one direction. Its caller fetches pages from each signer's feed, starting at After,
@@ -41,6 +43,7 @@ type Courier struct {
 
 	ballot ballot
 	duty   duty
+	doubt  doubt
 
 	// head and status are the destination as last seen.
 	head    chain.Header
@@ -87,7 +90,7 @@ func (c *Courier) Step(ctx context.Context, now time.Time) error {
 	var deliverErr error
 	if mirror := c.follower.Mirror(); mirror != nil && mirror.Covers(c.floor()) {
 		c.ballot.track(mirror, c.follower.Revision())
-		deliverErr = c.deliver(ctx, mirror, now)
+		deliverErr = errors.Join(c.deliver(ctx, mirror, now), c.questionSource(ctx, mirror, now))
 	}
 	return errors.Join(sourceErr, deliverErr, c.account(ctx))
 }

@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"slices"
 	"time"
 
 	"trestle.example/trestle/internal/chain"
@@ -16,9 +17,14 @@ type duty struct {
 
 	active   bool
 	losses   int
-	lastLoss uint64 // the block of the latest
-	watched  *batch
-	since    moment
+	lastLoss uint64  // the block of the latest
+	watched  []chore // oldest first
+}
+
+// chore is where a watcher could have brought the cursors, and when it first could.
+type chore struct {
+	reach counts
+	since moment
 }
 
 func newDuty(standby bool, patience time.Duration) duty {
@@ -28,16 +34,16 @@ func newDuty(standby bool, patience time.Duration) duty {
 	return duty{patience: patience, stubbornness: 3, active: true}
 }
 
-// shouldSend is asked whenever there is a batch to send. A watcher holds the rival to the whole of the batch
-// that it would have sent itself, so a rival cannot keep it away by delivering a little in each block.
+// shouldSend is asked whenever there is a batch to send. A watcher holds the rival to the whole of every batch
+// that it would have sent itself, so a rival cannot keep it away by delivering the oldest little in each block.
 func (d *duty) shouldSend(next *batch, head chain.Header, now time.Time) bool {
 	if d.active {
 		return true
 	}
-	if d.watched == nil {
-		d.watched, d.since = next, moment{now, head.Number}
+	if len(d.watched) == 0 || !within(next.reach, d.watched[len(d.watched)-1].reach) {
+		d.watched = append(d.watched, chore{next.reach, moment{now, head.Number}})
 	}
-	if d.since.missedBy(head, now, d.patience) {
+	if d.watched[0].since.missedBy(head, now, d.patience) {
 		d.active, d.losses, d.watched = true, 0, nil
 	}
 	return d.active
@@ -45,9 +51,7 @@ func (d *duty) shouldSend(next *batch, head chain.Header, now time.Time) bool {
 
 // observe notes the inbox's cursors.
 func (d *duty) observe(cursors counts) {
-	if d.watched != nil && d.watched.doneBy(cursors) {
-		d.watched = nil
-	}
+	d.watched = slices.DeleteFunc(d.watched, func(c chore) bool { return within(c.reach, cursors) })
 }
 
 // won notes that one of our batches was carried out.
@@ -57,7 +61,7 @@ func (d *duty) won(block uint64) {
 	}
 }
 
-// lost notes that a rival did all that one of our batches was to do.
+// lost notes that a rival did all that our newest batch to land was to do.
 func (d *duty) lost(block uint64) {
 	if block != d.lastLoss {
 		d.losses, d.lastLoss = d.losses+1, block

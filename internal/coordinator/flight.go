@@ -72,7 +72,7 @@ func (c *Courier) account(ctx context.Context) error {
 	}
 	landed := c.landed
 	c.landed = nil // Nothing here is worth a retry: it tunes fees, duty and metrics.
-	for _, flight := range landed {
+	for i, flight := range landed {
 		outcome, err := c.destination.Ledger.Outcome(ctx, flight.Hash)
 		if errors.Is(err, chain.ErrNotFound) {
 			continue // Another transaction of ours took its nonce.
@@ -85,12 +85,12 @@ func (c *Courier) account(ctx context.Context) error {
 		case outcome.Succeeded:
 			c.duty.won(outcome.Block)
 			c.sender.Relax()
-		case flight.done:
-			c.duty.lost(outcome.Block)
-		default:
+		case !flight.done:
 			// Perhaps a rival took the block's slot with less than we had.
 			c.options.Log.Info("a batch reverted with its work undone", "tx", flight.Hash)
 			c.sender.Outbid()
+		case i == len(landed)-1: // To be first with a part of the work is no reason to leave the rest to a rival.
+			c.duty.lost(outcome.Block)
 		}
 	}
 	return nil

@@ -47,7 +47,7 @@ func Run(ctx context.Context, config Config) error {
 		source := chain.Dial(route.Source.ChainID, ledgers[direction].URLs...)
 		destination := chain.Dial(route.Destination.ChainID, ledgers[direction.Reverse()].URLs...)
 		driver := NewDriver(config.Signers, Options{
-			Route: route, Source: source, Destination: destination, Key: key,
+			Route: route, Source: source, SwitchSource: source.Rotate, Destination: destination, Key: key,
 			Limits:  ledgers[direction.Reverse()],
 			Standby: config.Standby, Patience: config.Patience.Duration,
 			Log: svc.Log.With("direction", direction), Metrics: svc.Metrics,
