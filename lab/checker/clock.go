@@ -7,6 +7,8 @@ import (
 	"math"
 	"slices"
 	"time"
+
+	"trestle.example/trestle/lab/scenario"
 )
 
 // Seconds is a delay. Infinite and not applicable (NaN) are both null in JSON.
@@ -60,6 +62,8 @@ type Latency struct {
 	FromSubmitP99  Seconds       `json:"from_submit_p99_s"`
 	ByLane         [lanes]Spread `json:"by_lane"`
 	Series         []Point       `json:"series"`
+	// ClearedAt is when the last transfer that had waited over 30 s was delivered, from the start of the run.
+	ClearedAt Seconds `json:"cleared_at_s"`
 }
 
 // Point covers the transfers that became final in one second of the run.
@@ -123,7 +127,11 @@ func latencyOf(samples []sample) Latency {
 	var first, surviving, fromSubmit []Seconds
 	var byLane [lanes][]Seconds
 	byMinute, bySecond := map[int][]Seconds{}, map[int][]Seconds{}
+	var clearedAt Seconds
 	for _, s := range samples {
+		if s.first > Seconds(scenario.BacklogAge.Seconds()) {
+			clearedAt = max(clearedAt, Seconds(s.finalAt.Seconds())+s.first)
+		}
 		first, surviving = append(first, s.first), append(surviving, s.surviving)
 		if !math.IsNaN(float64(s.fromSubmit)) {
 			fromSubmit = append(fromSubmit, s.fromSubmit)
@@ -134,6 +142,7 @@ func latencyOf(samples []sample) Latency {
 		bySecond[second] = append(bySecond[second], s.first)
 	}
 	latency := Latency{Spread: spreadOf(first), SurvivingP99: p99Of(surviving), FromSubmitP99: p99Of(fromSubmit), Series: []Point{}}
+	latency.ClearedAt = clearedAt
 	for lane, delays := range byLane {
 		latency.ByLane[lane] = spreadOf(delays)
 	}

@@ -159,13 +159,17 @@ func (r *Report) checkExpectations(expect scenario.Expect, unended []*transfer) 
 	if expect.Drained != nil && !*expect.Drained && r.Drained {
 		r.Fail(Unexpected, "drained = false, but every finalized transfer ended")
 	}
-	checkLimit := func(key string, limit *scenario.Duration, got Latency) {
-		if limit != nil && got.Count > 0 && float64(got.P99) > limit.Seconds() {
-			r.Fail(Unexpected, fmt.Sprintf("%s is %s, and the limit is %s", key, got.P99, limit))
+	checkLimit := func(key string, limit *scenario.Duration, got Seconds) {
+		if limit != nil && float64(got) > limit.Seconds() { // Without transfers it is NaN, which exceeds nothing.
+			r.Fail(Unexpected, fmt.Sprintf("%s is %s, and the limit is %s", key, got, limit))
 		}
 	}
-	checkLimit("mint_p99", expect.MintP99, r.Mint)
-	checkLimit("release_p99", expect.ReleaseP99, r.Release)
+	checkLimit("mint_p99", expect.MintP99, r.Mint.P99)
+	checkLimit("release_p99", expect.ReleaseP99, r.Release.P99)
+	checkLimit("worst_minute_p99 of mints", expect.WorstMinuteP99, r.Mint.WorstMinuteP99)
+	checkLimit("worst_minute_p99 of releases", expect.WorstMinuteP99, r.Release.WorstMinuteP99)
+	checkLimit("cleared_by of mints", expect.ClearedBy, r.Mint.ClearedAt)
+	checkLimit("cleared_by of releases", expect.ClearedBy, r.Release.ClearedAt)
 	if expect.Paused == nil {
 		return
 	}

@@ -87,12 +87,19 @@ type Band struct {
 	Max   uint64  `toml:"max"`
 }
 
+// BacklogAge is the wait that P5 allows. A transfer that has waited longer is part of a backlog.
+const BacklogAge = 30 * time.Second
+
 // Expect is what must hold besides safety. A nil field asserts nothing.
 type Expect struct {
 	MintP99    *Duration `toml:"mint_p99,omitempty"`
 	ReleaseP99 *Duration `toml:"release_p99,omitempty"`
-	Paused     *bool     `toml:"paused,omitempty"`
-	Drained    *bool     `toml:"drained,omitempty"`
+	// WorstMinuteP99 limits mints and releases in each minute of the run.
+	WorstMinuteP99 *Duration `toml:"worst_minute_p99,omitempty"`
+	// ClearedBy is a moment from which no mint or release may have waited longer than BacklogAge.
+	ClearedBy *Duration `toml:"cleared_by,omitempty"`
+	Paused    *bool     `toml:"paused,omitempty"`
+	Drained   *bool     `toml:"drained,omitempty"`
 }
 
 // Default is the scenario that a file's keys are laid over. It lacks a duration.
