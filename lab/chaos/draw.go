@@ -1,0 +1,92 @@
+// Package chaos draws scenarios from seeds, and runs them on real processes.
+//
+// A drawn scenario stays within what the promises assume, so it must be safe, never pause, and drain. Whatever
+// fails is a bug: in the bridge, or in the lab.
+package chaos
+
+import (
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"trestle.example/trestle/lab/scenario"
+)
+
+const (
+	trafficLasts = 20 * time.Second
+	longestFault = 15 * time.Second
+	drainLasts   = 2 * time.Minute
+)
+
+// Draw returns the seed's scenario.
+func Draw(seed int64) *scenario.Scenario {
+	d := &drawing{Rand: rand.New(rand.NewPCG(uint64(seed), 0)), Scenario: scenario.Default()}
+	d.Name, d.Seed = fmt.Sprint("chaos-", seed), seed
+	d.Duration.Duration, d.Drain.Duration = trafficLasts, drainLasts
+	d.Expect = scenario.Expect{Paused: new(false), Drained: new(true)}
+	d.Ashgrove, d.Brindle = d.ledger(pick(d, time.Second, time.Second, 2*time.Second)), d.ledger(time.Second)
+	d.Users = scenario.Users{Count: pick(d, 3, 50, 1_000), Hot: 2, HotShare: pick(d, 0, 0.3, 0.9)}
+	if d.chance(0.3) {
+		d.Caps.Burst = pick[uint64](d, 2_000_000, 4_000_000)
+	}
+	for at := time.Duration(0); at < trafficLasts; at += d.span(time.Second, trafficLasts).Duration {
+		d.Traffic = append(d.Traffic, d.phase(at))
+	}
+
+	d.castRoles()
+	for range 4 + d.IntN(12) {
+		d.Faults = append(d.Faults, d.fault())
+	}
+	slices.SortStableFunc(d.Faults, func(a, b scenario.Fault) int { return int(a.At.Duration - b.At.Duration) })
+	return d.Scenario
+}
+
+// drawing is a scenario in the making.
+type drawing struct {
+	*rand.Rand
+	*scenario.Scenario
+	roles
+}
+
+func pick[T any](d *drawing, choices ...T) T { return choices[d.IntN(len(choices))] }
+
+func (d *drawing) chance(p float64) bool { return d.Float64() < p }
+
+// span is log-uniform, so that instants and long stretches are both common.
+func (d *drawing) span(least, most time.Duration) scenario.Duration {
+	drawn := time.Duration(float64(least) * math.Pow(float64(most)/float64(least), d.Float64()))
+	return scenario.Duration{Duration: drawn.Round(time.Millisecond)}
+}
+
+// ledger has short lanes, and reorgs that stop just short of the shortest.
+func (d *drawing) ledger(blockTime time.Duration) scenario.Ledger {
+	shallowest := 2 + d.Uint64N(4)
+	middle := shallowest + d.Uint64N(2)
+	ledger := scenario.Ledger{
+		BlockTime:     scenario.Duration{Duration: blockTime},
+		Confirmations: []uint64{shallowest, middle, middle + d.Uint64N(3)},
+		ReorgDepth:    []int{1, int(shallowest) - 1},
+	}
+	if d.chance(0.4) {
+		ledger.ReorgEvery = d.span(3*time.Second, 15*time.Second)
+	}
+	return ledger
+}
+
+func (d *drawing) phase(at time.Duration) scenario.Phase {
+	rate := func() float64 { return pick(d, 0, 0.5, 5, 20, 20, 60) }
+	phase := scenario.Phase{
+		At: scenario.Duration{Duration: at}, Deposits: rate(), Burns: rate(),
+		StuckShare: pick(d, 0, 0.05, 0.05, 1), BlockedShare: pick(d, 0, 0.05, 0.05, 1),
+	}
+	// The whales come to a few million at most, which the smallest burst cap lets through within the drain.
+	whales := min(0.3, 0.5/max(phase.Deposits, phase.Burns, 1))
+	phase.Amounts = pick(d,
+		[]scenario.Band{{Share: 1, Min: 1, Max: 1_000}},
+		[]scenario.Band{{Share: 0.5, Min: 1_000, Max: 1_000}, {Share: 0.5, Min: 1_001, Max: 1_001}},
+		[]scenario.Band{{Share: 1 - whales, Min: 10, Max: 3_000}, {Share: whales, Min: 25_000, Max: 250_000}},
+	)
+	return phase
+}

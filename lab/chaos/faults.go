@@ -1,0 +1,129 @@
+package chaos
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"trestle.example/trestle/lab/scenario"
+)
+
+// roles are the promises' assumptions: what may be done to whom. Anything else may happen to anybody, for a while.
+type roles struct {
+	// corrupt are the two operators whose keys and nodes may lie.
+	corrupt []scenario.Target
+	// spare may be lost for good: the corrupt, a coordinator, the monitor, and perhaps a validator of each ledger.
+	spare []scenario.Target
+	// forgetful may lose their data. Such a validator needs both others to rejoin, so its ledger has none to spare.
+	forgetful []scenario.Target
+}
+
+func numbered(format string, count int) (targets []scenario.Target) {
+	for n := 1; n <= count; n++ {
+		targets = append(targets, scenario.Target(fmt.Sprintf(format, n)))
+	}
+	return targets
+}
+
+var (
+	operators    = numbered("operator-%d", 5)
+	coordinators = numbered("coordinator-%d", 2)
+	monitor      = []scenario.Target{"monitor", "monitor/ashgrove", "monitor/brindle"}
+	ledgers      = []scenario.Target{"ashgrove", "brindle"}
+	leaders      = []scenario.Target{"ashgrove/leader", "brindle/leader"}
+	validators   = slices.Concat(ledgers[0].Processes(), ledgers[1].Processes())
+)
+
+// withParts lists operators as wholes and as their processes.
+func withParts(operators []scenario.Target) (targets []scenario.Target) {
+	for _, operator := range operators {
+		targets = append(append(targets, operator), operator.Processes()...)
+	}
+	return targets
+}
+
+func only(targets []scenario.Target, kinds ...scenario.Kind) []scenario.Target {
+	return slices.DeleteFunc(slices.Clone(targets), func(t scenario.Target) bool { return !slices.Contains(kinds, t.Kind()) })
+}
+
+func (d *drawing) castRoles() {
+	order := d.Perm(len(operators))
+	d.corrupt = withParts([]scenario.Target{operators[order[0]], operators[order[1]]})
+	d.spare = slices.Concat(d.corrupt, monitor, []scenario.Target{pick(d, coordinators...)})
+	d.forgetful = slices.Concat(withParts(operators), coordinators, monitor)
+	for _, ledger := range ledgers {
+		if validator := pick(d, ledger.Processes()...); d.chance(0.5) {
+			d.spare = append(d.spare, validator)
+		} else {
+			d.forgetful = append(d.forgetful, validator)
+		}
+	}
+}
+
+// fault draws a verb, and then whom it may be done to.
+func (d *drawing) fault() scenario.Fault {
+	f := scenario.Fault{At: d.span(time.Second, trafficLasts), For: d.span(50*time.Millisecond, longestFault)}
+	if d.chance(0.6) {
+		f.At.Duration, f.For = (trafficLasts - f.At.Duration), d.span(3*time.Second, longestFault)
+	}
+	f.Do = pick(d, scenario.Kill, scenario.Kill, scenario.Freeze, scenario.Cut, scenario.Cut, scenario.Slow, scenario.Wipe,
+		scenario.Rewind, scenario.Lag, scenario.Lag, scenario.Reorg, scenario.Reorg, scenario.Poison, scenario.Halt,
+		scenario.Lie, scenario.Lie, scenario.Lie, scenario.Steal, scenario.Rotate)
+	candidates := d.arm(&f)
+
+	// The kind comes first, or the many nodes would crowd out the few coordinators and leaders.
+	var kinds []scenario.Kind
+	for _, target := range candidates {
+		if !slices.Contains(kinds, target.Kind()) {
+			kinds = append(kinds, target.Kind())
+		}
+	}
+	for range pick(d, 1, 1, 1, 2, 3) {
+		if target := pick(d, only(candidates, pick(d, kinds...))...); !slices.Contains(f.Target, target) {
+			f.Target = append(f.Target, target)
+		}
+	}
+	spare := !slices.ContainsFunc(f.Target, func(t scenario.Target) bool { return !slices.Contains(d.spare, t) })
+	if f.Do == scenario.Reorg || f.Do == scenario.Rotate || spare && d.chance(0.4) {
+		f.For.Duration = 0
+	}
+	return f
+}
+
+// arm fills in the verb's own keys, and returns the targets that the assumptions leave it.
+func (d *drawing) arm(f *scenario.Fault) []scenario.Target {
+	everyone := slices.Concat(withParts(operators), coordinators, monitor, ledgers, leaders, validators)
+	switch f.Do {
+	case scenario.Slow:
+		f.Delay = d.span(5*time.Millisecond, 3*time.Second)
+	case scenario.Wipe:
+		return d.forgetful
+	case scenario.Rewind:
+		f.Age = d.span(200*time.Millisecond, 2*trafficLasts)
+		return d.forgetful
+	case scenario.Lag:
+		f.Behind = d.span(300*time.Millisecond, longestFault)
+		return only(everyone, scenario.Operator, scenario.SignerNode, scenario.MonitorNode, scenario.Validator, scenario.Leader)
+	case scenario.Poison: // The monitor believes its own nodes, and would rightly pause.
+		return slices.Concat(only(d.corrupt, scenario.Operator, scenario.SignerNode), leaders, validators)
+	case scenario.Reorg:
+		ledger := pick(d, ledgers...)
+		deepest := d.Ledger(ledger.Chain()).ReorgDepth[1]
+		f.Depth, f.DropShare = pick(d, deepest, 1+d.IntN(deepest)), pick(d, 0, 0.5, 1)
+		return []scenario.Target{ledger}
+	case scenario.Halt:
+		return ledgers
+	case scenario.Lie:
+		if d.chance(0.5) {
+			f.Mode = pick(d, scenario.CoordinatorModes...)
+			return coordinators
+		}
+		f.Mode = pick(d, scenario.SignerModes...)
+		return only(d.corrupt, scenario.Signer, scenario.Operator)
+	case scenario.Steal:
+		return only(d.corrupt, scenario.Signer, scenario.Operator)
+	case scenario.Rotate:
+		return []scenario.Target{pick(d, operators...)}
+	}
+	return everyone
+}
