@@ -15,3 +15,16 @@ Every real bug that reached the main branch.
 | The monitor dropped its oldest unproven deliveries first, so a thief who forged in every block stayed ahead of a node that lagged by more than 170 s. | Rereading the bound on memory as a thief would | `monitor.TestBusyThiefCannotStayAheadOfALaggingNode` |
 | A coordinator that trickled one checkpoint into each of Ashgrove's blocks held releases up for three blocks. The standby held it only to the first batch that it saw, and once active gave way again whenever its own first batch was beaten. | `lie` by `trickle`, with 12 s blocks | `coordinator.TestATrickleOnTheVaultNeitherKeepsAStandbyAwayNorDrivesItOff` |
 | One lying node stopped both coordinators for as long as it lied, though each had two honest nodes: they always asked the quickest, and no signer signed what it showed. | `poison` on a ledger's leader | `coordinator.TestTurnsFromANodeThatShowsWhatNobodySigns` |
+| A restarted signer whose read of old logs failed once signed, at the next block, from the little that it had read. That overwrote its record, and the contradiction in it was never seen. | [A hostile review](service-review.md) | `signer.TestNothingIsSignedFromAHalfReadHistory` |
+| A node could leave out the oldest logs of a lane unnoticed. The signer then cut checkpoints that nobody else did, or halted for the epoch over nothing. | The same review | `outbox.TestOldLogsOfADeliveredLaneCannotBeLeftOut`, `signer.TestAnOldLogLeftOutIsNoContradiction` |
+| A signer acted on a record that a crash had left in one copy only. A second crash then made it forget what it had signed. | The same review | `signer.TestARecordIsInBothCopiesBeforeItIsActedOn` |
+| A halt was lost if only the second copy had it, or if the disk was full while the destination's node changed the epoch and changed it back. | The same review | `signer.TestAHaltInEitherCopyCounts`, `signer.TestAnUnsavedHaltOutlivesAnEpochThatComesAndGoes` |
+| A destination node that replayed its past made a signer read and sign all of history again. | The same review | `signer.TestADestinationReplayingItsPastIsIgnored` |
+| With a node that kept only as much state as the manual asks, a short outage stalled a signer or coordinator until it was 96 blocks behind. | The same review | `outbox.TestTheDeepestLanesWorthOfStateIsEnough` |
+| A subscription that stopped announcing blocks on a healthy connection left a service on an old head for good. | The same review | `chain.TestASubscriptionThatFallsSilentIsReplaced` |
+| The public feed's `reason` gave away the node's address, the data folder's path and whatever the node said. | The same review | `signer.TestOnlyTheOperatorLearnsAddressesAndPaths` |
+| The public feed took in uploads, to memory and then to disk, and any number of connections. | The same review | `signer.TestTheFeedReadsNoBody`, `service.TestACrowdOfConnectionsNeitherGrowsNorKeepsOthersOut` |
+| A coordinator whose fees had been bid up past its balance never lowered them, and never sent again. | The same review | `txmgr.TestFeesComeBackDownToWhatTheAccountCanPay` |
+| One checkpoint that a coordinator did not know hid all later ones in that feed, on every request. | The same review | `coordinator.TestAStrangeCheckpointDoesNotHideThoseAfterIt` |
+| A lying signer could put 200 KB of its own text into each of a coordinator's log lines. | The same review | `feed.TestAHostileReplyCostsOneShortError` |
+| A forgery in the very block of a resume, if the monitor did not see that block as it came, passed for something that the admin had accepted: an alert, but no pause. | The same review | `monitor.TestForgeryInTheBlockOfAResumeIsNotTakenForAccepted` |

@@ -114,8 +114,18 @@ func (e *end) read(ctx context.Context, head chain.Header) (got news, err error)
 	}
 	// SECURITY: the cursors are enough to convict, so a thief gains nothing by logs that are too large to fetch.
 	// The review, which reads the same logs, raises the alarm.
-	got.deliveries, _ = e.deliveries(ctx, undelivered)
+	got.deliveries, _ = e.deliveries(ctx, undelivered, head.Number)
+	if (got.first || got.resumed) && e.bookmark.accepted() != nil && e.bookmark.Resume.Number < undelivered {
+		got.deliveries = append(e.deliveredWithResume(ctx), got.deliveries...)
+	}
 	return got, nil
+}
+
+// deliveredWithResume returns the deliveries in the last resume's own block, where a cursor still stands on them.
+// SECURITY: the state that counts as accepted is that block's last, but these came after the admin's word.
+func (e *end) deliveredWithResume(ctx context.Context) []*judge.Claim {
+	claims, _ := e.deliveries(ctx, e.bookmark.Resume.Number, e.bookmark.Resume.Number)
+	return slices.DeleteFunc(claims, func(c *judge.Claim) bool { return c.End != e.state.Cursors[c.Lane].Position })
 }
 
 // finalHeight is the newest block that every lane takes for final.
@@ -184,8 +194,8 @@ func (e *end) keepBooks(ctx context.Context) error {
 	return nil
 }
 
-func (e *end) deliveries(ctx context.Context, from uint64) (claims []*judge.Claim, err error) {
-	for page, err := range chain.Pages(ctx, e.Ledger, e.filter(deliveredTopic), max(from, e.bookmark.Resume.Number), e.head.Number) {
+func (e *end) deliveries(ctx context.Context, from, to uint64) (claims []*judge.Claim, err error) {
+	for page, err := range chain.Pages(ctx, e.Ledger, e.filter(deliveredTopic), max(from, e.bookmark.Resume.Number), to) {
 		if err != nil {
 			return nil, err
 		}
