@@ -58,7 +58,7 @@ func (m *Monitor) Alerts(now time.Time) (alerts []Alert) {
 		if lanes := p.inquiry.Unrepaired(); len(lanes) > 0 {
 			fire(Unrepaired, "The %s was resumed with lanes %v at odds with %s. They deliver nothing until repaired.", contract, lanes, p.side.Other())
 		}
-		if ahead := p.state.Block.Time.Sub(now); ahead > m.config.Skew.Duration {
+		if ahead := p.state.Block.Time.Sub(now); ahead > p.settings.Skew.Duration {
 			fire(ClockBehind, "The head of %s is %s ahead of this machine's clock, which is more than skew allows.", p.side, ahead.Round(time.Second))
 		}
 		if left := p.allowance; left.DailyLeft < left.DailyCap/capWarningDivisor {

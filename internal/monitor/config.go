@@ -17,8 +17,6 @@ type Config struct {
 	DataDir    string `toml:"data_dir"`   // evidence, and a bookmark that the monitor can do without
 	Webhook    string `toml:"webhook,omitempty"`
 
-	// Skew is how far a ledger's timestamps may be ahead of this machine's clock.
-	Skew service.Duration `toml:"skew"`
 	// Lookback is how far a monitor with no bookmark goes back in search of premature deliveries.
 	Lookback service.Duration `toml:"lookback"`
 	// MaxUnverified, unless zero, pauses when an inbox has consumed this much that the monitor cannot check.
@@ -35,18 +33,23 @@ type Ledger struct {
 	URL string `toml:"url"`
 	// MaxHeadAge is how old the node's newest block may be before the monitor calls itself blind.
 	MaxHeadAge service.Duration `toml:"max_head_age"`
+	// Skew is how far the ledger's timestamps may be ahead of this machine's clock. It delays a pause by as much.
+	Skew service.Duration `toml:"skew"`
 	// PauseTipGwei is the opening bid for a unit of gas. The key's balance is the only limit on later ones.
 	PauseTipGwei uint64 `toml:"pause_tip_gwei"`
 }
 
 // DefaultConfig holds the settings that a file may leave out.
 func DefaultConfig() Config {
-	ledger := Ledger{MaxHeadAge: service.Duration{Duration: time.Minute}, PauseTipGwei: 10_000}
+	ledger := func(skew time.Duration) Ledger {
+		return Ledger{MaxHeadAge: service.Duration{Duration: time.Minute}, Skew: service.Duration{Duration: skew}, PauseTipGwei: 10_000}
+	}
+	// A block time is margin too, since the block that could accuse is the one before the block that makes final.
+	// So Ashgrove needs the less.
 	return Config{
-		Skew:     service.Duration{Duration: 2 * time.Second},
 		Lookback: service.Duration{Duration: 24 * time.Hour},
-		Ashgrove: ledger,
-		Brindle:  ledger,
+		Ashgrove: ledger(time.Second),
+		Brindle:  ledger(2 * time.Second),
 	}
 }
 
@@ -63,8 +66,8 @@ func (c Config) Validate() error {
 	if c.Deployment == "" || c.DataDir == "" {
 		return errors.New("deployment and data_dir are required")
 	}
-	if c.Skew.Duration < time.Second || c.Lookback.Duration < 0 {
-		return errors.New("skew must be at least 1s, the step of a block's timestamp, and lookback cannot be negative")
+	if c.Lookback.Duration < 0 {
+		return errors.New("lookback cannot be negative")
 	}
 	if hook, err := url.Parse(c.Webhook); c.Webhook != "" && (err != nil || (hook.Scheme != "http" && hook.Scheme != "https")) {
 		return errors.New("webhook must be an http or https URL")
@@ -73,8 +76,8 @@ func (c Config) Validate() error {
 }
 
 func (l Ledger) validate(name string) error {
-	if l.MaxHeadAge.Duration <= 0 || l.PauseTipGwei == 0 {
-		return errors.New("[" + name + "] max_head_age and pause_tip_gwei must be positive")
+	if l.MaxHeadAge.Duration <= 0 || l.Skew.Duration <= 0 || l.PauseTipGwei == 0 {
+		return errors.New("[" + name + "] max_head_age, skew and pause_tip_gwei must be positive")
 	}
 	return chain.CheckURLs(name+".url", l.URL)
 }

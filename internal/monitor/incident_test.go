@@ -120,8 +120,8 @@ func TestTimeToPauseAtEveryPhase(t *testing.T) {
 			w.deliver(brindle, [3][]protocol.Entry{2: append(w.undelivered(brindle, [3]uint32{})[2], w.loot(brindle, 250_000*unit))})
 			w.idle = true
 			w.nextBlock(brindle)
-			took := w.wantPaused(27*time.Second, forged...)
-			if t.Log(took); took[brindle] > 15*time.Second {
+			took := w.wantPaused(25*time.Second, forged...)
+			if t.Log(took); took[brindle] > 14*time.Second {
 				t.Errorf("the Minter took %s", took[brindle])
 			}
 		})

@@ -54,15 +54,16 @@ func New(config Config, deployment protocol.Deployment, ledgers [2]chain.Ledger,
 	for side, address := range []protocol.End{deployment.Ashgrove, deployment.Brindle} {
 		ends[side] = &end{reader: reader{chain.Bridge{Ledger: ledgers[side], End: address}, judge.Side(side)}, bookmark: memory.Bookmarks[side]}
 	}
-	for side, settings := range []Ledger{config.Ashgrove, config.Brindle} {
-		own, source := ends[side], ends[judge.Side(side).Other()]
+	settings := [2]Ledger{config.Ashgrove, config.Brindle}
+	for _, side := range judge.Sides {
+		own, source, skew := ends[side], ends[side.Other()], settings[side.Other()].Skew.Duration
 		m.posts[side] = &post{
 			end:      own,
-			settings: settings,
-			inquiry:  judge.NewInquiry(own.side, config.Skew.Duration),
+			settings: settings[side],
+			inquiry:  judge.NewInquiry(own.side, skew),
 			finder:   finder{source: source},
-			review:   review{inbox: own, source: source, finder: finder{source: source}, skew: config.Skew.Duration, lookback: config.Lookback.Duration},
-			pauser:   newPauser(own, key, settings.PauseTipGwei),
+			review:   review{inbox: own, source: source, finder: finder{source: source}, skew: skew, lookback: config.Lookback.Duration},
+			pauser:   newPauser(own, key, settings[side].PauseTipGwei),
 		}
 	}
 	return m
