@@ -43,17 +43,19 @@ so a block time is margin already. Ashgrove now has 1 s, and Brindle keeps 2. On
 time to build, the worst of twelve phases went from 15 s and 26 s to 14 s and 25 s.
 
 ## Measured
-On 32 shared cores. The first two rows are at peak with the whole network, and the first predates the change of skew.
+On 32 shared cores. The first three rows are at peak with the whole network, and predate the change of skew.
 
 | Run | Minter paused | Vault paused | Minted | Paid out |
 | --- | --- | --- | --- | --- |
 | `theft.toml` | 7.0 s | 16.3 s | 45,999,567 (2.3% of the cap) | 52,000,000 (2.6%) |
 | `theft-unwatched.toml`, caps of 100,000,000 | never | never | 96,388,567 | 72,381,000 |
+| `theft-two-keys.toml`: 242 attempts, all reverted | never | never | 0 | 0 |
 | `theft.toml` at 5 + 5 a second, worst of six moments in Ashgrove's block | 11.1 s | 22.1 s | 50,999,726 | 52,000,000 |
 | `too-shallow.toml` | 3.4 s | 4.3 s | | |
 
 Unwatched, the inboxes spent 99,999,718 and 99,999,430, so the thief got all but a thousand of what honest traffic left.
-In `theft.toml` the monitor used 9.4 CPU seconds in 251 s, of which 158 s had traffic, and 39 MiB.
+In `theft.toml` the monitor used 9.4 CPU seconds in 251 s, of which 158 s had traffic, and 39 MiB. In
+`theft-two-keys.toml`, where all 72,243 transfers went through it, it used 15.3 CPU seconds and 40 MiB: at most 0.13 of a core.
 
 ## What the tests missed at first
 They all passed on the first run, which proved little. Of 14 guards then removed one at a time, 8 went unnoticed: those for

@@ -175,8 +175,7 @@ func (r *raid) scout(ctx context.Context, inbox chain.Status) (inFlight []protoc
 		}
 	}
 
-	query := r.source.QueuedFilter()
-	query.Topics = append(query.Topics, []common.Hash{{common.HashLength - 1: hidingLane}})
+	query := r.source.LaneFilter(hidingLane)
 	from := head.Number - min(head.Number, rules.Depths[hidingLane])
 	for page, err := range chain.Pages(ctx, r.source.Ledger, query, from, head.Number) {
 		if err != nil || len(inFlight) >= maxDiverted {
