@@ -25,8 +25,10 @@ import (
 // The log shares the chain's database, so that after a crash it is never ahead of the chain.
 var cursorKey = []byte("trestle-cursor")
 
+const droppedPrefix = "trestle-dropped"
+
 func recordKey(seq uint64) []byte      { return binary.BigEndian.AppendUint64([]byte("trestle-entry"), seq) }
-func droppedKey(tx common.Hash) []byte { return append([]byte("trestle-dropped"), tx[:]...) }
+func droppedKey(tx common.Hash) []byte { return append([]byte(droppedPrefix), tx[:]...) }
 
 // ErrSuperseded means that another entry took a proposal's place in the log.
 var ErrSuperseded = errors.New("another leader's entry came first")
@@ -50,6 +52,9 @@ type Replica struct {
 	own      atomic.Pointer[proposal]
 	applied  mark
 	released mark // entries up to here may be streamed
+	// dropped mirrors the keys under droppedPrefix. Every new transaction is looked up in it, and on disk
+	// each miss would decompress the next key's value, which is an entry of megabytes.
+	dropped sync.Map
 }
 
 // proposal spares the leader from decoding and executing an entry that it made itself.
@@ -78,7 +83,16 @@ func Open(c *chain.Chain, poolSize int, archive bool, log *slog.Logger) (*Replic
 	r.cursor.Store(&cursor)
 	r.applied.raise(cursor.Seq)
 	r.released.raise(cursor.Seq)
-	return r, nil
+	return r, r.loadDropped()
+}
+
+func (r *Replica) loadDropped() error {
+	keys := r.DB().NewIterator([]byte(droppedPrefix), nil)
+	defer keys.Release()
+	for keys.Next() {
+		r.dropped.Store(common.BytesToHash(keys.Key()[len(droppedPrefix):]), nil)
+	}
+	return keys.Error()
 }
 
 // Cursor returns the position after the last entry applied.
@@ -105,7 +119,7 @@ func (r *Replica) Record(ctx context.Context, seq uint64) (record entry.Record, 
 
 // Dropped reports whether a reorg dropped the transaction for good.
 func (r *Replica) Dropped(tx common.Hash) bool {
-	found, _ := r.DB().Has(droppedKey(tx)) // a database that cannot be read stops the node elsewhere
+	_, found := r.dropped.Load(tx)
 	return found
 }
 
@@ -221,6 +235,7 @@ func (r *Replica) moveHead(e *entry.Entry) error {
 		if err := r.DB().Put(droppedKey(tx), nil); err != nil {
 			return err
 		}
+		r.dropped.Store(tx, nil)
 	}
 	if err := r.SetHead(e.Blocks[len(e.Blocks)-1]); err != nil {
 		return err
