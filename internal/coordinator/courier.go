@@ -92,7 +92,7 @@ func (c *Courier) Step(ctx context.Context, now time.Time) error {
 		c.ballot.track(mirror, c.follower.Revision())
 		deliverErr = errors.Join(c.deliver(ctx, mirror, now), c.questionSource(ctx, mirror, now))
 	}
-	return errors.Join(sourceErr, deliverErr, c.account(ctx))
+	return errors.Join(sourceErr, deliverErr, c.account(ctx), c.observeSettlement(ctx, c.head))
 }
 
 func (c *Courier) observeDestination(ctx context.Context, now time.Time) error {
@@ -104,20 +104,31 @@ func (c *Courier) observeDestination(ctx context.Context, now time.Time) error {
 	if err != nil {
 		return err
 	}
-	settled, err := c.settlements.Read(ctx, head)
-	if err != nil {
-		return err
+	// Each round trip before a send can cost the Minter's next block. The last block's settlement only makes
+	// the mirror keep a little more, so this one's can wait until the end of the step.
+	if head.Parent != c.head.Hash {
+		if err := c.observeSettlement(ctx, head); err != nil {
+			return err
+		}
 	}
 	included, err := c.sender.Observe(ctx, head)
 	if err != nil {
 		return err
 	}
 
-	c.head, c.status, c.settled = head, status, settled
+	c.head, c.status = head, status
 	c.ballot.govern(status.Epoch, status.Signers, int(status.Threshold))
 	c.duty.observe(c.cursors())
 	c.review(included, now)
 	return nil
+}
+
+func (c *Courier) observeSettlement(ctx context.Context, head chain.Header) error {
+	settled, err := c.settlements.Read(ctx, head)
+	if err == nil {
+		c.settled = settled
+	}
+	return err
 }
 
 func (c *Courier) observeSource(ctx context.Context) error {

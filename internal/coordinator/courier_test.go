@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -9,7 +10,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ethereum/go-ethereum"
 	"github.com/ethereum/go-ethereum/accounts/abi"
+	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/crypto"
 
@@ -138,6 +141,50 @@ func TestTheMinterGetsOneFullBatchABlock(t *testing.T) {
 	w.expect()
 	w.land(true, 2)
 	w.expect("1: [3 0 1]")
+}
+
+// farLedger notes the reads that a courier waits for, and its sends. Heads come from a subscription.
+type farLedger struct {
+	chain.Ledger
+	asked []string
+}
+
+func (l *farLedger) Call(ctx context.Context, call ethereum.CallMsg, at common.Hash) ([]byte, error) {
+	l.asked = append(l.asked, "call")
+	return l.Ledger.Call(ctx, call, at)
+}
+
+func (l *farLedger) HeaderByNumber(ctx context.Context, number uint64) (chain.Header, error) {
+	l.asked = append(l.asked, "header")
+	return l.Ledger.HeaderByNumber(ctx, number)
+}
+
+func (l *farLedger) Nonce(ctx context.Context, account common.Address, at common.Hash) (uint64, error) {
+	l.asked = append(l.asked, "nonce")
+	return l.Ledger.Nonce(ctx, account, at)
+}
+
+func (l *farLedger) Send(ctx context.Context, tx *types.Transaction) error {
+	l.asked = append(l.asked, "send")
+	return l.Ledger.Send(ctx, tx)
+}
+
+// With four, a coordinator 80 ms from its nodes missed about every other block of a backlog.
+func TestTheNextBatchLeavesAfterTwoRoundTrips(t *testing.T) {
+	w := newWorld(t, protocol.Deposits, false)
+	far, options := &farLedger{Ledger: w.destination}, w.courier.options
+	options.Destination = far
+	w.courier = NewCourier(options)
+	w.mine(3, small, small, small, large)
+	w.sign(0, 1, 2)
+	w.expect("0: [6 0 2]")
+
+	w.land(true, 2)
+	far.asked = nil
+	w.expect("1: [3 0 1]")
+	if want := []string{"call", "nonce", "send", "header", "call"}; !slices.Equal(far.asked, want) {
+		t.Errorf("the ledger saw %q, want %q", far.asked, want)
+	}
 }
 
 func TestTheVaultGetsBatchesWithoutWaitingForABlock(t *testing.T) {
