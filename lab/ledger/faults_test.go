@@ -281,6 +281,11 @@ func TestRaftLogStaysShortAndWipedNodesReplayEverything(t *testing.T) {
 			t.Errorf("%s has forgotten the drop: %+v", m.Config.ID, status)
 		}
 	}
+	check(t, follower.process.Kill()()) // with its disk, this time
+	follower.Await("to be ready", func(s control.Status) bool { return s.Ready })
+	if status := statusOf(t, dial(t, follower.HTTP), dropped.Hash()); status.Status != "dropped" {
+		t.Errorf("a restart has forgotten the drop: %+v", status)
+	}
 	second.advance(1)
 	leader.process.Kill()
 	follower.advance(2) // so the wiped validator votes again
