@@ -1,6 +1,6 @@
 # `make build` and `make demo` need Go alone. The checks also need Node 20 and a C compiler, and fetch their other tools
 # themselves, into node_modules/ and .tools/.
-.PHONY: build demo test test-go test-contracts test-model lint lint-go lint-contracts fmt bindings check-bindings mutate gas bench
+.PHONY: build demo test test-go test-contracts test-model test-chaos lint lint-go lint-contracts fmt bindings check-bindings mutate gas bench
 
 GOLANGCI_VERSION := v2.15.0
 GOLANGCI := .tools/golangci-lint-$(GOLANGCI_VERSION)/golangci-lint
@@ -19,6 +19,10 @@ test-go: build node_modules/.installed
 
 test-contracts:
 	scripts/forge test
+
+# A sample of seeds, and every scenario that chaos has ever failed on. It takes minutes, so `make test` leaves it to CI.
+test-chaos: build
+	bin/trestle-lab chaos --runs 3 $(wildcard scenarios/regressions/*.toml)
 
 test-model: .tools/spin
 	model/check

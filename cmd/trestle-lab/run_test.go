@@ -19,7 +19,7 @@ import (
 
 // report is what these tests read of report.json.
 type report struct {
-	OK              bool
+	OK, Paused      bool
 	Violations      []checker.Violation
 	Deposits, Burns struct{ Scheduled, Ended int }
 	Refund          struct{ Count int }
@@ -38,7 +38,11 @@ func (r report) has(kind checker.Kind) bool {
 
 func play(t *testing.T, file string, flags ...string) report {
 	t.Helper()
-	out := t.TempDir()
+	return playIn(t, t.TempDir(), file, flags...)
+}
+
+func playIn(t *testing.T, out, file string, flags ...string) report {
+	t.Helper()
 	networktest.ShowLogsOnFailure(t, out)
 	command := lab(t, append([]string{"run", file, "--out", out}, flags...)...)
 	command.Stdout, command.Stderr = t.Output(), t.Output()

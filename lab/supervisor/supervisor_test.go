@@ -105,6 +105,23 @@ func TestThawDoesNotReviveAKilledProcess(t *testing.T) {
 	}
 }
 
+func TestAStandInIsSubjectToOtherHolds(t *testing.T) {
+	p := sleeper(t)
+	restart := p.Kill()
+	restore, err := p.Replace([]string{"/bin/sh", "-c", "echo impostor; exec sleep 600"})
+	must(t, err)
+	if p.PID() != 0 {
+		t.Fatal("the stand-in runs though the process is held down")
+	}
+	must(t, restart())
+	eventually(t, "the stand-in runs", func() bool { return strings.Contains(lastLines(p.LogFile), "impostor") })
+	standIn := p.PID()
+	must(t, restore())
+	if p.PID() == standIn || p.PID() == 0 {
+		t.Fatal("the process did not return")
+	}
+}
+
 func TestRewindAndWipe(t *testing.T) {
 	p := sleeper(t)
 	write := func(name, text string) { must(t, os.WriteFile(filepath.Join(p.DataDir, name), []byte(text), 0o600)) }
