@@ -1,0 +1,17 @@
+// Package sim runs the real signer, coordinator and monitor logic against the real contract bytecode, on a fake
+// clock, network and disk, in one goroutine. A seed decides everything, so it replays exactly.
+//
+// The parts, in reading order:
+//
+//	sim.go, world.go      one run, and the tick that drives it
+//	setup.go, story.go    what a seed draws: the bridge's settings, and the plot
+//	ledger.go, evm.go     two ledgers: blocks, a pool, reorgs
+//	node.go, disk.go      what a service sees of a ledger, and what a signer keeps
+//	services.go           the code under test, as processes that crash and restart
+//	people.go             users and the admin
+//	faults.go, liars.go   what goes wrong by accident, and on purpose
+//	oracle.go, books.go   what must never happen
+//	progress.go           what must happen once the faults end
+//
+// The oracle shares no logic with the services. It works from the blocks, which it sees directly.
+package sim

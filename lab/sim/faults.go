@@ -1,0 +1,186 @@
+package sim
+
+import (
+	"maps"
+	"slices"
+	"time"
+)
+
+// fault starts some trouble, and returns what ends it, or nil if it is over at once.
+type fault struct {
+	name  string
+	start func(*world) (end func())
+}
+
+// trouble is a fault under way.
+type trouble struct {
+	name  string
+	until int
+	end   func()
+}
+
+// set gives a variable a value until the fault ends.
+func set[T any](variable *T, value T) (end func()) {
+	*variable = value
+	return func() { *variable = *new(T) }
+}
+
+var nodeFaults = []fault{
+	{"node down", func(w *world) func() { return set(&w.anyNode().down, true) }},
+	{"node lags", func(w *world) func() { return set(&w.anyNode().lag, w.between(1, 40)) }},
+	{"node jitters", func(w *world) func() { return set(&w.anyNode().jittery, true) }},
+	{"node fails at random", func(w *world) func() { return set(&w.anyNode().fails, pick(w, 0.05, 0.3)) }},
+	{"node omits logs", func(w *world) func() { return set(&w.anyNode().omits, pick(w, 0.1, 0.5)) }},
+	{"node replays history", func(w *world) func() {
+		n := w.anyNode()
+		n.seen, n.replayedUntil = max(n.seen-w.between(1, 60), 0), w.ticks
+		return set(&n.replays, true)
+	}},
+	{"node mishandles sends", func(w *world) func() { return set(&pick(w, pick(w, w.coordinators...).nodes[:]...).badSender, true) }},
+	{"node lies to its signer", (*world).deceive},
+}
+
+var ledgerFaults = []fault{
+	shallowReorg, shallowReorg, shallowReorg,
+	{"ledger halts", func(w *world) func() { return set(&w.anyLedger().halted, true) }},
+	{"pool lost", func(w *world) func() { w.anyLedger().pool = nil; return nil }},
+	{"tips soar", func(w *world) func() { return set(&w.anyLedger().minTip, pick[int64](w, 3, 40, 2_000)*gwei) }},
+	{"base fee soars", func(w *world) func() {
+		l := w.anyLedger()
+		l.baseFee = pick[int64](w, 5, 100, 2_000) * gwei
+		return func() { l.baseFee = usualFee }
+	}},
+	{"hours pass at once", func(w *world) func() { w.leap(time.Duration(w.between(20, 30*60)) * time.Minute); return nil }},
+	{"hours of outage", func(w *world) func() {
+		w.outage(w.between(20, 200), time.Duration(w.between(10, 26*60))*time.Minute)
+		return nil
+	}},
+	{"flood", func(w *world) func() {
+		l := w.anyLedger()
+		l.submit(w.transfers(l, w.between(5, 20), pick(w, []int{0}, []int{2}, []int{1, 2}, []int{0, 1, 2})...))
+		return nil
+	}},
+}
+
+var shallowReorg = fault{"reorg", func(w *world) func() {
+	// As deep as the promises allow: one block short of the shallowest lane.
+	l := w.anyLedger()
+	lowest, height := l.peak-min(l.depths[0]-1, l.peak), l.head().Number
+	if lowest < height {
+		fork := pick(w, lowest, uint64(w.between(int(lowest), int(height-1))))
+		depth := int(height - fork)
+		l.reorg(fork, pick(w, depth, depth, w.between(1, depth)), pick(w, 0, 0.5, 1))
+	}
+	return nil
+}}
+
+var hostFaults = []fault{
+	{"host frozen", func(w *world) func() { return set(&pick(w, w.hosts()...).frozen, true) }},
+	{"signer off", func(w *world) func() { s := w.anySigner(); s.crash(); return set(&s.off, true) }},
+	{"signer restarts", func(w *world) func() { w.anySigner().crash(); return nil }},
+	{"signer's clock wrong", func(w *world) func() {
+		return set(&w.anySigner().clockError, pick(w, -time.Hour, 2*time.Minute, time.Hour))
+	}},
+	{"disk full", func(w *world) func() { return set(&w.anySigner().disk.full, true) }},
+	{"power cut in mid-write", func(w *world) func() { return set(&w.anySigner().disk.cutsPower, true) }},
+	{"disk wiped", func(w *world) func() { w.anySigner().restore(nil); return nil }},
+	{"disk rewound", func(w *world) func() {
+		s := w.anySigner()
+		backup := maps.Clone(s.disk.records)
+		return func() { s.restore(backup) }
+	}},
+	{"disk damaged", func(w *world) func() {
+		s := w.anySigner()
+		s.crash()
+		s.disk.damaged = true
+		return func() { s.restore(nil) } // The operator moves the files away.
+	}},
+	{"coordinator off", func(w *world) func() { c := pick(w, w.coordinators...); c.crash(); return set(&c.off, true) }},
+	{"coordinator restarts", func(w *world) func() { pick(w, w.coordinators...).crash(); return nil }},
+	{"feeds lossy", func(w *world) func() { return set(&pick(w, w.coordinators...).loss, pick(w, 0.5, 1)) }},
+	{"feeds slow", func(w *world) func() { return set(&pick(w, w.coordinators...).delay, w.between(1, 8)) }},
+	{"monitor off", func(w *world) func() { w.monitor.crash(); return set(&w.monitor.off, true) }},
+	{"monitor wiped", func(w *world) func() { w.monitor.crash(); w.monitor.saved = nil; return nil }},
+	{"monitor's clock ahead", func(w *world) func() { return set(&w.monitor.clockError, time.Duration(w.between(1, 15))*time.Second) }},
+}
+
+var adminFaults = []fault{
+	{"bridge paused", func(w *world) func() { return set(&w.wishes[w.anyLedger().side].paused, true) }},
+	{"token paused", func(w *world) func() { return set(&w.wishes[ashgrove].tokenPaused, true) }},
+	{"new epoch", func(w *world) func() { w.wishes[ashgrove].epoch++; w.wishes[brindle].epoch++; return nil }},
+	{"signer rotated", func(w *world) func() {
+		s := w.anySigner()
+		s.key.Key = newKey(w.freshHash())
+		s.crash()
+		return nil
+	}},
+}
+
+// deceive has a signer's node show it a branch that no ledger ever had, long enough for a transfer in it to look final.
+func (w *world) deceive() (end func()) {
+	i := slices.IndexFunc(w.signers, func(s *signerHost) bool { return s.gullible })
+	if i < 0 {
+		return nil
+	}
+	n := pick(w, w.signers[i].nodes[:]...)
+	blocks, invented := slices.Clone(n.chain()), []*transaction{w.transfers(n.ledger, 2, 0, 1, 2)}
+	for range n.depths[2] {
+		blocks, invented = append(blocks, n.build(tip(blocks), 0, invented)), nil
+	}
+	return set(&n.fiction, blocks)
+}
+
+// storm runs for that many ticks under a random few kinds of fault. Runs that each leave most kinds out
+// get further into the others than runs that have them all.
+func (w *world) storm(ticks int, kinds ...[]fault) {
+	share, rate := pick(w, 0.15, 0.4, 1), pick(w, 0.15, 0.4, 0.8)
+	chosen := []fault{pick(w, slices.Concat(kinds...)...)}
+	for _, f := range slices.Concat(kinds...) {
+		if w.chance(share) {
+			chosen = append(chosen, f)
+		}
+	}
+	for outages := 0; ticks > 0; ticks-- {
+		if f := pick(w, chosen...); w.chance(rate) && (outages < 2 || f.name != "hours of outage") {
+			before := w.ticks
+			w.inflict(f)
+			outages += min(w.ticks-before, 1)
+		}
+		w.tick()
+	}
+}
+
+func (w *world) inflict(f fault) {
+	w.reached(f.name)
+	w.logf("fault: %s", f.name)
+	if end := f.start(w); end != nil {
+		w.troubles = append(w.troubles, trouble{f.name, w.ticks + pick(w, w.between(1, 6), w.between(5, 40)), end})
+	}
+}
+
+// heal ends the faults that are due by a tick.
+func (w *world) heal(tick int) {
+	w.troubles = slices.DeleteFunc(w.troubles, func(t trouble) bool {
+		if t.until <= tick {
+			w.logf("over: %s", t.name)
+			t.end()
+		}
+		return t.until <= tick
+	})
+}
+
+func (w *world) anyLedger() *ledger     { return pick(w, w.ledgers[:]...) }
+func (w *world) anySigner() *signerHost { return pick(w, w.signers...) }
+func (w *world) anyNode() *node         { return pick(w, pick(w, w.hosts()...).nodes[:]...) }
+
+// hosts lists the coordinators twice, since they have the most to get wrong.
+func (w *world) hosts() []*host {
+	all := []*host{&w.monitor.host}
+	for _, s := range w.signers {
+		all = append(all, &s.host)
+	}
+	for _, c := range w.coordinators {
+		all = append(all, &c.host, &c.host)
+	}
+	return all
+}

@@ -1,0 +1,93 @@
+package sim
+
+import (
+	"context"
+	"crypto/sha256"
+	"fmt"
+	"io"
+	"iter"
+	"math/rand/v2"
+	"runtime/debug"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// Result is what one seed came to.
+type Result struct {
+	Seed  uint64
+	Story string
+	// Violation is nil if the run passed.
+	Violation *Violation
+	// Simulated is the time that passed in the run.
+	Simulated time.Duration
+	Coverage  Coverage
+	// Fingerprint covers every transaction and every random choice. Two runs of one seed have the same.
+	Fingerprint string
+}
+
+// Violation is the first thing that went wrong.
+type Violation struct {
+	Kind   string
+	Tick   int
+	Detail string
+}
+
+func (v *Violation) Error() string { return fmt.Sprintf("%s at tick %d: %s", v.Kind, v.Tick, v.Detail) }
+
+// Coverage counts how often each noteworthy state was reached.
+type Coverage map[string]int
+
+// Run plays one seed. If trace is not nil, it gets an account of the run.
+func Run(seed uint64, trace io.Writer) (result Result) {
+	w := &world{random: rand.New(rand.NewPCG(seed, 0)), coverage: Coverage{}, digest: sha256.New(), trace: trace}
+	start := time.Unix(1_800_000_000+int64(w.between(0, secondsInADay)), 0)
+	story := pick(w, stories...)
+	defer func() {
+		result = Result{Seed: seed, Story: story.name, Simulated: w.now.Sub(start), Coverage: w.coverage}
+		switch reason := recover().(type) {
+		case nil:
+		case *Violation:
+			result.Violation = reason
+		default:
+			result.Violation = &Violation{brokenInvariant, w.ticks, fmt.Sprintf("%v\n%s", reason, debug.Stack())}
+		}
+		result.Fingerprint = fmt.Sprintf("%x-%x", w.digest.Sum(nil)[:8], w.random.Uint32())
+	}()
+
+	w.now = start
+	w.reached("story: " + story.name)
+	w.populate(story.caps)
+	story.play(w)
+	return result
+}
+
+// Search plays count seeds from first on, that many at a time, and yields each result as it comes.
+func Search(ctx context.Context, first, count uint64, workers int) iter.Seq[Result] {
+	return func(yield func(Result) bool) {
+		ctx, stop := context.WithCancel(ctx)
+		defer stop()
+		results := make(chan Result)
+		var taken atomic.Uint64
+		var running sync.WaitGroup
+		for range workers {
+			running.Go(func() {
+				for n := taken.Add(1); n <= count && ctx.Err() == nil; n = taken.Add(1) {
+					select {
+					case results <- Run(first+n-1, nil):
+					case <-ctx.Done():
+					}
+				}
+			})
+		}
+		go func() {
+			running.Wait()
+			close(results)
+		}()
+		for result := range results {
+			if !yield(result) {
+				return
+			}
+		}
+	}
+}

@@ -1,0 +1,146 @@
+package sim
+
+import (
+	"fmt"
+	"hash"
+	"io"
+	"math/rand/v2"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"trestle.example/trestle/protocol"
+)
+
+// world is one run. All that varies comes from random, and nothing here may range over a map or read a real clock.
+type world struct {
+	random *rand.Rand
+	now    time.Time
+	ticks  int
+	hashes int
+
+	ledgers      [2]*ledger
+	signers      []*signerHost
+	coordinators []*coordinatorHost
+	monitor      *monitorHost
+	// actors each get a turn in every tick.
+	actors []func()
+
+	traffic   traffic
+	wishes    [2]wishes
+	troubles  []trouble
+	hostility float64    // the chance, each tick, that a hostile coordinator acts
+	thievery  [2]float64 // and that a thief does, on either ledger
+
+	oracle   *oracle
+	coverage Coverage
+	digest   hash.Hash
+	trace    io.Writer
+}
+
+func (w *world) populate(drawCaps func(*world) caps) {
+	w.oracle = &oracle{w: w, items: map[common.Hash]*item{}, signatures: map[statement]map[common.Address]protocol.Signature{}}
+	for s, t := range w.drawTerms() {
+		t.caps = drawCaps(w)
+		w.logf("%s: %+v", side(s), t)
+		l := w.newLedger(side(s), t)
+		w.ledgers[s], w.wishes[s].caps = l, t.caps
+		w.actors = append(w.actors,
+			func() {
+				if !l.halted && w.ticks%l.blockTicks == 0 {
+					l.mine()
+				}
+			},
+			func() { w.useBridge(l); w.harass(l); w.rob(l) },
+			func() {
+				if w.ticks%4 == 0 {
+					w.govern(l)
+				}
+			})
+	}
+	for index := range signerKeys {
+		s := w.newSigner(index)
+		w.signers = append(w.signers, s)
+		w.actors = append(w.actors, func() { s.step(ashgrove) }, func() { s.step(brindle) })
+	}
+	for index := range coordinatorKeys {
+		c := w.newCoordinator(index)
+		w.coordinators = append(w.coordinators, c)
+		w.actors = append(w.actors, func() { c.step(ashgrove) }, func() { c.step(brindle) })
+	}
+	w.monitor = &monitorHost{host: w.newHost("monitor")}
+	w.actors = append(w.actors, w.monitor.step)
+}
+
+// tick is one second, in which everybody acts once, in any order.
+func (w *world) tick() {
+	w.ticks++
+	w.heal(w.ticks)
+	start := w.now
+	shuffle(w, w.actors)
+	for i, act := range w.actors {
+		w.now = start.Add(time.Duration(i) * time.Second / time.Duration(len(w.actors)))
+		act()
+	}
+	w.now = start.Add(time.Second)
+	for _, l := range w.ledgers {
+		if status := l.head().status; status != nil {
+			for _, cursor := range status.Cursors {
+				if cursor.Count < cursor.Due {
+					w.reached("lane behind")
+				}
+			}
+		}
+	}
+}
+
+// leap lets time pass in which nobody acts, not even a ledger.
+func (w *world) leap(span time.Duration) {
+	w.logf("%s pass", span)
+	w.now = w.now.Add(span.Truncate(time.Second))
+}
+
+// outage lets time pass in which the ledgers and their users go on, and no service runs.
+func (w *world) outage(blocks int, span time.Duration) {
+	for range blocks {
+		w.ticks++
+		w.now = w.now.Add((span / time.Duration(blocks)).Truncate(time.Second))
+		for _, l := range w.ledgers {
+			if w.chance(0.2) {
+				w.useBridge(l)
+			}
+			l.mine()
+		}
+		w.now = w.now.Add(time.Second)
+	}
+}
+
+func (w *world) reached(state string) { w.coverage[state]++ }
+
+func (w *world) logf(format string, args ...any) {
+	if w.trace != nil {
+		fmt.Fprintf(w.trace, "%5d  %s\n", w.ticks, fmt.Sprintf(format, args...))
+	}
+}
+
+// fail ends the run.
+func (w *world) fail(kind, format string, args ...any) {
+	panic(&Violation{Kind: kind, Tick: w.ticks, Detail: fmt.Sprintf(format, args...)})
+}
+
+func (w *world) chance(p float64) bool     { return w.random.Float64() < p }
+func (w *world) between(low, high int) int { return low + w.random.IntN(high-low+1) }
+
+func pick[T any](w *world, among ...T) T { return among[w.random.IntN(len(among))] }
+
+func shuffle[T any](w *world, all []T) {
+	w.random.Shuffle(len(all), func(i, j int) { all[i], all[j] = all[j], all[i] })
+}
+
+// must is for what can fail only if the simulation itself is wrong.
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
