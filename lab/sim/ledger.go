@@ -238,11 +238,18 @@ func read[T any](l *ledger, contract common.Address, input []byte, unpack func([
 	return must(unpack(must(l.view(l.head(), contract, input))))
 }
 
-func (l *ledger) status() *chain.Status {
-	if l.head().status == nil {
-		l.head().status = new(chain.Status(read(l, l.Bridge, vault.PackStatus(), vault.UnpackStatus)))
+func (l *ledger) status() *chain.Status { return l.statusAt(l.head()) }
+
+func (l *ledger) statusAt(b *block) *chain.Status {
+	if b.status == nil {
+		b.status = new(chain.Status(must(vault.UnpackStatus(must(l.view(b, l.Bridge, vault.PackStatus()))))))
 	}
-	return l.head().status
+	return b.status
+}
+
+// finalBlock is the newest block that has a lane's confirmations at a height.
+func (l *ledger) finalBlock(height uint64, lane int) *block {
+	return l.chain()[height+1-min(l.depths[lane], height+1)]
 }
 
 func (w *world) freshHash() common.Hash {

@@ -9,6 +9,7 @@ import (
 	"github.com/ethereum/go-ethereum/core/vm"
 
 	"trestle.example/trestle/internal/chain"
+	"trestle.example/trestle/internal/monitor/judge"
 	"trestle.example/trestle/protocol"
 )
 
@@ -40,8 +41,10 @@ type oracle struct {
 	signatures  map[statement]map[common.Address]protocol.Signature
 	// undermined means that the story has broken an assumption: three keys are stolen, or a reorg was too deep.
 	undermined bool
-	// wronged means that the monitor has had cause to pause.
-	wronged bool
+	// wronged means that the monitor has had cause to pause, and excused that it could not know better.
+	wronged, excused bool
+	// unconfirmed marks the lanes, by source, in which a reorg has taken confirmations from a final entry.
+	unconfirmed [2][protocol.Lanes]bool
 }
 
 type statement struct {
@@ -63,6 +66,11 @@ func (o *oracle) published(l *ledger, fork uint64) {
 			o.checkCap(l, b)
 		}
 	}
+	for lane, items := range l.head().books.outbox {
+		if final := len(l.finalBlock(l.head().Number, lane).books.outbox[lane]); final < len(items) && items[final].final {
+			o.unconfirmed[l.side][lane] = true
+		}
+	}
 	if o.parted() {
 		o.wronged = true
 	} else if !o.wronged {
@@ -72,9 +80,7 @@ func (o *oracle) published(l *ledger, fork uint64) {
 
 // finalize works out a height's checkpoints from their definition.
 func (o *oracle) finalize(l *ledger, height uint64) {
-	finalAt := func(height uint64, lane int) []*item {
-		return l.chain()[height+1-min(l.depths[lane], height+1)].books.outbox[lane]
-	}
+	finalAt := func(height uint64, lane int) []*item { return l.finalBlock(height, lane).books.outbox[lane] }
 	var at protocol.Checkpoint
 	for lane := range at {
 		before := finalAt(height-1, lane)
@@ -224,18 +230,24 @@ func (o *oracle) halted(s *signerHost, why error) {
 	}
 }
 
-func (o *oracle) accused(summary string) {
-	if !o.wronged {
-		o.w.fail(falseAlarm, "%s", summary)
+// accused judges a finding of the monitor's. Once a shorter branch has taken a final entry's confirmations, its
+// delivery looks on that branch exactly like an early one. That is the only excuse for pausing an honest bridge.
+func (o *oracle) accused(finding judge.Finding) {
+	switch {
+	case o.wronged:
+	case finding.Kind == judge.Premature && o.unconfirmed[finding.Side.Other()][finding.Lane]:
+		o.w.reached("pause over a shorter branch")
+		o.excused = true
+	default:
+		o.w.fail(falseAlarm, "%s", finding.Summary)
 	}
 }
 
 // sent judges a service's transaction on its way into the pool.
 func (o *oracle) sent(l *ledger, tx *transaction, size uint64) {
 	o.w.digest.Write(tx.hash[:])
-	if tx.from == monitorKey.Address() {
-		o.accused("the monitor sent a pause")
-	} else if tx.gas > l.limits.MaxTxGas || size > l.limits.MaxTxBytes || uint64(tx.feeCap) > l.limits.MaxFeeGwei*gwei {
+	beyond := tx.gas > l.limits.MaxTxGas || size > l.limits.MaxTxBytes || uint64(tx.feeCap) > l.limits.MaxFeeGwei*gwei
+	if beyond && tx.from != monitorKey.Address() {
 		o.w.fail(badBatch, "%d gas, %d bytes and a fee of %d are beyond %+v", tx.gas, size, tx.feeCap, l.limits)
 	}
 }
@@ -248,6 +260,10 @@ func (o *oracle) included(l *ledger, b *block, r receipt) {
 			l.side, b.Number, r.tx.hash[:4], r.tx.from[:2], r.tx.nonce, chain.Explain(r.err), b.books.tip(), b.books.consumed)
 	}
 	switch {
+	case r.tx.from == monitorKey.Address():
+		if !o.wronged && !o.excused {
+			o.w.fail(falseAlarm, "the monitor paused %s without a finding", l.side)
+		}
 	case r.tx.from == attacker && r.err == nil:
 		o.w.reached("attacker's delivery accepted")
 	case r.tx.from == attacker:

@@ -32,7 +32,7 @@ func (w *world) runPromptly(ticks int, lanes []int, disturb func()) {
 			for _, lane := range lanes {
 				excused, consumed := &excusedUntil[l.side][lane], l.head().books.consumed[lane].Count
 				next, fits := l.waiting(lane)
-				if !fits || consumed < delivered[l.side][lane] { // A reorg of the destination starts the clock again.
+				if !fits || l.status().Paused || consumed < delivered[l.side][lane] { // A reorg of the destination starts the clock again.
 					*excused = w.ticks
 				} else if waited := w.ticks - max(next.finalAt, *excused, start); waited > l.patience() {
 					w.fail(late, "entry %d of lane %d has waited %d s to get into %s", next.Count, lane, waited, l.side)
@@ -63,7 +63,8 @@ func (w *world) drain() (done bool) {
 		}
 		busy, capped := false, false
 		for _, l := range w.ledgers {
-			governed := w.govern(l)
+			// Signers take up a new epoch only once no reorg can undo it.
+			governed := w.govern(l) && l.statusAt(l.finalBlock(l.head().Number, protocol.Lanes-1)).Epoch == l.status().Epoch
 			due, blocked, unripe := l.survey()
 			if consumed := l.head().books.consumed; !governed || !due || consumed != last[l.side] {
 				idle[l.side], last[l.side] = 0, consumed

@@ -251,7 +251,7 @@ func (m *monitorHost) step() {
 	m.complain(ashgrove, m.monitor.Step(context.Background(), m.now()))
 	memory := m.monitor.Memory()
 	for _, finding := range memory.Docket.Open {
-		m.w.oracle.accused(finding.Summary)
+		m.w.oracle.accused(finding)
 	}
 	if m.w.chance(0.1) {
 		m.saved = must(json.Marshal(memory))

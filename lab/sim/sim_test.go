@@ -1,0 +1,87 @@
+package sim_test
+
+import (
+	"bytes"
+	"flag"
+	"maps"
+	"os"
+	"runtime"
+	"strconv"
+	"strings"
+	"testing"
+
+	"trestle.example/trestle/lab/sim"
+)
+
+var sample = flag.Uint64("seeds", 150, "how many seeds TestSample runs")
+
+// wanted are the states that make the simulation worth having. Each must be reached by the sample.
+var wanted = []string{
+	// The bridge's own doings.
+	"minted", "refunded", "paid", "parked", "deadline expired", "lane behind", "waited for a cap",
+	"cap spent again on a later day", "three signers wiped behind a backlog", "lane overtook a backlog",
+	// Coordinators.
+	"batches pipelined", "transaction replaced", "replacement refused", "transaction swallowed", "reply to a send lost",
+	"delivery moved by a reorg", "standby delivered", "reply rejected",
+	"batch reverted: AlreadyDeliveredInThisBlock", "batch reverted: NothingDelivered", "batch reverted: MissingEntries",
+	"batch reverted: LaneLeftShort", "batch reverted: BridgePaused", "batch reverted: VaultCannotPay",
+	// Nodes, disks and clocks.
+	"node on an orphaned branch", "state pruned", "log omitted", "write refused", "write torn", "record unreadable",
+	"disk wiped", "disk rewound", "signer's clock wrong", "hours of outage",
+	// The admin, and attackers.
+	"signer rotated", "new epoch", "attacker's delivery accepted", "attacker's delivery refused",
+	"signer halted", "forgery carried out", "monitor paused both ledgers",
+}
+
+func TestSample(t *testing.T) {
+	reached := sim.Coverage{}
+	for result := range sim.Search(t.Context(), 1, *sample, runtime.GOMAXPROCS(0)) {
+		if result.Violation != nil {
+			t.Fatalf("seed %d: %v", result.Seed, result.Violation)
+		}
+		maps.Copy(reached, result.Coverage)
+	}
+	for _, state := range wanted {
+		if reached[state] == 0 {
+			t.Errorf("no seed reached %q", state)
+		}
+	}
+}
+
+func TestSeedsThatOnceFailed(t *testing.T) {
+	text, err := os.ReadFile("testdata/seeds.txt")
+	if err != nil {
+		t.Fatal(err)
+	}
+	for line := range strings.Lines(string(text)) {
+		seeds, _, _ := strings.Cut(line, "#")
+		for word := range strings.FieldsSeq(seeds) {
+			t.Run(word, func(t *testing.T) {
+				t.Parallel()
+				seed, err := strconv.ParseUint(word, 10, 64)
+				if err != nil {
+					t.Fatal(err)
+				}
+				if violation := sim.Run(seed, nil).Violation; violation != nil {
+					t.Fatal(violation)
+				}
+			})
+		}
+	}
+}
+
+func TestASeedReplaysExactly(t *testing.T) {
+	seen := map[string]bool{}
+	for searched := range sim.Search(t.Context(), 1, 10, runtime.GOMAXPROCS(0)) {
+		var first, second bytes.Buffer
+		traced := sim.Run(searched.Seed, &first)
+		sim.Run(searched.Seed, &second)
+		if traced.Fingerprint != searched.Fingerprint || first.Len() == 0 || !bytes.Equal(first.Bytes(), second.Bytes()) {
+			t.Errorf("seed %d ran differently a second time", searched.Seed)
+		}
+		if seen[traced.Fingerprint] {
+			t.Errorf("seed %d ran just like another", searched.Seed)
+		}
+		seen[traced.Fingerprint] = true
+	}
+}
