@@ -111,7 +111,8 @@ func (w *world) playDeepReorg() {
 	w.oracle.undermined = true
 	l := w.anyLedger()
 	if depth := min(int(l.depths[0])+w.between(0, 12), int(l.head().Number)); depth > 0 {
-		w.oracle.unconfirmed[l.side] = [3]bool{true, true, true} // Entries that come back do so in later blocks.
+		// Entries and deliveries come back in other blocks, so that their times no longer agree.
+		w.oracle.unconfirmed = [2][3]bool{{true, true, true}, {true, true, true}}
 		l.reorg(l.head().Number-uint64(depth), depth, pick(w, 0.5, 1))
 	}
 	w.storm(w.between(5, 40), nodeFaults, ledgerFaults, hostFaults)
