@@ -245,7 +245,9 @@ func (m *monitorHost) step() {
 		}
 		// The operator has allowed for the ledgers' clocks, as the monitor's manual asks.
 		config := monitor.DefaultConfig()
-		config.Skew.Duration += m.nodes[ashgrove].clockError.Abs() + m.nodes[brindle].clockError.Abs()
+		allowance := m.nodes[ashgrove].clockError.Abs() + m.nodes[brindle].clockError.Abs()
+		config.Ashgrove.Skew.Duration += allowance
+		config.Brindle.Skew.Duration += allowance
 		m.monitor = monitor.New(config, deployment, [2]chain.Ledger{m.nodes[ashgrove], m.nodes[brindle]}, monitorKey, memory)
 	}
 	m.complain(ashgrove, m.monitor.Step(context.Background(), m.now()))
