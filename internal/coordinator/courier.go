@@ -171,9 +171,6 @@ func (c *Courier) deliver(ctx context.Context, mirror *outbox.Mirror, now time.T
 		}
 		future = planner.apply(future, &sent.batch)
 	}
-	if c.holdsBack(now) {
-		return nil
-	}
 	for c.hasRoomInFlight() {
 		next, err := planner.next(future)
 		if next == nil || !c.duty.shouldSend(next, c.head, now) {
