@@ -10,8 +10,12 @@ at the whale's 32 confirmations. A small deposit, final after 8, waits 24 blocks
 | One depth for all, 32 | 0 s past its "finality", but 384 s from sending | Hides the wait by redefining it |
 | One sequence, strict order | about 288 s | Misses P5 tenfold |
 | No order, a set of used IDs (Wormhole, Hyperlane) | 0 s | 22,100 gas a transfer, or a bitmap and a proof for each |
-| One sequence, where an entry that is not final yet is deferred | 0 s | A storage slot for each deferred entry, and the contract must trust signers on what is final |
+| One sequence, where an entry that is not final yet is deferred | 0 s | A storage slot for each deferred entry: 6.4% more gas at peak |
 | **A sequence for each amount tier** | 0 s | Three cursors instead of one |
+
+That table was made on paper. Strict order and deferral were later [built and measured](lanes-or-deferral.md): strict order
+came to 290 s, and deferral was as fast as lanes. We had also held against deferral that its contract must trust signers
+on what is final. That was wrong as an argument, since the contract with lanes does too.
 
 ## What lanes do not do
 
