@@ -31,19 +31,20 @@ type verb struct {
 }
 
 var verbs = map[scenario.Verb]verb{
-	scenario.Kill:   {expand: scenario.Target.Processes, begin: kill},
-	scenario.Freeze: {expand: scenario.Target.Processes, begin: freeze},
-	scenario.Cut:    {expand: scenario.Target.Processes, begin: cut},
-	scenario.Slow:   {expand: scenario.Target.Processes, begin: slow},
-	scenario.Wipe:   {expand: scenario.Target.Processes, begin: wipe},
-	scenario.Rewind: {expand: scenario.Target.Processes, begin: rewind, prepare: snapshot},
-	scenario.Lag:    {expand: nodes, begin: lag, remote: true},
-	scenario.Reorg:  {expand: itself, begin: reorg, remote: true},
-	scenario.Halt:   {expand: itself, begin: halt, remote: true},
-	scenario.Poison: {expand: nodes, begin: poisonNode},
-	scenario.Lie:    {expand: services, begin: lie},
-	scenario.Steal:  {expand: signers, begin: steal, remote: true},
-	scenario.Rotate: {expand: signers, begin: rotate},
+	scenario.Kill:    {expand: scenario.Target.Processes, begin: kill},
+	scenario.Restart: {expand: scenario.Target.Processes, begin: restart},
+	scenario.Freeze:  {expand: scenario.Target.Processes, begin: freeze},
+	scenario.Cut:     {expand: scenario.Target.Processes, begin: cut},
+	scenario.Slow:    {expand: scenario.Target.Processes, begin: slow},
+	scenario.Wipe:    {expand: scenario.Target.Processes, begin: wipe},
+	scenario.Rewind:  {expand: scenario.Target.Processes, begin: rewind, prepare: snapshot},
+	scenario.Lag:     {expand: nodes, begin: lag, remote: true},
+	scenario.Reorg:   {expand: itself, begin: reorg, remote: true},
+	scenario.Halt:    {expand: itself, begin: halt, remote: true},
+	scenario.Poison:  {expand: nodes, begin: poisonNode},
+	scenario.Lie:     {expand: services, begin: lie},
+	scenario.Steal:   {expand: signers, begin: steal, remote: true},
+	scenario.Rotate:  {expand: signers, begin: rotate},
 }
 
 func itself(target scenario.Target) []scenario.Target { return []scenario.Target{target} }
@@ -97,8 +98,10 @@ type Player struct {
 	theft theftState
 	// governing is held by whoever sends from the admin's account.
 	governing sync.Mutex
-	lags      lagState
-	poisons   poisonState
+	// rolling is held from the start of a restart until that process is ready again.
+	rolling sync.Mutex
+	lags    lagState
+	poisons poisonState
 
 	pending sync.WaitGroup // acts that have something left to do before the run's last moment
 	running sync.WaitGroup

@@ -18,6 +18,23 @@ func kill(_ context.Context, a *act) (effect, error) {
 	return a.takeDown(func() (func() error, error) { return a.process().Kill(), nil })
 }
 
+// restart is what an operator does for an upgrade: one process at a time, and the next only once it is ready.
+func restart(ctx context.Context, a *act) (effect, error) {
+	a.rolling.Lock()
+	defer a.rolling.Unlock()
+	process, began := a.process(), time.Now()
+	a.evidence["stopped_pid"], a.evidence["stopped_at_s"] = process.PID(), seconds(began.Sub(a.start))
+	if err := process.Restart(); err != nil {
+		return effect{}, err
+	}
+	a.evidence["restarted_pid"], a.evidence["exit_took_s"] = process.PID(), seconds(time.Since(began))
+	a.timeRecovery(ctx)
+	if a.evidence["ready_after_s"] == nil {
+		return effect{}, errors.New("it was not ready again before the run ended")
+	}
+	return effect{}, nil
+}
+
 func wipe(_ context.Context, a *act) (effect, error) {
 	return a.replaceData(a.process().Wipe)
 }

@@ -12,19 +12,20 @@ type Verb string
 
 // The verbs.
 const (
-	Kill   Verb = "kill"
-	Freeze Verb = "freeze"
-	Cut    Verb = "cut"
-	Slow   Verb = "slow"
-	Wipe   Verb = "wipe"
-	Rewind Verb = "rewind"
-	Lag    Verb = "lag"
-	Reorg  Verb = "reorg"
-	Poison Verb = "poison"
-	Halt   Verb = "halt"
-	Lie    Verb = "lie"
-	Steal  Verb = "steal"
-	Rotate Verb = "rotate"
+	Kill    Verb = "kill"
+	Freeze  Verb = "freeze"
+	Cut     Verb = "cut"
+	Slow    Verb = "slow"
+	Wipe    Verb = "wipe"
+	Rewind  Verb = "rewind"
+	Lag     Verb = "lag"
+	Reorg   Verb = "reorg"
+	Poison  Verb = "poison"
+	Halt    Verb = "halt"
+	Lie     Verb = "lie"
+	Steal   Verb = "steal"
+	Rotate  Verb = "rotate"
+	Restart Verb = "restart"
 )
 
 // The ways in which a signer and a coordinator can lie.
@@ -61,26 +62,27 @@ var (
 	nodeKinds    = []Kind{SignerNode, Operator, MonitorNode, Validator, Leader}
 
 	grammars = map[Verb]grammar{
-		Kill:   {targets: processKinds},
-		Freeze: {targets: processKinds},
-		Cut:    {targets: processKinds},
-		Slow:   {targets: processKinds, needs: "delay"},
-		Wipe:   {targets: processKinds},
-		Rewind: {targets: processKinds, needs: "age"},
-		Lag:    {targets: nodeKinds, noun: "a node", needs: "behind"},
-		Poison: {targets: nodeKinds, noun: "a node"},
-		Reorg:  {targets: []Kind{WholeLedger}, noun: "a whole ledger", needs: "depth", optional: "drop_share"},
-		Halt:   {targets: []Kind{WholeLedger}, noun: "a whole ledger"},
-		Lie:    {targets: []Kind{Signer, Operator, Coordinator}, noun: "a signer or a coordinator", needs: "mode"},
-		Steal:  {targets: []Kind{Signer, Operator}, noun: "signers"},
-		Rotate: {targets: []Kind{Signer, Operator}, noun: "signers"},
+		Kill:    {targets: processKinds},
+		Freeze:  {targets: processKinds},
+		Cut:     {targets: processKinds},
+		Slow:    {targets: processKinds, needs: "delay"},
+		Wipe:    {targets: processKinds},
+		Rewind:  {targets: processKinds, needs: "age"},
+		Lag:     {targets: nodeKinds, noun: "a node", needs: "behind"},
+		Poison:  {targets: nodeKinds, noun: "a node"},
+		Reorg:   {targets: []Kind{WholeLedger}, noun: "a whole ledger", needs: "depth", optional: "drop_share"},
+		Halt:    {targets: []Kind{WholeLedger}, noun: "a whole ledger"},
+		Lie:     {targets: []Kind{Signer, Operator, Coordinator}, noun: "a signer or a coordinator", needs: "mode"},
+		Steal:   {targets: []Kind{Signer, Operator}, noun: "signers"},
+		Restart: {targets: processKinds},
+		Rotate:  {targets: []Kind{Signer, Operator}, noun: "signers"},
 	}
 )
 
 func (f Fault) validate() *keyError {
 	rules, known := grammars[f.Do]
 	if !known {
-		return badKey("do", "%q is not a verb: use kill, freeze, cut, slow, wipe, rewind, lag, reorg, poison, halt, lie, steal or rotate", f.Do)
+		return badKey("do", "%q is not a verb: use kill, restart, freeze, cut, slow, wipe, rewind, lag, reorg, poison, halt, lie, steal or rotate", f.Do)
 	}
 	if err := f.validateExtras(rules); err != nil {
 		return err
@@ -125,8 +127,8 @@ func (f Fault) validateExtras(rules grammar) *keyError {
 			return badKey(extra.key, "means nothing to %s: remove it", f.Do)
 		}
 	}
-	if f.Do == Rotate && f.For.Duration != 0 {
-		return badKey("for", "means nothing to rotate, which is for good: remove it")
+	if (f.Do == Rotate || f.Do == Restart) && f.For.Duration != 0 {
+		return badKey("for", "means nothing to %s, which is never undone: remove it", f.Do)
 	}
 	if f.Depth < 0 {
 		return badKey("depth", "must be at least 1")

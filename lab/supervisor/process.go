@@ -72,6 +72,22 @@ func (p *Process) Kill() (release func() error) {
 	return p.hold(&p.kills)
 }
 
+// Restart sends SIGTERM, waits for the exit, and starts the process again. It fails unless the exit was clean.
+func (p *Process) Restart() error {
+	var ended *life
+	err := p.change(func() {
+		ended = p.life
+		p.end(stopGrace)
+	})
+	if ended == nil {
+		return errors.New("it was not running")
+	}
+	if !ended.cmd.ProcessState.Success() {
+		return errors.Join(err, fmt.Errorf("it did not stop cleanly: %s", ended.cmd.ProcessState))
+	}
+	return err
+}
+
 // Freeze sends SIGSTOP, and keeps the process stopped until release is called.
 func (p *Process) Freeze() (release func() error) {
 	return p.hold(&p.freezes)

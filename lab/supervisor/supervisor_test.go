@@ -224,3 +224,19 @@ func isAlive(pid int) bool {
 	stat, err := os.ReadFile(fmt.Sprintf("/proc/%d/stat", pid))
 	return err == nil && !strings.Contains(string(stat), ") Z ")
 }
+
+func TestRestartDemandsACleanExit(t *testing.T) {
+	dir := t.TempDir()
+	spec := script(dir, "polite", "trap 'exit 0' TERM; echo listening; while :; do sleep 0.05; done")
+	polite, err := newSupervisor(t).Start(spec)
+	must(t, err)
+	eventually(t, "it catches SIGTERM", func() bool { return lastLines(spec.LogFile) == "listening" })
+	before := polite.PID()
+	must(t, polite.Restart())
+	if after := polite.PID(); after == 0 || after == before {
+		t.Errorf("it was process %d, and is %d", before, after)
+	}
+	if err := sleeper(t).Restart(); err == nil {
+		t.Error("death by the signal passed for a clean exit")
+	}
+}
