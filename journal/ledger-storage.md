@@ -9,19 +9,33 @@ All figures are for 2 million funded users and the real contracts, on a 32-core 
 
 ## Hash scheme or path scheme
 
-Twelve blocks built in one process and imported in another database, medians:
+Commit `62a30ad` holds the path scheme, as a patch to `lab/ledger/chain`. In a checkout of it,
+`experiments/pathscheme/run OUT` has three processes import the same 170 blocks side by side, which is 34 minutes of peak.
+Each is then killed and catches up. Import times are for the last 42 blocks, with every layer in use. One run, at a load
+average of 35 to 50 and at low priority:
 
-| | Execute, building | Store | Import | State it keeps |
-| --- | --- | --- | --- | --- |
-| hash scheme, every state written at once (**chosen**) | 410 ms | 193 ms | 632 ms | all, on disk |
-| path scheme, with our warming (below) | 285 ms | 45 ms | 340 ms | the last 128, in memory |
-| path scheme, with go-ethereum's prefetcher | 520 ms | 51 ms | 299 ms | the same |
+| | Hash, every state written at once (**chosen**) | Path, 128 layers | Path, 48 layers |
+| --- | --- | --- | --- |
+| Import, median (worst) | 833 ms (1,116) | 617 ms (1,341) | 599 ms (1,383) |
+| CPU a block, senders included | 3.8 s | 3.4 s | 3.3 s |
+| Live heap | 118 MiB | 1,997 MiB | 979 MiB |
+| Peak memory | **1,797 MiB** | 3,907 MiB | 2,321 MiB |
+| Disk, from about 800 MiB | +1,407 MiB | +404 MiB | +517 MiB |
+| Blocks lost to SIGKILL | **0** | 132 | 56 |
+| SIGKILL to caught up | **0.7 s** | 84 s | 38 s |
+| State that it can answer for | all, orphans included | the last 128 blocks | the last 48 |
 
-The path scheme imports twice as fast, though twelve blocks flatter it: it had written no state yet. It lost on the
-rest. Its 128 layers are a constant, and with twelve of them the live heap was already 210 MB, so we expect a full set to
-break 2 GB (not run). SIGKILL loses those layers, which means executing up to 128 blocks again. The hash scheme restarts
-in a second, answers `eth_call` at any block, orphans included, and lets a reorg be of any depth. The price is 0.3 s an
-import at this size, and a disk that only grows. The path variant was a throwaway, and is not in the history.
+All three had 384 MiB of caches. The hash scheme ran with the node's own collector settings. The layers alone would fill that
+1 GiB limit, so the path variants had `GOGC=50` instead, which costs them some time and saves them memory.
+
+The path scheme's median import is 0.2 s faster, but the main number is a p99, and its worst block was the slower. It writes
+about a third as much. It loses on memory, where neither size fits 2 GB, and above all on recovery: a signer whose node was
+killed would be out for 38 s or more, and so would a ledger whose validators all were. Fewer layers are not on offer, because
+the services read state 32 blocks deep. Even 48 takes `go:linkname`, since go-ethereum has no setting for the number. The
+hash scheme's price is a disk that grows by about 2.5 GB in each hour of peak, and is never pruned.
+
+A first trial of only twelve blocks had the path scheme importing twice as fast: 340 ms against 632 ms, and storing a block
+that it had built in 45 ms against 193 ms. That flattered it, since it had written no state yet.
 
 ## Where the time went
 
