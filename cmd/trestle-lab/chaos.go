@@ -15,7 +15,7 @@ import (
 func chaosCommand() *cobra.Command {
 	var options chaos.Options
 	var seed, runs int64
-	var show bool
+	var show, theft bool
 	command := &cobra.Command{
 		Use:   "chaos [FILE...]",
 		Short: "Search for bugs with scenarios drawn from seeds",
@@ -24,8 +24,12 @@ blocks. Each must be safe, never pause, and drain. The file, report and logs of 
 Files that are named, such as earlier failures, are played too.`,
 		RunE: func(command *cobra.Command, files []string) (err error) {
 			out := command.OutOrStdout()
+			draw := chaos.Draw
+			if theft {
+				draw = chaos.DrawTheft
+			}
 			if show {
-				text, err := chaos.Draw(seed).Marshal()
+				text, err := draw(seed).Marshal()
 				fmt.Fprint(out, string(text))
 				return err
 			}
@@ -39,7 +43,7 @@ Files that are named, such as earlier failures, are played too.`,
 				}
 			}
 			for i := range runs {
-				scenarios = append(scenarios, chaos.Draw(seed+i))
+				scenarios = append(scenarios, draw(seed+i))
 			}
 			if options.Programs, err = network.FindPrograms(); err != nil {
 				return err
@@ -61,6 +65,7 @@ Files that are named, such as earlier failures, are played too.`,
 	flags.Int64Var(&runs, "runs", 1, "how many seeds")
 	flags.IntVar(&options.Parallel, "parallel", 1, "how many to run at once; each takes about a core and 2.5 GB")
 	flags.StringVar(&options.Out, "out", ".run/chaos", "the folder for those that fail")
+	flags.BoolVar(&theft, "theft", false, "add a thief with a quorum of keys, and expect a pause instead")
 	flags.BoolVar(&show, "print", false, "print the first seed's scenario, and run nothing")
 	return command
 }

@@ -22,10 +22,27 @@ const (
 
 // Draw returns the seed's scenario.
 func Draw(seed int64) *scenario.Scenario {
+	d := newDrawing(seed)
+	d.Expect = scenario.Expect{Paused: new(false), Drained: new(true)}
+	d.spare = append(d.spare, monitor...)
+	return d.withFaults()
+}
+
+// DrawTheft adds a thief with a quorum of keys to a seed's faults. The caps must hold, and the monitor must pause both
+// ledgers once it can.
+func DrawTheft(seed int64) *scenario.Scenario {
+	d := newDrawing(seed)
+	d.Name, d.Users.IdleSupply = fmt.Sprint("chaos-theft-", seed), 100_000_000
+	d.Expect = scenario.Expect{Paused: new(true)}
+	// All five, so that a rotation leaves the thief a quorum.
+	d.Faults = []scenario.Fault{{At: d.span(3*time.Second, trafficLasts), Do: scenario.Steal, Target: operators}}
+	return d.withFaults()
+}
+
+func newDrawing(seed int64) *drawing {
 	d := &drawing{Rand: rand.New(rand.NewPCG(uint64(seed), 0)), Scenario: scenario.Default()}
 	d.Name, d.Seed = fmt.Sprint("chaos-", seed), seed
 	d.Duration.Duration, d.Drain.Duration = trafficLasts, drainLasts
-	d.Expect = scenario.Expect{Paused: new(false), Drained: new(true)}
 	d.Ashgrove, d.Brindle = d.ledger(pick(d, time.Second, time.Second, 2*time.Second)), d.ledger(time.Second)
 	d.Users = scenario.Users{Count: pick(d, 3, 50, 1_000), Hot: 2, HotShare: pick(d, 0, 0.3, 0.9)}
 	if d.chance(0.3) {
@@ -34,10 +51,20 @@ func Draw(seed int64) *scenario.Scenario {
 	for at := time.Duration(0); at < trafficLasts; at += d.span(time.Second, trafficLasts).Duration {
 		d.Traffic = append(d.Traffic, d.phase(at))
 	}
-
 	d.castRoles()
-	for range 4 + d.IntN(12) {
+	return d
+}
+
+func (d *drawing) withFaults() *scenario.Scenario {
+	for range 5 + d.IntN(20) {
 		d.Faults = append(d.Faults, d.fault())
+	}
+	// With nobody to spare at the end, a process that never recovers cannot hide behind the others.
+	if d.chance(0.7) {
+		d.Faults = append(d.Faults, scenario.Fault{
+			At: d.span(trafficLasts/2, trafficLasts), Do: pick(d, scenario.Kill, scenario.Freeze, scenario.Cut),
+			Target: only(d.spare, scenario.Operator, scenario.Coordinator, scenario.Validator),
+		})
 	}
 	slices.SortStableFunc(d.Faults, func(a, b scenario.Fault) int { return int(a.At.Duration - b.At.Duration) })
 	return d.Scenario

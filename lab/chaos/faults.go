@@ -49,13 +49,13 @@ func only(targets []scenario.Target, kinds ...scenario.Kind) []scenario.Target {
 func (d *drawing) castRoles() {
 	order := d.Perm(len(operators))
 	d.corrupt = withParts([]scenario.Target{operators[order[0]], operators[order[1]]})
-	d.spare = slices.Concat(d.corrupt, monitor, []scenario.Target{pick(d, coordinators...)})
+	d.spare = slices.Concat(d.corrupt, []scenario.Target{pick(d, coordinators...)})
 	d.forgetful = slices.Concat(withParts(operators), coordinators, monitor)
 	for _, ledger := range ledgers {
 		if validator := pick(d, ledger.Processes()...); d.chance(0.5) {
 			d.spare = append(d.spare, validator)
 		} else {
-			d.forgetful = append(d.forgetful, validator)
+			d.forgetful = append(d.forgetful, pick(d, validator, ledger+"/leader"))
 		}
 	}
 }
@@ -82,6 +82,11 @@ func (d *drawing) fault() scenario.Fault {
 		if target := pick(d, only(candidates, pick(d, kinds...))...); !slices.Contains(f.Target, target) {
 			f.Target = append(f.Target, target)
 		}
+	}
+	if f.Do == scenario.Wipe || f.Do == scenario.Rewind { // Next time the leader may be another validator.
+		d.forgetful = slices.DeleteFunc(d.forgetful, func(t scenario.Target) bool {
+			return t.Kind() == scenario.Leader && slices.Contains(f.Target, t)
+		})
 	}
 	spare := !slices.ContainsFunc(f.Target, func(t scenario.Target) bool { return !slices.Contains(d.spare, t) })
 	if f.Do == scenario.Reorg || f.Do == scenario.Rotate || spare && d.chance(0.4) {
