@@ -1,8 +1,8 @@
 package fault
 
 import (
+	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -38,37 +38,48 @@ func rotate(ctx context.Context, a *act) (effect, error) {
 	a.evidence["removed"], a.evidence["added"] = old, fresh
 
 	dial := func(ledger scenario.Chain) *chain.Nodes {
-		return chain.Dial(genesis.End(ledger).ChainID, network.URLs(a.plan.Validators(ledger))...)
+		nodes := chain.Dial(genesis.End(ledger).ChainID, network.URLs(a.plan.Validators(ledger))...)
+		a.running.Go(func() { nodes.Watch(ctx, func() {}) }) // or it would believe a validator that is cut off
+		return nodes
 	}
 	bridge := admin.NewBridge(genesis.Deployment, dial(scenario.Ashgrove), dial(scenario.Brindle))
 	task := admin.Rotate(bridge.Both(), admin.Rotation{Remove: []common.Address{old}, Add: []common.Address{fresh}})
 	options := admin.Options{Out: io.Discard, Key: keys.InMemory(adminKey), MaxFeeGwei: 5_000, Wait: true}
-	_, err = insist(ctx, a, 5*time.Minute, func(ctx context.Context) (struct{}, error) {
-		return struct{}{}, admin.Run(ctx, task, options)
-	})
-	if err != nil {
+	execute := func(ctx context.Context) (struct{}, error) { return struct{}{}, admin.Run(ctx, task, options) }
+	if _, err = insist(ctx, a, 5*time.Minute, execute); err != nil {
 		return effect{}, err
 	}
 	a.evidence["executed_s"] = seconds(time.Since(a.start))
 	if err := install(); err != nil {
 		return effect{}, err
 	}
-	a.timeRecovery(ctx)
-	return effect{witness: func() error { return checkRemoved(bridge, old) }}, nil
+	// Another fault may keep the signer down for good.
+	patience, cancel := context.WithTimeout(ctx, 15*time.Second)
+	defer cancel()
+	a.timeRecovery(patience)
+
+	// A reorg can undo the change, and the admin then makes it again.
+	_, err = insist(ctx, a, 5*time.Minute, func(ctx context.Context) (struct{}, error) {
+		if _, err := execute(ctx); err != nil {
+			return struct{}{}, err
+		}
+		return struct{}{}, checkRemoved(ctx, bridge, old)
+	})
+	return effect{}, err
 }
 
-// checkRemoved looks when the run has ended, by when a reorg may have undone the change.
-func checkRemoved(bridge admin.Bridge, signer common.Address) error {
-	ctx, cancel := context.WithTimeout(context.Background(), 5*askTimeout)
-	defer cancel()
+// checkRemoved looks deeper than any reorg that the bridge assumes.
+func checkRemoved(ctx context.Context, bridge admin.Bridge, signer common.Address) error {
 	for _, end := range bridge.Both() {
 		head, headErr := end.Ledger.Head(ctx)
-		status, err := end.Status(ctx, head.Hash)
-		if err = errors.Join(headErr, err); err != nil {
+		rules, rulesErr := end.Rules(ctx, head.Hash)
+		final, finalErr := end.Final(ctx, head, rules.Depths[0])
+		status, err := end.Status(ctx, final.Hash)
+		if err = cmp.Or(headErr, rulesErr, finalErr, err); err != nil {
 			return err
 		}
 		if slices.Contains(status.Signers, signer) {
-			return fmt.Errorf("%s still takes the old key", end.Name)
+			return fmt.Errorf("%s's removal of the old key is not final", end.Name)
 		}
 	}
 	return nil
