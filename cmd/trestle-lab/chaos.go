@@ -15,18 +15,19 @@ import (
 func chaosCommand() *cobra.Command {
 	var options chaos.Options
 	var seed, runs int64
-	var show, theft bool
+	var show bool
+	var kind string
 	command := &cobra.Command{
 		Use:   "chaos [FILE...]",
 		Short: "Search for bugs with scenarios drawn from seeds",
-		Long: `Draws a scenario from each of --runs seeds, counting from --seed, and plays it on real processes with short
-blocks. Each must be safe, never pause, and drain. The file, report and logs of any that fails are kept in --out.
+		Long: `Draws a scenario from each of --runs seeds, counting from --seed, and plays it on real processes.
+The file, report and logs of any that fails are kept in --out.
 Files that are named, such as earlier failures, are played too.`,
 		RunE: func(command *cobra.Command, files []string) (err error) {
 			out := command.OutOrStdout()
-			draw := chaos.Draw
-			if theft {
-				draw = chaos.DrawTheft
+			draw, known := chaos.Kinds[kind]
+			if !known {
+				return fmt.Errorf("--kind is any, theft or timely, not %q", kind)
 			}
 			if show {
 				text, err := draw(seed).Marshal()
@@ -65,7 +66,7 @@ Files that are named, such as earlier failures, are played too.`,
 	flags.Int64Var(&runs, "runs", 1, "how many seeds")
 	flags.IntVar(&options.Parallel, "parallel", 1, "how many to run at once; each takes about a core and 2.5 GB")
 	flags.StringVar(&options.Out, "out", ".run/chaos", "the folder for those that fail")
-	flags.BoolVar(&theft, "theft", false, "add a thief with a quorum of keys, and expect a pause instead")
+	flags.StringVar(&kind, "kind", "any", "any: safe, never paused and drained; theft: paused by the monitor; timely: within 30 s too")
 	flags.BoolVar(&show, "print", false, "print the first seed's scenario, and run nothing")
 	return command
 }

@@ -1,7 +1,6 @@
 // Package chaos draws scenarios from seeds, and runs them on real processes.
 //
-// A drawn scenario stays within what the promises assume, so it must be safe, never pause, and drain. Whatever
-// fails is a bug: in the bridge, or in the lab.
+// A drawn scenario expects only what is promised under its faults. Whatever fails is a bug: in the bridge, or in the lab.
 package chaos
 
 import (
@@ -14,41 +13,48 @@ import (
 	"trestle.example/trestle/lab/scenario"
 )
 
-const (
-	trafficLasts = 20 * time.Second
-	longestFault = 15 * time.Second
-	drainLasts   = 2 * time.Minute
-)
+// Kinds are the sorts of scenario that a seed can give.
+var Kinds = map[string]func(seed int64) *scenario.Scenario{"any": Any, "theft": Theft, "timely": Timely}
 
-// Draw returns the seed's scenario.
-func Draw(seed int64) *scenario.Scenario {
-	d := newDrawing(seed)
+// Any stays within what safety assumes, and lets the bridge be held up for a while.
+func Any(seed int64) *scenario.Scenario {
+	d := newDrawing("chaos", seed, 20*time.Second)
 	d.Expect = scenario.Expect{Paused: new(false), Drained: new(true)}
 	d.spare = append(d.spare, monitor...)
 	return d.withFaults()
 }
 
-// DrawTheft adds a thief with a quorum of keys to a seed's faults. The caps must hold, and the monitor must pause both
-// ledgers once it can.
-func DrawTheft(seed int64) *scenario.Scenario {
-	d := newDrawing(seed)
-	d.Name, d.Users.IdleSupply = fmt.Sprint("chaos-theft-", seed), 100_000_000
+// Theft adds a thief with a quorum of keys. The caps must hold, and the monitor must pause both ledgers once it can.
+func Theft(seed int64) *scenario.Scenario {
+	d := newDrawing("chaos-theft", seed, 20*time.Second)
+	d.Users.IdleSupply = 100_000_000
 	d.Expect = scenario.Expect{Paused: new(true)}
 	// All five, so that a rotation leaves the thief a quorum.
-	d.Faults = []scenario.Fault{{At: d.span(3*time.Second, trafficLasts), Do: scenario.Steal, Target: operators}}
+	d.Faults = []scenario.Fault{{At: d.span(3*time.Second, d.lasts), Do: scenario.Steal, Target: operators}}
 	return d.withFaults()
 }
 
-func newDrawing(seed int64) *drawing {
-	d := &drawing{Rand: rand.New(rand.NewPCG(uint64(seed), 0)), Scenario: scenario.Default()}
-	d.Name, d.Seed = fmt.Sprint("chaos-", seed), seed
-	d.Duration.Duration, d.Drain.Duration = trafficLasts, drainLasts
+// Timely stays within what P5 assumes at every moment, and holds the bridge to it with Ashgrove's real block time.
+func Timely(seed int64) *scenario.Scenario {
+	d := newDrawing("chaos-timely", seed, 2*time.Minute)
+	d.Ashgrove = scenario.Ledger{BlockTime: scenario.Default().Ashgrove.BlockTime, Confirmations: []uint64{2, 2, 3}, ReorgDepth: []int{1, 1}}
+	d.Caps = scenario.Caps{}
+	d.Expect = scenario.Expect{Paused: new(false), Drained: new(true), WorstMinuteP99: &scenario.Duration{Duration: scenario.BacklogAge}}
+	d.spare = slices.Concat(d.spare, monitor, only(d.forgetful, scenario.Validator))
+	d.sparesOnly = true
+	return d.withFaults()
+}
+
+func newDrawing(kind string, seed int64, lasts time.Duration) *drawing {
+	d := &drawing{Rand: rand.New(rand.NewPCG(uint64(seed), 0)), Scenario: scenario.Default(), lasts: lasts}
+	d.Name, d.Seed = fmt.Sprint(kind, "-", seed), seed
+	d.Duration.Duration, d.Drain.Duration = lasts, 2*time.Minute
 	d.Ashgrove, d.Brindle = d.ledger(pick(d, time.Second, time.Second, 2*time.Second)), d.ledger(time.Second)
 	d.Users = scenario.Users{Count: pick(d, 3, 50, 1_000), Hot: 2, HotShare: pick(d, 0, 0.3, 0.9)}
 	if d.chance(0.3) {
 		d.Caps.Burst = pick[uint64](d, 2_000_000, 4_000_000)
 	}
-	for at := time.Duration(0); at < trafficLasts; at += d.span(time.Second, trafficLasts).Duration {
+	for at := time.Duration(0); at < d.lasts; at += d.span(time.Second, d.lasts).Duration {
 		d.Traffic = append(d.Traffic, d.phase(at))
 	}
 	d.castRoles()
@@ -56,13 +62,15 @@ func newDrawing(seed int64) *drawing {
 }
 
 func (d *drawing) withFaults() *scenario.Scenario {
-	for range 5 + d.IntN(20) {
-		d.Faults = append(d.Faults, d.fault())
+	for wanted := 5 + d.IntN(20); len(d.Faults) < wanted; {
+		if fault, allowed := d.fault(); allowed {
+			d.Faults = append(d.Faults, fault)
+		}
 	}
 	// With nobody to spare at the end, a process that never recovers cannot hide behind the others.
 	if d.chance(0.7) {
 		d.Faults = append(d.Faults, scenario.Fault{
-			At: d.span(trafficLasts/2, trafficLasts), Do: pick(d, scenario.Kill, scenario.Freeze, scenario.Cut),
+			At: d.span(d.lasts/2, d.lasts), Do: pick(d, scenario.Kill, scenario.Freeze, scenario.Cut),
 			Target: only(d.spare, scenario.Operator, scenario.Coordinator, scenario.Validator),
 		})
 	}
@@ -75,6 +83,7 @@ type drawing struct {
 	*rand.Rand
 	*scenario.Scenario
 	roles
+	lasts time.Duration // the traffic
 }
 
 func pick[T any](d *drawing, choices ...T) T { return choices[d.IntN(len(choices))] }

@@ -9,16 +9,18 @@ import (
 )
 
 func TestASeedGivesOneValidFile(t *testing.T) {
-	for seed := range int64(300) {
-		text, err := Draw(seed).Marshal()
-		if err != nil {
-			t.Fatal(err)
-		}
-		if _, err := scenario.Parse("drawn", text); err != nil {
-			t.Fatalf("seed %d: %v", seed, err)
-		}
-		if again, _ := Draw(seed).Marshal(); !bytes.Equal(text, again) {
-			t.Fatalf("seed %d gave two scenarios", seed)
+	for kind, draw := range Kinds {
+		for seed := range int64(100) {
+			text, err := draw(seed).Marshal()
+			if err != nil {
+				t.Fatal(err)
+			}
+			if _, err := scenario.Parse("drawn", text); err != nil {
+				t.Fatalf("%s %d: %v", kind, seed, err)
+			}
+			if again, _ := draw(seed).Marshal(); !bytes.Equal(text, again) {
+				t.Fatalf("%s %d gave two scenarios", kind, seed)
+			}
 		}
 	}
 }
@@ -26,7 +28,7 @@ func TestASeedGivesOneValidFile(t *testing.T) {
 func TestFiftySeedsUseEveryVerbModeAndKindOfTarget(t *testing.T) {
 	verbs, modes, kinds := map[scenario.Verb]bool{}, map[string]bool{}, map[scenario.Kind]bool{}
 	for seed := range int64(50) {
-		for _, fault := range Draw(seed + 1).Faults {
+		for _, fault := range Any(seed + 1).Faults {
 			verbs[fault.Do], modes[fault.Mode] = true, true
 			for _, target := range fault.Target {
 				kinds[target.Kind()] = true

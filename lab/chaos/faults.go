@@ -16,6 +16,8 @@ type roles struct {
 	spare []scenario.Target
 	// forgetful may lose their data. Such a validator needs both others to rejoin, so its ledger has none to spare.
 	forgetful []scenario.Target
+	// sparesOnly leaves everybody else alone.
+	sparesOnly bool
 }
 
 func numbered(format string, count int) (targets []scenario.Target) {
@@ -60,16 +62,22 @@ func (d *drawing) castRoles() {
 	}
 }
 
-// fault draws a verb, and then whom it may be done to.
-func (d *drawing) fault() scenario.Fault {
-	f := scenario.Fault{At: d.span(time.Second, trafficLasts), For: d.span(50*time.Millisecond, longestFault)}
+// fault draws a verb, and then whom it may be done to, if anybody.
+func (d *drawing) fault() (f scenario.Fault, allowed bool) {
+	f = scenario.Fault{At: d.span(time.Second, d.lasts), For: d.span(50*time.Millisecond, d.lasts*3/4)}
 	if d.chance(0.6) {
-		f.At.Duration, f.For = (trafficLasts - f.At.Duration), d.span(3*time.Second, longestFault)
+		f.At.Duration, f.For = (d.lasts - f.At.Duration), d.span(3*time.Second, d.lasts*3/4)
 	}
 	f.Do = pick(d, scenario.Kill, scenario.Kill, scenario.Freeze, scenario.Cut, scenario.Cut, scenario.Slow, scenario.Wipe,
 		scenario.Rewind, scenario.Lag, scenario.Lag, scenario.Reorg, scenario.Reorg, scenario.Poison, scenario.Halt,
 		scenario.Lie, scenario.Lie, scenario.Lie, scenario.Steal, scenario.Rotate)
 	candidates := d.arm(&f)
+	if d.sparesOnly && f.Do != scenario.Reorg {
+		candidates = slices.DeleteFunc(slices.Clone(candidates), func(t scenario.Target) bool { return !slices.Contains(d.spare, t) })
+	}
+	if len(candidates) == 0 {
+		return f, false
+	}
 
 	// The kind comes first, or the many nodes would crowd out the few coordinators and leaders.
 	var kinds []scenario.Kind
@@ -92,7 +100,7 @@ func (d *drawing) fault() scenario.Fault {
 	if f.Do == scenario.Reorg || f.Do == scenario.Rotate || spare && d.chance(0.4) {
 		f.For.Duration = 0
 	}
-	return f
+	return f, true
 }
 
 // arm fills in the verb's own keys, and returns the targets that the assumptions leave it.
@@ -104,10 +112,10 @@ func (d *drawing) arm(f *scenario.Fault) []scenario.Target {
 	case scenario.Wipe:
 		return d.forgetful
 	case scenario.Rewind:
-		f.Age = d.span(200*time.Millisecond, 2*trafficLasts)
+		f.Age = d.span(200*time.Millisecond, 2*d.lasts)
 		return d.forgetful
 	case scenario.Lag:
-		f.Behind = d.span(300*time.Millisecond, longestFault)
+		f.Behind = d.span(300*time.Millisecond, d.lasts*3/4)
 		return only(everyone, scenario.Operator, scenario.SignerNode, scenario.MonitorNode, scenario.Validator, scenario.Leader)
 	case scenario.Poison: // The monitor believes its own nodes, and would rightly pause.
 		return slices.Concat(only(d.corrupt, scenario.Operator, scenario.SignerNode), leaders, validators)

@@ -238,9 +238,9 @@ func (p *Player) Records() []Record {
 	records := make([]Record, len(p.acts))
 	for i, acts := range p.acts {
 		fault := acts[0].Fault
-		record := Record{Do: fault.Do, Target: fault.Target, AtSeconds: fault.At.Seconds(), TookEffect: true}
+		record := Record{Do: fault.Do, Target: fault.Target, AtSeconds: seconds(fault.At.Duration), TookEffect: true}
 		if fault.For.Duration > 0 {
-			record.ForSeconds = new(fault.For.Seconds())
+			record.ForSeconds = new(seconds(fault.For.Duration))
 		}
 		for _, a := range acts {
 			record.Evidence = append(record.Evidence, a.evidence)
