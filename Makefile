@@ -1,6 +1,6 @@
 # `make build` and `make demo` need Go alone. The checks also need Node 20 and a C compiler, and fetch their other tools
 # themselves, into node_modules/ and .tools/.
-.PHONY: build demo test test-go test-contracts test-model test-chaos lint lint-go lint-contracts fmt bindings check-bindings mutate gas bench
+.PHONY: build demo test test-go test-contracts test-model test-chaos lint lint-go lint-contracts fmt bindings check-bindings mutate sim planted fuzz gas bench
 
 GOLANGCI_VERSION := v2.15.0
 GOLANGCI := .tools/golangci-lint-$(GOLANGCI_VERSION)/golangci-lint
@@ -32,6 +32,17 @@ test-model: .tools/spin
 mutate: node_modules/.installed
 	scripts/mutate
 	scripts/mutate --bugs
+
+# The long searches. `make test` runs a sample of the seeds, and the fuzz tests' known inputs.
+sim: build
+	bin/trestle-lab sim --seeds 10000
+
+# Shows that the simulation finds bugs that are planted in the services.
+planted:
+	go test -count 1 -timeout 30m -v -run TestPlantedBugsAreFound ./lab/sim -plant
+
+fuzz:
+	scripts/fuzz
 
 lint: lint-go lint-contracts
 

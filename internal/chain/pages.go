@@ -43,7 +43,7 @@ func pages(
 	return func(yield func(Page, error) bool) {
 		span, ceiling := uint64(1), uint64(maxPageBlocks)
 		for done := uint64(0); from <= to && done <= to-from; {
-			span = min(span, ceiling, to-from-done+1)
+			span = 1 + min(span-1, ceiling-1, to-from-done) // The whole range may have 2^64 blocks.
 			page := Page{From: from + done, To: from + done + span - 1}
 			if backward {
 				page = Page{From: to - done - span + 1, To: to - done}

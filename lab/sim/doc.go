@@ -9,7 +9,8 @@
 //	node.go, disk.go      what a service sees of a ledger, and what a signer keeps
 //	services.go           the code under test, as processes that crash and restart
 //	people.go             users and the admin
-//	faults.go, liars.go   what goes wrong by accident, and on purpose
+//	faults.go             what goes wrong by accident
+//	liars.go, garble.go   and on purpose
 //	oracle.go, books.go   what must never happen
 //	progress.go           what must happen once the faults end
 //

@@ -104,10 +104,12 @@ var hostFaults = []fault{
 	{"monitor's clock ahead", func(w *world) func() { return set(&w.monitor.clockError, time.Duration(w.between(1, 15))*time.Second) }},
 }
 
+var newEpoch = fault{"new epoch", func(w *world) func() { w.wishes[ashgrove].epoch++; w.wishes[brindle].epoch++; return nil }}
+
 var adminFaults = []fault{
 	{"bridge paused", func(w *world) func() { return set(&w.wishes[w.anyLedger().side].paused, true) }},
 	{"token paused", func(w *world) func() { return set(&w.wishes[ashgrove].tokenPaused, true) }},
-	{"new epoch", func(w *world) func() { w.wishes[ashgrove].epoch++; w.wishes[brindle].epoch++; return nil }},
+	newEpoch,
 	{"signer rotated", func(w *world) func() {
 		s := w.anySigner()
 		s.key.Key = newKey(w.freshHash())

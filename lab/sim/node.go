@@ -13,6 +13,9 @@ import (
 	"trestle.example/trestle/internal/chain"
 )
 
+// maxRequests is far more than catching up on a whole run takes.
+const maxRequests = 5_000
+
 var (
 	errUnreachable = errors.New("connection refused")
 	errNoState     = errors.New("historical state is not available")
@@ -24,11 +27,15 @@ type node struct {
 	seen int // index in the ledger's history
 
 	// Traits, which last.
-	keepsStates   uint64
-	dropsOrphans  bool
-	maxLogBlocks  uint64
-	isMany        bool // several nodes behind one name, so that a request may reach one that is behind
+	garbled      bool // at some time, so that its service may believe anything
+	keepsStates  uint64
+	dropsOrphans bool
+	maxLogBlocks uint64
+	isMany       bool // several nodes behind one name, so that a request may reach one that is behind
+
 	replayedUntil int
+	// It has had that many requests in one tick.
+	requests, requestsAt int
 
 	ailments
 }
@@ -41,6 +48,7 @@ type ailments struct {
 	jittery   bool    // it moves on between two requests of one step
 	fails     float64 // the chance of each request
 	omits     float64 // the chance of each log
+	garbles   float64 // the chance of each answer
 	badSender bool    // it loses transactions, or its replies to them
 	fiction   []*block
 }
@@ -58,7 +66,13 @@ func (w *world) newNode(l *ledger) *node {
 
 // look answers for the node's health and position, once for each request.
 func (n *node) look() (blocks []*block, err error) {
-	if n.down || (n.fails > 0 && n.w.chance(n.fails)) {
+	if n.requestsAt != n.w.ticks {
+		n.requests, n.requestsAt = 0, n.w.ticks
+	}
+	if n.requests++; n.requests > maxRequests && !n.garbled {
+		n.w.fail(runaway, "a service has made %d requests of its %s node in one second", n.requests, n.side)
+	}
+	if n.down || n.requests > maxRequests || (n.fails > 0 && n.w.chance(n.fails)) {
 		return nil, errUnreachable
 	}
 	if n.fiction != nil {
@@ -168,7 +182,10 @@ func (n *node) blocksOf(query ethereum.FilterQuery) ([]*block, error) {
 		return nil, errors.New("the range is too long")
 	}
 	blocks, err := n.look()
-	return blocks[min(from, uint64(len(blocks))):min(to+1, uint64(len(blocks)))], err
+	if err != nil || from >= uint64(len(blocks)) {
+		return nil, err
+	}
+	return blocks[from : min(to, tip(blocks).Number)+1], nil
 }
 
 func matches(query ethereum.FilterQuery, log types.Log) bool {

@@ -9,6 +9,7 @@ import (
 	"github.com/ethereum/go-ethereum/core/vm"
 
 	"trestle.example/trestle/internal/chain"
+	"trestle.example/trestle/internal/keys"
 	"trestle.example/trestle/internal/monitor/judge"
 	"trestle.example/trestle/protocol"
 )
@@ -24,6 +25,7 @@ const (
 	badBatch        = "bad batch"        // from an honest coordinator
 	falseAlarm      = "false alarm"      // from the monitor
 	missedAlarm     = "robbed and open"  // the monitor did not pause
+	runaway         = "runaway"          // a step that does not end
 	stalled         = "stalled"          // after the faults had ended
 	late            = "late"             // P5
 	brokenInvariant = "panic"            // anywhere
@@ -41,6 +43,8 @@ type oracle struct {
 	signatures  map[statement]map[common.Address]protocol.Signature
 	// undermined means that the story has broken an assumption: three keys are stolen, or a reorg was too deep.
 	undermined bool
+	// undisturbed means that one coordinator has the ledgers to itself, and so no excuse for a batch that fails.
+	undisturbed bool
 	// wronged means that the monitor has had cause to pause, and excused that it could not know better.
 	wronged, excused bool
 	// unconfirmed marks the lanes, by source, in which a reorg has taken confirmations from a final entry.
@@ -235,6 +239,8 @@ func (o *oracle) halted(s *signerHost, why error) {
 func (o *oracle) accused(finding judge.Finding) {
 	switch {
 	case o.wronged:
+	case o.w.monitor.misled():
+		o.excused = true
 	case finding.Kind == judge.Premature && o.unconfirmed[finding.Side.Other()][finding.Lane]:
 		o.w.reached("pause over a shorter branch")
 		o.excused = true
@@ -278,7 +284,8 @@ func (o *oracle) included(l *ledger, b *block, r receipt) {
 			"AlreadyDeliveredInThisBlock", "NothingDelivered", "MissingEntries", "LaneLeftShort",
 			"BridgePaused", "VaultCannotPay", "NotASigner", "SignersNotAscending",
 		}
-		if !slices.Contains(excuses, name) && !o.undermined {
+		sender := o.w.coordinators[slices.IndexFunc(coordinatorKeys, func(key keys.Key) bool { return key.Address() == r.tx.from })]
+		if (!slices.Contains(excuses, name) || o.undisturbed) && !o.undermined && !sender.misled() {
 			o.w.fail(badBatch, "%s block %d: %v", l.side, b.Number, chain.Explain(r.err))
 		}
 	}

@@ -44,6 +44,11 @@ func (w *world) newHost(name string) host {
 func (h *host) runs() bool     { return !h.off && !h.frozen && !h.gone }
 func (h *host) now() time.Time { return h.w.now.Add(h.clockError) }
 
+// misled reports that its nodes have given it nonsense, so that it cannot be blamed for a wrong conclusion.
+func (h *host) misled() bool { return h.nodes[ashgrove].garbled || h.nodes[brindle].garbled }
+
+func (h *host) ledger(s side) chain.Ledger { return garbler{h.nodes[s]} }
+
 // complain traces a step's error when it changes.
 func (h *host) complain(about side, err error) {
 	if h.w.trace == nil {
@@ -107,7 +112,7 @@ func (s *signerHost) step(source side) {
 	}()
 	ctx, attester := context.Background(), s.attesters[source]
 	if attester == nil {
-		attester = signer.NewAttester(deployment.Route(source.direction()), s.nodes[source], s.nodes[1-source],
+		attester = signer.NewAttester(deployment.Route(source.direction()), s.ledger(source), s.ledger(1-source),
 			s.key, store{s.disk, source}, signer.DefaultConfig().Ashgrove.MaxHeadAge.Duration)
 	}
 	var settleErr error
@@ -181,7 +186,7 @@ func (c *coordinatorHost) step(source side) {
 	}
 	if c.couriers[source] == nil {
 		c.couriers[source] = coordinator.NewCourier(coordinator.Options{
-			Route: deployment.Route(source.direction()), Source: c.nodes[source], Destination: c.nodes[1-source],
+			Route: deployment.Route(source.direction()), Source: c.ledger(source), Destination: c.ledger(1 - source),
 			Key: coordinatorKeys[c.index], Limits: c.nodes[1-source].limits,
 			Standby: c.index > 0, Patience: coordinator.DefaultConfig().Patience.Duration, Log: c.log(source),
 		})
@@ -248,14 +253,14 @@ func (m *monitorHost) step() {
 		allowance := m.nodes[ashgrove].clockError.Abs() + m.nodes[brindle].clockError.Abs()
 		config.Ashgrove.Skew.Duration += allowance
 		config.Brindle.Skew.Duration += allowance
-		m.monitor = monitor.New(config, deployment, [2]chain.Ledger{m.nodes[ashgrove], m.nodes[brindle]}, monitorKey, memory)
+		m.monitor = monitor.New(config, deployment, [2]chain.Ledger{m.ledger(ashgrove), m.ledger(brindle)}, monitorKey, memory)
 	}
 	m.complain(ashgrove, m.monitor.Step(context.Background(), m.now()))
 	memory := m.monitor.Memory()
 	for _, finding := range memory.Docket.Open {
 		m.w.oracle.accused(finding)
 	}
-	if m.w.chance(0.1) {
+	if m.w.chance(0.1) && !m.misled() {
 		m.saved = must(json.Marshal(memory))
 	}
 }

@@ -73,9 +73,11 @@ func Search(ctx context.Context, first, count uint64, workers int) iter.Seq[Resu
 		for range workers {
 			running.Go(func() {
 				for n := taken.Add(1); n <= count && ctx.Err() == nil; n = taken.Add(1) {
-					select {
-					case results <- Run(first+n-1, nil):
-					case <-ctx.Done():
+					if result, ended := runWatched(ctx, first+n-1); ended {
+						select {
+						case results <- result:
+						case <-ctx.Done():
+						}
 					}
 				}
 			})
@@ -89,5 +91,20 @@ func Search(ctx context.Context, first, count uint64, workers int) iter.Seq[Resu
 				return
 			}
 		}
+	}
+}
+
+// runWatched gives up on a run that spins. Nothing can stop its goroutine, but the seed gets reported.
+func runWatched(ctx context.Context, seed uint64) (result Result, ended bool) {
+	const limit = 2 * time.Minute // a thousand times the usual
+	done := make(chan Result, 1)
+	go func() { done <- Run(seed, nil) }()
+	select {
+	case result = <-done:
+		return result, true
+	case <-time.After(limit):
+		return Result{Seed: seed, Violation: &Violation{Kind: runaway, Detail: "the run does not end; replay it, and send it SIGQUIT"}}, true
+	case <-ctx.Done():
+		return result, false
 	}
 }

@@ -26,7 +26,7 @@ var wanted = []string{
 	"batch reverted: AlreadyDeliveredInThisBlock", "batch reverted: NothingDelivered", "batch reverted: MissingEntries",
 	"batch reverted: LaneLeftShort", "batch reverted: BridgePaused", "batch reverted: VaultCannotPay",
 	// Nodes, disks and clocks.
-	"node on an orphaned branch", "state pruned", "log omitted", "write refused", "write torn", "record unreadable",
+	"node on an orphaned branch", "state pruned", "log omitted", "reply garbled", "write refused", "write torn", "record unreadable",
 	"disk wiped", "disk rewound", "signer's clock wrong", "hours of outage",
 	// The admin, and attackers.
 	"signer rotated", "new epoch", "attacker's delivery accepted", "attacker's delivery refused",

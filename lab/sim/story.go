@@ -14,7 +14,9 @@ var (
 
 	stories = []story{
 		stormStory, stormStory, stormStory, stormStory, stormStory, stormStory,
-		{"steady", func(*world) caps { return ampleCaps }, (*world).playSteady},
+		{"steady", (*world).anyCaps, (*world).playSteady},
+		{"crush", (*world).anyCaps, (*world).playCrush},
+		{"nonsense", (*world).anyCaps, (*world).playNonsense},
 		{"backlog", (*world).lowDailyCap, (*world).playBacklog},
 		{"theft", (*world).anyCaps, (*world).playTheft},
 		{"deep reorg", (*world).anyCaps, (*world).playDeepReorg},
@@ -57,11 +59,59 @@ func (w *world) playStorm() {
 func (w *world) playSteady() {
 	w.corrupt()
 	w.traffic = traffic{0.1, []int{0, 0, 1, 2}, 1}
-	w.runPromptly(100, []int{0, 1, 2}, func() {
+	lanes := []int{0} // The others may have a backlog of their own.
+	if w.ledgers[ashgrove].caps == ampleCaps && w.ledgers[brindle].caps == ampleCaps {
+		lanes = []int{0, 1, 2}
+	}
+	w.runPromptly(100, lanes, func() {
 		if w.chance(0.03) {
 			w.inflict(shallowReorg)
 		}
 	})
+	w.demandDelivery()
+}
+
+// playCrush has more traffic than the caps and the batches have room for, and little else. It is for the planner.
+func (w *world) playCrush() {
+	if w.oracle.undisturbed = w.chance(0.5); w.oracle.undisturbed {
+		pick(w, w.coordinators...).gone = true
+	} else {
+		w.corrupt()
+	}
+	w.traffic = traffic{0.4, pick(w, []int{0, 1, 2}, []int{0, 1, 1, 2, 2, 2}), 4}
+	if ticks := w.between(30, 80); w.oracle.undisturbed {
+		for range ticks {
+			w.tick()
+		}
+	} else {
+		w.storm(ticks, []fault{shallowReorg})
+	}
+	w.demandDelivery()
+}
+
+// playNonsense gives two signers, a coordinator and perhaps the monitor nodes that garble their answers.
+func (w *world) playNonsense() {
+	misled := []*host{&pick(w, w.coordinators...).host}
+	for _, index := range w.random.Perm(len(w.signers))[:2] {
+		w.signers[index].gullible = true
+		misled = append(misled, &w.signers[index].host)
+	}
+	if w.chance(0.5) {
+		misled = append(misled, &w.monitor.host)
+	}
+	garbling := fault{"node garbles", func(w *world) func() {
+		n := pick(w, pick(w, misled...).nodes[:]...)
+		n.garbled = true
+		return set(&n.garbles, pick(w, 0.02, 0.1, 0.3))
+	}}
+	w.traffic = w.mixedTraffic()
+	for range w.between(4, 10) {
+		w.inflict(garbling)
+		w.inflict(garbling)
+		w.storm(10, hostFaults, []fault{shallowReorg})
+	}
+	w.endFaults()
+	w.monitor.crash() // The admin cannot resume until the monitor has forgotten what it was told.
 	w.demandDelivery()
 }
 
@@ -70,12 +120,17 @@ func (w *world) playSteady() {
 func (w *world) playBacklog() {
 	w.corrupt()
 	source := w.anyLedger()
+	heavy := pick(w, []int{2}, []int{2}, []int{1, 2, 2})
 	for range 12 {
-		source.submit(w.transfers(source, w.between(2, 5), 2))
+		source.submit(w.transfers(source, w.between(2, 5), heavy...))
 		w.leap(5 * time.Minute)
 		w.tick()
 	}
 	w.drain()
+	if w.chance(0.3) { // The inbox forgets which lanes are behind.
+		w.inflict(newEpoch)
+		w.drain()
+	}
 
 	w.reached("three signers wiped behind a backlog")
 	for _, index := range w.random.Perm(len(w.signers))[:threshold] {

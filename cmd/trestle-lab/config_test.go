@@ -1,0 +1,83 @@
+package main
+
+import (
+	"bytes"
+	"os"
+	"path/filepath"
+	"regexp"
+	"testing"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/pelletier/go-toml/v2"
+
+	"trestle.example/trestle/client"
+	"trestle.example/trestle/internal/coordinator"
+	"trestle.example/trestle/internal/monitor"
+	"trestle.example/trestle/internal/service"
+	"trestle.example/trestle/internal/signer"
+	"trestle.example/trestle/lab/genesis"
+	"trestle.example/trestle/lab/ledger"
+	"trestle.example/trestle/protocol"
+)
+
+// configs has a blank of every kind of configuration file. Scenarios have a fuzz test of their own.
+var configs = map[string]func() service.Validator{
+	"signer":      func() service.Validator { return new(signer.DefaultConfig()) },
+	"coordinator": func() service.Validator { return new(coordinator.DefaultConfig()) },
+	"monitor":     func() service.Validator { return new(monitor.DefaultConfig()) },
+	"client":      func() service.Validator { return new(client.File) },
+	"deployment":  func() service.Validator { return new(protocol.Deployment) },
+	"ledger node": func() service.Validator { return new(ledger.Config) },
+}
+
+// manualExamples are the TOML blocks of docs/, and a deployment file.
+func manualExamples(t testing.TB) (examples [][]byte) {
+	pages, _ := filepath.Glob("../../docs/*.md")
+	for _, page := range pages {
+		text, err := os.ReadFile(page)
+		if err != nil {
+			t.Fatal(err)
+		}
+		for _, match := range regexp.MustCompile("(?s)```toml\n(.*?)```").FindAllSubmatch(text, -1) {
+			examples = append(examples, bytes.ReplaceAll(match[1], []byte("0x…"), []byte(common.Address{1}.Hex())))
+		}
+	}
+	deployment, _ := toml.Marshal(genesis.Deployment)
+	return append(examples, deployment)
+}
+
+// Otherwise the fuzzer would start from nothing that gets as far as Validate.
+func TestEveryConfigHasAnExampleThatLoads(t *testing.T) {
+	examples := manualExamples(t)
+	for name, blank := range configs {
+		loads := false
+		for _, text := range examples {
+			loads = loads || service.ParseTOML(name, text, blank()) == nil
+		}
+		if !loads {
+			t.Errorf("docs/ has no %s file that loads", name)
+		}
+	}
+}
+
+// A file is refused, or else it is still accepted once it has been written out again.
+func FuzzConfigFiles(f *testing.F) {
+	for _, text := range manualExamples(f) {
+		f.Add(text)
+	}
+	f.Fuzz(func(t *testing.T, text []byte) {
+		for name, blank := range configs {
+			config := blank()
+			if service.ParseTOML(name, text, config) != nil {
+				continue
+			}
+			written, err := toml.Marshal(config)
+			if err == nil {
+				err = service.ParseTOML(name, written, blank())
+			}
+			if err != nil {
+				t.Errorf("%v, in:\n%s", err, written)
+			}
+		}
+	})
+}
