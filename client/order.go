@@ -108,7 +108,7 @@ func (v *view) admitRecipient(ctx context.Context, to common.Address) error {
 		}
 		return err
 	}
-	blocked, err := v.tokenFlag(ctx, token.PackIsBlacklisted(to))
+	blocked, err := v.destination.TokenFlag(ctx, v.head.Hash, token.PackIsBlacklisted(to))
 	if blocked {
 		return refuse("the dollar's issuer blocks %s, so the money would be owed to it and not paid", to)
 	}

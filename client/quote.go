@@ -45,10 +45,10 @@ func (v *view) quote(ctx context.Context, amount protocol.Amount) (Quote, error)
 		Confirmations: v.rules.Depths[lane],
 		Signatures:    uint64(v.inbox.Threshold),
 		Paused:        v.outbox.Paused || v.inbox.Paused,
-		Room:          protocol.Amount(v.inbox.Allowance.Room[lane]),
-		Ahead:         v.inFlight(lane),
+		Room:          v.flow().Room(lane),
+		Ahead:         v.flow().InFlight(lane),
+		Fits:          v.flow().Fits(amount),
 	}
-	q.Fits = q.Ahead <= q.Room && amount <= q.Room-q.Ahead
 
 	var err error
 	if q.Minimum, err = v.source.amount(ctx, v.source.contract, v.sourceHead, chain.Endpoint.PackMinimum()); err != nil {
@@ -56,13 +56,4 @@ func (v *view) quote(ctx context.Context, amount protocol.Amount) (Quote, error)
 	}
 	q.FeeWei, err = v.source.fee(ctx, v.sourceHead)
 	return q, err
-}
-
-// inFlight is the value that a lane's outbox has taken and its inbox has not.
-func (v *view) inFlight(lane int) protocol.Amount {
-	value := new(big.Int).Sub(v.outbox.Outbox[lane].Value, v.inbox.Cursors[lane].Value)
-	if !value.IsUint64() {
-		return 0 // The source's node lags, or the inbox has taken a forgery.
-	}
-	return protocol.Amount(value.Uint64())
 }

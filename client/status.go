@@ -129,16 +129,9 @@ func (vs *views) trace(ctx context.Context, direction protocol.Direction, queued
 		return transfer, err
 	}
 	refund, err := vs.trace(ctx, protocol.Payouts, refundLog)
-	switch {
-	case err != nil:
+	if err != nil {
 		return Transfer{}, err
-	case refund.Stage == Released:
-		transfer.Stage = Refunded
-	case refund.Ended():
-		transfer.Stage = refund.Stage
-	default:
-		transfer.Stage = Refunding
 	}
-	transfer.Refund, transfer.Reason = &refund, refund.Reason
+	transfer.SetRefund(refund)
 	return transfer, nil
 }

@@ -139,6 +139,34 @@ type Transfer struct {
 	Refund  *Transfer `json:"refund,omitempty"`
 }
 
+// SetWait gives a transfer that its inbox has not reached a stage and a reason, from its confirmations and what the
+// two functions find out. They are called only if it has come that far. Like SetRefund, it is for those who keep an index.
+func (t *Transfer) SetWait(paused bool, signatures func() uint64, obstacle func() (Reason, error)) (err error) {
+	t.Stage, t.Reason = Confirming, ForDepth
+	if t.Source.Confirmations.Reached() {
+		t.Stage, t.Reason = Signing, ForQuorum
+		t.Signatures = progress(signatures(), t.Signatures.Need)
+	}
+	if t.Signatures.Reached() {
+		t.Stage = Ready
+		t.Reason, err = obstacle()
+	}
+	if paused && t.Reason != ForRepair {
+		t.Reason = ForPause
+	}
+	return err
+}
+
+// SetRefund gives a deposit that was skipped the stage and the reason that follow from its refund's.
+func (t *Transfer) SetRefund(refund Transfer) {
+	t.Stage, t.Reason, t.Refund = Refunding, refund.Reason, &refund
+	if refund.Stage == Released {
+		t.Stage = Refunded
+	} else if refund.Ended() {
+		t.Stage = refund.Stage
+	}
+}
+
 // Ended reports that the bridge has nothing more to do for the transfer.
 func (t Transfer) Ended() bool { return t.Reason == "" }
 

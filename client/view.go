@@ -40,6 +40,8 @@ func (c *Client) look(ctx context.Context, direction protocol.Direction) (v *vie
 	return v, nil
 }
 
+func (v *view) flow() chain.Flow { return chain.Flow{Source: v.outbox, Destination: v.inbox} }
+
 func (l *ledger) state(ctx context.Context) (head chain.Header, rules chain.Rules, status chain.Status, err error) {
 	if head, err = l.head(ctx); err != nil {
 		return head, rules, status, err
@@ -78,7 +80,7 @@ func (v *view) trace(ctx context.Context, queued *types.Log) (t Transfer, refund
 }
 
 // traceWait gives the stage and the reason of an entry that the inbox has not reached.
-func (v *view) traceWait(ctx context.Context, t *Transfer, entry chain.Queued) (err error) {
+func (v *view) traceWait(ctx context.Context, t *Transfer, entry chain.Queued) error {
 	if v.inbox.Epoch > 0 {
 		isVoid := chain.Endpoint.PackIsVoid(uint8(entry.Lane), t.ID.Number)
 		if void, err := v.destination.flag(ctx, v.destination.contract, v.head, isVoid); void || err != nil {
@@ -86,19 +88,7 @@ func (v *view) traceWait(ctx context.Context, t *Transfer, entry chain.Queued) (
 			return err
 		}
 	}
-	t.Stage, t.Reason = Confirming, ForDepth
-	if t.Source.Confirmations.Reached() {
-		t.Stage, t.Reason = Signing, ForQuorum
-		t.Signatures = progress(v.signatures(ctx, t.ID), t.Signatures.Need)
-	}
-	if t.Signatures.Reached() {
-		t.Stage = Ready
-		t.Reason, err = v.obstacle(ctx, entry)
-	}
-	if v.inbox.Paused && t.Reason != ForRepair {
-		t.Reason = ForPause
-	}
-	return err
+	return t.SetWait(v.inbox.Paused, func() uint64 { return v.signatures(ctx, t.ID) }, func() (Reason, error) { return v.obstacle(ctx, entry) })
 }
 
 // obstacle tells what keeps a signed entry from the inbox.
@@ -112,14 +102,12 @@ func (v *view) obstacle(ctx context.Context, entry chain.Queued) (Reason, error)
 	}
 	if v.route.Direction == protocol.Payouts {
 		for _, question := range [][]byte{token.PackPaused(), token.PackIsBlacklisted(v.destination.contract)} {
-			if stopped, err := v.tokenFlag(ctx, question); stopped || err != nil {
+			if stopped, err := v.destination.TokenFlag(ctx, v.head.Hash, question); stopped || err != nil {
 				return ForToken, err
 			}
 		}
 	}
-	cursor, room := v.inbox.Cursors[entry.Lane], protocol.Amount(v.inbox.Allowance.Room[entry.Lane])
-	backlogged := cursor.Count < cursor.Due && v.inFlight(entry.Lane) > room
-	if backlogged || max(front.Amount, entry.Amount) > room {
+	if v.flow().Capped(entry.Lane, max(front.Amount, entry.Amount)) {
 		return ForCap, nil
 	}
 	return ForDelivery, nil
@@ -142,15 +130,6 @@ func (v *view) front(ctx context.Context, entry chain.Queued) (chain.Queued, err
 	}
 	v.fronts[entry.Lane] = &entry
 	return entry, nil
-}
-
-// tokenFlag asks the destination's token what only some tokens can answer. One that cannot says no.
-func (v *view) tokenFlag(ctx context.Context, question []byte) (bool, error) {
-	set, err := v.destination.flag(ctx, v.destination.Token, v.head, question)
-	if chain.IsRevert(err) {
-		return false, nil
-	}
-	return set, err
 }
 
 // txAt describes a transaction in a block, which a node may have shown before it showed that head.

@@ -13,7 +13,8 @@ type Amount uint64
 // Unit is one dollar.
 const Unit Amount = 1_000_000
 
-const decimals = 6
+// Decimals is the number of digits after the point.
+const Decimals = 6
 
 var decimal = regexp.MustCompile(`^([0-9]+)(?:\.([0-9]+))?$`)
 
@@ -24,10 +25,10 @@ func ParseAmount(text string) (Amount, error) {
 		return 0, fmt.Errorf("%q is not an amount: write dollars in digits, such as 12.50", text)
 	}
 	fraction := strings.TrimRight(parts[2], "0")
-	if len(fraction) > decimals {
-		return 0, fmt.Errorf("%s has more than the token's %d decimal places", text, decimals)
+	if len(fraction) > Decimals {
+		return 0, fmt.Errorf("%s has more than the token's %d decimal places", text, Decimals)
 	}
-	millionths, err := strconv.ParseUint(parts[1]+fraction+strings.Repeat("0", decimals-len(fraction)), 10, 64)
+	millionths, err := strconv.ParseUint(parts[1]+fraction+strings.Repeat("0", Decimals-len(fraction)), 10, 64)
 	if err != nil {
 		return 0, fmt.Errorf("%s is too large to be an amount", text)
 	}

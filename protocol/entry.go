@@ -14,12 +14,15 @@ const Lanes = 3
 // MaxAmount is the largest transfer.
 const MaxAmount = 250_000 * Unit
 
+// LaneLimits are the largest transfer of each lane.
+var LaneLimits = [Lanes]Amount{1_000 * Unit, 25_000 * Unit, MaxAmount}
+
 // LaneOf returns the lane that carries a transfer of that amount.
 func LaneOf(amount Amount) int {
 	switch {
-	case amount <= 1_000*Unit:
+	case amount <= LaneLimits[0]:
 		return 0
-	case amount <= 25_000*Unit:
+	case amount <= LaneLimits[1]:
 		return 1
 	default:
 		return 2

@@ -22,7 +22,7 @@ func main() {
 		SilenceErrors: true,
 	}
 
-	root.AddCommand(signerCommand(), coordinatorCommand(), monitorCommand())
+	root.AddCommand(signerCommand(), coordinatorCommand(), monitorCommand(), apiCommand())
 	root.AddCommand(depositCommand(), burnCommand(), statusCommand(), balanceCommand(), relayCommand())
 	root.AddCommand(auditCommand(), adminCommand())
 

@@ -5,6 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"trestle.example/trestle/internal/api"
 	"trestle.example/trestle/internal/coordinator"
 	"trestle.example/trestle/internal/monitor"
 	"trestle.example/trestle/internal/signer"
@@ -20,6 +21,10 @@ func coordinatorCommand() *cobra.Command {
 
 func monitorCommand() *cobra.Command {
 	return serviceCommand("monitor", "Check the backing and every delivery, and pause if they are wrong", monitor.LoadConfig, monitor.Run)
+}
+
+func apiCommand() *cobra.Command {
+	return serviceCommand("api", "Tell anyone where a transfer is, over HTTP", api.LoadConfig, api.Run)
 }
 
 // serviceCommand runs a service from one configuration file, until it is interrupted.

@@ -48,6 +48,7 @@ var configBuilders = map[Role]func(*wiring, Member) any{
 	Signer:      (*wiring).signerConfig,
 	Coordinator: (*wiring).coordinatorConfig,
 	Monitor:     (*wiring).monitorConfig,
+	API:         (*wiring).apiConfig,
 }
 
 // dial returns the address at which client reaches one of server's ports.

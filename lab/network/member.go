@@ -20,6 +20,7 @@ const (
 	Signer      Role = "signer"
 	Coordinator Role = "coordinator"
 	Monitor     Role = "monitor"
+	API         Role = "api"
 )
 
 // Port is one of the addresses that a member listens on, as an offset from its first port.
@@ -39,13 +40,14 @@ type Shape struct {
 	Signers      int  `json:"signers"`
 	Coordinators int  `json:"coordinators"`
 	Monitor      bool `json:"monitor"`
+	APIs         int  `json:"apis"`
 	// OwnNodes gives each signer, and the monitor, its two followers. Without them it reads from a validator.
 	OwnNodes bool `json:"own_nodes"`
 }
 
 var (
 	// Full is the network as designed.
-	Full = Shape{Validators: 3, Signers: signerCount, Coordinators: 2, Monitor: true, OwnNodes: true}
+	Full = Shape{Validators: 3, Signers: signerCount, Coordinators: 2, Monitor: true, APIs: 2, OwnNodes: true}
 	// Light is the least that carries a transfer, and watches over it.
 	Light = Shape{Validators: 1, Signers: 3, Coordinators: 1, Monitor: true}
 )
@@ -68,6 +70,9 @@ type Member struct {
 
 // IsNode tells a ledger's node from a service of the bridge.
 func (m Member) IsNode() bool { return m.Role == Validator || m.Role == Follower }
+
+// IsOptional tells a process that no transfer needs. A network neither waits long for one, nor fails for it.
+func (m Member) IsOptional() bool { return m.Role == API }
 
 // Address is the host:port at which others reach one of the member's ports.
 func (m Member) Address(port Port) string {
@@ -122,6 +127,9 @@ func (s Shape) members() []Member {
 	}
 	if s.Monitor {
 		service(monitorKey, Monitor, s.OwnNodes)
+	}
+	for n := 1; n <= s.APIs; n++ {
+		service(numbered(API, n), API, false)
 	}
 	return members
 }

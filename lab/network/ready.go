@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -15,6 +16,7 @@ const (
 	probeTimeout  = 2 * time.Second
 	probeInterval = 100 * time.Millisecond
 	reportEvery   = 3 * time.Second
+	optionalGrace = 15 * time.Second
 )
 
 // Ready returns nil if the member answers and has caught up, and otherwise says why not.
@@ -64,6 +66,20 @@ func (p *Plan) AwaitReady(ctx context.Context, members []Member, progress func(l
 		case <-time.After(probeInterval):
 		}
 	}
+}
+
+// AwaitUsable is AwaitReady, but gives the optional members only a little longer than the rest.
+func (p *Plan) AwaitUsable(ctx context.Context, members []Member, progress func(line string)) error {
+	if err := p.AwaitReady(ctx, slices.DeleteFunc(slices.Clone(members), Member.IsOptional), progress); err != nil {
+		return err
+	}
+	grace, cancel := context.WithTimeout(ctx, optionalGrace)
+	defer cancel()
+	optional := slices.DeleteFunc(slices.Clone(members), func(m Member) bool { return !m.IsOptional() })
+	if err := p.AwaitReady(grace, optional, progress); err != nil && ctx.Err() == nil {
+		progress("going on without all of the API: " + err.Error())
+	}
+	return ctx.Err()
 }
 
 // unready returns the members that are not ready, and the reason of the first.

@@ -1,6 +1,7 @@
 package network
 
 import (
+	"trestle.example/trestle/internal/api"
 	"trestle.example/trestle/internal/coordinator"
 	"trestle.example/trestle/internal/keys"
 	"trestle.example/trestle/internal/monitor"
@@ -36,6 +37,19 @@ func (w *wiring) monitorConfig(m Member) any {
 	for chain, ledger := range []*monitor.Ledger{&config.Ashgrove, &config.Brindle} {
 		ledger.URL = w.ownNode(m, scenario.Chain(chain))
 		ledger.MaxHeadAge.Duration = max(ledger.MaxHeadAge.Duration, 3*w.Scenario.Ledger(scenario.Chain(chain)).BlockTime.Duration)
+	}
+	return &config
+}
+
+func (w *wiring) apiConfig(m Member) any {
+	config := api.DefaultConfig()
+	config.Deployment, config.DataDir = shared(deploymentFile), dataDir
+	config.Listen, config.Ops.Listen = w.listen(m, PublicPort), w.listen(m, ControlPort)
+	config.Signers = w.dialAll("http", m, w.WithRole(Signer))
+	for chain, ledger := range []*api.Ledger{&config.Ashgrove, &config.Brindle} {
+		validators := w.Validators(scenario.Chain(chain))
+		ledger.URLs, ledger.PublicURLs = w.dialAll("ws", m, validators), URLs(validators)
+		ledger.MaxHeadAge.Duration = max(api.DefaultConfig().Brindle.MaxHeadAge.Duration, 3*w.Scenario.Ledger(scenario.Chain(chain)).BlockTime.Duration)
 	}
 	return &config
 }

@@ -1,0 +1,157 @@
+package api
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"log/slog"
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/danielgtaylor/huma/v2"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"trestle.example/trestle/internal/index"
+	"trestle.example/trestle/protocol"
+)
+
+// answerTimeout bounds every request but a stream.
+const answerTimeout = 8 * time.Second
+
+// server is one replica.
+type server struct {
+	config    Config
+	contracts protocol.Deployment
+	store     *index.Store
+	log       *slog.Logger
+	now       func() time.Time
+
+	ends     [2]*end
+	ballots  [2]*ballot // by source
+	changed  bell
+	rounds   rounds
+	limiter  *limiter
+	couriers []*courier
+}
+
+func newServer(config Config, deployment protocol.Deployment, store *index.Store, ledgers [2]ledger, log *slog.Logger) *server {
+	s := &server{config: config, contracts: deployment, store: store, log: log, now: time.Now, limiter: newLimiter(config.Limits)}
+	for _, side := range index.Sides {
+		s.ends[side] = &end{
+			side: side, ledger: ledgers[side], store: store, follower: index.NewFollower(store, deployment, side, ledgers[side]),
+			maxHeadAge: config.ledger(side).MaxHeadAge.Duration, changed: &s.changed, now: func() time.Time { return s.now() },
+		}
+		s.ballots[side] = newBallot(deployment.Route(side.Outbound()), len(config.Signers))
+	}
+	return s
+}
+
+// handler serves the public port.
+func (s *server) handler(registry prometheus.Registerer) http.Handler {
+	operations := http.NewServeMux()
+	s.register(operations)
+	operations.HandleFunc("/", func(w http.ResponseWriter, _ *http.Request) {
+		writeProblem(w, huma.Error404NotFound("There is no such operation. /openapi.json lists them."))
+	})
+	took := promauto.With(registry).NewHistogramVec(prometheus.HistogramOpts{
+		Name: "trestle_api_request_seconds", Help: "The time to answer, or the life of a stream.",
+	}, []string{"code"})
+	guarded := promhttp.InstrumentHandlerDuration(took, s.guard(operations))
+
+	mux := http.NewServeMux()
+	for _, path := range []string{"/v1/", "/openapi.json"} {
+		for _, method := range []string{http.MethodGet, http.MethodOptions, http.MethodPost, http.MethodPut, http.MethodPatch, http.MethodDelete} {
+			mux.Handle(method+" "+path, guarded)
+		}
+	}
+	return mux
+}
+
+// guard lets through only reads, within their client's rate. All that is served is public, so any page may ask.
+func (s *server) guard(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		header := w.Header()
+		header.Set("Access-Control-Allow-Origin", "*")
+		header.Set("Access-Control-Expose-Headers", "Retry-After")
+		header.Set("Cache-Control", "no-store")
+		header.Set("X-Content-Type-Options", "nosniff")
+		visitor := s.limiter.visitor(r)
+		switch {
+		case !visitor.requests.Allow():
+			writeProblem(w, huma.Error429TooManyRequests("Your address has sent too many requests. Try again in a second."))
+		case r.Method == http.MethodOptions:
+			header.Set("Access-Control-Allow-Headers", "*")
+			w.WriteHeader(http.StatusNoContent)
+		case r.Method != http.MethodGet && r.Method != http.MethodHead:
+			header.Set("Allow", "GET, HEAD, OPTIONS")
+			writeProblem(w, huma.Error405MethodNotAllowed("This API only reads. Transfers are sent to the ledgers."))
+		case strings.Count(r.URL.RawQuery, "=") != countValues(r):
+			writeProblem(w, huma.Error400BadRequest("The query is malformed, or has a parameter twice or without a value."))
+		default:
+			next.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), visitorKey{}, visitor)))
+		}
+	})
+}
+
+// countValues counts the parameters that will be heeded. One that was silently dropped would widen a search.
+func countValues(r *http.Request) (count int) {
+	for _, values := range r.URL.Query() {
+		if values[0] == "" {
+			return -1
+		}
+		count++
+	}
+	return count
+}
+
+func writeProblem(w http.ResponseWriter, problem huma.StatusError) {
+	if problem.GetStatus() == http.StatusTooManyRequests {
+		w.Header().Set("Retry-After", "1")
+	}
+	w.Header().Set("Content-Type", "application/problem+json")
+	w.WriteHeader(problem.GetStatus())
+	_ = json.NewEncoder(w).Encode(problem) // It fails only if the client has gone.
+}
+
+func tryAgain(problem error) error {
+	return huma.ErrorWithHeaders(problem, http.Header{"Retry-After": {"1"}})
+}
+
+func isBehind(why error) error {
+	return tryAgain(huma.Error503ServiceUnavailable("This replica is behind, and cannot tell: " +
+		strings.ReplaceAll(why.Error(), "\n", "; ") + ". Ask another, or ask again."))
+}
+
+func (s *server) behind() error {
+	return errors.Join(s.ends[index.Ashgrove].behind(), s.ends[index.Brindle].behind())
+}
+
+func (s *server) asOf(tips index.Tips) AsOf {
+	return AsOf{Behind: s.behind() != nil, Ashgrove: tips[index.Ashgrove].Number, Brindle: tips[index.Brindle].Number}
+}
+
+// read gives look a snapshot. Its error is fit to reply with.
+func (s *server) read(ctx context.Context, look func(*index.Snapshot) error) error {
+	err := s.store.Read(ctx, s.signatures, look)
+	switch {
+	case err == nil:
+		return nil
+	case errors.Is(err, index.ErrUnchecked):
+		return isBehind(err)
+	case ctx.Err() == nil:
+		s.log.Error("cannot read the index", "error", err)
+	}
+	return isBehind(errors.New("its index cannot be read"))
+}
+
+// tips returns the newest marks. Its error is fit to reply with.
+func (s *server) tips() (index.Tips, error) {
+	tips, err := s.store.Tips()
+	if err != nil {
+		return tips, isBehind(err)
+	}
+	return tips, nil
+}

@@ -1,0 +1,238 @@
+package api
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/hex"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"reflect"
+	"time"
+
+	"github.com/danielgtaylor/huma/v2"
+	"github.com/danielgtaylor/huma/v2/adapters/humago"
+	"github.com/ethereum/go-ethereum/common"
+
+	"trestle.example/trestle/internal/index"
+	"trestle.example/trestle/internal/service"
+)
+
+const (
+	eventStream = "text/event-stream"
+
+	factsPerRead = 250
+	// readEvery paces a stream, so that one far behind cannot take a core. It still passes 10,000 facts a second.
+	readEvery = 25 * time.Millisecond
+	// watchEvery paces a watched transaction, which is looked up anew each time.
+	watchEvery = 250 * time.Millisecond
+	// resumeBlocks is how far back a stream may start: over a day of Brindle.
+	resumeBlocks = 100_000
+	keepAlive    = 5 * time.Second
+	// writePatience is how long a client may leave its messages unread.
+	writePatience = 20 * time.Second
+)
+
+// message is an event, and the cursor after it.
+type message struct {
+	Event
+	after index.Cursor
+}
+
+// readEvents returns the next events. It has caught up if next is from.
+func (s *server) readEvents(ctx context.Context, from index.Cursor, account *common.Address) (messages []message, next index.Cursor, err error) {
+	err = s.read(ctx, func(snapshot *index.Snapshot) (err error) {
+		var changes []index.Change
+		changes, next, err = snapshot.Changes(from, account, factsPerRead)
+		for _, c := range changes {
+			id := sha256.Sum256(fmt.Append(nil, c.Kind, c.Side, c.Block, c.Cause.Tx, c.Cause.Time, c.Cause.Lane, c.Cause.Number))
+			event := Event{ID: hex.EncodeToString(id[:16]), Type: string(c.Kind), Ledger: c.Side.String(), Block: c.Block}
+			if c.Transfer != nil {
+				event.Transfer = s.present(c.Transfer, snapshot.Tips)
+			}
+			messages = append(messages, message{event, c.After})
+		}
+		return err
+	})
+	return messages, next, err
+}
+
+func (s *server) events(ctx context.Context, request *streamRequest) (*huma.StreamResponse, error) {
+	if err := s.limiter.admitStream(ctx); err != nil {
+		return nil, err
+	}
+	if request.LastEventID != "" {
+		request.After = request.LastEventID
+	}
+	cursor, err := s.resume(ctx, request.After)
+	if err != nil {
+		return nil, err
+	}
+	var account *common.Address
+	if request.Address != "" {
+		account = new(common.HexToAddress(request.Address))
+	}
+	return stream(func(out *sender) {
+		// An id alone moves the client's place without an event, so that a quiet stream resumes from close by.
+		out.send(cursor.String(), nil)
+		for told := s.now(); out.flush() && service.Sleep(ctx, readEvery); {
+			changed := s.changed.next()
+			messages, next, err := s.readEvents(ctx, cursor, account)
+			if err != nil {
+				return
+			}
+			for _, m := range messages {
+				out.send(m.after.String(), m.Event)
+			}
+			if s.now().Sub(told) >= keepAlive {
+				out.send(next.String(), nil)
+				told = s.now()
+			}
+			// To end is how a stream says that its replica is behind: the client's next attempt is told why.
+			if next == cursor && (!out.flush() || s.behind() != nil || !await(ctx, changed)) {
+				return
+			}
+			cursor = next
+		}
+	}), nil
+}
+
+func await(ctx context.Context, changed <-chan struct{}) bool {
+	select {
+	case <-changed:
+	case <-time.After(keepAlive):
+	case <-ctx.Done():
+	}
+	return ctx.Err() == nil
+}
+
+// resume returns where a stream starts: after a message from any replica, or else now.
+func (s *server) resume(ctx context.Context, after string) (cursor index.Cursor, err error) {
+	if cursor, err = index.ParseCursor(after); err != nil && after != "" {
+		return cursor, huma.Error422UnprocessableEntity("The stream cannot go on after that: " + err.Error() + ".")
+	}
+	ctx, cancel := context.WithTimeout(ctx, answerTimeout)
+	defer cancel()
+	if err := s.catchUp(ctx); err != nil {
+		return cursor, err
+	}
+	var tips index.Tips
+	var known [2]bool
+	err = s.read(ctx, func(snapshot *index.Snapshot) (err error) {
+		tips = snapshot.Tips
+		for side := 0; side < len(known) && err == nil; side++ {
+			known[side], err = snapshot.Knows(index.Side(side), cursor[side])
+		}
+		return err
+	})
+	if err != nil {
+		return cursor, err
+	}
+	if after == "" {
+		return tips.Now(), nil
+	}
+	for side, end := range s.ends {
+		if err := s.checkPoint(ctx, end, cursor[side], tips[side].Number, known[side]); err != nil {
+			return cursor, err
+		}
+	}
+	return cursor.Elsewhere(), nil
+}
+
+func (s *server) checkPoint(ctx context.Context, end *end, point index.Point, indexed uint64, known bool) error {
+	const instead = " Start a new stream, and then list the transfers that you are waiting for."
+	switch {
+	case point.Block > indexed:
+		return isBehind(fmt.Errorf("the stream was at block %d of %s, which its nodes do not have", point.Block, end.side))
+	case point.Block+resumeBlocks < indexed:
+		return huma.Error410Gone(fmt.Sprintf("A stream can go back %d blocks, and that is further.", resumeBlocks) + instead)
+	case known:
+		return nil
+	}
+	if err := s.limiter.admitToNodes(ctx); err != nil {
+		return err
+	}
+	header, err := end.ledger.HeaderByNumber(ctx, point.Block)
+	if err != nil {
+		return isBehind(fmt.Errorf("no node of %s answers", end.side))
+	}
+	if header.Hash != point.Hash {
+		return huma.Error410Gone(fmt.Sprintf("The stream was on a branch of %s that a reorg replaced, and this replica never saw it.", end.side) + instead)
+	}
+	return nil
+}
+
+func (s *server) watch(ctx context.Context, request *transactionRequest) (*huma.StreamResponse, error) {
+	if err := s.limiter.admitStream(ctx); err != nil {
+		return nil, err
+	}
+	look := func() (TransferPage, error) {
+		ctx, cancel := context.WithTimeout(ctx, answerTimeout)
+		defer cancel()
+		return s.transaction(ctx, request)
+	}
+	changed := s.changed.next()
+	last, err := look()
+	if err != nil {
+		return nil, err
+	}
+	return stream(func(out *sender) {
+		out.send("", last)
+		for told := s.now(); out.flush() && await(ctx, changed) && service.Sleep(ctx, watchEvery); {
+			changed = s.changed.next()
+			page, err := look()
+			if err != nil {
+				return // The client's next attempt is told why.
+			}
+			if page.AsOf.Behind != last.AsOf.Behind || !reflect.DeepEqual(page.Transfers, last.Transfers) {
+				out.send("", page)
+				last, told = page, s.now()
+			} else if s.now().Sub(told) >= keepAlive {
+				out.send("", nil)
+				told = s.now()
+			}
+		}
+	}), nil
+}
+
+// sender writes server-sent events.
+type sender struct {
+	w       http.ResponseWriter
+	pending []byte
+}
+
+func stream(write func(*sender)) *huma.StreamResponse {
+	return &huma.StreamResponse{Body: func(ctx huma.Context) {
+		request, w := humago.Unwrap(ctx)
+		w.Header().Set("Content-Type", eventStream)
+		if request.Method != http.MethodHead {
+			_ = http.NewResponseController(w).SetReadDeadline(time.Time{}) // A connection without deadlines has none to lift.
+			write(&sender{w: w})
+		}
+	}}
+}
+
+// send queues a message. Without data, it only keeps the connection alive.
+func (s *sender) send(id string, data any) {
+	if id != "" {
+		s.pending = fmt.Appendf(s.pending, "id: %s\n", id)
+	}
+	if data == nil {
+		s.pending = append(s.pending, ":\n\n"...)
+		return
+	}
+	text, _ := json.Marshal(data) // The replies' types all have a form.
+	s.pending = fmt.Appendf(s.pending, "data: %s\n\n", text)
+}
+
+// flush reports whether the client is still there.
+func (s *sender) flush() bool {
+	if len(s.pending) == 0 {
+		return true
+	}
+	control := http.NewResponseController(s.w)
+	_ = control.SetWriteDeadline(time.Now().Add(writePatience))
+	_, err := s.w.Write(s.pending)
+	s.pending = s.pending[:0]
+	return err == nil && control.Flush() == nil
+}

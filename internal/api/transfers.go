@@ -1,0 +1,146 @@
+package api
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/danielgtaylor/huma/v2"
+	"github.com/ethereum/go-ethereum/common"
+
+	"trestle.example/trestle/client"
+	"trestle.example/trestle/internal/index"
+)
+
+func (p Paging) bookmark() (after index.Bookmark, err error) {
+	if err := after.UnmarshalText([]byte(p.Cursor)); err != nil {
+		return after, huma.Error422UnprocessableEntity("The cursor is wrong: " + err.Error() + ".")
+	}
+	return after, nil
+}
+
+func (s *server) transaction(ctx context.Context, request *transactionRequest) (TransferPage, error) {
+	after, err := request.bookmark()
+	if err != nil {
+		return TransferPage{}, err
+	}
+	tx := common.HexToHash(request.Hash)
+	page, err := s.findPage(ctx, func(snapshot *index.Snapshot) (index.Page, error) { return snapshot.ByTx(tx, after, request.Limit) })
+	if err != nil || len(page.Transfers) > 0 || request.Cursor != "" {
+		return page, err
+	}
+	unqueued, err := s.askNodes(ctx, tx, page.AsOf)
+	if err == nil {
+		page.Transfers = []Transfer{*render(unqueued)}
+	}
+	return page, err
+}
+
+func (s *server) transfer(ctx context.Context, request *transferRequest) (OneTransfer, error) {
+	id := client.ID{Direction: request.Direction, Lane: request.Lane, Number: uint64(request.Number)}
+	page, err := s.findPage(ctx, func(snapshot *index.Snapshot) (page index.Page, err error) {
+		t, err := snapshot.ByID(id)
+		if t != nil {
+			page.Transfers = []*index.Transfer{t}
+		}
+		return page, err
+	})
+	switch {
+	case err != nil:
+		return OneTransfer{}, err
+	case len(page.Transfers) == 0:
+		return OneTransfer{}, huma.Error404NotFound(fmt.Sprintf(
+			"No transfer has the ID %s. One that is not in a block has no ID: ask by its transaction.", id))
+	}
+	return OneTransfer{page.Transfers[0], page.AsOf}, nil
+}
+
+func (s *server) list(ctx context.Context, request *listRequest) (TransferPage, error) {
+	after, err := request.bookmark()
+	if err != nil {
+		return TransferPage{}, err
+	}
+	filter, err := request.filter()
+	if err != nil {
+		return TransferPage{}, err
+	}
+	return s.findPage(ctx, func(snapshot *index.Snapshot) (index.Page, error) { return snapshot.List(filter, after, request.Limit) })
+}
+
+func (r listRequest) filter() (index.Filter, error) {
+	ref := client.Order{Reference: r.Ref}.Ref()
+	if common.IsHexHash(r.Ref) && r.Ref[:2] == "0x" {
+		ref = common.HexToHash(r.Ref)
+	}
+	switch r.Paging = (Paging{}); r {
+	case listRequest{}:
+		return index.All(), nil
+	case listRequest{Address: r.Address}:
+		return index.Involving(common.HexToAddress(r.Address)), nil
+	case listRequest{Sender: r.Sender}:
+		return index.From(common.HexToAddress(r.Sender)), nil
+	case listRequest{Recipient: r.Recipient}:
+		return index.To(common.HexToAddress(r.Recipient)), nil
+	}
+	switch {
+	case ref == common.Hash{}:
+		return index.Filter{}, huma.Error422UnprocessableEntity("A ref of all zeros means none, and cannot be searched for.")
+	case r == listRequest{Ref: r.Ref}:
+		return index.Labelled(ref), nil
+	case r == listRequest{Ref: r.Ref, Sender: r.Sender}:
+		return index.LabelledBy(ref, common.HexToAddress(r.Sender)), nil
+	}
+	return index.Filter{}, huma.Error422UnprocessableEntity("Give one of address, sender, recipient and ref, or ref with sender.")
+}
+
+func (s *server) readPage(ctx context.Context, look func(*index.Snapshot) (index.Page, error)) (TransferPage, error) {
+	var found index.Page
+	var tips index.Tips
+	err := s.read(ctx, func(snapshot *index.Snapshot) (err error) {
+		tips = snapshot.Tips
+		found, err = look(snapshot)
+		return err
+	})
+	if err != nil {
+		return TransferPage{}, err
+	}
+	next, _ := found.Next.MarshalText()
+	page := TransferPage{Transfers: make([]Transfer, len(found.Transfers)), Next: string(next), AsOf: s.asOf(tips)}
+	for i, t := range found.Transfers {
+		page.Transfers[i] = *s.present(t, tips)
+	}
+	return page, nil
+}
+
+// present renders a transfer, with the time at which it should end.
+func (s *server) present(t *index.Transfer, tips index.Tips) *Transfer {
+	shown, leg := render(t), t
+	if t.Back != nil {
+		leg = t.Back
+	}
+	if leg.Stage == client.Confirming || leg.Stage == client.Signing || leg.Stage == client.Ready {
+		shown.ExpectedAt = s.forecast(leg.Direction, tips).delivery(leg.Transfer)
+	}
+	if t.Back != nil {
+		shown.Refund.ExpectedAt = shown.ExpectedAt
+	}
+	return shown
+}
+
+func render(t *index.Transfer) *Transfer {
+	shown := &Transfer{
+		Stage: t.Stage, Reason: t.Reason, Explanation: t.Explain(), Final: t.Final(), Direction: t.Direction,
+		Kind: t.Kind, Sender: t.Sender, Recipient: t.Recipient, Amount: t.Amount, Ref: t.Ref, Deadline: t.Deadline,
+		Signatures: t.Signatures, Skipped: t.Skipped,
+		Source: Tx{t.Direction.Source(), t.Source.Hash, t.Source.Block, t.SentAt, t.Source.Confirmations},
+	}
+	if t.ID.Number != 0 {
+		shown.ID = t.ID.String()
+	}
+	if to := t.Destination; to != nil {
+		shown.Destination = &Tx{t.Direction.Destination(), to.Hash, to.Block, t.DeliveredAt, to.Confirmations}
+	}
+	if t.Back != nil {
+		shown.Refund = render(t.Back)
+	}
+	return shown
+}

@@ -1,0 +1,118 @@
+package index
+
+import (
+	"context"
+	"database/sql"
+	"errors"
+
+	"github.com/ethereum/go-ethereum/common"
+)
+
+// session is one database transaction.
+type session struct {
+	ctx   context.Context
+	tx    *sql.Tx
+	pool  *pool
+	bound map[statement]*sql.Stmt
+}
+
+func (s *Store) read(ctx context.Context, work func(*session) error) error {
+	return s.reader.transact(ctx, &s.snapshot, work)
+}
+
+func (s *Store) write(ctx context.Context, work func(*session) error) error {
+	return s.writer.transact(ctx, nil, work)
+}
+
+func (p *pool) transact(ctx context.Context, options *sql.TxOptions, work func(*session) error) error {
+	tx, err := p.BeginTx(ctx, options)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = tx.Rollback() }() // It does nothing after a commit.
+	if err := work(&session{ctx, tx, p, map[statement]*sql.Stmt{}}); err != nil {
+		return err
+	}
+	return tx.Commit()
+}
+
+func (t *session) bind(s statement) *sql.Stmt {
+	if t.bound[s] == nil {
+		t.bound[s] = t.tx.StmtContext(t.ctx, t.pool.prepared[s])
+	}
+	return t.bound[s]
+}
+
+func (t *session) exec(s statement, args ...any) error {
+	_, err := t.bind(s).ExecContext(t.ctx, args...)
+	return err
+}
+
+// scan reads a query's first row, if it has one.
+func (t *session) scan(s statement, args []any, into ...any) (found bool, err error) {
+	err = t.bind(s).QueryRowContext(t.ctx, args...).Scan(into...)
+	if errors.Is(err, sql.ErrNoRows) {
+		return false, nil
+	}
+	return err == nil, err
+}
+
+func selectAll[T any](t *session, s statement, scan func(*sql.Rows) (T, error), args ...any) (all []T, err error) {
+	rows, err := t.bind(s).QueryContext(t.ctx, args...)
+	if err != nil {
+		return nil, err
+	}
+	defer rows.Close()
+	for rows.Next() {
+		row, err := scan(rows)
+		if err != nil {
+			return nil, err
+		}
+		all = append(all, row)
+	}
+	return all, rows.Err()
+}
+
+// values and fields are in the order of itemColumns.
+func (i *Item) values() []any {
+	return []any{
+		int64(i.Pos), int64(i.Pos.Side()), i.Tx[:], int64(i.Time), int64(i.Lane), int64(i.Number),
+		int64(i.Kind), i.Sender[:], i.Recipient[:], int64(i.Amount), int64(i.Detail),
+	}
+}
+
+func (i *Item) fields() []any {
+	return []any{&i.Pos, new(Side), &i.Tx, &i.Time, &i.Lane, &i.Number, &i.Kind, &i.Sender, &i.Recipient, &i.Amount, &i.Detail}
+}
+
+func (s *Sent) values() []any {
+	var ref any // Many have none, and NULL keeps those out of two indexes.
+	if s.Ref != (common.Hash{}) {
+		ref = s.Ref[:]
+	}
+	return append(s.Item.values(), s.Previous, ref)
+}
+
+func scanSent(rows *sql.Rows) (s Sent, err error) {
+	var ref []byte
+	err = rows.Scan(append(s.fields(), &s.Previous, &ref)...)
+	s.Ref = common.BytesToHash(ref)
+	return s, err
+}
+
+func (c *Consumed) values() []any {
+	return append(c.Item.values(), int64(c.Outcome), int64(c.Refund), int64(c.Settled))
+}
+
+func scanConsumed(rows *sql.Rows) (c Consumed, err error) {
+	err = rows.Scan(append(c.fields(), &c.Outcome, &c.Refund, &c.Settled)...)
+	return c, err
+}
+
+func (d *Debt) values() []any {
+	return []any{int64(d.Pos), d.Tx[:], int64(d.Time), d.Creditor[:], d.Change, d.Paid}
+}
+
+func (v *Voids) values() []any {
+	return []any{int64(v.Pos), int64(v.Pos.Side()), int64(v.Lane), int64(v.Word), v.Bits[:]}
+}

@@ -1,0 +1,195 @@
+package index
+
+import (
+	"context"
+	"database/sql"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/url"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"sync/atomic"
+
+	_ "github.com/jackc/pgx/v5/stdlib" // the driver "pgx"
+	_ "modernc.org/sqlite"             // the driver "sqlite"
+
+	"trestle.example/trestle/protocol"
+)
+
+const readConnections = 8
+
+// ErrForeign means that a database was made for another deployment, or by another version.
+var ErrForeign = errors.New("the index belongs to another deployment or version; delete it, and it will be rebuilt")
+
+// dialect is all that differs between the databases.
+type dialect struct {
+	driver string
+	adapt  *strings.Replacer
+	// bulk is whether rows are best sent many to a statement, which is so where each costs a round trip.
+	bulk     bool
+	snapshot sql.TxOptions
+}
+
+var (
+	sqlite = dialect{
+		driver: "sqlite",
+		adapt:  strings.NewReplacer("BIGINT PRIMARY KEY", "INTEGER PRIMARY KEY", "BYTEA", "BLOB", "$", "?"),
+	}
+	postgres = dialect{
+		driver: "pgx", adapt: strings.NewReplacer(), bulk: true,
+		snapshot: sql.TxOptions{Isolation: sql.LevelRepeatableRead, ReadOnly: true},
+	}
+)
+
+// Store is the index's database. It is safe for concurrent use, and belongs to one process.
+type Store struct {
+	dialect
+	// The writer has a connection of its own, so that no number of readers can keep it waiting.
+	reader, writer pool
+
+	committing sync.Mutex
+	trails     [2]atomic.Pointer[Trail]
+}
+
+type pool struct {
+	*sql.DB
+	prepared []*sql.Stmt
+}
+
+// IsPostgres tells a PostgreSQL URL from the path of an SQLite file.
+func IsPostgres(location string) bool {
+	return strings.HasPrefix(location, "postgres://") || strings.HasPrefix(location, "postgresql://")
+}
+
+// Open opens the index at a path or a PostgreSQL URL, and makes it if there is none.
+func Open(ctx context.Context, location string, deployment protocol.Deployment) (*Store, error) {
+	s := &Store{dialect: postgres}
+	reader, writer := location, location
+	if !IsPostgres(location) {
+		path, err := filepath.Abs(location)
+		if err == nil {
+			err = os.MkdirAll(filepath.Dir(path), 0o750)
+		}
+		if err != nil {
+			return nil, err
+		}
+		// A power cut can lose the last commits, but never part of one, and the ledgers have them.
+		reader = (&url.URL{Scheme: "file", Path: path}).String() + "?_pragma=busy_timeout(10000)"
+		writer = reader + "&_txlock=immediate&_pragma=journal_mode(wal)&_pragma=synchronous(normal)" +
+			"&_pragma=cache_size(-65536)&_pragma=wal_autocheckpoint(8192)&_pragma=journal_size_limit(268435456)"
+		s.dialect = sqlite
+	}
+
+	err := errors.Join(s.writer.open(s.driver, writer, 1), s.reader.open(s.driver, reader, readConnections))
+	if err == nil {
+		err = s.start(ctx, deployment)
+	}
+	if err != nil {
+		s.Close()
+		return nil, fmt.Errorf("open the index: %w", err)
+	}
+	return s, nil
+}
+
+func (p *pool) open(driver, source string, connections int) (err error) {
+	if p.DB, err = sql.Open(driver, source); err == nil {
+		p.SetMaxOpenConns(connections)
+		p.SetMaxIdleConns(connections)
+	}
+	return err
+}
+
+func (s *Store) start(ctx context.Context, deployment protocol.Deployment) error {
+	if err := s.create(ctx, fmt.Sprintf("version %d of %v", schemaVersion, deployment)); err != nil {
+		return err
+	}
+	for _, p := range []*pool{&s.writer, &s.reader} {
+		for _, text := range statements {
+			prepared, err := p.PrepareContext(ctx, s.adapt.Replace(text))
+			if err != nil {
+				return fmt.Errorf("prepare %.80q: %w", text, err)
+			}
+			p.prepared = append(p.prepared, prepared)
+		}
+	}
+	return errors.Join(s.loadTrail(ctx, Ashgrove), s.loadTrail(ctx, Brindle))
+}
+
+func (s *Store) create(ctx context.Context, identity string) error {
+	return s.write(ctx, func(t *session) error {
+		if _, err := t.tx.ExecContext(ctx, settingsSchema); err != nil {
+			return err
+		}
+		var found string
+		err := t.tx.QueryRowContext(ctx, "SELECT value FROM settings WHERE name = 'identity'").Scan(&found)
+		if errors.Is(err, sql.ErrNoRows) {
+			if _, err = t.tx.ExecContext(ctx, s.adapt.Replace(schema)); err == nil {
+				_, err = t.tx.ExecContext(ctx, s.adapt.Replace("INSERT INTO settings VALUES ('identity', $1)"), identity)
+			}
+		} else if err == nil && found != identity {
+			return ErrForeign
+		}
+		return err
+	})
+}
+
+// Close waits for what is in progress.
+func (s *Store) Close() {
+	for _, p := range []pool{s.reader, s.writer} {
+		if p.DB != nil {
+			_ = p.Close() // All that matters has been committed.
+		}
+	}
+}
+
+// Trail returns a side's recent marks. The caller must not change them.
+func (s *Store) Trail(side Side) Trail { return *s.trails[side].Load() }
+
+var selectMarks = prepare("SELECT body FROM marks WHERE pos >= $1 AND pos < $2 ORDER BY pos DESC LIMIT $3")
+
+func (s *Store) loadTrail(ctx context.Context, side Side) error {
+	return s.read(ctx, func(t *session) error {
+		trail, err := t.marks(side, trailLength)
+		if err == nil {
+			s.trails[side].Store(&trail)
+		}
+		return err
+	})
+}
+
+func (t *session) marks(side Side, count int) (Trail, error) {
+	newestFirst, err := selectAll(t, selectMarks, func(rows *sql.Rows) (mark *Mark, err error) {
+		var body []byte
+		if err = rows.Scan(&body); err == nil {
+			err = json.Unmarshal(body, &mark)
+		}
+		return mark, err
+	}, PosOf(side, 0), side.end(), count)
+	trail := make(Trail, len(newestFirst))
+	for i, mark := range newestFirst {
+		trail[len(trail)-1-i] = mark
+	}
+	return trail, err
+}
+
+var (
+	selectSetting = prepare("SELECT value FROM settings WHERE name = $1")
+	upsertSetting = prepare("INSERT INTO settings VALUES ($1, $2) ON CONFLICT (name) DO UPDATE SET value = excluded.value")
+)
+
+// Setting returns what SaveSetting last saved under a name, or "".
+func (s *Store) Setting(ctx context.Context, name string) (value string, err error) {
+	err = s.read(ctx, func(t *session) error {
+		_, err := t.scan(selectSetting, []any{name}, &value)
+		return err
+	})
+	return value, err
+}
+
+// SaveSetting keeps a value for as long as the index lasts.
+func (s *Store) SaveSetting(ctx context.Context, name, value string) error {
+	return s.write(ctx, func(t *session) error { return t.exec(upsertSetting, name, value) })
+}
