@@ -46,6 +46,7 @@ It exits 0 only if the safety promises and the file's [expect] hold.`,
 	flags.BoolVar(&light, "light", false, lightUsage)
 	flags.BoolVar(&options.KeepData, "keep-data", false, "keep the processes' data, so that 'up --dir DIR' resumes the network")
 	flags.StringVar(&options.Attach, "attach", "", "use the running network that this folder describes, and start none")
+	flags.StringVar(&options.APIIndex, "api-index", "", "start api-1 with a copy of this index, from 'lookups seed'")
 	_ = command.MarkFlagRequired("out")
 	return command
 }

@@ -37,7 +37,7 @@ func (p *Plan) keyNames() []string {
 	shape := Full
 	shape.Signers = max(shape.Signers, p.Shape.Signers)
 	for _, m := range shape.members() {
-		if !m.IsNode() && m.Name != monitorKey {
+		if m.Role == Signer || m.Role == Coordinator {
 			names = append(names, m.Name)
 		}
 	}

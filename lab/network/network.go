@@ -61,6 +61,8 @@ type Network struct {
 	Programs Programs
 	// Crashes reports each process that ends by itself, or is ended by anyone but the supervisor.
 	Crashes <-chan supervisor.Crash
+	// OptionalCrashes takes its place for the optional members.
+	OptionalCrashes <-chan supervisor.Crash
 
 	local  []Member
 	held   []io.Closer // the folder's lock and the ports' guard
@@ -84,7 +86,7 @@ func (n *Network) start(ctx context.Context, options StartOptions) error {
 	if err := n.writeGenesis(ctx, options); err != nil {
 		return err
 	}
-	if err := n.launch(options.Programs); err != nil {
+	if err := n.launch(options.Programs, options.Progress); err != nil {
 		return err
 	}
 	options.Progress(fmt.Sprintf("started %d processes; their configs and logs are in %s", len(n.local), n.path(processesDir)))
@@ -100,7 +102,7 @@ func (n *Network) start(ctx context.Context, options StartOptions) error {
 			watched <- nil
 		}
 	}()
-	err := n.AwaitReady(ctx, n.local, options.Progress)
+	err := n.AwaitUsable(ctx, n.local, options.Progress)
 	stop(nil)
 	if crash := <-watched; crash != nil {
 		return crash
@@ -179,10 +181,19 @@ func (n *Network) writeGenesis(ctx context.Context, options StartOptions) error 
 	}
 }
 
-func (n *Network) launch(programs Programs) (err error) {
+func (n *Network) launch(programs Programs, progress func(string)) (err error) {
 	crashes := make(chan supervisor.Crash, 1024) // far more than a run can have: a crashed process stays down
-	n.Crashes = crashes
-	if n.Supervisor, err = supervisor.New(func(crash supervisor.Crash) { crashes <- crash }); err != nil {
+	optional := make(chan supervisor.Crash, cap(crashes))
+	n.Crashes, n.OptionalCrashes = crashes, optional
+	n.Supervisor, err = supervisor.New(func(crash supervisor.Crash) {
+		if m, _ := n.Member(crash.Name); m.IsOptional() {
+			progress(crash.Error() + "\n  No transfer needs it, so the network goes on.")
+			optional <- crash
+		} else {
+			crashes <- crash
+		}
+	})
+	if err != nil {
 		return err
 	}
 	for _, e := range n.wire().edges {

@@ -1,12 +1,17 @@
 package network
 
 import (
+	"errors"
+	"os"
+	"path/filepath"
+
 	"trestle.example/trestle/internal/api"
 	"trestle.example/trestle/internal/coordinator"
 	"trestle.example/trestle/internal/keys"
 	"trestle.example/trestle/internal/monitor"
 	"trestle.example/trestle/internal/signer"
 	"trestle.example/trestle/lab/scenario"
+	"trestle.example/trestle/lab/supervisor"
 )
 
 // deliveryGas lets a delivery fill a transaction of the largest size, which Prague's rules allow.
@@ -48,10 +53,26 @@ func (w *wiring) apiConfig(m Member) any {
 	config.Signers = w.dialAll("http", m, w.WithRole(Signer))
 	for chain, ledger := range []*api.Ledger{&config.Ashgrove, &config.Brindle} {
 		validators := w.Validators(scenario.Chain(chain))
-		ledger.URLs, ledger.PublicURLs = w.dialAll("ws", m, validators), URLs(validators)
+		ledger.URLs = w.dialAll("ws", m, validators)
+		if !w.Linked {
+			ledger.PublicURLs = URLs(validators)
+		}
 		ledger.MaxHeadAge.Duration = max(api.DefaultConfig().Brindle.MaxHeadAge.Duration, 3*w.Scenario.Ledger(scenario.Chain(chain)).BlockTime.Duration)
 	}
 	return &config
+}
+
+// SeedAPI gives the first replica a copy of an SQLite index to start from.
+func (p *Plan) SeedAPI(index string) error {
+	replicas := p.WithRole(API)
+	if len(replicas) == 0 {
+		return errors.New("this network has no API to seed")
+	}
+	dir := p.path(replicas[0].folder(), dataDir)
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return err
+	}
+	return supervisor.CopyFile(index, filepath.Join(dir, api.IndexFile))
 }
 
 // ownNode returns the URL of a service's own node, or of a validator in a shape without those.

@@ -72,6 +72,9 @@ func (r *run) play(ctx context.Context) (*Report, error) {
 
 	// The faults' last evidence, and the processes' usage, are read while all still stands as the run left it.
 	report := &Report{Faults: r.faults.Records(), Processes: usage(processes), WallSeconds: time.Since(start).Round(time.Millisecond).Seconds()}
+	for r.network != nil && len(r.network.OptionalCrashes) > 0 {
+		report.Warnings = append(report.Warnings, (<-r.network.OptionalCrashes).Error())
+	}
 	r.Progress("checking")
 	sent := generator.Record()
 	report.Report = judge.Report(sent)

@@ -29,7 +29,9 @@ type Options struct {
 	// KeepData keeps the nodes' and signers' data, which is gigabytes at peak. `up` on Out then resumes the network.
 	KeepData bool
 	// Attach is the folder of a network that is already running, and has had no traffic. No network is started.
-	Attach   string
+	Attach string
+	// APIIndex is an SQLite index for the first API replica to start from.
+	APIIndex string
 	Progress func(line string)
 }
 
@@ -102,7 +104,12 @@ func (r *run) awaitNetwork(ctx context.Context) (err error) {
 	ctx, cancel := context.WithTimeoutCause(ctx, readyTimeout, errors.New("the network did not become ready"))
 	defer cancel()
 	if r.Attach != "" {
-		return r.plan.AwaitReady(ctx, r.plan.Members(), r.Progress)
+		return r.plan.AwaitUsable(ctx, r.plan.Members(), r.Progress)
+	}
+	if r.APIIndex != "" {
+		if err := r.plan.SeedAPI(r.APIIndex); err != nil {
+			return err
+		}
 	}
 	r.network, err = r.plan.Start(ctx, network.StartOptions{Programs: r.Programs, Progress: r.Progress, Schedule: r.schedule})
 	return err

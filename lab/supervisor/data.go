@@ -77,7 +77,7 @@ func copyTree(from, to string) error {
 			// A database's tables are most of a node's data and never change, so sharing them keeps the freeze short.
 			err = os.Link(source, copied)
 		case entry.Type().IsRegular():
-			err = copyFile(source, copied)
+			err = CopyFile(source, copied)
 		}
 		if err != nil {
 			return err
@@ -86,7 +86,8 @@ func copyTree(from, to string) error {
 	return nil
 }
 
-func copyFile(from, to string) error {
+// CopyFile copies a file to a path that does not exist yet.
+func CopyFile(from, to string) error {
 	source, err := os.Open(from)
 	if err != nil {
 		return err

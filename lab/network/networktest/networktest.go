@@ -123,6 +123,9 @@ func Resume(t testing.TB, plan *network.Plan, host string) *network.Network {
 		for len(n.Crashes) > 0 {
 			t.Error(<-n.Crashes)
 		}
+		for len(n.OptionalCrashes) > 0 {
+			t.Error(<-n.OptionalCrashes)
+		}
 	})
 	return n
 }

@@ -1,0 +1,53 @@
+package main
+
+import (
+	"encoding/json"
+	"errors"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"trestle.example/trestle/lab/lookups"
+	"trestle.example/trestle/lab/network"
+)
+
+func lookupsCommand() *cobra.Command {
+	var options lookups.Options
+	var dir string
+	seed := &cobra.Command{
+		Use:   "seed FILE",
+		Short: "Write an index of past transfers, for 'run --api-index FILE'",
+		Args:  cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, args []string) error {
+			return lookups.Seed(command.Context(), args[0], options.Seeded, progressTo(command.OutOrStdout()))
+		},
+	}
+	load := &cobra.Command{
+		Use:   "load --dir DIR",
+		Short: "Put look-ups to api-1 of a running network, and time them and its lag",
+		Args:  cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) (err error) {
+			if options.Plan, err = network.Load(dir); err != nil {
+				return err
+			}
+			result, err := lookups.Run(command.Context(), options)
+			if result != nil {
+				err = errors.Join(err, json.NewEncoder(command.OutOrStdout()).Encode(result))
+			}
+			if err == nil && len(result.Misses) > 0 {
+				err = errors.New(strings.Join(result.Misses, "; "))
+			}
+			return err
+		},
+	}
+	load.Flags().StringVar(&dir, "dir", "", "the network's folder, which is a run's --out")
+	load.Flags().IntVar(&options.Rate, "rate", 2000, "look-ups a second")
+	load.Flags().DurationVar(&options.Duration, "duration", 2*time.Minute, "how long to go on")
+	_ = load.MarkFlagRequired("dir")
+
+	command := &cobra.Command{Use: "lookups", Short: "Benchmark an API replica"}
+	command.PersistentFlags().Uint64Var(&options.Seeded, "transfers", 5_000_000, "how many past transfers the index holds")
+	command.AddCommand(seed, load)
+	return command
+}

@@ -1,0 +1,63 @@
+package lookups
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"trestle.example/trestle/internal/api"
+	"trestle.example/trestle/internal/chain"
+	"trestle.example/trestle/internal/service"
+	"trestle.example/trestle/lab/genesis"
+	"trestle.example/trestle/lab/network"
+	"trestle.example/trestle/lab/scenario"
+)
+
+const pollStatusEvery = 25 * time.Millisecond
+
+// watchLag times each new block from the validators to the replica's index, until ctx ends.
+// A block that is not in by then counts for as long as it has waited.
+func (l *load) watchLag(ctx context.Context) (lags []time.Duration) {
+	var mu sync.Mutex
+	var watchers sync.WaitGroup
+	announced := [2]map[uint64]time.Time{{}, {}}
+	for _, ledger := range scenario.Chains {
+		var urls []string
+		for _, validator := range l.Plan.Validators(ledger) {
+			urls = append(urls, "ws://"+validator.Address(network.PublicPort))
+		}
+		nodes, highest := chain.Dial(genesis.End(ledger).ChainID, urls...), uint64(0)
+		watchers.Go(func() {
+			nodes.Watch(ctx, func() {
+				mu.Lock()
+				defer mu.Unlock()
+				if head, err := nodes.Head(ctx); err == nil && head.Number > highest {
+					highest, announced[ledger][head.Number] = head.Number, time.Now()
+				}
+			})
+		})
+	}
+	settle := func(indexed func(ledger int, block uint64) bool) {
+		mu.Lock()
+		defer mu.Unlock()
+		for ledger, blocks := range announced {
+			for block, at := range blocks {
+				if indexed(ledger, block) {
+					lags = append(lags, time.Since(at))
+					delete(blocks, block)
+				}
+			}
+		}
+	}
+	for service.Sleep(ctx, pollStatusEvery) {
+		var status api.Status
+		if l.getJSON(ctx, "/v1/status", &status) {
+			settle(func(ledger int, block uint64) bool {
+				return block <= [...]uint64{status.Ashgrove.Indexed, status.Brindle.Indexed}[ledger]
+			})
+		}
+	}
+	settle(func(int, uint64) bool { return true })
+	watchers.Wait()
+	return lags
+}
