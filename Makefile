@@ -1,5 +1,5 @@
 # `make build` and `make demo` need Go alone. The checks also need Node 20 and a C compiler, and fetch their other tools
-# themselves, into node_modules/ and .tools/.
+# themselves, into node_modules/ and .tools/, but for PostgreSQL, which comes from the system's packages.
 .PHONY: build demo test test-go test-contracts test-model test-chaos lint lint-go lint-contracts fmt bindings check-bindings mutate sim planted fuzz gas bench
 
 GOLANGCI_VERSION := v2.15.0
@@ -15,6 +15,7 @@ demo: build
 test: check-bindings lint test-model test-contracts test-go
 
 test-go: build node_modules/.installed
+	scripts/install-postgres
 	go test -timeout 20m ./...
 
 test-contracts:

@@ -17,8 +17,6 @@ import (
 )
 
 const (
-	// batchFacts is about the most that one commit adds.
-	batchFacts = 20_000
 	// stateKept is how many blocks back any node can be asked for state.
 	stateKept = 64
 	// leastUnsettled is the fewest blocks under the head that are read one by one, by hash.
@@ -37,6 +35,8 @@ type Follower struct {
 	bridge  chain.Bridge
 	opening Books
 	rules   chain.Rules
+	// batchFacts is about the most that one commit adds.
+	batchFacts int
 	// doubt is set when logs did not add up. The fault may lie in what was indexed earlier, so that is checked.
 	doubt bool
 }
@@ -44,7 +44,7 @@ type Follower struct {
 // NewFollower returns a follower that carries on from what the store has.
 func NewFollower(store *Store, deployment protocol.Deployment, side Side, ledger chain.Ledger) *Follower {
 	bridge := chain.Bridge{Ledger: ledger, End: deployment.Route(side.Outbound()).Source}
-	return &Follower{store: store, side: side, bridge: bridge, opening: openingBooks(deployment, side)}
+	return &Follower{store: store, side: side, bridge: bridge, opening: openingBooks(deployment, side), batchFacts: 20_000}
 }
 
 // Step commits at most one batch toward head, and tells whether there is more to do.
@@ -149,7 +149,7 @@ func (r *reading) full() bool {
 		tip.Number-r.last.Number <= r.rules.Deepest() {
 		return false
 	}
-	return len(r.clerk.facts.Sent)+len(r.clerk.facts.Consumed) >= batchFacts
+	return len(r.clerk.facts.Sent)+len(r.clerk.facts.Consumed) >= r.batchFacts
 }
 
 func (r *reading) query() ethereum.FilterQuery {
@@ -168,7 +168,7 @@ func (r *reading) readRange(ctx context.Context, from, to uint64) error {
 		if err != nil {
 			return err
 		}
-		if reached = page.To; len(r.clerk.facts.Sent)+len(r.clerk.facts.Consumed) >= batchFacts {
+		if reached = page.To; len(r.clerk.facts.Sent)+len(r.clerk.facts.Consumed) >= r.batchFacts {
 			break
 		}
 	}

@@ -70,7 +70,7 @@ func (l *Ledger) Mine(tx Tx) error {
 	*l.clock++
 	parent := l.Tip()
 	hash := crypto.Keccak256Hash(binary.BigEndian.AppendUint64(parent.Hash[:], *l.clock))
-	block := Block{Header: chain.Header{Number: parent.Number + 1, Hash: hash, Time: *l.clock}, Tx: tx, state: parent.state.Copy()}
+	block := Block{Header: chain.Header{Number: parent.Number + 1, Hash: hash, Parent: parent.Hash, Time: *l.clock}, Tx: tx, state: parent.state.Copy()}
 
 	logged, config := len(block.state.Logs()), l.config(block.state, tx.From, block.Header)
 	output, left, err := runtime.Call(tx.To, tx.Data, config)
@@ -85,6 +85,16 @@ func (l *Ledger) Mine(tx Tx) error {
 	l.Blocks = append(l.Blocks, block)
 	return nil
 }
+
+// Pass adds blocks in which nothing happens.
+func (l *Ledger) Pass(blocks int) {
+	for range blocks {
+		_ = l.Mine(Tx{}) // A call to nobody cannot revert.
+	}
+}
+
+// Wait moves the clock of both ledgers on.
+func (l *Ledger) Wait(seconds uint64) { *l.clock += seconds }
 
 // Rewind orphans the blocks after number, and returns their transactions.
 func (l *Ledger) Rewind(number uint64) (orphans []Tx) {
@@ -128,7 +138,15 @@ func (l *Ledger) Call(_ context.Context, call ethereum.CallMsg, at common.Hash) 
 
 // Logs implements chain.Ledger.
 func (l *Ledger) Logs(_ context.Context, query ethereum.FilterQuery) (logs []types.Log, err error) {
-	for _, block := range l.Blocks[query.FromBlock.Uint64() : query.ToBlock.Uint64()+1] {
+	var blocks []Block
+	if query.BlockHash == nil {
+		blocks = l.Blocks[query.FromBlock.Uint64() : query.ToBlock.Uint64()+1]
+	} else if i := slices.IndexFunc(l.Blocks, func(b Block) bool { return b.Hash == *query.BlockHash }); i >= 0 {
+		blocks = l.Blocks[i : i+1]
+	} else {
+		return nil, chain.ErrNotFound
+	}
+	for _, block := range blocks {
 		for _, log := range block.Logs {
 			wanted := slices.Contains(query.Addresses, log.Address) && (l.Hide == nil || !l.Hide(log))
 			for i, options := range query.Topics {

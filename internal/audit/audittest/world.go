@@ -40,12 +40,18 @@ type World struct {
 
 	t       testing.TB
 	signers []keys.Key
+	depths  [3]uint32
 }
 
 // New deploys a bridge, whose opening supply is exactly backed.
 func New(t testing.TB, users ...common.Address) *World {
+	return NewDeep(t, [3]uint32{1, 1, 1}, users...)
+}
+
+// NewDeep is New with these depths on both ledgers. The quorum pays them no heed.
+func NewDeep(t testing.TB, depths [3]uint32, users ...common.Address) *World {
 	clock := uint64(1_800_000_000)
-	w := &World{Ashgrove: newLedger(1, &clock), Brindle: newLedger(2, &clock), t: t}
+	w := &World{Ashgrove: newLedger(1, &clock), Brindle: newLedger(2, &clock), t: t, depths: depths}
 	for i := range byte(3) {
 		w.signers = append(w.signers, keys.InMemory(crypto.ToECDSAUnsafe(crypto.Keccak256([]byte{i}))))
 	}
@@ -69,7 +75,7 @@ func New(t testing.TB, users ...common.Address) *World {
 func (w *World) config(remote protocol.End) bindings.Config {
 	config := bindings.Config{
 		RemoteChainId: new(big.Int).SetUint64(remote.ChainID), Remote: remote.Bridge, RemoteToken: remote.Token,
-		Depths: [3]uint32{1, 1, 1}, CheckpointSize: 400, Threshold: 3, DailyCap: 1 << 60, BurstCap: 1 << 60, Admin: Admin, Timelock: 1,
+		Depths: w.depths, CheckpointSize: 400, Threshold: 3, DailyCap: 1 << 60, BurstCap: 1 << 60, Admin: Admin, Timelock: 1,
 	}
 	for _, signer := range w.signers {
 		config.Signers = append(config.Signers, signer.Address())

@@ -1,0 +1,97 @@
+package index
+
+import (
+	"slices"
+	"testing"
+
+	"trestle.example/trestle/internal/audit/audittest"
+	"trestle.example/trestle/protocol"
+)
+
+func TestEachEndIsAnnouncedOnceAndFinalOnlyAtDepth(t *testing.T) {
+	each(t, func(_ *testing.T, f *fixture) {
+		cursor := f.now()
+		f.refuse(carol)
+		f.Issue(audittest.Dollar.PackBlacklist(carol))
+		f.send(protocol.Deposits, alice, carol, 1)
+		f.send(protocol.Payouts, alice, carol, 2)
+		f.send(protocol.Deposits, alice, bob, 2000)
+		f.expectChanges(&cursor, "sent 1", "sent 2", "sent 2000")
+		f.Relay()
+		f.expectChanges(&cursor, "delivered 1", "delivered 1", "delivered 2", "delivered 2000") // the skip, and its refund
+		f.Ashgrove.Pass(1)
+		f.Brindle.Pass(1)
+		f.expectChanges(&cursor, "final 1", "final 2")
+		f.Brindle.Pass(1)
+		f.expectChanges(&cursor, "final 2000")
+		f.payDebt(carol)
+		f.expectChanges(&cursor, "delivered 2")
+		f.Ashgrove.Pass(9)
+		f.expectChanges(&cursor, "final 2")
+	})
+}
+
+func TestAReorgIsAnnouncedAndItsBlocksAreReadAgain(t *testing.T) {
+	each(t, func(_ *testing.T, f *fixture) {
+		cursor, fork := f.now(), f.Ashgrove.Tip().Number
+		f.send(protocol.Deposits, alice, bob, 5)
+		moved := f.send(protocol.Deposits, alice, bob, 6)
+		f.expectChanges(&cursor, "sent 5", "sent 6")
+
+		// Two reorgs while nobody reads, the second deeper than the first.
+		f.Ashgrove.Rewind(fork + 1)
+		f.Ashgrove.Pass(1)
+		f.now()
+		f.Ashgrove.Rewind(fork)
+		f.Send(protocol.Deposits, alice, bob, 6*protocol.Unit)
+		f.Ashgrove.Tip().Logs[0].TxHash = moved
+		f.Ashgrove.Pass(1)
+		f.expectChanges(&cursor, "reorg ashgrove", "reorged 5", "sent 6")
+	})
+}
+
+func TestADeliveryWaitsForItsSourceButAForgeryStopsNothing(t *testing.T) {
+	each(t, func(t *testing.T, f *fixture) {
+		cursor := f.now()
+		f.send(protocol.Deposits, alice, bob, 5)
+		f.Relay()
+		f.Must(f.follow(Brindle))
+		if early := f.changes(&cursor, nil); len(early) > 0 {
+			t.Fatal(summarise(early))
+		}
+		f.expectChanges(&cursor, "sent 5", "delivered 5")
+
+		f.Must(f.Deliver(protocol.Deposits, protocol.Entry{Kind: protocol.Deposit, Recipient: carol, Amount: protocol.Unit, Detail: 1 << 39}))
+		f.send(protocol.Payouts, alice, bob, 6)
+		f.Ashgrove.Pass(1)
+		f.expectChanges(&cursor, "final 5", "sent 6")
+	})
+}
+
+func TestEveryCursorResumesOnARebuiltReplica(t *testing.T) {
+	each(t, func(t *testing.T, f *fixture) {
+		f.now()
+		f.depositMany(bob, alice, 5, [32]byte{})
+		f.everything()
+		f.now()
+		other := f.replica()
+		other.now()
+
+		cursor := Beginning(audittest.Deployment)
+		all := f.changes(&cursor, nil)
+		for i, change := range all {
+			cursor, err := ParseCursor(change.After.String())
+			f.Must(err)
+			cursor = cursor.Elsewhere()
+			if got, want := summarise(other.changes(&cursor, nil)), summarise(all[i+1:]); !slices.Equal(slices.Sorted(slices.Values(got)), slices.Sorted(slices.Values(want))) {
+				t.Fatalf("after change %d of %d it has %v, and should have %v", i, len(all), got, want)
+			}
+		}
+		cursor = Beginning(audittest.Deployment)
+		for _, change := range f.changes(&cursor, &carol) {
+			if change.Transfer.Recipient != carol {
+				t.Errorf("among carol's changes is %+v", change.Transfer)
+			}
+		}
+	})
+}

@@ -1,0 +1,214 @@
+package index
+
+import (
+	"fmt"
+	"math/big"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"trestle.example/trestle/client"
+	"trestle.example/trestle/contracts/bindings"
+	"trestle.example/trestle/internal/audit/audittest"
+	"trestle.example/trestle/internal/chain"
+	"trestle.example/trestle/internal/index/indextest"
+	"trestle.example/trestle/protocol"
+)
+
+func TestMain(m *testing.M) { indextest.Main(m) }
+
+var (
+	alice, bob, carol = common.Address{0xa1}, common.Address{0xb0}, common.Address{0xca}
+	vault             = audittest.Deployment.Ashgrove.Bridge
+)
+
+// fixture is an index of the real contracts, on ledgers in memory whose lanes are 2, 3 and 4 deep.
+type fixture struct {
+	*audittest.World
+	t          *testing.T
+	fresh      func() string
+	location   string
+	store      *Store
+	followers  [2]*Follower
+	signatures uint64
+}
+
+func each(t *testing.T, test func(t *testing.T, f *fixture)) {
+	indextest.Each(t, func(t *testing.T, fresh func() string) {
+		f := &fixture{World: audittest.NewDeep(t, [3]uint32{2, 3, 4}, alice, bob), t: t, fresh: fresh}
+		f.Brindle.Pass(1)
+		f.open(fresh())
+		test(t, f)
+	})
+}
+
+func (f *fixture) open(location string) {
+	f.t.Helper()
+	store, err := Open(f.t.Context(), location, audittest.Deployment)
+	f.Must(err)
+	f.t.Cleanup(store.Close)
+	f.location, f.store = location, store
+	for _, side := range Sides {
+		f.followers[side] = NewFollower(store, audittest.Deployment, side, f.ledger(side))
+	}
+}
+
+// replica returns a new, empty index of the same ledgers.
+func (f *fixture) replica() *fixture {
+	other := *f
+	other.open(f.fresh())
+	return &other
+}
+
+func (f *fixture) ledger(side Side) *audittest.Ledger { return f.Source(side.Outbound()) }
+
+func (f *fixture) follow(side Side) error {
+	for {
+		if more, err := f.followers[side].Step(f.t.Context(), f.ledger(side).Tip().Header); !more {
+			return err
+		}
+	}
+}
+
+// look brings the index up to date, and reads it.
+func (f *fixture) look(look func(*Snapshot) error) {
+	f.t.Helper()
+	f.Must(f.follow(Ashgrove))
+	f.Must(f.follow(Brindle))
+	f.peek(look)
+}
+
+func (f *fixture) peek(look func(*Snapshot) error) {
+	f.t.Helper()
+	f.Must(f.store.Read(f.t.Context(), func(client.ID) uint64 { return f.signatures }, look))
+}
+
+// send returns the transaction of a new transfer.
+func (f *fixture) send(direction protocol.Direction, from, to common.Address, dollars protocol.Amount) common.Hash {
+	f.t.Helper()
+	f.Send(direction, from, to, dollars*protocol.Unit)
+	return f.Source(direction).Tip().Hash
+}
+
+// depositMany sends deposits of 1, 2 and more dollars in one transaction.
+func (f *fixture) depositMany(from, to common.Address, count int, ref common.Hash) common.Hash {
+	orders := make([]bindings.IVaultDeposit, count)
+	for i := range orders {
+		orders[i] = bindings.IVaultDeposit{Recipient: to, Amount: big.NewInt(int64(i+1) * int64(protocol.Unit)), Ref: ref}
+	}
+	f.Must(f.Ashgrove.Mine(audittest.Tx{From: from, To: vault, Data: chain.Endpoint.PackDepositMany(orders)}))
+	return f.Ashgrove.Tip().Hash
+}
+
+// remine puts an orphaned transaction into a new block, under its old hash.
+func (f *fixture) remine(on *audittest.Ledger, tx audittest.Tx, hash common.Hash) {
+	f.Must(on.Mine(tx))
+	for i := range on.Tip().Logs {
+		on.Tip().Logs[i].TxHash = hash
+	}
+}
+
+func (f *fixture) transfer(tx common.Hash) (found *Transfer) {
+	f.t.Helper()
+	f.look(func(s *Snapshot) error {
+		page, err := s.ByTx(tx, Bookmark{}, 10)
+		if err == nil && len(page.Transfers) != 1 {
+			return fmt.Errorf("the transaction has %d transfers", len(page.Transfers))
+		}
+		found = page.Transfers[0]
+		return err
+	})
+	return found
+}
+
+func (f *fixture) expect(tx common.Hash, stage client.Stage, reason client.Reason) *Transfer {
+	f.t.Helper()
+	t := f.transfer(tx)
+	if t.Stage != stage || t.Reason != reason {
+		f.t.Fatalf("it is %s for %q, and should be %s for %q: %s", t.Stage, t.Reason, stage, reason, t.Explain())
+	}
+	return t
+}
+
+func (f *fixture) list(filter Filter, limit int) (all []*Transfer) {
+	f.t.Helper()
+	for after, more := (Bookmark{}), true; more; more = after != (Bookmark{}) {
+		f.look(func(s *Snapshot) error {
+			page, err := s.List(filter, after, limit)
+			all, after = append(all, page.Transfers...), page.Next
+			return err
+		})
+	}
+	return all
+}
+
+// changes reads all that has happened since a cursor, a few at a time, and moves it.
+func (f *fixture) changes(cursor *Cursor, account *common.Address) (all []Change) {
+	f.t.Helper()
+	for more := true; more; {
+		f.peek(func(s *Snapshot) error {
+			changes, next, err := s.Changes(*cursor, account, 3)
+			all, more, *cursor = append(all, changes...), next != *cursor, next
+			return err
+		})
+	}
+	return all
+}
+
+// expectChanges brings the index up to date, and compares its changes with such as "sent 5", in any order.
+func (f *fixture) expectChanges(cursor *Cursor, want ...string) {
+	f.t.Helper()
+	f.look(func(*Snapshot) error { return nil })
+	got := summarise(f.changes(cursor, nil))
+	if slices.Sort(want); !slices.Equal(slices.Sorted(slices.Values(got)), want) {
+		f.t.Fatalf("the changes are [%s], and should be [%s]", strings.Join(got, ", "), strings.Join(want, ", "))
+	}
+}
+
+func summarise(changes []Change) (lines []string) {
+	for _, change := range changes {
+		if change.Transfer == nil {
+			lines = append(lines, fmt.Sprint(change.Kind, " ", change.Side))
+		} else {
+			lines = append(lines, fmt.Sprint(change.Kind, " ", change.Transfer.Amount))
+		}
+	}
+	return lines
+}
+
+func (f *fixture) now() (cursor Cursor) {
+	f.look(func(s *Snapshot) error {
+		cursor = s.Tips.Now()
+		return nil
+	})
+	return cursor
+}
+
+func (f *fixture) refuse(recipient common.Address) {
+	f.Must(f.Govern(protocol.Deposits, minter.PackSetRefused(recipient, true)))
+}
+
+func (f *fixture) payDebt(creditor common.Address) {
+	f.Issue(audittest.Dollar.PackUnBlacklist(creditor))
+	f.Must(f.Govern(protocol.Payouts, chain.Endpoint.PackPayDebt(creditor)))
+}
+
+// everything makes each event that the index stores happen at least once.
+func (f *fixture) everything() {
+	f.refuse(carol)
+	f.Issue(audittest.Dollar.PackBlacklist(carol))
+	f.send(protocol.Deposits, alice, carol, 1)
+	f.send(protocol.Payouts, alice, carol, 2)
+	f.send(protocol.Deposits, alice, bob, 2000)
+	f.Relay()
+	f.payDebt(carol)
+	f.Issue(audittest.Dollar.PackBlacklist(carol))
+	f.send(protocol.Payouts, bob, alice, 3)
+	forged := protocol.Entry{Kind: protocol.Burn, Sender: bob, Recipient: carol, Amount: 4 * protocol.Unit}
+	f.Must(f.Deliver(protocol.Payouts, forged, f.Waiting(protocol.Payouts)[0]))
+	f.Repair()
+	f.Resume()
+	f.Relay()
+}

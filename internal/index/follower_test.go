@@ -1,0 +1,137 @@
+package index
+
+import (
+	"context"
+	"errors"
+	"reflect"
+	"slices"
+	"testing"
+
+	"github.com/ethereum/go-ethereum"
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/types"
+
+	"trestle.example/trestle/client"
+	"trestle.example/trestle/internal/audit/audittest"
+	"trestle.example/trestle/protocol"
+)
+
+func TestEveryMissingLogIsCaught(t *testing.T) {
+	each(t, func(t *testing.T, f *fixture) {
+		f.everything()
+		hidden := map[common.Hash]bool{}
+		for _, side := range Sides {
+			ledger := f.ledger(side)
+			for _, block := range ledger.Blocks {
+				for _, log := range block.Logs {
+					if entries[log.Topics[0]] == nil {
+						continue
+					}
+					hidden[log.Topics[0]], ledger.Hide = true, func(other types.Log) bool { return reflect.DeepEqual(other, log) }
+					if err := f.follow(side); !errors.Is(err, ErrBadLogs) {
+						t.Fatalf("without event %s of block %d of %s: %v", log.Topics[0], block.Number, side, err)
+					}
+				}
+			}
+			ledger.Hide = nil
+		}
+		if len(hidden) != len(entries) {
+			t.Errorf("only %d of %d kinds of event were tried", len(hidden), len(entries))
+		}
+		f.now() // An honest node puts it right.
+	})
+}
+
+// pruned is a node that keeps only recent state.
+type pruned struct{ *audittest.Ledger }
+
+func (p pruned) Call(ctx context.Context, call ethereum.CallMsg, at common.Hash) ([]byte, error) {
+	if !slices.ContainsFunc(p.Blocks[max(0, len(p.Blocks)-stateKept):], func(b audittest.Block) bool { return b.Hash == at }) {
+		return nil, errors.New("missing trie node")
+	}
+	return p.Ledger.Call(ctx, call, at)
+}
+
+func TestWhatCouldNotBeCheckedIsNotServedAndIsReadAgain(t *testing.T) {
+	each(t, func(t *testing.T, f *fixture) {
+		f.Issue(audittest.Dollar.PackBlacklist(carol))
+		owed := f.send(protocol.Payouts, alice, carol, 5)
+		f.Relay()
+		f.send(protocol.Deposits, alice, bob, 1)
+		f.Ashgrove.Pass(5 * stateKept)
+		f.Must(f.follow(Brindle))
+
+		follower := NewFollower(f.store, audittest.Deployment, Ashgrove, pruned{f.Ashgrove})
+		follower.batchFacts, f.followers[Ashgrove] = 1, follower
+		f.Ashgrove.Hide = func(log types.Log) bool { return log.Topics[0] == topic("Parked") }
+		if more, err := follower.Step(t.Context(), f.Ashgrove.Tip().Header); !more || err != nil {
+			t.Fatalf("the first batch: %v, %v", more, err)
+		}
+		if err := f.store.Read(t.Context(), nil, nil); !errors.Is(err, ErrUnchecked) {
+			t.Fatalf("with a payout that it takes for paid, reading gives %v", err)
+		}
+		if err := f.follow(Ashgrove); !errors.Is(err, ErrBadLogs) {
+			t.Fatalf("at the head: %v", err)
+		}
+		f.Ashgrove.Hide = nil
+		f.expect(owed, client.Owed, "")
+		if listed := f.list(All(), 10); len(listed) != 2 {
+			t.Errorf("two transfers are listed as %d", len(listed))
+		}
+	})
+}
+
+func TestANodeThatLagsUndoesNothing(t *testing.T) {
+	each(t, func(t *testing.T, f *fixture) {
+		old, tx := f.Ashgrove.Tip().Header, f.send(protocol.Deposits, alice, bob, 5)
+		f.now()
+		if _, err := f.followers[Ashgrove].Step(t.Context(), old); err != nil || f.store.Trail(Ashgrove).Tip().Hash != tx {
+			t.Errorf("an old head moved the index: %v", err)
+		}
+	})
+}
+
+func TestARebuiltAndAReopenedIndexSayTheSame(t *testing.T) {
+	each(t, func(t *testing.T, f *fixture) {
+		f.now()
+		f.everything()
+		before := f.list(All(), 100)
+		f.store.Close()
+		f.open(f.location)
+		if again, rebuilt := f.list(All(), 100), f.replica().list(All(), 100); len(before) != 4 || !reflect.DeepEqual(before, again) || !reflect.DeepEqual(before, rebuilt) {
+			t.Errorf("it listed %d, then %d, and rebuilt %d, or not the same", len(before), len(again), len(rebuilt))
+		}
+		other := audittest.Deployment
+		other.Brindle.ChainID++
+		if _, err := Open(t.Context(), f.location, other); !errors.Is(err, ErrForeign) {
+			t.Errorf("for another deployment: %v", err)
+		}
+	})
+}
+
+func TestACommitThatFailsLeavesNothing(t *testing.T) {
+	each(t, func(t *testing.T, f *fixture) {
+		tx := f.send(protocol.Deposits, alice, bob, 5)
+		f.now()
+		// It would replace all of Ashgrove, and its second row clashes with its first.
+		clash := Sent{Item: Item{Place: Place{Pos: 1}, Number: 1}}
+		if err := f.store.Commit(t.Context(), Batch{Side: Ashgrove, Facts: Facts{Sent: []Sent{clash, clash}}}); err == nil {
+			t.Fatal("it was committed")
+		}
+		f.expect(tx, client.Confirming, client.ForDepth)
+	})
+}
+
+func TestADatabaseThatMovedIsNoticed(t *testing.T) {
+	each(t, func(t *testing.T, f *fixture) {
+		f.now()
+		rival := *f
+		rival.open(f.location)
+		tx := f.send(protocol.Deposits, alice, bob, 5)
+		rival.now()
+		if err := f.follow(Ashgrove); !errors.Is(err, errMoved) {
+			t.Errorf("writing over another's blocks: %v", err)
+		}
+		f.expect(tx, client.Confirming, client.ForDepth)
+	})
+}
