@@ -31,3 +31,4 @@ Every real bug that reached the main branch.
 | A validator took in only 700 transactions a second once its blocks were large. Under the pool's lock it looked each up among the dropped ones on disk, and every miss decompressed the neighbouring key's value, a whole block | `hosts/five-peaks.toml` on separate machines, and a profile | That scenario; `TestRaftLogStaysShortAndWipedNodesReplayEverything` for the set in memory |
 | A coordinator 80 ms from its nodes often missed every other Brindle block of a backlog: four reads, one after another, came before each send | The same scenario | `TestTheNextBatchLeavesAfterTwoRoundTrips` |
 | One head with the block number 2^64-1 made a search of the logs spin for ever: the range's length overflowed to zero, and a page of no blocks was never given up on. The monitor would have hung, on both ledgers. | The simulation's garbling nodes | `chain.TestPagesEndOnTheLongestRange` |
+| Once Ashgrove's blocks were full, releases stopped for a minute and more. A node suggests a tip from each block's cheapest transactions, which were the coordinator's own, so it stayed at a thousandth of what users paid, and raising it by half took 17 tries. | `hosts/climb.toml`, at 2,000 + 2,000 a second | `coordinator.TestOvertakesTheCrowdAtOnceWhenPassedOver` |

@@ -29,6 +29,8 @@ type Ledger interface {
 	Nonce(ctx context.Context, account common.Address, at common.Hash) (uint64, error)
 	Balance(ctx context.Context, account common.Address, at common.Hash) (*big.Int, error)
 	SuggestTip(ctx context.Context) (*big.Int, error)
+	// MedianTip is the tip that half of a block's gas paid at least.
+	MedianTip(ctx context.Context, block uint64) (*big.Int, error)
 	// Send hands over a transaction. After an error it may still be included.
 	Send(ctx context.Context, tx *types.Transaction) error
 	Outcome(ctx context.Context, tx common.Hash) (Outcome, error)

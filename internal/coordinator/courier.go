@@ -119,7 +119,7 @@ func (c *Courier) observeDestination(ctx context.Context, now time.Time) error {
 	c.head, c.status = head, status
 	c.ballot.govern(status.Epoch, status.Signers, int(status.Threshold))
 	c.duty.observe(c.cursors())
-	c.review(included, now)
+	c.review(ctx, included, now)
 	return nil
 }
 

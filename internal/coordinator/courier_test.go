@@ -274,6 +274,20 @@ func TestOffersMoreWhenPassedOver(t *testing.T) {
 	}
 }
 
+// The node's suggestion is far too low, as it is once our own cheap transactions are what it goes by.
+func TestOvertakesTheCrowdAtOnceWhenPassedOver(t *testing.T) {
+	w := newWorld(t, protocol.Payouts, false)
+	w.destination.CrowdTip = 100e9
+	w.mine(1, small)
+	w.sign(0, 1, 2)
+	w.expect("0: [1 0 0]")
+	w.destination.Idle(2)
+	w.expect("0: [1 0 0]")
+	if tip := w.destination.Sent[1].GasTipCap().Int64(); tip != 150e9 {
+		t.Fatalf("the replacement tips %d wei, want half as much again as the crowd's %d", tip, w.destination.CrowdTip)
+	}
+}
+
 func TestAStandbyStepsInAndGivesWay(t *testing.T) {
 	w := newWorld(t, protocol.Deposits, true)
 	rival := func(through uint64) {

@@ -41,7 +41,7 @@ func (c *Courier) hasRoomInFlight() bool {
 // review compares the batches in flight with a new head, whose chain includes that many of our transactions.
 // Whenever the rest can no longer be counted on, they are abandoned and planned anew from the cursors.
 // That one rule covers reorgs, rivals, lost transactions and low fees.
-func (c *Courier) review(included uint64, now time.Time) {
+func (c *Courier) review(ctx context.Context, included uint64, now time.Time) {
 	cursors := c.cursors()
 	for len(c.inFlight) > 0 && c.inFlight[0].Nonce < included {
 		landed := c.inFlight[0]
@@ -56,7 +56,7 @@ func (c *Courier) review(included uint64, now time.Time) {
 			c.options.Log.Info("the ledger is not where our batches assumed; planning anew", "block", c.head.Number)
 		case next.at.missedBy(c.head, now, inclusionGrace):
 			c.options.Log.Info("a batch was passed over; offering more", "tx", next.Hash)
-			c.sender.Outbid()
+			c.sender.Overtake(ctx)
 		default:
 			return
 		}

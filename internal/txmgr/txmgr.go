@@ -126,6 +126,16 @@ func (s *Sender) Outbid() {
 	}
 }
 
+// Overtake is Outbid for a transaction that the head passed over: it starts from what that block paid, if that is
+// more. Nodes suggest a tip from each block's cheapest transactions, which may have been our own all along.
+func (s *Sender) Overtake(ctx context.Context) {
+	offered, _ := s.fees()
+	if paid, err := s.ledger.MedianTip(ctx, s.head.Number); err == nil && paid.Cmp(offered) > 0 {
+		s.tip, s.tipTime, s.premium = paid, s.head.Time, par
+	}
+	s.Outbid()
+}
+
 // Relax lets the fees sink back toward the going rate. Call it when a transaction did its job in time.
 func (s *Sender) Relax() { s.premium = max(s.premium*15/16, par) }
 

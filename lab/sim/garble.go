@@ -126,6 +126,10 @@ func (g garbler) Balance(ctx context.Context, account common.Address, at common.
 	return g.big(g.node.Balance(ctx, account, at))
 }
 
+func (g garbler) MedianTip(ctx context.Context, block uint64) (*big.Int, error) {
+	return g.big(g.node.MedianTip(ctx, block))
+}
+
 func (g garbler) SuggestTip(ctx context.Context) (*big.Int, error) {
 	return g.big(g.node.SuggestTip(ctx))
 }

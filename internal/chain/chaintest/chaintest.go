@@ -40,6 +40,8 @@ type Ledger struct {
 	Down error
 	// StateKept is how many of the newest blocks can be called, as on a node that prunes.
 	StateKept uint64
+	// CrowdTip is every block's median tip, in wei.
+	CrowdTip int64
 	// Revert fails every trial of a transaction.
 	Revert error
 	// TamperLogs may change or refuse the answer to a query for logs.
@@ -235,6 +237,11 @@ func (l *Ledger) Balance(context.Context, common.Address, common.Hash) (*big.Int
 
 // SuggestTip implements chain.Ledger.
 func (l *Ledger) SuggestTip(context.Context) (*big.Int, error) { return big.NewInt(1e9), l.Down }
+
+// MedianTip implements chain.Ledger.
+func (l *Ledger) MedianTip(context.Context, uint64) (*big.Int, error) {
+	return big.NewInt(l.CrowdTip), l.Down
+}
 
 // Send implements chain.Ledger.
 func (l *Ledger) Send(_ context.Context, tx *types.Transaction) error {
