@@ -23,12 +23,14 @@ type Options struct {
 	Source, Destination chain.Ledger
 	// SwitchSource, if any, has Source prefer another of its nodes.
 	SwitchSource func()
-	Key          keys.Key
-	Limits       Ledger // the destination's; its URLs are not used
-	Standby      bool
-	Patience     time.Duration
-	Log          *slog.Logger
-	Metrics      prometheus.Registerer // may be nil
+	// LogsArrived, if any, lets the newest block's logs be fetched in the background, and is called when they are.
+	LogsArrived func()
+	Key         keys.Key
+	Limits      Ledger // the destination's; its URLs are not used
+	Standby     bool
+	Patience    time.Duration
+	Log         *slog.Logger
+	Metrics     prometheus.Registerer // may be nil
 }
 
 // Courier delivers one direction. Its caller fetches pages from each signer's feed, starting at After,
@@ -36,6 +38,7 @@ type Options struct {
 type Courier struct {
 	options     Options
 	destination chain.Bridge
+	ahead       *readAhead // nil without LogsArrived
 	follower    *outbox.Follower
 	settlements outbox.SettlementReader
 	sender      *txmgr.Sender
@@ -59,7 +62,13 @@ type Courier struct {
 // NewCourier returns a courier that has read nothing yet.
 func NewCourier(options Options) *Courier {
 	destination := chain.Bridge{Ledger: options.Destination, End: options.Route.Destination}
+	var ahead *readAhead
+	if options.LogsArrived != nil {
+		ahead = &readAhead{Ledger: options.Source, filter: chain.Bridge{End: options.Route.Source}.QueuedFilter(), arrived: options.LogsArrived}
+		options.Source = ahead
+	}
 	return &Courier{
+		ahead:       ahead,
 		options:     options,
 		destination: destination,
 		follower:    outbox.NewFollower(chain.Bridge{Ledger: options.Source, End: options.Route.Source}),
@@ -135,6 +144,9 @@ func (c *Courier) observeSource(ctx context.Context) error {
 	head, err := c.options.Source.Head(ctx)
 	if err != nil {
 		return err
+	}
+	if c.ahead != nil && c.follower.Foresees(head) && !c.ahead.has(ctx, head.Hash) {
+		return nil // Nothing in that block is final yet.
 	}
 	return c.follower.Sync(ctx, head, c.floor())
 }

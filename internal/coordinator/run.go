@@ -75,9 +75,11 @@ type Driver struct {
 
 // NewDriver returns a driver for the feeds at those base URLs.
 func NewDriver(signers []string, options Options) *Driver {
-	return &Driver{
-		signers: signers, wake: service.NewWake(), courier: NewCourier(options), trouble: errors.New("starting"),
+	wake := service.NewWake()
+	if options.Route.Direction == protocol.Deposits { // The Vault has no slot to miss.
+		options.LogsArrived = wake.Poke
 	}
+	return &Driver{signers: signers, wake: wake, courier: NewCourier(options), trouble: errors.New("starting")}
 }
 
 // Wake says that a ledger has a new head. Without it, the driver polls.
