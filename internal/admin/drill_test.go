@@ -64,8 +64,8 @@ type drill struct {
 	operator
 	users     *load.Generator
 	stopUsers func()
-	// succeeded has every transaction that ever succeeded in a block, even an orphaned one.
-	succeeded sync.Map
+	// orphaned has every transaction that succeeded in a block that a reorg then replaced.
+	orphaned sync.Map
 }
 
 func startDrill(t *testing.T) *drill {
@@ -83,9 +83,12 @@ func startDrill(t *testing.T) *drill {
 	d.stopUsers = d.background(func(ctx context.Context) { d.users.Run(ctx, time.Now()) })
 	for _, ledger := range scenario.Chains {
 		d.background(func(ctx context.Context) {
+			var branch []control.Block
 			_ = d.Ledger(ledger).Follow(ctx, func(p control.Publication) error { // It ends only with ctx.
 				d.users.Observe(ledger, p)
-				d.noteSuccesses(p)
+				kept := len(branch) - p.Replaced
+				d.noteOrphans(branch[kept:])
+				branch = append(branch[:kept], p.Blocks...)
 				return nil
 			})
 		})
@@ -94,11 +97,11 @@ func startDrill(t *testing.T) *drill {
 	return d
 }
 
-func (d *drill) noteSuccesses(p control.Publication) {
-	for _, block := range p.Blocks {
+func (d *drill) noteOrphans(blocks []control.Block) {
+	for _, block := range blocks {
 		for _, receipt := range block.Receipts {
 			if receipt.Status == types.ReceiptStatusSuccessful {
-				d.succeeded.Store(receipt.TxHash, true)
+				d.orphaned.Store(receipt.TxHash, true)
 			}
 		}
 	}

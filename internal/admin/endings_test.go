@@ -104,7 +104,7 @@ func (d *drill) checkLeftovers(books books, sent [2][]record.Sent, atPause audit
 	for _, source := range scenario.Chains {
 		for _, transfer := range sent[source] {
 			// The reorg dropped it, or held it up behind a dropped nonce until the pause refused it.
-			if _, once := d.succeeded.Load(transfer.Tx); once && !books.taken[transfer.Tx] && books.claim(source, transfer) {
+			if _, orphaned := d.orphaned.Load(transfer.Tx); orphaned && !books.taken[transfer.Tx] && books.claim(source, transfer) {
 				d.t.Logf("%s: %d was delivered and then orphaned (%d fillers took its nonce)", source, transfer.Amount, transfer.Fillers)
 			}
 		}

@@ -278,15 +278,19 @@ func TestSubscriberThatStopsReadingDoesNotStallTheOthers(t *testing.T) {
 	client, user := dial(t, l.Nodes[0].WS), newWallet(0)
 	heads := make(chan *types.Header, 100)
 	defer must(client.SubscribeNewHead(t.Context(), heads)).Unsubscribe()
+	const limit = 7 * time.Second
 	for range 4 {
 		start := time.Now()
 		receipt := awaitReceipt(t, client, send(t, client, user.next(func(tx *types.DynamicFeeTx) { tx.Data, tx.Gas = make([]byte, 100_000), 5_000_000 })))
-		for head := range heads {
-			if head.Hash() == receipt.BlockHash {
-				break
+		for announced := false; !announced; {
+			select {
+			case head := <-heads:
+				announced = head.Hash() == receipt.BlockHash
+			case <-time.After(limit - time.Since(start)):
+				t.Fatalf("a block was not announced within %s", limit)
 			}
 		}
-		if took := time.Since(start); took > 7*time.Second {
+		if took := time.Since(start); took > limit {
 			t.Fatalf("a block took %s to be announced", took)
 		}
 	}
