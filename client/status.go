@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 
@@ -44,8 +43,8 @@ func (c *Client) statusOn(ctx context.Context, direction protocol.Direction, tx 
 	}
 	included, err := source.receipt(ctx, tx)
 	if errors.Is(err, chain.ErrNotFound) {
-		_, err = chain.Request[json.RawMessage](ctx, source.nodes, "eth_getTransactionByHash", tx)
-		if errors.Is(err, chain.ErrNotFound) {
+		waiting, err := source.nodes.HasTransaction(ctx, tx)
+		if err == nil && !waiting {
 			return nil, errNotHere
 		}
 		return []Transfer{{Stage: Pending, Reason: ForBlock, Direction: direction, Source: Tx{Hash: tx}}}, err

@@ -56,6 +56,26 @@ func TestASilentNodeIsNotWaitedFor(t *testing.T) {
 	}
 }
 
+func TestOneNodeOfThreeCannotDenyATransaction(t *testing.T) {
+	lacks := serve(t, map[string]string{"eth_getTransactionByHash": "null"})
+	holds := serve(t, map[string]string{"eth_getTransactionByHash": "{}"})
+	const down = "http://127.0.0.1:1"
+	for name, c := range map[string]struct {
+		urls       []string
+		has, tells bool
+	}{
+		"the last holds it":         {[]string{lacks, lacks, holds}, true, true},
+		"two lack it":               {[]string{down, lacks, lacks}, false, true},
+		"the only node lacks it":    {[]string{lacks}, false, true},
+		"those that may hold it go": {[]string{lacks, down, down}, false, false},
+	} {
+		has, err := chain.Dial(chainID, c.urls...).HasTransaction(t.Context(), common.Hash{1})
+		if has != c.has || (err == nil) != c.tells || errors.Is(err, chain.ErrNotFound) {
+			t.Errorf("%s: %v, %v", name, has, err)
+		}
+	}
+}
+
 func TestTheNodeWithTheNewestBlockIsPreferred(t *testing.T) {
 	nodes := chain.Dial(chainID,
 		serve(t, map[string]string{"eth_getBlockByNumber": block(5), "eth_getBalance": `"0x5"`}),

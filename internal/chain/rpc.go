@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math/big"
+	"sync/atomic"
 
 	"github.com/ethereum/go-ethereum"
 	"github.com/ethereum/go-ethereum/common"
@@ -15,16 +16,39 @@ import (
 
 // Request makes any JSON-RPC call. A result of null is ErrNotFound.
 func Request[T any](ctx context.Context, n *Nodes, method string, args ...any) (T, error) {
-	return ask(ctx, n, func(ctx context.Context, node *node) (answer T, err error) {
-		var result *T
-		if err := node.call(ctx, &result, method, args...); err != nil {
-			return answer, err
+	return ask(ctx, n, func(ctx context.Context, node *node) (T, error) { return request[T](ctx, node, method, args...) })
+}
+
+func request[T any](ctx context.Context, node *node, method string, args ...any) (answer T, err error) {
+	var result *T
+	if err := node.call(ctx, &result, method, args...); err != nil {
+		return answer, err
+	}
+	if result == nil {
+		return answer, fmt.Errorf("%s: %s: %w", node.name, method, ErrNotFound)
+	}
+	return *result, nil
+}
+
+// HasTransaction reports whether any node has a transaction, in a block or waiting for one. Pools differ from node
+// to node, so it takes half of them to say no.
+func (n *Nodes) HasTransaction(ctx context.Context, tx common.Hash) (bool, error) {
+	var denials atomic.Int64
+	_, err := ask(ctx, n, func(ctx context.Context, node *node) (json.RawMessage, error) {
+		found, err := request[json.RawMessage](ctx, node, "eth_getTransactionByHash", tx)
+		if errors.Is(err, ErrNotFound) {
+			denials.Add(1)
 		}
-		if result == nil {
-			return answer, fmt.Errorf("%s: %s: %w", node.name, method, ErrNotFound)
-		}
-		return *result, nil
+		return found, err
 	})
+	switch denied := int(denials.Load()); {
+	case err == nil || 2*denied >= len(n.nodes):
+		return err == nil, nil
+	case errors.Is(err, ErrNotFound):
+		return false, fmt.Errorf("only %d of %d nodes answered, and one of the others may hold it", denied, len(n.nodes))
+	default:
+		return false, err
+	}
 }
 
 // wireHeader takes the node's word for the hash, since chains differ in what else a header holds.
