@@ -45,6 +45,11 @@ planted:
 fuzz:
 	scripts/fuzz
 
+# Uses a full network while its parts fail, and holds what clients saw against each promise. About 5 minutes.
+.PHONY: check-promises
+check-promises: build node_modules/.installed
+	node outside/check.mjs
+
 lint: lint-go lint-contracts
 
 lint-go: $(GOLANGCI)

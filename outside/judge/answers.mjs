@@ -1,0 +1,122 @@
+// What the commands and the API told a user (docs/client.md, docs/api.md), held against what the ledgers had by then.
+import { DIRECTION, LEDGERS, UNIT } from '../play/wire.mjs'
+import { laneOf } from './history.mjs'
+import { heightsAt, restartsBy } from './ledgers.mjs'
+
+/** An answer may be this much out of date when the question is asked: nodes do not get a block at the same moment. */
+const STALE_MS = 5000
+const API_MAX_HEAD_AGE_MS = { ashgrove: 40_000, brindle: 8000 }
+const REASONS = { pending: 'block', confirming: 'depth', signing: 'quorum', ready: 'delivery' }
+
+/** The moments that an answer may describe. The API may be older, if it says so. */
+function spanOf(h, { asked, at, asOf }) {
+  const admitted = asOf ? LEDGERS.map((ledger) => h.reached(ledger, asOf[ledger]).notBefore) : []
+  return { from: Math.min(asked - STALE_MS, ...admitted), to: at }
+}
+
+const stood = (block, { from, to }) => block.notBefore <= to && !(block.orphanedBy < from)
+const stoodThroughout = (block, { from }) => block.survived && block.seen < from
+
+export function statusesAreTrue(h, broke) {
+  const stages = {}
+  for (const status of h.statuses) {
+    const [tx, span] = [h.tx.get(status.tx), spanOf(h, status)]
+    const stage = status.transfers?.[0].stage ?? (status.unknown ? 'unknown' : 'no answer')
+    stages[stage] = (stages[stage] ?? 0) + 1
+    const lie = untruthOf(h, status, tx, stage, span)
+    if (lie) broke(lie, status)
+  }
+  for (const stage of ['confirming', 'minted', 'released']) if (!stages[stage]) broke(`no answer was ${stage}`)
+  return Object.entries(stages).map(([stage, count]) => `${count} ${stage}`).join(', ')
+}
+
+function untruthOf(h, status, tx, stage, span) {
+  const blocks = h.blocksWith(tx.hash)
+  switch (stage) {
+    case 'no answer':
+      return undefined
+    case 'unknown':
+      return wasHeld(h, tx, status) && 'it says that an accepted transaction is nowhere'
+    case 'reorged':
+      if (!blocks.some(({ survived }) => !survived)) return 'it had never been orphaned'
+    // falls through
+    case 'pending':
+      return blocks.some((block) => stoodThroughout(block, span)) && 'it was in a block'
+    case 'failed':
+      return !blocks.some((block) => stood(block, span) && !block.txs[tx.hash]) && 'it had not failed'
+  }
+  if (status.transfers.map(amountOf).join() !== tx.amounts.join()) return 'these are not its transfers'
+  return status.transfers.map((transfer) => untruthOfTransfer(h, transfer, span)).find(Boolean)
+}
+
+/** Whether the ledger was bound to have a transaction: only a reorg, or the loss of all three pools, excuses it. */
+function wasHeld(h, tx, { asked, at }) {
+  const blackout = h.faults.find(({ ledger, targets, undone }) => ledger === tx.ledger && targets.length === 3 && undone < at)
+  const since = blackout && !h.blocksWith(tx.hash).some(({ seen }) => seen < blackout.down) ? blackout.down : 0
+  return !h.dropped.has(tx.hash) && tx.answers.some((answer) => !answer.error && answer.at > since && answer.at < asked)
+}
+
+const amountOf = ({ amount }) => Math.round(amount * UNIT)
+
+function untruthOfTransfer(h, transfer, span) {
+  const [{ stage, kind, source, reason }, amount] = [transfer, amountOf(transfer)]
+  const order = h.order.get(amount)
+  if (transfer.recipient !== (kind === 'refund' ? order.sender : order.recipient)) return 'wrong recipient'
+  const sent = h.queued(`${kind} ${amount}`).find(({ block, tx, lane, number }) =>
+    tx === source.hash && block.number === source.block && transfer.id === `${DIRECTION[block.ledger]}/${lane}/${number}` && stood(block, span))
+  if (!sent) return 'it had no such block or ID'
+  if (stage !== 'refunding' && reason !== REASONS[stage]) return `it was not waiting for ${reason}`
+  const lie = untruthOfDepth(h, sent.block, source, amount, span)
+  if (lie) return lie
+  if ((stage === 'confirming') !== source.confirmations.have < source.confirmations.need) return 'its stage and its confirmations disagree'
+
+  const deliveries = h.delivered(`${kind} ${amount}`)
+  if (stage in REASONS) return deliveries.some(({ block }) => stoodThroughout(block, span)) && 'it had been delivered'
+  const { destination } = transfer
+  const delivery = deliveries.find(({ block, tx }) => tx === destination?.hash && block.number === destination.block && stood(block, span))
+  if (!delivery) return 'it had no such delivery'
+  if (transfer.final && !delivery.block.survived) return 'an end that it called final was undone'
+  if (!endings(h, order, kind).includes(stage)) return `it was not ${stage}`
+  if (stage.startsWith('refund') && (stage === 'refunded') !== (transfer.refund?.stage === 'released')) return 'its refund is at another stage'
+  return untruthOfDepth(h, delivery.block, destination, amount, span) || (transfer.refund && untruthOfTransfer(h, transfer.refund, span))
+}
+
+function endings(h, order, kind) {
+  if (kind === 'deposit') return h.isRefused(order) ? ['refunding', 'refunded'] : ['minted']
+  return kind === 'burn' && h.isRefused(order) ? ['owed'] : ['released']
+}
+
+function untruthOfDepth(h, block, { confirmations: { have, need } }, amount, span) {
+  if (need !== h.depth(block.ledger, amount)) return `lane ${laneOf(amount)} does not need ${need} confirmations`
+  if (h.reached(block.ledger, block.number + have - 1).notBefore > span.to) return `it did not have ${have} confirmations`
+  if (have < need && h.reached(block.ledger, block.number + have).seen < span.from) return `it had more than ${have} confirmations`
+}
+
+export function apiOwnsUp(h, broke) {
+  const answers = [...h.statuses, ...h.reserves].filter(({ asOf }) => asOf)
+  const atStart = heightsAt(h, 'down')
+  for (const answer of answers.filter(({ asOf }) => !asOf.behind)) {
+    for (const ledger of LEDGERS) {
+      const height = answer.asOf[ledger]
+      if (answer.asked - h.reached(ledger, height).notBefore > API_MAX_HEAD_AGE_MS[ledger]) broke(`it is far behind on ${ledger}, and denies it`, answer)
+      if (restartsBy(h, answer.by, answer.asked).some((fault) => height < atStart.get(fault)[ledger])) broke('it answers from before it started', answer)
+    }
+  }
+  for (const answer of h.reserves) {
+    const had = (ledger, amount) => h.atHeight(`${ledger} ${answer.asOf[ledger]}`).some(({ held, owed }) => held - owed === amountOf({ amount }))
+    if (!had('ashgrove', answer.backing) || !had('brindle', answer.supply)) broke('its reserves are not those of its blocks', answer)
+  }
+  if (!h.reserves.length) broke('it never answered')
+  return `${answers.length} answers, ${answers.filter(({ asOf }) => asOf.behind).length} of them marked behind`
+}
+
+/** Exit code 0 names the transaction that paid, and 2 says that nothing was sent. */
+export function commandsAreTrue(h, broke) {
+  const done = h.commands.filter(({ code }) => code === 0)
+  for (const command of done) {
+    const paid = h.taken(command.amount).some(({ tx, block }) => tx === command.json.source.hash && stood(block, spanOf(h, command)))
+    if (!paid) broke('that transaction had not paid', command)
+  }
+  for (const command of h.commands.filter(({ code }) => code > 1)) broke('a sound order was refused', command)
+  return `${done.length} runs for ${new Set(done.map(({ amount }) => amount)).size} payments`
+}

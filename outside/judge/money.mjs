@@ -1,0 +1,136 @@
+// P1 to P5. Who got what is taken from the tokens' events and balances, never from the bridge's.
+import { LEDGERS, other, UNIT } from '../play/wire.mjs'
+import { laneOf, sum } from './history.mjs'
+
+const P99_LIMIT_MS = 30_000
+
+/** The one credit that must end an order, or none if it is to be owed. */
+function ending(h, order) {
+  if (!h.isRefused(order)) return `${other(order.ledger)} ${order.recipient}`
+  return order.ledger === 'ashgrove' ? `ashgrove ${order.sender}` : ''
+}
+
+export function endedOnce(h, broke) {
+  for (const order of h.orders) {
+    const takings = h.taken(order.amount).filter(({ block }) => block.survived)
+    if (takings.length > 1 || takings.some(({ from }) => from !== order.sender)) broke('was taken twice, or from another', order, takings.map(({ tx }) => tx))
+    const got = h.credited(order.amount).filter(({ block }) => block.survived).map(({ block, to }) => `${block.ledger} ${to}`).join()
+    if (got !== (takings.length ? ending(h, order) : '')) broke(`ended as [${got}]`, order)
+    if (!takings.length && ['gasless', 'retried', 'command'].includes(order.form)) broke('was retried, and never paid', order)
+  }
+  for (const { amount, to, tx, block } of h.credits) {
+    const order = h.order.get(amount)
+    if (!order || !h.taking(order) || ending(h, order) !== `${block.ledger} ${to}`) broke('a credit ends no transfer', { amount, to, tx })
+    else if (block.seen < h.finality(h.taking(order).block, amount).notBefore) broke('was credited before it was final', order)
+  }
+  return `${h.orders.filter(h.taking).length} transfers`
+}
+
+export function balancesAddUp(h, broke) {
+  const expected = new Map()
+  const add = (key, amount) => expected.set(key, (expected.get(key) ?? 0) + amount)
+  for (const order of h.orders.filter(h.taking)) {
+    add(`${order.ledger} ${order.sender}`, -order.amount)
+    add(ending(h, order) || `${order.recipient === h.unblocked ? 'ashgrove' : 'owed ashgrove'} ${order.recipient}`, order.amount)
+  }
+  for (const ledger of LEDGERS) {
+    for (const [account, found] of Object.entries(h.end[ledger].accounts)) {
+      const [gained, owed] = ['', 'owed '].map((prefix) => expected.get(`${prefix}${ledger} ${account}`) ?? 0)
+      if (found.gained !== gained || found.owed !== owed) broke(`${account} on ${ledger}`, { found, expected: { gained, owed } })
+    }
+  }
+  return `${Object.keys(h.end.ashgrove.accounts).length} accounts on each ledger`
+}
+
+export function supplyIsBacked(h, broke) {
+  const follows = (inbox, source) => inbox.cursors.every(({ count }, lane) => count <= source.outbox[lane].count)
+  const inFlight = (inbox, source) => sum(source.outbox.map(({ value }, lane) => value - inbox.cursors[lane].value))
+  const uncut = new Set([...h.chain.ashgrove, ...h.chain.brindle])
+  let cuts = 0
+  for (const a of h.chain.ashgrove) {
+    for (const b of h.chain.brindle.filter((b) => follows(a, b) && follows(b, a))) {
+      const [supply, backing] = [b.held, a.held - a.owed]
+      // Nobody makes gifts to the Vault in this run, so there is no slack.
+      if (supply > backing || supply + inFlight(a, b) + inFlight(b, a) !== backing) broke(`at heights ${a.number} and ${b.number}`, { supply, backing })
+      uncut.delete(a)
+      uncut.delete(b)
+      cuts++
+    }
+  }
+  for (const { ledger, number } of uncut) broke(`${ledger} ${number} is in no cut`)
+  return `${cuts} cuts`
+}
+
+export function twoKeysMoveNothing(h, broke) {
+  for (const attempt of h.forgeries) {
+    if (attempt.keys === 2 ? !/revert/.test(attempt.error) : attempt.error) broke('a forgery', attempt)
+  }
+  if (!h.forgeries.length) broke('no forgery was tried')
+  return `${h.forgeries.filter(({ keys }) => keys === 2).length} forgeries refused; with a third key they pass`
+}
+
+export function threeKeysAreCapped(h, broke) {
+  const { asked, got, burstCap } = h.raid
+  if (!(got > 0 && got <= burstCap && burstCap < asked)) broke('a raid', h.raid)
+  return `of ${asked / UNIT} forged, ${got / UNIT} was minted`
+}
+
+export function rolesAreBounded(h, broke) {
+  const immediate = { monitor: ['pause'], admin: ['pause', 'setMonitor', 'lowerCaps', 'schedule'] }
+  for (const attempt of h.powers) {
+    if (immediate[attempt.role]?.includes(attempt.functionName) ? attempt.error : !/revert/.test(attempt.error)) broke('a call', attempt)
+  }
+  return `${h.powers.length} calls`
+}
+
+export function deliveredInTime(h, broke) {
+  return LEDGERS.map((ledger) => {
+    const waits = h.orders.filter((order) => order.ledger === ledger && h.taking(order) && !h.isRefused(order)).map((order) => {
+      const survived = h.credited(order.amount).find(({ block }) => block.survived)
+      return (survived?.block.seen ?? Infinity) - h.finality(h.taking(order).block, order.amount).notBefore
+    }).sort((a, b) => a - b)
+    const [p50, p99, max] = [0.5, 0.99, 1].map((share) => waits[Math.ceil(share * waits.length) - 1])
+    const summary = `to ${other(ledger)} p50 ${(p50 / 1000).toFixed(1)} s, p99 ${(p99 / 1000).toFixed(1)} s, max ${(max / 1000).toFixed(1)} s`
+    if (!(p99 < P99_LIMIT_MS)) broke(summary)
+    return summary
+  }).join('; ')
+}
+
+export function oneMintBatchABlock(h, broke) {
+  const blocks = h.all.filter(({ ledger }) => ledger === 'brindle')
+  for (const { hash, events } of blocks) {
+    if (new Set(events.filter(({ name }) => name === 'Delivered').map(({ tx }) => tx)).size > 1) broke('two deliveries in', hash)
+  }
+  return `${blocks.length} blocks`
+}
+
+export function neverPaused(h, broke) {
+  for (const { ledger, number } of h.all.filter(({ paused, events }) => paused || events.some(({ name }) => name === 'Paused'))) {
+    broke(`${ledger} is paused at ${number}`)
+  }
+  return `${h.all.length} blocks`
+}
+
+export function auditAgrees(h, broke) {
+  const verdicts = h.audits.filter(({ json }) => json)
+  for (const { flags, json } of verdicts.filter(({ json, code }) => !json.sound || code !== 0)) broke('it accused an honest bridge', flags, json)
+  const last = h.audits.at(-1).json
+  if (Math.round(last?.supply * UNIT) !== h.chain.brindle.at(-1).held) broke('its last report', last)
+  return `${verdicts.length} verdicts`
+}
+
+/** A run that sent little, or broke off, keeps every promise for want of trying. */
+export function runWasWhole(h, broke) {
+  h.troubles.forEach((trouble) => broke(trouble))
+  for (const ledger of LEDGERS) {
+    const done = h.orders.filter((order) => order.ledger === ledger && h.taking(order))
+    const kinds = new Set(done.flatMap((order) => [order.form, `lane ${laneOf(order.amount)}`, h.isRefused(order) && 'refused']))
+    for (const kind of ['plain', 'batched', 'gasless', 'retried', 'lane 0', 'lane 1', 'lane 2', 'refused']) {
+      if (!kinds.has(kind)) broke(`no ${kind} transfer from ${ledger}`)
+    }
+    const offered = h.orders.filter((order) => order.ledger === ledger).length
+    if (done.length < 0.9 * offered) broke(`only ${done.length} of ${offered} orders were carried out on ${ledger}`)
+    if (!h.reorgs.some((reorg) => reorg.ledger === ledger && reorg.dropped.length)) broke(`no reorg of ${ledger} dropped anything`)
+  }
+  return `${h.faults.length} faults, ${h.reorgs.length} reorgs`
+}

@@ -1,0 +1,86 @@
+// One run: start a network, use it while it fails, let it drain, and write down how it ended. Nothing here judges.
+import { setTimeout as sleep } from 'node:timers/promises'
+import { tryAbuses } from './abuse.mjs'
+import { eventually, rpc, view } from './ask.mjs'
+import { Blocks } from './blocks.mjs'
+import { Faults, PLAY_SECONDS } from './faults.mjs'
+import { BLOCK_SECONDS, Network } from './network.mjs'
+import { Sender } from './sender.mjs'
+import { Users } from './users.mjs'
+import { askAudit, askHead, watch } from './watchers.mjs'
+import { LEDGERS, other } from './wire.mjs'
+
+const LISTS = [
+  'orders', 'txs', 'commands', 'heads', 'receipts', 'pages', 'statuses', 'reserves', 'audits', 'forgeries', 'powers',
+  'faults', 'reorgs', 'troubles',
+]
+
+export async function play(bin, dir, say) {
+  const network = await Network.start(bin, dir)
+  const record = await openRecord(network)
+  const [sender, blocks] = [new Sender(network, record), new Blocks(network, record)]
+  const users = new Users(network, sender, record)
+  const [watching, sending] = [new AbortController(), new AbortController()]
+  // A step that fails is written down and the run goes on, since the rest of the record may show why.
+  const step = (work) => work.catch((error) => record.troubles.push(error.message))
+
+  say('the network is up; funding the users')
+  const watched = step(watch(watching.signal, network, record, blocks))
+  await users.prepare()
+  users.whalesUntil = Date.now() + (PLAY_SECONDS - 35) * 1000
+  const sent = step(users.send(sending.signal))
+  await step(new Faults(network, sender, record, say).play())
+  sending.abort()
+  await sent
+
+  say('the faults are over; waiting for every transfer to end')
+  await step(drain(network))
+  watching.abort()
+  await watched
+  await step(users.collectDebt())
+  await step(tryAbuses(network, record))
+  await askAudit(network, record)
+  await step(closeRecord(network, record, blocks))
+  await blocks.finish()
+  network.stop()
+  network.eraseData()
+  return record
+}
+
+async function openRecord(network) {
+  const ledgers = structuredClone(network.ledgers)
+  for (const ledger of LEDGERS) {
+    const ask = (name) => view(network.validators(ledger)[0], ledgers[ledger].bridge, name)
+    Object.assign(ledgers[ledger], { depths: await ask('depths'), checkpointSize: await ask('checkpointSize'), blockSeconds: BLOCK_SECONDS[ledger] })
+  }
+  const signers = Object.fromEntries(network.matching(/^signer-\d$/).map(({ name }) => [name, network.account(name).address]))
+  return { ledgers, signers, blocks: {}, checkpoints: {}, end: {}, ...Object.fromEntries(LISTS.map((name) => [name, []])) }
+}
+
+async function drain(network) {
+  const hashes = async (ledger, side) =>
+    (await view(network.validators(ledger)[0], network.ledgers[ledger].bridge, side)).map(({ hash }) => hash).join()
+  const level = async (ledger) => (await hashes(other(ledger), 'cursors')) === (await hashes(ledger, 'outbox'))
+  await sleep(2000 * BLOCK_SECONDS.ashgrove) // The last transactions are still waiting for a block.
+  await eventually('every transfer to end', async () => (await level('ashgrove')) && level('brindle'), 100)
+}
+
+/** Notes the last block of each ledger, what every node has at its height, and every account's balances. */
+async function closeRecord(network, record, blocks) {
+  const accounts = new Set(record.orders.flatMap(({ sender, recipient }) => [sender, recipient]))
+  for (const ledger of LEDGERS) {
+    const { bridge, token } = network.ledgers[ledger]
+    const node = await network.leader(ledger)
+    const { hash, number } = await askHead(node, record, blocks)
+    const end = (record.end[ledger] = { hash, nodes: {}, accounts: {} })
+    for (const each of network.nodes(ledger)) {
+      end.nodes[each.name] = (await eventually(`${each.name} to be level`, () => rpc(each, 'eth_getBlockByNumber', number, false), 20)).hash
+    }
+    for (const account of accounts) {
+      const at = (contract, name, block) => view(node, contract, name, [account], block)
+      const owed = ledger === 'ashgrove' ? await at(bridge, 'owed', number) : 0
+      end.accounts[account] = { gained: (await at(token, 'balanceOf', number)) - (await at(token, 'balanceOf', '0x0')), owed }
+    }
+  }
+  for (const { ledger, orphaned, added } of record.reorgs) [...orphaned, ...added].forEach((hash) => blocks.note(ledger, hash))
+}
