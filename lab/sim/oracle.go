@@ -47,8 +47,8 @@ type oracle struct {
 	undisturbed bool
 	// wronged means that the monitor has had cause to pause, and excused that it could not know better.
 	wronged, excused bool
-	// unconfirmed marks the lanes, by source, in which a reorg has taken confirmations from a final entry.
-	unconfirmed [2][protocol.Lanes]bool
+	// unconfirmed is, for each source and lane, the last final entry from which a reorg has taken confirmations.
+	unconfirmed [2][protocol.Lanes]uint64
 }
 
 type statement struct {
@@ -71,8 +71,10 @@ func (o *oracle) published(l *ledger, fork uint64) {
 		}
 	}
 	for lane, items := range l.head().books.outbox {
-		if final := len(l.finalBlock(l.head().Number, lane).books.outbox[lane]); final < len(items) && items[final].final {
-			o.unconfirmed[l.side][lane] = true
+		for _, it := range items[len(l.finalBlock(l.head().Number, lane).books.outbox[lane]):] {
+			if it.final {
+				o.unconfirmed[l.side][lane] = max(o.unconfirmed[l.side][lane], it.Count)
+			}
 		}
 	}
 	if o.parted() {
@@ -241,12 +243,17 @@ func (o *oracle) accused(finding judge.Finding) {
 	case o.wronged:
 	case o.w.monitor.misled():
 		o.excused = true
-	case finding.Kind == judge.Premature && o.unconfirmed[finding.Side.Other()][finding.Lane]:
+	case finding.Kind == judge.Premature && o.consumedAt(finding) <= o.unconfirmed[finding.Side.Other()][finding.Lane]:
 		o.w.reached("pause over a shorter branch")
 		o.excused = true
 	default:
 		o.w.fail(falseAlarm, "%s", finding.Summary)
 	}
+}
+
+// consumedAt is the last entry of the finding's lane that its inbox had consumed, in the block that it names.
+func (o *oracle) consumedAt(finding judge.Finding) uint64 {
+	return o.w.ledgers[finding.Side].blocks[finding.Block.Hash].books.consumed[finding.Lane].Count
 }
 
 // sent judges a service's transaction on its way into the pool.

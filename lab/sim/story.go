@@ -1,6 +1,11 @@
 package sim
 
-import "time"
+import (
+	"math"
+	"time"
+
+	"trestle.example/trestle/protocol"
+)
 
 // story is a plot. The seed fills in the rest.
 type story struct {
@@ -167,7 +172,8 @@ func (w *world) playDeepReorg() {
 	l := w.anyLedger()
 	if depth := min(int(l.depths[0])+w.between(0, 12), int(l.head().Number)); depth > 0 {
 		// Entries and deliveries come back in other blocks, so that their times no longer agree.
-		w.oracle.unconfirmed = [2][3]bool{{true, true, true}, {true, true, true}}
+		all := [protocol.Lanes]uint64{math.MaxUint64, math.MaxUint64, math.MaxUint64}
+		w.oracle.unconfirmed = [2][protocol.Lanes]uint64{all, all}
 		l.reorg(l.head().Number-uint64(depth), depth, pick(w, 0.5, 1))
 	}
 	w.storm(w.between(5, 40), nodeFaults, ledgerFaults, hostFaults)
