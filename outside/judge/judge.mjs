@@ -31,6 +31,7 @@ export const PROMISES = new Map([
 
 /** Runs checks on a record, and gives for each what it covered and how the promise was broken, if it was. */
 export async function judge(record, checks = [...PROMISES.keys()]) {
+  if (!record.end.brindle) throw new Error(`the run broke off: ${record.troubles.join('; ')}`)
   const history = new History(record)
   const verdicts = []
   for (const check of checks) {

@@ -22,7 +22,7 @@ export class Faults {
     const end = Date.now() + PLAY_SECONDS * 1000
     await seconds(5)
     await Promise.all(this.network.processes.map((member) => this.#copy(member)))
-    await Promise.all([
+    const tracks = await Promise.allSettled([
       ...LEDGERS.map((ledger) => this.#validators(ledger)),
       this.#reorgs('ashgrove', [6, 1, 6, 3], end),
       this.#reorgs('brindle', [2, 1, 2], end),
@@ -41,6 +41,7 @@ export class Faults {
         this.#track(5 + 11 * i, ['kill', 'freeze', 'wipe', 'restore', 'freeze', 'wipe'].map((verb) => [verb, name, verb === 'freeze' ? 14 : 6]), 14)),
       sleep(end - Date.now()),
     ])
+    for (const { reason } of tracks.filter(({ reason }) => reason)) this.record.troubles.push(reason.stack)
   }
 
   #operator(signer) {
