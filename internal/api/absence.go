@@ -117,7 +117,7 @@ func (s *server) askNodes(ctx context.Context, tx common.Hash, asOf AsOf) (*inde
 	}
 	for side, end := range s.ends {
 		t := &index.Transfer{Transfer: client.Transfer{Direction: end.side.Outbound(), Source: client.Tx{Hash: tx}}}
-		known, err := end.ledger.Knows(ctx, tx)
+		known, err := end.ledger.HasTransaction(ctx, tx)
 		if err == nil && !known {
 			continue
 		}

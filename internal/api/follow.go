@@ -2,7 +2,6 @@ package api
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"sync"
@@ -24,8 +23,8 @@ type ledger interface {
 	chain.Ledger
 	// Height asks a node now, where Head answers from memory.
 	Height(ctx context.Context) (uint64, error)
-	// Knows reports whether a node has a transaction, in a block or waiting for one.
-	Knows(ctx context.Context, tx common.Hash) (bool, error)
+	// HasTransaction reports whether a node has a transaction, in a block or waiting for one.
+	HasTransaction(ctx context.Context, tx common.Hash) (bool, error)
 	Rotate()
 }
 
@@ -34,14 +33,6 @@ type nodes struct{ *chain.Nodes }
 func (n nodes) Height(ctx context.Context) (uint64, error) {
 	height, err := chain.Request[hexutil.Uint64](ctx, n.Nodes, "eth_blockNumber")
 	return uint64(height), err
-}
-
-func (n nodes) Knows(ctx context.Context, tx common.Hash) (bool, error) {
-	_, err := chain.Request[json.RawMessage](ctx, n.Nodes, "eth_getTransactionByHash", tx)
-	if errors.Is(err, chain.ErrNotFound) {
-		return false, nil
-	}
-	return err == nil, err
 }
 
 // end is one ledger, and how well the index follows it.
