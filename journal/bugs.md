@@ -32,4 +32,5 @@ Every real bug that reached the main branch.
 | A coordinator 80 ms from its nodes often missed every other Brindle block of a backlog: four reads, one after another, came before each send | The same scenario | `TestTheNextBatchLeavesAfterTwoRoundTrips` |
 | One head with the block number 2^64-1 made a search of the logs spin for ever: the range's length overflowed to zero, and a page of no blocks was never given up on. The monitor would have hung, on both ledgers. | The simulation's garbling nodes | `chain.TestPagesEndOnTheLongestRange` |
 | Once Ashgrove's blocks were full, releases stopped for a minute and more. A node suggests a tip from each block's cheapest transactions, which were the coordinator's own, so it stayed at a thousandth of what users paid, and raising it by half took 17 tries. | `hosts/climb.toml`, at 2,000 + 2,000 a second | `coordinator.TestOvertakesTheCrowdAtOnceWhenPassedOver` |
-| `trestle status` said that an accepted transaction was "replaced or dropped", on the word of the one node of three that lacked it, when the two that held it were out of reach. It was in a block two seconds later. A caller who believed that could pay again with a new batch | `make check-promises` | `chain.TestOneNodeOfThreeCannotDenyATransaction`, and that check |
+| `trestle status` (and by the same call the API) said that an accepted transaction was "replaced or dropped", on the word of the one node of three that lacked it, when the two that held it were out of reach. It was in a block two seconds later. A caller who believed that could pay again with a new batch | `make check-promises` | `chain.TestOneNodeOfThreeCannotDenyATransaction`, and that check |
+| The monitor crashed if its node gave a cursor the count 2^64-1: the number of the next entry wrapped to 0 | The simulation, seed 2998 | `judge.TestACursorWithTheLargestCountIsJudgedLikeAnyOther` |

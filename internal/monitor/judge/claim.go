@@ -56,7 +56,8 @@ func (c *Claim) judge(source Source, witness Witness, skew time.Duration) (verdi
 		return sound, nil
 	}
 	final := source.Final[c.Lane]
-	if at := min(c.End.Count, final.Count); !c.isCount() && at+1 >= c.First() {
+	at := min(c.End.Count, final.Count)
+	if unripe := c.End.Count - at; !c.isCount() && unripe <= uint64(len(c.Entries)) {
 		position := final.Position
 		if at < final.Count {
 			hash, err := witness(c.Lane, at)
@@ -66,7 +67,7 @@ func (c *Claim) judge(source Source, witness Witness, skew time.Duration) (verdi
 			position = protocol.Position{Count: at, Hash: hash}
 		}
 		// Folding on from the last final entry exposes a forgery that hides at the start of a long delivery.
-		for _, entry := range c.Entries[at+1-c.First():] {
+		for _, entry := range c.Entries[uint64(len(c.Entries))-unripe:] {
 			position = position.Extend(entry)
 		}
 		if position != c.End {
