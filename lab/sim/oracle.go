@@ -184,13 +184,13 @@ func (o *oracle) checkBacking() {
 func (o *oracle) signed(s *signerHost, at folio, page []protocol.SignedCheckpoint) {
 	for _, signed := range page {
 		checkpoint := signed.Lanes
+		o.checkConsistent(s, at, checkpoint)
 		if !s.gullible && !slices.Contains(o.checkpoints[at.source], checkpoint) {
 			o.w.fail(signedWrongly, "%s signed %s, which is not a final checkpoint of %s", s.name, checkpoint, at.source)
 		}
 		if !checkpoint.Within(s.disk.records[at].Signed) {
 			o.w.fail(signedWrongly, "%s published %s, and its disk has only %s", s.name, checkpoint, s.disk.records[at].Signed)
 		}
-		o.checkConsistent(s, at, checkpoint)
 
 		said := statement{at, checkpoint}
 		if o.signatures[said] == nil {

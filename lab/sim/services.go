@@ -187,7 +187,8 @@ func (c *coordinatorHost) step(source side) {
 	if c.couriers[source] == nil {
 		c.couriers[source] = coordinator.NewCourier(coordinator.Options{
 			Route: deployment.Route(source.direction()), Source: c.ledger(source), Destination: c.ledger(1 - source),
-			Key: coordinatorKeys[c.index], Limits: c.nodes[1-source].limits,
+			SwitchSource: func() { c.w.reached("source doubted") },
+			Key:          coordinatorKeys[c.index], Limits: c.nodes[1-source].limits,
 			Standby: c.index > 0, Patience: coordinator.DefaultConfig().Patience.Duration, Log: c.log(source),
 		})
 	}

@@ -34,7 +34,7 @@ func (w *world) lowDailyCap() caps {
 
 func (w *world) anyCaps() caps {
 	const least = 277_778 * unit // that the contracts take
-	return pick(w, ampleCaps, w.lowDailyCap(), caps{least, least}, caps{ampleCaps.daily, pick(w, least, 3*least)})
+	return pick(w, ampleCaps, w.lowDailyCap(), caps{least, least}, caps{ampleCaps.daily, pick(w, least, 3*least, 10*least)})
 }
 
 // corrupt takes up to two signers and one coordinator out for good, and may add a hostile coordinator.
