@@ -11,6 +11,7 @@ import (
 	"github.com/pelletier/go-toml/v2"
 
 	"trestle.example/trestle/client"
+	"trestle.example/trestle/internal/api"
 	"trestle.example/trestle/internal/coordinator"
 	"trestle.example/trestle/internal/monitor"
 	"trestle.example/trestle/internal/service"
@@ -25,12 +26,24 @@ var configs = map[string]func() service.Validator{
 	"signer":      func() service.Validator { return new(signer.DefaultConfig()) },
 	"coordinator": func() service.Validator { return new(coordinator.DefaultConfig()) },
 	"monitor":     func() service.Validator { return new(monitor.DefaultConfig()) },
+	"api":         func() service.Validator { return new(api.DefaultConfig()) },
 	"client":      func() service.Validator { return new(client.File) },
 	"deployment":  func() service.Validator { return new(protocol.Deployment) },
 	"ledger node": func() service.Validator { return new(ledger.Config) },
 }
 
-// manualExamples are the TOML blocks of docs/, and a deployment file.
+const apiWithWebhook = `
+deployment = "deployment.toml"
+listen = ":8080"
+database = "postgres://db/index"
+signers = ["https://signer.example"]
+ashgrove.urls = ["ws://node:8545"]
+brindle.urls = ["ws://node:9545"]
+ops.listen = ":9100"
+webhook = [{name = "payments", url = "https://app.example", secret_file = "secret"}]
+`
+
+// manualExamples are the TOML blocks of docs/, a deployment file, and an API server's.
 func manualExamples(t testing.TB) (examples [][]byte) {
 	pages, _ := filepath.Glob("../../docs/*.md")
 	for _, page := range pages {
@@ -43,7 +56,7 @@ func manualExamples(t testing.TB) (examples [][]byte) {
 		}
 	}
 	deployment, _ := toml.Marshal(genesis.Deployment)
-	return append(examples, deployment)
+	return append(examples, deployment, []byte(apiWithWebhook))
 }
 
 // Otherwise the fuzzer would start from nothing that gets as far as Validate.

@@ -83,9 +83,6 @@ func (l *ledger) chain() []*block { return l.history[len(l.history)-1].blocks }
 func (l *ledger) head() *block    { return tip(l.chain()) }
 func (l *ledger) other() *ledger  { return l.w.ledgers[1-l.side] }
 
-// inbound is the route that ends here.
-func (l *ledger) inbound() protocol.Route { return deployment.Route(l.other().direction()) }
-
 func tip(blocks []*block) *block { return blocks[len(blocks)-1] }
 
 // call returns a person's transaction.

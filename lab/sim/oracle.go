@@ -291,8 +291,14 @@ func (o *oracle) included(l *ledger, b *block, r receipt) {
 			"AlreadyDeliveredInThisBlock", "NothingDelivered", "MissingEntries", "LaneLeftShort",
 			"BridgePaused", "VaultCannotPay", "NotASigner", "SignersNotAscending",
 		}
+		if o.undisturbed {
+			excuses = nil
+			if l.burst < ampleCaps.burst { // It may refill while a batch waits that counts on its stopping a lane.
+				excuses = []string{"LaneLeftShort"}
+			}
+		}
 		sender := o.w.coordinators[slices.IndexFunc(coordinatorKeys, func(key keys.Key) bool { return key.Address() == r.tx.from })]
-		if (!slices.Contains(excuses, name) || o.undisturbed) && !o.undermined && !sender.misled() {
+		if !slices.Contains(excuses, name) && !o.undermined && !sender.misled() {
 			o.w.fail(badBatch, "%s block %d: %v", l.side, b.Number, chain.Explain(r.err))
 		}
 	}

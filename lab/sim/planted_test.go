@@ -41,12 +41,12 @@ var bugs = []struct {
 		"if err := a.store.Save(a.epoch.number, record); err != nil {", "if err := a.store.Save(a.epoch.number, record); false {", "signed wrongly",
 	},
 	{
-		"following a node that contradicts the record", "internal/signer/record.go",
-		"if !consistent {", "if _ = consistent; false {", "contradiction",
+		"following a node that contradicts the record", "internal/signer/attester.go",
+		"a.epoch.record.Halt, a.epoch.unsaved = reason, true", "a.epoch.record, a.epoch.signed = Record{}, nil\nreturn nil", "contradiction",
 	},
 	{
 		"letting a backlog hold up the other lanes", "internal/coordinator/plan.go",
-		"return f.most[lane] < f.due[lane]", "return false", "stalled|late",
+		"return p.choose(f, proofs)", "return nil, err", "stalled|late",
 	},
 	{
 		"a monitor that does not wait for its node", "internal/monitor/judge/claim.go",
