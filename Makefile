@@ -1,10 +1,13 @@
 # `make build` and `make demo` need Go alone. The checks also need Node 20 and a C compiler, and fetch their other tools
-# themselves, into node_modules/ and .tools/, but for PostgreSQL, which comes from the system's packages.
+# themselves, into node_modules/ and .tools/, but for PostgreSQL and Chromium, which come from the system's packages.
 .PHONY: build demo test test-go test-contracts test-model test-chaos lint lint-go lint-contracts fmt bindings check-bindings mutate sim planted fuzz gas bench
+.PHONY: sdk sdk-types check-sdk-types web check-web lint-ts
 
 GOLANGCI_VERSION := v2.15.0
 GOLANGCI := .tools/golangci-lint-$(GOLANGCI_VERSION)/golangci-lint
 BINDINGS := contracts/bindings/bindings.go
+BUNDLE := npx esbuild web/src/app.tsx web/src/app.css web/src/index.html web/src/icon.svg --bundle --minify --format=esm \
+	--target=es2022 --loader:.html=copy --loader:.svg=copy --log-level=warning
 
 build:
 	go build -o bin/ ./cmd/...
@@ -12,10 +15,11 @@ build:
 demo: build
 	@exec bin/trestle-lab demo --dir .run/demo $(DEMO_FLAGS)
 
-test: check-bindings lint test-model test-contracts test-go
+test: check-bindings check-sdk-types check-web lint test-model test-contracts test-go
 
-test-go: build node_modules/.installed
+test-go: build sdk
 	scripts/install-postgres
+	scripts/install-chromium
 	go test -timeout 20m ./...
 
 test-contracts:
@@ -50,7 +54,7 @@ fuzz:
 check-promises: build node_modules/.installed
 	node outside/check.mjs
 
-lint: lint-go lint-contracts
+lint: lint-go lint-contracts lint-ts
 
 lint-go: $(GOLANGCI)
 	$(GOLANGCI) run
@@ -59,7 +63,12 @@ lint-contracts:
 	scripts/forge fmt --check
 	scripts/forge lint --deny notes contracts/src
 
-fmt: $(GOLANGCI)
+lint-ts: sdk
+	npx tsc
+	npx biome ci --error-on-warnings
+
+fmt: $(GOLANGCI) node_modules/.installed
+	npx biome check --write
 	$(GOLANGCI) fmt
 	scripts/forge fmt
 
@@ -80,6 +89,27 @@ check-bindings:
 	scripts/bindings > $(BINDINGS).new
 	@cmp -s $(BINDINGS).new $(BINDINGS) || { echo "$(BINDINGS) is stale: run 'make bindings'"; exit 1; }
 	@rm $(BINDINGS).new
+
+sdk: node_modules/.installed
+	npx tsc -p sdk
+
+# Run after a change to what a sender calls in the contracts, or to docs/openapi.json.
+sdk-types:
+	scripts/forge build --quiet contracts/src
+	scripts/generate-sdk sdk/src/generated
+
+check-sdk-types:
+	scripts/forge build --quiet contracts/src
+	mkdir -p .tools/sdk-types && scripts/generate-sdk .tools/sdk-types
+	@diff -rq .tools/sdk-types sdk/src/generated || { echo "sdk/src/generated is stale: run 'make sdk-types'"; exit 1; }
+
+# Run after a change to web/src or sdk/src, and commit web/dist: it is how `make build` does without Node.
+web: sdk
+	$(BUNDLE) --outdir=web/dist
+
+check-web: sdk
+	$(BUNDLE) --outdir=.tools/web
+	@diff -rq .tools/web web/dist || { echo "web/dist is stale: run 'make web'"; exit 1; }
 
 node_modules/.installed: package-lock.json
 	npm ci

@@ -14,12 +14,13 @@ import (
 const demoBlockTime = 2 * time.Second
 
 func demoCommand() *cobra.Command {
-	var layout layoutFlags
+	layout := layoutFlags{leastAPIs: 1} // for the web app
 	command := &cobra.Command{
 		Use:   "demo --dir DIR",
 		Short: "Start a new network with short blocks, show three transfers, and keep it running",
 		Long: `Like up, but it replaces any network in DIR, and Ashgrove's blocks take 2s unless you say otherwise.
-It shows a deposit minted, a burn released and a stuck deposit refunded. Ctrl-C stops everything.`,
+It shows a deposit minted, a burn released and a stuck deposit refunded, and serves the web app with a
+funded test wallet. Ctrl-C stops everything.`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			if layout.blockTimes[scenario.Ashgrove] == 0 {

@@ -44,7 +44,7 @@ func TestDemoRunsTwice(t *testing.T) {
 	}
 
 	watch([]string{"sent in transaction"}, func() {})
-	watch([]string{"250 was minted", "99.5 was paid", "refunded: Brindle refused", "150.5 backed tokens", "Ctrl-C here"}, func() {
+	watch([]string{"The web app is at http://127.0.0.1:", "250 was minted", "99.5 was paid", "refunded: Brindle refused", "150.5 backed tokens", "Ctrl-C here"}, func() {
 		status := exec.CommandContext(t.Context(), networktest.Programs(t).Trestle, "status", "deposits/0/2")
 		status.Env = append(os.Environ(), "TRESTLE_CLIENT="+filepath.Join(dir, "client.toml"))
 		if output, err := status.CombinedOutput(); err != nil || !strings.HasPrefix(string(output), "refunded") {

@@ -45,6 +45,7 @@ Copy DIR to each host, and there run: trestle-lab up --dir DIR --host NAME`,
 type layoutFlags struct {
 	dir, scenario string
 	light         bool
+	leastAPIs     int
 	blockTimes    [2]time.Duration
 	options       network.Options
 }
@@ -98,5 +99,6 @@ func (l *layoutFlags) create() (plan *network.Plan, err error) {
 		}
 	}
 	l.options.Scenario, l.options.Shape = s, shape(l.light)
+	l.options.Shape.APIs = max(l.options.Shape.APIs, l.leastAPIs)
 	return network.Create(l.dir, l.options)
 }

@@ -16,6 +16,7 @@ import (
 
 	"trestle.example/trestle/internal/index"
 	"trestle.example/trestle/protocol"
+	"trestle.example/trestle/web"
 )
 
 // answerTimeout bounds every request but a stream.
@@ -62,6 +63,7 @@ func (s *server) handler(registry prometheus.Registerer) http.Handler {
 	guarded := promhttp.InstrumentHandlerDuration(took, s.guard(operations))
 
 	mux := http.NewServeMux()
+	web.Register(mux)
 	for _, path := range []string{"/v1/", "/openapi.json"} {
 		for _, method := range []string{http.MethodGet, http.MethodOptions, http.MethodPost, http.MethodPut, http.MethodPatch, http.MethodDelete} {
 			mux.Handle(method+" "+path, guarded)

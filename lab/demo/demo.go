@@ -19,11 +19,15 @@ import (
 	"trestle.example/trestle/contracts/bindings"
 	"trestle.example/trestle/lab/network"
 	"trestle.example/trestle/lab/scenario"
+	"trestle.example/trestle/lab/wallet"
 	"trestle.example/trestle/protocol"
 )
 
 // Wallets is how many the tour needs: the visitor's, a friend's, and one that Brindle comes to refuse.
 const Wallets = 3
+
+// appPort is where the web app is, if that port is free.
+const appPort = 8420
 
 // exitUnpaid is how trestle --wait says that a transfer ended without paying its recipient.
 const exitUnpaid = 3
@@ -37,6 +41,12 @@ type Tour struct {
 
 // Run shows a deposit minted, a burn released and a stuck deposit refunded, and then what to try next.
 func (t Tour) Run(ctx context.Context) error {
+	app, err := wallet.Serve(ctx, t.Plan, network.WalletKey(1), appPort)
+	if err != nil {
+		return fmt.Errorf("serve the test wallet: %w", err)
+	}
+	t.heading("The web app is at " + app + ", with a funded test wallet. What follows shows there too.")
+
 	t.heading("1 of 3. A deposit: dollars are locked on Ashgrove, and as many backed tokens are minted on Brindle.")
 	if err := t.run(ctx, "deposit", "250", "--wait"); err != nil {
 		return err
@@ -55,7 +65,7 @@ func (t Tour) Run(ctx context.Context) error {
 	if err := t.run(ctx, "balance"); err != nil {
 		return err
 	}
-	t.suggest()
+	t.suggest(app)
 	return nil
 }
 
@@ -108,9 +118,13 @@ func (t Tour) run(ctx context.Context, args ...string) error {
 	return nil
 }
 
-func (t Tour) suggest() {
-	t.heading(strings.NewReplacer("PROGRAM", nearby(t.Trestle), "CONFIG", t.Plan.ClientFile(), "MANIFEST", nearby(t.Plan.ManifestFile())).
-		Replace(`The network is still running. In another terminal, from this folder, try:
+func (t Tour) suggest(app string) {
+	names := []string{"APP", app, "PROGRAM", nearby(t.Trestle), "CONFIG", t.Plan.ClientFile(), "MANIFEST", nearby(t.Plan.ManifestFile())}
+	t.heading(strings.NewReplacer(names...).Replace(`The network is still running. Send and follow a transfer in a browser:
+
+  APP
+
+Or in another terminal, from this folder, try:
 
   export TRESTLE_CLIENT=CONFIG
   PROGRAM deposit 12.50 --ref invoice-1 --wait    # run it twice: it pays once

@@ -1,0 +1,62 @@
+import createClient, { type Client } from 'openapi-fetch'
+import { describe, TrestleError } from './errors.ts'
+import type { components, paths } from './generated/openapi.ts'
+
+/** Every reply of the API, by its name in the OpenAPI file. */
+export type Schemas = components['schemas']
+export type Transfer = Schemas['Transfer']
+
+/** A typed client for every route: `await answer(api.GET('/v1/status'))`. */
+export type Api = Client<paths>
+
+/** The API gave no answer. That says nothing about a transfer, unless the status is 404. */
+export class ApiError extends TrestleError {
+  override name = 'ApiError'
+  /** The HTTP status, or 0 if no replica could be reached. */
+  readonly status: number
+
+  constructor(status: number, message: string, options?: ErrorOptions) {
+    super(message, options)
+    this.status = status
+  }
+
+  /** The same request may be answered later. */
+  get isPassing(): boolean {
+    return this.status === 0 || this.status === 429 || this.status >= 500
+  }
+}
+
+const replicaTimeout = 10_000
+/** Stands for whichever replica is asked. */
+const anyReplica = 'http://replica.invalid'
+
+/** Asks the replica that answered last, and the others when that one is down, behind or busy. */
+export function createApi(urls: string | readonly string[]): Api {
+  const replicas = [urls].flat().map((url) => url.replace(/\/$/, ''))
+  const fetchFromAny = async (request: Request): Promise<Response> => {
+    let failure: Response | undefined
+    let cause: unknown = 'no replica is configured'
+    for (const replica of [...replicas]) {
+      try {
+        const signal = AbortSignal.any([request.signal, AbortSignal.timeout(replicaTimeout)])
+        const streamed = await fetch(replica + request.url.slice(anyReplica.length), { signal })
+        const response = new Response(await streamed.text(), streamed)
+        if (response.status < 500 && response.status !== 429) return response
+        failure = response
+      } catch (error) {
+        cause = error
+      }
+      replicas.push(...replicas.splice(replicas.indexOf(replica), 1))
+    }
+    if (failure) return failure
+    throw new ApiError(0, `The API cannot be reached: ${describe(cause)}`, { cause })
+  }
+  return createClient<paths>({ baseUrl: anyReplica, fetch: fetchFromAny })
+}
+
+/** The body of a reply, or its problem as an {@link ApiError}. */
+export async function answer<Body>(request: Promise<{ data?: Body; error?: unknown; response: Response }>): Promise<Body> {
+  const { data, error, response } = await request
+  if (data !== undefined) return data
+  throw new ApiError(response.status, Object(error).detail ?? `The API answered with status ${response.status}.`)
+}

@@ -1,0 +1,84 @@
+import { type Address, type Chain, type Client, createClient, defineChain, type Transport } from 'viem'
+import { type Api, createApi } from './api.ts'
+import { RefusedError } from './errors.ts'
+
+/** `deposits` go from Ashgrove to Brindle, and `payouts` come back. */
+export type Direction = 'deposits' | 'payouts'
+
+/** The bridge's presence on one ledger, as the deployment file and the API give it. */
+export type End = { chain_id: number; bridge: Address; token: Address; deployed_at: number }
+export type Deployment = { ashgrove: End; brindle: End }
+
+export type Config = {
+  /** This decides where money goes, so a service keeps its own copy, and does not ask an API for it. */
+  deployment: Deployment
+  /** The API's replicas, for quotes and for following transfers. Sending needs none. */
+  api?: string | readonly string[]
+  /** Nodes that you trust, or a browser wallet. Sending needs the source's, and checks the destination if it has that too. */
+  ashgrove?: Transport
+  brindle?: Transport
+  /** The most that a local account offers for gas. The default is 500. */
+  maxFeeGwei?: number
+  /** The milliseconds between looks at a node or the API. The default is 500. */
+  pollingInterval?: number
+}
+
+export type Ledger = End & {
+  name: 'Ashgrove' | 'Brindle'
+  node: Client<Transport, Chain, undefined>
+  maxFee: bigint
+  /** Runs tasks one at a time, so that two payments never choose the same nonce. */
+  inTurn<T>(task: () => Promise<T>): Promise<T>
+}
+
+/** What every action takes first. It holds no key, and nothing that a restart would miss. */
+export type Trestle = {
+  deployment: Deployment
+  api: Api
+  ledgers: Record<Direction, Ledger | undefined>
+  pollingInterval: number
+}
+
+export function createTrestle({
+  deployment,
+  api = [],
+  ashgrove,
+  brindle,
+  maxFeeGwei = 500,
+  pollingInterval = 500,
+}: Config): Trestle {
+  const maxFee = BigInt(Math.round(maxFeeGwei * 1e9))
+  return {
+    deployment,
+    api: createApi(api),
+    ledgers: {
+      deposits: ashgrove && openLedger('Ashgrove', deployment.ashgrove, ashgrove, maxFee),
+      payouts: brindle && openLedger('Brindle', deployment.brindle, brindle, maxFee),
+    },
+    pollingInterval,
+  }
+}
+
+function openLedger(name: Ledger['name'], end: End, transport: Transport, maxFee: bigint): Ledger {
+  const nativeCurrency = { name: 'Coin', symbol: 'COIN', decimals: 18 }
+  const chain = defineChain({ id: end.chain_id, name, nativeCurrency, rpcUrls: { default: { http: [] } } })
+  let last: Promise<unknown> = Promise.resolve()
+  return {
+    ...end,
+    name,
+    maxFee,
+    node: createClient({ chain, transport, ccipRead: false, cacheTime: 0 }),
+    inTurn(task) {
+      const result = last.then(task, task)
+      last = result
+      return result
+    },
+  }
+}
+
+/** The ledger on which a direction's transfers start. */
+export function sourceOf(trestle: Trestle, direction: Direction): Ledger {
+  const ledger = trestle.ledgers[direction]
+  if (ledger) return ledger
+  throw new RefusedError(`Sending ${direction} needs a transport for ${direction === 'deposits' ? 'ashgrove' : 'brindle'}.`)
+}

@@ -1,0 +1,73 @@
+import { type Address, type Hash, isAddress, isAddressEqual, keccak256, stringToBytes, zeroAddress } from 'viem'
+import { type Amount, toUnits } from './amount.ts'
+import type { Deployment, Direction } from './client.ts'
+import { RefusedError } from './errors.ts'
+
+/** One payment across the bridge. It is plain JSON. */
+export type Order = {
+  direction: Direction
+  to: Address
+  amount: Amount
+  /** Your name for the payment. Each ledger carries out one order for each sender and reference, and sees only its hash. */
+  reference: string
+  /** The seconds after which an undelivered deposit is refunded: an hour by default, and at least 15 minutes. */
+  lifetime?: number
+}
+
+export const maxAmount: Amount = '250000'
+const minLifetime = 15 * 60
+
+/** An order to lock dollars on Ashgrove, and mint as much to an account on Brindle. */
+export function deposit(order: Omit<Order, 'direction'>): Order {
+  return { ...order, direction: 'deposits' }
+}
+
+/** An order to burn backed tokens on Brindle, and release as many dollars to an account on Ashgrove. */
+export function burn(order: Omit<Order, 'direction' | 'lifetime'>): Order {
+  return { ...order, direction: 'payouts' }
+}
+
+/** A reference as the ledger shows it: the Keccak-256 hash of its UTF-8 text, even if that text looks like hex. */
+export function refOf(reference: string): Hash {
+  return keccak256(stringToBytes(reference))
+}
+
+/** Refuses what is wrong whatever the ledgers' state. */
+export function validate({ ashgrove, brindle }: Deployment, order: Order): void {
+  const { direction, to, amount, reference, lifetime } = order
+  if (direction !== 'deposits' && direction !== 'payouts') {
+    throw new RefusedError(`"${direction}" is not a direction. Make orders with deposit() or burn().`)
+  }
+  if (typeof reference !== 'string' || reference === '') {
+    throw new RefusedError('The order has no reference, which is what keeps it from being paid twice.')
+  }
+  if (!isAddress(to)) {
+    throw new RefusedError(`"${to}" is not an address, or its checksum is wrong.`)
+  }
+  if ([zeroAddress, ashgrove.bridge, ashgrove.token, brindle.bridge, brindle.token].some((end) => isAddressEqual(end, to))) {
+    throw new RefusedError(`${to} is the zero address or a contract of the bridge, so nobody could spend what it got.`)
+  }
+  if (toUnits(amount) > toUnits(maxAmount)) {
+    throw new RefusedError(`${amount} is more than the largest transfer, ${maxAmount}. Send it in parts.`)
+  }
+  if (lifetime !== undefined && direction !== 'deposits') {
+    throw new RefusedError('Only a deposit has a lifetime. A burn never expires.')
+  }
+  if (lifetime !== undefined && !(Number.isInteger(lifetime) && lifetime >= minLifetime && lifetime < 2 ** 32)) {
+    throw new RefusedError(`A lifetime of ${lifetime} seconds is out of range. The least is ${minLifetime}.`)
+  }
+}
+
+/** The order as the Vault takes it. */
+export function asDeposit({ to, amount, lifetime = 0, reference }: Order) {
+  return { recipient: to, amount: toUnits(amount), lifetime, ref: refOf(reference) }
+}
+
+/** The order as the Minter takes it. */
+export function asBurn({ ashgrove }: Deployment, { to, amount, reference }: Order) {
+  return { amount: toUnits(amount), chainId: BigInt(ashgrove.chain_id), recipient: to, ref: refOf(reference) }
+}
+
+export function totalOf(orders: readonly Order[]): bigint {
+  return orders.reduce((total, order) => total + toUnits(order.amount), 0n)
+}

@@ -1,0 +1,129 @@
+// Runs against the network that sdk_test.go starts, whose first wallet the Go client has already paid from.
+import assert from 'node:assert/strict'
+import { readFileSync } from 'node:fs'
+import { test } from 'node:test'
+import {
+  authorize,
+  balance,
+  burn,
+  type Config,
+  createTrestle,
+  deposit,
+  NonceTakenError,
+  type Order,
+  pay,
+  prepareBatch,
+  quote,
+  send,
+  sendBatch,
+  submit,
+  UnconfirmedError,
+  wait,
+} from '@trestle/sdk'
+import { type Address, custom, http } from 'viem'
+import { generatePrivateKey, privateKeyToAccount } from 'viem/accounts'
+
+const { ledgers, processes, wallets } = JSON.parse(readFileSync(process.env.NETWORK ?? '', 'utf8'))
+const find = (name: string) => processes.find((each: { name: string }) => each.name === name)
+const config = {
+  deployment: ledgers,
+  api: ['http://127.0.0.1:9', find('api-1').url], // The first replica is down.
+  ashgrove: http(find('ashgrove/validator-1').rpc),
+  brindle: http(find('brindle/validator-1').rpc),
+} satisfies Config
+const trestle = createTrestle(config)
+
+const wallet = (n: number) => privateKeyToAccount(wallets[n - 1].private_key)
+const stranger = () => privateKeyToAccount(generatePrivateKey())
+const tokensOf = (address: Address) => balance(trestle, { direction: 'payouts', address })
+const stored = <T>(value: T): T => JSON.parse(JSON.stringify(value))
+const refusal = (message: RegExp) => ({ name: 'RefusedError', message })
+
+test('the SDK', { concurrency: true }, async (t) => {
+  await Promise.all([
+    t.test('knows a reference that the Go client has paid, and refuses to pay it otherwise', async () => {
+      const account = wallet(1)
+      const order = deposit({ to: account.address, amount: '7.25', reference: '0x1234' })
+      assert.deepEqual(await send(trestle, { account, order }), { tx: process.env.PAID_BY_GO, repeat: true })
+      await assert.rejects(send(trestle, { account, order: { ...order, amount: '7.26' } }), refusal(/has already paid 7.25 to/))
+    }),
+
+    t.test('refuses what would fail, before signing', async () => {
+      const account = wallet(1)
+      const cases: [Partial<Order>, RegExp][] = [
+        [{ amount: '1.0000001' }, /not an amount/],
+        [{ amount: '0.5' }, /less than the smallest transfer, 1\./],
+        [{ amount: '250000.01' }, /more than the largest transfer/],
+        [{ reference: '' }, /no reference/],
+        [{ to: ledgers.brindle.token }, /contract of the bridge/],
+        [{ to: '0xC47D0611c58aaA769f91711B36416ed2385f087b' }, /checksum/],
+        [{ to: process.env.REFUSED as Address }, /would only be refunded/],
+        [{ lifetime: 60 }, /The least is 900/],
+        [{ direction: 'payouts', amount: '9000' }, /on Brindle, and needs 9000/],
+      ]
+      const order = deposit({ to: account.address, amount: '5', reference: 'never' })
+      for (const [fault, message] of cases) {
+        await assert.rejects(send(trestle, { account, order: { ...order, ...fault } }), refusal(message))
+      }
+      const crossed = createTrestle({ ...config, ashgrove: config.brindle })
+      await assert.rejects(send(crossed, { account, order }), refusal(/is on chain/))
+      assert.equal((await quote(trestle, { ...order, amount: '1000.01' })).lane, 1)
+    }),
+
+    t.test('carries a burn and a deposit for a sender without coin, unaltered and once', async () => {
+      const [payer, sender] = [wallet(2), stranger()]
+      await pay(trestle, { account: payer, order: deposit({ to: sender.address, amount: '30', reference: 'gift' }) })
+      for (const [make, stage] of [
+        [burn, 'released'],
+        [deposit, 'minted'],
+      ] as const) {
+        const order = make({ to: sender.address, amount: '30', reference: 'gasless' })
+        const authorization = stored(await authorize(trestle, { account: sender, order }))
+        const altered = { ...authorization, order: { ...order, to: payer.address } }
+        await assert.rejects(
+          submit(trestle, { account: payer, authorization: altered }),
+          refusal(/would reject it with [A-Z]\w+\(/),
+        )
+        const { tx } = await submit(trestle, { account: payer, authorization })
+        assert.deepEqual(await submit(trestle, { account: payer, authorization }), { tx, repeat: true })
+        assert.equal((await wait(trestle, { tx, final: true }))[0]?.stage, stage)
+      }
+      assert.equal(await tokensOf(sender.address), '30')
+    }),
+
+    t.test('sends a stored batch once, and follows all of it', async () => {
+      const account = wallet(3)
+      for (const [make, count, stage, left] of [
+        [deposit, 120, 'minted', '240'],
+        [burn, 20, 'released', '200'],
+      ] as const) {
+        const orders = Array.from({ length: count }, (_, n) => make({ to: account.address, amount: '2', reference: `row ${n}` }))
+        const batch = stored(await prepareBatch(trestle, { account, orders }))
+        const { tx } = await sendBatch(trestle, { account, batch })
+        assert.deepEqual(await sendBatch(trestle, { account, batch }), { tx, repeat: true })
+        await assert.rejects(sendBatch(trestle, { account, batch: { ...batch, orders: orders.slice(0, 2) } }), NonceTakenError)
+        const stages = (await wait(trestle, { tx })).map((transfer) => transfer.stage)
+        assert.deepEqual(stages, Array(count).fill(stage))
+        assert.equal(await tokensOf(account.address), left)
+      }
+    }),
+
+    t.test('pays once after a timeout whose transaction went through', async () => {
+      const [account, to] = [wallet(4), stranger().address]
+      const timeout = new AbortController()
+      const node = config.ashgrove({})
+      const request = async (call: Parameters<typeof node.request>[0]) => {
+        const result = await node.request(call)
+        if (call.method !== 'eth_sendRawTransaction') return result
+        timeout.abort()
+        throw new Error('the reply was lost')
+      }
+      const lossy = createTrestle({ ...config, ashgrove: custom({ request }) })
+      const order = deposit({ to, amount: '11', reference: 'slow' })
+      await assert.rejects(send(lossy, { account, order, signal: timeout.signal }), UnconfirmedError)
+      const [first, second] = await Promise.all([1, 2].map(() => pay(trestle, { account, order, final: true })))
+      assert.equal(first?.id, second?.id)
+      assert.equal(await tokensOf(to), '11')
+    }),
+  ])
+})

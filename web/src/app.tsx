@@ -1,0 +1,117 @@
+import { render } from 'preact'
+import { useEffect, useRef, useState } from 'preact/hooks'
+import { useStatus } from './data.ts'
+import { shorten } from './format.ts'
+import { isHash, isTransferId, linkFor, readLocation } from './links.ts'
+import { SendPage } from './pages/send.tsx'
+import { StatusPage } from './pages/status.tsx'
+import { TransactionPage, TransferPage } from './pages/transfer.tsx'
+import { TransfersPage } from './pages/transfers.tsx'
+import { Banner } from './parts/banner.tsx'
+import { Icon } from './parts/icon.tsx'
+import { Empty, Heading } from './parts/states.tsx'
+import { useWallet } from './wallet.ts'
+
+const sections = [
+  { name: 'Send', pages: ['send', 'redeem'] },
+  { name: 'Transfers', pages: ['transfers', 'transfer', 'tx', 'paid'] },
+  { name: 'Status', pages: ['status'] },
+]
+
+function App() {
+  const [{ page, subject }, setLocation] = useState(readLocation)
+  const main = useRef<HTMLElement>(null)
+  const [status, wallet] = [useStatus(), useWallet()]
+  useEffect(() => {
+    addEventListener('hashchange', () => {
+      setLocation(readLocation())
+      main.current?.focus({ preventScroll: true }) // as loading a page would, for keyboards and screen readers
+      scrollTo(0, 0)
+    })
+  }, [])
+
+  function content() {
+    if (page === 'send' || page === 'redeem') {
+      return (
+        <SendPage
+          key={page}
+          direction={page === 'send' ? 'deposits' : 'payouts'}
+          wallet={wallet}
+          paused={!!status.data?.paused}
+        />
+      )
+    }
+    if (page === 'status') return <StatusPage status={status} />
+    if (page === 'transfers') return <TransfersPage key={subject} search={subject} />
+    if (page === 'transfer' && isTransferId(subject)) return <TransferPage id={subject} />
+    if ((page === 'tx' || page === 'paid') && isHash(subject))
+      return <TransactionPage key={subject} hash={subject} repeat={page === 'paid'} />
+    return (
+      <>
+        <Heading title="No such page" />
+        <Empty title="This link leads nowhere">It may have been cut short. Try the search box.</Empty>
+      </>
+    )
+  }
+
+  return (
+    <>
+      <button type="button" class="skip" onClick={() => main.current?.focus()}>
+        Skip to content
+      </button>
+      <Banner status={status} />
+      <header class="top">
+        <a class="brand" href="#/send">
+          <img src="icon.svg" alt="" width="30" height="30" /> Trestle
+        </a>
+        <nav aria-label="Main">
+          {sections.map(({ name, pages }) => (
+            <a key={name} href={`#/${pages[0]}`} aria-current={pages.includes(page) ? 'page' : undefined}>
+              {name}
+            </a>
+          ))}
+        </nav>
+        <Search />
+        {wallet.connection && (
+          <a class="account" href={linkFor(wallet.connection.address)} title={`Your transfers, from ${wallet.connection.name}`}>
+            <Icon name="wallet" /> {shorten(wallet.connection.address)}
+          </a>
+        )}
+      </header>
+      <main ref={main} tabIndex={-1}>
+        {content()}
+      </main>
+      <footer>
+        This site holds no keys, and transfers finish without it. <a href="openapi.json">API</a>
+      </footer>
+    </>
+  )
+}
+
+function Search() {
+  function search(event: SubmitEvent) {
+    event.preventDefault()
+    const form = event.currentTarget as HTMLFormElement
+    location.hash = linkFor(String(new FormData(form).get('text')).trim())
+    form.reset()
+  }
+  return (
+    <search>
+      <form onSubmit={search}>
+        <Icon name="search" />
+        <input
+          type="search"
+          name="text"
+          aria-label="Find a transfer"
+          placeholder="Reference, address, transaction or ID"
+          maxLength={256}
+          autocomplete="off"
+          autocapitalize="off"
+          spellcheck={false}
+        />
+      </form>
+    </search>
+  )
+}
+
+render(<App />, document.getElementById('app') as HTMLElement)

@@ -1,0 +1,38 @@
+import type { Amount, Direction } from '@trestle/sdk'
+
+export const ledgerNames = { ashgrove: 'Ashgrove', brindle: 'Brindle' } as const
+
+export const routes = {
+  deposits: { from: 'ashgrove', to: 'brindle' },
+  payouts: { from: 'brindle', to: 'ashgrove' },
+} as const
+
+export const sourceName = (direction: Direction) => ledgerNames[routes[direction].from]
+export const destinationName = (direction: Direction) => ledgerNames[routes[direction].to]
+export const routeName = (direction: Direction) => `${sourceName(direction)} to ${destinationName(direction)}`
+
+/** Exact: it pads to cents, and never rounds. */
+export function dollars(amount: Amount): string {
+  const [whole = '0', fraction = ''] = amount.split('.')
+  return `$${BigInt(whole).toLocaleString('en-US')}.${fraction.padEnd(2, '0')}`
+}
+
+/** Rounded, for scales and caps. */
+export function roughDollars(amount: Amount | number): string {
+  return `$${Number(amount).toLocaleString('en-US', { notation: Number(amount) < 10_000 ? 'standard' : 'compact', maximumSignificantDigits: 4 })}`
+}
+
+export function duration(seconds: number): string {
+  if (seconds < 90) return `${Math.round(seconds)} s`
+  return seconds < 5400 ? `${Math.round(seconds / 60)} min` : `${Math.round(seconds / 3600)} h`
+}
+
+export const clock = (time: string | number) => new Date(time).toLocaleTimeString([], { hour: '2-digit', minute: '2-digit' })
+export const moment = (time: string) => new Date(time).toLocaleString([], { dateStyle: 'medium', timeStyle: 'medium' })
+
+export function ago(time: string): string {
+  const seconds = Math.max(0, (Date.now() - Date.parse(time)) / 1000)
+  return seconds < 86_400 ? `${duration(seconds)} ago` : new Date(time).toLocaleDateString([], { dateStyle: 'medium' })
+}
+
+export const shorten = (hex: string) => `${hex.slice(0, 6)}…${hex.slice(-4)}`

@@ -1,0 +1,30 @@
+// Pages live in the fragment, so the server needs to know none of them.
+import type { Direction, Transfer } from '@trestle/sdk'
+import type { Hash } from 'viem'
+
+export const formLink = (direction: Direction) => (direction === 'deposits' ? '#/send' : '#/redeem')
+export const txLink = (hash: string) => `#/tx/${hash}`
+export const searchLink = (text: string) => `#/transfers/${encodeURIComponent(text)}`
+
+/** By its transaction, since a reorg can give its ID to another. The ID picks it out of a batch. */
+export function transferLink({ id, stage, source }: Transfer): string {
+  return id && stage !== 'confirming' ? `#/transfer/${id}` : txLink(source.hash)
+}
+
+export const isTransferId = (text: string) => /^(deposits|payouts)\/[0-2]\/[1-9]\d{0,14}$/.test(text)
+export const isHash = (text: string): text is Hash => /^0x[0-9a-f]{64}$/i.test(text)
+
+/** The page for whatever was typed into the search box. */
+export function linkFor(text: string): string {
+  if (isTransferId(text)) return `#/transfer/${text}`
+  return isHash(text) ? txLink(text.toLowerCase()) : searchLink(text)
+}
+
+export function readLocation(): { page: string; subject: string } {
+  const [, page = '', subject = ''] = /^#\/([^/]*)\/?(.*)$/.exec(location.hash) ?? []
+  try {
+    return { page: page || 'send', subject: decodeURIComponent(subject) }
+  } catch {
+    return { page, subject }
+  }
+}

@@ -1,0 +1,181 @@
+import { answer, type Direction, describe, type Schemas, toUnits } from '@trestle/sdk'
+import type { ComponentChildren } from 'preact'
+import { api, type Live, useLive } from '../data.ts'
+import { dollars, duration, roughDollars, routeName, shorten } from '../format.ts'
+import { Chart, type Series } from '../parts/chart.tsx'
+import { Await, Badge, Empty, Fact, Heading, Notice, type Tone } from '../parts/states.tsx'
+
+const directions: Direction[] = ['deposits', 'payouts']
+const everyMs = 3000
+/** The seconds within which 99% of transfers are promised, so a signer further behind is of no help. */
+const worstLag = 30
+
+export function StatusPage({ status }: { status: Live<Schemas['Status']> }) {
+  const reserves = useLive(() => answer(api.GET('/v1/reserves')), { key: 'reserves', everyMs })
+  const latency = useLive(() => answer(api.GET('/v1/latency')), { key: 'latency', everyMs })
+  const caps = useLive(() => answer(api.GET('/v1/caps')), { key: 'caps', everyMs })
+  const signers = useLive(() => answer(api.GET('/v1/signers')), { key: 'signers', everyMs })
+  const [tone, text] = verdict(status, reserves, signers)
+  return (
+    <>
+      <Heading title="Bridge status">Read from both ledgers and the signers' public feeds, every few seconds.</Heading>
+      <Notice tone={tone}>
+        <strong>{text}</strong>
+      </Notice>
+      <Await live={reserves}>{({ now }) => <Books now={now} />}</Await>
+      <div class="panels">
+        <Panel title="Backing against supply" about="The Vault must always hold at least as much as Brindle has issued.">
+          <Await live={reserves}>{(data) => <Reserves {...data} />}</Await>
+        </Panel>
+        <Panel title="Time to deliver" about="From final to delivered: the 99th percentile of each minute.">
+          <Await live={latency}>{(data) => <Latency {...data} />}</Await>
+        </Panel>
+        <Panel title="Signers" about="How far each operator is behind the ledger that it watches.">
+          <Await live={signers}>{(data) => <Signers {...data} />}</Await>
+        </Panel>
+        <Panel title="Caps" about="The most that can cross. Past a cap, transfers wait for it to refill.">
+          <Await live={caps}>{(data) => directions.map((each) => <Caps key={each} direction={each} use={data[each]} />)}</Await>
+        </Panel>
+      </div>
+    </>
+  )
+}
+
+/** It says that all is well only when it has fresh answers that say so. */
+function verdict(
+  status: Live<Schemas['Status']>,
+  reserves: Live<Schemas['Reserves']>,
+  signers: Live<Schemas['Signers']>,
+): [Tone, string] {
+  const error = status.error ?? reserves.error ?? signers.error
+  if (status.data?.paused) return ['bad', 'Paused. Transfers wait until the bridge resumes.']
+  if (error !== undefined) return ['warn', `Not known. ${describe(error)}`]
+  if (!status.data || !reserves.data || !signers.data) return ['busy', 'Checking…']
+  if (status.data.behind) return ['warn', 'Not known. This site is behind the ledgers.']
+
+  const { backing, supply, in_flight, unmatched } = reserves.data.now
+  if (toUnits(unmatched) > 0n) return ['bad', `${dollars(unmatched)} has been delivered that no transfer accounts for.`]
+  if (toUnits(backing) < toUnits(supply) + toUnits(in_flight)) return ['bad', 'The backing is less than it has to cover.']
+
+  const { threshold, signers: all } = signers.data
+  const signing = Math.min(
+    ...directions.map(
+      (each) => all.filter((signer) => signer[each].state === 'signing' && signer[each].lag_s <= worstLag).length,
+    ),
+  )
+  const count = `${signing} of ${all.length} signers are keeping up, and a transfer needs ${threshold}.`
+  return signing < threshold ? ['warn', `Delayed. Only ${count}`] : ['good', `Open and fully backed. ${count}`]
+}
+
+function Panel({ title, about, children }: { title: string; about: string; children: ComponentChildren }) {
+  return (
+    <section class="card" aria-label={title}>
+      <h2>{title}</h2>
+      <p class="about">{about}</p>
+      {children}
+    </section>
+  )
+}
+
+function Books({ now }: { now: Schemas['Reserve'] }) {
+  return (
+    <dl class="books">
+      <Fact label="Backing on Ashgrove">{dollars(now.backing)}</Fact>
+      <Fact label="Supply on Brindle">{dollars(now.supply)}</Fact>
+      <Fact label="On its way">{dollars(now.in_flight)}</Fact>
+      <Fact label="Owed to payees">{dollars(now.owed)}</Fact>
+    </dl>
+  )
+}
+
+function Reserves({ now, history }: Schemas['Reserves']) {
+  const line = (field: 'backing' | 'supply'): Series['points'] =>
+    [...history, now].map((sample) => [Date.parse(sample.time), Number(sample[field])])
+  const series = [
+    { name: 'Backing', style: 'first', points: line('backing') },
+    { name: 'Supply', style: 'second', points: line('supply') },
+  ]
+  return <Chart label="Backing and supply" series={series} format={roughDollars} />
+}
+
+function Latency(latency: Schemas['Latency']) {
+  if (directions.every((each) => latency[each].length === 0)) {
+    return (
+      <Empty title="No deliveries in the last hour" icon="forward">
+        The next one will be timed here.
+      </Empty>
+    )
+  }
+  const series = directions.map(
+    (each, index): Series => ({
+      name: routeName(each),
+      style: index === 0 ? 'first' : 'second',
+      points: latency[each].map(({ time, p99_s }) => [Date.parse(time), p99_s]),
+    }),
+  )
+  return <Chart label="Seconds to deliver" series={series} format={(seconds) => `${seconds} s`} dotted />
+}
+
+function Caps({ direction, use }: { direction: Direction; use: Schemas['CapUse'] }) {
+  const meter = (name: string, cap: string, left: string) => {
+    const used = Number(cap) - Number(left)
+    return (
+      <label class="gauge">
+        <span>{name}</span>
+        <small>
+          {roughDollars(used)} of {roughDollars(cap)}
+        </small>
+        <progress class={used > 0.8 * Number(cap) ? 'warn' : ''} value={used} max={cap} />
+      </label>
+    )
+  }
+  return (
+    <div class="caps">
+      <h3>{routeName(direction)}</h3>
+      {meter('Last 24 hours', use.daily_cap, use.daily_left)}
+      {meter('Burst', use.burst_cap, use.burst_left)}
+    </div>
+  )
+}
+
+const stateNames = { abstaining: 'Abstaining', halted: 'Halted', unreachable: 'Unreachable', invalid: 'Bad signature' }
+
+function Signers({ signers }: Schemas['Signers']) {
+  return (
+    <table class="signers">
+      <thead>
+        <tr>
+          <th scope="col">Signer</th>
+          <th scope="col">Ashgrove</th>
+          <th scope="col">Brindle</th>
+        </tr>
+      </thead>
+      <tbody>
+        {signers.map((signer) => (
+          <tr key={signer.name}>
+            <th scope="row">
+              {signer.name} <small>{signer.address && shorten(signer.address)}</small>
+            </th>
+            {directions.map((each) => {
+              const { state, reason, lag_s } = signer[each]
+              return (
+                <td key={each}>
+                  {state === 'signing' ? (
+                    <label class="lag">
+                      <progress class={lag_s > worstLag / 2 ? 'warn' : ''} value={lag_s} max={worstLag} /> {duration(lag_s)}
+                    </label>
+                  ) : (
+                    <>
+                      <Badge tone={state === 'abstaining' ? 'warn' : 'bad'}>{stateNames[state]}</Badge>
+                      <small>{reason}</small>
+                    </>
+                  )}
+                </td>
+              )
+            })}
+          </tr>
+        ))}
+      </tbody>
+    </table>
+  )
+}

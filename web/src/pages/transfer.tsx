@@ -1,0 +1,172 @@
+import { ApiError, answer, type Direction, type Transfer } from '@trestle/sdk'
+import type { ComponentChildren } from 'preact'
+import { useState } from 'preact/hooks'
+import { type Hash, zeroHash } from 'viem'
+import { api, type Live, useLive } from '../data.ts'
+import { loadSent, saveDraft } from '../drafts.ts'
+import { dollars, duration, ledgerNames, moment, routeName } from '../format.ts'
+import { formLink, searchLink } from '../links.ts'
+import { Hex } from '../parts/hex.tsx'
+import { Await, Badge, Empty, Fact, Heading, Notice, useTitle } from '../parts/states.tsx'
+import { Timeline } from '../parts/timeline.tsx'
+import { kindNames, Pager, TransferList } from '../parts/transfer-list.tsx'
+import { labelOf, summaryOf } from '../story.ts'
+
+const everyMs = 1000
+
+/** A 404 is an answer, and replaces the one before: the API gives it only when it is caught up. */
+function nullIfUnknown(error: unknown): null {
+  if (error instanceof ApiError && error.status === 404) return null
+  throw error
+}
+
+export function TransferPage({ id }: { id: string }) {
+  const [direction, lane, number] = id.split('/')
+  const path = { direction: direction as Direction, lane: Number(lane), number: Number(number) }
+  const load = () => answer(api.GET('/v1/transfers/{direction}/{lane}/{number}', { params: { path } })).catch(nullIfUnknown)
+  return (
+    <Lookup live={useLive(load, { key: id, everyMs })}>
+      {(found) => (found ? <Details transfer={found.transfer} /> : <Unknown>No transfer has the ID {id}.</Unknown>)}
+    </Lookup>
+  )
+}
+
+/** `repeat` means that the visitor tried to pay a reference which this transaction had paid. */
+export function TransactionPage({ hash, repeat }: { hash: Hash; repeat: boolean }) {
+  const [cursors, setCursors] = useState<string[]>([])
+  const params = { path: { hash }, query: { cursor: cursors.at(-1) } }
+  const load = () => answer(api.GET('/v1/transactions/{hash}', { params })).catch(nullIfUnknown)
+  return (
+    <Lookup live={useLive(load, { key: JSON.stringify(params), everyMs })}>
+      {(page) => {
+        const [first, second] = page?.transfers ?? []
+        if (!page || !first) {
+          return (
+            <Unknown>
+              Neither ledger shows a transfer from this transaction. If it was only just sent, it will appear here. If this is a
+              reference's hash, <a href={searchLink(hash)}>search for that</a>.
+            </Unknown>
+          )
+        }
+        if (!second && cursors.length === 0) return <Details transfer={first} repeat={repeat} />
+        return (
+          <div class="narrow">
+            <Heading title="A batch of transfers">Sent together in {hash}</Heading>
+            <section class="card" aria-label="Transfers">
+              <TransferList transfers={page.transfers} link={({ id }) => `#/transfer/${id}`} />
+              <Pager cursors={cursors} next={page.next} go={setCursors} />
+            </section>
+          </div>
+        )
+      }}
+    </Lookup>
+  )
+}
+
+/** A transfer brings its own heading. Until there is one, the page needs another. */
+function Lookup<Data>(props: { live: Live<Data>; children: (data: Data) => ComponentChildren }) {
+  return props.live.data === undefined ? (
+    <Untitled>
+      <Await {...props} />
+    </Untitled>
+  ) : (
+    <Await {...props} />
+  )
+}
+
+function Unknown({ children }: { children: ComponentChildren }) {
+  return (
+    <Untitled>
+      <Empty title="Not found so far">{children}</Empty>
+    </Untitled>
+  )
+}
+
+function Untitled({ children }: { children: ComponentChildren }) {
+  return (
+    <div class="narrow">
+      <Heading title="Transfer" />
+      <div class="card">{children}</div>
+    </div>
+  )
+}
+
+function Details({ transfer, repeat }: { transfer: Transfer; repeat?: boolean }) {
+  const { amount, kind, direction, expected_at, source, stage } = transfer
+  const [label, tone] = labelOf(transfer)
+  const order = loadSent(source.hash)
+  const secondsLeft = expected_at && (Date.parse(expected_at) - Date.now()) / 1000
+  useTitle(label)
+  return (
+    <>
+      {repeat && (
+        <Notice tone="busy">That reference had been paid already, so nothing more was sent. This is its transfer.</Notice>
+      )}
+      <div class="heading receipt">
+        <p>{[kind && kindNames[kind], routeName(direction)].filter(Boolean).join(' · ')}</p>
+        <h1>
+          {amount ? dollars(amount) : 'Transfer'} <Badge tone={tone}>{label}</Badge>
+        </h1>
+      </div>
+      <div class="columns">
+        <section class="card" aria-label="Progress">
+          <div class={`notice lead ${tone}`}>
+            <p role="status">{summaryOf(transfer)}</p>
+            {typeof secondsLeft === 'number' && (
+              <small>{secondsLeft > 1 ? `Expected in about ${duration(secondsLeft)}` : 'Expected any moment'}</small>
+            )}
+            {order && (stage === 'reorged' || stage === 'failed') && (
+              <a href={formLink(direction)} onClick={() => saveDraft(order)}>
+                Send it again. It cannot be paid twice.
+              </a>
+            )}
+          </div>
+          <Timeline transfer={transfer} />
+        </section>
+        <Facts transfer={transfer} reference={order?.reference} />
+      </div>
+    </>
+  )
+}
+
+function Facts({ transfer, reference }: { transfer: Transfer; reference?: string }) {
+  const { id, sender, recipient, ref, deadline, source, destination, refund } = transfer
+  const transactions = [
+    ['Sent', source],
+    [refund ? 'Turned back' : 'Delivery', destination],
+    ['Refund', refund?.destination],
+  ] as const
+  return (
+    <section class="card" aria-labelledby="details">
+      <h2 id="details">Details</h2>
+      <dl class="facts stacked">
+        {reference && <Fact label="Reference">{reference}</Fact>}
+        {sender && (
+          <Fact label="From">
+            <Hex value={sender} href={searchLink(sender)} />
+          </Fact>
+        )}
+        {recipient && (
+          <Fact label="To">
+            <Hex value={recipient} href={searchLink(recipient)} />
+          </Fact>
+        )}
+        {transactions.map(
+          ([what, tx]) =>
+            tx && (
+              <Fact key={what} label={`${what} on ${ledgerNames[tx.ledger]}${tx.block ? `, block ${tx.block}` : ''}`}>
+                <Hex value={tx.hash} />
+              </Fact>
+            ),
+        )}
+        {!reference && ref && ref !== zeroHash && (
+          <Fact label="Hash of its reference">
+            <Hex value={ref} />
+          </Fact>
+        )}
+        {id && <Fact label={transfer.stage === 'confirming' ? 'ID, which may change until it is confirmed' : 'ID'}>{id}</Fact>}
+        {deadline && !destination && <Fact label="Refunded if not delivered by">{moment(deadline)}</Fact>}
+      </dl>
+    </section>
+  )
+}

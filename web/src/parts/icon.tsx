@@ -1,0 +1,20 @@
+const paths = {
+  alert: 'M12 7v6M12 17v.01',
+  back: 'M9 5 4 10l5 5M4 10h11a4.5 4.5 0 0 1 0 9h-3',
+  check: 'm6 12.5 4 4 8-9',
+  copy: 'M9 9h11v11H9zM5 15H4V4h11v1',
+  forward: 'M5 12h14M13 6l6 6-6 6',
+  pause: 'M9 6v12M15 6v12',
+  search: 'M17 10.5a6.5 6.5 0 1 1-13 0 6.5 6.5 0 0 1 13 0M15.5 15.5 20 20',
+  wallet: 'M4 8h16v11H4V5h13v3M16 13.5v.01',
+}
+
+export type IconName = keyof typeof paths
+
+export function Icon({ name }: { name: IconName }) {
+  return (
+    <svg class="icon" viewBox="0 0 24 24" aria-hidden="true">
+      <path d={paths[name]} />
+    </svg>
+  )
+}

@@ -1,0 +1,244 @@
+import {
+  balance,
+  createTrestle,
+  type Direction,
+  describe,
+  maxAmount,
+  type Order,
+  quote,
+  RefusedError,
+  type Schemas,
+  send,
+  toUnits,
+} from '@trestle/sdk'
+import type { ComponentChildren } from 'preact'
+import { useMemo, useState } from 'preact/hooks'
+import { type Address, custom, formatEther, isAddress } from 'viem'
+import { apiUrl, type Live, useLive } from '../data.ts'
+import { dropDraft, loadDraft, newReference, saveDraft, saveSent } from '../drafts.ts'
+import { destinationName, dollars, duration, routes, sourceName } from '../format.ts'
+import { switchLedger, type Wallet } from '../wallet.ts'
+import { Fact, Notice } from './states.tsx'
+
+type Props = { direction: Direction; deployment: Schemas['Deployment']; wallet: Wallet; paused: boolean }
+type Fields = { amount: string; to: string; reference: string }
+
+const isAmount = (text: string) => /^\d{1,12}(\.\d{1,6})?$/.test(text)
+
+/** What is wrong with each field, as far as is known. The SDK checks again, against the ledger. */
+function problemsOf({ amount, to, reference }: Fields, direction: Direction, terms?: Schemas['Quote']): Partial<Fields> {
+  const problems: Partial<Fields> = {}
+  if (!isAmount(amount)) problems.amount = 'Enter an amount such as 12.50, with a point and no commas.'
+  else if (toUnits(amount) > toUnits(maxAmount)) problems.amount = `The largest transfer is ${dollars(maxAmount)}.`
+  else if (terms && toUnits(amount) < toUnits(terms.minimum))
+    problems.amount = `The smallest transfer is ${dollars(terms.minimum)}.`
+  if (to !== '' && !isAddress(to)) problems.to = 'That is not an address, or it has a typing mistake.'
+  else if (terms?.recipient_refused) problems.to = `${destinationName(direction)} will not pay this address.`
+  if (reference === '') problems.reference = 'A payment needs a reference.'
+  return problems
+}
+
+export function SendForm({ direction, deployment, wallet, paused }: Props) {
+  const [draft] = useState(() => loadDraft(direction))
+  const [fields, setFields] = useState<Fields>(draft ?? { amount: '', to: '', reference: newReference() })
+  const [isChecked, setChecked] = useState(false)
+  const [task, setTask] = useState<{ busy?: string; error?: unknown }>({})
+
+  const { connection } = wallet
+  const source = routes[direction].from
+  const sender = connection?.chainId === deployment[source].chain_id ? connection.address : undefined
+  const trestle = useMemo(
+    () => createTrestle({ deployment, api: apiUrl, [source]: connection && custom(connection.provider, { retryCount: 0 }) }),
+    [connection?.provider],
+  )
+  const to = (fields.to || connection?.address) as Address
+  const order: Order = { direction, to, amount: fields.amount, reference: fields.reference }
+
+  const asked = {
+    direction,
+    amount: problemsOf(fields, direction).amount ? '1' : fields.amount,
+    to: isAddress(to) ? to : undefined,
+  }
+  const terms = useLive(() => quote(trestle, asked), { key: JSON.stringify(asked), everyMs: 5000, delayMs: 200 })
+  const held = useLive(() => balance(trestle, { direction, address: sender as Address }), { key: sender ?? '', everyMs: 3000 })
+  const problems = problemsOf(fields, direction, terms.data)
+
+  async function run(busy: string, work: () => Promise<void>) {
+    if (task.busy) return
+    setTask({ busy })
+    await work().then(
+      () => setTask({}),
+      (error) => setTask({ error }),
+    )
+  }
+
+  async function pay(account: Address) {
+    const isRetry = loadDraft(direction) !== undefined
+    saveDraft(order)
+    try {
+      const onAuthorized = () => setTask({ busy: 'Confirm in your wallet, then wait for a block…' })
+      const { tx, repeat } = await send(trestle, { account, order, onAuthorized })
+      saveSent(tx, order)
+      dropDraft(direction)
+      location.hash = `#/${repeat ? 'paid' : 'tx'}/${tx}`
+    } catch (error) {
+      if (error instanceof RefusedError && !isRetry) dropDraft(direction)
+      throw error
+    }
+  }
+
+  function submit(event: SubmitEvent) {
+    event.preventDefault()
+    const offer = wallet.offers.find(({ name }) => name === (event.submitter as HTMLButtonElement | null)?.value)
+    if (!connection) return offer && run('Look at your wallet…', () => wallet.connect(offer))
+    if (!sender) return run('Look at your wallet…', () => switchLedger(connection, sourceName(direction), deployment[source]))
+    setChecked(true)
+    const [wrong] = Object.keys(problems)
+    if (wrong) document.getElementById(wrong)?.focus()
+    else if (!paused) run('Sign in your wallet…', () => pay(sender))
+  }
+
+  const field = (name: keyof Fields) => ({
+    name,
+    value: fields[name],
+    problem: isChecked || (name === 'to' && isAddress(to)) ? problems[name] : undefined,
+    isLocked: task.busy !== undefined,
+    set: (value: string) => setFields({ ...fields, [name]: value }),
+  })
+  const verb = direction === 'deposits' ? 'Send' : 'Redeem'
+  const action = paused ? 'The bridge is paused' : `${verb} ${problems.amount ? '' : dollars(fields.amount)}`
+
+  return (
+    <form class="send" onSubmit={submit} noValidate>
+      {draft && (
+        <Notice tone="warn">
+          This payment was started earlier and may have gone through. {verb} it again to find out: under the same reference and
+          from the same account, it cannot be paid twice.
+        </Notice>
+      )}
+      <Field {...field('amount')} label={`Amount from ${sourceName(direction)}`} placeholder="0.00">
+        {held.data !== undefined && `You have ${dollars(held.data)}`}
+      </Field>
+      <Field
+        {...field('to')}
+        label={`Recipient on ${destinationName(direction)}`}
+        placeholder="0x… or leave empty for yourself"
+      />
+      <Field {...field('reference')} label="Reference">
+        Keep it to find this payment later
+      </Field>
+      <Terms terms={terms} direction={direction} amount={problems.amount ? undefined : fields.amount} />
+      {task.error !== undefined && <Notice tone="bad">{describe(task.error)}</Notice>}
+      {connection ? (
+        <Submit busy={task.busy} isOff={paused && !!sender}>
+          {sender ? action : `Switch wallet to ${sourceName(direction)}`}
+        </Submit>
+      ) : (
+        wallet.offers.map(({ name }) => (
+          <Submit key={name} busy={task.busy} value={name}>
+            Connect {name}
+          </Submit>
+        ))
+      )}
+      {wallet.offers.length === 0 && (
+        <Notice tone="busy">This browser has no wallet. Add one, or open this page in your wallet's own browser, to send.</Notice>
+      )}
+    </form>
+  )
+}
+
+/** It is never disabled outright, which would throw the keyboard's focus away. */
+function Submit({
+  busy,
+  isOff,
+  value,
+  children,
+}: {
+  busy?: string
+  isOff?: boolean
+  value?: string
+  children: ComponentChildren
+}) {
+  return (
+    <button
+      type="submit"
+      class={busy ? 'primary working' : 'primary'}
+      value={value}
+      aria-disabled={isOff || !!busy}
+      aria-live="polite"
+    >
+      {busy ?? children}
+    </button>
+  )
+}
+
+type FieldProps = {
+  name: keyof Fields
+  label: string
+  value: string
+  placeholder?: string
+  problem?: string
+  isLocked: boolean
+  set(value: string): void
+  children?: ComponentChildren
+}
+
+function Field({ name, label, value, placeholder, problem, isLocked, set, children }: FieldProps) {
+  return (
+    <div class={`field ${name}`}>
+      <div class="label">
+        <label for={name}>{label}</label>
+        <small id={`${name}-hint`}>{children}</small>
+      </div>
+      <div class="control">
+        <input
+          id={name}
+          value={value}
+          placeholder={placeholder}
+          readOnly={isLocked}
+          inputMode={name === 'amount' ? 'decimal' : 'text'}
+          maxLength={256}
+          autocomplete="off"
+          autocapitalize="off"
+          spellcheck={false}
+          aria-invalid={problem !== undefined}
+          aria-describedby={`${name}-problem ${name}-hint`}
+          onInput={({ currentTarget }) => set(name === 'reference' ? currentTarget.value : currentTarget.value.trim())}
+        />
+      </div>
+      <small class="problem" id={`${name}-problem`}>
+        {problem}
+      </small>
+    </div>
+  )
+}
+
+function Terms({
+  terms: { data, error },
+  direction,
+  amount,
+}: {
+  terms: Live<Schemas['Quote']>
+  direction: Direction
+  amount?: string
+}) {
+  const unknown = error === undefined ? '…' : 'Not known'
+  const wait = data?.wait_s === undefined ? 'Cannot be foreseen' : `About ${duration(data.wait_s)}`
+  const fee = data?.fee_wei === '0' ? 'None, besides gas' : `${formatEther(BigInt(data?.fee_wei ?? 0))} coin, and gas`
+  return (
+    <>
+      <dl class="facts terms">
+        <Fact label={`Arrives on ${destinationName(direction)}`}>
+          <strong>{dollars(amount ?? '0')}</strong>
+        </Fact>
+        <Fact label="Takes">{data ? wait : unknown}</Fact>
+        <Fact label="Waits for">{data ? `${data.confirmations} blocks and ${data.signatures} signatures` : unknown}</Fact>
+        <Fact label="Fee">{data ? fee : unknown}</Fact>
+      </dl>
+      {error !== undefined && <Notice tone="warn">There is no fresh quote. {describe(error)}</Notice>}
+      {amount && data?.fits === false && (
+        <Notice tone="warn">The bridge is near its cap, so this may wait until there is room.</Notice>
+      )}
+    </>
+  )
+}

@@ -1,0 +1,104 @@
+// Turns a transfer into the words and steps that a customer sees. It does no I/O.
+import type { Schemas, Transfer } from '@trestle/sdk'
+import { destinationName, dollars, sourceName } from './format.ts'
+import type { Tone } from './parts/states.tsx'
+
+export type Step = {
+  title: string
+  /** `held` waits for something out of the ordinary, and `turned` is over but did not pay the recipient. */
+  state: 'done' | 'now' | 'held' | 'turned' | 'later'
+  detail?: string
+  progress?: Schemas['Progress']
+  time?: string
+}
+
+const stages: Record<Transfer['stage'], [string, Tone]> = {
+  pending: ['Sending', 'busy'],
+  reorged: ['Undone by a reorg', 'warn'],
+  confirming: ['Confirming', 'busy'],
+  signing: ['Being signed', 'busy'],
+  ready: ['Delivering', 'busy'],
+  refunding: ['Being refunded', 'warn'],
+  minted: ['Delivered', 'good'],
+  released: ['Delivered', 'good'],
+  refunded: ['Refunded', 'warn'],
+  owed: ['Held for the payee', 'warn'],
+  voided: ['Voided', 'bad'],
+  failed: ['Failed', 'bad'],
+}
+
+const holds: Partial<Record<NonNullable<Transfer['reason']>, string>> = {
+  cap: 'Waiting for the cap',
+  pause: 'Paused',
+  token: 'Held by the issuer',
+  repair: 'Waiting for a repair',
+}
+
+export function labelOf({ stage, reason }: Transfer): [string, Tone] {
+  const hold = reason && holds[reason]
+  return hold ? [hold, 'warn'] : stages[stage]
+}
+
+/** The API's explanation, but for the usual ends, which need fewer words beside a timeline. */
+export function summaryOf({ stage, amount = '0', direction, explanation }: Transfer): string {
+  if (stage === 'minted' || stage === 'released') return `${dollars(amount)} has arrived on ${destinationName(direction)}.`
+  return stage === 'refunded'
+    ? `It could not be delivered, so ${dollars(amount)} is back with its sender on Ashgrove.`
+    : explanation
+}
+
+export function stepsOf(transfer: Transfer): Step[] {
+  const { stage, source, direction, refund } = transfer
+  const title = `${transfer.id ? 'Sent' : 'Sending'} on ${sourceName(direction)}`
+  if (stage === 'failed') return [{ title: `Rejected by ${sourceName(direction)}`, state: 'turned', time: source.time }]
+
+  const waiting = stage === 'pending' ? 'now' : 'held'
+  const sent: Step = transfer.id
+    ? { title, state: 'done', time: source.time }
+    : { title, state: waiting, detail: 'Waiting for a block' }
+  const steps = [sent, ...crossing(transfer), ...(refund ? crossing(refund) : []), settling(transfer)]
+
+  // Only the first unfinished step is under way.
+  const current = steps.find(({ state }) => state !== 'done' && state !== 'turned')
+  if (current?.state === 'later') current.state = 'now'
+  return steps
+}
+
+function crossing(leg: Transfer): Step[] {
+  const { stage, source, signatures, destination, direction, kind } = leg
+  const isSigned = destination !== undefined || stage === 'ready'
+  const isConfirmed = isSigned || stage === 'signing'
+  const confirming = isConfirmed ? 'Confirmed' : 'Confirming'
+  const subject = kind === 'refund' ? `Refund ${confirming.toLowerCase()}` : confirming
+  return [
+    counted(`${subject} on ${sourceName(direction)}`, isConfirmed, 'blocks', source.confirmations),
+    counted(`${isSigned ? 'Signed' : 'Signing'} by independent operators`, isSigned, 'signatures', signatures),
+    delivery(leg),
+  ]
+}
+
+function delivery({ stage, reason, destination, direction, kind, skipped }: Transfer): Step {
+  const [ledger, time] = [destinationName(direction), destination?.time]
+  if (skipped) {
+    const detail = skipped === 'expired' ? 'Its deadline had passed' : `${ledger} refused the recipient`
+    return { title: 'Turned back for a refund', state: 'turned', detail, time }
+  }
+  if (stage === 'owed')
+    return { title: 'Held for the payee', state: 'turned', detail: "The dollar's issuer blocks the address", time }
+  if (stage === 'voided') return { title: 'Voided by a repair', state: 'turned', time }
+  const [done, due] = kind === 'refund' ? ['Returned to the sender', 'Return to the sender'] : ['Delivered', 'Delivery']
+  if (destination) return { title: `${done} on ${ledger}`, state: 'done', time }
+  const hold = reason && holds[reason]
+  return { title: `${due} on ${ledger}`, state: hold ? 'held' : 'later', detail: hold }
+}
+
+function settling(transfer: Transfer): Step {
+  const { destination } = transfer.refund ?? transfer
+  const step = counted(transfer.final ? 'Final' : 'Becoming final', transfer.final, 'blocks', destination?.confirmations)
+  return transfer.final ? { ...step, detail: 'No reorg is expected to undo it' } : step
+}
+
+function counted(title: string, isDone: boolean, unit: string, progress?: Schemas['Progress']): Step {
+  const detail = progress && `${progress.have} of ${progress.need} ${unit}`
+  return { title, state: isDone ? 'done' : 'later', detail, progress }
+}

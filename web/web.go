@@ -1,0 +1,60 @@
+// Package web holds the built web app, so that serving it needs neither Node nor any file.
+// Its source is in src, and `make web` rebuilds dist.
+package web
+
+import (
+	"bytes"
+	"compress/gzip"
+	"crypto/sha256"
+	"embed"
+	"fmt"
+	"mime"
+	"net/http"
+	"path"
+	"strings"
+	"sync"
+	"time"
+)
+
+//go:embed dist
+var dist embed.FS
+
+// policy matters because the page asks a wallet to move money: it runs only its own code, and in nobody's frame.
+const policy = "default-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'; object-src 'none'"
+
+// Register serves the app at the root of mux, and leaves every other path alone.
+func Register(mux *http.ServeMux) {
+	mux.Handle("GET /{$}", serve("index.html"))
+	for _, name := range []string{"app.js", "app.css", "icon.svg"} {
+		mux.Handle("GET /"+name, serve(name))
+	}
+}
+
+func serve(name string) http.HandlerFunc {
+	plain, err := dist.ReadFile("dist/" + name)
+	if err != nil {
+		panic(fmt.Sprintf("the web app was built without %s", name))
+	}
+	tag := fmt.Sprintf(`W/"%x"`, sha256.Sum256(plain))
+	packed := sync.OnceValue(func() []byte {
+		var buffer bytes.Buffer
+		writer := gzip.NewWriter(&buffer)
+		_, _ = writer.Write(plain) // A buffer takes everything.
+		_ = writer.Close()
+		return buffer.Bytes()
+	})
+	return func(w http.ResponseWriter, r *http.Request) {
+		header, body := w.Header(), plain
+		header.Set("Content-Type", mime.TypeByExtension(path.Ext(name)))
+		header.Set("Content-Security-Policy", policy)
+		header.Set("X-Content-Type-Options", "nosniff")
+		header.Set("Cache-Control", "no-cache") // so that an upgrade of the API brings its app along
+		header.Set("ETag", tag)
+		header.Add("Vary", "Accept-Encoding")
+		if strings.Contains(r.Header.Get("Accept-Encoding"), "gzip") {
+			header.Set("Content-Encoding", "gzip")
+			body = packed()
+		}
+		http.ServeContent(w, r, name, time.Time{}, bytes.NewReader(body))
+	}
+}
