@@ -34,3 +34,5 @@ Every real bug that reached the main branch.
 | Once Ashgrove's blocks were full, releases stopped for a minute and more. A node suggests a tip from each block's cheapest transactions, which were the coordinator's own, so it stayed at a thousandth of what users paid, and raising it by half took 17 tries. | `hosts/climb.toml`, at 2,000 + 2,000 a second | `coordinator.TestOvertakesTheCrowdAtOnceWhenPassedOver` |
 | `trestle status` (and by the same call the API) said that an accepted transaction was "replaced or dropped", on the word of the one node of three that lacked it, when the two that held it were out of reach. It was in a block two seconds later. A caller who believed that could pay again with a new batch | `make check-promises` | `chain.TestOneNodeOfThreeCannotDenyATransaction`, and that check |
 | The monitor crashed if its node gave a cursor the count 2^64-1: the number of the next entry wrapped to 0 | The simulation, seed 2998 | `judge.TestACursorWithTheLargestCountIsJudgedLikeAnyOther` |
+| The lab's `rotate` believed a validator that was cut off, took a change for done before it was final, and waited for ever for a signer that another fault held down. | `chaos`, seed 112 and theft seeds 205 to 207 | `scenarios/regressions`, in `make test-chaos` |
+| A short `steal` while both ledgers were down never happened, and failed the run. | `chaos`, seed 141 | `scenarios/regressions/chaos-141.toml` |

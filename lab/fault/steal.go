@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"trestle.example/trestle/internal/keys"
 	"trestle.example/trestle/lab/adversary/thief"
@@ -45,12 +46,17 @@ func steal(ctx context.Context, a *act) (effect, error) {
 	state.thief.Give(key)
 	return effect{
 		witness: func() error {
-			minter, vault := state.thief.Tally(protocol.Deposits), state.thief.Tally(protocol.Payouts)
-			a.evidence["minter"], a.evidence["vault"] = minter, vault
-			if minter.Sent+vault.Sent == 0 {
-				return errors.New("no ledger took a transaction from the thief")
+			// If other faults have had both ledgers down, the thief keeps the key until it has had one try.
+			for {
+				minter, vault := state.thief.Tally(protocol.Deposits), state.thief.Tally(protocol.Payouts)
+				a.evidence["minter"], a.evidence["vault"] = minter, vault
+				if minter.Sent+vault.Sent > 0 {
+					return nil
+				}
+				if !sleepUntil(ctx, time.Now().Add(100*time.Millisecond)) {
+					return errors.New("no ledger took a transaction from the thief")
+				}
 			}
-			return nil
 		},
 		undo: func(context.Context) error {
 			state.mu.Lock()
