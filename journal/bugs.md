@@ -36,3 +36,4 @@ Every real bug that reached the main branch.
 | The monitor crashed if its node gave a cursor the count 2^64-1: the number of the next entry wrapped to 0 | The simulation, seed 2998 | `judge.TestACursorWithTheLargestCountIsJudgedLikeAnyOther` |
 | The lab's `rotate` believed a validator that was cut off, took a change for done before it was final, and waited for ever for a signer that another fault held down. | `chaos`, seed 112 and theft seeds 205 to 207 | `scenarios/regressions`, in `make test-chaos` |
 | A short `steal` while both ledgers were down never happened, and failed the run. | `chaos`, seed 141 | `scenarios/regressions/chaos-141.toml` |
+| A `lag` of 100 ms ended before the node had answered, and failed the run. | `chaos`, seed 170 | `scenarios/regressions/chaos-170.toml` |

@@ -46,4 +46,3 @@ The first generator passed 40 seeds of 40, which said little: with five signers 
 recovers goes unnoticed. Now seven runs in ten end with every spare gone, and there are up to 25 faults instead of 15.
 Eventual delivery also says nothing of P5, and never pausing nothing of the monitor, hence the kinds `timely` and `theft`.
 
-RESULTS

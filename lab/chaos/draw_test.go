@@ -40,7 +40,7 @@ func TestFiftySeedsUseEveryVerbModeAndKindOfTarget(t *testing.T) {
 			t.Errorf("nobody lies by %s", mode)
 		}
 	}
-	if len(verbs) != 13 || len(kinds) != int(scenario.Leader)-1 {
+	if len(verbs) != 13 || len(kinds) != int(scenario.Leader) {
 		t.Errorf("only the verbs %v and the kinds %v", verbs, kinds)
 	}
 }

@@ -12,7 +12,7 @@ import (
 type roles struct {
 	// corrupt are the two operators whose keys and nodes may lie.
 	corrupt []scenario.Target
-	// spare may be lost for good: the corrupt, a coordinator, the monitor, and perhaps a validator of each ledger.
+	// spare may be lost for good: the corrupt, a coordinator, the APIs, the monitor, and perhaps a validator of each ledger.
 	spare []scenario.Target
 	// forgetful may lose their data. Such a validator needs both others to rejoin, so its ledger has none to spare.
 	forgetful []scenario.Target
@@ -30,6 +30,7 @@ func numbered(format string, count int) (targets []scenario.Target) {
 var (
 	operators    = numbered("operator-%d", 5)
 	coordinators = numbered("coordinator-%d", 2)
+	apis         = numbered("api-%d", 2)
 	monitor      = []scenario.Target{"monitor", "monitor/ashgrove", "monitor/brindle"}
 	ledgers      = []scenario.Target{"ashgrove", "brindle"}
 	leaders      = []scenario.Target{"ashgrove/leader", "brindle/leader"}
@@ -51,8 +52,8 @@ func only(targets []scenario.Target, kinds ...scenario.Kind) []scenario.Target {
 func (d *drawing) castRoles() {
 	order := d.Perm(len(operators))
 	d.corrupt = withParts([]scenario.Target{operators[order[0]], operators[order[1]]})
-	d.spare = slices.Concat(d.corrupt, []scenario.Target{pick(d, coordinators...)})
-	d.forgetful = slices.Concat(withParts(operators), coordinators, monitor)
+	d.spare = slices.Concat(d.corrupt, apis, []scenario.Target{pick(d, coordinators...)})
+	d.forgetful = slices.Concat(withParts(operators), coordinators, apis, monitor)
 	for _, ledger := range ledgers {
 		if validator := pick(d, ledger.Processes()...); d.chance(0.5) {
 			d.spare = append(d.spare, validator)
@@ -105,7 +106,7 @@ func (d *drawing) fault() (f scenario.Fault, allowed bool) {
 
 // arm fills in the verb's own keys, and returns the targets that the assumptions leave it.
 func (d *drawing) arm(f *scenario.Fault) []scenario.Target {
-	everyone := slices.Concat(withParts(operators), coordinators, monitor, ledgers, leaders, validators)
+	everyone := slices.Concat(withParts(operators), coordinators, apis, monitor, ledgers, leaders, validators)
 	switch f.Do {
 	case scenario.Slow:
 		f.Delay = d.span(5*time.Millisecond, 3*time.Second)

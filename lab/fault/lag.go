@@ -47,9 +47,10 @@ func lag(ctx context.Context, a *act) (effect, error) {
 // keepLagging holds the node to its lag until ctx ends, and records how far behind it got.
 func (a *act) keepLagging(ctx context.Context) error {
 	var refusal error
-	told, furthest := false, uint64(0)
+	told, held, furthest := false, false, uint64(0)
 	for ok := true; ok; ok = sleepUntil(ctx, time.Now().Add(lagInterval)) {
-		node, err := a.tellLag(ctx)
+		held = held || a.heldByAnotherFault()
+		node, err := a.tellLag(context.WithoutCancel(ctx)) // A short lag may be over before the node has answered.
 		if err != nil {
 			if refusal == nil {
 				refusal = err
@@ -62,7 +63,7 @@ func (a *act) keepLagging(ctx context.Context) error {
 		}
 	}
 	a.evidence["node_confirmed"], a.evidence["most_blocks_behind"] = told, furthest
-	if told || a.heldByAnotherFault() {
+	if told || held || a.heldByAnotherFault() {
 		return nil
 	}
 	return fmt.Errorf("the node never took the lag: %w", refusal)
