@@ -110,9 +110,15 @@ func (s *server) findPage(ctx context.Context, look func(*index.Snapshot) (index
 	return s.readPage(ctx, look)
 }
 
+var errOvertaken = isBehind(errors.New("the transaction is in a block that it has yet to index"))
+
 // askNodes accounts for a transaction that was in no outbox at the blocks of asOf.
 func (s *server) askNodes(ctx context.Context, tx common.Hash, asOf AsOf) (*index.Transfer, error) {
 	if err := s.limiter.admitToNodes(ctx); err != nil {
+		return nil, err
+	}
+	tips, err := s.tips()
+	if err != nil {
 		return nil, err
 	}
 	for side, end := range s.ends {
@@ -125,19 +131,18 @@ func (s *server) askNodes(ctx context.Context, tx common.Hash, asOf AsOf) (*inde
 		if err == nil {
 			outcome, err = end.ledger.Outcome(ctx, tx)
 		}
-		indexed, trail := [...]uint64{asOf.Ashgrove, asOf.Brindle}[side], s.store.Trail(end.side)
-		mark := trail.At(outcome.Block)
+		indexed, mark := [...]uint64{asOf.Ashgrove, asOf.Brindle}[side], s.store.Trail(end.side).At(outcome.Block)
 		switch {
-		case errors.Is(err, chain.ErrNotFound) || (err == nil && outcome.Block > indexed): // asOf is from before its block
+		case errors.Is(err, chain.ErrNotFound):
 			t.Stage, t.Reason = client.Pending, client.ForBlock
 		case err != nil:
 			return nil, isBehind(fmt.Errorf("no node of %s answers", end.side))
-		case mark != nil && mark.Hash != outcome.BlockHash || trail.Tip().State == nil || s.hasSince(ctx, tx):
-			return nil, isBehind(fmt.Errorf("it is following a reorg of %s", end.side))
+		case outcome.Block > indexed || (mark != nil && mark.Hash != outcome.BlockHash) || s.hasSince(ctx, tx):
+			return nil, errOvertaken
 		case outcome.Succeeded:
 			return nil, huma.Error404NotFound(fmt.Sprintf("Transaction %s is on %s, but sent nothing across the bridge.", tx, end.side))
 		default:
-			depth := trail.Tip().State.Depths[0]
+			depth := tips[side].State.Depths[0]
 			t.Stage, t.Source.Block = client.Failed, outcome.Block
 			t.Source.Confirmations = client.Progress{Have: min(indexed-outcome.Block+1, depth), Need: depth}
 		}

@@ -30,16 +30,18 @@ type server struct {
 	log       *slog.Logger
 	now       func() time.Time
 
-	ends     [2]*end
-	ballots  [2]*ballot // by source
-	changed  bell
-	rounds   rounds
-	limiter  *limiter
-	couriers []*courier
+	ends        [2]*end
+	ballots     [2]*ballot // by source
+	changed     bell
+	rounds      rounds
+	limiter     *limiter
+	couriers    []*courier
+	streamReads chan struct{}
 }
 
 func newServer(config Config, deployment protocol.Deployment, store *index.Store, ledgers [2]ledger, log *slog.Logger) *server {
 	s := &server{config: config, contracts: deployment, store: store, log: log, now: time.Now, limiter: newLimiter(config.Limits)}
+	s.streamReads = make(chan struct{}, streamReaders)
 	for _, side := range index.Sides {
 		s.ends[side] = &end{
 			side: side, ledger: ledgers[side], store: store, follower: index.NewFollower(store, deployment, side, ledgers[side]),

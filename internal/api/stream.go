@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net/http"
 	"reflect"
@@ -22,6 +23,8 @@ const (
 	eventStream = "text/event-stream"
 
 	factsPerRead = 250
+	// streamReaders is how many streams may read the index at once, which leaves most connections to look-ups.
+	streamReaders = 2
 	// readEvery paces a stream, so that one far behind cannot take a core. It still passes 10,000 facts a second.
 	readEvery = 25 * time.Millisecond
 	// watchEvery paces a watched transaction, which is looked up anew each time.
@@ -77,7 +80,9 @@ func (s *server) events(ctx context.Context, request *streamRequest) (*huma.Stre
 		out.send(cursor.String(), nil)
 		for told := s.now(); out.flush() && service.Sleep(ctx, readEvery); {
 			changed := s.changed.next()
+			s.streamReads <- struct{}{}
 			messages, next, err := s.readEvents(ctx, cursor, account)
+			<-s.streamReads
 			if err != nil {
 				return
 			}
@@ -181,6 +186,9 @@ func (s *server) watch(ctx context.Context, request *transactionRequest) (*huma.
 		for told := s.now(); out.flush() && await(ctx, changed) && service.Sleep(ctx, watchEvery); {
 			changed = s.changed.next()
 			page, err := look()
+			if problem, ok := errors.AsType[huma.StatusError](err); ok && problem.GetStatus() == http.StatusTooManyRequests {
+				continue // It is in no block, and the nodes have been asked enough.
+			}
 			if err != nil {
 				return // The client's next attempt is told why.
 			}

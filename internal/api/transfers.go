@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"github.com/danielgtaylor/huma/v2"
@@ -19,6 +20,14 @@ func (p Paging) bookmark() (after index.Bookmark, err error) {
 }
 
 func (s *server) transaction(ctx context.Context, request *transactionRequest) (TransferPage, error) {
+	page, err := s.findTransaction(ctx, request)
+	if errors.Is(err, errOvertaken) { // Its block came while the nodes were being asked, and the index is about to have it.
+		return s.findTransaction(ctx, request)
+	}
+	return page, err
+}
+
+func (s *server) findTransaction(ctx context.Context, request *transactionRequest) (TransferPage, error) {
 	after, err := request.bookmark()
 	if err != nil {
 		return TransferPage{}, err

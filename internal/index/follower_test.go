@@ -135,3 +135,22 @@ func TestADatabaseThatMovedIsNoticed(t *testing.T) {
 		f.expect(tx, client.Confirming, client.ForDepth)
 	})
 }
+
+func TestWhatALyingNodeInventedIsTakenBack(t *testing.T) {
+	each(t, func(t *testing.T, f *fixture) {
+		f.now()
+		// The liar shows a deposit, with state to match, under the hash of a block that has none.
+		fork, invented := f.Ashgrove.Tip().Number, f.send(protocol.Deposits, alice, bob, 5)
+		f.transfer(invented)
+		f.Ashgrove.Rewind(fork)
+		f.Ashgrove.Pass(1)
+		f.Ashgrove.Tip().Hash = invented
+
+		tx := f.send(protocol.Deposits, alice, bob, 6)
+		if err := f.follow(Ashgrove); !errors.Is(err, ErrBadLogs) {
+			t.Fatal(err)
+		}
+		f.expect(tx, client.Confirming, client.ForDepth)
+		f.expect(invented, client.Reorged, client.ForBlock)
+	})
+}

@@ -1,0 +1,186 @@
+package api
+
+import (
+	"bufio"
+	"context"
+	"encoding/json"
+	"errors"
+	"io"
+	"log/slog"
+	"net/http"
+	"net/http/httptest"
+	"path/filepath"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/danielgtaylor/huma/v2"
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/prometheus/client_golang/prometheus"
+
+	"trestle.example/trestle/internal/audit/audittest"
+	"trestle.example/trestle/internal/chain"
+	"trestle.example/trestle/internal/index"
+	"trestle.example/trestle/protocol"
+)
+
+var alice, bob, carol = common.Address{0xa1}, common.Address{0xb0}, common.Address{0xca}
+
+// node shows a ledger in memory to a replica, and learns of new blocks only when the test says.
+type node struct {
+	*audittest.Ledger
+	announced, height atomic.Pointer[chain.Header]
+	silent            atomic.Bool
+	outcomes          sync.Map // of transactions that sent nothing; nil for one in the pool
+}
+
+func (n *node) Head(context.Context) (chain.Header, error) { return *n.announced.Load(), nil }
+func (n *node) Rotate()                                    {}
+
+func (n *node) Height(context.Context) (uint64, error) {
+	if n.silent.Load() {
+		return 0, errors.New("dial tcp: secret.example")
+	}
+	return n.height.Load().Number, nil
+}
+
+func (n *node) HasTransaction(_ context.Context, tx common.Hash) (bool, error) {
+	_, known := n.outcomes.Load(tx)
+	return known, nil
+}
+
+func (n *node) Outcome(_ context.Context, tx common.Hash) (chain.Outcome, error) {
+	if outcome, _ := n.outcomes.Load(tx); outcome != nil {
+		return outcome.(chain.Outcome), nil
+	}
+	return chain.Outcome{}, chain.ErrNotFound
+}
+
+// replica is a server on the real contracts, which indexes when the test says.
+type replica struct {
+	*audittest.World
+	*server
+	t       testing.TB
+	nodes   [2]*node
+	clock   atomic.Int64
+	handler http.Handler
+	url     string
+}
+
+func newWorld(t testing.TB) *audittest.World {
+	world := audittest.NewDeep(t, [3]uint32{2, 3, 4}, alice, bob)
+	world.Brindle.Pass(1)
+	return world
+}
+
+func newReplica(t testing.TB, world *audittest.World, adjust ...func(*Config)) *replica {
+	config := DefaultConfig()
+	config.Limits.Rate, config.Limits.NodeRate, config.DataDir = 1e6, 1e6, t.TempDir()
+	config.Ashgrove.MaxHeadAge.Duration, config.Brindle.MaxHeadAge.Duration = time.Hour, time.Hour
+	for _, change := range adjust {
+		change(&config)
+	}
+	store, err := index.Open(t.Context(), filepath.Join(config.DataDir, IndexFile), audittest.Deployment)
+	world.Must(err)
+	t.Cleanup(store.Close)
+
+	r := &replica{World: world, t: t, nodes: [2]*node{{Ledger: world.Ashgrove}, {Ledger: world.Brindle}}}
+	r.server = newServer(config, audittest.Deployment, store, [2]ledger{r.nodes[0], r.nodes[1]}, slog.New(slog.DiscardHandler))
+	r.now = func() time.Time { return time.Unix(r.clock.Load(), 0) }
+	r.handler = r.server.handler(prometheus.NewRegistry())
+	listener := httptest.NewServer(r.handler)
+	t.Cleanup(listener.Close)
+	r.url = listener.URL
+	r.announce()
+	return r
+}
+
+func (r *replica) announce() {
+	for _, node := range r.nodes {
+		node.announced.Store(new(node.Tip().Header))
+		node.height.Store(node.announced.Load())
+		r.clock.Store(max(r.clock.Load(), int64(node.Tip().Time)))
+	}
+}
+
+func (r *replica) index() {
+	r.t.Helper()
+	r.announce()
+	for _, end := range r.ends {
+		r.Must(end.follow(r.t.Context()))
+	}
+}
+
+func (r *replica) deposit(from, to common.Address, dollars protocol.Amount) string {
+	r.Send(protocol.Deposits, from, to, dollars*protocol.Unit)
+	return r.Ashgrove.Tip().Hash.Hex()
+}
+
+func (r *replica) request(path string) *httptest.ResponseRecorder {
+	recorder := httptest.NewRecorder()
+	r.handler.ServeHTTP(recorder, httptest.NewRequest(http.MethodGet, path, nil))
+	return recorder
+}
+
+func fetch[Body any](r *replica, path string) (body Body) {
+	r.t.Helper()
+	reply := r.request(path)
+	if reply.Code != http.StatusOK {
+		r.t.Fatalf("%s: %d %s", path, reply.Code, reply.Body)
+	}
+	r.Must(json.Unmarshal(reply.Body.Bytes(), &body))
+	return body
+}
+
+// refuses checks that a request gets an RFC 9457 problem.
+func (r *replica) refuses(path string, status int, detail string) {
+	r.t.Helper()
+	reply := r.request(path)
+	var problem huma.ErrorModel
+	_ = json.Unmarshal(reply.Body.Bytes(), &problem)
+	if reply.Code != status || problem.Status != status || !strings.Contains(problem.Detail, detail) ||
+		reply.Header().Get("Content-Type") != "application/problem+json" ||
+		(reply.Header().Get("Retry-After") != "") != (status == http.StatusTooManyRequests || status == http.StatusServiceUnavailable) {
+		r.t.Errorf("%s gives %d %v %s, and should give %d and %q", path, reply.Code, reply.Header(), reply.Body, status, detail)
+	}
+}
+
+// listener reads server-sent events.
+type listener struct {
+	t     testing.TB
+	body  io.Closer
+	lines *bufio.Scanner
+	id    string
+}
+
+func listen(t testing.TB, url, after string) *listener {
+	t.Helper()
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+	t.Cleanup(cancel)
+	request, _ := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
+	request.Header.Set("Last-Event-ID", after)
+	response, err := http.DefaultClient.Do(request) //nolint:bodyclose // The test's context closes it.
+	if err != nil || response.StatusCode != http.StatusOK {
+		t.Fatal(response, err)
+	}
+	return &listener{t: t, body: response.Body, lines: bufio.NewScanner(response.Body)}
+}
+
+func next[Data any](l *listener) (data Data) {
+	l.t.Helper()
+	for l.lines.Scan() {
+		switch field, value, _ := strings.Cut(l.lines.Text(), ": "); field {
+		case "id":
+			l.id = value
+		case "data":
+			if err := json.Unmarshal([]byte(value), &data); err != nil {
+				l.t.Fatal(err)
+			}
+			return data
+		}
+	}
+	l.t.Fatal("the stream ended: ", l.lines.Err())
+	return data
+}

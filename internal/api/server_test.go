@@ -1,0 +1,241 @@
+package api
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"math/big"
+	"net/http"
+	"net/http/httptest"
+	"net/url"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"trestle.example/trestle/client"
+	"trestle.example/trestle/contracts/bindings"
+	"trestle.example/trestle/internal/audit/audittest"
+	"trestle.example/trestle/internal/chain"
+	"trestle.example/trestle/internal/index"
+	"trestle.example/trestle/protocol"
+)
+
+var unknownTx = "/v1/transactions/" + common.Hash{9}.Hex()
+
+func TestATransferIsFoundEveryWay(t *testing.T) {
+	t.Parallel()
+	r := newReplica(t, newWorld(t))
+	ref := client.Order{Reference: "invoice 7"}.Ref()
+	order := bindings.IVaultDeposit{Recipient: bob, Amount: big.NewInt(1 << 24), Ref: ref}
+	r.Must(r.Ashgrove.Mine(audittest.Tx{From: alice, To: audittest.Deployment.Ashgrove.Bridge, Data: chain.Endpoint.PackDeposit(order)}))
+	tx := r.Ashgrove.Tip().Hash
+	r.Relay()
+	r.index()
+	for _, path := range []string{
+		"/v1/transactions/" + tx.Hex(), "/v1/transfers", "/v1/transfers?address=" + bob.Hex(), "/v1/transfers?sender=" + alice.Hex(),
+		"/v1/transfers?recipient=" + bob.Hex(), "/v1/transfers?ref=invoice+7", "/v1/transfers?ref=" + ref.Hex() + "&sender=" + alice.Hex(),
+	} {
+		if page := fetch[TransferPage](r, path); len(page.Transfers) != 1 || page.Transfers[0].Source.Hash != tx || page.AsOf.Behind {
+			t.Errorf("%s: %+v", path, page)
+		}
+	}
+	if got := fetch[OneTransfer](r, "/v1/transfers/deposits/0/1").Transfer; got.Stage != client.Minted || got.Amount.String() != "16.777216" {
+		t.Errorf("by its ID: %+v", got)
+	}
+	if page := fetch[TransferPage](r, "/v1/transfers?ref=invoice+7&sender="+bob.Hex()); len(page.Transfers) != 0 {
+		t.Errorf("another sender's: %+v", page)
+	}
+	r.deposit(alice, bob, 5)
+	r.index()
+	first := fetch[TransferPage](r, "/v1/transfers?limit=1")
+	if second := fetch[TransferPage](r, "/v1/transfers?limit=1&cursor="+first.Next); second.Transfers[0].Source.Hash != tx || second.Next != "" {
+		t.Errorf("the second page: %+v", second)
+	}
+}
+
+func TestTheNodesAccountForWhatIsInNoOutbox(t *testing.T) {
+	t.Parallel()
+	r := newReplica(t, newWorld(t))
+	r.index()
+	r.refuses(unknownTx, http.StatusNotFound, "Neither ledger has")
+	r.refuses("/v1/transfers/payouts/2/1", http.StatusNotFound, "No transfer has")
+
+	tip, outcomes := r.Brindle.Tip(), &r.nodes[index.Brindle].outcomes
+	for stage, outcome := range map[client.Stage]any{client.Pending: nil, client.Failed: chain.Outcome{Block: tip.Number, BlockHash: tip.Hash}} {
+		outcomes.Store(common.Hash{9}, outcome)
+		if got := fetch[TransferPage](r, unknownTx).Transfers[0]; got.Stage != stage || got.Direction != protocol.Payouts {
+			t.Errorf("it should be %s: %+v", stage, got)
+		}
+	}
+	outcomes.Store(common.Hash{9}, chain.Outcome{Block: tip.Number, BlockHash: tip.Hash, Succeeded: true})
+	r.refuses(unknownTx, http.StatusNotFound, "sent nothing")
+	outcomes.Store(common.Hash{9}, chain.Outcome{Block: tip.Number, BlockHash: common.Hash{1}, Succeeded: true})
+	r.refuses(unknownTx, http.StatusServiceUnavailable, "yet to index")
+}
+
+func TestAReplicaThatIsBehindNeverSaysNotFound(t *testing.T) {
+	for name, fallBehind := range map[string]func(*replica){
+		"is being built": nil,
+		"has indexed ashgrove to block": func(r *replica) {
+			r.deposit(alice, carol, 5)
+			r.clock.Add(10)
+			r.announce()
+		},
+		"has yet to index block": func(r *replica) { // It has just been thawed, and believes itself current.
+			r.deposit(alice, carol, 5)
+			r.nodes[index.Ashgrove].height.Store(&r.Ashgrove.Tip().Header)
+		},
+		"no node of brindle answers": func(r *replica) { r.nodes[index.Brindle].silent.Store(true) },
+		"its nodes lag":              func(r *replica) { r.clock.Add(7200) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			r := newReplica(t, newWorld(t))
+			if fallBehind != nil {
+				r.index()
+				fallBehind(r)
+			}
+			for _, path := range []string{unknownTx, "/v1/transfers/deposits/0/1", "/v1/transfers?address=" + carol.Hex()} {
+				r.refuses(path, http.StatusServiceUnavailable, name)
+			}
+		})
+	}
+}
+
+func TestAReplicaThatIsBehindSaysSoOfWhatItHas(t *testing.T) {
+	t.Parallel()
+	r := newReplica(t, newWorld(t))
+	tx := r.deposit(alice, bob, 5)
+	r.index()
+	r.clock.Add(7200)
+	if page, status := fetch[TransferPage](r, "/v1/transactions/"+tx), fetch[Status](r, "/v1/status"); !page.AsOf.Behind || !status.Behind {
+		t.Errorf("%+v\n%+v", page, status)
+	}
+}
+
+func TestReservesCapsAndQuote(t *testing.T) {
+	t.Parallel()
+	r := newReplica(t, newWorld(t))
+	r.Issue(audittest.Dollar.PackBlacklist(carol))
+	r.Send(protocol.Payouts, alice, carol, 3*protocol.Unit)
+	r.Relay()
+	r.deposit(alice, bob, 2000)
+	r.Must(r.Deliver(protocol.Deposits, protocol.Entry{Kind: protocol.Deposit, Recipient: bob, Amount: 7 * protocol.Unit, Detail: 1 << 39}))
+	r.index()
+
+	if now := fetch[Reserves](r, "/v1/reserves").Now; fmt.Sprint(now.Backing, now.Supply, now.InFlight, now.Owed, now.Unmatched) != "200001997 200000004 2000 3 7" {
+		t.Errorf("the reserves are %+v", now)
+	}
+	if use := fetch[Caps](r, "/v1/caps").Deposits; use.DailyCap-use.DailyLeft != 7*protocol.Unit || use.Lanes[1].Waiting != 1 || use.Lanes[0].Waiting != 0 {
+		t.Errorf("the caps are %+v", use)
+	}
+	if q := fetch[Quote](r, "/v1/quote?direction=deposits&amount=1000.01&recipient="+carol.Hex()); q.Lane != 1 || q.Confirmations != 3 ||
+		q.Ahead != 2000*protocol.Unit || !q.Fits || *q.RecipientRefused || q.WaitSeconds != nil { // No signer is up.
+		t.Errorf("the quote is %+v", q)
+	}
+	if q := fetch[Quote](r, "/v1/quote?direction=payouts&amount=5&recipient="+carol.Hex()); !*q.RecipientRefused {
+		t.Errorf("the quote is %+v", q)
+	}
+}
+
+func TestForecast(t *testing.T) {
+	start := time.Unix(1200, 0)
+	f := forecast{source: pace{start, time.Second}, destination: pace{start, 12 * time.Second}, now: start}
+	f.Destination.Allowance = bindings.IInboxAllowance{DailyCap: 1000, DailyLeft: 150, BurstCap: 100}
+	for _, c := range []struct {
+		blocks  uint64
+		lane    int
+		backlog protocol.Amount
+		want    time.Time
+	}{
+		{2, 0, 0, start.Add(12 * time.Second)},
+		{11, 0, 0, start.Add(24 * time.Second)}, // final too late for the next block
+		{0, 0, 100, start.Add(48 * time.Second)},
+		{0, 1, 100, time.Time{}}, // the day's last tenth is not for this lane
+	} {
+		if got := f.after(c.blocks, c.lane, c.backlog, c.backlog > 0); !got.Equal(c.want) {
+			t.Errorf("%+v: %s", c, got)
+		}
+	}
+}
+
+func TestEachClientHasItsOwnRate(t *testing.T) {
+	t.Parallel()
+	r := newReplica(t, newWorld(t), func(c *Config) { c.Limits.Rate, c.Limits.ClientHeader = 1, "X-Forwarded-For" })
+	status := func(forwarded string) int {
+		request, recorder := httptest.NewRequest(http.MethodGet, "/v1/status", nil), httptest.NewRecorder()
+		request.Header.Set("X-Forwarded-For", forwarded)
+		r.handler.ServeHTTP(recorder, request)
+		return recorder.Code
+	}
+	// Neither a forged first hop nor another address of the same /64 is a new client.
+	for i := 0; status(fmt.Sprintf("192.0.2.%d, 2001:db8::%d", i, i)) != http.StatusTooManyRequests; i++ {
+		if i == 200 {
+			t.Fatal("it was never limited")
+		}
+	}
+	if code := status("2001:db8:1::1"); code != http.StatusOK {
+		t.Errorf("another client got %d", code)
+	}
+}
+
+func TestHostileRequestsAreRefused(t *testing.T) {
+	t.Parallel()
+	r := newReplica(t, newWorld(t))
+	r.index()
+	for status, paths := range map[int][]string{
+		http.StatusBadRequest: {"/v1/transfers?ref=", "/v1/transfers?ref=%zz", "/v1/transfers?ref=a;b=c", "/v1/transfers?limit=1&limit=2"},
+		http.StatusNotFound:   {"/v1/nothing", "/v1/transfers/deposits/0/9223372036854775807"},
+		http.StatusUnprocessableEntity: {
+			"/v1/transactions/0x12", "/v1/transactions/'%20OR%201=1--", "/v1/transfers/deposits/3/1", "/v1/transfers/deposits/0/0", "/v1/transfers/up/0/1",
+			"/v1/transfers/deposits/0/9223372036854775808", "/v1/transfers?limit=101", "/v1/transfers?limit=-1", "/v1/transfers?adress=" + bob.Hex(),
+			"/v1/transfers?sender=" + bob.Hex() + "&recipient=" + bob.Hex(), "/v1/transfers?ref=" + common.Hash{}.Hex(),
+			"/v1/transfers?ref=" + strings.Repeat("a", 257), "/v1/transfers?cursor=ffffffffffffffff-1", "/v1/transfers?cursor=1--1",
+			"/v1/quote", "/v1/quote?direction=deposits&amount=0", "/v1/quote?direction=deposits&amount=250000.000001",
+			"/v1/quote?direction=deposits&amount=1e3", "/v1/events?after=1",
+		},
+	} {
+		for _, path := range paths {
+			r.refuses(path, status, "")
+		}
+	}
+}
+
+// Whatever is asked of a replica that is current, it answers or blames the client.
+func FuzzRequests(f *testing.F) {
+
+	r := newReplica(f, newWorld(f))
+	tx := r.deposit(alice, bob, 5)
+	r.Relay()
+	r.index()
+	tips, _ := r.store.Tips()
+	for _, seed := range [][2]string{
+		{"transactions/" + tx, "limit=1&cursor=1-1"}, {"transfers/deposits/0/1", ""}, {"transfers", "ref=a&sender=" + bob.Hex()},
+		{"transfers", "cursor=7fffffffffffffff-7fffffffffffffff"}, {"quote", "direction=payouts&amount=5&recipient=" + bob.Hex()},
+		{"events", "after=" + index.Beginning(audittest.Deployment).String()}, {"events", "after=" + tips.Now().String()},
+		{"transactions/" + tx + "/events", ""}, {"reserves", ""}, {"latency", ""}, {"signers", ""}, {"deployment", ""},
+	} {
+		f.Add(seed[0], seed[1])
+	}
+	f.Fuzz(func(t *testing.T, path, query string) {
+		ctx, cancel := context.WithCancel(context.Background())
+		defer cancel()
+		request, reply := httptest.NewRequestWithContext(ctx, http.MethodGet, "/", nil), httptest.NewRecorder()
+		request.URL = &url.URL{Path: "/v1/" + path, RawQuery: query}
+		r.handler.ServeHTTP(&impatient{ResponseRecorder: reply, hangUp: cancel}, request)
+		isAhead := strings.Contains(reply.Body.String(), "which its nodes do not have") // as another replica's cursor may be
+		if isProblem := reply.Code >= 400; (reply.Code >= 500 && !isAhead) || (isProblem && !json.Valid(reply.Body.Bytes())) {
+			t.Fatalf("%d %s", reply.Code, reply.Body)
+		}
+	})
+}
+
+// impatient hangs up on a stream once it has had time to read the index.
+type impatient struct {
+	*httptest.ResponseRecorder
+	hangUp func()
+}
+
+func (i *impatient) Flush() { time.AfterFunc(2*readEvery, i.hangUp) }
