@@ -88,6 +88,7 @@ func newReplica(t testing.TB, world *audittest.World, adjust ...func(*Config)) *
 
 	r := &replica{World: world, t: t, nodes: [2]*node{{Ledger: world.Ashgrove}, {Ledger: world.Brindle}}}
 	r.server = newServer(config, audittest.Deployment, store, [2]ledger{r.nodes[0], r.nodes[1]}, slog.New(slog.DiscardHandler))
+	r.clock.Store(int64(world.Brindle.Tip().Time)) // It stands still unless a test moves it.
 	r.now = func() time.Time { return time.Unix(r.clock.Load(), 0) }
 	r.handler = r.server.handler(prometheus.NewRegistry())
 	listener := httptest.NewServer(r.handler)
@@ -101,7 +102,6 @@ func (r *replica) announce() {
 	for _, node := range r.nodes {
 		node.announced.Store(new(node.Tip().Header))
 		node.height.Store(node.announced.Load())
-		r.clock.Store(max(r.clock.Load(), int64(node.Tip().Time)))
 	}
 }
 

@@ -61,8 +61,8 @@ func (f forecast) after(blocks uint64, lane int, backlog protocol.Amount, capped
 		short := float64(backlog-min(backlog, f.Room(lane))) / float64(caps.BurstCap)
 		ready = later(ready, f.now.Add(time.Duration(short*float64(burstRefill))))
 	}
-	wait := later(ready, f.now).Sub(f.destination.last)
-	return f.destination.last.Add((wait/f.destination.gap + 1) * f.destination.gap)
+	ready = later(ready, f.now)
+	return ready.Add(f.destination.gap - ready.Sub(f.destination.last)%f.destination.gap)
 }
 
 func later(a, b time.Time) time.Time {

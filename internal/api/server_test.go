@@ -190,7 +190,7 @@ func TestHostileRequestsAreRefused(t *testing.T) {
 		http.StatusNotFound:   {"/v1/nothing", "/v1/transfers/deposits/0/9223372036854775807"},
 		http.StatusUnprocessableEntity: {
 			"/v1/transactions/0x12", "/v1/transactions/'%20OR%201=1--", "/v1/transfers/deposits/3/1", "/v1/transfers/deposits/0/0", "/v1/transfers/up/0/1",
-			"/v1/transfers/deposits/0/9223372036854775808", "/v1/transfers?limit=101", "/v1/transfers?limit=-1", "/v1/transfers?adress=" + bob.Hex(),
+			"/v1/transfers/deposits/0/9223372036854775808", "/v1/transfers?limit=101", "/v1/transfers?limit=-1", "/v1/transfers?account=" + bob.Hex(),
 			"/v1/transfers?sender=" + bob.Hex() + "&recipient=" + bob.Hex(), "/v1/transfers?ref=" + common.Hash{}.Hex(),
 			"/v1/transfers?ref=" + strings.Repeat("a", 257), "/v1/transfers?cursor=ffffffffffffffff-1", "/v1/transfers?cursor=1--1",
 			"/v1/quote", "/v1/quote?direction=deposits&amount=0", "/v1/quote?direction=deposits&amount=250000.000001",
