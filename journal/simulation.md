@@ -50,3 +50,9 @@ All nine are found within the first 120 seeds, and eight of them within the firs
   each batch, which wastes bytes but delays nobody. Removing that fallback is found at seed 6.
 - A signer that ignores a contradiction was caught first for publishing what its disk did not cover. To show that the
   check for contradictions can fire, the planted signer now forgets its record too.
+
+## The full search
+
+At cda03d5, seeds 1 to 10,000 all pass: 16,503 simulated days in 2 min 1 s, with 12 workers on a busy machine, and 0.11
+CPU-seconds a seed. Of them, 4,928 reached an expired deadline, 3,690 spent a cap again on a later day, 1,041 had a lane
+overtake a backlog, 92 had the real depths, and 19 had the pause over a shorter branch.
