@@ -46,3 +46,18 @@ The first generator passed 40 seeds of 40, which said little: with five signers 
 recovers goes unnoticed. Now seven runs in ten end with every spare gone, and there are up to 25 faults instead of 15.
 Eventual delivery also says nothing of P5, and never pausing nothing of the monitor, hence the kinds `timely` and `theft`.
 
+| Search | Runs | Failed |
+| --- | --- | --- |
+| `any`, while the generator and the lab were being changed | 72 | 3 |
+| `theft` | 27 | 3 |
+| `timely` | 12 | 0 |
+| `any`, seeds 1 to 50, with the APIs among the targets, four at a time in about 9 minutes | 50 | 0 |
+
+All six failures were the lab's own, in `rotate`, `steal` and `lag`: each assumed that no other fault was in its way.
+Chaos found nothing in the bridge that the two scenarios above had not.
+
+## At peak
+`scenarios/hostile.toml` passed on its first run, on a machine that was busy with other networks. The worst minute's
+p99 was 9.5 s for mints and 24.9 s for releases, and all 7,043 stuck deposits were refunded. When the active
+coordinator turns hostile, the standby loses one of Ashgrove's blocks in finding that out, so releases have about 5 s
+to spare.
