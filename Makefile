@@ -17,7 +17,7 @@ demo: build
 
 test: check-bindings check-sdk-types check-web lint test-model test-contracts test-go
 
-test-go: build sdk
+test-go: build sdk .tools/libsofthsm2.so
 	scripts/install-postgres
 	scripts/install-chromium
 	go test -timeout 20m ./...
@@ -119,4 +119,10 @@ $(GOLANGCI):
 	GOBIN=$(abspath $(@D)) go install github.com/golangci/golangci-lint/v2/cmd/golangci-lint@$(GOLANGCI_VERSION)
 
 .tools/spin:
-	scripts/install-spin $@
+	scripts/install-tool $@ spin spin
+
+.tools/libsofthsm2.so:
+	scripts/install-tool $@ softhsm libsofthsm2
+
+.tools/promtool:
+	scripts/install-tool $@ prometheus promtool prometheus

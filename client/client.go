@@ -13,6 +13,7 @@ import (
 
 	"trestle.example/trestle/contracts/bindings"
 	"trestle.example/trestle/internal/chain"
+	"trestle.example/trestle/internal/feed"
 	"trestle.example/trestle/internal/service"
 	"trestle.example/trestle/protocol"
 )
@@ -33,6 +34,7 @@ var (
 type Client struct {
 	deployment        protocol.Deployment
 	signers           []string
+	feeds             feed.Reader
 	ashgrove, brindle *ledger
 
 	stop     context.CancelFunc
@@ -55,8 +57,12 @@ func Open(config Config) (*Client, error) {
 	if err := errors.Join(config.Deployment.Validate(), config.checkURLs()); err != nil {
 		return nil, err
 	}
+	feeds, err := feed.NewReader(config.SignersCA)
+	if err != nil {
+		return nil, err
+	}
 	ctx, stop := context.WithCancel(context.Background())
-	c := &Client{deployment: config.Deployment, signers: config.Signers, stop: stop}
+	c := &Client{deployment: config.Deployment, signers: config.Signers, feeds: feeds, stop: stop}
 	watch := func(name string, end protocol.End, settings Ledger) *ledger {
 		nodes := chain.Dial(end.ChainID, settings.URLs...)
 		c.watchers.Go(func() { nodes.Watch(ctx, func() {}) })

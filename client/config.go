@@ -7,6 +7,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"trestle.example/trestle/internal/chain"
+	"trestle.example/trestle/internal/feed"
 	"trestle.example/trestle/internal/keys"
 	"trestle.example/trestle/internal/service"
 	"trestle.example/trestle/protocol"
@@ -16,9 +17,11 @@ import (
 type Config struct {
 	Deployment protocol.Deployment `toml:"-"`
 	// Signers are the base URLs of the signers' feeds.
-	Signers  []string `toml:"signers"`
-	Ashgrove Ledger   `toml:"ashgrove"`
-	Brindle  Ledger   `toml:"brindle"`
+	Signers []string `toml:"signers"`
+	// SignersCA is a PEM file of authorities to trust for the feeds, besides the system's.
+	SignersCA string `toml:"signers_ca,omitempty"`
+	Ashgrove  Ledger `toml:"ashgrove"`
+	Brindle   Ledger `toml:"brindle"`
 }
 
 // Ledger says how to reach one ledger.
@@ -31,7 +34,7 @@ type Ledger struct {
 
 func (c Config) checkURLs() error {
 	return errors.Join(
-		chain.CheckURLs("signers", c.Signers...),
+		feed.CheckURLs(c.Signers),
 		chain.CheckURLs("ashgrove.urls", c.Ashgrove.URLs...),
 		chain.CheckURLs("brindle.urls", c.Brindle.URLs...))
 }
@@ -48,7 +51,8 @@ func LoadFile(path string) (file File, err error) {
 	if err := service.LoadTOML(path, &file); err != nil {
 		return File{}, err
 	}
-	service.Resolve(path, &file.DeploymentFile, &file.Key.Keystore, &file.Key.PasswordFile)
+	service.Resolve(path, &file.DeploymentFile, &file.SignersCA)
+	service.Resolve(path, (*keys.Config)(&file.Key).Files()...)
 	file.Deployment, err = service.LoadDeployment(file.DeploymentFile)
 	return file, err
 }
@@ -71,13 +75,17 @@ type Key interface {
 // NewKey wraps a key that the process holds.
 func NewKey(private *ecdsa.PrivateKey) Key { return keys.InMemory(private) }
 
-// KeyFile is an encrypted keystore, in the Web3 Secret Storage format.
+// KeyFile is an encrypted keystore, in the Web3 Secret Storage format, or a key in a hardware module.
 type KeyFile struct {
 	Keystore     string `toml:"keystore"`
 	PasswordFile string `toml:"password_file"`
+	PKCS11       PKCS11 `toml:"pkcs11,omitempty"`
 }
 
-// Open decrypts the key.
+// PKCS11 names a key in a hardware module.
+type PKCS11 = keys.PKCS11
+
+// Open unlocks the key.
 func (k KeyFile) Open() (Key, error) {
 	if err := keys.Config(k).Validate(); err != nil {
 		return nil, err

@@ -88,7 +88,7 @@ func (c *Client) courier(ctx context.Context, payer Key, direction protocol.Dire
 		limits = defaults.Brindle
 	}
 	limits.MaxFeeGwei = destination.maxFeeGwei
-	driver := coordinator.NewDriver(c.signers, coordinator.Options{
+	driver := coordinator.NewDriver(c.feeds, c.signers, coordinator.Options{
 		Route: c.deployment.Route(direction), Source: c.source(direction).nodes, Destination: destination.nodes,
 		Key: payer, Limits: limits, Patience: defaults.Patience.Duration, Log: slog.New(slog.DiscardHandler),
 	})

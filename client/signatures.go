@@ -7,7 +7,6 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
-	"trestle.example/trestle/internal/feed"
 	"trestle.example/trestle/protocol"
 )
 
@@ -60,7 +59,7 @@ func (v *view) ask(ctx context.Context, url string, id ID) *vote {
 	least := v.inbox.Consumed()
 	least[id.Lane].Count = id.Number
 	for after := least.Total() - 1; ; {
-		page, err := feed.Fetch(ctx, url, id.Direction, after, 0)
+		page, err := v.feeds.Fetch(ctx, url, id.Direction, after, 0)
 		if err != nil {
 			return nil
 		}

@@ -9,6 +9,7 @@ import (
 	"github.com/ethereum/go-ethereum/core/types"
 
 	"trestle.example/trestle/internal/chain"
+	"trestle.example/trestle/internal/feed"
 	"trestle.example/trestle/protocol"
 )
 
@@ -17,6 +18,7 @@ import (
 type view struct {
 	route               protocol.Route
 	signers             []string
+	feeds               feed.Reader
 	source, destination *ledger
 
 	sourceHead, head        chain.Header
@@ -29,7 +31,7 @@ type view struct {
 }
 
 func (c *Client) look(ctx context.Context, direction protocol.Direction) (v *view, err error) {
-	v = &view{route: c.deployment.Route(direction), signers: c.signers, source: c.source(direction), destination: c.destination(direction)}
+	v = &view{route: c.deployment.Route(direction), signers: c.signers, feeds: c.feeds, source: c.source(direction), destination: c.destination(direction)}
 	// The destination goes first, so that the source shows all that it has taken.
 	if v.head, v.destinationRules, v.inbox, err = v.destination.state(ctx); err != nil {
 		return nil, err

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 
@@ -74,10 +75,11 @@ func (c *console) task(use, summary string, args cobra.PositionalArgs, build fun
 				return err
 			}
 			if c.send {
-				if c.key.Validate() != nil {
-					return errors.New("--send needs --keystore and --password-file")
+				key := cmp.Or(c.key, c.where.key)
+				if key.Validate() != nil {
+					return errors.New("--send needs --keystore and --password-file, or a [key] in --config")
 				}
-				if c.options.Key, err = keys.Open(c.key); err != nil {
+				if c.options.Key, err = keys.Open(key); err != nil {
 					return err
 				}
 			}

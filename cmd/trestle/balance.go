@@ -27,7 +27,7 @@ func balanceCommand() *cobra.Command {
 
 func (w *wallet) whose(args []string) (common.Address, error) {
 	if len(args) > 0 {
-		return parseAddress(args[0])
+		return protocol.ParseAddress(args[0])
 	}
 	key, err := w.file.Key.Open()
 	if err != nil {

@@ -8,20 +8,26 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/spf13/pflag"
 
+	"trestle.example/trestle/client"
 	"trestle.example/trestle/internal/admin"
 	"trestle.example/trestle/internal/chain"
+	"trestle.example/trestle/internal/keys"
 	"trestle.example/trestle/internal/service"
 	"trestle.example/trestle/protocol"
 )
 
 // bridgeFlags tell audit and admin where the bridge is.
 type bridgeFlags struct {
+	config            string
 	deployment        string
 	vault, minter     string
 	ashgrove, brindle []string
+	// key is that of the file, if there is one.
+	key keys.Config
 }
 
 func (f *bridgeFlags) register(flags *pflag.FlagSet) {
+	flags.StringVar(&f.config, "config", "", "a client's TOML `file`, in place of the other flags, which show a URL's secrets to every user")
 	flags.StringSliceVar(&f.ashgrove, "ashgrove", nil, "the JSON-RPC `URL` of an Ashgrove node; repeat it for spares")
 	flags.StringSliceVar(&f.brindle, "brindle", nil, "the same for Brindle")
 	flags.StringVar(&f.deployment, "deployment", "", "the public deployment `file`")
@@ -31,6 +37,16 @@ func (f *bridgeFlags) register(flags *pflag.FlagSet) {
 
 // open asks the nodes nothing if there is a deployment file.
 func (f *bridgeFlags) open(ctx context.Context) (admin.Bridge, error) {
+	if f.config != "" {
+		if f.deployment+f.vault+f.minter != "" || len(f.ashgrove)+len(f.brindle) > 0 {
+			return admin.Bridge{}, errors.New("--config says where the bridge and the nodes are: leave out the flags that do")
+		}
+		file, err := client.LoadFile(f.config)
+		if err != nil {
+			return admin.Bridge{}, err
+		}
+		f.deployment, f.ashgrove, f.brindle, f.key = file.DeploymentFile, file.Ashgrove.URLs, file.Brindle.URLs, keys.Config(file.Key)
+	}
 	if err := errors.Join(chain.CheckURLs("--ashgrove", f.ashgrove...), chain.CheckURLs("--brindle", f.brindle...)); err != nil {
 		return admin.Bridge{}, err
 	}
@@ -64,7 +80,7 @@ func (f *bridgeFlags) locate(ctx context.Context) (deployment protocol.Deploymen
 
 func parseAddresses(texts ...string) (addresses []common.Address, err error) {
 	for _, text := range texts {
-		address, err := parseAddress(text)
+		address, err := protocol.ParseAddress(text)
 		if err != nil {
 			return nil, err
 		}

@@ -7,21 +7,26 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
+	"runtime"
 	"syscall"
 
 	"github.com/spf13/cobra"
 
 	"trestle.example/trestle/client"
+	"trestle.example/trestle/internal/keys"
+	"trestle.example/trestle/internal/service"
 )
 
 func main() {
 	root := &cobra.Command{
 		Use:           "trestle",
 		Short:         "A lock-and-mint bridge between Ashgrove and Brindle",
+		Version:       fmt.Sprintf("%s (%s, %s/%s, PKCS#11: %t)", service.Version(), runtime.Version(), runtime.GOOS, runtime.GOARCH, keys.HasPKCS11),
 		SilenceUsage:  true,
 		SilenceErrors: true,
 	}
 
+	root.AddCommand(keysCommand(), deployCommand(), doctorCommand())
 	root.AddCommand(signerCommand(), coordinatorCommand(), monitorCommand(), apiCommand())
 	root.AddCommand(depositCommand(), burnCommand(), statusCommand(), balanceCommand(), relayCommand())
 	root.AddCommand(auditCommand(), adminCommand())
@@ -42,6 +47,8 @@ func exitCode(err error) int {
 		return 2
 	case errors.Is(err, errUnpaid):
 		return 3
+	case errors.Is(err, keys.ErrWrongPIN):
+		return 4 // The systemd units do not restart on it.
 	}
 	return 1
 }

@@ -63,7 +63,7 @@ func (s *sending) run(ctx context.Context, w *wallet, args []string) (err error)
 		return fmt.Errorf("%w: %w", client.ErrRefused, err)
 	}
 	if s.to != "" {
-		if order.To, err = parseAddress(s.to); err != nil {
+		if order.To, err = protocol.ParseAddress(s.to); err != nil {
 			return fmt.Errorf("%w: %w", client.ErrRefused, err)
 		}
 	}

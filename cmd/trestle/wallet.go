@@ -9,10 +9,8 @@ import (
 	"io"
 	"io/fs"
 	"os"
-	"strings"
 	"time"
 
-	"github.com/ethereum/go-ethereum/common"
 	"github.com/spf13/cobra"
 
 	"trestle.example/trestle/client"
@@ -94,16 +92,4 @@ func (w *wallet) watching(final bool) client.WaitOptions {
 			}
 		},
 	}
-}
-
-// parseAddress is strict, since money sent to a mistyped address is gone.
-func parseAddress(text string) (common.Address, error) {
-	address := common.HexToAddress(text)
-	switch {
-	case !strings.HasPrefix(text, "0x") || !common.IsHexAddress(text):
-		return address, fmt.Errorf("%q is not an address, which is 0x and 40 hexadecimal digits", text)
-	case text != strings.ToLower(text) && text != address.Hex():
-		return address, fmt.Errorf("%s fails its checksum, so it is probably mistyped", text)
-	}
-	return address, nil
 }

@@ -255,7 +255,7 @@ func reorgDrill(t *testing.T, ledger scenario.Chain) {
 	incident := d.assess()
 	for _, signer := range d.WithRole(network.Signer) {
 		networktest.Eventually(t, func() error {
-			page, err := feed.Fetch(t.Context(), signer.URL(), protocol.Directions[ledger], 0, 0)
+			page, err := new(feed.Reader).Fetch(t.Context(), signer.URL(), protocol.Directions[ledger], 0, 0)
 			if err == nil && page.State != protocol.Halted {
 				err = fmt.Errorf("%s is %s", signer.Name, page.State)
 			}

@@ -5,12 +5,12 @@ import (
 	"fmt"
 	"net/url"
 	"path/filepath"
-	"slices"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 
 	"trestle.example/trestle/internal/chain"
+	"trestle.example/trestle/internal/feed"
 	"trestle.example/trestle/internal/index"
 	"trestle.example/trestle/internal/service"
 )
@@ -26,11 +26,14 @@ type Config struct {
 	DataDir  string   `toml:"data_dir,omitempty"`
 	Database string   `toml:"database,omitempty"`
 	Signers  []string `toml:"signers"` // their feeds
+	// SignersCA is a PEM file of authorities to trust for the feeds, besides the system's.
+	SignersCA string `toml:"signers_ca,omitempty"`
 
 	Ashgrove Ledger      `toml:"ashgrove"`
 	Brindle  Ledger      `toml:"brindle"`
 	Limits   Limits      `toml:"limits"`
 	Webhooks []Webhook   `toml:"webhook,omitempty"`
+	TLS      service.TLS `toml:"tls,omitempty"`
 	Ops      service.Ops `toml:"ops"`
 }
 
@@ -77,7 +80,9 @@ func DefaultConfig() Config {
 func LoadConfig(path string) (Config, error) {
 	config := DefaultConfig()
 	err := service.LoadTOML(path, &config)
-	service.Resolve(path, &config.Deployment, &config.DataDir)
+	service.Resolve(path, &config.Deployment, &config.DataDir, &config.SignersCA)
+	service.Resolve(path, config.TLS.Files()...)
+	service.Resolve(path, config.Ops.TLS.Files()...)
 	for i := range config.Webhooks {
 		service.Resolve(path, &config.Webhooks[i].SecretFile)
 	}
@@ -91,8 +96,6 @@ func (c Config) Validate() error {
 		return errors.New("deployment is required, and one of data_dir and database")
 	case c.Database != "" && !index.IsPostgres(c.Database):
 		return errors.New("database must be a postgres:// URL")
-	case len(c.Signers) == 0 || slices.ContainsFunc(c.Signers, notHTTP):
-		return errors.New("signers must list the http or https URLs of the signers' feeds")
 	case min(c.Limits.Rate, c.Limits.NodeRate, c.Limits.Streams) <= 0:
 		return errors.New("[limits] rate, node_rate and streams must be positive")
 	}
@@ -103,7 +106,8 @@ func (c Config) Validate() error {
 		}
 		named[hook.Name] = true
 	}
-	return errors.Join(service.CheckListen("listen", c.Listen), c.Ashgrove.validate("ashgrove"), c.Brindle.validate("brindle"), c.Ops.Validate())
+	return errors.Join(service.CheckListen("listen", c.Listen), c.TLS.Check("tls"), feed.CheckURLs(c.Signers),
+		c.Ashgrove.validate("ashgrove"), c.Brindle.validate("brindle"), c.Ops.Validate())
 }
 
 func (l Ledger) validate(name string) error {

@@ -8,6 +8,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"trestle.example/trestle/internal/chain"
+	"trestle.example/trestle/internal/feed"
 	"trestle.example/trestle/internal/index"
 	"trestle.example/trestle/internal/service"
 	"trestle.example/trestle/protocol"
@@ -40,16 +41,19 @@ func Run(ctx context.Context, config Config) error {
 		ledgers[side], wakes[side] = nodes{dialled}, wake
 	}
 	s := newServer(config, deployment, store, ledgers, svc.Log)
+	if s.feeds, err = feed.NewReader(config.SignersCA); err != nil {
+		return err
+	}
 	for side, end := range s.ends {
 		svc.Go(func(ctx context.Context) {
 			service.Loop(ctx, svc.Log.With("ledger", end.side.String()), wakes[side], retryEvery, end.follow)
 		})
 	}
 	for _, direction := range protocol.Directions {
-		for feed := range config.Signers {
+		for signer := range config.Signers {
 			svc.Go(func(ctx context.Context) {
 				for service.Sleep(ctx, pollFeedsEvery) {
-					s.pollFeed(ctx, direction, feed)
+					s.pollFeed(ctx, direction, signer)
 				}
 			})
 		}
@@ -61,7 +65,7 @@ func Run(ctx context.Context, config Config) error {
 		}
 		svc.Go(courier.run)
 	}
-	svc.Serve(config.Listen, s.handler(svc.Metrics))
+	svc.Serve(config.Listen, config.TLS, s.handler(svc.Metrics))
 	s.registerGauges(svc.Metrics)
 	return svc.Run(ctx, s.behind)
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
+	"trestle.example/trestle/internal/feed"
 	"trestle.example/trestle/internal/index"
 	"trestle.example/trestle/protocol"
 	"trestle.example/trestle/web"
@@ -24,6 +25,7 @@ const answerTimeout = 8 * time.Second
 
 // server is one replica.
 type server struct {
+	feeds     feed.Reader
 	config    Config
 	contracts protocol.Deployment
 	store     *index.Store

@@ -12,7 +12,6 @@ import (
 
 	"trestle.example/trestle/client"
 	"trestle.example/trestle/internal/chain"
-	"trestle.example/trestle/internal/feed"
 	"trestle.example/trestle/internal/index"
 	"trestle.example/trestle/protocol"
 )
@@ -62,7 +61,7 @@ func (s *server) pollFeed(ctx context.Context, direction protocol.Direction, i i
 	}
 	b, flow := s.ballots[index.SourceOf(direction)], tips.Flow(direction)
 	after, quorum := b.prepare(i, flow.Destination)
-	page, err := feed.Fetch(ctx, s.config.Signers[i], direction, after, 0)
+	page, err := s.feeds.Fetch(ctx, s.config.Signers[i], direction, after, 0)
 	if b.hear(i, quorum, flow, page, err == nil, s.now()) {
 		s.changed.ring()
 	}

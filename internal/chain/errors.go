@@ -3,6 +3,7 @@ package chain
 import (
 	"errors"
 	"fmt"
+	"net/http"
 	"slices"
 	"strings"
 
@@ -34,7 +35,29 @@ func IsRevert(err error) bool { return says(err, "revert", "out of gas") }
 
 // isVerdict tells an answer that any other node would repeat from one node's trouble.
 func isVerdict(err error) bool {
-	return IsRevert(err) || IsUnderpriced(err) || IsAlreadyKnown(err) || IsUnaffordable(err) || says(err, "nonce too low")
+	return IsRevert(err) || IsUnderpriced(err) || IsAlreadyKnown(err) || IsUnaffordable(err) || isNonceUsed(err)
+}
+
+func isNonceUsed(err error) bool { return says(err, "nonce too low") }
+
+// errDropped is a connection that closed before the reply.
+var errDropped = errors.New("the reply was cut off")
+
+// isPassing reports trouble of the kind that providers have for a moment. A node that is down is not that,
+// and nor is a limit on a range of logs, which Pages deals with.
+func isPassing(err error) bool {
+	const internalError = -32603
+	if err == nil || isVerdict(err) {
+		return false
+	}
+	if refusal, ok := errors.AsType[rpc.HTTPError](err); ok {
+		return refusal.StatusCode == http.StatusTooManyRequests || refusal.StatusCode >= http.StatusInternalServerError
+	}
+	if refusal, ok := errors.AsType[rpc.Error](err); ok {
+		return refusal.ErrorCode() == internalError || refusal.ErrorCode() == http.StatusTooManyRequests ||
+			says(err, "rate limit", "rate exceeded", "request limit", "too many requests")
+	}
+	return errors.Is(err, errDropped)
 }
 
 func says(err error, phrases ...string) bool {

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common/hexutil"
@@ -53,14 +54,19 @@ func (n *node) call(ctx context.Context, result any, method string, args ...any)
 	if err == nil {
 		err = client.CallContext(ctx, result, method, args...)
 	}
+	if err == nil {
+		return nil
+	}
 	if withURL, ok := errors.AsType[*url.Error](err); ok {
 		err = withURL.Err
 	}
-	if err != nil {
-		return fmt.Errorf("%s: %s: %w", n.name, method, err)
+	if !n.subscribes() && (errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, syscall.ECONNRESET)) {
+		err = fmt.Errorf("%w: %w", errDropped, err)
 	}
-	return nil
+	return fmt.Errorf("%s: %s: %w", n.name, method, conceal(n.url, err))
 }
+
+func (n *node) subscribes() bool { return strings.HasPrefix(n.url, "ws") }
 
 // connect returns the open connection, or makes one and checks that it leads to the right ledger.
 func (n *node) connect(ctx context.Context) (*rpc.Client, error) {
@@ -139,11 +145,11 @@ func (n *node) checkSynced(ctx context.Context) error {
 
 // follow reports each new head until the connection fails.
 func (n *node) follow(ctx context.Context, report func(Header)) error {
-	if strings.HasPrefix(n.url, "ws") {
+	if n.subscribes() {
 		return n.subscribe(ctx, report)
 	}
 	for {
-		head, err := n.head(ctx)
+		head, err := persist(ctx, func() (Header, error) { return n.head(ctx) })
 		if err != nil {
 			return err
 		}
@@ -161,12 +167,12 @@ func (n *node) subscribe(ctx context.Context, report func(Header)) error {
 	defer cancel()
 	client, err := n.connect(setup)
 	if err != nil {
-		return fmt.Errorf("%s: %w", n.name, err)
+		return fmt.Errorf("%s: %w", n.name, conceal(n.url, err))
 	}
 	heads := make(chan wireHeader, 64)
 	subscription, err := client.EthSubscribe(setup, heads, "newHeads")
 	if err != nil {
-		return fmt.Errorf("%s: subscribe to new heads: %w", n.name, err)
+		return fmt.Errorf("%s: subscribe to new heads: %w", n.name, conceal(n.url, err))
 	}
 	head, err := n.head(ctx)
 	if err != nil {

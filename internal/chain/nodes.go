@@ -134,9 +134,14 @@ func (n *Nodes) Head(ctx context.Context) (Header, error) {
 	return ask(ctx, n, func(ctx context.Context, node *node) (Header, error) { return node.head(ctx) })
 }
 
-// ask puts a question to the best node, and to each further one when the last fails or is slow.
-// It returns the first answer, or else the first error.
+// ask is askAround, repeated while the trouble is of a kind that passes.
 func ask[T any](ctx context.Context, n *Nodes, question func(context.Context, *node) (T, error)) (T, error) {
+	return persist(ctx, func() (T, error) { return askAround(ctx, n, question) })
+}
+
+// askAround puts a question to the best node, and to each further one when the last fails or is slow.
+// It returns the first answer, or else the first error.
+func askAround[T any](ctx context.Context, n *Nodes, question func(context.Context, *node) (T, error)) (T, error) {
 	type reply struct {
 		answer T
 		err    error

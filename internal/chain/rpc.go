@@ -123,6 +123,11 @@ func (n *Nodes) Balance(ctx context.Context, account common.Address, at common.H
 	return balance.ToInt(), err
 }
 
+// Code returns an account's code, which is empty unless it is a contract.
+func (n *Nodes) Code(ctx context.Context, account common.Address, at common.Hash) ([]byte, error) {
+	return Request[hexutil.Bytes](ctx, n, "eth_getCode", account, atBlock(at))
+}
+
 // SuggestTip implements Ledger.
 func (n *Nodes) SuggestTip(ctx context.Context) (*big.Int, error) {
 	tip, err := Request[hexutil.Big](ctx, n, "eth_maxPriorityFeePerGas")
@@ -144,6 +149,11 @@ func (n *Nodes) Send(ctx context.Context, tx *types.Transaction) error {
 		return fmt.Errorf("encode a transaction: %w", err)
 	}
 	_, err = Request[json.RawMessage](ctx, n, "eth_sendRawTransaction", hexutil.Bytes(raw))
+	if isNonceUsed(err) { // Perhaps by this very transaction, sent by an attempt whose reply was lost.
+		if _, missing := n.Outcome(ctx, tx.Hash()); missing == nil {
+			return nil
+		}
+	}
 	return err
 }
 

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/url"
 	"slices"
+	"strings"
 )
 
 // CheckURLs validates the node URLs under a configuration key. It never quotes them: they may hold API keys.
@@ -18,4 +19,34 @@ func CheckURLs(key string, urls ...string) error {
 		}
 	}
 	return nil
+}
+
+// concealed is an error whose text has been cleared of secrets.
+type concealed struct {
+	error
+	text string
+}
+
+func (c concealed) Error() string { return c.text }
+func (c concealed) Unwrap() error { return c.error }
+
+// conceal blanks out whatever in a node's URL may be an API key, since a provider's refusal may quote it.
+func conceal(address string, err error) error {
+	const shortestKey = 8 // Anything shorter is a word such as "v2", which may occur by chance.
+	parsed, parseErr := url.Parse(address)
+	if parseErr != nil {
+		return err
+	}
+	password, _ := parsed.User.Password()
+	secrets := append(strings.Split(parsed.Path, "/"), parsed.User.Username(), password)
+	for _, values := range parsed.Query() {
+		secrets = append(secrets, values...)
+	}
+	text := err.Error()
+	for _, secret := range secrets {
+		if len(secret) >= shortestKey {
+			text = strings.ReplaceAll(text, secret, "…")
+		}
+	}
+	return concealed{err, text}
 }

@@ -3,10 +3,10 @@ package coordinator
 import (
 	"errors"
 	"fmt"
-	"net/url"
 	"time"
 
 	"trestle.example/trestle/internal/chain"
+	"trestle.example/trestle/internal/feed"
 	"trestle.example/trestle/internal/keys"
 	"trestle.example/trestle/internal/service"
 )
@@ -15,6 +15,8 @@ import (
 type Config struct {
 	Deployment string   `toml:"deployment"` // path of the public deployment file
 	Signers    []string `toml:"signers"`    // base URLs of the signers' feeds
+	// SignersCA is a PEM file of authorities to trust for the feeds, besides the system's.
+	SignersCA string `toml:"signers_ca,omitempty"`
 
 	// Standby makes this coordinator start out watching, and the first to give way in a collision.
 	// Set it on all but one.
@@ -60,7 +62,9 @@ func DefaultConfig() Config {
 func LoadConfig(path string) (Config, error) {
 	config := DefaultConfig()
 	err := service.LoadTOML(path, &config)
-	service.Resolve(path, &config.Deployment, &config.Key.Keystore, &config.Key.PasswordFile)
+	service.Resolve(path, &config.Deployment, &config.SignersCA)
+	service.Resolve(path, config.Key.Files()...)
+	service.Resolve(path, config.Ops.TLS.Files()...)
 	return config, err
 }
 
@@ -69,15 +73,10 @@ func (c Config) Validate() error {
 	if c.Deployment == "" || len(c.Signers) == 0 {
 		return errors.New("deployment and signers are required")
 	}
-	for _, signer := range c.Signers {
-		if parsed, err := url.Parse(signer); err != nil || (parsed.Scheme != "http" && parsed.Scheme != "https") {
-			return fmt.Errorf("signers holds %q, which is not an http or https URL", signer)
-		}
-	}
 	if c.Patience.Duration <= 0 {
 		return errors.New("patience must be positive")
 	}
-	return errors.Join(c.Ashgrove.validate("ashgrove"), c.Brindle.validate("brindle"), c.Key.Validate(), c.Ops.Validate())
+	return errors.Join(feed.CheckURLs(c.Signers), c.Ashgrove.validate("ashgrove"), c.Brindle.validate("brindle"), c.Key.Validate(), c.Ops.Validate())
 }
 
 func (l Ledger) validate(name string) error {

@@ -167,7 +167,7 @@ func (c *Courier) cursors() counts { return forecastOf(c.status).least }
 func (c *Courier) deliver(ctx context.Context, mirror *outbox.Mirror, now time.Time) error {
 	consumed := c.status.Consumed()
 	planner := planner{mirror, c.ballot.attested(consumed), limitsOf(c.options.Limits, uint64(c.status.Threshold))}
-	c.metrics.observe(c.duty.active, consumed, planner.attested)
+	c.metrics.observe(c.duty.active, mirror.At(mirror.Height()), consumed, planner.attested)
 	if c.status.Paused {
 		c.duty.watched = nil
 		return nil

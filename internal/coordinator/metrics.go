@@ -10,8 +10,8 @@ import (
 )
 
 type metrics struct {
-	active, backlog, consumed, feeBalance prometheus.Gauge
-	batches, gas, replies                 *prometheus.CounterVec
+	active, final, backlog, consumed, feeBalance prometheus.Gauge
+	batches, gas, replies                        *prometheus.CounterVec
 }
 
 func newMetrics(registry prometheus.Registerer, direction protocol.Direction) *metrics {
@@ -25,6 +25,7 @@ func newMetrics(registry prometheus.Registerer, direction protocol.Direction) *m
 	}
 	return &metrics{
 		active:     gauge("active", "1 while sending, 0 while watching another coordinator."),
+		final:      gauge("final_entries", "Entries that are final on the source, signed or not."),
 		backlog:    gauge("backlog_entries", "Entries that have a quorum and are not yet consumed."),
 		consumed:   gauge("consumed_entries", "Entries that the destination has consumed, whoever delivered them."),
 		feeBalance: gauge("fee_balance", "The destination's coin left to pay for gas, in whole coins."),
@@ -34,7 +35,7 @@ func newMetrics(registry prometheus.Registerer, direction protocol.Direction) *m
 	}
 }
 
-func (m *metrics) observe(active bool, consumed protocol.Checkpoint, attested []*slot) {
+func (m *metrics) observe(active bool, final, consumed protocol.Checkpoint, attested []*slot) {
 	var backlog uint64
 	if len(attested) > 0 {
 		for lane, signed := range attested[len(attested)-1].checkpoint {
@@ -42,6 +43,7 @@ func (m *metrics) observe(active bool, consumed protocol.Checkpoint, attested []
 		}
 	}
 	m.active.Set(service.Indicator(active))
+	m.final.Set(float64(final.Total()))
 	m.backlog.Set(float64(backlog))
 	m.consumed.Set(float64(consumed.Total()))
 }

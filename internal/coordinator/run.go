@@ -36,6 +36,10 @@ func Run(ctx context.Context, config Config) error {
 	if err != nil {
 		return err
 	}
+	feeds, err := feed.NewReader(config.SignersCA)
+	if err != nil {
+		return err
+	}
 
 	svc := service.New("coordinator", config.Ops)
 	// Keyed by the direction that the ledger is the source of.
@@ -46,7 +50,7 @@ func Run(ctx context.Context, config Config) error {
 		// Each direction has connections of its own, so that one's long replies never hold up the other's.
 		source := chain.Dial(route.Source.ChainID, ledgers[direction].URLs...)
 		destination := chain.Dial(route.Destination.ChainID, ledgers[direction.Reverse()].URLs...)
-		driver := NewDriver(config.Signers, Options{
+		driver := NewDriver(feeds, config.Signers, Options{
 			Route: route, Source: source, SwitchSource: source.Rotate, Destination: destination, Key: key,
 			Limits:  ledgers[direction.Reverse()],
 			Standby: config.Standby, Patience: config.Patience.Duration,
@@ -63,6 +67,7 @@ func Run(ctx context.Context, config Config) error {
 
 // Driver runs a Courier in real time, following every signer's feed at once.
 type Driver struct {
+	feeds   feed.Reader
 	signers []string
 	wake    service.Wake
 
@@ -74,12 +79,12 @@ type Driver struct {
 }
 
 // NewDriver returns a driver for the feeds at those base URLs.
-func NewDriver(signers []string, options Options) *Driver {
+func NewDriver(feeds feed.Reader, signers []string, options Options) *Driver {
 	wake := service.NewWake()
 	if options.Route.Direction == protocol.Deposits { // The Vault has no slot to miss.
 		options.LogsArrived = wake.Poke
 	}
-	return &Driver{signers: signers, wake: wake, courier: NewCourier(options), trouble: errors.New("starting")}
+	return &Driver{feeds: feeds, signers: signers, wake: wake, courier: NewCourier(options), trouble: errors.New("starting")}
 }
 
 // Wake says that a ledger has a new head. Without it, the driver polls.
@@ -124,7 +129,7 @@ func (d *Driver) follow(ctx context.Context, index int) {
 	again := service.NewWake()
 	service.Loop(ctx, options.Log.With("signer", signer), again, feedBackoff, func(ctx context.Context) error {
 		after, asked := d.after(index), time.Now()
-		page, err := feed.Fetch(ctx, signer, options.Route.Direction, after, feedWait)
+		page, err := d.feeds.Fetch(ctx, signer, options.Route.Direction, after, feedWait)
 		result := "failed"
 		if err == nil {
 			result, err = d.hear(index, page)

@@ -3,12 +3,17 @@
 package feed
 
 import (
+	"cmp"
 	"context"
+	"crypto/tls"
+	"crypto/x509"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
 	"net/url"
+	"os"
 	"strconv"
 	"strings"
 	"time"
@@ -25,16 +30,54 @@ const (
 	replyGrace = 3 * time.Second
 )
 
-// A liar must not be able to send its readers to another server.
-var client = &http.Client{
-	Transport:     transport(),
-	CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
+// CheckURLs validates a configuration's list of feeds.
+func CheckURLs(signers []string) error {
+	if len(signers) == 0 {
+		return errors.New("signers must list the signers' feeds")
+	}
+	for i, signer := range signers {
+		// A feed is public, and its URL goes into logs and metrics.
+		parsed, err := url.Parse(signer)
+		if err != nil || (parsed.Scheme != "http" && parsed.Scheme != "https") || parsed.Host == "" || parsed.User != nil {
+			return fmt.Errorf("entry %d of signers must be an http or https URL, with no password in it", i+1)
+		}
+	}
+	return nil
 }
 
-func transport() http.RoundTripper {
-	limited := http.DefaultTransport.(*http.Transport).Clone()
-	limited.MaxResponseHeaderBytes = maxHeaderBytes
-	return limited
+// Reader fetches from feeds. The zero Reader trusts the system's certificate authorities.
+type Reader struct{ client *http.Client }
+
+// NewReader returns a reader that trusts the system's certificate authorities, and those in caFile if one is named.
+func NewReader(caFile string) (Reader, error) {
+	if caFile == "" {
+		return Reader{}, nil
+	}
+	authorities, err := os.ReadFile(caFile)
+	if err != nil {
+		return Reader{}, fmt.Errorf("read signers_ca: %w", err)
+	}
+	roots, err := x509.SystemCertPool()
+	if err != nil {
+		roots = x509.NewCertPool()
+	}
+	if !roots.AppendCertsFromPEM(authorities) {
+		return Reader{}, fmt.Errorf("signers_ca: %s holds no PEM certificate", caFile)
+	}
+	return Reader{trusting(roots)}, nil
+}
+
+var public = trusting(nil)
+
+func trusting(roots *x509.CertPool) *http.Client {
+	transport := http.DefaultTransport.(*http.Transport).Clone()
+	transport.MaxResponseHeaderBytes = maxHeaderBytes
+	transport.TLSClientConfig = &tls.Config{RootCAs: roots}
+	return &http.Client{
+		Transport: transport,
+		// A liar must not be able to send its readers to another server.
+		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
+	}
 }
 
 // brief is an error whose text is cut short.
@@ -45,7 +88,7 @@ func (b brief) Unwrap() error { return b.error }
 
 // Fetch asks the signer at baseURL for the checkpoints whose Total exceeds after,
 // and lets it wait that long for one to exist.
-func Fetch(
+func (r Reader) Fetch(
 	ctx context.Context, baseURL string, direction protocol.Direction, after uint64, wait time.Duration,
 ) (protocol.Page, error) {
 	ctx, cancel := context.WithTimeout(ctx, wait+replyGrace)
@@ -56,7 +99,7 @@ func Fetch(
 	if err != nil {
 		return protocol.Page{}, err
 	}
-	response, err := client.Do(request)
+	response, err := cmp.Or(r.client, public).Do(request)
 	if err != nil {
 		return protocol.Page{}, brief{err}
 	}

@@ -40,7 +40,7 @@ func TestAHostileReplyCostsOneShortError(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			server := httptest.NewServer(reply)
 			defer server.Close()
-			if _, err := feed.Fetch(t.Context(), server.URL, protocol.Deposits, 0, 0); err == nil || len(err.Error()) > 500 {
+			if _, err := new(feed.Reader).Fetch(t.Context(), server.URL, protocol.Deposits, 0, 0); err == nil || len(err.Error()) > 500 {
 				t.Fatalf("an error of %d bytes: %.100v", len(fmt.Sprint(err)), err)
 			}
 		})

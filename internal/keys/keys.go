@@ -6,10 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"runtime/debug"
 	"strings"
 
-	"github.com/ethereum/go-ethereum/accounts/keystore"
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/crypto"
@@ -22,37 +20,68 @@ type Key interface {
 	Sign(digest common.Hash) ([crypto.SignatureLength]byte, error)
 }
 
-// Config is the [key] table. The password has a file of its own, to keep it out of arguments and configs.
+// Config is the [key] table: a keystore, or a hardware module. A password or PIN has a file of its own, to keep it
+// out of arguments and configs.
 type Config struct {
 	Keystore     string `toml:"keystore"` // an encrypted file in the Web3 Secret Storage format
 	PasswordFile string `toml:"password_file"`
+	PKCS11       PKCS11 `toml:"pkcs11,omitempty"`
 }
+
+// PKCS11 names a key in a hardware module.
+type PKCS11 struct {
+	Module  string `toml:"module"` // the path of the vendor's library
+	Token   string `toml:"token"`  // the token's label
+	Label   string `toml:"label"`  // the label of both halves of the key
+	PINFile string `toml:"pin_file"`
+}
+
+var (
+	// ErrExists is Create's refusal to replace a key.
+	ErrExists = errors.New("a key is there already, and will not be replaced")
+	// ErrWrongPIN must not be answered by trying again, or the token may lock.
+	ErrWrongPIN = errors.New("the token refused this PIN; correct it, and start again")
+)
+
+func (c Config) inModule() bool { return c.PKCS11 != PKCS11{} }
 
 // Validate reports a missing setting.
 func (c Config) Validate() error {
-	if c.Keystore == "" || c.PasswordFile == "" {
-		return errors.New("[key] needs keystore and password_file")
+	switch token := c.PKCS11; {
+	case !c.inModule() && (c.Keystore == "" || c.PasswordFile == ""):
+		return errors.New("[key] needs keystore and password_file, or else [key.pkcs11]")
+	case c.inModule() && (c.Keystore != "" || c.PasswordFile != ""):
+		return errors.New("[key] has both a keystore and [key.pkcs11]: keep one")
+	case c.inModule() && (token.Module == "" || token.Token == "" || token.Label == "" || token.PINFile == ""):
+		return errors.New("[key.pkcs11] needs module, token, label and pin_file")
 	}
 	return nil
 }
 
-// Open decrypts the configured key.
+// Files are the paths, for service.Resolve.
+func (c *Config) Files() []*string {
+	return []*string{&c.Keystore, &c.PasswordFile, &c.PKCS11.Module, &c.PKCS11.PINFile}
+}
+
+// Open unlocks the configured key.
 func Open(config Config) (Key, error) {
-	encrypted, err := os.ReadFile(config.Keystore)
-	if err != nil {
-		return nil, fmt.Errorf("read the keystore: %w", err)
+	if config.inModule() {
+		return openPKCS11(config.PKCS11, false)
 	}
-	password, err := os.ReadFile(config.PasswordFile)
-	if err != nil {
-		return nil, fmt.Errorf("read the keystore's password: %w", err)
+	return openKeystore(config)
+}
+
+// Create makes the key that the configuration describes, and a password if its file is missing.
+func Create(config Config) (Key, error) {
+	if config.inModule() {
+		return openPKCS11(config.PKCS11, true)
 	}
-	// Standard scrypt takes 256 MB, more than a service needs for the rest of its life.
-	defer debug.FreeOSMemory()
-	key, err := keystore.DecryptKey(encrypted, strings.TrimRight(string(password), "\r\n"))
-	if err != nil {
-		return nil, fmt.Errorf("unlock %s with the password in %s: %w", config.Keystore, config.PasswordFile, err)
-	}
-	return InMemory(key.PrivateKey), nil
+	return createKeystore(config)
+}
+
+func readSecret(path string) (string, error) {
+	text, err := os.ReadFile(path)
+	return strings.TrimRight(string(text), "\r\n"), err
 }
 
 // InMemory wraps a key that the process holds.

@@ -68,7 +68,7 @@ func (m *Monitor) Alerts(now time.Time) (alerts []Alert) {
 			continue
 		}
 		account := p.pauser.key.Address()
-		if wanted := p.pauser.wantedBalance(); p.pauser.balance.Cmp(wanted) < 0 {
+		if wanted := p.settings.WantedBalance(p.end.head.BaseFee); p.pauser.balance.Cmp(wanted) < 0 {
 			fire(FeeBalanceLow, "%s has %s wei on %s, and needs %s to be sure of outbidding a thief.", account, p.pauser.balance, p.side, wanted)
 		}
 		if !p.pauser.authorized {

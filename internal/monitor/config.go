@@ -57,7 +57,9 @@ func DefaultConfig() Config {
 func LoadConfig(path string) (Config, error) {
 	config := DefaultConfig()
 	err := service.LoadTOML(path, &config)
-	service.Resolve(path, &config.Deployment, &config.DataDir, &config.Key.Keystore, &config.Key.PasswordFile)
+	service.Resolve(path, &config.Deployment, &config.DataDir)
+	service.Resolve(path, config.Key.Files()...)
+	service.Resolve(path, config.Ops.TLS.Files()...)
 	return config, err
 }
 

@@ -107,8 +107,8 @@ func (p *pauser) inspect(ctx context.Context, now time.Time) error {
 	return nil
 }
 
-// wantedBalance leaves room for two raises, and a pause besides.
-func (p *pauser) wantedBalance() *big.Int {
-	price := new(big.Int).Add(p.opening, p.end.head.BaseFee)
-	return price.Mul(price, big.NewInt(pauseGas*pausesToAfford))
+// WantedBalance is what the pause key should hold: room for two raises, and a pause besides.
+func (l Ledger) WantedBalance(baseFee *big.Int) *big.Int {
+	price := new(big.Int).Mul(new(big.Int).SetUint64(l.PauseTipGwei), big.NewInt(params.GWei))
+	return price.Mul(price.Add(price, baseFee), big.NewInt(pauseGas*pausesToAfford))
 }

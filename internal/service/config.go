@@ -87,10 +87,13 @@ type Ops struct {
 	// Listen serves /metrics, /healthz, /readyz and /debug/pprof. Keep it off the public network.
 	Listen   string     `toml:"listen"`
 	LogLevel slog.Level `toml:"log_level"`
+	TLS      TLS        `toml:"tls,omitempty"`
 }
 
 // Validate implements Validator.
-func (o Ops) Validate() error { return CheckListen("ops.listen", o.Listen) }
+func (o Ops) Validate() error {
+	return errors.Join(CheckListen("ops.listen", o.Listen), o.TLS.Check("ops.tls"))
+}
 
 // CheckListen validates the listening address under a key.
 func CheckListen(key, address string) error {

@@ -2,17 +2,21 @@ package service
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
+	"log"
 	"log/slog"
 	"net"
 	"net/http"
 	"net/http/pprof"
 	"os"
+	"strings"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promauto"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 	"golang.org/x/sync/errgroup"
 )
@@ -33,8 +37,11 @@ type Service struct {
 func New(name string, ops Ops) *Service {
 	metrics := prometheus.NewRegistry()
 	metrics.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
-	log := slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: ops.LogLevel}))
-	return &Service{Log: log.With("service", name), Metrics: metrics, ops: ops, maxConnections: maxConnections}
+	promauto.With(metrics).NewGauge(prometheus.GaugeOpts{
+		Name: "trestle_build_info", Help: "Always 1.", ConstLabels: prometheus.Labels{"service": name, "version": Version()},
+	}).Set(1)
+	logger := slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: ops.LogLevel}))
+	return &Service{Log: logger.With("service", name), Metrics: metrics, ops: ops, maxConnections: maxConnections}
 }
 
 // Go adds a task for Run to start. A task returns when its context ends.
@@ -46,18 +53,20 @@ func (s *Service) Go(task func(context.Context)) {
 }
 
 // Serve adds an HTTP listener for Run to start. Requests see the service stop in their contexts.
-func (s *Service) Serve(address string, handler http.Handler) {
-	s.tasks = append(s.tasks, func(ctx context.Context) error { return s.serve(ctx, address, handler) })
+func (s *Service) Serve(address string, secure TLS, handler http.Handler) {
+	s.tasks = append(s.tasks, func(ctx context.Context) error { return s.serve(ctx, address, secure, handler) })
 }
 
 // Run blocks until every task has stopped. While ready returns an error, /readyz answers 503 with its text.
 func (s *Service) Run(ctx context.Context, ready func() error) error {
-	s.Serve(s.ops.Listen, s.opsHandler(ready))
+	s.Serve(s.ops.Listen, s.ops.TLS, s.opsHandler(ready))
+	promauto.With(s.Metrics).NewGaugeFunc(prometheus.GaugeOpts{Name: "trestle_ready", Help: "1 while /readyz answers 200."},
+		func() float64 { return Indicator(ready() == nil) })
 	group, ctx := errgroup.WithContext(ctx)
 	for _, task := range s.tasks {
 		group.Go(func() error { return task(ctx) })
 	}
-	s.Log.Info("started")
+	s.Log.Info("started", "version", Version())
 	defer s.Log.Info("stopped")
 	return group.Wait()
 }
@@ -78,10 +87,18 @@ func (s *Service) opsHandler(ready func() error) http.Handler {
 	return mux
 }
 
-func (s *Service) serve(ctx context.Context, address string, handler http.Handler) error {
+func (s *Service) serve(ctx context.Context, address string, secure TLS, handler http.Handler) error {
 	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", address)
 	if err != nil {
 		return fmt.Errorf("%w; stop what uses that address, or configure another", err)
+	}
+	defer listener.Close()
+	if secure.Enabled() {
+		config, err := secure.serverConfig(s.Log)
+		if err != nil {
+			return err
+		}
+		listener = tls.NewListener(listener, config)
 	}
 	server := &http.Server{
 		Handler:        handler,
@@ -91,7 +108,7 @@ func (s *Service) serve(ctx context.Context, address string, handler http.Handle
 		WriteTimeout:   time.Minute,
 		IdleTimeout:    2 * time.Minute,
 		MaxHeaderBytes: 16 << 10,
-		ErrorLog:       slog.NewLogLogger(s.Log.Handler(), slog.LevelWarn),
+		ErrorLog:       log.New(serverLog{s.Log}, "", 0),
 	}
 	failed := make(chan error, 1)
 	go func() { failed <- server.Serve(listener) }()
@@ -107,6 +124,18 @@ func (s *Service) serve(ctx context.Context, address string, handler http.Handle
 		return err
 	}
 	return server.Close()
+}
+
+// serverLog takes an http.Server's complaints.
+type serverLog struct{ *slog.Logger }
+
+func (l serverLog) Write(line []byte) (int, error) {
+	level := slog.LevelWarn
+	if strings.Contains(string(line), "TLS handshake error") { // Anybody can cause these, as many as they like.
+		level = slog.LevelDebug
+	}
+	l.Log(context.Background(), level, strings.TrimSpace(string(line)))
+	return len(line), nil
 }
 
 // Indicator is the value of a gauge that tells whether something holds.

@@ -18,7 +18,7 @@ func start(t *testing.T, handler http.HandlerFunc, ready func() error) (public, 
 	public, ops = freeAddress(t), freeAddress(t)
 	svc := New("test", Ops{Listen: ops, LogLevel: slog.LevelError})
 	svc.maxConnections = 4
-	svc.Serve(public, handler)
+	svc.Serve(public, TLS{}, handler)
 	ctx, cancel := context.WithCancel(t.Context())
 	stopped := make(chan error, 1)
 	go func() { stopped <- svc.Run(ctx, ready) }()

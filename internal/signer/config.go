@@ -11,9 +11,10 @@ import (
 
 // Config is a signer's TOML file. It names no depth, since those are read from the contracts.
 type Config struct {
-	Deployment string `toml:"deployment"` // path of the public deployment file
-	DataDir    string `toml:"data_dir"`
-	Listen     string `toml:"listen"` // the public feed of signatures
+	Deployment string      `toml:"deployment"` // path of the public deployment file
+	DataDir    string      `toml:"data_dir"`
+	Listen     string      `toml:"listen"` // the public feed of signatures
+	TLS        service.TLS `toml:"tls,omitempty"`
 
 	Ashgrove Node        `toml:"ashgrove"`
 	Brindle  Node        `toml:"brindle"`
@@ -39,7 +40,10 @@ func DefaultConfig() Config {
 func LoadConfig(path string) (Config, error) {
 	config := DefaultConfig()
 	err := service.LoadTOML(path, &config)
-	service.Resolve(path, &config.Deployment, &config.DataDir, &config.Key.Keystore, &config.Key.PasswordFile)
+	service.Resolve(path, &config.Deployment, &config.DataDir)
+	service.Resolve(path, config.TLS.Files()...)
+	service.Resolve(path, config.Key.Files()...)
+	service.Resolve(path, config.Ops.TLS.Files()...)
 	return config, err
 }
 
@@ -53,6 +57,7 @@ func (c Config) Validate() error {
 	}
 	return errors.Join(
 		service.CheckListen("listen", c.Listen),
+		c.TLS.Check("tls"),
 		chain.CheckURLs("ashgrove.url", c.Ashgrove.URL),
 		chain.CheckURLs("brindle.url", c.Brindle.URL),
 		c.Key.Validate(),

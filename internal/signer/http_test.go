@@ -39,7 +39,7 @@ func TestTheFeedPagesAndWaits(t *testing.T) {
 	server := httptest.NewServer(Handler(w.boards()))
 	defer server.Close()
 	count := func(after uint64, wait time.Duration) int {
-		page, err := feed.Fetch(t.Context(), server.URL, protocol.Deposits, after, wait)
+		page, err := new(feed.Reader).Fetch(t.Context(), server.URL, protocol.Deposits, after, wait)
 		if err != nil {
 			t.Error(err)
 		}

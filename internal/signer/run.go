@@ -53,7 +53,7 @@ func Run(ctx context.Context, config Config) error {
 		boards[direction] = attester.Board()
 		drive(svc, attester, source)
 	}
-	svc.Serve(config.Listen, Handler(boards))
+	svc.Serve(config.Listen, config.TLS, Handler(boards))
 	svc.Log.Info("attesting", "address", key.Address())
 	return svc.Run(ctx, func() error { return readiness(boards) })
 }
@@ -122,7 +122,7 @@ func lockDataDir(dir string) (*flock.Flock, error) {
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return nil, fmt.Errorf("create data_dir: %w", err)
 	}
-	if err := syncDir(filepath.Dir(filepath.Clean(dir))); err != nil {
+	if err := service.SyncDir(filepath.Dir(filepath.Clean(dir))); err != nil {
 		return nil, fmt.Errorf("create data_dir: %w", err)
 	}
 	lock := flock.New(filepath.Join(dir, "lock"))

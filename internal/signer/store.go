@@ -13,6 +13,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
+	"trestle.example/trestle/internal/service"
 	"trestle.example/trestle/protocol"
 )
 
@@ -125,7 +126,7 @@ func writeSynced(path string, content []byte) error {
 	if err := os.Rename(file.Name(), path); err != nil {
 		return err
 	}
-	return syncDir(filepath.Dir(path))
+	return service.SyncDir(filepath.Dir(path))
 }
 
 func writeAndClose(file *os.File, content []byte) error {
@@ -134,12 +135,4 @@ func writeAndClose(file *os.File, content []byte) error {
 		err = errors.Join(file.Truncate(int64(len(content))), file.Sync())
 	}
 	return errors.Join(err, file.Close())
-}
-
-func syncDir(path string) error {
-	dir, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(dir.Sync(), dir.Close())
 }

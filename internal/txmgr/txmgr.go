@@ -87,10 +87,25 @@ func (s *Sender) Observe(ctx context.Context, head chain.Header) (included uint6
 // Send offers a call under the next nonce. After an error the nonce is used again, though the
 // transaction may yet be included.
 func (s *Sender) Send(ctx context.Context, to common.Address, data []byte, gas uint64) (Sent, error) {
+	return s.send(ctx, &to, data, gas)
+}
+
+// Create is Send for the creation of a contract.
+func (s *Sender) Create(ctx context.Context, code []byte, gas uint64) (Sent, error) {
+	return s.send(ctx, nil, code, gas)
+}
+
+// Cost is the balance that it takes to send that much gas now.
+func (s *Sender) Cost(gas uint64) *big.Int {
+	_, feeCap := s.fees()
+	return new(big.Int).Mul(feeCap, new(big.Int).SetUint64(gas))
+}
+
+func (s *Sender) send(ctx context.Context, to *common.Address, data []byte, gas uint64) (Sent, error) {
 	for attempt := 1; ; attempt++ {
 		tip, feeCap := s.fees()
 		tx, err := keys.SignTx(s.key, &types.DynamicFeeTx{
-			ChainID: s.chainID, Nonce: s.next, GasTipCap: tip, GasFeeCap: feeCap, Gas: gas, To: &to, Data: data,
+			ChainID: s.chainID, Nonce: s.next, GasTipCap: tip, GasFeeCap: feeCap, Gas: gas, To: to, Data: data,
 		})
 		if err != nil {
 			return Sent{}, err

@@ -85,7 +85,7 @@ type offer struct {
 func (h *hostile) gather(ctx context.Context, url string) {
 	for ctx.Err() == nil {
 		for after, began := uint64(0), time.Now(); ; {
-			page, err := feed.Fetch(ctx, url, h.route.Direction, after, rereadEvery/2)
+			page, err := new(feed.Reader).Fetch(ctx, url, h.route.Direction, after, rereadEvery/2)
 			asked := after
 			for _, signed := range page.Checkpoints {
 				h.keep(statement{page.Epoch, signed.Lanes}, signed.Signature)

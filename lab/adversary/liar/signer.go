@@ -55,7 +55,7 @@ func RunSigner(ctx context.Context, options Options) error {
 		svc.Go(func(ctx context.Context) { service.Loop(ctx, svc.Log, f.news, retryEvery, f.step) })
 		mux.HandleFunc("GET "+protocol.FeedPath(direction), func(w http.ResponseWriter, r *http.Request) { answer(f, w, r) })
 	}
-	svc.Serve(config.Listen, mux)
+	svc.Serve(config.Listen, config.TLS, mux)
 	return svc.Run(ctx, func() error { return nil })
 }
 

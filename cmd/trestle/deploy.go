@@ -1,0 +1,36 @@
+package main
+
+import (
+	"github.com/spf13/cobra"
+
+	"trestle.example/trestle/internal/deploy"
+	"trestle.example/trestle/internal/keys"
+)
+
+func deployCommand() *cobra.Command {
+	var path string
+	var options deploy.Options
+	command := &cobra.Command{
+		Use:   "deploy",
+		Short: "Create the Vault and the Minter from a plan, and write the public deployment file",
+		Long: "It checks the plan against both ledgers, and sends nothing unless given --send.\n" +
+			"After a crash, run it again: it reads from the ledgers what is left to do. docs/deploying.md describes the plan.",
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			plan, err := deploy.LoadPlan(path)
+			if err != nil {
+				return err
+			}
+			key, err := keys.Open(plan.Key)
+			if err != nil {
+				return err
+			}
+			options.Out = command.OutOrStdout()
+			return deploy.Run(command.Context(), plan, key, options)
+		},
+	}
+	command.Flags().StringVar(&path, "config", "plan.toml", "the plan's TOML `file`")
+	command.Flags().StringVar(&options.File, "out", "deployment.toml", "the `file` to write")
+	command.Flags().BoolVar(&options.Send, "send", false, "sign and send the transactions")
+	return command
+}

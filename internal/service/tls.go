@@ -1,0 +1,80 @@
+package service
+
+import (
+	"crypto/tls"
+	"fmt"
+	"log/slog"
+	"sync"
+	"time"
+)
+
+// reloadEvery is how soon a renewed certificate is served, with no restart.
+const reloadEvery = time.Minute
+
+// TLS is the table that puts a listener behind a certificate. Without it the listener speaks plain HTTP.
+type TLS struct {
+	CertFile string `toml:"cert_file"` // PEM, with any intermediates after it
+	KeyFile  string `toml:"key_file"`
+}
+
+// Enabled reports whether the table was given.
+func (t TLS) Enabled() bool { return t != TLS{} }
+
+// Check validates the table of that name.
+func (t TLS) Check(table string) error {
+	if t.Enabled() && (t.CertFile == "" || t.KeyFile == "") {
+		return fmt.Errorf("[%s] needs both cert_file and key_file", table)
+	}
+	return nil
+}
+
+// Files are the paths, for Resolve.
+func (t *TLS) Files() []*string { return []*string{&t.CertFile, &t.KeyFile} }
+
+// Load reads the certificate and its key.
+func (t TLS) Load() (*tls.Certificate, error) {
+	certificate, err := tls.LoadX509KeyPair(t.CertFile, t.KeyFile)
+	if err != nil {
+		return nil, fmt.Errorf("load the certificate %s with the key %s: %w", t.CertFile, t.KeyFile, err)
+	}
+	return &certificate, nil
+}
+
+// renewing serves the last certificate that could be loaded, so a half-finished renewal costs nothing.
+type renewing struct {
+	files TLS
+	log   *slog.Logger
+
+	mu       sync.Mutex
+	current  *tls.Certificate
+	loadedAt time.Time
+}
+
+func (r *renewing) certificate(now time.Time) (*tls.Certificate, error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.current != nil && now.Sub(r.loadedAt) < reloadEvery {
+		return r.current, nil
+	}
+	r.loadedAt = now
+	fresh, err := r.files.Load()
+	switch {
+	case err == nil:
+		r.current = fresh
+	case r.current == nil:
+		return nil, err
+	default:
+		r.log.Warn("still serving the old certificate", "error", err)
+	}
+	return r.current, nil
+}
+
+func (t TLS) serverConfig(log *slog.Logger) (*tls.Config, error) {
+	source := &renewing{files: t, log: log}
+	_, err := source.certificate(time.Now())
+	return &tls.Config{
+		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return source.certificate(time.Now()) },
+		// HTTP/2 would let one connection hold hundreds of requests, and so get around the limit on connections.
+		NextProtos: []string{"http/1.1"},
+	}, err
+}
