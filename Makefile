@@ -1,26 +1,35 @@
 # `make build` and `make demo` need Go alone. The checks also need Node 20 and a C compiler, and fetch their other tools
 # themselves, into node_modules/ and .tools/, but for PostgreSQL and Chromium, which come from the system's packages.
 .PHONY: build demo test test-go test-contracts test-model test-chaos lint lint-go lint-contracts fmt bindings check-bindings mutate sim planted fuzz gas bench
-.PHONY: sdk sdk-types check-sdk-types web check-web lint-ts
+.PHONY: sdk sdk-types check-sdk-types web check-web lint-ts release test-anvil
 
 GOLANGCI_VERSION := v2.15.0
 GOLANGCI := .tools/golangci-lint-$(GOLANGCI_VERSION)/golangci-lint
 BINDINGS := contracts/bindings/bindings.go
 BUNDLE := npx esbuild web/src/app.tsx web/src/app.css web/src/index.html web/src/icon.svg --bundle --minify --format=esm \
 	--target=es2022 --loader:.html=copy --loader:.svg=copy --log-level=warning
+PLATFORMS := linux/amd64 linux/arm64 darwin/amd64 darwin/arm64
 
 build:
 	go build -o bin/ ./cmd/...
 
+release:
+	scripts/release dist $(PLATFORMS)
+
 demo: build
 	@exec bin/trestle-lab demo --dir .run/demo $(DEMO_FLAGS)
 
-test: check-bindings check-sdk-types check-web lint test-model test-contracts test-go
+test: check-bindings check-sdk-types check-web lint test-model test-contracts test-go test-anvil
 
-test-go: build sdk .tools/libsofthsm2.so
+test-go: build sdk .tools/libsofthsm2.so .tools/promtool
 	scripts/install-postgres
 	scripts/install-chromium
 	go test -timeout 20m ./...
+
+# The release, on chains that we did not write.
+test-anvil: node_modules/.installed .tools/libsofthsm2.so
+	scripts/release .run/release $$(go env GOHOSTOS)/$$(go env GOHOSTARCH)
+	go test -tags anvil -count 1 -timeout 20m ./ops/anvil
 
 test-contracts:
 	scripts/forge test

@@ -5,6 +5,8 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/spf13/cobra"
+
+	"trestle.example/trestle/protocol"
 )
 
 func balanceCommand() *cobra.Command {
