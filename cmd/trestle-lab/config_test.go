@@ -13,6 +13,7 @@ import (
 	"trestle.example/trestle/client"
 	"trestle.example/trestle/internal/api"
 	"trestle.example/trestle/internal/coordinator"
+	"trestle.example/trestle/internal/deploy"
 	"trestle.example/trestle/internal/monitor"
 	"trestle.example/trestle/internal/service"
 	"trestle.example/trestle/internal/signer"
@@ -28,6 +29,7 @@ var configs = map[string]func() service.Validator{
 	"monitor":     func() service.Validator { return new(monitor.DefaultConfig()) },
 	"api":         func() service.Validator { return new(api.DefaultConfig()) },
 	"client":      func() service.Validator { return new(client.File) },
+	"plan":        func() service.Validator { return new(deploy.DefaultPlan()) },
 	"deployment":  func() service.Validator { return new(protocol.Deployment) },
 	"ledger node": func() service.Validator { return new(ledger.Config) },
 }

@@ -67,13 +67,18 @@ func (a *Address) UnmarshalText(text []byte) (err error) {
 	return err
 }
 
-// LoadPlan reads a file, and refuses it if it is unsafe.
-func LoadPlan(path string) (Plan, error) {
-	plan := Plan{
+// DefaultPlan holds the settings that a file may leave out.
+func DefaultPlan() Plan {
+	return Plan{
 		Threshold: minThreshold,
 		Ashgrove:  Ledger{CheckpointSize: protocol.DefaultDepositCheckpointSize, MaxFeeGwei: 500},
 		Brindle:   Ledger{CheckpointSize: protocol.DefaultPayoutCheckpointSize, MaxFeeGwei: 500},
 	}
+}
+
+// LoadPlan reads a file, and refuses it if it is unsafe.
+func LoadPlan(path string) (Plan, error) {
+	plan := DefaultPlan()
 	err := service.LoadTOML(path, &plan)
 	service.Resolve(path, plan.Key.Files()...)
 	return plan, err

@@ -1,13 +1,18 @@
 package feed_test
 
 import (
+	"encoding/pem"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"trestle.example/trestle/internal/feed"
+	"trestle.example/trestle/internal/service/tlstest"
 	"trestle.example/trestle/protocol"
 )
 
@@ -44,5 +49,24 @@ func TestAHostileReplyCostsOneShortError(t *testing.T) {
 				t.Fatalf("an error of %d bytes: %.100v", len(fmt.Sprint(err)), err)
 			}
 		})
+	}
+}
+
+func TestAPrivateAuthorityIsTrustedOnlyWhenNamed(t *testing.T) {
+	server := httptest.NewTLSServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.Write([]byte("{}")) }))
+	defer server.Close()
+	own := filepath.Join(t.TempDir(), "ca.pem")
+	if err := os.WriteFile(own, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: server.Certificate().Raw}), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	other, _ := tlstest.Issue(t, t.TempDir(), time.Hour)
+	for caFile, trusted := range map[string]bool{own: true, other: false, "": false} {
+		reader, err := feed.NewReader(caFile)
+		if err == nil {
+			_, err = reader.Fetch(t.Context(), server.URL, protocol.Deposits, 0, 0)
+		}
+		if (err == nil) != trusted {
+			t.Errorf("with signers_ca = %q: %v", caFile, err)
+		}
 	}
 }

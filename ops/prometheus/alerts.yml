@@ -1,0 +1,155 @@
+# "page" wakes somebody, and "ticket" can wait for the morning. A rule about a service that you do not run is silent.
+# Each alert has a heading in docs/runbooks/alerts.md, and a case in alerts_test.yml.
+groups:
+  - name: every service
+    rules:
+      - alert: ServiceDown
+        expr: up{job="trestle"} == 0
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.instance }} does not answer."
+          runbook: docs/runbooks/alerts.md#servicedown
+      - alert: ServiceNotReady
+        expr: trestle_ready == 0
+        for: 3m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.instance }} runs, and cannot do its job; /readyz says why."
+          runbook: docs/runbooks/alerts.md#servicenotready
+      - alert: ServiceRestarting
+        expr: changes(process_start_time_seconds{job="trestle"}[15m]) > 3
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} keeps restarting."
+          runbook: docs/runbooks/alerts.md#servicerestarting
+
+  - name: signer
+    rules:
+      - alert: SignerHalted
+        expr: trestle_signer_halted == 1
+        labels: { severity: page }
+        annotations:
+          summary: "The node of {{ $labels.instance }} contradicts the {{ $labels.direction }} that it signed."
+          runbook: docs/runbooks/alerts.md#signerhalted
+
+  - name: coordinator
+    rules:
+      - alert: TransfersLate
+        expr: trestle_coordinator_final_entries offset 30s > trestle_coordinator_consumed_entries
+        for: 2m
+        labels: { severity: page }
+        annotations:
+          summary: "Final {{ $labels.direction }} are waiting for longer than 30 s."
+          runbook: docs/runbooks/alerts.md#transferslate
+      - alert: FeedDown
+        expr: >-
+          sum without (result) (rate(trestle_coordinator_signer_replies_total[1m]))
+          unless ignoring (result) rate(trestle_coordinator_signer_replies_total{result="accepted"}[1m]) > 0
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.signer }} gives no usable {{ $labels.direction }}."
+          runbook: docs/runbooks/alerts.md#feeddown
+      - alert: QuorumAtRisk
+        expr: count without (alertname, alertstate, severity, signer) (ALERTS{alertname="FeedDown"}) >= 2
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "Two or more signers give no {{ $labels.direction }}."
+          runbook: docs/runbooks/alerts.md#quorumatrisk
+      - alert: CoordinatorLowOnCoin
+        expr: predict_linear(trestle_coordinator_fee_balance[1h], 24 * 3600) <= 0
+        for: 15m
+        labels: { severity: ticket }
+        annotations:
+          summary: "At this rate {{ $labels.instance }} cannot pay for {{ $labels.direction }} in a day."
+          runbook: docs/runbooks/alerts.md#coordinatorlowoncoin
+      - alert: BatchesReverting
+        expr: >-
+          sum without (result) (rate(trestle_coordinator_gas_total{result=~"reverted"}[10m]))
+          / sum without (result) (rate(trestle_coordinator_gas_total[10m])) > 0.2
+        for: 10m
+        labels: { severity: ticket }
+        annotations:
+          summary: "Over a fifth of the gas for {{ $labels.direction }} is wasted."
+          runbook: docs/runbooks/alerts.md#batchesreverting
+
+  - name: monitor
+    rules:
+      - alert: Incident
+        expr: trestle_monitor_alert{alert="incident"} == 1
+        labels: { severity: page }
+        annotations:
+          summary: "The monitor has found the bridge unsound on {{ $labels.ledger }}."
+          runbook: docs/runbooks/alerts.md#incident
+      - alert: PauseNotLanding
+        expr: trestle_monitor_alert{alert="not_paused"} == 1
+        for: 30s
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.ledger }} has to be paused, and is not."
+          runbook: docs/runbooks/alerts.md#pausenotlanding
+      - alert: BridgePaused
+        expr: trestle_monitor_paused == 1
+        labels: { severity: ticket }
+        annotations:
+          summary: "The bridge is paused on {{ $labels.ledger }}."
+          runbook: docs/runbooks/alerts.md#bridgepaused
+      - alert: LaneUnrepaired
+        expr: trestle_monitor_alert{alert="unrepaired"} == 1
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.ledger }} was resumed with a lane that cannot deliver."
+          runbook: docs/runbooks/alerts.md#laneunrepaired
+      - alert: MonitorBlind
+        expr: trestle_monitor_alert{alert="blind"} == 1
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "The monitor cannot check {{ $labels.ledger }}."
+          runbook: docs/runbooks/alerts.md#monitorblind
+      - alert: MonitorCannotPause
+        expr: trestle_monitor_alert{alert="not_authorized"} == 1
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.ledger }} does not know the key of the monitor."
+          runbook: docs/runbooks/alerts.md#monitorcannotpause
+      - alert: MonitorLowOnCoin
+        expr: trestle_monitor_alert{alert="fee_balance_low"} == 1
+        labels: { severity: page }
+        annotations:
+          summary: "The monitor may be outbid on {{ $labels.ledger }}."
+          runbook: docs/runbooks/alerts.md#monitorlowoncoin
+      - alert: MonitorClockBehind
+        expr: trestle_monitor_alert{alert="clock_behind"} == 1
+        for: 1m
+        labels: { severity: ticket }
+        annotations:
+          summary: "The clock of {{ $labels.instance }} is behind {{ $labels.ledger }}."
+          runbook: docs/runbooks/alerts.md#monitorclockbehind
+      - alert: CapNearlySpent
+        expr: trestle_monitor_alert{alert="cap_nearly_spent"} == 1
+        labels: { severity: ticket }
+        annotations:
+          summary: "Less than a fifth of the daily cap is left on {{ $labels.ledger }}."
+          runbook: docs/runbooks/alerts.md#capnearlyspent
+
+  - name: api
+    rules:
+      - alert: APIErrors
+        expr: >-
+          sum without (code) (rate(trestle_api_request_seconds_count{code=~"5.."}[5m]))
+          / sum without (code) (rate(trestle_api_request_seconds_count[5m])) > 0.05
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} fails over 5% of requests."
+          runbook: docs/runbooks/alerts.md#apierrors
+      - alert: WebhookFailing
+        expr: trestle_api_webhook_failures > 0
+        for: 10m
+        labels: { severity: ticket }
+        annotations:
+          summary: "The receiver {{ $labels.webhook }} takes no events."
+          runbook: docs/runbooks/alerts.md#webhookfailing

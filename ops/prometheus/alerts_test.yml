@@ -1,0 +1,122 @@
+# For `promtool test rules`. Each check lists everything that fires at that moment, so it also shows what does not.
+rule_files: [alerts.yml]
+evaluation_interval: 30s
+
+tests:
+  - name: a healthy bridge at peak, through one quick restart, wakes nobody
+    interval: 30s
+    input_series:
+      - { series: 'up{job="trestle"}', values: "1x9 0 1x60" }
+      - { series: trestle_ready, values: "1x9 stale 0 0 1x58" }
+      - { series: 'process_start_time_seconds{job="trestle"}', values: "1x9 stale 2x60" }
+      - { series: trestle_signer_halted, values: "0x70" }
+      - { series: trestle_coordinator_final_entries, values: "3600+9000x70" }
+      - { series: trestle_coordinator_consumed_entries, values: "0+9000x70" }
+      - { series: 'trestle_coordinator_signer_replies_total{signer="a",result="accepted"}', values: "0+15x70" }
+      - { series: 'trestle_coordinator_signer_replies_total{signer="a",result="failed"}', values: "0+1x70" }
+      - { series: trestle_coordinator_fee_balance, values: "5000-1x70" }
+      - { series: 'trestle_coordinator_gas_total{result="delivered"}', values: "0+100x70" }
+      - { series: 'trestle_coordinator_gas_total{result="reverted"}', values: "0+10x70" }
+      - { series: 'trestle_monitor_alert{alert="incident"}', values: "0x70" }
+      - { series: 'trestle_monitor_alert{alert="blind"}', values: "0x9 1 0x60" }
+      - { series: trestle_monitor_paused, values: "0x70" }
+      - { series: 'trestle_api_request_seconds_count{code="200"}', values: "0+100x70" }
+      - { series: 'trestle_api_request_seconds_count{code="503"}', values: "0+1x70" }
+      - { series: trestle_api_webhook_failures, values: "0x9 1 2 3 0x58" }
+    promql_expr_test:
+      - { expr: 'count_over_time(ALERTS{alertstate="firing"}[35m])', eval_time: 35m, exp_samples: [] }
+
+  - name: processes in trouble
+    interval: 30s
+    input_series:
+      - { series: 'up{job="trestle",instance="a"}', values: "0x10" }
+      - { series: 'up{job="other",instance="z"}', values: "0x10" }
+      - { series: 'trestle_ready{instance="b"}', values: "0x10" }
+      - { series: 'process_start_time_seconds{job="trestle",instance="c"}', values: "0+30x10" }
+    promql_expr_test:
+      - expr: &firing count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 3m
+        exp_samples:
+          - { labels: '{alertname="ServiceDown"}', value: 1 }
+          - { labels: '{alertname="ServiceNotReady"}', value: 1 }
+          - { labels: '{alertname="ServiceRestarting"}', value: 1 }
+
+  - name: one feed dies, then another lies, and deliveries fall a minute behind
+    interval: 30s
+    input_series:
+      - { series: 'trestle_coordinator_signer_replies_total{signer="a",result="failed"}', values: "0+150x30" }
+      - { series: 'trestle_coordinator_signer_replies_total{signer="b",result="accepted"}', values: "0+15x16 240x13" }
+      - { series: 'trestle_coordinator_signer_replies_total{signer="b",result="rejected"}', values: "0x16 150+150x13" }
+      - { series: 'trestle_coordinator_signer_replies_total{signer="c",result="accepted"}', values: "0+15x30" }
+      - { series: trestle_coordinator_final_entries, values: "0+9000x30" }
+      - { series: trestle_coordinator_consumed_entries, values: "0+9000x16 144000 144000+9000x12" }
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 7m
+        exp_samples:
+          - { labels: '{alertname="FeedDown"}', value: 1 }
+      - expr: *firing
+        eval_time: 12m
+        exp_samples:
+          - { labels: '{alertname="FeedDown"}', value: 1 }
+          - { labels: '{alertname="QuorumAtRisk"}', value: 1 }
+          - { labels: '{alertname="TransfersLate"}', value: 1 }
+
+  - name: a fee war, and an API in trouble
+    interval: 30s
+    input_series:
+      - { series: trestle_coordinator_fee_balance, values: "1000-1x40" }
+      - { series: 'trestle_coordinator_gas_total{result="delivered"}', values: "0+100x40" }
+      - { series: 'trestle_coordinator_gas_total{result="reverted"}', values: "0+50x40" }
+      - { series: 'trestle_api_request_seconds_count{code="200"}', values: "0+100x40" }
+      - { series: 'trestle_api_request_seconds_count{code="503"}', values: "0+10x40" }
+      - { series: trestle_api_webhook_failures, values: "1+1x40" }
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 20m
+        exp_samples:
+          - { labels: '{alertname="CoordinatorLowOnCoin"}', value: 1 }
+          - { labels: '{alertname="BatchesReverting"}', value: 1 }
+          - { labels: '{alertname="APIErrors"}', value: 1 }
+          - { labels: '{alertname="WebhookFailing"}', value: 1 }
+
+  - name: a too-deep reorg pages at once, and the rest follow
+    interval: 30s
+    input_series:
+      - { series: trestle_signer_halted, values: "1x4" }
+      - { series: 'trestle_monitor_alert{alert="incident",ledger="brindle"}', values: "1x4" }
+      - { series: 'trestle_monitor_alert{alert="not_paused"}', values: "1x4" }
+      - { series: trestle_monitor_paused, values: "0 1x3" }
+      - { series: 'trestle_monitor_alert{alert="unrepaired"}', values: "0 1x3" }
+      - { series: 'trestle_monitor_alert{alert="blind"}', values: "1x4" }
+      - { series: 'trestle_monitor_alert{alert="not_authorized"}', values: "0 1x3" }
+      - { series: 'trestle_monitor_alert{alert="fee_balance_low"}', values: "0 1x3" }
+      - { series: 'trestle_monitor_alert{alert="clock_behind"}', values: "1x4" }
+      - { series: 'trestle_monitor_alert{alert="cap_nearly_spent"}', values: "0 1x3" }
+    alert_rule_test:
+      - alertname: Incident
+        eval_time: 0s
+        exp_alerts:
+          - exp_labels: { severity: page, alert: incident, ledger: brindle }
+            exp_annotations:
+              summary: The monitor has found the bridge unsound on brindle.
+              runbook: docs/runbooks/alerts.md#incident
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 0s
+        exp_samples:
+          - { labels: '{alertname="SignerHalted"}', value: 1 }
+          - { labels: '{alertname="Incident"}', value: 1 }
+      - expr: *firing
+        eval_time: 1m
+        exp_samples:
+          - { labels: '{alertname="SignerHalted"}', value: 1 }
+          - { labels: '{alertname="Incident"}', value: 1 }
+          - { labels: '{alertname="PauseNotLanding"}', value: 1 }
+          - { labels: '{alertname="BridgePaused"}', value: 1 }
+          - { labels: '{alertname="LaneUnrepaired"}', value: 1 }
+          - { labels: '{alertname="MonitorBlind"}', value: 1 }
+          - { labels: '{alertname="MonitorCannotPause"}', value: 1 }
+          - { labels: '{alertname="MonitorLowOnCoin"}', value: 1 }
+          - { labels: '{alertname="MonitorClockBehind"}', value: 1 }
+          - { labels: '{alertname="CapNearlySpent"}', value: 1 }
