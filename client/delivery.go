@@ -52,7 +52,7 @@ func (v *view) traceDelivery(ctx context.Context, t *Transfer, entry chain.Queue
 	}
 	// SECURITY: a consumed number is no payment. After a forgery or a too-deep reorg it was somebody else's.
 	if !d.carried(entry) {
-		t.Stage, t.Reason = Signing, ForRepair
+		t.SetDisplaced()
 		return nil, nil
 	}
 	if d.receipt == nil {

@@ -157,6 +157,15 @@ func (t *Transfer) SetWait(paused bool, signatures func() uint64, obstacle func(
 	return err
 }
 
+// SetDisplaced gives the stage and the reason of an entry whose number the inbox has consumed for another.
+// Until the entry is final, that shows only that its source is being read on a branch that a reorg has replaced.
+func (t *Transfer) SetDisplaced() {
+	t.Stage, t.Reason = Confirming, ForDepth
+	if t.Source.Confirmations.Reached() {
+		t.Stage, t.Reason = Signing, ForRepair
+	}
+}
+
 // SetRefund gives a deposit that was skipped the stage and the reason that follow from its refund's.
 func (t *Transfer) SetRefund(refund Transfer) {
 	t.Stage, t.Reason, t.Refund = Refunding, refund.Reason, &refund

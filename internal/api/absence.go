@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"sync"
 	"time"
 
@@ -155,5 +156,15 @@ func (s *server) askNodes(ctx context.Context, tx common.Hash, asOf AsOf) (*inde
 // hasSince reports that the index may have gained a transaction since it was searched, as when a reorg puts one into an old block.
 func (s *server) hasSince(ctx context.Context, tx common.Hash) bool {
 	page, err := s.readPage(ctx, func(snapshot *index.Snapshot) (index.Page, error) { return snapshot.ByTx(tx, index.Bookmark{}, 1) })
-	return err != nil || len(page.Transfers) > 0
+	return err != nil || isQueued(page)
+}
+
+// isQueued reports whether a transaction's page is of entries that an outbox holds now.
+func isQueued(page TransferPage) bool {
+	return len(page.Transfers) > 0 && page.Transfers[0].Stage != client.Reorged
+}
+
+func isNotFound(err error) bool {
+	var problem huma.StatusError
+	return errors.As(err, &problem) && problem.GetStatus() == http.StatusNotFound
 }

@@ -34,10 +34,13 @@ func (s *server) findTransaction(ctx context.Context, request *transactionReques
 	}
 	tx := common.HexToHash(request.Hash)
 	page, err := s.findPage(ctx, func(snapshot *index.Snapshot) (index.Page, error) { return snapshot.ByTx(tx, after, request.Limit) })
-	if err != nil || len(page.Transfers) > 0 || request.Cursor != "" {
+	if err != nil || isQueued(page) || request.Cursor != "" {
 		return page, err
 	}
 	unqueued, err := s.askNodes(ctx, tx, page.AsOf)
+	if len(page.Transfers) > 0 && (isNotFound(err) || (err == nil && unqueued.Stage == client.Pending)) {
+		return page, nil // It is reorged. One that came back and reverted left no log, so only the nodes could tell.
+	}
 	if err == nil {
 		page.Transfers = []Transfer{*render(unqueued)}
 	}

@@ -68,7 +68,7 @@ func (s *Snapshot) txAt(place Place, lane int) (client.Tx, time.Time) {
 func (s *Snapshot) describeEnd(t *Transfer, sent Sent, consumed Consumed) error {
 	// SECURITY: a consumed number is no payment. After a forgery or a too-deep reorg it was somebody else's.
 	if consumed.Entry != sent.Entry {
-		t.Stage, t.Reason = client.Signing, client.ForRepair
+		t.SetDisplaced()
 		return nil
 	}
 	t.Signatures.Have, t.Destination = t.Signatures.Need, new(client.Tx)

@@ -129,6 +129,15 @@ func TestAReorgUndoesADelivery(t *testing.T) {
 	})
 }
 
+func TestANumberTakenFromAnEntryThatIsNotFinalCallsForNoRepair(t *testing.T) {
+	each(t, func(_ *testing.T, f *fixture) {
+		// This is how an honest bridge looks to a replica that has yet to hear of a reorg of the source.
+		tx := f.send(protocol.Payouts, alice, bob, 5)
+		f.Must(f.Deliver(protocol.Payouts, protocol.Entry{Kind: protocol.Burn, Sender: carol, Recipient: carol, Amount: protocol.Unit}))
+		f.expect(tx, client.Confirming, client.ForDepth)
+	})
+}
+
 func TestAForgeryIsNoPaymentAndARepairIsFollowed(t *testing.T) {
 	each(t, func(_ *testing.T, f *fixture) {
 		f.signatures = 3

@@ -68,7 +68,7 @@ function untruthOfTransfer(h, transfer, span) {
   if (stage !== 'refunding' && reason !== REASONS[stage]) return `it was not waiting for ${reason}`
   const lie = untruthOfDepth(h, sent.block, source, amount, span)
   if (lie) return lie
-  if ((stage === 'confirming') !== source.confirmations.have < source.confirmations.need) return 'its stage and its confirmations disagree'
+  if (stage in REASONS && (stage === 'confirming') !== source.confirmations.have < source.confirmations.need) return 'its stage and its confirmations disagree'
 
   const deliveries = h.delivered(`${kind} ${amount}`)
   if (stage in REASONS) return deliveries.some(({ block }) => stoodThroughout(block, span)) && 'it had been delivered'

@@ -37,7 +37,7 @@ const LIES = [
   ['no gasless transfers', money.runWasWhole, (r) => (r.orders = r.orders.filter(({ form }) => form !== 'gasless'))],
   ['a lost transaction', ledgers.noTransactionLost, (r) => r.reorgs.find(({ dropped }) => dropped.length).dropped.splice(0)],
   ['a fork that nobody ordered', ledgers.noBlockLost, (r) => r.reorgs.pop()],
-  ['an old head after a wipe', ledgers.noStaleAnswer, (r) => (firstAnswerAfterWipe(r).number -= 3)],
+  ['an old head after a wipe', ledgers.noStaleAnswer, (r) => (firstAnswerAfterWipe(r).number = 1)],
   ['a forgotten receipt', ledgers.noStaleAnswer, (r) => r.receipts.push({ ...r.receipts.find(({ block }) => block), block: undefined, asked: Infinity, at: Infinity })],
   ['ten seconds without a block', ledgers.blocksResume, (r) => Object.values(r.blocks).forEach((b) => b.stamp < loss(r, 1).down + 10_000 && (b.stamp = 0))],
   ['blocks from a lone validator', ledgers.minorityDoesNothing, (r) => (loss(r, 2).undone += 20_000)],
