@@ -13,6 +13,9 @@ import (
 // lagInterval is how often a lagging node is told again: a restart makes it forget, and a frozen one cannot hear.
 const lagInterval = 100 * time.Millisecond
 
+// startPatience is how long a node may take to open its control port.
+const startPatience = 30 * time.Second
+
 // lagState holds the lags in force. The longest one on a node wins.
 type lagState struct {
 	mu   sync.Mutex
@@ -62,8 +65,14 @@ func (a *act) keepLagging(ctx context.Context) error {
 			furthest = max(furthest, leader.Head.Number-node.Head.Number)
 		}
 	}
+	// A node that another fault has only just let go is not excused, but is given time to start.
+	for deadline := time.Now().Add(startPatience); held && !told && !a.heldByAnotherFault() && time.Now().Before(deadline); {
+		time.Sleep(lagInterval)
+		_, refusal = a.tellLag(context.WithoutCancel(ctx))
+		told = refusal == nil
+	}
 	a.evidence["node_confirmed"], a.evidence["most_blocks_behind"] = told, furthest
-	if told || held || a.heldByAnotherFault() {
+	if told || a.heldByAnotherFault() {
 		return nil
 	}
 	return fmt.Errorf("the node never took the lag: %w", refusal)
