@@ -37,5 +37,5 @@ Every real bug that reached the main branch.
 | The lab's `rotate` believed a validator that was cut off, took a change for done before it was final, and waited for ever for a signer that another fault held down. | `chaos`, seed 112 and theft seeds 205 to 207 | `scenarios/regressions`, in `make test-chaos` |
 | A short `steal` while both ledgers were down never happened, and failed the run. | `chaos`, seed 141 | `scenarios/regressions/chaos-141.toml` |
 | A `lag` of 100 ms ended before the node had answered, and failed the run. | `chaos`, seed 170 | `scenarios/regressions/chaos-170.toml` |
-| The API went on saying `reorged`, "unless it returns", of a transaction that had returned and reverted. Whoever waited on it would wait for ever | `make check-promises` | That check, which met it twice in one run |
+| The API went on saying `reorged`, "unless it returns", of a transaction that had returned and reverted. Whoever waited on it would wait for ever | `make check-promises` | `api.TestAReorgedTransactionThatReturnsAndRevertsHasFailed` |
 | A replica that had yet to hear of a shallow reorg told a user that the bridge needed repair, since another entry had been delivered under the number that it knew. The client had the same rule | `make check-promises` | `index.TestANumberTakenFromAnEntryThatIsNotFinalCallsForNoRepair` |

@@ -75,6 +75,29 @@ func TestTheNodesAccountForWhatIsInNoOutbox(t *testing.T) {
 	r.refuses(unknownTx, http.StatusServiceUnavailable, "yet to index")
 }
 
+func TestAReorgedTransactionThatReturnsAndRevertsHasFailed(t *testing.T) {
+	t.Parallel()
+	r := newReplica(t, newWorld(t))
+	fork := r.Ashgrove.Tip().Number
+	tx := r.deposit(alice, bob, 5)
+	r.index()
+	r.Ashgrove.Rewind(fork)
+	r.Ashgrove.Pass(2)
+	r.index()
+	expect := func(stage client.Stage) {
+		t.Helper()
+		if got := fetch[TransferPage](r, "/v1/transactions/"+tx).Transfers[0]; got.Stage != stage {
+			t.Errorf("it should be %s: %+v", stage, got)
+		}
+	}
+	tip, outcomes := r.Ashgrove.Tip(), &r.nodes[index.Ashgrove].outcomes
+	expect(client.Reorged)
+	outcomes.Store(common.HexToHash(tx), nil) // back in the pool
+	expect(client.Reorged)
+	outcomes.Store(common.HexToHash(tx), chain.Outcome{Block: tip.Number, BlockHash: tip.Hash})
+	expect(client.Failed)
+}
+
 func TestAReplicaThatIsBehindNeverSaysNotFound(t *testing.T) {
 	for name, fallBehind := range map[string]func(*replica){
 		"is being built": nil,

@@ -73,7 +73,9 @@ function untruthOfTransfer(h, transfer, span) {
   const deliveries = h.delivered(`${kind} ${amount}`)
   if (stage in REASONS) return deliveries.some(({ block }) => stoodThroughout(block, span)) && 'it had been delivered'
   const { destination } = transfer
-  const delivery = deliveries.find(({ block, tx }) => tx === destination?.hash && block.number === destination.block && stood(block, span))
+  // A reorg can put a delivery back at the same height, and an answer names no block hash to tell the two apart.
+  const meant = deliveries.filter(({ block, tx }) => tx === destination?.hash && block.number === destination.block && stood(block, span))
+  const delivery = meant.find(({ block }) => block.survived) ?? meant[0]
   if (!delivery) return 'it had no such delivery'
   if (transfer.final && !delivery.block.survived) return 'an end that it called final was undone'
   if (!endings(h, order, kind).includes(stage)) return `it was not ${stage}`

@@ -19,6 +19,13 @@ function firstAnswerAfterWipe(record) {
   return record.heads.find((head) => head.node === node && head.hash && head.asked > undone)
 }
 
+function callOrphanFinal(record) {
+  const orphans = record.reorgs.flatMap(({ orphaned }) => orphaned)
+  const undone = ({ hash, block }) =>
+    Object.values(record.blocks).every((each) => !(each.number === block && hash in each.txs) || orphans.includes(each.hash))
+  for (const [transfer] of record.statuses.map(({ transfers }) => transfers ?? [{}])) transfer.final ||= transfer.destination && undone(transfer.destination)
+}
+
 const LIES = [
   ['a second mint', money.endedOnce, (r) => last(r, 'brindle').events.push(mints(r).find(isMint))],
   ['a mint to somebody else', money.endedOnce, (r) => (mints(r).find(isMint).to = r.unblocked)],
@@ -48,6 +55,7 @@ const LIES = [
   ['"minted" before the mint', answers.statusesAreTrue, (r) => (status(r, 'minted').at = 0)],
   ['"confirming" long after', answers.statusesAreTrue, (r) => Object.assign(status(r, 'confirming'), { asked: Infinity, asOf: undefined })],
   ['"refunded" for a mint', answers.statusesAreTrue, (r) => (status(r, 'minted').transfers[0].stage = 'refunded')],
+  ['"final" for an end that was undone', answers.statusesAreTrue, callOrphanFinal],
   ['"never sent" for a mint', answers.statusesAreTrue, (r) => Object.assign(status(r, 'minted'), { transfers: undefined, unknown: true })],
   ['an old API answer passed off as current', answers.apiOwnsUp, (r) => (r.reserves.find(({ asOf }) => !asOf.behind).asked += 10_000)],
   ['reserves of no block', answers.apiOwnsUp, (r) => (r.reserves.at(-1).supply = '1')],
