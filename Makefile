@@ -8,6 +8,8 @@ GOLANGCI := .tools/golangci-lint-$(GOLANGCI_VERSION)/golangci-lint
 BINDINGS := contracts/bindings/bindings.go
 BUNDLE := npx esbuild web/src/app.tsx web/src/app.css web/src/index.html web/src/icon.svg --bundle --minify --format=esm \
 	--target=es2022 --loader:.html=copy --loader:.svg=copy --log-level=warning
+# Each run wants about eight cores to itself.
+CHAOS_AT_ONCE := $(shell echo $$(( ($$(getconf _NPROCESSORS_ONLN) + 7) / 8 )))
 PLATFORMS := linux/amd64 linux/arm64 darwin/amd64 darwin/arm64
 
 build:
@@ -36,7 +38,7 @@ test-contracts:
 
 # A sample of seeds, and every scenario that chaos has ever failed on. It takes minutes, so `make test` leaves it to CI.
 test-chaos: build
-	bin/trestle-lab chaos --runs 3 $(wildcard scenarios/regressions/*.toml)
+	bin/trestle-lab chaos --runs 3 --parallel $(CHAOS_AT_ONCE) $(wildcard scenarios/regressions/*.toml)
 
 test-model: .tools/spin
 	model/check

@@ -39,3 +39,4 @@ Every real bug that reached the main branch.
 | A `lag` of 100 ms ended before the node had answered, and failed the run. | `chaos`, seed 170 | `scenarios/regressions/chaos-170.toml` |
 | The API went on saying `reorged`, "unless it returns", of a transaction that had returned and reverted. Whoever waited on it would wait for ever | `make check-promises` | `api.TestAReorgedTransactionThatReturnsAndRevertsHasFailed` |
 | A replica that had yet to hear of a shallow reorg told a user that the bridge needed repair, since another entry had been delivered under the number that it knew. The client had the same rule | `make check-promises` | `index.TestANumberTakenFromAnEntryThatIsNotFinalCallsForNoRepair` |
+| Commands such as `trestle admin` and `status` believed the first node in their list, even when it was cut off and stale while the others were current. | Chaos, through the lab's `rotate` | `chain.TestACommandIsNotMisledByAStaleFirstNode` |

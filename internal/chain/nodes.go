@@ -131,7 +131,32 @@ func (n *Nodes) Head(ctx context.Context) (Header, error) {
 	if _, best, watched := n.ranked(); watched {
 		return best.head, best.err
 	}
-	return ask(ctx, n, func(ctx context.Context, node *node) (Header, error) { return node.head(ctx) })
+	return persist(ctx, func() (Header, error) { return n.newestHead(ctx) })
+}
+
+// newestHead asks every node, since one that is cut off from its ledger still answers, with an old block.
+// Once it has an answer, it waits only a moment for the others.
+func (n *Nodes) newestHead(ctx context.Context) (Header, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	views := make(chan view, len(n.nodes))
+	for _, node := range n.nodes {
+		go func() {
+			head, err := node.head(ctx)
+			views <- view{head: head, err: err}
+		}()
+	}
+
+	best := <-views
+	for range len(n.nodes) - 1 {
+		if best.err == nil {
+			defer time.AfterFunc(hedgeAfter, cancel).Stop()
+		}
+		if next := <-views; next.err == nil && (best.err != nil || next.head.Number > best.head.Number) {
+			best = next
+		}
+	}
+	return best.head, best.err
 }
 
 // ask is askAround, repeated while the trouble is of a kind that passes.

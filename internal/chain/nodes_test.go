@@ -93,6 +93,15 @@ func TestTheNodeWithTheNewestBlockIsPreferred(t *testing.T) {
 	}
 }
 
+func TestACommandIsNotMisledByAStaleFirstNode(t *testing.T) {
+	nodes := chain.Dial(chainID,
+		serve(t, map[string]string{"eth_getBlockByNumber": block(5)}),
+		serve(t, map[string]string{"eth_getBlockByNumber": block(9)}))
+	if head, err := nodes.Head(t.Context()); err != nil || head.Number != 9 {
+		t.Fatalf("head %d, %v", head.Number, err)
+	}
+}
+
 func TestAnUnfitNodeGivesNoHead(t *testing.T) {
 	for want, results := range map[string]map[string]string{
 		"syncing":         {"eth_syncing": `{"currentBlock":"0x5"}`, "eth_getBlockByNumber": block(5)},
