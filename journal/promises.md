@@ -18,30 +18,30 @@ blocks deep, and half the reorgs drop 5% of their transactions.
 
 ## Checked from outside
 
-At the commit "A lag must be taken by a node that another fault has let go", on a machine busy with other runs: 61 faults and 22 reorgs. Every promise was kept, and the judge noticed all 33
+At e0086b2, on a machine busy with other runs: 61 faults and 22 reorgs. Every promise was kept, and the judge noticed all 33
 lies that were then put into the record.
 
 | Promise | Made in | How | Covered |
 | --- | --- | --- | --- |
-| P1, P2: a transfer ends once, with the right party, and not before it is final. A refused deposit is refunded, and a blocked payout owed. A signed order is carried out once | README, IVault, IMinter | The tokens' events, in orphans too | 19,570 transfers |
+| P1, P2: a transfer ends once, with the right party, and not before it is final. A refused deposit is refunded, and a blocked payout owed. A signed order is carried out once | README, IVault, IMinter | The tokens' events, in orphans too | 19,707 transfers |
 | The same, and anyone may have a debt paid | IVault | Every balance and debt, against the orders | 64 accounts on each ledger |
-| P3: every height has a cut, at which supply + in flight = backing | README | The state at every pair of heights | 3,102 cuts |
+| P3: every height has a cut, at which supply + in flight = backing | README | The state at every pair of heights | 2,881 cuts |
 | P4: two keys move nothing, even with one signing twice or a stranger third | README, SECURITY | `eth_call` of forgeries, which pass with a third key | 6 refused |
 | P4: three keys mint no more at once than the burst cap | SECURITY | `eth_simulateV1` of a raid | 36 of 100 million forged |
 | Signers and coordinators cannot govern; the monitor can only pause; the admin widens nothing without the timelock | SECURITY, IGoverned | `eth_call` from each key | 56 calls |
-| P5, at a sixth of peak and with short blocks, through every outage | README | Finality to the delivery that survived | p99: mints 6.0 s, releases 18.0 s |
-| The Minter takes one delivery a block | IMinter | No block has two. No rival is staged | 251 blocks |
-| The monitor does not pause an honest bridge | monitor.md | The state and events of every block | 414 blocks |
+| P5, at a sixth of peak and with short blocks, through every outage | README | Finality to the delivery that survived | p99: mints 6.8 s, releases 17.1 s |
+| The Minter takes one delivery a block | IMinter | No block has two. No rival is staged | 252 blocks |
+| The monitor does not pause an honest bridge | monitor.md | The state and events of every block | 415 blocks |
 | The audit accuses no honest bridge, whichever nodes it reads | audit.md | `trestle audit` during the faults | 14 verdicts |
-| No accepted transaction is lost | ledgers.md | Each is in one block, or a reorg's reply names it | 13,129 |
-| No published block is lost, and all nodes agree | ledgers.md | Each is on the last chain, or a reorg's reply names it | 414 blocks |
-| A node that starts catches up before it answers | ledgers.md | Every node's heads and receipts, against what anyone had when it started | 15,965 heads, 10,703 receipts, 246 refusals |
+| No accepted transaction is lost | ledgers.md | Each is in one block, or a reorg's reply names it | 13,121 |
+| No published block is lost, and all nodes agree | ledgers.md | Each is on the last chain, or a reorg's reply names it | 415 blocks |
+| A node that starts catches up before it answers | ledgers.md | Every node's heads and receipts, against what anyone had when it started | 17,285 heads, 11,483 receipts, 235 refusals |
 | Blocks resume within 5 s of losing a validator | ledgers.md | To the next block seen | 10 losses, 1.8 s at worst |
 | With two validators out, no block is made and nothing is accepted | ledgers.md | Blocks and replies in the outage | 4 outages |
-| A signer serves only the source's own checkpoints, so never two that conflict, and none before it is final | signer.md | Checkpoints folded anew from the logs; each signature recovered | 1,345 signatures |
-| A signer does not halt for a shallow reorg, catches up before it says `signing`, and serves a checkpoint until it is settled | signer.md | Every feed | 5,645 pages |
-| A status is true: stage, reason, ID, amount, recipient, blocks, confirmations, `final`, and "no such transaction" | client.md, api.md | `trestle status` and both replicas; 5 s of staleness is allowed, or what `as_of` admits | 5,071 answers |
-| A replica says when it is behind, and its reserves are those of its blocks | api.md | `as_of`, against the ledgers | 4,119 answers |
+| A signer serves only the source's own checkpoints, so never two that conflict, and none before it is final | signer.md | Checkpoints folded anew from the logs; each signature recovered | 1,360 signatures |
+| A signer does not halt for a shallow reorg, catches up before it says `signing`, and serves a checkpoint until it is settled | signer.md | Every feed | 6,025 pages |
+| A status is true: stage, reason, ID, amount, recipient, blocks, confirmations, `final`, and "no such transaction" | client.md, api.md | `trestle status` and both replicas; 5 s of staleness is allowed, or what `as_of` admits | 5,702 answers |
+| A replica says when it is behind, and its reserves are those of its blocks | api.md | `as_of`, against the ledgers | 4,658 answers |
 | `trestle deposit` may be killed and run again; exit code 0 names what paid | client.md | Each is run at least three times | 70 payments |
 
 ## Not checked from outside
