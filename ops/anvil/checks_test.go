@@ -28,6 +28,9 @@ func (w *world) consultTheDoctor() {
 		signer.write(file, right)
 	}
 	mistake("config.toml", w.brindle.url(signer.name), w.ashgrove.url(signer.name), "serves chain 31337")
+	if w.brindle.provider != nil {
+		mistake("config.toml", apiKey(signer.name), apiKey("nobody"), "no such key")
+	}
 	mistake("config.toml", signer.keyTable, strings.ReplaceAll(signer.keyTable, "= '", "= '../monitor/"), "is not among the signers")
 	mistake("deployment.toml", fmt.Sprintf("%#x", w.ashgrove.Token), fmt.Sprintf("%#x", issuer), "is not the contract")
 	mistake("deployment.toml", fmt.Sprintf("deployed_at = %d\n", w.brindle.DeployedAt), "deployed_at = 1\n", "correct deployed_at")

@@ -82,6 +82,10 @@ func (p *provider) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, "one call in each POST, and no WebSocket", http.StatusBadRequest)
 		return
 	}
+	if r.URL.Path == "/v2/"+apiKey("nobody") {
+		http.Error(w, "no such key: "+r.URL.Path, http.StatusUnauthorized)
+		return
+	}
 	refuse := func(code int, message string) {
 		fmt.Fprintf(w, `{"jsonrpc":"2.0","id":%s,"error":{"code":%d,"message":%q}}`, call.ID, code, message)
 	}

@@ -84,7 +84,7 @@ func (w *world) plan() string {
 
 func list(items []string) string { return "['" + strings.Join(items, "', '") + "']" }
 
-// deploy meets each refusal that a newcomer might, is killed between the two contracts, and carries on.
+// deploy meets each refusal that a newcomer might. Then a reorg undoes the Vault, and it is killed before the Minter.
 func (w *world) deploy() {
 	deployer, plan := w.parties["deployer"], w.plan()
 	refused := func(from, to, want string) {
@@ -107,12 +107,17 @@ func (w *world) deploy() {
 
 	release := w.ashgrove.hold()
 	first := w.start("deploy", deployer.program, "deploy", "--send", "--config", deployer.path("config.toml"), "--out", deployer.path("deployment.toml"))
-	w.eventually(func() error {
-		if sent(w.ashgrove) == 0 {
-			return fmt.Errorf("the Vault is not created yet")
-		}
-		return nil
-	})
+	awaitCreation := func(times int) {
+		w.eventually(func() error {
+			if log := w.read(first.LogFile); strings.Count(log, "the Vault has 1 of") < times {
+				return fmt.Errorf("the Vault has not been created %d times:\n%s", times, log)
+			}
+			return nil
+		})
+	}
+	awaitCreation(1)
+	w.ashgrove.do("anvil_reorg", 1, []any{})
+	awaitCreation(2)
 	first.Kill()
 	release()
 	if _, err := os.Stat(deployer.path("deployment.toml")); err == nil {
