@@ -40,3 +40,6 @@ Every real bug that reached the main branch.
 | The API went on saying `reorged`, "unless it returns", of a transaction that had returned and reverted. Whoever waited on it would wait for ever | `make check-promises` | `api.TestAReorgedTransactionThatReturnsAndRevertsHasFailed` |
 | A replica that had yet to hear of a shallow reorg told a user that the bridge needed repair, since another entry had been delivered under the number that it knew. The client had the same rule | `make check-promises` | `index.TestANumberTakenFromAnEntryThatIsNotFinalCallsForNoRepair` |
 | Commands such as `trestle admin` and `status` believed the first node in their list, even when it was cut off and stale while the others were current. | Chaos, through the lab's `rotate` | `chain.TestACommandIsNotMisledByAStaleFirstNode` |
+| One failed request, a 429, a 502 or a lost reply, failed a whole command, and made a polled node count as down. | `make test-anvil` through a bad provider: its first run stopped at `trestle deploy` | That test, and `chain.TestOnlyPassingTroubleIsTriedAgain` |
+| A provider's refusal that quotes the caller's API key went, key and all, into logs, `/readyz` and the terminal. | Reading `chain` while writing that provider | `chain.TestARefusalThatQuotesTheKeyIsClearedOfIt`, and the search for secrets in `make test-anvil` |
+| `trestle doctor` took `deployed_at = 0` for a bridge in a genesis block, so a deployer could have turned the check of the constructor from a fault into a warning. | Reading its output on a lab network | The doctor's mistakes in `make test-anvil` |

@@ -77,15 +77,25 @@ func (r *Report) checkCode(ctx context.Context, e *end, contract deploy.Contract
 	switch err := contract.VerifyCreation(ctx); {
 	case errors.Is(err, deploy.ErrNotOurs):
 		return !r.fault(subject, err, distrust)
-	case errors.Is(err, deploy.ErrNoCreation) && e.DeployedAt > 0:
+	case errors.Is(err, deploy.ErrNoCreation) && !e.inGenesis(ctx):
 		return !r.fault(subject, err, "correct deployed_at; if it is right, something other than `trestle deploy` made the contract: do not serve it")
 	case err != nil:
-		r.add(Warning, subject, "check once with a node that has the creation's block; a bridge in a genesis block has none",
+		r.add(Warning, subject, "before you trust it, check once with a node that has the creation's block; only a bridge in a genesis block has none",
 			"the %s's code is this build's, but its creation cannot be checked: %v", contract.Name(), err)
 	default:
 		r.fine(subject, "the %s at %s has this build's code and constructor", contract.Name(), e.Bridge.Bridge)
 	}
 	return true
+}
+
+// inGenesis asks the ledger, or a deployer could get a doctored constructor past with deployed_at = 0.
+func (e *end) inGenesis(ctx context.Context) bool {
+	genesis, err := e.nodes.HeaderByNumber(ctx, 0)
+	if err != nil {
+		return false
+	}
+	code, err := e.nodes.Code(ctx, e.Bridge.Bridge, genesis.Hash)
+	return err == nil && len(code) > 0
 }
 
 // checkHistory asks for the oldest state that a service reads, and for logs in both of the ways that it does.

@@ -33,7 +33,7 @@ func (w *world) consultTheDoctor() {
 	}
 	mistake("config.toml", signer.keyTable, strings.ReplaceAll(signer.keyTable, "= '", "= '../monitor/"), "is not among the signers")
 	mistake("deployment.toml", fmt.Sprintf("%#x", w.ashgrove.Token), fmt.Sprintf("%#x", issuer), "is not the contract")
-	mistake("deployment.toml", fmt.Sprintf("deployed_at = %d\n", w.brindle.DeployedAt), "deployed_at = 1\n", "correct deployed_at")
+	mistake("deployment.toml", fmt.Sprintf("deployed_at = %d\n", w.brindle.DeployedAt), "deployed_at = 0\n", "correct deployed_at")
 
 	// The timelock, 5 s, is copied into the code wherever it is used. Each copy in turn is set to 1 s.
 	var code hexutil.Bytes
