@@ -59,6 +59,7 @@ func TestBadConfigIsNamedAndCreatesNothing(t *testing.T) {
 		check(t, os.WriteFile(path, []byte(strings.Replace(good, mistake.old, mistake.new, 1)), 0o600))
 		expectError(t, ledger.Run(t.Context(), path), mistake.want)
 	}
+	ledgertest.AwaitPortsClosed(t, cfg)
 	defer must(net.Listen("tcp", cfg.Listen.Raft)).Close()
 	failToStart(t, cfg, "listen.raft: listen tcp "+cfg.Listen.Raft)
 	if _, err := os.Stat(cfg.DataDir); err == nil {
@@ -89,6 +90,7 @@ func TestWrongOrCorruptFolderIsRefusedAndLeftAlone(t *testing.T) {
 	node.Stop()
 	refuse := func(cfg ledger.Config, dir, want string) {
 		t.Helper()
+		ledgertest.AwaitPortsClosed(t, cfg)
 		before := contents(t, dir)
 		if failToStart(t, cfg, want); !maps.Equal(before, contents(t, dir)) {
 			t.Errorf("refusing with %q changed %s", want, dir)
@@ -175,6 +177,7 @@ func TestInvalidBlockFromAPeerIsRefusedAndTheTrueOneStillImports(t *testing.T) {
 		}.Handler())
 		cfg, log := configs[1], &lockedBuffer{}
 		cfg.Validators = []ledger.Validator{{ID: "liar", Peer: liar.Listener.Addr().String()}}
+		ledgertest.AwaitPortsClosed(t, cfg)
 		deceived := must(ledger.Start(cfg, slog.New(slog.NewTextHandler(log, nil))))
 		ledgertest.Eventually(t, "a complaint of "+want, func() bool { return log.has(want) })
 		if status := follower.Await("to answer", func(control.Status) bool { return true }); status.Ready || status.Seq != 0 || status.Head.Number != 0 {

@@ -4,12 +4,12 @@ package ledgertest
 import (
 	"cmp"
 	"fmt"
+	"io"
 	"log/slog"
 	"maps"
-	"math/rand/v2"
 	"net"
 	"path/filepath"
-	"sync/atomic"
+	"sync"
 	"testing"
 	"time"
 
@@ -19,6 +19,7 @@ import (
 	"trestle.example/trestle/lab/ledger"
 	"trestle.example/trestle/lab/ledger/control"
 	"trestle.example/trestle/lab/ledger/statedir"
+	"trestle.example/trestle/lab/network"
 )
 
 // Patience bounds every wait. It is far more than anything takes, so that a busy machine fails no test.
@@ -65,23 +66,50 @@ func Configs(t testing.TB, options Options) []ledger.Config {
 	return configs
 }
 
-var firstPort, portsTried = rand.Uint32() >> 1, atomic.Uint32{}
+// claimed is the range of ports that this process is handing out. The guards are held until it exits.
+var claimed struct {
+	sync.Mutex
+	next, end int
+	guards    []io.Closer
+}
 
-// FreeAddress returns an unused loopback address. Its port is below the range that outgoing connections
-// take theirs from, so it is still free when a node restarts.
+// FreeAddress returns a loopback address that no other test or network on this machine will be given, so it is still
+// free when a node restarts.
 func FreeAddress(t testing.TB) string {
 	t.Helper()
-	for range 1000 {
-		address := fmt.Sprint("127.0.0.1:", 5000+(firstPort+portsTried.Add(1))%15000)
-		// Probing with a listener would not do: a child being forked just then would hold the port for a moment.
-		conn, err := net.Dial("tcp", address)
+	claimed.Lock()
+	defer claimed.Unlock()
+	if claimed.next == claimed.end {
+		first, guard, err := network.ClaimPorts()
 		if err != nil {
-			return address
+			t.Fatal(err)
 		}
-		_ = conn.Close()
+		claimed.next, claimed.end, claimed.guards = first+1, first+network.PortsPerNetwork, append(claimed.guards, guard)
 	}
-	t.Fatal("no free port")
-	return ""
+	address := fmt.Sprint("127.0.0.1:", claimed.next)
+	claimed.next++
+	awaitClosed(t, address)
+	return address
+}
+
+// AwaitPortsClosed waits until a node that this process has stopped can be started again. Closing a listener is not
+// enough: a child that another test is forking just then holds a copy of it until it execs.
+func AwaitPortsClosed(t testing.TB, cfg ledger.Config) {
+	t.Helper()
+	for _, address := range []string{cfg.Listen.RPC, cfg.Listen.Control, cfg.Listen.Peer, cfg.Listen.Raft} {
+		awaitClosed(t, address)
+	}
+}
+
+func awaitClosed(t testing.TB, address string) {
+	t.Helper()
+	Eventually(t, address+" to close", func() bool {
+		conn, err := net.Dial("tcp", address)
+		if err == nil {
+			_ = conn.Close()
+		}
+		return err != nil
+	})
 }
 
 // Ledger is a running ledger.
@@ -131,6 +159,7 @@ func NewNode(t testing.TB, cfg ledger.Config) *Node {
 func (n *Node) Start() {
 	n.t.Helper()
 	log := slog.New(slog.NewTextHandler(n.t.Output(), &slog.HandlerOptions{Level: slog.LevelWarn})).With("node", n.Config.ID)
+	AwaitPortsClosed(n.t, n.Config)
 	var err error
 	if n.running, err = ledger.Start(n.Config, log); err != nil {
 		n.t.Fatal(err)
