@@ -8,12 +8,14 @@ import (
 	"os"
 	"path/filepath"
 
+	"trestle.example/trestle/internal/service"
 	"trestle.example/trestle/protocol"
 )
 
 const (
 	memoryFile  = "memory.json"
 	evidenceDir = "evidence"
+	fileMode    = 0o666 // Nothing here is secret, so the umask decides.
 )
 
 // folder is the data directory. The monitor never waits for it: with a full or a damaged disk, it still pauses.
@@ -53,7 +55,7 @@ func (f folder) save(memory Memory) error {
 	for _, finding := range memory.Docket.Open {
 		path, text := filepath.Join(f.dir, evidenceDir, finding.ID()+".txt"), Evidence(finding)
 		if old, _ := os.ReadFile(path); len(old) < len(text) { // Its details can arrive a step later.
-			if err := replace(path, []byte(text)); err != nil {
+			if err := service.Replace(path, []byte(text), fileMode); err != nil {
 				return err
 			}
 		}
@@ -62,21 +64,5 @@ func (f folder) save(memory Memory) error {
 	if err != nil {
 		return err
 	}
-	return replace(filepath.Join(f.dir, memoryFile), text)
-}
-
-// replace leaves the old content or the new, whenever the power fails.
-func replace(path string, content []byte) error {
-	if err := os.MkdirAll(filepath.Dir(path), 0o750); err != nil {
-		return err
-	}
-	draft, err := os.Create(path + ".new")
-	if err != nil {
-		return err
-	}
-	_, err = draft.Write(content)
-	if err = errors.Join(err, draft.Sync(), draft.Close()); err != nil {
-		return err
-	}
-	return os.Rename(draft.Name(), path)
+	return service.Replace(filepath.Join(f.dir, memoryFile), text, fileMode)
 }

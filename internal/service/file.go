@@ -29,6 +29,25 @@ func WriteNew(path string, content []byte, mode fs.FileMode) error {
 	return nil
 }
 
+// Replace leaves a file with its old content or the new, whenever the power fails. It makes the folder if need be.
+func Replace(path string, content []byte, mode fs.FileMode) error {
+	if err := os.MkdirAll(filepath.Dir(path), 0o750); err != nil {
+		return err
+	}
+	draft, err := os.OpenFile(path+".new", os.O_WRONLY|os.O_CREATE|os.O_TRUNC, mode)
+	if err != nil {
+		return err
+	}
+	_, err = draft.Write(content)
+	if err = errors.Join(err, draft.Sync(), draft.Close()); err == nil {
+		err = os.Rename(draft.Name(), path)
+	}
+	if err != nil {
+		return errors.Join(err, os.Remove(draft.Name()))
+	}
+	return nil
+}
+
 // SyncDir makes a folder's new entries durable.
 func SyncDir(path string) error {
 	dir, err := os.Open(path)

@@ -130,5 +130,5 @@ func writeTOML(path string, value any) error {
 	if err != nil {
 		return fmt.Errorf("write %s: %w", path, err)
 	}
-	return writeWhole(path, text)
+	return service.Replace(path, text, private)
 }

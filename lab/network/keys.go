@@ -14,6 +14,7 @@ import (
 	"github.com/google/uuid"
 	"golang.org/x/sync/errgroup"
 
+	"trestle.example/trestle/internal/service"
 	"trestle.example/trestle/lab/genesis"
 	"trestle.example/trestle/lab/supervisor"
 )
@@ -66,7 +67,7 @@ func (p *Plan) parties() genesis.Parties {
 // lies beside them: what is exercised is the path that a real operator's key takes.
 func (p *Plan) generateKeys() error {
 	password := rand.Text()
-	if err := writeWhole(p.PasswordFile(), []byte(password+"\n")); err != nil {
+	if err := service.Replace(p.PasswordFile(), []byte(password+"\n"), private); err != nil {
 		return err
 	}
 	p.Accounts = map[string]common.Address{}
@@ -95,7 +96,7 @@ func (p *Plan) writeKey(name string, key *keystore.Key, password string) error {
 	if err != nil {
 		return err
 	}
-	return writeWhole(p.Keystore(name), data)
+	return service.Replace(p.Keystore(name), data, private)
 }
 
 // Rekey makes a new key for a service. install puts it in place of the old one and restarts the service.

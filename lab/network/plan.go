@@ -12,6 +12,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
+	"trestle.example/trestle/internal/service"
 	"trestle.example/trestle/lab/ledger/control"
 	"trestle.example/trestle/lab/scenario"
 )
@@ -258,29 +259,13 @@ func (p *Plan) path(elements ...string) string {
 
 func (p *Plan) save() error { return writeJSON(p.path(planFile), p) }
 
+// private is the mode of a network's files, many of which hold keys or the control token.
+const private = 0o600
+
 func writeJSON(path string, value any) error {
 	data, err := json.MarshalIndent(value, "", "  ")
 	if err != nil {
 		return err
 	}
-	return writeWhole(path, append(data, '\n'))
-}
-
-// writeWhole writes a file so that a reader, or a restart after a power cut, finds all of it or none.
-func writeWhole(path string, data []byte) error {
-	if err := os.MkdirAll(filepath.Dir(path), 0o750); err != nil {
-		return err
-	}
-	draft, err := os.CreateTemp(filepath.Dir(path), ".draft-")
-	if err != nil {
-		return err
-	}
-	_, err = draft.Write(data)
-	if err = errors.Join(err, draft.Sync(), draft.Close()); err == nil {
-		err = os.Rename(draft.Name(), path)
-	}
-	if err != nil {
-		return errors.Join(fmt.Errorf("write %s: %w", path, err), os.Remove(draft.Name()))
-	}
-	return nil
+	return service.Replace(path, append(data, '\n'), private)
 }

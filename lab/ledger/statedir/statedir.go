@@ -16,6 +16,8 @@ import (
 	"github.com/ethereum/go-ethereum/core/rawdb"
 	"github.com/ethereum/go-ethereum/ethdb"
 	"github.com/ethereum/go-ethereum/ethdb/pebble"
+
+	"trestle.example/trestle/internal/service"
 )
 
 const (
@@ -90,7 +92,7 @@ func createWhole(dir string, write func(draft string) error) error {
 		return err
 	}
 	if err = write(draft); err == nil {
-		err = errors.Join(syncDir(draft), os.Rename(draft, dir), syncDir(parent))
+		err = errors.Join(service.SyncDir(draft), os.Rename(draft, dir), service.SyncDir(parent))
 	}
 	if err != nil {
 		return errors.Join(fmt.Errorf("create %s: %w", dir, err), os.RemoveAll(draft))
@@ -145,12 +147,4 @@ func writeSynced(path string, write func(io.Writer) error) error {
 		return err
 	}
 	return errors.Join(write(file), file.Sync(), file.Close())
-}
-
-func syncDir(path string) error {
-	dir, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(dir.Sync(), dir.Close())
 }
