@@ -39,6 +39,7 @@ Every real bug that reached the main branch.
 | A `lag` of 100 ms ended before the node had answered, and failed the run. | `chaos`, seed 170 | `scenarios/regressions/chaos-170.toml` |
 | The API went on saying `reorged`, "unless it returns", of a transaction that had returned and reverted. Whoever waited on it would wait for ever | `make check-promises` | `api.TestAReorgedTransactionThatReturnsAndRevertsHasFailed` |
 | A replica that had yet to hear of a shallow reorg told a user that the bridge needed repair, since another entry had been delivered under the number that it knew. The client had the same rule | `make check-promises` | `index.TestANumberTakenFromAnEntryThatIsNotFinalCallsForNoRepair` |
+| The ledger's tests failed now and then with "address already in use". Their ports overlapped the networks', and a child that a parallel test was forking could hold a listener that had just been closed. | A failure of `TestBadConfigIsNamedAndCreatesNothing` | None forces the race. The tests now claim their ports, and wait for them to close |
 | Commands such as `trestle admin` and `status` believed the first node in their list, even when it was cut off and stale while the others were current. | Chaos, through the lab's `rotate` | `chain.TestACommandIsNotMisledByAStaleFirstNode` |
 | One failed request, a 429, a 502 or a lost reply, failed a whole command, and made a polled node count as down. | `make test-anvil` through a bad provider: its first run stopped at `trestle deploy` | That test, and `chain.TestOnlyPassingTroubleIsTriedAgain` |
 | A provider's refusal that quotes the caller's API key went, key and all, into logs, `/readyz` and the terminal. | Reading `chain` while writing that provider | `chain.TestARefusalThatQuotesTheKeyIsClearedOfIt`, and the search for secrets in `make test-anvil` |

@@ -1,6 +1,6 @@
 # A hostile review of the contracts
 
-The contracts were read line by line against the five promises, by someone who had not written them and was looking
+The contracts were read line by line against the five promises, apart from their writing, looking
 for theft, double payment, a way round the caps, a frozen lane, relayer mischief and role overreach. Each finding has a
 test. The review found no way for fewer than three keys to move money, and none for three to consume more than the caps.
 

@@ -19,7 +19,8 @@ because a reorg moves a release into a block older than its burn. It uses the bl
 price is that an early but true release, made in the monitor's absence, is never reported.
 
 ## The backing
-The design states P3 over cuts, and a search for a cut was the first plan. It is not needed: each ledger has a sum that
+P3 is a statement about cuts: a height of each ledger, such that nothing has arrived that was not yet sent.
+A search for a cut was the first plan. It is not needed: each ledger has a sum that
 no transfer changes, and the two add up to P3 at any pair of heights. The sums miss every forgery, since a forged mint
 raises the supply and the cursor alike. That is the hashes' job, and they also see a diverted deposit, which no total does.
 
@@ -60,4 +61,4 @@ In `theft.toml` the monitor used 9.4 CPU seconds in 251 s, of which 158 s had tr
 ## What the tests missed at first
 They all passed on the first run, which proved little. Of 14 guards then removed one at a time, 8 went unnoticed: those for
 a shorter branch, a node that goes back in time, a lost log, a stale page of logs, and the middle of a repair. All 14 now
-fail a test. The one real bug so far, in [bugs.md](bugs.md), was found by reading.
+fail a test. Its real bugs, in [bugs.md](bugs.md), were found by reading and by the simulation.

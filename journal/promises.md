@@ -85,7 +85,7 @@ which this check does not vouch for.
   - It took an orphan for the delivery that a reorg had put back at the same height, and so called `final` a lie.
   - Its wallets believed that `nonce too low`, it expected a `Transfer` for each deposit of a batch, and one of its lies
     was too small to be one.
-  - One run, in the background, broke off because a frozen process was killed from elsewhere, at the moment its shell ended.
+  - One run broke off because the shell that had started it ended, which killed a frozen process.
 
 ## Fault tests that were replaced
 

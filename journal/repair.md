@@ -1,11 +1,11 @@
 # Repair: rewind, mark, and deliver as usual
 
 ## The problem
-One forged entry, or one too-deep reorg, parts an inbox's hash from its source for good. By then the inbox has usually
+An inbox's hash never meets its source's again after a single forgery or too-deep reorg. By then the inbox has usually
 carried out true entries too, under the wrong numbers. Rewinding alone pays those twice. Jumping ahead strands the rest.
 
-## Why it differs from the starting design
-The starting design had a repair move the cursor *past* every entry that came back, and itself carry out those not yet
+## Why a repair pays nobody
+The first design had a repair move the cursor *past* every entry that came back, and itself carry out those not yet
 credited. That makes the repair a second way to mint and pay: on the admin's word alone, outside the caps, with its own
 rules for skips and debts, and with every outstanding transfer in one transaction.
 

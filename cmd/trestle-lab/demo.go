@@ -19,7 +19,7 @@ func demoCommand() *cobra.Command {
 		Use:   "demo --dir DIR",
 		Short: "Start a new network with short blocks, show three transfers, and keep it running",
 		Long: `Like up, but it replaces any network in DIR, and Ashgrove's blocks take 2s unless you say otherwise.
-It shows a deposit minted, a burn released and a stuck deposit refunded, and serves the web app with a
+It takes three transfers to their ends (a mint, a release and a refund), and serves the web app with a
 funded test wallet. Ctrl-C stops everything.`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {

@@ -18,8 +18,8 @@ func runCommand() *cobra.Command {
 		Use:   "run FILE --out DIR",
 		Short: "Play a scenario on a new network, and check what happened",
 		Long: `Starts a network, plays the file's traffic and faults, waits for the transfers to end,
-checks every block of both ledgers, writes DIR/report.json and stops the network.
-It exits 0 only if the safety promises and the file's [expect] hold.`,
+and checks every block of both ledgers. The verdict is in DIR/report.json, and in the exit code:
+any broken promise, or unmet [expect], makes that nonzero. No process is left running.`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, args []string) (err error) {
 			if options.Scenario, err = scenario.Load(args[0]); err != nil {

@@ -9,7 +9,7 @@ import (
 func relayCommand() *cobra.Command {
 	return walletCommand(&cobra.Command{
 		Use:   "relay TX|ID",
-		Short: "Finish a transfer yourself, from the signers' public signatures",
+		Short: "Deliver a transfer with your own gas, when no coordinator does",
 		Long: `Delivers a transfer without any coordinator, and its refund if it gets one. If it is owed, has the debt paid.
 It need not be your transfer. Your key pays the gas, also of the other transfers that are signed and waiting.`,
 		Args: cobra.ExactArgs(1),

@@ -71,7 +71,7 @@ contract MintTest is AtMinter {
         vm.assertEq(backed.totalSupply(), PLENTY);
     }
 
-    /// @dev Otherwise three keys would forge expired deposits, and collect real refunds without limit.
+    /// @dev A skip leads to a refund in real dollars, so an uncapped one would be a thief's way round the caps.
     function testASkipSpendsTheCaps() public {
         refuse(bob, true);
         submit(minter, simpleBatch());

@@ -1,5 +1,5 @@
-// Package checker judges a run from the outside. It reads what the clients sent
-// and every block of both ledgers, orphans included. It shares no logic with the
+// Package checker judges a run from the outside. Its evidence is the load's record
+// and all that either ledger published, on any branch. It shares no logic with the
 // bridge, knows a transfer by its transaction, and believes a credit only when
 // the token logged it.
 //

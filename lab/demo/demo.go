@@ -39,7 +39,7 @@ type Tour struct {
 	Out     io.Writer
 }
 
-// Run shows a deposit minted, a burn released and a stuck deposit refunded, and then what to try next.
+// Run follows one transfer each to a mint, a release and a refund, and then says what to try next.
 func (t Tour) Run(ctx context.Context) error {
 	app, err := wallet.Serve(ctx, t.Plan, network.WalletKey(1), appPort)
 	if err != nil {

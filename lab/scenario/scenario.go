@@ -112,7 +112,7 @@ func Default() *Scenario {
 	}
 }
 
-// DefaultAmounts is Tessel Pay's mix, for a first phase that names no amounts.
+// DefaultAmounts is a remittance app's mix, for a first phase that names no amounts.
 func DefaultAmounts() []Band {
 	return []Band{{0.950, 10, 1_000}, {0.049, 1_000, 25_000}, {0.001, 25_000, 250_000}}
 }

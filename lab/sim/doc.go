@@ -1,5 +1,5 @@
-// Package sim runs the real signer, coordinator and monitor logic against the real contract bytecode, on a fake
-// clock, network and disk, in one goroutine. A seed decides everything, so it replays exactly.
+// Package sim runs the signer's, the coordinator's and the monitor's own decision code and the compiled contracts in
+// one goroutine, and simulates time, nodes and disks. A seed decides everything, so it replays exactly.
 //
 // The parts, in reading order:
 //

@@ -40,7 +40,7 @@ type Status struct {
 	RaftLog   uint64        `json:"raft_log,omitempty"` // entries that the Raft log holds
 }
 
-// Reorg asks to replace the last Depth blocks with as many new ones. DropShare of the users'
+// Reorg asks to swap the newest Depth blocks for a branch of the same length. DropShare of the users'
 // transactions in them never return; the rest return in another order.
 type Reorg struct {
 	Depth     int     `json:"depth"`
