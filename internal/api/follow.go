@@ -86,7 +86,7 @@ func (e *end) behind() error {
 		return fmt.Errorf("no node of %s is in reach", e.side)
 	case tip == nil || tip.State == nil:
 		return fmt.Errorf("its index of %s is being built", e.side)
-	case tip.Hash != head.Hash && head.Number >= tip.Number && (currentAt == nil || e.now().Sub(*currentAt) > maxLag):
+	case currentAt == nil || (tip.Hash != head.Hash && head.Number >= tip.Number && e.now().Sub(*currentAt) > maxLag):
 		return fmt.Errorf("it has indexed %s to block %d of %d", e.side, tip.Number, head.Number)
 	case e.now().Sub(index.Clock(tip.Time)) > e.maxHeadAge:
 		return fmt.Errorf("its newest block of %s dates from %s: the ledger has stopped, or its nodes lag", e.side, index.Clock(tip.Time).Format(time.RFC3339))

@@ -141,6 +141,9 @@ func (s *server) asOf(tips index.Tips) AsOf {
 
 // read gives look a snapshot. Its error is fit to reply with.
 func (s *server) read(ctx context.Context, look func(*index.Snapshot) error) error {
+	if _, err := s.tips(); err != nil {
+		return err
+	}
 	err := s.store.Read(ctx, s.signatures, look)
 	switch {
 	case err == nil:
@@ -158,6 +161,10 @@ func (s *server) tips() (index.Tips, error) {
 	tips, err := s.store.Tips()
 	if err != nil {
 		return tips, isBehind(err)
+	}
+	// Its disk may be of any age.
+	if s.ends[index.Ashgrove].currentAt.Load() == nil || s.ends[index.Brindle].currentAt.Load() == nil {
+		return tips, isBehind(errors.New("it has not caught up since it started"))
 	}
 	return tips, nil
 }

@@ -138,6 +138,23 @@ func TestAReplicaThatIsBehindSaysSoOfWhatItHas(t *testing.T) {
 	}
 }
 
+func TestAReplicaWithAnOldDiskAnswersNothingUntilItHasCaughtUp(t *testing.T) {
+	t.Parallel()
+	old := newReplica(t, newWorld(t))
+	path := "/v1/transactions/" + old.deposit(alice, bob, 5)
+	old.index()
+	old.store.Close()
+	old.Relay()
+
+	r := newReplica(t, old.World, func(c *Config) { c.DataDir = old.config.DataDir })
+	r.refuses(path, http.StatusServiceUnavailable, "not caught up")
+	r.refuses("/v1/reserves", http.StatusServiceUnavailable, "not caught up")
+	r.index()
+	if got := fetch[TransferPage](r, path).Transfers[0]; got.Stage != client.Minted {
+		t.Errorf("it is %s", got.Stage)
+	}
+}
+
 func TestReservesCapsAndQuote(t *testing.T) {
 	t.Parallel()
 	r := newReplica(t, newWorld(t))
@@ -211,6 +228,7 @@ func TestHostileRequestsAreRefused(t *testing.T) {
 	for status, paths := range map[int][]string{
 		http.StatusBadRequest: {"/v1/transfers?ref=", "/v1/transfers?ref=%zz", "/v1/transfers?ref=a;b=c", "/v1/transfers?limit=1&limit=2"},
 		http.StatusNotFound:   {"/v1/nothing", "/v1/transfers/deposits/0/9223372036854775807"},
+		http.StatusGone:       {"/v1/events?after=" + index.Cursor{{Block: 1 << 30}}.String()},
 		http.StatusUnprocessableEntity: {
 			"/v1/transactions/0x12", "/v1/transactions/'%20OR%201=1--", "/v1/transfers/deposits/3/1", "/v1/transfers/deposits/0/0", "/v1/transfers/up/0/1",
 			"/v1/transfers/deposits/0/9223372036854775808", "/v1/transfers?limit=101", "/v1/transfers?limit=-1", "/v1/transfers?account=" + bob.Hex(),

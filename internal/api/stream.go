@@ -31,7 +31,9 @@ const (
 	watchEvery = 250 * time.Millisecond
 	// resumeBlocks is how far back a stream may start: over a day of Brindle.
 	resumeBlocks = 100_000
-	keepAlive    = 5 * time.Second
+	// aheadBlocks is more than one current replica can be ahead of another.
+	aheadBlocks = 64
+	keepAlive   = 5 * time.Second
 	// writePatience is how long a client may leave its messages unread.
 	writePatience = 20 * time.Second
 )
@@ -147,6 +149,8 @@ func (s *server) resume(ctx context.Context, after string) (cursor index.Cursor,
 func (s *server) checkPoint(ctx context.Context, end *end, point index.Point, indexed uint64, known bool) error {
 	const instead = " Start a new stream, and then list the transfers that you are waiting for."
 	switch {
+	case point.Block > indexed+aheadBlocks:
+		return huma.Error410Gone(fmt.Sprintf("There is no block %d of %s.", point.Block, end.side) + instead)
 	case point.Block > indexed:
 		return isBehind(fmt.Errorf("the stream was at block %d of %s, which its nodes do not have", point.Block, end.side))
 	case point.Block+resumeBlocks < indexed:

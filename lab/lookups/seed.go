@@ -45,6 +45,17 @@ func past(n uint64) index.Sent {
 	return sent
 }
 
+// pastBatch has the made-up transfers from one number up to another, and their deliveries.
+func pastBatch(from, to uint64) (batch index.Batch) {
+	for n := from; n < to; n++ {
+		sent := past(n)
+		consumed := index.Consumed{Item: sent.Item}
+		consumed.Pos = index.PosOf(sent.Pos.Side().Other(), 0) + index.Pos(n/2+1)
+		batch.Sent, batch.Consumed = append(batch.Sent, sent), append(batch.Consumed, consumed)
+	}
+	return batch
+}
+
 // Seed writes a new SQLite index of that many transfers, all delivered.
 func Seed(ctx context.Context, path string, transfers uint64, progress func(line string)) error {
 	if _, err := os.Stat(path); err == nil || transfers > MaxTransfers {
@@ -55,18 +66,12 @@ func Seed(ctx context.Context, path string, transfers uint64, progress func(line
 		return err
 	}
 	defer store.Close()
-	for done := uint64(0); done < transfers; {
-		var batch index.Batch
-		for end := min(done+seedBatch, transfers); done < end; done++ {
-			sent := past(done)
-			consumed := index.Consumed{Item: sent.Item}
-			consumed.Pos = index.PosOf(sent.Pos.Side().Other(), 0) + index.Pos(done/2+1)
-			batch.Sent, batch.Consumed = append(batch.Sent, sent), append(batch.Consumed, consumed)
-		}
-		if err := store.Commit(ctx, batch); err != nil {
+	for done := uint64(0); done < transfers; done += seedBatch {
+		end := min(done+seedBatch, transfers)
+		if err := store.Commit(ctx, pastBatch(done, end)); err != nil {
 			return err
 		}
-		progress(fmt.Sprintf("%d of %d transfers", done, transfers))
+		progress(fmt.Sprintf("%d of %d transfers", end, transfers))
 	}
 	return nil
 }
