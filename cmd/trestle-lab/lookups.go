@@ -3,6 +3,7 @@ package main
 import (
 	"encoding/json"
 	"errors"
+	"runtime/debug"
 	"strings"
 	"time"
 
@@ -31,6 +32,7 @@ func lookupsCommand() *cobra.Command {
 			if options.Plan, err = network.Load(dir); err != nil {
 				return err
 			}
+			debug.SetGCPercent(800) // Its own pauses would count against the replica.
 			result, err := lookups.Run(command.Context(), options)
 			if result != nil {
 				err = errors.Join(err, json.NewEncoder(command.OutOrStdout()).Encode(result))

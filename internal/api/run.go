@@ -2,6 +2,8 @@ package api
 
 import (
 	"context"
+	"os"
+	"runtime/debug"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -17,10 +19,15 @@ import (
 const (
 	retryEvery     = 500 * time.Millisecond
 	pollFeedsEvery = 500 * time.Millisecond
+	// The heap is small, so by default it would be collected many times a second, each a wait on a busy machine.
+	gcPercent = 800
 )
 
 // Run serves until ctx ends.
 func Run(ctx context.Context, config Config) error {
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(gcPercent)
+	}
 	deployment, err := service.LoadDeployment(config.Deployment)
 	if err != nil {
 		return err

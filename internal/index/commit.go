@@ -41,14 +41,15 @@ var (
 	settleParked = prepare("UPDATE consumed SET settled = $2 WHERE recipient = $1 AND pos < $2 AND outcome = 1 AND settled = 0 AND amount > $3")
 )
 
-// undo holds the statements that take back a range of keys, in order.
-var undo = []statement{
-	// An orphan keeps its block, and takes the keys after those of that height's earlier orphans.
-	prepare(fmt.Sprintf(`INSERT INTO orphaned (%s)
+// An orphan keeps its block, and takes the keys after those of that height's earlier orphans.
+var keepOrphans = prepare(fmt.Sprintf(`INSERT INTO orphaned (%s)
 		SELECT pos + COALESCE((
 			SELECT o.pos %% %[3]d FROM orphaned o WHERE o.pos >= s.pos - s.pos %% %[3]d AND o.pos < s.pos - s.pos %% %[3]d + %[3]d
 			ORDER BY o.pos DESC LIMIT 1), 0), %[2]s
-		FROM sent s WHERE pos >= $1 AND pos < $2 AND kind <> 3`, sentColumns, sentColumns[len("pos, "):], 1<<ordinalBits)),
+		FROM sent s WHERE pos >= $1 AND pos < $2 AND kind <> 3`, sentColumns, sentColumns[len("pos, "):], 1<<ordinalBits))
+
+// undo holds the statements that take back a range of keys.
+var undo = []statement{
 	prepare("DELETE FROM sent WHERE pos >= $1 AND pos < $2"),
 	prepare("DELETE FROM consumed WHERE pos >= $1 AND pos < $2"),
 	prepare("UPDATE consumed SET settled = 0 WHERE settled > 0 AND settled >= $1 AND settled < $2"),
@@ -103,6 +104,10 @@ func (b Batch) start() Pos {
 func (t *session) replace(batch Batch, replaced Trail) error {
 	if len(replaced) == 0 {
 		return nil
+	}
+	// Blocks older than the trail are only being read again, and copying them would take minutes.
+	if err := t.exec(keepOrphans, PosOf(batch.Side, replaced[0].Number), batch.Side.end()); err != nil {
+		return err
 	}
 	for _, s := range undo {
 		if err := t.exec(s, batch.start(), batch.Side.end()); err != nil {

@@ -72,7 +72,16 @@ func (p *Plan) SeedAPI(index string) error {
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return err
 	}
-	return supervisor.CopyFile(index, filepath.Join(dir, api.IndexFile))
+	path := filepath.Join(dir, api.IndexFile)
+	if err := supervisor.CopyFile(index, path); err != nil {
+		return err
+	}
+	// Otherwise gigabytes would be on their way to the disk during the run.
+	copied, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(copied.Sync(), copied.Close())
 }
 
 // ownNode returns the URL of a service's own node, or of a validator in a shape without those.
