@@ -17,6 +17,7 @@ import (
 	"github.com/ethereum/go-ethereum/params"
 
 	"trestle.example/trestle/internal/chain"
+	"trestle.example/trestle/internal/chain/chaintest"
 )
 
 // ledger runs the real contracts in memory, on the test's clock, and remembers every branch that it has had.
@@ -205,11 +206,7 @@ func (n *node) Balance(_ context.Context, account common.Address, at common.Hash
 func (n *node) Logs(_ context.Context, query ethereum.FilterQuery) (logs []types.Log, _ error) {
 	for _, b := range n.blocks()[query.FromBlock.Uint64() : query.ToBlock.Uint64()+1] {
 		for _, log := range b.logs {
-			wanted := slices.Contains(query.Addresses, log.Address) && (n.losesLog == nil || !n.losesLog(log))
-			for i, topics := range query.Topics {
-				wanted = wanted && slices.Contains(topics, log.Topics[i])
-			}
-			if wanted {
+			if chaintest.Matches(query, log) && (n.losesLog == nil || !n.losesLog(log)) {
 				logs = append(logs, log)
 			}
 		}

@@ -11,6 +11,7 @@ import (
 	"github.com/ethereum/go-ethereum/core/types"
 
 	"trestle.example/trestle/internal/chain"
+	"trestle.example/trestle/internal/chain/chaintest"
 )
 
 // maxRequests is far more than catching up on a whole run takes.
@@ -154,7 +155,7 @@ func (n *node) Logs(_ context.Context, query ethereum.FilterQuery) (logs []types
 	for _, b := range blocks {
 		for _, r := range b.receipts {
 			for _, log := range r.logs {
-				if !matches(query, log) {
+				if !chaintest.Matches(query, log) {
 					continue
 				}
 				if n.omits > 0 && n.w.chance(n.omits) {
@@ -186,15 +187,6 @@ func (n *node) blocksOf(query ethereum.FilterQuery) ([]*block, error) {
 		return nil, err
 	}
 	return blocks[from : min(to, tip(blocks).Number)+1], nil
-}
-
-func matches(query ethereum.FilterQuery, log types.Log) bool {
-	for i, topics := range query.Topics {
-		if len(topics) > 0 && (i >= len(log.Topics) || !slices.Contains(topics, log.Topics[i])) {
-			return false
-		}
-	}
-	return slices.Contains(query.Addresses, log.Address)
 }
 
 func (n *node) Call(_ context.Context, call ethereum.CallMsg, at common.Hash) ([]byte, error) {

@@ -18,6 +18,7 @@ import (
 	"github.com/ethereum/go-ethereum/params"
 
 	"trestle.example/trestle/internal/chain"
+	"trestle.example/trestle/internal/chain/chaintest"
 )
 
 // Ledger has one transaction a block. It implements the reading half of chain.Ledger.
@@ -148,11 +149,7 @@ func (l *Ledger) Logs(_ context.Context, query ethereum.FilterQuery) (logs []typ
 	}
 	for _, block := range blocks {
 		for _, log := range block.Logs {
-			wanted := slices.Contains(query.Addresses, log.Address) && (l.Hide == nil || !l.Hide(log))
-			for i, options := range query.Topics {
-				wanted = wanted && (len(options) == 0 || i < len(log.Topics) && slices.Contains(options, log.Topics[i]))
-			}
-			if wanted {
+			if chaintest.Matches(query, log) && (l.Hide == nil || !l.Hide(log)) {
 				logs = append(logs, log)
 			}
 		}
