@@ -45,3 +45,4 @@ Every real bug that reached the main branch.
 | A provider's refusal that quotes the caller's API key went, key and all, into logs, `/readyz` and the terminal. | Reading `chain` while writing that provider | `chain.TestARefusalThatQuotesTheKeyIsClearedOfIt`, and the search for secrets in `make test-anvil` |
 | `trestle doctor` took `deployed_at = 0` for a bridge in a genesis block, so a deployer could have turned the check of the constructor from a fault into a warning. | Reading its output on a lab network | The doctor's mistakes in `make test-anvil` |
 | An API replica that came back with an old disk answered from it, marked as behind, before it had caught up. | review | `TestAReplicaWithAnOldDiskAnswersNothingUntilItHasCaughtUp` |
+| Reading a whole ledger again copied all of its history into the API's orphans, in one transaction. | a benchmark that hung | none; it shows only with millions of rows |

@@ -195,3 +195,13 @@ func TestEraseLeavesOtherFiles(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestADeadAPIHoldsNothingUp(t *testing.T) {
+	t.Parallel()
+	plan := create(t, Options{BasePort: 9000})
+	var said string
+	err := plan.AwaitUsable(t.Context(), plan.WithRole(API), func(line string) { said = line })
+	if err != nil || !strings.Contains(said, "going on without") {
+		t.Errorf("it said %q, and returned %v", said, err)
+	}
+}

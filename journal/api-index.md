@@ -1,0 +1,55 @@
+# The API's index: facts, joined when asked
+
+**The problem.** A transfer's stage depends on two ledgers, either of which can reorg, and on heights that change every
+second. Support staff need it by transaction, address or reference, which no node can search by.
+
+| Option | Why not, or why |
+| --- | --- |
+| Ask the ledgers each time, as the client does | tens of requests for one answer, and no search by address |
+| A row for each transfer, updated as it moves | a reorg needs an undo log, and a delivery may be indexed before its source |
+| **A row for each thing logged, keyed by ledger and block; the stage is computed on reading** | a reorg deletes a range of keys, the ledgers are followed apart, and confirmations cost no write |
+
+Only the last was built. It pays with a second query for each transfer shown. The stage rules are the client's own
+(`SetWait`, `SetRefund`, `chain.Flow`). Latency and the reserves' history need no rows: they follow from each block's totals.
+
+**Missing logs.** Counts and hashes catch a missing `Queued` or `Delivered`, but not the dangerous ones: without its
+`Parked`, `Skipped` or `Voided`, an unpaid transfer reads as paid. Those are caught by the sum owed, by the refund that must
+follow a skip, and by the cursor's value. `TestEveryMissingLogIsCaught` hides each log of a history in turn. Old blocks
+cannot be checked without an archive node, so they are stored unchecked, and nothing is served until a later block adds up.
+
+**"Not found".** A lag threshold does not make it true: a replica that has just been thawed or cut off believes itself
+current. So a miss asks the nodes for their height, in a question shared by all who are waiting, and waits for the index.
+With that step removed, `TestReplicasUnderFaults` gets 4 empty lists for mined payments, each marked as not behind.
+
+**Events.** A table of events would number them differently on each replica, and differently again after a rebuild. They
+are read from the facts instead, in a fixed order within each block, and the cursor is a place in both ledgers. It costs no
+write, and a webhook's queue is one cursor. The price: an event carries the transfer as it is now, and there is none for
+signatures, which no ledger records. A timeline watches its own transaction for those.
+
+## Figures
+All from a shared 32-core machine with a load average of 25 or more.
+
+- Through 5 minutes of peak traffic and the drain (`lagging-reorg.toml`), each replica took 43 CPU-seconds of the network's
+  2,155, and 190 MiB. Three times peak was not measured.
+- Storing 3,600 transfers and their deliveries in a small index takes about 0.2 s. Sparing the SQLite driver its goroutine for
+  each statement made no difference (185 and 200 ms, against 191 and 208), and was dropped.
+- 5 million transfers, each with a reference, are 3.2 GB, and took 16 minutes to seed.
+
+2,000 look-ups a second against those 5 million, none of which failed. The traffic was 20 + 20 a second, and all ran at `nice 15`:
+
+| | For | p50 | p99 | Worst lag |
+| --- | --- | --- | --- | --- |
+| First try | 60 s | 1.9 ms | 502 ms | 1.5 s |
+| The seeded file synced before the start | 4 × 10 s | 1.5 to 1.9 ms | 31 to 74 ms | 0.2 s |
+| Default collector, with the load's own tuned | 2 × 8 s | 1.7, 1.9 ms | 54, 41 ms | |
+| `GOMAXPROCS=4` | 2 × 8 s | 1.4, 1.4 ms | 26, 26 ms | |
+| `GOGC=800` | 2 × 8 s | 1.3, 1.5 ms | 18, 20 ms | |
+| Both | 2 × 8 s | 1.6, 1.3 ms | 72, 15 ms | |
+| `GOGC=800`, as built | 60 s | 1.4 ms | 30 ms | |
+
+The tail is mostly the machine's other work, so the short runs rank the settings only roughly. A look-up costs about 0.9 ms
+of CPU.
+
+One wrong guess: that replacing a whole side of the index would be as cheap as any reorg. A benchmark did so by accident,
+and had not finished after 9 minutes. Old rows are no longer copied to the orphans, but deleting the index is still the
+way to rebuild it.
