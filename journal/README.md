@@ -18,6 +18,8 @@ at the commit that its entry names.
 | [monitor](monitor.md) | How is a thief told from a lagging node? |
 | [paying-once](paying-once.md) | What makes a retry safe? |
 | [status-without-an-index](status-without-an-index.md) | How is a transfer found with a node alone? |
+| [api-index](api-index.md) | How is it found among millions, through reorgs? |
+| [web-and-sdk](web-and-sdk.md) | How does a browser send, with no key on the server? |
 | [operations](operations.md) | How do five operators set it up, on other people's chains? |
 | **The lab** | |
 | [ledger-consensus](ledger-consensus.md), [ledger-pool](ledger-pool.md), [ledger-storage](ledger-storage.md) | How do the stand-in ledgers agree, accept and store? |

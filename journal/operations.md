@@ -1,4 +1,4 @@
-# Five operators, on chains that we did not write
+# Setting up without the lab
 
 **Problem.** Until now the lab made every key, wrote the contracts into a genesis block, and gave each service a node
 that never refused a request. A real operator has none of that, and no reason to trust whoever deployed.
