@@ -30,5 +30,6 @@ at the commit that its entry names.
 | [baseline](baseline.md) | How fast was it before any tuning? |
 | [model](model.md), [contract-tests](contract-tests.md), [invariant-tests](invariant-tests.md), [simulation](simulation.md) | What does each kind of test show? |
 | [contract-review](contract-review.md), [service-review](service-review.md) | What did hostile reading find, and which risks stay? |
+| [separate-machines](separate-machines.md) | What do distance, power cuts, an hour and ten times the load do? |
 | [promises](promises.md) | Which promises were checked from outside? |
 | [bugs](bugs.md) | What has been wrong, and which test guards it now? |
