@@ -70,6 +70,7 @@ type transaction struct {
 	tip, feeCap int64
 	signed      bool
 	nonce       uint64
+	sentAt      uint64 // the ledger's height, if a service signed it
 }
 
 type receipt struct {

@@ -259,6 +259,7 @@ func (o *oracle) consumedAt(finding judge.Finding) uint64 {
 // sent judges a service's transaction on its way into the pool.
 func (o *oracle) sent(l *ledger, tx *transaction, size uint64) {
 	o.w.digest.Write(tx.hash[:])
+	tx.sentAt = l.head().Number
 	beyond := tx.gas > l.limits.MaxTxGas || size > l.limits.MaxTxBytes || uint64(tx.feeCap) > l.limits.MaxFeeGwei*gwei
 	if beyond && tx.from != monitorKey.Address() {
 		o.w.fail(badBatch, "%d gas, %d bytes and a fee of %d are beyond %+v", tx.gas, size, tx.feeCap, l.limits)
@@ -293,8 +294,9 @@ func (o *oracle) included(l *ledger, b *block, r receipt) {
 		}
 		if o.undisturbed {
 			excuses = nil
-			if l.burst < ampleCaps.burst { // It may refill while a batch waits that counts on its stopping a lane.
-				excuses = []string{"LaneLeftShort"}
+			if name == "LaneLeftShort" && passesWithoutRefill(l, b, r.tx) {
+				o.w.reached("batch overtaken by a refill")
+				excuses = []string{name}
 			}
 		}
 		sender := o.w.coordinators[slices.IndexFunc(coordinatorKeys, func(key keys.Key) bool { return key.Address() == r.tx.from })]
@@ -302,6 +304,23 @@ func (o *oracle) included(l *ledger, b *block, r receipt) {
 			o.w.fail(badBatch, "%s block %d: %v", l.side, b.Number, chain.Explain(r.err))
 		}
 	}
+}
+
+// passesWithoutRefill replays the blocks since a batch was sent with the clock stopped, so that no cap refills.
+// A batch may count on a cap to stop a lane, and cannot know how long it will wait for its block.
+func passesWithoutRefill(l *ledger, in *block, batch *transaction) bool {
+	sent := l.chain()[min(batch.sentAt, in.Number-1)]
+	world := sent.state.Copy()
+	for _, b := range l.chain()[sent.Number+1 : in.Number+1] {
+		stopped := b.Header
+		stopped.Time = sent.Time
+		for _, r := range b.receipts {
+			if replayed := l.machine.apply(stopped, world, r.tx); r.tx == batch {
+				return replayed.err == nil
+			}
+		}
+	}
+	return false
 }
 
 // errorName is the name of the contract's error, or else the EVM's own words.
