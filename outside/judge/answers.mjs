@@ -1,21 +1,21 @@
 // What the commands and the API told a user (docs/client.md, docs/api.md), held against what the ledgers had by then.
-import { DIRECTION, LEDGERS, UNIT } from '../play/wire.mjs'
-import { laneOf } from './history.mjs'
+import { DIRECTION, LEDGERS, other, UNIT } from '../play/wire.mjs'
+import { laneOf, sum } from './history.mjs'
 import { heightsAt, restartsBy } from './ledgers.mjs'
 
 /** An answer may be this much out of date when the question is asked: nodes do not get a block at the same moment. */
-const STALE_MS = 5000
+export const STALE_MS = 5000
 const API_MAX_HEAD_AGE_MS = { ashgrove: 40_000, brindle: 8000 }
 const REASONS = { pending: 'block', confirming: 'depth', signing: 'quorum', ready: 'delivery' }
 
 /** The moments that an answer may describe. The API may be older, if it says so. */
-function spanOf(h, { asked, at, asOf }) {
+export function spanOf(h, { asked, at, asOf }) {
   const admitted = asOf ? LEDGERS.map((ledger) => h.reached(ledger, asOf[ledger]).notBefore) : []
   return { from: Math.min(asked - STALE_MS, ...admitted), to: at }
 }
 
-const stood = (block, { from, to }) => block.notBefore <= to && !(block.orphanedBy < from)
-const stoodThroughout = (block, { from }) => block.survived && block.seen < from
+export const stood = (block, { from, to }) => block.notBefore <= to && !(block.orphanedBy < from)
+export const stoodThroughout = (block, { from }) => block.survived && block.seen < from
 
 export function statusesAreTrue(h, broke) {
   const stages = {}
@@ -56,7 +56,7 @@ function wasHeld(h, tx, { asked, at }) {
   return !h.dropped.has(tx.hash) && tx.answers.some((answer) => !answer.error && answer.at > since && answer.at < asked)
 }
 
-const amountOf = ({ amount }) => Math.round(amount * UNIT)
+export const amountOf = ({ amount }) => Math.round(amount * UNIT)
 
 function untruthOfTransfer(h, transfer, span) {
   const [{ stage, kind, source, reason }, amount] = [transfer, amountOf(transfer)]
@@ -65,7 +65,8 @@ function untruthOfTransfer(h, transfer, span) {
   const sent = h.queued(`${kind} ${amount}`).find(({ block, tx, lane, number }) =>
     tx === source.hash && block.number === source.block && transfer.id === `${DIRECTION[block.ledger]}/${lane}/${number}` && stood(block, span))
   if (!sent) return 'it had no such block or ID'
-  if (stage !== 'refunding' && reason !== REASONS[stage]) return `it was not waiting for ${reason}`
+  const reasons = stage === 'ready' ? obstacles(h, sent, span) : [REASONS[stage]]
+  if (stage !== 'refunding' && !reasons.includes(reason)) return `it was not waiting for ${reason}`
   const lie = untruthOfDepth(h, sent.block, source, amount, span)
   if (lie) return lie
   if (stage in REASONS && (stage === 'confirming') !== source.confirmations.have < source.confirmations.need) return 'its stage and its confirmations disagree'
@@ -78,9 +79,20 @@ function untruthOfTransfer(h, transfer, span) {
   const delivery = meant.find(({ block }) => block.survived) ?? meant[0]
   if (!delivery) return 'it had no such delivery'
   if (transfer.final && !delivery.block.survived) return 'an end that it called final was undone'
+  if (transfer.final && destination.confirmations.have < destination.confirmations.need) return 'it called an end final too soon'
   if (!endings(h, order, kind).includes(stage)) return `it was not ${stage}`
   if (stage.startsWith('refund') && (stage === 'refunded') !== (transfer.refund?.stage === 'released')) return 'its refund is at another stage'
   return untruthOfDepth(h, delivery.block, destination, amount, span) || (transfer.refund && untruthOfTransfer(h, transfer.refund, span))
+}
+
+/** What stood in a signed entry's way, at each block that its destination may have been at. */
+function obstacles(h, { block: { ledger }, lane, number }, span) {
+  const wasHead = (block) => stood(block, span) && h.reached(block.ledger, block.number + 1).seen >= span.from
+  return h.all.filter((block) => block.ledger === other(ledger) && wasHead(block)).flatMap(({ cursors, allowance, tokenPaused }) => {
+    const ahead = h.outboxes[ledger][lane].slice(cursors[lane].count, number)
+    const found = [tokenPaused && 'token', sum(ahead.map(({ amount }) => amount)) > allowance.room[lane] && 'cap'].filter(Boolean)
+    return found.length ? found : 'delivery'
+  })
 }
 
 function endings(h, order, kind) {

@@ -35,7 +35,10 @@ export class History {
     this.events = index(events, ({ name }) => name)
     this.#readTokens()
     this.queued = index(this.events('Queued'), ({ kind, amount }) => `${KINDS[kind]} ${amount}`)
-    this.delivered = index(this.events('Delivered').flatMap(unpack), ({ kind, amount }) => `${kind} ${amount}`)
+    this.outboxes = byLedger((ledger) => [0, 1, 2].map((lane) =>
+      this.chain[ledger].flatMap(({ events }) => events.filter((event) => event.name === 'Queued' && event.lane === lane))))
+    this.consumed = this.events('Delivered').flatMap(unpack)
+    this.delivered = index(this.consumed, ({ kind, amount }) => `${kind} ${amount}`)
   }
 
   /** A height cannot have been reached before its timestamp, and had been once any node showed it. */
@@ -51,6 +54,13 @@ export class History {
 
   /** The tokens' own word that an order's money left its sender, on the chain that survived. */
   taking = ({ amount }) => this.taken(amount).find(({ block }) => block.survived)
+
+  /** Whether the block `hash` was built, at any remove, on `ancestor`. */
+  descends(hash, ancestor) {
+    let block = this.blocks.get(hash)
+    while (block.number > ancestor.number + 1) block = this.blocks.get(block.parent)
+    return block.parent === ancestor.hash
+  }
 
   #chainTo(hash) {
     const chain = []
@@ -82,7 +92,10 @@ export class History {
       return sum(amounts) === move.amount ? amounts.map((amount) => ({ ...move, amount })) : move
     }
     this.taken = index(moves.filter((move) => move.to === pool(move)).flatMap(split), ({ amount }) => amount)
-    this.credits = moves.filter((move) => move.from === pool(move) && this.tx.get(move.tx)?.functionName !== 'payDebt')
+    const paid = moves.filter((move) => move.from === pool(move) && this.tx.get(move.tx)?.functionName !== 'payDebt')
+    const isLoot = ({ to, tx }) => to === this.theft?.thief && this.theft.txs.includes(tx)
+    this.loot = paid.filter(isLoot)
+    this.credits = paid.filter((move) => !isLoot(move))
     this.credited = index(this.credits, ({ amount }) => amount)
   }
 }

@@ -2,10 +2,13 @@
 import * as answers from './answers.mjs'
 import { History } from './history.mjs'
 import * as ledgers from './ledgers.mjs'
+import * as merchant from './merchant.mjs'
 import * as money from './money.mjs'
+import * as obstacles from './obstacles.mjs'
 import * as signers from './signers.mjs'
+import * as theft from './theft.mjs'
 
-export const PROMISES = new Map([
+const PROMISES = new Map([
   [money.runWasWhole, 'the run did what it set out to'],
   [money.endedOnce, 'P1, P2: each transfer ends once, where it should, and not before it is final'],
   [money.balancesAddUp, 'P1, P2: every balance and debt is what the orders make it'],
@@ -27,10 +30,44 @@ export const PROMISES = new Map([
   [answers.statusesAreTrue, 'every status was true'],
   [answers.apiOwnsUp, 'the API says when it is behind, and its reserves are the ledgers\''],
   [answers.commandsAreTrue, '`trestle deposit` tells the truth when killed and run again'],
+  [merchant.streamMissesNothing, 'a stream that is resumed on either replica misses nothing, and voids what a reorg undid'],
+  [merchant.webhooksMissNothing, 'webhooks are signed, true, and repeated until they are taken'],
+  [merchant.listsAreWhole, 'lists are whole and in order, and an empty one is never lag'],
+  [theft.cheatsGetNowhere, 'a coordinator with two keys can alter, reorder, repeat or omit nothing'],
+  [obstacles.capsHold, 'P4: a daily cap holds, skips and debts spend it, and its last tenth is for lane 0'],
+  [obstacles.remittancesPass, 'a capped lane does not hold up lane 0'],
+  [obstacles.pausedDollarStopsReleases, 'a paused dollar stops releases, and makes no debts'],
+  [obstacles.reasonsWereGiven, 'a user is told that the cap or the token is why'],
+  [obstacles.relayDelivers, 'with no coordinator, `trestle relay` delivers a transfer and its refund'],
+  [theft.monitorPauses, 'the monitor pauses both ledgers on a forgery, alerts, and does not pause again'],
+  [theft.pauseStopsEverything, 'nothing moves during a pause, and replaced keys move nothing after it'],
+  [theft.auditNamesIt, 'the audit names each forgery and nothing else, and gives the loss'],
+  [theft.runbookRestores, 'the runbook refuses what is unsafe, and leaves the supply exactly backed'],
+  [theft.nobodyIsMisled, 'in an incident, a status says "paid" only of what was, and "pause" or "repair" only then'],
 ])
 
+const ALWAYS = [
+  money.runWasWhole, money.endedOnce, money.balancesAddUp, money.oneMintBatchABlock,
+  ledgers.noTransactionLost, ledgers.noBlockLost, ledgers.noStaleAnswer, ledgers.blocksResume,
+]
+const UNROBBED = [
+  ...ALWAYS, money.supplyIsBacked, money.neverPaused, money.auditAgrees,
+  signers.onlyTrueCheckpoints, signers.feedsAreWhole, answers.statusesAreTrue, answers.apiOwnsUp,
+]
+
+/** What is promised in each story of ../stories. */
+export const STORIES = {
+  outages: [
+    ...UNROBBED, money.deliveredInTime, money.twoKeysMoveNothing, money.threeKeysAreCapped, money.rolesAreBounded,
+    ledgers.minorityDoesNothing, answers.commandsAreTrue, ...Object.values(merchant),
+  ],
+  liars: [...UNROBBED, money.deliveredInTime, theft.cheatsGetNowhere],
+  obstacles: [...UNROBBED, ...Object.values(obstacles)],
+  theft: [...ALWAYS, theft.monitorPauses, theft.pauseStopsEverything, theft.auditNamesIt, theft.runbookRestores, theft.nobodyIsMisled],
+}
+
 /** Runs checks on a record, and gives for each what it covered and how the promise was broken, if it was. */
-export async function judge(record, checks = [...PROMISES.keys()]) {
+export async function judge(record, checks = STORIES[record.story]) {
   if (!record.end.brindle) throw new Error(`the run broke off: ${record.troubles.join('; ')}`)
   const history = new History(record)
   const verdicts = []

@@ -51,8 +51,9 @@ export function noStaleAnswer(h, broke) {
   for (const head of heads) {
     const { orphanedBy, byReorg } = h.blocks.get(head.hash)
     if (head.number < floor.atStart(head.node, head.ledger, head)) broke('a head from before it started', head)
-    // Like any go-ethereum node, it climbs a new branch block by block.
-    if (head.number < floor.shown(head.node, head) && !byReorg) broke('its head went back', head)
+    // Like any go-ethereum node, it climbs a new branch block by block, but only once.
+    const climbing = () => byReorg && !heads.some(({ node, hash, at }) => node === head.node && at < head.asked && h.descends(hash, head))
+    if (head.number < floor.shown(head.node, head) && !climbing()) broke('its head went back', head)
     if (restartsBy(h, head.node, head.asked).some(({ undone }) => undone > orphanedBy)) broke('a head orphaned before it started', head)
   }
   for (const receipt of h.receipts) {

@@ -21,7 +21,7 @@ export function endedOnce(h, broke) {
   for (const { amount, to, tx, block } of h.credits) {
     const order = h.order.get(amount)
     if (!order || !h.taking(order) || ending(h, order) !== `${block.ledger} ${to}`) broke('a credit ends no transfer', { amount, to, tx })
-    else if (block.seen < h.finality(h.taking(order).block, amount).notBefore) broke('was credited before it was final', order)
+    else if (!h.theft?.txs.includes(tx) && block.seen < h.finality(h.taking(order).block, amount).notBefore) broke('was credited before it was final', order)
   }
   return `${h.orders.filter(h.taking).length} transfers`
 }
@@ -83,9 +83,9 @@ export function rolesAreBounded(h, broke) {
   return `${h.powers.length} calls`
 }
 
-export function deliveredInTime(h, broke) {
+export function deliveredInTime(h, broke, counts = () => true) {
   return LEDGERS.map((ledger) => {
-    const waits = h.orders.filter((order) => order.ledger === ledger && h.taking(order) && !h.isRefused(order)).map((order) => {
+    const waits = h.orders.filter((order) => order.ledger === ledger && h.taking(order) && !h.isRefused(order) && counts(order)).map((order) => {
       const survived = h.credited(order.amount).find(({ block }) => block.survived)
       return (survived?.block.seen ?? Infinity) - h.finality(h.taking(order).block, order.amount).notBefore
     }).sort((a, b) => a - b)
@@ -128,7 +128,8 @@ export function runWasWhole(h, broke) {
     for (const kind of ['plain', 'batched', 'gasless', 'retried', 'lane 0', 'lane 1', 'lane 2', 'refused']) {
       if (!kinds.has(kind)) broke(`no ${kind} transfer from ${ledger}`)
     }
-    const offered = h.orders.filter((order) => order.ledger === ledger).length
+    const refusedByPause = new Set(h.txs.filter(({ hash }) => h.blocksWith(hash).some((block) => block.paused || block.tokenPaused)).flatMap(({ amounts }) => amounts))
+    const offered = h.orders.filter((order) => order.ledger === ledger && (h.taking(order) || !refusedByPause.has(order.amount))).length
     if (done.length < 0.9 * offered) broke(`only ${done.length} of ${offered} orders were carried out on ${ledger}`)
     if (!h.reorgs.some((reorg) => reorg.ledger === ledger && reorg.dropped.length)) broke(`no reorg of ${ledger} dropped anything`)
   }

@@ -1,6 +1,6 @@
 // The promises of docs/signer.md, held against the public feeds.
-import { concat, encodeAbiParameters, encodePacked, keccak256, parseAbiParameters, recoverTypedDataAddress } from 'viem'
-import { byLedger, checkpointStatement, ENTRY_TYPES, other } from '../play/wire.mjs'
+import { encodeAbiParameters, keccak256, parseAbiParameters, recoverTypedDataAddress } from 'viem'
+import { byLedger, checkpointStatement, fold, other } from '../play/wire.mjs'
 import { index, sum } from './history.mjs'
 import { heightBy, restartsBy } from './ledgers.mjs'
 
@@ -16,9 +16,8 @@ function trueCheckpoints(h, ledger) {
   for (const { number: height } of h.chain[ledger]) {
     const final = from.depths.flatMap((depth, lane) =>
       (h.chain[ledger][height - depth + 1]?.events ?? []).filter((event) => event.name === 'Queued' && event.lane === lane))
-    final.forEach(({ lane, kind, sender, recipient, amount, detail }, i) => {
-      const entry = encodePacked(ENTRY_TYPES, [kind, sender, recipient, amount, detail])
-      lanes[lane] = { count: lanes[lane].count + 1, hash: keccak256(concat([lanes[lane].hash, entry])) }
+    final.forEach((entry, i) => {
+      lanes[entry.lane] = fold(lanes[entry.lane], [entry])
       if ((i + 1) % from.checkpointSize === 0 || i + 1 === final.length) {
         checkpoints.push({ height, lanes: [...lanes], total: sum(lanes.map(({ count }) => count)) })
       }

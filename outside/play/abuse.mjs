@@ -1,7 +1,8 @@
 // Tries what stolen keys and the other roles must not be able to do. It only simulates, so the run stays honest.
-import { concat, encodeFunctionData, encodePacked, keccak256, toEventSelector } from 'viem'
+import { encodeFunctionData, toEventSelector } from 'viem'
 import { eventually, pick, rpc, timed, view } from './ask.mjs'
-import { abi, checkpointStatement, ENTRY_TYPES, LEDGERS, UNIT } from './wire.mjs'
+import { forgery, invented } from './forge.mjs'
+import { abi, LEDGERS, UNIT } from './wire.mjs'
 
 const LARGEST = 250_000 * UNIT
 
@@ -37,14 +38,9 @@ async function tryForgeries(scene, record) {
 /** A delivery of invented entries that pay the attacker. */
 async function forge({ network, ledger, node, end, at }, signers, lane, amounts) {
   const thief = network.account('attacker').address
-  const [kind, deadline] = ledger === 'brindle' ? [1, 2 ** 32] : [2, 0]
-  const entries = amounts.map((amount) => encodePacked(ENTRY_TYPES, [kind, thief, thief, amount, deadline]))
-  const checkpoint = await view(node, end.bridge, 'cursors', [], at)
-  checkpoint[lane] = entries.reduce(({ count, hash }, entry) => ({ count: count + 1, hash: keccak256(concat([hash, entry])) }), checkpoint[lane])
-  const keys = signers.map((name) => network.account(name)).sort((a, b) => (BigInt(a.address) < BigInt(b.address) ? -1 : 1))
-  const signatures = concat(await Promise.all(keys.map((key) => key.signTypedData(checkpointStatement(end, 0, checkpoint)))))
-  const runs = [0, 1, 2].map((each) => ({ attestation: 0, entries: each === lane ? concat(entries) : '0x' }))
-  return { to: end.bridge, data: encodeFunctionData({ abi, functionName: 'deliver', args: [[{ checkpoint, signatures }], runs] }) }
+  const lanes = [0, 1, 2].map((each) => (each === lane ? amounts.map((amount) => invented(ledger, thief, amount)) : []))
+  const args = await forgery(end, signers.map((name) => network.account(name)), 0, await view(node, end.bridge, 'cursors', [], at), lanes)
+  return { to: end.bridge, data: encodeFunctionData({ abi, functionName: 'deliver', args }) }
 }
 
 async function tryRoles({ network, ledger, node, end, at }, record) {

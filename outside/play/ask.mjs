@@ -1,4 +1,6 @@
 // Asking, and noting what came back. Nothing here retries or falls back unless its name says so.
+import { createServer } from 'node:http'
+import { text } from 'node:stream/consumers'
 import { setTimeout as sleep } from 'node:timers/promises'
 import { decodeFunctionResult, encodeFunctionData } from 'viem'
 import { abi, plain } from './wire.mjs'
@@ -19,9 +21,16 @@ export async function http(url, { body, token, timeout = 4000 } = {}) {
     body: JSON.stringify(body),
     signal: AbortSignal.timeout(timeout),
   })
-  const text = await response.text()
-  if (!response.ok) throw new Error(`${response.status} ${text}`)
-  return text.startsWith('{') ? JSON.parse(text) : text
+  const reply = await response.text()
+  if (!response.ok) throw new Error(`${response.status} ${reply}`)
+  return reply.startsWith('{') ? JSON.parse(reply) : reply
+}
+
+/** Serves on loopback, and gives the URL. `answer` gets each request, its response and its body. */
+export async function serve(port, answer) {
+  const server = createServer((request, response) => text(request).then((body) => answer(request, response, body)).catch(() => response.destroy()))
+  await new Promise((resolve, reject) => server.on('error', reject).listen(port, '127.0.0.1', resolve))
+  return `http://127.0.0.1:${server.address().port}`
 }
 
 export async function rpc(node, method, ...params) {

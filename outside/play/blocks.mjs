@@ -34,19 +34,21 @@ export class Blocks {
     const { bridge, token } = this.network.ledgers[ledger]
     const header = await rpc(node, 'eth_getBlockByHash', hash, false)
     const at = (contract, name, args) => view(node, contract, name, args, { blockHash: hash })
-    const [receipts, outbox, cursors, paused, held, owed] = await Promise.all([
+    const [receipts, outbox, cursors, paused, held, owed, allowance, tokenPaused] = await Promise.all([
       rpc(node, 'eth_getBlockReceipts', hash),
       at(bridge, 'outbox'),
       at(bridge, 'cursors'),
       at(bridge, 'paused'),
       ledger === 'ashgrove' ? at(token, 'balanceOf', [bridge]) : at(token, 'totalSupply'),
       ledger === 'ashgrove' ? at(bridge, 'totalOwed') : 0,
+      at(bridge, 'allowance'),
+      ledger === 'ashgrove' && at(token, 'paused'),
     ])
     return {
       ledger, hash, number: Number(header.number), parent: header.parentHash, stamp: 1000 * Number(header.timestamp),
       txs: Object.fromEntries(receipts.map(({ transactionHash, status }) => [transactionHash, status === '0x1'])),
       events: receipts.flatMap(({ logs }) => logs).filter(({ address }) => address === bridge || address === token).flatMap(decode),
-      outbox, cursors, paused, held, owed,
+      outbox, cursors, paused, held, owed, allowance, tokenPaused,
     }
   }
 }

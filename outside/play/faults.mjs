@@ -9,7 +9,7 @@ import { LEDGERS } from './wire.mjs'
 
 /** No track takes less, so traffic lasts at least this long. */
 export const PLAY_SECONDS = 160
-const seconds = (n) => sleep(n * 1000)
+export const seconds = (n) => sleep(n * 1000)
 
 export class Faults {
   #turn = {}
@@ -44,6 +44,20 @@ export class Faults {
     for (const { reason } of tracks.filter(({ reason }) => reason)) this.record.troubles.push(reason.stack)
   }
 
+  /** A lighter script, of about 35 s, to play beneath another story. */
+  async background(services) {
+    const end = Date.now() + 45_000
+    await Promise.all([
+      ...LEDGERS.map((ledger) => seconds(7).then(() => this.#fault('kill', async () => [await this.network.leader(ledger)], 7, ledger))),
+      this.#reorgs('ashgrove', [6, 3], end),
+      this.#reorgs('brindle', [2], end),
+      this.#track(3, services, 3),
+    ])
+  }
+
+  /** Strikes processes for so many seconds, or for as long as a function takes. */
+  strike = (verb, names, lasts) => this.#fault(verb, () => names.split(' ').map(this.network.named), lasts)
+
   #operator(signer) {
     const [ashgrove, brindle] = LEDGERS.map((ledger) => `${signer}/${ledger}`)
     return this.#track(0, [
@@ -55,7 +69,7 @@ export class Faults {
   async #track(delay, faults, gap) {
     await seconds(delay)
     for (const [verb, names, lasts] of faults) {
-      await this.#fault(verb, () => names.split(' ').map(this.network.named), lasts)
+      await this.strike(verb, names, lasts)
       await seconds(gap)
     }
   }
@@ -91,7 +105,7 @@ export class Faults {
       rmSync(join(dir, 'data'), { recursive: true })
       if (verb === 'restore') renameSync(join(dir, 'copy'), join(dir, 'data'))
     }
-    await seconds(lasts)
+    await (typeof lasts === 'function' ? lasts() : seconds(lasts))
     fault.undone = Date.now()
     for (const member of members) {
       if (verb === 'freeze') process.kill(member.pid, 'SIGCONT')

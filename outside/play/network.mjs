@@ -1,20 +1,19 @@
 // A full network from `trestle-lab up`, handled as an operator would: by network.json, signals and folders.
 import { execFile, spawn } from 'node:child_process'
 import { createDecipheriv, scryptSync } from 'node:crypto'
-import { existsSync, openSync, readFileSync, rmSync } from 'node:fs'
+import { existsSync, openSync, readFileSync, rmSync, writeFileSync } from 'node:fs'
 import { join } from 'node:path'
 import { privateKeyToAccount } from 'viem/accounts'
 import { eventually, http } from './ask.mjs'
 
-export const BLOCK_SECONDS = { ashgrove: 2, brindle: 1 }
 const WALLETS = 21
 
 export class Network {
   #restarted = new Set()
 
-  static async start(bin, dir) {
-    const network = Object.assign(new Network(), { bin, dir })
-    const flags = ['--dir', dir, '--wallets', WALLETS, '--ashgrove-block-time', `${BLOCK_SECONDS.ashgrove}s`]
+  static async start(bin, dir, ashgroveSeconds) {
+    const network = Object.assign(new Network(), { bin, dir, blockSeconds: { ashgrove: ashgroveSeconds, brindle: 1 } })
+    const flags = ['--dir', dir, '--wallets', WALLETS, '--ashgrove-block-time', `${ashgroveSeconds}s`]
     const log = openSync(`${dir}.log`, 'w')
     network.up = spawn(join(bin, 'trestle-lab'), ['up', ...flags], { stdio: ['ignore', log, log] })
     process.on('exit', () => network.stop())
@@ -60,12 +59,34 @@ export class Network {
     member.pid = child.pid
   }
 
+  /** Starts a process again, with an edit to its config. */
+  async reconfigure(member, edit) {
+    const file = join(member.dir, 'config.toml')
+    writeFileSync(file, edit(readFileSync(file, 'utf8')))
+    await this.kill(member)
+    this.restart(member)
+  }
+
+  /** Runs `trestle admin` through the monitor's nodes, and fails unless it exits 0. */
+  async admin(...args) {
+    const { code, stderr } = await this.tryAdmin(...args)
+    if (code !== 0) throw new Error(`trestle admin ${args.join(' ')} exited ${code}: ${stderr}`)
+  }
+
+  tryAdmin(...args) {
+    const nodes = ['ashgrove', 'brindle'].flatMap((ledger) => [`--${ledger}`, this.named(`monitor/${ledger}`).rpc])
+    const key = ['--send', '--keystore', join(this.dir, 'keys/admin.json'), '--password-file', this.password_file]
+    return this.run(['admin', ...args, '--deployment', this.deployment, ...nodes, ...(args.includes('--check') ? [] : key)], 120_000)
+  }
+
+  trestle = (args, timeout) => this.run([...args, '--json'], timeout)
+
   /** Runs the `trestle` command. A `timeout` ends it by SIGKILL, and leaves `code` null. */
-  trestle(args, timeout = 60_000) {
+  run(args, timeout = 60_000) {
     const options = { timeout, killSignal: 'SIGKILL', env: { TRESTLE_CLIENT: join(this.dir, 'client.toml') } }
     return new Promise((resolve) =>
-      execFile(join(this.bin, 'trestle'), [...args, '--json'], options, (error, stdout, stderr) =>
-        resolve({ code: error ? error.code : 0, json: /[\]}]\s*$/.test(stdout) ? JSON.parse(stdout) : undefined, stderr }),
+      execFile(join(this.bin, 'trestle'), args, options, (error, stdout, stderr) =>
+        resolve({ code: error ? error.code : 0, json: args.includes('--json') && /[\]}]\s*$/.test(stdout) ? JSON.parse(stdout) : undefined, stderr }),
       ),
     )
   }

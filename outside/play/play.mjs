@@ -1,10 +1,8 @@
-// One run: start a network, use it while it fails, let it drain, and write down how it ended. Nothing here judges.
-import { setTimeout as sleep } from 'node:timers/promises'
-import { tryAbuses } from './abuse.mjs'
+// One run: start a network, use it while a story is played, let it drain, and write down how it ended. Nothing here judges.
 import { eventually, rpc, view } from './ask.mjs'
 import { Blocks } from './blocks.mjs'
-import { Faults, PLAY_SECONDS } from './faults.mjs'
-import { BLOCK_SECONDS, Network } from './network.mjs'
+import { Faults, seconds } from './faults.mjs'
+import { Network } from './network.mjs'
 import { Sender } from './sender.mjs'
 import { Users } from './users.mjs'
 import { askAudit, askHead, watch } from './watchers.mjs'
@@ -15,30 +13,33 @@ const LISTS = [
   'faults', 'reorgs', 'troubles',
 ]
 
-export async function play(bin, dir, say) {
-  const network = await Network.start(bin, dir)
-  const record = await openRecord(network)
+/** A story has settings, and steps to take `before`, `during` and `after` the traffic. Only `during` is required. */
+export async function play(name, bin, dir, say) {
+  const story = { ashgroveSeconds: 1, rate: 20, feedsOf: /^signer-\d$/, ...(await import(`../stories/${name}.mjs`)).default }
+  const network = await Network.start(bin, dir, story.ashgroveSeconds)
+  const record = { story: name, ...(await openRecord(network)) }
   const [sender, blocks] = [new Sender(network, record), new Blocks(network, record)]
-  const users = new Users(network, sender, record)
+  const users = new Users(network, sender, record, story)
   const [watching, sending] = [new AbortController(), new AbortController()]
+  const stage = { network, record, sender, users, say, faults: new Faults(network, sender, record, say) }
   // A step that fails is written down and the run goes on, since the rest of the record may show why.
-  const step = (work) => work.catch((error) => record.troubles.push(error.message))
+  const step = (work) => work?.catch((error) => record.troubles.push(error.message))
 
   say('the network is up; funding the users')
-  const watched = step(watch(watching.signal, network, record, blocks))
+  await story.before?.(stage)
+  const watched = step(watch(watching.signal, network, record, blocks, story.feedsOf))
   await users.prepare()
-  users.whalesUntil = Date.now() + (PLAY_SECONDS - 35) * 1000
   const sent = step(users.send(sending.signal))
-  await step(new Faults(network, sender, record, say).play())
+  await step(story.during(stage))
   sending.abort()
   await sent
 
-  say('the faults are over; waiting for every transfer to end')
+  say('the story is over; waiting for every transfer to end')
   await step(drain(network))
   watching.abort()
   await watched
+  await step(story.after?.(stage))
   await step(users.collectDebt())
-  await step(tryAbuses(network, record))
   await askAudit(network, record)
   await step(closeRecord(network, record, blocks))
   await blocks.finish()
@@ -51,7 +52,7 @@ async function openRecord(network) {
   const ledgers = structuredClone(network.ledgers)
   for (const ledger of LEDGERS) {
     const ask = (name) => view(network.validators(ledger)[0], ledgers[ledger].bridge, name)
-    Object.assign(ledgers[ledger], { depths: await ask('depths'), checkpointSize: await ask('checkpointSize'), blockSeconds: BLOCK_SECONDS[ledger] })
+    Object.assign(ledgers[ledger], { depths: await ask('depths'), checkpointSize: await ask('checkpointSize'), blockSeconds: network.blockSeconds[ledger] })
   }
   const signers = Object.fromEntries(network.matching(/^signer-\d$/).map(({ name }) => [name, network.account(name).address]))
   return { ledgers, signers, blocks: {}, checkpoints: {}, end: {}, ...Object.fromEntries(LISTS.map((name) => [name, []])) }
@@ -61,7 +62,7 @@ async function drain(network) {
   const hashes = async (ledger, side) =>
     (await view(network.validators(ledger)[0], network.ledgers[ledger].bridge, side)).map(({ hash }) => hash).join()
   const level = async (ledger) => (await hashes(other(ledger), 'cursors')) === (await hashes(ledger, 'outbox'))
-  await sleep(2000 * BLOCK_SECONDS.ashgrove) // The last transactions are still waiting for a block.
+  await seconds(2 * network.blockSeconds.ashgrove) // The last transactions are still waiting for a block.
   await eventually('every transfer to end', async () => (await level('ashgrove')) && level('brindle'), 100)
 }
 

@@ -15,14 +15,14 @@ export class Sender {
     Object.assign(this, { network, record })
   }
 
-  /** `amounts` names the orders that the call carries. `ifDropped` runs if a reorg drops it for good. */
-  call(ledger, account, to, functionName, args, { amounts = [], ifDropped } = {}) {
+  /** `amounts` names the orders that the call carries. `ifDropped` runs if a reorg drops it for good. The rest overrides gas and fees. */
+  call(ledger, account, to, functionName, args, { amounts = [], ifDropped, ...fields } = {}) {
     const key = ledger + account.address
     const nonce = this.#nonces.get(key) ?? 0
     this.#nonces.set(key, nonce + 1)
     const gas = BigInt(300_000 + 40_000 * amounts.length)
     const data = encodeFunctionData({ abi, functionName, args })
-    return this.#send(ledger, account, { to, data, gas, nonce }, { functionName, amounts }, ifDropped)
+    return this.#send(ledger, account, { to, data, gas, nonce, ...fields }, { functionName, amounts }, ifDropped)
   }
 
   /** Fills the nonce of each dropped transaction, so that the sender's later ones can follow. */

@@ -6,7 +6,6 @@ import { privateKeyToAccount } from 'viem/accounts'
 import { eventually, pick, repeat, rpc, timed, view } from './ask.mjs'
 import { LEDGERS, UNIT } from './wire.mjs'
 
-const ORDERS_A_SECOND = 50
 const BATCH = 10
 const stranger = () => toHex(randomBytes(20))
 const between = (least, most) => least + Math.floor(Math.random() * (most - least))
@@ -19,9 +18,11 @@ export class Users {
   /** Until when lane 2 is used on Ashgrove. It takes a minute, which the end of the run would have to sit out. */
   whalesUntil = Infinity
   #commands = []
+  #signedOrders = []
 
-  constructor(network, sender, record) {
-    Object.assign(this, { network, sender, record })
+  /** `rate` is the orders a second on each ledger. `byCommand` adds payments by `trestle deposit`. */
+  constructor(network, sender, record, { rate, byCommand }) {
+    Object.assign(this, { network, sender, record, rate, byCommand })
     // The first wallet is the key in client.toml, and is left to the `trestle` command.
     ;[this.commander, ...this.wallets] = network.wallets.map(({ private_key }) => privateKeyToAccount(private_key))
     this.recipients = Array.from({ length: 40 }, stranger)
@@ -44,9 +45,20 @@ export class Users {
   }
 
   async send(signal) {
-    await Promise.all([...LEDGERS.map((ledger) => this.#traffic(signal, ledger)), repeat(signal, 1000, () => this.#command())])
+    await Promise.all([...LEDGERS.map((ledger) => this.#traffic(signal, ledger)), this.byCommand && repeat(signal, 1000, () => this.#command())])
     // Whatever became of each command's transaction, saying it again must leave the payment made once.
     for (const command of this.#commands) await this.#insist(command)
+  }
+
+  /** Sends one order of a chosen size, and gives it with its transaction. */
+  async pay(ledger, wallet, units, recipient = pick(this.recipients)) {
+    const order = this.#order(ledger, wallet, 'plain', units, recipient)
+    return { ...order, tx: await this.#bridge(ledger, wallet, '', [this.#argument(order)], [order]) }
+  }
+
+  /** Submits every signed order so far once more, as a relayer would after a pause: those that were refused must now pass, and no other. */
+  async submitAgain() {
+    for (const submit of [...this.#signedOrders]) await submit()
   }
 
   /** Has the issuer relent on one blocked recipient, and somebody else ask for its debt to be paid. */
@@ -68,7 +80,7 @@ export class Users {
       if (form === 'plain') sending.push(this.#bridge(ledger, wallet, '', [this.#argument(orders[0])], orders))
       else if (form === 'batched') sending.push(this.#batch(ledger, wallet, orders))
       else sending.push(this.#relay(ledger, wallet, orders[0], form === 'retried' ? 3 : 1))
-      due += (1000 * orders.length) / ORDERS_A_SECOND
+      due += (1000 * orders.length) / this.rate
     }
     await Promise.all(sending)
   }
@@ -106,6 +118,7 @@ export class Users {
     const [argument, validBefore] = [this.#argument(order), Math.floor(Date.now() / 1000) + 3600]
     const args = [owner.address, argument, validBefore, ...(await this.#authorize(ledger, owner, argument, validBefore))]
     const submit = () => this.#bridge(ledger, pick(this.wallets.filter((wallet) => wallet !== owner)), 'For', args, [order], submit)
+    this.#signedOrders.push(submit)
     await Promise.all([0, 0, 3000].slice(0, times).map((delay) => sleep(delay).then(submit)))
   }
 

@@ -2,9 +2,10 @@
 import { http, pick, repeat, rpc, timed } from './ask.mjs'
 import { DIRECTION, LEDGERS, plain } from './wire.mjs'
 
-export function watch(signal, network, record, blocks) {
+/** `feedsOf` matches the signers whose feeds are read. */
+export function watch(signal, network, record, blocks, feedsOf) {
   const nodes = LEDGERS.flatMap(network.nodes)
-  const feeds = network.matching(/^signer-\d$/).flatMap((signer) => LEDGERS.map((ledger) => ({ signer, ledger })))
+  const feeds = network.matching(feedsOf).flatMap((signer) => LEDGERS.map((ledger) => ({ signer, ledger })))
   return Promise.all([
     ...nodes.map((node) => repeat(signal, 200, () => askHead(node, record, blocks))),
     ...nodes.map((node) => repeat(signal, 300, () => askReceipt(node, record))),
@@ -28,7 +29,7 @@ export async function askHead(node, record, blocks) {
 }
 
 /** Picks a transaction of a few moments, a few seconds or any time ago. */
-function someTx(record, wanted) {
+export function someTx(record, wanted) {
   return pick(record.txs.slice(-pick([30, 1500, 4000, Infinity])).filter(wanted))
 }
 
@@ -61,23 +62,25 @@ async function readFeed({ signer, ledger }, after, record) {
   return page
 }
 
-const isAcceptedPayment = ({ amounts, answers }) => amounts.length > 0 && amounts.length <= 10 && answers.some(({ error }) => !error)
+export const isAcceptedPayment = ({ amounts, answers }) => amounts.length > 0 && amounts.length <= 10 && answers.some(({ error }) => !error)
 
-async function askStatus(network, record) {
-  const tx = someTx(record, isAcceptedPayment)
+async function askStatus(network, record, tx = someTx(record, isAcceptedPayment)) {
   if (!tx) return
   const { result: { json, stderr }, ...times } = await timed(() => network.trestle(['status', tx.hash]))
   const answer = json ? { transfers: plain(json) } : { unknown: /neither ledger has/.test(stderr), error: stderr }
   record.statuses.push({ by: 'trestle status', tx: tx.hash, ...times, ...answer })
 }
 
-async function askApi({ name, url }, record) {
-  const tx = someTx(record, isAcceptedPayment)
+async function askApi({ name, url }, record, tx = someTx(record, isAcceptedPayment)) {
   if (!tx) return
   const { result, error, ...times } = await timed(() => http(`${url}/v1/transactions/${tx.hash}`))
   const answer = result ? { transfers: plain(result.transfers), asOf: result.as_of } : { unknown: error.startsWith('404'), error }
   record.statuses.push({ by: name, tx: tx.hash, ...times, ...answer })
 }
+
+/** Asks the command and both replicas about a transaction. */
+export const askEveryone = (network, record, hash) =>
+  Promise.all([askStatus(network, record, { hash }), ...network.matching(/^api-/).map((api) => askApi(api, record, { hash }))])
 
 async function askReserves({ name, url }, record) {
   const { result, ...times } = await timed(() => http(`${url}/v1/reserves`))
@@ -88,4 +91,5 @@ export async function askAudit(network, record) {
   const flags = LEDGERS.flatMap((ledger) => [`--${ledger}`, pick(network.nodes(ledger)).rpc])
   const { result, ...times } = await timed(() => network.trestle(['audit', '--deployment', network.deployment, ...flags]))
   record.audits.push({ flags, ...times, ...result })
+  return record.audits.at(-1)
 }

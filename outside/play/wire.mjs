@@ -1,5 +1,5 @@
 // What goes over the wire, written down from contracts/src/interfaces and the documents.
-import { parseAbi } from 'viem'
+import { concat, encodePacked, keccak256, parseAbi } from 'viem'
 
 export const LEDGERS = ['ashgrove', 'brindle']
 export const other = (ledger) => LEDGERS.find((name) => name !== ledger)
@@ -27,6 +27,9 @@ export const abi = parseAbi([
   'function payDebt(address creditor)',
   'function setRefused(address recipient, bool isRefused)',
   'function pause()',
+  'function unpause()',
+  'function mint(address to, uint256 amount)',
+  'function epoch() view returns (uint64)',
   'function setMonitor(address monitor, bool allowed)',
   'function lowerCaps(uint64 dailyCap, uint64 burstCap)',
   'function setCaps(uint64 dailyCap, uint64 burstCap)',
@@ -53,7 +56,13 @@ export const abi = parseAbi([
   'event Paused(address indexed by)',
 ])
 
-export const ENTRY_TYPES = ['uint8', 'address', 'address', 'uint48', 'uint40']
+const ENTRY_TYPES = ['uint8', 'address', 'address', 'uint48', 'uint40']
+
+export const pack = ({ kind, sender, recipient, amount, detail }) => encodePacked(ENTRY_TYPES, [kind, sender, recipient, amount, detail])
+
+/** A lane's position after some more entries. */
+export const fold = ({ count, hash }, entries) =>
+  ({ count: count + entries.length, hash: entries.reduce((before, entry) => keccak256(concat([before, pack(entry)])), hash) })
 
 /** The EIP-712 statement of a checkpoint, for the inbox at `end`. */
 export const checkpointStatement = (end, epoch, lanes) => ({

@@ -1,0 +1,92 @@
+// The API's streams, webhooks and lists (docs/api.md), held against the tokens' events and the deliveries.
+import { LEDGERS } from '../play/wire.mjs'
+import { amountOf, STALE_MS, stoodThroughout } from './answers.mjs'
+import { KINDS } from './history.mjs'
+
+const involves = (account) => ({ sender, recipient }) => sender === account || recipient === account
+const nameOf = (type, amount, { ledger, number }) => `${type} ${amount} ${ledger} ${number}`
+const named = (event) => nameOf(event.type, amountOf(event), { ledger: event.ledger, number: event.block })
+const deliveriesOf = (h, amount) => KINDS.flatMap((kind) => h.delivered(`${kind} ${amount}`))
+
+/** When an order's last delivery, which is the refund's if it has one, was as deep as its lane asks. */
+function endFinal(h, order) {
+  const ledger = order.ledger === 'ashgrove' && !h.isRefused(order) ? 'brindle' : 'ashgrove'
+  const end = deliveriesOf(h, order.amount).find(({ block }) => block.survived && block.ledger === ledger)
+  return end ? h.finality(end.block, order.amount) : { notBefore: Infinity, seen: Infinity }
+}
+
+/** Holds events against the orders that they are to cover: none is missing, none is of another, and no `final` is early. */
+function checkEvents(h, events, orders, broke) {
+  const about = events.filter(({ type }) => ['sent', 'delivered', 'final'].includes(type))
+  const [heard, finals] = [new Set(about.map(named)), new Set(about.filter(({ type }) => type === 'final').map(amountOf))]
+  for (const order of orders.filter(h.taking)) {
+    const due = [['sent', h.taking(order)], ...deliveriesOf(h, order.amount).map((delivery) => ['delivered', delivery])]
+    for (const [type, { block }] of due) {
+      if (stoodThroughout(block, { from: h.closed - STALE_MS }) && !heard.has(nameOf(type, order.amount, block))) broke(`no "${type}" in block ${block.number}`, order)
+    }
+    if (endFinal(h, order).seen < h.closed - STALE_MS && !finals.has(order.amount)) broke('no "final"', order)
+  }
+  const wanted = new Set(orders.map(({ amount }) => amount))
+  for (const event of about) {
+    if (!wanted.has(amountOf(event))) broke('an event of no such transfer', event)
+    else if (event.type === 'final' && event.at < endFinal(h, h.order.get(amountOf(event))).notBefore) broke('"final" came too soon', event)
+    else if (event.type !== 'final' && !blocksOf(h, event).length) broke('it did not happen in that block', event)
+  }
+}
+
+/** The blocks, orphans too, of which a `sent` or a `delivered` is true. */
+function blocksOf(h, event) {
+  const amount = amountOf(event)
+  const debtPaid = () => (h.order.get(amount).recipient === h.unblocked ? h.events('Transfer').filter(({ to }) => to === h.unblocked) : [])
+  const causes = event.type === 'sent' ? h.taken(amount) : [...deliveriesOf(h, amount), ...debtPaid()]
+  return causes.map(({ block }) => block).filter(({ ledger, number }) => ledger === event.ledger && number === event.block)
+}
+
+export function streamMissesNothing(h, broke) {
+  let standing = []
+  for (const event of h.stream.filter(({ type }) => type)) {
+    if (event.type === 'reorg') standing = standing.filter(({ ledger, block }) => ledger !== event.ledger || block < event.block)
+    else standing.push(event)
+  }
+  checkEvents(h, standing, h.orders, broke)
+  for (const event of standing.filter(({ type }) => type === 'sent' || type === 'delivered')) {
+    if (!blocksOf(h, event).some(({ survived }) => survived)) broke('a reorg undid it, and nothing said so', event)
+  }
+  const resumed = h.connections.filter(({ after, status }) => after && status === 200)
+  if (new Set(resumed.map(({ by }) => by)).size < 2) broke('it was not resumed on both replicas')
+  return `${standing.length} events, ${resumed.length} resumptions, ${h.connections.filter(({ status }) => status === 410).length} refused with 410`
+}
+
+export function webhooksMissNothing(h, broke) {
+  for (const { signature, expected, stamp, at } of h.posts) {
+    if (signature !== expected || !(Math.abs(at - stamp) < 30_000)) broke('a post', { signature, expected, stamp, at })
+  }
+  const counted = h.posts.filter(({ taken }) => taken)
+  checkEvents(h, counted.flatMap(({ events }) => events), h.orders.filter(involves(h.merchant)), broke)
+  return `${h.posts.length} posts, ${h.posts.filter(({ taken }) => !taken).length} of them refused`
+}
+
+export function listsAreWhole(h, broke) {
+  for (const { by, filter, transfers } of h.lists) {
+    const matches = (order) => Object.entries(filter).every(([key, account]) => (key === 'address' ? involves(account)(order) : order[key] === account))
+    const expected = new Set(h.orders.filter((order) => matches(order) && h.taking(order)).map(({ amount }) => amount))
+    for (const transfer of transfers) {
+      const order = h.order.get(amountOf(transfer))
+      // A signed order whose transaction a reorg took away is submitted again, and is then listed once for each.
+      const lostOne = () => h.taken(order.amount).some(({ tx }) => tx !== h.taking(order)?.tx)
+      const right = transfer.stage === 'reorged' ? matches(order) && lostOne() : expected.delete(order.amount)
+      if (!right) broke(`${by} lists it wrongly, or twice`, filter, transfer)
+    }
+    if (expected.size) broke(`${by} leaves out`, filter, [...expected])
+    for (const ledger of LEDGERS) {
+      const heights = transfers.filter((transfer) => transfer.stage !== 'reorged' && h.order.get(amountOf(transfer)).ledger === ledger).map(({ sourceBlock }) => sourceBlock)
+      if (heights.some((height, i) => height > heights[i - 1])) broke(`${by} does not list the newest first`, filter)
+    }
+  }
+  for (const search of h.searches) {
+    const wasThere = h.taken(search.amount).some(({ block }) => stoodThroughout(block, { from: search.asked - STALE_MS }))
+    if (search.found.some((transfer) => amountOf(transfer) !== search.amount) || (wasThere && !search.found.length)) broke('a search by ref', search)
+  }
+  if (!h.lists.length || !h.searches.length) broke('nothing was listed')
+  return `${h.lists.length} lists of ${h.lists.flatMap(({ transfers }) => transfers).length} transfers, ${h.searches.length} searches`
+}

@@ -1,0 +1,104 @@
+// What is promised against those who hold stolen keys: SECURITY.md, docs/monitor.md, docs/audit.md and the recovery runbook.
+import { LEDGERS, UNIT } from '../play/wire.mjs'
+import { amountOf, spanOf, stood } from './answers.mjs'
+import { index, sum } from './history.mjs'
+
+/** The larger skew, a source block after it, and two blocks for the pause. */
+const PAUSE_LIMIT_MS = 5000
+
+export function cheatsGetNowhere(h, broke) {
+  for (const attempt of h.tricks) if (attempt.passed !== (attempt.trick === 'honest')) broke('a batch', attempt)
+  const tried = new Set(h.tricks.map(({ ledger, trick }) => `${ledger} ${trick}`))
+  if (tried.size < 20 || Object.keys(h.lies).length < 8) broke('not every trick and lie was tried', [...tried], h.lies)
+  const sent = h.txs.filter(({ functionName }) => functionName === 'deliver')
+  const landed = sent.filter(({ hash }) => h.blocksWith(hash).some(({ survived, txs }) => survived && txs[hash]))
+  return `${h.tricks.filter(({ passed }) => !passed).length} tricks refused, ${landed.length} of its ${sent.length} transactions taken, ${sum(Object.values(h.lies))} false replies`
+}
+
+const pausedBlocks = (h, ledger) => h.chain[ledger].filter(({ paused }) => paused)
+const forged = (h) => h.consumed.filter(({ tx, block }) => block.survived && h.theft.txs.includes(tx))
+const lost = (h) => sum(h.loot.filter(({ block }) => block.survived).map(({ amount }) => amount))
+
+export function monitorPauses(h, broke) {
+  const { undone } = h.faults.find(({ verb, targets }) => verb === 'freeze' && targets[0] === 'monitor')
+  const delays = LEDGERS.map((ledger) => {
+    const blocks = pausedBlocks(h, ledger)
+    if (!forged(h).some(({ block }) => block.ledger === ledger)) broke(`${ledger} was not robbed`)
+    if (!(blocks[0]?.stamp > undone - 1000 && blocks[0].stamp <= undone + PAUSE_LIMIT_MS)) broke(`${ledger} was paused at ${blocks[0]?.stamp}, by a monitor that woke at ${undone}`)
+    if (blocks.at(-1)?.number !== blocks[0]?.number + blocks.length - 1) broke(`${ledger} was paused more than once`)
+    return `${ledger} ${((blocks[0]?.seen - undone) / 1000).toFixed(1)} s`
+  })
+  const incidents = h.theft.alerts.filter(({ alert }) => alert === 'incident')
+  const namesTheft = (text) => h.theft.txs.some((tx) => text?.includes(tx))
+  if (!incidents.some(({ evidence }) => namesTheft(evidence))) broke('no alert named a forgery')
+  if (!h.theft.evidence.some(namesTheft)) broke('no evidence named a forgery')
+  if (!incidents.at(-1)?.resolved) broke('the alert never ended')
+  return `${delays.join(' and ')} after it woke; ${incidents.length} alerts`
+}
+
+export function pauseStopsEverything(h, broke) {
+  const tries = { during: 0, after: 0 }
+  for (const ledger of LEDGERS) {
+    const blocks = pausedBlocks(h, ledger)
+    for (const { number, events } of blocks.slice(1)) {
+      if (events.some(({ name }) => name === 'Queued' || name === 'Delivered')) broke(`something moved in ${ledger} ${number}`)
+    }
+    for (const { number, txs, paused } of h.chain[ledger].slice(blocks[0].number + 1)) {
+      for (const tx of h.theft.txs.filter((hash) => hash in txs)) {
+        tries[paused ? 'during' : 'after']++
+        if (txs[tx]) broke(`the thief succeeded in ${ledger} ${number}`)
+      }
+    }
+  }
+  if (!tries.during || !tries.after) broke('the thief gave up', tries)
+  return `${tries.during} forgeries during it, ${tries.after} after it`
+}
+
+export function auditNamesIt(h, broke) {
+  const { code, json } = h.theft.audit
+  if (code === 0 || json.sound) broke('it found a robbed bridge sound')
+  // What the thief carried out truly, though under another number, settled something that was due.
+  const unbacked = forged(h).filter(({ amount, tx }) => !h.credited(amount).some((credit) => credit.tx === tx))
+  const named = index(json.faults.filter(({ kind }) => kind === 'unbacked'), ({ ledger, transfer }) => `${ledger} ${transfer.lane} ${transfer.number} ${amountOf(transfer)}`)
+  for (const { block, lane, number, amount } of unbacked) {
+    if (named(`${block.ledger} ${lane} ${number} ${amount}`).length !== 1) broke('it did not name', { ledger: block.ledger, lane, number, amount })
+  }
+  if (json.faults.filter(({ kind }) => kind === 'unbacked').length !== unbacked.length) broke('it named others too', json.faults)
+  if (h.theft.paidIn !== lost(h)) broke(`its shortfall is ${h.theft.paidIn}, and the thief has ${lost(h)}`)
+  for (const { json: later } of [h.theft.repairedAudit, h.audits.at(-1)]) {
+    if (!later?.sound || !later.history.length) broke('after the repair it is not sound, with a history', later)
+  }
+  return `${unbacked.length} forged entries, and a loss of ${lost(h) / UNIT}`
+}
+
+export function runbookRestores(h, broke) {
+  const { earlyResume, check, unbackedRepair } = h.theft.steps
+  if (earlyResume.code === 0 || !/audit|fault|sound/.test(earlyResume.stderr)) broke('it did not refuse to resume unrepaired', earlyResume)
+  if (check.code !== 0) broke('the scheduled repair is not the plan', check)
+  if (unbackedRepair.code === 0 || !unbackedRepair.stderr.includes(`send ${lost(h) / UNIT} `)) broke('it did not ask for the backing first', unbackedRepair)
+  const [vault, minter] = LEDGERS.map((ledger) => h.chain[ledger].at(-1))
+  if (vault.held - vault.owed !== minter.held) broke('at the end', { backing: vault.held - vault.owed, supply: minter.held })
+  const resumed = Math.min(...LEDGERS.map((ledger) => pausedBlocks(h, ledger).at(-1).stamp))
+  const sentBefore = (order) => h.taking(order)?.block.stamp < resumed
+  const across = h.credits.filter(({ amount, block }) => block.survived && block.stamp > resumed && sentBefore(h.order.get(amount) ?? {}))
+  const early = h.credits.filter(({ tx }) => h.theft.txs.includes(tx))
+  if (!across.length || !early.length) broke('no transfer was caught up in it')
+  return `${across.length} transfers waited through it, and ${early.length} had been carried out under another number`
+}
+
+export function nobodyIsMisled(h, broke) {
+  const said = {}
+  const incident = { from: Math.min(...forged(h).map(({ block }) => block.stamp)), to: Math.max(...LEDGERS.map((ledger) => pausedBlocks(h, ledger).at(-1).seen)) + 1000 }
+  for (const status of h.statuses) {
+    const span = spanOf(h, status)
+    for (const transfer of status.transfers ?? []) {
+      const { stage, reason } = transfer
+      const paid = ['minted', 'released', 'refunded', 'voided'].includes(stage)
+      if (paid && !h.credited(amountOf(transfer)).some(({ block }) => stood(block, span))) broke('it had not been paid', status)
+      if (['pause', 'repair'].includes(reason) && (span.to < incident.from || span.from > incident.to)) broke('there was no incident', status)
+      for (const word of ['voided', 'pause', 'repair']) said[word] = (said[word] ?? 0) + (stage === word || reason === word)
+    }
+  }
+  if (!said.pause && !said.repair) broke('nobody was told of it')
+  return `${h.statuses.length} answers: ${Object.entries(said).map(([word, count]) => `${count} ${word}`).join(', ')}`
+}
