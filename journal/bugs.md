@@ -46,3 +46,4 @@ Every real bug that reached the main branch.
 | `trestle doctor` took `deployed_at = 0` for a bridge in a genesis block, so a deployer could have turned the check of the constructor from a fault into a warning. | Reading its output on a lab network | The doctor's mistakes in `make test-anvil` |
 | An API replica that came back with an old disk answered from it, marked as behind, before it had caught up. | review | `TestAReplicaWithAnOldDiskAnswersNothingUntilItHasCaughtUp` |
 | Reading a whole ledger again copied all of its history into the API's orphans, in one transaction. | a benchmark that hung | none; it shows only with millions of rows |
+| Paging through the API's lists could skip a transfer: a reorged one and the one that took its place had the same key, and a page that ended between them lost the second. | `make check-promises`: 1 of 19,527 was missing from one replica | `TestAPageMayEndBetweenAnOrphanAndWhatTookItsPlace` |

@@ -1,6 +1,7 @@
 package index
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -136,19 +137,27 @@ func (s *Snapshot) ByID(id client.ID) (*Transfer, error) {
 type Bookmark struct {
 	Time uint64
 	Pos  Pos
+	// OrphanFollows means that the next page starts with an orphan that has the same time and position.
+	OrphanFollows bool
 }
+
+const orphanFollows = "-o"
 
 // MarshalText implements encoding.TextMarshaler. The zero Bookmark is empty.
 func (b Bookmark) MarshalText() ([]byte, error) {
 	if b == (Bookmark{}) {
 		return nil, nil
 	}
-	return fmt.Appendf(nil, "%x-%x", b.Time, int64(b.Pos)), nil
+	text := fmt.Appendf(nil, "%x-%x", b.Time, int64(b.Pos))
+	if b.OrphanFollows {
+		text = append(text, orphanFollows...)
+	}
+	return text, nil
 }
 
 // UnmarshalText implements encoding.TextUnmarshaler.
 func (b *Bookmark) UnmarshalText(text []byte) error {
-	*b = Bookmark{}
+	*b = Bookmark{OrphanFollows: bytes.HasSuffix(text, []byte(orphanFollows))}
 	_, _ = fmt.Sscanf(string(text), "%x-%x", &b.Time, &b.Pos) // What it misses does not come back.
 	if again, _ := b.MarshalText(); string(again) != string(text) || b.Time > math.MaxInt64 || b.Pos < 0 {
 		return errors.New("it is not the next of any page")
@@ -164,8 +173,8 @@ type Page struct {
 
 func (s *Snapshot) page(rows []found, limit int) (page Page, err error) {
 	if len(rows) > limit {
-		rows = rows[:limit]
-		page.Next = Bookmark{rows[limit-1].Time, rows[limit-1].Pos}
+		last, next := rows[limit-1], rows[limit]
+		rows, page.Next = rows[:limit], Bookmark{last.Time, last.Pos, next.Time == last.Time && next.Pos == last.Pos}
 	}
 	page.Transfers = make([]*Transfer, len(rows))
 	for i, row := range rows {
@@ -222,15 +231,32 @@ func (s *Snapshot) List(filter Filter, after Bookmark, limit int) (Page, error) 
 		after.Time = math.MaxInt64
 	}
 	args := append([]any{int64(after.Time), after.Pos, limit + 1}, filter.args...)
+	orphanArgs := slices.Clone(args)
+	if after.OrphanFollows {
+		orphanArgs[1] = after.Pos + 1
+	}
 	var rows []found
 	for _, list := range filter.lists {
 		live, err := s.find(list.sent, false, args...)
-		orphans, orphansErr := s.find(list.orphaned, true, args...)
+		orphans, orphansErr := s.find(list.orphaned, true, orphanArgs...)
 		if err := errors.Join(err, orphansErr); err != nil {
 			return Page{}, err
 		}
 		rows = slices.Concat(rows, live, orphans)
 	}
-	slices.SortFunc(rows, func(a, b found) int { return cmp.Or(cmp.Compare(b.Time, a.Time), cmp.Compare(b.Pos, a.Pos)) })
+	slices.SortFunc(rows, newestFirst)
 	return s.page(slices.Compact(rows), limit) // An account may send to itself.
+}
+
+// newestFirst puts an orphan after the transfer that took its place, since a reorg can give both one time and position.
+func newestFirst(a, b found) int {
+	order := cmp.Or(cmp.Compare(b.Time, a.Time), cmp.Compare(b.Pos, a.Pos))
+	switch {
+	case order != 0 || a.orphaned == b.orphaned:
+		return order
+	case a.orphaned:
+		return 1
+	default:
+		return -1
+	}
 }

@@ -210,6 +210,24 @@ func TestListsArePagedWithoutGapOrRepeat(t *testing.T) {
 	})
 }
 
+func TestAPageMayEndBetweenAnOrphanAndWhatTookItsPlace(t *testing.T) {
+	each(t, func(t *testing.T, f *fixture) {
+		fork := f.Ashgrove.Tip().Number
+		orphan := f.transfer(f.send(protocol.Deposits, alice, alice, 5))
+		f.Ashgrove.Rewind(fork)
+		tx := f.send(protocol.Deposits, alice, alice, 6)
+		f.Ashgrove.Blocks[fork+1].Time = uint64(orphan.SentAt.Unix())
+		if usurper := f.transfer(tx); !usurper.SentAt.Equal(orphan.SentAt) {
+			t.Fatalf("the two were sent at %s and %s, so they do not tie", orphan.SentAt, usurper.SentAt)
+		}
+		for _, filter := range []Filter{All(), Involving(alice)} {
+			if listed := f.list(filter, 1); len(listed) != 2 || listed[0].Stage == listed[1].Stage {
+				t.Errorf("the two are listed as %+v", listed)
+			}
+		}
+	})
+}
+
 func TestLatenciesRunFromEachLanesOwnFinality(t *testing.T) {
 	each(t, func(t *testing.T, f *fixture) {
 		f.send(protocol.Deposits, alice, bob, 2000) // final two blocks on, and so
