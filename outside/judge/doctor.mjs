@@ -36,6 +36,11 @@ const blocks = (record, wanted) => Object.values(record.blocks).filter(wanted).s
 const aDelivery = (record) => mints(record).find(({ entries }) => entries)
 const withoutOne = (events, type) => events.filter((event) => event.type !== type || event.amount !== events.find((each) => each.type === type).amount)
 
+function refuseOneEventForGood({ posts }) {
+  const { id } = posts.flatMap(({ events }) => events).find(({ type }) => type === 'final')
+  for (const post of posts) post.taken &&= !post.events.some((event) => event.id === id)
+}
+
 function callOrphanFinal(record) {
   const orphans = record.reorgs.flatMap(({ orphaned }) => orphaned)
   const undone = ({ hash, block }) =>
@@ -84,8 +89,8 @@ const OUTAGES = [
   ['a stream that is silent about reorgs', merchant.streamMissesNothing, (r) => (r.stream = r.stream.filter(({ type }) => type !== 'reorg'))],
   ['a "final" event too soon', merchant.streamMissesNothing, (r) => (r.stream.find(({ type }) => type === 'final').at -= 15_000)],
   ['a webhook with a bad signature', merchant.webhooksMissNothing, (r) => (r.posts[0].signature += 'A')],
-  ['a webhook that is not repeated', merchant.webhooksMissNothing, (r) => r.posts.forEach((post) => (post.taken &&= !post.events.some(({ id }) => id === r.posts.at(-1).events.findLast(({ type }) => type !== 'reorg').id)))],
-  ['a list that skips one', merchant.listsAreWhole, (r) => r.lists[0].transfers.splice(100, 1)],
+  ['a webhook that is not repeated', merchant.webhooksMissNothing, refuseOneEventForGood],
+  ['a list that skips one', merchant.listsAreWhole, (r) => r.lists[1].transfers.splice(r.lists[1].transfers.findIndex(({ stage }) => stage === 'minted'), 1)],
   ['"reorged" beside a transfer that never was', merchant.listsAreWhole, (r) => r.lists[0].transfers.push({ ...r.lists[0].transfers[0], stage: 'reorged' })],
   ['an empty list for lag', merchant.listsAreWhole, (r) => r.searches.push({ ...r.searches.findLast(({ found }) => found[0]?.stage === 'minted'), found: [] })],
 ]

@@ -61,9 +61,10 @@ export function webhooksMissNothing(h, broke) {
   for (const { signature, expected, stamp, at } of h.posts) {
     if (signature !== expected || !(Math.abs(at - stamp) < 30_000)) broke('a post', { signature, expected, stamp, at })
   }
-  const counted = h.posts.filter(({ taken }) => taken)
-  checkEvents(h, counted.flatMap(({ events }) => events), h.orders.filter(involves(h.merchant)), broke)
-  return `${h.posts.length} posts, ${h.posts.filter(({ taken }) => !taken).length} of them refused`
+  const taken = h.posts.filter((post) => post.taken)
+  // Posts go on coming while the record is being closed, about blocks that it does not hold.
+  checkEvents(h, taken.flatMap(({ events }) => events).filter(({ ledger, block }) => h.chain[ledger][block]), h.orders.filter(involves(h.merchant)), broke)
+  return `${h.posts.length} posts, ${h.posts.length - taken.length} of them refused`
 }
 
 export function listsAreWhole(h, broke) {
