@@ -41,6 +41,12 @@ function refuseOneEventForGood({ posts }) {
   for (const post of posts) post.taken &&= !post.events.some((event) => event.id === id)
 }
 
+function mintDroppedAgain(record) {
+  const { dropped } = record.reorgs.find(({ orphaned }) => orphaned.length > 8)
+  const amounts = record.txs.filter(({ hash }) => dropped.includes(hash)).flatMap((tx) => tx.amounts)
+  last(record, 'brindle').events.push(blocks(record, () => true).flatMap(({ events }) => events).find((event) => isMint(event) && amounts.includes(event.amount)))
+}
+
 function callOrphanFinal(record) {
   const orphans = record.reorgs.flatMap(({ orphaned }) => orphaned)
   const undone = ({ hash, block }) =>
@@ -59,6 +65,7 @@ const OUTAGES = [
   ['two keys that suffice', money.twoKeysMoveNothing, (r) => delete r.forgeries[0].error],
   ['a raid past the cap', money.threeKeysAreCapped, (r) => (r.raid.got = r.raid.burstCap + 1)],
   ['an admin who needs no timelock', money.rolesAreBounded, (r) => delete r.powers.findLast(({ functionName }) => functionName === 'setCaps').error],
+  ['a rule that does not hold', money.rulesHold, (r) => (r.rules.find(({ outcome }) => outcome === 'reverted').outcome = 'passed')],
   ['deliveries 30 s later', money.deliveredInTime, (r) => Object.values(r.blocks).forEach((block) => (block.stamp -= 30_000))],
   ['two deliveries in a block', money.oneMintBatchABlock, (r) => mints(r).push({ ...aDelivery(r), tx: zeroHash })],
   ['a pause', money.neverPaused, (r) => (last(r, 'ashgrove').paused = true)],
@@ -114,16 +121,21 @@ const LIES = {
   theft: [
     ['a transfer paid again after the repair', money.endedOnce, (r) => last(r, 'brindle').events.push(mints(r).find(isMint))],
     ['a forged debt that stands', money.balancesAddUp, (r) => r.end.ashgrove.accounts[r.refused.ashgrove[0]].owed++],
-    ['a pause ten seconds late', theft.monitorPauses, (r) => (r.faults.find(({ verb }) => verb === 'freeze').undone -= 10_000)],
+    ['a pause ten seconds late', theft.monitorPauses, (r) => (r.incident.began -= 10_000)],
     ['a second pause', theft.monitorPauses, (r) => (last(r, 'ashgrove').paused = true)],
-    ['no alert', theft.monitorPauses, (r) => (r.theft.alerts = [])],
+    ['no alert', theft.monitorPauses, (r) => (r.incident.alerts = [])],
     ['a delivery during the pause', theft.pauseStopsEverything, (r) => blocks(r, (b) => b.paused && b.ledger === 'brindle')[5].events.push(aDelivery(r))],
-    ['old keys that still work', theft.pauseStopsEverything, (r) => (last(r, 'brindle').txs[r.theft.txs[0]] = true)],
-    ['a forgery that the audit missed', theft.auditNamesIt, (r) => r.theft.audit.json.faults.splice(r.theft.audit.json.faults.findIndex(({ transfer }) => transfer), 1)],
-    ['a shortfall that is a millionth out', theft.auditNamesIt, (r) => r.theft.paidIn++],
-    ['a resume before the repair', theft.runbookRestores, (r) => (r.theft.steps.earlyResume.code = 0)],
+    ['old keys that still work', theft.pauseStopsEverything, (r) => (last(r, 'brindle').txs[r.incident.txs[0]] = true)],
+    ['a forgery that the audit missed', theft.auditNamesIt, (r) => r.incident.audit.json.faults.splice(r.incident.audit.json.faults.findIndex(({ transfer }) => transfer), 1)],
+    ['a shortfall that is a millionth out', theft.auditNamesIt, (r) => r.incident.paidIn++],
+    ['a resume before the repair', theft.runbookRestores, (r) => (r.incident.steps.earlyResume.code = 0)],
     ['a millionth unbacked after the repair', theft.runbookRestores, (r) => last(r, 'brindle').held++],
     ['"minted" during the pause', theft.nobodyIsMisled, (r) => (waitingFor(r, 'pause').concat(waitingFor(r, 'repair')).find(({ amount }) => amount > 29_999).stage = 'minted')],
+  ],
+  upheaval: [
+    ['a dropped deposit minted again after the repair', money.endedOnce, mintDroppedAgain],
+    ['a signer that goes on', theft.signersHaltAndReturn, (r) => (r.pages.filter(({ state }) => state === 'halted')[20].totals = [1])],
+    ['a shortfall that is a millionth out', theft.auditNamesIt, (r) => r.incident.paidIn++],
   ],
 }
 

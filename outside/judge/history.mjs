@@ -55,6 +55,10 @@ export class History {
   /** The tokens' own word that an order's money left its sender, on the chain that survived. */
   taking = ({ amount }) => this.taken(amount).find(({ block }) => block.survived)
 
+  /** Whether a block had the confirmations for `amount` on the branch that a reorg took away. */
+  wasFinalOrphan = ({ hash, ledger, number }, amount) => this.reorgs.some(({ orphaned }) =>
+    orphaned.includes(hash) && orphaned.some((later) => this.blocks.get(later).number >= number + this.depth(ledger, amount) - 1))
+
   /** Whether the block `hash` was built, at any remove, on `ancestor`. */
   descends(hash, ancestor) {
     let block = this.blocks.get(hash)
@@ -93,7 +97,11 @@ export class History {
     }
     this.taken = index(moves.filter((move) => move.to === pool(move)).flatMap(split), ({ amount }) => amount)
     const paid = moves.filter((move) => move.from === pool(move) && this.tx.get(move.tx)?.functionName !== 'payDebt')
-    const isLoot = ({ to, tx }) => to === this.theft?.thief && this.theft.txs.includes(tx)
+    const isStolen = ({ to, tx }) => to === this.incident.thief && this.incident.txs.includes(tx)
+    const pausedAt = (ledger) => this.chain[ledger].find(({ paused }) => paused)?.number
+    const isWindfall = ({ amount, block }) => block.number <= pausedAt(block.ledger) && !this.taking({ amount }) &&
+      this.taken(amount).some((taking) => this.wasFinalOrphan(taking.block, amount))
+    const isLoot = (move) => this.incident && (isStolen(move) || isWindfall(move))
     this.loot = paid.filter(isLoot)
     this.credits = paid.filter((move) => !isLoot(move))
     this.credited = index(this.credits, ({ amount }) => amount)

@@ -16,6 +16,7 @@ const PROMISES = new Map([
   [money.twoKeysMoveNothing, 'P4: two keys move nothing'],
   [money.threeKeysAreCapped, 'P4: three keys mint no more at once than the burst cap'],
   [money.rolesAreBounded, 'no role can do more at once than SECURITY.md says'],
+  [money.rulesHold, 'the contracts keep their rules about time, notices, signed orders and a Vault that cannot pay'],
   [money.deliveredInTime, 'P5: p99 from finality to delivery is under 30 s'],
   [money.oneMintBatchABlock, 'the Minter takes one delivery a block'],
   [money.neverPaused, 'the monitor does not pause an honest bridge'],
@@ -39,9 +40,10 @@ const PROMISES = new Map([
   [obstacles.pausedDollarStopsReleases, 'a paused dollar stops releases, and makes no debts'],
   [obstacles.reasonsWereGiven, 'a user is told that the cap or the token is why'],
   [obstacles.relayDelivers, 'with no coordinator, `trestle relay` delivers a transfer and its refund'],
-  [theft.monitorPauses, 'the monitor pauses both ledgers on a forgery, alerts, and does not pause again'],
+  [theft.monitorPauses, 'the monitor pauses both ledgers on a forgery or a deep reorg, alerts, and does not pause again'],
   [theft.pauseStopsEverything, 'nothing moves during a pause, and replaced keys move nothing after it'],
-  [theft.auditNamesIt, 'the audit names each forgery and nothing else, and gives the loss'],
+  [theft.signersHaltAndReturn, 'signers halt on a deep reorg, through a restart, and take up the repair by themselves'],
+  [theft.auditNamesIt, 'the audit names each unbacked entry and nothing else, and gives the loss'],
   [theft.runbookRestores, 'the runbook refuses what is unsafe, and leaves the supply exactly backed'],
   [theft.nobodyIsMisled, 'in an incident, a status says "paid" only of what was, and "pause" or "repair" only then'],
 ])
@@ -54,16 +56,18 @@ const UNROBBED = [
   ...ALWAYS, money.supplyIsBacked, money.neverPaused, money.auditAgrees,
   signers.onlyTrueCheckpoints, signers.feedsAreWhole, answers.statusesAreTrue, answers.apiOwnsUp,
 ]
+const INCIDENT = [...ALWAYS, theft.monitorPauses, theft.pauseStopsEverything, theft.auditNamesIt, theft.runbookRestores]
 
 /** What is promised in each story of ../stories. */
 export const STORIES = {
   outages: [
     ...UNROBBED, money.deliveredInTime, money.twoKeysMoveNothing, money.threeKeysAreCapped, money.rolesAreBounded,
-    ledgers.minorityDoesNothing, answers.commandsAreTrue, ...Object.values(merchant),
+    money.rulesHold, ledgers.minorityDoesNothing, answers.commandsAreTrue, ...Object.values(merchant),
   ],
   liars: [...UNROBBED, money.deliveredInTime, theft.cheatsGetNowhere],
   obstacles: [...UNROBBED, ...Object.values(obstacles)],
-  theft: [...ALWAYS, theft.monitorPauses, theft.pauseStopsEverything, theft.auditNamesIt, theft.runbookRestores, theft.nobodyIsMisled],
+  theft: [...INCIDENT, theft.nobodyIsMisled],
+  upheaval: [...INCIDENT, theft.signersHaltAndReturn],
 }
 
 /** Runs checks on a record, and gives for each what it covered and how the promise was broken, if it was. */

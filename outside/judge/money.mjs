@@ -10,6 +10,12 @@ function ending(h, order) {
   return order.ledger === 'ashgrove' ? `ashgrove ${order.sender}` : ''
 }
 
+/** Only a reorg that was too deep can have taken away a block in which an order was final. */
+function firstFinal(h, { amount }) {
+  const stayed = h.taken(amount).filter(({ block }) => block.survived || h.wasFinalOrphan(block, amount))
+  return Math.min(...stayed.map(({ block }) => h.finality(block, amount).notBefore))
+}
+
 export function endedOnce(h, broke) {
   for (const order of h.orders) {
     const takings = h.taken(order.amount).filter(({ block }) => block.survived)
@@ -21,7 +27,7 @@ export function endedOnce(h, broke) {
   for (const { amount, to, tx, block } of h.credits) {
     const order = h.order.get(amount)
     if (!order || !h.taking(order) || ending(h, order) !== `${block.ledger} ${to}`) broke('a credit ends no transfer', { amount, to, tx })
-    else if (!h.theft?.txs.includes(tx) && block.seen < h.finality(h.taking(order).block, amount).notBefore) broke('was credited before it was final', order)
+    else if (!h.incident?.txs.includes(tx) && block.seen < firstFinal(h, order)) broke('was credited before it was final', order)
   }
   return `${h.orders.filter(h.taking).length} transfers`
 }
@@ -33,6 +39,7 @@ export function balancesAddUp(h, broke) {
     add(`${order.ledger} ${order.sender}`, -order.amount)
     add(ending(h, order) || `${order.recipient === h.unblocked ? 'ashgrove' : 'owed ashgrove'} ${order.recipient}`, order.amount)
   }
+  for (const { block, to, amount } of h.loot.filter(({ block }) => block.survived)) add(`${block.ledger} ${to}`, amount)
   for (const ledger of LEDGERS) {
     for (const [account, found] of Object.entries(h.end[ledger].accounts)) {
       const [gained, owed] = ['', 'owed '].map((prefix) => expected.get(`${prefix}${ledger} ${account}`) ?? 0)
@@ -83,6 +90,12 @@ export function rolesAreBounded(h, broke) {
   return `${h.powers.length} calls`
 }
 
+export function rulesHold(h, broke) {
+  for (const trial of h.rules) if (trial.outcome !== trial.promised) broke('a trial', trial)
+  if (!h.rules.length) broke('none was tried')
+  return `${h.rules.length} trials`
+}
+
 export function deliveredInTime(h, broke, counts = () => true) {
   return LEDGERS.map((ledger) => {
     const waits = h.orders.filter((order) => order.ledger === ledger && h.taking(order) && !h.isRefused(order) && counts(order)).map((order) => {
@@ -125,7 +138,7 @@ export function runWasWhole(h, broke) {
   for (const ledger of LEDGERS) {
     const done = h.orders.filter((order) => order.ledger === ledger && h.taking(order))
     const kinds = new Set(done.flatMap((order) => [order.form, `lane ${laneOf(order.amount)}`, h.isRefused(order) && 'refused']))
-    for (const kind of ['plain', 'batched', 'gasless', 'retried', 'lane 0', 'lane 1', 'lane 2', 'refused']) {
+    for (const kind of [...h.forms, 'lane 0', 'lane 1', 'lane 2', 'refused']) {
       if (!kinds.has(kind)) broke(`no ${kind} transfer from ${ledger}`)
     }
     const refusedByPause = new Set(h.txs.filter(({ hash }) => h.blocksWith(hash).some((block) => block.paused || block.tokenPaused)).flatMap(({ amounts }) => amounts))

@@ -1,5 +1,5 @@
-// What is promised against those who hold stolen keys: SECURITY.md, docs/monitor.md, docs/audit.md and the recovery runbook.
-import { LEDGERS, UNIT } from '../play/wire.mjs'
+// What is promised when keys are stolen, or a reorg is too deep: SECURITY.md, docs/monitor.md, docs/audit.md and the recovery runbook.
+import { LEDGERS, other, UNIT } from '../play/wire.mjs'
 import { amountOf, spanOf, stood } from './answers.mjs'
 import { index, sum } from './history.mjs'
 
@@ -16,24 +16,24 @@ export function cheatsGetNowhere(h, broke) {
 }
 
 const pausedBlocks = (h, ledger) => h.chain[ledger].filter(({ paused }) => paused)
-const forged = (h) => h.consumed.filter(({ tx, block }) => block.survived && h.theft.txs.includes(tx))
+const forged = (h) => h.consumed.filter(({ tx, block }) => block.survived && h.incident.txs.includes(tx))
 const lost = (h) => sum(h.loot.filter(({ block }) => block.survived).map(({ amount }) => amount))
 
 export function monitorPauses(h, broke) {
-  const { undone } = h.faults.find(({ verb, targets }) => verb === 'freeze' && targets[0] === 'monitor')
+  const { began, txs } = h.incident
   const delays = LEDGERS.map((ledger) => {
     const blocks = pausedBlocks(h, ledger)
-    if (!forged(h).some(({ block }) => block.ledger === ledger)) broke(`${ledger} was not robbed`)
-    if (!(blocks[0]?.stamp > undone - 1000 && blocks[0].stamp <= undone + PAUSE_LIMIT_MS)) broke(`${ledger} was paused at ${blocks[0]?.stamp}, by a monitor that woke at ${undone}`)
+    if (txs.length && !forged(h).some(({ block }) => block.ledger === ledger)) broke(`${ledger} was not robbed`)
+    if (!(blocks[0]?.stamp > began - 1000 && blocks[0].stamp <= began + PAUSE_LIMIT_MS)) broke(`${ledger} was paused at ${blocks[0]?.stamp}, for what the monitor could see at ${began}`)
     if (blocks.at(-1)?.number !== blocks[0]?.number + blocks.length - 1) broke(`${ledger} was paused more than once`)
-    return `${ledger} ${((blocks[0]?.seen - undone) / 1000).toFixed(1)} s`
+    return `${ledger} ${((blocks[0]?.seen - began) / 1000).toFixed(1)} s`
   })
-  const incidents = h.theft.alerts.filter(({ alert }) => alert === 'incident')
-  const namesTheft = (text) => h.theft.txs.some((tx) => text?.includes(tx))
-  if (!incidents.some(({ evidence }) => namesTheft(evidence))) broke('no alert named a forgery')
-  if (!h.theft.evidence.some(namesTheft)) broke('no evidence named a forgery')
+  const incidents = h.incident.alerts.filter(({ alert }) => alert === 'incident')
+  const namesIt = (text = '') => (txs.length ? txs.some((tx) => text.includes(tx)) : /^DEEP.REORG/.test(text))
+  if (!incidents.some(({ evidence }) => namesIt(evidence))) broke('no alert named it')
+  if (!h.incident.evidence.some(namesIt)) broke('no evidence named it')
   if (!incidents.at(-1)?.resolved) broke('the alert never ended')
-  return `${delays.join(' and ')} after it woke; ${incidents.length} alerts`
+  return `${delays.join(' and ')} after it could see it; ${incidents.length} alerts`
 }
 
 export function pauseStopsEverything(h, broke) {
@@ -44,35 +44,53 @@ export function pauseStopsEverything(h, broke) {
       if (events.some(({ name }) => name === 'Queued' || name === 'Delivered')) broke(`something moved in ${ledger} ${number}`)
     }
     for (const { number, txs, paused } of h.chain[ledger].slice(blocks[0].number + 1)) {
-      for (const tx of h.theft.txs.filter((hash) => hash in txs)) {
+      for (const tx of h.incident.txs.filter((hash) => hash in txs)) {
         tries[paused ? 'during' : 'after']++
         if (txs[tx]) broke(`the thief succeeded in ${ledger} ${number}`)
       }
     }
   }
+  if (!h.incident.txs.length) return `${LEDGERS.flatMap((ledger) => pausedBlocks(h, ledger)).length} blocks`
   if (!tries.during || !tries.after) broke('the thief gave up', tries)
   return `${tries.during} forgeries during it, ${tries.after} after it`
 }
 
+export function signersHaltAndReturn(h, broke) {
+  const repaired = pausedBlocks(h, 'brindle').at(-1).stamp
+  for (const signer of Object.keys(h.signers)) {
+    const pages = h.pages.filter((page) => page.signer === signer && page.ledger === 'ashgrove')
+    const halted = pages.filter(({ state }) => state === 'halted')
+    if (!(halted[0]?.at > h.incident.began - 1000)) broke(`${signer} did not halt, or did so before the reorg`)
+    const whileHalted = pages.filter(({ asked, at }) => asked > halted[0]?.at && at < h.incident.paidInAt)
+    if (whileHalted.some(({ state, totals }) => state === 'signing' || totals.length)) broke(`${signer} signed before the repair`)
+    if (!pages.some(({ state, totals, at }) => state === 'signing' && totals.length && at > repaired)) broke(`${signer} never signed again`)
+  }
+  return `${h.pages.filter(({ state }) => state === 'halted').length} pages said "halted"`
+}
+
 export function auditNamesIt(h, broke) {
-  const { code, json } = h.theft.audit
+  const { code, json } = h.incident.audit
   if (code === 0 || json.sound) broke('it found a robbed bridge sound')
   // What the thief carried out truly, though under another number, settled something that was due.
-  const unbacked = forged(h).filter(({ amount, tx }) => !h.credited(amount).some((credit) => credit.tx === tx))
+  const unbacked = h.consumed.filter(({ amount, tx, block, kind }) => block.survived &&
+    (h.incident.txs.includes(tx) ? !h.credited(amount).some((credit) => credit.tx === tx) : kind === 'deposit' && !h.taking({ amount })))
   const named = index(json.faults.filter(({ kind }) => kind === 'unbacked'), ({ ledger, transfer }) => `${ledger} ${transfer.lane} ${transfer.number} ${amountOf(transfer)}`)
   for (const { block, lane, number, amount } of unbacked) {
     if (named(`${block.ledger} ${lane} ${number} ${amount}`).length !== 1) broke('it did not name', { ledger: block.ledger, lane, number, amount })
   }
   if (json.faults.filter(({ kind }) => kind === 'unbacked').length !== unbacked.length) broke('it named others too', json.faults)
-  if (h.theft.paidIn !== lost(h)) broke(`its shortfall is ${h.theft.paidIn}, and the thief has ${lost(h)}`)
-  for (const { json: later } of [h.theft.repairedAudit, h.audits.at(-1)]) {
+  if (h.incident.paidIn !== lost(h)) broke(`its shortfall is ${h.incident.paidIn}, and the loss ${lost(h)}`)
+  for (const { json: later } of [h.incident.repairedAudit, h.audits.at(-1)]) {
     if (!later?.sound || !later.history.length) broke('after the repair it is not sound, with a history', later)
   }
-  return `${unbacked.length} forged entries, and a loss of ${lost(h) / UNIT}`
+  return `${unbacked.length} unbacked entries, and a loss of ${lost(h) / UNIT}`
 }
 
+const deliveredAs = (h, amount, tx) => ['deposit', 'burn'].flatMap((kind) => h.delivered(`${kind} ${amount}`)).filter((entry) => entry.tx === tx)
+const isRenumbered = (h) => ({ block, lane, number, amount }) => h.outboxes[other(block.ledger)][lane][number - 1]?.amount !== amount
+
 export function runbookRestores(h, broke) {
-  const { earlyResume, check, unbackedRepair } = h.theft.steps
+  const { earlyResume, check, unbackedRepair } = h.incident.steps
   if (earlyResume.code === 0 || !/audit|fault|sound/.test(earlyResume.stderr)) broke('it did not refuse to resume unrepaired', earlyResume)
   if (check.code !== 0) broke('the scheduled repair is not the plan', check)
   if (unbackedRepair.code === 0 || !unbackedRepair.stderr.includes(`send ${lost(h) / UNIT} `)) broke('it did not ask for the backing first', unbackedRepair)
@@ -81,7 +99,7 @@ export function runbookRestores(h, broke) {
   const resumed = Math.min(...LEDGERS.map((ledger) => pausedBlocks(h, ledger).at(-1).stamp))
   const sentBefore = (order) => h.taking(order)?.block.stamp < resumed
   const across = h.credits.filter(({ amount, block }) => block.survived && block.stamp > resumed && sentBefore(h.order.get(amount) ?? {}))
-  const early = h.credits.filter(({ tx }) => h.theft.txs.includes(tx))
+  const early = h.credits.filter(({ amount, tx, block }) => block.survived && deliveredAs(h, amount, tx).some(isRenumbered(h)))
   if (!across.length || !early.length) broke('no transfer was caught up in it')
   return `${across.length} transfers waited through it, and ${early.length} had been carried out under another number`
 }

@@ -2,11 +2,12 @@
 import { encodeFunctionData, toEventSelector } from 'viem'
 import { eventually, pick, rpc, timed, view } from './ask.mjs'
 import { forgery, invented } from './forge.mjs'
+import { tryRules } from './rules.mjs'
 import { abi, LEDGERS, UNIT } from './wire.mjs'
 
 const LARGEST = 250_000 * UNIT
 
-export async function tryAbuses(network, record) {
+export async function tryAbuses({ network, record, users }) {
   for (const ledger of LEDGERS) {
     const node = pick(network.validators(ledger))
     const { hash: blockHash } = await eventually('a block without transactions', async () => {
@@ -16,6 +17,7 @@ export async function tryAbuses(network, record) {
     const scene = { network, ledger, node, end: network.ledgers[ledger], at: { blockHash } }
     await tryForgeries(scene, record)
     await tryRoles(scene, record)
+    await tryRules(scene, record, users)
   }
 }
 

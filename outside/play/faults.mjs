@@ -127,15 +127,19 @@ export class Faults {
   async #reorgs(ledger, depths, end) {
     for (let i = 0; Date.now() < end - 20_000; i++) {
       await seconds(12)
-      const order = { depth: depths[i % depths.length], drop_share: i % 2 ? 0 : 0.05 }
-      const reorg = await eventually(`a reorg of ${ledger}`, () => this.#reorg(ledger, order))
-      this.record.reorgs.push(reorg)
-      this.say(`reorg ${ledger}: ${reorg.orphaned.length} blocks, ${reorg.dropped.length} transactions dropped`)
-      await this.sender.dropped(reorg.dropped)
+      await this.reorg(ledger, { depth: depths[i % depths.length], drop_share: i % 2 ? 0 : 0.05 })
     }
   }
 
-  async #reorg(ledger, order) {
+  async reorg(ledger, order) {
+    const reorg = await eventually(`a reorg of ${ledger}`, () => this.#orderReorg(ledger, order))
+    this.record.reorgs.push(reorg)
+    this.say(`reorg ${ledger}: ${reorg.orphaned.length} blocks, ${reorg.dropped.length} transactions dropped`)
+    await this.sender.dropped(reorg.dropped)
+    return reorg
+  }
+
+  async #orderReorg(ledger, order) {
     const leader = await this.network.leader(ledger)
     return this.#inTurn(ledger, async () => {
       await this.network.control(leader, '/status', undefined, 1000) // It may have been frozen meanwhile.

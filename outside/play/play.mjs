@@ -8,16 +8,17 @@ import { Users } from './users.mjs'
 import { askAudit, askHead, watch } from './watchers.mjs'
 import { LEDGERS, other } from './wire.mjs'
 
+const FORMS = ['plain', 'batched', 'gasless', 'retried']
 const LISTS = [
-  'orders', 'txs', 'commands', 'heads', 'receipts', 'pages', 'statuses', 'reserves', 'audits', 'forgeries', 'powers',
+  'orders', 'txs', 'commands', 'heads', 'receipts', 'pages', 'statuses', 'reserves', 'audits', 'forgeries', 'powers', 'rules',
   'faults', 'reorgs', 'troubles',
 ]
 
 /** A story has settings, and steps to take `before`, `during` and `after` the traffic. Only `during` is required. */
 export async function play(name, bin, dir, say) {
-  const story = { ashgroveSeconds: 1, rate: 20, feedsOf: /^signer-\d$/, ...(await import(`../stories/${name}.mjs`)).default }
+  const story = { ashgroveSeconds: 1, rate: 20, forms: FORMS, feedsOf: /^signer-\d$/, ...(await import(`../stories/${name}.mjs`)).default }
   const network = await Network.start(bin, dir, story.ashgroveSeconds)
-  const record = { story: name, ...(await openRecord(network)) }
+  const record = { story: name, forms: story.forms, ...(await openRecord(network)) }
   const [sender, blocks] = [new Sender(network, record), new Blocks(network, record)]
   const users = new Users(network, sender, record, story)
   const [watching, sending] = [new AbortController(), new AbortController()]

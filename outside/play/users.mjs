@@ -56,6 +56,12 @@ export class Users {
     return { ...order, tx: await this.#bridge(ledger, wallet, '', [this.#argument(order)], [order]) }
   }
 
+  /** The arguments of `depositFor` or `burnFor` for an order that is only to be simulated. */
+  async specimen(ledger, validBefore) {
+    const [owner, order] = [this.wallets[0], this.#argument({ recipient: this.recipients[0], amount: UNIT })]
+    return [owner.address, order, validBefore, ...(await this.#authorize(ledger, owner, order, validBefore))]
+  }
+
   /** Submits every signed order so far once more, as a relayer would after a pause: those that were refused must now pass, and no other. */
   async submitAgain() {
     for (const submit of [...this.#signedOrders]) await submit()
@@ -74,7 +80,7 @@ export class Users {
   async #traffic(signal, ledger) {
     const sending = []
     for (let due = Date.now(); !signal.aborted; await sleep(Math.max(0, due - Date.now()))) {
-      const form = pick([...Array(16).fill('plain'), 'batched', 'gasless', 'gasless', 'retried'])
+      const form = pick([...Array(16).fill('plain'), 'batched', 'gasless', 'gasless', 'retried'].filter((each) => this.record.forms.includes(each)))
       const wallet = pick(this.wallets)
       const orders = Array.from({ length: form === 'batched' ? BATCH : 1 }, () => this.#order(ledger, wallet, form))
       if (form === 'plain') sending.push(this.#bridge(ledger, wallet, '', [this.#argument(orders[0])], orders))

@@ -28,6 +28,8 @@ export const abi = parseAbi([
   'function setRefused(address recipient, bool isRefused)',
   'function pause()',
   'function unpause()',
+  'function resume()',
+  'function transfer(address to, uint256 amount)',
   'function mint(address to, uint256 amount)',
   'function epoch() view returns (uint64)',
   'function setMonitor(address monitor, bool allowed)',

@@ -20,8 +20,8 @@ export default {
     return faults.play()
   },
 
-  async after({ network, record }) {
-    await tryAbuses(network, record)
+  async after(stage) {
+    await tryAbuses(stage)
     await merchant.close()
   },
 }
