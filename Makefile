@@ -60,7 +60,7 @@ planted:
 fuzz:
 	scripts/fuzz
 
-# Uses five full networks while their parts fail or lie, and holds what clients saw against each promise. About 7 minutes.
+# Uses five full networks while their parts fail or lie, and holds what clients saw against each promise. About 6 minutes.
 .PHONY: check-promises
 check-promises: build node_modules/.installed
 	node outside/check.mjs

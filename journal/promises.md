@@ -2,11 +2,13 @@
 
 The project's checker and load generator were written alongside the bridge, and could share its blind spots.
 [`outside/`](../outside/README.md) is a second client and judge, written from the documents alone. `make check-promises`
-runs it in about five minutes. Repeat it after any change to a service, a node or the client.
+runs it in about six minutes. Repeat it after any change to a service, a node or the client.
 
-## The run
+## The runs
 
-The full network, with 2 s blocks on Ashgrove. After 3,000 deposits at once, 21 wallets send 50 deposits and 50 burns a
+Five stories are played side by side, each on a full network of its own.
+
+`outages` has 2 s blocks on Ashgrove. After 3,000 deposits at once, 21 wallets send 50 deposits and 50 burns a
 second for 170 s, each through a random node: all lanes; plain, batched, gasless, submitted three times, and by a
 `trestle deposit` that is killed part-way; 3% to refused or blocked recipients. No two have the same amount, so the tokens'
 events alone say whose money moved. An accepted transaction is not sent again, unless all three validators died holding it.
@@ -15,6 +17,15 @@ Meanwhile, overlapping: signers, their nodes, leaders and other validators, coor
 the API are killed, frozen, wiped and restored from an old copy. Two validators are frozen at once, all three are killed
 at once, and at times three signers or both coordinators are out. Each ledger is reorganised every 12 s, up to 6 and 2
 blocks deep, and half the reorgs drop 5% of their transactions.
+
+The other four have 1 s blocks and 20 + 20 transfers a second, and lighter kills, wipes and reorgs beneath their plots.
+
+| Story | Plot |
+| --- | --- |
+| `liars` | Two signers tell eight kinds of lie in concert. A coordinator with their keys bids against the honest ones, with nine tricks and with true batches short of gas |
+| `obstacles` | Whales spend both daily caps, and the only quorum is wiped behind the backlog. Then the dollar is paused. Then no coordinator runs |
+| `theft` | Three keys forge mints, payouts, a skip and a debt, redirect true transfers, and deliver others under wrong numbers. The monitor is frozen until both ledgers are robbed. The admin follows the runbook, and the thief never stops |
+| `upheaval` | Ashgrove is reorganised 12 blocks deep, and drops a fifth of their transactions. The admin follows the runbook |
 
 ## Checked from outside
 
@@ -44,30 +55,45 @@ lies that were then put into the record.
 | A replica says when it is behind, and its reserves are those of its blocks | api.md | `as_of`, against the ledgers | 4,658 answers |
 | `trestle deposit` may be killed and run again; exit code 0 names what paid | client.md | Each is run at least three times | 70 payments |
 
+The other stories are held to the rows above that apply to them, and add these. The last four rows are of `outages`.
+
+| Promise | Made in | How | Covered |
+| --- | --- | --- | --- |
+| P1 to P5 with two lying signers and a hostile coordinator; withholding gas causes no skip or debt | README, SECURITY | `liars`, by the rows above | 6,721 transfers; p99 5.3 s and 9.4 s |
+| Nobody can alter, reorder, repeat or omit an entry, or leave out a lane | IInbox, SECURITY | Each trick is simulated beside the true batch, and some are sent | 1,494 refused |
+| P4: a daily cap holds; skips and debts spend it; its last tenth is for lane 0, which no capped lane holds up | SECURITY, IInbox | Every entry consumed, summed anew | whales stopped for 64 and 45 blocks |
+| A paused dollar stops releases, and makes no debts | IVault | Every block of the pause | 12 blocks |
+| The reasons `cap`, `token`, `pause` and `repair` | client.md, api.md | Against the destination's blocks; the last two only for being said during an incident | 50, 47, 359 and 368 answers |
+| `relay` delivers a transfer and its refund | client.md | With both coordinators dead | 3 relays |
+| The monitor pauses both ledgers on a forgery or a deep reorg, alerts with evidence, and does not pause again, even when wiped | monitor.md | The blocks, and a webhook | 1.0 s and 0.8 s |
+| A pause stops everything, and replaced keys move nothing | IGoverned, SECURITY | Every block, and the thief's receipts | 240 forgeries |
+| The audit names each unbacked entry and no other, and its shortfall is the loss | audit.md | Against the tokens' events | 6 and 15 entries |
+| After the runbook each honest transfer has ended once, and the supply is exactly backed. It will not resume unrepaired or repair unbacked, and commands can be repeated | admin.md, the runbook | The tokens' events, every balance and debt | 6,663 and 5,814 transfers |
+| Signers halt on a deep reorg, stay so through a restart, and take up the repair by themselves | signer.md | Every feed | 324 halted pages |
+| A notice must age, and lapses; the threshold is a majority and at least 3; only the admin resumes; an entry must fit its lane; a spent cap stays so for a day; a deposit expires and a burn does not; a blocked or emptied Vault stops delivery; a relayer can change nothing | IGoverned, IInbox, IVault, IMinter | `eth_simulateV1` with the clock moved, each refusal beside a call that passes | 45 trials |
+| A stream that is resumed on either replica misses nothing, voids what a reorg undid, and says `final` no sooner than it is | api.md | A client that hangs up every few seconds, through the faults | 62,649 events, 67 resumptions |
+| Webhooks are signed, true, and repeated until taken | api.md | A receiver for one account, which refuses one post in five | 556 posts |
+| Lists are whole and newest first, and an empty one is never lag | api.md | Every page, on both replicas; searches during the faults | 45,720 rows, 1,050 searches |
+
 ## Not checked from outside
 
-These need liars, thieves, a day's clock, a peak's load or a broken disk. The last column is the project's own evidence,
-which this check does not vouch for.
+These need a peak's load, a node that lies, a broken disk or a browser, or have no story yet. The last column is the
+project's own evidence, which this check does not vouch for.
 
 | Promise | Made in | Rests on |
 | --- | --- | --- |
-| P5 at peak, with 12 s blocks and two signers out for good | README | `scenarios/peak.toml` |
-| P1 to P5 with two lying signers, a lying coordinator or a poisoned node; a liar costs no wait | README, SECURITY, coordinator.md | `scenarios/hostile.toml`, the simulation, `model` |
-| P4: the daily cap in any 24 hours; the Vault's caps; skips and debts spend the caps; the last tenth is kept for lane 0; a capped lane holds up no other | SECURITY, IInbox | `Caps.t.sol`, `Theft.t.sol`, `contracts/test/invariant`, `scenarios/spent-*.toml` |
-| A batch must fold through the cursor; overlap is fine; an entry must fit its lane; withholding gas causes no skip or debt | IInbox, SECURITY | `Deliver.t.sol`, `Mint.t.sol`, `Release.t.sol` |
-| An expired deposit is refunded (it takes 15 minutes at least); a burn never expires | IVault, SECURITY | `Mint.t.sol` |
-| A paused token, a blocked Vault or too little backing stops delivery | IVault | `Release.t.sol`, `AwkwardTokens.t.sol` |
-| A relayer can change nothing in a signed order | IVault, IMinter | `Deposit.t.sol`, `Burn.t.sol` |
-| Only the admin resumes; a pause stops everything; a notice must age, and lapses; the threshold is a majority and at least 3 | IGoverned, IInbox | `Roles.t.sol`, `SetSigners.t.sol` |
-| The monitor pauses both ledgers on a forgery, a deep reorg or a shortfall, outbids the thief, and alerts | monitor.md | `internal/monitor`, `scenarios/theft.toml` |
-| The audit names every kind of fault | audit.md | `internal/audit` |
-| After a repair each honest transfer ends once; a rotation strands nothing; admin commands can be repeated | admin.md, the runbook | the drills in `internal/admin`, `scenarios/rotation.toml` |
-| A signer catches a missing log, uses no node but its own, records before it publishes, and halts for good on a contradiction | signer.md | `internal/signer`, `internal/outbox` |
+| P5 at peak, with 12 s blocks and two signers out for good; a liar costs no wait at all | README, coordinator.md | `scenarios/peak.toml`, `scenarios/hostile.toml` |
+| P1 to P5 with a poisoned node | SECURITY, coordinator.md | `scenarios/hostile.toml`, the simulation |
+| P4: the Vault's burst cap; the daily cap over a day of real traffic, where here only the clock is moved | SECURITY, IInbox | `Caps.t.sol`, `Theft.t.sol`, `contracts/test/invariant` |
+| The monitor pauses on a shortfall or an unexplained change, and outbids a thief who fills blocks; its alerts other than `incident` | monitor.md | `internal/monitor`, `scenarios/theft.toml` |
+| The audit's findings other than `unbacked` | audit.md | `internal/audit` |
+| A repair after a too-deep reorg of Brindle; a rotation while the bridge runs | admin.md, the runbook | the drills in `internal/admin`, `scenarios/rotation.toml` |
+| A signer catches a missing log, uses no node but its own, and records before it publishes | signer.md | `internal/signer`, `internal/outbox` |
 | A full or damaged disk, a locked folder or a wrong config makes a process abstain or exit, and leaves its data | signer.md, monitor.md, ledgers.md | their packages' tests |
 | A node refuses an invalid block; a cut-off validator forks nothing; a stuck subscriber stalls nobody | ledgers.md | `lab/ledger`, `scenarios/every-fault.toml` |
 | Published blocks and a signer's record survive a loss of power | ledgers.md, signer.md | Not shown here: SIGKILL keeps the page cache |
-| The stages `voided` and the reasons `cap`, `token`, `pause` and `repair`; `relay`; `--wait --final`; whether `signing` or `ready` was the right word | client.md | `client`, `cmd/trestle` |
-| The API's lists, streams, webhooks, quotes and limits; the SDK and the web app | api.md, sdk.md, web.md | `internal/api`, `sdk`, `web` |
+| The stage `voided`; `--wait --final`; whether `signing` or `ready` was the right word | client.md | `client`, `cmd/trestle` |
+| The API's quotes, forecasts and limits; the SDK and the web app | api.md, sdk.md, web.md | `internal/api`, `sdk`, `web` |
 | `trestle` links none of the lab, and has no switch to misbehave | README | `TestLinksNothingFromTheLab`, and reading |
 
 ## What it found
@@ -75,6 +101,9 @@ which this check does not vouch for.
 - **Three untrue answers**, all fixed ([bugs.md](bugs.md)). `trestle status` called an accepted transaction "replaced or
   dropped", on the word of one node of three. The API said `reorged` for ever of one that had returned and reverted. And a
   replica that was behind said that an honest bridge needed repair. No run found money astray.
+- **A list that skipped a transfer**, fixed: one of 19,527, on the replica that had seen a reorg, where a page ended between
+  a reorged transfer and the one that took its place.
+- **An exit code that the runbook left out.** Step 4 gives notice and exits 1, since the backing is still missing.
 - **Two things that the documents left out**, now in docs/ledgers.md. A node that is taking a reorg shows part of the new
   branch for a moment (once in 16,000 heads). And one that has not taken it yet says `nonce too low` for a nonce that the
   reorg freed.
@@ -86,6 +115,21 @@ which this check does not vouch for.
   - Its wallets believed that `nonce too low`, it expected a `Transfer` for each deposit of a batch, and one of its lies
     was too small to be one.
   - One run broke off because the shell that had started it ended, which killed a frozen process.
+  - It did not know that a signed order is listed once for each transaction that a reorg took from it, or that paying a debt
+    is a `delivered` event, which both follow from api.md. And it judged webhooks about blocks after its record's end. These
+    three corrections came with the check of lists and webhooks, and **only their author has read them**.
+
+### A second reading of the earlier corrections
+
+By someone who had written neither the judge nor the tests. Each lie named here is now put into every record of `outages`.
+
+| Correction | Verdict |
+| --- | --- |
+| A head may go back to a block of a reorg's new branch | Too wide: it excused that block for ever, and the promise is of some milliseconds. Now only a node that has shown nothing built on that block is excused. A return to it is noticed |
+| A delivered transfer need not show all its source confirmations | As strict as the promise: the count must still be true of a moment that the answer may describe. One confirmation, long after the mint, is noticed |
+| Of two deliveries at one height, the survivor is meant | Sound, since an answer names no block hash, and `final` of an end that was undone is noticed. But nothing held `final` to its depth, so an early one passed if no reorg came. Now that is noticed |
+| A batch may be taken in one `Transfer`; a wallet tries again after `nonce too low` | Sound, by reading: the sum must be exact, and only what no node accepted is sent again |
+| The lie that was too small | It had become too large, a head of 1, to show where the line is. It is now one block short |
 
 ## Fault tests that were replaced
 
@@ -97,4 +141,12 @@ which this check does not vouch for.
 | The witnesses of `rotate` and `steal` | As strict, by reading. `rotate` now wants the removal final, and `steal` has the same criterion |
 | The simulation: a pause over a shorter branch | Too wide: once a lane was touched, every later `premature` there was excused. Now only the entries that lost confirmations are; 3,000 seeds pass, 7 of them by this excuse. The pause is real, monitor.md denied it, and SECURITY.md now owns up to it |
 | The simulation: a new epoch's wait, and a statement whose number is consumed | Sound, by reading |
-| The simulation: `LaneLeftShort` from a lone coordinator | Looser, and left so. Any such revert is excused while the burst cap is low, whether or not a refill caused it. What it could hide costs gas, not money or time, since lateness is judged apart |
+| The simulation: `LaneLeftShort` from a lone coordinator | It was looser: any such revert was excused while the burst cap was low. Now the blocks since the batch was sent are replayed with the clock stopped, and it must pass there, so only a refill excuses it. Seeds 1594 and 8402 pass, as do 3,000. With a planner that leaves a capped lane out, 4 of 600 seeds fail on that revert, where 1 did |
+
+The three that were changed in that review were then checked by someone else again.
+
+| Test | Verdict |
+| --- | --- |
+| `checkLeftovers` | As strict as the runbook's promise. One planted second credit fails it, and with no orphans noted it refuses 10 credits, so those pass by the excuse alone. It does not compare the loss with the shortfall; `outside` does |
+| The witness of `lag` | As strict as the first one, but for giving a node that was let go 30 s to answer. A node that refuses the lag, and is frozen for part of it, fails the run. It does not require that the node fell behind, and only reports how far |
+| A pause over a shorter branch | As narrow as SECURITY.md's exception, by reading: the kind, the lane and the entry must all match. A monitor that does not wait for its node is still a false alarm, at seed 12 |

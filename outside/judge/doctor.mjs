@@ -47,6 +47,11 @@ function mintDroppedAgain(record) {
   last(record, 'brindle').events.push(blocks(record, () => true).flatMap(({ events }) => events).find((event) => isMint(event) && amounts.includes(event.amount)))
 }
 
+function listAsReorgedToo({ orders, lists: [{ transfers }] }) {
+  const sentOnce = new Set(orders.filter(({ form }) => form === 'plain').map(({ amount }) => amount))
+  transfers.push({ ...transfers.find((transfer) => transfer.stage === 'minted' && sentOnce.has(answers.amountOf(transfer))), stage: 'reorged' })
+}
+
 function callOrphanFinal(record) {
   const orphans = record.reorgs.flatMap(({ orphaned }) => orphaned)
   const undone = ({ hash, block }) =>
@@ -98,7 +103,7 @@ const OUTAGES = [
   ['a webhook with a bad signature', merchant.webhooksMissNothing, (r) => (r.posts[0].signature += 'A')],
   ['a webhook that is not repeated', merchant.webhooksMissNothing, refuseOneEventForGood],
   ['a list that skips one', merchant.listsAreWhole, (r) => r.lists[1].transfers.splice(r.lists[1].transfers.findIndex(({ stage }) => stage === 'minted'), 1)],
-  ['"reorged" beside a transfer that never was', merchant.listsAreWhole, (r) => r.lists[0].transfers.push({ ...r.lists[0].transfers[0], stage: 'reorged' })],
+  ['"reorged" beside a transfer that never was', merchant.listsAreWhole, listAsReorgedToo],
   ['an empty list for lag', merchant.listsAreWhole, (r) => r.searches.push({ ...r.searches.findLast(({ found }) => found[0]?.stage === 'minted'), found: [] })],
 ]
 
