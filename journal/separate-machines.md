@@ -115,6 +115,7 @@ and `GOMEMLIMIT` to 8 GiB, all of which an Ashgrove node then uses. All five sig
 | 1,500 | stopped after 3 minutes | 0fe29a7 | | | Ashgrove took 730 deposits a second: fix 1. Default `gas_limit`, heap and entries in flight |
 | 1,500 | `five-peaks-before` | before d4b4064, with fix 1 | 16.1 s | 15.0 s | P5 holds |
 | 1,500 | `five-peaks` | 096bf48 | **11.4 s** | **14.8 s** | P5 holds |
+| 2,000 | `ceiling` | d655380 | 17.1 s | **49.7 s** | **P5 missed.** All the load was offered, and every transfer ended once |
 
 `climb.toml` has four steps of two minutes. Each figure is the p99 of the step's worst second, and a step inherits the backlog
 of the one before. Both runs fail with `load_not_offered`, because Ashgrove fell behind, and with nothing else: all 2,221,095
@@ -143,11 +144,20 @@ Mints look better in the last step only because fewer deposits got into blocks.
 4. **Waiting for logs** (096bf48). With each Ashgrove block the coordinator stopped to download some 24,000 logs, none of them
    final yet. With a backlog it used 8 or 9 of 12 Brindle blocks. Fetching them in the background made that 10 or 11.
 
-### The ceiling: about 2,050 each way
+### The ceiling: P5 between 1,500 and 2,000 each way, and throughput at about 2,050
 
-**It is the size of an Ashgrove block.** The ledger keeps a block's body to 7,340,032 bytes, under Osaka's limit of 8 MiB.
+P5 held for five minutes at 1,500, and for two at 1,750 and at 2,000. We took the last for the answer, and were wrong: held for
+five minutes, 2,000 missed it. 1,750 was not held for five.
+
+**The limit is the size of an Ashgrove block.** The ledger keeps a block's body to 7,340,032 bytes, under Osaka's limit of 8 MiB.
 A deposit is 246 bytes of it and a release 52, so 12 seconds hold 24,600 of each. The full blocks of the climb had 29,764
 deposits and no batch, or fewer of one and more of the other, and deposits then waited over a minute in the pool.
+
+At 2,000 the blocks are 97% full with nothing wasted, so releases compete with deposits for room, and the coordinators handle
+that badly. After a success the tip sinks back toward the users', a batch is passed over, and all those behind it are planned
+and sent anew, while the older ones may still land. By the eleventh block the standby had stepped in too. The blocks of `ceiling`
+carried about 990,000 entries to deliver 601,000, and the copies took the room that was short. **This is not fixed.** To try next: keep the
+tip up while blocks are full, and replace a passed-over batch with the same entries.
 
 Two more limits are close behind:
 - **The Minter's slot.** One 128 KB batch a block is 2,450 mints a second. At 10 or 11 blocks of 12 it is 2,040 to 2,250, and
