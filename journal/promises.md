@@ -29,51 +29,55 @@ The other four have 1 s blocks and 20 + 20 transfers a second, and lighter kills
 
 ## Checked from outside
 
-At e0086b2, on a machine busy with other runs: 61 faults and 22 reorgs. Every promise was kept, and the judge noticed all 33
-lies that were then put into the record.
+After the last fix, at 70f1d7a ("Record that 2,000 a second each way misses P5 when held, and why"), on a machine busy
+with other runs: 46,786 transfers, 104 faults and 56 reorgs, in 320 s. **Four stories passed, and `obstacles` failed on one
+answer of 4,552**, which gave the wrong reason for a wait: see [what it found](#what-it-found). That is not fixed, and the
+run was not repeated. Every other promise was kept, and the judge noticed all 70 lies that were then put into the records.
+
+The figures are that run's. This first table is of `outages`.
 
 | Promise | Made in | How | Covered |
 | --- | --- | --- | --- |
-| P1, P2: a transfer ends once, with the right party, and not before it is final. A refused deposit is refunded, and a blocked payout owed. A signed order is carried out once | README, IVault, IMinter | The tokens' events, in orphans too | 19,707 transfers |
+| P1, P2: a transfer ends once, with the right party, and not before it is final. A refused deposit is refunded, and a blocked payout owed. A signed order is carried out once | README, IVault, IMinter | The tokens' events, in orphans too | 19,550 transfers |
 | The same, and anyone may have a debt paid | IVault | Every balance and debt, against the orders | 64 accounts on each ledger |
-| P3: every height has a cut, at which supply + in flight = backing | README | The state at every pair of heights | 2,881 cuts |
+| P3: every height has a cut, at which supply + in flight = backing | README | The state at every pair of heights | 2,907 cuts |
 | P4: two keys move nothing, even with one signing twice or a stranger third | README, SECURITY | `eth_call` of forgeries, which pass with a third key | 6 refused |
 | P4: three keys mint no more at once than the burst cap | SECURITY | `eth_simulateV1` of a raid | 36 of 100 million forged |
 | Signers and coordinators cannot govern; the monitor can only pause; the admin widens nothing without the timelock | SECURITY, IGoverned | `eth_call` from each key | 56 calls |
-| P5, at a sixth of peak and with short blocks, through every outage | README | Finality to the delivery that survived | p99: mints 6.8 s, releases 17.1 s |
-| The Minter takes one delivery a block | IMinter | No block has two. No rival is staged | 252 blocks |
-| The monitor does not pause an honest bridge | monitor.md | The state and events of every block | 415 blocks |
-| The audit accuses no honest bridge, whichever nodes it reads | audit.md | `trestle audit` during the faults | 14 verdicts |
-| No accepted transaction is lost | ledgers.md | Each is in one block, or a reorg's reply names it | 13,121 |
-| No published block is lost, and all nodes agree | ledgers.md | Each is on the last chain, or a reorg's reply names it | 415 blocks |
-| A node that starts catches up before it answers | ledgers.md | Every node's heads and receipts, against what anyone had when it started | 17,285 heads, 11,483 receipts, 235 refusals |
-| Blocks resume within 5 s of losing a validator | ledgers.md | To the next block seen | 10 losses, 1.8 s at worst |
+| P5, at a sixth of peak and with short blocks, through every outage | README | Finality to the delivery that survived | p99: mints 15.6 s, releases 19.5 s |
+| The Minter takes one delivery a block | IMinter | No block has two. No rival is staged | 246 blocks |
+| The monitor does not pause an honest bridge | monitor.md | The state and events of every block | 401 blocks |
+| The audit accuses no honest bridge, whichever nodes it reads | audit.md | `trestle audit` during the faults | 12 verdicts |
+| No accepted transaction is lost | ledgers.md | Each is in one block, or a reorg's reply names it | 12,447 |
+| No published block is lost, and all nodes agree | ledgers.md | Each is on the last chain, or a reorg's reply names it | 401 blocks |
+| A node that starts catches up before it answers | ledgers.md | Every node's heads and receipts, against what anyone had when it started | 12,549 heads, 8,763 receipts, 226 refusals |
+| Blocks resume within 5 s of losing a validator | ledgers.md | To the next block seen | 10 losses, 2.8 s at worst |
 | With two validators out, no block is made and nothing is accepted | ledgers.md | Blocks and replies in the outage | 4 outages |
-| A signer serves only the source's own checkpoints, so never two that conflict, and none before it is final | signer.md | Checkpoints folded anew from the logs; each signature recovered | 1,360 signatures |
-| A signer does not halt for a shallow reorg, catches up before it says `signing`, and serves a checkpoint until it is settled | signer.md | Every feed | 6,025 pages |
-| A status is true: stage, reason, ID, amount, recipient, blocks, confirmations, `final`, and "no such transaction" | client.md, api.md | `trestle status` and both replicas; 5 s of staleness is allowed, or what `as_of` admits | 5,702 answers |
-| A replica says when it is behind, and its reserves are those of its blocks | api.md | `as_of`, against the ledgers | 4,658 answers |
-| `trestle deposit` may be killed and run again; exit code 0 names what paid | client.md | Each is run at least three times | 70 payments |
+| A signer serves only the source's own checkpoints, so never two that conflict, and none before it is final | signer.md | Checkpoints folded anew from the logs; each signature recovered | 1,330 signatures |
+| A signer does not halt for a shallow reorg, catches up before it says `signing`, and serves a checkpoint until it is settled | signer.md | Every feed | 5,465 pages |
+| A status is true: stage, reason, ID, amount, recipient, blocks, confirmations, `final`, and "no such transaction" | client.md, api.md | `trestle status` and both replicas; 5 s of staleness is allowed, or what `as_of` admits | 3,439 answers |
+| A replica says when it is behind, and its reserves are those of its blocks | api.md | `as_of`, against the ledgers | 2,759 answers |
+| `trestle deposit` may be killed and run again; exit code 0 names what paid | client.md | Each is run at least three times | 64 payments |
 
 The other stories are held to the rows above that apply to them, and add these. The last four rows are of `outages`.
 
 | Promise | Made in | How | Covered |
 | --- | --- | --- | --- |
-| P1 to P5 with two lying signers and a hostile coordinator; withholding gas causes no skip or debt | README, SECURITY | `liars`, by the rows above | 6,721 transfers; p99 5.3 s and 9.4 s |
-| Nobody can alter, reorder, repeat or omit an entry, or leave out a lane | IInbox, SECURITY | Each trick is simulated beside the true batch, and some are sent | 1,494 refused |
-| P4: a daily cap holds; skips and debts spend it; its last tenth is for lane 0, which no capped lane holds up | SECURITY, IInbox | Every entry consumed, summed anew | whales stopped for 64 and 45 blocks |
-| A paused dollar stops releases, and makes no debts | IVault | Every block of the pause | 12 blocks |
-| The reasons `cap`, `token`, `pause` and `repair` | client.md, api.md | Against the destination's blocks; the last two only for being said during an incident | 50, 47, 359 and 368 answers |
+| P1 to P5 with two lying signers and a hostile coordinator; withholding gas causes no skip or debt | README, SECURITY | `liars`, by the rows above | 6,668 transfers; p99 6.2 s and 8.7 s |
+| Nobody can alter, reorder, repeat or omit an entry, or leave out a lane | IInbox, SECURITY | Each trick is simulated beside the true batch, and some are sent | 747 refused |
+| P4: a daily cap holds; skips and debts spend it; its last tenth is for lane 0, which no capped lane holds up | SECURITY, IInbox | Every entry consumed, summed anew | whales stopped for 72 and 53 blocks |
+| A paused dollar stops releases, and makes no debts | IVault | Every block of the pause | 13 blocks |
+| The reasons `cap`, `token`, `pause` and `repair` | client.md, api.md | Against the destination's blocks; the last two only for being said during an incident | 41, 38, 311 and 255 answers, all true. **Broken once:** `delivery` where `cap` was due |
 | `relay` delivers a transfer and its refund | client.md | With both coordinators dead | 3 relays |
-| The monitor pauses both ledgers on a forgery or a deep reorg, alerts with evidence, and does not pause again, even when wiped | monitor.md | The blocks, and a webhook | 1.0 s and 0.8 s |
-| A pause stops everything, and replaced keys move nothing | IGoverned, SECURITY | Every block, and the thief's receipts | 240 forgeries |
-| The audit names each unbacked entry and no other, and its shortfall is the loss | audit.md | Against the tokens' events | 6 and 15 entries |
-| After the runbook each honest transfer has ended once, and the supply is exactly backed. It will not resume unrepaired or repair unbacked, and commands can be repeated | admin.md, the runbook | The tokens' events, every balance and debt | 6,663 and 5,814 transfers |
-| Signers halt on a deep reorg, stay so through a restart, and take up the repair by themselves | signer.md | Every feed | 324 halted pages |
+| The monitor pauses both ledgers on a forgery or a deep reorg, alerts with evidence, and does not pause again, even when wiped | monitor.md | The blocks, and a webhook | 1.0 s and 0.5 s |
+| A pause stops everything, and replaced keys move nothing | IGoverned, SECURITY | Every block, and the thief's receipts | 235 forgeries |
+| The audit names each unbacked entry and no other, and its shortfall is the loss | audit.md | Against the tokens' events | 6 and 13 entries |
+| After the runbook each honest transfer has ended once, and the supply is exactly backed. It will not resume unrepaired or repair unbacked, and commands can be repeated | admin.md, the runbook | The tokens' events, every balance and debt | 6,347 and 5,480 transfers |
+| Signers halt on a deep reorg, stay so through a restart, and take up the repair by themselves | signer.md | Every feed | 317 halted pages |
 | A notice must age, and lapses; the threshold is a majority and at least 3; only the admin resumes; an entry must fit its lane; a spent cap stays so for a day; a deposit expires and a burn does not; a blocked or emptied Vault stops delivery; a relayer can change nothing | IGoverned, IInbox, IVault, IMinter | `eth_simulateV1` with the clock moved, each refusal beside a call that passes | 45 trials |
-| A stream that is resumed on either replica misses nothing, voids what a reorg undid, and says `final` no sooner than it is | api.md | A client that hangs up every few seconds, through the faults | 62,649 events, 67 resumptions |
-| Webhooks are signed, true, and repeated until taken | api.md | A receiver for one account, which refuses one post in five | 556 posts |
-| Lists are whole and newest first, and an empty one is never lag | api.md | Every page, on both replicas; searches during the faults | 45,720 rows, 1,050 searches |
+| A stream that is resumed on either replica misses nothing, voids what a reorg undid, and says `final` no sooner than it is | api.md | A client that hangs up every few seconds, through the faults | 60,314 events, 27 resumptions |
+| Webhooks are signed, true, and repeated until taken | api.md | A receiver for one account, which refuses one post in five | 558 posts |
+| Lists are whole and newest first, and an empty one is never lag | api.md | Every page, on both replicas; searches during the faults | 43,990 rows, 1,030 searches |
 
 ## Not checked from outside
 
@@ -98,6 +102,10 @@ project's own evidence, which this check does not vouch for.
 
 ## What it found
 
+- **A wrong reason, not fixed.** Fourteen burns of 100,000 were signed at once, with room for eight. `trestle status` said
+  that the ninth waited for `delivery`, where client.md promises `cap`. `chain.Flow.Capped`, which the API shares, looks at
+  single amounts until a delivery has left the lane short; here that came within a second. The cure is to sum the lane from
+  the cursor to the transfer. No money is affected. The judge is unchanged, so `obstacles` fails whenever it asks in that gap.
 - **Three untrue answers**, all fixed ([bugs.md](bugs.md)). `trestle status` called an accepted transaction "replaced or
   dropped", on the word of one node of three. The API said `reorged` for ever of one that had returned and reverted. And a
   replica that was behind said that an honest bridge needed repair. No run found money astray.
