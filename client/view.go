@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"fmt"
+	"iter"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -28,6 +29,7 @@ type view struct {
 	deliveries [protocol.Lanes]*delivery
 	tallies    [protocol.Lanes]tally
 	fronts     [protocol.Lanes]*chain.Queued
+	reaches    [protocol.Lanes]*uint64
 }
 
 func (c *Client) look(ctx context.Context, direction protocol.Direction) (v *view, err error) {
@@ -109,10 +111,35 @@ func (v *view) obstacle(ctx context.Context, entry chain.Queued) (Reason, error)
 			}
 		}
 	}
-	if v.flow().Capped(entry.Lane, max(front.Amount, entry.Amount)) {
+	if v.reaches[entry.Lane] == nil {
+		reach, err := v.flow().Reach(entry.Lane, v.amountsFrom(ctx, front))
+		if err != nil {
+			return "", fmt.Errorf("add up what is ahead in the lane: %w", err)
+		}
+		v.reaches[entry.Lane] = &reach
+	}
+	if entry.Before.Count >= *v.reaches[entry.Lane] {
 		return ForCap, nil
 	}
 	return ForDelivery, nil
+}
+
+// amountsFrom yields the amounts of an entry and of all that follow it in its lane.
+func (v *view) amountsFrom(ctx context.Context, first chain.Queued) iter.Seq2[protocol.Amount, error] {
+	return func(yield func(protocol.Amount, error) bool) {
+		for page, err := range chain.Pages(ctx, v.source.nodes, v.source.LaneFilter(first.Lane), first.Block, v.sourceHead.Number) {
+			if err != nil {
+				yield(0, err)
+				return
+			}
+			for _, log := range page.Logs {
+				entry, err := v.source.ParseQueued(&log)
+				if (err != nil || entry.Before.Count >= first.Before.Count) && !yield(entry.Amount, err) {
+					return
+				}
+			}
+		}
+	}
 }
 
 // front returns the first entry of an entry's lane that the inbox has not taken.

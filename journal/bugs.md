@@ -48,4 +48,4 @@ Every real bug that reached the main branch.
 | Reading a whole ledger again copied all of its history into the API's orphans, in one transaction. | a benchmark that hung | none; it shows only with millions of rows |
 | Paging through the API's lists could skip a transfer: a reorged one and the one that took its place had the same key, and a page that ended between them lost the second. | `make check-promises`: 1 of 19,527 was missing from one replica | `TestAPageMayEndBetweenAnOrphanAndWhatTookItsPlace` |
 | At three times peak the leading validator's live heap reached its fixed 1 GiB limit. It ran 1,792 collections where the others ran 150, its blocks took 7 s to build instead of 3, and deposits and releases queued. | `scenarios/triple-peak.toml`, then the nodes' heap profiles | `make bench ONLY=triple-peak` |
-| **Open.** A signed transfer that fits the caps alone, but not behind those ahead of it, is said to wait for `delivery` and not `cap`, until a delivery has left its lane short. | `make check-promises`, story `obstacles` | none but that story, which sees it only if it asks in time |
+| A signed transfer that fitted the caps alone, but not behind those ahead of it, was said to wait for `delivery` and not `cap`, until a delivery had left its lane short. | `make check-promises`, story `obstacles` | `chain.TestTheRoomIsSharedWithAllThatIsAhead`, and that story |

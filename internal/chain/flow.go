@@ -2,6 +2,8 @@ package chain
 
 import (
 	"context"
+	"iter"
+	"math"
 	"math/big"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -33,10 +35,21 @@ func (f Flow) Fits(amount protocol.Amount) bool {
 	return f.InFlight(lane) <= f.Room(lane) && amount <= f.Room(lane)-f.InFlight(lane)
 }
 
-// Capped reports whether the caps hold up a lane that has a signed transfer of that amount to deliver.
-func (f Flow) Capped(lane int, amount protocol.Amount) bool {
-	cursor := f.Destination.Cursors[lane]
-	return amount > f.Room(lane) || (cursor.Count < cursor.Due && f.InFlight(lane) > f.Room(lane))
+// Reach is the last number in a lane that the room covers, given the amounts of the entries after the cursor.
+// They are read only if the lane carries more than its room, and only as far as the room goes.
+func (f Flow) Reach(lane int, waiting iter.Seq2[protocol.Amount, error]) (uint64, error) {
+	room := f.Room(lane)
+	if f.InFlight(lane) <= room {
+		return math.MaxUint64, nil
+	}
+	reach := f.Destination.Cursors[lane].Count
+	for amount, err := range waiting {
+		if err != nil || amount > room {
+			return reach, err
+		}
+		reach, room = reach+1, room-amount
+	}
+	return reach, nil
 }
 
 var token = bindings.NewDollarToken()

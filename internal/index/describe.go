@@ -2,6 +2,7 @@ package index
 
 import (
 	"fmt"
+	"iter"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -20,6 +21,7 @@ type Transfer struct {
 
 var (
 	selectConsumed = prepare("SELECT " + consumedColumns + " FROM consumed WHERE side = $1 AND lane = $2 AND number = $3 ORDER BY pos DESC LIMIT 1")
+	selectAfter    = prepare("SELECT " + sentColumns + " FROM sent WHERE side = $1 AND lane = $2 AND number > $3 ORDER BY number LIMIT 256")
 	selectDebt     = prepare("SELECT pos, tx, time, paid FROM debts WHERE pos = $1")
 	selectVoids    = prepare("SELECT bits FROM voids WHERE side = $1 AND lane = $2 AND word = $3 ORDER BY pos DESC LIMIT 1")
 )
@@ -148,8 +150,38 @@ func (s *Snapshot) obstacle(sent Sent) (_ client.Reason, err error) {
 		return client.ForRepair, nil
 	case inbox.TokenStopped:
 		return client.ForToken, nil
-	case s.Tips.Flow(source.Outbound()).Capped(sent.Lane, max((*front).Amount, sent.Amount)):
+	}
+
+	reach := &s.reaches[source][sent.Lane]
+	if *reach == nil {
+		last, err := s.Tips.Flow(source.Outbound()).Reach(sent.Lane, s.amountsAfter(source, sent.Lane, cursor.Count))
+		if err != nil {
+			return "", err
+		}
+		*reach = &last
+	}
+	if sent.Number > **reach {
 		return client.ForCap, nil
 	}
 	return client.ForDelivery, nil
+}
+
+// amountsAfter yields the amounts of a lane's entries after a number.
+func (s *Snapshot) amountsAfter(side Side, lane int, number uint64) iter.Seq2[protocol.Amount, error] {
+	return func(yield func(protocol.Amount, error) bool) {
+		for after := number; ; {
+			rows, err := selectAll(s.session, selectAfter, scanSent, side, lane, int64(after))
+			if err != nil {
+				yield(0, err)
+			}
+			if err != nil || len(rows) == 0 {
+				return
+			}
+			for _, row := range rows {
+				if after = row.Number; !yield(row.Amount, nil) {
+					return
+				}
+			}
+		}
+	}
 }

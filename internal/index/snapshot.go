@@ -52,6 +52,7 @@ type Snapshot struct {
 	trails     [2]Trail
 	signatures Signatures
 	fronts     [2][protocol.Lanes]*Sent
+	reaches    [2][protocol.Lanes]*uint64
 }
 
 // Read calls look with a snapshot, which lasts until it returns. The error is ErrUnchecked if there is none to trust.
