@@ -15,6 +15,7 @@ at the commit that its entry names.
 | [contract-gas](contract-gas.md) | Where does the gas go? |
 | **The services and clients** | |
 | [when-to-deliver](when-to-deliver.md) | At once, or in fewer batches? |
+| [latency](latency.md) | Where does a mint's time go? |
 | [monitor](monitor.md) | How is a thief told from a lagging node? |
 | [paying-once](paying-once.md) | What makes a retry safe? |
 | [status-without-an-index](status-without-an-index.md) | How is a transfer found with a node alone? |
