@@ -82,3 +82,11 @@ lasted an hour.
 
 Not tried: writing a block's trie nodes after moving the head instead of before. It would save at most the 0.15 s by which
 the two schemes' stores differ, and a crash could then leave a head without its state.
+
+## The heap limit has to give way
+
+A fixed soft limit of 1 GiB held nodes under 2 GB at peak, and was wrong above it. In the first run of `triple-peak.toml` on
+one machine, the leader's blocks took 2.7 s to build at first and 7 s at the end, and the release p99 was 35.8 s. We suspected
+the machine, which was busy. The heap profiles said otherwise: the leader had collected 1,792 times and used 1,268 s of CPU,
+where its peers had collected 150 times and used 370 s. It also serves the coordinators, the API and the checker, so its live
+heap reached the limit first. The limit is now 1 GiB or seven quarters of the live heap, whichever is more.
