@@ -90,3 +90,5 @@ one machine, the leader's blocks took 2.7 s to build at first and 7 s at the end
 the machine, which was busy. The heap profiles said otherwise: the leader had collected 1,792 times and used 1,268 s of CPU,
 where its peers had collected 150 times and used 370 s. It also serves the coordinators, the API and the checker, so its live
 heap reached the limit first. The limit is now 1 GiB or seven quarters of the live heap, whichever is more.
+
+With that, the same scenario built its blocks in 2.5 to 3.0 s, and the release p99 was 14.8 s. The largest node took 2,808 MiB.
