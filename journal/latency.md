@@ -38,10 +38,14 @@ Baseline and 1ff76ef in turn, on one otherwise idle 32-core virtual machine, wit
 | 9102 | 3.94 s | 2.51 s | 3, 18 |
 | 9103 | 3.48 s | 3.33 s | 1, 9 |
 
-The medians differ by 0.15 s, which is less than the baseline's own range. **So the p99 has not been shown to improve.**
+The medians differ by 0.15 s, which is less than the baseline's own range. **So this round did not show the p99 to improve.**
 One block in eighteen on the upper step is enough to put it there. What did move is how often the race is won: 4 blocks of
 54, then 34. The run that won every time is also the one whose processors waited least for their host (21 s in all, against
 146 and 365 s).
+
+A second round, with 2099cd8 and shorter runs, gave 3.29, 3.39 and 3.38 s against 3.46, 2.58 and 2.57 s. There the medians do
+differ by more than the baseline's range, but one run was worse than any of the baseline's. Again the slow one waited most
+for its host. So on a quiet machine the p99 is probably on the lower step, and a busy one puts it back.
 
 ## Wrong guesses, and what was left
 
