@@ -102,10 +102,9 @@ project's own evidence, which this check does not vouch for.
 
 ## What it found
 
-- **A wrong reason, not fixed.** Fourteen burns of 100,000 were signed at once, with room for eight. `trestle status` said
-  that the ninth waited for `delivery`, where client.md promises `cap`. `chain.Flow.Capped`, which the API shares, looks at
-  single amounts until a delivery has left the lane short; here that came within a second. The cure is to sum the lane from
-  the cursor to the transfer. No money is affected. The judge is unchanged, so `obstacles` fails whenever it asks in that gap.
+- **A wrong reason**, fixed in c2b4cea. Fourteen burns of 100,000 were signed at once, with room for eight. `trestle status` said
+  that the ninth waited for `delivery`, where client.md promises `cap`. The client and the API looked at
+  single amounts until a delivery had left the lane short. They now sum the lane from the cursor to the transfer.
 - **Three untrue answers**, all fixed ([bugs.md](bugs.md)). `trestle status` called an accepted transaction "replaced or
   dropped", on the word of one node of three. The API said `reorged` for ever of one that had returned and reverted. And a
   replica that was behind said that an honest bridge needed repair. No run found money astray.
@@ -125,7 +124,9 @@ project's own evidence, which this check does not vouch for.
   - One run broke off because the shell that had started it ended, which killed a frozen process.
   - It did not know that a signed order is listed once for each transaction that a reorg took from it, or that paying a debt
     is a `delivered` event, which both follow from api.md. And it judged webhooks about blocks after its record's end. These
-    three corrections came with the check of lists and webhooks, and **only their author has read them**.
+    three corrections came with the check of lists and webhooks, and a second reader found each justified but too wide.
+    Now a `reorged` row is allowed once for each lost transaction, and a late webhook only while the record is closing. The third
+    stays too wide: any payment to the one account that was unblocked passes for the payment of any of its debts.
 
 ### A second reading of the earlier corrections
 

@@ -63,7 +63,8 @@ export function webhooksMissNothing(h, broke) {
   }
   const taken = h.posts.filter((post) => post.taken)
   // Posts go on coming while the record is being closed, about blocks that it does not hold.
-  checkEvents(h, taken.flatMap(({ events }) => events).filter(({ ledger, block }) => h.chain[ledger][block]), h.orders.filter(involves(h.merchant)), broke)
+  const judged = ({ at, events }) => events.filter(({ ledger, block }) => at < h.closed - STALE_MS || h.chain[ledger][block])
+  checkEvents(h, taken.flatMap(judged), h.orders.filter(involves(h.merchant)), broke)
   return `${h.posts.length} posts, ${h.posts.length - taken.length} of them refused`
 }
 
@@ -71,10 +72,14 @@ export function listsAreWhole(h, broke) {
   for (const { by, filter, transfers } of h.lists) {
     const matches = (order) => Object.entries(filter).every(([key, account]) => (key === 'address' ? involves(account)(order) : order[key] === account))
     const expected = new Set(h.orders.filter((order) => matches(order) && h.taking(order)).map(({ amount }) => amount))
+    const reorged = new Map()
     for (const transfer of transfers) {
       const order = h.order.get(amountOf(transfer))
       // A signed order whose transaction a reorg took away is submitted again, and is then listed once for each.
-      const lostOne = () => h.taken(order.amount).some(({ tx }) => tx !== h.taking(order)?.tx)
+      const lostOne = () => {
+        const lost = new Set(h.taken(order.amount).map(({ tx }) => tx).filter((tx) => tx !== h.taking(order)?.tx))
+        return reorged.set(order, (reorged.get(order) ?? 0) + 1).get(order) <= lost.size
+      }
       const right = transfer.stage === 'reorged' ? matches(order) && lostOne() : expected.delete(order.amount)
       if (!right) broke(`${by} lists it wrongly, or twice`, filter, transfer)
     }
