@@ -47,6 +47,11 @@ All from a shared 32-core machine with a load average of 25 or more.
 | Both | 2 × 8 s | 1.6, 1.3 ms | 72, 15 ms | |
 | `GOGC=800`, as built | 60 s | 1.4 ms | 30 ms | |
 
+**At peak the target was missed.** In `peak.toml` at c2b4cea, with the whole network on the same 32 cores, 360,000 look-ups
+over three minutes had a p50 of 1.4 ms and a **p99 of 65 ms**, against 50. None failed, the worst lag was 1.6 s, and the main
+number did not move: 2.5 s and 12.6 s. It was one run, and has not been profiled. The suspect is the second in every twelve
+when nine nodes execute Ashgrove's block at once, and the replica stores it.
+
 The tail is mostly the machine's other work, so the short runs rank the settings only roughly. A look-up costs about 0.9 ms
 of CPU.
 

@@ -29,10 +29,18 @@ The other four have 1 s blocks and 20 + 20 transfers a second, and lighter kills
 
 ## Checked from outside
 
-After the last fix, at 70f1d7a ("Record that 2,000 a second each way misses P5 when held, and why"), on a machine busy
-with other runs: 46,786 transfers, 104 faults and 56 reorgs, in 320 s. **Four stories passed, and `obstacles` failed on one
-answer of 4,552**, which gave the wrong reason for a wait: see [what it found](#what-it-found). That is not fixed, and the
-run was not repeated. Every other promise was kept, and the judge noticed all 70 lies that were then put into the records.
+**The last run, at 0f7c959, failed 2 of its 88 checks.** It came after the last fix, on a machine busy with other runs.
+`liars`, `obstacles` and `theft` passed, every check on money held in all five stories, and the judge noticed all 70 lies
+that were then put into the records. Both failures look like the judge's own. Neither check has been changed, and the
+run has not been repeated.
+
+| Story | What failed | What the record shows |
+| --- | --- | --- |
+| `outages` | A transaction was accepted while two validators of three were frozen | It was asked 1 ms and answered 6 ms after the freeze began. The record dates a freeze from the sending of SIGSTOP, and not from the process having stopped. That is the likely cause, and is not proved. The cure is to wait for the kernel's state |
+| `upheaval` | The audit named 13 unbacked entries, and the judge expected 12 | The thirteenth is the paid refund of one of the twelve vanished deposits, so the audit spoke the truth, and it counted that loss once. The judge looks for vanished deposits only |
+
+The run before, at 70f1d7a, had 46,786 transfers, 104 faults and 56 reorgs. It passed those two checks, and failed on one
+status of 4,552, which was a real bug: see [what it found](#what-it-found).
 
 The figures are that run's. This first table is of `outages`.
 
