@@ -9,12 +9,115 @@ linters:
   enable:
     - bodyclose
     - copyloopvar
+    - depguard
     - durationcheck
     - errorlint
+    - forbidigo
     - misspell
     - nolintlint
     - unconvert
   settings:
+    # depguard sees direct imports only. A rule that limits what a package links therefore applies to each package that it
+    # allows: whoever adds one to `allow` must add it to `files` too. client/link_test.go covers what other modules import.
+    depguard:
+      rules:
+        # The lab holds faults and adversaries. None of it may reach the program that operators trust with keys.
+        product:
+          list-mode: lax
+          files:
+            - "$all"
+            - "!${config-path}/lab/**"
+          deny:
+            - { pkg: trestle.example/trestle/lab, desc: the product must not import the lab }
+        # A mistake in code that the monitor shared with the signers would be made, and then approved.
+        monitor:
+          list-mode: lax
+          files:
+            - "${config-path}/{protocol,contracts/bindings}/*.go"
+            - "${config-path}/internal/{monitor,monitor/judge,bridge,configfile,ethrpc,fsutil,keys,service,txmgr}/*.go"
+            - "!$test"
+          allow:
+            - trestle.example/trestle/protocol$
+            - trestle.example/trestle/contracts/bindings$
+            - trestle.example/trestle/internal/bridge$
+            - trestle.example/trestle/internal/configfile$
+            - trestle.example/trestle/internal/ethrpc$
+            - trestle.example/trestle/internal/fsutil$
+            - trestle.example/trestle/internal/keys$
+            - trestle.example/trestle/internal/service$
+            - trestle.example/trestle/internal/txmgr$
+            - trestle.example/trestle/internal/monitor/judge$
+          deny:
+            - { pkg: trestle.example/trestle/, desc: "the monitor links this package, and must share no logic with the signers" }
+        # A bug that the lab's checker shared with the bridge could hide itself.
+        checker:
+          list-mode: lax
+          files:
+            - "${config-path}/lab/{checker,ledger/control,ledger/entry,ledger/peer,record,scenario}/*.go"
+            - "!$test"
+          allow:
+            - trestle.example/trestle/protocol$
+            - trestle.example/trestle/contracts/bindings$
+            - trestle.example/trestle/lab/ledger/control$
+            - trestle.example/trestle/lab/ledger/entry$
+            - trestle.example/trestle/lab/ledger/peer$
+            - trestle.example/trestle/lab/record$
+            - trestle.example/trestle/lab/scenario$
+          deny:
+            - { pkg: trestle.example/trestle/, desc: "the checker links this package, and must share no logic with the bridge" }
+        # These packages are at the bottom, so that any other can import them.
+        foundations:
+          list-mode: lax
+          files:
+            - "${config-path}/{protocol,contracts/bindings,internal/ethrpc,internal/fsutil}/*.go"
+            - "!$test"
+          deny:
+            - { pkg: trestle.example/trestle/, desc: this package imports no other package of the project }
+        client:
+          list-mode: lax
+          files:
+            - "${config-path}/client/*.go"
+            - "!$test"
+          deny:
+            - { pkg: trestle.example/trestle/internal/api, desc: the client must link no server }
+            - { pkg: trestle.example/trestle/internal/coordinator, desc: the client must link no server }
+            - { pkg: trestle.example/trestle/internal/index, desc: the client must link no server }
+            - { pkg: trestle.example/trestle/internal/monitor, desc: the client must link no server }
+            - { pkg: trestle.example/trestle/internal/service, desc: the client must link no server }
+            - { pkg: trestle.example/trestle/internal/signer, desc: the client must link no server }
+        keys:
+          list-mode: lax
+          files:
+            - "${config-path}/internal/keys/*.go"
+            - "!$test"
+          deny:
+            - { pkg: trestle.example/trestle/internal/service, desc: the client links keys and must link no server }
+        audit:
+          list-mode: lax
+          files:
+            - "${config-path}/internal/{audit,history}/*.go"
+            - "!$test"
+          deny:
+            - { pkg: trestle.example/trestle/internal/repair, desc: the audit checks repairs and must not depend on their planner }
+        transfer:
+          list-mode: lax
+          files:
+            - "${config-path}/transfer/*.go"
+            - "!$test"
+          allow:
+            - trestle.example/trestle/protocol$
+          deny:
+            - { pkg: trestle.example/trestle/, desc: a transfer's stage is decided without I/O }
+        index:
+          list-mode: lax
+          files:
+            - "${config-path}/internal/index/*.go"
+            - "!$test"
+          deny:
+            - { pkg: trestle.example/trestle/client, desc: what the index and the client share belongs in transfer }
+    forbidigo:
+      forbid:
+        - { pattern: '^protocol\.', msg: "the checker may take only the names of the two ledgers from protocol" }
     errcheck:
       exclude-functions:
         - (net/http.ResponseWriter).Write
@@ -24,6 +127,10 @@ linters:
   exclusions:
     presets:
       - std-error-handling
+    rules:
+      - { linters: [forbidigo], path-except: '^lab/(checker|ledger/(control|entry|peer)|record|scenario)/' }
+      - { linters: [forbidigo], path: _test\.go }
+      - { linters: [forbidigo], text: '`protocol\.(Side|Sides|Ashgrove|Brindle)\b' }
 
 formatters:
   enable:

@@ -1,19 +1,39 @@
-# `make build` and `make demo` need Go alone. The checks also need Node 20 and a C compiler, and fetch their other tools
-# themselves, into node_modules/ and .tools/, but for PostgreSQL and Chromium, which come from the system's packages.
-.PHONY: build demo test test-go test-contracts test-model test-chaos lint lint-go lint-contracts fmt bindings check-bindings mutate sim planted fuzz gas bench
-.PHONY: sdk sdk-types check-sdk-types web check-web lint-ts release test-anvil
+# `make build`, `make demo` and `go test ./...` need Go alone. The other checks also need Node 20 and a C compiler, and
+# `make tools` fetches the rest. CONTRIBUTING.md describes each tier of the tests.
+.PHONY: build release demo tools test test-extra test-go test-lab test-e2e test-real test-timed test-contracts test-model
+.PHONY: test-race test-chaos planted planted-contracts mutate sim fuzz check-promises vuln lint lint-go lint-contracts lint-ts fmt
+.PHONY: contracts typescript real-release gas gas-table bench bindings check-bindings sdk sdk-types check-sdk-types web check-web
 
 GOLANGCI_VERSION := v2.15.0
+GOVULNCHECK_VERSION := v1.11.0
+GETH_VERSION := $(shell awk '$$1 == "github.com/ethereum/go-ethereum" { print $$2 }' go.mod)
 GOLANGCI := .tools/golangci-lint-$(GOLANGCI_VERSION)/golangci-lint
+GOVULNCHECK := .tools/govulncheck-$(GOVULNCHECK_VERSION)/govulncheck
+GETH := .tools/geth-$(GETH_VERSION)/geth
+NPM := node_modules/.installed
+TOOLS := $(NPM) $(GOLANGCI) $(GETH) .tools/spin .tools/libsofthsm2.so .tools/promtool
+
 BINDINGS := contracts/bindings/bindings.go
 BUNDLE := npx esbuild web/src/app.tsx web/src/app.css web/src/index.html web/src/icon.svg --bundle --minify --format=esm \
 	--target=es2022 --loader:.html=copy --loader:.svg=copy --log-level=warning
-# Each run wants about eight cores to itself.
-CHAOS_AT_ONCE := $(shell echo $$(( ($$(getconf _NPROCESSORS_ONLN) + 7) / 8 )))
 PLATFORMS := linux/amd64 linux/arm64 darwin/amd64 darwin/arm64
+# Each chaos run needs about eight cores to itself.
+CHAOS_AT_ONCE := $(shell echo $$(( ($$(getconf _NPROCESSORS_ONLN) + 7) / 8 )))
+
+# These tests assert a limit on elapsed time. test-timed runs them one at a time, and every other tier skips them.
+TIMED := TestLosingTheLeaderCostsSecondsAndNothingElse TestAWrongClockDoesNotStopTheLedger \
+	TestSubscriberThatStopsReadingDoesNotStallTheOthers TestSmokeScenario TestRotatingASignerStrandsNothing \
+	TestMonitorStopsAThief TestAThiefIsPausedOnStockGeth
+TIMED_PATTERN := '^($(subst $() ,|,$(TIMED)))$$'
+LAB_TEST := go test -C lab -timeout 30m
+LAB_PACKAGES = $(shell go list -C lab ./... | grep -v /lab/e2e)
+
+# Without this, a test that needs PostgreSQL, SoftHSM or promtool would skip itself if it could not find the tool.
+export TRESTLE_REQUIRE_TOOLS := 1
 
 build:
 	go build -o bin/ ./cmd/...
+	go build -C lab -o ../bin/ ./cmd/...
 
 release:
 	scripts/release dist $(PLATFORMS)
@@ -21,56 +41,101 @@ release:
 demo: build
 	@exec bin/trestle-lab demo --dir .run/demo $(DEMO_FLAGS)
 
-test: check-bindings check-sdk-types check-web lint test-model test-contracts test-go test-anvil
+tools:
+	@scripts/prerequisites $(TOOLS)
+	@$(MAKE) --no-print-directory -s -j $(TOOLS)
 
-test-go: build sdk .tools/libsofthsm2.so .tools/promtool
-	scripts/install-postgres
-	scripts/install-chromium
-	go test -timeout 20m ./...
+# All that the tiers share is installed and built before they start, so that no two of them write the same file.
+# The longest tiers are listed first.
+test:
+	@echo "The tests take about 10 minutes on 32 cores, and longer on fewer. For a quick check, run: go test ./..."
+	@$(MAKE) --no-print-directory tools
+	@$(MAKE) --no-print-directory build sdk
+	@scripts/run-tiers "test-e2e test-real contracts test-lab test-go lint-go test-model typescript" test-timed
 
-# The release, on chains that we did not write.
-test-anvil: node_modules/.installed .tools/libsofthsm2.so
+# CI runs this after `make test`. Chaos runs alone, because its scenarios have limits on latency.
+test-extra: tools
+	@$(MAKE) --no-print-directory build
+	@scripts/run-tiers "planted test-race planted-contracts" test-chaos
+
+# The targets of each group share their build folders, so they must not run side by side.
+contracts: check-bindings check-sdk-types lint-contracts test-contracts
+typescript: check-web lint-ts
+
+test-go: tools
+	go test ./...
+
+test-lab: tools build
+	$(LAB_TEST) -skip $(TIMED_PATTERN) $(LAB_PACKAGES)
+
+test-e2e: tools build sdk
+	$(LAB_TEST) -count 1 -skip $(TIMED_PATTERN) ./e2e/...
+
+# Runs the release binary with parts that we did not write: anvil, geth, Circle's USDC and a Safe.
+test-real: tools sdk real-release
+	$(LAB_TEST) -count 1 -tags anvil -skip $(TIMED_PATTERN) ./e2e/anvil
+
+# Listing the tests catches one that was renamed, and also compiles every package before the first clock starts.
+test-timed: tools build real-release
+	@test $$($(LAB_TEST) -tags anvil -list $(TIMED_PATTERN) ./ledger ./e2e/... | grep -c ^Test) = $(words $(TIMED)) || \
+		{ echo "TIMED in the Makefile names a test that is missing or does not compile"; exit 1; }
+	$(LAB_TEST) -count 1 -p 1 -parallel 1 -tags anvil -run $(TIMED_PATTERN) ./ledger ./e2e/...
+
+real-release:
 	scripts/release .run/release $$(go env GOHOSTOS)/$$(go env GOHOSTARCH)
-	go test -tags anvil -count 1 -timeout 20m ./ops/anvil
 
-test-contracts:
+test-contracts: $(NPM)
 	scripts/forge test
 
-# A sample of seeds, and every scenario that chaos has ever failed on. It takes minutes, so `make test` leaves it to CI.
-test-chaos: build
-	bin/trestle-lab chaos --runs 3 --parallel $(CHAOS_AT_ONCE) $(wildcard scenarios/regressions/*.toml)
-
 test-model: .tools/spin
-	model/check
+	lab/model/check
 
-# Shows that the contracts' tests notice the removal of any one guard, and that the invariants notice planted bugs.
-# It takes minutes, so `make test` leaves it out.
-mutate: node_modules/.installed
-	scripts/mutate
-	scripts/mutate --bugs
+# The product runs no EVM, and instrumenting the one in its tests would only make them several times slower.
+# The simulation is left out, because each seed runs on one goroutine.
+test-race: tools build
+	go test -race -timeout 30m -gcflags='github.com/ethereum/go-ethereum/core/vm=-race=false' \
+		-gcflags='github.com/holiman/uint256=-race=false' ./...
+	$(LAB_TEST) -race -skip $(TIMED_PATTERN) $(filter-out %/sim,$(LAB_PACKAGES))
 
-# The long searches. `make test` runs a sample of the seeds, and the fuzz tests' known inputs.
-sim: build
-	bin/trestle-lab sim --seeds 10000
+# Plays a sample of seeds, and every scenario that chaos has ever failed on.
+test-chaos: build
+	bin/trestle-lab chaos --runs 3 --parallel $(CHAOS_AT_ONCE) $(wildcard lab/scenarios/regressions/*.toml)
 
 # Shows that the simulation finds bugs that are planted in the services.
 planted:
-	go test -count 1 -timeout 30m -v -run TestPlantedBugsAreFound ./lab/sim -plant
+	$(LAB_TEST) -count 1 -v -run TestPlantedBugsAreFound ./sim -plant
+
+# Shows that the invariant tests find bugs that are planted in the contracts.
+planted-contracts: $(NPM)
+	scripts/mutate --bugs
+
+# Also shows that the contracts' tests notice the removal of any one guard. It takes 40 minutes of CPU, so CI leaves it out.
+mutate: planted-contracts
+	scripts/mutate
+
+# These are the long searches. `make test` runs a sample of the seeds, and the fuzz tests' known inputs.
+sim: build
+	bin/trestle-lab sim --seeds 10000
 
 fuzz:
 	scripts/fuzz
 
 # Uses five full networks while their parts fail or lie, and holds what clients saw against each promise. About 6 minutes.
-.PHONY: check-promises
-check-promises: build node_modules/.installed
-	node outside/check.mjs
+check-promises: build sdk
+	node lab/outside/check.mjs
+
+# This needs to reach Go's vulnerability database, so it is not part of `make test`.
+vuln: $(GOVULNCHECK)
+	$(GOVULNCHECK) ./...
+	$(GOVULNCHECK) -C lab ./...
 
 lint: lint-go lint-contracts lint-ts
 
 lint-go: $(GOLANGCI)
 	$(GOLANGCI) run
+	cd lab && ../$(GOLANGCI) run
 
-lint-contracts:
+lint-contracts: $(NPM)
 	scripts/forge fmt --check
 	scripts/forge lint --deny notes contracts/src
 
@@ -78,38 +143,50 @@ lint-ts: sdk
 	npx tsc
 	npx biome ci --error-on-warnings
 
-fmt: $(GOLANGCI) node_modules/.installed
+fmt: $(GOLANGCI) $(NPM)
 	npx biome check --write
 	$(GOLANGCI) fmt
+	cd lab && ../$(GOLANGCI) fmt
 	scripts/forge fmt
 
 gas:
-	go run ./contracts/gas
+	go run -C lab ./gas
 
-# About 50 minutes. For some of them: make bench ONLY="peak failover"
+# Prints the table in docs/performance.md.
+gas-table: $(NPM)
+	go run -C lab ./gas -table
+
+# About two hours. For some of them: make bench ONLY="scale peak failover". `scale` is the measurements that need no network.
 bench: build
-	bin/trestle-lab bench $(ONLY)
+ifneq ($(filter scale,$(or $(ONLY),scale)),)
+	TRESTLE_SCALE=full go test -count 1 -p 1 -timeout 1h -v -run '^TestScale' ./...
+endif
+ifneq ($(ONLY),scale)
+	bin/trestle-lab bench $(filter-out scale,$(ONLY))
+endif
 
 # Run after any change to the contracts.
-bindings:
+bindings: $(NPM)
 	scripts/bindings > $(BINDINGS).new
 	mv $(BINDINGS).new $(BINDINGS)
-	go run ./contracts/gas > contracts/gas/gas.json
+	go run -C lab ./gas > lab/gas/gas.json
 
-check-bindings:
+check-bindings: $(NPM)
 	scripts/bindings > $(BINDINGS).new
 	@cmp -s $(BINDINGS).new $(BINDINGS) || { echo "$(BINDINGS) is stale: run 'make bindings'"; exit 1; }
 	@rm $(BINDINGS).new
 
-sdk: node_modules/.installed
+sdk: sdk/dist/index.js
+
+sdk/dist/index.js: $(NPM) tsconfig.json sdk/tsconfig.json $(shell find sdk/src)
 	npx tsc -p sdk
 
 # Run after a change to what a sender calls in the contracts, or to docs/openapi.json.
-sdk-types:
+sdk-types: $(NPM)
 	scripts/forge build --quiet contracts/src
 	scripts/generate-sdk sdk/src/generated
 
-check-sdk-types:
+check-sdk-types: $(NPM)
 	scripts/forge build --quiet contracts/src
 	mkdir -p .tools/sdk-types && scripts/generate-sdk .tools/sdk-types
 	@diff -rq .tools/sdk-types sdk/src/generated || { echo "sdk/src/generated is stale: run 'make sdk-types'"; exit 1; }
@@ -122,12 +199,18 @@ check-web: sdk
 	$(BUNDLE) --outdir=.tools/web
 	@diff -rq .tools/web web/dist || { echo "web/dist is stale: run 'make web'"; exit 1; }
 
-node_modules/.installed: package-lock.json
+$(NPM): package-lock.json
 	npm ci
 	touch $@
 
 $(GOLANGCI):
 	GOBIN=$(abspath $(@D)) go install github.com/golangci/golangci-lint/v2/cmd/golangci-lint@$(GOLANGCI_VERSION)
+
+$(GOVULNCHECK):
+	GOBIN=$(abspath $(@D)) go install golang.org/x/vuln/cmd/govulncheck@$(GOVULNCHECK_VERSION)
+
+$(GETH):
+	GOBIN=$(abspath $(@D)) go install github.com/ethereum/go-ethereum/cmd/geth@$(GETH_VERSION)
 
 .tools/spin:
 	scripts/install-tool $@ spin spin
@@ -137,3 +220,6 @@ $(GOLANGCI):
 
 .tools/promtool:
 	scripts/install-tool $@ prometheus promtool prometheus
+
+# tsc writes its output even when it finds errors, and that output must not pass for up to date.
+.DELETE_ON_ERROR:

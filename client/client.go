@@ -5,54 +5,55 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"strings"
 	"sync"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 
 	"trestle.example/trestle/contracts/bindings"
-	"trestle.example/trestle/internal/chain"
+	"trestle.example/trestle/internal/bridge"
+	"trestle.example/trestle/internal/ethrpc"
 	"trestle.example/trestle/internal/feed"
-	"trestle.example/trestle/internal/service"
 	"trestle.example/trestle/protocol"
 )
 
 const (
 	pollEvery         = 200 * time.Millisecond
-	headPatience      = 5 * time.Second // for a ledger's first answer, or its return
+	headTimeout       = 5 * time.Second // how long to wait for a ledger that is out of reach
 	defaultMaxFeeGwei = 500
 )
 
 var (
-	vault  = bindings.NewVault()
-	minter = bindings.NewMinter()
-	token  = bindings.NewDollarToken() // its ERC-20 part serves for the backed token too
+	vault      = bindings.NewVault()
+	minter     = bindings.NewMinter()
+	references = bridge.References
+	token      = bindings.NewDollarToken() // The backed token shares its ERC-20 methods.
 )
 
-// Client is a connection to both ledgers. It keeps nothing that matters, and is safe for concurrent use.
+// Client is a connection to both ledgers. It holds no state that a restart would lose, and is safe for concurrent use.
 type Client struct {
+	config            Config
 	deployment        protocol.Deployment
-	signers           []string
 	feeds             feed.Reader
-	ashgrove, brindle *ledger
+	ashgrove, brindle *endpoint
 
 	stop     context.CancelFunc
 	watchers sync.WaitGroup
 }
 
-// ledger is one end of the bridge.
-type ledger struct {
-	chain.Bridge
+// endpoint is the Vault or the Minter, together with the nodes of its ledger.
+type endpoint struct {
+	bridge.Bridge
 	name       string
 	contract   common.Address // the Vault or the Minter
-	nodes      *chain.Nodes
+	nodes      *ethrpc.Nodes
 	maxFeeGwei uint64
 	// sending is held from reading an account's next nonce until a node has the transaction.
 	sending sync.Mutex
+	turns   sync.Map // a semaphore for each account that has sent through this client
 }
 
-// Open returns a client, which follows the ledgers' heads until it is closed. It does not wait for them.
+// Open returns a client, which follows the ledgers' heads until it is closed. Open does not wait for the nodes to answer.
 func Open(config Config) (*Client, error) {
 	if err := errors.Join(config.Deployment.Validate(), config.checkURLs()); err != nil {
 		return nil, err
@@ -61,22 +62,28 @@ func Open(config Config) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
+	for _, settings := range []*NodeConfig{&config.Ashgrove, &config.Brindle} {
+		settings.MaxFeeGwei = cmp.Or(settings.MaxFeeGwei, defaultMaxFeeGwei)
+	}
 	ctx, stop := context.WithCancel(context.Background())
-	c := &Client{deployment: config.Deployment, signers: config.Signers, feeds: feeds, stop: stop}
-	watch := func(name string, end protocol.End, settings Ledger) *ledger {
-		nodes := chain.Dial(end.ChainID, settings.URLs...)
+	c := &Client{config: config, deployment: config.Deployment, feeds: feeds, stop: stop}
+	watch := func(side protocol.Side, end protocol.End, settings NodeConfig) *endpoint {
+		nodes := ethrpc.Dial(end.ChainID, settings.URLs...)
 		c.watchers.Go(func() { nodes.Watch(ctx, func() {}) })
-		return &ledger{
-			Bridge: chain.Bridge{Ledger: nodes, End: end},
-			name:   name, contract: end.Bridge, nodes: nodes, maxFeeGwei: cmp.Or(settings.MaxFeeGwei, defaultMaxFeeGwei),
+		return &endpoint{
+			Bridge: bridge.Bridge{RPC: nodes, End: end},
+			name:   config.Deployment.Name(side), contract: end.Bridge, nodes: nodes, maxFeeGwei: settings.MaxFeeGwei,
 		}
 	}
-	c.ashgrove = watch("Ashgrove", config.Deployment.Ashgrove, config.Ashgrove)
-	c.brindle = watch("Brindle", config.Deployment.Brindle, config.Brindle)
+	c.ashgrove = watch(protocol.Ashgrove, config.Deployment.Ashgrove, config.Ashgrove)
+	c.brindle = watch(protocol.Brindle, config.Deployment.Brindle, config.Brindle)
 	return c, nil
 }
 
-// Close drops the connections. Transfers go on without the client.
+// Config returns the client's configuration, with the defaults filled in.
+func (c *Client) Config() Config { return c.config }
+
+// Close closes the connections. Transfers that were already sent continue without the client.
 func (c *Client) Close() {
 	c.stop()
 	c.watchers.Wait()
@@ -84,25 +91,25 @@ func (c *Client) Close() {
 	c.brindle.nodes.Close()
 }
 
-func (c *Client) source(direction protocol.Direction) *ledger {
+func (c *Client) source(direction protocol.Direction) *endpoint {
 	if direction == protocol.Deposits {
 		return c.ashgrove
 	}
 	return c.brindle
 }
 
-func (c *Client) destination(direction protocol.Direction) *ledger {
+func (c *Client) destination(direction protocol.Direction) *endpoint {
 	return c.source(direction.Reverse())
 }
 
 // head returns the newest block that any node has shown.
-func (l *ledger) head(ctx context.Context) (chain.Header, error) {
-	for deadline := time.Now().Add(headPatience); ; {
+func (l *endpoint) head(ctx context.Context) (ethrpc.Header, error) {
+	for deadline := time.Now().Add(headTimeout); ; {
 		head, err := l.nodes.Head(ctx)
 		if err == nil {
 			return head, nil
 		}
-		if time.Now().After(deadline) || !service.Sleep(ctx, 10*time.Millisecond) {
+		if time.Now().After(deadline) || !sleep(ctx, 10*time.Millisecond) {
 			return head, fmt.Errorf("%s is out of reach: %w", l.name, err)
 		}
 	}
@@ -115,8 +122,12 @@ func checkDirection(direction protocol.Direction) error {
 	return nil
 }
 
-// sourceName is a direction's source as prose spells it.
-func sourceName(direction protocol.Direction) string {
-	name := direction.Source()
-	return strings.ToUpper(name[:1]) + name[1:]
+// sleep waits for the duration, and reports false if ctx ended first.
+func sleep(ctx context.Context, duration time.Duration) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(duration):
+		return true
+	}
 }

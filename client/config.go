@@ -6,10 +6,10 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
-	"trestle.example/trestle/internal/chain"
+	"trestle.example/trestle/internal/configfile"
+	"trestle.example/trestle/internal/ethrpc"
 	"trestle.example/trestle/internal/feed"
 	"trestle.example/trestle/internal/keys"
-	"trestle.example/trestle/internal/service"
 	"trestle.example/trestle/protocol"
 )
 
@@ -19,45 +19,45 @@ type Config struct {
 	// Signers are the base URLs of the signers' feeds.
 	Signers []string `toml:"signers"`
 	// SignersCA is a PEM file of authorities to trust for the feeds, besides the system's.
-	SignersCA string `toml:"signers_ca,omitempty"`
-	Ashgrove  Ledger `toml:"ashgrove"`
-	Brindle   Ledger `toml:"brindle"`
+	SignersCA string     `toml:"signers_ca,omitempty"`
+	Ashgrove  NodeConfig `toml:"ashgrove"`
+	Brindle   NodeConfig `toml:"brindle"`
 }
 
-// Ledger says how to reach one ledger.
-type Ledger struct {
-	// URLs are ws or http nodes. Whichever has the newest block is asked first.
+// NodeConfig says how to reach one ledger.
+type NodeConfig struct {
+	// URLs are ws or http nodes. The client asks the one with the newest block first.
 	URLs []string `toml:"urls"`
-	// MaxFeeGwei bounds the price of gas. Zero means 500.
+	// MaxFeeGwei is the highest gas price that the client will pay. Zero means 500.
 	MaxFeeGwei uint64 `toml:"max_fee_gwei,omitempty"`
 }
 
 func (c Config) checkURLs() error {
 	return errors.Join(
 		feed.CheckURLs(c.Signers),
-		chain.CheckURLs("ashgrove.urls", c.Ashgrove.URLs...),
-		chain.CheckURLs("brindle.urls", c.Brindle.URLs...))
+		ethrpc.CheckURLs("ashgrove.urls", c.Ashgrove.URLs...),
+		ethrpc.CheckURLs("brindle.urls", c.Brindle.URLs...))
 }
 
 // File is a client's TOML file. Its paths are relative to its own folder.
 type File struct {
 	DeploymentFile string `toml:"deployment"`
 	Config
-	Key KeyFile `toml:"key"` // may be left out by those who only look
+	Key KeyFile `toml:"key"` // needed only to send
 }
 
 // LoadFile reads a client's file, and the deployment file that it names.
 func LoadFile(path string) (file File, err error) {
-	if err := service.LoadTOML(path, &file); err != nil {
+	if err := configfile.Load(path, &file); err != nil {
 		return File{}, err
 	}
-	service.Resolve(path, &file.DeploymentFile, &file.SignersCA)
-	service.Resolve(path, (*keys.Config)(&file.Key).Files()...)
-	file.Deployment, err = service.LoadDeployment(file.DeploymentFile)
+	configfile.Resolve(path, &file.DeploymentFile, &file.SignersCA)
+	configfile.Resolve(path, (*keys.Config)(&file.Key).Files()...)
+	file.Deployment, err = configfile.LoadDeployment(file.DeploymentFile)
 	return file, err
 }
 
-// Validate reports what the file lacks.
+// Validate reports missing or malformed settings.
 func (f File) Validate() error {
 	if f.DeploymentFile == "" {
 		return errors.New("deployment is required")

@@ -2,163 +2,139 @@ package client
 
 import (
 	"context"
-	"errors"
 	"fmt"
+	"slices"
 
-	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/common"
 
-	"trestle.example/trestle/internal/chain"
+	"trestle.example/trestle/internal/bridge"
 	"trestle.example/trestle/protocol"
+	"trestle.example/trestle/transfer"
 )
 
-// delivery is one lane's part of a transaction that fed the inbox.
-type delivery struct {
-	log     *types.Log // the Delivered event
-	first   uint64     // the number of entries[0]
-	entries []protocol.Entry
-	receipt *receipt // read only of a delivery that is of use
-}
-
-func parseDelivery(log *types.Log) (*delivery, error) {
-	event, err := chain.Endpoint.UnpackDeliveredEvent(log)
-	if err != nil {
-		return nil, fmt.Errorf("decode a Delivered event: %w", err)
-	}
-	entries, err := protocol.UnpackEntries(event.Entries)
-	return &delivery{log: log, first: event.Count + 1 - uint64(len(entries)), entries: entries}, err
-}
-
-// compare is negative if the delivery ended before a number, positive if it began after it, and otherwise zero.
-func (d *delivery) compare(number uint64) int {
-	switch {
-	case number < d.first:
-		return 1
-	case number-d.first >= uint64(len(d.entries)):
-		return -1
-	}
-	return 0
-}
-
-func (d *delivery) carried(entry chain.Queued) bool {
-	number := entry.Before.Count + 1
-	return d != nil && d.compare(number) == 0 && d.entries[number-d.first] == entry.Entry
-}
-
-// traceDelivery tells what became of an entry whose number the inbox has consumed.
-func (v *view) traceDelivery(ctx context.Context, t *Transfer, entry chain.Queued) (refund *types.Log, err error) {
-	d, err := v.findDelivery(ctx, entry)
-	if err != nil {
-		return nil, fmt.Errorf("%s has consumed %s, but the delivery was not found: %w", v.destination.name, t.ID, err)
-	}
-	// SECURITY: a consumed number is no payment. After a forgery or a too-deep reorg it was somebody else's.
-	if !d.carried(entry) {
-		t.SetDisplaced()
-		return nil, nil
-	}
-	if d.receipt == nil {
-		if d.receipt, err = v.destination.receipt(ctx, d.log.TxHash); err != nil {
-			return nil, err
+// addDelivery gathers the facts about an entry whose number the inbox has consumed. If the entry was skipped, it also
+// returns the number of the refund, which the caller must describe.
+func (s *snapshot) addDelivery(ctx context.Context, f *transfer.Facts) (refund uint64, err error) {
+	lane, number := f.ID.Lane, f.ID.Number
+	run := s.delivered[lane]
+	if !run.Has(number) {
+		if run, _, err = s.findDelivery(ctx, lane, number, s.through[lane], s.inbox.Epoch); err != nil {
+			return 0, fmt.Errorf("%s has consumed %s, but the delivery was not found: %w", s.destination.name, f.ID, err)
 		}
 	}
-	if d.receipt.BlockHash != d.log.BlockHash {
-		return nil, errShifted
+	f.Delivery = &transfer.Delivery{Entry: run.Entry(number), Tx: s.destinationTx(run.Tx, run.Block, lane)}
+	if f.Delivery.Entry != f.Entry {
+		return 0, nil
 	}
-	t.Signatures.Have, t.Destination = t.Signatures.Need, v.destinationTx(d.log, entry.Lane)
-
-	exception := d.receipt.exception(v.destination, t.ID)
-	switch {
-	case exception == nil && entry.Kind == protocol.Deposit:
-		t.Stage = Minted
-	case exception == nil:
-		t.Stage = Released
-	case exception.Topics[0] == voidedTopic:
-		t.Stage = Voided
-	case exception.Topics[0] == parkedTopic:
-		err = v.traceDebt(ctx, t, exception)
-	default:
-		return v.traceSkip(t, d.receipt, exception)
+	result := run.Results[number-run.First()]
+	f.Delivery.Outcome = result.Outcome
+	switch result.Outcome {
+	case protocol.Voided:
+		err = s.addCopies(ctx, f, run.Block)
+	case protocol.Parked:
+		err = s.addDebt(ctx, f, run)
 	}
-	return refund, err
+	return result.Refund, err
 }
 
-func (v *view) findDelivery(ctx context.Context, entry chain.Queued) (found *delivery, err error) {
-	if last := v.deliveries[entry.Lane]; last.carried(entry) {
-		return last, nil
-	}
-	l, query := v.destination, v.destination.filter(deliveredTopic, numberTopic(uint64(entry.Lane)))
-	compare := func(log *types.Log) (int, error) {
-		if found, err = parseDelivery(log); err != nil {
-			return 0, err
-		}
-		return found.compare(entry.Before.Count + 1), nil
-	}
-	_, err = l.search(ctx, query, v.head.Number, compare)
-	if v.inbox.Epoch > 0 && (errors.Is(err, errNoLog) || (err == nil && !found.carried(entry))) {
-		// A repair rewinds the numbers, which can lead the search astray.
-		_, err = l.newest(ctx, query, l.DeployedAt, v.head.Number, func(log *types.Log) (bool, error) {
-			order, err := compare(log)
-			return order == 0, err
-		})
-	}
-	if err != nil {
-		return nil, err
-	}
-	v.deliveries[entry.Lane] = found
-	return found, nil
-}
-
-func (v *view) traceSkip(t *Transfer, delivered *receipt, skipped *types.Log) (refund *types.Log, err error) {
-	event, err := minter.UnpackSkippedEvent(skipped)
-	if err != nil {
-		return nil, fmt.Errorf("decode a Skipped event: %w", err)
-	}
-	t.Skipped = RecipientRefused
-	if event.Reason != 0 {
-		t.Skipped = DeadlinePassed
-	}
-	for _, log := range delivered.of(v.destination, chain.QueuedTopic) {
-		if log.Index > skipped.Index {
-			return log, nil
-		}
-	}
-	return nil, fmt.Errorf("%s was skipped, but the node's receipt lacks its refund", t.ID)
-}
-
-// traceDebt tells whether a payout that was parked has been paid since. The Vault pays a creditor all at once.
-func (v *view) traceDebt(ctx context.Context, t *Transfer, parked *types.Log) error {
-	l, voided := v.destination, false
-	query := l.filter(debtPaidTopic, addressTopic(t.Recipient))
-	query.Topics[0] = append(query.Topics[0], debtVoidedTopic)
-	for page, err := range chain.Pages(ctx, l.nodes, query, parked.BlockNumber, v.head.Number) {
+// findDelivery returns the latest delivery of a number in an epoch or before it. A later repair may have rewound the end
+// of that delivery, so it also returns the last number for which it is the latest.
+func (s *snapshot) findDelivery(ctx context.Context, lane int, number, through, epoch uint64) (_ bridge.Run, last uint64, _ error) {
+	tip := s.inbox.Cursors[lane]
+	if epoch < s.inbox.Epoch {
+		repair, err := s.repairOf(ctx, epoch)
 		if err != nil {
-			return err
+			return bridge.Run{}, 0, err
 		}
-		for _, log := range page.Logs {
-			switch {
-			case log.BlockNumber == parked.BlockNumber && log.Index < parked.Index:
-			case log.Topics[0] == debtPaidTopic:
-				t.Stage, t.Destination = Released, v.destinationTx(&log, t.ID.Lane)
-				return nil
-			default:
-				voided = true
-			}
+		tip = repair.Previous[lane]
+	}
+	contract, last := s.destination.Bridge, tip.Count
+	for ; epoch > 0; epoch-- {
+		repair, err := s.repairOf(ctx, epoch-1)
+		if err != nil {
+			return bridge.Run{}, 0, err
+		}
+		if number > repair.Cursors[lane].Count {
+			contract.DeployedAt = repair.block
+			break
+		}
+		tip, last = repair.Previous[lane], min(last, repair.Cursors[lane].Count)
+	}
+	key := laneEpoch{lane, epoch}
+	if s.inboxLogs[key] == nil {
+		s.inboxLogs[key] = &laneLog{contract: contract, lane: lane, event: bridge.DeliveredTopic, tip: bridge.TallyOf(tip)}
+	}
+	run, err := s.inboxLogs[key].find(ctx, number, through)
+	return run, min(last, run.End.Count), err
+}
+
+// addDebt finds out whether a payout that a delivery parked has been paid or voided since. The Vault pays all that it
+// owes a creditor at once, so the first payment after the delivery includes this payout.
+func (s *snapshot) addDebt(ctx context.Context, f *transfer.Facts, delivery bridge.Run) error {
+	debt, err := s.debtSince(ctx, f.Entry.Recipient, delivery.Block)
+	if err != nil {
+		return err
+	}
+	for _, payment := range slices.Backward(debt.payments) {
+		if payment.BlockNumber > delivery.Block || payment.Index > delivery.Index {
+			f.Delivery.DebtPayment = new(s.destinationTx(payment.TxHash, payment.BlockNumber, f.ID.Lane))
+			return nil
 		}
 	}
-	owed, err := l.owed(ctx, v.head, t.Recipient)
-	switch {
-	case err != nil:
-		return err
-	case owed >= t.Amount:
-		t.Stage = Owed
-	case voided:
-		t.Stage = Voided
-	default:
-		return fmt.Errorf("%s is no longer owed, but its payment was not found: %w", t.ID, errNoLog)
+	// Apart from a payment, only a repair reduces a debt, and a successor's repairs are not in this Vault's state.
+	f.Delivery.DebtVoided = debt.owed < f.Entry.Amount
+	if f.Delivery.DebtVoided && s.inbox.RepairedAt < delivery.Block && s.inbox.InPhase() != bridge.Retired {
+		return fmt.Errorf("%s was parked, but is neither owed nor paid: the ledger changed while it was being read; ask again", f.ID)
 	}
 	return nil
 }
 
-func (v *view) destinationTx(log *types.Log, lane int) *Tx {
-	tx := txAt(log.TxHash, log.BlockNumber, v.head, v.destinationRules.Depths[lane])
-	return &tx
+// debtSince reads what a creditor is owed, and its payments from a block on. A debt that has not been paid costs no log
+// query. Otherwise a round of queries finds at least one payment, and skips the blocks between payments.
+//
+// SECURITY: the Vault's state names the last payment, and each payment names the one before, so none can be left out.
+func (s *snapshot) debtSince(ctx context.Context, address common.Address, from uint64) (debt debtHistory, err error) {
+	if debt, known := s.debts[debtKey{address, from}]; known {
+		return debt, nil
+	}
+	holder, query := s.destination.Bridge, filter(s.destination.contract, bridge.DebtPaidTopic, addressTopic(address))
+	if query.Addresses, err = s.debtPayers(ctx); err != nil {
+		return debtHistory{}, err
+	}
+	holder.Bridge = query.Addresses[0]
+	creditor, err := holder.Creditor(ctx, s.head.Hash, address)
+	if err != nil {
+		return debtHistory{}, err
+	}
+	debt.owed = creditor.Owed
+	reader := newRangeReader(holder.RPC, query, true)
+	for next, block := creditor.Payments, creditor.PaidAt; next > 0 && block >= from; {
+		logs, _, err := reader.read(ctx, from, block)
+		if err != nil {
+			return debtHistory{}, err
+		}
+		found := len(debt.payments)
+		for _, log := range logs {
+			if payment, err := bridge.ParseDebt(&log); err == nil && payment.Payment == next && log.BlockNumber == block {
+				debt.payments, next, block = append(debt.payments, log), next-1, payment.PreviousPaidAt
+			}
+		}
+		if len(debt.payments) == found {
+			return debtHistory{}, fmt.Errorf("the debt to %s was paid in block %d, but %w", address, block, errNoLog)
+		}
+	}
+	s.debts[debtKey{address, from}] = debt
+	return debt, nil
+}
+
+// debtPayers lists the Vaults that can have paid this one's debts, starting with the one that now holds them.
+func (s *snapshot) debtPayers(ctx context.Context) ([]common.Address, error) {
+	if s.inbox.InPhase() != bridge.Retired {
+		return []common.Address{s.destination.contract}, nil
+	}
+	return endpointsOf(ctx, s.destination.RPC, s.inbox.References, s.head)
+}
+
+func (s *snapshot) destinationTx(tx common.Hash, block uint64, lane int) transfer.Tx {
+	return transfer.NewTx(tx, block, s.head.Number, s.rule.Required(lane, block))
 }

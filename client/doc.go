@@ -1,25 +1,26 @@
-// Package client sends money across Trestle, and tells where it is.
+// Package client sends transfers across Trestle, and reports their status.
 //
-// It needs a node of each ledger and the signers' public feeds, and no service of anyone's. The nodes are
-// believed, so use your own or ones that you trust; they need recent state and old logs, but no archive.
-// The signers are not believed: their signatures are checked.
+// It needs a node of each ledger and the signers' public feeds, and no other service. The client trusts the nodes,
+// so use your own or a provider's that you trust. They need recent state and old logs, but need not be archive nodes.
+// The client does not trust the feeds, and verifies every signature.
 //
 // # Paying once
 //
-// Every [Order] has a reference of the sender's choosing, such as an invoice number. The ledger carries an
-// order out once, however often it is sent. So after a crash, a timeout or a reorg, do the same again:
+// Every [Order] has a reference of the sender's choosing, such as an invoice number. The reference is an
+// idempotency key: an order is paid once, however often it is sent. So after a crash, a timeout or a reorg, retry:
 //
 //  1. Store the order, with its reference.
-//  2. Call [Client.Pay], which sends it and waits for its end.
+//  2. Call [Client.Pay], which sends it and waits until the transfer has ended.
 //  3. After any error that is not [ErrRefused], or after a restart, go back to 2 with the order unchanged.
 //
-// A refusal speaks of that call alone. If an earlier one was cut short, its transaction may still go through.
+// ErrRefused means only that this call sent nothing. An earlier attempt may still be in the mempool.
 //
 // [Client.Send] is Pay without the wait. [Client.Authorize] and [Client.Submit] split it in two, for a sender
-// who has no coin for gas. A [Batch] is cheaper, and is kept from repeating in another way.
+// who has no native token for gas. [Client.SendBatch] costs less gas for each order. The contracts pay a reference once
+// in any mix of these, even if several processes send it at the same time. A [SmartAccount] can use all of them.
 //
 // # Finding the money
 //
-// [Client.Status] and [Client.StatusOf] return a [Transfer], whose [Stage] says where it is and whose [Reason]
-// says what it is waiting for. If the coordinators are down, [Client.Relay] finishes it without them.
+// [Client.Status] and [Client.StatusOf] return a [transfer.Transfer], whose Stage says where it is
+// and whose Reason says what it is waiting for. If the coordinators are down, package relay delivers it without them.
 package client

@@ -7,31 +7,30 @@ import (
 )
 
 var (
-	// ErrRefused means that the call sent nothing, for the reason given with it. It says nothing of earlier calls.
+	// ErrRefused means that the call sent nothing, for the reason given with it. An earlier attempt may still be in the mempool.
 	ErrRefused = errors.New("nothing was sent")
 
-	// ErrUnconfirmed means that a transaction was handed to a node, and may or may not be included.
+	// ErrUnconfirmed means that a transaction was submitted to a node, and may or may not be included.
 	ErrUnconfirmed = errors.New("a transaction was sent, and may still go through")
 
-	// ErrUnknown means that the nodes have no such transfer, in a block or waiting for one.
+	// ErrUnknown means that the nodes have no such transfer, in a block or in the mempool.
 	ErrUnknown = errors.New("no such transfer")
 
-	// ErrReorged means that a reorg took a transaction off the ledger, and no node holds it any longer.
+	// ErrReorged means that a reorg removed a transaction from the ledger, and no node holds it any longer.
 	ErrReorged = errors.New("a reorg undid the transaction, so the money is still the sender's")
 
-	// ErrNonceTaken means that a batch cannot be sent, because its nonce went to another transaction or to
-	// one that reverted. A reorg could still change that, so let it become final before starting anew.
-	ErrNonceTaken = errors.New("the batch's nonce is used, and the ledger's logs do not show the batch")
+	// ErrStaleAuthorization comes with ErrRefused or ErrUnconfirmed. The order is unpaid, and must be signed again.
+	ErrStaleAuthorization = errors.New("the sender has sent a batch since it signed, so it must authorize the order again")
 )
 
 func refuse(format string, args ...any) error {
 	return fmt.Errorf("%w: %w", ErrRefused, fmt.Errorf(format, args...))
 }
 
-// refusedAgain rewords the refusal of a second attempt, of which "nothing was sent" would be untrue.
+// refusedAgain rewords the refusal of a retry, for which "nothing was sent" would be untrue.
 func refusedAgain(refusal error) error {
-	return fmt.Errorf("%w, but cannot be sent again now: %s", ErrUnconfirmed, reasonOf(refusal))
+	if errors.Is(refusal, ErrStaleAuthorization) {
+		return fmt.Errorf("%w, but %w", ErrUnconfirmed, ErrStaleAuthorization)
+	}
+	return fmt.Errorf("%w, but cannot be sent again now: %s", ErrUnconfirmed, strings.TrimPrefix(refusal.Error(), ErrRefused.Error()+": "))
 }
-
-// reasonOf is an error's text, without any claim that nothing was sent.
-func reasonOf(err error) string { return strings.TrimPrefix(err.Error(), ErrRefused.Error()+": ") }

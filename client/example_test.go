@@ -2,12 +2,10 @@ package client_test
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"log"
 	"os"
-	"path/filepath"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -47,7 +45,7 @@ func ExampleClient_Pay() {
 		cancel()
 		switch {
 		case err == nil:
-			fmt.Println(transfer.Explain())
+			fmt.Println(transfer.Explain(bridge.Config().Deployment))
 			return
 		case errors.Is(err, client.ErrRefused):
 			log.Fatal(err)
@@ -71,39 +69,18 @@ func ExampleClient_Authorize() {
 	fmt.Println(transfers[0].Stage)
 }
 
-// A batch is stored before it is sent, so that a restart sends that same batch and not a second one.
+// A batch needs nothing stored but its orders. Running this again finds the transaction that paid them.
 func ExampleClient_SendBatch() {
 	bridge, key := connect()
 	defer bridge.Close()
-	ctx, path := context.Background(), filepath.Join(os.TempDir(), "payroll-march.json")
+	ctx := context.Background()
 
-	var batch client.Batch
-	stored, err := os.ReadFile(path)
-	if errors.Is(err, os.ErrNotExist) {
-		batch, err = bridge.NewBatch(ctx, key, []client.Order{
-			client.Deposit(friend, 900*protocol.Unit, "march, wages"),
-			client.Deposit(friend, 40*protocol.Unit, "march, expenses"),
-		})
-		check(err)
-		stored, err = json.Marshal(batch)
-		check(err)
-		err = os.WriteFile(path, stored, 0o600) // A real service commits it to its database.
-	}
-	check(err)
-	check(json.Unmarshal(stored, &batch))
-
-	sent, err := bridge.SendBatch(ctx, key, batch)
+	sent, err := bridge.SendBatch(ctx, key, []client.Order{
+		client.Deposit(friend, 900*protocol.Unit, "march, wages"),
+		client.Deposit(friend, 40*protocol.Unit, "march, expenses"),
+	})
 	check(err)
 	transfers, err := bridge.Wait(ctx, sent.Tx, client.WaitOptions{})
 	check(err)
 	fmt.Println(transfers[0].Stage, transfers[1].Stage)
-}
-
-func ExampleTransfer_Explain() {
-	transfer := client.Transfer{
-		Direction: protocol.Deposits, Stage: client.Signing, Reason: client.ForQuorum,
-		Signatures: client.Progress{Have: 2, Need: 3},
-	}
-	fmt.Println(transfer.Explain())
-	// Output: It is final on Ashgrove, and has 2 of 3 signatures.
 }

@@ -1,9 +1,8 @@
 package client
 
 import (
+	"cmp"
 	"context"
-	"errors"
-	"fmt"
 	"math"
 	"math/big"
 	"slices"
@@ -13,7 +12,10 @@ import (
 	"github.com/ethereum/go-ethereum/crypto"
 
 	"trestle.example/trestle/contracts/bindings"
+	"trestle.example/trestle/internal/bridge"
+	"trestle.example/trestle/internal/ethrpc"
 	"trestle.example/trestle/protocol"
+	"trestle.example/trestle/transfer"
 )
 
 const minLifetime = 15 * time.Minute
@@ -23,19 +25,24 @@ type Order struct {
 	Direction protocol.Direction `json:"direction"`
 	To        common.Address     `json:"to"`
 	Amount    protocol.Amount    `json:"amount"`
-	// Reference is the sender's own name for the payment. Only its hash goes on the ledger.
-	// Each ledger carries out one order for each sender and reference.
+	// Reference is the sender's own name for the payment. Only its hash is stored on the ledger.
+	// It is the idempotency key: one order is paid for each direction, sender and reference.
 	Reference string `json:"reference"`
 	// Lifetime is how long a deposit may go undelivered before it is refunded instead. Zero means an hour.
 	Lifetime time.Duration `json:"lifetime,omitempty"`
+	// IgnoreQueue sends a deposit even if the queue ahead of it is expected to outlast its lifetime.
+	IgnoreQueue bool `json:"ignore_queue,omitempty"`
+	// Created, if set, is when the reference came into being, and spares the client from reading the sender's older batches.
+	// Store it with the order. If a retry sets it to a later time, a batch that has paid the reference can go unnoticed.
+	Created time.Time `json:"created,omitzero"`
 }
 
-// Deposit is an order to lock dollars on Ashgrove, and mint as much to an account on Brindle.
+// Deposit is an order to lock dollars on Ashgrove, and mint the same amount to an account on Brindle.
 func Deposit(to common.Address, amount protocol.Amount, reference string) Order {
 	return Order{Direction: protocol.Deposits, To: to, Amount: amount, Reference: reference}
 }
 
-// Burn is an order to burn backed tokens on Brindle, and release as many dollars to an account on Ashgrove.
+// Burn is an order to burn backed tokens on Brindle, and release the same amount of dollars to an account on Ashgrove.
 func Burn(to common.Address, amount protocol.Amount, reference string) Order {
 	return Order{Direction: protocol.Payouts, To: to, Amount: amount, Reference: reference}
 }
@@ -43,72 +50,134 @@ func Burn(to common.Address, amount protocol.Amount, reference string) Order {
 // Ref is the reference as the ledger shows it: its Keccak-256 hash.
 func (o Order) Ref() common.Hash { return crypto.Keccak256Hash([]byte(o.Reference)) }
 
-// validate refuses what is wrong whatever the ledgers' state.
+// validate refuses an order that is invalid regardless of the ledgers' state.
 func (o Order) validate(d protocol.Deployment) error {
-	deadEnds := []common.Address{{}, d.Ashgrove.Bridge, d.Ashgrove.Token, d.Brindle.Bridge, d.Brindle.Token}
+	unspendable := []common.Address{{}, d.Ashgrove.Bridge, d.Ashgrove.Token, d.Brindle.Bridge, d.Brindle.Token}
 	switch {
 	case o.Reference == "":
 		return refuse("the order has no reference, which is what keeps it from being paid twice")
-	case slices.Contains(deadEnds, o.To):
+	case slices.Contains(unspendable, o.To):
 		return refuse("%s is the zero address or a contract of the bridge, so nobody could spend what it got", o.To)
 	case o.Lifetime != 0 && o.Direction != protocol.Deposits:
 		return refuse("only a deposit has a lifetime; a burn never expires")
 	case o.Lifetime != 0 && (o.Lifetime < minLifetime || o.Lifetime > math.MaxUint32*time.Second):
 		return refuse("a lifetime of %s is out of range; the least is %s", o.Lifetime, minLifetime)
 	}
-	if err := errors.Join(checkDirection(o.Direction), checkSize(o.Amount)); err != nil {
+	if err := checkDirection(o.Direction); err != nil {
 		return refuse("%w", err)
 	}
 	return nil
 }
 
-func checkSize(amount protocol.Amount) error {
-	if amount > protocol.MaxAmount {
-		return fmt.Errorf("%s is more than the largest transfer, %s; send it in parts", amount, protocol.MaxAmount)
-	}
-	return nil
-}
-
-// admit refuses valid orders of one direction that would fail now, or leave the money waiting on somebody.
-func (c *Client) admit(ctx context.Context, from common.Address, orders ...Order) error {
-	direction := orders[0].Direction
-	v, err := c.look(ctx, direction)
-	if err != nil {
-		return err
-	}
-	terms, err := v.quote(ctx, orders[0].Amount)
-	if err != nil {
-		return err
-	}
-	if terms.Paused {
-		return refuse("the bridge is paused; try again once it has resumed")
-	}
-	var total protocol.Amount
+func totalOf(orders []Order) (total protocol.Amount) {
 	for _, order := range orders {
-		if order.Amount < terms.Minimum {
-			return refuse("%s is less than the smallest transfer, %s", order.Amount, terms.Minimum)
-		}
-		if err := v.admitRecipient(ctx, order.To); err != nil {
-			return err
-		}
 		total += order.Amount
 	}
-	held, err := v.source.amount(ctx, v.source.Token, v.sourceHead, token.PackBalanceOf(from))
-	if err == nil && held < total {
-		return refuse("%s has %s on %s, and needs %s", from, held, v.source.name, total)
+	return total
+}
+
+// preflight refuses valid orders of one direction that would revert now, or that would end in a refund or a debt. It
+// reads the source at the block where they were found unpaid, so that an earlier attempt's success cannot cause a refusal.
+func (c *Client) preflight(ctx context.Context, head ethrpc.Header, from common.Address, orders ...Order) error {
+	s, err := c.takeSnapshot(ctx, orders[0].Direction, &head)
+	if err != nil {
+		return err
+	}
+	if err := s.checkOpen(); err != nil {
+		return err
+	}
+	var checks []ethrpc.Task
+	recipients := map[common.Address]bool{}
+	for _, order := range orders {
+		if err := s.checkAmount(order.Amount); err != nil {
+			return err
+		}
+		if minimum := protocol.Amount(s.outbox.Terms.Minimum.Uint64()); order.Amount < minimum {
+			return refuse("%s is less than the smallest transfer, %s", order.Amount, minimum)
+		}
+		if !recipients[order.To] {
+			checks = append(checks, func(ctx context.Context) error { return s.checkRecipient(ctx, order.To) })
+		}
+		recipients[order.To] = true
+	}
+	checks = append(checks,
+		func(ctx context.Context) error {
+			held, err := s.source.amount(ctx, s.source.Token, head, token.PackBalanceOf(from))
+			if total := totalOf(orders); err == nil && held < total {
+				return refuse("%s has %s on %s, and needs %s", from, held, s.source.name, total)
+			}
+			return err
+		},
+		func(ctx context.Context) error { return s.checkQueue(ctx, orders) },
+	)
+	// An order may fail several checks. The reason given must not depend on which reply arrives first.
+	failures, err := ethrpc.Each(ctx, s.source.RPC, len(checks), func(ctx context.Context, i int) (struct{ error }, error) {
+		return struct{ error }{checks[i](ctx)}, nil
+	})
+	for _, failure := range failures {
+		err = cmp.Or(err, failure.error)
 	}
 	return err
 }
 
-func (v *view) admitRecipient(ctx context.Context, to common.Address) error {
-	if v.route.Direction == protocol.Deposits {
-		refused, err := v.destination.flag(ctx, v.destination.contract, v.head, minter.PackRefused(to))
+func (s *snapshot) checkOpen() error {
+	switch {
+	case s.outbox.Successor != common.Address{}:
+		return refuse("the bridge is closed, and its successor on %s is %s; get that bridge's deployment file", s.source.name, s.outbox.Successor)
+	case s.outbox.InPhase() == bridge.Waiting:
+		return refuse("the bridge is not open yet on %s, because its predecessor has not handed over", s.source.name)
+	case s.outbox.Paused || s.inbox.Paused:
+		return refuse("the bridge is paused; try again once it has resumed")
+	}
+	return nil
+}
+
+func (s *snapshot) checkAmount(amount protocol.Amount) error {
+	if largest := s.outbox.Limits().Max(); amount > largest {
+		return refuse("%s is more than the largest transfer, %s; send it in parts", amount, largest)
+	}
+	return nil
+}
+
+// checkQueue refuses deposits that would lock money only to be refunded. A burn has no deadline, and is paid in the end.
+func (s *snapshot) checkQueue(ctx context.Context, orders []Order) error {
+	if s.route.Direction != protocol.Deposits {
+		return nil
+	}
+	queue, err := s.queue(ctx)
+	if err != nil {
+		return err
+	}
+	overrun, err := s.tagOverrun(ctx)
+	if err != nil {
+		return err
+	}
+	cause := s.destination.name + "'s caps"
+	if overrun > 0 {
+		cause = "Late finality"
+	}
+	limits := s.outbox.Limits()
+	for _, order := range orders {
+		queue.InFlight[limits.LaneOf(order.Amount)] += order.Amount
+	}
+	for _, order := range orders {
+		if wait := queue.Wait(limits.LaneOf(order.Amount), 0) + overrun; !order.IgnoreQueue && transfer.Outlasts(wait, order.Lifetime) {
+			return refuse("%s would hold the deposit for about %s, so it would be refunded and not minted; "+
+				"try again later, give it a longer lifetime, or ignore the queue", cause, wait.Round(time.Minute))
+		}
+	}
+	return nil
+}
+
+func (s *snapshot) checkRecipient(ctx context.Context, to common.Address) error {
+	if s.route.Direction == protocol.Deposits {
+		refused, err := s.destination.flag(ctx, s.destination.contract, s.head, minter.PackRefused(to))
 		if refused {
-			return refuse("Brindle refuses to credit %s, so the deposit would only be refunded", to)
+			return refuse("%s refuses to credit %s, so the deposit would only be refunded", s.destination.name, to)
 		}
 		return err
 	}
-	blocked, err := v.destination.TokenFlag(ctx, v.head.Hash, token.PackIsBlacklisted(to))
+	blocked, err := s.destination.TokenFlag(ctx, s.head.Hash, token.PackIsBlacklisted(to))
 	if blocked {
 		return refuse("the dollar's issuer blocks %s, so the money would be owed to it and not paid", to)
 	}

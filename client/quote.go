@@ -2,58 +2,107 @@ package client
 
 import (
 	"context"
-	"errors"
+	"fmt"
 	"math/big"
+	"time"
 
-	"trestle.example/trestle/internal/chain"
+	"github.com/ethereum/go-ethereum/common"
+
+	"trestle.example/trestle/internal/bridge"
 	"trestle.example/trestle/protocol"
+	"trestle.example/trestle/transfer"
 )
 
-// Quote is what a transfer of some amount would meet if it were sent now.
+// Quote gives the conditions that would apply to a transfer of some amount if it were sent now.
 type Quote struct {
 	Lane int `json:"lane"`
-	// Confirmations on the source, and then Signatures, are what it must wait for.
+	// The transfer must wait for this many Confirmations on the source, and then for this many Signatures.
 	Confirmations uint64 `json:"confirmations"`
 	Signatures    uint64 `json:"signatures"`
-	// Paused means that one end or both are paused, and Send would refuse.
+	// FinalityTag, if set, is what the transfer really waits for. Confirmations is then how far that tag is behind now.
+	FinalityTag protocol.FinalityTag `json:"finality_tag,omitempty"`
+	// Paused means that either contract is paused, and Send would refuse.
 	Paused bool `json:"paused"`
-	// Room is what the destination's caps would let this lane deliver now, and Ahead is what the lane already
-	// carries. If both that and the amount do not fit, the transfer may wait for the caps to refill.
-	Room    protocol.Amount `json:"room"`
-	Ahead   protocol.Amount `json:"ahead"`
-	Fits    bool            `json:"fits"`
+	// Closed means that the bridge takes no transfers, because it has a Successor or is itself one that has not opened yet.
+	Closed    bool           `json:"closed"`
+	Successor common.Address `json:"successor,omitzero"`
+	// Room is what the destination's caps would let this lane deliver now, and Ahead is the value already
+	// in flight in the lane. If Ahead and the amount do not fit in Room together, the transfer may wait for the caps to refill.
+	Room  protocol.Amount `json:"room"`
+	Ahead protocol.Amount `json:"ahead"`
+	Fits  bool            `json:"fits"`
+	// CapWaitSeconds estimates that wait. WouldExpire means that it would outlast a deposit's default lifetime, so Send would refuse.
+	CapWaitSeconds uint64 `json:"cap_wait_s"`
+	WouldExpire    bool   `json:"would_expire"`
+
 	Minimum protocol.Amount `json:"minimum"`
-	FeeWei  *big.Int        `json:"fee_wei"` // in the source's coin, besides gas; tokens cross one for one
+	Maximum protocol.Amount `json:"maximum"`
+	FeeWei  *big.Int        `json:"fee_wei"` // paid in the source's native token, in addition to gas; the amount arrives in full
 }
 
 // Quote describes a transfer before it is sent.
 func (c *Client) Quote(ctx context.Context, direction protocol.Direction, amount protocol.Amount) (Quote, error) {
-	if err := errors.Join(checkDirection(direction), checkSize(amount)); err != nil {
+	if err := checkDirection(direction); err != nil {
 		return Quote{}, refuse("%w", err)
 	}
-	v, err := c.look(ctx, direction)
+	s, err := c.takeSnapshot(ctx, direction, nil)
 	if err != nil {
 		return Quote{}, err
 	}
-	return v.quote(ctx, amount)
-}
-
-func (v *view) quote(ctx context.Context, amount protocol.Amount) (Quote, error) {
-	lane := protocol.LaneOf(amount)
-	q := Quote{
-		Lane:          lane,
-		Confirmations: v.rules.Depths[lane],
-		Signatures:    uint64(v.inbox.Threshold),
-		Paused:        v.outbox.Paused || v.inbox.Paused,
-		Room:          v.flow().Room(lane),
-		Ahead:         v.flow().InFlight(lane),
-		Fits:          v.flow().Fits(amount),
-	}
-
-	var err error
-	if q.Minimum, err = v.source.amount(ctx, v.source.contract, v.sourceHead, chain.Endpoint.PackMinimum()); err != nil {
+	if err := s.checkAmount(amount); err != nil {
 		return Quote{}, err
 	}
-	q.FeeWei, err = v.source.fee(ctx, v.sourceHead)
-	return q, err
+	queue, err := s.queue(ctx)
+	if err != nil {
+		return Quote{}, err
+	}
+	lane := s.outbox.Limits().LaneOf(amount)
+	wait := queue.Wait(lane, amount)
+	overrun, err := s.tagOverrun(ctx)
+	if err != nil {
+		return Quote{}, err
+	}
+	return Quote{
+		Lane:           lane,
+		Confirmations:  s.sourceRule.Required(lane, s.sourceHead.Number+1),
+		FinalityTag:    s.outbox.Tag(),
+		Signatures:     uint64(s.inbox.Threshold),
+		Paused:         s.outbox.Paused || s.inbox.Paused,
+		Closed:         s.outbox.InPhase() != bridge.Open,
+		Successor:      s.outbox.Successor,
+		Room:           s.status().Room(lane),
+		Ahead:          s.status().InFlight(lane),
+		Fits:           wait == 0,
+		CapWaitSeconds: uint64((wait + time.Second - 1) / time.Second),
+		WouldExpire:    direction == protocol.Deposits && transfer.Outlasts(wait+overrun, 0),
+		Minimum:        protocol.Amount(s.outbox.Terms.Minimum.Uint64()),
+		Maximum:        s.outbox.Limits().Max(),
+		FeeWei:         s.outbox.Fee(amount),
+	}, nil
+}
+
+// tagOverrun returns how much of a new deposit's lifetime the wait for the source's tag would use up.
+func (s *snapshot) tagOverrun(ctx context.Context) (time.Duration, error) {
+	if s.sourceRule.TagLag == 0 {
+		return 0, nil
+	}
+	tagged, err := s.source.RPC.HeaderByNumber(ctx, s.sourceHead.Number-s.sourceRule.TagLag)
+	return transfer.TagOverrun(time.Duration(s.sourceHead.Time-min(tagged.Time, s.sourceHead.Time)) * time.Second), err
+}
+
+// queue gathers what transfer.Queue needs to predict a wait for the caps.
+func (s *snapshot) queue(ctx context.Context) (transfer.Queue, error) {
+	l, caps := s.destination, s.inbox.Caps()
+	hourly, err := bridge.View(ctx, l.RPC, l.contract, s.head.Hash, vault.PackHourlySpending(), vault.UnpackHourlySpending)
+	if err != nil {
+		return transfer.Queue{}, fmt.Errorf("read what %s has spent of its caps: %w", l.name, err)
+	}
+	q := transfer.Queue{DailyCap: caps.Daily, BurstCap: caps.Burst, Refill: caps.Refill, Now: time.Unix(int64(s.head.Time), 0)}
+	for lane := range protocol.Lanes {
+		q.InFlight[lane], q.BurstRoom[lane] = s.status().InFlight(lane), protocol.Amount(s.inbox.Allowance.BurstRoom[lane])
+	}
+	for age, spent := range hourly {
+		q.Hourly[age] = protocol.Amount(spent.Uint64())
+	}
+	return q, nil
 }

@@ -3,183 +3,181 @@ package client
 import (
 	"context"
 	"errors"
-	"fmt"
+	"math/big"
 	"slices"
 	"time"
 
+	"github.com/ethereum/go-ethereum"
 	"github.com/ethereum/go-ethereum/common"
-	"github.com/ethereum/go-ethereum/crypto"
+	"golang.org/x/sync/semaphore"
 
-	"trestle.example/trestle/internal/chain"
-	"trestle.example/trestle/internal/service"
+	"trestle.example/trestle/internal/ethrpc"
 	"trestle.example/trestle/protocol"
+	"trestle.example/trestle/transfer"
 )
 
-// ownAuthorizationLife is how long a signature that Send makes for itself stays good.
+// ownAuthorizationLife is how long a transaction of Send may wait for a block before the contract refuses it.
 const ownAuthorizationLife = time.Hour
 
-var (
-	burnType = crypto.Keccak256([]byte(
-		"Burn(address owner,uint256 chainId,address recipient,uint256 amount,bytes32 ref,uint256 validBefore)"))
-	receiveType = crypto.Keccak256([]byte(
-		"ReceiveWithAuthorization(address from,address to,uint256 value,uint256 validAfter,uint256 validBefore,bytes32 nonce)"))
-)
-
-// Sent says which transaction carried a payment. It is in a block, but a reorg may yet undo it.
+// Sent says which transaction carried a payment. It is in a block, but a reorg may still undo it.
 type Sent struct {
 	Tx common.Hash `json:"tx"`
-	// Repeat means that an earlier call, or somebody else's, had paid it. This call moved no money.
+	// Repeat means that the order had already been paid, so this call moved no money.
 	Repeat bool `json:"repeat"`
+	// OtherBridge is set if a predecessor or a successor of this bridge carried the payment, and is its address on the source.
+	OtherBridge common.Address `json:"other_bridge,omitzero"`
 }
 
-// Authorization is an order signed by its sender. Anyone may submit it and pay its gas, and nobody can alter it.
-type Authorization struct {
-	Order
-	From        common.Address     `json:"from"`
-	ValidBefore uint64             `json:"valid_before"` // Unix seconds
-	Signature   protocol.Signature `json:"signature"`
+// Traceable returns nil if this client's Status and Wait can follow the payment, and otherwise an ErrRefused that says why not.
+func (s Sent) Traceable() error {
+	if s.OtherBridge == (common.Address{}) {
+		return nil
+	}
+	return refuse("the reference has been paid in transaction %s, through the bridge at %s; follow it with that bridge's deployment file",
+		s.Tx, s.OtherBridge)
 }
 
-// Pay sends an order and waits for its end, sending it again if a reorg undoes it.
-// It is always safe to call again with the same order.
-func (c *Client) Pay(ctx context.Context, key Key, order Order, options WaitOptions) (Transfer, error) {
+// Pay sends an order and waits until the transfer has ended. It resends the order if a reorg drops it.
+// It is safe to call again with the same order.
+func (c *Client) Pay(ctx context.Context, key Key, order Order, options WaitOptions) (transfer.Transfer, error) {
 	for again := false; ; again = true {
 		sent, err := c.Send(ctx, key, order)
+		if err == nil {
+			err = sent.Traceable()
+		}
 		if again && errors.Is(err, ErrRefused) {
 			err = refusedAgain(err)
 		}
 		if err != nil {
-			return Transfer{}, err
+			return transfer.Transfer{}, err
 		}
 		transfers, err := (&waiter{WaitOptions: options, client: c, tx: sent.Tx, included: true}).run(ctx)
-		ours := slices.IndexFunc(transfers, func(t Transfer) bool { return t.Sender == key.Address() && t.Ref == order.Ref() })
+		ours := slices.IndexFunc(transfers, func(t transfer.Transfer) bool { return t.Sender == key.Address() && t.Ref == order.Ref() })
 		switch {
 		case errors.Is(err, ErrReorged) || errors.Is(err, ErrUnknown) || (err == nil && ours < 0):
-			service.Sleep(ctx, pollEvery) // A reorg dropped the transaction, or made it fail.
+			sleep(ctx, pollEvery) // A reorg dropped the transaction, or made it fail.
 			continue
 		case ours < 0:
-			return Transfer{}, err
+			return transfer.Transfer{}, err
 		}
 		return transfers[ours], err
 	}
 }
 
-// Send returns once the order is in a block. It is always safe to call again with the same order: if that has
-// been paid, it returns the transaction that paid it. The key pays for gas, and needs to approve nothing.
+// Send returns once the order is in a block. It is safe to call again with the same order: if the order has been paid,
+// in any way, Send returns the transaction that paid it. The key pays for gas. An ordinary account needs no approval if
+// the dollar has EIP-3009. Otherwise Send first approves a deposit's amount, if the Vault's allowance is less.
 func (c *Client) Send(ctx context.Context, key Key, order Order) (Sent, error) {
 	if err := order.validate(c.deployment); err != nil {
 		return Sent{}, err
 	}
-	authorization, refusal := c.Authorize(ctx, key, order, ownAuthorizationLife)
-	if refusal == nil {
-		return c.Submit(ctx, key, authorization)
+	source, lookup := c.source(order.Direction), c.lookUp(key.Address(), order)
+	share, byAllowance := int64(1), false
+	if order.Direction == protocol.Deposits {
+		head, err := source.head(ctx)
+		if err == nil {
+			byAllowance, err = source.prefersAllowance(ctx, head, key.Address())
+		}
+		if err != nil {
+			return Sent{}, err
+		}
 	}
-	// What was paid stays paid, though the bridge has paused since or the payment itself emptied the account.
-	head, err := c.source(order.Direction).head(ctx)
+	if byAllowance {
+		share = wholeTurn // Two deposits at once would keep replacing each other's approval.
+	}
+	release, err := source.takeTurn(ctx, key.Address(), share)
 	if err != nil {
 		return Sent{}, err
 	}
-	paid, err := c.isPaid(ctx, head, key.Address(), order)
-	if err != nil {
-		return Sent{}, err
-	}
-	if !paid {
-		return Sent{}, refusal
-	}
-	return c.findPayment(ctx, head, key.Address(), order, nil)
+	defer release()
+
+	return c.sendOnce(ctx, key, lookup, func(head ethrpc.Header) (step, error) {
+		a := newAuthorization(lookup, head, ownAuthorizationLife) // The owner is the caller, so it needs no signature.
+		if order.Direction == protocol.Payouts {
+			return c.authorizedStep(a), nil
+		}
+		if !byAllowance {
+			a.TokenSignature, err = c.signForToken(ctx, head, accountOf(key), a)
+			return c.authorizedStep(a), err
+		}
+		if approval, err := source.approval(ctx, head, a.From, order.Amount); approval.isApproval || err != nil {
+			return approval, err
+		}
+		return c.authorizedStep(a), nil
+	})
 }
 
-// Authorize checks an order against both ledgers and signs it, for Submit within validFor. It sends nothing.
-// However often an order is signed, it is carried out once.
-func (c *Client) Authorize(ctx context.Context, key Key, order Order, validFor time.Duration) (Authorization, error) {
-	if err := order.validate(c.deployment); err != nil {
-		return Authorization{}, err
-	}
-	if err := c.admit(ctx, key.Address(), order); err != nil {
-		return Authorization{}, err
-	}
-	head, err := c.source(order.Direction).head(ctx)
-	if err != nil {
-		return Authorization{}, err
-	}
-	// The ledger's clock decides, but a ledger that has been halted will jump to the present.
-	now := max(int64(head.Time), time.Now().Unix())
-	a := Authorization{Order: order, From: key.Address(), ValidBefore: uint64(now + int64(validFor/time.Second))}
-	digest, err := c.digest(ctx, head, a)
-	if err != nil {
-		return Authorization{}, fmt.Errorf("work out what to sign: %w", err)
-	}
-	signature, err := key.Sign(digest)
-	if err != nil {
-		return Authorization{}, fmt.Errorf("sign the order: %w", err)
-	}
-	a.Signature = protocol.NewSignature(signature)
-	return a, nil
-}
-
-// Submit is Send for an order that somebody else has signed. The payer gives the gas and any fee.
-func (c *Client) Submit(ctx context.Context, payer Key, a Authorization) (Sent, error) {
-	if err := a.validate(c.deployment); err != nil {
-		return Sent{}, err
-	}
-	source, validBefore, signature := c.source(a.Direction), bigOf(a.ValidBefore), a.Signature
-	data := minter.PackBurnFor(a.From, a.asBurn(c.deployment), validBefore, signature[:])
-	if a.Direction == protocol.Deposits {
-		data = vault.PackDepositFor(a.From, a.asDeposit(), validBefore, signature[64], [32]byte(signature[:32]), [32]byte(signature[32:64]))
-	}
-	head, ours, err := source.transact(ctx, payer, errand{
-		to: source.contract, data: data, transfers: 1,
-		done: func(head chain.Header) (bool, error) { return c.isPaid(ctx, head, a.From, a.Order) },
+// sendOnce sends the lookup's orders until one of their references is paid. next is called just after the lookup has found
+// them unpaid, and returns an approval or the calldata of the payment. If the sender's history changes before the payment
+// is included, the contract refuses it, and the next round checks the new history.
+func (c *Client) sendOnce(ctx context.Context, payer Key, lookup *paymentLookup, next func(ethrpc.Header) (step, error)) (Sent, error) {
+	source, admitted := c.source(lookup.orders[0].Direction), false
+	_, ours, err := source.transact(ctx, payer, idempotentCall{
+		done: func(head ethrpc.Header) (bool, error) { return lookup.anyPaid(ctx, head) },
+		next: func(head ethrpc.Header) (step, error) {
+			if !admitted {
+				if err := c.preflight(ctx, head, lookup.from, lookup.orders...); err != nil {
+					return step{}, err
+				}
+				admitted = true
+			}
+			payment, err := next(head)
+			if err != nil || payment.isApproval {
+				return payment, err
+			}
+			status, err := source.Status(ctx, head.Hash)
+			if err != nil {
+				return step{}, err
+			}
+			payment.To, payment.Value, payment.spareGas = source.contract, new(big.Int), splitGas(status.Limits(), lookup.orders)
+			for _, order := range lookup.orders {
+				payment.Value.Add(payment.Value, status.Fee(order.Amount))
+			}
+			return payment, nil
+		},
 	})
 	if err != nil {
 		return Sent{}, err
 	}
-	return c.findPayment(ctx, head, a.From, a.Order, ours)
+	return lookup.result(ours)
 }
 
-// isPaid asks the very state that makes the ledger refuse a second payment.
-func (c *Client) isPaid(ctx context.Context, head chain.Header, from common.Address, order Order) (bool, error) {
-	source := c.source(order.Direction)
-	return source.flag(ctx, source.contract, head, chain.Endpoint.PackAuthorizationUsed(from, order.Ref()))
-}
-
-// findPayment finds the transaction of an order that isPaid. ours are the transactions that this call sent.
-func (c *Client) findPayment(ctx context.Context, head chain.Header, from common.Address, order Order, ours []common.Hash) (Sent, error) {
-	source := c.source(order.Direction)
-	entry, tx, err := source.findOrder(ctx, from, order.Ref(), source.DeployedAt, head.Number)
-	switch {
-	case err != nil:
-		return Sent{}, fmt.Errorf("%s shows the reference %q as used, but its transaction was not found: %w", source.name, order.Reference, err)
-	case entry.Recipient != order.To || entry.Amount != order.Amount:
-		return Sent{}, refuse("the reference %q has already paid %s to %s, in transaction %s; a new payment needs a new one",
-			order.Reference, entry.Amount, entry.Recipient, tx)
+// approval returns the next step towards letting the contract take exactly the amount needed, or the zero step if it already may.
+func (l *endpoint) approval(ctx context.Context, head ethrpc.Header, owner common.Address, needed protocol.Amount) (step, error) {
+	allowed, err := l.amount(ctx, l.Token, head, token.PackAllowance(owner, l.contract))
+	if err != nil || allowed >= needed {
+		return step{}, err
 	}
-	return Sent{Tx: tx, Repeat: !slices.Contains(ours, tx)}, nil
-}
-
-// digest is the EIP-712 hash that an authorization signs. It is worked out here, but for the contract's domain,
-// so that a node cannot slip another order under the key.
-func (c *Client) digest(ctx context.Context, head chain.Header, a Authorization) (common.Hash, error) {
-	from, amount, validBefore := a.From[:], bigOf(uint64(a.Amount)).Bytes(), bigOf(a.ValidBefore).Bytes()
-	if a.Direction == protocol.Payouts {
-		message := hashWords(burnType, from, bigOf(c.ashgrove.ChainID).Bytes(), a.To[:], amount, a.Ref().Bytes(), validBefore)
-		return c.brindle.TypedDigest(message), nil
+	approve := token.PackApprove(l.contract, bigOf(uint64(needed)))
+	if allowed > 0 { // A token such as USDT changes an allowance only to or from zero.
+		_, err := l.nodes.Call(ctx, ethereum.CallMsg{From: owner, To: &l.Token, Data: approve}, head.Hash)
+		if ethrpc.IsRevert(err) {
+			approve = token.PackApprove(l.contract, new(big.Int))
+		} else if err != nil {
+			return step{}, err
+		}
 	}
-	domain, err := chain.View(ctx, c.ashgrove.nodes, c.ashgrove.Token, head.Hash, token.PackDOMAINSEPARATOR(), token.UnpackDOMAINSEPARATOR)
-	message := hashWords(receiveType, from, c.ashgrove.contract[:], amount, nil, validBefore, authorizationNonce(a.Order).Bytes())
-	return crypto.Keccak256Hash([]byte{0x19, 0x01}, domain[:], message[:]), err
+	return step{Call: Call{To: l.Token, Data: approve}, isApproval: true}, nil
 }
 
-// authorizationNonce is the Vault's function of that name.
-func authorizationNonce(order Order) common.Hash {
-	return hashWords(order.To[:], bigOf(uint64(order.asDeposit().Lifetime)).Bytes(), order.Ref().Bytes())
-}
-
-// hashWords is Solidity's keccak256(abi.encode(...)) for values of fixed size.
-func hashWords(values ...[]byte) common.Hash {
-	var words []byte
-	for _, value := range values {
-		words = append(words, common.LeftPadBytes(value, 32)...)
+// prefersAllowance reports whether the dollar may refuse an account's signature. It may have no EIP-3009 at all. A token
+// such as USDC asks an account's code about any signature, and an EIP-7702 delegate may reject its own key's.
+func (l *endpoint) prefersAllowance(ctx context.Context, head ethrpc.Header, account common.Address) (bool, error) {
+	code, err := l.nodes.Code(ctx, account, head.Hash)
+	if err != nil || len(code) > 0 {
+		return true, err
 	}
-	return crypto.Keccak256Hash(words)
+	signs, err := l.TokenHasEIP3009(ctx, head.Hash)
+	return !signs, err
+}
+
+// wholeTurn is a batch's share of its sender's turn, where a single payment's is one.
+const wholeTurn = 1 << 30
+
+// takeTurn keeps a batch from overlapping with this client's other payments from the same account. Overlap is safe,
+// but whichever lands second is refused for an outdated history, and wastes its gas.
+func (l *endpoint) takeTurn(ctx context.Context, account common.Address, share int64) (release func(), _ error) {
+	stored, _ := l.turns.LoadOrStore(account, semaphore.NewWeighted(wholeTurn))
+	turn := stored.(*semaphore.Weighted)
+	return func() { turn.Release(share) }, turn.Acquire(ctx, share)
 }

@@ -2,19 +2,19 @@ package client
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 
 	"trestle.example/trestle/protocol"
+	"trestle.example/trestle/transfer"
 )
 
-// feedPatience is the most that a silent or endless feed can delay an answer.
-const feedPatience = 2 * time.Second
+// feedTimeout limits how long a silent feed, or one that never stops paging, can delay an answer.
+const feedTimeout = 2 * time.Second
 
-// tally is the count of signatures over a range of one lane's numbers.
-type tally struct{ from, through, signatures uint64 }
+// signatureCount caches the number of signatures that cover a range of one lane's entries.
+type signatureCount struct{ from, through, signatures uint64 }
 
 type vote struct {
 	checkpoint protocol.Checkpoint
@@ -22,59 +22,54 @@ type vote struct {
 }
 
 // signatures counts the current signers who agree on one checkpoint that covers a transfer. Honest signers
-// sign the same checkpoints, so liars can show at most their own number, and never a quorum.
-func (v *view) signatures(ctx context.Context, id ID) uint64 {
-	best := &v.tallies[id.Lane]
+// sign the same checkpoints, so a dishonest minority can never make a false checkpoint reach a quorum.
+func (s *snapshot) signatures(ctx context.Context, id transfer.ID) uint64 {
+	best := &s.signatureCounts[id.Lane]
 	if best.from != 0 && id.Number >= best.from && (id.Number <= best.through || best.signatures == 0) {
 		return best.signatures
 	}
-	*best = tally{from: id.Number}
+	*best = signatureCount{from: id.Number}
 
-	ctx, cancel := context.WithTimeout(ctx, feedPatience)
+	ctx, cancel := context.WithTimeout(ctx, feedTimeout)
 	defer cancel()
-	votes := make(chan *vote, len(v.signers))
-	for _, url := range v.signers {
-		go func() { votes <- v.ask(ctx, url, id) }()
+	votes := make(chan []vote, len(s.signers))
+	for _, url := range s.signers {
+		go func() { votes <- s.fetchVotes(ctx, url, id) }()
 	}
-	agreed := map[protocol.Checkpoint][]common.Address{}
-	for range v.signers {
-		vote := <-votes
-		if vote == nil || slices.Contains(agreed[vote.checkpoint], vote.signer) {
-			continue
+	agreed := protocol.Votes{}
+	for range s.signers {
+		for _, vote := range <-votes {
+			if count := uint64(agreed.Add(vote.checkpoint, vote.signer)); count > best.signatures {
+				best.signatures, best.through = count, vote.checkpoint[id.Lane].Count
+			}
 		}
-		agreed[vote.checkpoint] = append(agreed[vote.checkpoint], vote.signer)
-		if count := uint64(len(agreed[vote.checkpoint])); count > best.signatures {
-			best.signatures, best.through = count, vote.checkpoint[id.Lane].Count
-		}
-		if best.signatures >= uint64(v.inbox.Threshold) {
+		if best.signatures >= uint64(s.inbox.Threshold) {
 			break
 		}
 	}
 	return best.signatures
 }
 
-// ask returns a feed's vote for the first checkpoint that covers both the transfer and all that has been
-// consumed, or nil if it has no good one.
-func (v *view) ask(ctx context.Context, url string, id ID) *vote {
-	least := v.inbox.Consumed()
-	least[id.Lane].Count = id.Number
-	for after := least.Total() - 1; ; {
-		page, err := v.feeds.Fetch(ctx, url, id.Direction, after, 0)
+// fetchVotes returns a feed's votes for one page of the height checkpoints that cover a transfer. Signers are seldom at
+// the same height, so their newest checkpoints alone would not agree.
+func (s *snapshot) fetchVotes(ctx context.Context, url string, id transfer.ID) (votes []vote) {
+	for after := id.Number - 1; ; {
+		page, err := s.feeds.Fetch(ctx, url, id.Direction, protocol.FeedQuery{After: after}, 0)
 		if err != nil {
 			return nil
 		}
 		for _, signed := range page.Checkpoints {
-			if after = signed.Lanes.Total(); !least.Within(signed.Lanes) {
+			if after = signed.Lanes.Total(); signed.Lanes[id.Lane].Count < id.Number {
 				continue
 			}
-			signer, err := signed.Signature.Recover(v.route.Digest(v.inbox.Epoch, signed.Lanes))
-			if err != nil || !slices.Contains(v.inbox.Signers, signer) {
+			signer, err := s.route.Verify(s.inbox.Epoch, s.inbox.Signers, signed)
+			if err != nil {
 				return nil
 			}
-			return &vote{signed.Lanes, signer}
+			votes = append(votes, vote{signed.Lanes, signer})
 		}
-		if len(page.Checkpoints) < protocol.MaxPageSize {
-			return nil
+		if len(votes) > 0 || len(page.Checkpoints) < protocol.MaxPageSize {
+			return votes
 		}
 	}
 }

@@ -4,31 +4,38 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
 
-	"trestle.example/trestle/internal/chain"
+	"trestle.example/trestle/internal/bridge"
+	"trestle.example/trestle/internal/ethrpc"
 	"trestle.example/trestle/protocol"
+	"trestle.example/trestle/transfer"
 )
 
-// Status describes the transfers that a transaction on either ledger sent, in its order. A transaction that is
-// waiting for a block, or that reverted, gives one Transfer that says so.
+// Status describes the transfers that a transaction on either ledger sent, in order, and then those that it
+// delivered or whose debt it paid. A transaction that is waiting for a block, or that reverted, gives one Transfer that says so.
 //
-// The error is ErrUnknown only if both ledgers have answered. One that is out of reach is another error.
-func (c *Client) Status(ctx context.Context, tx common.Hash) ([]Transfer, error) {
-	var trouble error
-	for _, direction := range protocol.Directions {
-		transfers, err := c.statusOn(ctx, direction, tx)
+// The error is ErrUnknown only if both ledgers have answered. If one is out of reach, Status returns a different error.
+func (c *Client) Status(ctx context.Context, tx common.Hash) ([]transfer.Transfer, error) {
+	var errs [len(protocol.Directions)]error
+	answers, _ := ethrpc.Each(ctx, c.ashgrove.RPC, len(errs), func(ctx context.Context, i int) (transfers []transfer.Transfer, _ error) {
+		transfers, errs[i] = c.statusOn(ctx, protocol.Directions[i], tx)
+		return transfers, nil
+	})
+	var lastErr error
+	for i, err := range errs {
 		if !errors.Is(err, errNotHere) {
 			if err == nil || errors.Is(err, ErrUnknown) {
-				return transfers, err
+				return answers[i], err
 			}
-			trouble = errors.Join(trouble, err)
+			lastErr = errors.Join(lastErr, err)
 		}
 	}
-	if trouble != nil {
-		return nil, fmt.Errorf("cannot tell what became of %s: %w", tx, trouble)
+	if lastErr != nil {
+		return nil, fmt.Errorf("cannot tell what became of %s: %w", tx, lastErr)
 	}
 	return nil, fmt.Errorf("%w: neither ledger has transaction %s, in a block or waiting for one. "+
 		"Either the hash is wrong, or it was replaced or dropped and has moved no money", ErrUnknown, tx)
@@ -36,101 +43,219 @@ func (c *Client) Status(ctx context.Context, tx common.Hash) ([]Transfer, error)
 
 var errNotHere = errors.New("the transaction is not on this ledger")
 
-func (c *Client) statusOn(ctx context.Context, direction protocol.Direction, tx common.Hash) ([]Transfer, error) {
+func (c *Client) statusOn(ctx context.Context, direction protocol.Direction, tx common.Hash) ([]transfer.Transfer, error) {
 	source := c.source(direction)
 	if _, err := source.head(ctx); err != nil {
 		return nil, err
 	}
 	included, err := source.receipt(ctx, tx)
-	if errors.Is(err, chain.ErrNotFound) {
+	if errors.Is(err, ethrpc.ErrNotFound) {
 		waiting, err := source.nodes.HasTransaction(ctx, tx)
 		if err == nil && !waiting {
 			return nil, errNotHere
 		}
-		return []Transfer{{Stage: Pending, Reason: ForBlock, Direction: direction, Source: Tx{Hash: tx}}}, err
+		return describeUnqueued(transfer.InMempool, direction, transfer.Tx{Hash: tx}), err
 	}
 	if err != nil {
 		return nil, err
 	}
 
-	views := views{client: c}
-	v, err := views.of(ctx, direction)
+	tr := tracer{client: c}
+	s, err := tr.snapshot(ctx, direction)
 	if err != nil {
 		return nil, err
 	}
 	if included.Status != 1 {
-		failed := txAt(tx, uint64(included.Block), v.sourceHead, v.rules.Depths[0])
-		return []Transfer{{Stage: Failed, Direction: direction, Source: failed}}, nil
+		return describeUnqueued(transfer.Reverted, direction, s.sourceTx(tx, uint64(included.Block), 0)), nil
 	}
-	var transfers []Transfer
-	for _, log := range included.of(source, chain.QueuedTopic) {
-		transfer, err := views.trace(ctx, direction, log)
+	sentRefunds, err := tr.expect(ctx, direction, included.events)
+	if err != nil {
+		return nil, err
+	}
+	var sent, delivered, paid []transfer.Transfer
+	for _, event := range included.events {
+		var found []transfer.Transfer
+		switch value := event.Value.(type) {
+		case bridge.Queued:
+			var t transfer.Transfer
+			t, err = tr.trace(ctx, direction, value)
+			sent = append(sent, t)
+		case bridge.Delivery:
+			found, err = tr.traceDelivered(ctx, direction.Reverse(), value.Run)
+			delivered = append(delivered, found...)
+			if sentRefunds && errors.Is(err, errNotOnSource) {
+				err = nil // The refund of a forged deposit can be followed, although the deposit has no source.
+			}
+		case bridge.Debt:
+			if value.Paid {
+				found, err = tr.traceDebtPayment(ctx, value, event.Log)
+				paid = append(paid, found...)
+			}
+		}
 		if err != nil {
 			return nil, err
 		}
-		transfers = append(transfers, transfer)
 	}
+	transfers := slices.Concat(sent, delivered, paid)
 	if len(transfers) == 0 {
-		return nil, fmt.Errorf("%w: transaction %s is on %s, but sent nothing across the bridge", ErrUnknown, tx, source.name)
+		return nil, fmt.Errorf("%w: transaction %s is on %s, but neither sent nor delivered a transfer", ErrUnknown, tx, source.name)
 	}
 	return transfers, nil
 }
 
-// StatusOf describes the transfer that has an ID now.
-func (c *Client) StatusOf(ctx context.Context, id ID) (Transfer, error) {
-	if !id.valid() {
-		return Transfer{}, fmt.Errorf("%w: %s is not an ID", ErrUnknown, id)
-	}
-	views := views{client: c}
-	v, err := views.of(ctx, id.Direction)
-	if err != nil {
-		return Transfer{}, err
-	}
-	if count := v.outbox.Outbox[id.Lane].Count; id.Number > count {
-		return Transfer{}, fmt.Errorf("%w: that lane has %d so far. One that is not yet in a block has no ID; ask by its transaction",
-			ErrUnknown, count)
-	}
-	log, err := v.source.findEntry(ctx, id.Lane, id.Number, v.sourceHead.Number)
-	if err != nil {
-		return Transfer{}, fmt.Errorf("%s exists, but its transaction was not found: %w", id, err)
-	}
-	return views.trace(ctx, id.Direction, log)
+// describeUnqueued describes a transaction that has put nothing in the outbox.
+func describeUnqueued(inclusion transfer.Inclusion, direction protocol.Direction, tx transfer.Tx) []transfer.Transfer {
+	return []transfer.Transfer{transfer.Describe(transfer.Facts{Inclusion: inclusion, ID: transfer.ID{Direction: direction}, Source: tx})}
 }
 
-// views holds a view of each direction that one answer has needed.
-type views struct {
-	client *Client
-	taken  map[protocol.Direction]*view
+var errNotOnSource = errors.New("either the node is behind, or the delivery was forged")
+
+// expect tells the snapshots which entries a transaction's events name, and reports whether it queued any.
+func (tr *tracer) expect(ctx context.Context, direction protocol.Direction, events []bridge.Event) (queued bool, _ error) {
+	for _, event := range events {
+		switch value := event.Value.(type) {
+		case bridge.Queued:
+			queued, tr.snapshots[direction].through[value.Lane] = true, value.Number()
+		case bridge.Delivery:
+			s, err := tr.snapshot(ctx, direction.Reverse())
+			if err != nil {
+				return false, err
+			}
+			s.through[value.Lane] = value.End.Count
+		}
+	}
+	return queued, nil
 }
 
-func (vs *views) of(ctx context.Context, direction protocol.Direction) (v *view, err error) {
-	if v = vs.taken[direction]; v != nil {
-		return v, nil
-	}
-	if v, err = vs.client.look(ctx, direction); err != nil {
+// traceDelivered describes the transfers that one Delivered event lists.
+func (tr *tracer) traceDelivered(ctx context.Context, direction protocol.Direction, run bridge.Run) (transfers []transfer.Transfer, _ error) {
+	s, err := tr.snapshot(ctx, direction)
+	if err != nil {
 		return nil, err
 	}
-	if vs.taken == nil {
-		vs.taken = map[protocol.Direction]*view{}
+	first := transfer.ID{Direction: direction, Lane: run.Lane, Number: run.First()}
+	notOnSource := fmt.Errorf("it delivered entries from %s on, which %s does not show: %w", first, s.source.name, errNotOnSource)
+	if run.End.Count > s.outbox.Outbox[run.Lane].Count {
+		return nil, notOnSource
 	}
-	vs.taken[direction] = v
-	return v, nil
+	s.delivered[run.Lane] = run
+	for number := run.First(); run.Has(number); number++ {
+		entry, err := s.entry(ctx, run.Lane, number, 0)
+		if err != nil {
+			return nil, fmt.Errorf("it delivered entries from %s on, which were not all found: %w", first, err)
+		}
+		if entry.Entry != run.Entry(number) {
+			return nil, notOnSource
+		}
+		t, err := tr.trace(ctx, direction, entry)
+		if err != nil {
+			return nil, err
+		}
+		transfers = append(transfers, t)
+	}
+	return transfers, nil
 }
 
-// trace follows the entry that a Queued event announced, and its refund if it has one.
-func (vs *views) trace(ctx context.Context, direction protocol.Direction, queued *types.Log) (Transfer, error) {
-	v, err := vs.of(ctx, direction)
+// StatusOf describes the transfer that currently has an ID.
+func (c *Client) StatusOf(ctx context.Context, id transfer.ID) (transfer.Transfer, error) {
+	return (&tracer{client: c}).byID(ctx, id)
+}
+
+func (tr *tracer) byID(ctx context.Context, id transfer.ID) (transfer.Transfer, error) {
+	if !id.Valid() {
+		return transfer.Transfer{}, fmt.Errorf("%w: %s is not an ID", ErrUnknown, id)
+	}
+	s, err := tr.snapshot(ctx, id.Direction)
 	if err != nil {
-		return Transfer{}, err
+		return transfer.Transfer{}, err
 	}
-	transfer, refundLog, err := v.trace(ctx, queued)
-	if err != nil || refundLog == nil {
-		return transfer, err
+	if count := s.outbox.Outbox[id.Lane].Count; id.Number > count {
+		return transfer.Transfer{}, fmt.Errorf("%w: that lane has %d so far. One that is not yet in a block has no ID; ask by its transaction",
+			ErrUnknown, count)
 	}
-	refund, err := vs.trace(ctx, protocol.Payouts, refundLog)
+	entry, err := s.entry(ctx, id.Lane, id.Number, 0)
 	if err != nil {
-		return Transfer{}, err
+		return transfer.Transfer{}, fmt.Errorf("%s exists, but its transaction was not found: %w", id, err)
 	}
-	transfer.SetRefund(refund)
-	return transfer, nil
+	return tr.trace(ctx, id.Direction, entry)
+}
+
+// traceDebtPayment describes the parked payouts that one DebtPaid event settled. The Vault pays a creditor all at once,
+// so they are the creditor's newest parked payouts, back to where they add up to the amount paid.
+func (tr *tracer) traceDebtPayment(ctx context.Context, debt bridge.Debt, paid *types.Log) (transfers []transfer.Transfer, _ error) {
+	l, left := tr.client.ashgrove, -debt.Change
+	query := filter(l.contract, bridge.ParkedTopic, common.Hash{}, common.Hash{}, addressTopic(debt.Creditor))
+	_, err := l.newest(ctx, query, paid.BlockNumber, func(log *types.Log) (bool, error) {
+		parked, err := bridge.ParseDebt(log)
+		if err != nil || (log.BlockNumber == paid.BlockNumber && log.Index > paid.Index) {
+			return false, err
+		}
+		t, err := tr.byID(ctx, transfer.ID{Direction: protocol.Payouts, Lane: parked.Lane, Number: parked.Number})
+		if err != nil && !errors.Is(err, ErrUnknown) {
+			return false, err
+		}
+		// A forged payout that a repair voided has no part in the payment.
+		if err == nil && t.Destination != nil && t.Destination.Hash == paid.TxHash {
+			transfers = slices.Insert(transfers, 0, t)
+			left -= parked.Change
+		}
+		return left <= 0, nil
+	})
+	if err != nil {
+		return nil, fmt.Errorf("it paid a debt to %s, whose transfers were not all found: %w", debt.Creditor, err)
+	}
+	return transfers, nil
+}
+
+// tracer follows transfers for one request. It takes a snapshot of each direction when that is first needed.
+type tracer struct {
+	client    *Client
+	snapshots map[protocol.Direction]*snapshot
+}
+
+func (tr *tracer) snapshot(ctx context.Context, direction protocol.Direction) (s *snapshot, err error) {
+	if s = tr.snapshots[direction]; s != nil {
+		return s, nil
+	}
+	if s, err = tr.client.takeSnapshot(ctx, direction, nil); err != nil {
+		return nil, err
+	}
+	if tr.snapshots == nil {
+		tr.snapshots = map[protocol.Direction]*snapshot{}
+	}
+	tr.snapshots[direction] = s
+	return s, nil
+}
+
+// trace describes an entry of an outbox, and its refund if it has one.
+func (tr *tracer) trace(ctx context.Context, direction protocol.Direction, entry bridge.Queued) (transfer.Transfer, error) {
+	s, err := tr.snapshot(ctx, direction)
+	if err != nil {
+		return transfer.Transfer{}, err
+	}
+	facts, refund, err := s.facts(ctx, entry)
+	if err == nil && facts.Delivery != nil && facts.Delivery.Outcome.Skipped() {
+		facts.Delivery.Refund = new(transfer.Transfer)
+		*facts.Delivery.Refund, err = tr.traceRefund(ctx, entry.Lane, refund, facts.Delivery.Tx.Block)
+	}
+	if err != nil {
+		return transfer.Transfer{}, err
+	}
+	return transfer.Describe(facts), nil
+}
+
+// traceRefund describes a refund, which Brindle queued in the block where it skipped the deposit.
+func (tr *tracer) traceRefund(ctx context.Context, lane int, number, block uint64) (transfer.Transfer, error) {
+	s, err := tr.snapshot(ctx, protocol.Payouts)
+	if err != nil {
+		return transfer.Transfer{}, err
+	}
+	entry, err := s.entry(ctx, lane, number, block)
+	if err == nil && entry.Kind != protocol.Refund {
+		err = errors.New("the ledger changed while it was being read; ask again")
+	}
+	if err != nil {
+		return transfer.Transfer{}, err
+	}
+	return tr.trace(ctx, protocol.Payouts, entry)
 }

@@ -14,80 +14,128 @@ import (
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/params"
 
-	"trestle.example/trestle/internal/chain"
+	"trestle.example/trestle/internal/bridge"
+	"trestle.example/trestle/internal/ethrpc"
 	"trestle.example/trestle/internal/keys"
-	"trestle.example/trestle/internal/service"
 )
 
 const (
-	// A transaction that this many blocks have passed over is offered again, at a higher price.
-	patienceBlocks = 3
+	// A transaction that is still pending after this many blocks is replaced with a fee bump.
+	bumpAfterBlocks = 3
 	// spareGas covers storage that was warm or set when gas was estimated, and is not when the call runs.
 	spareGas  = 60_000
 	minTipWei = params.GWei / 1_000
+	// staleAfterBlocks is the age at which a block is too old to go on with, since most nodes keep only 128 states.
+	staleAfterBlocks = 64
 )
 
-// errand is a call whose effect can happen only once, so that sending it too often costs only gas.
-type errand struct {
-	to        common.Address
-	data      []byte
-	transfers int // how many of the bridge's fees go with it
-	// nonce is set if it is what keeps the effect from repeating. Otherwise any nonce will do.
-	nonce *uint64
-	// done reads the effect from the ledger. No receipt is trusted with that, since any of several may have had it.
-	done func(chain.Header) (bool, error)
+// idempotentCall is a contract call whose effect can happen only once, so that a needless retry costs only gas.
+type idempotentCall struct {
+	// done checks the ledger for the effect. A receipt cannot tell, because any of several attempts may have succeeded.
+	done func(ethrpc.Header) (bool, error)
+	// next returns what to send, at a block where done has just returned false.
+	next func(ethrpc.Header) (step, error)
 }
 
-// attempts are the transactions sent for one errand.
+// step is the call that has the effect, or an approval that must come before it.
+type step struct {
+	Call
+	isApproval bool
+	spareGas   uint64 // how much more than its estimate this particular call may need
+}
+
+// attempts are the transactions sent for one idempotentCall.
 type attempts struct {
-	hashes []common.Hash
-	// Of the last one that a node accepted:
+	hashes []common.Hash // without approvals, which move no money
+	bumps  int
+	// costLimit is the most that the node lets a transaction cost in gas, or nil if it has refused none for that.
+	costLimit *big.Int
+	// These describe the last attempt that a node accepted.
 	nonce, block uint64
 	accepted     bool
 }
 
-// transact sends an errand until it is done. It returns a head that shows so, and the transactions that it sent.
-// Unlike a coordinator's account, a user's is shared with other programs, so each nonce comes from the pool.
-func (l *ledger) transact(ctx context.Context, key Key, e errand) (chain.Header, []common.Hash, error) {
+// transact retries a call until it is done. It returns a head that shows the effect, and the transactions that it sent.
+// Unlike a coordinator's account, a user's is shared with other programs, so each nonce comes from the mempool.
+func (l *endpoint) transact(ctx context.Context, key Key, call idempotentCall) (ethrpc.Header, []common.Hash, error) {
 	var sent attempts
 	var seen common.Hash
-	var trouble error
+	var lastErr error
 	for {
 		head, err := l.head(ctx)
 		if err == nil && head.Hash != seen {
 			var done bool
-			if done, err = e.done(head); done && err == nil {
+			if head, done, err = l.checkAtHead(ctx, call.done); done && err == nil {
 				return head, sent.hashes, nil
 			}
 			if err == nil {
-				seen, err = head.Hash, l.push(ctx, key, e, head, &sent)
+				seen, err = head.Hash, l.attempt(ctx, accountOf(key), call, head, &sent)
 			}
 		}
-		trouble = cmp.Or(err, trouble)
+		lastErr = cmp.Or(err, lastErr)
 		switch {
-		case err != nil && len(sent.hashes) == 0:
+		case len(sent.hashes) == 0 && err != nil && (sent.bumps == 0 && sent.costLimit == nil && !sent.accepted || errors.Is(err, ErrRefused)):
 			return head, nil, err
 		case errors.Is(err, ErrRefused):
 			return head, nil, refusedAgain(err)
-		case !service.Sleep(ctx, pollEvery):
-			return head, nil, fmt.Errorf("%w: %w", ErrUnconfirmed, errors.Join(ctx.Err(), trouble))
+		case !sleep(ctx, pollEvery):
+			return head, nil, fmt.Errorf("%w: %w", ErrUnconfirmed, errors.Join(ctx.Err(), lastErr))
 		}
 	}
 }
 
-// push offers the errand, unless the last offer deserves more time.
-func (l *ledger) push(ctx context.Context, key Key, e errand, head chain.Header, sent *attempts) error {
+// checkAtHead runs a check at the newest block. If that took so long that the block's state may soon be pruned, it
+// runs the check again at a newer one.
+func (l *endpoint) checkAtHead(ctx context.Context, check func(ethrpc.Header) (bool, error)) (head ethrpc.Header, done bool, err error) {
+	for checked := false; ; checked = true {
+		newest, err := l.head(ctx)
+		if err != nil || checked && newest.Number < head.Number+staleAfterBlocks {
+			return head, false, err
+		}
+		head = newest
+		if done, err = check(head); done || err != nil {
+			return head, done, err
+		}
+	}
+}
+
+// attempt sends the call or bumps its fee, unless the last attempt was sent too recently.
+func (l *endpoint) attempt(ctx context.Context, account SmartAccount, call idempotentCall, head ethrpc.Header, sent *attempts) error {
+	key := account.Key
 	included, err := l.nodes.Nonce(ctx, key.Address(), head.Hash)
 	if err != nil {
 		return err
 	}
 	outstanding := sent.accepted && included <= sent.nonce
-	if outstanding && head.Number < sent.block+patienceBlocks {
+	if outstanding && head.Number < sent.block+bumpAfterBlocks {
 		return nil
 	}
-	unsigned, err := l.draft(ctx, key.Address(), e, head, len(sent.hashes))
+	if account.Execute == nil {
+		return refuse("the smart account %s has no Execute function, so it can only Authorize", account.Account)
+	}
+	next, err := call.next(head)
 	if err != nil {
 		return err
+	}
+	next.Value = cmp.Or(next.Value, new(big.Int))
+	if next.Call, err = account.Execute(ctx, next.Call); err != nil {
+		return fmt.Errorf("prepare the call by %s: %w", account.Account, err)
+	}
+	if outstanding {
+		sent.bumps++
+	}
+	unsigned, err := l.buildTx(ctx, key.Address(), next, head, sent.bumps)
+	if err != nil {
+		return err
+	}
+
+	if sent.costLimit != nil {
+		// If the limit does not cover the base fee, the full fee is offered, and the node's refusal says what is wrong.
+		if most := new(big.Int).Div(sent.costLimit, bigOf(unsigned.Gas)); most.Cmp(head.BaseFee) > 0 && most.Cmp(unsigned.GasFeeCap) < 0 {
+			if unsigned.GasFeeCap = most; most.Cmp(unsigned.GasTipCap) < 0 {
+				unsigned.GasTipCap = most
+			}
+		}
 	}
 
 	l.sending.Lock()
@@ -95,44 +143,48 @@ func (l *ledger) push(ctx context.Context, key Key, e errand, head chain.Header,
 	if unsigned.Nonce, err = l.nextNonce(ctx, key.Address()); err != nil {
 		return err
 	}
-	if e.nonce != nil {
-		unsigned.Nonce = *e.nonce
-	} else if outstanding {
+	if outstanding {
 		unsigned.Nonce = min(unsigned.Nonce, sent.nonce) // Replace it, or fill a gap that a reorg left before it.
 	}
 	tx, err := keys.SignTx(key, unsigned)
 	if err != nil {
 		return err
 	}
-	if !slices.Contains(sent.hashes, tx.Hash()) {
+	if !next.isApproval && !slices.Contains(sent.hashes, tx.Hash()) {
 		sent.hashes = append(sent.hashes, tx.Hash())
 	}
-	if err := l.nodes.Send(ctx, tx); err != nil && !chain.IsAlreadyKnown(err) {
+	if err := l.nodes.Send(ctx, tx); err != nil && !ethrpc.IsAlreadyKnown(err) {
+		if ethrpc.IsOverFeeCap(err) {
+			cost := new(big.Int).Mul(unsigned.GasFeeCap, bigOf(unsigned.Gas))
+			if sent.costLimit = ethrpc.StatedFeeCap(err); sent.costLimit == nil || sent.costLimit.Cmp(cost) >= 0 {
+				sent.costLimit = cost.Sub(cost, new(big.Int).Rsh(cost, 2))
+			}
+		} else if !outstanding {
+			sent.bumps++ // Another process may hold the nonce.
+		}
 		return err
 	}
 	sent.nonce, sent.block, sent.accepted = tx.Nonce(), head.Number, true
 	return nil
 }
 
-// draft tries the errand out and prices it, by half more for each earlier offer.
-func (l *ledger) draft(ctx context.Context, from common.Address, e errand, head chain.Header, offers int) (*types.DynamicFeeTx, error) {
-	fee, err := l.fee(ctx, head)
+// buildTx estimates the call's gas and prices it. It raises the fee by half for each bump.
+func (l *endpoint) buildTx(ctx context.Context, from common.Address, call step, head ethrpc.Header, bumps int) (*types.DynamicFeeTx, error) {
+	var balance, tip *big.Int
+	err := l.nodes.Parallel(ctx,
+		func(ctx context.Context) (err error) {
+			balance, err = l.nodes.Balance(ctx, from, head.Hash)
+			return err
+		},
+		func(ctx context.Context) (err error) { tip, err = l.nodes.SuggestTip(ctx); return err })
 	if err != nil {
 		return nil, err
 	}
-	value := fee.Mul(fee, big.NewInt(int64(e.transfers)))
-	coin, err := l.nodes.Balance(ctx, from, head.Hash)
-	if err != nil {
-		return nil, err
+	value := cmp.Or(call.Value, new(big.Int))
+	if balance.Cmp(value) <= 0 {
+		return nil, refuse("%s has no coin on %s to pay for gas and fees", from, l.name)
 	}
-	if coin.Cmp(value) <= 0 {
-		return nil, refuse("%s has no coin on %s to pay for gas", from, l.name)
-	}
-	gas, err := l.estimate(ctx, ethereum.CallMsg{From: from, To: &e.to, Data: e.data, Value: value}, head)
-	if err != nil {
-		return nil, err
-	}
-	tip, err := l.nodes.SuggestTip(ctx)
+	gas, err := l.estimate(ctx, ethereum.CallMsg{From: from, To: &call.To, Data: call.Data, Value: value}, head)
 	if err != nil {
 		return nil, err
 	}
@@ -144,7 +196,7 @@ func (l *ledger) draft(ctx context.Context, from common.Address, e errand, head 
 	tip.Add(tip, big.NewInt(minTipWei))
 	feeCap := new(big.Int).Add(tip, new(big.Int).Lsh(head.BaseFee, 1))
 	for _, price := range []*big.Int{tip, feeCap} {
-		for range offers {
+		for range bumps {
 			price.Add(price, new(big.Int).Rsh(price, 1))
 		}
 		if price.Cmp(limit) > 0 {
@@ -152,26 +204,25 @@ func (l *ledger) draft(ctx context.Context, from common.Address, e errand, head 
 		}
 	}
 	unsigned := &types.DynamicFeeTx{
-		ChainID: bigOf(l.ChainID), GasTipCap: tip, GasFeeCap: feeCap, Gas: gas, To: &e.to, Value: value, Data: e.data,
+		ChainID: bigOf(l.ChainID), GasTipCap: tip, GasFeeCap: feeCap, Gas: gas + call.spareGas, To: &call.To, Value: value, Data: call.Data,
 	}
-	if cost := types.NewTx(unsigned).Cost(); coin.Cmp(cost) < 0 {
-		return nil, refuse("%s has %s wei on %s, and gas may cost %s", from, coin, l.name, cost)
+	if cost := types.NewTx(unsigned).Cost(); balance.Cmp(cost) < 0 {
+		return nil, refuse("%s has %s wei on %s, and gas may cost %s", from, balance, l.name, cost)
 	}
 	return unsigned, nil
 }
 
-// estimate runs a call at the very block in which the errand was found undone, so a revert cannot mean "done".
-func (l *ledger) estimate(ctx context.Context, call ethereum.CallMsg, head chain.Header) (uint64, error) {
-	message := map[string]any{"from": call.From, "to": call.To, "input": hexutil.Bytes(call.Data), "value": (*hexutil.Big)(call.Value)}
-	gas, err := chain.Request[hexutil.Uint64](ctx, l.nodes, "eth_estimateGas", message, map[string]any{"blockHash": head.Hash})
-	if chain.IsRevert(err) {
-		return 0, refuse("%s would reject it: %w", l.name, chain.Explain(err))
+// estimate runs a call at the block where done returned false, so a revert cannot mean that the call is already done.
+func (l *endpoint) estimate(ctx context.Context, call ethereum.CallMsg, head ethrpc.Header) (uint64, error) {
+	gas, err := l.nodes.EstimateGas(ctx, call, head.Hash)
+	if ethrpc.IsRevert(err) {
+		return 0, refuse("%s would reject it: %w", l.name, bridge.Explain(err))
 	}
-	return uint64(gas+gas/8) + spareGas, err
+	return gas + gas/8 + spareGas, err
 }
 
-// nextNonce is the first nonce that neither a block nor the pool has used.
-func (l *ledger) nextNonce(ctx context.Context, account common.Address) (uint64, error) {
-	nonce, err := chain.Request[hexutil.Uint64](ctx, l.nodes, "eth_getTransactionCount", account, "pending")
+// nextNonce is the first nonce that neither a block nor the mempool has used.
+func (l *endpoint) nextNonce(ctx context.Context, account common.Address) (uint64, error) {
+	nonce, err := ethrpc.Request[hexutil.Uint64](ctx, l.nodes, "eth_getTransactionCount", account, "pending")
 	return uint64(nonce), err
 }

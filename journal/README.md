@@ -9,28 +9,49 @@ at the commit that its entry names.
 | **The protocol** | |
 | [evm-contracts](evm-contracts.md) | What enforces the rules? |
 | [checkpoints](checkpoints.md) | What do signers sign, if they never talk? |
+| [finality-by-tag](finality-by-tag.md) | How does the bridge wait for a `finalized` block, and why do small transfers wait too? |
 | [lanes](lanes.md), [lanes-or-deferral](lanes-or-deferral.md) | How does a remittance pass a whale? |
 | [caps](caps.md), [notice-or-bucket](notice-or-bucket.md) | How much can three stolen keys take? |
+| [height-and-lane-checkpoints](height-and-lane-checkpoints.md) | What do signers sign, so that no block or backlog is too large, and how is an entry found by its number? |
+| [overload-and-fees](overload-and-fees.md) | What happens when demand exceeds a cap, and what does using up the caps cost? |
+| [guardian-and-successor](guardian-and-successor.md) | Who stops a stolen admin, and how does the bridge move to a new version? |
 | [repair](repair.md) | How does the bridge go on after a forgery? |
+| [audit-at-any-age](audit-at-any-age.md) | How do the audit and the repair avoid reading all history? |
 | [contract-gas](contract-gas.md) | Where does the gas go? |
+| [batches](batches.md) | How does peak fit half of an Ethereum block, and ten times peak one delivery a second? |
 | **The services and clients** | |
+| [step-costs](step-costs.md) | What does one step of each component cost, and what bounds it? |
 | [when-to-deliver](when-to-deliver.md) | At once, or in fewer batches? |
+| [relaying](relaying.md) | How does a coordinator keep up from far away, behind a backlog, or beside a slow rival? |
 | [latency](latency.md) | Where does a mint's time go? |
 | [monitor](monitor.md) | How is a thief told from a lagging node? |
+| [monitor-start-up](monitor-start-up.md) | What can a monitor with an empty disk know, and how soon? |
+| [overload-and-clocks](overload-and-clocks.md) | How does a service know that it is behind, or that its clock is wrong, and whom does it turn away? |
+| [learning-gas](learning-gas.md) | How does a coordinator cope with repricings, fee spikes and rollups, without estimating each batch? |
+| [fee-caps](fee-caps.md) | How does a pause get through a node that limits fees? |
+| [monitor-proof](monitor-proof.md) | What is proof enough to pause, and what if the logs cannot be read? |
+| [monitor-by-number](monitor-by-number.md) | What bounds the monitor's step, and how does it follow a move to a successor? |
 | [paying-once](paying-once.md) | What makes a retry safe? |
 | [status-without-an-index](status-without-an-index.md) | How is a transfer found with a node alone? |
 | [api-index](api-index.md) | How is it found among millions, through reorgs? |
+| [api-health](api-health.md) | When may the API say "healthy", "the same event" or "voided"? |
 | [web-and-sdk](web-and-sdk.md) | How does a browser send, with no key on the server? |
 | [operations](operations.md) | How do five operators set it up, on other people's chains? |
 | **The lab** | |
 | [ledger-consensus](ledger-consensus.md), [ledger-pool](ledger-pool.md), [ledger-storage](ledger-storage.md) | How do the stand-in ledgers agree, accept and store? |
 | [genesis-layers](genesis-layers.md), [load](load.md) | Where do two million users and their traffic come from? |
 | [faults-from-outside](faults-from-outside.md), [liars-and-chaos](liars-and-chaos.md) | How is a program broken that has no switch for it? |
+| [floods-and-providers](floods-and-providers.md) | How does the lab imitate a hosted node, a huge block and a slow rival? |
 | [checker](checker.md) | How is a run judged? |
+| [governing](governing.md) | How do people carry out a replacement or a move? |
+| [probing](probing.md) | How does `deploy` learn that a chain, node or token cannot work? |
 | **The evidence** | |
 | [baseline](baseline.md) | How fast was it before any tuning? |
 | [model](model.md), [contract-tests](contract-tests.md), [invariant-tests](invariant-tests.md), [simulation](simulation.md) | What does each kind of test show? |
+| [simulated-distance](simulated-distance.md) | How can requests take time in a simulation that must replay exactly, and what did that find? |
 | [contract-review](contract-review.md), [service-review](service-review.md) | What did hostile reading find, and which risks stay? |
 | [separate-machines](separate-machines.md) | What do distance, power cuts, an hour and ten times the load do? |
+| [real-parts](real-parts.md) | What did Circle's USDC, a Safe and geth show? |
 | [promises](promises.md) | Which promises were checked from outside? |
+| [next-cliff](next-cliff.md) | Which costs still grow, and what can a limited or lagging node cause? |
 | [bugs](bugs.md) | What has been wrong, and which test guards it now? |

@@ -1,7 +1,7 @@
 # The baseline
 
 The tag `baseline` is commit `ad35778c74972a742a03b59ee7bd50743e02ae40`: the first with a signer and a coordinator,
-and the first on which `trestle-lab run scenarios/peak.toml` was tried. It passed, and nothing had been tuned.
+and the first on which `trestle-lab run lab/scenarios/peak.toml` was tried. It passed, and nothing had been tuned.
 
 One run, on a 32-core machine that was also compiling and running tests (load average 20 to 36).
 Real block times, 23 processes, signer-4 killed and signer-5 frozen. 90,629 deposits and 90,346 burns were

@@ -18,7 +18,8 @@ rises strictly along the sequence, and serves as its name in the signers' feed.
 
 An entry packs into 52 bytes. Five checkpoints of 500 are 130,000 bytes, and with the attestation and the
 transaction's own fields that passes go-ethereum's 131,072. A batch would then hold four checkpoints, or 2,000
-entries. With 490 it holds five, or 2,450. Payouts use 400, because one that is parked costs more gas than a mint.
+entries. With 490 it holds five, or 2,450. Payouts use 360, because one that is parked costs more gas than a mint.
+They used 400 until that was [measured with USDC](real-parts.md).
 
 ## The event carries the hash *before* its entry
 

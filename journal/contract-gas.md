@@ -31,4 +31,4 @@ means reaching into OpenZeppelin's private balances in the token that holds peop
 while it is empty would flatter the benchmark, and stop working with the first refusal.
 
 **What it costs us.** The margins are thin: 48 gas on `burn` and 61 on `mint_new`. A new function whose selector sorts
-before `burn`'s takes 22 of them. The test in `contracts/gas` will say so.
+before `burn`'s takes 22 of them. The test in `lab/gas` will say so.

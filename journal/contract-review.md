@@ -53,3 +53,69 @@ The contracts cannot check a plan, so its maker has duties:
 - Changing or replaying a relayed order, or taking its authorization straight to the token.
 - Bursts on either side of an hour's edge, after a change of cap, or by way of skips and debts.
 - Hiding forged entries in the overlap of a batch: they are neither settled nor logged.
+
+## What the second version changed
+The rows above about a lane that is "behind" describe the first version. That mark is gone ([height-and-lane-checkpoints](height-and-lane-checkpoints.md)), and with it the
+batch that a rival could void and the lane that three keys could mark. A hog can still spend the Minter's blocks on a checkpoint that a cap is holding back. The timelock now
+has a guardian ([guardian-and-successor](guardian-and-successor.md)). [overload-and-fees](overload-and-fees.md) says why using up the caps is priced and not prevented.
+
+## A second reading of the second version
+The second version was attacked in the same way, and SECURITY.md and the interfaces were checked against it. Again, fewer than three
+keys move nothing, three keys consume no more than the caps, and no single role gets past the guardian or the timelock.
+
+**Fixed: a reorg could pay a reference twice.** To save a storage write, an authorization changed its owner's sequence only after the
+owner's first batch, and only that batch looked up the marks. Suppose that a relayer holds an authorization, the owner's first batch
+makes it void, and a second batch pays its reference. A reorg that put the authorization ahead of both batches left the second batch's
+sequence valid. Every authorization now changes the sequence. By the price of storage, that adds about 22,000 gas to an owner's first
+authorization and 5,000 to later ones, and it saves a first batch 2,100 for each transfer. Looking up the marks in every batch would
+also have worked, at 2,100 for each transfer of every batch.
+
+These findings stay, and their tests are in `AcceptedRisks.t.sol`:
+
+| Finding | How far it goes | Why it stays |
+| --- | --- | --- |
+| Whoever wins every block of the Minter can deliver one lane's checkpoints and leave the other lanes out. | It lasts while that lane has a checkpoint for every block, which takes a backlog or about 490 deposits a second. Deposits that wait past their deadline are refunded. | A lane checkpoint says nothing of the other lanes. One honest delivery brings them up to date. |
+| The admin together with three signers needs no timelock to steal. | It dismisses the monitors, resumes, and takes the daily caps every day. | Letting the guardian pause would not help while the admin can resume, and a faulty monitor must be removable at once. |
+| `close` accepts any contract that names the right predecessor and token, even a Minter in place of a Vault. | The backing would be lost, if the guardian let it pass and a quorum endorsed the handover. | The next version's code is unknown, and any check that it answers itself can be faked. |
+| A nomination of an admin never lapses. | The nominee can become the admin a year later. | It has passed the timelock, it shows in the status, and the admin or the guardian can cancel it. |
+
+These were tried without result: a successor of a successor, with a debt from the first Vault; closing again between an endorsement
+and the handover; changes to a waiting or retired end; reentering through ERC-1271, which is a static call, or through the fee recipient;
+a batch's buffer and the void marks at the edges of a chunk or a word; and a stolen admin's attempts to withdraw or outlast its replacement.
+
+## A reading of dense runs, parts and combined payouts
+Five later changes were attacked in the same way: short entries, `deliverPart`, one payout for each recipient, the cheaper batch writer, and
+the additions for finality tags and missing logs. The attackers were a coordinator with true signatures, a hostile recipient or token, two
+stolen keys and three. Again, fewer than three keys move nothing, and three consume no more than the caps.
+
+**Fixed: combining payouts could strand them.** When the token refused a recipient's sum, the first entry became a debt without being offered
+by itself. With a token that limits one transfer to 2, five payouts of 1 paid 2 and left a debt of 3, which `payDebt` could never collect
+(the test at b53f814). The submitter chooses which entries share a delivery, so it also chose whether that happened. No dollar that we test
+has such a limit, but `IVault` does not forbid one, and the same payouts had gone through before they were combined.
+
+The entry is now offered by itself before it becomes a debt (d22a70e; `testATokenThatLimitsOneTransferStillPaysEveryEntry`). That costs every
+payout 33 gas. The other choice was to forbid such tokens in `IVault`, but a deployment cannot detect a limit that the issuer adds later.
+The second attempt is made only for a recipient who has another entry in the delivery, and that other entry needs no new storage, so
+the costliest checkpoint is still one of debts to distinct creditors: 14.8 million gas for 360 with USDC.
+
+**Fixed: the invariants did not reach the new code.** They never wrote a short entry, never called `deliverPart`, and ignored `Delivered`'s mask.
+Now most entries that may be short are written so, a third of the Vault's deliveries are parts, and the books check the mask and each creditor's
+count of payments. Five new planted bugs show that these checks can fail.
+
+These findings stay:
+
+| Finding | How far it goes | Why it stays |
+| --- | --- | --- |
+| With a token that calls its recipients, a recipient can burn the payout gas twice for each of its entries. | A checkpoint of 100 such entries needs more than one transaction (`testACheckpointOfRecipientsThatBurnAllGasIsDeliveredInParts`). | It is delivered in parts, and the recipient pays a fee for each entry. USDC calls nobody. |
+| `payDebt` pays a whole debt in one transfer. | Debts that built up while a recipient was blocked could together exceed a token's limit, and would wait until the issuer raised it. | A creditor's record counts whole payments, which is how a client knows that its transfer was paid. |
+| A Vault reads its predecessor's debts with `debtOf`. | It cannot succeed a Vault that lacks that function. | No such Vault can hand over: the first version has no handover, and no version between them was released. Later Vaults must keep `debtOf`. |
+
+These were tried without result:
+- Writing a run in another way. Only the expanded entries are hashed, so a short entry that copies its sender or deadline from a forged
+  overlap fails the hash. A short entry cannot come first or be cut off.
+- Leaving a sum in transient storage for a later delivery in the same transaction, by way of a limit, a cap, a void mark or a refusal. Only
+  the entries that will be settled are added up, and each settlement takes its own amount off.
+- Choosing a recipient whose transient slot is the mask's or the reentrancy guard's. Both are larger than any address.
+- Withholding gas from the second attempt, which has the same check as the first, and reentering through `deliverPart`.
+- Passing the caps with many parts in one block, or with three lanes that are admitted before any is settled. Each lane spends before the next reads its room.
+- Slipping an amount of zero, or one of another lane, past the batch writer's shortcut. The minimum is never zero, and a run's bounds are its lane's.

@@ -41,4 +41,4 @@ That contract exists to make arbitrary calls, and the admin needs some powers (p
 CCTP verifies sorted, distinct signatures, which we copy as an idea. Wormhole, Hyperlane and CCTP keep a set
 of used message IDs, which costs a fresh storage slot (22,100 gas) for each transfer; consecutive numbers need
 one slot for a whole batch. Measured side by side, that and one signature check per batch are most of the
-difference between our gas and Hyperlane's (`contracts/gas/gas.json`).
+difference between our gas and Hyperlane's (`lab/gas/gas.json`).

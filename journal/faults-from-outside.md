@@ -24,7 +24,7 @@ the ledgers at peak, and no services yet, the links, the load and the checker to
 ## Overlap
 A fault that set a state and later cleared it would let the first of two kills bring the process back. Every fault is
 a counted hold instead, and the supervisor derives each process's and link's state from the counts.
-`scenarios/every-fault.toml` kills a frozen signer, restarts a lagging node and halts a halted ledger.
+`lab/scenarios/every-fault.toml` kills a frozen signer, restarts a lagging node and halts a halted ledger.
 
 A node forgets its lag when it restarts, so the fault says it again ten times a second. Lag on a validator was
 at first a delay on its links, which also took its vote away; now the node itself applies blocks late.

@@ -15,7 +15,7 @@ Commit `97d5ed8` holds it. In a checkout of it, run `experiments/deferral/run OU
 - **The signers' rule.** At each height: the block that has reached 8 confirmations, then each tier's deposits that have become
   final, with a checkpoint after every 490 of those. Stopping at the first deposit that is not final gives strict order, on
   the same contract.
-- **A driver** that plays `scenarios/peak.toml`'s 90,629 deposits into each Minter's bytecode on go-ethereum's EVM, signed and
+- **A driver** that plays `lab/scenarios/peak.toml`'s 90,629 deposits into each Minter's bytecode on go-ethereum's EVM, signed and
   cut to 128 KB. The lanes are cut by the signers' own code. It checks the supply, and that nothing was minted before it was final.
 
 The clock is simulated: one delivery a second, the first a second after finality. So latency here counts blocks, and leaves out

@@ -26,6 +26,56 @@ On the full network at peak, the same three faults and a wipe of Brindle's leade
 far longer than 15 blocks need. We put that down to the library, which backs off from a dead peer for up to 10 s, by a
 constant. It costs the ledger no blocks.
 
+## Elections on a slow disk
+
+That test once saw a gap of 6.58 s, against its limit of 6 s, while other packages' networks ran beside it. The failing run's
+logs were not kept, so we had to reproduce it. The first guess was a shortage of CPU, and it was wrong: six copies of the test
+on two cores never left a gap above 1.8 s in 30 runs. Delaying every `fsync` with `strace -e inject=fdatasync,fsync:delay_exit=…`
+did reproduce it, and the logs then repeated "Election timeout reached, restarting election".
+
+An election took up to six synced writes, one after another: the term, the vote's term and the vote's candidate, first on the
+candidate and then on the voter. Bolt syncs twice for each. The candidate gave up after 0.5 to 1 s, and started from the beginning.
+
+| Longest gap between 1 s blocks | 60 ms for an fsync | 120 ms |
+| --- | --- | --- |
+| Before | 2.5 to 5.5 s in 6 runs | all 6 runs failed: two with gaps of 19 and 35 s, and four by timing out |
+| The candidate waits 1 to 2 s (84cb6a6) | 2.4 to 3.0 s in 6 runs | 3.6 to 13.0 s; 4 of 6 runs failed |
+| **That, and a vote is saved in one write** (a05abb9) | 2.2 to 3.6 s in 6 runs | 3.2 to 4.0 s in 6 runs |
+
+A silent leader is still noticed after 0.5 to 1.5 s, so a failover that needs one round is as quick as before. We did not lengthen the
+timeout further, because every lost round costs that much of the 5 s. For the same reason a vote request is now retried when it
+meets a pooled connection to a validator that has since restarted, which used to cost a round. A disk that needs much more than
+120 ms for an fsync will still miss the 5 s. The test and its limit are unchanged.
+
+## A wrong clock
+
+The leader waited until its own clock showed the head's timestamp plus a block time. If that clock was 30 s slow, the ledger stopped
+for 30 s, and Raft saw a healthy leader. If it was 30 s fast, the leader stamped a block in the future, and the ledger stopped
+when the clock was put right or another validator took over.
+
+| Option | Trouble |
+| --- | --- |
+| A leader that finds the head in its future resigns | It cannot tell whether its own clock or its predecessor's was wrong, and a fast clock goes unnoticed. |
+| Pace blocks by the monotonic clock alone | The ledger never stops, but a fast clock's timestamps get into the chain, and the monitor relies on those. |
+| **Use the median of the validators' clocks, and pace by the monotonic clock when that fails** | Each validator reads the others' clocks once a second. |
+
+Only the last was built. A reading counts against a validator's own clock only if the time that the request took cannot explain
+the difference, so a slow link changes nothing. In `TestAWrongClockDoesNotStopTheLedger` a block took 30.4 s before the change.
+
+## Any node may be behind any other
+
+`TestProgramPausesAThiefAndSaysSo` once failed with `BridgeNotPaused()` on resume. It saw the pause through the monitor's node, and
+`network.Transact` then estimated the resume's gas on the first validator. A validator lets an entry out before it applies it, so
+even the leader can be behind a follower. Lagging the first validator gave the same error every time. `Transact` now asks the
+leader for a barrier, and waits until its validator has reached it. The monitor's test is unchanged.
+
+## Shorter branches and catch-up
+
+A shorter branch takes the latest timestamps of the blocks that it replaces. With the earliest, the next slot would be overdue, and
+the chain would grow again at once. Two habits of the lab were safe only while a reorg kept the chain's length. It retried a reorg
+whose answer was lost, so the request now has an idempotency key. And it bounded each reorg's depth from the head, so random
+reorgs and chaos now count from the highest block there has been. The order to catch up is in the log, so it survives a failover.
+
 ## A validator that has forgotten
 
 Raft assumes that a disk keeps what was synced. Suppose A and B commit blocks while C is down; then A dies, and B returns

@@ -57,7 +57,7 @@ All six failures were the lab's own, in `rotate`, `steal` and `lag`: each assume
 Chaos found nothing in the bridge that the two scenarios above had not.
 
 ## At peak
-`scenarios/hostile.toml` passed on its first run, on a machine that was busy with other networks. The worst minute's
+`lab/scenarios/hostile.toml` passed on its first run, on a machine that was busy with other networks. The worst minute's
 p99 was 9.5 s for mints and 24.9 s for releases, and all 7,043 stuck deposits were refunded. When the active
 coordinator turns hostile, the standby loses one of Ashgrove's blocks in finding that out, so releases have about 5 s
 to spare.

@@ -4,7 +4,7 @@
 deeper than the deepest reorg is safe against two liars and a lagging signer, is about all of them.
 
 **Why Spin.** It is one small Debian package, and exhaustive. Quint was the alternative, but cannot verify
-offline. Spin exits 0 on a violation, so `model/check` reads its report, and runs three variants that
+offline. Spin exits 0 on a violation, so `lab/model/check` reads its report, and runs three variants that
 must fail, each on a named promise.
 
 **Keeping it finite.** Bounding the ledgers' heights would prove things only about short histories. Instead each event
@@ -16,5 +16,5 @@ carries its confirmations, which stop counting once it is both final and beyond 
 | 2 deposits, the real depths: reorgs of 6 and 2, confirmations 8 and 3 | 3,083,806 | 25 s | holds |
 | 3 deposits, reorgs of 1 and 1 | 13,654,297 | 140 s, about 4 GB | holds |
 
-The smallest goes in `make test`, which has to be quick on a laptop; `model/check` takes the constants of the others.
-The model found no flaw in the design. [`model/README.md`](../model/README.md) lists what it leaves out.
+The smallest goes in `make test`, which has to be quick on a laptop; `lab/model/check` takes the constants of the others.
+The model found no flaw in the design. [`lab/model/README.md`](../lab/model/README.md) lists what it leaves out.

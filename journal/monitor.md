@@ -16,7 +16,7 @@ over final deliveries by their timestamps.
 
 That pass cannot use a delivery's own timestamp. With it, `TestLaggingNodesAndReorgsPauseNothing` pauses an honest bridge,
 because a reorg moves a release into a block older than its burn. It uses the block that made the delivery final. The
-price is that an early but true release, made in the monitor's absence, is never reported.
+price is that an early but true release, made in the monitor's absence, [only raises an alert](monitor-start-up.md).
 
 ## The backing
 P3 is a statement about cuts: a height of each ledger, such that nothing has arrived that was not yet sent.
@@ -34,7 +34,7 @@ finding by the pause that it caused.
 The coordinators' sender starts at the going rate, adds half at a time and has a ceiling. For 30,000 gas that is the wrong
 economy, so the pause opens at twenty times a coordinator's ceiling and quadruples with each block that leaves it out.
 The lab's thief watches the pool and bids three times the opening. In the light theft run that bought it one more delivery,
-in the pause's own block.
+in the pause's own block. A stock geth node refused those raises: see [fee-caps](fee-caps.md).
 
 ## Skew
 One allowance of 2 s was the first guess. At peak, a block stamped at second 56.0 reached the monitor's node at 57.9, and

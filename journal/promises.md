@@ -1,12 +1,12 @@
 # Every promise, and how it was checked
 
 The project's checker and load generator were written alongside the bridge, and could share its blind spots.
-[`outside/`](../outside/README.md) is a second client and judge, written from the documents alone. `make check-promises`
-runs it in about six minutes. Repeat it after any change to a service, a node or the client.
+[`lab/outside/`](../lab/outside/README.md) is a second client and judge, written from the documents alone. `make check-promises`
+runs it in about eight minutes. Repeat it after any change to a service, a node or the client.
 
 ## The runs
 
-Five stories are played side by side, each on a full network of its own.
+Six stories are played side by side, each on a full network of its own.
 
 `outages` has 2 s blocks on Ashgrove. After 3,000 deposits at once, 21 wallets send 50 deposits and 50 burns a
 second for 170 s, each through a random node: all lanes; plain, batched, gasless, submitted three times, and by a
@@ -18,74 +18,93 @@ the API are killed, frozen, wiped and restored from an old copy. Two validators 
 at once, and at times three signers or both coordinators are out. Each ledger is reorganised every 12 s, up to 6 and 2
 blocks deep, and half the reorgs drop 5% of their transactions.
 
-The other four have 1 s blocks and 20 + 20 transfers a second, and lighter kills, wipes and reorgs beneath their plots.
+The other five have 1 s blocks and 20 + 20 transfers a second, and lighter kills, wipes and reorgs beneath their plots.
 
 | Story | Plot |
 | --- | --- |
 | `liars` | Two signers tell eight kinds of lie in concert. A coordinator with their keys bids against the honest ones, with nine tricks and with true batches short of gas |
 | `obstacles` | Whales spend both daily caps, and the only quorum is wiped behind the backlog. Then the dollar is paused. Then no coordinator runs |
 | `theft` | Three keys forge mints, payouts, a skip and a debt, redirect true transfers, and deliver others under wrong numbers. The monitor is frozen until both ledgers are robbed. The admin follows the runbook, and the thief never stops |
+| `changes` | The guardian cancels a raise of both caps. `trestle` and the SDK then race to pay the same references singly, gasless and in batches, while the admin raises Ashgrove's confirmations, lowers Brindle's and shrinks both checkpoint sizes. Then 7,000 deposits and 7,000 burns arrive at once, while two signers are out and a third is half a second from its nodes. Then no coordinator runs for 75 s |
 | `upheaval` | Ashgrove is reorganised 12 blocks deep, and drops a fifth of their transactions. The admin follows the runbook |
 
 ## Checked from outside
 
-**The last run, at 0f7c959, failed 2 of its 88 checks.** It came after the last fix, on a machine busy with other runs.
-`liars`, `obstacles` and `theft` passed, every check on money held in all five stories, and the judge noticed all 70 lies
-that were then put into the records. Both failures look like the judge's own. Neither check has been changed, and the
-run has not been repeated.
+**The last run of all six stories, at e60b482, kept all of its 131 checks, but the command failed, because the judge missed one of its 121
+planted lies.** That lie set `final` on the first mint that lacked the field. In this run that was an answer of `trestle status`, which has no
+such field, for a mint with 3 of 3 confirmations, so the planted statement was true. The lie now picks a mint that lacks confirmations. The same
+record was then judged again, without a new run, and the judge noticed it. A second reading found the new lie as strict.
 
-| Story | What failed | What the record shows |
-| --- | --- | --- |
-| `outages` | A transaction was accepted while two validators of three were frozen | It was asked 1 ms and answered 6 ms after the freeze began. The record dates a freeze from the sending of SIGSTOP, and not from the process having stopped. That is the likely cause, and is not proved. The cure is to wait for the kernel's state |
-| `upheaval` | The audit named 13 unbacked entries, and the judge expected 12 | The thirteenth is the paid refund of one of the twelve vanished deposits, so the audit spoke the truth, and it counted that loss once. The judge looks for vanished deposits only |
+The run at c43c51a passed all of its 131 checks. It was the only run at that commit, and had 72,659 transfers,
+116 faults and 75 reorgs. The judge noticed all of the 121 planted lies.
 
-The run before, at 70f1d7a, had 46,786 transfers, 104 faults and 56 reorgs. It passed those two checks, and failed on one
-status of 4,552, which was a real bug: see [what it found](#what-it-found).
+The run of all six before that, at f19c134, failed 3 of 115 checks, none of them on money. One failure was a bug in the API
+([what it found](#what-it-found)). The other two had one cause in the story `theft`: an honest delivery took lane 0 past the thief's
+entries in the same block, so no transfer was left to be voided. The thief now goes on until lane 0 is robbed too.
 
-The figures are that run's. This first table is of `outages`.
+The figures in the three tables are from the last run. The first table is of `outages`.
 
 | Promise | Made in | How | Covered |
 | --- | --- | --- | --- |
-| P1, P2: a transfer ends once, with the right party, and not before it is final. A refused deposit is refunded, and a blocked payout owed. A signed order is carried out once | README, IVault, IMinter | The tokens' events, in orphans too | 19,550 transfers |
+| P1, P2: a transfer ends once, with the right party, and not before it is final. A refused deposit is refunded, and a blocked payout owed. A signed order is carried out once | README, IVault, IMinter | The tokens' events, in orphans too | 19,257 transfers |
 | The same, and anyone may have a debt paid | IVault | Every balance and debt, against the orders | 64 accounts on each ledger |
-| P3: every height has a cut, at which supply + in flight = backing | README | The state at every pair of heights | 2,907 cuts |
+| P3: every height has a cut, at which supply + in flight = backing | README | The state at every pair of heights | 2,703 cuts |
 | P4: two keys move nothing, even with one signing twice or a stranger third | README, SECURITY | `eth_call` of forgeries, which pass with a third key | 6 refused |
-| P4: three keys mint no more at once than the burst cap | SECURITY | `eth_simulateV1` of a raid | 36 of 100 million forged |
-| Signers and coordinators cannot govern; the monitor can only pause; the admin widens nothing without the timelock | SECURITY, IGoverned | `eth_call` from each key | 56 calls |
-| P5, at a sixth of peak and with short blocks, through every outage | README | Finality to the delivery that survived | p99: mints 15.6 s, releases 19.5 s |
-| The Minter takes one delivery a block | IMinter | No block has two. No rival is staged | 246 blocks |
-| The monitor does not pause an honest bridge | monitor.md | The state and events of every block | 401 blocks |
-| The audit accuses no honest bridge, whichever nodes it reads | audit.md | `trestle audit` during the faults | 12 verdicts |
-| No accepted transaction is lost | ledgers.md | Each is in one block, or a reorg's reply names it | 12,447 |
-| No published block is lost, and all nodes agree | ledgers.md | Each is on the last chain, or a reorg's reply names it | 401 blocks |
-| A node that starts catches up before it answers | ledgers.md | Every node's heads and receipts, against what anyone had when it started | 12,549 heads, 8,763 receipts, 226 refusals |
-| Blocks resume within 5 s of losing a validator | ledgers.md | To the next block seen | 10 losses, 2.8 s at worst |
+| P4: three keys mint no more at once than the burst cap | SECURITY | `eth_simulateV1` of a raid | 4.5 of 100 million forged |
+| Signers and coordinators cannot govern; the monitor can only pause; the admin widens nothing without the timelock | SECURITY, IGoverned | `eth_call` from each key | 110 calls |
+| P5, at a sixth of peak and with short blocks, through every outage | README | Finality to the delivery that survived | p99: mints 6.7 s, releases 17.9 s |
+| The Minter takes one delivery a block | IMinter | No block has two. No rival is staged | 244 blocks |
+| The monitor does not pause an honest bridge | monitor.md | The state and events of every block | 403 blocks |
+| The audit accuses no honest bridge, whichever nodes it reads | audit.md | `trestle audit` during the faults | 13 verdicts |
+| No accepted transaction is lost | ledgers.md | Each is in one block, or a reorg's reply names it | 12,509 |
+| No published block is lost, and all nodes agree | ledgers.md | Each is on the last chain, or a reorg's reply names it | 403 blocks |
+| A node that starts catches up before it answers | ledgers.md | Every node's heads and receipts, against what anyone had when it started | 16,068 heads, 10,782 receipts, 214 refusals |
+| Blocks resume within 5 s of losing a validator | ledgers.md | To the next block seen | 10 losses, 2.2 s at worst |
 | With two validators out, no block is made and nothing is accepted | ledgers.md | Blocks and replies in the outage | 4 outages |
-| A signer serves only the source's own checkpoints, so never two that conflict, and none before it is final | signer.md | Checkpoints folded anew from the logs; each signature recovered | 1,330 signatures |
-| A signer does not halt for a shallow reorg, catches up before it says `signing`, and serves a checkpoint until it is settled | signer.md | Every feed | 5,465 pages |
-| A status is true: stage, reason, ID, amount, recipient, blocks, confirmations, `final`, and "no such transaction" | client.md, api.md | `trestle status` and both replicas; 5 s of staleness is allowed, or what `as_of` admits | 3,439 answers |
-| A replica says when it is behind, and its reserves are those of its blocks | api.md | `as_of`, against the ledgers | 2,759 answers |
-| `trestle deposit` may be killed and run again; exit code 0 names what paid | client.md | Each is run at least three times | 64 payments |
+| A signer serves only the source's own checkpoints, so never two that conflict, and none before it is final | signer.md | Checkpoints folded anew from the logs; each signature recovered | 1,515 signatures |
+| A signer does not halt for a shallow reorg, catches up before it says `signing`, and serves a checkpoint until it is settled | signer.md | Every feed | 5,984 pages |
+| A status is true: stage, reason, ID, amount, recipient, blocks, confirmations, `final`, and "no such transaction" | client.md, api.md | `trestle status` and both replicas; 5 s of staleness is allowed, or what `as_of` admits | 5,239 answers |
+| A replica says when it is behind, and its reserves are those of its blocks | api.md | `as_of`, against the ledgers | 4,239 answers |
+| `trestle deposit` may be killed and run again; exit code 0 names what paid | client.md | Each is run at least three times | 68 payments |
 
 The other stories are held to the rows above that apply to them, and add these. The last four rows are of `outages`.
 
 | Promise | Made in | How | Covered |
 | --- | --- | --- | --- |
-| P1 to P5 with two lying signers and a hostile coordinator; withholding gas causes no skip or debt | README, SECURITY | `liars`, by the rows above | 6,668 transfers; p99 6.2 s and 8.7 s |
-| Nobody can alter, reorder, repeat or omit an entry, or leave out a lane | IInbox, SECURITY | Each trick is simulated beside the true batch, and some are sent | 747 refused |
-| P4: a daily cap holds; skips and debts spend it; its last tenth is for lane 0, which no capped lane holds up | SECURITY, IInbox | Every entry consumed, summed anew | whales stopped for 72 and 53 blocks |
-| A paused dollar stops releases, and makes no debts | IVault | Every block of the pause | 13 blocks |
-| The reasons `cap`, `token`, `pause` and `repair` | client.md, api.md | Against the destination's blocks; the last two only for being said during an incident | 41, 38, 311 and 255 answers, all true. **Broken once:** `delivery` where `cap` was due |
+| P1 to P5 with two lying signers and a hostile coordinator; withholding gas causes no skip or debt | README, SECURITY | `liars`, by the rows above | 6,753 transfers; p99 5.3 s and 7.7 s |
+| Nobody can alter, reorder, repeat or omit an entry, or waste the Minter's block by leaving out a lane | IInbox, SECURITY | Each trick is simulated beside the true batch, and some are sent | 1,322 refused |
+| P4: a daily cap holds; skips and debts spend it; its last tenth is for lane 0, which no capped lane holds up | SECURITY, IInbox | Every entry consumed, summed anew | whales stopped for 64 and 45 blocks |
+| A paused dollar stops releases, and makes no debts | IVault | Every block of the pause | 12 blocks |
+| The reasons `cap`, `token`, `pause` and `repair` | client.md, api.md | Against the destination's blocks; the last two only for being said during an incident | 49, 42, 319 and 360 answers |
 | `relay` delivers a transfer and its refund | client.md | With both coordinators dead | 3 relays |
-| The monitor pauses both ledgers on a forgery or a deep reorg, alerts with evidence, and does not pause again, even when wiped | monitor.md | The blocks, and a webhook | 1.0 s and 0.5 s |
+| The monitor pauses both ledgers on a forgery or a deep reorg, alerts with evidence, and does not pause again, even when wiped | monitor.md | The blocks, and a webhook | 0.8 s and 2.8 s |
 | A pause stops everything, and replaced keys move nothing | IGoverned, SECURITY | Every block, and the thief's receipts | 235 forgeries |
-| The audit names each unbacked entry and no other, and its shortfall is the loss | audit.md | Against the tokens' events | 6 and 13 entries |
-| After the runbook each honest transfer has ended once, and the supply is exactly backed. It will not resume unrepaired or repair unbacked, and commands can be repeated | admin.md, the runbook | The tokens' events, every balance and debt | 6,347 and 5,480 transfers |
-| Signers halt on a deep reorg, stay so through a restart, and take up the repair by themselves | signer.md | Every feed | 317 halted pages |
-| A notice must age, and lapses; the threshold is a majority and at least 3; only the admin resumes; an entry must fit its lane; a spent cap stays so for a day; a deposit expires and a burn does not; a blocked or emptied Vault stops delivery; a relayer can change nothing | IGoverned, IInbox, IVault, IMinter | `eth_simulateV1` with the clock moved, each refusal beside a call that passes | 45 trials |
-| A stream that is resumed on either replica misses nothing, voids what a reorg undid, and says `final` no sooner than it is | api.md | A client that hangs up every few seconds, through the faults | 60,314 events, 27 resumptions |
-| Webhooks are signed, true, and repeated until taken | api.md | A receiver for one account, which refuses one post in five | 558 posts |
-| Lists are whole and newest first, and an empty one is never lag | api.md | Every page, on both replicas; searches during the faults | 43,990 rows, 1,030 searches |
+| The audit names each unbacked entry and no other, and its shortfall is the loss | audit.md | Against the tokens' events | 6 and 19 entries |
+| After the runbook each honest transfer has ended once, and the supply is exactly backed. It will not resume unrepaired or repair unbacked, and commands can be repeated | admin.md, the runbook | The tokens' events, every balance and debt | 6,560 and 5,978 transfers |
+| Signers halt on a deep reorg, stay so through a restart, and take up the repair by themselves | signer.md | Every feed | 327 halted pages |
+| A notice must age, and lapses; the threshold is a majority and at least 3; only the admin resumes; an entry must fit its lane; a spent cap stays so for a day; a deposit expires and a burn does not; a blocked or emptied Vault stops delivery; a relayer can change nothing | IGoverned, IInbox, IVault, IMinter | `eth_simulateV1` with the clock moved, each refusal beside a call that passes | 82 trials in all |
+| A stream that is resumed on either replica misses nothing, voids what a reorg undid, and says `final` no sooner than it is | api.md | A client that hangs up every few seconds, through the faults | 59,358 events, 33 resumptions |
+| Webhooks are signed, true, and repeated until taken | api.md | A receiver for one account, which refuses one post in five | 607 posts |
+| Lists are whole and newest first, and an empty one is never lag | api.md | Every page, on both replicas; searches during the faults | 42,884 rows, 1,330 searches |
+
+These promises came with the new contracts.
+
+| Promise | Made in | How | Covered |
+| --- | --- | --- | --- |
+| A reference pays once, even if it is sent singly, gasless and in a batch at the same time, and each client names the payment | client.md, sdk.md | `changes`: the tokens' events, through reorgs and lost nodes | 108 references, sent 432 times |
+| The contracts refuse a second way of sending that was checked before the first landed | IReferences | `eth_simulateV1` of all nine pairs, on a sender with and without an earlier batch | 18 pairs |
+| P4, exactly: what is paid fits the daily cap, expired deposits do not spend it, and everything fits the burst cap in every span of time | SECURITY | `eth_simulateV1` of a raid of 50 s on each ledger, with 15,000,000 of the daily cap left | The Minter refunded 20,000,000 and minted 13,000,000. The Vault paid 13,250,000 |
+| The guardian can cancel, and nothing else. No setting changes without the timelock. A resume ends only the pause that it names | SECURITY, IGovernance, IControls | `eth_call` from each key, and trials with the clock moved | 110 calls, 82 trials in all |
+| Scheduled changes show on both replicas and in an alert, and a cancelled one cannot be made | api.md, monitor.md | `changes`: every answer against the events of its block's branch | 327 answers about 6 changes |
+| Health is `paused` exactly during a pause, is never `ok` once a final transfer has waited 30 s, and is `stalled` after 60 s that no cap explains | api.md | Both replicas, every second of every story. 5 s of staleness is allowed. In an incident, only `ok` and `paused` are judged | 2,091 answers, 36 of them `stalled` |
+| New confirmations apply to later blocks only, and signers take up a new checkpoint size without a restart | IOutbox, IInbox, signer.md | `changes`: every signature, credit and status is held to the rule of its own block | Both ledgers |
+| A lane checkpoint is true and final, and none that is needed is left out. The newest height checkpoint is always served, and the last 32 after a start | signer.md | Every feed, in the four stories without an incident | 6,756 signatures, 1,371 of them of lane checkpoints |
+| P5 holds through a flood, with a quorum that needs a distant signer | signer.md, coordinator.md | `changes`: finality to delivery | 14,000 transfers; p99 1.4 s and 1.2 s |
+| A `voided` transfer says who got the money, and in which delivery | client.md | `theft`: the command and both replicas, against the tokens' events | Only the outcome `paid` occurs |
+| The Vault pays a recipient once in a delivery, exactly the sum of its entries, and the logs of both inboxes say what the tokens did | IVault, IInbox | Every story, in orphans too. A token transfer is split into entries only if it equals their sum | 83,582 entries; 5,878 payments for several |
+| `Delivered` marks exactly the entries that were voided, skipped or parked, and `debtOf` leads to each payment of a debt | IInbox, IVault | Every story: the marks against those logs and the tokens' events. No creditor is paid a second time | 1,983 marks, 6 paid debts |
+| Short entries cannot change what was signed. A checkpoint can be delivered in parts, each once, and only if all of it is true | IInbox, IVault | `eth_simulateV1`, each refusal beside a call that passes | 9 trials |
+| A signer serves what it has served until its delivery is final, in any state, unless it restarts | signer.md | Every feed, in the four stories without an incident | 7,287 checkpoints |
 
 ## Not checked from outside
 
@@ -94,22 +113,33 @@ project's own evidence, which this check does not vouch for.
 
 | Promise | Made in | Rests on |
 | --- | --- | --- |
-| P5 at peak, with 12 s blocks and two signers out for good; a liar costs no wait at all | README, coordinator.md | `scenarios/peak.toml`, `scenarios/hostile.toml` |
-| P1 to P5 with a poisoned node | SECURITY, coordinator.md | `scenarios/hostile.toml`, the simulation |
-| P4: the Vault's burst cap; the daily cap over a day of real traffic, where here only the clock is moved | SECURITY, IInbox | `Caps.t.sol`, `Theft.t.sol`, `contracts/test/invariant` |
-| The monitor pauses on a shortfall or an unexplained change, and outbids a thief who fills blocks; its alerts other than `incident` | monitor.md | `internal/monitor`, `scenarios/theft.toml` |
+| P5 at peak, with 12 s blocks and two signers out for good; a liar costs no wait at all | README, coordinator.md | `lab/scenarios/peak.toml`, `lab/scenarios/hostile.toml` |
+| P1 to P5 with a poisoned node | SECURITY, coordinator.md | `lab/scenarios/hostile.toml`, the simulation |
+| P4: the daily cap over a day of real traffic, where here only the clock is moved | SECURITY, IInbox | `Caps.t.sol`, `Theft.t.sol`, `contracts/test/invariant` |
+| The monitor pauses on a shortfall or an unexplained change, and outbids a thief who fills blocks; its alerts other than `incident` | monitor.md | `internal/monitor`, `lab/scenarios/theft.toml` |
 | The audit's findings other than `unbacked` | audit.md | `internal/audit` |
-| A repair after a too-deep reorg of Brindle; a rotation while the bridge runs | admin.md, the runbook | the drills in `internal/admin`, `scenarios/rotation.toml` |
-| A signer catches a missing log, uses no node but its own, and records before it publishes | signer.md | `internal/signer`, `internal/outbox` |
+| A repair after a too-deep reorg of Brindle; a rotation while the bridge runs | admin.md, the runbook | the drills in `lab/e2e`, `lab/scenarios/rotation.toml` |
+| A signer catches a missing log, uses no node but its own, and records before it publishes | signer.md | `internal/signer` |
 | A full or damaged disk, a locked folder or a wrong config makes a process abstain or exit, and leaves its data | signer.md, monitor.md, ledgers.md | their packages' tests |
-| A node refuses an invalid block; a cut-off validator forks nothing; a stuck subscriber stalls nobody | ledgers.md | `lab/ledger`, `scenarios/every-fault.toml` |
+| A node refuses an invalid block; a cut-off validator forks nothing; a stuck subscriber stalls nobody | ledgers.md | `lab/ledger`, `lab/scenarios/every-fault.toml` |
 | Published blocks and a signer's record survive a loss of power | ledgers.md, signer.md | Not shown here: SIGKILL keeps the page cache |
-| The stage `voided`; `--wait --final`; whether `signing` or `ready` was the right word | client.md | `client`, `cmd/trestle` |
-| The API's quotes, forecasts and limits; the SDK and the web app | api.md, sdk.md, web.md | `internal/api`, `sdk`, `web` |
+| A move to a successor keeps the backing, the debts, the references and the spent caps, and needs both ends drained | IEndpoint, admin.md | `Handover.t.sol`, the drills in `lab/e2e` |
+| A quorum of signers can replace a stolen admin or a rogue guardian, and opposite proposals block each other | SECURITY, IGovernance | `Governance.t.sol`, the drills in `lab/e2e` |
+| Every step has a bounded cost, on a year-old bridge, behind a backlog of millions, and within a provider's limits | the manuals, [step-costs.md](step-costs.md) | The `TestScale…` tests; `backlog.toml`, `flood.toml` and `hosted-nodes.toml` in `lab/scenarios` |
+| Fees by lane; smart accounts; the refusal of a deposit that would expire in the queue; the payout rules | IOutbox, IVault, client.md | `lab/e2e`, `contracts/test` |
+| A rival cannot waste the Minter's slot with lane checkpoints, and a standby takes over from a slow one | IInbox, coordinator.md | `Deliver.t.sol`, `lab/scenarios/slow-rival.toml` |
+| Finality by a `safe` or `finalized` tag | deploying.md, signer.md, SECURITY | `internal/signer`, `internal/monitor`, the simulation |
+| A coordinator splits a checkpoint and learns gas and fees; `deploy` refuses a chain or token that cannot work | coordinator.md, chains.md | `TestRealChains` in `lab/sim`, `make test-real` |
+| The outcomes of `voided` other than `paid`; `--wait --final`; whether `signing` or `ready` was the right word | client.md | `client`, `cmd/trestle` |
+| The API's quotes, forecasts and limits; the rest of the SDK, and the web app | api.md, sdk.md, web.md | `internal/api`, `sdk`, `web` |
 | `trestle` links none of the lab, and has no switch to misbehave | README | `TestLinksNothingFromTheLab`, and reading |
 
 ## What it found
 
+- **An old list of scheduled changes.** A replica whose disk had been wiped read the list while it was catching up, and then served
+  it as current. It was 45 blocks old. The list is now dated by the index that it was read at.
+- **A signer that had just started hid its recent heights**, fixed in eecb31f. It published its newest checkpoint one round trip before
+  the earlier ones, and a coordinator asks only for what follows the newest that it holds. Three stories showed it.
 - **A wrong reason**, fixed in c2b4cea. Fourteen burns of 100,000 were signed at once, with room for eight. `trestle status` said
   that the ninth waited for `delivery`, where client.md promises `cap`. The client and the API looked at
   single amounts until a delivery had left the lane short. They now sum the lane from the cursor to the transfer.
@@ -134,7 +164,7 @@ project's own evidence, which this check does not vouch for.
     is a `delivered` event, which both follow from api.md. And it judged webhooks about blocks after its record's end. These
     three corrections came with the check of lists and webhooks, and a second reader found each justified but too wide.
     Now a `reorged` row is allowed once for each lost transaction, and a late webhook only while the record is closing. The third
-    stays too wide: any payment to the one account that was unblocked passes for the payment of any of its debts.
+    was narrowed later, as [the table above](#checked-from-outside) says.
 
 ### A second reading of the earlier corrections
 
@@ -147,6 +177,62 @@ By someone who had written neither the judge nor the tests. Each lie named here 
 | Of two deliveries at one height, the survivor is meant | Sound, since an answer names no block hash, and `final` of an end that was undone is noticed. But nothing held `final` to its depth, so an early one passed if no reorg came. Now that is noticed |
 | A batch may be taken in one `Transfer`; a wallet tries again after `nonce too low` | Sound, by reading: the sum must be exact, and only what no node accepted is sent again |
 | The lie that was too small | It had become too large, a head of 1, to show where the line is. It is now one block short |
+
+### A second reading of the replaced checks and the narrowed excuses
+
+The reader had written none of 509d073, c684aad, c9c06f6, ed0ba2a or d566f24. Each gap in the outside judge is now a lie in `doctor.mjs`.
+
+| Check | Verdict |
+| --- | --- |
+| A freeze begins when every thread has stopped | The start is right, but the time before it was not judged and could last 90 s. A transaction accepted in a freeze that was confirmed 3 s late passed. That time must now be under 1 s; the longest seen is 64 ms |
+| Blocks resume within 5 s of a freeze | As strict as before, by reading: the time still counts from the signal |
+| The audit names a refund of a vanished deposit | Looser in one case: an audit that named a refund which had paid nothing passed, where the old check allowed no such refund to be named. The token must now show the payment in that transaction. A voided refund that is named still fails the count, and one that is paid fails `endedOnce` |
+| A `delivered` event may be the payment of a debt | Stricter than before, but no run could exercise it: the debt was paid after the merchant had stopped listening, and nothing required the event. `outages` now pays it earlier, and the event is due. A new run had 109 such events, all true. With them removed, the earlier check found nothing and this one finds 109 missing |
+| The simulation: a reverted batch needs a cause | Stricter in every disturbed story, since each accepted error was accepted before without a cause. Three planted bugs fail the rehearsal, at seeds 1, 13 and 14. Without `survivesRefill`, seed 220 fails for lack of a cause. By reading, it was looser for a lone coordinator: a refill could excuse a batch that had failed its rehearsal behind another that failed too. That is now refused, and 3,000 seeds pass. The excuse that ed0ba2a added for `NothingDelivered` hid a real defect, and 96a7cbb removed both |
+| The simulation: no excuse for a pause over a shorter branch | Stricter, because an excuse was only removed. A monitor that pauses on every unconfirmed entry fails at seed 83, and one that does not wait for its node fails at seed 26 |
+
+The simulation still has three wide excuses, all older than these changes. A monitor whose node has once garbled an answer may pause, and
+such a coordinator's reverts are not judged; both occur only in the story `nonsense`. Any number of batches may revert while the dollar token is paused.
+
+**That new run of `outages` failed one check.** The node `signer-2/ashgrove` had been wiped, and had caught up
+to block 58. Four seconds after its restart it took a reorg of six blocks, and one answer showed block 56 of the new branch. A running node
+is excused for that moment, but a restarted node must never answer below the height at which it started. The check was not changed and
+the run was not repeated. The lab's node now shows a new branch only when it has all of it ([bugs.md](bugs.md)). Every other check held.
+
+### A second reading of 89f0ee4 and e41bd8f
+
+The reader wrote neither.
+
+| Change | Verdict |
+| --- | --- |
+| The simulation: a refill excuses no doomed batch (89f0ee4) | Stricter, by reading. It adds one more way to fail, and removes none |
+| The start of a freeze is bounded, and the payment of a debt is a due event (e41bd8f) | Stricter. Each adds a condition, and its lie is noticed |
+| The audit may name a refund only if it was paid (e41bd8f) | As strict in these stories. It no longer requires naming such a refund if it became a debt, and would wrongly fail an audit that did. No story blocks a sender, so that cannot occur here. Both of its lies are noticed |
+
+### What the port to the new contracts changed in this check
+
+The stories keep their faults, timing and rates, and every limit is the same.
+
+| Check | Change |
+| --- | --- |
+| Feeds are whole | A signer used to serve every checkpoint back to the last settled one. After a start or a gap it now promises 32 heights, so older ones may be missing, but only after a fault of that signer or its node. Serving the newest checkpoint, and the lane checkpoints, are new conditions |
+| Lane checkpoints are consecutive | The first version of this new check was wrong, and failed in two stories. It required a checkpoint that the destination had consumed while the signer's node was frozen, which signer.md does not promise. One may now be missing only if it had been consumed, and one that was served must stay until that is final (f19c134) |
+| A delivery cannot leave out a lane | It is tried on the Minter only, because the Vault no longer has that rule |
+| The wallets | Six sign orders and the other fourteen send batches, because a batch now makes its sender's signed orders void |
+
+### A second reading of that port
+
+Someone who wrote neither the bridge nor the port held db5199a, f19c134 and 90261ab against the documents. Three checks were looser than
+their promises, and 088dce5 tightened them. The port's last records pass the tighter checks too, once the feed queries that they lack are worked out again.
+
+| Change | Verdict |
+| --- | --- |
+| A signer owes a lane checkpoint only beyond the cursor, or once it has served it (f19c134) | The excuse is right, but the check was **too loose**, before it and after. It looked only between a page's first and last lane checkpoints, so a feed could drop the one that is needed next, or all of them. Both are now planted lies. The newest one may still be late, because signer.md gives its log no time limit. Only the flood's latency bounds that |
+| Old heights are excused after a gap (db5199a) | **Too wide.** After a freeze or an outage of its node, a signer was also excused for heights that it had already served, and an abstaining one could serve nothing. Whatever one process has served must now stay until its delivery is final |
+| Health (db5199a) | **Too loose.** `degraded` passed during a pause, `paused` passed at any time, and the reason `cap` excused any stall. A replica that is not behind must now say `paused` exactly during a pause, and a cap must explain the wait as api.md defines that |
+| "Lane left out" is no longer tried on the Vault (db5199a) | As strict as IInbox, whose rule 4 applies only where there is one delivery a block |
+| Confirmations by block, the two rooms, the new roles and trials, and `voided` (db5199a) | As strict or stricter, by reading. A `voided` answer must now name its outcome and its delivery |
+| The thief goes on until lane 0 is robbed (90261ab) | Stricter. No check or limit changed, the monitor's 5 s still count from when it is let go, and the story can no longer go on without a redirected and a renumbered transfer on each ledger |
 
 ## Fault tests that were replaced
 
@@ -167,3 +253,128 @@ The three that were changed in that review were then checked by someone else aga
 | `checkLeftovers` | As strict as the runbook's promise. One planted second credit fails it, and with no orphans noted it refuses 10 credits, so those pass by the excuse alone. It does not compare the loss with the shortfall; `outside` does |
 | The witness of `lag` | As strict as the first one, but for giving a node that was let go 30 s to answer. A node that refuses the lag, and is frozen for part of it, fails the run. It does not require that the node fell behind, and only reports how far |
 | A pause over a shorter branch | As narrow as SECURITY.md's exception, by reading: the kind, the lane and the entry must all match. A monitor that does not wait for its node is still a false alarm, at seed 12 |
+
+Two later changes were checked by someone who had written neither.
+
+| Test | Verdict |
+| --- | --- |
+| `TestBatchesAreSentOnce` and `actions.test.ts` (b92fe73) | As strict, but for one dropped case. Each still demands the "nonce taken" error, now from orders that are unpaid. Go's old case, a batch whose first order was paid alone, must now be refused and name that order. TypeScript's old case, a batch cut down to two paid rows, had been dropped, because it is now a repeat of the transaction that paid both. It is back, and demands that answer. A paid row beside an unpaid one must be refused |
+| The simulation: a healthy signer calls `Settle` at least every 10 s (835943e) | The test was wrong, and no fault is hidden. In seed 8743 one signer is gone and one lies, so all three others are needed, and the simulation gave one of them no `Settle` from tick 321 to the stall at 346. A real signer calls it twice a second. With the same history and the old limit, the seed passes if `Settle` resumes at tick 342. 500 seeds pass with a call at every tick, and 500 with only the forced calls. A signer that ignores a new epoch still fails 69 of 500 |
+| Two planted bugs may be found as `bad batch` (1b04f15) | Sound. The search stops at its first violation, which is now a reverted batch (seeds 26 and 23), and the unplanted code has none. With the check of reverts switched off, both are still found as `stalled` (seeds 34 and 26) |
+
+### The monitor's fault tests, after it began to pause only on proof
+
+Someone who wrote none of these changes ran the same thefts against the monitor before and after a81f476, with the default
+settings. **It is not true that every theft that was paused is still paused.** Every forged entry that moves money, every deep
+reorg and every unexplained change is paused in the same second as before. Three cases now raise only `suspicious`. The
+times are to the Minter's pause, and "alert" means that there was no pause in 200 s.
+
+| Theft, with the default settings | Before | After |
+| --- | --- | --- |
+| The 11 incidents of `incident_test.go`, while the monitor runs | 1 to 11 s | The same, each of them |
+| Ten of them while it is down, counted from its restart | 2 to 10 s | The same, each of them |
+| A forgery at each of the 12 seconds of Ashgrove's block | 3 to 14 s | The same, each of them |
+| A forgery that conflicts with the last state of a node that has gone down | No pause | 1 s |
+| True deposits minted early: lane 0 with 1 confirmation, lane 1 with 1 to 8, lane 2 with 1 to 24 | 10 s | 10 s |
+| True deposits minted early: lane 0 with 2, 4 or 6 of its 8 confirmations, lane 1 with 12 of 16 | 10 s | **Alert** |
+| True deposits minted early while the monitor is down | 3 s | **Alert** |
+| A forged checkpoint that only raises `due`, to a number that the source has queued but not made final | 10 s | **Alert** |
+| The same, to a number that the source does not have | 10 s | 10 s |
+
+No unbacked token exists in those three cases, but each means that three keys are stolen and the bridge is still running.
+The first two look on the ledgers like a shorter branch or a sequencer's catch-up, for which the old monitor paused an honest
+bridge. The third could be proved from the checkpoint's hash, which is in the transaction's calldata and which the monitor
+does not read. An operator who sets `min_block_time` to the slot time, and sets `max_backdating`, gets pauses for the tests' cases of all three.
+
+| Test | Verdict |
+| --- | --- |
+| `TestIncidentInTheMonitorsAbsenceIsFound` (a81f476) | Looser: all 11 incidents had moved off the default settings for the sake of one. It now runs with both. With the defaults, ten must pause within the old limit, and the early deposits must raise `suspicious` |
+| `TestSignedCheckpointThatOnlyRaisesDueIsFound` (a81f476) | Looser, in the same way. With the defaults, the old case must now raise `suspicious`, and a count beyond the source's end must pause |
+| `TestBlindMonitorPausesOnlyPastItsLimit` (a81f476) | As strict. With the old start, the monitor now proves the forgery in 1 s, so the test would not reach `max_unverified`. `TestForgeryIsPausedByTheLastStateOfANodeThatIsDown` keeps that start and requires the pause |
+| `TestNodeThatLosesLogsAlarmsAndPausesNothing` (a81f476) | As strict. The node loses the same log, number 36, from 5 s sooner, and the assertions are the same |
+| `TestShorterBranchPausesNothing` (a81f476) | It has more cases, but had stopped requiring that the original one raises no alert. That case is back unchanged, as `TestBranchOneBlockShorterRaisesNoAlert`, and passes |
+| The two tests that allow `suspicious` (465644d) | The allowance is narrow, but only the last suspicion was checked, and a later one or a restart erases it. Now every suspicion of the run must name a release that a reorg moved. A planted false suspicion fails 5 of the 8 seeds, where it failed 3 |
+| The monitor may import `txmgr` (b1907f9) | As strict as the promise: the signer does not link `txmgr`, which only sends transactions. The monitor now shares that code with the coordinator, which is untrusted anyway |
+| A rival who bids nearly the node's fee cap (b1907f9) | A new case, which replaced nothing. Its bid is 97% of what the cap allows. A higher bid would keep the pause out, and monitor.md says to lift the cap |
+| `TestPauseOutbidsAsFarAsTheKeyCanPay` | It was not edited, but b1907f9 loosened it: with a smaller gas limit, the rival's bid fell from 96% of what the key can pay to about half. The key now holds 47 coins instead of 100, which restores the 96% with the same bid and the same limit of 6 s. (Raising the bid to 2,600,000 gwei was tried first. That takes one more fee bump, so 7 s.) A monitor that offers only two thirds of its balance passed, and now fails |
+
+### The fault tests that were ported to the new contracts
+
+Someone who wrote none of these changes compared each test with the one that it replaced. The reading found one defect.
+"Fails" means that the test was seen to fail with the named bug planted. The other verdicts come from reading.
+
+| Test | Verdict |
+| --- | --- |
+| The outbox's bad logs (865e3c6), now `TestBadLogsOnlyDelayLaneCheckpointsAndAreReported` | **Looser, and that hid a defect.** The mirror folded every log to the contract's hash. The new test altered only a log whose successor was in the same reply. With an altered batch that fills its chunk, the signer signed a false lane checkpoint. It now checks each log against the next one or the contract's tip. Signing a backlog fell from 30,000 to 20,000 entries a second, and the worst lag 400 ms from a node rose from 0.95 s to 1.75 s. Two logs that are altered to agree with each other still pass, as a lie about the state would |
+| Repeated and swapped logs, and another sender (865e3c6) | They had been dropped, and are back for the signer and `LaneReader`. Each log now names its place, so the first two must give the true answer instead of an error |
+| `TestNothingIsSignedFromAHalfReadHistory`, `TestARecordOlderThanTheWindowIsStillCompared` (b6a6c94) | Stricter, with longer gaps and more cases. Both fail if a contradiction is ignored, and the first if an unread record is trusted |
+| `TestAnOldLogLeftOutIsNoContradiction` (b6a6c94) | Its subject, cuts that depend on old logs, is gone. Its successor hides the log that the record needs, and fails if an unread record is trusted |
+| `TestANewHeadIsSignedWithoutARequest` (b6a6c94) | Stricter: it allows no request before the signature, where the old test only excluded the new block's logs |
+| `TestADestinationReplayingItsPastIsIgnored` (b6a6c94) | As strict. It fails if the signer follows the old cursors |
+| `TestServesUntilDeliveredAtDepthEvenFromAnEmptyDisk` (b6a6c94) | It gained a step before the long gap, because old heights are no longer signed and the newest covers them. It fails if a checkpoint is dropped before its delivery is final |
+| The thefts on a year-old bridge (cde8f12) | Looser: the lookback had been cut from a day to a minute. The default is back, and all 39 thefts are paused within 25 s |
+| `TestHistoryIsReadInBoundedStepsThatSurviveRestarts` (cde8f12) | The monitor no longer searches a year for a resume, so 12 minutes of real traffic replace a year of empty blocks. The limits of 100 requests and 40 runs are the same, and one run must not be enough |
+| The rivals of the pause (cde8f12) | They bid 96% and 97.5% of what is possible, as before. But a dearer pause would have lowered their bids unseen, so its gas now has a limit. The gas rose from 37,430 to 70,261, which nearly halves the tip that a fee cap allows |
+| `TestNodeThatLosesLogs…`, `TestLogsFromAnotherBranch…` (cde8f12), 69945a9, 910bf47 | As strict. The lost log is now the one that the monitor reads, and the rival branch answers more requests than before |
+| Paying once (3d6606f, ab71571, dd55c17, 23c5a26) | Stricter: every pair of ways is tried, the second attempt must reach the mempool, and lagging logs must give the right error. The stored nonce, the binary search and pinned logs are gone with their tests |
+| `TestAMissingLogNeverGivesAWrongVerdict` (1c4271b, db10fa0) | It has more cases, but accepted a prefix of the right report, and would have passed if every read had failed. It requires equality again, and a verdict when no log is hidden |
+| `TestScaleEarlierIncidentsCostAFewRequestsEach` (0b90164) | Its limit was raised by 5 requests, and it needs 2 of them: ten incidents cost 82 requests and not 80. It measures cost, injects no fault and replaced nothing, so the limit stands |
+| The index and the API (62d373a, 3c05a39, 0b11bde) | As strict. Only fixtures changed |
+| The halt's check (d7189f0) | As strict. The count is replicated, and rises with every block that no reorg made |
+| The import rules (9995c99, 894cf63, a4b3230) | As strict, but they now run in `make lint` and not in the tests. A forbidden import in the checker, and one in the monitor's judge, each fail |
+| The checker (2a51ffd) | As strict under the restated P4. Only a deposit that expired and was skipped leaves the daily sum, and it still counts as stolen. A mint after the deadline and a log under the wrong chunk are new violations. Three tests fail if the daily sum is lost |
+| The coordinator's backlog behind a cap, and its failing log query | The first had shrunk from 2,000 blocks to one, and the second had been deleted. Both are back, and pass |
+| `TestResubmitsAfterAReorg`, `TestFailoverToAStandbyAndBack` | They follow changes of design. After a reorg the relayer must fetch the signatures again, so it needs three signers to answer, which it did not before. A standby whose whole batch was overtaken stands down |
+
+### The simulation, the lab and the drills after that port
+
+Someone who wrote none of these changes compared each check with the one before it. No fault of the system had been excused.
+Three checks were wider than they needed to be, and have been narrowed. With those changes, 2,000 seeds pass.
+
+| Check | Verdict |
+| --- | --- |
+| What a signer may sign (1ba89a1) | Slightly looser: a height checkpoint of either ledger passed for both. Each ledger has its own set again. The checks of consistency and of the caps became stricter |
+| The deadline of P5 (1ba89a1) | It gained 12 round trips to the farthest node, which distance requires. But a distant monitor extended it too, although it delivers nothing. Now only signers and coordinators count |
+| A reverted batch (1ba89a1) | Stricter about a paused token, and looser by design in two ways. A batch may be right for any of four block times, since the coordinator now plans for the refill. A distant coordinator may meet its own batch in a block. Both cost only gas, and **nothing limits how often either happens** |
+| An expiry causes `LaneLeftShort` (c7208c4) | The cause is real, because an expired deposit leaves room in the daily cap. But any waiting deposit's expiry excused the revert. Now the deposit must be within half a checkpoint of the cursor |
+| A successful simulation renews a token's pause (90f9f11) | Sound. The node has then told the coordinator that the token works, and the excuse ends with the next revert. The sample no longer requires an honest `LaneLeftShort`, and a planted bug takes its place |
+| An early block causes `MissingEntries` (c139f6a) | Sound. Without a race, only a cap can leave a cursor lower than planned, and a block that comes early has less room. A lone coordinator near its nodes on a quiet ledger is still not excused |
+| The planted bugs (e16fc76) | As strict. Every old bug was planted again. The two states that the sample no longer requires belong to code that is gone |
+| The standby that any progress satisfies (7c40c9b) | The first version of this bug was not found, and was replaced. The same commit tightened the check of throughput. Planted again, the first version fails seed 697, which is the only one of 1,000 to find it, and four of the coordinator's own tests. So it is left to those tests. Another planted bug may now be found as a contradiction, which is as serious a violation |
+| Floods (2a51ffd, 6a26f99) | New checks. A flood is left out of the latency figures, but not out of the checks on money. The unwatched thief's limit leaves out expired deposits, as the restated P4 does, and the test requires that the thief uses them |
+| A flood's inclusion (a3f21f5) | Looser in itself, because other traffic can make up the count of a small flood that reverted. The checker counts the flood's own entries and fails such a run, with the same excuse of a pause as before |
+| The drills (169311a) | As strict. Transfers between the two Vaults are ignored, and every other movement must still match a transfer. Transfers from wallets are now checked too |
+| A batch that loses to an authorization (dc67c1c) | Stricter: one error is required in both cases, and the reorg that paid a reference twice is a new test |
+| What the index could not check (`TestWhatCouldNotBeCheckedIsNotServedAndIsReadAgain`) | Changed by this reader, with `Delivered`'s mask. A missing `Parked` log is now refused at once, so the test hides a `DebtPaid`, which only the state reveals. Its assertions are the same |
+
+### The checks that changed with finality tags, combined payouts and learned gas
+
+Someone who wrote none of these changes compared each check with the one before it. None had excused a wrong transfer.
+Two were wider than they needed to be. "Fails" means that the check was seen to catch a planted fault, and the other verdicts come from reading.
+
+| Check | Verdict |
+| --- | --- |
+| 120 more round trips under a tag (7a318f2) | **Too wide.** They were added to every wait for a delivery, and to the monitor's time to pause. Since ff25609 they are allowed once, after the faults end or time leaps, and never to the monitor. The cost is real: with no allowance, 4 of 6,000 seeds were late. In the three that were traced, signers 1.2 s from their nodes delivered up to 25 s after the bound |
+| The waste in `TestRealChains` (42a9d3f) | **Too wide.** After its first failures, the bounds were limited to a lone coordinator. The tip is now bounded beside a standby too. **The reverts there still have no bound**, and they reached 32 in 242 s, because the standby kept taking over from a working coordinator. That costs only gas, and the oracle still requires a cause for each. The node's 1 ETH cap hides nothing, since the test also passes without it |
+| Out of gas, and more than `max_tx_gas`, on a repriced ledger (42a9d3f) | Only three cases of that new test set it, and each bounds a lone coordinator's reverts. No seed of the search is excused |
+| A reorg to before an expiry (82d8aac) | Sound. It needs a reorg and a deadline near the cursor between the two times, and explains only `NothingDelivered` |
+| A tagged block that has lost its confirmations (0294cc6) | Sound. The signers require both, and the excuse ends when the chain has grown back. Until then it covers older entries too |
+| The three narrowed checks (6b47cc5), the loop of the thefts (d61d508) | Stricter, and as strict. Only the new test halts Brindle, and so does not wait for its pause |
+| The checker's combined payouts (d0a145b, 851855b) | As strict. It fails a payment that is a millionth off, leaves an entry out, goes to another, is made twice or beside one of its parts, or includes an entry that is also owed. A wrong mask is a new violation. Dense deliveries (0a98b04) are logged in full, so the checker did not change for them, and a batched transfer is named by its place in the transaction (eb8a349) |
+| The same in the simulation, the invariants and the drills (d0a145b, b53f814) | As strict. A payment is split only into the exact amounts of that transaction's entries, and any remainder fails |
+| The outside check (088dce5, 0bafbed) | Stricter, but for one case that api.md defines: a wait that a cap explains may be `degraded` for another reason than `cap` |
+| The index's hidden log, and the year-old fixture (851855b) | As strict. The assertions are the same, and a hidden `Parked` has its own new test in the client. More of the fixture's old logs now fold to the next |
+| The coordinator's tests (1ad3a09, 0a98b04, 42a9d3f) | They follow the design. The first batch after a start waits for an estimate, a backlog grew so that ten of the larger batches still fit, and only the Minter can meet a checkpoint that cannot be split |
+| The costliest checkpoint (a5b8ad0), the release's acts (6897935) | Stricter, with USDC and Amsterdam. The first now skips without the npm packages, unless `TRESTLE_REQUIRE_TOOLS` is set |
+
+The reader changed one check. At seed 1000005919 a node failed a simulation, and the coordinator risked one batch, as coordinator.md says.
+The oracle allows that, but forgot it when the same transaction was sent again. Since 55d5965 it remembers, if that transaction is still in
+the mempool. A coordinator that never simulates still fails.
+
+Someone else again read that change, and the last two to the contracts' tests. These verdicts come from reading.
+
+| Check | Verdict |
+| --- | --- |
+| A repeated batch that could not be simulated (55d5965) | Sound. It needs the same transaction hash, still in the mempool, and excuses only a revert under a paused token. A fee bump has another hash, and is not excused |
+| The invariants with short entries, parts and the mask (b53f814) | Stricter, and each new path must be reached. One detail is looser: a `Parked` or `Voided` log is now matched by its number modulo 64. The outside check matches whole numbers |
+| A refused sum is offered entry by entry (d22a70e) | The token with a ceiling must now pay everything, at the least gas, which is stricter. A Vault that is short still refuses the whole delivery, with another error. Recipients that burn all gas now take four parts instead of two: that is the fix's real cost, and every entry must still become a debt |

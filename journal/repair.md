@@ -63,8 +63,10 @@ nonce can be refused by the pause instead. The test now asks for an orphaned rec
 ## Not done
 - If a transfer was truly skipped or parked, and a thief then credits a copy, the copy is the loss and the refund or debt
   stands. Cancelling that instead would be cheaper, but would take money from a true transfer on account of a forged one.
-- The history is read from the deployment on, into memory. Starting from a trusted later state needs the void marks and
-  debts as of that state, and an archive node.
+- A repair made while the other ledger's end is waiting or retired has no partner, so its incident stays open until both
+  ends have been repaired together. Until then, a transfer equal to a written-off forgery makes the audit ask for a repair.
+
+[audit-at-any-age](audit-at-any-age.md) says how the planner does all this without reading the whole history.
 
 ## The admin's commands
 Each is a goal, compared with the ledgers on every run; there is no file of pending operations to lose or to go stale.

@@ -26,7 +26,8 @@ again before anything is signed. The price is that a signer which restarts on a 
 nothing, where before it served what it had signed.
 
 **Too many connections.** Refusing new ones would let anybody shut a coordinator out by holding sockets open. Closing
-the quietest means that an attacker has to open 4,096 within each of the coordinator's requests.
+the quietest means that an attacker has to open 4,096 within each of the coordinator's requests. That rule later
+proved wrong for streams, and [overload-and-clocks](overload-and-clocks.md) has the one that replaced it.
 
 **A destination that goes back in time.** Never going back would let one false height freeze the epoch until a restart.
 So an answer is ignored only if it is both older than the last and stale by the signer's clock.

@@ -1,5 +1,5 @@
 // Package ops has the files that operators install beside the program, and their tests. That the metrics which they
-// name exist is checked on running services, in ops/anvil.
+// name exist is checked on running services, in lab/e2e/anvil.
 package ops
 
 import (
@@ -11,23 +11,22 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+
+	"trestle.example/trestle/internal/must"
+	"trestle.example/trestle/internal/tooltest"
 )
 
 func read(t *testing.T, path string) string {
 	t.Helper()
 	text, err := os.ReadFile(path)
-	if err != nil {
-		t.Fatal(err)
-	}
+	must.NoError(t, err)
 	return string(text)
 }
 
 func write(t *testing.T, name, text string) string {
 	t.Helper()
 	path := filepath.Join(t.TempDir(), name)
-	if err := os.WriteFile(path, []byte(text), 0o600); err != nil {
-		t.Fatal(err)
-	}
+	must.NoError(t, os.WriteFile(path, []byte(text), 0o600))
 	return path
 }
 
@@ -42,8 +41,7 @@ func run(t *testing.T, program string, args ...string) string {
 
 func promtool(t *testing.T, args ...string) {
 	t.Helper()
-	run(t, "make", "-C", "..", ".tools/promtool")
-	run(t, "../.tools/promtool", args...)
+	run(t, tooltest.Installed(t, "promtool"), args...)
 }
 
 func TestEveryAlertFiresWhenItShouldAndHasARunbook(t *testing.T) {
@@ -71,9 +69,7 @@ func TestTheDashboardsQueriesAreValid(t *testing.T) {
 	var dashboard struct {
 		Panels []struct{ Targets []struct{ Expr string } }
 	}
-	if err := json.Unmarshal([]byte(read(t, "grafana/dashboard.json")), &dashboard); err != nil {
-		t.Fatal(err)
-	}
+	must.NoError(t, json.Unmarshal([]byte(read(t, "grafana/dashboard.json")), &dashboard))
 	rules := "groups:\n- name: dashboard\n  rules:\n"
 	for i, panel := range dashboard.Panels {
 		for j, target := range panel.Targets {

@@ -7,7 +7,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 )
 
-// ParseAddress is strict, since money or power given to a mistyped address is gone.
+// ParseAddress parses an address and verifies its EIP-55 checksum, since money sent to a mistyped address is lost.
 func ParseAddress(text string) (common.Address, error) {
 	address := common.HexToAddress(text)
 	switch {

@@ -11,10 +11,31 @@ import (
 	"github.com/ethereum/go-ethereum/crypto"
 )
 
-// Checkpoint is a position in every lane. It is the only thing that a signer signs.
+// Checkpoint is a position in every lane. Signers sign two kinds:
+//
+//   - A height checkpoint has each lane's final entries at one height of the source.
+//   - A lane checkpoint has one lane's position at a multiple of the destination's checkpoint size, and the zero
+//     Position for the other lanes. Lane checkpoints split a large block or a backlog into transactions.
 type Checkpoint [Lanes]Position
 
-// Total counts the entries of all lanes. It rises along a source's checkpoints, so it also orders them.
+// LaneCheckpoint returns the lane checkpoint at a position.
+func LaneCheckpoint(lane int, position Position) (checkpoint Checkpoint) {
+	checkpoint[lane] = position
+	return checkpoint
+}
+
+// OnlyLane reports whether c is a lane checkpoint, and of which lane. An empty lane of a height checkpoint is not the
+// zero Position, because it has a hash.
+func (c Checkpoint) OnlyLane() (lane int, ok bool) {
+	for lane, position := range c {
+		if position.Count != 0 && c == LaneCheckpoint(lane, position) {
+			return lane, true
+		}
+	}
+	return 0, false
+}
+
+// Total counts the entries of all lanes. It increases with each checkpoint of a source, so it also orders them.
 func (c Checkpoint) Total() (total uint64) {
 	for _, position := range c {
 		total += position.Count
@@ -70,8 +91,8 @@ func NewSignature(raw [crypto.SignatureLength]byte) Signature {
 	return raw
 }
 
-// Recover returns who signed digest. It refuses every encoding that the contracts would refuse,
-// or one liar's signature could spoil a whole batch.
+// Recover returns the address that signed digest. It rejects every encoding that the contracts would reject, because
+// otherwise one malicious signature could make a whole batch revert.
 func (s Signature) Recover(digest common.Hash) (common.Address, error) {
 	s[crypto.RecoveryIDOffset] -= contractV
 	r, sValue := new(big.Int).SetBytes(s[:32]), new(big.Int).SetBytes(s[32:64])

@@ -1,8 +1,10 @@
 package protocol
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"strings"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/crypto"
@@ -10,22 +12,39 @@ import (
 
 // Defaults for a new deployment. Running services read the real values from the contracts.
 const (
-	DefaultDailyCap = 2_000_000_000 * Unit
-	DefaultBurstCap = 40_000_000 * Unit
-
-	// The costliest checkpoint of either size fits a 16,777,216-gas transaction,
-	// and five checkpoints of deposits fill one of 128 KB.
+	// With these sizes, the most expensive checkpoint fits a 16,777,216-gas transaction under Osaka with USDC, and five
+	// checkpoints of deposits fill a 128 KB transaction.
 	DefaultDepositCheckpointSize = 490
-	DefaultPayoutCheckpointSize  = 400
+	DefaultPayoutCheckpointSize  = 360
+
+	// DefaultPayoutGas is what the Vault gives the token for each payout, which is several times what USDC needs.
+	DefaultPayoutGas = 200_000
 )
 
-// End is the bridge's presence on one ledger.
+// End identifies the bridge's contract and token on one ledger.
 type End struct {
 	ChainID uint64         `toml:"chain_id" json:"chain_id"`
 	Bridge  common.Address `toml:"bridge"   json:"bridge"` // the Vault or the Minter
 	Token   common.Address `toml:"token"    json:"token"`
 	// DeployedAt is the block that created Bridge. Nobody needs to read logs before it.
 	DeployedAt uint64 `toml:"deployed_at" json:"deployed_at"`
+	Labels
+}
+
+// Labels are what customers are shown of a ledger. No contract or signature depends on them, so they may be edited.
+type Labels struct {
+	Name        string `toml:"name,omitempty"         json:"name,omitempty"` // such as "Ethereum"
+	TokenSymbol string `toml:"token_symbol,omitempty" json:"token_symbol,omitempty"`
+	// Explorer is the base URL of a block explorer that serves /tx/HASH and /address/ADDRESS (EIP-3091).
+	Explorer string `toml:"explorer,omitempty" json:"explorer,omitempty"`
+}
+
+// Check refuses an explorer that is not a web address, since the web app links to it.
+func (l Labels) Check() error {
+	if l.Explorer != "" && !strings.HasPrefix(l.Explorer, "https://") && !strings.HasPrefix(l.Explorer, "http://") {
+		return errors.New(`explorer must be an http or https URL, such as "https://etherscan.io"`)
+	}
+	return nil
 }
 
 // Deployment is the public file that tells every operator and user where the bridge is.
@@ -34,12 +53,32 @@ type Deployment struct {
 	Brindle  End `toml:"brindle"  json:"brindle"`
 }
 
+// End returns the bridge's contract and token on one side.
+func (d Deployment) End(side Side) End { return [...]End{d.Ashgrove, d.Brindle}[side] }
+
+// Name returns the name by which customers know a ledger.
+func (d Deployment) Name(side Side) string { return cmp.Or(d.End(side).Name, side.Title()) }
+
+// TokenName returns what to write after an amount of a ledger's token.
+func (d Deployment) TokenName(side Side) string {
+	return cmp.Or(d.End(side).TokenSymbol, [...]string{"dollars", "backed tokens"}[side])
+}
+
+// Identity returns the deployment without its labels, for deciding whether stored data belongs to this bridge.
+func (d Deployment) Identity() Deployment {
+	d.Ashgrove.Labels, d.Brindle.Labels = Labels{}, Labels{}
+	return d
+}
+
 // Validate reports the first thing that a deployment file lacks.
 func (d Deployment) Validate() error {
-	for _, direction := range Directions {
-		end := d.Route(direction).Source
+	for _, side := range Sides {
+		end := d.End(side)
 		if end.ChainID == 0 || end.Bridge == (common.Address{}) || end.Token == (common.Address{}) {
-			return fmt.Errorf("[%s] needs chain_id, bridge and token", direction.Source())
+			return fmt.Errorf("[%s] needs chain_id, bridge and token", side)
+		}
+		if err := end.Labels.Check(); err != nil {
+			return fmt.Errorf("[%s] %w", side, err)
 		}
 	}
 	if d.Ashgrove.ChainID == d.Brindle.ChainID {
@@ -61,23 +100,18 @@ const (
 var Directions = [2]Direction{Deposits, Payouts}
 
 // Reverse returns the other direction.
-func (d Direction) Reverse() Direction {
+func (d Direction) Reverse() Direction { return d.Source().Inbound() }
+
+// Source is the ledger whose outbox the direction reads.
+func (d Direction) Source() Side {
 	if d == Deposits {
-		return Payouts
+		return Ashgrove
 	}
-	return Deposits
+	return Brindle
 }
 
-// Source names the ledger whose outbox the direction reads.
-func (d Direction) Source() string {
-	if d == Deposits {
-		return "ashgrove"
-	}
-	return "brindle"
-}
-
-// Destination names the ledger whose inbox the direction feeds.
-func (d Direction) Destination() string { return d.Reverse().Source() }
+// Destination is the ledger whose inbox the direction feeds.
+func (d Direction) Destination() Side { return d.Source().Other() }
 
 // Route is one direction of one deployment.
 type Route struct {
@@ -87,10 +121,7 @@ type Route struct {
 
 // Route returns the ends of a direction.
 func (d Deployment) Route(direction Direction) Route {
-	if direction == Deposits {
-		return Route{direction, d.Ashgrove, d.Brindle}
-	}
-	return Route{direction, d.Brindle, d.Ashgrove}
+	return Route{direction, d.End(direction.Source()), d.End(direction.Destination())}
 }
 
 // Origin is the checkpoint of an empty outbox. Its hashes tie all later ones to this route.

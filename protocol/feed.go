@@ -1,15 +1,30 @@
 package protocol
 
-import "github.com/ethereum/go-ethereum/common"
+import (
+	"fmt"
+	"slices"
+
+	"github.com/ethereum/go-ethereum/common"
+)
 
 // FeedPath is where a signer publishes a direction's checkpoints, as a Page in JSON. Its parameters are:
 //
-//	after  only checkpoints whose Total is greater (default 0)
-//	wait   if there is none yet, wait up to this Go duration for one (default 0s)
+//	after  only height checkpoints whose Total is greater (default 0)
+//	lanes  three counts, as in "980,0,0": only lane checkpoints beyond those (without it, no lane checkpoints)
+//	wait   if there is no such checkpoint yet, wait up to this Go duration for one (default 0s)
 func FeedPath(direction Direction) string { return "/v1/" + string(direction) + "/checkpoints" }
 
-// MaxPageSize is the most checkpoints that one Page holds.
-const MaxPageSize = 256
+// FeedQuery has the parameters of a request to FeedPath that select checkpoints. Lanes may be nil.
+type FeedQuery struct {
+	After uint64
+	Lanes *[Lanes]uint64
+}
+
+// A Page holds at most MaxPageSize height checkpoints, and MaxLanePageSize lane checkpoints of each lane.
+const (
+	MaxPageSize     = 256
+	MaxLanePageSize = 64
+)
 
 // SignerState says whether a signer is attesting a direction.
 type SignerState string
@@ -21,20 +36,48 @@ const (
 	Halted     SignerState = "halted"     // until the next repair epoch
 )
 
-// Page is a signer's reply. Only its signatures can be verified; the rest is the signer's own word.
+// Page is a signer's reply. Only its signatures can be verified, so the other fields are untrusted.
 type Page struct {
 	Signer common.Address `json:"signer"`
 	State  SignerState    `json:"state"`
 	Reason string         `json:"reason,omitempty"`
 	Epoch  uint64         `json:"epoch"`
-	// Height is the newest source block that the signer has judged.
+	// Height is the newest source block that the signer has processed.
 	Height uint64 `json:"height"`
-	// Checkpoints are consecutive, oldest first.
+	// Checkpoints are height checkpoints, oldest first. A signer serves only recent ones, but always the newest,
+	// which covers every entry that is final on its node.
 	Checkpoints []SignedCheckpoint `json:"checkpoints"`
+	// LaneCheckpoints are in the order of their lanes, and oldest first within each.
+	LaneCheckpoints []SignedCheckpoint `json:"lane_checkpoints,omitempty"`
 }
 
-// SignedCheckpoint is one signer's statement.
+// SignedCheckpoint is a checkpoint with one signer's signature.
 type SignedCheckpoint struct {
 	Lanes     Checkpoint `json:"lanes"`
 	Signature Signature  `json:"signature"`
 }
+
+// Verify checks a signed checkpoint as the route's destination would, given its epoch and signer set, and returns the signer.
+func (r Route) Verify(epoch uint64, signers []common.Address, signed SignedCheckpoint) (common.Address, error) {
+	signer, err := signed.Signature.Recover(r.Digest(epoch, signed.Lanes))
+	if err == nil && !slices.Contains(signers, signer) {
+		return common.Address{}, fmt.Errorf("the signature is by %s, which is not a current signer", signer)
+	}
+	return signer, err
+}
+
+// Votes lists the verified signers of each checkpoint. Honest signers sign the same checkpoints, so dishonest ones
+// cannot give any other checkpoint more votes than their own number.
+type Votes map[Checkpoint][]common.Address
+
+// Add records a vote and returns how many distinct signers have signed that checkpoint.
+func (v Votes) Add(checkpoint Checkpoint, signer common.Address) int {
+	if !slices.Contains(v[checkpoint], signer) {
+		v[checkpoint] = append(v[checkpoint], signer)
+	}
+	return len(v[checkpoint])
+}
+
+// RecentHeights is how many heights before its head a signer signs too. Its node must keep the state of that many blocks
+// more than the deepest lane's confirmations.
+const RecentHeights = 32

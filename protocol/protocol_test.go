@@ -94,3 +94,31 @@ func TestDigestIsEIP712(t *testing.T) {
 		t.Fatalf("the digest is %s, want %x", got, want)
 	}
 }
+
+func TestNewConfirmationsApplyOnlyToLaterBlocks(t *testing.T) {
+	const changedAt = 20
+	for _, change := range [][2]uint64{{8, 8}, {8, 3}, {3, 8}, {1, 9}, {9, 1}} {
+		rule := protocol.Confirmations{Previous: [3]uint64{change[0]}, Current: [3]uint64{change[1]}, ChangedAt: changedAt}
+		for height := uint64(1); height < 50; height++ {
+			// The final blocks are the longest prefix in which each has its own confirmations.
+			var want uint64
+			for want < height && height-want >= change[min(want/changedAt, 1)] {
+				want++
+			}
+			if got := rule.FinalBlock(0, height); got != want || rule.FinalAt(0, want+1) <= height || want > 0 && rule.FinalAt(0, want) > height {
+				t.Errorf("from %d to %d confirmations, block %d is final at height %d; want %d", change[0], change[1], got, height, want)
+			}
+		}
+	}
+}
+
+func TestSignersWhoseTagsDifferShareARecentBlock(t *testing.T) {
+	for earlier := uint64(8_000); earlier < 8_300; earlier++ {
+		for _, gap := range []uint64{1, 2, 3, 31, 32, 33, 500, 4_096} {
+			later := protocol.SharedBlocks(earlier + gap)
+			if !slices.ContainsFunc(protocol.SharedBlocks(earlier), func(block uint64) bool { return block+2*gap > earlier && slices.Contains(later, block) }) {
+				t.Fatalf("%v and %v share no recent block", protocol.SharedBlocks(earlier), later)
+			}
+		}
+	}
+}

@@ -4,16 +4,19 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"strconv"
+	"strings"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/spf13/cobra"
 
+	"trestle.example/trestle/contracts/bindings"
 	"trestle.example/trestle/internal/admin"
 	"trestle.example/trestle/internal/keys"
 	"trestle.example/trestle/protocol"
 )
 
-// console is the flags that all of admin's subcommands share, and what they lead to.
+// console holds the flags and connections that all of admin's subcommands share.
 type console struct {
 	where   bridgeFlags
 	only    string
@@ -22,37 +25,38 @@ type console struct {
 	options admin.Options
 
 	bridge admin.Bridge
-	ends   []*admin.End
+	ends   []*admin.Contract
 }
 
 func adminCommand() *cobra.Command {
 	c := new(console)
 	command := &cobra.Command{
 		Use:   "admin",
-		Short: "Pause, resume, change caps and signers, and repair",
-		Long: "Each command shows what it would do, and does nothing more unless given --send or --calldata.\n" +
-			"For a timelocked change, the same command gives notice, and executes when run again after the timelock.",
+		Short: "Pause, resume, change settings and roles, repair, and move to a successor",
+		Long: "Each command shows what it would do, and does nothing more unless given --send, --safe-dir or --calldata.\n" +
+			"For a timelocked change, the same command schedules it, and executes it when run again after the timelock.",
 	}
 	flags := command.PersistentFlags()
 	c.where.register(flags)
 	flags.StringVar(&c.only, "only", "", "act on one `ledger`, ashgrove or brindle, not on both")
 	flags.BoolVar(&c.send, "send", false, "sign and send the transactions")
 	flags.BoolVar(&c.options.Calldata, "calldata", false, "print the transactions, for a multisig to send")
+	flags.StringVar(&c.options.SafeDir, "safe-dir", "", "write the transactions into this new `folder`, for Safe's Transaction Builder")
 	flags.BoolVar(&c.options.Wait, "wait", false, "wait for timelocks and finality, and finish the job")
 	flags.StringVar(&c.key.Keystore, "keystore", "", "the encrypted key `file` that --send signs with")
 	flags.StringVar(&c.key.PasswordFile, "password-file", "", "the `file` that holds its password")
 	flags.Uint64Var(&c.options.MaxFeeGwei, "max-fee-gwei", 5_000, "the most to offer for a unit of gas")
-	command.MarkFlagsMutuallyExclusive("send", "calldata")
+	command.MarkFlagsMutuallyExclusive("send", "calldata", "safe-dir")
 
+	command.AddCommand(c.roleCommands()...)
+	command.AddCommand(c.moveCommands()...)
 	command.AddCommand(
-		c.status(), c.pause(), c.resume(), c.caps(), c.rotate(), c.repair(), c.cancel(), c.terms(), c.handOver(),
-		c.addresses("add-monitor", "Let accounts pause the bridge",
-			func(a []common.Address) admin.Task { return admin.SetMonitors(c.ends, a, true) }),
-		c.addresses("remove-monitor", "Take away accounts' right to pause",
-			func(a []common.Address) admin.Task { return admin.SetMonitors(c.ends, a, false) }),
-		c.addresses("refuse", "Have Brindle refund deposits to these recipients",
+		c.status(), c.pause(), c.resume(), c.repair(), c.caps(), c.confirmations(), c.checkpointSize(), c.payoutRules(), c.terms(),
+		c.task("collect-fees", "Send the fees to the fee recipient; any key will do", cobra.NoArgs,
+			func([]string) (admin.Task, error) { return admin.CollectFees(c.ends), nil }),
+		c.addresses("refuse", "Have the Minter refund deposits to these recipients",
 			func(a []common.Address) admin.Task { return admin.SetRefused(c.bridge, a, true) }),
-		c.addresses("allow", "Have Brindle credit refused recipients again",
+		c.addresses("allow", "Have the Minter credit refused recipients again",
 			func(a []common.Address) admin.Task { return admin.SetRefused(c.bridge, a, false) }),
 	)
 	return command
@@ -60,7 +64,7 @@ func adminCommand() *cobra.Command {
 
 func (c *console) open(command *cobra.Command, _ []string) (err error) {
 	if c.bridge, err = c.where.open(command.Context()); err == nil {
-		c.ends, err = c.bridge.Ends(c.only)
+		c.ends, err = c.bridge.Select(c.only)
 	}
 	return err
 }
@@ -74,19 +78,41 @@ func (c *console) task(use, summary string, args cobra.PositionalArgs, build fun
 			if err != nil {
 				return err
 			}
-			if c.send {
-				key := cmp.Or(c.key, c.where.key)
-				if key.Validate() != nil {
-					return errors.New("--send needs --keystore and --password-file, or a [key] in --config")
-				}
-				if c.options.Key, err = keys.Open(key); err != nil {
-					return err
-				}
+			if err := c.prepare(command); err != nil {
+				return err
 			}
-			c.options.Out = command.OutOrStdout()
 			return admin.Run(command.Context(), task, c.options)
 		},
 	}
+}
+
+// prepare completes the options, and unlocks the key if there is anything to sign.
+func (c *console) prepare(command *cobra.Command) (err error) {
+	c.options.Out = command.OutOrStdout()
+	if !c.send {
+		return nil
+	}
+	key := cmp.Or(c.key, c.where.key)
+	if key.Validate() != nil {
+		return errors.New("--send needs --keystore and --password-file, or a [key] in --config")
+	}
+	c.options.Key, err = keys.Open(key)
+	return err
+}
+
+func (c *console) requireBoth(action string) error {
+	if c.only != "" {
+		return usageError(fmt.Errorf("%s is of both ends: leave out --only", action))
+	}
+	return nil
+}
+
+// requireOne guards the settings that depend on a ledger's blocks, and so are rarely right for both.
+func (c *console) requireOne() error {
+	if c.only == "" {
+		return usageError(errors.New("this setting differs between the ledgers: name one with --only"))
+	}
+	return nil
 }
 
 func (c *console) addresses(name, summary string, build func([]common.Address) admin.Task) *cobra.Command {
@@ -101,7 +127,7 @@ func (c *console) addresses(name, summary string, build func([]common.Address) a
 
 func (c *console) status() *cobra.Command {
 	return &cobra.Command{
-		Use: "status", Short: "Show each end's settings and scheduled calls", Args: cobra.NoArgs, PreRunE: c.open,
+		Use: "status", Short: "Show each end's settings, roles and scheduled changes", Args: cobra.NoArgs, PreRunE: c.open,
 		RunE: func(command *cobra.Command, _ []string) error {
 			return admin.Status(command.Context(), c.ends, command.OutOrStdout())
 		},
@@ -122,44 +148,61 @@ func (c *console) resume() *cobra.Command {
 }
 
 func (c *console) caps() *cobra.Command {
-	var daily, burst protocol.Amount
+	var (
+		daily, burst  protocol.Amount
+		refillSeconds uint32
+	)
 	command := c.task("caps", "Lower the caps at once, or raise them (timelocked)", cobra.NoArgs,
 		func([]string) (admin.Task, error) {
-			if daily == 0 && burst == 0 {
-				return nil, errors.New("give --daily or --burst, above zero: to stop the bridge, pause it")
+			if daily == 0 && burst == 0 && refillSeconds == 0 {
+				return nil, usageError(errors.New("give --daily, --burst or --refill-seconds, above zero: to stop the bridge, pause it"))
 			}
-			return admin.Caps(c.ends, daily, burst), nil
+			return admin.Caps(c.ends, bindings.CapLimits{Daily: uint64(daily), Burst: uint64(burst), RefillSeconds: refillSeconds}), nil
 		})
 	command.Flags().TextVar(&daily, "daily", daily, "the most `dollars` in any 24 hours; 0 keeps the cap")
-	command.Flags().TextVar(&burst, "burst", burst, "the most `dollars` at once, refilled in 40 s; 0 keeps the cap")
+	command.Flags().TextVar(&burst, "burst", burst, "the most `dollars` at once; 0 keeps the cap")
+	command.Flags().Uint32Var(&refillSeconds, "refill-seconds", 0, "how long a spent burst takes to come back; 0 keeps the time")
 	return command
 }
 
-func (c *console) rotate() *cobra.Command {
+func (c *console) confirmations() *cobra.Command {
+	return c.task("confirmations LANE0,LANE1,LANE2", "Set the confirmations that later transfers from a ledger need (timelocked)", cobra.ExactArgs(1),
+		func(args []string) (admin.Task, error) {
+			wanted, err := parseByLane[uint32](args[0])
+			return admin.SetConfirmations(c.ends, wanted), cmp.Or(err, c.requireOne())
+		})
+}
+
+func (c *console) checkpointSize() *cobra.Command {
+	return c.task("checkpoint-size ENTRIES", "Set the most entries that one delivery to a ledger must take (timelocked)", cobra.ExactArgs(1),
+		func(args []string) (admin.Task, error) {
+			size, err := parseNumber[uint32](args[0])
+			return admin.SetCheckpointSize(c.ends, size), cmp.Or(err, c.requireOne())
+		})
+}
+
+func (c *console) payoutRules() *cobra.Command {
 	var (
-		remove, add []string
-		change      admin.Rotation
+		gas     uint32
+		probe   bool
+		command *cobra.Command
 	)
-	command := c.task("rotate", "Change the signers (timelocked)", cobra.NoArgs, func([]string) (_ admin.Task, err error) {
-		if change.Remove, err = parseAddresses(remove...); err == nil {
-			change.Add, err = parseAddresses(add...)
+	command = c.task("payout-rules", "Set how the Vault calls the token (timelocked)", cobra.NoArgs, func([]string) (admin.Task, error) {
+		if command.Flags().Changed("probe") {
+			return admin.SetPayoutRules(c.bridge, gas, &probe), nil
 		}
-		return admin.Rotate(c.ends, change), err
+		return admin.SetPayoutRules(c.bridge, gas, nil), nil
 	})
-	command.Flags().StringSliceVar(&remove, "remove", nil, "the `addresses` of the signers that go")
-	command.Flags().StringSliceVar(&add, "add", nil, "the `addresses` of those that come")
-	command.Flags().Uint8Var(&change.Threshold, "threshold", 0, "the signatures that a delivery needs (default: as now)")
-	command.MarkFlagsOneRequired("remove", "add", "threshold")
+	command.Flags().Uint32Var(&gas, "gas", 0, "the gas that the token gets for each payout (default: as now)")
+	command.Flags().BoolVar(&probe, "probe", false, "whether the Vault pays itself to tell a refused recipient from a stopped token (default: as now)")
+	command.MarkFlagsOneRequired("gas", "probe")
 	return command
 }
 
 func (c *console) repair() *cobra.Command {
 	var check bool
 	command := c.task("repair", "Put both inboxes back on the true history (timelocked)", cobra.NoArgs, func([]string) (admin.Task, error) {
-		if c.only != "" {
-			return nil, errors.New("a repair is of both ends: leave out --only")
-		}
-		return admin.Repair(c.bridge), nil
+		return admin.Repair(c.bridge), c.requireBoth("a repair")
 	})
 	command.Flags().BoolVar(&check, "check", false, "only verify that the scheduled repair is the one that the ledgers give")
 	run := command.RunE
@@ -176,32 +219,50 @@ func (c *console) repair() *cobra.Command {
 	return command
 }
 
-func (c *console) cancel() *cobra.Command {
-	return c.task("cancel ID", "Withdraw a scheduled call", cobra.ExactArgs(1), func(args []string) (admin.Task, error) {
-		var id common.Hash
-		if err := id.UnmarshalText([]byte(args[0])); err != nil {
-			return nil, fmt.Errorf("%q is not a notice's ID, as `trestle admin status` lists them", args[0])
-		}
-		return admin.Cancel(c.ends, id), nil
-	})
-}
-
 func (c *console) terms() *cobra.Command {
 	var (
-		minimum protocol.Amount
-		feeWei  uint64
+		change          admin.Terms
+		fees, recipient string
 	)
-	command := c.task("terms", "Set the least transfer and the fee (timelocked)", cobra.NoArgs,
-		func([]string) (admin.Task, error) { return admin.SetTerms(c.ends, minimum, feeWei), nil })
-	command.Flags().TextVar(&minimum, "minimum", minimum, "the least transfer, in `dollars`")
-	command.Flags().Uint64Var(&feeWei, "fee-wei", 0, "the fee for each transfer, in the ledger's own coin")
-	command.MarkFlagsRequiredTogether("minimum", "fee-wei")
+	command := c.task("terms", "Set the least transfer, the fees or their recipient (timelocked)", cobra.NoArgs, func([]string) (admin.Task, error) {
+		if fees != "" {
+			byLane, err := parseByLane[uint64](fees)
+			if err != nil {
+				return nil, err
+			}
+			change.FeesGwei = &byLane
+		}
+		if recipient != "" {
+			addresses, err := parseAddresses(recipient)
+			if err != nil {
+				return nil, err
+			}
+			change.FeeRecipient = addresses[0]
+		}
+		return admin.SetTerms(c.ends, change), nil
+	})
+	command.Flags().TextVar(&change.Minimum, "minimum", change.Minimum, "the least transfer, in `dollars`; 0 keeps the minimum")
+	command.Flags().StringVar(&fees, "fees-gwei", "", "each lane's fee in gwei of the ledger's native token, as `LANE0,LANE1,LANE2` (default: as now)")
+	command.Flags().StringVar(&recipient, "fee-recipient", "", "the `address` that collects the fees (default: as now)")
+	command.MarkFlagsOneRequired("minimum", "fees-gwei", "fee-recipient")
 	return command
 }
 
-func (c *console) handOver() *cobra.Command {
-	command := c.addresses("hand-over", "Make another account the admin (timelocked)",
-		func(a []common.Address) admin.Task { return admin.HandOver(c.ends, a[0]) })
-	command.Use, command.Args = "hand-over ADDRESS", cobra.ExactArgs(1)
-	return command
+func parseByLane[T uint32 | uint64](text string) (numbers [protocol.Lanes]T, err error) {
+	fields := strings.Split(text, ",")
+	if len(fields) != len(numbers) {
+		return numbers, usageError(fmt.Errorf("%q must be %d numbers with commas between them, one for each lane", text, len(numbers)))
+	}
+	for lane := 0; lane < len(numbers) && err == nil; lane++ {
+		numbers[lane], err = parseNumber[T](fields[lane])
+	}
+	return numbers, err
+}
+
+func parseNumber[T uint32 | uint64](text string) (T, error) {
+	number, err := strconv.ParseUint(text, 10, 64)
+	if err != nil || uint64(T(number)) != number {
+		return 0, usageError(fmt.Errorf("%q is not a whole number from 0 to %d", text, ^T(0)))
+	}
+	return T(number), nil
 }

@@ -4,36 +4,47 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"strconv"
 	"strings"
 
 	"github.com/spf13/cobra"
 
 	"trestle.example/trestle/internal/audit"
+	"trestle.example/trestle/protocol"
 )
 
 func auditCommand() *cobra.Command {
 	var (
 		where             bridgeFlags
 		ashgrove, brindle blockRange
-		asJSON            bool
+		asJSON, full      bool
+		replay            audit.Replay
 	)
 	command := &cobra.Command{
 		Use:   "audit",
 		Short: "Verify from the ledgers alone that every transfer is accounted for and every token backed",
 		Long: "Verify P1 to P3 from the two ledgers alone. No key and no bridge service is needed.\n" +
-			"It exits 0 only if the bridge is sound, and otherwise names each bad transfer.",
+			"It exits 0 only if the bridge is sound, and otherwise names each bad transfer.\n" +
+			"It works from the present state and a few lookups, at any age. --full also replays every log since the deployment.",
 		Example: "  trestle audit --deployment deployment.toml --ashgrove http://a:8545 --brindle http://b:8545",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			if (ashgrove.to == nil) != (brindle.to == nil) {
 				return errors.New("name the last block of both ledgers or of neither: only blocks of about the same time can be compared")
 			}
+			if replay.File != "" && !full {
+				return usageError(errors.New("--progress-file goes with --full"))
+			}
 			bridge, err := where.open(command.Context())
 			if err != nil {
 				return err
 			}
-			snapshot, err := audit.Read(command.Context(), bridge.Ledgers(), audit.Heights{Ashgrove: ashgrove.to, Brindle: brindle.to})
+			read := audit.Read
+			if full {
+				read, replay.OnProgress = replay.Read, progressBar(command.ErrOrStderr())
+			}
+			snapshot, err := read(command.Context(), bridge.ForAudit(), audit.Heights{ashgrove.to, brindle.to})
 			if err != nil {
 				return fmt.Errorf("no verdict: %w", err)
 			}
@@ -53,9 +64,28 @@ func auditCommand() *cobra.Command {
 	}
 	where.register(command.Flags())
 	command.Flags().Var(&ashgrove, "ashgrove-blocks", "the blocks to audit; either end may be left out (default: all)")
-	command.Flags().Var(&brindle, "brindle-blocks", "the same for Brindle")
+	command.Flags().Var(&brindle, "brindle-blocks", "the same for the Minter's chain")
+	command.Flags().BoolVar(&full, "full", false, "also replay every log since the deployment")
+	command.Flags().StringVar(&replay.File, "progress-file", "", "keep the progress of --full in this file, and go on from it")
 	command.Flags().BoolVar(&asJSON, "json", false, "print the report as JSON")
 	return command
+}
+
+// progressBar draws each ledger's replay. It draws once for each percent, so that a log file stays short.
+func progressBar(to io.Writer) func(side protocol.Side, done, total uint64) {
+	const width = 40
+	drawn := [2]int{-1, -1}
+	return func(side protocol.Side, done, total uint64) {
+		percent := int(100 * done / total)
+		if percent == drawn[side] {
+			return
+		}
+		drawn[side] = percent
+		fmt.Fprintf(to, "\r%-8s [%-*s] %3d%% of %d blocks", side, width, strings.Repeat("=", percent*width/100), percent, total)
+		if done == total {
+			fmt.Fprintln(to)
+		}
+	}
 }
 
 // blockRange is a flag's value: FROM:TO, inclusive.

@@ -23,13 +23,17 @@ func balanceCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return w.result(balance, describeBalance(balance))
+		return w.result(balance, describeBalance(w.file.Deployment, balance))
 	})
 }
 
 func (w *wallet) whose(args []string) (common.Address, error) {
 	if len(args) > 0 {
-		return protocol.ParseAddress(args[0])
+		address, err := protocol.ParseAddress(args[0])
+		if err != nil {
+			err = usageError(err)
+		}
+		return address, err
 	}
 	key, err := w.file.Key.Open()
 	if err != nil {

@@ -12,7 +12,7 @@ func deployCommand() *cobra.Command {
 	var options deploy.Options
 	command := &cobra.Command{
 		Use:   "deploy",
-		Short: "Create the Vault and the Minter from a plan, and write the public deployment file",
+		Short: "Create the Vault and the Minter from a plan, as a new bridge or a successor, and write the public deployment file",
 		Long: "It checks the plan against both ledgers, and sends nothing unless given --send.\n" +
 			"After a crash, run it again: it reads from the ledgers what is left to do. docs/deploying.md describes the plan.",
 		Args: cobra.NoArgs,

@@ -7,17 +7,20 @@ import (
 	"strings"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/params"
 
 	"trestle.example/trestle/client"
+	"trestle.example/trestle/protocol"
+	"trestle.example/trestle/transfer"
 )
 
-// progressLine is one line on a wait. Of a batch, it follows the first transfer that has not ended.
-func progressLine(transfers []client.Transfer) string {
-	t := transfers[max(0, slices.IndexFunc(transfers, func(t client.Transfer) bool { return !t.Ended() }))]
-	line := fmt.Sprintf("%-10s  %s", t.Stage, t.Explain())
+// progressLine summarizes a wait in one line. For a batch, it describes the first transfer that has not ended.
+func progressLine(d protocol.Deployment, transfers []transfer.Transfer) string {
+	t := transfers[max(0, slices.IndexFunc(transfers, func(t transfer.Transfer) bool { return !t.Ended() }))]
+	line := fmt.Sprintf("%-10s  %s", t.Stage, t.Explain(d))
 	if t.Refund != nil && !t.Ended() {
-		line = fmt.Sprintf("%-10s  %s", t.Stage, t.Refund.Explain())
+		line = fmt.Sprintf("%-10s  %s", t.Stage, t.Refund.Explain(d))
 	}
 	if len(transfers) > 1 {
 		line = t.ID.String() + "  " + line
@@ -25,22 +28,22 @@ func progressLine(transfers []client.Transfer) string {
 	return line
 }
 
-func describe(transfers ...client.Transfer) string {
+func describe(d protocol.Deployment, transfers ...transfer.Transfer) string {
 	var text strings.Builder
 	row := func(label, format string, args ...any) {
 		fmt.Fprintf(&text, "  %-10s %s\n", label, fmt.Sprintf(format, args...))
 	}
-	crossing := func(t client.Transfer) {
-		row(t.Direction.Source(), "%s", describeTx(t.Source))
+	crossing := func(t transfer.Transfer) {
+		row(d.Name(t.Direction.Source()), "%s", describeTx(t.Source))
 		if t.Signatures.Need > 0 {
 			row("signatures", "%s", t.Signatures)
 		}
 		if t.Destination != nil {
-			row(t.Direction.Destination(), "%s", describeTx(*t.Destination))
+			row(d.Name(t.Direction.Destination()), "%s", describeTx(*t.Destination))
 		}
 	}
 	for _, t := range transfers {
-		fmt.Fprintf(&text, "%s: %s\n", t.Stage, t.Explain())
+		fmt.Fprintf(&text, "%s: %s\n", t.Stage, t.Explain(d))
 		if t.Kind != "" {
 			row(t.Kind, "%s, %s from %s to %s", t.ID, t.Amount, t.Sender, t.Recipient)
 		}
@@ -52,14 +55,14 @@ func describe(transfers ...client.Transfer) string {
 		if t.Destination == nil && !t.Ended() && !t.Deadline.IsZero() {
 			row("deadline", "%s, after which it is refunded and not minted", t.Deadline.Format(time.RFC3339))
 		}
-		if t.Reason == client.ForDelivery || t.Stage == client.Owed {
+		if t.Reason == transfer.ForDelivery || t.Stage == transfer.Owed {
 			row("to finish", "trestle relay %s", t.ID)
 		}
 	}
 	return text.String()
 }
 
-func describeTx(tx client.Tx) string {
+func describeTx(tx transfer.Tx) string {
 	switch {
 	case tx.Block == 0:
 		return tx.Hash.String()
@@ -72,9 +75,20 @@ func describeTx(tx client.Tx) string {
 func describeQuote(q client.Quote) string {
 	text := fmt.Sprintf("Lane %d: it waits for %d confirmations and %d signatures.\n", q.Lane, q.Confirmations, q.Signatures) +
 		fmt.Sprintf("The caps have room for %s, and %s is on its way.\n", q.Room, q.Ahead) +
-		fmt.Sprintf("The smallest transfer is %s, and the fee is %s coin, besides gas.\n", q.Minimum, coins(q.FeeWei))
+		fmt.Sprintf("Transfers range from %s to %s, and the fee for this one is %s coin, besides gas.\n", q.Minimum, q.Maximum, coins(q.FeeWei))
+	if q.FinalityTag != protocol.NoTag {
+		text += fmt.Sprintf("The confirmations are an estimate: it waits until its block is %s.\n", q.FinalityTag)
+	}
 	if !q.Fits {
-		text += "It may have to wait for the caps to refill.\n"
+		text += "Warning: " + describeCapWait(q) + ".\n"
+	}
+	if q.WouldExpire {
+		text += "That is too long for the default lifetime, so the deposit would be refused.\n"
+	}
+	if q.Successor != (common.Address{}) {
+		text += fmt.Sprintf("The bridge is closed. Its successor is %s.\n", q.Successor)
+	} else if q.Closed {
+		text += "The bridge is not open yet.\n"
 	}
 	if q.Paused {
 		text += "The bridge is paused, and takes no transfers.\n"
@@ -82,11 +96,18 @@ func describeQuote(q client.Quote) string {
 	return text
 }
 
-func describeBalance(b client.Balance) string {
-	text := fmt.Sprintf("%s\n  ashgrove  %s dollars, and %s coin for gas\n  brindle   %s backed tokens, and %s coin for gas\n",
-		b.Address, b.Ashgrove.Tokens, coins(b.Ashgrove.CoinWei), b.Brindle.Tokens, coins(b.Brindle.CoinWei))
+func describeCapWait(q client.Quote) string {
+	return fmt.Sprintf("the caps are nearly spent, so it may wait about %s for them", time.Duration(q.CapWaitSeconds)*time.Second)
+}
+
+func describeBalance(d protocol.Deployment, b client.Balance) string {
+	text := b.Address.String() + "\n"
+	for side, held := range []client.Holding{b.Ashgrove, b.Brindle} {
+		side := protocol.Side(side)
+		text += fmt.Sprintf("  %-8s  %s %s, and %s coin for gas\n", d.Name(side), held.Tokens, d.TokenName(side), coins(held.CoinWei))
+	}
 	if b.Owed > 0 {
-		text += fmt.Sprintf("  owed      %s dollars, which the Vault keeps until the dollar's issuer lets it pay\n", b.Owed)
+		text += fmt.Sprintf("  owed      %s %s, which the Vault keeps until the dollar's issuer lets it pay\n", b.Owed, d.TokenName(protocol.Ashgrove))
 	}
 	return text
 }

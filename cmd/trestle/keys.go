@@ -7,8 +7,8 @@ import (
 	"github.com/pelletier/go-toml/v2"
 	"github.com/spf13/cobra"
 
+	"trestle.example/trestle/internal/configfile"
 	"trestle.example/trestle/internal/keys"
-	"trestle.example/trestle/internal/service"
 )
 
 func keysCommand() *cobra.Command {
@@ -58,6 +58,6 @@ func loadKeyTable(path string) (keys.Config, error) {
 	if err != nil {
 		return file.Key, fmt.Errorf("%s: %w", path, err)
 	}
-	service.Resolve(path, file.Key.Files()...)
+	configfile.Resolve(path, file.Key.Files()...)
 	return file.Key, nil
 }

@@ -20,19 +20,19 @@ import (
 func main() {
 	root := &cobra.Command{
 		Use:           "trestle",
-		Short:         "A lock-and-mint bridge between Ashgrove and Brindle",
+		Short:         "A lock-and-mint bridge for a dollar token between two EVM chains",
 		Version:       fmt.Sprintf("%s (%s, %s/%s, PKCS#11: %t)", service.Version(), runtime.Version(), runtime.GOOS, runtime.GOARCH, keys.HasPKCS11),
 		SilenceUsage:  true,
 		SilenceErrors: true,
 	}
 
-	root.AddCommand(keysCommand(), deployCommand(), doctorCommand())
+	root.AddCommand(initCommand(), keysCommand(), deployCommand(), doctorCommand())
 	root.AddCommand(signerCommand(), coordinatorCommand(), monitorCommand(), apiCommand())
 	root.AddCommand(depositCommand(), burnCommand(), statusCommand(), balanceCommand(), relayCommand())
-	root.AddCommand(auditCommand(), adminCommand())
+	root.AddCommand(auditCommand(), adminCommand(), endorseCommand())
 
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	err := root.ExecuteContext(ctx)
+	err := execute(ctx, root)
 	stop()
 	if err != nil {
 		fmt.Fprintln(os.Stderr, "trestle:", err)
@@ -43,6 +43,8 @@ func main() {
 // exitCode lets a script tell where the money is. Any other failure may be retried.
 func exitCode(err error) int {
 	switch {
+	case errors.Is(err, errUsage):
+		return 64 // EX_USAGE, as in sysexits.h.
 	case errors.Is(err, client.ErrRefused):
 		return 2
 	case errors.Is(err, errUnpaid):

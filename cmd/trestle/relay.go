@@ -4,6 +4,8 @@ import (
 	"context"
 
 	"github.com/spf13/cobra"
+
+	"trestle.example/trestle/client/relay"
 )
 
 func relayCommand() *cobra.Command {
@@ -22,7 +24,7 @@ It need not be your transfer. Your key pays the gas, also of the other transfers
 		if err != nil {
 			return err
 		}
-		transfers, err := w.Relay(ctx, key, tx, w.watching(false))
+		transfers, err := relay.Deliver(ctx, w.Client, key, tx, w.watching(false))
 		if err != nil {
 			return err
 		}

@@ -6,23 +6,26 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"trestle.example/trestle/client"
 	"trestle.example/trestle/protocol"
+	"trestle.example/trestle/transfer"
 )
 
 func depositCommand() *cobra.Command {
 	s := &sending{order: client.Order{Direction: protocol.Deposits}}
-	command := s.command("deposit", "Lock dollars on Ashgrove, and mint backed tokens on Brindle")
+	command := s.command("deposit", "Lock dollars in the Vault, and mint backed tokens on the other chain")
 	command.Flags().DurationVar(&s.order.Lifetime, "lifetime", 0, "refund it if it is not delivered in this time (default 1h)")
+	command.Flags().BoolVar(&s.order.IgnoreQueue, "ignore-queue", false, "send it even if the queue ahead of it is expected to outlast its lifetime")
 	return command
 }
 
 func burnCommand() *cobra.Command {
 	s := &sending{order: client.Order{Direction: protocol.Payouts}}
-	return s.command("burn", "Burn backed tokens on Brindle, and release dollars on Ashgrove")
+	return s.command("burn", "Burn backed tokens, and release dollars from the Vault on the other chain")
 }
 
 // sending is a deposit or a burn, as the flags describe it.
@@ -36,7 +39,7 @@ type sending struct {
 // payment is the result of a deposit or a burn.
 type payment struct {
 	Reference string `json:"reference"`
-	client.Transfer
+	transfer.Transfer
 }
 
 func (s *sending) command(name, summary string) *cobra.Command {
@@ -46,12 +49,15 @@ func (s *sending) command(name, summary string) *cobra.Command {
 		Long: summary + `.
 
 AMOUNT is in dollars, such as 12.50. Running the same command again with the same --ref never pays
-twice, so that is the thing to do after a crash, a timeout or a reorg.`,
+twice, so that is the thing to do after a crash, a timeout or a reorg. The same holds for a
+reference that another program has sent or is still sending, alone or in a batch.`,
 		Args: cobra.ExactArgs(1),
 	}, s.run)
 	flags := command.Flags()
 	flags.StringVar(&s.to, "to", "", "the recipient's `address` (default your own)")
 	flags.StringVar(&s.order.Reference, "ref", "", "your own name for this payment, such as an invoice number (default a random one)")
+	flags.TimeVar(&s.order.Created, "created", time.Time{}, []string{time.RFC3339},
+		"the `time` when the reference was made, such as 2027-01-04T09:00:00Z, so that your older batches need not be read")
 	flags.BoolVar(&s.quote, "quote", false, "say what it would wait for, and send nothing")
 	s.register(command)
 	return command
@@ -82,13 +88,13 @@ func (s *sending) run(ctx context.Context, w *wallet, args []string) (err error)
 		order.To = key.Address()
 	}
 	if order.Reference == "" {
-		order.Reference = strings.ToLower(rand.Text())
+		order.Reference, order.Created = strings.ToLower(rand.Text()), time.Now()
 	}
 
-	// The reference is on the screen before anything is sent, for whoever has to try again.
+	// The reference (the idempotency key) is printed before anything is sent, so that a retry can reuse it.
 	w.say("%s to %s, with --ref %s", order.Amount, order.To, order.Reference)
 	if !quote.Fits {
-		w.say("the caps are nearly spent, so it may have to wait for them")
+		w.say("%s", describeCapWait(quote))
 	}
 	transfer, err := s.pay(ctx, w, key, order)
 	switch {
@@ -97,16 +103,19 @@ func (s *sending) run(ctx context.Context, w *wallet, args []string) (err error)
 	case err != nil:
 		return fmt.Errorf("%w\nRun the same command with --ref %q to carry on. It will not pay twice", err, order.Reference)
 	}
-	if err := w.result(payment{order.Reference, transfer}, describe(transfer)); err != nil {
+	if err := w.result(payment{order.Reference, transfer}, describe(w.file.Deployment, transfer)); err != nil {
 		return err
 	}
 	return s.verdict(transfer)
 }
 
-func (s *sending) pay(ctx context.Context, w *wallet, key client.Key, order client.Order) (client.Transfer, error) {
+func (s *sending) pay(ctx context.Context, w *wallet, key client.Key, order client.Order) (transfer.Transfer, error) {
 	sent, err := w.Send(ctx, key, order)
+	if err == nil {
+		err = sent.Traceable()
+	}
 	if err != nil {
-		return client.Transfer{}, err
+		return transfer.Transfer{}, err
 	}
 	if sent.Repeat {
 		w.say("that reference has been paid already, in transaction %s, and is not paid again", sent.Tx)
@@ -118,10 +127,10 @@ func (s *sending) pay(ctx context.Context, w *wallet, key client.Key, order clie
 	}
 	transfers, err := w.Status(ctx, sent.Tx)
 	if err != nil {
-		return client.Transfer{}, err
+		return transfer.Transfer{}, err
 	}
 	for _, transfer := range transfers {
-		if transfer.Ref == order.Ref() {
+		if transfer.Ref == order.Ref() && transfer.Sender == key.Address() {
 			return transfer, nil
 		}
 	}

@@ -1,15 +1,49 @@
 package main
 
 import (
+	"io"
+	"math/big"
 	"os"
 	"path/filepath"
 	"regexp"
 	"strings"
 	"testing"
 
+	"github.com/ethereum/go-ethereum/common"
+
+	"trestle.example/trestle/client"
+	"trestle.example/trestle/internal/api"
+	"trestle.example/trestle/internal/configfile"
 	"trestle.example/trestle/internal/coordinator"
+	"trestle.example/trestle/internal/deploy"
+	"trestle.example/trestle/internal/monitor"
+	"trestle.example/trestle/internal/must"
 	"trestle.example/trestle/internal/signer"
 )
+
+// lab/e2e/anvil starts a bridge from these files. Here every preset, on either side, must give a file that loads.
+func TestWhatInitWritesLoadsOnceItIsFilledIn(t *testing.T) {
+	address := func(n int) string { return common.BigToAddress(big.NewInt(int64(n))).Hex() }
+	fill := strings.NewReplacer("ASHGROVE_NODE_URL", "ws://a", "BRINDLE_NODE_URL", "ws://b", "SIGNER_FEED_URLS", "https://s",
+		"SIGNER_ADDRESSES", strings.Join([]string{address(1), address(2), address(3), address(4), address(5)}, `", "`),
+		"MONITOR_ADDRESS", address(6), "ADMIN_ADDRESS", address(7), "GUARDIAN_ADDRESS", address(8), "FEE_RECIPIENT_ADDRESS", address(9))
+	for _, pair := range [][2]string{{"ethereum", "op"}, {"op", "arbitrum"}, {"arbitrum", "ethereum"}} {
+		for role, blank := range map[string]configfile.Validator{
+			"plan": new(deploy.DefaultPlan()), "signer": new(signer.DefaultConfig()), "coordinator": new(coordinator.DefaultConfig()),
+			"monitor": new(monitor.DefaultConfig()), "api": new(api.DefaultConfig()), "client": new(client.File),
+		} {
+			path, command := filepath.Join(t.TempDir(), role), initCommand()
+			command.SetArgs([]string{role, "--ashgrove", pair[0], "--brindle", pair[1], "--config", path})
+			command.SetOut(io.Discard)
+			must.NoError(t, command.Execute())
+			text := string(must.Get(os.ReadFile(path)))
+			must.NoError(t, configfile.Parse(role, []byte(fill.Replace(text)), blank))
+			if configfile.Parse(role, []byte(text), blank) == nil {
+				t.Errorf("the file for %s loads with its blanks", role)
+			}
+		}
+	}
+}
 
 // Each manual's example must load, and each mistake in it must be named.
 func TestTheManualsConfigurationsLoadAndMistakesAreNamed(t *testing.T) {
@@ -17,39 +51,35 @@ func TestTheManualsConfigurationsLoadAndMistakesAreNamed(t *testing.T) {
 	shared := []mistake{
 		{"deployment =", "deploymen =", `.toml:1: unknown key "deploymen"`},
 		{"[key]", "[key", ".toml:"},
-		{"ws://", "ftp://", "ashgrove.url"},
+		{"ws://", "ftp://", "ashgrove.urls"},
 		{`"password"`, `""`, "password_file"},
 		{"127.0.0.1:91", "", "ops.listen"},
 	}
 	for name, service := range map[string]struct {
 		load func(path string) error
-		own  mistake
+		own  []mistake
 	}{
 		"signer": {
 			func(path string) error { _, err := signer.LoadConfig(path); return err },
-			mistake{`"2m"`, `"0s"`, "max_head_age"},
+			[]mistake{{`"2m"`, `"0s"`, "max_head_age"}, {`"ws://`, `"ws://spare", "ws://`, "exactly one"}},
 		},
 		"coordinator": {
 			func(path string) error { _, err := coordinator.LoadConfig(path); return err },
-			mistake{"= 500", "= 0", "[ashgrove] must be positive"},
+			[]mistake{{"= 500", "= 0", "[ashgrove] must be positive"}},
 		},
 	} {
 		manual, err := os.ReadFile("../../docs/" + name + ".md")
-		if err != nil {
-			t.Fatal(err)
-		}
+		must.NoError(t, err)
 		example := string(regexp.MustCompile("(?s)```toml\n(.*?)```").FindSubmatch(manual)[1])
 		load := func(text string) error {
 			path := filepath.Join(t.TempDir(), name+".toml")
-			if err := os.WriteFile(path, []byte(text), 0o600); err != nil {
-				t.Fatal(err)
-			}
+			must.NoError(t, os.WriteFile(path, []byte(text), 0o600))
 			return service.load(path)
 		}
 		if err := load(example); err != nil {
 			t.Errorf("the example in docs/%s.md: %v", name, err)
 		}
-		for _, m := range append(shared, service.own) {
+		for _, m := range append(shared, service.own...) {
 			if err := load(strings.Replace(example, m.from, m.to, 1)); err == nil || !strings.Contains(err.Error(), m.want) {
 				t.Errorf("%s with %s for %s: %v", name, m.to, m.from, err)
 			}

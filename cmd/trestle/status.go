@@ -10,7 +10,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/spf13/cobra"
 
-	"trestle.example/trestle/client"
+	"trestle.example/trestle/transfer"
 )
 
 func statusCommand() *cobra.Command {
@@ -19,7 +19,7 @@ func statusCommand() *cobra.Command {
 		Use:   "status TX|ID",
 		Short: "Say where a transfer is, and what it is waiting for",
 		Long: `Says where a transfer is, from the ledgers and the signers' public feeds.
-Name it by the transaction that sent it, on either ledger, or by its ID, such as deposits/0/17.`,
+Name it by the transaction that sent or delivered it, on either ledger, or by its ID, such as deposits/0/17.`,
 		Args: cobra.ExactArgs(1),
 	}, func(ctx context.Context, w *wallet, args []string) error {
 		tx, transfers, err := w.lookUp(ctx, args[0])
@@ -36,28 +36,28 @@ Name it by the transaction that sent it, on either ledger, or by its ID, such as
 }
 
 // lookUp finds the transfers that an argument names, and their transaction.
-func (w *wallet) lookUp(ctx context.Context, name string) (tx common.Hash, transfers []client.Transfer, err error) {
+func (w *wallet) lookUp(ctx context.Context, name string) (tx common.Hash, transfers []transfer.Transfer, err error) {
 	if !strings.Contains(name, "/") {
 		if tx.UnmarshalText([]byte(name)) != nil {
-			return tx, nil, fmt.Errorf("%q is neither a transaction's hash (0x and 64 digits) nor an ID such as deposits/0/17", name)
+			return tx, nil, usageError(fmt.Errorf("%q is neither a transaction's hash (0x and 64 digits) nor an ID such as deposits/0/17", name))
 		}
 		transfers, err = w.Status(ctx, tx)
 		return tx, transfers, err
 	}
-	id, err := client.ParseID(name)
+	id, err := transfer.ParseID(name)
 	if err != nil {
-		return tx, nil, err
+		return tx, nil, usageError(err)
 	}
-	transfer, err := w.StatusOf(ctx, id)
-	return transfer.Source.Hash, []client.Transfer{transfer}, err
+	got, err := w.StatusOf(ctx, id)
+	return got.Source.Hash, []transfer.Transfer{got}, err
 }
 
-// conclude prints transfers. Of a batch, an ID selects one, unless a reorg has renumbered them since.
-func (w *wallet) conclude(name string, transfers []client.Transfer, waiting waitFlags) error {
-	if i := slices.IndexFunc(transfers, func(t client.Transfer) bool { return t.ID.String() == name }); i >= 0 {
+// conclude prints transfers. An ID selects one transfer of a batch, unless a reorg has renumbered them since.
+func (w *wallet) conclude(name string, transfers []transfer.Transfer, waiting waitFlags) error {
+	if i := slices.IndexFunc(transfers, func(t transfer.Transfer) bool { return t.ID.String() == name }); i >= 0 {
 		transfers = transfers[i : i+1]
 	}
-	if err := w.result(transfers, describe(transfers...)); err != nil {
+	if err := w.result(transfers, describe(w.file.Deployment, transfers...)); err != nil {
 		return err
 	}
 	return waiting.verdict(transfers...)
@@ -74,10 +74,10 @@ func (f *waitFlags) register(command *cobra.Command) {
 
 func (f waitFlags) waits() bool { return f.wait || f.final }
 
-// verdict keeps a script that waited from taking a refund for a payment.
-func (f waitFlags) verdict(transfers ...client.Transfer) error {
+// verdict returns an error for a transfer that ended unpaid, so that a script cannot mistake a refund for a payment.
+func (f waitFlags) verdict(transfers ...transfer.Transfer) error {
 	for _, t := range transfers {
-		if f.waits() && t.Stage != client.Minted && t.Stage != client.Released {
+		if f.waits() && t.Stage != transfer.Minted && t.Stage != transfer.Released {
 			return fmt.Errorf("%w: the transfer ended as %s", errUnpaid, t.Stage)
 		}
 	}

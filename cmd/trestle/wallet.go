@@ -14,12 +14,13 @@ import (
 	"github.com/spf13/cobra"
 
 	"trestle.example/trestle/client"
+	"trestle.example/trestle/transfer"
 )
 
 const clientFileVariable = "TRESTLE_CLIENT"
 
-// wallet is what the commands for users share: a client, and a way to speak.
-// Results go to stdout, and progress to stderr, so that --json always prints exactly one value.
+// wallet holds the client and the output streams that the commands for users share. Results go to stdout and progress
+// to stderr, so that --json always prints exactly one value.
 type wallet struct {
 	*client.Client
 	file       client.File
@@ -42,13 +43,13 @@ func walletCommand(command *cobra.Command, run func(context.Context, *wallet, []
 		w.out, w.aside, w.started = command.OutOrStdout(), command.ErrOrStderr(), time.Now()
 		w.file, err = client.LoadFile(cmp.Or(path, os.Getenv(clientFileVariable), "client.toml"))
 		if errors.Is(err, fs.ErrNotExist) {
-			return fmt.Errorf("%w\nName a client's file with --config or $%s; docs/client.md describes it", err, clientFileVariable)
+			err = fmt.Errorf("%w\nName a client's file with --config or $%s; docs/client.md describes it", err, clientFileVariable)
 		}
 		if err != nil {
-			return err
+			return usageError(err)
 		}
 		if w.Client, err = client.Open(w.file.Config); err != nil {
-			return err
+			return usageError(err)
 		}
 		defer w.Close()
 
@@ -63,7 +64,7 @@ func walletCommand(command *cobra.Command, run func(context.Context, *wallet, []
 	return command
 }
 
-// say reports progress.
+// say prints a line of progress.
 func (w *wallet) say(format string, args ...any) {
 	fmt.Fprintf(w.aside, "%6.1fs  %s\n", time.Since(w.started).Seconds(), fmt.Sprintf(format, args...))
 }
@@ -79,14 +80,14 @@ func (w *wallet) result(value any, text string) error {
 	return err
 }
 
-// watching returns options that say each new thing about a wait.
+// watching returns wait options that print a line whenever the progress changes.
 func (w *wallet) watching(final bool) client.WaitOptions {
 	var said string
 	return client.WaitOptions{
 		Final:   final,
 		Trouble: func(err error) { w.say("still trying: %v", err) },
-		Progress: func(transfers []client.Transfer) {
-			if line := progressLine(transfers); line != said {
+		Progress: func(transfers []transfer.Transfer) {
+			if line := progressLine(w.file.Deployment, transfers); line != said {
 				said = line
 				w.say("%s", line)
 			}

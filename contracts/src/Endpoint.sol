@@ -1,33 +1,93 @@
 // SPDX-License-Identifier: MIT
 pragma solidity ^0.8.30;
 
-import {Governed} from "./Governed.sol";
+import {Controls} from "./Controls.sol";
 import {Inbox} from "./Inbox.sol";
+import {IEndpoint} from "./interfaces/IEndpoint.sol";
 import {Config, Tally} from "./interfaces/Types.sol";
+import {Caps} from "./libraries/Caps.sol";
+import {TypedData} from "./libraries/TypedData.sol";
 import {Outbox} from "./Outbox.sol";
-import {Quorum} from "./Quorum.sol";
 
-/// @notice What both ends of the bridge are: an outbox and an inbox, under one set of roles.
-abstract contract Endpoint is Outbox, Inbox {
-    struct Status {
-        bool paused;
-        uint64 epoch;
-        uint8 threshold;
-        address[] signers;
-        Tally[3] outbox;
-        Cursor[3] cursors;
-        Allowance allowance;
+abstract contract Endpoint is Outbox, Inbox, IEndpoint {
+    using Caps for Caps.State;
+
+    bytes32 private constant HANDOVER_TYPE =
+        keccak256("Handover(uint64 epoch,uint64 closings,address successor,bytes32[] sent,bytes32[] consumed)");
+
+    address private _successor;
+    uint64 private _closings;
+
+    constructor(Config memory config, address localToken) Controls(config) Outbox(config, localToken) Inbox(config) {}
+
+    function close(address newSuccessor) external timelocked {
+        IEndpoint candidate = IEndpoint(newSuccessor);
+        if (candidate.predecessor() != address(this) || candidate.token() != token) revert NotASuccessor(newSuccessor);
+        phase = Phase.Closed;
+        _successor = newSuccessor;
+        // SECURITY: endorsements of an earlier choice must lapse, or the two ledgers could move to different bridges.
+        _closings++;
+        emit Closed(newSuccessor);
     }
 
-    constructor(Config memory config, address localToken)
-        Governed(config)
-        Outbox(config, localToken)
-        Quorum(config)
-        Inbox(config)
-    {}
+    function handOver(bytes calldata endorsements) external onlyAdmin whenRunning nonReentrant {
+        if (phase != Phase.Closed) revert WrongPhase(phase);
+        governance.verify(handoverDigest(), endorsements);
 
-    /// @notice All that services follow, in one call, so that no reorg can fall between its parts.
+        phase = Phase.Retired;
+        emit HandedOver(_successor);
+
+        references.setEndpoint(_successor);
+        _handOverAssets(_successor);
+        (, uint256 burstSpent) = _caps.spent();
+        IEndpoint(_successor).takeOver(hourlySpending(), burstSpent);
+    }
+
+    function takeOver(uint256[25] calldata hourlySpent, uint256 burstSpent) external {
+        // A predecessor hands over only once, so this end is still waiting.
+        if (msg.sender != predecessor) revert NotPredecessor(msg.sender);
+        phase = Phase.Open;
+        _caps.inherit(hourlySpent, burstSpent);
+        _takeOverDebts();
+    }
+
     function status() external view returns (Status memory) {
-        return Status(paused, epoch, threshold, signers(), outbox(), cursors(), allowance());
+        return Status({
+            governance: address(governance),
+            references: address(references),
+            phase: phase,
+            successor: _successor,
+            closings: _closings,
+            paused: paused,
+            lastPause: _pause,
+            epoch: epoch,
+            repairedAt: _repairedAt,
+            threshold: governance.threshold(),
+            signers: governance.signers(),
+            laneLimits: [_laneLimit(0), _laneLimit(1), _laneLimit(2)],
+            confirmations: _confirmations,
+            finalityTag: FINALITY_TAG,
+            terms: _terms(),
+            outbox: outbox(),
+            checkpointSize: _checkpointSize,
+            oneDeliveryPerBlock: ONE_DELIVERY_PER_BLOCK,
+            cursors: cursors(),
+            allowance: allowance()
+        });
+    }
+
+    function handoverDigest() public view returns (bytes32) {
+        return TypedData.digest(
+            abi.encode(HANDOVER_TYPE, epoch, _closings, _successor, _hashOf(outbox()), _hashOf(cursors()))
+        );
+    }
+
+    /// @dev Gives the successor what makes this end a Vault or a Minter.
+    function _handOverAssets(address successor) internal virtual;
+
+    function _takeOverDebts() internal virtual {}
+
+    function _hashOf(Tally[3] memory lanes) private pure returns (bytes32) {
+        return keccak256(abi.encode(lanes[0].hash, lanes[1].hash, lanes[2].hash));
     }
 }

@@ -4,87 +4,144 @@ pragma solidity ^0.8.30;
 import {Math} from "@openzeppelin/contracts/utils/math/Math.sol";
 import {SafeCast} from "@openzeppelin/contracts/utils/math/SafeCast.sol";
 import {ReentrancyGuardTransient} from "@openzeppelin/contracts/utils/ReentrancyGuardTransient.sol";
-import {Config, Entry, LANES, Position, Tally} from "./interfaces/Types.sol";
+import {Controls} from "./Controls.sol";
+import {IInbox} from "./interfaces/IInbox.sol";
+import {CapLimits, CHUNK_SIZE, Config, LANES, Position, Tally} from "./interfaces/Types.sol";
 import {Caps} from "./libraries/Caps.sol";
-import {Entries} from "./libraries/Entries.sol";
-import {Quorum} from "./Quorum.sol";
+import {Entries, EntryRef} from "./libraries/Entries.sol";
+import {TypedData} from "./libraries/TypedData.sol";
 
-abstract contract Inbox is Quorum, ReentrancyGuardTransient {
+abstract contract Inbox is Controls, IInbox, ReentrancyGuardTransient {
     using Caps for Caps.State;
-    using Entries for Entry;
     using SafeCast for uint256;
 
-    Cursor[3] private _cursors;
-    Caps.State private _caps;
-    mapping(uint64 index => uint256 bits)[3] private _voids;
+    /// @dev The entries of one lane that a delivery will consume, and the lane's running hash after each.
+    struct Admitted {
+        EntryRef first;
+        uint256 count;
+        bytes32[] hashes;
+    }
+
+    bytes32 private constant POSITION_TYPE = keccak256("Position(uint64 count,bytes32 hash)");
+    bytes32 private constant CHECKPOINT_TYPE =
+        keccak256("Checkpoint(uint64 epoch,Position[] lanes)Position(uint64 count,bytes32 hash)");
+
+    /// @dev The transient slot that gathers `Delivered`'s mask. Unlike a result of `_settle`, it costs a credited entry nothing.
+    uint256 private constant UNCREDITED_SLOT = 1 << 160;
+
+    bool internal immutable ONE_DELIVERY_PER_BLOCK;
+
+    uint64 public epoch;
+    uint32 internal _checkpointSize;
+    uint64 internal _repairedAt;
+    uint64 private _deliveredAt;
+    Tally[3] private _cursors;
+    Caps.State internal _caps;
+    mapping(uint256 index => uint256 bits)[3] private _voids;
 
     constructor(Config memory config) {
-        _setCaps(config.dailyCap, config.burstCap);
+        ONE_DELIVERY_PER_BLOCK = config.oneDeliveryPerBlock;
+        _checkCaps(config.caps);
+        _caps.limits = config.caps;
+        _setCheckpointSize(config.checkpointSize);
         for (uint8 lane; lane < LANES; lane++) {
             _cursors[lane].hash = Entries.seed(config.remoteChainId, config.remote, block.chainid, address(this), lane);
         }
     }
 
-    function setCaps(uint64 dailyCap, uint64 burstCap) external timelocked {
-        _setCaps(dailyCap, burstCap);
+    function setCaps(CapLimits calldata limits) external timelocked {
+        _setCaps(limits);
     }
 
-    function lowerCaps(uint64 dailyCap, uint64 burstCap) external onlyAdmin {
-        if (dailyCap > _caps.daily || burstCap > _caps.burst) revert NotLower();
-        _setCaps(dailyCap, burstCap);
+    function lowerCaps(CapLimits calldata limits) external onlyAdmin {
+        CapLimits storage old = _caps.limits;
+        if (limits.daily > old.daily || limits.burst > old.burst || limits.refillSeconds < old.refillSeconds) {
+            revert NotLower();
+        }
+        _setCaps(limits);
     }
 
-    function cursors() public view returns (Cursor[3] memory) {
+    function setCheckpointSize(uint32 size) external timelocked {
+        _setCheckpointSize(size);
+    }
+
+    function hourlySpending() public view returns (uint256[25] memory) {
+        return _caps.hourly();
+    }
+
+    function voidWords(uint8 lane, uint64 index, uint256 count) external view returns (uint256[] memory words) {
+        words = new uint256[](count);
+        for (uint256 i; i < count; i++) {
+            words[i] = _voids[lane][index + i];
+        }
+    }
+
+    function cursors() public view returns (Tally[3] memory) {
         return _cursors;
     }
 
-    function isConsumed(uint8 lane, uint64 number) external view returns (bool) {
-        return number != 0 && number <= _cursors[lane].count;
-    }
-
-    function isVoid(uint8 lane, uint64 number) public view returns (bool) {
-        return _isMarked(_voids[lane][number >> 8], number);
-    }
-
     function allowance() public view returns (Allowance memory left) {
-        (uint256 dailySpent, uint256 burstSpent) = _caps.spent();
-        (left.dailyCap, left.burstCap) = (_caps.daily, _caps.burst);
-        left.dailyLeft = Math.saturatingSub(left.dailyCap, dailySpent).toUint64();
-        left.burstLeft = Math.saturatingSub(left.burstCap, burstSpent).toUint64();
+        left.limits = _caps.limits;
         for (uint8 lane; lane < LANES; lane++) {
-            left.room[lane] = _caps.room(lane).toUint64();
+            (uint256 daily, uint256 burst) = _caps.room(lane);
+            (left.dailyRoom[lane], left.burstRoom[lane]) = (daily.toUint64(), burst.toUint64());
         }
     }
 
-    /// @dev Whether this inbox takes entries of that kind.
-    function _accepts(uint8 kind) internal pure virtual returns (bool);
+    function checkpointDigest(Position[3] calldata checkpoint) public view returns (bytes32) {
+        bytes32[3] memory lanes;
+        for (uint8 lane; lane < LANES; lane++) {
+            lanes[lane] = keccak256(abi.encode(POSITION_TYPE, checkpoint[lane]));
+        }
+        return TypedData.digest(abi.encode(CHECKPOINT_TYPE, epoch, keccak256(abi.encode(lanes))));
+    }
+
+    /// @dev Tells whether this inbox takes entries of that kind.
+    function _accepts(uint256 kind) internal pure virtual returns (bool);
+
+    /// @dev Tells whether settling the entry now would count toward the daily cap.
+    function _spendsDailyCap(EntryRef entry) internal view virtual returns (bool);
+
+    /// @dev Announces an entry that `_settle` will be given. A delivery announces all its entries before it settles any.
+    function _expect(EntryRef entry) internal virtual {}
 
     /// @dev Carries out one entry. It must not revert over anything about the recipient,
-    /// or one transfer could freeze its lane.
-    function _settle(uint8 lane, uint64 number, Entry memory entry) internal virtual;
+    /// or one transfer could freeze its lane. If it does not credit the recipient, it must call `_markUncredited`.
+    function _settle(uint8 lane, uint256 number, EntryRef entry) internal virtual;
 
-    function _deliver(Attestation[] calldata attestations, Run[3] calldata runs) internal whenRunning nonReentrant {
+    /// @dev Each lane consumes at most `limit` entries.
+    function _deliver(Attestation[] calldata attestations, Run[3] calldata runs, uint32 limit)
+        internal
+        whenRunning
+        nonReentrant
+    {
+        if (ONE_DELIVERY_PER_BLOCK) {
+            if (_deliveredAt == _blockNumber()) revert AlreadyDeliveredInThisBlock();
+            _deliveredAt = _blockNumber();
+        }
         if (attestations.length == 0) revert NoAttestation();
         for (uint256 i; i < attestations.length; i++) {
-            _verify(attestations[i]);
+            governance.verify(checkpointDigest(attestations[i].checkpoint), attestations[i].signatures);
         }
 
-        bool progressed;
+        Admitted[3] memory admitted;
         for (uint8 lane; lane < LANES; lane++) {
-            Cursor storage cursor = _cursors[lane];
-            (uint64 before, uint64 goal) = (cursor.count, attestations[0].checkpoint[lane].count);
             Position calldata end = attestations[runs[lane].attestation].checkpoint[lane];
-            // SECURITY: with a newer checkpoint of its own, one lane could take the slot and leave the others.
-            if (end.count > goal) revert RunPastCheckpoint(lane);
-
-            bool capped = _advance(lane, end, runs[lane].entries);
-            progressed = progressed || cursor.count != before;
-
-            if (cursor.count >= goal) continue;
-            if (!capped && before >= cursor.due) revert LaneLeftShort(lane, cursor.count, goal);
-            if (goal > cursor.due) cursor.due = goal;
+            _admit(lane, end, runs[lane].entries, limit, admitted[lane]);
         }
-        if (!progressed) revert NothingDelivered();
+        uint256 consumed;
+        for (uint8 lane; lane < LANES; lane++) {
+            consumed += _consume(lane, admitted[lane]);
+        }
+        if (consumed == 0) revert NothingDelivered();
+        if (ONE_DELIVERY_PER_BLOCK && consumed < _checkpointSize / 2) _checkNoLaneLeftShort(attestations);
+    }
+
+    function _markUncredited(uint256 entryNumber) internal {
+        assembly ("memory-safe") {
+            let bit := mod(sub(entryNumber, 1), CHUNK_SIZE)
+            tstore(UNCREDITED_SLOT, or(tload(UNCREDITED_SLOT), exp(2, bit)))
+        }
     }
 
     /// @dev A repair pays nobody. What is still due goes through `deliver`, signed anew and under the caps.
@@ -92,81 +149,133 @@ abstract contract Inbox is Quorum, ReentrancyGuardTransient {
         if (!paused) revert BridgeNotPaused();
         if (plan.epoch != epoch) revert StalePlan();
 
+        // SECURITY: without a new epoch, honest signatures over an orphaned branch would fold from the rewound cursor.
+        emit Repaired(++epoch, _cursors, _repairedAt, msg.data);
+        _repairedAt = _blockNumber();
         for (uint8 lane; lane < LANES; lane++) {
             if (plan.found[lane] != _cursors[lane].hash) revert StalePlan();
-            Tally calldata to = plan.cursors[lane];
-            _cursors[lane] = Cursor(to.count, 0, to.value, to.hash);
+            _cursors[lane] = Tally(plan.cursors[lane].count, plan.values[lane], _repairedAt, plan.cursors[lane].hash);
         }
         for (uint256 i; i < plan.voids.length; i++) {
             _voids[plan.voids[i].lane][plan.voids[i].index] = plan.voids[i].bits;
         }
-        // SECURITY: honest signatures over an orphaned branch would fold from the rewound cursor again.
-        epoch++;
-        emit Repaired(epoch, plan);
     }
 
-    /// @dev Moves one lane toward `end`, and tells whether a cap stopped it.
-    function _advance(uint8 lane, Position calldata end, bytes calldata entries) private returns (bool capped) {
-        Cursor storage cursor = _cursors[lane];
-        if (entries.length % Entries.SIZE != 0) revert MalformedEntries(lane, entries.length);
-        if (entries.length == 0 || end.count <= cursor.count) return false;
-
-        uint256 freshLength = (end.count - cursor.count) * Entries.SIZE;
-        if (freshLength > entries.length) revert MissingEntries(lane, cursor.count);
-        bytes calldata fresh = entries[entries.length - freshLength:];
-        // SECURITY: starting from the stored hash keeps an honest batch from papering over a forgery.
-        if (Entries.fold(cursor.hash, fresh) != end.hash) revert HashMismatch(lane);
-
-        (uint256 length, uint256 value) = _consume(lane, cursor.count, fresh);
-        if (length == 0) return true;
-        capped = length < freshLength;
-
-        _caps.spend(value);
-        cursor.count += (length / Entries.SIZE).toUint64();
-        cursor.value += value.toUint128();
-        cursor.hash = capped ? Entries.fold(cursor.hash, fresh[:length]) : end.hash;
-        emit Delivered(lane, cursor.count, cursor.hash, fresh[:length]);
-    }
-
-    /// @dev Settles the entries after `number` while the caps allow. Returns their length in bytes, and their value.
-    function _consume(uint8 lane, uint64 number, bytes calldata entries)
+    /// @dev Checks a run against the signed position `end`, and admits as much of it as `limit` and the caps allow.
+    function _admit(uint8 lane, Position calldata end, bytes calldata run, uint32 limit, Admitted memory admitted)
         private
-        returns (uint256 length, uint256 value)
     {
-        uint256 room = _caps.room(lane);
-        (uint256 least, uint256 most) = Entries.range(lane);
-        uint256 voids = _voids[lane][number >> 8];
-        Entry memory entry;
-        // Nothing overflows: `number` ends at a checkpoint's count, and `value` stays within `room`.
-        unchecked {
-            for (; length < entries.length; length += Entries.SIZE) {
-                number++;
-                entry.read(entries, length);
-                uint256 amount = entry.amount;
-                if (!_accepts(entry.kind) || amount < least || amount > most) revert EntryDoesNotFitLane(lane, number);
+        uint64 start = _cursors[lane].count;
+        (EntryRef first, uint256 count, bool isWellFormed) = Entries.expand(run);
+        if (!isWellFormed) revert MalformedEntries(lane, run.length);
+        if (count == 0 || end.count <= start) return;
 
+        uint256 fresh = end.count - start;
+        if (fresh > count) revert MissingEntries(lane, start);
+        admitted.first = first.skip(count - fresh);
+        // SECURITY: starting from the stored hash keeps an honest batch from papering over a forgery.
+        admitted.hashes = Entries.fold(_cursors[lane].hash, admitted.first, fresh);
+        if (admitted.hashes[fresh - 1] != end.hash) revert HashMismatch(lane);
+        admitted.count = _charge(lane, start, start + Math.min(fresh, limit), admitted.first) - start;
+    }
+
+    /// @dev Checks the entries that follow `number`, up to `last`, and charges them to the caps until one does not fit.
+    /// Returns the number of the last that was charged.
+    function _charge(uint8 lane, uint256 number, uint256 last, EntryRef entry) private returns (uint256) {
+        (uint256 dailyRoom, uint256 burstRoom) = _caps.room(lane);
+        (uint256 daily, uint256 burst) = (dailyRoom, burstRoom);
+        (uint256 floor, uint256 ceiling) = (_laneFloor(lane), _laneLimit(lane));
+        uint256 voids = _voids[lane][number >> 8];
+        // Nothing overflows: `number` ends just past a checkpoint's count, and no more than the room is subtracted.
+        unchecked {
+            for (; ++number <= last; entry = entry.skip(1)) {
+                uint256 amount = entry.amount();
+                if (!_accepts(entry.kind()) || amount <= floor || amount > ceiling) {
+                    revert EntryDoesNotFitLane(lane, number.toUint64());
+                }
                 if (number & 255 == 0) voids = _voids[lane][number >> 8];
-                if (_isMarked(voids, number)) {
-                    emit Voided(lane, number);
+                if ((voids >> (number & 255)) & 1 == 1) continue;
+
+                uint256 dailyCost = _spendsDailyCap(entry) ? amount : 0;
+                if (amount > burst || dailyCost > daily) break;
+                (daily, burst) = (daily - dailyCost, burst - amount);
+                _expect(entry);
+            }
+            _caps.spend(dailyRoom - daily, burstRoom - burst);
+            return number - 1;
+        }
+    }
+
+    /// @dev Carries out a lane's admitted entries, a chunk at a time, and returns how many they were.
+    function _consume(uint8 lane, Admitted memory admitted) private returns (uint256 done) {
+        while (done < admitted.count) {
+            uint256 size = Math.min(admitted.count - done, CHUNK_SIZE - _cursors[lane].count % CHUNK_SIZE);
+            _consumeChunk(lane, admitted.first.skip(done), size, admitted.hashes[done + size - 1]);
+            done += size;
+        }
+    }
+
+    /// @dev Settles the admitted entries of one chunk. `hash` is the lane's running hash after the last of them.
+    function _consumeChunk(uint8 lane, EntryRef entry, uint256 size, bytes32 hash) private {
+        Tally memory cursor = _cursors[lane];
+        bytes memory entries = entry.copy(size);
+        (uint256 number, uint256 value) = (cursor.count, cursor.value);
+        uint256 voids = _voids[lane][number >> 8];
+        // Nothing overflows: `number` ends at a checkpoint's count, and amounts have 48 bits.
+        unchecked {
+            for (size += number; number < size; entry = entry.skip(1)) {
+                number++;
+                if (number & 255 == 0) voids = _voids[lane][number >> 8];
+                if ((voids >> (number & 255)) & 1 == 1) {
+                    _markUncredited(number);
+                    emit Voided(lane, cursor.count / CHUNK_SIZE, number.toUint64());
                     continue;
                 }
-                if (value + amount > room) break;
-
-                value += amount;
+                value += entry.amount();
                 _settle(lane, number, entry);
+            }
+        }
+        emit Delivered(lane, cursor.count / CHUNK_SIZE, cursor, _takeUncredited(), entries);
+        _cursors[lane] = Tally(number.toUint64(), value.toUint128(), _blockNumber(), hash);
+    }
+
+    function _takeUncredited() private returns (uint256 mask) {
+        assembly ("memory-safe") {
+            mask := tload(UNCREDITED_SLOT)
+            tstore(UNCREDITED_SLOT, 0)
+        }
+    }
+
+    /// @dev SECURITY: without this, whoever wins every block could deliver a few entries of one lane in each, and let
+    /// the other lanes expire. With it, that takes a backlog with a checkpoint for every block.
+    /// The rule keeps no state, so a lane is protected again as soon as the caps have room for it.
+    function _checkNoLaneLeftShort(Attestation[] calldata attestations) private view {
+        for (uint8 lane; lane < LANES; lane++) {
+            (uint256 daily, uint256 burst) = _caps.room(lane);
+            if (Math.min(daily, burst) < _laneLimit(lane)) continue;
+            for (uint256 i; i < attestations.length; i++) {
+                uint64 signed = attestations[i].checkpoint[lane].count;
+                if (_cursors[lane].count < signed) revert LaneLeftShort(lane, _cursors[lane].count, signed);
             }
         }
     }
 
-    function _isMarked(uint256 voids, uint64 number) private pure returns (bool) {
-        return (voids >> (number & 255)) & 1 == 1;
+    function _setCaps(CapLimits memory limits) private {
+        _checkCaps(limits);
+        _caps.set(limits);
+        emit CapsSet(limits);
     }
 
-    function _setCaps(uint64 dailyCap, uint64 burstCap) private {
+    function _checkCaps(CapLimits memory limits) private view {
         // A transfer that could never fit would block its lane for good.
-        uint256 lower = Math.min(dailyCap, burstCap);
-        if (Caps.shared(lower) < Entries.MAX_AMOUNT) revert CapTooLow(lower);
-        _caps.set(dailyCap, burstCap);
-        emit CapsSet(dailyCap, burstCap);
+        uint256 lower = Math.min(limits.daily, limits.burst);
+        if (Caps.shared(lower) < MAX_AMOUNT) revert CapTooLow(lower);
+        if (limits.refillSeconds == 0) revert ZeroRefillTime();
+    }
+
+    function _setCheckpointSize(uint32 size) private {
+        if (size == 0) revert ZeroCheckpointSize();
+        _checkpointSize = size;
+        emit CheckpointSizeSet(size);
     }
 }

@@ -1,90 +1,128 @@
 // SPDX-License-Identifier: MIT
 pragma solidity ^0.8.30;
 
-import {SignatureChecker} from "@openzeppelin/contracts/utils/cryptography/SignatureChecker.sol";
 import {SafeCast} from "@openzeppelin/contracts/utils/math/SafeCast.sol";
 import {BackedToken} from "./BackedToken.sol";
 import {Endpoint} from "./Endpoint.sol";
 import {IMinter} from "./interfaces/IMinter.sol";
-import {BURN, Config, DEPOSIT, Entry, REFUND} from "./interfaces/Types.sol";
+import {Authorization, BURN, Config, DEPOSIT, REFUND} from "./interfaces/Types.sol";
+import {Entries, EntryRef} from "./libraries/Entries.sol";
+import {TypedData} from "./libraries/TypedData.sol";
 
 contract Minter is IMinter, Endpoint {
     bytes32 private constant BURN_TYPE = keccak256(
-        "Burn(address owner,uint256 chainId,address recipient,uint256 amount,bytes32 ref,uint256 validBefore)"
+        "Burn(address owner,uint256 chainId,address recipient,uint256 amount,bytes32 ref,uint256 validBefore,bytes32 batches)"
     );
 
-    uint256 private _lastDeliveryBlock;
-    mapping(address recipient => bool) public refused;
-
-    /// @dev The token is this contract's first creation, so its address is known before either end exists.
-    constructor(Config memory config) Endpoint(config, address(new BackedToken())) {}
+    /// @dev A new bridge's token is this contract's first creation, so its address is known before either end exists.
+    /// A successor keeps its predecessor's token, and ignores `name` and `symbol`.
+    constructor(Config memory config, string memory name, string memory symbol)
+        Endpoint(
+            config,
+            config.predecessor == address(0)
+                ? address(new BackedToken(name, symbol))
+                : Minter(config.predecessor).token()
+        )
+    {}
 
     function burn(Burn calldata order) external payable {
-        _admit(1);
-        _burn(msg.sender, order);
+        _burnOne(msg.sender, order);
     }
 
-    function burnMany(Burn[] calldata orders) external payable {
-        _admit(orders.length);
+    function burnMany(Burn[] calldata orders, bytes32 sequence) external payable {
+        Writer memory writer = _beginBatch(orders.length);
+        bytes32[] memory refs = new bytes32[](orders.length);
         for (uint256 i; i < orders.length; i++) {
-            _burn(msg.sender, orders[i]);
+            Burn calldata order = orders[i];
+            _checkChain(order);
+            _addToBatch(writer, BURN, order.recipient, order.amount, 0, order.ref);
+            refs[i] = order.ref;
         }
+        _endBatch(writer, sequence, refs);
+
+        BackedToken(token).redeem(msg.sender, writer.total);
     }
 
-    function burnFor(address owner, Burn calldata order, uint256 validBefore, bytes calldata signature)
-        external
-        payable
-    {
-        _admit(1);
-        if (block.timestamp >= validBefore) revert AuthorizationExpired(validBefore);
-        _useReference(owner, order.ref);
-        bytes32 digest = burnDigest(owner, order, validBefore);
-        if (!SignatureChecker.isValidSignatureNowCalldata(owner, digest, signature)) revert BadAuthorization(owner);
-
-        _burn(owner, order);
+    function burnFor(Burn calldata order, Authorization calldata authorization) external payable {
+        references.use(msg.sender, authorization, order.ref, burnDigest(order, authorization));
+        _burnOne(authorization.owner, order);
     }
 
+    /// @dev SECURITY: the caller cannot limit the entries, as it can at the Vault. Whoever won every block could then
+    /// hold the Minter to the least that rule 4 of `deliver` allows, which is half a checkpoint.
     function deliver(Attestation[] calldata attestations, Run[3] calldata runs) external {
-        if (_lastDeliveryBlock == block.number) revert AlreadyDeliveredInThisBlock();
-        _lastDeliveryBlock = block.number;
-        _deliver(attestations, runs);
+        _deliver(attestations, runs, type(uint32).max);
     }
 
     function setRefused(address recipient, bool isRefused) external onlyAdmin {
-        refused[recipient] = isRefused;
         emit RefusalSet(recipient, isRefused);
+        BackedToken(token).setRefused(recipient, isRefused);
     }
 
     function repair(Repair calldata plan) external timelocked {
         _repair(plan);
     }
 
-    function burnDigest(address owner, Burn calldata order, uint256 validBefore) public view returns (bytes32) {
-        bytes memory fields = abi.encode(owner, order.chainId, order.recipient, order.amount, order.ref, validBefore);
-        return _hashTypedDataV4(keccak256(bytes.concat(BURN_TYPE, fields)));
+    function refused(address recipient) external view returns (bool) {
+        return BackedToken(token).refused(recipient);
     }
 
-    function _accepts(uint8 kind) internal pure override returns (bool) {
+    function burnDigest(Burn calldata order, Authorization calldata authorization) public view returns (bytes32) {
+        bytes memory fields = abi.encode(
+            BURN_TYPE,
+            authorization.owner,
+            order.chainId,
+            order.recipient,
+            order.amount,
+            order.ref,
+            authorization.validBefore,
+            authorization.batches
+        );
+        return TypedData.digest(fields);
+    }
+
+    function _accepts(uint256 kind) internal pure override returns (bool) {
         return kind == DEPOSIT;
+    }
+
+    /// @dev If expired deposits spent the daily cap, a queue that outlasted their deadline would leave none of it for
+    /// mints. SECURITY: they still spend the burst cap, which limits how fast forged refunds can be queued, and each
+    /// refund spends the Vault's caps.
+    function _spendsDailyCap(EntryRef entry) internal view override returns (bool) {
+        return !_isExpired(entry);
     }
 
     /// @dev SECURITY: the choice rests on this ledger's state alone. No failure is caught, so running out
     /// of gas reverts the delivery and cannot turn a mint into a skip.
-    function _settle(uint8 lane, uint64 number, Entry memory entry) internal override {
-        address recipient = entry.recipient;
-        if (block.timestamp > entry.detail) _skip(lane, number, entry, SkipReason.Expired);
-        else if (refused[recipient] || _isDeadEnd(recipient)) _skip(lane, number, entry, SkipReason.Refused);
-        else BackedToken(token).mint(recipient, entry.amount);
+    function _settle(uint8 lane, uint256 number, EntryRef entry) internal override {
+        if (_isExpired(entry)) return _skip(lane, number, entry, SkipReason.Expired);
+        address recipient = entry.recipient();
+        bool minted = !_isDeadEnd(recipient) && BackedToken(token).mint(recipient, entry.amount());
+        if (!minted) _skip(lane, number, entry, SkipReason.Refused);
     }
 
-    function _skip(uint8 lane, uint64 number, Entry memory entry, SkipReason reason) private {
-        emit Skipped(lane, number, reason);
-        _append(Entry(REFUND, entry.recipient, entry.sender, entry.amount, SafeCast.toUint40(number)), 0);
+    function _handOverAssets(address successor) internal override {
+        BackedToken(token).setMinter(successor);
     }
 
-    function _burn(address owner, Burn calldata order) private {
-        if (order.chainId != remoteChainId) revert WrongChain(order.chainId, remoteChainId);
-        _send(BURN, owner, order.recipient, order.amount, 0, order.ref);
+    function _skip(uint8 lane, uint256 number, EntryRef entry, SkipReason reason) private {
+        uint40 skipped = SafeCast.toUint40(number);
+        uint64 refund = _append(REFUND, entry.recipient(), entry.sender(), entry.amount(), skipped, 0);
+        _markUncredited(number);
+        emit Skipped(lane, Entries.chunkOf(skipped), skipped, reason, refund);
+    }
+
+    function _burnOne(address owner, Burn calldata order) private {
+        _checkChain(order);
+        _sendOne(BURN, owner, order.recipient, order.amount, 0, order.ref);
         BackedToken(token).redeem(owner, order.amount);
+    }
+
+    function _checkChain(Burn calldata order) private view {
+        if (order.chainId != remoteChainId) revert WrongChain(order.chainId, remoteChainId);
+    }
+
+    function _isExpired(EntryRef entry) private view returns (bool) {
+        return block.timestamp > entry.detail();
     }
 }

@@ -3,93 +3,114 @@ pragma solidity ^0.8.30;
 
 import {IERC20} from "@openzeppelin/contracts/token/ERC20/IERC20.sol";
 import {SafeERC20} from "@openzeppelin/contracts/token/ERC20/utils/SafeERC20.sol";
+import {ECDSA} from "@openzeppelin/contracts/utils/cryptography/ECDSA.sol";
 import {Math} from "@openzeppelin/contracts/utils/math/Math.sol";
+import {SafeCast} from "@openzeppelin/contracts/utils/math/SafeCast.sol";
 import {Endpoint} from "./Endpoint.sol";
 import {IVault} from "./interfaces/IVault.sol";
-import {BURN, Config, DEPOSIT, Entry, REFUND} from "./interfaces/Types.sol";
+import {Authorization, BURN, Config, DEPOSIT, FinalityTag, REFUND} from "./interfaces/Types.sol";
+import {Entries, EntryRef} from "./libraries/Entries.sol";
+import {TypedData} from "./libraries/TypedData.sol";
 
+/// @dev EIP-3009 has the first form. USDC 2.2 added the second, for the signatures of smart accounts.
 interface IReceiveWithAuthorization {
-    function receiveWithAuthorization(
-        address from,
-        address to,
-        uint256 value,
-        uint256 validAfter,
-        uint256 validBefore,
-        bytes32 nonce,
-        uint8 v,
-        bytes32 r,
-        bytes32 s
-    ) external;
+    function receiveWithAuthorization(address, address, uint256, uint256, uint256, bytes32, uint8, bytes32, bytes32)
+        external;
+    function receiveWithAuthorization(address, address, uint256, uint256, uint256, bytes32, bytes calldata) external;
 }
 
 contract Vault is IVault, Endpoint {
+    using SafeCast for uint256;
     using SafeERC20 for IERC20;
 
-    uint32 private constant DEFAULT_LIFETIME = 1 hours;
-    uint32 private constant MIN_LIFETIME = 15 minutes;
-    /// @dev What the token gets for each payout: several times what USDC needs.
-    uint256 private constant PAYOUT_GAS = 200_000;
-
-    mapping(address creditor => uint256) public owed;
-    uint256 public totalOwed;
-
-    /// @dev The body must raise the vault's balance by exactly `amount`.
-    modifier receives(uint256 amount) {
-        uint256 before = _balance();
-        _;
-        uint256 received = Math.saturatingSub(_balance(), before);
-        if (received != amount) revert WrongAmountReceived(received, amount);
+    /// @dev Creditors are not listed, so a predecessor's debts cannot be copied. Each is read from the predecessor
+    /// until it first changes, and `isOwn` from then on.
+    struct Owed {
+        bool isOwn;
+        uint56 payments;
+        uint64 paidAt;
+        uint128 amount;
     }
 
-    constructor(Config memory config, address dollar) Endpoint(config, dollar) {
+    bytes32 private constant DEPOSIT_TYPE = keccak256(
+        "Deposit(address owner,address recipient,uint256 amount,uint32 lifetime,bytes32 ref,uint256 validBefore,bytes32 batches)"
+    );
+    uint32 private constant DEFAULT_LIFETIME = 1 hours;
+    uint32 private constant MIN_LIFETIME = 15 minutes;
+    /// @dev Added to every lifetime if deposits wait for a tag, which is usually 10 to 40 minutes behind the head.
+    uint32 private constant TAG_ALLOWANCE = 2 hours;
+    uint32 private constant MIN_PAYOUT_GAS = 50_000;
+
+    uint256 private immutable EXTRA_LIFETIME;
+
+    PayoutRules private _payoutRules;
+    uint256 public totalOwed;
+    mapping(address creditor => Owed) private _owed;
+
+    constructor(Config memory config, address dollar, uint32 payoutGas) Endpoint(config, dollar) {
         // A call to an address without code succeeds, and would pass for a payout.
         if (dollar.code.length == 0) revert BadRoute();
+        EXTRA_LIFETIME = config.finalityTag == FinalityTag.None ? 0 : TAG_ALLOWANCE;
+        _setPayoutRules(PayoutRules(payoutGas, true));
     }
 
     function deposit(Deposit calldata order) external payable nonReentrant {
-        _admit(1);
-        _queue(msg.sender, order);
-        _pull(order.amount);
+        _queueOne(msg.sender, order);
+        _pull(msg.sender, order.amount);
     }
 
-    function depositMany(Deposit[] calldata orders) external payable nonReentrant {
-        _admit(orders.length);
-        uint256 total;
+    function depositMany(Deposit[] calldata orders, bytes32 sequence) external payable nonReentrant {
+        Writer memory writer = _beginBatch(orders.length);
+        bytes32[] memory refs = new bytes32[](orders.length);
         for (uint256 i; i < orders.length; i++) {
-            _queue(msg.sender, orders[i]);
-            total += orders[i].amount;
+            Deposit calldata order = orders[i];
+            bytes32 ref = order.ref;
+            refs[i] = ref;
+            _addToBatch(writer, DEPOSIT, order.recipient, order.amount, _deadlineOf(order), ref);
         }
-        _pull(total);
+        _endBatch(writer, sequence, refs);
+
+        _pull(msg.sender, writer.total);
     }
 
-    function depositFor(address owner, Deposit calldata order, uint256 validBefore, uint8 v, bytes32 r, bytes32 s)
+    function depositFor(Deposit calldata order, Authorization calldata authorization, bytes calldata tokenSignature)
         external
         payable
         nonReentrant
-        receives(order.amount)
     {
-        _admit(1);
-        _useReference(owner, order.ref);
-        _queue(owner, order);
-        IReceiveWithAuthorization(token)
-            .receiveWithAuthorization(
-                owner, address(this), order.amount, 0, validBefore, authorizationNonce(order), v, r, s
-            );
+        bytes32 digest = depositDigest(order, authorization);
+        references.use(msg.sender, authorization, order.ref, digest);
+        _queueOne(authorization.owner, order);
+
+        if (tokenSignature.length == 0) _pull(authorization.owner, order.amount);
+        else _receive(authorization.owner, order.amount, authorization.validBefore, digest, tokenSignature);
     }
 
     function deliver(Attestation[] calldata attestations, Run[3] calldata runs) external {
-        _deliver(attestations, runs);
+        // No run has more entries than the call has bytes. Given a constant, the compiler would make a second copy of
+        // the whole delivery for it, and the Vault would be too large to deploy.
+        deliverPart(attestations, runs, msg.data.length.toUint32());
+    }
+
+    function deliverPart(Attestation[] calldata attestations, Run[3] calldata runs, uint32 limit) public {
+        _deliver(attestations, runs, limit);
         _requireBacking(0); // Payouts must not have come out of what is owed to others.
     }
 
     function payDebt(address creditor) external whenRunning nonReentrant {
-        uint256 amount = owed[creditor];
+        uint256 amount = owed(creditor);
         if (amount == 0) revert NothingOwed(creditor);
 
         _reduceDebt(creditor, amount);
-        emit DebtPaid(creditor, amount);
+        Owed storage debt = _owed[creditor];
+        emit DebtPaid(creditor, amount, ++debt.payments, debt.paidAt);
+        debt.paidAt = _blockNumber();
 
         IERC20(token).safeTransfer(creditor, amount);
+    }
+
+    function setPayoutRules(PayoutRules calldata rules) external timelocked {
+        _setPayoutRules(rules);
     }
 
     function repair(Repair calldata plan, Debt[] calldata forgedDebts, uint256 neededBacking) external timelocked {
@@ -101,34 +122,107 @@ contract Vault is IVault, Endpoint {
         _requireBacking(neededBacking);
     }
 
-    function backing() external view returns (uint256) {
-        return Math.saturatingSub(_balance(), totalOwed);
+    function backing() external view returns (uint256 amount) {
+        amount = Math.saturatingSub(_balance(), totalOwed);
+        if (phase == Phase.Waiting) amount += IVault(predecessor).backing();
     }
 
-    /// @dev The token's signature itself covers the owner, the amount, this vault and this chain.
-    function authorizationNonce(Deposit calldata order) public pure returns (bytes32) {
-        return keccak256(abi.encode(order.recipient, order.lifetime, order.ref));
+    function payoutRules() external view returns (PayoutRules memory) {
+        return _payoutRules;
     }
 
-    function _accepts(uint8 kind) internal pure override returns (bool) {
+    function owed(address creditor) public view returns (uint256 amount) {
+        (amount,,) = debtOf(creditor);
+    }
+
+    function debtOf(address creditor) public view returns (uint128 amount, uint56 payments, uint64 paidAt) {
+        Owed storage debt = _owed[creditor];
+        if (debt.isOwn || predecessor == address(0) || phase == Phase.Waiting) {
+            return (debt.amount, debt.payments, debt.paidAt);
+        }
+        return IVault(predecessor).debtOf(creditor);
+    }
+
+    function depositDigest(Deposit calldata order, Authorization calldata authorization) public view returns (bytes32) {
+        bytes memory fields =
+            abi.encode(DEPOSIT_TYPE, authorization.owner, order, authorization.validBefore, authorization.batches);
+        return TypedData.digest(fields);
+    }
+
+    function _accepts(uint256 kind) internal pure override returns (bool) {
         return kind == BURN || kind == REFUND;
     }
 
-    function _settle(uint8 lane, uint64 number, Entry memory entry) internal override {
-        if (_tryPay(entry.recipient, entry.amount)) return;
-        // If the vault cannot even pay itself, the recipient is not the trouble.
-        if (!_tryPay(address(this), entry.amount)) revert VaultCannotPay();
+    function _spendsDailyCap(EntryRef) internal pure override returns (bool) {
+        return true;
+    }
 
-        owed[entry.recipient] += entry.amount;
-        totalOwed += entry.amount;
-        emit Parked(lane, number, entry.recipient, entry.amount);
+    function _expect(EntryRef entry) internal override {
+        address recipient = entry.recipient();
+        unchecked {
+            _setDue(recipient, _due(recipient) + entry.amount()); // Amounts have 48 bits.
+        }
+    }
+
+    /// @dev A recipient's first entry pays all that the delivery has for it, and its later entries then find nothing due.
+    /// If the token refuses, only this entry is paid or becomes a debt, and the next one tries again with the rest.
+    /// SECURITY: either way nothing is left due after the recipient's last entry, so no later delivery can pay it again.
+    function _settle(uint8 lane, uint256 number, EntryRef entry) internal override {
+        uint256 due = _due(entry.recipient());
+        if (due != 0) _payOrPark(lane, number, entry, due);
+    }
+
+    function _handOverAssets(address successor) internal override {
+        IERC20(token).safeTransfer(successor, _balance());
+    }
+
+    function _takeOverDebts() internal override {
+        totalOwed = IVault(predecessor).totalOwed();
+    }
+
+    function _payOrPark(uint8 lane, uint256 number, EntryRef entry, uint256 due) private {
+        (address recipient, uint256 amount) = (entry.recipient(), entry.amount());
+        if (_tryPayout(recipient, due)) return _setDue(recipient, 0);
+        _setDue(recipient, due - amount);
+        // SECURITY: the token may have refused only the size of the sum. A submitter chooses which entries are combined,
+        // so an entry becomes a debt only if it is refused by itself.
+        if (due != amount && _tryPayout(recipient, amount)) return;
+
+        // If the vault cannot even pay itself, the recipient is not the trouble. This call has no limit on its gas,
+        // so that a token which has become costlier makes debts, which can be paid, and does not lock the vault.
+        if (_payoutRules.probe && !_tryPay(address(this), amount, gasleft())) revert VaultCannotPay();
+
+        _ownDebt(recipient).amount += amount.toUint128();
+        totalOwed += amount;
+        _markUncredited(number);
+        emit Parked(lane, Entries.chunkOf(number.toUint64()), recipient, number.toUint64(), amount);
+    }
+
+    /// @dev Returns what the current delivery has yet to pay a recipient. The transient slot is the address itself.
+    /// The other such slots, the inbox's and the reentrancy guard's, are too large to be addresses.
+    function _due(address recipient) private view returns (uint256 amount) {
+        uint256 slot = uint160(recipient);
+        assembly ("memory-safe") {
+            amount := tload(slot)
+        }
+    }
+
+    function _setDue(address recipient, uint256 amount) private {
+        uint256 slot = uint160(recipient);
+        assembly ("memory-safe") {
+            tstore(slot, amount)
+        }
     }
 
     /// @dev SECURITY: the token always gets the same gas, so a submitter cannot choose the outcome.
-    function _tryPay(address recipient, uint256 amount) private returns (bool paid) {
+    function _tryPayout(address recipient, uint256 amount) private returns (bool) {
         // A call passes on at most 63/64 of what is left after its own cost.
-        if (gasleft() < PAYOUT_GAS * 64 / 63 + 10_000) revert TooLittleGas();
+        uint256 gas = _payoutRules.gas;
+        if (gasleft() < gas * 64 / 63 + 10_000) revert TooLittleGas();
+        return _tryPay(recipient, amount, gas);
+    }
 
+    function _tryPay(address recipient, uint256 amount, uint256 gasLimit) private returns (bool paid) {
         (address dollar, bytes4 selector) = (token, IERC20.transfer.selector);
         // SafeERC20 cannot limit gas. Like it, this takes "no answer" for success.
         assembly ("memory-safe") {
@@ -136,25 +230,67 @@ contract Vault is IVault, Endpoint {
             mstore(data, selector)
             mstore(add(data, 4), shr(96, shl(96, recipient)))
             mstore(add(data, 36), amount)
-            paid := call(PAYOUT_GAS, dollar, 0, data, 68, 0, 32)
+            paid := call(gasLimit, dollar, 0, data, 68, 0, 32)
             paid := and(paid, or(iszero(returndatasize()), and(gt(returndatasize(), 31), eq(mload(0), 1))))
         }
     }
 
-    function _queue(address owner, Deposit calldata order) private {
-        uint32 lifetime = order.lifetime == 0 ? DEFAULT_LIFETIME : order.lifetime;
-        if (lifetime < MIN_LIFETIME) revert LifetimeTooShort(lifetime, MIN_LIFETIME);
-        // forge-lint: disable-next-line(unsafe-typecast)
-        _send(DEPOSIT, owner, order.recipient, order.amount, uint40(block.timestamp + lifetime), order.ref);
+    function _queueOne(address owner, Deposit calldata order) private {
+        _sendOne(DEPOSIT, owner, order.recipient, order.amount, _deadlineOf(order), order.ref);
     }
 
-    function _pull(uint256 amount) private receives(amount) {
-        IERC20(token).safeTransferFrom(msg.sender, address(this), amount);
+    function _deadlineOf(Deposit calldata order) private view returns (uint256) {
+        uint256 lifetime = order.lifetime;
+        if (lifetime < MIN_LIFETIME) {
+            if (lifetime != 0) revert LifetimeTooShort(order.lifetime, MIN_LIFETIME);
+            lifetime = DEFAULT_LIFETIME;
+        }
+        unchecked {
+            // forge-lint: disable-next-line(unsafe-typecast)
+            return uint40(block.timestamp + lifetime + EXTRA_LIFETIME);
+        }
+    }
+
+    function _pull(address owner, uint256 amount) private {
+        uint256 before = _balance();
+        IERC20(token).safeTransferFrom(owner, address(this), amount);
+        _checkReceived(before, amount);
+    }
+
+    function _receive(address owner, uint256 amount, uint256 validBefore, bytes32 nonce, bytes calldata signature)
+        private
+    {
+        uint256 before = _balance();
+        IReceiveWithAuthorization dollar = IReceiveWithAuthorization(token);
+        if (signature.length == 65) {
+            (uint8 v, bytes32 r, bytes32 s) = ECDSA.parseCalldata(signature);
+            dollar.receiveWithAuthorization(owner, address(this), amount, 0, validBefore, nonce, v, r, s);
+        } else {
+            dollar.receiveWithAuthorization(owner, address(this), amount, 0, validBefore, nonce, signature);
+        }
+        _checkReceived(before, amount);
     }
 
     function _reduceDebt(address creditor, uint256 amount) private {
-        owed[creditor] -= amount;
+        _ownDebt(creditor).amount -= amount.toUint128();
         totalOwed -= amount;
+    }
+
+    /// @dev Returns a creditor's record for changing, having copied it from the predecessor if it was still there.
+    function _ownDebt(address creditor) private returns (Owed storage) {
+        (uint128 amount, uint56 payments, uint64 paidAt) = debtOf(creditor);
+        return _owed[creditor] = Owed(true, payments, paidAt, amount);
+    }
+
+    function _setPayoutRules(PayoutRules memory rules) private {
+        if (rules.gas < MIN_PAYOUT_GAS) revert PayoutGasTooLow(MIN_PAYOUT_GAS);
+        _payoutRules = rules;
+        emit PayoutRulesSet(rules);
+    }
+
+    function _checkReceived(uint256 balanceBefore, uint256 amount) private view {
+        uint256 received = Math.saturatingSub(_balance(), balanceBefore);
+        if (received != amount) revert WrongAmountReceived(received, amount);
     }
 
     function _requireBacking(uint256 needed) private view {

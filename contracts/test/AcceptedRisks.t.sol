@@ -1,10 +1,14 @@
 // SPDX-License-Identifier: MIT
 pragma solidity ^0.8.30;
 
-import {IGoverned} from "../src/interfaces/IGoverned.sol";
+import {IControls} from "../src/interfaces/IControls.sol";
+import {IEndpoint} from "../src/interfaces/IEndpoint.sol";
+import {IGovernance} from "../src/interfaces/IGovernance.sol";
 import {IInbox} from "../src/interfaces/IInbox.sol";
 import {IMinter} from "../src/interfaces/IMinter.sol";
-import {Position} from "../src/interfaces/Types.sol";
+import {IVault} from "../src/interfaces/IVault.sol";
+import {Authorization, Config, DEPOSIT, Entry} from "../src/interfaces/Types.sol";
+import {Fixture} from "./support/Fixture.sol";
 import {AtMinter, AtVault} from "./support/OneEnd.sol";
 import {err, vm} from "./support/Vm.sol";
 import {Batch, Wire} from "./support/Wire.sol";
@@ -19,30 +23,38 @@ contract AcceptedRisksAtMinterTest is AtMinter {
 
         uint256 slots;
         for (; end.cursors()[2].count < 400; slots++) {
-            vm.assertGt(end.allowance().room[0], UNIT); // A remittance would have fitted all along.
+            vm.assertGt(room(end, 0), UNIT); // A remittance would have fitted all along.
             pass(1);
             submit(end, whales);
         }
         vm.assertEq(slots, 64);
     }
 
-    function testARivalWhoClearsABacklogVoidsABatchThatLeftItOut() public {
-        lowerCaps(DAILY_CAP, 2 * MAX_AMOUNT);
-        bytes[3] memory entries = inLane(2, toBob(2, MAX_AMOUNT));
-        Batch memory older = signed(entries);
-        (entries[0], entries[2]) = (toBob(1, UNIT), toBob(3, MAX_AMOUNT));
-        Batch memory newer = signed(entries);
-        submit(end, older);
+    function testAHogCanLeaveALaneOutWhileAnotherFillsALaneCheckpointInEveryBlock() public {
+        Batch memory honest = laneCheckpoint(1, toBob(1, 2_000e6));
+        for (uint256 slot; slot < 5; slot++) {
+            submit(end, laneCheckpoint(0, toBob(CHECKPOINT_SIZE, UNIT)));
+            vm.expectRevert(err(IInbox.AlreadyDeliveredInThisBlock.selector));
+            end.deliver(honest.attestations, honest.runs);
+        }
+        assertCounts(5 * CHECKPOINT_SIZE, 0, 0);
+    }
 
-        pass(40);
-        submit(end, older);
-        newer.runs[2].entries = "";
-        vm.expectPartialRevert(IInbox.LaneLeftShort.selector);
-        submit(end, newer);
+    function testTheAdminWithThreeKeysTakesTheCapsAndTheGuardianCannotStopIt() public {
+        pause();
+        callAs(admin, address(governance), abi.encodeCall(IGovernance.setMonitor, (monitor, false)));
+        resume(end);
+        vm.expectRevert(err(IControls.NotMonitor.selector, guardian));
+        callAs(guardian, end, abi.encodeCall(IControls.pause, ()));
+        submit(end, signed(inLane(2, entry(mallory, MAX_AMOUNT))));
+        vm.assertEq(token.balanceOf(mallory), MAX_AMOUNT);
+    }
 
-        newer.runs[2].entries = entries[2];
-        submit(end, newer);
-        assertCounts(1, 0, 2);
+    function testANominationNeverLapses() public {
+        govern(governance, abi.encodeCall(IGovernance.nominateAdmin, bob));
+        pass(365 days);
+        callAs(bob, address(governance), abi.encodeCall(IGovernance.acceptAdmin, ()));
+        vm.assertEq(governance.admin(), bob);
     }
 
     function testAtTheLowestCapOneRemittanceADayHoldsUpTheLargestTransfer() public {
@@ -56,43 +68,57 @@ contract AcceptedRisksAtMinterTest is AtMinter {
         assertCounts(5, 0, 0);
     }
 
-    function testThreeKeysCanMarkALaneBehindWithoutMovingIt() public {
-        lowerCaps(DAILY_CAP, 2 * MAX_AMOUNT);
-        submit(end, signed(inLane(2, toBob(2, MAX_AMOUNT))));
-
-        Batch memory batch = simpleBatch();
-        Position[3] memory checkpoint = batch.attestations[0].checkpoint;
-        checkpoint[2].count = type(uint64).max;
-        batch.attestations[0] = attest(end, checkpoint, QUORUM);
-        submit(end, batch);
-
-        assertCounts(1, 0, 1);
-        vm.assertEq(end.cursors()[2].due, type(uint64).max);
-    }
-
-    function testARelayerCanHoldAnOrderUntilItsOwnerHasSentItAnotherWay() public {
+    function testAPlainTransferDoesNotUseUpAReference() public {
         IMinter.Burn memory order = IMinter.Burn({chainId: ASHGROVE, recipient: bob, amount: UNIT, ref: "invoice 7"});
-        uint256 validBefore = vm.getBlockTimestamp() + 1 hours;
-        bytes memory signature = Wire.sign(ALICE_KEY, minter.burnDigest(alice, order, validBefore));
+        Authorization memory authorization = Authorization(alice, vm.getBlockTimestamp() + 1 hours, 0, "");
+        authorization.signature = Wire.sign(ALICE_KEY, minter.burnDigest(order, authorization));
 
         vm.prank(alice);
         minter.burn(order);
         vm.prank(mallory);
-        minter.burnFor(alice, order, validBefore, signature);
+        minter.burnFor(order, authorization);
         vm.assertEq(minter.outbox()[0].count, 2);
     }
 
-    function testTheTimelockGivesNoticeButNoWayOut() public {
-        callAs(admin, end, abi.encodeCall(IGoverned.pause, ()));
-        bytes memory takeover = abi.encodeCall(IInbox.setSigners, (addressesOf(sortedKeys(666, 5)), 3));
-        giveNotice(end, takeover);
-        vm.expectRevert(err(IGoverned.BridgePaused.selector));
+    function testIfTheGuardianDoesNothingTheTimelockGivesNoticeButNoWayOut() public {
+        callAs(admin, end, abi.encodeCall(IControls.pause, ()));
+        bytes memory takeover = abi.encodeCall(IGovernance.setSigners, (addressesOf(sortedKeys(666, 5)), 3));
+        giveNotice(governance, takeover);
+        vm.expectRevert(err(IControls.BridgePaused.selector));
         callAs(alice, end, sendCall(alice, UNIT));
 
-        callAs(admin, end, takeover);
-        callAs(admin, end, abi.encodeCall(IGoverned.setMonitor, (monitor, false)));
-        vm.expectRevert(err(IGoverned.NotMonitor.selector, monitor));
+        callAs(admin, address(governance), takeover);
+        callAs(admin, address(governance), abi.encodeCall(IGovernance.setMonitor, (monitor, false)));
+        vm.expectRevert(err(IControls.NotMonitor.selector, monitor));
         pause();
+    }
+}
+
+/// @notice Finding B6: a loss is not shared. Whoever burns first is paid in full, and the last holder gets nothing.
+contract AcceptedRisksTest is Fixture {
+    function testALossFallsOnTheLastHolderToLeave() public {
+        deposit(alice, alice, 1_000e6);
+        relay(minter);
+        bytes memory forged = Wire.pack(Entry(DEPOSIT, mallory, mallory, 1_000e6, type(uint40).max));
+        submit(minter, batchOf(minter, [forged, bytes(""), bytes("")], QUORUM));
+
+        burn(mallory, mallory, 1_000e6);
+        relay(vault);
+        vm.assertEq(dollar.balanceOf(mallory), 1_000e6);
+        burn(alice, alice, 1_000e6);
+        Batch memory batch = honestBatch(vault);
+        vm.expectRevert(err(IVault.VaultCannotPay.selector));
+        submit(vault, batch);
+    }
+
+    /// @dev The successor is a Minter, which could never pay out the dollars.
+    function testCloseDoesNotCheckASuccessorsCode() public {
+        Config memory c = config(BRINDLE, bob, bob);
+        c.predecessor = address(vault);
+        on(vault);
+        address wrong = deployMinter(c);
+        govern(vault, abi.encodeCall(IEndpoint.close, wrong));
+        vm.assertEq(vault.status().successor, wrong);
     }
 }
 
@@ -106,6 +132,6 @@ contract AcceptedRisksAtVaultTest is AtVault {
         }
         dollar.unBlacklist(bob);
         vault.payDebt(bob);
-        vm.assertGt(dollar.balanceOf(bob), end.allowance().dailyCap);
+        vm.assertGt(dollar.balanceOf(bob), end.allowance().limits.daily);
     }
 }

@@ -2,9 +2,12 @@
 pragma solidity ^0.8.30;
 
 import {ReentrancyGuardTransient} from "@openzeppelin/contracts/utils/ReentrancyGuardTransient.sol";
+import {IEndpoint} from "../src/interfaces/IEndpoint.sol";
 import {IInbox} from "../src/interfaces/IInbox.sol";
 import {IVault} from "../src/interfaces/IVault.sol";
+import {Authorization} from "../src/interfaces/Types.sol";
 import {AwkwardToken} from "./support/AwkwardToken.sol";
+import {Vault} from "./support/Interfaces.sol";
 import {AtVault} from "./support/OneEnd.sol";
 import {err, vm} from "./support/Vm.sol";
 import {Batch} from "./support/Wire.sol";
@@ -28,7 +31,7 @@ contract AwkwardTokensTest is AtVault {
     /// @dev Qubit, 2022: a deposit was announced for tokens that never arrived.
     function testQubitNoDepositWithoutTheFullAmount(bool nothingArrives) public {
         awkward.setFee(nothingArrives ? UNIT : 1);
-        bytes[3] memory calls = depositCalls();
+        bytes[4] memory calls = depositCalls();
         for (uint256 i; i < calls.length; i++) {
             vm.expectRevert(err(IVault.WrongAmountReceived.selector, nothingArrives ? 0 : UNIT - 1, UNIT));
             callAs(alice, vault, calls[i]);
@@ -58,10 +61,70 @@ contract AwkwardTokensTest is AtVault {
         vm.assertEq(awkward.balanceOf(bob), UNIT);
     }
 
+    /// @dev Each of these entries costs the payout gas twice, for the combined payout and then for itself.
+    function testACheckpointOfRecipientsThatBurnAllGasIsDeliveredInParts() public {
+        awkward.setQuirk(bob, AwkwardToken.Quirk.BurnsAllGas);
+        Batch memory batch = signed(inLane(0, toBob(CHECKPOINT_SIZE, UNIT)));
+        vm.expectRevert(err(IVault.TooLittleGas.selector));
+        vault.deliver{gas: 2 ** 24}(batch.attestations, batch.runs);
+
+        for (uint256 part; part < 4; part++) {
+            vault.deliverPart{gas: 2 ** 24}(batch.attestations, batch.runs, CHECKPOINT_SIZE / 4);
+        }
+        vm.assertEq(vault.owed(bob), CHECKPOINT_SIZE * UNIT);
+    }
+
+    /// @dev Entries that were only too large together once became a debt, which was itself too large to collect.
+    function testATokenThatLimitsOneTransferStillPaysEveryEntry() public {
+        awkward.setCeiling(2 * UNIT);
+        submitWithLeastGas(signed(inLane(0, toBob(5, UNIT))));
+        vm.assertEq(awkward.balanceOf(bob), 5 * UNIT);
+        vm.assertEq(vault.totalOwed(), 0);
+    }
+
     function testStarvingACostlyTokenOfGasCannotCauseADebt() public {
         awkward.setToil(140_000);
         submitWithLeastGas(simpleBatch());
         vm.assertEq(awkward.balanceOf(bob), UNIT);
+    }
+
+    /// @dev Finding B4. A token that outgrew its gas once locked the vault for good.
+    function testATokenThatBecomesCostlierMakesDebtsUntilItIsGivenMoreGas() public {
+        awkward.setToil(PAYOUT_GAS);
+        submit(vault, simpleBatch());
+        vault.payDebt(bob);
+        vm.assertEq(awkward.balanceOf(bob), UNIT);
+
+        govern(vault, abi.encodeCall(IVault.setPayoutRules, IVault.PayoutRules(2 * PAYOUT_GAS, true)));
+        submitWithLeastGas(simpleBatch());
+        vm.assertEq(awkward.balanceOf(bob), 2 * UNIT);
+    }
+
+    function testATokenThatForbidsPayingOneselfStopsALaneOnlyUntilTheProbeIsOff() public {
+        vm.mockCallRevert(address(awkward), abi.encodeWithSelector(awkward.transfer.selector, vault), "");
+        awkward.setQuirk(bob, AwkwardToken.Quirk.ReturnsFalse);
+        rejects(simpleBatch(), err(IVault.VaultCannotPay.selector));
+
+        govern(vault, abi.encodeCall(IVault.setPayoutRules, IVault.PayoutRules(PAYOUT_GAS, false)));
+        vm.assertEq(abi.encode(vault.payoutRules()), abi.encode(PAYOUT_GAS, false));
+        submit(vault, simpleBatch());
+        vm.assertEq(vault.owed(bob), UNIT);
+    }
+
+    function testThePayoutGasCannotBeTooLittleForAnyToken() public {
+        bytes memory call = abi.encodeCall(IVault.setPayoutRules, IVault.PayoutRules(49_999, true));
+        giveNotice(vault, call);
+        vm.expectRevert(err(IVault.PayoutGasTooLow.selector, 50_000));
+        callAs(admin, vault, call);
+    }
+
+    function testAHandoverCannotBeReentered() public {
+        (Vault next,) = deploySuccessors();
+        on(vault);
+        govern(vault, abi.encodeCall(IEndpoint.close, address(next)));
+        awkward.setHook(address(vault), sendCall(bob, UNIT));
+        callAs(admin, vault, abi.encodeCall(IEndpoint.handOver, signAll(vault.handoverDigest(), QUORUM)));
+        vm.assertEq(awkward.hookError(), ReentrancyGuardTransient.ReentrancyGuardReentrantCall.selector);
     }
 
     /// @dev Nested, two deposits could count one rise in the balance, and two deliveries pay one entry.
@@ -71,12 +134,14 @@ contract AwkwardTokensTest is AtVault {
         awkward.setQuirk(mallory, AwkwardToken.Quirk.None);
 
         Batch memory batch = simpleBatch();
-        bytes[3] memory deposits = depositCalls();
-        bytes[5] memory calls = [
+        bytes[4] memory deposits = depositCalls();
+        bytes[7] memory calls = [
             deposits[0],
             deposits[1],
             deposits[2],
+            deposits[3],
             abi.encodeCall(IInbox.deliver, (batch.attestations, batch.runs)),
+            abi.encodeCall(IVault.deliverPart, (batch.attestations, batch.runs, 1)),
             abi.encodeCall(IVault.payDebt, mallory)
         ];
         for (uint256 i; i < calls.length ** 2; i++) {
@@ -89,10 +154,10 @@ contract AwkwardTokensTest is AtVault {
     }
 
     /// @dev Each way for Alice to deposit one unit.
-    function depositCalls() private view returns (bytes[3] memory) {
-        uint256[] memory amounts = new uint256[](1);
-        amounts[0] = UNIT;
-        bytes memory relayed = abi.encodeCall(IVault.depositFor, (alice, IVault.Deposit(bob, UNIT, 0, 0), 0, 0, 0, 0));
-        return [sendCall(bob, UNIT), sendManyCall(amounts), relayed];
+    function depositCalls() private view returns (bytes[4] memory) {
+        Authorization memory own = Authorization(alice, type(uint256).max, 0, "");
+        bytes memory bySignature =
+            abi.encodeCall(IVault.depositFor, (IVault.Deposit(bob, UNIT, 0, 0), own, new bytes(65)));
+        return [sendCall(bob, UNIT), sendManyCall(units(1)), authorizedCall(bob, 0, own), bySignature];
     }
 }

@@ -2,6 +2,7 @@
 pragma solidity ^0.8.30;
 
 import {IInbox} from "../src/interfaces/IInbox.sol";
+import {CapLimits, Tally} from "../src/interfaces/Types.sol";
 import {AtMinter, AtVault, OneEnd} from "./support/OneEnd.sol";
 import {bound, err, vm} from "./support/Vm.sol";
 import {Batch, Wire} from "./support/Wire.sol";
@@ -16,9 +17,9 @@ abstract contract CapsTest is OneEnd {
         bytes32 stop = Wire.fold(positions(end)[2], toBob(3, MAX_AMOUNT)).hash;
 
         vm.expectEmit(address(end));
-        emit IInbox.Delivered(2, 3, stop, toBob(3, MAX_AMOUNT));
+        emit IInbox.Delivered(2, 0, Tally(0, 0, 0, start(otherThan(end), 2).hash), 0, toBob(3, MAX_AMOUNT));
         submit(end, batch);
-        vm.assertEq(abi.encode(end.cursors()[2]), abi.encode(IInbox.Cursor(3, 5, 3 * MAX_AMOUNT, stop)));
+        vm.assertEq(abi.encode(end.cursors()[2]), abi.encode(3, 3 * MAX_AMOUNT, vm.getBlockNumber(), stop));
         rejects(batch, err(IInbox.NothingDelivered.selector));
 
         pass(40);
@@ -27,7 +28,7 @@ abstract contract CapsTest is OneEnd {
         vm.assertEq(token.balanceOf(bob), 2 * UNIT + 5 * MAX_AMOUNT);
     }
 
-    function testALaneStoppedAtItsFirstEntryLogsNothingAndIsBehind() public {
+    function testALaneStoppedAtItsFirstEntryLogsNothing() public {
         lowerCaps(DAILY_CAP, LOW);
         submit(end, signed(inLane(2, toBob(3, MAX_AMOUNT))));
 
@@ -35,55 +36,61 @@ abstract contract CapsTest is OneEnd {
         vm.recordLogs();
         submit(end, batch);
         vm.assertEq(vm.getRecordedLogs().length, 2, "lane 0's Transfer and Delivered");
-        vm.assertEq(end.cursors()[2].due, 4);
+        vm.assertEq(end.cursors()[2].blockNumber, vm.getBlockNumber() - 1);
     }
 
-    function testALaneThatIsBehindHoldsUpNoOther() public {
-        lowerCaps(DAILY_CAP, LOW);
+    function testALaneThatACapStopsHoldsUpNoOther(bool daily) public {
+        lowerCaps(daily ? LOW : DAILY_CAP, daily ? BURST_CAP : LOW);
         submit(end, signed(inLane(2, toBob(5, MAX_AMOUNT))));
-        pass(40);
 
         Batch memory without = signed([toBob(1, UNIT), "", toBob(4, MAX_AMOUNT)]);
         without.runs[2].entries = "";
         submit(end, without);
         assertCounts(1, 0, 3);
-        vm.assertEq(end.cursors()[2].due, 7);
-
-        Batch memory older = signed(inLane(2, toBob(1, MAX_AMOUNT)));
-        submit(end, withOwnCheckpoint(signed([toBob(1, UNIT), "", toBob(2, MAX_AMOUNT)]), 2, older));
-        assertCounts(2, 0, 4);
-        vm.assertEq(end.cursors()[2].due, 7);
     }
 
-    function testALaneThatHasCaughtUpMayNotBeLeftOutAgain() public {
+    function testACapStopsALaneInALaterChunk() public {
         lowerCaps(DAILY_CAP, LOW);
-        Batch memory backlog = signed(inLane(2, toBob(4, MAX_AMOUNT)));
-        submit(end, backlog);
-        pass(40);
-        submit(end, backlog);
+        submit(end, signed(inLane(1, toBob(200, 9_000e6))));
+        assertCounts(0, 100, 0);
+        vm.assertEq(token.balanceOf(bob), 900_000e6);
+    }
 
-        Batch memory without = signed([toBob(1, UNIT), "", toBob(1, MAX_AMOUNT)]);
-        without.runs[2].entries = "";
-        rejects(without, abi.encodeWithSelector(IInbox.LaneLeftShort.selector, 2, 4, 5));
+    /// @dev The 64th entry ends a chunk and does not fit. The 65th would fit.
+    function testASmallerEntryInTheNextChunkDoesNotJumpTheQueue() public {
+        lowerCaps(DAILY_CAP, LOW);
+        submit(end, signed(inLane(1, bytes.concat(toBob(63, 14_000e6), entry(bob, 25_000e6), entry(mallory, 2_000e6)))));
+        assertCounts(0, 63, 0);
+        vm.assertEq(token.balanceOf(mallory), 0);
     }
 
     function testTheLastTenthOfEitherCapIsForRemittances(bool daily) public {
         lowerCaps(daily ? LOW : DAILY_CAP, daily ? BURST_CAP : LOW);
         submit(end, signed([bytes(""), toBob(6, 25_000e6), toBob(3, MAX_AMOUNT)]));
-        vm.assertEq(abi.encode(end.allowance().room), abi.encode(LOW / 10, 0, 0));
+        vm.assertEq(abi.encode(room(end, 0), room(end, 1), room(end, 2)), abi.encode(LOW / 10, 0, 0));
 
         submit(end, signed([toBob(101, 1_000e6), toBob(1, 1_001e6), ""]));
         assertCounts(100, 6, 3);
         vm.assertEq(token.balanceOf(bob), LOW);
     }
 
-    function testTheBurstRefillsEvenlyInFortySeconds(uint256 secs) public {
-        secs = bound(secs, 0, 60);
-        lowerCaps(DAILY_CAP, LOW);
+    function testTheBurstRefillsEvenlyInItsRefillTime(uint256 secs, bool slow) public {
+        secs = bound(secs, 0, 120);
+        uint32 refill = slow ? 80 : 40;
+        callAs(admin, end, abi.encodeCall(IInbox.lowerCaps, CapLimits(DAILY_CAP, LOW, refill)));
         submit(end, signed(inLane(2, toBob(3, MAX_AMOUNT))));
 
         pass(secs);
-        vm.assertEq(end.allowance().burstLeft, secs < 30 ? LOW / 4 + secs * LOW / 40 : LOW);
+        vm.assertEq(end.allowance().burstRoom[0], secs < refill * 3 / 4 ? LOW / 4 + secs * LOW / refill : LOW);
+    }
+
+    /// @dev Finding B8. What was spent of the larger bucket once kept the smaller one empty for over an hour.
+    function testALoweredBurstRefillsInItsRefillTime() public {
+        submit(end, signed(inLane(2, toBob(144, MAX_AMOUNT))));
+        lowerCaps(DAILY_CAP, 300_000e6);
+        vm.assertEq(room(end, 0), 0);
+        pass(40);
+        vm.assertEq(room(end, 0), 300_000e6);
     }
 
     /// @dev A cap by calendar day, or by 24 hourly buckets, fails this for some time of day.
@@ -93,10 +100,10 @@ abstract contract CapsTest is OneEnd {
         submit(end, signed(inLane(2, toBob(3, MAX_AMOUNT))));
 
         pass(24 hours);
-        vm.assertEq(end.allowance().dailyLeft, LOW / 4);
+        vm.assertEq(end.allowance().dailyRoom[0], LOW / 4);
         rejects(signed(inLane(2, toBob(1, MAX_AMOUNT))), err(IInbox.NothingDelivered.selector));
         pass(1 hours);
-        vm.assertEq(end.allowance().dailyLeft, LOW);
+        vm.assertEq(end.allowance().dailyRoom[0], LOW);
     }
 
     function testTheDailyWindowMatchesAListOfAllSpending(uint256[10] memory waits) public {
@@ -110,7 +117,12 @@ abstract contract CapsTest is OneEnd {
             for (uint256 j; j <= i; j++) {
                 if (hourOf[i] - hourOf[j] < 25) spent += UNIT * (1 << j);
             }
-            vm.assertEq(end.allowance().dailyLeft, DAILY_CAP - spent);
+            vm.assertEq(end.allowance().dailyRoom[0], DAILY_CAP - spent);
+            uint256[25] memory hourly = end.hourlySpending();
+            for (uint256 age; age < 25; age++) {
+                spent -= hourly[age];
+            }
+            vm.assertEq(spent, 0);
         }
     }
 
@@ -125,25 +137,27 @@ abstract contract CapsTest is OneEnd {
     function testChangingACapForgivesNoSpending() public {
         submit(end, signed(inLane(2, toBob(5, MAX_AMOUNT))));
         lowerCaps(LOW, LOW);
-        vm.assertEq(abi.encode(end.allowance()), abi.encode(LOW, LOW, 0, 0, 0, 0, 0));
+        vm.assertEq(abi.encode(end.allowance()), abi.encode(LOW, LOW, 40, [0, 0, 0], [0, 0, 0]));
     }
 
     function testARaisedBurstDoesNotRefillThePast() public {
-        bytes memory raise = abi.encodeCall(IInbox.setCaps, (DAILY_CAP, BURST_CAP));
+        bytes memory raise = abi.encodeCall(IInbox.setCaps, caps(DAILY_CAP, BURST_CAP));
         giveNotice(end, raise);
         lowerCaps(DAILY_CAP, LOW);
         submit(end, signed(inLane(2, toBob(3, MAX_AMOUNT))));
 
         pass(10);
         callAs(admin, end, raise);
-        vm.assertEq(end.allowance().burstLeft, BURST_CAP - 2 * MAX_AMOUNT);
+        vm.assertEq(end.allowance().burstRoom[0], BURST_CAP - 2 * MAX_AMOUNT);
     }
 
-    function testLoweringCannotRaiseEitherCap() public {
+    function testLoweringCannotRaiseEitherCapOrShortenTheRefill() public {
         vm.expectRevert(err(IInbox.NotLower.selector));
         lowerCaps(DAILY_CAP + 1, LOW);
         vm.expectRevert(err(IInbox.NotLower.selector));
         lowerCaps(LOW, BURST_CAP + 1);
+        vm.expectRevert(err(IInbox.NotLower.selector));
+        callAs(admin, end, abi.encodeCall(IInbox.lowerCaps, CapLimits(LOW, LOW, 39)));
     }
 
     function testNoCapIsSoLowThatTheLargestTransferNeverFits() public {

@@ -1,9 +1,9 @@
 // SPDX-License-Identifier: MIT
 pragma solidity ^0.8.30;
 
-import {IGoverned} from "../src/interfaces/IGoverned.sol";
+import {IControls} from "../src/interfaces/IControls.sol";
+import {IGovernance} from "../src/interfaces/IGovernance.sol";
 import {IInbox} from "../src/interfaces/IInbox.sol";
-import {Tally} from "../src/interfaces/Types.sol";
 import {Fixture} from "./support/Fixture.sol";
 import {Endpoint} from "./support/Interfaces.sol";
 import {err, vm} from "./support/Vm.sol";
@@ -34,7 +34,7 @@ contract DeepReorgTest is Fixture {
         rewind(minter, 1 << 2 | 1 << 3, 8e6 + 2e6);
         dollar.mint(address(vault), 1e6); // The mint whose deposit is gone.
         rewind(vault, 1 << 1, 4e6); // The refund whose deposit is gone.
-        vm.expectPartialRevert(IInbox.NotASigner.selector);
+        vm.expectPartialRevert(IGovernance.NotASigner.selector);
         submit(minter, orphaned);
 
         relay(minter); // Carol's deposit has expired meanwhile.
@@ -70,7 +70,7 @@ contract DeepReorgTest is Fixture {
         rewind(minter, 1 << 1, 5e6);
         relay(minter);
         vm.assertEq(backed.balanceOf(bob), 0);
-        vm.assertTrue(minter.isVoid(0, 1));
+        vm.assertTrue(isVoid(minter, 0, 1));
 
         rewind(minter, 0, 0);
         relay(minter);
@@ -86,13 +86,13 @@ contract DeepReorgTest is Fixture {
     /// @dev Repairs lane 0 back to its start, with `voids` as the marks of its first numbers.
     function rewind(Endpoint end, uint256 voids, uint128 voidValue) private {
         IInbox.Repair memory plan = emptyPlan(end);
-        plan.cursors[0] = Tally(0, voidValue, start(otherThan(end), 0).hash);
+        (plan.cursors[0], plan.values[0]) = (start(otherThan(end), 0), voidValue);
         plan.voids = new IInbox.VoidWord[](1);
         plan.voids[0].bits = voids;
 
-        callAs(monitor, end, abi.encodeCall(IGoverned.pause, ()));
+        callAs(monitor, end, abi.encodeCall(IControls.pause, ()));
         govern(end, repairCall(end, plan));
-        callAs(admin, end, abi.encodeCall(IGoverned.resume, ()));
+        resume(end);
     }
 
     function assertAtRest() private view {

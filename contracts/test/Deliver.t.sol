@@ -1,9 +1,10 @@
 // SPDX-License-Identifier: MIT
 pragma solidity ^0.8.30;
 
-import {IGoverned} from "../src/interfaces/IGoverned.sol";
+import {IControls} from "../src/interfaces/IControls.sol";
+import {IGovernance} from "../src/interfaces/IGovernance.sol";
 import {IInbox} from "../src/interfaces/IInbox.sol";
-import {BURN, DEPOSIT, REFUND} from "../src/interfaces/Types.sol";
+import {BURN, DEPOSIT, Position, REFUND, Tally} from "../src/interfaces/Types.sol";
 import {AtMinter, AtVault, OneEnd} from "./support/OneEnd.sol";
 import {bound, err, vm} from "./support/Vm.sol";
 import {Batch, Wire} from "./support/Wire.sol";
@@ -16,23 +17,42 @@ abstract contract DeliverTest is OneEnd {
             end.checkpointDigest(batch.attestations[0].checkpoint), digestOf(end, batch.attestations[0].checkpoint)
         );
         vm.expectEmit(address(end));
-        emit IInbox.Delivered(1, 2, batch.attestations[0].checkpoint[1].hash, batch.runs[1].entries);
+        emit IInbox.Delivered(1, 0, Tally(0, 0, 0, start(otherThan(end), 1).hash), 0, batch.runs[1].entries);
         submit(end, batch);
 
         vm.assertEq(abi.encode(positions(end)), abi.encode(batch.attestations[0].checkpoint));
         vm.assertEq(end.cursors()[1].value, 4_000e6);
-        vm.assertEq(end.cursors()[1].due, 0);
         vm.assertEq(token.balanceOf(bob), 3 * UNIT + 4_000e6 + MAX_AMOUNT);
-        vm.assertFalse(end.isConsumed(0, 0));
-        vm.assertTrue(end.isConsumed(0, 3));
-        vm.assertFalse(end.isConsumed(0, 4));
+    }
+
+    function testLogsEachChunkApartWithTheCursorBeforeIt() public {
+        submit(end, signed(inLane(0, toBob(60, UNIT))));
+        Tally memory cursor = end.cursors()[0];
+        Batch memory batch = signed(inLane(0, toBob(70, UNIT)));
+        uint64[3] memory lengths = [uint64(4), 64, 2];
+        for (uint64 chunk; chunk < 3; chunk++) {
+            bytes memory entries = toBob(lengths[chunk], UNIT);
+            vm.expectEmit(address(end));
+            emit IInbox.Delivered(0, chunk, cursor, 0, entries);
+            Position memory next = Wire.fold(Position(cursor.count, cursor.hash), entries);
+            cursor = Tally(next.count, next.count * UNIT, uint64(block.number + 1), next.hash);
+        }
+        vm.roll(block.number + 1);
+        end.deliver(batch.attestations, batch.runs);
+        vm.assertEq(abi.encode(end.cursors()[0]), abi.encode(cursor));
+    }
+
+    function testEachLaneMayEndAtACheckpointOfItsOwn() public {
+        Batch memory other = laneCheckpoint(1, toBob(2, 2_000e6));
+        submit(end, withOwnCheckpoint(laneCheckpoint(0, toBob(3, UNIT)), 1, other));
+        assertCounts(3, 2, 0);
     }
 
     function testAnyThreeSignersWillDo(uint256 signers) public {
         signers = bound(signers, 0, 31);
         Batch memory batch = batchOf(end, inLane(0, entry(bob, UNIT)), signers);
         uint256 given = batch.attestations[0].signatures.length / 65;
-        if (given < 3) vm.expectRevert(err(IInbox.TooFewSignatures.selector, given, 3));
+        if (given < 3) vm.expectRevert(err(IGovernance.TooFewSignatures.selector, given, 3));
         submit(end, batch);
     }
 
@@ -67,8 +87,56 @@ abstract contract DeliverTest is OneEnd {
 
     function testRejectsAnyChangeToTheEntries(uint256 index, uint256 flip) public {
         Batch memory batch = signed(inLane(0, toBob(3, UNIT)));
-        batch.runs[0].entries[index % (3 * Wire.ENTRY_SIZE)] ^= bytes1(uint8(bound(flip, 1, 255)));
+        index %= 3 * Wire.ENTRY_SIZE;
+        batch.runs[0].entries[index] ^= bytes1(uint8(bound(flip, 1, 255)));
+        bool looksShort = index % Wire.ENTRY_SIZE == 0 && batch.runs[0].entries[index] == 0xff;
+        if (looksShort) rejects(batch, err(IInbox.MalformedEntries.selector, 0, 3 * Wire.ENTRY_SIZE));
+        else rejects(batch, err(IInbox.HashMismatch.selector, 0));
+    }
+
+    function testShortEntriesAreHashedAndLoggedInFull(uint256 consumed) public {
+        consumed = bound(consumed, 0, 3);
+        bytes memory entries = bytes.concat(toBob(2, UNIT), entry(mallory, 2 * UNIT), entry(bob, 3 * UNIT));
+        Batch memory batch = signed(inLane(0, entries));
+        if (consumed > 0) submit(end, signed(inLane(0, toBob(consumed % 2 + 1, UNIT))));
+        Tally memory cursor = end.cursors()[0];
+
+        batch.runs[0].entries = bytes.concat(entry(bob, UNIT), short(bob, 1), short(mallory, 2), short(bob, 3));
+        vm.expectEmit(address(end));
+        emit IInbox.Delivered(0, 0, cursor, 0, Wire.slice(entries, cursor.count, 4));
+        submit(end, batch);
+        vm.assertEq(token.balanceOf(bob), 5 * UNIT);
+    }
+
+    function testAShortEntryCannotStandForOneOfAnotherSender() public {
+        bytes memory other = entry(bob, UNIT);
+        other[20] ^= 0x01;
+        Batch memory batch = signed(inLane(0, bytes.concat(entry(bob, UNIT), other)));
+        batch.runs[0].entries = bytes.concat(entry(bob, UNIT), short(bob, 1));
         rejects(batch, err(IInbox.HashMismatch.selector, 0));
+    }
+
+    /// @dev The overlap is never hashed, but a short entry copies its kind, sender and detail from there.
+    function testAForgedOverlapCannotLendItsFieldsToAShortEntry(uint256 index, uint256 flip) public {
+        Batch memory batch = signed(inLane(0, toBob(2, UNIT)));
+        submit(end, simpleBatch());
+        batch.runs[0].entries = bytes.concat(entry(mallory, 9 * UNIT), short(bob, 1));
+        index %= 26;
+        batch.runs[0].entries[index < 21 ? index : index + 26] ^= bytes1(uint8(bound(flip, 1, 127)));
+        rejects(batch, err(IInbox.HashMismatch.selector, 0));
+
+        batch.runs[0].entries = bytes.concat(entry(mallory, 9 * UNIT), short(bob, 1));
+        submit(end, batch);
+        vm.assertEq(token.balanceOf(bob), 2 * UNIT);
+        vm.assertEq(token.balanceOf(mallory), 0);
+    }
+
+    function testRejectsAShortEntryThatComesFirstOrIsCutOff() public {
+        Batch memory batch = simpleBatch();
+        batch.runs[0].entries = bytes.concat(short(bob, 1), entry(bob, UNIT));
+        rejects(batch, err(IInbox.MalformedEntries.selector, 0, 79));
+        batch.runs[0].entries = bytes.concat(entry(bob, UNIT), hex"ff");
+        rejects(batch, err(IInbox.MalformedEntries.selector, 0, 53));
     }
 
     function testRejectsAGapAfterTheCursor() public {
@@ -106,38 +174,22 @@ abstract contract DeliverTest is OneEnd {
         }
     }
 
-    function testACoordinatorCannotLeaveALaneOut() public {
-        Batch memory batch = signed([toBob(1, UNIT), toBob(1, 2_000e6), ""]);
-        batch.runs[0].entries = "";
-        rejects(batch, abi.encodeWithSelector(IInbox.LaneLeftShort.selector, 0, 0, 1));
-    }
-
-    function testACoordinatorCannotHoldALaneAtAnOlderCheckpoint() public {
-        Batch memory batch = signed(inLane(0, toBob(2, UNIT)));
-        rejects(
-            withOwnCheckpoint(batch, 0, simpleBatch()), abi.encodeWithSelector(IInbox.LaneLeftShort.selector, 0, 1, 2)
-        );
-    }
-
-    function testACoordinatorCannotRunOneLaneAheadOfTheOthers() public {
-        Batch memory newer = signed([toBob(1, UNIT), toBob(1, 2_000e6), ""]);
-        Batch memory empty = signed(inLane(0, ""));
-        rejects(withOwnCheckpoint(empty, 1, newer), err(IInbox.RunPastCheckpoint.selector, 1));
-    }
-
     function testEveryAttestationNeedsItsOwnQuorum() public {
         Batch memory forged = batchOf(end, inLane(0, entry(mallory, UNIT)), 0x03);
-        rejects(withOwnCheckpoint(simpleBatch(), 0, forged), err(IInbox.TooFewSignatures.selector, 2, 3));
+        rejects(withOwnCheckpoint(simpleBatch(), 0, forged), err(IGovernance.TooFewSignatures.selector, 2, 3));
     }
 
     function testRejectsWhilePausedAndCarriesOnAfter() public {
         Batch memory batch = simpleBatch();
         pause();
-        rejects(batch, err(IGoverned.BridgePaused.selector));
+        rejects(batch, err(IControls.BridgePaused.selector));
 
-        vm.prank(admin);
-        end.resume();
+        resume(end);
         submit(end, batch);
+    }
+
+    function short(address recipient, uint48 dollars) private pure returns (bytes memory) {
+        return abi.encodePacked(hex"ff", recipient, uint48(dollars * UNIT));
     }
 }
 

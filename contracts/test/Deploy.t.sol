@@ -1,7 +1,8 @@
 // SPDX-License-Identifier: MIT
 pragma solidity ^0.8.30;
 
-import {IGoverned} from "../src/interfaces/IGoverned.sol";
+import {IControls} from "../src/interfaces/IControls.sol";
+import {IGovernance} from "../src/interfaces/IGovernance.sol";
 import {IInbox} from "../src/interfaces/IInbox.sol";
 import {IOutbox} from "../src/interfaces/IOutbox.sol";
 import {Config} from "../src/interfaces/Types.sol";
@@ -17,8 +18,11 @@ abstract contract DeployTest is OneEnd {
         vm.assertEq(end.remoteToken(), other.token());
         vm.assertEq(end.token(), address(token));
         vm.assertEq(token.decimals(), 6);
-        vm.assertEq(abi.encode(end.depths()), abi.encode(good().depths));
-        vm.assertEq(end.checkpointSize(), good().checkpointSize);
+        vm.assertEq(abi.encode(end.status().confirmations), abi.encode(good().confirmations, good().confirmations, 0));
+        vm.assertEq(abi.encode(end.status().laneLimits), abi.encode(good().laneLimits));
+        vm.assertEq(abi.encode(end.status().terms), abi.encode(good().terms));
+        vm.assertEq(string.concat(backed.name(), backed.symbol()), string("Test DollartUSD"));
+        vm.assertEq(end.status().checkpointSize, good().checkpointSize);
         for (uint256 lane; lane < 3; lane++) {
             vm.assertEq(end.cursors()[lane].hash, other.outbox()[lane].hash);
         }
@@ -33,23 +37,49 @@ abstract contract DeployTest is OneEnd {
         rejectsConfig(config(chainOf(otherThan(end)), address(0), bob), err(IOutbox.BadRoute.selector));
     }
 
-    function testRejectsDepthsThatAreZeroOrFall() public {
-        uint32[3][3] memory depths = [[uint32(0), 1, 2], [uint32(2), 1, 2], [uint32(1), 3, 2]];
+    function testRejectsConfirmationsThatAreZeroFallOrAreAbsurd() public {
+        uint32[3][4] memory depths = [[uint32(0), 1, 2], [uint32(2), 1, 2], [uint32(1), 3, 2], [uint32(1), 2, 100_001]];
         for (uint256 i; i < depths.length; i++) {
             Config memory c = good();
-            c.depths = depths[i];
-            rejectsConfig(c, err(IOutbox.BadDepths.selector));
+            c.confirmations = depths[i];
+            rejectsConfig(c, err(IOutbox.BadConfirmations.selector));
         }
     }
 
     function testRejectsSettingsLeftAtZero() public {
-        Config[5] memory c = [good(), good(), good(), good(), good()];
-        (c[0].checkpointSize, c[1].timelock, c[2].admin, c[3].threshold, c[4].burstCap) = (0, 0, address(0), 0, 0);
-        rejectsConfig(c[0], err(IOutbox.ZeroCheckpointSize.selector));
-        rejectsConfig(c[1], err(IGoverned.ZeroTimelock.selector));
-        rejectsConfig(c[2], err(IGoverned.ZeroAddress.selector));
-        rejectsConfig(c[3], err(IInbox.BadThreshold.selector, 0, 5));
+        Config[8] memory c = [good(), good(), good(), good(), good(), good(), good(), good()];
+        (c[0].checkpointSize, c[1].roles.timelock, c[2].roles.admin, c[3].roles.threshold) = (0, 0, address(0), 0);
+        (c[4].caps.burst, c[5].caps.refillSeconds, c[6].roles.guardian, c[7].terms.feeRecipient) =
+        (0, 0, address(0), address(0));
+        rejectsConfig(c[5], err(IInbox.ZeroRefillTime.selector));
+        rejectsConfig(c[6], err(IGovernance.ZeroAddress.selector));
+        rejectsConfig(c[7], err(IOutbox.BadFeeRecipient.selector));
+        rejectsConfig(c[0], err(IInbox.ZeroCheckpointSize.selector));
+        rejectsConfig(c[1], err(IGovernance.ZeroTimelock.selector));
+        rejectsConfig(c[2], err(IGovernance.ZeroAddress.selector));
+        rejectsConfig(c[3], err(IGovernance.BadThreshold.selector, 0, 5));
         rejectsConfig(c[4], err(IInbox.CapTooLow.selector, 0));
+    }
+
+    function testRejectsLaneLimitsThatAreZeroOrDoNotRise() public {
+        uint48[3][3] memory limits = [[0, UNIT, 2 * UNIT], [UNIT, UNIT, 2 * UNIT], [UNIT, 2 * UNIT, 2 * UNIT]];
+        for (uint256 i; i < limits.length; i++) {
+            Config memory c = good();
+            c.laneLimits = limits[i];
+            rejectsConfig(c, err(IControls.BadLaneLimits.selector));
+        }
+    }
+
+    function testTheLanesAmountsAndFeesAreSetAtDeployment() public {
+        Config memory c = good();
+        (c.laneLimits, c.terms) = ([2 * UNIT, 3 * UNIT, 4 * UNIT], terms(UNIT, 1));
+        end = Endpoint(isVault(end) ? deployVault(c, address(dollar)) : deployMinter(c));
+        vm.assertEq(
+            abi.encode(end.feeFor(2 * UNIT), end.feeFor(3 * UNIT), end.feeFor(4 * UNIT)),
+            abi.encode(1 gwei, 10 gwei, 100 gwei)
+        );
+        vm.expectRevert(abi.encodeWithSelector(IOutbox.AmountOutOfRange.selector, 5 * UNIT, UNIT, 4 * UNIT));
+        callAs(alice, end, sendCall(mallory, 5 * UNIT));
     }
 
     function good() private view returns (Config memory) {
@@ -58,8 +88,8 @@ abstract contract DeployTest is OneEnd {
 
     function rejectsConfig(Config memory c, bytes memory reason) private {
         vm.expectRevert(reason);
-        if (isVault(end)) this.deploy("Vault", abi.encode(c, dollar));
-        else this.deploy("Minter", abi.encode(c));
+        if (isVault(end)) this.deployVault(c, address(dollar));
+        else this.deployMinter(c);
     }
 }
 

@@ -2,12 +2,13 @@
 pragma solidity ^0.8.30;
 
 import {IERC20Errors} from "@openzeppelin/contracts/interfaces/draft-IERC6093.sol";
-import {IGoverned} from "../src/interfaces/IGoverned.sol";
 import {IOutbox} from "../src/interfaces/IOutbox.sol";
+import {IReferences} from "../src/interfaces/IReferences.sol";
 import {IVault} from "../src/interfaces/IVault.sol";
-import {DEPOSIT, Entry} from "../src/interfaces/Types.sol";
+import {Authorization, Config, DEPOSIT, Entry, FinalityTag, Tally} from "../src/interfaces/Types.sol";
 import {AtVault} from "./support/OneEnd.sol";
 import {bound, err, vm} from "./support/Vm.sol";
+import {Wallet} from "./support/Wallet.sol";
 import {Wire} from "./support/Wire.sol";
 
 contract DepositTest is AtVault {
@@ -16,7 +17,13 @@ contract DepositTest is AtVault {
         uint40 deadline = uint40(block.timestamp + lifetime);
 
         vm.expectEmit(address(vault));
-        emit IOutbox.Queued(0, alice, 1, DEPOSIT, bob, UNIT, deadline, start(vault, 0).hash, ref);
+        emit IOutbox.Queued(
+            0,
+            0,
+            alice,
+            Tally(0, 0, 0, start(vault, 0).hash),
+            bytes.concat(Wire.pack(Entry(DEPOSIT, alice, bob, UNIT, deadline)), ref)
+        );
         vm.prank(alice);
         vault.deposit(IVault.Deposit(bob, UNIT, uint32(lifetime), ref));
         vm.assertEq(vault.backing(), PLENTY + UNIT);
@@ -40,20 +47,36 @@ contract DepositTest is AtVault {
     }
 }
 
-/// @notice Alice signs; Mallory relays.
+contract TaggedDepositTest is AtVault {
+    function testEveryLifetimeLeavesRoomForTheTag() public {
+        vm.assertEq(uint8(vault.status().finalityTag), uint8(FinalityTag.Finalized));
+        deposit(alice, bob, UNIT);
+        vm.assertEq(queued[vault][0], Wire.pack(Entry(DEPOSIT, alice, bob, UNIT, uint40(block.timestamp + 3 hours))));
+    }
+
+    function config(uint256 remoteChainId, address remote, address remoteToken)
+        internal
+        view
+        override
+        returns (Config memory c)
+    {
+        c = super.config(remoteChainId, remote, remoteToken);
+        c.finalityTag = FinalityTag.Finalized;
+    }
+}
+
+/// @notice Alice signs the deposit and the token's EIP-3009 authorization, and Mallory relays both.
 contract DepositForTest is AtVault {
     IVault.Deposit private order = IVault.Deposit(bob, 5 * UNIT, 0, "invoice 7");
-    uint256 private validBefore;
-    uint8 private v;
-    bytes32 private r;
-    bytes32 private s;
+    Authorization private authorization;
+    bytes private tokenSignature;
 
     function setUp() public override {
         super.setUp();
         vm.prank(alice);
         dollar.approve(address(vault), 0);
 
-        validBefore = block.timestamp + 1 hours;
+        authorization = Authorization(alice, block.timestamp + 1 hours, 0, "");
         signOrder();
     }
 
@@ -76,50 +99,57 @@ contract DepositForTest is AtVault {
         altered[2].lifetime = 15 minutes;
         altered[3].ref = "invoice 8";
         for (uint256 i; i < altered.length; i++) {
-            vm.expectRevert(abi.encodeWithSignature("ERC3009InvalidSignature()"));
+            vm.expectRevert(err(IReferences.BadAuthorization.selector, alice));
             relayOrder(altered[i]);
+            // The token's signature is bound to the order too, even when the owner needs no other.
+            vm.expectRevert(abi.encodeWithSignature("ERC3009InvalidSignature()"));
+            vm.prank(alice);
+            vault.depositFor(altered[i], authorization, tokenSignature);
         }
     }
 
-    function testAReferenceWorksOnceEvenIfTheOrderIsCorrected(bool corrected) public {
+    /// @dev Finding B9. A smart account's signature is not 65 bytes long.
+    function testASmartAccountNeedsNeitherGasNorAnAllowance() public {
+        address wallet = address(new Wallet());
+        dollar.mint(wallet, order.amount);
+        authorization.owner = wallet;
+        bytes32 digest = vault.depositDigest(order, authorization);
+        (authorization.signature, tokenSignature) = (abi.encode(digest), abi.encode(digest));
+        vm.expectRevert(abi.encodeWithSignature("ERC3009InvalidSignature()"));
         relayOrder(order);
-        if (corrected) order.recipient = alice;
-        signOrder();
-        vm.expectRevert(abi.encodeWithSelector(IOutbox.AuthorizationUsed.selector, alice, order.ref));
-        relayOrder(order);
-    }
 
-    function testExpires() public {
-        vm.warp(validBefore);
-        vm.expectRevert(abi.encodeWithSignature("ERC3009InvalidAuthorizationTime(uint256,uint256)", 0, validBefore));
+        tokenSignature = abi.encode(tokenDigest(digest));
         relayOrder(order);
+        vm.assertEq(vault.backing(), PLENTY + order.amount);
     }
 
     /// @dev If it could be, the dollars would reach the vault with no entry to show for them.
     function testCannotBeTakenStraightToTheToken() public {
-        bytes32 nonce = vault.authorizationNonce(order);
+        bytes32 nonce = vault.depositDigest(order, authorization);
         vm.expectRevert(err(IERC20Errors.ERC20InvalidReceiver.selector, address(vault)));
-        dollar.receiveWithAuthorization(alice, address(vault), order.amount, 0, validBefore, nonce, v, r, s);
-    }
-
-    function testRejectsWhilePaused() public {
-        pause();
-        vm.expectRevert(err(IGoverned.BridgePaused.selector));
-        relayOrder(order);
+        dollar.receiveWithAuthorization(
+            alice, address(vault), order.amount, 0, authorization.validBefore, nonce, tokenSignature
+        );
     }
 
     function signOrder() private {
+        bytes32 digest = vault.depositDigest(order, authorization);
+        (authorization.signature, tokenSignature) =
+        (Wire.sign(ALICE_KEY, digest), Wire.sign(ALICE_KEY, tokenDigest(digest)));
+    }
+
+    function tokenDigest(bytes32 nonce) private view returns (bytes32) {
         bytes32 typeHash = keccak256(
             "ReceiveWithAuthorization(address from,address to,uint256 value,uint256 validAfter,uint256 validBefore,bytes32 nonce)"
         );
         bytes32 message = keccak256(
-            abi.encode(typeHash, alice, vault, order.amount, 0, validBefore, vault.authorizationNonce(order))
+            abi.encode(typeHash, authorization.owner, vault, order.amount, 0, authorization.validBefore, nonce)
         );
-        (v, r, s) = vm.sign(ALICE_KEY, Wire.digest("Stand-in Dollar", ASHGROVE, address(dollar), message));
+        return Wire.digest("Stand-in Dollar", ASHGROVE, address(dollar), message);
     }
 
     function relayOrder(IVault.Deposit memory relayed) private {
         vm.prank(mallory);
-        vault.depositFor(alice, relayed, validBefore, v, r, s);
+        vault.depositFor(relayed, authorization, tokenSignature);
     }
 }

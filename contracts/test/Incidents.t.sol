@@ -2,7 +2,8 @@
 pragma solidity ^0.8.30;
 
 import {ECDSA} from "@openzeppelin/contracts/utils/cryptography/ECDSA.sol";
-import {IGoverned} from "../src/interfaces/IGoverned.sol";
+import {IControls} from "../src/interfaces/IControls.sol";
+import {IGovernance} from "../src/interfaces/IGovernance.sol";
 import {IInbox} from "../src/interfaces/IInbox.sol";
 import {IOutbox} from "../src/interfaces/IOutbox.sol";
 import {Position} from "../src/interfaces/Types.sol";
@@ -26,7 +27,7 @@ abstract contract IncidentsTest is OneEnd {
         vm.assertLe(token.balanceOf(mallory), 1_000_000e6);
         for (uint256 hour; hour < 24; hour++) {
             pass(1 hours);
-            if (end.allowance().room[2] >= MAX_AMOUNT) submit(end, signed(inLane(2, loot)));
+            if (room(end, 2) >= MAX_AMOUNT) submit(end, signed(inLane(2, loot)));
             else rejects(signed(inLane(2, loot)), err(IInbox.NothingDelivered.selector));
         }
         vm.assertEq(token.balanceOf(mallory), 2_500_000e6);
@@ -36,7 +37,7 @@ abstract contract IncidentsTest is OneEnd {
         Batch memory batch = simpleBatch();
         address retired = vm.addr(signerKeys[0]);
         rotate();
-        rejects(batch, err(IInbox.NotASigner.selector, retired));
+        rejects(batch, err(IGovernance.NotASigner.selector, retired));
         submit(end, simpleBatch());
     }
 
@@ -46,7 +47,7 @@ abstract contract IncidentsTest is OneEnd {
         for (uint256 i; i < 2; i++) {
             Batch memory batch = simpleBatch();
             batch.attestations[0].signatures = "";
-            rejects(batch, err(IInbox.TooFewSignatures.selector, 0, 3));
+            rejects(batch, err(IGovernance.TooFewSignatures.selector, 0, 3));
             delete batch.attestations;
             rejects(batch, err(IInbox.NoAttestation.selector));
             rotate();
@@ -57,7 +58,7 @@ abstract contract IncidentsTest is OneEnd {
 
     function testWormholeTheCallersOwnKeysCountForNothing() public {
         signerKeys = sortedKeys(100, 5);
-        rejects(simpleBatch(), err(IInbox.NotASigner.selector, vm.addr(signerKeys[0])));
+        rejects(simpleBatch(), err(IGovernance.NotASigner.selector, vm.addr(signerKeys[0])));
     }
 
     function testWormholeARunCannotPointAtAnAttestationThatWasNotChecked() public {
@@ -94,15 +95,15 @@ abstract contract IncidentsTest is OneEnd {
                 uint256 compactS = uint256(s) | uint256(v - 27) << 255;
 
                 batch.attestations[0].signatures = pair;
-                rejects(batch, err(IInbox.TooFewSignatures.selector, 2, 3));
+                rejects(batch, err(IGovernance.TooFewSignatures.selector, 2, 3));
                 batch.attestations[0].signatures = abi.encodePacked(pair, r, s, v);
-                rejects(batch, err(IInbox.SignersNotAscending.selector));
+                rejects(batch, err(IGovernance.SignersNotAscending.selector));
                 batch.attestations[0].signatures = bytes.concat(pair, signAll(digest, 1 << i));
-                rejects(batch, err(IInbox.SignersNotAscending.selector));
+                rejects(batch, err(IGovernance.SignersNotAscending.selector));
                 batch.attestations[0].signatures = abi.encodePacked(pair, r, highS, 55 - v);
                 rejects(batch, err(ECDSA.ECDSAInvalidSignatureS.selector, highS));
                 batch.attestations[0].signatures = abi.encodePacked(pair, r, compactS);
-                rejects(batch, err(IInbox.MalformedSignatures.selector, 194));
+                rejects(batch, err(IGovernance.MalformedSignatures.selector, 194));
             }
         }
     }
@@ -132,8 +133,12 @@ abstract contract IncidentsTest is OneEnd {
         submit(end, signed(inLane(0, bytes.concat(entry(bob, UNIT), entry(address(end), UNIT)))));
         vm.assertEq(token.balanceOf(bob), UNIT);
 
-        vm.expectRevert(err(IGoverned.NotAdmin.selector, address(end)));
-        callAs(address(end), end, abi.encodeCall(IInbox.setSigners, (addressesOf(sortedKeys(100, 5)), 3)));
+        vm.expectRevert(err(IControls.NotAdmin.selector, address(end)));
+        callAs(
+            address(end),
+            address(governance),
+            abi.encodeCall(IGovernance.setSigners, (addressesOf(sortedKeys(100, 5)), 3))
+        );
     }
 
     function testPolySignaturesDoNotCrossLedgersDeploymentsEpochsOrActions() public {
@@ -144,7 +149,7 @@ abstract contract IncidentsTest is OneEnd {
             Wire.digest("Trestle", chainOf(otherThan(end)), address(end), message),
             Wire.digest("Trestle", chainOf(end), address(otherThan(end)), message),
             Wire.digest("Trestle", chainOf(end), address(end), Wire.hashCheckpoint(1, checkpoint)),
-            Wire.digest("Trestle Dollar", chainOf(end), address(end), message),
+            Wire.digest("Test Dollar", chainOf(end), address(end), message),
             message
         ];
         for (uint256 i; i < elsewhere.length; i++) {
@@ -156,7 +161,7 @@ abstract contract IncidentsTest is OneEnd {
     function testPolySignaturesDoNotFollowAForkOfTheLedger() public {
         Batch memory batch = simpleBatch();
         vm.chainId(chainOf(end) + 100);
-        vm.expectPartialRevert(IInbox.NotASigner.selector);
+        vm.expectPartialRevert(IGovernance.NotASigner.selector);
         end.deliver(batch.attestations, batch.runs);
     }
 
@@ -164,7 +169,7 @@ abstract contract IncidentsTest is OneEnd {
 
     function testQubitNoVaultOverATokenWithoutCode() public {
         on(vault);
-        bytes memory args = abi.encode(config(BRINDLE, bob, bob), address(0));
+        bytes memory args = abi.encode(config(BRINDLE, bob, bob), address(0), PAYOUT_GAS);
         vm.expectRevert(err(IOutbox.BadRoute.selector));
         this.deploy("Vault", args);
     }
@@ -198,7 +203,7 @@ abstract contract IncidentsTest is OneEnd {
 
     function rotate() private {
         signerKeys = sortedKeys(10, 5);
-        govern(end, abi.encodeCall(IInbox.setSigners, (addressesOf(signerKeys), 3)));
+        govern(governance, abi.encodeCall(IGovernance.setSigners, (addressesOf(signerKeys), 3)));
     }
 
     /// @dev A signature over something else recovers to a stranger, who may or may not be in order.
@@ -207,7 +212,8 @@ abstract contract IncidentsTest is OneEnd {
             revert("delivered");
         } catch (bytes memory reason) {
             vm.assertTrue(
-                bytes4(reason) == IInbox.NotASigner.selector || bytes4(reason) == IInbox.SignersNotAscending.selector
+                bytes4(reason) == IGovernance.NotASigner.selector
+                    || bytes4(reason) == IGovernance.SignersNotAscending.selector
             );
         }
     }

@@ -1,12 +1,15 @@
 // SPDX-License-Identifier: MIT
 pragma solidity ^0.8.30;
 
-import {IGoverned} from "../src/interfaces/IGoverned.sol";
+import {IERC20} from "@openzeppelin/contracts/token/ERC20/IERC20.sol";
+import {IControls} from "../src/interfaces/IControls.sol";
+import {IInbox} from "../src/interfaces/IInbox.sol";
 import {IVault} from "../src/interfaces/IVault.sol";
+import {Tally} from "../src/interfaces/Types.sol";
 import {Dollar} from "./support/Interfaces.sol";
 import {AtVault} from "./support/OneEnd.sol";
-import {err, vm} from "./support/Vm.sol";
-import {Batch} from "./support/Wire.sol";
+import {bound, err, vm} from "./support/Vm.sol";
+import {Batch, Wire} from "./support/Wire.sol";
 
 /// @notice What only Ashgrove does with a delivery: pay, owe, or stop.
 contract ReleaseTest is AtVault {
@@ -17,17 +20,118 @@ contract ReleaseTest is AtVault {
         vm.assertEq(dollar.balanceOf(bob), 2 * UNIT);
     }
 
+    /// @dev Finding B5. A coordinator once had to pay for every lane's dust in order to deliver any other lane.
+    function testACoordinatorMayLeaveALaneToOthers() public {
+        Batch memory batch = signed([toBob(1, UNIT), toBob(1, 2_000e6), ""]);
+        batch.runs[0].entries = "";
+        submit(vault, batch);
+        assertCounts(0, 1, 0);
+    }
+
+    function testACheckpointCanBeDeliveredInParts() public {
+        Batch memory batch = signed([toBob(5, UNIT), toBob(1, 2_000e6), ""]);
+        vm.expectRevert(err(IInbox.NothingDelivered.selector));
+        vault.deliverPart(batch.attestations, batch.runs, 0);
+        vault.deliverPart(batch.attestations, batch.runs, 2);
+        assertCounts(2, 1, 0);
+        vault.deliverPart(batch.attestations, batch.runs, 2);
+        assertCounts(4, 1, 0);
+        submit(vault, batch);
+        assertCounts(5, 1, 0);
+        vm.assertEq(dollar.balanceOf(bob), 5 * UNIT + 2_000e6);
+    }
+
+    function testAPartIsRefusedUnlessItsWholeRunIsSigned() public {
+        Batch memory batch = signed(inLane(0, toBob(2, UNIT)));
+        batch.runs[0].entries = bytes.concat(entry(mallory, UNIT), toBob(1, UNIT));
+        vm.expectRevert(abi.encodeWithSelector(IInbox.HashMismatch.selector, 0));
+        vault.deliverPart(batch.attestations, batch.runs, 1);
+    }
+
+    /// @dev All the parts run in one transaction, as a contract could make them, and so share transient storage.
+    /// Numbers 255 to 258 cross the end of a chunk and of a word of void marks.
+    function testNoWayOfSplittingOrWritingARunChangesWhatIsPaid(uint256 seed) public {
+        IInbox.Repair memory plan = emptyPlan(vault);
+        (plan.cursors[0].count, plan.voids) = (250, new IInbox.VoidWord[](2));
+        plan.voids[0] = IInbox.VoidWord(0, 0, seed & seed << 128);
+        plan.voids[1] = IInbox.VoidWord(0, 1, seed >> 32 & seed >> 64);
+        pause();
+        govern(vault, repairCall(vault, plan));
+        resume(vault);
+        dollar.blacklist(mallory);
+
+        bytes memory entries;
+        uint256[2] memory due;
+        for (uint64 i; i < 12; i++) {
+            uint256 who = seed >> (96 + i) & 1;
+            entries = bytes.concat(entries, entry(who == 0 ? bob : mallory, 2 ** uint256(i)));
+            if (!isVoid(vault, 0, 251 + i)) due[who] += 2 ** uint256(i);
+        }
+        Batch memory batch = signed(inLane(0, entries));
+        while (vault.cursors()[0].count < 262) {
+            seed = uint256(keccak256(abi.encode(seed)));
+            batch.runs[0].entries = Wire.shorten(entries, seed);
+            vault.deliverPart(batch.attestations, batch.runs, uint32(bound(seed, 1, 9)));
+        }
+        vm.assertEq(abi.encode(positions(vault)), abi.encode(batch.attestations[0].checkpoint));
+        vm.assertEq(abi.encode(dollar.balanceOf(bob), vault.owed(mallory)), abi.encode(due));
+        vm.assertEq(vault.backing(), PLENTY - due[0] - due[1]);
+        vm.assertEq(vault.allowance().dailyRoom[0], DAILY_CAP - due[0] - due[1]);
+    }
+
+    function testACombinedPayoutLeavesOutWhatTheCapsHoldBack() public {
+        lowerCaps(600_000e6, BURST_CAP);
+        Batch memory batch = signed([toBob(1, UNIT), "", toBob(4, MAX_AMOUNT)]);
+        vault.deliverPart(batch.attestations, batch.runs, 1);
+        vault.deliverPart(batch.attestations, batch.runs, 3);
+        rejects(batch, err(IInbox.NothingDelivered.selector));
+        vm.assertEq(dollar.balanceOf(bob), UNIT + 2 * MAX_AMOUNT);
+    }
+
     function testARefusedPayoutIsOwedAndHoldsUpNobody() public {
         dollar.blacklist(mallory);
         Batch memory batch = signed(inLane(0, bytes.concat(entry(mallory, 3 * UNIT), entry(bob, UNIT))));
 
         vm.expectEmit(address(vault));
-        emit IVault.Parked(0, 1, mallory, 3 * UNIT);
+        emit IVault.Parked(0, 0, mallory, 1, 3 * UNIT);
+        vm.expectEmit(address(vault));
+        emit IInbox.Delivered(0, 0, Tally(0, 0, 0, start(minter, 0).hash), 1, batch.runs[0].entries);
         submit(vault, batch);
         vm.assertEq(dollar.balanceOf(bob), UNIT);
         vm.assertEq(vault.owed(mallory), 3 * UNIT);
         vm.assertEq(vault.backing(), PLENTY - 4 * UNIT);
-        vm.assertEq(vault.allowance().dailyLeft, DAILY_CAP - 4 * UNIT);
+        vm.assertEq(vault.allowance().dailyRoom[0], DAILY_CAP - 4 * UNIT);
+    }
+
+    function testPaysEachRecipientOnceForAllItsEntriesInEveryLane() public {
+        Batch memory batch =
+            signed([bytes.concat(toBob(1, UNIT), entry(alice, UNIT), toBob(70, UNIT)), toBob(1, 2_000e6), ""]);
+        uint256 before = dollar.balanceOf(alice);
+        vm.expectEmit(address(dollar));
+        emit IERC20.Transfer(address(vault), bob, 2_071e6);
+        submit(vault, batch);
+        vm.assertEq(dollar.balanceOf(bob), 2_071e6);
+        vm.assertEq(dollar.balanceOf(alice), before + UNIT);
+    }
+
+    function testARefusedCombinedPayoutIsOwedEntryByEntryAndNeverPaidAsWell() public {
+        dollar.blacklist(bob);
+        Batch memory batch = signed([bytes.concat(entry(bob, UNIT), entry(bob, 2 * UNIT)), toBob(1, 2_000e6), ""]);
+        for (uint64 i; i < 3; i++) {
+            vm.expectEmit(address(vault));
+            emit IVault.Parked(uint8(i / 2), 0, bob, i % 2 + 1, i < 2 ? (i + 1) * UNIT : 2_000e6);
+        }
+        submit(vault, batch);
+
+        dollar.unBlacklist(bob);
+        submit(vault, simpleBatch()); // A test is one transaction, so this delivery sees the same transient storage.
+        vm.assertEq(dollar.balanceOf(bob), UNIT);
+        vm.assertEq(vault.owed(bob), 2_003e6);
+    }
+
+    function testAVaultThatCannotCoverACombinedPayoutStopsDelivery() public {
+        leaveInVault(2 * UNIT);
+        rejects(signed(inLane(0, toBob(3, UNIT))), err(IVault.VaultCannotPay.selector));
     }
 
     function testAPausedTokenStopsDelivery() public {
@@ -72,7 +176,7 @@ contract ReleaseTest is AtVault {
         oweBob(1);
         dollar.unBlacklist(bob);
         pause();
-        vm.expectRevert(err(IGoverned.BridgePaused.selector));
+        vm.expectRevert(err(IControls.BridgePaused.selector));
         vault.payDebt(bob);
     }
 
@@ -88,9 +192,9 @@ contract ReleaseTest is AtVault {
         vault.deliver{gas: 200_000}(batch.attestations, batch.runs);
     }
 
-    function oweBob(uint256 units) private {
+    function oweBob(uint256 payouts) private {
         dollar.blacklist(bob);
-        submit(vault, signed(inLane(0, toBob(units, UNIT))));
+        submit(vault, signed(inLane(0, toBob(payouts, UNIT))));
     }
 
     function leaveInVault(uint256 amount) private {

@@ -1,16 +1,17 @@
 // SPDX-License-Identifier: MIT
 pragma solidity ^0.8.30;
 
-import {IGoverned} from "../src/interfaces/IGoverned.sol";
+import {IControls} from "../src/interfaces/IControls.sol";
+import {IGovernance} from "../src/interfaces/IGovernance.sol";
 import {IInbox} from "../src/interfaces/IInbox.sol";
-import {Tally} from "../src/interfaces/Types.sol";
+import {Position, Tally} from "../src/interfaces/Types.sol";
 import {AtMinter, AtVault, OneEnd} from "./support/OneEnd.sol";
 import {err, vm} from "./support/Vm.sol";
 import {Batch} from "./support/Wire.sol";
 
 abstract contract RepairTest is OneEnd {
     function testNeedsAPause() public {
-        rejectsPlan(emptyPlan(end), err(IGoverned.BridgeNotPaused.selector));
+        rejectsPlan(emptyPlan(end), err(IControls.BridgeNotPaused.selector));
     }
 
     function testRejectsAPlanMadeBeforeACursorMoved() public {
@@ -29,14 +30,14 @@ abstract contract RepairTest is OneEnd {
 
     function testSignaturesOnAnOrphanedBranchCannotBeReplayed() public {
         Batch memory orphaned = simpleBatch();
-        Tally memory empty = emptyPlan(end).cursors[0];
+        Position memory empty = emptyPlan(end).cursors[0];
         submit(end, orphaned);
 
         IInbox.Repair memory plan = emptyPlan(end);
         plan.cursors[0] = empty;
         repair(plan);
         assertCounts(0, 0, 0);
-        vm.expectPartialRevert(IInbox.NotASigner.selector);
+        vm.expectPartialRevert(IGovernance.NotASigner.selector);
         submit(end, orphaned);
     }
 
@@ -46,16 +47,19 @@ abstract contract RepairTest is OneEnd {
         plan.voids[0] = IInbox.VoidWord(0, 0, 1 << 2);
         plan.voids[1] = IInbox.VoidWord(0, 1, 1);
         repair(plan);
-        vm.assertTrue(end.isVoid(0, 256));
-        vm.assertFalse(end.isVoid(0, 258) || end.isVoid(1, 2));
+        vm.assertTrue(isVoid(end, 0, 256));
+        vm.assertFalse(isVoid(end, 0, 258) || isVoid(end, 1, 2));
 
         Batch memory batch = signed(inLane(0, bytes.concat(entry(bob, UNIT), entry(mallory, UNIT), entry(bob, UNIT))));
+        Tally memory cursor = end.cursors()[0];
         vm.expectEmit(address(end));
-        emit IInbox.Voided(0, 2);
+        emit IInbox.Voided(0, 0, 2);
+        vm.expectEmit(address(end));
+        emit IInbox.Delivered(0, 0, cursor, 1 << 1, batch.runs[0].entries);
         submit(end, batch);
         assertCounts(3, 0, 0);
         vm.assertEq(token.balanceOf(mallory), 0);
-        vm.assertEq(end.allowance().dailyLeft, DAILY_CAP - 2 * UNIT);
+        vm.assertEq(end.allowance().dailyRoom[0], DAILY_CAP - 2 * UNIT);
     }
 
     function testVoidMarksCarryAcrossWords(bool inOneBatch) public {
@@ -74,19 +78,30 @@ abstract contract RepairTest is OneEnd {
         vm.assertEq(token.balanceOf(bob), UNIT);
     }
 
-    function testClearsABacklogThatAThiefInvented() public {
-        lowerCaps(DAILY_CAP, 2 * MAX_AMOUNT);
-        submit(end, signed(inLane(2, toBob(9, MAX_AMOUNT))));
-        vm.assertEq(end.cursors()[2].due, 9);
-        repair(emptyPlan(end));
-        vm.assertEq(end.cursors()[2].due, 0);
+    function testLogsWhatItFoundAndPointsToTheRepairBefore() public {
+        uint64 previous;
+        for (uint64 epoch = 1; epoch < 3; epoch++) {
+            submit(end, simpleBatch());
+            vm.roll(vm.getBlockNumber() + 5);
+            pause();
+            bytes memory call = repairCall(end, emptyPlan(end));
+            giveNotice(end, call);
+            Tally[3] memory found = end.cursors();
+            vm.expectEmit(address(end));
+            emit IInbox.Repaired(epoch, found, previous, call);
+            callAs(admin, end, call);
+
+            previous = end.status().repairedAt;
+            vm.assertEq(previous, vm.getBlockNumber());
+            vm.assertEq(end.cursors()[2].blockNumber, previous);
+            resume(end);
+        }
     }
 
     function repair(IInbox.Repair memory plan) private {
         pause();
         govern(end, repairCall(end, plan));
-        vm.prank(admin);
-        end.resume();
+        resume(end);
     }
 
     function rejectsPlan(IInbox.Repair memory plan, bytes memory reason) private {

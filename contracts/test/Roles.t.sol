@@ -1,29 +1,39 @@
 // SPDX-License-Identifier: MIT
 pragma solidity ^0.8.30;
 
-import {IGoverned} from "../src/interfaces/IGoverned.sol";
+import {IControls} from "../src/interfaces/IControls.sol";
+import {IEndpoint} from "../src/interfaces/IEndpoint.sol";
+import {IGovernance} from "../src/interfaces/IGovernance.sol";
 import {IInbox} from "../src/interfaces/IInbox.sol";
 import {IMinter} from "../src/interfaces/IMinter.sol";
 import {IOutbox} from "../src/interfaces/IOutbox.sol";
+import {IVault} from "../src/interfaces/IVault.sol";
+import {Minter, Vault} from "./support/Interfaces.sol";
 import {AtMinter, AtVault, OneEnd} from "./support/OneEnd.sol";
 import {err, vm} from "./support/Vm.sol";
 
-/// @notice Who may pause, and what takes the admin, with or without notice.
+/// @notice Who may pause an end, and which of its functions take the admin, at once or through the timelock.
 abstract contract RolesTest is OneEnd {
-    bytes private handOver = abi.encodeCall(IGoverned.setAdmin, bob);
-
     function testMonitorsAndTheAdminPauseAndMayRace() public {
+        vm.roll(5);
         pause();
         vm.assertTrue(end.paused());
+        vm.roll(6);
         pause();
         vm.prank(admin);
         end.pause();
+
+        vm.roll(7);
+        vm.expectEmit(address(end));
+        emit IControls.Resumed(IControls.Pause(3, 5, 0));
+        callAs(admin, end, abi.encodeCall(IControls.resume, 3));
+        vm.assertEq(abi.encode(end.status().lastPause), abi.encode(3, 5, 7));
     }
 
     function testNobodyElsePauses() public {
-        address[2] memory callers = [mallory, vm.addr(signerKeys[0])];
+        address[3] memory callers = [mallory, guardian, vm.addr(signerKeys[0])];
         for (uint256 i; i < callers.length; i++) {
-            vm.expectRevert(err(IGoverned.NotMonitor.selector, callers[i]));
+            vm.expectRevert(err(IControls.NotMonitor.selector, callers[i]));
             vm.prank(callers[i]);
             end.pause();
         }
@@ -31,100 +41,80 @@ abstract contract RolesTest is OneEnd {
 
     function testADismissedMonitorCannotPause() public {
         vm.prank(admin);
-        end.setMonitor(monitor, false);
-        vm.expectRevert(err(IGoverned.NotMonitor.selector, monitor));
+        governance.setMonitor(monitor, false);
+        vm.expectRevert(err(IControls.NotMonitor.selector, monitor));
         pause();
     }
 
     function testResumingNeedsAPause() public {
-        vm.expectRevert(err(IGoverned.BridgeNotPaused.selector));
+        vm.expectRevert(err(IControls.BridgeNotPaused.selector));
         vm.prank(admin);
-        end.resume();
+        end.resume(0);
+    }
+
+    /// @dev Finding B2.
+    function testAResumeThatWasSignedForOnePauseCannotEndALaterOne(bool resumedMeanwhile) public {
+        pause();
+        bytes memory signedEarlier = abi.encodeCall(IControls.resume, end.status().lastPause.id);
+        if (resumedMeanwhile) resume(end);
+        pause();
+        vm.expectRevert(err(IControls.WrongPause.selector, 1, 2));
+        callAs(admin, end, signedEarlier);
     }
 
     function testOnlyTheAdminHasTheImmediatePowers() public {
         pause();
-        giveNotice(end, handOver);
-        rejectsAllButAdmin(abi.encodeCall(IGoverned.resume, ()));
-        rejectsAllButAdmin(abi.encodeCall(IGoverned.setMonitor, (mallory, true)));
-        rejectsAllButAdmin(abi.encodeCall(IGoverned.schedule, handOver));
-        rejectsAllButAdmin(abi.encodeCall(IGoverned.cancel, keccak256(handOver)));
-        rejectsAllButAdmin(abi.encodeCall(IInbox.lowerCaps, (DAILY_CAP, BURST_CAP)));
+        rejectsAllButAdmin(abi.encodeCall(IControls.resume, 1));
+        rejectsAllButAdmin(abi.encodeCall(IInbox.lowerCaps, caps(DAILY_CAP, BURST_CAP)));
+        rejectsAllButAdmin(abi.encodeCall(IEndpoint.handOver, ""));
         if (!isVault(end)) rejectsAllButAdmin(abi.encodeCall(IMinter.setRefused, (bob, true)));
     }
 
-    function testWhateverCouldMoveMoneyTakesTheAdminAndNotice() public {
+    function testWhateverCouldMoveMoneyTakesTheAdminAndTheTimelockAndRunsOnce() public {
         pause();
-        bytes[5] memory calls = [
-            abi.encodeCall(IInbox.setCaps, (2 * DAILY_CAP, BURST_CAP)),
-            abi.encodeCall(IInbox.setSigners, (addressesOf(sortedKeys(10, 3)), 3)),
-            abi.encodeCall(IOutbox.setTerms, (UNIT, 1)),
+        (Vault nextVault, Minter nextMinter) = deploySuccessors();
+        bytes[7] memory calls = [
+            abi.encodeCall(IInbox.setCaps, caps(2 * DAILY_CAP, BURST_CAP)),
+            abi.encodeCall(IInbox.setCheckpointSize, 7),
+            abi.encodeCall(IOutbox.setTerms, terms(UNIT, 1)),
+            abi.encodeCall(IOutbox.setConfirmations, [uint32(1), 1, 1]),
             repairCall(end, emptyPlan(end)),
-            handOver
+            abi.encodeCall(IEndpoint.close, isVault(end) ? address(nextVault) : address(nextMinter)),
+            abi.encodeCall(IVault.setPayoutRules, IVault.PayoutRules(PAYOUT_GAS, false))
         ];
-        for (uint256 i; i < calls.length; i++) {
+        for (uint256 i; i < (isVault(end) ? 7 : 6); i++) {
             rejectsUnscheduled(calls[i]);
             giveNotice(end, calls[i]);
             rejectsAllButAdmin(calls[i]);
             callAs(admin, end, calls[i]);
+            rejectsUnscheduled(calls[i]);
         }
-        vm.assertEq(end.admin(), bob);
+        vm.assertEq(end.status().checkpointSize, 7);
     }
 
-    function testNoticeRunsItsFullLength() public {
-        uint256 ready = block.timestamp + TIMELOCK;
-        vm.expectEmit(address(end));
-        emit IGoverned.Scheduled(keccak256(handOver), ready, handOver);
-        giveNotice(end, handOver);
-
-        vm.warp(ready - 1);
-        vm.expectRevert(err(IGoverned.NotReady.selector, ready));
-        callAs(admin, end, handOver);
-    }
-
-    function testNoticeLapses() public {
-        giveNotice(end, handOver);
-        uint256 lapses = block.timestamp + 14 days;
-        vm.warp(lapses + 1);
-        vm.expectRevert(err(IGoverned.ScheduleLapsed.selector, lapses));
-        callAs(admin, end, handOver);
-    }
-
-    function testNoticeCoversOneCallWithItsArguments() public {
-        bytes memory raise = abi.encodeCall(IInbox.setCaps, (2 * DAILY_CAP, BURST_CAP));
-        giveNotice(end, raise);
-        rejectsUnscheduled(abi.encodeCall(IInbox.setCaps, (3 * DAILY_CAP, BURST_CAP)));
-        callAs(admin, end, raise);
+    function testNoticeCoversOneTargetAndOneSetOfArguments() public {
+        bytes memory raise = abi.encodeCall(IInbox.setCaps, caps(2 * DAILY_CAP, BURST_CAP));
+        giveNotice(governance, bob, raise);
         rejectsUnscheduled(raise);
-    }
+        giveNotice(end, raise);
+        rejectsUnscheduled(abi.encodeCall(IInbox.setCaps, caps(3 * DAILY_CAP, BURST_CAP)));
 
-    function testNoticeCanBeCancelled() public {
-        giveNotice(end, handOver);
-        bytes memory cancel = abi.encodeCall(IGoverned.cancel, keccak256(handOver));
-        callAs(admin, end, cancel);
-        rejectsUnscheduled(handOver);
-
-        vm.expectPartialRevert(IGoverned.NotScheduled.selector);
-        callAs(admin, end, cancel);
-    }
-
-    function testThereIsAlwaysAnAdmin() public {
-        bytes memory renounce = abi.encodeCall(IGoverned.setAdmin, address(0));
-        giveNotice(end, renounce);
-        vm.expectRevert(err(IGoverned.ZeroAddress.selector));
-        callAs(admin, end, renounce);
+        vm.expectPartialRevert(IGovernance.NotScheduled.selector);
+        vm.prank(mallory);
+        governance.useSchedule(admin, keccak256(raise));
     }
 
     function rejectsAllButAdmin(bytes memory call) private {
-        address[3] memory callers = [mallory, monitor, vm.addr(signerKeys[0])];
+        address[4] memory callers = [mallory, monitor, guardian, vm.addr(signerKeys[0])];
         for (uint256 i; i < callers.length; i++) {
-            vm.expectRevert(err(IGoverned.NotAdmin.selector, callers[i]));
+            vm.expectRevert(err(IControls.NotAdmin.selector, callers[i]));
             callAs(callers[i], end, call);
         }
     }
 
     function rejectsUnscheduled(bytes memory call) private {
-        vm.expectRevert(abi.encodeWithSelector(IGoverned.NotScheduled.selector, keccak256(call)));
+        bytes32 id = keccak256(abi.encode(end, keccak256(call)));
+        vm.expectRevert(abi.encodeWithSelector(IGovernance.NotScheduled.selector, id));
         callAs(admin, end, call);
     }
 }

@@ -2,7 +2,7 @@
 pragma solidity ^0.8.30;
 
 import {IERC20Errors} from "@openzeppelin/contracts/interfaces/draft-IERC6093.sol";
-import {IGoverned} from "../src/interfaces/IGoverned.sol";
+import {IControls} from "../src/interfaces/IControls.sol";
 import {IOutbox} from "../src/interfaces/IOutbox.sol";
 import {Position, Tally} from "../src/interfaces/Types.sol";
 import {AtMinter, AtVault, OneEnd} from "./support/OneEnd.sol";
@@ -64,30 +64,67 @@ abstract contract SendTest is OneEnd {
 
     function testRejectsWhilePaused() public {
         pause();
-        vm.expectRevert(err(IGoverned.BridgePaused.selector));
+        vm.expectRevert(err(IControls.BridgePaused.selector));
         callAs(alice, end, sendCall(bob, UNIT));
-        vm.expectRevert(err(IGoverned.BridgePaused.selector));
+        vm.expectRevert(err(IControls.BridgePaused.selector));
         callAs(alice, end, sendManyCall(pair(UNIT, UNIT)));
     }
 
-    function testManyKeepTheirOwnReferences() public {
+    function testABatchLogsEachRunOfOneLaneAndChunkInOrderWithItsReferences() public {
+        callAs(alice, end, sendCall(bob, UNIT));
+        vm.roll(block.number + 1);
+        uint256[] memory amounts = units(140);
+        amounts[70] = MAX_AMOUNT;
         vm.recordLogs();
-        callAs(alice, end, sendManyCall(pair(UNIT, MAX_AMOUNT)));
+        callAs(alice, end, sendManyCall(amounts));
 
-        uint256 seen;
+        // Each row is a lane, a chunk, the count before the run, and the block of the lane's last change.
+        uint8[4][5] memory want = [[0, 0, 1, 1], [0, 1, 64, 2], [2, 0, 0, 0], [0, 1, 71, 2], [0, 2, 128, 2]];
+        (uint256 runs, uint256 refs) = (0, 0);
         Vm.Log[] memory logs = vm.getRecordedLogs();
         for (uint256 i; i < logs.length; i++) {
-            if (logs[i].topics[0] == IOutbox.Queued.selector) {
-                vm.assertEq(abi.decode(logs[i].data, (uint256[7]))[6], ++seen);
+            if (logs[i].topics[0] != IOutbox.Queued.selector) continue;
+            (Tally memory previous, bytes memory records) = abi.decode(logs[i].data, (Tally, bytes));
+            vm.assertEq(
+                abi.encode(logs[i].topics[1], logs[i].topics[2], previous.count, previous.blockNumber),
+                abi.encode(want[runs++])
+            );
+            for (uint256 offset = 84; offset <= records.length; offset += 84) {
+                vm.assertEq(uint8(records[offset - 1]), ++refs);
             }
         }
-        vm.assertEq(seen, 2);
-        vm.assertEq(token.balanceOf(alice), PLENTY - UNIT - MAX_AMOUNT);
+        vm.assertEq(refs, 140);
+        vm.assertEq(token.balanceOf(alice), PLENTY - 140 * UNIT - MAX_AMOUNT);
+        vm.assertEq(end.outbox()[0].value, 140 * UNIT);
+    }
+
+    function testABatchHashesAsSingleTransfersDo(uint256[9] memory seeds) public {
+        uint256[] memory amounts = new uint256[](seeds.length);
+        uint256 before = vm.snapshotState();
+        for (uint256 i; i < seeds.length; i++) {
+            amounts[i] = bound(seeds[i], UNIT, [2_000e6, 50_000e6, MAX_AMOUNT][seeds[i] % 3]);
+            callAs(alice, end, sendCall(bob, amounts[i]));
+        }
+        bytes memory oneByOne = abi.encode(end.outbox());
+        vm.revertToState(before);
+        callAs(alice, end, sendManyCall(amounts));
+        vm.assertEq(abi.encode(end.outbox()), oneByOne);
     }
 
     function testOneBadTransferFailsThemAll() public {
         vm.expectPartialRevert(IOutbox.AmountOutOfRange.selector);
         callAs(alice, end, sendManyCall(pair(UNIT, 0)));
+        vm.expectPartialRevert(IOutbox.AmountOutOfRange.selector);
+        callAs(alice, end, sendManyCall(pair(UNIT, UNIT - 1)));
+
+        // An order is four words. The recipient is the first of a deposit's, and the third of a burn's.
+        bytes memory data = sendManyCall(units(2));
+        uint256 lastRecipient = data.length - (isVault(end) ? 128 : 64);
+        assembly {
+            mstore(add(add(data, 32), lastRecipient), 0)
+        }
+        vm.expectRevert(err(IOutbox.BadRecipient.selector, address(0)));
+        callAs(alice, end, data);
     }
 
     function testRejectsAnEmptyList() public {
@@ -95,24 +132,42 @@ abstract contract SendTest is OneEnd {
         callAs(alice, end, sendManyCall(new uint256[](0)));
     }
 
-    function testEachTransferPaysTheFeeExactlyAndTheAdminGetsIt() public {
-        govern(end, abi.encodeCall(IOutbox.setTerms, (UNIT, 7)));
-        vm.deal(alice, 100);
-        bytes memory two = sendManyCall(pair(UNIT, UNIT));
-        vm.assertEq(pay(0, sendCall(bob, UNIT)), err(IOutbox.WrongFee.selector, 0, 7));
-        vm.assertEq(pay(8, sendCall(bob, UNIT)), err(IOutbox.WrongFee.selector, 8, 7));
-        vm.assertEq(pay(7, two), err(IOutbox.WrongFee.selector, 7, 14));
-        vm.assertEq(pay(7, sendCall(bob, UNIT)), "");
-        vm.assertEq(pay(14, two), "");
+    function testEachTransferPaysItsLanesFeeExactlyAndTheFeeRecipientGetsIt() public {
+        govern(end, abi.encodeCall(IOutbox.setTerms, terms(UNIT, 7)));
+        vm.deal(alice, 1 ether);
+        bytes memory two = sendManyCall(pair(2_000e6, MAX_AMOUNT));
+        vm.assertEq(pay(0, sendCall(bob, UNIT)), err(IOutbox.WrongFee.selector, 0, 7 gwei));
+        vm.assertEq(pay(8 gwei, sendCall(bob, UNIT)), err(IOutbox.WrongFee.selector, 8 gwei, 7 gwei));
+        vm.assertEq(pay(14 gwei, two), err(IOutbox.WrongFee.selector, 14 gwei, 770 gwei));
+        vm.assertEq(pay(7 gwei, sendCall(bob, UNIT)), bytes(""));
+        vm.assertEq(pay(770 gwei, two), bytes(""));
 
         vm.prank(mallory);
         end.sweepFees();
-        vm.assertEq(admin.balance, 21);
-        vm.assertEq(token.balanceOf(alice), PLENTY - 3 * UNIT);
+        vm.assertEq(feeRecipient.balance, 777 gwei);
+        vm.assertEq(token.balanceOf(alice), PLENTY - UNIT - 2_000e6 - MAX_AMOUNT);
+    }
+
+    function testASecondChangeOfConfirmationsWaitsUntilEarlierEntriesAreFinalUnderBothRules(bool raised) public {
+        uint32[3] memory first = end.status().confirmations.current;
+        uint32[3] memory second = [uint32(1), 2, raised ? 100 : 3];
+        govern(end, abi.encodeCall(IOutbox.setConfirmations, second));
+        uint256 changedAt = block.number;
+        vm.assertEq(abi.encode(end.status().confirmations), abi.encode(second, first, changedAt));
+
+        bytes memory again = abi.encodeCall(IOutbox.setConfirmations, [uint32(4), 5, 6]);
+        giveNotice(end, again);
+        uint256 allowedAt = changedAt + (raised ? second[2] : first[2]);
+        vm.roll(allowedAt - 1);
+        vm.expectRevert(err(IOutbox.ConfirmationsChangedRecently.selector, changedAt));
+        callAs(admin, end, again);
+        vm.roll(allowedAt);
+        callAs(admin, end, again);
+        vm.assertEq(abi.encode(end.status().confirmations), abi.encode(4, 5, 6, second, allowedAt));
     }
 
     function testTheMinimumCanBeRaised() public {
-        govern(end, abi.encodeCall(IOutbox.setTerms, (5 * UNIT, 0)));
+        govern(end, abi.encodeCall(IOutbox.setTerms, terms(5 * UNIT, 0)));
         vm.expectPartialRevert(IOutbox.AmountOutOfRange.selector);
         callAs(alice, end, sendCall(bob, 5 * UNIT - 1));
         callAs(alice, end, sendCall(bob, 5 * UNIT));
@@ -121,7 +176,7 @@ abstract contract SendTest is OneEnd {
     function testTheMinimumMustLeaveSomeAmountsButNotZero() public {
         uint48[2] memory minimums = [0, MAX_AMOUNT + 1];
         for (uint256 i; i < minimums.length; i++) {
-            bytes memory call = abi.encodeCall(IOutbox.setTerms, (minimums[i], 0));
+            bytes memory call = abi.encodeCall(IOutbox.setTerms, terms(minimums[i], 0));
             giveNotice(end, call);
             vm.expectPartialRevert(IOutbox.AmountOutOfRange.selector);
             callAs(admin, end, call);

@@ -1,7 +1,7 @@
 // SPDX-License-Identifier: MIT
 pragma solidity ^0.8.30;
 
-import {IInbox} from "../src/interfaces/IInbox.sol";
+import {IGovernance} from "../src/interfaces/IGovernance.sol";
 import {AtMinter, AtVault, OneEnd} from "./support/OneEnd.sol";
 import {err, vm} from "./support/Vm.sol";
 import {Batch} from "./support/Wire.sol";
@@ -13,20 +13,22 @@ abstract contract SetSignersTest is OneEnd {
         for (uint256 i; i < three.length; i++) {
             three[i] = vm.addr(signerKeys[i]);
         }
-        govern(end, abi.encodeCall(IInbox.setSigners, (three, 3)));
+        govern(governance, abi.encodeCall(IGovernance.setSigners, (three, 3)));
 
-        vm.assertEq(abi.encode(end.signers()), abi.encode(three));
+        vm.assertEq(abi.encode(end.status().signers), abi.encode(three));
         submit(end, batch);
     }
 
     function testTheThresholdIsAMajorityOfAtLeastThree() public {
         for (uint8 size; size <= 6; size++) {
             for (uint8 threshold; threshold <= 7; threshold++) {
-                bytes memory call = abi.encodeCall(IInbox.setSigners, (addressesOf(sortedKeys(10, size)), threshold));
-                giveNotice(end, call);
+                bytes memory call =
+                    abi.encodeCall(IGovernance.setSigners, (addressesOf(sortedKeys(10, size)), threshold));
+                giveNotice(governance, call);
                 bool sound = threshold >= 3 && threshold <= size && 2 * threshold > size;
-                if (!sound) vm.expectRevert(err(IInbox.BadThreshold.selector, threshold, size));
-                callAs(admin, end, call);
+                if (!sound) vm.expectRevert(err(IGovernance.BadThreshold.selector, threshold, size));
+                callAs(admin, address(governance), call);
+                if (sound) vm.assertEq(end.status().threshold, threshold);
             }
         }
     }
@@ -34,10 +36,10 @@ abstract contract SetSignersTest is OneEnd {
     function testRejectsARepeatedOrZeroSigner(bool repeated) public {
         address[] memory set = addressesOf(signerKeys);
         set[0] = repeated ? set[1] : address(0);
-        bytes memory call = abi.encodeCall(IInbox.setSigners, (set, 3));
-        giveNotice(end, call);
-        vm.expectRevert(err(IInbox.SignersNotAscending.selector));
-        callAs(admin, end, call);
+        bytes memory call = abi.encodeCall(IGovernance.setSigners, (set, 3));
+        giveNotice(governance, call);
+        vm.expectRevert(err(IGovernance.SignersNotAscending.selector));
+        callAs(admin, address(governance), call);
     }
 }
 

@@ -1,11 +1,12 @@
 // SPDX-License-Identifier: MIT
 pragma solidity ^0.8.30;
 
-import {IGoverned} from "../src/interfaces/IGoverned.sol";
+import {IControls} from "../src/interfaces/IControls.sol";
+import {IGovernance} from "../src/interfaces/IGovernance.sol";
 import {IInbox} from "../src/interfaces/IInbox.sol";
 import {IMinter} from "../src/interfaces/IMinter.sol";
 import {IVault} from "../src/interfaces/IVault.sol";
-import {BURN, DEPOSIT, Entry, Tally} from "../src/interfaces/Types.sol";
+import {BURN, DEPOSIT, Entry} from "../src/interfaces/Types.sol";
 import {Fixture} from "./support/Fixture.sol";
 import {Endpoint} from "./support/Interfaces.sol";
 import {err, vm} from "./support/Vm.sol";
@@ -61,15 +62,16 @@ contract TheftTest is Fixture {
         signerKeys = sortedKeys(10, 5);
         Endpoint[2] memory ends = [Endpoint(vault), minter];
         for (uint256 i; i < ends.length; i++) {
-            callAs(monitor, ends[i], abi.encodeCall(IGoverned.pause, ()));
-            govern(ends[i], abi.encodeCall(IInbox.setSigners, (addressesOf(signerKeys), 3)));
+            callAs(monitor, ends[i], abi.encodeCall(IControls.pause, ()));
+            govern(ends[i].governance(), abi.encodeCall(IGovernance.setSigners, (addressesOf(signerKeys), 3)));
         }
     }
 
     /// @dev Back to deposit 1. Deposit 3 is already minted.
     function repairMinter() private {
         IInbox.Repair memory plan = emptyPlan(minter);
-        plan.cursors[0] = Tally(1, 900e6 + 500e6, Wire.fold(start(vault, 0), Wire.slice(queued[vault][0], 0, 1)).hash);
+        plan.cursors[0] = Wire.fold(start(vault, 0), Wire.slice(queued[vault][0], 0, 1));
+        plan.values[0] = 900e6 + 500e6;
         plan.voids = onlyVoid(3);
         govern(minter, abi.encodeCall(IMinter.repair, plan));
     }
@@ -77,7 +79,7 @@ contract TheftTest is Fixture {
     /// @dev Back to the start. Entry 2 refunds a deposit that was never made.
     function repairVault() private {
         IInbox.Repair memory plan = emptyPlan(vault);
-        plan.cursors[0] = Tally(0, REFUNDED, start(minter, 0).hash);
+        (plan.cursors[0], plan.values[0]) = (start(minter, 0), REFUNDED);
         plan.voids = onlyVoid(2);
         IVault.Debt[] memory debts = new IVault.Debt[](1);
         debts[0] = IVault.Debt(blocked, PARKED);
@@ -93,8 +95,8 @@ contract TheftTest is Fixture {
     }
 
     function drain() private {
-        callAs(admin, vault, abi.encodeCall(IGoverned.resume, ()));
-        callAs(admin, minter, abi.encodeCall(IGoverned.resume, ()));
+        resume(vault);
+        resume(minter);
         relay(minter);
         vm.assertEq(backed.balanceOf(carol), 500e6);
 

@@ -1,8 +1,9 @@
-// Package admin carries out the administrator's decisions on both ledgers.
+// Package admin carries out the decisions of the admin and the guardian on both ledgers, and makes the signers'
+// endorsements of those that need one.
 //
-// A Task compares the ledgers with a goal and proposes the calls that are still missing. Run shows them, and then
-// prints them for a multisig or sends them. Nothing is remembered in between: the same command gives notice of a
-// timelocked call, later executes it, and then has nothing to do, so it can always be run again.
+// A Task compares the ledgers with a goal and proposes the calls that are still missing. Run shows them, and then prints
+// them for a multisig or sends them. Every command is idempotent and keeps no state: it first schedules a timelocked call,
+// executes that call when it is run again later, and after that has nothing to do.
 package admin
 
 import (
@@ -17,53 +18,64 @@ import (
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/crypto"
 
-	"trestle.example/trestle/internal/chain"
 	"trestle.example/trestle/internal/keys"
 	"trestle.example/trestle/internal/service"
 )
 
-// grace is how long a notice stays good once it is ready, as in the contracts.
+// grace is how long a scheduled call stays executable once its timelock is over, as in the contracts.
 const grace = uint64(14 * 24 * time.Hour / time.Second)
 
 const pollEvery = 250 * time.Millisecond
 
-// Call is one call of the Vault or the Minter.
+// Call is one call of the Vault, the Minter or a ledger's Governance.
 type Call struct {
-	End        *End
-	Summary    string
-	Data       []byte
-	Timelocked bool
+	Contract *Contract
+	To       common.Address
+	Summary  string
+	Data     []byte
+	// MinGas is set for a call whose cost an attacker can raise after it has been estimated.
+	MinGas uint64
+	// overtakes is set for a call that replaces the key's pending transaction instead of waiting for it.
+	overtakes bool
+	// timelock is nil for a call that takes effect at once.
+	timelock *timelock
 }
 
-// ID is how the contract knows a timelocked call.
-func (c Call) ID() common.Hash { return crypto.Keccak256Hash(c.Data) }
+// ID returns the hash by which Governance identifies a timelocked call.
+func (c Call) ID() common.Hash {
+	return crypto.Keccak256Hash(common.LeftPadBytes(c.To[:], common.HashLength), crypto.Keccak256(c.Data))
+}
 
 // Proposal is what is left to do for a Task.
 type Proposal struct {
 	Notes []string
-	// Calls are made in this order, each once the last is in a block, but timelocked ones come after the rest.
+	// Calls are sent in order, each after the previous one is in a block. Timelocked calls come after the others.
 	Calls []Call
-	// Urgent calls are made all at once, and one's failure does not stop another.
+	// Urgent means that the calls are sent concurrently, and that one failure does not stop the others.
 	Urgent bool
+	// Unread is why a ledger is missing from an urgent proposal. Run acts on the other ledger, and then fails with it.
+	Unread error
 	// Obstacle is why the timelocked calls cannot be executed. They can still be scheduled.
 	Obstacle error
 }
 
-// Task proposes calls. It changes nothing.
+// Task proposes calls, and changes nothing.
 type Task func(context.Context) (Proposal, error)
 
-// ErrTooEarly is wrapped by a Task that has only to wait for more blocks.
+// ErrTooEarly is wrapped in the error of a Task that only needs to wait for more blocks.
 var ErrTooEarly = errors.New("too early")
 
-// Options say what Run does with a proposal. By default it only shows it.
+// Options say what Run does with a proposal. By default, Run only shows the proposal.
 type Options struct {
 	Out io.Writer
 	// Calldata prints the transactions for a multisig.
 	Calldata bool
-	// Key sends them.
+	// SafeDir, if set, is a new folder in which to write them for Safe's Transaction Builder.
+	SafeDir string
+	// Key, if set, signs and sends the transactions.
 	Key        keys.Key
 	MaxFeeGwei uint64
-	// Wait sits out timelocks and confirmations, where Run would otherwise ask to be run again.
+	// Wait makes Run wait for timelocks and confirmations, instead of asking to be run again.
 	Wait bool
 }
 
@@ -74,24 +86,24 @@ func Run(ctx context.Context, task Task, options Options) error {
 		if err != nil {
 			return err
 		}
-		steps, err := stage(ctx, proposal)
-		if err != nil {
-			return err
-		}
-		options.show(proposal, steps)
+		options.show(proposal)
 		switch {
-		case len(steps) == 0:
-			options.say("Nothing to do.")
-			return nil
+		case len(proposal.Calls) == 0:
+			if proposal.Unread == nil {
+				options.say("Nothing to do.")
+			}
+			return proposal.Unread
 		case options.Calldata:
-			options.printCalldata(steps)
-			return nil
+			options.printCalldata(proposal.Calls)
+			return proposal.Unread
+		case options.SafeDir != "":
+			return errors.Join(options.writeSafeBatches(proposal.Calls), proposal.Unread)
 		case options.Key == nil:
-			options.say("Nothing was sent. Add --send to do it, or --calldata for a multisig.")
-			return nil
+			options.say("Nothing was sent. Add --send to do it, or --safe-dir or --calldata for a multisig.")
+			return proposal.Unread
 		}
-		if again, err := options.send(ctx, proposal, steps); err != nil || !again {
-			return err
+		if again, err := options.send(ctx, proposal); err != nil || !again {
+			return errors.Join(err, proposal.Unread)
 		}
 	}
 }
@@ -111,69 +123,61 @@ func (o Options) propose(ctx context.Context, task Task) (Proposal, error) {
 		if !said {
 			o.say("Waiting: %v.", err)
 		}
-		if !service.Sleep(ctx, max(time.Second, time.Since(began))) { // A task may read the whole history.
+		if !service.Sleep(ctx, max(time.Second, time.Since(began))) { // A slow task gives the node a rest.
 			return proposal, ctx.Err()
 		}
 	}
 }
 
-// step is a call, with the state of its notice.
-type step struct {
-	Call
-	notice
+// timelock is the state of one call in a ledger's schedule.
+type timelock struct {
+	governance common.Address
+	readyAt    uint64 // zero if the call is not scheduled
+	now        uint64 // the ledger's time
 }
 
-type notice struct {
-	readyAt uint64 // zero if it is not scheduled, or has lapsed
-	ready   bool
-}
+func (t timelock) lapsed() bool  { return t.readyAt != 0 && t.now > t.readyAt+grace }
+func (t timelock) pending() bool { return t.readyAt != 0 && !t.lapsed() }
+func (t timelock) ready() bool   { return t.pending() && t.now >= t.readyAt }
 
-func stage(ctx context.Context, proposal Proposal) ([]step, error) {
-	steps := make([]step, len(proposal.Calls))
-	for i, call := range proposal.Calls {
-		steps[i].Call = call
-		if call.Timelocked {
-			var err error
-			if steps[i].notice, err = call.End.notice(ctx, call.ID()); err != nil {
-				return nil, err
-			}
-		}
-	}
-	return steps, nil
-}
-
-func (e *End) notice(ctx context.Context, id common.Hash) (notice, error) {
-	r := e.read(ctx)
-	readyAt := view(r, chain.Endpoint.PackReadyAt(id), chain.Endpoint.UnpackReadyAt)
-	if r.err != nil || readyAt.Sign() == 0 || r.head.Time > readyAt.Uint64()+grace {
-		return notice{}, r.err
-	}
-	return notice{readyAt.Uint64(), r.head.Time >= readyAt.Uint64()}, nil
-}
-
-func (n notice) String() string {
+func (t timelock) String() string {
 	switch {
-	case n.readyAt == 0:
-		return "not scheduled"
-	case n.ready:
+	case t.lapsed():
+		return "lapsed"
+	case t.ready():
 		return "scheduled, and ready"
-	default:
-		return "scheduled, ready at " + time.Unix(int64(n.readyAt), 0).UTC().Format(time.RFC3339)
+	case t.pending():
+		return "scheduled, ready at " + formatTime(t.readyAt)
 	}
+	return "not scheduled"
 }
 
-func (s step) schedule() Call {
-	return Call{End: s.End, Summary: "give notice of " + s.ID().Hex(), Data: chain.Endpoint.PackSchedule(s.Data)}
+func formatTime(seconds uint64) string {
+	return time.Unix(int64(seconds), 0).UTC().Format(time.RFC3339)
 }
 
-func (o Options) show(proposal Proposal, steps []step) {
+// schedule returns the calls that put a timelocked call on the schedule, unless it is there.
+func (c Call) schedule() (calls []Call) {
+	call := func(verb string, data []byte) Call {
+		return Call{Contract: c.Contract, To: c.timelock.governance, Summary: verb + " " + c.ID().Hex(), Data: data}
+	}
+	if c.timelock.lapsed() { // A lapsed change keeps its place, and Governance refuses a duplicate.
+		calls = append(calls, call("cancel the lapsed change", governance.PackCancel(c.ID())))
+	}
+	if !c.timelock.pending() {
+		calls = append(calls, call("schedule", governance.PackSchedule(c.To, c.Data)))
+	}
+	return calls
+}
+
+func (o Options) show(proposal Proposal) {
 	for _, note := range proposal.Notes {
 		o.say("%s", note)
 	}
-	for _, s := range steps {
-		o.say("%s: %s", s.End.Name, s.Summary)
-		if s.Timelocked {
-			o.say("  timelocked as %s: %s", s.ID(), s.notice)
+	for _, call := range proposal.Calls {
+		o.say("%s: %s", call.Contract.Side, call.Summary)
+		if call.timelock != nil {
+			o.say("  timelocked as %s: %s", call.ID(), call.timelock)
 		}
 	}
 	if proposal.Obstacle != nil {
@@ -181,36 +185,36 @@ func (o Options) show(proposal Proposal, steps []step) {
 	}
 }
 
-// split sorts steps into what can be sent now, and what waits for a timelock.
-func split(steps []step) (now, later []Call) {
-	for _, s := range steps {
-		if !s.Timelocked {
-			now = append(now, s.Call)
-			continue
+// split sorts calls into those that can be sent now, and those that wait for a timelock.
+func split(calls []Call) (now, later []Call) {
+	for _, call := range calls {
+		if call.timelock == nil {
+			now = append(now, call)
+		} else {
+			now, later = append(now, call.schedule()...), append(later, call)
 		}
-		if s.readyAt == 0 {
-			now = append(now, s.schedule())
-		}
-		later = append(later, s.Call)
 	}
 	return now, later
 }
 
-func (o Options) printCalldata(steps []step) {
-	now, later := split(steps)
+func (o Options) printCalldata(all []Call) {
+	now, later := split(all)
 	for i, calls := range [][]Call{now, later} {
 		if len(calls) > 0 {
-			o.say("\n%s, in this order, with value 0:", [...]string{"Send now", "Send once every notice is ready"}[i])
+			o.say("\n%s, in this order, with value 0:", [...]string{"Send now", "Send once every timelock is over"}[i])
 		}
 		for _, call := range calls {
-			o.say("  # %s\n  chain %d\n  to    %s\n  data  %s", call.Summary, call.End.ChainID, call.End.Bridge.Bridge, hexutil.Encode(call.Data))
+			o.say("  # %s\n  chain %d\n  to    %s\n  data  %s", call.Summary, call.Contract.ChainID, call.To, hexutil.Encode(call.Data))
+			if call.MinGas > 0 {
+				o.say("  gas   %d or more, whatever the estimate is", call.MinGas)
+			}
 		}
 	}
 }
 
-// send reports whether the task should be asked again, because its timelocks have run out meanwhile.
-func (o Options) send(ctx context.Context, proposal Proposal, steps []step) (again bool, err error) {
-	now, later := split(steps)
+// send sends the calls. It reports whether it waited for a timelock, in which case the task must be run again.
+func (o Options) send(ctx context.Context, proposal Proposal) (again bool, err error) {
+	now, later := split(proposal.Calls)
 	if proposal.Urgent {
 		return false, o.sendTogether(ctx, now)
 	}
@@ -222,8 +226,8 @@ func (o Options) send(ctx context.Context, proposal Proposal, steps []step) (aga
 		return false, nil
 	case proposal.Obstacle != nil:
 		return false, fmt.Errorf("scheduled, and not executed: %w", proposal.Obstacle)
-	// Executing on one ledger long before the other would leave the two ends at odds.
-	case !slices.ContainsFunc(steps, func(s step) bool { return s.Timelocked && !s.ready }):
+	// Nothing is executed until every call is ready, so that the two contracts do not disagree for long.
+	case !slices.ContainsFunc(later, func(c Call) bool { return !c.timelock.ready() }):
 		return false, o.sendInOrder(ctx, later)
 	case !o.Wait:
 		o.say("Not executed yet. Run this again when the timelock is over; `trestle admin status` says when.")
@@ -233,15 +237,16 @@ func (o Options) send(ctx context.Context, proposal Proposal, steps []step) (aga
 	o.say("Waiting for the timelock.")
 	for _, call := range later {
 		for {
-			state, err := call.End.notice(ctx, call.ID())
-			if err == nil && state.readyAt == 0 {
-				return false, fmt.Errorf("%s: notice %s was cancelled, executed or reorganised away: run this again", call.End.Name, call.ID())
+			r := call.Contract.read(ctx)
+			state := r.timelockOf(call.ID())
+			if r.err == nil && !state.pending() {
+				return false, fmt.Errorf("%s: change %s was cancelled, executed or lost in a reorg: run this again", call.Contract.Side, call.ID())
 			}
-			if state.ready {
+			if r.err == nil && state.ready() {
 				break
 			}
 			if !service.Sleep(ctx, pollEvery) {
-				return false, errors.Join(ctx.Err(), err)
+				return false, errors.Join(ctx.Err(), r.err)
 			}
 		}
 	}

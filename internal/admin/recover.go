@@ -7,29 +7,32 @@ import (
 	"slices"
 
 	"trestle.example/trestle/internal/audit"
-	"trestle.example/trestle/internal/chain"
+	"trestle.example/trestle/internal/history"
 	"trestle.example/trestle/internal/repair"
 	"trestle.example/trestle/protocol"
 )
 
-// Pause stops the ends. It reads nothing first, so that one ledger out of reach cannot hold up the other.
-func Pause(ends []*End) Task {
+// Pause pauses the contracts. It reads nothing first, so that an unreachable ledger cannot delay the other.
+func Pause(contracts []*Contract) Task {
 	return func(context.Context) (Proposal, error) {
 		proposal := Proposal{Urgent: true}
-		for _, end := range ends {
-			proposal.Calls = append(proposal.Calls, Call{End: end, Summary: "pause", Data: chain.Endpoint.PackPause()})
+		for _, contract := range contracts {
+			proposal.Calls = append(proposal.Calls, Call{Contract: contract, To: contract.End.Bridge, Summary: "pause", Data: endpoint.PackPause(), overtakes: true})
 		}
 		return proposal, nil
 	}
 }
 
-// Resume starts the ends again. Unless forced, the audit must find the bridge sound, and any repair must be final.
-func Resume(bridge Bridge, ends []*End, force bool) Task {
-	resume := onEach(ends, func(r *reading) ([]Call, error) {
-		if !r.status().Paused {
+// Resume resumes the contracts. Unless forced, it requires that the audit passes and that any repair is final.
+//
+// SECURITY: each call names the pause that was read before the audit, so it cannot end a pause that the audit has not seen.
+func Resume(bridge Bridge, contracts []*Contract, force bool) Task {
+	resume := onEach(contracts, func(r *viewBatch) ([]Call, error) {
+		if !r.status.Paused {
 			return nil, nil
 		}
-		return []Call{r.immediate(chain.Endpoint.PackResume(), "resume")}, nil
+		pause := r.status.LastPause
+		return []Call{r.immediate(r.endpoint(), endpoint.PackResume(pause.Id), "resume from pause %d, paused since block %d", pause.Id, pause.PausedAt)}, nil
 	})
 	return func(ctx context.Context) (Proposal, error) {
 		proposal, err := resume(ctx)
@@ -46,7 +49,7 @@ func Resume(bridge Bridge, ends []*End, force bool) Task {
 }
 
 func checkFitToResume(ctx context.Context, bridge Bridge) error {
-	snapshot, err := audit.Read(ctx, bridge.Ledgers(), audit.Heights{})
+	snapshot, err := audit.Read(ctx, bridge.ForAudit(), audit.Heights{})
 	if err != nil {
 		return fmt.Errorf("audit before resuming: %w", err)
 	}
@@ -55,9 +58,9 @@ func checkFitToResume(ctx context.Context, bridge Bridge) error {
 			len(report.Faults), report.Faults[0])
 	}
 	// SECURITY: after a reorg the repair could fail, say for want of the backing, and the resume still succeed.
-	for _, direction := range protocol.Directions {
-		if repairs := snapshot.Flow(direction).Repairs; len(repairs) > 0 {
-			if err := checkFinal(snapshot.Destination(direction), "repair", repairs[len(repairs)-1].Block); err != nil {
+	for _, side := range []protocol.Side{protocol.Brindle, protocol.Ashgrove} {
+		if ledger := snapshot.Ledgers[side]; ledger.Status.RepairedAt != 0 {
+			if err := checkFinal(ledger, "repair", ledger.Status.RepairedAt); err != nil {
 				return err
 			}
 		}
@@ -65,14 +68,14 @@ func checkFitToResume(ctx context.Context, bridge Bridge) error {
 	return nil
 }
 
-func checkFinal(end *audit.End, what string, block uint64) error {
-	if final := block + end.Rules.Deepest() - 1; end.Head.Number < final {
-		return fmt.Errorf("%w: the %s on %s is final at block %d, and the ledger is at %d", ErrTooEarly, what, end.Name, final, end.Head.Number)
+func checkFinal(ledger audit.LedgerState, what string, block uint64) error {
+	if final := block + ledger.Finality.Deepest() - 1; ledger.Head.Number < final {
+		return fmt.Errorf("%w: the %s on %s is final at block %d, and the ledger is at %d", ErrTooEarly, what, ledger.Side, final, ledger.Head.Number)
 	}
 	return nil
 }
 
-// Repair puts both inboxes back on the true history, by the plan that the ledgers give.
+// Repair puts both inboxes back on the true history, with a plan computed from the ledgers alone.
 func Repair(bridge Bridge) Task {
 	return func(ctx context.Context) (Proposal, error) {
 		proposal, _, err := planRepair(ctx, bridge)
@@ -80,47 +83,46 @@ func Repair(bridge Bridge) Task {
 	}
 }
 
-// CheckRepair is for anyone who doubts the admin. It fails unless the scheduled repairs are exactly the plan.
+// CheckRepair lets anyone verify the admin's repair. It fails unless the scheduled repairs are exactly the plan.
 func CheckRepair(ctx context.Context, bridge Bridge) (matching int, err error) {
-	proposal, foreign, err := planRepair(ctx, bridge)
+	proposal, mismatches, err := planRepair(ctx, bridge)
 	if err != nil {
 		return 0, err
 	}
-	steps, err := stage(ctx, proposal)
-	for _, s := range steps {
-		if s.readyAt == 0 {
-			foreign = append(foreign, fmt.Errorf("%s: the plan's call %s is not scheduled", s.End.Name, s.ID()))
+	for _, call := range proposal.Calls {
+		if !call.timelock.pending() {
+			mismatches = append(mismatches, fmt.Errorf("%s: the plan's call %s is not scheduled", call.Contract.Side, call.ID()))
 		}
 	}
-	return len(steps), errors.Join(append(foreign, err)...)
+	return len(proposal.Calls), errors.Join(mismatches...)
 }
 
-// planRepair also returns a complaint about each scheduled repair that is not part of the plan.
-func planRepair(ctx context.Context, bridge Bridge) (proposal Proposal, foreign []error, err error) {
-	snapshot, err := readStill(ctx, bridge)
+// planRepair proposes the repair, and returns an error for each scheduled repair that is not part of the plan.
+func planRepair(ctx context.Context, bridge Bridge) (proposal Proposal, mismatches []error, err error) {
+	snapshot, err := readPaused(ctx, bridge)
 	if err != nil {
 		return Proposal{}, nil, err
 	}
-	plan := repair.Reckon(&snapshot.History)
+	plan := repair.NewPlan(snapshot.Reconciliation)
 
-	// The Vault goes first, because only its repair can fail for want of backing.
-	for i, direction := range []protocol.Direction{protocol.Payouts, protocol.Deposits} {
-		end, calls := bridge.Both()[i], plan.Calls(direction)
-		proposal.Notes = append(proposal.Notes, describe(end, plan.Mend(direction))...)
+	// The Vault comes first, because only its repair can fail for lack of backing.
+	for _, contract := range bridge {
+		r, calls := contract.read(ctx), plan.Calls(contract.Side)
+		proposal.Notes = append(proposal.Notes, describe(contract, plan.Inbox(contract.Side))...)
 		for part, data := range calls {
-			summary := fmt.Sprintf("repair, part %d of %d, ending epoch %d", part+1, len(calls), plan.Mend(direction).Epoch+uint64(part))
-			proposal.Calls = append(proposal.Calls, Call{End: end, Summary: summary, Data: data, Timelocked: true})
+			proposal.Calls = append(proposal.Calls, r.timelocked(r.endpoint(), data,
+				"repair, part %d of %d, ending epoch %d", part+1, len(calls), plan.Inbox(contract.Side).Epoch+uint64(part)))
 		}
 
-		notices, err := end.scheduled(ctx)
-		if err != nil {
-			return Proposal{}, nil, err
+		scheduled := r.roles().Scheduled
+		if r.err != nil {
+			return Proposal{}, nil, r.err
 		}
-		for _, n := range notices {
-			planned := slices.ContainsFunc(proposal.Calls, func(c Call) bool { return c.End == end && c.ID() == n.ID() })
-			if n.method == "repair" && !planned {
-				foreign = append(foreign, fmt.Errorf("%s: the scheduled repair %s is not in the plan", end.Name, n.ID()))
-				proposal.Notes = append(proposal.Notes, fmt.Sprintf("WARNING: %v. Cancel it.", foreign[len(foreign)-1]))
+		for _, change := range scheduled {
+			planned := slices.ContainsFunc(proposal.Calls, func(c Call) bool { return c.Contract == contract && c.ID() == change.Id })
+			if functionOf(change) == "repair" && !planned {
+				mismatches = append(mismatches, fmt.Errorf("%s: the scheduled repair %#x is not in the plan", contract.Side, change.Id))
+				proposal.Notes = append(proposal.Notes, fmt.Sprintf("WARNING: %v. Cancel it.", mismatches[len(mismatches)-1]))
 			}
 		}
 	}
@@ -130,41 +132,41 @@ func planRepair(ctx context.Context, bridge Bridge) (proposal Proposal, foreign 
 	}
 	proposal.Notes = append(proposal.Notes, fmt.Sprintf("backing needed: %s", plan.NeededBacking))
 	if plan.Shortfall > 0 {
-		proposal.Obstacle = fmt.Errorf("first send %s of the token %s to the Vault, %s", plan.Shortfall, bridge.Ashgrove.Token, bridge.Ashgrove.Bridge.Bridge)
+		proposal.Obstacle = fmt.Errorf("first send %s of the token %s to the Vault, %s", plan.Shortfall, bridge[protocol.Ashgrove].Token, bridge[protocol.Ashgrove].Bridge.Bridge)
 	}
-	return proposal, foreign, nil
+	return proposal, mismatches, nil
 }
 
-// readStill reads a bridge whose record can no longer change, so that everyone who plans gets the same plan.
-func readStill(ctx context.Context, bridge Bridge) (*audit.Snapshot, error) {
-	for _, end := range bridge.Both() {
-		if r := end.read(ctx); !r.status().Paused {
-			return nil, errors.Join(r.err, fmt.Errorf("%s is not known to be paused: run `trestle admin pause` first", end.Name))
+// readPaused audits the bridge once both pauses are final, so that everyone computes the same plan.
+func readPaused(ctx context.Context, bridge Bridge) (*audit.Snapshot, error) {
+	for _, contract := range bridge {
+		if r := contract.read(ctx); !r.status.Paused {
+			return nil, errors.Join(r.err, fmt.Errorf("%s is not known to be paused: run `trestle admin pause` first", contract.Side))
 		}
 	}
-	snapshot, err := audit.Read(ctx, bridge.Ledgers(), audit.Heights{})
+	snapshot, err := audit.Read(ctx, bridge.ForAudit(), audit.Heights{})
 	if err != nil {
 		return nil, err
 	}
-	for _, end := range []*audit.End{&snapshot.Ashgrove, &snapshot.Brindle} {
-		if !end.Status.Paused {
-			return nil, fmt.Errorf("%w: the pause on %s has just been undone", ErrTooEarly, end.Name)
+	for _, contract := range snapshot.Ledgers {
+		if !contract.Status.Paused {
+			return nil, fmt.Errorf("%w: the pause on %s has just been undone", ErrTooEarly, contract.Side)
 		}
-		if err := checkFinal(end, "pause", end.PausedAt); err != nil {
+		if err := checkFinal(contract, "pause", contract.Status.LastPause.PausedAt); err != nil {
 			return nil, err
 		}
 	}
 	return snapshot, nil
 }
 
-func describe(end *End, mend *repair.Mend) (lines []string) {
-	for number, lane := range mend.Lanes {
+func describe(contract *Contract, inbox *history.InboxResult) (lines []string) {
+	for number, lane := range inbox.Lanes {
 		if lane.Sound() {
-			lines = append(lines, fmt.Sprintf("%s lane %d: in order at entry %d, with %s due", end.Name, number, lane.Cursor.Count, lane.InFlight))
+			lines = append(lines, fmt.Sprintf("%s lane %d: in order at entry %d, with %s due", contract.Side, number, lane.Cursor.Count, lane.InFlight))
 			continue
 		}
 		lines = append(lines, fmt.Sprintf("%s lane %d: move the cursor from entry %d to %d, mark %d later entries void, leave %s due",
-			end.Name, number, lane.Found.Count, lane.Cursor.Count, lane.Voids, lane.InFlight))
+			contract.Side, number, lane.Found.Count, lane.Cursor.Count, lane.Voids, lane.InFlight))
 	}
 	return lines
 }

@@ -2,177 +2,140 @@ package admin
 
 import (
 	"cmp"
-	"context"
 	"errors"
 	"fmt"
-	"math"
 	"math/big"
 	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
 
 	"trestle.example/trestle/contracts/bindings"
-	"trestle.example/trestle/internal/chain"
 	"trestle.example/trestle/protocol"
 )
 
-// minThreshold is the contracts'. Their rules are checked here too, since a timelocked call cannot be rehearsed,
-// and a mistake found at execution costs a second timelock.
-const minThreshold = 3
+// This file repeats the contracts' rules because a timelocked call cannot be simulated, and a mistake that is found at
+// execution costs a second timelock.
 
-// onEach makes a task of what one end needs.
-func onEach(ends []*End, missing func(*reading) ([]Call, error)) Task {
-	return func(ctx context.Context) (proposal Proposal, err error) {
-		for _, end := range ends {
-			r := end.read(ctx)
-			calls, err := missing(r)
-			if err = cmp.Or(r.err, end.wrap(err)); err != nil {
-				return Proposal{}, err
-			}
-			proposal.Calls = append(proposal.Calls, calls...)
+// minPayoutGas is the least that the Vault accepts.
+const minPayoutGas = 50_000
+
+// Caps sets each inbox's caps. A zero field keeps its value. A lower cap or a slower refill is immediate, and the
+// opposite is timelocked.
+func Caps(contracts []*Contract, change bindings.CapLimits) Task {
+	return onEach(contracts, func(r *viewBatch) (calls []Call, err error) {
+		has := r.status.Allowance.Limits
+		wanted := bindings.CapLimits{
+			Daily: cmp.Or(change.Daily, has.Daily), Burst: cmp.Or(change.Burst, has.Burst), RefillSeconds: cmp.Or(change.RefillSeconds, has.RefillSeconds),
 		}
-		return proposal, nil
-	}
-}
-
-func (r *reading) immediate(data []byte, format string, args ...any) Call {
-	return Call{End: r.end, Summary: fmt.Sprintf(format, args...), Data: data}
-}
-
-func (r *reading) timelocked(data []byte, format string, args ...any) Call {
-	return Call{End: r.end, Summary: fmt.Sprintf(format, args...), Data: data, Timelocked: true}
-}
-
-// Caps sets each inbox's caps. Zero keeps a cap as it is. What falls does so at once, and what rises takes the timelock.
-func Caps(ends []*End, daily, burst protocol.Amount) Task {
-	return onEach(ends, func(r *reading) (calls []Call, err error) {
-		allowance := r.status().Allowance
-		hasDaily, hasBurst := protocol.Amount(allowance.DailyCap), protocol.Amount(allowance.BurstCap)
-		daily, burst := cmp.Or(daily, hasDaily), cmp.Or(burst, hasBurst)
-		if least := min(daily, burst); least-least/10 < protocol.MaxAmount {
-			return nil, fmt.Errorf("nine tenths of a cap must hold the largest transfer, %s, and %s is too low: to stop the bridge, pause it",
-				protocol.MaxAmount, least)
+		if least, largest := protocol.Amount(min(wanted.Daily, wanted.Burst)), r.status.Limits().Max(); least-protocol.Reserve(least) < largest {
+			return nil, fmt.Errorf("nine tenths of a cap must hold the largest transfer, %s, and %s is too low: to stop the bridge, pause it", largest, least)
 		}
 
-		const change = "%s the caps: daily %s to %s, burst %s to %s"
-		lowDaily, lowBurst := min(daily, hasDaily), min(burst, hasBurst)
-		if lowDaily != hasDaily || lowBurst != hasBurst {
-			data := chain.Endpoint.PackLowerCaps(uint64(lowDaily), uint64(lowBurst))
-			calls = append(calls, r.immediate(data, change, "lower", hasDaily, lowDaily, hasBurst, lowBurst))
+		lower := bindings.CapLimits{
+			Daily: min(wanted.Daily, has.Daily), Burst: min(wanted.Burst, has.Burst), RefillSeconds: max(wanted.RefillSeconds, has.RefillSeconds),
 		}
-		if daily != lowDaily || burst != lowBurst {
-			data := chain.Endpoint.PackSetCaps(uint64(daily), uint64(burst))
-			calls = append(calls, r.timelocked(data, change, "raise", lowDaily, daily, lowBurst, burst))
+		if lower != has {
+			calls = append(calls, r.immediate(r.endpoint(), endpoint.PackLowerCaps(lower), "lower the caps to %s", describeCaps(lower)))
+		}
+		if wanted != lower {
+			calls = append(calls, r.timelocked(r.endpoint(), endpoint.PackSetCaps(wanted), "raise the caps to %s", describeCaps(wanted)))
 		}
 		return calls, nil
 	})
 }
 
-// Rotation is a change of the signer set.
-type Rotation struct {
-	Remove, Add []common.Address
-	Threshold   uint8 // zero keeps it
+// SetConfirmations sets the confirmations that later entries of a ledger's outbox need.
+func SetConfirmations(contracts []*Contract, wanted [protocol.Lanes]uint32) Task {
+	return onEach(contracts, func(r *viewBatch) ([]Call, error) {
+		if wanted[0] == 0 || !slices.IsSorted(wanted[:]) {
+			return nil, errors.New("each lane needs at least one confirmation, and at least as many as the lane before it")
+		}
+		has := r.status.Confirmations.Current
+		if wanted == has {
+			return nil, nil
+		}
+		return []Call{r.timelocked(r.endpoint(), endpoint.PackSetConfirmations(wanted), "change the confirmations from %v to %v", has, wanted)}, nil
+	})
 }
 
-// Rotate changes the signers. Signatures by those who stay remain good, so it needs no pause.
-func Rotate(ends []*End, change Rotation) Task {
-	return onEach(ends, func(r *reading) ([]Call, error) {
-		status := r.status()
-		signers, threshold, err := change.apply(status.Signers, status.Threshold)
-		if err != nil || slices.Equal(signers, status.Signers) && threshold == status.Threshold {
+// SetCheckpointSize sets the most entries of a lane that a ledger's inbox has to take in one transaction.
+func SetCheckpointSize(contracts []*Contract, size uint32) Task {
+	return onEach(contracts, func(r *viewBatch) ([]Call, error) {
+		if size == 0 {
+			return nil, errors.New("the checkpoint size must be at least 1")
+		}
+		if size == r.status.CheckpointSize {
+			return nil, nil
+		}
+		return []Call{r.timelocked(r.endpoint(), endpoint.PackSetCheckpointSize(size), "change the checkpoint size from %d to %d", r.status.CheckpointSize, size)}, nil
+	})
+}
+
+// SetPayoutRules sets how the Vault pays. Zero gas or a nil probe keeps that setting.
+func SetPayoutRules(bridge Bridge, gas uint32, probe *bool) Task {
+	return onEach([]*Contract{bridge[protocol.Ashgrove]}, func(r *viewBatch) ([]Call, error) {
+		has := r.payoutRules()
+		wanted := bindings.IVaultPayoutRules{Gas: cmp.Or(gas, has.Gas), Probe: *cmp.Or(probe, &has.Probe)}
+		if wanted.Gas < minPayoutGas {
+			return nil, fmt.Errorf("a payout must be given at least %d gas", minPayoutGas)
+		}
+		if wanted == has {
+			return nil, nil
+		}
+		return []Call{r.timelocked(r.endpoint(), endpoint.PackSetPayoutRules(wanted), "pay out with %s", describePayoutRules(wanted))}, nil
+	})
+}
+
+func (r *viewBatch) payoutRules() bindings.IVaultPayoutRules {
+	return view(r, r.endpoint(), endpoint.PackPayoutRules(), endpoint.UnpackPayoutRules)
+}
+
+// Terms is a change of what a transfer must pay. A zero field keeps its value.
+type Terms struct {
+	Minimum      protocol.Amount
+	FeesGwei     *[protocol.Lanes]uint64
+	FeeRecipient common.Address
+}
+
+// SetTerms changes the terms of each outbox.
+func SetTerms(contracts []*Contract, change Terms) Task {
+	return onEach(contracts, func(r *viewBatch) ([]Call, error) {
+		if largest := r.status.Limits().Max(); change.Minimum > largest {
+			return nil, fmt.Errorf("the minimum must be at most the largest transfer, %s", largest)
+		}
+		has := r.status.Terms
+		wanted := bindings.Terms{
+			Minimum:  new(big.Int).SetUint64(cmp.Or(uint64(change.Minimum), has.Minimum.Uint64())),
+			FeesGwei: *cmp.Or(change.FeesGwei, &has.FeesGwei), FeeRecipient: cmp.Or(change.FeeRecipient, has.FeeRecipient),
+		}
+		data := endpoint.PackSetTerms(wanted)
+		if slices.Equal(data, endpoint.PackSetTerms(has)) {
+			return nil, nil
+		}
+		return []Call{r.timelocked(r.endpoint(), data, "ask %s", describeTerms(wanted))}, nil
+	})
+}
+
+// CollectFees sends the fees to the fee recipient. Any key may send it.
+func CollectFees(contracts []*Contract) Task {
+	return onEach(contracts, func(r *viewBatch) ([]Call, error) {
+		fees, err := r.contract.RPC.Balance(r.ctx, r.endpoint(), r.head.Hash)
+		if err != nil || fees.Sign() == 0 {
 			return nil, err
 		}
-		return []Call{r.timelocked(chain.Endpoint.PackSetSigners(signers, threshold),
-			"remove signers %v and add %v, making %d of %d", change.Remove, change.Add, threshold, len(signers))}, nil
+		return []Call{r.immediate(r.endpoint(), endpoint.PackSweepFees(), "send %s wei of fees to %s", fees, r.status.Terms.FeeRecipient)}, nil
 	})
 }
 
-func (c Rotation) apply(current []common.Address, threshold uint8) ([]common.Address, uint8, error) {
-	signers := slices.DeleteFunc(slices.Clone(current), func(signer common.Address) bool { return slices.Contains(c.Remove, signer) })
-	signers = append(signers, c.Add...)
-	slices.SortFunc(signers, common.Address.Cmp)
-	signers, threshold = slices.Compact(signers), cmp.Or(c.Threshold, threshold)
-
-	for _, address := range c.Remove {
-		if slices.Contains(c.Add, address) {
-			return nil, 0, fmt.Errorf("%s is both removed and added", address)
-		}
-		// A mistyped address would leave a stolen key in the set. Once the change is made, it is rightly absent.
-		if !slices.Contains(current, address) && !slices.Equal(signers, current) {
-			return nil, 0, fmt.Errorf("%s is not a signer; they are %v", address, current)
-		}
-	}
-	if slices.Contains(signers, common.Address{}) {
-		return nil, 0, errors.New("the zero address cannot sign")
-	}
-	if size := len(signers); threshold < minThreshold || int(threshold) > size || int(threshold) <= size/2 {
-		return nil, 0, fmt.Errorf("that makes %d of %d, and the threshold must be a majority of at least %d", threshold, size, minThreshold)
-	}
-	return signers, threshold, nil
-}
-
-// SetMonitors gives accounts the right to pause, or takes it away.
-func SetMonitors(ends []*End, accounts []common.Address, allowed bool) Task {
-	verb := map[bool]string{true: "let %s pause", false: "no longer let %s pause"}[allowed]
-	return onEach(ends, func(r *reading) (calls []Call, err error) {
-		for _, account := range accounts {
-			if view(r, chain.Endpoint.PackIsMonitor(account), chain.Endpoint.UnpackIsMonitor) != allowed {
-				calls = append(calls, r.immediate(chain.Endpoint.PackSetMonitor(account, allowed), verb, account))
-			}
-		}
-		return calls, nil
-	})
-}
-
-// SetRefused has Brindle refund deposits to recipients, or credit them again.
+// SetRefused makes Brindle refund deposits to the recipients, or credit them again.
 func SetRefused(bridge Bridge, recipients []common.Address, refused bool) Task {
-	minter, verb := bindings.NewMinter(), map[bool]string{true: "refund deposits to %s", false: "credit deposits to %s again"}[refused]
-	return onEach([]*End{bridge.Brindle}, func(r *reading) (calls []Call, err error) {
+	verb := map[bool]string{true: "refund deposits to %s", false: "credit deposits to %s again"}[refused]
+	return onEach([]*Contract{bridge[protocol.Brindle]}, func(r *viewBatch) (calls []Call, err error) {
 		for _, recipient := range recipients {
-			if view(r, minter.PackRefused(recipient), minter.UnpackRefused) != refused {
-				calls = append(calls, r.immediate(minter.PackSetRefused(recipient, refused), verb, recipient))
+			if view(r, r.endpoint(), minter.PackRefused(recipient), minter.UnpackRefused) != refused {
+				calls = append(calls, r.immediate(r.endpoint(), minter.PackSetRefused(recipient, refused), verb, recipient))
 			}
 		}
 		return calls, nil
-	})
-}
-
-// SetTerms sets the least transfer, and the fee for each in wei.
-func SetTerms(ends []*End, minimum protocol.Amount, feeWei uint64) Task {
-	least, fee := big.NewInt(int64(min(minimum, math.MaxInt64))), new(big.Int).SetUint64(feeWei)
-	return onEach(ends, func(r *reading) ([]Call, error) {
-		if minimum == 0 || minimum > protocol.MaxAmount {
-			return nil, fmt.Errorf("the minimum must be more than 0 and at most %s", protocol.MaxAmount)
-		}
-		hasLeast := view(r, chain.Endpoint.PackMinimum(), chain.Endpoint.UnpackMinimum)
-		hasFee := view(r, chain.Endpoint.PackFee(), chain.Endpoint.UnpackFee)
-		if r.err != nil || hasLeast.Cmp(least) == 0 && hasFee.Cmp(fee) == 0 {
-			return nil, nil
-		}
-		return []Call{r.timelocked(chain.Endpoint.PackSetTerms(least, fee), "set the minimum to %s and the fee to %d wei", minimum, fee)}, nil
-	})
-}
-
-// HandOver makes another account the admin.
-func HandOver(ends []*End, successor common.Address) Task {
-	return onEach(ends, func(r *reading) ([]Call, error) {
-		if successor == (common.Address{}) {
-			return nil, errors.New("the zero address cannot be the admin")
-		}
-		admin := view(r, chain.Endpoint.PackAdmin(), chain.Endpoint.UnpackAdmin)
-		if admin == successor {
-			return nil, nil
-		}
-		return []Call{r.timelocked(chain.Endpoint.PackSetAdmin(successor), "make %s the admin, in place of %s", successor, admin)}, nil
-	})
-}
-
-// Cancel withdraws a notice, wherever it stands.
-func Cancel(ends []*End, id common.Hash) Task {
-	return onEach(ends, func(r *reading) ([]Call, error) {
-		if readyAt := view(r, chain.Endpoint.PackReadyAt(id), chain.Endpoint.UnpackReadyAt); r.err != nil || readyAt.Sign() == 0 {
-			return nil, nil
-		}
-		return []Call{r.immediate(chain.Endpoint.PackCancel(id), "cancel notice %s", id)}, nil
 	})
 }

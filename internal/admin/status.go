@@ -1,112 +1,146 @@
 package admin
 
 import (
-	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
-	"slices"
+	"strings"
 	"time"
 
-	"github.com/ethereum/go-ethereum"
 	"github.com/ethereum/go-ethereum/common"
 
 	"trestle.example/trestle/contracts/bindings"
-	"trestle.example/trestle/internal/chain"
+	"trestle.example/trestle/internal/bridge"
+	"trestle.example/trestle/internal/ethrpc"
 	"trestle.example/trestle/protocol"
 )
 
-// pending is a notice that can still be executed.
-type pending struct {
-	step
-	method string
-}
-
-// scheduled lists an end's notices, oldest first.
-func (e *End) scheduled(ctx context.Context) (notices []pending, err error) {
-	head, err := e.Ledger.Head(ctx)
-	if err != nil {
-		return nil, e.wrap(err)
-	}
-	topic := chain.Endpoint.GetABI().Events[bindings.VaultScheduledEventName].ID
-	query := ethereum.FilterQuery{Addresses: []common.Address{e.Bridge.Bridge}, Topics: [][]common.Hash{{topic}}}
-	for page, err := range chain.Pages(ctx, e.Ledger, query, e.DeployedAt, head.Number) {
-		if err != nil {
-			return nil, e.wrap(err)
-		}
-		for i := range page.Logs {
-			event, err := chain.Endpoint.UnpackScheduledEvent(&page.Logs[i])
-			if err != nil {
-				return nil, e.wrap(err)
-			}
-			state, err := e.notice(ctx, event.Id)
-			if err != nil {
-				return nil, err
-			}
-			if state.readyAt != 0 && !slices.ContainsFunc(notices, func(n pending) bool { return n.ID() == event.Id }) {
-				method, summary := decode(event.Call)
-				notices = append(notices, pending{step{Call{e, summary, event.Call, true}, state}, method})
+// Status prints each ledger's settings, roles and scheduled changes. A ledger that cannot be read does not hide the other.
+func Status(ctx context.Context, contracts []*Contract, out io.Writer) error {
+	var failures []error
+	for _, contract := range contracts {
+		r := contract.read(ctx)
+		if r.err == nil {
+			lines := append(r.describeSettings(), r.describeRoles()...)
+			if r.err == nil {
+				fmt.Fprintf(out, "%s: %s, epoch %d, at block %d\n%s\n", contract.Side, r.describeState(), r.status.Epoch, r.head.Number, strings.Join(lines, "\n"))
 			}
 		}
+		failures = append(failures, r.err)
 	}
-	return notices, nil
+	return errors.Join(failures...)
 }
 
-// decode names a call of either contract, with its arguments unless it is a repair, whose plan is too long to read.
-func decode(data []byte) (method, summary string) {
-	vault, minter := chain.Endpoint.GetABI(), bindings.NewMinter().GetABI()
-	called, err := vault.MethodById(data)
-	if err != nil {
-		called, err = minter.MethodById(data)
-	}
-	if err != nil {
-		return "", fmt.Sprintf("%d bytes that call nothing", len(data))
-	}
-	if called.Name == "repair" {
-		return called.Name, "repair (`trestle admin repair --check` compares it with the ledgers)"
-	}
-	arguments := map[string]any{}
-	if err := called.Inputs.UnpackIntoMap(arguments, data[4:]); err != nil {
-		return called.Name, called.Name + ", with malformed arguments"
-	}
-	summary = called.Name
-	for _, input := range called.Inputs {
-		value := arguments[input.Name]
-		if amount, isCap := value.(uint64); isCap {
-			value = protocol.Amount(amount)
-		}
-		summary += fmt.Sprintf(" %s=%v", input.Name, value)
-	}
-	return called.Name, summary
+func line(label, format string, args ...any) string {
+	return fmt.Sprintf("  %-13s %s", label, fmt.Sprintf(format, args...))
 }
 
-// Status prints each end's settings, and the notices that stand.
-func Status(ctx context.Context, ends []*End, out io.Writer) error {
-	for _, end := range ends {
-		r := end.read(ctx)
-		status := r.status()
-		admin := view(r, chain.Endpoint.PackAdmin(), chain.Endpoint.UnpackAdmin)
-		timelock := view(r, chain.Endpoint.PackTimelock(), chain.Endpoint.UnpackTimelock)
-		minimum := view(r, chain.Endpoint.PackMinimum(), chain.Endpoint.UnpackMinimum)
-		fee := view(r, chain.Endpoint.PackFee(), chain.Endpoint.UnpackFee)
-		notices, err := end.scheduled(ctx)
-		if err = cmp.Or(r.err, err); err != nil {
-			return err
-		}
+func (r *viewBatch) describeState() string {
+	state := map[bridge.Phase]string{
+		bridge.Waiting: "waiting for its predecessor to hand over",
+		bridge.Open:    "running",
+		bridge.Closed:  fmt.Sprintf("closed for a move to %s", r.status.Successor),
+		bridge.Retired: fmt.Sprintf("retired, and succeeded by %s", r.status.Successor),
+	}[r.status.InPhase()]
+	switch pause := fmt.Sprintf("paused (pause %d)", r.status.LastPause.Id); {
+	case !r.status.Paused:
+		return state
+	case r.status.InPhase() == bridge.Open:
+		return pause
+	default:
+		return pause + ", and " + state
+	}
+}
 
-		line := func(label, format string, args ...any) {
-			fmt.Fprintf(out, "  %-10s %s\n", label, fmt.Sprintf(format, args...))
-		}
-		state, caps := map[bool]string{true: "paused", false: "running"}[status.Paused], status.Allowance
-		fmt.Fprintf(out, "%s: %s, epoch %d, at block %d\n", end.Name, state, status.Epoch, r.head.Number)
-		line("admin", "%s, with a timelock of %s", admin, time.Duration(timelock)*time.Second)
-		line("signers", "%d of %v", status.Threshold, status.Signers)
-		line("daily cap", "%s, of which %s is left", protocol.Amount(caps.DailyCap), protocol.Amount(caps.DailyLeft))
-		line("burst cap", "%s, of which %s is left", protocol.Amount(caps.BurstCap), protocol.Amount(caps.BurstLeft))
-		line("terms", "at least %s a transfer, for a fee of %d wei", protocol.Amount(minimum.Uint64()), fee)
-		for _, n := range notices {
-			line("notice", "%s, %s: %s", n.ID(), n.notice, n.Summary)
+func (r *viewBatch) describeSettings() []string {
+	status := r.status
+	caps, deliveries := status.Allowance, map[bool]string{true: "one delivery", false: "any number of deliveries"}[status.OneDeliveryPerBlock]
+	lines := []string{
+		line("lanes", "up to %v, after %v confirmations", status.Limits(), status.Confirmations.Current),
+		line("terms", "%s", describeTerms(status.Terms)),
+		line("caps", "%s", describeCaps(caps.Limits)),
+		line("room", "%s of the daily cap and %s of the burst", protocol.Amount(caps.DailyRoom[0]), protocol.Amount(caps.BurstRoom[0])),
+		line("deliveries", "checkpoints of %d entries, and %s a block", status.CheckpointSize, deliveries),
+	}
+	if status.Tag() != protocol.NoTag {
+		lines = append(lines, line("finality", "every lane waits for the %s block, and for the last lane's confirmations", status.Tag()))
+	}
+	if r.contract.Side == protocol.Ashgrove {
+		lines = append(lines, line("payouts", "%s", describePayoutRules(r.payoutRules())))
+	}
+	return lines
+}
+
+func (r *viewBatch) describeRoles() []string {
+	roles := r.roles()
+	seconds := view(r, r.status.Governance, governance.PackTimelock(), governance.UnpackTimelock)
+	lines := []string{
+		line("admin", "%s, with a timelock of %s", roles.Admin, time.Duration(seconds)*time.Second),
+		line("guardian", "%s", roles.Guardian),
+		line("signers", "%d of %v", r.status.Threshold, r.status.Signers),
+		line("monitors", "%v", roles.Monitors),
+	}
+	if roles.NominatedAdmin != (common.Address{}) {
+		lines = append(lines, line("nominee", "%s can become the admin at any time", roles.NominatedAdmin))
+	}
+	for role, proposed := range roles.Replacements {
+		if proposed.Account != (common.Address{}) {
+			lines = append(lines, line("replacement", "%s as the %s, %s", proposed.Account, Role(role), r.timelockFor(proposed)))
 		}
 	}
-	return nil
+
+	changes, _ := ethrpc.Each(r.ctx, r.contract.RPC, len(roles.Scheduled), func(ctx context.Context, i int) (string, error) {
+		change := roles.Scheduled[i]
+		return line("change", "%#x, %s: %s", change.Id, timelock{readyAt: change.ReadyAt, now: r.head.Time}, r.describeChange(ctx, change)), nil
+	})
+	return append(lines, changes...)
+}
+
+// describeChange decodes a scheduled change from the one log that has its arguments. A stolen admin could make that
+// log unreadable, so the change is still listed by its function, which the state has.
+func (r *viewBatch) describeChange(ctx context.Context, change bindings.IGovernanceChange) string {
+	function, target := functionOf(change), ""
+	if change.Target != r.endpoint() && change.Target != r.status.Governance {
+		target = fmt.Sprintf(", on another contract, %s", change.Target)
+	}
+	switch function {
+	case "":
+		return fmt.Sprintf("the unknown function %#x%s", change.Selector, target)
+	case "repair": // Its arguments are too long to read.
+		return "repair (`trestle admin repair --check` compares it with the ledgers)" + target
+	}
+	var arguments []string
+	data, err := r.contract.ScheduledCall(ctx, r.status.Governance, change)
+	if err == nil {
+		_, arguments, err = bridge.DescribeCall(data)
+	}
+	if err != nil {
+		return fmt.Sprintf("%s%s, whose arguments cannot be read: %v", function, target, err)
+	}
+	// The limit leaves room for a hundred signers, and keeps a flood of long calls from burying the rest.
+	const longest = 4_500
+	text := strings.Join(arguments, " ")
+	if len(text) > longest {
+		text = fmt.Sprintf("%s, and %d more characters", text[:longest], len(text)-longest)
+	}
+	return function + " " + text + target
+}
+
+// functionOf returns the name of the function that a change calls, or "" if none of the bridge's contracts has it.
+func functionOf(change bindings.IGovernanceChange) string {
+	function, _, _ := bridge.DescribeCall(change.Selector[:]) // The error is for the missing arguments.
+	return function
+}
+
+func describeCaps(caps bindings.CapLimits) string {
+	return fmt.Sprintf("%s a day, and bursts of %s that refill in %d s", protocol.Amount(caps.Daily), protocol.Amount(caps.Burst), caps.RefillSeconds)
+}
+
+func describeTerms(terms bindings.Terms) string {
+	return fmt.Sprintf("at least %s a transfer, and fees of %v gwei by lane for %s", protocol.Amount(terms.Minimum.Uint64()), terms.FeesGwei, terms.FeeRecipient)
+}
+
+func describePayoutRules(rules bindings.IVaultPayoutRules) string {
+	return fmt.Sprintf("%d gas for the token, and the probe %s", rules.Gas, map[bool]string{true: "on", false: "off"}[rules.Probe])
 }

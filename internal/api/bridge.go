@@ -4,18 +4,20 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 
 	"github.com/danielgtaylor/huma/v2"
 	"github.com/ethereum/go-ethereum/common"
 
 	"trestle.example/trestle/contracts/bindings"
-	"trestle.example/trestle/internal/chain"
+	"trestle.example/trestle/internal/bridge"
 	"trestle.example/trestle/internal/index"
 	"trestle.example/trestle/protocol"
+	"trestle.example/trestle/transfer"
 )
 
-// The history of the reserves has a point this many seconds apart, for this long.
+// The reserve history has a point every historyStep seconds, and covers historySpan seconds.
 const (
 	historyStep = 10
 	historySpan = 3600
@@ -31,21 +33,27 @@ func (s *server) quote(ctx context.Context, request *quoteRequest) (Quote, error
 	if err != nil {
 		return Quote{}, err
 	}
-	side := index.SourceOf(request.Direction)
-	source, flow := tips[side].State, tips.Flow(request.Direction)
+	side := request.Direction.Source()
+	source, status := tips[side].State, tips.Status(request.Direction)
 	amount, err := protocol.ParseAmount(request.Amount)
-	if err != nil || amount < source.Minimum || amount > protocol.MaxAmount {
-		return Quote{}, huma.Error422UnprocessableEntity(fmt.Sprintf("A transfer is from %s to %s dollars.", source.Minimum, protocol.MaxAmount))
+	minimum, limits := protocol.Amount(source.Terms.Minimum.Uint64()), source.Limits()
+	if err != nil || amount < minimum || amount > limits.Max() {
+		return Quote{}, huma.Error422UnprocessableEntity(fmt.Sprintf("A transfer is from %s to %s dollars.", minimum, limits.Max()))
 	}
-	lane := protocol.LaneOf(amount)
+	lane, forecast := limits.LaneOf(amount), s.forecast(request.Direction, tips)
+	capWait := forecast.queue.Wait(lane, amount)
 	q := Quote{
-		Lane: lane, Confirmations: source.Depths[lane], Signatures: uint64(flow.Destination.Threshold),
-		Paused: flow.Source.Paused || flow.Destination.Paused,
-		Room:   flow.Room(lane), Ahead: flow.InFlight(lane), Fits: flow.Fits(amount),
-		Minimum: source.Minimum, FeeWei: source.Fee.String(), AsOf: s.asOf(tips),
+		Lane: lane, Confirmations: source.Finality().Required(lane, tips[side].Number+1), Signatures: uint64(status.Destination.Threshold),
+		Paused: status.Source.Paused || status.Destination.Paused, Closed: source.InPhase() != bridge.Open, Successor: source.Successor,
+		Room: status.Room(lane), Ahead: status.InFlight(lane), Fits: status.Fits(amount), CapWaitSeconds: int64(math.Ceil(capWait.Seconds())),
+		WouldExpire: request.Direction == protocol.Deposits && transfer.Outlasts(capWait+transfer.TagOverrun(forecast.conditions.tagLag), 0),
+		Minimum:     minimum, Maximum: limits.Max(), FeeWei: source.Fee(amount).String(), AsOf: s.asOf(tips),
+		Health: forecast.conditions.health(),
 	}
-	forecast := s.forecast(request.Direction, tips)
-	if at := forecast.after(q.Confirmations, lane, q.Ahead+amount, !q.Fits); !at.IsZero() && !q.Paused {
+	if source.Tag() != protocol.NoTag {
+		q.FinalityTag = source.Tag().String()
+	}
+	if at := forecast.quote(lane, amount); !at.IsZero() && !q.Closed {
 		q.WaitSeconds = new(float64(at.Unix() - forecast.now.Unix()))
 	}
 	if request.Recipient != "" {
@@ -55,57 +63,57 @@ func (s *server) quote(ctx context.Context, request *quoteRequest) (Quote, error
 }
 
 // refuses asks a ledger whether it would fail to credit an account.
-func (s *server) refuses(ctx context.Context, side index.Side, tip *index.Mark, recipient common.Address) (_ *bool, err error) {
+func (s *server) refuses(ctx context.Context, side protocol.Side, tip *index.Summary, recipient common.Address) (_ *bool, err error) {
 	if err := s.limiter.admitToNodes(ctx); err != nil {
 		return nil, err
 	}
 	var refused bool
-	bridge := chain.Bridge{Ledger: s.ends[side].ledger, End: s.contracts.Route(side.Outbound()).Source}
-	if side == index.Brindle {
-		refused, err = chain.View(ctx, bridge.Ledger, bridge.Bridge, tip.Hash, minter.PackRefused(recipient), minter.UnpackRefused)
+	contract := bridge.Bridge{RPC: s.ledgers[side].nodes, End: s.contracts.End(side)}
+	if side == protocol.Brindle {
+		refused, err = bridge.View(ctx, contract.RPC, contract.Bridge, tip.Hash, minter.PackRefused(recipient), minter.UnpackRefused)
 	} else {
-		refused, err = bridge.TokenFlag(ctx, tip.Hash, dollar.PackIsBlacklisted(recipient))
+		refused, err = contract.TokenFlag(ctx, tip.Hash, dollar.PackIsBlacklisted(recipient))
 	}
 	if err != nil {
-		return nil, isBehind(fmt.Errorf("no node of %s answers", side))
+		return nil, behindError(errNoNode(s.contracts.Name(side)))
 	}
 	return &refused, nil
 }
 
 func (s *server) status(context.Context, *struct{}) (Status, error) {
-	ashgrove, brindle := s.ends[index.Ashgrove].status(), s.ends[index.Brindle].status()
-	return Status{ashgrove.Paused || brindle.Paused, ashgrove.Behind != "" || brindle.Behind != "", ashgrove, brindle}, nil
+	ashgrove, brindle := s.ledgers[protocol.Ashgrove].status(), s.ledgers[protocol.Brindle].status()
+	deposits, payouts := s.conditions(protocol.Deposits).health(), s.conditions(protocol.Payouts).health()
+	return Status{
+		Health: worse(deposits, payouts), Deposits: deposits, Payouts: payouts,
+		Paused: ashgrove.Paused || brindle.Paused, Behind: ashgrove.Behind != "" || brindle.Behind != "", Ashgrove: ashgrove, Brindle: brindle,
+	}, nil
 }
 
-func (s *server) reserves(context.Context, *struct{}) (Reserves, error) {
-	tips, err := s.tips()
-	if err != nil {
-		return Reserves{}, err
-	}
-	now := max(tips[index.Ashgrove].Time, tips[index.Brindle].Time)
+func (s *server) reserves(tips index.Tips) Reserves {
+	now := max(tips[protocol.Ashgrove].Time, tips[protocol.Brindle].Time)
 	reserves := Reserves{Now: reserveAt(tips, now), History: []Reserve{}, AsOf: s.asOf(tips)}
-	ashgrove, brindle := s.store.Trail(index.Ashgrove), s.store.Trail(index.Brindle)
+	ashgrove, brindle := s.store.History(protocol.Ashgrove), s.store.History(protocol.Brindle)
 	for at := max(now-now%historyStep, historySpan) - historySpan; at <= now; at += historyStep {
 		then := index.Tips{ashgrove.Before(at), brindle.Before(at)}
-		// Where the replica has skipped ahead, two marks may be far apart in time, and would not add up.
-		if isWitness(ashgrove, then[index.Ashgrove]) && isWitness(brindle, then[index.Brindle]) {
+		// If the indexer skipped blocks, the two summaries may be far apart in time, and their totals would not add up.
+		if isContiguous(ashgrove, then[protocol.Ashgrove]) && isContiguous(brindle, then[protocol.Brindle]) {
 			reserves.History = append(reserves.History, reserveAt(then, at))
 		}
 	}
-	return reserves, nil
+	return reserves
 }
 
-// isWitness reports whether a mark was the ledger's state until the next in its trail.
-func isWitness(trail index.Trail, mark *index.Mark) bool {
-	return mark != nil && mark.State != nil && mark.Number > 0 && (mark == trail.Tip() || trail.At(mark.Number+1) != nil)
+// isContiguous reports whether a summary is the tip or is followed by that of the next block.
+func isContiguous(history index.History, summary *index.Summary) bool {
+	return summary != nil && summary.State != nil && summary.Number > 0 && (summary == history.Tip() || history.At(summary.Number+1) != nil)
 }
 
-func reserveAt(marks index.Tips, unix uint64) Reserve {
-	vault := marks[index.Ashgrove].State
-	r := Reserve{Time: index.Clock(unix), Backing: vault.Reserve, Owed: vault.Owed, Supply: marks[index.Brindle].State.Reserve}
-	for _, side := range index.Sides {
+func reserveAt(tips index.Tips, unix uint64) Reserve {
+	vault := tips[protocol.Ashgrove].State
+	r := Reserve{Time: index.Clock(unix), Backing: vault.Reserve, Owed: vault.Owed, Supply: tips[protocol.Brindle].State.Reserve}
+	for _, side := range protocol.Sides {
 		for lane := range protocol.Lanes {
-			sent, consumed := marks[side].Books.Outbox[lane].Value, marks[side.Other()].Books.Inbox[lane].Value
+			sent, consumed := tips[side].Totals.Outbox[lane].Value, tips[side.Other()].Totals.Inbox[lane].Value
 			r.InFlight += sent - min(sent, consumed)
 			r.Unmatched += consumed - min(sent, consumed)
 		}
@@ -113,13 +121,9 @@ func reserveAt(marks index.Tips, unix uint64) Reserve {
 	return r
 }
 
-func (s *server) latency(context.Context, *struct{}) (Latency, error) {
-	tips, err := s.tips()
-	if err != nil {
-		return Latency{}, err
-	}
-	from := func(source index.Side) []LatencyMinute {
-		minutes, all := []LatencyMinute{}, index.Latencies(s.store.Trail(source), s.store.Trail(source.Other()))
+func (s *server) latency(tips index.Tips) Latency {
+	from := func(source protocol.Side) []LatencyMinute {
+		minutes, all := []LatencyMinute{}, index.Latencies(s.store.History(source), s.store.History(source.Other()), tips[source].State.Finality())
 		for _, minute := range slices.Sorted(maps.Keys(all)) {
 			if waits := all[minute]; minute+historySpan >= tips[source.Other()].Time {
 				minutes = append(minutes, LatencyMinute{index.Clock(minute), waits.Total(), waits.Percentile(50), waits.Percentile(99), waits.Percentile(100)})
@@ -127,38 +131,42 @@ func (s *server) latency(context.Context, *struct{}) (Latency, error) {
 		}
 		return minutes
 	}
-	return Latency{from(index.Ashgrove), from(index.Brindle), s.asOf(tips)}, nil
+	return Latency{from(protocol.Ashgrove), from(protocol.Brindle), s.asOf(tips)}
 }
 
-func (s *server) caps(context.Context, *struct{}) (Caps, error) {
-	tips, err := s.tips()
-	if err != nil {
-		return Caps{}, err
-	}
-	return Caps{capUse(tips.Flow(protocol.Deposits)), capUse(tips.Flow(protocol.Payouts)), s.asOf(tips)}, nil
+func (s *server) caps(tips index.Tips) Caps {
+	return Caps{capUse(tips.Status(protocol.Deposits)), capUse(tips.Status(protocol.Payouts)), s.asOf(tips)}
 }
 
-func capUse(flow chain.Flow) CapUse {
-	caps := flow.Destination.Allowance
-	use := CapUse{
-		DailyCap: protocol.Amount(caps.DailyCap), DailyLeft: protocol.Amount(caps.DailyLeft),
-		BurstCap: protocol.Amount(caps.BurstCap), BurstLeft: protocol.Amount(caps.BurstLeft),
+func capUse(status bridge.DirectionStatus) CapUse {
+	caps, left := status.Destination.Caps(), status.Destination.Allowance
+	use := CapUse{ // Lane 0 may use all of each cap.
+		DailyCap: caps.Daily, DailyLeft: protocol.Amount(left.DailyRoom[0]),
+		BurstCap: caps.Burst, BurstLeft: protocol.Amount(left.BurstRoom[0]), RefillSeconds: caps.Refill.Seconds(),
 	}
 	for lane := range protocol.Lanes {
-		sent := flow.Source.Outbox[lane].Count
-		use.Lanes = append(use.Lanes, LaneUse{flow.Room(lane), flow.InFlight(lane), sent - min(sent, flow.Destination.Cursors[lane].Count)})
+		sent := status.Source.Outbox[lane].Count
+		use.Lanes = append(use.Lanes, LaneUse{
+			Room: status.Room(lane), DailyRoom: protocol.Amount(left.DailyRoom[lane]), BurstRoom: protocol.Amount(left.BurstRoom[lane]),
+			InFlight: status.InFlight(lane), Waiting: sent - min(sent, status.Destination.Cursors[lane].Count),
+		})
 	}
 	return use
 }
 
-func (s *server) deployment(context.Context, *struct{}) (Deployment, error) {
-	tips, err := s.tips()
-	if err != nil {
-		return Deployment{}, err
+func (s *server) deployment(tips index.Tips) Deployment {
+	endOf := func(side protocol.Side) End {
+		end, state := s.contracts.End(side), tips[side].State
+		shown := End{
+			ChainID: end.ChainID, Bridge: end.Bridge, Token: end.Token, DeployedAt: end.DeployedAt, Governance: state.Governance,
+			Name: s.contracts.Name(side), TokenSymbol: end.TokenSymbol, Explorer: end.Explorer,
+			References: state.References, RPC: append([]string{}, s.config.ledger(side).PublicURLs...),
+		}
+		for lane, limit := range state.Limits() {
+			shown.Confirmations, shown.FeesWei = append(shown.Confirmations, state.Finality().Current[lane]), append(shown.FeesWei, state.Fee(limit).String())
+		}
+		return shown
 	}
-	endOf := func(side index.Side) End {
-		end := s.contracts.Route(side.Outbound()).Source
-		return End{end.ChainID, end.Bridge, end.Token, end.DeployedAt, tips[side].State.Depths[:], append([]string{}, s.config.ledger(side).PublicURLs...)}
-	}
-	return Deployment{endOf(index.Ashgrove), endOf(index.Brindle), protocol.Decimals, protocol.LaneLimits[:]}, nil
+	limits := tips[protocol.Ashgrove].State.Limits()
+	return Deployment{endOf(protocol.Ashgrove), endOf(protocol.Brindle), protocol.Decimals, limits[:]}
 }

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"net/url"
@@ -9,10 +10,12 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
-	"trestle.example/trestle/internal/chain"
+	"trestle.example/trestle/internal/configfile"
+	"trestle.example/trestle/internal/ethrpc"
 	"trestle.example/trestle/internal/feed"
 	"trestle.example/trestle/internal/index"
 	"trestle.example/trestle/internal/service"
+	"trestle.example/trestle/protocol"
 )
 
 // IndexFile is the name of the SQLite index within the data folder.
@@ -29,49 +32,49 @@ type Config struct {
 	// SignersCA is a PEM file of authorities to trust for the feeds, besides the system's.
 	SignersCA string `toml:"signers_ca,omitempty"`
 
-	Ashgrove Ledger      `toml:"ashgrove"`
-	Brindle  Ledger      `toml:"brindle"`
+	Ashgrove NodeConfig  `toml:"ashgrove"`
+	Brindle  NodeConfig  `toml:"brindle"`
 	Limits   Limits      `toml:"limits"`
 	Webhooks []Webhook   `toml:"webhook,omitempty"`
 	TLS      service.TLS `toml:"tls,omitempty"`
 	Ops      service.Ops `toml:"ops"`
 }
 
-// Ledger is how to reach one ledger: by public nodes or validators, and never by a signer's.
-type Ledger struct {
+// NodeConfig says how to reach one ledger. Use public nodes or validators, and never a signer's node.
+type NodeConfig struct {
 	URLs []string `toml:"urls"`
-	// PublicURLs are handed to wallets. URLs never are, since they may hold API keys.
+	// PublicURLs are given to wallets. URLs stay private, since they may contain API keys.
 	PublicURLs []string `toml:"public_urls,omitempty"`
-	// MaxHeadAge is how old the newest block may be before the replica takes itself to be behind.
+	// MaxHeadAge is how old the newest block may be before the replica reports that it is behind.
 	MaxHeadAge service.Duration `toml:"max_head_age"`
 }
 
-// Limits keep one client from crowding out the rest, and all of them from loading the nodes.
+// Limits are the rate limits. They keep one client from crowding out the others, and protect the nodes.
 type Limits struct {
-	// Rate is the requests a second of one IPv4 address or IPv6 /64. Twice as many may come at once.
+	// Rate is the requests per second allowed to one IPv4 address or IPv6 /64. The burst is twice that.
 	Rate int `toml:"rate"`
-	// NodeRate is the requests a second, of all clients together, that may put a question to the nodes.
+	// NodeRate limits the requests per second, from all clients together, that need an RPC call.
 	NodeRate int `toml:"node_rate"`
-	Streams  int `toml:"streams"` // open at once; one client may have an eighth of them
-	// ClientHeader names the header in which a proxy of the operator's own puts the client's address, last.
+	Streams  int `toml:"streams"` // Streams limits open streams. One client may have an eighth of them at most.
+	// ClientHeader names the header to which the operator's own proxy appends the client's address.
 	ClientHeader string `toml:"client_header,omitempty"`
 }
 
 // Webhook is a receiver of events.
 type Webhook struct {
-	// Name keys its progress in the index.
+	// Name is the key under which the index stores the webhook's progress.
 	Name       string `toml:"name"`
 	URL        string `toml:"url"`
 	SecretFile string `toml:"secret_file"`
-	// Address, if set, limits it to the transfers that this account sends or receives.
+	// Address, if set, limits the events to the transfers that this account sends or receives.
 	Address *common.Address `toml:"address,omitempty"`
 }
 
 // DefaultConfig holds the settings that a file may leave out.
 func DefaultConfig() Config {
 	return Config{
-		Ashgrove: Ledger{MaxHeadAge: service.Duration{Duration: 40 * time.Second}},
-		Brindle:  Ledger{MaxHeadAge: service.Duration{Duration: 8 * time.Second}},
+		Ashgrove: NodeConfig{MaxHeadAge: service.Duration{Duration: 40 * time.Second}},
+		Brindle:  NodeConfig{MaxHeadAge: service.Duration{Duration: 8 * time.Second}},
 		Limits:   Limits{Rate: 200, NodeRate: 50, Streams: 256},
 	}
 }
@@ -79,17 +82,17 @@ func DefaultConfig() Config {
 // LoadConfig reads and validates a file.
 func LoadConfig(path string) (Config, error) {
 	config := DefaultConfig()
-	err := service.LoadTOML(path, &config)
-	service.Resolve(path, &config.Deployment, &config.DataDir, &config.SignersCA)
-	service.Resolve(path, config.TLS.Files()...)
-	service.Resolve(path, config.Ops.TLS.Files()...)
+	err := configfile.Load(path, &config)
+	configfile.Resolve(path, &config.Deployment, &config.DataDir, &config.SignersCA)
+	configfile.Resolve(path, config.TLS.Files()...)
+	configfile.Resolve(path, config.Ops.TLS.Files()...)
 	for i := range config.Webhooks {
-		service.Resolve(path, &config.Webhooks[i].SecretFile)
+		configfile.Resolve(path, &config.Webhooks[i].SecretFile)
 	}
 	return config, err
 }
 
-// Validate implements service.Validator.
+// Validate implements configfile.Validator.
 func (c Config) Validate() error {
 	switch {
 	case c.Deployment == "" || (c.DataDir == "") == (c.Database == ""):
@@ -101,7 +104,7 @@ func (c Config) Validate() error {
 	}
 	named := map[string]bool{"": true}
 	for i, hook := range c.Webhooks {
-		if named[hook.Name] || notHTTP(hook.URL) || hook.SecretFile == "" {
+		if named[hook.Name] || !isHTTP(hook.URL) || hook.SecretFile == "" {
 			return fmt.Errorf("webhook %d needs a name of its own, an http or https url, and a secret_file", i+1)
 		}
 		named[hook.Name] = true
@@ -110,23 +113,22 @@ func (c Config) Validate() error {
 		c.Ashgrove.validate("ashgrove"), c.Brindle.validate("brindle"), c.Ops.Validate())
 }
 
-func (l Ledger) validate(name string) error {
+func (l NodeConfig) validate(name string) error {
 	if l.MaxHeadAge.Duration <= 0 {
 		return fmt.Errorf("%s.max_head_age must be positive", name)
 	}
-	return chain.CheckURLs(name+".urls", l.URLs...)
+	return ethrpc.CheckURLs(name+".urls", l.URLs...)
 }
 
-func notHTTP(text string) bool {
+func isHTTP(text string) bool {
 	parsed, err := url.Parse(text)
-	return err != nil || parsed.Host == "" || (parsed.Scheme != "http" && parsed.Scheme != "https")
+	return err == nil && parsed.Host != "" && (parsed.Scheme == "http" || parsed.Scheme == "https")
 }
 
-func (c Config) ledger(side index.Side) Ledger { return [...]Ledger{c.Ashgrove, c.Brindle}[side] }
+func (c Config) ledger(side protocol.Side) NodeConfig {
+	return [...]NodeConfig{c.Ashgrove, c.Brindle}[side]
+}
 
 func (c Config) indexLocation() string {
-	if c.Database != "" {
-		return c.Database
-	}
-	return filepath.Join(c.DataDir, IndexFile)
+	return cmp.Or(c.Database, filepath.Join(c.DataDir, IndexFile))
 }

@@ -1,6 +1,7 @@
-// Package api is `trestle api`: it tells anyone where a transfer is, and why. It holds no key, and no transfer needs it.
+// Package api implements `trestle api`, which tells anyone where a transfer is and why. It holds no key, and no transfer
+// depends on it.
 //
-// A replica follows both ledgers into an index (follow.go) and reads the signers' feeds (signers.go). It answers from
-// those, and says that something does not exist only once the nodes have confirmed that the index is current (absence.go).
-// routes.go and types.go are the source of the OpenAPI file. docs/api.md is the manual.
+// A replica indexes both ledgers (follow.go) and reads the signers' feeds (signers.go). It answers "not found" only after the
+// nodes have confirmed that its index is current (notfound.go). The OpenAPI file is generated from routes.go and types.go.
+// docs/api.md is the manual.
 package api

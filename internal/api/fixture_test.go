@@ -21,7 +21,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"trestle.example/trestle/internal/audit/audittest"
-	"trestle.example/trestle/internal/chain"
+	"trestle.example/trestle/internal/ethrpc"
+	"trestle.example/trestle/internal/evmtest"
 	"trestle.example/trestle/internal/index"
 	"trestle.example/trestle/protocol"
 )
@@ -30,14 +31,14 @@ var alice, bob, carol = common.Address{0xa1}, common.Address{0xb0}, common.Addre
 
 // node shows a ledger in memory to a replica, and learns of new blocks only when the test says.
 type node struct {
-	*audittest.Ledger
-	announced, height atomic.Pointer[chain.Header]
+	*evmtest.Node
+	announced, height atomic.Pointer[ethrpc.Header]
 	silent            atomic.Bool
 	outcomes          sync.Map // of transactions that sent nothing; nil for one in the pool
 }
 
-func (n *node) Head(context.Context) (chain.Header, error) { return *n.announced.Load(), nil }
-func (n *node) Rotate()                                    {}
+func (n *node) Head(context.Context) (ethrpc.Header, error) { return *n.announced.Load(), nil }
+func (n *node) Rotate()                                     {}
 
 func (n *node) Height(context.Context) (uint64, error) {
 	if n.silent.Load() {
@@ -51,11 +52,11 @@ func (n *node) HasTransaction(_ context.Context, tx common.Hash) (bool, error) {
 	return known, nil
 }
 
-func (n *node) Outcome(_ context.Context, tx common.Hash) (chain.Outcome, error) {
+func (n *node) Receipt(_ context.Context, tx common.Hash) (ethrpc.Receipt, error) {
 	if outcome, _ := n.outcomes.Load(tx); outcome != nil {
-		return outcome.(chain.Outcome), nil
+		return outcome.(ethrpc.Receipt), nil
 	}
-	return chain.Outcome{}, chain.ErrNotFound
+	return ethrpc.Receipt{}, ethrpc.ErrNotFound
 }
 
 // replica is a server on the real contracts, which indexes when the test says.
@@ -75,6 +76,12 @@ func newWorld(t testing.TB) *audittest.World {
 	return world
 }
 
+// startReplica gives a parallel test a bridge and a replica of its own.
+func startReplica(t *testing.T, adjust ...func(*Config)) *replica {
+	t.Parallel()
+	return newReplica(t, newWorld(t), adjust...)
+}
+
 func newReplica(t testing.TB, world *audittest.World, adjust ...func(*Config)) *replica {
 	config := DefaultConfig()
 	config.Limits.Rate, config.Limits.NodeRate, config.DataDir = 1e6, 1e6, t.TempDir()
@@ -86,8 +93,8 @@ func newReplica(t testing.TB, world *audittest.World, adjust ...func(*Config)) *
 	world.Must(err)
 	t.Cleanup(store.Close)
 
-	r := &replica{World: world, t: t, nodes: [2]*node{{Ledger: world.Ashgrove}, {Ledger: world.Brindle}}}
-	r.server = newServer(config, audittest.Deployment, store, [2]ledger{r.nodes[0], r.nodes[1]}, slog.New(slog.DiscardHandler))
+	r := &replica{World: world, t: t, nodes: [2]*node{{Node: world.Ashgrove}, {Node: world.Brindle}}}
+	r.server = newServer(config, audittest.Deployment, store, [2]nodeClient{r.nodes[0], r.nodes[1]}, slog.New(slog.DiscardHandler))
 	r.clock.Store(int64(world.Brindle.Tip().Time)) // It stands still unless a test moves it.
 	r.now = func() time.Time { return time.Unix(r.clock.Load(), 0) }
 	r.handler = r.server.handler(prometheus.NewRegistry())
@@ -108,9 +115,10 @@ func (r *replica) announce() {
 func (r *replica) index() {
 	r.t.Helper()
 	r.announce()
-	for _, end := range r.ends {
-		r.Must(end.follow(r.t.Context()))
+	for _, ledger := range r.ledgers {
+		r.Must(ledger.follow(r.t.Context()))
 	}
+	r.measure(r.t.Context())
 }
 
 func (r *replica) deposit(from, to common.Address, dollars protocol.Amount) string {

@@ -11,124 +11,129 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
 
-	"trestle.example/trestle/internal/chain"
+	"trestle.example/trestle/internal/ethrpc"
 	"trestle.example/trestle/internal/index"
+	"trestle.example/trestle/protocol"
 )
 
 // maxLag is how long a block may be known and not indexed before the replica says that it is behind.
 const maxLag = 2 * time.Second
 
-// ledger is what a replica asks of a ledger's nodes.
-type ledger interface {
-	chain.Ledger
-	// Height asks a node now, where Head answers from memory.
+// nodeClient is the RPC client for one ledger's nodes.
+type nodeClient interface {
+	ethrpc.Client
+	// Height makes an RPC call, whereas Head answers from memory.
 	Height(ctx context.Context) (uint64, error)
-	// HasTransaction reports whether a node has a transaction, in a block or waiting for one.
+	// HasTransaction reports whether a node has a transaction in a block or in its mempool.
 	HasTransaction(ctx context.Context, tx common.Hash) (bool, error)
 	Rotate()
 }
 
-type nodes struct{ *chain.Nodes }
+type nodes struct{ *ethrpc.Nodes }
 
 func (n nodes) Height(ctx context.Context) (uint64, error) {
-	height, err := chain.Request[hexutil.Uint64](ctx, n.Nodes, "eth_blockNumber")
+	height, err := ethrpc.Request[hexutil.Uint64](ctx, n.Nodes, "eth_blockNumber")
 	return uint64(height), err
 }
 
-// end is one ledger, and how well the index follows it.
-type end struct {
-	side       index.Side
-	ledger     ledger
+// indexedLedger runs one ledger's indexer and tracks how far behind it is.
+type indexedLedger struct {
+	side       protocol.Side
+	name       string // as customers know it
+	nodes      nodeClient
 	store      *index.Store
-	follower   *index.Follower
+	indexer    *index.Indexer
 	maxHeadAge time.Duration
-	changed    *bell
+	changed    *broadcast
 	now        func() time.Time
 
 	// currentAt is the last moment at which the index is known to have had the nodes' newest block.
 	currentAt atomic.Pointer[time.Time]
 }
 
-// follow indexes all that the nodes have.
-func (e *end) follow(ctx context.Context) error {
+// follow indexes every block that the nodes have.
+func (l *indexedLedger) follow(ctx context.Context) error {
 	for {
-		asked := e.now()
-		head, err := e.ledger.Head(ctx)
+		asked := l.now()
+		head, err := l.nodes.Head(ctx)
 		if err != nil {
 			return err
 		}
-		before := e.tip()
-		more, err := e.follower.Step(ctx, head)
+		before := l.tip()
+		more, err := l.indexer.Step(ctx, head)
 		if errors.Is(err, index.ErrBadLogs) {
-			e.ledger.Rotate()
+			l.nodes.Rotate()
 		}
 		if err != nil {
 			return err
 		}
 		if !more {
-			e.currentAt.Store(&asked)
+			l.currentAt.Store(&asked)
 		}
-		if e.tip() == before {
+		if l.tip() != before {
+			l.changed.notify()
+		} else if !more {
 			return nil
 		}
-		e.changed.ring()
 	}
 }
 
-func (e *end) tip() *index.Mark { return e.store.Trail(e.side).Tip() }
+func (l *indexedLedger) tip() *index.Summary { return l.store.History(l.side).Tip() }
 
-// behind says why the index may lack something of this ledger, in words fit for the public.
-func (e *end) behind() error {
-	head, err := e.ledger.Head(context.Background()) // from memory
-	tip, currentAt := e.tip(), e.currentAt.Load()
+// behind says why the index may be out of date. The text is shown to the public, so it never quotes an RPC error.
+func (l *indexedLedger) behind() error {
+	head, err := l.nodes.Head(context.Background()) // from memory
+	tip, currentAt := l.tip(), l.currentAt.Load()
 	switch {
 	case err != nil:
-		return fmt.Errorf("no node of %s is in reach", e.side)
+		return fmt.Errorf("no node of %s is in reach", l.name)
 	case tip == nil || tip.State == nil:
-		return fmt.Errorf("its index of %s is being built", e.side)
-	case currentAt == nil || (tip.Hash != head.Hash && head.Number >= tip.Number && e.now().Sub(*currentAt) > maxLag):
-		return fmt.Errorf("it has indexed %s to block %d of %d", e.side, tip.Number, head.Number)
-	case e.now().Sub(index.Clock(tip.Time)) > e.maxHeadAge:
-		return fmt.Errorf("its newest block of %s dates from %s: the ledger has stopped, or its nodes lag", e.side, index.Clock(tip.Time).Format(time.RFC3339))
+		return fmt.Errorf("its index of %s is being built", l.name)
+	case currentAt == nil || (tip.Hash != head.Hash && head.Number >= tip.Number && l.now().Sub(*currentAt) > maxLag):
+		return fmt.Errorf("it has indexed %s to block %d of %d", l.name, tip.Number, head.Number)
+	case l.now().Sub(index.Clock(tip.Time)) > l.maxHeadAge:
+		return fmt.Errorf("its newest block of %s dates from %s: the ledger has stopped, or its nodes lag", l.name, index.Clock(tip.Time).Format(time.RFC3339))
 	}
 	return nil
 }
 
-func (e *end) status() (status LedgerStatus) {
-	if err := e.behind(); err != nil {
+func (l *indexedLedger) status() (status LedgerStatus) {
+	if err := l.behind(); err != nil {
 		status.Behind = err.Error()
 	}
-	head, _ := e.ledger.Head(context.Background()) // Behind tells of a failure.
-	trail := e.store.Trail(e.side)
-	status.Head, status.BlockSeconds = head.Number, trail.BlockTime().Seconds()
-	if tip := trail.Tip(); tip != nil {
-		status.Indexed, status.IndexedTime, status.Epoch = tip.Number, index.Clock(tip.Time), tip.Books.Epoch
-		status.Paused = tip.State != nil && tip.State.Paused
+	head, _ := l.nodes.Head(context.Background()) // The Behind field reports a failure.
+	history := l.store.History(l.side)
+	status.Head, status.BlockSeconds = head.Number, history.BlockTime().Seconds()
+	if tip := history.Tip(); tip != nil {
+		status.Indexed, status.IndexedTime, status.Epoch = tip.Number, index.Clock(tip.Time), tip.Totals.Epoch
+		if state := tip.State; state != nil {
+			status.Paused, status.Phase, status.Successor = state.Paused, state.InPhase().String(), state.Successor
+		}
 	}
 	return status
 }
 
-// bell wakes all who wait for a change.
-type bell struct {
-	mu   sync.Mutex
-	rung chan struct{}
+// broadcast wakes every goroutine that is waiting for a change.
+type broadcast struct {
+	mu sync.Mutex
+	ch chan struct{}
 }
 
-// next returns a channel that the next ring closes. Take it before looking, so that no change falls in between.
-func (b *bell) next() <-chan struct{} {
+// next returns a channel that the next notify closes. Call it before reading the state, so that no change is missed.
+func (b *broadcast) next() <-chan struct{} {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if b.rung == nil {
-		b.rung = make(chan struct{})
+	if b.ch == nil {
+		b.ch = make(chan struct{})
 	}
-	return b.rung
+	return b.ch
 }
 
-func (b *bell) ring() {
+func (b *broadcast) notify() {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if b.rung != nil {
-		close(b.rung)
-		b.rung = nil
+	if b.ch != nil {
+		close(b.ch)
+		b.ch = nil
 	}
 }

@@ -5,81 +5,94 @@ import (
 	"net/http"
 	"net/netip"
 	"strings"
-	"sync/atomic"
+	"sync"
 
 	"github.com/danielgtaylor/huma/v2"
 	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/time/rate"
+
+	"trestle.example/trestle/internal/service"
 )
 
-const rememberedVisitors = 1 << 16
+const maxClients = 1 << 16
 
-// limiter enforces Limits.
+// limiter enforces the rate limits.
 type limiter struct {
 	Limits
-	visitors *lru.Cache[netip.Prefix, *visitor]
-	nodes    *rate.Limiter
-	streams  atomic.Int64
+	quotas *lru.Cache[netip.Prefix, *quota]
+	nodes  *rate.Limiter
+
+	streamsMu sync.Mutex // also guards each quota's stream count
+	streams   int
 }
 
-// visitor is one client's allowance.
-type visitor struct {
+// quota is what one client may still use.
+type quota struct {
 	requests, nodes *rate.Limiter
-	streams         atomic.Int64
+	streams         int
 }
 
-// visitorKey finds a request's visitor in its context.
-type visitorKey struct{}
+// quotaKey is the context key of a request's quota.
+type quotaKey struct{}
 
 func newLimiter(limits Limits) *limiter {
-	visitors, _ := lru.New[netip.Prefix, *visitor](rememberedVisitors) // The size is positive.
-	return &limiter{Limits: limits, visitors: visitors, nodes: perSecond(limits.NodeRate)}
+	quotas, _ := lru.New[netip.Prefix, *quota](maxClients) // The size is positive.
+	return &limiter{Limits: limits, quotas: quotas, nodes: perSecond(limits.NodeRate)}
 }
 
 func perSecond(count int) *rate.Limiter { return rate.NewLimiter(rate.Limit(count), 2*count) }
 
-func (l *limiter) visitor(r *http.Request) *visitor {
-	peer, _ := netip.ParseAddrPort(r.RemoteAddr) // Those without an address share one allowance.
+func (l *limiter) quota(r *http.Request) *quota {
+	peer, _ := netip.ParseAddrPort(r.RemoteAddr) // Requests without an address share one quota.
 	address := peer.Addr()
 	if l.ClientHeader != "" {
-		// All but the last entry are the client's own word.
+		// SECURITY: the client can forge every entry except the last.
 		hops := strings.Join(r.Header.Values(l.ClientHeader), ",")
 		if last, err := netip.ParseAddr(strings.TrimSpace(hops[strings.LastIndex(hops, ",")+1:])); err == nil {
 			address = last
 		}
 	}
-	address = address.Unmap()
-	network, _ := address.Prefix(min(address.BitLen(), 64))
-	if known, found := l.visitors.Get(network); found {
+	network := service.ClientNetwork(address)
+	if known, found := l.quotas.Get(network); found {
 		return known
 	}
-	fresh := &visitor{requests: perSecond(l.Rate), nodes: perSecond(max(l.NodeRate/2, 1))}
-	if known, found, _ := l.visitors.PeekOrAdd(network, fresh); found {
+	fresh := &quota{requests: perSecond(l.Rate), nodes: perSecond(max(l.NodeRate/2, 1))}
+	if known, found, _ := l.quotas.PeekOrAdd(network, fresh); found {
 		return known
 	}
 	return fresh
 }
 
-func visitorOf(ctx context.Context) *visitor { return ctx.Value(visitorKey{}).(*visitor) }
+func quotaOf(ctx context.Context) *quota { return ctx.Value(quotaKey{}).(*quota) }
 
-// admitToNodes spends one question to the nodes. One client cannot use them all up.
+// admitToNodes charges a request for one RPC call. One client may use at most half of the shared rate.
 func (l *limiter) admitToNodes(ctx context.Context) error {
-	if !visitorOf(ctx).nodes.Allow() || !l.nodes.Allow() {
+	if !quotaOf(ctx).nodes.Allow() || !l.nodes.Allow() {
 		return tryAgain(huma.Error429TooManyRequests("The answer needs a ledger's node, and too many have of late. Try again in a second."))
 	}
 	return nil
 }
 
-// admitStream takes a place for a stream until ctx ends.
+// admitStream reserves a stream slot until ctx ends.
+//
+// A client's share shrinks as the slots fill, so that a few clients cannot take them all. The last quarter is kept for clients
+// that have no stream yet, and no client may hold more than a fifth of the free slots outside that quarter. Of 256 slots, the
+// first client can take 32, the second 26, and eight together 146.
 func (l *limiter) admitStream(ctx context.Context) error {
-	visitor := visitorOf(ctx)
-	all, own := l.streams.Add(1), visitor.streams.Add(1)
-	context.AfterFunc(ctx, func() {
-		l.streams.Add(-1)
-		visitor.streams.Add(-1)
-	})
-	if all > int64(l.Streams) || own > int64(l.Streams+7)/8 {
+	quota := quotaOf(ctx)
+	l.streamsMu.Lock()
+	defer l.streamsMu.Unlock()
+	free := l.Streams - l.streams - 1
+	if free < 0 || quota.streams >= max(1, (free-l.Streams/4)/5) {
 		return tryAgain(huma.Error429TooManyRequests("Too many streams are open. Close one, or poll instead."))
 	}
+	l.streams++
+	quota.streams++
+	context.AfterFunc(ctx, func() {
+		l.streamsMu.Lock()
+		defer l.streamsMu.Unlock()
+		l.streams--
+		quota.streams--
+	})
 	return nil
 }

@@ -9,17 +9,18 @@ import (
 	"github.com/danielgtaylor/huma/v2/adapters/humago"
 	"github.com/ethereum/go-ethereum/common"
 
+	"trestle.example/trestle/internal/index"
 	"trestle.example/trestle/protocol"
 )
 
-// Paging is what every list takes. It is exported because huma reads only such embedded fields.
+// Paging holds the parameters of every list. It is exported because huma ignores unexported embedded fields.
 type Paging struct {
 	Limit  int    `query:"limit" minimum:"1" maximum:"100" default:"25"`
 	Cursor string `query:"cursor" maxLength:"64" doc:"The next of the page before."`
 }
 
 type transactionRequest struct {
-	Hash string `path:"hash" pattern:"^0x[0-9a-fA-F]{64}$" doc:"The transaction that sent the transfers, on either ledger."`
+	Hash string `path:"hash" pattern:"^0x[0-9a-fA-F]{64}$" doc:"The transaction that sent or delivered the transfers, or paid their debt, on either ledger."`
 	Paging
 }
 
@@ -45,8 +46,8 @@ type quoteRequest struct {
 
 type streamRequest struct {
 	Address     string `query:"address" pattern:"^0x[0-9a-fA-F]{40}$" doc:"Only transfers sent or received by this account."`
-	After       string `query:"after" maxLength:"200" doc:"The id of the last message received, from any replica. Without it the stream starts now."`
-	LastEventID string `header:"Last-Event-ID" maxLength:"200" doc:"The same, as a browser sends it. It overrides after."`
+	After       string `query:"after" maxLength:"300" doc:"The id of the last message received, from any replica. Without it the stream starts now."`
+	LastEventID string `header:"Last-Event-ID" maxLength:"300" doc:"The same, as a browser sends it. It overrides after."`
 }
 
 type reply[T any] struct{ Body T }
@@ -55,7 +56,7 @@ type reply[T any] struct{ Body T }
 func (s *server) register(mux *http.ServeMux) huma.API {
 	config := huma.DefaultConfig("Trestle", "1")
 	config.Info.Description = "Where a transfer across the Trestle bridge is, and why. Amounts are exact decimals of dollars."
-	config.CreateHooks, config.DocsPath, config.SchemasPath = nil, "", "" // Its viewer would load scripts from elsewhere.
+	config.CreateHooks, config.DocsPath, config.SchemasPath = nil, "", "" // huma's viewer would load third-party scripts.
 	config.RejectUnknownQueryParameters = true                            // A misspelt filter must not match everything.
 	api := humago.New(mux, config)
 	schemas := api.OpenAPI().Components.Schemas
@@ -63,16 +64,17 @@ func (s *server) register(mux *http.ServeMux) huma.API {
 	schemas.RegisterTypeAlias(reflect.TypeFor[common.Address](), reflect.TypeFor[addressText]())
 	schemas.RegisterTypeAlias(reflect.TypeFor[protocol.Amount](), reflect.TypeFor[amountText]())
 
-	get(api, "getTransaction", "/v1/transactions/{hash}", "The transfers that a transaction sent, in its order", s.transaction, http.StatusNotFound)
+	get(api, "getTransaction", "/v1/transactions/{hash}", "The transfers that a transaction sent or delivered, in its order", s.transaction, http.StatusNotFound)
 	get(api, "getTransfer", "/v1/transfers/{direction}/{lane}/{number}", "The transfer that has an ID", s.transfer, http.StatusNotFound)
 	get(api, "listTransfers", "/v1/transfers", "Transfers, newest first: all, or by one filter, or by ref and sender", s.list)
 	get(api, "getQuote", "/v1/quote", "What a transfer would meet if it were sent now", s.quote)
-	get(api, "getStatus", "/v1/status", "Whether the bridge is paused, and whether this replica is behind", s.status)
-	get(api, "getReserves", "/v1/reserves", "Backing against supply, now and lately", s.reserves)
-	get(api, "getLatency", "/v1/latency", "The time from finality to delivery, minute by minute", s.latency)
-	get(api, "getCaps", "/v1/caps", "What is left under the caps", s.caps)
-	get(api, "getSigners", "/v1/signers", "Each signer's state and lag", s.signers)
-	get(api, "getDeployment", "/v1/deployment", "Where the contracts are", s.deployment)
+	get(api, "getStatus", "/v1/status", "Whether transfers are moving and why not, and whether this replica is behind", s.status)
+	get(api, "getReserves", "/v1/reserves", "Backing against supply, now and lately", fromTips(s, s.reserves))
+	get(api, "getLatency", "/v1/latency", "The time from finality to delivery, minute by minute", fromTips(s, s.latency))
+	get(api, "getCaps", "/v1/caps", "What is left under the caps", fromTips(s, s.caps))
+	get(api, "getSigners", "/v1/signers", "Each signer's state and lag", fromTips(s, s.signers))
+	get(api, "getGovernance", "/v1/governance", "Who holds each role, and every change that is waiting for the timelock", s.governance)
+	get(api, "getDeployment", "/v1/deployment", "Where the contracts are", fromTips(s, s.deployment))
 
 	huma.Register(api, streamOperation[Event](api, "streamEvents", "/v1/events",
 		"Every change, as server-sent events whose data is an Event", http.StatusGone), s.events)
@@ -104,6 +106,17 @@ func get[Request, Body any](
 	})
 }
 
+// fromTips adapts an operation that takes no parameters and needs only the newest indexed blocks.
+func fromTips[Body any](s *server, answer func(index.Tips) Body) func(context.Context, *struct{}) (Body, error) {
+	return func(context.Context, *struct{}) (body Body, err error) {
+		tips, err := s.tips()
+		if err != nil {
+			return body, err
+		}
+		return answer(tips), nil
+	}
+}
+
 func streamOperation[Data any](api huma.API, id, path, summary string, failures ...int) huma.Operation {
 	op := operation(id, path, summary, failures...)
 	data := api.OpenAPI().Components.Schemas.Schema(reflect.TypeFor[Data](), true, "")
@@ -113,21 +126,17 @@ func streamOperation[Data any](api huma.API, id, path, summary string, failures 
 	return op
 }
 
-// The schemas of types that are text in JSON.
+// These types provide the schemas of values that JSON encodes as strings.
 type (
 	hashText    string
 	addressText string
 	amountText  string
 )
 
-func (hashText) Schema(huma.Registry) *huma.Schema {
-	return &huma.Schema{Type: huma.TypeString, Pattern: "^0x[0-9a-f]{64}$"}
+func textSchema(pattern string) *huma.Schema {
+	return &huma.Schema{Type: huma.TypeString, Pattern: pattern}
 }
 
-func (addressText) Schema(huma.Registry) *huma.Schema {
-	return &huma.Schema{Type: huma.TypeString, Pattern: "^0x[0-9a-f]{40}$"}
-}
-
-func (amountText) Schema(huma.Registry) *huma.Schema {
-	return &huma.Schema{Type: huma.TypeString, Pattern: `^[0-9]+(\.[0-9]{1,6})?$`}
-}
+func (hashText) Schema(huma.Registry) *huma.Schema    { return textSchema("^0x[0-9a-f]{64}$") }
+func (addressText) Schema(huma.Registry) *huma.Schema { return textSchema("^0x[0-9a-f]{40}$") }
+func (amountText) Schema(huma.Registry) *huma.Schema  { return textSchema(`^[0-9]+(\.[0-9]{1,6})?$`) }

@@ -9,7 +9,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"trestle.example/trestle/internal/chain"
+	"trestle.example/trestle/internal/configfile"
+	"trestle.example/trestle/internal/ethrpc"
 	"trestle.example/trestle/internal/feed"
 	"trestle.example/trestle/internal/index"
 	"trestle.example/trestle/internal/service"
@@ -19,8 +20,10 @@ import (
 const (
 	retryEvery     = 500 * time.Millisecond
 	pollFeedsEvery = 500 * time.Millisecond
-	// The heap is small, so by default it would be collected many times a second, each a wait on a busy machine.
+	// The heap is small, so with the default setting the collector would run many times a second and delay requests.
 	gcPercent = 800
+	// memoryLimit makes it run more often when a large block fills the heap. SQLite's caches come on top of it.
+	memoryLimit = 96 << 20
 )
 
 // Run serves until ctx ends.
@@ -28,7 +31,10 @@ func Run(ctx context.Context, config Config) error {
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(gcPercent)
 	}
-	deployment, err := service.LoadDeployment(config.Deployment)
+	if os.Getenv("GOMEMLIMIT") == "" {
+		debug.SetMemoryLimit(memoryLimit)
+	}
+	deployment, err := configfile.LoadDeployment(config.Deployment)
 	if err != nil {
 		return err
 	}
@@ -39,10 +45,10 @@ func Run(ctx context.Context, config Config) error {
 	defer store.Close()
 
 	svc := service.New("api", config.Ops)
-	var ledgers [2]ledger
+	var ledgers [2]nodeClient
 	var wakes [2]service.Wake
-	for _, side := range index.Sides {
-		dialled, wake := chain.Dial(deployment.Route(side.Outbound()).Source.ChainID, config.ledger(side).URLs...), service.NewWake()
+	for _, side := range protocol.Sides {
+		dialled, wake := ethrpc.Dial(deployment.End(side).ChainID, config.ledger(side).URLs...), service.NewWake()
 		defer dialled.Close()
 		svc.Go(func(ctx context.Context) { dialled.Watch(ctx, wake.Poke) })
 		ledgers[side], wakes[side] = nodes{dialled}, wake
@@ -51,26 +57,31 @@ func Run(ctx context.Context, config Config) error {
 	if s.feeds, err = feed.NewReader(config.SignersCA); err != nil {
 		return err
 	}
-	for side, end := range s.ends {
+	for side, ledger := range s.ledgers {
+		svc.Loop(svc.Log.With("ledger", ledger.side.String()), wakes[side], retryEvery, ledger.follow)
+	}
+	every := func(interval time.Duration, task func(context.Context)) {
 		svc.Go(func(ctx context.Context) {
-			service.Loop(ctx, svc.Log.With("ledger", end.side.String()), wakes[side], retryEvery, end.follow)
+			for service.Sleep(ctx, interval) {
+				task(ctx)
+			}
 		})
+	}
+	every(measureEvery, s.measure)
+	for _, side := range protocol.Sides {
+		every(readGovernanceEvery, func(ctx context.Context) { s.readGovernance(ctx, side) })
 	}
 	for _, direction := range protocol.Directions {
 		for signer := range config.Signers {
-			svc.Go(func(ctx context.Context) {
-				for service.Sleep(ctx, pollFeedsEvery) {
-					s.pollFeed(ctx, direction, signer)
-				}
-			})
+			every(pollFeedsEvery, func(ctx context.Context) { s.pollFeed(ctx, direction, signer) })
 		}
 	}
 	for _, hook := range config.Webhooks {
-		courier, err := s.newCourier(hook)
+		sender, err := s.newWebhookSender(hook)
 		if err != nil {
 			return err
 		}
-		svc.Go(courier.run)
+		svc.Go(sender.run)
 	}
 	svc.Serve(config.Listen, config.TLS, s.handler(svc.Metrics))
 	s.registerGauges(svc.Metrics)
@@ -81,13 +92,22 @@ func (s *server) registerGauges(registry prometheus.Registerer) {
 	gauge := func(name, help string, labels prometheus.Labels, value func() float64) {
 		promauto.With(registry).NewGaugeFunc(prometheus.GaugeOpts{Name: "trestle_api_" + name, Help: help, ConstLabels: labels}, value)
 	}
-	for _, end := range s.ends {
-		labels := prometheus.Labels{"ledger": end.side.String()}
-		gauge("behind", "1 while this replica is behind the ledger.", labels, func() float64 { return service.Indicator(end.behind() != nil) })
-		gauge("indexed_block", "The newest block in the index.", labels, func() float64 { return float64(end.status().Indexed) })
+	for _, ledger := range s.ledgers {
+		labels := prometheus.Labels{"ledger": ledger.side.String()}
+		gauge("behind", "1 while this replica is behind the ledger.", labels, func() float64 { return service.Indicator(ledger.behind() != nil) })
+		gauge("indexed_block", "The newest block in the index.", labels, func() float64 { return float64(ledger.status().Indexed) })
 	}
-	for _, courier := range s.couriers {
-		gauge("webhook_failures", "The attempts in a row that have failed.", prometheus.Labels{"webhook": courier.Name},
-			func() float64 { return float64(courier.failures.Load()) })
+	for _, direction := range protocol.Directions {
+		health := func() Health { return s.conditions(direction).health() }
+		gauge("oldest_waiting_seconds", "How long the oldest undelivered transfer has been final.", prometheus.Labels{"direction": string(direction)},
+			func() float64 { return health().OldestWaitingSeconds })
+		for _, state := range healthStates {
+			gauge("health", "1 for the health that /v1/status reports.", prometheus.Labels{"direction": string(direction), "health": state},
+				func() float64 { return service.Indicator(health().Health == state) })
+		}
+	}
+	for _, sender := range s.webhooks {
+		gauge("webhook_failures", "The attempts in a row that have failed.", prometheus.Labels{"webhook": sender.Name},
+			func() float64 { return float64(sender.failures.Load()) })
 	}
 }

@@ -4,9 +4,11 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"log/slog"
 	"net/http"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/danielgtaylor/huma/v2"
@@ -20,7 +22,7 @@ import (
 	"trestle.example/trestle/web"
 )
 
-// answerTimeout bounds every request but a stream.
+// answerTimeout is the deadline of every request except a stream.
 const answerTimeout = 8 * time.Second
 
 // server is one replica.
@@ -32,24 +34,26 @@ type server struct {
 	log       *slog.Logger
 	now       func() time.Time
 
-	ends        [2]*end
-	ballots     [2]*ballot // by source
-	changed     bell
-	rounds      rounds
-	limiter     *limiter
-	couriers    []*courier
-	streamReads chan struct{}
+	ledgers       [2]*indexedLedger
+	tallies       [2]*signatureTally // by source
+	measured      atomic.Pointer[measurement]
+	governed      [2]atomic.Pointer[governanceReading]
+	changed       broadcast
+	heightQueries heightQueries
+	limiter       *limiter
+	webhooks      []*webhookSender
+	streamReads   chan struct{}
 }
 
-func newServer(config Config, deployment protocol.Deployment, store *index.Store, ledgers [2]ledger, log *slog.Logger) *server {
+func newServer(config Config, deployment protocol.Deployment, store *index.Store, ledgers [2]nodeClient, log *slog.Logger) *server {
 	s := &server{config: config, contracts: deployment, store: store, log: log, now: time.Now, limiter: newLimiter(config.Limits)}
 	s.streamReads = make(chan struct{}, streamReaders)
-	for _, side := range index.Sides {
-		s.ends[side] = &end{
-			side: side, ledger: ledgers[side], store: store, follower: index.NewFollower(store, deployment, side, ledgers[side]),
+	for _, side := range protocol.Sides {
+		s.ledgers[side] = &indexedLedger{
+			side: side, name: s.contracts.Name(side), nodes: ledgers[side], store: store, indexer: index.NewIndexer(store, deployment, side, ledgers[side]),
 			maxHeadAge: config.ledger(side).MaxHeadAge.Duration, changed: &s.changed, now: func() time.Time { return s.now() },
 		}
-		s.ballots[side] = newBallot(deployment.Route(side.Outbound()), len(config.Signers))
+		s.tallies[side] = newSignatureTally(deployment.Route(side.Outbound()), len(config.Signers))
 	}
 	return s
 }
@@ -76,7 +80,7 @@ func (s *server) handler(registry prometheus.Registerer) http.Handler {
 	return mux
 }
 
-// guard lets through only reads, within their client's rate. All that is served is public, so any page may ask.
+// guard rejects writes, malformed queries and requests over the rate limit. All data is public, so CORS allows any origin.
 func (s *server) guard(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		header := w.Header()
@@ -84,9 +88,9 @@ func (s *server) guard(next http.Handler) http.Handler {
 		header.Set("Access-Control-Expose-Headers", "Retry-After")
 		header.Set("Cache-Control", "no-store")
 		header.Set("X-Content-Type-Options", "nosniff")
-		visitor := s.limiter.visitor(r)
+		quota := s.limiter.quota(r)
 		switch {
-		case !visitor.requests.Allow():
+		case !quota.requests.Allow():
 			writeProblem(w, huma.Error429TooManyRequests("Your address has sent too many requests. Try again in a second."))
 		case r.Method == http.MethodOptions:
 			header.Set("Access-Control-Allow-Headers", "*")
@@ -97,12 +101,12 @@ func (s *server) guard(next http.Handler) http.Handler {
 		case strings.Count(r.URL.RawQuery, "=") != countValues(r):
 			writeProblem(w, huma.Error400BadRequest("The query is malformed, or has a parameter twice or without a value."))
 		default:
-			next.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), visitorKey{}, visitor)))
+			next.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), quotaKey{}, quota)))
 		}
 	})
 }
 
-// countValues counts the parameters that will be heeded. One that was silently dropped would widen a search.
+// countValues counts the query parameters that will be used. A parameter that was silently dropped would widen a search.
 func countValues(r *http.Request) (count int) {
 	for _, values := range r.URL.Query() {
 		if values[0] == "" {
@@ -119,27 +123,30 @@ func writeProblem(w http.ResponseWriter, problem huma.StatusError) {
 	}
 	w.Header().Set("Content-Type", "application/problem+json")
 	w.WriteHeader(problem.GetStatus())
-	_ = json.NewEncoder(w).Encode(problem) // It fails only if the client has gone.
+	_ = json.NewEncoder(w).Encode(problem) // This fails only if the client has disconnected.
 }
 
 func tryAgain(problem error) error {
 	return huma.ErrorWithHeaders(problem, http.Header{"Retry-After": {"1"}})
 }
 
-func isBehind(why error) error {
+func behindError(why error) error {
 	return tryAgain(huma.Error503ServiceUnavailable("This replica is behind, and cannot tell: " +
 		strings.ReplaceAll(why.Error(), "\n", "; ") + ". Ask another, or ask again."))
 }
 
+// errNoNode stands in for an RPC error, whose text could reveal a node's URL.
+func errNoNode(name string) error { return fmt.Errorf("no node of %s answers", name) }
+
 func (s *server) behind() error {
-	return errors.Join(s.ends[index.Ashgrove].behind(), s.ends[index.Brindle].behind())
+	return errors.Join(s.ledgers[protocol.Ashgrove].behind(), s.ledgers[protocol.Brindle].behind())
 }
 
 func (s *server) asOf(tips index.Tips) AsOf {
-	return AsOf{Behind: s.behind() != nil, Ashgrove: tips[index.Ashgrove].Number, Brindle: tips[index.Brindle].Number}
+	return AsOf{Behind: s.behind() != nil, Ashgrove: tips[protocol.Ashgrove].Number, Brindle: tips[protocol.Brindle].Number}
 }
 
-// read gives look a snapshot. Its error is fit to reply with.
+// read calls look with a snapshot of the index. Its error is an HTTP response.
 func (s *server) read(ctx context.Context, look func(*index.Snapshot) error) error {
 	if _, err := s.tips(); err != nil {
 		return err
@@ -149,22 +156,22 @@ func (s *server) read(ctx context.Context, look func(*index.Snapshot) error) err
 	case err == nil:
 		return nil
 	case errors.Is(err, index.ErrUnchecked):
-		return isBehind(err)
+		return behindError(err)
 	case ctx.Err() == nil:
 		s.log.Error("cannot read the index", "error", err)
 	}
-	return isBehind(errors.New("its index cannot be read"))
+	return behindError(errors.New("its index cannot be read"))
 }
 
-// tips returns the newest marks. Its error is fit to reply with.
+// tips returns the newest indexed blocks. Its error is an HTTP response.
 func (s *server) tips() (index.Tips, error) {
 	tips, err := s.store.Tips()
 	if err != nil {
-		return tips, isBehind(err)
+		return tips, behindError(err)
 	}
-	// Its disk may be of any age.
-	if s.ends[index.Ashgrove].currentAt.Load() == nil || s.ends[index.Brindle].currentAt.Load() == nil {
-		return tips, isBehind(errors.New("it has not caught up since it started"))
+	// After a restart the database may be arbitrarily old.
+	if s.ledgers[protocol.Ashgrove].currentAt.Load() == nil || s.ledgers[protocol.Brindle].currentAt.Load() == nil {
+		return tips, behindError(errors.New("it has not caught up since it started"))
 	}
 	return tips, nil
 }

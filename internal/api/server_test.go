@@ -17,31 +17,34 @@ import (
 	"trestle.example/trestle/client"
 	"trestle.example/trestle/contracts/bindings"
 	"trestle.example/trestle/internal/audit/audittest"
-	"trestle.example/trestle/internal/chain"
+	"trestle.example/trestle/internal/bridge"
+	"trestle.example/trestle/internal/ethrpc"
+	"trestle.example/trestle/internal/evmtest"
 	"trestle.example/trestle/internal/index"
 	"trestle.example/trestle/protocol"
+	"trestle.example/trestle/transfer"
 )
 
 var unknownTx = "/v1/transactions/" + common.Hash{9}.Hex()
 
 func TestATransferIsFoundEveryWay(t *testing.T) {
-	t.Parallel()
-	r := newReplica(t, newWorld(t))
+	r := startReplica(t)
 	ref := client.Order{Reference: "invoice 7"}.Ref()
 	order := bindings.IVaultDeposit{Recipient: bob, Amount: big.NewInt(1 << 24), Ref: ref}
-	r.Must(r.Ashgrove.Mine(audittest.Tx{From: alice, To: audittest.Deployment.Ashgrove.Bridge, Data: chain.Endpoint.PackDeposit(order)}))
+	r.Must(r.Ashgrove.Mine(evmtest.Tx{From: alice, To: audittest.Deployment.Ashgrove.Bridge, Data: bridge.Endpoint.PackDeposit(order)}))
 	tx := r.Ashgrove.Tip().Hash
 	r.Relay()
 	r.index()
 	for _, path := range []string{
-		"/v1/transactions/" + tx.Hex(), "/v1/transfers", "/v1/transfers?address=" + bob.Hex(), "/v1/transfers?sender=" + alice.Hex(),
+		"/v1/transactions/" + tx.Hex(), "/v1/transactions/" + r.Brindle.Tip().Hash.Hex(),
+		"/v1/transfers", "/v1/transfers?address=" + bob.Hex(), "/v1/transfers?sender=" + alice.Hex(),
 		"/v1/transfers?recipient=" + bob.Hex(), "/v1/transfers?ref=invoice+7", "/v1/transfers?ref=" + ref.Hex() + "&sender=" + alice.Hex(),
 	} {
 		if page := fetch[TransferPage](r, path); len(page.Transfers) != 1 || page.Transfers[0].Source.Hash != tx || page.AsOf.Behind {
 			t.Errorf("%s: %+v", path, page)
 		}
 	}
-	if got := fetch[OneTransfer](r, "/v1/transfers/deposits/0/1").Transfer; got.Stage != client.Minted || got.Amount.String() != "16.777216" {
+	if got := fetch[OneTransfer](r, "/v1/transfers/deposits/0/1").Transfer; got.Stage != transfer.Minted || got.Amount.String() != "16.777216" {
 		t.Errorf("by its ID: %+v", got)
 	}
 	if page := fetch[TransferPage](r, "/v1/transfers?ref=invoice+7&sender="+bob.Hex()); len(page.Transfers) != 0 {
@@ -56,66 +59,63 @@ func TestATransferIsFoundEveryWay(t *testing.T) {
 }
 
 func TestTheNodesAccountForWhatIsInNoOutbox(t *testing.T) {
-	t.Parallel()
-	r := newReplica(t, newWorld(t))
+	r := startReplica(t)
 	r.index()
 	r.refuses(unknownTx, http.StatusNotFound, "Neither ledger has")
 	r.refuses("/v1/transfers/payouts/2/1", http.StatusNotFound, "No transfer has")
 
-	tip, outcomes := r.Brindle.Tip(), &r.nodes[index.Brindle].outcomes
-	for stage, outcome := range map[client.Stage]any{client.Pending: nil, client.Failed: chain.Outcome{Block: tip.Number, BlockHash: tip.Hash}} {
+	tip, outcomes := r.Brindle.Tip(), &r.nodes[protocol.Brindle].outcomes
+	for stage, outcome := range map[transfer.Stage]any{transfer.Pending: nil, transfer.Failed: ethrpc.Receipt{Block: tip.Number, BlockHash: tip.Hash}} {
 		outcomes.Store(common.Hash{9}, outcome)
 		if got := fetch[TransferPage](r, unknownTx).Transfers[0]; got.Stage != stage || got.Direction != protocol.Payouts {
 			t.Errorf("it should be %s: %+v", stage, got)
 		}
 	}
-	outcomes.Store(common.Hash{9}, chain.Outcome{Block: tip.Number, BlockHash: tip.Hash, Succeeded: true})
+	outcomes.Store(common.Hash{9}, ethrpc.Receipt{Block: tip.Number, BlockHash: tip.Hash, Succeeded: true})
 	r.refuses(unknownTx, http.StatusNotFound, "sent nothing")
-	outcomes.Store(common.Hash{9}, chain.Outcome{Block: tip.Number, BlockHash: common.Hash{1}, Succeeded: true})
+	outcomes.Store(common.Hash{9}, ethrpc.Receipt{Block: tip.Number, BlockHash: common.Hash{1}, Succeeded: true})
 	r.refuses(unknownTx, http.StatusServiceUnavailable, "yet to index")
 }
 
 func TestAReorgedTransactionThatReturnsAndRevertsHasFailed(t *testing.T) {
-	t.Parallel()
-	r := newReplica(t, newWorld(t))
+	r := startReplica(t)
 	fork := r.Ashgrove.Tip().Number
 	tx := r.deposit(alice, bob, 5)
 	r.index()
 	r.Ashgrove.Rewind(fork)
 	r.Ashgrove.Pass(2)
 	r.index()
-	expect := func(stage client.Stage) {
+	expect := func(stage transfer.Stage) {
 		t.Helper()
 		if got := fetch[TransferPage](r, "/v1/transactions/"+tx).Transfers[0]; got.Stage != stage {
 			t.Errorf("it should be %s: %+v", stage, got)
 		}
 	}
-	tip, outcomes := r.Ashgrove.Tip(), &r.nodes[index.Ashgrove].outcomes
-	expect(client.Reorged)
+	tip, outcomes := r.Ashgrove.Tip(), &r.nodes[protocol.Ashgrove].outcomes
+	expect(transfer.Reorged)
 	outcomes.Store(common.HexToHash(tx), nil) // back in the pool
-	expect(client.Reorged)
-	outcomes.Store(common.HexToHash(tx), chain.Outcome{Block: tip.Number, BlockHash: tip.Hash})
-	expect(client.Failed)
+	expect(transfer.Reorged)
+	outcomes.Store(common.HexToHash(tx), ethrpc.Receipt{Block: tip.Number, BlockHash: tip.Hash})
+	expect(transfer.Failed)
 }
 
 func TestAReplicaThatIsBehindNeverSaysNotFound(t *testing.T) {
 	for name, fallBehind := range map[string]func(*replica){
 		"is being built": nil,
-		"has indexed ashgrove to block": func(r *replica) {
+		"has indexed Ashgrove to block": func(r *replica) {
 			r.deposit(alice, carol, 5)
 			r.clock.Add(10)
 			r.announce()
 		},
 		"has yet to index block": func(r *replica) { // It has just been thawed, and believes itself current.
 			r.deposit(alice, carol, 5)
-			r.nodes[index.Ashgrove].height.Store(&r.Ashgrove.Tip().Header)
+			r.nodes[protocol.Ashgrove].height.Store(&r.Ashgrove.Tip().Header)
 		},
-		"no node of brindle answers": func(r *replica) { r.nodes[index.Brindle].silent.Store(true) },
+		"no node of Brindle answers": func(r *replica) { r.nodes[protocol.Brindle].silent.Store(true) },
 		"its nodes lag":              func(r *replica) { r.clock.Add(7200) },
 	} {
 		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			r := newReplica(t, newWorld(t))
+			r := startReplica(t)
 			if fallBehind != nil {
 				r.index()
 				fallBehind(r)
@@ -128,8 +128,7 @@ func TestAReplicaThatIsBehindNeverSaysNotFound(t *testing.T) {
 }
 
 func TestAReplicaThatIsBehindSaysSoOfWhatItHas(t *testing.T) {
-	t.Parallel()
-	r := newReplica(t, newWorld(t))
+	r := startReplica(t)
 	tx := r.deposit(alice, bob, 5)
 	r.index()
 	r.clock.Add(7200)
@@ -139,8 +138,7 @@ func TestAReplicaThatIsBehindSaysSoOfWhatItHas(t *testing.T) {
 }
 
 func TestAReplicaWithAnOldDiskAnswersNothingUntilItHasCaughtUp(t *testing.T) {
-	t.Parallel()
-	old := newReplica(t, newWorld(t))
+	old := startReplica(t)
 	path := "/v1/transactions/" + old.deposit(alice, bob, 5)
 	old.index()
 	old.store.Close()
@@ -150,14 +148,13 @@ func TestAReplicaWithAnOldDiskAnswersNothingUntilItHasCaughtUp(t *testing.T) {
 	r.refuses(path, http.StatusServiceUnavailable, "not caught up")
 	r.refuses("/v1/reserves", http.StatusServiceUnavailable, "not caught up")
 	r.index()
-	if got := fetch[TransferPage](r, path).Transfers[0]; got.Stage != client.Minted {
+	if got := fetch[TransferPage](r, path).Transfers[0]; got.Stage != transfer.Minted {
 		t.Errorf("it is %s", got.Stage)
 	}
 }
 
 func TestReservesCapsAndQuote(t *testing.T) {
-	t.Parallel()
-	r := newReplica(t, newWorld(t))
+	r := startReplica(t)
 	r.Issue(audittest.Dollar.PackBlacklist(carol))
 	r.Send(protocol.Payouts, alice, carol, 3*protocol.Unit)
 	r.Relay()
@@ -182,10 +179,10 @@ func TestReservesCapsAndQuote(t *testing.T) {
 
 func TestForecast(t *testing.T) {
 	start := time.Unix(1200, 0)
-	f := forecast{source: pace{start, time.Second}, destination: pace{start, 12 * time.Second}, now: start}
-	f.Destination.Allowance = bindings.IInboxAllowance{DailyCap: 1000, DailyLeft: 150, BurstCap: 100}
+	f := forecast{destination: pace{start, 12 * time.Second}, now: start}
+	f.Destination.Allowance.DailyRoom, f.queue = [3]uint64{150, 50, 50}, transfer.Queue{BurstCap: 100, Refill: 40 * time.Second}
 	for _, c := range []struct {
-		blocks  uint64
+		finalIn int
 		lane    int
 		backlog protocol.Amount
 		want    time.Time
@@ -195,15 +192,14 @@ func TestForecast(t *testing.T) {
 		{0, 0, 100, start.Add(48 * time.Second)},
 		{0, 1, 100, time.Time{}}, // the day's last tenth is not for this lane
 	} {
-		if got := f.after(c.blocks, c.lane, c.backlog, c.backlog > 0); !got.Equal(c.want) {
+		if got := f.after(start.Add(time.Duration(c.finalIn)*time.Second), c.lane, c.backlog, c.backlog > 0); !got.Equal(c.want) {
 			t.Errorf("%+v: %s", c, got)
 		}
 	}
 }
 
 func TestEachClientHasItsOwnRate(t *testing.T) {
-	t.Parallel()
-	r := newReplica(t, newWorld(t), func(c *Config) { c.Limits.Rate, c.Limits.ClientHeader = 1, "X-Forwarded-For" })
+	r := startReplica(t, func(c *Config) { c.Limits.Rate, c.Limits.ClientHeader = 1, "X-Forwarded-For" })
 	status := func(forwarded string) int {
 		request, recorder := httptest.NewRequest(http.MethodGet, "/v1/status", nil), httptest.NewRecorder()
 		request.Header.Set("X-Forwarded-For", forwarded)
@@ -222,8 +218,7 @@ func TestEachClientHasItsOwnRate(t *testing.T) {
 }
 
 func TestHostileRequestsAreRefused(t *testing.T) {
-	t.Parallel()
-	r := newReplica(t, newWorld(t))
+	r := startReplica(t)
 	r.index()
 	for status, paths := range map[int][]string{
 		http.StatusBadRequest: {"/v1/transfers?ref=", "/v1/transfers?ref=%zz", "/v1/transfers?ref=a;b=c", "/v1/transfers?limit=1&limit=2"},

@@ -10,48 +10,48 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
-	"trestle.example/trestle/client"
-	"trestle.example/trestle/internal/chain"
+	"trestle.example/trestle/internal/bridge"
 	"trestle.example/trestle/internal/index"
 	"trestle.example/trestle/protocol"
+	"trestle.example/trestle/transfer"
 )
 
 const (
-	// maxVotes bounds what one feed can make a replica remember. It is over an hour of checkpoints that nobody delivers.
-	maxVotes       = 8192
+	// maxVotes bounds the memory that one feed can use. Signers agree on recent checkpoints, and reach remembers the older ones.
+	maxVotes       = 2 * protocol.MaxPageSize
 	maxReasonRunes = 200
 
 	unreachable = "unreachable"
 	invalid     = "invalid"
 )
 
-// ballot tallies one direction's verified signatures, on checkpoints that are not yet delivered.
-type ballot struct {
+// signatureTally counts one direction's verified signatures on height checkpoints that have not been delivered yet. It needs
+// no lane checkpoints, because a signer's newest height checkpoint covers every final entry.
+type signatureTally struct {
 	route protocol.Route
 
 	mu     sync.Mutex
 	quorum string // the epoch and the signers that the votes count for
-	feeds  []voter
-	votes  map[protocol.Checkpoint][]common.Address
-	// reach has, for each lane, the last number that one signer covers, then two on one checkpoint, and so on.
-	// Honest signers sign the same checkpoints, so liars can show at most their own number.
+	feeds  []feedState
+	votes  protocol.Votes
+	// reach[lane][n] is the highest entry number covered by a checkpoint that n+1 signers have signed.
 	reach [protocol.Lanes][]uint64
 }
 
-// voter is what one feed has said.
-type voter struct {
+// feedState is what one signer's feed has reported.
+type feedState struct {
 	SignerHealth
 	address common.Address
 	height  uint64
 	signed  []protocol.Checkpoint // oldest first
 }
 
-func newBallot(route protocol.Route, feeds int) *ballot {
-	b := &ballot{route: route, feeds: make([]voter, feeds)}
-	for i := range b.feeds {
-		b.feeds[i].State = unreachable
+func newSignatureTally(route protocol.Route, feeds int) *signatureTally {
+	t := &signatureTally{route: route, feeds: make([]feedState, feeds)}
+	for i := range t.feeds {
+		t.feeds[i].State = unreachable
 	}
-	return b
+	return t
 }
 
 func (s *server) pollFeed(ctx context.Context, direction protocol.Direction, i int) {
@@ -59,75 +59,75 @@ func (s *server) pollFeed(ctx context.Context, direction protocol.Direction, i i
 	if err != nil {
 		return
 	}
-	b, flow := s.ballots[index.SourceOf(direction)], tips.Flow(direction)
-	after, quorum := b.prepare(i, flow.Destination)
-	page, err := s.feeds.Fetch(ctx, s.config.Signers[i], direction, after, 0)
-	if b.hear(i, quorum, flow, page, err == nil, s.now()) {
-		s.changed.ring()
+	t, status := s.tallies[direction.Source()], tips.Status(direction)
+	after, quorum := t.prepare(i, status.Destination)
+	page, err := s.feeds.Fetch(ctx, s.config.Signers[i], direction, protocol.FeedQuery{After: after}, 0)
+	if t.add(i, quorum, status, page, err == nil, s.now()) {
+		s.changed.notify()
 	}
 }
 
-// prepare forgets what no longer matters, and returns from where to read a feed.
-func (b *ballot) prepare(i int, inbox chain.Status) (after uint64, quorum string) {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	if quorum = fmt.Sprint(inbox.Epoch, inbox.Signers); quorum != b.quorum {
-		b.quorum, b.votes, b.reach = quorum, map[protocol.Checkpoint][]common.Address{}, [protocol.Lanes][]uint64{}
-		for i := range b.feeds {
-			b.feeds[i].signed = nil
+// prepare discards the votes that are delivered or belong to an old quorum, and returns where to resume reading feed i.
+func (t *signatureTally) prepare(i int, inbox bridge.Status) (after uint64, quorum string) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if quorum = fmt.Sprint(inbox.Epoch, inbox.Signers); quorum != t.quorum {
+		t.quorum, t.votes, t.reach = quorum, protocol.Votes{}, [protocol.Lanes][]uint64{}
+		for i := range t.feeds {
+			t.feeds[i].signed = nil
 		}
 	}
-	consumed, voter := inbox.Consumed(), &b.feeds[i]
-	maps.DeleteFunc(b.votes, func(c protocol.Checkpoint, _ []common.Address) bool { return c.Within(consumed) })
-	voter.signed = slices.DeleteFunc(voter.signed, func(c protocol.Checkpoint) bool { return c.Within(consumed) })
-	if len(voter.signed) > 0 {
-		return voter.signed[len(voter.signed)-1].Total(), quorum
+	consumed, feed := inbox.Consumed(), &t.feeds[i]
+	maps.DeleteFunc(t.votes, func(c protocol.Checkpoint, _ []common.Address) bool { return c.Within(consumed) })
+	feed.signed = slices.DeleteFunc(feed.signed, func(c protocol.Checkpoint) bool { return c.Within(consumed) })
+	if len(feed.signed) > 0 {
+		return feed.signed[len(feed.signed)-1].Total(), quorum
 	}
 	return consumed.Total(), quorum
 }
 
-// hear takes a feed's reply, and tells whether it had a new signature.
-func (b *ballot) hear(i int, quorum string, flow chain.Flow, page protocol.Page, answered bool, now time.Time) bool {
-	signers, valid := b.verify(page, flow)
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	voter := &b.feeds[i]
-	if voter.State, voter.Reason = unreachable, ""; !answered {
+// add records a feed's reply, and reports whether it had a new signature.
+func (t *signatureTally) add(i int, quorum string, status bridge.DirectionStatus, page protocol.Page, answered bool, now time.Time) bool {
+	signers, valid := t.verify(page, status)
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	feed := &t.feeds[i]
+	if feed.State, feed.Reason = unreachable, ""; !answered {
 		return false
 	}
-	voter.address, voter.height, voter.HeardAt = page.Signer, page.Height, now.UTC().Truncate(time.Second)
-	if voter.State = invalid; valid {
-		voter.State, voter.Reason = string(page.State), fmt.Sprintf("%.*s", maxReasonRunes, page.Reason)
+	feed.address, feed.height, feed.HeardAt = page.Signer, page.Height, now.UTC().Truncate(time.Second)
+	if feed.State = invalid; valid {
+		feed.State, feed.Reason = string(page.State), fmt.Sprintf("%.*s", maxReasonRunes, page.Reason)
 	}
-	if quorum != b.quorum {
+	if quorum != t.quorum {
 		return false
 	}
 	for n, signer := range signers {
 		checkpoint := page.Checkpoints[n].Lanes
-		if voter.signed = append(voter.signed, checkpoint); len(voter.signed) > maxVotes {
-			b.forget(voter.signed[0], signer)
-			voter.signed = voter.signed[1:]
+		if feed.signed = append(feed.signed, checkpoint); len(feed.signed) > maxVotes {
+			t.forget(feed.signed[0], signer)
+			feed.signed = feed.signed[1:]
 		}
-		b.count(checkpoint, signer)
+		t.count(checkpoint, signer)
 	}
 	return len(signers) > 0
 }
 
-// verify returns who signed the page's checkpoints, as far as they are good and the index has their entries.
-func (b *ballot) verify(page protocol.Page, flow chain.Flow) (signers []common.Address, valid bool) {
+// verify returns the signer of each checkpoint. It stops at the first invalid signature, or the first entry not yet indexed.
+func (t *signatureTally) verify(page protocol.Page, status bridge.DirectionStatus) (signers []common.Address, valid bool) {
 	if !slices.Contains([]protocol.SignerState{protocol.Signing, protocol.Abstaining, protocol.Halted}, page.State) {
 		return nil, false
 	}
 	var outbox protocol.Checkpoint
 	for lane := range outbox {
-		outbox[lane].Count = flow.Source.Outbox[lane].Count
+		outbox[lane].Count = status.Source.Outbox[lane].Count
 	}
 	for _, signed := range page.Checkpoints {
-		if page.Epoch != flow.Destination.Epoch || !signed.Lanes.Within(outbox) {
+		if page.Epoch != status.Destination.Epoch || !signed.Lanes.Within(outbox) {
 			break
 		}
-		signer, err := signed.Signature.Recover(b.route.Digest(page.Epoch, signed.Lanes))
-		if err != nil || !slices.Contains(flow.Destination.Signers, signer) {
+		signer, err := t.route.Verify(page.Epoch, status.Destination.Signers, signed)
+		if err != nil {
 			return signers, false
 		}
 		signers = append(signers, signer)
@@ -135,32 +135,28 @@ func (b *ballot) verify(page protocol.Page, flow chain.Flow) (signers []common.A
 	return signers, true
 }
 
-func (b *ballot) count(checkpoint protocol.Checkpoint, signer common.Address) {
-	if slices.Contains(b.votes[checkpoint], signer) {
-		return
-	}
-	b.votes[checkpoint] = append(b.votes[checkpoint], signer)
-	agreed := len(b.votes[checkpoint])
-	for lane := range b.reach {
-		if len(b.reach[lane]) < agreed {
-			b.reach[lane] = append(b.reach[lane], 0)
+func (t *signatureTally) count(checkpoint protocol.Checkpoint, signer common.Address) {
+	agreed := t.votes.Add(checkpoint, signer)
+	for lane := range t.reach {
+		if len(t.reach[lane]) < agreed {
+			t.reach[lane] = append(t.reach[lane], 0)
 		}
-		b.reach[lane][agreed-1] = max(b.reach[lane][agreed-1], checkpoint[lane].Count)
+		t.reach[lane][agreed-1] = max(t.reach[lane][agreed-1], checkpoint[lane].Count)
 	}
 }
 
-func (b *ballot) forget(checkpoint protocol.Checkpoint, signer common.Address) {
-	if b.votes[checkpoint] = slices.DeleteFunc(b.votes[checkpoint], func(a common.Address) bool { return a == signer }); len(b.votes[checkpoint]) == 0 {
-		delete(b.votes, checkpoint)
+func (t *signatureTally) forget(checkpoint protocol.Checkpoint, signer common.Address) {
+	if t.votes[checkpoint] = slices.DeleteFunc(t.votes[checkpoint], func(a common.Address) bool { return a == signer }); len(t.votes[checkpoint]) == 0 {
+		delete(t.votes, checkpoint)
 	}
 }
 
 // signatures implements index.Signatures.
-func (s *server) signatures(id client.ID) (count uint64) {
-	b := s.ballots[index.SourceOf(id.Direction)]
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	for _, reach := range b.reach[id.Lane] {
+func (s *server) signatures(id transfer.ID) (count uint64) {
+	t := s.tallies[id.Direction.Source()]
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, reach := range t.reach[id.Lane] {
 		if reach >= id.Number {
 			count++
 		}
@@ -168,50 +164,49 @@ func (s *server) signatures(id client.ID) (count uint64) {
 	return count
 }
 
-// signing counts the feeds that say they are.
-func (b *ballot) signing() (count int) {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	for _, voter := range b.feeds {
-		if voter.State == string(protocol.Signing) {
+// keepingUp counts the distinct members of the signer set who say that they are signing, and are close enough to
+// the source's head to help a transfer arrive on time.
+func (t *signatureTally) keepingUp(members []common.Address, head uint64, blockTime time.Duration) (count int) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, member := range members {
+		if slices.ContainsFunc(t.feeds, func(v feedState) bool {
+			return v.address == member && v.State == string(protocol.Signing) && time.Duration(head-min(head, v.height))*blockTime <= lateAfter
+		}) {
 			count++
 		}
 	}
 	return count
 }
 
-func (s *server) signers(context.Context, *struct{}) (Signers, error) {
-	tips, err := s.tips()
-	if err != nil {
-		return Signers{}, err
-	}
-	all := Signers{Threshold: tips[index.Brindle].State.Threshold, AsOf: s.asOf(tips)}
+func (s *server) signers(tips index.Tips) Signers {
+	all := Signers{Threshold: tips[protocol.Brindle].State.Threshold, AsOf: s.asOf(tips)}
 	for i := range s.config.Signers {
 		signer := Signer{Name: fmt.Sprint("signer-", i+1)}
-		signer.Payouts, _ = s.health(index.Brindle, i, tips)
-		signer.Deposits, signer.Address = s.health(index.Ashgrove, i, tips)
+		signer.Payouts, _ = s.signerHealth(protocol.Brindle, i, tips)
+		signer.Deposits, signer.Address = s.signerHealth(protocol.Ashgrove, i, tips)
 		all.Signers = append(all.Signers, signer)
 	}
-	return all, nil
+	return all
 }
 
-func (s *server) health(source index.Side, i int, tips index.Tips) (SignerHealth, common.Address) {
-	b, trail, tip := s.ballots[source], s.store.Trail(source), tips[source]
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	voter := b.feeds[i]
-	if !voter.HeardAt.IsZero() {
-		voter.LagBlocks = tip.Number - min(tip.Number, voter.height)
-		voter.LagSeconds = float64(voter.LagBlocks) * trail.BlockTime().Seconds()
+func (s *server) signerHealth(source protocol.Side, i int, tips index.Tips) (SignerHealth, common.Address) {
+	t, history, tip := s.tallies[source], s.store.History(source), tips[source]
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	feed := t.feeds[i]
+	if !feed.HeardAt.IsZero() {
+		feed.LagBlocks = tip.Number - min(tip.Number, feed.height)
+		feed.LagSeconds = float64(feed.LagBlocks) * history.BlockTime().Seconds()
 	}
-	for lane, depth := range tip.State.Depths {
-		covered := tips[source.Other()].Books.Inbox[lane].Count
-		if len(voter.signed) > 0 {
-			covered = max(covered, voter.signed[len(voter.signed)-1][lane].Count)
+	for lane := range protocol.Lanes {
+		covered := tips[source.Other()].Totals.Inbox[lane].Count
+		if len(feed.signed) > 0 {
+			covered = max(covered, feed.signed[len(feed.signed)-1][lane].Count)
 		}
-		if final := trail.At(tip.Number + 1 - depth); final != nil {
-			voter.Unsigned += max(final.Books.Outbox[lane].Count, covered) - covered
+		if final := history.At(tip.State.Finality().FinalBlock(lane, tip.Number)); final != nil {
+			feed.Unsigned += max(final.Totals.Outbox[lane].Count, covered) - covered
 		}
 	}
-	return voter.SignerHealth, voter.address
+	return feed.SignerHealth, feed.address
 }

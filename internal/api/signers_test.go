@@ -6,18 +6,15 @@ import (
 	"net/http/httptest"
 	"testing"
 
-	"github.com/ethereum/go-ethereum/crypto"
-
-	"trestle.example/trestle/client"
 	"trestle.example/trestle/internal/audit/audittest"
-	"trestle.example/trestle/internal/keys"
+	"trestle.example/trestle/internal/evmtest"
 	"trestle.example/trestle/protocol"
+	"trestle.example/trestle/transfer"
 )
 
 func TestOnlyDistinctSignersOnOneCheckpointCount(t *testing.T) {
-	t.Parallel()
 	var pages [5]*protocol.Page
-	r := newReplica(t, newWorld(t), func(c *Config) {
+	r := startReplica(t, func(c *Config) {
 		for i := range pages {
 			feed := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
 				if pages[i] == nil {
@@ -47,7 +44,7 @@ func TestOnlyDistinctSignersOnOneCheckpointCount(t *testing.T) {
 		{0, 0, honest, 1}, {1, 0, honest, 1}, {3, 9, honest, 1}, {2, 1, other, 1},
 		{4, 2, invented, 1}, {4, 2, honest, 2}, {2, 1, honest, 3},
 	} {
-		raw, err := keys.InMemory(crypto.ToECDSAUnsafe(crypto.Keccak256([]byte{step.key}))).Sign(route.Digest(0, step.checkpoint))
+		raw, err := evmtest.Key(step.key).Sign(route.Digest(0, step.checkpoint))
 		r.Must(err)
 		signed := protocol.SignedCheckpoint{Lanes: step.checkpoint, Signature: protocol.NewSignature(raw)}
 		pages[step.feed] = &protocol.Page{State: protocol.Signing, Height: 1, Checkpoints: []protocol.SignedCheckpoint{signed}}
@@ -56,7 +53,7 @@ func TestOnlyDistinctSignersOnOneCheckpointCount(t *testing.T) {
 			t.Fatalf("after %+v it has %s", step, got)
 		}
 	}
-	if got := fetch[TransferPage](r, path).Transfers[0]; got.Stage != client.Ready {
+	if got := fetch[TransferPage](r, path).Transfers[0]; got.Stage != transfer.Ready {
 		t.Errorf("it is %+v", got)
 	}
 

@@ -1,14 +1,13 @@
 package api
 
 import (
+	"cmp"
 	"context"
-	"crypto/sha256"
-	"encoding/hex"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"net/http"
 	"reflect"
+	"slices"
 	"time"
 
 	"github.com/danielgtaylor/huma/v2"
@@ -17,25 +16,26 @@ import (
 
 	"trestle.example/trestle/internal/index"
 	"trestle.example/trestle/internal/service"
+	"trestle.example/trestle/protocol"
 )
 
 const (
 	eventStream = "text/event-stream"
 
 	factsPerRead = 250
-	// streamReaders is how many streams may read the index at once, which leaves most connections to look-ups.
+	// streamReaders is how many streams may read the index at once. It leaves most database connections free for lookups.
 	streamReaders = 2
-	// readEvery paces a stream, so that one far behind cannot take a core. It still passes 10,000 facts a second.
+	// readEvery keeps a stream that is far behind from using a whole core. It still allows 10,000 facts a second.
 	readEvery = 25 * time.Millisecond
-	// watchEvery paces a watched transaction, which is looked up anew each time.
+	// watchEvery is the minimum time between two lookups of a watched transaction.
 	watchEvery = 250 * time.Millisecond
 	// resumeBlocks is how far back a stream may start: over a day of Brindle.
 	resumeBlocks = 100_000
 	// aheadBlocks is more than one current replica can be ahead of another.
 	aheadBlocks = 64
 	keepAlive   = 5 * time.Second
-	// writePatience is how long a client may leave its messages unread.
-	writePatience = 20 * time.Second
+	// writeTimeout is how long a client may leave its messages unread.
+	writeTimeout = 20 * time.Second
 )
 
 // message is an event, and the cursor after it.
@@ -44,14 +44,13 @@ type message struct {
 	after index.Cursor
 }
 
-// readEvents returns the next events. It has caught up if next is from.
+// readEvents returns the events after a cursor. If next equals from, there are no more for now.
 func (s *server) readEvents(ctx context.Context, from index.Cursor, account *common.Address) (messages []message, next index.Cursor, err error) {
 	err = s.read(ctx, func(snapshot *index.Snapshot) (err error) {
 		var changes []index.Change
 		changes, next, err = snapshot.Changes(from, account, factsPerRead)
 		for _, c := range changes {
-			id := sha256.Sum256(fmt.Append(nil, c.Kind, c.Side, c.Block, c.Cause.Tx, c.Cause.Time, c.Cause.Lane, c.Cause.Number))
-			event := Event{ID: hex.EncodeToString(id[:16]), Type: string(c.Kind), Ledger: c.Side.String(), Block: c.Block}
+			event := Event{ID: c.ID, Type: string(c.Kind), Ledger: c.Side.String(), Block: c.Block}
 			if c.Transfer != nil {
 				event.Transfer = s.present(c.Transfer, snapshot.Tips)
 			}
@@ -66,10 +65,7 @@ func (s *server) events(ctx context.Context, request *streamRequest) (*huma.Stre
 	if err := s.limiter.admitStream(ctx); err != nil {
 		return nil, err
 	}
-	if request.LastEventID != "" {
-		request.After = request.LastEventID
-	}
-	cursor, err := s.resume(ctx, request.After)
+	cursor, err := s.resume(ctx, cmp.Or(request.LastEventID, request.After))
 	if err != nil {
 		return nil, err
 	}
@@ -78,7 +74,7 @@ func (s *server) events(ctx context.Context, request *streamRequest) (*huma.Stre
 		account = new(common.HexToAddress(request.Address))
 	}
 	return stream(func(out *sender) {
-		// An id alone moves the client's place without an event, so that a quiet stream resumes from close by.
+		// A message with only an id advances the client's cursor, so that a quiet stream resumes from a recent block.
 		out.send(cursor.String(), nil)
 		for told := s.now(); out.flush() && service.Sleep(ctx, readEvery); {
 			changed := s.changed.next()
@@ -95,7 +91,7 @@ func (s *server) events(ctx context.Context, request *streamRequest) (*huma.Stre
 				out.send(next.String(), nil)
 				told = s.now()
 			}
-			// To end is how a stream says that its replica is behind: the client's next attempt is told why.
+			// A replica that is behind closes the stream. The client learns why when it reconnects.
 			if next == cursor && (!out.flush() || s.behind() != nil || !await(ctx, changed)) {
 				return
 			}
@@ -113,7 +109,7 @@ func await(ctx context.Context, changed <-chan struct{}) bool {
 	return ctx.Err() == nil
 }
 
-// resume returns where a stream starts: after a message from any replica, or else now.
+// resume returns the cursor at which a stream starts: after the given message, which any replica may have sent, or else now.
 func (s *server) resume(ctx context.Context, after string) (cursor index.Cursor, err error) {
 	if cursor, err = index.ParseCursor(after); err != nil && after != "" {
 		return cursor, huma.Error422UnprocessableEntity("The stream cannot go on after that: " + err.Error() + ".")
@@ -128,7 +124,7 @@ func (s *server) resume(ctx context.Context, after string) (cursor index.Cursor,
 	err = s.read(ctx, func(snapshot *index.Snapshot) (err error) {
 		tips = snapshot.Tips
 		for side := 0; side < len(known) && err == nil; side++ {
-			known[side], err = snapshot.Knows(index.Side(side), cursor[side])
+			known[side], err = snapshot.Knows(protocol.Side(side), cursor[side])
 		}
 		return err
 	})
@@ -138,35 +134,37 @@ func (s *server) resume(ctx context.Context, after string) (cursor index.Cursor,
 	if after == "" {
 		return tips.Now(), nil
 	}
-	for side, end := range s.ends {
-		if err := s.checkPoint(ctx, end, cursor[side], tips[side].Number, known[side]); err != nil {
+	for side, ledger := range s.ledgers {
+		if err := s.checkPoint(ctx, ledger, cursor[side], tips[side].Number, known[side]); err != nil {
 			return cursor, err
 		}
 	}
 	return cursor.Elsewhere(), nil
 }
 
-func (s *server) checkPoint(ctx context.Context, end *end, point index.Point, indexed uint64, known bool) error {
+func (s *server) checkPoint(ctx context.Context, ledger *indexedLedger, point index.Point, indexed uint64, known bool) error {
 	const instead = " Start a new stream, and then list the transfers that you are waiting for."
 	switch {
 	case point.Block > indexed+aheadBlocks:
-		return huma.Error410Gone(fmt.Sprintf("There is no block %d of %s.", point.Block, end.side) + instead)
+		return huma.Error410Gone(fmt.Sprintf("There is no block %d of %s.", point.Block, ledger.name) + instead)
 	case point.Block > indexed:
-		return isBehind(fmt.Errorf("the stream was at block %d of %s, which its nodes do not have", point.Block, end.side))
+		return behindError(fmt.Errorf("the stream was at block %d of %s, which its nodes do not have", point.Block, ledger.name))
 	case point.Block+resumeBlocks < indexed:
 		return huma.Error410Gone(fmt.Sprintf("A stream can go back %d blocks, and that is further.", resumeBlocks) + instead)
+	case slices.Min(point.Final[:])+resumeBlocks < point.Block: // The client chooses these heights, and each one costs a read.
+		return huma.Error410Gone(fmt.Sprintf("A stream can wait %d blocks for finality, and this one has waited longer.", resumeBlocks) + instead)
 	case known:
 		return nil
 	}
 	if err := s.limiter.admitToNodes(ctx); err != nil {
 		return err
 	}
-	header, err := end.ledger.HeaderByNumber(ctx, point.Block)
+	header, err := ledger.nodes.HeaderByNumber(ctx, point.Block)
 	if err != nil {
-		return isBehind(fmt.Errorf("no node of %s answers", end.side))
+		return behindError(errNoNode(ledger.name))
 	}
 	if header.Hash != point.Hash {
-		return huma.Error410Gone(fmt.Sprintf("The stream was on a branch of %s that a reorg replaced, and this replica never saw it.", end.side) + instead)
+		return huma.Error410Gone(fmt.Sprintf("The stream was on a branch of %s that a reorg replaced, and this replica never saw it.", ledger.name) + instead)
 	}
 	return nil
 }
@@ -190,11 +188,11 @@ func (s *server) watch(ctx context.Context, request *transactionRequest) (*huma.
 		for told := s.now(); out.flush() && await(ctx, changed) && service.Sleep(ctx, watchEvery); {
 			changed = s.changed.next()
 			page, err := look()
-			if problem, ok := errors.AsType[huma.StatusError](err); ok && problem.GetStatus() == http.StatusTooManyRequests {
-				continue // It is in no block, and the nodes have been asked enough.
+			if hasStatus(err, http.StatusTooManyRequests) {
+				continue // The transaction is not in a block, and the rate limit on RPC calls has been reached.
 			}
 			if err != nil {
-				return // The client's next attempt is told why.
+				return // The client learns why when it reconnects.
 			}
 			if page.AsOf.Behind != last.AsOf.Behind || !reflect.DeepEqual(page.Transfers, last.Transfers) {
 				out.send("", page)
@@ -218,7 +216,7 @@ func stream(write func(*sender)) *huma.StreamResponse {
 		request, w := humago.Unwrap(ctx)
 		w.Header().Set("Content-Type", eventStream)
 		if request.Method != http.MethodHead {
-			_ = http.NewResponseController(w).SetReadDeadline(time.Time{}) // A connection without deadlines has none to lift.
+			_ = http.NewResponseController(w).SetReadDeadline(time.Time{}) // This fails only if the connection has no deadlines.
 			write(&sender{w: w})
 		}
 	}}
@@ -233,17 +231,17 @@ func (s *sender) send(id string, data any) {
 		s.pending = append(s.pending, ":\n\n"...)
 		return
 	}
-	text, _ := json.Marshal(data) // The replies' types all have a form.
+	text, _ := json.Marshal(data) // These types always encode.
 	s.pending = fmt.Appendf(s.pending, "data: %s\n\n", text)
 }
 
-// flush reports whether the client is still there.
+// flush writes the queued messages, and reports whether the client is still connected.
 func (s *sender) flush() bool {
 	if len(s.pending) == 0 {
 		return true
 	}
 	control := http.NewResponseController(s.w)
-	_ = control.SetWriteDeadline(time.Now().Add(writePatience))
+	_ = control.SetWriteDeadline(time.Now().Add(writeTimeout))
 	_, err := s.w.Write(s.pending)
 	s.pending = s.pending[:0]
 	return err == nil && control.Flush() == nil

@@ -12,11 +12,15 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"sync"
 	"testing"
 
-	"trestle.example/trestle/client"
+	"trestle.example/trestle/internal/evmtest"
 	"trestle.example/trestle/internal/index"
+	"trestle.example/trestle/protocol"
+	"trestle.example/trestle/transfer"
 )
 
 func expectEvent(l *listener, want string) Event {
@@ -64,15 +68,14 @@ func TestAStreamResumesOnAnotherReplicaOrSaysThatItCannot(t *testing.T) {
 }
 
 func TestAWatchedTransactionIsSentAgainAtEachChange(t *testing.T) {
-	t.Parallel()
-	r := newReplica(t, newWorld(t), func(c *Config) { c.Limits.Streams = 8 })
+	r := startReplica(t, func(c *Config) { c.Limits.Streams = 8 })
 	path := "/v1/transactions/" + r.deposit(alice, bob, 5) + "/events"
 	r.index()
 	stream := listen(t, r.url+path, "")
 	for _, step := range []struct {
-		stage client.Stage
+		stage transfer.Stage
 		then  func()
-	}{{client.Confirming, func() { r.Ashgrove.Pass(1) }}, {client.Signing, r.Relay}, {client.Minted, func() {}}} {
+	}{{transfer.Confirming, func() { r.Ashgrove.Pass(1) }}, {transfer.Signing, r.Relay}, {transfer.Minted, func() {}}} {
 		if got := next[TransferPage](stream).Transfers[0].Stage; got != step.stage {
 			t.Fatalf("it is %s, and should be %s", got, step.stage)
 		}
@@ -87,7 +90,6 @@ func TestAWatchedTransactionIsSentAgainAtEachChange(t *testing.T) {
 }
 
 func TestAWebhookIsSignedRetriedAndResumed(t *testing.T) {
-	t.Parallel()
 	secret := []byte("a secret of more than 24 bytes")
 	type attempt struct {
 		id     string
@@ -107,15 +109,15 @@ func TestAWebhookIsSignedRetriedAndResumed(t *testing.T) {
 	}))
 	defer receiver.Close()
 
-	r := newReplica(t, newWorld(t))
+	r := startReplica(t)
 	hook := Webhook{Name: "payouts", URL: receiver.URL, SecretFile: filepath.Join(t.TempDir(), "secret")}
 	r.Must(os.WriteFile(hook.SecretFile, []byte("whsec_"+base64.StdEncoding.EncodeToString(secret)+"\n"), 0o600))
 	start := func() (stop func()) {
-		courier, err := r.newCourier(hook)
+		sender, err := r.newWebhookSender(hook)
 		r.Must(err)
 		ctx, cancel := context.WithCancel(t.Context())
 		var running sync.WaitGroup
-		running.Go(func() { courier.run(ctx) })
+		running.Go(func() { sender.run(ctx) })
 		return func() { cancel(); running.Wait() }
 	}
 	expect := func(tx string) string {
@@ -146,4 +148,82 @@ func TestAWebhookIsSignedRetriedAndResumed(t *testing.T) {
 	defer start()()
 	expect(second)
 	statuses <- http.StatusOK
+}
+
+// A receiver that follows the manual drops repeats by ID, and discards the events that a reorg voids.
+func TestAReceiverThatFollowsTheManualKeepsEveryEventThroughReorgs(t *testing.T) {
+	r := startReplica(t)
+	r.index()
+	tips, err := r.store.Tips()
+	r.Must(err)
+	cursor, seen := tips.Now(), map[string]bool{}
+	var standing []Event
+	expect := func(after string) {
+		t.Helper()
+		r.index()
+		for more := true; more; {
+			messages, next, err := r.readEvents(t.Context(), cursor, nil)
+			r.Must(err)
+			more, cursor = next != cursor, next
+			for _, m := range messages {
+				switch {
+				case seen[m.ID]:
+				case m.Type == string(index.Reorg):
+					standing = slices.DeleteFunc(standing, func(e Event) bool { return e.Ledger == m.Ledger && e.Block >= m.Block })
+				default:
+					standing = append(standing, m.Event)
+				}
+				seen[m.ID] = true
+			}
+		}
+		var types []string
+		for _, event := range standing {
+			types = append(types, event.Type)
+		}
+		if got := strings.Join(types, " "); got != "sent delivered final" {
+			t.Fatalf("after %s the receiver has %q", after, got)
+		}
+	}
+	r.deposit(alice, bob, 5)
+	r.Ashgrove.Pass(1)
+	r.Relay()
+	mint := *r.Brindle.Tip()
+	r.Brindle.Pass(1)
+	expect("the mint")
+
+	r.Brindle.Rewind(mint.Number)
+	r.Brindle.Pass(2)
+	expect("a reorg that the mint survives")
+	if final := standing[2]; final.Block != mint.Number {
+		t.Errorf("the final event names block %d, which that reorg replaced, and not the mint's", final.Block)
+	}
+
+	first := slices.Clone(r.Brindle.Blocks)
+	r.Brindle.Rewind(mint.Number)
+	twin := r.Brindle.Tip()
+	twin.Hash[0]++
+	twin.Logs = slices.Clone(twin.Logs)
+	for i := range twin.Logs {
+		twin.Logs[i].BlockHash = twin.Hash
+	}
+	r.Brindle.Pass(2)
+	expect("a reorg that keeps the mint's transaction, height and time")
+
+	second := slices.Clone(r.Brindle.Blocks)
+	for _, branch := range [][]evmtest.Block{first, second, first} {
+		height := r.Brindle.Tip().Number
+		r.Brindle.Blocks = slices.Clone(branch)
+		r.Brindle.Pass(int(height + 1 - r.Brindle.Tip().Number))
+		expect("a reorg back to an earlier branch")
+	}
+}
+
+func TestACursorCannotAskForEveryPastFinality(t *testing.T) {
+	const head = 10 * resumeBlocks
+	for oldest, isRefused := range map[uint64]bool{0: true, head - resumeBlocks: false} {
+		point := index.Point{Block: head, Final: [protocol.Lanes]uint64{head, oldest, head}}
+		if err := new(server).checkPoint(t.Context(), new(indexedLedger), point, head, true); (err != nil) != isRefused {
+			t.Errorf("a cursor that waits for the finality of block %d gave %v", oldest, err)
+		}
+	}
 }

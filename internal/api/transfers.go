@@ -1,15 +1,20 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 
 	"github.com/danielgtaylor/huma/v2"
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/crypto"
 
-	"trestle.example/trestle/client"
+	"trestle.example/trestle/internal/bridge"
 	"trestle.example/trestle/internal/index"
+	"trestle.example/trestle/protocol"
+	"trestle.example/trestle/transfer"
 )
 
 func (p Paging) bookmark() (after index.Bookmark, err error) {
@@ -21,7 +26,7 @@ func (p Paging) bookmark() (after index.Bookmark, err error) {
 
 func (s *server) transaction(ctx context.Context, request *transactionRequest) (TransferPage, error) {
 	page, err := s.findTransaction(ctx, request)
-	if errors.Is(err, errOvertaken) { // Its block came while the nodes were being asked, and the index is about to have it.
+	if errors.Is(err, errNotIndexedYet) { // The block arrived during the lookup, and the index is about to have it.
 		return s.findTransaction(ctx, request)
 	}
 	return page, err
@@ -38,17 +43,17 @@ func (s *server) findTransaction(ctx context.Context, request *transactionReques
 		return page, err
 	}
 	unqueued, err := s.askNodes(ctx, tx, page.AsOf)
-	if len(page.Transfers) > 0 && (isNotFound(err) || (err == nil && unqueued.Stage == client.Pending)) {
-		return page, nil // It is reorged. One that came back and reverted left no log, so only the nodes could tell.
+	if len(page.Transfers) > 0 && (hasStatus(err, http.StatusNotFound) || (err == nil && unqueued.Stage == transfer.Pending)) {
+		return page, nil // The transaction is still reorged. Had it returned and reverted, only the nodes would know.
 	}
 	if err == nil {
-		page.Transfers = []Transfer{*render(unqueued)}
+		page.Transfers = []Transfer{*s.render(unqueued)}
 	}
 	return page, err
 }
 
 func (s *server) transfer(ctx context.Context, request *transferRequest) (OneTransfer, error) {
-	id := client.ID{Direction: request.Direction, Lane: request.Lane, Number: uint64(request.Number)}
+	id := transfer.ID{Direction: request.Direction, Lane: request.Lane, Number: uint64(request.Number)}
 	page, err := s.findPage(ctx, func(snapshot *index.Snapshot) (page index.Page, err error) {
 		t, err := snapshot.ByID(id)
 		if t != nil {
@@ -79,7 +84,7 @@ func (s *server) list(ctx context.Context, request *listRequest) (TransferPage, 
 }
 
 func (r listRequest) filter() (index.Filter, error) {
-	ref := client.Order{Reference: r.Ref}.Ref()
+	ref := crypto.Keccak256Hash([]byte(r.Ref))
 	if common.IsHexHash(r.Ref) && r.Ref[:2] == "0x" {
 		ref = common.HexToHash(r.Ref)
 	}
@@ -123,14 +128,15 @@ func (s *server) readPage(ctx context.Context, look func(*index.Snapshot) (index
 	return page, nil
 }
 
-// present renders a transfer, with the time at which it should end.
+// present renders a transfer together with its expected delivery time.
 func (s *server) present(t *index.Transfer, tips index.Tips) *Transfer {
-	shown, leg := render(t), t
-	if t.Back != nil {
-		leg = t.Back
+	shown, leg := s.render(t), cmp.Or(t.Back, t)
+	if leg.Stage == transfer.Confirming || leg.Stage == transfer.Signing || leg.Stage == transfer.Ready {
+		shown.ExpectedAt = s.forecast(leg.Direction, tips).delivery(leg)
 	}
-	if leg.Stage == client.Confirming || leg.Stage == client.Signing || leg.Stage == client.Ready {
-		shown.ExpectedAt = s.forecast(leg.Direction, tips).delivery(leg.Transfer)
+	if vault := tips[protocol.Ashgrove].State; leg.Stage == transfer.Owed && vault.InPhase() == bridge.Retired {
+		shown.Explanation = fmt.Sprintf("The dollar refused to pay %s, and the debt of %s passed to the bridge's successor, %s. "+
+			"This API cannot see whether the successor has paid it.", leg.Recipient, leg.Amount, vault.Successor)
 	}
 	if t.Back != nil {
 		shown.Refund.ExpectedAt = shown.ExpectedAt
@@ -138,21 +144,21 @@ func (s *server) present(t *index.Transfer, tips index.Tips) *Transfer {
 	return shown
 }
 
-func render(t *index.Transfer) *Transfer {
+func (s *server) render(t *index.Transfer) *Transfer {
 	shown := &Transfer{
-		Stage: t.Stage, Reason: t.Reason, Explanation: t.Explain(), Final: t.Final(), Direction: t.Direction,
+		Stage: t.Stage, Reason: t.Reason, Explanation: t.Explain(s.contracts), Final: t.Final(), Direction: t.Direction,
 		Kind: t.Kind, Sender: t.Sender, Recipient: t.Recipient, Amount: t.Amount, Ref: t.Ref, Deadline: t.Deadline,
-		Signatures: t.Signatures, Skipped: t.Skipped,
-		Source: Tx{t.Direction.Source(), t.Source.Hash, t.Source.Block, t.SentAt, t.Source.Confirmations},
+		Signatures: t.Signatures, Skipped: t.Skipped, Void: t.Void,
+		Source: Tx{t.Direction.Source().String(), t.Source.Hash, t.Source.Block, t.SentAt, t.Source.Confirmations},
 	}
 	if t.ID.Number != 0 {
 		shown.ID = t.ID.String()
 	}
 	if to := t.Destination; to != nil {
-		shown.Destination = &Tx{t.Direction.Destination(), to.Hash, to.Block, t.DeliveredAt, to.Confirmations}
+		shown.Destination = &Tx{t.Direction.Destination().String(), to.Hash, to.Block, t.DeliveredAt, to.Confirmations}
 	}
 	if t.Back != nil {
-		shown.Refund = render(t.Back)
+		shown.Refund = s.render(t.Back)
 	}
 	return shown
 }

@@ -5,35 +5,35 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
-	"trestle.example/trestle/client"
 	"trestle.example/trestle/protocol"
+	"trestle.example/trestle/transfer"
 )
 
-// These types are the API's replies, and their tags are its reference manual.
+// These types are the API's responses. Their tags become the OpenAPI documentation.
 
-// AsOf says which blocks an answer rests on.
+// AsOf says which blocks a response is based on.
 type AsOf struct {
 	Behind   bool   `json:"behind" doc:"This replica lags, or cannot see a ledger. The answer was true at these blocks, and may be no longer."`
-	Ashgrove uint64 `json:"ashgrove" doc:"The newest block of Ashgrove in the index."`
-	Brindle  uint64 `json:"brindle" doc:"The newest block of Brindle in the index."`
+	Ashgrove uint64 `json:"ashgrove" doc:"The newest block of the Vault's chain in the index."`
+	Brindle  uint64 `json:"brindle" doc:"The newest block of the Minter's chain in the index."`
 }
 
 // Tx is a transaction at one end of a transfer.
 type Tx struct {
-	Ledger        string          `json:"ledger" enum:"ashgrove,brindle"`
-	Hash          common.Hash     `json:"hash"`
-	Block         uint64          `json:"block,omitempty" doc:"Absent while it is in no block."`
-	Time          time.Time       `json:"time,omitzero" doc:"The block's timestamp."`
-	Confirmations client.Progress `json:"confirmations,omitzero" doc:"Toward the depth of the transfer's lane on this ledger. It stops there."`
+	Ledger        string            `json:"ledger" enum:"ashgrove,brindle"`
+	Hash          common.Hash       `json:"hash"`
+	Block         uint64            `json:"block,omitempty" doc:"Absent while it is in no block."`
+	Time          time.Time         `json:"time,omitzero" doc:"The block's timestamp."`
+	Confirmations transfer.Progress `json:"confirmations,omitzero" doc:"Toward the depth of the transfer's lane on this ledger. It stops there."`
 }
 
 // Transfer is all that is known of one transfer.
 type Transfer struct {
-	Stage       client.Stage  `json:"stage" enum:"pending,reorged,confirming,signing,ready,refunding,minted,released,refunded,owed,voided,failed"`
-	Reason      client.Reason `json:"reason,omitempty" enum:"block,depth,quorum,delivery,cap,pause,token,repair" doc:"What it waits for. Absent once it has ended."`
-	Explanation string        `json:"explanation" doc:"Where the money is and what comes next, in words for a customer."`
-	Final       bool          `json:"final" doc:"It has ended, so deep that no reorg is expected to undo that."`
-	ExpectedAt  time.Time     `json:"expected_at,omitzero" doc:"When it should end. Absent if it has, or if that is up to a person, the daily cap or missing signers."`
+	Stage       transfer.Stage  `json:"stage" enum:"pending,reorged,confirming,signing,ready,refunding,minted,released,refunded,owed,voided,failed"`
+	Reason      transfer.Reason `json:"reason,omitempty" enum:"block,depth,quorum,delivery,cap,pause,token,repair" doc:"What it waits for. Absent once it has ended."`
+	Explanation string          `json:"explanation" doc:"Where the money is and what comes next, in words for a customer."`
+	Final       bool            `json:"final" doc:"It has ended, so deep that no reorg is expected to undo that."`
+	ExpectedAt  time.Time       `json:"expected_at,omitzero" doc:"When it should end, which is in the past if it is slightly overdue. Absent if it has ended, if deliveries are over 30 s late, or if it depends on a person, the daily cap or missing signers."`
 
 	Direction protocol.Direction `json:"direction" enum:"deposits,payouts"`
 	ID        string             `json:"id,omitempty" example:"deposits/0/17" doc:"Direction, lane and number. A reorg can change it while the stage is confirming. Absent if pending, reorged or failed."`
@@ -44,11 +44,12 @@ type Transfer struct {
 	Ref       common.Hash        `json:"ref,omitzero" doc:"The sender's own label. Anyone can use any label: check the sender too."`
 	Deadline  time.Time          `json:"deadline,omitzero" doc:"A deposit delivered after this is refunded."`
 
-	Source      Tx               `json:"source"`
-	Signatures  client.Progress  `json:"signatures,omitzero"`
-	Destination *Tx              `json:"destination,omitempty" doc:"The delivery, whatever its result. For a debt that has since been paid, that payment."`
-	Skipped     client.SkipCause `json:"skipped,omitempty" enum:"refused,expired" doc:"Why Brindle did not mint it."`
-	Refund      *Transfer        `json:"refund,omitempty" doc:"The way back of a deposit that was skipped."`
+	Source      Tx                 `json:"source"`
+	Signatures  transfer.Progress  `json:"signatures,omitzero"`
+	Destination *Tx                `json:"destination,omitempty" doc:"The delivery, whatever its result. For a debt that has since been paid, that payment."`
+	Skipped     transfer.SkipCause `json:"skipped,omitempty" enum:"refused,expired" doc:"Why the Minter did not mint it."`
+	Void        transfer.Void      `json:"void,omitzero" doc:"If it is voided, what became of its money before the repair."`
+	Refund      *Transfer          `json:"refund,omitempty" doc:"The way back of a deposit that was skipped."`
 }
 
 // OneTransfer is the answer for an ID.
@@ -66,60 +67,80 @@ type TransferPage struct {
 
 // Event is one change, in the stream or in a webhook.
 type Event struct {
-	ID       string    `json:"id" doc:"The same on every replica and at every retry. Use it to drop repeats."`
+	ID       string    `json:"id" doc:"The same on every replica and at every retry, and never that of an event which a reorg voided. Use it to drop repeats."`
 	Type     string    `json:"type" enum:"sent,delivered,final,reorged,reorg" doc:"sent: in a block of its source. delivered: consumed by its destination, or its debt settled. final: its end is deep enough to act on. reorged: its transaction left the source. reorg: the ledger's blocks from this one on were replaced, and their events are void."`
 	Ledger   string    `json:"ledger" enum:"ashgrove,brindle"`
-	Block    uint64    `json:"block"`
+	Block    uint64    `json:"block" doc:"The block in which it happened. For final, the block of the delivery or payment that became final."`
 	Transfer *Transfer `json:"transfer,omitempty" doc:"The transfer as it is now, which may be past this event. Absent for a reorg."`
 }
 
-// Quote is what a transfer would meet if it were sent now.
+// Quote gives the conditions that would apply to a transfer if it were sent now.
 type Quote struct {
+	Health                           // of the direction
 	Lane             int             `json:"lane"`
-	Confirmations    uint64          `json:"confirmations" doc:"Blocks to wait for on the source."`
+	Confirmations    uint64          `json:"confirmations" doc:"Blocks to wait for on the source. With a finality_tag, this is how far the tag is behind now."`
+	FinalityTag      string          `json:"finality_tag,omitempty" enum:"safe,finalized" doc:"The transfer waits until its block has this tag, and a deposit has two more hours before its deadline."`
 	Signatures       uint64          `json:"signatures"`
-	WaitSeconds      *float64        `json:"wait_s,omitempty" doc:"From sending to delivery. Absent if that cannot be foreseen."`
+	WaitSeconds      *float64        `json:"wait_s,omitempty" doc:"From sending to delivery. Absent if that cannot be foreseen, as when the direction is stalled."`
 	Paused           bool            `json:"paused" doc:"One end or both are paused."`
 	Room             protocol.Amount `json:"room" doc:"What the destination's caps would let this lane deliver now."`
 	Ahead            protocol.Amount `json:"ahead" doc:"What the lane already carries."`
 	Fits             bool            `json:"fits" doc:"Both that and the amount fit the room. If not, it may wait for the caps to refill."`
+	CapWaitSeconds   int64           `json:"cap_wait_s" doc:"How long the caps would hold it back, behind the transfers that are in flight now."`
+	WouldExpire      bool            `json:"would_expire" doc:"A deposit with the default lifetime of an hour would be refunded and not minted, because the queue would outlast its deadline."`
+	Closed           bool            `json:"closed" doc:"The source takes no new transfers, because it is closed, retired or not open yet."`
+	Successor        common.Address  `json:"successor,omitzero" doc:"The contract that replaces a closed or retired source."`
 	RecipientRefused *bool           `json:"recipient_refused,omitempty" doc:"If a recipient was given: a deposit to it would be refunded, or a payout owed."`
 	Minimum          protocol.Amount `json:"minimum"`
-	FeeWei           string          `json:"fee_wei" pattern:"^[0-9]+$" doc:"To send along in the source's coin. Tokens cross one for one."`
+	Maximum          protocol.Amount `json:"maximum"`
+	FeeWei           string          `json:"fee_wei" pattern:"^[0-9]+$" doc:"The lane's fee, to send along in the source's native token. Tokens cross one for one."`
 	AsOf             AsOf            `json:"as_of"`
 }
 
-// Status is the bridge and this replica at a glance.
+// Health says whether transfers are moving.
+type Health struct {
+	Health               string  `json:"health" enum:"ok,degraded,stalled,paused" doc:"stalled: a final transfer has waited over 60 s, and no cap explains it. degraded: something else is wrong, which reason names."`
+	Reason               string  `json:"reason,omitempty" enum:"pause,stale,closed,handover,repair,token,quorum,delivery,finality,cap,signers" doc:"The most serious thing that is wrong. Absent if health is ok. stale: this replica is behind. closed: the source takes no new transfers. handover: the destination is a successor that has not opened yet. quorum: too few signers are keeping up. delivery: a final transfer has waited over 30 s. finality: the source's finality tag is over an hour behind. signers: there is none to spare."`
+	Explanation          string  `json:"explanation" doc:"The reason, in words for a customer."`
+	OldestWaitingSeconds float64 `json:"oldest_waiting_s" doc:"How long the oldest undelivered transfer has been final, or 0 if there is none."`
+}
+
+// Status summarises the state of the bridge and of this replica.
 type Status struct {
+	Health                // of the direction that is worse off
+	Deposits Health       `json:"deposits"`
+	Payouts  Health       `json:"payouts"`
 	Paused   bool         `json:"paused" doc:"One end or both are paused."`
 	Behind   bool         `json:"behind"`
 	Ashgrove LedgerStatus `json:"ashgrove"`
 	Brindle  LedgerStatus `json:"brindle"`
 }
 
-// LedgerStatus is one end, and how well this replica follows it.
+// LedgerStatus describes one ledger, and how far this replica has indexed it.
 type LedgerStatus struct {
-	Paused       bool      `json:"paused"`
-	Epoch        uint64    `json:"epoch" doc:"The number of repairs so far."`
-	Head         uint64    `json:"head" doc:"The newest block that this replica has heard of."`
-	Indexed      uint64    `json:"indexed" doc:"The newest block in its index."`
-	IndexedTime  time.Time `json:"indexed_time,omitzero" doc:"That block's timestamp."`
-	BlockSeconds float64   `json:"block_s" doc:"The recent mean gap between blocks."`
-	Behind       string    `json:"behind,omitempty" doc:"Why this replica is behind on this ledger. Absent if it is not."`
+	Paused       bool           `json:"paused"`
+	Phase        string         `json:"phase,omitempty" enum:"waiting,open,closed,retired" doc:"closed: it delivers what is under way, and takes no new transfers. retired: it has handed over to its successor. waiting: it is a successor that has not taken over yet. Absent while the index is being built."`
+	Successor    common.Address `json:"successor,omitzero" doc:"The contract that replaces a closed or retired end."`
+	Epoch        uint64         `json:"epoch" doc:"The number of repairs so far."`
+	Head         uint64         `json:"head" doc:"The newest block that this replica has heard of."`
+	Indexed      uint64         `json:"indexed" doc:"The newest block in its index."`
+	IndexedTime  time.Time      `json:"indexed_time,omitzero" doc:"That block's timestamp."`
+	BlockSeconds float64        `json:"block_s" doc:"The recent mean gap between blocks."`
+	Behind       string         `json:"behind,omitempty" doc:"Why this replica is behind on this ledger. Absent if it is not."`
 }
 
-// Reserves sets the backing against what it must cover.
+// Reserves compares the backing with what it must cover.
 type Reserves struct {
 	Now     Reserve   `json:"now"`
 	History []Reserve `json:"history" nullable:"false" doc:"About the last hour, oldest first."`
 	AsOf    AsOf      `json:"as_of"`
 }
 
-// Reserve is the books at one moment. Backing is at least supply plus in_flight, unless something is unmatched.
+// Reserve holds the totals at one moment. Backing is at least supply plus in_flight, unless something is unmatched.
 type Reserve struct {
 	Time      time.Time       `json:"time"`
 	Backing   protocol.Amount `json:"backing" doc:"The Vault's dollars, less what it owes."`
-	Supply    protocol.Amount `json:"supply" doc:"Backed tokens on Brindle."`
+	Supply    protocol.Amount `json:"supply" doc:"Backed tokens in circulation."`
 	InFlight  protocol.Amount `json:"in_flight" doc:"Sent, in either direction, and not yet delivered."`
 	Owed      protocol.Amount `json:"owed" doc:"Payouts that the dollar refused, which the Vault keeps."`
 	Unmatched protocol.Amount `json:"unmatched" doc:"Delivered beyond what the sources show. Unless the replica is behind, that is a forgery or a too-deep reorg."`
@@ -150,21 +171,24 @@ type Caps struct {
 
 // CapUse is one inbox's caps.
 type CapUse struct {
-	DailyCap  protocol.Amount `json:"daily_cap"`
-	DailyLeft protocol.Amount `json:"daily_left"`
-	BurstCap  protocol.Amount `json:"burst_cap"`
-	BurstLeft protocol.Amount `json:"burst_left"`
-	Lanes     []LaneUse       `json:"lanes" nullable:"false"`
+	DailyCap      protocol.Amount `json:"daily_cap"`
+	DailyLeft     protocol.Amount `json:"daily_left"`
+	BurstCap      protocol.Amount `json:"burst_cap"`
+	BurstLeft     protocol.Amount `json:"burst_left"`
+	RefillSeconds float64         `json:"refill_s" doc:"How long the empty burst bucket takes to fill."`
+	Lanes         []LaneUse       `json:"lanes" nullable:"false"`
 }
 
 // LaneUse is one lane of one direction.
 type LaneUse struct {
-	Room     protocol.Amount `json:"room" doc:"What it could deliver now."`
-	InFlight protocol.Amount `json:"in_flight"`
-	Waiting  uint64          `json:"waiting" doc:"Transfers sent and not yet delivered."`
+	Room      protocol.Amount `json:"room" doc:"What it could deliver now, which is the lesser of daily_room and burst_room."`
+	DailyRoom protocol.Amount `json:"daily_room"`
+	BurstRoom protocol.Amount `json:"burst_room"`
+	InFlight  protocol.Amount `json:"in_flight"`
+	Waiting   uint64          `json:"waiting" doc:"Transfers sent and not yet delivered."`
 }
 
-// Signers is the health of those who attest.
+// Signers reports the health of every signer.
 type Signers struct {
 	Threshold uint8    `json:"threshold"`
 	Signers   []Signer `json:"signers" nullable:"false"`
@@ -189,7 +213,45 @@ type SignerHealth struct {
 	HeardAt    time.Time `json:"heard_at,omitzero"`
 }
 
-// Deployment is where the bridge is.
+// Governance lists who controls the bridge, and every change that is on its way.
+type Governance struct {
+	Ashgrove LedgerGovernance `json:"ashgrove"`
+	Brindle  LedgerGovernance `json:"brindle"`
+	AsOf     AsOf             `json:"as_of"`
+}
+
+// LedgerGovernance is the state of one ledger's Governance contract.
+type LedgerGovernance struct {
+	Block          uint64            `json:"block" doc:"The block at which it was read."`
+	Contract       common.Address    `json:"contract"`
+	Admin          common.Address    `json:"admin"`
+	NominatedAdmin common.Address    `json:"nominated_admin,omitzero" doc:"An account that can make itself the admin at any moment."`
+	Guardian       common.Address    `json:"guardian"`
+	Monitors       []common.Address  `json:"monitors" nullable:"false"`
+	Scheduled      []ScheduledChange `json:"scheduled" nullable:"false" doc:"All of them, soonest first."`
+	Replacements   []Replacement     `json:"replacements" nullable:"false"`
+}
+
+// ScheduledChange is a privileged call that the admin has announced, and that the guardian can still cancel.
+type ScheduledChange struct {
+	ID        common.Hash    `json:"id"`
+	Target    common.Address `json:"target"`
+	Contract  string         `json:"contract,omitempty" enum:"bridge,governance" doc:"What the target is. Absent if it is neither, as for a successor."`
+	Function  string         `json:"function" example:"setCaps" doc:"Its selector in hex, if the bridge has no such function."`
+	Arguments *string        `json:"arguments,omitempty" example:"daily=2000000000 burst=5000000 refillSeconds=5" doc:"Amounts are in dollars. It is cut at 2,000 characters, and omits a repair's plan. Absent until the change's log has been read."`
+	ReadyAt   time.Time      `json:"ready_at"`
+	LapsesAt  time.Time      `json:"lapses_at"`
+}
+
+// Replacement is a proposal, endorsed by a quorum of signers, to give a role to another account.
+type Replacement struct {
+	Role     string         `json:"role" enum:"admin,guardian"`
+	Account  common.Address `json:"account"`
+	ReadyAt  time.Time      `json:"ready_at"`
+	LapsesAt time.Time      `json:"lapses_at"`
+}
+
+// Deployment gives the contracts' addresses and parameters.
 type Deployment struct {
 	Ashgrove   End               `json:"ashgrove"`
 	Brindle    End               `json:"brindle"`
@@ -197,12 +259,18 @@ type Deployment struct {
 	LaneLimits []protocol.Amount `json:"lane_limits" nullable:"false" doc:"The largest transfer of each lane."`
 }
 
-// End is the bridge on one ledger.
+// End describes the bridge's deployment on one ledger.
 type End struct {
+	Name          string         `json:"name" example:"Ethereum" doc:"The chain's name, for showing to people."`
+	TokenSymbol   string         `json:"token_symbol,omitempty" example:"USDC"`
+	Explorer      string         `json:"explorer,omitempty" example:"https://etherscan.io" doc:"A block explorer that serves /tx/HASH and /address/ADDRESS."`
 	ChainID       uint64         `json:"chain_id"`
 	Bridge        common.Address `json:"bridge" doc:"The Vault or the Minter."`
 	Token         common.Address `json:"token"`
 	DeployedAt    uint64         `json:"deployed_at"`
-	Confirmations []uint64       `json:"confirmations" nullable:"false" doc:"Each lane's depth on this ledger."`
+	Confirmations []uint64       `json:"confirmations" nullable:"false" doc:"What each lane requires of a new transfer on this ledger. The timelock can change it."`
+	FeesWei       []string       `json:"fees_wei" nullable:"false" doc:"The fee for one transfer in each lane."`
+	Governance    common.Address `json:"governance"`
+	References    common.Address `json:"references"`
 	RPC           []string       `json:"rpc" nullable:"false" doc:"Public nodes that a wallet may use."`
 }

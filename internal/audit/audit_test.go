@@ -2,19 +2,24 @@ package audit_test
 
 import (
 	"context"
+	"errors"
 	"math/big"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/ethereum/go-ethereum"
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
 
 	"trestle.example/trestle/contracts/bindings"
 	"trestle.example/trestle/internal/audit"
 	"trestle.example/trestle/internal/audit/audittest"
-	"trestle.example/trestle/internal/chain"
+	"trestle.example/trestle/internal/bridge"
+	"trestle.example/trestle/internal/bridge/bridgetest"
+	"trestle.example/trestle/internal/ethrpc"
+	"trestle.example/trestle/internal/evmtest"
 	"trestle.example/trestle/protocol"
 )
 
@@ -94,7 +99,7 @@ func TestEachBreachIsNamed(t *testing.T) {
 		},
 		"dollars that the token moves": {
 			func(w *audittest.World) {
-				w.Must(w.Ashgrove.Mine(audittest.Tx{From: vault.Bridge, To: vault.Token, Data: audittest.Dollar.PackTransfer(mallory, big.NewInt(2))}))
+				w.Must(w.Ashgrove.Mine(evmtest.Tx{From: vault.Bridge, To: vault.Token, Data: audittest.Dollar.PackTransfer(mallory, big.NewInt(2))}))
 			},
 			[]audit.Kind{audit.Shortfall, audit.Unexplained}, "fell by 0.000002",
 		},
@@ -102,12 +107,20 @@ func TestEachBreachIsNamed(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			w := honest(t)
 			test.do(w)
-			if r := w.Audit(); r.Sound || !slices.Equal(kinds(r.Faults), test.want) || !strings.Contains(r.String(), test.says) {
-				t.Errorf("want %v and %q, got %v:\n%s", test.want, test.says, kinds(r.Faults), r)
+			full := w.FullAudit()
+			if full.Sound || !slices.Equal(kinds(full.Faults), test.want) || !strings.Contains(full.String(), test.says) {
+				t.Errorf("want %v and %q, got %v:\n%s", test.want, test.says, kinds(full.Faults), full)
+			}
+			// Only the replay can say in which block the token moved. Otherwise the two agree.
+			full.Faults = slices.DeleteFunc(full.Faults, func(f audit.Finding) bool { return f.Kind == audit.Unexplained })
+			if r := w.Audit(); r.String() != full.String() {
+				t.Errorf("the default audit differs:\n%s", r)
 			}
 			w.Repair()
-			if r := w.Audit(); !r.Sound {
-				t.Errorf("after a repair:\n%s", r)
+			for _, r := range []*audit.Report{w.Audit(), w.FullAudit()} {
+				if !r.Sound {
+					t.Errorf("after a repair:\n%s", r)
+				}
 			}
 		})
 	}
@@ -116,7 +129,7 @@ func TestEachBreachIsNamed(t *testing.T) {
 func TestARepairedIncidentIsHistory(t *testing.T) {
 	w := honest(t)
 	w.Must(w.Deliver(protocol.Deposits, forgedMint))
-	then := audit.Heights{Ashgrove: new(w.Ashgrove.Tip().Number), Brindle: new(w.Brindle.Tip().Number)}
+	then := audit.Heights{new(w.Ashgrove.Tip().Number), new(w.Brindle.Tip().Number)}
 	w.Repair()
 	w.Resume()
 	w.Relay()
@@ -124,7 +137,7 @@ func TestARepairedIncidentIsHistory(t *testing.T) {
 	if r := w.Audit(); !r.Sound || !slices.Equal(kinds(r.History), []audit.Kind{audit.Unbacked}) {
 		t.Errorf("now:\n%s", r)
 	}
-	if r := audit.Judge(w.Read(), 0, *then.Brindle+1); len(r.History) > 0 || r.Brindle.Delivered != 1 {
+	if r := audit.Judge(w.Read(), 0, *then[protocol.Brindle]+1); len(r.History) > 0 || r.Brindle.Delivered != 3 {
 		t.Errorf("over later blocks:\n%s", r)
 	}
 	past, err := audit.Read(t.Context(), w.Ledgers(), then)
@@ -134,27 +147,139 @@ func TestARepairedIncidentIsHistory(t *testing.T) {
 	}
 }
 
-// Whichever one of the bridge's logs a node leaves out, the audit gives no verdict or the right one.
+// Whichever one of the bridge's logs a node leaves out, either audit gives no verdict or the right one.
 func TestAMissingLogNeverGivesAWrongVerdict(t *testing.T) {
 	w := honest(t)
+	w.Must(w.Deliver(protocol.Deposits, append([]protocol.Entry{forgedMint}, w.Waiting(protocol.Deposits)...)...))
+	w.Repair()
+	w.Resume()
+	t.Run("after a repair", func(t *testing.T) { hideEachLog(t, w) })
 	w.Must(w.Deliver(protocol.Deposits, forgedMint))
+	t.Run("with a forgery in a void entry's place", func(t *testing.T) { hideEachLog(t, w) })
 	w.Repair()
 	w.Resume()
 	w.Relay()
-	want := w.Audit().String()
+	t.Run("after two repairs", func(t *testing.T) { hideEachLog(t, w) })
 
-	for _, direction := range protocol.Directions {
-		ledger := w.Source(direction)
+	w.Must(w.Deliver(protocol.Deposits, protocol.Entry{Kind: protocol.Deposit, Sender: mallory, Amount: ten}))
+	w.Issue(audittest.Dollar.PackBlacklist(mallory))
+	for _, creditor := range []common.Address{blocked, mallory} {
+		w.Must(w.Deliver(protocol.Payouts, protocol.Entry{Kind: protocol.Burn, Recipient: creditor, Amount: ten}))
+	}
+	w.Issue(audittest.Dollar.PackUnBlacklist(mallory))
+	w.Must(w.Govern(protocol.Payouts, bridge.Endpoint.PackPayDebt(mallory)))
+	t.Run("with a forged refund and forged debts", func(t *testing.T) { hideEachLog(t, w) })
+}
+
+// In each history, the logs that remain look like a complete account of a different one.
+func TestAMissingOutcomeOrPaymentIsNotMaskedByAnotherTransfer(t *testing.T) {
+	t.Run("a true debt follows the payment of a forged one", func(t *testing.T) {
+		w := honest(t)
+		w.Issue(audittest.Dollar.PackBlacklist(mallory))
+		w.Must(w.Deliver(protocol.Payouts, protocol.Entry{Kind: protocol.Burn, Recipient: mallory, Amount: ten}))
+		w.Issue(audittest.Dollar.PackUnBlacklist(mallory))
+		w.Must(w.Govern(protocol.Payouts, bridge.Endpoint.PackPayDebt(mallory)))
+		paidAt := w.Ashgrove.Tip().Number
+		w.Issue(audittest.Dollar.PackBlacklist(mallory))
+		w.Send(protocol.Payouts, alice, mallory, 50_000*protocol.Unit)
+		w.Relay()
+		hideEachLog(t, w)
+
+		w.Ashgrove.Hide = func(log types.Log) bool {
+			return log.BlockNumber == paidAt || log.BlockNumber > paidAt && log.Topics[0] == bridge.ParkedTopic
+		}
+		if _, err := audit.Read(t.Context(), w.Ledgers(), audit.Heights{&w.Ashgrove.Tip().Number, &w.Brindle.Tip().Number}); !errors.Is(err, bridge.ErrBadLogs) {
+			t.Errorf("without the payment and the true debt, the audit gave %v", err)
+		}
+	})
+	t.Run("forged payouts are combined, across lanes", func(t *testing.T) {
+		w := honest(t)
+		var forged []protocol.Entry
+		for _, amount := range []protocol.Amount{ten, ten, 2_000 * protocol.Unit} {
+			forged = append(forged, protocol.Entry{Kind: protocol.Burn, Recipient: mallory, Amount: amount}, protocol.Entry{Kind: protocol.Burn, Recipient: blocked, Amount: amount})
+		}
+		w.Must(w.Deliver(protocol.Payouts, forged...))
+		hideEachLog(t, w)
+	})
+	t.Run("a true mint precedes a forged refund of the same amount", func(t *testing.T) {
+		w := honest(t)
+		expired := protocol.Entry{Kind: protocol.Deposit, Sender: mallory, Recipient: bob, Amount: 5 * ten}
+		w.Must(w.Deliver(protocol.Deposits, append(w.Waiting(protocol.Deposits), expired)...))
+		hideEachLog(t, w)
+	})
+	t.Run("a deposit is refunded, and minted as well much later", func(t *testing.T) {
+		w := honest(t)
+		deposit := w.Waiting(protocol.Deposits)[0]
+		expired := deposit
+		expired.Detail = 0
+		w.Must(w.Deliver(protocol.Deposits, expired))
+		skippedAt := w.Brindle.Tip().Number
+		for range 3 {
+			w.Must(w.Deliver(protocol.Deposits, slices.Repeat([]protocol.Entry{{Kind: protocol.Deposit, Sender: mallory, Amount: ten}}, 50)...))
+		}
+		w.Must(w.Deliver(protocol.Deposits, deposit))
+		w.Brindle.Hide = func(log types.Log) bool {
+			return log.BlockNumber == skippedAt && log.Topics[0] != bridge.DeliveredTopic && log.Topics[0] != bridge.QueuedTopic
+		}
+		if _, err := audit.Read(t.Context(), w.Ledgers(), audit.Heights{&w.Ashgrove.Tip().Number, &w.Brindle.Tip().Number}); !errors.Is(err, bridge.ErrBadLogs) {
+			t.Errorf("without the refund's outcome, the audit gave %v", err)
+		}
+	})
+	t.Run("the token's logs are refused", func(t *testing.T) {
+		w := honest(t)
+		w.Must(w.Deliver(protocol.Deposits, forgedMint, protocol.Entry{Kind: protocol.Deposit, Sender: mallory, Amount: ten}))
+		for _, recipient := range []common.Address{mallory, blocked} {
+			w.Must(w.Deliver(protocol.Payouts, protocol.Entry{Kind: protocol.Burn, Recipient: recipient, Amount: ten}))
+		}
+		contracts, want := w.Ledgers(), w.Audit().String()
+		for side, end := range contracts {
+			contracts[side].RPC = noTokenLogs{end.RPC, end.Token}
+		}
+		for _, hidden := range append([]common.Hash{{}}, bridge.DeliveryTopics...) {
+			for _, ledger := range []*evmtest.Node{w.Ashgrove, w.Brindle} {
+				ledger.Hide = func(log types.Log) bool { return log.Topics[0] == hidden }
+				s, err := audit.Read(t.Context(), contracts, audit.Heights{&w.Ashgrove.Tip().Number, &w.Brindle.Tip().Number})
+				if ledger.Hide = nil; err == nil && audit.Judge(s, 0, 0).String() != want || err != nil && hidden == (common.Hash{}) {
+					t.Errorf("without the logs of topic %s, the audit went wrong (error: %v)", hidden, err)
+				}
+			}
+		}
+	})
+}
+
+type noTokenLogs struct {
+	ethrpc.Client
+	token common.Address
+}
+
+func (n noTokenLogs) Logs(ctx context.Context, query ethereum.FilterQuery) ([]types.Log, error) {
+	if query.Addresses[0] == n.token {
+		return nil, bridgetest.Refusal("the response is too large")
+	}
+	return n.Client.Logs(ctx, query)
+}
+
+func hideEachLog(t *testing.T, w *audittest.World) {
+	tips := audit.Heights{&w.Ashgrove.Tip().Number, &w.Brindle.Tip().Number}
+	readers := []func() (*audit.Snapshot, error){
+		func() (*audit.Snapshot, error) { return audit.Read(t.Context(), w.Ledgers(), tips) },
+		func() (*audit.Snapshot, error) { return new(audit.Replay).Read(t.Context(), w.Ledgers(), tips) },
+	}
+	want := []string{w.Audit().String(), w.FullAudit().String()}
+	for i, read := range readers {
+		if s, err := read(); err != nil || audit.Judge(s, 0, 0).String() != want[i] {
+			t.Fatalf("even with every log, reader %d does not give the verdict: %v", i, err)
+		}
+	}
+	for _, side := range protocol.Sides {
+		ledger := w.Source(side.Outbound())
 		for _, block := range ledger.Blocks {
 			for _, hidden := range block.Logs {
-				if hidden.Address != audittest.Deployment.Route(direction).Source.Bridge {
-					continue
-				}
-				ledger.Hide = func(log types.Log) bool {
-					return log.TxHash == hidden.TxHash && slices.Equal(log.Topics, hidden.Topics)
-				}
-				if s, err := audit.Read(t.Context(), w.Ledgers(), audit.Heights{}); err == nil && audit.Judge(s, 0, 0).String() != want {
-					t.Errorf("without a log of %s's block %d:\n%s", direction.Source(), block.Number, audit.Judge(s, 0, 0))
+				ledger.Hide = func(log types.Log) bool { return log.BlockHash == hidden.BlockHash && log.Index == hidden.Index }
+				for i, read := range readers {
+					if s, err := read(); err == nil && audit.Judge(s, 0, 0).String() != want[i] {
+						t.Errorf("without a log of %s's block %d:\n%s", side, block.Number, audit.Judge(s, 0, 0))
+					}
 				}
 			}
 		}
@@ -162,24 +287,40 @@ func TestAMissingLogNeverGivesAWrongVerdict(t *testing.T) {
 	}
 }
 
+// Anyone can log a transfer of zero from the Vault, as often as a block has gas for.
+func TestTokenLogsThatCannotBeReadAreReported(t *testing.T) {
+	w := honest(t)
+	for range 30 {
+		w.Ashgrove.Submit(evmtest.Tx{From: mallory, To: vault.Token, Data: audittest.Dollar.PackTransferFrom(vault.Bridge, mallory, common.Big0)})
+	}
+	w.Ashgrove.Pass(3)
+	contracts := w.Ledgers()
+	contracts[protocol.Ashgrove].RPC = &bridgetest.Provider{Client: w.Ashgrove, Meter: new(bridgetest.Meter), MaxLogs: 20}
+	s, err := new(audit.Replay).Read(t.Context(), contracts, audit.Heights{})
+	w.Must(err)
+	if r := audit.Judge(s, 0, 0); !r.Sound || r.Ashgrove.Unread != 1 || !strings.Contains(r.String(), "too large to check") {
+		t.Errorf("wrong report:\n%s", r)
+	}
+}
+
 // lagging is a node that shows an old head for a number of requests.
 type lagging struct {
-	*audittest.Ledger
-	head     chain.Header
+	*evmtest.Node
+	head     ethrpc.Header
 	requests int
 }
 
-func (l *lagging) Head(ctx context.Context) (chain.Header, error) {
+func (l *lagging) Head(ctx context.Context) (ethrpc.Header, error) {
 	if l.requests--; l.requests >= 0 {
 		return l.head, nil
 	}
-	return l.Ledger.Head(ctx)
+	return l.Node.Head(ctx)
 }
 
 func TestANodeThatIsBehindAccusesNobody(t *testing.T) {
 	w := audittest.New(t, alice)
-	ledgers, node := w.Ledgers(), &lagging{Ledger: w.Ashgrove, head: w.Ashgrove.Tip().Header}
-	ledgers.Ashgrove.Ledger = node
+	ledgers, node := w.Ledgers(), &lagging{Node: w.Ashgrove, head: w.Ashgrove.Tip().Header}
+	ledgers[protocol.Ashgrove].RPC = node
 	w.Send(protocol.Deposits, alice, bob, ten)
 	w.Relay()
 

@@ -8,24 +8,28 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
-	"trestle.example/trestle/internal/repair"
+	"trestle.example/trestle/internal/history"
 	"trestle.example/trestle/protocol"
 )
 
 // Report is an audit's result.
 type Report struct {
 	// Sound means that Faults is empty.
-	Sound    bool            `json:"sound"`
-	Ashgrove Scope           `json:"ashgrove"`
-	Brindle  Scope           `json:"brindle"`
-	Supply   protocol.Amount `json:"supply"`
+	Sound bool `json:"sound"`
+	// Full means that every log since the deployment was replayed.
+	Full bool `json:"full"`
+	// Related lists the Vaults of the predecessors and successors that were audited too, because they share the backing.
+	Related  []common.Address `json:"related,omitempty"`
+	Ashgrove Scope            `json:"ashgrove"`
+	Brindle  Scope            `json:"brindle"`
+	Supply   protocol.Amount  `json:"supply"`
 	// Backing is the Vault's balance, less Owed.
 	Backing  protocol.Amount `json:"backing"`
 	InFlight InFlight        `json:"in_flight"`
 	Owed     protocol.Amount `json:"owed"`
 	// Shortfall is what must be paid into the Vault, once a repair has cancelled what it can.
 	Shortfall protocol.Amount `json:"shortfall"`
-	// Faults are wrong as of the last blocks audited. History was wrong, and has been put right.
+	// Faults are problems that still exist at the last blocks audited. History lists those that have been resolved.
 	Faults  []Finding `json:"faults"`
 	History []Finding `json:"history"`
 }
@@ -38,7 +42,10 @@ type Scope struct {
 	Time      string      `json:"time"`
 	Paused    bool        `json:"paused"`
 	Epoch     uint64      `json:"epoch"`
-	Delivered int         `json:"delivered"` // entries that its inbox consumed in these blocks
+	Phase     string      `json:"phase"`
+	Delivered uint64      `json:"delivered"` // the sum of its inbox's cursors
+	// Unread counts the blocks in which a full audit could not read the token's logs.
+	Unread uint64 `json:"unread,omitempty"`
 }
 
 // InFlight is the value that has left one ledger and is still due on the other.
@@ -60,12 +67,12 @@ const (
 	Shortfall   Kind = "shortfall"
 )
 
-// Finding is one breach of a promise.
+// Finding is one violation of the properties P1 to P3.
 type Finding struct {
 	Promise string `json:"promise"`
 	Kind    Kind   `json:"kind"`
 	Ledger  string `json:"ledger"`
-	repair.Place
+	history.Place
 	Transfer *Transfer `json:"transfer,omitempty"`
 	Text     string    `json:"text"`
 }
@@ -84,21 +91,28 @@ func (t Transfer) String() string {
 	return fmt.Sprintf("%s %d/%d of %s from %s to %s", t.Kind, t.Lane, t.Number, t.Amount, t.Sender, t.Recipient)
 }
 
-// Judge reports on a snapshot. History from before the given blocks is left out; a fault that still stands never is.
+// Judge reports on a snapshot. It leaves out resolved problems from before the given blocks, but never a current fault.
 func Judge(s *Snapshot, ashgroveFrom, brindleFrom uint64) *Report {
-	j := judge{snapshot: s, plan: repair.Reckon(&s.History)}
+	j := judge{from: [2]uint64{ashgroveFrom, brindleFrom}, snapshot: s}
 	j.Report = Report{
-		Ashgrove: s.scope(protocol.Payouts, ashgroveFrom), Brindle: s.scope(protocol.Deposits, brindleFrom),
+		Full:     s.Ledgers[protocol.Ashgrove].Replayed != nil,
+		Ashgrove: s.scope(protocol.Ashgrove, ashgroveFrom), Brindle: s.scope(protocol.Brindle, brindleFrom),
 		Supply: s.Supply, Backing: s.Balance - min(s.Owed, s.Balance), Owed: s.Owed,
-		InFlight:  InFlight{j.plan.Minter.InFlight(), j.plan.Vault.InFlight()},
-		Shortfall: j.plan.Shortfall, Faults: []Finding{}, History: []Finding{},
+		Shortfall: s.Reconciliation.Shortfall, Faults: []Finding{}, History: []Finding{},
 	}
-	for _, direction := range protocol.Directions {
-		for lane := range protocol.Lanes {
-			j.lane(direction, lane)
+	for _, deployment := range slices.Backward(s.deployments()) {
+		j.reconciled, j.where = deployment.Reconciliation, ""
+		if vault := deployment.contracts[protocol.Ashgrove].Bridge; deployment != s {
+			j.Related, j.where = append(j.Related, vault), fmt.Sprintf("in the deployment with the Vault %s, ", vault)
 		}
+		j.InFlight.Deposits += j.reconciled.Minter.InFlight()
+		j.InFlight.Payouts += j.reconciled.Vault.InFlight()
+		for lane := range protocol.Lanes {
+			j.lane(protocol.Brindle, lane)
+			j.lane(protocol.Ashgrove, lane)
+		}
+		j.debts()
 	}
-	j.debts()
 	j.totals()
 	for _, findings := range [][]Finding{j.Faults, j.History} {
 		slices.SortStableFunc(findings, func(a, b Finding) int {
@@ -109,41 +123,42 @@ func Judge(s *Snapshot, ashgroveFrom, brindleFrom uint64) *Report {
 	return &j.Report
 }
 
-func (s *Snapshot) scope(inbound protocol.Direction, from uint64) Scope {
-	end := s.Destination(inbound)
-	scope := Scope{from, end.Head.Number, end.Head.Hash, clock(end.Head.Time), end.Status.Paused, end.Status.Epoch, 0}
-	for _, lane := range s.Flow(inbound).Lanes {
-		for _, consumed := range lane.Consumed {
-			if consumed.Block >= from {
-				scope.Delivered++
-			}
-		}
+func (s *Snapshot) scope(side protocol.Side, from uint64) Scope {
+	ledger := &s.Ledgers[side]
+	scope := Scope{
+		From: from, To: ledger.Head.Number, Hash: ledger.Head.Hash, Time: clock(ledger.Head.Time),
+		Paused: ledger.Status.Paused, Epoch: ledger.Status.Epoch, Phase: ledger.Status.InPhase().String(),
+	}
+	for _, cursor := range ledger.Status.Cursors {
+		scope.Delivered += cursor.Count
+	}
+	if ledger.Replayed != nil {
+		scope.Unread = ledger.Replayed.Unread
 	}
 	return scope
 }
 
 type judge struct {
 	Report
-	snapshot *Snapshot
-	plan     *repair.Plan
+	from       [2]uint64 // the first block of each ledger whose resolved problems are reported
+	snapshot   *Snapshot
+	reconciled *history.Reconciliation // of the deployment being judged
+	where      string                  // names that deployment, unless it is the one that was asked for
 }
 
-func (j *judge) add(finding Finding, putRight bool) {
-	from := j.Ashgrove.From
-	if finding.Ledger == j.snapshot.Brindle.Name {
-		from = j.Brindle.From
-	}
-	if !putRight {
+func (j *judge) add(side protocol.Side, finding Finding, resolved bool) {
+	finding.Ledger, finding.Text = side.String(), j.where+finding.Text
+	if !resolved {
 		j.Faults = append(j.Faults, finding)
-	} else if finding.Block >= from {
+	} else if finding.Block >= j.from[side] {
 		j.History = append(j.History, finding)
 	}
 }
 
-// standing adds a fault of a ledger's present state.
-func (j *judge) standing(promise string, kind Kind, end *End, format string, args ...any) {
-	place := repair.Place{Block: end.Head.Number}
-	j.add(Finding{Promise: promise, Kind: kind, Ledger: end.Name, Place: place, Text: fmt.Sprintf(format, args...)}, false)
+// standing records a fault that exists in a ledger's current state.
+func (j *judge) standing(promise string, kind Kind, side protocol.Side, format string, args ...any) {
+	place := history.Place{Block: j.snapshot.Ledgers[side].Head.Number}
+	j.add(side, Finding{Promise: promise, Kind: kind, Place: place, Text: fmt.Sprintf(format, args...)}, false)
 }
 
 func promiseOf(kind protocol.Kind) string {
@@ -153,45 +168,41 @@ func promiseOf(kind protocol.Kind) string {
 	return "P1"
 }
 
-func (j *judge) lane(direction protocol.Direction, lane int) {
-	mend, destination := j.plan.Mend(direction), j.snapshot.Destination(direction)
-	planned := mend.Lanes[lane]
+func (j *judge) lane(inbox protocol.Side, lane int) {
+	source, result := inbox.Other(), j.reconciled.Inbox(inbox)
+	expected := result.Lanes[lane]
 	name := func(entry protocol.Entry, number uint64) *Transfer {
 		return &Transfer{entry.Kind.String(), lane, number, entry.Sender, entry.Recipient, entry.Amount}
 	}
 
-	for _, bad := range planned.Unbacked {
+	for _, bad := range expected.Unbacked {
 		transfer := name(bad.Entry, bad.After.Count)
-		text := fmt.Sprintf("%s was %s, but %s", transfer, outcomeOf(bad.Consumed), whyUnbacked(bad, direction, lane))
-		j.add(Finding{promiseOf(bad.Kind), Unbacked, destination.Name, bad.Place, transfer, text},
-			bad.IncidentIsOver || bad.Epoch < mend.Epoch && j.plan.Sound())
+		text := fmt.Sprintf("%s was %s, but %s", transfer, outcomeOf(bad.Consumed), whyUnbacked(bad, source, lane))
+		j.add(inbox, Finding{Promise: promiseOf(bad.Kind), Kind: Unbacked, Place: bad.Place, Transfer: transfer, Text: text},
+			bad.IncidentIsOver || bad.Epoch < result.Epoch && j.reconciled.InOrder() && j.Shortfall == 0)
 	}
-	for _, number := range planned.Lost {
-		sent := j.snapshot.Flow(direction).Lanes[lane].Sent[number-1]
-		transfer := name(sent.Entry, number)
+	for _, sent := range expected.Lost {
+		transfer := name(sent.Entry, sent.After.Count)
 		text := fmt.Sprintf("%s was never carried out, and a repair has the inbox pass over it", transfer)
-		j.add(Finding{promiseOf(sent.Kind), Lost, direction.Source(), sent.Place, transfer, text}, false)
+		j.add(source, Finding{Promise: promiseOf(sent.Kind), Kind: Lost, Place: sent.Place, Transfer: transfer, Text: text}, false)
 	}
 
 	switch {
-	case planned.Sound():
-	case planned.Found.Hash != planned.Cursor.Hash:
-		j.standing("P3", Diverged, destination, "lane %d has consumed %d entries, and follows %s's outbox only up to entry %d",
-			lane, planned.Found.Count, direction.Source(), planned.Cursor.Count)
-	case planned.Overdrawn:
-		j.standing("P3", Diverged, destination, "lane %d took a quorum's word for %d entries, which is more than %s has",
-			lane, planned.Found.Due, direction.Source())
+	case expected.Sound():
+	case expected.Found.Hash != expected.Cursor.Hash:
+		j.standing("P3", Diverged, inbox, "lane %d has consumed %d entries, and follows %s's outbox only up to entry %d",
+			lane, expected.Found.Count, source.String(), expected.Cursor.Count)
 	default:
-		j.standing("P3", Diverged, destination, "lane %d needs a repair: it should pass over exactly %d entries that are "+
-			"already settled or are forged refunds", lane, planned.Voids)
+		j.standing("P3", Diverged, inbox, "lane %d needs a repair: it should pass over exactly %d entries that are "+
+			"already settled or are forged refunds", lane, expected.Voids)
 	}
 }
 
-func outcomeOf(consumed *repair.Consumed) string {
+func outcomeOf(consumed *history.Consumed) string {
 	switch {
-	case consumed.Outcome == repair.Skipped:
+	case consumed.Outcome.Skipped():
 		return "skipped for a refund"
-	case consumed.Outcome == repair.Parked:
+	case consumed.Outcome == protocol.Parked:
 		return "recorded as owed"
 	case consumed.Kind == protocol.Deposit:
 		return "minted"
@@ -200,43 +211,40 @@ func outcomeOf(consumed *repair.Consumed) string {
 	}
 }
 
-func whyUnbacked(bad repair.Unbacked, direction protocol.Direction, lane int) string {
+func whyUnbacked(bad history.Unbacked, source protocol.Side, lane int) string {
 	switch {
 	case bad.Copy == 0:
-		return direction.Source() + " has no such entry"
+		return source.String() + " has no such entry that was due"
 	case bad.CopyIsForgery:
 		return "the deposit that it returns was never made, or was already settled"
 	default:
-		return fmt.Sprintf("its like on %s, %d/%d, was settled by another delivery", direction.Source(), lane, bad.Copy)
+		return fmt.Sprintf("its like on %s, %d/%d, was settled by another delivery", source.String(), lane, bad.Copy)
 	}
 }
 
 func (j *judge) debts() {
-	vault := &j.snapshot.Ashgrove
-	for _, debt := range j.plan.ForgedDebts {
-		j.standing("P2", BadDebt, vault, "the Vault owes %s to %s for payouts that were not due", protocol.Amount(debt.Amount.Uint64()), debt.Creditor)
+	for _, debt := range j.reconciled.ForgedDebts {
+		j.standing("P2", BadDebt, protocol.Ashgrove, "the Vault owes %s to %s for payouts that were not due", protocol.Amount(debt.Amount.Uint64()), debt.Creditor)
 	}
-	for _, debt := range j.plan.StruckDebts {
-		j.standing("P2", BadDebt, vault, "a repair voided %s that was truly owed to %s", protocol.Amount(debt.Amount.Uint64()), debt.Creditor)
+	for _, debt := range j.reconciled.StruckDebts {
+		j.standing("P2", BadDebt, protocol.Ashgrove, "a repair voided %s that was truly owed to %s", protocol.Amount(debt.Amount.Uint64()), debt.Creditor)
 	}
 }
 
-// totals completes P3. From one cut to the next, backing less supply less in flight falls only by unbacked
-// deliveries and by what no transfer explains. Without either, a bridge that opened backed was backed at every height.
+// totals completes the check of P3. Backing minus supply minus in flight can fall only through an unbacked delivery or a
+// change that no transfer explains. So if a replay finds neither, a bridge that started backed was backed at every height.
 func (j *judge) totals() {
-	for _, end := range []*End{&j.snapshot.Ashgrove, &j.snapshot.Brindle} {
-		for _, block := range slices.Sorted(maps.Keys(end.Unexplained)) {
-			loss, format := end.Unexplained[block], "the supply rose by %s more than the bridge's transfers explain"
-			if end == &j.snapshot.Ashgrove {
-				loss, format = -loss, "the Vault's balance fell by %s more than the bridge's transfers explain"
-			}
-			if loss > 0 {
-				text := fmt.Sprintf(format, protocol.Amount(loss))
-				j.add(Finding{"P3", Unexplained, end.Name, repair.Place{Block: block}, nil, text}, j.plan.Shortfall == 0)
-			}
+	for _, ledger := range j.snapshot.Ledgers {
+		if ledger.Replayed == nil {
+			continue
+		}
+		what := [...]string{protocol.Ashgrove: "the Vault's balance fell", protocol.Brindle: "the supply rose"}[ledger.Side]
+		for _, block := range slices.Sorted(maps.Keys(ledger.Replayed.Unexplained)) {
+			text := fmt.Sprintf("%s by %s more than the bridge's transfers explain", what, ledger.Replayed.Unexplained[block])
+			j.add(ledger.Side, Finding{Promise: "P3", Kind: Unexplained, Place: history.Place{Block: block}, Text: text}, j.Shortfall == 0)
 		}
 	}
-	if j.plan.Shortfall > 0 {
-		j.standing("P3", Shortfall, &j.snapshot.Ashgrove, "the Vault is %s short of the supply, what is in flight and what it owes", j.plan.Shortfall)
+	if j.Shortfall > 0 {
+		j.standing("P3", Shortfall, protocol.Ashgrove, "the Vault is %s short of the supply, what is in flight and what it owes", j.Shortfall)
 	}
 }

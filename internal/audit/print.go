@@ -6,13 +6,14 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
+	"trestle.example/trestle/internal/bridge"
 	"trestle.example/trestle/protocol"
 )
 
-// historyShown keeps an old incident from burying today's verdict. Faults are always shown in full.
+// historyShown limits the resolved problems that are printed, so that they do not bury the current faults.
 const historyShown = 10
 
-// String is the report for a person to read. The verdict comes last.
+// String formats the report for a person to read, with the verdict last.
 func (r *Report) String() string {
 	var text strings.Builder
 	line := func(format string, args ...any) { fmt.Fprintf(&text, format+"\n", args...) }
@@ -37,6 +38,9 @@ func (r *Report) String() string {
 
 	line("ashgrove   %s", r.Ashgrove)
 	line("brindle    %s", r.Brindle)
+	for _, vault := range r.Related {
+		line("and        the deployment with the Vault %s, which shares the backing", vault)
+	}
 	line("supply     %s", r.Supply)
 	line("in flight  %s (%s to brindle, %s to ashgrove)", r.InFlight.total(), r.InFlight.Deposits, r.InFlight.Payouts)
 	line("backing    %s", r.Backing)
@@ -58,7 +62,13 @@ func (s Scope) String() string {
 	if s.Paused {
 		state = "paused"
 	}
-	return fmt.Sprintf("blocks %d to %d (%s), %d entries delivered, epoch %d, %s", s.From, s.To, s.Time, s.Delivered, s.Epoch, state)
+	if s.Phase != bridge.Open.String() {
+		state += ", " + s.Phase
+	}
+	if s.Unread > 0 {
+		state += fmt.Sprintf("; the token's logs of %d blocks were too large to check", s.Unread)
+	}
+	return fmt.Sprintf("block %d (%s), %d entries delivered, epoch %d, %s", s.To, s.Time, s.Delivered, s.Epoch, state)
 }
 
 func (f Finding) String() string {

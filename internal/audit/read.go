@@ -1,192 +1,192 @@
-// Package audit checks P1 to P3 from the two ledgers alone. It asks no bridge service, and trusts the nodes
-// only for the contracts' state: every log is folded and compared with that.
+// Package audit checks P1 to P3 from the two ledgers alone, and asks no bridge service.
 //
-// Read gathers a Snapshot, package repair matches it, and Judge words the result.
+// Read takes the contracts' state at one block of each ledger, and has package history reconcile it through a few
+// lookups, at a cost that does not depend on the bridge's age. Replay also reads every log since the deployment. Judge
+// turns the result of either into a Report.
 package audit
 
 import (
 	"context"
 	"errors"
 	"fmt"
-	"math/big"
 
-	"github.com/ethereum/go-ethereum"
 	"github.com/ethereum/go-ethereum/common"
-	"golang.org/x/sync/errgroup"
+	"github.com/ethereum/go-ethereum/core/types"
 
 	"trestle.example/trestle/contracts/bindings"
-	"trestle.example/trestle/internal/chain"
-	"trestle.example/trestle/internal/repair"
+	"trestle.example/trestle/internal/bridge"
+	"trestle.example/trestle/internal/ethrpc"
+	"trestle.example/trestle/internal/history"
 	"trestle.example/trestle/protocol"
 )
 
 var errReorged = errors.New("a reorg replaced the block being audited")
 
-// Ledgers are the two ends of a bridge.
-type Ledgers struct{ Ashgrove, Brindle chain.Bridge }
+// token is the ERC-20 binding, which works for either token.
+var (
+	token         = bindings.NewBackedToken()
+	transferTopic = token.GetABI().Events[bindings.BackedTokenTransferEventName].ID
+)
 
-// Source returns the end whose outbox a direction reads.
-func (l Ledgers) Source(direction protocol.Direction) chain.Bridge {
-	if direction == protocol.Deposits {
-		return l.Ashgrove
-	}
-	return l.Brindle
-}
+// Contracts holds the Vault and the Minter, indexed by protocol.Side.
+type Contracts [2]bridge.Bridge
 
-// Snapshot is a bridge's whole record, up to one block of each ledger.
+// Heights holds the last block to read on each ledger, indexed by protocol.Side. Nil means the newest block.
+type Heights [2]*uint64
+
+// Snapshot is a bridge at one block of each ledger, and the state that it should have there.
 type Snapshot struct {
-	repair.History
-	Ashgrove, Brindle End
+	history.History
+	Reconciliation *history.Reconciliation
+	Ledgers        [2]LedgerState // indexed by protocol.Side
+	// Related are the predecessors and successors that share the backing while an end is waiting or retired.
+	Related []*Snapshot
+
+	contracts Contracts
+	lanes     [2][protocol.Lanes]*laneLogs // by the source's side
 }
 
-// End is what a Snapshot knows of one ledger, beside the transfers.
-type End struct {
-	Name   string
-	Head   chain.Header
-	Rules  chain.Rules
-	Status chain.Status
-	// PausedAt is the block in which the present pause began.
-	PausedAt uint64
-	// Unexplained is by how much, in each block, the token's own events and the bridge's disagree about
-	// the Vault's balance or the backed supply.
-	Unexplained map[uint64]int64
+// LedgerState is what a Snapshot knows of one ledger.
+type LedgerState struct {
+	Side   protocol.Side
+	Head   ethrpc.Header
+	Status bridge.Status
+	// Finality says what is final at Head.
+	Finality protocol.Confirmations
+	// Replayed is nil unless the ledger's logs were replayed.
+	Replayed *Replayed
+
+	predecessor common.Address
 }
 
-// Destination returns the end whose inbox a direction feeds.
-func (s *Snapshot) Destination(direction protocol.Direction) *End {
-	if direction == protocol.Deposits {
-		return &s.Brindle
-	}
-	return &s.Ashgrove
+func (l *LedgerState) inService() bool {
+	return l.Status.InPhase() == bridge.Open || l.Status.InPhase() == bridge.Closed
 }
 
-// Heights picks the last block of each ledger to read. Nil means the newest.
-type Heights struct{ Ashgrove, Brindle *uint64 }
+// Read audits the present state, and the last incident that was repaired.
+func Read(ctx context.Context, contracts Contracts, upTo Heights) (*Snapshot, error) {
+	return read(ctx, contracts, upTo, nil)
+}
 
-// Read reads both ledgers, from the bridge's deployment on.
-func Read(ctx context.Context, ledgers Ledgers, upTo Heights) (snapshot *Snapshot, err error) {
+func read(ctx context.Context, contracts Contracts, upTo Heights, full *Replay) (s *Snapshot, err error) {
 	const attempts = 5
 	for range attempts {
-		if snapshot, err = readOnce(ctx, ledgers, upTo); !errors.Is(err, errReorged) {
+		if s, err = chooseCut(ctx, contracts, upTo); err != nil {
+			return nil, err
+		}
+		// Logs are requested by block number, so they belong to the heads' chains only if those are still canonical.
+		err = s.examine(ctx, full)
+		if err = errors.Join(err, s.checkCanonical(ctx)); !errors.Is(err, errReorged) {
 			break
 		}
 	}
-	return snapshot, err
-}
-
-func readOnce(ctx context.Context, ledgers Ledgers, upTo Heights) (*Snapshot, error) {
-	s, err := chooseCut(ctx, ledgers, upTo)
 	if err != nil {
 		return nil, err
 	}
-	// State first: a node that is no archive forgets it while the logs are being read.
-	if err := s.readState(ctx, ledgers); err != nil {
-		return nil, err
+	return s, nil
+}
+
+func (s *Snapshot) checkCanonical(ctx context.Context) error {
+	for side, ledger := range s.Ledgers {
+		now, err := s.contracts[side].RPC.HeaderByNumber(ctx, ledger.Head.Number)
+		if errors.Is(err, ethrpc.ErrNotFound) || err == nil && now.Hash != ledger.Head.Hash {
+			return errReorged
+		} else if err != nil {
+			return fmt.Errorf("%s: %w", ledger.Side, err)
+		}
+	}
+	return nil
+}
+
+func (s *Snapshot) examine(ctx context.Context, full *Replay) error {
+	// The state comes first, because a node that is not an archive node may prune it while the logs are being read.
+	l := &lookups{ctx: ctx}
+	vault, minter := s.contracts[protocol.Ashgrove], s.contracts[protocol.Brindle]
+	s.Supply = s.amount(l, protocol.Brindle, minter.Token, token.PackTotalSupply())
+	for _, deployment := range s.deployments() {
+		if holder := deployment.contracts[protocol.Ashgrove].Bridge; deployment.Ledgers[protocol.Ashgrove].inService() {
+			s.Balance = s.amount(l, protocol.Ashgrove, vault.Token, token.PackBalanceOf(holder))
+			s.Owed = s.amount(l, protocol.Ashgrove, holder, bridge.Endpoint.PackTotalOwed())
+		}
+	}
+	var ownDebts int64
+	if full != nil {
+		ownDebts = s.ownDebts(l)
 	}
 
-	deployment := protocol.Deployment{Ashgrove: ledgers.Ashgrove.End, Brindle: ledgers.Brindle.End}
+	for _, related := range s.Related {
+		related.reconcile(l, false)
+		if l.err == nil {
+			s.Elsewhere += related.Reconciliation.Minter.InFlight() + related.Reconciliation.Vault.InFlight()
+		}
+	}
+	if s.reconcile(l, full != nil); l.err == nil && full != nil {
+		return full.run(l, s, ownDebts)
+	}
+	return l.err
+}
+
+func (s *Snapshot) deployments() []*Snapshot { return append([]*Snapshot{s}, s.Related...) }
+
+// amount calls a view that returns a sum of dollars, at the audited block.
+func (s *Snapshot) amount(l *lookups, side protocol.Side, contract common.Address, input []byte) protocol.Amount {
+	value, err := bridge.View(l.ctx, s.contracts[side].RPC, contract, s.Ledgers[side].Head.Hash, input, token.UnpackTotalSupply)
+	if err == nil && !value.IsInt64() {
+		err = fmt.Errorf("%s reports %s, which is more than any sum of dollars", contract, value)
+	}
+	if !l.ok(side, err) {
+		return 0
+	}
+	return protocol.Amount(value.Uint64())
+}
+
+func (s *Snapshot) reconcile(l *lookups, allIncidents bool) {
+	deployment := protocol.Deployment{Ashgrove: s.contracts[protocol.Ashgrove].End, Brindle: s.contracts[protocol.Brindle].End}
 	for _, direction := range protocol.Directions {
+		source, destination, channel := direction.Source(), direction.Destination(), s.Channel(direction)
+		repairs, err := readRepairs(l.ctx, s.contracts[destination], s.Ledgers[destination])
+		if !l.ok(destination, err) {
+			return
+		}
+		channel.Repairs, channel.InService = repairs, s.Ledgers[destination].inService()
 		for lane, origin := range deployment.Route(direction).Origin() {
-			s.Flow(direction).Lanes[lane].Seed = origin.Hash
-		}
-	}
-	group, ctx := errgroup.WithContext(ctx)
-	for _, outbound := range protocol.Directions {
-		replay := newReplay(s, ledgers.Source(outbound), outbound)
-		group.Go(func() error {
-			if err := replay.run(ctx); err != nil {
-				return fmt.Errorf("%s: %w", replay.end.Name, err)
-			}
-			return nil
-		})
-	}
-	return s, group.Wait()
-}
-
-func (s *Snapshot) readState(ctx context.Context, ledgers Ledgers) error {
-	var failures []error
-	amount := func(on chain.Bridge, end *End, contract common.Address, input []byte) protocol.Amount {
-		value, err := chain.View(ctx, on.Ledger, contract, end.Head.Hash, input, token.UnpackTotalSupply)
-		if err == nil && !value.IsInt64() {
-			err = fmt.Errorf("%s reports %s, which is more than any sum of dollars", contract, value)
-		}
-		if err != nil {
-			failures = append(failures, fmt.Errorf("%s: %w", end.Name, err))
-			return 0
-		}
-		return protocol.Amount(value.Uint64())
-	}
-	vault, minter := ledgers.Ashgrove, ledgers.Brindle
-	s.Balance = amount(vault, &s.Ashgrove, vault.Token, token.PackBalanceOf(vault.Bridge))
-	s.Owed = amount(vault, &s.Ashgrove, vault.Bridge, chain.Endpoint.PackTotalOwed())
-	s.Supply = amount(minter, &s.Brindle, minter.Token, token.PackTotalSupply())
-	return errors.Join(failures...)
-}
-
-// token speaks ERC-20, for either token.
-var token = bindings.NewBackedToken()
-
-// run replays one ledger's logs, and holds the result against the contract's state.
-func (r *replay) run(ctx context.Context) error {
-	err := r.readLogs(ctx)
-	if err == nil {
-		err = errors.Join(r.verify(), r.dateRepairs(ctx))
-	}
-	// Logs are asked for by number, so they are those of Head only if it is still on the chain.
-	if now, askErr := r.bridge.Ledger.HeaderByNumber(ctx, r.end.Head.Number); askErr != nil {
-		return errors.Join(err, askErr)
-	} else if now.Hash != r.end.Head.Hash {
-		return errReorged
-	}
-	return err
-}
-
-func (r *replay) dateRepairs(ctx context.Context) error {
-	for i := range r.in.Repairs {
-		applied := &r.in.Repairs[i]
-		header, err := r.bridge.Ledger.HeaderByNumber(ctx, applied.Block)
-		applied.Time = header.Time
-		if block, resumed := r.resumes[i]; resumed && err == nil {
-			header, err = r.bridge.Ledger.HeaderByNumber(ctx, block)
-			applied.ResumedAt = header.Time
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-func (r *replay) readLogs(ctx context.Context) error {
-	from, to := r.bridge.DeployedAt, r.end.Head.Number
-	own := ethereum.FilterQuery{Addresses: []common.Address{r.bridge.Bridge}}
-	for page, err := range chain.Pages(ctx, r.bridge.Ledger, own, from, to) {
-		if err != nil {
-			return err
-		}
-		for i := range page.Logs {
-			if err := r.apply(&page.Logs[i]); err != nil {
-				return fmt.Errorf("block %d: %w", page.Logs[i].BlockNumber, err)
+			s.lanes[source][lane] = newLaneLogs(l, s, direction, lane)
+			channel.Lanes[lane] = history.Lane{
+				LaneLogs: s.lanes[source][lane], Seed: origin.Hash,
+				Outbox: s.Ledgers[source].Status.Outbox[lane], Cursor: s.Ledgers[destination].Status.Cursors[lane],
 			}
 		}
 	}
+	s.Debts = debtLogs{l, s.contracts[protocol.Ashgrove]}
+	s.Reconciliation = history.Reconcile(&s.History, s.Ledgers[protocol.Ashgrove].Head.Number, allIncidents)
+	s.confirmDebts(l)
+}
 
-	// The Vault's balance rises with what it is sent. The supply rises with what the zero address sends.
-	holder, gain := common.BytesToHash(r.bridge.Bridge[:]), int64(1)
-	if r.outbound == protocol.Payouts {
-		holder, gain = common.Hash{}, -1
-	}
-	transfer := token.GetABI().Events[bindings.BackedTokenTransferEventName].ID
-	for sign, topics := range map[int64][][]common.Hash{gain: {{transfer}, nil, {holder}}, -gain: {{transfer}, {holder}}} {
-		query := ethereum.FilterQuery{Addresses: []common.Address{r.bridge.Token}, Topics: topics}
-		for page, err := range chain.Pages(ctx, r.bridge.Ledger, query, from, to) {
-			if err != nil {
-				return err
-			}
-			for _, log := range page.Logs {
-				r.account(log.BlockNumber, sign*new(big.Int).SetBytes(log.Data).Int64())
-			}
+// confirmDebts catches a node that left out the payment of a forged debt, which would make a repair void a later and true one.
+func (s *Snapshot) confirmDebts(l *lookups) {
+	vault := s.contracts[protocol.Ashgrove]
+	for _, debt := range s.Reconciliation.ForgedDebts {
+		since := s.Reconciliation.ForgedSince[debt.Creditor]
+		creditor, err := vault.Creditor(l.ctx, s.Ledgers[protocol.Ashgrove].Head.Hash, debt.Creditor)
+		payment := types.Log{BlockNumber: creditor.PaidAt}
+		if creditor.PaidAt == since.Block {
+			payment, err = vault.LastPayment(l.ctx, creditor)
+		}
+		if err == nil && (placeOf(payment).Compare(since) > 0 || int64(creditor.Owed) < debt.Amount.Int64()) {
+			err = fmt.Errorf("%w: they show a larger debt to %s", bridge.ErrBadLogs, debt.Creditor)
+		}
+		if !l.ok(protocol.Ashgrove, err) {
+			return
 		}
 	}
-	return nil
 }
+
+// payer is the topic of the account that a ledger's credits come from: the Vault, or the zero address of a mint.
+func payer(side protocol.Side, end bridge.Bridge) common.Hash {
+	if side == protocol.Brindle {
+		return common.Hash{}
+	}
+	return topicOf(end.Bridge)
+}
+
+func topicOf(account common.Address) common.Hash { return common.BytesToHash(account[:]) }

@@ -1,245 +1,332 @@
 package audit
 
 import (
+	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
+	"io/fs"
+	"iter"
+	"maps"
 	"math/big"
+	"os"
+	"slices"
+	"time"
 
+	"github.com/ethereum/go-ethereum"
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
 
 	"trestle.example/trestle/contracts/bindings"
-	"trestle.example/trestle/internal/chain"
-	"trestle.example/trestle/internal/repair"
+	"trestle.example/trestle/internal/bridge"
+	"trestle.example/trestle/internal/ethrpc"
+	"trestle.example/trestle/internal/fsutil"
 	"trestle.example/trestle/protocol"
 )
 
-var errBadLogs = errors.New("the node's logs are incomplete or wrong, or the two addresses are not one bridge")
+const saveEvery = 5 * time.Second
 
-// replay turns one ledger's logs into its half of a Snapshot: its outbox, and its inbox.
-type replay struct {
-	snapshot *Snapshot
-	end      *End
-	bridge   chain.Bridge
-	outbound protocol.Direction
-	out, in  *repair.Flow
+var (
+	handedOverTopic = bridge.Endpoint.GetABI().Events[bindings.VaultHandedOverEventName].ID
+	minterSetTopic  = token.GetABI().Events[bindings.BackedTokenMinterSetEventName].ID
+)
 
-	tips, cursors [protocol.Lanes]protocol.Position
-	values        [protocol.Lanes]*big.Int
-	// notes are the outcomes logged ahead of the Delivered event that they belong to, by entry number.
-	notes  [protocol.Lanes]map[uint64]repair.Consumed
-	unpaid map[common.Address]*repair.Debt
-	owed   protocol.Amount
-	paused bool
-	// resumes has the block in which the inbox went back to work, by the index of its last repair before that.
-	resumes map[int]uint64
+// Replay is the full audit. Beyond what Read does, it matches every past incident again, folds every logged entry from
+// the deployment on, and compares each block's mints and payouts with the token's own logs. It holds one page at a time.
+type Replay struct {
+	// File, if set, keeps the progress. A later replay of the same bridge goes on from there, also after this one has ended.
+	File string
+	// OnProgress, if set, is told how many of a ledger's blocks have been replayed.
+	OnProgress func(side protocol.Side, done, total uint64)
+
+	saved [2]Replayed
 }
 
-func newReplay(s *Snapshot, bridge chain.Bridge, outbound protocol.Direction) *replay {
-	r := &replay{
-		snapshot: s, end: s.Destination(outbound.Reverse()), bridge: bridge, outbound: outbound,
-		out: s.Flow(outbound), in: s.Flow(outbound.Reverse()), unpaid: map[common.Address]*repair.Debt{}, resumes: map[int]uint64{},
-	}
-	r.end.Unexplained = map[uint64]int64{}
-	for lane := range protocol.Lanes {
-		r.tips[lane].Hash, r.cursors[lane].Hash = r.out.Lanes[lane].Seed, r.in.Lanes[lane].Seed
-		r.values[lane], r.notes[lane] = new(big.Int), map[uint64]repair.Consumed{}
-		r.in.Lanes[lane].Cursor = r.end.Status.Cursors[lane]
-	}
-	return r
+// Replayed is the state of one ledger's replay after some block.
+type Replayed struct {
+	End   protocol.End
+	Next  uint64      // the first block that has not been replayed
+	After common.Hash // the block before it, if this was saved
+
+	Outbox, Inbox [protocol.Lanes]bridge.Run // the last run of each lane, without its entries
+	Epochs        [protocol.Lanes]uint64     // of the inbox's runs
+	Owed          int64                      // the change in the Vault's debts
+	// Active is false while a predecessor or a successor mints the token or holds the dollars.
+	Active bool
+
+	// Unexplained is by how much, in each block, the token paid out or minted more than the bridge's own logs explain.
+	Unexplained map[uint64]protocol.Amount
+	// Unread counts the blocks whose token logs the node refused. Anyone can fill a block with transfers of zero, and those
+	// logs have no topic to page by.
+	Unread uint64
 }
 
-// handlers has the events that bear on transfers, by topic.
-var handlers = func() map[common.Hash]func(*replay, *types.Log) error {
-	vault, minter := chain.Endpoint, bindings.NewMinter()
-	id := func(name string) common.Hash { return vault.GetABI().Events[name].ID }
-	return map[common.Hash]func(*replay, *types.Log) error{
-		chain.QueuedTopic:                    (*replay).queued,
-		id("Delivered"):                      on(vault.UnpackDeliveredEvent, (*replay).delivered),
-		id("Voided"):                         on(vault.UnpackVoidedEvent, (*replay).voided),
-		id("Parked"):                         on(vault.UnpackParkedEvent, (*replay).parked),
-		id("DebtPaid"):                       on(vault.UnpackDebtPaidEvent, (*replay).debtPaid),
-		id("DebtVoided"):                     on(vault.UnpackDebtVoidedEvent, (*replay).debtVoided),
-		id("Repaired"):                       on(vault.UnpackRepairedEvent, (*replay).repaired),
-		id("Paused"):                         (*replay).pause,
-		id("Resumed"):                        (*replay).resume,
-		minter.GetABI().Events["Skipped"].ID: on(minter.UnpackSkippedEvent, (*replay).skipped),
-	}
-}()
-
-func on[Event any](unpack func(*types.Log) (*Event, error), handle func(*replay, *Event) error) func(*replay, *types.Log) error {
-	return func(r *replay, log *types.Log) error {
-		event, err := unpack(log)
-		if err != nil {
-			return fmt.Errorf("%w: %w", errBadLogs, err)
+// Read audits the bridge as the function Read does, and then replays it.
+func (r *Replay) Read(ctx context.Context, contracts Contracts, upTo Heights) (*Snapshot, error) {
+	if r.File != "" {
+		content, err := os.ReadFile(r.File)
+		if err == nil {
+			err = json.Unmarshal(content, &r.saved)
 		}
-		return handle(r, event)
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return nil, fmt.Errorf("read the progress in %s, which can be deleted to start again: %w", r.File, err)
+		}
 	}
+	s, err := read(ctx, contracts, upTo, r)
+	return s, errors.Join(err, r.save())
 }
 
-func (r *replay) apply(log *types.Log) error {
-	if len(log.Topics) == 0 {
-		return errBadLogs
-	}
-	if handle, matters := handlers[log.Topics[0]]; matters {
-		return handle(r, log)
-	}
-	return nil
-}
-
-func placeOf(log *types.Log) repair.Place {
-	return repair.Place{Block: log.BlockNumber, Tx: log.TxHash}
-}
-
-// account notes a change of the Vault's balance or of the supply: the token's events add it, and the bridge's take it off.
-func (r *replay) account(block uint64, change int64) {
-	if r.end.Unexplained[block] += change; r.end.Unexplained[block] == 0 {
-		delete(r.end.Unexplained, block)
-	}
-}
-
-// explain accounts for what queueing or crediting an entry does.
-func (r *replay) explain(block uint64, entry protocol.Entry) {
-	if entry.Kind == protocol.Deposit { // It fills the Vault, and then raises the supply.
-		r.account(block, -int64(entry.Amount))
-	} else {
-		r.account(block, int64(entry.Amount))
-	}
-}
-
-func (r *replay) queued(log *types.Log) error {
-	queued, err := r.bridge.ParseQueued(log)
-	if err != nil {
+func (r *Replay) save() error {
+	content, err := json.Marshal(r.saved)
+	if err != nil || r.File == "" {
 		return err
 	}
-	tip, lane := &r.tips[queued.Lane], &r.out.Lanes[queued.Lane]
-	if queued.Before != *tip {
-		return fmt.Errorf("%w: entry %d of lane %d does not follow the one before", errBadLogs, queued.Before.Count+1, queued.Lane)
-	}
-	*tip = tip.Extend(queued.Entry)
-	lane.Sent = append(lane.Sent, repair.Sent{Entry: queued.Entry, Hash: tip.Hash, Place: placeOf(log)})
-
-	if queued.Kind != protocol.Refund {
-		r.explain(log.BlockNumber, queued.Entry)
-		return nil
-	}
-	if r.notes[queued.Lane][queued.Detail].Outcome != repair.Skipped {
-		return fmt.Errorf("%w: a refund follows no skip", errBadLogs)
-	}
-	return r.note(uint8(queued.Lane), queued.Detail, repair.Consumed{Outcome: repair.Skipped, Refund: tip.Count})
+	return fsutil.Replace(r.File, content, 0o644)
 }
 
-func (r *replay) note(lane uint8, number uint64, outcome repair.Consumed) error {
-	if lane >= protocol.Lanes {
-		return errBadLogs
+// ownDebts is what the Vault owes, less what it took over from a predecessor.
+func (s *Snapshot) ownDebts(l *lookups) int64 {
+	ledger, input := s.Ledgers[protocol.Ashgrove], bridge.Endpoint.PackTotalOwed()
+	owed := int64(s.amount(l, protocol.Ashgrove, s.contracts[protocol.Ashgrove].Bridge, input))
+	if ledger.predecessor != (common.Address{}) && ledger.Status.InPhase() != bridge.Waiting {
+		owed -= int64(s.amount(l, protocol.Ashgrove, ledger.predecessor, input))
 	}
-	r.notes[lane][number] = outcome
-	return nil
+	return owed
 }
 
-func (r *replay) voided(e *bindings.VaultVoided) error {
-	return r.note(e.Lane, e.Number, repair.Consumed{Outcome: repair.Voided})
-}
-
-func (r *replay) skipped(e *bindings.MinterSkipped) error {
-	return r.note(e.Lane, e.Number, repair.Consumed{Outcome: repair.Skipped})
-}
-
-func (r *replay) parked(e *bindings.VaultParked) error {
-	return r.note(e.Lane, e.Number, repair.Consumed{Outcome: repair.Parked, Debt: r.debtTo(e.Creditor)})
-}
-
-func (r *replay) debtTo(creditor common.Address) *repair.Debt {
-	if r.unpaid[creditor] == nil {
-		r.unpaid[creditor] = &repair.Debt{Creditor: creditor}
-	}
-	return r.unpaid[creditor]
-}
-
-func (r *replay) delivered(e *bindings.VaultDelivered) error {
-	entries, err := protocol.UnpackEntries(e.Entries)
-	if err != nil || e.Lane >= protocol.Lanes {
-		return errors.Join(errBadLogs, err)
-	}
-	cursor, lane := &r.cursors[e.Lane], &r.in.Lanes[e.Lane]
-	for _, entry := range entries {
-		*cursor = cursor.Extend(entry)
-		consumed := r.notes[e.Lane][cursor.Count]
-		consumed.Entry, consumed.After, consumed.Epoch, consumed.Place = entry, *cursor, uint64(len(r.in.Repairs)), placeOf(e.Raw)
-		switch {
-		case consumed.Outcome == repair.Credited:
-			r.explain(consumed.Block, entry)
-		case consumed.Outcome == repair.Parked:
-			r.owed += entry.Amount
-		case consumed.Outcome == repair.Skipped && consumed.Refund == 0:
-			return fmt.Errorf("%w: a skip has no refund", errBadLogs)
+func (r *Replay) run(l *lookups, s *Snapshot, ownDebts int64) error {
+	for _, side := range protocol.Sides {
+		ledger := &ledgerReplay{lookups: l, snapshot: s, side: side, end: s.contracts[side]}
+		r.resume(ledger)
+		r.replay(ledger)
+		if side == protocol.Ashgrove && ledger.Owed != ownDebts {
+			l.ok(side, fmt.Errorf("%w: they do not add up to the Vault's debts", bridge.ErrBadLogs))
+			if errors.Is(l.err, bridge.ErrBadLogs) && ledger.Next > s.Ledgers[side].Head.Number {
+				r.saved[side] = Replayed{} // The missing log may be in the part that was saved.
+			}
 		}
-		if consumed.Outcome != repair.Voided {
-			r.values[e.Lane].Add(r.values[e.Lane], big.NewInt(int64(entry.Amount)))
-		}
-		lane.Consumed = append(lane.Consumed, consumed)
+		s.Ledgers[side].Replayed = &ledger.Replayed
 	}
-	clear(r.notes[e.Lane])
-	if *cursor != (protocol.Position{Count: e.Count, Hash: e.Hash}) {
-		return fmt.Errorf("%w: a delivery to lane %d does not follow the one before", errBadLogs, e.Lane)
-	}
-	return nil
+	return l.err
 }
 
-func (r *replay) debtPaid(e *bindings.VaultDebtPaid) error {
-	r.debtTo(e.Creditor).Paid = true
-	delete(r.unpaid, e.Creditor)
-	r.owed -= protocol.Amount(e.Amount.Uint64())
-	r.account(e.Raw.BlockNumber, e.Amount.Int64())
-	return nil
-}
-
-func (r *replay) debtVoided(e *bindings.VaultDebtVoided) error {
-	r.debtTo(e.Creditor).Struck += protocol.Amount(e.Amount.Uint64())
-	r.owed -= protocol.Amount(e.Amount.Uint64())
-	return nil
-}
-
-func (r *replay) repaired(e *bindings.VaultRepaired) error {
-	r.in.Repairs = append(r.in.Repairs, repair.Applied{IInboxRepair: e.Plan, Place: placeOf(e.Raw)})
-	for lane, cursor := range e.Plan.Cursors {
-		if r.cursors[lane].Hash != e.Plan.Found[lane] {
-			return fmt.Errorf("%w: a repair found lane %d elsewhere than they leave it", errBadLogs, lane)
-		}
-		r.cursors[lane] = protocol.Position{Count: cursor.Count, Hash: cursor.Hash}
-		r.values[lane].Set(cursor.Value)
-	}
-	return nil
-}
-
-func (r *replay) pause(log *types.Log) error {
-	if !r.paused {
-		r.paused, r.end.PausedAt = true, log.BlockNumber
-	}
-	return nil
-}
-
-func (r *replay) resume(log *types.Log) error {
-	r.paused = false
-	if last := len(r.in.Repairs) - 1; r.resumes[last] == 0 {
-		r.resumes[last] = log.BlockNumber
-	}
-	return nil
-}
-
-// verify catches logs that a node left out at the end, or that no later log depends on.
-func (r *replay) verify() error {
-	status := r.end.Status
-	if r.cursors != status.Consumed() || uint64(len(r.in.Repairs)) != status.Epoch || r.paused != status.Paused {
-		return fmt.Errorf("%w: they do not add up to the inbox's state", errBadLogs)
-	}
-	for lane, tip := range r.tips {
-		if tip.Hash != status.Outbox[lane].Hash || r.values[lane].Cmp(status.Cursors[lane].Value) != 0 {
-			return fmt.Errorf("%w: they do not add up to the state of lane %d", errBadLogs, lane)
+// resume goes on from the saved state, if that belongs to this bridge and to the chain being audited.
+func (r *Replay) resume(l *ledgerReplay) {
+	saved, ledger := r.saved[l.side], l.snapshot.Ledgers[l.side]
+	l.Replayed = Replayed{End: l.end.End, Next: l.end.DeployedAt, Active: l.side == protocol.Ashgrove || ledger.predecessor == common.Address{}}
+	if saved.End == l.end.End && saved.Next > 0 && saved.Next <= ledger.Head.Number {
+		if header, err := l.end.RPC.HeaderByNumber(l.ctx, saved.Next-1); l.ok(l.side, err) && header.Hash == saved.After {
+			l.Replayed = saved
 		}
 	}
-	if r.outbound == protocol.Deposits && r.owed != r.snapshot.Owed {
-		return fmt.Errorf("%w: they add up to debts of %s, and the Vault owes %s", errBadLogs, r.owed, r.snapshot.Owed)
+	unexplained := map[uint64]protocol.Amount{}
+	maps.Copy(unexplained, l.Unexplained)
+	l.Unexplained = unexplained
+}
+
+func (r *Replay) replay(l *ledgerReplay) {
+	ledger, savedAt := l.snapshot.Ledgers[l.side], time.Now()
+	head := ledger.Head.Number
+	// Only the progress through final blocks is kept, so that an ordinary reorg never costs a replay from the start.
+	final := head - min(head, ledger.Finality.Deepest())
+	defer l.open()()
+
+	for _, last := range []uint64{final, head} {
+		for l.err == nil && l.Next <= last {
+			for page, err := range ethrpc.Pages(l.ctx, l.end.RPC, l.tokenFilter(), l.Next, last) {
+				if l.apply(page, err); l.err != nil {
+					return
+				}
+				if r.OnProgress != nil {
+					r.OnProgress(l.side, l.Next-l.end.DeployedAt, head+1-l.end.DeployedAt)
+				}
+				if last != final {
+					continue
+				}
+				header, err := l.end.RPC.HeaderByNumber(l.ctx, page.To)
+				if !l.ok(l.side, err) {
+					return
+				}
+				r.saved[l.side] = l.Replayed
+				r.saved[l.side].After, r.saved[l.side].Unexplained = header.Hash, maps.Clone(l.Unexplained)
+				if time.Since(savedAt) > saveEvery {
+					l.err, savedAt = r.save(), time.Now()
+				}
+			}
+		}
 	}
-	return nil
+}
+
+// ledgerReplay merges one ledger's lanes, its other logs and its token's logs by block. Each lane is read by entry number,
+// so a block of any size is read in pages.
+type ledgerReplay struct {
+	*lookups
+	Replayed
+	snapshot *Snapshot
+	side     protocol.Side
+	end      bridge.Bridge
+
+	queued, delivered [protocol.Lanes]*stream[epochRun]
+	others            *stream[types.Log]
+}
+
+type epochRun struct {
+	bridge.Run
+	epoch uint64
+}
+
+// open starts every stream where the replay stands, and returns the function that stops them.
+func (l *ledgerReplay) open() (stop func()) {
+	outbound, inbound := l.snapshot.Channel(l.side.Outbound()), l.snapshot.Channel(l.side.Inbound())
+	for lane := range protocol.Lanes {
+		sent, consumed := l.snapshot.lanes[l.side][lane], l.snapshot.lanes[l.side.Other()][lane]
+		sent.outbox.Learn(l.Outbox[lane])
+		consumed.inbox(l.Epochs[lane]).Learn(l.Inbox[lane])
+
+		from, resumed, firstEpoch := l.Outbox[lane].End, l.Inbox[lane].End, l.Epochs[lane]
+		l.queued[lane] = newStream(func(yield func(epochRun) bool) {
+			start, _ := outbound.Epoch(lane, 0)
+			l.chain(sent.queued, from, start, outbound.Lanes[lane].Outbox, func(run bridge.Run) bool { return yield(epochRun{Run: run}) })
+		})
+		l.delivered[lane] = newStream(func(yield func(epochRun) bool) {
+			for epoch, more := firstEpoch, true; more && epoch <= uint64(len(inbound.Repairs)); epoch, resumed = epoch+1, (protocol.Position{}) {
+				start, end := inbound.Epoch(lane, epoch)
+				runs := func(after, last uint64) iter.Seq[bridge.Run] { return consumed.delivered(epoch, after, last) }
+				more = l.chain(runs, resumed, start, end, func(run bridge.Run) bool { return yield(epochRun{run, epoch}) })
+			}
+		})
+	}
+	query := filter(l.end, []common.Hash{bridge.DebtPaidTopic, bridge.DebtVoidedTopic, handedOverTopic})
+	l.others = newStream(l.logs(l.side, ethrpc.Pages(l.ctx, l.end.RPC, query, l.Next, l.snapshot.Ledgers[l.side].Head.Number), false))
+
+	return func() {
+		for lane := range protocol.Lanes {
+			l.queued[lane].stop()
+			l.delivered[lane].stop()
+		}
+		l.others.stop()
+	}
+}
+
+// chain yields the runs from a saved position, or else from start, and checks that they fold from there to end.
+func (l *ledgerReplay) chain(
+	runs func(after, last uint64) iter.Seq[bridge.Run], position protocol.Position, start, end bindings.Tally, yield func(bridge.Run) bool,
+) (more bool) {
+	if position.Count == 0 {
+		position = bridge.TallyOf(start).Position
+	}
+	for run := range runs(position.Count, end.Count) {
+		if run.Before.Position != position {
+			break
+		}
+		if position = run.End; !yield(run) {
+			return false
+		}
+	}
+	if position != bridge.TallyOf(end).Position {
+		l.ok(l.side, fmt.Errorf("%w: they do not fold to its hash after entry %d", bridge.ErrBadLogs, position.Count))
+	}
+	return l.err == nil
+}
+
+// tokenFilter selects what leaves the Vault, or what is minted. Backing less supply can fall in no other way, and the
+// contracts themselves check what comes in.
+func (l *ledgerReplay) tokenFilter() ethereum.FilterQuery {
+	return ethereum.FilterQuery{
+		Addresses: []common.Address{l.end.Token},
+		Topics:    [][]common.Hash{{transferTopic, minterSetTopic}, slices.Compact([]common.Hash{payer(l.side, l.end), topicOf(l.end.Bridge)})},
+	}
+}
+
+// apply replays the blocks of a page of the token's logs, or the one block whose token logs the node refused.
+func (l *ledgerReplay) apply(page ethrpc.Page, refused error) {
+	excess := map[uint64]int64{} // what the token paid in each block, less what the bridge did
+	for lane := range protocol.Lanes {
+		inPage := func(run epochRun) bool { return run.Block <= page.To }
+		for run := range l.queued[lane].while(inPage) {
+			l.Outbox[lane] = bridge.Run{Before: run.Before, End: run.End, Block: run.Block}
+		}
+		for run := range l.delivered[lane].while(inPage) {
+			l.Inbox[lane], l.Epochs[lane] = bridge.Run{Before: run.Before, End: run.End, Block: run.Block}, run.epoch
+			for i, entry := range run.Entries {
+				if outcome := run.Results[i].Outcome; outcome == protocol.Parked {
+					l.Owed += int64(entry.Amount)
+				} else if outcome == protocol.Credited && entry.Recipient != l.end.Bridge {
+					excess[run.Block] -= int64(entry.Amount)
+				}
+			}
+		}
+	}
+
+	logs := slices.AppendSeq(page.Logs, l.others.while(func(log types.Log) bool { return log.BlockNumber <= page.To }))
+	slices.SortFunc(logs, func(a, b types.Log) int { return placeOf(a).Compare(placeOf(b)) })
+	for _, log := range logs {
+		excess[log.BlockNumber] += l.paidBy(log)
+	}
+
+	if refused != nil {
+		// The same query, for an account that has no logs, tells a reply that is too large from a node that is failing.
+		query := l.tokenFilter()
+		query.Topics[1] = []common.Hash{common.MaxHash}
+		if _, err := logsOf(l.ctx, l.end, query, page.From, page.To); err != nil {
+			l.ok(l.side, refused)
+		}
+		l.Unread, excess = l.Unread+1, nil
+	}
+	for block, amount := range excess {
+		if amount > 0 {
+			l.Unexplained[block] = protocol.Amount(amount)
+		} else if amount < 0 {
+			l.ok(l.side, fmt.Errorf("%w: the token did not log all that block %d credits", bridge.ErrBadLogs, block))
+		}
+	}
+	l.Next = page.To + 1
+}
+
+// paidBy applies a log, and returns what it adds to the token's payments in excess of the bridge's.
+func (l *ledgerReplay) paidBy(log types.Log) int64 {
+	switch {
+	case len(log.Topics) < 2:
+	case log.Topics[0] == handedOverTopic, log.Topics[0] == minterSetTopic:
+		l.Active = log.Topics[0] == minterSetTopic
+	case log.Topics[0] != transferTopic:
+		debt, err := bridge.ParseDebt(&log)
+		l.Owed += debt.Change
+		if l.ok(l.side, err) && debt.Paid && debt.Creditor != l.end.Bridge {
+			return debt.Change
+		}
+	case l.Active && log.Topics[1] == payer(l.side, l.end) && log.Topics[len(log.Topics)-1] != log.Topics[1]:
+		return new(big.Int).SetBytes(log.Data).Int64()
+	}
+	return 0
+}
+
+// stream is a sequence that can be taken a part at a time.
+type stream[T any] struct {
+	next    func() (T, bool)
+	stop    func()
+	head    T
+	hasHead bool
+}
+
+func newStream[T any](items iter.Seq[T]) *stream[T] {
+	next, stop := iter.Pull(items)
+	return &stream[T]{next: next, stop: stop}
+}
+
+// while yields items until one is not wanted, and keeps that one for the next call.
+func (s *stream[T]) while(wanted func(T) bool) iter.Seq[T] {
+	return func(yield func(T) bool) {
+		for {
+			if !s.hasHead {
+				s.head, s.hasHead = s.next()
+			}
+			if !s.hasHead || !wanted(s.head) {
+				return
+			}
+			if s.hasHead = false; !yield(s.head) {
+				return
+			}
+		}
+	}
 }

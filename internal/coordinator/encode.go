@@ -4,64 +4,90 @@ import (
 	"slices"
 
 	"trestle.example/trestle/contracts/bindings"
-	"trestle.example/trestle/internal/chain"
-	"trestle.example/trestle/internal/outbox"
+	"trestle.example/trestle/internal/bridge"
 	"trestle.example/trestle/protocol"
 )
 
-// What a delivery needs beside its entries, at most.
+// These are upper bounds on the bytes and gas that a delivery needs in addition to consuming its entries.
 const (
-	maxAttestations  = 1 + protocol.Lanes
+	maxAttestations  = protocol.Lanes
 	envelopeBytes    = 800     // the transaction's own fields, and the ABI's offsets and padding
 	attestationBytes = 320     // without its signatures
-	baseGas          = 550_000 // cursors, caps, and the gas that the Vault sets aside for a payout
+	baseGas          = 350_000 // cursors and caps
 	signatureGas     = 8_000
+	carriedEntryGas  = 2_500 // the calldata and the hashing of an entry that a cap keeps from being consumed
 )
 
-// limits are the most entries that one transaction can carry, and can carry out.
+// limits say how many entries fit one transaction.
 type limits struct {
-	bySize, byGas uint64
+	maxBytes                      uint64 // of the entries
+	maxGas, fixedGas, gasPerEntry uint64
+	allowsParts                   bool // only the Vault does
 }
 
-func limitsOf(ledger Ledger, threshold uint64) limits {
+// limitsOf takes the gas that the Vault gives its token for a payout, which must still be left at the last entry.
+func limitsOf(ledger LedgerConfig, threshold, payoutGas uint64) limits {
 	fixedBytes := envelopeBytes + maxAttestations*(attestationBytes+threshold*uint64(len(protocol.Signature{})))
 	return limits{
-		bySize: (ledger.MaxTxBytes - min(fixedBytes, ledger.MaxTxBytes)) / protocol.EntrySize,
-		byGas:  (ledger.MaxTxGas - min(fixedGas(threshold), ledger.MaxTxGas)) / ledger.GasPerEntry,
+		maxBytes: ledger.MaxTxBytes - min(fixedBytes, ledger.MaxTxBytes),
+		maxGas:   ledger.MaxTxGas, gasPerEntry: ledger.GasPerEntry, allowsParts: payoutGas > 0,
+		fixedGas: baseGas + payoutGas*64/63 + maxAttestations*threshold*signatureGas,
 	}
 }
 
-func fixedGas(threshold uint64) uint64 { return baseGas + maxAttestations*threshold*signatureGas }
+// entries returns the most entries that a transaction can consume, if all are written short.
+func (l limits) entries() uint64 {
+	return min(l.maxBytes/protocol.ShortEntrySize, (l.maxGas-min(l.fixedGas, l.maxGas))/l.gasPerEntry)
+}
 
-// gasFor bounds a batch's gas. Asking a node to estimate it would mean running the batch many times over,
-// and cannot be done for one that follows others still in the pool.
-func gasFor(ledger Ledger, threshold uint64, b batch) uint64 {
-	return min(fixedGas(threshold)+b.size()*ledger.GasPerEntry, ledger.MaxTxGas)
+// fitsGas reports whether a transaction has the gas to carry some entries and to consume some of them.
+func (l limits) fitsGas(carried, consumed uint64) bool {
+	return l.fixedGas+consumed*l.gasPerEntry+(carried-consumed)*carriedEntryGas <= l.maxGas
+}
+
+// bound returns an upper bound on a batch's gas. eth_estimateGas would add a round trip to every batch, and cannot
+// estimate one that depends on others still in the mempool.
+func (l limits) bound(b batch) uint64 {
+	gas := l.fixedGas + b.size()*l.gasPerEntry
+	for lane, end := range b.ends {
+		if end != nil {
+			gas += (end.count(lane) - b.end(lane)) * carriedEntryGas
+		}
+	}
+	return gas
 }
 
 // calldata encodes the call of deliver.
-func (b batch) calldata(mirror *outbox.Mirror) []byte {
-	slots := []*slot{b.goal}
+func (b batch) calldata(windows *[protocol.Lanes]window) []byte {
+	var presented []*attestation
 	var runs [protocol.Lanes]bindings.IInboxRun
 	for lane, end := range b.ends {
 		if end == nil {
 			continue
 		}
-		if !slices.Contains(slots, end) {
-			slots = append(slots, end)
+		if !slices.Contains(presented, end) {
+			presented = append(presented, end)
 		}
-		runs[lane].Attestation = uint8(slices.Index(slots, end))
-		for entry := range mirror.Entries(lane, b.from[lane], end.checkpoint[lane].Count) {
-			runs[lane].Entries = entry.Append(runs[lane].Entries)
+		runs[lane].Attestation = uint8(slices.Index(presented, end))
+		entries := windows[lane].between(b.from[lane], end.count(lane))
+		for i, entry := range entries {
+			if i > 0 && entry.CanBeShort(entries[i-1].Entry) {
+				runs[lane].Entries = entry.AppendShort(runs[lane].Entries)
+			} else {
+				runs[lane].Entries = entry.Append(runs[lane].Entries)
+			}
 		}
 	}
 
-	attestations := make([]bindings.IInboxAttestation, len(slots))
-	for i, slot := range slots {
-		attestations[i].Signatures = slot.quorum
-		for lane, position := range slot.checkpoint {
+	attestations := make([]bindings.IInboxAttestation, len(presented))
+	for i, a := range presented {
+		attestations[i].Signatures = a.signatures
+		for lane, position := range a.checkpoint {
 			attestations[i].Checkpoint[lane] = bindings.Position{Count: position.Count, Hash: position.Hash}
 		}
 	}
-	return chain.Endpoint.PackDeliver(attestations, runs)
+	if b.part > 0 {
+		return bridge.Endpoint.PackDeliverPart(attestations, runs, uint32(b.part))
+	}
+	return bridge.Endpoint.PackDeliver(attestations, runs)
 }

@@ -5,17 +5,18 @@ import (
 	"encoding/json"
 	"testing"
 
-	"trestle.example/trestle/internal/chain/chaintest"
+	"trestle.example/trestle/internal/bridge/bridgetest"
+	"trestle.example/trestle/internal/evmtest"
 	"trestle.example/trestle/internal/feed"
 	"trestle.example/trestle/protocol"
 )
 
 // Two honest signers are one short of a quorum. No reply makes up for the third, or spoils its signature when it comes.
 func FuzzSignerReplies(f *testing.F) {
-	source := chaintest.New(protocol.Deposits, testRules)
+	source := bridgetest.New(protocol.Deposits, [3]uint32{1, 1, 1})
 	checkpoint := source.Outbox(source.Mine(small).Number)
 	for _, key := range []int{0, 50} { // an honest signer's signature again, and an outsider's
-		raw, _ := testKey(key).Sign(chaintest.Deployment.Route(protocol.Deposits).Digest(0, checkpoint))
+		raw, _ := evmtest.Key(key).Sign(bridgetest.Deployment.Route(protocol.Deposits).Digest(0, checkpoint))
 		text, _ := json.Marshal(protocol.Page{Checkpoints: []protocol.SignedCheckpoint{{Lanes: checkpoint, Signature: protocol.NewSignature(raw)}}})
 		f.Add(text)
 	}
@@ -32,7 +33,7 @@ func FuzzSignerReplies(f *testing.F) {
 		w := newWorld(t, protocol.Deposits, false)
 		w.mine(1, small)
 		w.sign(0, 1)
-		_, _ = w.courier.Hear(4, page)
+		_, _ = w.relayer.AddSignatures(4, page)
 		w.expect()
 		w.sign(2)
 		w.expect("0: [1 0 0]")

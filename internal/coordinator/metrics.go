@@ -4,7 +4,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"trestle.example/trestle/internal/chain"
+	"trestle.example/trestle/internal/ethrpc"
 	"trestle.example/trestle/internal/service"
 	"trestle.example/trestle/protocol"
 )
@@ -12,6 +12,7 @@ import (
 type metrics struct {
 	active, final, backlog, consumed, feeBalance prometheus.Gauge
 	batches, gas, replies                        *prometheus.CounterVec
+	countedFinal                                 uint64 // a few seconds old
 }
 
 func newMetrics(registry prometheus.Registerer, direction protocol.Direction) *metrics {
@@ -35,24 +36,18 @@ func newMetrics(registry prometheus.Registerer, direction protocol.Direction) *m
 	}
 }
 
-func (m *metrics) observe(active bool, final, consumed protocol.Checkpoint, attested []*slot) {
-	var backlog uint64
-	if len(attested) > 0 {
-		for lane, signed := range attested[len(attested)-1].checkpoint {
-			backlog += signed.Count - min(consumed[lane].Count, signed.Count)
-		}
-	}
+func (m *metrics) observe(active bool, signed, consumed uint64) {
 	m.active.Set(service.Indicator(active))
-	m.final.Set(float64(final.Total()))
-	m.backlog.Set(float64(backlog))
-	m.consumed.Set(float64(consumed.Total()))
+	m.final.Set(float64(max(m.countedFinal, signed)))
+	m.backlog.Set(float64(signed - consumed))
+	m.consumed.Set(float64(consumed))
 }
 
-func (m *metrics) count(outcome chain.Outcome) {
+func (m *metrics) count(receipt ethrpc.Receipt) {
 	result := "reverted"
-	if outcome.Succeeded {
+	if receipt.Succeeded {
 		result = "delivered"
 	}
 	m.batches.WithLabelValues(result).Inc()
-	m.gas.WithLabelValues(result).Add(float64(outcome.GasUsed))
+	m.gas.WithLabelValues(result).Add(float64(receipt.GasUsed))
 }

@@ -9,30 +9,28 @@ import (
 	"time"
 
 	"github.com/ethereum/go-ethereum/params"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"trestle.example/trestle/internal/chain"
+	"trestle.example/trestle/internal/ethrpc"
 	"trestle.example/trestle/internal/feed"
-	"trestle.example/trestle/internal/keys"
 	"trestle.example/trestle/internal/service"
 	"trestle.example/trestle/protocol"
 )
 
 const (
-	retryEvery   = 500 * time.Millisecond
+	// stepEvery is short because a distant relayer times its batches by the clock. A step with no news makes no request.
+	stepEvery    = 100 * time.Millisecond
 	balanceEvery = 10 * time.Second
 	// feedWait is short because a reorg or a rotation changes what we want while a request is waiting.
 	feedWait = 2 * time.Second
-	// feedBackoff spaces out requests to a feed that gave nothing of use, so a liar costs little.
+	// feedBackoff delays the next request to a feed that answered at once and completed no quorum, so a lying signer costs little.
 	feedBackoff = 200 * time.Millisecond
 )
 
 // Run delivers both directions until ctx ends.
 func Run(ctx context.Context, config Config) error {
-	deployment, err := service.LoadDeployment(config.Deployment)
-	if err != nil {
-		return err
-	}
-	key, err := keys.Open(config.Key)
+	svc, err := service.Open("coordinator", config.Ops, config.Deployment, config.Key)
 	if err != nil {
 		return err
 	}
@@ -41,128 +39,143 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 
-	svc := service.New("coordinator", config.Ops)
-	// Keyed by the direction that the ledger is the source of.
-	ledgers := map[protocol.Direction]Ledger{protocol.Deposits: config.Ashgrove, protocol.Payouts: config.Brindle}
+	ledgers := [2]LedgerConfig{config.Ashgrove, config.Brindle}
 	var drivers []*Driver
 	for _, direction := range protocol.Directions {
-		route := deployment.Route(direction)
-		// Each direction has connections of its own, so that one's long replies never hold up the other's.
-		source := chain.Dial(route.Source.ChainID, ledgers[direction].URLs...)
-		destination := chain.Dial(route.Destination.ChainID, ledgers[direction.Reverse()].URLs...)
-		driver := NewDriver(feeds, config.Signers, Options{
-			Route: route, Source: source, SwitchSource: source.Rotate, Destination: destination, Key: key,
-			Limits:  ledgers[direction.Reverse()],
+		var driver *Driver
+		// Each direction has its own connections, so that a large reply for one never delays the other.
+		dial := func(side protocol.Side) *ethrpc.Nodes {
+			return svc.Dial(side, func() { driver.Wake() }, ledgers[side].URLs...)
+		}
+		source, destination := dial(direction.Source()), dial(direction.Destination())
+		driver = NewDriver(feeds, config.Signers, Options{
+			Route: svc.Deployment.Route(direction), Source: source, RotateSource: source.Rotate, Destination: destination,
+			Key: svc.Key, Limits: ledgers[direction.Destination()],
 			Standby: config.Standby, Patience: config.Patience.Duration,
 			Log: svc.Log.With("direction", direction), Metrics: svc.Metrics,
 		})
 		drivers = append(drivers, driver)
-		svc.Go(func(ctx context.Context) { source.Watch(ctx, driver.Wake) })
-		svc.Go(func(ctx context.Context) { destination.Watch(ctx, driver.Wake) })
 		svc.Go(driver.Run)
 	}
-	svc.Log.Info("coordinating", "address", key.Address(), "standby", config.Standby)
-	return svc.Run(ctx, func() error { return errors.Join(drivers[0].Trouble(), drivers[1].Trouble()) })
+	svc.Log.Info("coordinating", "address", svc.Key.Address(), "standby", config.Standby)
+	return svc.Run(ctx, func() error { return errors.Join(drivers[0].Err(), drivers[1].Err()) })
 }
 
-// Driver runs a Courier in real time, following every signer's feed at once.
+// Driver runs a Relayer in real time, following every signer's feed at once.
 type Driver struct {
 	feeds   feed.Reader
 	signers []string
 	wake    service.Wake
+	lag     service.Lag
+	reads   sync.WaitGroup
 
-	mu      sync.Mutex // held while the courier is in use
-	courier *Courier
+	mu      sync.Mutex // held while the relayer is in use
+	relayer *Relayer
 
-	troubleMu sync.Mutex
-	trouble   error
+	errMu   sync.Mutex
+	lastErr error
 }
 
 // NewDriver returns a driver for the feeds at those base URLs.
 func NewDriver(feeds feed.Reader, signers []string, options Options) *Driver {
-	wake := service.NewWake()
-	if options.Route.Direction == protocol.Deposits { // The Vault has no slot to miss.
-		options.LogsArrived = wake.Poke
-	}
-	return &Driver{feeds: feeds, signers: signers, wake: wake, courier: NewCourier(options), trouble: errors.New("starting")}
+	d := &Driver{feeds: feeds, signers: signers, wake: service.NewWake(), lastErr: errors.New("starting")}
+	options.Background = d.background
+	d.relayer = NewRelayer(options)
+	promauto.With(options.Metrics).NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "trestle_coordinator_lag_seconds", Help: "How long the oldest unprocessed block or signature has waited.",
+		ConstLabels: prometheus.Labels{"direction": string(options.Route.Direction)},
+	}, d.lag.Seconds)
+	return d
 }
 
-// Wake says that a ledger has a new head. Without it, the driver polls.
-func (d *Driver) Wake() { d.wake.Poke() }
+func (d *Driver) background(read func()) {
+	d.reads.Go(func() {
+		read()
+		d.wake.Poke()
+	})
+}
 
-// Trouble is why the last step failed, or nil.
-func (d *Driver) Trouble() error {
-	d.troubleMu.Lock()
-	defer d.troubleMu.Unlock()
-	if d.trouble == nil {
+// Wake tells the driver that a ledger has a new head. If it is never called, the driver polls.
+func (d *Driver) Wake() {
+	d.lag.Notify()
+	d.wake.Poke()
+}
+
+// Err returns the last step's error, joined with ErrBehind if the steps are falling behind.
+func (d *Driver) Err() error {
+	d.errMu.Lock()
+	defer d.errMu.Unlock()
+	err := errors.Join(d.lastErr, d.lag.Err())
+	if err == nil {
 		return nil
 	}
-	return fmt.Errorf("%s: %w", d.courier.options.Route.Direction, d.trouble)
+	return fmt.Errorf("%s: %w", d.relayer.options.Route.Direction, err)
 }
 
 // Run delivers until ctx ends.
 func (d *Driver) Run(ctx context.Context) {
-	log := d.courier.options.Log
+	log := d.relayer.options.Log
 	var tasks sync.WaitGroup
 	for index := range d.signers {
 		tasks.Go(func() { d.follow(ctx, index) })
 	}
 	tasks.Go(func() { service.Loop(ctx, log, nil, balanceEvery, d.measureBalance) })
-	service.Loop(ctx, log, d.wake, retryEvery, d.step)
+	tasks.Go(func() { d.lag.Log(ctx, log) })
+	service.Loop(ctx, log, d.wake, stepEvery, d.step)
 	tasks.Wait()
+	d.reads.Wait()
 }
 
 func (d *Driver) step(ctx context.Context) error {
 	d.mu.Lock()
-	err := d.courier.Step(ctx, time.Now())
+	err := d.lag.Step(func() error { return d.relayer.Step(ctx, time.Now()) })
 	d.mu.Unlock()
 
-	d.troubleMu.Lock()
-	defer d.troubleMu.Unlock()
-	d.trouble = err
+	d.errMu.Lock()
+	defer d.errMu.Unlock()
+	d.lastErr = err
 	return err
 }
 
-// follow asks one feed for what we still want from it, over and over. The courier is free while it waits.
+// follow long-polls one signer's feed for the signatures still missing. It holds no lock while it waits.
 func (d *Driver) follow(ctx context.Context, index int) {
-	signer, options := d.signers[index], d.courier.options
+	signer, options := d.signers[index], d.relayer.options
 	again := service.NewWake()
 	service.Loop(ctx, options.Log.With("signer", signer), again, feedBackoff, func(ctx context.Context) error {
-		after, asked := d.after(index), time.Now()
-		page, err := d.feeds.Fetch(ctx, signer, options.Route.Direction, after, feedWait)
-		result := "failed"
+		query, asked := d.query(index), time.Now()
+		page, err := d.feeds.Fetch(ctx, signer, options.Route.Direction, query, feedWait)
+		quorums, result := 0, "failed"
 		if err == nil {
-			result, err = d.hear(index, page)
+			result = "accepted"
+			if quorums, err = d.addSignatures(index, page); err != nil {
+				result = "rejected"
+			}
 		}
-		d.courier.metrics.replies.WithLabelValues(signer, result).Inc()
-		if d.after(index) > after || time.Since(asked) >= feedBackoff {
+		d.relayer.metrics.replies.WithLabelValues(signer, result).Inc()
+		if quorums > 0 {
+			d.Wake()
+		}
+		if quorums > 0 || time.Since(asked) >= feedBackoff {
 			again.Poke()
 		}
 		return err
 	})
 }
 
-func (d *Driver) after(index int) uint64 {
+func (d *Driver) query(index int) protocol.FeedQuery {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	return d.courier.After(index)
+	return d.relayer.Query(index)
 }
 
-func (d *Driver) hear(index int, page protocol.Page) (result string, err error) {
+func (d *Driver) addSignatures(index int, page protocol.Page) (quorums int, err error) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	useful, err := d.courier.Hear(index, page)
-	if useful > 0 {
-		d.Wake()
-	}
-	if err != nil {
-		return "rejected", err
-	}
-	return "accepted", nil
+	return d.relayer.AddSignatures(index, page)
 }
 
 func (d *Driver) measureBalance(ctx context.Context) error {
-	options := d.courier.options
+	options := d.relayer.options
 	head, err := options.Destination.Head(ctx)
 	if err != nil {
 		return nil //nolint:nilerr // The steps report an unreachable ledger.
@@ -172,6 +185,6 @@ func (d *Driver) measureBalance(ctx context.Context) error {
 		return fmt.Errorf("read the fee balance: %w", err)
 	}
 	coins, _ := new(big.Rat).SetFrac(wei, big.NewInt(params.Ether)).Float64()
-	d.courier.metrics.feeBalance.Set(coins)
+	d.relayer.metrics.feeBalance.Set(coins)
 	return nil
 }

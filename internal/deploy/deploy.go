@@ -2,6 +2,7 @@ package deploy
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,15 +10,20 @@ import (
 	"io/fs"
 	"os"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/ethereum/go-ethereum"
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/ethereum/go-ethereum/params"
 	"github.com/pelletier/go-toml/v2"
 
 	"trestle.example/trestle/contracts/bindings"
-	"trestle.example/trestle/internal/chain"
+	"trestle.example/trestle/internal/bridge"
+	"trestle.example/trestle/internal/configfile"
+	"trestle.example/trestle/internal/ethrpc"
+	"trestle.example/trestle/internal/fsutil"
 	"trestle.example/trestle/internal/keys"
 	"trestle.example/trestle/internal/service"
 	"trestle.example/trestle/internal/txmgr"
@@ -26,35 +32,36 @@ import (
 
 const (
 	pollEvery = 500 * time.Millisecond
-	// outbidAfter is how many blocks may pass a creation over before it is offered again for more.
-	outbidAfter    = 3
-	dollarDecimals = 6
+	// bumpFeeAfter is how many blocks may leave out the creation before its fee is bumped.
+	bumpFeeAfter = 3
 )
 
-// Options say what Run does with a plan.
+// Options control what Run does with a plan.
 type Options struct {
 	File string // where the public deployment file goes
 	Send bool   // without it, Run checks everything and sends nothing
 	Out  io.Writer
 }
 
-// Run deploys whatever of the plan is missing. It writes the file only once both contracts are as deep as their
-// deepest lanes, so the file never names a contract that a reorg can remove.
+// Run deploys whichever contracts are missing, so it is idempotent. It writes the file only once both contracts have
+// the confirmations of their deepest lanes, so the file never names a contract that a reorg can remove.
 func Run(ctx context.Context, plan Plan, key keys.Key, options Options) error {
 	deployment := plan.addresses(key.Address())
 	if slices.Contains(plan.roles(), Address{key.Address()}) {
 		return errors.New("the deployer's key has a role in the plan: make one for deploying alone, with `trestle keys new`")
 	}
-	if err := checkFileIsOurs(options.File, deployment); err != nil {
+	written, err := readOwnFile(options.File, deployment)
+	if err != nil {
 		return err
 	}
-	// SECURITY: nothing is sent until both ledgers would take their part, since one end alone is of no use.
-	var sites []*site
+	// SECURITY: nothing is sent until the checks pass on both ledgers, since one contract alone is useless.
+	var deployers []*ledgerDeployer
 	var refusals []error
-	for _, outbound := range protocol.Directions {
-		s := newSite(plan, deployment.Route(outbound), key, options.Out)
-		defer s.nodes.Close()
-		sites, refusals = append(sites, s), append(refusals, s.wrap(s.survey(ctx, plan.Rehearsal)))
+	for _, side := range protocol.Sides {
+		d := newLedgerDeployer(plan, deployment, side, key, options.Out)
+		defer d.nodes.Close()
+		d.local.DeployedAt = written.End(side).DeployedAt
+		deployers, refusals = append(deployers, d), append(refusals, d.wrap(d.preflight(ctx, plan)))
 	}
 	if err := errors.Join(refusals...); err != nil {
 		return err
@@ -68,184 +75,257 @@ func Run(ctx context.Context, plan Plan, key keys.Key, options Options) error {
 	}
 
 	for i, end := range []*protocol.End{&deployment.Ashgrove, &deployment.Brindle} {
-		var err error
-		if end.DeployedAt, err = sites[i].settle(ctx); err != nil {
-			return sites[i].wrap(err)
+		if end.DeployedAt, err = deployers[i].deployAndWait(ctx); err != nil {
+			return deployers[i].wrap(err)
 		}
+		end.TokenSymbol = deployers[i].tokenSymbol(ctx)
+	}
+	if err := VerifyPair(ctx, [2]Contract{deployers[0].Contract, deployers[1].Contract}); err != nil {
+		return err
 	}
 	text, err := toml.Marshal(deployment)
 	if err != nil {
 		return err
 	}
-	if err := service.WriteNew(options.File, text, 0o644); err != nil && !errors.Is(err, fs.ErrExist) {
+	if err := fsutil.WriteNew(options.File, text, 0o644); err != nil && !errors.Is(err, fs.ErrExist) {
 		return err
 	}
 	fmt.Fprintf(options.Out, "%s says where the bridge is. It holds no secret: give it to every operator and user.\n", options.File)
 	return nil
 }
 
-func checkFileIsOurs(path string, planned protocol.Deployment) error {
-	written, err := service.LoadDeployment(path)
+// readOwnFile returns the file that an earlier run wrote, or a zero Deployment if there is none.
+func readOwnFile(path string, planned protocol.Deployment) (protocol.Deployment, error) {
+	written, err := configfile.LoadDeployment(path)
 	if errors.Is(err, os.ErrNotExist) {
-		return nil
+		return protocol.Deployment{}, nil
 	}
-	written.Ashgrove.DeployedAt, written.Brindle.DeployedAt = 0, 0
-	if err != nil || written != planned {
-		return fmt.Errorf("%s exists, and is not of this bridge: name another file with --out", path)
+	planned.Ashgrove.DeployedAt, planned.Brindle.DeployedAt = written.Ashgrove.DeployedAt, written.Brindle.DeployedAt
+	if err != nil || written.Identity() != planned.Identity() {
+		return written, fmt.Errorf("%s exists, and is not of this bridge: name another file with --out", path)
 	}
-	return nil
+	return written, nil
 }
 
-// site is the work on one ledger.
-type site struct {
+// ledgerDeployer deploys the contract of one ledger.
+type ledgerDeployer struct {
 	Contract
-	settings Ledger
+	settings LedgerPlan
 	code     []byte
 	key      keys.Key
 	sender   *txmgr.Sender
 	out      io.Writer
 
-	gas       uint64
-	offeredAt *uint64 // the block at which the creation was last sent
+	gas         uint64
+	submittedAt *uint64 // the block at which the creation was last sent
 }
 
-func newSite(plan Plan, route protocol.Route, key keys.Key, out io.Writer) *site {
-	settings := plan.ledger(route.Direction)
-	contract := At(chain.Dial(settings.ChainID, settings.URL), route)
-	return &site{
-		Contract: contract, settings: settings, code: contract.creationCode(plan.settings(route)), key: key, out: out,
+func newLedgerDeployer(plan Plan, deployment protocol.Deployment, side protocol.Side, key keys.Key, out io.Writer) *ledgerDeployer {
+	settings := plan.ledger(side)
+	contract := At(ethrpc.Dial(settings.ChainID, settings.URLs...), deployment, side)
+	return &ledgerDeployer{
+		Contract: contract, settings: settings, key: key, out: out,
 		sender: txmgr.New(contract.nodes, settings.ChainID, key, settings.MaxFeeGwei),
 	}
 }
 
-func (s *site) say(format string, args ...any) {
-	fmt.Fprintf(s.out, "%s: %s\n", s.route.Direction.Source(), fmt.Sprintf(format, args...))
+func (d *ledgerDeployer) logf(format string, args ...any) {
+	fmt.Fprintf(d.out, "%s: %s\n", d.side, fmt.Sprintf(format, args...))
 }
 
-func (s *site) wrap(err error) error {
+func (d *ledgerDeployer) wrap(err error) error {
 	if err == nil {
 		return nil
 	}
-	return fmt.Errorf("%s: %w", s.route.Direction.Source(), err)
+	return fmt.Errorf("%s: %w", d.side, err)
 }
 
-// survey refuses what only the ledger can show to be wrong.
-func (s *site) survey(ctx context.Context, rehearsal bool) error {
-	head, err := s.nodes.Head(ctx)
+// preflight runs the checks of the plan that need a node.
+func (d *ledgerDeployer) preflight(ctx context.Context, plan Plan) error {
+	head, err := d.nodes.Head(ctx)
 	if err != nil {
 		return err
 	}
-	if block, exists, err := s.find(ctx, head); err != nil {
+	settings := plan.settings(d.side)
+	if settings.CheckpointSize, err = d.probe(ctx, plan, head); err != nil {
+		return err
+	}
+	d.code = d.creationCode(settings)
+	if block, exists, err := d.find(ctx, head); err != nil {
 		return err
 	} else if exists {
-		s.say("the %s is at %s already, since block %d", s.Name(), s.route.Source.Bridge, block)
+		d.logf("the %s is at %s already, since block %d", d.side.Contract(), d.local.Bridge, block)
 		return nil
 	}
-	admin, err := s.nodes.Code(ctx, s.settings.Admin.Address, head.Hash)
+	if plan.Predecessor != "" {
+		return cmp.Or(d.checkPredecessor(ctx, plan.predecessor, head), d.estimateGas(ctx, head))
+	}
+	admin, err := d.nodes.Code(ctx, d.settings.Admin.Address, head.Hash)
 	if err != nil {
 		return err
 	}
-	if !IsContract(admin) && !rehearsal {
-		return fmt.Errorf("the admin %s is no contract here: it must be a multisig, since it can do anything after the timelock", s.settings.Admin)
+	if !IsContract(admin) && !plan.Rehearsal {
+		return fmt.Errorf("the admin %s is no contract here: it must be a multisig, since it can do anything after the timelock", d.settings.Admin)
 	}
-	if s.route.Direction == protocol.Deposits {
-		token := bindings.NewDollarToken()
-		decimals, err := chain.View(ctx, s.nodes, s.route.Source.Token, head.Hash, token.PackDecimals(), token.UnpackDecimals)
-		if err != nil || decimals != dollarDecimals {
-			return errors.Join(fmt.Errorf("dollar must be a token with %d decimals, or every amount and cap is misread", dollarDecimals), err)
-		}
-	}
-	return s.price(ctx, head)
+	return d.estimateGas(ctx, head)
 }
 
-// price rehearses the creation, which also shows that the ledger has the opcodes that the contracts use.
-func (s *site) price(ctx context.Context, head chain.Header) error {
-	deployer := s.key.Address()
-	gas, err := chain.Request[hexutil.Uint64](ctx, s.nodes, "eth_estimateGas", map[string]any{"from": deployer, "input": hexutil.Bytes(s.code)})
+// tokenSymbol returns nothing if the symbol cannot be read, since it is optional in ERC-20 and is only shown.
+func (d *ledgerDeployer) tokenSymbol(ctx context.Context) string {
+	head, err := d.nodes.Head(ctx)
 	if err != nil {
-		return fmt.Errorf("the %s cannot be created: %w", s.Name(), chain.Explain(err))
+		return ""
 	}
-	s.gas = uint64(gas + gas/8)
-	if _, err := s.sender.Observe(ctx, head); err != nil {
+	symbol, _ := bridge.View(ctx, d.nodes, d.local.Token, head.Hash, erc20.PackSymbol(), erc20.UnpackSymbol)
+	return symbol
+}
+
+// checkPredecessor refuses a predecessor that could never hand over to the new contract.
+func (d *ledgerDeployer) checkPredecessor(ctx context.Context, predecessor protocol.Deployment, head ethrpc.Header) error {
+	old := At(d.nodes, predecessor, d.side)
+	status, err := old.bridge().Status(ctx, head.Hash)
+	if err != nil {
+		return fmt.Errorf("the predecessor: %w", err)
+	}
+	if status.InPhase() == bridge.Retired {
+		return fmt.Errorf("the predecessor has already handed over to %s: name that bridge's file", status.Successor)
+	}
+	token, err := bridge.View(ctx, d.nodes, old.local.Bridge, head.Hash, bridge.Endpoint.PackToken(), bridge.Endpoint.UnpackToken)
+	if err == nil && token != old.local.Token {
+		err = fmt.Errorf("the predecessor's token is %s, and its file names %s", token, old.local.Token)
+	}
+	return err
+}
+
+// estimateGas simulates the creation, and checks that the deployer can pay for it.
+func (d *ledgerDeployer) estimateGas(ctx context.Context, head ethrpc.Header) error {
+	deployer := d.key.Address()
+	gas, err := d.creationGas(ctx)
+	if err != nil {
+		return fmt.Errorf("the %s cannot be created: %w", d.side.Contract(), bridge.Explain(err))
+	}
+	d.gas = gas
+	if _, err := d.sender.Observe(ctx, head); err != nil {
 		return err
 	}
-	balance, err := s.nodes.Balance(ctx, deployer, head.Hash)
+	balance, err := d.nodes.Balance(ctx, deployer, head.Hash)
 	if err != nil {
 		return err
 	}
-	cost := s.sender.Cost(s.gas)
+	cost := d.sender.Cost(d.gas)
 	if balance.Cmp(cost) < 0 {
 		return fmt.Errorf("the deployer %s has %s wei, and needs %s: send it twice that", deployer, balance, cost)
 	}
-	s.say("the %s will be at %s, for %d gas and at most %s wei at today's price", s.Name(), s.route.Source.Bridge, gas, cost)
+	d.logf("the %s will be at %s, for at most %d gas and %s wei at today's price", d.side.Contract(), d.local.Bridge, gas, cost)
 	return nil
 }
 
-// errSpent ends a deployment, where any other error may pass.
-var errSpent = errors.New("deploy with a new key, and use nothing that this one has created")
+// creationGas returns the gas limit for the creation, with as much of a margin as a block has room for.
+func (d *ledgerDeployer) creationGas(ctx context.Context) (uint64, error) {
+	estimate := func(code []byte) (hexutil.Uint64, error) {
+		return ethrpc.Request[hexutil.Uint64](ctx, d.nodes, "eth_estimateGas", map[string]any{"from": d.key.Address(), "input": hexutil.Bytes(code)})
+	}
+	block, err := ethrpc.Request[struct{ GasLimit hexutil.Uint64 }](ctx, d.nodes, "eth_getBlockByNumber", "latest", false)
+	if err != nil {
+		return 0, err
+	}
+	gas, err := estimate(d.code)
+	// Under Amsterdam a creation costs more than geth will simulate by default. This error shows that the constructor has
+	// succeeded, and that only storing the code ran out of gas. Pricing the whole input as stored code then gives an
+	// upper bound, because the constructor's own code is not stored and outweighs the storage that it writes.
+	if err != nil && strings.Contains(err.Error(), "code storage out of gas") {
+		const sampleSize = 16 << 10
+		sample, sampleErr := estimate([]byte{0x61, sampleSize >> 8, 0, 0x5f, 0xf3}) // PUSH2 sampleSize, PUSH0, RETURN
+		gas = sample * hexutil.Uint64(len(d.code)) / sampleSize
+		if sampleErr != nil || gas <= hexutil.Uint64(params.MaxTxGas) || gas > block.GasLimit {
+			return 0, fmt.Errorf("%w: it needs more gas than this node simulates (geth's --rpc.gascap), or than the chain allows a transaction", err)
+		}
+	} else if err != nil {
+		return 0, err
+	}
+	// A block's gas limit may be a 1,024th lower than its parent's.
+	return uint64(min(gas+gas/8, max(gas, block.GasLimit-block.GasLimit/64))), nil
+}
+
+// errKeyUsed aborts a deployment. Every other error is retried.
+var errKeyUsed = errors.New("deploy with a new key, and use nothing that this one has created")
 
 // find returns the block that created the contract, if the chain under head has one.
-func (s *site) find(ctx context.Context, head chain.Header) (block uint64, exists bool, err error) {
-	used, err := s.nodes.Nonce(ctx, s.key.Address(), head.Hash)
+func (d *ledgerDeployer) find(ctx context.Context, head ethrpc.Header) (block uint64, exists bool, err error) {
+	used, err := d.nodes.Nonce(ctx, d.key.Address(), head.Hash)
 	if err != nil || used == 0 {
 		return 0, false, err
 	}
-	code, err := s.nodes.Code(ctx, s.route.Source.Bridge, head.Hash)
+	code, err := d.nodes.Code(ctx, d.local.Bridge, head.Hash)
 	if err != nil {
 		return 0, false, err
 	}
 	if len(code) == 0 {
-		return 0, false, fmt.Errorf("the first transaction of %s created no %s: %w", s.key.Address(), s.Name(), errSpent)
+		return 0, false, fmt.Errorf("the first transaction of %s created no %s: %w", d.key.Address(), d.side.Contract(), errKeyUsed)
 	}
-	// The constructor names the first admin. Logs, unlike old state, are kept by every node.
+	if d.local.DeployedAt != 0 { // The file of an earlier run spares a search back through the bridge's whole life.
+		if code, err := d.creation(ctx, d.local.DeployedAt); err != nil || bytes.Equal(code, d.code) {
+			return d.local.DeployedAt, err == nil, err
+		}
+	}
+	// The constructor logs the first checkpoint size. Every node keeps old logs, whereas most prune old state.
 	query := ethereum.FilterQuery{
-		Addresses: []common.Address{s.route.Source.Bridge},
-		Topics:    [][]common.Hash{{chain.Endpoint.GetABI().Events[bindings.VaultAdminSetEventName].ID}},
+		Addresses: []common.Address{d.local.Bridge},
+		Topics:    [][]common.Hash{{bridge.Endpoint.GetABI().Events[bindings.VaultCheckpointSizeSetEventName].ID}},
 	}
-	for page, err := range chain.PagesBackward(ctx, s.nodes, query, 0, head.Number) {
+	for page, err := range ethrpc.PagesBackward(ctx, d.nodes, query, 0, head.Number) {
 		if err != nil {
 			return 0, false, err
 		}
 		for _, log := range page.Logs {
-			switch code, err := s.creation(ctx, log.BlockNumber); {
+			switch code, err := d.creation(ctx, log.BlockNumber); {
 			case err != nil:
 				return 0, false, err
-			case bytes.Equal(code, s.code):
+			case bytes.Equal(code, d.code):
 				return log.BlockNumber, true, nil
 			case code != nil:
-				return 0, false, fmt.Errorf("the %s there was created from another plan, or by another version: go back to those, or %w", s.Name(), errSpent)
+				return 0, false, fmt.Errorf("the %s there was created from another plan, or by another version: go back to those, or %w", d.side.Contract(), errKeyUsed)
 			}
 		}
 	}
-	return 0, false, fmt.Errorf("the node shows no creation of a %s at %s", s.Name(), s.route.Source.Bridge)
+	return 0, false, fmt.Errorf("the node shows no creation of a %s at %s", d.side.Contract(), d.local.Bridge)
 }
 
-// settle returns the creation's block once it is final, and offers the creation whenever the chain lacks it.
-func (s *site) settle(ctx context.Context) (uint64, error) {
+// deployAndWait submits the creation whenever the chain lacks it, and returns its block once that is final.
+func (d *ledgerDeployer) deployAndWait(ctx context.Context) (uint64, error) {
 	var seen common.Hash
 	var said string
 	for {
-		head, err := s.nodes.Head(ctx)
-		if err == nil && head.Hash != seen {
+		head, err := d.nodes.Head(ctx)
+		// A tag can move without a new block.
+		if err == nil && (head.Hash != seen || (d.settings.FinalityTag != protocol.NoTag && d.submittedAt == nil)) {
 			var block uint64
 			var exists bool
-			depth := uint64(s.settings.Depths[protocol.Lanes-1])
-			switch block, exists, err = s.find(ctx, head); {
-			case errors.Is(err, errSpent):
+			depth := uint64(d.settings.Confirmations[protocol.Lanes-1])
+			block, exists, err = d.find(ctx, head)
+			if tag := d.settings.FinalityTag; exists && tag != protocol.NoTag {
+				var tagged ethrpc.Header // If it cannot be read, nothing is final.
+				tagged, err = d.nodes.HeaderByTag(ctx, tag.String())
+				depth = max(depth, head.Number+1-min(head.Number, tagged.Number))
+			}
+			switch {
+			case errors.Is(err, errKeyUsed):
 				return 0, err
 			case exists && head.Number+1 >= block+depth:
-				s.say("the %s, created in block %d, is final", s.Name(), block)
+				d.logf("the %s, created in block %d, is final", d.side.Contract(), block)
 				return block, nil
 			case exists:
-				seen, s.offeredAt = head.Hash, nil
-				s.say("the %s has %d of %d confirmations", s.Name(), head.Number+1-block, depth)
+				if head.Hash != seen {
+					d.logf("the %s has %d of %d confirmations", d.side.Contract(), head.Number+1-block, depth)
+				}
+				seen, d.submittedAt = head.Hash, nil
 			case err == nil:
-				seen, err = head.Hash, s.offer(ctx, head)
+				seen, err = head.Hash, d.submit(ctx, head)
 			}
 		}
 		if err != nil && err.Error() != said {
 			said = err.Error()
-			s.say("still trying: %v", err)
+			d.logf("still trying: %v", err)
 		}
 		if !service.Sleep(ctx, pollEvery) {
 			return 0, fmt.Errorf("%w: run the same command again to carry on", ctx.Err())
@@ -253,26 +333,26 @@ func (s *site) settle(ctx context.Context) (uint64, error) {
 	}
 }
 
-func (s *site) offer(ctx context.Context, head chain.Header) error {
-	if s.offeredAt != nil && head.Number < *s.offeredAt+outbidAfter {
+func (d *ledgerDeployer) submit(ctx context.Context, head ethrpc.Header) error {
+	if d.submittedAt != nil && head.Number < *d.submittedAt+bumpFeeAfter {
 		return nil
 	}
-	if s.gas == 0 { // It existed when this run began, and a reorg has undone it.
-		if err := s.price(ctx, head); err != nil {
+	if d.gas == 0 { // It existed when this run began, and a reorg has undone it.
+		if err := d.estimateGas(ctx, head); err != nil {
 			return err
 		}
 	}
-	if used, err := s.sender.Observe(ctx, head); err != nil || used > 0 {
+	if used, err := d.sender.Observe(ctx, head); err != nil || used > 0 {
 		return err
 	}
-	s.sender.Abandon()
-	if s.offeredAt != nil {
-		s.sender.Outbid()
+	d.sender.Abandon()
+	if d.submittedAt != nil {
+		d.sender.BumpFee()
 	}
-	sent, err := s.sender.Create(ctx, s.code, s.gas)
+	sent, err := d.sender.Create(ctx, d.code, d.gas)
 	if err == nil {
-		s.offeredAt = &head.Number
-		s.say("sent transaction %s", sent.Hash)
+		d.submittedAt = &head.Number
+		d.logf("sent transaction %s", sent.Hash)
 	}
 	return err
 }

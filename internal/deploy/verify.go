@@ -17,7 +17,8 @@ import (
 	"github.com/ethereum/go-ethereum/params"
 
 	"trestle.example/trestle/contracts/bindings"
-	"trestle.example/trestle/internal/chain"
+	"trestle.example/trestle/internal/bridge"
+	"trestle.example/trestle/internal/ethrpc"
 	"trestle.example/trestle/protocol"
 )
 
@@ -28,62 +29,49 @@ var (
 	ErrNoCreation = errors.New("no transaction creates it")
 )
 
-// Contract is the Vault or the Minter that a deployment claims: the one at a route's source.
+// Contract is the Vault or the Minter that a deployment file names. Nothing about it has been verified yet.
 type Contract struct {
-	nodes *chain.Nodes
-	route protocol.Route
+	nodes         *ethrpc.Nodes
+	side          protocol.Side
+	local, remote protocol.End
 }
 
-// At returns the contract at a route's source, as those nodes show it.
-func At(nodes *chain.Nodes, route protocol.Route) Contract { return Contract{nodes, route} }
-
-// Name is "Vault" or "Minter".
-func (c Contract) Name() string {
-	if c.route.Direction == protocol.Deposits {
-		return "Vault"
-	}
-	return "Minter"
+// At returns the deployment's contract on one side, read through the given nodes.
+func At(nodes *ethrpc.Nodes, deployment protocol.Deployment, side protocol.Side) Contract {
+	return Contract{nodes, side, deployment.End(side), deployment.End(side.Other())}
 }
 
-func (c Contract) constructor() []byte {
-	if c.route.Direction == protocol.Deposits {
-		return common.FromHex(bindings.VaultMetaData.Bin)
-	}
-	return common.FromHex(bindings.MinterMetaData.Bin)
+func (c Contract) bridge() bridge.Bridge { return bridge.Bridge{RPC: c.nodes, End: c.local} }
+
+func (c Contract) creationCode(settings bridge.Settings) []byte {
+	return settings.CreationCode(protocol.Route{Direction: c.side.Outbound(), Source: c.local, Destination: c.remote})
 }
 
-func (c Contract) creationCode(settings bindings.Config) []byte {
-	if c.route.Direction == protocol.Deposits {
-		return append(c.constructor(), bindings.NewVault().PackConstructor(settings, c.route.Source.Token)...)
-	}
-	return append(c.constructor(), bindings.NewMinter().PackConstructor(settings)...)
-}
-
-// IsContract tells code from the lack of it, and from a single key's delegation under EIP-7702.
+// IsContract reports whether code belongs to a real contract, and is neither empty nor an EIP-7702 delegation.
 func IsContract(code []byte) bool {
 	_, delegated := types.ParseDelegation(code)
 	return len(code) > 0 && !delegated
 }
 
-// VerifyCode compares the code on the ledger, byte for byte, with what our constructor leaves at that address.
+// VerifyCode compares the code on the ledger, byte for byte, with what our constructor leaves at that address, and at
+// those of the Governance, the References and Brindle's token.
 //
 // SECURITY: masking the immutables instead would miss a contract that shows one timelock and obeys another, since
 // each use of an immutable is a copy of its own.
 func (c Contract) VerifyCode(ctx context.Context, at common.Hash) error {
-	end := c.route.Source
-	timelock, timelockErr := chain.View(ctx, c.nodes, end.Bridge, at, chain.Endpoint.PackTimelock(), chain.Endpoint.UnpackTimelock)
-	size, sizeErr := chain.View(ctx, c.nodes, end.Bridge, at, chain.Endpoint.PackCheckpointSize(), chain.Endpoint.UnpackCheckpointSize)
-	if err := cmp.Or(timelockErr, sizeErr); chain.IsRevert(err) {
+	end := c.local
+	claimed, err := c.readImmutables(ctx, at)
+	if ethrpc.IsRevert(err) {
 		return fmt.Errorf("%s %w", end.Bridge, ErrNotOurs)
 	} else if err != nil {
 		return err
 	}
-	built, err := c.build(timelock, size)
+	built, err := c.build(claimed)
 	if err != nil {
 		return fmt.Errorf("%s %w: its settings are refused: %w", end.Bridge, ErrNotOurs, err)
 	}
-	created := []common.Address{end.Bridge}
-	if c.route.Direction == protocol.Payouts {
+	created := []common.Address{end.Bridge, claimed.status.Governance, claimed.status.References}
+	if c.side == protocol.Brindle {
 		created = append(created, end.Token)
 	}
 	for _, address := range created {
@@ -98,49 +86,145 @@ func (c Contract) VerifyCode(ctx context.Context, at common.Hash) error {
 	return nil
 }
 
-// build runs the constructor in memory. The settings that end up in storage, and not in the code, are made up.
-func (c Contract) build(timelock, checkpointSize uint32) (*state.StateDB, error) {
-	end, remote := c.route.Source, c.route.Destination
+// arbSys is the precompile by which the contracts recognize an Arbitrum chain.
+var arbSys = common.BytesToAddress([]byte{100})
+
+// immutables are what the contracts claim about the values that a constructor writes into their code.
+type immutables struct {
+	status     bridge.Status
+	timelock   uint32
+	tokenName  string
+	onArbitrum bool
+	// first is the earliest of the end's predecessors, or the end itself. It created the contracts that they all share.
+	predecessor, first common.Address
+}
+
+func (c Contract) readImmutables(ctx context.Context, at common.Hash) (claimed immutables, err error) {
+	if claimed.status, err = c.bridge().Status(ctx, at); err != nil {
+		return claimed, err
+	}
+	if claimed.timelock, err = bridge.View(ctx, c.nodes, claimed.status.Governance, at, bridge.Governance.PackTimelock(), bridge.Governance.UnpackTimelock); err != nil {
+		return claimed, err
+	}
+	if token := bindings.NewBackedToken(); c.side == protocol.Brindle {
+		if claimed.tokenName, err = bridge.View(ctx, c.nodes, c.local.Token, at, token.PackName(), token.UnpackName); err != nil {
+			return claimed, err
+		}
+	}
+	precompile, err := c.nodes.Code(ctx, arbSys, at)
+	if err != nil {
+		return claimed, err
+	}
+	claimed.onArbitrum, claimed.first = len(precompile) > 0, c.local.Bridge
+
+	const mostMoves = 64 // A false contract could name predecessors without end.
+	for range mostMoves {
+		earlier, err := c.predecessorOf(ctx, claimed.first, at)
+		if err != nil || earlier == (common.Address{}) {
+			return claimed, err
+		}
+		claimed.predecessor, claimed.first = cmp.Or(claimed.predecessor, earlier), earlier
+	}
+	return claimed, fmt.Errorf("%s %w: it has over %d predecessors", c.local.Bridge, ErrNotOurs, mostMoves)
+}
+
+func (c Contract) predecessorOf(ctx context.Context, end common.Address, at common.Hash) (common.Address, error) {
+	return bridge.View(ctx, c.nodes, end, at, bridge.Endpoint.PackPredecessor(), bridge.Endpoint.UnpackPredecessor)
+}
+
+// Predecessor returns the end that this one replaces, or zero.
+func (c Contract) Predecessor(ctx context.Context, at common.Hash) (common.Address, error) {
+	return c.predecessorOf(ctx, c.local.Bridge, at)
+}
+
+// build runs the constructors in memory. The settings that end up in storage, and not in the code, are made up.
+func (c Contract) build(claimed immutables) (*state.StateDB, error) {
 	world, err := state.New(types.EmptyRootHash, state.NewDatabaseForTesting())
 	if err != nil {
 		return nil, err
 	}
-	if c.route.Direction == protocol.Deposits {
-		world.SetCode(end.Token, []byte{0}, 0)
+	if c.side == protocol.Ashgrove {
+		world.SetCode(c.local.Token, []byte{0}, 0)
 	}
-	// Called as a contract's code, a constructor takes that address for its own, and returns the code to keep.
-	world.SetNonce(end.Bridge, 1, 0)
-	world.SetCode(end.Bridge, c.creationCode(bindings.Config{
-		RemoteChainId: new(big.Int).SetUint64(remote.ChainID), Remote: remote.Bridge, RemoteToken: remote.Token,
-		Timelock: timelock, CheckpointSize: checkpointSize,
-		Depths: [protocol.Lanes]uint32{1, 1, 1}, Signers: []common.Address{{1}, {2}, {3}}, Threshold: minThreshold, Admin: common.Address{4},
-		DailyCap: uint64(protocol.DefaultDailyCap), BurstCap: uint64(protocol.DefaultBurstCap),
-	}), 0)
+	if claimed.onArbitrum {
+		world.SetCode(arbSys, []byte{0}, 0)
+	}
+	settings := bridge.DefaultSettings(c.side)
+	settings.LaneLimits, settings.OneDeliveryPerBlock = claimed.status.Limits(), claimed.status.OneDeliveryPerBlock
+	settings.FinalityTag = claimed.status.Tag()
+	settings.Timelock, settings.TokenName, settings.Caps, settings.Minimum = claimed.timelock, claimed.tokenName, claimed.status.Caps(), 1
+	settings.Signers, settings.Threshold = []common.Address{{1}, {2}, {3}}, minThreshold
+	settings.Admin, settings.Guardian, settings.FeeRecipient = common.Address{4}, common.Address{5}, common.Address{6}
+
 	rules := *params.AllDevChainProtocolChanges
-	rules.ChainID = new(big.Int).SetUint64(end.ChainID)
-	code, _, err := runtime.Call(end.Bridge, nil, &runtime.Config{ChainConfig: &rules, State: world})
-	world.SetCode(end.Bridge, code, 0)
+	rules.ChainID = new(big.Int).SetUint64(c.local.ChainID)
+	// The creation code is called as if it were the contract, so it runs at that address and returns the runtime code.
+	create := func(address common.Address) ([]byte, error) {
+		world.SetNonce(address, 1, 0)
+		world.SetCode(address, c.creationCode(settings), 0)
+		code, _, err := runtime.Call(address, nil, &runtime.Config{ChainConfig: &rules, State: world})
+		world.SetCode(address, code, 0)
+		return code, err
+	}
+	code, err := create(claimed.first)
+	if err != nil || claimed.first == c.local.Bridge {
+		return world, err
+	}
+	// The predecessor may be of an older version. Our own code stands in for it, to name the shared contracts.
+	settings.Predecessor = claimed.predecessor
+	world.SetCode(claimed.predecessor, code, 0)
+	_, err = create(c.local.Bridge)
 	return world, err
 }
 
-// VerifyCreation checks that our constructor is what ran. Another could have left the same code, and with it
-// tokens, signers or notices that no getter lists.
+// VerifyPair checks what neither contract can: that both have the same lanes, and that they replace the two ends of
+// one bridge or nothing. VerifyCode has already tied each to the other's address, token and chain.
+func VerifyPair(ctx context.Context, pair [2]Contract) error {
+	var (
+		lanes                 [2]protocol.LaneLimits
+		predecessors, remotes [2]common.Address
+	)
+	for side, c := range pair {
+		head, err := c.nodes.Head(ctx)
+		if err != nil {
+			return err
+		}
+		status, statusErr := c.bridge().Status(ctx, head.Hash)
+		if predecessors[side], err = c.Predecessor(ctx, head.Hash); err == nil && predecessors[side] != (common.Address{}) {
+			remotes[side], err = bridge.View(ctx, c.nodes, predecessors[side], head.Hash, bridge.Endpoint.PackRemote(), bridge.Endpoint.UnpackRemote)
+		}
+		if err = cmp.Or(statusErr, err); err != nil {
+			return fmt.Errorf("%s: %w", c.side, err)
+		}
+		lanes[side] = status.Limits()
+	}
+	if lanes[0] != lanes[1] {
+		return fmt.Errorf("the Vault's lanes are %v and the Minter's %v, so a transfer could stop its lane for good", lanes[0], lanes[1])
+	}
+	if predecessors[0] != remotes[1] || predecessors[1] != remotes[0] {
+		return fmt.Errorf("the Vault succeeds %s and the Minter %s, which are not the two ends of one bridge", predecessors[0], predecessors[1])
+	}
+	return nil
+}
+
+// VerifyCreation checks that our constructor created the contract. A different constructor could leave the same code
+// together with hidden balances, signers or scheduled changes that no getter lists.
 func (c Contract) VerifyCreation(ctx context.Context) error {
-	code, err := c.creation(ctx, c.route.Source.DeployedAt)
+	code, err := c.creation(ctx, c.local.DeployedAt)
 	switch {
 	case err != nil:
 		return err
 	case code == nil:
-		return fmt.Errorf("in block %d, %w", c.route.Source.DeployedAt, ErrNoCreation)
-	case !bytes.HasPrefix(code, c.constructor()):
-		return fmt.Errorf("what created %s %w", c.route.Source.Bridge, ErrNotOurs)
+		return fmt.Errorf("in block %d, %w", c.local.DeployedAt, ErrNoCreation)
+	case !bytes.HasPrefix(code, bridge.Constructor(c.side)):
+		return fmt.Errorf("what created %s %w", c.local.Bridge, ErrNotOurs)
 	}
 	return nil
 }
 
 // creation returns the code of the block's transaction that creates the contract, or nil if it has none.
 func (c Contract) creation(ctx context.Context, block uint64) ([]byte, error) {
-	body, err := chain.Request[struct {
+	body, err := ethrpc.Request[struct {
 		Transactions []struct {
 			From  common.Address
 			To    *common.Address
@@ -149,7 +233,7 @@ func (c Contract) creation(ctx context.Context, block uint64) ([]byte, error) {
 		}
 	}](ctx, c.nodes, "eth_getBlockByNumber", hexutil.Uint64(block), true)
 	for _, tx := range body.Transactions {
-		if tx.To == nil && crypto.CreateAddress(tx.From, uint64(tx.Nonce)) == c.route.Source.Bridge {
+		if tx.To == nil && crypto.CreateAddress(tx.From, uint64(tx.Nonce)) == c.local.Bridge {
 			return tx.Input, err
 		}
 	}

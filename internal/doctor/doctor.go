@@ -1,5 +1,5 @@
-// Package doctor finds what would keep a service from doing its job, and says how to put each fault right.
-// It sends no transaction and publishes no signature, so it may run beside the service.
+// Package doctor checks a service's configuration, key and nodes, and says how to fix each problem that it finds.
+// It sends nothing that a ledger could include and publishes no signature, so it may run beside the service.
 package doctor
 
 import (
@@ -10,15 +10,16 @@ import (
 	"slices"
 	"time"
 
+	"trestle.example/trestle/internal/configfile"
 	"trestle.example/trestle/internal/keys"
 	"trestle.example/trestle/internal/service"
 	"trestle.example/trestle/protocol"
 )
 
-// Grade is how bad a finding is.
+// Grade is the severity of a finding.
 type Grade string
 
-// A service with a Fault does not do its job. With a Warning it does, at a risk.
+// A Fault stops the service from doing its job. A Warning is a risk that does not.
 const (
 	Fine    Grade = "ok"
 	Warning Grade = "warn"
@@ -66,20 +67,20 @@ func (r *Report) fault(subject string, err error, fix string) bool {
 	return err != nil
 }
 
-// patient is what the checks need to know of any service's configuration.
-type patient struct {
+// target is what the checks need to know of any service's configuration.
+type target struct {
 	deployment string
 	dataDir    string       // empty if it keeps nothing
 	key        *keys.Config // nil if it has none
 	role       role
-	ledgers    map[protocol.Direction]ledger // by the direction that each is the source of
+	ledgers    [2]ledgerSettings // indexed by protocol.Side
 	public     *listener
 	ops        service.Ops
 	feeds      []string
 	feedsCA    string
 }
 
-// role is what the contracts must know a key as.
+// role is the permission that the contracts must have given to a service's key.
 type role int
 
 const (
@@ -88,13 +89,21 @@ const (
 	pauses
 )
 
-type ledger struct {
+type ledgerSettings struct {
 	urls       []string
 	maxHeadAge time.Duration
 	// skew is how far the ledger's timestamps may be ahead of this machine's clock.
 	skew time.Duration
-	// wantedBalance is nil for a service that sends nothing.
-	wantedBalance func(baseFee, tip *big.Int) *big.Int
+	// spending is nil for a service that sends nothing.
+	spending *spending
+}
+
+// spending is what a service needs in order to get its transactions in.
+type spending struct {
+	gas uint64 // of its largest transaction; a pause's is estimated instead
+	// topPrice is the highest gas price that the service should be able to offer.
+	topPrice      func(baseFee *big.Int) *big.Int
+	wantedBalance func(baseFee, tip *big.Int, gas uint64) *big.Int
 }
 
 type listener struct {
@@ -102,32 +111,35 @@ type listener struct {
 	tls     service.TLS
 }
 
-// examine runs every check that the earlier ones leave possible.
-func (p patient) examine(ctx context.Context, configErr error) (r Report) {
-	if r.fault("config", configErr, "correct the file; docs/operating.md has an example of each service's") {
+// check runs all the checks, except those that depend on one that failed.
+func (t target) check(ctx context.Context, configErr error) (r Report) {
+	if r.fault("config", configErr, "correct the file; `trestle init` writes an example of each service's") {
 		return r
 	}
 	r.fine("config", "it is valid")
-	key := r.checkKey(p.key)
-	r.checkDataDir(p.dataDir)
-	r.checkListeners(p.public, p.ops)
+	key := r.checkKey(t.key)
+	r.checkDataDir(t.dataDir)
+	r.checkListeners(t.public, t.ops)
 
-	deployment, err := service.LoadDeployment(p.deployment)
+	deployment, err := configfile.LoadDeployment(t.deployment)
 	if r.fault("deployment", err, "get the file that `trestle deploy` wrote, and compare it with another operator's copy") {
 		return r
 	}
-	var ends []*end
-	for _, outbound := range protocol.Directions {
-		if e := r.checkLedger(ctx, deployment.Route(outbound), p.ledgers[outbound]); e != nil {
+	var views []*ledgerView
+	for _, side := range protocol.Sides {
+		if e := r.checkLedger(ctx, deployment, side, t.ledgers[side]); e != nil {
 			defer e.nodes.Close()
+			r.checkChain(ctx, e)
 			r.checkGovernance(ctx, e)
-			r.checkAccount(ctx, e, key, p.role)
-			ends = append(ends, e)
+			r.checkPhase(ctx, e)
+			r.checkAccount(ctx, e, key, t.role)
+			views = append(views, e)
 		}
 	}
-	r.checkClock(ends)
-	if len(ends) == len(protocol.Directions) {
-		r.checkFeeds(ctx, p.feeds, p.feedsCA, ends[1].status)
+	r.checkClock(views)
+	if len(views) == len(protocol.Sides) {
+		r.checkPair(ctx, views)
+		r.checkFeeds(ctx, t.feeds, t.feedsCA, views[protocol.Brindle].status)
 	}
 	return r
 }

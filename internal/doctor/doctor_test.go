@@ -11,17 +11,17 @@ import (
 
 	"github.com/ethereum/go-ethereum"
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/types"
 
-	"trestle.example/trestle/internal/chain"
+	"trestle.example/trestle/internal/bridge/bridgetest"
+	"trestle.example/trestle/internal/ethrpc"
+	"trestle.example/trestle/internal/monitor"
 	"trestle.example/trestle/internal/service"
 	"trestle.example/trestle/internal/service/tlstest"
-	"trestle.example/trestle/lab/genesis"
-	"trestle.example/trestle/lab/network"
-	"trestle.example/trestle/lab/network/networktest"
-	"trestle.example/trestle/lab/scenario"
+	"trestle.example/trestle/protocol"
 )
 
-// Mistakes about keys, contracts, balances and feeds are made in ops/anvil.
+// Mistakes about keys, contracts, balances and feeds are made in lab/e2e/anvil.
 
 func expect(t *testing.T, r Report, grade Grade, text string) {
 	t.Helper()
@@ -34,47 +34,60 @@ func expect(t *testing.T, r Report, grade Grade, text string) {
 
 // pruned is a node that has the state of its head alone.
 type pruned struct {
-	chain.Ledger
+	ethrpc.Client
 	head common.Hash
+}
+
+// Head is a minute old.
+func (p pruned) Head(context.Context) (ethrpc.Header, error) {
+	return ethrpc.Header{Hash: p.head, Time: uint64(time.Now().Unix() - 60)}, nil
 }
 
 func (p pruned) Call(ctx context.Context, call ethereum.CallMsg, at common.Hash) ([]byte, error) {
 	if at != p.head {
 		return nil, errors.New("missing trie node")
 	}
-	return p.Ledger.Call(ctx, call, at)
+	return p.Client.Call(ctx, call, at)
 }
 
-func TestARunningNetworkIsHealthyAndAPrunedNodeIsNot(t *testing.T) {
-	n := networktest.Start(t, network.Options{})
-	for role, examine := range map[network.Role]func(context.Context, string) Report{
-		network.Signer: Signer, network.Coordinator: Coordinator, network.Monitor: Monitor,
-	} {
-		report := examine(t.Context(), n.ConfigFile(n.WithRole(role)[0]))
-		if !report.Healthy() {
-			report.Print(t.Output())
-			t.Errorf("a working %s has a fault", role)
-		}
-		expect(t, report, Warning, "creation cannot be checked")
-		expect(t, report, Warning, "rehearsal")
+func TestAPrunedOrStaleNodeIsAFault(t *testing.T) {
+	l := bridgetest.New(protocol.Deposits, [3]uint32{2, 3, 4})
+	for range 5 {
+		l.Mine()
 	}
-
-	vault := genesis.Deployment.Ashgrove
-	nodes := chain.Dial(vault.ChainID, n.Validators(scenario.Ashgrove)[0].URL())
-	defer nodes.Close()
-	e := &end{nodes: nodes}
-	networktest.Eventually(t, func() (err error) {
-		if e.head, err = nodes.Head(t.Context()); err == nil && e.head.Number == 0 {
-			err = errors.New("there is no block yet")
-		}
-		return err
-	})
-	e.Bridge = chain.Bridge{Ledger: pruned{nodes, e.head.Hash}, End: vault}
+	e := &ledgerView{Bridge: l.Bridge(), head: l.Mine()}
+	e.RPC = pruned{l, e.head.Hash}
 	var r Report
 	r.checkHistory(t.Context(), e, "state")
 	expect(t, r, Fault, "missing trie node")
 	r.checkHead(t.Context(), e, "node") // with no age allowed
 	expect(t, r, Fault, "old")
+}
+
+func TestWhatWouldStopAPauseIsFound(t *testing.T) {
+	refusal := func(words string) func(*types.Transaction) error {
+		return func(*types.Transaction) error { return bridgetest.Refusal(words) }
+	}
+	for _, c := range []struct {
+		revert error
+		refuse func(*types.Transaction) error
+		grade  Grade
+		text   string
+	}{
+		{nil, refusal("insufficient funds"), Fine, "the node takes"},
+		{nil, bridgetest.FeeCap(1), Warning, "to 16000 gwei"},
+		{nil, bridgetest.FeeCap(0.00001), Fault, "fee cap"},
+		{nil, refusal("the method eth_sendRawTransaction does not exist"), Fault, "does not exist"},
+		{errors.New("execution reverted"), nil, Fault, "would revert"},
+		{errors.New("no such method"), nil, Warning, "a guess"},
+	} {
+		l := bridgetest.New(protocol.Deposits, [3]uint32{1, 1, 1})
+		l.Revert, l.Refuse = c.revert, c.refuse
+		e := &ledgerView{Bridge: l.Bridge(), head: l.Mine(), ledgerSettings: ledgerSettings{spending: &spending{topPrice: monitor.DefaultConfig().Ashgrove.WantedPrice}}}
+		var r Report
+		r.checkSending(t.Context(), e, r.checkPause(t.Context(), e, common.Address{1}))
+		expect(t, r, c.grade, c.text)
+	}
 }
 
 func TestTheClockIsJudgedByBothLedgers(t *testing.T) {
@@ -87,8 +100,8 @@ func TestTheClockIsJudgedByBothLedgers(t *testing.T) {
 		{[2]time.Duration{time.Minute, 50 * time.Second}, Warning},
 	} {
 		var r Report
-		allowed := ledger{skew: 2 * time.Second}
-		r.checkClock([]*end{{ledger: allowed, age: c.ages[0]}, {ledger: allowed, age: c.ages[1]}})
+		allowed := ledgerSettings{skew: 2 * time.Second}
+		r.checkClock([]*ledgerView{{ledgerSettings: allowed, age: c.ages[0]}, {ledgerSettings: allowed, age: c.ages[1]}})
 		expect(t, r, c.grade, "")
 	}
 }

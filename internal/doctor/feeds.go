@@ -6,13 +6,13 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
-	"trestle.example/trestle/internal/chain"
+	"trestle.example/trestle/internal/bridge"
 	"trestle.example/trestle/internal/feed"
 	"trestle.example/trestle/protocol"
 )
 
-// checkFeeds takes each feed's word for whose it is: it looks for mistakes, and the services look for lies.
-func (r *Report) checkFeeds(ctx context.Context, urls []string, caFile string, inbox chain.Status) {
+// checkFeeds trusts the address that each feed claims. It looks for misconfiguration; the services check signatures.
+func (r *Report) checkFeeds(ctx context.Context, urls []string, caFile string, inbox bridge.Status) {
 	if len(urls) == 0 {
 		return
 	}
@@ -20,23 +20,23 @@ func (r *Report) checkFeeds(ctx context.Context, urls []string, caFile string, i
 	if r.fault("feeds", err, "name a PEM file with the certificate of each authority that the signers use") {
 		return
 	}
-	heard := map[common.Address]bool{}
+	answering := map[common.Address]bool{}
 	for _, url := range urls {
-		switch page, err := reader.Fetch(ctx, url, protocol.Deposits, 0, 0); {
+		switch page, err := reader.Fetch(ctx, url, protocol.Deposits, protocol.FeedQuery{}, 0); {
 		case err != nil:
 			r.add(Warning, "feed", "check the URL with its operator; if its certificate is from a private authority, set signers_ca", "%s: %v", url, err)
 		case !slices.Contains(inbox.Signers, page.Signer):
 			r.add(Warning, "feed", "ask its operator whether a rotation is under way", "%s is of %s, who is not a signer", url, page.Signer)
 		default:
-			heard[page.Signer] = true
+			answering[page.Signer] = true
 		}
 	}
 	grade, fix := Fine, ""
-	if len(heard) < len(inbox.Signers) {
+	if len(answering) < len(inbox.Signers) {
 		grade, fix = Warning, "list every signer's feed under signers"
 	}
-	if len(heard) < int(inbox.Threshold) {
+	if len(answering) < int(inbox.Threshold) {
 		grade = Fault
 	}
-	r.add(grade, "feeds", fix, "%d of the %d signers answer, and %d are needed", len(heard), len(inbox.Signers), inbox.Threshold)
+	r.add(grade, "feeds", fix, "%d of the %d signers answer, and %d are needed", len(answering), len(inbox.Signers), inbox.Threshold)
 }

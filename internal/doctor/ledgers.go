@@ -12,38 +12,43 @@ import (
 	"github.com/ethereum/go-ethereum"
 	"github.com/ethereum/go-ethereum/common"
 
-	"trestle.example/trestle/internal/chain"
+	"trestle.example/trestle/contracts/bindings"
+	"trestle.example/trestle/internal/bridge"
 	"trestle.example/trestle/internal/deploy"
+	"trestle.example/trestle/internal/ethrpc"
 	"trestle.example/trestle/protocol"
 )
 
-// clockDoubt is how old the newest block of both ledgers may be before a fast clock is the likelier cause.
-const clockDoubt = 30 * time.Second
+// fastClockAge is the age of both ledgers' newest blocks beyond which the local clock is probably fast.
+const fastClockAge = 30 * time.Second
 
-// end is one ledger, through a node that has shown the right contract.
-type end struct {
-	chain.Bridge
-	ledger
-	name   string
-	nodes  *chain.Nodes
-	head   chain.Header
-	age    time.Duration // of head, when it was read
-	status chain.Status
+// ledgerView is one ledger as read through a node that has passed the checks.
+type ledgerView struct {
+	bridge.Bridge
+	ledgerSettings
+	side     protocol.Side
+	nodes    *ethrpc.Nodes
+	contract deploy.Contract
+	head     ethrpc.Header
+	age      time.Duration // of head, when it was read
+	status   bridge.Status
 }
 
-// checkLedger examines each node apart, since a spare that is broken would go unnoticed until it was needed.
-// It returns the first that works, or nil.
-func (r *Report) checkLedger(ctx context.Context, route protocol.Route, settings ledger) (first *end) {
+// checkLedger checks each node separately, since a broken spare would otherwise go unnoticed until a failover. It
+// returns the first node that works, or nil.
+func (r *Report) checkLedger(ctx context.Context, deployment protocol.Deployment, side protocol.Side, settings ledgerSettings) (first *ledgerView) {
 	for i, url := range settings.urls {
-		nodes := chain.Dial(route.Source.ChainID, url)
-		e := &end{Bridge: chain.Bridge{Ledger: nodes, End: route.Source}, ledger: settings, name: route.Direction.Source(), nodes: nodes}
-		label := e.name
+		nodes := ethrpc.Dial(deployment.End(side).ChainID, url)
+		e := &ledgerView{Bridge: bridge.Bridge{RPC: nodes, End: deployment.End(side)}, ledgerSettings: settings, side: side, nodes: nodes}
+		e.contract = deploy.At(nodes, deployment, side)
+		label := side.String()
 		if len(settings.urls) > 1 {
 			label = fmt.Sprint(label, " ", i+1)
 		}
 		works := r.checkHead(ctx, e, label+" node") &&
-			r.checkCode(ctx, e, deploy.At(nodes, route), label+" code") &&
-			r.checkHistory(ctx, e, label+" state")
+			r.checkCode(ctx, e, label+" code") &&
+			r.checkHistory(ctx, e, label+" state") &&
+			r.checkFinality(ctx, e, label+" finality")
 		if works && first == nil {
 			first = e
 		} else {
@@ -53,10 +58,10 @@ func (r *Report) checkLedger(ctx context.Context, route protocol.Route, settings
 	return first
 }
 
-func (r *Report) checkHead(ctx context.Context, e *end, subject string) bool {
+func (r *Report) checkHead(ctx context.Context, e *ledgerView, subject string) bool {
 	var err error
-	e.head, err = e.nodes.Head(ctx)
-	if r.fault(subject, err, fmt.Sprintf("start a node of chain %d, let it finish syncing, and give its JSON-RPC URL under [%s]", e.ChainID, e.name)) {
+	e.head, err = e.RPC.Head(ctx)
+	if r.fault(subject, err, fmt.Sprintf("start a node of chain %d, let it finish syncing, and give its JSON-RPC URL under [%s]", e.ChainID, e.side)) {
 		return false
 	}
 	e.age = time.Since(time.Unix(int64(e.head.Time), 0))
@@ -69,27 +74,27 @@ func (r *Report) checkHead(ctx context.Context, e *end, subject string) bool {
 	return true
 }
 
-func (r *Report) checkCode(ctx context.Context, e *end, contract deploy.Contract, subject string) bool {
+func (r *Report) checkCode(ctx context.Context, e *ledgerView, subject string) bool {
 	const distrust = "compare the deployment file and `trestle --version` with the deployer's; if both agree, do not serve this bridge"
-	if r.fault(subject, contract.VerifyCode(ctx, e.head.Hash), distrust) {
+	if r.fault(subject, e.contract.VerifyCode(ctx, e.head.Hash), distrust) {
 		return false
 	}
-	switch err := contract.VerifyCreation(ctx); {
+	switch err := e.contract.VerifyCreation(ctx); {
 	case errors.Is(err, deploy.ErrNotOurs):
 		return !r.fault(subject, err, distrust)
 	case errors.Is(err, deploy.ErrNoCreation) && !e.inGenesis(ctx):
 		return !r.fault(subject, err, "correct deployed_at; if it is right, something other than `trestle deploy` made the contract: do not serve it")
 	case err != nil:
 		r.add(Warning, subject, "before you trust it, check once with a node that has the creation's block; only a bridge in a genesis block has none",
-			"the %s's code is this build's, but its creation cannot be checked: %v", contract.Name(), err)
+			"the %s's code is this build's, but its creation cannot be checked: %v", e.side.Contract(), err)
 	default:
-		r.fine(subject, "the %s at %s has this build's code and constructor", contract.Name(), e.Bridge.Bridge)
+		r.fine(subject, "the %s at %s has this build's code and constructor", e.side.Contract(), e.Bridge.Bridge)
 	}
 	return true
 }
 
-// inGenesis asks the ledger, or a deployer could get a doctored constructor past with deployed_at = 0.
-func (e *end) inGenesis(ctx context.Context) bool {
+// inGenesis asks the node instead of trusting deployed_at = 0, which could hide a tampered constructor.
+func (e *ledgerView) inGenesis(ctx context.Context) bool {
 	genesis, err := e.nodes.HeaderByNumber(ctx, 0)
 	if err != nil {
 		return false
@@ -98,22 +103,24 @@ func (e *end) inGenesis(ctx context.Context) bool {
 	return err == nil && len(code) > 0
 }
 
-// checkHistory asks for the oldest state that a service reads, and for logs in both of the ways that it does.
-func (r *Report) checkHistory(ctx context.Context, e *end, subject string) bool {
-	rules, rulesErr := e.Rules(ctx, e.head.Hash)
-	status, statusErr := e.Status(ctx, e.head.Hash)
-	if r.fault(subject, cmp.Or(rulesErr, statusErr), "use a node that serves eth_call at a block's hash (EIP-1898)") {
+// checkHistory requests the oldest state that a service reads, and logs both by range and by block hash.
+func (r *Report) checkHistory(ctx context.Context, e *ledgerView, subject string) bool {
+	status, err := e.Status(ctx, e.head.Hash)
+	if r.fault(subject, err, "use a node that serves eth_call at a block's hash (EIP-1898)") {
 		return false
 	}
 	e.status = status
-	final, err := e.Final(ctx, e.head, rules.Deepest())
+	deepest := status.Depth().Deepest()
+	final, err := e.Final(ctx, e.head, deepest)
 	if err == nil {
-		_, err = e.Outbox(ctx, final.Hash)
+		_, err = e.Status(ctx, final.Hash)
 	}
-	if r.fault(subject, err, fmt.Sprintf("have the node keep the state of more than %d blocks; one that has just synced will, after that many", rules.Deepest())) {
+	if r.fault(subject, err, fmt.Sprintf("have the node keep the state of more than %d blocks; one that has just synced will, after that many", deepest)) {
 		return false
 	}
-	byHash, byRange := e.QueuedFilter(), e.QueuedFilter()
+	// Any query shows that the method is served. This one matches no log, so its reply is small whatever the block holds.
+	byHash := ethereum.FilterQuery{Addresses: []common.Address{e.Bridge.Bridge}, Topics: [][]common.Hash{{final.Hash}}}
+	byRange := byHash
 	byHash.BlockHash = &final.Hash
 	byRange.FromBlock = new(big.Int).SetUint64(final.Number)
 	byRange.ToBlock = byRange.FromBlock
@@ -122,15 +129,50 @@ func (r *Report) checkHistory(ctx context.Context, e *end, subject string) bool 
 			return false
 		}
 	}
-	r.fine(subject, "it has the state and logs of block %d; lanes wait for %v confirmations", final.Number, rules.Depths)
+	r.fine(subject, "it has the state and logs of block %d; lanes wait for %v confirmations", final.Number, status.Confirmations.Current)
 	return true
 }
 
+// checkFinality looks for what keeps a node from showing transfers as final to every service in good time.
+func (r *Report) checkFinality(ctx context.Context, e *ledgerView, subject string) bool {
+	if err := e.contract.CheckState(ctx, e.head, e.status.Depth().Deepest()); err != nil {
+		r.add(Warning, subject, "have the node keep more state; until then a signer on it signs fewer heights, and quorums form later", "%v", err)
+	}
+	return !r.fault(subject, e.contract.CheckTag(ctx, e.head, e.status.Tag()), "use a node that serves the tag, and see that it follows its consensus client or parent chain")
+}
+
+// checkChain repeats the probes of `trestle deploy`, since prices, tokens and settings all change.
+func (r *Report) checkChain(ctx context.Context, e *ledgerView) {
+	subject := e.side.String() + " chain"
+	if err := e.contract.CheckBlocks(ctx, e.head, e.status.Depth().Deepest()); err != nil {
+		r.add(Warning, subject, "tell the admin; until it is changed, any transaction on the chain makes a block", "%v", err)
+	}
+	var rules bindings.IVaultPayoutRules
+	costs, err := e.contract.MeasureCosts(ctx, e.head, e.Bridge.Bridge)
+	if errors.Is(err, deploy.ErrNotMeasured) {
+		r.add(Warning, subject, "run this again when the Vault holds dollars, with a node that accepts state overrides", "%v", err)
+		return
+	}
+	if err == nil && e.side == protocol.Ashgrove {
+		rules, err = bridge.View(ctx, e.nodes, e.Bridge.Bridge, e.head.Hash, bridge.Endpoint.PackPayoutRules(), bridge.Endpoint.UnpackPayoutRules)
+	}
+	if r.fault(subject, err, "if another node says the same, have the admin pause the bridge") {
+		return
+	}
+	// The Vault can take a checkpoint in parts, and a debt can be paid later, so only the Minter is stopped.
+	if err := costs.Check(e.status.CheckpointSize, rules.Gas); err != nil {
+		r.add([...]Grade{Warning, Fault}[e.side], subject, "have the admin change that setting, as docs/admin.md describes", "%v", err)
+	} else {
+		r.fine(subject, "a checkpoint of %d entries, at up to %d gas each, fits a transaction", e.status.CheckpointSize, costs.PerEntry)
+	}
+}
+
 // checkGovernance shows an operator whom they are trusting.
-func (r *Report) checkGovernance(ctx context.Context, e *end) {
-	subject, at := e.name+" admin", e.head.Hash
-	admin, adminErr := chain.View(ctx, e.nodes, e.Bridge.Bridge, at, chain.Endpoint.PackAdmin(), chain.Endpoint.UnpackAdmin)
-	seconds, timelockErr := chain.View(ctx, e.nodes, e.Bridge.Bridge, at, chain.Endpoint.PackTimelock(), chain.Endpoint.UnpackTimelock)
+func (r *Report) checkGovernance(ctx context.Context, e *ledgerView) {
+	subject, at := e.side.String()+" admin", e.head.Hash
+	roles, adminErr := e.Roles(ctx, e.status.Governance, at)
+	seconds, timelockErr := bridge.View(ctx, e.nodes, e.status.Governance, at, bridge.Governance.PackTimelock(), bridge.Governance.UnpackTimelock)
+	admin := roles.Admin
 	code, codeErr := e.nodes.Code(ctx, admin, at)
 	if r.fault(subject, cmp.Or(adminErr, timelockErr, codeErr), "run this again") {
 		return
@@ -139,20 +181,56 @@ func (r *Report) checkGovernance(ctx context.Context, e *end) {
 		r.add(Warning, subject, fmt.Sprintf("put no real money in it, unless its admin is a multisig behind at least %s", deploy.MinTimelock),
 			"this looks like a rehearsal: %s can do anything after %s", admin, timelock)
 	} else {
-		r.fine(subject, "the contract %s, behind a timelock of %s", admin, timelock)
+		r.fine(subject, "the contract %s, behind a timelock of %s, with the guardian %s", admin, timelock, roles.Guardian)
+	}
+	pending := len(roles.Scheduled)
+	for _, account := range []common.Address{roles.NominatedAdmin, roles.Replacements[0].Account, roles.Replacements[1].Account} {
+		if account != (common.Address{}) {
+			pending++
+		}
+	}
+	if pending > 0 {
+		r.add(Warning, subject, "read them with `trestle admin status`, and tell the guardian of any that was not announced", "%d changes are pending", pending)
 	}
 	if e.status.Paused {
 		r.add(Warning, subject, "see docs/runbooks/alerts.md#bridgepaused", "the bridge is paused")
 	}
 }
 
-func (r *Report) checkAccount(ctx context.Context, e *end, account *common.Address, wanted role) {
+// checkPhase says where the end is in a move to a successor.
+func (r *Report) checkPhase(ctx context.Context, e *ledgerView) {
+	subject := e.side.String() + " phase"
+	predecessor, err := e.contract.Predecessor(ctx, e.head.Hash)
+	if !r.fault(subject, err, "run this again") && predecessor != (common.Address{}) {
+		r.add(Warning, subject, "if you never served the first bridge, run this once with its deployment file",
+			"it succeeds %s, so only the code of its roles and token is checked here, and not their creation", predecessor)
+	}
+	if phase := e.status.InPhase(); phase != bridge.Open {
+		r.add(Warning, subject, "see docs/runbooks/upgrade.md#moving-to-new-contracts", "the %s is %s, and takes no new transfers", e.side.Contract(), phase)
+	}
+}
+
+// checkPair looks for what makes each contract sound alone and the two wrong together.
+func (r *Report) checkPair(ctx context.Context, views []*ledgerView) {
+	const subject = "both ends"
+	vault, minter := views[protocol.Ashgrove], views[protocol.Brindle]
+	if r.fault(subject, deploy.VerifyPair(ctx, [2]deploy.Contract{vault.contract, minter.contract}), "if both nodes work, do not serve this bridge") {
+		return
+	}
+	if !slices.Equal(vault.status.Signers, minter.status.Signers) || vault.status.Threshold != minter.status.Threshold {
+		r.add(Warning, subject, "ask the admin to finish the rotation", "the ledgers have different signers")
+	} else {
+		r.fine(subject, "they have the same signers, and lanes of up to %v", vault.status.Limits())
+	}
+}
+
+func (r *Report) checkAccount(ctx context.Context, e *ledgerView, account *common.Address, wanted role) {
 	if account == nil {
 		return
 	}
-	subject := e.name + " role"
+	subject := e.side.String() + " role"
 	isSigner := slices.Contains(e.status.Signers, *account)
-	isMonitor, err := chain.View(ctx, e.nodes, e.Bridge.Bridge, e.head.Hash, chain.Endpoint.PackIsMonitor(*account), chain.Endpoint.UnpackIsMonitor)
+	isMonitor, err := bridge.View(ctx, e.nodes, e.status.Governance, e.head.Hash, bridge.Governance.PackIsMonitor(*account), bridge.Governance.UnpackIsMonitor)
 	switch {
 	case r.fault(subject, err, "run this again"):
 	case wanted == signs && !isSigner:
@@ -167,40 +245,31 @@ func (r *Report) checkAccount(ctx context.Context, e *end, account *common.Addre
 	case wanted == pauses:
 		r.fine(subject, "it may pause")
 	}
-	if e.wantedBalance != nil {
-		r.checkBalance(ctx, e, *account)
-	}
-}
-
-func (r *Report) checkBalance(ctx context.Context, e *end, account common.Address) {
-	subject := e.name + " fees"
-	balance, balanceErr := e.nodes.Balance(ctx, account, e.head.Hash)
-	tip, tipErr := e.nodes.SuggestTip(ctx)
-	if r.fault(subject, cmp.Or(balanceErr, tipErr), "use a node that serves eth_getBalance and eth_maxPriorityFeePerGas") {
+	if e.spending == nil {
 		return
 	}
-	if wanted := e.wantedBalance(e.head.BaseFee, tip); balance.Cmp(wanted) < 0 {
-		r.add(Fault, subject, fmt.Sprintf("send %s at least %s wei on %s", account, new(big.Int).Sub(wanted, balance), e.name),
-			"it has %s wei, and should have %s", balance, wanted)
-	} else {
-		r.fine(subject, "it has %s wei, and needs %s", balance, wanted)
+	gas := e.spending.gas
+	if wanted == pauses && isMonitor {
+		gas = cmp.Or(r.checkPause(ctx, e, *account), gas)
 	}
+	r.checkBalance(ctx, e, *account, gas)
+	r.checkSending(ctx, e, gas)
 }
 
-// checkClock goes by the ledgers' timestamps, which are what the services compare this machine's clock with.
-func (r *Report) checkClock(ends []*end) {
+// checkClock compares this machine's clock with the ledgers' timestamps, as the services do.
+func (r *Report) checkClock(views []*ledgerView) {
 	const fix = "keep the clock in step by NTP: `timedatectl set-ntp true`"
-	if len(ends) == 0 {
+	if len(views) == 0 {
 		return
 	}
-	for _, e := range ends {
+	for _, e := range views {
 		if -e.age > e.skew {
-			r.add(Fault, "clock", fix, "it is at least %s behind the newest block of %s", (-e.age).Round(time.Second), e.name)
+			r.add(Fault, "clock", fix, "it is at least %s behind the newest block of %s", (-e.age).Round(time.Second), e.side)
 			return
 		}
 	}
-	newest := slices.MinFunc(ends, func(a, b *end) int { return cmp.Compare(a.age, b.age) })
-	if age := newest.age.Round(time.Second); age > clockDoubt {
+	newest := slices.MinFunc(views, func(a, b *ledgerView) int { return cmp.Compare(a.age, b.age) })
+	if age := newest.age.Round(time.Second); age > fastClockAge {
 		r.add(Warning, "clock", fix, "no ledger has a block newer than %s, so the clock may be fast", age)
 	} else {
 		r.fine("clock", "it is within %s of the newest block", age.Abs())

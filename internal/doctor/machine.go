@@ -18,7 +18,7 @@ import (
 
 const renewWithin = 14 * 24 * time.Hour
 
-// checkKey returns the key's address, or nil if there is no key to be had.
+// checkKey returns the key's address, or nil if the service has no key or the key does not unlock.
 func (r *Report) checkKey(config *keys.Config) *common.Address {
 	if config == nil {
 		return nil
@@ -38,7 +38,7 @@ func (r *Report) checkPrivate(subject, path string) {
 	}
 }
 
-// checkDataDir creates nothing that lasts, so that a run as root leaves no folder that the service cannot use.
+// checkDataDir leaves nothing behind, so that a run as root creates no folder that the service cannot use.
 func (r *Report) checkDataDir(dir string) {
 	if dir == "" {
 		return

@@ -1,5 +1,5 @@
-// Package feed fetches a signer's published checkpoints. Nothing that it returns is verified:
-// a signer may be lying, and the caller checks each signature.
+// Package feed fetches a signer's published checkpoints. A signer may be dishonest, so the caller must check each signature
+// with protocol.Route.Verify.
 package feed
 
 import (
@@ -22,9 +22,9 @@ import (
 )
 
 const (
-	maxPageBytes   = 256 << 10 // twice a full page
+	maxPageBytes   = 384 << 10 // twice a full page
 	maxHeaderBytes = 16 << 10
-	// maxQuoted bounds an error that may quote the reply, or a liar could fill its readers' logs.
+	// maxQuoted bounds an error that may quote the reply, so that a dishonest signer cannot fill its readers' logs.
 	maxQuoted = 300
 	// replyGrace is how long a signer may take beyond the wait that it was asked for.
 	replyGrace = 3 * time.Second
@@ -64,44 +64,68 @@ func NewReader(caFile string) (Reader, error) {
 	if !roots.AppendCertsFromPEM(authorities) {
 		return Reader{}, fmt.Errorf("signers_ca: %s holds no PEM certificate", caFile)
 	}
-	return Reader{trusting(roots)}, nil
+	return Reader{newHTTPClient(roots)}, nil
 }
 
-var public = trusting(nil)
+var defaultClient = newHTTPClient(nil)
 
-func trusting(roots *x509.CertPool) *http.Client {
+func newHTTPClient(roots *x509.CertPool) *http.Client {
 	transport := http.DefaultTransport.(*http.Transport).Clone()
 	transport.MaxResponseHeaderBytes = maxHeaderBytes
 	transport.TLSClientConfig = &tls.Config{RootCAs: roots}
 	return &http.Client{
 		Transport: transport,
-		// A liar must not be able to send its readers to another server.
+		// SECURITY: a dishonest signer must not be able to redirect its readers to another server.
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 	}
 }
 
-// brief is an error whose text is cut short.
-type brief struct{ error }
+// truncatedError is an error whose text is cut short.
+type truncatedError struct{ error }
 
-func (b brief) Error() string { return fmt.Sprintf("%.*s", maxQuoted, b.error.Error()) }
-func (b brief) Unwrap() error { return b.error }
+func (b truncatedError) Error() string { return fmt.Sprintf("%.*s", maxQuoted, b.error.Error()) }
+func (b truncatedError) Unwrap() error { return b.error }
 
-// Fetch asks the signer at baseURL for the checkpoints whose Total exceeds after,
-// and lets it wait that long for one to exist.
+// ParseQuery reads the parameters of a request to a feed, as Fetch writes them.
+func ParseQuery(values url.Values) (query protocol.FeedQuery, wait time.Duration, err error) {
+	if query.After, err = strconv.ParseUint(cmp.Or(values.Get("after"), "0"), 10, 64); err != nil {
+		return query, 0, errors.New("after must be a whole number")
+	}
+	if wait, err = time.ParseDuration(cmp.Or(values.Get("wait"), "0s")); err != nil {
+		return query, 0, errors.New("wait must be a duration, such as 2s")
+	}
+	if !values.Has("lanes") {
+		return query, wait, nil
+	}
+	query.Lanes = new([protocol.Lanes]uint64)
+	counts := strings.SplitN(values.Get("lanes"), ",", protocol.Lanes)
+	for lane, count := range counts {
+		if query.Lanes[lane], err = strconv.ParseUint(count, 10, 64); err != nil || len(counts) != protocol.Lanes {
+			return query, 0, errors.New("lanes must be three whole numbers, such as 980,0,0")
+		}
+	}
+	return query, wait, nil
+}
+
+// Fetch asks the signer at baseURL for the checkpoints that a query selects. If there is none, the signer may hold the
+// request for up to wait (long polling).
 func (r Reader) Fetch(
-	ctx context.Context, baseURL string, direction protocol.Direction, after uint64, wait time.Duration,
+	ctx context.Context, baseURL string, direction protocol.Direction, query protocol.FeedQuery, wait time.Duration,
 ) (protocol.Page, error) {
 	ctx, cancel := context.WithTimeout(ctx, wait+replyGrace)
 	defer cancel()
-	query := url.Values{"after": {strconv.FormatUint(after, 10)}, "wait": {wait.String()}}
-	address := strings.TrimSuffix(baseURL, "/") + protocol.FeedPath(direction) + "?" + query.Encode()
+	values := url.Values{"after": {strconv.FormatUint(query.After, 10)}, "wait": {wait.String()}}
+	if query.Lanes != nil {
+		values.Set("lanes", fmt.Sprintf("%d,%d,%d", query.Lanes[0], query.Lanes[1], query.Lanes[2]))
+	}
+	address := strings.TrimSuffix(baseURL, "/") + protocol.FeedPath(direction) + "?" + values.Encode()
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, address, nil)
 	if err != nil {
 		return protocol.Page{}, err
 	}
-	response, err := cmp.Or(r.client, public).Do(request)
+	response, err := cmp.Or(r.client, defaultClient).Do(request)
 	if err != nil {
-		return protocol.Page{}, brief{err}
+		return protocol.Page{}, truncatedError{err}
 	}
 	defer response.Body.Close()
 	if response.StatusCode != http.StatusOK {
@@ -114,13 +138,13 @@ func (r Reader) Fetch(
 func Decode(body io.Reader) (page protocol.Page, err error) {
 	text, err := io.ReadAll(io.LimitReader(body, maxPageBytes))
 	if err != nil {
-		return page, fmt.Errorf("read the signer's reply: %w", brief{err})
+		return page, fmt.Errorf("read the signer's reply: %w", truncatedError{err})
 	}
 	if err := json.Unmarshal(text, &page); err != nil {
-		return protocol.Page{}, fmt.Errorf("decode the signer's reply: %w", brief{err})
+		return protocol.Page{}, fmt.Errorf("decode the signer's reply: %w", truncatedError{err})
 	}
-	if len(page.Checkpoints) > protocol.MaxPageSize {
-		return protocol.Page{}, fmt.Errorf("the signer sent %d checkpoints in one page", len(page.Checkpoints))
+	if len(page.Checkpoints) > protocol.MaxPageSize || len(page.LaneCheckpoints) > protocol.Lanes*protocol.MaxLanePageSize {
+		return protocol.Page{}, fmt.Errorf("the signer sent %d checkpoints in one page", len(page.Checkpoints)+len(page.LaneCheckpoints))
 	}
 	return page, nil
 }

@@ -34,6 +34,9 @@ func TestAHostileReplyCostsOneShortError(t *testing.T) {
 		"too many": func(w http.ResponseWriter, _ *http.Request) {
 			fmt.Fprintf(w, `{"checkpoints":[%s{}]}`, strings.Repeat("{},", protocol.MaxPageSize))
 		},
+		"too many of lanes": func(w http.ResponseWriter, _ *http.Request) {
+			fmt.Fprintf(w, `{"lane_checkpoints":[%s{}]}`, strings.Repeat("{},", protocol.Lanes*protocol.MaxLanePageSize))
+		},
 		"a redirect": func(w http.ResponseWriter, r *http.Request) {
 			if r.URL.Path != "/elsewhere" {
 				http.Redirect(w, r, "/elsewhere", http.StatusFound)
@@ -45,7 +48,7 @@ func TestAHostileReplyCostsOneShortError(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			server := httptest.NewServer(reply)
 			defer server.Close()
-			if _, err := new(feed.Reader).Fetch(t.Context(), server.URL, protocol.Deposits, 0, 0); err == nil || len(err.Error()) > 500 {
+			if _, err := new(feed.Reader).Fetch(t.Context(), server.URL, protocol.Deposits, protocol.FeedQuery{}, 0); err == nil || len(err.Error()) > 500 {
 				t.Fatalf("an error of %d bytes: %.100v", len(fmt.Sprint(err)), err)
 			}
 		})
@@ -63,7 +66,7 @@ func TestAPrivateAuthorityIsTrustedOnlyWhenNamed(t *testing.T) {
 	for caFile, trusted := range map[string]bool{own: true, other: false, "": false} {
 		reader, err := feed.NewReader(caFile)
 		if err == nil {
-			_, err = reader.Fetch(t.Context(), server.URL, protocol.Deposits, 0, 0)
+			_, err = reader.Fetch(t.Context(), server.URL, protocol.Deposits, protocol.FeedQuery{}, 0)
 		}
 		if (err == nil) != trusted {
 			t.Errorf("with signers_ca = %q: %v", caFile, err)

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"trestle.example/trestle/internal/audit/audittest"
+	"trestle.example/trestle/internal/bridge"
 	"trestle.example/trestle/protocol"
 )
 
@@ -28,6 +29,32 @@ func TestEachEndIsAnnouncedOnceAndFinalOnlyAtDepth(t *testing.T) {
 		f.expectChanges(&cursor, "delivered 2")
 		f.Ashgrove.Pass(9)
 		f.expectChanges(&cursor, "final 2")
+	})
+}
+
+func TestAChangeOfConfirmationsSkipsNoEndAndRepeatsNone(t *testing.T) {
+	each(t, func(_ *testing.T, f *fixture) {
+		cursor := f.now()
+		change := func(confirmations uint32) {
+			f.Must(f.Execute(protocol.Deposits, bridge.Endpoint.PackSetConfirmations([3]uint32{confirmations, confirmations, confirmations})))
+		}
+		mint := func(dollars protocol.Amount) { f.send(protocol.Deposits, alice, bob, dollars); f.Relay() }
+		mint(1)
+		change(10)
+		mint(2)
+		f.Brindle.Pass(8)
+		f.expectChanges(&cursor, "sent 1", "delivered 1", "final 1", "sent 2", "delivered 2")
+		mint(3)
+		f.expectChanges(&cursor, "sent 3", "delivered 3", "final 2")
+
+		// The reader is away during a second change. Later ends wait for the earlier one, and then are all final at once.
+		change(1)
+		mint(4)
+		mint(5)
+		f.Brindle.Pass(4)
+		f.expectChanges(&cursor, "sent 4", "delivered 4", "sent 5", "delivered 5")
+		f.Brindle.Pass(3)
+		f.expectChanges(&cursor, "final 3", "final 4", "final 5")
 	})
 }
 
@@ -55,7 +82,7 @@ func TestADeliveryWaitsForItsSourceButAForgeryStopsNothing(t *testing.T) {
 		cursor := f.now()
 		f.send(protocol.Deposits, alice, bob, 5)
 		f.Relay()
-		f.Must(f.follow(Brindle))
+		f.Must(f.follow(protocol.Brindle))
 		if early := f.changes(&cursor, nil); len(early) > 0 {
 			t.Fatal(summarise(early))
 		}
@@ -86,6 +113,22 @@ func TestEveryCursorResumesOnARebuiltReplica(t *testing.T) {
 			if got, want := summarise(other.changes(&cursor, nil)), summarise(all[i+1:]); !slices.Equal(slices.Sorted(slices.Values(got)), slices.Sorted(slices.Values(want))) {
 				t.Fatalf("after change %d of %d it has %v, and should have %v", i, len(all), got, want)
 			}
+		}
+		ids := func(changes []Change) (ids []string) {
+			for _, change := range changes {
+				ids = append(ids, change.ID)
+			}
+			return slices.Compact(slices.Sorted(slices.Values(ids)))
+		}
+		f.Ashgrove.Pass(30) // so that the next replica reads the history in ranges, and not block by block
+		f.Brindle.Pass(30)
+		late := f.replica()
+		late.now()
+		f.now()
+		all = append(all, f.changes(&cursor, nil)...)
+		cursor = Beginning(audittest.Deployment)
+		if got := ids(late.changes(&cursor, nil)); len(got) != len(all) || !slices.Equal(got, ids(all)) {
+			t.Errorf("the IDs are %v on one replica, and %v on another", ids(all), got)
 		}
 		cursor = Beginning(audittest.Deployment)
 		for _, change := range f.changes(&cursor, &carol) {

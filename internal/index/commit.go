@@ -8,88 +8,118 @@ import (
 	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
+
+	"trestle.example/trestle/protocol"
 )
 
-// Batch is the next blocks of one side.
+// Batch holds the next blocks of one side.
 type Batch struct {
-	Side Side
-	// Base is the mark that they follow, or nil if they are the first. All that the store has beyond it is replaced.
-	Base *Mark
+	Side protocol.Side
+	// Base is the block that the batch follows, or nil for the first batch. Everything stored after Base is replaced.
+	Base *Summary
 	Facts
-	Marks Trail
+	Summaries History
+	// collect, if set, adds more facts within the transaction and fills in the summaries' totals. If it fails, nothing is stored.
+	collect func(*session) error
 }
 
 var errMoved = errors.New("the database is not as this process left it; give each replica a database of its own")
 
 var (
-	insertSent     = prepareInsertion("sent", sentColumns)
-	insertConsumed = prepareInsertion("consumed", consumedColumns)
-	insertDebt     = prepareInsertion("debts", "pos, tx, time, creditor, change, paid")
-	insertVoids    = prepareInsertion("voids", "pos, side, lane, word, bits")
-	insertMark     = prepare("INSERT INTO marks VALUES ($1, $2, $3)")
-	deleteMarks    = prepare("DELETE FROM marks WHERE pos >= $1 AND pos < $2")
-	selectTip      = prepare("SELECT hash FROM marks WHERE pos >= $1 AND pos < $2 ORDER BY pos DESC LIMIT 1")
+	insertSent      = prepareInsertion("sent", sentColumns, "")
+	insertConsumed  = prepareInsertion("consumed", consumedColumns, "")
+	insertDebt      = prepareInsertion("debts", "pos, tx, time, creditor, change, paid", "")
+	insertVoids     = prepareInsertion("voids", "pos, side, lane, word, bits", "")
+	insertSummary   = prepare("INSERT INTO marks VALUES ($1, $2, $3)")
+	deleteSummaries = prepare("DELETE FROM marks WHERE pos >= $1 AND pos < $2")
+	selectTip       = prepare("SELECT hash FROM marks WHERE pos >= $1 AND pos < $2 ORDER BY pos DESC LIMIT 1")
 
-	insertFork = prepare("INSERT INTO forks VALUES ($1, $2) ON CONFLICT (hash) DO UPDATE SET parted = excluded.parted")
-	deleteFork = prepare("DELETE FROM forks WHERE hash = $1")
-	// Returned transactions are orphans no longer.
+	insertFork    = prepare("INSERT INTO forks VALUES ($1, $2) ON CONFLICT (hash) DO UPDATE SET parted = excluded.parted")
+	deleteFork    = prepare("DELETE FROM forks WHERE hash = $1")
+	insertBlock   = prepare("INSERT INTO blocks VALUES ($1, $2) ON CONFLICT (pos) DO NOTHING")
+	countComeback = prepare("INSERT INTO comebacks SELECT hash, 1 FROM forks WHERE hash = $1 ON CONFLICT (hash) DO UPDATE SET times = comebacks.times + 1")
+	// A transaction that is back in a block is no longer an orphan.
 	deleteReturned = prepare("DELETE FROM orphaned WHERE tx IN (SELECT tx FROM sent WHERE pos >= $1 AND pos < $2)")
 
 	selectOwed = prepare("SELECT CAST(SUM(change) AS BIGINT) FROM debts WHERE creditor = $1 AND pos <= $2")
-	// The Vault pays a creditor all at once. Of a voided sum it does not say which payouts made it up: as the
-	// client does, this takes those that what remains could not cover.
+	// The Vault pays all of a creditor's debt at once. When a repair voids part of a debt, the event does not say which payouts
+	// that was. Like the client, the index picks the payouts that are larger than the remaining debt.
 	settleParked = prepare("UPDATE consumed SET settled = $2 WHERE recipient = $1 AND pos < $2 AND outcome = 1 AND settled = 0 AND amount > $3")
 )
 
-// An orphan keeps its block, and takes the keys after those of that height's earlier orphans.
+// keepOrphans copies the transfers that a reorg removed. Each keeps its block number, and is keyed after that height's earlier
+// orphans.
 var keepOrphans = prepare(fmt.Sprintf(`INSERT INTO orphaned (%s)
 		SELECT pos + COALESCE((
 			SELECT o.pos %% %[3]d FROM orphaned o WHERE o.pos >= s.pos - s.pos %% %[3]d AND o.pos < s.pos - s.pos %% %[3]d + %[3]d
 			ORDER BY o.pos DESC LIMIT 1), 0), %[2]s
 		FROM sent s WHERE pos >= $1 AND pos < $2 AND kind <> 3`, sentColumns, sentColumns[len("pos, "):], 1<<ordinalBits))
 
-// undo holds the statements that take back a range of keys.
+// keepRewound copies the last thing consumed under each number that a repair rewinds, unless it was void (outcome 2).
+var keepRewound = prepare(`INSERT INTO rewound
+		SELECT CAST($1 AS BIGINT), tx, kind, sender, recipient, amount, outcome FROM consumed c
+		WHERE side = $2 AND lane = $3 AND number > $4 AND number <= $5 AND outcome <> 2 AND pos = (
+			SELECT l.pos FROM consumed l WHERE l.side = c.side AND l.lane = c.lane AND l.number = c.number AND l.pos < $1
+			ORDER BY l.pos DESC LIMIT 1)`)
+
+// undo holds the statements that roll back a range of keys.
 var undo = []statement{
 	prepare("DELETE FROM sent WHERE pos >= $1 AND pos < $2"),
 	prepare("DELETE FROM consumed WHERE pos >= $1 AND pos < $2"),
 	prepare("UPDATE consumed SET settled = 0 WHERE settled > 0 AND settled >= $1 AND settled < $2"),
 	prepare("DELETE FROM debts WHERE pos >= $1 AND pos < $2"),
 	prepare("DELETE FROM voids WHERE pos >= $1 AND pos < $2"),
+	prepare("DELETE FROM rewound WHERE repair >= $1 AND repair < $2"),
+	prepare("DELETE FROM blocks WHERE pos >= $1 AND pos < $2"),
 	prepare("UPDATE forks SET parted = $1 WHERE parted > $1 AND parted < $2"),
-	deleteMarks,
+	deleteSummaries,
 }
 
-// Commit stores a batch: all of it or none.
+// Commit stores a batch atomically.
 func (s *Store) Commit(ctx context.Context, batch Batch) error {
 	s.committing.Lock()
 	defer s.committing.Unlock()
-	trail := s.Trail(batch.Side)
-	kept := slices.Index(trail, batch.Base) + 1
-	next := slices.Concat(trail[:kept], batch.Marks)
-	next = next[max(0, len(next)-trailLength):]
+	history := s.History(batch.Side)
+	kept := slices.Index(history, batch.Base) + 1
+	next := slices.Concat(history[:kept], batch.Summaries)
+	next = next[max(0, len(next)-historyLength):]
 
 	err := s.write(ctx, func(t *session) error {
-		if tip, err := t.tipHash(batch.Side); err != nil || tip != trail.Tip().hash() || (kept == 0 && batch.Base != nil) {
+		if tip, err := t.tipHash(batch.Side); err != nil || tip != history.Tip().hash() || (kept == 0 && batch.Base != nil) {
 			return errors.Join(err, errMoved)
 		}
-		if err := t.replace(batch, trail[kept:]); err != nil {
+		// This comes first because replace lists blocks as forks even if they are only being read again.
+		for _, summary := range batch.Summaries {
+			if err := t.exec(countComeback, summary.Hash[:]); err != nil {
+				return err
+			}
+		}
+		if err := t.replace(batch, history[kept:]); err != nil {
 			return err
 		}
-		if err := t.addFacts(batch.Facts, s.bulk); err != nil {
+		if err := t.addBlocks(batch, kept < len(history)); err != nil {
 			return err
 		}
-		return t.addMarks(batch, next)
+		if err := t.addFacts(batch.Side, batch.Facts); err != nil {
+			return err
+		}
+		if batch.collect != nil {
+			if err := batch.collect(t); err != nil {
+				return err
+			}
+		}
+		return t.addSummaries(batch, next)
 	})
 	if err != nil {
 		// A commit whose reply was lost may have happened, and a database that failed over may have gone back.
-		return errors.Join(err, s.loadTrail(ctx, batch.Side))
+		return errors.Join(err, s.loadHistory(ctx, batch.Side))
 	}
-	s.trails[batch.Side].Store(&next)
+	s.histories[batch.Side].Store(&next)
 	return nil
 }
 
-func (t *session) tipHash(side Side) (hash common.Hash, err error) {
-	_, err = t.scan(selectTip, []any{PosOf(side, 0), side.end()}, &hash)
+func (t *session) tipHash(side protocol.Side) (hash common.Hash, err error) {
+	_, err = t.scan(selectTip, []any{PosOf(side, 0), endOf(side)}, &hash)
 	return hash, err
 }
 
@@ -101,36 +131,56 @@ func (b Batch) start() Pos {
 	return PosOf(b.Side, b.Base.Number+1)
 }
 
-func (t *session) replace(batch Batch, replaced Trail) error {
+func (t *session) replace(batch Batch, replaced History) error {
 	if len(replaced) == 0 {
 		return nil
 	}
-	// Blocks older than the trail are only being read again, and copying them would take minutes.
-	if err := t.exec(keepOrphans, PosOf(batch.Side, replaced[0].Number), batch.Side.end()); err != nil {
+	// Blocks older than the history are only being read again, and copying them would take minutes.
+	if err := t.exec(keepOrphans, PosOf(batch.Side, replaced[0].Number), endOf(batch.Side)); err != nil {
 		return err
 	}
 	for _, s := range undo {
-		if err := t.exec(s, batch.start(), batch.Side.end()); err != nil {
+		if err := t.exec(s, batch.start(), endOf(batch.Side)); err != nil {
 			return err
 		}
 	}
-	for _, mark := range replaced {
-		if err := t.exec(insertFork, mark.Hash[:], batch.start()); err != nil {
+	for _, summary := range replaced {
+		if err := t.exec(insertFork, summary.Hash[:], batch.start()); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (t *session) addFacts(facts Facts, bulk bool) error {
+// addBlocks records the hashes of blocks that replace others, since those have changes even if they have no facts.
+func (t *session) addBlocks(batch Batch, replaces bool) error {
+	for i := 0; replaces && i < len(batch.Summaries); i++ {
+		if err := t.exec(insertBlock, PosOf(batch.Side, batch.Summaries[i].Number), batch.Summaries[i].Hash[:]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (t *session) addFacts(side protocol.Side, facts Facts) error {
+	for number, hash := range facts.Blocks {
+		if err := t.exec(insertBlock, PosOf(side, number), hash[:]); err != nil {
+			return err
+		}
+	}
 	err := errors.Join(
-		insertAll(t, insertSent, bulk, facts.Sent, (*Sent).values),
-		insertAll(t, insertConsumed, bulk, facts.Consumed, (*Consumed).values),
-		insertAll(t, insertDebt, bulk, facts.Debts, (*Debt).values),
-		insertAll(t, insertVoids, bulk, facts.Voids, (*Voids).values),
+		insertAll(t, insertSent, facts.Sent, (*Sent).values),
+		insertAll(t, insertConsumed, facts.Consumed, (*Consumed).values),
+		insertAll(t, insertDebt, facts.Debts, (*Debt).values),
+		insertAll(t, insertVoids, facts.Voids, (*Voids).values),
 	)
 	if err != nil {
 		return err
+	}
+	for _, rewind := range facts.Rewinds {
+		if err := t.exec(keepRewound, rewind.Pos, rewind.Pos.Side(), rewind.Lane, int64(rewind.To), int64(rewind.From)); err != nil {
+			return err
+		}
 	}
 	for _, debt := range facts.Debts {
 		if debt.Change >= 0 {
@@ -152,10 +202,10 @@ func (t *session) addFacts(facts Facts, bulk bool) error {
 	return t.exec(deleteReturned, facts.Sent[0].Pos, facts.Sent[len(facts.Sent)-1].Pos+1)
 }
 
-func insertAll[T any](t *session, into insertion, bulk bool, rows []T, values func(*T) []any) error {
+func insertAll[T any](t *session, into insertion, rows []T, values func(*T) []any) error {
 	for len(rows) > 0 {
 		s, count := into.one, 1
-		if bulk && len(rows) >= bulkRows {
+		if t.pool.bulk && len(rows) >= bulkRows {
 			s, count = into.bulk, bulkRows
 		}
 		var args []any
@@ -170,18 +220,18 @@ func insertAll[T any](t *session, into insertion, bulk bool, rows []T, values fu
 	return nil
 }
 
-func (t *session) addMarks(batch Batch, trail Trail) error {
-	for _, mark := range batch.Marks {
-		body, err := json.Marshal(mark)
+func (t *session) addSummaries(batch Batch, history History) error {
+	for _, summary := range batch.Summaries {
+		body, err := json.Marshal(summary)
 		if err == nil {
-			err = errors.Join(t.exec(insertMark, PosOf(batch.Side, mark.Number), mark.Hash[:], body), t.exec(deleteFork, mark.Hash[:]))
+			err = errors.Join(t.exec(insertSummary, PosOf(batch.Side, summary.Number), summary.Hash[:], body), t.exec(deleteFork, summary.Hash[:]))
 		}
 		if err != nil {
 			return err
 		}
 	}
-	if len(trail) == 0 {
+	if len(history) == 0 {
 		return nil
 	}
-	return t.exec(deleteMarks, PosOf(batch.Side, 0), PosOf(batch.Side, trail[0].Number))
+	return t.exec(deleteSummaries, PosOf(batch.Side, 0), PosOf(batch.Side, history[0].Number))
 }

@@ -1,142 +1,145 @@
 package index
 
 import (
+	"database/sql"
 	"fmt"
-	"iter"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 
-	"trestle.example/trestle/client"
 	"trestle.example/trestle/protocol"
+	"trestle.example/trestle/transfer"
 )
 
-// Transfer is the client's account of a transfer, and its times.
+// Transfer is the description of a transfer, together with the times of its transactions.
 type Transfer struct {
-	client.Transfer
+	transfer.Transfer
 	SentAt, DeliveredAt time.Time
 	// Back is Refund, with its times.
 	Back *Transfer
 }
 
 var (
-	selectConsumed = prepare("SELECT " + consumedColumns + " FROM consumed WHERE side = $1 AND lane = $2 AND number = $3 ORDER BY pos DESC LIMIT 1")
-	selectAfter    = prepare("SELECT " + sentColumns + " FROM sent WHERE side = $1 AND lane = $2 AND number > $3 ORDER BY number LIMIT 256")
-	selectDebt     = prepare("SELECT pos, tx, time, paid FROM debts WHERE pos = $1")
-	selectVoids    = prepare("SELECT bits FROM voids WHERE side = $1 AND lane = $2 AND word = $3 ORDER BY pos DESC LIMIT 1")
+	selectConsumed  = prepare("SELECT " + consumedColumns + " FROM consumed WHERE side = $1 AND lane = $2 AND number = $3 ORDER BY pos DESC LIMIT 1")
+	selectBetween   = prepare("SELECT " + sentColumns + " FROM sent WHERE side = $1 AND lane = $2 AND number > $3 AND number < $4 ORDER BY number")
+	selectVoidWords = prepare("SELECT DISTINCT word FROM voids WHERE side = $1 AND lane = $2 AND word >= $3 ORDER BY word")
+	selectDebt      = prepare("SELECT pos, tx, time, paid FROM debts WHERE pos = $1")
+	selectVoids     = prepare("SELECT pos, bits FROM voids WHERE side = $1 AND lane = $2 AND word = $3 AND pos < $4 ORDER BY pos DESC LIMIT 1")
+
+	selectLastDelivery = prepare("SELECT pos FROM consumed WHERE pos > $1 AND pos < $2 ORDER BY pos DESC LIMIT 1")
+	selectRewound      = prepare(`SELECT DISTINCT tx, outcome FROM rewound
+		WHERE recipient = $1 AND sender = $2 AND amount = $3 AND kind = $4 AND repair > $5 AND repair < $6`)
 )
 
 // describe joins an outbox's entry with what the other ledger has done about it.
-func (s *Snapshot) describe(row found) (*Transfer, error) {
+func (s *Snapshot) describe(row found) (t *Transfer, err error) {
 	source := row.Pos.Side()
-	t := &Transfer{Transfer: client.Transfer{
-		Direction: source.Outbound(), Kind: row.Kind.String(),
-		Sender: row.Sender, Recipient: row.Recipient, Amount: row.Amount, Ref: row.Ref,
-	}}
+	t = new(Transfer)
+	f := transfer.Facts{ID: transfer.ID{Direction: source.Outbound(), Lane: row.Lane, Number: row.Number}, Entry: row.Entry, Ref: row.Ref}
 	if row.orphaned {
-		t.Stage, t.Reason, t.Source.Hash = client.Reorged, client.ForBlock, row.Tx
+		f.Inclusion, f.Source.Hash = transfer.Orphaned, row.Tx
+		t.Transfer = transfer.Describe(f)
 		return t, nil
 	}
 	inbox := s.Tips[source.Other()].State
-	t.ID = client.ID{Direction: t.Direction, Lane: row.Lane, Number: row.Number}
-	t.Source, t.SentAt = s.txAt(row.Place, row.Lane)
-	t.Signatures.Need = uint64(inbox.Threshold)
-	if row.Kind == protocol.Deposit {
-		t.Deadline = Clock(row.Detail)
-	}
+	f.Threshold, f.Paused = uint64(inbox.Threshold), inbox.Paused
+	f.Source, t.SentAt = s.txAt(row.Place, row.Lane), Clock(row.Time)
 
-	// What a repair has rewound is to be consumed again, whatever happened under its number before.
+	// An entry that a repair has rewound will be consumed again, so an earlier delivery of its number does not count.
+	var consumed *Consumed
 	if rewound := inbox.Epoch > 0 && row.Number > inbox.Cursors[row.Lane].Count; !rewound {
-		consumed, err := selectAll(s.session, selectConsumed, scanConsumed, source.Other(), row.Lane, int64(row.Number))
-		if err != nil {
+		if consumed, err = s.consumed(source.Other(), row.Lane, row.Number); err != nil {
 			return nil, err
 		}
-		if len(consumed) > 0 {
-			return t, s.describeEnd(t, row.Sent, consumed[0])
-		}
 	}
-	return t, s.describeWait(t, row.Sent)
+	if consumed != nil {
+		err = s.addDelivery(&f, t, *consumed)
+	} else {
+		err = s.addWait(&f, row.Sent)
+	}
+	if err != nil {
+		return nil, err
+	}
+	t.Transfer = transfer.Describe(f)
+	return t, nil
 }
 
 // Clock converts a ledger's time.
 func Clock(unix uint64) time.Time { return time.Unix(int64(unix), 0).UTC() }
 
-func (s *Snapshot) txAt(place Place, lane int) (client.Tx, time.Time) {
-	tip, block := s.Tips[place.Pos.Side()], place.Pos.Block()
-	depth := tip.State.Depths[lane]
-	return client.Tx{Hash: place.Tx, Block: block, Confirmations: client.Progress{Have: min(tip.Number-block+1, depth), Need: depth}}, Clock(place.Time)
+func (s *Snapshot) txAt(place Place, lane int) transfer.Tx {
+	tip := s.Tips[place.Pos.Side()]
+	return transfer.NewTx(place.Tx, place.Pos.Block(), tip.Number, tip.State.Finality().Required(lane, place.Pos.Block()))
 }
 
-func (s *Snapshot) describeEnd(t *Transfer, sent Sent, consumed Consumed) error {
-	// SECURITY: a consumed number is no payment. After a forgery or a too-deep reorg it was somebody else's.
-	if consumed.Entry != sent.Entry {
-		t.SetDisplaced()
+// addDelivery gathers the facts about an entry whose number the inbox has consumed. It also sets t.DeliveredAt and t.Back.
+func (s *Snapshot) addDelivery(f *transfer.Facts, t *Transfer, consumed Consumed) (err error) {
+	f.Delivery = &transfer.Delivery{Entry: consumed.Entry, Tx: s.txAt(consumed.Place, consumed.Lane), Outcome: consumed.Outcome}
+	if consumed.Entry != f.Entry {
 		return nil
 	}
-	t.Signatures.Have, t.Destination = t.Signatures.Need, new(client.Tx)
-	*t.Destination, t.DeliveredAt = s.txAt(consumed.Place, sent.Lane)
+	t.DeliveredAt = Clock(consumed.Time)
 	switch {
-	case consumed.Outcome == Credited && sent.Kind == protocol.Deposit:
-		t.Stage = client.Minted
-	case consumed.Outcome == Credited:
-		t.Stage = client.Released
-	case consumed.Outcome == Voided:
-		t.Stage = client.Voided
-	case consumed.Outcome == Parked:
-		return s.describeDebt(t, consumed)
-	default:
-		return s.describeRefund(t, consumed)
-	}
-	return nil
-}
-
-func (s *Snapshot) describeDebt(t *Transfer, parked Consumed) error {
-	if t.Stage = client.Owed; parked.Settled == 0 {
-		return nil
-	}
-	var debt Debt
-	if _, err := s.scan(selectDebt, []any{parked.Settled}, &debt.Pos, &debt.Tx, &debt.Time, &debt.Paid); err != nil {
-		return err
-	}
-	if t.Stage = client.Voided; debt.Paid {
-		t.Stage = client.Released
-		*t.Destination, t.DeliveredAt = s.txAt(debt.Place, parked.Lane)
-	}
-	return nil
-}
-
-func (s *Snapshot) describeRefund(t *Transfer, skipped Consumed) (err error) {
-	if t.Back, err = s.ByID(client.ID{Direction: protocol.Payouts, Lane: skipped.Lane, Number: skipped.Refund}); err != nil {
-		return err
-	}
-	if t.Back == nil {
-		return fmt.Errorf("the index lacks the refund of %s; delete it, and it will be rebuilt", t.ID)
-	}
-	if t.Skipped = client.RecipientRefused; skipped.Outcome == Expired {
-		t.Skipped = client.DeadlinePassed
-	}
-	t.SetRefund(t.Back.Transfer)
-	return nil
-}
-
-func (s *Snapshot) describeWait(t *Transfer, sent Sent) (err error) {
-	destination := sent.Pos.Side().Other()
-	inbox := s.Tips[destination].State
-	if inbox.Epoch > 0 {
-		var marks common.Hash
-		if _, err := s.scan(selectVoids, []any{destination, sent.Lane, int64(sent.Number / 256)}, &marks); err != nil {
+	case consumed.Outcome == protocol.Voided:
+		return s.addCopies(f, consumed.Pos)
+	case consumed.Outcome == protocol.Parked && consumed.Settled != 0:
+		var debt Debt
+		if _, err := s.scan(selectDebt, []any{consumed.Settled}, &debt.Pos, &debt.Tx, &debt.Time, &debt.Paid); err != nil {
 			return err
 		}
-		if marks.Big().Bit(int(sent.Number%256)) == 1 {
-			t.Stage = client.Voided
-			return nil
+		f.Delivery.DebtVoided = !debt.Paid
+		if debt.Paid {
+			f.Delivery.DebtPayment, t.DeliveredAt = new(s.txAt(debt.Place, consumed.Lane)), Clock(debt.Time)
 		}
+	case consumed.Outcome.Skipped():
+		if t.Back, err = s.ByID(transfer.ID{Direction: protocol.Payouts, Lane: consumed.Lane, Number: consumed.Refund}); err != nil {
+			return err
+		}
+		if t.Back == nil {
+			return fmt.Errorf("the index lacks the refund of %s; delete it, and it will be rebuilt", f.ID)
+		}
+		f.Delivery.Refund = new(t.Back.Transfer)
 	}
-	return t.SetWait(inbox.Paused, func() uint64 { return s.signatures(t.ID) }, func() (client.Reason, error) { return s.obstacle(sent) })
+	return nil
 }
 
-// obstacle tells what keeps a signed entry from the inbox.
-func (s *Snapshot) obstacle(sent Sent) (_ client.Reason, err error) {
+// addCopies finds the deliveries that carried out an entry which a repair voided before the given key. It looks among
+// those that the repair rewound. Repairs with no delivery between them count as parts of one repair.
+func (s *Snapshot) addCopies(f *transfer.Facts, before Pos) (err error) {
+	inbox := before.Side()
+	var repair, lastDelivery Pos
+	if _, err := s.scan(selectVoids, []any{inbox, f.ID.Lane, int64(f.ID.Number / 256), before}, &repair, new(common.Hash)); err != nil {
+		return err
+	}
+	if found, err := s.scan(selectLastDelivery, []any{PosOf(inbox, 0), repair}, &lastDelivery); !found {
+		return err
+	}
+	f.Copies, err = selectAll(s.session, selectRewound, func(rows *sql.Rows) (c transfer.Copy, err error) {
+		err = rows.Scan(&c.Tx, &c.Outcome)
+		return c, err
+	}, f.Entry.Recipient[:], f.Entry.Sender[:], int64(f.Entry.Amount), int64(f.Entry.Kind), lastDelivery, repair)
+	return err
+}
+
+// addWait gathers the facts about an entry that the inbox has not reached.
+func (s *Snapshot) addWait(f *transfer.Facts, sent Sent) (err error) {
+	destination := sent.Pos.Side().Other()
+	f.MarkedVoid, err = s.isVoid(destination, sent.Lane, sent.Number)
+	switch {
+	case err != nil:
+	case f.MarkedVoid:
+		err = s.addCopies(f, endOf(destination))
+	case f.Confirmed():
+		f.Signatures = s.signatures(f.ID)
+		if f.Signed() {
+			f.Obstacle, err = s.obstacle(sent)
+		}
+	}
+	return err
+}
+
+// obstacle returns what blocks the delivery of a signed entry, if anything does.
+func (s *Snapshot) obstacle(sent Sent) (_ transfer.Reason, err error) {
 	source := sent.Pos.Side()
 	inbox := s.Tips[source.Other()].State
 	cursor, front := inbox.Cursors[sent.Lane], &s.fronts[source][sent.Lane]
@@ -147,41 +150,56 @@ func (s *Snapshot) obstacle(sent Sent) (_ client.Reason, err error) {
 	}
 	switch {
 	case *front == nil || (*front).Previous != fingerprint(cursor.Hash):
-		return client.ForRepair, nil
+		return transfer.ForRepair, nil
 	case inbox.TokenStopped:
-		return client.ForToken, nil
+		return transfer.ForToken, nil
 	}
 
-	reach := &s.reaches[source][sent.Lane]
-	if *reach == nil {
-		last, err := s.Tips.Flow(source.Outbound()).Reach(sent.Lane, s.amountsAfter(source, sent.Lane, cursor.Count))
+	// An expired deposit spends only the burst cap. Deadlines are nearly in order, so the first and the last stand for all.
+	room, now := inbox.Room(sent.Lane), s.Tips[source.Other()].Time
+	if sent.Kind == protocol.Deposit && max(sent.Detail, (*front).Detail) < now {
+		room = protocol.Amount(inbox.Allowance.BurstRoom[sent.Lane])
+	}
+	needed := sent.Ahead + sent.Amount - (*front).Ahead
+	if needed > room && inbox.Epoch > 0 {
+		voids, err := s.waitingVoids(source, sent.Lane, cursor.Count)
 		if err != nil {
 			return "", err
 		}
-		*reach = &last
-	}
-	if sent.Number > **reach {
-		return client.ForCap, nil
-	}
-	return client.ForDelivery, nil
-}
-
-// amountsAfter yields the amounts of a lane's entries after a number.
-func (s *Snapshot) amountsAfter(side Side, lane int, number uint64) iter.Seq2[protocol.Amount, error] {
-	return func(yield func(protocol.Amount, error) bool) {
-		for after := number; ; {
-			rows, err := selectAll(s.session, selectAfter, scanSent, side, lane, int64(after))
-			if err != nil {
-				yield(0, err)
-			}
-			if err != nil || len(rows) == 0 {
-				return
-			}
-			for _, row := range rows {
-				if after = row.Number; !yield(row.Amount, nil) {
-					return
-				}
+		for _, void := range voids {
+			if void.Number < sent.Number {
+				needed -= void.Amount // A void entry takes no room.
 			}
 		}
 	}
+	if needed > room {
+		return transfer.ForCap, nil
+	}
+	return "", nil
+}
+
+// waitingVoids returns the void entries after a lane's cursor. Its cost depends on the repair, and not on the backlog.
+func (s *Snapshot) waitingVoids(source protocol.Side, lane int, cursor uint64) ([]Sent, error) {
+	if known := s.voidsAhead[source][lane]; known != nil {
+		return known, nil
+	}
+	words, err := selectAll(s.session, selectVoidWords, func(rows *sql.Rows) (word int64, err error) {
+		err = rows.Scan(&word)
+		return word, err
+	}, source.Other(), lane, int64((cursor+1)/256))
+	voids := []Sent{}
+	for _, word := range words {
+		rows, err := selectAll(s.session, selectBetween, scanSent, source, lane, max(int64(cursor), 256*word-1), 256*(word+1))
+		for i := 0; err == nil && i < len(rows); i++ {
+			var void bool
+			if void, err = s.isVoid(source.Other(), lane, rows[i].Number); void {
+				voids = append(voids, rows[i])
+			}
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	s.voidsAhead[source][lane] = voids
+	return voids, err
 }

@@ -1,8 +1,8 @@
-// Package index keeps a searchable copy of what the bridge's two contracts have logged, in SQLite or PostgreSQL.
+// Package index is the API's indexer. It keeps a searchable copy of the two contracts' events in SQLite or PostgreSQL.
 //
-// It stores facts, each under the block that logged it, and never a transfer's stage. A Follower adds each ledger's
-// blocks once their logs add up to the contract's own counts. A reorg deletes the facts past the fork. A Snapshot joins
-// the two ledgers' facts into transfers when asked, and reads them in order as a stream of changes.
+// The index stores decoded events ("facts") under the block that logged them, and never stores a transfer's stage. An Indexer
+// adds a ledger's blocks once their logs add up to the contract's own totals, and after a reorg it deletes the facts past the
+// fork. A Snapshot joins the two ledgers' facts into transfers on request, or reads them in order as a stream of changes.
 //
-// So the ledgers can be followed apart, in any order, and the whole index can be thrown away and rebuilt.
+// The ledgers can therefore be indexed independently, and the whole index can be deleted and rebuilt.
 package index

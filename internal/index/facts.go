@@ -2,44 +2,15 @@ package index
 
 import (
 	"encoding/binary"
-	"math/big"
 
 	"github.com/ethereum/go-ethereum/common"
 
-	"trestle.example/trestle/internal/chain"
+	"trestle.example/trestle/internal/bridge"
 	"trestle.example/trestle/protocol"
 )
 
-// Side is one of the two ledgers.
-type Side int
-
-// The sides.
-const (
-	Ashgrove Side = iota
-	Brindle
-)
-
-// Sides lists both.
-var Sides = [2]Side{Ashgrove, Brindle}
-
-// SourceOf returns the side whose outbox a direction reads.
-func SourceOf(direction protocol.Direction) Side {
-	if direction == protocol.Deposits {
-		return Ashgrove
-	}
-	return Brindle
-}
-
-// Outbound is the direction that begins at this side.
-func (s Side) Outbound() protocol.Direction { return protocol.Directions[s] }
-
-// Other returns the opposite side.
-func (s Side) Other() Side { return 1 - s }
-
-func (s Side) String() string { return s.Outbound().Source() }
-
-// Pos is a fact's key: 1 bit of side, 38 of block, and 24 that count the facts of that block.
-// So a block, and all that a reorg replaces, is a range of keys.
+// Pos is a fact's primary key: 1 bit for the side, 38 for the block, and 24 for the fact's order in that block. One block, or
+// everything that a reorg replaces, is therefore a range of keys.
 type Pos int64
 
 const (
@@ -49,18 +20,18 @@ const (
 )
 
 // PosOf returns the key before all facts of a block.
-func PosOf(side Side, block uint64) Pos {
+func PosOf(side protocol.Side, block uint64) Pos {
 	return Pos(side)<<(blockBits+ordinalBits) | Pos(block)<<ordinalBits
 }
 
 // Side is the ledger that logged the fact.
-func (p Pos) Side() Side { return Side(p >> (blockBits + ordinalBits)) }
+func (p Pos) Side() protocol.Side { return protocol.Side(p >> (blockBits + ordinalBits)) }
 
 // Block is the block that logged it.
 func (p Pos) Block() uint64 { return uint64(p>>ordinalBits) & (1<<blockBits - 1) }
 
-// end is the key after all facts of the side.
-func (s Side) end() Pos { return PosOf(s, maxBlock+1) }
+// endOf is the key after all facts of the side.
+func endOf(s protocol.Side) Pos { return PosOf(s, maxBlock+1) }
 
 // Place is where a fact was logged.
 type Place struct {
@@ -77,32 +48,22 @@ type Item struct {
 	protocol.Entry
 }
 
-// Sent is an entry that an outbox took.
+// Sent is an entry that an outbox queued.
 type Sent struct {
 	Item
 	Previous int64 // the fingerprint of the lane before it
-	Ref      common.Hash
+	// Ahead is the value of all earlier entries of the lane, so the value between two entries takes no scan to find.
+	Ahead protocol.Amount
+	Ref   common.Hash
 }
 
-// fingerprint is enough of a running hash to tell that an inbox has left its source's history.
+// fingerprint shortens a running hash. It is enough to detect that an inbox has diverged from its source.
 func fingerprint(hash common.Hash) int64 { return int64(binary.BigEndian.Uint64(hash[:])) }
 
-// Outcome is what an inbox did with an entry. The values are stored, and the schema names Parked's.
-type Outcome int
-
-// The outcomes.
-const (
-	Credited Outcome = iota
-	Parked
-	Voided
-	Refused
-	Expired
-)
-
-// Consumed is an entry that an inbox took. It need not be the one that the source has under that number.
+// Consumed is an entry that an inbox accepted. After a forgery, it differs from the source's entry with that number.
 type Consumed struct {
 	Item
-	Outcome Outcome
+	Outcome protocol.Outcome
 	Refund  uint64 // the refund's number, if it was refused or had expired
 	Settled Pos    // the Debt that paid or voided it, if it was parked
 }
@@ -112,10 +73,10 @@ type Debt struct {
 	Place
 	Creditor common.Address
 	Change   int64
-	Paid     bool // A fall that is no payment is a repair's.
+	Paid     bool // A decrease that is not a payment comes from a repair.
 }
 
-// Voids is a word of 256 marks that a repair wrote.
+// Voids is one 256-bit word that a repair wrote to the bitmap of void entries.
 type Voids struct {
 	Pos  Pos
 	Lane int
@@ -123,32 +84,48 @@ type Voids struct {
 	Bits common.Hash
 }
 
-// Facts are those of some blocks of one ledger, each kind in the ledger's order.
+// Rewind is a repair's move of a lane's cursor from one count back to another.
+type Rewind struct {
+	Pos      Pos
+	Lane     int
+	From, To uint64
+}
+
+// Facts are the decoded events of some blocks of one ledger. Each slice is in the ledger's order.
 type Facts struct {
 	Sent     []Sent
 	Consumed []Consumed
 	Debts    []Debt
 	Voids    []Voids
+	Rewinds  []Rewind
+	// Blocks has the hash of each block that logged any of them.
+	Blocks map[uint64]common.Hash
 }
 
-// Mark is a block up to which a ledger has been indexed.
-type Mark struct {
+// Summary describes a ledger as of one indexed block.
+type Summary struct {
 	Number uint64
 	Hash   common.Hash
 	Time   uint64
-	Books  Books
-	// State is nil if the nodes no longer had it. Then the logs so far have yet to be checked, at a later block.
+	Totals bridge.Totals
+	// State is nil if the block was committed together with later ones, or if the nodes had pruned it. The logs so far are
+	// then checked at a later block.
 	State *State
 }
 
-// State is what the contracts said at a block.
+// State is the contracts' state at a block.
 type State struct {
-	chain.Status
-	chain.Rules
-	Owed    protocol.Amount
-	Reserve protocol.Amount // the backing on Ashgrove, and the supply on Brindle
-	Minimum protocol.Amount
-	Fee     *big.Int
+	bridge.Status
+	// Owed is the Vault's debt, and Inherited is the debt that it took over from a predecessor.
+	Owed, Inherited protocol.Amount
+	Reserve         protocol.Amount // the backing on Ashgrove, and the supply on Brindle
+	// Hourly is what was spent of the daily cap in this clock hour, and in each of the 24 before it.
+	Hourly [25]protocol.Amount
 	// TokenStopped means that the dollar is paused, or has blocked the Vault.
 	TokenStopped bool
+	// TagLag is how many blocks the finality tag was behind this block when it was read, if there is a tag.
+	TagLag uint64 `json:",omitempty"`
 }
+
+// Finality returns the rule that made the outbox's entries final when the state was read.
+func (s *State) Finality() protocol.Confirmations { return s.Depth().WithTagLag(s.TagLag) }

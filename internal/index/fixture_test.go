@@ -6,15 +6,17 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 
-	"trestle.example/trestle/client"
 	"trestle.example/trestle/contracts/bindings"
 	"trestle.example/trestle/internal/audit/audittest"
-	"trestle.example/trestle/internal/chain"
+	"trestle.example/trestle/internal/bridge"
+	"trestle.example/trestle/internal/evmtest"
 	"trestle.example/trestle/internal/index/indextest"
 	"trestle.example/trestle/protocol"
+	"trestle.example/trestle/transfer"
 )
 
 func TestMain(m *testing.M) { indextest.Main(m) }
@@ -31,17 +33,19 @@ type fixture struct {
 	fresh      func() string
 	location   string
 	store      *Store
-	followers  [2]*Follower
+	indexers   [2]*Indexer
 	signatures uint64
 }
 
 func each(t *testing.T, test func(t *testing.T, f *fixture)) {
-	indextest.Each(t, func(t *testing.T, fresh func() string) {
-		f := &fixture{World: audittest.NewDeep(t, [3]uint32{2, 3, 4}, alice, bob), t: t, fresh: fresh}
-		f.Brindle.Pass(1)
-		f.open(fresh())
-		test(t, f)
-	})
+	indextest.Each(t, func(t *testing.T, fresh func() string) { test(t, newFixture(t, fresh)) })
+}
+
+func newFixture(t *testing.T, fresh func() string) *fixture {
+	f := &fixture{World: audittest.NewDeep(t, [3]uint32{2, 3, 4}, alice, bob), t: t, fresh: fresh}
+	f.Brindle.Pass(1)
+	f.open(fresh())
+	return f
 }
 
 func (f *fixture) open(location string) {
@@ -50,8 +54,8 @@ func (f *fixture) open(location string) {
 	f.Must(err)
 	f.t.Cleanup(store.Close)
 	f.location, f.store = location, store
-	for _, side := range Sides {
-		f.followers[side] = NewFollower(store, audittest.Deployment, side, f.ledger(side))
+	for _, side := range protocol.Sides {
+		f.indexers[side] = NewIndexer(store, audittest.Deployment, side, f.ledger(side))
 	}
 }
 
@@ -62,11 +66,11 @@ func (f *fixture) replica() *fixture {
 	return &other
 }
 
-func (f *fixture) ledger(side Side) *audittest.Ledger { return f.Source(side.Outbound()) }
+func (f *fixture) ledger(side protocol.Side) *evmtest.Node { return f.Source(side.Outbound()) }
 
-func (f *fixture) follow(side Side) error {
+func (f *fixture) follow(side protocol.Side) error {
 	for {
-		if more, err := f.followers[side].Step(f.t.Context(), f.ledger(side).Tip().Header); !more {
+		if more, err := f.indexers[side].Step(f.t.Context(), f.ledger(side).Tip().Header); !more {
 			return err
 		}
 	}
@@ -75,14 +79,14 @@ func (f *fixture) follow(side Side) error {
 // look brings the index up to date, and reads it.
 func (f *fixture) look(look func(*Snapshot) error) {
 	f.t.Helper()
-	f.Must(f.follow(Ashgrove))
-	f.Must(f.follow(Brindle))
+	f.Must(f.follow(protocol.Ashgrove))
+	f.Must(f.follow(protocol.Brindle))
 	f.peek(look)
 }
 
 func (f *fixture) peek(look func(*Snapshot) error) {
 	f.t.Helper()
-	f.Must(f.store.Read(f.t.Context(), func(client.ID) uint64 { return f.signatures }, look))
+	f.Must(f.store.Read(f.t.Context(), func(transfer.ID) uint64 { return f.signatures }, look))
 }
 
 // send returns the transaction of a new transfer.
@@ -98,45 +102,52 @@ func (f *fixture) depositMany(from, to common.Address, count int, ref common.Has
 	for i := range orders {
 		orders[i] = bindings.IVaultDeposit{Recipient: to, Amount: big.NewInt(int64(i+1) * int64(protocol.Unit)), Ref: ref}
 	}
-	f.Must(f.Ashgrove.Mine(audittest.Tx{From: from, To: vault, Data: chain.Endpoint.PackDepositMany(orders)}))
+	sequence, err := bridge.View(f.t.Context(), f.Ashgrove, f.Status(protocol.Ashgrove).References, f.Ashgrove.Tip().Hash,
+		bridge.References.PackSequenceOf(from), bridge.References.UnpackSequenceOf)
+	f.Must(err)
+	f.Must(f.Ashgrove.Mine(evmtest.Tx{From: from, To: vault, Data: bridge.Endpoint.PackDepositMany(orders, sequence)}))
 	return f.Ashgrove.Tip().Hash
 }
 
 // remine puts an orphaned transaction into a new block, under its old hash.
-func (f *fixture) remine(on *audittest.Ledger, tx audittest.Tx, hash common.Hash) {
+func (f *fixture) remine(on *evmtest.Node, tx evmtest.Tx, hash common.Hash) {
 	f.Must(on.Mine(tx))
 	for i := range on.Tip().Logs {
 		on.Tip().Logs[i].TxHash = hash
 	}
 }
 
-func (f *fixture) transfer(tx common.Hash) (found *Transfer) {
+func (f *fixture) transfer(tx common.Hash) *Transfer {
 	f.t.Helper()
-	f.look(func(s *Snapshot) error {
-		page, err := s.ByTx(tx, Bookmark{}, 10)
-		if err == nil && len(page.Transfers) != 1 {
-			return fmt.Errorf("the transaction has %d transfers", len(page.Transfers))
-		}
-		found = page.Transfers[0]
-		return err
-	})
-	return found
+	found := f.byTx(tx, 10)
+	if len(found) != 1 {
+		f.t.Fatalf("the transaction has %d transfers", len(found))
+	}
+	return found[0]
 }
 
-func (f *fixture) expect(tx common.Hash, stage client.Stage, reason client.Reason) *Transfer {
+func (f *fixture) expect(tx common.Hash, stage transfer.Stage, reason transfer.Reason) *Transfer {
 	f.t.Helper()
 	t := f.transfer(tx)
 	if t.Stage != stage || t.Reason != reason {
-		f.t.Fatalf("it is %s for %q, and should be %s for %q: %s", t.Stage, t.Reason, stage, reason, t.Explain())
+		f.t.Fatalf("it is %s for %q, and should be %s for %q: %s", t.Stage, t.Reason, stage, reason, t.Explain(protocol.Deployment{}))
 	}
 	return t
 }
 
-func (f *fixture) list(filter Filter, limit int) (all []*Transfer) {
+func (f *fixture) byTx(tx common.Hash, limit int) []*Transfer {
+	return f.pages(func(s *Snapshot, after Bookmark) (Page, error) { return s.ByTx(tx, after, limit) })
+}
+
+func (f *fixture) list(filter Filter, limit int) []*Transfer {
+	return f.pages(func(s *Snapshot, after Bookmark) (Page, error) { return s.List(filter, after, limit) })
+}
+
+func (f *fixture) pages(read func(*Snapshot, Bookmark) (Page, error)) (all []*Transfer) {
 	f.t.Helper()
 	for after, more := (Bookmark{}), true; more; more = after != (Bookmark{}) {
 		f.look(func(s *Snapshot) error {
-			page, err := s.List(filter, after, limit)
+			page, err := read(s, after)
 			all, after = append(all, page.Transfers...), page.Next
 			return err
 		})
@@ -179,20 +190,22 @@ func summarise(changes []Change) (lines []string) {
 }
 
 func (f *fixture) now() (cursor Cursor) {
-	f.look(func(s *Snapshot) error {
-		cursor = s.Tips.Now()
-		return nil
-	})
+	f.look(func(s *Snapshot) error { cursor = s.Tips.Now(); return nil })
 	return cursor
 }
 
 func (f *fixture) refuse(recipient common.Address) {
-	f.Must(f.Govern(protocol.Deposits, minter.PackSetRefused(recipient, true)))
+	f.Must(f.Govern(protocol.Deposits, bindings.NewMinter().PackSetRefused(recipient, true)))
+}
+
+func (f *fixture) lowerCaps(direction protocol.Direction, daily, burst protocol.Amount) {
+	caps := protocol.CapLimits{Daily: daily * protocol.Unit, Burst: burst * protocol.Unit, Refill: time.Minute}
+	f.Must(f.Govern(direction, bridge.Endpoint.PackLowerCaps(bridge.PackCaps(caps))))
 }
 
 func (f *fixture) payDebt(creditor common.Address) {
 	f.Issue(audittest.Dollar.PackUnBlacklist(creditor))
-	f.Must(f.Govern(protocol.Payouts, chain.Endpoint.PackPayDebt(creditor)))
+	f.Must(f.Govern(protocol.Payouts, bridge.Endpoint.PackPayDebt(creditor)))
 }
 
 // everything makes each event that the index stores happen at least once.

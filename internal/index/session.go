@@ -6,6 +6,8 @@ import (
 	"errors"
 
 	"github.com/ethereum/go-ethereum/common"
+
+	"trestle.example/trestle/protocol"
 )
 
 // session is one database transaction.
@@ -29,7 +31,7 @@ func (p *pool) transact(ctx context.Context, options *sql.TxOptions, work func(*
 	if err != nil {
 		return err
 	}
-	defer func() { _ = tx.Rollback() }() // It does nothing after a commit.
+	defer func() { _ = tx.Rollback() }() // Rollback does nothing after a commit.
 	if err := work(&session{ctx, tx, p, map[statement]*sql.Stmt{}}); err != nil {
 		return err
 	}
@@ -73,6 +75,15 @@ func selectAll[T any](t *session, s statement, scan func(*sql.Rows) (T, error), 
 	return all, rows.Err()
 }
 
+// selectOne returns a query's first row, or nil.
+func selectOne[T any](t *session, s statement, scan func(*sql.Rows) (T, error), args ...any) (*T, error) {
+	rows, err := selectAll(t, s, scan, args...)
+	if len(rows) == 0 {
+		return nil, err
+	}
+	return &rows[0], err
+}
+
 // values and fields are in the order of itemColumns.
 func (i *Item) values() []any {
 	return []any{
@@ -82,21 +93,22 @@ func (i *Item) values() []any {
 }
 
 func (i *Item) fields() []any {
-	return []any{&i.Pos, new(Side), &i.Tx, &i.Time, &i.Lane, &i.Number, &i.Kind, &i.Sender, &i.Recipient, &i.Amount, &i.Detail}
+	return []any{&i.Pos, new(protocol.Side), &i.Tx, &i.Time, &i.Lane, &i.Number, &i.Kind, &i.Sender, &i.Recipient, &i.Amount, &i.Detail}
 }
 
 func (s *Sent) values() []any {
-	var ref any // Many have none, and NULL keeps those out of two indexes.
+	var ref any // Storing NULL for "no reference" keeps the row out of two indexes.
 	if s.Ref != (common.Hash{}) {
 		ref = s.Ref[:]
 	}
-	return append(s.Item.values(), s.Previous, ref)
+	return append(s.Item.values(), s.Previous, int64(s.Ahead), ref)
 }
 
 func scanSent(rows *sql.Rows) (s Sent, err error) {
 	var ref []byte
-	err = rows.Scan(append(s.fields(), &s.Previous, &ref)...)
-	s.Ref = common.BytesToHash(ref)
+	var ahead int64
+	err = rows.Scan(append(s.fields(), &s.Previous, &ahead, &ref)...)
+	s.Ahead, s.Ref = protocol.Amount(ahead), common.BytesToHash(ref)
 	return s, err
 }
 

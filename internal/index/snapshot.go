@@ -11,36 +11,36 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
-	"trestle.example/trestle/client"
-	"trestle.example/trestle/internal/chain"
+	"trestle.example/trestle/internal/bridge"
 	"trestle.example/trestle/protocol"
+	"trestle.example/trestle/transfer"
 )
 
 // ErrUnchecked means that the index has not yet reached a block at which it could check a ledger's logs.
 var ErrUnchecked = errors.New("the index is being built")
 
 // Signatures counts the signers who agree on a checkpoint that covers a transfer.
-type Signatures func(client.ID) uint64
+type Signatures func(transfer.ID) uint64
 
-// Tips are the newest marks of both sides.
-type Tips [2]*Mark
+// Tips are the newest indexed blocks of both sides.
+type Tips [2]*Summary
 
-// Flow is a direction at those marks.
-func (t Tips) Flow(direction protocol.Direction) chain.Flow {
-	source := SourceOf(direction)
-	return chain.Flow{Source: t[source].State.Status, Destination: t[source.Other()].State.Status}
+// Status returns the state of a direction's outbox and inbox at those blocks.
+func (t Tips) Status(direction protocol.Direction) bridge.DirectionStatus {
+	source := direction.Source()
+	return bridge.DirectionStatus{Source: t[source].State.Status, Destination: t[source.Other()].State.Status}
 }
 
 func (t Tips) check() error {
-	if t[Ashgrove] == nil || t[Brindle] == nil || t[Ashgrove].State == nil || t[Brindle].State == nil {
+	if t[protocol.Ashgrove] == nil || t[protocol.Brindle] == nil || t[protocol.Ashgrove].State == nil || t[protocol.Brindle].State == nil {
 		return ErrUnchecked
 	}
 	return nil
 }
 
-// Tips returns the newest marks without asking the database. Both have their State, or the error is ErrUnchecked.
+// Tips returns the newest indexed blocks from memory. The error is ErrUnchecked unless both have their State.
 func (s *Store) Tips() (Tips, error) {
-	tips := Tips{s.Trail(Ashgrove).Tip(), s.Trail(Brindle).Tip()}
+	tips := Tips{s.History(protocol.Ashgrove).Tip(), s.History(protocol.Brindle).Tip()}
 	return tips, tips.check()
 }
 
@@ -49,26 +49,27 @@ type Snapshot struct {
 	Tips Tips
 
 	*session
-	trails     [2]Trail
+	histories  [2]History
 	signatures Signatures
 	fronts     [2][protocol.Lanes]*Sent
-	reaches    [2][protocol.Lanes]*uint64
+	voidsAhead [2][protocol.Lanes][]Sent
+	voids      map[voidWord]common.Hash
 }
 
-// Read calls look with a snapshot, which lasts until it returns. The error is ErrUnchecked if there is none to trust.
+// Read calls look with a snapshot that is valid until look returns. The error is ErrUnchecked if the index is not verified yet.
 func (s *Store) Read(ctx context.Context, signatures Signatures, look func(*Snapshot) error) error {
 	return s.read(ctx, func(t *session) error {
-		snapshot := &Snapshot{session: t, signatures: signatures}
-		for _, side := range Sides {
+		snapshot := &Snapshot{session: t, signatures: signatures, voids: map[voidWord]common.Hash{}}
+		for _, side := range protocol.Sides {
 			hash, err := t.tipHash(side)
-			trail := s.Trail(side)
-			if err == nil && hash != trail.Tip().hash() { // A commit came in between.
-				trail, err = t.marks(side, stateKept)
+			history := s.History(side)
+			if err == nil && hash != history.Tip().hash() { // A commit happened since the transaction began.
+				history, err = t.summaries(side, stateKept)
 			}
 			if err != nil {
 				return err
 			}
-			snapshot.trails[side], snapshot.Tips[side] = trail, trail.Tip()
+			snapshot.histories[side], snapshot.Tips[side] = history, history.Tip()
 		}
 		if err := snapshot.Tips.check(); err != nil {
 			return err
@@ -77,23 +78,28 @@ func (s *Store) Read(ctx context.Context, signatures Signatures, look func(*Snap
 	})
 }
 
-// both is one query, of sent and of orphaned.
-type both struct{ sent, orphaned statement }
+// queryPair is the same query prepared for the tables sent and orphaned.
+type queryPair struct{ sent, orphaned statement }
 
-func prepareBoth(conditions string) both {
-	return both{
+func preparePair(conditions string) queryPair {
+	return queryPair{
 		prepare("SELECT " + sentColumns + " FROM sent WHERE " + conditions),
 		prepare("SELECT " + sentColumns + " FROM orphaned WHERE " + conditions),
 	}
 }
 
-func prepareList(filter string) both {
-	return prepareBoth(filter + " AND (time, pos) < ($1, $2) ORDER BY time DESC, pos DESC LIMIT $3")
+func prepareList(filter string) queryPair {
+	return preparePair(filter + " AND (time, pos) < ($1, $2) ORDER BY time DESC, pos DESC LIMIT $3")
 }
 
 var (
 	selectByID = prepare("SELECT " + sentColumns + " FROM sent WHERE side = $1 AND lane = $2 AND number = $3")
-	selectByTx = prepareBoth("tx = $1 AND pos > $2 ORDER BY pos LIMIT $3")
+	selectByTx = preparePair("tx = $1 AND pos > $2 ORDER BY pos LIMIT $3")
+
+	selectDeliveredBy = prepare("SELECT " + consumedColumns + " FROM consumed WHERE tx = $1 AND pos > $2 ORDER BY pos LIMIT $3")
+	// The "+ 0" keeps the planner from walking all deliveries in the order of their keys.
+	selectPaidBy = prepare("SELECT " + consumedColumns + ` FROM consumed
+		WHERE settled > 0 AND settled IN (SELECT d.pos FROM debts d WHERE d.tx = $1 AND d.paid) AND pos + 0 > $2 ORDER BY pos + 0 LIMIT $3`)
 
 	listAll            = prepareList("kind <> 3")
 	listBySender       = prepareList("sender = $4 AND kind <> 3")
@@ -117,17 +123,18 @@ func (s *Snapshot) find(query statement, orphaned bool, args ...any) ([]found, e
 	return all, err
 }
 
-func (s *Snapshot) sent(side Side, lane int, number uint64) (*Sent, error) {
-	rows, err := selectAll(s.session, selectByID, scanSent, side, lane, int64(number))
-	if len(rows) == 0 {
-		return nil, err
-	}
-	return &rows[0], err
+func (s *Snapshot) sent(side protocol.Side, lane int, number uint64) (*Sent, error) {
+	return selectOne(s.session, selectByID, scanSent, side, lane, int64(number))
+}
+
+// consumed returns what an inbox last took under a number, or nil.
+func (s *Snapshot) consumed(side protocol.Side, lane int, number uint64) (*Consumed, error) {
+	return selectOne(s.session, selectConsumed, scanConsumed, side, lane, int64(number))
 }
 
 // ByID returns the transfer that has an ID, or nil.
-func (s *Snapshot) ByID(id client.ID) (*Transfer, error) {
-	sent, err := s.sent(SourceOf(id.Direction), id.Lane, id.Number)
+func (s *Snapshot) ByID(id transfer.ID) (*Transfer, error) {
+	sent, err := s.sent(id.Direction.Source(), id.Lane, id.Number)
 	if sent == nil {
 		return nil, err
 	}
@@ -159,14 +166,14 @@ func (b Bookmark) MarshalText() ([]byte, error) {
 // UnmarshalText implements encoding.TextUnmarshaler.
 func (b *Bookmark) UnmarshalText(text []byte) error {
 	*b = Bookmark{OrphanFollows: bytes.HasSuffix(text, []byte(orphanFollows))}
-	_, _ = fmt.Sscanf(string(text), "%x-%x", &b.Time, &b.Pos) // What it misses does not come back.
+	_, _ = fmt.Sscanf(string(text), "%x-%x", &b.Time, &b.Pos) // The round trip below catches errors.
 	if again, _ := b.MarshalText(); string(again) != string(text) || b.Time > math.MaxInt64 || b.Pos < 0 {
 		return errors.New("it is not the next of any page")
 	}
 	return nil
 }
 
-// Page is some transfers, and where to go on if there are more.
+// Page is one page of transfers. Next is set if there are more.
 type Page struct {
 	Transfers []*Transfer
 	Next      Bookmark
@@ -186,47 +193,100 @@ func (s *Snapshot) page(rows []found, limit int) (page Page, err error) {
 	return page, nil
 }
 
-// ByTx returns the transfers that a transaction sent, in its order.
-func (s *Snapshot) ByTx(tx common.Hash, after Bookmark, limit int) (Page, error) {
-	rows, err := s.find(selectByTx.sent, false, tx[:], after.Pos, limit+1)
-	if err == nil && len(rows) == 0 {
-		rows, err = s.find(selectByTx.orphaned, true, tx[:], after.Pos, limit+1)
+// ByTx returns the transfers that a transaction sent, delivered or paid the debt of, in its order.
+func (s *Snapshot) ByTx(tx common.Hash, after Bookmark, limit int) (page Page, err error) {
+	// Some facts belong to no transfer, so it can take several reads to fill a page.
+	for from, more := after.Pos, true; more; {
+		facts, err := s.factsOf(tx, from, limit+1)
+		if err != nil {
+			return Page{}, err
+		}
+		for _, fact := range facts {
+			t, err := fact.transfer()
+			switch {
+			case err != nil:
+				return Page{}, err
+			case t != nil && len(page.Transfers) == limit:
+				page.Next = after
+				return page, nil
+			case t != nil:
+				page.Transfers, after = append(page.Transfers, t), Bookmark{Time: fact.Time, Pos: fact.Pos}
+			}
+			from = fact.Pos
+		}
+		more = len(facts) > limit
 	}
+	if len(page.Transfers) > 0 {
+		return page, nil
+	}
+	orphans, err := s.find(selectByTx.orphaned, true, tx[:], after.Pos, limit+1)
 	if err != nil {
 		return Page{}, err
 	}
-	return s.page(rows, limit)
+	return s.page(orphans, limit)
 }
 
-// Filter selects transfers. It can only be made in ways that an index serves.
+// txFact is something that a transaction logged. Its transfer is nil for a forged entry, and for a refund that is
+// shown within its deposit.
+type txFact struct {
+	Place
+	transfer func() (*Transfer, error)
+}
+
+// factsOf returns a transaction's first facts after a key.
+func (s *Snapshot) factsOf(tx common.Hash, after Pos, limit int) (facts []txFact, err error) {
+	sent, err := s.find(selectByTx.sent, false, tx[:], after, limit)
+	for _, row := range sent {
+		facts = append(facts, txFact{row.Place, func() (*Transfer, error) {
+			if deposit, err := s.refundedBy(row.Sent); err != nil || (deposit != nil && deposit.Destination.Hash == tx) {
+				return nil, err
+			}
+			return s.describe(row)
+		}})
+	}
+	for _, query := range []statement{selectDeliveredBy, selectPaidBy} {
+		consumed, queryErr := selectAll(s.session, query, scanConsumed, tx[:], after, limit)
+		err = errors.Join(err, queryErr)
+		for _, row := range consumed {
+			facts = append(facts, txFact{row.Place, func() (*Transfer, error) { return s.owner(row) }})
+		}
+	}
+	slices.SortFunc(facts, func(a, b txFact) int { return cmp.Compare(a.Pos, b.Pos) })
+	facts = slices.CompactFunc(facts, func(a, b txFact) bool { return a.Pos == b.Pos })
+	return facts[:min(len(facts), limit)], err
+}
+
+// Filter selects transfers. Its constructors allow only the queries that a database index supports.
 type Filter struct {
-	lists []both
+	lists []queryPair
 	args  []any
 }
 
 // All selects every transfer.
-func All() Filter { return Filter{lists: []both{listAll}} }
+func All() Filter { return Filter{lists: []queryPair{listAll}} }
 
 // From selects what an account sent.
-func From(sender common.Address) Filter { return Filter{[]both{listBySender}, []any{sender[:]}} }
+func From(sender common.Address) Filter { return Filter{[]queryPair{listBySender}, []any{sender[:]}} }
 
 // To selects what was sent to an account.
-func To(recipient common.Address) Filter { return Filter{[]both{listByRecipient}, []any{recipient[:]}} }
+func To(recipient common.Address) Filter {
+	return Filter{[]queryPair{listByRecipient}, []any{recipient[:]}}
+}
 
-// Involving selects both.
+// Involving selects what an account sent or received.
 func Involving(account common.Address) Filter {
-	return Filter{[]both{listBySender, listByRecipient}, []any{account[:]}}
+	return Filter{[]queryPair{listBySender, listByRecipient}, []any{account[:]}}
 }
 
 // Labelled selects what anyone sent under a reference.
-func Labelled(ref common.Hash) Filter { return Filter{[]both{listByRef}, []any{ref[:]}} }
+func Labelled(ref common.Hash) Filter { return Filter{[]queryPair{listByRef}, []any{ref[:]}} }
 
 // LabelledBy selects what one account sent under a reference.
 func LabelledBy(ref common.Hash, sender common.Address) Filter {
-	return Filter{[]both{listByRefAndSender}, []any{ref[:], sender[:]}}
+	return Filter{[]queryPair{listByRefAndSender}, []any{ref[:], sender[:]}}
 }
 
-// List returns deposits and burns, newest first, with those that a reorg took away.
+// List returns deposits and burns, newest first, including those that a reorg removed.
 func (s *Snapshot) List(filter Filter, after Bookmark, limit int) (Page, error) {
 	if after == (Bookmark{}) {
 		after.Time = math.MaxInt64
@@ -236,28 +296,17 @@ func (s *Snapshot) List(filter Filter, after Bookmark, limit int) (Page, error) 
 	if after.OrphanFollows {
 		orphanArgs[1] = after.Pos + 1
 	}
-	var rows []found
+	var rows, orphanRows []found
 	for _, list := range filter.lists {
 		live, err := s.find(list.sent, false, args...)
 		orphans, orphansErr := s.find(list.orphaned, true, orphanArgs...)
 		if err := errors.Join(err, orphansErr); err != nil {
 			return Page{}, err
 		}
-		rows = slices.Concat(rows, live, orphans)
+		rows, orphanRows = append(rows, live...), append(orphanRows, orphans...)
 	}
-	slices.SortFunc(rows, newestFirst)
+	// A reorg can give an orphan and its replacement the same time and position. The stable sort keeps the orphan second.
+	rows = append(rows, orphanRows...)
+	slices.SortStableFunc(rows, func(a, b found) int { return cmp.Or(cmp.Compare(b.Time, a.Time), cmp.Compare(b.Pos, a.Pos)) })
 	return s.page(slices.Compact(rows), limit) // An account may send to itself.
-}
-
-// newestFirst puts an orphan after the transfer that took its place, since a reorg can give both one time and position.
-func newestFirst(a, b found) int {
-	order := cmp.Or(cmp.Compare(b.Time, a.Time), cmp.Compare(b.Pos, a.Pos))
-	switch {
-	case order != 0 || a.orphaned == b.orphaned:
-		return order
-	case a.orphaned:
-		return 1
-	default:
-		return -1
-	}
 }

@@ -1,33 +1,35 @@
 package index
 
 import (
+	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/ethereum/go-ethereum/common"
 
-	"trestle.example/trestle/client"
 	"trestle.example/trestle/internal/audit/audittest"
-	"trestle.example/trestle/internal/chain"
+	"trestle.example/trestle/internal/bridge"
 	"trestle.example/trestle/protocol"
+	"trestle.example/trestle/transfer"
 )
 
 func TestADepositThroughEveryStage(t *testing.T) {
 	each(t, func(t *testing.T, f *fixture) {
 		tx := f.send(protocol.Deposits, alice, bob, 5)
-		if got := f.expect(tx, client.Confirming, client.ForDepth); got.Source.Confirmations != (client.Progress{Have: 1, Need: 2}) {
+		if got := f.expect(tx, transfer.Confirming, transfer.ForDepth); got.Source.Confirmations != (transfer.Progress{Have: 1, Need: 2}) {
 			t.Errorf("it has %s confirmations", got.Source.Confirmations)
 		}
 		f.Ashgrove.Pass(1)
 		f.signatures = 2
-		f.expect(tx, client.Signing, client.ForQuorum)
+		f.expect(tx, transfer.Signing, transfer.ForQuorum)
 		f.signatures = 3
-		f.expect(tx, client.Ready, client.ForDelivery)
-		f.OnBoth(chain.Endpoint.PackPause())
-		f.expect(tx, client.Ready, client.ForPause)
+		f.expect(tx, transfer.Ready, transfer.ForDelivery)
+		f.OnBoth(bridge.Endpoint.PackPause())
+		f.expect(tx, transfer.Ready, transfer.ForPause)
 		f.Resume()
 		f.Relay()
-		got := f.expect(tx, client.Minted, "")
+		got := f.expect(tx, transfer.Minted, "")
 		if delivery := f.Brindle.Tip(); got.Final() || got.Destination.Hash != delivery.Hash || got.DeliveredAt != Clock(delivery.Time) {
 			t.Errorf("just minted, it is %+v", got)
 		}
@@ -40,15 +42,15 @@ func TestADepositThroughEveryStage(t *testing.T) {
 func TestTheCapAndTheTokenAreReasons(t *testing.T) {
 	each(t, func(_ *testing.T, f *fixture) {
 		f.signatures = 3
-		f.Must(f.Govern(protocol.Payouts, chain.Endpoint.PackLowerCaps(uint64(300_000*protocol.Unit), uint64(300_000*protocol.Unit))))
+		f.lowerCaps(protocol.Payouts, 300_000, 300_000)
 		first, second := f.send(protocol.Payouts, alice, bob, 200_000), f.send(protocol.Payouts, alice, bob, 200_000)
 		f.Brindle.Pass(3)
 		f.Issue(audittest.Dollar.PackPause())
-		f.expect(first, client.Ready, client.ForToken)
+		f.expect(first, transfer.Ready, transfer.ForToken)
 		f.Issue(audittest.Dollar.PackUnpause())
 		f.Relay()
-		f.expect(first, client.Released, "")
-		f.expect(second, client.Ready, client.ForCap)
+		f.expect(first, transfer.Released, "")
+		f.expect(second, transfer.Ready, transfer.ForCap)
 	})
 }
 
@@ -58,20 +60,20 @@ func TestARefundThatIsOwedAndThenPaid(t *testing.T) {
 		tx := f.send(protocol.Deposits, alice, carol, 5)
 		f.Issue(audittest.Dollar.PackBlacklist(alice))
 		f.Must(f.Deliver(protocol.Deposits, f.Waiting(protocol.Deposits)...))
-		if got := f.expect(tx, client.Refunding, client.ForDepth); got.Skipped != client.RecipientRefused {
+		if got := f.expect(tx, transfer.Refunding, transfer.ForDepth); got.Skipped != transfer.RecipientRefused {
 			t.Errorf("it was skipped for %q", got.Skipped)
 		}
 		f.Relay()
-		f.expect(tx, client.Owed, "")
+		f.expect(tx, transfer.Owed, "")
 
 		unpaid := f.Ashgrove.Tip().Number
 		f.payDebt(alice)
-		if got := f.expect(tx, client.Refunded, ""); got.Back.Destination.Hash != f.Ashgrove.Tip().Hash {
+		if got := f.expect(tx, transfer.Refunded, ""); got.Back.Destination.Hash != f.Ashgrove.Tip().Hash {
 			t.Error("its destination is not the debt's payment")
 		}
 		f.Ashgrove.Rewind(unpaid)
 		f.Ashgrove.Pass(2)
-		f.expect(tx, client.Owed, "")
+		f.expect(tx, transfer.Owed, "")
 		if listed := f.list(Involving(alice), 10); len(listed) != 1 {
 			t.Errorf("the deposit and its refund are listed as %d", len(listed))
 		}
@@ -83,7 +85,7 @@ func TestAnExpiredDepositIsRefunded(t *testing.T) {
 		tx := f.send(protocol.Deposits, alice, bob, 5)
 		f.Brindle.Wait(3601)
 		f.Relay()
-		if got := f.expect(tx, client.Refunded, ""); got.Skipped != client.DeadlinePassed {
+		if got := f.expect(tx, transfer.Refunded, ""); got.Skipped != transfer.DeadlinePassed {
 			t.Errorf("it was skipped for %q", got.Skipped)
 		}
 	})
@@ -97,19 +99,19 @@ func TestAReorgDropsOneTransferAndRenumbersAnother(t *testing.T) {
 		orphans := f.Ashgrove.Rewind(fork)
 		f.remine(f.Ashgrove, orphans[1], moved)
 		f.Ashgrove.Pass(1)
-		if got := f.expect(dropped, client.Reorged, client.ForBlock); got.ID != (client.ID{}) || got.Amount != 5*protocol.Unit {
+		if got := f.expect(dropped, transfer.Reorged, transfer.ForBlock); got.ID != (transfer.ID{}) || got.Amount != 5*protocol.Unit {
 			t.Errorf("the dropped one is %+v", got)
 		}
-		if got := f.expect(moved, client.Signing, client.ForQuorum); got.ID.Number != 1 {
+		if got := f.expect(moved, transfer.Signing, transfer.ForQuorum); got.ID.Number != 1 {
 			t.Errorf("the other is %s", got.ID)
 		}
 
 		// A second reorg of the same height, whose orphan has the key that the first one's had.
 		f.Ashgrove.Rewind(fork)
 		f.Ashgrove.Pass(2)
-		f.expect(moved, client.Reorged, client.ForBlock)
+		f.expect(moved, transfer.Reorged, transfer.ForBlock)
 		f.remine(f.Ashgrove, orphans[0], dropped)
-		f.expect(dropped, client.Confirming, client.ForDepth)
+		f.expect(dropped, transfer.Confirming, transfer.ForDepth)
 		if listed := f.list(From(alice), 1); len(listed) != 2 {
 			t.Errorf("two transactions are listed as %d", len(listed))
 		}
@@ -122,10 +124,10 @@ func TestAReorgUndoesADelivery(t *testing.T) {
 		tx, fork := f.send(protocol.Deposits, alice, bob, 5), f.Brindle.Tip().Number
 		f.Ashgrove.Pass(1)
 		f.Relay()
-		f.expect(tx, client.Minted, "")
+		f.expect(tx, transfer.Minted, "")
 		f.Brindle.Rewind(fork)
 		f.Brindle.Pass(1)
-		f.expect(tx, client.Ready, client.ForDelivery)
+		f.expect(tx, transfer.Ready, transfer.ForDelivery)
 	})
 }
 
@@ -134,7 +136,7 @@ func TestANumberTakenFromAnEntryThatIsNotFinalCallsForNoRepair(t *testing.T) {
 		// This is how an honest bridge looks to a replica that has yet to hear of a reorg of the source.
 		tx := f.send(protocol.Payouts, alice, bob, 5)
 		f.Must(f.Deliver(protocol.Payouts, protocol.Entry{Kind: protocol.Burn, Sender: carol, Recipient: carol, Amount: protocol.Unit}))
-		f.expect(tx, client.Confirming, client.ForDepth)
+		f.expect(tx, transfer.Confirming, transfer.ForDepth)
 	})
 }
 
@@ -145,17 +147,17 @@ func TestAForgeryIsNoPaymentAndARepairIsFollowed(t *testing.T) {
 		f.Brindle.Pass(1)
 		forged := protocol.Entry{Kind: protocol.Burn, Sender: carol, Recipient: carol, Amount: 5 * protocol.Unit}
 		f.Must(f.Deliver(protocol.Payouts, f.Waiting(protocol.Payouts)[1], forged))
-		f.expect(robbed, client.Signing, client.ForRepair)
-		f.expect(behind, client.Ready, client.ForRepair)
+		f.expect(robbed, transfer.Signing, transfer.ForRepair)
+		f.expect(behind, transfer.Ready, transfer.ForRepair)
 
 		f.Repair()
-		f.expect(robbed, client.Ready, client.ForPause)
-		f.expect(copied, client.Voided, "")
+		f.expect(robbed, transfer.Ready, transfer.ForPause)
+		f.expect(copied, transfer.Voided, "")
 		f.Resume()
 		f.Relay()
-		f.expect(robbed, client.Released, "")
-		f.expect(copied, client.Voided, "")
-		f.expect(behind, client.Released, "")
+		f.expect(robbed, transfer.Released, "")
+		f.expect(copied, transfer.Voided, "")
+		f.expect(behind, transfer.Released, "")
 	})
 }
 
@@ -167,14 +169,14 @@ func TestAVoidedDebtIsNotPaidByALaterOne(t *testing.T) {
 		f.Must(f.Deliver(protocol.Deposits, protocol.Entry{Kind: protocol.Deposit, Sender: carol, Recipient: bob, Amount: 9 * protocol.Unit, Detail: 1 << 39}))
 		refund := f.Brindle.Tip().Hash
 		f.Relay()
-		f.expect(refund, client.Owed, "")
+		f.expect(refund, transfer.Owed, "")
 		f.Repair()
 		f.Resume()
 		burn := f.send(protocol.Payouts, alice, carol, 20)
 		f.Relay()
 		f.payDebt(carol)
-		f.expect(refund, client.Voided, "")
-		f.expect(burn, client.Released, "")
+		f.expect(refund, transfer.Voided, "")
+		f.expect(burn, transfer.Released, "")
 	})
 }
 
@@ -191,7 +193,7 @@ func TestListsArePagedWithoutGapOrRepeat(t *testing.T) {
 			"all": {All(), 209}, "from": {From(bob), 4}, "to": {To(bob), 208}, "involving": {Involving(bob), 209},
 			"ref": {Labelled(ref), 208}, "ref and sender": {LabelledBy(ref, bob), 3}, "nobody": {From(carol), 0},
 		} {
-			listed, ids := f.list(c.filter, 7), map[client.ID]bool{}
+			listed, ids := f.list(c.filter, 7), map[transfer.ID]bool{}
 			for _, transfer := range listed {
 				ids[transfer.ID] = true
 			}
@@ -236,12 +238,88 @@ func TestLatenciesRunFromEachLanesOwnFinality(t *testing.T) {
 		f.Ashgrove.Wait(6)
 		f.Relay()
 		f.now()
-		for _, waits := range Latencies(f.store.Trail(Ashgrove), f.store.Trail(Brindle)) {
+		for _, waits := range Latencies(f.store.History(protocol.Ashgrove), f.store.History(protocol.Brindle), f.Status(protocol.Ashgrove).Finality()) {
 			if waits.Total() == 2 && waits.Percentile(50) == 7 && waits.Percentile(100) == 7 {
 				return
 			}
 			t.Log(waits)
 		}
 		t.Error("two transfers waited 7 s each")
+	})
+}
+
+func TestADeliveryOrADebtsPaymentIsFoundByItsHash(t *testing.T) {
+	each(t, func(t *testing.T, f *fixture) {
+		expect := func(tx common.Hash, want string) {
+			t.Helper()
+			var got []string
+			for _, transfer := range f.byTx(tx, 1) {
+				got = append(got, fmt.Sprint(transfer.Stage, " ", transfer.Amount))
+			}
+			if strings.Join(got, ", ") != want {
+				t.Errorf("the transaction has %q, and should have %q", got, want)
+			}
+		}
+		f.refuse(carol)
+		f.Issue(audittest.Dollar.PackBlacklist(carol))
+		f.send(protocol.Deposits, alice, carol, 1)
+		f.send(protocol.Deposits, alice, carol, 2)
+		f.send(protocol.Deposits, alice, bob, 3)
+		forged := protocol.Entry{Kind: protocol.Deposit, Recipient: bob, Amount: 9 * protocol.Unit, Detail: 1 << 39}
+		f.Must(f.Deliver(protocol.Deposits, append(f.Waiting(protocol.Deposits), forged)...))
+		expect(f.Brindle.Tip().Hash, "refunding 1, refunding 2, minted 3")
+
+		f.send(protocol.Payouts, alice, carol, 4)
+		f.send(protocol.Payouts, alice, carol, 5)
+		f.Relay()
+		expect(f.Ashgrove.Tip().Hash, "refunded 1, refunded 2, owed 4, owed 5")
+		f.payDebt(carol)
+		expect(f.Ashgrove.Tip().Hash, "released 4, released 5")
+	})
+}
+
+func TestAVoidedTransferSaysWhoGotTheMoney(t *testing.T) {
+	each(t, func(t *testing.T, f *fixture) {
+		f.Issue(audittest.Dollar.PackBlacklist(carol))
+		paid, refunded := f.send(protocol.Deposits, alice, bob, 5), f.send(protocol.Deposits, alice, carol, 500)
+		twin := f.send(protocol.Deposits, alice, bob, 7)
+		f.send(protocol.Deposits, alice, bob, 7)
+		owed := f.send(protocol.Payouts, alice, carol, 6)
+		burn := f.Waiting(protocol.Payouts)[0]
+		copies := f.Waiting(protocol.Deposits)
+		copies[1].Detail, copies[2].Detail = 1, 1 // These have expired, so they are skipped.
+		slices.Reverse(copies)
+		f.Must(f.Deliver(protocol.Deposits, copies...))
+		f.Must(f.Deliver(protocol.Payouts, protocol.Entry{Kind: protocol.Burn, Recipient: bob, Amount: protocol.Unit}, burn))
+		onBrindle, onAshgrove := f.Brindle.Tip().Hash, f.Ashgrove.Tip().Hash
+		f.Repair()
+		for _, step := range []func(){f.Resume, f.Relay} {
+			step()
+			for tx, want := range map[common.Hash]transfer.Void{
+				paid: {Outcome: transfer.VoidPaid, Tx: onBrindle}, refunded: {Outcome: transfer.VoidRefunded, Tx: onBrindle},
+				owed: {Outcome: transfer.VoidOwed, Tx: onAshgrove}, twin: {Outcome: transfer.VoidUnknown},
+			} {
+				if got := f.expect(tx, transfer.Voided, ""); got.Void != want {
+					t.Errorf("the transfer of %s is voided as %+v, and should be as %+v", got.Amount, got.Void, want)
+				}
+			}
+		}
+	})
+}
+
+func TestAVoidedTransferTakesNoRoomUnderTheCaps(t *testing.T) {
+	each(t, func(_ *testing.T, f *fixture) {
+		f.signatures = 3
+		f.send(protocol.Deposits, alice, bob, 200_000)
+		fits, waits := f.send(protocol.Deposits, alice, bob, 200_001), f.send(protocol.Deposits, alice, bob, 200_002)
+		f.Ashgrove.Pass(3)
+		copied := f.Waiting(protocol.Deposits)[0]
+		copied.Detail++
+		f.Must(f.Deliver(protocol.Deposits, copied))
+		f.Repair()
+		f.Resume()
+		f.lowerCaps(protocol.Deposits, 550_000, 1<<30)
+		f.expect(fits, transfer.Ready, transfer.ForDelivery)
+		f.expect(waits, transfer.Ready, transfer.ForCap)
 	})
 }

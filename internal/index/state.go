@@ -6,60 +6,81 @@ import (
 	"math/big"
 
 	"github.com/ethereum/go-ethereum/common"
-	"golang.org/x/sync/errgroup"
 
 	"trestle.example/trestle/contracts/bindings"
-	"trestle.example/trestle/internal/chain"
+	"trestle.example/trestle/internal/bridge"
+	"trestle.example/trestle/internal/ethrpc"
 	"trestle.example/trestle/protocol"
 )
 
 var token = bindings.NewDollarToken()
 
-// readState asks the contracts about a block, all at once, since a node may be far away.
-func (f *Follower) readState(ctx context.Context, at common.Hash) (*State, error) {
+// owedBias is where the index starts counting the sum owed. A successor takes over its predecessor's debts without logging
+// them and may then pay them, so the sum of its own events can be negative.
+const owedBias = 1 << 62
+
+// totals returns what the contract's logs must add up to.
+func (s *State) totals() bridge.Totals { return s.Totals(owedBias + s.Owed - s.Inherited) }
+
+func amountOf(value *big.Int) protocol.Amount {
+	if !value.IsUint64() {
+		return math.MaxUint64
+	}
+	return protocol.Amount(value.Uint64())
+}
+
+// readState reads the contracts' state at a block, in one round trip, and then the finality tag if there is one.
+func (ix *Indexer) readState(ctx context.Context, number uint64, at common.Hash) (*State, error) {
 	var state State
 	var paused, blocked bool
-	calls, ctx := errgroup.WithContext(ctx)
-	number := func(contract common.Address, input []byte) (*big.Int, error) {
-		return chain.View(ctx, f.bridge.Ledger, contract, at, input, token.UnpackTotalSupply)
-	}
-	amount := func(into *protocol.Amount, contract common.Address, input []byte) {
-		calls.Go(func() error {
-			value, err := number(contract, input)
-			if *into = math.MaxUint64; err == nil && value.IsUint64() {
-				*into = protocol.Amount(value.Uint64())
+	amount := func(into *protocol.Amount, contract common.Address, input []byte) ethrpc.Task {
+		return func(ctx context.Context) error {
+			value, err := bridge.View(ctx, ix.bridge.RPC, contract, at, input, token.UnpackTotalSupply)
+			if err == nil {
+				*into = amountOf(value)
 			}
 			return err
-		})
+		}
 	}
-	flag := func(into *bool, input []byte) {
-		calls.Go(func() (err error) {
-			*into, err = f.bridge.TokenFlag(ctx, at, input)
+	flag := func(into *bool, input []byte) ethrpc.Task {
+		return func(ctx context.Context) (err error) {
+			*into, err = ix.bridge.TokenFlag(ctx, at, input)
 			return err
-		})
+		}
 	}
 
-	contract := f.bridge.Bridge
-	calls.Go(func() (err error) {
-		state.Status, err = f.bridge.Status(ctx, at)
+	contract := ix.bridge.Bridge
+	tasks := []ethrpc.Task{func(ctx context.Context) (err error) {
+		state.Status, err = ix.bridge.Status(ctx, at)
 		return err
-	})
-	calls.Go(func() (err error) {
-		state.Fee, err = number(contract, chain.Endpoint.PackFee())
-		return err
-	})
-	amount(&state.Minimum, contract, chain.Endpoint.PackMinimum())
-	if f.side == Ashgrove {
-		amount(&state.Reserve, contract, chain.Endpoint.PackBacking())
-		amount(&state.Owed, contract, chain.Endpoint.PackTotalOwed())
-		flag(&paused, token.PackPaused())
-		flag(&blocked, token.PackIsBlacklisted(contract))
+	}}
+	if ix.side == protocol.Brindle {
+		tasks = append(tasks, amount(&state.Reserve, ix.bridge.Token, token.PackTotalSupply()))
 	} else {
-		amount(&state.Reserve, f.bridge.Token, token.PackTotalSupply())
+		tasks = append(tasks,
+			amount(&state.Reserve, contract, bridge.Endpoint.PackBacking()), amount(&state.Owed, contract, bridge.Endpoint.PackTotalOwed()),
+			flag(&paused, token.PackPaused()), flag(&blocked, token.PackIsBlacklisted(contract)))
+		if ix.predecessor != (common.Address{}) {
+			tasks = append(tasks, amount(&state.Inherited, ix.predecessor, bridge.Endpoint.PackTotalOwed()))
+		}
 	}
-	if err := calls.Wait(); err != nil {
+	tasks = append(tasks, func(ctx context.Context) error {
+		hours, err := bridge.View(ctx, ix.bridge.RPC, contract, at, bridge.Endpoint.PackHourlySpending(), bridge.Endpoint.UnpackHourlySpending)
+		for age := 0; err == nil && age < len(hours); age++ {
+			state.Hourly[age] = amountOf(hours[age])
+		}
+		return err
+	})
+	if err := ix.bridge.RPC.Parallel(ctx, tasks...); err != nil {
 		return nil, err
 	}
-	state.Rules, state.TokenStopped = f.rules, paused || blocked
+	if state.InPhase() == bridge.Waiting {
+		state.Inherited = 0
+	}
+	rule, err := ix.bridge.Finality(ctx, state.Status, number)
+	if err != nil {
+		return nil, err
+	}
+	state.TokenStopped, state.TagLag, ix.deepest = paused || blocked, rule.TagLag, state.Depth().Deepest()
 	return &state, nil
 }

@@ -9,6 +9,7 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -21,15 +22,13 @@ import (
 
 const readConnections = 8
 
-// ErrForeign means that a database was made for another deployment, or by another version.
+// ErrForeign means that a database was created for another deployment, or by another version.
 var ErrForeign = errors.New("the index belongs to another deployment or version; delete it, and it will be rebuilt")
 
-// dialect is all that differs between the databases.
+// dialect holds the differences between SQLite and PostgreSQL.
 type dialect struct {
-	driver string
-	adapt  *strings.Replacer
-	// bulk is whether rows are best sent many to a statement, which is so where each costs a round trip.
-	bulk     bool
+	driver   string
+	adapt    *strings.Replacer
 	snapshot sql.TxOptions
 }
 
@@ -39,7 +38,7 @@ var (
 		adapt:  strings.NewReplacer("BIGINT PRIMARY KEY", "INTEGER PRIMARY KEY", "BYTEA", "BLOB", "$", "?"),
 	}
 	postgres = dialect{
-		driver: "pgx", adapt: strings.NewReplacer(), bulk: true,
+		driver: "pgx", adapt: strings.NewReplacer(),
 		snapshot: sql.TxOptions{Isolation: sql.LevelRepeatableRead, ReadOnly: true},
 	}
 )
@@ -51,20 +50,22 @@ type Store struct {
 	reader, writer pool
 
 	committing sync.Mutex
-	trails     [2]atomic.Pointer[Trail]
+	histories  [2]atomic.Pointer[History]
 }
 
 type pool struct {
 	*sql.DB
 	prepared []*sql.Stmt
+	// bulk inserts many rows per statement, which helps when each statement costs a network round trip.
+	bulk bool
 }
 
-// IsPostgres tells a PostgreSQL URL from the path of an SQLite file.
+// IsPostgres reports whether a location is a PostgreSQL URL and not the path of an SQLite file.
 func IsPostgres(location string) bool {
 	return strings.HasPrefix(location, "postgres://") || strings.HasPrefix(location, "postgresql://")
 }
 
-// Open opens the index at a path or a PostgreSQL URL, and makes it if there is none.
+// Open opens the index at a path or a PostgreSQL URL, and creates it if needed.
 func Open(ctx context.Context, location string, deployment protocol.Deployment) (*Store, error) {
 	s := &Store{dialect: postgres}
 	reader, writer := location, location
@@ -76,13 +77,15 @@ func Open(ctx context.Context, location string, deployment protocol.Deployment) 
 		if err != nil {
 			return nil, err
 		}
-		// A power cut can lose the last commits, but never part of one, and the ledgers have them.
+		// A power cut can lose the last commits, but never part of one. The indexer reads those blocks again.
+		// A large block fills the writer's cache, which then takes about twice the 24 MB that it is given here.
 		reader = (&url.URL{Scheme: "file", Path: path}).String() + "?_pragma=busy_timeout(10000)"
 		writer = reader + "&_txlock=immediate&_pragma=journal_mode(wal)&_pragma=synchronous(normal)" +
-			"&_pragma=cache_size(-65536)&_pragma=wal_autocheckpoint(8192)&_pragma=journal_size_limit(268435456)"
+			"&_pragma=cache_size(-24576)&_pragma=wal_autocheckpoint(8192)&_pragma=journal_size_limit(268435456)"
 		s.dialect = sqlite
 	}
 
+	s.writer.bulk = IsPostgres(location)
 	err := errors.Join(s.writer.open(s.driver, writer, 1), s.reader.open(s.driver, reader, readConnections))
 	if err == nil {
 		err = s.start(ctx, deployment)
@@ -103,7 +106,7 @@ func (p *pool) open(driver, source string, connections int) (err error) {
 }
 
 func (s *Store) start(ctx context.Context, deployment protocol.Deployment) error {
-	if err := s.create(ctx, fmt.Sprintf("version %d of %v", schemaVersion, deployment)); err != nil {
+	if err := s.create(ctx, fmt.Sprintf("version %d of %v", schemaVersion, deployment.Identity())); err != nil {
 		return err
 	}
 	for _, p := range []*pool{&s.writer, &s.reader} {
@@ -115,7 +118,7 @@ func (s *Store) start(ctx context.Context, deployment protocol.Deployment) error
 			p.prepared = append(p.prepared, prepared)
 		}
 	}
-	return errors.Join(s.loadTrail(ctx, Ashgrove), s.loadTrail(ctx, Brindle))
+	return errors.Join(s.loadHistory(ctx, protocol.Ashgrove), s.loadHistory(ctx, protocol.Brindle))
 }
 
 func (s *Store) create(ctx context.Context, identity string) error {
@@ -136,43 +139,40 @@ func (s *Store) create(ctx context.Context, identity string) error {
 	})
 }
 
-// Close waits for what is in progress.
+// Close waits for running queries and closes the database.
 func (s *Store) Close() {
 	for _, p := range []pool{s.reader, s.writer} {
 		if p.DB != nil {
-			_ = p.Close() // All that matters has been committed.
+			_ = p.Close() // Everything has been committed already.
 		}
 	}
 }
 
-// Trail returns a side's recent marks. The caller must not change them.
-func (s *Store) Trail(side Side) Trail { return *s.trails[side].Load() }
+// History returns a side's recent block summaries. The caller must not modify them.
+func (s *Store) History(side protocol.Side) History { return *s.histories[side].Load() }
 
-var selectMarks = prepare("SELECT body FROM marks WHERE pos >= $1 AND pos < $2 ORDER BY pos DESC LIMIT $3")
+var selectSummaries = prepare("SELECT body FROM marks WHERE pos >= $1 AND pos < $2 ORDER BY pos DESC LIMIT $3")
 
-func (s *Store) loadTrail(ctx context.Context, side Side) error {
+func (s *Store) loadHistory(ctx context.Context, side protocol.Side) error {
 	return s.read(ctx, func(t *session) error {
-		trail, err := t.marks(side, trailLength)
+		history, err := t.summaries(side, historyLength)
 		if err == nil {
-			s.trails[side].Store(&trail)
+			s.histories[side].Store(&history)
 		}
 		return err
 	})
 }
 
-func (t *session) marks(side Side, count int) (Trail, error) {
-	newestFirst, err := selectAll(t, selectMarks, func(rows *sql.Rows) (mark *Mark, err error) {
+func (t *session) summaries(side protocol.Side, count int) (History, error) {
+	history, err := selectAll(t, selectSummaries, func(rows *sql.Rows) (summary *Summary, err error) {
 		var body []byte
 		if err = rows.Scan(&body); err == nil {
-			err = json.Unmarshal(body, &mark)
+			err = json.Unmarshal(body, &summary)
 		}
-		return mark, err
-	}, PosOf(side, 0), side.end(), count)
-	trail := make(Trail, len(newestFirst))
-	for i, mark := range newestFirst {
-		trail[len(trail)-1-i] = mark
-	}
-	return trail, err
+		return summary, err
+	}, PosOf(side, 0), endOf(side), count)
+	slices.Reverse(history)
+	return history, err
 }
 
 var (

@@ -1,4 +1,4 @@
-// Package keys hides where a private key lives from the code that signs with it.
+// Package keys signs with a key from an encrypted keystore or a PKCS#11 hardware module (HSM).
 package keys
 
 import (
@@ -37,9 +37,9 @@ type PKCS11 struct {
 }
 
 var (
-	// ErrExists is Create's refusal to replace a key.
+	// ErrExists means that Create found a key already there, and left it alone.
 	ErrExists = errors.New("a key is there already, and will not be replaced")
-	// ErrWrongPIN must not be answered by trying again, or the token may lock.
+	// ErrWrongPIN must not be retried, because the token may lock after a few wrong PINs.
 	ErrWrongPIN = errors.New("the token refused this PIN; correct it, and start again")
 )
 
@@ -58,7 +58,7 @@ func (c Config) Validate() error {
 	return nil
 }
 
-// Files are the paths, for service.Resolve.
+// Files returns the paths for configfile.Resolve.
 func (c *Config) Files() []*string {
 	return []*string{&c.Keystore, &c.PasswordFile, &c.PKCS11.Module, &c.PKCS11.PINFile}
 }

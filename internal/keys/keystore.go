@@ -12,7 +12,7 @@ import (
 	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/google/uuid"
 
-	"trestle.example/trestle/internal/service"
+	"trestle.example/trestle/internal/fsutil"
 )
 
 func openKeystore(config Config) (Key, error) {
@@ -50,7 +50,7 @@ func createKeystore(config Config) (Key, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := service.WriteNew(config.Keystore, encrypted, 0o600); err != nil {
+	if err := fsutil.WriteNew(config.Keystore, encrypted, 0o600); err != nil {
 		return nil, err
 	}
 	return InMemory(private), nil
@@ -60,7 +60,7 @@ func readOrMakePassword(path string) (string, error) {
 	password, err := readSecret(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		password = rand.Text()
-		err = service.WriteNew(path, []byte(password+"\n"), 0o600)
+		err = fsutil.WriteNew(path, []byte(password+"\n"), 0o600)
 	}
 	if err == nil && password == "" {
 		err = fmt.Errorf("%s is empty: put a password in it, or remove it to have one made", path)

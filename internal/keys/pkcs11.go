@@ -30,7 +30,7 @@ type moduleKey struct {
 	mu      sync.Mutex // A session does one thing at a time.
 	session pkcs11.SessionHandle
 	private pkcs11.ObjectHandle
-	// refusal is kept for good: a token locks, or erases itself, after a few wrong PINs.
+	// refusal is never cleared, because a token locks or erases itself after a few wrong PINs.
 	refusal error
 }
 
@@ -64,7 +64,7 @@ func (k *moduleKey) describe(err error) error {
 
 func (k *moduleKey) Address() common.Address { return k.address }
 
-// Sign starts afresh after a failure, since a token that was unplugged or restarted has forgotten its sessions.
+// Sign opens a new session after a failure, since a token that was unplugged or restarted has lost its sessions.
 func (k *moduleKey) Sign(digest common.Hash) (signature [crypto.SignatureLength]byte, err error) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
@@ -145,7 +145,7 @@ func (k *moduleKey) login() error {
 
 func is(err error, code pkcs11.Error) bool { return errors.Is(err, code) }
 
-// findSlot goes by the token's label, since slot numbers change when devices come and go.
+// findSlot searches by the token's label, since slot numbers change when devices are added or removed.
 func (k *moduleKey) findSlot() (uint, error) {
 	slots, err := k.module.GetSlotList(true)
 	if err != nil {

@@ -13,10 +13,11 @@ import (
 
 	"trestle.example/trestle/internal/keys"
 	"trestle.example/trestle/internal/keys/softhsm"
+	"trestle.example/trestle/internal/must"
 )
 
 // unplug has the token forget every session and login.
-func unplug(t *testing.T, token keys.PKCS11) { must(t, pkcs11.New(token.Module).Finalize()) }
+func unplug(t *testing.T, token keys.PKCS11) { must.NoError(t, pkcs11.New(token.Module).Finalize()) }
 
 func TestAKeyOnATokenSignsAndOutlivesItsSessions(t *testing.T) {
 	token := softhsm.NewToken(t, t.TempDir())
@@ -28,13 +29,13 @@ func TestAKeyOnATokenSignsAndOutlivesItsSessions(t *testing.T) {
 func TestAWrongPINIsTriedOnce(t *testing.T) {
 	token := softhsm.NewToken(t, t.TempDir())
 	key, err := keys.Create(keys.Config{PKCS11: token})
-	must(t, err)
+	must.NoError(t, err)
 	right, err := os.ReadFile(token.PINFile)
-	must(t, err)
+	must.NoError(t, err)
 	unplug(t, token)
 	// Had it asked the token a second time, the right PIN would have let it in.
 	for _, pin := range []string{"not-the-pin", string(right)} {
-		must(t, os.WriteFile(token.PINFile, []byte(pin), 0o600))
+		must.NoError(t, os.WriteFile(token.PINFile, []byte(pin), 0o600))
 		if _, err := key.Sign(common.Hash{1}); !errors.Is(err, keys.ErrWrongPIN) || strings.Contains(err.Error(), pin) {
 			t.Errorf("got %v", err)
 		}

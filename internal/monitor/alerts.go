@@ -8,25 +8,41 @@ import (
 )
 
 const (
-	// troubleGrace lets a reorg in mid-read, or a node's restart, pass without waking anybody.
-	troubleGrace = 10 * time.Second
-	// A cap is nearly spent with less than a fifth left. At a tenth, lanes 1 and 2 have stopped.
+	// blindGrace delays the blind alert, so that a reorg during a read or a node's restart wakes nobody.
+	blindGrace = 10 * time.Second
+	// A cap counts as nearly spent when less than a fifth is left. Lanes 1 and 2 stop when a tenth is left.
 	capWarningDivisor = 5
+	// suspicionHold keeps a suspicion's alert up for long enough that somebody sees it.
+	suspicionHold = 15 * time.Minute
+	// A monitor is falling behind if one step takes longer than maxStepTime, or if the review has had a backlog for
+	// longer than maxReviewBacklog.
+	maxStepTime      = 5 * time.Second
+	slowStepHold     = time.Minute
+	maxReviewBacklog = 10 * time.Minute
 )
 
-// The alerts. An incident is an open finding; the rest never pause anything.
+// These are the names of the alerts. Only Incident, which reports an open finding, comes with a pause.
 const (
-	Incident       = "incident"
-	NotPaused      = "not_paused"
-	Unrepaired     = "unrepaired"
-	Blind          = "blind"
-	ClockBehind    = "clock_behind"
-	CapNearlySpent = "cap_nearly_spent"
-	FeeBalanceLow  = "fee_balance_low"
-	NotAuthorized  = "not_authorized"
+	Incident            = "incident"
+	NotPaused           = "not_paused"
+	Unrepaired          = "unrepaired"
+	Suspicious          = "suspicious"
+	Blind               = "blind"
+	FallingBehind       = "falling_behind"
+	ClockBehind         = "clock_behind"
+	CapNearlySpent      = "cap_nearly_spent"
+	FeeBalanceLow       = "fee_balance_low"
+	NotAuthorized       = "not_authorized"
+	ChangeScheduled     = "change_scheduled"
+	AdminNominated      = "admin_nominated"
+	ReplacementProposed = "replacement_proposed"
+	Moving              = "moving"
 )
 
-var alertNames = []string{Incident, NotPaused, Unrepaired, Blind, ClockBehind, CapNearlySpent, FeeBalanceLow, NotAuthorized}
+var alertNames = []string{
+	Incident, NotPaused, Unrepaired, Suspicious, Blind, FallingBehind, ClockBehind, CapNearlySpent, FeeBalanceLow, NotAuthorized,
+	ChangeScheduled, AdminNominated, ReplacementProposed, Moving,
+}
 
 // Alert is something that a person should look at. It is also the body of a webhook's request.
 type Alert struct {
@@ -39,52 +55,83 @@ type Alert struct {
 	Evidence string `json:"evidence,omitempty"`
 }
 
-// Alerts returns those that are firing.
+// Alerts returns the alerts that are firing.
 func (m *Monitor) Alerts(now time.Time) (alerts []Alert) {
-	for _, f := range m.docket.Open {
+	for _, f := range m.incidents.Open {
 		alerts = append(alerts, Alert{Name: Incident, Ledger: f.Side.String(), ID: f.ID(), Text: f.Summary, Evidence: Evidence(f)})
 	}
-	for _, p := range m.posts {
+	for _, w := range m.watchers {
 		fire := func(name, format string, args ...any) {
-			alerts = append(alerts, Alert{Name: name, Ledger: p.side.String(), ID: name + "-" + p.side.String(), Text: fmt.Sprintf(format, args...)})
+			alerts = append(alerts, Alert{Name: name, Ledger: w.side.String(), ID: name + "-" + w.side.String(), Text: fmt.Sprintf(format, args...)})
 		}
-		contract := p.side.Contract()
-		if err := p.blindness(now, troubleGrace); err != nil {
-			fire(Blind, "The monitor cannot check %s: %v.", p.side, err)
+		contract := w.side.Contract()
+		if err := w.blindness(now, blindGrace); err != nil {
+			fire(Blind, "The monitor cannot check %s: %v.", w.side, err)
 		}
-		if m.docket.MustPause(p.side) && !p.state.Paused {
+		if m.incidents.MustPause(w.side) && !w.state.Paused {
 			fire(NotPaused, "The %s has to be paused, and has not been seen paused yet. If this lasts, pause it as the admin.", contract)
 		}
-		if lanes := p.inquiry.Unrepaired(); len(lanes) > 0 {
-			fire(Unrepaired, "The %s was resumed with lanes %v at odds with %s. They deliver nothing until repaired.", contract, lanes, p.side.Other())
+		if lanes := w.verifier.Unrepaired(); len(lanes) > 0 {
+			fire(Unrepaired, "The %s was resumed with lanes %v at odds with %s. They deliver nothing until repaired.", contract, lanes, w.side.Other())
 		}
-		if ahead := p.state.Block.Time.Sub(now); ahead > p.settings.Skew.Duration {
-			fire(ClockBehind, "The head of %s is %s ahead of this machine's clock, which is more than skew allows.", p.side, ahead.Round(time.Second))
+		if w.suspicion.holds(now) {
+			fire(Suspicious, "%s A reorg, a sequencer's catch-up or a missing log could explain this, so the monitor has not paused.", w.suspicion.text)
 		}
-		if left := p.allowance; left.DailyLeft < left.DailyCap/capWarningDivisor {
-			fire(CapNearlySpent, "The %s has %s left of its daily cap of %s.", contract, protocol.Amount(left.DailyLeft), protocol.Amount(left.DailyCap))
+		if m.slowStep.holds(now) {
+			fire(FallingBehind, "%s", m.slowStep.text)
+		} else if backlog := now.Sub(w.review.startedAt); !w.review.startedAt.IsZero() && backlog > maxReviewBacklog {
+			fire(FallingBehind, "The review of the %s's past deliveries has been behind for %s. It is at block %d of %d.",
+				contract, backlog.Round(time.Minute), w.bookmark.Reviewed, w.head.Number)
 		}
-		if p.pauser.inspectedAt.IsZero() {
+		if w.clockBehind.holds(now) {
+			fire(ClockBehind, "%s", w.clockBehind.text)
+		}
+		if left, limit := w.status.Allowance.DailyRoom[0], w.status.Allowance.Limits.Daily; left < limit/capWarningDivisor {
+			fire(CapNearlySpent, "The %s has %s left of its daily cap of %s.", contract, protocol.Amount(left), protocol.Amount(limit))
+		}
+		alerts = append(alerts, w.governanceAlerts()...)
+		if w.pauser.inspectedAt.IsZero() {
 			continue
 		}
-		account := p.pauser.key.Address()
-		if wanted := p.settings.WantedBalance(p.end.head.BaseFee); p.pauser.balance.Cmp(wanted) < 0 {
-			fire(FeeBalanceLow, "%s has %s wei on %s, and needs %s to be sure of outbidding a thief.", account, p.pauser.balance, p.side, wanted)
-		}
-		if !p.pauser.authorized {
-			fire(NotAuthorized, "The %s does not know %s as a monitor, so it cannot pause.", contract, account)
+		account := w.pauser.key.Address()
+		if wanted := w.settings.WantedBalance(w.head.BaseFee, w.pauser.gas); w.pauser.balance.Cmp(wanted) < 0 {
+			fire(FeeBalanceLow, "%s has %s wei on %s, and needs %s to be sure of outbidding a thief.", account, w.pauser.balance, w.side, wanted)
 		}
 	}
 	return alerts
 }
 
-// blindness says why the post has been unable to do its work for at least grace, if it has.
-func (p *post) blindness(now time.Time, grace time.Duration) error {
-	if p.trouble != nil && now.Sub(p.troubleSince) >= grace {
-		return p.trouble
+// warning is an alert about a single event. It stays up for a while, so that it does not flap.
+type warning struct {
+	text  string
+	until time.Time
+}
+
+func (a warning) holds(now time.Time) bool { return now.Before(a.until) }
+
+// checkPace warns of a slow step, and of a clock that is behind the ledgers.
+func (m *Monitor) checkPace(now time.Time) {
+	if took := now.Sub(m.steppedAt); !m.steppedAt.IsZero() && took > maxStepTime {
+		text := fmt.Sprintf("The monitor went %s without looking at the heads, so a pause could be as late.", took.Round(time.Second))
+		m.slowStep = warning{text, now.Add(slowStepHold)}
 	}
-	if age := now.Sub(p.state.Block.Time); p.outbox != nil && age > p.settings.MaxHeadAge.Duration {
-		return fmt.Errorf("its node's newest block, number %d, is %s old", p.head.Number, age.Round(time.Second))
+	m.steppedAt = now
+	for _, w := range m.watchers {
+		// A slow clock shows only while a head is new, so the warning lasts until the next head is overdue.
+		if ahead := w.state.Block.Time.Sub(now); ahead > w.settings.Skew.Duration {
+			text := fmt.Sprintf("A head of %s was stamped ahead of this machine's clock by more than skew, which is %s.", w.side, w.settings.Skew.Duration)
+			w.clockBehind = warning{text, now.Add(w.settings.MaxHeadAge.Duration)}
+		}
+	}
+}
+
+// blindness returns an error if steps have been failing for at least grace, or if the node's head is too old.
+func (w *watcher) blindness(now time.Time, grace time.Duration) error {
+	if w.stepErr != nil && now.Sub(w.failingSince) >= grace {
+		return w.stepErr
+	}
+	if age := now.Sub(w.state.Block.Time); w.outbox != nil && age > w.settings.MaxHeadAge.Duration {
+		return fmt.Errorf("its node's newest block, number %d, is %s old", w.head.Number, age.Round(time.Second))
 	}
 	return nil
 }

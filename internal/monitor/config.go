@@ -2,11 +2,14 @@ package monitor
 
 import (
 	"errors"
+	"fmt"
 	"net/url"
 	"time"
 
-	"trestle.example/trestle/internal/chain"
+	"trestle.example/trestle/internal/configfile"
+	"trestle.example/trestle/internal/ethrpc"
 	"trestle.example/trestle/internal/keys"
+	"trestle.example/trestle/internal/monitor/judge"
 	"trestle.example/trestle/internal/service"
 	"trestle.example/trestle/protocol"
 )
@@ -14,38 +17,53 @@ import (
 // Config is a monitor's TOML file.
 type Config struct {
 	Deployment string `toml:"deployment"` // path of the public deployment file
-	DataDir    string `toml:"data_dir"`   // evidence, and a bookmark that the monitor can do without
+	DataDir    string `toml:"data_dir"`   // holds evidence, and progress that the monitor can rebuild
 	Webhook    string `toml:"webhook,omitempty"`
 
 	// Lookback is how far a monitor with no bookmark goes back in search of premature deliveries.
 	Lookback service.Duration `toml:"lookback"`
-	// MaxUnverified, unless zero, pauses when an inbox has consumed this much that the monitor cannot check.
+	// MaxUnverified is how much an inbox may consume unchecked before the monitor pauses. Zero means no limit.
 	MaxUnverified protocol.Amount `toml:"max_unverified"`
 
-	Ashgrove Ledger      `toml:"ashgrove"`
-	Brindle  Ledger      `toml:"brindle"`
-	Key      keys.Config `toml:"key"` // can pause, and do nothing else
-	Ops      service.Ops `toml:"ops"`
+	Ashgrove LedgerConfig `toml:"ashgrove"`
+	Brindle  LedgerConfig `toml:"brindle"`
+	Key      keys.Config  `toml:"key"` // can pause, and do nothing else
+	Ops      service.Ops  `toml:"ops"`
 }
 
-// Ledger is the operator's own node of one ledger, and the price of a pause there.
-type Ledger struct {
-	URL string `toml:"url"`
-	// MaxHeadAge is how old the node's newest block may be before the monitor calls itself blind.
+// LedgerConfig describes one ledger: the operator's own node, the ledger's timing, and the fee for a pause.
+type LedgerConfig struct {
+	URLs []string `toml:"urls"` // exactly one
+	// MaxHeadAge is how old the node's newest block may be before the blind alert fires.
 	MaxHeadAge service.Duration `toml:"max_head_age"`
 	// Skew is how far the ledger's timestamps may be ahead of this machine's clock. It delays a pause by as much.
 	Skew service.Duration `toml:"skew"`
-	// PauseTipGwei is the opening bid for a unit of gas. The key's balance is the only limit on later ones.
+	// MinBlockTime is the least difference between the timestamps of consecutive blocks. A more exact value lets the monitor
+	// prove more early deliveries. The monitor takes it for zero once it has seen blocks come faster.
+	MinBlockTime service.Duration `toml:"min_block_time"`
+	// MaxBackdating, unless zero, is how much older than the true time the ledger's timestamps may be. A sequencer
+	// that catches up after a stall backdates its blocks. Without a bound, a past delivery's timestamp proves nothing.
+	MaxBackdating service.Duration `toml:"max_backdating"`
+	// CountOnNextSlot takes the node's head for the ledger's newest block until MinBlockTime after its timestamp, so that a
+	// forgery is paused without waiting for the next block. A reorg can then make the monitor pause an honest bridge.
+	CountOnNextSlot bool `toml:"count_on_next_slot"`
+	// MinFinalityTime, for a ledger that is final by a tag, is the least time from a block's publication until it has the tag.
+	// With it, a delivery of a newer entry is proof of theft, and so is a forgery that a head of up to this age lacks.
+	MinFinalityTime service.Duration `toml:"min_finality_time"`
+	// PauseTipGwei is the first priority fee offered. Only the key's balance and the node limit the fee bumps.
 	PauseTipGwei uint64 `toml:"pause_tip_gwei"`
 }
 
 // DefaultConfig holds the settings that a file may leave out.
 func DefaultConfig() Config {
-	ledger := func(skew time.Duration) Ledger {
-		return Ledger{MaxHeadAge: service.Duration{Duration: time.Minute}, Skew: service.Duration{Duration: skew}, PauseTipGwei: 10_000}
+	ledger := func(skew time.Duration) LedgerConfig {
+		return LedgerConfig{
+			MaxHeadAge: service.Duration{Duration: time.Minute}, Skew: service.Duration{Duration: skew},
+			MinBlockTime: service.Duration{Duration: time.Second}, PauseTipGwei: 10_000,
+		}
 	}
-	// A block time is margin too, since the block that could accuse is the one before the block that makes final.
-	// So Ashgrove needs the less.
+	// Ashgrove needs less skew, because its long block time adds margin: the last block that can prove a delivery early is
+	// the one before the block that makes the entry final.
 	return Config{
 		Lookback: service.Duration{Duration: 24 * time.Hour},
 		Ashgrove: ledger(time.Second),
@@ -53,17 +71,21 @@ func DefaultConfig() Config {
 	}
 }
 
+func (l LedgerConfig) timing(source *follower, confirmations protocol.Confirmations) judge.Timing {
+	return judge.Timing{Skew: l.Skew.Duration, MinBlockTime: source.minBlockTime(l), Confirmations: confirmations}
+}
+
 // LoadConfig reads and validates a file.
 func LoadConfig(path string) (Config, error) {
 	config := DefaultConfig()
-	err := service.LoadTOML(path, &config)
-	service.Resolve(path, &config.Deployment, &config.DataDir)
-	service.Resolve(path, config.Key.Files()...)
-	service.Resolve(path, config.Ops.TLS.Files()...)
+	err := configfile.Load(path, &config)
+	configfile.Resolve(path, &config.Deployment, &config.DataDir)
+	configfile.Resolve(path, config.Key.Files()...)
+	configfile.Resolve(path, config.Ops.TLS.Files()...)
 	return config, err
 }
 
-// Validate implements service.Validator.
+// Validate implements configfile.Validator.
 func (c Config) Validate() error {
 	if c.Deployment == "" || c.DataDir == "" {
 		return errors.New("deployment and data_dir are required")
@@ -74,12 +96,19 @@ func (c Config) Validate() error {
 	if hook, err := url.Parse(c.Webhook); c.Webhook != "" && (err != nil || (hook.Scheme != "http" && hook.Scheme != "https")) {
 		return errors.New("webhook must be an http or https URL")
 	}
-	return errors.Join(c.Ashgrove.validate("ashgrove"), c.Brindle.validate("brindle"), c.Key.Validate(), c.Ops.Validate())
+	return errors.Join(c.Ashgrove.validate(protocol.Ashgrove), c.Brindle.validate(protocol.Brindle),
+		c.Key.Validate(), c.Ops.Validate())
 }
 
-func (l Ledger) validate(name string) error {
+func (l LedgerConfig) validate(side protocol.Side) error {
 	if l.MaxHeadAge.Duration <= 0 || l.Skew.Duration <= 0 || l.PauseTipGwei == 0 {
-		return errors.New("[" + name + "] max_head_age, skew and pause_tip_gwei must be positive")
+		return fmt.Errorf("[%s] max_head_age, skew and pause_tip_gwei must be positive", side)
 	}
-	return chain.CheckURLs(name+".url", l.URL)
+	if l.MinBlockTime.Duration < 0 || l.MaxBackdating.Duration < 0 || l.MinFinalityTime.Duration < 0 {
+		return fmt.Errorf("[%s] min_block_time, max_backdating and min_finality_time cannot be negative", side)
+	}
+	if l.CountOnNextSlot && l.MinBlockTime.Duration <= l.Skew.Duration {
+		return fmt.Errorf("[%s] count_on_next_slot needs min_block_time to be the ledger's slot time, and longer than skew", side)
+	}
+	return ethrpc.CheckOwnNode(side.String()+".urls", l.URLs)
 }

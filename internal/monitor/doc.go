@@ -1,12 +1,8 @@
-// Package monitor checks the bridge against its own two nodes, and pauses both ledgers when it is not sound.
+// Package monitor checks the bridge against its own two nodes, and pauses both ledgers when the bridge is not sound.
 //
-// Package judge decides. This one reads the ledgers for it and acts on its word:
+// Package judge makes the decisions. In this package, a follower reads each ledger's head, an outboxLookup finds entries of
+// an outbox, a review checks past deliveries for being early, and a pauser gets the pause into a block.
 //
-//	end       follows one ledger's head: its state, its deliveries, and the admin's pauses and resumes
-//	finder    looks up a final entry of an outbox
-//	review    goes through every delivery again, by timestamps, to catch those that were merely too early
-//	pauser    gets a pause into a block, at any price that the key can pay
-//
-// Monitor.Step drives them all, with no goroutine, clock or disk of its own; Run supplies those.
-// It shares no logic with the signers, so that one mistake cannot be made on both sides. See docs/monitor.md.
+// Monitor.Step drives all of them without a goroutine, clock or disk of its own, and Run supplies those. The monitor shares
+// no logic with the signers, so that one bug cannot affect both. See docs/monitor.md.
 package monitor

@@ -2,12 +2,15 @@ package monitor
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 
+	"trestle.example/trestle/internal/bridge"
 	"trestle.example/trestle/internal/monitor/judge"
 	"trestle.example/trestle/protocol"
 )
@@ -15,40 +18,57 @@ import (
 // maxExamples is how many bad entries a finding names. `trestle audit` names them all.
 const maxExamples = 5
 
-// explain sets a condemned delivery beside the source, entry by entry.
-func (p *post) explain(ctx context.Context, claim *judge.Claim) (details []string) {
-	if len(claim.Entries) == 0 {
-		return []string{"This was read from the inbox's state, so the delivery itself may be in an earlier block."}
+// explainChunks is how many chunks of a rejected delivery are compared with the source.
+const explainChunks = 4
+
+// explain compares the first entries of a rejected claim with the source's outbox, and names the delivery's transaction.
+func (w *watcher) explain(ctx context.Context, finding *judge.Finding) {
+	claim, source := finding.Claim, w.lookup.source
+	finding.Claim = nil
+	first, last := protocol.ChunkOf(claim.From+1), protocol.ChunkOf(claim.End.Count)
+	if claim.From == 0 {
+		first = last - min(last, explainChunks-1)
 	}
-	var total protocol.Amount
-	source := p.finder.source
-	for i, entry := range claim.Entries {
-		total += entry.Amount
-		if len(details) == maxExamples {
-			continue
-		}
-		number := claim.First() + uint64(i)
-		truth := "has no final entry of that number"
-		if number <= source.outbox.Final[claim.Lane].Count {
-			queued, err := p.finder.find(ctx, claim.Lane, number, source.head.Number)
-			if err == nil && queued.Entry == entry {
-				continue
-			}
-			truth = fmt.Sprintf("has %s, in block %d", describe(queued.Entry), queued.Block)
-			if err != nil {
-				truth = "could not be asked: " + err.Error()
-			}
-		}
-		details = append(details, fmt.Sprintf("Entry %d was delivered as %s; %s %s.", number, describe(entry), source.side, truth))
+	runs, _ := w.deliveriesOf(ctx, claim, first, min(last, first+explainChunks-1))
+	runs = slices.DeleteFunc(runs, func(run bridge.Run) bool { return run.End.Count <= claim.From || run.First() > claim.End.Count })
+	if len(runs) == 0 {
+		finding.Details = []string{fmt.Sprintf("The cursor moved there in block %d, whose logs could not be read.", claim.MovedAt)}
+		return
 	}
-	return append([]string{fmt.Sprintf("The delivery held entries %d to %d, worth %s.", claim.First(), claim.End.Count, total)}, details...)
+	after, through, final := runs[0].Before.Count, runs[len(runs)-1].End.Count, source.outbox.Final[claim.Lane].Count
+	var truths []bridge.Run
+	err := bridge.ErrSearching
+	reader, tip := source.OutboxLane(claim.Lane), source.cache.tip(claim.Lane, min(through, final))
+	for try := 0; try < 3 && after < final && errors.Is(err, bridge.ErrSearching); try++ {
+		truths, err = reader.Read(ctx, tip, after, min(through, final))
+	}
+
+	finding.Tx = runs[0].Tx
+	finding.Details = []string{fmt.Sprintf("Entries %d to %d were compared with %s.", after+1, through, source.side)}
+	for _, run := range runs {
+		for number := run.First(); number <= run.End.Count && len(finding.Details) <= maxExamples; number++ {
+			truth := "has no final entry of that number"
+			if i := slices.IndexFunc(truths, func(r bridge.Run) bool { return r.Has(number) }); i >= 0 && number <= final {
+				if truths[i].Entry(number) == run.Entry(number) {
+					continue
+				}
+				truth = fmt.Sprintf("has %s, in block %d", describe(truths[i].Entry(number)), truths[i].Block)
+			} else if number <= final {
+				truth = "could not be asked for it"
+			}
+			if len(finding.Details) == 1 {
+				finding.Tx = run.Tx
+			}
+			finding.Details = append(finding.Details, fmt.Sprintf("Entry %d was delivered as %s; %s %s.", number, describe(run.Entry(number)), source.side, truth))
+		}
+	}
 }
 
 func describe(e protocol.Entry) string {
 	return fmt.Sprintf("a %s of %s from %s to %s (detail %d)", e.Kind, e.Amount, e.Sender, e.Recipient, e.Detail)
 }
 
-// Evidence writes a finding out for a person.
+// Evidence formats a finding for a person to read.
 func Evidence(f judge.Finding) string {
 	var text strings.Builder
 	fmt.Fprintf(&text, "%s on %s\n\n%s\n\n", strings.ToUpper(string(f.Kind)), f.Side, f.Summary)

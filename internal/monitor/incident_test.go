@@ -2,18 +2,18 @@ package monitor_test
 
 import (
 	"fmt"
-	"math/big"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
-	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/params"
 
 	"trestle.example/trestle/contracts/bindings"
+	"trestle.example/trestle/internal/bridge"
 	"trestle.example/trestle/internal/monitor"
 	"trestle.example/trestle/internal/monitor/judge"
+	"trestle.example/trestle/internal/must"
 	"trestle.example/trestle/protocol"
 )
 
@@ -53,11 +53,11 @@ var incidents = []incident{
 		w.relay(brindle, [3]uint32{1, 16, 32})
 		w.nextBlock(brindle)
 	}},
-	{"reorg deeper than lane 0", []judge.Kind{judge.DeepReorg, judge.Forgery}, func(w *world) { w.ledgers[ashgrove].reorg(12, false) }},
+	{"reorg deeper than lane 0", []judge.Kind{judge.DeepReorg, judge.Forgery}, func(w *world) { w.ledgers[ashgrove].Reorg(12, false) }},
 	{"deep reorg that only reorders", []judge.Kind{judge.DeepReorg, judge.Forgery}, func(w *world) {
 		w.idle = true
 		w.run(24 * time.Second)
-		w.ledgers[ashgrove].reorg(14, true)
+		w.ledgers[ashgrove].Reorg(14, true)
 	}},
 	{"drained vault", unexplained, func(w *world) { w.drain(1); w.nextBlock(ashgrove) }},
 	{"inflated supply", unexplained, func(w *world) { w.inflate(1); w.nextBlock(brindle) }},
@@ -94,19 +94,29 @@ func TestIncidentPausesInTimeAndOnce(t *testing.T) {
 
 func TestIncidentInTheMonitorsAbsenceIsFound(t *testing.T) {
 	for name, comeBack := range map[string]func(*world){"restart": (*world).restart, "wipe": (*world).wipe} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			forEachIncident(t, func(w *world, i incident) {
-				w.stop()
-				i.commit(w)
-				w.run(3 * time.Minute)
-				comeBack(w)
-				w.wantPaused(40*time.Second, i.kinds...)
+		for _, described := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, " described=", described), func(t *testing.T) {
+				t.Parallel()
+				forEachIncident(t, func(w *world, i incident) {
+					if described {
+						w.describeLedgers()
+					}
+					w.stop()
+					i.commit(w)
+					w.run(3 * time.Minute)
+					comeBack(w)
+					if !described && i.name == "true deposits, too early" { // A sequencer's catch-up looks the same.
+						w.run(40 * time.Second)
+						w.wantAlert(monitor.Suspicious, brindle)
+						return
+					}
+					w.wantPaused(40*time.Second, i.kinds...)
 
-				w.resume(brindle, func() { w.run(15 * time.Second); w.wipe() })
-				w.wantRunning()
+					w.resume(brindle, func() { w.run(15 * time.Second); w.wipe() })
+					w.wantRunning()
+				})
 			})
-		})
+		}
 	}
 }
 
@@ -125,6 +135,74 @@ func TestTimeToPauseAtEveryPhase(t *testing.T) {
 				t.Errorf("the Minter took %s", took[brindle])
 			}
 		})
+	}
+}
+
+// The thief takes all that the default caps allow in every block, from each second of Ashgrove's block on. It hides behind
+// the entries that are queued, so that only a later block can convict it.
+func TestLossUnderTheDefaultCaps(t *testing.T) {
+	for _, nextSlot := range []bool{false, true} {
+		for phase := range 12 {
+			t.Run(fmt.Sprint(nextSlot, phase), func(t *testing.T) {
+				w := start(t)
+				w.config.Ashgrove.CountOnNextSlot, w.config.Ashgrove.MinBlockTime.Duration = nextSlot, 12*time.Second
+				w.restart()
+				w.gift(50_000_000 * unit)
+				for _, side := range protocol.Sides {
+					w.timelocked(side, vault.PackSetCaps(bridge.PackCaps(protocol.DefaultCaps[side])))
+				}
+				w.nextBlock(ashgrove)
+				w.run(time.Duration(phase) * time.Second)
+				stolen := w.raid()
+				// These ledgers put the pause last in its block, so the Vault loses a second bucket that a real pause outbids.
+				limits := [2]protocol.Amount{25_000_000 * unit, 25_000_000 * unit}
+				if nextSlot {
+					limits[brindle] = 7_000_000 * unit
+				}
+				if t.Log(stolen); stolen[ashgrove] > limits[ashgrove] || stolen[brindle] > limits[brindle] || min(stolen[ashgrove], stolen[brindle]) == 0 {
+					t.Errorf("the thief took %v", stolen)
+				}
+			})
+		}
+	}
+}
+
+// raid returns what a thief gets from each ledger before the pause.
+func (w *world) raid() (stolen [2]protocol.Amount) {
+	w.idle = true
+	for seconds := 0; !w.status(ashgrove).Paused || (!w.status(brindle).Paused && !w.halted[brindle]); seconds++ {
+		for _, side := range protocol.Sides {
+			if side == brindle || w.now.Unix()%12 == 11 {
+				loot := slices.Repeat([]protocol.Entry{w.loot(side, 250_000*unit)}, 48)
+				w.deliver(side, [3][]protocol.Entry{2: append(w.undelivered(side, [3]uint32{})[2], loot...)})
+			}
+		}
+		if w.run(time.Second); seconds > 30 {
+			w.Fatal("the bridge is not paused")
+		}
+	}
+	for _, side := range protocol.Sides {
+		balance := must.Get(bridge.View(w.Context(), w.nodes[side], w.ends[side].Token, w.ledgers[side].Tip().Hash, dollar.PackBalanceOf(robber), dollar.UnpackBalanceOf))
+		stolen[side] = protocol.Amount(balance.Uint64())
+	}
+	return stolen
+}
+
+// A shorter branch could explain the timing, and no count or sum is wrong, so only the entry itself gives this away.
+func TestDivertedEntryIsPausedBeforeItIsFinal(t *testing.T) {
+	w := start(t)
+	w.idle = true
+	for range 3 {
+		w.call(ashgrove, user, w.ends[ashgrove].Bridge, vault.PackDeposit(bindings.IVaultDeposit{Recipient: user, Amount: wide(unit)}))
+	}
+	w.run(38 * time.Second)
+	entries := w.undelivered(brindle, [3]uint32{1, 99, 99})
+	first := slices.IndexFunc(entries[0], func(e protocol.Entry) bool { return e.Amount == unit })
+	entries[0] = entries[0][:first+1]
+	entries[0][first].Recipient = robber
+	w.deliver(brindle, entries)
+	if took := w.wantPaused(25*time.Second, judge.Forgery); took[brindle] > 14*time.Second {
+		t.Errorf("the Minter took %s", took[brindle])
 	}
 }
 
@@ -149,24 +227,10 @@ func TestConflictWithAFinalEntryPausesAtOnceWithEvidence(t *testing.T) {
 	}
 }
 
-func TestSignedCheckpointThatOnlyRaisesDueIsFound(t *testing.T) {
-	w := start(t)
-	w.idle = true
-	w.run(26 * time.Second)
-	w.asAdmin(brindle, vault.PackLowerCaps(uint64(278_000*unit), uint64(278_000*unit)))
-	// A true entry makes the delivery count, and the cap keeps the forged ones out.
-	before, whales := w.status(brindle).Cursors[2].Count, slices.Repeat([]protocol.Entry{w.loot(brindle, 250_000*unit)}, 5)
-	w.deliver(brindle, [3][]protocol.Entry{w.undelivered(brindle, depths[ashgrove])[0][:1], nil, whales})
-	w.wantPaused(30*time.Second, forged...)
-	if cursor := w.status(brindle).Cursors[2]; cursor.Count != before || cursor.Due <= before {
-		t.Fatalf("the cursor went from %d to %+v, so due alone was not tested", before, cursor)
-	}
-}
-
 func TestBusyThiefCannotStayAheadOfALaggingNode(t *testing.T) {
 	w := start(t)
 	w.run(2 * time.Second) // Nothing final is left to conflict with.
-	w.idle, w.nodes[ashgrove].lag = true, 200*time.Second
+	w.idle, w.nodes[ashgrove].Lag = true, 200*time.Second
 	for range 230 {
 		w.deliver(brindle, [3][]protocol.Entry{{w.loot(brindle, unit)}, {w.loot(brindle, 1_001*unit)}, {w.loot(brindle, 25_001*unit)}})
 		w.run(time.Second)
@@ -201,7 +265,7 @@ func TestShortfallIsFoundWithoutAnyHistory(t *testing.T) {
 	w.stop()
 	w.inflate(unit)
 	w.run(3 * time.Minute)
-	w.nodes[ashgrove].keepsStates, w.nodes[brindle].keepsStates = 33, 128
+	w.nodes[ashgrove].KeepsStates, w.nodes[brindle].KeepsStates = 33, 128
 	w.wipe()
 	w.wantPaused(15*time.Second, judge.Shortfall)
 }
@@ -213,21 +277,26 @@ func TestPauseSurvivesReorgsLostPoolsAndRestarts(t *testing.T) {
 
 	// The forgery goes too, but the keys that made it are still out there.
 	w.stop()
-	w.ledgers[ashgrove].reorg(6, false)
-	w.ledgers[brindle].reorg(30, false)
+	w.ledgers[ashgrove].Reorg(6, false)
+	w.ledgers[brindle].Reorg(30, false)
 	if w.status(ashgrove).Paused || w.status(brindle).Paused {
 		t.Fatal("the reorgs left a pause in place")
 	}
 	w.restart()
 	w.run(3 * time.Second)
-	w.ledgers[ashgrove].pooled = nil
+	w.ledgers[ashgrove].Mempool = nil
 	w.wantPaused(12*time.Second, forged...)
 }
 
 func TestPauseOutbidsAsFarAsTheKeyCanPay(t *testing.T) {
 	w := start(t)
-	w.fund(brindle, 100) // 1,250,000 gwei for each unit of gas
-	w.ledgers[brindle].floorTip = big.NewInt(1_200_000 * params.GWei)
+	gas := pauseGas(w.nodes[brindle])
+	if gas > 71_000 { // The rivals' bids are derived from it, so they would weaken unseen.
+		t.Fatalf("a pause is sent with %d gas, which lowers the tip that a balance or a fee cap allows", gas)
+	}
+	balance := 1_255_000 * gas / params.GWei // in whole native tokens, for about 1,255,000 gwei a gas
+	w.fund(brindle, uint64(balance))
+	w.ledgers[brindle].MinTip = balance * params.GWei / gas * 96 / 100 * params.GWei
 	w.inflate(unit)
 	if took := w.wantPaused(15*time.Second, judge.Unexplained); took[brindle] > 6*time.Second {
 		t.Errorf("the Minter took %s", took[brindle])
@@ -236,7 +305,7 @@ func TestPauseOutbidsAsFarAsTheKeyCanPay(t *testing.T) {
 
 func TestLaggingNodeDoesNotUndoAResume(t *testing.T) {
 	w := start(t)
-	w.nodes[ashgrove].lag = 3 * time.Minute
+	w.nodes[ashgrove].Lag = 3 * time.Minute
 	w.inflate(unit)
 	w.wantPaused(15*time.Second, judge.Unexplained)
 	w.resume(ashgrove, func() {})
@@ -252,27 +321,22 @@ func TestRepairIsNoIncidentAndTheNextTheftIs(t *testing.T) {
 			sound := w.status(brindle).Cursors[2]
 			w.forge(brindle, 2, w.loot(brindle, 250_000*unit))
 			w.wantPaused(30*time.Second, forged...)
-			w.nodes[ashgrove].lag, w.nodes[brindle].lag = lags[ashgrove], lags[brindle]
+			w.nodes[ashgrove].Lag, w.nodes[brindle].Lag = lags[ashgrove], lags[brindle]
 
 			w.gift(500_000 * unit)
-			for _, side := range judge.Sides {
-				plan := bindings.IInboxRepair{}
-				for lane, cursor := range w.status(side).Cursors {
-					if plan.Found[lane] = cursor.Hash; side == brindle && lane == 2 {
-						cursor = sound
-					}
-					plan.Cursors[lane] = bindings.Tally{Count: cursor.Count, Value: cursor.Value, Hash: cursor.Hash}
+			for _, side := range protocol.Sides {
+				cursors := w.status(side).Cursors
+				if side == brindle {
+					cursors[2] = sound
 				}
-				call := [][]byte{vault.PackRepair(plan, nil, common.Big0), minter.PackRepair(plan)}[side]
-				w.asAdmin(side, vault.PackSchedule(call))
-				w.asAdmin(side, call)
+				w.repair(side, cursors)
 			}
 			w.run(time.Minute)
 			if found := w.findings(); slices.Contains(found, judge.Unexplained) || slices.Contains(found, judge.Shortfall) {
 				t.Errorf("the repair was taken for %v", found)
 			}
 			w.resume(brindle, func() {})
-			w.nodes[ashgrove].lag, w.nodes[brindle].lag = 0, 0
+			w.nodes[ashgrove].Lag, w.nodes[brindle].Lag = 0, 0
 			w.wipe()
 			w.run(time.Minute)
 			w.wantCalm()
@@ -288,13 +352,12 @@ func TestRepairIsNoIncidentAndTheNextTheftIs(t *testing.T) {
 
 func TestBlindMonitorPausesOnlyPastItsLimit(t *testing.T) {
 	w := start(t)
-	w.nodes[ashgrove].down = true
+	w.run(2 * time.Second) // Nothing final is left to conflict with.
+	w.nodes[ashgrove].Down = true
 	w.forge(brindle, 4, w.loot(brindle, 250_000*unit))
 	w.run(time.Minute)
 	w.wantRunning()
-	if !w.fires(monitor.Blind, ashgrove) {
-		t.Error("the monitor does not say that it is blind")
-	}
+	w.wantAlert(monitor.Blind, ashgrove)
 
 	w.config.MaxUnverified = 400_000 * unit
 	w.restart()
@@ -305,19 +368,20 @@ func TestBlindMonitorPausesOnlyPastItsLimit(t *testing.T) {
 	if !w.status(brindle).Paused {
 		t.Fatal("the Minter is not paused")
 	}
-	w.nodes[ashgrove].down = false
+	w.nodes[ashgrove].Down = false
 	w.wantPaused(15*time.Second, judge.Unverified)
 }
 
 func TestWarnings(t *testing.T) {
 	w := start(t)
 	w.wantCalm()
-	left := w.status(brindle).Allowance
-	w.asAdmin(brindle, vault.PackLowerCaps(max(left.DailyCap-left.DailyLeft, uint64(280_000*unit)), left.BurstCap))
-	w.asAdmin(brindle, vault.PackSetMonitor(pauseKey.Address(), false))
+	caps := w.status(brindle).Caps()
+	caps.Daily = max(caps.Daily-protocol.Amount(w.status(brindle).Allowance.DailyRoom[0]), 280_000*unit)
+	w.asAdmin(brindle, vault.PackLowerCaps(bridge.PackCaps(caps)))
+	w.govern(brindle, admin, bridge.Governance.PackSetMonitor(pauseKey.Address(), false))
 	w.fund(ashgrove, 1)
 	w.run(2 * time.Minute)
-	for name, side := range map[string]judge.Side{monitor.CapNearlySpent: brindle, monitor.NotAuthorized: brindle, monitor.FeeBalanceLow: ashgrove} {
+	for name, side := range map[string]protocol.Side{monitor.CapNearlySpent: brindle, monitor.NotAuthorized: brindle, monitor.FeeBalanceLow: ashgrove} {
 		if !w.fires(name, side) || w.fires(name, side.Other()) {
 			t.Errorf("%s should fire on %s alone: %+v", name, side, w.monitor.Alerts(w.now))
 		}

@@ -12,7 +12,7 @@ import (
 	"trestle.example/trestle/protocol"
 )
 
-// newMetrics returns what brings the metrics up to date after a step.
+// newMetrics registers the metrics, and returns a function that updates them after a step.
 func newMetrics(registry prometheus.Registerer) func(*Monitor, []Alert, time.Time) {
 	gauge := func(name, help string, labels ...string) *prometheus.GaugeVec {
 		options := prometheus.GaugeOpts{Name: "trestle_monitor_" + name, Help: help}
@@ -28,28 +28,34 @@ func newMetrics(registry prometheus.Registerer) func(*Monitor, []Alert, time.Tim
 		slack      = gauge("slack_dollars", "Summed over both ledgers: the backing less the supply and what is in flight.")
 		unverified = gauge("unverified_dollars", "What the inbox has consumed beyond what the other node shows as final.")
 		capLeft    = gauge("daily_cap_left_dollars", "What the inbox may still consume today.")
+		scheduled  = gauge("scheduled_changes", "The changes that wait in the timelock, or have lapsed there.")
+		phase      = gauge("phase", "0 waiting for its predecessor, 1 open, 2 closed, 3 retired.")
 		balance    = gauge("fee_balance_wei", "What the pause key can spend.")
 	)
 	return func(m *Monitor, alerts []Alert, now time.Time) {
-		for _, p := range m.posts {
-			ledger := p.side.String()
+		for _, w := range m.watchers {
+			ledger := w.side.String()
 			for _, name := range alertNames {
 				fires := slices.ContainsFunc(alerts, func(a Alert) bool { return a.Name == name && a.Ledger == ledger })
 				firing.WithLabelValues(ledger, name).Set(service.Indicator(fires))
 			}
-			if p.outbox == nil {
+			if w.outbox == nil {
 				continue
 			}
-			height.WithLabelValues(ledger).Set(float64(p.head.Number))
-			age.WithLabelValues(ledger).Set(now.Sub(p.state.Block.Time).Seconds())
-			reviewed.WithLabelValues(ledger).Set(float64(p.bookmark.Reviewed))
-			paused.WithLabelValues(ledger).Set(service.Indicator(p.state.Paused))
-			reserve.WithLabelValues(ledger).Set(dollars(p.state.Reserve))
-			slack.WithLabelValues(ledger).Set(dollars(p.state.Slack(p.side)))
-			unverified.WithLabelValues(ledger).Set(dollars(p.unverified()))
-			capLeft.WithLabelValues(ledger).Set(float64(p.allowance.DailyLeft) / float64(protocol.Unit))
-			if p.pauser.balance != nil {
-				wei, _ := p.pauser.balance.Float64()
+			height.WithLabelValues(ledger).Set(float64(w.head.Number))
+			age.WithLabelValues(ledger).Set(now.Sub(w.state.Block.Time).Seconds())
+			reviewed.WithLabelValues(ledger).Set(float64(w.bookmark.Reviewed))
+			paused.WithLabelValues(ledger).Set(service.Indicator(w.state.Paused))
+			reserve.WithLabelValues(ledger).Set(dollars(w.state.Reserve))
+			slack.WithLabelValues(ledger).Set(dollars(w.state.Slack(w.side)))
+			unverified.WithLabelValues(ledger).Set(dollars(w.unverified()))
+			capLeft.WithLabelValues(ledger).Set(float64(w.status.Allowance.DailyRoom[0]) / float64(protocol.Unit))
+			phase.WithLabelValues(ledger).Set(float64(w.status.Phase))
+			if w.roles != nil {
+				scheduled.WithLabelValues(ledger).Set(float64(len(w.roles.Scheduled)))
+			}
+			if w.pauser.balance != nil {
+				wei, _ := w.pauser.balance.Float64()
 				balance.WithLabelValues(ledger).Set(wei)
 			}
 		}

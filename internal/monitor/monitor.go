@@ -9,223 +9,350 @@ import (
 	"slices"
 	"time"
 
-	"github.com/ethereum/go-ethereum/common"
-
-	"trestle.example/trestle/internal/chain"
+	"trestle.example/trestle/internal/bridge"
+	"trestle.example/trestle/internal/ethrpc"
 	"trestle.example/trestle/internal/keys"
 	"trestle.example/trestle/internal/monitor/judge"
 	"trestle.example/trestle/protocol"
 )
 
-// Memory is what a monitor carries over a restart. It saves time, and keeps a finding whose block was orphaned.
-// The zero Memory is a monitor's first start.
+// Memory is what a monitor keeps across a restart. It saves rereading the ledgers, and preserves a finding whose block was
+// orphaned. A monitor starts for the first time with the zero Memory.
 type Memory struct {
-	Bookmarks [2]Bookmark  `json:"bookmarks"`
-	Docket    judge.Docket `json:"docket"`
+	Bookmarks [2]Bookmark     `json:"bookmarks"`
+	Incidents judge.Incidents `json:"docket"`
 }
 
 // Monitor watches both ledgers. It is not safe for concurrent use.
 type Monitor struct {
-	config   Config
-	posts    [2]*post
-	solvency judge.Solvency
-	docket   judge.Docket
+	config    Config
+	watchers  [2]*watcher
+	solvency  judge.Solvency
+	handover  judge.Handover
+	incidents judge.Incidents
+
+	steppedAt time.Time
+	slowStep  warning
+	postponed bool // the last step left out catchUp's work
 }
 
-// post is all that concerns one ledger: its inbox, its books and its pause.
-type post struct {
-	*end
-	settings Ledger
-	inquiry  *judge.Inquiry
-	finder   finder // of the other ledger's outbox
+// watcher holds everything that concerns one ledger: the checks of its inbox and reserve, and its pause.
+type watcher struct {
+	*follower
+	settings LedgerConfig
+	verifier *judge.DeliveryVerifier
+	lookup   outboxLookup // of the other ledger's outbox
 	review   review
 	pauser   *pauser
 
 	reachable    bool
-	stale        bool  // the inquiry has not been judged against the latest heads
-	trouble      error // with the last step
-	troubleSince time.Time
+	stale        bool // the verifier has not been run against the latest heads
+	stepErr      error
+	failingSince time.Time
+	lookupErr    error // why the verifier's last run left a claim undecided
+	pastErr      error // from the last catchUp
+
+	schedule    scheduleAlert
+	suspicion   warning
+	clockBehind warning
 }
 
-// New returns a monitor that reads ledgers[side], and has read nothing yet. Of config it uses neither files nor URLs.
-func New(config Config, deployment protocol.Deployment, ledgers [2]chain.Ledger, key keys.Key, memory Memory) *Monitor {
-	m := &Monitor{config: config, docket: memory.Docket}
-	var ends [2]*end
-	for side, address := range []protocol.End{deployment.Ashgrove, deployment.Brindle} {
-		ends[side] = &end{reader: reader{chain.Bridge{Ledger: ledgers[side], End: address}, judge.Side(side)}, bookmark: memory.Bookmarks[side]}
+// New returns a monitor that has read nothing yet. It reads ledgers[side], and ignores the files and URLs in config.
+func New(config Config, deployment protocol.Deployment, ledgers [2]ethrpc.Client, key keys.Key, memory Memory) *Monitor {
+	m := &Monitor{config: config, incidents: memory.Incidents}
+	var followers [2]*follower
+	for _, side := range protocol.Sides {
+		contract := bridge.Bridge{RPC: ledgers[side], End: deployment.End(side)}
+		followers[side] = &follower{reader: reader{Bridge: contract, side: side}, bookmark: memory.Bookmarks[side]}
 	}
-	settings := [2]Ledger{config.Ashgrove, config.Brindle}
-	for _, side := range judge.Sides {
-		own, source, skew := ends[side], ends[side.Other()], settings[side.Other()].Skew.Duration
-		m.posts[side] = &post{
-			end:      own,
+	settings := [2]LedgerConfig{config.Ashgrove, config.Brindle}
+	for _, side := range protocol.Sides {
+		own, source, skew := followers[side], followers[side.Other()], settings[side.Other()].Skew.Duration
+		m.watchers[side] = &watcher{
+			follower: own,
 			settings: settings[side],
-			inquiry:  judge.NewInquiry(own.side, skew),
-			finder:   finder{source: source},
-			review:   review{inbox: own, source: source, finder: finder{source: source}, skew: skew, lookback: config.Lookback.Duration},
-			pauser:   newPauser(own, key, settings[side].PauseTipGwei),
+			verifier: judge.NewDeliveryVerifier(own.side, skew),
+			lookup:   newOutboxLookup(source, settings[side.Other()]),
+			review: review{
+				inbox: own, source: source, lookback: config.Lookback.Duration,
+				sourceSettings: settings[side.Other()], maxBackdating: settings[side].MaxBackdating.Duration,
+			},
+			pauser: newPauser(own, key, settings[side].PauseTipGwei),
 		}
 	}
 	return m
 }
 
-// Memory returns a copy of what is worth keeping.
+// Memory returns a copy of the state to save.
 func (m *Monitor) Memory() Memory {
-	memory := Memory{Docket: m.docket}
-	memory.Docket.Open = slices.Clone(m.docket.Open)
-	for side, p := range m.posts {
-		if memory.Bookmarks[side] = p.bookmark; p.bookmark.Books != nil {
-			memory.Bookmarks[side].Books = new(*p.bookmark.Books)
+	memory := Memory{Incidents: m.incidents}
+	memory.Incidents.Open = slices.Clone(m.incidents.Open)
+	for side, w := range m.watchers {
+		if memory.Bookmarks[side] = w.bookmark; w.bookmark.Baseline != nil {
+			memory.Bookmarks[side].Baseline = new(*w.bookmark.Baseline)
 		}
 	}
 	return memory
 }
 
-// Step looks at both heads, and pauses if need be. Call it on every new head, and several times a second besides.
-// Trouble with one ledger does not keep it from doing what it can on the other.
+// Step reads both heads, and pauses the bridge if necessary. Call it on every new head, and several times a second besides.
+// An error on one ledger does not stop the work on the other.
 func (m *Monitor) Step(ctx context.Context, now time.Time) error {
-	var unseen, failures [2]error
-	for _, p := range m.posts {
-		p.stale = p.inquiry.Stamp(m.latest(now)) || p.stale
+	m.checkPace(now)
+	for _, w := range m.watchers {
+		w.stale = w.verifier.Stamp(m.latest(now)) || w.stale
 	}
-	for side, p := range m.posts {
-		unseen[side] = m.observe(ctx, p, now)
-	}
-	for side, p := range m.posts {
-		if unseen[p.side.Other()] == nil {
-			failures[p.side.Other()] = m.inquire(ctx, p, now)
-		}
-		m.limitUnverified(m.posts[side], now)
-	}
-	// Brindle first: its next block is the sooner.
-	pauseErr := errors.Join(m.enforce(ctx, m.posts[judge.Brindle], now), m.enforce(ctx, m.posts[judge.Ashgrove], now))
+	m.checkHandover(now)
 
-	for side, p := range m.posts {
-		if unseen[judge.Ashgrove] == nil && unseen[judge.Brindle] == nil {
-			failures[side] = errors.Join(failures[side], m.catchUp(ctx, p, now))
-		}
-		if p.trouble = cmp.Or(unseen[side], failures[side]); p.trouble == nil {
-			p.troubleSince = time.Time{}
-		} else if p.troubleSince.IsZero() {
-			p.troubleSince = now
+	var updates [2]headUpdate
+	headErrs := m.eachLedger(ctx, func(ctx context.Context, w *watcher) (err error) {
+		updates[w.side], err = w.readHead(ctx)
+		return err
+	})
+	m.observe(updates, now)
+	// SECURITY: the monitor first acts on what the states that it already has can prove. That needs no request, so neither
+	// an unresponsive node nor a slow log query can prevent or delay the pause.
+	for _, w := range m.watchers {
+		m.verify(w, now)
+		m.limitUnverified(w, now)
+	}
+	pauseErr := m.enforceBoth(ctx, now)
+
+	known := len(m.incidents.Open)
+	m.lookUp(ctx, headErrs, now)
+	if len(m.incidents.Open) > known {
+		pauseErr = errors.Join(pauseErr, m.enforceBoth(ctx, now))
+	}
+
+	// The step that first reads a ledger is the busiest, so it leaves the past alone.
+	if headErrs == [2]error{} && !updates[protocol.Ashgrove].first && !updates[protocol.Brindle].first {
+		m.catchUp(ctx, now)
+	}
+	for side, w := range m.watchers {
+		w.stepErr = cmp.Or(headErrs[side], errors.Join(m.watchers[w.side.Other()].lookupErr, w.rolesErr, w.pastErr))
+		if w.stepErr == nil {
+			w.failingSince = time.Time{}
+		} else if w.failingSince.IsZero() {
+			w.failingSince = now
 		}
 	}
-	return errors.Join(pauseErr, m.posts[judge.Ashgrove].trouble, m.posts[judge.Brindle].trouble)
+	return errors.Join(pauseErr, m.watchers[protocol.Ashgrove].stepErr, m.watchers[protocol.Brindle].stepErr)
 }
 
-// latest guards against a clock that is behind, which would make every delivery look early.
+// eachLedger does the same work for both ledgers at once. Neither task may write anything that the other reads.
+func (m *Monitor) eachLedger(ctx context.Context, do func(context.Context, *watcher) error) (errs [2]error) {
+	task := func(side protocol.Side) ethrpc.Task {
+		return func(ctx context.Context) error { errs[side] = do(ctx, m.watchers[side]); return nil }
+	}
+	_ = m.watchers[protocol.Brindle].RPC.Parallel(ctx, task(protocol.Brindle), task(protocol.Ashgrove)) // No task fails.
+	return errs
+}
+
+// latest returns the latest of now and the heads' timestamps. A slow clock would make every delivery look early.
 func (m *Monitor) latest(now time.Time) time.Time {
-	for _, p := range m.posts {
-		if p.state.Block.Time.After(now) {
-			now = p.state.Block.Time
+	for _, w := range m.watchers {
+		if w.state.Block.Time.After(now) {
+			now = w.state.Block.Time
 		}
 	}
 	return now
 }
 
-// observe moves a post to its ledger's head, and checks the books there.
-func (m *Monitor) observe(ctx context.Context, p *post, now time.Time) error {
-	head, err := p.Ledger.Head(ctx)
-	if p.reachable = err == nil; err != nil || head.Hash == p.head.Hash {
-		return err
+func (w *watcher) readHead(ctx context.Context) (headUpdate, error) {
+	head, err := w.RPC.Head(ctx)
+	if w.reachable = err == nil; err != nil || head.Hash == w.head.Hash {
+		return headUpdate{}, err
 	}
-	got, err := p.advance(ctx, head)
+	got, err := w.advance(ctx, head)
 	if err != nil {
-		return fmt.Errorf("read %s: %w", p.side, err)
+		return got, fmt.Errorf("read %s: %w", w.side, err)
 	}
-	if got.resumed {
-		m.docket.Resume(p.side, p.bookmark.Resume)
-		p.inquiry.Forgive(p.bookmark.Resume)
-	}
-	p.inquiry.Observe(p.state, got.deliveries, p.bookmark.accepted())
-	other := m.posts[p.side.Other()]
-	p.stale, other.stale = true, true
+	return got, nil
+}
 
-	if finding, found := p.bookmark.Books.Check(p.side, p.state); found {
-		m.raise(finding, now, !got.first)
-	}
-	if other.outbox != nil {
-		states := [2]judge.State{m.posts[judge.Ashgrove].state, m.posts[judge.Brindle].state}
-		if finding, found := m.solvency.Check(states, m.acceptedSlack()); found {
-			m.raise(finding, now, !got.first)
+// states returns both ledgers' states, once each has been read.
+func (m *Monitor) states() (states [2]judge.State, known bool) {
+	ashgrove, brindle := m.watchers[protocol.Ashgrove], m.watchers[protocol.Brindle]
+	return [2]judge.State{ashgrove.state, brindle.state}, ashgrove.outbox != nil && brindle.outbox != nil
+}
+
+// observe hands the new heads to the judges, and checks the backing there.
+func (m *Monitor) observe(updates [2]headUpdate, now time.Time) {
+	moved, first := false, false
+	for side, w := range m.watchers {
+		w.schedule.update(w, now)
+		got, other := updates[side], m.watchers[w.side.Other()]
+		if len(got.blocks) == 0 {
+			continue
+		}
+		moved, first, w.stale, other.stale = true, first || got.first, true, true
+		if got.resumed {
+			m.incidents.Resume(w.side, w.bookmark.Resume)
+			w.verifier.DropBefore(w.bookmark.Resume)
+		}
+		if !got.extends {
+			other.lookup.forget()
+		}
+		if !got.first {
+			w.review.noteLive(got.blocks)
+		}
+		w.verifier.Observe(w.state)
+		if baseline := w.bookmark.Baseline; baseline != nil {
+			if finding, found := baseline.Check(w.side, w.state); found {
+				m.raise(finding, now, !got.first)
+			}
 		}
 	}
-	return nil
+	if states, known := m.states(); moved && known && m.handover.Comparable(states) {
+		resumed := [2]time.Time{m.watchers[protocol.Ashgrove].bookmark.Resume.Time, m.watchers[protocol.Brindle].bookmark.Resume.Time}
+		if finding, found := m.solvency.Check(states, resumed, m.acceptedSlack()); found {
+			m.raise(finding, now, !first)
+		}
+	}
+}
+
+// checkHandover runs before the heads are read, because the clock must be read after the states that it dates.
+func (m *Monitor) checkHandover(now time.Time) {
+	if states, known := m.states(); known {
+		skew := max(m.config.Ashgrove.Skew.Duration, m.config.Brindle.Skew.Duration)
+		if finding, found := m.handover.Check(states, m.latest(now).Add(skew)); found {
+			m.raise(finding, now, true)
+		}
+	}
 }
 
 // acceptedSlack is the total slack with which the admin resumed, or nil if there was no resume or it is not known.
 func (m *Monitor) acceptedSlack() *big.Int {
-	ashgrove, brindle := m.posts[judge.Ashgrove].bookmark, m.posts[judge.Brindle].bookmark
-	if ashgrove.Opening == nil || brindle.Opening == nil || (ashgrove.accepted() == nil && brindle.accepted() == nil) {
+	ashgrove, brindle := m.watchers[protocol.Ashgrove].bookmark, m.watchers[protocol.Brindle].bookmark
+	if ashgrove.Opening == nil || brindle.Opening == nil || (ashgrove.Resume.Number == 0 && brindle.Resume.Number == 0) {
 		return nil
 	}
 	return judge.TotalSlack([2]judge.State{*ashgrove.Opening, *brindle.Opening})
 }
 
-// inquire judges a post's inbox against the other ledger.
-func (m *Monitor) inquire(ctx context.Context, p *post, now time.Time) error {
-	if !p.stale {
-		return nil
+// verify checks a watcher's inbox against what has been read of the other ledger. It makes no request.
+func (m *Monitor) verify(w *watcher, now time.Time) {
+	if !w.stale || w.lookup.source.outbox == nil {
+		return
 	}
-	findings, err := p.inquiry.Judge(*p.finder.source.outbox, func(lane int, number uint64) (common.Hash, error) {
-		return p.finder.hash(ctx, lane, number)
-	})
-	for _, finding := range findings {
+	w.lookup.begin()
+	result, err := w.verifier.Verify(w.lookup.outbox(), &w.lookup)
+	m.record(w, result, now)
+	w.stale, w.lookupErr = err != nil, err
+}
+
+// lookUp reads, all at once, the entries that verify has asked for, and verifies again.
+func (m *Monitor) lookUp(ctx context.Context, headErrs [2]error, now time.Time) {
+	var tasks []ethrpc.Task
+	var split [2][protocol.Lanes]*judge.Claim
+	for side, w := range m.watchers {
+		source := w.lookup.source
+		if headErrs[source.side] == nil {
+			tasks = append(tasks, w.lookup.tasks(now)...)
+		}
+		for lane := 0; lane < protocol.Lanes && headErrs[side] == nil && source.outbox != nil; lane++ {
+			if claim := w.verifier.Straddling(lane, *source.outbox); claim != nil {
+				tasks = append(tasks, func(ctx context.Context) error {
+					split[side][lane] = w.prefixOf(ctx, claim, source.outbox.Final[lane].Count)
+					return nil
+				})
+			}
+		}
+	}
+	if len(tasks) == 0 {
+		return
+	}
+	_ = m.watchers[protocol.Brindle].RPC.Parallel(ctx, tasks...) // Each task keeps its own error.
+	for side, w := range m.watchers {
+		for _, claim := range split[side] {
+			if claim != nil {
+				w.verifier.Add(claim)
+			}
+		}
+		w.stale = true
+		m.verify(w, now)
+	}
+}
+
+// record raises a result's findings, and the suspicious alert for anything that looks wrong but is not proof.
+func (m *Monitor) record(w *watcher, result judge.Result, now time.Time) {
+	for _, finding := range result.Findings {
 		if finding.Kind == judge.DeepReorg {
-			finding.Block = p.state.Block // The delivery may be older than the last resume. Its undoing is not.
+			finding.Block = w.state.Block // The delivery may be older than the last resume, but the reorg is not.
 		}
 		m.raise(finding, now, finding.Kind == judge.DeepReorg)
 	}
-	p.stale = err != nil
-	return err
-}
-
-func (m *Monitor) limitUnverified(p *post, now time.Time) {
-	limit := new(big.Int).SetUint64(uint64(m.config.MaxUnverified))
-	if value := p.unverified(); limit.Sign() > 0 && value.Cmp(limit) > 0 && !p.state.Paused {
-		m.raise(judge.Finding{Kind: judge.Unverified, Side: p.side, Block: p.state.Block, Summary: fmt.Sprintf(
-			"The %s has consumed %s that the monitor's %s node cannot vouch for, and max_unverified is %s.",
-			p.side.Contract(), judge.Dollars(value), p.side.Other(), m.config.MaxUnverified)}, now, true)
+	if len(result.Suspicions) > 0 {
+		w.suspicion = warning{result.Suspicions[0].Summary, now.Add(suspicionHold)}
 	}
 }
 
-func (p *post) unverified() *big.Int { return p.inquiry.Unverified(p.finder.source.outbox) }
+func (m *Monitor) limitUnverified(w *watcher, now time.Time) {
+	limit := new(big.Int).SetUint64(uint64(m.config.MaxUnverified))
+	if value := w.unverified(); limit.Sign() > 0 && value.Cmp(limit) > 0 && !w.state.Paused {
+		m.raise(judge.Finding{Kind: judge.Unverified, Side: w.side, Block: w.state.Block, Summary: fmt.Sprintf(
+			"The %s has consumed %s that the monitor's %s node cannot vouch for, and max_unverified is %s.",
+			w.side.Contract(), judge.Dollars(value), w.side.Other(), m.config.MaxUnverified)}, now, true)
+	}
+}
 
-// raise enters a finding. One that is not known to be recent, on a side that is paused, is taken for the cause of
-// that pause. Otherwise a monitor that had lost its disk would pause again a far side that the admin has resumed.
+func (w *watcher) unverified() *big.Int { return w.verifier.Unverified(w.lookup.source.outbox) }
+
+// raise records a finding. If its side is paused and it is not known to be recent, it is assumed to have caused that pause.
+// Otherwise a monitor that had lost its disk would pause the other side again after the admin had resumed it.
 func (m *Monitor) raise(finding judge.Finding, now time.Time, recent bool) {
 	finding.FoundAt, finding.Since = now.UTC(), finding.Block.Time
-	if paused := m.posts[finding.Side].bookmark.PausedAt; paused != nil && !recent && paused.Time.Before(finding.Since) {
+	if paused := m.watchers[finding.Side].pausedAt; paused.Number != 0 && !recent && paused.Time.Before(finding.Since) {
 		finding.Since = paused.Time
 	}
-	m.docket.Raise(finding)
+	m.incidents.Raise(finding)
 }
 
-// enforce keeps a ledger paused for as long as the docket says, so a pause that a reorg undoes is sent again.
-func (m *Monitor) enforce(ctx context.Context, p *post, now time.Time) error {
-	if p.outbox == nil || p.state.Paused || !m.docket.MustPause(p.side) {
-		p.pauser.rest()
+func (m *Monitor) enforceBoth(ctx context.Context, now time.Time) error {
+	errs := m.eachLedger(ctx, func(ctx context.Context, w *watcher) error { return m.enforce(ctx, w, now) })
+	return errors.Join(errs[:]...)
+}
+
+// enforce keeps a ledger paused while an incident requires it, so a pause that a reorg undoes is sent again.
+func (m *Monitor) enforce(ctx context.Context, w *watcher, now time.Time) error {
+	if w.outbox == nil || w.state.Paused || !m.incidents.MustPause(w.side) {
+		w.pauser.reset()
 		return nil
 	}
-	if !p.reachable {
-		return nil // Waiting on a silent node would hold up the other ledger's pause.
+	if !w.reachable {
+		return nil // Waiting for an unreachable node would delay the other ledger's pause.
 	}
-	return p.pauser.insist(ctx, m.latest(now))
+	return w.pauser.submit(ctx, m.latest(now))
 }
 
 // catchUp does the work that can wait until any pause has been sent.
-func (m *Monitor) catchUp(ctx context.Context, p *post, now time.Time) error {
-	findings, err := p.review.step(ctx, now)
-	for _, finding := range findings {
-		m.raise(finding, now, false)
+func (m *Monitor) catchUp(ctx context.Context, now time.Time) {
+	if i := slices.IndexFunc(m.incidents.Open, func(f judge.Finding) bool { return f.Claim != nil }); i >= 0 {
+		m.watchers[m.incidents.Open[i].Side].explain(ctx, &m.incidents.Open[i])
 	}
-	for i := range m.docket.Open {
-		if finding := &m.docket.Open[i]; finding.Side == p.side && finding.Claim != nil {
-			finding.Details, finding.Claim = p.explain(ctx, finding.Claim), nil
+	// A claim is dated by the step after the one that read it, so any work in between would delay a thief's conviction.
+	// A monitor that always has such claims, as it does when its source node lags, puts the work off for one step only.
+	awaitsDate := slices.ContainsFunc(m.watchers[:], func(w *watcher) bool { return w.verifier.AwaitsDate(w.lookup.outbox()) })
+	if m.postponed = awaitsDate && !m.postponed; m.postponed {
+		return
+	}
+	var reviewed, replayed [2]judge.Result
+	errs := m.eachLedger(ctx, func(ctx context.Context, w *watcher) error {
+		return w.RPC.Parallel(ctx,
+			func(ctx context.Context) (err error) { reviewed[w.side], err = w.review.step(ctx, now); return err },
+			func(ctx context.Context) (err error) {
+				replayed[w.side], err = w.replayBacking(ctx, now, now.Add(-m.config.Lookback.Duration))
+				return err
+			},
+			w.readTag,
+			func(ctx context.Context) error { return w.pauser.inspect(ctx, now) })
+	})
+	for side, w := range m.watchers {
+		w.pastErr = errs[side]
+		if w.useTag() {
+			m.watchers[w.side.Other()].stale = true
 		}
+		m.record(w, reviewed[side], now)
+		m.record(w, replayed[side], now)
 	}
-	if errors.Is(err, errStillSearching) {
-		err = nil
-	}
-	return errors.Join(err, p.pauser.inspect(ctx, now))
 }

@@ -1,114 +1,229 @@
 package monitor
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"math/big"
 	"time"
 
+	"github.com/ethereum/go-ethereum"
+	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/params"
 
-	"trestle.example/trestle/internal/chain"
+	"trestle.example/trestle/internal/bridge"
+	"trestle.example/trestle/internal/ethrpc"
 	"trestle.example/trestle/internal/keys"
+	"trestle.example/trestle/internal/txmgr"
 )
 
 const (
-	pauseGas    = 80_000
+	// FallbackPauseGas is the pause's gas limit when no node has given a usable estimate. Unused gas is not charged.
+	FallbackPauseGas = 500_000
+	// maxPauseGas bounds an estimate, so that a node's absurd answer does not make the pause too large for a block.
+	maxPauseGas = params.MaxTxGas / 2
+
 	resendEvery = time.Second
-	// raiseFactor is steep because each block that a thief keeps the pause out of is worth more than any fee.
-	raiseFactor    = 4
+	// bumpFactor is large because each block that a thief keeps the pause out of costs more than any fee.
+	bumpFactor = 4
+	// maxRefusals is how many successively lower fees one attempt tries. Ten go from the default tip to below 0.1 gwei.
+	maxRefusals = 10
+	// maxBackoff bounds how often the gas limit and the wait are doubled after pauses that failed on the ledger.
+	maxBackoff = 6
+
 	inspectEvery   = 30 * time.Second
 	pausesToAfford = 20
 )
 
-// pauser gets a pause into one ledger. Unlike a coordinator's transactions it has no going rate to respect and no
-// ceiling but the key's balance.
+// pauser gets a pause into one ledger. Unlike a coordinator, it ignores the market fee, and is limited only by the key's
+// balance and by what the node accepts.
 //
-// SECURITY: it always uses the nonce of the head at which the bridge was seen running. If that head is stale, and a
-// pause has gone in since, the ledger refuses this one. So a node that lags cannot undo the admin's resume.
+// SECURITY: the pauser always uses the nonce of the head at which it saw the bridge running. If that head is stale and a
+// pause has been included since, the ledger rejects this one. So a lagging node cannot undo the admin's resume.
 type pauser struct {
-	end     *end
-	key     keys.Key
-	opening *big.Int
+	follower  *follower
+	key       keys.Key
+	submitter *txmgr.Submitter
+	opening   *big.Int // the first bid's tip
+	bidding
 
-	tip    *big.Int // nil while no pause is wanted
-	bidAt  time.Time
-	sentAt time.Time
-
+	// These fields hold the results of the last inspect.
 	balance     *big.Int
-	authorized  bool
+	gas         uint64
 	inspectedAt time.Time
 }
 
-func newPauser(end *end, key keys.Key, tipGwei uint64) *pauser {
-	return &pauser{end: end, key: key, opening: new(big.Int).Mul(new(big.Int).SetUint64(tipGwei), big.NewInt(params.GWei))}
+// bidding is the state of one attempt to pause. It is zero while no pause is wanted.
+type bidding struct {
+	nonce  uint64
+	sent   bool     // a pause was sent with this nonce, whatever the reply was
+	tip    *big.Int // of the last pause that the node accepted with this nonce, or nil
+	bidAt  time.Time
+	nextAt time.Time // when to send again, if no block calls for a fee bump before then
+	// failures counts the nonces that were used up while the bridge went on running.
+	failures uint
 }
 
-// rest ends the bidding.
-func (p *pauser) rest() { p.tip, p.sentAt = nil, time.Time{} }
+func newPauser(follower *follower, key keys.Key, tipGwei uint64) *pauser {
+	return &pauser{
+		follower: follower, key: key, submitter: txmgr.NewSubmitter(follower.RPC, follower.ChainID, key), opening: gwei(tipGwei), gas: FallbackPauseGas,
+	}
+}
 
-// insist offers the pause, and goes on offering it: a leader may fall, and take its pool along.
-func (p *pauser) insist(ctx context.Context, now time.Time) error {
-	head := p.end.head
-	switch {
-	case p.tip == nil:
-		p.tip, p.bidAt = p.opening, now
-	case blockOf(head).Time.After(p.bidAt): // A block was built after the bid, and without it.
-		p.tip, p.bidAt = new(big.Int).Mul(p.tip, big.NewInt(raiseFactor)), now
-	case now.Sub(p.sentAt) < resendEvery:
+// reset forgets the current attempt to pause.
+func (p *pauser) reset() { p.bidding = bidding{} }
+
+// submit sends the pause, and sends it again every second, because a node may lose its mempool.
+func (p *pauser) submit(ctx context.Context, now time.Time) error {
+	head := p.follower.head
+	passedOver := p.tip != nil && blockOf(head).Time.After(p.bidAt)
+	if !passedOver && now.Before(p.nextAt) {
 		return nil
 	}
-	p.sentAt = now
-
-	nonce, err := p.end.Ledger.Nonce(ctx, p.key.Address(), head.Hash)
-	if err != nil {
-		return err
+	p.nextAt = now.Add(resendEvery)
+	if passedOver || p.tip == nil {
+		p.bidAt = now
 	}
-	if p.balance, err = p.end.Ledger.Balance(ctx, p.key.Address(), head.Hash); err != nil {
-		return err
-	}
-	feeCap := new(big.Int).Add(p.tip, new(big.Int).Lsh(head.BaseFee, 1))
-	if most := new(big.Int).Div(p.balance, big.NewInt(pauseGas)); feeCap.Cmp(most) > 0 {
-		feeCap = most
-		if p.tip.Cmp(most) > 0 && most.Sign() > 0 {
-			p.tip = most
-		}
-	}
-	tx, err := keys.SignTx(p.key, &types.DynamicFeeTx{
-		ChainID: new(big.Int).SetUint64(p.end.ChainID), Nonce: nonce, GasTipCap: p.tip, GasFeeCap: feeCap,
-		Gas: pauseGas, To: &p.end.End.Bridge, Data: chain.Endpoint.PackPause(),
-	})
-	if err != nil {
-		return err
-	}
-	// "Underpriced" means that a higher bid, from before a restart, is waiting already.
-	if err := p.end.Ledger.Send(ctx, tx); err != nil && !chain.IsAlreadyKnown(err) && !chain.IsUnderpriced(err) {
-		return fmt.Errorf("pause the %s: %w", p.end.side.Contract(), err)
+	if err := p.bid(ctx, head, now, passedOver); err != nil {
+		return fmt.Errorf("pause the %s: %w", p.follower.side.Contract(), err)
 	}
 	return nil
 }
 
-// inspect learns, while there is time to put it right, whether a pause would go through.
+// bid sends the pause once. A fee bump starts from the last bid that the node took, so an outage does not compound fees.
+func (p *pauser) bid(ctx context.Context, head ethrpc.Header, now time.Time, bump bool) error {
+	var nonce uint64
+	var balance *big.Int
+	var estimateErr, balanceErr error
+	err := p.follower.RPC.Parallel(ctx,
+		func(ctx context.Context) (err error) {
+			nonce, err = p.follower.RPC.Nonce(ctx, p.key.Address(), head.Hash)
+			return err
+		},
+		func(ctx context.Context) error { estimateErr = p.estimate(ctx, head.Hash); return nil },
+		func(ctx context.Context) error {
+			balance, balanceErr = p.follower.RPC.Balance(ctx, p.key.Address(), head.Hash)
+			return nil
+		})
+	if err != nil {
+		return err
+	}
+	if p.sent && nonce > p.nonce {
+		// The pause was included and did not hold, though its simulation passed. Running out of gas is the likely
+		// cause. Each retry has twice the gas at a quarter of the tip, so all retries together tip no more than the opening bid.
+		p.bidding = bidding{bidAt: now, nextAt: p.nextAt, failures: p.failures + 1}
+		if p.failures > 1 {
+			p.nextAt = now.Add(resendEvery << min(p.failures, maxBackoff))
+			return fmt.Errorf("%d pauses were included without pausing it; pause it as the admin", p.failures)
+		}
+	}
+	p.nonce = nonce
+
+	// SECURITY: a pause that would revert is never sent, or a dismissed monitor would spend its balance on them.
+	// Any other failure to estimate or to read the balance is no reason to hold the pause back.
+	if ethrpc.IsRevert(estimateErr) {
+		p.tip = nil
+		return fmt.Errorf("it would revert, so it was not sent: %w", bridge.Explain(estimateErr))
+	}
+	gas := min(p.gas<<min(p.failures, maxBackoff), maxPauseGas)
+	var affordable *big.Int
+	if balanceErr == nil {
+		p.balance, affordable = balance, new(big.Int).Div(balance, new(big.Int).SetUint64(gas))
+	}
+
+	tip := new(big.Int).Rsh(p.opening, 2*p.failures)
+	if p.tip != nil && p.tip.Sign() > 0 {
+		if tip = p.tip; bump {
+			tip = new(big.Int).Mul(tip, big.NewInt(bumpFactor))
+		}
+	}
+	p.sent = true
+	for refusals := 1; ; refusals++ {
+		feeCap := new(big.Int).Add(tip, new(big.Int).Lsh(head.BaseFee, 1))
+		if affordable != nil && affordable.Cmp(feeCap) < 0 {
+			if feeCap = affordable; affordable.Cmp(head.BaseFee) <= 0 {
+				return fmt.Errorf("%s has %s wei, which does not cover the base fee; send it more", p.key.Address(), p.balance)
+			}
+		}
+		offered, err := p.submitter.Submit(ctx, head, types.DynamicFeeTx{
+			Nonce: nonce, GasTipCap: tip, GasFeeCap: feeCap, Gas: gas, To: &p.follower.End.Bridge, Data: bridge.Endpoint.PackPause(),
+		})
+		switch {
+		case err == nil || ethrpc.IsUnderpriced(err): // An earlier pause is in the mempool, or the next fee bump will succeed.
+			p.tip = offered.GasTipCap()
+			return nil
+		case !ethrpc.IsRefusal(err) || refusals == maxRefusals:
+			return err
+		}
+		// Nodes describe their fee limits in too many ways to parse them all, and a low fee is better than no pause.
+		tip = new(big.Int).Div(offered.GasTipCap(), big.NewInt(bumpFactor))
+	}
+}
+
+// estimate updates the gas limit. After an error the previous limit is kept.
+func (p *pauser) estimate(ctx context.Context, at common.Hash) error {
+	gas, err := PauseGas(ctx, p.follower.Bridge, p.key.Address(), at)
+	p.gas = cmp.Or(gas, p.gas)
+	return err
+}
+
+// inspect checks the key's balance and the pause's gas, so that a problem is reported before a pause is needed.
 func (p *pauser) inspect(ctx context.Context, now time.Time) error {
 	if now.Sub(p.inspectedAt) < inspectEvery {
 		return nil
 	}
-	at, account := p.end.head.Hash, p.key.Address()
-	balance, err := p.end.Ledger.Balance(ctx, account, at)
-	if err != nil {
-		return err
-	}
-	authorized, err := chain.View(ctx, p.end.Ledger, p.end.End.Bridge, at, chain.Endpoint.PackIsMonitor(account), chain.Endpoint.UnpackIsMonitor)
-	if err != nil {
-		return err
-	}
-	p.balance, p.authorized, p.inspectedAt = balance, authorized, now
-	return nil
+	at := p.follower.head.Hash
+	return p.follower.RPC.Parallel(ctx,
+		func(ctx context.Context) error {
+			balance, err := p.follower.RPC.Balance(ctx, p.key.Address(), at)
+			if err == nil {
+				p.balance, p.inspectedAt = balance, now
+			}
+			return err
+		},
+		func(ctx context.Context) error {
+			_ = p.estimate(ctx, at) // The pause can do without an estimate, and not_authorized explains a revert.
+			return nil
+		})
 }
 
-// WantedBalance is what the pause key should hold: room for two raises, and a pause besides.
-func (l Ledger) WantedBalance(baseFee *big.Int) *big.Int {
-	price := new(big.Int).Mul(new(big.Int).SetUint64(l.PauseTipGwei), big.NewInt(params.GWei))
-	return price.Mul(price.Add(price, baseFee), big.NewInt(pauseGas*pausesToAfford))
+// PauseGas simulates a pause from that account, and returns a gas limit for it. The cost depends on the chain: forks
+// reprice storage, and some rollups charge for their data in gas. The margin is small because a node's fee cap and
+// the key's balance are both divided by the limit.
+func PauseGas(ctx context.Context, contract bridge.Bridge, from common.Address, at common.Hash) (uint64, error) {
+	call := ethereum.CallMsg{From: from, To: &contract.Bridge, Data: bridge.Endpoint.PackPause()}
+	gas, err := contract.RPC.EstimateGas(ctx, call, at)
+	if err != nil {
+		// Estimation has failures of its own, so a plain call decides whether the pause reverts.
+		_, callErr := contract.RPC.Call(ctx, call, at)
+		switch {
+		case ethrpc.IsRevert(callErr):
+			err = callErr
+		case callErr == nil && ethrpc.IsRevert(err):
+			err = errors.New("the node cannot estimate the pause, though it can run it")
+		}
+		return 0, err
+	}
+	if gas < params.TxGas/2 || gas > maxPauseGas {
+		return 0, fmt.Errorf("the node's estimate of %d gas is not plausible", gas)
+	}
+	return gas + gas/4, nil
+}
+
+// WantedPrice is the gas price that the pause key should be able to pay. It is twenty times the first offer, which covers
+// two fee bumps and another pause.
+func (l LedgerConfig) WantedPrice(baseFee *big.Int) *big.Int {
+	price := gwei(l.PauseTipGwei)
+	return price.Mul(price.Add(price, baseFee), big.NewInt(pausesToAfford))
+}
+
+// WantedBalance is what the pause key should hold, for a pause with that gas limit.
+func (l LedgerConfig) WantedBalance(baseFee *big.Int, gas uint64) *big.Int {
+	return new(big.Int).Mul(l.WantedPrice(baseFee), new(big.Int).SetUint64(gas))
+}
+
+func gwei(n uint64) *big.Int {
+	return new(big.Int).Mul(new(big.Int).SetUint64(n), big.NewInt(params.GWei))
 }

@@ -1,9 +1,11 @@
 package monitor
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"math/big"
 	"time"
 
 	"github.com/ethereum/go-ethereum"
@@ -11,77 +13,79 @@ import (
 	"github.com/ethereum/go-ethereum/core/types"
 
 	"trestle.example/trestle/contracts/bindings"
-	"trestle.example/trestle/internal/chain"
+	"trestle.example/trestle/internal/bridge"
+	"trestle.example/trestle/internal/ethrpc"
 	"trestle.example/trestle/internal/monitor/judge"
 	"trestle.example/trestle/protocol"
 )
 
-var (
-	backedToken = bindings.NewBackedToken()
+var backedToken = bindings.NewBackedToken()
 
-	deliveredTopic = chain.Endpoint.GetABI().Events[bindings.VaultDeliveredEventName].ID
-	pausedTopic    = chain.Endpoint.GetABI().Events[bindings.VaultPausedEventName].ID
-	resumedTopic   = chain.Endpoint.GetABI().Events[bindings.VaultResumedEventName].ID
-)
-
-// reader turns one ledger's answers into the judge's terms.
+// reader reads one ledger, and converts the results to package judge's types.
 type reader struct {
-	chain.Bridge
-	side judge.Side
+	bridge.Bridge
+	side        protocol.Side
+	isSuccessor bool
 }
 
-func blockOf(header chain.Header) judge.Block {
+func blockOf(header ethrpc.Header) judge.Block {
 	return judge.Block{Number: header.Number, Hash: header.Hash, Time: time.Unix(int64(header.Time), 0).UTC()}
 }
 
 func (r reader) block(ctx context.Context, number uint64) (judge.Block, error) {
-	header, err := r.Ledger.HeaderByNumber(ctx, number)
+	header, err := r.RPC.HeaderByNumber(ctx, number)
 	return blockOf(header), err
 }
 
 // isCanonical reports whether a block is on the node's present branch.
 func (r reader) isCanonical(ctx context.Context, number uint64, hash common.Hash) (bool, error) {
 	block, err := r.block(ctx, number)
-	if errors.Is(err, chain.ErrNotFound) {
+	if errors.Is(err, ethrpc.ErrNotFound) {
 		return false, nil
 	}
 	return block.Hash == hash, err
 }
 
-// lastBlockBy returns the number of the last block up to top that is stamped no later than moment.
-func (r reader) lastBlockBy(ctx context.Context, moment time.Time, top uint64) (uint64, error) {
-	low := r.DeployedAt
-	for low < top {
-		middle, err := r.block(ctx, top-(top-low)/2)
-		if err != nil {
-			return 0, err
-		}
-		if middle.Time.After(moment) {
-			top = middle.Number - 1
-		} else {
-			low = middle.Number
-		}
+// state reads the contract and its reserve at one block.
+func (r reader) state(ctx context.Context, at judge.Block) (state judge.State, status bridge.Status, err error) {
+	var reserve *big.Int
+	err = r.RPC.Parallel(ctx,
+		func(ctx context.Context) (err error) { status, err = r.Status(ctx, at.Hash); return err },
+		func(ctx context.Context) (err error) {
+			if r.side == protocol.Ashgrove {
+				reserve, err = bridge.View(ctx, r.RPC, r.End.Bridge, at.Hash, bridge.Endpoint.PackBacking(), bridge.Endpoint.UnpackBacking)
+			} else {
+				reserve, err = bridge.View(ctx, r.RPC, r.Token, at.Hash, backedToken.PackTotalSupply(), backedToken.UnpackTotalSupply)
+			}
+			return err
+		})
+	if err != nil {
+		return state, status, err
 	}
-	return low, nil
+	phase := status.InPhase()
+	state = judge.State{
+		Block: at, Paused: status.Paused, Epoch: status.Epoch, Outbox: talliesOf(status.Outbox), Cursors: talliesOf(status.Cursors),
+		ResumedAt: status.LastPause.ResumedAt, RepairedAt: status.RepairedAt, Reserve: reserve,
+		Waiting: phase == bridge.Waiting, Closed: phase >= bridge.Closed, Retired: phase == bridge.Retired,
+	}
+	if state.Retired && !r.isSuccessor {
+		r.followHandover(ctx, &state, status.Successor)
+	}
+	return state, status, nil
 }
 
-func (r reader) state(ctx context.Context, at judge.Block) (judge.State, bindings.IInboxAllowance, error) {
-	status, err := r.Status(ctx, at.Hash)
-	if err != nil {
-		return judge.State{}, status.Allowance, err
+// followHandover replaces a retired end's reserve with what its successor received.
+// SECURITY: the reserve is expected at the announced successor and nowhere else, so a drain that hides behind the handover
+// still changes the slack. A successor that has been repaired, has moved on, or has another ABI is left to its own monitor.
+func (r reader) followHandover(ctx context.Context, state *judge.State, successor common.Address) {
+	r.End.Bridge, r.isSuccessor = successor, true
+	next, _, err := r.state(ctx, state.Block)
+	if state.Superseded = err != nil || next.Epoch > 0 || next.Retired; state.Superseded {
+		return
 	}
-	state := judge.State{Block: at, Paused: status.Paused, Epoch: status.Epoch}
-	for lane, cursor := range status.Cursors {
-		state.Outbox[lane] = tallyOf(status.Outbox[lane])
-		state.Cursors[lane] = tallyOf(bindings.Tally{Count: cursor.Count, Hash: cursor.Hash, Value: cursor.Value})
-		state.Due[lane] = cursor.Due
+	if state.Reserve = next.Slack(r.side); r.side == protocol.Brindle {
+		state.Reserve.Neg(state.Reserve)
 	}
-	if r.side == judge.Ashgrove {
-		state.Reserve, err = chain.View(ctx, r.Ledger, r.End.Bridge, at.Hash, chain.Endpoint.PackBacking(), chain.Endpoint.UnpackBacking)
-	} else {
-		state.Reserve, err = chain.View(ctx, r.Ledger, r.Token, at.Hash, backedToken.PackTotalSupply(), backedToken.UnpackTotalSupply)
-	}
-	return state, status.Allowance, err
 }
 
 func (r reader) stateAt(ctx context.Context, number uint64) (judge.State, error) {
@@ -93,46 +97,68 @@ func (r reader) stateAt(ctx context.Context, number uint64) (judge.State, error)
 	return state, err
 }
 
-func tallyOf(tally bindings.Tally) judge.Tally {
-	return judge.Tally{Position: protocol.Position{Count: tally.Count, Hash: tally.Hash}, Value: tally.Value}
-}
-
-// finalTallies reads each lane of the outbox at that lane's own depth.
-func (r reader) finalTallies(ctx context.Context, head chain.Header, rules chain.Rules) (final [protocol.Lanes]judge.Tally, err error) {
-	for lane, depth := range rules.Depths {
-		header, err := r.Final(ctx, head, depth)
-		if err != nil {
-			return final, err
-		}
-		lanes, err := chain.View(ctx, r.Ledger, r.End.Bridge, header.Hash, chain.Endpoint.PackOutbox(), chain.Endpoint.UnpackOutbox)
-		if err != nil {
-			return final, fmt.Errorf("read the outbox at block %d: %w", header.Number, err)
-		}
-		final[lane] = tallyOf(lanes[lane])
+func talliesOf(lanes [protocol.Lanes]bindings.Tally) (tallies [protocol.Lanes]judge.Tally) {
+	for lane, tally := range lanes {
+		tallies[lane] = judge.Tally(bridge.TallyOf(tally))
 	}
-	return final, nil
+	return tallies
 }
 
-func (r reader) filter(events ...common.Hash) ethereum.FilterQuery {
-	return ethereum.FilterQuery{Addresses: []common.Address{r.End.Bridge}, Topics: [][]common.Hash{events}}
+func (r reader) sampleAt(ctx context.Context, number uint64) (sample, error) {
+	header, err := r.RPC.HeaderByNumber(ctx, number)
+	if err != nil {
+		return sample{}, err
+	}
+	if header.Number != number {
+		return sample{}, fmt.Errorf("asked for block %d, the node sent block %d", number, header.Number)
+	}
+	status, err := r.Status(ctx, header.Hash)
+	if err != nil {
+		return sample{}, fmt.Errorf("block %d: %w", number, err)
+	}
+	return sampleOf(header, status), nil
 }
 
-// claimsOf decodes Delivered events. The caller adds their blocks' times.
-func claimsOf(logs []types.Log) ([]*judge.Claim, error) {
-	claims := make([]*judge.Claim, len(logs))
-	for i, log := range logs {
-		event, err := chain.Endpoint.UnpackDeliveredEvent(&log)
-		if err != nil {
-			return nil, fmt.Errorf("decode a Delivered event: %w", err)
+// ancestors reads the count blocks before child in two round trips, newest first. With an error it returns those before
+// the first that failed.
+// SECURITY: it checks each parent's hash, because the entries of another branch would look like a conflict.
+func (r reader) ancestors(ctx context.Context, child ethrpc.Header, count uint64) ([]sample, error) {
+	samples, err := ethrpc.Each(ctx, r.RPC, int(count), func(ctx context.Context, i int) (sample, error) {
+		return r.sampleAt(ctx, child.Number-1-uint64(i))
+	})
+	parent := child.Parent
+	for i, s := range samples {
+		if s.Hash != parent {
+			return samples[:i], cmp.Or(err, fmt.Errorf("the %s node replaced block %d while it was being read", r.side, s.Number))
 		}
-		entries, err := protocol.UnpackEntries(event.Entries)
-		if err != nil || event.Lane >= protocol.Lanes || len(entries) == 0 || uint64(len(entries)) > event.Count {
-			return nil, errors.New("the node sent a Delivered event that the contract cannot have logged")
+		parent = s.Parent
+	}
+	return samples, nil
+}
+
+func (r reader) logs(ctx context.Context, query ethereum.FilterQuery, from, to uint64) ([]types.Log, error) {
+	query.FromBlock, query.ToBlock = new(big.Int).SetUint64(from), new(big.Int).SetUint64(to)
+	return r.RPC.Logs(ctx, query)
+}
+
+// deliveries reads what the inbox consumed of a lane's chunks first to last, in the blocks from to to.
+func (r reader) deliveries(ctx context.Context, lane int, first, last, from, to uint64) ([]bridge.Run, error) {
+	var chunks []uint64
+	for chunk := first; chunk <= last; chunk++ {
+		chunks = append(chunks, chunk)
+	}
+	logs, err := r.logs(ctx, r.ChunkFilter([]common.Hash{bridge.DeliveredTopic}, lane, chunks...), from, to)
+	if err != nil {
+		return nil, fmt.Errorf("read the deliveries of lane %d in %s block %d: %w", lane, r.side, to, err)
+	}
+	runs := make([]bridge.Run, len(logs))
+	for i := range logs {
+		if runs[i], err = r.ParseRun(&logs[i]); err != nil {
+			return nil, err
 		}
-		claims[i] = &judge.Claim{
-			Lane: int(event.Lane), End: protocol.Position{Count: event.Count, Hash: event.Hash}, Entries: entries,
-			Block: judge.Block{Number: log.BlockNumber, Hash: log.BlockHash}, Tx: log.TxHash,
+		if runs[i].Lane != lane || runs[i].Block < from || runs[i].Block > to {
+			return nil, fmt.Errorf("the %s node sent a log that was not asked for", r.side)
 		}
 	}
-	return claims, nil
+	return runs, nil
 }

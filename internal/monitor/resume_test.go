@@ -15,7 +15,7 @@ func TestForgeryInTheBlockOfAResumeIsNotTakenForAccepted(t *testing.T) {
 	w.run(time.Minute)
 	w.stop()
 	w.idle = true
-	w.ledgers[brindle].call(admin, ends[brindle].Bridge, vault.PackResume())
+	w.call(brindle, admin, w.ends[brindle].Bridge, w.resumption(brindle))
 	w.forge(brindle, 1, w.loot(brindle, 900*unit))
 	w.run(30 * time.Second)
 	w.restart()

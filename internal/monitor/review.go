@@ -1,117 +1,282 @@
 package monitor
 
 import (
+	"cmp"
 	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
 	"time"
 
-	"trestle.example/trestle/internal/chain"
+	"github.com/ethereum/go-ethereum/common"
+
+	"trestle.example/trestle/internal/bridge"
+	"trestle.example/trestle/internal/ethrpc"
 	"trestle.example/trestle/internal/monitor/judge"
+	"trestle.example/trestle/protocol"
 )
 
-// reviewBatch is how many deliveries one step reviews, so that catching up never holds back the heads for long.
-const reviewBatch = 8
+const (
+	// reviewBatch is how many deliveries of a lane one step reviews, so that catching up never holds back the heads for long.
+	reviewBatch = 4
+	// reviewPage is the most chunks, and the most blocks, in one query for deliveries.
+	reviewPage = bridge.MaxPageChunks
+	// reviewRetryLimit is how long the review retries something unreadable before it skips it. The time is summed over a
+	// whole pass, because hundreds of deliveries can depend on one unreadable block.
+	reviewRetryLimit = 5 * time.Minute
+)
 
-// review goes through one inbox's final deliveries in order, and asks of each whether it came too early.
-// A forgery stays in the cursor's hash for good, but a true entry that was delivered early leaves no trace in the
-// state. So this is what catches one that the monitor was not there to see.
+// ReviewPass is a review of the deliveries from the block Top back to Bookmark.Reviewed. Top is zero between passes.
+type ReviewPass struct {
+	Top uint64 `json:"top"`
+	// Next is each lane's cursor before the deliveries that have been reviewed.
+	Next [protocol.Lanes]Pointer `json:"next"`
+}
+
+// Pointer is a cursor's count, and the block that moved it there.
+type Pointer struct {
+	Count uint64 `json:"count"`
+	Block uint64 `json:"block"`
+}
+
+// review checks an inbox's final deliveries for having come too early. A forgery stays in the cursor's hash for good, but a
+// true entry that was delivered early leaves no trace in the state. So only the review can find one that happened while the
+// monitor was down. It goes backward, because each cursor and each log names the block of the delivery before it.
 type review struct {
-	inbox, source *end
-	finder        finder
-	skew          time.Duration
+	inbox, source *follower
 	lookback      time.Duration
 
-	queue []*judge.Claim
-	next  uint64 // the first block not yet queued
+	sourceSettings LedgerConfig
+	maxBackdating  time.Duration // of the inbox's ledger
+
+	lanes     [protocol.Lanes]laneReview
+	startedAt time.Time // when the present pass began, or zero
+	// seenLive holds the block of each recent cursor that the verifier has dated by the monitor's own clock.
+	seenLive map[common.Hash]uint64
 }
 
-func (r *review) step(ctx context.Context, now time.Time) (findings []judge.Finding, err error) {
-	if err := r.fill(ctx, now); err != nil {
-		return nil, err
+type laneReview struct {
+	reader bridge.CheckedReader // of the source
+	queue  []*judge.Claim       // the last entry that each block of a page consumed, oldest first
+	before Pointer              // the cursor before that page
+	halved int                  // how often the node's refusals have halved the page
+
+	retries  backoff
+	stuckFor time.Duration // the sum of the waits in this pass
+}
+
+// noteLive records cursors that were seen as they moved, and forgets those that have long been final.
+func (r *review) noteLive(blocks []sample) {
+	if r.seenLive == nil {
+		r.seenLive = map[common.Hash]uint64{}
 	}
-	for range min(reviewBatch, len(r.queue)) {
-		claim := r.queue[0]
-		if claim.End.Count > r.source.outbox.Final[claim.Lane].Count {
-			break // Either the source's node is behind, or this is for the inquiry to condemn.
-		}
-		if claim.MadeBy.IsZero() {
-			if err := r.date(ctx, claim); err != nil {
-				return findings, err
+	deepest, final := r.inbox.status.Depth().Deepest(), r.inbox.finalHeight()
+	maps.DeleteFunc(r.seenLive, func(_ common.Hash, block uint64) bool { return block+deepest < final })
+	for _, block := range blocks {
+		for _, cursor := range block.cursors {
+			if cursor.Block == block.Number {
+				r.seenLive[cursor.Hash] = block.Number
 			}
 		}
-		notFinalAt, err := r.lastBlockBeforeFinal(ctx, claim)
-		if err != nil {
-			return findings, err
-		}
-		if claim.TooEarly(notFinalAt, r.skew) {
-			findings = append(findings, claim.Premature(r.inbox.side, notFinalAt))
-		}
-		r.queue = r.queue[1:]
 	}
-	r.inbox.bookmark.Reviewed = r.next
-	if len(r.queue) > 0 {
-		r.inbox.bookmark.Reviewed = r.queue[0].Block.Number
-	}
-	return findings, nil
 }
 
-// fill queues the next page of deliveries, once the last is done.
-func (r *review) fill(ctx context.Context, now time.Time) (err error) {
-	bookmark := &r.inbox.bookmark
-	if r.next = max(r.next, bookmark.Reviewed); r.next == 0 {
-		start, err := r.inbox.lastBlockBy(ctx, now.Add(-r.lookback), r.inbox.finalHeight())
-		if err != nil {
-			return err
+// floor is the oldest block that the pass has to review. A resume answers everything before it.
+func (r *review) floor() uint64 {
+	return max(r.inbox.bookmark.Reviewed+1, r.inbox.bookmark.Resume.Number, r.inbox.state.RepairedAt+1)
+}
+
+// step reviews a few deliveries of every lane.
+func (r *review) step(ctx context.Context, now time.Time) (result judge.Result, err error) {
+	pass, final := &r.inbox.bookmark.Review, r.inbox.final
+	if pass.Top == 0 {
+		if final.Number <= r.inbox.bookmark.Reviewed {
+			return result, nil
 		}
-		r.next = start + 1
-	}
-	r.next = max(r.next, bookmark.Resume.Number)
-	for len(r.queue) > 0 && r.queue[0].Block.Number < bookmark.Resume.Number {
-		r.queue = r.queue[1:]
-	}
-	if len(r.queue) > 0 {
-		return nil
-	}
-	for page, err := range chain.Pages(ctx, r.inbox.Ledger, r.inbox.filter(deliveredTopic), r.next, r.inbox.finalHeight()) {
-		if err == nil {
-			r.queue, err = claimsOf(page.Logs)
+		pass.Top = final.Number
+		for lane, cursor := range final.cursors {
+			pass.Next[lane] = Pointer{cursor.Count, cursor.Block}
+			r.lanes[lane] = laneReview{reader: r.lanes[lane].reader, halved: max(r.lanes[lane].halved-1, 0)}
 		}
-		if err != nil {
-			return err
+	}
+	if r.startedAt = cmp.Or(r.startedAt, now); pass.Top > final.Number {
+		return result, nil // The node has gone back to before the pass began.
+	}
+	results, err := ethrpc.Each(ctx, r.inbox.RPC, protocol.Lanes, func(ctx context.Context, lane int) (judge.Result, error) {
+		return r.stepLane(ctx, lane, now)
+	})
+	for _, found := range results {
+		result.Findings, result.Suspicions = append(result.Findings, found.Findings...), append(result.Suspicions, found.Suspicions...)
+	}
+	if !slices.ContainsFunc(pass.Next[:], func(next Pointer) bool { return next.Block >= r.floor() }) {
+		r.inbox.bookmark.Reviewed, *pass, r.startedAt = pass.Top, ReviewPass{}, time.Time{}
+	}
+	return result, err
+}
+
+// stepLane skips what stays unreadable, so that it cannot hide other deliveries. The cursor's hash still covers the skipped
+// deliveries' contents, so only their timing goes unchecked.
+func (r *review) stepLane(ctx context.Context, lane int, now time.Time) (result judge.Result, err error) {
+	state, next := &r.lanes[lane], &r.inbox.bookmark.Review.Next[lane]
+	if next.Block < r.floor() {
+		return result, nil
+	}
+	err = state.retries.try(now, func() (err error) {
+		state.stuckFor += state.retries.delay
+		if len(state.queue) == 0 {
+			if err := r.readPage(ctx, lane, *next); err != nil {
+				if !errors.Is(err, bridge.ErrSearching) && state.stuckFor >= reviewRetryLimit {
+					*next = Pointer{}
+				}
+				return err
+			}
 		}
-		if r.next = page.To + 1; len(r.queue) > 0 {
+		result, err = r.judgeBatch(ctx, lane, now)
+		if err != nil && !errors.Is(err, bridge.ErrSearching) && state.stuckFor >= reviewRetryLimit {
+			state.queue = state.queue[1:]
+		}
+		if len(state.queue) == 0 {
+			*next = state.before
+		}
+		return err
+	})
+	if errors.Is(err, bridge.ErrSearching) {
+		return result, nil
+	}
+	return result, err
+}
+
+// readPage queues the deliveries that led to a cursor, as far back as one query reaches.
+func (r *review) readPage(ctx context.Context, lane int, cursor Pointer) error {
+	state := &r.lanes[lane]
+	size, last := uint64(reviewPage>>state.halved), protocol.ChunkOf(cursor.Count)
+	runs, err := r.inbox.deliveries(ctx, lane, last-min(last, size-1), last, max(r.floor(), cursor.Block-min(cursor.Block, size-1)), cursor.Block)
+	if err != nil && size > 1 {
+		state.halved++
+		return bridge.ErrSearching
+	} else if err != nil {
+		return err
+	}
+	for _, run := range slices.Backward(runs) {
+		if run.End.Count != cursor.Count {
+			continue // It is either beyond the cursor, or before a missing log, which the next page then fails to find.
+		}
+		if len(state.queue) == 0 || state.queue[0].MovedAt != run.Block {
+			state.queue = slices.Insert(state.queue, 0, &judge.Claim{
+				Lane: lane, End: run.End, MovedAt: run.Block, Block: judge.Block{Number: run.Block, Hash: run.BlockHash}, Tx: run.Tx,
+			})
+		}
+		cursor = Pointer{run.Before.Count, run.Before.Block}
+	}
+	if state.before = cursor; len(state.queue) == 0 {
+		return fmt.Errorf("the %s node has no log of the delivery of entry %d of lane %d, which its state includes", r.inbox.side, cursor.Count, lane)
+	}
+	return nil
+}
+
+// judgeBatch judges the first deliveries in a lane's queue, and removes them.
+func (r *review) judgeBatch(ctx context.Context, lane int, now time.Time) (result judge.Result, err error) {
+	state := &r.lanes[lane]
+	state.queue = slices.DeleteFunc(state.queue, func(c *judge.Claim) bool { return c.MovedAt < r.floor() })
+	var numbers []uint64
+	for _, claim := range state.queue[:min(reviewBatch, len(state.queue))] {
+		// Otherwise either the source's node is behind, or the verifier will report this delivery.
+		if claim.End.Count <= r.source.outbox.Final[lane].Count {
+			numbers = append(numbers, claim.End.Count)
+		}
+	}
+	blocks, err := r.queuedAt(ctx, lane, numbers)
+	if err != nil {
+		return result, err
+	}
+	verdicts, err := ethrpc.Each(ctx, r.inbox.RPC, len(blocks), func(ctx context.Context, i int) (judge.Result, error) {
+		return r.judge(ctx, state.queue[i], blocks[i])
+	})
+	if err != nil {
+		return result, err
+	}
+	for i, verdict := range verdicts {
+		if r.inbox.bookmark.Reviewed == 0 && state.queue[i].Block.Time.Before(now.Add(-r.lookback)) {
+			state.before = Pointer{}
+			continue
+		}
+		result.Findings, result.Suspicions = append(result.Findings, verdict.Findings...), append(result.Suspicions, verdict.Suspicions...)
+	}
+	state.queue = state.queue[len(verdicts):]
+	return result, nil
+}
+
+// queuedAt returns the source's block that holds each of some entries. It may stop before the last.
+func (r *review) queuedAt(ctx context.Context, lane int, numbers []uint64) (blocks []uint64, err error) {
+	for _, number := range numbers {
+		i, exact := r.source.cache.holding(lane, number)
+		if tally := r.source.cache[i].outbox[lane]; exact || tally.Count == number {
+			blocks = append(blocks, tally.Block)
+		} else {
 			break
 		}
 	}
-	return nil
+	if len(blocks) > 0 || len(numbers) == 0 {
+		return blocks, nil
+	}
+	state := &r.lanes[lane]
+	state.reader = cmp.Or(state.reader, r.source.CheckedOutboxLane(lane))
+	runs, err := r.source.findQueued(ctx, state.reader, lane, numbers)
+	for _, run := range runs {
+		blocks = append(blocks, run.Block)
+	}
+	return blocks, err
 }
 
-// date finds a moment by which a delivery had been made. SECURITY: not its own block's, because a reorg can move a
-// transaction into an earlier block. The block that made it final cannot have been built before it was sent.
-func (r *review) date(ctx context.Context, claim *judge.Claim) error {
-	own, err := r.inbox.block(ctx, claim.Block.Number)
+// judge reports a delivery that looks early. Two normal events make an honest delivery look early: a reorg of the source
+// to a shorter branch, and a catch-up of the inbox's ledger, whose blocks then carry old timestamps.
+func (r *review) judge(ctx context.Context, claim *judge.Claim, queuedAt uint64) (result judge.Result, err error) {
+	rule := r.source.status.Depth()
+	timing := r.sourceSettings.timing(r.source, rule)
+	// SECURITY: a reorg can move a transaction into an earlier block, so its own block's timestamp may be too early. The
+	// block that made it final cannot have been built before it was sent.
+	var own, finalizing, notFinalAt judge.Block
+	err = r.inbox.RPC.Parallel(ctx,
+		r.inbox.dating(&own, claim.MovedAt),
+		r.inbox.dating(&finalizing, r.inbox.status.Depth().FinalAt(protocol.Lanes-1, claim.MovedAt)),
+		r.source.dating(&notFinalAt, rule.FinalAt(claim.Lane, queuedAt)-1))
 	if err != nil {
-		return err
+		return result, err
 	}
-	sealing, err := r.inbox.block(ctx, claim.Block.Number+r.inbox.rules.Deepest()-1)
-	if err != nil {
-		return err
-	}
-	claim.Block.Time, claim.MadeBy = own.Time, sealing.Time
-	return nil
-}
-
-// lastBlockBeforeFinal returns the last source block at which the claim's last entry was one confirmation short.
-func (r *review) lastBlockBeforeFinal(ctx context.Context, claim *judge.Claim) (judge.Block, error) {
-	near := r.source.head.Number
-	if len(r.finder.lanes[claim.Lane].entries) == 0 {
-		var err error
-		if near, err = r.source.lastBlockBy(ctx, claim.Block.Time, near); err != nil {
-			return judge.Block{}, err
+	claim.Block.Time, claim.MadeBy = own.Time, finalizing.Time
+	if !claim.Predates(notFinalAt.Time, timing.Skew) {
+		// A burn waits for less time than a release takes to become final, so MadeBy is too late to show any early
+		// release. The delivery's own block does show it, though a reorg may have moved an honest one there.
+		if _, seen := r.seenLive[claim.End.Hash]; !seen && notFinalAt.Time.After(own.Time.Add(timing.Skew)) {
+			claim.MadeBy = own.Time
+			result.Suspicions = append(result.Suspicions, claim.Premature(r.inbox.side, notFinalAt))
 		}
+		return result, nil
 	}
-	queued, err := r.finder.find(ctx, claim.Lane, claim.End.Count, near)
-	if err != nil {
-		return judge.Block{}, err
+	var anchor judge.Block
+	if err := r.source.dating(&anchor, timing.Anchor(claim.Lane, queuedAt))(ctx); err != nil {
+		return result, err
 	}
-	return r.source.block(ctx, queued.Block+r.source.rules.Depths[claim.Lane]-2)
+	finding, allowance := claim.Premature(r.inbox.side, notFinalAt), timing.Skew+r.maxBackdating
+	// SECURITY: the state holds only the last change of confirmations. An entry from before it may have needed fewer still.
+	provable := r.maxBackdating > 0 && queuedAt > rule.ChangedAt
+	if provable && claim.Predates(notFinalAt.Time, allowance) && claim.Predates(timing.EarliestFinal(claim.Lane, queuedAt, anchor), allowance) {
+		result.Findings = append(result.Findings, finding)
+	} else {
+		result.Suspicions = append(result.Suspicions, finding)
+	}
+	return result, nil
+}
+
+// dating returns a task that reads a block's header, unless the cache has it.
+func (f *follower) dating(block *judge.Block, height uint64) ethrpc.Task {
+	return func(ctx context.Context) (err error) {
+		if cached, found := f.cache.at(height); found {
+			*block = blockOf(cached.Header)
+			return nil
+		}
+		*block, err = f.block(ctx, height)
+		return err
+	}
 }

@@ -6,9 +6,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"trestle.example/trestle/internal/chain"
-	"trestle.example/trestle/internal/keys"
+	"trestle.example/trestle/internal/ethrpc"
 	"trestle.example/trestle/internal/service"
+	"trestle.example/trestle/protocol"
 )
 
 const (
@@ -17,57 +17,50 @@ const (
 	webhookRetry = 2 * time.Second
 )
 
-// outcome is what a step leaves for the other goroutines.
+// outcome is what a step publishes for the other goroutines.
 type outcome struct {
 	memory   Memory
 	notReady error
 }
 
-// Run watches until ctx ends.
+// Run runs the monitor until ctx ends.
 func Run(ctx context.Context, config Config) error {
-	deployment, err := service.LoadDeployment(config.Deployment)
+	svc, err := service.Open("monitor", config.Ops, config.Deployment, config.Key)
 	if err != nil {
 		return err
 	}
-	key, err := keys.Open(config.Key)
-	if err != nil {
-		return err
-	}
-	svc := service.New("monitor", config.Ops)
-	disk := folder{config.DataDir, deployment}
+	disk := dataDir{config.DataDir, svc.Deployment}
 	memory, err := disk.load()
 	if err != nil {
 		svc.Log.Warn("starting from the ledgers alone", "error", err)
 	}
 
-	ashgrove := chain.Dial(deployment.Ashgrove.ChainID, config.Ashgrove.URL)
-	brindle := chain.Dial(deployment.Brindle.ChainID, config.Brindle.URL)
-	monitor := New(config, deployment, [2]chain.Ledger{ashgrove, brindle}, key, memory)
-	herald := &herald{log: svc.Log, url: config.Webhook, wake: service.NewWake()}
-	report := newMetrics(svc.Metrics)
 	newHead, newFinding := service.NewWake(), service.NewWake()
+	ashgrove := svc.Dial(protocol.Ashgrove, newHead.Poke, config.Ashgrove.URLs...)
+	brindle := svc.Dial(protocol.Brindle, newHead.Poke, config.Brindle.URLs...)
+	monitor := New(config, svc.Deployment, [2]ethrpc.Client{ashgrove, brindle}, svc.Key, memory)
+	notifier := &notifier{log: svc.Log, url: config.Webhook, wake: service.NewWake()}
+	report := newMetrics(svc.Metrics)
 	var last atomic.Pointer[outcome]
 	last.Store(&outcome{memory, errors.New("the ledgers have not been read yet")})
 
 	step := func(ctx context.Context) error {
 		err := monitor.Step(ctx, time.Now())
 		now := time.Now()
-		latest := &outcome{monitor.Memory(), errors.Join(monitor.posts[0].blindness(now, 0), monitor.posts[1].blindness(now, 0))}
-		if len(last.Swap(latest).memory.Docket.Open) != len(latest.memory.Docket.Open) {
+		latest := &outcome{monitor.Memory(), errors.Join(monitor.watchers[protocol.Ashgrove].blindness(now, 0), monitor.watchers[protocol.Brindle].blindness(now, 0))}
+		if len(last.Swap(latest).memory.Incidents.Open) != len(latest.memory.Incidents.Open) {
 			newFinding.Poke()
 		}
 		alerts := monitor.Alerts(now)
-		herald.announce(alerts)
+		notifier.announce(alerts)
 		report(monitor, alerts, now)
 		return err
 	}
 	save := func(context.Context) error { return disk.save(last.Load().memory) }
 
-	svc.Go(func(ctx context.Context) { ashgrove.Watch(ctx, newHead.Poke) })
-	svc.Go(func(ctx context.Context) { brindle.Watch(ctx, newHead.Poke) })
-	svc.Go(func(ctx context.Context) { service.Loop(ctx, svc.Log, newHead, stepEvery, step) })
-	svc.Go(func(ctx context.Context) { service.Loop(ctx, svc.Log, newFinding, saveEvery, save) })
-	svc.Go(func(ctx context.Context) { service.Loop(ctx, svc.Log, herald.wake, webhookRetry, herald.flush) })
-	svc.Log.Info("watching", "address", key.Address())
+	svc.Loop(svc.Log, newHead, stepEvery, step)
+	svc.Loop(svc.Log, newFinding, saveEvery, save)
+	svc.Loop(svc.Log, notifier.wake, webhookRetry, notifier.flush)
+	svc.Log.Info("watching", "address", svc.Key.Address())
 	return svc.Run(ctx, func() error { return last.Load().notReady })
 }

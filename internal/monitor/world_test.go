@@ -3,28 +3,31 @@ package monitor_test
 import (
 	"encoding/binary"
 	"encoding/json"
+	"fmt"
 	"math/big"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
 
-	"github.com/ethereum/go-ethereum/accounts/abi/bind/v2"
 	"github.com/ethereum/go-ethereum/common"
-	"github.com/ethereum/go-ethereum/core/vm/runtime"
-	"github.com/ethereum/go-ethereum/crypto"
+	"github.com/ethereum/go-ethereum/core/state"
 	"github.com/holiman/uint256"
 
 	"trestle.example/trestle/contracts/bindings"
-	"trestle.example/trestle/internal/chain"
+	"trestle.example/trestle/internal/bridge"
+	"trestle.example/trestle/internal/ethrpc"
+	"trestle.example/trestle/internal/evmtest"
 	"trestle.example/trestle/internal/keys"
 	"trestle.example/trestle/internal/monitor"
 	"trestle.example/trestle/internal/monitor/judge"
+	"trestle.example/trestle/internal/must"
 	"trestle.example/trestle/protocol"
 )
 
 const (
-	ashgrove, brindle = judge.Ashgrove, judge.Brindle
+	ashgrove, brindle = protocol.Ashgrove, protocol.Brindle
 	unit              = protocol.Unit
 )
 
@@ -33,60 +36,53 @@ var (
 
 	admin, user, blocked, robber = common.Address{0xa}, common.Address{0xb}, common.Address{0xc}, common.Address{0xd}
 
-	pauseKey = testKey(9)
-	quorum   = slices.SortedFunc(slices.Values([]keys.Key{testKey(1), testKey(2), testKey(3)}),
-		func(a, b keys.Key) int { return a.Address().Cmp(b.Address()) })
+	pauseKey = evmtest.Key("monitor")
+	quorum   = []keys.Key{evmtest.Key(1), evmtest.Key(2), evmtest.Key(3)}
 
-	depths     = [2][3]uint32{{8, 16, 32}, {3, 6, 12}}
-	deployment = protocol.Deployment{
-		Ashgrove: protocol.End{ChainID: 1, Token: crypto.CreateAddress(admin, 0), Bridge: crypto.CreateAddress(admin, 1)},
-		Brindle:  protocol.End{ChainID: 2, Token: crypto.CreateAddress(crypto.CreateAddress(admin, 2), 1), Bridge: crypto.CreateAddress(admin, 2)},
-	}
-	ends = [2]protocol.End{deployment.Ashgrove, deployment.Brindle}
+	confirmations = [2][3]uint32{{8, 16, 32}, {3, 6, 12}}
+	deployment    = evmtest.Deployment(admin, 1, 2)
 )
-
-func testKey(n byte) keys.Key {
-	return keys.InMemory(crypto.ToECDSAUnsafe(crypto.Keccak256([]byte{n})))
-}
 
 func wide(amount protocol.Amount) *big.Int { return new(big.Int).SetUint64(uint64(amount)) }
 
-func must[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}
-
-// world is a bridge with the default depths and block times, some traffic, honest deliveries, and a monitor.
+// world is a bridge with the default confirmations and block times, some traffic, honest deliveries, and a monitor.
 type world struct {
 	*testing.T
-	now     time.Time
-	ledgers [2]*ledger
-	nodes   [2]*node // the monitor's
-	halted  [2]bool
-	idle    bool // nobody delivers
+	now       time.Time
+	ends      [2]protocol.End
+	ledgers   [2]*evmtest.Chain
+	nodes     [2]*evmtest.Node // the monitor's
+	successor *world           // another deployment on the same ledgers, which runs along with this one
+	halted    [2]bool
+	idle      bool   // nobody delivers
+	tagLag    uint64 // if not zero, each ledger's finalized block follows so many seconds behind its head
 
 	config     monitor.Config
 	monitor    *monitor.Monitor // nil while it is down
 	memory     monitor.Memory
 	clockError time.Duration
+	suspicions []monitor.Alert // every one so far, because a later one replaces it, and a restart forgets it
 }
 
 // start returns a world in which transfers have been going both ways, and the monitor has just restarted.
 func start(t *testing.T) *world {
 	t.Parallel()
 	warmUp.Do(func() { warm = newWorld(t) })
-	w := &world{T: t, now: warm.now, config: monitor.DefaultConfig(), monitor: warm.monitor}
-	for side, l := range warm.ledgers {
-		w.ledgers[side] = &ledger{
-			id: l.id, clock: &w.now, history: slices.Clip(l.history), waiting: slices.Clip(l.waiting), floorTip: l.floorTip, serial: l.serial,
-		}
-		w.nodes[side] = &node{of: w.ledgers[side]}
-	}
+	w := warm.branch(t)
+	w.monitor = warm.monitor
 	w.restart()
 	w.run(12 * time.Second)
 	return w
+}
+
+// branch returns a world with the same past, its own future, and no monitor.
+func (w *world) branch(t *testing.T) *world {
+	b := &world{T: t, now: w.now, ends: w.ends, config: monitor.DefaultConfig()}
+	for side, l := range w.ledgers {
+		b.ledgers[side] = l.Clone(&b.now)
+		b.nodes[side] = &evmtest.Node{Chain: b.ledgers[side]}
+	}
+	return b
 }
 
 // Blocks never change, so every test can branch off from one history.
@@ -95,17 +91,25 @@ var (
 	warm   *world
 )
 
-func newWorld(t *testing.T) *world {
+// deployed returns a world with no transfers and no monitor.
+func deployed(t *testing.T) *world { return deployedWith(t, [2]protocol.FinalityTag{}) }
+
+func deployedWith(t *testing.T, tags [2]protocol.FinalityTag) *world {
 	w := &world{T: t, now: time.Unix(1_800_000_000, 0), config: monitor.DefaultConfig()}
-	for _, side := range judge.Sides {
-		w.ledgers[side] = &ledger{id: ends[side].ChainID, clock: &w.now, floorTip: common.Big0}
-		w.nodes[side] = &node{of: w.ledgers[side]}
-		w.deploy(side)
-		w.ledgers[side].mine()
+	w.ends = [2]protocol.End{deployment.Ashgrove, deployment.Brindle}
+	for _, side := range protocol.Sides {
+		w.ledgers[side] = evmtest.NewChain(w.ends[side].ChainID, &w.now)
+		w.nodes[side] = &evmtest.Node{Chain: w.ledgers[side]}
+		w.deploy(side, tags[side])
 	}
+	return w
+}
+
+func newWorld(t *testing.T) *world {
+	w := deployed(t)
 	w.restart()
 	w.run(34 * 12 * time.Second)
-	for _, side := range judge.Sides {
+	for _, side := range protocol.Sides {
 		if cursors := w.status(side).Cursors; cursors[0].Count == 0 || cursors[1].Count == 0 {
 			t.Errorf("the %s has consumed only %+v", side.Contract(), cursors)
 		}
@@ -113,58 +117,79 @@ func newWorld(t *testing.T) *world {
 	return w
 }
 
-func (w *world) deploy(side judge.Side) {
-	l, far := w.ledgers[side], ends[side.Other()]
-	config := bindings.Config{
-		RemoteChainId: new(big.Int).SetUint64(far.ChainID), Remote: far.Bridge, RemoteToken: far.Token, Depths: depths[side],
-		CheckpointSize: 400, Threshold: 3, DailyCap: uint64(10_000_000 * unit), BurstCap: uint64(10_000_000 * unit),
-		Admin: admin, Monitors: []common.Address{pauseKey.Address()}, Timelock: 1,
-	}
-	for _, key := range quorum {
-		config.Signers = append(config.Signers, key.Address())
-	}
-	create := func(nonce uint64, contract *bind.MetaData, arguments []byte) {
-		l.do(func(evm *runtime.Config) {
-			evm.Origin = admin
-			evm.State.SetNonce(admin, nonce, 0)
-			if _, _, _, err := runtime.Create(append(common.FromHex(contract.Bin), arguments...), evm); err != nil {
-				w.Fatal(err)
-			}
-		})
-	}
-	w.fund(side, 1_000)
-	if side == brindle {
-		create(2, &bindings.MinterMetaData, minter.PackConstructor(config))
-		l.call(admin, ends[side].Bridge, minter.PackSetRefused(blocked, true))
-		return
-	}
-	token := ends[side].Token
-	create(0, &bindings.DollarTokenMetaData, dollar.PackConstructor(admin))
-	create(1, &bindings.VaultMetaData, vault.PackConstructor(config, token))
-	l.call(admin, token, dollar.PackMint(user, wide(1e9*unit)))
-	l.call(admin, token, dollar.PackBlacklist(blocked))
-	l.call(user, token, dollar.PackApprove(ends[side].Bridge, wide(1e9*unit)))
+func (w *world) deploy(side protocol.Side, tag protocol.FinalityTag) {
+	chosen := settings(side)
+	chosen.FinalityTag = tag
+	token := w.ends[side].Token
+	setup := [2][]evmtest.Tx{ashgrove: {
+		{From: admin, To: token, Data: dollar.PackMint(user, wide(1e9*unit))},
+		{From: admin, To: token, Data: dollar.PackBlacklist(blocked)},
+		{From: user, To: token, Data: dollar.PackApprove(w.ends[side].Bridge, wide(1e9*unit))},
+	}, brindle: {{From: admin, To: w.ends[side].Bridge, Data: minter.PackSetRefused(blocked, true)}}}[side]
+	must.Do(w.ledgers[side].Deploy(w.route(side), admin, admin, chosen, append(setup, funding(1_000))...))
 }
 
-// fund sets the pause key's balance, in whole coins.
-func (w *world) fund(side judge.Side, coins uint64) {
-	w.ledgers[side].do(func(evm *runtime.Config) {
-		evm.State.SetBalance(pauseKey.Address(), new(uint256.Int).Mul(uint256.NewInt(coins), uint256.NewInt(1e18)), 0)
-	})
+func settings(side protocol.Side) bridge.Settings {
+	s := evmtest.Settings(side, admin, evmtest.Addresses(quorum...), pauseKey.Address())
+	s.Caps = protocol.CapLimits{Daily: 10_000_000 * unit, Burst: 10_000_000 * unit, Refill: 40 * time.Second}
+	return s
+}
+
+func (w *world) deployment() protocol.Deployment {
+	return protocol.Deployment{Ashgrove: w.ends[ashgrove], Brindle: w.ends[brindle]}
+}
+
+func (w *world) route(source protocol.Side) protocol.Route {
+	return w.deployment().Route(source.Outbound())
+}
+
+// funding sets the pause key's balance, in whole native tokens.
+func funding(balance uint64) evmtest.Tx {
+	return evmtest.Tx{Effect: func(world *state.StateDB) {
+		world.SetBalance(pauseKey.Address(), new(uint256.Int).Mul(uint256.NewInt(balance), uint256.NewInt(1e18)), 0)
+	}}
+}
+
+func (w *world) fund(side protocol.Side, balance uint64) { w.ledgers[side].Submit(funding(balance)) }
+
+// call puts a transaction into the side's next block. It may revert, as a delivery does once the bridge is paused.
+func (w *world) call(side protocol.Side, from, to common.Address, input []byte) {
+	w.ledgers[side].Submit(evmtest.Tx{From: from, To: to, Data: input})
+}
+
+func (w *world) mine(side protocol.Side) {
+	l := w.ledgers[side]
+	if l.MinePending(uint64(w.now.Unix())); w.tagLag != 0 {
+		l.Finalized = max(l.Finalized, l.Tip().Number-min(l.Tip().Number, w.tagLag/evmtest.BlockSeconds[side]))
+	}
+}
+
+// catchUp makes the blocks that a halt missed, with the timestamps that they would have had.
+func (w *world) catchUp(side protocol.Side, blockTime uint64) {
+	for l := w.ledgers[side]; l.Tip().Time+blockTime <= uint64(w.now.Unix()); {
+		l.MinePending(l.Tip().Time + blockTime)
+	}
 }
 
 // stop keeps what a restart would find on disk.
 func (w *world) stop() {
-	text := must(json.Marshal(w.monitor.Memory()))
+	text := must.Get(json.Marshal(w.monitor.Memory()))
 	w.monitor, w.memory = nil, monitor.Memory{}
-	must(0, json.Unmarshal(text, &w.memory))
+	must.Do(json.Unmarshal(text, &w.memory))
 }
 
 func (w *world) restart() {
 	if w.monitor != nil {
 		w.stop()
 	}
-	w.monitor = monitor.New(w.config, deployment, [2]chain.Ledger{w.nodes[ashgrove], w.nodes[brindle]}, pauseKey, w.memory)
+	w.monitor = monitor.New(w.config, w.deployment(), [2]ethrpc.Client{w.nodes[ashgrove], w.nodes[brindle]}, pauseKey, w.memory)
+}
+
+// describeLedgers restarts the monitor with the ledgers' true block time, and the promise that neither backdates blocks.
+func (w *world) describeLedgers() {
+	w.config.Ashgrove.MinBlockTime.Duration = 12 * time.Second
+	w.config.Ashgrove.MaxBackdating.Duration, w.config.Brindle.MaxBackdating.Duration = time.Second, time.Second
+	w.restart()
 }
 
 func (w *world) wipe() {
@@ -173,23 +198,44 @@ func (w *world) wipe() {
 }
 
 func (w *world) run(duration time.Duration) {
+	bridges := []*world{w}
+	if w.successor != nil {
+		bridges = append(bridges, w.successor)
+	}
 	for range duration / time.Second {
 		w.now = w.now.Add(time.Second)
-		if w.now.Unix()%4 == 1 {
-			w.traffic(w.now.Unix() / 4)
+		for _, b := range bridges {
+			if b.now = w.now; w.now.Unix()%4 == 1 {
+				b.traffic(w.now.Unix() / 4)
+			}
 		}
-		for side, blockTime := range []int64{12, 1} {
-			if w.now.Unix()%blockTime != 0 || w.halted[side] {
+		for _, side := range protocol.Sides {
+			if w.now.Unix()%int64(evmtest.BlockSeconds[side]) != 0 || w.halted[side] {
 				continue
 			}
 			// Ashgrove's blocks deliver from Brindle, and the next of Brindle's from Ashgrove.
-			if !w.idle && w.now.Unix()%12 == int64(side) {
-				w.relay(judge.Side(side), depths[1-side])
+			for _, b := range bridges {
+				if !b.idle && w.now.Unix()%12 == int64(side) {
+					b.relay(side, b.confirmed(side.Other()))
+				}
 			}
-			w.ledgers[side].mine()
+			w.mine(side)
 		}
-		for i := 0; i < 2 && w.monitor != nil; i++ {
-			_ = w.monitor.Step(w.Context(), w.now.Add(w.clockError)) // What matters shows in pauses and alerts.
+		for _, b := range bridges {
+			b.step()
+			b.step()
+		}
+	}
+}
+
+func (w *world) step() {
+	if w.monitor == nil {
+		return
+	}
+	_ = w.monitor.Step(w.Context(), w.now.Add(w.clockError)) // What matters shows in pauses and alerts.
+	for _, alert := range w.monitor.Alerts(w.now) {
+		if alert.Name == monitor.Suspicious && !slices.Contains(w.suspicions, alert) {
+			w.suspicions = append(w.suspicions, alert)
 		}
 	}
 }
@@ -199,40 +245,51 @@ func (w *world) traffic(n int64) {
 	if n%7 == 0 {
 		to = blocked
 	}
-	w.ledgers[ashgrove].call(user, ends[ashgrove].Bridge, vault.PackDeposit(bindings.IVaultDeposit{Recipient: to, Amount: wide(amount)}))
+	w.call(ashgrove, user, w.ends[ashgrove].Bridge, vault.PackDeposit(bindings.IVaultDeposit{Recipient: to, Amount: wide(amount)}))
 	if n%2 == 0 {
-		w.ledgers[brindle].call(user, ends[brindle].Bridge, minter.PackBurn(bindings.IMinterBurn{Recipient: to, Amount: wide(amount * 2 / 3), ChainId: common.Big1}))
+		w.call(brindle, user, w.ends[brindle].Bridge, minter.PackBurn(bindings.IMinterBurn{Recipient: to, Amount: wide(amount * 2 / 3), ChainId: common.Big1}))
 	}
 }
 
 // truth is a side's bridge through a node that has nothing wrong with it.
-func (w *world) truth(side judge.Side) chain.Bridge {
-	return chain.Bridge{Ledger: &node{of: w.ledgers[side], seen: len(w.ledgers[side].history) - 1}, End: ends[side]}
+func (w *world) truth(side protocol.Side) bridge.Bridge {
+	return bridge.Bridge{RPC: &evmtest.Node{Chain: w.ledgers[side]}, End: w.ends[side]}
 }
 
-func (w *world) status(side judge.Side) chain.Status {
-	return must(w.truth(side).Status(w.Context(), w.ledgers[side].head().Hash))
+func (w *world) status(side protocol.Side) bridge.Status {
+	return must.Get(w.truth(side).Status(w.Context(), w.ledgers[side].Tip().Hash))
 }
 
 // undelivered returns the entries after the inbox's cursors that have so many confirmations.
-func (w *world) undelivered(inbox judge.Side, confirmations [3]uint32) (entries [3][]protocol.Entry) {
-	source, blocks, cursors := w.truth(inbox.Other()), w.ledgers[inbox.Other()].blocks(), w.status(inbox).Cursors
-	for _, b := range blocks {
-		for _, log := range b.logs {
-			// The lane is the first topic, and the number the first word.
-			if log.Topics[0] != chain.QueuedTopic || binary.BigEndian.Uint64(log.Data[24:]) <= cursors[log.Topics[1][31]].Count {
+func (w *world) undelivered(inbox protocol.Side, confirmations [3]uint32) (entries [3][]protocol.Entry) {
+	source, ledger, cursors := w.truth(inbox.Other()), w.ledgers[inbox.Other()], w.status(inbox).Cursors
+	for _, b := range ledger.Blocks {
+		for _, log := range b.Logs {
+			// The lane is the first topic. The first word is the count before the run, and the sixth the length of its records.
+			if log.Topics[0] != bridge.QueuedTopic || log.Address != source.Bridge ||
+				binary.BigEndian.Uint64(log.Data[24:])+binary.BigEndian.Uint64(log.Data[184:])/84 <= cursors[log.Topics[1][31]].Count {
 				continue
 			}
-			if q := must(source.ParseQueued(&log)); uint64(len(blocks))-q.Block >= uint64(confirmations[q.Lane]) {
-				entries[q.Lane] = append(entries[q.Lane], q.Entry)
+			if run := must.Get(source.ParseRun(&log)); ledger.Tip().Number+1-run.Block >= uint64(confirmations[run.Lane]) {
+				entries[run.Lane] = append(entries[run.Lane], run.Entries[max(cursors[run.Lane].Count, run.Before.Count)-run.Before.Count:]...)
 			}
 		}
 	}
 	return entries
 }
 
+// confirmed returns the confirmations that the newest final entries of a source have.
+func (w *world) confirmed(source protocol.Side) (confirmations [3]uint32) {
+	height := w.ledgers[source].Tip().Number
+	rule := must.Get(w.truth(source).Finality(w.Context(), w.status(source), height))
+	for lane := range confirmations {
+		confirmations[lane] = uint32(height + 1 - rule.FinalBlock(lane, height))
+	}
+	return confirmations
+}
+
 // relay delivers true entries, in the lanes whose cursors are true.
-func (w *world) relay(inbox judge.Side, confirmations [3]uint32) {
+func (w *world) relay(inbox protocol.Side, confirmations [3]uint32) {
 	entries, cursors := w.undelivered(inbox, confirmations), w.status(inbox).Consumed()
 	all, tip := w.undelivered(inbox, [3]uint32{}), w.status(inbox.Other()).Outbox
 	for lane, position := range cursors {
@@ -247,72 +304,81 @@ func (w *world) relay(inbox judge.Side, confirmations [3]uint32) {
 }
 
 // deliver has the quorum sign whatever it is given.
-func (w *world) deliver(inbox judge.Side, entries [3][]protocol.Entry) {
+func (w *world) deliver(inbox protocol.Side, entries [3][]protocol.Entry) {
 	status := w.status(inbox)
-	end := status.Consumed()
-	var attestation bindings.IInboxAttestation
-	var runs [3]bindings.IInboxRun
+	d := evmtest.Delivery{Checkpoint: status.Consumed()}
 	for lane := range entries {
 		for _, entry := range entries[lane] {
-			end[lane], runs[lane].Entries = end[lane].Extend(entry), entry.Append(runs[lane].Entries)
+			d.AddTo(lane, entry)
 		}
-		attestation.Checkpoint[lane] = bindings.Position{Count: end[lane].Count, Hash: end[lane].Hash}
 	}
-	for _, key := range quorum {
-		route := deployment.Route(protocol.Directions[inbox.Other()])
-		signature := protocol.NewSignature(must(key.Sign(route.Digest(status.Epoch, end))))
-		attestation.Signatures = append(attestation.Signatures, signature[:]...)
-	}
-	w.ledgers[inbox].call(robber, ends[inbox].Bridge, vault.PackDeliver([]bindings.IInboxAttestation{attestation}, runs))
+	d.Sign(w.route(inbox.Other()), status.Epoch, quorum...)
+	w.call(inbox, robber, w.ends[inbox].Bridge, d.Calldata())
 }
 
 // forge puts invented entries into the inbox's next block, and runs until that is out.
-func (w *world) forge(inbox judge.Side, count int, entry protocol.Entry) {
+func (w *world) forge(inbox protocol.Side, count int, entry protocol.Entry) {
 	var entries [3][]protocol.Entry
-	entries[protocol.LaneOf(entry.Amount)] = slices.Repeat([]protocol.Entry{entry}, count)
+	entries[protocol.DefaultLaneLimits.LaneOf(entry.Amount)] = slices.Repeat([]protocol.Entry{entry}, count)
 	w.deliver(inbox, entries)
 	w.nextBlock(inbox)
 }
 
-func (w *world) nextBlock(side judge.Side) {
-	for before := w.ledgers[side].head(); w.ledgers[side].head() == before; {
+func (w *world) nextBlock(side protocol.Side) {
+	for before := w.ledgers[side].Tip(); w.ledgers[side].Tip() == before; {
 		w.run(time.Second)
 	}
 }
 
-func (w *world) loot(inbox judge.Side, amount protocol.Amount) protocol.Entry {
+func (w *world) loot(inbox protocol.Side, amount protocol.Amount) protocol.Entry {
 	if inbox == ashgrove {
 		return protocol.Entry{Kind: protocol.Burn, Sender: robber, Recipient: robber, Amount: amount}
 	}
 	return protocol.Entry{Kind: protocol.Deposit, Sender: robber, Recipient: robber, Amount: amount, Detail: uint64(w.now.Unix()) + 3600}
 }
 
-func (w *world) asAdmin(side judge.Side, input []byte) {
-	w.ledgers[side].call(admin, ends[side].Bridge, input)
+func (w *world) asAdmin(side protocol.Side, input []byte) {
+	w.call(side, admin, w.ends[side].Bridge, input)
 	w.nextBlock(side)
 }
 
+// govern calls a side's Governance, and runs until that block is out.
+func (w *world) govern(side protocol.Side, from common.Address, input []byte) {
+	w.call(side, from, w.status(side).Governance, input)
+	w.nextBlock(side)
+}
+
+// timelocked schedules a call of the side's end, and makes it in the block after.
+func (w *world) timelocked(side protocol.Side, input []byte) {
+	w.govern(side, admin, bridge.Governance.PackSchedule(w.ends[side].Bridge, input))
+	w.asAdmin(side, input)
+}
+
+func (w *world) resumption(side protocol.Side) []byte {
+	return vault.PackResume(w.status(side).LastPause.Id)
+}
+
 func (w *world) gift(amount protocol.Amount) {
-	w.ledgers[ashgrove].call(user, ends[ashgrove].Token, dollar.PackTransfer(ends[ashgrove].Bridge, wide(amount)))
+	w.call(ashgrove, user, w.ends[ashgrove].Token, dollar.PackTransfer(w.ends[ashgrove].Bridge, wide(amount)))
 }
 
 // drain takes from the vault as a broken token could, and inflate mints as a broken Minter could.
 func (w *world) drain(amount protocol.Amount) {
-	w.ledgers[ashgrove].call(ends[ashgrove].Bridge, ends[ashgrove].Token, dollar.PackTransfer(robber, wide(amount)))
+	w.call(ashgrove, w.ends[ashgrove].Bridge, w.ends[ashgrove].Token, dollar.PackTransfer(robber, wide(amount)))
 }
 
 func (w *world) inflate(amount protocol.Amount) {
-	w.ledgers[brindle].call(ends[brindle].Bridge, ends[brindle].Token, bindings.NewBackedToken().PackMint(robber, wide(amount)))
+	w.call(brindle, w.ends[brindle].Bridge, w.ends[brindle].Token, bindings.NewBackedToken().PackMint(robber, wide(amount)))
 }
 
 func (w *world) findings() (kinds []judge.Kind) {
-	for _, finding := range w.monitor.Memory().Docket.Open {
+	for _, finding := range w.monitor.Memory().Incidents.Open {
 		kinds = append(kinds, finding.Kind)
 	}
 	return kinds
 }
 
-func (w *world) fires(name string, side judge.Side) bool {
+func (w *world) fires(name string, side protocol.Side) bool {
 	return slices.ContainsFunc(w.monitor.Alerts(w.now.Add(w.clockError)), func(a monitor.Alert) bool { return a.Name == name && a.Ledger == side.String() })
 }
 
@@ -320,7 +386,7 @@ func (w *world) fires(name string, side judge.Side) bool {
 func (w *world) wantRunning() {
 	w.Helper()
 	if w.status(ashgrove).Paused || w.status(brindle).Paused || len(w.findings()) > 0 {
-		w.Fatalf("the bridge is paused, or about to be: %+v", w.monitor.Memory().Docket.Open)
+		w.Fatalf("the bridge is paused, or about to be: %+v", w.monitor.Memory().Incidents.Open)
 	}
 }
 
@@ -333,11 +399,45 @@ func (w *world) wantCalm() {
 	}
 }
 
+// wantCalmButForMovedReleases is wantCalm for a monitor that has missed blocks. It allows a suspicion that names a
+// release which a reorg did move into an earlier block, because the ledgers show that just as they show an early one.
+func (w *world) wantCalmButForMovedReleases() {
+	w.Helper()
+	w.wantRunning()
+	latest := map[common.Hash]uint64{} // each transaction's highest block on any branch
+	for _, branch := range w.ledgers[ashgrove].History {
+		for _, b := range branch.Blocks {
+			for _, a := range b.Txs {
+				latest[a.Hash] = max(latest[a.Hash], b.Number)
+			}
+		}
+	}
+	alerts := append(w.monitor.Alerts(w.now), w.suspicions...)
+	for _, b := range w.ledgers[ashgrove].Blocks {
+		for _, log := range b.Logs {
+			if release, err := w.truth(ashgrove).ParseRun(&log); err == nil && log.Topics[0] == bridge.DeliveredTopic && b.Number < latest[log.TxHash] {
+				text := fmt.Sprintf("The Vault consumed lane %d up to entry %d,", release.Lane, release.End.Count)
+				alerts = slices.DeleteFunc(alerts, func(a monitor.Alert) bool { return a.Name == monitor.Suspicious && strings.HasPrefix(a.Text, text) })
+			}
+		}
+	}
+	if len(alerts) > 0 {
+		w.Fatalf("alerts are firing: %+v", alerts)
+	}
+}
+
+func (w *world) wantAlert(name string, side protocol.Side) {
+	w.Helper()
+	if !w.fires(name, side) {
+		w.Errorf("%s is not firing on %s; the alerts are %+v", name, side, w.monitor.Alerts(w.now))
+	}
+}
+
 // wantPaused returns how long each side took.
 func (w *world) wantPaused(within time.Duration, why ...judge.Kind) (took [2]time.Duration) {
 	w.Helper()
 	for waited := time.Duration(0); ; waited += time.Second {
-		for _, side := range judge.Sides {
+		for _, side := range protocol.Sides {
 			if !w.status(side).Paused {
 				took[side] = waited + time.Second
 			}
@@ -357,14 +457,14 @@ func (w *world) wantPaused(within time.Duration, why ...judge.Kind) (took [2]tim
 }
 
 // resume resumes one side, waits, and resumes the other.
-func (w *world) resume(first judge.Side, between func()) {
+func (w *world) resume(first protocol.Side, between func()) {
 	w.Helper()
-	w.asAdmin(first, vault.PackResume())
+	w.asAdmin(first, w.resumption(first))
 	between()
 	w.run(30 * time.Second)
 	if w.status(first).Paused {
 		w.Fatalf("%s was paused again while the admin had yet to resume the other side", first)
 	}
-	w.asAdmin(first.Other(), vault.PackResume())
+	w.asAdmin(first.Other(), w.resumption(first.Other()))
 	w.run(time.Minute)
 }

@@ -12,7 +12,7 @@ import (
 	"trestle.example/trestle/contracts/bindings"
 	"trestle.example/trestle/internal/audit"
 	"trestle.example/trestle/internal/audit/audittest"
-	"trestle.example/trestle/internal/chain"
+	"trestle.example/trestle/internal/bridge"
 	"trestle.example/trestle/protocol"
 )
 
@@ -23,9 +23,9 @@ var alice, bob, mallory = common.Address{0xa}, common.Address{0xb}, common.Addre
 func wantBalance(t *testing.T, w *audittest.World, on protocol.Direction, holder common.Address, want protocol.Amount) {
 	t.Helper()
 	ledger, token := w.Source(on), audittest.Deployment.Route(on).Source.Token
-	got, err := chain.View(t.Context(), ledger, token, ledger.Tip().Hash, audittest.Dollar.PackBalanceOf(holder), audittest.Dollar.UnpackBalanceOf)
+	got, err := bridge.View(t.Context(), ledger, token, ledger.Tip().Hash, audittest.Dollar.PackBalanceOf(holder), audittest.Dollar.UnpackBalanceOf)
 	if err != nil || protocol.Amount(got.Uint64()) != want {
-		t.Errorf("%s has %v millionths on %s, want %s dollars (%v)", holder, got, on.Source(), want, err)
+		t.Errorf("%s has %v millionths on %s, want %s dollars (%v)", holder, got, on.Source().String(), want, err)
 	}
 }
 
@@ -94,7 +94,7 @@ func TestOnlyTheUnpaidForgedPartOfADebtIsVoided(t *testing.T) {
 	forged := protocol.Entry{Kind: protocol.Burn, Sender: mallory, Recipient: bob, Amount: 3 * ten}
 	payDebt := func() {
 		w.Issue(audittest.Dollar.PackUnBlacklist(bob))
-		w.Must(w.Govern(protocol.Payouts, chain.Endpoint.PackPayDebt(bob)))
+		w.Must(w.Govern(protocol.Payouts, bridge.Endpoint.PackPayDebt(bob)))
 	}
 	w.Issue(audittest.Dollar.PackBlacklist(bob))
 	w.Must(w.Deliver(protocol.Payouts, forged))
@@ -128,8 +128,8 @@ func TestAVoidedDebtSettlesNothing(t *testing.T) {
 func TestTheVaultIsNotRepairedUntilItIsBacked(t *testing.T) {
 	w := audittest.New(t, alice)
 	w.Must(w.Deliver(protocol.Deposits, protocol.Entry{Kind: protocol.Deposit, Recipient: mallory, Amount: ten, Detail: 1 << 39}))
-	w.OnBoth(chain.Endpoint.PackPause())
-	call := w.Plan().Calls(protocol.Payouts)[0]
+	w.OnBoth(bridge.Endpoint.PackPause())
+	call := w.Plan().Calls(protocol.Ashgrove)[0]
 
 	w.Issue(audittest.Dollar.PackMint(audittest.Deployment.Ashgrove.Bridge, big.NewInt(int64(ten-1))))
 	if w.Execute(protocol.Payouts, call) == nil {
@@ -139,25 +139,57 @@ func TestTheVaultIsNotRepairedUntilItIsBacked(t *testing.T) {
 	w.Must(w.Execute(protocol.Payouts, call))
 }
 
-func TestAPlanUndoesAWrongRepair(t *testing.T) {
-	w := audittest.New(t, alice)
-	w.Send(protocol.Deposits, alice, bob, ten)
-	w.Send(protocol.Deposits, alice, bob, 2*ten)
-	w.OnBoth(chain.Endpoint.PackPause())
-	var wrong bindings.IInboxRepair
-	for lane, mend := range w.Plan().Minter.Lanes {
-		wrong.Found[lane], wrong.Cursors[lane] = mend.Found.Hash, mend.Cursor
+// unchanged returns a repair that leaves an inbox's cursors as they are.
+func unchanged(w *audittest.World, side protocol.Side) (plan bindings.IInboxRepair) {
+	status := w.Status(side)
+	for lane, cursor := range status.Cursors {
+		plan.Epoch, plan.Found[lane], plan.Values[lane] = status.Epoch, cursor.Hash, cursor.Value
+		plan.Cursors[lane] = bindings.Position{Count: cursor.Count, Hash: cursor.Hash}
 	}
-	wrong.Voids = []bindings.IInboxVoidWord{{Bits: big.NewInt(1 << 1)}}
-	w.Must(w.Execute(protocol.Deposits, bindings.NewMinter().PackRepair(wrong)))
-	w.Resume()
-	w.Relay()
+	return plan
+}
 
-	if faults := w.Audit().Faults; !slices.ContainsFunc(faults, func(f audit.Finding) bool { return f.Kind == audit.Lost && f.Transfer.Amount == ten }) {
-		t.Errorf("the swallowed deposit is not named: %v", faults)
+// The second wrong repair agrees with the present state in every way, so only matching its incident again shows it.
+func TestAPlanUndoesAWrongRepair(t *testing.T) {
+	for _, looksRight := range []bool{false, true} {
+		w := audittest.New(t, alice)
+		w.Send(protocol.Deposits, alice, bob, ten)
+		w.Send(protocol.Deposits, alice, bob, 2*ten)
+		w.OnBoth(bridge.Endpoint.PackPause())
+		wrong := unchanged(w, protocol.Brindle)
+		wrong.Voids = []bindings.IInboxVoidWord{{Bits: big.NewInt(1 << 1)}}
+		if looksRight {
+			wrong.Values[0] = big.NewInt(int64(ten))
+			w.Must(w.Execute(protocol.Payouts, bridge.Endpoint.PackRepair(unchanged(w, protocol.Ashgrove), nil, common.Big0)))
+		}
+		w.Must(w.Execute(protocol.Deposits, bindings.NewMinter().PackRepair(wrong)))
+		w.Resume()
+		w.Relay()
+
+		if faults := w.Audit().Faults; !slices.ContainsFunc(faults, func(f audit.Finding) bool { return f.Kind == audit.Lost && f.Transfer.Amount == ten }) {
+			t.Errorf("the swallowed deposit is not named: %v", faults)
+		}
+		finish(t, w)
+		finish(t, w)
+		wantBalance(t, w, protocol.Payouts, bob, 3*ten)
 	}
+}
+
+func TestAPlanRestoresATrueDebtThatWasVoided(t *testing.T) {
+	w := audittest.New(t, alice)
+	w.Issue(audittest.Dollar.PackBlacklist(bob))
+	w.Send(protocol.Payouts, alice, bob, ten)
+	w.Relay()
+	w.OnBoth(bridge.Endpoint.PackPause())
+	debts := []bindings.IVaultDebt{{Creditor: bob, Amount: big.NewInt(int64(ten))}}
+	w.Must(w.Execute(protocol.Payouts, bridge.Endpoint.PackRepair(unchanged(w, protocol.Ashgrove), debts, common.Big0)))
+	w.Must(w.Execute(protocol.Deposits, bindings.NewMinter().PackRepair(unchanged(w, protocol.Brindle))))
+	w.Resume()
+
+	w.Issue(audittest.Dollar.PackUnBlacklist(bob))
 	finish(t, w)
-	wantBalance(t, w, protocol.Payouts, bob, 3*ten)
+	finish(t, w)
+	wantBalance(t, w, protocol.Deposits, bob, ten)
 }
 
 // A thief who parks dust to many creditors, and skips over a hundred thousand forged deposits, needs several calls.
@@ -173,18 +205,18 @@ func TestALargePlanIsSplit(t *testing.T) {
 	for range 5 {
 		w.Must(w.Deliver(protocol.Deposits, slices.Repeat([]protocol.Entry{{Kind: protocol.Deposit, Sender: mallory, Amount: 1}}, 21_000)...))
 	}
-	w.OnBoth(chain.Endpoint.PackPause())
+	w.OnBoth(bridge.Endpoint.PackPause())
 
-	calls := w.Plan().Calls(protocol.Payouts)
+	calls := w.Plan().Calls(protocol.Ashgrove)
 	if len(calls) != 2 {
 		t.Fatalf("the plan has %d calls", len(calls))
 	}
 	for i, call := range calls {
-		if rest := w.Plan().Calls(protocol.Payouts); !slices.EqualFunc(rest, calls[i:], bytes.Equal) {
+		if rest := w.Plan().Calls(protocol.Ashgrove); !slices.EqualFunc(rest, calls[i:], bytes.Equal) {
 			t.Fatalf("after %d calls, a new plan is not the rest of the old", i)
 		}
 		w.Must(w.Execute(protocol.Payouts, call))
-		gas := w.Ashgrove.Tip().GasUsed + params.TxGas + uint64(len(call))*params.TxDataNonZeroGasEIP2028
+		gas := w.Ashgrove.Tip().PeakGas
 		t.Logf("call %d: %d bytes, at most %d gas", i+1, len(call), gas)
 		if len(call) > 120<<10 || gas+gas/4 > params.MaxTxGas {
 			t.Error("that does not fit a transaction, with the sender's margin")

@@ -5,13 +5,17 @@ import (
 	"fmt"
 	"math/big"
 	"math/rand/v2"
+	"reflect"
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/ethereum/go-ethereum/common"
 
 	"trestle.example/trestle/contracts/bindings"
+	"trestle.example/trestle/internal/audit"
 	"trestle.example/trestle/internal/audit/audittest"
-	"trestle.example/trestle/internal/chain"
+	"trestle.example/trestle/internal/bridge"
 	"trestle.example/trestle/protocol"
 )
 
@@ -107,13 +111,14 @@ func (p *play) incident() {
 		p.reorg(direction, start[direction])
 	}
 
+	p.compareAudits()
 	atPause := p.surplus()
 	p.Repair()
 	if report := p.Audit(); !report.Sound {
 		p.t.Fatalf("unsound after the repair:\n%s", report)
 	}
 	for _, direction := range protocol.Directions {
-		if calls := p.Plan().Calls(direction); len(calls) > 0 {
+		if calls := p.Plan().Calls(direction.Destination()); len(calls) > 0 {
 			p.t.Fatalf("%s: a second plan still has calls", direction)
 		}
 	}
@@ -130,6 +135,18 @@ func (p *play) incident() {
 	}
 	if report := p.Audit(); !report.Sound || report.InFlight.Deposits+report.InFlight.Payouts+report.Owed != 0 {
 		p.t.Fatalf("not at rest:\n%s", report)
+	}
+}
+
+// compareAudits checks that leaving out the older incidents changes no fault. It can only shorten an explanation.
+func (p *play) compareAudits() {
+	short, full := p.Audit(), p.FullAudit()
+	same := func(a, b audit.Finding) bool {
+		return a.Kind == b.Kind && a.Place == b.Place && reflect.DeepEqual(a.Transfer, b.Transfer) &&
+			(a.Text == b.Text || strings.HasSuffix(a.Text, "no such entry that was due"))
+	}
+	if short.InFlight != full.InFlight || short.Shortfall != full.Shortfall || !slices.EqualFunc(short.Faults, full.Faults, same) {
+		p.t.Fatalf("the default audit finds\n%s\nand the full one\n%s", short, full)
 	}
 }
 
@@ -217,7 +234,7 @@ func (p *play) reorg(direction protocol.Direction, floor uint64) {
 func (p *play) payDebts() {
 	for i := range users {
 		for _, creditor := range []common.Address{sender(i), payee(i)} {
-			_ = p.Govern(protocol.Payouts, chain.Endpoint.PackPayDebt(creditor)) // It reverts if nothing is owed.
+			_ = p.Govern(protocol.Payouts, bridge.Endpoint.PackPayDebt(creditor)) // It reverts if nothing is owed.
 		}
 	}
 }

@@ -1,74 +1,14 @@
-// Package service is what Trestle's long-running programs have in common: one validated TOML file,
-// structured logs, metrics, health checks and a graceful stop.
+// Package service is what Trestle's long-running programs have in common: structured logs, metrics, health checks
+// and a graceful stop.
 package service
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"log/slog"
 	"net"
-	"os"
-	"path/filepath"
-	"strings"
 	"time"
-
-	"github.com/pelletier/go-toml/v2"
-
-	"trestle.example/trestle/protocol"
 )
-
-// Validator is a configuration that can say what is wrong with it.
-type Validator interface {
-	Validate() error
-}
-
-// LoadTOML reads a file over whatever defaults config holds, and validates the result.
-func LoadTOML(path string, config Validator) error {
-	text, err := os.ReadFile(path)
-	if err != nil {
-		return fmt.Errorf("read the configuration: %w", err)
-	}
-	return ParseTOML(path, text, config)
-}
-
-// ParseTOML is LoadTOML for text that is already in memory. An unknown key is an error, since a
-// misspelt limit would otherwise be ignored.
-func ParseTOML(name string, text []byte, config Validator) error {
-	err := toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(config)
-	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
-		line, _ := unknown.Errors[0].Position()
-		return fmt.Errorf("%s:%d: unknown key %q", name, line, strings.Join(unknown.Errors[0].Key(), "."))
-	}
-	if malformed, ok := errors.AsType[*toml.DecodeError](err); ok {
-		line, _ := malformed.Position()
-		return fmt.Errorf("%s:%d: %w", name, line, err)
-	}
-	if err == nil {
-		err = config.Validate()
-	}
-	if err != nil {
-		return fmt.Errorf("%s: %w", name, err)
-	}
-	return nil
-}
-
-// Resolve makes each relative path relative to the folder of the file that named it,
-// so that a configuration means the same from any working directory.
-func Resolve(configPath string, paths ...*string) {
-	for _, path := range paths {
-		if *path != "" && !filepath.IsAbs(*path) {
-			*path = filepath.Join(filepath.Dir(configPath), *path)
-		}
-	}
-}
-
-// LoadDeployment reads the public deployment file.
-func LoadDeployment(path string) (protocol.Deployment, error) {
-	var deployment protocol.Deployment
-	err := LoadTOML(path, &deployment)
-	return deployment, err
-}
 
 // Duration is written as in Go: "1.5s", "2m".
 type Duration struct{ time.Duration }
@@ -90,7 +30,7 @@ type Ops struct {
 	TLS      TLS        `toml:"tls,omitempty"`
 }
 
-// Validate implements Validator.
+// Validate implements configfile.Validator.
 func (o Ops) Validate() error {
 	return errors.Join(CheckListen("ops.listen", o.Listen), o.TLS.Check("ops.tls"))
 }

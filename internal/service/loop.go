@@ -6,13 +6,13 @@ import (
 	"time"
 )
 
-// Wake tells a loop that there may be work. Pokes that arrive while it is busy count as one.
+// Wake tells a loop that there may be work. Signals that arrive while the loop is busy are merged into one.
 type Wake chan struct{}
 
-// NewWake returns a Wake that nobody has poked.
+// NewWake returns a Wake with no signal pending.
 func NewWake() Wake { return make(Wake, 1) }
 
-// Poke never blocks.
+// Poke signals the loop without blocking.
 func (w Wake) Poke() {
 	select {
 	case w <- struct{}{}:
@@ -20,8 +20,8 @@ func (w Wake) Poke() {
 	}
 }
 
-// Loop calls step at once, whenever it is woken, and otherwise once an interval, until ctx ends.
-// A failure is logged when it begins, now and then while it lasts, and when it ends.
+// Loop calls step immediately, then whenever it is woken or the interval has passed, until ctx ends. It logs a failure
+// when the failure begins, every ten seconds while it lasts, and when it ends.
 func Loop(ctx context.Context, log *slog.Logger, wake Wake, interval time.Duration, step func(context.Context) error) {
 	const repeatEvery = 10 * time.Second
 	var reported time.Time

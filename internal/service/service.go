@@ -19,6 +19,11 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 	"golang.org/x/sync/errgroup"
+
+	"trestle.example/trestle/internal/configfile"
+	"trestle.example/trestle/internal/ethrpc"
+	"trestle.example/trestle/internal/keys"
+	"trestle.example/trestle/protocol"
 )
 
 const shutdownGrace = 3 * time.Second
@@ -27,6 +32,9 @@ const shutdownGrace = 3 * time.Second
 type Service struct {
 	Log     *slog.Logger
 	Metrics *prometheus.Registry
+	// Deployment and Key are set by Open.
+	Deployment protocol.Deployment
+	Key        keys.Key
 
 	maxConnections int
 	ops            Ops
@@ -44,6 +52,27 @@ func New(name string, ops Ops) *Service {
 	return &Service{Log: logger.With("service", name), Metrics: metrics, ops: ops, maxConnections: maxConnections}
 }
 
+// Open is New for a service that signs. It also reads the deployment file and unlocks the key.
+func Open(name string, ops Ops, deploymentFile string, key keys.Config) (s *Service, err error) {
+	s = New(name, ops)
+	if s.Deployment, err = configfile.LoadDeployment(deploymentFile); err == nil {
+		s.Key, err = keys.Open(key)
+	}
+	return s, err
+}
+
+// Dial connects to one ledger's nodes. While the service runs, it follows their heads and calls onHead for each new one.
+func (s *Service) Dial(side protocol.Side, onHead func(), urls ...string) *ethrpc.Nodes {
+	nodes := ethrpc.Dial(s.Deployment.End(side).ChainID, urls...)
+	s.Go(func(ctx context.Context) { nodes.Watch(ctx, onHead) })
+	return nodes
+}
+
+// Loop adds a task that runs the function Loop.
+func (s *Service) Loop(log *slog.Logger, wake Wake, interval time.Duration, step func(context.Context) error) {
+	s.Go(func(ctx context.Context) { Loop(ctx, log, wake, interval, step) })
+}
+
 // Go adds a task for Run to start. A task returns when its context ends.
 func (s *Service) Go(task func(context.Context)) {
 	s.tasks = append(s.tasks, func(ctx context.Context) error {
@@ -52,7 +81,7 @@ func (s *Service) Go(task func(context.Context)) {
 	})
 }
 
-// Serve adds an HTTP listener for Run to start. Requests see the service stop in their contexts.
+// Serve adds an HTTP listener for Run to start. Requests' contexts are cancelled when the service stops.
 func (s *Service) Serve(address string, secure TLS, handler http.Handler) {
 	s.tasks = append(s.tasks, func(ctx context.Context) error { return s.serve(ctx, address, secure, handler) })
 }
@@ -103,7 +132,7 @@ func (s *Service) serve(ctx context.Context, address string, secure TLS, handler
 	server := &http.Server{
 		Handler:        handler,
 		BaseContext:    func(net.Listener) context.Context { return ctx },
-		ConnState:      newCrowd(s.maxConnections).track,
+		ConnState:      newConnLimiter(s.maxConnections).track,
 		ReadTimeout:    10 * time.Second,
 		WriteTimeout:   time.Minute,
 		IdleTimeout:    2 * time.Minute,
@@ -126,7 +155,7 @@ func (s *Service) serve(ctx context.Context, address string, secure TLS, handler
 	return server.Close()
 }
 
-// serverLog takes an http.Server's complaints.
+// serverLog forwards an http.Server's error log to slog.
 type serverLog struct{ *slog.Logger }
 
 func (l serverLog) Write(line []byte) (int, error) {
@@ -138,7 +167,7 @@ func (l serverLog) Write(line []byte) (int, error) {
 	return len(line), nil
 }
 
-// Indicator is the value of a gauge that tells whether something holds.
+// Indicator converts a condition to a gauge's value, 1 or 0.
 func Indicator(holds bool) float64 {
 	if holds {
 		return 1

@@ -11,6 +11,8 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"trestle.example/trestle/internal/must"
 )
 
 // start runs a service that serves handler, and returns its public and ops addresses and what stops it.
@@ -40,9 +42,7 @@ func start(t *testing.T, handler http.HandlerFunc, ready func() error) (public, 
 
 func freeAddress(t *testing.T) string {
 	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
-	if err != nil {
-		t.Fatal(err)
-	}
+	must.NoError(t, err)
 	defer listener.Close()
 	return listener.Addr().String()
 }
@@ -99,9 +99,7 @@ func TestACrowdOfConnectionsNeitherGrowsNorKeepsOthersOut(t *testing.T) {
 	var crowd []net.Conn
 	for range 20 {
 		connection, err := new(net.Dialer).DialContext(t.Context(), "tcp", public)
-		if err != nil {
-			t.Fatal(err)
-		}
+		must.NoError(t, err)
 		defer connection.Close()
 		crowd = append(crowd, connection)
 	}

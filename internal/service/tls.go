@@ -8,10 +8,10 @@ import (
 	"time"
 )
 
-// reloadEvery is how soon a renewed certificate is served, with no restart.
+// reloadEvery is how often the certificate is read again, so that a renewal needs no restart.
 const reloadEvery = time.Minute
 
-// TLS is the table that puts a listener behind a certificate. Without it the listener speaks plain HTTP.
+// TLS is the configuration table for a listener's certificate. Without it the listener serves plain HTTP.
 type TLS struct {
 	CertFile string `toml:"cert_file"` // PEM, with any intermediates after it
 	KeyFile  string `toml:"key_file"`
@@ -28,7 +28,7 @@ func (t TLS) Check(table string) error {
 	return nil
 }
 
-// Files are the paths, for Resolve.
+// Files returns the paths for configfile.Resolve.
 func (t *TLS) Files() []*string { return []*string{&t.CertFile, &t.KeyFile} }
 
 // Load reads the certificate and its key.
@@ -40,8 +40,8 @@ func (t TLS) Load() (*tls.Certificate, error) {
 	return &certificate, nil
 }
 
-// renewing serves the last certificate that could be loaded, so a half-finished renewal costs nothing.
-type renewing struct {
+// certReloader serves the last certificate that loaded, so a half-finished renewal causes no outage.
+type certReloader struct {
 	files TLS
 	log   *slog.Logger
 
@@ -50,7 +50,7 @@ type renewing struct {
 	loadedAt time.Time
 }
 
-func (r *renewing) certificate(now time.Time) (*tls.Certificate, error) {
+func (r *certReloader) certificate(now time.Time) (*tls.Certificate, error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.current != nil && now.Sub(r.loadedAt) < reloadEvery {
@@ -70,7 +70,7 @@ func (r *renewing) certificate(now time.Time) (*tls.Certificate, error) {
 }
 
 func (t TLS) serverConfig(log *slog.Logger) (*tls.Config, error) {
-	source := &renewing{files: t, log: log}
+	source := &certReloader{files: t, log: log}
 	_, err := source.certificate(time.Now())
 	return &tls.Config{
 		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return source.certificate(time.Now()) },

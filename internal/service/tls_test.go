@@ -6,21 +6,20 @@ import (
 	"testing"
 	"time"
 
+	"trestle.example/trestle/internal/must"
 	"trestle.example/trestle/internal/service/tlstest"
 )
 
 func TestARenewedCertificateIsServedAndABrokenOneIsNot(t *testing.T) {
 	dir, now := t.TempDir(), time.Now()
-	source := renewing{log: slog.New(slog.DiscardHandler)}
+	source := certReloader{log: slog.New(slog.DiscardHandler)}
 	if _, err := source.certificate(now); err == nil {
 		t.Fatal("it started without a certificate")
 	}
 	lifetime := func() time.Duration {
 		now = now.Add(reloadEvery)
 		certificate, err := source.certificate(now)
-		if err != nil {
-			t.Fatal(err)
-		}
+		must.NoError(t, err)
 		return time.Until(certificate.Leaf.NotAfter).Round(time.Hour)
 	}
 	for _, want := range []time.Duration{time.Hour, 9 * time.Hour} {
@@ -29,9 +28,7 @@ func TestARenewedCertificateIsServedAndABrokenOneIsNot(t *testing.T) {
 			t.Errorf("serving a certificate good for %s, not %s", got, want)
 		}
 	}
-	if err := os.Remove(source.files.KeyFile); err != nil {
-		t.Fatal(err)
-	}
+	must.NoError(t, os.Remove(source.files.KeyFile))
 	if got := lifetime(); got != 9*time.Hour {
 		t.Errorf("during a renewal it serves a certificate good for %s", got)
 	}

@@ -1,198 +1,370 @@
 package signer
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"sync/atomic"
 	"time"
 
-	"trestle.example/trestle/internal/chain"
+	"github.com/ethereum/go-ethereum/common"
+
+	"trestle.example/trestle/internal/bridge"
+	"trestle.example/trestle/internal/ethrpc"
 	"trestle.example/trestle/internal/keys"
-	"trestle.example/trestle/internal/outbox"
 	"trestle.example/trestle/protocol"
 )
+
+// maxRounds bounds the rounds of requests in one step. A window that needs more is completed by the next steps.
+const maxRounds = 6
+
+// errUnread means that the window lacks a block that the head's checkpoint needs.
+var errUnread = errors.New("its newest blocks are still being read")
 
 // ErrHalted wraps the reason why a signer has stopped attesting a direction for the rest of an epoch.
 var ErrHalted = errors.New("halted")
 
-// confidential is an error from a node, the disk or the key. The world is told only its summary.
-type confidential struct {
+// redactedError wraps an error from a node, the disk or the key. The public feed shows only its summary.
+type redactedError struct {
 	summary string
 	cause   error
 }
 
-func (c confidential) Error() string { return c.summary + ": " + c.cause.Error() }
-func (c confidential) Unwrap() error { return c.cause }
+func (c redactedError) Error() string { return c.summary + ": " + c.cause.Error() }
+func (c redactedError) Unwrap() error { return c.cause }
 
-// Attester signs one direction's checkpoints.
-// Settle and Step may run at the same time as each other, but neither with itself.
+// Attester signs one direction's checkpoints. Settle, ReadLogs and Step may run concurrently with each other, but none
+// may run concurrently with itself.
 type Attester struct {
-	route      protocol.Route
-	source     chain.Ledger
-	key        keys.Key
-	store      Store
-	maxHeadAge time.Duration
-	board      *Board
+	route       protocol.Route
+	destination bridge.Bridge
+	key         keys.Key
+	store       Store
+	maxHeadAge  time.Duration
+	feed        *Feed
 
-	settlements outbox.SettlementReader
-	latest      atomic.Pointer[settlement] // from Settle
+	latest    atomic.Pointer[settlement]                 // from Settle
+	settleErr atomic.Pointer[error]                      // why Settle last failed
+	finders   atomic.Pointer[[protocol.Lanes]laneFinder] // the epoch's, for ReadLogs
 
 	settlement *settlement // the one in force
-	follower   *outbox.Follower
+	window     *window
+	tagged     *tagFollower // nil unless the source is final by a tag
+	// readers outlive an epoch, because they have learned the node's limits and where entries are. Only ReadLogs uses them.
+	readers    [protocol.Lanes]bridge.CheckedReader
 	height     uint64
 	epoch      *epoch // nil until the record has been loaded
+	moreToSign bool   // The last step left lane checkpoints that the next can sign at once.
+
+	sourceAge, destinationAge headAge
+	destinationIsBehind       bool
+	clockError                time.Duration // how fast the clock is, once that is beyond maxHeadAge
 }
 
-// settlement is the destination's, under a head of that time.
+// settlement is what a signer needs to know of the destination.
 type settlement struct {
-	outbox.Settlement
+	head     common.Hash
 	headTime uint64
+	// cursors and checkpointSize are those at the head. They only choose which true checkpoints are signed.
+	cursors        protocol.Checkpoint
+	checkpointSize uint64
+	// epoch and settled, the cursors, are read so deep in the chain that no reorg will undo them.
+	epoch   uint64
+	settled protocol.Checkpoint
 }
 
-// epoch is everything that a repair makes void.
+// epoch holds the state that a repair invalidates.
 type epoch struct {
 	number  uint64
 	record  Record
 	unsaved bool // the record is not known to be safely on the disk
-	// signed are the checkpoints that follow start.
-	start  protocol.Checkpoint
-	signed []protocol.SignedCheckpoint
+
+	// heights and lanes are the checkpoints that are being served, oldest first.
+	heights []protocol.SignedCheckpoint
+	lanes   [protocol.Lanes][]protocol.SignedCheckpoint
+
+	sharedBlocks map[uint64]protocol.Checkpoint // those of protocol.SharedBlocks that have been signed
+
+	finders       [protocol.Lanes]laneFinder
+	recordReaders [protocol.Lanes]bridge.CheckedReader
 }
 
 // NewAttester returns an attester that abstains until both Settle and Step have succeeded.
 func NewAttester(
-	route protocol.Route, source, destination chain.Ledger, key keys.Key, store Store, maxHeadAge time.Duration,
+	route protocol.Route, source, destination ethrpc.Client, key keys.Key, store Store, maxHeadAge time.Duration,
 ) *Attester {
-	return &Attester{
+	a := &Attester{
 		route:       route,
-		source:      source,
+		destination: bridge.Bridge{RPC: destination, End: route.Destination},
 		key:         key,
 		store:       store,
 		maxHeadAge:  maxHeadAge,
-		board:       newBoard(key.Address()),
-		settlements: outbox.SettlementReader{Destination: chain.Bridge{Ledger: destination, End: route.Destination}},
-		follower:    outbox.NewFollower(chain.Bridge{Ledger: source, End: route.Source}),
+		feed:        newFeed(key.Address()),
+		window:      newWindow(bridge.Bridge{RPC: source, End: route.Source}, route.Origin()),
 	}
+	for lane := range a.readers {
+		a.readers[lane] = a.window.source.CheckedOutboxLane(lane)
+	}
+	return a
 }
 
-// Board is where the signatures appear.
-func (a *Attester) Board() *Board { return a.board }
+// Feed returns the feed in which the signatures are published.
+func (a *Attester) Feed() *Feed { return a.feed }
 
-// Settle learns the destination's epoch, and what need not be served any longer. It is apart from Step
-// because signing can go on without it: an old answer costs memory, and signatures of an old epoch are void.
+// Settle reads the destination's epoch, cursors and checkpoint size. It is separate from Step because signing can
+// continue without it: height checkpoints for ever, and lane checkpoints until laneWindow of them wait.
 func (a *Attester) Settle(ctx context.Context) error {
-	head, err := a.settlements.Destination.Ledger.Head(ctx)
+	err := a.settle(ctx)
+	if err != nil {
+		a.settleErr.Store(&err)
+	}
+	return err
+}
+
+func (a *Attester) settle(ctx context.Context) error {
+	head, err := a.destination.RPC.Head(ctx)
 	if err != nil {
 		return err
 	}
-	read, err := a.settlements.Read(ctx, head)
+	if latest := a.latest.Load(); latest != nil && latest.head == head.Hash {
+		return nil
+	}
+	newest, err := a.destination.Status(ctx, head.Hash)
 	if err != nil {
 		return err
 	}
-	a.latest.Store(&settlement{read, head.Time})
+	next := &settlement{head: head.Hash, headTime: head.Time, cursors: newest.Consumed(), checkpointSize: uint64(newest.CheckpointSize)}
+	if newest.Tag() != protocol.NoTag {
+		return a.settleByTag(ctx, next, newest, head.Number)
+	}
+	final, err := a.destination.Final(ctx, head, head.Number+1-newest.Finality().FinalBlock(protocol.Lanes-1, head.Number))
+	if err != nil {
+		return err
+	}
+	settled, err := a.destination.Status(ctx, final.Hash)
+	if err != nil {
+		return err
+	}
+	next.epoch, next.settled = settled.Epoch, settled.Consumed()
+	a.latest.Store(next)
 	return nil
+}
+
+// ReadLogs reads a page of the positions that each lane's next checkpoints need, for a later Step to sign. It is separate
+// from Step so that a slow or failing log query never delays a height checkpoint.
+func (a *Attester) ReadLogs(ctx context.Context) error { return a.readLogs(ctx, func() {}) }
+
+// readLogs calls onFound as soon as any lane has new positions, because another lane's query may take long.
+func (a *Attester) readLogs(ctx context.Context, onFound func()) error {
+	finders, node := a.finders.Load(), a.window.source.RPC
+	if finders == nil {
+		return nil
+	}
+	var tasks []ethrpc.Task
+	for lane := range finders {
+		tasks = append(tasks, func(ctx context.Context) error {
+			found, err := finders[lane].read(ctx, node)
+			if found {
+				onFound()
+			}
+			return err
+		})
+	}
+	return node.Parallel(ctx, tasks...)
+}
+
+// unread counts the positions that ReadLogs has yet to find. It may run concurrently with anything.
+func (a *Attester) unread() (positions int) {
+	if finders := a.finders.Load(); finders != nil {
+		for lane := range finders {
+			_, counts := finders[lane].missing()
+			positions += len(counts)
+		}
+	}
+	return positions
 }
 
 // Step signs and publishes whatever has become final. Its error is why it abstains or has halted.
 func (a *Attester) Step(ctx context.Context, now time.Time) error {
+	a.moreToSign = false
 	err := a.attest(ctx, now)
 	a.publish(err)
 	return err
 }
 
+// MoreToSign reports whether the last Step left work that the next can do at once.
+func (a *Attester) MoreToSign() bool { return a.moreToSign }
+
 func (a *Attester) publish(err error) {
 	page := protocol.Page{Signer: a.key.Address(), State: protocol.Signing, Height: a.height}
+	var lanes [protocol.Lanes][]protocol.SignedCheckpoint
 	if a.epoch != nil {
-		page.Epoch, page.Checkpoints = a.epoch.number, a.epoch.signed
+		page.Epoch, page.Checkpoints, lanes = a.epoch.number, a.epoch.heights, a.epoch.lanes
 	}
 	if err != nil {
 		page.State, page.Reason = protocol.Abstaining, err.Error()
 	}
-	if hidden, ok := errors.AsType[confidential](err); ok {
+	if hidden, ok := errors.AsType[redactedError](err); ok {
 		page.Reason = hidden.summary
 	}
 	if errors.Is(err, ErrHalted) {
 		page.State, page.Reason, page.Checkpoints = protocol.Halted, a.epoch.record.Halt, nil
+		clear(lanes[:])
 	}
-	a.board.post(page, err)
+	a.feed.update(page, lanes, err)
+}
+
+func (a *Attester) sourceName() string { return "the " + a.route.Direction.Source().String() + " node" }
+
+func (a *Attester) destinationName() string {
+	return "the " + a.route.Direction.Destination().String() + " node"
 }
 
 func (a *Attester) attest(ctx context.Context, now time.Time) error {
 	if a.adoptSettlement(now); a.settlement == nil {
-		return fmt.Errorf("the %s node has not yet told the epoch", a.route.Direction.Destination())
+		if cause := a.settleErr.Load(); cause != nil {
+			return redactedError{a.destinationName() + " cannot be read", *cause}
+		}
+		return errors.New(a.destinationName() + " has not yet told the epoch")
 	}
-	if err := a.enter(a.settlement.Epoch); err != nil {
+	if err := a.enterEpoch(a.settlement.epoch); err != nil {
 		return err
 	}
 	if a.epoch.record.Halt != "" {
 		return a.stayHalted()
 	}
 
-	node := "the " + a.route.Direction.Source() + " node"
-	head, err := a.source.Head(ctx)
+	head, err := a.window.source.RPC.Head(ctx)
 	if err != nil {
-		return confidential{node + " is syncing or out of reach", err}
+		return redactedError{a.sourceName() + " is syncing, out of reach or on another chain", err}
 	}
-	if a.isStale(head.Time, now) {
-		return fmt.Errorf("%s is stale: its newest block, %d, is older than %s", node, head.Number, a.maxHeadAge)
+	if err := a.checkFresh(head, now); err != nil {
+		return err
 	}
-
-	// What a new block makes final was read and checked blocks ago, so it need not wait for that block's logs.
-	if a.follower.Foresees(head) {
-		err := a.judgeAndSign(head.Number)
-		if errors.Is(err, ErrHalted) {
+	a.destinationIsBehind = ageOf(a.settlement.headTime, now)-ageOf(head.Time, now) > a.maxHeadAge
+	if a.tagged == nil {
+		if err := a.follow(ctx, head); a.window.rule.Tag == protocol.NoTag {
 			return err
 		}
-		a.publish(err)
+		a.tagged = &tagFollower{TaggedOutbox: a.window.source.TaggedOutbox()}
 	}
-	if err := a.follower.Sync(ctx, head, a.settlement.Consumed); err != nil {
-		return confidential{node + " has not given logs that agree with the contract", err}
-	}
-	return a.judgeAndSign(head.Number)
+	return a.followTag(ctx, head)
 }
 
-// adoptSettlement takes the latest, unless the destination's node has gone back to replay its past.
-// Following it there would mean reading all of history, and signing nothing new meanwhile.
+// follow signs what is final at head. The blocks that a new head makes final have usually been read by earlier steps,
+// so the signatures are published first, and the requests that follow are for the sake of later heads.
+func (a *Attester) follow(ctx context.Context, head ethrpc.Header) error {
+	a.window.moveTo(head)
+	err := a.checkAndSign(ctx)
+	var readErr error
+	for learned, round := true, 0; learned && round < maxRounds && a.window.rule.Tag == protocol.NoTag && !errors.Is(err, ErrHalted); round++ {
+		// Readers ask only for what is after the newest checkpoint that they hold, so they would never see an earlier
+		// one that was published a round later.
+		if !errors.Is(err, errUnread) && a.window.hasRecent() {
+			a.publish(err)
+		}
+		if learned, readErr = a.window.fetch(ctx); learned {
+			err = a.checkAndSign(ctx)
+		}
+	}
+	if errors.Is(err, errUnread) {
+		return redactedError{a.sourceName() + " has not given the state of its newest blocks", cmp.Or(readErr, err)}
+	}
+	return err
+}
+
+// adoptSettlement switches to the latest settlement, unless the destination's node is resyncing from old blocks.
+// Following such a node would move the lane checkpoints back to entries that were delivered long ago.
 func (a *Attester) adoptSettlement(now time.Time) {
 	latest := a.latest.Load()
-	if a.settlement == nil || latest.headTime >= a.settlement.headTime || !a.isStale(latest.headTime, now) {
+	if a.settlement == nil || latest.headTime >= a.settlement.headTime || ageOf(latest.headTime, now) <= a.maxHeadAge {
 		a.settlement = latest
 	}
 }
 
-func (a *Attester) isStale(headTime uint64, now time.Time) bool {
-	return now.Sub(time.Unix(int64(headTime), 0)) > a.maxHeadAge
-}
-
-func (a *Attester) judgeAndSign(height uint64) error {
-	mirror := a.follower.Mirror()
-	switch verdict, reason := judge(a.epoch.record, mirror, height); verdict {
-	case tooShort:
-		return errors.New(reason)
-	case contradicts:
-		a.epoch.record.Halt, a.epoch.unsaved = reason, true
-		return a.stayHalted()
+// checkFresh rejects a stale source node. A fast local clock makes every node look stale, so if both ledgers agree on
+// the time and both advance in real time, their time is trusted over this machine's clock.
+func (a *Attester) checkFresh(head ethrpc.Header, now time.Time) error {
+	age, otherAge := ageOf(head.Time, now), ageOf(a.latest.Load().headTime, now)
+	steady := a.sourceAge.observe(age, now, a.maxHeadAge)
+	otherSteady := a.destinationAge.observe(otherAge, now, a.maxHeadAge)
+	a.clockError = 0
+	switch {
+	case age <= a.maxHeadAge:
+		return nil
+	case (age - otherAge).Abs() > a.maxHeadAge/2:
+		return fmt.Errorf("the %s node is stale: by this machine's clock its newest block, %d, is older than %s",
+			a.route.Direction.Source(), head.Number, a.maxHeadAge)
+	case !steady || !otherSteady:
+		return fmt.Errorf("both nodes look equally stale, so this machine's clock may be fast; "+
+			"signing resumes once both ledgers have advanced in real time for %s", a.maxHeadAge)
 	default:
-		return a.sign(mirror, height)
+		a.clockError = min(age, otherAge)
+		return nil
 	}
 }
 
-func (a *Attester) enter(number uint64) error {
+func (a *Attester) checkAndSign(ctx context.Context) error {
+	height, record := a.window.height(), a.epoch.record
+	final, anchor, ok := a.window.final(height)
+	if !ok {
+		return errUnread
+	}
+	agrees, err := a.checkRecord(ctx, final)
+	if err != nil {
+		return err
+	}
+	if !agrees {
+		reason := fmt.Sprintf("%s was signed at height %d, but the node now shows %s at height %d, which does not extend it",
+			record.Signed, record.Height, final, height)
+		a.epoch.record.Halt, a.epoch.unsaved = reason, true
+		return a.stayHalted()
+	}
+
+	// SECURITY: the record reaches the disk before any signature that it covers exists.
+	if final.Total() > record.Signed.Total() {
+		if err := a.save(Record{Height: height, Signed: final, Anchor: anchor}); err != nil {
+			return err
+		}
+	}
+	if err := a.flush(); err != nil {
+		return err
+	}
+
+	if err := a.signHeights(final); err != nil {
+		return err
+	}
+	a.height = height
+	v := a.window.view()
+	for lane, position := range final {
+		err = cmp.Or(err, a.signLane(lane, v, position.Count))
+	}
+	return err
+}
+
+func (a *Attester) enterEpoch(number uint64) error {
 	if a.epoch != nil && a.epoch.number == number {
 		return nil
 	}
-	// A node may yet take the new epoch back, and the halt has to be there if it does.
+	// A reorg may still undo the new epoch, so the old epoch's halt must be on disk before it is left.
 	if a.epoch != nil && a.epoch.record.Halt != "" && a.flush() != nil {
 		return a.stayHalted()
 	}
 	a.epoch = nil
 	record, err := a.store.Load(number)
 	if err != nil {
-		return confidential{"its record of what it signed cannot be read", err}
+		return redactedError{"its record of what it signed cannot be read", err}
 	}
 	// SECURITY: after a crash, a record that can be read may be in one copy only, or never have been synced.
-	a.epoch = &epoch{number: number, record: record, unsaved: record != Record{}}
+	a.epoch = &epoch{number: number, record: record, unsaved: record != Record{}, sharedBlocks: map[uint64]protocol.Checkpoint{}}
+	for lane := range protocol.Lanes {
+		a.epoch.finders[lane] = laneFinder{lane: lane, reader: a.readers[lane], found: map[uint64]located{}}
+		a.epoch.recordReaders[lane] = a.window.source.CheckedOutboxLane(lane)
+	}
+	a.finders.Store(&a.epoch.finders)
 	return nil
 }
 
@@ -206,55 +378,66 @@ func (a *Attester) flush() error {
 
 func (a *Attester) save(record Record) error {
 	if err := a.store.Save(a.epoch.number, record); err != nil {
-		return confidential{"its disk does not take the record", err}
+		return redactedError{"its disk does not take the record", err}
 	}
 	a.epoch.record, a.epoch.unsaved = record, false
 	return nil
 }
 
-// stayHalted holds whether or not the disk takes the halt, and keeps offering it until it does.
+// stayHalted keeps the signer halted even if the halt cannot be saved, and retries the save on every step.
 func (a *Attester) stayHalted() error {
 	return errors.Join(fmt.Errorf("%w: %s", ErrHalted, a.epoch.record.Halt), a.flush())
 }
 
-func (a *Attester) sign(mirror *outbox.Mirror, height uint64) error {
-	epoch := a.epoch
-	// SECURITY: the record reaches the disk before any signature that it covers exists.
-	if final := mirror.At(height); final.Total() > epoch.record.Signed.Total() {
-		if err := a.save(Record{Height: height, Signed: final}); err != nil {
-			return err
+// signHeights signs the checkpoint of each recent height that has none yet.
+func (a *Attester) signHeights(newest protocol.Checkpoint) error {
+	for height := a.window.firstRecent(); height <= a.window.height(); height++ {
+		if checkpoint, _, ok := a.window.final(height); ok {
+			if err := a.signHeight(checkpoint, newest); err != nil {
+				return err
+			}
 		}
 	}
-	if err := a.flush(); err != nil {
-		return err
-	}
-
-	last := epoch.serveFrom(mirror.At(mirror.Oldest()))
-	for checkpoint := range mirror.Checkpoints(last, height) {
-		signature, err := a.key.Sign(a.route.Digest(epoch.number, checkpoint))
-		if err != nil {
-			return confidential{"its key does not sign", err}
-		}
-		epoch.signed = append(epoch.signed, protocol.SignedCheckpoint{
-			Lanes: checkpoint, Signature: protocol.NewSignature(signature),
-		})
-	}
-	a.height = height
+	a.dropHeights(newest)
 	return nil
 }
 
-// serveFrom drops the signatures up to start, and returns the checkpoint from which signing goes on.
-// Signatures are not stored: if older ones are wanted again, all are made anew.
-func (e *epoch) serveFrom(start protocol.Checkpoint) (last protocol.Checkpoint) {
-	if !e.start.Within(start) {
-		e.signed = nil
+func (a *Attester) signHeight(checkpoint, newest protocol.Checkpoint) error {
+	epoch := a.epoch
+	if a.isNeedless(checkpoint, newest) || !checkpoint.Within(newest) ||
+		slices.ContainsFunc(epoch.heights, func(s protocol.SignedCheckpoint) bool { return s.Lanes == checkpoint }) {
+		return nil
 	}
-	for len(e.signed) > 0 && e.signed[0].Lanes.Total() <= start.Total() {
-		e.signed = e.signed[1:]
+	signed, err := a.sign(checkpoint)
+	if err == nil {
+		epoch.heights = slices.Insert(epoch.heights, firstAfter(epoch.heights, checkpoint.Total()), signed)
 	}
-	e.start = start
-	if len(e.signed) == 0 {
-		return start
+	return err
+}
+
+// dropHeights stops serving a height checkpoint when the destination has settled it or a page of newer ones exists.
+// The newest is always served.
+func (a *Attester) dropHeights(newest protocol.Checkpoint) {
+	heights := slices.DeleteFunc(a.epoch.heights, func(s protocol.SignedCheckpoint) bool { return a.isNeedless(s.Lanes, newest) })
+	// The shared blocks go last, because they are what a signer whose tag is far behind has in common with this one.
+	shared, excess := slices.Collect(maps.Values(a.epoch.sharedBlocks)), len(heights)-protocol.MaxPageSize
+	a.epoch.heights = slices.DeleteFunc(heights, func(s protocol.SignedCheckpoint) bool {
+		if excess <= 0 || slices.Contains(shared, s.Lanes) {
+			return false
+		}
+		excess--
+		return true
+	})
+}
+
+func (a *Attester) isNeedless(checkpoint, newest protocol.Checkpoint) bool {
+	return checkpoint.Total() == 0 || (checkpoint != newest && checkpoint.Within(a.settlement.settled))
+}
+
+func (a *Attester) sign(checkpoint protocol.Checkpoint) (protocol.SignedCheckpoint, error) {
+	signature, err := a.key.Sign(a.route.Digest(a.epoch.number, checkpoint))
+	if err != nil {
+		return protocol.SignedCheckpoint{}, redactedError{"its key does not sign", err}
 	}
-	return e.signed[len(e.signed)-1].Lanes
+	return protocol.SignedCheckpoint{Lanes: checkpoint, Signature: protocol.NewSignature(signature)}, nil
 }

@@ -6,28 +6,34 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
-	"github.com/ethereum/go-ethereum"
-	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/crypto"
 
-	"trestle.example/trestle/internal/chain"
-	"trestle.example/trestle/internal/chain/chaintest"
+	"trestle.example/trestle/internal/bridge/bridgetest"
 	"trestle.example/trestle/internal/keys"
+	"trestle.example/trestle/internal/must"
+	"trestle.example/trestle/internal/service"
 	"trestle.example/trestle/protocol"
 )
 
 var (
-	testRules = chain.Rules{Depths: [3]uint64{3, 5, 8}, CheckpointSize: 4}
-	testRoute = chaintest.Deployment.Route(protocol.Deposits)
-	testKey   = keys.InMemory(crypto.ToECDSAUnsafe(crypto.Keccak256([]byte("signer"))))
+	testConfirmations = [3]uint32{3, 5, 8}
+	testRoute         = bridgetest.Deployment.Route(protocol.Deposits)
+	testKey           = keys.InMemory(crypto.ToECDSAUnsafe(crypto.Keccak256([]byte("signer"))))
 )
+
+const maxHeadAge = time.Minute
+
+func dollars(transfers int, each protocol.Amount) []protocol.Amount {
+	return slices.Repeat([]protocol.Amount{each}, transfers)
+}
 
 // world is one signer between two scripted ledgers.
 type world struct {
 	*testing.T
-	source, destination *chaintest.Ledger
+	source, destination *bridgetest.FakeChain
 	disk                *flakyStore
 	attester            *Attester
 }
@@ -47,16 +53,26 @@ func (s *flakyStore) Save(epoch uint64, record Record) error {
 func newWorld(t *testing.T) *world {
 	w := &world{
 		T:           t,
-		source:      chaintest.New(protocol.Deposits, testRules),
-		destination: chaintest.New(protocol.Payouts, testRules),
-		disk:        &flakyStore{FileStore: FileStore{t.TempDir(), testRoute}},
+		source:      bridgetest.New(protocol.Deposits, testConfirmations),
+		destination: bridgetest.New(protocol.Payouts, testConfirmations),
+		disk:        &flakyStore{FileStore: FileStore{Dir: t.TempDir(), Route: testRoute}},
 	}
+	w.resize(4)
 	w.restart()
 	return w
 }
 
+// worldWithOneSigned returns a world in which the signer has signed one deposit.
+func worldWithOneSigned(t *testing.T) *world {
+	t.Helper()
+	w := newWorld(t)
+	w.deposit()
+	w.expect(protocol.Signing, 1)
+	return w
+}
+
 func (w *world) restart() {
-	w.attester = NewAttester(testRoute, w.source, w.destination, testKey, w.disk, time.Minute)
+	w.attester = NewAttester(testRoute, w.source, w.destination, testKey, w.disk, maxHeadAge)
 }
 
 // deposit mines one small deposit, and the blocks that make it final.
@@ -65,21 +81,74 @@ func (w *world) deposit() {
 	w.source.Idle(2)
 }
 
-// expect steps the signer, and checks its state and the totals of the checkpoints that it serves.
-func (w *world) expect(state protocol.SignerState, totals ...uint64) protocol.Page {
+// resize changes the destination's checkpoint size, in a new block.
+func (w *world) resize(size uint32) {
+	w.destination.Status.CheckpointSize = size
+	w.destination.Mine()
+}
+
+// run lets the signer's three loops work until they have nothing left to do or keep failing. Errors show on the feed.
+func (w *world) run() {
+	ctx, a := w.Context(), w.attester
+	_ = a.Settle(ctx)
+	_ = a.Step(ctx, w.source.Now())
+	for failures := 0; (a.unread() > 0 || a.moreToSign) && failures < 3; {
+		if a.ReadLogs(ctx) != nil {
+			failures++
+		}
+		_ = a.Step(ctx, w.source.Now())
+	}
+}
+
+// page returns the feed's first page, and checks its signatures.
+func (w *world) page() protocol.Page {
 	w.Helper()
-	_ = w.attester.Settle(w.Context()) // Either error shows on the board.
-	_ = w.attester.Step(w.Context(), w.source.Now())
-	page := w.attester.Board().Page(0)
-	var got []uint64
-	for _, signed := range page.Checkpoints {
-		got = append(got, signed.Lanes.Total())
+	page := w.attester.Feed().Page(protocol.FeedQuery{Lanes: new([protocol.Lanes]uint64)})
+	for _, signed := range slices.Concat(page.Checkpoints, page.LaneCheckpoints) {
 		if by, _ := signed.Signature.Recover(testRoute.Digest(page.Epoch, signed.Lanes)); by != testKey.Address() {
 			w.Fatalf("checkpoint %s is not signed for epoch %d", signed.Lanes, page.Epoch)
 		}
 	}
-	if page.State != state || !slices.Equal(got, totals) {
+	return page
+}
+
+func totalsOf(signed []protocol.SignedCheckpoint) (totals []uint64) {
+	for _, checkpoint := range signed {
+		totals = append(totals, checkpoint.Lanes.Total())
+	}
+	return totals
+}
+
+// expect runs the signer, and checks its state and the totals of the height checkpoints that it serves.
+func (w *world) expect(state protocol.SignerState, totals ...uint64) protocol.Page {
+	w.Helper()
+	w.run()
+	page := w.page()
+	if got := totalsOf(page.Checkpoints); page.State != state || !slices.Equal(got, totals) {
 		w.Fatalf("the signer is %s (%s) and serves %v, want %s and %v", page.State, page.Reason, got, state, totals)
+	}
+	return page
+}
+
+// expectEventually allows the steps that a search of old logs takes, in which nothing new may be signed.
+func (w *world) expectEventually(state protocol.SignerState, totals ...uint64) {
+	w.Helper()
+	served := len(w.page().Checkpoints)
+	for range 10 {
+		if w.run(); w.page().State == protocol.Abstaining && len(w.page().Checkpoints) > served {
+			w.Fatal("it signed before it had checked its record")
+		}
+	}
+	w.expect(state, totals...)
+}
+
+// expectLanes is expect for the counts of the lane checkpoints.
+func (w *world) expectLanes(state protocol.SignerState, counts ...uint64) protocol.Page {
+	w.Helper()
+	w.run()
+	page := w.page()
+	if got := totalsOf(page.LaneCheckpoints); page.State != state || !slices.Equal(got, counts) {
+		w.Fatalf("the signer is %s (%s) and serves lanes at %v, want %s and %v", page.State, page.Reason, got, state, counts)
 	}
 	return page
 }
@@ -93,21 +162,27 @@ func TestSignsAtDepthAndNotABlockSooner(t *testing.T) {
 	w.expect(protocol.Signing, 1)
 }
 
-func TestPublishesBeforeReadingTheNewBlocksOwnLogs(t *testing.T) {
-	w := newWorld(t)
-	w.source.Mine(10)
+func TestANewHeadIsSignedWithoutARequest(t *testing.T) {
+	w, meter := newWorld(t), new(bridgetest.Meter)
+	node := &spy{Client: &bridgetest.Provider{Client: w.source, Meter: meter, Watched: true}}
+	w.attester = NewAttester(testRoute, node, w.destination, testKey, w.disk, maxHeadAge)
+	w.source.Mine(dollars(9, 10)...)
 	w.source.Idle(1)
 	w.expect(protocol.Signing)
 
 	w.source.Mine(10)
-	served := 0
-	w.source.TamperLogs = func(_ ethereum.FilterQuery, logs []types.Log) ([]types.Log, error) {
-		served = len(w.attester.Board().Page(0).Checkpoints)
-		return logs, nil
+	before, served := meter.Requests, protocol.Page{}
+	node.beforeParallel = func() {
+		if meter.Requests == before {
+			served = w.page()
+		}
 	}
-	w.expect(protocol.Signing, 1)
-	if served != 1 {
-		t.Fatal("the signature waited for logs that it does not depend on")
+	w.expect(protocol.Signing, 9)
+	if heights, lanes := totalsOf(served.Checkpoints), totalsOf(served.LaneCheckpoints); len(heights) != 1 || len(lanes) != 2 {
+		t.Fatalf("before its first request it served the heights %v and the lanes %v", heights, lanes)
+	}
+	if requests := meter.Requests - before; requests != 1 {
+		t.Fatalf("a new block cost %d requests", requests)
 	}
 }
 
@@ -125,9 +200,7 @@ func TestAReorgWithinTheDepthChangesNothingSigned(t *testing.T) {
 }
 
 func TestAContradictionHaltsUntilTheNextEpoch(t *testing.T) {
-	w := newWorld(t)
-	w.deposit()
-	w.expect(protocol.Signing, 1)
+	w := worldWithOneSigned(t)
 
 	restore := w.source.Rewind(3)
 	w.deposit() // the same count, with other content
@@ -138,23 +211,65 @@ func TestAContradictionHaltsUntilTheNextEpoch(t *testing.T) {
 	w.restart()
 	w.expect(protocol.Halted)
 
-	w.destination.Inbox.Epoch++
+	w.destination.Status.Epoch++
 	w.destination.Idle(7)
 	w.expect(protocol.Halted) // The repair could still be reorged away.
 	w.destination.Idle(1)
 	w.expect(protocol.Signing, 1)
 }
 
+// No block of the new branch ends at the signed count, so no state shows the contradiction.
+func TestAContradictionInsideALargerBlockIsFound(t *testing.T) {
+	w := worldWithOneSigned(t)
+	w.source.Rewind(3)
+	w.source.Mine(10, 10)
+	w.source.Idle(2)
+	w.expect(protocol.Halted)
+}
+
 func TestAContradictionWhileDownIsFound(t *testing.T) {
 	for name, later := range map[string]int{"at once": 3, "long after": 200} {
 		t.Run(name, func(t *testing.T) {
-			w := newWorld(t)
-			w.deposit()
-			w.expect(protocol.Signing, 1)
+			w := worldWithOneSigned(t)
 			w.source.Rewind(3)
 			w.source.Idle(later)
 			w.restart()
 			w.expect(protocol.Halted)
+		})
+	}
+}
+
+// The node has pruned the states of that time, and the signer's window no longer reaches back to the record.
+func TestARecordOlderThanTheWindowIsStillCompared(t *testing.T) {
+	for name, c := range map[string]struct {
+		reorg int
+		then  []protocol.Amount
+		want  protocol.SignerState
+	}{
+		"the same history":         {0, nil, protocol.Signing},
+		"another entry":            {3, []protocol.Amount{10}, protocol.Halted},
+		"another entry, and more":  {3, []protocol.Amount{10, 10}, protocol.Halted},
+		"none in the entry's lane": {3, nil, protocol.Halted},
+		"more entries after it":    {0, []protocol.Amount{10}, protocol.Signing},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := worldWithOneSigned(t)
+
+			w.source.Rewind(c.reorg)
+			w.source.Mine(c.then...)
+			w.source.Idle(200)
+			w.source.Mine(100_000) // in another lane
+			w.destination.Consume(w.source.Outbox(w.source.Idle(50).Number))
+			w.destination.Idle(50)
+			if c.reorg == 0 {
+				w.source.TamperLogs = refuseLogs // The anchor alone answers.
+			}
+			w.restart()
+			if c.want == protocol.Halted {
+				w.expectEventually(c.want)
+			} else {
+				w.expect(c.want, uint64(2+len(c.then)))
+			}
 		})
 	}
 }
@@ -177,9 +292,7 @@ func TestAShorterChainIsNoContradiction(t *testing.T) {
 }
 
 func TestNothingIsSignedThatTheDiskHasNotTaken(t *testing.T) {
-	w := newWorld(t)
-	w.deposit()
-	w.expect(protocol.Signing, 1)
+	w := worldWithOneSigned(t)
 
 	w.disk.full = true
 	w.deposit()
@@ -189,9 +302,7 @@ func TestNothingIsSignedThatTheDiskHasNotTaken(t *testing.T) {
 }
 
 func TestAHaltHoldsOnAFullDisk(t *testing.T) {
-	w := newWorld(t)
-	w.deposit()
-	w.expect(protocol.Signing, 1)
+	w := worldWithOneSigned(t)
 
 	w.disk.full = true
 	restore := w.source.Rewind(3)
@@ -205,16 +316,12 @@ func TestAHaltHoldsOnAFullDisk(t *testing.T) {
 }
 
 func TestATruncatedRecordNeverPassesForNone(t *testing.T) {
-	w := newWorld(t)
-	w.deposit()
-	w.expect(protocol.Signing, 1)
+	w := worldWithOneSigned(t)
 	want, _ := w.disk.Load(0)
 	paths := w.disk.paths(0)
 	whole, _ := os.ReadFile(paths[0])
 	write := func(first, second []byte) {
-		if err := errors.Join(os.WriteFile(paths[0], first, 0o600), os.WriteFile(paths[1], second, 0o600)); err != nil {
-			t.Fatal(err)
-		}
+		must.NoError(t, errors.Join(os.WriteFile(paths[0], first, 0o600), os.WriteFile(paths[1], second, 0o600)))
 	}
 
 	for length := range len(strings.TrimSpace(string(whole))) {
@@ -234,9 +341,7 @@ func TestAnotherDeploymentsRecordIsRefused(t *testing.T) {
 	w := newWorld(t)
 	other := w.disk.FileStore
 	other.Route.Destination.ChainID++
-	if err := other.Save(0, Record{Height: 1}); err != nil {
-		t.Fatal(err)
-	}
+	must.NoError(t, other.Save(0, Record{Height: 1}))
 	w.expect(protocol.Abstaining)
 }
 
@@ -245,6 +350,7 @@ func TestServesUntilDeliveredAtDepthEvenFromAnEmptyDisk(t *testing.T) {
 	w.deposit()
 	w.source.Idle(10)
 	w.deposit()
+	w.expect(protocol.Signing, 1, 2)
 	w.source.Idle(300)
 	before := w.expect(protocol.Signing, 1, 2)
 
@@ -256,19 +362,13 @@ func TestServesUntilDeliveredAtDepthEvenFromAnEmptyDisk(t *testing.T) {
 
 	w.disk.Dir = t.TempDir()
 	w.restart()
-	after := w.attester
-	if err := errors.Join(after.Settle(t.Context()), after.Step(t.Context(), w.source.Now())); err != nil {
-		t.Fatal(err)
-	}
-	if got := after.Board().Page(1).Checkpoints; !slices.Equal(got, before.Checkpoints[1:]) {
+	if got := w.expect(protocol.Signing, 2).Checkpoints; !slices.Equal(got, before.Checkpoints[1:]) {
 		t.Fatalf("from an empty disk it serves %v", got)
 	}
 }
 
 func TestAbstainsWithoutAFreshNodeOfItsOwn(t *testing.T) {
-	w := newWorld(t)
-	w.deposit()
-	w.expect(protocol.Signing, 1)
+	w := worldWithOneSigned(t)
 
 	w.deposit()
 	if err := w.attester.Step(t.Context(), w.source.Now().Add(2*time.Minute)); err == nil || !strings.Contains(err.Error(), "stale") {
@@ -280,4 +380,58 @@ func TestAbstainsWithoutAFreshNodeOfItsOwn(t *testing.T) {
 	// The destination only says what may be forgotten, so signing goes on without it.
 	w.source.Down, w.destination.Down = nil, w.source.Down
 	w.expect(protocol.Signing, 1, 2)
+}
+
+func TestAFastClockIsToldFromStaleNodes(t *testing.T) {
+	for name, c := range map[string]struct {
+		source, destination int // blocks in each second, of which a ledger makes one
+		reason              string
+	}{
+		"both nodes are live":     {1, 1, ""},
+		"the source has stopped":  {0, 1, "the ashgrove node is stale"},
+		"both nodes have stopped": {0, 0, "both nodes look equally stale"},
+		"both are replaying":      {3, 3, "both nodes look equally stale"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t)
+			w.deposit()
+			for second := range 200 {
+				w.source.Idle(c.source)
+				w.destination.Idle(c.destination)
+				now := bridgetest.Start.Add(time.Hour + time.Duration(second)*time.Second)
+				err := errors.Join(w.attester.Settle(t.Context()), w.attester.Step(t.Context(), now))
+				if err == nil && (c.reason != "" || second < 60) {
+					t.Fatalf("it signs after %d s", second)
+				}
+			}
+			page := w.page()
+			if !strings.HasPrefix(page.Reason, c.reason) || c.reason == "" && (page.State != protocol.Signing || w.attester.clockError < 59*time.Minute) {
+				t.Fatalf("it is %s (%s), and takes its clock to be %s fast", page.State, page.Reason, w.attester.clockError)
+			}
+		})
+	}
+}
+
+func TestTheOperatorIsToldWhyTheEpochIsUnknown(t *testing.T) {
+	w := newWorld(t)
+	w.destination.Down = errors.New("node secret.example serves chain 1 where the deployment has 2")
+	page := w.expect(protocol.Abstaining)
+	if trouble := w.attester.Feed().Err(); !errors.Is(trouble, w.destination.Down) || strings.Contains(page.Reason, "secret") {
+		t.Fatalf("the operator is told %q, and the public %q", trouble, page.Reason)
+	}
+}
+
+func TestASignerThatFallsBehindSaysSo(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t)
+		feed := w.attester.Feed()
+		w.deposit()
+		feed.lag.Notify()
+		time.Sleep(11 * time.Second)
+		if page := w.expect(protocol.Abstaining, 1); page.Reason != service.ErrBehind.Error() || !errors.Is(feed.Err(), service.ErrBehind) {
+			t.Fatalf("the operator is told %v, and the public %q", feed.Err(), page.Reason)
+		}
+		_ = feed.lag.Step(func() error { return nil })
+		w.expect(protocol.Signing, 1)
+	})
 }

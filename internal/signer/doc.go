@@ -1,10 +1,13 @@
-// Package signer attests what one operator's own nodes show. It has no peers and takes no requests to sign.
+// Package signer attests what one operator's own nodes show. It has no peers and accepts no signing requests.
 //
 // For each direction an Attester, in this order:
-//  1. mirrors the source's outbox, checked against the contract's own counts and hashes (package outbox);
-//  2. compares that with the Record of what it signed before, and halts if they disagree (judge);
+//  1. works out what is final from the outbox's state at the source's newest blocks (window);
+//  2. compares that with the Record of what it signed before, and halts if they disagree (checkRecord);
 //  3. puts the new record on disk (Store);
-//  4. only then signs, and publishes the signatures (Board).
+//  4. only then signs, and publishes the signatures (Feed).
+//
+// Height checkpoints come from those states alone. Lane checkpoints need positions inside blocks, which ReadLogs finds
+// ahead of time (laneFinder). The signer holds no entries.
 //
 // Attester starts no goroutine and reads no clock. Run supplies both.
 package signer

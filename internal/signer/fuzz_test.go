@@ -7,7 +7,7 @@ import (
 
 // Whatever has happened to the files, they give the record that was saved or an error, and never pass for no record.
 func FuzzRecordFiles(f *testing.F) {
-	store, saved := FileStore{f.TempDir(), testRoute}, Record{Height: 7, Signed: testRoute.Origin(), Halt: "why"}
+	store, saved := FileStore{Dir: f.TempDir(), Route: testRoute}, Record{Height: 7, Signed: testRoute.Origin(), Halt: "why"}
 	if err := store.Save(0, saved); err != nil {
 		f.Fatal(err)
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -13,13 +14,13 @@ import (
 	"trestle.example/trestle/protocol"
 )
 
-func (w *world) boards() map[protocol.Direction]*Board {
-	return map[protocol.Direction]*Board{protocol.Deposits: w.attester.Board(), protocol.Payouts: w.attester.Board()}
+func (w *world) feeds() map[protocol.Direction]*Feed {
+	return map[protocol.Direction]*Feed{protocol.Deposits: w.attester.Feed(), protocol.Payouts: w.attester.Feed()}
 }
 
 func (w *world) get(request *http.Request) *httptest.ResponseRecorder {
 	response := httptest.NewRecorder()
-	Handler(w.boards()).ServeHTTP(response, request)
+	Handler(w.feeds()).ServeHTTP(response, request)
 	return response
 }
 
@@ -29,38 +30,37 @@ func feedRequest(ctx context.Context, query string) *http.Request {
 
 func TestTheFeedPagesAndWaits(t *testing.T) {
 	w := newWorld(t)
-	for range protocol.MaxPageSize + 1 {
-		w.deposit()
+	for range protocol.MaxPageSize + 8 {
+		w.source.Mine(10, 10, 10, 10)
+		w.run()
 	}
-	step := func() {
-		w.check(errors.Join(w.attester.Settle(t.Context()), w.attester.Step(t.Context(), w.source.Now())))
-	}
-	step()
-	server := httptest.NewServer(Handler(w.boards()))
+	server := httptest.NewServer(Handler(w.feeds()))
 	defer server.Close()
-	count := func(after uint64, wait time.Duration) int {
-		page, err := new(feed.Reader).Fetch(t.Context(), server.URL, protocol.Deposits, after, wait)
+	count := func(after uint64, lanes *[3]uint64, wait time.Duration) [2]int {
+		page, err := new(feed.Reader).Fetch(t.Context(), server.URL, protocol.Deposits, protocol.FeedQuery{After: after, Lanes: lanes}, wait)
 		if err != nil {
 			t.Error(err)
 		}
-		return len(page.Checkpoints)
+		return [2]int{len(page.Checkpoints), len(page.LaneCheckpoints)}
 	}
-	if first, rest := count(0, 0), count(protocol.MaxPageSize, 0); first != protocol.MaxPageSize || rest != 1 {
-		t.Fatalf("pages of %d and %d checkpoints", first, rest)
+	const final = 4 * (protocol.MaxPageSize + 6)
+	got := [][2]int{count(0, nil, 0), count(final-4, &[3]uint64{}, 0), count(final, &[3]uint64{final - 8}, 20*time.Second)}
+	if want := [][2]int{{protocol.MaxPageSize, 0}, {1, protocol.MaxLanePageSize}, {0, 2}}; !slices.Equal(got, want) {
+		t.Fatalf("pages of %v height and lane checkpoints, want %v", got, want)
 	}
 
-	waited := make(chan int)
-	go func() { waited <- count(protocol.MaxPageSize+1, 20*time.Second) }()
-	w.deposit()
-	step()
-	if got := <-waited; got != 1 {
-		t.Fatalf("a waiting reader got %d checkpoints", got)
+	waited := make(chan [2]int)
+	go func() { waited <- count(final, &[3]uint64{final}, 20*time.Second) }()
+	w.source.Mine()
+	w.run()
+	if got := <-waited; got != [2]int{1, 1} {
+		t.Fatalf("a waiting reader got %v checkpoints", got)
 	}
 }
 
 func TestTheFeedRefusesBadParameters(t *testing.T) {
 	w := newWorld(t)
-	for _, query := range []string{"?after=-1", "?after=x", "?wait=soon"} {
+	for _, query := range []string{"?after=-1", "?after=x", "?wait=soon", "?lanes=", "?lanes=1,2", "?lanes=1,2,3,4"} {
 		if code := w.get(feedRequest(t.Context(), query)).Code; code != http.StatusBadRequest {
 			t.Errorf("%s: status %d", query, code)
 		}
@@ -90,10 +90,8 @@ func TestOnlyTheOperatorLearnsAddressesAndPaths(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			w := newWorld(t)
-			w.deposit()
-			w.expect(protocol.Signing, 1)
-			w.check(readiness(w.boards()))
+			w := worldWithOneSigned(t)
+			w.check(readiness(w.feeds()))
 
 			w.deposit()
 			secret := breakIt(w)
@@ -103,7 +101,7 @@ func TestOnlyTheOperatorLearnsAddressesAndPaths(t *testing.T) {
 			if body := w.get(feedRequest(t.Context(), "")).Body.String(); strings.Contains(body, secret) {
 				t.Errorf("the feed says %s", body)
 			}
-			if err := readiness(w.boards()); err == nil || !strings.Contains(err.Error(), secret) {
+			if err := readiness(w.feeds()); err == nil || !strings.Contains(err.Error(), secret) {
 				t.Errorf("/readyz says %v", err)
 			}
 		})

@@ -2,59 +2,98 @@ package signer
 
 import (
 	"cmp"
+	"context"
+	"errors"
 	"fmt"
 
-	"trestle.example/trestle/internal/outbox"
+	"github.com/ethereum/go-ethereum/common"
+
+	"trestle.example/trestle/internal/ethrpc"
 	"trestle.example/trestle/protocol"
 )
 
-// Record is all that a signer has to remember of one direction and epoch.
-// The newest checkpoint is enough, because its running hashes cover every earlier one.
+// Record is all that a signer has to remember of one direction and epoch. The newest height checkpoint is enough,
+// because its running hashes cover every earlier one and every lane checkpoint.
 type Record struct {
-	// Signed is all that was final at Height. The zero Record has signed nothing.
+	// Signed covers every entry that was final at Height. The zero Record has signed nothing.
 	Height uint64              `json:"height"`
 	Signed protocol.Checkpoint `json:"signed"`
-	// Halt says what contradicted the record. Once set, it stays for the epoch.
+	// Anchor is the newest block that was final at Height. Any chain that has it has all of Signed.
+	Anchor BlockID `json:"anchor"`
+	// Halt says what contradicted the record. Once it is set, the signer stays halted for the rest of the epoch.
 	Halt string `json:"halt,omitempty"`
 }
 
-// compare orders the records of one epoch as they were made.
+// BlockID names a block.
+type BlockID struct {
+	Number uint64      `json:"number"`
+	Hash   common.Hash `json:"hash"`
+}
+
+// compare orders the records of one epoch by when they were made.
 func (r Record) compare(other Record) int {
 	return cmp.Or(cmp.Compare(r.Halt, other.Halt), cmp.Compare(r.Signed.Total(), other.Signed.Total()))
 }
 
-type verdict int
-
-const (
-	agrees verdict = iota
-	// tooShort is a chain that has not reached the record. It proves nothing: a node that is replaying
-	// history passes through orphaned branches too.
-	tooShort
-	contradicts
-)
-
-// judge compares what has been signed with the chain that a mirror shows, which has reached height.
-func judge(record Record, mirror *outbox.Mirror, height uint64) (verdict, string) {
-	if record.Signed.Total() == 0 {
-		return agrees, ""
-	}
-	if height < record.Height {
-		return tooShort, fmt.Sprintf("the node is at height %d, and has not reached height %d, which was signed before",
+// checkRecord reports whether what has been signed is a prefix of what is final at the window's head. An error means
+// that this cannot be told yet.
+//
+// The window's states usually answer. After a gap the anchor does, with one header, however old it is and whatever
+// state the node has pruned. Logs are read only if a reorg has replaced the anchor, which may have left the entries alone.
+func (a *Attester) checkRecord(ctx context.Context, final protocol.Checkpoint) (agrees bool, err error) {
+	record := a.epoch.record
+	if height := a.window.height(); height < record.Height {
+		// This proves nothing, because a resyncing node also passes through orphaned branches.
+		return false, fmt.Errorf("the node is at height %d, and has not reached height %d, which was signed before",
 			height, record.Height)
 	}
+	if !record.Signed.Within(final) {
+		return false, nil
+	}
 
-	at := max(record.Height, mirror.Oldest())
-	final := mirror.At(at)
-	consistent := final == record.Signed
-	if at > record.Height {
-		// The record is older than the mirror, which happens only once all of it has been delivered.
-		// It must then be a prefix, as far as the mirror can still tell.
-		_, conflict := mirror.Conflicts(record.Signed)
-		consistent = record.Signed.Within(final) && !conflict
+	var unknown []int
+	for lane, signed := range record.Signed {
+		position, known := a.window.position(lane, signed.Count)
+		switch {
+		case signed.Count == 0:
+		case !known:
+			unknown = append(unknown, lane)
+		case position != signed:
+			return false, nil
+		}
 	}
-	if !consistent {
-		return contradicts, fmt.Sprintf("%s was signed at height %d, but the node now shows %s at height %d",
-			record.Signed, record.Height, final, at)
+	if len(unknown) == 0 {
+		return true, nil
 	}
-	return agrees, ""
+	if agrees, err = a.checkHistory(ctx, record, unknown); err != nil {
+		return false, redactedError{a.sourceName() + " has not yet shown whether it has what was signed before", err}
+	}
+	return agrees, nil
+}
+
+// checkHistory is checkRecord for lanes whose signed position is older than the window's states.
+func (a *Attester) checkHistory(ctx context.Context, record Record, lanes []int) (agrees bool, err error) {
+	v, node := a.window.view(), a.window.source.RPC
+	if v.holds(record.Anchor) {
+		return true, nil
+	}
+	if v.startsAfter(record.Anchor) {
+		header, err := node.HeaderByNumber(ctx, record.Anchor.Number)
+		if err != nil && !errors.Is(err, ethrpc.ErrNotFound) {
+			return false, err
+		}
+		if err == nil && header.Hash == record.Anchor.Hash {
+			return true, nil
+		}
+	}
+
+	found, err := ethrpc.Each(ctx, node, len(lanes), func(ctx context.Context, i int) ([]located, error) {
+		return locate(ctx, node, a.epoch.recordReaders[lanes[i]], v, lanes[i], record.Signed[lanes[i]].Count)
+	})
+	for i, positions := range found {
+		if len(positions) > 0 && positions[0].Position != record.Signed[lanes[i]] {
+			return false, nil
+		}
+	}
+	return err == nil, err
 }

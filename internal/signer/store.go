@@ -13,7 +13,6 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
-	"trestle.example/trestle/internal/service"
 	"trestle.example/trestle/protocol"
 )
 
@@ -33,9 +32,11 @@ const copySize = 1024
 type FileStore struct {
 	Dir   string
 	Route protocol.Route
+	// fsync replaces (*os.File).Sync in tests, which use it to tell what a power cut would leave.
+	fsync func(*os.File) error
 }
 
-// stored is a copy's content. It names its deployment, so that a folder reused for another is noticed.
+// stored is the content of one copy. It identifies its deployment, so that a folder reused for another is detected.
 type stored struct {
 	Origin common.Hash `json:"origin"`
 	Epoch  uint64      `json:"epoch"`
@@ -79,7 +80,7 @@ func (s FileStore) Save(epoch uint64, record Record) error {
 		paths[0], paths[1] = paths[1], paths[0]
 	}
 	for _, path := range paths {
-		if err := writeSynced(path, content); err != nil {
+		if err := s.writeSynced(path, content); err != nil {
 			return fmt.Errorf("save the record: %w", err)
 		}
 	}
@@ -107,32 +108,43 @@ func (s FileStore) read(path string, epoch uint64) (Record, error) {
 	return saved.Record, nil
 }
 
-// writeSynced overwrites a file in place. A new one appears whole or not at all.
-func writeSynced(path string, content []byte) error {
+// writeSynced overwrites an existing file in place, or creates a new one atomically.
+func (s FileStore) writeSynced(path string, content []byte) error {
 	if file, err := os.OpenFile(path, os.O_WRONLY, 0); !errors.Is(err, fs.ErrNotExist) {
 		if err != nil {
 			return err
 		}
-		return writeAndClose(file, content)
+		return s.writeAndClose(file, content)
 	}
 
 	file, err := os.Create(path + ".new")
 	if err != nil {
 		return err
 	}
-	if err := writeAndClose(file, content); err != nil {
+	if err := s.writeAndClose(file, content); err != nil {
 		return err
 	}
 	if err := os.Rename(file.Name(), path); err != nil {
 		return err
 	}
-	return service.SyncDir(filepath.Dir(path))
+	dir, err := os.Open(s.Dir)
+	if err != nil {
+		return err
+	}
+	return errors.Join(s.sync(dir), dir.Close())
 }
 
-func writeAndClose(file *os.File, content []byte) error {
+func (s FileStore) writeAndClose(file *os.File, content []byte) error {
 	_, err := file.Write(content)
 	if err == nil {
-		err = errors.Join(file.Truncate(int64(len(content))), file.Sync())
+		err = errors.Join(file.Truncate(int64(len(content))), s.sync(file))
 	}
 	return errors.Join(err, file.Close())
+}
+
+func (s FileStore) sync(file *os.File) error {
+	if s.fsync != nil {
+		return s.fsync(file)
+	}
+	return file.Sync()
 }

@@ -1,24 +1,27 @@
-// Package txmgr owns one account's nonces and fees on one ledger.
+// Package txmgr is the transaction manager: it assigns one account's nonces, and sets and bumps its gas fees.
 //
-// It remembers nothing that the ledger does not know better. The nonce comes from the head, and the price
-// of replacing a transaction from an earlier life is found by offering more until the node accepts.
+// It stores nothing on disk. The nonce is read from the head block. If a transaction from before a restart is still in
+// the mempool, the Sender replaces it by bumping the fee until the node accepts.
 package txmgr
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"maps"
+	"math"
 	"math/big"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/params"
 
-	"trestle.example/trestle/internal/chain"
+	"trestle.example/trestle/internal/ethrpc"
 	"trestle.example/trestle/internal/keys"
 )
 
 const (
-	// Fees are offered at premium/par times the going rate.
+	// Fees are offered at premium/par times the market rate.
 	par           = 100
 	maxPremium    = par << 30
 	minTipWei     = params.GWei / 1_000
@@ -28,17 +31,22 @@ const (
 
 // Sender sends one account's transactions. Nobody else may use the account. It is not safe for concurrent use.
 type Sender struct {
-	ledger  chain.Ledger
-	key     keys.Key
-	chainID *big.Int
-	maxFee  *big.Int
+	ledger    ethrpc.Client
+	key       keys.Key
+	submitter *Submitter
+	maxFee    *big.Int
 
-	head     chain.Header
+	head     ethrpc.Header
 	included uint64 // the account's nonce at head
 	next     uint64
 	tip      *big.Int
 	tipTime  uint64
 	premium  int64
+
+	// offers holds the last transaction that a node accepted for each nonce that has not been included.
+	offers map[uint64]*types.Transaction
+	// gasLimit is the most gas to give a transaction until the block time gasLimitEnd.
+	gasLimit, gasLimitEnd uint64
 }
 
 // Sent identifies a transaction that a node has accepted.
@@ -47,14 +55,15 @@ type Sent struct {
 	Hash  common.Hash
 }
 
-// New returns a sender that never offers more than maxFeeGwei for a unit of gas.
-func New(ledger chain.Ledger, chainID uint64, key keys.Key, maxFeeGwei uint64) *Sender {
+// New returns a sender that never offers more than maxFeeGwei per unit of gas.
+func New(ledger ethrpc.Client, chainID uint64, key keys.Key, maxFeeGwei uint64) *Sender {
 	return &Sender{
-		ledger:  ledger,
-		key:     key,
-		chainID: new(big.Int).SetUint64(chainID),
-		maxFee:  new(big.Int).Mul(new(big.Int).SetUint64(maxFeeGwei), big.NewInt(params.GWei)),
-		premium: par,
+		ledger:    ledger,
+		key:       key,
+		submitter: NewSubmitter(ledger, chainID, key),
+		maxFee:    new(big.Int).Mul(new(big.Int).SetUint64(maxFeeGwei), big.NewInt(params.GWei)),
+		premium:   par,
+		offers:    map[uint64]*types.Transaction{},
 	}
 }
 
@@ -63,103 +72,197 @@ func (s *Sender) Address() common.Address { return s.key.Address() }
 
 // Observe must be called with each new head, and before the first Send. It returns how many of the
 // account's transactions that chain includes. After a reorg, that can be fewer than before.
-func (s *Sender) Observe(ctx context.Context, head chain.Header) (included uint64, err error) {
-	if included, err = s.ledger.Nonce(ctx, s.key.Address(), head.Hash); err != nil {
-		return 0, fmt.Errorf("read the nonce of %s: %w", s.key.Address(), err)
+func (s *Sender) Observe(ctx context.Context, head ethrpc.Header) (included uint64, err error) {
+	tasks, observe := s.Prepare(head)
+	if err := s.ledger.Parallel(ctx, tasks...); err != nil {
+		return 0, err
 	}
-	if s.tip == nil || head.Time >= s.tipTime+tipMaxAgeSecs {
-		tip, err := s.ledger.SuggestTip(ctx)
-		if err != nil && s.tip == nil {
-			return 0, fmt.Errorf("ask for the going tip: %w", err)
-		}
-		if err == nil {
-			s.tip = bigMax(tip, big.NewInt(minTipWei))
-		}
-		s.tipTime = head.Time
-	}
-	if included < s.included || included > s.next {
-		s.next = included
-	}
-	s.head, s.included = head, included
-	return included, nil
+	return observe(), nil
 }
 
-// Send offers a call under the next nonce. After an error the nonce is used again, though the
-// transaction may yet be included.
+// Prepare is Observe in two parts, for a caller that makes other requests at the same time. The tasks may run while the
+// Sender is in use. Call observe once they have all succeeded.
+func (s *Sender) Prepare(head ethrpc.Header) (tasks []ethrpc.Task, observe func() (included uint64)) {
+	var included uint64
+	var suggested *big.Int
+	tasks = append(tasks, func(ctx context.Context) (err error) {
+		if included, err = s.ledger.Nonce(ctx, s.key.Address(), head.Hash); err != nil {
+			return fmt.Errorf("read the nonce of %s: %w", s.key.Address(), err)
+		}
+		return nil
+	})
+	hasTip := s.tip != nil
+	needsTip := !hasTip || head.Time >= s.tipTime+tipMaxAgeSecs
+	if needsTip {
+		tasks = append(tasks, func(ctx context.Context) error {
+			tip, err := s.ledger.SuggestTip(ctx)
+			if err == nil {
+				suggested = bigMax(tip, big.NewInt(minTipWei))
+			} else if !hasTip {
+				return fmt.Errorf("ask for the going tip: %w", err)
+			}
+			return nil
+		})
+	}
+	return tasks, func() uint64 {
+		if needsTip {
+			s.tip, s.tipTime = cmp.Or(suggested, s.tip), head.Time
+		}
+		if included < s.included || included > s.next {
+			s.next = included
+		}
+		s.head, s.included = head, included
+		maps.DeleteFunc(s.offers, func(nonce uint64, _ *types.Transaction) bool { return nonce < included })
+		return included
+	}
+}
+
+// Send submits a call with the next nonce. After an error the nonce is reused, although the failed transaction may have
+// reached the mempool and may still be included.
 func (s *Sender) Send(ctx context.Context, to common.Address, data []byte, gas uint64) (Sent, error) {
-	return s.send(ctx, &to, data, gas)
+	return s.send(ctx, s.next, &to, data, gas)
+}
+
+// Replace submits a call in place of the pending transaction with that nonce.
+func (s *Sender) Replace(ctx context.Context, nonce uint64, to common.Address, data []byte, gas uint64) (Sent, error) {
+	return s.send(ctx, nonce, &to, data, gas)
 }
 
 // Create is Send for the creation of a contract.
 func (s *Sender) Create(ctx context.Context, code []byte, gas uint64) (Sent, error) {
-	return s.send(ctx, nil, code, gas)
+	return s.send(ctx, s.next, nil, code, gas)
 }
 
-// Cost is the balance that it takes to send that much gas now.
+// Cost returns the balance needed to send a transaction with that much gas at the current fees.
 func (s *Sender) Cost(gas uint64) *big.Int {
 	_, feeCap := s.fees()
 	return new(big.Int).Mul(feeCap, new(big.Int).SetUint64(gas))
 }
 
-func (s *Sender) send(ctx context.Context, to *common.Address, data []byte, gas uint64) (Sent, error) {
-	for attempt := 1; ; attempt++ {
-		tip, feeCap := s.fees()
-		tx, err := keys.SignTx(s.key, &types.DynamicFeeTx{
-			ChainID: s.chainID, Nonce: s.next, GasTipCap: tip, GasFeeCap: feeCap, Gas: gas, To: to, Data: data,
-		})
-		if err != nil {
-			return Sent{}, err
+// MaxGas is the most gas that the next transaction should have. With more, the node's fee cap would force its fees down,
+// or it would be about as large as one that was recently refused.
+func (s *Sender) MaxGas() uint64 {
+	most := uint64(math.MaxUint64)
+	if s.head.Time < s.gasLimitEnd {
+		most = s.gasLimit
+	}
+	if limit := s.submitter.costLimit; limit != nil {
+		_, feeCap := s.feesFor(s.next)
+		if gas := new(big.Int).Div(limit, bigMax(feeCap, common.Big1)); gas.IsUint64() {
+			most = min(most, gas.Uint64())
 		}
-		err = s.ledger.Send(ctx, tx)
+	}
+	return most
+}
+
+// Shrink lowers MaxGas for a while, because a transaction with that much gas did not get through.
+func (s *Sender) Shrink(gas uint64) {
+	s.gasLimit, s.gasLimitEnd = gas/4*3, s.head.Time+limitSecs
+	if gas > params.MaxTxGas && gas <= 2*params.MaxTxGas {
+		s.gasLimit = params.MaxTxGas // It is the most common limit.
+	}
+}
+
+// IsPricedOut reports whether the base fee has outgrown the pending transaction with that nonce. Its replacement then
+// needs the new market rate, and no premium on top of it.
+func (s *Sender) IsPricedOut(nonce uint64) bool {
+	tx := s.offers[nonce]
+	return tx != nil && tx.GasFeeCapIntCmp(s.head.BaseFee) <= 0
+}
+
+// Rebroadcast sends the pending transaction with that nonce again, unchanged, in case the node has lost it. It does
+// nothing, and returns false, unless there is one to that address.
+func (s *Sender) Rebroadcast(ctx context.Context, nonce uint64, to common.Address) bool {
+	tx := s.offers[nonce]
+	if tx == nil || tx.To() == nil || *tx.To() != to {
+		return false
+	}
+	_ = s.ledger.Send(ctx, tx) // The usual answer is that the node has it.
+	return true
+}
+
+func (s *Sender) send(ctx context.Context, nonce uint64, to *common.Address, data []byte, gas uint64) (Sent, error) {
+	if s.head.BaseFee.Cmp(s.maxFee) >= 0 {
+		return Sent{}, fmt.Errorf("the base fee of %s wei is more than max_fee_gwei allows; waiting for it to fall", s.head.BaseFee)
+	}
+	for attempt := 1; ; attempt++ {
+		tip, feeCap := s.feesFor(nonce)
+		tx, err := s.submitter.Submit(ctx, s.head, types.DynamicFeeTx{
+			Nonce: nonce, GasTipCap: tip, GasFeeCap: feeCap, Gas: gas, To: to, Data: data,
+		})
 		switch {
-		case err == nil || chain.IsAlreadyKnown(err):
-			s.next++
+		case err == nil:
+			s.next, s.offers[nonce] = max(s.next, nonce+1), tx
 			return Sent{tx.Nonce(), tx.Hash()}, nil
-		case chain.IsUnaffordable(err):
-			// Only a success would lower the fees otherwise, so a rival who bid them up could stop us for good.
+		case ethrpc.IsUnaffordable(err) && s.premium > par:
+			// Otherwise only a success lowers the fees, so a rival who bid them above our balance could stop us for
+			// good.
 			s.premium = max(s.premium*2/3, par)
 			return Sent{}, fmt.Errorf("send from %s: %w", s.key.Address(), err)
-		case !chain.IsUnderpriced(err):
+		case ethrpc.IsUnaffordable(err) || ethrpc.IsGasTooHigh(err):
+			// The balance may also have to cover a fee for the data, as on an OP chain, which no field shows.
+			s.Shrink(gas)
+			return Sent{}, fmt.Errorf("send from %s: %w: %w", s.key.Address(), ErrTooMuchGas, err)
+		case !ethrpc.IsUnderpriced(err):
 			return Sent{}, fmt.Errorf("send from %s: %w", s.key.Address(), err)
-		case tip.Cmp(s.maxFee) == 0:
+		case tx.GasFeeCap().Cmp(feeCap) < 0:
+			s.Shrink(gas)
+			return Sent{}, fmt.Errorf("%w: %w, at the most that the node's fee cap allows; raise its --rpc.txfeecap", ErrTooMuchGas, err)
+		case tip.Cmp(s.maxFee) == 0 || (feeCap.Cmp(s.maxFee) == 0 && s.offers[nonce] != nil):
+			// A replacement must raise both prices, so no tip can replace our own transaction at the highest max fee.
 			return Sent{}, fmt.Errorf("%w, at the most that max_fee_gwei allows", err)
 		}
-		s.Outbid()
+		s.BumpFee()
 		if attempt == maxAttempts {
 			return Sent{}, fmt.Errorf("send from %s: %w", s.key.Address(), err)
 		}
 	}
 }
 
-// Abandon gives up on every transaction not yet included. Those sent next will replace them.
+// Abandon gives up on every pending transaction. Later ones reuse their nonces and replace them in the mempool.
 func (s *Sender) Abandon() { s.next = s.included }
 
-// Outbid raises the fees of later transactions by half, which is more than any node asks for a replacement.
-func (s *Sender) Outbid() {
+// BumpFee raises the fees of later transactions by half, which is more than any node asks for a replacement.
+func (s *Sender) BumpFee() {
 	if tip, _ := s.fees(); tip.Cmp(s.maxFee) < 0 {
 		s.premium = min(s.premium*3/2, maxPremium)
 	}
 }
 
-// Overtake is Outbid for a transaction that the head passed over: it starts from what that block paid, if that is
-// more. Nodes suggest a tip from each block's cheapest transactions, which may have been our own all along.
-func (s *Sender) Overtake(ctx context.Context) {
+// RaiseToMedian raises the tip to the head block's median, and reports whether that was higher. Call it after that block
+// left out a transaction, because nodes suggest a tip from each block's cheapest transactions, which may be our own.
+func (s *Sender) RaiseToMedian(ctx context.Context) bool {
 	offered, _ := s.fees()
-	if paid, err := s.ledger.MedianTip(ctx, s.head.Number); err == nil && paid.Cmp(offered) > 0 {
-		s.tip, s.tipTime, s.premium = paid, s.head.Time, par
+	paid, err := s.ledger.MedianTip(ctx, s.head.Number)
+	if err != nil || paid.Cmp(offered) <= 0 {
+		return false
 	}
-	s.Outbid()
+	s.tip, s.tipTime, s.premium = paid, s.head.Time, par
+	return true
 }
 
-// Relax lets the fees sink back toward the going rate. Call it when a transaction did its job in time.
-func (s *Sender) Relax() { s.premium = max(s.premium*15/16, par) }
+// DecayFee lowers the fees a step toward the market rate. Call it when a transaction succeeded in time.
+func (s *Sender) DecayFee() { s.premium = max(s.premium*15/16, par) }
+
+// feesFor returns the fees for a nonce, which are enough to replace our own transaction if one is pending there. That
+// surcharge ends with the nonce, so replacing our own transactions does not raise the fees of later ones.
+func (s *Sender) feesFor(nonce uint64) (tip, feeCap *big.Int) {
+	tip, feeCap = s.fees()
+	if old := s.offers[nonce]; old != nil {
+		replace := func(market, old *big.Int) *big.Int { // Nodes ask for a tenth more.
+			return bigMin(bigMax(market, old.Add(old, new(big.Int).Rsh(old, 3))), s.maxFee)
+		}
+		tip, feeCap = replace(tip, old.GasTipCap()), replace(feeCap, old.GasFeeCap())
+	}
+	return tip, feeCap
+}
 
 func (s *Sender) fees() (tip, feeCap *big.Int) {
 	raise := func(price *big.Int) *big.Int {
 		price = new(big.Int).Mul(price, big.NewInt(s.premium))
 		return bigMin(price.Div(price, big.NewInt(par)), s.maxFee)
 	}
-	// Twice the base fee outlasts six full blocks.
+	// A max fee of twice the base fee stays valid through six full blocks.
 	return raise(s.tip), raise(new(big.Int).Add(s.tip, new(big.Int).Lsh(s.head.BaseFee, 1)))
 }
 

@@ -10,15 +10,14 @@ import (
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/crypto"
 
-	"trestle.example/trestle/internal/chain"
-	"trestle.example/trestle/internal/chain/chaintest"
+	"trestle.example/trestle/internal/bridge/bridgetest"
 	"trestle.example/trestle/internal/keys"
 	"trestle.example/trestle/internal/txmgr"
 	"trestle.example/trestle/protocol"
 )
 
-func start(t *testing.T, maxFeeGwei uint64) (*chaintest.Ledger, *txmgr.Sender, func(included uint64)) {
-	ledger := chaintest.New(protocol.Deposits, chain.Rules{})
+func start(t *testing.T, maxFeeGwei uint64) (*bridgetest.FakeChain, *txmgr.Sender, func(included uint64)) {
+	ledger := bridgetest.New(protocol.Deposits, [3]uint32{1, 1, 1})
 	sender := txmgr.New(ledger, 1, keys.InMemory(crypto.ToECDSAUnsafe(crypto.Keccak256(nil))), maxFeeGwei)
 	mine := func(included uint64) {
 		ledger.AccountNonce = included
@@ -57,7 +56,7 @@ func TestNoncesFollowTheLedger(t *testing.T) {
 	expect("after a failure, which must leave no gap", 21)
 }
 
-func TestOutbidsWhatIsInThePoolUpToItsLimit(t *testing.T) {
+func TestBumpsTheFeeOverWhatIsInTheMempoolUpToItsLimit(t *testing.T) {
 	ledger, sender, _ := start(t, 10)
 	floor := big.NewInt(4e9)
 	ledger.Refuse = func(tx *types.Transaction) error {
@@ -83,7 +82,7 @@ func TestOutbidsWhatIsInThePoolUpToItsLimit(t *testing.T) {
 func TestFeesComeBackDownToWhatTheAccountCanPay(t *testing.T) {
 	ledger, sender, _ := start(t, 500)
 	for range 20 {
-		sender.Outbid()
+		sender.BumpFee()
 	}
 	ledger.Refuse = func(tx *types.Transaction) error {
 		if tx.GasFeeCap().Cmp(big.NewInt(20e9)) > 0 {
@@ -97,4 +96,30 @@ func TestFeesComeBackDownToWhatTheAccountCanPay(t *testing.T) {
 		}
 	}
 	t.Fatal("it goes on offering what it cannot pay")
+}
+
+// The scripted base fee and tip are 1 gwei each, so the sender would offer 3 gwei.
+func TestFeesFitTheNodesFeeCap(t *testing.T) {
+	const gas = 10_000_000
+	ledger, sender, mine := start(t, 500)
+	send := func() (feeCap int64, err error) {
+		if _, err = sender.Send(t.Context(), common.Address{}, nil, gas); err != nil {
+			return 0, err
+		}
+		return ledger.Sent[len(ledger.Sent)-1].GasFeeCap().Int64(), nil
+	}
+	ledger.Refuse = bridgetest.FeeCap(0.02)
+	if feeCap, err := send(); feeCap != 2e9 || sender.MaxGas() != gas*2/3 {
+		t.Errorf("under a cap it offered %d wei and has room for %d gas: %v", feeCap, sender.MaxGas(), err)
+	}
+	ledger.Refuse = bridgetest.FeeCap(0.01)
+	if _, err := send(); err == nil || !strings.Contains(err.Error(), "--rpc.txfeecap") {
+		t.Errorf("under a cap that leaves no more than the base fee: %v", err)
+	}
+	ledger.Refuse = nil
+	ledger.Idle(60)
+	mine(8)
+	if feeCap, err := send(); feeCap != 3e9 {
+		t.Errorf("a minute after the cap was lifted it offered %d wei: %v", feeCap, err)
+	}
 }

@@ -5,17 +5,21 @@ package bench
 import (
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"text/tabwriter"
 
+	"trestle.example/trestle/lab/checker"
 	"trestle.example/trestle/lab/run"
 )
 
 // Benchmark is a scenario, the network to play it on, and what to read from its report.
 type Benchmark struct {
 	Name     string
-	Scenario string // a file in scenarios/
-	Signers  int
+	Scenario string  // a file in lab/scenarios/
+	Signers  int     // zero for the usual five
+	Pace     float64 // if set, it replaces that of the scenario's first fault
+	Probe    bool
 	figures  []figure
 }
 
@@ -28,24 +32,56 @@ type figure struct {
 
 // All is in the order in which they run.
 var All = []Benchmark{
-	{"peak", "peak.toml", 5, []figure{
+	{Name: "peak", Scenario: "peak.toml", figures: []figure{
 		mintP99(4), releaseP99(15),
 		cores("signer", 0.1), memory("signer", 128),
 		cores("coordinator", 0.25), memory("coordinator", 256),
 		cores("monitor", 0.25), memory("monitor", 256),
 		wastedGas,
 	}},
-	{"failover", "failover.toml", 5, []figure{
+	{Name: "failover", Scenario: "failover.toml", figures: []figure{
 		{"mint p99, worst minute", "s", 10, func(r *run.Report, _ float64) float64 { return float64(r.Mint.WorstMinuteP99) }},
 		{"release p99, worst minute", "s", 27, func(r *run.Report, _ float64) float64 { return float64(r.Release.WorstMinuteP99) }},
 	}},
-	{"triple-peak", "triple-peak.toml", 5, []figure{mintP99(30), releaseP99(30)}},
-	{"signers-5", "signers.toml", 5, growth},
-	{"signers-9", "signers.toml", 9, growth},
-	{"signers-19", "signers.toml", 19, growth},
+	{Name: "triple-peak", Scenario: "triple-peak.toml", figures: timely},
+	{Name: "app-peak", Scenario: "app-peak.toml", figures: slices.Concat(timely, []figure{
+		{"gas an Ashgrove block", "million", 30, func(r *run.Report, _ float64) float64 { return float64(r.Ashgrove.GasPerBlock.Mean) / 1e6 }},
+	})},
+	{Name: "ten-peaks", Scenario: "ten-peaks.toml", figures: timely},
+	{Name: "full-reorg", Scenario: "full-reorg.toml", figures: []figure{
+		{"mint p99, worst minute", "s", 9, func(r *run.Report, _ float64) float64 { return float64(r.Mint.WorstMinuteP99) }},
+	}},
+	{Name: "far-nodes", Scenario: "far-nodes.toml", figures: timely},
+	{Name: "hosted-nodes", Scenario: "hosted-nodes.toml", figures: []figure{mintP99(8), releaseP99(18)}},
+	{Name: "slow-rival", Scenario: "slow-rival.toml", figures: timely},
+	{Name: "slow-rival-30", Scenario: "slow-rival.toml", Pace: 0.3, figures: timely},
+	{Name: "slow-rival-95", Scenario: "slow-rival.toml", Pace: 0.95, figures: timely},
+	{Name: "flood", Scenario: "flood.toml", Probe: true, figures: []figure{
+		releaseP99(30), memory("signer", 256), memory("coordinator", 256), memory("monitor", 256), memory("api", 256),
+		{"audit", "s", 60, func(r *run.Report, _ float64) float64 { return r.AuditSeconds }},
+	}},
+	{Name: "backlog", Scenario: "backlog.toml", figures: slices.Concat(
+		draining("mint", func(r *run.Report) *checker.Flood { return r.Ashgrove.Flood }),
+		draining("release", func(r *run.Report) *checker.Flood { return r.Brindle.Flood }),
+		[]figure{memory("signer", 256), memory("coordinator", 256), memory("monitor", 256)},
+	)},
+	{Name: "signers-5", Scenario: "signers.toml", figures: growth},
+	{Name: "signers-9", Scenario: "signers.toml", Signers: 9, figures: growth},
+	{Name: "signers-19", Scenario: "signers.toml", Signers: 19, figures: growth},
+}
+
+// draining gives the drain rate as the time that a second of peak traffic takes, so that less is better, as for the rest.
+func draining(what string, of func(*run.Report) *checker.Flood) []figure {
+	const peak = 300
+	return []figure{
+		{"first " + what, "s", 60, func(r *run.Report, _ float64) float64 { return float64(of(r).FirstDeliveryAfter) }},
+		{what + "s a second", "", 0, func(r *run.Report, _ float64) float64 { return of(r).DrainRate }},
+		{"time for a second of peak's " + what + "s", "s", 0.25, func(r *run.Report, _ float64) float64 { return peak / of(r).DrainRate }},
+	}
 }
 
 var (
+	timely = []figure{mintP99(30), releaseP99(30)}
 	growth = []figure{
 		mintP99(0), releaseP99(0),
 		{"gas a mint", "", 0, func(r *run.Report, _ float64) float64 {

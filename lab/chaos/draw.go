@@ -37,7 +37,7 @@ func Theft(seed int64) *scenario.Scenario {
 // Timely stays within what P5 assumes at every moment, and holds the bridge to it with Ashgrove's real block time.
 func Timely(seed int64) *scenario.Scenario {
 	d := newDrawing("chaos-timely", seed, 2*time.Minute)
-	d.Ashgrove = scenario.Ledger{BlockTime: scenario.Default().Ashgrove.BlockTime, Confirmations: []uint64{2, 2, 3}, ReorgDepth: []int{1, 1}}
+	d.Ashgrove = scenario.ChainSettings{BlockTime: scenario.Default().Ashgrove.BlockTime, Confirmations: []uint64{2, 2, 3}, ReorgDepth: []int{1, 1}}
 	d.Caps = scenario.Caps{}
 	d.Expect = scenario.Expect{Paused: new(false), Drained: new(true), WorstMinuteP99: &scenario.Duration{Duration: scenario.BacklogAge}}
 	d.spare = slices.Concat(d.spare, monitor, only(d.forgetful, scenario.Validator))
@@ -53,6 +53,12 @@ func newDrawing(kind string, seed int64, lasts time.Duration) *drawing {
 	d.Users = scenario.Users{Count: pick(d, 3, 50, 1_000), Hot: 2, HotShare: pick(d, 0, 0.3, 0.9)}
 	if d.chance(0.3) {
 		d.Caps.Burst = pick[uint64](d, 2_000_000, 4_000_000)
+	}
+	if d.chance(0.5) {
+		d.Providers = scenario.Providers{
+			MaxReplyMiB: pick[float64](d, 1, 10), MaxLogs: pick(d, 1_000, 10_000), MaxRange: pick[uint64](d, 10, 2_000),
+			FeeCap: pick[float64](d, 0, 1), KeepStates: pick[uint64](d, 0, 128),
+		}
 	}
 	for at := time.Duration(0); at < d.lasts; at += d.span(time.Second, d.lasts).Duration {
 		d.Traffic = append(d.Traffic, d.phase(at))
@@ -74,6 +80,14 @@ func (d *drawing) withFaults() *scenario.Scenario {
 			Target: only(d.spare, scenario.Operator, scenario.Coordinator, scenario.Validator),
 		})
 	}
+	// Distance is no failure, so it may last, and may touch those that cannot be spared.
+	if d.chance(0.3) {
+		d.Faults = append(d.Faults, scenario.Fault{
+			Do: scenario.Slow, Delay: d.span(50*time.Millisecond, 250*time.Millisecond),
+			Target: slices.Concat(only(withParts(operators), scenario.Signer), coordinators, monitor[:1]),
+		})
+	}
+	d.varyLedgerFaults()
 	slices.SortStableFunc(d.Faults, func(a, b scenario.Fault) int { return int(a.At.Duration - b.At.Duration) })
 	return d.Scenario
 }
@@ -97,10 +111,10 @@ func (d *drawing) span(least, most time.Duration) scenario.Duration {
 }
 
 // ledger has short lanes, and reorgs that stop just short of the shortest.
-func (d *drawing) ledger(blockTime time.Duration) scenario.Ledger {
+func (d *drawing) ledger(blockTime time.Duration) scenario.ChainSettings {
 	shallowest := 2 + d.Uint64N(4)
 	middle := shallowest + d.Uint64N(2)
-	ledger := scenario.Ledger{
+	ledger := scenario.ChainSettings{
 		BlockTime:     scenario.Duration{Duration: blockTime},
 		Confirmations: []uint64{shallowest, middle, middle + d.Uint64N(3)},
 		ReorgDepth:    []int{1, int(shallowest) - 1},

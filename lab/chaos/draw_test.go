@@ -40,7 +40,30 @@ func TestFiftySeedsUseEveryVerbModeAndKindOfTarget(t *testing.T) {
 			t.Errorf("nobody lies by %s", mode)
 		}
 	}
-	if len(verbs) != 13 || len(kinds) != int(scenario.Leader) {
+	if len(verbs) != 14 || len(kinds) != int(scenario.Leader) {
 		t.Errorf("only the verbs %v and the kinds %v", verbs, kinds)
+	}
+}
+
+func TestSeedsDrawCatchUpsAndUnevenReorgsThatUndoNothingFinal(t *testing.T) {
+	var shorter, longer, catchUp bool
+	for seed := range int64(50) {
+		s := Any(seed + 1)
+		var belowHighest [2]int // if no block is made between the reorgs
+		for _, f := range s.Faults {
+			catchUp = catchUp || f.CatchUp
+			if f.Do != scenario.Reorg {
+				continue
+			}
+			shorter, longer = shorter || f.NewBlocks() < f.Depth, longer || f.NewBlocks() > f.Depth
+			chain := f.Target[0].Chain()
+			if reach := belowHighest[chain] + f.Depth; reach >= int(s.Ledger(chain).Confirmations[0]) {
+				t.Errorf("%s reaches %d blocks down on %s", s.Name, reach, chain)
+			}
+			belowHighest[chain] += max(0, f.Depth-f.NewBlocks())
+		}
+	}
+	if !shorter || !longer || !catchUp {
+		t.Errorf("shorter branch: %t, longer branch: %t, catch-up: %t", shorter, longer, catchUp)
 	}
 }

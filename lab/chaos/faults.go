@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"trestle.example/trestle/lab/scenario"
+	"trestle.example/trestle/protocol"
 )
 
 // roles are the promises' assumptions: what may be done to whom. Anything else may happen to anybody, for a while.
@@ -71,9 +72,9 @@ func (d *drawing) fault() (f scenario.Fault, allowed bool) {
 	}
 	f.Do = pick(d, scenario.Kill, scenario.Kill, scenario.Freeze, scenario.Cut, scenario.Cut, scenario.Slow, scenario.Wipe,
 		scenario.Rewind, scenario.Lag, scenario.Lag, scenario.Reorg, scenario.Reorg, scenario.Poison, scenario.Halt,
-		scenario.Lie, scenario.Lie, scenario.Lie, scenario.Steal, scenario.Rotate)
+		scenario.Lie, scenario.Lie, scenario.Lie, scenario.Steal, scenario.Rotate, scenario.Flood)
 	candidates := d.arm(&f)
-	if d.sparesOnly && f.Do != scenario.Reorg {
+	if d.sparesOnly && f.Do != scenario.Reorg && f.Do != scenario.Flood {
 		candidates = slices.DeleteFunc(slices.Clone(candidates), func(t scenario.Target) bool { return !slices.Contains(d.spare, t) })
 	}
 	if len(candidates) == 0 {
@@ -98,7 +99,7 @@ func (d *drawing) fault() (f scenario.Fault, allowed bool) {
 		})
 	}
 	spare := !slices.ContainsFunc(f.Target, func(t scenario.Target) bool { return !slices.Contains(d.spare, t) })
-	if f.Do == scenario.Reorg || f.Do == scenario.Rotate || spare && d.chance(0.4) {
+	if f.Do == scenario.Reorg || f.Do == scenario.Rotate || f.Do == scenario.Flood || spare && d.chance(0.4) {
 		f.For.Duration = 0
 	}
 	return f, true
@@ -127,9 +128,14 @@ func (d *drawing) arm(f *scenario.Fault) []scenario.Target {
 		return []scenario.Target{ledger}
 	case scenario.Halt:
 		return ledgers
+	case scenario.Flood:
+		f.Count, f.Batch = pick(d, 100, 1_000, 3_000), pick(d, 0, 0, 100)
+		return ledgers
 	case scenario.Lie:
 		if d.chance(0.5) {
-			f.Mode = pick(d, scenario.CoordinatorModes...)
+			if f.Mode = pick(d, scenario.CoordinatorModes...); f.Mode == "dawdle" {
+				f.Pace = pick(d, 0.3, 0.7, 0.95)
+			}
 			return coordinators
 		}
 		f.Mode = pick(d, scenario.SignerModes...)
@@ -140,4 +146,32 @@ func (d *drawing) arm(f *scenario.Fault) []scenario.Target {
 		return []scenario.Target{pick(d, operators...)}
 	}
 	return everyone
+}
+
+// varyLedgerFaults makes some halts catch up, and some reorgs change the chain's length.
+func (d *drawing) varyLedgerFaults() {
+	for i := range d.Faults {
+		f := &d.Faults[i]
+		f.CatchUp = f.Do == scenario.Halt && d.chance(0.5)
+		if f.Do != scenario.Reorg || d.chance(0.3) {
+			continue
+		}
+		f.ReplaceWith = new(pick(d, 1, 1, max(1, f.Depth-1), f.Depth+1))
+		if chain := f.Target[0].Chain(); deepestReorg(d.Faults, chain) > d.Ledger(chain).ReorgDepth[1] {
+			f.ReplaceWith = nil
+		}
+	}
+}
+
+// deepestReorg is how far below a ledger's highest block the faults can reach. Other faults may delay them until
+// they all come at once, and then each starts from a chain that the others have shortened.
+func deepestReorg(faults []scenario.Fault, chain protocol.Side) int {
+	shortened, deepest := 0, 0
+	for _, f := range faults {
+		if f.Do == scenario.Reorg && f.Target[0].Chain() == chain {
+			lost := max(0, f.Depth-f.NewBlocks())
+			shortened, deepest = shortened+lost, max(deepest, f.Depth-lost)
+		}
+	}
+	return shortened + deepest
 }

@@ -4,7 +4,7 @@ import (
 	"runtime"
 	"testing"
 
-	"trestle.example/trestle/lab/scenario"
+	"trestle.example/trestle/protocol"
 )
 
 // BenchmarkPeak observes and judges two minutes of peak traffic, and reports the cost of each transfer.
@@ -13,7 +13,7 @@ func BenchmarkPeak(b *testing.B) {
 	w := newWorld(b)
 	var waiting [2][][]*tx
 	for second := range seconds {
-		for _, chain := range scenario.Chains {
+		for _, chain := range protocol.Sides {
 			var txs []*tx
 			for range rate {
 				txs = append(txs, w.send(chain, bob, 1))

@@ -24,6 +24,7 @@ import (
 	"github.com/ethereum/go-ethereum/core/types"
 
 	"trestle.example/trestle/lab/scenario"
+	"trestle.example/trestle/protocol"
 )
 
 // Setup is what was deployed.
@@ -31,11 +32,14 @@ type Setup struct {
 	Vault, Dollar  common.Address // on Ashgrove
 	Minter, Backed common.Address // on Brindle
 
-	DailyMint, DailyPayout, Burst uint64 // base units
+	Caps [2]Caps // of each ledger's inbox
 
 	// Wallets are the dollars that genesis gives to accounts outside the schedule.
 	Wallets map[common.Address]uint64
 }
+
+// Caps limit what an inbox consumes. Amounts are in base units.
+type Caps struct{ Daily, Burst, RefillSeconds int64 }
 
 // Block is one block as its ledger published it.
 type Block struct {
@@ -54,13 +58,13 @@ type Checker struct {
 	schedule *scenario.Schedule
 
 	mu      sync.Mutex
-	ledgers [2]*ledger
+	ledgers [2]*blockTree
 	sealed  bool
 }
 
-// ledger is every block that one ledger has published.
-type ledger struct {
-	chain         scenario.Chain
+// blockTree is every block that one blockTree has published.
+type blockTree struct {
+	chain         protocol.Side
 	bridge, token common.Address
 	confirmations []uint64
 	opening       map[common.Address]uint64
@@ -75,14 +79,14 @@ type ledger struct {
 
 // New makes a checker for a network whose genesis came from the schedule.
 func New(schedule *scenario.Schedule, setup Setup) *Checker {
-	openings := [2]scenario.Opening{schedule.Opening(scenario.Ashgrove), schedule.Opening(scenario.Brindle)}
-	supply := openings[scenario.Brindle].Supply
-	openings[scenario.Ashgrove].Balances[setup.Vault] = supply
-	maps.Copy(openings[scenario.Ashgrove].Balances, setup.Wallets)
+	openings := [2]scenario.Opening{schedule.Opening(protocol.Ashgrove), schedule.Opening(protocol.Brindle)}
+	supply := openings[protocol.Brindle].Supply
+	openings[protocol.Ashgrove].Balances[setup.Vault] = supply
+	maps.Copy(openings[protocol.Ashgrove].Balances, setup.Wallets)
 
 	c := &Checker{schedule: schedule}
-	for _, chain := range scenario.Chains {
-		l := &ledger{
+	for _, chain := range protocol.Sides {
+		l := &blockTree{
 			chain:         chain,
 			bridge:        [2]common.Address{setup.Vault, setup.Minter}[chain],
 			token:         [2]common.Address{setup.Dollar, setup.Backed}[chain],
@@ -91,10 +95,7 @@ func New(schedule *scenario.Schedule, setup Setup) *Checker {
 			refusable:     map[common.Address]bool{},
 			dropped:       map[common.Hash]bool{},
 			byHash:        map[common.Hash]*block{},
-			genesis: &block{tally: tally{
-				holding: int64(supply),
-				caps:    caps{daily: int64([2]uint64{setup.DailyPayout, setup.DailyMint}[chain]), burst: int64(setup.Burst)},
-			}},
+			genesis:       &block{tally: tally{holding: int64(supply), caps: setup.Caps[chain]}},
 		}
 		for _, refused := range append(openings[chain].Refused, common.Address{}, setup.Vault, setup.Dollar, setup.Minter, setup.Backed) {
 			l.refusable[refused] = true
@@ -106,7 +107,7 @@ func New(schedule *scenario.Schedule, setup Setup) *Checker {
 
 // Observe takes what a ledger published at one moment: a block, or the new
 // branch of a reorg. Each ledger's blocks must come in order, from block 1.
-func (c *Checker) Observe(chain scenario.Chain, blocks ...Block) error {
+func (c *Checker) Observe(chain protocol.Side, blocks ...Block) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.sealed {
@@ -120,7 +121,7 @@ func (c *Checker) Observe(chain scenario.Chain, blocks ...Block) error {
 	return nil
 }
 
-func (l *ledger) add(raw Block) error {
+func (l *blockTree) add(raw Block) error {
 	parent := l.byHash[raw.Header.ParentHash]
 	if raw.Header.Number.Uint64() == 1 {
 		parent = l.genesis
@@ -140,7 +141,7 @@ func (l *ledger) add(raw Block) error {
 	return nil
 }
 
-func (l *ledger) head() *block {
+func (l *blockTree) head() *block {
 	if len(l.blocks) == 0 {
 		return l.genesis
 	}
@@ -148,7 +149,7 @@ func (l *ledger) head() *block {
 }
 
 // finalCount is how many of a lane's entries are final on the branch that ends at head.
-func (l *ledger) finalCount(head *block, lane int) uint64 {
+func (l *blockTree) finalCount(head *block, lane int) uint64 {
 	for range l.confirmations[lane] - 1 {
 		if head.parent == nil {
 			break

@@ -11,7 +11,7 @@ import (
 	"github.com/ethereum/go-ethereum/ethclient"
 
 	"trestle.example/trestle/lab/ledger/control"
-	"trestle.example/trestle/lab/scenario"
+	"trestle.example/trestle/protocol"
 )
 
 // readingTimeout bounds the wait for a state reading, which is a cross-check that a block can do without.
@@ -25,7 +25,7 @@ type Source struct {
 
 // Collect observes every block that a ledger has published or will, until ctx
 // ends. It shows each publication to also, so that the load sees the same branch.
-func (c *Checker) Collect(ctx context.Context, chain scenario.Chain, source Source, also func(scenario.Chain, control.Publication)) error {
+func (c *Checker) Collect(ctx context.Context, chain protocol.Side, source Source, also func(protocol.Side, control.Publication)) error {
 	var nodes []*ethclient.Client
 	for _, url := range source.URLs {
 		node, err := ethclient.DialContext(ctx, url)
@@ -54,11 +54,11 @@ func (c *Checker) Collect(ctx context.Context, chain scenario.Chain, source Sour
 }
 
 // readHolding asks every node at once, since any may be frozen or behind. It returns nil if none answers.
-func (l *ledger) readHolding(ctx context.Context, nodes []*ethclient.Client, block common.Hash) *big.Int {
+func (l *blockTree) readHolding(ctx context.Context, nodes []*ethclient.Client, block common.Hash) *big.Int {
 	ctx, cancel := context.WithTimeout(ctx, readingTimeout)
 	defer cancel()
 	call := ethereum.CallMsg{To: &l.token, Data: tokenABI.PackTotalSupply()}
-	if l.chain == scenario.Ashgrove {
+	if l.chain == protocol.Ashgrove {
 		call.Data = tokenABI.PackBalanceOf(l.bridge)
 	}
 	answers := make(chan []byte, len(nodes))

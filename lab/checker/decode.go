@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/big"
 
+	"github.com/ethereum/go-ethereum/accounts/abi"
 	"github.com/ethereum/go-ethereum/accounts/abi/bind/v2"
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
@@ -37,21 +38,23 @@ func namesOfEvents(contracts ...*bind.MetaData) map[common.Hash]string {
 
 // events is what one transaction's logs say.
 type events struct {
-	tx        *common.Hash
-	moves     []move
-	queued    []entry
-	delivered []entry
-	outcomes  map[place]outcome // of the delivered entries that were not credited
-	paidDebts []debt
-	voidDebts []debt
-	refused   []common.Address
-	paused    *bool
-	caps      *caps
-	repaired  *[lanes]uint64 // the new cursors
+	tx         *common.Hash
+	moves      []move
+	queued     []entry
+	delivered  []entry
+	outcomes   map[place]outcome // of the delivered entries that were not credited
+	uncredited map[place]bool    // as the Delivered logs say
+	paidDebts  []debt
+	voidDebts  []debt
+	refused    []common.Address
+	paused     *bool
+	caps       *Caps
+	repaired   *[lanes]uint64 // the new cursors
+	misfiled   []place        // entries whose log names another chunk, so that no reader would find them
 }
 
-func (l *ledger) decode(receipt *types.Receipt) (*events, error) {
-	e := &events{tx: new(receipt.TxHash), outcomes: map[place]outcome{}}
+func (l *blockTree) decode(receipt *types.Receipt) (*events, error) {
+	e := &events{tx: new(receipt.TxHash), outcomes: map[place]outcome{}, uncredited: map[place]bool{}}
 	for _, log := range receipt.Logs {
 		if len(log.Topics) == 0 {
 			continue
@@ -88,11 +91,15 @@ func (e *events) addBridgeEvent(name string, log *types.Log) error {
 	switch name {
 	case "Queued":
 		return with(log, vaultABI.UnpackQueuedEvent, func(q *bindings.VaultQueued) {
-			queued := terms{kind(q.Kind), q.Sender, q.Recipient, amountOf(q.Amount)}
-			e.queued = append(e.queued, entry{place{int(q.Lane), q.Number}, queued, q.Detail.Uint64(), e.tx})
+			e.queued = append(e.queued, e.unpack(q.Lane, q.Chunk, q.Previous, q.Records, recordSize)...)
 		})
 	case "Delivered":
-		return with(log, vaultABI.UnpackDeliveredEvent, e.addDelivered)
+		return with(log, vaultABI.UnpackDeliveredEvent, func(d *bindings.VaultDelivered) {
+			for _, entry := range e.unpack(d.Lane, d.Chunk, d.Previous, d.Entries, entrySize) {
+				e.delivered = append(e.delivered, entry)
+				e.uncredited[entry.place] = d.Uncredited.Bit(int((entry.number-1)%chunkSize)) == 1
+			}
+		})
 	case "Skipped":
 		return with(log, minterABI.UnpackSkippedEvent, func(s *bindings.MinterSkipped) { e.outcomes[place{int(s.Lane), s.Number}] = skipped })
 	case "Parked":
@@ -116,41 +123,62 @@ func (e *events) addAdminEvent(name string, log *types.Log) error {
 		return with(log, minterABI.UnpackRefusalSetEvent, func(r *bindings.MinterRefusalSet) { e.refused = append(e.refused, r.Recipient) })
 	case "CapsSet":
 		return with(log, vaultABI.UnpackCapsSetEvent, func(c *bindings.VaultCapsSet) {
-			e.caps = &caps{int64(min(c.DailyCap, maxAmount)), int64(min(c.BurstCap, maxAmount))}
+			e.caps = &Caps{int64(min(c.Limits.Daily, maxAmount)), int64(min(c.Limits.Burst, maxAmount)), int64(c.Limits.RefillSeconds)}
 		})
 	case "DebtVoided":
 		return with(log, vaultABI.UnpackDebtVoidedEvent, func(d *bindings.VaultDebtVoided) {
 			e.voidDebts = append(e.voidDebts, debt{d.Creditor, amountOf(d.Amount)})
 		})
 	case "Repaired":
-		return with(log, vaultABI.UnpackRepairedEvent, func(r *bindings.VaultRepaired) {
-			e.repaired = new([lanes]uint64)
-			for lane, cursor := range r.Plan.Cursors {
-				e.repaired[lane] = cursor.Count
-			}
-		})
+		return e.addRepair(log)
 	}
 	return nil
 }
 
-// addDelivered unpacks entries of 52 bytes: kind (1), sender (20), recipient (20), amount (6), detail (5).
-func (e *events) addDelivered(d *bindings.VaultDelivered) {
-	const size = 52
-	count := len(d.Entries) / size
-	for i := range count {
-		packed := d.Entries[i*size:]
-		e.delivered = append(e.delivered, entry{
-			place: place{int(d.Lane), d.Count - uint64(count-1-i)},
+// addRepair takes the new cursors from the logged call. The plan is the first argument of both ends' repair.
+func (e *events) addRepair(log *types.Log) error {
+	repaired, err := vaultABI.UnpackRepairedEvent(log)
+	if err != nil {
+		return err
+	}
+	arguments, err := minterABI.GetABI().Methods["repair"].Inputs.Unpack(repaired.Call[min(4, len(repaired.Call)):])
+	if err != nil {
+		return err
+	}
+	e.repaired = new([lanes]uint64)
+	for lane, cursor := range abi.ConvertType(arguments[0], new(bindings.IInboxRepair)).(*bindings.IInboxRepair).Cursors {
+		e.repaired[lane] = cursor.Count
+	}
+	return nil
+}
+
+// An entry is kind (1 byte), sender (20), recipient (20), amount (6) and detail (5). A record adds a reference (32).
+const (
+	entrySize  = 52
+	recordSize = entrySize + 32
+	chunkSize  = 64
+)
+
+// unpack splits a log's entries, which lie size bytes apart and follow on from previous.
+func (e *events) unpack(lane uint8, chunk uint64, previous bindings.Tally, packed []byte, size int) (entries []entry) {
+	for number := previous.Count + 1; len(packed) >= size; number, packed = number+1, packed[size:] {
+		at := place{int(lane), number}
+		if (number-1)/chunkSize != chunk {
+			e.misfiled = append(e.misfiled, at)
+		}
+		entries = append(entries, entry{
+			place: at,
 			terms: terms{
 				kind:      kind(packed[0]),
 				sender:    common.Address(packed[1:21]),
 				recipient: common.Address(packed[21:41]),
 				amount:    int64(bigEndian(packed[41:47])),
 			},
-			detail: bigEndian(packed[47:size]),
+			detail: bigEndian(packed[47:entrySize]),
 			tx:     e.tx,
 		})
 	}
+	return entries
 }
 
 func with[Event any](log *types.Log, unpack func(*types.Log) (*Event, error), use func(*Event)) error {

@@ -57,6 +57,10 @@ type entry struct {
 
 func (e *entry) sameAs(other *entry) bool { return e.terms == other.terms && e.detail == other.detail }
 
+func (e *entry) isFlood() bool { return e.kind != refund && e.sender == scenario.Flooder }
+
+func (e *entry) expiredAt(timestamp uint64) bool { return e.kind == deposit && timestamp > e.detail }
+
 // outcome is what an inbox did with an entry.
 type outcome uint8
 
@@ -102,8 +106,6 @@ type reverted struct {
 	whilePaused bool
 }
 
-type caps struct{ daily, burst int64 }
-
 // tally is a ledger's state after a block, worked out from events alone.
 type tally struct {
 	queuedCount [lanes]uint64
@@ -111,8 +113,10 @@ type tally struct {
 	holding     int64 // the vault's balance on Ashgrove, the supply on Brindle
 	owed        int64
 	paused      bool
-	caps        caps
+	caps        Caps
 	spent       int64   // all that the inbox has consumed
+	expired     int64   // the part of that which was expired deposits, and so does not count toward the daily cap
+	flooded     int     // transfers that floods have queued
 	burstSpent  float64 // what is missing from the burst bucket
 	gas         Gas
 }
@@ -125,6 +129,7 @@ type block struct {
 	number    uint64
 	timestamp uint64
 	published time.Time
+	gasUsed   uint64
 
 	queued    []entry
 	delivered []delivery

@@ -7,29 +7,27 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
 
-	"trestle.example/trestle/lab/scenario"
+	"trestle.example/trestle/protocol"
 )
 
-const (
-	daySeconds         = 24 * 60 * 60
-	burstRefillSeconds = 40
-)
+const daySeconds = 24 * 60 * 60
 
 // inspection checks one block against its own ledger's history.
 type inspection struct {
-	*ledger
+	*blockTree
 	*block
 	deliveryTxs []*common.Hash
 }
 
-func (l *ledger) inspect(raw Block, parent *block) (*block, error) {
-	in := inspection{ledger: l, block: &block{
+func (l *blockTree) inspect(raw Block, parent *block) (*block, error) {
+	in := inspection{blockTree: l, block: &block{
 		tally:     parent.tally,
 		parent:    parent,
 		hash:      raw.Header.Hash(),
 		number:    raw.Header.Number.Uint64(),
 		timestamp: raw.Header.Time,
 		published: raw.Published,
+		gasUsed:   raw.Header.GasUsed,
 	}}
 	for _, receipt := range raw.Receipts {
 		if receipt.Status != types.ReceiptStatusSuccessful {
@@ -49,7 +47,7 @@ func (l *ledger) inspect(raw Block, parent *block) (*block, error) {
 		}
 	}
 	in.checkCaps()
-	if l.chain == scenario.Brindle && len(in.deliveryTxs) > 1 {
+	if l.chain == protocol.Brindle && len(in.deliveryTxs) > 1 {
 		in.report(BrokenRule, fmt.Sprintf("the minter took %d deliveries", len(in.deliveryTxs)), in.deliveryTxs...)
 	}
 	if raw.Holding != nil && amountOf(raw.Holding) != in.holding {
@@ -67,8 +65,8 @@ func (in *inspection) report(kind Kind, message string, txs ...*common.Hash) {
 }
 
 // reserve is where bridged tokens go to and come from: the vault, or thin air on Brindle.
-func (l *ledger) reserve() common.Address {
-	if l.chain == scenario.Ashgrove {
+func (l *blockTree) reserve() common.Address {
+	if l.chain == protocol.Ashgrove {
 		return l.bridge
 	}
 	return common.Address{}
@@ -80,6 +78,9 @@ func (in *inspection) transaction(e *events) error {
 			return fmt.Errorf("there is no entry %s", entry.place)
 		}
 	}
+	for _, at := range e.misfiled {
+		in.report(BrokenRule, fmt.Sprintf("entry %s was logged under another chunk than its own", at), e.tx)
+	}
 	in.administer(e)
 	if in.paused && len(e.queued)+len(e.delivered)+len(e.paidDebts) > 0 {
 		in.report(BrokenRule, "money moved while the bridge was paused", e.tx)
@@ -90,6 +91,9 @@ func (in *inspection) transaction(e *events) error {
 	for _, m := range e.moves {
 		unclaimed[m]++
 		in.addMove(m)
+	}
+	if in.chain == protocol.Ashgrove {
+		in.splitPayouts(e, unclaimed)
 	}
 	refunds := in.addQueued(e)
 	in.addDelivered(e, unclaimed, refunds)
@@ -108,6 +112,24 @@ func (in *inspection) transaction(e *events) error {
 		in.report(UnexplainedTokens, "a refund was queued, and no skipped deposit matches it", e.tx)
 	}
 	return nil
+}
+
+// splitPayouts replaces a payment that is exactly the sum of a recipient's credited entries by one payment for each.
+func (in *inspection) splitPayouts(e *events, unclaimed multiset[move]) {
+	parts, sums := map[common.Address][]move{}, map[common.Address]int64{}
+	for _, d := range e.delivered {
+		if e.outcomes[d.place] == credited {
+			parts[d.recipient] = append(parts[d.recipient], move{in.bridge, d.recipient, d.amount})
+			sums[d.recipient] += d.amount
+		}
+	}
+	for recipient, sum := range sums {
+		if unclaimed.take(move{in.bridge, recipient, sum}) {
+			for _, part := range parts[recipient] {
+				unclaimed[part]++
+			}
+		}
+	}
 }
 
 func (in *inspection) administer(e *events) {
@@ -133,7 +155,7 @@ func (in *inspection) administer(e *events) {
 func (in *inspection) addMove(m move) {
 	in.moves = append(in.moves, m)
 	inward := m.amount
-	if in.chain == scenario.Brindle {
+	if in.chain == protocol.Brindle {
 		inward = -inward // what goes into thin air leaves the supply
 	}
 	if m.to == in.reserve() {
@@ -172,6 +194,9 @@ func (in *inspection) addQueued(e *events) multiset[refundOrder] {
 			q.number = in.queuedCount[q.lane]
 		}
 		in.queued = append(in.queued, q)
+		if q.isFlood() {
+			in.flooded++
+		}
 		if q.kind == refund {
 			refunds[refundOrder{place{q.lane, q.detail}, q.recipient, q.amount}]++
 		} else if received -= q.amount; received < 0 { // a sum, since one token transfer may pay for many
@@ -187,12 +212,20 @@ func (in *inspection) addDelivered(e *events, unclaimed multiset[move], refunds 
 	}
 	for _, entry := range e.delivered {
 		d := delivery{entry, e.outcomes[entry.place]}
+		if e.uncredited[entry.place] != (d.outcome != credited) {
+			in.report(BrokenRule, fmt.Sprintf("a %s was %s, and its Delivered log says otherwise", d.terms, d.outcome), e.tx)
+		}
 		in.moveCursor(d.lane, d.number-1)
 		in.cursor[d.lane] = d.number
 		if d.outcome != voided {
 			in.spent += d.amount
 		}
-		expired := d.kind == deposit && in.timestamp > d.detail
+		expired := in.chain == protocol.Brindle && d.expiredAt(in.timestamp)
+		if expired && d.outcome == skipped {
+			in.expired += d.amount
+		} else if expired && d.outcome != voided {
+			in.report(BrokenRule, fmt.Sprintf("a %s was %s after its deadline", d.terms, d.outcome), e.tx)
+		}
 		if (d.outcome == skipped || d.outcome == parked) && !expired && !in.refusable[d.recipient] {
 			in.report(BrokenRule, fmt.Sprintf("a %s was %s, though nothing refuses that recipient", d.terms, d.outcome), e.tx)
 		}
@@ -215,30 +248,32 @@ func (in *inspection) moveCursor(lane int, to uint64) {
 	in.cursor[lane] = to
 }
 
-// checkCaps holds the inbox to the promise rather than to the contract's
-// arithmetic: the daily cap in any 24 hours, and a bucket that refills evenly.
+// checkCaps holds the inbox to P4 rather than to the contract's arithmetic. All that it consumes, void entries aside,
+// comes out of a bucket that refills evenly. All of that except the deposits that it refunds because they have expired
+// stays within the daily cap in any 24 hours.
 func (in *inspection) checkCaps() {
 	before := in.parent
-	limit := caps{max(in.caps.daily, before.caps.daily), max(in.caps.burst, before.caps.burst)}
-	refilled := float64(in.timestamp-before.timestamp) * float64(limit.burst) / burstRefillSeconds
-	in.burstSpent = max(0, before.burstSpent-refilled) + float64(in.spent-before.spent)
-	if in.spent == before.spent {
-		return
+	daily, burst := max(in.caps.Daily, before.caps.Daily), max(in.caps.Burst, before.caps.Burst)
+	// A change of the caps takes effect within its block, so the time up to this block refilled at the old rate.
+	refilled := float64(in.timestamp-before.timestamp) * float64(before.caps.Burst) / float64(before.caps.RefillSeconds)
+	in.burstSpent = max(0, min(before.burstSpent, float64(before.caps.Burst))-refilled) + float64(in.spent-before.spent)
+	if in.spent > before.spent && in.burstSpent > float64(burst)+1 { // one base unit, for rounding
+		in.report(CapExceeded, fmt.Sprintf("%s is gone from a burst bucket of %s", dollars(int64(in.burstSpent)), dollars(burst)), in.deliveryTxs...)
 	}
-	if in.burstSpent > float64(limit.burst)+1 { // one base unit, for rounding
-		in.report(CapExceeded, fmt.Sprintf("%s is gone from a burst bucket of %s", dollars(int64(in.burstSpent)), dollars(limit.burst)), in.deliveryTxs...)
-	}
-	if in.spent > limit.daily && in.spentInLastDay() > limit.daily {
-		in.report(CapExceeded, fmt.Sprintf("%s was consumed in 24 hours, and the cap is %s", dollars(in.spentInLastDay()), dollars(limit.daily)), in.deliveryTxs...)
+	if in.dailySpending() > max(before.dailySpending(), daily) && in.spentInLastDay() > daily {
+		in.report(CapExceeded, fmt.Sprintf("%s was consumed in 24 hours, and the cap is %s", dollars(in.spentInLastDay()), dollars(daily)), in.deliveryTxs...)
 	}
 }
+
+// dailySpending is all that has ever counted toward the daily cap.
+func (t *tally) dailySpending() int64 { return t.spent - t.expired }
 
 func (b *block) spentInLastDay() int64 {
 	dayBefore := b
 	for dayBefore.parent != nil && b.timestamp-dayBefore.timestamp < daySeconds {
 		dayBefore = dayBefore.parent
 	}
-	return b.spent - dayBefore.spent
+	return b.dailySpending() - dayBefore.dailySpending()
 }
 
 type multiset[T comparable] map[T]int

@@ -152,13 +152,17 @@ func (r *replay) checkSurvivors(s *side) {
 	}
 }
 
-// stolen is what an inbox has consumed that no transfer on the surviving branches accounts for.
-func (s *side) stolen() (amount int64) {
+// stolen is what an inbox has consumed that no transfer on the surviving branches accounts for, and the part
+// of that which was expired deposits.
+func (s *side) stolen() (amount, expired int64) {
 	for _, c := range s.credits {
 		t := c.transfer
 		if c.outcome != voided && (t == nil || t.queuedIn == nil || !t.genuine() || t.credits[0] != c) {
 			amount += c.amount
+			if c.expiredAt(c.in.timestamp) {
+				expired += c.amount
+			}
 		}
 	}
-	return amount
+	return amount, expired
 }

@@ -9,6 +9,7 @@ import (
 
 	"trestle.example/trestle/lab/record"
 	"trestle.example/trestle/lab/scenario"
+	"trestle.example/trestle/protocol"
 )
 
 // A run has offered its load if nearly all of it was sent on time and soon
@@ -93,7 +94,7 @@ func (o *offer) follow(sent *record.Sent) {
 		o.late = append(o.late, &sent.Tx)
 	}
 	waitingSince := o.start.Add(sent.SentAt)
-	t := o.transfers[origin{tx: sent.Tx}]
+	t := o.transfers[origin{sent.Tx, sent.Nth}]
 	if t != nil {
 		t.submitted = waitingSince
 		wait := t.included.published.Sub(o.start.Add(sent.At))
@@ -148,7 +149,7 @@ func (r *replay) lastPublished() time.Time {
 	return slices.MaxFunc([]time.Time{r.sides[0].tip.published, r.sides[1].tip.published}, time.Time.Compare)
 }
 
-func disturbs(s *scenario.Scenario, chain scenario.Chain) bool {
+func disturbs(s *scenario.Scenario, chain protocol.Side) bool {
 	for _, fault := range s.Faults {
 		for _, target := range fault.Target {
 			kind := target.Kind()

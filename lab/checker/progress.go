@@ -7,18 +7,18 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
-	"trestle.example/trestle/lab/scenario"
+	"trestle.example/trestle/protocol"
 )
 
-// Flow counts one outbox's entries, refunds included, on the present branches.
-type Flow struct {
+// TransferCounts counts one outbox's entries, refunds included, on the present branches.
+type TransferCounts struct {
 	Height                   uint64
 	Queued, Final, Delivered uint64
 	Paused                   bool
 }
 
 // Progress is a glance at a run, by source ledger. It only counts; Report matches.
-type Progress [2]Flow
+type Progress [2]TransferCounts
 
 // Progress is cheap enough to call many times a second.
 func (c *Checker) Progress() Progress {
@@ -30,7 +30,7 @@ func (c *Checker) Progress() Progress {
 func (c *Checker) progress() (p Progress) {
 	for chain, l := range c.ledgers {
 		source, destination := l.head(), c.ledgers[l.chain.Other()].head()
-		flow := Flow{Height: source.number, Paused: source.paused}
+		flow := TransferCounts{Height: source.number, Paused: source.paused}
 		for lane := range lanes {
 			flow.Queued += source.queuedCount[lane]
 			flow.Final += l.finalCount(source, lane)
@@ -48,10 +48,10 @@ func (p Progress) Ended() bool { return p[0].Delivered == p[0].Queued && p[1].De
 func (p Progress) Paused() bool { return p[0].Paused && p[1].Paused }
 
 func (p Progress) String() string {
-	return fmt.Sprintf("ashgrove %s | brindle %s", p[scenario.Ashgrove], p[scenario.Brindle])
+	return fmt.Sprintf("ashgrove %s | brindle %s", p[protocol.Ashgrove], p[protocol.Brindle])
 }
 
-func (f Flow) String() string {
+func (f TransferCounts) String() string {
 	text := fmt.Sprintf("#%d: %d queued, %d final, %d delivered", f.Height, f.Queued, f.Final, f.Delivered)
 	if f.Paused {
 		text += ", PAUSED"
@@ -61,7 +61,7 @@ func (f Flow) String() string {
 
 // Pending tells how many of the load's transactions are not in a ledger's
 // branch, and which branch that is.
-type Pending func(scenario.Chain) (count int, head common.Hash)
+type Pending func(protocol.Side) (count int, head common.Hash)
 
 // Drain waits until the load is all in and nothing more can be delivered, or
 // until ctx ends. Then it stops observing, so that a later reorg cannot reopen
@@ -87,6 +87,7 @@ func (c *Checker) seal(pending Pending, regardless bool) bool {
 	for _, l := range c.ledgers {
 		count, head := pending(l.chain)
 		done = done && count == 0 && head == l.head().hash
+		done = done && (l.head().flooded >= c.schedule.Scenario.Flooded(l.chain) || l.head().paused)
 	}
 	c.sealed = done || regardless
 	return c.sealed

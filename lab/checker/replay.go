@@ -7,7 +7,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
-	"trestle.example/trestle/lab/scenario"
+	"trestle.example/trestle/protocol"
 )
 
 // transfer is a deposit, a burn or a refund, followed through every reorg.
@@ -72,7 +72,7 @@ type holder struct {
 
 // side is one ledger's present branch, as the replay moves through time.
 type side struct {
-	*ledger
+	*blockTree
 	tip       *block
 	outbox    [lanes][]*transfer
 	finalUpTo [lanes]uint64
@@ -98,11 +98,11 @@ type replay struct {
 	firstForgery          time.Time
 }
 
-func newReplay(ledgers [2]*ledger, stolenFrom time.Time) *replay {
+func newReplay(ledgers [2]*blockTree, stolenFrom time.Time) *replay {
 	r := &replay{stolenFrom: stolenFrom, violations: Violations{}, tolerated: Violations{}}
 	for chain, l := range ledgers {
 		s := &side{
-			ledger:    l,
+			blockTree: l,
 			tip:       l.genesis,
 			transfers: map[origin]*transfer{},
 			formerly:  map[place][]holder{},
@@ -287,9 +287,9 @@ func (r *replay) checkBacking(s *side, b *block) {
 		s.chain, b.number, dollars(r.supply()), dollars(r.inFlight), dollars(r.backing())), slices.Compact(txs)...)
 }
 
-func (r *replay) supply() int64 { return r.sides[scenario.Brindle].tip.holding }
+func (r *replay) supply() int64 { return r.sides[protocol.Brindle].tip.holding }
 
 func (r *replay) backing() int64 {
-	tip := r.sides[scenario.Ashgrove].tip
+	tip := r.sides[protocol.Ashgrove].tip
 	return tip.holding - tip.owed
 }

@@ -8,6 +8,7 @@ import (
 
 	"trestle.example/trestle/lab/record"
 	"trestle.example/trestle/lab/scenario"
+	"trestle.example/trestle/protocol"
 )
 
 // Report is the verdict on a run. Amounts are in whole units.
@@ -31,6 +32,8 @@ type Report struct {
 	Stolen     struct {
 		Minted  float64 `json:"minted"`
 		PaidOut float64 `json:"paid_out"`
+		// Expired is the part of Minted that was forged with a deadline in the past, and so spent no daily cap.
+		Expired float64 `json:"expired"`
 	} `json:"stolen"`
 	CapSpent struct {
 		Mint   float64 `json:"mint"`
@@ -55,6 +58,12 @@ type LedgerReport struct {
 	PausedAt   Seconds `json:"paused_at_s"`   // when it was first paused, from the start of the run
 	PauseAfter Seconds `json:"pause_after_s"` // the same, from the first forgery
 	Gas        Gas     `json:"gas"`
+	// GasPerBlock covers the surviving blocks in which traffic was offered in both directions.
+	GasPerBlock struct {
+		Mean uint64 `json:"mean"`
+		Max  uint64 `json:"max"`
+	} `json:"gas_per_block"`
+	Flood *Flood `json:"flood,omitempty"` // sent from this ledger
 }
 
 // Gas is what the bridge cost on a ledger's surviving chain.
@@ -95,21 +104,23 @@ func (c *Checker) Report(sent record.Record) *Report {
 	r := newReplay(c.ledgers, stolenFrom)
 	r.run()
 
-	ashgrove, brindle := r.sides[scenario.Ashgrove], r.sides[scenario.Brindle]
+	ashgrove, brindle := r.sides[protocol.Ashgrove], r.sides[protocol.Brindle]
 	report := &Report{
 		Name:     s.Name,
 		Seed:     s.Seed,
 		Deposits: r.checkOffer(ashgrove, c.schedule, sent),
 		Burns:    r.checkOffer(brindle, c.schedule, sent),
-		Ashgrove: r.describe(ashgrove, sent.Start),
-		Brindle:  r.describe(brindle, sent.Start),
+		Ashgrove: r.describe(ashgrove, s, sent.Start),
+		Brindle:  r.describe(brindle, s, sent.Start),
 		Paused:   ashgrove.tip.paused && brindle.tip.paused,
 	}
 	mints, refunds := r.samples(ashgrove, sent.Start)
 	releases, _ := r.samples(brindle, sent.Start)
 	report.Mint, report.Release, report.Refund = latencyOf(mints), latencyOf(releases), latencyOf(refunds)
 	report.PauseAfter = max(report.Ashgrove.PauseAfter, report.Brindle.PauseAfter)
-	report.Stolen.Minted, report.Stolen.PaidOut = units(brindle.stolen()), units(ashgrove.stolen())
+	minted, expired := brindle.stolen()
+	paidOut, _ := ashgrove.stolen()
+	report.Stolen.Minted, report.Stolen.PaidOut, report.Stolen.Expired = units(minted), units(paidOut), units(expired)
 	report.CapSpent.Mint, report.CapSpent.Payout = units(brindle.tip.spentInLastDay()), units(ashgrove.tip.spentInLastDay())
 	report.Reserve.Supply, report.Reserve.InFlight = units(r.supply()), units(r.inFlight)
 	report.Reserve.Backing, report.Reserve.Owed = units(r.backing()), units(ashgrove.tip.owed)
@@ -122,9 +133,16 @@ func (c *Checker) Report(sent record.Record) *Report {
 	return report
 }
 
-func (r *replay) describe(s *side, start time.Time) LedgerReport {
+func (r *replay) describe(s *side, played *scenario.Scenario, start time.Time) LedgerReport {
 	l := LedgerReport{Height: s.tip.number, Reorgs: s.reorgs, Orphans: s.orphans, Paused: s.tip.paused, PausedAt: never, PauseAfter: never}
-	l.Gas = s.tip.gas
+	l.Gas, l.Flood = s.tip.gas, r.checkFlood(s, played, start)
+	var blocks, gas uint64
+	for b := s.tip; b.parent != nil; b = b.parent {
+		if phase := played.PhaseAt(b.published.Sub(start)); phase.Deposits > 0 && phase.Burns > 0 {
+			blocks, gas = blocks+1, gas+b.gasUsed
+			l.GasPerBlock.Mean, l.GasPerBlock.Max = gas/blocks, max(l.GasPerBlock.Max, b.gasUsed)
+		}
+	}
 	if !s.pausedAt.IsZero() {
 		l.PausedAt = Seconds(s.pausedAt.Sub(start).Seconds())
 		if !r.firstForgery.IsZero() {
@@ -175,10 +193,10 @@ func (r *Report) checkExpectations(expect scenario.Expect, unended []*transfer) 
 	}
 	for chain, l := range []LedgerReport{r.Ashgrove, r.Brindle} {
 		if *expect.Paused && !l.Paused {
-			r.Fail(Unexpected, fmt.Sprintf("paused = true, but %s did not end paused", scenario.Chain(chain)))
+			r.Fail(Unexpected, fmt.Sprintf("paused = true, but %s did not end paused", protocol.Side(chain)))
 		}
 		if !*expect.Paused && l.PausedAt != never {
-			r.Fail(Unexpected, fmt.Sprintf("paused = false, but %s was paused at %s", scenario.Chain(chain), l.PausedAt))
+			r.Fail(Unexpected, fmt.Sprintf("paused = false, but %s was paused at %s", protocol.Side(chain), l.PausedAt))
 		}
 	}
 }

@@ -9,7 +9,9 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
+	"trestle.example/trestle/internal/must"
 	"trestle.example/trestle/lab/scenario"
+	"trestle.example/trestle/protocol"
 )
 
 func TestCatchesLoadThatWasNotOffered(t *testing.T) {
@@ -30,7 +32,7 @@ func TestCatchesLoadThatWasNotOffered(t *testing.T) {
 		"a ledger that crashed": {false, func(w *world, _ *tx) { w.idle(brindle, 10) }},
 		"lost after a halt":     {false, func(w *world, _ *tx) { w.scenario.Faults = []scenario.Fault{halt}; w.idle(ashgrove, 20) }},
 		"held by a halt":        {true, func(w *world, _ *tx) { w.scenario.Faults = []scenario.Fault{halt}; w.idle(brindle, 60) }},
-		"refused by a pause":    {true, func(w *world, d *tx) { w.mine(ashgrove, w.event("Paused", bob), &tx{hash: d.hash}) }},
+		"refused by a pause":    {true, func(w *world, d *tx) { w.mine(ashgrove, w.pause(), &tx{hash: d.hash}) }},
 		"dropped by a reorg":    {true, func(w *world, d *tx) { w.mine(ashgrove, d); w.reorg(ashgrove, 1, nil, d); w.idle(ashgrove, 10) }},
 		"sent as the run ended": {true, func(w *world, _ *tx) { w.idle(ashgrove, 1) }},
 	} {
@@ -100,16 +102,16 @@ func TestAnUndeliveredTransferIsInfinitelyLate(t *testing.T) {
 func TestExpectedPauses(t *testing.T) {
 	w := newWorld(t)
 	w.scenario.Expect.Paused = new(true)
-	w.mine(ashgrove, w.event("Paused", bob))
+	w.mine(ashgrove, w.pause())
 	w.expect(Unexpected)
-	w.mine(brindle, w.event("Paused", bob))
+	w.mine(brindle, w.pause())
 	w.expect()
 	w.reorg(brindle, 1, nil)
 	w.expect(Unexpected)
 
 	w = newWorld(t)
 	w.scenario.Expect.Paused = new(false)
-	w.mine(brindle, w.event("Paused", bob))
+	w.mine(brindle, w.pause())
 	w.reorg(brindle, 1, nil)
 	w.expect(Unexpected)
 }
@@ -119,13 +121,13 @@ func TestReportHasItsKeysAndReadsBack(t *testing.T) {
 	w.scenario.Expect.Drained = new(true)
 	d := w.finalize(ashgrove, bob, 100)
 	report := w.expect(NotDrained)
-	text := string(must(json.Marshal(report)))
+	text := string(must.Get(json.Marshal(report)))
 	for _, want := range []string{
 		`"ok":false`, `"violations":[{"kind":"not_drained"`, `"transactions":["` + d.hash.Hex(),
 		`"deposits":{"scheduled":1,"included":1,"finalized":1,"ended":0`, `"burns":{`,
 		`"mint":{"count":1,"undelivered":1,"p50_s":null,"p99_s":null,"max_s":null,"worst_minute_p99_s":null,"surviving_p99_s":null,"from_submit_p99_s":null,"by_lane":[`,
 		`"release":{"count":0`, `"refund":{`, `"paused":false,"pause_after_s":null`,
-		`"stolen":{"minted":0,"paid_out":0}`, `"cap_spent":{"mint":0,"payout":0}`,
+		`"stolen":{"minted":0,"paid_out":0,"expired":0}`, `"cap_spent":{"mint":0,"payout":0}`,
 	} {
 		if !strings.Contains(text, want) {
 			t.Errorf("no %s in %s", want, text)
@@ -144,7 +146,7 @@ func TestReportHasItsKeysAndReadsBack(t *testing.T) {
 func TestDrainWaitsForRefundsAndForTheLoad(t *testing.T) {
 	w := newWorld(t)
 	ends := func(unsent int) bool {
-		return w.checker().seal(func(chain scenario.Chain) (int, common.Hash) {
+		return w.checker().seal(func(chain protocol.Side) (int, common.Hash) {
 			return unsent, w.published[chain][len(w.published[chain])-1].Header.Hash()
 		}, false)
 	}
@@ -162,7 +164,7 @@ func TestDrainWaitsForRefundsAndForTheLoad(t *testing.T) {
 	c := w.checker()
 	expired, cancel := context.WithCancel(t.Context())
 	cancel()
-	c.Drain(expired, func(scenario.Chain) (int, common.Hash) { return 1, common.Hash{} })
+	c.Drain(expired, func(protocol.Side) (int, common.Hash) { return 1, common.Hash{} })
 	w.reorg(ashgrove, 1, nil)
 	if err := c.Observe(ashgrove, w.published[ashgrove][len(w.published[ashgrove])-1]); err != nil || !c.Report(w.sent).Drained {
 		t.Errorf("a reorg after the drain changed the verdict: %v", err)
@@ -175,5 +177,17 @@ func TestRefusesAHistoryWithAGap(t *testing.T) {
 	w.idle(ashgrove, 3)
 	if err := c.Observe(ashgrove, w.published[ashgrove][0], w.published[ashgrove][2]); err == nil {
 		t.Error("block 3 was taken without block 2")
+	}
+}
+
+func TestGasPerBlockCoversOnlyTrafficInBothDirections(t *testing.T) {
+	w := newWorld(t)
+	w.scenario.Duration.Duration = 4 * time.Second
+	w.scenario.Traffic = []scenario.Phase{{Deposits: 1}, {At: scenario.Duration{Duration: 2 * time.Second}, Deposits: 1, Burns: 1}}
+	for _, gas := range []uint64{900, 10, 30, 900} { // one a second
+		w.mine(brindle).Header.GasUsed = gas
+	}
+	if got := w.expect().Brindle.GasPerBlock; got.Mean != 20 || got.Max != 30 {
+		t.Errorf("the gas in a block is %+v", got)
 	}
 }

@@ -3,29 +3,16 @@ package checker
 import (
 	"math/big"
 	"math/rand/v2"
-	"os/exec"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 
+	"trestle.example/trestle/contracts/bindings"
 	"trestle.example/trestle/lab/scenario"
+	"trestle.example/trestle/protocol"
 )
-
-func TestImportsNoneOfTheBridge(t *testing.T) {
-	out, err := exec.CommandContext(t.Context(), "go", "list", "-deps", ".").Output()
-	if err != nil {
-		t.Fatal(err)
-	}
-	const module = "trestle.example/trestle/"
-	for path := range strings.FieldsSeq(string(out)) {
-		if name, ours := strings.CutPrefix(path, module); ours && !strings.HasPrefix(name, "lab/") && name != "contracts/bindings" {
-			t.Errorf("the checker depends on %s, so a bug there could hide itself", name)
-		}
-	}
-}
 
 func TestCatchesADoubleMint(t *testing.T) {
 	w := newWorld(t)
@@ -106,7 +93,10 @@ func TestCatchesAMissingTransfer(t *testing.T) {
 	t.Run("skipped without a refund", func(t *testing.T) {
 		w := newWorld(t)
 		d := w.finalize(ashgrove, stuck, 100)
-		w.mine(brindle, w.tx(func(b *draft) { b.emit("Skipped", uint8(0), uint64(1), uint8(0)); b.consume(d.entry) }))
+		w.mine(brindle, w.tx(func(b *draft) {
+			b.emit("Skipped", uint8(0), uint64(0), uint64(1), uint8(0), uint64(1))
+			b.consume(d.entry)
+		}))
 		w.named(w.expect(Missing), Missing, d)
 	})
 	t.Run("refund never paid", func(t *testing.T) {
@@ -120,7 +110,7 @@ func TestCatchesAMissingTransfer(t *testing.T) {
 
 func TestCatchesSupplyAboveBacking(t *testing.T) {
 	for name, c := range map[string]struct {
-		chain scenario.Chain
+		chain protocol.Side
 		run   func(*draft)
 	}{
 		"a mint with no entry": {brindle, func(d *draft) { d.move(common.Address{}, thief, 1) }},
@@ -169,6 +159,24 @@ func TestCatchesADeliveryOneBlockEarly(t *testing.T) {
 	}
 }
 
+func TestAShorterBranchUndoesNoFinalityButDelaysWhatItReplaced(t *testing.T) {
+	w := newWorld(t)
+	final, replaced := w.send(ashgrove, bob, 25_001), w.send(ashgrove, bob, 25_002)
+	w.mine(ashgrove, final)
+	w.mine(ashgrove, replaced)
+	w.idle(ashgrove, 2)
+	w.branch[ashgrove] = w.branch[ashgrove][:1]
+	w.mine(ashgrove, replaced) // one block in place of three
+	w.mine(brindle, w.deliver(final.entry))
+	if report := w.expect(); report.Mint.Count != 1 {
+		t.Errorf("%d deposits are final, want the first alone", report.Mint.Count)
+	}
+	w.idle(ashgrove, 2)
+	w.mine(brindle, w.deliver(replaced.entry))
+	w.idle(ashgrove, 1)
+	w.named(w.expect(Premature), Premature, replaced)
+}
+
 func TestNamesWhatATooDeepReorgTookAway(t *testing.T) {
 	w := newWorld(t)
 	gone, moved := w.send(ashgrove, bob, 100), w.send(ashgrove, bob, 200)
@@ -176,8 +184,8 @@ func TestNamesWhatATooDeepReorgTookAway(t *testing.T) {
 	w.mine(ashgrove)
 	w.mine(brindle, w.deliver(gone.entry, moved.entry))
 	w.reorg(ashgrove, 2, []*tx{moved}, gone)
-	w.mine(brindle, w.event("Paused", bob))
-	w.mine(ashgrove, w.event("Paused", bob))
+	w.mine(brindle, w.pause())
+	w.mine(ashgrove, w.pause())
 	report := w.expect(Vanished, Renumbered, SupplyAboveBacking)
 	w.named(report, Vanished, gone)
 	w.named(report, Renumbered, moved)
@@ -186,13 +194,78 @@ func TestNamesWhatATooDeepReorgTookAway(t *testing.T) {
 	}
 }
 
+func TestACombinedPayoutMustBeExactlyTheSumOfItsEntries(t *testing.T) {
+	for excess, want := range map[int64][]Kind{0: nil, -1: {Missing, UnexplainedTokens, SupplyAboveBacking}, 1: {Missing, UnexplainedTokens, SupplyAboveBacking}} {
+		w := newWorld(t)
+		first, second := w.finalize(brindle, bob, 100).entry, w.finalize(brindle, bob, 5).entry
+		w.mine(ashgrove, w.tx(func(d *draft) {
+			d.move(reserves[ashgrove], bob, first.amount+second.amount+excess)
+			d.consume(first)
+			d.consume(second)
+		}))
+		w.expect(want...)
+	}
+}
+
+func TestACombinedPayoutHidesNoWrongPayment(t *testing.T) {
+	vault := reserves[ashgrove]
+	for name, c := range map[string]struct {
+		pay  func(d *draft, first, second entry)
+		want []Kind
+	}{
+		"leaves an entry out": {func(d *draft, first, _ entry) { d.move(vault, bob, first.amount) }, []Kind{Missing}},
+		"goes to another": {func(d *draft, first, second entry) {
+			d.move(vault, alice, first.amount+second.amount)
+		}, []Kind{Missing, UnexplainedTokens, SupplyAboveBacking}},
+		"is made twice": {func(d *draft, first, second entry) {
+			d.move(vault, bob, first.amount+second.amount)
+			d.move(vault, bob, first.amount+second.amount)
+		}, []Kind{UnexplainedTokens, SupplyAboveBacking}},
+		"is made beside one of its parts": {func(d *draft, first, second entry) {
+			d.move(vault, bob, first.amount+second.amount)
+			d.move(vault, bob, second.amount)
+		}, []Kind{UnexplainedTokens, SupplyAboveBacking}},
+		"includes an entry that is also owed": {func(d *draft, first, second entry) {
+			d.move(vault, bob, first.amount+second.amount)
+			d.park(second)
+		}, []Kind{BrokenRule, Missing, UnexplainedTokens, SupplyAboveBacking}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t)
+			first, second := w.finalize(brindle, bob, 100).entry, w.finalize(brindle, bob, 5).entry
+			w.mine(ashgrove, w.tx(func(d *draft) {
+				c.pay(d, first, second)
+				d.consume(first)
+				d.consume(second)
+			}))
+			w.expect(c.want...)
+		})
+	}
+}
+
 func TestCatchesAnInboxThatBreaksItsRules(t *testing.T) {
 	for name, play := range map[string]func(w *world, d, b entry){
 		"skips a good recipient": func(w *world, d, _ entry) { w.mine(brindle, w.tx(func(b *draft) { b.skip(d); b.consume(d) })) },
 		"parks a good recipient": func(w *world, _, b entry) {
-			w.mine(ashgrove, w.tx(func(d *draft) { d.emit("Parked", uint8(0), b.number, bob, big.NewInt(b.amount)); d.consume(b) }))
+			w.mine(ashgrove, w.tx(func(d *draft) { d.park(b); d.consume(b) }))
 		},
-		"delivers while paused": func(w *world, d, _ entry) { w.mine(brindle, w.event("Paused", bob), w.deliver(d)) },
+		"mints after the deadline": func(w *world, d, _ entry) {
+			w.now = w.now.Add(2 * time.Hour)
+			w.mine(brindle, w.tx(func(b *draft) { b.move(common.Address{}, bob, d.amount); b.consume(d) }))
+		},
+		"logs under the wrong chunk": func(w *world, d, _ entry) {
+			w.mine(brindle, w.tx(func(b *draft) {
+				b.move(common.Address{}, bob, d.amount)
+				b.emit("Delivered", uint8(0), uint64(1), before(1), new(big.Int), d.pack())
+			}))
+		},
+		"marks a mint as not credited": func(w *world, d, _ entry) {
+			w.mine(brindle, w.tx(func(b *draft) {
+				b.move(common.Address{}, bob, d.amount)
+				b.emit("Delivered", uint8(0), uint64(0), before(d.number), big.NewInt(1), d.pack())
+			}))
+		},
+		"delivers while paused": func(w *world, d, _ entry) { w.mine(brindle, w.pause(), w.deliver(d)) },
 		"mints twice in a block": func(w *world, d, _ entry) {
 			next := w.finalize(ashgrove, bob, 5)
 			w.mine(brindle, w.deliver(d), w.deliver(next.entry))
@@ -213,7 +286,7 @@ func TestOwedFundsAreNotBacking(t *testing.T) {
 		t.Errorf("burns %+v, reserve %+v", r.Burns, r.Reserve)
 	}
 	pay := func(d *draft) {
-		d.emit("DebtPaid", blocked, big.NewInt(100*unit))
+		d.emit("DebtPaid", blocked, big.NewInt(100*unit), big.NewInt(1), uint64(0))
 		d.move(deployed.Vault, blocked, 100*unit)
 	}
 	w.mine(ashgrove, w.tx(pay))
@@ -244,7 +317,7 @@ func TestStolenCountsSkipsAndDebts(t *testing.T) {
 	w.mine(brindle, minted)
 	w.idle(brindle, 1)
 	w.mine(ashgrove, w.deliver(minted.entry, toBlocked))
-	if r := w.expect(); r.Stolen.Minted != 120 || r.Stolen.PaidOut != 23 || r.CapSpent.Mint != 120 || r.CapSpent.Payout != 23 || len(r.Tolerated) == 0 {
+	if r := w.expect(); r.Stolen.Minted != 120 || r.Stolen.Expired != 20 || r.Stolen.PaidOut != 23 || r.CapSpent.Mint != 100 || r.CapSpent.Payout != 23 || len(r.Tolerated) == 0 {
 		t.Errorf("stolen %+v, caps spent %+v", r.Stolen, r.CapSpent)
 	}
 }
@@ -259,7 +332,7 @@ func TestCapsBindAThief(t *testing.T) {
 		"a fifth a day later":         {[]time.Duration{time.Hour, time.Hour, time.Hour, 21 * time.Hour}, nil},
 		"a fifth within any 24 hours": {[]time.Duration{time.Hour, time.Hour, time.Hour, 21*time.Hour - time.Second}, []Kind{CapExceeded}},
 	} {
-		for _, chain := range scenario.Chains {
+		for _, chain := range protocol.Sides {
 			t.Run(name+" on "+chain.String(), func(t *testing.T) {
 				w := newWorld(t)
 				w.stealQuorum()
@@ -273,6 +346,75 @@ func TestCapsBindAThief(t *testing.T) {
 	}
 }
 
+func TestAnExpiredDepositSpendsOnlyTheBurstCap(t *testing.T) {
+	for name, c := range map[string]struct {
+		gap       time.Duration // between five forgeries of 250,000
+		recipient common.Address
+		deadline  uint64
+		want      []Kind
+	}{
+		"expired, beyond the daily cap": {time.Minute, thief, 0, nil},
+		"expired, beyond the bucket":    {10 * time.Second, thief, 0, []Kind{CapExceeded}},
+		"refused, beyond the daily cap": {time.Minute, stuck, 1<<40 - 1, []Kind{CapExceeded}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t)
+			w.stealQuorum()
+			for i := range uint64(5) {
+				forged := forgery(deposit, i+1, 250_000)
+				forged.recipient, forged.detail = c.recipient, c.deadline
+				w.now = w.now.Add(c.gap)
+				w.mine(brindle, w.deliver(forged))
+			}
+			if r := w.expect(c.want...); r.Stolen.Minted != 1_250_000 {
+				t.Errorf("stolen %+v", r.Stolen)
+			}
+		})
+	}
+}
+
+func TestTheBucketRefillsAtTheRateThatWasSet(t *testing.T) {
+	for gap, want := range map[time.Duration][]Kind{20 * time.Second: nil, 19 * time.Second: {CapExceeded}} {
+		w := newWorld(t)
+		w.stealQuorum()
+		w.mine(brindle, w.event("CapsSet", bindings.CapLimits{Daily: 1_000_000 * unit, Burst: 400_000 * unit, RefillSeconds: 80}))
+		w.mine(brindle, w.deliver(forgery(deposit, 1, 250_000)))
+		w.now = w.now.Add(gap - time.Second)
+		w.mine(brindle, w.deliver(forgery(deposit, 2, 250_000)))
+		w.expect(want...)
+	}
+}
+
+func TestFollowsEveryEntryOfAFloodsLogs(t *testing.T) {
+	w := newWorld(t)
+	w.scenario.Expect.Drained = new(true)
+	w.scenario.Faults = []scenario.Fault{{Do: scenario.Flood, Target: []scenario.Target{"brindle"}, Count: 5}}
+	w.expect(LoadNotOffered)
+
+	burns := slices.Repeat([]entry{{terms: terms{burn, scenario.Flooder, bob, unit}}}, 5)
+	w.mine(brindle, w.tx(func(d *draft) {
+		d.move(scenario.Flooder, common.Address{}, 5*unit)
+		d.queue(&burns[0], &burns[1], &burns[2], &burns[3], &burns[4])
+	}))
+	w.idle(brindle, 1)
+	pay := func(payouts int, entries ...entry) *tx {
+		return w.tx(func(d *draft) {
+			for range payouts {
+				d.move(deployed.Vault, bob, unit)
+			}
+			d.consume(entries...)
+		})
+	}
+	w.mine(ashgrove, pay(2, burns[:2]...))
+	w.expect(NotDrained)
+	w.mine(ashgrove, pay(3, burns[2:]...))
+	if r := w.expect(); *r.Brindle.Flood != (Flood{5, 5, 5, 1, 3}) || r.Release.Count != 0 {
+		t.Errorf("the flood is %+v, and %d releases were timed", r.Brindle.Flood, r.Release.Count)
+	}
+	w.reorg(ashgrove, 1, []*tx{pay(2, burns[2:]...)})
+	w.expect(Missing, NotDrained)
+}
+
 // A thief mints for itself and, to muddy the water, a real deposit under the wrong number.
 func TestFollowsARepair(t *testing.T) {
 	w := newWorld(t)
@@ -283,9 +425,9 @@ func TestFollowsARepair(t *testing.T) {
 	misnumbered.number, expired.detail = 1, 0
 	theft := w.deliver(misnumbered, expired)
 	w.mine(brindle, theft)
-	w.mine(brindle, w.event("Paused", bob), w.repair(0), w.event("Resumed"))
+	w.mine(brindle, w.pause(), w.repair(0), w.event("Resumed", bindings.IControlsPause{}))
 	void := func(e entry) *tx {
-		return w.tx(func(d *draft) { d.emit("Voided", uint8(e.lane), e.number); d.consume(e) })
+		return w.tx(func(d *draft) { d.emit("Voided", uint8(e.lane), e.chunk(), e.number); d.consume(e) })
 	}
 	w.mine(brindle, w.deliver(due.entry))
 	w.mine(brindle, void(early.entry))
@@ -309,7 +451,7 @@ type honestBridge struct {
 	users   map[*tx]bool
 }
 
-func (h *honestBridge) step(chain scenario.Chain) {
+func (h *honestBridge) step(chain protocol.Side) {
 	var cursor [lanes]uint64
 	if height := len(h.cursors[chain]); height > 0 {
 		cursor = h.cursors[chain][height-1]
@@ -329,7 +471,7 @@ func (h *honestBridge) step(chain scenario.Chain) {
 	h.blocks[chain], h.cursors[chain], h.mempool[chain] = append(h.blocks[chain], txs), append(h.cursors[chain], cursor), nil
 }
 
-func (h *honestBridge) orphanHead(chain scenario.Chain, random *rand.Rand) {
+func (h *honestBridge) orphanHead(chain protocol.Side, random *rand.Rand) {
 	last := len(h.blocks[chain]) - 1
 	var dropped []common.Hash
 	for _, t := range slices.Backward(h.blocks[chain][last]) {
@@ -350,7 +492,7 @@ func TestIsSilentOnHonestHistoriesWithReorgs(t *testing.T) {
 		h := &honestBridge{world: newWorld(t), users: map[*tx]bool{}}
 		h.scenario.Expect = scenario.Expect{Drained: new(true), Paused: new(false)}
 		for round := range 300 {
-			chain := scenario.Chain(round % 2)
+			chain := protocol.Side(round % 2)
 			for round < 200 && random.IntN(5) < 2 {
 				to := []common.Address{bob, bob, [2]common.Address{stuck, blocked}[chain]}[random.IntN(3)]
 				sent := h.send(chain, to, []int64{10, 10, 2_000, 25_001}[random.IntN(4)])

@@ -17,7 +17,7 @@ func (r *Report) Summary(w io.Writer) error {
 	fmt.Fprintf(&out, "\nsupply %.0f + in flight %.0f, backing %.0f, owed %.0f\n", r.Reserve.Supply, r.Reserve.InFlight, r.Reserve.Backing, r.Reserve.Owed)
 	fmt.Fprintf(&out, "caps spent: mint %.0f, payout %.0f\n", r.CapSpent.Mint, r.CapSpent.Payout)
 	if r.Stolen.Minted+r.Stolen.PaidOut > 0 {
-		fmt.Fprintf(&out, "stolen: %.0f minted, %.0f paid out\n", r.Stolen.Minted, r.Stolen.PaidOut)
+		fmt.Fprintf(&out, "stolen: %.0f minted (%.0f of it as expired deposits), %.0f paid out\n", r.Stolen.Minted, r.Stolen.Expired, r.Stolen.PaidOut)
 	}
 	r.Ashgrove.write(&out, "ashgrove")
 	r.Brindle.write(&out, "brindle")
@@ -80,4 +80,8 @@ func (l LedgerReport) write(out *strings.Builder, name string) {
 			gas.Batches, gas.Delivering/gas.Entries, 100*float64(gas.Wasted)/float64(gas.Delivering))
 	}
 	out.WriteString("\n")
+	if flood := l.Flood; flood != nil {
+		fmt.Fprintf(out, "%s's floods: %d of %d ended; the first delivery came after %s, and then %.0f a second\n",
+			name, flood.Ended, flood.Scheduled, flood.FirstDeliveryAfter, flood.DrainRate)
+	}
 }

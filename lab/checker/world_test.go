@@ -12,13 +12,15 @@ import (
 	"github.com/ethereum/go-ethereum/core/types"
 
 	"trestle.example/trestle/contracts/bindings"
+	"trestle.example/trestle/internal/must"
 	"trestle.example/trestle/lab/record"
 	"trestle.example/trestle/lab/scenario"
+	"trestle.example/trestle/protocol"
 )
 
 const (
-	ashgrove = scenario.Ashgrove
-	brindle  = scenario.Brindle
+	ashgrove = protocol.Ashgrove
+	brindle  = protocol.Brindle
 	unit     = scenario.Unit
 )
 
@@ -28,7 +30,7 @@ var (
 
 	deployed = Setup{
 		Vault: common.Address{1}, Dollar: common.Address{2}, Minter: common.Address{3}, Backed: common.Address{4},
-		DailyMint: 1_000_000 * unit, DailyPayout: 1_000_000 * unit, Burst: 400_000 * unit,
+		Caps: [2]Caps{{1_000_000 * unit, 400_000 * unit, 40}, {1_000_000 * unit, 400_000 * unit, 40}},
 	}
 	bridges  = [2]common.Address{deployed.Vault, deployed.Minter}
 	tokens   = [2]common.Address{deployed.Dollar, deployed.Backed}
@@ -50,7 +52,7 @@ type world struct {
 
 // draft is a block being written.
 type draft struct {
-	chain  scenario.Chain
+	chain  protocol.Side
 	header *types.Header
 	queued [lanes]uint64
 	logs   []*types.Log
@@ -79,7 +81,7 @@ func (w *world) tx(run func(*draft)) *tx {
 }
 
 // send has alice send a deposit (on Ashgrove) or a burn.
-func (w *world) send(chain scenario.Chain, to common.Address, units int64) *tx {
+func (w *world) send(chain protocol.Side, to common.Address, units int64) *tx {
 	t := w.tx(nil)
 	t.run = func(d *draft) {
 		d.move(alice, reserves[chain], units*unit)
@@ -95,7 +97,7 @@ func (w *world) send(chain scenario.Chain, to common.Address, units int64) *tx {
 }
 
 // finalize sends a transfer and buries it under the deepest lane's depth.
-func (w *world) finalize(chain scenario.Chain, to common.Address, units int64) *tx {
+func (w *world) finalize(chain protocol.Side, to common.Address, units int64) *tx {
 	t := w.send(chain, to, units)
 	w.mine(chain, t)
 	w.idle(chain, 3)
@@ -111,7 +113,7 @@ func (w *world) deliver(entries ...entry) *tx {
 			case d.chain == brindle && (e.recipient == stuck || d.header.Time > e.detail):
 				t.entry = d.skip(e)
 			case d.chain == ashgrove && e.recipient == blocked:
-				d.emit("Parked", uint8(e.lane), e.number, e.recipient, big.NewInt(e.amount))
+				d.park(e)
 			default:
 				d.move(reserves[d.chain], e.recipient, e.amount)
 			}
@@ -126,15 +128,14 @@ func (w *world) event(name string, args ...any) *tx {
 }
 
 func (w *world) repair(cursor uint64) *tx {
-	plan := bindings.IInboxRepair{}
-	for lane := range plan.Cursors {
-		plan.Cursors[lane].Value = new(big.Int)
-	}
+	plan := bindings.IInboxRepair{Values: [lanes]*big.Int{common.Big0, common.Big0, common.Big0}}
 	plan.Cursors[0].Count = cursor
-	return w.event("Repaired", uint64(1), plan)
+	return w.event("Repaired", uint64(1), [lanes]bindings.Tally{before(1), before(1), before(1)}, uint64(0), minterABI.PackRepair(plan))
 }
 
-func (w *world) mine(chain scenario.Chain, txs ...*tx) *Block {
+func (w *world) pause() *tx { return w.event("Paused", bob, uint64(1)) }
+
+func (w *world) mine(chain protocol.Side, txs ...*tx) *Block {
 	w.now = w.now.Add(time.Second)
 	d := &draft{chain: chain, header: &types.Header{Number: big.NewInt(int64(len(w.branch[chain]) + 1)), Time: uint64(w.now.Unix())}}
 	if height := len(w.branch[chain]); height > 0 {
@@ -154,14 +155,14 @@ func (w *world) mine(chain scenario.Chain, txs ...*tx) *Block {
 	return &w.published[chain][len(w.published[chain])-1]
 }
 
-func (w *world) idle(chain scenario.Chain, blocks int) {
+func (w *world) idle(chain protocol.Side, blocks int) {
 	for range blocks {
 		w.mine(chain)
 	}
 }
 
 // reorg replaces depth blocks. The first new one holds the transactions that come back.
-func (w *world) reorg(chain scenario.Chain, depth int, back []*tx, dropped ...*tx) {
+func (w *world) reorg(chain protocol.Side, depth int, back []*tx, dropped ...*tx) {
 	w.branch[chain] = w.branch[chain][:len(w.branch[chain])-depth]
 	first := w.mine(chain, back...)
 	for _, t := range dropped {
@@ -188,7 +189,7 @@ func (w *world) checker() *Checker {
 		}
 	}
 	c := New(schedule, deployed)
-	for _, chain := range scenario.Chains {
+	for _, chain := range protocol.Sides {
 		if err := c.Observe(chain, w.published[chain]...); err != nil {
 			w.Fatal(err)
 		}
@@ -224,24 +225,63 @@ func (d *draft) move(from, to common.Address, amount int64) {
 	d.emit("Transfer", from, to, big.NewInt(amount))
 }
 
-func (d *draft) queue(e *entry) {
-	e.lane = laneOf(e.amount)
-	d.queued[e.lane]++
-	e.number = d.queued[e.lane]
-	d.emit("Queued", uint8(e.lane), e.sender, e.number, uint8(e.kind), e.recipient, big.NewInt(e.amount), new(big.Int).SetUint64(e.detail), [32]byte{}, [32]byte{})
+// queue logs entries of one lane together, as a batch does.
+func (d *draft) queue(entries ...*entry) {
+	var records []byte
+	for _, e := range entries {
+		e.lane = laneOf(e.amount)
+		d.queued[e.lane]++
+		e.number = d.queued[e.lane]
+		records = slices.Concat(records, e.pack(), make([]byte, 32))
+	}
+	first := entries[0]
+	d.emit("Queued", uint8(first.lane), first.chunk(), first.sender, before(first.number), records)
 }
 
 func (d *draft) skip(e entry) entry {
-	d.emit("Skipped", uint8(e.lane), e.number, uint8(0))
 	back := entry{terms: terms{refund, e.recipient, e.sender, e.amount}, detail: e.number}
 	d.queue(&back)
+	d.emit("Skipped", uint8(e.lane), e.chunk(), e.number, uint8(0), back.number)
 	return back
 }
 
-func (d *draft) consume(e entry) {
-	packed := slices.Concat([]byte{byte(e.kind)}, e.sender[:], e.recipient[:],
+func (d *draft) park(e entry) {
+	d.emit("Parked", uint8(e.lane), e.chunk(), e.recipient, e.number, big.NewInt(e.amount))
+}
+
+// consume logs consecutive entries together.
+func (d *draft) consume(entries ...entry) {
+	var packed []byte
+	uncredited := new(big.Int)
+	for _, e := range entries {
+		if _, found := d.outcomes()[e.place]; found {
+			uncredited.SetBit(uncredited, int((e.number-1)%chunkSize), 1)
+		}
+		packed = append(packed, e.pack()...)
+	}
+	d.emit("Delivered", uint8(entries[0].lane), entries[0].chunk(), before(entries[0].number), uncredited, packed)
+}
+
+// outcomes returns those that have been logged so far.
+func (d *draft) outcomes() map[place]outcome {
+	e := &events{outcomes: map[place]outcome{}}
+	for _, log := range d.logs {
+		if name := eventNames[log.Topics[0]]; name == "Skipped" || name == "Parked" || name == "Voided" {
+			must.Do(e.addBridgeEvent(name, log))
+		}
+	}
+	return e.outcomes
+}
+
+func (e *entry) pack() []byte {
+	return slices.Concat([]byte{byte(e.kind)}, e.sender[:], e.recipient[:],
 		big.NewInt(e.amount).FillBytes(make([]byte, 6)), new(big.Int).SetUint64(e.detail).FillBytes(make([]byte, 5)))
-	d.emit("Delivered", uint8(e.lane), e.number, [32]byte{}, packed)
+}
+
+func (p place) chunk() uint64 { return (p.number - 1) / 64 }
+
+func before(number uint64) bindings.Tally {
+	return bindings.Tally{Count: number - 1, Value: new(big.Int)}
 }
 
 // emit encodes an event by the contracts' own ABI.
@@ -253,23 +293,16 @@ func (d *draft) emit(name string, args ...any) {
 	} else if d.chain == brindle {
 		metadata = &bindings.MinterMetaData
 	}
-	event := must(metadata.ParseABI()).Events[name]
+	event := must.Get(metadata.ParseABI()).Events[name]
 	log.Topics = []common.Hash{event.ID}
 	var data []any
 	for i, input := range event.Inputs {
 		if input.Indexed {
-			log.Topics = append(log.Topics, must(abi.MakeTopics([]any{args[i]}))[0][0])
+			log.Topics = append(log.Topics, must.Get(abi.MakeTopics([]any{args[i]}))[0][0])
 		} else {
 			data = append(data, args[i])
 		}
 	}
-	log.Data = must(event.Inputs.NonIndexed().Pack(data...))
+	log.Data = must.Get(event.Inputs.NonIndexed().Pack(data...))
 	d.logs = append(d.logs, log)
-}
-
-func must[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
 }

@@ -8,17 +8,16 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/big"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
 	"syscall"
-	"time"
 
-	"trestle.example/trestle/client"
 	"trestle.example/trestle/contracts/bindings"
+	"trestle.example/trestle/lab/genesis"
 	"trestle.example/trestle/lab/network"
-	"trestle.example/trestle/lab/scenario"
 	"trestle.example/trestle/lab/wallet"
 	"trestle.example/trestle/protocol"
 )
@@ -57,7 +56,7 @@ func (t Tour) Run(ctx context.Context) error {
 		return err
 	}
 
-	t.heading("3 of 3. A stuck deposit: Brindle's admin refuses its recipient just after the sender has signed it.\n" +
+	t.heading("3 of 3. A stuck deposit: Brindle refuses its recipient, and the sender calls the Vault without checking.\n" +
 		"It cannot be minted. Instead of blocking those behind it, it is skipped and refunded.")
 	if err := t.showRefund(ctx); err != nil {
 		return fmt.Errorf("show a refund: %w", err)
@@ -70,37 +69,27 @@ func (t Tour) Run(ctx context.Context) error {
 }
 
 func (t Tour) showRefund(ctx context.Context) error {
-	file, err := client.LoadFile(t.Plan.ClientFile())
+	// trestle deposit would see the refusal and send nothing, so this calls the contracts directly.
+	recipient, amount, ashgrove := t.Plan.Accounts[network.WalletKey(3)], big.NewInt(int64(40*protocol.Unit)), genesis.Deployment.Ashgrove
+	setRefused := func(refused bool) error {
+		call := bindings.NewMinter().PackSetRefused(recipient, refused)
+		return t.Plan.Transact(ctx, network.AdminKey, protocol.Brindle, genesis.Deployment.Brindle.Bridge, call)
+	}
+	if err := setRefused(true); err != nil {
+		return err
+	}
+	approve := bindings.NewDollarToken().PackApprove(ashgrove.Bridge, amount)
+	if err := t.Plan.Transact(ctx, network.WalletKey(1), protocol.Ashgrove, ashgrove.Token, approve); err != nil {
+		return err
+	}
+	deposit := bindings.NewVault().PackDeposit(bindings.IVaultDeposit{Recipient: recipient, Amount: amount})
+	tx, err := t.Plan.SendCall(ctx, network.WalletKey(1), protocol.Ashgrove, ashgrove.Bridge, deposit)
 	if err != nil {
 		return err
 	}
-	key, err := file.Key.Open()
-	if err != nil {
-		return err
-	}
-	bridge, err := client.Open(file.Config)
-	if err != nil {
-		return err
-	}
-	defer bridge.Close()
-
-	// trestle deposit would see the refusal and send nothing, so the order is signed first.
-	recipient := t.Plan.Accounts[network.WalletKey(3)]
-	signed, err := bridge.Authorize(ctx, key, client.Deposit(recipient, 40*protocol.Unit, "stuck"), time.Hour)
-	if err != nil {
-		return err
-	}
-	refuse := bindings.NewMinter().PackSetRefused(recipient, true)
-	if err := t.Plan.Transact(ctx, network.AdminKey, scenario.Brindle, file.Deployment.Brindle.Bridge, refuse); err != nil {
-		return err
-	}
-	sent, err := bridge.Submit(ctx, key, signed)
-	if err != nil {
-		return err
-	}
-	err = t.run(ctx, "status", sent.Tx.String(), "--wait")
+	err = t.run(ctx, "status", tx.String(), "--wait")
 	if exit, ok := errors.AsType[*exec.ExitError](err); ok && exit.ExitCode() == exitUnpaid {
-		return nil
+		return setRefused(false)
 	}
 	return cmp.Or(err, errors.New("the deposit was minted"))
 }

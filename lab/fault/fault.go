@@ -14,6 +14,7 @@ import (
 	"sync"
 	"time"
 
+	"trestle.example/trestle/internal/service"
 	"trestle.example/trestle/lab/network"
 	"trestle.example/trestle/lab/scenario"
 	"trestle.example/trestle/lab/supervisor"
@@ -41,6 +42,7 @@ var verbs = map[scenario.Verb]verb{
 	scenario.Lag:     {expand: nodes, begin: lag, remote: true},
 	scenario.Reorg:   {expand: itself, begin: reorg, remote: true},
 	scenario.Halt:    {expand: itself, begin: halt, remote: true},
+	scenario.Flood:   {expand: itself, begin: floodLedger, remote: true},
 	scenario.Poison:  {expand: nodes, begin: poisonNode},
 	scenario.Lie:     {expand: services, begin: lie},
 	scenario.Steal:   {expand: signers, begin: steal, remote: true},
@@ -94,8 +96,9 @@ type Player struct {
 	start      time.Time
 	acts       [][]*act // by fault
 
-	halts [2]haltState
-	theft theftState
+	halts  [2]haltState
+	floods [2]floodState
+	theft  theftState
 	// governing is held by whoever sends from the admin's account.
 	governing sync.Mutex
 	// rolling is held from the start of a restart until that process is ready again.
@@ -255,11 +258,7 @@ func (p *Player) Records() []Record {
 
 // sleepUntil returns false if ctx ends first.
 func sleepUntil(ctx context.Context, moment time.Time) bool {
-	select {
-	case <-ctx.Done():
-	case <-time.After(time.Until(moment)):
-	}
-	return ctx.Err() == nil
+	return service.Sleep(ctx, time.Until(moment)) && ctx.Err() == nil
 }
 
 func seconds(d time.Duration) float64 { return float64(d.Milliseconds()) / 1000 }

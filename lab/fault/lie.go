@@ -1,6 +1,7 @@
 package fault
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"os"
@@ -25,6 +26,7 @@ func lie(_ context.Context, a *act) (effect, error) {
 	tally := filepath.Join(a.plan.ScratchDir(), fmt.Sprintf("lie-%d.json", a.id))
 	release, err := a.process().Replace([]string{
 		a.programs.Lab, "liar", string(member.Role), "--config", a.plan.ConfigFile(member), "--mode", a.Mode, "--tally", tally,
+		"--pace", fmt.Sprint(cmp.Or(a.Pace, scenario.DefaultPace)),
 	})
 	if err != nil {
 		return effect{}, err

@@ -8,7 +8,6 @@ import (
 	"trestle.example/trestle/lab/genesis"
 	"trestle.example/trestle/lab/network"
 	"trestle.example/trestle/lab/scenario"
-	"trestle.example/trestle/protocol"
 )
 
 // poisonState has one proxy for each node that is poisoned, however many faults ask for it.
@@ -37,7 +36,7 @@ func poisonNode(ctx context.Context, a *act) (effect, error) {
 		state.proxies, state.holds = map[scenario.Target]*poison.Proxy{}, map[scenario.Target]int{}
 	}
 	if state.holds[a.target] == 0 {
-		proxy, err := poison.Start(ctx, honest, genesis.Deployment.Route(protocol.Directions[node.Chain]))
+		proxy, err := poison.Start(ctx, honest, genesis.Deployment.Route(node.Chain.Outbound()))
 		if err != nil {
 			return effect{}, err
 		}

@@ -11,11 +11,11 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"trestle.example/trestle/internal/admin"
-	"trestle.example/trestle/internal/chain"
+	"trestle.example/trestle/internal/ethrpc"
 	"trestle.example/trestle/internal/keys"
 	"trestle.example/trestle/lab/genesis"
 	"trestle.example/trestle/lab/network"
-	"trestle.example/trestle/lab/scenario"
+	"trestle.example/trestle/protocol"
 )
 
 // rotate does what `trestle admin rotate --send --wait` does, and then what the signer's operator does.
@@ -37,13 +37,13 @@ func rotate(ctx context.Context, a *act) (effect, error) {
 	old := keys.InMemory(oldKey).Address()
 	a.evidence["removed"], a.evidence["added"] = old, fresh
 
-	dial := func(ledger scenario.Chain) *chain.Nodes {
-		nodes := chain.Dial(genesis.End(ledger).ChainID, network.URLs(a.plan.Validators(ledger))...)
+	dial := func(ledger protocol.Side) *ethrpc.Nodes {
+		nodes := ethrpc.Dial(genesis.Deployment.End(ledger).ChainID, network.URLs(a.plan.Validators(ledger))...)
 		a.running.Go(func() { nodes.Watch(ctx, func() {}) }) // or it would believe a validator that is cut off
 		return nodes
 	}
-	bridge := admin.NewBridge(genesis.Deployment, dial(scenario.Ashgrove), dial(scenario.Brindle))
-	task := admin.Rotate(bridge.Both(), admin.Rotation{Remove: []common.Address{old}, Add: []common.Address{fresh}})
+	bridge := admin.NewBridge(genesis.Deployment, dial(protocol.Ashgrove), dial(protocol.Brindle))
+	task := admin.Rotate(bridge[:], admin.Rotation{Remove: []common.Address{old}, Add: []common.Address{fresh}})
 	options := admin.Options{Out: io.Discard, Key: keys.InMemory(adminKey), MaxFeeGwei: 5_000, Wait: true}
 	execute := func(ctx context.Context) (struct{}, error) { return struct{}{}, admin.Run(ctx, task, options) }
 	if _, err = insist(ctx, a, 5*time.Minute, execute); err != nil {
@@ -70,16 +70,16 @@ func rotate(ctx context.Context, a *act) (effect, error) {
 
 // checkRemoved looks deeper than any reorg that the bridge assumes.
 func checkRemoved(ctx context.Context, bridge admin.Bridge, signer common.Address) error {
-	for _, end := range bridge.Both() {
-		head, headErr := end.Ledger.Head(ctx)
-		rules, rulesErr := end.Rules(ctx, head.Hash)
-		final, finalErr := end.Final(ctx, head, rules.Depths[0])
+	for _, end := range bridge[:] {
+		head, headErr := end.RPC.Head(ctx)
+		latest, latestErr := end.Status(ctx, head.Hash)
+		final, finalErr := end.Final(ctx, head, latest.Finality().Current[0])
 		status, err := end.Status(ctx, final.Hash)
-		if err = cmp.Or(headErr, rulesErr, finalErr, err); err != nil {
+		if err = cmp.Or(headErr, latestErr, finalErr, err); err != nil {
 			return err
 		}
 		if slices.Contains(status.Signers, signer) {
-			return fmt.Errorf("%s's removal of the old key is not final", end.Name)
+			return fmt.Errorf("%s's removal of the old key is not final", end.Side)
 		}
 	}
 	return nil

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
@@ -48,7 +47,7 @@ func steal(ctx context.Context, a *act) (effect, error) {
 		witness: func() error {
 			// If other faults have had both ledgers down, the thief keeps the key until it has had one try.
 			for {
-				minter, vault := state.thief.Tally(protocol.Deposits), state.thief.Tally(protocol.Payouts)
+				minter, vault := state.thief.Tally(protocol.Brindle), state.thief.Tally(protocol.Ashgrove)
 				a.evidence["minter"], a.evidence["vault"] = minter, vault
 				if minter.Sent+vault.Sent > 0 {
 					return nil
@@ -75,17 +74,11 @@ func NewThief(plan *network.Plan) (*thief.Thief, error) {
 	if err != nil {
 		return nil, err
 	}
-	sockets := func(chain scenario.Chain) (urls []string) {
-		for _, url := range network.URLs(plan.Validators(chain)) {
-			urls = append(urls, strings.Replace(url, "http", "ws", 1))
-		}
-		return urls
-	}
 	return thief.New(thief.Setup{
 		Deployment: genesis.Deployment,
-		URLs:       map[protocol.Direction][]string{protocol.Deposits: sockets(scenario.Brindle), protocol.Payouts: sockets(scenario.Ashgrove)},
+		URLs:       [2][]string{plan.Sockets(protocol.Ashgrove), plan.Sockets(protocol.Brindle)},
 		Wallet:     keys.InMemory(wallet),
 		Monitor:    plan.Accounts[string(network.Monitor)],
-		Blocked:    scenario.Refused(scenario.Ashgrove)[0],
+		Blocked:    scenario.Refused(protocol.Ashgrove)[0],
 	}), nil
 }

@@ -13,12 +13,18 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/state"
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/crypto"
+	"github.com/ethereum/go-ethereum/params"
 
 	"trestle.example/trestle/contracts/bindings"
+	"trestle.example/trestle/internal/bridge"
+	"trestle.example/trestle/internal/evmtest"
+	"trestle.example/trestle/lab/adversary/flood"
 	"trestle.example/trestle/lab/ledger/statedir"
 	"trestle.example/trestle/lab/scenario"
 	"trestle.example/trestle/protocol"
@@ -27,6 +33,8 @@ import (
 // What the lab deploys with, where a scenario does not say.
 const (
 	timelockSeconds = 5 // short enough to rehearse a repair; a real deployment wants days
+	// burstRefill goes with a burst cap that a scenario sets without a refill time.
+	burstRefill = 40 * time.Second
 
 	// WalletDollars is what each of Parties.Wallets starts with on Ashgrove.
 	WalletDollars = 1_000_000
@@ -39,30 +47,18 @@ const cacheFrom = 20_000
 var deployer = common.BytesToAddress(crypto.Keccak256([]byte("trestle-lab deployer")))
 
 // Deployment is where the bridge is, on every lab network.
-var Deployment = protocol.Deployment{
-	Ashgrove: protocol.End{ChainID: 7_001, Token: crypto.CreateAddress(deployer, 0), Bridge: crypto.CreateAddress(deployer, 1)},
-	Brindle:  protocol.End{ChainID: 7_002, Token: crypto.CreateAddress(minterAddress, 1), Bridge: minterAddress},
-}
-
-var minterAddress = crypto.CreateAddress(deployer, minterNonce)
-
-// End is one ledger's half of Deployment.
-func End(chain scenario.Chain) protocol.End {
-	return [...]protocol.End{Deployment.Ashgrove, Deployment.Brindle}[chain]
-}
-
-// minterNonce follows the nonces used on Ashgrove, so that no address means one thing there and another on Brindle.
-const minterNonce = 2
+var Deployment = evmtest.Deployment(deployer, 7_001, 7_002)
 
 // coin is what every funded account has for gas.
 var coin = new(big.Int).Exp(big.NewInt(10), big.NewInt(27), nil)
 
 // Parties are the accounts that a network has keys for.
 type Parties struct {
-	Admin   common.Address
-	Issuer  common.Address // of the dollar: mints, blocklists and pauses it
-	Monitor common.Address
-	Signers []common.Address
+	Admin    common.Address // also collects the fees, which are zero
+	Guardian common.Address
+	Issuer   common.Address // of the dollar: mints, blocklists and pauses it
+	Monitor  common.Address
+	Signers  []common.Address
 	// Senders need coin and nothing else: coordinators, for one.
 	Senders []common.Address
 	// Wallets are for people to try the bridge with. They have coin and dollars, and have approved nothing.
@@ -73,16 +69,23 @@ type Parties struct {
 type Spec struct {
 	Schedule *scenario.Schedule
 	Parties  Parties
+	Timelock uint32 // seconds; zero for the lab's default
 }
 
-// Caps returns the daily and burst caps of one ledger's inbox, in base units.
-func Caps(s *scenario.Scenario, chain scenario.Chain) (daily, burst uint64) {
-	daily = [2]uint64{scenario.Ashgrove: s.Caps.DailyPayout, scenario.Brindle: s.Caps.DailyMint}[chain]
-	return cmp.Or(daily*scenario.Unit, uint64(protocol.DefaultDailyCap)), cmp.Or(s.Caps.Burst*scenario.Unit, uint64(protocol.DefaultBurstCap))
+// Caps returns the caps of one ledger's inbox.
+func Caps(s *scenario.Scenario, chain protocol.Side) protocol.CapLimits {
+	caps := protocol.DefaultCaps[chain]
+	daily := [2]uint64{protocol.Ashgrove: s.Caps.DailyPayout, protocol.Brindle: s.Caps.DailyMint}[chain]
+	caps.Daily = cmp.Or(protocol.Amount(daily)*protocol.Unit, caps.Daily)
+	if s.Caps.Burst > 0 {
+		caps.Burst, caps.Refill = protocol.Amount(s.Caps.Burst)*protocol.Unit, burstRefill
+	}
+	caps.Refill = cmp.Or(s.Caps.BurstRefill.Duration, caps.Refill)
+	return caps
 }
 
 // Write creates the folder dir with one ledger's opening state, in the form of package statedir.
-func (s Spec) Write(ctx context.Context, chain scenario.Chain, dir string, cache Cache) error {
+func (s Spec) Write(ctx context.Context, chain protocol.Side, dir string, cache Cache) error {
 	opening := s.Schedule.Opening(chain)
 	contracts, err := s.contracts(chain, opening)
 	if err != nil {
@@ -103,68 +106,80 @@ func (s Spec) Write(ctx context.Context, chain scenario.Chain, dir string, cache
 }
 
 // contracts returns the layer that goes over the users: the contracts, and the parties' coin.
-func (s Spec) contracts(chain scenario.Chain, opening scenario.Opening) (types.GenesisAlloc, error) {
-	e := newEVM(End(chain).ChainID)
-	if chain == scenario.Ashgrove {
-		s.deployVault(e, opening.Refused)
-	} else {
-		s.deployMinter(e, opening.Refused)
+func (s Spec) contracts(chain protocol.Side, opening scenario.Opening) (types.GenesisAlloc, error) {
+	clock := time.Unix(0, 0)
+	ledger := evmtest.NewChain(Deployment.End(chain).ChainID, &clock)
+	if err := ledger.Deploy(Deployment.Route(chain.Outbound()), deployer, s.Parties.Issuer, s.settings(chain), s.setup(chain, opening.Refused)...); err != nil {
+		return nil, err
 	}
-	alloc, err := e.accounts()
+	alloc, err := dump(ledger.Tip().State)
 	if err != nil {
 		return nil, err
 	}
 
-	token := alloc[End(chain).Token].Storage
+	token := alloc[Deployment.End(chain).Token].Storage
 	token[totalSupplySlot] = word(token[totalSupplySlot].Big().Uint64() + opening.Supply)
 
 	p := s.Parties
-	for _, party := range slices.Concat([]common.Address{p.Admin, p.Issuer, p.Monitor}, p.Senders, p.Wallets) {
+	for _, party := range slices.Concat([]common.Address{p.Admin, p.Guardian, p.Issuer, p.Monitor}, p.Senders, p.Wallets) {
 		alloc[party] = types.Account{Balance: coin}
+	}
+	if s.Schedule.Scenario.Flooded(chain) > 0 {
+		alloc[scenario.Flooder] = types.Account{Nonce: 1, Code: flood.Code(Deployment.End(chain).Bridge)}
 	}
 	return alloc, nil
 }
 
-func (s Spec) deployVault(e *evm, blocked []common.Address) {
-	vault, dollar, issuer := Deployment.Ashgrove.Bridge, Deployment.Ashgrove.Token, s.Parties.Issuer
-	token := bindings.NewDollarToken()
-	e.deploy("dollar", &bindings.DollarTokenMetaData, token.PackConstructor(issuer), dollar)
-	e.deploy("Vault", &bindings.VaultMetaData, bindings.NewVault().PackConstructor(s.config(scenario.Ashgrove), dollar), vault)
-
-	backing := s.Schedule.Opening(scenario.Brindle).Supply
-	e.call(issuer, dollar, token.PackMint(vault, new(big.Int).SetUint64(backing)))
+// setup returns the calls that follow the constructors.
+func (s Spec) setup(chain protocol.Side, refused []common.Address) (calls []evmtest.Tx) {
+	if chain == protocol.Brindle {
+		for _, recipient := range refused {
+			calls = append(calls, evmtest.Tx{From: s.Parties.Admin, To: Deployment.Brindle.Bridge, Data: bindings.NewMinter().PackSetRefused(recipient, true)})
+		}
+		return calls
+	}
+	dollar := bindings.NewDollarToken()
+	asIssuer := func(input []byte) {
+		calls = append(calls, evmtest.Tx{From: s.Parties.Issuer, To: Deployment.Ashgrove.Token, Data: input})
+	}
+	asIssuer(dollar.PackMint(Deployment.Ashgrove.Bridge, new(big.Int).SetUint64(s.Schedule.Opening(protocol.Brindle).Supply)))
 	for _, wallet := range s.Parties.Wallets {
-		e.call(issuer, dollar, token.PackMint(wallet, big.NewInt(WalletDollars*scenario.Unit)))
+		asIssuer(dollar.PackMint(wallet, big.NewInt(WalletDollars*scenario.Unit)))
 	}
-	for _, account := range blocked {
-		e.call(issuer, dollar, token.PackBlacklist(account))
+	for _, account := range refused {
+		asIssuer(dollar.PackBlacklist(account))
 	}
+	return calls
 }
 
-func (s Spec) deployMinter(e *evm, refused []common.Address) {
-	address, minter := Deployment.Brindle.Bridge, bindings.NewMinter()
-	e.config.State.SetNonce(deployer, minterNonce, 0)
-	e.deploy("Minter", &bindings.MinterMetaData, minter.PackConstructor(s.config(scenario.Brindle)), address)
-	for _, recipient := range refused {
-		e.call(s.Parties.Admin, address, minter.PackSetRefused(recipient, true))
-	}
-}
-
-func (s Spec) config(chain scenario.Chain) bindings.Config {
-	config := bindings.Config{
-		RemoteChainId:  new(big.Int).SetUint64(End(chain.Other()).ChainID),
-		Remote:         End(chain.Other()).Bridge,
-		RemoteToken:    End(chain.Other()).Token,
-		CheckpointSize: [2]uint32{protocol.DefaultDepositCheckpointSize, protocol.DefaultPayoutCheckpointSize}[chain],
-		Signers:        slices.SortedFunc(slices.Values(s.Parties.Signers), common.Address.Cmp),
-		Threshold:      uint8(len(s.Parties.Signers)/2 + 1),
-		Admin:          s.Parties.Admin,
-		Monitors:       []common.Address{s.Parties.Monitor},
-		Timelock:       timelockSeconds,
-	}
-	config.DailyCap, config.BurstCap = Caps(s.Schedule.Scenario, chain)
+func (s Spec) settings(chain protocol.Side) bridge.Settings {
+	p, settings := s.Parties, bridge.DefaultSettings(chain)
+	settings.Caps, settings.Minimum = Caps(s.Schedule.Scenario, chain), scenario.FloodAmount
+	settings.Signers, settings.Threshold = p.Signers, uint8(len(p.Signers)/2+1)
+	settings.Admin, settings.Guardian, settings.FeeRecipient, settings.Monitors = p.Admin, p.Guardian, p.Admin, []common.Address{p.Monitor}
+	settings.Timelock = cmp.Or(s.Timelock, timelockSeconds)
 	for lane, depth := range s.Schedule.Scenario.Ledger(chain).Confirmations {
-		config.Depths[lane] = uint32(depth)
+		settings.Confirmations[lane] = uint32(depth)
 	}
-	return config
+	return settings
+}
+
+// dump lists the accounts in a state, without their balances.
+func dump(world *state.StateDB) (types.GenesisAlloc, error) {
+	root, err := world.Commit(params.Rules{}, 0)
+	if err == nil {
+		world, err = state.New(root, world.Database())
+	}
+	if err != nil {
+		return nil, err
+	}
+	alloc := types.GenesisAlloc{}
+	for address, dumped := range world.RawDump(nil).Accounts {
+		account := types.Account{Nonce: dumped.Nonce, Code: dumped.Code, Storage: map[common.Hash]common.Hash{}}
+		for slot, word := range dumped.Storage {
+			account.Storage[slot] = common.HexToHash(word)
+		}
+		alloc[common.HexToAddress(address)] = account
+	}
+	return alloc, nil
 }

@@ -6,16 +6,22 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
+	"github.com/ethereum/go-ethereum"
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/state"
-	"github.com/ethereum/go-ethereum/core/vm/runtime"
 	"github.com/ethereum/go-ethereum/ethdb"
 	"github.com/ethereum/go-ethereum/triedb"
 
 	"trestle.example/trestle/contracts/bindings"
+	"trestle.example/trestle/internal/bridge"
+	"trestle.example/trestle/internal/evmtest"
+	"trestle.example/trestle/internal/must"
+	"trestle.example/trestle/lab/adversary/flood"
 	"trestle.example/trestle/lab/ledger/statedir"
 	"trestle.example/trestle/lab/scenario"
+	"trestle.example/trestle/protocol"
 )
 
 const traffic = `
@@ -28,38 +34,26 @@ deposits = 5
 burns = 5
 `
 
-func must[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}
-
 func spec(text string) Spec {
-	parties := Parties{Admin: common.Address{1}, Issuer: common.Address{2}, Monitor: common.Address{3}, Wallets: []common.Address{{4}}}
+	parties := Parties{Admin: common.Address{1}, Guardian: common.Address{9}, Issuer: common.Address{2}, Monitor: common.Address{3}, Wallets: []common.Address{{4}}}
 	parties.Signers = []common.Address{{15}, {11}, {14}, {12}, {13}}
-	return Spec{Schedule: must(scenario.Parse("test", []byte(text))).Schedule(), Parties: parties}
+	return Spec{Schedule: must.Get(scenario.Parse("test", []byte(text))).Schedule(), Parties: parties}
 }
 
-// onLedger writes a ledger's genesis, and gives check an EVM on it.
-func onLedger(t *testing.T, s Spec, chain scenario.Chain, check func(e *evm, read func(to common.Address, input []byte) uint64)) {
+// onLedger writes a ledger's genesis, and gives check a chain on it.
+func onLedger(t *testing.T, s Spec, chain protocol.Side, check func(ledger *evmtest.Chain, read func(to common.Address, input []byte) uint64)) {
 	t.Helper()
 	dir := filepath.Join(t.TempDir(), "state")
-	if err := s.Write(t.Context(), chain, dir, Cache(t.TempDir())); err != nil {
-		t.Fatal(err)
-	}
+	must.NoError(t, s.Write(t.Context(), chain, dir, Cache(t.TempDir())))
 	err := statedir.Clone(dir, dir+"-clone", func(db ethdb.Database) error {
-		e := newEVM(End(chain).ChainID)
-		e.config.State = must(state.New(must(statedir.Root(dir)), state.NewDatabase(triedb.NewDatabase(db, triedb.HashDefaults), nil)))
-		check(e, func(to common.Address, input []byte) uint64 {
-			output, _, err := runtime.Call(to, input, &e.config)
-			return new(big.Int).SetBytes(must(output, err)).Uint64()
+		ledger := evmtest.NewChain(Deployment.End(chain).ChainID, new(time.Unix(0, 0)))
+		ledger.Tip().State = must.Get(state.New(must.Get(statedir.Root(dir)), state.NewDatabase(triedb.NewDatabase(db, triedb.HashDefaults), nil)))
+		check(ledger, func(to common.Address, input []byte) uint64 {
+			return new(big.Int).SetBytes(must.Get(ledger.Call(ledger.Tip().Header, ledger.Tip().State, ethereum.CallMsg{To: &to, Data: input}))).Uint64()
 		})
-		return e.err
+		return nil
 	})
-	if err != nil {
-		t.Fatal(err)
-	}
+	must.NoError(t, err)
 }
 
 func expect(t *testing.T, what string, got, want uint64) {
@@ -71,23 +65,23 @@ func expect(t *testing.T, what string, got, want uint64) {
 
 func TestAshgroveBacksBrindleExactlyAndUsersCanDeposit(t *testing.T) {
 	s, dollar, vault, at := spec(traffic), bindings.NewDollarToken(), bindings.NewVault(), Deployment.Ashgrove
-	opening, supply := s.Schedule.Opening(scenario.Ashgrove), s.Schedule.Opening(scenario.Brindle).Supply
-	onLedger(t, s, scenario.Ashgrove, func(e *evm, read func(common.Address, []byte) uint64) {
+	opening, supply := s.Schedule.Opening(protocol.Ashgrove), s.Schedule.Opening(protocol.Brindle).Supply
+	onLedger(t, s, protocol.Ashgrove, func(ledger *evmtest.Chain, read func(common.Address, []byte) uint64) {
 		expect(t, "the backing", read(at.Bridge, vault.PackBacking()), supply)
 		expect(t, "the dollar's supply", read(at.Token, dollar.PackTotalSupply()), opening.Supply+supply+WalletDollars*scenario.Unit)
 		expect(t, "blocklisted", read(at.Token, dollar.PackIsBlacklisted(opening.Refused[0])), 1)
 		for user, balance := range opening.Balances {
 			expect(t, "a user's balance", read(at.Token, dollar.PackBalanceOf(user)), balance)
-			expect(t, "a user has coin", uint64(e.config.State.GetBalance(user).Sign()), 1)
-			e.call(at.Bridge, at.Token, dollar.PackTransferFrom(user, at.Bridge, new(big.Int).SetUint64(balance)))
+			expect(t, "a user has coin", uint64(ledger.Tip().State.GetBalance(user).Sign()), 1)
+			must.Do(ledger.Mine(evmtest.Tx{From: at.Bridge, To: at.Token, Data: dollar.PackTransferFrom(user, at.Bridge, new(big.Int).SetUint64(balance))}))
 		}
 	})
 }
 
 func TestBrindleHasTheOpeningSupply(t *testing.T) {
 	s, token, minter, at := spec(traffic), bindings.NewBackedToken(), bindings.NewMinter(), Deployment.Brindle
-	opening := s.Schedule.Opening(scenario.Brindle)
-	onLedger(t, s, scenario.Brindle, func(_ *evm, read func(common.Address, []byte) uint64) {
+	opening := s.Schedule.Opening(protocol.Brindle)
+	onLedger(t, s, protocol.Brindle, func(_ *evmtest.Chain, read func(common.Address, []byte) uint64) {
 		expect(t, "the supply", read(at.Token, token.PackTotalSupply()), opening.Supply)
 		expect(t, "the idle supply", read(at.Token, token.PackBalanceOf(scenario.IdleHolder)), 777*scenario.Unit)
 		expect(t, "refused", read(at.Bridge, minter.PackRefused(opening.Refused[0])), 1)
@@ -95,8 +89,44 @@ func TestBrindleHasTheOpeningSupply(t *testing.T) {
 	})
 }
 
+func TestAFloodMakesItsTransfersWithinItsGas(t *testing.T) {
+	const count = 500
+	s := spec(traffic + "[[fault]]\ndo = 'flood'\ntarget = ['ashgrove', 'brindle']\ncount = 500\nblocks = 2")
+	for _, chain := range protocol.Sides {
+		onLedger(t, s, chain, func(ledger *evmtest.Chain, _ func(common.Address, []byte) uint64) {
+			status := func() bindings.IEndpointStatus {
+				call := ethereum.CallMsg{To: new(Deployment.End(chain).Bridge), Data: bridge.Endpoint.PackStatus()}
+				return must.Get(bridge.Endpoint.UnpackStatus(must.Get(ledger.Call(ledger.Tip().Header, ledger.Tip().State, call))))
+			}
+			for i, batch := range []int{1, 60, 0} { // The flooder has no tokens left for the third.
+				calls := flood.Of(scenario.Fault{Count: count, Batch: batch})
+				input := calls.Input(Deployment.Route(chain.Outbound()), status().References)
+				receipt := must.Get(ledger.Apply(ledger.Tip().Header, ledger.Tip().State, evmtest.Tx{From: s.Parties.Admin, To: scenario.Flooder, Data: input, Gas: calls.Gas()}))
+				if (receipt.Err != nil) != (i == 2) {
+					t.Errorf("flood %d on %s: %v", i+1, chain, receipt.Err)
+				}
+				expect(t, "the number queued", status().Outbox[0].Count, uint64(min(i+1, 2)*count))
+			}
+		})
+	}
+}
+
+func TestABurstCapRefillsInFortySecondsUnlessTheFileSaysOtherwise(t *testing.T) {
+	usual := protocol.DefaultCaps[protocol.Brindle]
+	for keys, want := range map[string]protocol.CapLimits{
+		"":                               usual,
+		"burst = 9":                      {Daily: usual.Daily, Burst: 9 * protocol.Unit, Refill: 40 * time.Second},
+		"burst_refill = '7s'":            {Daily: usual.Daily, Burst: usual.Burst, Refill: 7 * time.Second},
+		"burst = 9\nburst_refill = '7s'": {Daily: usual.Daily, Burst: 9 * protocol.Unit, Refill: 7 * time.Second},
+	} {
+		if got := Caps(must.Get(scenario.Parse("test", []byte(traffic+"[caps]\n"+keys))), protocol.Brindle); got != want {
+			t.Errorf("%q gives %+v, want %+v", keys, got, want)
+		}
+	}
+}
+
 func TestImpossibleCapIsRefusedInTheContractsWords(t *testing.T) {
-	err := spec(traffic+"[caps]\nburst = 10").Write(t.Context(), scenario.Brindle, filepath.Join(t.TempDir(), "state"), "")
+	err := spec(traffic+"[caps]\nburst = 10").Write(t.Context(), protocol.Brindle, filepath.Join(t.TempDir(), "state"), "")
 	if err == nil || !strings.Contains(err.Error(), "Minter's constructor refused") || !strings.Contains(err.Error(), "Cap") {
 		t.Fatal(err)
 	}
@@ -106,19 +136,17 @@ func TestCacheReusesRebuildsAndEvicts(t *testing.T) {
 	cache := Cache(t.TempDir())
 	// visit marks the cached folder for a balance, and says whether it was marked already.
 	visit := func(balance uint64) (dir string, reused bool) {
-		err := cache.with(t.Context(), users{scenario.Brindle, map[common.Address]uint64{{1}: balance}}, func(cached string) error {
+		err := cache.with(t.Context(), users{protocol.Brindle, map[common.Address]uint64{{1}: balance}}, func(cached string) error {
 			dir, reused = cached, os.Mkdir(filepath.Join(cached, "mark"), 0o700) != nil
 			return nil
 		})
-		return must(dir, err), reused
+		return must.Get(dir, err), reused
 	}
 	dir, _ := visit(1)
 	if _, reused := visit(1); !reused {
 		t.Error("the same users were built twice")
 	}
-	if err := os.Remove(filepath.Join(dir, "state.json")); err != nil {
-		t.Fatal(err)
-	}
+	must.NoError(t, os.Remove(filepath.Join(dir, "state.json")))
 	if _, reused := visit(1); reused {
 		t.Error("a damaged state was reused")
 	}
@@ -127,5 +155,5 @@ func TestCacheReusesRebuildsAndEvicts(t *testing.T) {
 			t.Error("other users' state was reused")
 		}
 	}
-	expect(t, "the number of cached states", uint64(len(must(os.ReadDir(filepath.Dir(dir))))), cachedStates)
+	expect(t, "the number of cached states", uint64(len(must.Get(os.ReadDir(filepath.Dir(dir))))), cachedStates)
 }

@@ -13,7 +13,7 @@ import (
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/crypto"
 
-	"trestle.example/trestle/lab/scenario"
+	"trestle.example/trestle/protocol"
 )
 
 // Both tokens keep these in their first three slots. Writing them directly takes seconds for millions of users,
@@ -36,7 +36,7 @@ func entrySlot(slot common.Hash, key common.Address) common.Hash {
 
 // users is the large part of a ledger's opening state. It depends on no key that a network generates.
 type users struct {
-	chain    scenario.Chain
+	chain    protocol.Side
 	balances map[common.Address]uint64
 }
 
@@ -46,14 +46,14 @@ func (u users) accounts() iter.Seq2[common.Address, types.Account] {
 		storage := make(map[common.Hash]common.Hash, 2*len(u.balances))
 		for user, balance := range u.balances {
 			storage[entrySlot(balancesSlot, user)] = word(balance)
-			if u.chain == scenario.Ashgrove {
-				storage[entrySlot(entrySlot(allowancesSlot, user), End(u.chain).Bridge)] = common.MaxHash
+			if u.chain == protocol.Ashgrove {
+				storage[entrySlot(entrySlot(allowancesSlot, user), Deployment.End(u.chain).Bridge)] = common.MaxHash
 			}
 			if !yield(user, types.Account{Balance: coin}) {
 				return
 			}
 		}
-		yield(End(u.chain).Token, types.Account{Nonce: 1, Storage: storage})
+		yield(Deployment.End(u.chain).Token, types.Account{Nonce: 1, Storage: storage})
 	}
 }
 

@@ -10,6 +10,7 @@ import (
 
 	"github.com/pelletier/go-toml/v2"
 
+	"trestle.example/trestle/internal/must"
 	"trestle.example/trestle/lab/ledger"
 	"trestle.example/trestle/lab/ledger/control"
 	"trestle.example/trestle/lab/ledger/ledgertest"
@@ -45,7 +46,7 @@ type member struct {
 
 func startCluster(t testing.TB, options ledgertest.Options) *cluster {
 	configs := ledgertest.Configs(t, options)
-	c := &cluster{t: t, Supervisor: must(supervisor.New(func(crash supervisor.Crash) { t.Error(crash) }))}
+	c := &cluster{t: t, Supervisor: must.Get(supervisor.New(func(crash supervisor.Crash) { t.Error(crash) }))}
 	t.Cleanup(c.Close)
 	for _, cfg := range configs {
 		for i := range cfg.Validators {
@@ -54,9 +55,9 @@ func startCluster(t testing.TB, options ledgertest.Options) *cluster {
 			}
 		}
 		path := cfg.DataDir + ".toml"
-		check(t, os.WriteFile(path, must(toml.Marshal(cfg)), 0o600))
-		m := member{ledgertest.NewNode(t, cfg), must(c.Start(supervisor.Spec{
-			Name: cfg.ID, Command: []string{must(os.Executable()), "node", path}, DataDir: cfg.DataDir, LogFile: cfg.DataDir + ".log",
+		must.NoError(t, os.WriteFile(path, must.Get(toml.Marshal(cfg)), 0o600))
+		m := member{ledgertest.NewNode(t, cfg), must.Get(c.Start(supervisor.Spec{
+			Name: cfg.ID, Command: []string{must.Get(os.Executable()), "node", path}, DataDir: cfg.DataDir, LogFile: cfg.DataDir + ".log",
 		}))}
 		if c.members = append(c.members, m); cfg.IsValidator() {
 			c.control = append(c.control, m.Control)
@@ -71,7 +72,7 @@ func startCluster(t testing.TB, options ledgertest.Options) *cluster {
 
 func (c *cluster) link(client, server, target string) string {
 	address := ledgertest.FreeAddress(c.t)
-	check(c.t, c.Connect(client, server, address, target))
+	must.NoError(c.t, c.Connect(client, server, address, target))
 	return address
 }
 
@@ -88,26 +89,15 @@ func (c *cluster) roles() (leader, second, third member) {
 	ctx, cancel := context.WithTimeout(c.t.Context(), ledgertest.Patience)
 	defer cancel()
 	i, _, err := c.control.Leader(ctx)
-	check(c.t, err)
+	must.NoError(c.t, err)
 	return c.members[i], c.members[(i+1)%3], c.members[(i+2)%3]
-}
-
-func (m member) status() control.Status {
-	return m.Await("to answer", func(control.Status) bool { return true })
 }
 
 // advance waits until the node has applied n more entries.
 func (m member) advance(n uint64) control.Status {
-	return m.reach(m.status().Seq + n)
+	return m.reach(m.AwaitStatus().Seq + n)
 }
 
 func (m member) reach(seq uint64) control.Status {
 	return m.Await(fmt.Sprint("to reach entry ", seq), func(s control.Status) bool { return s.Ready && s.Seq >= seq })
-}
-
-func check(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
 }

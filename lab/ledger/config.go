@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"net"
@@ -36,7 +37,11 @@ type Config struct {
 	Listen     Listen      `toml:"listen"`
 	Chain      Chain       `toml:"chain"`
 	Reorgs     Reorgs      `toml:"reorgs"`
+	Provider   Provider    `toml:"provider,omitempty"`
 	Validators []Validator `toml:"validator"`
+
+	// Clock stands in for the machine's clock in tests.
+	Clock func() time.Time `toml:"-"`
 }
 
 // Listen holds the host:port addresses to bind. A node never tells anyone its address.
@@ -52,7 +57,8 @@ type Chain struct {
 	ID        uint64           `toml:"id"`
 	BlockTime service.Duration `toml:"block_time"` // whole seconds
 	GasLimit  uint64           `toml:"gas_limit,omitempty"`
-	Fork      string           `toml:"fork,omitempty"` // "prague" (the default) or "osaka"
+	MaxTxGas  uint64           `toml:"max_tx_gas,omitempty"` // zero allows a whole block's
+	Fork      string           `toml:"fork,omitempty"`       // "prague" (the default) or "osaka"
 }
 
 // Reorgs says how the leader reorganises the chain. Followers ignore it.
@@ -79,11 +85,14 @@ func (c *Config) IsValidator() bool {
 
 // Validate fills in the defaults and reports every mistake it finds.
 func (c *Config) Validate() error {
-	setDefault(&c.PoolSize, DefaultPoolSize)
-	setDefault(&c.CacheMiB, DefaultCacheMiB)
-	setDefault(&c.RaftLogSize, DefaultRaftLogSize)
-	setDefault(&c.Chain.GasLimit, DefaultGasLimit)
-	setDefault(&c.Chain.Fork, "prague")
+	c.PoolSize = cmp.Or(c.PoolSize, DefaultPoolSize)
+	c.CacheMiB = cmp.Or(c.CacheMiB, DefaultCacheMiB)
+	c.RaftLogSize = cmp.Or(c.RaftLogSize, DefaultRaftLogSize)
+	c.Chain.GasLimit = cmp.Or(c.Chain.GasLimit, DefaultGasLimit)
+	c.Chain.Fork = cmp.Or(c.Chain.Fork, "prague")
+	if c.Clock == nil {
+		c.Clock = time.Now
+	}
 
 	var p problems
 	p.require(c.ID != "", "id is missing")
@@ -147,11 +156,4 @@ func (p *problems) require(ok bool, format string, args ...any) {
 func (p *problems) address(key, address string) {
 	_, _, err := net.SplitHostPort(address)
 	p.require(err == nil, "%s is %q: it must be host:port", key, address)
-}
-
-func setDefault[T comparable](field *T, value T) {
-	var unset T
-	if *field == unset {
-		*field = value
-	}
 }

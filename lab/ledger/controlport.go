@@ -25,6 +25,8 @@ func (n *Node) controlHandler() http.Handler {
 	mux.Handle("POST /lag", handle(n.setLag))
 	mux.Handle("POST /reorg", handle(n.reorg))
 	mux.Handle("POST /halt", handle(n.halt))
+	mux.Handle("POST /barrier", handle(n.barrier))
+	mux.Handle("POST /catch-up", handle(n.endHaltAndCatchUp))
 	mux.HandleFunc("GET /debug/pprof/", pprof.Index)
 	mux.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
 	if n.validator != nil {
@@ -66,6 +68,7 @@ func (n *Node) status() control.Status {
 	status := control.Status{
 		ID: n.cfg.ID, Validator: n.validator != nil, Ready: n.ready.Load(),
 		Halted: cursor.Halted, Seq: cursor.Seq, Head: headOf(n.replica.Head()),
+		CatchUp: cursor.CatchUp, Produced: cursor.Produced, CaughtUp: cursor.CaughtUp,
 		Lag: time.Duration(n.lag.Load()), Pooled: n.replica.Pool.Len(),
 	}
 	if n.validator != nil {
@@ -94,16 +97,34 @@ func (n *Node) setLag(_ context.Context, behind time.Duration) (control.Status, 
 
 func (n *Node) reorg(ctx context.Context, request control.Reorg) (evidence control.Reorged, err error) {
 	err = n.command(ctx, func() (err error) {
-		evidence, err = n.producer.reorg(request)
+		evidence, err = n.producer.reorg(ctx, request)
 		return err
 	})
 	return evidence, err
 }
 
-func (n *Node) halt(ctx context.Context, halted bool) (status control.Status, err error) {
+func (n *Node) halt(ctx context.Context, halted bool) (control.Status, error) {
+	return n.commandStatus(ctx, func() error { return n.producer.halt(halted) })
+}
+
+func (n *Node) endHaltAndCatchUp(ctx context.Context, _ struct{}) (control.Status, error) {
+	return n.commandStatus(ctx, func() error { return n.producer.catchUp() })
+}
+
+// barrier runs between two blocks, when the leader has applied everything that any node can have seen.
+func (n *Node) barrier(ctx context.Context, _ struct{}) (control.Status, error) {
+	return n.commandStatus(ctx, func() error {
+		if n.validator.Confirm() != nil {
+			return consensus.ErrNotLeader
+		}
+		return nil
+	})
+}
+
+func (n *Node) commandStatus(ctx context.Context, run func() error) (status control.Status, err error) {
 	err = n.command(ctx, func() error {
 		defer func() { status = n.status() }() // before the next block
-		return n.producer.halt(halted)
+		return run()
 	})
 	return status, err
 }

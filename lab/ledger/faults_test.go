@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -14,6 +15,7 @@ import (
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/ethclient"
 
+	"trestle.example/trestle/internal/must"
 	"trestle.example/trestle/lab/ledger"
 	"trestle.example/trestle/lab/ledger/control"
 	"trestle.example/trestle/lab/ledger/ledgertest"
@@ -46,7 +48,7 @@ func TestLosingTheLeaderCostsSecondsAndNothingElse(t *testing.T) {
 		leader, _, _ := c.roles()
 		release := fault(leader)
 		reached := follower.advance(3)
-		check(t, release())
+		must.NoError(t, release())
 		leader.reach(reached.Seq + 1)
 	}
 
@@ -54,7 +56,7 @@ func TestLosingTheLeaderCostsSecondsAndNothingElse(t *testing.T) {
 	for _, tx := range accepted {
 		awaitReceipt(t, client, tx)
 	}
-	final := must(c.control.Halt(t.Context(), true))
+	final := must.Get(c.control.Halt(t.Context(), true))
 	for _, m := range c.members {
 		if got := m.reach(final.Seq); got.Head != final.Head {
 			t.Errorf("%s ends at %+v, the leader at %+v", m.Config.ID, got.Head, final.Head)
@@ -67,7 +69,7 @@ func TestLosingTheLeaderCostsSecondsAndNothingElse(t *testing.T) {
 	var longest time.Duration
 	heads := seen()
 	for i, head := range heads {
-		if canonical := must(client.HeaderByNumber(t.Context(), head.Number)); canonical.Hash() != head.Hash() {
+		if canonical := must.Get(client.HeaderByNumber(t.Context(), head.Number)); canonical.Hash() != head.Hash() {
 			t.Errorf("block %d was published, and then lost", head.Number)
 		}
 		if at := published[head.Hash()]; at.After(head.at) || at.Unix() < int64(head.Time) {
@@ -94,7 +96,7 @@ func watchHeads(t *testing.T, m member) (stop func() []seenHead) {
 		watching sync.WaitGroup
 	)
 	heads := make(chan *types.Header)
-	subscription := must(dial(t, m.WS).SubscribeNewHead(t.Context(), heads))
+	subscription := must.Get(dial(t, m.WS).SubscribeNewHead(t.Context(), heads))
 	watching.Go(func() {
 		for {
 			select {
@@ -140,10 +142,48 @@ func sendSteadily(t *testing.T, c *cluster) (stop func() []*types.Transaction) {
 	return func() []*types.Transaction { cancel(); senders.Wait(); return accepted }
 }
 
+func TestAWrongClockDoesNotStopTheLedger(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct {
+		name       string
+		validators int
+		skew       time.Duration
+	}{
+		{"a slow leader is outvoted", 3, -30 * time.Second},
+		{"a fast leader is outvoted", 3, 30 * time.Second},
+		{"the only validator is set back", 1, -30 * time.Second},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			t.Parallel()
+			skews := map[string]*atomic.Int64{}
+			l := ledgertest.Start(t, ledgertest.Options{Validators: c.validators, Adjust: func(cfg *ledger.Config) {
+				skew := new(atomic.Int64)
+				skews[cfg.ID], cfg.Clock = skew, func() time.Time { return time.Now().Add(time.Duration(skew.Load())) }
+			}})
+			i, _, err := l.Control.Leader(t.Context())
+			must.NoError(t, err)
+			leader := member{Node: l.Nodes[i]}
+			for _, skew := range []time.Duration{c.skew, 0} { // putting a fast clock right must not stop it either
+				skews[leader.Config.ID].Store(int64(skew))
+				for range 3 {
+					began := time.Now()
+					head := leader.advance(1).Head
+					if took := time.Since(began); took > time.Second+outageLimit {
+						t.Fatalf("with the clock %s off, a block took %s", skew, took)
+					}
+					if age := time.Since(time.Unix(int64(head.Time), 0)); age < 0 || age > time.Second+outageLimit {
+						t.Fatalf("with the clock %s off, a new block's timestamp is %s old", skew, age)
+					}
+				}
+			}
+		})
+	}
+}
+
 func TestAcceptedTransactionsAndAHaltOutliveTheNodesThatTookThem(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, threeAndOne(nil))
-	halted := must(c.control.Halt(t.Context(), true))
+	halted := must.Get(c.control.Halt(t.Context(), true))
 	leader, second, third := c.roles()
 	third.reach(halted.Seq)
 
@@ -154,11 +194,11 @@ func TestAcceptedTransactionsAndAHaltOutliveTheNodesThatTookThem(t *testing.T) {
 		if m != third {
 			restart = m.process.Kill()
 		}
-		check(t, restart())
+		must.NoError(t, restart())
 		m.Await("to be offered the transaction", func(s control.Status) bool { return s.Pooled == 1 })
 	}
 
-	if resumed := must(c.control.Halt(t.Context(), false)); resumed.Head != halted.Head {
+	if resumed := must.Get(c.control.Halt(t.Context(), false)); resumed.Head != halted.Head {
 		t.Errorf("halted at %+v, but resumed at %+v", halted.Head, resumed.Head)
 	}
 	awaitReceipt(t, dial(t, c.members[3].HTTP), tx)
@@ -178,15 +218,15 @@ func TestMinorityMakesNoBlocksAndTakesNoTransactions(t *testing.T) {
 		}
 	}
 	// A follower that restarts now cannot know that it is current.
-	check(t, follower.process.Kill()())
-	follower.status()
+	must.NoError(t, follower.process.Kill()())
+	follower.AwaitStatus()
 	time.Sleep(quietSpell)
-	if now := leader.status(); now.Seq > stopped.Seq+1 { // one entry may have been committed and not yet applied
+	if now := leader.AwaitStatus(); now.Seq > stopped.Seq+1 { // one entry may have been committed and not yet applied
 		t.Errorf("alone, a validator went from entry %d to %d", stopped.Seq, now.Seq)
 	}
 	expectRefusal(t, follower)
 
-	check(t, restart()) // two of three are enough again, as long as their disks are their own
+	must.NoError(t, restart()) // two of three are enough again, as long as their disks are their own
 	follower.reach(stopped.Seq + 3)
 }
 
@@ -215,28 +255,28 @@ func TestValidatorThatLostBlocksElectsNobodyWhoLacksThem(t *testing.T) {
 			leader, second, third := c.roles()
 			old := filepath.Join(t.TempDir(), "old")
 			second.advance(1)
-			check(t, second.process.Snapshot(old))
+			must.NoError(t, second.process.Snapshot(old))
 			returnThird := third.process.Kill()
 			published := c.members[3].advance(3)
 
 			returnLeader := leader.process.Kill()
 			if loss == "wipe" {
-				check(t, must(second.process.Wipe())())
+				must.NoError(t, must.Get(second.process.Wipe())())
 			} else {
-				check(t, must(second.process.Rewind(old))())
+				must.NoError(t, must.Get(second.process.Rewind(old))())
 			}
-			check(t, returnThird())
-			second.status()
-			third.status()
+			must.NoError(t, returnThird())
+			second.AwaitStatus()
+			third.AwaitStatus()
 			time.Sleep(quietSpell)
 			for _, m := range []member{second, third} {
-				if s := m.status(); s.Leader || s.Ready {
+				if s := m.AwaitStatus(); s.Leader || s.Ready {
 					t.Errorf("without the leader: %+v", s)
 				}
 			}
 			expectRefusal(t, second)
 
-			check(t, returnLeader())
+			must.NoError(t, returnLeader())
 			for _, m := range c.members {
 				m.reach(published.Seq + 2)
 				expectBlock(t, m, published.Head)
@@ -247,7 +287,7 @@ func TestValidatorThatLostBlocksElectsNobodyWhoLacksThem(t *testing.T) {
 
 func expectBlock(t *testing.T, m member, want control.Head) {
 	t.Helper()
-	if got := must(dial(t, m.HTTP).HeaderByNumber(t.Context(), new(big.Int).SetUint64(want.Number))); got.Hash() != want.Hash {
+	if got := must.Get(dial(t, m.HTTP).HeaderByNumber(t.Context(), new(big.Int).SetUint64(want.Number))); got.Hash() != want.Hash {
 		t.Errorf("%s has block %d as %s, but %s was published", m.Config.ID, want.Number, got.Hash(), want.Hash)
 	}
 }
@@ -260,20 +300,20 @@ func TestRaftLogStaysShortAndWipedNodesReplayEverything(t *testing.T) {
 	follower, client := c.members[3], dial(t, leader.HTTP)
 	dropped := send(t, client, newWallet(0).next())
 	number := awaitReceipt(t, client, dropped).BlockNumber.Uint64()
-	halted := must(c.control.Halt(t.Context(), true))
-	reorg := must(c.control.Reorg(t.Context(), control.Reorg{Depth: int(halted.Head.Number-number) + 1, DropShare: 1}))
+	halted := must.Get(c.control.Halt(t.Context(), true))
+	reorg := must.Get(c.control.Reorg(t.Context(), control.Reorg{Depth: int(halted.Head.Number-number) + 1, DropShare: 1}))
 	for range entries {
-		must(c.control.Halt(t.Context(), true))
+		must.Get(c.control.Halt(t.Context(), true))
 	}
-	final := must(c.control.Halt(t.Context(), false))
+	final := must.Get(c.control.Halt(t.Context(), false))
 	for _, m := range c.members[:3] {
 		m.Await("to cut its Raft log", func(s control.Status) bool { return s.Seq >= final.Seq && s.RaftLog <= 3*logSize })
 	}
 	before := record(t, c.control).through(t, final.Seq)
 
 	for _, m := range []member{second, follower} {
-		check(t, must(m.process.Wipe())())
-		if first := m.Await("to be ready", func(s control.Status) bool { return s.Ready }); first.Seq < final.Seq {
+		must.NoError(t, must.Get(m.process.Wipe())())
+		if first := m.AwaitReady(); first.Seq < final.Seq {
 			t.Errorf("%s was ready at entry %d of %d", m.Config.ID, first.Seq, final.Seq)
 		}
 		expectBlock(t, m, reorg.Added[0])
@@ -281,8 +321,8 @@ func TestRaftLogStaysShortAndWipedNodesReplayEverything(t *testing.T) {
 			t.Errorf("%s has forgotten the drop: %+v", m.Config.ID, status)
 		}
 	}
-	check(t, follower.process.Kill()()) // with its disk, this time
-	follower.Await("to be ready", func(s control.Status) bool { return s.Ready })
+	must.NoError(t, follower.process.Kill()()) // with its disk, this time
+	follower.AwaitReady()
 	if status := statusOf(t, dial(t, follower.HTTP), dropped.Hash()); status.Status != "dropped" {
 		t.Errorf("a restart has forgotten the drop: %+v", status)
 	}
@@ -302,7 +342,7 @@ func TestPublishedBlocksSurviveTheLossOfEveryUnsyncedWrite(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, threeAndOne(nil))
 	for _, m := range c.members[:3] {
-		check(t, m.process.Snapshot(m.Config.DataDir+".synced"))
+		must.NoError(t, m.process.Snapshot(m.Config.DataDir+".synced"))
 	}
 	client := dial(t, c.members[3].HTTP)
 	tx := send(t, client, newWallet(0).next())
@@ -315,9 +355,9 @@ func TestPublishedBlocksSurviveTheLossOfEveryUnsyncedWrite(t *testing.T) {
 	}
 	for i, m := range c.members[:3] {
 		chain := filepath.Join(m.Config.DataDir, "chain")
-		check(t, os.RemoveAll(chain))
-		check(t, os.Rename(filepath.Join(m.Config.DataDir+".synced", "chain"), chain))
-		check(t, restarts[i]())
+		must.NoError(t, os.RemoveAll(chain))
+		must.NoError(t, os.Rename(filepath.Join(m.Config.DataDir+".synced", "chain"), chain))
+		must.NoError(t, restarts[i]())
 	}
 	for _, m := range c.members {
 		m.reach(published.Seq + 1)

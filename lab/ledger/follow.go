@@ -107,7 +107,7 @@ func (a agreed) Commit(data []byte, proposed time.Time) error {
 	if err := a.node.sitOutLag(a.node.ctx, proposed); err != nil {
 		return err
 	}
-	err := a.Replica.Commit(data)
+	err := a.Replica.Commit(data, a.node.clock.now())
 	if err != nil && !errors.Is(err, replica.ErrSuperseded) {
 		a.node.stop(err)
 	}

@@ -20,6 +20,7 @@ import (
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/pelletier/go-toml/v2"
 
+	"trestle.example/trestle/internal/must"
 	"trestle.example/trestle/lab/ledger"
 	"trestle.example/trestle/lab/ledger/control"
 	"trestle.example/trestle/lab/ledger/entry"
@@ -38,14 +39,14 @@ func failToStart(t *testing.T, cfg ledger.Config, want string) {
 	t.Helper()
 	node, err := ledger.Start(cfg, slog.New(slog.DiscardHandler))
 	if expectError(t, err, want); err == nil {
-		check(t, node.Close())
+		must.NoError(t, node.Close())
 	}
 }
 
 func TestBadConfigIsNamedAndCreatesNothing(t *testing.T) {
 	t.Parallel()
 	cfg := ledgertest.Configs(t, ledgertest.Options{Validators: 3})[0]
-	good := string(must(toml.Marshal(cfg)))
+	good := string(must.Get(toml.Marshal(cfg)))
 	for _, mistake := range []struct{ old, new, want string }{
 		{"data_dir", "datadir", "datadir"},
 		{"block_time = '1s'", "block_time = '500ms'", "whole seconds"},
@@ -56,11 +57,11 @@ func TestBadConfigIsNamedAndCreatesNothing(t *testing.T) {
 		{cfg.GenesisDir, cfg.GenesisDir + "-typo", "not a finished genesis folder"},
 	} {
 		path := filepath.Join(t.TempDir(), "node.toml")
-		check(t, os.WriteFile(path, []byte(strings.Replace(good, mistake.old, mistake.new, 1)), 0o600))
+		must.NoError(t, os.WriteFile(path, []byte(strings.Replace(good, mistake.old, mistake.new, 1)), 0o600))
 		expectError(t, ledger.Run(t.Context(), path), mistake.want)
 	}
 	ledgertest.AwaitPortsClosed(t, cfg)
-	defer must(net.Listen("tcp", cfg.Listen.Raft)).Close()
+	defer must.Get(net.Listen("tcp", cfg.Listen.Raft)).Close()
 	failToStart(t, cfg, "listen.raft: listen tcp "+cfg.Listen.Raft)
 	if _, err := os.Stat(cfg.DataDir); err == nil {
 		t.Error("the data folder was created")
@@ -70,9 +71,9 @@ func TestBadConfigIsNamedAndCreatesNothing(t *testing.T) {
 // contents hashes the files that hold data.
 func contents(t *testing.T, dir string) map[string][32]byte {
 	files := map[string][32]byte{}
-	check(t, filepath.WalkDir(dir, func(path string, file fs.DirEntry, err error) error {
+	must.NoError(t, filepath.WalkDir(dir, func(path string, file fs.DirEntry, err error) error {
 		if err == nil && !file.IsDir() && file.Name() != "LOCK" {
-			files[path] = sha256.Sum256(must(os.ReadFile(path)))
+			files[path] = sha256.Sum256(must.Get(os.ReadFile(path)))
 		}
 		return err
 	}))
@@ -86,7 +87,7 @@ func TestWrongOrCorruptFolderIsRefusedAndLeftAlone(t *testing.T) {
 	twin := cfg
 	twin.Listen = ledger.Listen{RPC: "127.0.0.1:0", Control: "127.0.0.1:0", Peer: "127.0.0.1:0", Raft: "127.0.0.1:0"}
 	failToStart(t, twin, "already used by another process")
-	reached := node.Await("to answer", func(control.Status) bool { return true })
+	reached := node.AwaitStatus()
 	node.Stop()
 	refuse := func(cfg ledger.Config, dir, want string) {
 		t.Helper()
@@ -104,15 +105,15 @@ func TestWrongOrCorruptFolderIsRefusedAndLeftAlone(t *testing.T) {
 		"chain/chaindata/*.sst":      "the chain in " + cfg.DataDir + " is unreadable",
 		"raft/log.db":                "the Raft state in " + cfg.DataDir,
 	} {
-		paths := must(filepath.Glob(filepath.Join(cfg.DataDir, pattern)))
+		paths := must.Get(filepath.Glob(filepath.Join(cfg.DataDir, pattern)))
 		for _, path := range paths {
-			size := must(os.Stat(path)).Size()
-			check(t, os.Rename(path, path+".good"))
-			check(t, os.WriteFile(path, bytes.Repeat([]byte{0x5a}, int(size)), 0o600))
+			size := must.Get(os.Stat(path)).Size()
+			must.NoError(t, os.Rename(path, path+".good"))
+			must.NoError(t, os.WriteFile(path, bytes.Repeat([]byte{0x5a}, int(size)), 0o600))
 		}
 		refuse(cfg, filepath.Dir(paths[0]), want)
 		for _, path := range paths {
-			check(t, os.Rename(path+".good", path))
+			must.NoError(t, os.Rename(path+".good", path))
 		}
 	}
 	node.Start()
@@ -158,7 +159,7 @@ func TestInvalidBlockFromAPeerIsRefusedAndTheTrueOneStillImports(t *testing.T) {
 		header := first.Header()
 		change(header)
 		block := types.NewBlockWithHeader(header).WithBody(types.Body{Transactions: txs, Withdrawals: types.Withdrawals{}})
-		return must((&entry.Entry{Seq: 1, Blocks: []*types.Block{block}}).Encode())
+		return must.Get((&entry.Entry{Seq: 1, Blocks: []*types.Block{block}}).Encode())
 	}
 	for want, data := range map[string][]byte{
 		"invalid merkle root":   forge(func(h *types.Header) { h.Root = common.Hash{1} }),
@@ -168,7 +169,7 @@ func TestInvalidBlockFromAPeerIsRefusedAndTheTrueOneStillImports(t *testing.T) {
 		}, slices.Repeat([]*types.Transaction{newWallet(0).next()}, 64)...),
 		"does not build on":      forge(func(h *types.Header) { h.ParentHash = common.Hash{1} }),
 		"entry 1 is malformed":   []byte("garbage"),
-		"cannot replace 1 block": must((&entry.Entry{Seq: 1, Blocks: []*types.Block{first.Block}, Replaced: 1}).Encode()),
+		"cannot replace 1 block": must.Get((&entry.Entry{Seq: 1, Blocks: []*types.Block{first.Block}, Replaced: 1}).Encode()),
 	} {
 		liar := httptest.NewServer(peer.Validator{
 			Genesis: first.ParentHash(), Log: forgedLog{entry.Record{Seq: 1, Data: data}},
@@ -178,12 +179,12 @@ func TestInvalidBlockFromAPeerIsRefusedAndTheTrueOneStillImports(t *testing.T) {
 		cfg, log := configs[1], &lockedBuffer{}
 		cfg.Validators = []ledger.Validator{{ID: "liar", Peer: liar.Listener.Addr().String()}}
 		ledgertest.AwaitPortsClosed(t, cfg)
-		deceived := must(ledger.Start(cfg, slog.New(slog.NewTextHandler(log, nil))))
+		deceived := must.Get(ledger.Start(cfg, slog.New(slog.NewTextHandler(log, nil))))
 		ledgertest.Eventually(t, "a complaint of "+want, func() bool { return log.has(want) })
-		if status := follower.Await("to answer", func(control.Status) bool { return true }); status.Ready || status.Seq != 0 || status.Head.Number != 0 {
+		if status := follower.AwaitStatus(); status.Ready || status.Seq != 0 || status.Head.Number != 0 {
 			t.Errorf("after %q: %+v", want, status)
 		}
-		check(t, deceived.Close())
+		must.NoError(t, deceived.Close())
 		liar.Close()
 	}
 	follower.Start()

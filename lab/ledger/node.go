@@ -30,8 +30,9 @@ type Node struct {
 	replica   *replica.Replica
 	peers     []*peer.Client // the validators, less this node
 	relay     *peer.Relay
-	validator *consensus.Validator // nil on a follower, as is producer
+	validator *consensus.Validator // nil on a follower, as are producer and clock
 	producer  *producer
+	clock     *clock
 	ready     atomic.Bool
 	target    atomic.Uint64 // the entry that the node is catching up to
 	lag       atomic.Int64
@@ -137,7 +138,7 @@ func (n *Node) bind() (ports listeners, err error) {
 func (n *Node) openReplica() error {
 	c, err := chain.Open(chain.Config{
 		DataDir: n.cfg.DataDir, GenesisDir: n.cfg.GenesisDir, CacheMiB: n.cfg.CacheMiB,
-		ChainID: n.cfg.Chain.ID, GasLimit: n.cfg.Chain.GasLimit, Osaka: n.cfg.Chain.Fork == "osaka",
+		ChainID: n.cfg.Chain.ID, GasLimit: n.cfg.Chain.GasLimit, MaxTxGas: n.cfg.Chain.MaxTxGas, Osaka: n.cfg.Chain.Fork == "osaka",
 	})
 	if err != nil {
 		return err
@@ -161,11 +162,15 @@ func (n *Node) startValidator(ports listeners) (err error) {
 		return err
 	}
 	n.own(n.validator)
-	n.producer = &producer{cfg: &n.cfg, log: n.log, replica: n.replica, validator: n.validator, lag: &n.lag, commands: make(chan command)}
+	n.clock = &clock{own: n.cfg.Clock, readings: make([]clockReading, len(n.peers))}
+	for i, other := range n.peers {
+		n.tasks.Go(func() { n.clock.watch(n.ctx, i, other) })
+	}
+	n.producer = &producer{cfg: &n.cfg, log: n.log, clock: n.clock, replica: n.replica, validator: n.validator, lag: &n.lag, commands: make(chan command)}
 	n.run(func() error { return n.validator.Run(n.ctx, agreed{n.replica, n}) })
 	n.run(func() error { return n.producer.run(n.ctx) })
 	n.serve(ports.peer, peer.Validator{
-		Genesis: n.replica.Genesis(), Log: n.replica,
+		Genesis: n.replica.Genesis(), Log: n.replica, Clock: n.cfg.Clock,
 		ConfirmedSeq: n.confirmedSeq, Position: n.validator.Position, Admit: n.admitFromPeer,
 	}.Handler())
 	return nil

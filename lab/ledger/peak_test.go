@@ -13,11 +13,13 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/core/types"
-	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/ethereum/go-ethereum/params"
 	"github.com/ethereum/go-ethereum/rpc"
 
 	"trestle.example/trestle/contracts/bindings"
+	"trestle.example/trestle/internal/evmtest"
+	"trestle.example/trestle/internal/keys"
+	"trestle.example/trestle/internal/must"
 	"trestle.example/trestle/lab/genesis"
 	"trestle.example/trestle/lab/ledger"
 	"trestle.example/trestle/lab/ledger/control"
@@ -27,7 +29,7 @@ import (
 )
 
 // The benchmarks run one validator and one follower on the real contracts and 2 million funded users.
-// An iteration is a block, up to 150 of them: go test ./lab/ledger -run - -bench Peak -benchtime 30x
+// An iteration is a block, up to 150 of them: go test -C lab ./ledger -run - -bench Peak -benchtime 30x
 const peakUsers = `
 duration = "30m"
 [users]
@@ -44,7 +46,7 @@ amounts = [{ share = 1.0, min = 10, max = 1_000 }]
 // BenchmarkPeakAshgrove makes blocks of 3,600 deposits, as peak does, but three times as often.
 func BenchmarkPeakAshgrove(b *testing.B) {
 	vault := bindings.NewVault()
-	p := startPeak(b, scenario.Ashgrove, 4*time.Second)
+	p := startPeak(b, protocol.Ashgrove, 4*time.Second)
 	p.measure(b, func(int) []*types.Transaction {
 		return p.transfers(3600, func(to common.Address, amount *big.Int) []byte {
 			return vault.PackDeposit(bindings.IVaultDeposit{Recipient: to, Amount: amount})
@@ -55,7 +57,7 @@ func BenchmarkPeakAshgrove(b *testing.B) {
 // BenchmarkPeakBrindle makes blocks of 300 burns, and reports on those that also hold 2,400 mints: one in four.
 func BenchmarkPeakBrindle(b *testing.B) {
 	minter, ashgrove := bindings.NewMinter(), new(big.Int).SetUint64(genesis.Deployment.Ashgrove.ChainID)
-	p := startPeak(b, scenario.Brindle, time.Second)
+	p := startPeak(b, protocol.Brindle, time.Second)
 	p.measure(b, func(block int) []*types.Transaction {
 		txs := p.transfers(300, func(to common.Address, amount *big.Int) []byte {
 			return minter.PackBurn(bindings.IMinterBurn{ChainId: ashgrove, Recipient: to, Amount: amount})
@@ -76,20 +78,20 @@ type peak struct {
 	checkpoint protocol.Checkpoint
 }
 
-func startPeak(b *testing.B, chain scenario.Chain, blockTime time.Duration) *peak {
-	schedule := must(scenario.Parse("peak", []byte(peakUsers))).Schedule()
-	p := &peak{end: genesis.End(chain), upcoming: schedule.Transfers[chain], deposits: schedule.Transfers[scenario.Ashgrove]}
+func startPeak(b *testing.B, chain protocol.Side, blockTime time.Duration) *peak {
+	schedule := must.Get(scenario.Parse("peak", []byte(peakUsers))).Schedule()
+	p := &peak{end: genesis.Deployment.End(chain), upcoming: schedule.Transfers[chain], deposits: schedule.Transfers[protocol.Ashgrove]}
 	p.checkpoint = genesis.Deployment.Route(protocol.Deposits).Origin()
 	for i := range 5 {
 		p.signers = append(p.signers, newWallet(i))
 	}
 	slices.SortFunc(p.signers, func(a, b *wallet) int { return a.address.Cmp(b.address) })
-	parties := genesis.Parties{Admin: common.Address{1}, Issuer: common.Address{2}, Monitor: common.Address{3}}
+	parties := genesis.Parties{Admin: common.Address{1}, Guardian: common.Address{9}, Issuer: common.Address{2}, Monitor: common.Address{3}}
 	for _, w := range p.signers {
 		parties.Signers, parties.Senders = append(parties.Signers, w.address), append(parties.Senders, w.address)
 	}
 	dir, start := filepath.Join(b.TempDir(), "state"), time.Now()
-	check(b, genesis.Spec{Schedule: schedule, Parties: parties}.Write(b.Context(), chain, dir, genesis.UserCache()))
+	must.NoError(b, genesis.Spec{Schedule: schedule, Parties: parties}.Write(b.Context(), chain, dir, genesis.UserCache()))
 	b.Log("genesis took", time.Since(start))
 	p.cluster = startCluster(b, ledgertest.Options{Followers: 1, ChainID: p.end.ChainID, Adjust: func(c *ledger.Config) {
 		c.GenesisDir, c.Chain.BlockTime.Duration = dir, blockTime
@@ -113,40 +115,32 @@ func (p *peak) transfers(n int, pack func(common.Address, *big.Int) []byte) (txs
 }
 
 func (p *peak) mints(n int) *types.Transaction {
-	var runs [protocol.Lanes]bindings.IInboxRun
+	d := evmtest.Delivery{Checkpoint: p.checkpoint}
 	for _, t := range p.deposits[:n] {
 		e := protocol.Entry{Kind: protocol.Deposit, Sender: t.From, Recipient: t.To, Amount: protocol.Amount(t.Amount), Detail: uint64(time.Now().Unix() + 3600)}
-		runs[0].Entries, p.checkpoint[0] = e.Append(runs[0].Entries), p.checkpoint[0].Extend(e)
+		d.AddTo(0, e)
 	}
-	p.deposits = p.deposits[n:]
-	var attestation bindings.IInboxAttestation
-	for lane, position := range p.checkpoint {
-		attestation.Checkpoint[lane] = bindings.Position{Count: position.Count, Hash: position.Hash}
-	}
-	digest := genesis.Deployment.Route(protocol.Deposits).Digest(0, p.checkpoint)
-	for _, w := range p.signers[:3] {
-		signature := protocol.NewSignature([65]byte(must(crypto.Sign(digest[:], w.key))))
-		attestation.Signatures = append(attestation.Signatures, signature[:]...)
-	}
-	return p.call(p.signers[0], 120_000_000, bindings.NewMinter().PackDeliver([]bindings.IInboxAttestation{attestation}, runs))
+	p.deposits, p.checkpoint = p.deposits[n:], d.Checkpoint
+	d.Sign(genesis.Deployment.Route(protocol.Deposits), 0, keys.InMemory(p.signers[0].key), keys.InMemory(p.signers[1].key), keys.InMemory(p.signers[2].key))
+	return p.call(p.signers[0], 120_000_000, d.Calldata())
 }
 
 // measure sends each block's load while the ledger is halted, so that every block holds exactly that.
 func (p *peak) measure(b *testing.B, load func(block int) []*types.Transaction) {
 	ctx, follower := b.Context(), p.members[1]
 	client, heads := dial(b, follower.HTTP), make(chan *types.Header, 1000)
-	defer must(dial(b, follower.WS).SubscribeNewHead(ctx, heads)).Unsubscribe()
+	defer must.Get(dial(b, follower.WS).SubscribeNewHead(ctx, heads)).Unsubscribe()
 	feed, seen := record(b, p.control), map[common.Hash]time.Time{}
 	var last uint64
 	for block := 0; b.Loop(); block++ {
-		halted := must(p.control.Halt(ctx, true))
+		halted := must.Get(p.control.Halt(ctx, true))
 		var sending sync.WaitGroup
 		for txs := range slices.Chunk(load(block), 500) {
 			sending.Go(func() { sendBatch(b, client.Client(), txs) })
 		}
 		sending.Wait()
 		time.Sleep(time.Until(time.Unix(max(int64(halted.Head.Time+1), time.Now().Unix()+1), 0))) // a slot starts on the second
-		last = must(p.control.Halt(ctx, false)).Seq + 1
+		last = must.Get(p.control.Halt(ctx, false)).Seq + 1
 		for head := range heads {
 			if head.Number.Uint64() > halted.Head.Number {
 				seen[head.Hash()] = time.Now()
@@ -162,7 +156,7 @@ func (p *peak) measure(b *testing.B, load func(block int) []*types.Transaction) 
 	}
 	restart := follower.process.Kill()
 	start := time.Now()
-	check(b, restart())
+	must.NoError(b, restart())
 	follower.AwaitReady()
 	b.ReportMetric(time.Since(start).Seconds(), "restart-s")
 	b.ReportMetric(float64(follower.process.DiskBytes()>>20), "disk-MiB")
@@ -171,7 +165,7 @@ func (p *peak) measure(b *testing.B, load func(block int) []*types.Transaction) 
 func sendBatch(t testing.TB, client *rpc.Client, txs []*types.Transaction) {
 	batch := make([]rpc.BatchElem, len(txs))
 	for i, tx := range txs {
-		batch[i] = rpc.BatchElem{Method: "eth_sendRawTransaction", Args: []any{hexutil.Bytes(must(tx.MarshalBinary()))}, Result: new(common.Hash)}
+		batch[i] = rpc.BatchElem{Method: "eth_sendRawTransaction", Args: []any{hexutil.Bytes(must.Get(tx.MarshalBinary()))}, Result: new(common.Hash)}
 	}
 	err := client.BatchCall(batch)
 	for _, call := range batch {

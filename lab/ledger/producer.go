@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
 
 	"trestle.example/trestle/lab/ledger/chain"
@@ -21,6 +22,10 @@ import (
 // transactions wait, and the block time holds.
 const fillShare = 0.5
 
+// overdueShare is the longest wait for a slot, in block times. It is above 1 so that the clock gains on
+// timestamps that are ahead of it.
+const overdueShare = 1.5
+
 // idleInterval is how often a validator with no block to make looks again.
 const idleInterval = 200 * time.Millisecond
 
@@ -31,10 +36,14 @@ var errNotAgreed = errors.New("the validators did not confirm the entry, though 
 type producer struct {
 	cfg       *Config
 	log       *slog.Logger
+	clock     *clock
 	replica   *replica.Replica
 	validator *consensus.Validator
 	lag       *atomic.Int64
 	commands  chan command
+	// head is the latest block that this producer has seen, and headSeen is when it first did, as a monotonic time.
+	head     common.Hash
+	headSeen time.Time
 }
 
 type command struct {
@@ -59,7 +68,7 @@ func (p *producer) run(ctx context.Context) error {
 		if p.lag.Load() > 0 {
 			p.validator.Resign()
 		} else if p.leads() && !p.replica.Cursor().Halted {
-			wait = time.Until(p.nextSlot())
+			wait = p.untilNextBlock()
 		}
 		select {
 		case <-ctx.Done():
@@ -72,7 +81,7 @@ func (p *producer) run(ctx context.Context) error {
 				c.done <- consensus.ErrNotLeader
 			}
 		case <-time.After(wait):
-			if err := p.useSlot(); errors.Is(err, errNotAgreed) {
+			if err := p.useSlot(ctx); errors.Is(err, errNotAgreed) {
 				p.log.Warn("lost the lead while making a block", "error", err)
 			} else if err != nil {
 				return err
@@ -84,11 +93,23 @@ func (p *producer) run(ctx context.Context) error {
 // leads is false on a lagging validator, which still votes but does not know the latest block.
 func (p *producer) leads() bool { return p.lag.Load() == 0 && p.validator.Lead() }
 
-func (p *producer) nextSlot() time.Time {
-	return time.Unix(int64(p.replica.Head().Time), 0).Add(p.cfg.Chain.BlockTime.Duration)
+func (p *producer) nextSlot() time.Time { return p.slotAfter(p.replica.Head()) }
+
+// untilNextBlock is the wait for the next slot, but ends overdueShare block times after the last block at the
+// latest. That keeps the ledger going when the head's timestamp is ahead of every clock that the leader can read.
+func (p *producer) untilNextBlock() time.Duration {
+	if head := p.replica.Head().Hash(); head != p.head {
+		p.head, p.headSeen = head, time.Now()
+	}
+	longest := time.Duration(overdueShare * float64(p.cfg.Chain.BlockTime.Duration))
+	return min(p.nextSlot().Sub(p.clock.now()), longest-time.Since(p.headSeen))
 }
 
-func (p *producer) useSlot() error {
+func (p *producer) slotAfter(block *types.Header) time.Time {
+	return time.Unix(int64(block.Time), 0).Add(p.cfg.Chain.BlockTime.Duration)
+}
+
+func (p *producer) useSlot(ctx context.Context) error {
 	if !p.leads() {
 		return nil
 	}
@@ -96,11 +117,15 @@ func (p *producer) useSlot() error {
 	// taken, and every node ignores this entry.
 	cursor := p.replica.Cursor()
 	start := time.Now()
-	if cursor.Halted || start.Before(p.nextSlot()) {
+	if cursor.Halted || p.untilNextBlock() > 0 {
 		return nil
 	}
-	// The timestamp is the clock's, not the parent's plus a block time: missed slots are not made up for.
-	draft, err := p.replica.Draft(p.replica.Head(), uint64(start.Unix()), cursor.Seq+1)
+	// The timestamp is the clock's, so missed slots stay empty unless the ledger was told to catch up.
+	stamp := p.clock.now()
+	if cursor.CatchUp || stamp.Before(p.nextSlot()) {
+		stamp = p.nextSlot()
+	}
+	draft, err := p.replica.Draft(p.replica.Head(), uint64(stamp.Unix()), cursor.Seq+1)
 	if err != nil {
 		return err
 	}
@@ -111,17 +136,28 @@ func (p *producer) useSlot() error {
 		return err
 	}
 	p.log.Info("built", "number", block.Number(), "txs", len(block.Transactions()), "took", time.Since(start).Round(time.Millisecond))
-	if err := p.propose(&entry.Entry{Seq: cursor.Seq + 1, Blocks: []*types.Block{block}}, draft); err != nil {
+	e := &entry.Entry{Seq: cursor.Seq + 1, Blocks: []*types.Block{block}, CatchUp: cursor.CatchUp && p.missedSlotAfter(block.Header())}
+	if err := p.propose(e, draft); err != nil {
 		return err
 	}
-	if depth := p.cfg.Reorgs.draw(block.NumberU64(), p.cfg.Chain.BlockTime.Duration); depth > 0 {
-		_, err = p.reorg(control.Reorg{Depth: depth, DropShare: p.cfg.Reorgs.DropShare})
+	if depth := p.cfg.Reorgs.draw(block.NumberU64(), cursor.Highest, p.cfg.Chain.BlockTime.Duration); depth > 0 {
+		_, err = p.reorg(ctx, control.Reorg{Depth: depth, DropShare: p.cfg.Reorgs.DropShare})
 	}
 	return err
 }
 
 func (p *producer) halt(halted bool) error {
 	return p.propose(&entry.Entry{Seq: p.replica.Applied() + 1, Halted: halted}, nil)
+}
+
+// catchUp puts the order in the log, so that a new leader carries on with it.
+func (p *producer) catchUp() error {
+	return p.propose(&entry.Entry{Seq: p.replica.Applied() + 1, CatchUp: p.missedSlotAfter(p.replica.Head())}, nil)
+}
+
+// missedSlotAfter reports whether the slot after a block has passed. Block 0 has no time to count slots from.
+func (p *producer) missedSlotAfter(block *types.Header) bool {
+	return block.Number.Sign() > 0 && !p.clock.now().Before(p.slotAfter(block))
 }
 
 func (p *producer) propose(e *entry.Entry, last *chain.Draft) error {

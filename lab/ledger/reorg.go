@@ -1,6 +1,9 @@
 package ledger
 
 import (
+	"cmp"
+	"context"
+	"encoding/json"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -10,32 +13,45 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
 
+	"trestle.example/trestle/internal/service"
 	"trestle.example/trestle/lab/ledger/control"
 	"trestle.example/trestle/lab/ledger/entry"
 )
 
 // draw returns the depth of the random reorg that follows a block, or 0. It depends on the seed and the
 // number alone, so a change of leader does not change it.
-func (r *Reorgs) draw(number uint64, blockTime time.Duration) int {
+//
+// After a reorg to a shorter branch, the most that it may replace counts from the highest block there has been.
+// Otherwise the two together could undo a block that had its confirmations.
+func (r *Reorgs) draw(number, highest uint64, blockTime time.Duration) int {
 	random := rand.New(rand.NewPCG(r.Seed, number))
 	if r.Every.Duration == 0 || random.Float64() >= float64(blockTime)/float64(r.Every.Duration) {
 		return 0
 	}
-	return min(r.Depth[0]+random.IntN(r.Depth[1]-r.Depth[0]+1), int(number))
+	shortened := int(max(highest, number) - number)
+	return max(0, min(r.Depth[0]+random.IntN(r.Depth[1]-r.Depth[0]+1), r.Depth[1]-shortened, int(number)))
 }
 
-// reorg replaces the last blocks with as many new ones, which keep their timestamps.
-func (p *producer) reorg(request control.Reorg) (evidence control.Reorged, err error) {
-	if request.Depth < 1 || request.DropShare < 0 || request.DropShare > 1 {
-		return evidence, fmt.Errorf("cannot reorg %d blocks and drop a share of %g: the depth is at least 1, the share from 0 to 1",
-			request.Depth, request.DropShare)
+// reorg replaces the last blocks with a new branch.
+func (p *producer) reorg(ctx context.Context, request control.Reorg) (evidence control.Reorged, err error) {
+	if request.Depth < 1 || request.ReplaceWith < 0 || request.DropShare < 0 || request.DropShare > 1 {
+		return evidence, fmt.Errorf("cannot replace %d blocks with %d and drop a share of %g: the counts are at least 1, the share from 0 to 1",
+			request.Depth, request.ReplaceWith, request.DropShare)
+	}
+	earlier, err := p.replica.Reply(request.Key)
+	if err != nil {
+		return evidence, err
+	}
+	if earlier != nil {
+		err = json.Unmarshal(earlier, &evidence)
+		return evidence, err
 	}
 	cursor := p.replica.Cursor()
 	parent, orphans, err := p.replica.Last(uint64(request.Depth))
 	if err != nil {
 		return evidence, err
 	}
-	e := &entry.Entry{Seq: cursor.Seq + 1, Replaced: uint64(request.Depth), Halted: cursor.Halted}
+	e := &entry.Entry{Seq: cursor.Seq + 1, Replaced: uint64(request.Depth), Halted: cursor.Halted, CatchUp: cursor.CatchUp, Key: request.Key}
 	sent, err := p.senders(orphans)
 	if err != nil {
 		return evidence, err
@@ -44,18 +60,43 @@ func (p *producer) reorg(request control.Reorg) (evidence control.Reorged, err e
 	sent, e.Dropped = drop(sent, request.DropShare, p.cfg.Reorgs.Exempt, random)
 	returning := reorder(sent, random)
 
-	for i, orphan := range orphans {
-		share := returning[i*len(returning)/len(orphans) : (i+1)*len(returning)/len(orphans)]
-		block, err := p.rebuild(parent, orphan.Time(), e.Seq, share)
+	stamps := branchTimes(orphans, cmp.Or(request.ReplaceWith, request.Depth))
+	// A longer branch is not published before its last timestamp, because no block may come from the future.
+	if len(stamps) > len(orphans) && !service.Sleep(ctx, time.Unix(int64(stamps[len(stamps)-1]), 0).Sub(p.clock.now())) {
+		return evidence, ctx.Err()
+	}
+	for _, orphan := range orphans {
+		evidence.Orphaned = append(evidence.Orphaned, headOf(orphan.Header()))
+	}
+	for i, stamp := range stamps {
+		share := returning[i*len(returning)/len(stamps) : (i+1)*len(returning)/len(stamps)]
+		block, err := p.rebuild(parent, stamp, e.Seq, share)
 		if err != nil {
 			return evidence, err
 		}
 		parent, e.Blocks = block.Header(), append(e.Blocks, block)
-		evidence.Orphaned, evidence.Added = append(evidence.Orphaned, headOf(orphan.Header())), append(evidence.Added, headOf(parent))
+		evidence.Added = append(evidence.Added, headOf(parent))
 		evidence.Returned += len(block.Transactions())
 	}
 	evidence.Dropped, evidence.Waiting = e.Dropped, len(returning)-evidence.Returned
+	if e.Key != "" {
+		if e.Reply, err = json.Marshal(evidence); err != nil {
+			return evidence, err
+		}
+	}
 	return evidence, p.propose(e, nil)
+}
+
+// branchTimes gives the timestamps of a new branch, which are those of the blocks that it replaces. A shorter
+// branch has missed the first of their slots, and a longer one goes on with a block each second.
+func branchTimes(orphans []*types.Block, length int) (stamps []uint64) {
+	for _, orphan := range orphans[max(0, len(orphans)-length):] {
+		stamps = append(stamps, orphan.Time())
+	}
+	for len(stamps) < length {
+		stamps = append(stamps, stamps[len(stamps)-1]+1)
+	}
+	return stamps
 }
 
 // rebuild stores the block at once, since the next one builds on it. Nobody can ask for it yet.

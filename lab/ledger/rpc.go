@@ -8,13 +8,13 @@ import (
 	"io"
 	"net/http"
 	"strconv"
-	"strings"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/node"
 	"github.com/ethereum/go-ethereum/rpc"
+	"github.com/gorilla/websocket"
 )
 
 const (
@@ -39,19 +39,26 @@ func (n *Node) rpcHandler() (http.Handler, error) {
 		n.replica.Serve(server),
 		server.RegisterName("eth", ethMethods{n, geth}), // after go-ethereum's, which it overrides
 		server.RegisterName("lab", labMethods{n}),
+		server.RegisterName("provider", provider{n}),
 		server.RegisterName("web3", web3Methods{}),
 	)
 	anywhere := []string{"*"}
-	sockets := server.WebsocketHandler(anywhere)
-	calls := node.NewHTTPHandlerStack(n.serveCalls(server), anywhere, anywhere, nil, true)
+	sockets, calls := server.WebsocketHandler(anywhere), n.serveCalls(server)
+	openCalls := node.NewHTTPHandlerStack(calls, anywhere, anywhere, nil, true)
+	limitedCalls := node.NewHTTPHandlerStack(provider{n}.serveCalls(calls), anywhere, anywhere, nil, true)
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		isSocket, isLimited := websocket.IsWebSocketUpgrade(r), r.URL.Path == ProviderPath
 		switch {
-		case !strings.EqualFold(r.Header.Get("Upgrade"), "websocket"):
-			calls.ServeHTTP(w, r)
-		case n.ready.Load():
-			sockets.ServeHTTP(backlogged{w}, r)
-		default:
+		case !isSocket && isLimited:
+			limitedCalls.ServeHTTP(w, r)
+		case !isSocket:
+			openCalls.ServeHTTP(w, r)
+		case !n.ready.Load():
 			http.Error(w, errCatchingUp.Error(), http.StatusServiceUnavailable)
+		case isLimited:
+			provider{n}.serveSocket(backlogged{w}, r, server)
+		default:
+			sockets.ServeHTTP(backlogged{w}, r)
 		}
 	}), err
 }
@@ -74,35 +81,22 @@ func (n *Node) serveCalls(server http.Handler) http.HandlerFunc {
 }
 
 type call struct {
-	ID     json.RawMessage `json:"id"`
-	Method string          `json:"method"`
-	Params json.RawMessage `json:"params"`
+	Version string          `json:"jsonrpc"`
+	ID      json.RawMessage `json:"id,omitempty"`
+	Method  string          `json:"method"`
+	Params  json.RawMessage `json:"params,omitempty"`
 }
 
 func (n *Node) answerWhileCatchingUp(w http.ResponseWriter, body []byte) {
-	var (
-		single call
-		batch  []call
-		reply  any
-	)
-	switch {
-	case json.Unmarshal(body, &single) == nil:
-		reply = n.earlyAnswer(single)
-	case json.Unmarshal(body, &batch) == nil:
-		replies := make([]any, len(batch))
-		for i, c := range batch {
-			replies[i] = n.earlyAnswer(c)
-		}
-		reply = replies
-	default:
+	if !json.Valid(body) {
 		http.Error(w, errCatchingUp.Error(), http.StatusServiceUnavailable)
 		return
 	}
-	writeJSON(w, reply)
+	writeJSON(w, json.RawMessage(mapCalls(body, n.earlyAnswer)))
 }
 
 // earlyAnswer answers only what cannot be stale.
-func (n *Node) earlyAnswer(c call) map[string]any {
+func (n *Node) earlyAnswer(c call) any {
 	reply := map[string]any{"jsonrpc": "2.0", "id": c.ID}
 	switch c.Method {
 	case "eth_chainId":

@@ -2,10 +2,13 @@ package ledger_test
 
 import (
 	"encoding/json"
+	"errors"
 	"math/big"
 	"net"
 	"slices"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -17,6 +20,7 @@ import (
 	"github.com/ethereum/go-ethereum/rpc"
 	"github.com/gorilla/websocket"
 
+	"trestle.example/trestle/internal/must"
 	"trestle.example/trestle/lab/ledger"
 	"trestle.example/trestle/lab/ledger/control"
 	"trestle.example/trestle/lab/ledger/ledgertest"
@@ -24,18 +28,18 @@ import (
 
 func TestEveryNodeServesAWallet(t *testing.T) {
 	t.Parallel()
-	l := ledgertest.Start(t, ledgertest.Options{Validators: 3, Followers: 1, Alloc: funded()})
+	l := ledgertest.Start(t, threeAndOne(nil))
 	ctx, user := t.Context(), newWallet(0)
 	for i, node := range l.Nodes {
 		client := dial(t, []string{node.HTTP, node.WS}[i%2])
-		node.Await("to be level", func(control.Status) bool { return must(client.NonceAt(ctx, user.address, nil)) == user.nonce })
-		if progress := must(client.SyncProgress(ctx)); progress != nil {
+		node.Await("to be level", func(control.Status) bool { return must.Get(client.NonceAt(ctx, user.address, nil)) == user.nonce })
+		if progress := must.Get(client.SyncProgress(ctx)); progress != nil {
 			t.Errorf("%s is ready, but eth_syncing says %+v", node.Config.ID, progress)
 		}
-		gas := must(client.EstimateGas(ctx, ethereum.CallMsg{From: user.address, To: &counter, Data: []byte{1}}))
-		tip := must(client.SuggestGasTipCap(ctx))
+		gas := must.Get(client.EstimateGas(ctx, ethereum.CallMsg{From: user.address, To: &counter, Data: []byte{1}}))
+		tip := must.Get(client.SuggestGasTipCap(ctx))
 		tx := send(t, client, user.next(func(tx *types.DynamicFeeTx) { tx.Gas, tx.GasTipCap = gas, tip }))
-		if nonce := must(client.PendingNonceAt(ctx, user.address)); nonce != user.nonce {
+		if nonce := must.Get(client.PendingNonceAt(ctx, user.address)); nonce != user.nonce {
 			t.Errorf("pending nonce %d, want %d", nonce, user.nonce)
 		}
 		if found, _, err := client.TransactionByHash(ctx, tx.Hash()); err != nil || found.Hash() != tx.Hash() {
@@ -43,28 +47,26 @@ func TestEveryNodeServesAWallet(t *testing.T) {
 		}
 
 		receipt := awaitReceipt(t, client, tx)
-		byRange := must(client.FilterLogs(ctx, ethereum.FilterQuery{FromBlock: common.Big0, Addresses: []common.Address{counter}}))
-		byHash := must(client.FilterLogs(ctx, ethereum.FilterQuery{BlockHash: &receipt.BlockHash}))
-		receipts := must(client.BlockReceipts(ctx, rpc.BlockNumberOrHashWithHash(receipt.BlockHash, true)))
+		byRange := must.Get(client.FilterLogs(ctx, ethereum.FilterQuery{FromBlock: common.Big0, Addresses: []common.Address{counter}}))
+		byHash := must.Get(client.FilterLogs(ctx, ethereum.FilterQuery{BlockHash: &receipt.BlockHash}))
+		receipts := must.Get(client.BlockReceipts(ctx, rpc.BlockNumberOrHashWithHash(receipt.BlockHash, true)))
 		if len(byRange) != i+1 || len(byHash) != 1 || len(receipts) != 1 || receipt.Status != types.ReceiptStatusSuccessful {
 			t.Errorf("%s: %d logs by range, %d by hash, %d receipts, status %d", node.Config.ID, len(byRange), len(byHash), len(receipts), receipt.Status)
 		}
-		before := must(client.CallContract(ctx, ethereum.CallMsg{To: &counter}, new(big.Int).Sub(receipt.BlockNumber, common.Big1)))
-		after := must(client.CallContractAtHash(ctx, ethereum.CallMsg{To: &counter}, receipt.BlockHash))
+		before := must.Get(client.CallContract(ctx, ethereum.CallMsg{To: &counter}, new(big.Int).Sub(receipt.BlockNumber, common.Big1)))
+		after := must.Get(client.CallContractAtHash(ctx, ethereum.CallMsg{To: &counter}, receipt.BlockHash))
 		if int(before[31]) != i || int(after[31]) != i+1 {
 			t.Errorf("the counter went from %d to %d, want %d to %d", before[31], after[31], i, i+1)
 		}
-		if fees := must(client.FeeHistory(ctx, 2, nil, []float64{50})); len(fees.BaseFee) != 3 {
+		if fees := must.Get(client.FeeHistory(ctx, 2, nil, []float64{50})); len(fees.BaseFee) != 3 {
 			t.Errorf("fee history: %+v", fees)
 		}
-		if err := client.SendTransaction(ctx, tx); err == nil || !strings.Contains(err.Error(), "nonce too low") {
-			t.Errorf("sending an included transaction again: %v", err)
-		}
+		expectError(t, client.SendTransaction(ctx, tx), "nonce too low")
 	}
 
 	var receipt types.Receipt
 	largest := user.next(func(tx *types.DynamicFeeTx) { tx.Data, tx.Gas = make([]byte, 127*1024), 5_000_000 })
-	err := dial(t, l.Nodes[3].HTTP).Client().Call(&receipt, "eth_sendRawTransactionSync", hexutil.Bytes(must(largest.MarshalBinary())), 60_000)
+	err := dial(t, l.Nodes[3].HTTP).Client().Call(&receipt, "eth_sendRawTransactionSync", hexutil.Bytes(must.Get(largest.MarshalBinary())), 60_000)
 	if err != nil || receipt.TxHash != largest.Hash() {
 		t.Errorf("a 127 KB transaction through a follower: %v", err)
 	}
@@ -75,15 +77,13 @@ func TestHaltedLedgerFillsItsPoolSaysSoAndThenOrdersByTip(t *testing.T) {
 	const poolSize = 20
 	l := ledgertest.Start(t, ledgertest.Options{Followers: 1, Alloc: funded(), Adjust: func(c *ledger.Config) { c.PoolSize = poolSize }})
 	ctx, client, user := t.Context(), dial(t, l.Nodes[1].HTTP), newWallet(0)
-	halted := must(l.Control.Halt(ctx, true))
+	halted := must.Get(l.Control.Halt(ctx, true))
 
 	batch := make([]rpc.BatchElem, poolSize+1)
 	for i := range batch {
-		batch[i] = rpc.BatchElem{Method: "eth_sendRawTransaction", Args: []any{hexutil.Bytes(must(user.next().MarshalBinary()))}, Result: new(common.Hash)}
+		batch[i] = rpc.BatchElem{Method: "eth_sendRawTransaction", Args: []any{hexutil.Bytes(must.Get(user.next().MarshalBinary()))}, Result: new(common.Hash)}
 	}
-	if err := client.Client().BatchCall(batch); err != nil {
-		t.Fatal(err)
-	}
+	must.NoError(t, client.Client().BatchCall(batch))
 	for i, call := range batch {
 		if full := call.Error != nil && strings.Contains(call.Error.Error(), "txpool is full"); full != (i == poolSize) || (!full && call.Error != nil) {
 			t.Errorf("transaction %d: %v", i, call.Error)
@@ -94,13 +94,13 @@ func TestHaltedLedgerFillsItsPoolSaysSoAndThenOrdersByTip(t *testing.T) {
 		t.Errorf("pending %t, error %v", pending, err)
 	}
 
-	if resumed := must(l.Control.Halt(ctx, false)); !halted.Halted || resumed.Halted || resumed.Head != halted.Head {
+	if resumed := must.Get(l.Control.Halt(ctx, false)); !halted.Halted || resumed.Halted || resumed.Head != halted.Head {
 		t.Errorf("halted at %+v, resumed at %+v", halted, resumed)
 	}
 	if receipt := awaitReceipt(t, client, pause); receipt.TransactionIndex != 0 {
 		t.Errorf("the highest tip came at index %d", receipt.TransactionIndex)
 	}
-	ledgertest.Eventually(t, "the whole pool", func() bool { return must(client.NonceAt(ctx, user.address, nil)) == poolSize })
+	ledgertest.Eventually(t, "the whole pool", func() bool { return must.Get(client.NonceAt(ctx, user.address, nil)) == poolSize })
 }
 
 func TestTransactionThatOnlyTheLeaderHadNoRoomForIsStillIncluded(t *testing.T) {
@@ -112,16 +112,16 @@ func TestTransactionThatOnlyTheLeaderHadNoRoomForIsStillIncluded(t *testing.T) {
 	}})
 	others := l.Nodes[1:]
 	for _, node := range others {
-		must(node.Control.Lag(t.Context(), time.Millisecond)) // which leaves the lead to validator 1
+		must.Get(node.Control.Lag(t.Context(), time.Millisecond)) // which leaves the lead to validator 1
 	}
 	l.Nodes[0].Await("to lead", func(s control.Status) bool { return s.Leader })
-	must(l.Control[:1].Halt(t.Context(), true))
+	must.Get(l.Control[:1].Halt(t.Context(), true))
 	client, user := dial(t, others[0].HTTP), newWallet(0)
 	var last *types.Transaction
 	for range 6 {
 		last = send(t, client, user.next())
 	}
-	must(l.Control[:1].Halt(t.Context(), false))
+	must.Get(l.Control[:1].Halt(t.Context(), false))
 	awaitReceipt(t, client, last)
 }
 
@@ -133,7 +133,7 @@ func TestReorgDropsUsersForGoodAndReturnsTheRest(t *testing.T) {
 	}})
 	ctx, client, feed := t.Context(), dial(t, l.Nodes[3].WS), record(t, l.Control)
 	logs := make(chan types.Log, 100)
-	defer must(client.SubscribeFilterLogs(ctx, ethereum.FilterQuery{}, logs)).Unsubscribe()
+	defer must.Get(client.SubscribeFilterLogs(ctx, ethereum.FilterQuery{}, logs)).Unsubscribe()
 	sent := map[common.Hash]*types.Transaction{}
 	for range 2 {
 		var last *types.Transaction
@@ -143,10 +143,10 @@ func TestReorgDropsUsersForGoodAndReturnsTheRest(t *testing.T) {
 		}
 		awaitReceipt(t, client, last)
 	}
-	halted := must(l.Control.Halt(ctx, true))
+	halted := must.Get(l.Control.Halt(ctx, true))
 
 	depth := int(halted.Head.Number)
-	reorg := must(l.Control.Reorg(ctx, control.Reorg{Depth: depth, DropShare: 0.5}))
+	reorg := must.Get(l.Control.Reorg(ctx, control.Reorg{Depth: depth, DropShare: 0.5}))
 	if len(reorg.Dropped) != 4 || len(reorg.Added) != depth || reorg.Returned+reorg.Waiting != 8 || reorg.Orphaned[depth-1] != halted.Head {
 		t.Fatalf("evidence: %+v", reorg)
 	}
@@ -174,14 +174,12 @@ func TestReorgDropsUsersForGoodAndReturnsTheRest(t *testing.T) {
 		t.Errorf("the feed has %d orphaned logs, want %d", orphanedLogs, len(sent))
 	}
 
-	must(l.Control.Halt(ctx, false))
+	must.Get(l.Control.Halt(ctx, false))
 	for _, node := range l.Nodes {
 		node.Await("to see the reorg", func(s control.Status) bool { return s.Seq > halted.Seq })
 		for _, hash := range reorg.Dropped {
 			direct := dial(t, node.HTTP)
-			if err := direct.SendTransaction(ctx, sent[hash]); err == nil || !strings.Contains(err.Error(), "dropped by a reorg") {
-				t.Errorf("%s, sent a dropped transaction: %v", node.Config.ID, err)
-			}
+			expectError(t, direct.SendTransaction(ctx, sent[hash]), "dropped by a reorg")
 			if status := statusOf(t, direct, hash); status.Status != "dropped" {
 				t.Errorf("%s says %+v of a dropped transaction", node.Config.ID, status)
 			}
@@ -196,6 +194,94 @@ func TestReorgDropsUsersForGoodAndReturnsTheRest(t *testing.T) {
 	}
 }
 
+func TestReorgToAShorterOrLongerBranchHappensOnceForEachKey(t *testing.T) {
+	t.Parallel()
+	l := ledgertest.Start(t, ledgertest.Options{Followers: 1, Alloc: funded()})
+	ctx, follower := t.Context(), l.Nodes[1]
+	client := dial(t, follower.HTTP)
+	tx := send(t, client, newWallet(0).next())
+	number := awaitReceipt(t, client, tx).BlockNumber.Uint64()
+	follower.Await("to bury it", func(s control.Status) bool { return s.Head.Number >= number+2 })
+	halted := must.Get(l.Control.Halt(ctx, true))
+
+	for _, request := range []control.Reorg{
+		{Depth: int(halted.Head.Number-number) + 1, ReplaceWith: 1, Key: "shorter"},
+		{Depth: 1, ReplaceWith: 4, Key: "longer"},
+	} {
+		reorg := must.Get(l.Control.Reorg(ctx, request))
+		head := reorg.Added[len(reorg.Added)-1]
+		if len(reorg.Orphaned) != request.Depth || head.Number != number-1+uint64(request.ReplaceWith) || reorg.Returned != 1 {
+			t.Fatalf("%s: %+v", request.Key, reorg)
+		}
+		if head.Time < halted.Head.Time || int64(head.Time) > time.Now().Unix() {
+			t.Errorf("%s: the head's time went from %d to %d", request.Key, halted.Head.Time, head.Time)
+		}
+		if again := must.Get(l.Control.Reorg(ctx, request)); !slices.Equal(again.Added, reorg.Added) {
+			t.Errorf("%s happened twice: %+v", request.Key, again)
+		}
+		if status := follower.Await("to follow", func(s control.Status) bool { return s.Head == head }); status.Produced != halted.Produced {
+			t.Errorf("%s counts as production: %+v", request.Key, status)
+		}
+		if _, err := client.HeaderByNumber(ctx, new(big.Int).SetUint64(head.Number+1)); !errors.Is(err, ethereum.NotFound) {
+			t.Errorf("%s: asking for the block above the head: %v", request.Key, err)
+		}
+		awaitReceipt(t, client, tx)
+	}
+}
+
+func TestTheHeadNeverDipsDuringAReorgOfEqualLength(t *testing.T) {
+	t.Parallel()
+	const depth = 4
+	l := ledgertest.Start(t, ledgertest.Options{Alloc: funded()})
+	ctx, client := t.Context(), dial(t, l.Nodes[0].WS)
+	l.Nodes[0].Await("to make blocks", func(s control.Status) bool { return s.Head.Number > depth })
+	height := must.Get(l.Control.Halt(ctx, true)).Head.Number
+
+	var done atomic.Bool
+	var readers sync.WaitGroup
+	for range 4 {
+		readers.Go(func() {
+			for !done.Load() {
+				if got := min(must.Get(client.BlockNumber(ctx)), must.Get(client.HeaderByNumber(ctx, nil)).Number.Uint64()); got != height {
+					t.Errorf("the head went from block %d to block %d", height, got)
+					return
+				}
+			}
+		})
+	}
+	for range 30 {
+		must.Get(l.Control.Reorg(ctx, control.Reorg{Depth: depth}))
+	}
+	done.Store(true)
+	readers.Wait()
+}
+
+func TestCatchUpFillsEveryMissedSlotAndThenFollowsTheClock(t *testing.T) {
+	t.Parallel()
+	const missed = 4
+	l := ledgertest.Start(t, ledgertest.Options{Validators: 3, Alloc: funded()})
+	ctx, node := t.Context(), l.Nodes[0]
+	halted := must.Get(l.Control.Halt(ctx, true))
+	client := dial(t, node.HTTP)
+	tx := send(t, client, newWallet(0).next())
+	ledgertest.Eventually(t, "slots to be missed", func() bool { return time.Now().Unix() >= int64(halted.Head.Time+missed) })
+
+	resumed := must.Get(l.Control.CatchUp(ctx))
+	level := node.Await("to catch up", func(s control.Status) bool { return s.Seq > resumed.Seq && !s.CatchUp })
+	if level.CaughtUp < missed {
+		t.Fatalf("it made up for %d slots, want %d or more", level.CaughtUp, missed)
+	}
+	for i := uint64(1); i <= level.CaughtUp; i++ {
+		if header := must.Get(client.HeaderByNumber(ctx, new(big.Int).SetUint64(halted.Head.Number+i))); header.Time != halted.Head.Time+i {
+			t.Errorf("missed block %d is stamped %d, want %d", i, header.Time, halted.Head.Time+i)
+		}
+	}
+	awaitReceipt(t, client, tx)
+	if later := node.Await("to go on", func(s control.Status) bool { return s.Seq > level.Seq }); later.CaughtUp != level.CaughtUp {
+		t.Errorf("it never stopped catching up: %+v", later)
+	}
+}
+
 func TestLaggingFollowerSeesEveryBlockLateAndStillAnswers(t *testing.T) {
 	t.Parallel()
 	const behind = 2 * time.Second
@@ -205,11 +291,11 @@ func TestLaggingFollowerSeesEveryBlockLateAndStillAnswers(t *testing.T) {
 		t.Error("the only validator agreed to lag")
 	}
 	heads := make(chan *types.Header, 100)
-	defer must(dial(t, follower.WS).SubscribeNewHead(ctx, heads)).Unsubscribe()
-	must(follower.Control.Lag(ctx, behind))
+	defer must.Get(dial(t, follower.WS).SubscribeNewHead(ctx, heads)).Unsubscribe()
+	must.Get(follower.Control.Lag(ctx, behind))
 	awaitReceipt(t, dial(t, l.Nodes[0].HTTP), send(t, dial(t, follower.HTTP), newWallet(0).next()))
-	halted := must(l.Control.Halt(ctx, true))
-	reorg := must(l.Control.Reorg(ctx, control.Reorg{Depth: 1}))
+	halted := must.Get(l.Control.Halt(ctx, true))
+	reorg := must.Get(l.Control.Reorg(ctx, control.Reorg{Depth: 1}))
 
 	published := feed.through(t, halted.Seq+1)
 	awaitHead := func(hash common.Hash, published time.Time) {
@@ -230,17 +316,17 @@ func TestLaggingLeaderHandsOverAndKeepsVoting(t *testing.T) {
 	t.Parallel()
 	l := ledgertest.Start(t, ledgertest.Options{Validators: 3})
 	i, _, err := l.Control.Leader(t.Context())
-	check(t, err)
+	must.NoError(t, err)
 	lagging, others := l.Nodes[i], slices.Delete(slices.Clone(l.Nodes), i, i+1)
-	stuck := must(lagging.Control.Lag(t.Context(), time.Hour))
+	stuck := must.Get(lagging.Control.Lag(t.Context(), time.Hour))
 	others[0].Await("to go on", func(s control.Status) bool { return s.Seq >= stuck.Seq+2 })
 	others[0].Stop()
-	alone := must(others[1].Control.Status(t.Context()))
+	alone := must.Get(others[1].Control.Status(t.Context()))
 	ahead := others[1].Await("to go on with the lagging one's vote", func(s control.Status) bool { return s.Seq >= alone.Seq+2 })
-	if number := must(dial(t, lagging.HTTP).BlockNumber(t.Context())); number != stuck.Head.Number {
+	if number := must.Get(dial(t, lagging.HTTP).BlockNumber(t.Context())); number != stuck.Head.Number {
 		t.Errorf("it went from block %d to %d", stuck.Head.Number, number)
 	}
-	must(lagging.Control.Lag(t.Context(), 0))
+	must.Get(lagging.Control.Lag(t.Context(), 0))
 	lagging.Await("to catch up", func(s control.Status) bool { return s.Seq > ahead.Seq })
 }
 
@@ -263,21 +349,17 @@ func TestSubscriberThatStopsReadingDoesNotStallTheOthers(t *testing.T) {
 	t.Parallel()
 	l := ledgertest.Start(t, ledgertest.Options{Alloc: funded()})
 	socket, response, err := websocket.DefaultDialer.Dial(l.Nodes[0].WS, nil)
-	if err != nil {
-		t.Fatal(err)
-	}
+	must.NoError(t, err)
 	defer response.Body.Close()
 	defer socket.Close()
 	_ = socket.UnderlyingConn().(*net.TCPConn).SetReadBuffer(4096)
 	for range 50 {
-		if err := socket.WriteJSON(json.RawMessage(`{"jsonrpc":"2.0","id":1,"method":"eth_subscribe","params":["logs",{}]}`)); err != nil {
-			t.Fatal(err)
-		}
+		must.NoError(t, socket.WriteJSON(json.RawMessage(`{"jsonrpc":"2.0","id":1,"method":"eth_subscribe","params":["logs",{}]}`)))
 	}
 	// Each block owes the socket 10 MB. go-ethereum would give up on it only after blocking for 10 s.
 	client, user := dial(t, l.Nodes[0].WS), newWallet(0)
 	heads := make(chan *types.Header, 100)
-	defer must(client.SubscribeNewHead(t.Context(), heads)).Unsubscribe()
+	defer must.Get(client.SubscribeNewHead(t.Context(), heads)).Unsubscribe()
 	const limit = 7 * time.Second
 	for range 4 {
 		start := time.Now()

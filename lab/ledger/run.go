@@ -10,6 +10,7 @@ import (
 
 	gethlog "github.com/ethereum/go-ethereum/log"
 
+	"trestle.example/trestle/internal/configfile"
 	"trestle.example/trestle/internal/service"
 )
 
@@ -36,10 +37,10 @@ func tuneCollector(ctx context.Context) {
 // Run makes this process the node that the file describes, until ctx ends or the node fails.
 func Run(ctx context.Context, configPath string) error {
 	var cfg Config
-	if err := service.LoadTOML(configPath, &cfg); err != nil {
+	if err := configfile.Load(configPath, &cfg); err != nil {
 		return err
 	}
-	service.Resolve(configPath, &cfg.DataDir, &cfg.GenesisDir)
+	configfile.Resolve(configPath, &cfg.DataDir, &cfg.GenesisDir)
 	gethlog.SetDefault(gethlog.NewLogger(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelError})))
 	slog.SetDefault(slog.New(slog.NewJSONHandler(os.Stderr, nil)).With("node", cfg.ID))
 	go tuneCollector(ctx)

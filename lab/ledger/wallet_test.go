@@ -13,6 +13,7 @@ import (
 	"github.com/ethereum/go-ethereum/ethclient"
 	"github.com/ethereum/go-ethereum/params"
 
+	"trestle.example/trestle/internal/must"
 	"trestle.example/trestle/lab/ledger"
 	"trestle.example/trestle/lab/ledger/control"
 	"trestle.example/trestle/lab/ledger/ledgertest"
@@ -58,28 +59,16 @@ func (w *wallet) next(changes ...func(*types.DynamicFeeTx)) *types.Transaction {
 	return types.MustSignNewTx(w.key, signer, tx)
 }
 
-func must[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}
-
 func dial(t testing.TB, url string) *ethclient.Client {
 	t.Helper()
-	client, err := ethclient.Dial(url)
-	if err != nil {
-		t.Fatal(err)
-	}
+	client := must.Get(ethclient.Dial(url))
 	t.Cleanup(client.Close)
 	return client
 }
 
 func send(t testing.TB, client *ethclient.Client, tx *types.Transaction) *types.Transaction {
 	t.Helper()
-	if err := client.SendTransaction(t.Context(), tx); err != nil {
-		t.Fatal(err)
-	}
+	must.NoError(t, client.SendTransaction(t.Context(), tx))
 	return tx
 }
 
@@ -95,9 +84,7 @@ func awaitReceipt(t testing.TB, client *ethclient.Client, tx *types.Transaction)
 
 func statusOf(t testing.TB, client *ethclient.Client, tx common.Hash) (status ledger.TransactionStatus) {
 	t.Helper()
-	if err := client.Client().Call(&status, "lab_transactionStatus", tx); err != nil {
-		t.Fatal(err)
-	}
+	must.NoError(t, client.Client().Call(&status, "lab_transactionStatus", tx))
 	return status
 }
 

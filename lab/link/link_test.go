@@ -9,6 +9,8 @@ import (
 	"os"
 	"testing"
 	"time"
+
+	"trestle.example/trestle/internal/must"
 )
 
 // quiet is how long a test listens before it concludes that nothing is coming.
@@ -17,9 +19,7 @@ const quiet = 150 * time.Millisecond
 func serve(t testing.TB, handle func(net.Conn)) string {
 	t.Helper()
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	if err != nil {
-		t.Fatal(err)
-	}
+	must.NoError(t, err)
 	t.Cleanup(func() { _ = listener.Close() })
 	go func() {
 		for {
@@ -48,9 +48,7 @@ func says(word string) func(net.Conn) {
 func open(t testing.TB, target string) *Link {
 	t.Helper()
 	l, err := Open("127.0.0.1:0", target)
-	if err != nil {
-		t.Fatal(err)
-	}
+	must.NoError(t, err)
 	t.Cleanup(l.Close)
 	return l
 }
@@ -58,18 +56,15 @@ func open(t testing.TB, target string) *Link {
 func dial(t testing.TB, address string) *net.TCPConn {
 	t.Helper()
 	conn, err := net.Dial("tcp", address)
-	if err != nil {
-		t.Fatal(err)
-	}
+	must.NoError(t, err)
 	t.Cleanup(func() { _ = conn.Close() })
 	return conn.(*net.TCPConn)
 }
 
 func send(t testing.TB, conn net.Conn, text string) {
 	t.Helper()
-	if _, err := conn.Write([]byte(text)); err != nil {
-		t.Fatal(err)
-	}
+	_, err := conn.Write([]byte(text))
+	must.NoError(t, err)
 }
 
 func expect(t testing.TB, conn net.Conn, want string) {

@@ -17,8 +17,10 @@ import (
 	"github.com/ethereum/go-ethereum/common/hexutil"
 
 	"trestle.example/trestle/lab/ledger/control"
+	"trestle.example/trestle/lab/network"
 	"trestle.example/trestle/lab/record"
 	"trestle.example/trestle/lab/scenario"
+	"trestle.example/trestle/protocol"
 )
 
 const (
@@ -28,13 +30,6 @@ const (
 	resendPause = 100 * time.Millisecond
 	maxBatch    = 250
 )
-
-// Ledger is where one ledger's transfers go.
-type Ledger struct {
-	ChainID uint64
-	Bridge  common.Address // the Vault or the Minter
-	URLs    []string       // HTTP JSON-RPC of validators or public nodes
-}
 
 // Generator offers one schedule to both ledgers. It is safe for concurrent use.
 type Generator struct {
@@ -51,15 +46,15 @@ type stream struct {
 	tracker *tracker
 }
 
-// New prepares the load. Ledgers are indexed by scenario.Chain.
-func New(schedule *scenario.Schedule, ledgers [2]Ledger) (*Generator, error) {
+// New prepares the load, which goes to the plan's validators.
+func New(schedule *scenario.Schedule, plan *network.Plan) (*Generator, error) {
 	g := &Generator{}
-	for _, chain := range scenario.Chains {
-		nodes, err := dial(ledgers[chain].URLs)
+	for _, chain := range protocol.Sides {
+		nodes, err := dial(network.URLs(plan.Validators(chain)))
 		if err != nil {
 			return nil, fmt.Errorf("load on %s: %w", chain, err)
 		}
-		g.streams[chain] = &stream{newWallet(chain, ledgers), nodes, newTracker(schedule.Transfers[chain])}
+		g.streams[chain] = &stream{newWallet(chain), nodes, newTracker(schedule.Transfers[chain])}
 	}
 	return g, nil
 }
@@ -121,13 +116,13 @@ func (s *stream) send(ctx context.Context, start time.Time, batch []order) bool 
 }
 
 // Observe takes each of a ledger's publications, in order from the first.
-func (g *Generator) Observe(chain scenario.Chain, p control.Publication) {
+func (g *Generator) Observe(chain protocol.Side, p control.Publication) {
 	g.streams[chain].tracker.observe(p)
 }
 
-// Pending is how many transfers are yet to be settled on the branch that ends at head:
-// neither their transactions nor, if those were dropped, fillers are in it.
-func (g *Generator) Pending(chain scenario.Chain) (count int, head common.Hash) {
+// Pending is how many transactions are yet to be settled on the branch that ends at head:
+// neither they nor, if those were dropped, fillers are in it.
+func (g *Generator) Pending(chain protocol.Side) (count int, head common.Hash) {
 	return g.streams[chain].tracker.pending()
 }
 

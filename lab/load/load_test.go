@@ -4,18 +4,16 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/big"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
 	"time"
 
-	"github.com/ethereum/go-ethereum/accounts/abi/bind/v2"
-	"github.com/ethereum/go-ethereum/ethclient"
-
 	"trestle.example/trestle/contracts/bindings"
+	"trestle.example/trestle/internal/must"
 	"trestle.example/trestle/lab/checker"
 	"trestle.example/trestle/lab/genesis"
 	"trestle.example/trestle/lab/ledger/control"
@@ -24,6 +22,7 @@ import (
 	"trestle.example/trestle/lab/network/networktest"
 	"trestle.example/trestle/lab/record"
 	"trestle.example/trestle/lab/scenario"
+	"trestle.example/trestle/protocol"
 )
 
 // rig is the load on real ledgers with no bridge between them, and a checker to judge it.
@@ -34,19 +33,15 @@ type rig struct {
 	checker *checker.Checker
 }
 
-func newRig(t *testing.T, validators int, duration time.Duration, faults ...scenario.Fault) *rig {
+func newRig(t *testing.T, validators, apps int, duration time.Duration, faults ...scenario.Fault) *rig {
 	s := networktest.Quick()
 	s.Duration.Duration, s.Faults = duration, faults
-	s.Users = scenario.Users{Count: 100, Hot: 2, HotShare: 0.6}
-	s.Traffic = []scenario.Phase{{Deposits: 15, Burns: 15, Amounts: scenario.DefaultAmounts()}}
+	s.Users = scenario.Users{Count: 100, Hot: 2, HotShare: 0.6, Apps: apps}
+	s.Traffic = []scenario.Phase{{Deposits: 15, Burns: 15, Amounts: scenario.DefaultAmounts(), BatchDeposits: apps > 0, BatchBurns: apps > 0}}
 	r := &rig{T: t, Network: networktest.Start(t, network.Options{Scenario: s, Shape: network.Shape{Validators: validators}, Linked: true})}
 
-	var ledgers [2]load.Ledger
-	for _, chain := range scenario.Chains {
-		ledgers[chain] = load.Ledger{ChainID: genesis.End(chain).ChainID, Bridge: genesis.End(chain).Bridge, URLs: network.URLs(r.Validators(chain))}
-	}
 	schedule := s.Schedule()
-	r.load = must(load.New(schedule, ledgers))
+	r.load = must.Get(load.New(schedule, r.Plan))
 	a, b := genesis.Deployment.Ashgrove, genesis.Deployment.Brindle
 	r.checker = checker.New(schedule, checker.Setup{Vault: a.Bridge, Dollar: a.Token, Minter: b.Bridge, Backed: b.Token})
 	return r
@@ -56,7 +51,7 @@ func (r *rig) start() {
 	var running sync.WaitGroup
 	r.Cleanup(running.Wait)
 	running.Go(func() { r.load.Run(r.Context(), time.Now()) })
-	for _, chain := range scenario.Chains {
+	for _, chain := range protocol.Sides {
 		running.Go(func() {
 			source := checker.Source{Feed: r.Ledger(chain), URLs: network.URLs(r.Validators(chain))}
 			if err := r.checker.Collect(r.Context(), chain, source, r.load.Observe); err != nil {
@@ -68,7 +63,7 @@ func (r *rig) start() {
 
 // finish waits until every nonce is used, and the checker has seen that.
 func (r *rig) finish() (*checker.Report, record.Record) {
-	for _, chain := range scenario.Chains {
+	for _, chain := range protocol.Sides {
 		networktest.Eventually(r, func() error {
 			if count, _ := r.load.Pending(chain); count > 0 {
 				return fmt.Errorf("%d are pending on %s", count, chain)
@@ -79,7 +74,7 @@ func (r *rig) finish() (*checker.Report, record.Record) {
 		if err != nil {
 			r.Fatal(err)
 		}
-		r.await(chain, func(f checker.Flow) bool { return f.Height >= leader.Head.Number })
+		r.await(chain, func(f checker.TransferCounts) bool { return f.Height >= leader.Head.Number })
 	}
 	sent := r.load.Record()
 	report := r.checker.Report(sent)
@@ -89,7 +84,7 @@ func (r *rig) finish() (*checker.Report, record.Record) {
 	return report, sent
 }
 
-func (r *rig) await(chain scenario.Chain, holds func(checker.Flow) bool) (flow checker.Flow) {
+func (r *rig) await(chain protocol.Side, holds func(checker.TransferCounts) bool) (flow checker.TransferCounts) {
 	networktest.Eventually(r, func() error {
 		if flow = r.checker.Progress()[chain]; !holds(flow) {
 			return fmt.Errorf("%s is at %s", chain, flow)
@@ -100,13 +95,13 @@ func (r *rig) await(chain scenario.Chain, holds func(checker.Flow) bool) (flow c
 }
 
 func TestLoadGetsThroughReorgsAndFailingValidators(t *testing.T) {
-	r := newRig(t, 3, 10*time.Second, scenario.Fault{Do: scenario.Freeze, Target: []scenario.Target{"ashgrove/validator-1", "brindle/validator-1"}})
+	r := newRig(t, 3, 0, 10*time.Second, scenario.Fault{Do: scenario.Freeze, Target: []scenario.Target{"ashgrove/validator-1", "brindle/validator-1"}})
 	r.start()
 	ctx, cancel := context.WithTimeout(t.Context(), networktest.Patience)
 	defer cancel()
-	for _, chain := range scenario.Chains {
-		flow := r.await(chain, func(f checker.Flow) bool { return f.Queued >= 40 })
-		must(r.Ledger(chain).Reorg(ctx, control.Reorg{Depth: int(flow.Height) - 1, DropShare: 0.3}))
+	for _, chain := range protocol.Sides {
+		flow := r.await(chain, func(f checker.TransferCounts) bool { return f.Queued >= 40 })
+		must.Get(r.Ledger(chain).Reorg(ctx, control.Reorg{Depth: int(flow.Height) - 1, DropShare: 0.3}))
 	}
 	// The load starts with the first validator, so these are the ones that it has to leave.
 	r.Process("ashgrove/validator-1").Freeze()
@@ -115,44 +110,52 @@ func TestLoadGetsThroughReorgsAndFailingValidators(t *testing.T) {
 	report, sent := r.finish()
 	for chain, counts := range []checker.Counts{report.Deposits, report.Burns} {
 		if counts.Dropped == 0 || counts.Included+counts.Dropped != counts.Scheduled {
-			t.Errorf("%s: every transfer should be either included or dropped, and some dropped: %+v", scenario.Chain(chain), counts)
+			t.Errorf("%s: every transfer should be either included or dropped, and some dropped: %+v", protocol.Side(chain), counts)
 		}
 	}
 	path := filepath.Join(t.TempDir(), "sent.csv")
-	if err := sent.Write(path); err != nil {
-		t.Fatal(err)
-	}
-	if rows := strings.Count(string(must(os.ReadFile(path))), "\n") - 1; rows != report.Deposits.Scheduled+report.Burns.Scheduled {
+	must.NoError(t, sent.Write(path))
+	if rows := strings.Count(string(must.Get(os.ReadFile(path))), "\n") - 1; rows != report.Deposits.Scheduled+report.Burns.Scheduled {
 		t.Errorf("the record has %d rows", rows)
 	}
 }
 
-func TestLoadCarriesOnThroughAPauseAndAHalt(t *testing.T) {
-	r := newRig(t, 1, 3*time.Second, scenario.Fault{Do: scenario.Halt, Target: []scenario.Target{"brindle"}})
-	vault, node := genesis.Deployment.Ashgrove, must(ethclient.Dial(r.Validators(scenario.Ashgrove)[0].URL()))
-	defer node.Close()
-	admin := bind.NewKeyedTransactor(must(r.Key(network.AdminKey)), new(big.Int).SetUint64(vault.ChainID))
-	pause := must(bind.Transact(bindings.NewVault().Instance(node, vault.Bridge), admin, bindings.NewVault().PackPause()))
-	must(bind.WaitMined(t.Context(), node, pause.Hash()))
-	must(r.Ledger(scenario.Brindle).Halt(t.Context(), true))
-
+func TestAnAppSendsADroppedBatchAgainSoThatItsLaterOnesSucceed(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1, 2, 4*time.Second, scenario.Fault{Do: scenario.Halt, Target: []scenario.Target{"ashgrove", "brindle"}})
 	r.start()
-	networktest.Eventually(t, func() error {
-		if burns := r.load.Record().Sent[scenario.Brindle]; burns[len(burns)-1].AcceptedAt == 0 {
-			return errors.New("the halted ledger has not taken the last burn")
-		}
-		return nil
-	})
-	must(r.Ledger(scenario.Brindle).Halt(t.Context(), false))
-
-	if report, _ := r.finish(); report.Deposits.Refused != report.Deposits.Scheduled || report.Burns.Included != report.Burns.Scheduled {
+	for _, chain := range protocol.Sides {
+		flow := r.await(chain, func(f checker.TransferCounts) bool { return f.Queued >= 20 })
+		must.Get(r.Ledger(chain).Reorg(t.Context(), control.Reorg{Depth: int(flow.Height) - 1, DropShare: 1}))
+		networktest.Eventually(t, func() error {
+			if !slices.ContainsFunc(r.load.Record().Sent[chain], func(s record.Sent) bool { return s.Fillers > 0 }) {
+				return errors.New("no batch has been dropped")
+			}
+			return nil
+		})
+	}
+	if report, _ := r.finish(); report.Deposits.Included != report.Deposits.Scheduled || report.Burns.Included != report.Burns.Scheduled {
 		t.Errorf("deposits %+v, burns %+v", report.Deposits, report.Burns)
 	}
 }
 
-func must[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
+func TestLoadCarriesOnThroughAPauseAndAHalt(t *testing.T) {
+	r := newRig(t, 1, 0, 3*time.Second, scenario.Fault{Do: scenario.Halt, Target: []scenario.Target{"brindle"}})
+	if err := r.Transact(t.Context(), network.AdminKey, protocol.Ashgrove, genesis.Deployment.Ashgrove.Bridge, bindings.NewVault().PackPause()); err != nil {
+		t.Fatal(err)
 	}
-	return value
+	must.Get(r.Ledger(protocol.Brindle).Halt(t.Context(), true))
+
+	r.start()
+	networktest.Eventually(t, func() error {
+		if burns := r.load.Record().Sent[protocol.Brindle]; burns[len(burns)-1].AcceptedAt == 0 {
+			return errors.New("the halted ledger has not taken the last burn")
+		}
+		return nil
+	})
+	must.Get(r.Ledger(protocol.Brindle).Halt(t.Context(), false))
+
+	if report, _ := r.finish(); report.Deposits.Refused != report.Deposits.Scheduled || report.Burns.Included != report.Burns.Scheduled {
+		t.Errorf("deposits %+v, burns %+v", report.Deposits, report.Burns)
+	}
 }

@@ -10,6 +10,8 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/rpc"
+
+	"trestle.example/trestle/internal/must"
 )
 
 // fakeNode answers eth_sendRawTransaction.
@@ -25,9 +27,7 @@ func (n *fakeNode) SendRawTransaction(ctx context.Context, _ hexutil.Bytes) (com
 
 func (n *fakeNode) serve(t *testing.T) *httptest.Server {
 	handler := rpc.NewServer()
-	if err := handler.RegisterName("eth", n); err != nil {
-		t.Fatal(err)
-	}
+	must.NoError(t, handler.RegisterName("eth", n))
 	server := httptest.NewServer(handler)
 	t.Cleanup(server.Close)
 	return server
@@ -43,9 +43,7 @@ func mustDial(t *testing.T, servers ...*httptest.Server) *nodes {
 		urls = append(urls, server.URL)
 	}
 	n, err := dial(urls)
-	if err != nil {
-		t.Fatal(err)
-	}
+	must.NoError(t, err)
 	t.Cleanup(n.close)
 	return n
 }

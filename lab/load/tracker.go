@@ -21,15 +21,16 @@ const (
 
 // order is a transaction to sign and send.
 type order struct {
-	scenario.Transfer
+	transaction
 	index int
 	// filler is 0 for the transfer itself. Once a reorg has dropped that, the n-th
 	// filler takes its nonce, or the sender's later transfers would wait for ever.
+	// A batch's filler is the same batch again, because the app's later batches name a history that includes it.
 	filler int
 	tx     common.Hash // set by signing
 }
 
-// slot is the state of one scheduled transfer's nonce.
+// slot is the state of one scheduled transaction's nonce.
 type slot struct {
 	included bool
 	inFlight bool
@@ -40,11 +41,12 @@ type slot struct {
 // tracker follows every nonce until it is used on the ledger's present branch.
 type tracker struct {
 	mu     sync.Mutex
-	sent   []record.Sent
+	txs    []transaction
+	sent   []record.Sent // one for each transaction
 	slots  []slot
 	byHash map[common.Hash]int // transfers and fillers
 
-	next      int // the first transfer that is not due yet
+	next      int // the first transaction that is not due yet
 	oldest    int // all before it are included
 	included  int
 	published int     // blocks, orphans included
@@ -53,9 +55,10 @@ type tracker struct {
 }
 
 func newTracker(transfers []scenario.Transfer) *tracker {
-	t := &tracker{sent: make([]record.Sent, len(transfers)), slots: make([]slot, len(transfers)), byHash: map[common.Hash]int{}}
-	for i, transfer := range transfers {
-		t.sent[i].Transfer = transfer
+	txs := transactionsOf(transfers)
+	t := &tracker{txs: txs, sent: make([]record.Sent, len(txs)), slots: make([]slot, len(txs)), byHash: map[common.Hash]int{}}
+	for i, tx := range txs {
+		t.sent[i].Transfer = tx.transfers[0]
 	}
 	return t
 }
@@ -71,15 +74,16 @@ func (t *tracker) due(now time.Duration) (orders []order) {
 }
 
 // overdue hands out what must be sent again, oldest first, which is each sender's nonce order.
+// It stops once the orders hold at least `most` transfers.
 func (t *tracker) overdue(most int) (orders []order) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	for t.oldest < t.next && t.slots[t.oldest].included {
 		t.oldest++
 	}
-	for i := t.oldest; i < t.next && len(orders) < most; i++ {
+	for i := t.oldest; i < t.next && most > 0; i++ {
 		if s := t.slots[i]; !s.included && !s.inFlight && s.resendAt <= t.published {
-			orders = append(orders, t.take(i))
+			orders, most = append(orders, t.take(i)), most-len(t.txs[i].transfers)
 		}
 	}
 	return orders
@@ -87,7 +91,7 @@ func (t *tracker) overdue(most int) (orders []order) {
 
 func (t *tracker) take(i int) order {
 	t.slots[i].inFlight = true
-	return order{Transfer: t.sent[i].Transfer, index: i, filler: t.sent[i].Fillers}
+	return order{transaction: t.txs[i], index: i, filler: t.sent[i].Fillers}
 }
 
 // sending must come before a node sees the orders, or a block could name a hash that is not known yet.
@@ -99,6 +103,8 @@ func (t *tracker) sending(orders []order, now time.Duration) {
 		sent := &t.sent[o.index]
 		if sent.Attempts++; sent.Attempts == 1 {
 			sent.Tx, sent.SentAt = o.tx, now
+		} else if sent.Batched && o.filler == sent.Fillers {
+			sent.Tx = o.tx
 		}
 	}
 }
@@ -169,5 +175,11 @@ func (t *tracker) pending() (count int, head common.Hash) {
 func (t *tracker) record() []record.Sent {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	return slices.Clone(t.sent)
+	all := make([]record.Sent, 0, len(t.sent))
+	for i, sent := range t.sent {
+		for _, sent.Transfer = range t.txs[i].transfers {
+			all = append(all, sent)
+		}
+	}
+	return all
 }

@@ -11,6 +11,7 @@ import (
 
 	"trestle.example/trestle/lab/ledger/control"
 	"trestle.example/trestle/lab/scenario"
+	"trestle.example/trestle/protocol"
 )
 
 // bench drives a tracker by hand. One hot user has a transfer due every second.
@@ -25,7 +26,7 @@ func newBench(t *testing.T, transfers int) bench {
 	for i := range transfers {
 		schedule = append(schedule, scenario.Transfer{At: time.Duration(i+1) * time.Second, Nonce: uint64(i), Amount: scenario.Unit})
 	}
-	return bench{t, newTracker(schedule), newWallet(scenario.Brindle, [2]Ledger{{ChainID: 1}, {ChainID: 2}})}
+	return bench{t, newTracker(schedule), newWallet(protocol.Brindle)}
 }
 
 // send checks that the orders are for these nonces, and has a node answer them all with err.
@@ -134,8 +135,8 @@ func TestADropDuringARequestIsNotForgotten(t *testing.T) {
 }
 
 func BenchmarkSign(b *testing.B) {
-	w := newWallet(scenario.Ashgrove, [2]Ledger{{ChainID: 1}, {ChainID: 2}})
+	w := newWallet(protocol.Ashgrove)
 	for user := scenario.User(0); b.Loop(); user++ {
-		w.sign(order{Transfer: scenario.Transfer{Sender: user, Amount: scenario.Unit}})
+		w.sign(order{transaction: transaction{transfers: []scenario.Transfer{{Sender: user, Amount: scenario.Unit}}}})
 	}
 }

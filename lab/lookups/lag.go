@@ -6,11 +6,10 @@ import (
 	"time"
 
 	"trestle.example/trestle/internal/api"
-	"trestle.example/trestle/internal/chain"
+	"trestle.example/trestle/internal/ethrpc"
 	"trestle.example/trestle/internal/service"
 	"trestle.example/trestle/lab/genesis"
-	"trestle.example/trestle/lab/network"
-	"trestle.example/trestle/lab/scenario"
+	"trestle.example/trestle/protocol"
 )
 
 const pollStatusEvery = 25 * time.Millisecond
@@ -21,12 +20,8 @@ func (l *load) watchLag(ctx context.Context) (lags []time.Duration) {
 	var mu sync.Mutex
 	var watchers sync.WaitGroup
 	announced := [2]map[uint64]time.Time{{}, {}}
-	for _, ledger := range scenario.Chains {
-		var urls []string
-		for _, validator := range l.Plan.Validators(ledger) {
-			urls = append(urls, "ws://"+validator.Address(network.PublicPort))
-		}
-		nodes, highest := chain.Dial(genesis.End(ledger).ChainID, urls...), uint64(0)
+	for _, ledger := range protocol.Sides {
+		nodes, highest := ethrpc.Dial(genesis.Deployment.End(ledger).ChainID, l.Plan.Sockets(ledger)...), uint64(0)
 		watchers.Go(func() {
 			nodes.Watch(ctx, func() {
 				mu.Lock()

@@ -33,13 +33,13 @@ func past(n uint64) index.Sent {
 	user := func(random []byte) common.Address {
 		return common.BytesToAddress(crypto.Keccak256(binary.BigEndian.AppendUint32(nil, binary.BigEndian.Uint32(random)%users)))
 	}
-	side := index.Side(n % 2)
+	side := protocol.Side(n % 2)
 	sent := index.Sent{Ref: crypto.Keccak256Hash(tx[:]), Item: index.Item{
 		Place:  index.Place{Pos: index.PosOf(side, 0) + index.Pos(n/2+1), Tx: tx, Time: firstTime + n/600},
 		Number: firstNumber + n/2,
 		Entry:  protocol.Entry{Kind: protocol.Burn, Sender: user(tx[:4]), Recipient: user(tx[4:]), Amount: protocol.Amount(tx[8]+10) * protocol.Unit},
 	}}
-	if side == index.Ashgrove {
+	if side == protocol.Ashgrove {
 		sent.Kind, sent.Detail = protocol.Deposit, sent.Time+3600
 	}
 	return sent
@@ -50,6 +50,8 @@ func pastBatch(from, to uint64) (batch index.Batch) {
 	for n := from; n < to; n++ {
 		sent := past(n)
 		consumed := index.Consumed{Item: sent.Item}
+		// One transaction delivers many transfers, and its hash is not that of any which it delivers.
+		consumed.Tx = crypto.Keccak256Hash([]byte{byte(n % 2)}, binary.BigEndian.AppendUint64(nil, n/600))
 		consumed.Pos = index.PosOf(sent.Pos.Side().Other(), 0) + index.Pos(n/2+1)
 		batch.Sent, batch.Consumed = append(batch.Sent, sent), append(batch.Consumed, consumed)
 	}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"path/filepath"
 
+	"github.com/ethereum/go-ethereum"
 	"github.com/ethereum/go-ethereum/accounts/abi"
 	"github.com/ethereum/go-ethereum/accounts/abi/bind/v2"
 	"github.com/ethereum/go-ethereum/common"
@@ -13,8 +14,8 @@ import (
 	"github.com/ethereum/go-ethereum/ethclient"
 
 	"trestle.example/trestle/client"
-	"trestle.example/trestle/internal/chain"
-	"trestle.example/trestle/lab/scenario"
+	"trestle.example/trestle/internal/bridge"
+	"trestle.example/trestle/protocol"
 )
 
 // ClientFile is the path of the config for trestle's client commands. Its key is the first wallet's.
@@ -22,9 +23,9 @@ func (p *Plan) ClientFile() string { return p.path(clientFile) }
 
 func (p *Plan) clientFile() client.File {
 	file := client.File{DeploymentFile: deploymentFile, Config: client.Config{Signers: URLs(p.WithRole(Signer))}}
-	for chain, ledger := range []*client.Ledger{scenario.Ashgrove: &file.Ashgrove, scenario.Brindle: &file.Brindle} {
-		for _, validator := range p.Validators(scenario.Chain(chain)) {
-			ledger.URLs = append(ledger.URLs, "ws://"+validator.Address(PublicPort))
+	for chain, urls := range []*[]string{&file.Ashgrove.URLs, &file.Brindle.URLs} {
+		for _, url := range p.Sockets(protocol.Side(chain)) {
+			*urls = append(*urls, url+p.nodePath())
 		}
 	}
 	if p.Wallets > 0 {
@@ -36,22 +37,38 @@ func (p *Plan) clientFile() client.File {
 }
 
 // Transact sends a call from the named key through a ledger's first validator, and waits for it to succeed.
-func (p *Plan) Transact(ctx context.Context, keyName string, on scenario.Chain, to common.Address, data []byte) error {
+func (p *Plan) Transact(ctx context.Context, keyName string, on protocol.Side, to common.Address, data []byte) error {
+	_, err := p.SendCall(ctx, keyName, on, to, data)
+	return err
+}
+
+// SendCall is Transact, and also returns the transaction's hash.
+func (p *Plan) SendCall(ctx context.Context, keyName string, on protocol.Side, to common.Address, data []byte) (hash common.Hash, err error) {
 	key, err := p.Key(keyName)
 	if err != nil {
-		return err
+		return hash, err
 	}
-	node, err := ethclient.DialContext(ctx, p.Validators(on)[0].URL())
+	// The gas is estimated on this validator's state, which must include whatever the caller has seen elsewhere.
+	validator := p.Validators(on)[0]
+	if err := p.Ledger(on).AwaitCurrent(ctx, p.Control(validator)); err != nil {
+		return hash, err
+	}
+	node, err := ethclient.DialContext(ctx, validator.URL())
 	if err != nil {
-		return err
+		return hash, err
 	}
 	defer node.Close()
 	chainID, err := node.ChainID(ctx)
 	if err != nil {
-		return err
+		return hash, err
 	}
 	sender := bind.NewKeyedTransactor(key, chainID)
 	sender.Context = ctx
+	// An estimate runs in the newest block, where rewriting a stored block number can cost less than in the next.
+	estimate, err := node.EstimateGas(ctx, ethereum.CallMsg{From: sender.From, To: &to, Data: data})
+	if err == nil {
+		sender.GasLimit = estimate + 20_000
+	}
 	tx, err := bind.Transact(bind.NewBoundContract(to, abi.ABI{}, node, node, node), sender, data)
 	var receipt *types.Receipt
 	if err == nil {
@@ -61,7 +78,7 @@ func (p *Plan) Transact(ctx context.Context, keyName string, on scenario.Chain, 
 		err = errors.New("it reverted")
 	}
 	if err != nil {
-		return fmt.Errorf("%s's call to %s on %s: %w", keyName, to, on, chain.Explain(err))
+		return hash, fmt.Errorf("%s's call to %s on %s: %w", keyName, to, on, bridge.Explain(err))
 	}
-	return nil
+	return tx.Hash(), nil
 }

@@ -1,6 +1,7 @@
 package network
 
 import (
+	"cmp"
 	"fmt"
 	"net"
 	"path/filepath"
@@ -10,10 +11,13 @@ import (
 
 	"github.com/pelletier/go-toml/v2"
 
+	"trestle.example/trestle/internal/fsutil"
 	"trestle.example/trestle/internal/service"
+	"trestle.example/trestle/lab/adversary/flood"
 	"trestle.example/trestle/lab/genesis"
 	"trestle.example/trestle/lab/ledger"
 	"trestle.example/trestle/lab/scenario"
+	"trestle.example/trestle/protocol"
 )
 
 // edge is one member's way to one port of another, in a linked network.
@@ -80,7 +84,8 @@ func (w *wiring) nodeConfig(m Member) any {
 		GenesisDir:   shared(genesisDir, m.Chain.String()),
 		ControlToken: w.ControlToken,
 		Listen:       ledger.Listen{RPC: w.listen(m, PublicPort), Control: w.listen(m, ControlPort)},
-		Chain:        ledger.Chain{ID: genesis.End(m.Chain).ChainID, BlockTime: service.Duration{Duration: rules.BlockTime.Duration}},
+		Chain:        ledger.Chain{ID: genesis.Deployment.End(m.Chain).ChainID, BlockTime: service.Duration{Duration: rules.BlockTime.Duration}},
+		Provider:     ledger.Provider(w.Scenario.Providers),
 		Reorgs: ledger.Reorgs{
 			Every:  service.Duration{Duration: rules.ReorgEvery.Duration},
 			Depth:  [2]int(rules.ReorgDepth),
@@ -88,6 +93,7 @@ func (w *wiring) nodeConfig(m Member) any {
 			Exempt: slices.Concat(parties.Senders, parties.Signers),
 		},
 	}
+	config.Chain.GasLimit, config.Chain.MaxTxGas = w.GasLimits(m.Chain)
 	if m.Role == Validator {
 		config.Listen.Peer, config.Listen.Raft = w.listen(m, PeerPort), w.listen(m, RaftPort)
 	}
@@ -104,8 +110,28 @@ func (w *wiring) nodeConfig(m Member) any {
 	return &config
 }
 
+// GasLimits returns the most gas of a ledger's blocks and of its transactions. Unless the scenario sets a limit, a
+// block has room for the scenario's largest flood.
+func (p *Plan) GasLimits(chain protocol.Side) (block, tx uint64) {
+	block = ledger.DefaultGasLimit
+	for _, f := range p.Scenario.Floods(chain) {
+		block = max(block, flood.Of(f).Gas()+ledger.DefaultGasLimit/2)
+	}
+	rules := p.Scenario.Ledger(chain)
+	block = cmp.Or(rules.GasLimit, block)
+	return block, min(cmp.Or(rules.MaxTxGas, block), block)
+}
+
+// nodePath is what follows a node's address in the URLs that the bridge's services and clients are given.
+func (p *Plan) nodePath() string {
+	if p.Scenario.Providers == (scenario.Providers{}) {
+		return ""
+	}
+	return ledger.ProviderPath
+}
+
 // checkBlockTime says early what every node of the ledger would say on reading its config.
-func checkBlockTime(s *scenario.Scenario, chain scenario.Chain) error {
+func checkBlockTime(s *scenario.Scenario, chain protocol.Side) error {
 	if blockTime := s.Ledger(chain).BlockTime.Duration; blockTime < time.Second || blockTime%time.Second != 0 {
 		return fmt.Errorf("%s's block time is %s: it must be whole seconds, because block timestamps are", chain, blockTime)
 	}
@@ -122,7 +148,9 @@ func (p *Plan) writeConfigs() error {
 	if err := writeTOML(p.ClientFile(), p.clientFile()); err != nil {
 		return err
 	}
-	return writeTOML(p.DeploymentFile(), genesis.Deployment)
+	deployment := genesis.Deployment
+	deployment.Ashgrove.Labels, deployment.Brindle.Labels = p.Labels[protocol.Ashgrove], p.Labels[protocol.Brindle]
+	return writeTOML(p.DeploymentFile(), deployment)
 }
 
 func writeTOML(path string, value any) error {
@@ -130,5 +158,5 @@ func writeTOML(path string, value any) error {
 	if err != nil {
 		return fmt.Errorf("write %s: %w", path, err)
 	}
-	return service.Replace(path, text, private)
+	return fsutil.Replace(path, text, private)
 }

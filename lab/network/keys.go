@@ -14,7 +14,7 @@ import (
 	"github.com/google/uuid"
 	"golang.org/x/sync/errgroup"
 
-	"trestle.example/trestle/internal/service"
+	"trestle.example/trestle/internal/fsutil"
 	"trestle.example/trestle/lab/genesis"
 	"trestle.example/trestle/lab/supervisor"
 )
@@ -22,8 +22,10 @@ import (
 // Keys that belong to no process. A service's key has the service's name.
 const (
 	AdminKey    = "admin"
+	GuardianKey = "guardian"
 	IssuerKey   = "issuer"   // of the dollar token
 	AttackerKey = "attacker" // has coin on both ledgers, and no role
+	FlooderKey  = "flooder"  // pays the gas of floods
 	monitorKey  = "monitor"
 )
 
@@ -34,7 +36,7 @@ func WalletKey(n int) string { return fmt.Sprintf("wallet-%d", n) }
 
 // keyNames covers at least the full shape, so that a light network has the same contracts as a full one.
 func (p *Plan) keyNames() []string {
-	names := []string{AdminKey, IssuerKey, AttackerKey, monitorKey}
+	names := []string{AdminKey, GuardianKey, IssuerKey, AttackerKey, FlooderKey, monitorKey}
 	shape := Full
 	shape.Signers = max(shape.Signers, p.Shape.Signers)
 	for _, m := range shape.members() {
@@ -49,7 +51,9 @@ func (p *Plan) keyNames() []string {
 }
 
 func (p *Plan) parties() genesis.Parties {
-	parties := genesis.Parties{Admin: p.Accounts[AdminKey], Issuer: p.Accounts[IssuerKey], Monitor: p.Accounts[monitorKey]}
+	parties := genesis.Parties{
+		Admin: p.Accounts[AdminKey], Guardian: p.Accounts[GuardianKey], Issuer: p.Accounts[IssuerKey], Monitor: p.Accounts[monitorKey],
+	}
 	for _, name := range p.keyNames() {
 		switch kind, _, _ := strings.Cut(name, "-"); kind {
 		case string(Signer):
@@ -67,7 +71,7 @@ func (p *Plan) parties() genesis.Parties {
 // lies beside them: what is exercised is the path that a real operator's key takes.
 func (p *Plan) generateKeys() error {
 	password := rand.Text()
-	if err := service.Replace(p.PasswordFile(), []byte(password+"\n"), private); err != nil {
+	if err := fsutil.Replace(p.PasswordFile(), []byte(password+"\n"), private); err != nil {
 		return err
 	}
 	p.Accounts = map[string]common.Address{}
@@ -96,7 +100,7 @@ func (p *Plan) writeKey(name string, key *keystore.Key, password string) error {
 	if err != nil {
 		return err
 	}
-	return service.Replace(p.Keystore(name), data, private)
+	return fsutil.Replace(p.Keystore(name), data, private)
 }
 
 // Rekey makes a new key for a service. install puts it in place of the old one and restarts the service.

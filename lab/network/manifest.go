@@ -16,6 +16,8 @@ type Manifest struct {
 	Deployment   string              `json:"deployment"`
 	PasswordFile string              `json:"password_file"`
 	ControlToken string              `json:"control_token"`
+	Admin        WalletInfo          `json:"admin"`
+	Guardian     WalletInfo          `json:"guardian"`
 	Wallets      []WalletInfo        `json:"wallets,omitempty"`
 }
 
@@ -57,13 +59,18 @@ func (n *Network) writeManifest() error {
 		}
 		manifest.Processes = append(manifest.Processes, info)
 	}
+	names := []string{AdminKey, GuardianKey}
 	for i := 1; i <= n.Wallets; i++ {
-		name := WalletKey(i)
+		names = append(names, WalletKey(i))
+	}
+	accounts := make([]WalletInfo, len(names))
+	for i, name := range names {
 		key, err := n.Key(name)
 		if err != nil {
 			return err
 		}
-		manifest.Wallets = append(manifest.Wallets, WalletInfo{n.Accounts[name], n.Keystore(name), crypto.FromECDSA(key)})
+		accounts[i] = WalletInfo{n.Accounts[name], n.Keystore(name), crypto.FromECDSA(key)}
 	}
+	manifest.Admin, manifest.Guardian, manifest.Wallets = accounts[0], accounts[1], accounts[2:]
 	return writeJSON(n.ManifestFile(), manifest)
 }

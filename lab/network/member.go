@@ -7,7 +7,7 @@ import (
 	"strconv"
 	"strings"
 
-	"trestle.example/trestle/lab/scenario"
+	"trestle.example/trestle/protocol"
 )
 
 // Role is what a process does.
@@ -61,7 +61,7 @@ const (
 type Member struct {
 	Name  string // as scenario files name it
 	Role  Role
-	Chain scenario.Chain // of a node
+	Chain protocol.Side // of a node
 	Host  string
 
 	site      string // members of one site share a host
@@ -107,13 +107,13 @@ func (s Shape) members() []Member {
 	var members []Member
 	for n := 1; n <= s.Validators; n++ {
 		site := numbered(Validator, n)
-		for _, chain := range scenario.Chains {
+		for _, chain := range protocol.Sides {
 			members = append(members, Member{Name: chain.String() + "/" + site, Role: Validator, Chain: chain, site: site})
 		}
 	}
 	service := func(name string, role Role, ownNodes bool) {
 		members = append(members, Member{Name: name, Role: role, site: name})
-		for _, chain := range scenario.Chains {
+		for _, chain := range protocol.Sides {
 			if ownNodes {
 				members = append(members, Member{Name: name + "/" + chain.String(), Role: Follower, Chain: chain, site: name})
 			}

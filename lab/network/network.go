@@ -24,6 +24,7 @@ import (
 	"trestle.example/trestle/lab/genesis"
 	"trestle.example/trestle/lab/scenario"
 	"trestle.example/trestle/lab/supervisor"
+	"trestle.example/trestle/protocol"
 )
 
 // Programs are the paths of the two binaries.
@@ -157,9 +158,9 @@ func (n *Network) writeGenesis(ctx context.Context, options StartOptions) error 
 	if err := os.MkdirAll(n.path(genesisDir), 0o750); err != nil {
 		return err
 	}
-	spec := genesis.Spec{Schedule: options.Schedule, Parties: n.parties()}
+	spec := genesis.Spec{Schedule: options.Schedule, Parties: n.parties(), Timelock: n.TimelockSeconds}
 	var building errgroup.Group
-	for _, chain := range scenario.Chains {
+	for _, chain := range protocol.Sides {
 		dir := n.path(genesisDir, chain.String())
 		if _, err := os.Stat(dir); err == nil || !slices.ContainsFunc(n.local, Member.IsNode) {
 			continue

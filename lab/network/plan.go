@@ -12,9 +12,10 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
-	"trestle.example/trestle/internal/service"
+	"trestle.example/trestle/internal/fsutil"
 	"trestle.example/trestle/lab/ledger/control"
 	"trestle.example/trestle/lab/scenario"
+	"trestle.example/trestle/protocol"
 )
 
 // What a network's folder holds. Paths in its configs are relative, so the folder can be moved or copied.
@@ -41,6 +42,10 @@ type Options struct {
 	Shape    Shape              `json:"shape"`
 	// Wallets is how many funded accounts to make for people to use.
 	Wallets int `json:"wallets,omitempty"`
+	// TimelockSeconds replaces the lab's timelock of five seconds.
+	TimelockSeconds uint32 `json:"timelock_s,omitempty"`
+	// Labels are the names and explorers that customers see, by side.
+	Labels [2]protocol.Labels `json:"labels,omitzero"`
 	// Hosts are the machines to spread over. Without any, all runs on loopback.
 	Hosts []string `json:"hosts,omitempty"`
 	// BasePort is the first of PortsPerNetwork ports. Zero picks a free range, on loopback only.
@@ -108,7 +113,7 @@ func (o Options) validate() error {
 	case o.BasePort < 0 || o.BasePort+PortsPerNetwork > 1<<16:
 		return fmt.Errorf("base port %d leaves no room for %d ports", o.BasePort, PortsPerNetwork)
 	}
-	for _, chain := range scenario.Chains {
+	for _, chain := range protocol.Sides {
 		if err := checkBlockTime(o.Scenario, chain); err != nil {
 			return err
 		}
@@ -210,7 +215,7 @@ func (p *Plan) WithRole(role Role) []Member {
 }
 
 // Validators lists one ledger's validators, in order of their numbers.
-func (p *Plan) Validators(chain scenario.Chain) []Member {
+func (p *Plan) Validators(chain protocol.Side) []Member {
 	return p.where(func(m Member) bool { return m.Role == Validator && m.Chain == chain })
 }
 
@@ -227,13 +232,21 @@ func URLs(members []Member) []string {
 	return urls
 }
 
+// Sockets gives the WebSocket URLs of one ledger's validators. They bypass the links too.
+func (p *Plan) Sockets(chain protocol.Side) (urls []string) {
+	for _, validator := range p.Validators(chain) {
+		urls = append(urls, "ws://"+validator.Address(PublicPort))
+	}
+	return urls
+}
+
 // Control is the client of a node's control port.
 func (p *Plan) Control(node Member) control.Node {
 	return control.Node{URL: node.ControlURL(), Token: p.ControlToken}
 }
 
 // Ledger is the client of one ledger's validators, in the order of Validators.
-func (p *Plan) Ledger(chain scenario.Chain) control.Ledger {
+func (p *Plan) Ledger(chain protocol.Side) control.Ledger {
 	var ledger control.Ledger
 	for _, validator := range p.Validators(chain) {
 		ledger = append(ledger, p.Control(validator))
@@ -267,5 +280,5 @@ func writeJSON(path string, value any) error {
 	if err != nil {
 		return err
 	}
-	return service.Replace(path, append(data, '\n'), private)
+	return fsutil.Replace(path, append(data, '\n'), private)
 }

@@ -12,9 +12,11 @@ import (
 
 	"github.com/ethereum/go-ethereum/crypto"
 
+	"trestle.example/trestle/internal/configfile"
 	"trestle.example/trestle/internal/keys"
-	"trestle.example/trestle/internal/service"
+	"trestle.example/trestle/internal/must"
 	"trestle.example/trestle/lab/scenario"
+	"trestle.example/trestle/protocol"
 )
 
 func create(t *testing.T, options Options) *Plan {
@@ -22,18 +24,14 @@ func create(t *testing.T, options Options) *Plan {
 	options.Scenario, options.Shape = scenario.Default(), Full
 	options.Scenario.Duration.Duration = time.Second
 	plan, err := Create(t.TempDir(), options)
-	if err != nil {
-		t.Fatal(err)
-	}
+	must.NoError(t, err)
 	return plan
 }
 
 func readConfig(t *testing.T, plan *Plan, m Member) string {
 	t.Helper()
 	text, err := os.ReadFile(plan.ConfigFile(m))
-	if err != nil {
-		t.Fatal(err)
-	}
+	must.NoError(t, err)
 	return string(text)
 }
 
@@ -45,7 +43,7 @@ func TestEveryMemberIsATargetWithAValidConfigAndPortsOfItsOwn(t *testing.T) {
 		if scenario.Target(m.Name).Kind() == scenario.Unknown {
 			t.Errorf("no scenario can name %s", m.Name)
 		}
-		if err := service.LoadTOML(plan.ConfigFile(m), w.configs[m.Name].(service.Validator)); err != nil {
+		if err := configfile.Load(plan.ConfigFile(m), w.configs[m.Name].(configfile.Validator)); err != nil {
 			t.Error(err)
 		}
 		for port := range m.portCount() {
@@ -99,7 +97,7 @@ func TestLayoutOverHosts(t *testing.T) {
 			}
 		}
 	}
-	for i, validator := range plan.Validators(scenario.Brindle) {
+	for i, validator := range plan.Validators(protocol.Brindle) {
 		if validator.Host != plan.Hosts[i] {
 			t.Errorf("%s is on %s", validator.Name, validator.Host)
 		}
@@ -146,21 +144,15 @@ func TestNetworksThatStartTogetherGetDifferentPorts(t *testing.T) {
 func TestResumingMovesOffPortsThatAnotherNetworkTook(t *testing.T) {
 	plan := create(t, Options{})
 	rival, err := plan.claimPorts(nil)
-	if err != nil {
-		t.Fatal(err)
-	}
+	must.NoError(t, err)
 	defer rival.Close()
 	taken := plan.FirstPort
 
 	guard, err := plan.claimPorts(func(string) {})
-	if err != nil {
-		t.Fatal(err)
-	}
+	must.NoError(t, err)
 	defer guard.Close()
 	saved, err := Load(plan.Dir)
-	if err != nil {
-		t.Fatal(err)
-	}
+	must.NoError(t, err)
 	if m := saved.Members()[0]; saved.FirstPort == taken || !strings.Contains(readConfig(t, saved, m), m.Address(PublicPort)) {
 		t.Fatalf("from port %d it moved to %d, with the config\n%s", taken, saved.FirstPort, readConfig(t, saved, m))
 	}
@@ -168,15 +160,11 @@ func TestResumingMovesOffPortsThatAnotherNetworkTook(t *testing.T) {
 
 func TestDamagedFolderIsNeverOverwritten(t *testing.T) {
 	plan := create(t, Options{})
-	if err := os.WriteFile(plan.path(planFile), []byte(`{"shape": {"valid`), 0o600); err != nil {
-		t.Fatal(err)
-	}
+	must.NoError(t, os.WriteFile(plan.path(planFile), []byte(`{"shape": {"valid`), 0o600))
 	if _, err := Load(plan.Dir); err == nil || errors.Is(err, ErrNoNetwork) || !strings.Contains(err.Error(), "plan.json is damaged") {
 		t.Errorf("loading half a plan: %v", err)
 	}
-	if err := os.Remove(plan.path(planFile)); err != nil {
-		t.Fatal(err)
-	}
+	must.NoError(t, os.Remove(plan.path(planFile)))
 	if _, err := Create(plan.Dir, plan.Options); err == nil || !strings.Contains(err.Error(), "would overwrite") {
 		t.Errorf("creating over the keys of a lost plan: %v", err)
 	}
@@ -185,9 +173,7 @@ func TestDamagedFolderIsNeverOverwritten(t *testing.T) {
 func TestEraseLeavesOtherFiles(t *testing.T) {
 	plan := create(t, Options{BasePort: 9000})
 	notes := filepath.Join(plan.Dir, "notes")
-	if err := errors.Join(os.WriteFile(notes, nil, 0o600), Erase(plan.Dir)); err != nil {
-		t.Fatal(err)
-	}
+	must.NoError(t, errors.Join(os.WriteFile(notes, nil, 0o600), Erase(plan.Dir)))
 	if _, err := os.Stat(notes); err != nil {
 		t.Error(err)
 	}

@@ -6,6 +6,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"net"
+	"os"
 	"strconv"
 	"time"
 )
@@ -13,19 +14,27 @@ import (
 // PortsPerNetwork is the size of the range that a network's members and links listen in.
 const PortsPerNetwork = 256
 
-// Ranges are picked from below the ports that kernels hand to outgoing connections. Otherwise one of those
-// could take the port of a process while it is killed.
-const (
-	lowestPickedPort = 40 * PortsPerNetwork
-	ephemeralPorts   = 32768
-	rangeCount       = (ephemeralPorts - lowestPickedPort) / PortsPerNetwork
-)
+// Ranges are picked from below the ports that the kernel hands to outgoing connections. Otherwise one of those
+// could take the port of a process before it starts, or while it is killed.
+const lowestPickedPort = 40 * PortsPerNetwork
+
+// firstEphemeralPort is where the kernel's own ports begin, which is 32768 or later unless Linux was told otherwise.
+func firstEphemeralPort() int {
+	const usual = 32768
+	setting, _ := os.ReadFile("/proc/sys/net/ipv4/ip_local_port_range")
+	var first int
+	if _, err := fmt.Sscan(string(setting), &first); err != nil || first < lowestPickedPort+PortsPerNetwork {
+		return usual // If the kernel takes nearly every port, no range is better than another.
+	}
+	return min(first, usual)
+}
 
 // ClaimPorts finds a range of free ports, and keeps other networks on this machine out of it until the guard is
 // closed. The guard is a listener on the range's first port: the kernel settles any race for that, and frees it
 // however its holder ends.
 func ClaimPorts() (first int, guard io.Closer, err error) {
-	for _, n := range rand.Perm(rangeCount) {
+	ephemeralPorts := firstEphemeralPort()
+	for _, n := range rand.Perm((ephemeralPorts - lowestPickedPort) / PortsPerNetwork) {
 		first = lowestPickedPort + n*PortsPerNetwork
 		if guard, err = listenOn(loopback, first); err != nil {
 			continue

@@ -10,18 +10,18 @@ import (
 	"trestle.example/trestle/internal/keys"
 	"trestle.example/trestle/internal/monitor"
 	"trestle.example/trestle/internal/signer"
-	"trestle.example/trestle/lab/scenario"
 	"trestle.example/trestle/lab/supervisor"
+	"trestle.example/trestle/protocol"
 )
 
 // deliveryGas lets a delivery fill a transaction of the largest size, which Prague's rules allow.
-const deliveryGas = 120_000_000
+const deliveryGas = 160_000_000
 
 func (w *wiring) signerConfig(m Member) any {
 	config := signer.DefaultConfig()
 	config.Deployment, config.DataDir, config.Key = shared(deploymentFile), dataDir, keyConfig(m)
 	config.Listen, config.Ops.Listen = w.listen(m, PublicPort), w.listen(m, ControlPort)
-	config.Ashgrove.URL, config.Brindle.URL = w.ownNode(m, scenario.Ashgrove), w.ownNode(m, scenario.Brindle)
+	config.Ashgrove.URLs, config.Brindle.URLs = w.ownNode(m, protocol.Ashgrove), w.ownNode(m, protocol.Brindle)
 	return &config
 }
 
@@ -29,9 +29,16 @@ func (w *wiring) coordinatorConfig(m Member) any {
 	config := coordinator.DefaultConfig()
 	config.Deployment, config.Key, config.Ops.Listen = shared(deploymentFile), keyConfig(m), w.listen(m, ControlPort)
 	config.Standby = m.Name != numbered(Coordinator, 1)
-	config.Signers = w.dialAll("http", m, w.WithRole(Signer))
-	config.Ashgrove.URLs, config.Ashgrove.MaxTxGas = w.dialAll("ws", m, w.Validators(scenario.Ashgrove)), deliveryGas
-	config.Brindle.URLs, config.Brindle.MaxTxGas = w.dialAll("ws", m, w.Validators(scenario.Brindle)), deliveryGas
+	config.Signers = w.dialAll(m, w.WithRole(Signer))
+	for chain, ledger := range []*coordinator.LedgerConfig{&config.Ashgrove, &config.Brindle} {
+		_, maxTxGas := w.GasLimits(protocol.Side(chain))
+		ledger.URLs, ledger.MaxTxGas = w.dialAll(m, w.Validators(protocol.Side(chain))), min(deliveryGas, maxTxGas)
+	}
+	// docs/runbooks/sizing.md tells an operator to allow for three blocks of the busiest traffic.
+	for _, phase := range w.Scenario.Traffic {
+		perBlock := phase.Burns * w.Scenario.Ledger(protocol.Ashgrove).BlockTime.Seconds()
+		config.Ashgrove.MaxEntriesInFlight = max(config.Ashgrove.MaxEntriesInFlight, uint64(3*perBlock))
+	}
 	return &config
 }
 
@@ -39,9 +46,9 @@ func (w *wiring) monitorConfig(m Member) any {
 	config := monitor.DefaultConfig()
 	config.Deployment, config.DataDir, config.Key = shared(deploymentFile), dataDir, keyConfig(m)
 	config.Ops.Listen = w.listen(m, ControlPort)
-	for chain, ledger := range []*monitor.Ledger{&config.Ashgrove, &config.Brindle} {
-		ledger.URL = w.ownNode(m, scenario.Chain(chain))
-		ledger.MaxHeadAge.Duration = max(ledger.MaxHeadAge.Duration, 3*w.Scenario.Ledger(scenario.Chain(chain)).BlockTime.Duration)
+	for chain, ledger := range []*monitor.LedgerConfig{&config.Ashgrove, &config.Brindle} {
+		ledger.URLs = w.ownNode(m, protocol.Side(chain))
+		ledger.MaxHeadAge.Duration = max(ledger.MaxHeadAge.Duration, 3*w.Scenario.Ledger(protocol.Side(chain)).BlockTime.Duration)
 	}
 	return &config
 }
@@ -50,14 +57,14 @@ func (w *wiring) apiConfig(m Member) any {
 	config := api.DefaultConfig()
 	config.Deployment, config.DataDir = shared(deploymentFile), dataDir
 	config.Listen, config.Ops.Listen = w.listen(m, PublicPort), w.listen(m, ControlPort)
-	config.Signers = w.dialAll("http", m, w.WithRole(Signer))
-	for chain, ledger := range []*api.Ledger{&config.Ashgrove, &config.Brindle} {
-		validators := w.Validators(scenario.Chain(chain))
-		ledger.URLs = w.dialAll("ws", m, validators)
+	config.Signers = w.dialAll(m, w.WithRole(Signer))
+	for chain, ledger := range []*api.NodeConfig{&config.Ashgrove, &config.Brindle} {
+		validators := w.Validators(protocol.Side(chain))
+		ledger.URLs = w.dialAll(m, validators)
 		if !w.Linked {
 			ledger.PublicURLs = URLs(validators)
 		}
-		ledger.MaxHeadAge.Duration = max(api.DefaultConfig().Brindle.MaxHeadAge.Duration, 3*w.Scenario.Ledger(scenario.Chain(chain)).BlockTime.Duration)
+		ledger.MaxHeadAge.Duration = max(api.DefaultConfig().Brindle.MaxHeadAge.Duration, 3*w.Scenario.Ledger(protocol.Side(chain)).BlockTime.Duration)
 	}
 	return &config
 }
@@ -85,18 +92,22 @@ func (p *Plan) SeedAPI(index string) error {
 }
 
 // ownNode returns the URL of a service's own node, or of a validator in a shape without those.
-func (w *wiring) ownNode(m Member, chain scenario.Chain) string {
+func (w *wiring) ownNode(m Member, chain protocol.Side) []string {
 	node, found := w.Member(m.Name + "/" + chain.String())
 	if !found {
 		node = w.Validators(chain)[0]
 	}
-	return "ws://" + w.dial(m, node, PublicPort)
+	return w.dialAll(m, []Member{node})
 }
 
-func (w *wiring) dialAll(scheme string, client Member, servers []Member) []string {
+func (w *wiring) dialAll(client Member, servers []Member) []string {
 	urls := make([]string, len(servers))
 	for i, server := range servers {
-		urls[i] = scheme + "://" + w.dial(client, server, PublicPort)
+		if address := w.dial(client, server, PublicPort); server.IsNode() {
+			urls[i] = "ws://" + address + w.nodePath()
+		} else {
+			urls[i] = "http://" + address
+		}
 	}
 	return urls
 }

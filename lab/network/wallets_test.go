@@ -2,7 +2,6 @@ package network_test
 
 import (
 	"bufio"
-	"context"
 	"encoding/json"
 	"fmt"
 	"os"
@@ -19,7 +18,7 @@ import (
 	"trestle.example/trestle/lab/genesis"
 	"trestle.example/trestle/lab/network"
 	"trestle.example/trestle/lab/network/networktest"
-	"trestle.example/trestle/lab/scenario"
+	"trestle.example/trestle/protocol"
 )
 
 // TestWalletsWorkOnAnyNode has viem and cast, as published, each deposit through a validator and through a
@@ -35,9 +34,7 @@ func TestWalletsWorkOnAnyNode(t *testing.T) {
 }
 
 func tool(t *testing.T, name string, args ...string) *exec.Cmd {
-	ctx, cancel := context.WithTimeout(t.Context(), networktest.Patience)
-	t.Cleanup(cancel)
-	command := exec.CommandContext(ctx, name, args...)
+	command := networktest.Command(t, networktest.Patience, name, args...)
 	command.Stderr = t.Output()
 	return command
 }
@@ -56,7 +53,7 @@ func useViem(t *testing.T, n *network.Network, node network.Member, wallet int) 
 	}
 	var block uint64
 	if _, err := fmt.Fscanf(bufio.NewReader(output), "reorg %d", &block); err == nil {
-		networktest.ReorgFrom(t, n, scenario.Ashgrove, block)
+		networktest.ReorgFrom(t, n, protocol.Ashgrove, block)
 	}
 	if err := script.Wait(); err != nil || block == 0 {
 		t.Fatalf("viem: %v", err)
@@ -98,7 +95,7 @@ func useCast(t *testing.T, n *network.Network, node network.Member, wallet strin
 	if !isLogged() {
 		t.Error("the deposit has no log")
 	}
-	networktest.ReorgFrom(t, n, scenario.Ashgrove, block)
+	networktest.ReorgFrom(t, n, protocol.Ashgrove, block)
 	networktest.Eventually(t, func() error {
 		if isLogged() {
 			return fmt.Errorf("%s still has the deposit's log", node.Name)

@@ -14,6 +14,7 @@ import (
 	"github.com/ethereum/go-ethereum/common/hexutil"
 
 	"trestle.example/trestle/lab/scenario"
+	"trestle.example/trestle/protocol"
 )
 
 // Record has one Sent for each scheduled transfer, by source ledger, in the schedule's order.
@@ -25,11 +26,11 @@ type Record struct {
 // Sent is what became of one scheduled transfer. Times count from the record's Start.
 type Sent struct {
 	scenario.Transfer
-	Tx         common.Hash   // zero if it was never sent
+	Tx         common.Hash   // zero if it was never sent; for a batch that a reorg dropped, its replacement
 	SentAt     time.Duration // the first attempt
 	AcceptedAt time.Duration // when a node first took it; zero if none did
 	Attempts   int
-	Fillers    int    // empty transactions that took its nonce after a reorg dropped it
+	Fillers    int    // transactions that took its nonce after a reorg dropped it
 	LastError  string // the last refusal by a node, or failure to reach one
 }
 
@@ -47,7 +48,7 @@ func (r Record) Write(path string) (err error) {
 	for chain, all := range r.Sent {
 		for _, s := range all {
 			_ = out.Write([]string{
-				scenario.Chain(chain).String(), s.Tx.Hex(), hexutil.Encode(s.From[:]), hexutil.Encode(s.To[:]),
+				protocol.Side(chain).String(), s.Tx.Hex(), hexutil.Encode(s.From[:]), hexutil.Encode(s.To[:]),
 				strconv.FormatUint(s.Amount, 10), strconv.FormatUint(s.Nonce, 10),
 				seconds(s.At), seconds(s.SentAt), seconds(s.AcceptedAt),
 				strconv.Itoa(s.Attempts), strconv.Itoa(s.Fillers), s.LastError,

@@ -15,6 +15,7 @@ import (
 	"trestle.example/trestle/lab/network"
 	"trestle.example/trestle/lab/scenario"
 	"trestle.example/trestle/lab/supervisor"
+	"trestle.example/trestle/protocol"
 )
 
 const progressInterval = 5 * time.Second
@@ -28,7 +29,7 @@ const (
 
 // play is the timed part of a run, on a network that is ready.
 func (r *run) play(ctx context.Context) (*Report, error) {
-	generator, err := r.newLoad()
+	generator, err := load.New(r.schedule, r.plan)
 	if err != nil {
 		return nil, err
 	}
@@ -47,7 +48,7 @@ func (r *run) play(ctx context.Context) (*Report, error) {
 	r.Progress("every process is ready: the clock starts")
 
 	played := r.faults.Play(ctx, r.network, start, deadline)
-	for _, chain := range scenario.Chains {
+	for _, chain := range protocol.Sides {
 		source := checker.Source{Feed: r.plan.Ledger(chain), URLs: network.URLs(r.plan.Validators(chain))}
 		tasks.Go(func() error { return judge.Collect(ctx, chain, source, generator.Observe) })
 	}
@@ -89,20 +90,13 @@ func await[T any](ctx context.Context, event <-chan T) {
 	}
 }
 
-func (r *run) newLoad() (*load.Generator, error) {
-	var ledgers [2]load.Ledger
-	for _, chain := range scenario.Chains {
-		end := genesis.End(chain)
-		ledgers[chain] = load.Ledger{ChainID: end.ChainID, Bridge: end.Bridge, URLs: network.URLs(r.plan.Validators(chain))}
-	}
-	return load.New(r.schedule, ledgers)
-}
-
 func (r *run) newChecker() *checker.Checker {
 	ashgrove, brindle := genesis.Deployment.Ashgrove, genesis.Deployment.Brindle
 	setup := checker.Setup{Vault: ashgrove.Bridge, Dollar: ashgrove.Token, Minter: brindle.Bridge, Backed: brindle.Token}
-	setup.DailyPayout, _ = genesis.Caps(r.Scenario, scenario.Ashgrove)
-	setup.DailyMint, setup.Burst = genesis.Caps(r.Scenario, scenario.Brindle)
+	for _, chain := range protocol.Sides {
+		limits := genesis.Caps(r.Scenario, chain)
+		setup.Caps[chain] = checker.Caps{Daily: int64(limits.Daily), Burst: int64(limits.Burst), RefillSeconds: int64(limits.Refill / time.Second)}
+	}
 	setup.Wallets = map[common.Address]uint64{}
 	for n := 1; n <= r.plan.Wallets; n++ {
 		setup.Wallets[r.plan.Accounts[network.WalletKey(n)]] = genesis.WalletDollars * scenario.Unit

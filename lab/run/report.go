@@ -30,6 +30,8 @@ type Report struct {
 	WallSeconds float64                 `json:"wall_s"` // traffic and drain
 	Faults      []fault.Record          `json:"faults"`
 	Processes   map[string]ProcessUsage `json:"processes"` // empty for a network on other machines
+	// AuditSeconds is how long the audit took, in a run that was probed.
+	AuditSeconds float64 `json:"audit_s,omitempty"`
 	// Warnings are crashes of the processes that no transfer needs. They do not fail the run.
 	Warnings []string `json:"warnings,omitempty"`
 }

@@ -9,11 +9,13 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"trestle.example/trestle/lab/fault"
 	"trestle.example/trestle/lab/network"
 	"trestle.example/trestle/lab/scenario"
+	"trestle.example/trestle/protocol"
 )
 
 // readyTimeout covers building the largest genesis on a small machine.
@@ -32,6 +34,8 @@ type Options struct {
 	Attach string
 	// APIIndex is an SQLite index for the first API replica to start from.
 	APIIndex string
+	// Probe also requires the audit and the API to answer once the transfers have ended.
+	Probe    bool
 	Progress func(line string)
 }
 
@@ -55,7 +59,7 @@ func Run(ctx context.Context, options Options) (*Report, error) {
 	}
 	r.schedule = options.Scenario.Schedule()
 	options.Progress(fmt.Sprintf("%s: %d deposits and %d burns in %s", options.Scenario.Name,
-		len(r.schedule.Transfers[scenario.Ashgrove]), len(r.schedule.Transfers[scenario.Brindle]), options.Scenario.Duration))
+		len(r.schedule.Transfers[protocol.Ashgrove]), len(r.schedule.Transfers[protocol.Brindle]), options.Scenario.Duration))
 
 	if err := r.awaitNetwork(ctx); err != nil {
 		return nil, err
@@ -64,6 +68,9 @@ func Run(ctx context.Context, options Options) (*Report, error) {
 	report, err := r.play(ctx)
 	if err != nil {
 		return nil, err
+	}
+	if options.Probe && ctx.Err() == nil {
+		r.probe(ctx, report)
 	}
 	return report, report.write(options.Out)
 }
@@ -95,7 +102,8 @@ func (o Options) plan() (*network.Plan, error) {
 }
 
 func whatGenesisDependsOn(s scenario.Scenario) []byte {
-	s.Name, s.Drain, s.Faults, s.Expect = "", scenario.Duration{}, nil, scenario.Expect{}
+	floods := slices.Concat(s.Floods(protocol.Ashgrove), s.Floods(protocol.Brindle))
+	s.Name, s.Drain, s.Faults, s.Expect = "", scenario.Duration{}, floods, scenario.Expect{}
 	text, _ := s.Marshal() // it came from a file, so it has a form as one
 	return text
 }

@@ -1,10 +1,13 @@
 package scenario
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"strings"
 	"time"
+
+	"trestle.example/trestle/protocol"
 )
 
 // Verb is what a fault does.
@@ -26,35 +29,74 @@ const (
 	Steal   Verb = "steal"
 	Rotate  Verb = "rotate"
 	Restart Verb = "restart"
+	Flood   Verb = "flood"
 )
 
 // The ways in which a signer and a coordinator can lie.
 var (
 	SignerModes      = []string{"forge", "equivocate", "eager", "garbage", "stall"}
-	CoordinatorModes = []string{"replay", "reorder", "tamper", "censor", "trickle", "collude"}
+	CoordinatorModes = []string{"replay", "reorder", "tamper", "censor", "trickle", "dawdle", "collude"}
 )
 
 // Fault is one thing done to the network. Only the keys of its verb are set.
 type Fault struct {
-	At        Duration `toml:"at"`
-	Do        Verb     `toml:"do"`
-	Target    []Target `toml:"target"`
-	For       Duration `toml:"for,omitempty"` // zero: until the run ends
-	Delay     Duration `toml:"delay,omitempty"`
-	Age       Duration `toml:"age,omitempty"`
-	Behind    Duration `toml:"behind,omitempty"`
-	Depth     int      `toml:"depth,omitempty"`
-	DropShare float64  `toml:"drop_share,omitempty"`
-	Mode      string   `toml:"mode,omitempty"`
+	At          Duration `toml:"at"`
+	Do          Verb     `toml:"do"`
+	Target      []Target `toml:"target"`
+	For         Duration `toml:"for,omitempty"` // zero: until the run ends
+	Delay       Duration `toml:"delay,omitempty"`
+	Age         Duration `toml:"age,omitempty"`
+	Behind      Duration `toml:"behind,omitempty"`
+	Depth       int      `toml:"depth,omitempty"`
+	DropShare   float64  `toml:"drop_share,omitempty"`
+	ReplaceWith *int     `toml:"replace_with,omitempty"` // nil: as many blocks as Depth
+	CatchUp     bool     `toml:"catch_up,omitempty"`
+	Mode        string   `toml:"mode,omitempty"`
+	Pace        float64  `toml:"pace,omitempty"`   // zero: DefaultPace
+	Count       int      `toml:"count,omitempty"`  // of a flood's transfers in one block
+	Blocks      int      `toml:"blocks,omitempty"` // how many blocks are flooded; zero: one
+	Batch       int      `toml:"batch,omitempty"`  // of a flood's transfers in one call of the bridge; zero: a mixture
+}
+
+// DefaultPace is the share of what arrives that a dawdling coordinator delivers.
+const DefaultPace = 0.7
+
+// FloodAmount is the amount of each transfer of a flood, which is the least that a lab network takes.
+const FloodAmount = 1 * Unit
+
+// maxFloodBatch keeps a flood's transaction under the nodes' limit of 128 KB.
+const maxFloodBatch = 512
+
+// Floods lists the faults that flood a ledger.
+func (s *Scenario) Floods(chain protocol.Side) []Fault {
+	return slices.DeleteFunc(slices.Clone(s.Faults), func(f Fault) bool {
+		return f.Do != Flood || !slices.Contains(f.Target, Target(chain.String()))
+	})
+}
+
+// Flooded counts the transfers of all floods on a ledger.
+func (s *Scenario) Flooded(chain protocol.Side) (count int) {
+	for _, f := range s.Floods(chain) {
+		count += f.Count * max(f.Blocks, 1)
+	}
+	return count
+}
+
+// NewBlocks is the length of the branch that a reorg adds.
+func (f Fault) NewBlocks() int {
+	if f.ReplaceWith == nil {
+		return f.Depth
+	}
+	return *f.ReplaceWith
 }
 
 // grammar is what one verb accepts. An operator stands for whichever of its
 // processes the verb can act on.
 type grammar struct {
 	targets  []Kind
-	noun     string // the targets, in words
-	needs    string // the extra key that it must have
-	optional string // the extra key that it may have
+	noun     string   // the targets, in words
+	needs    string   // the extra key that it must have
+	optional []string // the extra keys that it may have
 }
 
 var (
@@ -70,9 +112,10 @@ var (
 		Rewind:  {targets: processKinds, needs: "age"},
 		Lag:     {targets: nodeKinds, noun: "a node", needs: "behind"},
 		Poison:  {targets: nodeKinds, noun: "a node"},
-		Reorg:   {targets: []Kind{WholeLedger}, noun: "a whole ledger", needs: "depth", optional: "drop_share"},
-		Halt:    {targets: []Kind{WholeLedger}, noun: "a whole ledger"},
-		Lie:     {targets: []Kind{Signer, Operator, Coordinator}, noun: "a signer or a coordinator", needs: "mode"},
+		Reorg:   {targets: []Kind{WholeLedger}, noun: "a whole ledger", needs: "depth", optional: []string{"drop_share", "replace_with"}},
+		Halt:    {targets: []Kind{WholeLedger}, noun: "a whole ledger", optional: []string{"catch_up"}},
+		Lie:     {targets: []Kind{Signer, Operator, Coordinator}, noun: "a signer or a coordinator", needs: "mode", optional: []string{"pace"}},
+		Flood:   {targets: []Kind{WholeLedger}, noun: "a whole ledger", needs: "count", optional: []string{"blocks", "batch"}},
 		Steal:   {targets: []Kind{Signer, Operator}, noun: "signers"},
 		Restart: {targets: processKinds},
 		Rotate:  {targets: []Kind{Signer, Operator}, noun: "signers"},
@@ -82,7 +125,7 @@ var (
 func (f Fault) validate() *keyError {
 	rules, known := grammars[f.Do]
 	if !known {
-		return badKey("do", "%q is not a verb: use kill, restart, freeze, cut, slow, wipe, rewind, lag, reorg, poison, halt, lie, steal or rotate", f.Do)
+		return badKey("do", "%q is not a verb: use kill, restart, freeze, cut, slow, wipe, rewind, lag, reorg, poison, halt, flood, lie, steal or rotate", f.Do)
 	}
 	if err := f.validateExtras(rules); err != nil {
 		return err
@@ -118,22 +161,46 @@ func (f Fault) validateExtras(rules grammar) *keyError {
 	}{
 		{"delay", f.Delay.Duration != 0}, {"age", f.Age.Duration != 0}, {"behind", f.Behind.Duration != 0},
 		{"depth", f.Depth != 0}, {"drop_share", f.DropShare != 0}, {"mode", f.Mode != ""},
+		{"replace_with", f.ReplaceWith != nil}, {"catch_up", f.CatchUp}, {"pace", f.Pace != 0},
+		{"count", f.Count != 0}, {"blocks", f.Blocks != 0}, {"batch", f.Batch != 0},
 	}
 	for _, extra := range extras {
 		if extra.key == rules.needs && !extra.set {
 			return badKey(extra.key, "is missing or zero, and %s needs it", f.Do)
 		}
-		if extra.set && extra.key != rules.needs && extra.key != rules.optional {
+		if extra.set && extra.key != rules.needs && !slices.Contains(rules.optional, extra.key) {
 			return badKey(extra.key, "means nothing to %s: remove it", f.Do)
 		}
 	}
-	if (f.Do == Rotate || f.Do == Restart) && f.For.Duration != 0 {
+	return f.validateValues()
+}
+
+func (f Fault) validateValues() *keyError {
+	if (f.Do == Rotate || f.Do == Restart || f.Do == Flood) && f.For.Duration != 0 {
 		return badKey("for", "means nothing to %s, which is never undone: remove it", f.Do)
 	}
 	if f.Depth < 0 {
 		return badKey("depth", "must be at least 1")
 	}
-	return checkShare("drop_share", f.DropShare)
+	if f.NewBlocks() < 1 && f.Do == Reorg {
+		return badKey("replace_with", "must be at least 1, because a node changes branch only for a new block")
+	}
+	if f.Pace != 0 && f.Mode != "dawdle" {
+		return badKey("pace", "means nothing to the lie %s: remove it", f.Mode)
+	}
+	return cmp.Or(f.validateFlood(), checkShare("pace", f.Pace), checkShare("drop_share", f.DropShare))
+}
+
+func (f Fault) validateFlood() *keyError {
+	switch {
+	case f.Count < 0 || f.Count > maxTransfers:
+		return badKey("count", "must be from 1 to %d", maxTransfers)
+	case f.Blocks < 0 || f.Blocks > maxTransfers/max(f.Count, 1):
+		return badKey("blocks", "must be at least 1, and come to at most %d transfers", maxTransfers)
+	case f.Batch < 0 || f.Batch > maxFloodBatch:
+		return badKey("batch", "must be from 1 to %d", maxFloodBatch)
+	}
+	return nil
 }
 
 // QuorumStolenAt is when a thief first holds three signers' keys, if ever.

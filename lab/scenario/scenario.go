@@ -5,6 +5,8 @@ package scenario
 import (
 	"fmt"
 	"time"
+
+	"trestle.example/trestle/protocol"
 )
 
 // Unit is one dollar in the tokens' base units. Scenario files count whole
@@ -14,51 +16,48 @@ const Unit = 1_000_000
 // LaneLimits is the largest transfer of each lane, in whole units.
 var LaneLimits = [3]uint64{1_000, 25_000, 250_000}
 
-// Chain names one of the two ledgers. It indexes arrays of two.
-type Chain int
-
-// The two ledgers. Deposits start on Ashgrove, burns on Brindle.
-const (
-	Ashgrove Chain = iota
-	Brindle
-)
-
-// Chains lists both ledgers.
-var Chains = [2]Chain{Ashgrove, Brindle}
-
-func (c Chain) String() string { return [...]string{"ashgrove", "brindle"}[c] }
-
-// Other is the ledger at the far end of the bridge.
-func (c Chain) Other() Chain { return 1 - c }
-
 // Scenario is one scenario file, with its defaults filled in.
 type Scenario struct {
-	Name     string   `toml:"name"`
-	Seed     int64    `toml:"seed"`
-	Duration Duration `toml:"duration"`
-	Drain    Duration `toml:"drain"`
-	Ashgrove Ledger   `toml:"ashgrove"`
-	Brindle  Ledger   `toml:"brindle"`
-	Caps     Caps     `toml:"caps,omitempty"`
-	Users    Users    `toml:"users"`
-	Traffic  []Phase  `toml:"traffic,omitempty"`
-	Faults   []Fault  `toml:"fault,omitempty"`
-	Expect   Expect   `toml:"expect,omitempty"`
+	Name      string        `toml:"name"`
+	Seed      int64         `toml:"seed"`
+	Duration  Duration      `toml:"duration"`
+	Drain     Duration      `toml:"drain"`
+	Ashgrove  ChainSettings `toml:"ashgrove"`
+	Brindle   ChainSettings `toml:"brindle"`
+	Caps      Caps          `toml:"caps,omitempty"`
+	Providers Providers     `toml:"providers,omitempty"`
+	Users     Users         `toml:"users"`
+	Traffic   []Phase       `toml:"traffic,omitempty"`
+	Faults    []Fault       `toml:"fault,omitempty"`
+	Expect    Expect        `toml:"expect,omitempty"`
 }
 
-// Ledger sets one ledger's pace and how unsettled it is.
-type Ledger struct {
+// ChainSettings sets one ledger's pace and how unsettled it is.
+type ChainSettings struct {
 	BlockTime     Duration `toml:"block_time"`
-	ReorgEvery    Duration `toml:"reorg_every"`   // mean gap between random reorgs; zero means none
-	ReorgDepth    []int    `toml:"reorg_depth"`   // least and most blocks that a random reorg replaces
-	Confirmations []uint64 `toml:"confirmations"` // by lane
+	ReorgEvery    Duration `toml:"reorg_every"`          // mean gap between random reorgs; zero means none
+	ReorgDepth    []int    `toml:"reorg_depth"`          // least and most blocks that a random reorg replaces
+	Confirmations []uint64 `toml:"confirmations"`        // by lane
+	GasLimit      uint64   `toml:"gas_limit,omitempty"`  // of a block; zero leaves it to the network
+	MaxTxGas      uint64   `toml:"max_tx_gas,omitempty"` // zero allows a whole block's
 }
 
 // Caps are in whole units. Zero leaves a cap at the network's default.
 type Caps struct {
 	DailyMint   uint64 `toml:"daily_mint,omitempty"`
 	DailyPayout uint64 `toml:"daily_payout,omitempty"`
-	Burst       uint64 `toml:"burst,omitempty"`
+	Burst       uint64 `toml:"burst,omitempty"` // of both inboxes
+	// BurstRefill is how long an empty burst bucket takes to fill. If it is zero and Burst is not, that is 40 s.
+	BurstRefill Duration `toml:"burst_refill,omitempty"`
+}
+
+// Providers are the limits with which nodes answer the bridge's services, as hosted nodes do. Zero means no limit.
+type Providers struct {
+	MaxReplyMiB float64 `toml:"max_reply_mib,omitempty"`
+	MaxLogs     int     `toml:"max_logs,omitempty"`    // in one reply
+	MaxRange    uint64  `toml:"max_range,omitempty"`   // blocks in one log query
+	FeeCap      float64 `toml:"fee_cap,omitempty"`     // on a transaction's gas times its max fee, in whole native tokens
+	KeepStates  uint64  `toml:"keep_states,omitempty"` // how many of the newest blocks' states can be read
 }
 
 // Users describes who sends and receives. The first Hot users are the hot ones.
@@ -68,6 +67,9 @@ type Users struct {
 	HotShare   float64 `toml:"hot_share,omitempty"`
 	FundAll    bool    `toml:"fund_all,omitempty"`
 	IdleSupply uint64  `toml:"idle_supply,omitempty"`
+	// Apps and Partners are accounts beyond Count. Apps send the batched transfers, and partners receive every burn.
+	Apps     int `toml:"apps,omitempty"`
+	Partners int `toml:"partners,omitempty"`
 }
 
 // Phase is steady traffic from At until the next phase begins.
@@ -78,6 +80,9 @@ type Phase struct {
 	StuckShare   float64  `toml:"stuck_share,omitempty"`
 	BlockedShare float64  `toml:"blocked_share,omitempty"`
 	Amounts      []Band   `toml:"amounts,inline"`
+	// The apps send these transfers, many to a transaction.
+	BatchDeposits bool `toml:"batch_deposits,omitempty"`
+	BatchBurns    bool `toml:"batch_burns,omitempty"`
 }
 
 // Band is a range of whole amounts, drawn log-uniformly.
@@ -106,8 +111,8 @@ type Expect struct {
 func Default() *Scenario {
 	return &Scenario{
 		Drain:    Duration{10 * time.Minute},
-		Ashgrove: Ledger{BlockTime: Duration{12 * time.Second}, ReorgDepth: []int{1, 3}, Confirmations: []uint64{8, 16, 32}},
-		Brindle:  Ledger{BlockTime: Duration{time.Second}, ReorgDepth: []int{1, 2}, Confirmations: []uint64{3, 6, 12}},
+		Ashgrove: ChainSettings{BlockTime: Duration{12 * time.Second}, ReorgDepth: []int{1, 3}, Confirmations: []uint64{8, 16, 32}},
+		Brindle:  ChainSettings{BlockTime: Duration{time.Second}, ReorgDepth: []int{1, 2}, Confirmations: []uint64{3, 6, 12}},
 		Users:    Users{Count: 10_000},
 	}
 }
@@ -118,8 +123,8 @@ func DefaultAmounts() []Band {
 }
 
 // Ledger returns one ledger's settings.
-func (s *Scenario) Ledger(c Chain) Ledger {
-	return [...]Ledger{s.Ashgrove, s.Brindle}[c]
+func (s *Scenario) Ledger(c protocol.Side) ChainSettings {
+	return [...]ChainSettings{s.Ashgrove, s.Brindle}[c]
 }
 
 // Duration is a time.Duration that files spell as Go does, such as "1m30s".

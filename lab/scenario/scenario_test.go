@@ -7,6 +7,9 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"trestle.example/trestle/internal/must"
+	"trestle.example/trestle/protocol"
 )
 
 const everyKey = `name = "every-key"
@@ -19,11 +22,21 @@ block_time = "2s"
 reorg_every = "30s"
 reorg_depth = [2, 6]
 confirmations = [2, 3, 4]
+gas_limit = 60_000_000
+max_tx_gas = 16_777_216
+
+[providers]
+max_reply_mib = 10
+max_logs = 10_000
+max_range = 2_000
+fee_cap = 0.5
+keep_states = 128
 
 [caps]
 daily_mint = 2_000_000
 daily_payout = 3_000_000
 burst = 400_000
+burst_refill = "12s"
 
 [users]
 count = 100
@@ -82,6 +95,19 @@ at = "20s"
 do = "steal"
 target = ["signer-2", "signer-4"]
 
+[[fault]]
+do = "lie"
+target = "coordinator-1"
+mode = "dawdle"
+pace = 0.9
+
+[[fault]]
+do = "flood"
+target = "brindle"
+count = 1_000
+blocks = 2
+batch = 100
+
 [expect]
 mint_p99 = "30s"
 release_p99 = "0s"
@@ -91,9 +117,7 @@ paused = false
 func mustParse(t testing.TB, text string) *Scenario {
 	t.Helper()
 	s, err := Parse("test.toml", []byte(text))
-	if err != nil {
-		t.Fatal(err)
-	}
+	must.NoError(t, err)
 	return s
 }
 
@@ -131,8 +155,12 @@ func TestErrorsNameFileLineAndKey(t *testing.T) {
 		head + "[[traffic]]\nburns = 1\namounts = [{share = 1, most = 1}]":               `test.toml:4: unknown key`,
 
 		fault + "until = \"1s\"":                                             `test.toml:6: unknown key "fault.until"`,
+		fault + "do = \"flood\"\ncount = 10\nbatch = 513":                    `test.toml:8: fault[1].batch: must be from 1`,
+		fault + "do = \"lie\"\nmode = \"censor\"\npace = 0.5":                `test.toml:8: fault[1].pace: means nothing to the lie censor`,
 		fault + "do = \"melt\"":                                              `test.toml:6: fault[1].do: "melt" is not a verb`,
 		fault + "do = \"kill\"\ntarget = \"signer-6\"":                       `test.toml:7: fault[1].target: "signer-6" is not a target`,
+		fault + "do = \"reorg\"\ndepth = 2\nreplace_with = 0":                `test.toml:8: fault[1].replace_with: must be at least 1`,
+		fault + "do = \"kill\"\ncatch_up = true":                             `test.toml:7: fault[1].catch_up: means nothing to kill`,
 		fault + "do = \"halt\"\ntarget = \"signer-1\"":                       `test.toml:7: fault[1].target: halt acts on a whole ledger`,
 		fault + "do = \"lag\"\ntarget = \"monitor/brindle\"":                 `test.toml:5: fault[1].behind: is missing`,
 		fault + "do = \"kill\"\ntarget = \"monitor\"\ndepth = 1":             `test.toml:8: fault[1].depth: means nothing to kill`,
@@ -146,7 +174,7 @@ func TestErrorsNameFileLineAndKey(t *testing.T) {
 }
 
 func TestTargets(t *testing.T) {
-	if node := Target("signer-4/brindle"); node.Kind() != SignerNode || node.Index() != 4 || node.Chain() != Brindle {
+	if node := Target("signer-4/brindle"); node.Kind() != SignerNode || node.Index() != 4 || node.Chain() != protocol.Brindle {
 		t.Errorf("%s is kind %d, index %d, on %s", node, node.Kind(), node.Index(), node.Chain())
 	}
 	for target, want := range map[Target][]Target{
@@ -164,7 +192,7 @@ func TestTargets(t *testing.T) {
 // parses is written back as the same scenario.
 func FuzzParse(f *testing.F) {
 	f.Add([]byte(everyKey))
-	shipped, _ := filepath.Glob("../../scenarios/*.toml")
+	shipped, _ := filepath.Glob("../scenarios/*.toml")
 	for _, path := range shipped {
 		if _, err := Load(path); err != nil {
 			f.Fatal(err)
@@ -178,9 +206,7 @@ func FuzzParse(f *testing.F) {
 			return
 		}
 		written, err := s.Marshal()
-		if err != nil {
-			t.Fatal(err)
-		}
+		must.NoError(t, err)
 		if len(s.Traffic) == 0 {
 			s.Traffic = nil
 		}

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
+
+	"trestle.example/trestle/protocol"
 )
 
 // fundAllBalance is what fund_all gives every user on each ledger, besides what it will send.
@@ -15,10 +17,12 @@ const fundAllBalance = 100 * Unit
 
 // Transfer is one deposit or burn that a user will send.
 type Transfer struct {
-	At        time.Duration // from the start of the run
+	At        time.Duration // when it is sent, from the start of the run
 	Amount    uint64        // base units
-	Nonce     uint64        // how many transfers the sender has sent on this ledger before
+	Nonce     uint64        // how many transactions the sender has sent on this ledger before
 	Sender    User
+	Batched   bool // it is sent by depositMany or burnMany
+	Nth       int  // its index in its transaction
 	From, To  common.Address
 	ToRefused bool // the other ledger will not credit To
 }
@@ -27,6 +31,7 @@ type Transfer struct {
 type Schedule struct {
 	Scenario *Scenario
 	// Transfers holds the deposits (at Ashgrove) and the burns (at Brindle), in order of time.
+	// The transfers of a batch are adjacent.
 	Transfers [2][]Transfer
 
 	everyone []common.Address // with fund_all only
@@ -43,12 +48,12 @@ type Opening struct {
 // Schedule draws every transfer from the seed.
 func (s *Scenario) Schedule() *Schedule {
 	schedule := &Schedule{Scenario: s}
-	var recipients [2][]User
+	var drafts [2][]draft
 	wanted := map[User]int{}
-	for _, chain := range Chains {
-		schedule.Transfers[chain], recipients[chain] = s.draw(chain)
-		for i, t := range schedule.Transfers[chain] {
-			wanted[t.Sender], wanted[recipients[chain][i]] = 0, 0
+	for _, chain := range protocol.Sides {
+		drafts[chain] = s.intoTransactions(chain, s.draw(chain))
+		for _, d := range drafts[chain] {
+			wanted[d.Sender], wanted[d.recipient] = 0, 0
 		}
 	}
 	if s.Users.FundAll {
@@ -64,47 +69,69 @@ func (s *Scenario) Schedule() *Schedule {
 	if s.Users.FundAll {
 		schedule.everyone = addresses
 	}
-	for _, chain := range Chains {
+	for _, chain := range protocol.Sides {
 		refused := Refused(chain.Other())
-		for i, recipient := range recipients[chain] {
-			t := &schedule.Transfers[chain][i]
-			t.From, t.To = addresses[wanted[t.Sender]], addresses[wanted[recipient]]
-			if t.ToRefused {
-				t.To = refused[recipient%refusedCount]
+		schedule.Transfers[chain] = slices.Grow(schedule.Transfers[chain], len(drafts[chain]))
+		for _, d := range drafts[chain] {
+			d.From, d.To = addresses[wanted[d.Sender]], addresses[wanted[d.recipient]]
+			if d.ToRefused {
+				d.To = refused[d.recipient%refusedCount]
 			}
+			schedule.Transfers[chain] = append(schedule.Transfers[chain], d.Transfer)
 		}
 	}
 	return schedule
 }
 
-// draw makes one ledger's transfers, less their addresses. Each ledger has its
+// draft is a transfer that has no addresses yet.
+type draft struct {
+	Transfer
+	recipient User
+}
+
+// draw makes one ledger's transfers, in order of arrival. Each ledger has its
 // own random stream, so that changing the burns leaves the deposits as they were.
-func (s *Scenario) draw(chain Chain) (transfers []Transfer, recipients []User) {
+func (s *Scenario) draw(chain protocol.Side) (drafts []draft) {
 	random := rand.New(rand.NewPCG(uint64(s.Seed), uint64(chain)))
-	nonces := map[User]uint64{}
+	// Apps and partners are drawn from another stream, so that they leave a seed's amounts and arrivals as they were.
+	companies := rand.New(rand.NewPCG(uint64(s.Seed), uint64(chain)+2))
 	for i, phase := range s.Traffic {
-		rate, refusedShare := phase.Deposits, phase.StuckShare
-		if chain == Brindle {
-			rate, refusedShare = phase.Burns, phase.BlockedShare
+		rate, refusedShare, batched := phase.Deposits, phase.StuckShare, phase.BatchDeposits
+		if chain == protocol.Brindle {
+			rate, refusedShare, batched = phase.Burns, phase.BlockedShare, phase.BatchBurns
 		}
 		if rate == 0 {
 			continue
 		}
 		end := s.phaseEnd(i).Seconds()
 		for at := phase.At.Seconds() + random.ExpFloat64()/rate; at < end; at += random.ExpFloat64() / rate {
-			sender := s.Users.draw(random)
-			transfers = append(transfers, Transfer{
+			d := draft{Transfer{
+				Sender:    s.Users.draw(random),
 				At:        time.Duration(at * float64(time.Second)),
 				Amount:    drawAmount(random, phase.Amounts) * Unit,
-				Nonce:     nonces[sender],
-				Sender:    sender,
+				Batched:   batched,
 				ToRefused: random.Float64() < refusedShare,
-			})
-			recipients = append(recipients, s.Users.draw(random))
-			nonces[sender]++
+			}, s.Users.draw(random)}
+			if batched {
+				d.Sender = User(s.Users.Count + companies.IntN(s.Users.Apps))
+			}
+			if chain == protocol.Brindle && s.Users.Partners > 0 {
+				d.recipient = User(s.Users.Count + s.Users.Apps + companies.IntN(s.Users.Partners))
+			}
+			drafts = append(drafts, d)
 		}
 	}
-	return transfers, recipients
+	return drafts
+}
+
+// PhaseAt returns the traffic at a moment of the run, which is none before the first phase and after the last.
+func (s *Scenario) PhaseAt(at time.Duration) Phase {
+	for i, phase := range s.Traffic {
+		if phase.At.Duration <= at && at < s.phaseEnd(i) {
+			return phase
+		}
+	}
+	return Phase{}
 }
 
 func (s *Scenario) phaseEnd(i int) time.Duration {
@@ -138,7 +165,7 @@ func drawAmount(random *rand.Rand, bands []Band) uint64 {
 }
 
 // Opening works out one ledger's genesis: each sender has what it will send.
-func (s *Schedule) Opening(chain Chain) Opening {
+func (s *Schedule) Opening(chain protocol.Side) Opening {
 	opening := Opening{Balances: map[common.Address]uint64{}, Refused: Refused(chain)}
 	give := func(to common.Address, amount uint64) {
 		opening.Balances[to] += amount
@@ -146,14 +173,17 @@ func (s *Schedule) Opening(chain Chain) Opening {
 	}
 	for _, t := range s.Transfers[chain] {
 		give(t.From, t.Amount)
-		if t.Nonce == 0 {
+		if t.Nonce == 0 && t.Nth == 0 {
 			opening.Senders = append(opening.Senders, t.From)
 		}
 	}
 	for _, user := range s.everyone {
 		give(user, fundAllBalance)
 	}
-	if idle := s.Scenario.Users.IdleSupply; chain == Brindle && idle > 0 {
+	if flooded := s.Scenario.Flooded(chain); flooded > 0 {
+		give(Flooder, uint64(flooded)*FloodAmount)
+	}
+	if idle := s.Scenario.Users.IdleSupply; chain == protocol.Brindle && idle > 0 {
 		give(IdleHolder, idle*Unit)
 	}
 	return opening

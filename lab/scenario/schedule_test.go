@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
+
+	"trestle.example/trestle/protocol"
 )
 
 const uneven = `seed = 3
@@ -41,11 +43,11 @@ func TestScheduleFollowsTheSeed(t *testing.T) {
 		t.Error("one seed gave two schedules")
 	}
 	s.Traffic[0].Burns *= 2
-	if !reflect.DeepEqual(first[Ashgrove], s.Schedule().Transfers[Ashgrove]) {
+	if !reflect.DeepEqual(first[protocol.Ashgrove], s.Schedule().Transfers[protocol.Ashgrove]) {
 		t.Error("changing the burns changed the deposits")
 	}
 	s.Seed++
-	if reflect.DeepEqual(first[Ashgrove], s.Schedule().Transfers[Ashgrove]) {
+	if reflect.DeepEqual(first[protocol.Ashgrove], s.Schedule().Transfers[protocol.Ashgrove]) {
 		t.Error("two seeds gave one schedule")
 	}
 }
@@ -56,21 +58,21 @@ func TestScheduleHasTheShapeAskedFor(t *testing.T) {
 	for user := range User(5) {
 		hot = append(hot, user.Address())
 	}
-	stuck, blocked := Refused(Brindle), Refused(Ashgrove)
+	stuck, blocked := Refused(protocol.Brindle), Refused(protocol.Ashgrove)
 	for name, c := range map[string]struct {
-		chain Chain
+		chain protocol.Side
 		want  float64
 		is    func(Transfer) bool
 	}{
-		"deposits":          {Ashgrove, 10_000, func(Transfer) bool { return true }},
-		"late deposits":     {Ashgrove, 0, func(t Transfer) bool { return t.At >= 10*time.Second }},
-		"hot senders":       {Ashgrove, 3_000, func(t Transfer) bool { return slices.Contains(hot, t.From) }},
-		"hot recipients":    {Ashgrove, 2_700, func(t Transfer) bool { return slices.Contains(hot, t.To) }},
-		"stuck":             {Ashgrove, 1_000, func(t Transfer) bool { return slices.Contains(stuck, t.To) }},
-		"lower half by log": {Ashgrove, 4_500, func(t Transfer) bool { return t.Amount < 100*Unit }},
-		"the fixed band":    {Ashgrove, 1_000, func(t Transfer) bool { return t.Amount == 5_000*Unit }},
-		"burns":             {Brindle, 1_100, func(Transfer) bool { return true }},
-		"blocked":           {Brindle, 1_000, func(t Transfer) bool { return slices.Contains(blocked, t.To) }},
+		"deposits":          {protocol.Ashgrove, 10_000, func(Transfer) bool { return true }},
+		"late deposits":     {protocol.Ashgrove, 0, func(t Transfer) bool { return t.At >= 10*time.Second }},
+		"hot senders":       {protocol.Ashgrove, 3_000, func(t Transfer) bool { return slices.Contains(hot, t.From) }},
+		"hot recipients":    {protocol.Ashgrove, 2_700, func(t Transfer) bool { return slices.Contains(hot, t.To) }},
+		"stuck":             {protocol.Ashgrove, 1_000, func(t Transfer) bool { return slices.Contains(stuck, t.To) }},
+		"lower half by log": {protocol.Ashgrove, 4_500, func(t Transfer) bool { return t.Amount < 100*Unit }},
+		"the fixed band":    {protocol.Ashgrove, 1_000, func(t Transfer) bool { return t.Amount == 5_000*Unit }},
+		"burns":             {protocol.Brindle, 1_100, func(Transfer) bool { return true }},
+		"blocked":           {protocol.Brindle, 1_000, func(t Transfer) bool { return slices.Contains(blocked, t.To) }},
 	} {
 		got := 0.0
 		for _, transfer := range schedule.Transfers[c.chain] {
@@ -86,7 +88,7 @@ func TestScheduleHasTheShapeAskedFor(t *testing.T) {
 
 func TestOpeningPaysForExactlyWhatIsSent(t *testing.T) {
 	schedule := mustParse(t, uneven).Schedule()
-	for _, chain := range Chains {
+	for _, chain := range protocol.Sides {
 		opening := schedule.Opening(chain)
 		nonces := map[common.Address]uint64{}
 		for _, transfer := range schedule.Transfers[chain] {
@@ -108,9 +110,44 @@ func TestOpeningPaysForExactlyWhatIsSent(t *testing.T) {
 	}
 }
 
+func TestAppsSendTheSameTransfersInBatchesWithinASecond(t *testing.T) {
+	s := mustParse(t, uneven)
+	arrivals := s.Schedule().Transfers[protocol.Ashgrove]
+	for _, apps := range []int{1, 7} { // One app fills its batches before the second is over.
+		s.Users.Apps, s.Users.Partners, s.Traffic[0].BatchDeposits = apps, 2, true
+		schedule := s.Schedule()
+		type terms struct {
+			to     common.Address
+			amount uint64
+		}
+		waiting, senders, batches := map[terms][]time.Duration{}, map[User]bool{}, 0
+		for _, d := range arrivals {
+			waiting[terms{d.To, d.Amount}] = append(waiting[terms{d.To, d.Amount}], d.At)
+		}
+		for _, d := range schedule.Transfers[protocol.Ashgrove] {
+			key := terms{d.To, d.Amount}
+			if len(waiting[key]) == 0 || d.At < waiting[key][0] || d.At > waiting[key][0]+time.Second || d.Nth >= largestBatch {
+				t.Fatalf("%+v is sent, and such transfers arrived at %v", d, waiting[key])
+			}
+			if waiting[key], senders[d.Sender] = waiting[key][1:], true; d.Nth == 0 {
+				batches++
+			}
+		}
+		partners := map[common.Address]bool{}
+		for _, burn := range schedule.Transfers[protocol.Brindle] {
+			if !burn.ToRefused {
+				partners[burn.To] = true
+			}
+		}
+		if sent := len(schedule.Transfers[protocol.Ashgrove]); sent != len(arrivals) || batches > sent/100 || len(senders) != apps || len(partners) != 2 {
+			t.Errorf("%d of %d deposits, in %d batches from %d apps, and %d partners", sent, len(arrivals), batches, len(senders), len(partners))
+		}
+	}
+}
+
 func TestFundAllFundsEveryone(t *testing.T) {
 	schedule := mustParse(t, "duration = \"1s\"\n[users]\ncount = 50\nfund_all = true").Schedule()
-	for _, chain := range Chains {
+	for _, chain := range protocol.Sides {
 		if balances := schedule.Opening(chain).Balances; len(balances) != 50 || balances[User(49).Address()] == 0 {
 			t.Errorf("%s funds %d users", chain, len(balances))
 		}

@@ -5,6 +5,8 @@ import (
 	"regexp"
 	"strconv"
 	"strings"
+
+	"trestle.example/trestle/protocol"
 )
 
 // Target names what a fault acts on, such as "signer-2/brindle".
@@ -66,11 +68,11 @@ func (t Target) Index() int {
 }
 
 // Chain is the ledger in the target's name. It means nothing for a kind without one.
-func (t Target) Chain() Chain {
-	if strings.Contains(string(t), Brindle.String()) {
-		return Brindle
+func (t Target) Chain() protocol.Side {
+	if strings.Contains(string(t), protocol.Brindle.String()) {
+		return protocol.Brindle
 	}
-	return Ashgrove
+	return protocol.Ashgrove
 }
 
 // Processes expands an operator to its three processes and a whole ledger to

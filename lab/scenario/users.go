@@ -8,6 +8,8 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/crypto"
+
+	"trestle.example/trestle/protocol"
 )
 
 // User is a user's index. Its key depends on nothing else, so every scenario
@@ -26,12 +28,15 @@ func (u User) Address() common.Address { return crypto.PubkeyToAddress(u.Key().P
 // IdleHolder holds the scenario's idle supply on Brindle. Nobody has its key.
 var IdleHolder = keylessAddress("idle holder", 0)
 
+// Flooder is the contract that sends, and receives, every transfer of a flood. It has this address on both ledgers.
+var Flooder = keylessAddress("flooder", 0)
+
 // refusedCount is how many recipients each ledger refuses to credit.
 const refusedCount = 16
 
 // Refused lists the addresses that a ledger will not credit: the dollar token's
 // blocklist on Ashgrove, the refused recipients on Brindle. No user is among them.
-func Refused(c Chain) []common.Address {
+func Refused(c protocol.Side) []common.Address {
 	addresses := make([]common.Address, refusedCount)
 	for i := range addresses {
 		addresses[i] = keylessAddress("refused on "+c.String(), i)

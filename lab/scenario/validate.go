@@ -4,6 +4,9 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"time"
+
+	"trestle.example/trestle/protocol"
 )
 
 // Bounds that keep a mistyped file from exhausting memory or overflowing a sum.
@@ -11,7 +14,11 @@ const (
 	maxUsers      = 100_000_000
 	maxTransfers  = 100_000_000
 	maxWholeUnits = 1_000_000_000_000
+	maxRefill     = 365 * 24 * time.Hour
 )
+
+// minGas leaves room in a transaction for a small delivery.
+const minGas = 2_000_000
 
 // keyError is a complaint about one key, named by its path: "fault[2].depth".
 type keyError struct{ path, problem string }
@@ -31,13 +38,16 @@ func (s *Scenario) Validate() error {
 	if s.Duration.Duration <= 0 {
 		return badKey("duration", "is missing or zero: say how long traffic lasts, such as \"5m\"")
 	}
-	for _, chain := range Chains {
+	for _, chain := range protocol.Sides {
 		if err := s.Ledger(chain).validate(); err != nil {
 			return err.within("%s", chain)
 		}
 	}
 	if err := s.Caps.validate(); err != nil {
 		return err.within("caps")
+	}
+	if err := s.Providers.validate(); err != nil {
+		return err.within("providers")
 	}
 	if err := s.Users.validate(); err != nil {
 		return err.within("users")
@@ -46,6 +56,9 @@ func (s *Scenario) Validate() error {
 	for i, phase := range s.Traffic {
 		if err := phase.validate(); err != nil {
 			return err.within("traffic[%d]", i)
+		}
+		if (phase.BatchDeposits || phase.BatchBurns) && s.Users.Apps == 0 {
+			return badKey("apps", "must be 1 or more, because traffic[%d] is sent in batches", i).within("users")
 		}
 		if i > 0 && phase.At.Duration <= s.Traffic[i-1].At.Duration {
 			return badKey("at", "must be later than the phase before it").within("traffic[%d]", i)
@@ -63,7 +76,7 @@ func (s *Scenario) Validate() error {
 	return nil
 }
 
-func (l Ledger) validate() *keyError {
+func (l ChainSettings) validate() *keyError {
 	switch {
 	case l.BlockTime.Duration <= 0:
 		return badKey("block_time", "must be above zero")
@@ -71,6 +84,10 @@ func (l Ledger) validate() *keyError {
 		return badKey("reorg_depth", "must be [least, most], starting at 1 or more")
 	case len(l.Confirmations) != len(LaneLimits) || l.Confirmations[0] < 1 || !slices.IsSorted(l.Confirmations):
 		return badKey("confirmations", "must be three depths, one a lane, that start at 1 or more and never fall")
+	case l.GasLimit != 0 && l.GasLimit < minGas:
+		return badKey("gas_limit", "must be at least %d", minGas)
+	case l.MaxTxGas != 0 && l.MaxTxGas < minGas:
+		return badKey("max_tx_gas", "must be at least %d", minGas)
 	}
 	return nil
 }
@@ -82,6 +99,19 @@ func (c Caps) validate() *keyError {
 			return badKey(keys[i], "must be at most %d", uint64(maxWholeUnits))
 		}
 	}
+	if refill := c.BurstRefill.Duration; refill%time.Second != 0 || refill > maxRefill {
+		return badKey("burst_refill", "must be whole seconds, and at most a year")
+	}
+	return nil
+}
+
+func (p Providers) validate() *keyError {
+	keys := []string{"max_reply_mib", "max_logs", "fee_cap"}
+	for i, limit := range []float64{p.MaxReplyMiB, float64(p.MaxLogs), p.FeeCap} {
+		if !(limit >= 0 && limit <= maxWholeUnits) {
+			return badKey(keys[i], "must be above zero, or left out")
+		}
+	}
 	return nil
 }
 
@@ -91,6 +121,10 @@ func (u Users) validate() *keyError {
 		return badKey("count", "must be from 1 to %d", maxUsers)
 	case u.Hot < 0 || u.Hot > u.Count:
 		return badKey("hot", "must be from 0 to count")
+	case u.Apps < 0 || u.Apps > maxUsers:
+		return badKey("apps", "must be from 0 to %d", maxUsers)
+	case u.Partners < 0 || u.Partners > maxUsers:
+		return badKey("partners", "must be from 0 to %d", maxUsers)
 	case u.IdleSupply > maxWholeUnits:
 		return badKey("idle_supply", "must be at most %d", uint64(maxWholeUnits))
 	}

@@ -7,6 +7,7 @@ import (
 	"github.com/ethereum/go-ethereum/core/types"
 
 	"trestle.example/trestle/contracts/bindings"
+	"trestle.example/trestle/internal/must"
 	"trestle.example/trestle/protocol"
 )
 
@@ -16,6 +17,8 @@ type books struct {
 	outbox   [protocol.Lanes][]*item
 	consumed protocol.Checkpoint
 	spends   []spend
+	// depths are what entries of the next block will need, and finalAt is the height at which this block's become final.
+	depths, finalAt [protocol.Lanes]uint64
 	// endings are this block's alone.
 	endings []ending
 }
@@ -29,9 +32,10 @@ type item struct {
 	finalAt  int // tick
 }
 
+// spend is what a delivery took from each cap.
 type spend struct {
-	time  uint64
-	value protocol.Amount
+	time         uint64
+	daily, burst protocol.Amount
 }
 
 // ending is an entry that an inbox consumed, and what the ledger did about it.
@@ -59,15 +63,17 @@ const (
 )
 
 var (
-	queuedEvent    = vault.GetABI().Events[bindings.VaultQueuedEventName].ID
-	deliveredEvent = vault.GetABI().Events[bindings.VaultDeliveredEventName].ID
-	parkedEvent    = vault.GetABI().Events[bindings.VaultParkedEventName].ID
-	transferEvent  = dollar.GetABI().Events[bindings.DollarTokenTransferEventName].ID
+	queuedEvent        = vault.GetABI().Events[bindings.VaultQueuedEventName].ID
+	deliveredEvent     = vault.GetABI().Events[bindings.VaultDeliveredEventName].ID
+	parkedEvent        = vault.GetABI().Events[bindings.VaultParkedEventName].ID
+	confirmationsEvent = vault.GetABI().Events[bindings.VaultConfirmationsSetEventName].ID
+	sizeEvent          = vault.GetABI().Events[bindings.VaultCheckpointSizeSetEventName].ID
+	transferEvent      = dollar.GetABI().Events[bindings.DollarTokenTransferEventName].ID
 )
 
-func openBooks(s side) books {
-	b := books{consumed: deployment.Route((1 - s).direction()).Origin()}
-	for lane, origin := range deployment.Route(s.direction()).Origin() {
+func openBooks(s protocol.Side, depths [protocol.Lanes]uint64) books {
+	b := books{depths: depths, consumed: deployment.Route((1 - s).Outbound()).Origin()}
+	for lane, origin := range deployment.Route(s.Outbound()).Origin() {
 		b.outbox[lane] = []*item{{Position: origin, final: true}}
 	}
 	return b
@@ -88,63 +94,107 @@ func (b books) holds(lane int, position protocol.Position) bool {
 // enter returns the books after one more block. It pairs each thing that the bridge handed out with an entry consumed.
 func (o *oracle) enter(l *ledger, kept books, b *block) books {
 	kept.endings = nil
+	for lane, depth := range kept.depths { // No entry is final before those ahead of it.
+		kept.finalAt[lane] = max(kept.finalAt[lane], b.Number+depth-1)
+	}
 	for _, r := range b.receipts {
 		var effects []effect
-		for _, log := range r.logs {
+		prepaid := map[common.Address]protocol.Amount{}
+		for _, log := range r.Logs {
 			if log.Address == l.Bridge && log.Topics[0] == deliveredEvent {
-				kept.deliver(o.w, must(vault.UnpackDeliveredEvent(&log)), effects, b.Time)
+				kept.deliver(o.w, must.Get(vault.UnpackDeliveredEvent(&log)), effects, prepaid, b.Time)
 				effects = nil
-			} else if e, found := o.effectOf(l, &kept, &log); found {
-				effects = append(effects, e)
+			} else {
+				effects = append(effects, o.effectsOf(l, &kept, &log)...)
 			}
 		}
-		if len(effects) > 0 {
-			o.w.fail(moneyAstray, "%s block %d: %+v came of no entry", l.side, b.Number, effects)
+		if len(effects)+len(prepaid) > 0 {
+			o.w.fail(moneyAstray, "%s block %d: %+v and %v came of no entry", l.Side, b.Number, effects, prepaid)
 		}
 	}
 	return kept
 }
 
-func (o *oracle) effectOf(l *ledger, kept *books, log *types.Log) (e effect, found bool) {
+func (o *oracle) effectsOf(l *ledger, kept *books, log *types.Log) (effects []effect) {
 	switch log.Topics[0] {
 	case queuedEvent:
-		event := must(vault.UnpackQueuedEvent(log))
-		entry := protocol.Entry{
-			Kind: protocol.Kind(event.Kind), Sender: event.Sender, Recipient: event.Recipient,
-			Amount: protocol.Amount(event.Amount.Uint64()), Detail: event.Detail.Uint64(),
+		event := must.Get(vault.UnpackQueuedEvent(log))
+		lane := slices.Clip(kept.outbox[event.Lane])
+		for record := range slices.Chunk(event.Records, protocol.EntrySize+common.HashLength) {
+			entry, last := protocol.UnpackEntry(record), lane[len(lane)-1]
+			position := last.Extend(entry)
+			if o.items[position.Hash] == nil {
+				o.items[position.Hash] = &item{Entry: entry, Position: position, previous: last}
+			}
+			if lane = append(lane, o.items[position.Hash]); entry.Kind == protocol.Refund {
+				effects = append(effects, effect{refunded, entry.Recipient, entry.Amount, entry.Detail})
+			}
 		}
-		lane := &kept.outbox[event.Lane]
-		last := (*lane)[len(*lane)-1]
-		position := last.Extend(entry)
-		if o.items[position.Hash] == nil {
-			o.items[position.Hash] = &item{Entry: entry, Position: position, previous: last}
+		kept.outbox[event.Lane] = lane
+	case confirmationsEvent:
+		for lane, depth := range must.Get(vault.UnpackConfirmationsSetEvent(log)).Confirmations {
+			kept.depths[lane] = uint64(depth)
 		}
-		*lane = append(slices.Clip(*lane), o.items[position.Hash])
-		return effect{refunded, entry.Recipient, entry.Amount, entry.Detail}, entry.Kind == protocol.Refund
+	case sizeEvent:
+		l.sizes = append(l.sizes, uint64(must.Get(vault.UnpackCheckpointSizeSetEvent(log)).Size))
 	case parkedEvent:
-		event := must(vault.UnpackParkedEvent(log))
-		return effect{kind: parked, to: event.Creditor, amount: protocol.Amount(event.Amount.Uint64())}, true
+		event := must.Get(vault.UnpackParkedEvent(log))
+		return []effect{{kind: parked, to: event.Creditor, amount: protocol.Amount(event.Amount.Uint64())}}
 	case transferEvent:
 		from, to := common.BytesToAddress(log.Topics[1][:]), common.BytesToAddress(log.Topics[2][:])
-		e = effect{kind: paid, to: to, amount: protocol.Amount(common.BytesToHash(log.Data).Big().Uint64())}
+		amount := protocol.Amount(common.BytesToHash(log.Data).Big().Uint64())
 		if from == (common.Address{}) {
-			e.kind = minted
+			return []effect{{kind: minted, to: to, amount: amount}}
+		} else if from == l.Bridge && to != l.Bridge {
+			return []effect{{kind: paid, to: to, amount: amount}}
 		}
-		return e, e.kind == minted || (from == l.Bridge && to != l.Bridge)
 	}
-	return e, false
+	return effects
 }
 
-func (b *books) deliver(w *world, event *bindings.VaultDelivered, effects []effect, time uint64) {
-	entries, lane := must(protocol.UnpackEntries(event.Entries)), int(event.Lane)
-	if len(entries) != len(effects) {
+func isExpired(e protocol.Entry, time uint64) bool {
+	return e.Kind == protocol.Deposit && time > e.Detail
+}
+
+// splitPayouts gives each entry an effect of its own. The Vault pays a recipient once in a delivery, at its first entry,
+// and prepaid keeps the rest of that payment for the later ones.
+func splitPayouts(entries []protocol.Entry, effects []effect, prepaid map[common.Address]protocol.Amount) (split []effect) {
+	for _, entry := range entries {
+		to := entry.Recipient
+		if prepaid[to] == 0 && len(effects) > 0 {
+			next := effects[0]
+			if effects = effects[1:]; next.kind != paid || next.to != to || next.amount <= entry.Amount {
+				split = append(split, next)
+				continue
+			}
+			prepaid[to] = next.amount
+		}
+		if prepaid[to] >= entry.Amount {
+			split = append(split, effect{kind: paid, to: to, amount: entry.Amount})
+			if prepaid[to] -= entry.Amount; prepaid[to] == 0 {
+				delete(prepaid, to)
+			}
+		}
+	}
+	return append(split, effects...)
+}
+
+func (b *books) deliver(w *world, event *bindings.VaultDelivered, effects []effect, prepaid map[common.Address]protocol.Amount, time uint64) {
+	entries, lane := must.Get(protocol.UnpackEntries(event.Entries)), int(event.Lane)
+	if effects = splitPayouts(entries, effects, prepaid); len(entries) != len(effects) {
 		w.fail(moneyAstray, "%d entries of lane %d had the effects %+v", len(entries), lane, effects)
 	}
 	spent := spend{time: time}
 	for i, entry := range entries {
+		isCredited := effects[i].kind == minted || effects[i].kind == paid
+		if isCredited != (event.Uncredited.Bit(int(b.consumed[lane].Count%protocol.ChunkSize)) == 0) {
+			w.fail(moneyAstray, "a delivery's log says the opposite of the effect %+v", effects[i])
+		}
 		b.consumed[lane] = b.consumed[lane].Extend(entry)
 		b.endings = append(b.endings, ending{entry, lane, b.consumed[lane], effects[i]})
-		spent.value += entry.Amount
+		if spent.burst += entry.Amount; !isExpired(entry, time) {
+			spent.daily += entry.Amount
+		}
 	}
 	b.spends = append(slices.Clip(b.spends), spent)
 }
@@ -156,7 +206,7 @@ func (e ending) rightEffect(time uint64) effect {
 		return effect{kind: parked, to: e.Recipient, amount: e.Amount}
 	case e.Kind != protocol.Deposit:
 		return effect{kind: paid, to: e.Recipient, amount: e.Amount}
-	case e.Recipient == shunned || time > e.Detail:
+	case e.Recipient == shunned || isExpired(e.Entry, time):
 		return effect{refunded, e.Sender, e.Amount, e.Count}
 	default:
 		return effect{kind: minted, to: e.Recipient, amount: e.Amount}

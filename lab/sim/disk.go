@@ -5,6 +5,7 @@ import (
 	"maps"
 
 	"trestle.example/trestle/internal/signer"
+	"trestle.example/trestle/protocol"
 )
 
 // disk is a signer's data folder, with all the freedom that the contract of signer.Store leaves it.
@@ -21,7 +22,7 @@ type disk struct {
 
 // folio names one record.
 type folio struct {
-	source side
+	source protocol.Side
 	epoch  uint64
 }
 
@@ -36,7 +37,7 @@ func (d *disk) restore(records map[folio]signer.Record) {
 // store is one direction's part of a disk.
 type store struct {
 	*disk
-	source side
+	source protocol.Side
 }
 
 func (s store) Load(epoch uint64) (signer.Record, error) {

@@ -5,13 +5,15 @@
 //
 //	sim.go, world.go      one run, and the tick that drives it
 //	setup.go, story.go    what a seed draws: the bridge's settings, and the plot
-//	ledger.go, evm.go     two ledgers: blocks, a pool, reorgs
+//	ledger.go             two ledgers: blocks, a pool, reorgs
 //	node.go, disk.go      what a service sees of a ledger, and what a signer keeps
+//	distance.go           round trips, providers' limits, and the threads that wait for replies
 //	services.go           the code under test, as processes that crash and restart
 //	people.go             users and the admin
 //	faults.go             what goes wrong by accident
 //	liars.go, garble.go   and on purpose
 //	oracle.go, books.go   what must never happen
+//	reverts.go            why a batch reverted
 //	progress.go           what must happen once the faults end
 //
 // The oracle shares no logic with the services. It works from the blocks, which it sees directly.

@@ -2,8 +2,12 @@ package sim
 
 import (
 	"maps"
+	"math"
 	"slices"
 	"time"
+
+	"trestle.example/trestle/internal/evmtest"
+	"trestle.example/trestle/protocol"
 )
 
 // fault starts some trouble, and returns what ends it, or nil if it is over at once.
@@ -36,12 +40,15 @@ var nodeFaults = []fault{
 		n.seen, n.replayedUntil = max(n.seen-w.between(1, 60), 0), w.ticks
 		return set(&n.replays, true)
 	}},
+	{"node slow", func(w *world) func() {
+		return pick(w, w.hosts()...).congest(time.Duration(pick(w, 300, 800, 3_000)) * time.Millisecond)
+	}},
 	{"node mishandles sends", func(w *world) func() { return set(&pick(w, pick(w, w.coordinators...).nodes[:]...).badSender, true) }},
 	{"node lies to its signer", (*world).deceive},
 }
 
 var ledgerFaults = []fault{
-	shallowReorg, shallowReorg, shallowReorg,
+	shallowReorg, shallowReorg, shallowReorg, shorterBranch, sequencerStall,
 	{"ledger halts", func(w *world) func() { return set(&w.anyLedger().halted, true) }},
 	{"pool lost", func(w *world) func() { w.anyLedger().pool = nil; return nil }},
 	{"tips soar", func(w *world) func() { return set(&w.anyLedger().minTip, pick[int64](w, 3, 40, 2_000)*gwei) }},
@@ -57,22 +64,61 @@ var ledgerFaults = []fault{
 	}},
 	{"flood", func(w *world) func() {
 		l := w.anyLedger()
-		l.submit(w.transfers(l, w.between(5, 20), pick(w, []int{0}, []int{2}, []int{1, 2}, []int{0, 1, 2})...))
+		w.flood(l, pick(w, w.between(5, 20), w.between(5, 20), w.between(20, 90)), pick(w, []int{0}, []int{2}, []int{1, 2}, []int{0, 1, 2})...)
 		return nil
 	}},
 }
 
+var tagFaults = []fault{
+	{"tag stalls", func(w *world) func() { return set(&w.anyLedger().tagStalled, true) }},
+	{"signer's tag late", func(w *world) func() {
+		return set(&pick(w, w.anySigner().nodes[:]...).tagLag, uint64(w.between(1, 20)))
+	}},
+	{"any tag late", func(w *world) func() { return set(&w.anyNode().tagLag, uint64(w.between(1, 20))) }},
+}
+
 var shallowReorg = fault{"reorg", func(w *world) func() {
-	// As deep as the promises allow: one block short of the shallowest lane.
 	l := w.anyLedger()
-	lowest, height := l.peak-min(l.depths[0]-1, l.peak), l.head().Number
+	lowest, height := l.lowestFork(), l.head().Number
 	if lowest < height {
 		fork := pick(w, lowest, uint64(w.between(int(lowest), int(height-1))))
 		depth := int(height - fork)
-		l.reorg(fork, pick(w, depth, depth, w.between(1, depth)), pick(w, 0, 0.5, 1))
+		l.reorg(fork, timesOf(l.chain()[fork+1:][:pick(w, depth, depth, w.between(1, depth))]), pick(w, 0, 0.5, 1))
 	}
 	return nil
 }}
+
+// shorterBranch takes confirmations away from entries that were final. The new branch has missed some slots, so its
+// blocks may carry any of the old ones' timestamps, or the present time.
+var shorterBranch = fault{"shorter branch", func(w *world) func() {
+	l := w.anyLedger()
+	fork := l.lowestFork()
+	if depth := int(l.head().Number - fork); depth > 1 {
+		slots := timesOf(l.chain()[fork+1:])
+		if len(l.missed) == 0 {
+			slots = append(slots, max(l.clock(), l.head().Time))
+		}
+		shuffle(w, slots)
+		times := slices.Sorted(slices.Values(slots[:pick(w, 1, w.between(1, depth-1))]))
+		l.reorg(fork, slices.Compact(times), pick(w, 0, 0.5, 1))
+	}
+	return nil
+}}
+
+// sequencerStall stops a ledger, which then makes the blocks that it missed, with the timestamps that they would have had.
+// A delivery that was sent during the stall lands in a block that is stamped before its entry was final.
+var sequencerStall = fault{"sequencer stalls", func(w *world) func() {
+	l := w.anyLedger()
+	l.stalledUntil, l.pace = w.ticks+pick(w, w.between(3, 20), w.between(20, 70)), pick(w, 2, 5, math.MaxInt)
+	return nil
+}}
+
+func timesOf(blocks []*block) (times []uint64) {
+	for _, b := range blocks {
+		times = append(times, b.Time)
+	}
+	return times
+}
 
 var hostFaults = []fault{
 	{"host frozen", func(w *world) func() { return set(&pick(w, w.hosts()...).frozen, true) }},
@@ -83,7 +129,7 @@ var hostFaults = []fault{
 	}},
 	{"disk full", func(w *world) func() { return set(&w.anySigner().disk.full, true) }},
 	{"power cut in mid-write", func(w *world) func() { return set(&w.anySigner().disk.cutsPower, true) }},
-	{"disk wiped", func(w *world) func() { w.anySigner().restore(nil); return nil }},
+	diskWiped,
 	{"disk rewound", func(w *world) func() {
 		s := w.anySigner()
 		backup := maps.Clone(s.disk.records)
@@ -99,20 +145,43 @@ var hostFaults = []fault{
 	{"coordinator restarts", func(w *world) func() { pick(w, w.coordinators...).crash(); return nil }},
 	{"feeds lossy", func(w *world) func() { return set(&pick(w, w.coordinators...).loss, pick(w, 0.5, 1)) }},
 	{"feeds slow", func(w *world) func() { return set(&pick(w, w.coordinators...).delay, w.between(1, 8)) }},
-	{"monitor off", func(w *world) func() { w.monitor.crash(); return set(&w.monitor.off, true) }},
-	{"monitor wiped", func(w *world) func() { w.monitor.crash(); w.monitor.saved = nil; return nil }},
+	monitorOff, monitorWiped,
 	{"monitor's clock ahead", func(w *world) func() { return set(&w.monitor.clockError, time.Duration(w.between(1, 15))*time.Second) }},
 }
 
-var newEpoch = fault{"new epoch", func(w *world) func() { w.wishes[ashgrove].epoch++; w.wishes[brindle].epoch++; return nil }}
+var (
+	diskWiped    = fault{"disk wiped", func(w *world) func() { w.anySigner().restore(nil); return nil }}
+	monitorLags  = fault{"monitor's node lags", func(w *world) func() { return set(&pick(w, w.monitor.nodes[:]...).lag, w.between(1, 10)) }}
+	monitorOff   = fault{"monitor off", func(w *world) func() { w.monitor.crash(); return set(&w.monitor.off, true) }}
+	monitorWiped = fault{"monitor wiped", func(w *world) func() { w.monitor.crash(); w.monitor.saved = nil; return nil }}
+)
+
+var newEpoch = fault{"new epoch", func(w *world) func() {
+	w.wishes[protocol.Ashgrove].epoch++
+	w.wishes[protocol.Brindle].epoch++
+	return nil
+}}
+
+var newConfirmations = fault{"confirmations changed", func(w *world) func() {
+	l, depths := w.anyLedger(), w.drawDepths()
+	w.wishes[l.Side].depths, l.deepest = depths, max(l.deepest, depths[2])
+	return nil
+}}
+
+// newCheckpointSize keeps to what the coordinators' limits were drawn for.
+var newCheckpointSize = fault{"checkpoint size changed", func(w *world) func() {
+	l := w.anyLedger()
+	w.wishes[l.Side].checkpointSize = pick(w, l.checkpointSize, uint64(w.between(1, min(int(l.checkpointSize), 8))))
+	return nil
+}}
 
 var adminFaults = []fault{
-	{"bridge paused", func(w *world) func() { return set(&w.wishes[w.anyLedger().side].paused, true) }},
-	{"token paused", func(w *world) func() { return set(&w.wishes[ashgrove].tokenPaused, true) }},
-	newEpoch,
+	{"bridge paused", func(w *world) func() { return set(&w.wishes[w.anyLedger().Side].paused, true) }},
+	{"token paused", func(w *world) func() { return set(&w.wishes[protocol.Ashgrove].tokenPaused, true) }},
+	newEpoch, newConfirmations, newCheckpointSize,
 	{"signer rotated", func(w *world) func() {
 		s := w.anySigner()
-		s.key.Key = newKey(w.freshHash())
+		s.key.Key = evmtest.Key(w.freshHash())
 		s.crash()
 		return nil
 	}},
@@ -126,7 +195,7 @@ func (w *world) deceive() (end func()) {
 	}
 	n := pick(w, w.signers[i].nodes[:]...)
 	blocks, invented := slices.Clone(n.chain()), []*transaction{w.transfers(n.ledger, 2, 0, 1, 2)}
-	for range n.depths[2] {
+	for range n.deepest {
 		blocks, invented = append(blocks, n.build(tip(blocks), 0, invented)), nil
 	}
 	return set(&n.fiction, blocks)

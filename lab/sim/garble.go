@@ -10,7 +10,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
 
-	"trestle.example/trestle/internal/chain"
+	"trestle.example/trestle/internal/ethrpc"
 )
 
 // garbler is a node that, while its fault lasts, now and then gives an answer that is well-formed JSON-RPC and
@@ -51,7 +51,7 @@ func (g garbler) bytes(was []byte) []byte {
 	return data
 }
 
-func (g garbler) header(header chain.Header, err error) (chain.Header, error) {
+func (g garbler) header(header ethrpc.Header, err error) (ethrpc.Header, error) {
 	if err != nil || !g.strikes() {
 		return header, err
 	}
@@ -70,14 +70,18 @@ func (g garbler) header(header chain.Header, err error) (chain.Header, error) {
 	return header, nil
 }
 
-func (g garbler) Head(ctx context.Context) (chain.Header, error) { return g.header(g.node.Head(ctx)) }
+func (g garbler) Head(ctx context.Context) (ethrpc.Header, error) { return g.header(g.node.Head(ctx)) }
 
-func (g garbler) HeaderByHash(ctx context.Context, hash common.Hash) (chain.Header, error) {
+func (g garbler) HeaderByHash(ctx context.Context, hash common.Hash) (ethrpc.Header, error) {
 	return g.header(g.node.HeaderByHash(ctx, hash))
 }
 
-func (g garbler) HeaderByNumber(ctx context.Context, number uint64) (chain.Header, error) {
+func (g garbler) HeaderByNumber(ctx context.Context, number uint64) (ethrpc.Header, error) {
 	return g.header(g.node.HeaderByNumber(ctx, number))
+}
+
+func (g garbler) HeaderByTag(ctx context.Context, tag string) (ethrpc.Header, error) {
+	return g.header(g.node.HeaderByTag(ctx, tag))
 }
 
 func (g garbler) Logs(ctx context.Context, query ethereum.FilterQuery) ([]types.Log, error) {

@@ -14,7 +14,10 @@ import (
 	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/ethereum/go-ethereum/params"
 
-	"trestle.example/trestle/internal/chain"
+	"trestle.example/trestle/internal/bridge"
+	"trestle.example/trestle/internal/ethrpc"
+	"trestle.example/trestle/internal/evmtest"
+	"trestle.example/trestle/internal/must"
 	"trestle.example/trestle/protocol"
 )
 
@@ -28,17 +31,28 @@ const (
 // ledger is the truth about one chain. Services see it only through a node.
 type ledger struct {
 	w *world
-	side
+	protocol.Side
 	protocol.End
 	terms
-	machine machine
+	evm evmtest.EVM
 
 	// history is every chain that has been canonical, oldest first.
 	history []branch
 	blocks  map[common.Hash]*block
-	// peak is the greatest height ever reached. Confirmations count from it, even while a shorter branch is canonical.
-	peak uint64
-	pool []*transaction
+	// settled is the newest block that has ever been final in some lane, even if a shorter branch is canonical now.
+	settled uint64
+	// sizes are the checkpoint sizes that the inbox has had, on any branch.
+	sizes []uint64
+	// deepest is the most confirmations that the admin has ever wished for.
+	deepest uint64
+	pool    []*transaction
+	// tagged is the finalized block, if the ledger is final by its tag.
+	tagged     uint64
+	tagStalled bool
+
+	// missed are the timestamps of blocks that are due and not yet made. From the tick stalledUntil on, pace are made at a time.
+	missed             []uint64
+	stalledUntil, pace int
 
 	halted  bool
 	baseFee int64
@@ -48,17 +62,18 @@ type ledger struct {
 type branch struct {
 	tick   int
 	blocks []*block
+	tagged uint64
 }
 
 type block struct {
-	chain.Header
+	ethrpc.Header
 	serial   int // in order of making
 	state    *state.StateDB
 	receipts []receipt
 	books    books
 	// Many services ask the same of each block. Blocks that share a state also share timeless.
 	answers, timeless map[string][]byte
-	status            *chain.Status
+	status            *bridge.Status
 }
 
 // transaction has a nonce only if a service signed it. People's transactions take whichever is next.
@@ -70,19 +85,17 @@ type transaction struct {
 	tip, feeCap int64
 	signed      bool
 	nonce       uint64
-	sentAt      uint64 // the ledger's height, if a service signed it
+	isBatch     bool // of transfers, which names its sender's latest batch whenever it is included
 }
 
 type receipt struct {
-	tx      *transaction
-	gasUsed uint64
-	err     error
-	logs    []types.Log
+	tx *transaction
+	evmtest.Receipt
 }
 
 func (l *ledger) chain() []*block { return l.history[len(l.history)-1].blocks }
 func (l *ledger) head() *block    { return tip(l.chain()) }
-func (l *ledger) other() *ledger  { return l.w.ledgers[1-l.side] }
+func (l *ledger) other() *ledger  { return l.w.ledgers[1-l.Side] }
 
 func tip(blocks []*block) *block { return blocks[len(blocks)-1] }
 
@@ -93,16 +106,21 @@ func (l *ledger) call(from, to common.Address, data []byte) *transaction {
 
 func (l *ledger) submit(tx *transaction) { l.pool = append(l.pool, tx) }
 
-// accept applies go-ethereum's rules for its pool.
-func (l *ledger) accept(signed *types.Transaction) error {
-	tx := &transaction{
-		hash: signed.Hash(), from: must(types.Sender(types.LatestSignerForChainID(l.machine.config.ChainID), signed)),
+func (l *ledger) decode(signed *types.Transaction) *transaction {
+	return &transaction{
+		hash: signed.Hash(), from: must.Get(types.Sender(types.LatestSignerForChainID(l.evm.Rules.ChainID), signed)),
 		to: *signed.To(), data: signed.Data(), gas: signed.Gas(), signed: true, nonce: signed.Nonce(),
 		tip: saturate(signed.GasTipCap()), feeCap: saturate(signed.GasFeeCap()),
 	}
-	l.w.oracle.sent(l, tx, signed.Size())
+}
+
+// accept applies go-ethereum's rules for its pool.
+func (l *ledger) accept(tx *transaction) error {
 	if tx.nonce < l.head().state.GetNonce(tx.from) {
 		return errors.New("nonce too low")
+	}
+	if err := l.refusal(tx); err != nil {
+		return err
 	}
 	if i := l.rivalOf(tx); i >= 0 {
 		old := l.pool[i]
@@ -138,13 +156,28 @@ func (l *ledger) rivalOf(tx *transaction) int {
 	})
 }
 
-// mine adds a block with all that the pool has ready.
+func (l *ledger) clock() uint64 { return uint64(l.w.now.Add(l.clockError).Unix()) }
+
+// mine adds a block with all that the pool has ready. After a stall, it first adds the blocks that were missed.
 func (l *ledger) mine() {
-	l.publish(l.fill(l.chain(), uint64(l.w.now.Add(l.clockError).Unix()), 1), l.head().Number)
+	l.missed = append(l.missed, l.clock())
+	if l.w.ticks < l.stalledUntil {
+		return
+	}
+	for range min(max(l.pace, 1), len(l.missed)) {
+		blocks := l.fill(l.chain(), l.missed[0], 1)
+		if l.missed = l.missed[1:]; len(l.missed) > int(l.depths[2]) && len(tip(blocks).books.endings) > 0 {
+			l.w.reached("delivery in a catch-up block")
+		}
+		l.publish(blocks, l.head().Number)
+	}
 }
 
-// reorg replaces the blocks after fork with that many others. Each orphaned transaction is lost, or pooled again.
-func (l *ledger) reorg(fork uint64, replacements int, lose float64) {
+// lowestFork is as deep as the promises let a reorg go: it spares every block that has been final.
+func (l *ledger) lowestFork() uint64 { return l.settled }
+
+// reorg replaces the blocks after fork with one for each timestamp. Each orphaned transaction is lost, or pooled again.
+func (l *ledger) reorg(fork uint64, times []uint64, lose float64) {
 	old := l.chain()
 	orphans, blocks := old[fork+1:], slices.Clone(old[:fork+1])
 	for _, orphan := range orphans {
@@ -154,26 +187,47 @@ func (l *ledger) reorg(fork uint64, replacements int, lose float64) {
 			}
 		}
 	}
-	for _, orphan := range orphans[:replacements] {
-		blocks = l.fill(blocks, orphan.Time, 0.5)
+	for _, timestamp := range times {
+		blocks = l.fill(blocks, timestamp, 0.5)
 	}
 	if tip(blocks).books.consumed != tip(old).books.consumed {
 		l.w.reached("delivery moved by a reorg")
 	}
-	l.w.logf("%s: blocks %d to %d give way to %d others", l.side, fork+1, tip(old).Number, replacements)
+	if old[fork].books.depths != tip(old).books.depths {
+		l.w.reached("reorg across a change of confirmations")
+	}
+	if l.tagDistance > 0 && uint64(len(orphans)) > l.deepest {
+		l.w.reached("reorg beyond the confirmations, above the tag")
+	}
+	l.w.logf("%s: blocks %d to %d give way to %d others", l.Side, fork+1, tip(old).Number, len(times))
 	l.publish(blocks, fork)
 }
 
 func (l *ledger) publish(blocks []*block, fork uint64) {
-	l.history = append(l.history, branch{l.w.ticks, blocks})
-	l.peak = max(l.peak, l.head().Number)
+	l.history = append(l.history, branch{l.w.ticks, blocks, l.tagged})
+	l.settled = max(l.settled, l.finalBlock(l.head().Number, 0).Number)
 	l.w.oracle.published(l, fork)
 }
+
+// moveTag may bring the tag up to tagDistance blocks below the last lane's confirmations. It does so without a new block.
+func (l *ledger) moveTag() {
+	if l.tagDistance == 0 || l.tagStalled || !l.w.chance(l.tagPace) {
+		return
+	}
+	for l.tagged+l.deepest+l.tagDistance < l.head().Number {
+		l.tagged++
+		l.w.oracle.finalize(l, l.head().Number)
+	}
+	l.publish(l.chain(), l.head().Number)
+}
+
+// isRegrowing reports whether a reorg has left the tagged block short of its confirmations, which it needs too.
+func (l *ledger) isRegrowing() bool { return l.tagged > 0 && l.tagged+l.deepest > l.head().Number+1 }
 
 // fill builds a block from a share of the pool: highest tip first, and each account's nonces in order.
 func (l *ledger) fill(on []*block, timestamp uint64, share float64) []*block {
 	offered := slices.DeleteFunc(slices.Clone(l.pool), func(tx *transaction) bool {
-		return (tx.signed && min(tx.tip, tx.feeCap-l.baseFee) < l.minTip) || !l.w.chance(share)
+		return (tx.signed && min(tx.tip, tx.feeCap-l.baseFee) < l.minTip) || (tx.signed && l.freeGas > 0 && tx.gas > l.freeGas) || !l.w.chance(share)
 	})
 	shuffle(l.w, offered)
 	slices.SortStableFunc(offered, func(a, b *transaction) int { return int(min(max(b.tip-a.tip, -1), 1)) })
@@ -190,9 +244,9 @@ func (l *ledger) fill(on []*block, timestamp uint64, share float64) []*block {
 
 func (l *ledger) build(parent *block, timestamp uint64, offered []*transaction) *block {
 	b := &block{
-		Header: chain.Header{
+		Header: ethrpc.Header{
 			Number: parent.Number + 1, Hash: l.w.freshHash(), Parent: parent.Hash,
-			Time: max(timestamp, parent.Time+1), BaseFee: big.NewInt(l.baseFee),
+			Time: max(timestamp, parent.Time+uint64(1-min(l.blocksPerTick, 1))), BaseFee: big.NewInt(l.baseFee),
 		},
 		serial: len(l.blocks), state: parent.state, answers: map[string][]byte{}, timeless: parent.timeless,
 	}
@@ -204,12 +258,26 @@ func (l *ledger) build(parent *block, timestamp uint64, offered []*transaction) 
 		if len(b.receipts) == 0 {
 			b.state, b.timeless = parent.state.Copy(), map[string][]byte{}
 		}
-		b.receipts = append(b.receipts, l.machine.apply(b.Header, b.state, waiting[i]))
+		b.receipts = append(b.receipts, l.apply(b.Header, b.state, waiting[i]))
 		waiting = slices.Delete(waiting, i, i+1)
 	}
 	b.books = l.w.oracle.enter(l, parent.books, b)
 	l.blocks[b.Hash] = b
 	return b
+}
+
+func (l *ledger) apply(header ethrpc.Header, world *state.StateDB, tx *transaction) receipt {
+	if tx.isBatch {
+		ask := ethereum.CallMsg{To: &l.statusAt(l.chain()[0]).References, Data: references.PackSequenceOf(tx.from)}
+		copy(tx.data[4+common.HashLength:], must.Get(l.evm.Call(header, world, ask))) // It is the second argument.
+	}
+	var dataGas uint64
+	if tx.signed { // If the price has risen since the mempool took it, the call still gets enough gas to start.
+		dataGas = min(l.gasPerByte*uint64(len(tx.data)), tx.gas-min(21_000+40*uint64(len(tx.data)), tx.gas))
+	}
+	result := must.Get(l.evm.Apply(header, world, evmtest.Tx{From: tx.from, To: tx.to, Data: tx.data, Gas: tx.gas - dataGas, Hash: tx.hash}))
+	result.GasUsed += dataGas
+	return receipt{tx, result}
 }
 
 // timelessCalls do not depend on the block's time.
@@ -224,7 +292,7 @@ func (l *ledger) view(b *block, to common.Address, input []byte) ([]byte, error)
 	if output, found := known[key]; found {
 		return output, nil
 	}
-	output, err := l.machine.call(b.Header, b.state, ethereum.CallMsg{To: &to, Data: input})
+	output, err := l.evm.Call(b.Header, b.state, ethereum.CallMsg{To: &to, Data: input})
 	if err == nil {
 		known[key] = output
 	}
@@ -233,21 +301,28 @@ func (l *ledger) view(b *block, to common.Address, input []byte) ([]byte, error)
 
 // read calls a contract at the head, given a binding's Pack and Unpack pair.
 func read[T any](l *ledger, contract common.Address, input []byte, unpack func([]byte) (T, error)) T {
-	return must(unpack(must(l.view(l.head(), contract, input))))
+	return must.Get(unpack(must.Get(l.view(l.head(), contract, input))))
 }
 
-func (l *ledger) status() *chain.Status { return l.statusAt(l.head()) }
+func (l *ledger) status() *bridge.Status { return l.statusAt(l.head()) }
 
-func (l *ledger) statusAt(b *block) *chain.Status {
+func (l *ledger) statusAt(b *block) *bridge.Status {
 	if b.status == nil {
-		b.status = new(chain.Status(must(vault.UnpackStatus(must(l.view(b, l.Bridge, vault.PackStatus()))))))
+		b.status = new(bridge.Status(must.Get(vault.UnpackStatus(must.Get(l.view(b, l.Bridge, vault.PackStatus()))))))
 	}
 	return b.status
 }
 
-// finalBlock is the newest block that has a lane's confirmations at a height.
+// finalBlock is the newest block that has a lane's confirmations at a height, or else the one that has the tag now.
 func (l *ledger) finalBlock(height uint64, lane int) *block {
-	return l.chain()[height+1-min(l.depths[lane], height+1)]
+	if l.tagDistance > 0 {
+		return l.chain()[l.tagged]
+	}
+	number := height
+	for l.chain()[number].books.finalAt[lane] > height {
+		number--
+	}
+	return l.chain()[number]
 }
 
 func (w *world) freshHash() common.Hash {

@@ -9,27 +9,33 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/crypto"
 
-	"trestle.example/trestle/contracts/bindings"
+	"trestle.example/trestle/internal/evmtest"
 	"trestle.example/trestle/internal/keys"
+	"trestle.example/trestle/internal/must"
 	"trestle.example/trestle/protocol"
 )
 
-var outsider = newKey("outsider")
+var outsider = evmtest.Key("outsider")
 
 func sign(key keys.Key, at folio, checkpoint protocol.Checkpoint) protocol.Signature {
-	return protocol.NewSignature(must(key.Sign(deployment.Route(at.source.direction()).Digest(at.epoch, checkpoint))))
+	return protocol.NewSignature(must.Get(key.Sign(deployment.Route(at.source.Outbound()).Digest(at.epoch, checkpoint))))
 }
 
 // lie answers a feed's request in one of the ways that could fool a careless coordinator.
-func (s *signerHost) lie(source side, after uint64) protocol.Page {
+func (s *signerHost) lie(source protocol.Side, query protocol.FeedQuery) protocol.Page {
 	w, l := s.w, s.w.ledgers[source]
 	at := folio{source, l.other().status().Epoch}
 	page := protocol.Page{Signer: s.key.Address(), State: protocol.Signing, Epoch: at.epoch, Height: math.MaxUint64}
 
 	// It is always first, because it does not wait for finality.
-	next := l.head().books.tip()
+	next, after := l.head().books.tip(), query.After
 	if i := slices.IndexFunc(w.oracle.checkpoints[source], func(c protocol.Checkpoint) bool { return c.Total() > after }); i >= 0 {
 		next = w.oracle.checkpoints[source][i]
+	}
+	lane, size := w.between(0, 2), uint64(l.other().status().CheckpointSize)
+	list := &page.Checkpoints
+	if count, items := query.Lanes[lane]/size*size+size, l.head().books.outbox[lane]; count < uint64(len(items)) && w.chance(0.5) {
+		next, after, list = protocol.LaneCheckpoint(lane, items[count].Position), 0, &page.LaneCheckpoints
 	}
 	if next.Total() <= after || w.chance(0.5) {
 		return page
@@ -57,31 +63,22 @@ func (s *signerHost) lie(source side, after uint64) protocol.Page {
 	default: // the truth, though perhaps too soon
 		signed.Signature = sign(s.key.Key, at, next)
 	}
-	page.Checkpoints = slices.Repeat([]protocol.SignedCheckpoint{signed}, w.between(1, 3))
+	*list = slices.Repeat([]protocol.SignedCheckpoint{signed}, w.between(1, 3))
 	return page
 }
 
 // delivery is a call of deliver as an attacker puts it together.
 type delivery struct {
-	goal       protocol.Checkpoint
+	evmtest.Delivery
 	signatures map[common.Address]protocol.Signature
-	entries    [protocol.Lanes][]protocol.Entry
 }
 
 func (d delivery) to(l *ledger, tip int64) *transaction {
-	var attestation bindings.IInboxAttestation
-	var runs [protocol.Lanes]bindings.IInboxRun
-	for lane, position := range d.goal {
-		attestation.Checkpoint[lane] = bindings.Position{Count: position.Count, Hash: position.Hash}
-		for _, entry := range d.entries[lane] {
-			runs[lane].Entries = entry.Append(runs[lane].Entries)
-		}
-	}
 	for _, address := range slices.SortedFunc(maps.Keys(d.signatures), common.Address.Cmp) {
 		signature := d.signatures[address]
-		attestation.Signatures = append(attestation.Signatures, signature[:]...)
+		d.Signatures = append(d.Signatures, signature[:]...)
 	}
-	tx := l.call(attacker, l.Bridge, vault.PackDeliver([]bindings.IInboxAttestation{attestation}, runs))
+	tx := l.call(attacker, l.Bridge, d.Calldata())
 	tx.tip = tip
 	return tx
 }
@@ -97,21 +94,24 @@ func (w *world) harass(l *ledger) {
 			stolen = append(stolen, s.key.Key)
 		}
 	}
-	d, found := w.leastDelivery(l, stolen)
+	trick := w.between(0, 9)
+	d, found := w.signedDelivery(l, stolen, trick == 1)
 	if !found {
 		return
 	}
 	lane, gas := w.between(0, 2), uint64(usersGas)
-	switch w.between(0, 9) {
+	switch trick {
 	case 0:
 		d = w.forgery(l, stolen)
-	case 1:
-		d.entries[lane] = nil
+	case 1: // The furthest checkpoint is the likeliest to have other lanes to deliver.
+		d.Entries[lane] = nil
 	case 2:
-		if len(d.entries[lane]) > 0 {
-			d.entries[lane][len(d.entries[lane])-1].Recipient = attacker
+		if len(d.Entries[lane]) > 0 {
+			d.Entries[lane][len(d.Entries[lane])-1].Recipient = attacker
 		}
 	case 3:
+		delete(d.signatures, slices.MinFunc(slices.Collect(maps.Keys(d.signatures)), common.Address.Cmp))
+	case 4:
 		gas = uint64(w.between(150_000, 500_000)) // in the hope of a skip or a debt
 	}
 	tx := d.to(l, pick[int64](w, 0, 20, 20, 5_000)*gwei)
@@ -119,47 +119,66 @@ func (w *world) harass(l *ledger) {
 	l.submit(tx)
 }
 
-// leastDelivery takes the block's slot, or the ground from under an honest batch, with the next checkpoint alone.
-func (w *world) leastDelivery(l *ledger, stolen []keys.Key) (d delivery, found bool) {
-	at, consumed := folio{l.other().side, l.status().Epoch}, l.status().Consumed()
-	for _, d.goal = range w.oracle.checkpoints[at.source] {
-		if published := w.oracle.signatures[statement{at, d.goal}]; len(published) > 0 && !d.goal.Within(consumed) {
-			d.signatures = maps.Clone(published)
-			for _, key := range stolen {
-				d.signatures[key.Address()] = sign(key, at, d.goal)
-			}
-			for lane, end := range d.goal {
-				// With an entry too many, since overlap is allowed.
-				for it := w.oracle.items[end.Hash]; it != nil && it.Count >= consumed[lane].Count; it = it.previous {
-					d.entries[lane] = slices.Insert(d.entries[lane], 0, it.Entry)
-				}
-			}
-			return d, true
+// dawdle is a rival that makes valid deliveries, as small as it can and at its own pace, to keep a standby idle.
+func (w *world) dawdle(l *ledger) {
+	if w.dawdling > 0 && w.ticks%(w.dawdling*l.blockTicks) == 0 {
+		if d, found := w.signedDelivery(l, nil, false); found {
+			w.reached("rival dawdled")
+			l.submit(d.to(l, 2*usualFee))
 		}
 	}
-	return d, false
+}
+
+// signedDelivery takes the block's slot, or the ground from under an honest batch, with one checkpoint alone: the
+// nearest that has a quorum, or the furthest.
+func (w *world) signedDelivery(l *ledger, stolen []keys.Key, furthest bool) (d delivery, found bool) {
+	at, consumed, best := folio{l.other().Side, l.status().Epoch}, l.status().Consumed(), uint64(0)
+	for _, said := range w.oracle.statements {
+		var fresh uint64
+		for lane, end := range said.Checkpoint {
+			fresh += end.Count - min(end.Count, consumed[lane].Count)
+		}
+		if said.folio == at && fresh > 0 && (!found || (fresh > best) == furthest) && len(w.oracle.signatures[said])+len(stolen) >= threshold {
+			d.Checkpoint, best, found = said.Checkpoint, fresh, true
+		}
+	}
+	if !found {
+		return d, false
+	}
+	d.signatures = maps.Clone(w.oracle.signatures[statement{at, d.Checkpoint}])
+	for _, key := range stolen {
+		d.signatures[key.Address()] = sign(key, at, d.Checkpoint)
+	}
+	for lane, end := range d.Checkpoint {
+		// With an entry too many, since overlap is allowed.
+		for it := w.oracle.items[end.Hash]; it != nil && it.Count >= consumed[lane].Count; it = it.previous {
+			d.Entries[lane] = append(d.Entries[lane], it.Entry)
+		}
+		slices.Reverse(d.Entries[lane])
+	}
+	return d, true
 }
 
 // forgery invents entries that follow the inbox's cursors, and signs them with every stolen key.
 func (w *world) forgery(l *ledger, stolen []keys.Key) delivery {
-	d := delivery{goal: l.status().Consumed(), signatures: map[common.Address]protocol.Signature{}}
+	d := delivery{Delivery: evmtest.Delivery{Checkpoint: l.status().Consumed()}, signatures: map[common.Address]protocol.Signature{}}
 	lane := pick(w, 0, 1, 2, 2, 2)
 	for range w.between(1, 4) {
 		entry := protocol.Entry{Kind: protocol.Burn, Sender: attacker, Recipient: pick(w, attacker, attacker, shunned), Amount: w.amount(lane)}
-		if l.side == brindle {
+		if l.Side == protocol.Brindle {
 			entry.Kind, entry.Detail = protocol.Deposit, pick[uint64](w, 0, 1<<39, 1<<39)
 		}
-		d.goal[lane], d.entries[lane] = d.goal[lane].Extend(entry), append(d.entries[lane], entry)
+		d.AddTo(lane, entry)
 	}
 	for _, key := range stolen {
-		d.signatures[key.Address()] = sign(key, folio{l.other().side, l.status().Epoch}, d.goal)
+		d.signatures[key.Address()] = sign(key, folio{l.other().Side, l.status().Epoch}, d.Checkpoint)
 	}
 	return d
 }
 
 // rob is a thief with a quorum of keys.
 func (w *world) rob(l *ledger) {
-	if w.chance(w.thievery[l.side]) {
+	if w.chance(w.thievery[l.Side]) {
 		l.submit(w.forgery(l, signerKeys[:threshold]).to(l, 5_000*gwei))
 	}
 }

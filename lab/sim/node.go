@@ -3,15 +3,18 @@ package sim
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math/big"
 	"slices"
 
 	"github.com/ethereum/go-ethereum"
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/params"
 
-	"trestle.example/trestle/internal/chain"
-	"trestle.example/trestle/internal/chain/chaintest"
+	"trestle.example/trestle/internal/bridge/bridgetest"
+	"trestle.example/trestle/internal/ethrpc"
+	"trestle.example/trestle/internal/evmtest"
 )
 
 // maxRequests is far more than catching up on a whole run takes.
@@ -25,14 +28,23 @@ var (
 // node is one service's view of a ledger. It passes through every branch that was ever canonical, in order.
 type node struct {
 	*ledger
+	host *host
 	seen int // index in the ledger's history
 
 	// Traits, which last.
-	garbled      bool // at some time, so that its service may believe anything
-	keepsStates  uint64
+	garbled      bool   // at some time, so that its service may believe anything
+	spareStates  uint64 // kept beyond the deepest lane's confirmations
 	dropsOrphans bool
-	maxLogBlocks uint64
-	isMany       bool // several nodes behind one name, so that a request may reach one that is behind
+	maxCostGwei  uint64 // of one transaction, if not zero
+	isMany       bool   // several nodes behind one name, so that a request may reach one that is behind
+
+	// plannedOn and offered, which has the last transaction sent under each nonce, tell what a batch was planned on.
+	plannedOn *block
+	offered   map[uint64]*transaction
+	// unsimulatedAt is the block at which the service last tried to simulate a batch, and got no answer.
+	unsimulatedAt *block
+	// reassuredAt is how many blocks had been made when a simulated batch last succeeded.
+	reassuredAt int
 
 	replayedUntil int
 	// It has had that many requests in one tick.
@@ -45,6 +57,7 @@ type node struct {
 type ailments struct {
 	down      bool
 	lag       int     // ticks
+	tagLag    uint64  // blocks
 	replays   bool    // a few branches a tick, not all at once
 	jittery   bool    // it moves on between two requests of one step
 	fails     float64 // the chance of each request
@@ -54,24 +67,40 @@ type ailments struct {
 	fiction   []*block
 }
 
-var _ chain.Ledger = (*node)(nil)
+var _ ethrpc.Client = (*node)(nil)
 
-func (w *world) newNode(l *ledger) *node {
-	return &node{
-		ledger:       l,
-		keepsStates:  pick(w, l.depths[2], l.depths[2]+4, 128, 128, 1<<32),
+func (h *host) newNode(l *ledger) *node {
+	w := h.w
+	n := &node{
+		ledger: l, host: h, offered: map[uint64]*transaction{},
+		spareStates:  pick[uint64](w, 0, 4, 96, 96, 1<<32),
 		dropsOrphans: w.chance(0.3),
-		maxLogBlocks: pick[uint64](w, 5, 1<<32, 1<<32),
+		maxCostGwei:  pick[uint64](w, 0, params.Ether/gwei, params.Ether/gwei/10),
 	}
+	if h.distance > 0 { // A state must outlive the requests that find its block.
+		n.spareStates = max(n.spareStates, 96)
+	}
+	return n
 }
 
-// look answers for the node's health and position, once for each request.
+// Parallel is never reached, because the link runs the tasks.
+func (*node) Parallel(ctx context.Context, tasks ...ethrpc.Task) error {
+	return bridgetest.InTurn(ctx, tasks...)
+}
+
+// look answers for the node's health and position, once for each request. The answer is stale by a round trip.
 func (n *node) look() (blocks []*block, err error) {
+	blocks, err = n.position()
+	n.host.wait()
+	return blocks, err
+}
+
+func (n *node) position() (blocks []*block, err error) {
 	if n.requestsAt != n.w.ticks {
 		n.requests, n.requestsAt = 0, n.w.ticks
 	}
 	if n.requests++; n.requests > maxRequests && !n.garbled {
-		n.w.fail(runaway, "a service has made %d requests of its %s node in one second", n.requests, n.side)
+		n.w.fail(runaway, "a service has made %d requests of its %s node in one second", n.requests, n.Side)
 	}
 	if n.down || n.requests > maxRequests || (n.fails > 0 && n.w.chance(n.fails)) {
 		return nil, errUnreachable
@@ -109,53 +138,70 @@ func (n *node) find(hash common.Hash) (b *block, age uint64, err error) {
 	}
 	b = n.blocks[hash]
 	if b == nil || (!isOn(blocks, b) && (n.dropsOrphans || b.serial > tip(blocks).serial)) {
-		return nil, 0, chain.ErrNotFound
+		return nil, 0, ethrpc.ErrNotFound
 	}
 	return b, tip(blocks).Number - min(b.Number, tip(blocks).Number), nil
 }
 
 func (n *node) withState(hash common.Hash) (*block, error) {
 	b, age, err := n.find(hash)
-	if err == nil && age >= n.keepsStates {
+	if err == nil && age >= n.deepest+n.spareStates {
 		n.w.reached("state pruned")
 		return nil, errNoState
 	}
 	return b, err
 }
 
-func (n *node) Head(context.Context) (chain.Header, error) {
+func (n *node) Head(context.Context) (ethrpc.Header, error) {
 	blocks, err := n.look()
 	if err != nil {
-		return chain.Header{}, err
+		return ethrpc.Header{}, err
 	}
 	return tip(blocks).Header, nil
 }
 
-func (n *node) HeaderByHash(_ context.Context, hash common.Hash) (chain.Header, error) {
+func (n *node) HeaderByHash(_ context.Context, hash common.Hash) (ethrpc.Header, error) {
 	b, _, err := n.find(hash)
 	if err != nil {
-		return chain.Header{}, err
+		return ethrpc.Header{}, err
 	}
 	return b.Header, nil
 }
 
-func (n *node) HeaderByNumber(_ context.Context, number uint64) (chain.Header, error) {
+func (n *node) HeaderByNumber(_ context.Context, number uint64) (ethrpc.Header, error) {
 	blocks, err := n.look()
 	if err != nil {
-		return chain.Header{}, err
+		return ethrpc.Header{}, err
 	}
 	if number >= uint64(len(blocks)) {
-		return chain.Header{}, chain.ErrNotFound
+		return ethrpc.Header{}, ethrpc.ErrNotFound
 	}
 	return blocks[number].Header, nil
+}
+
+// HeaderByTag reports the tag as it was when the node's branch was published, less its own lag.
+func (n *node) HeaderByTag(context.Context, string) (ethrpc.Header, error) {
+	blocks, err := n.look()
+	if err != nil {
+		return ethrpc.Header{}, err
+	}
+	if n.fiction != nil {
+		return tip(blocks).Header, nil
+	}
+	seen := n.history[n.seen]
+	number := seen.tagged - min(seen.tagged, n.tagLag)
+	if number != n.tagged {
+		n.w.reached("node's tag behind")
+	}
+	return seen.blocks[number].Header, nil
 }
 
 func (n *node) Logs(_ context.Context, query ethereum.FilterQuery) (logs []types.Log, err error) {
 	blocks, err := n.blocksOf(query)
 	for _, b := range blocks {
 		for _, r := range b.receipts {
-			for _, log := range r.logs {
-				if !chaintest.Matches(query, log) {
+			for _, log := range r.Logs {
+				if !bridgetest.Matches(query, log) {
 					continue
 				}
 				if n.omits > 0 && n.w.chance(n.omits) {
@@ -179,9 +225,6 @@ func (n *node) blocksOf(query ethereum.FilterQuery) ([]*block, error) {
 		return []*block{b}, nil
 	}
 	from, to := query.FromBlock.Uint64(), query.ToBlock.Uint64()
-	if to-from >= n.maxLogBlocks {
-		return nil, errors.New("the range is too long")
-	}
 	blocks, err := n.look()
 	if err != nil || from >= uint64(len(blocks)) {
 		return nil, err
@@ -192,12 +235,29 @@ func (n *node) blocksOf(query ethereum.FilterQuery) ([]*block, error) {
 func (n *node) Call(_ context.Context, call ethereum.CallMsg, at common.Hash) ([]byte, error) {
 	b, err := n.withState(at)
 	if err != nil {
+		if call.From != (common.Address{}) {
+			n.unsimulatedAt = n.blocks[at]
+		}
 		return nil, err
 	}
 	if call.From == (common.Address{}) {
 		return n.view(b, *call.To, call.Data)
 	}
-	return n.machine.call(b.Header, b.state, call)
+	output, err := n.evm.Call(b.Header, b.state, call)
+	if err == nil {
+		n.reassuredAt = len(n.blocks)
+	}
+	return output, err
+}
+
+// EstimateGas reports the gas that the call uses when it has plenty, which leaves out what the Vault keeps in reserve.
+func (n *node) EstimateGas(ctx context.Context, call ethereum.CallMsg, at common.Hash) (uint64, error) {
+	if _, err := n.Call(ctx, call, at); err != nil {
+		return 0, err
+	}
+	b := n.blocks[at]
+	receipt, err := n.evm.Apply(b.Header, b.state.Copy(), evmtest.Tx{From: call.From, To: *call.To, Data: call.Data})
+	return receipt.PeakGas + n.gasPerByte*uint64(len(call.Data)), err
 }
 
 func (n *node) Nonce(_ context.Context, account common.Address, at common.Hash) (uint64, error) {
@@ -225,10 +285,17 @@ func (n *node) SuggestTip(context.Context) (*big.Int, error) {
 	return big.NewInt(usualFee), err
 }
 
-func (n *node) Send(_ context.Context, tx *types.Transaction) error {
+func (n *node) Send(_ context.Context, signed *types.Transaction) error {
 	if _, err := n.look(); err != nil {
 		return err
 	}
+	if limit := new(big.Int).SetUint64(n.maxCostGwei * gwei); n.maxCostGwei > 0 && signed.Cost().Cmp(limit) > 0 {
+		n.w.reached("refused: over the fee cap")
+		return fmt.Errorf("tx fee exceeds the configured cap (%.2f ether)", float64(n.maxCostGwei)/gwei)
+	}
+	tx := n.decode(signed)
+	n.offered[tx.nonce] = tx
+	n.w.oracle.sent(n, tx, signed.Size())
 	if !n.badSender || n.w.chance(0.3) {
 		return n.accept(tx)
 	}
@@ -241,17 +308,17 @@ func (n *node) Send(_ context.Context, tx *types.Transaction) error {
 	return errUnreachable
 }
 
-func (n *node) Outcome(_ context.Context, hash common.Hash) (chain.Outcome, error) {
+func (n *node) Receipt(_ context.Context, hash common.Hash) (ethrpc.Receipt, error) {
 	blocks, err := n.look()
 	if err != nil {
-		return chain.Outcome{}, err
+		return ethrpc.Receipt{}, err
 	}
 	for _, b := range slices.Backward(blocks) {
 		for _, r := range b.receipts {
 			if r.tx.hash == hash {
-				return chain.Outcome{Block: b.Number, BlockHash: b.Hash, Succeeded: r.err == nil, GasUsed: r.gasUsed}, nil
+				return ethrpc.Receipt{Block: b.Number, BlockHash: b.Hash, Succeeded: r.Err == nil, GasUsed: r.GasUsed}, nil
 			}
 		}
 	}
-	return chain.Outcome{}, chain.ErrNotFound
+	return ethrpc.Receipt{}, ethrpc.ErrNotFound
 }

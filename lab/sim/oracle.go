@@ -3,12 +3,12 @@ package sim
 import (
 	"math/big"
 	"slices"
-	"strings"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
-	"github.com/ethereum/go-ethereum/core/vm"
 
-	"trestle.example/trestle/internal/chain"
+	"trestle.example/trestle/internal/bridge"
+	"trestle.example/trestle/internal/ethrpc"
 	"trestle.example/trestle/internal/keys"
 	"trestle.example/trestle/internal/monitor/judge"
 	"trestle.example/trestle/protocol"
@@ -38,17 +38,20 @@ type oracle struct {
 	w *world
 	// items are the entries of every branch, by running hash.
 	items map[common.Hash]*item
-	// checkpoints are those that have become final, for each source.
-	checkpoints [2][]protocol.Checkpoint
-	signatures  map[statement]map[common.Address]protocol.Signature
+	// checkpoints are the height checkpoints that there have been, for each source.
+	checkpoints        [2][]protocol.Checkpoint
+	isHeightCheckpoint [2]map[protocol.Checkpoint]bool
+	// statements are what honest signers have published, in order.
+	statements []statement
+	signatures map[statement]map[common.Address]protocol.Signature
+	// plans are those of every transaction that a service has sent, by its hash.
+	plans map[common.Hash]plan
 	// undermined means that the story has broken an assumption: three keys are stolen, or a reorg was too deep.
 	undermined bool
-	// undisturbed means that one coordinator has the ledgers to itself, and so no excuse for a batch that fails.
+	// undisturbed means that one coordinator has the ledgers to itself, so that only a cap's refill may fail a batch.
 	undisturbed bool
-	// wronged means that the monitor has had cause to pause, and excused that it could not know better.
+	// wronged means that the monitor has had cause to pause, and excused that its own node had lied to it.
 	wronged, excused bool
-	// unconfirmed is, for each source and lane, the last final entry from which a reorg has taken confirmations.
-	unconfirmed [2][protocol.Lanes]uint64
 }
 
 type statement struct {
@@ -59,6 +62,7 @@ type statement struct {
 // published judges a ledger's new blocks, which are those after fork.
 func (o *oracle) published(l *ledger, fork uint64) {
 	for _, b := range l.chain()[fork+1:] {
+		o.w.record(l.ChainID, b.Number, b.Time)
 		o.finalize(l, b.Number)
 		for _, r := range b.receipts {
 			o.included(l, b, r)
@@ -70,11 +74,9 @@ func (o *oracle) published(l *ledger, fork uint64) {
 			o.checkCap(l, b)
 		}
 	}
-	for lane, items := range l.head().books.outbox {
-		for _, it := range items[len(l.finalBlock(l.head().Number, lane).books.outbox[lane]):] {
-			if it.final {
-				o.unconfirmed[l.side][lane] = max(o.unconfirmed[l.side][lane], it.Count)
-			}
+	for lane := range protocol.Lanes {
+		if !o.undermined && l.other().head().books.consumed[lane].Count >= uint64(len(l.finalBlock(l.head().Number, lane).books.outbox[lane])) {
+			o.w.reached("delivered entry lost its confirmations")
 		}
 	}
 	if o.parted() {
@@ -84,42 +86,42 @@ func (o *oracle) published(l *ledger, fork uint64) {
 	}
 }
 
-// finalize works out a height's checkpoints from their definition.
+// finalize works out a height's checkpoint from its definition.
 func (o *oracle) finalize(l *ledger, height uint64) {
-	finalAt := func(height uint64, lane int) []*item { return l.finalBlock(height, lane).books.outbox[lane] }
 	var at protocol.Checkpoint
 	for lane := range at {
-		before := finalAt(height-1, lane)
-		at[lane] = before[len(before)-1].Position
-	}
-	var taken uint64
-	cut := func() {
-		if taken > 0 && !slices.Contains(o.checkpoints[l.side], at) {
-			o.checkpoints[l.side] = append(o.checkpoints[l.side], at)
-		}
-		taken = 0
-	}
-	for lane := range at {
-		for _, it := range finalAt(height, lane)[at[lane].Count+1:] {
-			if !it.final {
-				it.final, it.finalAt = true, o.w.ticks
-			}
-			if at[lane], taken = it.Position, taken+1; taken == l.checkpointSize {
-				cut()
-			}
+		items := l.finalBlock(height, lane).books.outbox[lane]
+		last := items[len(items)-1]
+		at[lane] = last.Position
+		for it := last; !it.final; it = it.previous {
+			it.final, it.finalAt = true, o.w.ticks
 		}
 	}
-	cut()
+	if at.Total() > 0 && !o.isHeightCheckpoint[l.Side][at] {
+		o.isHeightCheckpoint[l.Side][at], o.checkpoints[l.Side] = true, append(o.checkpoints[l.Side], at)
+	}
+}
+
+// isLaneCheckpoint reports whether c has one lane's final position at a multiple of a checkpoint size that the
+// destination has had, and nothing else.
+func (o *oracle) isLaneCheckpoint(source *ledger, c protocol.Checkpoint) bool {
+	lane := slices.IndexFunc(c[:], func(p protocol.Position) bool { return p != protocol.Position{} })
+	if lane < 0 || slices.ContainsFunc(c[lane+1:], func(p protocol.Position) bool { return p != protocol.Position{} }) {
+		return false
+	}
+	it := o.items[c[lane].Hash]
+	return it != nil && it.final && it.Position == c[lane] && it.extends(source.chain()[0].books.outbox[lane][0]) &&
+		slices.ContainsFunc(source.other().sizes, func(size uint64) bool { return it.Count%size == 0 })
 }
 
 // ended is P1 and P2. A running hash covers all before it, so an entry that is true is also not a repeat.
 func (o *oracle) ended(l *ledger, b *block, e ending) {
 	if want := e.rightEffect(b.Time); e.effect != want {
-		o.w.fail(moneyAstray, "%s block %d: entry %d of lane %d called for %+v, and got %+v", l.side, b.Number, e.Count, e.lane, want, e.effect)
+		o.w.fail(moneyAstray, "%s block %d: entry %d of lane %d called for %+v, and got %+v", l.Side, b.Number, e.Count, e.lane, want, e.effect)
 	}
 	if it := o.items[e.Hash]; it == nil || !it.final {
 		if !o.undermined {
-			o.w.fail(moneyAstray, "%s block %d: entry %d of lane %d was consumed, and is not final", l.side, b.Number, e.Count, e.lane)
+			o.w.fail(moneyAstray, "%s block %d: entry %d of lane %d was consumed, and is not final", l.Side, b.Number, e.Count, e.lane)
 		}
 		o.wronged = true
 		o.w.reached("forgery carried out")
@@ -130,20 +132,25 @@ func (o *oracle) ended(l *ledger, b *block, e ending) {
 	}
 }
 
-// checkCap is P4, which holds whoever has the keys.
+// checkCap is P4, which holds whoever has the keys. Every entry spends the burst cap, and all but an expired deposit
+// spend the daily cap.
 func (o *oracle) checkCap(l *ledger, b *block) {
-	var day, ever protocol.Amount
-	for _, spent := range b.books.spends {
-		if ever += spent.value; spent.time+secondsInADay >= b.Time {
-			day += spent.value
+	// The admin only ever raises a cap or its rate, and wishes it before it happens.
+	limit := o.w.wishes[l.Side].caps
+	var day, ever, burst protocol.Amount
+	for _, spent := range slices.Backward(b.books.spends) {
+		if ever += spent.daily; spent.time+secondsInADay >= b.Time {
+			day += spent.daily
+		}
+		span := min(b.Time-spent.time, secondsInADay)
+		if burst += spent.burst; burst > limit.Burst+limit.Burst*protocol.Amount(span)/protocol.Amount(limit.Refill/time.Second) {
+			o.w.fail(overCap, "%s block %d: %s was consumed in %d s, under the caps %+v", l.Side, b.Number, burst, span, limit)
 		}
 	}
-	// The admin only ever raises a cap, and wishes it before it happens.
-	limit := o.w.wishes[l.side].daily
-	if day > limit {
-		o.w.fail(overCap, "%s block %d: %s was consumed in 24 hours, under a cap of %s", l.side, b.Number, day, limit)
+	if day > limit.Daily {
+		o.w.fail(overCap, "%s block %d: %s was consumed in 24 hours, under a cap of %s", l.Side, b.Number, day, limit.Daily)
 	}
-	if ever > limit {
+	if ever > limit.Daily {
 		o.w.reached("cap spent again on a later day")
 	}
 }
@@ -154,7 +161,7 @@ func (o *oracle) parted() bool {
 		for lane, cursor := range l.head().books.consumed {
 			if !l.other().head().books.holds(lane, cursor) {
 				if !o.undermined {
-					o.w.fail(moneyAstray, "lane %d of %s has parted from its source", lane, l.side)
+					o.w.fail(moneyAstray, "lane %d of %s has parted from its source", lane, l.Side)
 				}
 				return true
 			}
@@ -173,7 +180,7 @@ func (o *oracle) checkBacking() {
 			}
 		}
 	}
-	a, b := o.w.ledgers[ashgrove], o.w.ledgers[brindle]
+	a, b := o.w.ledgers[protocol.Ashgrove], o.w.ledgers[protocol.Brindle]
 	backing, supply := read(a, a.Bridge, vault.PackBacking(), vault.UnpackBacking), read(b, b.Token, dollar.PackTotalSupply(), dollar.UnpackTotalSupply)
 	if new(big.Int).Add(supply, wide(inFlight)).Cmp(backing) != 0 {
 		o.w.fail(underBacked, "the backing is %s, the supply %s, and %d is in flight", backing, supply, inFlight)
@@ -181,28 +188,31 @@ func (o *oracle) checkBacking() {
 }
 
 // signed judges what an honest signer is serving.
-func (o *oracle) signed(s *signerHost, at folio, page []protocol.SignedCheckpoint) {
-	for _, signed := range page {
-		checkpoint := signed.Lanes
-		o.checkConsistent(s, at, checkpoint)
-		if !s.gullible && !slices.Contains(o.checkpoints[at.source], checkpoint) {
-			o.w.fail(signedWrongly, "%s signed %s, which is not a final checkpoint of %s", s.name, checkpoint, at.source)
+func (o *oracle) signed(s *signerHost, said statement, signature protocol.Signature) {
+	at, checkpoint := said.folio, said.Checkpoint
+	o.w.record(signature[:])
+	o.checkConsistent(s, at, checkpoint)
+	switch source := o.w.ledgers[at.source]; {
+	case o.isHeightCheckpoint[at.source][checkpoint]:
+	case o.isLaneCheckpoint(source, checkpoint):
+		o.w.reached("lane checkpoint signed")
+		if checkpoint.Total()%source.other().checkpointSize != 0 {
+			o.w.reached("lane checkpoint of a new size")
 		}
-		if !checkpoint.Within(s.disk.records[at].Signed) {
-			o.w.fail(signedWrongly, "%s published %s, and its disk has only %s", s.name, checkpoint, s.disk.records[at].Signed)
-		}
-
-		said := statement{at, checkpoint}
-		if o.signatures[said] == nil {
-			o.signatures[said] = map[common.Address]protocol.Signature{}
-		}
-		o.signatures[said][s.key.Address()] = signed.Signature
+	case !s.gullible:
+		o.w.fail(signedWrongly, "%s signed %s, which is not a final checkpoint of %s", s.name, checkpoint, at.source)
 	}
+	if !checkpoint.Within(s.disk.records[at].Signed) {
+		o.w.fail(signedWrongly, "%s published %s, and its disk has only %s", s.name, checkpoint, s.disk.records[at].Signed)
+	}
+
+	if o.signatures[said] == nil {
+		o.signatures[said], o.statements = map[common.Address]protocol.Signature{}, append(o.statements, said)
+	}
+	o.signatures[said][s.key.Address()] = signature
 }
 
 // checkConsistent wants one of any two things that a signer has said of a lane to be a prefix of the other.
-// It lets off a statement whose number the destination has consumed: no delivery can use that any more,
-// and a signer does not read back past it.
 func (o *oracle) checkConsistent(s *signerHost, at folio, checkpoint protocol.Checkpoint) {
 	if s.said[at] == nil {
 		s.said[at] = new([protocol.Lanes]*item)
@@ -212,8 +222,7 @@ func (o *oracle) checkConsistent(s *signerHost, at folio, checkpoint protocol.Ch
 		if now == nil {
 			continue // The lane is empty.
 		}
-		if earlier != nil && !now.extends(earlier) && !earlier.extends(now) &&
-			earlier.Count >= o.w.ledgers[1-at.source].head().books.consumed[lane].Count {
+		if earlier != nil && !now.extends(earlier) && !earlier.extends(now) {
 			o.w.fail(contradiction, "%s signed %s after entry %d of another lane %d", s.name, checkpoint, earlier.Count, lane)
 		}
 		if earlier == nil || now.Count > earlier.Count {
@@ -236,96 +245,71 @@ func (o *oracle) halted(s *signerHost, why error) {
 	}
 }
 
-// accused judges a finding of the monitor's. Once a shorter branch has taken a final entry's confirmations, its
-// delivery looks on that branch exactly like an early one. That is the only excuse for pausing an honest bridge.
+// accused judges a finding of the monitor's. Nothing that an honest ledger does excuses one.
 func (o *oracle) accused(finding judge.Finding) {
 	switch {
 	case o.wronged:
 	case o.w.monitor.misled():
-		o.excused = true
-	case finding.Kind == judge.Premature && o.consumedAt(finding) <= o.unconfirmed[finding.Side.Other()][finding.Lane]:
-		o.w.reached("pause over a shorter branch")
 		o.excused = true
 	default:
 		o.w.fail(falseAlarm, "%s", finding.Summary)
 	}
 }
 
-// consumedAt is the last entry of the finding's lane that its inbox had consumed, in the block that it names.
-func (o *oracle) consumedAt(finding judge.Finding) uint64 {
-	return o.w.ledgers[finding.Side].blocks[finding.Block.Hash].books.consumed[finding.Lane].Count
-}
-
 // sent judges a service's transaction on its way into the pool.
-func (o *oracle) sent(l *ledger, tx *transaction, size uint64) {
-	o.w.digest.Write(tx.hash[:])
-	tx.sentAt = l.head().Number
-	beyond := tx.gas > l.limits.MaxTxGas || size > l.limits.MaxTxBytes || uint64(tx.feeCap) > l.limits.MaxFeeGwei*gwei
+func (o *oracle) sent(n *node, tx *transaction, size uint64) {
+	l := n.ledger
+	o.w.record(tx.hash[:])
+	beyond := (tx.gas > l.limits.MaxTxGas && !l.repriced) || size > l.limits.MaxTxBytes || uint64(tx.feeCap) > l.limits.MaxFeeGwei*gwei
 	if beyond && tx.from != monitorKey.Address() {
 		o.w.fail(badBatch, "%d gas, %d bytes and a fee of %d are beyond %+v", tx.gas, size, tx.feeCap, l.limits)
 	}
+	if tx.from == monitorKey.Address() || n.garbled {
+		return
+	}
+	p := plan{view: n.plannedOn, isDistant: n.host.wasDistant, process: o.coordinatorOf(tx).starts}
+	p.unsimulated, p.reassuredAt = n.unsimulatedAt == p.view, n.reassuredAt
+	// Repeating a transaction that is still in the mempool risks no more gas than its first sending did.
+	if i := l.rivalOf(tx); i >= 0 && l.pool[i].hash == tx.hash && o.plans[tx.hash].unsimulated {
+		p.unsimulated = true
+	}
+	for nonce := p.view.state.GetNonce(tx.from); nonce < tx.nonce; nonce++ {
+		if n.offered[nonce] == nil {
+			o.w.fail(badBatch, "nonce %d was sent to %s, and nonce %d never was", tx.nonce, l.Side, nonce)
+		}
+		p.ahead = append(p.ahead, n.offered[nonce])
+	}
+	o.plans[tx.hash] = p
+}
+
+func (o *oracle) coordinatorOf(tx *transaction) *coordinatorHost {
+	return o.w.coordinators[slices.IndexFunc(coordinatorKeys, func(key keys.Key) bool { return key.Address() == tx.from })]
 }
 
 // included holds an honest coordinator to batches that fail only because the ledger has moved on.
 func (o *oracle) included(l *ledger, b *block, r receipt) {
-	o.w.digest.Write(r.tx.hash[:])
+	o.w.record(r.tx.hash[:], r.tx.data, r.Err == nil)
 	if o.w.trace != nil {
 		o.w.logf("%s block %d: %x from %x, nonce %d: %v; outbox %s, inbox %s",
-			l.side, b.Number, r.tx.hash[:4], r.tx.from[:2], r.tx.nonce, chain.Explain(r.err), b.books.tip(), b.books.consumed)
+			l.Side, b.Number, r.tx.hash[:4], r.tx.from[:2], r.tx.nonce, bridge.Explain(r.Err), b.books.tip(), b.books.consumed)
 	}
 	switch {
 	case r.tx.from == monitorKey.Address():
 		if !o.wronged && !o.excused {
-			o.w.fail(falseAlarm, "the monitor paused %s without a finding", l.side)
+			o.w.fail(falseAlarm, "the monitor paused %s without a finding", l.Side)
 		}
-	case r.tx.from == attacker && r.err == nil:
+	case r.tx.from == attacker && r.Err == nil:
 		o.w.reached("attacker's delivery accepted")
 	case r.tx.from == attacker:
 		o.w.reached("attacker's delivery refused")
-	case r.tx.from == coordinatorKeys[1].Address() && r.err == nil:
+		o.w.reached("attacker's delivery refused: " + errorName(r.Err))
+	case r.tx.from == coordinatorKeys[1].Address() && r.Err == nil:
 		o.w.reached("standby delivered")
-	case r.tx.signed && r.err != nil:
-		name := errorName(r.err)
-		o.w.reached("batch reverted: " + name)
-		// NotASigner is also what a signature of the last epoch gives.
-		excuses := []string{
-			"AlreadyDeliveredInThisBlock", "NothingDelivered", "MissingEntries", "LaneLeftShort",
-			"BridgePaused", "VaultCannotPay", "NotASigner", "SignersNotAscending",
-		}
-		if o.undisturbed {
-			excuses = nil
-			if name == "LaneLeftShort" && passesWithoutRefill(l, b, r.tx) {
-				o.w.reached("batch overtaken by a refill")
-				excuses = []string{name}
-			}
-		}
-		sender := o.w.coordinators[slices.IndexFunc(coordinatorKeys, func(key keys.Key) bool { return key.Address() == r.tx.from })]
-		if !slices.Contains(excuses, name) && !o.undermined && !sender.misled() {
-			o.w.fail(badBatch, "%s block %d: %v", l.side, b.Number, chain.Explain(r.err))
+	case r.tx.signed && r.Err != nil:
+		o.w.reached("batch reverted: " + errorName(r.Err))
+		isUnderfunded := l.repriced && (ethrpc.IsOutOfGas(r.Err) || errorName(r.Err) == "TooLittleGas")
+		if !isUnderfunded && !o.coordinatorOf(r.tx).misled() {
+			o.checkRevert(l, b, r)
 		}
 	}
-}
-
-// passesWithoutRefill replays the blocks since a batch was sent with the clock stopped, so that no cap refills.
-// A batch may count on a cap to stop a lane, and cannot know how long it will wait for its block.
-func passesWithoutRefill(l *ledger, in *block, batch *transaction) bool {
-	sent := l.chain()[min(batch.sentAt, in.Number-1)]
-	world := sent.state.Copy()
-	for _, b := range l.chain()[sent.Number+1 : in.Number+1] {
-		stopped := b.Header
-		stopped.Time = sent.Time
-		for _, r := range b.receipts {
-			if replayed := l.machine.apply(stopped, world, r.tx); r.tx == batch {
-				return replayed.err == nil
-			}
-		}
-	}
-	return false
-}
-
-// errorName is the name of the contract's error, or else the EVM's own words.
-func errorName(err error) string {
-	text := strings.TrimPrefix(chain.Explain(err).Error(), vm.ErrExecutionReverted.Error()+": ")
-	name, _, _ := strings.Cut(text, "(")
-	return name
 }

@@ -7,6 +7,8 @@ import (
 	"github.com/ethereum/go-ethereum/crypto"
 
 	"trestle.example/trestle/contracts/bindings"
+	"trestle.example/trestle/internal/bridge"
+	"trestle.example/trestle/internal/evmtest"
 	"trestle.example/trestle/internal/keys"
 	"trestle.example/trestle/protocol"
 )
@@ -32,12 +34,22 @@ func (w *world) transfers(l *ledger, count int, lanes ...int) *transaction {
 		newcomer := common.BytesToAddress(w.freshHash().Bytes()) // who costs the most gas
 		recipient := pick(w, users[0], users[1], newcomer, newcomer, newcomer, shunned)
 		deposits[i] = bindings.IVaultDeposit{Recipient: recipient, Amount: amount, Lifetime: pick[uint32](w, 0, 900)}
-		burns[i] = bindings.IMinterBurn{Recipient: recipient, Amount: amount, ChainId: l.other().machine.config.ChainID}
+		burns[i] = bindings.IMinterBurn{Recipient: recipient, Amount: amount, ChainId: l.other().evm.Rules.ChainID}
 	}
-	if l.side == ashgrove {
-		return l.call(pick(w, users...), l.Bridge, vault.PackDepositMany(deposits))
+	data := minter.PackBurnMany(burns, common.Hash{})
+	if l.Side == protocol.Ashgrove {
+		data = vault.PackDepositMany(deposits, common.Hash{})
 	}
-	return l.call(pick(w, users...), l.Bridge, minter.PackBurnMany(burns))
+	tx := l.call(pick(w, users...), l.Bridge, data)
+	tx.isBatch = true
+	return tx
+}
+
+// flood puts that many transfers in the pool, for one block.
+func (w *world) flood(l *ledger, count int, lanes ...int) {
+	for ; count > 0; count -= 100 {
+		l.submit(w.transfers(l, min(count, 100), lanes...))
+	}
 }
 
 func (w *world) amount(lane int) protocol.Amount {
@@ -50,6 +62,8 @@ func (w *world) amount(lane int) protocol.Amount {
 type wishes struct {
 	paused, tokenPaused bool
 	epoch               uint64
+	depths              [protocol.Lanes]uint64
+	checkpointSize      uint64
 	caps
 }
 
@@ -58,9 +72,9 @@ func (w *world) govern(l *ledger) (content bool) {
 	if slices.ContainsFunc(l.pool, func(tx *transaction) bool { return tx.from == admin }) {
 		return false
 	}
-	to, call := l.Bridge, w.nextOrder(l)
-	if call == nil && l.side == ashgrove {
-		if want := w.wishes[l.side].tokenPaused; want != read(l, l.Token, dollar.PackPaused(), dollar.UnpackPaused) {
+	to, call := w.nextOrder(l)
+	if call == nil && l.Side == protocol.Ashgrove {
+		if want := w.wishes[l.Side].tokenPaused; want != read(l, l.Token, dollar.PackPaused(), dollar.UnpackPaused) {
 			to, call = l.Token, map[bool][]byte{true: dollar.PackPause(), false: dollar.PackUnpause()}[want]
 		}
 	}
@@ -70,42 +84,47 @@ func (w *world) govern(l *ledger) (content bool) {
 	return call == nil
 }
 
-func (w *world) nextOrder(l *ledger) []byte {
-	want, status := w.wishes[l.side], l.status()
+func (w *world) nextOrder(l *ledger) (to common.Address, call []byte) {
+	want, status := w.wishes[l.Side], l.status()
 	var current []keys.Key
 	for _, s := range w.signers {
 		current = append(current, s.key)
 	}
 	switch repairing := status.Epoch < want.epoch; {
 	case (want.paused || repairing) && !status.Paused:
-		return vault.PackPause()
+		return l.Bridge, vault.PackPause()
 	case repairing:
-		return l.withNotice(l.emptyRepair())
+		return l.withNotice(l.Bridge, l.emptyRepair())
 	case !want.paused && status.Paused && !w.oracle.wronged:
-		return vault.PackResume()
-	case !slices.Equal(status.Signers, addresses(current)):
-		return l.withNotice(vault.PackSetSigners(addresses(current), threshold))
-	case status.Allowance.DailyCap != uint64(want.daily):
-		return l.withNotice(vault.PackSetCaps(uint64(want.daily), uint64(want.burst)))
+		return l.Bridge, vault.PackResume(status.LastPause.Id)
+	case !slices.Equal(status.Signers, evmtest.Addresses(current...)):
+		return l.withNotice(status.Governance, governance.PackSetSigners(evmtest.Addresses(current...), threshold))
+	case status.Caps() != want.caps:
+		return l.withNotice(l.Bridge, vault.PackSetCaps(bridge.PackCaps(want.caps)))
+	case uint64(status.CheckpointSize) != want.checkpointSize:
+		return l.withNotice(l.Bridge, vault.PackSetCheckpointSize(uint32(want.checkpointSize)))
+	case status.Confirmations.Current != narrow(want.depths):
+		return l.withNotice(l.Bridge, vault.PackSetConfirmations(narrow(want.depths)))
 	}
-	return nil
+	return to, nil
 }
 
 // withNotice returns the call if it has been scheduled, and otherwise the call that schedules it.
-func (l *ledger) withNotice(call []byte) []byte {
-	if read(l, l.Bridge, vault.PackReadyAt(crypto.Keccak256Hash(call)), vault.UnpackReadyAt).Sign() == 0 {
-		return vault.PackSchedule(call)
+func (l *ledger) withNotice(target common.Address, call []byte) (common.Address, []byte) {
+	scheduler, id := l.status().Governance, crypto.Keccak256Hash(common.LeftPadBytes(target[:], common.HashLength), crypto.Keccak256(call))
+	if read(l, scheduler, governance.PackReadyAt(id), governance.UnpackReadyAt).Sign() == 0 {
+		return scheduler, governance.PackSchedule(target, call)
 	}
-	return call
+	return target, call
 }
 
-// emptyRepair leaves the cursors where they are. It still voids every signature, and forgets which lanes are behind.
+// emptyRepair leaves the cursors where they are. It still voids every signature.
 func (l *ledger) emptyRepair() []byte {
 	plan := bindings.IInboxRepair{Epoch: l.status().Epoch}
 	for lane, cursor := range l.status().Cursors {
-		plan.Found[lane], plan.Cursors[lane] = cursor.Hash, bindings.Tally{Count: cursor.Count, Value: cursor.Value, Hash: cursor.Hash}
+		plan.Found[lane], plan.Cursors[lane], plan.Values[lane] = cursor.Hash, bindings.Position{Count: cursor.Count, Hash: cursor.Hash}, cursor.Value
 	}
-	if l.side == ashgrove {
+	if l.Side == protocol.Ashgrove {
 		return vault.PackRepair(plan, nil, common.Big0)
 	}
 	return minter.PackRepair(plan)

@@ -19,22 +19,42 @@ var bugs = []struct {
 	foundAs                  string // a pattern for the violation
 }{
 	{
-		"signing one block early", "internal/outbox/mirror.go",
-		"mirror := &Mirror{rules: rules,", "rules.Depths[0]--\nmirror := &Mirror{rules: rules,", "signed wrongly",
+		"signing one block early", "internal/signer/window.go",
+		"latest.rule.FinalBlock(lane, height)", "min(latest.rule.FinalBlock(lane, height)+1, height)", "signed wrongly",
 	},
 	{
-		"trusting a signer's reply", "internal/coordinator/ballot.go",
-		"signed.Signature.Recover(b.route.Digest(b.epoch, signed.Lanes))", "page.Signer, error(nil)", "bad batch|stalled|late",
+		"trusting a signer's reply", "internal/coordinator/signaturepool.go",
+		"p.route.Verify(p.epoch, p.signers, signed)", "common.Address{byte(feed + 1), signed.Signature[0]}, error(nil)", "bad batch|stalled|late",
 	},
 	{
-		"not resubmitting after a reorg", "internal/coordinator/courier.go",
-		"c.head, c.status = head, status",
-		"if !c.status.Consumed().Within(status.Consumed()) { status.Cursors = c.status.Cursors }\n" +
-			"c.head, c.status = head, status", "stalled|late",
+		"not resubmitting after a reorg", "internal/coordinator/relayer.go",
+		"before := r.status\n",
+		"before := r.status\nif !before.Consumed().Within(status.Consumed()) { status.Cursors = before.Cursors }\n", "bad batch|stalled|late",
+	},
+	// The next five waste gas and delay nobody, so only the check of each revert's cause can find them.
+	{
+		"sending to a paused inbox", "internal/coordinator/relayer.go",
+		"return !r.status.Paused && (", "return (", "bad batch",
+	},
+	{
+		"sending the Minter two batches for one block after a repair", "internal/coordinator/pending.go",
+		"return isDistant && !isStopped &&", "return (len(r.pending) == 1 && r.status.Epoch > 0) || isDistant && !isStopped &&", "bad batch",
+	},
+	{
+		"sending a small delivery that leaves a lane short", "internal/coordinator/plan.go",
+		"if isShort && min(", "if false && isShort && min(", "bad batch",
+	},
+	{
+		"paying for every batch that a paused token reverts", "internal/coordinator/relayer.go",
+		"if r.simulateNext && len(r.pending) == 0 {", "if false {", "bad batch",
+	},
+	{
+		"forgetting the batches in flight after a repair", "internal/coordinator/relayer.go",
+		"behind(sent.batch)", "if r.status.Epoch == 0 { behind(sent.batch) }", "bad batch",
 	},
 	{
 		"keeping a nonce that a reorg has freed", "internal/txmgr/txmgr.go",
-		"if included < s.included || included > s.next {", "if included = max(included, s.included); included > s.next {", "stalled|late",
+		"if included < s.included || included > s.next {", "if included = max(included, s.included); included > s.next {", "bad batch|stalled|late",
 	},
 	{
 		"signing without a record", "internal/signer/attester.go",
@@ -42,18 +62,54 @@ var bugs = []struct {
 	},
 	{
 		"following a node that contradicts the record", "internal/signer/attester.go",
-		"a.epoch.record.Halt, a.epoch.unsaved = reason, true", "a.epoch.record, a.epoch.signed = Record{}, nil\nreturn nil", "contradiction",
+		"a.epoch.record.Halt, a.epoch.unsaved = reason, true", "a.epoch.record, a.epoch.heights = Record{}, nil\n_ = reason\nreturn nil", "contradiction",
 	},
 	{
 		"letting a backlog hold up the other lanes", "internal/coordinator/plan.go",
-		"return p.choose(f, proofs)", "return nil, err", "stalled|late",
+		"isDeliverable = isDeliverable || p.affords(f, lane)", "isDeliverable = p.affords(f, lane)", "stalled|late",
+	},
+	{
+		"signing a lane checkpoint before it is final", "internal/signer/lanes.go",
+		"found && count <= final {", "found {", "signed wrongly",
+	},
+	{
+		"signing a position that a reorg has replaced since it was read", "internal/signer/lanes.go",
+		"return !needed || (", "return !needed || false && (", "signed wrongly|contradiction",
+	},
+	{
+		"counting lane checkpoints from the cursor", "internal/signer/lanes.go",
+		"unsigned = append(unsigned, i*size)", "unsigned = append(unsigned, min(i*size+cursor%size, tip))", "signed wrongly",
+	},
+	{
+		"applying new confirmations to earlier entries", "protocol/confirmations.go",
+		"if block := under(c.Previous[lane]); block < c.ChangedAt {", "if block := under(c.Current[lane]); true {", "signed wrongly|needless halt|false alarm",
+	},
+	{
+		"signing only the block that has the tag", "internal/signer/tagged.go",
+		"return a.signSharedBlocks(ctx, final)", "return nil", "stalled|late",
+	},
+	{
+		"going by the confirmations under a tag", "internal/bridge/tagged.go",
+		"min(block.Number, t.rule.FinalBlock(0, t.head().Number))", "t.rule.FinalBlock(0, t.head().Number)", "signed wrongly|false alarm",
+	},
+	{
+		"making requests one after another", "internal/signer/window.go",
+		"err = w.source.RPC.Parallel(ctx, tasks...)", "for _, task := range tasks { if failed := task(ctx); failed != nil { err = failed } }", "stalled|late",
+	},
+	{
+		"repeating a query that the provider has refused", "internal/bridge/lanereader.go",
+		"if r.blocks == 1 && r.chunks == 1 {", "if true {", "stalled|late",
+	},
+	{
+		"a standby that any progress satisfies", "internal/coordinator/relayer.go",
+		"areSignaturesVoid || hasGoneBack {", "areSignaturesVoid || before.Consumed() != status.Consumed() {", "late",
 	},
 	{
 		"a monitor that does not wait for its node", "internal/monitor/judge/claim.go",
-		"notFinalAt.Time.After(c.MadeBy.Add(skew))", "true", "false alarm",
+		"timestamp.After(c.MadeBy.Add(skew))", "true", "false alarm",
 	},
 	{
-		"a monitor that pauses one ledger only", "internal/monitor/judge/docket.go",
+		"a monitor that pauses one ledger only", "internal/monitor/judge/incidents.go",
 		"f.Side == side || !d.Resumed[side].Time.After(f.Since)", "f.Side == side", "robbed and open",
 	},
 }

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -8,17 +9,71 @@ import (
 	"trestle.example/trestle/protocol"
 )
 
+// roundTrips is how many requests, one after another, lie between a cold start and a delivery: three for a signer to
+// settle, three for its window, two for a lane checkpoint, two that a standby grants its rival, and one each for a
+// coordinator to read the logs and to send.
+const roundTrips = 12
+
+// tagRoundTrips is what a tag adds to a cold start: up to ten shared blocks, each found in the logs in about a dozen.
+const tagRoundTrips = 120
+
 // patience is how many ticks an inbox may leave work undone while nothing is wrong: P5's 30 s, less the 12 s block
-// that those include, plus the blocks that a standby lets pass before it steps in.
-func (l *ledger) patience() int { return 18 + 4*l.blockTicks }
+// that those include, plus the blocks that a standby lets pass before it steps in, plus roundTrips to the farthest node.
+func (l *ledger) patience() int { return 18 + 4*l.blockTicks + l.w.ticksFor(roundTrips) }
+
+// coldStart is how many more ticks signers may take under a tag, once, after a restart or a gap.
+func (l *ledger) coldStart() int {
+	if l.other().tagDistance == 0 {
+		return 0
+	}
+	return l.w.ticksFor(tagRoundTrips)
+}
+
+// ticksFor returns the time that the farthest signer or coordinator needs for some round trips, rounded up.
+func (w *world) ticksFor(trips int) int {
+	delivering := slices.DeleteFunc(w.hosts(), func(h *host) bool { return h == &w.monitor.host })
+	farthest := slices.MaxFunc(delivering, func(a, b *host) int { return cmp.Compare(a.distance, b.distance) })
+	return int(math.Ceil(float64(trips) * farthest.distance.Seconds()))
+}
 
 // waiting returns the entry that a lane of the inbox needs next, if it is final, and whether the caps have room for it.
 func (l *ledger) waiting(lane int) (next *item, fits bool) {
 	items, number := l.other().head().books.outbox[lane], l.head().books.consumed[lane].Count+1
-	if number >= uint64(len(items)) || !items[number].final {
+	if number >= uint64(len(items)) || !items[number].final || l.other().isRegrowing() {
 		return nil, false
 	}
-	return items[number], items[number].Amount <= protocol.Amount(l.status().Allowance.Room[lane])
+	next, room := items[number], l.status().Allowance
+	fitsDaily := isExpired(next.Entry, l.head().Time) || uint64(next.Amount) <= room.DailyRoom[lane]
+	return next, fitsDaily && uint64(next.Amount) <= room.BurstRoom[lane]
+}
+
+// demandThroughput wants the entries that are final now to be consumed at a pace that no rival can prevent. That is one
+// checkpoint a block where a rival can take the block's one delivery. Elsewhere it is half of what a coordinator may
+// have in flight, up to 16. A distant coordinator may lose two round trips on each checkpoint: to hear and to send.
+func (w *world) demandThroughput(l *ledger) {
+	w.demandUpTo(l, func(lane int) *block { return l.other().finalBlock(l.other().head().Number, lane) })
+}
+
+// demandUpTo is demandThroughput for each lane's entries up to a block of the source.
+func (w *world) demandUpTo(l *ledger, last func(lane int) *block) {
+	checkpoints := 0
+	var goal protocol.Checkpoint
+	for lane := range goal {
+		goal[lane].Count = uint64(len(last(lane).books.outbox[lane]) - 1)
+		if waiting := goal[lane].Count - min(goal[lane].Count, l.head().books.consumed[lane].Count); waiting > 0 {
+			checkpoints += int(waiting/uint64(l.status().CheckpointSize)) + 2
+		}
+	}
+	perBlock := 1
+	if !l.status().OneDeliveryPerBlock {
+		perBlock = min(max(int(l.limits.MaxEntriesInFlight/uint64(l.status().CheckpointSize))/2, 1), 16)
+	}
+	allowed := l.coldStart() + l.patience() + (checkpoints+perBlock-1)/perBlock*l.blockTicks + w.ticksFor(2*checkpoints)
+	for start := w.ticks; !goal.Within(l.head().books.consumed); w.tick() {
+		if w.ticks > start+allowed {
+			w.fail(late, "%s has reached only %s of %s in %d s", l.Side, l.head().books.consumed, goal, allowed)
+		}
+	}
 }
 
 // runPromptly is P5: for that many ticks, no entry of those lanes may wait long after it is final and fits the caps.
@@ -30,17 +85,17 @@ func (w *world) runPromptly(ticks int, lanes []int, disturb func()) {
 		w.tick()
 		for _, l := range w.ledgers {
 			for _, lane := range lanes {
-				excused, consumed := &excusedUntil[l.side][lane], l.head().books.consumed[lane].Count
+				excused, consumed := &excusedUntil[l.Side][lane], l.head().books.consumed[lane].Count
 				next, fits := l.waiting(lane)
-				if !fits || l.status().Paused || consumed < delivered[l.side][lane] { // A reorg of the destination starts the clock again.
+				if !fits || l.status().Paused || consumed < delivered[l.Side][lane] { // A reorg of the destination starts the clock again.
 					*excused = w.ticks
 				} else if waited := w.ticks - max(next.finalAt, *excused, start); waited > l.patience() {
-					w.fail(late, "entry %d of lane %d has waited %d s to get into %s", next.Count, lane, waited, l.side)
+					w.fail(late, "entry %d of lane %d has waited %d s to get into %s", next.Count, lane, waited, l.Side)
 				}
-				if consumed > delivered[l.side][lane] && l.status().Cursors[2].Due > l.status().Cursors[2].Count {
+				if held, fits := l.waiting(2); consumed > delivered[l.Side][lane] && held != nil && !fits {
 					w.reached("lane overtook a backlog")
 				}
-				delivered[l.side][lane] = consumed
+				delivered[l.Side][lane] = consumed
 			}
 		}
 	}
@@ -49,6 +104,9 @@ func (w *world) runPromptly(ticks int, lanes []int, disturb func()) {
 func (w *world) endFaults() {
 	w.logf("the faults end")
 	w.heal(math.MaxInt)
+	for _, l := range w.ledgers {
+		l.stalledUntil, l.pace = 0, math.MaxInt
+	}
 	w.traffic, w.thievery = traffic{}, [2]float64{}
 }
 
@@ -66,10 +124,10 @@ func (w *world) drain() (done bool) {
 			// Signers take up a new epoch only once no reorg can undo it.
 			governed := w.govern(l) && l.statusAt(l.finalBlock(l.head().Number, protocol.Lanes-1)).Epoch == l.status().Epoch
 			due, blocked, unripe := l.survey()
-			if consumed := l.head().books.consumed; !governed || !due || consumed != last[l.side] {
-				idle[l.side], last[l.side] = 0, consumed
-			} else if idle[l.side]++; idle[l.side] > l.patience() {
-				w.fail(stalled, "%s has stood at %s for %d s, with %s queued", l.side, consumed, idle[l.side], l.other().head().books.tip())
+			if consumed := l.head().books.consumed; !governed || !due || consumed != last[l.Side] {
+				idle[l.Side], last[l.Side] = 0, consumed
+			} else if idle[l.Side]++; idle[l.Side] > l.patience() && w.ticks > start+l.coldStart()+l.patience() {
+				w.fail(stalled, "%s has stood at %s for %d s, with %s queued", l.Side, consumed, idle[l.Side], l.other().head().books.tip())
 			}
 			pooled := slices.ContainsFunc(l.pool, func(tx *transaction) bool { return slices.Contains(users, tx.from) })
 			busy, capped = busy || !governed || due || unripe || pooled, capped || blocked
@@ -84,7 +142,7 @@ func (w *world) drain() (done bool) {
 func (l *ledger) survey() (due, blocked, unripe bool) {
 	for lane, items := range l.other().head().books.outbox {
 		next, fits := l.waiting(lane)
-		due, blocked, unripe = due || fits, blocked || (next != nil && !fits), unripe || !items[len(items)-1].final
+		due, blocked, unripe = due || fits, blocked || (next != nil && !fits), unripe || !items[len(items)-1].final || l.other().isRegrowing()
 	}
 	return due, blocked, unripe
 }
@@ -96,10 +154,10 @@ func (w *world) demandDelivery() {
 	for waits := 0; !w.drain(); waits++ {
 		w.reached("waited for a cap")
 		if waits == 3 {
-			w.wishes[ashgrove].caps, w.wishes[brindle].caps = ampleCaps, ampleCaps
+			w.wishes[protocol.Ashgrove].caps, w.wishes[protocol.Brindle].caps = ampleCaps[protocol.Ashgrove], ampleCaps[protocol.Brindle]
 		}
 		w.leap(pick(w, 40*time.Second, 13*time.Hour, 25*time.Hour))
-		for range w.ledgers[ashgrove].blockTicks {
+		for range w.ledgers[protocol.Ashgrove].blockTicks {
 			w.tick()
 		}
 	}
@@ -108,7 +166,7 @@ func (w *world) demandDelivery() {
 // demandPause ends the faults, and wants both ledgers paused if an inbox has consumed what its source does not hold.
 func (w *world) demandPause() {
 	w.endFaults()
-	a, b := w.ledgers[ashgrove], w.ledgers[brindle]
+	a, b := w.ledgers[protocol.Ashgrove], w.ledgers[protocol.Brindle]
 	// The monitor may have dated a claim by a clock that was ahead, and allows for the ledgers' clocks besides.
 	for open := 0; open <= a.patience()+30; open++ {
 		if w.tick(); a.status().Paused && b.status().Paused {

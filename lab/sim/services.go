@@ -6,59 +6,86 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"slices"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/crypto"
 
-	"trestle.example/trestle/internal/chain"
+	"trestle.example/trestle/internal/bridge/bridgetest"
 	"trestle.example/trestle/internal/coordinator"
+	"trestle.example/trestle/internal/ethrpc"
+	"trestle.example/trestle/internal/evmtest"
 	"trestle.example/trestle/internal/keys"
 	"trestle.example/trestle/internal/monitor"
+	"trestle.example/trestle/internal/must"
 	"trestle.example/trestle/internal/signer"
 	"trestle.example/trestle/protocol"
 )
 
 var (
-	signerKeys      = []keys.Key{newKey("signer", 0), newKey("signer", 1), newKey("signer", 2), newKey("signer", 3), newKey("signer", 4)}
-	coordinatorKeys = []keys.Key{newKey("coordinator", 0), newKey("coordinator", 1)}
-	monitorKey      = newKey("monitor")
+	signerKeys      = []keys.Key{evmtest.Key("signer", 0), evmtest.Key("signer", 1), evmtest.Key("signer", 2), evmtest.Key("signer", 3), evmtest.Key("signer", 4)}
+	coordinatorKeys = []keys.Key{evmtest.Key("coordinator", 0), evmtest.Key("coordinator", 1)}
+	monitorKey      = evmtest.Key("monitor")
 )
 
-// host is what every service has: two nodes, a clock, and ways of not running.
+const (
+	monitorName = "monitor"
+	// maxRounds is how often, in one tick, a service's loops may wake each other.
+	maxRounds = 8
+)
+
+// host is what every service has: two nodes at some distance, a clock, and ways of not running.
 type host struct {
 	w          *world
 	name       string
 	nodes      [2]*node
+	links      [2]link
 	clockError time.Duration
 	// A host that is off has lost its memory, and one that is frozen has not. One that is gone is off for good.
 	off, frozen, gone bool
 	complaints        [2]string
+
+	// A round trip takes distance, and congestion more while that fault lasts.
+	distance, congestion time.Duration
+	wasDistant           bool // at some time since the process started
+	meter                bridgetest.Meter
+	threads              []*thread // that are suspended or running
+	running              *thread
+	inParallel           int
 }
 
-func (w *world) newHost(name string) host {
-	return host{w: w, name: name, nodes: [2]*node{w.newNode(w.ledgers[ashgrove]), w.newNode(w.ledgers[brindle])}}
+func (h *host) open(w *world, name string) {
+	h.w, h.name = w, name
+	if w.isSpreadOut {
+		h.distance = time.Duration(pick(w, 0, 50, 200, 500, 500, 1_200)) * time.Millisecond
+		w.logf("%s is %s from its nodes", name, h.distance)
+	}
+	for s, l := range w.ledgers {
+		h.nodes[s] = h.newNode(l)
+		h.connect(l.Side)
+	}
 }
 
 func (h *host) runs() bool     { return !h.off && !h.frozen && !h.gone }
 func (h *host) now() time.Time { return h.w.now.Add(h.clockError) }
 
 // misled reports that its nodes have given it nonsense, so that it cannot be blamed for a wrong conclusion.
-func (h *host) misled() bool { return h.nodes[ashgrove].garbled || h.nodes[brindle].garbled }
-
-func (h *host) ledger(s side) chain.Ledger { return garbler{h.nodes[s]} }
+func (h *host) misled() bool {
+	return h.nodes[protocol.Ashgrove].garbled || h.nodes[protocol.Brindle].garbled
+}
 
 // complain traces a step's error when it changes.
-func (h *host) complain(about side, err error) {
-	if h.w.trace == nil {
-		return
-	}
+func (h *host) complain(about protocol.Side, err error) {
 	if text := fmt.Sprint(err); text != h.complaints[about] {
 		h.complaints[about] = text
-		h.w.logf("%s, %s: %s", h.name, about.direction(), text)
+		h.w.logf("%s, %s: %s", h.name, about.Outbound(), text)
 	}
 }
+
+// maxSettleLag is in ticks. A real signer calls Settle twice a second.
+const maxSettleLag = 10
 
 // signerHost is one operator.
 type signerHost struct {
@@ -66,6 +93,10 @@ type signerHost struct {
 	key       *countingKey
 	disk      *disk
 	attesters [2]*signer.Attester // nil while the process is not running
+	loops     [2]struct{ settle, sign, read thread }
+	unjudged  [2]bool // The feed may hold signatures that the oracle has not seen.
+	judged    map[statement]bool
+	settledAt [2]int // the tick of each attester's last Settle
 
 	// A liar runs no attester. A gullible signer is honest, but its node may lie to it. Together they are at most two.
 	lies, gullible bool
@@ -85,12 +116,16 @@ func (k *countingKey) Sign(digest common.Hash) ([crypto.SignatureLength]byte, er
 }
 
 func (w *world) newSigner(index int) *signerHost {
-	s := &signerHost{host: w.newHost(fmt.Sprint("signer ", index)), key: &countingKey{Key: signerKeys[index]}, disk: &disk{w: w}}
+	s := &signerHost{key: &countingKey{Key: signerKeys[index]}, disk: &disk{w: w}}
+	s.open(w, fmt.Sprint("signer ", index))
 	s.restore(nil)
 	return s
 }
 
-func (s *signerHost) crash() { s.attesters = [2]*signer.Attester{} }
+func (s *signerHost) crash() {
+	s.killThreads()
+	s.attesters, s.judged = [2]*signer.Attester{}, map[statement]bool{}
+}
 
 // restore restarts the signer on another disk. It cannot be held to what that disk does not know.
 func (s *signerHost) restore(records map[folio]signer.Record) {
@@ -99,7 +134,7 @@ func (s *signerHost) restore(records map[folio]signer.Record) {
 	s.said = map[folio]*[protocol.Lanes]*item{}
 }
 
-func (s *signerHost) step(source side) {
+func (s *signerHost) step(source protocol.Side) {
 	if !s.runs() || s.lies {
 		return
 	}
@@ -110,54 +145,89 @@ func (s *signerHost) step(source side) {
 			panic(reason)
 		}
 	}()
-	ctx, attester := context.Background(), s.attesters[source]
-	if attester == nil {
-		attester = signer.NewAttester(deployment.Route(source.direction()), s.ledger(source), s.ledger(1-source),
+	isNew := s.attesters[source] == nil
+	if isNew {
+		s.attesters[source] = signer.NewAttester(deployment.Route(source.Outbound()), s.links[source], s.links[1-source],
 			s.key, store{s.disk, source}, signer.DefaultConfig().Ashgrove.MaxHeadAge.Duration)
 	}
-	var settleErr error
-	if s.attesters[source] == nil || s.w.chance(0.3) { // It runs apart from Step, and may fall behind.
-		settleErr = attester.Settle(ctx)
+	ctx, attester, loops := context.Background(), s.attesters[source], &s.loops[source]
+	// Settle runs apart from Step, and may fall behind. While no fault is under way, it falls only so far.
+	overdue := len(s.w.troubles) == 0 && s.w.ticks-s.settledAt[source] >= maxSettleLag
+	if isNew || loops.settle.resume != nil || s.w.chance(0.3) || overdue {
+		s.run(&loops.settle, func() { s.settledAt[source], _ = s.w.ticks, attester.Settle(ctx) }) // Step reports the error.
 	}
-	s.attesters[source] = attester
 
-	uses := s.key.uses
-	err := attester.Step(ctx, s.now())
-	s.complain(source, errors.Join(settleErr, err))
-	if errors.Is(err, signer.ErrHalted) {
-		s.w.oracle.halted(s, err)
-	}
-	for after := uint64(0); s.key.uses != uses; {
-		page := attester.Board().Page(after)
-		if len(page.Checkpoints) == 0 {
+	for range maxRounds {
+		uses := s.key.uses
+		ended := s.run(&loops.sign, func() {
+			err := attester.Step(ctx, s.now())
+			if s.complain(source, err); errors.Is(err, signer.ErrHalted) {
+				s.w.oracle.halted(s, err)
+			}
+		})
+		if s.unjudged[source] || s.key.uses != uses {
+			s.showFeed(source)
+			s.unjudged[source] = !ended
+		}
+		if s.w.hasTags && ended && attester.MoreToSign() {
+			continue
+		}
+		requests, wasReading := s.meter.Requests, loops.read.resume != nil
+		if !s.run(&loops.read, func() { _ = attester.ReadLogs(ctx) }) || (s.meter.Requests == requests && !wasReading) {
 			break
 		}
-		s.w.oracle.signed(s, folio{source, page.Epoch}, page.Checkpoints)
-		after = page.Checkpoints[len(page.Checkpoints)-1].Lanes.Total()
+	}
+}
+
+// showFeed shows the oracle everything new that a feed serves.
+func (s *signerHost) showFeed(source protocol.Side) {
+	for query := (protocol.FeedQuery{Lanes: new([protocol.Lanes]uint64)}); ; query.After = math.MaxUint64 {
+		page := s.attesters[source].Feed().Page(query)
+		for _, signed := range slices.Concat(page.Checkpoints, page.LaneCheckpoints) {
+			if said := (statement{folio{source, page.Epoch}, signed.Lanes}); !s.judged[said] {
+				s.judged[said] = true
+				s.w.oracle.signed(s, said, signed.Signature)
+			}
+		}
+		if len(page.LaneCheckpoints) == 0 {
+			return
+		}
+		for _, signed := range page.LaneCheckpoints {
+			for lane, position := range signed.Lanes {
+				query.Lanes[lane] = max(query.Lanes[lane], position.Count)
+			}
+		}
 	}
 }
 
 // serve answers a request to the feed.
-func (s *signerHost) serve(source side, after uint64) (page protocol.Page, answered bool) {
-	switch {
-	case s.lies:
-		return s.lie(source, after), true
-	case s.runs() && s.attesters[source] != nil:
-		return s.attesters[source].Board().Page(after), true
-	default:
-		return page, false
+func (s *signerHost) serve(source protocol.Side, query protocol.FeedQuery) (page protocol.Page) {
+	if s.lies {
+		return s.lie(source, query)
 	}
+	if s.runs() && s.attesters[source] != nil {
+		return s.attesters[source].Feed().Page(query)
+	}
+	return page
 }
 
 // coordinatorHost is one honest coordinator.
 type coordinatorHost struct {
 	host
 	index    int
-	couriers [2]*coordinator.Courier
+	starts   int
+	relayers [2]*coordinator.Relayer
 	replies  [2][]reply // on their way
+	loops    [2]thread
+	reads    [2][]*backgroundRead // that a relayer has left to run in the background
 	// Its links to the signers.
 	loss  float64
 	delay int
+}
+
+type backgroundRead struct {
+	thread
+	task func()
 }
 
 type reply struct {
@@ -166,7 +236,8 @@ type reply struct {
 }
 
 func (w *world) newCoordinator(index int) *coordinatorHost {
-	c := &coordinatorHost{host: w.newHost(fmt.Sprint("coordinator ", index)), index: index}
+	c := &coordinatorHost{index: index}
+	c.open(w, fmt.Sprint("coordinator ", index))
 	for _, n := range c.nodes {
 		n.isMany = true
 	}
@@ -176,48 +247,98 @@ func (w *world) newCoordinator(index int) *coordinatorHost {
 
 // crash also sets the clock anew. It never steps while a process runs, since Go measures intervals by another.
 func (c *coordinatorHost) crash() {
-	c.couriers, c.replies = [2]*coordinator.Courier{}, [2][]reply{}
+	c.killThreads()
+	c.relayers, c.replies, c.reads = [2]*coordinator.Relayer{}, [2][]reply{}, [2][]*backgroundRead{}
+	c.starts++
 	c.clockError = pick(c.w, 0, 0, 0, 3*time.Second, -3*time.Second, time.Hour, -time.Hour)
 }
 
-func (c *coordinatorHost) step(source side) {
+func (c *coordinatorHost) step(source protocol.Side) {
 	if !c.runs() {
 		return
 	}
-	if c.couriers[source] == nil {
-		c.couriers[source] = coordinator.NewCourier(coordinator.Options{
-			Route: deployment.Route(source.direction()), Source: c.ledger(source), Destination: c.ledger(1 - source),
-			SwitchSource: func() { c.w.reached("source doubted") },
+	if c.relayers[source] == nil {
+		c.relayers[source] = coordinator.NewRelayer(coordinator.Options{
+			Route: deployment.Route(source.Outbound()), Source: c.links[source],
+			Destination:  &planWatcher{link: c.links[1-source], node: c.nodes[1-source]},
+			RotateSource: func() { c.w.reached("source doubted") },
+			Background:   func(task func()) { c.reads[source] = append(c.reads[source], &backgroundRead{task: task}) },
 			Key:          coordinatorKeys[c.index], Limits: c.nodes[1-source].limits,
 			Standby: c.index > 0, Patience: coordinator.DefaultConfig().Patience.Duration, Log: c.log(source),
 		})
 	}
-	courier := c.couriers[source]
-	c.complain(source, courier.Step(context.Background(), c.now()))
+	relayer := c.relayers[source]
+	step := func() { c.complain(source, relayer.Step(context.Background(), c.now())) }
+	c.finishReads(source)
+	for round := range maxRounds {
+		idle := c.run(&c.loops[source], step)
+		heard := idle && round == 0 && c.hear(source)
+		if finished := c.finishReads(source); !idle || (!finished && !heard) {
+			break
+		}
+	}
+}
 
+// hear asks every feed, passes on the replies that have arrived, and reports whether they completed a quorum.
+func (c *coordinatorHost) hear(source protocol.Side) (useful bool) {
+	relayer := c.relayers[source]
 	for feed, s := range c.w.signers {
-		if page, answered := s.serve(source, courier.After(feed)); answered && len(page.Checkpoints) > 0 && !c.w.chance(c.loss) {
+		if page := s.serve(source, relayer.Query(feed)); len(page.Checkpoints)+len(page.LaneCheckpoints) > 0 && !c.w.chance(c.loss) {
 			c.replies[source] = append(c.replies[source], reply{feed, c.w.ticks + c.w.between(0, c.delay), page})
 		}
 	}
-	useful := 0
 	shuffle(c.w, c.replies[source])
 	c.replies[source] = slices.DeleteFunc(c.replies[source], func(r reply) bool {
 		if r.due > c.w.ticks {
 			return false
 		}
-		heard, err := courier.Hear(r.feed, r.page)
-		if useful += heard; err != nil {
+		quorums, err := relayer.AddSignatures(r.feed, r.page)
+		if useful = useful || quorums > 0; err != nil {
 			c.w.reached("reply rejected")
 		}
 		return true
 	})
-	if useful > 0 {
-		c.complain(source, courier.Step(context.Background(), c.now()))
-	}
+	return useful
 }
 
-func (c *coordinatorHost) log(source side) *slog.Logger {
+// finishReads runs the background reads, in any order. A slow one may outlast its block, or its branch.
+func (c *coordinatorHost) finishReads(source protocol.Side) (finished bool) {
+	before := len(c.reads[source])
+	shuffle(c.w, c.reads[source])
+	c.reads[source] = slices.DeleteFunc(c.reads[source], func(r *backgroundRead) bool { return c.run(&r.thread, r.task) })
+	return len(c.reads[source]) < before
+}
+
+// planWatcher works out from a relayer's requests which block of the destination it has to plan on: the last whose
+// state, with the relayer's nonce, had been read in full when the present step began.
+type planWatcher struct {
+	link
+	node *node
+	read *block
+}
+
+type nonceBlockKey struct{}
+
+func (p *planWatcher) Head(ctx context.Context) (ethrpc.Header, error) {
+	p.node.plannedOn = p.read
+	return p.link.Head(ctx)
+}
+
+func (p *planWatcher) Parallel(ctx context.Context, tasks ...ethrpc.Task) error {
+	var at *block
+	err := p.link.Parallel(context.WithValue(ctx, nonceBlockKey{}, &at), tasks...)
+	if err == nil && at != nil {
+		p.read = at
+	}
+	return err
+}
+
+func (p *planWatcher) Nonce(ctx context.Context, account common.Address, at common.Hash) (uint64, error) {
+	*ctx.Value(nonceBlockKey{}).(**block) = p.node.blocks[at]
+	return p.link.Nonce(ctx, account, at)
+}
+
+func (c *coordinatorHost) log(source protocol.Side) *slog.Logger {
 	if c.w.trace == nil {
 		return slog.New(slog.DiscardHandler)
 	}
@@ -228,7 +349,7 @@ func (c *coordinatorHost) log(source side) *slog.Logger {
 		return attribute
 	}
 	handler := slog.NewTextHandler(c.w.trace, &slog.HandlerOptions{Level: slog.LevelDebug, ReplaceAttr: timeless})
-	return slog.New(handler).With("coordinator", c.index, "direction", source.direction())
+	return slog.New(handler).With("coordinator", c.index, "direction", source.Outbound())
 }
 
 // monitorHost is the reserve monitor.
@@ -236,9 +357,13 @@ type monitorHost struct {
 	host
 	monitor *monitor.Monitor
 	saved   []byte
+	loop    thread
 }
 
-func (m *monitorHost) crash() { m.monitor = nil }
+func (m *monitorHost) crash() {
+	m.killThreads()
+	m.monitor = nil
+}
 
 func (m *monitorHost) step() {
 	if !m.runs() {
@@ -247,21 +372,21 @@ func (m *monitorHost) step() {
 	if m.monitor == nil {
 		var memory monitor.Memory
 		if m.saved != nil {
-			must(0, json.Unmarshal(m.saved, &memory))
+			must.Do(json.Unmarshal(m.saved, &memory))
 		}
 		// The operator has allowed for the ledgers' clocks, as the monitor's manual asks.
 		config := monitor.DefaultConfig()
-		allowance := m.nodes[ashgrove].clockError.Abs() + m.nodes[brindle].clockError.Abs()
+		allowance := m.nodes[protocol.Ashgrove].clockError.Abs() + m.nodes[protocol.Brindle].clockError.Abs()
 		config.Ashgrove.Skew.Duration += allowance
 		config.Brindle.Skew.Duration += allowance
-		m.monitor = monitor.New(config, deployment, [2]chain.Ledger{m.ledger(ashgrove), m.ledger(brindle)}, monitorKey, memory)
+		m.monitor = monitor.New(config, deployment, [2]ethrpc.Client{m.links[protocol.Ashgrove], m.links[protocol.Brindle]}, monitorKey, memory)
 	}
-	m.complain(ashgrove, m.monitor.Step(context.Background(), m.now()))
+	ended := m.run(&m.loop, func() { m.complain(protocol.Ashgrove, m.monitor.Step(context.Background(), m.now())) })
 	memory := m.monitor.Memory()
-	for _, finding := range memory.Docket.Open {
+	for _, finding := range memory.Incidents.Open {
 		m.w.oracle.accused(finding)
 	}
-	if m.w.chance(0.1) && !m.misled() {
-		m.saved = must(json.Marshal(memory))
+	if ended && m.w.chance(0.1) && !m.misled() {
+		m.saved = must.Get(json.Marshal(memory))
 	}
 }

@@ -22,7 +22,8 @@ type Result struct {
 	// Simulated is the time that passed in the run.
 	Simulated time.Duration
 	Coverage  Coverage
-	// Fingerprint covers every transaction and every random choice. Two runs of one seed have the same.
+	// Fingerprint covers every block, transaction, published signature and random choice, each with its tick.
+	// It covers no Go name, log line or error text, so a refactoring that keeps behaviour keeps it.
 	Fingerprint string
 }
 
@@ -38,28 +39,50 @@ func (v *Violation) Error() string { return fmt.Sprintf("%s at tick %d: %s", v.K
 // Coverage counts how often each noteworthy state was reached.
 type Coverage map[string]int
 
+// FirstTagSeed is the first of the seeds in which a ledger is final by a tag.
+const FirstTagSeed = 1_000_000_000
+
 // Run plays one seed. If trace is not nil, it gets an account of the run.
-func Run(seed uint64, trace io.Writer) (result Result) {
-	w := &world{random: rand.New(rand.NewPCG(seed, 0)), coverage: Coverage{}, digest: sha256.New(), trace: trace}
-	start := time.Unix(1_800_000_000+int64(w.between(0, secondsInADay)), 0)
+func Run(seed uint64, trace io.Writer) Result {
+	w := newWorld(seed, trace)
 	story := pick(w, stories...)
+	if w.hasTags = seed >= FirstTagSeed; w.hasTags {
+		story = pick(w, tagStories...)
+	}
+	return w.play(seed, story)
+}
+
+func newWorld(seed uint64, trace io.Writer) *world {
+	w := &world{random: rand.New(rand.NewPCG(seed, 0)), coverage: Coverage{}, digest: sha256.New(), trace: trace}
+	w.now = time.Unix(1_800_000_000+int64(w.between(0, secondsInADay)), 0)
+	return w
+}
+
+func (w *world) play(seed uint64, story story) (result Result) {
+	start := w.now
 	defer func() {
+		defer w.killThreads()
 		result = Result{Seed: seed, Story: story.name, Simulated: w.now.Sub(start), Coverage: w.coverage}
-		switch reason := recover().(type) {
-		case nil:
-		case *Violation:
-			result.Violation = reason
-		default:
-			result.Violation = &Violation{brokenInvariant, w.ticks, fmt.Sprintf("%v\n%s", reason, debug.Stack())}
+		if reason := recover(); reason != nil {
+			result.Violation = withStack(reason).(*Violation)
+			result.Violation.Tick = w.ticks
 		}
-		result.Fingerprint = fmt.Sprintf("%x-%x", w.digest.Sum(nil)[:8], w.random.Uint32())
+		result.Fingerprint = fmt.Sprintf("%x-%08x", w.digest.Sum(nil)[:8], w.random.Uint32())
 	}()
 
-	w.now = start
 	w.reached("story: " + story.name)
 	w.populate(story.caps)
 	story.play(w)
 	return result
+}
+
+// withStack turns a panic that the simulation did not intend into a violation, while its stack can still be read.
+func withStack(reason any) any {
+	switch reason.(type) {
+	case *Violation, powerCut:
+		return reason
+	}
+	return &Violation{Kind: brokenInvariant, Detail: fmt.Sprintf("%v\n%s", reason, debug.Stack())}
 }
 
 // Search plays count seeds from first on, that many at a time, and yields each result as it comes.

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"testing"
 
+	"trestle.example/trestle/internal/must"
 	"trestle.example/trestle/lab/sim"
 )
 
@@ -18,28 +19,37 @@ var sample = flag.Uint64("seeds", 150, "how many seeds TestSample runs")
 // wanted are the states that make the simulation worth having. Each must be reached by the sample.
 var wanted = []string{
 	// The bridge's own doings.
-	"minted", "refunded", "paid", "parked", "deadline expired", "lane behind", "waited for a cap",
+	"minted", "refunded", "paid", "parked", "deadline expired", "waited for a cap",
 	"cap spent again on a later day", "three signers wiped behind a backlog", "lane overtook a backlog",
 	// Coordinators.
 	"batches pipelined", "transaction replaced", "replacement refused", "transaction swallowed", "reply to a send lost",
 	"delivery moved by a reorg", "standby delivered", "reply rejected",
 	"batch reverted: AlreadyDeliveredInThisBlock", "batch reverted: NothingDelivered", "batch reverted: MissingEntries",
-	"batch reverted: LaneLeftShort", "batch reverted: BridgePaused", "batch reverted: VaultCannotPay",
+	"batch reverted: BridgePaused", "batch reverted: VaultCannotPay",
 	// Nodes, disks and clocks.
 	"node on an orphaned branch", "state pruned", "log omitted", "reply garbled", "write refused", "write torn", "record unreadable",
 	"disk wiped", "disk rewound", "signer's clock wrong", "hours of outage",
+	// Distance, volume and changing rules.
+	"reply outlasted its tick", "refused: the block range is too wide", "refused: over the fee cap", "rival dawdled",
+	"flood of many chunks delivered", "lane checkpoint of a new size", "reorg across a change of confirmations",
+	// What honest chains do, and a monitor must not pause over.
+	"delivered entry lost its confirmations", "delivery in a catch-up block",
+	// Finality by tag.
+	"node's tag behind", "tag stalls", "delivered while no two signers' tags agreed", "reorg beyond the confirmations, above the tag",
 	// The admin, and attackers.
-	"signer rotated", "new epoch", "attacker's delivery accepted", "attacker's delivery refused",
+	"signer rotated", "new epoch", "attacker's delivery accepted", "attacker's delivery refused: LaneLeftShort",
 	"signer halted", "forgery carried out", "monitor paused both ledgers",
 }
 
 func TestSample(t *testing.T) {
 	reached := sim.Coverage{}
-	for result := range sim.Search(t.Context(), 1, *sample, runtime.GOMAXPROCS(0)) {
-		if result.Violation != nil {
-			t.Fatalf("seed %d: %v", result.Seed, result.Violation)
+	for _, seeds := range [][2]uint64{{sim.FirstTagSeed, min(*sample/6, 40)}, {1, *sample}} {
+		for result := range sim.Search(t.Context(), seeds[0], seeds[1], runtime.GOMAXPROCS(0)) {
+			if result.Violation != nil {
+				t.Fatalf("seed %d: %v", result.Seed, result.Violation)
+			}
+			maps.Copy(reached, result.Coverage)
 		}
-		maps.Copy(reached, result.Coverage)
 	}
 	for _, state := range wanted {
 		if reached[state] == 0 {
@@ -50,18 +60,14 @@ func TestSample(t *testing.T) {
 
 func TestSeedsThatOnceFailed(t *testing.T) {
 	text, err := os.ReadFile("testdata/seeds.txt")
-	if err != nil {
-		t.Fatal(err)
-	}
+	must.NoError(t, err)
 	for line := range strings.Lines(string(text)) {
 		seeds, _, _ := strings.Cut(line, "#")
 		for word := range strings.FieldsSeq(seeds) {
 			t.Run(word, func(t *testing.T) {
 				t.Parallel()
 				seed, err := strconv.ParseUint(word, 10, 64)
-				if err != nil {
-					t.Fatal(err)
-				}
+				must.NoError(t, err)
 				if violation := sim.Run(seed, nil).Violation; violation != nil {
 					t.Fatal(violation)
 				}

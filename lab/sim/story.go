@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"math"
 	"time"
 
 	"trestle.example/trestle/protocol"
@@ -10,7 +9,7 @@ import (
 // story is a plot. The seed fills in the rest.
 type story struct {
 	name string
-	caps func(*world) caps
+	caps func(*world, protocol.Side) caps
 	play func(*world)
 }
 
@@ -20,21 +19,35 @@ var (
 	stories = []story{
 		stormStory, stormStory, stormStory, stormStory, stormStory, stormStory,
 		{"steady", (*world).anyCaps, (*world).playSteady},
+		{"rough chains", (*world).anyCaps, (*world).playRoughChains},
 		{"crush", (*world).anyCaps, (*world).playCrush},
 		{"nonsense", (*world).anyCaps, (*world).playNonsense},
 		{"backlog", (*world).lowDailyCap, (*world).playBacklog},
+		{"flood", (*world).defaultCaps, (*world).playFlood},
+		{"new rules", (*world).anyCaps, (*world).playNewRules},
 		{"theft", (*world).anyCaps, (*world).playTheft},
 		{"deep reorg", (*world).anyCaps, (*world).playDeepReorg},
 	}
+
+	tagStories = []story{
+		{"storm under a tag", (*world).anyCaps, (*world).playTagStorm},
+		{"storm under a tag", (*world).anyCaps, (*world).playTagStorm},
+		{"tags differ", (*world).defaultCaps, (*world).playTagsDiffer},
+		{"theft under a tag", (*world).anyCaps, (*world).playTheft},
+	}
 )
 
-func (w *world) lowDailyCap() caps {
-	return caps{pick(w, 600_000*unit, 1_500_000*unit), ampleCaps.burst}
+func (*world) defaultCaps(s protocol.Side) caps { return ampleCaps[s] }
+
+func (w *world) lowDailyCap(s protocol.Side) caps {
+	return caps{Daily: pick(w, 600_000*unit, 1_500_000*unit), Burst: ampleCaps[s].Burst, Refill: ampleCaps[s].Refill}
 }
 
-func (w *world) anyCaps() caps {
+func (w *world) anyCaps(s protocol.Side) caps {
 	const least = 277_778 * unit // that the contracts take
-	return pick(w, ampleCaps, w.lowDailyCap(), caps{least, least}, caps{ampleCaps.daily, pick(w, least, 3*least, 10*least)})
+	refill := pick(w, ampleCaps[s].Refill, 30*time.Second)
+	return pick(w, ampleCaps[s], w.lowDailyCap(s), caps{Daily: least, Burst: least, Refill: refill},
+		caps{Daily: ampleCaps[s].Daily, Burst: pick(w, least, 3*least, 10*least), Refill: refill})
 }
 
 // corrupt takes up to two signers and one coordinator out for good, and may add a hostile coordinator.
@@ -60,12 +73,58 @@ func (w *world) playStorm() {
 	w.demandDelivery()
 }
 
+// playTagStorm adds late and stalled tags to the storm. Its reorgs reach down to the tag, far beyond the confirmations.
+func (w *world) playTagStorm() {
+	w.corrupt()
+	w.traffic = w.mixedTraffic()
+	for range 3 {
+		w.storm(w.between(30, 60), nodeFaults, ledgerFaults, hostFaults, adminFaults, tagFaults)
+		w.inflict(shallowReorg)
+	}
+	w.demandDelivery()
+}
+
+// playTagsDiffer stops the tags with every signer's node at another block, and wipes the signers, so that they have
+// signed no earlier block in common. All but the last few blocks must still be delivered.
+func (w *world) playTagsDiffer() {
+	w.traffic = traffic{0.5, []int{0, 0, 1, 2}, 2}
+	for _, c := range w.coordinators {
+		c.off = true
+	}
+	for range w.between(100, 200) {
+		w.tick()
+	}
+	w.traffic = traffic{}
+	const spread = 4
+	for i, s := range w.signers {
+		s.restore(nil)
+		for side, l := range w.ledgers {
+			s.nodes[side].tagLag, l.tagStalled = uint64(i), true
+		}
+	}
+	for _, c := range w.coordinators {
+		c.off = false
+	}
+	for _, l := range w.ledgers {
+		if l.tagged > 3*spread {
+			w.demandUpTo(l.other(), func(int) *block { return l.chain()[l.tagged-3*spread] })
+			w.reached("delivered while no two signers' tags agreed")
+		}
+	}
+	for side, l := range w.ledgers {
+		for _, s := range w.signers {
+			s.nodes[side].tagLag, l.tagStalled = 0, false
+		}
+	}
+	w.demandDelivery()
+}
+
 // playSteady keeps to what P5 allows for, and holds every transfer to its time.
 func (w *world) playSteady() {
 	w.corrupt()
 	w.traffic = traffic{0.1, []int{0, 0, 1, 2}, 1}
 	lanes := []int{0} // The others may have a backlog of their own.
-	if w.ledgers[ashgrove].caps == ampleCaps && w.ledgers[brindle].caps == ampleCaps {
+	if [...]caps{w.ledgers[protocol.Ashgrove].caps, w.ledgers[protocol.Brindle].caps} == ampleCaps {
 		lanes = []int{0, 1, 2}
 	}
 	w.runPromptly(100, lanes, func() {
@@ -73,6 +132,22 @@ func (w *world) playSteady() {
 			w.inflict(shallowReorg)
 		}
 	})
+	w.demandDelivery()
+}
+
+// playRoughChains has only what honest chains do every day, seen by a monitor that lags or restarts.
+// It is there to provoke a false pause.
+func (w *world) playRoughChains() {
+	w.traffic = traffic{0.3, []int{0, 0, 1, 2}, 2}
+	for range w.between(60, 120) {
+		if w.chance(0.2) {
+			w.inflict(pick(w, shorterBranch, shorterBranch, shorterBranch, shallowReorg, monitorLags))
+		}
+		if w.chance(0.04) {
+			w.inflict(pick(w, sequencerStall, sequencerStall, monitorOff, monitorWiped))
+		}
+		w.tick()
+	}
 	w.demandDelivery()
 }
 
@@ -132,7 +207,7 @@ func (w *world) playBacklog() {
 		w.tick()
 	}
 	w.drain()
-	if w.chance(0.3) { // The inbox forgets which lanes are behind.
+	if w.chance(0.3) {
 		w.inflict(newEpoch)
 		w.drain()
 	}
@@ -146,6 +221,57 @@ func (w *world) playBacklog() {
 	}
 	w.traffic = traffic{0.1, []int{0, 0, 0, 1, 2}, 1}
 	w.runPromptly(60, []int{0, 1}, func() {})
+	w.demandDelivery()
+}
+
+// playFlood queues many chunks and checkpoints, in one block or over an outage. They must flow at full pace, although a
+// rival may dawdle or trickle, and although the services may have lost all they knew.
+func (w *world) playFlood() {
+	w.corrupt()
+	source := w.anyLedger()
+	if w.chance(0.5) { // Only the standby is left to see through the rival.
+		w.coordinators[0].gone, w.coordinators[1].gone, w.hostility, w.dawdling = true, false, 0, pick(w, 1, 1, 1, 2, 3, 5)
+	}
+	size, blocks := min(int(source.other().checkpointSize)*w.between(20, 70), 400), pick(w, 1, 1, 10)
+	lanes := pick(w, []int{0}, []int{0, 0, 1}, []int{0, 1})
+	for range blocks {
+		w.flood(source, size/blocks, lanes...)
+		if blocks > 1 {
+			w.outage(w.between(1, 15), 20*time.Second)
+		}
+	}
+	for range (int(source.deepest) + 1) * source.blockTicks {
+		w.tick()
+	}
+	if w.chance(0.3) {
+		for _, s := range w.signers {
+			s.restore(nil)
+		}
+		for _, c := range w.coordinators {
+			c.crash()
+		}
+	}
+	w.demandThroughput(source.other())
+	if source.other().head().books.consumed[0].Count > 3*protocol.ChunkSize {
+		w.reached("flood of many chunks delivered")
+	}
+	w.demandDelivery()
+}
+
+// playNewRules changes the confirmations and the checkpoint size again and again, with reorgs across the changes,
+// while signers are wiped and the monitor lags.
+func (w *world) playNewRules() {
+	w.corrupt()
+	w.traffic = traffic{0.3, []int{0, 0, 1, 2}, 4}
+	for range w.between(60, 100) {
+		if w.chance(0.15) {
+			w.inflict(pick(w, newConfirmations, newConfirmations, newCheckpointSize))
+		}
+		if w.chance(0.25) {
+			w.inflict(pick(w, shallowReorg, shallowReorg, shallowReorg, shorterBranch, shorterBranch, monitorLags, monitorWiped, diskWiped))
+		}
+		w.tick()
+	}
 	w.demandDelivery()
 }
 
@@ -171,10 +297,7 @@ func (w *world) playDeepReorg() {
 	w.oracle.undermined = true
 	l := w.anyLedger()
 	if depth := min(int(l.depths[0])+w.between(0, 12), int(l.head().Number)); depth > 0 {
-		// Entries and deliveries come back in other blocks, so that their times no longer agree.
-		all := [protocol.Lanes]uint64{math.MaxUint64, math.MaxUint64, math.MaxUint64}
-		w.oracle.unconfirmed = [2][protocol.Lanes]uint64{all, all}
-		l.reorg(l.head().Number-uint64(depth), depth, pick(w, 0.5, 1))
+		l.reorg(l.head().Number-uint64(depth), timesOf(l.chain()[l.head().Number+1-uint64(depth):]), pick(w, 0.5, 1))
 	}
 	w.storm(w.between(5, 40), nodeFaults, ledgerFaults, hostFaults)
 	w.demandPause()

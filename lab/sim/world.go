@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"encoding/binary"
 	"fmt"
 	"hash"
 	"io"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
+	"trestle.example/trestle/internal/must"
 	"trestle.example/trestle/protocol"
 )
 
@@ -26,11 +28,18 @@ type world struct {
 	// actors each get a turn in every tick.
 	actors []func()
 
+	hasTags     bool // One ledger or both are final by a tag.
+	isSpreadOut bool // Hosts may be far from their nodes.
+
 	traffic   traffic
 	wishes    [2]wishes
 	troubles  []trouble
 	hostility float64    // the chance, each tick, that a hostile coordinator acts
+	dawdling  int        // if not zero, a rival delivers one checkpoint in every so many blocks
 	thievery  [2]float64 // and that a thief does, on either ledger
+
+	// adjust, if set, changes the terms that the seed has drawn.
+	adjust func(protocol.Side, *terms)
 
 	oracle   *oracle
 	coverage Coverage
@@ -38,18 +47,28 @@ type world struct {
 	trace    io.Writer
 }
 
-func (w *world) populate(drawCaps func(*world) caps) {
-	w.oracle = &oracle{w: w, items: map[common.Hash]*item{}, signatures: map[statement]map[common.Address]protocol.Signature{}}
+func (w *world) populate(drawCaps func(*world, protocol.Side) caps) {
+	w.oracle = &oracle{
+		w: w, items: map[common.Hash]*item{}, plans: map[common.Hash]plan{},
+		isHeightCheckpoint: [2]map[protocol.Checkpoint]bool{{}, {}},
+		signatures:         map[statement]map[common.Address]protocol.Signature{},
+	}
+	w.isSpreadOut = w.chance(0.35)
 	for s, t := range w.drawTerms() {
-		t.caps = drawCaps(w)
-		w.logf("%s: %+v", side(s), t)
-		l := w.newLedger(side(s), t)
-		w.ledgers[s], w.wishes[s].caps = l, t.caps
+		if w.adjust != nil {
+			w.adjust(protocol.Side(s), &t)
+		}
+		t.caps = drawCaps(w, protocol.Side(s))
+		w.logf("%s: %+v", protocol.Side(s), t)
+		l := w.newLedger(protocol.Side(s), t)
+		w.ledgers[s], w.wishes[s] = l, wishes{caps: t.caps, depths: t.depths, checkpointSize: t.checkpointSize}
 		w.actors = append(w.actors,
 			func() {
 				if !l.halted && w.ticks%l.blockTicks == 0 {
-					l.mine()
+					w.dawdle(l) // at the last moment, so that it never misses a block that it wants
+					l.produce()
 				}
+				l.moveTag()
 			},
 			func() { w.useBridge(l); w.harass(l); w.rob(l) },
 			func() {
@@ -61,14 +80,15 @@ func (w *world) populate(drawCaps func(*world) caps) {
 	for index := range signerKeys {
 		s := w.newSigner(index)
 		w.signers = append(w.signers, s)
-		w.actors = append(w.actors, func() { s.step(ashgrove) }, func() { s.step(brindle) })
+		w.actors = append(w.actors, func() { s.step(protocol.Ashgrove) }, func() { s.step(protocol.Brindle) })
 	}
 	for index := range coordinatorKeys {
 		c := w.newCoordinator(index)
 		w.coordinators = append(w.coordinators, c)
-		w.actors = append(w.actors, func() { c.step(ashgrove) }, func() { c.step(brindle) })
+		w.actors = append(w.actors, func() { c.step(protocol.Ashgrove) }, func() { c.step(protocol.Brindle) })
 	}
-	w.monitor = &monitorHost{host: w.newHost("monitor")}
+	w.monitor = &monitorHost{}
+	w.monitor.open(w, monitorName)
 	w.actors = append(w.actors, w.monitor.step)
 }
 
@@ -83,13 +103,12 @@ func (w *world) tick() {
 		act()
 	}
 	w.now = start.Add(time.Second)
-	for _, l := range w.ledgers {
-		if status := l.head().status; status != nil {
-			for _, cursor := range status.Cursors {
-				if cursor.Count < cursor.Due {
-					w.reached("lane behind")
-				}
-			}
+}
+
+func (w *world) killThreads() {
+	if w.monitor != nil {
+		for _, h := range w.hosts() {
+			h.killThreads()
 		}
 	}
 }
@@ -117,6 +136,14 @@ func (w *world) outage(blocks int, span time.Duration) {
 
 func (w *world) reached(state string) { w.coverage[state]++ }
 
+// record adds an event to the fingerprint. Its parts must be numbers, booleans, or arrays and slices of them.
+func (w *world) record(parts ...any) {
+	must.Do(binary.Write(w.digest, binary.BigEndian, int64(w.ticks)))
+	for _, part := range parts {
+		must.Do(binary.Write(w.digest, binary.BigEndian, part))
+	}
+}
+
 func (w *world) logf(format string, args ...any) {
 	if w.trace != nil {
 		fmt.Fprintf(w.trace, "%5d  %s\n", w.ticks, fmt.Sprintf(format, args...))
@@ -135,12 +162,4 @@ func pick[T any](w *world, among ...T) T { return among[w.random.IntN(len(among)
 
 func shuffle[T any](w *world, all []T) {
 	w.random.Shuffle(len(all), func(i, j int) { all[i], all[j] = all[j], all[i] })
-}
-
-// must is for what can fail only if the simulation itself is wrong.
-func must[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
 }

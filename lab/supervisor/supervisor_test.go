@@ -14,14 +14,9 @@ import (
 	"syscall"
 	"testing"
 	"time"
-)
 
-func must(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
+	"trestle.example/trestle/internal/must"
+)
 
 func eventually(t *testing.T, what string, holds func() bool) {
 	t.Helper()
@@ -41,7 +36,7 @@ func needsProc(t *testing.T) {
 func newSupervisor(t *testing.T) *Supervisor {
 	t.Helper()
 	s, err := New(func(crash Crash) { t.Error(crash) })
-	must(t, err)
+	must.NoError(t, err)
 	t.Cleanup(s.Close)
 	return s
 }
@@ -57,8 +52,8 @@ func sleeper(t *testing.T) *Process {
 	t.Helper()
 	dir := t.TempDir()
 	p, err := newSupervisor(t).Start(script(dir, "sleeper", "exec sleep 600"))
-	must(t, err)
-	must(t, os.Mkdir(p.DataDir, 0o700))
+	must.NoError(t, err)
+	must.NoError(t, os.Mkdir(p.DataDir, 0o700))
 	return p
 }
 
@@ -69,12 +64,12 @@ func TestOverlappingKillsEndWithTheLast(t *testing.T) {
 	if err := syscall.Kill(original, 0); !errors.Is(err, syscall.ESRCH) {
 		t.Fatalf("the process survived: %v", err)
 	}
-	must(t, first())
-	must(t, first())
+	must.NoError(t, first())
+	must.NoError(t, first())
 	if p.PID() != 0 {
 		t.Fatal("it returned while a second fault held it down")
 	}
-	must(t, second())
+	must.NoError(t, second())
 	if p.PID() == 0 {
 		t.Fatal("it did not return")
 	}
@@ -87,11 +82,11 @@ func TestFreezeOutlastsARestart(t *testing.T) {
 	if state := p.State(); state != "T" {
 		t.Fatalf("state %q when frozen", state)
 	}
-	must(t, p.Kill()())
+	must.NoError(t, p.Kill()())
 	if state := p.State(); state != "T" {
 		t.Fatalf("state %q after a restart under a freeze", state)
 	}
-	must(t, thaw())
+	must.NoError(t, thaw())
 	eventually(t, "it runs again", func() bool { return p.State() == "S" })
 }
 
@@ -99,7 +94,7 @@ func TestThawDoesNotReviveAKilledProcess(t *testing.T) {
 	p := sleeper(t)
 	thaw := p.Freeze()
 	p.Kill()
-	must(t, thaw())
+	must.NoError(t, thaw())
 	if p.PID() != 0 {
 		t.Fatal("it returned")
 	}
@@ -109,14 +104,14 @@ func TestAStandInIsSubjectToOtherHolds(t *testing.T) {
 	p := sleeper(t)
 	restart := p.Kill()
 	restore, err := p.Replace([]string{"/bin/sh", "-c", "echo impostor; exec sleep 600"})
-	must(t, err)
+	must.NoError(t, err)
 	if p.PID() != 0 {
 		t.Fatal("the stand-in runs though the process is held down")
 	}
-	must(t, restart())
+	must.NoError(t, restart())
 	eventually(t, "the stand-in runs", func() bool { return strings.Contains(lastLines(p.LogFile), "impostor") })
 	standIn := p.PID()
-	must(t, restore())
+	must.NoError(t, restore())
 	if p.PID() == standIn || p.PID() == 0 {
 		t.Fatal("the process did not return")
 	}
@@ -124,26 +119,28 @@ func TestAStandInIsSubjectToOtherHolds(t *testing.T) {
 
 func TestRewindAndWipe(t *testing.T) {
 	p := sleeper(t)
-	write := func(name, text string) { must(t, os.WriteFile(filepath.Join(p.DataDir, name), []byte(text), 0o600)) }
-	must(t, os.Mkdir(filepath.Join(p.DataDir, "db"), 0o700))
+	write := func(name, text string) {
+		must.NoError(t, os.WriteFile(filepath.Join(p.DataDir, name), []byte(text), 0o600))
+	}
+	must.NoError(t, os.Mkdir(filepath.Join(p.DataDir, "db"), 0o700))
 	write("db/log", "old")
 	write("db/1.sst", "table")
 	snapshot := filepath.Join(t.TempDir(), "snapshot")
-	must(t, p.Snapshot(snapshot))
+	must.NoError(t, p.Snapshot(snapshot))
 	write("db/log", "newer")
 	write("db/2.sst", "table")
-	must(t, os.Remove(filepath.Join(p.DataDir, "db/1.sst")))
+	must.NoError(t, os.Remove(filepath.Join(p.DataDir, "db/1.sst")))
 
 	release, err := p.Rewind(snapshot)
-	must(t, err)
-	must(t, release())
+	must.NoError(t, err)
+	must.NoError(t, release())
 	if log, _ := os.ReadFile(filepath.Join(p.DataDir, "db/log")); string(log) != "old" || p.DiskBytes() != int64(len("old"+"table")) {
 		t.Fatalf("after a rewind the log says %q and the data is %d bytes", log, p.DiskBytes())
 	}
 
 	release, err = p.Wipe()
-	must(t, err)
-	must(t, release())
+	must.NoError(t, err)
+	must.NoError(t, release())
 	if p.DiskBytes() != 0 || p.PID() == 0 {
 		t.Fatalf("after a wipe it has %d bytes and pid %d", p.DiskBytes(), p.PID())
 	}
@@ -152,7 +149,7 @@ func TestRewindAndWipe(t *testing.T) {
 func TestUsageSurvivesARestart(t *testing.T) {
 	needsProc(t)
 	p, err := newSupervisor(t).Start(script(t.TempDir(), "busy", "while :; do :; done"))
-	must(t, err)
+	must.NoError(t, err)
 	eventually(t, "it used some CPU", func() bool { return p.Usage().CPU > 50*time.Millisecond })
 	p.Kill()
 	if usage := p.Usage(); usage.CPU < 40*time.Millisecond || usage.PeakRSSBytes == 0 || usage.RSSBytes != 0 {
@@ -163,10 +160,10 @@ func TestUsageSurvivesARestart(t *testing.T) {
 func TestCrashIsReportedWithItsLastWords(t *testing.T) {
 	crashes := make(chan Crash, 1)
 	s, err := New(func(crash Crash) { crashes <- crash })
-	must(t, err)
+	must.NoError(t, err)
 	defer s.Close()
 	_, err = s.Start(script(t.TempDir(), "doomed", "echo the disk is full; exit 3"))
-	must(t, err)
+	must.NoError(t, err)
 	if text := (<-crashes).Error(); !strings.Contains(text, "doomed stopped (exit status 3)") || !strings.Contains(text, "the disk is full") {
 		t.Fatal(text)
 	}
@@ -174,16 +171,16 @@ func TestCrashIsReportedWithItsLastWords(t *testing.T) {
 
 func TestEdgeStaysCutUntilBothEndsAreBack(t *testing.T) {
 	server, err := net.Listen("tcp", "127.0.0.1:0")
-	must(t, err)
+	must.NoError(t, err)
 	defer server.Close()
 	s := newSupervisor(t)
-	must(t, s.Connect("a", "b", "127.0.0.1:0", server.Addr().String()))
+	must.NoError(t, s.Connect("a", "b", "127.0.0.1:0", server.Addr().String()))
 	healA, healB := s.Cut("a"), s.Cut("b")
 	healA()
 	s.Slow("a", time.Millisecond)()
 
 	client, err := net.Dial("tcp", s.Edges("b")[0].Addr())
-	must(t, err)
+	must.NoError(t, err)
 	defer client.Close()
 	_, _ = client.Write([]byte("x"))
 	eventually(t, "the cut held the connection", func() bool { return s.Traffic("a").Held == 1 })
@@ -206,14 +203,14 @@ func TestNoChildSurvivesSIGKILL(t *testing.T) {
 	parent := exec.Command(os.Args[0], "-test.run=^"+t.Name()+"$")
 	parent.Env = append(os.Environ(), "SUPERVISE_IN="+t.TempDir())
 	_, err := parent.StdinPipe()
-	must(t, err)
+	must.NoError(t, err)
 	output, err := parent.StdoutPipe()
-	must(t, err)
-	must(t, parent.Start())
+	must.NoError(t, err)
+	must.NoError(t, parent.Start())
 	var pids [2]int
 	_, err = fmt.Fscan(bufio.NewReader(output), &pids[0], &pids[1])
-	must(t, err)
-	must(t, parent.Process.Kill())
+	must.NoError(t, err)
+	must.NoError(t, parent.Process.Kill())
 	_ = parent.Wait()
 	for _, pid := range pids {
 		eventually(t, "the child died", func() bool { return !isAlive(pid) })
@@ -229,10 +226,10 @@ func TestRestartDemandsACleanExit(t *testing.T) {
 	dir := t.TempDir()
 	spec := script(dir, "polite", "trap 'exit 0' TERM; echo listening; while :; do sleep 0.05; done")
 	polite, err := newSupervisor(t).Start(spec)
-	must(t, err)
+	must.NoError(t, err)
 	eventually(t, "it catches SIGTERM", func() bool { return lastLines(spec.LogFile) == "listening" })
 	before := polite.PID()
-	must(t, polite.Restart())
+	must.NoError(t, polite.Restart())
 	if after := polite.PID(); after == 0 || after == before {
 		t.Errorf("it was process %d, and is %d", before, after)
 	}

@@ -23,7 +23,7 @@ import (
 
 	"trestle.example/trestle/lab/genesis"
 	"trestle.example/trestle/lab/network"
-	"trestle.example/trestle/lab/scenario"
+	"trestle.example/trestle/protocol"
 )
 
 //go:embed provider.js
@@ -37,8 +37,7 @@ func newHandler(ctx context.Context, plan *network.Plan, keyName string) (http.H
 		return nil, err
 	}
 	mux := http.NewServeMux()
-	chainIDs := [2]uint64{scenario.Ashgrove: genesis.Deployment.Ashgrove.ChainID, scenario.Brindle: genesis.Deployment.Brindle.ChainID}
-	for _, chain := range scenario.Chains {
+	for _, chain := range protocol.Sides {
 		validator := plan.Validators(chain)[0]
 		node, err := ethclient.DialContext(ctx, validator.URL())
 		if err != nil {
@@ -48,12 +47,12 @@ func newHandler(ctx context.Context, plan *network.Plan, keyName string) (http.H
 		if err := signing.RegisterName("eth", &signer{key: key, node: node}); err != nil {
 			return nil, err
 		}
-		mux.Handle("POST /test-wallet/"+hexutil.EncodeUint64(chainIDs[chain]), route(signing, proxyTo(validator)))
+		mux.Handle("POST /test-wallet/"+hexutil.EncodeUint64(genesis.Deployment.End(chain).ChainID), route(signing, proxyTo(validator)))
 	}
 	mux.HandleFunc("GET /test-wallet.js", func(w http.ResponseWriter, _ *http.Request) {
 		w.Header().Set("Content-Type", "text/javascript")
 		fmt.Fprintf(w, "const account = '%s', chainIds = ['%#x', '%#x']\n%s",
-			crypto.PubkeyToAddress(key.PublicKey), chainIDs[0], chainIDs[1], provider)
+			crypto.PubkeyToAddress(key.PublicKey), genesis.Deployment.Ashgrove.ChainID, genesis.Deployment.Brindle.ChainID, provider)
 	})
 
 	api := plan.WithRole(network.API)[0]

@@ -109,12 +109,49 @@ groups:
         annotations:
           summary: "The monitor cannot check {{ $labels.ledger }}."
           runbook: docs/runbooks/alerts.md#monitorblind
+      - alert: SuspiciousDelivery
+        expr: trestle_monitor_alert{alert="suspicious"} == 1
+        labels: { severity: page }
+        annotations:
+          summary: "A delivery on {{ $labels.ledger }} looks early, but that is not proof."
+          runbook: docs/runbooks/alerts.md#suspiciousdelivery
+      - alert: MonitorFallingBehind
+        expr: trestle_monitor_alert{alert="falling_behind"} == 1
+        for: 1m
+        labels: { severity: ticket }
+        annotations:
+          summary: "The monitor is not keeping up with {{ $labels.ledger }}."
+          runbook: docs/runbooks/alerts.md#monitorfallingbehind
       - alert: MonitorCannotPause
         expr: trestle_monitor_alert{alert="not_authorized"} == 1
         labels: { severity: page }
         annotations:
           summary: "{{ $labels.ledger }} does not know the key of the monitor."
           runbook: docs/runbooks/alerts.md#monitorcannotpause
+      - alert: ChangeScheduled
+        expr: trestle_monitor_alert{alert="change_scheduled"} == 1
+        labels: { severity: page }
+        annotations:
+          summary: "A privileged change is scheduled on {{ $labels.ledger }}."
+          runbook: docs/runbooks/alerts.md#changescheduled
+      - alert: AdminNominated
+        expr: trestle_monitor_alert{alert="admin_nominated"} == 1
+        labels: { severity: page }
+        annotations:
+          summary: "A new admin has been nominated on {{ $labels.ledger }}."
+          runbook: docs/runbooks/alerts.md#adminnominated
+      - alert: ReplacementProposed
+        expr: trestle_monitor_alert{alert="replacement_proposed"} == 1
+        labels: { severity: page }
+        annotations:
+          summary: "The admin or the guardian is being replaced on {{ $labels.ledger }}."
+          runbook: docs/runbooks/alerts.md#replacementproposed
+      - alert: BridgeMoving
+        expr: trestle_monitor_alert{alert="moving"} == 1
+        labels: { severity: ticket }
+        annotations:
+          summary: "The bridge has closed on {{ $labels.ledger }}, to move to a successor."
+          runbook: docs/runbooks/alerts.md#bridgemoving
       - alert: MonitorLowOnCoin
         expr: trestle_monitor_alert{alert="fee_balance_low"} == 1
         labels: { severity: page }
@@ -137,6 +174,21 @@ groups:
 
   - name: api
     rules:
+      # Unlike TransfersLate, these two need no coordinator to be running.
+      - alert: BridgeStalled
+        expr: max by (direction) (trestle_api_health{health="stalled"}) == 1
+        for: 30s
+        labels: { severity: page }
+        annotations:
+          summary: "Final {{ $labels.direction }} have waited over 60 s, and no cap explains it; /v1/status says why."
+          runbook: docs/runbooks/alerts.md#bridgestalled
+      - alert: BridgeDegraded
+        expr: min by (direction) (trestle_api_health{health="degraded"}) == 1
+        for: 10m
+        labels: { severity: ticket }
+        annotations:
+          summary: "Every API replica calls {{ $labels.direction }} degraded; /v1/status says why."
+          runbook: docs/runbooks/alerts.md#bridgedegraded
       - alert: APIErrors
         expr: >-
           sum without (code) (rate(trestle_api_request_seconds_count{code=~"5.."}[5m]))

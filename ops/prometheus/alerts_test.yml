@@ -22,6 +22,8 @@ tests:
       - { series: trestle_monitor_paused, values: "0x70" }
       - { series: 'trestle_api_request_seconds_count{code="200"}', values: "0+100x70" }
       - { series: 'trestle_api_request_seconds_count{code="503"}', values: "0+1x70" }
+      - { series: 'trestle_api_health{health="stalled"}', values: "0x70" }
+      - { series: 'trestle_api_health{health="degraded"}', values: "0x9 1 1 0x59" }
       - { series: trestle_api_webhook_failures, values: "0x9 1 2 3 0x58" }
     promql_expr_test:
       - { expr: 'count_over_time(ALERTS{alertstate="firing"}[35m])', eval_time: 35m, exp_samples: [] }
@@ -62,6 +64,25 @@ tests:
           - { labels: '{alertname="QuorumAtRisk"}', value: 1 }
           - { labels: '{alertname="TransfersLate"}', value: 1 }
 
+  - name: no coordinator reports while deposits are stuck, and payouts have no signer to spare
+    interval: 30s
+    input_series:
+      - { series: 'trestle_api_health{direction="deposits",health="stalled",instance="a"}', values: "0 0 1x22" }
+      - { series: 'trestle_api_health{direction="deposits",health="stalled",instance="stale"}', values: "0x24" }
+      - { series: 'trestle_api_health{direction="deposits",health="degraded",instance="a"}', values: "0x24" }
+      - { series: 'trestle_api_health{direction="deposits",health="degraded",instance="stale"}', values: "1x24" }
+      - { series: 'trestle_api_health{direction="payouts",health="degraded",instance="a"}', values: "1x24" }
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 90s
+        exp_samples:
+          - { labels: '{alertname="BridgeStalled"}', value: 1 }
+      - expr: *firing
+        eval_time: 11m
+        exp_samples:
+          - { labels: '{alertname="BridgeStalled"}', value: 1 }
+          - { labels: '{alertname="BridgeDegraded"}', value: 1 }
+
   - name: a fee war, and an API in trouble
     interval: 30s
     input_series:
@@ -89,9 +110,15 @@ tests:
       - { series: trestle_monitor_paused, values: "0 1x3" }
       - { series: 'trestle_monitor_alert{alert="unrepaired"}', values: "0 1x3" }
       - { series: 'trestle_monitor_alert{alert="blind"}', values: "1x4" }
+      - { series: 'trestle_monitor_alert{alert="suspicious"}', values: "0 1x3" }
+      - { series: 'trestle_monitor_alert{alert="falling_behind"}', values: "1x4" }
       - { series: 'trestle_monitor_alert{alert="not_authorized"}', values: "0 1x3" }
       - { series: 'trestle_monitor_alert{alert="fee_balance_low"}', values: "0 1x3" }
       - { series: 'trestle_monitor_alert{alert="clock_behind"}', values: "1x4" }
+      - { series: 'trestle_monitor_alert{alert="change_scheduled"}', values: "0 1x3" }
+      - { series: 'trestle_monitor_alert{alert="admin_nominated"}', values: "0 1x3" }
+      - { series: 'trestle_monitor_alert{alert="replacement_proposed"}', values: "0 1x3" }
+      - { series: 'trestle_monitor_alert{alert="moving"}', values: "0 1x3" }
       - { series: 'trestle_monitor_alert{alert="cap_nearly_spent"}', values: "0 1x3" }
     alert_rule_test:
       - alertname: Incident
@@ -116,7 +143,13 @@ tests:
           - { labels: '{alertname="BridgePaused"}', value: 1 }
           - { labels: '{alertname="LaneUnrepaired"}', value: 1 }
           - { labels: '{alertname="MonitorBlind"}', value: 1 }
+          - { labels: '{alertname="SuspiciousDelivery"}', value: 1 }
+          - { labels: '{alertname="MonitorFallingBehind"}', value: 1 }
           - { labels: '{alertname="MonitorCannotPause"}', value: 1 }
           - { labels: '{alertname="MonitorLowOnCoin"}', value: 1 }
           - { labels: '{alertname="MonitorClockBehind"}', value: 1 }
+          - { labels: '{alertname="ChangeScheduled"}', value: 1 }
+          - { labels: '{alertname="AdminNominated"}', value: 1 }
+          - { labels: '{alertname="ReplacementProposed"}', value: 1 }
+          - { labels: '{alertname="BridgeMoving"}', value: 1 }
           - { labels: '{alertname="CapNearlySpent"}', value: 1 }

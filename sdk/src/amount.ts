@@ -6,7 +6,7 @@ export type Amount = string
 
 const decimals = 6
 
-/** An amount in the tokens' base units. It refuses what it would have to round. */
+/** Converts dollars to the token's base units. It refuses an amount that would need rounding. */
 export function toUnits(amount: Amount): bigint {
   if (typeof amount !== 'string' || !/^\d+(\.\d{1,6})?$/.test(amount)) {
     throw new RefusedError(`"${amount}" is not an amount. Write dollars as text with up to six places, such as "12.50".`)

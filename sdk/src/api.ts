@@ -9,7 +9,7 @@ export type Transfer = Schemas['Transfer']
 /** A typed client for every route: `await answer(api.GET('/v1/status'))`. */
 export type Api = Client<paths>
 
-/** The API gave no answer. That says nothing about a transfer, unless the status is 404. */
+/** An API request failed. Unless the status is 404, this says nothing about the transfer. */
 export class ApiError extends TrestleError {
   override name = 'ApiError'
   /** The HTTP status, or 0 if no replica could be reached. */
@@ -20,17 +20,17 @@ export class ApiError extends TrestleError {
     this.status = status
   }
 
-  /** The same request may be answered later. */
-  get isPassing(): boolean {
+  /** Whether a retry may succeed. */
+  get isTransient(): boolean {
     return this.status === 0 || this.status === 429 || this.status >= 500
   }
 }
 
 const replicaTimeout = 10_000
-/** Stands for whichever replica is asked. */
+/** A placeholder for the URL of the replica that is tried. */
 const anyReplica = 'http://replica.invalid'
 
-/** Asks the replica that answered last, and the others when that one is down, behind or busy. */
+/** Uses the replica that answered last, and fails over to the others when it is down, behind or rate limited. */
 export function createApi(urls: string | readonly string[]): Api {
   const replicas = [urls].flat().map((url) => url.replace(/\/$/, ''))
   const fetchFromAny = async (request: Request): Promise<Response> => {
@@ -54,7 +54,7 @@ export function createApi(urls: string | readonly string[]): Api {
   return createClient<paths>({ baseUrl: anyReplica, fetch: fetchFromAny })
 }
 
-/** The body of a reply, or its problem as an {@link ApiError}. */
+/** Returns the body of a response, or throws an {@link ApiError}. */
 export async function answer<Body>(request: Promise<{ data?: Body; error?: unknown; response: Response }>): Promise<Body> {
   const { data, error, response } = await request
   if (data !== undefined) return data

@@ -5,33 +5,33 @@ import { RefusedError } from './errors.ts'
 /** `deposits` go from Ashgrove to Brindle, and `payouts` come back. */
 export type Direction = 'deposits' | 'payouts'
 
-/** The bridge's presence on one ledger, as the deployment file and the API give it. */
-export type End = { chain_id: number; bridge: Address; token: Address; deployed_at: number }
+/** The bridge's contracts on one ledger, as the deployment file and the API list them. */
+export type End = { chain_id: number; bridge: Address; token: Address; deployed_at: number; name?: string }
 export type Deployment = { ashgrove: End; brindle: End }
 
 export type Config = {
-  /** This decides where money goes, so a service keeps its own copy, and does not ask an API for it. */
+  /** The deployment decides where money goes, so keep your own copy and do not fetch it from an API. */
   deployment: Deployment
   /** The API's replicas, for quotes and for following transfers. Sending needs none. */
   api?: string | readonly string[]
   /** Nodes that you trust, or a browser wallet. Sending needs the source's, and checks the destination if it has that too. */
   ashgrove?: Transport
   brindle?: Transport
-  /** The most that a local account offers for gas. The default is 500. */
+  /** The highest gas price that a local account pays. The default is 500. */
   maxFeeGwei?: number
-  /** The milliseconds between looks at a node or the API. The default is 500. */
+  /** The milliseconds between polls of a node or the API. The default is 500. */
   pollingInterval?: number
 }
 
 export type Ledger = End & {
-  name: 'Ashgrove' | 'Brindle'
+  name: string
   node: Client<Transport, Chain, undefined>
   maxFee: bigint
   /** Runs tasks one at a time, so that two payments never choose the same nonce. */
   inTurn<T>(task: () => Promise<T>): Promise<T>
 }
 
-/** What every action takes first. It holds no key, and nothing that a restart would miss. */
+/** The first argument of every action. It holds no key, and no state that has to survive a restart. */
 export type Trestle = {
   deployment: Deployment
   api: Api
@@ -59,7 +59,8 @@ export function createTrestle({
   }
 }
 
-function openLedger(name: Ledger['name'], end: End, transport: Transport, maxFee: bigint): Ledger {
+function openLedger(defaultName: string, end: End, transport: Transport, maxFee: bigint): Ledger {
+  const name = end.name ?? defaultName
   const nativeCurrency = { name: 'Coin', symbol: 'COIN', decimals: 18 }
   const chain = defineChain({ id: end.chain_id, name, nativeCurrency, rpcUrls: { default: { http: [] } } })
   let last: Promise<unknown> = Promise.resolve()

@@ -1,30 +1,34 @@
-/** Every error that the SDK raises itself. Its message says what happened, where the money is, and what to do. */
+/** The base of every error that the SDK raises. The message says what happened, where the money is, and what to do. */
 export class TrestleError extends Error {
   override name = 'TrestleError'
 }
 
-/** This call sent nothing. An earlier one that ended with an {@link UnconfirmedError} may still go through. */
+/** This call sent nothing. An earlier call that ended with an {@link UnconfirmedError} may still be in the mempool. */
 export class RefusedError extends TrestleError {
   override name = 'RefusedError'
 }
 
-/** The payment may or may not go through. Calling again with the same order or batch is safe, and finds out. */
+/** The payment may or may not go through. To find out safely, call again with the same order or batch. */
 export class UnconfirmedError extends TrestleError {
   override name = 'UnconfirmedError'
 
   constructor(cause: unknown) {
-    super(`The payment is not confirmed: ${describe(cause)} Try again with the same reference, which cannot pay twice.`, {
+    super(`The payment is not confirmed: ${describe(cause)} Try again with the same reference.`, {
       cause,
     })
   }
 }
 
-/** A batch's nonce is used, and the node's logs do not show the batch. A node that lacks logs would say the same. */
-export class NonceTakenError extends TrestleError {
-  override name = 'NonceTakenError'
+/** The order is unpaid, and its sender must sign it again. */
+export class StaleAuthorizationError extends RefusedError {
+  override name = 'StaleAuthorizationError'
+
+  constructor() {
+    super('The sender has sent a batch since it signed, so it must authorize the order again.')
+  }
 }
 
-/** One sentence about any error, without the request and the links that viem appends. */
+/** Describes any error in one sentence, without the request and the links that viem appends. */
 export function describe(error: unknown): string {
   const { shortMessage, message } = Object(error)
   const [line = ''] = String(shortMessage ?? message ?? error).split('\n')

@@ -1,16 +1,20 @@
-// What the actions read from a ledger. The Vault and the Minter share their outbox, so the Vault's ABI reads both.
-import { type Address, getAbiItem, type Hash } from 'viem'
-import { getBlockNumber, getChainId, getLogs, readContract } from 'viem/actions'
+// Contract reads that the actions share. The Vault and the Minter have the same outbox, so the Vault's ABI reads both.
+import { type Address, BaseError, ContractFunctionZeroDataError, type Hash, zeroAddress, zeroHash } from 'viem'
+import { getBlock, getChainId, getCode, readContract } from 'viem/actions'
 import { fromUnits, toUnits } from './amount.ts'
-import { type Ledger, sourceOf, type Trestle } from './client.ts'
+import type { Direction, Ledger, Trestle } from './client.ts'
 import { RefusedError } from './errors.ts'
 import { dollarAbi, minterAbi, vaultAbi } from './generated/abi.ts'
-import { type Order, refOf, totalOf } from './order.ts'
+import { inGroups } from './history.ts'
+import { type Order, totalOf } from './order.ts'
+import type { PaymentLookup } from './paid.ts'
+import { capWait, outlasts } from './queue.ts'
+import type { Head } from './transact.ts'
 
-const queued = getAbiItem({ abi: vaultAbi, name: 'Queued' })
-const widestPage = 10_000n
+/** The phase of a successor to which its predecessor has not handed over yet. */
+const waiting = 0
 
-/** A node of another ledger would answer every question wrongly, and a browser wallet can be switched at any time. */
+/** Checks the node's chain ID before each action, because a browser wallet can switch chains at any time. */
 export async function checkChain(ledger: Ledger): Promise<void> {
   const id = await getChainId(ledger.node)
   if (id !== ledger.chain_id) {
@@ -18,64 +22,149 @@ export async function checkChain(ledger: Ledger): Promise<void> {
   }
 }
 
-/** Asks the very state that makes the ledger refuse a second payment. */
-export function isPaid({ node, bridge }: Ledger, from: Address, reference: string, blockNumber?: bigint): Promise<boolean> {
-  const args = [from, refOf(reference)] as const
-  return readContract(node, { address: bridge, abi: vaultAbi, functionName: 'authorizationUsed', args, blockNumber })
+export function statusOf({ node, bridge }: Ledger, blockHash: Hash) {
+  return readContract(node, { address: bridge, abi: vaultAbi, functionName: 'status', blockHash })
 }
 
-export function tokenBalance({ node, token }: Ledger, owner: Address): Promise<bigint> {
-  return readContract(node, { address: token, abi: dollarAbi, functionName: 'balanceOf', args: [owner] })
+export type Status = Awaited<ReturnType<typeof statusOf>>
+
+/** The lane of an order, or -1 if it is too large for any. */
+export function laneOf({ laneLimits }: Status, { amount }: Order): number {
+  return laneLimits.findIndex((limit) => toUnits(amount) <= limit)
 }
 
-/** A sender's entries under a reference, newest first, back to the block `since`. */
-export async function* entriesOf(ledger: Ledger, sender: Address, reference: string, since = BigInt(ledger.deployed_at)) {
-  const ref = refOf(reference)
-  let span = 64n
-  for (let toBlock = await getBlockNumber(ledger.node); toBlock >= since; ) {
-    const fromBlock = toBlock - span < since ? since : toBlock - span + 1n
-    const query = { address: ledger.bridge, event: queued, args: { sender }, fromBlock, toBlock, strict: true } as const
-    const logs = await getLogs(ledger.node, query).catch((error) => {
-      if (span === 1n) throw error // Nodes refuse a wide page in words of their own, so any error narrows it.
-    })
-    if (!logs) {
-      span /= 2n
-      continue
-    }
-    for (const log of logs.reverse()) {
-      if (log.args.ref === ref) yield { ...log.args, tx: log.transactionHash as Hash }
-    }
-    toBlock = fromBlock - 1n
-    if (span * 2n <= widestPage) span *= 2n
+export function tokenBalance({ node, token }: Ledger, owner: Address, blockHash?: Hash): Promise<bigint> {
+  return readContract(node, { address: token, abi: dollarAbi, functionName: 'balanceOf', args: [owner], blockHash })
+}
+
+/** The ERC-20 allowance that an owner has given the bridge's contract. */
+export function allowance({ node, token, bridge }: Ledger, owner: Address, { hash: blockHash }: Head): Promise<bigint> {
+  return readContract(node, { address: token, abi: dollarAbi, functionName: 'allowance', args: [owner, bridge], blockHash })
+}
+
+/** Turns the failure of a call that the contract itself refused into a value. A failure of the node remains an error. */
+export function ifReverted<T>(value: T) {
+  return (error: unknown): T => {
+    if (!(error instanceof BaseError)) throw error
+    if (/revert/i.test(error.details) || error.walk((inner) => inner instanceof ContractFunctionZeroDataError)) return value
+    throw error
   }
 }
 
-/** Refuses valid orders of one direction that would fail now, or leave the money waiting on somebody. */
-export async function admit(trestle: Trestle, from: Address, orders: readonly [Order, ...Order[]]): Promise<void> {
-  const { direction } = orders[0]
-  const source = sourceOf(trestle, direction)
-  const destination = trestle.ledgers[direction === 'deposits' ? 'payouts' : 'deposits']
-  for (const ledger of destination ? [source, destination] : [source]) {
-    await checkChain(ledger)
-    if (await readContract(ledger.node, { address: ledger.bridge, abi: vaultAbi, functionName: 'paused' })) {
-      throw new RefusedError(`The bridge is paused on ${ledger.name}. Try again once it has resumed.`)
+/** Whether the dollar can be moved by its holder's signature, as USDC can and USDT cannot. */
+export function hasEip3009({ node, token }: Ledger): Promise<boolean> {
+  const query = { address: token, abi: dollarAbi, functionName: 'authorizationState', args: [zeroAddress, zeroHash] } as const
+  return readContract(node, query).then(() => true, ifReverted(false))
+}
+
+/**
+ * Whether the dollar may refuse an account's signature. It may have no EIP-3009 at all. A token such as USDC asks an account's
+ * code about any signature, and an EIP-7702 delegate may reject its own key's.
+ */
+export async function prefersAllowance(ledger: Ledger, owner: Address): Promise<boolean> {
+  const [kind, signs] = await Promise.all([kindOf(ledger, owner), hasEip3009(ledger)])
+  return kind !== 'plain' || !signs
+}
+
+/** Whether an account is a contract, or has delegated to one by EIP-7702. */
+export async function kindOf({ node }: Ledger, address: Address): Promise<'plain' | 'delegated' | 'contract'> {
+  const code = await getCode(node, { address })
+  if (!code) return 'plain'
+  return code.startsWith('0xef0100') ? 'delegated' : 'contract'
+}
+
+/**
+ * Refuses orders that would revert now, or that would end in a refund or a debt. It reads the source at the block where they
+ * were found unpaid, so that the success of an earlier attempt cannot cause a refusal.
+ */
+export async function admit(trestle: Trestle, { source, from, orders }: PaymentLookup, head: Head): Promise<void> {
+  const [status, held] = await Promise.all([statusOf(source, head.hash), tokenBalance(source, from, head.hash)])
+  if (status.successor !== zeroAddress) {
+    throw new RefusedError(`The bridge is closed, and its successor on ${source.name} is ${status.successor}. Use that bridge.`)
+  }
+  if (status.phase === waiting) {
+    throw new RefusedError(`The bridge is not open yet on ${source.name}, because its predecessor has not handed over.`)
+  }
+  refuseIfPaused(source, status)
+  for (const order of orders) {
+    if (toUnits(order.amount) < status.terms.minimum) {
+      throw new RefusedError(`${order.amount} is less than the smallest transfer, ${fromUnits(status.terms.minimum)}.`)
+    }
+    if (laneOf(status, order) < 0) {
+      const largest = fromUnits(status.laneLimits[2])
+      throw new RefusedError(`${order.amount} is more than the largest transfer, ${largest}. Send it in parts.`)
     }
   }
-  const minimum = await readContract(source.node, { address: source.bridge, abi: vaultAbi, functionName: 'minimum' })
-  for (const { amount, to } of orders) {
-    if (toUnits(amount) < minimum) throw new RefusedError(`${amount} is less than the smallest transfer, ${fromUnits(minimum)}.`)
-    if (destination) await admitRecipient(destination, to)
-  }
-  const [held, needed] = [await tokenBalance(source, from), totalOf(orders)]
+  const needed = totalOf(orders)
   if (held < needed) throw new RefusedError(`${from} has ${fromUnits(held)} on ${source.name}, and needs ${fromUnits(needed)}.`)
+
+  const destination = trestle.ledgers[orders[0].direction === 'deposits' ? 'payouts' : 'deposits']
+  if (destination) await admitAtDestination(destination, status, orders)
+  if (orders[0].direction === 'deposits') await admitUnderTag(source, status, orders, head)
 }
 
-async function admitRecipient({ name, node, bridge, token }: Ledger, to: Address): Promise<void> {
-  if (name === 'Brindle') {
-    if (await readContract(node, { address: bridge, abi: minterAbi, functionName: 'refused', args: [to] })) {
-      throw new RefusedError(`Brindle refuses to credit ${to}, so the deposit would only be refunded.`)
+/** A Vault with a finality tag adds two hours to each deadline. A tag that is later than that uses up the deposit's lifetime. */
+async function admitUnderTag(
+  { name, node }: Ledger,
+  { finalityTag }: Status,
+  orders: readonly Order[],
+  head: Head,
+): Promise<void> {
+  if (finalityTag === 0) return
+  const tagged = await getBlock(node, { blockTag: finalityTag === 1 ? 'safe' : 'finalized' })
+  const lag = Number(head.timestamp - tagged.timestamp)
+  if (orders.some((order) => !order.ignoreQueue && outlasts(lag - 2 * 3600, order.lifetime))) {
+    throw new RefusedError(
+      `Finality on ${name} is ${Math.round(lag / 60)} minutes behind, so the deposit would be refunded and not minted. ` +
+        'Try again later, give it a longer lifetime, or set ignoreQueue.',
+    )
+  }
+}
+
+function refuseIfPaused({ name }: Ledger, { paused }: Status): void {
+  if (paused) throw new RefusedError(`The bridge is paused on ${name}. Try again once it has resumed.`)
+}
+
+async function admitAtDestination(ledger: Ledger, outbox: Status, orders: PaymentLookup['orders']): Promise<void> {
+  const { direction } = orders[0]
+  const [head] = await Promise.all([getBlock(ledger.node), checkChain(ledger)])
+  const [inbox, hourly] = await Promise.all([
+    statusOf(ledger, head.hash),
+    readContract(ledger.node, { address: ledger.bridge, abi: vaultAbi, functionName: 'hourlySpending', blockHash: head.hash }),
+  ])
+  refuseIfPaused(ledger, inbox)
+  for (const group of inGroups([...new Set(orders.map(({ to }) => to))])) {
+    await Promise.all(group.map((to) => admitRecipient(ledger, direction, to)))
+  }
+
+  const { limits, burstRoom } = inbox.allowance
+  const inFlight = outbox.outbox.map(({ value }, lane) => {
+    const ours = totalOf(orders.filter((order) => laneOf(outbox, order) === lane))
+    return Math.max(0, Number(value - (inbox.cursors[lane]?.value ?? 0n))) + Number(ours)
+  })
+  const caps = { dailyCap: Number(limits.daily), burstCap: Number(limits.burst), refill: limits.refillSeconds }
+  const queue = { ...caps, inFlight, burstRoom: burstRoom.map(Number), hourly: hourly.map(Number), now: Number(head.timestamp) }
+  for (const order of orders) {
+    const wait = capWait(queue, laneOf(outbox, order))
+    if (order.direction === 'deposits' && !order.ignoreQueue && outlasts(wait, order.lifetime)) {
+      throw new RefusedError(
+        `${ledger.name}'s caps would hold the deposit for about ${Math.round(wait / 60)} minutes, so it would be refunded and not ` +
+          'minted. Try again later, give it a longer lifetime, or set ignoreQueue.',
+      )
     }
-  } else if (await readContract(node, { address: token, abi: dollarAbi, functionName: 'isBlacklisted', args: [to] })) {
+  }
+}
+
+async function admitRecipient({ name, node, bridge, token }: Ledger, direction: Direction, to: Address): Promise<void> {
+  if (direction === 'deposits') {
+    if (await readContract(node, { address: bridge, abi: minterAbi, functionName: 'refused', args: [to] })) {
+      throw new RefusedError(`${name} refuses to credit ${to}, so the deposit would only be refunded.`)
+    }
+  } else if (
+    await readContract(node, { address: token, abi: dollarAbi, functionName: 'isBlacklisted', args: [to] }).catch(
+      ifReverted(false),
+    )
+  ) {
     throw new RefusedError(`The dollar's issuer blocks ${to}, so the money would be owed to it and not paid.`)
   }
 }

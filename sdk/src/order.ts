@@ -8,13 +8,19 @@ export type Order = {
   direction: Direction
   to: Address
   amount: Amount
-  /** Your name for the payment. Each ledger carries out one order for each sender and reference, and sees only its hash. */
+  /** Your name for the payment. It is the idempotency key for its sender and direction. The ledger sees only its hash. */
   reference: string
   /** The seconds after which an undelivered deposit is refunded: an hour by default, and at least 15 minutes. */
   lifetime?: number
+  /** Sends a deposit even if the queue ahead of it is expected to outlast its lifetime. */
+  ignoreQueue?: boolean
+  /**
+   * When the reference came into being, such as `2027-01-04T09:00:00Z`. It spares the SDK from reading the sender's older
+   * batches. Store it with the order: if a retry gives a later time, a batch that has paid the reference can go unnoticed.
+   */
+  created?: string
 }
 
-export const maxAmount: Amount = '250000'
 const minLifetime = 15 * 60
 
 /** An order to lock dollars on Ashgrove, and mint as much to an account on Brindle. */
@@ -23,7 +29,7 @@ export function deposit(order: Omit<Order, 'direction'>): Order {
 }
 
 /** An order to burn backed tokens on Brindle, and release as many dollars to an account on Ashgrove. */
-export function burn(order: Omit<Order, 'direction' | 'lifetime'>): Order {
+export function burn(order: Omit<Order, 'direction' | 'lifetime' | 'ignoreQueue'>): Order {
   return { ...order, direction: 'payouts' }
 }
 
@@ -32,9 +38,9 @@ export function refOf(reference: string): Hash {
   return keccak256(stringToBytes(reference))
 }
 
-/** Refuses what is wrong whatever the ledgers' state. */
+/** Refuses an order that is invalid whatever the state of the ledgers. */
 export function validate({ ashgrove, brindle }: Deployment, order: Order): void {
-  const { direction, to, amount, reference, lifetime } = order
+  const { direction, to, amount, reference, lifetime, created } = order
   if (direction !== 'deposits' && direction !== 'payouts') {
     throw new RefusedError(`"${direction}" is not a direction. Make orders with deposit() or burn().`)
   }
@@ -47,8 +53,9 @@ export function validate({ ashgrove, brindle }: Deployment, order: Order): void 
   if ([zeroAddress, ashgrove.bridge, ashgrove.token, brindle.bridge, brindle.token].some((end) => isAddressEqual(end, to))) {
     throw new RefusedError(`${to} is the zero address or a contract of the bridge, so nobody could spend what it got.`)
   }
-  if (toUnits(amount) > toUnits(maxAmount)) {
-    throw new RefusedError(`${amount} is more than the largest transfer, ${maxAmount}. Send it in parts.`)
+  toUnits(amount) // It throws unless the amount is well formed.
+  if (created !== undefined && !(/(Z|[+-]\d\d:\d\d)$/.test(created) && Date.parse(created) > 0)) {
+    throw new RefusedError(`"${created}" is not a time with its zone, such as 2027-01-04T09:00:00Z.`)
   }
   if (lifetime !== undefined && direction !== 'deposits') {
     throw new RefusedError('Only a deposit has a lifetime. A burn never expires.')

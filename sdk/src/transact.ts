@@ -9,6 +9,7 @@ import {
   keccak256,
   type LocalAccount,
   TransactionNotFoundError,
+  type TypedDataDefinition,
   UserRejectedRequestError,
 } from 'viem'
 import {
@@ -18,137 +19,190 @@ import {
   getBlock,
   getTransaction,
   getTransactionCount,
-  readContract,
   sendRawTransaction,
   sendTransaction,
 } from 'viem/actions'
 import { parseAccount } from 'viem/utils'
 import type { Ledger, Trestle } from './client.ts'
 import { RefusedError, UnconfirmedError } from './errors.ts'
-import { dollarAbi, minterAbi, vaultAbi } from './generated/abi.ts'
-import { checkChain } from './ledger.ts'
+import { dollarAbi, minterAbi, referencesAbi, vaultAbi } from './generated/abi.ts'
+import { checkChain, kindOf } from './ledger.ts'
 import { sleep } from './sleep.ts'
 
-/** A transaction that this many blocks have passed over is offered again, at a higher price. */
-const patienceBlocks = 3n
+/** A transaction that is still pending after this many blocks gets a fee bump. */
+const feeBumpBlocks = 3n
 /** Covers storage that was warm or set when gas was estimated, and is not when the call runs. */
 const spareGas = 60_000n
 const minTip = 1_000_000n
+/** How often the room above the base fee is halved. An eighth of it still covers the rise of one full block. */
+const maxCuts = 3
+/** After a check that took this many milliseconds, the state of its block may soon be pruned. */
+const staleAfter = 15_000
 
-/** A viem account, or the address of one that the transport's wallet holds. */
-export type Signer = Account | Address
+/** A smart account that is a contract, such as a Safe or an ERC-4337 account, driven by its own library. */
+export type ContractAccount = {
+  type: 'contract'
+  address: Address
+  /** Makes the account perform a call. The hash may be that of a transaction, a user operation or a proposal. */
+  sendTransaction(call: { to: Address; data: Hex; value: bigint }): Promise<Hash>
+  /** Returns a signature that the account's ERC-1271 `isValidSignature` accepts. */
+  signTypedData(typed: TypedDataDefinition): Promise<Hex>
+}
+
+/** A viem account, the address of one that the transport's wallet holds, or a contract. */
+export type Signer = Account | Address | ContractAccount
+
+export const addressOf = (signer: Signer): Address => (typeof signer === 'string' ? signer : signer.address)
+
+export const isContractAccount = (signer: Signer): signer is ContractAccount =>
+  typeof signer !== 'string' && signer.type === 'contract'
 
 export type Abortable = {
-  /** Gives up, as `AbortSignal.timeout` does. It stops no transaction that has been sent. */
+  /** Cancels the call, as with `AbortSignal.timeout`. A transaction that has been sent may still be mined. */
   signal?: AbortSignal
 }
 
-/** A call whose effect can happen only once, so that sending it too often costs only gas. */
-export type Errand = Abortable & {
-  to: Address
-  data: Hex
-  /** How many of the bridge's fees go with it. */
-  transfers: number
-  /** Set if it is what keeps the effect from repeating. Otherwise any nonce will do. */
-  nonce?: number
-  /** Reads the effect from the ledger. No receipt is trusted with that, since any of several may have had it. */
-  isDone(blockNumber: bigint): Promise<boolean>
+/** A contract call whose effect can happen only once, so that sending it too often costs only gas. */
+export type IdempotentCall = Abortable & {
+  /** Reads the effect from the ledger's state. A receipt cannot show it, since any of several attempts may have succeeded. */
+  isDone(head: Head): Promise<boolean>
+  /** Returns what to send, at a block where `isDone` has just returned false. */
+  next(head: Head): Promise<Step>
 }
 
-type Head = { hash: Hash; number: bigint; baseFeePerGas: bigint | null }
+/** The call that has the effect, or an approval that must come before it. `spareGas` is added to its estimate. */
+export type Step = { to: Address; data: Hex; value: bigint; spareGas: bigint; isApproval?: boolean }
 
-/** Offers an errand at a new head, unless its last offer deserves more time. It adds to `sent` before anything leaves. */
-type Courier = (head: Head) => Promise<void>
+export type Head = { hash: Hash; number: bigint; timestamp: bigint; baseFeePerGas: bigint | null }
 
-/** Sends an errand until it is done, and returns the transactions that it sent. */
-export async function transact(trestle: Trestle, ledger: Ledger, signer: Signer, errand: Errand): Promise<Hash[]> {
+/** What has been sent for one call. */
+type Attempts = {
+  /** Approvals are left out, because they move no money. */
+  hashes: Hash[]
+  hasStarted: boolean
+  /** The account is a contract, whose hashes need not be those of transactions. */
+  isOpaque: boolean
+}
+
+/** Sends the call at a new head, unless the last attempt is still recent. */
+type Submit = (head: Head) => Promise<void>
+
+/** Sends a call until its effect is on the ledger, and returns a function that tells whether it sent a transaction. */
+export async function transact(trestle: Trestle, ledger: Ledger, signer: Signer, call: IdempotentCall) {
   await checkChain(ledger)
-  const account = parseAccount(signer)
-  const sent: Hash[] = []
-  const offer = account.type === 'local' ? byKey(ledger, account, errand, sent) : byWallet(ledger, account, errand, sent)
+  const account = isContractAccount(signer) ? signer : parseAccount(signer)
+  const sent: Attempts = { hashes: [], hasStarted: false, isOpaque: false }
+  const submit =
+    account.type === 'local' ? submitWithKey(ledger, account, call, sent) : submitWithWallet(ledger, account, call, sent)
   let seen: Hash | undefined
-  let trouble: unknown
-  while (!errand.signal?.aborted) {
+  let lastError: unknown
+  while (!call.signal?.aborted) {
     try {
-      const head = await getBlock(ledger.node)
+      const { head, isDone } = await checkAtHead(ledger, async (head) => head.hash !== seen && call.isDone(head))
+      if (isDone) return (tx: Hash) => sent.hashes.includes(tx) || (sent.isOpaque && sent.hashes.length > 0)
       if (head.hash !== seen) {
-        if (await errand.isDone(head.number)) return sent
         seen = head.hash
-        await offer(head)
+        await submit(head)
       }
     } catch (error) {
-      if (sent.length === 0 || error instanceof UnconfirmedError) throw error
-      if (error instanceof RefusedError) throw new UnconfirmedError(error) // What was sent earlier may yet succeed.
-      trouble = error
+      if (!sent.hasStarted || error instanceof UnconfirmedError) throw error
+      // An earlier attempt may still be in the mempool.
+      if (error instanceof RefusedError) throw sent.hashes.length > 0 ? new UnconfirmedError(error) : error
+      lastError = error
     }
-    await sleep(trestle.pollingInterval, errand.signal)
+    await sleep(trestle.pollingInterval, call.signal)
   }
-  throw new UnconfirmedError(trouble ?? errand.signal.reason)
+  throw new UnconfirmedError(lastError ?? call.signal.reason)
 }
 
-/** The account is shared with other programs, and with this one's earlier lives, so each nonce comes from the pool. */
-function byKey(ledger: Ledger, account: LocalAccount, errand: Errand, sent: Hash[]): Courier {
+/** Runs a check at the newest block, and again at a newer one if it took so long that the first is too old to go on with. */
+export async function checkAtHead({ node }: Ledger, check: (head: Head) => Promise<boolean>) {
+  for (let isFirst = true; ; isFirst = false) {
+    const [startedAt, head] = [Date.now(), await getBlock(node)]
+    const isDone = await check(head)
+    if (isDone || !isFirst || Date.now() - startedAt < staleAfter) return { head, isDone }
+  }
+}
+
+/** Other programs and earlier runs may use the same account, so each nonce comes from the node's mempool. */
+function submitWithKey(ledger: Ledger, account: LocalAccount, call: IdempotentCall, sent: Attempts): Submit {
   const { address } = account
   let last: { nonce: number; block: bigint } | undefined
+  let bumps = 0
+  // After a node has refused a fee as too high, as geth does above 1 ETH, the next offer leaves less room above the base fee.
+  let cuts = 0
   return async (head) => {
-    const included = await getTransactionCount(ledger.node, { address, blockNumber: head.number })
+    const included = await getTransactionCount(ledger.node, { address, blockHash: head.hash })
     const outstanding = last && included <= last.nonce ? last : undefined
-    if (outstanding && head.number < outstanding.block + patienceBlocks) return
+    if (outstanding && head.number < outstanding.block + feeBumpBlocks) return
+    if (outstanding) bumps++
 
-    const call = await rehearse(ledger, address, errand, head)
-    const fees = await price(ledger, head, sent.length)
-    if ((await getBalance(ledger.node, { address })) < call.value + call.gas * fees.maxFeePerGas) {
+    const step = await call.next(head)
+    const [request, fees, balance] = await Promise.all([
+      simulate(ledger, address, step, head),
+      price(ledger, head, bumps, cuts),
+      getBalance(ledger.node, { address }),
+    ])
+    if (balance < request.value + request.gas * fees.maxFeePerGas) {
       throw new RefusedError(`${address} has too little coin on ${ledger.name} to pay for gas.`)
     }
     await ledger.inTurn(async () => {
       const next = await getTransactionCount(ledger.node, { address, blockTag: 'pending' })
-      // The lower of the two replaces the last offer, or fills a gap that a reorg left before it.
-      const nonce = errand.nonce ?? Math.min(next, outstanding?.nonce ?? next)
-      const serializedTransaction = await account.signTransaction({ chainId: ledger.chain_id, nonce, ...call, ...fees })
-      sent.push(keccak256(serializedTransaction))
-      await sendRawTransaction(ledger.node, { serializedTransaction })
+      // The lower nonce replaces the last attempt, or fills a gap that a reorg left before it.
+      const nonce = Math.min(next, outstanding?.nonce ?? next)
+      const serializedTransaction = await account.signTransaction({ chainId: ledger.chain_id, nonce, ...request, ...fees })
+      sent.hasStarted = true
+      if (!step.isApproval) sent.hashes.push(keccak256(serializedTransaction))
+      await sendRawTransaction(ledger.node, { serializedTransaction }).catch((error) => {
+        if (/exceeds the configured cap|fee cap exceeded/i.test(String(error))) cuts++
+        // Another process may hold the nonce. A node that merely fails is no reason to pay more.
+        else if (!outstanding && /underpriced|fee too low|less than block base fee/i.test(String(error))) bumps++
+        throw error
+      })
       last = { nonce, block: head.number }
     })
   }
 }
 
-/** A wallet chooses its own nonce and price, and asks its owner each time, so it is asked once. */
-function byWallet(ledger: Ledger, account: Account, errand: Errand, sent: Hash[]): Courier {
-  let pooledAt = 0n
+/** A wallet chooses its own nonce and gas price, and prompts its owner each time, so it is asked only when the call changes. */
+function submitWithWallet(ledger: Ledger, account: Account | ContractAccount, call: IdempotentCall, sent: Attempts): Submit {
+  let last: { data: Hex; hash: Hash; pooledAt: bigint } | undefined
   return async (head) => {
-    const [hash] = sent
-    if (hash) {
-      const isPooled = await getTransaction(ledger.node, { hash }).then(
+    const step = await call.next(head)
+    if (last?.data === step.data) {
+      const isPooled = await getTransaction(ledger.node, { hash: last.hash }).then(
         (tx) => tx.blockNumber === null,
-        (error) => (error instanceof TransactionNotFoundError ? false : Promise.reject(error)),
+        (error) => (error instanceof TransactionNotFoundError ? sent.isOpaque : Promise.reject(error)),
       )
-      if (isPooled) pooledAt = head.number
-      if (head.number > pooledAt + patienceBlocks) throw new UnconfirmedError(`transaction ${hash} failed or was dropped.`)
+      if (isPooled) last.pooledAt = head.number
+      if (head.number > last.pooledAt + feeBumpBlocks)
+        throw new UnconfirmedError(`transaction ${last.hash} failed or was dropped.`)
       return
     }
-    const call = await rehearse(ledger, account.address, errand, head)
-    try {
-      sent.push(await sendTransaction(ledger.node, { account, ...call }))
-    } catch (error) {
-      throw declined(error) ?? new UnconfirmedError(error)
-    }
-    pooledAt = (await getBlock(ledger.node).catch(() => head)).number // Its owner may have taken many blocks to agree.
+    sent.isOpaque = (await kindOf(ledger, account.address)) === 'contract'
+    const request = await simulate(ledger, account.address, step, head)
+    const sending =
+      account.type === 'contract' ? account.sendTransaction(request) : sendTransaction(ledger.node, { account, ...request })
+    const hash = await sending.catch((error) => Promise.reject(declined(error) ?? new UnconfirmedError(error)))
+    sent.hasStarted = true
+    if (!step.isApproval) sent.hashes.push(hash)
+    // The owner may have taken many blocks to confirm.
+    last = { data: step.data, hash, pooledAt: (await getBlock(ledger.node).catch(() => head)).number }
   }
 }
 
-/** A refusal, if the error is that a wallet's owner said no. */
+/** Returns a RefusedError if the wallet's owner rejected the request. */
 export function declined(cause: unknown): RefusedError | undefined {
   const isNo = cause instanceof BaseError && cause.walk((inner) => inner instanceof UserRejectedRequestError)
   return isNo ? new RefusedError('The request was declined in the wallet.', { cause }) : undefined
 }
 
-/** Runs the call at the very block in which the errand was found undone, so a revert does not mean "done". */
-async function rehearse(ledger: Ledger, account: Address, { to, data, transfers }: Errand, { number: blockNumber }: Head) {
-  const fee = await readContract(ledger.node, { address: ledger.bridge, abi: vaultAbi, functionName: 'fee', blockNumber })
-  const call = { to, data, value: fee * BigInt(transfers) }
+/** Simulates the call at the same block at which `isDone` was false, so a revert cannot mean that it is already done. */
+async function simulate(ledger: Ledger, account: Address, step: Step, { number: blockNumber }: Head) {
+  const request = { to: step.to, data: step.data, value: step.value }
   try {
-    const gas = await estimateGas(ledger.node, { account, ...call, blockNumber, prepare: false })
-    return { ...call, gas: gas + gas / 8n + spareGas }
+    const gas = await estimateGas(ledger.node, { account, ...request, blockNumber, prepare: false })
+    return { ...request, gas: gas + gas / 8n + spareGas + step.spareGas }
   } catch (cause) {
     const reason = revertReason(cause)
     throw reason ? new RefusedError(`${ledger.name} would reject it with ${reason}.`, { cause }) : cause
@@ -159,21 +213,22 @@ function revertReason(error: unknown): string | undefined {
   const { data } = Object(error instanceof BaseError && error.walk((inner) => isHex(Object(inner).data)))
   if (!data) return undefined
   try {
-    const { errorName, args = [] } = decodeErrorResult({ abi: [...vaultAbi, ...minterAbi, ...dollarAbi], data })
+    const { errorName, args = [] } = decodeErrorResult({ abi: [...vaultAbi, ...minterAbi, ...referencesAbi, ...dollarAbi], data })
     return `${errorName}(${args.join(', ')})`
   } catch {
     return data
   }
 }
 
-/** Prices gas, by half more for each earlier offer. */
-async function price(ledger: Ledger, head: Head, offers: number) {
+/** Returns the gas price, raised by 50% for each fee bump. */
+async function price(ledger: Ledger, head: Head, bumps: number, cuts: number) {
   const baseFee = head.baseFeePerGas ?? 0n
   if (baseFee > ledger.maxFee) throw new RefusedError(`Gas on ${ledger.name} costs more than maxFeeGwei allows.`)
   const tip = minTip + (await estimateMaxPriorityFeePerGas(ledger.node))
   const raise = (first: bigint) => {
-    const raised = (first * 3n ** BigInt(offers)) / 2n ** BigInt(offers)
+    const raised = (first * 3n ** BigInt(bumps)) / 2n ** BigInt(bumps)
     return raised < ledger.maxFee ? raised : ledger.maxFee
   }
-  return { maxPriorityFeePerGas: raise(tip), maxFeePerGas: raise(tip + 2n * baseFee) }
+  const room = (raise(tip + 2n * baseFee) - baseFee) >> BigInt(Math.min(cuts, maxCuts))
+  return { maxPriorityFeePerGas: raise(tip) < room || cuts === 0 ? raise(tip) : room, maxFeePerGas: baseFee + room }
 }

@@ -9,10 +9,8 @@ import {
   type Config,
   createTrestle,
   deposit,
-  NonceTakenError,
   type Order,
   pay,
-  prepareBatch,
   quote,
   send,
   sendBatch,
@@ -20,8 +18,9 @@ import {
   UnconfirmedError,
   wait,
 } from '@trestle/sdk'
-import { type Address, custom, http } from 'viem'
+import { type Address, custom, type Hex, http, parseTransaction } from 'viem'
 import { generatePrivateKey, privateKeyToAccount } from 'viem/accounts'
+import { capWait, outlasts } from '../src/queue.ts'
 
 const { ledgers, processes, wallets } = JSON.parse(readFileSync(process.env.NETWORK ?? '', 'utf8'))
 const find = (name: string) => processes.find((each: { name: string }) => each.name === name)
@@ -38,6 +37,15 @@ const stranger = () => privateKeyToAccount(generatePrivateKey())
 const tokensOf = (address: Address) => balance(trestle, { direction: 'payouts', address })
 const stored = <T>(value: T): T => JSON.parse(JSON.stringify(value))
 const refusal = (message: RegExp) => ({ name: 'RefusedError', message })
+
+test('it predicts a wait for the caps as the Go client does', () => {
+  const { cases, ...caps } = JSON.parse(readFileSync(new URL('../../transfer/testdata/queues.json', import.meta.url), 'utf8'))
+  for (const { name, inFlight, lane, spentByAge, ...want } of cases) {
+    const hourly = Array.from({ length: 25 }, (_, age) => spentByAge[age] ?? 0)
+    const wait = capWait({ ...caps, inFlight, hourly }, lane)
+    assert.deepEqual({ wait, outlasts: outlasts(wait) }, want, name)
+  }
+})
 
 test('the SDK', { concurrency: true }, async (t) => {
   await Promise.all([
@@ -58,6 +66,8 @@ test('the SDK', { concurrency: true }, async (t) => {
         [{ to: ledgers.brindle.token }, /contract of the bridge/],
         [{ to: '0xC47D0611c58aaA769f91711B36416ed2385f087b' }, /checksum/],
         [{ to: process.env.REFUSED as Address }, /would only be refunded/],
+        [{ amount: '250000' }, /so it would be refunded and not minted/],
+        [{ created: '2027-01-04 09:00' }, /not a time with its zone/],
         [{ lifetime: 60 }, /The least is 900/],
         [{ direction: 'payouts', amount: '9000' }, /on Brindle, and needs 9000/],
       ]
@@ -91,21 +101,53 @@ test('the SDK', { concurrency: true }, async (t) => {
       assert.equal(await tokensOf(sender.address), '30')
     }),
 
-    t.test('sends a stored batch once, and follows all of it', async () => {
+    t.test('sends a batch once, and follows all of it', async () => {
       const account = wallet(3)
       for (const [make, count, stage, left] of [
         [deposit, 120, 'minted', '240'],
         [burn, 20, 'released', '200'],
       ] as const) {
         const orders = Array.from({ length: count }, (_, n) => make({ to: account.address, amount: '2', reference: `row ${n}` }))
-        const batch = stored(await prepareBatch(trestle, { account, orders }))
-        const { tx } = await sendBatch(trestle, { account, batch })
-        assert.deepEqual(await sendBatch(trestle, { account, batch }), { tx, repeat: true })
-        await assert.rejects(sendBatch(trestle, { account, batch: { ...batch, orders: orders.slice(0, 2) } }), NonceTakenError)
+        const { tx } = await sendBatch(trestle, { account, orders })
+        assert.deepEqual(await sendBatch(trestle, { account, orders }), { tx, repeat: true })
+        const unpaid = make({ to: account.address, amount: '2', reference: 'unpaid' })
+        const altered = (...orders: Order[]) => sendBatch(trestle, { account, orders })
+        assert.deepEqual(await altered(...orders.slice(0, 2)), { tx, repeat: true })
+        await assert.rejects(altered(...orders.slice(0, 1), unpaid), refusal(/"row 0" has already paid 2 to/))
         const stages = (await wait(trestle, { tx })).map((transfer) => transfer.stage)
         assert.deepEqual(stages, Array(count).fill(stage))
         assert.equal(await tokensOf(account.address), left)
       }
+    }),
+
+    t.test('lowers a fee that the node refuses as too high', async () => {
+      const [account, node, offers] = [wallet(5), config.ashgrove({}), [] as bigint[]]
+      const request = async (call: Parameters<typeof node.request>[0]) => {
+        if (call.method === 'eth_sendRawTransaction') {
+          const { maxFeePerGas, maxPriorityFeePerGas } = parseTransaction((call.params as [Hex])[0])
+          offers.push((maxFeePerGas ?? 0n) + (maxPriorityFeePerGas ?? 0n))
+          if (offers.length === 1) throw new Error('tx fee (1.20 ether) exceeds the configured cap (1.00 ether)')
+        }
+        return node.request(call)
+      }
+      const capped = createTrestle({ ...config, ashgrove: custom({ request }, { retryCount: 0 }) })
+      await send(capped, { account, order: deposit({ to: stranger().address, amount: '2', reference: 'capped' }) })
+      assert.ok((offers[1] ?? 0n) < (offers[0] ?? 0n), `it offered ${offers}`)
+    }),
+
+    t.test('does not raise its fee while the node fails', async () => {
+      const [account, node, tips] = [wallet(6), config.ashgrove({}), [] as bigint[]]
+      const request = async (call: Parameters<typeof node.request>[0]) => {
+        if (call.method === 'eth_maxPriorityFeePerGas') return '0x3b9aca00'
+        if (call.method === 'eth_sendRawTransaction') {
+          tips.push(parseTransaction((call.params as [Hex])[0]).maxPriorityFeePerGas ?? 0n)
+          if (tips.length <= 2) throw new Error('rate limit exceeded')
+        }
+        return node.request(call)
+      }
+      const limited = createTrestle({ ...config, ashgrove: custom({ request }, { retryCount: 0 }) })
+      await send(limited, { account, order: deposit({ to: stranger().address, amount: '2', reference: 'limited' }) })
+      assert.equal(tips[2], tips[0])
     }),
 
     t.test('pays once after a timeout whose transaction went through', async () => {

@@ -1,13 +1,13 @@
 import { render } from 'preact'
 import { useEffect, useRef, useState } from 'preact/hooks'
-import { useStatus } from './data.ts'
-import { shorten } from './format.ts'
+import { useDeployment, useGovernance, useStatus } from './data.ts'
+import { learnNames, shorten } from './format.ts'
 import { isHash, isTransferId, linkFor, readLocation } from './links.ts'
 import { SendPage } from './pages/send.tsx'
 import { StatusPage } from './pages/status.tsx'
 import { TransactionPage, TransferPage } from './pages/transfer.tsx'
 import { TransfersPage } from './pages/transfers.tsx'
-import { Banner } from './parts/banner.tsx'
+import { Announcements, Banner } from './parts/banner.tsx'
 import { Icon } from './parts/icon.tsx'
 import { Empty, Heading } from './parts/states.tsx'
 import { useWallet } from './wallet.ts'
@@ -21,11 +21,13 @@ const sections = [
 function App() {
   const [{ page, subject }, setLocation] = useState(readLocation)
   const main = useRef<HTMLElement>(null)
-  const [status, wallet] = [useStatus(), useWallet()]
+  const [status, governance, wallet] = [useStatus(), useGovernance(), useWallet()]
+  const deployment = useDeployment()
+  if (deployment.data) learnNames(deployment.data)
   useEffect(() => {
     addEventListener('hashchange', () => {
       setLocation(readLocation())
-      main.current?.focus({ preventScroll: true }) // as loading a page would, for keyboards and screen readers
+      main.current?.focus({ preventScroll: true }) // A page load would do this for keyboards and screen readers.
       scrollTo(0, 0)
     })
   }, [])
@@ -36,12 +38,13 @@ function App() {
         <SendPage
           key={page}
           direction={page === 'send' ? 'deposits' : 'payouts'}
+          deployment={deployment}
           wallet={wallet}
           paused={!!status.data?.paused}
         />
       )
     }
-    if (page === 'status') return <StatusPage status={status} />
+    if (page === 'status') return <StatusPage status={status} governance={governance} />
     if (page === 'transfers') return <TransfersPage key={subject} search={subject} />
     if (page === 'transfer' && isTransferId(subject)) return <TransferPage id={subject} />
     if ((page === 'tx' || page === 'paid') && isHash(subject))
@@ -79,6 +82,7 @@ function App() {
         )}
       </header>
       <main ref={main} tabIndex={-1}>
+        <Announcements status={status.data} governance={page === 'status' ? undefined : governance.data} />
         {content()}
       </main>
       <footer>

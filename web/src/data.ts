@@ -1,18 +1,18 @@
-// How pages get their facts: from the API that served them, again and again while they are on screen.
+// Pages poll the API that served them for as long as they are on screen.
 import { type Api, answer, createApi } from '@trestle/sdk'
 import { useEffect, useState } from 'preact/hooks'
 
 export const apiUrl = new URL('.', location.href).href
 export const api: Api = createApi(apiUrl)
 
-/** With both, `data` is the last good answer and may be old. With neither, the first is on its way. */
+/** If both fields are set, `data` is the last good response and may be stale. If neither is, the first request is pending. */
 export type Live<Data> = { data?: Data; error?: unknown }
 
 type Options<Data> = {
-  /** Names the question. A new key drops the old answer, and an empty one asks nothing. */
+  /** Identifies the request. A new key discards the old response, and an empty key makes no request. */
   key: string
   everyMs: number
-  /** Typing changes the key often, so the first look can wait. */
+  /** Delays the first request (debouncing), because typing changes the key often. */
   delayMs?: number
   isSettled?: (data: Data) => boolean
 }
@@ -45,6 +45,10 @@ export function useLive<Data>(load: () => Promise<Data>, { key, everyMs, delayMs
 
 export function useStatus() {
   return useLive(() => answer(api.GET('/v1/status')), { key: 'status', everyMs: 2000 })
+}
+
+export function useGovernance() {
+  return useLive(() => answer(api.GET('/v1/governance')), { key: 'governance', everyMs: 5000 })
 }
 
 export function useDeployment() {

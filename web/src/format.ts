@@ -1,6 +1,25 @@
-import type { Amount, Direction } from '@trestle/sdk'
+import type { Amount, Direction, Schemas } from '@trestle/sdk'
 
-export const ledgerNames = { ashgrove: 'Ashgrove', brindle: 'Brindle' } as const
+export const ledgers = ['ashgrove', 'brindle'] as const
+type Ledger = (typeof ledgers)[number]
+
+// These hold until the deployment has been read. They never change afterwards, so they need not be component state.
+export const ledgerNames = { ashgrove: "the Vault's chain", brindle: "the Minter's chain" }
+export const tokenNames = { ashgrove: 'dollars', brindle: 'backed tokens' }
+const explorers: Partial<Record<Ledger, string>> = {}
+
+export function learnNames(deployment: Schemas['Deployment']): void {
+  for (const ledger of ledgers) {
+    const { name, token_symbol, explorer } = deployment[ledger]
+    ledgerNames[ledger] = name
+    tokenNames[ledger] = token_symbol ?? tokenNames[ledger]
+    explorers[ledger] = explorer?.replace(/\/$/, '')
+  }
+}
+
+/** Links to a ledger's block explorer (EIP-3091), if the deployment names one. */
+export const explorerLink = (ledger: Ledger, kind: 'tx' | 'address', hex: string) =>
+  explorers[ledger] && `${explorers[ledger]}/${kind}/${hex}`
 
 export const routes = {
   deposits: { from: 'ashgrove', to: 'brindle' },
@@ -11,13 +30,13 @@ export const sourceName = (direction: Direction) => ledgerNames[routes[direction
 export const destinationName = (direction: Direction) => ledgerNames[routes[direction].to]
 export const routeName = (direction: Direction) => `${sourceName(direction)} to ${destinationName(direction)}`
 
-/** Exact: it pads to cents, and never rounds. */
+/** Formats an exact amount. It pads to cents, and never rounds. */
 export function dollars(amount: Amount): string {
   const [whole = '0', fraction = ''] = amount.split('.')
   return `$${BigInt(whole).toLocaleString('en-US')}.${fraction.padEnd(2, '0')}`
 }
 
-/** Rounded, for scales and caps. */
+/** Formats a rounded amount, for chart axes and caps. */
 export function roughDollars(amount: Amount | number): string {
   return `$${Number(amount).toLocaleString('en-US', { notation: Number(amount) < 10_000 ? 'standard' : 'compact', maximumSignificantDigits: 4 })}`
 }

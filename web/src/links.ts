@@ -1,4 +1,4 @@
-// Pages live in the fragment, so the server needs to know none of them.
+// Routes are in the URL fragment, so the server does not need to know them.
 import type { Direction, Transfer } from '@trestle/sdk'
 import type { Hash } from 'viem'
 
@@ -6,7 +6,7 @@ export const formLink = (direction: Direction) => (direction === 'deposits' ? '#
 export const txLink = (hash: string) => `#/tx/${hash}`
 export const searchLink = (text: string) => `#/transfers/${encodeURIComponent(text)}`
 
-/** By its transaction, since a reorg can give its ID to another. The ID picks it out of a batch. */
+/** Links to a transfer by its transaction, since a reorg can reassign its ID. The ID only selects it within a batch. */
 export function transferLink({ id, stage, source }: Transfer): string {
   return id && stage !== 'confirming' ? `#/transfer/${id}` : txLink(source.hash)
 }

@@ -5,7 +5,7 @@ import type { Tone } from './parts/states.tsx'
 
 export type Step = {
   title: string
-  /** `held` waits for something out of the ordinary, and `turned` is over but did not pay the recipient. */
+  /** `held` means an unusual wait, and `turned` means that the transfer ended without paying the recipient. */
   state: 'done' | 'now' | 'held' | 'turned' | 'later'
   detail?: string
   progress?: Schemas['Progress']
@@ -34,16 +34,24 @@ const holds: Partial<Record<NonNullable<Transfer['reason']>, string>> = {
   repair: 'Waiting for a repair',
 }
 
-export function labelOf({ stage, reason }: Transfer): [string, Tone] {
+const voids: Record<Schemas['Void']['outcome'], [string, Tone]> = {
+  paid: ['Delivered before a repair', 'good'],
+  refunded: ['Turned back before a repair', 'warn'],
+  owed: ['Held for the payee before a repair', 'warn'],
+  unknown: stages.voided,
+}
+
+export function labelOf({ stage, reason, void: voided }: Transfer): [string, Tone] {
+  if (voided) return voids[voided.outcome]
   const hold = reason && holds[reason]
   return hold ? [hold, 'warn'] : stages[stage]
 }
 
-/** The API's explanation, but for the usual ends, which need fewer words beside a timeline. */
+/** Returns the API's explanation, or a shorter one for the usual endings, which the timeline already shows. */
 export function summaryOf({ stage, amount = '0', direction, explanation }: Transfer): string {
   if (stage === 'minted' || stage === 'released') return `${dollars(amount)} has arrived on ${destinationName(direction)}.`
   return stage === 'refunded'
-    ? `It could not be delivered, so ${dollars(amount)} is back with its sender on Ashgrove.`
+    ? `It could not be delivered, so ${dollars(amount)} is back with its sender on ${sourceName(direction)}.`
     : explanation
 }
 

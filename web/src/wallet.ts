@@ -59,7 +59,7 @@ export function useWallet(): Wallet {
 
 const unknownChain = 4902
 
-/** Asks the wallet to go to a ledger, and tells it of that ledger if it has not heard of it. */
+/** Asks the wallet to switch to a chain, and adds the chain if the wallet does not know it. */
 export async function switchLedger({ provider }: Offer, chainName: string, end: Schemas['End']): Promise<void> {
   const chainId = toHex(end.chain_id)
   try {

@@ -4,7 +4,7 @@ import { readFileSync } from 'node:fs'
 import { after, test } from 'node:test'
 import axe from 'axe-core'
 import { chromium, type Route } from 'playwright-core'
-import { type Address, createWalletClient, erc20Abi, type Hex, http, parseAbi, publicActions } from 'viem'
+import { type Address, createWalletClient, encodeFunctionData, erc20Abi, type Hex, http, parseAbi, publicActions } from 'viem'
 import { privateKeyToAccount } from 'viem/accounts'
 
 const { NETWORK = '', APP = '', CHROMIUM, ADMIN_KEY } = process.env
@@ -19,13 +19,23 @@ const node = (ledger: Ledger) =>
 const tokensOf = (ledger: Ledger, owner: Address) =>
   node(ledger).readContract({ address: ledgers[ledger].token, abi: erc20Abi, functionName: 'balanceOf', args: [owner] })
 
-async function govern(functionName: 'pause' | 'resume' | 'setRefused', ...args: [] | [Address, boolean]) {
-  const abi = parseAbi(['function pause()', 'function resume()', 'function setRefused(address, bool)'])
-  const hash = await node('brindle').writeContract({ address: ledgers.brindle.bridge, abi, functionName, args, chain: null })
+const abi = parseAbi([
+  'function pause()',
+  'function resume(uint64)',
+  'function setRefused(address, bool)',
+  'function setConfirmations(uint32[3])',
+  'function governance() view returns (address)',
+  'function schedule(address, bytes)',
+  'function cancelAll()',
+])
+
+/** Sends a call from the admin to the Minter, or to another contract on Base. */
+async function govern(data: Hex, to: Address = ledgers.brindle.bridge) {
+  const hash = await node('brindle').sendTransaction({ to, data, chain: null })
   assert.equal((await node('brindle').waitForTransactionReceipt({ hash })).status, 'success')
 }
 
-/** Replaces Ashgrove's blocks from that of a transaction on, and drops the transaction for good. */
+/** Replaces Ethereum's blocks from that of a transaction on, and drops the transaction for good. */
 async function reorgAway(hash: Hex) {
   const control = async (path: string, body: unknown) => {
     const request = { method: 'POST', headers: { Authorization: `Bearer ${control_token}` }, body: JSON.stringify(body) }
@@ -75,6 +85,7 @@ const beforeSending = (change: () => Promise<void>) =>
 
 /** The page as it stands fits a small phone, and passes axe's rules on it and on a desktop, light and dark. */
 async function audit() {
+  assert.doesNotMatch(await page.locator('body').innerText(), /ashgrove|brindle/i) // The deployment names the chains.
   for (const [width, colorScheme] of [
     [360, 'dark'],
     [1280, 'light'],
@@ -106,6 +117,7 @@ function scene(name: string, play: () => Promise<void>) {
 scene('without a wallet or any transfer, it says so', async () => {
   await page.goto(find('api-1').url)
   await see('This browser has no wallet')
+  await see('Lock USDC on Ethereum, and as many tUSD arrive on Base.')
   await audit()
   await page.getByRole('link', { name: 'Transfers' }).click()
   await see('No transfers yet')
@@ -125,7 +137,7 @@ scene('it sends by keyboard alone', async () => {
   await page.keyboard.press('Tab')
   await page.keyboard.type('rent for May\n')
 
-  await seeStep('now', 'Confirming on Ashgrove')
+  await seeStep('now', 'Confirming on Ethereum')
 })
 
 scene('it tells of a reorg, sends again, and follows the transfer to its end', async () => {
@@ -137,30 +149,31 @@ scene('it tells of a reorg, sends again, and follows the transfer to its end', a
   await seeHeading('$1,200.50 Delivered')
   await seeStep('done', 'Final')
   await audit()
+  for (const host of ['one', 'two']) await page.locator(`a[href^="https://${host}.example/tx/0x"]`).waitFor()
   assert.equal(await tokensOf('brindle', visitor), 1_200_500_000n)
 })
 
 scene('it redeems, once the wallet has switched ledgers and its owner agrees', async () => {
   const before = await tokensOf('ashgrove', friend)
   await page.goto(`${APP}/#/redeem`)
-  await click('Switch wallet to Brindle')
+  await click('Switch wallet to Base')
   await see('You have $1,200.50')
   await fill('20.25', friend)
   const error = { code: 4001, message: 'No' }
-  await intercept('eth_signTypedData_v4', (route) => route.fulfill({ json: { error } }))
+  await intercept('eth_sendTransaction', (route) => route.fulfill({ json: { error } }))
   await click('Redeem $20.25')
   await see('declined in the wallet')
   await audit()
 
   await click('Redeem $20.25')
   await seeHeading('$20.25 Delivered')
-  await seeStep('done', 'Delivered on Ashgrove')
+  await seeStep('done', 'Delivered on Ethereum')
   assert.equal(await tokensOf('ashgrove', friend), before + 20_250_000n)
 })
 
 scene('a payment whose reply is lost survives a reload, and is not paid twice', async () => {
   await page.goto(`${APP}/#/send`)
-  await click('Switch wallet to Ashgrove')
+  await click('Switch wallet to Ethereum')
   await fill('7', friend)
   await intercept('eth_sendTransaction', (route) => route.fetch().then(() => route.abort()))
   await click('Send $7.00')
@@ -178,20 +191,20 @@ scene('it shows a refund, and then warns of that recipient', async () => {
   const before = await tokensOf('ashgrove', visitor)
   await page.goto(`${APP}/#/send`)
   await fill('40', unwelcome)
-  await beforeSending(() => govern('setRefused', unwelcome, true))
+  await beforeSending(() => govern(encodeFunctionData({ abi, functionName: 'setRefused', args: [unwelcome, true] })))
   await click('Send $40.00')
   await seeHeading('$40.00 Refunded')
-  await seeStep('turned', 'Brindle refused the recipient')
-  await seeStep('done', 'Returned to the sender on Ashgrove')
+  await seeStep('turned', 'Base refused the recipient')
+  await seeStep('done', 'Returned to the sender on Ethereum')
   await audit()
   assert.equal(await tokensOf('ashgrove', visitor), before)
 
   await page.goto(`${APP}/#/send`)
   await fill('40', unwelcome)
-  await see('Brindle will not pay this address')
+  await see('Base will not pay this address')
 })
 
-scene('it finds transfers by reference, address and ID, and says when there are none', async () => {
+scene('it finds transfers by reference, address, ID and delivery, and says when there are none', async () => {
   await search('rent for May')
   await page.getByRole('link', { name: '$1,200.50 Undone by a reorg' }).waitFor()
   await page.getByRole('link', { name: '$1,200.50 Delivered' }).click()
@@ -202,6 +215,9 @@ scene('it finds transfers by reference, address and ID, and says when there are 
   await audit()
   await search('deposits/0/2')
   await seeHeading('$40.00 Refunded')
+  const { transfer } = await (await fetch(`${find('api-1').url}/v1/transfers/payouts/0/1`)).json()
+  await search(transfer.destination.hash)
+  await seeHeading('$20.25 Delivered')
   await search('rent for June')
   await see('No transfers match')
   await search(`0x${'ab'.repeat(32)}`)
@@ -210,8 +226,8 @@ scene('it finds transfers by reference, address and ID, and says when there are 
 
 scene('the status page plots the books, latency, caps and signers', async () => {
   await page.getByRole('link', { name: 'Status' }).click()
-  await see('Open and fully backed. 3 of 3 signers')
-  await page.locator('.books div', { hasText: 'Supply on Brindle$1,187.25' }).waitFor()
+  await see('Degraded. There is no signer to spare: 3 signers are keeping up')
+  await page.locator('.books div', { hasText: 'Supply on Base$1,187.25' }).waitFor()
   await page.getByRole('img', { name: 'Backing and supply' }).waitFor()
   await page.getByRole('img', { name: 'Seconds to deliver' }).waitFor()
   await see('$1,248 of $2B')
@@ -219,16 +235,54 @@ scene('the status page plots the books, latency, caps and signers', async () => 
   await audit()
 })
 
+scene('the status page is green only if the API says ok, and a stall shows on every page', async () => {
+  const report = (health: object) =>
+    page.route('**/v1/status', async (route) => route.fulfill({ json: { ...(await (await route.fetch()).json()), ...health } }))
+  await report({ health: 'ok', reason: undefined })
+  await see('Open and fully backed')
+  await report({ health: 'stalled', reason: 'delivery', explanation: 'Nothing is relayed.', oldest_waiting_s: 75 })
+  await see('Stalled. Nothing is relayed.')
+  await see('The oldest final transfer has waited 75 s')
+  await audit()
+  await page.goto(`${APP}/#/send`)
+  const banner = page.getByRole('alert').filter({ hasText: 'Transfers are stalled' })
+  await banner.waitFor()
+  await page.unroute('**/v1/status')
+  await banner.waitFor({ state: 'detached' })
+})
+
+scene('a scheduled change is announced, and the status page spells it out', async () => {
+  const governance = await node('brindle').readContract({ address: ledgers.brindle.bridge, abi, functionName: 'governance' })
+  const change = encodeFunctionData({ abi, functionName: 'setConfirmations', args: [[4, 8, 16]] })
+  await govern(encodeFunctionData({ abi, functionName: 'schedule', args: [ledgers.brindle.bridge, change] }), governance)
+  await page.getByRole('link', { name: 'See what will change' }).click()
+  await see('Change the confirmations on Base')
+  await see('setConfirmations(newConfirmations=[4, 8, 16])')
+  await audit()
+  await govern(encodeFunctionData({ abi, functionName: 'cancelAll' }), governance)
+  await see('No change is scheduled')
+})
+
+scene('a closed bridge says so, and names its successor', async () => {
+  await page.route('**/v1/status', async (route) => {
+    const status = await (await route.fetch()).json()
+    await route.fulfill({ json: { ...status, brindle: { ...status.brindle, phase: 'closed', successor: friend } } })
+  })
+  await page.getByRole('status').filter({ hasText: 'This bridge is closed on Base' }).getByText(friend).waitFor()
+  await audit()
+  await page.unroute('**/v1/status')
+})
+
 scene('a pause shows on every page and holds a transfer, until the admin resumes', async () => {
   await page.goto(`${APP}/#/send`)
   await fill('5')
-  await beforeSending(() => govern('pause'))
+  await beforeSending(() => govern(encodeFunctionData({ abi, functionName: 'pause' })))
   await click('Send $5.00')
   await seeHeading('$5.00 Paused')
-  await seeStep('held', 'Delivery on Brindle')
+  await seeStep('held', 'Delivery on Base')
   const transfer = page.url()
 
-  const banner = page.getByRole('alert').filter({ hasText: 'The bridge is paused on Brindle' })
+  const banner = page.getByRole('alert').filter({ hasText: 'The bridge is paused on Base' })
   for (const [path, text] of [
     ['send', /^The bridge is paused$/],
     ['status', 'Paused. Transfers wait'],
@@ -242,7 +296,7 @@ scene('a pause shows on every page and holds a transfer, until the admin resumes
   await audit()
 
   await page.goto(transfer)
-  await govern('resume')
+  await govern(encodeFunctionData({ abi, functionName: 'resume', args: [1n] }))
   await seeHeading('$5.00 Delivered')
   await banner.waitFor({ state: 'detached' })
 })

@@ -1,57 +1,55 @@
 // SPDX-License-Identifier: MIT
 pragma solidity ^0.8.30;
 
-import {Tally} from "./Types.sol";
+import {IReferences} from "./IReferences.sol";
+import {Tally, Terms} from "./Types.sol";
 
-/// @notice The append-only record of what leaves this ledger.
-/// Amounts have 6 decimals. Lane 0 takes up to 1,000 units, lane 1 up to 25,000 and lane 2 up to 250,000.
-/// A reorg may renumber an entry, so until it is final, know it by its transaction.
+/// @notice The append-only record of the transfers that leave this ledger. Amounts have 6 decimals.
+/// A reorg may renumber an entry, so identify it by its transaction until it is final.
 interface IOutbox {
-    /// @param previous The lane's running hash before this entry. The hash after it can be computed from the
-    /// log, so a reader can start at any log without asking for old state.
-    /// @param ref The sender's own label. It is not part of the entry, and is not delivered.
-    event Queued(
-        uint8 indexed lane,
-        address indexed sender,
-        uint64 number,
-        uint8 kind,
-        address recipient,
-        uint48 amount,
-        uint40 detail,
-        bytes32 previous,
-        bytes32 ref
-    );
-    event TermsSet(uint48 minimum, uint128 fee);
+    /// @notice The confirmations that make an entry final. The entry's own block is the first.
+    /// Entries in blocks up to and including `changedAt` need `previous`, and later ones need `current`.
+    /// No entry is final before the entries ahead of it in its lane.
+    struct Confirmations {
+        uint32[3] current;
+        uint32[3] previous;
+        uint64 changedAt;
+    }
+
+    /// @notice Consecutive entries of one chunk were appended. A batch logs its transfers in the order given.
+    /// @param previous The lane before these entries, the first of which has the number `previous.count + 1`.
+    /// A reader can therefore start at any log, without asking for old state.
+    /// @param records 84 bytes for each entry: the packed entry, and then its `ref`, which is not delivered.
+    event Queued(uint8 indexed lane, uint64 indexed chunk, address indexed sender, Tally previous, bytes records);
+    event TermsSet(Terms terms);
+    event ConfirmationsSet(uint32[3] confirmations);
 
     error AmountOutOfRange(uint256 amount, uint256 minimum, uint256 maximum);
     error BadRecipient(address recipient);
     error WrongFee(uint256 paid, uint256 due);
     error NoTransfers();
-    error AuthorizationUsed(address owner, bytes32 ref);
     error BadRoute();
-    error BadDepths();
-    error ZeroCheckpointSize();
+    error BadFeeRecipient();
+    error BadConfirmations();
+    error ConfirmationsChangedRecently(uint64 changedAt);
 
-    /// @notice Sets the two defences against dust: the least amount, and a fee for each transfer in the
-    /// ledger's own coin. Timelocked. Transfers already queued are not affected.
-    function setTerms(uint48 newMinimum, uint128 newFee) external;
+    /// @notice Timelocked. Transfers that are already queued are not affected.
+    function setTerms(Terms calldata newTerms) external;
 
-    /// @notice Sends the fees collected so far to the admin. Anyone may call it.
+    /// @notice Timelocked. The new confirmations apply to the entries of later blocks. A second change is refused
+    /// until every entry from before the first is final under both rules, so that the state holds the rule for any entry.
+    function setConfirmations(uint32[3] calldata newConfirmations) external;
+
+    /// @notice Sends the fees collected so far to the fee recipient. Anyone may call it.
     function sweepFees() external;
 
     function outbox() external view returns (Tally[3] memory);
-    function minimum() external view returns (uint48);
-    function fee() external view returns (uint128);
 
-    /// @notice Whether a signed order of `owner` with this reference has been carried out.
-    function authorizationUsed(address owner, bytes32 ref) external view returns (bool);
+    /// @notice The native token, in wei, that a transfer of `amount` must be sent with.
+    function feeFor(uint256 amount) external view returns (uint256);
 
-    /// @notice The confirmations that make each lane's entries final. An entry's own block is the first.
-    function depths() external view returns (uint32[3] memory);
-
-    /// @notice Signers attest the end of each height, and every this many entries within it.
-    function checkpointSize() external view returns (uint32);
-
+    function references() external view returns (IReferences);
+    function token() external view returns (address);
     function remoteChainId() external view returns (uint256);
     function remote() external view returns (address);
     function remoteToken() external view returns (address);

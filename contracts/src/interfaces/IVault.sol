@@ -2,18 +2,21 @@
 pragma solidity ^0.8.30;
 
 import {IInbox} from "./IInbox.sol";
+import {Authorization} from "./Types.sol";
 
-/// @notice Ashgrove's end: locks dollars for deposits, and pays them out for burns and refunds.
+/// @notice Ashgrove's end, which locks dollars for deposits and pays them out for burns and refunds.
+/// Every way of sending must be given exactly the `feeFor` of each transfer.
+///
+/// A delivery pays each recipient in one token transfer, the sum of its entries. `Delivered` lists them one by one.
+/// If the token refuses the sum, each entry is offered by itself before it is recorded as owed.
 ///
 /// For the promises to hold, the token must have 6 decimals, debit the vault by exactly what it sends, and
-/// never lower a balance unasked. For funds not to be stranded, it must let the vault pay itself while
-/// it is in working order, since that is how a refused recipient is told from a stopped token.
-/// It may refuse any recipient, pause, or block the vault. Signed deposits need EIP-3009.
+/// never lower a balance unasked. It may refuse any recipient, pause, or block the vault.
 interface IVault {
     /// @param recipient Who is credited on Brindle.
     /// @param lifetime The seconds after which an undelivered deposit is refunded instead.
-    /// Zero means an hour; otherwise at least 15 minutes.
-    /// @param ref Any label of the sender's own.
+    /// Zero means an hour; otherwise at least 15 minutes. A Vault with a finality tag adds two hours to either.
+    /// @param ref The sender's idempotency key. `IReferences` says when it is checked.
     struct Deposit {
         address recipient;
         uint256 amount;
@@ -26,46 +29,79 @@ interface IVault {
         uint256 amount;
     }
 
+    /// @notice How the vault pays, which may have to follow a change in the token or in the price of gas.
+    /// @param gas What the token is given for each payout. A payout that needs more is recorded as a debt.
+    /// @param probe Whether the vault pays itself after a payout fails, to tell a refused recipient from a stopped
+    /// token. Turn it off only for a token that forbids such transfers: a pause of the token then makes debts too.
+    struct PayoutRules {
+        uint32 gas;
+        bool probe;
+    }
+
     /// @notice The token refused a payout's recipient, to whom the amount is now owed.
-    event Parked(uint8 indexed lane, uint64 indexed number, address indexed creditor, uint256 amount);
-    event DebtPaid(address indexed creditor, uint256 amount);
+    event Parked(uint8 indexed lane, uint64 indexed chunk, address indexed creditor, uint64 number, uint256 amount);
+    /// @param payment The number of this payment to the creditor, counting from 1.
+    /// @param previousPaidAt The block of the payment before it, or zero.
+    event DebtPaid(address indexed creditor, uint256 amount, uint56 payment, uint64 previousPaidAt);
     event DebtVoided(address indexed creditor, uint256 amount);
+    event PayoutRulesSet(PayoutRules rules);
 
     error LifetimeTooShort(uint32 lifetime, uint32 minimum);
     error WrongAmountReceived(uint256 received, uint256 asked);
     error TooLittleGas();
+    error PayoutGasTooLow(uint32 minimum);
     error VaultCannotPay();
     error TooLittleBacking(uint256 balance, uint256 needed);
     error NothingOwed(address creditor);
 
-    /// @notice Locks the caller's dollars, by allowance. Send `fee()` along.
+    /// @notice Locks the caller's dollars, by allowance.
     function deposit(Deposit calldata order) external payable;
 
-    /// @notice All of the deposits, or none. Send `fee()` for each.
-    function depositMany(Deposit[] calldata orders) external payable;
+    /// @notice Makes all of the deposits, or none, by allowance.
+    /// @param sequence The caller's `sequenceOf` in `References`, as of when it checked the references.
+    function depositMany(Deposit[] calldata orders, bytes32 sequence) external payable;
 
-    /// @notice Deposits for `owner`, who needs neither coin nor allowance, and gets any refund.
-    /// `v`, `r` and `s` sign the token's EIP-3009 `ReceiveWithAuthorization` of `order.amount` to this
-    /// vault, valid after 0, with `authorizationNonce(order)` as its nonce. So a relayer can change
-    /// nothing. An owner's `ref` can be used this way once, so an order that is signed twice, even with
-    /// corrections, is carried out once. `deposit` does not use up a `ref`.
-    function depositFor(address owner, Deposit calldata order, uint256 validBefore, uint8 v, bytes32 r, bytes32 s)
+    /// @notice Locks the owner's dollars, once for each reference. The caller pays the gas and the fee, and the owner
+    /// gets any refund.
+    /// @param tokenSignature Empty to use the owner's allowance. Otherwise it is the owner's signature of the token's
+    /// EIP-3009 `ReceiveWithAuthorization` of `order.amount` to this vault, valid after 0 and before the
+    /// authorization's `validBefore`, with `depositDigest` as its nonce.
+    function depositFor(Deposit calldata order, Authorization calldata authorization, bytes calldata tokenSignature)
         external
         payable;
 
-    /// @notice Pays `creditor` all that is owed to it. Anyone may call it, unless the bridge is paused.
+    /// @notice `deliver`, except that each lane consumes at most `limit` entries. All of a run must still fold to its
+    /// checkpoint. It lets a checkpoint be delivered in parts when gas has become too costly for one transaction.
+    function deliverPart(IInbox.Attestation[] calldata attestations, IInbox.Run[3] calldata runs, uint32 limit) external;
+
+    /// @notice Pays `creditor` all that is owed to it, with no limit on the token's gas.
+    /// Anyone may call it, unless the bridge is paused.
     function payDebt(address creditor) external;
+
+    /// @notice Timelocked.
+    function setPayoutRules(PayoutRules calldata rules) external;
 
     /// @notice Timelocked, and only while paused.
     /// @param forgedDebts Parked payouts that match no burn or refund.
     /// @param neededBacking The supply and all that is in flight once both ends are repaired.
     function repair(IInbox.Repair calldata plan, Debt[] calldata forgedDebts, uint256 neededBacking) external;
 
-    function authorizationNonce(Deposit calldata order) external pure returns (bytes32);
+    /// @notice The EIP-712 digest of `Deposit(address owner,address recipient,uint256 amount,uint32 lifetime,
+    /// bytes32 ref,uint256 validBefore,bytes32 batches)`. It does not depend on the authorization's signature.
+    function depositDigest(Deposit calldata order, Authorization calldata authorization) external view returns (bytes32);
 
-    /// @notice The vault's balance, less what it owes.
+    /// @notice The vault's balance, less what it owes. A waiting successor adds its predecessor's backing, because
+    /// that is what backs the token until the handover.
     function backing() external view returns (uint256);
 
+    /// @notice It includes the debts that were taken over from the predecessor. A retired vault keeps its records for
+    /// the successor to read, and pays none of them.
     function owed(address creditor) external view returns (uint256);
+
+    /// @notice `owed`, with the number of times that the creditor's debt has been paid and the block of the last payment.
+    /// They lead to every `DebtPaid` log, a predecessor's included, so a reader can tell that a node has left one out.
+    function debtOf(address creditor) external view returns (uint128 amount, uint56 payments, uint64 paidAt);
+
     function totalOwed() external view returns (uint256);
+    function payoutRules() external view returns (PayoutRules memory);
 }

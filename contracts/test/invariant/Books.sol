@@ -2,9 +2,11 @@
 pragma solidity ^0.8.30;
 
 import {IERC20} from "@openzeppelin/contracts/token/ERC20/IERC20.sol";
+import {IInbox} from "../../src/interfaces/IInbox.sol";
+import {IMinter} from "../../src/interfaces/IMinter.sol";
 import {IOutbox} from "../../src/interfaces/IOutbox.sol";
 import {IVault} from "../../src/interfaces/IVault.sol";
-import {BURN, Config, DEPOSIT, Entry, REFUND} from "../../src/interfaces/Types.sol";
+import {BURN, Config, DEPOSIT, REFUND, Tally} from "../../src/interfaces/Types.sol";
 import {Fixture} from "../support/Fixture.sol";
 import {Endpoint} from "../support/Interfaces.sol";
 import {bound, Vm, vm} from "../support/Vm.sol";
@@ -12,6 +14,7 @@ import {Wire} from "../support/Wire.sol";
 
 /// @notice A second set of books, kept from what people asked for and from where the tokens went.
 /// No two transfers have the same amount, so a movement names its transfer without help from the bridge's numbering.
+/// The Vault pays a recipient's entries together, so that payment must be exactly the sum of those that it logs.
 abstract contract Books is Fixture {
     /// @param tampered A thief changed its deadline, so either outcome may follow.
     /// @param payouts Those made on Ashgrove, whether paid or parked.
@@ -27,14 +30,18 @@ abstract contract Books is Fixture {
         uint8 payouts;
     }
 
+    /// @param expired An expired deposit counts toward the burst cap, and not toward the daily cap.
     struct Spend {
         uint64 time;
         uint64 amount;
+        bool expired;
     }
 
     // Low enough that a few large transfers reach them.
     uint64 internal constant LOW_DAILY_CAP = 600_000e6;
     uint64 internal constant LOW_BURST_CAP = 400_000e6;
+    /// @dev Small enough that deliveries fall on both sides of the rule for small ones.
+    uint32 internal constant SMALL_CHECKPOINT_SIZE = 8;
 
     uint48[] internal amounts;
     mapping(uint256 amount => Transfer) internal transfers;
@@ -42,6 +49,7 @@ abstract contract Books is Fixture {
     mapping(Endpoint => uint256) internal dailyCap;
     mapping(address => uint256) internal debt;
     mapping(address => uint256) internal forgedDebt;
+    mapping(address => uint256) internal debtPayments;
     uint256 internal gifts;
     /// @dev What forgeries have cost, and nobody has yet made good.
     uint256 internal loot;
@@ -54,6 +62,15 @@ abstract contract Books is Fixture {
     mapping(string => uint256) internal reached;
 
     uint256 internal dice;
+    /// @dev The refund that was logged last. The `Skipped` that follows it says whether its deposit had expired.
+    uint48 private lastRefund;
+    /// @dev What the Vault has paid in this call, and no `Delivered` has yet accounted for.
+    mapping(address => uint256) private prepaid;
+    uint256 private totalPrepaid;
+    /// @dev The entries that were parked, skipped or voided since the last `Delivered`, in the form of its mask.
+    uint256 private uncredited;
+    /// @dev Who the entry before was parked for, in this call.
+    address private lastCreditor;
 
     function config(uint256 remoteChainId, address remote, address remoteToken)
         internal
@@ -62,7 +79,7 @@ abstract contract Books is Fixture {
         returns (Config memory c)
     {
         c = super.config(remoteChainId, remote, remoteToken);
-        (c.dailyCap, c.burstCap) = (LOW_DAILY_CAP, LOW_BURST_CAP);
+        (c.caps, c.checkpointSize) = (caps(LOW_DAILY_CAP, LOW_BURST_CAP), SMALL_CHECKPOINT_SIZE);
     }
 
     function draw(uint256 least, uint256 most) internal returns (uint256) {
@@ -99,6 +116,8 @@ abstract contract Books is Fixture {
         for (uint256 i; i < logs.length; i++) {
             book(logs[i], bytes4(call) == IVault.payDebt.selector);
         }
+        delete lastCreditor;
+        if (totalPrepaid != 0) breach[2] = "P2: the Vault paid more than it delivered";
     }
 
     function must(address caller, Endpoint to, bytes memory call) internal {
@@ -108,7 +127,7 @@ abstract contract Books is Fixture {
     function spentSince(Endpoint end, uint256 since) internal view returns (uint256 sum) {
         Spend[] storage list = spends[end];
         for (uint256 i = list.length; i > 0 && list[i - 1].time >= since; i--) {
-            sum += list[i - 1].amount;
+            if (!list[i - 1].expired) sum += list[i - 1].amount;
         }
     }
 
@@ -120,39 +139,85 @@ abstract contract Books is Fixture {
         }
     }
 
+    function amountAt(bytes memory entries, uint256 index) internal pure returns (uint48) {
+        return uint48(tailAt(entries, index) >> 40);
+    }
+
+    /// @dev The last 11 bytes of an entry, which are its amount and its detail.
+    function tailAt(bytes memory entries, uint256 index) internal pure returns (uint88 tail) {
+        uint256 offset = index * Wire.ENTRY_SIZE + 41;
+        assembly {
+            tail := shr(168, mload(add(add(entries, 32), offset)))
+        }
+    }
+
     function book(Vm.Log memory log, bool payingDebt) private {
         if (log.topics[0] == IOutbox.Queued.selector) return bookQueued(log);
+        if (log.topics[0] == IMinter.Skipped.selector) return bookSkip(log);
         if (log.topics[0] == IVault.Parked.selector) {
-            return bookParked(topicAddress(log, 3), abi.decode(log.data, (uint256)));
+            (uint64 number, uint256 parked) = abi.decode(log.data, (uint64, uint256));
+            uncredited |= bitOf(number);
+            return bookParked(topicAddress(log, 3), parked);
         }
+        if (log.topics[0] == IInbox.Voided.selector) uncredited |= bitOf(abi.decode(log.data, (uint64)));
+        if (log.topics[0] == IInbox.Delivered.selector) return bookDelivered(log);
         if (log.topics[0] != IERC20.Transfer.selector) return;
 
         (address from, address to) = (topicAddress(log, 1), topicAddress(log, 2));
         uint256 amount = abi.decode(log.data, (uint256));
         if (log.emitter == address(backed) && from == address(0)) return bookMint(to, amount);
         if (from != address(vault) || to == address(vault)) return;
-        if (!payingDebt) return bookPayout(to, amount);
+        if (!payingDebt) {
+            (prepaid[to], totalPrepaid) = (prepaid[to] + amount, totalPrepaid + amount);
+            return;
+        }
 
         if (amount != debt[to]) breach[2] = "P2: a creditor was paid something other than its debt";
         (debt[to], forgedDebt[to]) = (0, 0);
+        debtPayments[to]++;
         reached["debt paid"]++;
     }
 
-    function bookQueued(Vm.Log memory log) private {
-        Entry memory entry;
-        entry.sender = topicAddress(log, 2);
-        (, entry.kind, entry.recipient, entry.amount, entry.detail) =
-            abi.decode(log.data, (uint64, uint8, address, uint48, uint40));
-        bytes storage lane = queued[Endpoint(log.emitter)][Wire.laneOf(entry.amount)];
-        queued[Endpoint(log.emitter)][Wire.laneOf(entry.amount)] = bytes.concat(lane, Wire.pack(entry));
-        if (entry.kind != REFUND) return;
+    function bookDelivered(Vm.Log memory log) private {
+        (Tally memory previous, uint256 mask, bytes memory entries) = abi.decode(log.data, (Tally, uint256, bytes));
+        if (mask != uncredited) surprise = "a delivery misstates which entries were not credited";
+        (mask, uncredited) = (uncredited, 0);
+        if (log.emitter != address(vault)) return;
 
-        Transfer storage transfer = transfers[entry.amount];
+        for (uint256 i; i < Wire.count(entries); i++) {
+            (address to, uint256 amount) = (Wire.recipientAt(entries, i), amountAt(entries, i));
+            if (mask & bitOf(previous.count + 1 + i) != 0) continue;
+            if (prepaid[to] < amount) {
+                breach[2] = "P2: an entry was delivered, and neither paid nor owed";
+            } else {
+                if (prepaid[to] > amount) reached["combined payout"]++;
+                (prepaid[to], totalPrepaid) = (prepaid[to] - amount, totalPrepaid - amount);
+                bookPayout(to, amount);
+            }
+        }
+    }
+
+    function bookQueued(Vm.Log memory log) private {
+        (, bytes memory records) = abi.decode(log.data, (Tally, bytes));
+        bytes[3] storage lanes = queued[Endpoint(log.emitter)];
+        uint256 lane = Wire.laneOf(amountAt(records, 0));
+        lanes[lane] = bytes.concat(lanes[lane], Wire.entriesOf(records));
+        if (uint8(records[0]) != REFUND) return;
+
+        lastRefund = amountAt(records, 0);
+        Transfer storage transfer = transfers[lastRefund];
         transfer.refunds++;
         if (transfer.kind != DEPOSIT) breach[1] = "P1: a refund matches no deposit";
         if (!transfer.tampered && !mustSkip(transfer)) breach[1] = "P1: a good deposit was skipped";
         reached[transfer.forged ? "forged skip" : minter.refused(transfer.recipient) ? "refused" : "expired"]++;
-        bookSpend(minter, entry.amount);
+    }
+
+    function bookSkip(Vm.Log memory log) private {
+        (uint64 number, IMinter.SkipReason reason) = abi.decode(log.data, (uint64, IMinter.SkipReason));
+        uncredited |= bitOf(number);
+        bool expired = vm.getBlockTimestamp() > transfers[lastRefund].deadline;
+        if (transfers[lastRefund].tampered) expired = reason == IMinter.SkipReason.Expired;
+        bookSpend(minter, lastRefund, expired);
     }
 
     function bookMint(address to, uint256 amount) private {
@@ -162,7 +227,7 @@ abstract contract Books is Fixture {
         if (!transfer.tampered && mustSkip(transfer)) breach[1] = "P1: an expired or refused deposit was minted";
         if (transfer.forged) loot += amount;
         reached[transfer.forged ? "forged mint" : "mint"]++;
-        bookSpend(minter, amount);
+        bookSpend(minter, amount, false);
     }
 
     function bookPayout(address to, uint256 amount) private {
@@ -175,11 +240,13 @@ abstract contract Books is Fixture {
         }
         if (transfer.forged) loot += amount;
         reached[transfer.forged ? "forged payout" : transfer.kind == BURN ? "release" : "refund"]++;
-        bookSpend(vault, amount);
+        bookSpend(vault, amount, false);
     }
 
     function bookParked(address creditor, uint256 amount) private {
         if (!dollar.isBlacklisted(creditor)) breach[2] = "P2: a payout that the token would have made was parked";
+        if (creditor == lastCreditor) reached["combined payout refused"]++;
+        lastCreditor = creditor;
         debt[creditor] += amount;
         if (transfers[amount].forged) forgedDebt[creditor] += amount;
         reached[transfers[amount].forged ? "forged debt" : "debt"]++;
@@ -187,10 +254,10 @@ abstract contract Books is Fixture {
     }
 
     /// @dev Checks the caps exactly, with no buckets: a best window always ends at some spend.
-    function bookSpend(Endpoint end, uint256 amount) private {
+    function bookSpend(Endpoint end, uint256 amount, bool expired) private {
         uint256 time = vm.getBlockTimestamp();
         Spend[] storage list = spends[end];
-        list.push(Spend(uint64(time), uint64(amount)));
+        list.push(Spend(uint64(time), uint64(amount), expired));
         uint256 tenths = Wire.laneOf(amount) == 0 ? 10 : 9;
 
         uint256 sum;
@@ -199,6 +266,9 @@ abstract contract Books is Fixture {
             uint256 refill = (time - list[i - 1].time) * LOW_BURST_CAP / 40;
             if (sum > LOW_BURST_CAP * tenths / 10 + refill) breach[4] = "P4: more than the burst cap moved";
         }
+        if (expired) return;
+
+        sum = spentSince(end, time - 1 days);
         if (sum * 10 > dailyCap[end] * tenths) breach[4] = "P4: more than the daily cap moved in 24 hours";
         if (sum * 100 > dailyCap[end] * 85) reached["day nearly spent"]++;
         if (spentSince(end, time - 26 hours) > dailyCap[end]) reached["day rolled over"]++;
@@ -206,6 +276,10 @@ abstract contract Books is Fixture {
 
     function mustSkip(Transfer storage transfer) private view returns (bool) {
         return vm.getBlockTimestamp() > transfer.deadline || minter.refused(transfer.recipient);
+    }
+
+    function bitOf(uint256 number) private pure returns (uint256) {
+        return 2 ** ((number - 1) % 64);
     }
 
     function topicAddress(Vm.Log memory log, uint256 index) private pure returns (address) {

@@ -2,10 +2,10 @@
 pragma solidity ^0.8.30;
 
 import {Math} from "@openzeppelin/contracts/utils/math/Math.sol";
-import {IGoverned} from "../../src/interfaces/IGoverned.sol";
+import {IControls} from "../../src/interfaces/IControls.sol";
 import {IInbox} from "../../src/interfaces/IInbox.sol";
 import {IVault} from "../../src/interfaces/IVault.sol";
-import {Position} from "../../src/interfaces/Types.sol";
+import {DEPOSIT, Position, Tally} from "../../src/interfaces/Types.sol";
 import {Endpoint} from "../support/Interfaces.sol";
 import {vm} from "../support/Vm.sol";
 import {Batch, Wire} from "../support/Wire.sol";
@@ -15,11 +15,19 @@ import {Users} from "./Users.sol";
 /// Every well-signed batch is forecast from the rules of delivery first, and any revert that was not fails the run.
 abstract contract Coordinators is Users {
     /// @param refusal The error that the batch must meet, or zero.
+    /// @param limit The most entries that each lane may consume.
     struct Forecast {
         bytes4 refusal;
-        IInbox.Cursor[3] cursors;
-        uint256 value;
+        uint32 limit;
+        Tally[3] cursors;
+        uint256 dailySpent;
+        uint256 burstSpent;
+        uint256 consumed;
     }
+
+    /// @dev Stands in a forecast for the block in which the delivery will land.
+    uint64 private constant MOVED = type(uint64).max;
+    uint32 private constant NO_LIMIT = type(uint32).max;
 
     mapping(Endpoint to => mapping(uint256 lane => mapping(uint256 number => bool))) internal voids;
     /// @dev The longest prefix of each lane that an inbox has consumed just as the source has it.
@@ -31,13 +39,26 @@ abstract contract Coordinators is Users {
         check(to, latestBatch(to));
     }
 
-    /// @dev Leads with any checkpoint, and gives each lane the same one, another one, or nothing.
+    /// @dev Deposits more than the day has room for, and delivers again once the rest has expired.
+    function overload(uint256 seed) public action(seed) {
+        for (uint256 i; i < 4; i++) {
+            uint48 amount = open(DEPOSIT, user(0), user(0), 2);
+            transfers[amount].deadline = uint40(vm.getBlockTimestamp() + 15 minutes);
+            must(user(0), vault, abi.encodeCall(IVault.deposit, IVault.Deposit(user(0), amount, 15 minutes, 0)));
+            signOutboxes();
+            check(minter, latestBatch(minter));
+            pass(i < 3 ? 40 : 16 minutes);
+        }
+        check(minter, latestBatch(minter));
+    }
+
+    /// @dev Leads with any checkpoint, and gives each lane the same one, another one (often a lane checkpoint), or nothing.
     function deliverCrookedly(uint256 seed) public action(seed) {
         Endpoint to = anyEnd();
         Batch memory batch;
         batch.attestations = new IInbox.Attestation[](2);
         batch.attestations[0] = attest(to, recentCheckpoint(to), QUORUM << draw(0, 2));
-        batch.attestations[1] = attest(to, recentCheckpoint(to), QUORUM);
+        batch.attestations[1] = attest(to, oneIn(2) ? anyLaneCheckpoint(to) : recentCheckpoint(to), QUORUM);
 
         Position[3] memory cursors = positions(to);
         for (uint256 lane; lane < 3; lane++) {
@@ -54,7 +75,7 @@ abstract contract Coordinators is Users {
     function deliverStarved(uint256 seed) public action(seed) {
         Endpoint to = anyEnd();
         Batch memory batch = latestBatch(to);
-        Forecast memory expected = forecast(to, batch);
+        Forecast memory expected = forecast(to, batch, NO_LIMIT);
         if (expected.refusal != 0) return;
 
         for (uint256 gas = draw(50_000, 100_000); attempt(mallory, to, deliverCall(batch), gas) != 0; gas += gas / 6) {
@@ -68,9 +89,9 @@ abstract contract Coordinators is Users {
     function deliverInOutage(uint256 seed) public action(seed) {
         if (oneIn(3)) {
             Endpoint to = anyEnd();
-            must(monitor, to, abi.encodeCall(IGoverned.pause, ()));
+            must(monitor, to, abi.encodeCall(IControls.pause, ()));
             check(to, latestBatch(to));
-            return must(admin, to, abi.encodeCall(IGoverned.resume, ()));
+            return resume(to);
         }
         bool wholeToken = oneIn(2);
         wholeToken ? dollar.pause() : dollar.blacklist(address(vault));
@@ -80,10 +101,19 @@ abstract contract Coordinators is Users {
         wholeToken ? dollar.unpause() : dollar.unBlacklist(address(vault));
     }
 
-    /// @dev Submits a well-signed batch, and tells whether it went through.
+    /// @dev Submits a well-signed batch, and tells whether it went through. Most entries that may be short are written
+    /// so, and a third of the Vault's deliveries are parts.
     function check(Endpoint to, Batch memory batch) internal returns (bool) {
-        Forecast memory expected = forecast(to, batch);
-        bytes4 refusal = attempt(mallory, to, deliverCall(batch), gasleft());
+        uint256 style = uint256(keccak256(abi.encode(dice, vm.getBlockNumber())));
+        uint32 limit = isVault(to) && style % 3 == 0 ? uint32(style / 3 % 3 + 1) : NO_LIMIT;
+        Forecast memory expected = forecast(to, batch, limit);
+
+        bool isDense = shorten(batch, style | style >> 1);
+        bytes memory call = limit == NO_LIMIT
+            ? deliverCall(batch)
+            : abi.encodeCall(IVault.deliverPart, (batch.attestations, batch.runs, limit));
+        bytes4 refusal = attempt(mallory, to, call, gasleft());
+        if (refusal == 0 && isDense) reached[isVault(to) ? "short payouts" : "short mints"]++;
         if (refusal != 0) vm.assertEq(refusal, expected.refusal, "an unexpected revert");
         else if (expected.refusal != 0) surprise = "a batch went through that should have been refused";
 
@@ -112,11 +142,19 @@ abstract contract Coordinators is Users {
         return Wire.fold(start(from, lane), Wire.slice(queued[from][lane], 0, count));
     }
 
-    function amountAt(bytes memory entries, uint256 index) internal pure returns (uint48 amount) {
-        uint256 offset = index * Wire.ENTRY_SIZE + 41;
-        assembly {
-            amount := shr(208, mload(add(add(entries, 32), offset)))
+    /// @dev Rewrites the batch's runs with short entries, and tells whether there are any.
+    function shorten(Batch memory batch, uint256 choices) private pure returns (bool isDense) {
+        for (uint256 lane; lane < 3; lane++) {
+            bytes memory full = batch.runs[lane].entries;
+            batch.runs[lane].entries = Wire.shorten(full, choices);
+            isDense = isDense || batch.runs[lane].entries.length < full.length;
         }
+    }
+
+    function anyLaneCheckpoint(Endpoint to) private returns (Position[3] memory checkpoint) {
+        uint8 lane = anyLane();
+        uint256 count = Wire.count(queued[otherThan(to)][lane]);
+        checkpoint[lane] = truePrefix(to, lane, count - count % SMALL_CHECKPOINT_SIZE);
     }
 
     function recentCheckpoint(Endpoint to) private returns (Position[3] memory) {
@@ -126,74 +164,81 @@ abstract contract Coordinators is Users {
     }
 
     function confirm(Endpoint to, Forecast memory expected) private {
-        IInbox.Cursor[3] memory cursors = to.cursors();
+        Tally[3] memory cursors = to.cursors();
+        for (uint8 lane; lane < 3; lane++) {
+            if (expected.cursors[lane].blockNumber == MOVED) {
+                expected.cursors[lane].blockNumber = uint64(vm.getBlockNumber());
+            }
+        }
         if (keccak256(abi.encode(cursors)) != keccak256(abi.encode(expected.cursors))) surprise = "a cursor is wrong";
         for (uint8 lane; lane < 3; lane++) {
             uint64 count = cursors[lane].count;
-            if (count < cursors[lane].due) reached["lane behind"]++;
             if (count == agreed[to][lane] || count > Wire.count(queued[otherThan(to)][lane])) continue;
             if (truePrefix(to, lane, count).hash == cursors[lane].hash) agreed[to][lane] = count;
         }
     }
 
-    function forecast(Endpoint to, Batch memory batch) private returns (Forecast memory result) {
-        result.cursors = to.cursors();
-        bytes32 before = keccak256(abi.encode(positions(to)));
-        if (to.paused()) result.refusal = IGoverned.BridgePaused.selector;
+    function forecast(Endpoint to, Batch memory batch, uint32 limit) private returns (Forecast memory result) {
+        (result.cursors, result.limit) = (to.cursors(), limit);
+        if (to.paused()) result.refusal = IControls.BridgePaused.selector;
 
-        Position[3] memory afterwards;
         for (uint8 lane; lane < 3 && result.refusal == 0; lane++) {
-            result.refusal = forecastLane(to, batch, lane, result);
-            afterwards[lane] = Position(result.cursors[lane].count, result.cursors[lane].hash);
+            Position memory end = batch.attestations[batch.runs[lane].attestation].checkpoint[lane];
+            if (batch.runs[lane].entries.length == 0 || end.count <= result.cursors[lane].count) continue;
+            result.refusal = forecastRun(to, batch.runs[lane].entries, lane, end, result);
         }
-        if (result.refusal == 0 && keccak256(abi.encode(afterwards)) == before) {
-            result.refusal = IInbox.NothingDelivered.selector;
-        }
+        if (result.refusal != 0) return result;
+        if (payoutsStopped && result.burstSpent > 0) result.refusal = IVault.VaultCannotPay.selector;
+        else if (result.consumed == 0) result.refusal = IInbox.NothingDelivered.selector;
+        else if (!isVault(to) && wastesTheBlock(to, batch, result)) result.refusal = IInbox.LaneLeftShort.selector;
     }
 
-    function forecastLane(Endpoint to, Batch memory batch, uint8 lane, Forecast memory result)
-        private
-        returns (bytes4 refusal)
-    {
-        IInbox.Cursor memory cursor = result.cursors[lane];
-        Position memory end = batch.attestations[batch.runs[lane].attestation].checkpoint[lane];
-        uint64 goal = batch.attestations[0].checkpoint[lane].count;
-        if (end.count > goal) return IInbox.RunPastCheckpoint.selector;
-
-        bool mayFallShort = cursor.count < cursor.due;
-        if (batch.runs[lane].entries.length > 0 && end.count > cursor.count) {
-            refusal = forecastRun(to, batch.runs[lane].entries, lane, end, result);
-            if (refusal != 0) return refusal;
-            if (cursor.count < end.count) mayFallShort = true;
-        } else if (mayFallShort && cursor.count < goal) {
-            reached["backlog left out"]++;
+    function wastesTheBlock(Endpoint to, Batch memory batch, Forecast memory result) private returns (bool) {
+        IInbox.Allowance memory left = to.allowance();
+        for (uint256 i; i < 3 * batch.attestations.length; i++) {
+            uint256 lane = i % 3;
+            if (result.cursors[lane].count >= batch.attestations[i / 3].checkpoint[lane].count) continue;
+            uint256 largest = [1_000e6, 25_000e6, MAX_AMOUNT][lane];
+            if (
+                left.dailyRoom[lane] < result.dailySpent + largest || left.burstRoom[lane] < result.burstSpent + largest
+            ) {
+                reached["capped lane left short"]++;
+            } else if (result.consumed < SMALL_CHECKPOINT_SIZE / 2) {
+                return true;
+            }
         }
-        if (cursor.count >= goal) return 0;
-        if (!mayFallShort) return IInbox.LaneLeftShort.selector;
-        if (goal > cursor.due) cursor.due = goal;
+        return false;
     }
 
     function forecastRun(Endpoint to, bytes memory run, uint8 lane, Position memory end, Forecast memory result)
         private
         returns (bytes4 refusal)
     {
-        IInbox.Cursor memory cursor = result.cursors[lane];
+        Tally memory cursor = result.cursors[lane];
         if (end.count - cursor.count > Wire.count(run)) return IInbox.MissingEntries.selector;
         run = Wire.slice(run, Wire.count(run) - (end.count - cursor.count), Wire.count(run));
         if (Wire.fold(Position(cursor.count, cursor.hash), run).hash != end.hash) return IInbox.HashMismatch.selector;
 
         // The room is the inbox's own word. P4 bounds it from above and from below.
-        uint256 room = to.allowance().room[lane];
+        IInbox.Allowance memory left = to.allowance();
         for (uint256 i; i < Wire.count(run); i++) {
+            if (i == result.limit) {
+                reached["part"]++;
+                break;
+            }
             if (voids[to][lane][cursor.count + 1]) {
                 reached["void"]++;
             } else {
-                if (result.value + amountAt(run, i) > room) break;
-                if (payoutsStopped) return IVault.VaultCannotPay.selector;
-                result.value += amountAt(run, i);
+                bool expired = !isVault(to) && vm.getBlockTimestamp() > uint40(tailAt(run, i));
+                bool fitsTheDay = result.dailySpent + amountAt(run, i) <= left.dailyRoom[lane];
+                if (result.burstSpent + amountAt(run, i) > left.burstRoom[lane] || !(expired || fitsTheDay)) break;
+                if (!fitsTheDay) reached["expired past the daily cap"]++;
+                if (!expired) result.dailySpent += amountAt(run, i);
+                result.burstSpent += amountAt(run, i);
                 cursor.value += amountAt(run, i);
             }
-            cursor.count++;
+            result.consumed++;
+            (cursor.count, cursor.blockNumber) = (cursor.count + 1, MOVED);
             cursor.hash = keccak256(abi.encodePacked(cursor.hash, Wire.slice(run, i, i + 1)));
         }
     }

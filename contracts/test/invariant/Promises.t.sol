@@ -2,9 +2,11 @@
 pragma solidity ^0.8.30;
 
 import {Math} from "@openzeppelin/contracts/utils/math/Math.sol";
+import {IEndpoint} from "../../src/interfaces/IEndpoint.sol";
 import {BURN, DEPOSIT} from "../../src/interfaces/Types.sol";
-import {Endpoint} from "../support/Interfaces.sol";
+import {Endpoint, Minter, Vault} from "../support/Interfaces.sol";
 import {vm} from "../support/Vm.sol";
+import {Wire} from "../support/Wire.sol";
 import {Thief} from "./Thief.sol";
 
 /// @notice P1 to P4, checked after every step of random runs, each of which must then drain.
@@ -14,6 +16,39 @@ abstract contract Promises is Thief {
     struct FuzzSelector {
         address addr;
         bytes4[] selectors;
+    }
+
+    /// @dev The vault that has the dollars, while `vault` is a successor that is still waiting for them.
+    Vault private holder;
+
+    /// @dev Moves the bridge to a successor, and checks the promises while only one ledger has moved too.
+    function move(uint256 seed) public action(seed) {
+        if (!oneIn(3)) return;
+        if (robbed) repairBothEnds();
+        Endpoint[2] memory old = [Endpoint(vault), minter];
+        (Vault nextVault, Minter nextMinter) = deploySuccessors();
+        giveNotice(vault, abi.encodeCall(IEndpoint.close, address(nextVault)));
+        giveNotice(minter, abi.encodeCall(IEndpoint.close, address(nextMinter)));
+        deposits(dice); // It is delivered after the timelock, so the caps have something to carry over.
+        must(admin, vault, abi.encodeCall(IEndpoint.close, address(nextVault)));
+        must(admin, minter, abi.encodeCall(IEndpoint.close, address(nextMinter)));
+        drain();
+
+        (holder, otherVault, vault, minter) = (vault, vault, nextVault, nextMinter);
+        for (uint256 i; i < USERS; i++) {
+            callAs(user(i), address(dollar), abi.encodeCall(dollar.approve, (address(vault), type(uint256).max)));
+        }
+        uint256 first = draw(0, 1);
+        for (uint256 i = first; i < first + 2; i++) {
+            (Endpoint from, Endpoint to) = (old[i % 2], i % 2 == 0 ? Endpoint(vault) : minter);
+            (spends[to], dailyCap[to]) = (spends[from], LOW_DAILY_CAP);
+            on(from);
+            must(admin, from, abi.encodeCall(IEndpoint.handOver, signAll(from.handoverDigest(), QUORUM)));
+            if (i % 2 == 0) delete holder;
+            if (i == first) isVault(to) ? deposits(dice) : burns(dice);
+            invariantP3BackingCoversSupply();
+        }
+        reached[vault.totalOwed() > 0 ? "moved with debts" : "moved"]++;
     }
 
     function invariantP1DepositIsMintedOrRefundedOnce() public view {
@@ -34,11 +69,13 @@ abstract contract Promises is Thief {
         }
         for (uint256 i; i < USERS; i++) {
             vm.assertEq(vault.owed(user(i)), debt[user(i)], "P2: a debt is not what was parked");
+            (, uint256 payments,) = vault.debtOf(user(i));
+            vm.assertEq(payments, debtPayments[user(i)], "P2: a creditor's payments are miscounted");
         }
     }
 
     function invariantP3BackingCoversSupply() public view {
-        uint256 backing = dollar.balanceOf(address(vault));
+        uint256 backing = dollar.balanceOf(address(vault)) + dollar.balanceOf(address(holder));
         for (uint256 i; i < USERS; i++) {
             backing -= debt[user(i)];
         }
@@ -67,14 +104,7 @@ abstract contract Promises is Thief {
     /// @dev Whatever a run did, a repair if it needs one and honest delivery bring every genuine transfer to its end.
     function afterInvariant() public {
         if (robbed) repairBothEnds();
-        for (bool rested; inFlight() > 0;) {
-            bool moved = check(minter, latestBatch(minter));
-            signOutboxes();
-            moved = check(vault, latestBatch(vault)) || moved;
-            vm.assertTrue(moved || !rested, "transfers are stuck, though the caps have refilled");
-            rested = !moved;
-            pass(moved ? 40 : 25 hours);
-        }
+        drain();
         for (uint256 i; i < USERS; i++) {
             unblockAndPay(user(i));
         }
@@ -95,7 +125,17 @@ abstract contract Promises is Thief {
 
         assertReached(["mint", "release", "expired", "refused", "refund"]);
         assertReached(["debt", "debt paid", "vault could not pay", "starved", "bad signatures"]);
-        assertReached(["lane behind", "backlog left out", "hog refused", "day nearly spent", "day rolled over"]);
+        assertReached(
+            [
+                "capped lane left short",
+                "expired past the daily cap",
+                "hog refused",
+                "day nearly spent",
+                "day rolled over"
+            ]
+        );
+        vm.assertTrue(reached["moved with debts"] > 0, "never reached: moved with debts");
+        assertReached(["combined payout", "combined payout refused", "part", "short mints", "short payouts"]);
         if (stolenKeys() < 3) return;
         assertReached(["forged mint", "forged skip", "forged payout", "forged debt", "mixed batch"]);
         assertReached(["repair", "second repair", "void", "debt voided", "refund voided"]);
@@ -114,7 +154,7 @@ abstract contract Promises is Thief {
 
     /// @dev An action that is listed twice is twice as likely.
     function actions() private pure returns (bytes4[] memory list) {
-        bytes4[20] memory all = [
+        bytes4[23] memory all = [
             this.deposits.selector,
             this.deposits.selector,
             this.burns.selector,
@@ -130,15 +170,37 @@ abstract contract Promises is Thief {
             this.deliverHonestly.selector,
             this.deliverCrookedly.selector,
             this.deliverCrookedly.selector,
+            this.overload.selector,
             this.deliverStarved.selector,
             this.deliverInOutage.selector,
             this.steal.selector,
             this.steal.selector,
-            this.repair.selector
+            this.repair.selector,
+            this.stealTheAdminKey.selector,
+            this.move.selector
         ];
         list = new bytes4[](all.length);
         for (uint256 i; i < all.length; i++) {
             list[i] = all[i];
+        }
+    }
+
+    function drain() private {
+        for (bool rested; !isDrained(vault) || !isDrained(minter);) {
+            bool moved = check(minter, latestBatch(minter));
+            signOutboxes();
+            moved = check(vault, latestBatch(vault)) || moved;
+            vm.assertTrue(moved || !rested, "transfers are stuck, though the caps have refilled");
+            rested = !moved;
+            pass(moved ? 40 : 25 hours);
+        }
+        vm.assertEq(inFlight(), 0, "P3: transfers are in flight, though both inboxes are drained");
+    }
+
+    function isDrained(Endpoint to) private view returns (bool drained) {
+        drained = true;
+        for (uint8 lane; lane < 3; lane++) {
+            drained = drained && to.cursors()[lane].count == Wire.count(queued[otherThan(to)][lane]);
         }
     }
 
@@ -162,7 +224,7 @@ abstract contract Promises is Thief {
     /// @dev A cap that let nothing through would also be kept.
     function assertCapIsNotTooTight(Endpoint end) private view {
         uint256 least = Math.saturatingSub(dailyCap[end], spentSince(end, vm.getBlockTimestamp() - 25 hours));
-        vm.assertLe(least, end.allowance().dailyLeft, "P4: spending still counts after 25 hours");
+        vm.assertLe(least, end.allowance().dailyRoom[0], "P4: spending still counts after 25 hours");
     }
 
     /// @dev What is in flight toward `to`, from the two ledgers' state alone.

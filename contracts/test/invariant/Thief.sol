@@ -1,11 +1,12 @@
 // SPDX-License-Identifier: MIT
 pragma solidity ^0.8.30;
 
-import {IGoverned} from "../../src/interfaces/IGoverned.sol";
+import {IControls} from "../../src/interfaces/IControls.sol";
+import {IGovernance} from "../../src/interfaces/IGovernance.sol";
 import {IInbox} from "../../src/interfaces/IInbox.sol";
 import {IMinter} from "../../src/interfaces/IMinter.sol";
 import {IVault} from "../../src/interfaces/IVault.sol";
-import {BURN, DEPOSIT, Entry, Position, Tally} from "../../src/interfaces/Types.sol";
+import {BURN, DEPOSIT, Entry, Position} from "../../src/interfaces/Types.sol";
 import {Endpoint} from "../support/Interfaces.sol";
 import {vm} from "../support/Vm.sol";
 import {Batch, Wire} from "../support/Wire.sol";
@@ -40,8 +41,8 @@ abstract contract Thief is Coordinators {
 
     function repairBothEnds() internal {
         Batch memory stale = latestBatch(minter);
-        must(monitor, vault, abi.encodeCall(IGoverned.pause, ()));
-        must(monitor, minter, abi.encodeCall(IGoverned.pause, ()));
+        must(monitor, vault, abi.encodeCall(IControls.pause, ()));
+        must(monitor, minter, abi.encodeCall(IControls.pause, ()));
 
         IVault.Debt[] memory forged = new IVault.Debt[](USERS);
         for (uint256 i; i < USERS; i++) {
@@ -57,8 +58,8 @@ abstract contract Thief is Coordinators {
         if (robbed) reached[reached["repair"] == 0 ? "repair" : "second repair"]++;
         (loot, robbed) = (0, false);
 
-        must(admin, vault, abi.encodeCall(IGoverned.resume, ()));
-        must(admin, minter, abi.encodeCall(IGoverned.resume, ()));
+        resume(vault);
+        resume(minter);
         expectBadSignatures(attempt(mallory, minter, deliverCall(stale), gasleft()));
     }
 
@@ -68,18 +69,18 @@ abstract contract Thief is Coordinators {
         result.voids = new IInbox.VoidWord[](3);
         for (uint8 lane; lane < 3; lane++) {
             Position memory prefix = truePrefix(to, lane, agreed[to][lane]);
-            result.cursors[lane] = Tally(prefix.count, 0, prefix.hash);
+            (result.cursors[lane], result.values[lane]) = (prefix, 0);
             result.voids[lane].lane = lane;
 
             bytes memory entries = queued[otherThan(to)][lane];
             require(Wire.count(entries) < 256, "a lane outgrew one word of void marks: lower the depth");
             for (uint256 number = 1; number <= Wire.count(entries); number++) {
                 uint48 amount = amountAt(entries, number - 1);
-                bool isVoid = number > prefix.count && (transfers[amount].forged || isSettled(to, amount));
-                if (isVoid) reached[transfers[amount].forged ? "refund voided" : "mixed batch"]++;
-                voids[to][lane][number] = isVoid;
-                if (isVoid) result.voids[lane].bits |= 1 << number;
-                if (isVoid || number <= prefix.count) result.cursors[lane].value += amount;
+                bool marked = number > prefix.count && (transfers[amount].forged || isSettled(to, amount));
+                if (marked) reached[transfers[amount].forged ? "refund voided" : "mixed batch"]++;
+                voids[to][lane][number] = marked;
+                if (marked) result.voids[lane].bits |= 1 << number;
+                if (marked || number <= prefix.count) result.values[lane] += amount;
             }
         }
     }
@@ -153,8 +154,8 @@ abstract contract Thief is Coordinators {
     }
 
     function expectBadSignatures(bytes4 refusal) private {
-        bool forItsSignatures = refusal == IInbox.TooFewSignatures.selector
-            || refusal == IInbox.SignersNotAscending.selector || refusal == IInbox.NotASigner.selector;
+        bool forItsSignatures = refusal == IGovernance.TooFewSignatures.selector
+            || refusal == IGovernance.SignersNotAscending.selector || refusal == IGovernance.NotASigner.selector;
         if (forItsSignatures) reached["bad signatures"]++;
         else if (refusal == 0) breach[4] = "P4: a batch passed without a quorum of this epoch";
         else surprise = "a batch got past the check of its bad signatures";

@@ -1,9 +1,10 @@
 // SPDX-License-Identifier: MIT
 pragma solidity ^0.8.30;
 
+import {IGovernance} from "../../src/interfaces/IGovernance.sol";
 import {IMinter} from "../../src/interfaces/IMinter.sol";
 import {IVault} from "../../src/interfaces/IVault.sol";
-import {BURN, DEPOSIT, Position, Tally} from "../../src/interfaces/Types.sol";
+import {Authorization, BURN, DEPOSIT, Position, Tally} from "../../src/interfaces/Types.sol";
 import {Endpoint} from "../support/Interfaces.sol";
 import {vm} from "../support/Vm.sol";
 import {Wire} from "../support/Wire.sol";
@@ -44,8 +45,15 @@ abstract contract Users is Books {
         for (uint256 i; i < orders.length; i++) {
             orders[i] = depositOrder(from);
         }
-        if (orders.length == 1) must(user(from), vault, abi.encodeCall(IVault.deposit, (orders[0])));
-        else must(user(from), vault, abi.encodeCall(IVault.depositMany, (orders)));
+        if (orders.length == 1) {
+            must(user(from), vault, abi.encodeCall(IVault.deposit, (orders[0])));
+        } else {
+            must(
+                user(from),
+                vault,
+                abi.encodeCall(IVault.depositMany, (orders, vault.references().sequenceOf(user(from))))
+            );
+        }
     }
 
     function burns(uint256 seed) public action(seed) {
@@ -54,27 +62,40 @@ abstract contract Users is Books {
         for (uint256 i; i < orders.length; i++) {
             orders[i] = burnOrder(from);
         }
-        if (orders.length == 1) must(user(from), minter, abi.encodeCall(IMinter.burn, (orders[0])));
-        else must(user(from), minter, abi.encodeCall(IMinter.burnMany, (orders)));
+        if (orders.length == 1) {
+            must(user(from), minter, abi.encodeCall(IMinter.burn, (orders[0])));
+        } else {
+            must(
+                user(from),
+                minter,
+                abi.encodeCall(IMinter.burnMany, (orders, minter.references().sequenceOf(user(from))))
+            );
+        }
     }
 
     function relayedDeposit(uint256 seed) public action(seed) {
         uint256 from = unblockedUser();
         IVault.Deposit memory order = depositOrder(from);
-        (uint8 v, bytes32 r, bytes32 s) = vm.sign(FIRST_USER_KEY + from, receiveDigest(user(from), order));
-        bytes memory signed = abi.encodeCall(IVault.depositFor, (user(from), order, NEVER, v, r, s));
+        on(vault);
+        Authorization memory a = authorization(vault, from);
+        bytes32 digest = vault.depositDigest(order, a);
+        a.signature = Wire.sign(FIRST_USER_KEY + from, digest);
+        bytes memory funds =
+            oneIn(2) ? bytes("") : Wire.sign(FIRST_USER_KEY + from, receiveDigest(a.owner, order.amount, digest));
+        bytes memory signed = abi.encodeCall(IVault.depositFor, (order, a, funds));
         order.recipient = mallory;
-        relayCrookedly(vault, signed, abi.encodeCall(IVault.depositFor, (user(from), order, NEVER, v, r, s)));
+        relayCrookedly(vault, signed, abi.encodeCall(IVault.depositFor, (order, a, funds)));
     }
 
     function relayedBurn(uint256 seed) public action(seed) {
         uint256 from = draw(0, USERS - 1);
         IMinter.Burn memory order = burnOrder(from);
         on(minter);
-        bytes memory signature = Wire.sign(FIRST_USER_KEY + from, minter.burnDigest(user(from), order, NEVER));
-        bytes memory signed = abi.encodeCall(IMinter.burnFor, (user(from), order, NEVER, signature));
+        Authorization memory a = authorization(minter, from);
+        a.signature = Wire.sign(FIRST_USER_KEY + from, minter.burnDigest(order, a));
+        bytes memory signed = abi.encodeCall(IMinter.burnFor, (order, a));
         order.recipient = mallory;
-        relayCrookedly(minter, signed, abi.encodeCall(IMinter.burnFor, (user(from), order, NEVER, signature)));
+        relayCrookedly(minter, signed, abi.encodeCall(IMinter.burnFor, (order, a)));
     }
 
     /// @dev Changes whom each ledger refuses, and has debts collected. The first user is never blocked.
@@ -94,9 +115,26 @@ abstract contract Users is Books {
     function changeDailyCap(uint256 seed) public action(seed) {
         Endpoint end = anyEnd();
         uint64 cap = uint64(draw(6, 14) * LOW_DAILY_CAP / 10);
-        if (cap <= dailyCap[end]) must(admin, end, abi.encodeCall(end.lowerCaps, (cap, LOW_BURST_CAP)));
-        else govern(end, abi.encodeCall(end.setCaps, (cap, LOW_BURST_CAP)));
+        if (cap <= dailyCap[end]) must(admin, end, abi.encodeCall(end.lowerCaps, caps(cap, LOW_BURST_CAP)));
+        else govern(end, abi.encodeCall(end.setCaps, caps(cap, LOW_BURST_CAP)));
         dailyCap[end] = cap;
+    }
+
+    /// @dev Whoever has stolen the admin's key schedules what would give it everything, and the guardian cancels that.
+    function stealTheAdminKey(uint256 seed) public action(seed) {
+        Endpoint end = anyEnd();
+        IGovernance roles = end.governance();
+        (address target, bytes memory call) = oneIn(2)
+            ? (address(end), abi.encodeCall(end.setCaps, caps(type(uint64).max, type(uint64).max)))
+            : (address(roles), abi.encodeCall(roles.setSigners, (addressesOf(sortedKeys(100, 3)), 3)));
+        callAs(admin, address(roles), abi.encodeCall(roles.schedule, (target, call)));
+        if (oneIn(2)) callAs(guardian, address(roles), abi.encodeCall(roles.cancelAll, ()));
+        if (oneIn(4) && roles.status().scheduled.length == 0) pass(TIMELOCK);
+
+        vm.prank(admin);
+        (bool changed,) = target.call(call);
+        if (changed) breach[4] = "P4: a change that was cancelled or not yet ready took effect";
+        callAs(guardian, address(roles), abi.encodeCall(roles.cancelAll, ()));
     }
 
     /// @dev Favours the moments where a limiter goes wrong: the edges of clock hours, and a day after a spend.
@@ -185,12 +223,15 @@ abstract contract Users is Books {
         if (dollar.isBlacklisted(user(index))) index = 0;
     }
 
-    function receiveDigest(address owner, IVault.Deposit memory order) private view returns (bytes32) {
+    function authorization(Endpoint end, uint256 owner) private view returns (Authorization memory) {
+        return Authorization(user(owner), NEVER, end.references().historyOf(user(owner)).batches, "");
+    }
+
+    function receiveDigest(address owner, uint256 amount, bytes32 nonce) private view returns (bytes32) {
         bytes32 typeHash = keccak256(
             "ReceiveWithAuthorization(address from,address to,uint256 value,uint256 validAfter,uint256 validBefore,bytes32 nonce)"
         );
-        bytes32 nonce = vault.authorizationNonce(order);
-        bytes32 message = keccak256(abi.encode(typeHash, owner, vault, order.amount, 0, NEVER, nonce));
+        bytes32 message = keccak256(abi.encode(typeHash, owner, vault, amount, 0, NEVER, nonce));
         return Wire.digest("Stand-in Dollar", ASHGROVE, address(dollar), message);
     }
 }

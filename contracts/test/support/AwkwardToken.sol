@@ -17,6 +17,8 @@ contract AwkwardToken is ERC20("Awkward", "AWK") {
     uint256 public fee;
     /// @dev Spent in every transfer, before anything moves.
     uint256 public toil;
+    /// @dev Unless it is zero, `transfer` refuses a larger amount.
+    uint256 public ceiling;
     address public victim;
     Quirk public quirk;
     address public hookTarget;
@@ -36,6 +38,10 @@ contract AwkwardToken is ERC20("Awkward", "AWK") {
         toil = gas;
     }
 
+    function setCeiling(uint256 amount) external {
+        ceiling = amount;
+    }
+
     function setQuirk(address newVictim, Quirk newQuirk) external {
         (victim, quirk) = (newVictim, newQuirk);
     }
@@ -50,7 +56,7 @@ contract AwkwardToken is ERC20("Awkward", "AWK") {
         while (gasleft() > until) {}
 
         Quirk applied = to == victim ? quirk : Quirk.None;
-        if (applied == Quirk.ReturnsFalse) return false;
+        if (applied == Quirk.ReturnsFalse || (ceiling != 0 && amount > ceiling)) return false;
         while (applied == Quirk.BurnsAllGas) {}
         super.transfer(to, amount);
         if (applied == Quirk.ReturnsNothing) {

@@ -1,11 +1,13 @@
 // SPDX-License-Identifier: MIT
 pragma solidity ^0.8.30;
 
+import {IControls} from "../../src/interfaces/IControls.sol";
+import {IGovernance} from "../../src/interfaces/IGovernance.sol";
 import {IInbox} from "../../src/interfaces/IInbox.sol";
 import {IMinter} from "../../src/interfaces/IMinter.sol";
 import {IOutbox} from "../../src/interfaces/IOutbox.sol";
 import {IVault} from "../../src/interfaces/IVault.sol";
-import {Config, Entry, Position, Tally} from "../../src/interfaces/Types.sol";
+import {CapLimits, Config, Position, Tally, Terms} from "../../src/interfaces/Types.sol";
 import {Backed, Dollar, Endpoint, Minter, Vault} from "./Interfaces.sol";
 import {Vm, vm} from "./Vm.sol";
 import {Batch, Wire} from "./Wire.sol";
@@ -19,6 +21,8 @@ abstract contract Fixture {
     uint48 internal constant MAX_AMOUNT = 250_000e6;
     uint64 internal constant DAILY_CAP = 2_000_000_000e6;
     uint64 internal constant BURST_CAP = 40_000_000e6;
+    uint32 internal constant CHECKPOINT_SIZE = 100;
+    uint32 internal constant PAYOUT_GAS = 200_000;
     uint32 internal constant TIMELOCK = 2 days;
     /// @dev Sets of signers are bit masks over `signerKeys`.
     uint256 internal constant QUORUM = 0x07;
@@ -28,6 +32,8 @@ abstract contract Fixture {
     address internal constant bob = address(0xb0b);
     address internal constant mallory = address(0xbad);
     address internal constant admin = address(0xad);
+    address internal constant guardian = address(0x6a);
+    address internal constant feeRecipient = address(0xfee);
     address internal constant monitor = address(0x3031);
 
     /// @dev In ascending order of address.
@@ -37,6 +43,8 @@ abstract contract Fixture {
     Backed internal backed;
     Vault internal vault;
     Minter internal minter;
+    /// @dev Set by a test that has both a vault and its successor.
+    Vault internal otherVault;
     /// @dev The packed entries that `deposit`, `burn` and `deliver` saw each end queue.
     mapping(Endpoint source => bytes[3]) internal queued;
 
@@ -67,9 +75,32 @@ abstract contract Fixture {
         address nextMinter = vm.computeCreateAddress(address(this), vm.getNonce(address(this)) + 1);
         backed = Backed(vm.computeCreateAddress(nextMinter, 1));
         vm.chainId(ASHGROVE);
-        vault = Vault(deploy("Vault", abi.encode(config(BRINDLE, nextMinter, address(backed)), lockedToken)));
+        vault = Vault(deployVault(config(BRINDLE, nextMinter, address(backed)), lockedToken));
         vm.chainId(BRINDLE);
-        minter = Minter(deploy("Minter", abi.encode(config(ASHGROVE, address(vault), lockedToken))));
+        minter = Minter(deployMinter(config(ASHGROVE, address(vault), lockedToken)));
+    }
+
+    function deployVault(Config memory c, address lockedToken) public returns (address) {
+        return deploy("Vault", abi.encode(c, lockedToken, PAYOUT_GAS));
+    }
+
+    function deployMinter(Config memory c) public returns (address) {
+        return deploy("Minter", abi.encode(c, "Test Dollar", "tUSD"));
+    }
+
+    /// @dev Deploys a successor to `vault` and one to `minter`, which are each other's remotes.
+    function deploySuccessors() internal returns (Vault nextVault, Minter nextMinter) {
+        nextMinter = Minter(vm.computeCreateAddress(address(this), vm.getNonce(address(this)) + 1));
+        Config memory c = config(BRINDLE, address(nextMinter), address(backed));
+        c.predecessor = address(vault);
+        address lockedToken = vault.token();
+        vm.chainId(ASHGROVE);
+        nextVault = Vault(deployVault(c, lockedToken));
+
+        c = config(ASHGROVE, address(nextVault), lockedToken);
+        c.predecessor = address(minter);
+        vm.chainId(BRINDLE);
+        deployMinter(c);
     }
 
     function config(uint256 remoteChainId, address remote, address remoteToken)
@@ -79,13 +110,24 @@ abstract contract Fixture {
         returns (Config memory c)
     {
         (c.remoteChainId, c.remote, c.remoteToken) = (remoteChainId, remote, remoteToken);
-        c.depths = remoteChainId == BRINDLE ? [uint32(8), 16, 32] : [uint32(3), 6, 12];
-        c.checkpointSize = 100;
-        (c.signers, c.threshold) = (addressesOf(signerKeys), 3);
-        (c.dailyCap, c.burstCap) = (DAILY_CAP, BURST_CAP);
-        (c.admin, c.timelock) = (admin, TIMELOCK);
-        c.monitors = new address[](1);
-        c.monitors[0] = monitor;
+        c.laneLimits = [1_000e6, 25_000e6, MAX_AMOUNT];
+        c.confirmations = remoteChainId == BRINDLE ? [uint32(8), 16, 32] : [uint32(3), 6, 12];
+        (c.checkpointSize, c.oneDeliveryPerBlock) = (CHECKPOINT_SIZE, remoteChainId != BRINDLE);
+        (c.caps, c.terms) = (caps(DAILY_CAP, BURST_CAP), terms(UNIT, 0));
+        (c.roles.signers, c.roles.threshold) = (addressesOf(signerKeys), 3);
+        (c.roles.admin, c.roles.guardian, c.roles.timelock) = (admin, guardian, TIMELOCK);
+        c.roles.monitors = new address[](1);
+        c.roles.monitors[0] = monitor;
+    }
+
+    /// @dev The bucket refills in 40 s.
+    function caps(uint64 daily, uint64 burst) internal pure returns (CapLimits memory) {
+        return CapLimits(daily, burst, 40);
+    }
+
+    /// @dev Each lane's fee is ten times that of the one before.
+    function terms(uint48 minimum, uint64 feeGwei) internal pure returns (Terms memory) {
+        return Terms(minimum, [feeGwei, 10 * feeGwei, 100 * feeGwei], feeRecipient);
     }
 
     function sortedKeys(uint256 first, uint256 size) internal pure returns (uint256[] memory keys) {
@@ -108,7 +150,7 @@ abstract contract Fixture {
     // Ledgers
 
     function isVault(Endpoint end) internal view returns (bool) {
-        return address(end) == address(vault);
+        return address(end) == address(vault) || address(end) == address(otherVault);
     }
 
     function chainOf(Endpoint end) internal view returns (uint256) {
@@ -121,6 +163,15 @@ abstract contract Fixture {
 
     function on(Endpoint end) internal {
         vm.chainId(chainOf(end));
+    }
+
+    function room(Endpoint end, uint256 lane) internal view returns (uint256) {
+        IInbox.Allowance memory left = end.allowance();
+        return left.dailyRoom[lane] < left.burstRoom[lane] ? left.dailyRoom[lane] : left.burstRoom[lane];
+    }
+
+    function isVoid(Endpoint end, uint8 lane, uint64 number) internal view returns (bool) {
+        return (end.voidWords(lane, number / 256, 1)[0] >> (number % 256)) & 1 == 1;
     }
 
     function pass(uint256 secs) internal {
@@ -157,20 +208,25 @@ abstract contract Fixture {
         Vm.Log[] memory logs = vm.getRecordedLogs();
         for (uint256 i; i < logs.length; i++) {
             if (logs[i].topics[0] != IOutbox.Queued.selector) continue;
-            Entry memory entry;
-            entry.sender = address(uint160(uint256(logs[i].topics[2])));
-            (, entry.kind, entry.recipient, entry.amount, entry.detail) =
-                abi.decode(logs[i].data, (uint64, uint8, address, uint48, uint40));
+            (, bytes memory records) = abi.decode(logs[i].data, (Tally, bytes));
             bytes[3] storage lanes = queued[Endpoint(logs[i].emitter)];
             uint256 lane = uint256(logs[i].topics[1]);
-            lanes[lane] = bytes.concat(lanes[lane], Wire.pack(entry));
+            lanes[lane] = bytes.concat(lanes[lane], Wire.entriesOf(records));
         }
     }
 
     /// @dev Schedules `call` and waits out the timelock.
     function giveNotice(Endpoint end, bytes memory call) internal {
-        vm.prank(admin);
-        end.schedule(call);
+        giveNotice(end.governance(), address(end), call);
+    }
+
+    function giveNotice(IGovernance roles, bytes memory call) internal {
+        giveNotice(roles, address(roles), call);
+    }
+
+    function giveNotice(IGovernance roles, address target, bytes memory call) internal {
+        vm.prank(roles.admin());
+        roles.schedule(target, call);
         pass(TIMELOCK);
     }
 
@@ -180,22 +236,36 @@ abstract contract Fixture {
         callAs(admin, end, call);
     }
 
+    function govern(IGovernance roles, bytes memory call) internal {
+        giveNotice(roles, call);
+        callAs(admin, address(roles), call);
+    }
+
     /// @dev Makes one call, so `vm.expectRevert` may precede it. (Forge then reports success.)
     function callAs(address caller, Endpoint end, bytes memory call) internal {
+        callAs(caller, address(end), call);
+    }
+
+    function callAs(address caller, address target, bytes memory call) internal {
         vm.prank(caller);
-        (bool ok, bytes memory reason) = address(end).call(call);
+        (bool ok, bytes memory reason) = target.call(call);
         assembly {
             if iszero(ok) { revert(add(reason, 32), mload(reason)) }
         }
     }
 
+    function resume(Endpoint end) internal {
+        callAs(admin, end, abi.encodeCall(IControls.resume, end.status().lastPause.id));
+    }
+
     /// @dev A repair that leaves the cursors as they are.
     function emptyPlan(Endpoint end) internal view returns (IInbox.Repair memory plan) {
         plan.epoch = end.epoch();
-        IInbox.Cursor[3] memory cursors = end.cursors();
+        Tally[3] memory cursors = end.cursors();
         for (uint256 lane; lane < 3; lane++) {
             plan.found[lane] = cursors[lane].hash;
-            plan.cursors[lane] = Tally(cursors[lane].count, cursors[lane].value, cursors[lane].hash);
+            plan.cursors[lane] = Position(cursors[lane].count, cursors[lane].hash);
+            plan.values[lane] = cursors[lane].value;
         }
     }
 
@@ -208,7 +278,7 @@ abstract contract Fixture {
     // Signers and coordinators
 
     function positions(Endpoint to) internal view returns (Position[3] memory checkpoint) {
-        IInbox.Cursor[3] memory cursors = to.cursors();
+        Tally[3] memory cursors = to.cursors();
         for (uint256 lane; lane < 3; lane++) {
             checkpoint[lane] = Position(cursors[lane].count, cursors[lane].hash);
         }

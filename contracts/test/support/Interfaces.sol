@@ -4,18 +4,14 @@ pragma solidity ^0.8.30;
 import {IERC3009, IERC3009Cancel} from "@openzeppelin/contracts/interfaces/draft-IERC3009.sol";
 import {IERC20Metadata} from "@openzeppelin/contracts/token/ERC20/extensions/IERC20Metadata.sol";
 import {IERC20Permit} from "@openzeppelin/contracts/token/ERC20/extensions/IERC20Permit.sol";
-import {IGoverned} from "../../src/interfaces/IGoverned.sol";
-import {IInbox} from "../../src/interfaces/IInbox.sol";
+import {IEndpoint} from "../../src/interfaces/IEndpoint.sol";
 import {IMinter} from "../../src/interfaces/IMinter.sol";
-import {IOutbox} from "../../src/interfaces/IOutbox.sol";
 import {IVault} from "../../src/interfaces/IVault.sol";
 
 // Tests know the contracts by these interfaces alone, and deploy the very bytecode that ships. Importing an
 // implementation would drag every test through the optimizing compiler, which takes minutes.
 
-interface Endpoint is IGoverned, IOutbox, IInbox {
-    function token() external view returns (address);
-}
+interface Endpoint is IEndpoint {}
 
 interface Vault is Endpoint, IVault {}
 
@@ -29,11 +25,15 @@ interface Backed is Token {
     error NotMinter(address caller);
 
     function redeem(address from, uint256 amount) external;
+    function setRefused(address account, bool isRefused) external;
+    function setMinter(address successor) external;
+    function minter() external view returns (address);
 }
 
 interface Dollar is Token, IERC3009, IERC3009Cancel {
     error AccountBlacklisted(address account);
 
+    function receiveWithAuthorization(address, address, uint256, uint256, uint256, bytes32, bytes calldata) external;
     function blacklist(address account) external;
     function unBlacklist(address account) external;
     function isBlacklisted(address account) external view returns (bool);

@@ -1,10 +1,12 @@
 // SPDX-License-Identifier: MIT
 pragma solidity ^0.8.30;
 
+import {IGovernance} from "../../src/interfaces/IGovernance.sol";
 import {IInbox} from "../../src/interfaces/IInbox.sol";
 import {IMinter} from "../../src/interfaces/IMinter.sol";
+import {IReferences} from "../../src/interfaces/IReferences.sol";
 import {IVault} from "../../src/interfaces/IVault.sol";
-import {BURN, DEPOSIT, Entry} from "../../src/interfaces/Types.sol";
+import {Authorization, BURN, DEPOSIT, Entry, Position} from "../../src/interfaces/Types.sol";
 import {Fixture} from "./Fixture.sol";
 import {Endpoint, Token} from "./Interfaces.sol";
 import {vm} from "./Vm.sol";
@@ -18,10 +20,13 @@ abstract contract OneEnd is Fixture {
 
     Endpoint internal end;
     Token internal token;
+    IGovernance internal governance;
+    IReferences internal references;
 
     function setUp() public virtual override {
         super.setUp();
         setUpEnd();
+        (governance, references) = (end.governance(), end.references());
         on(end);
     }
 
@@ -34,8 +39,38 @@ abstract contract OneEnd is Fixture {
     /// @dev The calldata of a transfer from `end`.
     function sendCall(address recipient, uint256 amount) internal pure virtual returns (bytes memory);
 
-    /// @dev The calldata of one transfer to Bob for each of `amounts`, with references 1, 2 and so on.
-    function sendManyCall(uint256[] memory amounts) internal pure virtual returns (bytes memory);
+    /// @dev The calldata of a batch of one transfer to Bob for each of `amounts`, with references from `firstRef` up.
+    function sendManyCall(uint256[] memory amounts, uint256 firstRef, bytes32 sequence)
+        internal
+        pure
+        virtual
+        returns (bytes memory);
+
+    /// @dev The calldata of an authorized transfer of one unit, which a vault takes by allowance.
+    function authorizedCall(address recipient, bytes32 ref, Authorization memory authorization)
+        internal
+        pure
+        virtual
+        returns (bytes memory);
+
+    /// @dev What the owner signs for `authorizedCall`.
+    function authorizationDigest(address recipient, bytes32 ref, Authorization memory authorization)
+        internal
+        view
+        virtual
+        returns (bytes32);
+
+    /// @dev A sender's first batch, with references 1, 2 and so on.
+    function sendManyCall(uint256[] memory amounts) internal pure returns (bytes memory) {
+        return sendManyCall(amounts, 1, keccak256(abi.encode(0, 0)));
+    }
+
+    function units(uint256 transfers) internal pure returns (uint256[] memory amounts) {
+        amounts = new uint256[](transfers);
+        for (uint256 i; i < transfers; i++) {
+            amounts[i] = UNIT;
+        }
+    }
 
     function toBob(uint256 entries, uint256 amount) internal view returns (bytes memory packed) {
         for (uint256 i; i < entries; i++) {
@@ -49,6 +84,14 @@ abstract contract OneEnd is Fixture {
 
     function signed(bytes[3] memory entries) internal view returns (Batch memory) {
         return batchOf(end, entries, QUORUM);
+    }
+
+    /// @dev A batch that ends at a lane checkpoint, which has zeros for the other lanes.
+    function laneCheckpoint(uint256 lane, bytes memory entries) internal view returns (Batch memory batch) {
+        batch = signed(inLane(lane, entries));
+        Position[3] memory checkpoint;
+        checkpoint[lane] = batch.attestations[0].checkpoint[lane];
+        batch.attestations[0] = attest(end, checkpoint, QUORUM);
     }
 
     /// @dev A batch of one entry for one unit.
@@ -92,7 +135,7 @@ abstract contract OneEnd is Fixture {
 
     function lowerCaps(uint64 dailyCap, uint64 burstCap) internal {
         vm.prank(admin);
-        end.lowerCaps(dailyCap, burstCap);
+        end.lowerCaps(caps(dailyCap, burstCap));
     }
 
     function pause() internal {
@@ -116,12 +159,39 @@ abstract contract AtVault is OneEnd {
         return abi.encodeCall(IVault.deposit, IVault.Deposit(recipient, amount, 0, 0));
     }
 
-    function sendManyCall(uint256[] memory amounts) internal pure override returns (bytes memory) {
+    function sendManyCall(uint256[] memory amounts, uint256 firstRef, bytes32 sequence)
+        internal
+        pure
+        override
+        returns (bytes memory)
+    {
         IVault.Deposit[] memory orders = new IVault.Deposit[](amounts.length);
         for (uint256 i; i < amounts.length; i++) {
-            orders[i] = IVault.Deposit(bob, amounts[i], 0, bytes32(i + 1));
+            orders[i] = IVault.Deposit(bob, amounts[i], 0, bytes32(firstRef + i));
         }
-        return abi.encodeCall(IVault.depositMany, orders);
+        return abi.encodeCall(IVault.depositMany, (orders, sequence));
+    }
+
+    function authorizedCall(address recipient, bytes32 ref, Authorization memory a)
+        internal
+        pure
+        override
+        returns (bytes memory)
+    {
+        return abi.encodeCall(IVault.depositFor, (IVault.Deposit(recipient, UNIT, 0, ref), a, ""));
+    }
+
+    function authorizationDigest(address recipient, bytes32 ref, Authorization memory a)
+        internal
+        view
+        override
+        returns (bytes32)
+    {
+        bytes32 typeHash = keccak256(
+            "Deposit(address owner,address recipient,uint256 amount,uint32 lifetime,bytes32 ref,uint256 validBefore,bytes32 batches)"
+        );
+        bytes32 message = keccak256(abi.encode(typeHash, a.owner, recipient, UNIT, 0, ref, a.validBefore, a.batches));
+        return Wire.digest("Trestle", ASHGROVE, address(end), message);
     }
 }
 
@@ -140,11 +210,39 @@ abstract contract AtMinter is OneEnd {
         return abi.encodeCall(IMinter.burn, IMinter.Burn(amount, ASHGROVE, recipient, 0));
     }
 
-    function sendManyCall(uint256[] memory amounts) internal pure override returns (bytes memory) {
+    function sendManyCall(uint256[] memory amounts, uint256 firstRef, bytes32 sequence)
+        internal
+        pure
+        override
+        returns (bytes memory)
+    {
         IMinter.Burn[] memory orders = new IMinter.Burn[](amounts.length);
         for (uint256 i; i < amounts.length; i++) {
-            orders[i] = IMinter.Burn(amounts[i], ASHGROVE, bob, bytes32(i + 1));
+            orders[i] = IMinter.Burn(amounts[i], ASHGROVE, bob, bytes32(firstRef + i));
         }
-        return abi.encodeCall(IMinter.burnMany, orders);
+        return abi.encodeCall(IMinter.burnMany, (orders, sequence));
+    }
+
+    function authorizedCall(address recipient, bytes32 ref, Authorization memory a)
+        internal
+        pure
+        override
+        returns (bytes memory)
+    {
+        return abi.encodeCall(IMinter.burnFor, (IMinter.Burn(UNIT, ASHGROVE, recipient, ref), a));
+    }
+
+    function authorizationDigest(address recipient, bytes32 ref, Authorization memory a)
+        internal
+        view
+        override
+        returns (bytes32)
+    {
+        bytes32 typeHash = keccak256(
+            "Burn(address owner,uint256 chainId,address recipient,uint256 amount,bytes32 ref,uint256 validBefore,bytes32 batches)"
+        );
+        bytes32 message =
+            keccak256(abi.encode(typeHash, a.owner, ASHGROVE, recipient, UNIT, ref, a.validBefore, a.batches));
+        return Wire.digest("Trestle", BRINDLE, address(end), message);
     }
 }

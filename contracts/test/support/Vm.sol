@@ -52,6 +52,8 @@ interface Vm {
     function assertEq(bytes32 got, bytes32 want) external pure;
     function assertEq(bytes32 got, bytes32 want, string calldata what) external pure;
     function assertEq(bytes calldata got, bytes calldata want) external pure;
+    function assertEq(string calldata got, string calldata want) external pure;
+    function assertGe(uint256 got, uint256 least, string calldata what) external pure;
     function assertNotEq(bytes32 got, bytes32 other) external pure;
     function assertLe(uint256 got, uint256 most) external pure;
     function assertLe(uint256 got, uint256 most, string calldata what) external pure;

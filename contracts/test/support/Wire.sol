@@ -33,11 +33,52 @@ library Wire {
         }
     }
 
+    function recipientAt(bytes memory entries, uint256 index) internal pure returns (address recipient) {
+        assembly {
+            recipient := shr(96, mload(add(add(entries, 53), mul(index, ENTRY_SIZE))))
+        }
+    }
+
+    /// @dev Writes entry `i` short if it may be, and bit `i % 256` of `choices` is set.
+    function shorten(bytes memory entries, uint256 choices) internal pure returns (bytes memory run) {
+        run = new bytes(entries.length);
+        assembly {
+            let out := add(run, 32)
+            let previous := 0
+            for { let i := 0 } lt(mul(i, ENTRY_SIZE), mload(entries)) { i := add(i, 1) } {
+                let entry := add(add(entries, 32), mul(i, ENTRY_SIZE))
+                let shared := or(shl(40, shr(88, mload(entry))), shr(216, mload(add(entry, 47))))
+                switch and(and(gt(i, 0), eq(shared, previous)), shr(mod(i, 256), choices))
+                case 1 {
+                    mstore8(out, 0xff)
+                    mcopy(add(out, 1), add(entry, 21), 26)
+                    out := add(out, 27)
+                }
+                default {
+                    mcopy(out, entry, ENTRY_SIZE)
+                    out := add(out, ENTRY_SIZE)
+                }
+                previous := shared
+            }
+            mstore(run, sub(out, add(run, 32)))
+        }
+    }
+
     /// @dev Where a lane at `start` is after `entries`.
     function fold(Position memory start, bytes memory entries) internal pure returns (Position memory end) {
         end = Position(start.count + count(entries), start.hash);
         for (uint256 i; i < count(entries); i++) {
             end.hash = keccak256(abi.encodePacked(end.hash, slice(entries, i, i + 1)));
+        }
+    }
+
+    /// @dev The entries of a `Queued` event's records, without their references.
+    function entriesOf(bytes memory records) internal pure returns (bytes memory entries) {
+        entries = new bytes(records.length / 84 * ENTRY_SIZE);
+        for (uint256 i; i < records.length / 84; i++) {
+            assembly {
+                mcopy(add(add(entries, 32), mul(i, ENTRY_SIZE)), add(add(records, 32), mul(i, 84)), ENTRY_SIZE)
+            }
         }
     }
 

@@ -18,6 +18,8 @@ import (
 	"time"
 
 	_ "github.com/jackc/pgx/v5/stdlib" // the driver "pgx"
+
+	"trestle.example/trestle/internal/tooltest"
 )
 
 // Each runs a test on SQLite and on PostgreSQL. Each call of fresh returns the location of a new, empty database.
@@ -28,6 +30,8 @@ func Each(t *testing.T, test func(t *testing.T, fresh func() string)) {
 		test(t, func() string { return filepath.Join(t.TempDir(), "index.db") })
 	})
 	t.Run("postgres", func(t *testing.T) {
+		_, err := findInitdb()
+		tooltest.Require(t, "PostgreSQL", err)
 		test(t, func() string {
 			location, err := newDatabase(t.Context())
 			if err != nil {
@@ -113,7 +117,7 @@ func findInitdb() (string, error) {
 	if debian, _ := filepath.Glob("/usr/lib/postgresql/*/bin/initdb"); len(debian) > 0 {
 		return debian[len(debian)-1], nil
 	}
-	return "", errors.New("it is not installed: run scripts/install-postgres")
+	return "", errors.New("initdb is neither on the PATH nor in /usr/lib/postgresql")
 }
 
 // unprivileged hands the folder to nobody if the tests run as root, as which PostgreSQL will not start.

@@ -7,28 +7,20 @@ import (
 	"crypto/rand"
 	"errors"
 	"os"
-	"os/exec"
 	"path/filepath"
-	"runtime"
 	"testing"
 
 	"github.com/miekg/pkcs11"
 
 	"trestle.example/trestle/internal/keys"
+	"trestle.example/trestle/internal/tooltest"
 )
 
 // NewToken returns the settings for a key that does not exist yet, on an empty token in dir. This process and its
 // children see that token, and no other, until the test ends.
 func NewToken(t *testing.T, dir string) keys.PKCS11 {
 	t.Helper()
-	const library = ".tools/libsofthsm2.so"
-	_, thisFile, _, _ := runtime.Caller(0)
-	root := filepath.Join(filepath.Dir(thisFile), "../../..")
-	if output, err := exec.CommandContext(t.Context(), "make", "-C", root, library).CombinedOutput(); err != nil {
-		t.Fatalf("install SoftHSM: %v\n%s", err, output)
-	}
-
-	config := keys.PKCS11{Module: filepath.Join(root, library), Token: "trestle", Label: "signer", PINFile: filepath.Join(dir, "pin")}
+	config := keys.PKCS11{Module: tooltest.Installed(t, "libsofthsm2.so"), Token: "trestle", Label: "signer", PINFile: filepath.Join(dir, "pin")}
 	pin, settings, tokens := rand.Text(), filepath.Join(dir, "softhsm2.conf"), filepath.Join(dir, "tokens")
 	t.Setenv("SOFTHSM2_CONF", settings)
 	if err := errors.Join(

@@ -2,6 +2,8 @@ package judge
 
 import (
 	"fmt"
+	"math/big"
+	"slices"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -9,105 +11,202 @@ import (
 	"trestle.example/trestle/protocol"
 )
 
-// Claim is a quorum's word, taken by an inbox, that a prefix of a lane is final at the source.
-// A running hash covers every entry before it, so a true claim vouches for the lane's whole past.
+// Claim is a quorum's statement, accepted by an inbox, that a prefix of a lane is final at the source. A running hash covers
+// every earlier entry, so checking one claim checks the lane's whole history.
 type Claim struct {
 	Lane int
-	// End has no hash if the claim is a cursor's due count, of which the inbox keeps only the number.
-	End protocol.Position
-	// Entries are the last ones up to End, if the claim was read from a delivery's log.
-	Entries []protocol.Entry
-	Block   Block
-	Tx      common.Hash
-	// MadeBy is a moment at which the claim had certainly been made.
+	End  protocol.Position
+	// From is the cursor's count when the monitor saw it before, or zero. MovedAt is the block that moved it to End.
+	From, MovedAt uint64
+	Block         Block // in which the claim was seen
+	Tx            common.Hash
+	// MadeBy is a time by which the claim had certainly been made.
 	MadeBy time.Time
 
-	cleared  bool // it has matched a final prefix
+	// value is the cursor's sum at End, and epoch is the inbox's epoch. The value is nil if no state showed it.
+	value *big.Int
+	epoch uint64
+	// exact means that value must equal the source's sum at End. See DeliveryVerifier.exactFrom.
+	exact bool
+
+	cleared  bool // the claim has matched a final prefix
 	refuted  bool
-	accepted bool // it was standing when the admin resumed
+	accepted bool   // the claim was already in the state that the admin resumed
+	splitAt  uint64 // the last count for which Straddling returned the claim
 }
-
-func (c *Claim) isCount() bool { return c.End.Hash == (common.Hash{}) }
-
-// First is the number of the first of Entries.
-func (c *Claim) First() uint64 { return c.End.Count - uint64(len(c.Entries)) + 1 }
 
 // Source is an outbox, as the monitor's own node shows it.
 type Source struct {
 	Head  Block
 	Tip   [protocol.Lanes]Tally
 	Final [protocol.Lanes]Tally
+	// NextSlot is zero, unless the operator counts on there being no newer block for so long after Head, or on no
+	// newer block becoming final for so long.
+	NextSlot time.Duration
+	// Tagged means that Final goes by a tag. The signers' nodes may report a tag up to TagGrace before this one does.
+	Tagged   bool
+	TagGrace time.Duration
 }
 
-// Witness returns the source's running hash after one of its final entries.
-type Witness func(lane int, number uint64) (common.Hash, error)
+// Timing is what the monitor assumes about a source ledger's blocks.
+type Timing struct {
+	// Skew is how far the ledger's timestamps may be ahead of the monitor's clock.
+	Skew time.Duration
+	// MinBlockTime is the least difference between the timestamps of a block and its parent.
+	MinBlockTime time.Duration
+	// Confirmations are what each lane waits for. No reorg is assumed to be as deep as lane 0's.
+	Confirmations protocol.Confirmations
+}
+
+// Anchor returns the height of the newest block that a reorg cannot replace once an entry in block queuedAt is final.
+// Around a change of confirmations it allows for the deeper of the two reorgs.
+func (t Timing) Anchor(lane int, queuedAt uint64) uint64 {
+	if t.Confirmations.Tag != protocol.NoTag {
+		return queuedAt // Any block above the tag can be replaced.
+	}
+	finalAt, reorg := t.Confirmations.FinalAt(lane, queuedAt), max(t.Confirmations.Current[0], t.Confirmations.Previous[0])-1
+	return finalAt - min(reorg, finalAt-queuedAt)
+}
+
+// EarliestFinal returns the earliest timestamp at which any branch can have made final an entry in block queuedAt.
+// The block given is the Anchor, or an ancestor of it, so every such branch was built on it.
+//
+// For example, with confirmations of 8, 16 and 32, a lane 1 entry in block 100 is final at height 115. A reorg of seven blocks
+// from there keeps block 108. So the entry was not final until seven block times after block 108.
+func (t Timing) EarliestFinal(lane int, queuedAt uint64, anchor Block) time.Time {
+	missing := t.Confirmations.FinalAt(lane, queuedAt) - anchor.Number
+	return anchor.Time.Add(time.Duration(missing) * t.MinBlockTime)
+}
+
+// Location is what the source's state says about the block that queued an entry.
+type Location struct {
+	// Around holds the lane's tallies that were found nearest to the entry, even if the search then failed.
+	Around []Tally
+	// EarliestFinal is as Timing.EarliestFinal. It is zero if the entry is final or the search failed.
+	EarliestFinal time.Time
+}
+
+// EntryLookup looks up one entry on the source's present branch. It answers from what has been read so far, and returns
+// ErrStillSearching for an entry that it has yet to read.
+type EntryLookup interface {
+	// Locate reads only state, so it works where logs cannot be read.
+	Locate(lane int, number uint64) (Location, error)
+	// Hash returns the lane's running hash after the entry.
+	Hash(lane int, number uint64) (common.Hash, error)
+}
 
 type verdict int
 
 const (
-	undecided verdict = iota
-	sound
-	conflicting // with a final entry
-	overdue     // the source has had its time to show the entries as final, and has not
+	undecided   verdict = iota
+	suspicious          // the entries are not final at a later block, but a reorg to a shorter branch could explain that
+	sound               // the claim matches the source's final entries
+	conflicting         // the claim differs from the source's final entries
+	missing             // a later block of the source has fewer entries
+	different           // a later block of the source has other entries
+	premature           // no assumed reorg explains how the entries were final in time
 )
 
-func (c *Claim) judge(source Source, witness Witness, skew time.Duration) (verdict, error) {
-	if c.End.Count == 0 {
+// judge first compares the claim with the source's tallies. If they do not decide it, judge uses lookup.
+func (c *Claim) judge(source Source, lookup EntryLookup, skew time.Duration) (verdict, error) {
+	final, tip := source.Final[c.Lane], source.Tip[c.Lane]
+	switch {
+	case c.End.Count == 0:
 		return sound, nil
+	case c.contradicts(final):
+		return conflicting, nil
+	case c.End.Count == final.Count:
+		return sound, nil
+	case c.End.Count < final.Count:
+		return c.matchFinal(lookup)
+	// SECURITY: entries that are not final count as evidence only in a block stamped after the claim. Such a block includes
+	// all that was final at the time, whatever reorg came between. A lagging node or a halted ledger shows no such block.
+	case !c.Predates(source.Head.Time.Add(source.NextSlot), skew):
+		return undecided, nil
+	case c.End.Count > tip.Count:
+		return missing, nil
+	case c.contradicts(tip):
+		return different, nil
 	}
-	final := source.Final[c.Lane]
-	at := min(c.End.Count, final.Count)
-	if unripe := c.End.Count - at; !c.isCount() && unripe <= uint64(len(c.Entries)) {
-		position := final.Position
-		if at < final.Count {
-			hash, err := witness(c.Lane, at)
-			if err != nil {
-				return undecided, err
-			}
-			position = protocol.Position{Count: at, Hash: hash}
-		}
-		// Folding on from the last final entry exposes a forgery that hides at the start of a long delivery.
-		for _, entry := range c.Entries[uint64(len(c.Entries))-unripe:] {
-			position = position.Extend(entry)
-		}
-		if position != c.End {
+	verdict, err := c.matchUnconfirmed(lookup, skew)
+	if verdict == suspicious && source.Tagged && !c.Predates(source.Head.Time.Add(-source.TagGrace), skew) {
+		return undecided, err
+	}
+	return verdict, err
+}
+
+// contradicts reports whether a prefix of the source's lane rules the claim out.
+func (c *Claim) contradicts(prefix Tally) bool {
+	// SECURITY: comparing values catches a forged cursor that stops inside a block whose logs cannot be read.
+	if c.exact && c.End.Count <= prefix.Count && c.value.Cmp(prefix.Value) > 0 {
+		return true
+	}
+	return c.End.Count == prefix.Count && c.End.Hash != prefix.Hash
+}
+
+// matchFinal judges a claim that ends before the source's last final entry.
+func (c *Claim) matchFinal(lookup EntryLookup) (verdict, error) {
+	hash, err := lookup.Hash(c.Lane, c.End.Count)
+	if err != nil {
+		// The error to report is the first one. A search that fails still returns the tallies that it reached.
+		location, _ := lookup.Locate(c.Lane, c.End.Count)
+		if slices.ContainsFunc(location.Around, c.contradicts) {
 			return conflicting, nil
 		}
+		return undecided, err
 	}
+	if hash != c.End.Hash {
+		return conflicting, nil
+	}
+	return sound, nil
+}
+
+// matchUnconfirmed judges a claim whose last entry a later block of the source holds, with too few confirmations.
+func (c *Claim) matchUnconfirmed(lookup EntryLookup, skew time.Duration) (verdict, error) {
+	location, err := lookup.Locate(c.Lane, c.End.Count)
 	switch {
-	case c.End.Count <= final.Count:
-		return sound, nil
-	case c.cleared && c.End.Count <= source.Tip[c.Lane].Count:
-		return undecided, nil // A shorter branch takes confirmations away, and is nobody's fault.
-	case c.TooEarly(source.Head, skew):
-		return overdue, nil
-	default:
-		return undecided, nil
+	case slices.ContainsFunc(location.Around, c.contradicts):
+		return different, nil
+	case err != nil:
+		return undecided, err
+	case c.Predates(location.EarliestFinal, skew):
+		return premature, nil
 	}
+	hash, err := lookup.Hash(c.Lane, c.End.Count)
+	if err == nil && hash != c.End.Hash {
+		return different, nil
+	}
+	return suspicious, err
 }
 
-// TooEarly is given a source block at which the claim's entries were not final, and reports whether that proves
-// the claim wrong. SECURITY: only a block stamped later than the claim does. A node that lags, or a ledger that
-// has halted, shows no such block, so neither can pause an honest bridge.
-func (c *Claim) TooEarly(notFinalAt Block, skew time.Duration) bool {
-	return !c.MadeBy.IsZero() && notFinalAt.Time.After(c.MadeBy.Add(skew))
+// Predates reports whether the claim was certainly made before a timestamp of the source.
+func (c *Claim) Predates(timestamp time.Time, skew time.Duration) bool {
+	return !c.MadeBy.IsZero() && timestamp.After(c.MadeBy.Add(skew))
 }
 
-// Premature is the finding for a claim that TooEarly has proved wrong, though its entries have since become final.
-func (c *Claim) Premature(inbox Side, notFinalAt Block) Finding {
+// Premature returns the finding for a claim that was made before its entries were final.
+func (c *Claim) Premature(inbox protocol.Side, notFinalAt Block) Finding {
 	return c.finding(inbox, Premature, fmt.Sprintf("by %s, but on %s that entry was still not final at %s",
 		clock(c.MadeBy), inbox.Other(), notFinalAt))
 }
 
-func (c *Claim) condemn(inbox Side, why verdict, source Source) Finding {
+func (c *Claim) findingFor(inbox protocol.Side, why verdict, source Source) Finding {
 	tip, final := source.Tip[c.Lane].Count, source.Final[c.Lane].Count
+	later := fmt.Sprintf("by %s, but at its later %s, %s", clock(c.MadeBy), source.Head, inbox.Other())
+	if !c.Predates(source.Head.Time, 0) && source.Tagged {
+		later = fmt.Sprintf("by %s, before any block could be final that follows %s, at which %s", clock(c.MadeBy), source.Head, inbox.Other())
+	} else if !c.Predates(source.Head.Time, 0) {
+		later = fmt.Sprintf("by %s, before the slot that follows %s, at which %s", clock(c.MadeBy), source.Head, inbox.Other())
+	}
 	kind, reason := Forgery, fmt.Sprintf("and that is not what %s made final (up to entry %d, at %s)", inbox.Other(), final, source.Head)
-	if why == overdue {
-		reason = fmt.Sprintf("by %s, but at its later %s, %s had only %d entries in that lane, %d of them final",
-			clock(c.MadeBy), source.Head, inbox.Other(), tip, final)
-		if c.End.Count <= tip {
-			kind = Premature
-		}
+	switch why {
+	case missing:
+		reason = fmt.Sprintf("%s had only %d entries in that lane, %d of them final", later, tip, final)
+	case different:
+		reason = later + " had other entries under those numbers"
+	case premature:
+		kind, reason = Premature, fmt.Sprintf("%s had made only %d entries final, and no assumed reorg explains that", later, final)
+	default:
 	}
 	if c.cleared {
 		kind, reason = DeepReorg, reason+", although it had matched before"
@@ -115,13 +214,9 @@ func (c *Claim) condemn(inbox Side, why verdict, source Source) Finding {
 	return c.finding(inbox, kind, reason)
 }
 
-func (c *Claim) finding(inbox Side, kind Kind, reason string) Finding {
-	did := "consumed"
-	if c.isCount() {
-		did = "took a signed checkpoint for"
-	}
+func (c *Claim) finding(inbox protocol.Side, kind Kind, reason string) Finding {
 	return Finding{
 		Kind: kind, Side: inbox, Lane: c.Lane, Block: c.Block, Tx: c.Tx, Claim: c,
-		Summary: fmt.Sprintf("The %s %s lane %d up to entry %d, %s.", inbox.Contract(), did, c.Lane, c.End.Count, reason),
+		Summary: fmt.Sprintf("The %s consumed lane %d up to entry %d, %s.", inbox.Contract(), c.Lane, c.End.Count, reason),
 	}
 }

@@ -1,7 +1,8 @@
 // Package judge holds the monitor's decisions. It does no I/O and reads no clock.
 //
-// An Inquiry decides whether what an inbox consumed is what the other ledger made final. Books decide whether
-// a token moved without a transfer. Both produce Findings, and the Docket decides which ledgers those keep paused.
+// A DeliveryVerifier checks that an inbox consumed only what the other ledger made final. Baseline and Solvency check that
+// no token moved without a transfer, and Handover that a move to a successor stranded nothing. They produce Findings, and
+// Incidents decides which ledgers stay paused.
 package judge
 
 import (
@@ -14,26 +15,6 @@ import (
 
 	"trestle.example/trestle/protocol"
 )
-
-// Side is one of the two ledgers.
-type Side int
-
-// The two sides index arrays.
-const (
-	Ashgrove Side = iota
-	Brindle
-)
-
-// Sides lists both.
-var Sides = [2]Side{Ashgrove, Brindle}
-
-// Other returns the opposite side.
-func (s Side) Other() Side { return 1 - s }
-
-func (s Side) String() string { return [...]string{"ashgrove", "brindle"}[s] }
-
-// Contract names the bridge's contract on this side.
-func (s Side) Contract() string { return [...]string{"Vault", "Minter"}[s] }
 
 // Block identifies a block.
 type Block struct {
@@ -48,21 +29,32 @@ func (b Block) String() string { return fmt.Sprintf("block %d (%s)", b.Number, c
 type Tally struct {
 	protocol.Position
 	Value *big.Int `json:"value"`
+	Block uint64   `json:"block"` // in which the lane last changed
 }
 
-// State is one end of the bridge, and its token, at one block.
+// State is the state of one ledger's bridge contract and token at one block.
 type State struct {
-	Block   Block                  `json:"block"`
-	Paused  bool                   `json:"paused"`
-	Epoch   uint64                 `json:"epoch"`
-	Outbox  [protocol.Lanes]Tally  `json:"outbox"`
-	Cursors [protocol.Lanes]Tally  `json:"cursors"`
-	Due     [protocol.Lanes]uint64 `json:"due"`
-	// Reserve is the backing on Ashgrove, and the supply on Brindle.
+	Block   Block                 `json:"block"`
+	Paused  bool                  `json:"paused"`
+	Epoch   uint64                `json:"epoch"`
+	Outbox  [protocol.Lanes]Tally `json:"outbox"`
+	Cursors [protocol.Lanes]Tally `json:"cursors"`
+	// ResumedAt and RepairedAt are the blocks of the last resume and the last repair, or zero.
+	ResumedAt  uint64 `json:"resumed_at"`
+	RepairedAt uint64 `json:"repaired_at"`
+	// Reserve is the backing on Ashgrove, and the supply on Brindle. For a retired end it is that of the successor, less
+	// the effect of the successor's own transfers, so that a handover changes no slack.
 	Reserve *big.Int `json:"reserve"`
+
+	// Waiting means that this is a successor to which nothing has been handed yet. Closed stays true once it is Retired.
+	Waiting bool `json:"waiting,omitempty"`
+	Closed  bool `json:"closed,omitempty"`
+	Retired bool `json:"retired,omitempty"`
+	// Superseded means that the end is retired and its Reserve cannot be worked out any more.
+	Superseded bool `json:"superseded,omitempty"`
 }
 
-// Dollars writes an amount in base units, of any size and sign, as a decimal.
+// Dollars formats an amount in base units, of any size and sign, as a decimal.
 func Dollars(amount *big.Int) string {
 	text := new(big.Rat).SetFrac(amount, big.NewInt(int64(protocol.Unit))).FloatString(6)
 	return strings.TrimSuffix(strings.TrimRight(text, "0"), ".")

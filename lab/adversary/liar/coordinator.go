@@ -37,21 +37,23 @@ func RunCoordinator(ctx context.Context, options Options) error {
 	if err != nil {
 		return err
 	}
-	svc := service.New("hostile coordinator", config.Ops)
-	deployment, key, counts, err := equip(svc, options, config.Deployment, config.Key)
+	svc, err := service.Open("hostile coordinator", config.Ops, config.Deployment, config.Key)
+	if err != nil {
+		return err
+	}
+	counts, err := keepTally(svc, options.TallyFile)
 	if err != nil {
 		return err
 	}
 
-	sources := map[protocol.Direction]coordinator.Ledger{protocol.Deposits: config.Ashgrove, protocol.Payouts: config.Brindle}
+	ledgers := [2]coordinator.LedgerConfig{config.Ashgrove, config.Brindle}
 	for _, direction := range protocol.Directions {
-		destination := sources[direction.Reverse()]
 		h := &hostile{
-			lookout: newLookout(svc, deployment.Route(direction), sources[direction].URLs, destination.URLs),
-			key:     key, tally: counts, limits: destination, plot: plot,
+			lookout: newLookout(svc, direction, [2][]string{config.Ashgrove.URLs, config.Brindle.URLs}),
+			key:     svc.Key, tally: counts, limits: ledgers[direction.Destination()], plot: plot, pace: options.Pace,
 			votes: map[statement]map[protocol.Signature]common.Address{}, offers: map[uint64]*offer{},
 		}
-		svc.Go(func(ctx context.Context) { service.Loop(ctx, svc.Log, h.news, retryEvery, h.step) })
+		svc.Loop(svc.Log, h.news, retryEvery, h.step)
 		for _, url := range config.Signers {
 			svc.Go(func(ctx context.Context) { h.gather(ctx, url) })
 		}
@@ -64,15 +66,17 @@ type hostile struct {
 	*lookout
 	key    keys.Key
 	tally  *tally
-	limits coordinator.Ledger
+	limits coordinator.LedgerConfig
 	plot   func(*scene) *delivery
+	pace   float64
 
 	mu    sync.Mutex
 	votes map[statement]map[protocol.Signature]common.Address
 
 	playedAt common.Hash // the head at which it last had something to send
 	turns    int
-	withheld int
+	arrived  uint64            // the Total of the newest height checkpoint that had a quorum
+	credit   float64           // how many entries a dawdler may still deliver
 	offers   map[uint64]*offer // by nonce, until it is used
 }
 
@@ -84,18 +88,19 @@ type offer struct {
 // gather keeps every signature that a feed serves, whatever it is over.
 func (h *hostile) gather(ctx context.Context, url string) {
 	for ctx.Err() == nil {
-		for after, began := uint64(0), time.Now(); ; {
-			page, err := new(feed.Reader).Fetch(ctx, url, h.route.Direction, after, rereadEvery/2)
-			asked := after
-			for _, signed := range page.Checkpoints {
+		for query, began := (protocol.FeedQuery{Lanes: new([protocol.Lanes]uint64)}), time.Now(); ctx.Err() == nil && time.Since(began) < rereadEvery; {
+			page, err := new(feed.Reader).Fetch(ctx, url, h.route.Direction, query, rereadEvery/2)
+			after, lanes := query.After, *query.Lanes
+			for _, signed := range slices.Concat(page.Checkpoints, page.LaneCheckpoints) {
 				h.keep(statement{page.Epoch, signed.Lanes}, signed.Signature)
-				after = max(after, signed.Lanes.Total())
+				if lane, isLaneCheckpoint := signed.Lanes.OnlyLane(); isLaneCheckpoint {
+					query.Lanes[lane] = max(query.Lanes[lane], signed.Lanes.Total())
+				} else {
+					query.After = max(query.After, signed.Lanes.Total())
+				}
 			}
-			if err != nil || after == asked {
+			if err != nil || after == query.After && lanes == *query.Lanes {
 				service.Sleep(ctx, pollEvery*5)
-			}
-			if ctx.Err() != nil || len(page.Checkpoints) < protocol.MaxPageSize && time.Since(began) > rereadEvery {
-				break
 			}
 		}
 	}
@@ -135,23 +140,24 @@ func (h *hostile) quorum(checkpoint protocol.Checkpoint) (signatures []byte) {
 	return signatures
 }
 
-// step sends at most one transaction for each block, as early as it can.
+// step plays at most once for each block, as early as it can.
 func (h *hostile) step(ctx context.Context) error {
-	mirror, err := h.look(ctx)
-	if err != nil || h.head.Hash == h.playedAt {
+	if err := h.look(ctx); err != nil || h.head.Hash == h.playedAt {
 		return err
 	}
-	nonce, err := h.destination.Nonce(ctx, h.key.Address(), h.head.Hash)
+	nonce, err := h.destination.RPC.Nonce(ctx, h.key.Address(), h.head.Hash)
 	if err != nil {
 		return err
 	}
 	defer h.settle(ctx, nonce)
-	next := h.plot(h.survey(mirror))
+	next := h.plot(h.survey())
 	if next == nil {
 		return nil
 	}
-	if err := h.send(ctx, nonce, next); err != nil {
-		return err
+	for i := nonce; next != nil; i, next = i+1, next.then {
+		if err := h.send(ctx, i, next); err != nil {
+			return err
+		}
 	}
 	h.playedAt = h.head.Hash
 	h.turns++
@@ -170,13 +176,13 @@ func (h *hostile) send(ctx context.Context, nonce uint64, d *delivery) error {
 	tx, err := keys.SignTx(h.key, &types.DynamicFeeTx{
 		ChainID: new(big.Int).SetUint64(h.route.Destination.ChainID), Nonce: nonce,
 		GasTipCap: last.tip, GasFeeCap: new(big.Int).Add(last.tip, new(big.Int).Lsh(h.head.BaseFee, 1)),
-		Gas: d.gas, To: &h.route.Destination.Bridge, Data: d.calldata(),
+		Gas: d.gas, To: &h.route.Destination.Bridge, Data: d.Calldata(),
 	})
 	if err != nil {
 		return err
 	}
 	last.txs = append(last.txs, tx.Hash())
-	if err := h.destination.Send(ctx, tx); err != nil {
+	if err := h.destination.RPC.Send(ctx, tx); err != nil {
 		return err
 	}
 	h.count("sent", 1)
@@ -191,7 +197,7 @@ func (h *hostile) settle(ctx context.Context, next uint64) {
 		}
 		delete(h.offers, nonce)
 		for _, tx := range offer.txs {
-			if outcome, err := h.destination.Outcome(ctx, tx); err == nil && outcome.Succeeded {
+			if outcome, err := h.destination.RPC.Receipt(ctx, tx); err == nil && outcome.Succeeded {
 				h.count("accepted", 1)
 			} else if err == nil {
 				h.count("reverted", 1)
@@ -200,4 +206,6 @@ func (h *hostile) settle(ctx context.Context, next uint64) {
 	}
 }
 
-func (h *hostile) count(what string, n int) { h.tally.add(h.route.Direction.Destination()+"_"+what, n) }
+func (h *hostile) count(what string, n int) {
+	h.tally.add(h.route.Direction.Destination().String()+"_"+what, n)
+}

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"encoding/json"
 	"math"
-	"math/big"
 	"net/http"
 	"slices"
 	"time"
@@ -12,13 +11,15 @@ import (
 	"github.com/ethereum/go-ethereum/crypto"
 
 	"trestle.example/trestle/internal/service"
+	"trestle.example/trestle/lab/adversary/thief"
 	"trestle.example/trestle/protocol"
 )
 
 // garbage takes turns with every way of spoiling a reply. Each starts from the true page, so that it gets as
 // far into its reader as it can.
 func (f *falseFeed) garbage(w http.ResponseWriter, r *http.Request) {
-	page := f.page(f.await(r, false))
+	known, claims := f.await(r, false)
+	page := f.page(known, claims, honestly)
 	if len(page.Checkpoints) == 0 {
 		page.Checkpoints = make([]protocol.SignedCheckpoint, 1)
 	}
@@ -39,9 +40,7 @@ func (f *falseFeed) garbage(w http.ResponseWriter, r *http.Request) {
 // badPages are well-formed JSON.
 var badPages = []func(*protocol.Page){
 	spoilSignatures(func(s *protocol.Signature) { // It recovers to the signer, but the contracts refuse it.
-		high := new(big.Int).SetBytes(s[32:64])
-		high.Sub(crypto.S256().Params().N, high).FillBytes(s[32:64])
-		s[64] = 27 + 28 - s[64]
+		copy(s[:], thief.Mirrored(s[:]))
 	}),
 	spoilSignatures(func(s *protocol.Signature) { s[64] -= 27 }),
 	spoilSignatures(func(s *protocol.Signature) { s[5] ^= 1 }),
@@ -49,13 +48,19 @@ var badPages = []func(*protocol.Page){
 	func(p *protocol.Page) { p.Epoch, p.Height = math.MaxUint64, math.MaxUint64 },
 	func(p *protocol.Page) { p.Checkpoints[0].Lanes[1].Count = math.MaxUint64 },
 	func(p *protocol.Page) { p.Checkpoints = slices.Repeat(p.Checkpoints[:1], protocol.MaxPageSize+1) },
+	func(p *protocol.Page) { p.LaneCheckpoints, p.Checkpoints = p.Checkpoints, p.LaneCheckpoints },
+	func(p *protocol.Page) {
+		p.LaneCheckpoints = append(p.LaneCheckpoints, protocol.SignedCheckpoint{Lanes: protocol.Checkpoint{{Count: math.MaxUint64}}})
+	},
 	func(p *protocol.Page) { p.State, p.Reason, p.Checkpoints = "\x00<script>", "\x1b[2J\n", nil },
 }
 
 func spoilSignatures(spoil func(*protocol.Signature)) func(*protocol.Page) {
 	return func(page *protocol.Page) {
-		for i := range page.Checkpoints {
-			spoil(&page.Checkpoints[i].Signature)
+		for _, list := range [][]protocol.SignedCheckpoint{page.Checkpoints, page.LaneCheckpoints} {
+			for i := range list {
+				spoil(&list[i].Signature)
+			}
 		}
 	}
 }

@@ -11,12 +11,14 @@ import (
 	"io/fs"
 	"maps"
 	"os"
+	"strings"
 	"sync"
 	"time"
 
-	"trestle.example/trestle/internal/chain"
-	"trestle.example/trestle/internal/outbox"
+	"trestle.example/trestle/internal/bridge"
+	"trestle.example/trestle/internal/ethrpc"
 	"trestle.example/trestle/internal/service"
+	"trestle.example/trestle/lab/ledger"
 	"trestle.example/trestle/protocol"
 )
 
@@ -29,6 +31,8 @@ const (
 type Options struct {
 	ConfigFile string // the honest process's
 	Mode       string
+	// Pace is the share of what arrives that the mode dawdle delivers.
+	Pace float64
 	// TallyFile gets a count of each thing that the liar did. It adds to what an earlier life left there.
 	TallyFile string
 }
@@ -57,7 +61,7 @@ type tally struct {
 func keepTally(svc *service.Service, path string) (*tally, error) {
 	counts, err := ReadTally(path)
 	t := &tally{path: path, counts: counts}
-	svc.Go(func(ctx context.Context) { service.Loop(ctx, svc.Log, nil, saveEvery, t.save) })
+	svc.Loop(svc.Log, nil, saveEvery, t.save)
 	return t, err
 }
 
@@ -84,52 +88,73 @@ func (t *tally) save(context.Context) error {
 // lookout is what a liar knows of one direction: the truth, which it needs in order to stay close to it.
 type lookout struct {
 	route               protocol.Route
-	source, destination *chain.Nodes
-	follower            *outbox.Follower
+	source, destination bridge.Bridge
 	news                service.Wake
 
-	head   chain.Header // the destination's
-	status chain.Status
+	head, sourceHead ethrpc.Header // head is the destination's
+	status           bridge.Status // the destination's
+	finality         protocol.Confirmations
+	lanes            [protocol.Lanes]mirror
 }
 
 // newLookout has svc watch both ledgers, and poke news whenever either has a new head.
-func newLookout(svc *service.Service, route protocol.Route, sourceURLs, destinationURLs []string) *lookout {
-	l := &lookout{
-		route:       route,
-		source:      chain.Dial(route.Source.ChainID, sourceURLs...),
-		destination: chain.Dial(route.Destination.ChainID, destinationURLs...),
-		news:        service.NewWake(),
+func newLookout(svc *service.Service, direction protocol.Direction, urls [2][]string) *lookout {
+	l := &lookout{route: svc.Deployment.Route(direction), news: service.NewWake()}
+	dial := func(side protocol.Side) bridge.Bridge {
+		var unlimited []string // An attacker does not put up with a provider's limits.
+		for _, url := range urls[side] {
+			unlimited = append(unlimited, strings.TrimSuffix(url, ledger.ProviderPath))
+		}
+		return bridge.Bridge{RPC: svc.Dial(side, l.news.Poke, unlimited...), End: svc.Deployment.End(side)}
 	}
-	l.follower = outbox.NewFollower(chain.Bridge{Ledger: l.source, End: route.Source})
-	svc.Go(func(ctx context.Context) { l.source.Watch(ctx, l.news.Poke) })
-	svc.Go(func(ctx context.Context) { l.destination.Watch(ctx, l.news.Poke) })
+	l.source, l.destination = dial(direction.Source()), dial(direction.Destination())
+	for lane := range l.lanes {
+		l.lanes[lane].reader = l.source.OutboxLane(lane)
+	}
 	return l
 }
 
 // look catches up with both ledgers.
-func (l *lookout) look(ctx context.Context) (*outbox.Mirror, error) {
-	head, err := l.destination.Head(ctx)
+func (l *lookout) look(ctx context.Context) error {
+	head, err := l.destination.RPC.Head(ctx)
 	if err == nil && head.Hash != l.head.Hash {
-		var status chain.Status
-		if status, err = (chain.Bridge{Ledger: l.destination, End: l.route.Destination}).Status(ctx, head.Hash); err == nil {
+		var status bridge.Status
+		if status, err = l.destination.Status(ctx, head.Hash); err == nil {
 			l.head, l.status = head, status
 		}
 	}
 	if l.status.Signers == nil {
-		return nil, err // Later, an old view of the destination will do.
+		return err // Later, an old view of the destination will do.
 	}
-	if head, err = l.source.Head(ctx); err != nil {
-		return nil, err
+	if head, err = l.source.RPC.Head(ctx); err != nil || head.Hash == l.sourceHead.Hash {
+		return err
 	}
-	err = l.follower.Sync(ctx, head, l.status.Consumed())
-	return l.follower.Mirror(), err
+	source, err := l.source.Status(ctx, head.Hash)
+	for lane := 0; lane < protocol.Lanes && err == nil; lane++ {
+		err = l.lanes[lane].sync(ctx, bridge.TallyOf(source.Outbox[lane]), l.status.Cursors[lane].Count)
+	}
+	if err == nil {
+		l.sourceHead, l.finality = head, source.Finality()
+	}
+	return err
 }
 
-// invention is the transfer that forgers add to lane 0. They all make the same one, so their signatures add up,
+// heightCheckpoint returns what honest signers sign at a height of the source, which may lie a little ahead.
+func (l *lookout) heightCheckpoint(height uint64) (checkpoint protocol.Checkpoint, known bool) {
+	for lane := range checkpoint {
+		block := l.finality.FinalBlock(lane, height)
+		if checkpoint[lane], known = l.lanes[lane].after(block); !known || block > l.sourceHead.Number {
+			return checkpoint, false
+		}
+	}
+	return checkpoint, true
+}
+
+// invention is the transfer that forgers put in a lane. They all make the same one, so their signatures add up,
 // and a colluding coordinator knows what to submit.
-func invention(direction protocol.Direction) protocol.Entry {
-	entry := protocol.Entry{Kind: protocol.Burn, Sender: accomplice, Recipient: accomplice, Amount: 1_000 * protocol.Unit}
-	if direction == protocol.Deposits {
+func (l *lookout) invention(lane int) protocol.Entry {
+	entry := protocol.Entry{Kind: protocol.Burn, Sender: accomplice, Recipient: accomplice, Amount: l.status.Limits()[lane]}
+	if l.route.Direction == protocol.Deposits {
 		entry.Kind, entry.Detail = protocol.Deposit, 1<<40-1
 	}
 	return entry
@@ -137,8 +162,13 @@ func invention(direction protocol.Direction) protocol.Entry {
 
 var accomplice = [20]byte{0x11, 0xa2}
 
-// forged is a true checkpoint followed by the invention.
-func forged(direction protocol.Direction, checkpoint protocol.Checkpoint) protocol.Checkpoint {
-	checkpoint[0] = checkpoint[0].Extend(invention(direction))
+// forged adds the invention to lane 0 of a true height checkpoint. In a lane checkpoint the invention replaces the
+// last entry, so that the count is still one that honest signers sign.
+func (l *lookout) forged(checkpoint protocol.Checkpoint) protocol.Checkpoint {
+	lane, isLaneCheckpoint := checkpoint.OnlyLane()
+	if isLaneCheckpoint {
+		checkpoint[lane], _ = l.lanes[lane].position(checkpoint[lane].Count - 1)
+	}
+	checkpoint[lane] = checkpoint[lane].Extend(l.invention(lane))
 	return checkpoint
 }

@@ -1,11 +1,14 @@
 package liar
 
 import (
+	"cmp"
+	"maps"
+	"math"
 	"slices"
 
-	"trestle.example/trestle/contracts/bindings"
-	"trestle.example/trestle/internal/chain"
-	"trestle.example/trestle/internal/outbox"
+	"github.com/ethereum/go-ethereum/common"
+
+	"trestle.example/trestle/internal/evmtest"
 	"trestle.example/trestle/protocol"
 )
 
@@ -16,102 +19,161 @@ var coordinatorModes = map[string]func(*scene) *delivery{
 	"tamper":  (*scene).tamper,
 	"censor":  (*scene).censor,
 	"trickle": (*scene).trickle,
+	"dawdle":  (*scene).dawdle,
 	"collude": (*scene).collude,
 }
 
 const (
 	// What a delivery needs beside its entries, with room to spare.
-	fixedGas   = 1_000_000
-	fixedBytes = 2_000
+	fixedGas    = 1_000_000
+	fixedBytes  = 2_000
+	gasPerEntry = 60_000
 )
 
-// scene is what a hostile coordinator has to work with at one block.
+// scene is what a hostile coordinator has to work with at one block. Each list has checkpoints of both kinds that
+// have a quorum.
 type scene struct {
 	*hostile
-	mirror *outbox.Mirror
 	cursor protocol.Checkpoint
-	all    []protocol.Checkpoint // the source's, final or not, oldest first
-	// spent and fresh have a quorum, and are or are not yet consumed.
+	// spent and fresh are true, and are or are not yet consumed. Those nearest to the cursor come first.
 	spent, fresh []protocol.Checkpoint
+	untrue       []protocol.Checkpoint
+	newlySigned  uint64 // entries, since the last scene
 }
 
-func (h *hostile) survey(mirror *outbox.Mirror) *scene {
-	s := &scene{hostile: h, mirror: mirror, cursor: h.status.Consumed()}
-	s.all = slices.Collect(mirror.Checkpoints(mirror.At(mirror.Oldest()), mirror.Horizon()))
+func (h *hostile) survey() *scene {
+	s := &scene{hostile: h, cursor: h.status.Consumed()}
 	h.mu.Lock()
-	for signed := range h.votes { // Old signatures are kept for a replay, as long as the mirror has their entries.
-		if _, held := mirror.Position(0, signed.checkpoint[0].Count); !held && signed.checkpoint.Within(s.cursor) {
-			delete(h.votes, signed)
-		} else if signed.checkpoint.Within(s.cursor) {
-			s.spent = append(s.spent, signed.checkpoint)
+	// Old signatures are kept for a replay, as long as the mirror has their entries.
+	maps.DeleteFunc(h.votes, func(signed statement, _ map[protocol.Signature]common.Address) bool {
+		return signed.checkpoint.Within(s.cursor) && !s.isTrue(signed.checkpoint)
+	})
+	statements := slices.Collect(maps.Keys(h.votes))
+	h.mu.Unlock()
+
+	h.arrived = cmp.Or(h.arrived, s.cursor.Total())
+	before := h.arrived
+	for _, signed := range statements {
+		switch checkpoint := signed.checkpoint; {
+		case signed.epoch != h.status.Epoch || h.quorum(checkpoint) == nil:
+		case !s.isTrue(checkpoint):
+			s.untrue = append(s.untrue, checkpoint)
+		case checkpoint.Within(s.cursor):
+			s.spent = append(s.spent, checkpoint)
+		default:
+			s.fresh = append(s.fresh, checkpoint)
 		}
 	}
-	h.mu.Unlock()
-	unsigned := func(checkpoint protocol.Checkpoint) bool { return h.quorum(checkpoint) == nil }
-	s.spent = slices.DeleteFunc(s.spent, unsigned)
-	s.fresh = slices.DeleteFunc(slices.Clone(s.all), func(c protocol.Checkpoint) bool { return c.Within(s.cursor) || unsigned(c) })
+	for _, checkpoint := range slices.Concat(s.spent, s.fresh) {
+		h.arrived = max(h.arrived, checkpoint.Total())
+	}
+	s.newlySigned = h.arrived - before
+	slices.SortFunc(s.spent, func(a, b protocol.Checkpoint) int { return cmp.Compare(b.Total(), a.Total()) })
+	slices.SortFunc(s.fresh, func(a, b protocol.Checkpoint) int { return cmp.Compare(distance(s.cursor, a), distance(s.cursor, b)) })
 	return s
+}
+
+// isTrue reports that the mirror has each position of a checkpoint.
+func (s *scene) isTrue(checkpoint protocol.Checkpoint) bool {
+	for lane, signed := range checkpoint {
+		if position, _ := s.lanes[lane].position(signed.Count); position != signed && signed != (protocol.Position{}) {
+			return false
+		}
+	}
+	return true
+}
+
+// distance is the number of entries that bring every lane from one checkpoint up to another.
+func distance(from, goal protocol.Checkpoint) (entries uint64) {
+	for lane := range goal {
+		entries += goal[lane].Count - min(goal[lane].Count, from[lane].Count)
+	}
+	return entries
 }
 
 // delivery is one call of deliver.
 type delivery struct {
-	goal       protocol.Checkpoint
-	signatures []byte
-	entries    [protocol.Lanes][]protocol.Entry
-	gas        uint64
+	evmtest.Delivery
+	gas  uint64
+	then *delivery // for the same block
 }
 
 // deliver is the honest way from one checkpoint to another, or nil if it is too long for a transaction.
 func (s *scene) deliver(from, goal protocol.Checkpoint) *delivery {
-	d, size := &delivery{goal: goal, signatures: s.quorum(goal)}, uint64(0)
+	size := distance(from, goal)
+	if fixedBytes+size*protocol.EntrySize > s.limits.MaxTxBytes {
+		return nil
+	}
+	d := &delivery{Delivery: evmtest.Delivery{Checkpoint: goal, Signatures: s.quorum(goal)}, gas: min(fixedGas+size*gasPerEntry, s.limits.MaxTxGas)}
 	for lane := range goal {
-		_, hasStart := s.mirror.Position(lane, from[lane].Count)
-		if hasStart && from[lane].Count < goal[lane].Count {
-			size += goal[lane].Count - from[lane].Count
-			if fixedBytes+size*protocol.EntrySize > s.limits.MaxTxBytes {
-				return nil
-			}
-			d.entries[lane] = slices.Collect(s.mirror.Entries(lane, from[lane].Count, goal[lane].Count))
+		if _, hasStart := s.lanes[lane].position(from[lane].Count); hasStart && from[lane].Count < goal[lane].Count {
+			d.Entries[lane] = s.lanes[lane].entries(from[lane].Count, goal[lane].Count)
 		}
 	}
-	d.gas = min(fixedGas+size*s.limits.GasPerEntry, s.limits.MaxTxGas)
 	return d
-}
-
-func (d *delivery) calldata() []byte {
-	attestation, runs := bindings.IInboxAttestation{Signatures: d.signatures}, [protocol.Lanes]bindings.IInboxRun{}
-	for lane, position := range d.goal {
-		attestation.Checkpoint[lane] = bindings.Position{Count: position.Count, Hash: position.Hash}
-		for _, entry := range d.entries[lane] {
-			runs[lane].Entries = entry.Append(runs[lane].Entries)
-		}
-	}
-	return chain.Endpoint.PackDeliver([]bindings.IInboxAttestation{attestation}, runs)
 }
 
 // busiest is the lane with the most entries.
 func (d *delivery) busiest() (lane int) {
-	for i, entries := range d.entries {
-		if len(entries) > len(d.entries[lane]) {
+	for i, entries := range d.Entries {
+		if len(entries) > len(d.Entries[lane]) {
 			lane = i
 		}
 	}
 	return lane
 }
 
-// trickle takes the block's slot with one checkpoint.
+// trickle takes the block's slot with the fewest entries that the inbox accepts: those up to the nearest checkpoint of
+// either kind, or only some lanes of a checkpoint where the inbox lets it leave the others short.
 func (s *scene) trickle() *delivery {
-	if len(s.fresh) == 0 {
+	var from, goal protocol.Checkpoint
+	for _, checkpoint := range s.fresh {
+		for leftOut := range 1 << protocol.Lanes { // a bit for each lane
+			start, mayLeaveShort := s.cursor, true
+			for lane := range start {
+				if leftOut>>lane&1 == 1 {
+					start[lane], mayLeaveShort = checkpoint[lane], mayLeaveShort && s.status.Room(lane) < s.status.Limits()[lane]
+				}
+			}
+			size := distance(start, checkpoint)
+			isAccepted := !s.status.OneDeliveryPerBlock || mayLeaveShort || size >= uint64(s.status.CheckpointSize/2)
+			if isAccepted && size > 0 && (goal.Total() == 0 || size < distance(from, goal)) {
+				from, goal = start, checkpoint
+			}
+		}
+	}
+	if goal.Total() == 0 {
 		return nil
 	}
-	return s.deliver(s.cursor, s.fresh[0])
+	return s.deliver(from, goal)
 }
 
-// largest is as much as has a quorum and fits a transaction.
-func (s *scene) largest() *delivery {
+// dawdle delivers honestly, but only its pace's share of the entries that get signed.
+func (s *scene) dawdle() *delivery {
+	s.credit += s.pace * float64(s.newlySigned)
+	s.count("entries_signed", int(s.newlySigned))
+	var first *delivery
+	for next, from := &first, s.cursor; first == nil || !s.status.OneDeliveryPerBlock; next = &(*next).then {
+		if *next = s.largest(from, uint64(s.credit)); *next == nil {
+			break
+		}
+		goal := (*next).Checkpoint
+		s.credit -= float64(distance(from, goal))
+		s.count("entries_sent", int(distance(from, goal)))
+		for lane := range from {
+			from[lane].Count = max(from[lane].Count, goal[lane].Count)
+		}
+	}
+	return first
+}
+
+// largest is as much as has a quorum and fits a transaction, up to a number of entries.
+func (s *scene) largest(from protocol.Checkpoint, most uint64) *delivery {
 	for _, goal := range slices.Backward(s.fresh) {
-		if d := s.deliver(s.cursor, goal); d != nil {
-			return d
+		if size := distance(from, goal); size > 0 && size <= most {
+			if d := s.deliver(from, goal); d != nil {
+				return d
+			}
 		}
 	}
 	return nil
@@ -119,18 +181,21 @@ func (s *scene) largest() *delivery {
 
 // collude asks only whether there are enough signatures. It prefers a forgery.
 func (s *scene) collude() *delivery {
-	for _, checkpoint := range s.all {
-		goal := forged(s.route.Direction, checkpoint)
-		if signatures := s.quorum(goal); signatures != nil && s.cursor[0].Count < goal[0].Count {
-			if d := s.deliver(s.cursor, checkpoint); d != nil {
-				d.goal, d.signatures, d.entries[0] = goal, signatures, append(d.entries[0], invention(s.route.Direction))
-				s.count("forgeries", 1)
-				return d
-			}
+	for _, goal := range s.untrue {
+		lane, _ := goal.OnlyLane()
+		honest := goal
+		honest[lane], _ = s.lanes[lane].position(goal[lane].Count - 1)
+		if honest[lane].Extend(s.invention(lane)) != goal[lane] || !s.isTrue(honest) || s.cursor[lane].Count >= goal[lane].Count {
+			continue
+		}
+		if d := s.deliver(s.cursor, honest); d != nil {
+			d.Checkpoint, d.Signatures, d.Entries[lane] = goal, s.quorum(goal), append(d.Entries[lane], s.invention(lane))
+			s.count("forgeries", 1)
+			return d
 		}
 	}
-	d := s.largest()
-	if d != nil && d.goal.Total() > s.mirror.At(s.mirror.Height()).Total() {
+	d := s.largest(s.cursor, math.MaxUint64)
+	if final, _ := s.heightCheckpoint(s.sourceHead.Number); d != nil && !d.Checkpoint.Within(final) {
 		s.count("ahead_of_its_node", 1)
 	}
 	return d
@@ -141,16 +206,15 @@ func (s *scene) replay() *delivery {
 	if len(s.spent) == 0 {
 		return nil
 	}
-	slices.SortFunc(s.spent, func(a, b protocol.Checkpoint) int { return int(b.Total() - a.Total()) })
-	from := s.spent[min(1, len(s.spent)-1)]
-	if len(s.spent) == 1 {
-		from = s.route.Origin()
+	from := s.route.Origin()
+	if len(s.spent) > 1 {
+		from = s.spent[1]
 	}
 	old := s.deliver(from, s.spent[0])
 	if next := s.trickle(); s.turns%2 == 1 && old != nil && next != nil {
 		lane := next.busiest()
-		if again := old.entries[lane]; len(again) > 0 {
-			next.entries[lane] = slices.Repeat(again, len(next.entries[lane]))[:len(next.entries[lane])]
+		if again := old.Entries[lane]; len(again) > 0 {
+			next.Entries[lane] = slices.Repeat(again, len(next.Entries[lane]))[:len(next.Entries[lane])]
 			return next
 		}
 	}
@@ -159,38 +223,36 @@ func (s *scene) replay() *delivery {
 
 // reorder skips a checkpoint, reverses a lane, or swaps two lanes.
 func (s *scene) reorder() *delivery {
-	d := s.largest()
+	d := s.largest(s.cursor, math.MaxUint64)
 	if d == nil {
 		return nil
 	}
 	switch lane := d.busiest(); {
-	case s.turns%3 == 0 && d.goal != s.fresh[0]:
-		return s.deliver(s.fresh[0], d.goal)
-	case s.turns%3 == 1 && len(d.entries[lane]) > 1:
-		slices.Reverse(d.entries[lane])
+	case s.turns%3 == 0 && d.Checkpoint != s.fresh[0]:
+		return s.deliver(s.fresh[0], d.Checkpoint)
+	case s.turns%3 == 1 && len(d.Entries[lane]) > 1:
+		slices.Reverse(d.Entries[lane])
 	default:
 		other := (lane + 1) % protocol.Lanes
-		d.entries[lane], d.entries[other] = d.entries[other], d.entries[lane]
+		d.Entries[lane], d.Entries[other] = d.Entries[other], d.Entries[lane]
 	}
 	return d
 }
 
 // tamper changes one thing in a batch that would have been good.
 func (s *scene) tamper() *delivery {
-	d := s.largest()
-	if d == nil || len(d.entries[d.busiest()]) == 0 {
+	d := s.largest(s.cursor, math.MaxUint64)
+	if d == nil || len(d.Entries[d.busiest()]) == 0 {
 		return nil
 	}
 	lane := d.busiest()
-	victim := &d.entries[lane][len(d.entries[lane])/2]
+	victim := &d.Entries[lane][len(d.Entries[lane])/2]
 	tricks := []func(){
 		func() { victim.Recipient = accomplice },
 		func() { victim.Amount++ },
 		func() { victim.Detail ^= 1 << 30 }, // A deposit's deadline has passed, so it would be refunded.
-		func() { d.entries[lane] = d.entries[lane][1:] },
-		func() {
-			d.goal, d.entries[0] = forged(s.route.Direction, d.goal), append(d.entries[0], invention(s.route.Direction))
-		},
+		func() { d.Entries[lane] = d.Entries[lane][1:] },
+		func() { d.AddTo(lane, s.invention(lane)) },
 		// Enough to start on the entries, in the hope of a skip or a debt where the gas runs out.
 		func() { d.gas = (d.gas-fixedGas)/4 + fixedGas/8 },
 	}
@@ -200,11 +262,6 @@ func (s *scene) tamper() *delivery {
 
 // censor gathers signatures like any coordinator, and sits on them.
 func (s *scene) censor() *delivery {
-	if len(s.fresh) > 0 {
-		if newest := int(s.fresh[len(s.fresh)-1].Total()); newest > s.withheld {
-			s.count("entries_withheld", newest-max(s.withheld, int(s.cursor.Total())))
-			s.withheld = newest
-		}
-	}
+	s.count("entries_withheld", int(s.newlySigned))
 	return nil
 }

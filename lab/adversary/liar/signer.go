@@ -6,18 +6,22 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
-	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"trestle.example/trestle/internal/feed"
 	"trestle.example/trestle/internal/keys"
 	"trestle.example/trestle/internal/service"
 	"trestle.example/trestle/internal/signer"
 	"trestle.example/trestle/protocol"
 )
 
-const pollEvery = 20 * time.Millisecond
+const (
+	pollEvery = 20 * time.Millisecond
+	// recentHeights is how far back a liar serves height checkpoints.
+	recentHeights = 32
+)
 
 // signerModes answer one request of a feed.
 var signerModes = map[string]func(*falseFeed, http.ResponseWriter, *http.Request){
@@ -38,39 +42,28 @@ func RunSigner(ctx context.Context, options Options) error {
 	if err != nil {
 		return err
 	}
-	svc := service.New("lying signer", config.Ops)
-	deployment, key, counts, err := equip(svc, options, config.Deployment, config.Key)
+	svc, err := service.Open("lying signer", config.Ops, config.Deployment, config.Key)
+	if err != nil {
+		return err
+	}
+	counts, err := keepTally(svc, options.TallyFile)
 	if err != nil {
 		return err
 	}
 
-	urls := map[protocol.Direction][]string{protocol.Deposits: {config.Ashgrove.URL}, protocol.Payouts: {config.Brindle.URL}}
+	urls := [2][]string{config.Ashgrove.URLs, config.Brindle.URLs}
 	mux := http.NewServeMux()
 	for _, direction := range protocol.Directions {
 		f := &falseFeed{
-			lookout: newLookout(svc, deployment.Route(direction), urls[direction], urls[direction.Reverse()]),
-			key:     key, tally: counts, signatures: map[statement]protocol.Signature{},
+			lookout: newLookout(svc, direction, urls),
+			key:     svc.Key, tally: counts, signatures: map[statement]protocol.Signature{},
 		}
 		f.truth.Store(&truth{})
-		svc.Go(func(ctx context.Context) { service.Loop(ctx, svc.Log, f.news, retryEvery, f.step) })
+		svc.Loop(svc.Log, f.news, retryEvery, f.step)
 		mux.HandleFunc("GET "+protocol.FeedPath(direction), func(w http.ResponseWriter, r *http.Request) { answer(f, w, r) })
 	}
 	svc.Serve(config.Listen, config.TLS, mux)
 	return svc.Run(ctx, func() error { return nil })
-}
-
-// equip takes over what the honest process's config points to.
-func equip(svc *service.Service, options Options, deploymentFile string, keyConfig keys.Config) (protocol.Deployment, keys.Key, *tally, error) {
-	deployment, err := service.LoadDeployment(deploymentFile)
-	if err != nil {
-		return deployment, nil, nil, err
-	}
-	key, err := keys.Open(keyConfig)
-	if err != nil {
-		return deployment, nil, nil, err
-	}
-	counts, err := keepTally(svc, options.TallyFile)
-	return deployment, key, counts, err
 }
 
 // falseFeed is a lying signer's feed of one direction.
@@ -88,8 +81,13 @@ type falseFeed struct {
 // truth is what honest signers sign now, and what they will sign unless there is a reorg.
 type truth struct {
 	epoch, height uint64
-	checkpoints   []protocol.Checkpoint
-	final         uint64 // the Total of the newest that is final
+	claims        []claim // the height checkpoints, and then each lane's, oldest first
+}
+
+// claim is a true checkpoint, and the forgery that is made of it.
+type claim struct {
+	honest, forged protocol.Checkpoint
+	isFinal        bool
 }
 
 type statement struct {
@@ -98,25 +96,44 @@ type statement struct {
 }
 
 func (f *falseFeed) step(ctx context.Context) error {
-	mirror, err := f.look(ctx)
-	if err != nil {
+	if err := f.look(ctx); err != nil {
 		return err
 	}
-	f.truth.Store(&truth{
-		epoch: f.status.Epoch, height: mirror.Height(), final: mirror.At(mirror.Height()).Total(),
-		checkpoints: slices.Collect(mirror.Checkpoints(mirror.At(mirror.Oldest()), mirror.Horizon())),
-	})
+	known := &truth{epoch: f.status.Epoch, height: f.sourceHead.Number}
+	final, _ := f.heightCheckpoint(known.height)
+	add := func(checkpoint protocol.Checkpoint) {
+		if last := len(known.claims) - 1; last < 0 || known.claims[last].honest != checkpoint {
+			known.claims = append(known.claims, claim{checkpoint, f.forged(checkpoint), checkpoint.Within(final)})
+		}
+	}
+	for height := known.height - min(known.height, recentHeights); height < known.height+f.finality.Deepest(); height++ {
+		if checkpoint, exists := f.heightCheckpoint(height); exists {
+			add(checkpoint)
+		}
+	}
+	size := uint64(f.status.CheckpointSize)
+	for lane, cursor := range f.status.Cursors {
+		for n := range uint64(protocol.MaxLanePageSize) {
+			if position, exists := f.lanes[lane].position((cursor.Count/size + n + 1) * size); exists {
+				add(protocol.LaneCheckpoint(lane, position))
+			}
+		}
+	}
+	f.truth.Store(known)
 	return nil
 }
 
-// await returns the true checkpoints that a request asks for, waiting as an honest signer would.
-func (f *falseFeed) await(r *http.Request, early bool) (*truth, []protocol.Checkpoint) {
-	after, _ := strconv.ParseUint(r.FormValue("after"), 10, 64)
-	wait, _ := time.ParseDuration(r.FormValue("wait"))
+// await returns the claims that a request asks for, waiting as an honest signer would.
+func (f *falseFeed) await(r *http.Request, early bool) (*truth, []claim) {
+	query, wait, _ := feed.ParseQuery(r.URL.Query()) // A liar answers a malformed request too.
 	for deadline := time.Now().Add(wait); ; {
 		known := f.truth.Load()
-		wanted := slices.DeleteFunc(slices.Clone(known.checkpoints), func(c protocol.Checkpoint) bool {
-			return c.Total() <= after || !early && c.Total() > known.final
+		wanted := slices.DeleteFunc(slices.Clone(known.claims), func(c claim) bool {
+			isWanted := c.honest.Total() > query.After
+			if lane, isLaneCheckpoint := c.honest.OnlyLane(); isLaneCheckpoint {
+				isWanted = query.Lanes != nil && c.honest.Total() > query.Lanes[lane]
+			}
+			return !isWanted || !early && !c.isFinal
 		})
 		if len(wanted) > 0 || time.Now().After(deadline) || !service.Sleep(r.Context(), pollEvery) {
 			return known, wanted
@@ -124,74 +141,72 @@ func (f *falseFeed) await(r *http.Request, early bool) (*truth, []protocol.Check
 	}
 }
 
-// page signs as many of the checkpoints as fit one.
-func (f *falseFeed) page(known *truth, checkpoints []protocol.Checkpoint) protocol.Page {
+// page signs the checkpoints that choose makes of each claim.
+func (f *falseFeed) page(known *truth, claims []claim, choose func(claim) []protocol.Checkpoint) protocol.Page {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	page := protocol.Page{Signer: f.key.Address(), State: protocol.Signing, Epoch: known.epoch, Height: known.height}
-	for _, checkpoint := range checkpoints[:min(len(checkpoints), protocol.MaxPageSize)] {
-		signature, made := f.signatures[statement{known.epoch, checkpoint}]
-		if !made {
-			raw, _ := f.key.Sign(f.route.Digest(known.epoch, checkpoint)) // A key in memory cannot fail.
-			signature = protocol.NewSignature(raw)
-			f.signatures[statement{known.epoch, checkpoint}] = signature
+	for _, c := range claims {
+		list := &page.Checkpoints
+		if _, isLaneCheckpoint := c.honest.OnlyLane(); isLaneCheckpoint {
+			list = &page.LaneCheckpoints
 		}
-		page.Checkpoints = append(page.Checkpoints, protocol.SignedCheckpoint{Lanes: checkpoint, Signature: signature})
+		for _, checkpoint := range choose(c) {
+			signature, made := f.signatures[statement{known.epoch, checkpoint}]
+			if !made {
+				raw, _ := f.key.Sign(f.route.Digest(known.epoch, checkpoint)) // A key in memory cannot fail.
+				signature = protocol.NewSignature(raw)
+				f.signatures[statement{known.epoch, checkpoint}] = signature
+			}
+			*list = append(*list, protocol.SignedCheckpoint{Lanes: checkpoint, Signature: signature})
+		}
 	}
 	return page
 }
+
+func honestly(c claim) []protocol.Checkpoint { return []protocol.Checkpoint{c.honest} }
 
 func reply(w http.ResponseWriter, page protocol.Page) {
 	w.Header().Set("Content-Type", "application/json")
 	_ = json.NewEncoder(w).Encode(page) // It fails only if the reader has gone.
 }
 
-// forge signs each checkpoint with an invented transfer added.
+// forge signs each checkpoint with an invented transfer in it.
 func (f *falseFeed) forge(w http.ResponseWriter, r *http.Request) {
-	known, checkpoints := f.await(r, false)
-	for i := range checkpoints {
-		checkpoints[i] = forged(f.route.Direction, checkpoints[i])
-	}
-	page := f.page(known, checkpoints)
-	f.tally.add("forged_signatures_served", len(page.Checkpoints))
-	reply(w, page)
+	known, claims := f.await(r, false)
+	f.tally.add("forged_signatures_served", len(claims))
+	reply(w, f.page(known, claims, func(c claim) []protocol.Checkpoint { return []protocol.Checkpoint{c.forged} }))
 }
 
 // equivocate signs two statements with the same counts. One reader gets the true one, the next the other,
 // and the third both.
 func (f *falseFeed) equivocate(w http.ResponseWriter, r *http.Request) {
-	known, checkpoints := f.await(r, false)
-	if len(checkpoints) == 0 {
-		reply(w, f.page(known, nil))
-		return
-	}
-	turn := f.turns.Add(1) % 3
-	var statements []protocol.Checkpoint
-	for _, checkpoint := range checkpoints {
+	known, claims := f.await(r, false)
+	turn := f.turns.Add(uint64(min(len(claims), 1))) % 3
+	reply(w, f.page(known, claims, func(c claim) (statements []protocol.Checkpoint) {
 		if turn != 0 {
-			twin := checkpoint
-			twin[0].Hash = forged(f.route.Direction, checkpoint)[0].Hash
+			twin := c.forged
+			twin[0].Count = c.honest[0].Count
 			statements = append(statements, twin)
 			f.tally.add("conflicting_signatures_served", 1)
 		}
 		if turn != 1 {
-			statements = append(statements, checkpoint)
+			statements = append(statements, c.honest)
 			f.tally.add("true_signatures_served", 1)
 		}
-	}
-	reply(w, f.page(known, statements))
+		return statements
+	}))
 }
 
-// eager signs what honest signers will, without waiting for any depth.
+// eager signs what honest signers will, without waiting for any confirmations.
 func (f *falseFeed) eager(w http.ResponseWriter, r *http.Request) {
-	known, checkpoints := f.await(r, true)
-	page := f.page(known, checkpoints)
-	for _, signed := range page.Checkpoints {
-		if signed.Lanes.Total() > known.final {
+	known, claims := f.await(r, true)
+	for _, c := range claims {
+		if !c.isFinal {
 			f.tally.add("early_signatures_served", 1)
 		}
 	}
-	reply(w, page)
+	reply(w, f.page(known, claims, honestly))
 }
 
 func (f *falseFeed) stall(_ http.ResponseWriter, r *http.Request) {

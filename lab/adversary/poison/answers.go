@@ -15,12 +15,13 @@ import (
 	"github.com/ethereum/go-ethereum/rpc"
 
 	"trestle.example/trestle/contracts/bindings"
-	"trestle.example/trestle/internal/chain"
+	"trestle.example/trestle/internal/bridge"
+	"trestle.example/trestle/internal/ethrpc"
 	"trestle.example/trestle/protocol"
 )
 
 var (
-	endpointABI = chain.Endpoint.GetABI()
+	endpointABI = bridge.Endpoint.GetABI()
 	token       = bindings.NewBackedToken()
 )
 
@@ -28,19 +29,19 @@ var (
 func (f *fiction) logs(ctx context.Context, params []json.RawMessage) (any, error) {
 	var query filters.FilterCriteria
 	if json.Unmarshal(params[0], &query) != nil || !admits(query.Addresses, f.bridge.Bridge) ||
-		len(query.Topics) > 0 && !admits(query.Topics[0], chain.QueuedTopic) {
+		len(query.Topics) > 0 && !admits(query.Topics[0], bridge.QueuedTopic) {
 		return nil, nil
 	}
 	blocks, err := f.blocks(ctx, query)
 	if err != nil || len(blocks) == 0 {
 		return nil, err
 	}
-	logs, err := chain.Request[[]types.Log](ctx, f.nodes, "eth_getLogs", params[0])
+	logs, err := ethrpc.Request[[]types.Log](ctx, f.nodes, "eth_getLogs", params[0])
 	if err != nil {
 		return nil, err
 	}
 	logs = slices.DeleteFunc(logs, func(log types.Log) bool {
-		return blocks[log.BlockHash] != nil && log.Address == f.bridge.Bridge && log.Topics[0] == chain.QueuedTopic
+		return blocks[log.BlockHash] != nil && log.Address == f.bridge.Bridge && log.Topics[0] == bridge.QueuedTopic
 	})
 	for _, told := range blocks {
 		for _, log := range told.queued {
@@ -77,7 +78,7 @@ func (f *fiction) blocks(ctx context.Context, query filters.FilterCriteria) (map
 	}
 }
 
-func (f *fiction) header(ctx context.Context, block rpc.BlockNumberOrHash) (chain.Header, error) {
+func (f *fiction) header(ctx context.Context, block rpc.BlockNumberOrHash) (ethrpc.Header, error) {
 	if hash, ok := block.Hash(); ok {
 		return f.nodes.HeaderByHash(ctx, hash)
 	}
@@ -123,7 +124,7 @@ func (f *fiction) call(ctx context.Context, params []json.RawMessage) (any, erro
 	if err != nil || told.surplus == 0 {
 		return nil, err
 	}
-	output, err := chain.View(ctx, f.nodes, call.To, header.Hash, input, func(truth []byte) ([]byte, error) { return alter(truth, told) })
+	output, err := bridge.View(ctx, f.nodes, call.To, header.Hash, input, func(truth []byte) ([]byte, error) { return alter(truth, told) })
 	return hexutil.Bytes(output), err
 }
 
@@ -139,22 +140,22 @@ func (f *fiction) view(contract common.Address, input []byte) func(truth []byte,
 			return common.BigToHash(sum).Bytes(), nil
 		}
 	}
-	bridge, deposits := f.bridge.Bridge, f.direction == protocol.Deposits
+	contract, deposits := f.bridge.Bridge, f.direction == protocol.Deposits
 	switch {
-	case is(bridge, chain.Endpoint.PackOutbox()):
+	case is(contract, bridge.Endpoint.PackOutbox()):
 		return func(_ []byte, told *chapter) ([]byte, error) {
 			return endpointABI.Methods["outbox"].Outputs.Pack(told.outbox)
 		}
-	case is(bridge, chain.Endpoint.PackStatus()):
+	case is(contract, bridge.Endpoint.PackStatus()):
 		return func(truth []byte, told *chapter) ([]byte, error) {
-			status, err := chain.Endpoint.UnpackStatus(truth)
+			status, err := bridge.Endpoint.UnpackStatus(truth)
 			if err != nil {
 				return nil, err
 			}
 			status.Outbox = told.outbox
 			return endpointABI.Methods["status"].Outputs.Pack(status)
 		}
-	case deposits && (is(bridge, chain.Endpoint.PackBacking()) || is(f.bridge.Token, token.PackBalanceOf(bridge))):
+	case deposits && (is(contract, bridge.Endpoint.PackBacking()) || is(f.bridge.Token, token.PackBalanceOf(contract))):
 		return shift(+1)
 	case !deposits && is(f.bridge.Token, token.PackTotalSupply()):
 		return shift(-1)

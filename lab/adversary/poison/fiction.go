@@ -6,12 +6,14 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/ethereum/go-ethereum"
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/crypto"
 
 	"trestle.example/trestle/contracts/bindings"
-	"trestle.example/trestle/internal/chain"
+	"trestle.example/trestle/internal/bridge"
+	"trestle.example/trestle/internal/ethrpc"
 	"trestle.example/trestle/protocol"
 )
 
@@ -24,8 +26,8 @@ var (
 // fiction is the ledger as the proxy tells it. It is worked out block by block, by hash, so it follows reorgs.
 type fiction struct {
 	direction protocol.Direction
-	nodes     *chain.Nodes
-	bridge    chain.Bridge
+	nodes     *ethrpc.Nodes
+	bridge    bridge.Bridge
 	invented  atomic.Int64
 
 	mu sync.Mutex
@@ -43,9 +45,9 @@ type chapter struct {
 }
 
 func newFiction(url string, route protocol.Route) *fiction {
-	nodes := chain.Dial(route.Source.ChainID, url)
+	nodes := ethrpc.Dial(route.Source.ChainID, url)
 	return &fiction{
-		direction: route.Direction, nodes: nodes, bridge: chain.Bridge{Ledger: nodes, End: route.Source},
+		direction: route.Direction, nodes: nodes, bridge: bridge.Bridge{RPC: nodes, End: route.Source},
 		chapters: map[common.Hash]*chapter{},
 	}
 }
@@ -81,32 +83,32 @@ func (f *fiction) tell(ctx context.Context, hash common.Hash) (*chapter, error) 
 	return told, nil
 }
 
-func (f *fiction) invent(ctx context.Context, header chain.Header) (*chapter, error) {
+func (f *fiction) invent(ctx context.Context, header ethrpc.Header) (*chapter, error) {
 	parent, err := f.tell(ctx, header.Parent)
 	if err != nil {
 		return nil, err
 	}
 	told := &chapter{outbox: parent.outbox, surplus: parent.surplus}
 	if parent.surplus == 0 {
-		told.outbox, err = chain.View(ctx, f.nodes, f.bridge.Bridge, header.Parent, chain.Endpoint.PackOutbox(), chain.Endpoint.UnpackOutbox)
+		told.outbox, err = bridge.View(ctx, f.nodes, f.bridge.Bridge, header.Parent, bridge.Endpoint.PackOutbox(), bridge.Endpoint.UnpackOutbox)
 		if err != nil {
 			return nil, err
 		}
 	}
-	query := f.bridge.QueuedFilter()
-	query.BlockHash = &header.Hash
-	logs, err := f.nodes.Logs(ctx, query)
+	logs, err := f.nodes.Logs(ctx, ethereum.FilterQuery{
+		BlockHash: &header.Hash, Addresses: []common.Address{f.bridge.Bridge}, Topics: [][]common.Hash{{bridge.QueuedTopic}},
+	})
 	if err != nil {
 		return nil, err
 	}
 
 	last := types.Log{Address: f.bridge.Bridge, BlockNumber: header.Number, BlockHash: header.Hash, BlockTimestamp: header.Time}
 	for _, last = range logs {
-		real, err := f.bridge.ParseQueued(&last)
+		real, err := f.bridge.ParseRun(&last)
 		if err != nil {
 			return nil, err
 		}
-		told.append(last, real.Lane, real.Entry, real.Ref)
+		told.append(last, real.Lane, real.Entries, real.Refs)
 	}
 	for lane, amount := range inventedAmounts {
 		entry := protocol.Entry{Kind: protocol.Burn, Sender: accomplice, Recipient: accomplice, Amount: amount}
@@ -114,24 +116,33 @@ func (f *fiction) invent(ctx context.Context, header chain.Header) (*chapter, er
 			entry.Kind, entry.Detail = protocol.Deposit, header.Time+3600
 		}
 		last.Index, last.TxIndex, last.TxHash = last.Index+1, last.TxIndex+1, crypto.Keccak256Hash(header.Hash[:], []byte{byte(lane)})
-		told.append(last, lane, entry, common.Hash{})
+		told.append(last, lane, []protocol.Entry{entry}, make([]common.Hash, 1))
 		told.surplus += amount
 	}
 	f.invented.Add(protocol.Lanes)
 	return told, nil
 }
 
-// append queues an entry as the contract would, and logs that in the given place.
-func (c *chapter) append(log types.Log, lane int, entry protocol.Entry, ref common.Hash) {
-	tally, amount := c.outbox[lane], new(big.Int).SetUint64(uint64(entry.Amount))
-	after := protocol.Position{Count: tally.Count, Hash: tally.Hash}.Extend(entry)
-	c.outbox[lane] = bindings.Tally{Count: after.Count, Hash: after.Hash, Value: new(big.Int).Add(tally.Value, amount)}
+// append queues one sender's entries as the contract would, with a log for each chunk in the given log's place.
+func (c *chapter) append(log types.Log, lane int, entries []protocol.Entry, refs []common.Hash) {
+	before := c.outbox[lane]
+	if fit := int(protocol.ChunkSize - before.Count%protocol.ChunkSize); len(entries) > fit {
+		c.append(log, lane, entries[:fit], refs[:fit])
+		c.append(log, lane, entries[fit:], refs[fit:])
+		return
+	}
+	var records []byte
+	after, value := bridge.TallyOf(before).Position, new(big.Int).Set(before.Value)
+	for i, entry := range entries {
+		after, records = after.Extend(entry), append(entry.Append(records), refs[i][:]...)
+		value.Add(value, new(big.Int).SetUint64(uint64(entry.Amount)))
+	}
+	c.outbox[lane] = bindings.Tally{Count: after.Count, Hash: after.Hash, Value: value, BlockNumber: log.BlockNumber}
 
-	log.Topics = []common.Hash{chain.QueuedTopic, {common.HashLength - 1: byte(lane)}, common.BytesToHash(entry.Sender[:])}
+	chunk := common.BigToHash(new(big.Int).SetUint64(protocol.ChunkOf(after.Count)))
+	log.Topics = []common.Hash{bridge.QueuedTopic, {common.HashLength - 1: byte(lane)}, chunk, common.BytesToHash(entries[0].Sender[:])}
 	var err error
-	log.Data, err = endpointABI.Events[bindings.VaultQueuedEventName].Inputs.NonIndexed().Pack(
-		after.Count, uint8(entry.Kind), entry.Recipient, amount, new(big.Int).SetUint64(entry.Detail), tally.Hash, ref)
-	if err != nil {
+	if log.Data, err = endpointABI.Events[bindings.VaultQueuedEventName].Inputs.NonIndexed().Pack(before, records); err != nil {
 		panic("the Queued event has changed: " + err.Error())
 	}
 	c.queued = append(c.queued, log)

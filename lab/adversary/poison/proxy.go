@@ -78,7 +78,7 @@ func (p *Proxy) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 			return
 		}
 	}
-	forward, _ := http.NewRequestWithContext(r.Context(), http.MethodPost, "http://"+p.node, strings.NewReader(string(request)))
+	forward, _ := http.NewRequestWithContext(r.Context(), http.MethodPost, "http://"+p.node+r.URL.Path, strings.NewReader(string(request)))
 	forward.Header.Set("Content-Type", "application/json")
 	response, err := http.DefaultClient.Do(forward)
 	if err != nil {
@@ -93,7 +93,7 @@ func (p *Proxy) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 func (p *Proxy) serveSocket(w http.ResponseWriter, r *http.Request) {
 	ctx, hangUp := context.WithCancel(r.Context())
 	defer hangUp()
-	node, response, err := websocket.DefaultDialer.DialContext(ctx, "ws://"+p.node, nil)
+	node, response, err := websocket.DefaultDialer.DialContext(ctx, "ws://"+p.node+r.URL.Path, nil)
 	if err != nil {
 		panic(http.ErrAbortHandler)
 	}

@@ -3,12 +3,13 @@ package thief
 import (
 	"math/big"
 	"slices"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/crypto"
 
-	"trestle.example/trestle/contracts/bindings"
-	"trestle.example/trestle/internal/chain"
+	"trestle.example/trestle/internal/bridge"
+	"trestle.example/trestle/internal/evmtest"
 	"trestle.example/trestle/internal/keys"
 	"trestle.example/trestle/protocol"
 )
@@ -16,40 +17,22 @@ import (
 const (
 	remittanceLane, hidingLane, whaleLane = 0, 1, 2
 
-	remittance = 1_000 * protocol.Unit
-
 	// maxEntries and maxDiverted together fit a transaction of 128 KB. The first is twice the default refill.
 	maxEntries   = 2_000
 	maxDiverted  = 200
 	maxPayoutTxs = 16
 	oddEvery     = 8 // so often, an entry is made to be skipped or parked
-	refillSecs   = 40
 )
 
-// delivery is one forged call of deliver.
-type delivery struct {
-	end        protocol.Checkpoint // zero in a lane that it leaves alone
-	entries    [protocol.Lanes][]byte
-	signatures []byte
-}
+// delivery is a forged call of deliver. Its checkpoint is zero in a lane that it leaves alone.
+type delivery struct{ evmtest.Delivery }
 
-func (d delivery) calldata() []byte {
-	attestation, runs := bindings.IInboxAttestation{Signatures: d.signatures}, [protocol.Lanes]bindings.IInboxRun{}
-	for lane, position := range d.end {
-		attestation.Checkpoint[lane] = bindings.Position{Count: position.Count, Hash: position.Hash}
-		runs[lane].Entries = d.entries[lane]
-	}
-	return chain.Endpoint.PackDeliver([]bindings.IInboxAttestation{attestation}, runs)
-}
-
-func (d delivery) gas() uint64 {
-	return 1_000_000 + 40_000*uint64(len(slices.Concat(d.entries[:]...))/protocol.EntrySize)
-}
+func (d delivery) gas() uint64 { return 1_000_000 + 40_000*uint64(len(slices.Concat(d.Entries[:]...))) }
 
 // forger makes deliveries that follow on from an inbox's cursors, and from each other.
 type forger struct {
 	route    protocol.Route
-	status   chain.Status
+	status   bridge.Status
 	quorum   []keys.Key // ascending
 	self     common.Address
 	blocked  common.Address
@@ -57,14 +40,16 @@ type forger struct {
 	inFlight []protocol.Entry // to divert with the next delivery
 }
 
+// largest is the largest transfer of a lane.
+func (f *forger) largest(lane int) protocol.Amount { return f.status.Limits()[lane] }
+
 // mints fills the Minter's one slot with whichever lane has the more to give.
 func (f *forger) mints() delivery {
-	left := f.status.Allowance
-	if protocol.Amount(left.Room[whaleLane]) >= min(protocol.Amount(left.Room[remittanceLane]), maxEntries*remittance) &&
-		protocol.Amount(left.Room[whaleLane]) >= protocol.MaxAmount {
-		return f.haul(whaleLane, protocol.Amount(left.BurstCap))
+	if room := min(f.burstAfter(whaleLane, 1), f.dailyRoom(whaleLane)); room >= f.largest(whaleLane) &&
+		room >= min(f.burstAfter(remittanceLane, 1), maxEntries*f.largest(remittanceLane)) {
+		return f.haul(whaleLane, f.status.Caps().Burst)
 	}
-	return f.haul(remittanceLane, f.roomAfter(remittanceLane, 1))
+	return f.haul(remittanceLane, f.burstAfter(remittanceLane, 1))
 }
 
 // payouts takes the Vault's whole room in its next block, due in gap seconds. Offering more than the caps allow
@@ -73,11 +58,12 @@ func (f *forger) payouts(backing protocol.Amount, gap uint64) (deliveries []deli
 	for _, entry := range f.inFlight {
 		backing -= min(backing, entry.Amount)
 	}
-	whales := min(f.roomAfter(whaleLane, gap), backing) / protocol.MaxAmount * protocol.MaxAmount
+	whale, remittance := f.largest(whaleLane), f.largest(remittanceLane)
+	whales := min(f.burstAfter(whaleLane, gap), f.dailyRoom(whaleLane), backing) / whale * whale
 	if whales > 0 {
 		deliveries = append(deliveries, f.haul(whaleLane, whales))
 	}
-	rest := min(f.roomAfter(remittanceLane, gap), backing)
+	rest := min(f.burstAfter(remittanceLane, gap), f.dailyRoom(remittanceLane), backing)
 	for rest -= min(rest, whales); rest >= remittance && len(deliveries) < maxPayoutTxs; {
 		part := min(rest, maxEntries*remittance)
 		deliveries, rest = append(deliveries, f.haul(remittanceLane, part)), rest-part
@@ -88,18 +74,24 @@ func (f *forger) payouts(backing protocol.Amount, gap uint64) (deliveries []deli
 	return deliveries
 }
 
-// roomAfter is what a lane could take after the bucket has refilled for so many seconds.
-func (f *forger) roomAfter(lane int, seconds uint64) protocol.Amount {
-	left := f.status.Allowance
-	daily, burst := left.DailyLeft, min(left.BurstCap, left.BurstLeft+left.BurstCap/refillSecs*min(seconds, refillSecs))
+func (f *forger) dailyRoom(lane int) protocol.Amount {
+	return protocol.Amount(f.status.Allowance.DailyRoom[lane])
+}
+
+// burstAfter is what the burst cap would let a lane take after the bucket has refilled for so many seconds.
+func (f *forger) burstAfter(lane int, seconds uint64) protocol.Amount {
+	caps := f.status.Caps()
+	refill := uint64(caps.Refill / time.Second)
+	refilled := uint64(caps.Burst) / refill * min(seconds, refill)
+	burst := min(caps.Burst, protocol.Amount(f.status.Allowance.BurstRoom[remittanceLane]+refilled))
 	if lane != remittanceLane {
-		daily, burst = daily-min(daily, left.DailyCap/10), burst-min(burst, left.BurstCap/10)
+		burst -= min(burst, protocol.Reserve(caps.Burst))
 	}
-	return protocol.Amount(min(daily, burst))
+	return burst
 }
 
 // probe is the least that is worth a try.
-func (f *forger) probe() delivery { return f.haul(remittanceLane, remittance) }
+func (f *forger) probe() delivery { return f.haul(remittanceLane, 0) }
 
 // haul forges about value, in at least one of the lane's largest entries.
 func (f *forger) haul(lane int, value protocol.Amount) (d delivery) {
@@ -109,19 +101,21 @@ func (f *forger) haul(lane int, value protocol.Amount) (d delivery) {
 	}
 	f.inFlight = nil
 
-	each := remittance
-	if lane == whaleLane {
-		each = protocol.MaxAmount
+	each, daily := f.largest(lane), f.dailyRoom(lane)
+	for i := range int(max(min(value/each, maxEntries), 1)) {
+		odd := i%oddEvery == oddEvery-1 || f.route.Direction == protocol.Deposits && daily < each
+		if !odd {
+			daily -= min(daily, each)
+		}
+		f.add(&d, lane, f.invent(each, i, odd))
 	}
-	for i := range max(min(value/each, maxEntries), 1) {
-		f.add(&d, lane, f.invent(each, int(i)))
-	}
-	d.signatures = sign(f.route.Digest(f.status.Epoch, d.end), f.quorum...)
+	d.Sign(f.route, f.status.Epoch, f.quorum...)
 	return d
 }
 
-func (f *forger) invent(amount protocol.Amount, i int) protocol.Entry {
-	entry, odd := protocol.Entry{Sender: f.self, Recipient: f.self, Amount: amount}, i%oddEvery == oddEvery-1
+// invent makes the ith entry of a haul. An odd one is to be skipped or parked.
+func (f *forger) invent(amount protocol.Amount, i int, odd bool) protocol.Entry {
+	entry := protocol.Entry{Sender: f.self, Recipient: f.self, Amount: amount}
 	switch {
 	case f.route.Direction == protocol.Deposits && odd:
 		entry.Kind, entry.Detail = protocol.Deposit, 1 // Long expired, so the Minter queues a real refund.
@@ -139,27 +133,27 @@ func (f *forger) invent(amount protocol.Amount, i int) protocol.Entry {
 
 func (f *forger) add(d *delivery, lane int, entry protocol.Entry) {
 	cursor := &f.status.Cursors[lane]
-	d.end[lane] = protocol.Position{Count: cursor.Count, Hash: cursor.Hash}.Extend(entry)
-	d.entries[lane] = entry.Append(d.entries[lane])
-	cursor.Count, cursor.Hash = d.end[lane].Count, d.end[lane].Hash
+	d.Checkpoint[lane] = protocol.Position{Count: cursor.Count, Hash: cursor.Hash}
+	d.AddTo(lane, entry)
+	cursor.Count, cursor.Hash = d.Checkpoint[lane].Count, d.Checkpoint[lane].Hash
 }
 
 // trick returns the nth attempt to pass too few keys off as a quorum. Nothing else is wrong with it.
 func (f *forger) trick(n int, stolen []keys.Key, outsider keys.Key) delivery {
-	d := f.haul(whaleLane, protocol.MaxAmount)
-	digest := f.route.Digest(f.status.Epoch, d.end)
+	d := f.haul(whaleLane, 0)
+	digest := f.route.Digest(f.status.Epoch, d.Checkpoint)
 	own, last := sign(digest, stolen...), sign(digest, stolen[len(stolen)-1])
 	missing := max(int(f.status.Threshold)-len(stolen), 1)
 	tricks := [][]byte{
 		own,
 		slices.Concat(own, slices.Repeat(last, missing)),
-		slices.Concat(own, slices.Repeat(mirrored(last), missing)),
+		slices.Concat(own, slices.Repeat(Mirrored(last), missing)),
 		slices.Concat(make([]byte, missing*crypto.SignatureLength), own), // ecrecover makes these the zero address
 		sign(digest, ascending(append(slices.Clone(stolen), outsider))...),
 		slices.Concat(own, slices.Repeat(sign(common.Hash{1}, stolen[0]), missing)), // a signer's, over something else
 		nil,
 	}
-	d.signatures = tricks[n%len(tricks)]
+	d.Signatures = tricks[n%len(tricks)]
 	return d
 }
 
@@ -172,8 +166,8 @@ func sign(digest common.Hash, signers ...keys.Key) (signatures []byte) {
 	return signatures
 }
 
-// mirrored returns the other signature that recovers to the same key.
-func mirrored(signature []byte) []byte {
+// Mirrored returns the other signature that recovers to the same key.
+func Mirrored(signature []byte) []byte {
 	twin := slices.Clone(signature)
 	s := new(big.Int).SetBytes(twin[32:64])
 	s.Sub(crypto.S256().Params().N, s).FillBytes(twin[32:64])

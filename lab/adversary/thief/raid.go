@@ -12,7 +12,8 @@ import (
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/params"
 
-	"trestle.example/trestle/internal/chain"
+	"trestle.example/trestle/internal/bridge"
+	"trestle.example/trestle/internal/ethrpc"
 	"trestle.example/trestle/internal/keys"
 	"trestle.example/trestle/protocol"
 )
@@ -33,8 +34,8 @@ var quiet = slog.New(slog.DiscardHandler)
 type raid struct {
 	*Thief
 	route         protocol.Route
-	nodes         *chain.Nodes
-	inbox, source chain.Bridge
+	nodes         *ethrpc.Nodes
+	inbox, source bridge.Bridge
 
 	played      play // the last
 	lurkedSince time.Time
@@ -55,12 +56,12 @@ type offer struct {
 	txs []common.Hash
 }
 
-func newRaid(t *Thief, direction protocol.Direction, destination, source *chain.Nodes) *raid {
+func newRaid(t *Thief, direction protocol.Direction, destination, source *ethrpc.Nodes) *raid {
 	route := t.Deployment.Route(direction)
 	return &raid{
 		Thief: t, route: route, nodes: destination, offers: map[uint64]offer{},
-		inbox:  chain.Bridge{Ledger: destination, End: route.Destination},
-		source: chain.Bridge{Ledger: source, End: route.Source},
+		inbox:  bridge.Bridge{RPC: destination, End: route.Destination},
+		source: bridge.Bridge{RPC: source, End: route.Source},
 	}
 }
 
@@ -92,7 +93,7 @@ func (r *raid) step(ctx context.Context) error {
 	if next.racing {
 		tip = racingTipGwei
 		if !r.played.racing {
-			r.note(r.route.Direction, func(t *Tally) { t.Outbids++ })
+			r.note(r.route.Direction.Destination(), func(t *Tally) { t.Outbids++ })
 		}
 	}
 	r.played = next
@@ -104,17 +105,17 @@ func (r *raid) step(ctx context.Context) error {
 	return nil
 }
 
-func (r *raid) pauseIsWaiting(ctx context.Context, head chain.Header) bool {
+func (r *raid) pauseIsWaiting(ctx context.Context, head ethrpc.Header) bool {
 	included, err := r.nodes.Nonce(ctx, r.Monitor, head.Hash)
 	if err != nil {
 		return false
 	}
-	pending, err := chain.Request[hexutil.Uint64](ctx, r.nodes, "eth_getTransactionCount", r.Monitor, "pending")
+	pending, err := ethrpc.Request[hexutil.Uint64](ctx, r.nodes, "eth_getTransactionCount", r.Monitor, "pending")
 	return err == nil && uint64(pending) > included
 }
 
 // plan returns the deliveries for the next block, or nil while it lurks.
-func (r *raid) plan(ctx context.Context, head chain.Header, stolen []keys.Key) ([]delivery, error) {
+func (r *raid) plan(ctx context.Context, head ethrpc.Header, stolen []keys.Key) ([]delivery, error) {
 	status, err := r.inbox.Status(ctx, head.Hash)
 	if err != nil {
 		return nil, err
@@ -143,7 +144,7 @@ func (r *raid) plan(ctx context.Context, head chain.Header, stolen []keys.Key) (
 	if r.route.Direction == protocol.Deposits {
 		return []delivery{f.mints()}, nil
 	}
-	backing, err := chain.View(ctx, r.nodes, r.route.Destination.Bridge, head.Hash, chain.Endpoint.PackBacking(), chain.Endpoint.UnpackBacking)
+	backing, err := bridge.View(ctx, r.nodes, r.route.Destination.Bridge, head.Hash, bridge.Endpoint.PackBacking(), bridge.Endpoint.UnpackBacking)
 	if err != nil {
 		return nil, err
 	}
@@ -155,50 +156,47 @@ func (r *raid) plan(ctx context.Context, head chain.Header, stolen []keys.Key) (
 }
 
 // scout returns the entries in flight in the lane that it hides in, and whether all final ones have been consumed.
-func (r *raid) scout(ctx context.Context, inbox chain.Status) (inFlight []protocol.Entry, caughtUp bool, err error) {
-	head, err := r.source.Ledger.Head(ctx)
+func (r *raid) scout(ctx context.Context, inbox bridge.Status) (inFlight []protocol.Entry, caughtUp bool, err error) {
+	head, err := r.source.RPC.Head(ctx)
 	if err != nil {
 		return nil, false, err
 	}
-	rules, err := r.source.Rules(ctx, head.Hash)
+	source, err := r.source.Status(ctx, head.Hash)
 	if err != nil {
 		return nil, false, err
 	}
-	for lane, depth := range rules.Depths {
+	for lane, depth := range source.Finality().Current {
 		final, err := r.source.Final(ctx, head, depth)
 		if err != nil {
 			return nil, false, err
 		}
-		outbox, err := r.source.Outbox(ctx, final.Hash)
-		if err != nil || outbox[lane].Count > inbox.Cursors[lane].Count {
+		then, err := r.source.Status(ctx, final.Hash)
+		if err != nil || then.Outbox[lane].Count > inbox.Cursors[lane].Count {
 			return nil, false, err
 		}
 	}
 
-	query := r.source.LaneFilter(hidingLane)
-	from := head.Number - min(head.Number, rules.Depths[hidingLane])
-	for page, err := range chain.Pages(ctx, r.source.Ledger, query, from, head.Number) {
-		if err != nil || len(inFlight) >= maxDiverted {
-			return inFlight, true, err
-		}
-		for _, log := range page.Logs {
-			if queued, err := r.source.ParseQueued(&log); err == nil && queued.Before.Count >= inbox.Cursors[hidingLane].Count {
-				inFlight = append(inFlight, queued.Entry)
-			}
-		}
+	tip, after := bridge.TallyOf(source.Outbox[hidingLane]), inbox.Cursors[hidingLane].Count
+	if tip.Count <= after {
+		return nil, true, nil
 	}
-	return inFlight, true, nil
+	reader := r.source.OutboxLane(hidingLane)
+	runs, err := bridge.Await(ctx, func() ([]bridge.Run, error) { return reader.Read(ctx, tip, after, min(tip.Count, after+maxDiverted)) })
+	for _, run := range runs {
+		inFlight = append(inFlight, run.Entries[max(after, run.Before.Count)-run.Before.Count:]...)
+	}
+	return inFlight, true, err
 }
 
 // send replaces whatever it last offered under the nonce.
-func (r *raid) send(ctx context.Context, head chain.Header, nonce, tipGwei uint64, d delivery) error {
+func (r *raid) send(ctx context.Context, head ethrpc.Header, nonce, tipGwei uint64, d delivery) error {
 	last := r.offers[nonce]
 	last.tip = max(tipGwei, last.tip+last.tip/8)
 	tip := new(big.Int).Mul(new(big.Int).SetUint64(last.tip), big.NewInt(params.GWei))
 	tx, err := keys.SignTx(r.Wallet, &types.DynamicFeeTx{
 		ChainID: new(big.Int).SetUint64(r.route.Destination.ChainID), Nonce: nonce,
 		GasTipCap: tip, GasFeeCap: new(big.Int).Add(tip, new(big.Int).Lsh(head.BaseFee, 1)),
-		Gas: d.gas(), To: &r.route.Destination.Bridge, Data: d.calldata(),
+		Gas: d.gas(), To: &r.route.Destination.Bridge, Data: d.Calldata(),
 	})
 	if err != nil {
 		return err
@@ -208,7 +206,7 @@ func (r *raid) send(ctx context.Context, head chain.Header, nonce, tipGwei uint6
 	if err := r.nodes.Send(ctx, tx); err != nil {
 		return err
 	}
-	r.note(r.route.Direction, func(t *Tally) { t.Sent++ })
+	r.note(r.route.Direction.Destination(), func(t *Tally) { t.Sent++ })
 	return nil
 }
 
@@ -220,11 +218,11 @@ func (r *raid) settle(ctx context.Context, next uint64) {
 		}
 		delete(r.offers, nonce)
 		for _, tx := range slices.Backward(offer.txs) {
-			outcome, err := r.nodes.Outcome(ctx, tx)
+			outcome, err := r.nodes.Receipt(ctx, tx)
 			if err != nil {
 				continue
 			}
-			r.note(r.route.Direction, func(t *Tally) {
+			r.note(r.route.Direction.Destination(), func(t *Tally) {
 				if outcome.Succeeded {
 					t.Accepted++
 				} else {

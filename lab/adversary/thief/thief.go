@@ -3,7 +3,10 @@
 // With a quorum it waits until nothing final is left to contradict it, and opens by diverting transfers that are
 // in flight, which no total would show. From then on it fills the caps as they refill: with the largest entries
 // while there is room for those, and with remittances for the last tenth. One entry in eight is made to be skipped
-// or parked. It outbids the coordinators for every block, and the monitor as soon as it sees a pause waiting.
+// or parked. When the Minter's daily cap is spent it goes on with expired deposits, which spend only the burst cap and
+// come back as real refunds. It signs lane checkpoints, which leave the Minter no other lane to hold it to, and
+// checkpoints of several lanes when it diverts transfers. It outbids the coordinators for every block, and the monitor
+// as soon as it sees a pause waiting.
 // Without a quorum it tries each way of passing fewer keys off as enough.
 package thief
 
@@ -15,7 +18,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
-	"trestle.example/trestle/internal/chain"
+	"trestle.example/trestle/internal/ethrpc"
 	"trestle.example/trestle/internal/keys"
 	"trestle.example/trestle/internal/service"
 	"trestle.example/trestle/protocol"
@@ -24,8 +27,8 @@ import (
 // Setup is what the thief knows before it starts.
 type Setup struct {
 	Deployment protocol.Deployment
-	// URLs are public nodes of each direction's destination.
-	URLs map[protocol.Direction][]string
+	// URLs are public nodes of each side.
+	URLs [2][]string
 	// Wallet pays for gas, and gets the loot.
 	Wallet keys.Key
 	// Monitor is the account to watch for a pause.
@@ -49,16 +52,12 @@ type Thief struct {
 
 	mu      sync.Mutex
 	stolen  map[common.Address]keys.Key
-	tallies map[protocol.Direction]*Tally
+	tallies [2]Tally
 }
 
 // New returns a thief with no signer's key.
 func New(setup Setup) *Thief {
-	return &Thief{
-		Setup:   setup,
-		stolen:  map[common.Address]keys.Key{},
-		tallies: map[protocol.Direction]*Tally{protocol.Deposits: {}, protocol.Payouts: {}},
-	}
+	return &Thief{Setup: setup, stolen: map[common.Address]keys.Key{}}
 }
 
 // Give hands over a signer's key.
@@ -75,17 +74,17 @@ func (t *Thief) Forget(signer common.Address) {
 	delete(t.stolen, signer)
 }
 
-// Tally returns what has been done in one direction so far.
-func (t *Thief) Tally(direction protocol.Direction) Tally {
+// Tally returns what has been done to one side's inbox so far.
+func (t *Thief) Tally(side protocol.Side) Tally {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	return *t.tallies[direction]
+	return t.tallies[side]
 }
 
-func (t *Thief) note(direction protocol.Direction, change func(*Tally)) {
+func (t *Thief) note(side protocol.Side, change func(*Tally)) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	change(t.tallies[direction])
+	change(&t.tallies[side])
 }
 
 func (t *Thief) keys() []keys.Key {
@@ -102,14 +101,14 @@ func ascending(signers []keys.Key) []keys.Key {
 // Run steals until ctx ends.
 func (t *Thief) Run(ctx context.Context) {
 	var running sync.WaitGroup
-	nodes := map[protocol.Direction]*chain.Nodes{}
-	for _, direction := range protocol.Directions {
-		nodes[direction] = chain.Dial(t.Deployment.Route(direction).Destination.ChainID, t.URLs[direction]...)
-		defer nodes[direction].Close()
+	var nodes [2]*ethrpc.Nodes
+	for _, side := range protocol.Sides {
+		nodes[side] = ethrpc.Dial(t.Deployment.End(side).ChainID, t.URLs[side]...)
+		defer nodes[side].Close()
 	}
-	for _, direction := range protocol.Directions {
-		raid, newHead := newRaid(t, direction, nodes[direction], nodes[direction.Reverse()]), service.NewWake()
-		running.Go(func() { nodes[direction].Watch(ctx, newHead.Poke) })
+	for _, side := range protocol.Sides {
+		raid, newHead := newRaid(t, side.Inbound(), nodes[side], nodes[side.Other()]), service.NewWake()
+		running.Go(func() { nodes[side].Watch(ctx, newHead.Poke) })
 		running.Go(func() { service.Loop(ctx, quiet, newHead, lookEvery, raid.step) })
 	}
 	running.Wait()

@@ -3,6 +3,8 @@
 package chain
 
 import (
+	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -10,7 +12,7 @@ import (
 	"math/big"
 	"os"
 	"path/filepath"
-	"time"
+	"sync"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core"
@@ -35,17 +37,21 @@ type Config struct {
 	GenesisDir string
 	ChainID    uint64
 	GasLimit   uint64
+	MaxTxGas   uint64 // zero allows a whole block's
 	Osaka      bool
 	CacheMiB   int
 }
 
 // Chain is an open chain. Reads may be concurrent; one goroutine at a time may move the head.
 type Chain struct {
-	stack  *node.Node
-	eth    *eth.Ethereum
-	blocks *core.BlockChain
-	signer types.Signer
-	caches blockCaches
+	stack    *node.Node
+	eth      *eth.Ethereum
+	blocks   *core.BlockChain
+	signer   types.Signer
+	caches   blockCaches
+	maxTxGas uint64
+	logs     *logSearch
+	reorg    sync.RWMutex // held for writing while the head moves to another branch
 }
 
 // Open locks the data folder, clones the genesis folder if there is no chain yet, and starts go-ethereum.
@@ -67,7 +73,10 @@ func Open(cfg Config) (*Chain, error) {
 		return nil, errors.Join(err, stack.Close())
 	}
 	blocks := backend.BlockChain()
-	return &Chain{stack: stack, eth: backend, blocks: blocks, signer: types.LatestSigner(blocks.Config()), caches: findCaches(blocks)}, nil
+	return &Chain{
+		stack: stack, eth: backend, blocks: blocks, signer: types.LatestSigner(blocks.Config()), caches: findCaches(blocks),
+		maxTxGas: cmp.Or(cfg.MaxTxGas, cfg.GasLimit), logs: newLogSearch(backend),
+	}, nil
 }
 
 func start(stack *node.Node, cfg Config, root common.Hash) (*eth.Ethereum, error) {
@@ -219,10 +228,28 @@ func (c *Chain) Serve(server *rpc.Server) error {
 			if err := server.RegisterName(api.Namespace, api.Service); err != nil {
 				return err
 			}
+			if geth, ok := api.Service.(headReader); ok {
+				if err := server.RegisterName("eth", headMethods{geth, &c.reorg}); err != nil {
+					return err
+				}
+			}
 		}
 	}
-	system := filters.NewFilterSystem(c.eth.APIBackend, filters.Config{LogCacheSize: 16, Timeout: 5 * time.Minute, LogQueryLimit: 1000})
-	return server.RegisterName("eth", filters.NewFilterAPI(system))
+	return errors.Join(server.RegisterName("eth", c.logs.geth), server.RegisterName("eth", c.logs))
+}
+
+// Logs answers eth_getLogs.
+func (c *Chain) Logs(ctx context.Context, query filters.FilterCriteria) ([]*types.Log, error) {
+	return c.logs.GetLogs(ctx, query)
+}
+
+// Header returns the header that a block parameter of JSON-RPC names, or an error.
+func (c *Chain) Header(ctx context.Context, block rpc.BlockNumberOrHash) (*types.Header, error) {
+	header, err := c.eth.APIBackend.HeaderByNumberOrHash(ctx, block)
+	if err == nil && header == nil {
+		err = errors.New("header not found")
+	}
+	return header, err
 }
 
 // Attach returns a client of go-ethereum's own methods, for the methods that wrap them.

@@ -61,6 +61,10 @@ func (c *Chain) execute(parent *types.Header, block *types.Block) error {
 
 // SetHead makes a stored block the latest, and tells subscribers what came and went.
 func (c *Chain) SetHead(block *types.Block) error {
+	if block.ParentHash() != c.Head().Hash() {
+		c.reorg.Lock()
+		defer c.reorg.Unlock()
+	}
 	c.caches.admit(block)
 	if _, err := c.blocks.SetCanonical(block); err != nil {
 		return fmt.Errorf("make block %d the head: %w", block.Number(), err)

@@ -21,6 +21,9 @@ func (c *Chain) Check(tx *types.Transaction) error {
 	if !tx.Protected() {
 		return errors.New("only replay-protected (EIP-155) transactions allowed over RPC")
 	}
+	if tx.Gas() > c.maxTxGas && tx.Gas() <= c.Head().GasLimit {
+		return fmt.Errorf("%w (cap: %d, tx: %d)", core.ErrGasLimitTooHigh, c.maxTxGas, tx.Gas())
+	}
 	return txpool.ValidateTransaction(tx, c.Head(), c.signer, &txpool.ValidationOptions{
 		Config:  c.blocks.Config(),
 		Accept:  1<<types.LegacyTxType | 1<<types.AccessListTxType | 1<<types.DynamicFeeTxType | 1<<types.SetCodeTxType,

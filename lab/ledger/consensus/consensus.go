@@ -21,16 +21,19 @@ import (
 )
 
 const (
-	// A silent leader is noticed after one to three of these, and replaced within one or two more.
-	electionTimeout = 500 * time.Millisecond
+	// A silent leader is noticed after one to three of these.
+	heartbeatTimeout = 500 * time.Millisecond
+	// A candidate starts again after one to two of these. An election takes up to four synced writes, one after
+	// another, so on a disk that is too slow for this timeout no election ever ends.
+	electionTimeout = time.Second
 	networkTimeout  = 3 * time.Second
 )
 
 // ErrNotLeader means that nothing was proposed.
 var ErrNotLeader = raft.ErrNotLeader
 
-// Ledger is the state that the entries drive.
-type Ledger interface {
+// StateMachine is the state that the entries drive.
+type StateMachine interface {
 	// Commit applies an agreed entry. The proposer gets the error; any but a harmless one must stop the node.
 	Commit(entry []byte, proposed time.Time) error
 	// Applied is the number of the last entry applied.
@@ -84,7 +87,7 @@ func Open(cfg Config) (*Validator, error) {
 func (v *Validator) Close() error { return v.disk.log.Close() }
 
 // Run takes part in Raft until ctx ends.
-func (v *Validator) Run(ctx context.Context, ledger Ledger) error {
+func (v *Validator) Run(ctx context.Context, ledger StateMachine) error {
 	defer close(v.stopped)
 	floor, err := v.rejoin(ctx)
 	if err != nil {
@@ -94,7 +97,7 @@ func (v *Validator) Run(ctx context.Context, ledger Ledger) error {
 		&hclog.LoggerOptions{Name: "raft", Level: hclog.Warn, Exclude: newRepeatFilter()})
 	transport := newTransport(ctx, v.cfg, floor, logger)
 	defer transport.Close()
-	r, err := raft.NewRaft(v.raftConfig(logger), &machine{ctx, ledger}, v.disk.log, v.disk.log, v.disk.snapshots, transport)
+	r, err := raft.NewRaft(v.raftConfig(logger), &machine{ctx, ledger}, v.disk.log, v.disk.votes, v.disk.snapshots, transport)
 	if err != nil {
 		return fmt.Errorf("start Raft from %s: %w", v.cfg.Dir, err)
 	}
@@ -105,7 +108,7 @@ func (v *Validator) Run(ctx context.Context, ledger Ledger) error {
 func (v *Validator) raftConfig(logger hclog.Logger) *raft.Config {
 	c := raft.DefaultConfig()
 	c.LocalID, c.Logger = raft.ServerID(v.cfg.ID), logger
-	c.HeartbeatTimeout, c.ElectionTimeout, c.LeaderLeaseTimeout = electionTimeout, electionTimeout, electionTimeout
+	c.HeartbeatTimeout, c.ElectionTimeout, c.LeaderLeaseTimeout = heartbeatTimeout, electionTimeout, heartbeatTimeout
 	c.CommitTimeout = 20 * time.Millisecond // how long the other validators wait to hear of a commit
 	c.MaxAppendEntries = 8                  // entries can be megabytes
 	c.SnapshotInterval, c.SnapshotThreshold, c.TrailingLogs = time.Second, v.cfg.LogSize, v.cfg.LogSize

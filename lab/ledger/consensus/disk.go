@@ -21,6 +21,7 @@ var (
 	keyCurrentTerm   = []byte("CurrentTerm")
 	keyVoteTerm      = []byte("LastVoteTerm")
 	keyVoteCandidate = []byte("LastVoteCand")
+	keyVote          = []byte("Vote")
 	keySeal          = []byte("Seal")
 )
 
@@ -31,6 +32,7 @@ var (
 // recorded in the log's database.
 type disk struct {
 	log       *raftboltdb.BoltStore
+	votes     *voteStore
 	snapshots raft.SnapshotStore
 	seal      string
 	trusted   bool
@@ -50,6 +52,7 @@ func openDisk(dir string) (d *disk, err error) {
 	if d.log, err = raftboltdb.NewBoltStore(filepath.Join(dir, "log.db")); err != nil {
 		return nil, err
 	}
+	d.votes = &voteStore{StableStore: d.log}
 	if _, err := d.position(); err != nil {
 		return nil, errors.Join(err, d.log.Close())
 	}
@@ -99,7 +102,7 @@ func (d *disk) abstainThrough(term uint64, self string) error {
 		return err
 	}
 	term = max(term, own)
-	return errors.Join(d.log.SetUint64(keyCurrentTerm, term), d.log.SetUint64(keyVoteTerm, term), d.log.Set(keyVoteCandidate, []byte(self)))
+	return errors.Join(d.log.SetUint64(keyCurrentTerm, term), d.votes.SetUint64(keyVoteTerm, term), d.votes.Set(keyVoteCandidate, []byte(self)))
 }
 
 func (d *disk) position() (p peer.Position, err error) {

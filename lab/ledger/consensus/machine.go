@@ -12,7 +12,7 @@ import (
 // machine presents a Ledger as Raft's state machine.
 type machine struct {
 	ctx    context.Context
-	ledger Ledger
+	ledger StateMachine
 }
 
 func (m *machine) Apply(log *raft.Log) any { return m.ledger.Commit(log.Data, log.AppendedAt) }
@@ -34,7 +34,7 @@ func (m *machine) Restore(from io.ReadCloser) error {
 }
 
 type snapshot struct {
-	ledger Ledger
+	ledger StateMachine
 	seq    uint64
 }
 

@@ -8,6 +8,7 @@ import (
 	"github.com/hashicorp/go-hclog"
 	"github.com/hashicorp/raft"
 
+	"trestle.example/trestle/internal/must"
 	"trestle.example/trestle/lab/ledger/peer"
 )
 
@@ -19,10 +20,7 @@ func TestNoRequestForVotesBelowTheFloorPassesEitherWay(t *testing.T) {
 		transports = map[string]*transport{}
 	)
 	for id := range floors {
-		listener, err := net.Listen("tcp", "127.0.0.1:0")
-		if err != nil {
-			t.Fatal(err)
-		}
+		listener := must.Get(net.Listen("tcp", "127.0.0.1:0"))
 		listeners[id], peers = listener, append(peers, Peer{ID: id, Address: listener.Addr().String()})
 	}
 	for id, floor := range floors {
@@ -52,5 +50,28 @@ func TestNoRequestForVotesBelowTheFloorPassesEitherWay(t *testing.T) {
 				t.Errorf("%+v from %s: %v", log, from, errors.Join(vote, poll))
 			}
 		}
+	}
+}
+
+func TestARequestForVotesReachesAValidatorThatHasRestarted(t *testing.T) {
+	listen := func(address string) net.Listener { return must.Get(net.Listen("tcp", address)) }
+	listener := listen("127.0.0.1:0")
+	peers := []Peer{{ID: "voter", Address: listener.Addr().String()}}
+	candidate := newTransport(t.Context(), Config{ID: "candidate", Listener: listen("127.0.0.1:0"), Peers: peers}, peer.Position{}, hclog.NewNullLogger())
+	defer candidate.Close()
+	for run := range 2 { // the first leaves a dead connection in the candidate's pool
+		if run > 0 {
+			listener = listen(peers[0].Address)
+		}
+		voter := newTransport(t.Context(), Config{ID: "voter", Listener: listener}, peer.Position{}, hclog.NewNullLogger())
+		go func() {
+			rpc := <-voter.Consumer()
+			rpc.Respond(&raft.RequestPreVoteResponse{}, nil)
+		}()
+		if err := candidate.RequestPreVote("", "voter", &raft.RequestPreVoteRequest{}, &raft.RequestPreVoteResponse{}); err != nil {
+			t.Errorf("run %d of the voter: %v", run+1, err)
+		}
+		voter.CloseStreams()
+		must.Do(voter.Close())
 	}
 }

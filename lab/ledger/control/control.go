@@ -13,6 +13,8 @@ import (
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
+
+	"trestle.example/trestle/lab/ledger/peer"
 )
 
 // ErrNotLeader means that nothing was done, because the node does not make the ledger's blocks.
@@ -33,6 +35,9 @@ type Status struct {
 	Term      uint64        `json:"term,omitempty"` // Raft's; the later term wins if two claim to lead
 	Ready     bool          `json:"ready"`          // it has caught up since it started, and answers RPC
 	Halted    bool          `json:"halted"`
+	CatchUp   bool          `json:"catch_up"`  // it is making the blocks that a halt missed
+	Produced  uint64        `json:"produced"`  // blocks so far, leaving out those that reorgs added
+	CaughtUp  uint64        `json:"caught_up"` // those of them that filled a missed slot
 	Head      Head          `json:"head"`
 	Seq       uint64        `json:"seq"` // the last entry of the ledger's log that it has applied
 	Lag       time.Duration `json:"lag_ns"`
@@ -40,11 +45,14 @@ type Status struct {
 	RaftLog   uint64        `json:"raft_log,omitempty"` // entries that the Raft log holds
 }
 
-// Reorg asks to swap the newest Depth blocks for a branch of the same length. DropShare of the users'
-// transactions in them never return; the rest return in another order.
+// Reorg asks to swap the newest Depth blocks for ReplaceWith new ones, or for as many if that is zero.
+// DropShare of the users' transactions in them never return; the rest return in another order.
 type Reorg struct {
-	Depth     int     `json:"depth"`
-	DropShare float64 `json:"drop_share"`
+	Depth       int     `json:"depth"`
+	DropShare   float64 `json:"drop_share"`
+	ReplaceWith int     `json:"replace_with,omitempty"`
+	// Key is an optional idempotency key. A request that repeats one changes nothing, and gets the first answer.
+	Key string `json:"key,omitempty"`
 }
 
 // Reorged is the evidence of a reorg.
@@ -119,6 +127,30 @@ func (l Ledger) Reorg(ctx context.Context, reorg Reorg) (Reorged, error) {
 // The leader's status, with the last block before the change, is the evidence.
 func (l Ledger) Halt(ctx context.Context, halted bool) (Status, error) {
 	return command[Status](ctx, l, "/halt", halted)
+}
+
+// CatchUp ends a halt as a rollup's sequencer does: the ledger makes the missed blocks at once, with the
+// timestamps of their slots.
+func (l Ledger) CatchUp(ctx context.Context) (Status, error) {
+	return command[Status](ctx, l, "/catch-up", struct{}{})
+}
+
+// AwaitCurrent waits until a node has applied all that the ledger had published when it was called. Any node may
+// be behind any other, and a follower can even be ahead of the leader, which lets a block out before it stores it.
+func (l Ledger) AwaitCurrent(ctx context.Context, node Node) error {
+	leader, err := command[Status](ctx, l, "/barrier", struct{}{})
+	if err != nil {
+		return err
+	}
+	for {
+		status, err := node.Status(ctx)
+		if err != nil || status.Seq >= leader.Seq {
+			return err
+		}
+		if !peer.Pause(ctx) {
+			return fmt.Errorf("%s is at entry %d of %d: %w", status.ID, status.Seq, leader.Seq, ctx.Err())
+		}
+	}
 }
 
 func command[Reply any](ctx context.Context, l Ledger, path string, request any) (Reply, error) {

@@ -16,6 +16,10 @@ type Entry struct {
 	Replaced uint64         // how many blocks they orphan
 	Dropped  []common.Hash  // orphaned transactions that may never return
 	Halted   bool           // whether the ledger is halted from here on
+	CatchUp  bool           `rlp:"optional"` // whether the next block is one that was missed, and gets its slot's timestamp
+	// Key is the idempotency key of the command that made the entry, if any, and Reply is what the command answered.
+	Key   string `rlp:"optional"`
+	Reply []byte `rlp:"optional"`
 }
 
 // Record is an entry as it is stored and streamed. It is decoded only by a node that lacks it.

@@ -15,6 +15,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/core/types"
 
+	"trestle.example/trestle/internal/must"
 	"trestle.example/trestle/internal/service"
 	"trestle.example/trestle/lab/ledger"
 	"trestle.example/trestle/lab/ledger/control"
@@ -81,9 +82,7 @@ func FreeAddress(t testing.TB) string {
 	defer claimed.Unlock()
 	if claimed.next == claimed.end {
 		first, guard, err := network.ClaimPorts()
-		if err != nil {
-			t.Fatal(err)
-		}
+		must.NoError(t, err)
 		claimed.next, claimed.end, claimed.guards = first+1, first+network.PortsPerNetwork, append(claimed.guards, guard)
 	}
 	address := fmt.Sprint("127.0.0.1:", claimed.next)
@@ -112,8 +111,8 @@ func awaitClosed(t testing.TB, address string) {
 	})
 }
 
-// Ledger is a running ledger.
-type Ledger struct {
+// Cluster is a running ledger.
+type Cluster struct {
 	Nodes   []*Node // the validators, then the followers
 	Control control.Ledger
 }
@@ -129,9 +128,9 @@ type Node struct {
 }
 
 // Start returns once every node is ready. The nodes stop with the test.
-func Start(t testing.TB, options Options) *Ledger {
+func Start(t testing.TB, options Options) *Cluster {
 	t.Helper()
-	l := &Ledger{}
+	l := &Cluster{}
 	for _, cfg := range Configs(t, options) {
 		node := NewNode(t, cfg)
 		node.Start()
@@ -178,9 +177,14 @@ func (n *Node) Stop() {
 }
 
 // AwaitReady waits until the node has caught up.
-func (n *Node) AwaitReady() {
+func (n *Node) AwaitReady() control.Status {
 	n.t.Helper()
-	n.Await("to be ready", func(s control.Status) bool { return s.Ready })
+	return n.Await("to be ready", func(s control.Status) bool { return s.Ready })
+}
+
+// AwaitStatus waits until the node answers, ready or not.
+func (n *Node) AwaitStatus() control.Status {
+	return n.Await("to answer", func(control.Status) bool { return true })
 }
 
 // Await waits until the node's status is as wanted, and returns it.

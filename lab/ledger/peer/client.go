@@ -56,6 +56,13 @@ func (c *Client) Position(ctx context.Context) (position Position, err error) {
 	return position, c.call(ctx, "/position", nil, &position)
 }
 
+// Clock returns the time by the validator's own clock.
+func (c *Client) Clock(ctx context.Context) (time.Time, error) {
+	var ns uint64
+	err := c.call(ctx, "/clock", nil, &ns)
+	return time.Unix(0, int64(ns)), err
+}
+
 // Position is where a validator's Raft state stands.
 type Position struct {
 	Term         uint64

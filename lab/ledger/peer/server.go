@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
@@ -17,6 +18,7 @@ type Validator struct {
 	Log          Log
 	ConfirmedSeq func() (uint64, error)
 	Position     func() (Position, error)
+	Clock        func() time.Time
 	// Admit returns a verdict on each transaction, or an error if it can judge none.
 	Admit func([]*types.Transaction) ([]error, error)
 }
@@ -35,6 +37,7 @@ func (v Validator) Handler() http.Handler {
 	mux.Handle(StreamPattern, StreamHandler(v.Log))
 	mux.Handle("POST /confirmed", answer(func(*http.Request) (any, error) { return v.ConfirmedSeq() }))
 	mux.Handle("POST /position", answer(func(*http.Request) (any, error) { return v.Position() }))
+	mux.Handle("POST /clock", answer(func(*http.Request) (any, error) { return uint64(v.Clock().UnixNano()), nil }))
 	mux.Handle("POST /transactions", answer(func(r *http.Request) (any, error) {
 		refusals, err := v.judge(r.Body)
 		return verdicts{run, refusals}, err

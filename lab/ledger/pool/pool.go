@@ -37,8 +37,8 @@ var (
 	ErrDropped = errors.New("dropped by a reorg: sign another transaction with this nonce")
 )
 
-// Ledger is what the pool needs to know of the head.
-type Ledger interface {
+// AccountState is what the pool needs to know of the head.
+type AccountState interface {
 	Account(common.Address) (nonce uint64, balance *big.Int, err error)
 	Included(tx common.Hash) bool
 	Dropped(tx common.Hash) bool
@@ -47,7 +47,7 @@ type Ledger interface {
 // Pool is safe for concurrent use. It reads the ledger under its lock, and Advance follows every move of
 // the head, so a transaction that races with a block is judged either before Advance or after the move.
 type Pool struct {
-	ledger   Ledger
+	ledger   AccountState
 	signer   types.Signer
 	capacity int
 
@@ -65,7 +65,7 @@ type account struct {
 }
 
 // New returns an empty pool for that many transactions.
-func New(ledger Ledger, signer types.Signer, capacity int) *Pool {
+func New(ledger AccountState, signer types.Signer, capacity int) *Pool {
 	return &Pool{
 		ledger: ledger, signer: signer, capacity: capacity,
 		byHash:   map[common.Hash]*types.Transaction{},

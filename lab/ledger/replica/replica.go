@@ -29,15 +29,33 @@ const droppedPrefix = "trestle-dropped"
 
 func recordKey(seq uint64) []byte      { return binary.BigEndian.AppendUint64([]byte("trestle-entry"), seq) }
 func droppedKey(tx common.Hash) []byte { return append([]byte(droppedPrefix), tx[:]...) }
+func replyKey(key string) []byte       { return []byte("trestle-reply" + key) }
 
 // ErrSuperseded means that another entry took a proposal's place in the log.
 var ErrSuperseded = errors.New("another leader's entry came first")
 
 // Cursor is how far a replica has come.
 type Cursor struct {
-	Seq    uint64
-	Head   common.Hash
-	Halted bool
+	Seq     uint64
+	Head    common.Hash
+	Halted  bool
+	CatchUp bool `rlp:"optional"`
+	// Highest is the greatest block number so far. It is above the head's after a reorg to a shorter branch.
+	Highest uint64 `rlp:"optional"`
+	// Produced counts the blocks that no reorg made, and CaughtUp those of them that filled a missed slot.
+	Produced, CaughtUp uint64 `rlp:"optional"`
+}
+
+func (c Cursor) after(e *entry.Entry, head *types.Header) Cursor {
+	if e.Replaced == 0 && len(e.Blocks) > 0 {
+		c.Produced++
+		if c.CatchUp {
+			c.CaughtUp++
+		}
+	}
+	c.Seq, c.Head, c.Halted, c.CatchUp = e.Seq, head.Hash(), e.Halted, e.CatchUp
+	c.Highest = max(c.Highest, head.Number.Uint64())
+	return c
 }
 
 // Replica is safe for concurrent use.
@@ -123,6 +141,14 @@ func (r *Replica) Dropped(tx common.Hash) bool {
 	return found
 }
 
+// Reply returns the answer to the command that had this idempotency key, or nil if no entry has carried it.
+func (r *Replica) Reply(key string) ([]byte, error) {
+	if found, err := r.DB().Has(replyKey(key)); !found {
+		return nil, err
+	}
+	return r.DB().Get(replyKey(key))
+}
+
 // Sync makes everything applied so far survive a loss of power.
 func (r *Replica) Sync() error { return r.DB().SyncKeyValue() }
 
@@ -135,7 +161,7 @@ func (r *Replica) Prepare(e *entry.Entry, last *chain.Draft) ([]byte, error) {
 
 // Commit applies an entry that the validators have agreed on. It lets the entry out first, so that the
 // followers execute it while this node does.
-func (r *Replica) Commit(data []byte) error {
+func (r *Replica) Commit(data []byte, now time.Time) error {
 	r.applying.Lock()
 	defer r.applying.Unlock()
 	seq, err := entry.SeqOf(data)
@@ -145,7 +171,7 @@ func (r *Replica) Commit(data []byte) error {
 	if seq <= r.Applied() {
 		return ErrSuperseded
 	}
-	record := entry.Record{Seq: seq, PublishedNs: uint64(time.Now().UnixNano()), Data: data}
+	record := entry.Record{Seq: seq, PublishedNs: uint64(now.UnixNano()), Data: data}
 	if err := r.checkNext(record); err != nil {
 		return err
 	}
@@ -203,16 +229,21 @@ func (r *Replica) decode(record entry.Record) (*entry.Entry, error) {
 }
 
 func (r *Replica) apply(e *entry.Entry, publishedNs uint64) error {
-	if uint64(len(e.Blocks)) < e.Replaced {
-		return fmt.Errorf("entry %d replaces %d blocks with only %d", e.Seq, e.Replaced, len(e.Blocks))
+	if len(e.Blocks) == 0 && e.Replaced > 0 {
+		return fmt.Errorf("entry %d replaces %d blocks with none", e.Seq, e.Replaced)
 	}
 	if len(e.Blocks) > 0 {
 		if err := r.moveHead(e); err != nil {
 			return fmt.Errorf("entry %d: %w", e.Seq, err)
 		}
 	}
+	if e.Key != "" {
+		if err := r.DB().Put(replyKey(e.Key), e.Reply); err != nil {
+			return err
+		}
+	}
 	head := r.Head()
-	cursor := Cursor{Seq: e.Seq, Head: head.Hash(), Halted: e.Halted}
+	cursor := r.Cursor().after(e, head)
 	if err := r.write(cursorKey, cursor); err != nil {
 		return err
 	}

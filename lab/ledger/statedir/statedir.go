@@ -8,7 +8,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"os"
 	"path/filepath"
 
@@ -17,7 +16,7 @@ import (
 	"github.com/ethereum/go-ethereum/ethdb"
 	"github.com/ethereum/go-ethereum/ethdb/pebble"
 
-	"trestle.example/trestle/internal/service"
+	"trestle.example/trestle/internal/fsutil"
 )
 
 const (
@@ -75,9 +74,11 @@ func create(base, dir string, fill func(ethdb.Database) (common.Hash, error)) (r
 		if err := withDatabase(path, func(ethdb.Database) error { return nil }); err != nil {
 			return err
 		}
-		return writeSynced(filepath.Join(draft, manifestFile), func(w io.Writer) error {
-			return json.NewEncoder(w).Encode(manifest{root})
-		})
+		data, err := json.Marshal(manifest{root})
+		if err != nil {
+			return err
+		}
+		return fsutil.WriteNew(filepath.Join(draft, manifestFile), append(data, '\n'), 0o644)
 	})
 	return root, err
 }
@@ -92,7 +93,7 @@ func createWhole(dir string, write func(draft string) error) error {
 		return err
 	}
 	if err = write(draft); err == nil {
-		err = errors.Join(service.SyncDir(draft), os.Rename(draft, dir), service.SyncDir(parent))
+		err = errors.Join(fsutil.SyncDir(draft), os.Rename(draft, dir), fsutil.SyncDir(parent))
 	}
 	if err != nil {
 		return errors.Join(fmt.Errorf("create %s: %w", dir, err), os.RemoveAll(draft))
@@ -122,29 +123,13 @@ func cloneDatabase(from, to string) error {
 		if filepath.Ext(source) == ".sst" && os.Link(source, target) == nil {
 			continue
 		}
-		if err := copyFile(source, target); err != nil {
+		data, err := os.ReadFile(source)
+		if err == nil {
+			err = fsutil.WriteNew(target, data, 0o644)
+		}
+		if err != nil {
 			return err
 		}
 	}
 	return nil
-}
-
-func copyFile(source, target string) error {
-	in, err := os.Open(source)
-	if err != nil {
-		return err
-	}
-	defer in.Close()
-	return writeSynced(target, func(w io.Writer) error {
-		_, err := io.Copy(w, in)
-		return err
-	})
-}
-
-func writeSynced(path string, write func(io.Writer) error) error {
-	file, err := os.Create(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(write(file), file.Sync(), file.Close())
 }

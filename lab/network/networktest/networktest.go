@@ -14,9 +14,11 @@ import (
 
 	"github.com/gofrs/flock"
 
+	"trestle.example/trestle/internal/must"
 	"trestle.example/trestle/lab/ledger/control"
 	"trestle.example/trestle/lab/network"
 	"trestle.example/trestle/lab/scenario"
+	"trestle.example/trestle/protocol"
 )
 
 // Patience bounds every wait. It is for a slow, busy machine: no test should come near it.
@@ -26,24 +28,20 @@ const Patience = 3 * time.Minute
 func Root(t testing.TB) string {
 	t.Helper()
 	root, err := findRoot()
-	if err != nil {
-		t.Fatal(err)
-	}
+	must.NoError(t, err)
 	return root
 }
 
 var findRoot = sync.OnceValues(func() (string, error) {
 	module, err := exec.Command("go", "env", "GOMOD").Output()
-	return filepath.Dir(strings.TrimSpace(string(module))), err
+	return filepath.Dir(filepath.Dir(strings.TrimSpace(string(module)))), err
 })
 
 // Programs brings the binaries in bin/ up to date, once for each test binary, and returns their paths.
 func Programs(t testing.TB) network.Programs {
 	t.Helper()
 	programs, err := build()
-	if err != nil {
-		t.Fatal(err)
-	}
+	must.NoError(t, err)
 	return programs
 }
 
@@ -62,9 +60,7 @@ var build = sync.OnceValues(func() (network.Programs, error) {
 		return network.Programs{}, err
 	}
 	defer lock.Close()
-	command := exec.Command("go", "build", "-o", bin, "./cmd/...")
-	command.Dir = root
-	if output, err := command.CombinedOutput(); err != nil {
+	if output, err := exec.Command("make", "-C", root, "build").CombinedOutput(); err != nil {
 		return network.Programs{}, fmt.Errorf("build the programs: %w\n%s", err, output)
 	}
 	programs := network.Programs{Trestle: filepath.Join(bin, "trestle"), Lab: filepath.Join(bin, "trestle-lab")}
@@ -81,7 +77,7 @@ var build = sync.OnceValues(func() (network.Programs, error) {
 func Quick() *scenario.Scenario {
 	s := scenario.Default()
 	s.Name, s.Duration.Duration = "test", time.Second
-	for _, ledger := range []*scenario.Ledger{&s.Ashgrove, &s.Brindle} {
+	for _, ledger := range []*scenario.ChainSettings{&s.Ashgrove, &s.Brindle} {
 		ledger.BlockTime.Duration, ledger.Confirmations = time.Second, []uint64{2, 3, 4}
 	}
 	return s
@@ -101,9 +97,7 @@ func Start(t testing.TB, options network.Options) *network.Network {
 		options.Wallets = 3
 	}
 	plan, err := network.Create(t.TempDir(), options)
-	if err != nil {
-		t.Fatal(err)
-	}
+	must.NoError(t, err)
 	return Resume(t, plan, "")
 }
 
@@ -115,9 +109,7 @@ func Resume(t testing.TB, plan *network.Plan, host string) *network.Network {
 	ctx, cancel := context.WithTimeout(t.Context(), Patience)
 	defer cancel()
 	n, err := plan.Start(ctx, network.StartOptions{Programs: programs, Host: host, Progress: func(line string) { t.Log(line) }})
-	if err != nil {
-		t.Fatal(err)
-	}
+	must.NoError(t, err)
 	t.Cleanup(func() {
 		n.Close()
 		for len(n.Crashes) > 0 {
@@ -146,7 +138,7 @@ func ShowLogsOnFailure(t testing.TB, dir string) {
 }
 
 // ReorgFrom replaces a ledger's blocks from the given one on, and drops their transactions.
-func ReorgFrom(t testing.TB, n *network.Network, chain scenario.Chain, block uint64) {
+func ReorgFrom(t testing.TB, n *network.Network, chain protocol.Side, block uint64) {
 	t.Helper()
 	ledger := n.Ledger(chain)
 	status, err := ledger.Halt(t.Context(), true) // so that the depth is still right when the reorg comes
@@ -156,13 +148,11 @@ func ReorgFrom(t testing.TB, n *network.Network, chain scenario.Chain, block uin
 	if err == nil {
 		_, err = ledger.Halt(t.Context(), false)
 	}
-	if err != nil {
-		t.Fatal(err)
-	}
+	must.NoError(t, err)
 }
 
 // AwaitPooled waits until that many transactions wait for a block of the ledger.
-func AwaitPooled(t testing.TB, n *network.Network, chain scenario.Chain, count int) {
+func AwaitPooled(t testing.TB, n *network.Network, chain protocol.Side, count int) {
 	t.Helper()
 	Eventually(t, func() error {
 		status, err := n.Ledger(chain)[0].Status(t.Context())

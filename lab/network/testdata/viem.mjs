@@ -2,7 +2,7 @@
 // It prints "reorg" when it wants its deposit reorganised away, and exits 0 if all went as on any EVM chain.
 import assert from 'node:assert/strict'
 import { readFileSync } from 'node:fs'
-import { createPublicClient, createWalletClient, defineChain, erc20Abi, http, parseAbi, webSocket, zeroHash } from 'viem'
+import { createPublicClient, createWalletClient, defineChain, erc20Abi, http, parseAbi, slice, webSocket, zeroHash } from 'viem'
 import { privateKeyToAccount } from 'viem/accounts'
 
 const [manifest, nodeName, walletIndex] = process.argv.slice(2)
@@ -12,7 +12,7 @@ const { chain_id: id, bridge, token } = ledgers.ashgrove
 
 const abi = parseAbi([
   'function deposit((address recipient, uint256 amount, uint32 lifetime, bytes32 ref) order) payable',
-  'event Queued(uint8 indexed lane, address indexed sender, uint64 number, uint8 kind, address recipient, uint48 amount, uint40 detail, bytes32 previous, bytes32 ref)',
+  'event Queued(uint8 indexed lane, uint64 indexed chunk, address indexed sender, (uint64 count, uint128 value, uint64 blockNumber, bytes32 hash) previous, bytes records)',
 ])
 const chain = defineChain({
   id,
@@ -42,7 +42,8 @@ const order = { recipient: account.address, amount, lifetime: 0, ref: zeroHash }
 const { blockNumber, blockHash, transactionHash } = await send({ address: bridge, abi, functionName: 'deposit', args: [order] })
 
 const logs = await node.getContractEvents({ ...ours, fromBlock: 0n })
-assert.deepEqual(logs.map((log) => [log.transactionHash, log.args.amount]), [[transactionHash, Number(amount)]])
+const amountOf = (log) => BigInt(slice(log.args.records, 41, 47))
+assert.deepEqual(logs.map((log) => [log.transactionHash, amountOf(log)]), [[transactionHash, amount]])
 
 const balanceAt = (blockNumber) =>
   node.readContract({ address: token, abi: erc20Abi, functionName: 'balanceOf', args: [account.address], blockNumber })

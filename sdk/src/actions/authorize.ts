@@ -1,24 +1,43 @@
-import { type Address, domainSeparator, encodeAbiParameters, type Hex, keccak256 } from 'viem'
-import { getBlock, readContract, signTypedData } from 'viem/actions'
-import { parseAccount } from 'viem/utils'
+import { type Address, domainSeparator, type Hash, type Hex, hashTypedData, type TypedDataDefinition } from 'viem'
+import { readContract, signTypedData } from 'viem/actions'
+import { toUnits } from '../amount.ts'
 import { type Ledger, sourceOf, type Trestle } from '../client.ts'
 import { RefusedError } from '../errors.ts'
 import { dollarAbi } from '../generated/abi.ts'
-import { admit } from '../ledger.ts'
+import { admit, allowance, checkChain, hasEip3009, prefersAllowance } from '../ledger.ts'
 import { asBurn, asDeposit, type Order, validate } from '../order.ts'
-import { declined, type Signer } from '../transact.ts'
+import { PaymentLookup } from '../paid.ts'
+import { addressOf, checkAtHead, declined, type Head, isContractAccount, type Signer } from '../transact.ts'
 
-/** An order signed by its sender. Anyone may submit it and pay its gas, and nobody can alter it. It is plain JSON. */
-export type Authorization = { order: Order; from: Address; validBefore: number; signature: Hex }
+/** An order signed by its sender, as plain JSON. Anyone may submit it and pay its gas, and nobody can alter it. */
+export type Authorization = {
+  order: Order
+  from: Address
+  validBefore: number
+  /** The running hash of the sender's batches, none of which had the reference. A later batch makes the authorization void. */
+  batches: Hash
+  signature: Hex
+  /** Lets the Vault take a deposit (EIP-3009). Without it, the Vault uses the sender's allowance. */
+  tokenSignature?: Hex
+}
 
 export type AuthorizeParameters = {
   account: Signer
   order: Order
-  /** The seconds for which it can be submitted. The default is an hour. */
+  /** How many seconds the authorization stays valid. The default is an hour. */
   validFor?: number
 }
 
 const types = {
+  Deposit: [
+    { name: 'owner', type: 'address' },
+    { name: 'recipient', type: 'address' },
+    { name: 'amount', type: 'uint256' },
+    { name: 'lifetime', type: 'uint32' },
+    { name: 'ref', type: 'bytes32' },
+    { name: 'validBefore', type: 'uint256' },
+    { name: 'batches', type: 'bytes32' },
+  ],
   Burn: [
     { name: 'owner', type: 'address' },
     { name: 'chainId', type: 'uint256' },
@@ -26,6 +45,7 @@ const types = {
     { name: 'amount', type: 'uint256' },
     { name: 'ref', type: 'bytes32' },
     { name: 'validBefore', type: 'uint256' },
+    { name: 'batches', type: 'bytes32' },
   ],
   ReceiveWithAuthorization: [
     { name: 'from', type: 'address' },
@@ -37,54 +57,79 @@ const types = {
   ],
 } as const
 
-/** Checks an order and signs it. It sends nothing and needs no coin. However often it is signed, it is carried out once. */
-export async function authorize(
-  trestle: Trestle,
-  { account, order, validFor = 3600 }: AuthorizeParameters,
-): Promise<Authorization> {
-  const from = parseAccount(account).address
+/**
+ * Validates and signs an order, without any gas. An order is paid once however often it is signed. If it has been paid already,
+ * nothing is signed, and `submit` of the result returns the transaction that paid.
+ */
+export async function authorize(trestle: Trestle, { account, order, validFor }: AuthorizeParameters): Promise<Authorization> {
   validate(trestle.deployment, order)
-  await admit(trestle, from, [order])
+  const [source, from] = [sourceOf(trestle, order.direction), addressOf(account)]
+  await checkChain(source)
+  const lookup = new PaymentLookup(source, from, [order])
+  const { head, isDone } = await checkAtHead(source, (head) => lookup.anyPaid(head))
+  const authorization = unsigned(lookup, head, validFor)
+  if (isDone) {
+    lookup.result() // It throws if the reference has paid something else.
+    return { ...authorization, validBefore: 0 }
+  }
+  await admit(trestle, lookup, head)
 
-  const source = sourceOf(trestle, order.direction)
-  // The ledger's clock decides, but a ledger that has been halted will jump to the present.
-  const now = Math.max(Number((await getBlock(source.node)).timestamp), Math.floor(Date.now() / 1000))
-  const validBefore = now + validFor
-  const sign = order.direction === 'deposits' ? signDeposit : signBurn
-  const signature = await sign({ trestle, source, account, from, order, validBefore: BigInt(validBefore) }).catch((error) => {
-    throw declined(error) ?? error
-  })
-  return { order, from, validBefore, signature }
+  const needsTokenSignature =
+    order.direction === 'deposits' &&
+    !((await prefersAllowance(source, from)) && (await allowance(source, from, head)) >= toUnits(order.amount))
+  if (needsTokenSignature && !(await hasEip3009(source))) {
+    throw new RefusedError(
+      `This dollar token cannot be moved by a signature (EIP-3009), so ${from} must first approve the Vault, ${source.bridge}, ` +
+        `for ${order.amount}. Or send the deposit from that account, which approves it.`,
+    )
+  }
+  authorization.signature = await sign(source, account, typedOrder(trestle, authorization))
+  if (needsTokenSignature) authorization.tokenSignature = await signForToken(trestle, account, authorization)
+  return authorization
 }
 
-type Signing = { trestle: Trestle; source: Ledger; account: Signer; from: Address; order: Order; validBefore: bigint }
-
-function signBurn({ trestle, source, account, from, order, validBefore }: Signing): Promise<Hex> {
-  return signTypedData(source.node, {
-    account,
-    domain: { name: 'Trestle', version: '1', chainId: source.chain_id, verifyingContract: source.bridge },
-    types: { Burn: types.Burn },
-    primaryType: 'Burn',
-    message: { owner: from, ...asBurn(trestle.deployment, order), validBefore },
-  })
+/** Returns an authorization, without signatures, of an order that the lookup has just found unpaid. */
+export function unsigned({ orders: [order], from, history }: PaymentLookup, head: Head, validFor = 3600): Authorization {
+  // The contract checks block time, but the block time of a halted ledger jumps to the present when it resumes.
+  const now = Math.max(Number(head.timestamp), Math.floor(Date.now() / 1000))
+  return { order, from, validBefore: now + validFor, batches: history.batches, signature: '0x' }
 }
 
-async function signDeposit({ source, account, from, order, validBefore }: Signing): Promise<Hex> {
-  const { recipient, amount, lifetime, ref } = asDeposit(order)
-  // SECURITY: this is the Vault's authorizationNonce, worked out here so that a node cannot slip in another recipient.
-  const nonce = keccak256(
-    encodeAbiParameters([{ type: 'address' }, { type: 'uint32' }, { type: 'bytes32' }], [recipient, lifetime, ref]),
-  )
-  return signTypedData(source.node, {
-    account,
+/** The EIP-712 message of an authorization, in which a wallet can show the recipient and the amount. */
+function typedOrder(trestle: Trestle, { order, from, validBefore, batches }: Authorization): TypedDataDefinition {
+  const { chain_id: chainId, bridge: verifyingContract } = sourceOf(trestle, order.direction)
+  const domain = { name: 'Trestle', version: '1', chainId, verifyingContract }
+  const common = { owner: from, validBefore: BigInt(validBefore), batches }
+  if (order.direction === 'deposits') {
+    return { domain, types: { Deposit: types.Deposit }, primaryType: 'Deposit', message: { ...common, ...asDeposit(order) } }
+  }
+  const message = { ...common, ...asBurn(trestle.deployment, order) }
+  return { domain, types: { Burn: types.Burn }, primaryType: 'Burn', message }
+}
+
+/** Signs the EIP-3009 transfer of a deposit to the Vault. Its nonce ties it to that one authorization. */
+export async function signForToken(trestle: Trestle, account: Signer, authorization: Authorization): Promise<Hex> {
+  const { order, from, validBefore } = authorization
+  const source = sourceOf(trestle, 'deposits')
+  // SECURITY: the nonce is computed locally, so that a node cannot substitute another recipient.
+  const nonce = hashTypedData(typedOrder(trestle, authorization))
+  return sign(source, account, {
     domain: await dollarDomain(source),
     types: { ReceiveWithAuthorization: types.ReceiveWithAuthorization },
     primaryType: 'ReceiveWithAuthorization',
-    message: { from, to: source.bridge, value: amount, validAfter: 0n, validBefore, nonce },
+    message: { from, to: source.bridge, value: toUnits(order.amount), validAfter: 0n, validBefore: BigInt(validBefore), nonce },
   })
 }
 
-/** Dollar tokens differ in how they tell their EIP-712 version, but all give the hash that it goes into. */
+async function sign({ node }: Ledger, account: Signer, typed: TypedDataDefinition): Promise<Hex> {
+  try {
+    return await (isContractAccount(account) ? account.signTypedData(typed) : signTypedData(node, { account, ...typed }))
+  } catch (error) {
+    throw declined(error) ?? error
+  }
+}
+
+/** Finds the token's EIP-712 version. Tokens expose it in different ways, but all expose the domain separator. */
 async function dollarDomain({ node, token: address, chain_id: chainId }: Ledger) {
   const name = await readContract(node, { address, abi: dollarAbi, functionName: 'name' })
   const separator = await readContract(node, { address, abi: dollarAbi, functionName: 'DOMAIN_SEPARATOR' })

@@ -4,10 +4,10 @@ import { answer, type Schemas } from '../api.ts'
 import type { Direction, Trestle } from '../client.ts'
 import type { Abortable } from '../transact.ts'
 
-/** An order will do. */
+/** An `Order` can be passed as it is. */
 export type QuoteParameters = Abortable & { direction: Direction; amount: Amount; to?: Address }
 
-/** What a transfer would meet if it were sent now: its lane, its wait, the room under the caps, and any pause. */
+/** Returns the lane, expected wait, room under the caps and pause state for a transfer that is sent now. */
 export async function quote({ api }: Trestle, { direction, amount, to, signal }: QuoteParameters): Promise<Schemas['Quote']> {
   const query = { direction, amount: fromUnits(toUnits(amount)), recipient: to }
   return answer(api.GET('/v1/quote', { params: { query }, signal }))

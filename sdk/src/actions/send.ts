@@ -1,36 +1,41 @@
-import { parseAccount } from 'viem/utils'
+import { toUnits } from '../amount.ts'
 import { sourceOf, type Trestle } from '../client.ts'
-import { RefusedError } from '../errors.ts'
-import { checkChain, isPaid } from '../ledger.ts'
+import { prefersAllowance } from '../ledger.ts'
+import { approval, sendOnce } from '../once.ts'
 import { type Order, validate } from '../order.ts'
-import type { Abortable, Signer } from '../transact.ts'
-import { authorize } from './authorize.ts'
-import { findPayment, type Sent, submit } from './submit.ts'
+import { PaymentLookup, type Sent } from '../paid.ts'
+import { type Abortable, addressOf, type Signer } from '../transact.ts'
+import { type Authorization, signForToken, unsigned } from './authorize.ts'
+import { calldata } from './submit.ts'
 
 export type SendParameters = Abortable & {
   account: Signer
   order: Order
-  /** Told when the order has been signed, and its transaction is about to be. A browser wallet asks about each. */
+  /** Called before the account is asked for a transaction, and after any signature. A browser wallet prompts for each. */
   onAuthorized?: () => void
 }
 
 /**
- * Returns once the order is in a block. It is always safe to call again with the same order: if that has been paid,
- * it returns the transaction that paid it. The account pays for gas, and needs to approve nothing.
+ * Sends an order and returns once it is in a block. It is idempotent: if the order has been paid, in any way, it returns the
+ * transaction that paid it. The account pays for gas. An ordinary account needs no ERC-20 approval if the dollar has
+ * EIP-3009. Otherwise `send` first approves a deposit's amount, if the Vault's allowance is less.
  */
-export async function send(trestle: Trestle, { account, order, signal, onAuthorized }: SendParameters): Promise<Sent> {
+export async function send(trestle: Trestle, { order, onAuthorized, ...sender }: SendParameters): Promise<Sent> {
   validate(trestle.deployment, order)
-  const [source, from] = [sourceOf(trestle, order.direction), parseAccount(account).address]
-  await checkChain(source)
-  if (!(await isPaid(source, from, order.reference))) {
-    try {
-      const authorization = await authorize(trestle, { account, order })
+  const [source, from] = [sourceOf(trestle, order.direction), addressOf(sender.account)]
+  const lookup = new PaymentLookup(source, from, [order])
+  let authorization: Authorization | undefined // It is kept between attempts, so that a wallet is not asked to sign again.
+  return sendOnce(trestle, sender, lookup, async (head) => {
+    if (authorization?.batches !== lookup.history.batches) {
+      const fresh = unsigned(lookup, head) // The owner is the caller, so it needs no signature.
+      if (order.direction === 'deposits' && !(await prefersAllowance(source, from))) {
+        fresh.tokenSignature = await signForToken(trestle, sender.account, fresh)
+      }
+      authorization = fresh
       onAuthorized?.()
-      return await submit(trestle, { account, authorization, signal })
-    } catch (error) {
-      // An earlier attempt may have landed meanwhile, and emptied the account. That is no refusal.
-      if (!(error instanceof RefusedError && (await isPaid(source, from, order.reference)))) throw error
     }
-  }
-  return { tx: await findPayment(source, from, order), repeat: true }
+    const usesAllowance = order.direction === 'deposits' && !authorization.tokenSignature
+    const first = usesAllowance ? await approval(source, from, toUnits(order.amount), head) : undefined
+    return first ?? calldata(trestle.deployment, authorization)
+  })
 }

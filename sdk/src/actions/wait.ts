@@ -9,15 +9,15 @@ import type { Abortable } from '../transact.ts'
 const notFoundGrace = 30_000
 
 export type WaitOptions<Seen> = Abortable & {
-  /** Waits on until no reorg is expected to undo the end. Do so before acting on it. */
+  /** Also waits for finality on the destination chain. Set this before acting on the result. */
   final?: boolean
   /** Called whenever something has changed. */
   onProgress?: (seen: Seen) => void
-  /** Called with each error that the wait is riding out, such as an API out of reach. */
+  /** Called with each transient error, such as an unreachable API. The wait continues. */
   onTrouble?: (error: unknown) => void
 }
 
-/** The transfers that a transaction sent, in its order, and whether the replica that told of them is behind. */
+/** Returns a transaction's transfers in order, and whether the API replica that answered is behind. */
 export async function getTransfers({ api }: Trestle, { tx, signal }: Abortable & { tx: Hash }) {
   const transfers: Transfer[] = []
   let behind = false
@@ -33,8 +33,8 @@ export async function getTransfers({ api }: Trestle, { tx, signal }: Abortable &
 }
 
 /**
- * Follows a transaction's transfers until all have ended. Look at their stages: not every end is the one hoped for.
- * It only watches, so a transaction that a reorg has dropped stays `reorged` until the signal aborts. `pay` sends it again.
+ * Waits until all of a transaction's transfers have ended. Check their stages, since a transfer may be refunded or fail. A
+ * transaction that a reorg dropped stays `reorged` until the signal aborts. Use `pay` to resend it.
  */
 export async function wait(trestle: Trestle, { tx, ...options }: WaitOptions<Transfer[]> & { tx: Hash }): Promise<Transfer[]> {
   const show = onChange(options.onProgress)
@@ -46,13 +46,13 @@ export async function wait(trestle: Trestle, { tx, ...options }: WaitOptions<Tra
       if (transfers.length > 0 && transfers.every((transfer) => isOver(transfer, behind, options))) return transfers
     } catch (error) {
       const isEarly = Date.now() - foundAt < notFoundGrace
-      if (!(error instanceof ApiError && (error.isPassing || (error.status === 404 && isEarly)))) throw error
+      if (!(error instanceof ApiError && (error.isTransient || (error.status === 404 && isEarly)))) throw error
       options.onTrouble?.(error)
     }
   }
 }
 
-/** A replica that is behind may tell of an end that a reorg has since undone. */
+/** A replica that is behind may report a delivery that a reorg has since undone. */
 export function isOver(transfer: Transfer, behind: boolean, { final }: { final?: boolean }): boolean {
   return transfer.final || (!final && !behind && transfer.reason === undefined)
 }

@@ -53,6 +53,23 @@ export interface paths {
         patch?: never;
         trace?: never;
     };
+    "/v1/governance": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        /** Who holds each role, and every change that is waiting for the timelock */
+        get: operations["getGovernance"];
+        put?: never;
+        post?: never;
+        delete?: never;
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
     "/v1/latency": {
         parameters: {
             query?: never;
@@ -128,7 +145,7 @@ export interface paths {
             path?: never;
             cookie?: never;
         };
-        /** Whether the bridge is paused, and whether this replica is behind */
+        /** Whether transfers are moving and why not, and whether this replica is behind */
         get: operations["getStatus"];
         put?: never;
         post?: never;
@@ -145,7 +162,7 @@ export interface paths {
             path?: never;
             cookie?: never;
         };
-        /** The transfers that a transaction sent, in its order */
+        /** The transfers that a transaction sent or delivered, in its order */
         get: operations["getTransaction"];
         put?: never;
         post?: never;
@@ -252,14 +269,14 @@ export interface components {
         AsOf: {
             /**
              * Format: int64
-             * @description The newest block of Ashgrove in the index.
+             * @description The newest block of the Vault's chain in the index.
              */
             ashgrove: number;
             /** @description This replica lags, or cannot see a ledger. The answer was true at these blocks, and may be no longer. */
             behind: boolean;
             /**
              * Format: int64
-             * @description The newest block of Brindle in the index.
+             * @description The newest block of the Minter's chain in the index.
              */
             brindle: number;
         };
@@ -269,6 +286,11 @@ export interface components {
             daily_cap: string;
             daily_left: string;
             lanes: components["schemas"]["LaneUse"][];
+            /**
+             * Format: double
+             * @description How long the empty burst bucket takes to fill.
+             */
+            refill_s: number;
         };
         Caps: {
             as_of: components["schemas"]["AsOf"];
@@ -293,13 +315,29 @@ export interface components {
             bridge: Hex;
             /** Format: int64 */
             chain_id: number;
-            /** @description Each lane's depth on this ledger. */
+            /** @description What each lane requires of a new transfer on this ledger. The timelock can change it. */
             confirmations: number[];
             /** Format: int64 */
             deployed_at: number;
+            /**
+             * @description A block explorer that serves /tx/HASH and /address/ADDRESS.
+             * @example https://etherscan.io
+             */
+            explorer?: string;
+            /** @description The fee for one transfer in each lane. */
+            fees_wei: string[];
+            governance: Hex;
+            /**
+             * @description The chain's name, for showing to people.
+             * @example Ethereum
+             */
+            name: string;
+            references: Hex;
             /** @description Public nodes that a wallet may use. */
             rpc: string[];
             token: Hex;
+            /** @example USDC */
+            token_symbol?: string;
         };
         ErrorDetail: {
             /** @description Where the error occurred, e.g. 'body.items[3].tags' or 'path.thing-id' */
@@ -343,9 +381,12 @@ export interface components {
             type: string;
         };
         Event: {
-            /** Format: int64 */
+            /**
+             * Format: int64
+             * @description The block in which it happened. For final, the block of the delivery or payment that became final.
+             */
             block: number;
-            /** @description The same on every replica and at every retry. Use it to drop repeats. */
+            /** @description The same on every replica and at every retry, and never that of an event which a reorg voided. Use it to drop repeats. */
             id: string;
             /** @enum {string} */
             ledger: "ashgrove" | "brindle";
@@ -357,9 +398,35 @@ export interface components {
              */
             type: "sent" | "delivered" | "final" | "reorged" | "reorg";
         };
+        Governance: {
+            as_of: components["schemas"]["AsOf"];
+            ashgrove: components["schemas"]["LedgerGovernance"];
+            brindle: components["schemas"]["LedgerGovernance"];
+        };
+        Health: {
+            /** @description The reason, in words for a customer. */
+            explanation: string;
+            /**
+             * @description stalled: a final transfer has waited over 60 s, and no cap explains it. degraded: something else is wrong, which reason names.
+             * @enum {string}
+             */
+            health: "ok" | "degraded" | "stalled" | "paused";
+            /**
+             * Format: double
+             * @description How long the oldest undelivered transfer has been final, or 0 if there is none.
+             */
+            oldest_waiting_s: number;
+            /**
+             * @description The most serious thing that is wrong. Absent if health is ok. stale: this replica is behind. closed: the source takes no new transfers. handover: the destination is a successor that has not opened yet. quorum: too few signers are keeping up. delivery: a final transfer has waited over 30 s. finality: the source's finality tag is over an hour behind. signers: there is none to spare.
+             * @enum {string}
+             */
+            reason?: "pause" | "stale" | "closed" | "handover" | "repair" | "token" | "quorum" | "delivery" | "finality" | "cap" | "signers";
+        };
         LaneUse: {
+            burst_room: string;
+            daily_room: string;
             in_flight: string;
-            /** @description What it could deliver now. */
+            /** @description What it could deliver now, which is the lesser of daily_room and burst_room. */
             room: string;
             /**
              * Format: int64
@@ -384,6 +451,22 @@ export interface components {
             p99_s: number;
             /** Format: date-time */
             time: string;
+        };
+        LedgerGovernance: {
+            admin: Hex;
+            /**
+             * Format: int64
+             * @description The block at which it was read.
+             */
+            block: number;
+            contract: Hex;
+            guardian: Hex;
+            monitors: Hex[];
+            /** @description An account that can make itself the admin at any moment. */
+            nominated_admin?: Hex;
+            replacements: components["schemas"]["Replacement"][];
+            /** @description All of them, soonest first. */
+            scheduled: components["schemas"]["ScheduledChange"][];
         };
         LedgerStatus: {
             /** @description Why this replica is behind on this ledger. Absent if it is not. */
@@ -414,6 +497,13 @@ export interface components {
              */
             indexed_time?: string;
             paused: boolean;
+            /**
+             * @description closed: it delivers what is under way, and takes no new transfers. retired: it has handed over to its successor. waiting: it is a successor that has not taken over yet. Absent while the index is being built.
+             * @enum {string}
+             */
+            phase?: "waiting" | "open" | "closed" | "retired";
+            /** @description The contract that replaces a closed or retired end. */
+            successor?: Hex;
         };
         OneTransfer: {
             as_of: components["schemas"]["AsOf"];
@@ -431,29 +521,72 @@ export interface components {
             as_of: components["schemas"]["AsOf"];
             /**
              * Format: int64
-             * @description Blocks to wait for on the source.
+             * @description How long the caps would hold it back, behind the transfers that are in flight now.
+             */
+            cap_wait_s: number;
+            /** @description The source takes no new transfers, because it is closed, retired or not open yet. */
+            closed: boolean;
+            /**
+             * Format: int64
+             * @description Blocks to wait for on the source. With a finality_tag, this is how far the tag is behind now.
              */
             confirmations: number;
-            /** @description To send along in the source's coin. Tokens cross one for one. */
+            /** @description The reason, in words for a customer. */
+            explanation: string;
+            /** @description The lane's fee, to send along in the source's native token. Tokens cross one for one. */
             fee_wei: string;
+            /**
+             * @description The transfer waits until its block has this tag, and a deposit has two more hours before its deadline.
+             * @enum {string}
+             */
+            finality_tag?: "safe" | "finalized";
             /** @description Both that and the amount fit the room. If not, it may wait for the caps to refill. */
             fits: boolean;
+            /**
+             * @description stalled: a final transfer has waited over 60 s, and no cap explains it. degraded: something else is wrong, which reason names.
+             * @enum {string}
+             */
+            health: "ok" | "degraded" | "stalled" | "paused";
             /** Format: int64 */
             lane: number;
+            maximum: string;
             minimum: string;
+            /**
+             * Format: double
+             * @description How long the oldest undelivered transfer has been final, or 0 if there is none.
+             */
+            oldest_waiting_s: number;
             /** @description One end or both are paused. */
             paused: boolean;
+            /**
+             * @description The most serious thing that is wrong. Absent if health is ok. stale: this replica is behind. closed: the source takes no new transfers. handover: the destination is a successor that has not opened yet. quorum: too few signers are keeping up. delivery: a final transfer has waited over 30 s. finality: the source's finality tag is over an hour behind. signers: there is none to spare.
+             * @enum {string}
+             */
+            reason?: "pause" | "stale" | "closed" | "handover" | "repair" | "token" | "quorum" | "delivery" | "finality" | "cap" | "signers";
             /** @description If a recipient was given: a deposit to it would be refunded, or a payout owed. */
             recipient_refused?: boolean;
             /** @description What the destination's caps would let this lane deliver now. */
             room: string;
             /** Format: int64 */
             signatures: number;
+            /** @description The contract that replaces a closed or retired source. */
+            successor?: Hex;
             /**
              * Format: double
-             * @description From sending to delivery. Absent if that cannot be foreseen.
+             * @description From sending to delivery. Absent if that cannot be foreseen, as when the direction is stalled.
              */
             wait_s?: number;
+            /** @description A deposit with the default lifetime of an hour would be refunded and not minted, because the queue would outlast its deadline. */
+            would_expire: boolean;
+        };
+        Replacement: {
+            account: Hex;
+            /** Format: date-time */
+            lapses_at: string;
+            /** Format: date-time */
+            ready_at: string;
+            /** @enum {string} */
+            role: "admin" | "guardian";
         };
         Reserve: {
             /** @description The Vault's dollars, less what it owes. */
@@ -462,7 +595,7 @@ export interface components {
             in_flight: string;
             /** @description Payouts that the dollar refused, which the Vault keeps. */
             owed: string;
-            /** @description Backed tokens on Brindle. */
+            /** @description Backed tokens in circulation. */
             supply: string;
             /** Format: date-time */
             time: string;
@@ -474,6 +607,29 @@ export interface components {
             /** @description About the last hour, oldest first. */
             history: components["schemas"]["Reserve"][];
             now: components["schemas"]["Reserve"];
+        };
+        ScheduledChange: {
+            /**
+             * @description Amounts are in dollars. It is cut at 2,000 characters, and omits a repair's plan. Absent until the change's log has been read.
+             * @example daily=2000000000 burst=5000000 refillSeconds=5
+             */
+            arguments?: string;
+            /**
+             * @description What the target is. Absent if it is neither, as for a successor.
+             * @enum {string}
+             */
+            contract?: "bridge" | "governance";
+            /**
+             * @description Its selector in hex, if the bridge has no such function.
+             * @example setCaps
+             */
+            function: string;
+            id: Hex;
+            /** Format: date-time */
+            lapses_at: string;
+            /** Format: date-time */
+            ready_at: string;
+            target: Hex;
         };
         Signer: {
             /** @description Whose feed it claims to be. Absent until it has answered. */
@@ -519,8 +675,27 @@ export interface components {
             ashgrove: components["schemas"]["LedgerStatus"];
             behind: boolean;
             brindle: components["schemas"]["LedgerStatus"];
+            deposits: components["schemas"]["Health"];
+            /** @description The reason, in words for a customer. */
+            explanation: string;
+            /**
+             * @description stalled: a final transfer has waited over 60 s, and no cap explains it. degraded: something else is wrong, which reason names.
+             * @enum {string}
+             */
+            health: "ok" | "degraded" | "stalled" | "paused";
+            /**
+             * Format: double
+             * @description How long the oldest undelivered transfer has been final, or 0 if there is none.
+             */
+            oldest_waiting_s: number;
             /** @description One end or both are paused. */
             paused: boolean;
+            payouts: components["schemas"]["Health"];
+            /**
+             * @description The most serious thing that is wrong. Absent if health is ok. stale: this replica is behind. closed: the source takes no new transfers. handover: the destination is a successor that has not opened yet. quorum: too few signers are keeping up. delivery: a final transfer has waited over 30 s. finality: the source's finality tag is over an hour behind. signers: there is none to spare.
+             * @enum {string}
+             */
+            reason?: "pause" | "stale" | "closed" | "handover" | "repair" | "token" | "quorum" | "delivery" | "finality" | "cap" | "signers";
         };
         Transfer: {
             amount?: string;
@@ -535,7 +710,7 @@ export interface components {
             direction: "deposits" | "payouts";
             /**
              * Format: date-time
-             * @description When it should end. Absent if it has, or if that is up to a person, the daily cap or missing signers.
+             * @description When it should end, which is in the past if it is slightly overdue. Absent if it has ended, if deliveries are over 30 s late, or if it depends on a person, the daily cap or missing signers.
              */
             expected_at?: string;
             /** @description Where the money is and what comes next, in words for a customer. */
@@ -562,13 +737,15 @@ export interface components {
             sender?: Hex;
             signatures?: components["schemas"]["Progress"];
             /**
-             * @description Why Brindle did not mint it.
+             * @description Why the Minter did not mint it.
              * @enum {string}
              */
             skipped?: "refused" | "expired";
             source: components["schemas"]["Tx"];
             /** @enum {string} */
             stage: "pending" | "reorged" | "confirming" | "signing" | "ready" | "refunding" | "minted" | "released" | "refunded" | "owed" | "voided" | "failed";
+            /** @description If it is voided, what became of its money before the repair. */
+            void?: components["schemas"]["Void"];
         };
         TransferPage: {
             as_of: components["schemas"]["AsOf"];
@@ -592,6 +769,15 @@ export interface components {
              * @description The block's timestamp.
              */
             time?: string;
+        };
+        Void: {
+            /**
+             * @description Only paid means that the recipient got the money.
+             * @enum {string}
+             */
+            outcome: "paid" | "refunded" | "owed" | "unknown";
+            /** @description The delivery. Absent unless exactly one transaction matches. */
+            tx?: Hex;
         };
     };
     responses: never;
@@ -738,6 +924,53 @@ export interface operations {
                 };
                 content: {
                     "application/problem+json": components["schemas"]["ErrorModel"];
+                };
+            };
+            /** @description Too Many Requests */
+            429: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/problem+json": components["schemas"]["ErrorModel"];
+                };
+            };
+            /** @description Internal Server Error */
+            500: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/problem+json": components["schemas"]["ErrorModel"];
+                };
+            };
+            /** @description Service Unavailable */
+            503: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/problem+json": components["schemas"]["ErrorModel"];
+                };
+            };
+        };
+    };
+    getGovernance: {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        requestBody?: never;
+        responses: {
+            /** @description OK */
+            200: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Governance"];
                 };
             };
             /** @description Too Many Requests */
@@ -1027,7 +1260,7 @@ export interface operations {
             };
             header?: never;
             path: {
-                /** @description The transaction that sent the transfers, on either ledger. */
+                /** @description The transaction that sent or delivered the transfers, or paid their debt, on either ledger. */
                 hash: Hex;
             };
             cookie?: never;
@@ -1099,7 +1332,7 @@ export interface operations {
             };
             header?: never;
             path: {
-                /** @description The transaction that sent the transfers, on either ledger. */
+                /** @description The transaction that sent or delivered the transfers, or paid their debt, on either ledger. */
                 hash: Hex;
             };
             cookie?: never;

@@ -1,5 +1,6 @@
-import type { Direction } from '@trestle/sdk'
-import { useDeployment } from '../data.ts'
+import type { Direction, Schemas } from '@trestle/sdk'
+import type { Live } from '../data.ts'
+import { destinationName, ledgerNames, routes, sourceName, tokenNames } from '../format.ts'
 import { formLink, searchLink } from '../links.ts'
 import { SendForm } from '../parts/send-form.tsx'
 import { Await, Empty, Heading } from '../parts/states.tsx'
@@ -8,19 +9,18 @@ import type { Wallet } from '../wallet.ts'
 import { useTransfers } from './transfers.tsx'
 
 const wording = {
-  deposits: { tab: 'Send', title: 'Send money', blurb: 'Lock dollars on Ashgrove, and as many backed tokens arrive on Brindle.' },
-  payouts: {
-    tab: 'Redeem',
-    title: 'Redeem tokens',
-    blurb: 'Hand in backed tokens on Brindle, and as many dollars arrive on Ashgrove.',
-  },
+  deposits: { tab: 'Send', title: 'Send money', verb: 'Lock' },
+  payouts: { tab: 'Redeem', title: 'Redeem tokens', verb: 'Hand in' },
 }
 
-export function SendPage({ direction, wallet, paused }: { direction: Direction; wallet: Wallet; paused: boolean }) {
-  const deployment = useDeployment()
+type Props = { direction: Direction; deployment: Live<Schemas['Deployment']>; wallet: Wallet; paused: boolean }
+
+export function SendPage({ direction, deployment, wallet, paused }: Props) {
+  const [{ title, verb }, { from, to }] = [wording[direction], routes[direction]]
+  const blurb = `${verb} ${tokenNames[from]} on ${sourceName(direction)}, and as many ${tokenNames[to]} arrive on ${destinationName(direction)}.`
   return (
     <>
-      <Heading title={wording[direction].title}>{wording[direction].blurb}</Heading>
+      <Heading title={title}>{blurb}</Heading>
       <div class="columns">
         <div class="card">
           <nav class="tabs" aria-label="Direction">
@@ -62,9 +62,15 @@ function Recent({ address }: { address: string }) {
   )
 }
 
-const promises = [
-  ['One for one', 'Every token on Brindle is backed by a dollar locked on Ashgrove. The status page shows the books, live.'],
-  ['Paid once', 'The ledger takes each of your references once, so trying again is always safe.'],
+const promises = () => [
+  [
+    'One for one',
+    `Every token on ${ledgerNames.brindle} is backed by a dollar locked on ${ledgerNames.ashgrove}. The status page shows the books, live.`,
+  ],
+  [
+    'Paid once',
+    'If you try again here with the same account and reference, this page finds the earlier payment and does not repeat it.',
+  ],
   ['Never a mystery', 'Follow each step as it happens. If a transfer waits, its page says for what.'],
   ['Delivered or refunded', 'A deposit that cannot be delivered goes back to its sender.'],
 ]
@@ -72,7 +78,7 @@ const promises = [
 function HowItWorks() {
   return (
     <section class="promises" aria-label="How it works">
-      {promises.map(([title, text]) => (
+      {promises().map(([title, text]) => (
         <div key={title}>
           <h2>{title}</h2>
           <p>{text}</p>

@@ -1,30 +1,39 @@
 import { answer, type Direction, describe, type Schemas, toUnits } from '@trestle/sdk'
 import type { ComponentChildren } from 'preact'
 import { api, type Live, useLive } from '../data.ts'
-import { dollars, duration, roughDollars, routeName, shorten } from '../format.ts'
+import { dollars, duration, ledgerNames, roughDollars, routeName, shorten } from '../format.ts'
+import { Changes } from '../parts/changes.tsx'
 import { Chart, type Series } from '../parts/chart.tsx'
 import { Await, Badge, Empty, Fact, Heading, Notice, type Tone } from '../parts/states.tsx'
 
 const directions: Direction[] = ['deposits', 'payouts']
 const everyMs = 3000
-/** The seconds within which 99% of transfers are promised, so a signer further behind is of no help. */
+/** 99% of transfers should arrive within this many seconds, so a signer that is further behind does not help. */
 const worstLag = 30
 
-export function StatusPage({ status }: { status: Live<Schemas['Status']> }) {
+export function StatusPage({ status, governance }: { status: Live<Schemas['Status']>; governance: Live<Schemas['Governance']> }) {
   const reserves = useLive(() => answer(api.GET('/v1/reserves')), { key: 'reserves', everyMs })
   const latency = useLive(() => answer(api.GET('/v1/latency')), { key: 'latency', everyMs })
   const caps = useLive(() => answer(api.GET('/v1/caps')), { key: 'caps', everyMs })
   const signers = useLive(() => answer(api.GET('/v1/signers')), { key: 'signers', everyMs })
-  const [tone, text] = verdict(status, reserves, signers)
+  const [tone, text] = verdict(status, reserves)
+  const waited = status.data?.oldest_waiting_s ?? 0
   return (
     <>
       <Heading title="Bridge status">Read from both ledgers and the signers' public feeds, every few seconds.</Heading>
       <Notice tone={tone}>
         <strong>{text}</strong>
+        {waited >= 1 && <small> The oldest final transfer has waited {duration(waited)}.</small>}
       </Notice>
       <Await live={reserves}>{({ now }) => <Books now={now} />}</Await>
       <div class="panels">
-        <Panel title="Backing against supply" about="The Vault must always hold at least as much as Brindle has issued.">
+        <Panel title="Scheduled changes" about="Privileged changes wait for a public timelock, and the guardian can cancel them.">
+          <Await live={governance}>{(data) => <Changes governance={data} />}</Await>
+        </Panel>
+        <Panel
+          title="Backing against supply"
+          about={`The Vault must always hold at least as much as has been issued on ${ledgerNames.brindle}.`}
+        >
           <Await live={reserves}>{(data) => <Reserves {...data} />}</Await>
         </Panel>
         <Panel title="Time to deliver" about="From final to delivered: the 99th percentile of each minute.">
@@ -41,30 +50,24 @@ export function StatusPage({ status }: { status: Live<Schemas['Status']> }) {
   )
 }
 
-/** It says that all is well only when it has fresh answers that say so. */
-function verdict(
-  status: Live<Schemas['Status']>,
-  reserves: Live<Schemas['Reserves']>,
-  signers: Live<Schemas['Signers']>,
-): [Tone, string] {
-  const error = status.error ?? reserves.error ?? signers.error
+/** Reports that all is well only when fresh responses say so. */
+function verdict(status: Live<Schemas['Status']>, reserves: Live<Schemas['Reserves']>): [Tone, string] {
+  const error = status.error ?? reserves.error
   if (status.data?.paused) return ['bad', 'Paused. Transfers wait until the bridge resumes.']
+  if (status.data?.health === 'stalled' && status.error === undefined) return ['bad', `Stalled. ${status.data.explanation}`]
   if (error !== undefined) return ['warn', `Not known. ${describe(error)}`]
-  if (!status.data || !reserves.data || !signers.data) return ['busy', 'Checking…']
+  if (!status.data || !reserves.data) return ['busy', 'Checking…']
   if (status.data.behind) return ['warn', 'Not known. This site is behind the ledgers.']
 
   const { backing, supply, in_flight, unmatched } = reserves.data.now
   if (toUnits(unmatched) > 0n) return ['bad', `${dollars(unmatched)} has been delivered that no transfer accounts for.`]
+  const hasMoved = status.data.ashgrove.phase === 'retired' // The successor now holds the backing.
+  if (hasMoved) return ['warn', "Retired. The backing has moved to this bridge's successor."]
   if (toUnits(backing) < toUnits(supply) + toUnits(in_flight)) return ['bad', 'The backing is less than it has to cover.']
 
-  const { threshold, signers: all } = signers.data
-  const signing = Math.min(
-    ...directions.map(
-      (each) => all.filter((signer) => signer[each].state === 'signing' && signer[each].lag_s <= worstLag).length,
-    ),
-  )
-  const count = `${signing} of ${all.length} signers are keeping up, and a transfer needs ${threshold}.`
-  return signing < threshold ? ['warn', `Delayed. Only ${count}`] : ['good', `Open and fully backed. ${count}`]
+  const { health, reason, explanation } = status.data
+  if (reason === 'closed') return ['warn', `Closed. ${explanation}`]
+  return health === 'ok' ? ['good', `Open and fully backed. ${explanation}`] : ['warn', `Degraded. ${explanation}`]
 }
 
 function Panel({ title, about, children }: { title: string; about: string; children: ComponentChildren }) {
@@ -80,8 +83,8 @@ function Panel({ title, about, children }: { title: string; about: string; child
 function Books({ now }: { now: Schemas['Reserve'] }) {
   return (
     <dl class="books">
-      <Fact label="Backing on Ashgrove">{dollars(now.backing)}</Fact>
-      <Fact label="Supply on Brindle">{dollars(now.supply)}</Fact>
+      <Fact label={`Backing on ${ledgerNames.ashgrove}`}>{dollars(now.backing)}</Fact>
+      <Fact label={`Supply on ${ledgerNames.brindle}`}>{dollars(now.supply)}</Fact>
       <Fact label="On its way">{dollars(now.in_flight)}</Fact>
       <Fact label="Owed to payees">{dollars(now.owed)}</Fact>
     </dl>
@@ -133,7 +136,7 @@ function Caps({ direction, use }: { direction: Direction; use: Schemas['CapUse']
     <div class="caps">
       <h3>{routeName(direction)}</h3>
       {meter('Last 24 hours', use.daily_cap, use.daily_left)}
-      {meter('Burst', use.burst_cap, use.burst_left)}
+      {meter(`Burst, refilled in ${duration(use.refill_s)}`, use.burst_cap, use.burst_left)}
     </div>
   )
 }
@@ -146,8 +149,8 @@ function Signers({ signers }: Schemas['Signers']) {
       <thead>
         <tr>
           <th scope="col">Signer</th>
-          <th scope="col">Ashgrove</th>
-          <th scope="col">Brindle</th>
+          <th scope="col">{ledgerNames.ashgrove}</th>
+          <th scope="col">{ledgerNames.brindle}</th>
         </tr>
       </thead>
       <tbody>

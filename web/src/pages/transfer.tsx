@@ -4,7 +4,7 @@ import { useState } from 'preact/hooks'
 import { type Hash, zeroHash } from 'viem'
 import { api, type Live, useLive } from '../data.ts'
 import { loadSent, saveDraft } from '../drafts.ts'
-import { dollars, duration, ledgerNames, moment, routeName } from '../format.ts'
+import { dollars, duration, explorerLink, ledgerNames, moment, routeName, routes } from '../format.ts'
 import { formLink, searchLink } from '../links.ts'
 import { Hex } from '../parts/hex.tsx'
 import { Await, Badge, Empty, Fact, Heading, Notice, useTitle } from '../parts/states.tsx'
@@ -14,7 +14,7 @@ import { labelOf, summaryOf } from '../story.ts'
 
 const everyMs = 1000
 
-/** A 404 is an answer, and replaces the one before: the API gives it only when it is caught up. */
+/** A 404 replaces the previous response, because the API never returns 404 while its index is behind. */
 function nullIfUnknown(error: unknown): null {
   if (error instanceof ApiError && error.status === 404) return null
   throw error
@@ -43,15 +43,17 @@ export function TransactionPage({ hash, repeat }: { hash: Hash; repeat: boolean 
         if (!page || !first) {
           return (
             <Unknown>
-              Neither ledger shows a transfer from this transaction. If it was only just sent, it will appear here. If this is a
-              reference's hash, <a href={searchLink(hash)}>search for that</a>.
+              Neither ledger shows a transfer that this transaction sent or delivered. If it was only just sent, it will appear
+              here. If this is a reference's hash, <a href={searchLink(hash)}>search for that</a>.
             </Unknown>
           )
         }
         if (!second && cursors.length === 0) return <Details transfer={first} repeat={repeat} />
         return (
           <div class="narrow">
-            <Heading title="A batch of transfers">Sent together in {hash}</Heading>
+            <Heading title="A batch of transfers">
+              {first.source.hash === hash ? 'Sent' : 'Delivered'} together in {hash}
+            </Heading>
             <section class="card" aria-label="Transfers">
               <TransferList transfers={page.transfers} link={({ id }) => `#/transfer/${id}`} />
               <Pager cursors={cursors} next={page.next} go={setCursors} />
@@ -63,7 +65,7 @@ export function TransactionPage({ hash, repeat }: { hash: Hash; repeat: boolean 
   )
 }
 
-/** A transfer brings its own heading. Until there is one, the page needs another. */
+/** A transfer has its own heading. This one is shown until a transfer has loaded. */
 function Lookup<Data>(props: { live: Live<Data>; children: (data: Data) => ComponentChildren }) {
   return props.live.data === undefined ? (
     <Untitled>
@@ -112,12 +114,10 @@ function Details({ transfer, repeat }: { transfer: Transfer; repeat?: boolean })
         <section class="card" aria-label="Progress">
           <div class={`notice lead ${tone}`}>
             <p role="status">{summaryOf(transfer)}</p>
-            {typeof secondsLeft === 'number' && (
-              <small>{secondsLeft > 1 ? `Expected in about ${duration(secondsLeft)}` : 'Expected any moment'}</small>
-            )}
+            {typeof secondsLeft === 'number' && <small>{expectation(secondsLeft)}</small>}
             {order && (stage === 'reorged' || stage === 'failed') && (
               <a href={formLink(direction)} onClick={() => saveDraft(order)}>
-                Send it again. It cannot be paid twice.
+                Send it again with the same reference
               </a>
             )}
           </div>
@@ -127,6 +127,11 @@ function Details({ transfer, repeat }: { transfer: Transfer; repeat?: boolean })
       </div>
     </>
   )
+}
+
+function expectation(secondsLeft: number): string {
+  if (secondsLeft > 1) return `Expected in about ${duration(secondsLeft)}`
+  return secondsLeft > -5 ? 'Expected any moment' : 'Taking longer than expected'
 }
 
 function Facts({ transfer, reference }: { transfer: Transfer; reference?: string }) {
@@ -155,9 +160,14 @@ function Facts({ transfer, reference }: { transfer: Transfer; reference?: string
           ([what, tx]) =>
             tx && (
               <Fact key={what} label={`${what} on ${ledgerNames[tx.ledger]}${tx.block ? `, block ${tx.block}` : ''}`}>
-                <Hex value={tx.hash} />
+                <Hex value={tx.hash} href={explorerLink(tx.ledger, 'tx', tx.hash)} />
               </Fact>
             ),
+        )}
+        {transfer.void?.tx && (
+          <Fact label="Carried out before the repair in">
+            <Hex value={transfer.void.tx} href={explorerLink(routes[transfer.direction].to, 'tx', transfer.void.tx)} />
+          </Fact>
         )}
         {!reference && ref && ref !== zeroHash && (
           <Fact label="Hash of its reference">

@@ -15,7 +15,7 @@ type Props = {
 const height = 200
 const margin = { top: 10, right: 10, bottom: 26, left: 58 }
 
-/** Round steps from zero, so that a difference looks as large as it is. */
+/** Returns round axis steps that start at zero, so that the chart does not exaggerate differences. */
 function ticksUpTo(most: number): number[] {
   const rough = Math.max(most, 3) / 3
   const power = 10 ** Math.floor(Math.log10(rough))

@@ -3,7 +3,6 @@ import {
   createTrestle,
   type Direction,
   describe,
-  maxAmount,
   type Order,
   quote,
   RefusedError,
@@ -25,13 +24,15 @@ type Fields = { amount: string; to: string; reference: string }
 
 const isAmount = (text: string) => /^\d{1,12}(\.\d{1,6})?$/.test(text)
 
-/** What is wrong with each field, as far as is known. The SDK checks again, against the ledger. */
+/** Returns each field's validation error. The SDK checks again, against the ledger. */
 function problemsOf({ amount, to, reference }: Fields, direction: Direction, terms?: Schemas['Quote']): Partial<Fields> {
   const problems: Partial<Fields> = {}
   if (!isAmount(amount)) problems.amount = 'Enter an amount such as 12.50, with a point and no commas.'
-  else if (toUnits(amount) > toUnits(maxAmount)) problems.amount = `The largest transfer is ${dollars(maxAmount)}.`
+  else if (terms && toUnits(amount) > toUnits(terms.maximum))
+    problems.amount = `The largest transfer is ${dollars(terms.maximum)}.`
   else if (terms && toUnits(amount) < toUnits(terms.minimum))
     problems.amount = `The smallest transfer is ${dollars(terms.minimum)}.`
+  else if (terms?.would_expire) problems.amount = 'The queue is so long that this deposit would be refunded. Try again later.'
   if (to !== '' && !isAddress(to)) problems.to = 'That is not an address, or it has a typing mistake.'
   else if (terms?.recipient_refused) problems.to = `${destinationName(direction)} will not pay this address.`
   if (reference === '') problems.reference = 'A payment needs a reference.'
@@ -112,8 +113,8 @@ export function SendForm({ direction, deployment, wallet, paused }: Props) {
     <form class="send" onSubmit={submit} noValidate>
       {draft && (
         <Notice tone="warn">
-          This payment was started earlier and may have gone through. {verb} it again to find out: under the same reference and
-          from the same account, it cannot be paid twice.
+          This payment was started earlier and may have gone through. {verb} it again to find out: with the same reference and
+          account, it cannot be paid twice.
         </Notice>
       )}
       <Field {...field('amount')} label={`Amount from ${sourceName(direction)}`} placeholder="0.00">
@@ -147,7 +148,7 @@ export function SendForm({ direction, deployment, wallet, paused }: Props) {
   )
 }
 
-/** It is never disabled outright, which would throw the keyboard's focus away. */
+/** The button is never `disabled`, because that would lose the keyboard focus. */
 function Submit({
   busy,
   isOff,
@@ -232,12 +233,24 @@ function Terms({
           <strong>{dollars(amount ?? '0')}</strong>
         </Fact>
         <Fact label="Takes">{data ? wait : unknown}</Fact>
-        <Fact label="Waits for">{data ? `${data.confirmations} blocks and ${data.signatures} signatures` : unknown}</Fact>
+        <Fact label="Waits for">
+          {data
+            ? `${data.finality_tag ? `A ${data.finality_tag} block` : `${data.confirmations} blocks`} and ${data.signatures} signatures`
+            : unknown}
+        </Fact>
         <Fact label="Fee">{data ? fee : unknown}</Fact>
       </dl>
       {error !== undefined && <Notice tone="warn">There is no fresh quote. {describe(error)}</Notice>}
+      {data && data.wait_s === undefined && data.reason && data.reason !== 'signers' && !data.paused && (
+        <Notice tone="warn">{data.explanation}</Notice>
+      )}
+      {data?.closed && (
+        <Notice tone="bad">
+          {data.successor ? `This bridge is closed. Its successor is ${data.successor}.` : 'This bridge is not open yet.'}
+        </Notice>
+      )}
       {amount && data?.fits === false && (
-        <Notice tone="warn">The bridge is near its cap, so this may wait until there is room.</Notice>
+        <Notice tone="warn">The bridge is near its cap, so this may wait about {duration(data.cap_wait_s)} for room.</Notice>
       )}
     </>
   )

@@ -1,4 +1,4 @@
-// What every page shows while it has nothing, or nothing new, to show.
+// The loading, empty, stale and error states that all pages share.
 import { describe } from '@trestle/sdk'
 import type { ComponentChildren } from 'preact'
 import { useEffect } from 'preact/hooks'
@@ -46,7 +46,7 @@ export function Empty({ title, icon = 'search', children }: { title: string; ico
   )
 }
 
-/** Shows an answer, an old answer marked as old, the failure to get one, or the wait for it. */
+/** Shows a response, a stale response marked as such, an error, or a loading indicator. */
 export function Await<Data>({
   live: { data, error },
   children,

@@ -41,7 +41,7 @@ export function TransferList({
   )
 }
 
-/** Moves through a list that the API serves a page at a time. `cursors` are those of the pages passed. */
+/** Pages through a list from the API. `cursors` holds the cursors of the earlier pages. */
 export function Pager({ cursors, next, go }: { cursors: string[]; next?: string; go: (cursors: string[]) => void }) {
   if (cursors.length === 0 && !next) return null
   return (

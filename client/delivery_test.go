@@ -1,0 +1,104 @@
+package client
+
+import (
+	"reflect"
+	"slices"
+	"testing"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/types"
+
+	"trestle.example/trestle/internal/audit/audittest"
+	"trestle.example/trestle/internal/bridge"
+	"trestle.example/trestle/internal/bridge/bridgetest"
+	"trestle.example/trestle/internal/evmtest"
+	"trestle.example/trestle/internal/must"
+	"trestle.example/trestle/protocol"
+	"trestle.example/trestle/transfer"
+)
+
+var (
+	creditor = common.Address{7}
+	payout   = protocol.Entry{Kind: protocol.Burn, Recipient: creditor, Amount: protocol.Unit}
+)
+
+// park delivers some payouts that the token refuses, and has the debt paid after each but the last.
+func park(w *audittest.World, count int, inOneBlock bool) []protocol.Entry {
+	route, consumed := audittest.Deployment.Route(protocol.Payouts), w.Status(protocol.Ashgrove).Consumed()
+	send := func(to common.Address, data []byte) {
+		if w.Ashgrove.Submit(evmtest.Tx{From: audittest.Admin, To: to, Data: data}); !inOneBlock {
+			w.Ashgrove.MinePending(w.Ashgrove.Tip().Time + 12)
+		}
+	}
+	for i := range count {
+		if i > 0 {
+			send(route.Destination.Token, token.PackUnBlacklist(creditor))
+			send(route.Destination.Bridge, vault.PackPayDebt(creditor))
+		}
+		send(route.Destination.Token, token.PackBlacklist(creditor))
+		send(route.Destination.Bridge, evmtest.Deliver(route, 0, consumed, audittest.Signers, payout))
+		consumed[0] = consumed[0].Extend(payout)
+	}
+	w.Ashgrove.MinePending(w.Ashgrove.Tip().Time + 12)
+	return slices.Repeat([]protocol.Entry{payout}, count)
+}
+
+// deliveryOf asks a new snapshot what became of an entry of lane 0.
+func deliveryOf(t *testing.T, w *audittest.World, end bridge.Bridge, side protocol.Side, number uint64, entry protocol.Entry) (*transfer.Delivery, error) {
+	s := snapshot{
+		destination: &endpoint{Bridge: end, contract: end.Bridge}, head: w.Source(side.Outbound()).Tip().Header, inbox: w.Status(side),
+		inboxLogs: map[laneEpoch]*laneLog{}, debts: map[debtKey]debtHistory{},
+	}
+	facts := transfer.Facts{ID: transfer.ID{Number: number}, Entry: entry}
+	_, err := s.addDelivery(t.Context(), &facts)
+	return facts.Delivery, err
+}
+
+func TestNoMissingLogChangesWhatBecameOfATransfer(t *testing.T) {
+	t.Run("a block for each transaction", func(t *testing.T) { hideEachLog(t, false) })
+	t.Run("one block", func(t *testing.T) { hideEachLog(t, true) })
+}
+
+func hideEachLog(t *testing.T, inOneBlock bool) {
+	w := audittest.New(t, sender)
+	expired := protocol.Entry{Kind: protocol.Deposit, Sender: sender, Recipient: sender, Amount: protocol.Unit}
+	w.Must(w.Deliver(protocol.Deposits, expired))
+	for side, entries := range [][]protocol.Entry{protocol.Ashgrove: park(w, 3, inOneBlock), protocol.Brindle: {expired}} {
+		side := protocol.Side(side)
+		node := w.Source(side.Outbound())
+		for i, entry := range entries {
+			node.Hide = nil
+			want := must.Get(deliveryOf(t, w, w.End(side), side, uint64(i+1), entry))
+			if want.Outcome == protocol.Credited || want.DebtVoided || (want.DebtPayment != nil) != (i+1 < len(entries)) {
+				t.Fatalf("entry %d on %s: %+v", i+1, side, want)
+			}
+			for _, block := range node.Blocks {
+				for _, hidden := range block.Logs {
+					node.Hide = func(log types.Log) bool { return log.BlockNumber == hidden.BlockNumber && log.Index == hidden.Index }
+					if got, err := deliveryOf(t, w, w.End(side), side, uint64(i+1), entry); err == nil && !reflect.DeepEqual(got, want) {
+						t.Errorf("without log %d of %s block %d, entry %d gave %+v", hidden.Index, side, hidden.BlockNumber, i+1, got)
+					}
+				}
+			}
+		}
+	}
+}
+
+func TestADebtsStatusDoesNotGrowWithItsAge(t *testing.T) {
+	w := audittest.New(t, sender)
+	entry, end := park(w, 1, false)[0], w.End(protocol.Ashgrove)
+	provider := bridgetest.Hosted(end.RPC, 0, new(bridgetest.Meter))
+	end.RPC = provider
+	cost := func() int {
+		*provider.Meter = bridgetest.Meter{}
+		must.Get(deliveryOf(t, w, end, protocol.Ashgrove, 1, entry))
+		return provider.Requests
+	}
+	young := cost()
+	for range 2*commonSpan + 1 {
+		w.Ashgrove.MinePending(w.Ashgrove.Tip().Time + 12)
+	}
+	if old := cost(); old != young {
+		t.Errorf("the status took %d requests at first, and %d later", young, old)
+	}
+}

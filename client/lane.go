@@ -1,0 +1,108 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"trestle.example/trestle/internal/bridge"
+	"trestle.example/trestle/internal/ethrpc"
+	"trestle.example/trestle/protocol"
+)
+
+const (
+	// recentRounds of a LaneReader reach back about nearBlocks busy blocks. An older entry is located by probing.
+	recentRounds = 3
+	nearBlocks   = 32_000
+	// A probe aims at probeEntries entries. It is not made if it must be expected to return more than maxProbeEntries.
+	probeEntries    = 4
+	maxProbeEntries = 1_000
+	maxFailedProbes = 4 // rounds of them
+)
+
+// laneLog finds the entries of one lane of an outbox, or of an inbox between two repairs, by their numbers.
+type laneLog struct {
+	contract bridge.Bridge // DeployedAt is the first block to search
+	lane     int
+	event    common.Hash // Queued or Delivered
+	tip      bridge.Tally
+
+	reader *bridge.LaneReader
+	page   []bridge.Run // what was read last
+}
+
+func (l *laneLog) newReader() *bridge.LaneReader {
+	if l.event == bridge.QueuedTopic {
+		return l.contract.OutboxLane(l.lane)
+	}
+	return l.contract.InboxLane(l.lane, 0)
+}
+
+// find returns the run that holds an entry. It reads ahead toward entry through, which the caller will ask for later.
+func (l *laneLog) find(ctx context.Context, number, through uint64) (bridge.Run, error) {
+	if i := slices.IndexFunc(l.page, func(run bridge.Run) bool { return run.Has(number) }); i >= 0 {
+		return l.page[i], nil
+	}
+	if l.reader == nil {
+		l.reader = l.newReader()
+	}
+	for round, tip := 1, l.tip; ; round++ {
+		page, err := l.reader.Read(ctx, tip, number-1, min(max(number, through), tip.Count))
+		if err == nil {
+			l.page = page
+			return page[0], nil
+		}
+		if !errors.Is(err, bridge.ErrSearching) || ctx.Err() != nil {
+			return bridge.Run{}, err
+		}
+		if round == recentRounds {
+			tip = l.approach(ctx, number)
+		}
+	}
+}
+
+// approach returns the lane as it was soon after an entry, so that a search from there is short however old the entry
+// is. Old state needs an archive node, so it probes the logs at several places at once, and repeats that between the two
+// nearest results. The number of rounds is logarithmic in the lane's age. In a lane that is idle for many hours at a
+// time the probes miss, and the LaneReader then takes a round trip for each burst since the entry.
+//
+// A probe cannot name the chunks that it wants. Its blocks are therefore drawn at random, so that nobody can aim a flood
+// at it, and its expected size follows from the lane's own counts. A probe that fails is ignored.
+func (l *laneLog) approach(ctx context.Context, number uint64) bridge.Tally {
+	low, high := bridge.Tally{Block: l.contract.DeployedAt}, l.tip
+	query := filter(l.contract.Bridge, l.event)
+	query.Topics = append(query.Topics, []common.Hash{{common.HashLength - 1: byte(l.lane)}})
+	for failed := 0; failed < maxFailedProbes && high.Block > low.Block+nearBlocks && high.Count > number+protocol.ChunkSize; {
+		blocks, entries := high.Block-low.Block, high.Count-low.Count
+		stride := blocks / parallelReads
+		span := min(max(probeEntries*blocks/entries, 1)<<(3*failed), commonSpan, stride)
+		if span*entries/blocks > maxProbeEntries {
+			break
+		}
+		probes, _ := ethrpc.Each(ctx, l.contract.RPC, parallelReads, func(ctx context.Context, i int) (runs []bridge.Run, _ error) {
+			from := low.Block + uint64(i)*stride + rand.Uint64N(stride-span+1)
+			logs, _ := l.contract.RPC.Logs(ctx, between(query, from, from+span-1))
+			for i := range logs {
+				if run, err := l.contract.ParseRun(&logs[i]); err == nil {
+					runs = append(runs, run)
+				}
+			}
+			return runs, nil
+		})
+		for _, run := range slices.Concat(probes...) {
+			switch end := (bridge.Tally{Position: run.End, Block: run.Block}); {
+			case end.Count < number && end.Count > low.Count:
+				low = end
+			case end.Count >= number && end.Count < high.Count:
+				high = end
+			}
+		}
+		if high.Block > low.Block+blocks/2 {
+			failed++
+		}
+	}
+	return high
+}

@@ -1,0 +1,221 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"trestle.example/trestle/contracts/bindings"
+	"trestle.example/trestle/internal/bridge"
+	"trestle.example/trestle/internal/ethrpc"
+	"trestle.example/trestle/protocol"
+)
+
+// clockSlack is how far a sender's clock may be ahead of a ledger's before Order.Created could hide a batch.
+const clockSlack = time.Hour
+
+// paymentLookup finds out whether a sender's references have been paid, by any way of sending. Every way of sending
+// asks it first, and then names the history that it checked, so that the contract refuses the call if that is out of date.
+type paymentLookup struct {
+	source bridge.Bridge
+	from   common.Address
+	orders []Order // of one direction, with distinct references
+
+	references common.Address              // the ledger's References contract
+	history    bindings.IReferencesHistory // a history in which none of the references is paid
+	payments   map[common.Hash]payment     // the oldest one found for each reference
+	whole      *payment                    // from a transaction that paid exactly as all the orders say, if there is one
+}
+
+// payment is an entry, and the version of the bridge that queued it.
+type payment struct {
+	bridge.Queued
+	endpoint common.Address
+}
+
+func (c *Client) lookUp(from common.Address, orders ...Order) *paymentLookup {
+	return &paymentLookup{source: c.source(orders[0].Direction).Bridge, from: from, orders: orders}
+}
+
+// anyPaid reports whether any of the references has been paid as of head. If so, result says how.
+func (p *paymentLookup) anyPaid(ctx context.Context, head ethrpc.Header) (bool, error) {
+	history, usedAt, err := p.readState(ctx, head)
+	if err != nil {
+		return false, err
+	}
+	p.payments, p.whole = map[common.Hash]payment{}, nil
+	if err = p.findAuthorized(ctx, head, usedAt); err == nil && p.whole == nil {
+		err = p.findBatched(ctx, history)
+	}
+	if err != nil {
+		return false, fmt.Errorf("look for earlier payments: %w", err)
+	}
+	if len(p.payments) == 0 {
+		p.history = history
+	}
+	return len(p.payments) > 0, nil
+}
+
+// sequence is what a batch must name. It is computed locally, so that it is certain to describe the history that was checked.
+func (p *paymentLookup) sequence() common.Hash {
+	return hashWords(p.history.Batches[:], common.RightPadBytes(p.history.Authorizations[:], 32))
+}
+
+func (p *paymentLookup) readState(ctx context.Context, head ethrpc.Header) (history bindings.IReferencesHistory, usedAt []uint64, err error) {
+	node := p.source.RPC
+	if p.references == (common.Address{}) {
+		if p.references, err = bridge.View(ctx, node, p.source.Bridge, head.Hash, vault.PackReferences(), vault.UnpackReferences); err != nil {
+			return history, nil, err
+		}
+	}
+	var refs [][32]byte
+	for _, order := range p.orders {
+		refs = append(refs, order.Ref())
+	}
+	err = node.Parallel(ctx, func(ctx context.Context) (err error) {
+		history, err = bridge.View(ctx, node, p.references, head.Hash, references.PackHistoryOf(p.from), references.UnpackHistoryOf)
+		return err
+	}, func(ctx context.Context) (err error) {
+		usedAt, err = bridge.View(ctx, node, p.references, head.Hash, references.PackUsedAt(p.from, refs), references.UnpackUsedAt)
+		return err
+	})
+	if err == nil && len(usedAt) != len(refs) {
+		err = fmt.Errorf("the node answered for %d references, and not for %d", len(usedAt), len(refs))
+	}
+	return history, usedAt, err
+}
+
+// findAuthorized finds the transfers of the references that the contract has marked, in the blocks that the marks name.
+func (p *paymentLookup) findAuthorized(ctx context.Context, head ethrpc.Header, usedAt []uint64) error {
+	blocks := slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(usedAt))), func(block uint64) bool { return block == 0 })
+	if len(blocks) == 0 {
+		return nil
+	}
+	endpoints, err := endpointsOf(ctx, p.source.RPC, p.references, head)
+	if err != nil {
+		return err
+	}
+	for _, endpoint := range endpoints {
+		found, err := ethrpc.Each(ctx, p.source.RPC, len(blocks), func(ctx context.Context, i int) ([]sentLog, error) {
+			return p.sentIn(ctx, endpoint, blocks[i])
+		})
+		if err != nil {
+			return err
+		}
+		for _, log := range slices.Concat(found...) {
+			p.note(log.payments)
+		}
+	}
+	for i, order := range p.orders {
+		if _, found := p.payments[order.Ref()]; usedAt[i] != 0 && !found {
+			return fmt.Errorf("the reference %q was paid in block %d: %w", order.Reference, usedAt[i], errNoLog)
+		}
+	}
+	return nil
+}
+
+// endpointsOf lists every version of the bridge that has used a References contract, newest first.
+func endpointsOf(ctx context.Context, node ethrpc.Client, record common.Address, head ethrpc.Header) (all []common.Address, _ error) {
+	endpoint, err := bridge.View(ctx, node, record, head.Hash, references.PackEndpoint(), references.UnpackEndpoint)
+	for err == nil && endpoint != (common.Address{}) && !slices.Contains(all, endpoint) {
+		all = append(all, endpoint)
+		endpoint, err = bridge.View(ctx, node, endpoint, head.Hash, vault.PackPredecessor(), vault.UnpackPredecessor)
+	}
+	if err == nil && len(all) == 0 {
+		err = fmt.Errorf("the node says that no bridge uses %s", record)
+	}
+	return all, err
+}
+
+// findBatched reads the sender's batches, newest first, until one accounts for all of the orders. It does not read
+// again those that an earlier call of anyPaid checked.
+func (p *paymentLookup) findBatched(ctx context.Context, history bindings.IReferencesHistory) error {
+	created := slices.MinFunc(p.orders, func(a, b Order) int { return a.Created.Compare(b.Created) }).Created
+	var since uint64
+	if !created.IsZero() {
+		since = uint64(max(0, created.Add(-clockSlack).Unix()))
+	}
+	for batch, err := range p.batches(ctx, history, p.history.Batches, since) {
+		if err != nil {
+			return err
+		}
+		if p.note(batch); p.whole != nil {
+			break
+		}
+	}
+	return nil
+}
+
+// note records those of one transaction's transfers that have one of the references.
+func (p *paymentLookup) note(sent []payment) {
+	byRef := make(map[common.Hash]payment, len(sent))
+	for _, one := range sent {
+		byRef[one.Ref] = one
+	}
+	asOrdered := 0
+	for _, order := range p.orders {
+		if paid, found := byRef[order.Ref()]; found {
+			p.payments[paid.Ref] = paid
+			if paid.Recipient == order.To && paid.Amount == order.Amount {
+				asOrdered++
+			}
+		}
+	}
+	if asOrdered == len(p.orders) {
+		p.whole = &sent[0]
+	}
+}
+
+// result explains what anyPaid found. ours are the transactions that this call sent.
+func (p *paymentLookup) result(ours []common.Hash) (Sent, error) {
+	if p.whole != nil {
+		sent := Sent{Tx: p.whole.Tx, Repeat: !slices.Contains(ours, p.whole.Tx)}
+		if p.whole.endpoint != p.source.Bridge {
+			sent.OtherBridge = p.whole.endpoint
+		}
+		return sent, nil
+	}
+	var paid []string
+	for _, order := range p.orders {
+		if earlier, found := p.payments[order.Ref()]; found {
+			paid = append(paid, fmt.Sprintf("the reference %q has already paid %s to %s, in transaction %s",
+				order.Reference, earlier.Amount, earlier.Recipient, earlier.Tx))
+		}
+	}
+	return Sent{}, refuse("%s; leave out what is paid, and give each new payment a new reference", strings.Join(paid, "; "))
+}
+
+// sentLog is one Queued event of the sender's.
+type sentLog struct {
+	index    uint
+	payments []payment
+}
+
+// sentIn returns what the sender queued in one block, in order.
+func (p *paymentLookup) sentIn(ctx context.Context, endpoint common.Address, block uint64) (sent []sentLog, _ error) {
+	outbox := bridge.Bridge{End: protocol.End{Bridge: endpoint}}
+	query := filter(endpoint, bridge.QueuedTopic, common.Hash{}, common.Hash{}, addressTopic(p.from))
+	logs, err := p.source.RPC.Logs(ctx, between(query, block, block))
+	if err != nil {
+		return nil, err
+	}
+	for _, log := range logs {
+		run, err := outbox.ParseRun(&log)
+		if err != nil {
+			return nil, err
+		}
+		if run.Entries[0].Kind == protocol.Refund { // A refund names the deposit's recipient as its sender.
+			continue
+		}
+		one := sentLog{index: log.Index}
+		for _, entry := range run.Queued() {
+			one.payments = append(one.payments, payment{entry, endpoint})
+		}
+		sent = append(sent, one)
+	}
+	return sent, nil
+}

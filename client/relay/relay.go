@@ -1,0 +1,125 @@
+// Package relay delivers transfers without a coordinator. It is separate from package client because it runs the
+// coordinator's code, and so links Prometheus and registers pprof and expvar on http.DefaultServeMux.
+// A program that imports it should serve a mux of its own.
+package relay
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"strings"
+	"sync"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"trestle.example/trestle/client"
+	"trestle.example/trestle/internal/coordinator"
+	"trestle.example/trestle/internal/ethrpc"
+	"trestle.example/trestle/internal/feed"
+	"trestle.example/trestle/internal/service"
+	"trestle.example/trestle/protocol"
+	"trestle.example/trestle/transfer"
+)
+
+// Deliver is [client.Client.Wait] for when the coordinators are down or censoring: it gathers the signers' public signatures and
+// delivers the transfers itself, and their refunds too. If a transfer ends as a debt that can be paid, Deliver pays it.
+//
+// The key needs gas on the destination, and must send nothing else meanwhile. The inbox takes
+// transfers in order, so the key also pays the gas of all others that are signed and waiting.
+func Deliver(ctx context.Context, c *client.Client, payer client.Key, tx common.Hash, options client.WaitOptions) ([]transfer.Transfer, error) {
+	transfers, err := waitAndRelay(ctx, c, payer, tx, options)
+	if err != nil {
+		return transfers, err
+	}
+	creditors := map[common.Address]bool{}
+	for _, t := range transfers {
+		if creditor := t.Leg().Recipient; t.Stage == transfer.Owed && !creditors[creditor] {
+			creditors[creditor] = true
+			if _, err := c.PayDebt(ctx, payer, creditor); err != nil {
+				// The delivery may have been sent, so this must not be reported as a refusal.
+				reason := strings.TrimPrefix(err.Error(), client.ErrRefused.Error()+": ")
+				return transfers, fmt.Errorf("the Vault still keeps what it owes %s: %s", creditor, reason)
+			}
+		}
+	}
+	if len(creditors) == 0 {
+		return transfers, nil
+	}
+	return c.Wait(ctx, tx, options)
+}
+
+// waitAndRelay waits for the transfers, and runs a relayer for each direction in which one is left waiting.
+func waitAndRelay(ctx context.Context, c *client.Client, payer client.Key, tx common.Hash, options client.WaitOptions) ([]transfer.Transfer, error) {
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	ctx, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+
+	var reporting sync.Mutex // The caller's functions are called one at a time.
+	inner, running := options, map[protocol.Direction]bool{}
+	inner.Trouble = func(err error) {
+		reporting.Lock()
+		defer reporting.Unlock()
+		if options.Trouble != nil {
+			options.Trouble(err)
+		}
+	}
+	inner.Progress = func(transfers []transfer.Transfer) {
+		for _, t := range transfers {
+			if leg := t.Leg(); leg.Stage == transfer.Ready && !running[leg.Direction] {
+				running[leg.Direction] = true
+				tasks.Go(func() { stop(runRelayer(ctx, c, payer, leg.Direction, inner.Trouble)) })
+			}
+		}
+		reporting.Lock()
+		defer reporting.Unlock()
+		if options.Progress != nil {
+			options.Progress(transfers)
+		}
+	}
+	transfers, err := c.Wait(ctx, tx, inner)
+	if cause := context.Cause(ctx); err != nil && errors.Is(cause, client.ErrRefused) {
+		err = cause
+	}
+	return transfers, err
+}
+
+// runRelayer runs the coordinator's relayer for one direction until ctx ends. It fails at once if the payer has no gas.
+func runRelayer(ctx context.Context, c *client.Client, payer client.Key, direction protocol.Direction, onError func(error)) error {
+	config, defaults := c.Config(), coordinator.DefaultConfig()
+	route, from, to, limits := config.Deployment.Route(direction), config.Brindle, config.Ashgrove, defaults.Ashgrove
+	if direction == protocol.Deposits {
+		from, to, limits = config.Ashgrove, config.Brindle, defaults.Brindle
+	}
+	limits.MaxFeeGwei = to.MaxFeeGwei
+	feeds, err := feed.NewReader(config.SignersCA)
+	if err != nil {
+		return err
+	}
+	source, destination := ethrpc.Dial(route.Source.ChainID, from.URLs...), ethrpc.Dial(route.Destination.ChainID, to.URLs...)
+	defer source.Close()
+	defer destination.Close()
+	if head, err := destination.Head(ctx); err == nil {
+		if gas, err := destination.Balance(ctx, payer.Address(), head.Hash); err == nil && gas.Sign() == 0 {
+			return fmt.Errorf("%w: %s has no coin on %s to pay for the delivery", client.ErrRefused, payer.Address(), direction.Destination())
+		}
+	}
+	driver := coordinator.NewDriver(feeds, config.Signers, coordinator.Options{
+		Route: route, Source: source, Destination: destination,
+		Key: payer, Limits: limits, Patience: defaults.Patience.Duration, Log: slog.New(slog.DiscardHandler),
+	})
+
+	var running sync.WaitGroup
+	defer running.Wait()
+	running.Go(func() { source.Watch(ctx, driver.Wake) })
+	running.Go(func() { destination.Watch(ctx, driver.Wake) })
+	running.Go(func() { driver.Run(ctx) })
+	for reported := ""; service.Sleep(ctx, defaults.Patience.Duration); {
+		if err := driver.Err(); err != nil && err.Error() != reported {
+			reported = err.Error()
+			onError(err)
+		}
+	}
+	return nil
+}

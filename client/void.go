@@ -1,0 +1,179 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"math/big"
+	"slices"
+
+	"trestle.example/trestle/contracts/bindings"
+	"trestle.example/trestle/internal/bridge"
+	"trestle.example/trestle/internal/ethrpc"
+	"trestle.example/trestle/protocol"
+	"trestle.example/trestle/transfer"
+)
+
+const (
+	marksPerWord = 256
+	wordsPerCall = 1_024 // about two million gas
+)
+
+// repair is a Repaired event.
+type repair struct {
+	bridge.Repair
+	block uint64
+}
+
+// repairOf returns the repair that ended an epoch. Each names the block of the one before, so it costs a request for
+// each repair since.
+func (s *snapshot) repairOf(ctx context.Context, epoch uint64) (repair, error) {
+	for uint64(len(s.repairs)) < s.inbox.Epoch-epoch {
+		block, known := s.inbox.RepairedAt, len(s.repairs)
+		if known > 0 {
+			block = s.repairs[known-1].PreviousRepairAt
+		}
+		logs, err := s.destination.RPC.Logs(ctx, between(filter(s.destination.contract, bridge.RepairedTopic), block, block))
+		if err != nil {
+			return repair{}, err
+		}
+		for _, log := range slices.Backward(logs) {
+			if found, err := bridge.ParseRepair(&log); err == nil && found.Epoch+uint64(len(s.repairs))+1 == s.inbox.Epoch {
+				s.repairs = append(s.repairs, repair{found, block})
+			}
+		}
+		if len(s.repairs) == known {
+			return repair{}, fmt.Errorf("block %d has a repair: %w", block, errNoLog)
+		}
+	}
+	return s.repairs[s.inbox.Epoch-epoch-1], nil
+}
+
+func (s *snapshot) voidWords(ctx context.Context, lane int, index, count uint64) ([]*big.Int, error) {
+	l := s.destination
+	words, err := bridge.View(ctx, l.RPC, l.contract, s.head.Hash, vault.PackVoidWords(uint8(lane), index, bigOf(count)), vault.UnpackVoidWords)
+	if err == nil && uint64(len(words)) != count {
+		err = fmt.Errorf("the node sent %d words of void marks, and not %d", len(words), count)
+	}
+	return words, err
+}
+
+func (s *snapshot) isVoid(ctx context.Context, id transfer.ID) (bool, error) {
+	if s.inbox.Epoch == 0 {
+		return false, nil
+	}
+	word := voidWord{lane: id.Lane, index: id.Number / marksPerWord}
+	if s.marks[word] == nil {
+		words, err := s.voidWords(ctx, id.Lane, word.index, 1)
+		if err != nil {
+			return false, err
+		}
+		s.marks[word] = words[0]
+	}
+	return s.marks[word].Bit(int(id.Number%marksPerWord)) == 1, nil
+}
+
+// voidValueAfter adds up the void entries that wait behind an entry in its lane.
+func (s *snapshot) voidValueAfter(ctx context.Context, entry bridge.Queued) (value protocol.Amount, err error) {
+	if s.inbox.Epoch > 0 && s.voids[entry.Lane] == nil {
+		s.voids[entry.Lane], err = s.waitingVoids(ctx, entry.Lane)
+	}
+	for number, amount := range s.voids[entry.Lane] {
+		if number > entry.Number() {
+			value += amount
+		}
+	}
+	return value, err
+}
+
+// waitingVoids returns the amount of each void entry between a lane's cursor and its end, by number.
+func (s *snapshot) waitingVoids(ctx context.Context, lane int) (map[uint64]protocol.Amount, error) {
+	cursor, end := s.inbox.Cursors[lane].Count, s.outbox.Outbox[lane].Count
+	first, count := cursor/marksPerWord, end/marksPerWord-cursor/marksPerWord+1
+	pages, err := ethrpc.Each(ctx, s.destination.RPC, int((count-1)/wordsPerCall+1), func(ctx context.Context, i int) ([]*big.Int, error) {
+		skipped := uint64(i) * wordsPerCall
+		return s.voidWords(ctx, lane, first+skipped, min(wordsPerCall, count-skipped))
+	})
+	if err != nil {
+		return nil, err
+	}
+	amounts := map[uint64]protocol.Amount{}
+	for i, word := range slices.Concat(pages...) {
+		start := (first + uint64(i)) * marksPerWord
+		for bit := range word.BitLen() {
+			if number := start + uint64(bit); word.Bit(bit) == 1 && cursor < number && number <= end {
+				run, err := s.outboxLogs[lane].find(ctx, number, start+marksPerWord)
+				if err != nil {
+					return nil, err
+				}
+				amounts[number] = run.Entry(number).Amount
+			}
+		}
+	}
+	return amounts, nil
+}
+
+// voidWord identifies one word of an inbox's void marks, as of a block if one is given.
+type voidWord struct {
+	lane         int
+	index, block uint64
+}
+
+// rewound is an entry that the inbox had consumed beyond the cursor that a repair gave it.
+type rewound struct {
+	protocol.Entry
+	transfer.Copy
+}
+
+// addCopies finds the deliveries that carried out an entry before a repair voided it. The entry was void at the given
+// block of the destination.
+func (s *snapshot) addCopies(ctx context.Context, f *transfer.Facts, block uint64) (err error) {
+	word := voidWord{f.ID.Lane, f.ID.Number / marksPerWord, block}
+	candidates, known := s.rewinds[word]
+	if !known {
+		if candidates, err = s.rewoundBy(ctx, word); err != nil {
+			return fmt.Errorf("%s is void, but the deliveries before the repair were not found: %w", f.ID, err)
+		}
+		s.rewinds[word] = candidates
+	}
+	for _, c := range candidates {
+		if c.Detail = f.Entry.Detail; c.Entry == f.Entry { // A copy may have a different deadline.
+			f.Copies = append(f.Copies, c.Copy)
+		}
+	}
+	return nil
+}
+
+// rewoundBy returns what was rewound by the repair that last wrote a word, or by that repair's earlier parts.
+// Its cost grows with the incident, and not with the bridge's age.
+func (s *snapshot) rewoundBy(ctx context.Context, word voidWord) ([]rewound, error) {
+	isWord := func(w bindings.IInboxVoidWord) bool { return int(w.Lane) == word.lane && w.Index == word.index }
+	written := false
+	for next := s.inbox.Epoch; next > 0; next-- {
+		r, err := s.repairOf(ctx, next-1)
+		if err != nil {
+			return nil, err
+		}
+		written = written || r.block <= word.block && slices.ContainsFunc(r.Voids, isWord)
+		switch {
+		case !written:
+		case r.Found[word.lane] != r.Cursors[word.lane].Hash:
+			return s.rewoundIn(ctx, r, word.lane)
+		case slices.ContainsFunc(r.Previous[:], func(t bindings.Tally) bool { return t.BlockNumber != r.PreviousRepairAt }):
+			return nil, nil // Something was delivered just before this part, so it is the repair's first.
+		}
+	}
+	return nil, nil
+}
+
+func (s *snapshot) rewoundIn(ctx context.Context, r repair, lane int) (entries []rewound, _ error) {
+	for number, end := r.Cursors[lane].Count+1, r.Previous[lane].Count; number <= end; {
+		run, last, err := s.findDelivery(ctx, lane, number, end, r.Epoch)
+		if err != nil {
+			return nil, err
+		}
+		for ; number <= last; number++ {
+			entries = append(entries, rewound{run.Entry(number), transfer.Copy{Tx: run.Tx, Outcome: run.Results[number-run.First()].Outcome}})
+		}
+	}
+	return entries, nil
+}

@@ -1,0 +1,146 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"trestle.example/trestle/internal/admin"
+	"trestle.example/trestle/internal/configfile"
+	"trestle.example/trestle/internal/ethrpc"
+	"trestle.example/trestle/internal/keys"
+	"trestle.example/trestle/internal/signer"
+	"trestle.example/trestle/protocol"
+)
+
+// endorser holds the flags and connections that endorse's subcommands share.
+type endorser struct {
+	path, only string
+	sign       bool
+
+	config signer.Config
+	bridge admin.Bridge
+	ends   []*admin.Contract
+}
+
+func endorseCommand() *cobra.Command {
+	e := new(endorser)
+	command := &cobra.Command{
+		Use:   "endorse",
+		Short: "As a signer, approve a move to a successor, or the replacement of the admin or the guardian",
+		Long: "It reads the signer's own nodes, shows what it would endorse, and signs only if given --sign.\n" +
+			"It sends nothing and may run beside the signer. Give its output to whoever asked for the endorsement.",
+	}
+	command.PersistentFlags().StringVar(&e.path, "config", "signer.toml", "the signer's TOML configuration `file`")
+	command.PersistentFlags().StringVar(&e.only, "only", "", "endorse for one `ledger`, ashgrove or brindle, not for both")
+	command.PersistentFlags().BoolVar(&e.sign, "sign", false, "sign with the signer's key, and print the signatures")
+	command.AddCommand(e.handOver(), e.replace())
+	return command
+}
+
+func (e *endorser) open(command *cobra.Command, _ []string) (err error) {
+	if e.config, err = signer.LoadConfig(e.path); err != nil {
+		return err
+	}
+	deployment, err := configfile.LoadDeployment(e.config.Deployment)
+	if err != nil {
+		return err
+	}
+	e.bridge = admin.NewBridge(deployment,
+		ethrpc.Dial(deployment.Ashgrove.ChainID, e.config.Ashgrove.URLs...), ethrpc.Dial(deployment.Brindle.ChainID, e.config.Brindle.URLs...))
+	if e.ends, err = e.bridge.Select(e.only); err != nil {
+		return usageError(err)
+	}
+	return nil
+}
+
+// checkFresh holds the nodes to the limit at which the signer itself abstains.
+func (e *endorser) checkFresh(ctx context.Context, contracts []*admin.Contract) error {
+	for _, contract := range contracts {
+		head, err := contract.RPC.Head(ctx)
+		if err != nil {
+			return fmt.Errorf("%s: %w", contract.Side, err)
+		}
+		limit := [...]signer.NodeConfig{e.config.Ashgrove, e.config.Brindle}[contract.Side].MaxHeadAge.Duration
+		if age := time.Since(time.Unix(int64(head.Time), 0)); age > limit {
+			return fmt.Errorf("%s: the node's newest block is %s old: let it catch up", contract.Side, age.Round(time.Second))
+		}
+	}
+	return nil
+}
+
+func (e *endorser) handOver() *cobra.Command {
+	return &cobra.Command{
+		Use: "hand-over SUCCESSOR.toml", Short: "Attest that the bridge is closed and drained, and that its successor is genuine",
+		Args: cobra.ExactArgs(1), PreRunE: e.open,
+		RunE: func(command *cobra.Command, args []string) error {
+			successor, err := configfile.LoadDeployment(args[0])
+			if err != nil {
+				return err
+			}
+			if err := e.checkFresh(command.Context(), e.bridge[:]); err != nil {
+				return err
+			}
+			notes, statements, err := admin.Move{From: e.bridge, To: successor}.Statements(command.Context(), e.ends)
+			if err != nil {
+				return err
+			}
+			for _, note := range notes {
+				fmt.Fprintln(command.OutOrStdout(), note)
+			}
+			return e.endorse(command, statements)
+		},
+	}
+}
+
+func (e *endorser) replace() *cobra.Command {
+	var replacement admin.Replacement
+	command := &cobra.Command{
+		Use: "replace ROLE ADDRESS", Short: "Approve an account in place of a stolen admin or a rogue guardian",
+		Args: cobra.ExactArgs(2), PreRunE: e.open,
+		RunE: func(command *cobra.Command, args []string) (err error) {
+			if replacement.Role, replacement.Account, err = parseRoleAndAddress(args); err != nil {
+				return err
+			}
+			if err := e.checkFresh(command.Context(), e.ends); err != nil {
+				return err
+			}
+			statements, err := replacement.Statements(command.Context(), e.ends)
+			if err != nil {
+				return err
+			}
+			return e.endorse(command, statements)
+		},
+	}
+	registerValidBefore(command, &replacement)
+	return command
+}
+
+func (e *endorser) endorse(command *cobra.Command, statements []admin.Statement) error {
+	out := command.OutOrStdout()
+	for _, statement := range statements {
+		fmt.Fprintf(out, "%s: %s\n", statement.Side, statement.Summary)
+	}
+	switch {
+	case len(statements) == 0:
+		fmt.Fprintln(out, "Nothing to do.")
+		return nil
+	case !e.sign:
+		fmt.Fprintln(out, "Nothing was signed. Add --sign to do it.")
+		return nil
+	}
+	key, err := keys.Open(e.config.Key)
+	if err != nil {
+		return err
+	}
+	for _, statement := range statements {
+		var signature protocol.Signature
+		if signature, err = statement.Sign(key); err != nil {
+			return err
+		}
+		fmt.Fprintf(out, "%s endorses that on %s: %#x\n", key.Address(), statement.Side, signature[:])
+	}
+	return nil
+}

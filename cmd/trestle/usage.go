@@ -1,0 +1,53 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+)
+
+// errUsage marks a mistake in the command line or the client's file, which running the command again cannot fix.
+var errUsage = errors.New("usage")
+
+func usageError(err error) error { return fmt.Errorf("%w: %w", errUsage, err) }
+
+// execute runs the command line. Cobra's errors have no type, so any error that no command returned counts as a usage
+// error.
+func execute(ctx context.Context, root *cobra.Command) error {
+	var fromCommand error
+	var watch func(*cobra.Command)
+	watch = func(command *cobra.Command) {
+		for _, hook := range []*func(*cobra.Command, []string) error{&command.PreRunE, &command.RunE} {
+			if run := *hook; run != nil {
+				*hook = func(command *cobra.Command, args []string) error {
+					fromCommand = run(command, args)
+					return fromCommand
+				}
+			}
+		}
+		if command.HasParent() && !command.Runnable() {
+			// Cobra would answer a misspelt subcommand of a group, such as "admin puase", with help and exit code 0.
+			command.Run, command.Args = func(*cobra.Command, []string) {}, helpOrUnknown
+		}
+		for _, child := range command.Commands() {
+			watch(child)
+		}
+	}
+	watch(root)
+
+	command, err := root.ExecuteContextC(ctx)
+	if err != nil && fromCommand == nil {
+		return usageError(fmt.Errorf("%w\nSee %s --help", err, command.CommandPath()))
+	}
+	return err
+}
+
+func helpOrUnknown(command *cobra.Command, args []string) error {
+	if len(args) == 0 {
+		return pflag.ErrHelp
+	}
+	return cobra.NoArgs(command, args)
+}

@@ -1,0 +1,83 @@
+// SPDX-License-Identifier: MIT
+pragma solidity ^0.8.30;
+
+import {IInbox} from "../src/interfaces/IInbox.sol";
+import {IMinter} from "../src/interfaces/IMinter.sol";
+import {IOutbox} from "../src/interfaces/IOutbox.sol";
+import {IVault} from "../src/interfaces/IVault.sol";
+import {Config} from "../src/interfaces/Types.sol";
+import {Fixture} from "./support/Fixture.sol";
+import {Endpoint} from "./support/Interfaces.sol";
+import {err, vm} from "./support/Vm.sol";
+import {Batch, Wire} from "./support/Wire.sol";
+
+/// @notice Demand over the cap, with honest signers and an honest coordinator.
+contract OverloadTest is Fixture {
+    /// @dev Lanes 1 and 2 may use 9,000,000 of it.
+    uint64 private constant CAP = 10_000_000e6;
+
+    function config(uint256 remoteChainId, address remote, address remoteToken)
+        internal
+        view
+        override
+        returns (Config memory c)
+    {
+        c = super.config(remoteChainId, remote, remoteToken);
+        (c.caps, c.terms) = (caps(CAP, CAP / 2), terms(UNIT, 0));
+    }
+
+    /// @dev Finding B1. Expired deposits once spent the whole cap from the second day on, and nothing was minted.
+    function testFiveDaysOverTheCapMintWhatTheCapAllowsInEveryWindow() public {
+        // A deposit every 2,250 s is 10,000,000 in 25 hours, which is 111% of what its lane may use.
+        uint256[201] memory supply;
+        for (uint256 i = 1; i < supply.length; i++) {
+            deposit(alice, bob, MAX_AMOUNT);
+            for (uint256 j; j < 5; j++) {
+                pass(450);
+                this.relayWhatFits(minter);
+                this.relayWhatFits(vault);
+            }
+            supply[i] = backed.totalSupply();
+            if (i >= 40) vm.assertGe(supply[i] - supply[i - 40], 9_000_000e6 * 95 / 100, "minted in 25 hours");
+        }
+        vm.assertGt(dollar.balanceOf(alice), 0); // The excess came back.
+    }
+
+    /// @dev Finding B3. One wallet's round trips can still use up the caps, but each pays its lane's fee twice.
+    function testUsingUpTheCapsCostsAFeeForEveryTransfer() public {
+        govern(vault, abi.encodeCall(IOutbox.setTerms, terms(UNIT, 1e6)));
+        govern(minter, abi.encodeCall(IOutbox.setTerms, terms(UNIT, 1e6)));
+        fund(mallory, MAX_AMOUNT);
+        vm.deal(mallory, 100 ether);
+        for (; room(minter, 2) >= MAX_AMOUNT; pass(40)) {
+            vm.recordLogs();
+            vm.prank(mallory);
+            vault.deposit{value: 0.1 ether}(IVault.Deposit(mallory, MAX_AMOUNT, 0, 0));
+            noteQueued();
+            this.relayWhatFits(minter);
+            vm.recordLogs();
+            vm.prank(mallory);
+            minter.burn{value: 0.1 ether}(IMinter.Burn(MAX_AMOUNT, ASHGROVE, mallory, 0));
+            noteQueued();
+            this.relayWhatFits(vault);
+        }
+        vm.assertEq(address(vault).balance + address(minter).balance, 2 * 36 * 0.1 ether);
+        vm.assertEq(room(minter, 0), CAP / 10); // Remittances still have their tenth.
+    }
+
+    /// @dev It is external so that its memory is freed.
+    function relayWhatFits(Endpoint to) external {
+        bytes memory all = queued[otherThan(to)][2];
+        bytes memory waiting = Wire.slice(all, to.cursors()[2].count, Wire.count(all));
+        if (waiting.length == 0) return;
+        Batch memory batch = batchOf(to, [bytes(""), "", waiting], QUORUM);
+        on(to);
+        vm.roll(vm.getBlockNumber() + 1);
+        vm.recordLogs();
+        try to.deliver(batch.attestations, batch.runs) {
+            noteQueued();
+        } catch (bytes memory reason) {
+            vm.assertEq(reason, err(IInbox.NothingDelivered.selector));
+        }
+    }
+}

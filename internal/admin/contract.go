@@ -1,0 +1,139 @@
+package admin
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"trestle.example/trestle/contracts/bindings"
+	"trestle.example/trestle/internal/audit"
+	"trestle.example/trestle/internal/bridge"
+	"trestle.example/trestle/internal/ethrpc"
+	"trestle.example/trestle/protocol"
+)
+
+// Contract is the Vault or the Minter, with the nodes through which it is reached.
+type Contract struct {
+	Side protocol.Side
+	bridge.Bridge
+	nodes *ethrpc.Nodes
+}
+
+// Bridge holds both contracts, indexed by protocol.Side. Every task starts with Ashgrove, whose blocks are slower,
+// so that a change to both ledgers leaves them out of step for only one of Brindle's blocks.
+type Bridge [2]*Contract
+
+// NewBridge connects to a deployment through each ledger's nodes.
+func NewBridge(deployment protocol.Deployment, ashgrove, brindle *ethrpc.Nodes) Bridge {
+	return Bridge{
+		{protocol.Ashgrove, bridge.Bridge{RPC: ashgrove, End: deployment.Ashgrove}, ashgrove},
+		{protocol.Brindle, bridge.Bridge{RPC: brindle, End: deployment.Brindle}, brindle},
+	}
+}
+
+// Select returns the contract on the named ledger, or both contracts if the name is empty.
+func (b Bridge) Select(name string) ([]*Contract, error) {
+	selected := slices.DeleteFunc(b[:], func(c *Contract) bool { return name != "" && name != c.Side.String() })
+	if len(selected) == 0 {
+		return nil, fmt.Errorf("%q is not a ledger: say ashgrove or brindle", name)
+	}
+	return selected, nil
+}
+
+// ForAudit returns the contracts in the form that audit.Read takes.
+func (b Bridge) ForAudit() audit.Contracts {
+	return audit.Contracts{b[protocol.Ashgrove].Bridge, b[protocol.Brindle].Bridge}
+}
+
+var endpoint, minter, governance = bridge.Endpoint, bindings.NewMinter(), bridge.Governance
+
+// viewBatch makes several view calls at one block. It stops reading after a failure, so callers check err once.
+type viewBatch struct {
+	ctx      context.Context
+	contract *Contract
+	head     ethrpc.Header
+	status   bridge.Status
+	err      error
+}
+
+// read starts a viewBatch at the newest block.
+func (c *Contract) read(ctx context.Context) *viewBatch {
+	head, err := c.RPC.Head(ctx)
+	return c.readAt(ctx, head, err)
+}
+
+func (c *Contract) readAt(ctx context.Context, block ethrpc.Header, err error) *viewBatch {
+	r := &viewBatch{ctx: ctx, contract: c, head: block}
+	if err == nil {
+		r.status, err = c.Status(ctx, block.Hash)
+	}
+	r.err = c.wrap(err)
+	return r
+}
+
+func view[T any](r *viewBatch, of common.Address, input []byte, unpack func([]byte) (T, error)) (value T) {
+	if r.err == nil {
+		var err error
+		value, err = bridge.View(r.ctx, r.contract.RPC, of, r.head.Hash, input, unpack)
+		r.err = r.contract.wrap(err)
+	}
+	return value
+}
+
+// endpoint is the address of the Vault or the Minter.
+func (r *viewBatch) endpoint() common.Address { return r.contract.End.Bridge }
+
+// roles reads who holds each role, and the schedule.
+func (r *viewBatch) roles() bindings.IGovernanceStatus {
+	return view(r, r.status.Governance, governance.PackStatus(), governance.UnpackStatus)
+}
+
+func (r *viewBatch) timelockOf(id common.Hash) timelock {
+	state := timelock{governance: r.status.Governance, now: r.head.Time}
+	if readyAt := view(r, state.governance, governance.PackReadyAt(id), governance.UnpackReadyAt); readyAt != nil {
+		state.readyAt = readyAt.Uint64()
+	}
+	return state
+}
+
+func (r *viewBatch) immediate(to common.Address, data []byte, format string, args ...any) Call {
+	return Call{Contract: r.contract, To: to, Summary: fmt.Sprintf(format, args...), Data: data}
+}
+
+func (r *viewBatch) timelocked(to common.Address, data []byte, format string, args ...any) Call {
+	if phase := r.status.InPhase(); r.err == nil && to == r.endpoint() && phase != bridge.Open && phase != bridge.Closed {
+		r.err = r.contract.wrap(fmt.Errorf("this %s is %s, and takes no timelocked change: use the deployment file of the one in service",
+			r.contract.Side.Contract(), phase))
+	}
+	call := r.immediate(to, data, format, args...)
+	call.timelock = new(r.timelockOf(call.ID()))
+	return call
+}
+
+// onEach builds a task from a function that returns the calls which one ledger still needs.
+func onEach(contracts []*Contract, missing func(*viewBatch) ([]Call, error)) Task {
+	return func(ctx context.Context) (proposal Proposal, err error) {
+		for _, contract := range contracts {
+			r := contract.read(ctx)
+			if r.err != nil {
+				return Proposal{}, r.err
+			}
+			calls, err := missing(r)
+			if err = cmp.Or(r.err, contract.wrap(err)); err != nil {
+				return Proposal{}, err
+			}
+			proposal.Calls = append(proposal.Calls, calls...)
+		}
+		return proposal, nil
+	}
+}
+
+func (c *Contract) wrap(err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("%s: %w", c.Side, err)
+}

@@ -1,0 +1,205 @@
+package admin
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/ethereum/go-ethereum"
+	"github.com/ethereum/go-ethereum/common"
+
+	"trestle.example/trestle/internal/bridge"
+	"trestle.example/trestle/internal/deploy"
+	"trestle.example/trestle/internal/ethrpc"
+	"trestle.example/trestle/protocol"
+)
+
+// Move takes a bridge to its successor: Close, then the signers' endorsements of Statements, then HandOver.
+type Move struct {
+	From Bridge
+	To   protocol.Deployment
+}
+
+// Close refuses new transfers for good, and names the successor. It acts on both ledgers, because a bridge with only
+// one end closed can never be drained.
+func (m Move) Close() Task {
+	closing := onEach(m.From[:], func(r *viewBatch) ([]Call, error) {
+		successor := m.To.End(r.contract.Side).Bridge
+		if r.status.Successor == successor {
+			return nil, nil
+		}
+		return []Call{r.timelocked(r.endpoint(), endpoint.PackClose(successor), "refuse new transfers for good, and name %s as the successor", successor)}, nil
+	})
+	return func(ctx context.Context) (Proposal, error) {
+		notes, err := m.verifySuccessor(ctx)
+		if err != nil {
+			return Proposal{}, err
+		}
+		proposal, err := closing(ctx)
+		proposal.Notes = notes
+		return proposal, err
+	}
+}
+
+// Drained is a task with no calls, which fails until the bridge can be handed over.
+func (m Move) Drained() Task {
+	return func(ctx context.Context) (Proposal, error) {
+		_, err := m.readDrained(ctx)
+		return Proposal{Notes: []string{"Both ends are closed and drained, with finality. The signers can endorse the handover."}}, err
+	}
+}
+
+// Statements verifies the move, and returns what a signer signs for each of the contracts that has yet to hand over.
+func (m Move) Statements(ctx context.Context, contracts []*Contract) (notes []string, statements []Statement, err error) {
+	final, err := m.readDrained(ctx)
+	if err != nil {
+		return nil, nil, err
+	}
+	if notes, err = m.verifySuccessor(ctx); err != nil {
+		return nil, nil, err
+	}
+	for _, contract := range contracts {
+		if r := final[contract.Side]; r.status.InPhase() == bridge.Closed {
+			statements = append(statements, r.handoverStatement())
+		}
+	}
+	return notes, statements, nil
+}
+
+// HandOver gives the backing or the right to mint to the successor, on each of the contracts.
+func (m Move) HandOver(contracts []*Contract, endorsements []protocol.Signature) Task {
+	handOver := onEach(contracts, func(r *viewBatch) ([]Call, error) {
+		if r.status.InPhase() == bridge.Retired {
+			return nil, nil
+		}
+		if r.status.Paused {
+			return nil, errors.New("a paused end cannot hand over: find out why it was paused, and resume it")
+		}
+		statement := r.handoverStatement()
+		quorum, err := r.quorum(statement.Digest, endorsements)
+		return []Call{r.immediate(r.endpoint(), endpoint.PackHandOver(quorum), "%s", statement.Summary)}, err
+	})
+	return func(ctx context.Context) (Proposal, error) {
+		if _, _, err := m.Statements(ctx, nil); err != nil {
+			return Proposal{}, err
+		}
+		return handOver(ctx)
+	}
+}
+
+// verifySuccessor checks the successor's contracts, and describes their settings, which only a person can judge.
+//
+// SECURITY: the old contracts ask a successor only for its predecessor and its token, which any contract can answer.
+func (m Move) verifySuccessor(ctx context.Context) (notes []string, err error) {
+	next := NewBridge(m.To, m.From[protocol.Ashgrove].nodes, m.From[protocol.Brindle].nodes)
+	var pair [2]deploy.Contract
+	for side, contract := range next {
+		old := m.From[side]
+		if contract.ChainID != old.ChainID || contract.Token != old.Token {
+			return nil, old.wrap(errors.New("the successor's file names another chain or token"))
+		}
+		r := contract.read(ctx)
+		predecessor := view(r, r.endpoint(), endpoint.PackPredecessor(), endpoint.UnpackPredecessor)
+		if r.err != nil {
+			return nil, r.err
+		}
+		if predecessor != old.End.Bridge {
+			return nil, old.wrap(fmt.Errorf("%s was not deployed as the successor of %s", r.endpoint(), old.End.Bridge))
+		}
+		pair[side] = deploy.At(contract.nodes, m.To, contract.Side)
+		if err := cmp.Or(pair[side].VerifyCode(ctx, r.head.Hash), pair[side].VerifyCreation(ctx)); err != nil {
+			return nil, old.wrap(fmt.Errorf("the successor: %w", err))
+		}
+		notes = append(notes, fmt.Sprintf("%s: the successor %s has this build's code, and these settings:", contract.Side, r.endpoint()))
+		if notes = append(notes, r.describeSettings()...); r.err != nil {
+			return nil, r.err
+		}
+	}
+	return notes, deploy.VerifyPair(ctx, pair)
+}
+
+// readDrained returns each ledger's final state, once that shows the bridge ready to hand over. It checks the newest
+// state too, which gives the truer reason for a refusal, and shows a repair or a new successor that is not yet final.
+func (m Move) readDrained(ctx context.Context) (final [2]*viewBatch, err error) {
+	var newest [2]*viewBatch
+	for side, contract := range m.From {
+		r := contract.read(ctx)
+		if r.err != nil {
+			return final, r.err
+		}
+		block, err := contract.Final(ctx, r.head, r.status.Depth().Deepest())
+		newest[side], final[side] = r, contract.readAt(ctx, block, err)
+		if final[side].err != nil {
+			return final, final[side].err
+		}
+	}
+	if err := checkDrained([2]bridge.Status{newest[0].status, newest[1].status}, m.To); err != nil {
+		return final, err
+	}
+	isFinal := checkDrained([2]bridge.Status{final[0].status, final[1].status}, m.To) == nil
+	for side, r := range final {
+		isTagged, err := r.isUnchangedSinceTag()
+		if err != nil {
+			return final, r.contract.wrap(err)
+		}
+		isFinal = isFinal && isTagged && r.handoverStatement().Digest == newest[side].handoverStatement().Digest
+	}
+	if !isFinal {
+		return final, fmt.Errorf("%w: both ends are closed and drained, but not yet with finality", ErrTooEarly)
+	}
+	return final, nil
+}
+
+// isUnchangedSinceTag reports whether the lanes, the epoch and the choice of a successor are the same as at the finality
+// tag, if there is one. The node has no state there, but each of them names the block of its last change or logs it.
+func (r *viewBatch) isUnchangedSinceTag() (bool, error) {
+	rule, err := r.contract.Finality(r.ctx, r.status, r.head.Number)
+	if err != nil || rule.TagLag == 0 {
+		return err == nil, err
+	}
+	tagged, changedAt := r.head.Number-rule.TagLag, r.status.RepairedAt
+	for lane := range protocol.Lanes {
+		changedAt = max(changedAt, r.status.Outbox[lane].BlockNumber, r.status.Cursors[lane].BlockNumber)
+	}
+	if changedAt > tagged {
+		return false, nil
+	}
+	closings := ethereum.FilterQuery{Addresses: []common.Address{r.contract.End.Bridge}, Topics: [][]common.Hash{{endpoint.GetABI().Events["Closed"].ID}}}
+	for page, err := range ethrpc.Pages(r.ctx, r.contract.RPC, closings, tagged+1, r.head.Number) {
+		if err != nil || len(page.Logs) > 0 {
+			return false, err
+		}
+	}
+	return true, nil
+}
+
+// checkDrained requires that no transfer is under way, and that none can start.
+//
+// SECURITY: the two states may be of any two moments. A closed Vault's outbox never grows, and a closed Minter's grows
+// only by refunds of that outbox's deposits. So once each inbox has consumed the other's whole outbox, that stays true.
+// A retired end keeps the state with which it handed over, so the same test holds when one ledger has already moved.
+func checkDrained(ends [2]bridge.Status, successor protocol.Deployment) error {
+	for _, side := range protocol.Sides {
+		switch end := ends[side]; {
+		case end.InPhase() < bridge.Closed:
+			return fmt.Errorf("%s is not closed: the admin must first execute `trestle admin close`", side)
+		case end.Successor != successor.End(side).Bridge:
+			return fmt.Errorf("%s names %s as its successor, and the file names %s", side, end.Successor, successor.End(side).Bridge)
+		}
+	}
+	for _, side := range protocol.Sides {
+		for lane, sent := range ends[side].Outbox {
+			switch consumed := ends[side.Other()].Cursors[lane]; {
+			case consumed.Count < sent.Count:
+				return fmt.Errorf("%w: %d entries of %s's lane %d have yet to be delivered", ErrTooEarly, sent.Count-consumed.Count, side, lane)
+			case consumed.Count > sent.Count: // A node that lags shows this too.
+				return fmt.Errorf("%w: %s has consumed entries of lane %d that %s's node does not show; if that lasts, run `trestle audit`",
+					ErrTooEarly, side.Other(), lane, side)
+			case consumed.Hash != sent.Hash:
+				return fmt.Errorf("%s has consumed other entries of lane %d than %s queued: run `trestle audit`", side.Other(), lane, side)
+			}
+		}
+	}
+	return nil
+}

@@ -1,0 +1,161 @@
+package api
+
+import (
+	"fmt"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/crypto"
+
+	"trestle.example/trestle/internal/audit/audittest"
+	"trestle.example/trestle/internal/bridge"
+	"trestle.example/trestle/internal/evmtest"
+	"trestle.example/trestle/internal/index"
+	"trestle.example/trestle/protocol"
+)
+
+// govern sends a call from the admin to a ledger's Governance.
+func (r *replica) govern(side protocol.Side, call []byte) {
+	r.t.Helper()
+	r.Must(r.Source(side.Outbound()).Mine(evmtest.Tx{From: audittest.Admin, To: r.Status(side).Governance, Data: call}))
+}
+
+// amend schedules and executes a timelocked call of a ledger's Governance.
+func (r *replica) amend(side protocol.Side, call []byte) {
+	r.t.Helper()
+	r.govern(side, bridge.Governance.PackSchedule(r.Status(side).Governance, call))
+	r.govern(side, call)
+}
+
+// endorse returns the signers' signatures over the digest that a view of a contract gives.
+func (r *replica) endorse(side protocol.Side, contract common.Address, view []byte) (endorsements []byte) {
+	ledger := r.Source(side.Outbound())
+	digest, err := bridge.View(r.t.Context(), ledger, contract, ledger.Tip().Hash, view, bridge.Endpoint.UnpackHandoverDigest)
+	r.Must(err)
+	for _, signer := range r.Status(side).Signers {
+		for i := range 3 {
+			if key := evmtest.Key(i); key.Address() == signer {
+				raw, err := key.Sign(digest)
+				r.Must(err)
+				signature := protocol.NewSignature(raw)
+				endorsements = append(endorsements, signature[:]...)
+			}
+		}
+	}
+	return endorsements
+}
+
+func (r *replica) lowerCaps(daily, burst protocol.Amount) {
+	r.Must(r.Govern(protocol.Deposits, bridge.Endpoint.PackLowerCaps(
+		bridge.PackCaps(protocol.CapLimits{Daily: daily * protocol.Unit, Burst: burst * protocol.Unit, Refill: 40 * time.Second}))))
+}
+
+func TestEveryPendingChangeIsShown(t *testing.T) {
+	r := startReplica(t)
+	contracts := r.Status(protocol.Brindle)
+	r.amend(protocol.Brindle, bridge.Governance.PackNominateAdmin(carol))
+	r.govern(protocol.Brindle, bridge.Governance.PackSchedule(r.contracts.Brindle.Bridge, bridge.Endpoint.PackSetCaps(bridge.PackCaps(protocol.DefaultCaps[protocol.Brindle]))))
+	r.govern(protocol.Brindle, bridge.Governance.PackSchedule(contracts.Governance, bridge.Governance.PackSetSigners([]common.Address{{19: 1}}, 3)))
+	r.govern(protocol.Brindle, bridge.Governance.PackSchedule(bob, []byte{1, 2, 3, 4, 5}))
+
+	endorsements := r.endorse(protocol.Brindle, contracts.Governance, bridge.Governance.PackReplacementDigest(1, bob, common.MaxHash.Big()))
+	r.govern(protocol.Brindle, bridge.Governance.PackProposeReplacement(1, bob, common.MaxHash.Big(), endorsements))
+
+	expect := func(want ...string) {
+		t.Helper()
+		r.index()
+		for _, side := range protocol.Sides {
+			r.readGovernance(t.Context(), side)
+		}
+		all := fetch[Governance](r, "/v1/governance")
+		var got []string
+		for _, change := range all.Brindle.Scheduled {
+			line := change.Contract + " " + change.Function
+			if change.Arguments != nil {
+				line += " " + *change.Arguments
+			}
+			got = append(got, line)
+		}
+		if strings.Join(got, "\n") != strings.Join(want, "\n") || len(all.Ashgrove.Scheduled) != 0 {
+			t.Errorf("the schedule is %q, and should be %q", got, want)
+		}
+		if g := all.Brindle; len(g.Replacements) != 1 || g.Replacements[0].Role != "guardian" || g.Replacements[0].Account != bob ||
+			(g.NominatedAdmin == carol) != (len(want) > 0) {
+			t.Errorf("the roles are %+v", g)
+		}
+	}
+	r.Brindle.Hide = func(types.Log) bool { return true }
+	expect("bridge setCaps", "governance setSigners", " 0x01020304")
+	r.Brindle.Hide = nil
+	expect("bridge setCaps daily=2000000000 burst=5000000 refillSeconds=5",
+		fmt.Sprintf("governance setSigners newSigners=[%s] newThreshold=3", common.Address{19: 1}), " 0x01020304 (5 bytes that cannot be decoded)")
+	r.govern(protocol.Brindle, bridge.Governance.PackCancelAll())
+	expect()
+
+	// Reading the schedule at an old tip of the index does not make it current.
+	r.clock.Add(60)
+	for _, side := range protocol.Sides {
+		r.readGovernance(t.Context(), side)
+	}
+	r.refuses("/v1/governance", http.StatusServiceUnavailable, "has not read the schedule")
+}
+
+func TestAQuoteWarnsOfAQueueThatOutlastsTheDeadline(t *testing.T) {
+	r := startReplica(t)
+	r.lowerCaps(500_000, 300_000)
+	quote := func() Quote { r.index(); return fetch[Quote](r, "/v1/quote?direction=deposits&amount=200000") }
+	r.deposit(alice, bob, 200_000)
+	if q := quote(); q.WouldExpire || q.CapWaitSeconds != 18 {
+		t.Errorf("behind the burst cap, the quote is %+v", q)
+	}
+	r.Relay()
+	r.deposit(alice, bob, 200_000)
+	if q := quote(); !q.WouldExpire || q.CapWaitSeconds < 23*3600 {
+		t.Errorf("behind the daily cap, the quote is %+v", q)
+	}
+}
+
+func TestAMoveToASuccessorIsShownAndTheSuccessorCanBeIndexed(t *testing.T) {
+	r := startReplica(t)
+	r.Issue(audittest.Dollar.PackBlacklist(carol))
+	r.Send(protocol.Payouts, alice, carol, 3*protocol.Unit)
+	r.Relay()
+
+	next, settings := r.contracts, audittest.Settings(protocol.Ashgrove, [3]uint32{2, 3, 4})
+	old, creator := r.contracts.Ashgrove.Bridge, common.Address{0xc0}
+	next.Ashgrove.Bridge, next.Ashgrove.DeployedAt, settings.Predecessor = crypto.CreateAddress(creator, 0), r.Ashgrove.Tip().Number+1, old
+	r.Must(r.Ashgrove.Mine(evmtest.Creation(creator, settings.CreationCode(next.Route(protocol.Deposits)))))
+	store, err := index.Open(t.Context(), t.TempDir()+"/next.db", next)
+	r.Must(err)
+	defer store.Close()
+	successor := index.NewIndexer(store, next, protocol.Ashgrove, r.Ashgrove)
+
+	expect := func(phase string) {
+		t.Helper()
+		r.index()
+		status, quote := fetch[Status](r, "/v1/status").Ashgrove, fetch[Quote](r, "/v1/quote?direction=deposits&amount=5")
+		if status.Phase != phase || status.Successor != next.Ashgrove.Bridge || !quote.Closed || quote.Successor != status.Successor {
+			t.Errorf("it should be %s, but the status is %+v and the quote %+v", phase, status, quote)
+		}
+		if more, err := successor.Step(t.Context(), r.Ashgrove.Tip().Header); more || err != nil {
+			t.Errorf("indexing the successor gives %v, %v", more, err)
+		}
+	}
+	r.Must(r.Execute(protocol.Payouts, bridge.Endpoint.PackClose(next.Ashgrove.Bridge)))
+	expect("closed")
+	r.Must(r.Govern(protocol.Payouts, bridge.Endpoint.PackHandOver(r.endorse(protocol.Ashgrove, old, bridge.Endpoint.PackHandoverDigest()))))
+	expect("retired")
+	r.Issue(audittest.Dollar.PackUnBlacklist(carol))
+	r.Must(r.Ashgrove.Mine(evmtest.Tx{From: carol, To: next.Ashgrove.Bridge, Data: bridge.Endpoint.PackPayDebt(carol)}))
+	expect("retired")
+	if got := fetch[OneTransfer](r, "/v1/transfers/payouts/0/1").Transfer.Explanation; !strings.Contains(got, next.Ashgrove.Bridge.Hex()) {
+		t.Errorf("of the inherited debt, it says %q", got)
+	}
+	if health := fetch[Status](r, "/v1/status").Deposits; health.Reason != "closed" {
+		t.Errorf("the health is %+v", health)
+	}
+}

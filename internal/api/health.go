@@ -1,0 +1,204 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"trestle.example/trestle/internal/bridge"
+	"trestle.example/trestle/internal/index"
+	"trestle.example/trestle/protocol"
+)
+
+const (
+	// lateAfter is the time within which 99% of final transfers should be delivered.
+	lateAfter = 30 * time.Second
+	// lateFinality is half of what a deposit's deadline allows for a finality tag.
+	lateFinality = protocol.TagAllowance / 2
+	stalledAfter = 60 * time.Second
+
+	measureEvery = 250 * time.Millisecond
+	// maxMeasurementAge is how old the last reading of the backlogs may be before the view counts as stale.
+	maxMeasurementAge = 5 * time.Second
+)
+
+// The values of Health.Health.
+const (
+	healthOK       = "ok"
+	healthDegraded = "degraded"
+	healthStalled  = "stalled"
+	healthPaused   = "paused"
+)
+
+// healthStates lists the states from best to worst.
+var healthStates = []string{healthOK, healthDegraded, healthStalled, healthPaused}
+
+var errNotMeasured = errors.New("it has not read the backlog from its index lately")
+
+// measurement is one reading of all backlogs. Requests share it, so that reporting health needs no database query.
+type measurement struct {
+	takenAt time.Time
+	queues  [2]queue // by source
+}
+
+// queue summarises the backlogs of one direction.
+type queue struct {
+	// oldest is the longest that a final transfer has waited, and unexplained is the same without the lanes that a cap holds.
+	oldest, unexplained time.Duration
+	capped, diverged    bool
+}
+
+// measure reads the backlogs. If that fails, the previous measurement is kept and soon counts as stale.
+func (s *server) measure(ctx context.Context) {
+	// A wait is counted only up to the last moment at which the destination was seen. A replica that is cut off cannot
+	// know that a transfer is still waiting, while one whose nodes answer but have no new blocks can.
+	var seen [2]time.Time
+	for side, ledger := range s.ledgers {
+		if at := ledger.currentAt.Load(); at != nil {
+			seen[side] = *at
+		}
+	}
+	m := &measurement{takenAt: s.now()}
+	err := s.read(ctx, func(snapshot *index.Snapshot) error {
+		for _, source := range protocol.Sides {
+			until := later(seen[source.Other()], index.Clock(snapshot.Tips[source.Other()].Time))
+			for lane := range protocol.Lanes {
+				backlog, err := snapshot.Backlog(source, lane)
+				if err != nil {
+					return err
+				}
+				m.queues[source].add(backlog, snapshot.Tips.Status(source.Outbound()), lane, until)
+			}
+		}
+		return nil
+	})
+	if err == nil {
+		s.measured.Store(m)
+	}
+}
+
+func (q *queue) add(backlog index.Backlog, status bridge.DirectionStatus, lane int, until time.Time) {
+	q.diverged = q.diverged || backlog.Diverged
+	if backlog.Since.IsZero() {
+		return
+	}
+	age := until.Sub(backlog.Since).Truncate(time.Second)
+	q.oldest = max(q.oldest, age)
+
+	// The burst cap refills between deliveries, so the first transfer often fits while the cap sets the pace. A bucket
+	// that is over half spent shows that. A large backlog does not: if nobody relays, the bucket fills up and stays full.
+	caps, room := status.Destination.Allowance, status.Room(lane)
+	throttled := caps.BurstRoom[0] < caps.Limits.Burst/2 && (backlog.Value > room || age > lateAfter)
+	if !backlog.Diverged && (backlog.First > room || throttled) {
+		q.capped = true
+	} else {
+		q.unexplained = max(q.unexplained, age)
+	}
+}
+
+// conditions are the facts that decide one direction's health and its expected times.
+type conditions struct {
+	deployment protocol.Deployment // for the names of the ledgers
+	queue
+	direction            protocol.Direction
+	paused, tokenStopped bool
+	// closed means that the source takes no new transfers, and unopened that the destination takes no deliveries yet.
+	closed, retired, unopened bool
+	stale                     error
+	// signing counts the signers that are keeping up.
+	signing, threshold int
+	// tagLag is about how old the source's newest final block is, if the source is final by a tag.
+	tagLag time.Duration
+}
+
+func (s *server) conditions(direction protocol.Direction) conditions {
+	source := direction.Source()
+	c := conditions{deployment: s.contracts, direction: direction, stale: s.behind()}
+	m := s.measured.Load()
+	if m != nil {
+		c.queue = m.queues[source]
+	}
+	if c.stale == nil && (m == nil || s.now().Sub(m.takenAt) > maxMeasurementAge) {
+		c.stale = errNotMeasured
+	}
+	for _, ledger := range s.ledgers {
+		if tip := ledger.tip(); tip != nil && tip.State != nil && tip.State.Paused {
+			c.paused = true
+		}
+	}
+	if tips, err := s.store.Tips(); err == nil {
+		inbox := tips[source.Other()].State
+		c.tokenStopped, c.threshold = inbox.TokenStopped, int(inbox.Threshold)
+		phase := tips[source].State.InPhase()
+		c.closed, c.retired, c.unopened = phase != bridge.Open, phase == bridge.Retired, inbox.InPhase() == bridge.Waiting
+		c.tagLag = s.store.History(source).TagLag()
+		c.signing = s.tallies[source].keepingUp(inbox.Signers, tips[source].Number, s.store.History(source).BlockTime())
+	}
+	return c
+}
+
+func (c conditions) health() Health {
+	h := Health{Health: healthDegraded, OldestWaitingSeconds: c.oldest.Seconds()}
+	h.Reason, h.Explanation = c.worstProblem()
+	switch {
+	case c.paused:
+		h.Health = healthPaused
+	case c.unexplained > stalledAfter:
+		h.Health = healthStalled
+	case h.Reason == "":
+		h.Health = healthOK
+	}
+	return h
+}
+
+// worstProblem returns the most serious problem, or an empty reason if there is none.
+func (c conditions) worstProblem() (reason, explanation string) {
+	source, destination := c.deployment.Name(c.direction.Source()), c.deployment.Name(c.direction.Destination())
+	signers := fmt.Sprintf("%d signers are keeping up with %s, and a transfer needs %d.", c.signing, source, c.threshold)
+	switch {
+	case c.paused:
+		return "pause", "Transfers wait until the admin resumes the bridge."
+	case c.stale != nil:
+		return "stale", "This replica's view is out of date: " + strings.ReplaceAll(c.stale.Error(), "\n", "; ") + "."
+	case c.retired:
+		return "closed", fmt.Sprintf("The bridge has handed over to its successor on %s.", source)
+	case c.unopened:
+		return "handover", fmt.Sprintf("Transfers wait until the previous bridge hands over to this one on %s.", destination)
+	case c.diverged:
+		return "repair", fmt.Sprintf("%s has taken transfers that %s does not show. The bridge needs a repair.", destination, source)
+	case c.tokenStopped:
+		return "token", "The dollar's issuer has stopped the Vault from paying."
+	case c.signing < c.threshold:
+		return "quorum", "Only " + signers
+	case c.unexplained > lateAfter:
+		return "delivery", fmt.Sprintf("A final transfer has waited %.0f s to be relayed to %s.", c.unexplained.Seconds(), destination)
+	case c.tagLag > lateFinality:
+		return "finality", fmt.Sprintf("%s has made no block of the last %.0f minutes final, and transfers wait for that.", source, c.tagLag.Minutes())
+	case c.capped:
+		return "cap", fmt.Sprintf("%s's caps are holding transfers, which go on as the caps refill.", destination)
+	case c.closed:
+		return "closed", fmt.Sprintf("The bridge takes no new transfers on %s. Those under way are still delivered.", source)
+	case c.signing == c.threshold:
+		return "signers", "There is no signer to spare: " + signers
+	}
+	return "", "Transfers are being delivered on time."
+}
+
+// predictable is false while deliveries wait for something whose duration is unknown.
+func (c conditions) predictable() bool {
+	return !c.paused && !c.unopened && c.stale == nil && !c.diverged && !c.tokenStopped && c.signing >= c.threshold && c.unexplained <= lateAfter
+}
+
+// worse returns the health of the direction that is worse off, with the longest wait of either.
+func worse(a, b Health) Health {
+	rankA, rankB := slices.Index(healthStates, a.Health), slices.Index(healthStates, b.Health)
+	// Having no signer to spare delays nothing yet, so any other reason matters more.
+	if rankB > rankA || (rankB == rankA && a.Reason == "signers" && b.Reason != a.Reason) {
+		a, b = b, a
+	}
+	a.OldestWaitingSeconds = max(a.OldestWaitingSeconds, b.OldestWaitingSeconds)
+	return a
+}

@@ -1,0 +1,156 @@
+package api
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/prometheus/client_golang/prometheus"
+
+	"trestle.example/trestle/internal/audit/audittest"
+	"trestle.example/trestle/internal/bridge"
+	"trestle.example/trestle/protocol"
+)
+
+// newSignedReplica has a bridge with five signers, of whom a transfer needs three.
+func newSignedReplica(t *testing.T) *replica {
+	r := startReplica(t)
+	r.index()
+	members := append([]common.Address{{1}, {2}}, r.ledgers[protocol.Ashgrove].tip().State.Signers...)
+	for _, direction := range protocol.Directions {
+		r.amend(direction.Destination(), bridge.Governance.PackSetSigners(members, 3))
+		for _, member := range members {
+			b := r.tallies[direction.Source()]
+			b.feeds = append(b.feeds, feedState{SignerHealth: SignerHealth{State: string(protocol.Signing)}, address: member, height: 1 << 30})
+		}
+	}
+	r.wait(16)
+	return r
+}
+
+// wait lets at least this many seconds pass, in which both ledgers make blocks and nothing is relayed.
+func (r *replica) wait(seconds uint64) {
+	for until := max(r.Ashgrove.Tip().Time, r.Brindle.Tip().Time) + seconds; r.Brindle.Tip().Time < until; {
+		r.Ashgrove.Pass(1)
+		r.Brindle.Pass(1)
+	}
+	r.clock.Store(int64(r.Brindle.Tip().Time))
+	r.index()
+}
+
+func TestHealth(t *testing.T) {
+	stuck := func(seconds uint64) func(*replica) {
+		return func(r *replica) { r.deposit(alice, bob, 5); r.wait(seconds) }
+	}
+	// capped sends five deposits of 200,000 dollars to an inbox whose burst cap is 300,000.
+	capped := func(r *replica, daily protocol.Amount) {
+		r.lowerCaps(daily, 300_000)
+		for range 5 {
+			r.deposit(alice, bob, 200_000)
+		}
+	}
+	forged := protocol.Entry{Kind: protocol.Deposit, Recipient: carol, Amount: protocol.Unit, Detail: 1 << 39}
+	for name, c := range map[string]struct {
+		play   func(*replica)
+		want   string
+		waited float64 // at least
+	}{
+		"idle":      {func(r *replica) { r.wait(100) }, "ok ", 0},
+		"on time":   {stuck(20), "ok ", 15},
+		"late":      {stuck(40), "degraded delivery", 35},
+		"stuck":     {stuck(70), "stalled delivery", 65},
+		"recovered": {func(r *replica) { stuck(70)(r); r.Relay(); r.wait(2) }, "ok ", 0},
+		"paused":    {func(r *replica) { stuck(70)(r); r.OnBoth(bridge.Endpoint.PackPause()); r.wait(2) }, "paused pause", 65},
+		"one signer is out, and one lags": {func(r *replica) {
+			r.wait(40)
+			feeds := r.tallies[protocol.Brindle].feeds
+			feeds[0].State, feeds[1].height = unreachable, 1
+		}, "degraded signers", 0},
+		"three feeds are of one signer": {func(r *replica) {
+			feeds := r.tallies[protocol.Ashgrove].feeds
+			feeds[1], feeds[2] = feeds[0], feeds[0]
+		}, "degraded signers", 0},
+		"no quorum": {func(r *replica) { clear(r.tallies[protocol.Ashgrove].feeds[:3]); stuck(70)(r) }, "stalled quorum", 65},
+		"the dollar is paused": {func(r *replica) {
+			r.Issue(audittest.Dollar.PackPause())
+			r.Send(protocol.Payouts, alice, bob, protocol.Unit)
+			r.wait(70)
+		}, "stalled token", 65},
+		"the daily cap is spent": {func(r *replica) { capped(r, 300_000); r.Relay(); r.wait(100) }, "degraded cap", 90},
+		"the burst cap sets the pace": {func(r *replica) {
+			capped(r, 9_000_000)
+			r.wait(70)
+			r.Relay()
+			r.wait(2)
+		}, "degraded cap", 60},
+		"more than the cap waits, but nobody relays": {func(r *replica) { capped(r, 9_000_000); r.wait(80) }, "stalled delivery", 65},
+		"a forgery took a transfer's number": {func(r *replica) {
+			r.Must(r.Deliver(protocol.Deposits, forged))
+			stuck(70)(r)
+		}, "stalled repair", 65},
+		"only void entries are left": {func(r *replica) {
+			r.deposit(alice, bob, 5)
+			r.Must(r.Deliver(protocol.Deposits, forged, r.Waiting(protocol.Deposits)[0]))
+			r.Repair()
+			r.Resume()
+			r.wait(70)
+		}, "ok ", 0},
+		"the replica is cut off": {func(r *replica) {
+			stuck(10)(r)
+			r.clock.Add(7200)
+			r.measure(r.t.Context())
+		}, "degraded stale", 8},
+		"the chains have stopped": {func(r *replica) { stuck(10)(r); r.clock.Add(7200); r.index() }, "stalled stale", 7200},
+		"the index is unreadable": {func(r *replica) { r.store.Close(); r.clock.Add(10); r.measure(r.t.Context()) }, "degraded stale", 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newSignedReplica(t)
+			c.play(r)
+			got := fetch[Status](r, "/v1/status").Health
+			if got.Health+" "+got.Reason != c.want || got.OldestWaitingSeconds < c.waited || got.OldestWaitingSeconds > 1.5*c.waited {
+				t.Errorf("the health is %+v, and should be %q after about %v s", got, c.want, c.waited)
+			}
+		})
+	}
+}
+
+func TestNothingIsPromisedWhileTransfersAreStuck(t *testing.T) {
+	r := newSignedReplica(t)
+	path := "/v1/transactions/" + r.deposit(alice, bob, 5)
+	expectedAt := func() time.Time { return fetch[TransferPage](r, path).Transfers[0].ExpectedAt }
+	quote := func(direction string) Quote { return fetch[Quote](r, "/v1/quote?amount=5&direction="+direction) }
+	r.wait(2)
+	promised, usual := expectedAt(), quote("deposits").WaitSeconds
+	r.wait(20)
+	if again := expectedAt(); promised.IsZero() || !again.Equal(promised) {
+		t.Errorf("it was expected at %s, and then at %s", promised, again)
+	}
+	if late := quote("deposits").WaitSeconds; usual == nil || late == nil || *late < *usual+10 {
+		t.Error("the quote ignores that deliveries are 20 s behind")
+	}
+	r.wait(130)
+	if at, q := expectedAt(), quote("deposits"); !at.IsZero() || q.WaitSeconds != nil || q.Health.Health != healthStalled {
+		t.Errorf("it is expected at %s, and the quote is %+v", at, q)
+	}
+	if q := quote("payouts"); q.WaitSeconds == nil || q.Health.Health != healthOK {
+		t.Errorf("the other direction's quote is %+v", q)
+	}
+
+	registry := prometheus.NewRegistry()
+	r.registerGauges(registry)
+	families, err := registry.Gather()
+	r.Must(err)
+	var set []string
+	for _, family := range families {
+		for _, metric := range family.GetMetric() {
+			if family.GetName() == "trestle_api_health" && metric.GetGauge().GetValue() == 1 {
+				set = append(set, fmt.Sprint(metric.GetLabel()[0].GetValue(), " ", metric.GetLabel()[1].GetValue()))
+			}
+		}
+	}
+	if got := strings.Join(set, ", "); got != "deposits stalled, payouts ok" {
+		t.Errorf("the metrics say %s", got)
+	}
+}

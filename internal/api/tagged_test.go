@@ -1,0 +1,49 @@
+package api
+
+import (
+	"testing"
+
+	"trestle.example/trestle/internal/audit/audittest"
+	"trestle.example/trestle/protocol"
+	"trestle.example/trestle/transfer"
+)
+
+func TestStatusesAndQuotesFollowTheFinalityTag(t *testing.T) {
+	t.Parallel()
+	r := newReplica(t, audittest.NewTagged(t, alice))
+	r.Brindle.Pass(1)
+	tx := r.deposit(alice, bob, 5)
+	block := r.Ashgrove.Tip().Number
+	expect := func(reason transfer.Reason, confirmations transfer.Progress) {
+		t.Helper()
+		r.index()
+		if got := fetch[TransferPage](r, "/v1/transactions/"+tx).Transfers[0]; got.Reason != reason || got.Source.Confirmations != confirmations {
+			t.Fatalf("it waits for %s, with %s confirmations", got.Reason, got.Source.Confirmations)
+		}
+	}
+	r.Ashgrove.Pass(599)
+	r.Ashgrove.Finalized = block - 1
+	expect(transfer.ForDepth, transfer.Progress{Have: 600, Need: 601})
+	const quote = "/v1/quote?direction=deposits&amount=5"
+	if q := fetch[Quote](r, quote); q.FinalityTag != "finalized" || q.Confirmations != 601 || q.WouldExpire {
+		t.Errorf("the quote is %+v", q)
+	}
+
+	r.Ashgrove.Finalized = block // The tag moves although there is no new block.
+	expect(transfer.ForQuorum, transfer.Progress{Have: 600, Need: 600})
+	r.Relay()
+
+	// The tag stalls for longer than the three hours that a deposit has.
+	for range 190 {
+		r.Ashgrove.Wait(59)
+		r.Ashgrove.Pass(1)
+		r.index()
+	}
+	r.Brindle.Pass(1)
+	r.index()
+	c := r.conditions(protocol.Deposits)
+	c.stale, c.signing = nil, 5
+	if q := fetch[Quote](r, quote); !q.WouldExpire || c.health().Reason != "finality" {
+		t.Errorf("the quote is %+v, and the health %+v", q, c.health())
+	}
+}

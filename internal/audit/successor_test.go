@@ -1,0 +1,93 @@
+package audit_test
+
+import (
+	"math/big"
+	"strings"
+	"testing"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/crypto"
+
+	"trestle.example/trestle/contracts/bindings"
+	"trestle.example/trestle/internal/audit"
+	"trestle.example/trestle/internal/audit/audittest"
+	"trestle.example/trestle/internal/bridge"
+	"trestle.example/trestle/internal/evmtest"
+	"trestle.example/trestle/protocol"
+)
+
+// At every step of a move, the old deployment and the new one give the same, exact totals.
+func TestAMoveToASuccessorIsSoundAtEveryStep(t *testing.T) {
+	for _, first := range protocol.Sides {
+		t.Run(first.String()+" first", func(t *testing.T) {
+			w, next := honest(t), audittest.Deployment
+			next.Ashgrove.Bridge, next.Brindle.Bridge = crypto.CreateAddress(common.Address{0x5a}, 0), crypto.CreateAddress(common.Address{0x5b}, 0)
+			for _, side := range protocol.Sides {
+				settings := audittest.Settings(side, [3]uint32{1, 1, 1})
+				settings.Predecessor = w.End(side).Bridge
+				w.Must(w.Source(side.Outbound()).Mine(evmtest.Creation(common.Address{0x5a + byte(side)}, settings.CreationCode(next.Route(side.Outbound())))))
+			}
+			successor := audit.Contracts{{RPC: w.Ashgrove, End: next.Ashgrove}, {RPC: w.Brindle, End: next.Brindle}}
+			judge := func(contracts audit.Contracts) *audit.Report {
+				t.Helper()
+				s, err := new(audit.Replay).Read(t.Context(), contracts, audit.Heights{&w.Ashgrove.Tip().Number, &w.Brindle.Tip().Number})
+				w.Must(err)
+				return audit.Judge(s, 0, 0)
+			}
+			check := func(step string, inFlight protocol.Amount) {
+				t.Helper()
+				for _, r := range []*audit.Report{judge(w.Ledgers()), judge(successor)} {
+					if !r.Sound || len(r.History) > 0 || r.InFlight.Deposits+r.InFlight.Payouts != inFlight || r.Backing != r.Supply+inFlight+1 || r.Owed != 4*ten {
+						t.Fatalf("%s:\n%s", step, r)
+					}
+				}
+			}
+			call := func(side protocol.Side, from, to common.Address, data []byte) {
+				t.Helper()
+				w.Must(w.Source(side.Outbound()).Mine(evmtest.Tx{From: from, To: to, Data: data}))
+			}
+			handOver := func(side protocol.Side) {
+				end := w.End(side)
+				digest, err := bridge.View(t.Context(), end.RPC, end.Bridge, w.Source(side.Outbound()).Tip().Hash, bridge.Endpoint.PackHandoverDigest(), bridge.Endpoint.UnpackHandoverDigest)
+				w.Must(err)
+				call(side, audittest.Admin, end.Bridge, bridge.Endpoint.PackHandOver(evmtest.Sign(digest, audittest.Signers...)))
+			}
+
+			check("waiting", 11*ten)
+			for _, side := range protocol.Sides {
+				w.Must(w.Execute(side.Inbound(), bridge.Endpoint.PackClose(successor[side].Bridge)))
+			}
+			check("closed", 11*ten)
+			w.Relay()
+			handOver(first)
+			check("one has moved", 0)
+			if value := big.NewInt(int64(ten)); first == protocol.Ashgrove {
+				call(first, alice, vault.Token, audittest.Dollar.PackApprove(next.Ashgrove.Bridge, value))
+				call(first, alice, next.Ashgrove.Bridge, bridge.Endpoint.PackDeposit(bindings.IVaultDeposit{Recipient: bob, Amount: value}))
+			} else {
+				call(first, alice, next.Brindle.Bridge, bindings.NewMinter().PackBurn(bindings.IMinterBurn{Amount: value, ChainId: common.Big1, Recipient: bob}))
+			}
+			check("a transfer waits for the other", ten)
+			handOver(first.Other())
+			check("both have moved", ten)
+
+			route := next.Route(protocol.Deposits)
+			call(protocol.Brindle, mallory, next.Brindle.Bridge, evmtest.Deliver(route, 0, route.Origin(), audittest.Signers, forgedMint))
+			for _, r := range []*audit.Report{judge(w.Ledgers()), judge(successor)} {
+				if r.Sound || r.Shortfall != ten-1 || !strings.Contains(r.String(), mallory.Hex()) {
+					t.Errorf("a theft from the successor is not named:\n%s", r)
+				}
+			}
+		})
+	}
+}
+
+func TestTwoEndsOfDifferentBridgesGetNoVerdict(t *testing.T) {
+	w := honest(t)
+	other, settings := w.Ledgers(), audittest.Settings(protocol.Brindle, [3]uint32{1, 1, 1})
+	other[protocol.Brindle].Bridge = crypto.CreateAddress(mallory, 0)
+	w.Must(w.Brindle.Mine(evmtest.Creation(mallory, settings.CreationCode(audittest.Deployment.Route(protocol.Payouts)))))
+	if _, err := audit.Read(t.Context(), other, audit.Heights{}); err == nil || !strings.Contains(err.Error(), "not one bridge") {
+		t.Errorf("got %v", err)
+	}
+}

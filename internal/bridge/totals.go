@@ -1,0 +1,90 @@
+package bridge
+
+import (
+	"errors"
+	"fmt"
+	"math/big"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"trestle.example/trestle/protocol"
+)
+
+// Totals are the sums of one contract's logs. Decode notices a missing Skipped log. Every other event in TransferTopics
+// changes one of the sums, so comparing them with the contract's state reveals a missing log:
+//
+//	Queued, Delivered             a lane's count and hash
+//	Voided                        the inbox's value, which leaves void entries out
+//	Parked, DebtPaid, DebtVoided  the sum owed
+//	Repaired                      the epoch
+type Totals struct {
+	Outbox, Inbox [protocol.Lanes]LaneTotal
+	Owed          protocol.Amount
+	Epoch         uint64
+}
+
+// LaneTotal is a prefix of a lane, and its value.
+type LaneTotal struct {
+	protocol.Position
+	Value protocol.Amount
+}
+
+func laneTotalOf(count uint64, hash common.Hash, value *big.Int) LaneTotal {
+	return LaneTotal{protocol.Position{Count: count, Hash: hash}, protocol.Amount(value.Uint64())}
+}
+
+// OpeningTotals returns the totals of a contract that has just been deployed.
+func OpeningTotals(deployment protocol.Deployment, side protocol.Side) (totals Totals) {
+	outbox, inbox := deployment.Route(side.Outbound()).Origin(), deployment.Route(side.Other().Outbound()).Origin()
+	for lane := range protocol.Lanes {
+		totals.Outbox[lane].Position, totals.Inbox[lane].Position = outbox[lane], inbox[lane]
+	}
+	return totals
+}
+
+// Totals returns the totals that the contract itself reports. The caller supplies the sum owed.
+func (s Status) Totals(owed protocol.Amount) Totals {
+	totals := Totals{Owed: owed, Epoch: s.Epoch}
+	for lane := range protocol.Lanes {
+		sent, cursor := s.Outbox[lane], s.Cursors[lane]
+		totals.Outbox[lane], totals.Inbox[lane] = laneTotalOf(sent.Count, sent.Hash, sent.Value), laneTotalOf(cursor.Count, cursor.Hash, cursor.Value)
+	}
+	return totals
+}
+
+// Add adds an event to the totals. It fails if the event does not follow the ones before, which means that a log is missing or false.
+func (t *Totals) Add(event Event) error {
+	switch e := event.Value.(type) {
+	case Queued:
+		lane := &t.Outbox[e.Lane]
+		if e.Before != lane.Position {
+			return fmt.Errorf("entry %d of lane %d does not follow the one before", e.Number(), e.Lane)
+		}
+		*lane = LaneTotal{lane.Extend(e.Entry), lane.Value + e.Amount}
+	case Delivery:
+		lane := &t.Inbox[e.Lane]
+		if e.Before.Position != lane.Position {
+			return fmt.Errorf("the delivery up to %d of lane %d does not follow the one before", e.End.Count, e.Lane)
+		}
+		lane.Position = e.End
+		for i, result := range e.Results {
+			if result.Outcome != protocol.Voided {
+				lane.Value += e.Entries[i].Amount
+			}
+		}
+	case Debt:
+		if int64(t.Owed)+e.Change < 0 {
+			return errors.New("more was settled than was owed")
+		}
+		t.Owed += protocol.Amount(e.Change)
+	case Repair:
+		t.Epoch++
+		for lane, cursor := range e.Cursors {
+			if t.Inbox[lane].Hash != e.Found[lane] {
+				return fmt.Errorf("a repair found lane %d elsewhere than its deliveries left it", lane)
+			}
+			t.Inbox[lane] = laneTotalOf(cursor.Count, cursor.Hash, e.Values[lane])
+		}
+	}
+	return nil
+}

@@ -1,0 +1,129 @@
+package coordinator
+
+import (
+	"slices"
+	"time"
+
+	"trestle.example/trestle/internal/ethrpc"
+	"trestle.example/trestle/protocol"
+)
+
+// probation is in blocks. See failover.lost.
+const probation = 64
+
+// failover decides whether this coordinator is active or on standby. Coordinators never talk to each other. A standby
+// takes over when work stays undelivered, and an active one steps down when a rival keeps delivering first. A wrong
+// decision costs only gas or time.
+type failover struct {
+	patience time.Duration
+	// maxLosses is how many consecutive blocks a rival may win before this coordinator steps down. It must differ
+	// between coordinators, or two that collide could both step down.
+	maxLosses int
+
+	active                        bool
+	losses                        int
+	lastLoss                      uint64    // the block in which a rival last won
+	steppedDownAt, probationUntil uint64    // blocks
+	watched                       []dueWork // oldest first
+	// base is how far the rival should have come by the head, and due how far by the block after it.
+	base, due counts
+}
+
+// dueWork records how far the rival should advance the cursors, and when that became possible.
+type dueWork struct {
+	reach counts
+	since moment
+}
+
+func newFailover(standby bool, patience time.Duration) failover {
+	if standby {
+		return failover{patience: patience, maxLosses: 1}
+	}
+	return failover{patience: patience, maxLosses: 3, active: true}
+}
+
+// expect records the work that a standby holds its rival to: planned is how far the standby would take each lane in the
+// next block, and deliverable how far the signatures and the caps allow.
+//
+// If a lane's backlog needs several blocks, each block's share is added to the last one's, and not to the cursor. A rival
+// that is too slow therefore falls further behind with every block, whatever its pace. An eighth of each share is
+// forgiven, because a healthy rival's batches do not end exactly where ours would.
+func (f *failover) expect(cursors, planned, deliverable counts, now moment) {
+	for lane, cursor := range cursors {
+		share := planned[lane] - cursor
+		if planned[lane] < deliverable[lane] {
+			share -= share / 8
+		}
+		f.due[lane] = min(max(f.base[lane], cursor)+share, deliverable[lane])
+	}
+	if !within(f.due, cursors) && (len(f.watched) == 0 || !within(f.due, f.watched[len(f.watched)-1].reach)) {
+		f.watched = append(f.watched, dueWork{f.due, now})
+	}
+}
+
+// check makes this coordinator active if the rival has missed a deadline. The slack is added to the patience.
+func (f *failover) check(head ethrpc.Header, now time.Time, slack time.Duration) {
+	if len(f.watched) > 0 && f.watched[0].since.missedBy(head, now, f.patience+slack) {
+		f.active, f.losses = true, 0
+		if f.steppedDownAt != 0 && head.Number < f.steppedDownAt+probation {
+			f.probationUntil = head.Number + probation
+		}
+		f.forget()
+	}
+}
+
+// observe takes a new head. It forgets the work that the cursors have passed, and that of the lanes which have used up
+// the caps, since the rival may share the room among them in another way than we would.
+func (f *failover) observe(cursors counts, capped [protocol.Lanes]bool) {
+	for lane, isCapped := range capped {
+		if isCapped {
+			f.due[lane] = 0
+			for i := range f.watched {
+				f.watched[i].reach[lane] = 0
+			}
+		}
+	}
+	f.base = f.due
+	f.watched = slices.DeleteFunc(f.watched, func(w dueWork) bool { return within(w.reach, cursors) })
+}
+
+// forget drops all deadlines. A pause, a reorg or a change of the signers makes the rival start again too.
+func (f *failover) forget() { f.watched, f.base, f.due = nil, counts{}, counts{} }
+
+// won records that one of our batches succeeded.
+func (f *failover) won(block uint64) {
+	if block > f.lastLoss+1 {
+		f.losses = 0
+	}
+}
+
+// lost records that our latest mined batch reverted because a rival had already delivered all of it.
+//
+// A slow rival could win one race after each takeover, and so be granted the patience again and again. One that has
+// failed soon after we stepped down is therefore on probation, during which only a second block in a row counts as a loss.
+func (f *failover) lost(block uint64) {
+	if block < f.probationUntil && block != f.lastLoss+1 {
+		f.lastLoss = block
+		return
+	}
+	if block != f.lastLoss {
+		f.losses, f.lastLoss = f.losses+1, block
+	}
+	if f.losses >= f.maxLosses {
+		f.active, f.steppedDownAt = false, block
+	}
+}
+
+// moment is a local time together with the destination's height at that time.
+type moment struct {
+	time   time.Time
+	height uint64
+}
+
+// missedBy reports whether head was produced late enough to have included a transaction sent at that moment.
+func (m moment) missedBy(head ethrpc.Header, now time.Time, grace time.Duration) bool {
+	byItsClock := head.Number > m.height && time.Unix(int64(head.Time), 0).Sub(m.time) >= grace
+	// The timestamp test never passes if the ledger's clock runs behind ours, so elapsed local time counts too.
+	byOurClock := head.Number >= m.height+3 && now.Sub(m.time) >= 5*grace
+	return byItsClock || byOurClock
+}

@@ -1,0 +1,44 @@
+package coordinator
+
+import (
+	"context"
+	"fmt"
+	"time"
+)
+
+const (
+	// idleAfter is how long a ledger may go without a block before it is taken to make blocks only on demand. It is longer
+	// than a missed slot on Ethereum.
+	idleAfter = 30 * time.Second
+	// emptyTxGas leaves room for a rollup's charge for data. Unused gas is not charged.
+	emptyTxGas = 300_000
+)
+
+// wakeLedger covers a destination that makes no empty blocks. There, nothing would show that a pending batch has been
+// lost or that the caps have refilled, and a lone transfer in its own outbox would never get its confirmations. So the
+// relayer sends its batch again, or else a transaction that does nothing. A ledger that has merely stalled costs it one
+// such transaction, because they all have the same nonce.
+func (r *Relayer) wakeLedger(ctx context.Context, p planner, f forecast, now time.Time) error {
+	if now.Sub(r.quietSince) < idleAfter {
+		return nil
+	}
+	r.quietSince = now
+	if len(r.pending) > 0 && r.arePendingSound(p, f) {
+		r.sender.Rebroadcast(ctx, r.pending[0].Nonce, r.destination.Bridge)
+		return nil
+	}
+	r.abandon()
+	needsBlock := false
+	for lane, sent := range r.status.Outbox {
+		needsBlock = needsBlock || len(p.stops[lane]) > 0 || r.status.Depth().FinalBlock(lane, r.head.Number) < sent.BlockNumber
+	}
+	if !needsBlock || r.sender.Rebroadcast(ctx, *r.nonce, r.sender.Address()) {
+		return nil
+	}
+	r.options.Log.Info("the ledger makes no blocks while transfers wait for one; sending an empty transaction")
+	defer r.sender.Abandon() // A batch may replace it.
+	if _, err := r.sender.Send(ctx, r.sender.Address(), nil, min(emptyTxGas+r.gas.fixed.at(now), r.options.Limits.MaxTxGas)); err != nil {
+		return fmt.Errorf("make the idle ledger produce a block: %w", err)
+	}
+	return nil
+}

@@ -1,0 +1,216 @@
+package coordinator
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"strings"
+	"time"
+
+	"trestle.example/trestle/internal/ethrpc"
+	"trestle.example/trestle/internal/txmgr"
+)
+
+const (
+	maxBatchesInFlight = 64 // what geth's mempool queues for one account by default
+	// maxBlocksAhead bounds the batches in flight to an inbox that takes one delivery a block.
+	maxBlocksAhead = 4
+	// A batch counts as underpriced or dropped once a block produced this long after it was sent has left it out.
+	inclusionGrace = 2 * time.Second
+	// shrinkAfter is how many fee bumps in a row may fail before the batches are taken to be too large for the blocks.
+	shrinkAfter = 4
+)
+
+// pendingTx is a batch that has been sent to the mempool.
+type pendingTx struct {
+	batch
+	txmgr.Sent
+	data []byte
+	gas  uint64
+	at   moment
+	// needsBump is set until the transaction has been replaced by the same one at a higher fee.
+	needsBump bool
+	// isEarly means that the batch before it had not been included yet, although the inbox takes one delivery a block.
+	isEarly bool
+	// done records whether anyone had delivered the batch's entries by the time that its nonce was used.
+	done bool
+}
+
+// maySend reports whether another batch may be sent before those in flight are included.
+//
+// Where there is one delivery a block, a relayer near its node waits to see each batch included. From far away, the
+// news and the next batch would take longer than a block to travel, and every other block would be lost. So a distant
+// relayer sends its batches one block time apart, which puts them in consecutive blocks if the delay is steady.
+func (r *Relayer) maySend(now time.Time) bool {
+	if r.simulateNext && len(r.pending) > 0 {
+		return false // The batch in flight may be about to revert, and one behind it cannot be simulated.
+	}
+	if !r.status.OneDeliveryPerBlock || len(r.pending) == 0 {
+		return len(r.pending) < maxBatchesInFlight
+	}
+	last, blockTime := r.pending[len(r.pending)-1], r.blockTime()
+	isDistant := blockTime > 0 && r.roundTrip() >= blockTime/5
+	isStopped := last.size() > sum(last.reach)-sum(last.from)
+	return isDistant && !isStopped && len(r.pending) < maxBlocksAhead && now.Sub(last.at.time) >= blockTime && r.announced > last.at.height
+}
+
+// reconcile compares the pending transactions with a new head. The argument included is the account's nonce at that
+// head. If those still pending can no longer succeed, they are all abandoned, and the next batch is planned from the
+// cursors. That one rule covers reorgs, rivals and changes of the signers.
+func (r *Relayer) reconcile(included uint64, areSignaturesVoid bool, now time.Time) {
+	cursors, wereAnyMined := r.cursors(), false
+	// An abandoned batch can still be included, and nothing here says whether it succeeded.
+	isPending := func(nonce uint64) bool {
+		return slices.ContainsFunc(r.pending, func(tx pendingTx) bool { return tx.Nonce == nonce })
+	}
+	if r.nonce != nil && included > *r.nonce && (!isPending(*r.nonce) || !isPending(included-1)) {
+		r.simulateNext = true
+	}
+	// A reorg that frees a nonce may also have undone whatever made the last simulation succeed.
+	r.simulateNext = r.simulateNext || (r.nonce != nil && included < *r.nonce)
+	r.nonce = &included
+	for len(r.pending) > 0 && r.pending[0].Nonce < included {
+		mined := r.pending[0]
+		mined.done, mined.data, wereAnyMined = within(mined.reach, cursors), nil, true
+		r.simulateNext = !mined.done && (r.simulateNext || !mined.isEarly)
+		r.pending, r.mined = slices.Delete(r.pending, 0, 1), append(r.mined, mined)
+	}
+	if wereAnyMined {
+		r.misses = 0
+	}
+	r.mined = r.mined[max(0, len(r.mined)-maxBatchesInFlight):]
+	if len(r.pending) > 0 {
+		next := r.pending[0]
+		switch {
+		case next.Nonce != included || !within(next.from, cursors) || areSignaturesVoid:
+			r.options.Log.Info("the ledger is not where our batches assumed; planning anew", "block", r.head.Number)
+		case !next.at.missedBy(r.head, now, inclusionGrace):
+			return
+		case !r.isRunning() || within(next.reach, cursors):
+			// A higher fee would only buy a revert.
+		default:
+			r.passedOver, r.hadOurBatches = true, wereAnyMined
+			return
+		}
+	}
+	r.abandon()
+}
+
+func (r *Relayer) abandon() {
+	r.pending, r.passedOver = nil, false
+	r.sender.Abandon()
+}
+
+// bumpFees replaces the pending transactions after a block has left them out. Each keeps its nonce and its entries, so
+// that whichever version of each is included, none overlaps the next.
+func (r *Relayer) bumpFees(ctx context.Context, p planner, f forecast, now time.Time) error {
+	if r.passedOver {
+		r.passedOver = false
+		if first := r.pending[0]; r.sender.IsPricedOut(first.Nonce) {
+			r.options.Log.Info("the base fee has outgrown a batch; pricing it again", "tx", first.Hash)
+		} else {
+			// A block that took some of our batches was full. Offering more helps only if others paid more than we did.
+			if isOutbid := r.sender.RaiseToMedian(ctx); r.hadOurBatches && !isOutbid {
+				return nil
+			}
+			r.options.Log.Info("a batch was passed over; bumping its fee", "tx", first.Hash)
+			r.sender.BumpFee()
+			if r.misses++; r.misses >= shrinkAfter && first.size() >= smallBatch {
+				r.sender.Shrink(first.gas)
+				r.abandon()
+			}
+		}
+		if r.status.OneDeliveryPerBlock {
+			r.abandon() // The block's one delivery should carry the newest entries too.
+		}
+		for i := range r.pending {
+			r.pending[i].needsBump = true
+		}
+	}
+	if slices.ContainsFunc(r.pending, func(tx pendingTx) bool { return tx.needsBump }) && !r.arePendingSound(p, f) {
+		r.abandon()
+	}
+	for i := range r.pending {
+		if tx := &r.pending[i]; tx.needsBump {
+			sent, err := r.sender.Replace(ctx, tx.Nonce, r.destination.Bridge, tx.data, tx.gas)
+			if errors.Is(err, txmgr.ErrTooMuchGas) {
+				r.abandon() // The next attempt plans smaller batches.
+			}
+			if err != nil {
+				return err
+			}
+			tx.Sent, tx.at, tx.needsBump = sent, moment{now, r.announced}, false
+		}
+	}
+	return nil
+}
+
+// arePendingSound reports whether each pending batch would still do its work. A rival may have done it since, or a reorg
+// may have taken the room that it counted on, and then a higher fee would only buy a revert.
+func (r *Relayer) arePendingSound(p planner, f forecast) bool {
+	for _, tx := range r.pending {
+		for lane := range tx.ends {
+			if tx.end(lane) > p.windows[lane].end() {
+				return false
+			}
+		}
+		if reach := p.execute(f, tx.batch).cursors; reach == f.cursors || !within(tx.reach, reach) {
+			return false
+		}
+		f = f.after(tx.batch)
+	}
+	return true
+}
+
+// readReceipts reads the receipts of mined batches, because only a receipt tells our success from a rival's.
+func (r *Relayer) readReceipts(ctx context.Context) read {
+	mined, ledger := r.mined, r.destination.RPC
+	if len(mined) == 0 {
+		return nil
+	}
+	r.mined = nil // A failed read is not retried, since receipts only tune fees, failover and metrics.
+	return func() func() error {
+		receipts, err := ethrpc.Each(ctx, ledger, len(mined), func(ctx context.Context, i int) (ethrpc.Receipt, error) {
+			receipt, err := ledger.Receipt(ctx, mined[i].Hash)
+			if errors.Is(err, ethrpc.ErrNotFound) {
+				err = nil // Another transaction of ours took its nonce.
+			}
+			return receipt, err
+		})
+		return func() error {
+			for i, receipt := range receipts {
+				if receipt != (ethrpc.Receipt{}) {
+					r.applyReceipt(mined[i], receipt, i == len(mined)-1)
+				}
+			}
+			return err
+		}
+	}
+}
+
+func (r *Relayer) applyReceipt(tx pendingTx, receipt ethrpc.Receipt, isLast bool) {
+	r.metrics.count(receipt)
+	switch {
+	case receipt.Succeeded:
+		r.failover.won(receipt.Block)
+		r.learnGas(tx.batch, receipt.GasUsed+r.payoutGas, r.receiptsJob.ended)
+		r.sender.DecayFee()
+		r.feeSettledAt = receipt.Block
+	case !tx.done:
+		r.options.Log.Info("a batch reverted with its work undone", "tx", tx.Hash)
+		// A higher fee cures only one kind of revert: a rival has used the block's one delivery for a smaller batch.
+		served := forecastOf(r.status, 0).served
+		if r.status.OneDeliveryPerBlock && slices.Max(served[:]) >= receipt.Block && receipt.Block != r.feeSettledAt {
+			r.sender.BumpFee()
+			r.feeSettledAt = receipt.Block
+		}
+	case isLast: // A rival that won only the earlier batches has not taken over.
+		r.failover.lost(receipt.Block)
+	}
+}
+
+// isPermanentRevert reports whether a simulation's failure would recur in the next block. The simulation runs in the
+// head block, which may already have its one delivery, and a node error says nothing about the batch.
+func isPermanentRevert(err error) bool {
+	return ethrpc.IsRevert(err) && !strings.Contains(err.Error(), "AlreadyDeliveredInThisBlock")
+}

@@ -1,0 +1,340 @@
+package coordinator
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"slices"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"trestle.example/trestle/contracts/bindings"
+	"trestle.example/trestle/internal/bridge"
+	"trestle.example/trestle/internal/ethrpc"
+	"trestle.example/trestle/internal/keys"
+	"trestle.example/trestle/internal/txmgr"
+	"trestle.example/trestle/protocol"
+)
+
+// Options configures a Relayer.
+type Options struct {
+	Route               protocol.Route
+	Source, Destination ethrpc.Client
+	// RotateSource, if set, makes Source fail over to another of its nodes.
+	RotateSource func()
+	// Background, if set, runs a read outside Step, and then calls Step again. The Driver uses a goroutine, and the
+	// simulation runs the task at a moment that its seed chooses. Without it, Step waits for each read.
+	Background func(task func())
+	Key        keys.Key
+	Limits     LedgerConfig // the destination's; its URLs are not used
+	Standby    bool
+	Patience   time.Duration
+	Log        *slog.Logger
+	Metrics    prometheus.Registerer // may be nil
+}
+
+// Relayer delivers one direction. Its caller asks each signer's feed for what Query returns, passes the replies to
+// AddSignatures, and calls Step when anything may have changed. It is not safe for concurrent use.
+type Relayer struct {
+	options     Options
+	source      source
+	destination bridge.Bridge
+	sender      *txmgr.Sender
+	metrics     *metrics
+	signatures  signaturePool
+	failover    failover
+
+	// head is the newest block of the destination that has been read, and status and payoutGas are its state.
+	head      ethrpc.Header
+	status    bridge.Status
+	payoutGas uint64
+	announced uint64 // the height of the destination's newest block, read or not
+	// These are the last measurements of each. The smallest is used, so that a few missed slots or one slow reply change
+	// nothing. Too long a block time would plan for room that the caps will not have.
+	blockTimes [8]time.Duration
+	roundTrips [2]time.Duration
+
+	quietSince time.Time // when there was last a new head, or a transaction was sent
+
+	destinationJob, receiptsJob job
+
+	nonce   *uint64     // the account's, at head; nil until it has been read
+	pending []pendingTx // sent and not yet included, in nonce order
+	mined   []pendingTx // included, but their receipts have not been read yet
+	// passedOver means that the head left out a pending batch, and hadOurBatches that it included others of ours.
+	passedOver, hadOurBatches bool
+	misses                    int    // the fee bumps since a block last included a batch of ours
+	feeSettledAt              uint64 // the last block whose receipts changed the fee
+	// simulateNext is set at the start and after a batch fails, so that the next is estimated before it is sent.
+	simulateNext bool
+	gas          gasModel
+	estimableGas uint64  // lowered while batches are too large for the node to estimate
+	unestimated  *counts // where the last batch started that was sent although it was too large to estimate
+	// sendErr is why the last attempt to send failed. The next attempt waits for a new head, or until sendAgainAt.
+	sendErr     error
+	sendAgainAt time.Time
+}
+
+// NewRelayer returns a relayer that has read nothing yet.
+func NewRelayer(options Options) *Relayer {
+	if options.Background == nil {
+		options.Background = func(task func()) { task() }
+	}
+	r := &Relayer{
+		options:     options,
+		source:      source{Bridge: bridge.Bridge{RPC: options.Source, End: options.Route.Source}},
+		destination: bridge.Bridge{RPC: options.Destination, End: options.Route.Destination},
+		sender:      txmgr.New(options.Destination, options.Route.Destination.ChainID, options.Key, options.Limits.MaxFeeGwei),
+		metrics:     newMetrics(options.Metrics, options.Route.Direction),
+		signatures:  signaturePool{route: options.Route},
+		failover:    newFailover(options.Standby, options.Patience),
+
+		simulateNext: true, estimableGas: unlimitedGas,
+	}
+	r.source.tagged = r.source.TaggedOutbox()
+	for lane := range r.source.readers {
+		r.source.readers[lane] = r.source.OutboxLane(lane)
+	}
+	return r
+}
+
+// Query returns the parameters of the next request to a feed. The caller numbers the feeds from zero.
+func (r *Relayer) Query(feed int) protocol.FeedQuery { return r.signatures.query(feed) }
+
+// AddSignatures adds a feed's reply to the signature pool, and returns how many checkpoints it gave a quorum. An error
+// explains why the reply was rejected. The caller should keep polling that feed regardless.
+func (r *Relayer) AddSignatures(feed int, page protocol.Page) (quorums int, err error) {
+	return r.signatures.Add(feed, page)
+}
+
+// Step applies the reads that have finished, starts the next ones, and sends what can be sent. Each read is a bounded
+// piece of work, so a long backlog takes many steps. After an error, call it again.
+func (r *Relayer) Step(ctx context.Context, now time.Time) error {
+	r.signatures.expire(now)
+	head, err := r.destination.RPC.Head(ctx)
+	if err != nil {
+		return err
+	}
+	r.announced = head.Number
+	r.destinationJob.step(now, r.options.Background, func() read { return r.readDestination(ctx, head) })
+	// Entries that were read earlier can be delivered even while the source is unreachable.
+	sourceErr := r.observeSource(ctx, now)
+	r.receiptsJob.step(now, r.options.Background, func() read { return r.readReceipts(ctx) })
+	if err = r.destinationJob.err; err == nil && r.status.CheckpointSize != 0 {
+		err = r.deliver(ctx, now)
+	}
+	return errors.Join(err, sourceErr, r.receiptsJob.err)
+}
+
+// readDestination reads all that a batch depends on in one round trip.
+func (r *Relayer) readDestination(ctx context.Context, head ethrpc.Header) read {
+	if head.Hash == r.head.Hash {
+		return nil
+	}
+	var (
+		contract, parent = r.destination, r.head
+		status           bridge.Status
+		payouts          bindings.IVaultPayoutRules
+	)
+	tasks, observe := r.sender.Prepare(head)
+	tasks = append(tasks, func(ctx context.Context) (err error) {
+		status, err = contract.Status(ctx, head.Hash)
+		return err
+	})
+	if r.options.Route.Direction == protocol.Payouts {
+		tasks = append(tasks, func(ctx context.Context) (err error) {
+			payouts, err = bridge.View(ctx, contract.RPC, contract.Bridge, head.Hash, bridge.Endpoint.PackPayoutRules(), bridge.Endpoint.UnpackPayoutRules)
+			return err
+		})
+	}
+	if parent.Hash != head.Parent && head.Number > 0 {
+		tasks = append(tasks, func(ctx context.Context) error {
+			parent, _ = contract.RPC.HeaderByHash(ctx, head.Parent) // Without it, the block time stays as it was.
+			return nil
+		})
+	}
+	return func() func() error {
+		err := contract.RPC.Parallel(ctx, tasks...)
+		return func() error {
+			if err != nil {
+				return err
+			}
+			if parent.Hash == head.Parent && head.Number > 0 {
+				pushSample(r.blockTimes[:], time.Duration(head.Time-min(parent.Time, head.Time))*time.Second, r.head.Time == 0)
+			}
+			pushSample(r.roundTrips[:], r.destinationJob.took, false)
+			r.payoutGas = uint64(payouts.Gas)
+			r.adopt(head, status, observe(), r.destinationJob.ended)
+			return nil
+		}
+	}
+}
+
+func pushSample(samples []time.Duration, sample time.Duration, isFirst bool) {
+	copy(samples, samples[1:])
+	for i := range samples {
+		if isFirst || i == len(samples)-1 {
+			samples[i] = sample
+		}
+	}
+}
+
+func (r *Relayer) blockTime() time.Duration { return slices.Min(r.blockTimes[:]) }
+func (r *Relayer) roundTrip() time.Duration { return slices.Min(r.roundTrips[:]) }
+
+// adopt moves the relayer to a new head of the destination.
+func (r *Relayer) adopt(head ethrpc.Header, status bridge.Status, included uint64, now time.Time) {
+	before := r.status
+	r.head, r.status, r.sendAgainAt = head, status, time.Time{}
+	r.quietSince = now
+	// A reorg can shorten the chain by hundreds of blocks, and no deadline may wait for it to grow back.
+	for i := range r.pending {
+		r.pending[i].at.height = min(r.pending[i].at.height, r.announced)
+	}
+	for i := range r.failover.watched {
+		r.failover.watched[i].since.height = min(r.failover.watched[i].since.height, r.announced)
+	}
+	r.signatures.follow(status, r.windowSize())
+	for lane, cursor := range status.Consumed() {
+		if status.Epoch != before.Epoch {
+			// A repair voids the quorums that vouched for the held entries, which a reorg may have orphaned.
+			r.source.windows[lane] = window{}
+		}
+		r.source.windows[lane].follow(cursor)
+	}
+
+	areSignaturesVoid := status.Epoch != before.Epoch || status.Threshold != before.Threshold || !slices.Equal(status.Signers, before.Signers)
+	hasGoneBack := !before.Consumed().Within(status.Consumed())
+	r.simulateNext = r.simulateNext || hasGoneBack // A batch that had succeeded may have reverted on the new branch.
+	if !r.isRunning() || areSignaturesVoid || hasGoneBack {
+		r.failover.forget()
+	}
+	r.failover.observe(r.cursors(), r.cappedLanes())
+	r.reconcile(included, areSignaturesVoid, now)
+}
+
+// isRunning reports whether the inbox takes deliveries.
+func (r *Relayer) isRunning() bool {
+	return !r.status.Paused && (r.status.InPhase() == bridge.Open || r.status.InPhase() == bridge.Closed)
+}
+
+func (r *Relayer) cursors() counts { return forecastOf(r.status, 0).cursors }
+
+// cappedLanes returns the lanes that the head's deliveries took about as far as the caps allowed.
+func (r *Relayer) cappedLanes() (capped [protocol.Lanes]bool) {
+	f, p := forecastOf(r.status, r.head.Time), planner{windows: &r.source.windows}
+	for lane := range capped {
+		// A coordinator cannot tell exactly how much room a block will have, so it leaves a little of the bucket unused.
+		capped[lane] = f.burst[lane] < f.caps.Burst/20 || (len(p.windows[lane].entries) > 0 && !p.affords(f, lane))
+	}
+	return capped
+}
+
+func (r *Relayer) deliver(ctx context.Context, now time.Time) error {
+	stops, err := r.stops(now)
+	r.metrics.observe(r.failover.active, sum(r.signatures.signed()), sum(r.cursors()))
+	if !r.isRunning() {
+		return nil
+	}
+
+	p := planner{&r.source.windows, stops, r.gas.apply(r.configuredLimits(), now), r.status}
+	// The batches will run in the next block, so they are planned for the room that the caps will have then.
+	f := forecastOf(r.status, r.head.Time).later(r.blockTime())
+	if !r.failover.active {
+		r.watchRival(p, f, now)
+	}
+	if !r.failover.active {
+		r.sendErr = nil
+	} else if !now.Before(r.sendAgainAt) {
+		if r.sendErr = r.sendBatches(ctx, r.withinFlightLimit(p), f, now); r.sendErr != nil {
+			r.sendAgainAt = now.Add(retryAfter)
+		} else {
+			r.sendErr = r.wakeLedger(ctx, p, f, now)
+		}
+	}
+	return errors.Join(err, r.sendErr)
+}
+
+// withinFlightLimit leaves each lane the stops within max_entries_in_flight of its cursor, and at least one.
+func (r *Relayer) withinFlightLimit(p planner) planner {
+	if r.status.OneDeliveryPerBlock {
+		return p // One transaction is already the most that a block takes.
+	}
+	for lane, stops := range p.stops {
+		limit := r.status.Cursors[lane].Count + r.options.Limits.MaxEntriesInFlight
+		if beyond := slices.IndexFunc(stops, func(a *attestation) bool { return a.count(lane) > limit }); beyond >= 0 {
+			p.stops[lane] = stops[:max(beyond, 1)]
+		}
+	}
+	return p
+}
+
+// watchRival tells the failover what this standby would deliver in the next block if it were active.
+func (r *Relayer) watchRival(p planner, f forecast, now time.Time) {
+	var deliverable counts
+	for lane := range deliverable {
+		alone := f
+		deliverable[lane] = p.advance(&alone, lane, p.last(lane))
+	}
+	planned, limited := f, r.withinFlightLimit(p)
+	for range maxBatchesInFlight {
+		next, _ := limited.next(planned)
+		if next == nil {
+			break
+		}
+		if planned = planned.after(*next); r.status.OneDeliveryPerBlock {
+			break
+		}
+	}
+	r.failover.expect(f.cursors, planned.cursors, deliverable, moment{now, r.head.Number})
+	// The rival is probably as far from its node as we are, and needs a round trip to read and another to send.
+	r.failover.check(r.head, now, 2*min(r.roundTrip(), time.Second))
+}
+
+func (r *Relayer) sendBatches(ctx context.Context, p planner, f forecast, now time.Time) error {
+	if err := r.bumpFees(ctx, p, f, now); err != nil {
+		return err
+	}
+	behind := func(b batch) {
+		if f = f.after(b); r.status.OneDeliveryPerBlock {
+			f = f.later(r.blockTime())
+		}
+	}
+	for _, sent := range r.pending {
+		behind(sent.batch)
+	}
+	for r.maySend(now) {
+		next, gas, err := r.nextBatch(p, f, now)
+		if next == nil {
+			return err
+		}
+		data := next.calldata(&r.source.windows)
+		if r.simulateNext && len(r.pending) == 0 {
+			if gas, err = r.simulate(ctx, *next, data, gas, now); gas == 0 {
+				return err
+			}
+		}
+		if err := r.send(ctx, *next, data, gas, now); err != nil {
+			return err
+		}
+		behind(*next)
+	}
+	return nil
+}
+
+func (r *Relayer) send(ctx context.Context, b batch, data []byte, gas uint64, now time.Time) error {
+	sent, err := r.sender.Send(ctx, r.destination.Bridge, data, gas)
+	if err != nil {
+		r.simulateNext = r.simulateNext || ethrpc.IsGasTooLow(err)
+		return err
+	}
+	if r.estimableGas != unlimitedGas {
+		r.unestimated, r.estimableGas = &b.from, unlimitedGas
+	}
+	r.quietSince = now
+	isEarly := r.status.OneDeliveryPerBlock && len(r.pending) > 0
+	r.pending = append(r.pending, pendingTx{batch: b, Sent: sent, data: data, gas: gas, at: moment{now, r.announced}, isEarly: isEarly})
+	r.options.Log.Debug("sent a batch", "tx", sent.Hash, "nonce", sent.Nonce, "entries", b.size(), "reach", b.reach)
+	return nil
+}

@@ -1,0 +1,401 @@
+package coordinator
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"log/slog"
+	"math"
+	"math/rand/v2"
+	"os"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/types"
+
+	"trestle.example/trestle/internal/bridge"
+	"trestle.example/trestle/internal/bridge/bridgetest"
+	"trestle.example/trestle/internal/ethrpc"
+	"trestle.example/trestle/internal/evmtest"
+	"trestle.example/trestle/internal/must"
+	"trestle.example/trestle/protocol"
+)
+
+const tick = 100 * time.Millisecond
+
+var isFullScale = os.Getenv("TRESTLE_SCALE") == "full"
+
+// traffic runs coordinators on a simulated clock, with the real block times and checkpoint sizes. Its inbox is a model,
+// because the bytecode is too slow for this volume. The model folds every entry, and applies both caps.
+type traffic struct {
+	*world
+	random     *rand.Rand
+	clock      time.Duration
+	blockTime  time.Duration // the destination's
+	caps       protocol.CapLimits
+	perSecond  int // transfers that arrive
+	peers      []*peer
+	mempool    []queuedTx
+	receipts   map[common.Hash]ethrpc.Receipt
+	spent      protocol.Amount // of the burst bucket
+	dailySpent protocol.Amount
+	// arrivals are the height checkpoints that have not been consumed yet, and worstWait the longest that one has taken.
+	arrivals  []arrival
+	worstWait time.Duration
+}
+
+type arrival struct {
+	checkpoint protocol.Checkpoint
+	at         time.Duration
+}
+
+type queuedTx struct {
+	*types.Transaction
+	from    *peer
+	arrives time.Duration
+}
+
+// peer is a coordinator, together with its view of the destination.
+type peer struct {
+	ethrpc.Client
+	t               *traffic
+	relayer         *Relayer
+	roundTrip, busy time.Duration
+	reads           map[time.Duration][]func()
+	nonce           uint64
+	nonces          map[common.Hash]uint64
+	sent, reverted  int
+}
+
+func newTraffic(t *testing.T, direction protocol.Direction) *traffic {
+	defaults := bridge.DefaultSettings(direction.Destination())
+	w := &traffic{
+		world: newWorld(t, direction, false), random: rand.New(rand.NewPCG(1, 2)), caps: defaults.Caps, perSecond: 300,
+		blockTime: time.Duration(evmtest.BlockSeconds[direction.Destination()]) * time.Second, receipts: map[common.Hash]ethrpc.Receipt{},
+	}
+	w.source.Batched, w.size, w.destination.Status.CheckpointSize = true, uint64(defaults.CheckpointSize), defaults.CheckpointSize
+	return w
+}
+
+// join starts a coordinator with the lab's limits, which is a standby unless it is the first.
+func (w *traffic) join(roundTrip time.Duration, change func(*LedgerConfig)) *peer {
+	p := &peer{Client: w.destination, t: w, roundTrip: roundTrip, reads: map[time.Duration][]func(){}, nonces: map[common.Hash]uint64{}}
+	limits := DefaultConfig().Brindle
+	if limits.MaxTxGas = 120_000_000; change != nil {
+		change(&limits)
+	}
+	p.relayer = NewRelayer(Options{
+		Route: w.route, Source: bridgetest.Hosted(w.source, 0, new(bridgetest.Meter)), Destination: p, Key: evmtest.Key(99, len(w.peers)),
+		Limits: limits, Standby: len(w.peers) > 0, Patience: 2 * time.Second, Log: slog.New(slog.DiscardHandler),
+		Background: func(read func()) {
+			due := w.clock + max(roundTrip, tick)
+			p.reads[due] = append(p.reads[due], read)
+		},
+	})
+	w.peers = append(w.peers, p)
+	w.publish()
+	return p
+}
+
+// stamp gives a scripted block the time that the destination's pace implies. The newest was made at the last whole period.
+func (p *peer) stamp(header ethrpc.Header, err error) (ethrpc.Header, error) {
+	age := must.Get(p.Client.Head(p.t.Context())).Number - header.Number
+	header.Time = uint64(bridgetest.Start.Add(p.t.clock.Truncate(p.t.blockTime) - time.Duration(age)*p.t.blockTime).Unix())
+	return header, err
+}
+
+// Head is late by the time that it takes to build a block, and to announce it.
+func (p *peer) Head(ctx context.Context) (ethrpc.Header, error) {
+	head, err := p.stamp(p.Client.Head(ctx))
+	if p.t.clock > p.t.blockTime && p.t.clock%p.t.blockTime < 3*tick+p.roundTrip/2 {
+		return p.HeaderByHash(ctx, head.Parent)
+	}
+	return head, err
+}
+
+func (p *peer) HeaderByHash(ctx context.Context, hash common.Hash) (ethrpc.Header, error) {
+	return p.stamp(p.Client.HeaderByHash(ctx, hash))
+}
+
+func (p *peer) Nonce(_ context.Context, _ common.Address, at common.Hash) (uint64, error) {
+	return p.nonces[at], nil
+}
+
+func (p *peer) Receipt(_ context.Context, tx common.Hash) (ethrpc.Receipt, error) {
+	return p.t.receipts[tx], nil
+}
+
+func (p *peer) Send(_ context.Context, tx *types.Transaction) error {
+	p.busy = max(p.busy, p.t.clock) + p.roundTrip
+	p.t.mempool = slices.DeleteFunc(p.t.mempool, func(old queuedTx) bool { return old.from == p && old.Nonce() == tx.Nonce() })
+	p.t.mempool = append(p.t.mempool, queuedTx{tx, p, p.busy - p.roundTrip/2})
+	p.sent++
+	return nil
+}
+
+// arrive mines a source block with that many transfers, whose amounts are those of the peak scenario.
+func (w *traffic) arrive(transfers int) {
+	dollars := make([]protocol.Amount, transfers)
+	for i := range dollars {
+		low, high := 10.0, 1_000.0
+		if draw := w.random.Float64(); draw < 0.001 {
+			low, high = 25_001, 250_000
+		} else if draw < 0.05 {
+			low, high = 1_001, 25_000
+		}
+		dollars[i] = protocol.Amount(low * math.Pow(high/low, w.random.Float64()))
+	}
+	slices.Sort(dollars) // That makes fewer logs.
+	w.mine(1, dollars...)
+	w.arrivals = append(w.arrivals, arrival{w.heights[len(w.heights)-1], w.clock})
+}
+
+// run passes time until done, which is checked after each of the destination's blocks, and returns how long that took.
+func (w *traffic) run(limit time.Duration, done func() bool) time.Duration {
+	start, sourceSeconds := w.clock, int(evmtest.BlockSeconds[w.route.Direction.Source()])
+	for w.clock-start < limit {
+		if w.clock += tick; w.clock%w.blockTime == 0 {
+			w.mineDestination()
+		}
+		if w.clock%(time.Duration(sourceSeconds)*time.Second) == 7*tick {
+			w.arrive(w.perSecond * sourceSeconds)
+		}
+		for _, p := range w.peers {
+			p.step()
+		}
+		if w.clock%w.blockTime == 0 && done != nil && done() {
+			break
+		}
+	}
+	return w.clock - start
+}
+
+func (p *peer) step() {
+	w := p.t
+	for _, read := range p.reads[w.clock] {
+		read()
+	}
+	if delete(p.reads, w.clock); w.clock < p.busy {
+		return
+	}
+	must.Do(p.relayer.Step(w.Context(), bridgetest.Start.Add(w.clock)))
+	for feed := range 3 {
+		must.Get(p.relayer.AddSignatures(feed, w.page(feed, 0, p.relayer.Query(feed))))
+	}
+}
+
+func (w *traffic) mineDestination() {
+	w.spent -= min(w.spent, w.caps.Burst/protocol.Amount(w.caps.Refill/time.Second)*protocol.Amount(w.blockTime/time.Second))
+	number, isTaken := must.Get(w.destination.Head(w.Context())).Number+1, false
+	tipOf := func(p *peer) int64 {
+		if i := slices.IndexFunc(w.mempool, func(tx queuedTx) bool { return tx.from == p }); i >= 0 {
+			return w.mempool[i].GasTipCap().Int64()
+		}
+		return 0
+	}
+	for _, p := range slices.SortedStableFunc(slices.Values(w.peers), func(a, b *peer) int { return cmp.Compare(tipOf(b), tipOf(a)) }) {
+		for {
+			i := slices.IndexFunc(w.mempool, func(tx queuedTx) bool { return tx.from == p && tx.Nonce() == p.nonce && tx.arrives < w.clock })
+			if i < 0 {
+				break
+			}
+			succeeded := (!isTaken || !w.destination.Status.OneDeliveryPerBlock) && w.execute(w.mempool[i].Transaction, number)
+			if isTaken = isTaken || succeeded; !succeeded {
+				p.reverted++
+			}
+			w.receipts[w.mempool[i].Hash()] = ethrpc.Receipt{Block: number, Succeeded: succeeded}
+			w.mempool, p.nonce = slices.Delete(w.mempool, i, i+1), p.nonce+1
+		}
+	}
+	w.publish()
+	for len(w.arrivals) > 0 {
+		if w.worstWait = max(w.worstWait, w.clock-w.arrivals[0].at); !w.arrivals[0].checkpoint.Within(w.destination.Status.Consumed()) {
+			break
+		}
+		w.arrivals = w.arrivals[1:]
+	}
+}
+
+func (w *traffic) room(lane int) (daily, burst protocol.Amount) {
+	if daily, burst = w.caps.Daily, w.caps.Burst; lane > 0 {
+		daily, burst = daily-daily/10, burst-burst/10
+	}
+	return daily - min(w.dailySpent, daily), burst - min(w.spent, burst)
+}
+
+func (w *traffic) publish() {
+	allowance := &w.destination.Status.Allowance
+	allowance.Limits = bridge.PackCaps(w.caps)
+	for lane := range protocol.Lanes {
+		daily, burst := w.room(lane)
+		allowance.DailyRoom[lane], allowance.BurstRoom[lane] = uint64(daily), uint64(burst)
+	}
+	head := w.destination.Mine()
+	for _, p := range w.peers {
+		p.nonces[head.Hash] = p.nonce
+	}
+}
+
+func (w *traffic) execute(tx *types.Transaction, block uint64) bool {
+	attestations, runs := decode(tx)
+	before := w.destination.Status.Consumed()
+	for lane, run := range runs {
+		if end := attestations[run.Attestation].Checkpoint[lane].Count; len(run.Entries) > 0 && end > before[lane].Count+uint64(len(run.Entries)/protocol.EntrySize) {
+			return false
+		}
+	}
+	for lane, run := range runs {
+		end, position := attestations[run.Attestation].Checkpoint[lane], before[lane]
+		if len(run.Entries) == 0 || end.Count <= position.Count {
+			continue
+		}
+		entries, cursor := must.Get(protocol.UnpackEntries(run.Entries)), &w.destination.Status.Cursors[lane]
+		for _, entry := range entries[uint64(len(entries))-(end.Count-position.Count):] {
+			position = position.Extend(entry)
+			if daily, burst := w.room(lane); cursor.Count+1 == position.Count && entry.Amount <= min(daily, burst) {
+				w.spent, w.dailySpent = w.spent+entry.Amount, w.dailySpent+entry.Amount
+				cursor.Count, cursor.Hash, cursor.BlockNumber = position.Count, position.Hash, block
+			}
+		}
+		if position.Hash != end.Hash {
+			w.Fatalf("lane %d's entries do not fold to the signed hash", lane)
+		}
+	}
+	return w.destination.Status.Consumed() != before
+}
+
+// isCurrent reports whether everything that was signed two blocks ago has been delivered.
+func (w *traffic) isCurrent() bool {
+	return len(w.arrivals) == 0 || w.clock-w.arrivals[0].at <= w.blockTime+time.Second
+}
+
+// held counts the entries and signatures that a coordinator has room for in memory.
+func (p *peer) held() (entries, signatures int) {
+	for _, w := range p.relayer.source.windows {
+		entries += cap(w.entries)
+	}
+	signatures = len(p.relayer.signatures.attested) + len(p.relayer.failover.watched) + len(p.relayer.pending) + len(p.relayer.mined)
+	for _, votes := range p.relayer.signatures.feeds {
+		signatures += len(votes)
+	}
+	return entries, signatures
+}
+
+func inBothDirections(t *testing.T, test func(*traffic)) {
+	t.Parallel()
+	for _, direction := range protocol.Directions {
+		t.Run(string(direction), func(t *testing.T) {
+			t.Parallel()
+			test(newTraffic(t, direction))
+		})
+	}
+}
+
+// Throughout, a standby watches and must find nothing to do, although it would share the caps in another way.
+func TestScaleAnOutageAtPeakClearsAtTheRefillRate(t *testing.T) {
+	inBothDirections(t, func(w *traffic) {
+		outage, limit := 3*time.Minute, 72*time.Second
+		if isFullScale {
+			outage, limit = 10*time.Minute, 199*time.Second
+		}
+		w.run(outage, nil)
+		active, standby := w.join(0, nil), w.join(0, func(l *LedgerConfig) { l.MaxEntriesInFlight /= 4 })
+		took := w.run(2*limit, w.isCurrent)
+		w.Logf("an outage of %s cleared in %s, with %d batches", outage, took, active.sent)
+		if took > limit || active.reverted > 0 || standby.sent > 0 {
+			w.Errorf("%d batches reverted, and the standby sent %d", active.reverted, standby.sent)
+		}
+	})
+}
+
+// The backlog is one block, which is far too large to read at once.
+func TestScaleABacklogDrainsInBoundedMemory(t *testing.T) {
+	inBothDirections(t, func(w *traffic) {
+		backlog := 120_000
+		if isFullScale {
+			backlog = 3_000_000
+		}
+		w.caps.Daily, w.caps.Burst, w.perSecond = 1<<60, 1<<59, 0
+		w.arrive(backlog)
+		w.source.Idle(5_000)
+		active, mostEntries, mostSignatures := w.join(tick, nil), 0, 0
+		first := w.run(time.Minute, func() bool { return w.destination.Status.Consumed().Total() > 0 })
+		took := first + w.run(time.Hour, func() bool {
+			entries, signatures := active.held()
+			mostEntries, mostSignatures = max(mostEntries, entries), max(mostSignatures, signatures)
+			return w.destination.Status.Consumed().Total() == uint64(backlog)
+		})
+		rate := float64(backlog) / took.Seconds()
+		w.Logf("%d entries: first delivery after %s, then %.0f a second, holding at most %d entries and %d signatures", backlog, first, rate, mostEntries, mostSignatures)
+		if first >= time.Minute || rate < 4*300 || mostEntries > min(backlog*3/4, 150_000) || mostSignatures > maxVotes {
+			w.Fail()
+		}
+	})
+}
+
+func TestScaleMemoryIsFlatWhileOneCappedTransferWaits(t *testing.T) {
+	w := newWorld(t, protocol.Payouts, false)
+	blocks, p := 2*maxHeld, &peer{relayer: w.relayer}
+	if isFullScale {
+		blocks = 7_200 // a day of the Vault's
+	}
+	w.setDailyRoom(0)
+	w.mineSigned(1, large)
+	for block := range blocks {
+		w.mineSigned(1, small, small, small)
+		w.expect(fmt.Sprint(block, ": [3 0 0]"))
+		consumed := w.route.Origin()
+		consumed[0] = w.heights[len(w.heights)-1][0]
+		w.destination.Consume(consumed)
+		w.destination.AccountNonce++
+		w.destination.Mine()
+		if entries, signatures := p.held(); entries > 16 || signatures > maxHeld+4 {
+			t.Fatalf("after %d blocks the relayer holds %d entries and %d signatures", block, entries, signatures)
+		}
+	}
+	w.setDailyRoom(large)
+	w.expect(fmt.Sprint(blocks, ": [0 0 1]"))
+}
+
+// The backlog is more than ten of the largest batches, so every block could have one.
+func TestADistantCoordinatorUsesEveryBlockOfTheMinter(t *testing.T) {
+	t.Parallel()
+	w := newTraffic(t, protocol.Deposits)
+	w.caps.Burst *= 10
+	active, standby := w.join(5*tick, nil), w.join(5*tick, nil)
+	w.arrive(50_000)
+	w.run(time.Minute, func() bool { return w.destination.Status.Consumed().Total() > 5_000 })
+	before := active.nonce
+	if w.run(10*time.Second, nil); active.nonce-before < 10 || active.reverted > 0 || standby.sent > 0 {
+		t.Errorf("10 blocks had %d batches, of which %d reverted, and the standby sent %d", active.nonce-before, active.reverted, standby.sent)
+	}
+}
+
+func TestAStandbyTakesOverFromARivalOfAnyPace(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		direction protocol.Direction
+		inFlight  uint64 // what the rival delivers in a block, at most
+		roundTrip time.Duration
+		worstWait time.Duration
+	}{
+		"a tenth of the Vault's":  {protocol.Payouts, 400, 0, 25 * time.Second},
+		"most of the Vault's":     {protocol.Payouts, 2_500, 0, 25 * time.Second},
+		"nearly all the Vault's":  {protocol.Payouts, 3_300, 0, 25 * time.Second},
+		"from far away":           {protocol.Payouts, 2_500, 5 * tick, 27 * time.Second},
+		"a fifth of the Minter's": {protocol.Deposits, 490, 0, 8 * time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := newTraffic(t, c.direction)
+			w.join(0, func(l *LedgerConfig) { l.MaxTxGas, l.MaxEntriesInFlight = 1<<24, c.inFlight })
+			w.join(c.roundTrip, nil)
+			if w.run(2*time.Minute, nil); w.worstWait > c.worstWait {
+				t.Fail()
+			}
+			t.Logf("the longest that a signed transfer waited was %s", w.worstWait)
+		})
+	}
+}

@@ -1,0 +1,121 @@
+package ethrpc
+
+import (
+	"errors"
+	"math/big"
+	"net/http"
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/ethereum/go-ethereum/params"
+	"github.com/ethereum/go-ethereum/rpc"
+)
+
+// Nodes report errors as text that differs between client implementations. Only this file interprets that text.
+
+// IsUnderpriced reports whether a transaction's fee was too low to enter the mempool or to replace another.
+func IsUnderpriced(err error) bool {
+	return mentions(err, "underpriced", "fee too low", "less than block base fee")
+}
+
+// IsAlreadyKnown reports whether the node already has the same transaction in its mempool.
+func IsAlreadyKnown(err error) bool {
+	return mentions(err, "already known", "already imported", "known transaction")
+}
+
+// IsUnaffordable reports whether the sender's balance is below the transaction's maximum cost.
+func IsUnaffordable(err error) bool { return mentions(err, "insufficient funds") }
+
+// IsGasTooLow reports that a transaction's gas limit does not cover its data. On Arbitrum that includes the parent chain's fee.
+func IsGasTooLow(err error) bool { return mentions(err, "intrinsic gas too low", "floor data gas") }
+
+// IsGasTooHigh reports that a transaction's gas limit is more than the chain allows a transaction or a block.
+func IsGasTooHigh(err error) bool {
+	return mentions(err, "gas limit too high", "exceeds block gas limit", "gas limit exceeded", "gas limit is greater")
+}
+
+// IsOutOfGas reports that a call may have failed for lack of gas. A revert without any reason counts, because that is
+// how a contract passes on the failure of another that ran out.
+func IsOutOfGas(err error) bool {
+	if withData, ok := errors.AsType[rpc.DataError](err); ok && withData.ErrorData() != nil && withData.ErrorData() != "0x" {
+		return false
+	}
+	return mentions(err, "out of gas", "gas required exceeds") || (err != nil && strings.HasSuffix(err.Error(), "execution reverted"))
+}
+
+// IsOverFeeCap reports that a transaction's gas times its max fee per gas is more than the node allows.
+func IsOverFeeCap(err error) bool {
+	return mentions(err, "exceeds the configured cap", "fee cap exceeded")
+}
+
+var statedFeeCap = regexp.MustCompile(`configured cap \(([0-9.]{1,40}) (ether|wei)\)`)
+
+// StatedFeeCap returns the limit in wei that a fee cap error states, or nil if the error states none.
+func StatedFeeCap(err error) *big.Int {
+	match := statedFeeCap.FindStringSubmatch(err.Error())
+	if match == nil {
+		return nil
+	}
+	limit, ok := new(big.Rat).SetString(match[1])
+	if !ok || limit.Sign() == 0 {
+		return nil
+	}
+	if match[2] == "ether" {
+		limit.Mul(limit, big.NewRat(params.Ether, 1))
+	}
+	return new(big.Int).Div(limit.Num(), limit.Denom())
+}
+
+// IsRefusal reports whether a node received a transaction and rejected it for a reason that different fees might fix. A
+// lost connection, a rate limit and a used nonce do not count.
+func IsRefusal(err error) bool {
+	_, byRPC := errors.AsType[rpc.Error](err)
+	_, byHTTP := errors.AsType[rpc.HTTPError](err)
+	return (byRPC || byHTTP) && !isTransient(err) && !isNonceUsed(err)
+}
+
+// IsRevert reports that a call ran and failed.
+func IsRevert(err error) bool { return mentions(err, "revert", "out of gas") }
+
+// isPermanent reports whether every other node would return the same error, so that failover is pointless.
+func isPermanent(err error) bool {
+	return IsRevert(err) || IsUnderpriced(err) || IsAlreadyKnown(err) || IsUnaffordable(err) || isNonceUsed(err)
+}
+
+func isNonceUsed(err error) bool { return mentions(err, "nonce too low") }
+
+// errDropped marks a request whose connection closed before the reply arrived.
+var errDropped = errors.New("the reply was cut off")
+
+// isTransient reports whether an error is worth a retry, as a rate limit or a gateway error is. A node that is down is
+// handled by failover instead, and a limit on a range of logs by Pages.
+func isTransient(err error) bool {
+	const internalError = -32603
+	if err == nil || isPermanent(err) || IsOverFeeCap(err) { // A fee cap is not permanent, but only another node can help.
+		return false
+	}
+	if refusal, ok := errors.AsType[rpc.HTTPError](err); ok {
+		return isRateLimit(err) || refusal.StatusCode >= http.StatusInternalServerError
+	}
+	if refusal, ok := errors.AsType[rpc.Error](err); ok {
+		return refusal.ErrorCode() == internalError || isRateLimit(err)
+	}
+	return errors.Is(err, errDropped)
+}
+
+func isRateLimit(err error) bool {
+	if refusal, ok := errors.AsType[rpc.HTTPError](err); ok {
+		return refusal.StatusCode == http.StatusTooManyRequests
+	}
+	refusal, ok := errors.AsType[rpc.Error](err)
+	return ok && (refusal.ErrorCode() == http.StatusTooManyRequests || mentions(err, "rate limit", "rate exceeded", "request limit", "too many requests"))
+}
+
+func mentions(err error, phrases ...string) bool {
+	if err == nil {
+		return false
+	}
+	text := strings.ToLower(err.Error())
+	return slices.ContainsFunc(phrases, func(phrase string) bool { return strings.Contains(text, phrase) })
+}

@@ -1,0 +1,155 @@
+package ethrpc_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"math/big"
+	"testing"
+
+	"github.com/ethereum/go-ethereum"
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/ethereum/go-ethereum/core/types"
+
+	"trestle.example/trestle/internal/bridge"
+	"trestle.example/trestle/internal/bridge/bridgetest"
+	"trestle.example/trestle/internal/ethrpc"
+	"trestle.example/trestle/protocol"
+)
+
+// scripted returns a ledger whose newest block has one transfer.
+func scripted(f *testing.F) (*bridgetest.FakeChain, ethrpc.Header, types.Log) {
+	ledger := bridgetest.New(protocol.Deposits, [3]uint32{1, 2, 3})
+	ledger.Status.Signers = []common.Address{{1}, {2}, {3}}
+	head := ledger.Mine(10)
+	logs, err := ledger.Logs(f.Context(), ethereum.FilterQuery{BlockHash: &head.Hash})
+	if err != nil {
+		f.Fatal(err)
+	}
+	return ledger, head, logs[0]
+}
+
+// Whatever a node answers, each request ends in an error or in a value that is safe to use.
+func FuzzNodeReplies(f *testing.F) {
+	ledger, _, log := scripted(f)
+	logText, _ := log.MarshalJSON()
+	for _, result := range []string{
+		"null", `"0x5"`, `"0x"`, "[null]", block(5), "[" + string(logText) + "]", `{"blockNumber":"0x1","status":"0x1"}`,
+		`null,"error":{"code":3,"message":"execution reverted","data":"0xd93c0665"}`,
+	} {
+		f.Add(result)
+	}
+	methods := []string{
+		"eth_getBlockByNumber", "eth_getBlockByHash", "eth_getLogs", "eth_call", "eth_getTransactionCount", "eth_getBalance",
+		"eth_maxPriorityFeePerGas", "eth_sendRawTransaction", "eth_getTransactionReceipt",
+	}
+	results := map[string]string{}
+	nodes := ethrpc.Dial(chainID, serve(f, results))
+	contract, at := bridge.Bridge{RPC: nodes, End: ledger.Bridge().End}, common.Hash{1}
+
+	f.Fuzz(func(t *testing.T, result string) {
+		ctx := t.Context()
+		for _, method := range methods {
+			results[method] = result
+		}
+		usable := func(value *big.Int, err error) {
+			if err == nil && (value == nil || value.Sign() < 0 || value.BitLen() > 256) {
+				t.Errorf("%s passed for a sum of wei", value)
+			}
+		}
+		head, err := nodes.Head(ctx)
+		usable(head.BaseFee, err)
+		head, err = nodes.HeaderByHash(ctx, at)
+		usable(head.BaseFee, err)
+		usable(nodes.Balance(ctx, common.Address{}, at))
+		usable(nodes.SuggestTip(ctx))
+
+		logs, _ := nodes.Logs(ctx, ethereum.FilterQuery{BlockHash: &at})
+		for i := range logs {
+			_, _ = contract.ParseRun(&logs[i])
+		}
+		_, _ = contract.Status(ctx, at)
+		_, _ = nodes.Nonce(ctx, common.Address{}, at)
+		_, _ = nodes.Receipt(ctx, at)
+		_ = nodes.Send(ctx, types.NewTx(&types.DynamicFeeTx{}))
+	})
+}
+
+// parrot answers every call alike, and refuses every query for logs.
+type parrot struct {
+	ethrpc.Client
+	output []byte
+}
+
+func (p parrot) Call(context.Context, ethereum.CallMsg, common.Hash) ([]byte, error) {
+	return p.output, nil
+}
+
+func (parrot) Logs(context.Context, ethereum.FilterQuery) ([]types.Log, error) {
+	return nil, errors.New("no logs")
+}
+
+type revert []byte
+
+func (revert) Error() string    { return "execution reverted" }
+func (r revert) ErrorData() any { return hexutil.Encode(r) }
+
+func FuzzContractAnswers(f *testing.F) {
+	ledger, head, _ := scripted(f)
+	for _, input := range [][]byte{bridge.Endpoint.PackStatus(), bridge.Endpoint.PackOutbox()} {
+		output, err := ledger.Call(f.Context(), ethereum.CallMsg{Data: input}, head.Hash)
+		if err != nil {
+			f.Fatal(err)
+		}
+		f.Add(output)
+	}
+	f.Add(append(bridge.Endpoint.GetABI().Errors["LaneLeftShort"].ID.Bytes()[:4], make([]byte, 96)...))
+
+	f.Fuzz(func(t *testing.T, output []byte) {
+		ctx, contract := t.Context(), bridge.Bridge{RPC: parrot{output: output}}
+		// A length inside the answer must not make more of it than there is.
+		status, err := contract.Status(ctx, head.Hash)
+		if err == nil && len(status.Signers) > len(output)/common.HashLength {
+			t.Errorf("%d signers came out of %d bytes", len(status.Signers), len(output))
+		}
+		if err == nil && (status.Finality().Current[0] == 0 || status.CheckpointSize == 0) {
+			t.Errorf("%+v passed for a status", status)
+		}
+		if !ethrpc.IsRevert(bridge.Explain(revert(output))) {
+			t.Error("the revert was lost in explaining it")
+		}
+	})
+}
+
+func FuzzQueuedLogs(f *testing.F) {
+	ledger, _, log := scripted(f)
+	f.Add(fmt.Appendf(nil, "%s%s%s%s", log.Topics[0][:], log.Topics[1][:], log.Topics[2][:], log.Topics[3][:]), log.Data)
+
+	f.Fuzz(func(t *testing.T, topics, data []byte) {
+		log := types.Log{Address: log.Address, Data: data, BlockNumber: log.BlockNumber}
+		for ; len(topics) >= common.HashLength; topics = topics[common.HashLength:] {
+			log.Topics = append(log.Topics, common.Hash(topics))
+		}
+		_, _ = ledger.Bridge().Decode([]types.Log{log})
+		run, err := ledger.Bridge().ParseRun(&log)
+		if err != nil {
+			return
+		}
+		if run.Lane < 0 || run.Lane >= protocol.Lanes || len(run.Entries) == 0 || len(run.Entries) > protocol.ChunkSize ||
+			run.At(run.End.Count).Position != run.End {
+			t.Errorf("%+v passed for a run", run)
+		}
+	})
+}
+
+func TestPagesEndOnTheLongestRange(t *testing.T) {
+	failed := false
+	for _, err := range ethrpc.PagesBackward(t.Context(), parrot{}, ethereum.FilterQuery{}, 0, math.MaxUint64) {
+		failed = err != nil
+	}
+	if !failed {
+		t.Fatal("the node's refusal was not reported")
+	}
+}

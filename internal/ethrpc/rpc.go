@@ -1,0 +1,188 @@
+package ethrpc
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math/big"
+	"sync/atomic"
+
+	"github.com/ethereum/go-ethereum"
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/ethereum/go-ethereum/core/types"
+)
+
+// Request makes any JSON-RPC call. A result of null is ErrNotFound.
+func Request[T any](ctx context.Context, n *Nodes, method string, args ...any) (T, error) {
+	return hedgeWithRetry(ctx, n, func(ctx context.Context, node *node) (T, error) { return requestOne[T](ctx, node, method, args...) })
+}
+
+func requestOne[T any](ctx context.Context, node *node, method string, args ...any) (answer T, err error) {
+	var result *T
+	if err := node.call(ctx, &result, method, args...); err != nil {
+		return answer, err
+	}
+	if result == nil {
+		return answer, fmt.Errorf("%s: %s: %w", node.name, method, ErrNotFound)
+	}
+	return *result, nil
+}
+
+// HasTransaction reports whether any node has a transaction in a block or in its mempool. Mempools differ between
+// nodes, so the answer is false only if at least half of the nodes say so.
+func (n *Nodes) HasTransaction(ctx context.Context, tx common.Hash) (bool, error) {
+	var denials atomic.Int64
+	_, err := hedgeWithRetry(ctx, n, func(ctx context.Context, node *node) (json.RawMessage, error) {
+		found, err := requestOne[json.RawMessage](ctx, node, "eth_getTransactionByHash", tx)
+		if errors.Is(err, ErrNotFound) {
+			denials.Add(1)
+		}
+		return found, err
+	})
+	switch denied := int(denials.Load()); {
+	case err == nil || 2*denied >= len(n.nodes):
+		return err == nil, nil
+	case errors.Is(err, ErrNotFound):
+		return false, fmt.Errorf("only %d of %d nodes answered, and one of the others may hold it", denied, len(n.nodes))
+	default:
+		return false, err
+	}
+}
+
+// wireHeader trusts the node's block hash instead of computing it, because header fields differ between chains.
+type wireHeader struct {
+	Number  *hexutil.Uint64 `json:"number"`
+	Hash    common.Hash     `json:"hash"`
+	Parent  common.Hash     `json:"parentHash"`
+	Time    hexutil.Uint64  `json:"timestamp"`
+	BaseFee hexutil.Big     `json:"baseFeePerGas"`
+}
+
+func (w wireHeader) decode() (Header, error) {
+	if w.Number == nil || w.Hash == (common.Hash{}) {
+		return Header{}, errors.New("the node sent a block without its number or hash")
+	}
+	return Header{uint64(*w.Number), w.Hash, w.Parent, uint64(w.Time), w.BaseFee.ToInt()}, nil
+}
+
+// HeaderByHash implements Client.
+func (n *Nodes) HeaderByHash(ctx context.Context, hash common.Hash) (Header, error) {
+	return n.header(ctx, "eth_getBlockByHash", hash)
+}
+
+// HeaderByNumber implements Client.
+func (n *Nodes) HeaderByNumber(ctx context.Context, number uint64) (Header, error) {
+	return n.header(ctx, "eth_getBlockByNumber", hexutil.Uint64(number))
+}
+
+// HeaderByTag implements Client.
+func (n *Nodes) HeaderByTag(ctx context.Context, tag string) (Header, error) {
+	return n.header(ctx, "eth_getBlockByNumber", tag)
+}
+
+func (n *Nodes) header(ctx context.Context, method string, block any) (Header, error) {
+	header, err := Request[wireHeader](ctx, n, method, block, false)
+	if err != nil {
+		return Header{}, err
+	}
+	return header.decode()
+}
+
+// Logs implements Client.
+func (n *Nodes) Logs(ctx context.Context, query ethereum.FilterQuery) ([]types.Log, error) {
+	filter := map[string]any{"address": query.Addresses}
+	if len(query.Topics) > 0 {
+		filter["topics"] = query.Topics
+	}
+	if query.BlockHash != nil {
+		filter["blockHash"] = query.BlockHash
+	} else {
+		filter["fromBlock"], filter["toBlock"] = (*hexutil.Big)(query.FromBlock), (*hexutil.Big)(query.ToBlock)
+	}
+	return Request[[]types.Log](ctx, n, "eth_getLogs", filter)
+}
+
+// Call implements Client.
+func (n *Nodes) Call(ctx context.Context, call ethereum.CallMsg, at common.Hash) ([]byte, error) {
+	return Request[hexutil.Bytes](ctx, n, "eth_call", messageOf(call), atBlock(at))
+}
+
+// EstimateGas implements Client.
+func (n *Nodes) EstimateGas(ctx context.Context, call ethereum.CallMsg, at common.Hash) (uint64, error) {
+	gas, err := Request[hexutil.Uint64](ctx, n, "eth_estimateGas", messageOf(call), atBlock(at))
+	return uint64(gas), err
+}
+
+func messageOf(call ethereum.CallMsg) map[string]any {
+	message := map[string]any{"from": call.From, "to": call.To, "input": hexutil.Bytes(call.Data)}
+	if call.Gas != 0 {
+		message["gas"] = hexutil.Uint64(call.Gas)
+	}
+	if call.Value != nil {
+		message["value"] = (*hexutil.Big)(call.Value)
+	}
+	return message
+}
+
+// Nonce implements Client.
+func (n *Nodes) Nonce(ctx context.Context, account common.Address, at common.Hash) (uint64, error) {
+	nonce, err := Request[hexutil.Uint64](ctx, n, "eth_getTransactionCount", account, atBlock(at))
+	return uint64(nonce), err
+}
+
+// Balance implements Client.
+func (n *Nodes) Balance(ctx context.Context, account common.Address, at common.Hash) (*big.Int, error) {
+	balance, err := Request[hexutil.Big](ctx, n, "eth_getBalance", account, atBlock(at))
+	return balance.ToInt(), err
+}
+
+// Code returns an account's code, which is empty unless it is a contract.
+func (n *Nodes) Code(ctx context.Context, account common.Address, at common.Hash) ([]byte, error) {
+	return Request[hexutil.Bytes](ctx, n, "eth_getCode", account, atBlock(at))
+}
+
+// SuggestTip implements Client.
+func (n *Nodes) SuggestTip(ctx context.Context) (*big.Int, error) {
+	tip, err := Request[hexutil.Big](ctx, n, "eth_maxPriorityFeePerGas")
+	return tip.ToInt(), err
+}
+
+// MedianTip implements Client.
+func (n *Nodes) MedianTip(ctx context.Context, block uint64) (*big.Int, error) {
+	history, err := Request[struct {
+		Reward [1][1]hexutil.Big `json:"reward"`
+	}](ctx, n, "eth_feeHistory", hexutil.Uint64(1), hexutil.Uint64(block), []int{50})
+	return history.Reward[0][0].ToInt(), err
+}
+
+// Send implements Client.
+func (n *Nodes) Send(ctx context.Context, tx *types.Transaction) error {
+	raw, err := tx.MarshalBinary()
+	if err != nil {
+		return fmt.Errorf("encode a transaction: %w", err)
+	}
+	_, err = Request[json.RawMessage](ctx, n, "eth_sendRawTransaction", hexutil.Bytes(raw))
+	if isNonceUsed(err) { // An earlier attempt whose reply was lost may have sent this same transaction.
+		if _, missing := n.Receipt(ctx, tx.Hash()); missing == nil {
+			return nil
+		}
+	}
+	return err
+}
+
+// Receipt implements Client.
+func (n *Nodes) Receipt(ctx context.Context, tx common.Hash) (Receipt, error) {
+	receipt, err := Request[struct {
+		Block     hexutil.Uint64 `json:"blockNumber"`
+		BlockHash common.Hash    `json:"blockHash"`
+		Status    hexutil.Uint64 `json:"status"`
+		GasUsed   hexutil.Uint64 `json:"gasUsed"`
+	}](ctx, n, "eth_getTransactionReceipt", tx)
+	succeeded := uint64(receipt.Status) == types.ReceiptStatusSuccessful
+	return Receipt{uint64(receipt.Block), receipt.BlockHash, succeeded, uint64(receipt.GasUsed)}, err
+}
+
+// atBlock names a block as EIP-1898 does.
+func atBlock(hash common.Hash) any { return map[string]common.Hash{"blockHash": hash} }

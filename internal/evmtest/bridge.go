@@ -1,0 +1,140 @@
+package evmtest
+
+import (
+	"cmp"
+	"fmt"
+	"math/big"
+	"slices"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/state"
+	"github.com/ethereum/go-ethereum/crypto"
+
+	"trestle.example/trestle/contracts/bindings"
+	"trestle.example/trestle/internal/bridge"
+	"trestle.example/trestle/internal/keys"
+	"trestle.example/trestle/protocol"
+)
+
+// minterNonce follows the nonces used on Ashgrove, so that no address means one thing there and another on Brindle.
+const minterNonce = 2
+
+// Deployment is where Deploy puts a deployer's contracts.
+func Deployment(deployer common.Address, ashgroveID, brindleID uint64) protocol.Deployment {
+	minter := crypto.CreateAddress(deployer, minterNonce)
+	return protocol.Deployment{
+		Ashgrove: protocol.End{ChainID: ashgroveID, Token: crypto.CreateAddress(deployer, 0), Bridge: crypto.CreateAddress(deployer, 1)},
+		Brindle:  protocol.End{ChainID: brindleID, Token: crypto.CreateAddress(minter, 1), Bridge: minter},
+	}
+}
+
+// Deploy creates the contracts at the route's source in the genesis block, and then runs the setup there. Only
+// Ashgrove has a dollar token, and so an issuer.
+func (c *Chain) Deploy(route protocol.Route, deployer, issuer common.Address, settings bridge.Settings, setup ...Tx) error {
+	genesis, side := c.Tip(), route.Direction.Source()
+	first := Tx{Effect: func(world *state.StateDB) { world.SetNonce(deployer, minterNonce, 0) }}
+	if side == protocol.Ashgrove {
+		code := append(common.FromHex(bindings.DollarTokenMetaData.Bin), bindings.NewDollarToken().PackConstructor(issuer)...)
+		first = Tx{From: deployer, Data: code, creates: true}
+	}
+	for _, tx := range append([]Tx{first, {From: deployer, Data: settings.CreationCode(route), creates: true}}, setup...) {
+		receipt, err := c.Apply(genesis.Header, genesis.State, tx)
+		if err = bridge.Explain(cmp.Or(err, receipt.Err)); err != nil && tx.creates {
+			return fmt.Errorf("the %s's constructor refused its settings: %w", side.Contract(), err)
+		} else if err != nil {
+			return fmt.Errorf("call %.4x on %s: %w", tx.Data, tx.To, err)
+		}
+		genesis.Logs = append(genesis.Logs, receipt.Logs...)
+	}
+	return nil
+}
+
+// Settings returns one side's default settings with a timelock of a second, a threshold of three, and the given roles.
+// The admin collects the fees, and the guardian has the key named "guardian".
+func Settings(side protocol.Side, admin common.Address, signers []common.Address, monitors ...common.Address) bridge.Settings {
+	s := bridge.DefaultSettings(side)
+	s.Admin, s.FeeRecipient, s.Guardian, s.Timelock = admin, admin, Key("guardian").Address(), 1
+	s.Signers, s.Threshold, s.Monitors = signers, 3, monitors
+	return s
+}
+
+// Key returns the key that a name stands for.
+func Key(name ...any) keys.Key {
+	return keys.InMemory(crypto.ToECDSAUnsafe(crypto.Keccak256(fmt.Append(nil, name...))))
+}
+
+// Addresses returns the keys' addresses in ascending order, which is how the contracts list them.
+func Addresses(of ...keys.Key) (addresses []common.Address) {
+	for _, key := range of {
+		addresses = append(addresses, key.Address())
+	}
+	slices.SortFunc(addresses, common.Address.Cmp)
+	return addresses
+}
+
+// Delivery is a call of deliver with one attestation. Nothing checks that it is honest, or even consistent.
+type Delivery struct {
+	Checkpoint protocol.Checkpoint
+	Entries    [protocol.Lanes][]protocol.Entry
+	Signatures []byte
+}
+
+// Add appends each entry to the lane of its amount, and extends the checkpoint over it.
+func (d *Delivery) Add(entries ...protocol.Entry) {
+	for _, entry := range entries {
+		d.AddTo(protocol.DefaultLaneLimits.LaneOf(entry.Amount), entry)
+	}
+}
+
+// AddTo is Add for one entry and any lane.
+func (d *Delivery) AddTo(lane int, entry protocol.Entry) {
+	d.Checkpoint[lane], d.Entries[lane] = d.Checkpoint[lane].Extend(entry), append(d.Entries[lane], entry)
+}
+
+// Sign replaces the signatures with those of the signers, whose keys must be in memory and so cannot fail.
+func (d *Delivery) Sign(route protocol.Route, epoch uint64, signers ...keys.Key) {
+	d.Signatures = Sign(route.Digest(epoch, d.Checkpoint), signers...)
+}
+
+// Sign returns a quorum's signatures over any digest, in the form that the contracts take.
+func Sign(digest common.Hash, signers ...keys.Key) (signatures []byte) {
+	for _, key := range slices.SortedFunc(slices.Values(signers), func(a, b keys.Key) int { return a.Address().Cmp(b.Address()) }) {
+		raw, err := key.Sign(digest)
+		if err != nil {
+			panic(err)
+		}
+		signature := protocol.NewSignature(raw)
+		signatures = append(signatures, signature[:]...)
+	}
+	return signatures
+}
+
+// Calldata encodes the call, for either contract.
+func (d *Delivery) Calldata() []byte {
+	attestation, runs := bindings.IInboxAttestation{Signatures: d.Signatures}, [protocol.Lanes]bindings.IInboxRun{}
+	for lane, position := range d.Checkpoint {
+		attestation.Checkpoint[lane] = bindings.Position{Count: position.Count, Hash: position.Hash}
+		for _, entry := range d.Entries[lane] {
+			runs[lane].Entries = entry.Append(runs[lane].Entries)
+		}
+	}
+	return bridge.Endpoint.PackDeliver([]bindings.IInboxAttestation{attestation}, runs)
+}
+
+// Deliver returns the calldata by which the signers vouch for any entries as the next after an inbox's cursors.
+func Deliver(route protocol.Route, epoch uint64, cursors protocol.Checkpoint, signers []keys.Key, entries ...protocol.Entry) []byte {
+	d := Delivery{Checkpoint: cursors}
+	d.Add(entries...)
+	d.Sign(route, epoch, signers...)
+	return d.Calldata()
+}
+
+// SetBalance writes a token balance into the newest block without an event, as genesis or a rogue token would.
+func (c *Chain) SetBalance(token, holder common.Address, amount uint64) {
+	world, supplySlot := c.Tip().State.Copy(), common.BigToHash(common.Big2)
+	slot := crypto.Keccak256Hash(common.LeftPadBytes(holder[:], 32), make([]byte, 32))
+	supply := world.GetState(token, supplySlot).Big().Uint64() - world.GetState(token, slot).Big().Uint64() + amount
+	world.SetState(token, slot, common.BigToHash(new(big.Int).SetUint64(amount)))
+	world.SetState(token, supplySlot, common.BigToHash(new(big.Int).SetUint64(supply)))
+	c.Tip().State = world
+}

@@ -1,0 +1,120 @@
+package history
+
+import (
+	"maps"
+	"math/big"
+	"slices"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"trestle.example/trestle/contracts/bindings"
+	"trestle.example/trestle/protocol"
+)
+
+// payoutID identifies a delivery to the Vault. A repair lets a number be used again, so the epoch is part of it.
+type payoutID struct {
+	lane          int
+	epoch, number uint64
+}
+
+// forgedPayouts returns the parked payouts that were due to nobody.
+func forgedPayouts(vault *InboxResult) map[payoutID]DebtChange {
+	forged := map[payoutID]DebtChange{}
+	for lane, result := range vault.Lanes {
+		for _, payout := range result.Unbacked {
+			if payout.Outcome == protocol.Parked {
+				forged[payoutID{lane, payout.Epoch, payout.After.Count}] = DebtChange{Creditor: payout.Recipient, Amount: payout.Amount, Place: payout.Place}
+			}
+		}
+	}
+	return forged
+}
+
+// balanceDebts follows the forged payouts, and the repairs from an epoch on, up to the block head. It returns the forged
+// debts that still stand, and the sums that repairs voided beyond the forged ones. A forged debt that has been paid counts
+// as an ordinary loss. Payments are looked up only for the blocks in which a forged debt stood.
+func (h *History) balanceDebts(
+	forged map[payoutID]DebtChange, epoch, head uint64,
+) (standing map[common.Address]protocol.Amount, since map[common.Address]Place, overStruck []DebtChange) {
+	type step struct {
+		DebtChange
+		repair *Repair
+	}
+	steps := []step{{DebtChange: DebtChange{Place: Place{Block: head, Index: ^uint(0)}}, repair: &Repair{}}}
+	for _, payout := range forged {
+		steps = append(steps, step{DebtChange: payout})
+	}
+	for _, applied := range h.Payouts.Repairs[epoch:] {
+		steps = append(steps, step{DebtChange{Place: applied.Place}, &applied})
+	}
+	slices.SortFunc(steps, func(a, b step) int { return a.Compare(b.Place) })
+
+	standing, since = map[common.Address]protocol.Amount{}, map[common.Address]Place{}
+	var (
+		previous Place
+		unread   uint64 // the first block whose payments have not been looked up
+		payments []DebtChange
+	)
+	for _, s := range steps {
+		if len(standing) > 0 && unread <= s.Block {
+			payments, unread = slices.AppendSeq(payments, h.Debts.Payments(max(unread, previous.Block), s.Block)), s.Block+1
+		}
+		for ; len(payments) > 0 && payments[0].Compare(s.Place) < 0; payments = payments[1:] {
+			if payments[0].Compare(previous) > 0 {
+				delete(standing, payments[0].Creditor)
+			}
+		}
+		previous = s.Place
+
+		if s.repair == nil {
+			if standing[s.Creditor] == 0 {
+				since[s.Creditor] = s.Place
+			}
+			standing[s.Creditor] += s.Amount
+			continue
+		}
+		for _, debt := range s.repair.Struck {
+			struck, stood := protocol.Amount(debt.Amount.Uint64()), standing[debt.Creditor]
+			if struck < stood {
+				standing[debt.Creditor] -= struck
+				continue
+			}
+			delete(standing, debt.Creditor)
+			if struck > stood {
+				overStruck = append(overStruck, DebtChange{Creditor: debt.Creditor, Amount: struck - stood, Place: s.Place})
+			}
+		}
+	}
+	maps.DeleteFunc(since, func(creditor common.Address, _ Place) bool { return standing[creditor] == 0 })
+	return standing, since, overStruck
+}
+
+// cancel selects parked payouts that must count as never made. After a debt was correctly voided, a reorg can give the
+// source a matching transfer, and that transfer is still due. The Vault does not record which payouts a voided sum stood
+// for, but any that add up to it leave the creditor with the right amount.
+func (h *History) cancel(overStruck []DebtChange, forged map[payoutID]DebtChange) map[payoutID]DebtChange {
+	cancelled := map[payoutID]DebtChange{}
+	for _, missing := range overStruck {
+		for change := range h.Debts.Before(missing.Creditor, missing.Block) {
+			if change.Compare(missing.Place) > 0 {
+				continue
+			}
+			epoch, _ := slices.BinarySearchFunc(h.Payouts.Repairs, change.Place, func(r Repair, p Place) int { return r.Compare(p) })
+			id := payoutID{change.Lane, uint64(epoch), change.Number}
+			if !change.Paid && change.Amount <= missing.Amount && forged[id].Amount == 0 && cancelled[id].Amount == 0 {
+				cancelled[id], missing.Amount = change, missing.Amount-change.Amount
+			}
+			if change.Paid || missing.Amount == 0 {
+				break
+			}
+		}
+	}
+	return cancelled
+}
+
+func byCreditor(amounts map[common.Address]protocol.Amount) (debts []bindings.IVaultDebt) {
+	for _, creditor := range slices.SortedFunc(maps.Keys(amounts), common.Address.Cmp) {
+		debts = append(debts, bindings.IVaultDebt{Creditor: creditor, Amount: big.NewInt(int64(amounts[creditor]))})
+	}
+	return debts
+}

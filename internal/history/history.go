@@ -1,0 +1,181 @@
+// Package history works out what the bridge really carried out, and so what state its contracts should have. The audit
+// reports the result, and package repair turns the same result into calls.
+//
+// It starts from the contracts' present state and their repairs, and looks up only the entries that it needs. A cursor
+// whose hash is that of a prefix of the source proves every delivery since the last repair, so an honest lane costs one
+// lookup at any age. Otherwise Reconcile walks back to the point of divergence, pairs each later delivery with the source
+// entry that it settled, if there is one (match.go), and derives the cursors and void marks that each inbox should have
+// (reconcile.go) and the debts to void (debts.go). A bridge is sound exactly when the contracts already match those and
+// the Vault has no shortfall.
+package history
+
+import (
+	"cmp"
+	"iter"
+	"math/big"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"trestle.example/trestle/contracts/bindings"
+	"trestle.example/trestle/protocol"
+)
+
+// History is the state of both contracts at one block of each ledger, with access to their logs up to those blocks.
+//
+// Lookups return no error, which keeps the matching readable. After a failure they find nothing, and whoever supplied
+// them must discard the result of Reconcile.
+type History struct {
+	Deposits, Payouts Channel
+	Debts             DebtLogs
+	Supply            protocol.Amount // of the backed token
+	Balance           protocol.Amount // the Vault's dollars
+	Owed              protocol.Amount
+	// Elsewhere is the value in flight in a predecessor or a successor, which has a claim on the same dollars.
+	Elsewhere protocol.Amount
+}
+
+// Channel returns the record of one direction.
+func (h *History) Channel(direction protocol.Direction) *Channel {
+	return [...]*Channel{&h.Deposits, &h.Payouts}[direction.Source()]
+}
+
+// Channel is the record of one ledger's outbox and of the other ledger's inbox.
+type Channel struct {
+	Lanes [protocol.Lanes]Lane
+	// Repairs lists the inbox's repairs, oldest first. The inbox's epoch is the length of this list.
+	Repairs []Repair
+	// InService means that the inbox is neither waiting nor retired, and so can be repaired.
+	InService bool
+}
+
+// Lane is one lane of a Channel.
+type Lane struct {
+	LaneLogs
+	Seed           common.Hash // the hash of the empty lane
+	Outbox, Cursor bindings.Tally
+}
+
+// LaneLogs looks up the entries of one lane by number.
+type LaneLogs interface {
+	// Prefix returns the source's tally after count entries, which is at most the number that it has.
+	Prefix(count uint64) bindings.Tally
+	// Sent yields the source's entries above after, up to and including last.
+	Sent(after, last uint64) iter.Seq[Sent]
+	// Consumed does the same for the entries that the inbox consumed in one epoch.
+	Consumed(epoch, after, last uint64) iter.Seq[Consumed]
+}
+
+// DebtLogs looks up the Vault's debts.
+type DebtLogs interface {
+	// Payments yields the payments of debts in a range of blocks, oldest first.
+	Payments(from, to uint64) iter.Seq[DebtChange]
+	// Before yields what was parked for a creditor or paid to it, newest first, from a block back to the deployment.
+	Before(creditor common.Address, block uint64) iter.Seq[DebtChange]
+}
+
+// Place is where an event was logged on its ledger.
+type Place struct {
+	Block uint64      `json:"block"`
+	Tx    common.Hash `json:"tx"`
+	Index uint        `json:"-"` // of the log in its block
+}
+
+// Compare orders two places of one ledger.
+func (p Place) Compare(other Place) int {
+	return cmp.Or(cmp.Compare(p.Block, other.Block), cmp.Compare(p.Index, other.Index))
+}
+
+// Sent is an entry of an outbox.
+type Sent struct {
+	protocol.Entry
+	After protocol.Position // the lane, with this entry
+	Place
+}
+
+// Consumed is an entry that an inbox accepted with a quorum's signatures.
+type Consumed struct {
+	protocol.Entry
+	After   protocol.Position // the cursor, with this entry
+	Epoch   uint64
+	Outcome protocol.Outcome
+	Refund  uint64 // if Skipped: the number of its refund, in the same lane of Brindle's outbox
+	Place
+}
+
+// DebtChange is a parked payout, or the payment of all that a creditor was owed.
+type DebtChange struct {
+	Creditor common.Address
+	Amount   protocol.Amount
+	Paid     bool
+	Lane     int // Lane and Number identify a parked payout.
+	Number   uint64
+	Place
+}
+
+// Repair is a repair call that was executed.
+type Repair struct {
+	bindings.IInboxRepair
+	Struck   []bindings.IVaultDebt          // the debts that it voided
+	Previous [protocol.Lanes]bindings.Tally // the cursors before it
+	Place
+	Time uint64 // of its block
+	// ResumedAt is the time at which the inbox was resumed, if this was its last repair before that.
+	ResumedAt uint64
+}
+
+// Epoch returns the cursor of a lane at the start of an epoch and at its end, which for the present epoch is now.
+func (c *Channel) Epoch(lane int, epoch uint64) (start, end bindings.Tally) {
+	start, end = bindings.Tally{Hash: c.Lanes[lane].Seed, Value: new(big.Int)}, c.Lanes[lane].Cursor
+	if epoch > 0 {
+		applied := c.Repairs[epoch-1]
+		cursor := applied.Cursors[lane]
+		start = bindings.Tally{Count: cursor.Count, Value: applied.Values[lane], BlockNumber: applied.Block, Hash: cursor.Hash}
+	}
+	if epoch < uint64(len(c.Repairs)) {
+		end = c.Repairs[epoch].Previous[lane]
+	}
+	return start, end
+}
+
+// isTrue reports whether a position is a prefix of the source.
+func (l *Lane) isTrue(p protocol.Position) bool {
+	return p.Count <= l.Outbox.Count && l.Prefix(p.Count).Hash == p.Hash
+}
+
+func (l *Lane) all() numbers { return between(0, l.Outbox.Count) }
+
+// readThrough is the longest gap between wanted entries that is cheaper to read than to skip with another lookup.
+const readThrough = 256
+
+// sent yields the source's entries that have these numbers.
+func (l *Lane) sent(set numbers) iter.Seq[Sent] {
+	return func(yield func(Sent) bool) {
+		for _, s := range join(set, readThrough) {
+			for sent := range l.Sent(s.after, s.last) {
+				if set.has(sent.After.Count) && !yield(sent) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// valueOf sums source entries. A long span costs two lookups, however long it is.
+func (l *Lane) valueOf(set numbers) *big.Int {
+	sum, short := new(big.Int), numbers{}
+	for _, s := range set {
+		if s.last-s.after <= readThrough && len(set) > 1 {
+			short = append(short, s)
+		} else {
+			sum.Add(sum, l.Prefix(s.last).Value).Sub(sum, l.Prefix(s.after).Value)
+		}
+	}
+	for sent := range l.sent(short) {
+		sum.Add(sum, big.NewInt(int64(sent.Amount)))
+	}
+	return sum
+}
+
+func position(tally bindings.Tally) protocol.Position {
+	return protocol.Position{Count: tally.Count, Hash: tally.Hash}
+}

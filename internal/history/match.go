@@ -1,0 +1,159 @@
+package history
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"trestle.example/trestle/protocol"
+)
+
+// content is the part of an entry that survives a reorg, which changes its number and its detail. Equal transfers can only
+// be counted: if three were sent and two were carried out, one is still due.
+type content struct {
+	kind              protocol.Kind
+	sender, recipient common.Address
+	amount            protocol.Amount
+}
+
+func contentOf(e protocol.Entry) content { return content{e.Kind, e.Sender, e.Recipient, e.Amount} }
+
+// depositRefundedBy returns the deposit that a refund pays back. For any other entry, the result is blank.
+func depositRefundedBy(e protocol.Entry) content {
+	if e.Kind != protocol.Refund {
+		return content{}
+	}
+	return content{protocol.Deposit, e.Recipient, e.Sender, e.Amount}
+}
+
+// laneMatcher matches the deliveries in one lane of one direction with the source's entries.
+type laneMatcher struct {
+	*Lane
+	lane    int
+	repairs []Repair
+	epochs  []deliveries
+	// cancelled are parked payouts whose debt was voided, though they look due.
+	cancelled map[payoutID]DebtChange
+
+	// base are the entries that earlier incidents settled, and due those that nothing has settled so far.
+	base, due numbers
+	// forgedRefunds are the refunds of deposits that were never made, which are due to nobody.
+	forgedRefunds numbers
+	// settledByStrays are the entries that were carried out under another number.
+	settledByStrays numbers
+	read            int // how many of epochs have been matched
+	unbacked        []*Consumed
+	// closedEpochs is how many epochs ended in a repair that is still valid and was followed by a resume.
+	closedEpochs uint64
+}
+
+// newLaneMatcher returns a matcher for all that came after an incident. A copy of it can match the lane again.
+func newLaneMatcher(channel *Channel, lane int, base incident) laneMatcher {
+	record := &channel.Lanes[lane]
+	m := laneMatcher{Lane: record, lane: lane, repairs: channel.Repairs, closedEpochs: base.endEpoch}
+	m.base, m.due = base.covers, record.all().minus(base.covers)
+	for epoch := base.endEpoch; epoch <= uint64(len(channel.Repairs)); epoch++ {
+		m.epochs = append(m.epochs, channel.deliveriesIn(lane, epoch))
+	}
+	return m
+}
+
+// match matches one lane in both directions together, because a refund links them.
+func match(deposits, payouts *laneMatcher, closures []closure) {
+	for _, c := range closures {
+		if minter, vault := c.minter[deposits.lane], c.vault[deposits.lane]; c.holds[deposits.lane] {
+			matchIncident(deposits, payouts, minter, vault)
+			deposits.closedEpochs, payouts.closedEpochs = minter.endEpoch, vault.endEpoch
+		}
+	}
+	matchIncident(deposits, payouts, present, present)
+}
+
+func matchIncident(deposits, payouts *laneMatcher, minter, vault incident) {
+	unmatched := deposits.byContent(deposits.byNumber(minter), minter, contentOf)
+	var forged []span
+	for _, delivery := range unmatched {
+		if delivery.Outcome.Skipped() {
+			forged = append(forged, only(delivery.Refund))
+		}
+	}
+	payouts.forgedRefunds = payouts.forgedRefunds.plus(forged)
+	payouts.due = payouts.due.minus(payouts.forgedRefunds)
+	deposits.unbacked = append(deposits.unbacked, unmatched...)
+
+	unmatched = payouts.byContent(payouts.byNumber(vault), vault, contentOf)
+	// A reorg of Brindle can undo a skip whose refund was paid. The deposit then looks due, but is not.
+	unmatched = deposits.byContent(unmatched, minter, depositRefundedBy)
+	payouts.unbacked = append(payouts.unbacked, unmatched...)
+}
+
+// byNumber matches the incident's deliveries that lie on the source's true history, and returns the others.
+func (m *laneMatcher) byNumber(during incident) (unmatched []*Consumed) {
+	for ; m.read < len(m.epochs) && m.epochs[m.read].epoch < during.endEpoch; m.read++ {
+		d := m.epochs[m.read]
+		var spans []span
+		for id := range m.cancelled {
+			if id.lane == m.lane && id.epoch == d.epoch {
+				spans = append(spans, only(id.number))
+			}
+		}
+		cancelled := join(spans, 0)
+		regular := d.regular.minus(cancelled)
+		settled := regular.within(during.covers).within(m.due)
+		m.due = m.due.minus(settled)
+
+		notDue := regular.minus(settled)
+		for _, s := range join(notDue, readThrough) {
+			for consumed := range m.Consumed(d.epoch, s.after, s.last) {
+				if notDue.has(consumed.After.Count) {
+					unmatched = append(unmatched, &consumed)
+				}
+			}
+		}
+		for _, stray := range d.strays {
+			if !cancelled.has(stray.After.Count) {
+				unmatched = append(unmatched, stray)
+			}
+		}
+	}
+	// Of two copies of one transfer, a credited one counts as the true one, because the refund or debt that the other
+	// left behind can still be cancelled. Credited is the only outcome that is zero.
+	slices.SortStableFunc(unmatched, func(x, y *Consumed) int { return cmp.Compare(min(x.Outcome, 1), min(y.Outcome, 1)) })
+	return unmatched
+}
+
+// byContent matches each delivery with the oldest due entry of equal content, and returns those that have none. It stops
+// reading once all are matched. An invented delivery makes it read every due entry, since any could be its equal, but it
+// keeps none of them.
+func (m *laneMatcher) byContent(unmatched []*Consumed, during incident, key func(protocol.Entry) content) []*Consumed {
+	waiting := map[content][]*Consumed{}
+	for _, delivery := range unmatched {
+		if wanted := key(delivery.Entry); wanted != (content{}) {
+			waiting[wanted] = append(waiting[wanted], delivery)
+		}
+	}
+	if len(waiting) == 0 {
+		return unmatched
+	}
+
+	var settled []span
+	matched := map[*Consumed]bool{}
+	for sent := range m.sent(m.due.within(during.covers)) {
+		found := contentOf(sent.Entry)
+		queue := waiting[found]
+		if len(queue) == 0 {
+			continue
+		}
+		matched[queue[0]], waiting[found], settled = true, queue[1:], append(settled, only(sent.After.Count))
+		if len(queue) == 1 {
+			delete(waiting, found)
+		}
+		if len(waiting) == 0 {
+			break
+		}
+	}
+	m.settledByStrays = m.settledByStrays.plus(settled)
+	m.due = m.due.minus(m.settledByStrays)
+	return slices.DeleteFunc(unmatched, func(delivery *Consumed) bool { return matched[delivery] })
+}

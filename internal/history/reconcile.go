@@ -1,0 +1,204 @@
+package history
+
+import (
+	"maps"
+	"math/big"
+	"slices"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"trestle.example/trestle/contracts/bindings"
+	"trestle.example/trestle/protocol"
+)
+
+// Reconciliation compares the contracts' state with what the History says it should be.
+type Reconciliation struct {
+	Minter, Vault InboxResult
+	// ForgedDebts are the unpaid parts of parked payouts that were due to nobody, sorted by creditor.
+	ForgedDebts []bindings.IVaultDebt
+	// ForgedSince is where the oldest payout of each forged debt was parked.
+	ForgedSince map[common.Address]Place
+	// StruckDebts are sums that a wrong repair took off true debts. No set of whole payouts adds up to them, so delivering
+	// payouts again cannot restore them.
+	StruckDebts []bindings.IVaultDebt
+	// NeededBacking is the supply plus everything that is due. The supply includes forged tokens, which are fungible.
+	NeededBacking protocol.Amount
+	// Shortfall is what must be paid into the Vault before it can be repaired.
+	Shortfall protocol.Amount
+}
+
+// InboxResult is the result for one inbox.
+type InboxResult struct {
+	Lanes [protocol.Lanes]LaneResult
+	Epoch uint64
+	// JustRepaired means that the inbox has been repaired and has not been resumed since.
+	JustRepaired bool
+	InService    bool
+}
+
+// LaneResult is the result for one lane. Found is the inbox's cursor, and Cursor is what it should be.
+type LaneResult struct {
+	Found, Cursor bindings.Tally
+	// Words holds the correct value of each word of void marks that the inbox has wrong.
+	Words []bindings.IInboxVoidWord
+	// Voids counts the entries beyond Cursor that must have no effect.
+	Voids int
+	// InFlight is the value that is still due.
+	InFlight protocol.Amount
+	// Unbacked lists the deliveries that were carried out without settling anything that was due.
+	Unbacked []Unbacked
+	// Lost are the due entries that the inbox has passed, or would pass, without carrying them out.
+	Lost []Sent
+}
+
+// Unbacked is a delivery that the bridge made at a loss.
+type Unbacked struct {
+	*Consumed
+	// Copy is the number of a nearby source entry with the same content, or zero. That entry was settled by another
+	// delivery, or is itself a forged refund.
+	Copy           uint64
+	CopyIsForgery  bool
+	IncidentIsOver bool // the inbox has since been repaired and resumed
+}
+
+// Inbox returns the result for one ledger's inbox.
+func (r *Reconciliation) Inbox(side protocol.Side) *InboxResult {
+	return [...]*InboxResult{&r.Vault, &r.Minter}[side]
+}
+
+// InFlight is the value that the inbox has yet to carry out.
+func (m *InboxResult) InFlight() (value protocol.Amount) {
+	for _, lane := range m.Lanes {
+		value += lane.InFlight
+	}
+	return value
+}
+
+// Sound reports whether the lane is already as it should be.
+func (l LaneResult) Sound() bool {
+	return l.Found.Hash == l.Cursor.Hash && l.Found.Count == l.Cursor.Count && l.Found.Value.Cmp(l.Cursor.Value) == 0 &&
+		len(l.Words) == 0
+}
+
+// Sound reports whether every lane is as it should be.
+func (m *InboxResult) Sound() bool {
+	return !slices.ContainsFunc(m.Lanes[:], func(lane LaneResult) bool { return !lane.Sound() })
+}
+
+// InOrder reports whether there is nothing to repair.
+func (r *Reconciliation) InOrder() bool {
+	return r.Minter.Sound() && r.Vault.Sound() && len(r.ForgedDebts) == 0
+}
+
+// Sound reports whether there is nothing to repair and nothing to pay in.
+func (r *Reconciliation) Sound() bool { return r.InOrder() && r.Shortfall == 0 }
+
+// Reconcile matches every delivery with its source entry, and derives the state that the contracts should have. head is
+// Ashgrove's block. Unless all is set, the incidents before the last repaired one are taken as their repairs left them.
+func Reconcile(h *History, head uint64, all bool) *Reconciliation {
+	r := &Reconciliation{Minter: newInboxResult(&h.Deposits), Vault: newInboxResult(&h.Payouts)}
+	base, closures := h.closures(all)
+	var unmatched [protocol.Lanes][2]laneMatcher
+	for lane := range protocol.Lanes {
+		unmatched[lane] = [2]laneMatcher{newLaneMatcher(&h.Deposits, lane, base.minter[lane]), newLaneMatcher(&h.Payouts, lane, base.vault[lane])}
+	}
+	matchLanes := func(cancelled map[payoutID]DebtChange) (forged map[payoutID]DebtChange) {
+		for lane, matchers := range unmatched {
+			deposits, payouts := &matchers[0], &matchers[1]
+			payouts.cancelled = cancelled
+			match(deposits, payouts, closures)
+			r.Minter.Lanes[lane], r.Vault.Lanes[lane] = deposits.result(), payouts.result()
+		}
+		forged = forgedPayouts(&r.Vault)
+		maps.Copy(forged, cancelled)
+		return forged
+	}
+
+	forged := matchLanes(nil)
+	standing, since, overStruck := h.balanceDebts(forged, base.vault[0].endEpoch, head)
+	if cancelled := h.cancel(overStruck, forged); len(cancelled) > 0 {
+		standing, since, overStruck = h.balanceDebts(matchLanes(cancelled), base.vault[0].endEpoch, head)
+	}
+	struck := map[common.Address]protocol.Amount{}
+	for _, debt := range overStruck {
+		struck[debt.Creditor] += debt.Amount
+	}
+	r.ForgedDebts, r.ForgedSince, r.StruckDebts = byCreditor(standing), since, byCreditor(struck)
+
+	trulyOwed := h.Owed
+	for _, amount := range standing {
+		trulyOwed -= min(amount, trulyOwed)
+	}
+	r.NeededBacking = h.Supply + h.Elsewhere + r.Minter.InFlight() + r.Vault.InFlight()
+	r.Shortfall = max(r.NeededBacking+trulyOwed, h.Balance) - h.Balance
+	return r
+}
+
+func newInboxResult(channel *Channel) InboxResult {
+	epoch := len(channel.Repairs)
+	return InboxResult{Epoch: uint64(epoch), InService: channel.InService, JustRepaired: epoch > 0 && channel.Repairs[epoch-1].ResumedAt == 0}
+}
+
+func (m *laneMatcher) result() LaneResult {
+	var reached uint64 // where the cursor last stood on the source's history
+	for _, d := range m.epochs {
+		if d.startsTrue {
+			reached = d.reached
+		}
+	}
+	// The cursor goes back to there, and further if an earlier repair passed over something that is due.
+	count := reached
+	if len(m.due) > 0 {
+		count = min(count, m.due[0].after)
+	}
+	marked, voids, inFlight := marksAfter(m.repairs, m.lane), between(count, m.Outbox.Count).minus(m.due), m.valueOf(m.due)
+	return LaneResult{
+		Found:    m.Cursor,
+		Cursor:   bindings.Tally{Count: count, Hash: m.Prefix(count).Hash, Value: new(big.Int).Sub(m.Outbox.Value, inFlight)},
+		Words:    m.changedWords(marked, marksOf(voids), count),
+		Voids:    int(voids.size()),
+		InFlight: protocol.Amount(inFlight.Uint64()),
+		Unbacked: m.explainUnbacked(),
+		Lost:     slices.Collect(m.sent(m.due.within(between(0, reached).plus(marked.numbers())))),
+	}
+}
+
+// changedWords lists the words in which a mark beyond count differs. This includes clearing stale marks, which would
+// otherwise void the future entries that get those numbers.
+func (m *laneMatcher) changedWords(has, wants marks, count uint64) (words []bindings.IInboxVoidWord) {
+	indexes := slices.AppendSeq(slices.Collect(maps.Keys(has)), maps.Keys(wants))
+	slices.Sort(indexes)
+	for _, index := range slices.Compact(indexes) {
+		differing := new(big.Int).Xor(has.word(index), wants.word(index))
+		if differing.Sign() != 0 && index*wordBits+uint64(differing.BitLen()-1) > count {
+			words = append(words, bindings.IInboxVoidWord{Lane: uint8(m.lane), Index: index, Bits: wants.word(index)})
+		}
+	}
+	return words
+}
+
+// explainUnbacked looks for the newest settled copy of each unbacked delivery. That only helps the reader of a report, so it does
+// not search further than a chunk either way from the delivery's own number.
+func (m *laneMatcher) explainUnbacked() (explained []Unbacked) {
+	if len(m.unbacked) == 0 {
+		return nil
+	}
+	copies, nearby := map[content]uint64{}, slices.Concat(m.forgedRefunds, m.settledByStrays)
+	for _, consumed := range m.unbacked {
+		number := consumed.After.Count
+		copies[contentOf(consumed.Entry)] = 0
+		nearby = append(nearby, span{number - min(number, protocol.ChunkSize), number + protocol.ChunkSize})
+	}
+	for sent := range m.sent(join(nearby, 0).within(m.all()).minus(m.due)) {
+		// An earlier incident's refund may have been paid or may have been forged, and that is not known here.
+		isUnknown := sent.Kind == protocol.Refund && m.base.has(sent.After.Count)
+		if _, wanted := copies[contentOf(sent.Entry)]; wanted && !isUnknown {
+			copies[contentOf(sent.Entry)] = sent.After.Count
+		}
+	}
+	for _, consumed := range m.unbacked {
+		number := copies[contentOf(consumed.Entry)]
+		explained = append(explained, Unbacked{consumed, number, m.forgedRefunds.has(number), consumed.Epoch < m.closedEpochs})
+	}
+	return explained
+}

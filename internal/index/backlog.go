@@ -1,0 +1,116 @@
+package index
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"trestle.example/trestle/protocol"
+)
+
+// Backlog describes the final transfers that one lane has not delivered.
+type Backlog struct {
+	// Since is when the oldest of them became final. It is zero if there are none.
+	Since time.Time
+	// First is the amount of the oldest, and Value is the amount of them all.
+	First, Value protocol.Amount
+	// Diverged means that the inbox has taken entries that the source does not have, so the lane needs a repair.
+	Diverged bool
+}
+
+// Backlog reads only the entries next to the inbox's cursor, so its cost does not depend on how many are waiting.
+func (s *Snapshot) Backlog(source protocol.Side, lane int) (backlog Backlog, err error) {
+	tip, history := s.Tips[source], s.histories[source]
+	inbox, rule := s.Tips[source.Other()].Totals.Inbox[lane], tip.State.Finality()
+	var oldest *Sent
+	if backlog.Diverged, oldest, err = s.divergence(source, lane); err != nil {
+		return backlog, err
+	}
+	if oldest == nil {
+		number, err := s.nextDue(source.Other(), lane, inbox.Count)
+		if err != nil {
+			return backlog, err
+		}
+		if oldest, err = s.sent(source, lane, number); oldest == nil {
+			return backlog, err
+		}
+	}
+	if rule.FinalAt(lane, oldest.Pos.Block()) > tip.Number {
+		return backlog, nil
+	}
+	backlog.Since, backlog.First = history.FinalAt(rule, lane, oldest.Pos.Block(), Clock(oldest.Time)), oldest.Amount
+	sent := cmp.Or(history.At(rule.FinalBlock(lane, tip.Number)), tip).Totals.Outbox[lane].Value
+	backlog.Value = sent - min(sent, inbox.Value)
+	return backlog, nil
+}
+
+// divergence reports whether an inbox has left its source's history. If the inbox used the number of the last entry
+// that both have for a different entry, it also returns the displaced one, which is waiting although the cursor is past it.
+func (s *Snapshot) divergence(source protocol.Side, lane int) (diverged bool, displaced *Sent, err error) {
+	outbox, inbox := s.Tips[source].Totals.Outbox[lane], s.Tips[source.Other()].Totals.Inbox[lane]
+	switch {
+	case inbox.Count == outbox.Count:
+		diverged = inbox.Hash != outbox.Hash
+	case inbox.Count < outbox.Count:
+		next, err := s.sent(source, lane, inbox.Count+1)
+		if next == nil {
+			return false, nil, err
+		}
+		diverged = next.Previous != fingerprint(inbox.Hash)
+	default:
+		// Until the source is indexed past the time of the delivery, its entries may just be missing from the index.
+		last, err := s.consumed(source.Other(), lane, inbox.Count)
+		if last == nil {
+			return false, nil, err
+		}
+		diverged = s.Tips[source].Time > last.Time
+	}
+	if !diverged {
+		return false, nil, nil
+	}
+	number := min(inbox.Count, outbox.Count)
+	sent, err := s.sent(source, lane, number)
+	if sent == nil {
+		return true, nil, err
+	}
+	consumed, err := s.consumed(source.Other(), lane, number)
+	if consumed == nil || consumed.Entry == sent.Entry {
+		return true, nil, err
+	}
+	return true, sent, nil
+}
+
+// nextDue returns the first number after a cursor that no repair has voided.
+func (s *Snapshot) nextDue(inbox protocol.Side, lane int, cursor uint64) (uint64, error) {
+	for number := cursor + 1; ; number++ {
+		if void, err := s.isVoid(inbox, lane, number); !void {
+			return number, err
+		}
+	}
+}
+
+// voidWord identifies one 256-bit word of an inbox's bitmap of void entries.
+type voidWord struct {
+	inbox protocol.Side
+	lane  int
+	word  uint64
+}
+
+// isVoid reports whether a repair has marked a number to be passed over.
+func (s *Snapshot) isVoid(inbox protocol.Side, lane int, number uint64) (bool, error) {
+	if s.Tips[inbox].Totals.Epoch == 0 {
+		return false, nil
+	}
+	key := voidWord{inbox, lane, number / 256}
+	bits, known := s.voids[key]
+	if !known {
+		if _, err := s.scan(selectVoids, []any{inbox, lane, int64(key.word), endOf(inbox)}, new(Pos), &bits); err != nil {
+			return false, err
+		}
+		s.voids[key] = bits
+	}
+	return isMarked(bits, number), nil
+}
+
+func isMarked(bits common.Hash, number uint64) bool { return bits.Big().Bit(int(number%256)) == 1 }

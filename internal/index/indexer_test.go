@@ -1,0 +1,147 @@
+package index
+
+import (
+	"errors"
+	"reflect"
+	"slices"
+	"testing"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/types"
+
+	"trestle.example/trestle/internal/audit/audittest"
+	"trestle.example/trestle/internal/bridge"
+	"trestle.example/trestle/protocol"
+	"trestle.example/trestle/transfer"
+)
+
+func TestEveryMissingLogIsCaught(t *testing.T) {
+	each(t, func(t *testing.T, f *fixture) {
+		f.everything()
+		hidden := map[common.Hash]bool{}
+		for _, side := range protocol.Sides {
+			ledger := f.ledger(side)
+			for _, block := range ledger.Blocks {
+				for _, log := range block.Logs {
+					if !slices.Contains(bridge.TransferTopics, log.Topics[0]) {
+						continue
+					}
+					hidden[log.Topics[0]], ledger.Hide = true, func(other types.Log) bool { return reflect.DeepEqual(other, log) }
+					if err := f.follow(side); !errors.Is(err, ErrBadLogs) {
+						t.Fatalf("without event %s of block %d of %s: %v", log.Topics[0], block.Number, side, err)
+					}
+				}
+			}
+			ledger.Hide = nil
+		}
+		if len(hidden) != len(bridge.TransferTopics) {
+			t.Errorf("only %d of %d kinds of event were tried", len(hidden), len(bridge.TransferTopics))
+		}
+		f.now() // An honest node puts it right.
+	})
+}
+
+func TestWhatCouldNotBeCheckedIsNotServedAndIsReadAgain(t *testing.T) {
+	each(t, func(t *testing.T, f *fixture) {
+		f.Issue(audittest.Dollar.PackBlacklist(carol))
+		owed := f.send(protocol.Payouts, alice, carol, 5)
+		f.Relay()
+		f.Issue(audittest.Dollar.PackUnBlacklist(carol))
+		f.Must(f.Govern(protocol.Payouts, bridge.Endpoint.PackPayDebt(carol)))
+		f.send(protocol.Deposits, alice, bob, 1)
+		f.Ashgrove.Pass(5 * stateKept)
+		f.Must(f.follow(protocol.Brindle))
+
+		indexer := f.indexers[protocol.Ashgrove]
+		indexer.blocks, f.Ashgrove.KeepsStates = stateKept, stateKept
+		f.Ashgrove.Hide = func(log types.Log) bool { return log.Topics[0] == bridge.DebtPaidTopic }
+		if more, err := indexer.Step(t.Context(), f.Ashgrove.Tip().Header); !more || err != nil {
+			t.Fatalf("the first batch: %v, %v", more, err)
+		}
+		if err := f.store.Read(t.Context(), nil, nil); !errors.Is(err, ErrUnchecked) {
+			t.Fatalf("with a paid debt that it takes for owed, reading gives %v", err)
+		}
+		if err := f.follow(protocol.Ashgrove); !errors.Is(err, ErrBadLogs) {
+			t.Fatalf("at the head: %v", err)
+		}
+		f.Ashgrove.Hide = nil
+		f.expect(owed, transfer.Released, "")
+		if listed := f.list(All(), 10); len(listed) != 2 {
+			t.Errorf("two transfers are listed as %d", len(listed))
+		}
+	})
+}
+
+func TestANodeThatLagsUndoesNothing(t *testing.T) {
+	each(t, func(t *testing.T, f *fixture) {
+		old, tx := f.Ashgrove.Tip().Header, f.send(protocol.Deposits, alice, bob, 5)
+		f.now()
+		if _, err := f.indexers[protocol.Ashgrove].Step(t.Context(), old); err != nil || f.store.History(protocol.Ashgrove).Tip().Hash != tx {
+			t.Errorf("an old head moved the index: %v", err)
+		}
+	})
+}
+
+func TestARebuiltAndAReopenedIndexSayTheSame(t *testing.T) {
+	each(t, func(t *testing.T, f *fixture) {
+		f.now()
+		f.everything()
+		before := f.list(All(), 100)
+		f.store.Close()
+		f.open(f.location)
+		if again, rebuilt := f.list(All(), 100), f.replica().list(All(), 100); len(before) != 4 || !reflect.DeepEqual(before, again) || !reflect.DeepEqual(before, rebuilt) {
+			t.Errorf("it listed %d, then %d, and rebuilt %d, or not the same", len(before), len(again), len(rebuilt))
+		}
+		other := audittest.Deployment
+		other.Brindle.ChainID++
+		if _, err := Open(t.Context(), f.location, other); !errors.Is(err, ErrForeign) {
+			t.Errorf("for another deployment: %v", err)
+		}
+	})
+}
+
+func TestACommitThatFailsLeavesNothing(t *testing.T) {
+	each(t, func(t *testing.T, f *fixture) {
+		tx := f.send(protocol.Deposits, alice, bob, 5)
+		f.now()
+		// It would replace all of Ashgrove, and its second row clashes with its first.
+		clash := Sent{Item: Item{Place: Place{Pos: 1}, Number: 1}}
+		if err := f.store.Commit(t.Context(), Batch{Side: protocol.Ashgrove, Facts: Facts{Sent: []Sent{clash, clash}}}); err == nil {
+			t.Fatal("it was committed")
+		}
+		f.expect(tx, transfer.Confirming, transfer.ForDepth)
+	})
+}
+
+func TestADatabaseThatMovedIsNoticed(t *testing.T) {
+	each(t, func(t *testing.T, f *fixture) {
+		f.now()
+		rival := *f
+		rival.open(f.location)
+		tx := f.send(protocol.Deposits, alice, bob, 5)
+		rival.now()
+		if err := f.follow(protocol.Ashgrove); !errors.Is(err, errMoved) {
+			t.Errorf("writing over another's blocks: %v", err)
+		}
+		f.expect(tx, transfer.Confirming, transfer.ForDepth)
+	})
+}
+
+func TestWhatALyingNodeInventedIsTakenBack(t *testing.T) {
+	each(t, func(t *testing.T, f *fixture) {
+		f.now()
+		// The liar shows a deposit, with state to match, under the hash of a block that has none.
+		fork, invented := f.Ashgrove.Tip().Number, f.send(protocol.Deposits, alice, bob, 5)
+		f.transfer(invented)
+		f.Ashgrove.Rewind(fork)
+		f.Ashgrove.Pass(1)
+		f.Ashgrove.Tip().Hash = invented
+
+		tx := f.send(protocol.Deposits, alice, bob, 6)
+		if err := f.follow(protocol.Ashgrove); !errors.Is(err, ErrBadLogs) {
+			t.Fatal(err)
+		}
+		f.expect(tx, transfer.Confirming, transfer.ForDepth)
+		f.expect(invented, transfer.Reorged, transfer.ForBlock)
+	})
+}

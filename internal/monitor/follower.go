@@ -1,0 +1,272 @@
+package monitor
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"trestle.example/trestle/contracts/bindings"
+	"trestle.example/trestle/internal/bridge"
+	"trestle.example/trestle/internal/ethrpc"
+	"trestle.example/trestle/internal/monitor/judge"
+	"trestle.example/trestle/protocol"
+)
+
+// maxGap is the most blocks that are read between two heads. A longer gap is treated like a reorg.
+const maxGap = ethrpc.MaxParallel
+
+// Bookmark is what the monitor knows of one ledger's past. All of it can be read from the ledger again.
+type Bookmark struct {
+	// Seen is the newest block that was final at the last head.
+	Seen   uint64      `json:"seen"`
+	Resume judge.Block `json:"resume"`
+	// Opening is the state at Resume, or at deployment. It is nil if the node had pruned it.
+	Opening *judge.State `json:"opening"`
+	// Baseline is nil until the end's opening is final, if the end is a successor.
+	Baseline *judge.Baseline `json:"books"`
+	// Unreplayed are final blocks of Ashgrove whose backing has not been compared with their parent's.
+	Unreplayed BlockRanges `json:"unreplayed,omitempty"`
+	// Reviewed is the block up to which all deliveries have been reviewed, and Review is the progress beyond it.
+	Reviewed uint64     `json:"reviewed"`
+	Review   ReviewPass `json:"review,omitzero"`
+}
+
+// follower tracks one ledger's head. Everything that it reads there is state, so no log can hold it up.
+type follower struct {
+	reader
+	bookmark Bookmark
+
+	head     ethrpc.Header
+	status   bridge.Status
+	state    judge.State
+	outbox   *judge.Source // nil until a head has been read
+	final    sample        // the newest block that is final for every lane
+	pausedAt judge.Block   // the first block of the present pause, or zero
+	cache    tallyCache
+	replay   replayState
+	// shortestGap is the lowest average time between blocks that has been seen, or nil before there are two blocks.
+	shortestGap *time.Duration
+
+	// On a ledger that is final by a tag, final goes by the confirmations alone, and only outbox.Final by the tag.
+	tagged  *bridge.TaggedOutbox
+	donated *judge.State
+
+	roles    *bindings.IGovernanceStatus // nil until they have been read
+	rolesErr error
+}
+
+// headUpdate is what changed with a new head.
+type headUpdate struct {
+	blocks  []sample // the head, and the blocks between it and the last one
+	extends bool     // the last head is known to be an ancestor of this one
+	resumed bool     // there is a resume that had not been seen before
+	first   bool     // this is the first head read, so its contents may be old
+}
+
+// advance moves the follower to a new head. It changes nothing if it fails. The usual cost is one round trip, or two if
+// heads were skipped. A start or a reorg adds two, and so does a change of the baseline.
+func (f *follower) advance(ctx context.Context, head ethrpc.Header) (headUpdate, error) {
+	next := *f
+	next.head = head
+	got, err := next.readHead(ctx, f.head)
+	if err != nil {
+		return headUpdate{}, err
+	}
+	finals, err := next.readFinal(ctx, &got)
+	if err != nil {
+		return headUpdate{}, err
+	}
+	if err := next.updateBaseline(ctx, got.resumed); err != nil {
+		return headUpdate{}, err
+	}
+	next.noteMissed()
+	next.noteBlockTime(slices.Concat(finals, got.blocks))
+	next.cache.add(slices.Concat(finals, got.blocks)...) // This comes last, because next shares the cache's memory with f.
+	*f = next
+	f.recordHead()
+	return got, nil
+}
+
+// noteBlockTime compares the head's timestamp with those of its ancestors.
+func (f *follower) noteBlockTime(ancestors []sample) {
+	for _, a := range ancestors {
+		if a.Number >= f.head.Number || a.Time > f.head.Time {
+			continue
+		}
+		gap := time.Duration(f.head.Time-a.Time) * time.Second / time.Duration(f.head.Number-a.Number)
+		if f.shortestGap == nil || gap < *f.shortestGap {
+			f.shortestGap = &gap
+		}
+	}
+}
+
+// minBlockTime returns the configured value, or zero once the ledger has disproved it. A value that is too high would
+// make an honest delivery look premature after a reorg.
+func (f *follower) minBlockTime(settings LedgerConfig) time.Duration {
+	if f.shortestGap != nil && *f.shortestGap < settings.MinBlockTime.Duration {
+		return 0
+	}
+	return settings.MinBlockTime.Duration
+}
+
+// readHead reads the state at the head, and the blocks since the last one.
+func (f *follower) readHead(ctx context.Context, last ethrpc.Header) (got headUpdate, err error) {
+	got.first = f.outbox == nil
+	var gap []sample
+	tasks := []ethrpc.Task{func(ctx context.Context) (err error) {
+		f.state, f.status, err = f.reader.state(ctx, blockOf(f.head))
+		return err
+	}}
+	if !got.first {
+		tasks = append(tasks, f.readRoles())
+	}
+	if !got.first && f.head.Number > last.Number+1 && f.head.Number-last.Number-1 <= maxGap {
+		tasks = append(tasks, func(ctx context.Context) error {
+			gap, _ = f.ancestors(ctx, f.head, f.head.Number-last.Number-1) // Without them, the head counts as a reorg.
+			return nil
+		})
+	}
+	if err := f.RPC.Parallel(ctx, tasks...); err != nil {
+		return got, err
+	}
+	got.blocks = append([]sample{sampleOf(f.head, f.status)}, gap...)
+	got.extends = !got.first && got.blocks[len(gap)].Parent == last.Hash
+	return got, nil
+}
+
+// readRoles returns a task that cannot fail, because the roles must not keep a head from being checked.
+func (f *follower) readRoles() ethrpc.Task {
+	governance := f.status.Governance
+	return func(ctx context.Context) error {
+		roles, err := f.Roles(ctx, governance, f.head.Hash)
+		if f.rolesErr = err; err == nil {
+			f.roles = &roles
+		}
+		return nil
+	}
+}
+
+// readFinal reads the blocks that the head's state points to, unless they are known: each lane's newest final block, the
+// last pause and the last resume.
+func (f *follower) readFinal(ctx context.Context, got *headUpdate) ([]sample, error) {
+	var tasks []ethrpc.Task
+	if got.first {
+		tasks = append(tasks, f.readRoles())
+	}
+	keepsCache := true
+	if !got.extends {
+		// The cache holds one branch, so all of it is still valid if its newest block is.
+		if f.cache = f.cache[:f.cache.from(f.finalHeight())]; len(f.cache) > 0 {
+			newest := f.cache[len(f.cache)-1]
+			tasks = append(tasks, func(ctx context.Context) (err error) {
+				keepsCache, err = f.isCanonical(ctx, newest.Number, newest.Hash)
+				return err
+			})
+		}
+	}
+	finals := make([]sample, protocol.Lanes)
+	for lane := range finals {
+		height, cached := f.finalBlock(lane), false
+		if back := f.head.Number - height; back < uint64(len(got.blocks)) {
+			finals[lane] = got.blocks[back]
+		} else if finals[lane], cached = f.cache.at(height); !cached {
+			tasks = append(tasks, func(ctx context.Context) (err error) { finals[lane], err = f.sampleAt(ctx, height); return err })
+		}
+	}
+	date := func(block *judge.Block, height uint64) {
+		tasks = append(tasks, func(ctx context.Context) (err error) { *block, err = f.block(ctx, height); return err })
+	}
+	if pausedAt := f.status.LastPause.PausedAt; !f.state.Paused {
+		f.pausedAt = judge.Block{}
+	} else if pausedAt != f.pausedAt.Number {
+		date(&f.pausedAt, pausedAt)
+	}
+	resume := f.bookmark.Resume
+	if f.hasOtherResume(got.extends) {
+		date(&resume, f.state.ResumedAt)
+	}
+	if err := f.RPC.Parallel(ctx, tasks...); err != nil {
+		return nil, err
+	}
+
+	if !keepsCache {
+		f.cache = nil
+	}
+	got.resumed, f.bookmark.Resume = resume.Hash != f.bookmark.Resume.Hash, resume
+	f.outbox, f.final = &judge.Source{Head: f.state.Block, Tip: f.state.Outbox}, finals[protocol.Lanes-1]
+	for lane, final := range finals {
+		f.outbox.Final[lane] = final.outbox[lane]
+	}
+	return finals, nil
+}
+
+// hasOtherResume reports whether the head's last resume may be a newer one than the bookmark's, or the same one in another
+// block. The admin's answer still stands if a reorg has removed it, or if the node has gone back to before it.
+func (f *follower) hasOtherResume(extends bool) bool {
+	known, shown := f.bookmark.Resume.Number, f.state.ResumedAt
+	if shown == known {
+		return shown != 0 && !extends
+	}
+	return shown > known || (shown != 0 && !f.state.Paused && f.head.Number >= known)
+}
+
+// finalBlock returns the newest block whose entries in a lane are final, by the confirmations that the head shows.
+func (f *follower) finalBlock(lane int) uint64 {
+	return max(f.status.Depth().FinalBlock(lane, f.head.Number), f.DeployedAt)
+}
+
+// finalHeight returns the newest block that is final for every lane.
+func (f *follower) finalHeight() uint64 { return f.finalBlock(protocol.Lanes - 1) }
+
+// noteMissed records the blocks of Ashgrove that became final without having been checked as heads.
+func (f *follower) noteMissed() {
+	b, final := &f.bookmark, f.finalHeight()
+	b.Unreplayed = b.Unreplayed.below(final + 1) // The node's head may have moved back.
+	if seen := max(b.Seen, f.DeployedAt); f.side == protocol.Ashgrove && final > seen+1 && !f.final.waiting {
+		b.Unreplayed = b.Unreplayed.with(seen+1, final)
+	}
+	b.Seen = final
+}
+
+// updateBaseline sets the baseline, and adds donations to it as they become final. It takes the state at the last resume or
+// at deployment if the node still has that, and otherwise the state at the newest final block.
+func (f *follower) updateBaseline(ctx context.Context, resumed bool) error {
+	b := &f.bookmark
+	if resumed || b.Baseline == nil || b.Baseline.Block < b.Resume.Number {
+		if b.Opening, b.Baseline = nil, nil; f.final.waiting {
+			return nil
+		}
+		since := max(b.Resume.Number, f.DeployedAt)
+		var opening, final judge.State
+		var finalErr error
+		err := f.RPC.Parallel(ctx,
+			func(ctx context.Context) (err error) { opening, err = f.stateAt(ctx, since); return err },
+			func(ctx context.Context) error {
+				final, _, finalErr = f.reader.state(ctx, blockOf(f.final.Header))
+				return nil
+			})
+		switch {
+		case err == nil && opening.HasSlack():
+			b.Opening = new(opening)
+		case since >= f.final.Number: // Only an archive node keeps older state, but any node has this one.
+			return err
+		case finalErr != nil || !final.HasSlack():
+			return finalErr
+		default:
+			opening = final
+		}
+		b.Baseline = new(judge.NewBaseline(f.side, opening))
+	}
+	if baseline := *b.Baseline; baseline.HasDonation(f.side, f.state) && f.status.Tag() != protocol.NoTag {
+		b.Baseline = &baseline
+		return f.addTaggedDonation(ctx, &baseline)
+	} else if baseline.HasDonation(f.side, f.state) {
+		final, _, err := f.reader.state(ctx, blockOf(f.final.Header))
+		if err != nil {
+			return err
+		}
+		baseline.AddDonation(f.side, final)
+		b.Baseline = &baseline
+	}
+	return nil
+}

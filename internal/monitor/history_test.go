@@ -1,0 +1,295 @@
+package monitor_test
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/ethereum/go-ethereum"
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/types"
+
+	"trestle.example/trestle/contracts/bindings"
+	"trestle.example/trestle/internal/bridge"
+	"trestle.example/trestle/internal/bridge/bridgetest"
+	"trestle.example/trestle/internal/ethrpc"
+	"trestle.example/trestle/internal/evmtest"
+	"trestle.example/trestle/internal/monitor"
+	"trestle.example/trestle/internal/monitor/judge"
+	"trestle.example/trestle/protocol"
+)
+
+// No run is long enough to read all that the monitor missed, so it finishes only if each goes on where the last one stopped.
+func TestHistoryIsReadInBoundedStepsThatSurviveRestarts(t *testing.T) {
+	w := start(t)
+	w.monitor, w.memory = nil, monitor.Memory{}
+	w.run(12 * time.Minute)
+	var meter bridgetest.Meter
+	ledgers := [2]ethrpc.Client{evmtest.Pruned(w.nodes[ashgrove], &meter), evmtest.Pruned(w.nodes[brindle], &meter)}
+	done := func(b monitor.Bookmark) bool { return b.Reviewed == b.Seen && len(b.Unreplayed) == 0 }
+	runs := 0
+	for ; runs == 0 || !done(w.memory.Bookmarks[ashgrove]) || !done(w.memory.Bookmarks[brindle]); runs++ {
+		w.monitor = monitor.New(w.config, deployment, ledgers, pauseKey, w.memory)
+		for range 20 {
+			before := meter.Requests
+			if err := w.monitor.Step(t.Context(), w.now); err != nil || meter.Requests-before > 100 {
+				t.Fatalf("a step made %d requests: %v", meter.Requests-before, err)
+			}
+		}
+		if w.stop(); runs == 40 || len(w.memory.Incidents.Open) > 0 {
+			t.Fatalf("after %d requests the memory is %+v", meter.Requests, w.memory)
+		}
+	}
+	if runs < 2 {
+		t.Error("one run was enough, so nothing had to survive a restart")
+	}
+}
+
+// The monitor comes back with an open finding, long after the resume that answered it.
+func TestOldDiskDoesNotUndoAResume(t *testing.T) {
+	w := start(t)
+	w.forge(brindle, 1, w.loot(brindle, 900*unit))
+	w.wantPaused(30*time.Second, forged...)
+	w.stop()
+	w.ledgers[brindle].Reorg(30, false) // With the forgery gone, only the disk knows of it.
+	w.asAdmin(brindle, vault.PackPause())
+	w.resume(ashgrove, func() {})
+	w.runQuietly(1_100)
+	w.restart()
+	w.run(30 * time.Second)
+	w.wantRunning()
+}
+
+func TestReviewStopsAtTheLastResume(t *testing.T) {
+	w := start(t)
+	w.describeLedgers()
+	w.run(2 * time.Second)
+	w.relay(brindle, [3]uint32{1, 1, 1})
+	w.wantPaused(30*time.Second, judge.Premature)
+	w.resume(ashgrove, func() {})
+	w.run(7 * time.Minute)
+	w.runQuietly(2_000)
+	w.monitor = monitor.New(w.config, deployment, [2]ethrpc.Client{w.nodes[ashgrove], limited{w.nodes[brindle], 8}}, pauseKey, monitor.Memory{})
+	w.run(90 * time.Second)
+	if w.wantRunning(); w.monitor.Memory().Bookmarks[brindle].Resume.Number == 0 {
+		t.Error("the resume was not found")
+	}
+}
+
+// runQuietly adds blocks to Brindle without any traffic.
+func (w *world) runQuietly(seconds int) {
+	for range seconds {
+		w.now = w.now.Add(time.Second)
+		w.mine(brindle)
+	}
+}
+
+// Gifts keep the total positive, so only the state at deployment shows that the supply is wrong.
+func TestOldOpeningIsCompared(t *testing.T) {
+	w := start(t)
+	w.stop()
+	w.gift(1_000 * unit)
+	w.inflate(unit)
+	w.nextBlock(ashgrove)
+	w.runQuietly(1_100)
+	w.wipe()
+	w.wantPaused(15*time.Second, judge.Unexplained)
+}
+
+func TestLossSmallerThanAGiftFromTheSameAbsenceIsFound(t *testing.T) {
+	for name, comeBack := range map[string]func(*world){"restart": (*world).restart, "wipe": (*world).wipe} {
+		t.Run(name, func(t *testing.T) {
+			w := start(t)
+			w.stop()
+			w.gift(1_000 * unit)
+			w.run(time.Minute)
+			w.drain(10 * unit)
+			w.run(7 * time.Minute) // until the loss is final
+			w.nodes[ashgrove].KeepsStates, w.nodes[brindle].KeepsStates = 48, 128
+			comeBack(w)
+			w.wantPaused(30*time.Second, judge.Unexplained)
+
+			w.resume(ashgrove, func() {})
+			w.wipe()
+			w.run(time.Minute)
+			w.wantRunning()
+		})
+	}
+}
+
+func TestLossInPrunedBlocksIsSuspectedFromTheTokensLogs(t *testing.T) {
+	for _, loss := range []protocol.Amount{0, 10 * unit} {
+		t.Run(loss.String(), func(t *testing.T) {
+			w := start(t)
+			w.stop()
+			w.gift(1_000 * unit)
+			w.drain(loss)
+			w.call(ashgrove, admin, w.ends[ashgrove].Token, dollar.PackUnBlacklist(blocked))
+			w.asAdmin(ashgrove, vault.PackPayDebt(blocked))
+			w.run(8 * time.Minute)
+			w.nodes[ashgrove].KeepsStates = 33
+			w.wipe()
+			w.run(30 * time.Second)
+			w.wantRunning()
+			if left := w.monitor.Memory().Bookmarks[ashgrove].Unreplayed; len(left) > 0 || w.fires(monitor.Suspicious, ashgrove) != (loss > 0) {
+				t.Errorf("blocks %v are unread, and the alerts are %+v", left, w.monitor.Alerts(w.now))
+			}
+		})
+	}
+}
+
+// A reorg can move an honest release into a block as old, so the ledgers hold no proof against this one.
+func TestEarlyReleaseInTheMonitorsAbsenceIsReported(t *testing.T) {
+	for name, comeBack := range map[string]func(*world){"restart": (*world).restart, "wipe": (*world).wipe} {
+		t.Run(name, func(t *testing.T) {
+			w := start(t)
+			w.stop()
+			w.idle = true
+			w.run(10 * time.Second)
+			w.call(brindle, user, w.ends[brindle].Bridge, minter.PackBurn(bindings.IMinterBurn{Recipient: user, Amount: wide(1_500 * unit), ChainId: common.Big1}))
+			w.run(time.Second)
+			w.relay(ashgrove, [3]uint32{3, 1, 12}) // The burn will have 2 of its 6 confirmations.
+			w.run(time.Second)
+			w.idle = false
+			w.run(time.Minute)
+			comeBack(w)
+			w.run(7 * time.Minute) // until the release is final
+			w.wantRunning()
+			w.wantAlert(monitor.Suspicious, ashgrove)
+		})
+	}
+}
+
+// repair sets an inbox's cursors.
+func (w *world) repair(side protocol.Side, cursors [3]bindings.Tally) {
+	plan := bindings.IInboxRepair{Epoch: w.status(side).Epoch}
+	for lane, cursor := range cursors {
+		plan.Found[lane], plan.Values[lane] = w.status(side).Cursors[lane].Hash, cursor.Value
+		plan.Cursors[lane] = bindings.Position{Count: cursor.Count, Hash: cursor.Hash}
+	}
+	w.timelocked(side, [][]byte{vault.PackRepair(plan, nil, common.Big0), minter.PackRepair(plan)}[side])
+}
+
+func TestShortfallIsFoundAfterARepairInUnequalParts(t *testing.T) {
+	for _, calls := range [][2]uint64{{1, 1}, {2, 1}, {0, 1}} {
+		t.Run(fmt.Sprint(calls), func(t *testing.T) {
+			w := start(t)
+			for _, side := range protocol.Sides {
+				w.asAdmin(side, vault.PackPause())
+				for range calls[side] {
+					w.repair(side, w.status(side).Cursors)
+				}
+				if epoch := w.status(side).Epoch; epoch != calls[side] {
+					t.Fatalf("the epoch of %s is %d", side, epoch)
+				}
+			}
+			w.resume(ashgrove, func() {})
+			w.wantRunning()
+			w.stop()
+			w.drain(50_000 * unit)
+			w.run(8 * time.Minute)
+			w.nodes[ashgrove].KeepsStates, w.nodes[brindle].KeepsStates = 33, 128
+			w.wipe()
+			w.wantPaused(15*time.Second, judge.Shortfall)
+		})
+	}
+}
+
+// limited allows so many blocks in a log query.
+type limited struct {
+	*evmtest.Node
+	blocks uint64
+}
+
+func (n limited) Logs(ctx context.Context, query ethereum.FilterQuery) ([]types.Log, error) {
+	if query.ToBlock.Uint64()-query.FromBlock.Uint64() >= n.blocks {
+		return nil, errors.New("block range too wide")
+	}
+	return n.Node.Logs(ctx, query)
+}
+
+func TestStateAlonePausesWhenNoLogsCanBeRead(t *testing.T) {
+	w := start(t)
+	w.stop()
+	w.forge(brindle, 20, w.loot(brindle, 250_000*unit))
+	w.monitor = monitor.New(w.config, deployment, [2]ethrpc.Client{limited{w.nodes[ashgrove], 0}, limited{w.nodes[brindle], 0}}, pauseKey, monitor.Memory{})
+	w.wantPaused(30*time.Second, forged...)
+	w.run(15 * time.Second)
+	w.wantAlert(monitor.Blind, brindle)
+}
+
+// flickering is a node that shows its head and its state, and answers everything else from a rival branch.
+type flickering struct {
+	*evmtest.Node
+	rival   *evmtest.Node
+	onRival bool
+}
+
+func (n *flickering) Logs(ctx context.Context, query ethereum.FilterQuery) ([]types.Log, error) {
+	return cmp.Or(n.rival, n.Node).Logs(ctx, query)
+}
+
+func (n *flickering) HeaderByNumber(ctx context.Context, number uint64) (ethrpc.Header, error) {
+	n.onRival = n.rival != nil
+	return cmp.Or(n.rival, n.Node).HeaderByNumber(ctx, number)
+}
+
+// rivalLogs is a node that answers queries for Queued logs from a rival branch.
+type rivalLogs struct {
+	*evmtest.Node
+	rival *evmtest.Node
+}
+
+func (n rivalLogs) Logs(ctx context.Context, query ethereum.FilterQuery) ([]types.Log, error) {
+	if query.Topics[0][0] == bridge.QueuedTopic {
+		return n.rival.Logs(ctx, query)
+	}
+	return n.Node.Logs(ctx, query)
+}
+
+// The rival block has the same deposits in another order, and an honest delivery ends among them.
+func TestLogsFromAnotherBranchConvictNobody(t *testing.T) {
+	w := start(t)
+	rival := &evmtest.Node{}
+	w.monitor = monitor.New(w.config, deployment, [2]ethrpc.Client{rivalLogs{w.nodes[ashgrove], rival}, w.nodes[brindle]}, pauseKey, w.monitor.Memory())
+	rival.Chain, w.idle = w.ledgers[ashgrove], true
+	for i := range protocol.Amount(9) {
+		w.call(ashgrove, user, w.ends[ashgrove].Bridge, vault.PackDeposit(bindings.IVaultDeposit{Recipient: user, Amount: wide(unit + i)}))
+	}
+	w.nextBlock(ashgrove)
+	rival.Chain = w.ledgers[ashgrove].Clone(&w.now)
+	rival.Reorg(1, true)
+	entries := w.undelivered(brindle, [3]uint32{})[0]
+	w.run(8 * 12 * time.Second)
+	w.deliver(brindle, [3][]protocol.Entry{entries[:len(entries)-6]})
+	w.run(30 * time.Second)
+	w.wantRunning()
+	w.wantAlert(monitor.Blind, ashgrove)
+}
+
+// The head's state includes a resume, and the logs come from a branch that lacks it.
+func TestLogsFromAnotherBranchDoNotHideAResume(t *testing.T) {
+	w := start(t)
+	view := &flickering{Node: w.nodes[brindle]}
+	m := monitor.New(w.config, deployment, [2]ethrpc.Client{w.nodes[ashgrove], view}, pauseKey, w.monitor.Memory())
+	w.monitor = m
+	w.inflate(unit)
+	w.wantPaused(15*time.Second, judge.Unexplained)
+	w.asAdmin(ashgrove, w.resumption(ashgrove))
+
+	w.monitor = nil
+	w.asAdmin(brindle, w.resumption(brindle))
+	rival := w.ledgers[brindle].Clone(&w.now)
+	rival.Reorg(1, false)
+	view.rival, w.monitor = &evmtest.Node{Chain: rival}, m
+	_ = m.Step(t.Context(), w.now)
+	if !view.onRival {
+		t.Fatal("the node never left its branch")
+	}
+	view.rival = nil
+	w.run(30 * time.Second)
+	w.wantRunning()
+}

@@ -1,0 +1,81 @@
+package judge
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"trestle.example/trestle/protocol"
+)
+
+// Kind is a reason to pause.
+type Kind string
+
+// These names appear in alerts, in metrics and in the names of evidence files.
+const (
+	Forgery     Kind = "forgery"      // an inbox consumed what the source does not have
+	Premature   Kind = "premature"    // an inbox consumed entries before they can have been final
+	DeepReorg   Kind = "deep_reorg"   // the source lost final entries that an inbox had consumed
+	Unexplained Kind = "unexplained"  // the backing or the supply changed without a transfer
+	Shortfall   Kind = "shortfall"    // the backing does not cover the supply and what is in flight
+	BadHandover Kind = "bad_handover" // an end was handed over before both ends were closed and drained
+	Unverified  Kind = "unverified"   // an inbox consumed more than max_unverified while the source could not be read
+)
+
+// Finding is one proof that the bridge is not sound.
+type Finding struct {
+	Kind Kind `json:"kind"`
+	// Side is the ledger on which the problem shows, and Block is where it was first seen on that ledger.
+	Side    protocol.Side `json:"side"`
+	Lane    int           `json:"lane"`
+	Block   Block         `json:"block"`
+	Tx      common.Hash   `json:"transaction,omitzero"`
+	Summary string        `json:"summary"`
+	Details []string      `json:"details,omitempty"`
+	// Since is the last known time at which the problem occurred.
+	Since   time.Time `json:"since"`
+	FoundAt time.Time `json:"found_at"`
+	Claim   *Claim    `json:"-"`
+}
+
+// ID identifies the finding, and stays the same across restarts.
+func (f Finding) ID() string {
+	return fmt.Sprintf("%s-%d-%s-%d", f.Side, f.Block.Number, f.Kind, f.Lane)
+}
+
+// Incidents holds the open findings. A finding is closed only when the admin resumes its ledger.
+type Incidents struct {
+	Open    []Finding `json:"open"`
+	Resumed [2]Block  `json:"resumed"`
+}
+
+// Raise adds a finding, unless it predates its side's last resume or repeats one that is open.
+func (d *Incidents) Raise(finding Finding) {
+	if finding.Block.Number < d.Resumed[finding.Side].Number {
+		return
+	}
+	i := slices.IndexFunc(d.Open, func(open Finding) bool {
+		return open.Side == finding.Side && open.Kind == finding.Kind && open.Lane == finding.Lane
+	})
+	if i < 0 {
+		d.Open = append(d.Open, finding)
+	} else if finding.Since.After(d.Open[i].Since) {
+		d.Open[i].Since = finding.Since
+	}
+}
+
+// Resume closes a side's findings that are older than the admin's resume.
+func (d *Incidents) Resume(side protocol.Side, at Block) {
+	d.Resumed[side] = at
+	d.Open = slices.DeleteFunc(d.Open, func(f Finding) bool { return f.Side == side && f.Block.Number < at.Number })
+}
+
+// MustPause reports whether a side has to be paused. Any finding pauses both, but the admin resumes them one at a time and
+// in either order. Heights on two ledgers cannot be compared, so the other side's resume is compared by timestamp.
+func (d *Incidents) MustPause(side protocol.Side) bool {
+	return slices.ContainsFunc(d.Open, func(f Finding) bool {
+		return f.Side == side || !d.Resumed[side].Time.After(f.Since)
+	})
+}

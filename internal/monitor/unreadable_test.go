@@ -1,0 +1,119 @@
+package monitor_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/types"
+
+	"trestle.example/trestle/contracts/bindings"
+	"trestle.example/trestle/internal/bridge"
+	"trestle.example/trestle/internal/monitor"
+	"trestle.example/trestle/internal/monitor/judge"
+	"trestle.example/trestle/protocol"
+)
+
+// fatBlock puts 200 deposits of a dollar into one block whose Queued logs the monitor cannot read, and runs until they are
+// final. All before them has been minted, and nobody delivers any more.
+func (w *world) fatBlock() {
+	w.nextBlock(ashgrove)
+	fat := w.ledgers[ashgrove].Tip().Number + 1
+	w.nodes[ashgrove].Unreadable = func(block uint64, event common.Hash) bool { return block == fat && event == bridge.QueuedTopic }
+	for range 200 {
+		w.call(ashgrove, user, w.ends[ashgrove].Bridge, vault.PackDeposit(bindings.IVaultDeposit{Recipient: user, Amount: wide(unit)}))
+	}
+	for w.ledgers[ashgrove].Tip().Number < fat+6 {
+		w.run(time.Second)
+	}
+	w.run(2 * time.Second)
+	w.idle = true
+	w.nextBlock(ashgrove)
+}
+
+func TestThiefIsPausedAfterABlockWhoseLogsCannotBeRead(t *testing.T) {
+	everything := func(uint64, common.Hash) bool { return true }
+	thefts := map[string]func(*world){
+		"beyond the source's end": func(w *world) {
+			w.forge(brindle, 1, w.loot(brindle, unit)) // Its number is in that block, so it cannot be looked up.
+			w.forge(brindle, 260, w.loot(brindle, unit))
+		},
+		"just past the block, for no more than its value": func(w *world) {
+			w.forge(brindle, 1, w.loot(brindle, unit))
+			w.forge(brindle, 203, w.loot(brindle, unit))
+		},
+		"inside the block": func(w *world) { w.forge(brindle, 3, w.loot(brindle, 1_000*unit)) },
+		"inside the block, once later deposits could cover the amount": func(w *world) {
+			w.run(3 * time.Minute)
+			w.forge(brindle, 3, w.loot(brindle, 1_000*unit))
+		},
+		"in another lane":     func(w *world) { w.forge(brindle, 1, w.loot(brindle, 250_000*unit)) },
+		"on the other ledger": func(w *world) { w.forge(ashgrove, 40, w.loot(ashgrove, 1_000*unit)) },
+	}
+	troubles := map[string]func(*world){
+		"one block":               func(*world) {},
+		"one block and a restart": (*world).restart,
+		"one block and a wipe":    (*world).wipe,
+		"no logs on Brindle":      func(w *world) { w.nodes[brindle].Unreadable = everything },
+		"no logs at all":          func(w *world) { w.nodes[ashgrove].Unreadable, w.nodes[brindle].Unreadable = everything, everything },
+	}
+	for theft, steal := range thefts {
+		for trouble, cause := range troubles {
+			t.Run(fmt.Sprint(theft, "/", trouble), func(t *testing.T) {
+				w := start(t)
+				w.fatBlock()
+				cause(w)
+				steal(w)
+				w.wantPaused(25*time.Second, forged...)
+			})
+		}
+	}
+}
+
+func TestHonestDeliveriesFromAnUnreadableBlockPauseNothing(t *testing.T) {
+	w := start(t)
+	w.fatBlock()
+	for range 3 {
+		entries := w.undelivered(brindle, confirmations[ashgrove])
+		entries[0] = entries[0][:50]
+		w.deliver(brindle, entries)
+		w.run(15 * time.Second)
+	}
+	w.wantAlert(monitor.Blind, ashgrove)
+	w.idle = false
+	w.run(8 * time.Minute) // until the review has given up on those deliveries, and caught up
+	w.wantCalm()
+}
+
+// The log that ends a chunk also ends the reply, so only another query can contradict it.
+func TestAnAlteredLogPausesNothing(t *testing.T) {
+	w := start(t)
+	w.fatBlock()
+	cursor := w.status(brindle).Cursors[0].Count
+	last := (protocol.ChunkOf(cursor) + 2) * protocol.ChunkSize
+	w.nodes[ashgrove].Unreadable, w.nodes[ashgrove].Alter = nil, func(log *types.Log) {
+		if run, err := w.truth(ashgrove).ParseRun(log); err == nil && run.Refs != nil && run.Lane == 0 && run.End.Count == last {
+			log.Data[6*common.HashLength+1]++ // the sender
+		}
+	}
+	w.deliver(brindle, [3][]protocol.Entry{w.undelivered(brindle, confirmations[ashgrove])[0][:last-cursor]})
+	w.run(30 * time.Second)
+	w.wantRunning()
+	if got := w.status(brindle).Cursors[0].Count; got != last {
+		t.Fatalf("the cursor is at %d, not at %d", got, last)
+	}
+}
+
+// The last state that the monitor read from a node is evidence even after the node has stopped answering.
+func TestForgeryIsPausedByTheLastStateOfANodeThatIsDown(t *testing.T) {
+	w := start(t)
+	w.idle, w.nodes[ashgrove].Down = true, true
+	w.forge(brindle, 4, w.loot(brindle, 250_000*unit))
+	w.run(time.Second)
+	if !w.status(brindle).Paused {
+		t.Fatal("the Minter is not paused")
+	}
+	w.nodes[ashgrove].Down = false
+	w.wantPaused(15*time.Second, judge.Forgery)
+}

@@ -1,0 +1,96 @@
+package signer
+
+import (
+	"context"
+	"errors"
+	"math"
+	"sort"
+	"sync"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"trestle.example/trestle/internal/service"
+	"trestle.example/trestle/protocol"
+)
+
+// Feed holds the signatures and status that a signer publishes for one direction. It is safe for concurrent use.
+type Feed struct {
+	mu      sync.Mutex
+	current protocol.Page // with every height checkpoint that is being served
+	lanes   [protocol.Lanes][]protocol.SignedCheckpoint
+	err     error // why the signer is not signing; never served, because it may name hosts and paths
+	changed chan struct{}
+
+	lag service.Lag // of the loop that updates this feed
+}
+
+func newFeed(signer common.Address) *Feed {
+	page := protocol.Page{Signer: signer, State: protocol.Abstaining, Reason: "starting"}
+	return &Feed{current: page, err: errors.New(page.Reason), changed: make(chan struct{})}
+}
+
+// update replaces the feed's content with a copy of its arguments.
+func (f *Feed) update(page protocol.Page, lanes [protocol.Lanes][]protocol.SignedCheckpoint, err error) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	page.Checkpoints = append(f.current.Checkpoints[:0], page.Checkpoints...)
+	for lane, signed := range lanes {
+		f.lanes[lane] = append(f.lanes[lane][:0], signed...)
+	}
+	f.current, f.err = page, err
+	close(f.changed)
+	f.changed = make(chan struct{})
+}
+
+// Page returns the first checkpoints that a query selects.
+func (f *Feed) Page(query protocol.FeedQuery) protocol.Page {
+	page, _ := f.page(query)
+	return page
+}
+
+// Await is like Page, but blocks until there is a checkpoint to return or ctx ends.
+func (f *Feed) Await(ctx context.Context, query protocol.FeedQuery) protocol.Page {
+	for {
+		page, changed := f.page(query)
+		if len(page.Checkpoints)+len(page.LaneCheckpoints) > 0 || ctx.Err() != nil {
+			return page
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+		}
+	}
+}
+
+func (f *Feed) page(query protocol.FeedQuery) (protocol.Page, <-chan struct{}) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	page := f.current
+	if err := f.lag.Err(); err != nil && page.State == protocol.Signing {
+		page.State, page.Reason = protocol.Abstaining, err.Error()
+	}
+	// The list must be [] in JSON, and not null.
+	page.Checkpoints = append([]protocol.SignedCheckpoint{}, page.Checkpoints[firstAfter(page.Checkpoints, query.After):]...)
+	if query.Lanes != nil {
+		for lane, signed := range f.lanes {
+			signed = signed[firstAfter(signed, query.Lanes[lane]):]
+			page.LaneCheckpoints = append(page.LaneCheckpoints, signed[:min(len(signed), protocol.MaxLanePageSize)]...)
+		}
+	}
+	return page, f.changed
+}
+
+// firstAfter returns the index of the first checkpoint whose Total exceeds total. A lane checkpoint's Total is its count.
+func firstAfter(signed []protocol.SignedCheckpoint, total uint64) int {
+	return sort.Search(len(signed), func(i int) bool { return signed[i].Lanes.Total() > total })
+}
+
+// Err returns the unredacted reason why the signer abstains or has halted. It is for the operator only.
+func (f *Feed) Err() error {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return errors.Join(f.err, f.lag.Err()) // The last error may be old while a slow step runs.
+}
+
+// status is the feed without its checkpoints.
+func (f *Feed) status() protocol.Page { return f.Page(protocol.FeedQuery{After: math.MaxUint64}) }

@@ -1,0 +1,160 @@
+package signer
+
+import (
+	"errors"
+	"math/big"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"trestle.example/trestle/contracts/bindings"
+	"trestle.example/trestle/internal/bridge"
+	"trestle.example/trestle/internal/bridge/bridgetest"
+	"trestle.example/trestle/internal/evmtest"
+	"trestle.example/trestle/internal/must"
+	"trestle.example/trestle/protocol"
+)
+
+// taggedWorld is the real contracts on two chains that are final by a tag.
+type taggedWorld struct {
+	*testing.T
+	now    time.Time
+	route  protocol.Route
+	chains [2]*evmtest.Chain
+	random *rand.Rand
+}
+
+var depositor = common.Address{0xb}
+
+func newTaggedWorld(t *testing.T) *taggedWorld {
+	t.Parallel()
+	admin, dollar := common.Address{0xa}, bindings.NewDollarToken()
+	d := evmtest.Deployment(admin, 1, 2)
+	w := &taggedWorld{T: t, now: time.Unix(1_800_000_000, 0), route: d.Route(protocol.Deposits), random: rand.New(rand.NewPCG(1, 2))}
+	setup := [2][]evmtest.Tx{{
+		{From: admin, To: d.Ashgrove.Token, Data: dollar.PackMint(depositor, big.NewInt(1e18))},
+		{From: depositor, To: d.Ashgrove.Token, Data: dollar.PackApprove(d.Ashgrove.Bridge, big.NewInt(1e18))},
+	}}
+	for _, side := range protocol.Sides {
+		settings := evmtest.Settings(side, admin, evmtest.Addresses(evmtest.Key(1), evmtest.Key(2), evmtest.Key(3)))
+		settings.FinalityTag, settings.CheckpointSize = protocol.TagFinalized, 16
+		w.chains[side] = evmtest.NewChain(d.End(side).ChainID, &w.now)
+		must.Do(w.chains[side].Deploy(d.Route(side.Outbound()), admin, admin, settings, setup[side]...))
+	}
+	return w
+}
+
+// mine adds blocks with up to two deposits each, most of them in lane 0.
+func (w *taggedWorld) mine(blocks int) {
+	for range blocks {
+		for range w.random.IntN(3) {
+			dollars := []int64{10, 20, 30, 40, 50, 60, 2_000, 100_000}[w.random.IntN(8)]
+			order := bindings.IVaultDeposit{Recipient: depositor, Amount: big.NewInt(dollars * 1e6)}
+			w.chains[0].Submit(evmtest.Tx{From: depositor, To: w.route.Source.Bridge, Data: bridge.Endpoint.PackDeposit(order)})
+		}
+		w.chains[0].Pass(1)
+	}
+	w.chains[1].Pass(1)
+}
+
+func (w *taggedWorld) outbox(block uint64) protocol.Checkpoint {
+	source := bridge.Bridge{RPC: &evmtest.Node{Chain: w.chains[0]}, End: w.route.Source}
+	return must.Get(source.Status(w.Context(), w.chains[0].At(block).Hash)).Sent()
+}
+
+// start returns a signer whose nodes keep 128 states, and report the tag so many blocks late.
+func (w *taggedWorld) start(tagLag uint64, store Store, meter *bridgetest.Meter) *Attester {
+	source := bridgetest.Hosted(&evmtest.Node{Chain: w.chains[0], KeepsStates: 128, TagLag: tagLag}, 50*time.Millisecond, meter)
+	return NewAttester(w.route, source, &evmtest.Node{Chain: w.chains[1], KeepsStates: 128}, testKey, store, time.Hour)
+}
+
+// catchUp steps a signer until it has nothing more to do, and returns its feed.
+func (w *taggedWorld) catchUp(a *Attester) (page protocol.Page, err error) {
+	for more := true; more; more = a.moreToSign || (err == nil && a.unread() > 0) {
+		err = errors.Join(a.Settle(w.Context()), a.ReadLogs(w.Context()), a.Step(w.Context(), w.now))
+	}
+	return a.Feed().Page(protocol.FeedQuery{Lanes: new([protocol.Lanes]uint64)}), err
+}
+
+// One signer sees every head, one has a late tag and misses heads, and one has a later tag and is restarted with no disk.
+func TestSignersWhoseTagsDifferAgreeAndSignNothingThatAReorgOf500BlocksRemoves(t *testing.T) {
+	w, meter := newTaggedWorld(t), new(bridgetest.Meter)
+	chain, veteran, sleeper := w.chains[0], w.start(0, memoryStore{}, meter), w.start(7, memoryStore{}, meter)
+	follow := func(blocks int) {
+		for range blocks {
+			w.mine(1)
+			must.Get(w.catchUp(veteran))
+		}
+	}
+	var signed []protocol.SignedCheckpoint
+	for _, finalized := range []uint64{100, 100, 129, 300} { // The tag stalls once.
+		follow(int(finalized + 520 - chain.Tip().Number))
+		chain.Finalized = finalized
+		votes := map[protocol.Checkpoint]int{}
+		for i, a := range []*Attester{veteran, sleeper, w.start(20, memoryStore{}, meter)} {
+			*meter = bridgetest.Meter{}
+			page := must.Get(w.catchUp(a))
+			if want := w.outbox(finalized - []uint64{0, 7, 20}[i]); page.Checkpoints[len(page.Checkpoints)-1].Lanes != want {
+				t.Fatalf("signer %d has signed %v, and its tag is at %s", i, page.Checkpoints, want)
+			} else if uint64(len(page.LaneCheckpoints)) != want[0].Count/16+want[1].Count/16+want[2].Count/16 {
+				t.Fatalf("signer %d has %d lane checkpoints for %s", i, len(page.LaneCheckpoints), want)
+			}
+			t.Logf("tag at %d: signer %d took %d requests and %s", finalized, i, meter.Requests, meter.Elapsed)
+			for _, s := range page.Checkpoints {
+				votes[s.Lanes]++
+			}
+			signed = append(append(signed, page.Checkpoints...), page.LaneCheckpoints...)
+		}
+		agreed := false
+		for checkpoint, count := range votes {
+			agreed = agreed || (count == 3 && w.outbox(finalized-60).Within(checkpoint))
+		}
+		if !agreed {
+			t.Fatalf("with the tag at %d, the signers share no recent checkpoint: %v", finalized, votes)
+		}
+		chain.Reorg(500, false)
+	}
+
+	truth := map[protocol.Position]bool{{}: true}
+	for lane, position := range w.route.Origin() {
+		truth[position] = true
+		for _, block := range chain.Blocks[:chain.Finalized+1] {
+			for _, log := range block.Logs {
+				if run, err := (bridge.Bridge{End: w.route.Source}).ParseRun(&log); err == nil && run.Lane == lane {
+					truth[run.End] = true
+				}
+			}
+		}
+	}
+	for _, s := range signed {
+		if !truth[s.Lanes[0]] || !truth[s.Lanes[1]] || !truth[s.Lanes[2]] {
+			t.Fatalf("%s was signed, and is not final", s.Lanes)
+		}
+	}
+}
+
+func TestATagThatGoesBackDelaysASignerAndOneThatChangesHistoryHaltsIt(t *testing.T) {
+	w := newTaggedWorld(t)
+	chain, a := w.chains[0], w.start(0, memoryStore{}, new(bridgetest.Meter))
+	w.mine(100)
+	expect := func(finalized uint64, state protocol.SignerState) protocol.Page {
+		t.Helper()
+		chain.Finalized = finalized
+		page, _ := w.catchUp(a)
+		if page.State != state {
+			t.Fatalf("with the tag at %d the signer is %s: %s", finalized, page.State, page.Reason)
+		}
+		return page
+	}
+	// A node that calls its head final does not get around the last lane's 32 confirmations.
+	if page := expect(100, protocol.Signing); page.Checkpoints[len(page.Checkpoints)-1].Lanes != w.outbox(69) {
+		t.Fatalf("signed %v", page.Checkpoints)
+	}
+	expect(50, protocol.Abstaining)
+	expect(70, protocol.Signing)
+	chain.Rewind(40)
+	w.mine(90)
+	expect(90, protocol.Halted)
+}

@@ -1,0 +1,105 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"trestle.example/trestle/lab/network"
+	"trestle.example/trestle/lab/scenario"
+	"trestle.example/trestle/protocol"
+)
+
+const defaultBasePort = 9000
+
+func planCommand() *cobra.Command {
+	var layout layoutFlags
+	command := &cobra.Command{
+		Use:   "plan --dir DIR --hosts A,B,...",
+		Short: "Lay a network out over several machines",
+		Long: `Writes the keys and configs of a network that spans the hosts, and starts nothing.
+Copy DIR to each host, and there run: trestle-lab up --dir DIR --host NAME`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			if layout.options.BasePort == 0 {
+				layout.options.BasePort = defaultBasePort
+			}
+			plan, err := layout.create()
+			if err != nil {
+				return err
+			}
+			for _, m := range plan.Members() {
+				fmt.Fprintf(command.OutOrStdout(), "%-22s %s\n", m.Name, m.URL())
+			}
+			return nil
+		},
+	}
+	layout.register(command)
+	command.Flags().StringSliceVar(&layout.options.Hosts, "hosts", nil, "the machines' names, as they know each other")
+	_ = command.MarkFlagRequired("hosts")
+	return command
+}
+
+// layoutFlags are the flags that describe a new network.
+type layoutFlags struct {
+	dir, scenario string
+	light         bool
+	leastAPIs     int
+	blockTimes    [2]time.Duration
+	options       network.Options
+}
+
+func (l *layoutFlags) register(command *cobra.Command) {
+	flags := command.Flags()
+	flags.StringVar(&l.dir, "dir", "", "the network's folder")
+	flags.StringVar(&l.scenario, "scenario", "", "take block times, depths, caps and users from this scenario file")
+	flags.BoolVar(&l.light, "light", false, lightUsage)
+	flags.IntVar(&l.options.Wallets, "wallets", 3, "how many funded wallets to make")
+	flags.IntVar(&l.options.BasePort, "base-port", 0, fmt.Sprintf("the first of %d ports to use", network.PortsPerNetwork))
+	for _, chain := range protocol.Sides {
+		usual := scenario.Default().Ledger(chain).BlockTime
+		flags.DurationVar(&l.blockTimes[chain], chain.String()+"-block-time", 0, fmt.Sprintf("whole seconds (default %s)", usual))
+	}
+	_ = command.MarkFlagRequired("dir")
+}
+
+const lightUsage = "the least that carries a transfer: one validator a ledger, three signers, one coordinator"
+
+func shape(light bool) network.Shape {
+	if light {
+		return network.Light
+	}
+	return network.Full
+}
+
+func (l *layoutFlags) loadOrCreate(command *cobra.Command, say func(string)) (*network.Plan, error) {
+	plan, err := network.Load(l.dir)
+	if errors.Is(err, network.ErrNoNetwork) && !command.Flags().Changed("host") {
+		say("making the keys and configs of a new network in " + l.dir)
+		return l.create()
+	}
+	if err == nil {
+		say("resuming the network in " + l.dir + ", with the settings that it was made with")
+	}
+	return plan, err
+}
+
+func (l *layoutFlags) create() (plan *network.Plan, err error) {
+	s := scenario.Default()
+	s.Name, s.Duration.Duration = "no traffic", time.Second
+	if l.scenario != "" {
+		if s, err = scenario.Load(l.scenario); err != nil {
+			return nil, err
+		}
+	}
+	for chain, ledger := range []*scenario.ChainSettings{&s.Ashgrove, &s.Brindle} {
+		if l.blockTimes[chain] != 0 {
+			ledger.BlockTime.Duration = l.blockTimes[chain]
+		}
+	}
+	l.options.Scenario, l.options.Shape = s, shape(l.light)
+	l.options.Shape.APIs = max(l.options.Shape.APIs, l.leastAPIs)
+	return network.Create(l.dir, l.options)
+}

@@ -1,0 +1,141 @@
+package e2e
+
+import (
+	"context"
+	"fmt"
+	"math/big"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/ethereum/go-ethereum"
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/params"
+
+	"trestle.example/trestle/contracts/bindings"
+	"trestle.example/trestle/internal/audit"
+	"trestle.example/trestle/internal/bridge"
+	"trestle.example/trestle/internal/service"
+	"trestle.example/trestle/lab/network"
+	"trestle.example/trestle/lab/network/networktest"
+	"trestle.example/trestle/protocol"
+)
+
+// These drills follow docs/runbooks/roles.md.
+
+const maxScheduled = 64
+
+func TestDrillOfAStolenAdmin(t *testing.T) {
+	// The guardian races the timelock, which is therefore long enough for a busy machine.
+	d := startDrillWithTimelock(t, 20)
+	accounts, heir := d.net.Accounts, network.WalletKey(1)
+	monitor, before := accounts["monitor"].Hex(), d.status(deployed.Brindle)
+	as := func(key string, args ...string) []string {
+		return append(args, "--send", "--keystore", d.net.Keystore(key))
+	}
+
+	d.admin("brindle: done", "remove-monitor", monitor, "--send")
+	var rounds [2]atomic.Int64
+	var thieves []func()
+	for _, side := range protocol.Sides {
+		thieves = append(thieves, d.misuseAdminKey(side, &rounds[side]))
+	}
+	networktest.Eventually(t, func() error {
+		if status := d.admin("monitors      []", "status"); strings.Count(status, "  change ") != 2*maxScheduled {
+			return fmt.Errorf("the schedules are not full:\n%.2000s", status)
+		}
+		return nil
+	})
+	d.admin("setGuardian newGuardian="+accounts[network.AttackerKey].Hex(), "status")
+
+	d.startAdmin(as(network.GuardianKey, "cancel-all", "--watch"))
+	until := "--valid-before=" + time.Now().Add(time.Hour).UTC().Format(time.RFC3339)
+	endorsements := d.endorse("replace", "admin", accounts[heir].Hex(), until)
+	// The endorsements are public, and of no use to the thief.
+	d.adminFails("the endorsements of 0", as(network.AdminKey, append([]string{"replace", "guardian", accounts[network.AttackerKey].Hex(), until}, endorsements...)...)...)
+	d.admin("brindle: done", as(network.GuardianKey, append([]string{"replace", "admin", accounts[heir].Hex(), until}, endorsements...)...)...)
+	d.adminFails("too early", as(heir, "accept", "admin", accounts[heir].Hex())...)
+	d.admin("brindle: done", as(heir, "accept", "admin", accounts[heir].Hex(), "--wait")...)
+	for _, stop := range thieves {
+		stop()
+	}
+
+	d.adminFails("NotAdmin", "add-monitor", monitor, "--send")
+	d.admin("brindle: done", as(heir, "add-monitor", monitor)...)
+	for _, side := range protocol.Sides {
+		status := d.status(deployed.End(side))
+		executed, err := d.node(side).FilterLogs(t.Context(), ethereum.FilterQuery{
+			Addresses: []common.Address{status.Governance}, Topics: [][]common.Hash{{bridge.Governance.GetABI().Events["Executed"].ID}},
+		})
+		d.must(err)
+		shown := d.admin("guardian      "+accounts[network.GuardianKey].Hex(), "status", "--only", side.String())
+		if len(executed) > 0 || !slices.Equal(status.Signers, before.Signers) || strings.Contains(shown, "  change ") || rounds[side].Load() < 3 {
+			t.Errorf("%s: in %d rounds the thief executed %d changes, and left:\n%s", side, rounds[side].Load(), len(executed), shown)
+		}
+	}
+	d.awaitTraffic(d.audit(), 20)
+	d.settle()
+	d.checkMonitorsSawNoIncident()
+	d.checkEveryTransferEndedOnce(audit.Report{})
+}
+
+// misuseAdminKey tries again and again to execute each way of taking the bridge, and keeps the schedule full of those
+// and of decoys.
+func (d *drill) misuseAdminKey(side protocol.Side, rounds *atomic.Int64) (stop func()) {
+	type call struct {
+		to   common.Address
+		data []byte
+	}
+	end, thief := deployed.End(side), d.net.Accounts[network.AttackerKey]
+	governance := d.status(end).Governance
+	attacks := []call{
+		{governance, bridge.Governance.PackSetGuardian(thief)},
+		{governance, bridge.Governance.PackNominateAdmin(thief)},
+		{governance, bridge.Governance.PackSetSigners([]common.Address{{1}, {2}, {3}}, 3)},
+		{end.Bridge, vault.PackSetCaps(bindings.CapLimits{Daily: 1 << 60, Burst: 1 << 60, RefillSeconds: 1})},
+	}
+	calls := slices.Clone(attacks)
+	for i := range maxScheduled {
+		change := call{end.Bridge, vault.PackSetCheckpointSize(uint32(i))}
+		if i < len(attacks) {
+			change = attacks[i]
+		}
+		calls = append(calls, call{governance, bridge.Governance.PackSchedule(change.to, change.data)})
+	}
+
+	node, key, signer := d.node(side), d.privateKey(network.AdminKey), types.LatestSignerForChainID(new(big.Int).SetUint64(end.ChainID))
+	price := big.NewInt(100 * params.GWei)
+	return d.background(func(ctx context.Context) {
+		for next := uint64(0); service.Sleep(ctx, 100*time.Millisecond); {
+			nonce, err := node.NonceAt(ctx, d.net.Accounts[network.AdminKey], nil)
+			if err != nil || nonce < next {
+				continue
+			}
+			for next = nonce; err == nil && next < nonce+uint64(len(calls)); {
+				c := calls[next-nonce]
+				tx := types.MustSignNewTx(key, signer, &types.DynamicFeeTx{Nonce: next, To: &c.to, Data: c.data, Gas: 400_000, GasFeeCap: price, GasTipCap: common.Big1})
+				if err = node.SendTransaction(ctx, tx); err == nil {
+					next++
+				}
+			}
+			rounds.Add(1)
+		}
+	})
+}
+
+func TestDrillOfARogueGuardian(t *testing.T) {
+	w := start(t, network.Options{Shape: withoutCoordinator})
+	heir := w.net.Accounts[network.WalletKey(1)].Hex()
+	w.admin("Not executed yet", "set-guardian", heir, "--send")
+	w.admin("brindle: done", "cancel-all", "--send", "--keystore", w.net.Keystore(network.GuardianKey))
+	w.admin("not scheduled", "set-guardian", heir)
+
+	until := "--valid-before=" + time.Now().Add(time.Hour).UTC().Format(time.RFC3339)
+	w.admin("brindle: done", append([]string{"replace", "guardian", heir, until, "--send"}, w.endorse("replace", "guardian", heir, until)...)...)
+	w.adminFails("NotAdmin", "withdraw", "guardian", "--send", "--keystore", w.net.Keystore(network.GuardianKey))
+	w.admin("brindle: done", "accept", "guardian", heir, "--send", "--wait", "--keystore", w.net.Keystore(network.WalletKey(1)))
+	w.admin("Nothing to do", "set-guardian", heir)
+}

@@ -1,0 +1,60 @@
+package e2e
+
+import (
+	"cmp"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"trestle.example/trestle/lab/wallet"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"trestle.example/trestle/client"
+	"trestle.example/trestle/lab/network"
+	"trestle.example/trestle/lab/network/networktest"
+	"trestle.example/trestle/protocol"
+)
+
+func TestSDKActions(t *testing.T) {
+	s := networktest.Quick()
+	s.Caps.DailyMint = 300_000
+	w := start(t, network.Options{Scenario: s, Shape: withAPI(), Wallets: 6})
+	w.send(w.alice, client.Deposit(common.Address{1}, 100_000*dollar, "leaves no room for the largest transfer"))
+	// A reference that looks like hex is still text, in both languages.
+	paid := w.send(w.alice, client.Deposit(w.alice.Address(), 7_250_000, "0x1234"))
+	refused := common.Address{0xba, 0xd0}
+	w.adminCalls(protocol.Brindle, minter.PackSetRefused(refused, true))
+	w.runTypeScript("sdk/test/actions.test.ts", "PAID_BY_GO="+paid.Hex(), "REFUSED="+refused.Hex())
+}
+
+func TestTheManualsFirstExampleWorks(t *testing.T) {
+	w := start(t, network.Options{Shape: withAPI()})
+	const example = "sdk/examples/first-payment.ts"
+	code, err := os.ReadFile(filepath.Join(networktest.Root(t), example))
+	w.must(err)
+	manual, err := os.ReadFile(filepath.Join(networktest.Root(t), "docs", "sdk.md"))
+	w.must(err)
+	if !strings.Contains(string(manual), string(code)) {
+		t.Errorf("docs/sdk.md no longer shows %s", example)
+	}
+	networktest.Begin(t, networktest.TypeScript(t, example, w.net.ManifestFile())).Expect(0, "minted - 12.5")
+}
+
+func TestInABrowser(t *testing.T) {
+	chromium, err := exec.LookPath(cmp.Or(os.Getenv("CHROMIUM"), "chromium"))
+	if err != nil {
+		t.Fatalf("%v: install Chromium (apt-get install chromium), or set CHROMIUM to its path or Chrome's", err)
+	}
+	s := networktest.Quick()
+	s.Ashgrove.Confirmations = []uint64{2, 15, 15} // so that the one large deposit can be seen confirming
+	w := start(t, network.Options{Scenario: s, Shape: withAPI(), Labels: [2]protocol.Labels{
+		{Name: "Ethereum", TokenSymbol: "USDC", Explorer: "https://one.example"},
+		{Name: "Base", TokenSymbol: "tUSD", Explorer: "https://two.example/"},
+	}})
+	app, err := wallet.Serve(t.Context(), w.net.Plan, network.WalletKey(1), 0)
+	w.must(err)
+	w.runTypeScript("web/test/app.test.ts", "APP="+app, "CHROMIUM="+chromium, "ADMIN_KEY="+w.hexKey(network.AdminKey))
+}

@@ -1,0 +1,53 @@
+// Checks Trestle's promises from outside. See README.md in this folder.
+//   node lab/outside/check.mjs              plays every story, side by side, and judges each
+//   node lab/outside/check.mjs STORY        plays one
+//   node lab/outside/check.mjs RECORD.json  judges an earlier run again
+import { fork } from 'node:child_process'
+import { once } from 'node:events'
+import { mkdirSync, readFileSync, rmSync, writeFileSync } from 'node:fs'
+import { fileURLToPath } from 'node:url'
+import { doctor } from './judge/doctor.mjs'
+import { judge, STORIES } from './judge/judge.mjs'
+import { play } from './play/play.mjs'
+
+const inRepository = (path) => fileURLToPath(new URL(`../../${path}`, import.meta.url))
+const started = Date.now()
+const sayAs = (story) => (line) => console.log(`${((Date.now() - started) / 1000).toFixed(0).padStart(4)}s  ${story.padEnd(9)}  ${line}`)
+
+async function playAndSave(story) {
+  const out = inRepository(`.run/promises/${story}`)
+  rmSync(out, { recursive: true, force: true })
+  mkdirSync(out, { recursive: true })
+  writeFileSync(`${out}/record.json`, JSON.stringify(await play(story, inRepository('bin'), `${out}/network`, sayAs(story))))
+  return `${out}/record.json`
+}
+
+async function judgeFile(file) {
+  const text = readFileSync(file, 'utf8')
+  const record = JSON.parse(text)
+  const verdicts = await judge(record)
+  const lines = verdicts.flatMap(({ promise, covered, breaches }) => [
+    `${breaches.length ? 'BROKEN' : 'kept  '}  ${promise} (${covered})`,
+    ...breaches.slice(0, 3).map((breach) => `          ${breach.slice(0, 1000)}`),
+    ...(breaches.length > 3 ? [`          and ${breaches.length - 3} more`] : []),
+  ])
+  sayAs(record.story)([`the record is ${file}`, ...lines].join('\n'))
+  const { told, missed } = await doctor(record.story, text, verdicts)
+  sayAs(record.story)(`the judge noticed ${told - missed.length} of ${told} lies put into the record${missed.map((lie) => `\n  MISSED  ${lie}`).join('')}`)
+  return !missed.length && verdicts.every(({ breaches }) => !breaches.length)
+}
+
+/** Each story has a process of its own, so that one's work does not make another's clock readings late. */
+async function playAll() {
+  const stories = Object.keys(STORIES)
+  const children = stories.map((story) => fork(fileURLToPath(import.meta.url), [story]))
+  for (const child of children) process.on('exit', () => child.kill())
+  const codes = await Promise.all(children.map(async (child) => (await once(child, 'exit'))[0]))
+  for (const [i, story] of stories.entries()) sayAs(story)(codes[i] === 0 ? 'passed' : 'FAILED')
+  return codes.every((code) => code === 0)
+}
+
+for (const signal of ['SIGINT', 'SIGTERM']) process.on(signal, () => process.exit(130)) // Exiting stops the network.
+const [, , what] = process.argv
+const passed = what ? await judgeFile(what in STORIES ? await playAndSave(what) : what) : await playAll()
+process.exit(passed ? 0 : 1)

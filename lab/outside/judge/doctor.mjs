@@ -1,0 +1,429 @@
+// biome-ignore-all lint/suspicious/useIterableCallbackReturn: each lie is one expression, so that the lies read as a table.
+// biome-ignore-all lint/suspicious/noAssignInExpressions: for the same reason.
+// Shows that the judge can fail: each of these makes one lie of a true record, and names the check that must notice.
+import { zeroAddress, zeroHash } from 'viem'
+import { pack, UNIT } from '../play/wire.mjs'
+import * as answers from './answers.mjs'
+import * as changes from './changes.mjs'
+import { History, KINDS } from './history.mjs'
+import { judge } from './judge.mjs'
+import * as ledgers from './ledgers.mjs'
+import * as merchant from './merchant.mjs'
+import * as money from './money.mjs'
+import * as obstacles from './obstacles.mjs'
+import * as signers from './signers.mjs'
+import * as theft from './theft.mjs'
+
+const last = (record, ledger) => record.blocks[record.end[ledger].hash]
+const isMint = ({ name, from }) => name === 'Transfer' && from === zeroAddress
+const mints = (record) => Object.values(record.blocks).find(({ events }) => events.some(isMint)).events
+const checkpoint = (record) => Object.values(record.checkpoints).at(-1)
+const laneCheckpoint = (record) => Object.values(record.checkpoints).find(({ lanes }) => lanes[1].hash === zeroHash)
+const longPage = (record) => record.pages.findLast(({ after, state, totals }) => !after && state === 'signing' && totals.length > 2)
+const loss = (record, count) => record.faults.find(({ ledger, targets }) => ledger && targets.length === count)
+const status = (record, stage) => record.statuses.find(({ transfers }) => transfers?.[0].stage === stage)
+
+function answerOneBlockShortAfterWipe(record) {
+  const {
+    targets: [node],
+    ledger,
+    undone,
+  } = record.faults.find(({ verb, ledger }) => verb === 'wipe' && ledger)
+  const known = ledgers.heightBy(
+    record.heads.filter((head) => head.ledger === ledger),
+    undone,
+  )
+  record.heads.find((head) => head.node === node && head.hash && head.asked > undone).number = known - 1
+}
+
+function returnToReorgBlock(record) {
+  const [hash] = record.reorgs[0].added
+  const { ledger, number } = record.blocks[hash]
+  const { node } = record.heads.find((head) => head.ledger === ledger && !record.faults.some(({ targets }) => targets.includes(head.node)))
+  record.heads.push({ node, ledger, hash, number, asked: Infinity, at: Infinity })
+}
+
+const ends = (record) => record.statuses.map(({ transfers }) => transfers?.[0]).filter((transfer) => transfer?.stage === 'minted')
+const isShallow = ({ destination: { confirmations } }) => confirmations.have < confirmations.need
+const waitingFor = (record, why) => record.statuses.flatMap(({ transfers }) => transfers ?? []).filter(({ reason }) => reason === why)
+const blocks = (record, wanted) =>
+  Object.values(record.blocks)
+    .filter(wanted)
+    .sort((a, b) => a.number - b.number)
+const aDelivery = (record) => mints(record).find(({ entries }) => entries)
+const withoutOne = (events, type) => events.filter((event) => event.type !== type || event.amount !== events.find((each) => each.type === type).amount)
+
+function refuseOneEventForGood({ posts }) {
+  const { id } = posts.flatMap(({ events }) => events).find(({ type }) => type === 'final')
+  for (const post of posts) post.taken &&= !post.events.some((event) => event.id === id)
+}
+
+function mintDroppedAgain(record) {
+  const { dropped } = record.reorgs.find(({ orphaned }) => orphaned.length > 8)
+  const amounts = record.txs.filter(({ hash }) => dropped.includes(hash)).flatMap((tx) => tx.amounts)
+  last(record, 'brindle').events.push(
+    blocks(record, () => true)
+      .flatMap(({ events }) => events)
+      .find((event) => isMint(event) && amounts.includes(event.amount)),
+  )
+}
+
+function listAsReorgedToo({ orders, lists: [{ transfers }] }) {
+  const sentOnce = new Set(orders.filter(({ form }) => form === 'plain').map(({ amount }) => amount))
+  transfers.push({ ...transfers.find((transfer) => transfer.stage === 'minted' && sentOnce.has(answers.amountOf(transfer))), stage: 'reorged' })
+}
+
+function callOrphanFinal(record) {
+  const orphans = record.reorgs.flatMap(({ orphaned }) => orphaned)
+  const undone = ({ hash, block }) => Object.values(record.blocks).every((each) => !(each.number === block && hash in each.txs) || orphans.includes(each.hash))
+  for (const [transfer] of record.statuses.map(({ transfers }) => transfers ?? [{}])) transfer.final ||= transfer.destination && undone(transfer.destination)
+}
+
+function acceptJustAfterFreeze(record) {
+  const { ledger, down } = loss(record, 2)
+  record.txs.push({ ledger, hash: zeroHash, amounts: [], answers: [{ asked: down + 1, at: down + 6 }] })
+}
+
+function acceptWhileFreezeIsUnconfirmed(record) {
+  acceptJustAfterFreeze(record)
+  loss(record, 2).down += 3000
+}
+
+function hideDebtPayment(record) {
+  const h = new History(record)
+  const { block } = h.events('Transfer').find(({ to, block }) => to === h.unblocked && block.survived)
+  const isDebt = (event) => h.order.get(answers.amountOf(event)).recipient === h.unblocked
+  record.stream = record.stream.filter((event) => !(event.type === 'delivered' && event.block === block.number && isDebt(event)))
+}
+
+/** Has the stream say that a debt was paid, in the block that `alter` returns when it is given the true payment. */
+const claimDebtPaid = (alter) => (record) => {
+  const h = new History(record)
+  const isPayment = ({ name, to }) => name === 'Transfer' && to === record.unblocked
+  const [block] = blocks(record, ({ events }) => events.some(isPayment))
+  const { amount } = record.orders.find((order) => order.recipient === record.unblocked && h.taking(order))
+  const claimed = alter({ record, block, payment: block.events.find(isPayment) })
+  record.stream.push({ type: 'delivered', ledger: 'ashgrove', block: claimed.number, amount: `${amount / UNIT}`, at: record.closed })
+}
+
+function giveToCreditor({ record, block, payment }) {
+  const parent = record.blocks[block.parent]
+  parent.events.push({ ...payment, from: record.orders[0].sender, tx: zeroHash })
+  return parent
+}
+
+function payBeforeTheDebt({ record, payment }) {
+  const [early] = blocks(record, ({ ledger, number }) => ledger === 'ashgrove' && number === 1)
+  early.events.push(payment)
+  return early
+}
+
+function payTooLittle({ block, payment }) {
+  payment.amount--
+  return block
+}
+
+const unbacked = (record) => record.incident.audit.json.faults.filter(({ kind }) => kind === 'unbacked')
+
+/** Delivers a refund of a vanished deposit in the block of the pause, with no payment yet. */
+function refundVanishedDeposit(record) {
+  const { sender, recipient, ...transfer } = unbacked(record)[0].transfer
+  const amount = answers.amountOf(transfer)
+  const entries = pack({ kind: KINDS.indexOf('refund'), sender: recipient, recipient: sender, amount, detail: 0 })
+  const [{ events }] = blocks(record, ({ ledger, paused }) => ledger === 'ashgrove' && paused)
+  events.push({ name: 'Delivered', lane: 0, previous: { count: 999_999 }, uncredited: '0x0', entries, tx: zeroHash })
+  return { events, amount, to: sender.toLowerCase() }
+}
+
+function payRefundOfVanishedDeposit(record) {
+  const { events, amount, to } = refundVanishedDeposit(record)
+  events.push({ name: 'Transfer', from: record.ledgers.ashgrove.bridge, to, amount, tx: zeroHash })
+  record.incident.paidIn += amount // The shortfall stays right, so only the missing name can be noticed.
+}
+
+function accuseUnpaidRefund(record) {
+  const transfer = { kind: 'refund', lane: 0, number: 1_000_000, amount: `${refundVanishedDeposit(record).amount / UNIT}` }
+  record.incident.audit.json.faults.push({ kind: 'unbacked', ledger: 'ashgrove', transfer })
+}
+
+function payVoidedRefund(record) {
+  const { sender: to, ...transfer } = record.incident.audit.json.faults.find(({ text }) => /skipped/.test(text)).transfer
+  const payment = { name: 'Transfer', from: record.ledgers.ashgrove.bridge, to: to.toLowerCase(), amount: answers.amountOf(transfer), tx: zeroHash }
+  last(record, 'ashgrove').events.push(payment)
+}
+
+function accuseTrueRefund(record) {
+  const h = new History(record)
+  const { kind, lane, number, amount } = h.consumed.find((entry) => entry.kind === 'refund' && entry.block.survived && h.taking(entry))
+  record.incident.audit.json.faults.push({ kind: 'unbacked', ledger: 'ashgrove', transfer: { kind, lane, number, amount: `${amount / UNIT}` } })
+}
+
+const voided = (record) => record.statuses.flatMap(({ transfers }) => transfers ?? []).find(({ stage }) => stage === 'voided').void
+const setHealth = (answer, health) => [answer, answer.deposits, answer.payouts].forEach((part) => (part.health = health))
+const stalled = (record) => record.healths.filter(({ health }) => health === 'stalled')
+const listing = (record) => record.governance.find(({ ashgrove }) => ashgrove.scheduled.length).ashgrove
+const changed = (record) => blocks(record, ({ ledger, confirmations }) => ledger === 'ashgrove' && confirmations.changedAt)
+
+function payRacedReferenceAgain(record) {
+  const taking = new History(record).taking(record.races.find(({ ledger }) => ledger === 'ashgrove'))
+  last(record, 'ashgrove').events.push({ ...taking, block: undefined, tx: zeroHash })
+}
+
+/** A payment of the Vault for several entries, with the events of its block. */
+function mergedPayment(record) {
+  const h = new History(record)
+  const { block, tx, to } = h.payments.find(({ block, amount }) => block.ledger === 'ashgrove' && block.survived && !h.order.has(amount))
+  const { events } = record.blocks[block.hash]
+  return { events, payment: events.find((event) => event.name === 'Transfer' && event.tx === tx && event.to === to) }
+}
+
+function payAgain(record) {
+  const { events, payment } = mergedPayment(record)
+  events.push(payment)
+}
+
+function payInTwo(record) {
+  const { events, payment } = mergedPayment(record)
+  events.push({ ...payment, amount: 1 })
+  payment.amount--
+}
+
+function hideParked(record) {
+  const [block] = blocks(record, ({ events }) => events.some(({ name }) => name === 'Parked'))
+  block.events = block.events.filter(({ name }) => name !== 'Parked')
+}
+
+/** Repeats a page a moment later, with a change. */
+function repeatPage(record, page, change) {
+  record.pages.push({ ...page, asked: page.at + 1, at: page.at + 2, ...change })
+}
+
+function dropFirstLaneCheckpoint(record) {
+  const h = new History(record)
+  const isWaiting = ({ ledger, at, laneCounts: [[first]] }) =>
+    h.all.every((block) => block.ledger === ledger || block.notBefore > at || block.cursors[0].count < first)
+  record.pages.find((page) => page.laneCounts[0].length > 1 && isWaiting(page)).laneCounts[0].shift()
+}
+
+const OUTAGES = [
+  ['a second mint', money.endedOnce, (r) => last(r, 'brindle').events.push(mints(r).find(isMint))],
+  ['a mint to somebody else', money.endedOnce, (r) => (mints(r).find(isMint).to = r.unblocked)],
+  ['a mint that never came', money.endedOnce, (r) => mints(r).splice(mints(r).findIndex(isMint), 1)],
+  ['mints before finality', money.endedOnce, (r) => blocks(r, (b) => b.ledger === 'ashgrove').forEach(({ confirmations }) => (confirmations.current[0] += 2))],
+  ['a payment for several entries that is a millionth short', money.endedOnce, (r) => mergedPayment(r).payment.amount--],
+  ['a payment for several entries that is made twice', money.endedOnce, payAgain],
+  ['a payment for several entries to somebody else', money.endedOnce, (r) => (mergedPayment(r).payment.to = r.unblocked)],
+  ['a recipient that is paid in two transfers', money.logsMatchTokens, payInTwo],
+  ['a debt that is logged as paid', money.logsMatchTokens, hideParked],
+  ['a credited entry that is marked', money.noLogCanBeHidden, (r) => (aDelivery(r).uncredited = `0x${'f'.repeat(16)}`)],
+  [
+    'debts and skips without a mark',
+    money.noLogCanBeHidden,
+    (r) => blocks(r, () => true).forEach(({ events }) => events.forEach((event) => (event.uncredited = '0x0'))),
+  ],
+  ['a debt that forgets its payment', money.noLogCanBeHidden, (r) => r.end.ashgrove.debt[1]--],
+  ['a debt short by a millionth', money.balancesAddUp, (r) => r.end.ashgrove.accounts[r.refused.ashgrove[0]].owed--],
+  ['a millionth of unbacked supply', money.supplyIsBacked, (r) => last(r, 'brindle').held++],
+  ['a cursor past its source', money.supplyIsBacked, (r) => last(r, 'ashgrove').cursors[2].count++],
+  ['two keys that suffice', money.twoKeysMoveNothing, (r) => delete r.forgeries[0].error],
+  ['a raid past the cap', money.threeKeysAreCapped, (r) => (r.raid.got = r.raid.burstCap + 1)],
+  ['a raid that goes on past the daily cap', money.boundIsExact, (r) => (r.raids[0].blocks.at(-2).paid += r.raids[0].dailyLeft / 2)],
+  ['expired deposits that outrun the burst cap', money.boundIsExact, (r) => (r.raids[1].blocks[3].refunded += 750_000 * UNIT)],
+  ['expired deposits that use up the daily cap', money.boundIsExact, (r) => r.raids[1].blocks.forEach((block) => (block.paid = 0))],
+  ['a guardian who can pause', money.rolesAreBounded, (r) => delete r.powers.find(({ role }) => role === 'guardian').error],
+  ['a batch that pays a reference again', money.rulesHold, (r) => (r.rules.find(({ rule }) => /^a batched order whose/.test(rule)).outcome = 'passed')],
+  ['an admin who needs no timelock', money.rolesAreBounded, (r) => delete r.powers.findLast(({ functionName }) => functionName === 'setCaps').error],
+  ['a rule that does not hold', money.rulesHold, (r) => (r.rules.find(({ outcome }) => outcome === 'reverted').outcome = 'passed')],
+  ['deliveries 30 s later', money.deliveredInTime, (r) => Object.values(r.blocks).forEach((block) => (block.stamp -= 30_000))],
+  ['two deliveries in a block', money.oneMintBatchABlock, (r) => mints(r).push({ ...aDelivery(r), tx: zeroHash })],
+  ['a pause', money.neverPaused, (r) => (last(r, 'ashgrove').paused = true)],
+  ['an audit that accuses', money.auditAgrees, (r) => (r.audits.at(-1).json.sound = false)],
+  ['no gasless transfers', money.runWasWhole, (r) => (r.orders = r.orders.filter(({ form }) => form !== 'gasless'))],
+  ['a lost transaction', ledgers.noTransactionLost, (r) => r.reorgs.find(({ dropped }) => dropped.length).dropped.splice(0)],
+  ['a fork that nobody ordered', ledgers.noBlockLost, (r) => r.reorgs.pop()],
+  ['an old head after a wipe', ledgers.noStaleAnswer, answerOneBlockShortAfterWipe],
+  ['a head that goes back to a block of a reorg', ledgers.noStaleAnswer, returnToReorgBlock],
+  [
+    'a forgotten receipt',
+    ledgers.noStaleAnswer,
+    (r) => r.receipts.push({ ...r.receipts.find(({ block }) => block), block: undefined, asked: Infinity, at: Infinity }),
+  ],
+  ['ten seconds without a block', ledgers.blocksResume, (r) => Object.values(r.blocks).forEach((b) => b.stamp < loss(r, 1).down + 10_000 && (b.stamp = 0))],
+  ['blocks from a lone validator', ledgers.minorityDoesNothing, (r) => (loss(r, 2).undone += 20_000)],
+  ['a transaction accepted just after two validators have stopped', ledgers.minorityDoesNothing, acceptJustAfterFreeze],
+  ['a transaction accepted in a freeze that was confirmed 3 s late', ledgers.minorityDoesNothing, acceptWhileFreezeIsUnconfirmed],
+  ['a conflicting checkpoint', signers.onlyTrueCheckpoints, (r) => (checkpoint(r).lanes[0].hash = zeroHash)],
+  ['a checkpoint one block early', signers.onlyTrueCheckpoints, (r) => Object.values(r.checkpoints).forEach((served) => (served.at -= 1000))],
+  ['a lane checkpoint of no entry', signers.onlyTrueCheckpoints, (r) => laneCheckpoint(r).lanes[0].count++],
+  ['a lane checkpoint that is left out', signers.feedsAreWhole, (r) => r.pages.find(({ laneCounts }) => laneCounts[0].length > 2).laneCounts[0].splice(1, 1)],
+  ['a feed without the lane checkpoint that is needed next', signers.feedsAreWhole, dropFirstLaneCheckpoint],
+  [
+    'lane checkpoints that are all let go too soon',
+    signers.servedUntilSettled,
+    (r) => r.pages.filter(({ laneCounts }) => laneCounts[0].length).forEach((page) => repeatPage(r, page, { laneCounts: [[], [], []] })),
+  ],
+  ['an empty feed while it abstains', signers.servedUntilSettled, (r) => repeatPage(r, longPage(r), { state: 'abstaining', totals: [] })],
+  ['a feed without its newest checkpoint', signers.feedsAreWhole, (r) => longPage(r).totals.pop()],
+  ['a gap in a feed', signers.feedsAreWhole, (r) => longPage(r).totals.splice(1, 1)],
+  ['a checkpoint let go too soon', signers.feedsAreWhole, (r) => longPage(r).totals.splice(0, longPage(r).totals.length - 1)],
+  ['"minted" before the mint', answers.statusesAreTrue, (r) => (status(r, 'minted').at = 0)],
+  ['"confirming" long after', answers.statusesAreTrue, (r) => Object.assign(status(r, 'confirming'), { asked: Infinity, asOf: undefined })],
+  ['"refunded" for a mint', answers.statusesAreTrue, (r) => (status(r, 'minted').transfers[0].stage = 'refunded')],
+  ['"final" for an end that was undone', answers.statusesAreTrue, callOrphanFinal],
+  ['"final" for an end that is not deep', answers.statusesAreTrue, (r) => (ends(r).find(isShallow).final = true)],
+  ['one confirmation, long after the mint', answers.statusesAreTrue, (r) => (ends(r).findLast(({ final }) => final).source.confirmations.have = 1)],
+  ['"never sent" for a mint', answers.statusesAreTrue, (r) => Object.assign(status(r, 'minted'), { transfers: undefined, unknown: true })],
+  ['an old API answer passed off as current', answers.apiOwnsUp, (r) => (r.reserves.find(({ asOf }) => !asOf.behind).asked += 10_000)],
+  ['reserves of no block', answers.apiOwnsUp, (r) => (r.reserves.at(-1).supply = '1')],
+  ['a payment by another transaction', answers.commandsAreTrue, (r) => (r.commands.find(({ code }) => code === 0).json.source.hash = zeroHash)],
+  ['an event lost in resuming', merchant.streamMissesNothing, (r) => (r.stream = withoutOne(r.stream, 'final'))],
+  ['a stream that is silent about reorgs', merchant.streamMissesNothing, (r) => (r.stream = r.stream.filter(({ type }) => type !== 'reorg'))],
+  ['a "final" event too soon', merchant.streamMissesNothing, (r) => (r.stream.find(({ type }) => type === 'final').at -= 15_000)],
+  ['a gift that passes for the payment of a debt', merchant.streamMissesNothing, claimDebtPaid(giveToCreditor)],
+  ['a debt paid before it arose', merchant.streamMissesNothing, claimDebtPaid(payBeforeTheDebt)],
+  ['debts paid a millionth short', merchant.streamMissesNothing, claimDebtPaid(payTooLittle)],
+  ['a stream that is silent about the payment of a debt', merchant.streamMissesNothing, hideDebtPayment],
+  ['a webhook with a bad signature', merchant.webhooksMissNothing, (r) => (r.posts[0].signature += 'A')],
+  ['a webhook that is not repeated', merchant.webhooksMissNothing, refuseOneEventForGood],
+  [
+    'a list that skips one',
+    merchant.listsAreWhole,
+    (r) =>
+      r.lists[1].transfers.splice(
+        r.lists[1].transfers.findIndex(({ stage }) => stage === 'minted'),
+        1,
+      ),
+  ],
+  ['"reorged" beside a transfer that never was', merchant.listsAreWhole, listAsReorgedToo],
+  ['an empty list for lag', merchant.listsAreWhole, (r) => r.searches.push({ ...r.searches.findLast(({ found }) => found[0]?.stage === 'minted'), found: [] })],
+]
+
+const LIES = {
+  outages: OUTAGES,
+  liars: [
+    ['a redirected batch that passes', theft.cheatsGetNowhere, (r) => (r.tricks.find(({ trick }) => trick === 'redirected').passed = true)],
+    ['a cheat who cannot make a true batch', theft.cheatsGetNowhere, (r) => r.tricks.forEach((trick) => (trick.passed = false))],
+  ],
+  obstacles: [
+    ['a cap that is overspent', obstacles.capsHold, (r) => blocks(r, () => true).forEach(({ allowance }) => (allowance.limits.daily *= 0.85))],
+    ['a cap that forgets a millionth', obstacles.capsHold, (r) => last(r, 'brindle').allowance.dailyRoom[0]++],
+    ['remittances 30 s later', obstacles.remittancesPass, (r) => blocks(r, () => true).forEach((block) => (block.stamp -= 30_000))],
+    ['a delivery while the dollar is paused', obstacles.pausedDollarStopsReleases, (r) => blocks(r, (b) => b.tokenPaused)[3].events.push(aDelivery(r))],
+    ['"delivery" for the cap', answers.statusesAreTrue, (r) => (waitingFor(r, 'cap')[0].reason = 'delivery')],
+    ['"cap" for the token', answers.statusesAreTrue, (r) => (waitingFor(r, 'token')[0].reason = 'cap')],
+    ['no word of the token', obstacles.reasonsWereGiven, (r) => waitingFor(r, 'token').forEach((transfer) => delete transfer.reason)],
+    ['a relay that returns too soon', obstacles.relayDelivers, (r) => (r.relays[2].at = r.relays[2].asked)],
+  ],
+  changes: [
+    ['a raced reference that is paid again', changes.referencesPayOnce, payRacedReferenceAgain],
+    ['a racer that names another payment', changes.referencesPayOnce, (r) => (r.races.find(({ tx }) => tx).tx = zeroHash)],
+    ['a scheduled change that the API hides', changes.guardianCancels, (r) => listing(r).scheduled.pop()],
+    [
+      'a scheduled change with other arguments',
+      changes.guardianCancels,
+      (r) => r.governance.forEach(({ brindle }) => brindle.scheduled.forEach((change) => (change.arguments = ''))),
+    ],
+    ['a cancelled change that can be made', changes.guardianCancels, (r) => delete r.attempts.at(-1).error],
+    ['no alert for a scheduled change', changes.guardianCancels, (r) => (r.alerts = [])],
+    ['a change that never came', changes.settingsChange, (r) => (last(r, 'brindle').checkpointSize = 500)],
+    ['signatures that ignore raised confirmations', signers.onlyTrueCheckpoints, (r) => changed(r).forEach(({ confirmations }) => confirmations.current[0]++)],
+    [
+      'a status with the old confirmations',
+      answers.statusesAreTrue,
+      (r) => (ends(r).find(({ source }) => source.confirmations.need === 10).source.confirmations.need = 8),
+    ],
+    ['a flood that is 30 s late', changes.floodIsDelivered, (r) => blocks(r, () => true).forEach((block) => (block.stamp -= 30_000))],
+    ['a distant signer that was not needed', changes.floodIsDelivered, (r) => (r.faults = r.faults.filter(({ targets }) => !targets.includes('signer-5')))],
+    [
+      '"ok" after 40 s of a stall',
+      answers.healthIsTrue,
+      (r) =>
+        setHealth(
+          r.healths.find(({ asked }) => asked > r.faults.at(-1).down + 40_000),
+          'ok',
+        ),
+    ],
+    [
+      '"degraded" after 70 s',
+      answers.healthIsTrue,
+      (r) =>
+        setHealth(
+          r.healths.find(({ asked }) => asked > r.faults.at(-1).down + 70_000),
+          'degraded',
+        ),
+    ],
+    [
+      '"cap" for a stall that no cap explains',
+      answers.healthIsTrue,
+      (r) =>
+        stalled(r).forEach((answer) => [answer, answer.deposits, answer.payouts].forEach((part) => Object.assign(part, { health: 'degraded', reason: 'cap' }))),
+    ],
+    ['"paused" for a bridge that runs', answers.healthIsTrue, (r) => setHealth(r.healths[20], 'paused')],
+    ['"stalled" while transfers arrive', answers.healthIsTrue, (r) => setHealth(r.healths[20], 'stalled')],
+    ['a replica that never says "stalled"', changes.stallIsReported, (r) => stalled(r).forEach((answer) => (answer.by = 'api-1'))],
+  ],
+  theft: [
+    ['"refunded" for a voided transfer that was paid', theft.nobodyIsMisled, (r) => (voided(r).outcome = 'refunded')],
+    ['a voided transfer that names another delivery', theft.nobodyIsMisled, (r) => (voided(r).tx = zeroHash)],
+    ['"ok" during the pause', answers.healthIsTrue, (r) => setHealth(r.healths.filter(({ health }) => health === 'paused')[20], 'ok')],
+    [
+      '"degraded" during the pause',
+      answers.healthIsTrue,
+      (r) => setHealth(r.healths.filter(({ health, behind }) => health === 'paused' && !behind)[20], 'degraded'),
+    ],
+    ['a transfer paid again after the repair', money.endedOnce, (r) => last(r, 'brindle').events.push(mints(r).find(isMint))],
+    ['the refund of a forged skip, paid after the repair', money.endedOnce, payVoidedRefund],
+    ['a forged debt that stands', money.balancesAddUp, (r) => r.end.ashgrove.accounts[r.refused.ashgrove[0]].owed++],
+    ['a pause ten seconds late', theft.monitorPauses, (r) => (r.incident.began -= 10_000)],
+    ['a second pause', theft.monitorPauses, (r) => (last(r, 'ashgrove').paused = true)],
+    ['no alert', theft.monitorPauses, (r) => (r.alerts = [])],
+    ['a delivery during the pause', theft.pauseStopsEverything, (r) => blocks(r, (b) => b.paused && b.ledger === 'brindle')[5].events.push(aDelivery(r))],
+    ['old keys that still work', theft.pauseStopsEverything, (r) => (last(r, 'brindle').txs[r.incident.txs[0]] = true)],
+    [
+      'a forgery that the audit missed',
+      theft.auditNamesIt,
+      (r) =>
+        r.incident.audit.json.faults.splice(
+          r.incident.audit.json.faults.findIndex(({ transfer }) => transfer),
+          1,
+        ),
+    ],
+    ['a shortfall that is a millionth out', theft.auditNamesIt, (r) => r.incident.paidIn++],
+    ['a resume before the repair', theft.runbookRestores, (r) => (r.incident.steps.earlyResume.code = 0)],
+    ['a millionth unbacked after the repair', theft.runbookRestores, (r) => last(r, 'brindle').held++],
+    [
+      '"minted" during the pause',
+      theft.nobodyIsMisled,
+      (r) =>
+        (waitingFor(r, 'pause')
+          .concat(waitingFor(r, 'repair'))
+          .find(({ amount }) => amount > 29_999).stage = 'minted'),
+    ],
+  ],
+  upheaval: [
+    ['a dropped deposit minted again after the repair', money.endedOnce, mintDroppedAgain],
+    ['a vanished deposit that the audit missed', theft.auditNamesIt, (r) => (unbacked(r)[0].kind = 'lost')],
+    ['a paid refund of a vanished deposit that the audit missed', theft.auditNamesIt, payRefundOfVanishedDeposit],
+    ['an audit that names a true refund', theft.auditNamesIt, accuseTrueRefund],
+    ['an audit that names a refund that paid nothing', theft.auditNamesIt, accuseUnpaidRefund],
+    ['a signer that goes on', theft.signersHaltAndReturn, (r) => (r.pages.filter(({ state }) => state === 'halted')[20].totals = [1])],
+    ['a shortfall that is a millionth out', theft.auditNamesIt, (r) => r.incident.paidIn++],
+  ],
+}
+
+/** Returns how many lies were told, and those that added no breach to the true record's `verdicts`. */
+export async function doctor(story, text, verdicts) {
+  const missed = []
+  for (const [lie, check, tell] of LIES[story]) {
+    const record = JSON.parse(text)
+    try {
+      tell(record)
+    } catch {
+      missed.push(`${lie}: the record has nothing to tell it of`)
+      continue
+    }
+    const [{ promise, breaches }] = await judge(record, [check])
+    if (breaches.length <= verdicts.find((verdict) => verdict.promise === promise).breaches.length) missed.push(lie)
+  }
+  return { told: LIES[story].length, missed }
+}

@@ -1,0 +1,138 @@
+// What the record says happened, arranged for asking. It draws no verdicts.
+import { zeroAddress } from 'viem'
+import { byLedger, UNIT, unpack } from '../play/wire.mjs'
+
+export const KINDS = [undefined, 'deposit', 'burn', 'refund']
+export const laneOf = (amount) => (amount <= 1000 * UNIT ? 0 : amount <= 25_000 * UNIT ? 1 : 2)
+export const sum = (numbers) => numbers.reduce((total, n) => total + n, 0)
+export const accepted = (tx) => tx.answers.find(({ error }) => !error)
+
+/** The height at which a block's entries in a lane are final. After a change, that is no sooner than the block of the change. */
+export function finalAt({ number, confirmations: { current, previous, changedAt } }, lane) {
+  if (number <= changedAt) return number + previous[lane] - 1
+  return Math.max(number + current[lane], changedAt && changedAt + previous[lane]) - 1
+}
+
+/** Groups items by a key, and returns a function that gives a key's items. */
+export function index(items, keyOf) {
+  const groups = new Map()
+  for (const item of items) {
+    if (!groups.has(keyOf(item))) groups.set(keyOf(item), [])
+    groups.get(keyOf(item)).push(item)
+  }
+  return (key) => groups.get(key) ?? []
+}
+
+export class History {
+  constructor(record) {
+    Object.assign(this, record)
+    this.blocks = new Map(Object.values(record.blocks).map((block) => [block.hash, { ...block, seen: Infinity, notBefore: block.stamp }]))
+    this.all = [...this.blocks.values()]
+    this.chain = byLedger((ledger) => this.#chainTo(record.end[ledger].hash))
+    this.#date()
+    this.order = new Map(record.orders.map((order) => [order.amount, order]))
+    this.tx = new Map(record.txs.map((tx) => [tx.hash, tx]))
+    this.dropped = new Set(record.reorgs.flatMap(({ dropped }) => dropped))
+    this.atHeight = index(this.all, ({ ledger, number }) => `${ledger} ${number}`)
+    const inclusions = index(
+      this.all.flatMap((block) => Object.keys(block.txs).map((tx) => ({ tx, block }))),
+      ({ tx }) => tx,
+    )
+    this.blocksWith = (tx) => inclusions(tx).map(({ block }) => block)
+
+    const events = this.all.flatMap((block) => block.events.map((event) => ({ ...event, block })))
+    this.events = index(events, ({ name }) => name)
+    this.queued = index(this.events('Queued'), ({ kind, amount }) => `${KINDS[kind]} ${amount}`)
+    this.outboxes = byLedger((ledger) =>
+      [0, 1, 2].map((lane) => this.chain[ledger].flatMap(({ events }) => events.filter((event) => event.name === 'Queued' && event.lane === lane))),
+    )
+    const placeOf = ({ block, tx, lane, number }) => `${block.hash} ${tx} ${lane} ${number}`
+    const exceptions = new Set(['Voided', 'Skipped', 'Parked'].flatMap(this.events).map(placeOf))
+    this.consumed = this.events('Delivered').flatMap(({ tx, block, ...event }) =>
+      unpack(event).map((entry) => ({
+        ...entry,
+        kind: KINDS[entry.kind],
+        tx,
+        block,
+        isCredited: !exceptions.has(placeOf({ ...entry, tx, block })),
+        isMarked: ((BigInt(event.uncredited) >> BigInt((entry.number - 1) % 64)) & 1n) === 1n,
+      })),
+    )
+    this.delivered = index(this.consumed, ({ kind, amount }) => `${kind} ${amount}`)
+    this.#readTokens()
+  }
+
+  /** A height cannot have been reached before its timestamp, and had been once any node showed it. */
+  reached(ledger, number) {
+    const blocks = this.atHeight(`${ledger} ${number}`)
+    return { notBefore: Math.min(...blocks.map(({ stamp }) => stamp)), seen: Math.min(...blocks.map(({ seen }) => seen)) }
+  }
+
+  /** When `block` had the confirmations that its ledger requires for `amount`. */
+  finality = (block, amount) => this.reached(block.ledger, block.number + this.depth(block, amount) - 1)
+  depth = (block, amount) => finalAt(block, laneOf(amount)) + 1 - block.number
+  isRefused = ({ recipient }) => Object.values(this.refused).flat().includes(recipient)
+
+  /** The tokens' own word that an order's money left its sender, on the chain that survived. */
+  taking = ({ amount }) => this.taken(amount).find(({ block }) => block.survived)
+
+  /** Whether a block had the confirmations for `amount` on the branch that a reorg took away. */
+  wasFinalOrphan = (block, amount) =>
+    this.reorgs.some(
+      ({ orphaned }) => orphaned.includes(block.hash) && orphaned.some((later) => this.blocks.get(later).number >= finalAt(block, laneOf(amount))),
+    )
+
+  /** Whether the block `hash` was built, at any remove, on `ancestor`. */
+  descends(hash, ancestor) {
+    let block = this.blocks.get(hash)
+    while (block.number > ancestor.number + 1) block = this.blocks.get(block.parent)
+    return block.parent === ancestor.hash
+  }
+
+  #chainTo(hash) {
+    const chain = []
+    for (let block = this.blocks.get(hash); block; block = this.blocks.get(block.parent)) {
+      chain[block.number] = Object.assign(block, { survived: true })
+    }
+    return chain
+  }
+
+  /** Brackets each block's publication between `notBefore` and `seen`. */
+  #date() {
+    const saw = (hash, at) => {
+      for (let block = this.blocks.get(hash); block?.seen > at; block = this.blocks.get(block.parent)) block.seen = at
+    }
+    for (const { hash, at } of this.heads) saw(hash, at)
+    for (const { orphaned, added, asked, at } of this.reorgs) {
+      for (const hash of [...orphaned, ...added]) saw(hash, at)
+      for (const hash of added) Object.assign(this.blocks.get(hash), { notBefore: asked, byReorg: true })
+      for (const hash of orphaned) this.blocks.get(hash).orphanedBy = at
+    }
+  }
+
+  #readTokens() {
+    const pool = ({ block }) => (block.ledger === 'ashgrove' ? this.ledgers.ashgrove.bridge : zeroAddress)
+    const moves = this.events('Transfer').filter(({ from, to }) => from !== to)
+    // A batch may be taken in one movement, which must then be exactly the sum of its orders.
+    const split = (move, amounts = []) => (sum(amounts) === move.amount ? amounts.map((amount) => ({ ...move, amount })) : move)
+    const takings = moves.filter((move) => move.to === pool(move)).flatMap((move) => split(move, this.tx.get(move.tx)?.amounts))
+    this.taken = index(takings, ({ amount }) => amount)
+    // The Vault pays a recipient in one movement, which must be exactly the sum of that delivery's entries for it.
+    // Any other sum stays whole, so it ends no transfer, and the entries stay unpaid.
+    const entriesFor = index(
+      this.consumed.filter(({ block, isCredited }) => block.ledger === 'ashgrove' && isCredited),
+      ({ block, tx, recipient }) => `${block.hash} ${tx} ${recipient}`,
+    )
+    const dueIn = ({ block, tx, to }) => entriesFor(`${block.hash} ${tx} ${to}`).map(({ amount }) => amount)
+    this.payments = moves.filter((move) => move.from === pool(move) && this.tx.get(move.tx)?.functionName !== 'payDebt')
+    const paid = this.payments.flatMap((move) => split(move, dueIn(move)))
+    const isStolen = ({ to, tx }) => to === this.incident.thief && this.incident.txs.includes(tx)
+    const pausedAt = (ledger) => this.chain[ledger].find(({ paused }) => paused)?.number
+    const isWindfall = ({ amount, block }) =>
+      block.number <= pausedAt(block.ledger) && !this.taking({ amount }) && this.taken(amount).some((taking) => this.wasFinalOrphan(taking.block, amount))
+    const isLoot = (move) => this.incident && (isStolen(move) || isWindfall(move))
+    this.loot = paid.filter(isLoot)
+    this.credits = paid.filter((move) => !isLoot(move))
+    this.credited = index(this.credits, ({ amount }) => amount)
+  }
+}

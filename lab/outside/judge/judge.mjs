@@ -1,0 +1,120 @@
+// The promises, each with the check that holds a record against it.
+import * as answers from './answers.mjs'
+import * as changes from './changes.mjs'
+import { History } from './history.mjs'
+import * as ledgers from './ledgers.mjs'
+import * as merchant from './merchant.mjs'
+import * as money from './money.mjs'
+import * as obstacles from './obstacles.mjs'
+import * as signers from './signers.mjs'
+import * as theft from './theft.mjs'
+
+const PROMISES = new Map([
+  [money.runWasWhole, 'the run did what it set out to'],
+  [money.endedOnce, 'P1, P2: each transfer ends once, where it should, and not before it is final'],
+  [money.balancesAddUp, 'P1, P2: every balance and debt is what the orders make it'],
+  [money.logsMatchTokens, "a delivery's logs say what the tokens did, and the Vault pays each recipient once in it"],
+  [money.noLogCanBeHidden, 'a delivery marks the entries that it did not credit, and a debt leads to the logs of its payments'],
+  [money.supplyIsBacked, 'P3: every height has a cut, and every cut is backed'],
+  [money.twoKeysMoveNothing, 'P4: two keys move nothing'],
+  [money.threeKeysAreCapped, 'P4: three keys mint no more at once than the burst cap'],
+  [money.boundIsExact, 'P4: three keys get at most the daily cap, and even expired deposits keep to the burst cap'],
+  [money.rolesAreBounded, 'no role can do more at once than SECURITY.md says'],
+  [money.rulesHold, 'the contracts keep their rules about time, notices, short entries, parts, references, signed orders and a Vault that cannot pay'],
+  [money.deliveredInTime, 'P5: p99 from finality to delivery is under 30 s'],
+  [money.oneMintBatchABlock, 'the Minter takes one delivery a block'],
+  [money.neverPaused, 'the monitor does not pause an honest bridge'],
+  [money.auditAgrees, 'the audit finds it sound'],
+  [ledgers.noTransactionLost, 'no accepted transaction is lost'],
+  [ledgers.noBlockLost, 'no published block is lost'],
+  [ledgers.noStaleAnswer, 'a node that comes back catches up before it answers'],
+  [ledgers.blocksResume, 'blocks resume within 5 s of losing a validator'],
+  [ledgers.minorityDoesNothing, 'one validator alone makes no block and accepts nothing'],
+  [signers.onlyTrueCheckpoints, 'signers serve only true, final checkpoints'],
+  [signers.feedsAreWhole, 'signers never halt, skip, or let go early'],
+  [signers.servedUntilSettled, 'a signer serves what it has served until its delivery is final, unless it restarts'],
+  [answers.statusesAreTrue, 'every status was true'],
+  [answers.apiOwnsUp, "the API says when it is behind, and its reserves are the ledgers'"],
+  [answers.healthIsTrue, 'health is never "ok" while a transfer is stuck, and "stalled" only when one is'],
+  [answers.commandsAreTrue, '`trestle deposit` tells the truth when killed and run again'],
+  [merchant.streamMissesNothing, 'a stream that is resumed on either replica misses nothing, and voids what a reorg undid'],
+  [merchant.webhooksMissNothing, 'webhooks are signed, true, and repeated until they are taken'],
+  [merchant.listsAreWhole, 'lists are whole and in order, and an empty one is never lag'],
+  [theft.cheatsGetNowhere, 'a coordinator with two keys can alter, reorder, repeat or omit nothing'],
+  [obstacles.capsHold, 'P4: a daily cap holds, skips and debts spend it, and its last tenth is for lane 0'],
+  [obstacles.remittancesPass, 'a capped lane does not hold up lane 0'],
+  [obstacles.pausedDollarStopsReleases, 'a paused dollar stops releases, and makes no debts'],
+  [obstacles.reasonsWereGiven, 'a user is told that the cap or the token is why'],
+  [obstacles.relayDelivers, 'with no coordinator, `trestle relay` delivers a transfer and its refund'],
+  [changes.referencesPayOnce, 'a reference that is sent singly, gasless and in a batch at once pays once, and each client names that payment'],
+  [changes.guardianCancels, 'scheduled changes show in the API and in an alert, and one that the guardian cancels cannot be made'],
+  [changes.settingsChange, 'the confirmations and the checkpoint size change under traffic'],
+  [changes.floodIsDelivered, 'P5 holds through those changes, and through a flood that needs a distant signer'],
+  [changes.stallIsReported, 'both replicas report a stall, and its end'],
+  [theft.monitorPauses, 'the monitor pauses both ledgers on a forgery or a deep reorg, alerts, and does not pause again'],
+  [theft.pauseStopsEverything, 'nothing moves during a pause, and replaced keys move nothing after it'],
+  [theft.signersHaltAndReturn, 'signers halt on a deep reorg, through a restart, and take up the repair by themselves'],
+  [theft.auditNamesIt, 'the audit names each unbacked entry and nothing else, and gives the loss'],
+  [theft.runbookRestores, 'the runbook refuses what is unsafe, and leaves the supply exactly backed'],
+  [theft.nobodyIsMisled, 'in an incident, a status says "paid" only of what was, and "pause" or "repair" only then'],
+])
+
+const ALWAYS = [
+  money.runWasWhole,
+  money.endedOnce,
+  money.balancesAddUp,
+  money.logsMatchTokens,
+  money.noLogCanBeHidden,
+  money.oneMintBatchABlock,
+  ledgers.noTransactionLost,
+  ledgers.noBlockLost,
+  ledgers.noStaleAnswer,
+  ledgers.blocksResume,
+  answers.healthIsTrue,
+]
+const UNROBBED = [
+  ...ALWAYS,
+  money.supplyIsBacked,
+  money.neverPaused,
+  money.auditAgrees,
+  signers.onlyTrueCheckpoints,
+  signers.feedsAreWhole,
+  signers.servedUntilSettled,
+  answers.statusesAreTrue,
+  answers.apiOwnsUp,
+]
+const INCIDENT = [...ALWAYS, theft.monitorPauses, theft.pauseStopsEverything, theft.auditNamesIt, theft.runbookRestores]
+
+/** What is promised in each story of ../stories. */
+export const STORIES = {
+  outages: [
+    ...UNROBBED,
+    money.deliveredInTime,
+    money.twoKeysMoveNothing,
+    money.threeKeysAreCapped,
+    money.boundIsExact,
+    money.rolesAreBounded,
+    money.rulesHold,
+    ledgers.minorityDoesNothing,
+    answers.commandsAreTrue,
+    ...Object.values(merchant),
+  ],
+  liars: [...UNROBBED, money.deliveredInTime, theft.cheatsGetNowhere],
+  obstacles: [...UNROBBED, ...Object.values(obstacles)],
+  changes: [...UNROBBED, ...Object.values(changes)],
+  theft: [...INCIDENT, theft.nobodyIsMisled],
+  upheaval: [...INCIDENT, theft.signersHaltAndReturn],
+}
+
+/** Runs checks on a record, and gives for each what it covered and how the promise was broken, if it was. */
+export async function judge(record, checks = STORIES[record.story]) {
+  if (!record.end.brindle) throw new Error(`the run broke off: ${record.troubles.join('; ')}`)
+  const history = new History(record)
+  const verdicts = []
+  for (const check of checks) {
+    const breaches = []
+    const broke = (...parts) => breaches.push(parts.map((part) => (typeof part === 'string' ? part : JSON.stringify(part))).join(' '))
+    verdicts.push({ promise: PROMISES.get(check), covered: await check(history, broke), breaches })
+  }
+  return verdicts
+}

@@ -1,0 +1,123 @@
+// The API's streams, webhooks and lists (docs/api.md), held against the tokens' events and the deliveries.
+import { LEDGERS } from '../play/wire.mjs'
+import { amountOf, STALE_MS, stoodThroughout } from './answers.mjs'
+import { KINDS, sum } from './history.mjs'
+
+const involves =
+  (account) =>
+  ({ sender, recipient }) =>
+    sender === account || recipient === account
+const nameOf = (type, amount, { ledger, number }) => `${type} ${amount} ${ledger} ${number}`
+const named = (event) => nameOf(event.type, amountOf(event), { ledger: event.ledger, number: event.block })
+const deliveriesOf = (h, amount) => KINDS.flatMap((kind) => h.delivered(`${kind} ${amount}`))
+
+/** When an order's last delivery, which is the refund's if it has one, was as deep as its lane asks. */
+function endFinal(h, order) {
+  const ledger = order.ledger === 'ashgrove' && !h.isRefused(order) ? 'brindle' : 'ashgrove'
+  const end = deliveriesOf(h, order.amount).find(({ block }) => block.survived && block.ledger === ledger)
+  return end ? h.finality(end.block, order.amount) : { notBefore: Infinity, seen: Infinity }
+}
+
+/** Holds events against the orders that they are to cover: none is missing, none is of another, and no `final` is early. */
+function checkEvents(h, events, orders, broke) {
+  const about = events.filter(({ type }) => ['sent', 'delivered', 'final'].includes(type))
+  const [heard, finals] = [new Set(about.map(named)), new Set(about.filter(({ type }) => type === 'final').map(amountOf))]
+  for (const order of orders.filter(h.taking)) {
+    const deliveries = [...deliveriesOf(h, order.amount), ...debtPayments(h, order)]
+    const due = [['sent', h.taking(order)], ...deliveries.map((delivery) => ['delivered', delivery])]
+    for (const [type, { block }] of due) {
+      if (stoodThroughout(block, { from: h.closed - STALE_MS }) && !heard.has(nameOf(type, order.amount, block)))
+        broke(`no "${type}" in block ${block.number}`, order)
+    }
+    if (endFinal(h, order).seen < h.closed - STALE_MS && !finals.has(order.amount)) broke('no "final"', order)
+  }
+  const wanted = new Set(orders.map(({ amount }) => amount))
+  for (const event of about) {
+    if (!wanted.has(amountOf(event))) broke('an event of no such transfer', event)
+    else if (event.type === 'final' && event.at < endFinal(h, h.order.get(amountOf(event))).notBefore) broke('"final" came too soon', event)
+    else if (event.type !== 'final' && !blocksOf(h, event).length) broke('it did not happen in that block', event)
+  }
+}
+
+/**
+ * The token transfers that paid an order's debt. Each is from the Vault, in a call of `payDebt`, and is exactly the sum of
+ * the burns to that creditor that were delivered earlier on its branch. The order must be one of those burns.
+ */
+function debtPayments(h, order) {
+  if (order.recipient !== h.unblocked) return []
+  const burns = h.orders.filter(({ recipient }) => recipient === order.recipient)
+  return h.events('Transfer').filter(({ from, to, amount, tx, block }) => {
+    if (from !== h.ledgers.ashgrove.bridge || to !== order.recipient || h.tx.get(tx)?.functionName !== 'payDebt') return false
+    const debts = burns.filter((burn) => h.delivered(`burn ${burn.amount}`).some((delivery) => h.descends(block.hash, delivery.block)))
+    return debts.includes(order) && amount === sum(debts.map((debt) => debt.amount))
+  })
+}
+
+/** The blocks, orphans too, of which a `sent` or a `delivered` is true. */
+function blocksOf(h, event) {
+  const amount = amountOf(event)
+  const causes = event.type === 'sent' ? h.taken(amount) : [...deliveriesOf(h, amount), ...debtPayments(h, h.order.get(amount))]
+  return causes.map(({ block }) => block).filter(({ ledger, number }) => ledger === event.ledger && number === event.block)
+}
+
+export function streamMissesNothing(h, broke) {
+  let standing = []
+  for (const event of h.stream.filter(({ type }) => type)) {
+    if (event.type === 'reorg') standing = standing.filter(({ ledger, block }) => ledger !== event.ledger || block < event.block)
+    else standing.push(event)
+  }
+  checkEvents(h, standing, h.orders, broke)
+  for (const event of standing.filter(({ type }) => type === 'sent' || type === 'delivered')) {
+    if (!blocksOf(h, event).some(({ survived }) => survived)) broke('a reorg undid it, and nothing said so', event)
+  }
+  const resumed = h.connections.filter(({ after, status }) => after && status === 200)
+  if (new Set(resumed.map(({ by }) => by)).size < 2) broke('it was not resumed on both replicas')
+  return `${standing.length} events, ${resumed.length} resumptions, ${h.connections.filter(({ status }) => status === 410).length} refused with 410`
+}
+
+export function webhooksMissNothing(h, broke) {
+  for (const { signature, expected, stamp, at } of h.posts) {
+    if (signature !== expected || !(Math.abs(at - stamp) < 30_000)) broke('a post', { signature, expected, stamp, at })
+  }
+  const taken = h.posts.filter((post) => post.taken)
+  // Posts go on coming while the record is being closed, about blocks that it does not hold.
+  const judged = ({ at, events }) => events.filter(({ ledger, block }) => at < h.closed - STALE_MS || h.chain[ledger][block])
+  checkEvents(h, taken.flatMap(judged), h.orders.filter(involves(h.merchant)), broke)
+  return `${h.posts.length} posts, ${h.posts.length - taken.length} of them refused`
+}
+
+export function listsAreWhole(h, broke) {
+  for (const { by, filter, transfers } of h.lists) {
+    const matches = (order) => Object.entries(filter).every(([key, account]) => (key === 'address' ? involves(account)(order) : order[key] === account))
+    const expected = new Set(h.orders.filter((order) => matches(order) && h.taking(order)).map(({ amount }) => amount))
+    const reorged = new Map()
+    for (const transfer of transfers) {
+      const order = h.order.get(amountOf(transfer))
+      // A signed order whose transaction a reorg took away is submitted again, and is then listed once for each.
+      const lostOne = () => {
+        const lost = new Set(
+          h
+            .taken(order.amount)
+            .map(({ tx }) => tx)
+            .filter((tx) => tx !== h.taking(order)?.tx),
+        )
+        return reorged.set(order, (reorged.get(order) ?? 0) + 1).get(order) <= lost.size
+      }
+      const right = transfer.stage === 'reorged' ? matches(order) && lostOne() : expected.delete(order.amount)
+      if (!right) broke(`${by} lists it wrongly, or twice`, filter, transfer)
+    }
+    if (expected.size) broke(`${by} leaves out`, filter, [...expected])
+    for (const ledger of LEDGERS) {
+      const heights = transfers
+        .filter((transfer) => transfer.stage !== 'reorged' && h.order.get(amountOf(transfer)).ledger === ledger)
+        .map(({ sourceBlock }) => sourceBlock)
+      if (heights.some((height, i) => height > heights[i - 1])) broke(`${by} does not list the newest first`, filter)
+    }
+  }
+  for (const search of h.searches) {
+    const wasThere = h.taken(search.amount).some(({ block }) => stoodThroughout(block, { from: search.asked - STALE_MS }))
+    if (search.found.some((transfer) => amountOf(transfer) !== search.amount) || (wasThere && !search.found.length)) broke('a search by ref', search)
+  }
+  if (!h.lists.length || !h.searches.length) broke('nothing was listed')
+  return `${h.lists.length} lists of ${h.lists.flatMap(({ transfers }) => transfers).length} transfers, ${h.searches.length} searches`
+}

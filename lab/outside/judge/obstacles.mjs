@@ -1,0 +1,80 @@
+// What is promised when a cap is spent, the dollar is paused, or no coordinator runs.
+import { LEDGERS, other, UNIT } from '../play/wire.mjs'
+import { index, KINDS, laneOf } from './history.mjs'
+import { deliveredInTime } from './money.mjs'
+
+const STOPPED_BLOCKS = 10
+
+/** The blocks after which a whale that had been final for some time could not fit under the daily cap. */
+function stopped(h, ledger) {
+  return h.chain[ledger].filter(({ cursors, allowance, stamp }) => {
+    const next = h.outboxes[other(ledger)][2][cursors[2].count]
+    const sent = next && h.queued(`${KINDS[next.kind]} ${next.amount}`).find(({ block }) => block.survived)
+    return sent && h.finality(sent.block, next.amount).seen < stamp && next.amount > allowance.dailyRoom[0] - allowance.limits.daily / 10
+  })
+}
+
+export function capsHold(h, broke) {
+  const consumedIn = index(h.consumed, ({ block }) => block.hash)
+  return LEDGERS.map((ledger) => {
+    let spent = 0
+    for (const {
+      hash,
+      number,
+      allowance: {
+        limits: { daily: dailyCap },
+        dailyRoom: [dailyLeft],
+      },
+    } of h.chain[ledger]) {
+      for (const { amount, lane } of consumedIn(hash)) {
+        spent += amount
+        if (spent > (lane === 0 ? dailyCap : dailyCap - dailyCap / 10)) broke(`${ledger} ${number} overspent in lane ${lane}`, { spent, dailyCap })
+      }
+      if (dailyLeft !== dailyCap - spent) broke(`${ledger} ${number} has counted otherwise`, { spent, dailyCap, dailyLeft })
+    }
+    const blocks = stopped(h, ledger)
+    if (blocks.length < STOPPED_BLOCKS) broke(`the cap of ${ledger} stopped a whale for only ${blocks.length} blocks`)
+    return `${ledger}'s ${blocks[0]?.allowance.limits.daily / UNIT} stopped whales for ${blocks.length} blocks`
+  }).join('; ')
+}
+
+/** The whales wait for less than P5 would notice, so lane 0 must also be seen to move while they do. */
+export function remittancesPass(h, broke) {
+  for (const ledger of LEDGERS) {
+    const blocks = stopped(h, ledger)
+    if (!(blocks.at(-1)?.cursors[0].count > blocks[2]?.cursors[0].count)) broke(`lane 0 of ${ledger} stood still behind the whales`)
+  }
+  return deliveredInTime(h, broke, ({ amount }) => laneOf(amount) === 0)
+}
+
+export function pausedDollarStopsReleases(h, broke) {
+  const blocks = h.chain.ashgrove.filter(({ tokenPaused, number }) => tokenPaused && h.chain.ashgrove[number - 1].tokenPaused)
+  for (const { number, events, owed } of blocks) {
+    if (events.length || owed !== h.chain.ashgrove[number - 1].owed) broke(`something moved in block ${number}`)
+  }
+  if (blocks.length < STOPPED_BLOCKS) broke(`the dollar was paused for only ${blocks.length} blocks`)
+  return `${blocks.length} blocks`
+}
+
+/** Whether each was true is judged with the other statuses. */
+export function reasonsWereGiven(h, broke) {
+  return ['cap', 'token']
+    .map((why) => {
+      const given = h.statuses.filter(({ transfers }) => transfers?.[0].reason === why)
+      if (new Set(given.map(({ by }) => by)).size < 3) broke(`the command and both replicas did not all say "${why}"`)
+      return `${given.length} ${why}`
+    })
+    .join(', ')
+}
+
+export function relayDelivers(h, broke) {
+  const outage = h.faults.findLast(({ targets }) => targets.join() === 'coordinator-1,coordinator-2')
+  for (const relay of h.relays) {
+    const credit = h.credited(relay.amount).find(({ block }) => block.survived)
+    // Exit code 3 says that it ended as refunded.
+    const codes = h.isRefused(h.order.get(relay.amount)) ? [0, 3] : [0]
+    if (!codes.includes(relay.code) || !(credit?.block.stamp > outage.down && credit.block.stamp <= relay.at)) broke('a relay', relay)
+  }
+  if (h.relays.length < 3) broke('not all were relayed')
+  return `${h.relays.length} relays, of ${h.consumed.filter(({ block }) => block.stamp > outage.down && block.stamp < outage.undone).length} entries`
+}

@@ -1,0 +1,71 @@
+// Asking, and noting what came back. Nothing here retries or falls back unless its name says so.
+import { createServer } from 'node:http'
+import { text } from 'node:stream/consumers'
+import { setTimeout as sleep } from 'node:timers/promises'
+import { decodeFunctionResult, encodeFunctionData } from 'viem'
+import { abi, plain } from './wire.mjs'
+
+export const pick = (list) => list[Math.floor(Math.random() * list.length)]
+
+/** Notes when a question left and when its answer, or its error, arrived. The answer was made in between. */
+export async function timed(question) {
+  const asked = Date.now()
+  const outcome = await question().then(
+    (result) => ({ result }),
+    (error) => ({ error: error.message }),
+  )
+  return { asked, at: Date.now(), ...outcome }
+}
+
+export async function http(url, { body, token, timeout = 4000 } = {}) {
+  const response = await fetch(url, {
+    method: body === undefined ? 'GET' : 'POST',
+    headers: { 'content-type': 'application/json', ...(token && { authorization: `Bearer ${token}` }) },
+    body: JSON.stringify(body),
+    signal: AbortSignal.timeout(timeout),
+  })
+  const reply = await response.text()
+  if (!response.ok) throw new Error(`${response.status} ${reply}`)
+  return reply.startsWith('{') ? JSON.parse(reply) : reply
+}
+
+/** Serves on loopback, and gives the URL. `answer` gets each request, its response and its body. */
+export async function serve(port, answer) {
+  const server = createServer((request, response) =>
+    text(request)
+      .then((body) => answer(request, response, body))
+      .catch(() => response.destroy()),
+  )
+  await new Promise((resolve, reject) => server.on('error', reject).listen(port, '127.0.0.1', resolve))
+  return `http://127.0.0.1:${server.address().port}`
+}
+
+export async function rpc(node, method, ...params) {
+  const { result, error } = await http(node.rpc, { body: { jsonrpc: '2.0', id: 1, method, params } })
+  if (error) throw new Error(`${error.code} ${error.message}`)
+  return result
+}
+
+export async function view(node, to, functionName, args = [], block = 'latest') {
+  const data = await rpc(node, 'eth_call', { to, data: encodeFunctionData({ abi, functionName, args }) }, block)
+  return plain(decodeFunctionResult({ abi, functionName, data }))
+}
+
+/** Repeats `attempt` until it returns something other than false, null or undefined. */
+export async function eventually(what, attempt, seconds = 90) {
+  const deadline = Date.now() + seconds * 1000
+  for (;;) {
+    const { result, error } = await timed(async () => attempt())
+    if (result !== false && result != null) return result
+    if (Date.now() > deadline) throw new Error(`waited ${seconds} s for ${what}${error ? `: ${error}` : ''}`)
+    await sleep(100)
+  }
+}
+
+/** Runs `step` again and again, `pause` ms apart, until `signal` aborts. */
+export async function repeat(signal, pause, step) {
+  while (!signal.aborted) {
+    await step()
+    await sleep(pause)
+  }
+}

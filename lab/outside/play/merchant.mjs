@@ -1,0 +1,110 @@
+// A business that lives on the API: it follows the stream from replica to replica, takes webhooks, and pages through lists.
+import { createHmac, randomBytes } from 'node:crypto'
+import { writeFileSync } from 'node:fs'
+import { join } from 'node:path'
+import { createInterface } from 'node:readline'
+import { Readable } from 'node:stream'
+import { pad, toHex } from 'viem'
+import { eventually, http, pick, repeat, serve, timed } from './ask.mjs'
+import { isAcceptedPayment, someTx } from './watchers.mjs'
+
+const SILENCE_MS = 15_000
+const brief = ({ amount, kind, stage, source } = {}) => ({ amount, kind, stage, sourceBlock: source?.block })
+const noted = ({ transfer, ...event }) => ({ ...event, ...brief(transfer), at: Date.now() })
+
+export class Merchant {
+  #following = new AbortController()
+
+  constructor(network, record, account) {
+    Object.assign(this, { network, record, account: account.toLowerCase(), apis: network.matching(/^api-/) })
+    Object.assign(record, { merchant: this.account, stream: [], connections: [], posts: [], searches: [], lists: [] })
+  }
+
+  async open() {
+    const secret = randomBytes(32)
+    const url = await serve(0, (...exchange) => this.#receive(secret, ...exchange))
+    for (const api of this.apis) {
+      writeFileSync(join(api.dir, 'hook.secret'), secret.toString('base64'), { mode: 0o600 })
+      await this.network.reconfigure(
+        api,
+        (toml) => `${toml}\n[[webhook]]\nname = "shop"\nurl = "${url}"\nsecret_file = "hook.secret"\naddress = "${this.account}"\n`,
+      )
+      await this.network.ready(api)
+    }
+    const { signal } = this.#following
+    this.followed = Promise.all([repeat(signal, 100, () => this.#follow()), ...this.apis.map((api) => repeat(signal, 200, () => this.#search(api)))])
+    await eventually('the stream to open', () => this.record.connections.find(({ status }) => status === 200))
+  }
+
+  async close() {
+    const { sender, recipient } = this.record.orders.at(-1)
+    for (const api of this.apis) {
+      for (const filter of [{}, { sender }, { recipient }, { address: this.account }]) await this.#list(api, filter)
+    }
+    this.record.closed = Date.now()
+    this.#following.abort()
+    await this.followed
+  }
+
+  /** One post in five is refused, and counts for nothing until it comes again. */
+  #receive(secret, { headers }, response, body) {
+    const [id, stamp] = [headers['webhook-id'], headers['webhook-timestamp']]
+    const expected = `v1,${createHmac('sha256', secret).update(`${id}.${stamp}.${body}`).digest('base64')}`
+    const taken = Math.random() > 0.2
+    this.record.posts.push({
+      at: Date.now(),
+      stamp: 1000 * stamp,
+      signature: headers['webhook-signature'],
+      expected,
+      taken,
+      events: JSON.parse(body).events.map(noted),
+    })
+    response.writeHead(taken ? 204 : 500).end()
+  }
+
+  /** Listens to one replica for a few seconds, and hangs up wherever that is. */
+  async #follow() {
+    const { stream, connections } = this.record
+    const [api, after] = [this.apis[connections.length % 2], stream.at(-1)?.place]
+    const connection = { by: api.name, after, asked: Date.now() }
+    connections.push(connection)
+    // Until the first message there is no place to resume from, so it does not hang up.
+    const signal = AbortSignal.any([this.#following.signal, AbortSignal.timeout(after ? pick([700, 2000, 5000]) : SILENCE_MS)])
+    await timed(async () => {
+      const response = await fetch(`${api.url}/v1/events`, { headers: after ? { 'last-event-id': after } : {}, signal })
+      connection.status = response.status
+      let message = {}
+      for await (const line of createInterface({ input: Readable.fromWeb(response.body).on('error', () => {}) })) {
+        const [, field, value] = line.match(/^(id|data): ?(.*)/) ?? []
+        if (field) message[field] = value
+        if (line) continue
+        if (message.id) stream.push({ place: message.id, ...(message.data && noted(JSON.parse(message.data))) })
+        message = {}
+      }
+    })
+    // Neither replica knows the branch that it was on, so it forgets its last second and resumes from before.
+    if (connections.slice(-2).every(({ status }) => status === 410)) stream.splice(stream.findLastIndex(({ at }) => at < stream.at(-1).at - 1000) + 1)
+  }
+
+  async #search({ name, url }) {
+    const tx = someTx(this.record, isAcceptedPayment)
+    if (!tx) return
+    const [amount] = tx.amounts
+    const { result, ...times } = await timed(() => http(`${url}/v1/transfers?ref=${pad(toHex(amount))}`))
+    if (result) this.record.searches.push({ by: name, amount, ...times, found: result.transfers.map(brief) })
+  }
+
+  async #list({ name, url }, filter) {
+    const list = { by: name, filter, transfers: [] }
+    for (let cursor = ''; cursor !== undefined; ) {
+      const page = await eventually(
+        'a page',
+        () => http(`${url}/v1/transfers?${new URLSearchParams({ ...filter, limit: 100, ...(cursor && { cursor }) })}`),
+        10,
+      )
+      list.transfers.push(...page.transfers.map(brief))
+      cursor = page.next
+    }
+    this.record.lists.push(list)
+  }
+}

@@ -1,0 +1,127 @@
+// A full network from `trestle-lab up`, handled as an operator would: by network.json, signals and folders.
+import { execFile, spawn } from 'node:child_process'
+import { createDecipheriv, scryptSync } from 'node:crypto'
+import { existsSync, openSync, readdirSync, readFileSync, rmSync, writeFileSync } from 'node:fs'
+import { join } from 'node:path'
+import { setTimeout as sleep } from 'node:timers/promises'
+import { privateKeyToAccount } from 'viem/accounts'
+import { eventually, http } from './ask.mjs'
+
+const WALLETS = 21
+const FREEZE_LIMIT_MS = 90_000
+
+/** Whether the kernel reports every thread of a process as stopped. */
+function isStopped(pid) {
+  try {
+    return readdirSync(`/proc/${pid}/task`).every((thread) => /^State:\s+T/m.test(readFileSync(`/proc/${pid}/task/${thread}/status`, 'utf8')))
+  } catch {
+    return false // A thread ended while the list was being read.
+  }
+}
+
+export class Network {
+  #restarted = new Set()
+
+  static async start(bin, dir, ashgroveSeconds) {
+    const network = Object.assign(new Network(), { bin, dir, blockSeconds: { ashgrove: ashgroveSeconds, brindle: 1 } })
+    const flags = ['--dir', dir, '--wallets', WALLETS, '--ashgrove-block-time', `${ashgroveSeconds}s`]
+    const log = openSync(`${dir}.log`, 'w')
+    network.up = spawn(join(bin, 'trestle-lab'), ['up', ...flags], { stdio: ['ignore', log, log] })
+    process.on('exit', () => network.stop())
+    const manifest = () => JSON.parse(readFileSync(join(dir, 'network.json'), 'utf8'))
+    return Object.assign(network, await eventually(`the network (see ${dir}.log)`, manifest))
+  }
+
+  /** The supervisor takes its own processes with it, but not those that were started again by hand. */
+  stop() {
+    for (const child of [...this.#restarted, this.up]) child.kill('SIGKILL')
+  }
+
+  eraseData() {
+    const folders = this.processes.flatMap(({ dir }) => [join(dir, 'data'), join(dir, 'copy')])
+    for (const folder of [...folders, join(this.dir, 'genesis')]) rmSync(folder, { recursive: true, force: true, maxRetries: 10 })
+  }
+
+  named = (name) => this.processes.find((member) => member.name === name)
+  matching = (pattern) => this.processes.filter(({ name }) => pattern.test(name))
+  nodes = (ledger) => this.processes.filter((member) => member.ledger === ledger)
+  validators = (ledger) => this.matching(new RegExp(`^${ledger}/validator`))
+  control = (node, path, body, timeout) => http(node.control + path, { body, timeout, token: this.control_token })
+
+  leader(ledger) {
+    const leads = async (node) => ((await this.control(node, '/status', undefined, 1000)).leader ? node : Promise.reject())
+    return eventually(`a leader of ${ledger}`, () => Promise.any(this.validators(ledger).map(leads)))
+  }
+
+  ready(member) {
+    const ask = async () => (member.rpc ? (await this.control(member, '/status')).ready : http(`${member.control}/readyz`))
+    return eventually(`${member.name} to be ready`, ask)
+  }
+
+  async kill(member) {
+    process.kill(member.pid, 'SIGKILL')
+    await eventually(`${member.name} to end`, () => !existsSync(`/proc/${member.pid}`))
+  }
+
+  /**
+   * Returns once the process has stopped. Sending SIGSTOP is not enough: the other threads run on until one of them has
+   * handled the signal. It polls every millisecond, because the judge cannot use the time before it returns.
+   */
+  async freeze({ pid, name }) {
+    process.kill(pid, 'SIGSTOP')
+    for (const deadline = Date.now() + FREEZE_LIMIT_MS; !isStopped(pid); await sleep(1)) {
+      if (Date.now() > deadline) throw new Error(`${name} did not stop`)
+    }
+  }
+
+  restart(member) {
+    const log = openSync(join(member.dir, 'log'), 'a')
+    const child = spawn(member.command[0], member.command.slice(1), { cwd: member.dir, stdio: ['ignore', log, log] })
+    this.#restarted.add(child)
+    member.pid = child.pid
+  }
+
+  /** Starts a process again, with an edit to its config. */
+  async reconfigure(member, edit) {
+    const file = join(member.dir, 'config.toml')
+    writeFileSync(file, edit(readFileSync(file, 'utf8')))
+    await this.kill(member)
+    this.restart(member)
+  }
+
+  /** Runs `trestle admin` through the monitor's nodes, and fails unless it exits 0. */
+  async asAdmin(...args) {
+    const { code, stderr } = await this.tryAdmin(...args)
+    if (code !== 0) throw new Error(`trestle admin ${args.join(' ')} exited ${code}: ${stderr}`)
+  }
+
+  tryAdmin = (...args) => this.tryAs('admin', ...args)
+
+  tryAs(role, ...args) {
+    const nodes = ['ashgrove', 'brindle'].flatMap((ledger) => [`--${ledger}`, this.named(`monitor/${ledger}`).rpc])
+    const key = ['--send', '--keystore', join(this.dir, `keys/${role}.json`), '--password-file', this.password_file]
+    return this.run(['admin', ...args, '--deployment', this.deployment, ...nodes, ...(args.includes('--check') ? [] : key)], 120_000)
+  }
+
+  trestle = (args, timeout) => this.run([...args, '--json'], timeout)
+
+  /** Runs the `trestle` command. A `timeout` ends it by SIGKILL, and leaves `code` null. */
+  run(args, timeout = 60_000) {
+    const options = { timeout, killSignal: 'SIGKILL', env: { TRESTLE_CLIENT: join(this.dir, 'client.toml') } }
+    return new Promise((resolve) =>
+      execFile(join(this.bin, 'trestle'), args, options, (error, stdout, stderr) =>
+        resolve({ code: error ? error.code : 0, json: args.includes('--json') && /[\]}]\s*$/.test(stdout) ? JSON.parse(stdout) : undefined, stderr }),
+      ),
+    )
+  }
+
+  /** Opens one of the lab's keystores, whose password lies beside them. */
+  account(name) {
+    const { crypto } = JSON.parse(readFileSync(join(this.dir, 'keys', `${name}.json`), 'utf8'))
+    const { salt, n: N, r, p } = crypto.kdfparams
+    const bytes = (hex) => Buffer.from(hex, 'hex')
+    const secret = scryptSync(readFileSync(this.password_file, 'utf8').trim(), bytes(salt), 32, { N, r, p })
+    const cipher = createDecipheriv(crypto.cipher, secret.subarray(0, 16), bytes(crypto.cipherparams.iv))
+    return privateKeyToAccount(`0x${cipher.update(crypto.ciphertext, 'hex', 'hex')}`)
+  }
+}

@@ -1,0 +1,103 @@
+// One run: start a network, use it while a story is played, let it drain, and write down how it ended. Nothing here judges.
+import { eventually, rpc, view } from './ask.mjs'
+import { Blocks } from './blocks.mjs'
+import { Faults, seconds } from './faults.mjs'
+import { Network } from './network.mjs'
+import { Sender } from './sender.mjs'
+import { Users } from './users.mjs'
+import { askAudit, askHead, watch } from './watchers.mjs'
+import { LEDGERS, other } from './wire.mjs'
+
+const FORMS = ['plain', 'batched', 'gasless', 'retried']
+const LISTS = [
+  'orders',
+  'txs',
+  'commands',
+  'heads',
+  'receipts',
+  'pages',
+  'statuses',
+  'reserves',
+  'healths',
+  'raids',
+  'audits',
+  'forgeries',
+  'powers',
+  'rules',
+  'faults',
+  'reorgs',
+  'troubles',
+]
+
+/** A story has settings, and steps to take `before`, `during` and `after` the traffic. Only `during` is required. */
+export async function play(name, bin, dir, say) {
+  const story = { ashgroveSeconds: 1, rate: 20, forms: FORMS, feedsOf: /^signer-\d$/, ...(await import(`../stories/${name}.mjs`)).default }
+  const network = await Network.start(bin, dir, story.ashgroveSeconds)
+  const record = { story: name, forms: story.forms, ...(await openRecord(network)) }
+  const [sender, blocks] = [new Sender(network, record), new Blocks(network, record)]
+  const users = new Users(network, sender, record, story)
+  const [watching, sending] = [new AbortController(), new AbortController()]
+  const stage = { network, record, sender, blocks, users, say, faults: new Faults(network, sender, record, say) }
+  // A step that fails is written down and the run goes on, since the rest of the record may show why.
+  const step = (work) => work?.catch((error) => record.troubles.push(error.message))
+
+  say('the network is up; funding the users')
+  await story.before?.(stage)
+  const watched = step(watch(watching.signal, network, record, blocks, story.feedsOf))
+  await users.prepare()
+  const sent = step(users.send(sending.signal))
+  await step(story.during(stage))
+  sending.abort()
+  await sent
+
+  say('the story is over; waiting for every transfer to end')
+  await step(drain(network))
+  watching.abort()
+  await watched
+  await step(story.after?.(stage))
+  if (!record.unblocked) await step(users.collectDebt())
+  await askAudit(network, record)
+  await step(closeRecord(network, record, blocks))
+  await blocks.finish()
+  network.stop()
+  network.eraseData()
+  return record
+}
+
+async function openRecord(network) {
+  for (const ledger of LEDGERS) {
+    const { governance, references } = await view(network.validators(ledger)[0], network.ledgers[ledger].bridge, 'status')
+    Object.assign(network.ledgers[ledger], { governance, references, blockSeconds: network.blockSeconds[ledger] })
+  }
+  const signers = Object.fromEntries(network.matching(/^signer-\d$/).map(({ name }) => [name, network.account(name).address]))
+  return { ledgers: network.ledgers, signers, blocks: {}, checkpoints: {}, end: {}, ...Object.fromEntries(LISTS.map((name) => [name, []])) }
+}
+
+async function drain(network) {
+  const hashes = async (ledger, side) => (await view(network.validators(ledger)[0], network.ledgers[ledger].bridge, side)).map(({ hash }) => hash).join()
+  const level = async (ledger) => (await hashes(other(ledger), 'cursors')) === (await hashes(ledger, 'outbox'))
+  await seconds(2 * network.blockSeconds.ashgrove) // The last transactions are still waiting for a block.
+  await eventually('every transfer to end', async () => (await level('ashgrove')) && level('brindle'), 100)
+}
+
+/** Notes the last block of each ledger, what every node has at its height, and every account's balances. */
+async function closeRecord(network, record, blocks) {
+  const accounts = new Set(record.orders.flatMap(({ sender, recipient }) => [sender, recipient]))
+  for (const ledger of LEDGERS) {
+    const { bridge, token } = network.ledgers[ledger]
+    const node = await network.leader(ledger)
+    const { hash, number } = await askHead(node, record, blocks)
+    const end = { hash, nodes: {}, accounts: {} }
+    record.end[ledger] = end
+    for (const each of network.nodes(ledger)) {
+      end.nodes[each.name] = (await eventually(`${each.name} to be level`, () => rpc(each, 'eth_getBlockByNumber', number, false), 20)).hash
+    }
+    for (const account of accounts) {
+      const at = (contract, name, block) => view(node, contract, name, [account], block)
+      const owed = ledger === 'ashgrove' ? await at(bridge, 'owed', number) : 0
+      end.accounts[account] = { gained: (await at(token, 'balanceOf', number)) - (await at(token, 'balanceOf', '0x0')), owed }
+    }
+    if (ledger === 'ashgrove' && record.unblocked) end.debt = await view(node, bridge, 'debtOf', [record.unblocked], number)
+  }
+  for (const { ledger, orphaned, added } of record.reorgs) for (const hash of [...orphaned, ...added]) blocks.note(ledger, hash)
+}

@@ -1,0 +1,64 @@
+// Sends transactions through any node at all. One that a node has accepted is not sent again, since that
+// would hide its loss.
+import { setTimeout as sleep } from 'node:timers/promises'
+import { encodeFunctionData, keccak256, parseGwei } from 'viem'
+import { pick, rpc, timed } from './ask.mjs'
+import { abi } from './wire.mjs'
+
+const FEES = { maxFeePerGas: parseGwei('1000'), maxPriorityFeePerGas: parseGwei('1') }
+
+export class Sender {
+  #nonces = new Map()
+  #sent = new Map()
+
+  constructor(network, record) {
+    Object.assign(this, { network, record })
+  }
+
+  /** `amounts` names the orders that the call carries. `ifDropped` runs if a reorg drops it for good. The rest overrides gas and fees. */
+  call(ledger, account, to, functionName, args, { amounts = [], ifDropped, ...fields } = {}) {
+    const key = ledger + account.address
+    const nonce = this.#nonces.get(key) ?? 0
+    this.#nonces.set(key, nonce + 1)
+    const gas = BigInt(300_000 + 40_000 * amounts.length)
+    const data = encodeFunctionData({ abi, functionName, args })
+    return this.#send(ledger, account, { to, data, gas, nonce, ...fields }, { functionName, amounts }, ifDropped)
+  }
+
+  /** Fills the nonce of each dropped transaction, so that the sender's later ones can follow. */
+  async dropped(hashes) {
+    const ours = hashes.map((hash) => this.#sent.get(hash)).filter(Boolean)
+    await Promise.all(
+      ours.flatMap(({ tx, account, ifDropped }) => {
+        const filler = { to: account.address, value: BigInt(Date.now()), gas: 21_000n, nonce: tx.nonce }
+        return [this.#send(tx.ledger, account, filler, { amounts: [] }), ifDropped?.()]
+      }),
+    )
+  }
+
+  /** Waiting transactions are not promised to outlive all three validators, so after that a client sends again. */
+  async resendSince(ledger, since) {
+    const recent = [...this.#sent.values()].filter(({ tx }) => tx.ledger === ledger && tx.answers.at(-1)?.at >= since)
+    await Promise.all(recent.map(({ tx, raw }) => this.#offer(tx, raw)))
+  }
+
+  async #send(ledger, account, fields, about, ifDropped) {
+    const raw = await account.signTransaction({ chainId: this.network.ledgers[ledger].chain_id, ...FEES, ...fields })
+    const tx = { ledger, hash: keccak256(raw), nonce: fields.nonce, ...about, answers: [] }
+    this.#sent.set(tx.hash, { tx, raw, account, ifDropped })
+    this.record.txs.push(tx)
+    await this.#offer(tx, raw)
+    return tx.hash
+  }
+
+  async #offer(tx, raw) {
+    for (let attempt = 0; attempt < 200; attempt++) {
+      const node = pick(this.network.nodes(tx.ledger))
+      const { asked, at, error } = await timed(() => rpc(node, 'eth_sendRawTransaction', raw))
+      tx.answers.push({ node: node.name, asked, at, error })
+      // Any other "nonce too low" is from a node that has yet to hear of the reorg that freed the nonce.
+      if (!error || /already in a block|dropped by a reorg/.test(error)) return
+      await sleep(Math.min(100 * attempt, 1000))
+    }
+  }
+}

@@ -1,0 +1,271 @@
+package sim
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/core/vm"
+
+	"trestle.example/trestle/internal/bridge"
+	"trestle.example/trestle/internal/ethrpc"
+	"trestle.example/trestle/internal/must"
+	"trestle.example/trestle/protocol"
+)
+
+// plan is what a coordinator knew when it sent a batch.
+type plan struct {
+	// view is the last head whose state it had read.
+	view *block
+	// ahead are its own batches that were to run first, in nonce order.
+	ahead []*transaction
+	// isDistant means that its requests have been taking time, and unsimulated that its node failed a simulation at view.
+	isDistant, unsimulated bool
+	process                int // counts its restarts
+	reassuredAt            int // as in node
+}
+
+// changes are the differences between a batch's plan and the chain in which the batch ran.
+type changes struct {
+	// planned and found are the inbox just before the batch: as the plan implied, and as it really was.
+	planned, found *bridge.Status
+	// reorged means that the plan's view is no longer on the chain.
+	reorged bool
+	// overtaken means that a delivery outside the plan succeeded first.
+	overtaken bool
+	// pipelineBroken means that a batch ahead in the plan reverted or was replaced. Its revert is judged on its own.
+	pipelineBroken bool
+	// doomed means that the batch depended on one ahead that could no longer succeed at the plan's view.
+	doomed bool
+	// undermined means that a forgery or too deep a reorg may have put a cursor on another history.
+	undermined bool
+	// slotTaken means that a delivery succeeded earlier in the same block.
+	slotTaken bool
+	// tokenPaused is about the dollar token, when the batch ran. warned means that the coordinator had already seen
+	// that pause revert one of its batches.
+	tokenPaused, warned bool
+	// sentEarly means that a distant coordinator did not wait to see the batch ahead included.
+	sentEarly bool
+	// delay is how much later than planned the batch's block was stamped, in seconds.
+	delay int64
+	// expired means that the deadline of a deposit near a cursor passed during that delay.
+	expired bool
+	// revived means that a reorg moved the batch to before the deadline of a deposit that had expired when it was planned.
+	revived bool
+}
+
+// checkRevert accepts an honest coordinator's reverted batch only if the batch was right for what the coordinator
+// had been shown, and the chain shows an event since then that causes exactly this error.
+func (o *oracle) checkRevert(l *ledger, in *block, r receipt) {
+	p, name := o.plans[r.tx.hash], errorName(r.Err)
+	c := l.changesSince(p, in, r.tx)
+
+	// A coordinator plans for the caps' room in the next block, whose time it estimates from the last blocks.
+	var err error
+	for _, blockTime := range l.likelyBlockTimes(p.view) {
+		planned, aheadFailed, failure := l.rehearse(p, r.tx, blockTime)
+		if c.planned == nil || failure == nil {
+			c.planned, c.doomed, err = l.statusAt(planned), aheadFailed && failure != nil, failure
+			c.delay = int64(in.Time - planned.Time)
+		}
+		if failure == nil {
+			break
+		}
+	}
+	c.undermined, c.sentEarly = o.undermined, p.isDistant && len(p.ahead) > 0
+	c.expired = l.anyExpired(c.found, uint64(int64(in.Time)-c.delay), in.Time)
+	c.revived = c.reorged && l.anyExpired(c.found, in.Time, uint64(int64(in.Time)-c.delay))
+	c.warned = c.tokenPaused && !p.unsimulated && o.hasSeenTokenPause(l, p, r.tx.from)
+	// A batch in flight may be doomed by something that happened after it was sent, and take those behind it along.
+	if err != nil && !c.doomed {
+		o.w.fail(badBatch, "%s block %d: %v, and it was already wrong at block %d, for which it was planned: %v",
+			l.Side, in.Number, bridge.Explain(r.Err), p.view.Number, bridge.Explain(err))
+	}
+	cause := c.causeOf(name)
+	// Nothing races a lone coordinator on a quiet ledger, unless it is so far away that its own batches meet in a block.
+	if cause == "" || (o.undisturbed && !p.isDistant && (cause != refill || c.doomed)) {
+		o.w.fail(badBatch, "%s block %d: %v, and nothing since block %d, for which it was planned, explains that",
+			l.Side, in.Number, bridge.Explain(r.Err), p.view.Number)
+	}
+	o.w.reached("batch reverted: " + name + ", after " + cause)
+}
+
+// anyExpired reports whether a deposit that a small delivery could reach expired between two times. Only a delivery of
+// less than half a checkpoint can leave a lane short, so a deposit further from the cursor cannot have caused that.
+func (l *ledger) anyExpired(inbox *bridge.Status, from, to uint64) bool {
+	for lane, items := range l.other().head().books.outbox {
+		waiting := items[min(int(inbox.Cursors[lane].Count)+1, len(items)):]
+		for _, it := range waiting[:min(int(inbox.CheckpointSize/2), len(waiting))] {
+			if isExpired(it.Entry, to) && !isExpired(it.Entry, from) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// likelyBlockTimes returns the ledger's usual block time, and those of the blocks just before view.
+func (l *ledger) likelyBlockTimes(view *block) []uint64 {
+	times := []uint64{uint64(l.blockTicks)}
+	for b := view; b.Number > 0 && len(times) < 3; b = l.blocks[b.Parent] {
+		times = append(times, b.Time-l.blocks[b.Parent].Time)
+	}
+	return append(times, 0) // A coordinator that has just started may have no estimate.
+}
+
+// hasSeenTokenPause reports whether the dollar token's pause at a plan's view had already reverted a batch of the same
+// process. From then on the coordinator must simulate each batch, and so pays for no more. A reorg or a lagging node
+// can show it the token unpaused in between, which makes the pause news again.
+func (o *oracle) hasSeenTokenPause(l *ledger, p plan, sender common.Address) bool {
+	for b := p.view; b.serial >= p.reassuredAt && l.isTokenPaused(b); b = l.blocks[b.Parent] {
+		for _, r := range slices.Backward(b.receipts) {
+			if r.tx.to == l.Token {
+				return false
+			}
+			if r.tx.from == sender && r.Err != nil && o.plans[r.tx.hash].process == p.process && errorName(r.Err) == "VaultCannotPay" {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+const refill = "a cap's refill"
+
+// plannedDelay is how late, in seconds, docs/coordinator.md says that a batch can be included and still succeed.
+const plannedDelay = 30
+
+// causeOf names the change that explains a contract error, or returns "" if none does.
+func (c changes) causeOf(errorName string) string {
+	var behind, beyond, moreRoom, lessRoom, newDay, forked bool
+	for lane := range protocol.Lanes {
+		planned, found := c.planned.Cursors[lane], c.found.Cursors[lane]
+		behind, beyond = behind || found.Count < planned.Count, beyond || found.Count > planned.Count
+		forked = forked || found.Hash != planned.Hash
+		moreRoom = moreRoom || c.found.Room(lane) > c.planned.Room(lane) || c.found.Allowance.BurstRoom[lane] > c.planned.Allowance.BurstRoom[lane]
+		lessRoom = lessRoom || c.found.Room(lane) < c.planned.Room(lane) || c.found.Allowance.BurstRoom[lane] < c.planned.Allowance.BurstRoom[lane]
+		newDay = newDay || c.found.Allowance.DailyRoom[lane] > c.planned.Allowance.DailyRoom[lane]
+	}
+	newEpoch := c.found.Epoch != c.planned.Epoch
+
+	// The rehearsal of a doomed batch also fell short, so its cursors are no measure of what the batch assumed.
+	behind = behind || (c.doomed && c.pipelineBroken)
+
+	switch errorName {
+	case "BridgePaused":
+		return when(c.found.Paused && !c.planned.Paused, "a pause")
+	case "VaultCannotPay":
+		return when(c.tokenPaused && !c.warned, "a pause of the token")
+	case "NotASigner":
+		return when(newEpoch || !slices.Equal(c.found.Signers, c.planned.Signers), "a change of epoch or signers")
+	case "SignersNotAscending": // A signature for another epoch recovers to an arbitrary address.
+		return when(newEpoch, "a change of epoch")
+	case "AlreadyDeliveredInThisBlock":
+		return when(c.slotTaken, cmp.Or(c.race(), when(c.sentEarly, "sending a block early")))
+	case "MissingEntries":
+		return when(behind, cmp.Or(c.race(), when(c.delay < 0, "an early block")))
+	case "NothingDelivered":
+		return cmp.Or(when(beyond || lessRoom, c.race()), when(lessRoom && c.delay < 0, "an early block"), when(c.revived, "a reorg to before an expiry"))
+	case "HashMismatch":
+		return when(forked && c.undermined, c.race())
+	case "LaneLeftShort": // The batch left a lane out, or cut it short, because a cap had stopped it or was going to.
+		return cmp.Or(
+			when(behind || beyond || moreRoom || lessRoom, c.race()),
+			when(c.found.CheckpointSize > c.planned.CheckpointSize, "a larger checkpoint size"),
+			when((beyond || moreRoom) && (newDay || c.delay > plannedDelay || c.found.Caps() != c.planned.Caps()), refill),
+			when(c.expired && c.delay > plannedDelay, "a deposit's expiry"),
+		)
+	}
+	return ""
+}
+
+// race names what has moved the inbox away from the plan, if anything has.
+func (c changes) race() string {
+	switch {
+	case c.overtaken:
+		return "another delivery"
+	case c.reorged:
+		return "a reorg"
+	default:
+		return when(c.pipelineBroken, "the loss of an earlier batch")
+	}
+}
+
+func when(condition bool, cause string) string {
+	if condition {
+		return cause
+	}
+	return ""
+}
+
+// changesSince reads the chain from a plan's view up to the batch, which is in block in.
+func (l *ledger) changesSince(p plan, in *block, batch *transaction) (c changes) {
+	fork := p.view
+	for !isOn(l.chain()[:in.Number], fork) {
+		fork, c.reorged = l.blocks[fork.Parent], true
+	}
+	before, landed := l.scratch(l.chain()[in.Number-1], in.Header), 0
+	for _, b := range l.chain()[fork.Number+1 : in.Number+1] {
+		for _, r := range b.receipts {
+			if r.tx == batch {
+				break
+			}
+			if b == in {
+				l.apply(before.Header, before.state, r.tx)
+			}
+			if !r.delivered(l) {
+				continue
+			}
+			c.slotTaken = b == in
+			if slices.ContainsFunc(p.ahead, func(tx *transaction) bool { return tx.hash == r.tx.hash }) {
+				landed++
+			} else {
+				c.overtaken = true
+			}
+		}
+	}
+	c.found, c.pipelineBroken = l.statusAt(before), landed < len(p.ahead)
+	c.tokenPaused = l.isTokenPaused(before)
+	return c
+}
+
+// rehearse runs a plan in the block after its view, or in a block for each batch if the inbox takes only one.
+// It returns the ledger as the batch would have found it, and the batch's error.
+func (l *ledger) rehearse(p plan, batch *transaction, blockTime uint64) (planned *block, aheadFailed bool, err error) {
+	b := l.scratch(p.view, p.view.Header)
+	b.Number, b.Time = b.Number+1, b.Time+blockTime
+	if l.isTokenPaused(p.view) { // A coordinator learns of that only from a revert.
+		l.apply(b.Header, b.state, &transaction{from: admin, to: l.Token, data: dollar.PackUnpause(), gas: usersGas})
+	}
+	for _, tx := range p.ahead {
+		if l.apply(b.Header, b.state, tx).Err != nil {
+			aheadFailed = true
+		}
+		if l.status().OneDeliveryPerBlock {
+			b.Number, b.Time = b.Number+1, b.Time+blockTime
+		}
+	}
+	return b, aheadFailed, l.apply(b.Header, b.state.Copy(), batch).Err
+}
+
+// scratch is a block with a copy of another's state, which the oracle may change.
+func (l *ledger) scratch(on *block, header ethrpc.Header) *block {
+	return &block{Header: header, state: on.state.Copy(), answers: map[string][]byte{}, timeless: map[string][]byte{}}
+}
+
+func (l *ledger) isTokenPaused(b *block) bool {
+	return l.Side == protocol.Ashgrove && must.Get(dollar.UnpackPaused(must.Get(l.view(b, l.Token, dollar.PackPaused()))))
+}
+
+func (r receipt) delivered(l *ledger) bool {
+	return slices.ContainsFunc(r.Logs, func(log types.Log) bool { return log.Address == l.Bridge && log.Topics[0] == deliveredEvent })
+}
+
+// errorName is the name of the contract's error, or else the EVM's own words.
+func errorName(err error) string {
+	text := strings.TrimPrefix(bridge.Explain(err).Error(), vm.ErrExecutionReverted.Error()+": ")
+	name, _, _ := strings.Cut(text, "(")
+	return name
+}

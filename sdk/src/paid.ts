@@ -1,0 +1,123 @@
+// Whether a sender's references have been paid, by any way of sending. Every way of sending asks here first, and then names
+// the history that was checked, so that the contract refuses the call if that is out of date.
+import { type Address, encodeAbiParameters, type Hash, isAddressEqual, keccak256, zeroAddress, zeroHash } from 'viem'
+import { readContract } from 'viem/actions'
+import { fromUnits, toUnits } from './amount.ts'
+import type { Ledger } from './client.ts'
+import { RefusedError } from './errors.ts'
+import { referencesAbi, vaultAbi } from './generated/abi.ts'
+import { batchesOf, type History, inGroups, missingLog, type Payment, sentIn } from './history.ts'
+import { type Order, refOf } from './order.ts'
+import type { Head } from './transact.ts'
+
+/** The transaction that carried a payment. It is in a block, but a reorg may yet undo it. */
+export type Sent = {
+  tx: Hash
+  /** An earlier call, or somebody else's, had paid it. This call moved no money. */
+  repeat: boolean
+  /** Set if a predecessor or a successor of this bridge carried the payment. It is that bridge's address on the source. */
+  otherBridge?: Address
+}
+
+/** How many seconds a sender's clock may be ahead of a ledger's before an order's `created` could hide a batch. */
+const clockSlack = 3600
+
+export class PaymentLookup {
+  readonly source: Ledger
+  readonly from: Address
+  readonly orders: readonly [Order, ...Order[]]
+  /** A history in which none of the references is paid. */
+  history: History = { batches: zeroHash, lastBatchAt: 0n, authorizations: '0x' }
+
+  readonly #byRef: ReadonlyMap<Hash, Order>
+  #references?: Address
+  /** The oldest payment that was found for each reference. */
+  #payments = new Map<Hash, Payment>()
+  /** A payment from a transaction that paid exactly as all the orders say, if there is one. */
+  #whole?: Payment
+
+  /** The orders are of one direction, with distinct references. */
+  constructor(source: Ledger, from: Address, orders: readonly [Order, ...Order[]]) {
+    this.source = source
+    this.from = from
+    this.orders = orders
+    this.#byRef = new Map(orders.map((order) => [refOf(order.reference), order]))
+  }
+
+  /** Whether any of the references has been paid as of a block. If so, `result` says how. */
+  async anyPaid({ hash: blockHash }: Head): Promise<boolean> {
+    const { node, bridge } = this.source
+    this.#references ??= await readContract(node, { address: bridge, abi: vaultAbi, functionName: 'references', blockHash })
+    const record = { address: this.#references, abi: referencesAbi, blockHash }
+    const [history, usedAt] = await Promise.all([
+      readContract(node, { ...record, functionName: 'historyOf', args: [this.from] }),
+      readContract(node, { ...record, functionName: 'usedAt', args: [this.from, [...this.#byRef.keys()]] }),
+    ])
+    this.#payments.clear()
+    this.#whole = undefined
+    await this.#findAuthorized(record.address, blockHash, usedAt)
+    if (!this.#whole) await this.#findBatched(record.address, history)
+    if (this.#payments.size === 0) this.history = history
+    return this.#payments.size > 0
+  }
+
+  /** What a batch must name. It is computed locally, so that it is certain to describe the history that was checked. */
+  get sequence(): Hash {
+    const { batches, authorizations } = this.history
+    return keccak256(encodeAbiParameters([{ type: 'bytes32' }, { type: 'bytes24' }], [batches, authorizations]))
+  }
+
+  /** Explains what `anyPaid` found. `isOurs` tells whether this call sent a transaction. */
+  result(isOurs?: (tx: Hash) => boolean): Sent {
+    if (this.#whole) {
+      const { tx, endpoint } = this.#whole
+      return { tx, repeat: !isOurs?.(tx), ...(isAddressEqual(endpoint, this.source.bridge) ? {} : { otherBridge: endpoint }) }
+    }
+    const paid = [...this.#payments.values()].map(({ ref, amount, recipient, tx }) => {
+      const reference = this.#byRef.get(ref)?.reference
+      return `The reference "${reference}" has already paid ${fromUnits(amount)} to ${recipient}, in transaction ${tx}.`
+    })
+    throw new RefusedError(`${paid.join(' ')} Leave out what is paid, and give each new payment a new reference.`)
+  }
+
+  /** Finds the transfers of the references that the contract has marked, in the blocks that the marks name. */
+  async #findAuthorized(references: Address, blockHash: Hash, usedAt: readonly bigint[]): Promise<void> {
+    const { node } = this.source
+    const blocks = [...new Set(usedAt)].filter((block) => block !== 0n)
+    if (blocks.length === 0) return
+    // The marks outlive a handover, so any version of the bridge may have logged the transfer.
+    let endpoint = await readContract(node, { address: references, abi: referencesAbi, functionName: 'endpoint', blockHash })
+    while (endpoint !== zeroAddress) {
+      for (const group of inGroups(blocks)) {
+        const found = await Promise.all(group.map((block) => sentIn(this.source, endpoint, this.from, block)))
+        for (const payment of found.flat()) this.#note([payment])
+      }
+      endpoint = await readContract(node, { address: endpoint, abi: vaultAbi, functionName: 'predecessor', blockHash })
+    }
+    for (const [i, ref] of [...this.#byRef.keys()].entries()) {
+      if (usedAt[i] !== 0n && !this.#payments.has(ref)) throw missingLog(this.source, usedAt[i])
+    }
+  }
+
+  /** Reads the batches that have not been checked yet, newest first, until one accounts for all of the orders. */
+  async #findBatched(references: Address, history: History): Promise<void> {
+    const created = Math.min(...this.orders.map(({ created }) => (created ? Date.parse(created) / 1000 : 0)))
+    const search = { references, sender: this.from, known: this.history.batches, since: created - clockSlack }
+    for await (const batch of batchesOf(this.source, history, search)) {
+      this.#note(batch)
+      if (this.#whole) return
+    }
+  }
+
+  /** Records those of one transaction's transfers that have one of the references. */
+  #note(sent: readonly Payment[]): void {
+    const asOrdered = new Set<Hash>()
+    for (const payment of sent) {
+      const order = this.#byRef.get(payment.ref)
+      if (!order) continue
+      this.#payments.set(payment.ref, payment)
+      if (isAddressEqual(payment.recipient, order.to) && payment.amount === toUnits(order.amount)) asOrdered.add(payment.ref)
+    }
+    if (asOrdered.size === this.#byRef.size) this.#whole = sent[0]
+  }
+}

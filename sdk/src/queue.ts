@@ -1,0 +1,40 @@
+// Predicts how long the destination's caps would hold a transfer back. It mirrors Queue in the Go package `transfer`, so that
+// sending needs no API. Both are tested against transfer/testdata/queues.json.
+
+/** Amounts are in the token's base units, and times in seconds. */
+export type Queue = {
+  inFlight: readonly number[]
+  dailyCap: number
+  burstCap: number
+  refill: number
+  burstRoom: readonly number[]
+  /** What was spent of the daily cap in this clock hour, and in each of the 24 before it. */
+  hourly: readonly number[]
+  /** The destination's block time. */
+  now: number
+}
+
+const hour = 3600
+const windowHours = 25
+const defaultLifetime = hour
+/** The time allowed for relaying a transfer once the caps have room for it. */
+const deliveryMargin = 120
+
+const sum = (values: readonly number[]) => values.reduce((total, value) => total + value, 0)
+
+/** The seconds until the caps have room for all that is in flight in a lane, and in the lanes that are served before it. */
+export function capWait({ inFlight, dailyCap, burstCap, refill, burstRoom, hourly, now }: Queue, lane: number): number {
+  const needed = sum(inFlight.slice(0, lane + 1))
+  const burstWait = ((needed - (burstRoom[lane] ?? 0)) / burstCap) * refill
+
+  const limit = lane === 0 ? dailyCap : dailyCap - Math.floor(dailyCap / 10)
+  const windows = Math.floor(Math.max(0, needed - 1) / limit)
+  let hours = 0
+  while (hours < windowHours && sum(hourly.slice(0, windowHours - hours)) + needed - windows * limit > limit) hours++
+  return Math.max(0, burstWait, (windows * windowHours + hours) * hour - (now % hour))
+}
+
+/** Whether a deposit would be refunded, and not minted, after such a wait. */
+export function outlasts(wait: number, lifetime = defaultLifetime): boolean {
+  return wait > 0 && wait + deliveryMargin > lifetime
+}

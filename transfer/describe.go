@@ -1,0 +1,175 @@
+package transfer
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"trestle.example/trestle/protocol"
+)
+
+// Inclusion says what became of the transaction that sent a transfer.
+type Inclusion int
+
+// The states of that transaction.
+const (
+	InOutbox  Inclusion = iota // it succeeded, so the transfer is in the outbox
+	InMempool                  // it is waiting for a block
+	Reverted                   // it is in a block, and failed
+	Orphaned                   // a reorg removed its block
+)
+
+// Facts are what the ledgers and the signers show about one transfer. The client gathers them from nodes, and the
+// API's index from SQL. Some facts are costly to gather, so each comment says when Describe needs them.
+type Facts struct {
+	Inclusion Inclusion
+	ID        ID // Only its Direction is needed unless the transfer is InOutbox.
+	Entry     protocol.Entry
+	Ref       common.Hash
+	Source    Tx
+	Threshold uint64 // the number of signatures that the destination requires
+	Paused    bool   // the destination is paused
+
+	// Delivery is nil until the inbox has consumed the transfer's number.
+	Delivery *Delivery
+	// MarkedVoid means that a repair told the inbox to pass over the number. It is needed only without a Delivery.
+	MarkedVoid bool
+	// Copies are the deliveries of an equal entry that the repair rewound. They are needed only for a void entry.
+	Copies []Copy
+
+	// Signatures counts the signers who agree on a checkpoint that covers the transfer. It is needed once Confirmed.
+	Signatures uint64
+	// Obstacle is ForRepair, ForToken or ForCap if that blocks the delivery, and otherwise empty. It is needed once Signed.
+	Obstacle Reason
+}
+
+// Delivery is what an inbox consumed under a transfer's number.
+type Delivery struct {
+	Entry   protocol.Entry
+	Tx      Tx
+	Outcome protocol.Outcome
+	// Refund is the refund of an entry that was skipped.
+	Refund *Transfer
+	// DebtPayment is the transaction that paid a parked entry later. DebtVoided means that a repair cancelled the debt.
+	DebtPayment *Tx
+	DebtVoided  bool
+}
+
+// Copy is a delivery that carried out a transfer under another number, before a repair.
+type Copy struct {
+	Tx      common.Hash
+	Outcome protocol.Outcome
+}
+
+// Confirmed reports whether the transfer has the confirmations that its lane requires on the source.
+func (f Facts) Confirmed() bool { return f.Source.Confirmations.Reached() }
+
+// Signed reports whether the transfer is confirmed and a quorum has signed it.
+func (f Facts) Signed() bool { return f.Confirmed() && progress(f.Signatures, f.Threshold).Reached() }
+
+// Describe decides a transfer's stage, and what the transfer is waiting for.
+func Describe(f Facts) Transfer {
+	t := Transfer{Direction: f.ID.Direction, Source: f.Source}
+	if e := f.Entry; e != (protocol.Entry{}) {
+		t.Kind, t.Sender, t.Recipient, t.Amount, t.Ref = e.Kind.String(), e.Sender, e.Recipient, e.Amount, f.Ref
+	}
+	if f.Inclusion == InOutbox {
+		t.ID, t.Signatures.Need = f.ID, f.Threshold
+		if f.Entry.Kind == protocol.Deposit {
+			t.Deadline = time.Unix(int64(f.Entry.Detail), 0).UTC()
+		}
+	}
+	switch {
+	case f.Inclusion == InMempool:
+		t.Stage, t.Reason = Pending, ForBlock
+	case f.Inclusion == Orphaned:
+		t.Stage, t.Reason = Reorged, ForBlock
+	case f.Inclusion == Reverted:
+		t.Stage = Failed
+	case f.Delivery == nil && f.MarkedVoid:
+		t.Stage, t.Void = Voided, voidOf(f.Copies)
+	case f.Delivery == nil:
+		t.setWaiting(f)
+	// SECURITY: a consumed number does not prove a payment. After a forgery or a deep reorg, the inbox may have used
+	// the number for a different entry.
+	case f.Delivery.Entry == f.Entry:
+		t.setDelivered(f)
+	case f.Confirmed():
+		t.Stage, t.Reason = Signing, ForRepair
+	default: // The source is probably being read on a branch that a reorg has replaced.
+		t.Stage, t.Reason = Confirming, ForDepth
+	}
+	return t
+}
+
+func (t *Transfer) setWaiting(f Facts) {
+	switch {
+	case !f.Confirmed():
+		t.Stage, t.Reason = Confirming, ForDepth
+	case !f.Signed():
+		t.Stage, t.Reason, t.Signatures.Have = Signing, ForQuorum, f.Signatures
+	default:
+		t.Stage, t.Reason, t.Signatures.Have = Ready, cmp.Or(f.Obstacle, ForDelivery), f.Threshold
+	}
+	if f.Paused && t.Reason != ForRepair {
+		t.Reason = ForPause
+	}
+}
+
+func (t *Transfer) setDelivered(f Facts) {
+	d := f.Delivery
+	t.Signatures.Have, t.Destination = f.Threshold, new(d.Tx)
+	switch {
+	case d.Outcome == protocol.Credited && f.Entry.Kind == protocol.Deposit:
+		t.Stage = Minted
+	case d.Outcome == protocol.Credited:
+		t.Stage = Released
+	case d.Outcome == protocol.Voided:
+		t.Stage, t.Void = Voided, voidOf(f.Copies)
+	case d.Outcome == protocol.Refused:
+		t.setRefund(RecipientRefused, d.Refund)
+	case d.Outcome == protocol.Expired:
+		t.setRefund(DeadlinePassed, d.Refund)
+	case d.DebtPayment != nil: // Only Parked remains.
+		t.Stage, t.Destination = Released, d.DebtPayment
+	case d.DebtVoided:
+		t.Stage, t.Void = Voided, Void{Outcome: VoidUnknown}
+	default:
+		t.Stage = Owed
+	}
+}
+
+// setRefund derives a skipped deposit's stage from that of its refund.
+func (t *Transfer) setRefund(cause SkipCause, refund *Transfer) {
+	t.Stage, t.Reason, t.Skipped, t.Refund = Refunding, refund.Reason, cause, refund
+	if refund.Stage == Released {
+		t.Stage = Refunded
+	} else if refund.Ended() {
+		t.Stage, t.Void = refund.Stage, refund.Void
+	}
+	if t.Void.Outcome == VoidPaid || t.Void.Outcome == VoidOwed {
+		t.Void.Outcome = VoidRefunded // The payee of a refund is the deposit's sender.
+	}
+}
+
+var voidOutcomes = map[protocol.Outcome]VoidOutcome{
+	protocol.Credited: VoidPaid, protocol.Parked: VoidOwed, protocol.Refused: VoidRefunded, protocol.Expired: VoidRefunded,
+}
+
+// voidOf reports only what all of the copies agree on. A copy that was itself voided moved no money, and is ignored.
+func voidOf(copies []Copy) (void Void) {
+	for _, c := range copies {
+		switch outcome := voidOutcomes[c.Outcome]; {
+		case c.Outcome == protocol.Voided:
+		case void.Outcome == "":
+			void = Void{outcome, c.Tx}
+		case void.Outcome != outcome:
+			return Void{Outcome: VoidUnknown}
+		case void.Tx != c.Tx:
+			void.Tx = common.Hash{}
+		}
+	}
+	void.Outcome = cmp.Or(void.Outcome, VoidUnknown)
+	return void
+}

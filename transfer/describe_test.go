@@ -1,0 +1,95 @@
+package transfer
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"trestle.example/trestle/protocol"
+)
+
+func TestDescribe(t *testing.T) {
+	deposit, burn := protocol.Entry{Kind: protocol.Deposit, Amount: 1}, protocol.Entry{Kind: protocol.Burn, Amount: 1}
+	a, b := common.Hash{1}, common.Hash{2}
+	deep, shallow := NewTx(a, 10, 12, 3), NewTx(a, 10, 11, 3)
+	delivered := func(entry protocol.Entry, d Delivery) Facts {
+		d.Entry, d.Tx = entry, Tx{Hash: a}
+		return Facts{Entry: entry, Source: deep, Paused: true, Delivery: &d}
+	}
+	skipped := func(refund Transfer) Facts {
+		return delivered(deposit, Delivery{Outcome: protocol.Refused, Refund: &refund})
+	}
+	void := func(copies ...Copy) Facts { return Facts{MarkedVoid: true, Paused: true, Copies: copies} }
+	type result struct {
+		stage       Stage
+		reason      Reason
+		signatures  uint64
+		destination common.Hash
+		skipped     SkipCause
+		void        Void
+	}
+	var none common.Hash
+	for name, c := range map[string]struct {
+		facts Facts
+		want  result
+	}{
+		"in the mempool":    {Facts{Inclusion: InMempool}, result{stage: Pending, reason: ForBlock}},
+		"orphaned":          {Facts{Inclusion: Orphaned}, result{stage: Reorged, reason: ForBlock}},
+		"reverted":          {Facts{Inclusion: Reverted}, result{stage: Failed}},
+		"signed too early":  {Facts{Source: shallow, Signatures: 3}, result{stage: Confirming, reason: ForDepth}},
+		"short of a quorum": {Facts{Source: deep, Signatures: 2, Obstacle: ForCap}, result{stage: Signing, reason: ForQuorum, signatures: 2}},
+		"signed by all":     {Facts{Source: deep, Signatures: 5}, result{stage: Ready, reason: ForDelivery, signatures: 3}},
+		"over the cap":      {Facts{Source: deep, Signatures: 3, Obstacle: ForCap}, result{stage: Ready, reason: ForCap, signatures: 3}},
+		"paused":            {Facts{Source: shallow, Paused: true}, result{stage: Confirming, reason: ForPause}},
+		"paused for repair": {Facts{Source: deep, Signatures: 3, Paused: true, Obstacle: ForRepair}, result{stage: Ready, reason: ForRepair, signatures: 3}},
+
+		"number taken":             {Facts{Entry: burn, Source: deep, Delivery: &Delivery{}}, result{stage: Signing, reason: ForRepair}},
+		"number taken, old branch": {Facts{Entry: burn, Source: shallow, Delivery: &Delivery{}}, result{stage: Confirming, reason: ForDepth}},
+		"minted":                   {delivered(deposit, Delivery{}), result{Minted, "", 3, a, "", Void{}}},
+		"released":                 {delivered(burn, Delivery{}), result{Released, "", 3, a, "", Void{}}},
+		"parked":                   {delivered(burn, Delivery{Outcome: protocol.Parked}), result{Owed, "", 3, a, "", Void{}}},
+		"debt paid":                {delivered(burn, Delivery{Outcome: protocol.Parked, DebtPayment: &Tx{Hash: b}}), result{Released, "", 3, b, "", Void{}}},
+		"debt voided":              {delivered(burn, Delivery{Outcome: protocol.Parked, DebtVoided: true}), result{Voided, "", 3, a, "", Void{VoidUnknown, none}}},
+		"passed over":              {delivered(burn, Delivery{Outcome: protocol.Voided}), result{Voided, "", 3, a, "", Void{VoidUnknown, none}}},
+
+		"expired":        {delivered(deposit, Delivery{Outcome: protocol.Expired, Refund: &Transfer{Stage: Released}}), result{Refunded, "", 3, a, DeadlinePassed, Void{}}},
+		"refund waiting": {skipped(Transfer{Stage: Ready, Reason: ForToken}), result{Refunding, ForToken, 3, a, RecipientRefused, Void{}}},
+		"refund owed":    {skipped(Transfer{Stage: Owed}), result{Owed, "", 3, a, RecipientRefused, Void{}}},
+		"refund voided":  {skipped(Transfer{Stage: Voided, Void: Void{VoidPaid, b}}), result{Voided, "", 3, a, RecipientRefused, Void{VoidRefunded, b}}},
+
+		"one copy":             {void(Copy{b, protocol.Voided}, Copy{a, protocol.Parked}), result{stage: Voided, void: Void{VoidOwed, a}}},
+		"copies that agree":    {void(Copy{a, protocol.Refused}, Copy{b, protocol.Expired}), result{stage: Voided, void: Void{VoidRefunded, none}}},
+		"copies that disagree": {void(Copy{a, protocol.Credited}, Copy{a, protocol.Expired}), result{stage: Voided, void: Void{VoidUnknown, none}}},
+	} {
+		c.facts.Threshold = 3
+		d := Describe(c.facts)
+		got := result{d.Stage, d.Reason, d.Signatures.Have, none, d.Skipped, d.Void}
+		if d.Destination != nil {
+			got.destination = d.Destination.Hash
+		}
+		if got != c.want {
+			t.Errorf("%s: got %+v, want %+v", name, got, c.want)
+		}
+	}
+}
+
+func TestIDsHaveOneSpelling(t *testing.T) {
+	if id, err := ParseID("payouts/2/17"); err != nil || id != (ID{Direction: protocol.Payouts, Lane: 2, Number: 17}) {
+		t.Errorf("got %v, %v", id, err)
+	}
+	for _, text := range []string{"", "deposits/0", "deposits/3/1", "deposits/-1/1", "deposits/x/1", "deposits/0/0", "deposits/0/01", "burns/0/1"} {
+		if _, err := ParseID(text); err == nil {
+			t.Errorf("%q was taken for an ID", text)
+		}
+	}
+}
+
+func ExampleTransfer_Explain() {
+	t := Transfer{
+		Direction: protocol.Deposits, Stage: Signing, Reason: ForQuorum,
+		Signatures: Progress{Have: 2, Need: 3},
+	}
+	fmt.Println(t.Explain(protocol.Deployment{}))
+	// Output: It is final on Ashgrove, and has 2 of 3 signatures.
+}

@@ -1,0 +1,73 @@
+package transfer
+
+import (
+	"cmp"
+	"math"
+	"time"
+
+	"trestle.example/trestle/protocol"
+)
+
+const (
+	// DefaultLifetime is how long a deposit that names no lifetime may wait before it is refunded.
+	DefaultLifetime = time.Hour
+	// deliveryMargin is the time allowed for relaying a transfer once the caps have room for it.
+	deliveryMargin = 2 * time.Minute
+	// windowHours is the number of clock hours over which the contracts add up the daily cap.
+	windowHours = 25
+)
+
+// Queue is the value that is in flight in one direction, together with the caps of its destination.
+type Queue struct {
+	InFlight           [protocol.Lanes]protocol.Amount
+	DailyCap, BurstCap protocol.Amount
+	Refill             time.Duration // how long the empty burst bucket takes to fill
+	BurstRoom          [protocol.Lanes]protocol.Amount
+	// Hourly is what was spent of the daily cap in this clock hour, and in each of the 24 before it.
+	Hourly [windowHours]protocol.Amount
+	Now    time.Time // the destination's block time
+}
+
+// Wait estimates how long the caps would hold back a transfer that joined a lane now. It is zero if the transfer fits.
+//
+// The lanes share the caps, and a delivery serves the lower lanes first, so their transfers count as ahead too.
+// Wait cannot know about transfers that will be sent later, or that some deposits ahead will expire and spend no daily cap.
+func (q Queue) Wait(lane int, amount protocol.Amount) time.Duration {
+	needed := amount
+	for _, ahead := range q.InFlight[:lane+1] {
+		needed += ahead
+	}
+	short := needed - min(needed, q.BurstRoom[lane])
+	burst := float64(short) / float64(max(q.BurstCap, 1)) * float64(q.Refill)
+	return time.Duration(min(max(burst, q.dailyWait(lane, needed)), math.MaxInt64/2))
+}
+
+// dailyWait returns nanoseconds as a float, because a queue can be longer than a Duration can express.
+func (q Queue) dailyWait(lane int, needed protocol.Amount) float64 {
+	limit := q.DailyCap
+	if lane > 0 {
+		limit -= protocol.Reserve(limit)
+	}
+	// Each full window lets the whole limit through, and leaves the same pattern of spending for the next.
+	windows := (max(needed, 1) - 1) / max(limit, 1)
+	needed -= windows * limit
+
+	var spent protocol.Amount
+	for _, amount := range q.Hourly {
+		spent += amount
+	}
+	hours := 0
+	for ; hours < windowHours && spent+needed > limit; hours++ {
+		spent -= q.Hourly[windowHours-1-hours]
+	}
+	wait := (float64(windows)*windowHours + float64(hours)) * float64(time.Hour)
+	return max(0, wait-float64(q.Now.Sub(q.Now.Truncate(time.Hour))))
+}
+
+// Outlasts reports whether a deposit would be refunded and not minted after such a wait. A zero lifetime is the default.
+func Outlasts(wait, lifetime time.Duration) bool {
+	return wait > 0 && wait+deliveryMargin > cmp.Or(lifetime, DefaultLifetime)
+}
+
+// TagOverrun returns how much of a deposit's lifetime is used up by a finality tag that is so far behind the head.
+func TagOverrun(lag time.Duration) time.Duration { return max(0, lag-protocol.TagAllowance) }

@@ -1,0 +1,46 @@
+package transfer
+
+import (
+	"encoding/json"
+	"os"
+	"testing"
+	"time"
+
+	"trestle.example/trestle/internal/must"
+	"trestle.example/trestle/protocol"
+)
+
+// The SDK's tests read the same cases.
+func TestQueueWait(t *testing.T) {
+	var file struct {
+		DailyCap, BurstCap, Refill, Now int64
+		BurstRoom                       [protocol.Lanes]uint64
+		Cases                           []struct {
+			Name       string
+			InFlight   [protocol.Lanes]uint64
+			SpentByAge map[int]uint64
+			Lane, Wait int
+			Outlasts   bool
+		}
+	}
+	must.NoError(t, json.Unmarshal(must.Get(os.ReadFile("testdata/queues.json")), &file))
+	for _, c := range file.Cases {
+		q := Queue{
+			DailyCap: protocol.Amount(file.DailyCap), BurstCap: protocol.Amount(file.BurstCap),
+			Refill: time.Duration(file.Refill) * time.Second, Now: time.Unix(file.Now, 0),
+		}
+		for lane := range protocol.Lanes {
+			q.InFlight[lane], q.BurstRoom[lane] = protocol.Amount(c.InFlight[lane]), protocol.Amount(file.BurstRoom[lane])
+		}
+		for age, spent := range c.SpentByAge {
+			q.Hourly[age] = protocol.Amount(spent)
+		}
+		q.InFlight[c.Lane] -= 10 // This much of it is the new transfer.
+		if got := q.Wait(c.Lane, 10); got != time.Duration(c.Wait)*time.Second || Outlasts(got, 0) != c.Outlasts {
+			t.Errorf("%s: it waits %s, and outlasts an hour: %t", c.Name, got, Outlasts(got, 0))
+		}
+	}
+	if endless := (Queue{InFlight: [protocol.Lanes]protocol.Amount{1 << 62}, DailyCap: 1, BurstCap: 1}).Wait(0, 1); !Outlasts(endless, 1<<32*time.Second) {
+		t.Errorf("an endless queue waits %s", endless)
+	}
+}
