@@ -181,23 +181,19 @@ func hedgeWithRetry[T any](ctx context.Context, n *Nodes, request func(context.C
 // hedge sends a request to the best node, and then to the next whenever the previous one fails or is slow. It returns
 // the first answer, or the first error if no node answers.
 func hedge[T any](ctx context.Context, n *Nodes, request func(context.Context, *node) (T, error)) (T, error) {
-	type reply struct {
-		answer T
-		err    error
-	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 
 	unasked, _, _ := n.ranked()
-	replies := make(chan reply, len(unasked))
-	var failure reply
+	replies := make(chan reply[T], len(unasked))
+	var failure reply[T]
 	for waiting := 0; len(unasked) > 0 || waiting > 0; {
 		if len(unasked) > 0 {
 			node := unasked[0]
 			unasked, waiting = unasked[1:], waiting+1
 			go func() {
 				answer, err := request(ctx, node)
-				replies <- reply{answer, err}
+				replies <- reply[T]{answer: answer, err: err}
 			}()
 		}
 		select {

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"math/big"
-	"sync/atomic"
 
 	"github.com/ethereum/go-ethereum"
 	"github.com/ethereum/go-ethereum/common"
@@ -31,24 +30,16 @@ func requestOne[T any](ctx context.Context, node *node, method string, args ...a
 }
 
 // HasTransaction reports whether any node has a transaction in a block or in its mempool. Mempools differ between
-// nodes, so the answer is false only if at least half of the nodes say so.
+// nodes, so the answer is false only if more than half of the nodes say so. They may be out of date: a denial that is
+// passed on must come from View.HasTransaction.
 func (n *Nodes) HasTransaction(ctx context.Context, tx common.Hash) (bool, error) {
-	var denials atomic.Int64
-	_, err := hedgeWithRetry(ctx, n, func(ctx context.Context, node *node) (json.RawMessage, error) {
-		found, err := requestOne[json.RawMessage](ctx, node, "eth_getTransactionByHash", tx)
-		if errors.Is(err, ErrNotFound) {
-			denials.Add(1)
-		}
-		return found, err
+	_, err := findOnAny(ctx, n.Members(), func(ctx context.Context, node Client) (json.RawMessage, error) {
+		return Request[json.RawMessage](ctx, node.(member).Nodes, "eth_getTransactionByHash", tx)
 	})
-	switch denied := int(denials.Load()); {
-	case err == nil || 2*denied >= len(n.nodes):
-		return err == nil, nil
-	case errors.Is(err, ErrNotFound):
-		return false, fmt.Errorf("only %d of %d nodes answered, and one of the others may hold it", denied, len(n.nodes))
-	default:
-		return false, err
+	if errors.Is(err, ErrNotFound) {
+		return false, nil
 	}
+	return err == nil, err
 }
 
 // wireHeader trusts the node's block hash instead of computing it, because header fields differ between chains.

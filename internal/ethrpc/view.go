@@ -1,0 +1,451 @@
+package ethrpc
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/ethereum/go-ethereum"
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/types"
+)
+
+// The limits that a zero Freshness stands for.
+const (
+	DefaultMaxAge   = time.Minute
+	DefaultMaxAhead = 30 * time.Second
+)
+
+// catchUpFor is how long a node is given to receive a block that another already has.
+const catchUpFor = time.Second
+
+// Freshness says which blocks can be a ledger's newest. A ledger that is idle looks the same as nodes that are cut off,
+// so on one that makes no empty blocks MaxAge must be longer than its longest idle time.
+type Freshness struct {
+	MaxAge   time.Duration
+	MaxAhead time.Duration    // how far in the future a block may be stamped
+	Now      func() time.Time // time.Now if nil
+}
+
+// Check returns a *CannotTellError if a head is too old, or from the future.
+func (f Freshness) Check(head Header) error {
+	now := time.Now()
+	if f.Now != nil {
+		now = f.Now()
+	}
+	const latest = 1 << 40 // Later times overflow.
+	age := now.Sub(time.Unix(int64(min(head.Time, latest)), 0))
+	if limit := cmp.Or(f.MaxAge, DefaultMaxAge); age > limit {
+		return cannotTell(Stale, "the newest block, %d, is %s old, and the limit is %s: the node may be cut off, the ledger idle, or this clock wrong",
+			head.Number, age.Round(time.Second), limit)
+	}
+	if age < -cmp.Or(f.MaxAhead, DefaultMaxAhead) {
+		return cannotTell(Future, "block %d is stamped %s in the future: the node or this clock is wrong", head.Number, age.Abs().Round(time.Second))
+	}
+	return nil
+}
+
+// Reason says why nothing can be concluded from a ledger's nodes.
+type Reason string
+
+// The reasons.
+const (
+	TooFew Reason = "too_few" // No more than half of the nodes answered.
+	Stale  Reason = "stale"   // The newest block is too old.
+	Future Reason = "future"  // The newest block is stamped in the future.
+	Split  Reason = "split"   // The nodes are on different branches.
+	Moved  Reason = "moved"   // The view's block is no longer on the ledger. A new view may do.
+)
+
+// ErrCannotTell matches every *CannotTellError.
+var ErrCannotTell = errors.New("cannot tell")
+
+// CannotTellError means that the nodes were not shown to be current. It never matches ErrNotFound.
+type CannotTellError struct {
+	Reason Reason
+	Detail string
+}
+
+func (e *CannotTellError) Error() string { return "cannot tell: " + e.Detail }
+
+// Is makes errors.Is match ErrCannotTell.
+func (*CannotTellError) Is(target error) bool { return target == ErrCannotTell }
+
+func cannotTell(reason Reason, format string, args ...any) error {
+	return &CannotTellError{reason, fmt.Sprintf(format, args...)}
+}
+
+// Group is a Client of several nodes. Any other Client counts as one node.
+type Group interface {
+	Client
+	// Members returns a client for each listed node, which asks that node every time.
+	Members() []Client
+}
+
+// View is a ledger as of a block that was shown to be its newest. Every verdict, absence, balance and status must rest
+// on one. As a Client it stands still at that block, and what it reads by number comes from that block's branch.
+type View struct {
+	Client
+	Block Header
+
+	members []Client
+	first   atomic.Int64 // the member to ask first
+}
+
+// Current asks every node for its head. It returns the newest head that is fresh, and on whose branch more than half of
+// the listed nodes are, or else a *CannotTellError. A node that only lags is on the branch.
+func Current(ctx context.Context, ledger Client, fresh Freshness) (*View, error) {
+	members := []Client{ledger}
+	if group, ok := ledger.(Group); ok {
+		members = group.Members()
+	}
+	var (
+		view    *View
+		err     error
+		replies []reply[Header]
+	)
+	askAll(ctx, members, func(ctx context.Context, member Client) (Header, error) { return member.Head(ctx) },
+		func(got reply[Header]) progress {
+			if replies = append(replies, got); got.err != nil && view != nil {
+				return enough
+			}
+			if view, err = elect(ctx, members, replies, fresh); err != nil {
+				return notYet
+			}
+			return enough
+		})
+	if err != nil {
+		return nil, err
+	}
+	view.Client = ledger
+	return view, nil
+}
+
+func elect(ctx context.Context, members []Client, replies []reply[Header], fresh Freshness) (*View, error) {
+	heads := slices.DeleteFunc(slices.Clone(replies), func(r reply[Header]) bool { return r.err != nil })
+	if 2*len(heads) <= len(members) {
+		return nil, tooFew(len(heads), len(members), replies)
+	}
+	slices.SortStableFunc(heads, func(a, b reply[Header]) int { return cmp.Compare(b.answer.Number, a.answer.Number) })
+
+	var (
+		best    *View
+		unfit   error
+		settled = make([]bool, len(heads)) // the heads that are on the branch of best
+		split   = cannotTell(Split, "the nodes are on different branches, and none has more than half of them to itself")
+	)
+	for i, candidate := range heads {
+		if settled[i] {
+			continue
+		}
+		if err := fresh.Check(candidate.answer); err != nil {
+			unfit = cmp.Or(unfit, err)
+			continue
+		}
+		unfit = split
+		ancestors, votes := make([]bool, len(heads)), 0
+		for j, other := range heads {
+			if ancestors[j] = isAncestor(ctx, members[candidate.member], other.answer, candidate.answer); ancestors[j] {
+				votes++
+			}
+		}
+		if 2*votes <= len(members) {
+			continue
+		}
+		if best != nil {
+			return nil, split // Nodes that have not reached the fork count for both sides.
+		}
+		best, settled = &View{Block: candidate.answer, members: members}, ancestors
+		best.first.Store(int64(candidate.member))
+	}
+	if best == nil {
+		return nil, unfit
+	}
+	return best, nil
+}
+
+// isAncestor reports whether a node shows that block is head, or comes before it on its branch.
+func isAncestor(ctx context.Context, node Client, block, head Header) bool {
+	switch {
+	case block.Number >= head.Number:
+		return block.Hash == head.Hash
+	case block.Number+1 == head.Number:
+		return block.Hash == head.Parent
+	}
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	return holds(ctx, node, block) == nil && holds(ctx, node, head) == nil
+}
+
+var errOtherBranch = errors.New("a node has another block at that height")
+
+// holds returns nil if a block is on a node's current branch.
+func holds(ctx context.Context, node Client, block Header) error {
+	found, err := node.HeaderByNumber(ctx, block.Number)
+	if err == nil && found.Hash != block.Hash {
+		return errOtherBranch
+	}
+	return err
+}
+
+func tooFew[T any](answered, listed int, replies []reply[T]) error {
+	var reasons []string
+	for _, got := range replies {
+		if got.err != nil {
+			reasons = append(reasons, got.err.Error())
+		}
+	}
+	return cannotTell(TooFew, "%d of %d nodes answered, and it takes more than half: %s", answered, listed, strings.Join(reasons, "; "))
+}
+
+// Head returns the view's block, however long ago the view was taken.
+func (v *View) Head(context.Context) (Header, error) { return v.Block, nil }
+
+// HeaderByNumber returns a block of the view's branch, or ErrNotFound for one after the view's.
+func (v *View) HeaderByNumber(ctx context.Context, number uint64) (Header, error) {
+	switch {
+	case number > v.Block.Number:
+		return Header{}, ErrNotFound
+	case number == v.Block.Number:
+		return v.Block, nil
+	}
+	return onBranch(ctx, v, func(node Client) (Header, error) { return node.HeaderByNumber(ctx, number) })
+}
+
+// HeaderByTag returns a block of the view's branch, which is the view's own if the tag has passed it since.
+func (v *View) HeaderByTag(ctx context.Context, tag string) (Header, error) {
+	header, err := onBranch(ctx, v, func(node Client) (Header, error) { return node.HeaderByTag(ctx, tag) })
+	if err == nil && header.Number > v.Block.Number {
+		return v.Block, nil
+	}
+	return header, err
+}
+
+// Logs reads a range from a node that is on the view's branch.
+func (v *View) Logs(ctx context.Context, query ethereum.FilterQuery) ([]types.Log, error) {
+	if query.BlockHash != nil {
+		return v.Client.Logs(ctx, query)
+	}
+	return onBranch(ctx, v, func(node Client) ([]types.Log, error) { return node.Logs(ctx, query) })
+}
+
+// Contains reports whether a block is the view's, or one of its ancestors.
+func (v *View) Contains(ctx context.Context, number uint64, hash common.Hash) (bool, error) {
+	switch {
+	case number > v.Block.Number:
+		return false, nil
+	case number+1 == v.Block.Number:
+		return hash == v.Block.Parent, nil
+	}
+	header, err := v.HeaderByNumber(ctx, number)
+	return err == nil && header.Hash == hash, err
+}
+
+// onBranch returns the first answer of a node that holds the view's block.
+func onBranch[T any](ctx context.Context, v *View, read func(Client) (T, error)) (none T, failure error) {
+	first := int(v.first.Load())
+	for i := range v.members {
+		index := (first + i) % len(v.members)
+		node := v.members[index]
+		var missing error
+		if i > 0 {
+			missing = holds(ctx, node, v.Block) // It may catch up during the read, and so pass the check below.
+		}
+		if missing == nil {
+			answer, err := read(node)
+			if err != nil && !errors.Is(err, ErrNotFound) {
+				failure = cmp.Or(failure, err)
+				continue
+			}
+			if missing = holds(ctx, node, v.Block); missing == nil {
+				v.first.Store(int64(index))
+				return answer, err
+			}
+		}
+		if errors.Is(missing, ErrNotFound) || errors.Is(missing, errOtherBranch) {
+			missing = cannotTell(Moved, "block %d, which was the newest, is no longer on the nodes' branch", v.Block.Number)
+		}
+		failure = cmp.Or(failure, missing)
+	}
+	return none, failure
+}
+
+// Receipt returns a transaction's receipt if it is in the view's block or an ancestor. The error is ErrNotFound only if
+// more than half of the listed nodes hold the view's block and know of no such receipt.
+func (v *View) Receipt(ctx context.Context, tx common.Hash) (Receipt, error) {
+	return lookUp(ctx, v, func(ctx context.Context, node Client) (Receipt, error) {
+		receipt, err := node.Receipt(ctx, tx)
+		if err != nil {
+			return Receipt{}, err
+		}
+		contained, err := v.Contains(ctx, receipt.Block, receipt.BlockHash)
+		if err != nil {
+			return Receipt{}, cannotTell(Moved, "block %d could not be read: %v", receipt.Block, err)
+		}
+		if !contained {
+			return Receipt{}, ErrNotFound
+		}
+		return receipt, nil
+	})
+}
+
+// HasTransaction reports whether any node has a transaction in a block or in its mempool. It is false only if more than
+// half of the listed nodes hold the view's block and deny the transaction. Anyone who saw it can still send it again.
+func (v *View) HasTransaction(ctx context.Context, tx common.Hash) (bool, error) {
+	has, err := lookUp(ctx, v, func(ctx context.Context, node Client) (bool, error) {
+		pool, ok := node.(interface {
+			HasTransaction(context.Context, common.Hash) (bool, error)
+		})
+		if !ok {
+			return false, errors.New("the node has no mempool to search")
+		}
+		has, err := pool.HasTransaction(ctx, tx)
+		if err == nil && !has {
+			err = ErrNotFound
+		}
+		return has, err
+	})
+	if errors.Is(err, ErrNotFound) {
+		return false, nil
+	}
+	return has, err
+}
+
+// lookUp is findOnAny, in which a node's ErrNotFound counts only if it held the view's block before it was asked.
+func lookUp[T any](ctx context.Context, v *View, find func(context.Context, Client) (T, error)) (T, error) {
+	return findOnAny(ctx, v.members, func(ctx context.Context, node Client) (T, error) {
+		for deadline := time.Now().Add(catchUpFor); ; {
+			missing := holds(ctx, node, v.Block)
+			answer, err := find(ctx, node)
+			if missing == nil || !errors.Is(err, ErrNotFound) {
+				return answer, err
+			}
+			if len(v.members) == 1 || time.Now().After(deadline) || !pause(ctx, catchUpFor/10) {
+				return answer, fmt.Errorf("a node does not show block %d (%s)", v.Block.Number, missing.Error())
+			}
+		}
+	})
+}
+
+// findOnAny returns what any node finds, or ErrNotFound if more than half of them say so.
+func findOnAny[T any](ctx context.Context, members []Client, find func(context.Context, Client) (T, error)) (found T, _ error) {
+	var (
+		hit      bool
+		denials  int
+		failures []reply[T]
+	)
+	askAll(ctx, members, find, func(got reply[T]) progress {
+		switch {
+		case got.err == nil:
+			found, hit = got.answer, true
+			return done
+		case errors.Is(got.err, ErrNotFound):
+			denials++
+		default:
+			failures = append(failures, got)
+		}
+		if 2*denials > len(members) {
+			return enough
+		}
+		return notYet
+	})
+	switch {
+	case hit:
+		return found, nil
+	case 2*denials > len(members):
+		return found, ErrNotFound
+	default:
+		return found, tooFew(denials, len(members), failures)
+	}
+}
+
+type reply[T any] struct {
+	member int
+	answer T
+	err    error
+}
+
+// progress says what the replies so far are good for.
+type progress int
+
+const (
+	notYet progress = iota // wait for the other nodes
+	enough                 // wait for them only briefly, in case they know better
+	done
+)
+
+// askAll puts a request to every node at once, and passes each reply to take, which it calls at least once.
+func askAll[T any](ctx context.Context, members []Client, request func(context.Context, Client) (T, error), take func(reply[T]) progress) {
+	if len(members) == 1 {
+		answer, err := request(ctx, members[0])
+		take(reply[T]{0, answer, err})
+		return
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	replies, awaited := make(chan reply[T], len(members)), map[int]bool{}
+	for i, node := range members {
+		if one, ok := node.(member); !ok || !one.isDown() {
+			awaited[i] = true
+		}
+		go func() {
+			answer, err := request(ctx, node)
+			replies <- reply[T]{i, answer, err}
+		}()
+	}
+	var grace <-chan time.Time
+	for range members {
+		select {
+		case <-grace:
+			return
+		case got := <-replies:
+			delete(awaited, got.member)
+			switch state := take(got); {
+			case state == done, state == enough && len(awaited) == 0:
+				return
+			case state == notYet:
+				grace = nil
+			case grace == nil:
+				grace = time.After(hedgeAfter)
+			}
+		}
+	}
+}
+
+// member is one of a Nodes' nodes. It has no views of its own, so it never answers from memory.
+type member struct {
+	*Nodes
+	group *Nodes
+}
+
+// Members implements Group.
+func (n *Nodes) Members() []Client {
+	members := make([]Client, len(n.nodes))
+	for i := range n.nodes {
+		members[i] = member{&Nodes{nodes: n.nodes[i : i+1]}, n}
+	}
+	return members
+}
+
+// isDown reports whether Watch has found the node to be out of reach.
+func (m member) isDown() bool {
+	m.group.mu.Lock()
+	defer m.group.mu.Unlock()
+	err := m.group.views[m.nodes[0]].err
+	return err != nil && !errors.Is(err, errNoHeadYet)
+}
+
+// pause waits, and reports false if ctx ended first.
+func pause(ctx context.Context, duration time.Duration) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(duration):
+		return true
+	}
+}
