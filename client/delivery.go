@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/types"
 
 	"trestle.example/trestle/internal/bridge"
 	"trestle.example/trestle/protocol"
@@ -75,18 +76,115 @@ func (s *snapshot) addDebt(ctx context.Context, f *transfer.Facts, delivery brid
 	if err != nil {
 		return err
 	}
-	for _, payment := range slices.Backward(debt.payments) {
-		if payment.BlockNumber > delivery.Block || payment.Index > delivery.Index {
-			f.Delivery.DebtPayment = new(s.destinationTx(payment.TxHash, payment.BlockNumber, f.ID.Lane))
-			return nil
+	var payment *types.Log
+	left := debt.owed // what was owed when the payment was made, or now
+	for i, log := range debt.payments {
+		if isAfter(log.BlockNumber, log.Index, delivery.Block, delivery.Index) {
+			paid, _ := bridge.ParseDebt(&log) // debtSince has parsed it.
+			payment, left = &debt.payments[i], protocol.Amount(-paid.Change)
 		}
 	}
-	// Apart from a payment, only a repair reduces a debt, and a successor's repairs are not in this Vault's state.
-	f.Delivery.DebtVoided = debt.owed < f.Entry.Amount
-	if f.Delivery.DebtVoided && s.inbox.RepairedAt < delivery.Block && s.inbox.InPhase() != bridge.Retired {
+
+	// Apart from a payment, only a repair reduces a debt. It names the creditor and a sum, and not the payouts.
+	strikes, err := s.strikesSince(ctx, f.Entry.Recipient, delivery.Block)
+	if err != nil {
+		return err
+	}
+	var struck protocol.Amount
+	var last transfer.Tx
+	for _, r := range strikes {
+		if isAfter(r.block, r.index, delivery.Block, delivery.Index) && (payment == nil || isAfter(payment.BlockNumber, payment.Index, r.block, r.index)) {
+			if struck += r.amount; r.block > last.Block {
+				last = s.destinationTx(r.tx, r.block, protocol.Lanes-1)
+			}
+		}
+	}
+	voided := left < f.Entry.Amount
+	if voided && struck == 0 {
 		return fmt.Errorf("%s was parked, but is neither owed nor paid: the ledger changed while it was being read; ask again", f.ID)
 	}
+	// Of the payouts that stay delivered, a repair strikes only the refunds of forgeries.
+	if !voided && struck >= f.Entry.Amount && f.Entry.Kind == protocol.Refund {
+		if voided, err = s.refundsForgery(ctx, f); err != nil {
+			return err
+		}
+	}
+	if voided {
+		f.Delivery.DebtVoided, f.Repair = true, last
+	} else if payment != nil {
+		f.Delivery.DebtPayment = new(s.destinationTx(payment.TxHash, payment.BlockNumber, f.ID.Lane))
+	}
 	return nil
+}
+
+func isAfter(block uint64, index uint, otherBlock uint64, otherIndex uint) bool {
+	return block > otherBlock || block == otherBlock && index > otherIndex
+}
+
+// strike is what one repair took off a creditor's debt.
+type strike struct {
+	repair
+	amount protocol.Amount
+}
+
+// strikesSince lists the repairs that have reduced a debt from a block on, in this Vault or in its successors.
+func (s *snapshot) strikesSince(ctx context.Context, creditor common.Address, from uint64) (strikes []strike, _ error) {
+	payers, err := s.debtPayers(ctx)
+	if err != nil {
+		return nil, err
+	}
+	for _, payer := range payers {
+		of := s
+		if payer != s.destination.contract {
+			of = &snapshot{destination: &endpoint{Bridge: s.destination.Bridge, contract: payer}}
+			of.destination.Bridge.Bridge = payer
+			if of.inbox, err = of.destination.Status(ctx, s.head.Hash); err != nil {
+				return nil, err
+			}
+		}
+		for epoch, block := of.inbox.Epoch, of.inbox.RepairedAt; epoch > 0 && block >= from; epoch-- {
+			r, err := of.repairOf(ctx, epoch-1)
+			if err != nil {
+				return nil, err
+			}
+			for _, debt := range r.Struck {
+				if debt.Creditor == creditor {
+					strikes = append(strikes, strike{r, protocol.Amount(debt.Amount.Uint64())})
+				}
+			}
+			block = r.PreviousRepairAt
+		}
+	}
+	return strikes, nil
+}
+
+// refundsForgery reports whether a refund is that of a deposit which the Vault's outbox does not have under that number.
+func (s *snapshot) refundsForgery(ctx context.Context, f *transfer.Facts) (bool, error) {
+	lane, query := f.ID.Lane, filter(s.source.contract)
+	query.Topics = [][]common.Hash{bridge.DeliveryTopics, {{common.HashLength - 1: byte(lane)}}}
+	logs, err := s.source.RPC.Logs(ctx, between(query, f.Source.Block, f.Source.Block))
+	if err != nil {
+		return false, err
+	}
+	events, err := s.source.Decode(logs)
+	if err != nil {
+		return false, err
+	}
+	for _, event := range events {
+		skip, _ := event.Value.(bridge.Delivery)
+		i := slices.IndexFunc(skip.Results, func(r bridge.Result) bool { return r.Outcome.Skipped() && r.Refund == f.ID.Number })
+		if i < 0 {
+			continue
+		}
+		number, tip := skip.First()+uint64(i), s.inbox.Outbox[lane]
+		if number > tip.Count {
+			return true, nil
+		}
+		deposits := laneLog{contract: s.destination.Bridge, lane: lane, event: bridge.QueuedTopic, tip: bridge.TallyOf(tip)}
+		run, err := deposits.find(ctx, number, number)
+		return err == nil && run.Entry(number) != skip.Entry(number), err
+	}
+	return false, fmt.Errorf("block %d has the delivery that sent %s: %w", f.Source.Block, f.ID, errNoLog)
 }
 
 // debtSince reads what a creditor is owed, and its payments from a block on. A debt that has not been paid costs no log

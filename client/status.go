@@ -65,8 +65,8 @@ func (c *Client) statusOn(ctx context.Context, direction protocol.Direction, tx 
 	if err != nil {
 		return nil, err
 	}
-	if included.Status != 1 {
-		return describeUnqueued(transfer.Reverted, direction, s.sourceTx(tx, uint64(included.Block), 0)), nil
+	if included.Status != 1 { // Its amount is not known, so it is held to the deepest lane.
+		return describeUnqueued(transfer.Reverted, direction, s.sourceTx(tx, uint64(included.Block), protocol.Lanes-1)), nil
 	}
 	sentRefunds, err := tr.expect(ctx, direction, included.events)
 	if err != nil {

@@ -6,6 +6,8 @@ import (
 	"math/big"
 	"slices"
 
+	"github.com/ethereum/go-ethereum/common"
+
 	"trestle.example/trestle/contracts/bindings"
 	"trestle.example/trestle/internal/bridge"
 	"trestle.example/trestle/internal/ethrpc"
@@ -21,7 +23,9 @@ const (
 // repair is a Repaired event.
 type repair struct {
 	bridge.Repair
+	tx    common.Hash
 	block uint64
+	index uint // of the log
 }
 
 // repairOf returns the repair that ended an epoch. Each names the block of the one before, so it costs a request for
@@ -38,7 +42,7 @@ func (s *snapshot) repairOf(ctx context.Context, epoch uint64) (repair, error) {
 		}
 		for _, log := range slices.Backward(logs) {
 			if found, err := bridge.ParseRepair(&log); err == nil && found.Epoch+uint64(len(s.repairs))+1 == s.inbox.Epoch {
-				s.repairs = append(s.repairs, repair{found, block})
+				s.repairs = append(s.repairs, repair{found, log.TxHash, block, log.Index})
 			}
 		}
 		if len(s.repairs) == known {
@@ -124,9 +128,36 @@ type rewound struct {
 	transfer.Copy
 }
 
-// addCopies finds the deliveries that carried out an entry before a repair voided it. The entry was void at the given
-// block of the destination.
+// voidedBy returns the repair since which an entry has been void, as of a block. A later one may have marked it again.
+func (s *snapshot) voidedBy(ctx context.Context, id transfer.ID, block uint64) (first transfer.Tx, _ error) {
+	isWord := func(w bindings.IInboxVoidWord) bool {
+		return int(w.Lane) == id.Lane && w.Index == id.Number/marksPerWord
+	}
+	for next := s.inbox.Epoch; next > 0; next-- {
+		r, err := s.repairOf(ctx, next-1)
+		if err != nil {
+			return transfer.Tx{}, err
+		}
+		for _, word := range slices.Backward(r.Voids) {
+			if r.block > block || !isWord(word) {
+				continue
+			}
+			if word.Bits.Bit(int(id.Number%marksPerWord)) == 0 {
+				return first, nil
+			}
+			first = s.destinationTx(r.tx, r.block, protocol.Lanes-1)
+			break
+		}
+	}
+	return first, nil
+}
+
+// addCopies finds the repair that voided an entry, and the deliveries that carried the entry out before that. The entry
+// was void at the given block of the destination.
 func (s *snapshot) addCopies(ctx context.Context, f *transfer.Facts, block uint64) (err error) {
+	if f.Repair, err = s.voidedBy(ctx, f.ID, block); err != nil {
+		return fmt.Errorf("%s is void, but the repair was not found: %w", f.ID, err)
+	}
 	word := voidWord{f.ID.Lane, f.ID.Number / marksPerWord, block}
 	candidates, known := s.rewinds[word]
 	if !known {

@@ -37,6 +37,9 @@ type Facts struct {
 	MarkedVoid bool
 	// Copies are the deliveries of an equal entry that the repair rewound. They are needed only for a void entry.
 	Copies []Copy
+	// Repair is the transaction that voided the entry or its debt. Like a Source that Reverted, it needs the last lane's
+	// confirmations.
+	Repair Tx
 
 	// Signatures counts the signers who agree on a checkpoint that covers the transfer. It is needed once Confirmed.
 	Signatures uint64
@@ -87,18 +90,20 @@ func Describe(f Facts) Transfer {
 		t.Stage, t.Reason = Reorged, ForBlock
 	case f.Inclusion == Reverted:
 		t.Stage = Failed
-	case f.Delivery == nil && f.MarkedVoid:
-		t.Stage, t.Void = Voided, voidOf(f.Copies)
+	case f.Delivery == nil && f.MarkedVoid && f.Confirmed():
+		t.Stage, t.Void, t.Repair = Voided, voidOf(f.Copies), f.Repair
 	case f.Delivery == nil:
 		t.setWaiting(f)
+	// SECURITY: an entry holds no reference, so equal entries need not be one transfer. Until the transfer is confirmed,
+	// the source may be read on a branch that a reorg has replaced, and the inbox may have consumed its twin.
+	case !f.Confirmed():
+		t.Stage, t.Reason = Confirming, ForDepth
 	// SECURITY: a consumed number does not prove a payment. After a forgery or a deep reorg, the inbox may have used
 	// the number for a different entry.
 	case f.Delivery.Entry == f.Entry:
 		t.setDelivered(f)
-	case f.Confirmed():
+	default:
 		t.Stage, t.Reason = Signing, ForRepair
-	default: // The source is probably being read on a branch that a reorg has replaced.
-		t.Stage, t.Reason = Confirming, ForDepth
 	}
 	return t
 }
@@ -126,7 +131,7 @@ func (t *Transfer) setDelivered(f Facts) {
 	case d.Outcome == protocol.Credited:
 		t.Stage = Released
 	case d.Outcome == protocol.Voided:
-		t.Stage, t.Void = Voided, voidOf(f.Copies)
+		t.Stage, t.Void, t.Repair = Voided, voidOf(f.Copies), f.Repair
 	case d.Outcome == protocol.Refused:
 		t.setRefund(RecipientRefused, d.Refund)
 	case d.Outcome == protocol.Expired:
@@ -134,7 +139,7 @@ func (t *Transfer) setDelivered(f Facts) {
 	case d.DebtPayment != nil: // Only Parked remains.
 		t.Stage, t.Destination = Released, d.DebtPayment
 	case d.DebtVoided:
-		t.Stage, t.Void = Voided, Void{Outcome: VoidUnknown}
+		t.Stage, t.Void, t.Repair = Voided, Void{Outcome: VoidUnknown}, f.Repair
 	default:
 		t.Stage = Owed
 	}
@@ -146,7 +151,7 @@ func (t *Transfer) setRefund(cause SkipCause, refund *Transfer) {
 	if refund.Stage == Released {
 		t.Stage = Refunded
 	} else if refund.Ended() {
-		t.Stage, t.Void = refund.Stage, refund.Void
+		t.Stage, t.Void, t.Repair = refund.Stage, refund.Void, refund.Repair
 	}
 	if t.Void.Outcome == VoidPaid || t.Void.Outcome == VoidOwed {
 		t.Void.Outcome = VoidRefunded // The payee of a refund is the deposit's sender.

@@ -20,7 +20,7 @@ func TestDescribe(t *testing.T) {
 	skipped := func(refund Transfer) Facts {
 		return delivered(deposit, Delivery{Outcome: protocol.Refused, Refund: &refund})
 	}
-	void := func(copies ...Copy) Facts { return Facts{MarkedVoid: true, Paused: true, Copies: copies} }
+	void := func(copies ...Copy) Facts { return Facts{Source: deep, MarkedVoid: true, Paused: true, Copies: copies} }
 	type result struct {
 		stage       Stage
 		reason      Reason
@@ -46,6 +46,8 @@ func TestDescribe(t *testing.T) {
 
 		"number taken":             {Facts{Entry: burn, Source: deep, Delivery: &Delivery{}}, result{stage: Signing, reason: ForRepair}},
 		"number taken, old branch": {Facts{Entry: burn, Source: shallow, Delivery: &Delivery{}}, result{stage: Confirming, reason: ForDepth}},
+		"twin delivered":           {Facts{Entry: burn, Source: shallow, Delivery: &Delivery{Entry: burn}}, result{stage: Confirming, reason: ForDepth}},
+		"twin voided":              {Facts{Entry: burn, Source: shallow, MarkedVoid: true}, result{stage: Confirming, reason: ForDepth}},
 		"minted":                   {delivered(deposit, Delivery{}), result{Minted, "", 3, a, "", Void{}}},
 		"released":                 {delivered(burn, Delivery{}), result{Released, "", 3, a, "", Void{}}},
 		"parked":                   {delivered(burn, Delivery{Outcome: protocol.Parked}), result{Owed, "", 3, a, "", Void{}}},
@@ -70,6 +72,30 @@ func TestDescribe(t *testing.T) {
 		}
 		if got != c.want {
 			t.Errorf("%s: got %+v, want %+v", name, got, c.want)
+		}
+	}
+}
+
+func TestAnEndIsFinalOnlyWhenAllThatItRestsOnIsDeep(t *testing.T) {
+	deep, shallow := NewTx(common.Hash{1}, 10, 12, 3), NewTx(common.Hash{1}, 10, 11, 3)
+	for name, c := range map[string]struct {
+		facts Facts
+		final bool
+	}{
+		"released":                      {Facts{Source: deep, Delivery: &Delivery{Tx: deep}}, true},
+		"just released":                 {Facts{Source: deep, Delivery: &Delivery{Tx: shallow}}, false},
+		"its twin was released":         {Facts{Source: shallow, Delivery: &Delivery{Tx: deep}}, false},
+		"failed":                        {Facts{Inclusion: Reverted, Source: deep}, true},
+		"just failed":                   {Facts{Inclusion: Reverted, Source: shallow}, false},
+		"voided":                        {Facts{Source: deep, MarkedVoid: true, Repair: deep}, true},
+		"just voided":                   {Facts{Source: deep, MarkedVoid: true, Repair: shallow}, false},
+		"voided, and just passed over":  {Facts{Source: deep, Repair: deep, Delivery: &Delivery{Tx: shallow, Outcome: protocol.Voided}}, true},
+		"an old debt, just voided":      {Facts{Source: deep, Repair: shallow, Delivery: &Delivery{Tx: deep, Outcome: protocol.Parked, DebtVoided: true}}, false},
+		"an old debt, voided long ago":  {Facts{Source: deep, Repair: deep, Delivery: &Delivery{Tx: deep, Outcome: protocol.Parked, DebtVoided: true}}, true},
+		"voided by a repair not placed": {Facts{Source: deep, MarkedVoid: true}, false},
+	} {
+		if got := Describe(c.facts); got.Final() != c.final {
+			t.Errorf("%s: %s, and final is %t", name, got.Stage, got.Final())
 		}
 	}
 }

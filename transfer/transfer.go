@@ -148,6 +148,8 @@ type Transfer struct {
 	Skipped SkipCause `json:"skipped,omitempty"`
 	Refund  *Transfer `json:"refund,omitempty"`
 	Void    Void      `json:"void,omitzero"` // set if it is Voided
+	// Repair is the transaction that voided it.
+	Repair Tx `json:"repair,omitzero"`
 }
 
 // VoidOutcome is what became of a voided transfer's money.
@@ -174,10 +176,13 @@ func (t Transfer) Ended() bool { return t.Reason == "" }
 // Final reports that the transfer has ended with enough confirmations that no reorg is expected to undo it.
 func (t Transfer) Final() bool {
 	last := t.Leg()
-	if last.Destination == nil {
-		return t.Ended() && last.Source.Confirmations.Reached()
+	switch {
+	case !t.Ended() || !t.Source.Confirmations.Reached() || !last.Source.Confirmations.Reached():
+		return false
+	case last.Stage == Voided: // The repair decides, and not the delivery that later passes over the entry.
+		return last.Repair.Confirmations.Reached()
 	}
-	return t.Ended() && last.Destination.Confirmations.Reached()
+	return last.Destination == nil || last.Destination.Confirmations.Reached()
 }
 
 // Leg returns the refund if there is one, and otherwise the transfer itself.

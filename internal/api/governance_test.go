@@ -123,6 +123,7 @@ func TestAMoveToASuccessorIsShownAndTheSuccessorCanBeIndexed(t *testing.T) {
 	r := startReplica(t)
 	r.Issue(audittest.Dollar.PackBlacklist(carol))
 	r.Send(protocol.Payouts, alice, carol, 3*protocol.Unit)
+	r.Brindle.Pass(1)
 	r.Relay()
 
 	next, settings := r.contracts, audittest.Settings(protocol.Ashgrove, [3]uint32{2, 3, 4})

@@ -33,6 +33,7 @@ func TestATransferIsFoundEveryWay(t *testing.T) {
 	order := bindings.IVaultDeposit{Recipient: bob, Amount: big.NewInt(1 << 24), Ref: ref}
 	r.Must(r.Ashgrove.Mine(evmtest.Tx{From: alice, To: audittest.Deployment.Ashgrove.Bridge, Data: bridge.Endpoint.PackDeposit(order)}))
 	tx := r.Ashgrove.Tip().Hash
+	r.Ashgrove.Pass(1)
 	r.Relay()
 	r.index()
 	for _, path := range []string{
@@ -142,6 +143,7 @@ func TestAReplicaWithAnOldDiskAnswersNothingUntilItHasCaughtUp(t *testing.T) {
 	path := "/v1/transactions/" + old.deposit(alice, bob, 5)
 	old.index()
 	old.store.Close()
+	old.Ashgrove.Pass(1)
 	old.Relay()
 
 	r := newReplica(t, old.World, func(c *Config) { c.DataDir = old.config.DataDir })

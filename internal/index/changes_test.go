@@ -38,7 +38,11 @@ func TestAChangeOfConfirmationsSkipsNoEndAndRepeatsNone(t *testing.T) {
 		change := func(confirmations uint32) {
 			f.Must(f.Execute(protocol.Deposits, bridge.Endpoint.PackSetConfirmations([3]uint32{confirmations, confirmations, confirmations})))
 		}
-		mint := func(dollars protocol.Amount) { f.send(protocol.Deposits, alice, bob, dollars); f.Relay() }
+		mint := func(dollars protocol.Amount) {
+			f.send(protocol.Deposits, alice, bob, dollars)
+			f.Ashgrove.Pass(1)
+			f.Relay()
+		}
 		mint(1)
 		change(10)
 		mint(2)

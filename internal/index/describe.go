@@ -90,6 +90,8 @@ func (s *Snapshot) addDelivery(f *transfer.Facts, t *Transfer, consumed Consumed
 		f.Delivery.DebtVoided = !debt.Paid
 		if debt.Paid {
 			f.Delivery.DebtPayment, t.DeliveredAt = new(s.txAt(debt.Place, consumed.Lane)), Clock(debt.Time)
+		} else {
+			f.Repair = s.txAt(debt.Place, protocol.Lanes-1)
 		}
 	case consumed.Outcome.Skipped():
 		if t.Back, err = s.ByID(transfer.ID{Direction: protocol.Payouts, Lane: consumed.Lane, Number: consumed.Refund}); err != nil {
@@ -111,6 +113,7 @@ func (s *Snapshot) addCopies(f *transfer.Facts, before Pos) (err error) {
 	if _, err := s.scan(selectVoids, []any{inbox, f.ID.Lane, int64(f.ID.Number / 256), before}, &repair, new(common.Hash)); err != nil {
 		return err
 	}
+	f.Repair = s.txAt(Place{Pos: repair}, protocol.Lanes-1)
 	if found, err := s.scan(selectLastDelivery, []any{PosOf(inbox, 0), repair}, &lastDelivery); !found {
 		return err
 	}

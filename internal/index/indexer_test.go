@@ -50,6 +50,7 @@ func TestWhatCouldNotBeCheckedIsNotServedAndIsReadAgain(t *testing.T) {
 		f.Must(f.Govern(protocol.Payouts, bridge.Endpoint.PackPayDebt(carol)))
 		f.send(protocol.Deposits, alice, bob, 1)
 		f.Ashgrove.Pass(5 * stateKept)
+		f.Brindle.Pass(1)
 		f.Must(f.follow(protocol.Brindle))
 
 		indexer := f.indexers[protocol.Ashgrove]

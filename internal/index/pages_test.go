@@ -106,6 +106,8 @@ func TestScaleLargeBlocksAreReadInPages(t *testing.T) {
 			t.Errorf("the stream has %d changes", seen)
 		}
 
+		f.Ashgrove.Pass(1)
+		f.Must(f.follow(protocol.Ashgrove))
 		f.refuse(carol)
 		f.Must(f.follow(protocol.Brindle))
 		fork := f.Brindle.Tip().Number

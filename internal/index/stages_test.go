@@ -63,6 +63,7 @@ func TestARefundThatIsOwedAndThenPaid(t *testing.T) {
 		if got := f.expect(tx, transfer.Refunding, transfer.ForDepth); got.Skipped != transfer.RecipientRefused {
 			t.Errorf("it was skipped for %q", got.Skipped)
 		}
+		f.Brindle.Pass(1)
 		f.Relay()
 		f.expect(tx, transfer.Owed, "")
 
@@ -85,6 +86,7 @@ func TestAnExpiredDepositIsRefunded(t *testing.T) {
 		tx := f.send(protocol.Deposits, alice, bob, 5)
 		f.Brindle.Wait(3601)
 		f.Relay()
+		f.Brindle.Pass(1)
 		if got := f.expect(tx, transfer.Refunded, ""); got.Skipped != transfer.DeadlinePassed {
 			t.Errorf("it was skipped for %q", got.Skipped)
 		}
@@ -168,11 +170,13 @@ func TestAVoidedDebtIsNotPaidByALaterOne(t *testing.T) {
 		f.Issue(audittest.Dollar.PackBlacklist(carol))
 		f.Must(f.Deliver(protocol.Deposits, protocol.Entry{Kind: protocol.Deposit, Sender: carol, Recipient: bob, Amount: 9 * protocol.Unit, Detail: 1 << 39}))
 		refund := f.Brindle.Tip().Hash
+		f.Brindle.Pass(1)
 		f.Relay()
 		f.expect(refund, transfer.Owed, "")
 		f.Repair()
 		f.Resume()
 		burn := f.send(protocol.Payouts, alice, carol, 20)
+		f.Brindle.Pass(1)
 		f.Relay()
 		f.payDebt(carol)
 		f.expect(refund, transfer.Voided, "")
@@ -265,12 +269,14 @@ func TestADeliveryOrADebtsPaymentIsFoundByItsHash(t *testing.T) {
 		f.send(protocol.Deposits, alice, carol, 1)
 		f.send(protocol.Deposits, alice, carol, 2)
 		f.send(protocol.Deposits, alice, bob, 3)
+		f.Ashgrove.Pass(1)
 		forged := protocol.Entry{Kind: protocol.Deposit, Recipient: bob, Amount: 9 * protocol.Unit, Detail: 1 << 39}
 		f.Must(f.Deliver(protocol.Deposits, append(f.Waiting(protocol.Deposits), forged)...))
 		expect(f.Brindle.Tip().Hash, "refunding 1, refunding 2, minted 3")
 
 		f.send(protocol.Payouts, alice, carol, 4)
 		f.send(protocol.Payouts, alice, carol, 5)
+		f.Brindle.Pass(1)
 		f.Relay()
 		expect(f.Ashgrove.Tip().Hash, "refunded 1, refunded 2, owed 4, owed 5")
 		f.payDebt(carol)
