@@ -55,7 +55,8 @@ func (c *Client) Balance(ctx context.Context, address common.Address) (Balance, 
 }
 
 // PayDebt makes the Vault pay a creditor all that it owes it, which works once the dollar's issuer has stopped
-// blocking that address. Anyone may call it, and the payer spends only gas.
+// blocking that address. Anyone may call it, and the payer spends only gas. A debt that is larger than the room under
+// the caps takes several transactions, and the call fails while the caps have no room at all.
 func (c *Client) PayDebt(ctx context.Context, payer Key, creditor common.Address) (Sent, error) {
 	l, asked := c.ashgrove, false
 	head, ours, err := l.transact(ctx, payer, idempotentCall{

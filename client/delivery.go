@@ -69,19 +69,22 @@ func (s *snapshot) findDelivery(ctx context.Context, lane int, number, through, 
 	return run, min(last, run.End.Count), err
 }
 
-// addDebt finds out whether a payout that a delivery parked has been paid or voided since. The Vault pays all that it
-// owes a creditor at once, so the first payment after the delivery includes this payout.
+// addDebt finds out whether a payout that a delivery parked has been paid or voided since. The first payment after the
+// delivery that leaves nothing owed ends this payout. Parts that were paid before it end none.
 func (s *snapshot) addDebt(ctx context.Context, f *transfer.Facts, delivery bridge.Run) error {
 	debt, err := s.debtSince(ctx, f.Entry.Recipient, delivery.Block)
 	if err != nil {
 		return err
 	}
 	var payment *types.Log
-	left := debt.owed // what was owed when the payment was made, or now
+	left := debt.owed // what was owed when the payment was made, or now, with the parts since the delivery
 	for i, log := range debt.payments {
 		if isAfter(log.BlockNumber, log.Index, delivery.Block, delivery.Index) {
 			paid, _ := bridge.ParseDebt(&log) // debtSince has parsed it.
-			payment, left = &debt.payments[i], protocol.Amount(-paid.Change)
+			if paid.Remaining == 0 {
+				payment, left = &debt.payments[i], 0
+			}
+			left += protocol.Amount(-paid.Change)
 		}
 	}
 

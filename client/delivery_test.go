@@ -102,3 +102,22 @@ func TestADebtsStatusDoesNotGrowWithItsAge(t *testing.T) {
 		t.Errorf("the status took %d requests at first, and %d later", young, old)
 	}
 }
+
+func TestAPayoutIsOwedUntilTheLastPartOfItsDebtIsPaid(t *testing.T) {
+	w := audittest.New(t, sender)
+	large := protocol.Entry{Kind: protocol.Burn, Recipient: creditor, Amount: 250_000 * protocol.Unit}
+	small := park(w, 1, false)[0]
+	w.Ashgrove.Wait(60)
+	w.Ashgrove.SetBalance(audittest.Deployment.Ashgrove.Token, audittest.Deployment.Ashgrove.Bridge, uint64(3*large.Amount))
+	w.Must(w.Deliver(protocol.Payouts, large, large))
+	w.LeastBurst(protocol.Payouts)
+	w.Issue(token.PackUnBlacklist(creditor))
+	for part := range 3 {
+		w.Ashgrove.Pass(60)
+		w.Must(w.Govern(protocol.Payouts, vault.PackPayDebt(creditor)))
+		got := must.Get(deliveryOf(t, w, w.End(protocol.Ashgrove), protocol.Ashgrove, 1, small))
+		if got.DebtVoided || (got.DebtPayment != nil) != (part == 2) {
+			t.Fatalf("after part %d of 3: %+v", part+1, got)
+		}
+	}
+}

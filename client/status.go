@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -87,7 +88,7 @@ func (c *Client) statusOn(ctx context.Context, direction protocol.Direction, tx 
 				err = nil // The refund of a forged deposit can be followed, although the deposit has no source.
 			}
 		case bridge.Debt:
-			if value.Paid {
+			if value.Paid && value.Remaining == 0 {
 				found, err = tr.traceDebtPayment(ctx, value, event.Log)
 				paid = append(paid, found...)
 			}
@@ -180,10 +181,23 @@ func (tr *tracer) byID(ctx context.Context, id transfer.ID) (transfer.Transfer, 
 	return tr.trace(ctx, id.Direction, entry)
 }
 
-// traceDebtPayment describes the parked payouts that one DebtPaid event settled. The Vault pays a creditor all at once,
-// so they are the creditor's newest parked payouts, back to where they add up to the amount paid.
+// traceDebtPayment describes the parked payouts that were ended by a payment which left nothing owed. They are the
+// creditor's newest parked payouts, back to where they add up to that payment and the parts that went before it.
 func (tr *tracer) traceDebtPayment(ctx context.Context, debt bridge.Debt, paid *types.Log) (transfers []transfer.Transfer, _ error) {
 	l, left := tr.client.ashgrove, -debt.Change
+	for part := debt; part.Payment > 1 && part.PreviousPaidAt >= l.DeployedAt; {
+		log, err := l.LastPayment(ctx, bridge.Creditor{Address: debt.Creditor, Payments: part.Payment - 1, PaidAt: part.PreviousPaidAt})
+		if errors.Is(err, bridge.ErrBadLogs) { // A predecessor made it, so all that this Vault parked comes after it.
+			left = math.MaxInt64
+			break
+		} else if err != nil {
+			return nil, err
+		}
+		if part, _ = bridge.ParseDebt(&log); part.Remaining == 0 {
+			break
+		}
+		left -= part.Change
+	}
 	query := filter(l.contract, bridge.ParkedTopic, common.Hash{}, common.Hash{}, addressTopic(debt.Creditor))
 	_, err := l.newest(ctx, query, paid.BlockNumber, func(log *types.Log) (bool, error) {
 		parked, err := bridge.ParseDebt(log)

@@ -20,6 +20,7 @@ abstract contract Inbox is Controls, IInbox, ReentrancyGuardTransient {
         EntryRef first;
         uint256 count;
         bytes32[] hashes;
+        bool hasGap;
     }
 
     bytes32 private constant POSITION_TYPE = keccak256("Position(uint64 count,bytes32 hash)");
@@ -133,7 +134,12 @@ abstract contract Inbox is Controls, IInbox, ReentrancyGuardTransient {
         for (uint8 lane; lane < LANES; lane++) {
             consumed += _consume(lane, admitted[lane]);
         }
-        if (consumed == 0) revert NothingDelivered();
+        if (consumed == 0) {
+            for (uint8 lane; lane < LANES; lane++) {
+                if (admitted[lane].hasGap) revert MissingEntries(lane, _cursors[lane].count);
+            }
+            revert NothingDelivered();
+        }
         if (ONE_DELIVERY_PER_BLOCK && consumed < _checkpointSize / 2) _checkNoLaneLeftShort(attestations);
     }
 
@@ -171,7 +177,10 @@ abstract contract Inbox is Controls, IInbox, ReentrancyGuardTransient {
         if (count == 0 || end.count <= start) return;
 
         uint256 fresh = end.count - start;
-        if (fresh > count) revert MissingEntries(lane, start);
+        // SECURITY: anyone can spend the caps ahead of a row of batches, and so stop one lane in the first. If the
+        // later ones reverted over that lane, the others would be held up too, in every block.
+        admitted.hasGap = fresh > count;
+        if (admitted.hasGap) return;
         admitted.first = first.skip(count - fresh);
         // SECURITY: starting from the stored hash keeps an honest batch from papering over a forgery.
         admitted.hashes = Entries.fold(_cursors[lane].hash, admitted.first, fresh);

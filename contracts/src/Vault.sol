@@ -9,6 +9,7 @@ import {SafeCast} from "@openzeppelin/contracts/utils/math/SafeCast.sol";
 import {Endpoint} from "./Endpoint.sol";
 import {IVault} from "./interfaces/IVault.sol";
 import {Authorization, BURN, Config, DEPOSIT, FinalityTag, REFUND} from "./interfaces/Types.sol";
+import {Caps} from "./libraries/Caps.sol";
 import {Entries, EntryRef} from "./libraries/Entries.sol";
 import {TypedData} from "./libraries/TypedData.sol";
 
@@ -20,6 +21,7 @@ interface IReceiveWithAuthorization {
 }
 
 contract Vault is IVault, Endpoint {
+    using Caps for Caps.State;
     using SafeCast for uint256;
     using SafeERC20 for IERC20;
 
@@ -98,12 +100,17 @@ contract Vault is IVault, Endpoint {
     }
 
     function payDebt(address creditor) external whenRunning nonReentrant {
-        uint256 amount = owed(creditor);
-        if (amount == 0) revert NothingOwed(creditor);
+        uint256 whole = owed(creditor);
+        if (whole == 0) revert NothingOwed(creditor);
+        // SECURITY: debts can build up for days, so paying one must spend the caps, or forged ones would leave at once.
+        (uint256 daily, uint256 burst) = _caps.room(_laneOf(whole));
+        uint256 amount = Math.min(whole, Math.min(daily, burst));
+        if (amount == 0) revert CapsSpent();
+        _caps.spend(amount, amount);
 
         _reduceDebt(creditor, amount);
         Owed storage debt = _owed[creditor];
-        emit DebtPaid(creditor, amount, ++debt.payments, debt.paidAt);
+        emit DebtPaid(creditor, amount, debt.amount, ++debt.payments, debt.paidAt);
         debt.paidAt = _blockNumber();
 
         IERC20(token).safeTransfer(creditor, amount);

@@ -9,7 +9,7 @@ import {IMinter} from "../src/interfaces/IMinter.sol";
 import {IVault} from "../src/interfaces/IVault.sol";
 import {Authorization, Config, DEPOSIT, Entry} from "../src/interfaces/Types.sol";
 import {Fixture} from "./support/Fixture.sol";
-import {AtMinter, AtVault} from "./support/OneEnd.sol";
+import {AtMinter} from "./support/OneEnd.sol";
 import {err, vm} from "./support/Vm.sol";
 import {Batch, Wire} from "./support/Wire.sol";
 
@@ -119,19 +119,5 @@ contract AcceptedRisksTest is Fixture {
         address wrong = deployMinter(c);
         govern(vault, abi.encodeCall(IEndpoint.close, wrong));
         vm.assertEq(vault.status().successor, wrong);
-    }
-}
-
-contract AcceptedRisksAtVaultTest is AtVault {
-    function testDebtsFromSeveralDaysAreCollectedAtOnce() public {
-        lowerCaps(2 * MAX_AMOUNT, BURST_CAP);
-        dollar.blacklist(bob);
-        for (uint256 day; day < 3; day++) {
-            submit(end, signed(inLane(2, toBob(1, MAX_AMOUNT))));
-            pass(25 hours);
-        }
-        dollar.unBlacklist(bob);
-        vault.payDebt(bob);
-        vm.assertGt(dollar.balanceOf(bob), end.allowance().limits.daily);
     }
 }

@@ -74,6 +74,20 @@ contract AwkwardTokensTest is AtVault {
         vm.assertEq(vault.owed(bob), CHECKPOINT_SIZE * UNIT);
     }
 
+    /// @dev A checkpoint of them once fitted no transaction, and locked the vault.
+    function testEightyCostlyRefusalsHoldUpNobody() public {
+        awkward.setQuirk(bob, AwkwardToken.Quirk.BurnsAllGas);
+        deliverInParts(signed(inLane(0, bytes.concat(toBob(80, UNIT), entry(mallory, UNIT)))));
+        vm.assertEq(awkward.balanceOf(mallory), UNIT);
+    }
+
+    function testACostlierDollarStillLetsASecondOfPeakOut() public {
+        awkward.setToil(PAYOUT_GAS);
+        deliverInParts(signed(inLane(0, toBob(300, UNIT))));
+        vault.payDebt(bob);
+        vm.assertEq(awkward.balanceOf(bob), 300 * UNIT);
+    }
+
     /// @dev Entries that were only too large together once became a debt, which was itself too large to collect.
     function testATokenThatLimitsOneTransferStillPaysEveryEntry() public {
         awkward.setCeiling(2 * UNIT);
@@ -150,6 +164,16 @@ contract AwkwardTokensTest is AtVault {
             callAs(alice, vault, calls[i % calls.length]);
             vm.assertEq(awkward.hookError(), ReentrancyGuardTransient.ReentrancyGuardReentrantCall.selector);
             vm.revertToState(before);
+        }
+    }
+
+    /// @dev Halves the part until it fits a transaction, less 400,000 gas for its calldata.
+    function deliverInParts(Batch memory batch) private {
+        for (uint32 part = 512; part > 0 && vault.cursors()[0].count < batch.attestations[0].checkpoint[0].count;) {
+            try vault.deliverPart{gas: 2 ** 24 - 400_000}(batch.attestations, batch.runs, part) {}
+            catch {
+                part /= 2;
+            }
         }
     }
 

@@ -43,6 +43,26 @@ contract OverloadTest is Fixture {
         vm.assertGt(dollar.balanceOf(alice), 0); // The excess came back.
     }
 
+    /// @dev Smaller transfers use 70% of the cap. A deposit that never fitted once stopped its lane for good.
+    function testADepositThatNeverFitsIsRefunded() public {
+        callAs(admin, minter, abi.encodeCall(IInbox.lowerCaps, caps(1_000_000e6, 500_000e6)));
+        for (uint256 hour; hour < 25 + 3; hour++) {
+            if (hour == 25) {
+                deposit(alice, bob, MAX_AMOUNT);
+                deposit(mallory, mallory, 25_001e6);
+            }
+            deposit(bob, bob, 25_000e6);
+            deposit(bob, bob, 3_000e6);
+            pass(30 minutes);
+            relay(minter);
+            pass(30 minutes);
+            this.relayWhatFits(minter);
+            this.relayWhatFits(vault);
+        }
+        vm.assertEq(minter.cursors()[2].count, 2);
+        vm.assertEq(dollar.balanceOf(alice), MAX_AMOUNT);
+    }
+
     /// @dev Finding B3. One wallet's round trips can still use up the caps, but each pays its lane's fee twice.
     function testUsingUpTheCapsCostsAFeeForEveryTransfer() public {
         govern(vault, abi.encodeCall(IOutbox.setTerms, terms(UNIT, 1e6)));

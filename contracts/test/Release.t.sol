@@ -172,6 +172,98 @@ contract ReleaseTest is AtVault {
         vault.payDebt(bob);
     }
 
+    /// @dev Three days' forged debts and that day's payouts once left the vault within two minutes.
+    function testForgedDebtsLeaveTheVaultWithinTheDailyCap() public {
+        lowerCaps(1_000_000e6, 500_000e6);
+        dollar.blacklist(mallory);
+        for (uint256 day; day < 3; day++) {
+            forgeTheDaysCap(mallory);
+            pass(25 hours);
+        }
+        dollar.unBlacklist(mallory);
+
+        uint256 before = dollar.balanceOf(address(vault));
+        forgeTheDaysCap(bob);
+        for (uint256 hour; hour < 24; hour++) {
+            try vault.payDebt(mallory) {} catch {}
+            pass(1 hours);
+        }
+        vm.assertLe(before - dollar.balanceOf(address(vault)), 1_000_000e6, "left in a day");
+    }
+
+    function testADebtThatIsLargerThanEitherCapIsPaidInParts() public {
+        lowerCaps(1_000_000e6, 600_000e6);
+        dollar.blacklist(bob);
+        for (uint256 day; day < 2; day++) {
+            forgeTheDaysCap(bob);
+            pass(25 hours);
+        }
+        dollar.unBlacklist(bob);
+
+        vm.expectEmit(address(vault));
+        emit IVault.DebtPaid(bob, 540_000e6, 960_000e6, 1, 0);
+        vault.payDebt(bob);
+        vm.expectRevert(err(IVault.CapsSpent.selector));
+        vault.payDebt(bob);
+        vm.assertEq(room(vault, 0), 60_000e6); // Remittances keep their tenth.
+
+        uint24[3] memory left = [600_000, 60_000, 0];
+        for (uint256 i; i < left.length; i++) {
+            pass(i == 1 ? 25 hours : 40);
+            vault.payDebt(bob);
+            vm.assertEq(vault.owed(bob), uint256(left[i]) * UNIT);
+        }
+        vm.assertEq(dollar.balanceOf(bob), 6 * MAX_AMOUNT);
+    }
+
+    function testASmallDebtMayUseTheTenthThatIsKeptForRemittances() public {
+        oweBob(1);
+        dollar.unBlacklist(bob);
+        lowerCaps(DAILY_CAP, 277_778e6);
+        pass(40);
+        submit(vault, signed(inLane(2, entry(alice, MAX_AMOUNT))));
+        vault.payDebt(bob);
+        vm.assertEq(vault.owed(bob), 0);
+    }
+
+    /// @dev The rival has no key. It brings the capped lane up to date, and then has the cap stop it again.
+    function testARivalCannotVoidAnHonestBatchThatLeavesALaneOut() public {
+        lowerCaps(DAILY_CAP, 1_000_000e6);
+        // Checkpoint n has n remittances and 3 + n whales. The cap lets three whales through, and then one a block.
+        Batch[13] memory upTo;
+        for (uint256 n = 1; n < upTo.length; n++) {
+            upTo[n] = signed([toBob(n, UNIT), "", toBob(3 + n, MAX_AMOUNT)]);
+        }
+        submit(end, upTo[1]);
+        Batch memory honest = upTo[12];
+        honest.runs[2].entries = "";
+
+        pass(10);
+        submit(end, upTo[1]);
+        submit(end, honest);
+        assertCounts(12, 0, 4);
+    }
+
+    /// @dev The rival spends the bucket on whales, so that the cap stops lane 1 in the first of two honest batches.
+    function testARivalCannotVoidTheLaterBatchesOfABlockBySpendingTheCaps() public {
+        lowerCaps(DAILY_CAP, 1_000_000e6);
+        Batch memory first = signed([toBob(5, UNIT), toBob(10, 25_000e6), ""]);
+        Batch memory second = signed([toBob(10, UNIT), toBob(20, 25_000e6), ""]);
+        (second.runs[0].entries, second.runs[1].entries) = (toBob(5, UNIT), toBob(10, 25_000e6));
+
+        submit(end, laneCheckpoint(2, toBob(3, MAX_AMOUNT)));
+        submit(end, first);
+        submit(end, second);
+        assertCounts(10, 5, 3);
+    }
+
+    function forgeTheDaysCap(address recipient) private {
+        for (uint256 i; i < 3; i++) {
+            pass(40);
+            submit(end, signed(inLane(2, entry(recipient, MAX_AMOUNT))));
+        }
+    }
+
     function testDebtsWaitOutAPause() public {
         oweBob(1);
         dollar.unBlacklist(bob);

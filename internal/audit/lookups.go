@@ -281,7 +281,7 @@ func (d debtLogs) changes(pages iter.Seq2[ethrpc.Page, error], backward bool) it
 		for log := range d.logs(protocol.Ashgrove, pages, backward) {
 			debt, err := bridge.ParseDebt(&log)
 			change := history.DebtChange{
-				Creditor: debt.Creditor, Amount: protocol.Amount(max(debt.Change, -debt.Change)), Paid: debt.Paid,
+				Creditor: debt.Creditor, Amount: protocol.Amount(max(debt.Change, -debt.Change)), Paid: debt.Paid, InPart: debt.Remaining > 0,
 				Lane: debt.Lane, Number: debt.Number, Place: placeOf(log),
 			}
 			if !d.ok(protocol.Ashgrove, err) || !yield(change) {

@@ -168,11 +168,17 @@ func (s *Snapshot) confirmDebts(l *lookups) {
 	for _, debt := range s.Reconciliation.ForgedDebts {
 		since := s.Reconciliation.ForgedSince[debt.Creditor]
 		creditor, err := vault.Creditor(l.ctx, s.Ledgers[protocol.Ashgrove].Head.Hash, debt.Creditor)
+		for part := 0; part < since.Parts && err == nil; part++ {
+			var log types.Log
+			log, err = vault.LastPayment(l.ctx, creditor)
+			paid, _ := bridge.ParseDebt(&log) // LastPayment has parsed it.
+			creditor.Payments, creditor.PaidAt = creditor.Payments-1, paid.PreviousPaidAt
+		}
 		payment := types.Log{BlockNumber: creditor.PaidAt}
-		if creditor.PaidAt == since.Block {
+		if err == nil && creditor.PaidAt == since.Block {
 			payment, err = vault.LastPayment(l.ctx, creditor)
 		}
-		if err == nil && (placeOf(payment).Compare(since) > 0 || int64(creditor.Owed) < debt.Amount.Int64()) {
+		if err == nil && (placeOf(payment).Compare(since.Place) > 0 || int64(creditor.Owed) < debt.Amount.Int64()) {
 			err = fmt.Errorf("%w: they show a larger debt to %s", bridge.ErrBadLogs, debt.Creditor)
 		}
 		if !l.ok(protocol.Ashgrove, err) {

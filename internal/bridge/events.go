@@ -186,6 +186,8 @@ type Debt struct {
 	// Change is positive when a payout was parked. It is negative when the debt was paid or a repair voided it.
 	Change int64
 	Paid   bool
+	// Remaining is what the caps left unpaid. Only a payment that leaves nothing ends the creditor's parked payouts.
+	Remaining protocol.Amount
 	// Payment is the number of a payment to this creditor, and PreviousPaidAt is the block of the one before it.
 	Payment, PreviousPaidAt uint64
 	// Lane and Number identify the payout that was parked.
@@ -203,7 +205,10 @@ func ParseDebt(log *types.Log) (Debt, error) {
 		}
 	case log.Topics[0] == DebtPaidTopic:
 		if e, err := Endpoint.UnpackDebtPaidEvent(log); err == nil {
-			return Debt{Creditor: e.Creditor, Change: -e.Amount.Int64(), Paid: true, Payment: e.Payment.Uint64(), PreviousPaidAt: e.PreviousPaidAt}, nil
+			return Debt{
+				Creditor: e.Creditor, Change: -e.Amount.Int64(), Paid: true, Remaining: protocol.Amount(e.Remaining.Uint64()),
+				Payment: e.Payment.Uint64(), PreviousPaidAt: e.PreviousPaidAt,
+			}, nil
 		}
 	default:
 		if e, err := Endpoint.UnpackDebtVoidedEvent(log); err == nil {

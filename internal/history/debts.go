@@ -17,6 +17,12 @@ type payoutID struct {
 	epoch, number uint64
 }
 
+// DebtStart is where the oldest payout of a forged debt was parked.
+type DebtStart struct {
+	Place
+	Parts int // how many parts of the debt have been paid since
+}
+
 // forgedPayouts returns the parked payouts that were due to nobody.
 func forgedPayouts(vault *InboxResult) map[payoutID]DebtChange {
 	forged := map[payoutID]DebtChange{}
@@ -35,7 +41,7 @@ func forgedPayouts(vault *InboxResult) map[payoutID]DebtChange {
 // as an ordinary loss. Payments are looked up only for the blocks in which a forged debt stood.
 func (h *History) balanceDebts(
 	forged map[payoutID]DebtChange, epoch, head uint64,
-) (standing map[common.Address]protocol.Amount, since map[common.Address]Place, overStruck []DebtChange) {
+) (standing map[common.Address]protocol.Amount, since map[common.Address]DebtStart, overStruck []DebtChange) {
 	type step struct {
 		DebtChange
 		repair *Repair
@@ -49,7 +55,7 @@ func (h *History) balanceDebts(
 	}
 	slices.SortFunc(steps, func(a, b step) int { return a.Compare(b.Place) })
 
-	standing, since = map[common.Address]protocol.Amount{}, map[common.Address]Place{}
+	standing, since = map[common.Address]protocol.Amount{}, map[common.Address]DebtStart{}
 	var (
 		previous Place
 		unread   uint64 // the first block whose payments have not been looked up
@@ -60,15 +66,21 @@ func (h *History) balanceDebts(
 			payments, unread = slices.AppendSeq(payments, h.Debts.Payments(max(unread, previous.Block), s.Block)), s.Block+1
 		}
 		for ; len(payments) > 0 && payments[0].Compare(s.Place) < 0; payments = payments[1:] {
-			if payments[0].Compare(previous) > 0 {
-				delete(standing, payments[0].Creditor)
+			switch paid := payments[0]; {
+			case paid.Compare(previous) <= 0:
+			case paid.InPart && paid.Amount < standing[paid.Creditor]:
+				// SECURITY: a part goes to the forged payouts first, so that voiding the rest takes nothing from a true one.
+				standing[paid.Creditor] -= paid.Amount
+				since[paid.Creditor] = DebtStart{since[paid.Creditor].Place, since[paid.Creditor].Parts + 1}
+			default:
+				delete(standing, paid.Creditor)
 			}
 		}
 		previous = s.Place
 
 		if s.repair == nil {
 			if standing[s.Creditor] == 0 {
-				since[s.Creditor] = s.Place
+				since[s.Creditor] = DebtStart{Place: s.Place}
 			}
 			standing[s.Creditor] += s.Amount
 			continue
@@ -85,7 +97,7 @@ func (h *History) balanceDebts(
 			}
 		}
 	}
-	maps.DeleteFunc(since, func(creditor common.Address, _ Place) bool { return standing[creditor] == 0 })
+	maps.DeleteFunc(since, func(creditor common.Address, _ DebtStart) bool { return standing[creditor] == 0 })
 	return standing, since, overStruck
 }
 
@@ -104,7 +116,7 @@ func (h *History) cancel(overStruck []DebtChange, forged map[payoutID]DebtChange
 			if !change.Paid && change.Amount <= missing.Amount && forged[id].Amount == 0 && cancelled[id].Amount == 0 {
 				cancelled[id], missing.Amount = change, missing.Amount-change.Amount
 			}
-			if change.Paid || missing.Amount == 0 {
+			if change.Paid && !change.InPart || missing.Amount == 0 {
 				break
 			}
 		}

@@ -102,12 +102,13 @@ type Consumed struct {
 	Place
 }
 
-// DebtChange is a parked payout, or the payment of all that a creditor was owed.
+// DebtChange is a parked payout, or the payment of a debt.
 type DebtChange struct {
 	Creditor common.Address
 	Amount   protocol.Amount
 	Paid     bool
-	Lane     int // Lane and Number identify a parked payout.
+	InPart   bool // The caps left some of the debt unpaid.
+	Lane     int  // Lane and Number identify a parked payout.
 	Number   uint64
 	Place
 }

@@ -17,7 +17,7 @@ type Reconciliation struct {
 	// ForgedDebts are the unpaid parts of parked payouts that were due to nobody, sorted by creditor.
 	ForgedDebts []bindings.IVaultDebt
 	// ForgedSince is where the oldest payout of each forged debt was parked.
-	ForgedSince map[common.Address]Place
+	ForgedSince map[common.Address]DebtStart
 	// StruckDebts are sums that a wrong repair took off true debts. No set of whole payouts adds up to them, so delivering
 	// payouts again cannot restore them.
 	StruckDebts []bindings.IVaultDebt

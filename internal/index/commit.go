@@ -41,8 +41,10 @@ var (
 	// A transaction that is back in a block is no longer an orphan.
 	deleteReturned = prepare("DELETE FROM orphaned WHERE tx IN (SELECT tx FROM sent WHERE pos >= $1 AND pos < $2)")
 
-	selectOwed = prepare("SELECT CAST(SUM(change) AS BIGINT) FROM debts WHERE creditor = $1 AND pos <= $2")
-	// The Vault pays all of a creditor's debt at once. When a repair voids part of a debt, the event does not say which payouts
+	// selectOwed includes the parts that have been paid since the oldest payout that has not ended.
+	selectOwed = prepare(`SELECT CAST(SUM(change) AS BIGINT) FROM debts WHERE creditor = $1 AND pos <= $2 AND NOT (paid AND pos >
+		(SELECT COALESCE(MIN(pos), $2) FROM consumed WHERE recipient = $1 AND outcome = 1 AND settled = 0))`)
+	// A payment that leaves nothing owed ends all of a creditor's payouts. When a repair voids part of a debt, the event does not say which payouts
 	// that was. Like the client, the index picks the payouts that are larger than the remaining debt.
 	settleParked = prepare("UPDATE consumed SET settled = $2 WHERE recipient = $1 AND pos < $2 AND outcome = 1 AND settled = 0 AND amount > $3")
 )
@@ -183,7 +185,7 @@ func (t *session) addFacts(side protocol.Side, facts Facts) error {
 		}
 	}
 	for _, debt := range facts.Debts {
-		if debt.Change >= 0 {
+		if debt.Change >= 0 || debt.InPart {
 			continue
 		}
 		var remaining int64

@@ -81,6 +81,22 @@ func TestARefundThatIsOwedAndThenPaid(t *testing.T) {
 	})
 }
 
+func TestAPayoutIsOwedUntilTheLastPartOfItsDebtIsPaid(t *testing.T) {
+	each(t, func(t *testing.T, f *fixture) {
+		f.Issue(audittest.Dollar.PackBlacklist(carol))
+		tx := f.send(protocol.Payouts, alice, carol, 250_000)
+		f.send(protocol.Payouts, alice, carol, 100_000)
+		f.Brindle.Pass(4)
+		f.Relay()
+		f.LeastBurst(protocol.Payouts)
+		for _, stage := range []transfer.Stage{transfer.Owed, transfer.Released} {
+			f.Ashgrove.Pass(60)
+			f.payDebt(carol)
+			f.expect(tx, stage, "")
+		}
+	})
+}
+
 func TestAnExpiredDepositIsRefunded(t *testing.T) {
 	each(t, func(t *testing.T, f *fixture) {
 		tx := f.send(protocol.Deposits, alice, bob, 5)

@@ -111,6 +111,31 @@ func TestOnlyTheUnpaidForgedPartOfADebtIsVoided(t *testing.T) {
 	wantBalance(t, w, protocol.Deposits, bob, 4*ten)
 }
 
+func TestAPartOfADebtThatWasPaidIsNotVoidedAgain(t *testing.T) {
+	w := audittest.New(t, alice)
+	const large = 250_000 * protocol.Unit
+	forged := protocol.Entry{Kind: protocol.Burn, Sender: mallory, Recipient: bob, Amount: large}
+	payDebt := func() {
+		w.Ashgrove.Pass(60)
+		w.Must(w.Govern(protocol.Payouts, bridge.Endpoint.PackPayDebt(bob)))
+	}
+	w.Issue(audittest.Dollar.PackBlacklist(bob))
+	w.Send(protocol.Payouts, alice, bob, ten)
+	w.Relay()
+	w.Must(w.Deliver(protocol.Payouts, forged, forged))
+	w.LeastBurst(protocol.Payouts)
+	w.Issue(audittest.Dollar.PackUnBlacklist(bob))
+	payDebt()
+
+	const part = large + protocol.Unit/5 // nine tenths of the bucket
+	if plan := w.Plan(); plan.Shortfall != part {
+		t.Errorf("the shortfall is %s, want only the part that was paid", plan.Shortfall)
+	}
+	finish(t, w)
+	payDebt()
+	wantBalance(t, w, protocol.Deposits, bob, part+ten)
+}
+
 // A refund is parked, and voided as a second copy of a deposit that was minted. Then a reorg undoes the mint.
 func TestAVoidedDebtSettlesNothing(t *testing.T) {
 	w := audittest.New(t, alice)

@@ -99,6 +99,7 @@ func (in *inspection) transaction(e *events) error {
 	in.addDelivered(e, unclaimed, refunds)
 	for _, d := range e.paidDebts {
 		in.addDebt(d.creditor, -d.amount)
+		in.spent += d.amount
 		if !unclaimed.take(move{in.reserve(), d.creditor, d.amount}) {
 			in.report(Missing, fmt.Sprintf("a debt of %s to %s was struck off unpaid", dollars(d.amount), d.creditor), e.tx)
 		}
@@ -249,7 +250,7 @@ func (in *inspection) moveCursor(lane int, to uint64) {
 }
 
 // checkCaps holds the inbox to P4 rather than to the contract's arithmetic. All that it consumes, void entries aside,
-// comes out of a bucket that refills evenly. All of that except the deposits that it refunds because they have expired
+// and every debt that it pays, comes out of a bucket that refills evenly. All of that except the deposits that it refunds because they have expired
 // stays within the daily cap in any 24 hours.
 func (in *inspection) checkCaps() {
 	before := in.parent

@@ -19,7 +19,8 @@ interface IInbox {
 
     /// @notice One lane's part of a delivery.
     /// @param attestation The index of the attestation at whose checkpoint `entries` end.
-    /// @param entries Packed entries. They may start before the cursor, but not after it. Empty leaves the lane out.
+    /// @param entries Packed entries. They may start before the cursor. Empty leaves the lane out, and so do entries
+    /// that start after the cursor.
     /// An entry that has the same kind, sender and detail as the one before it may be written short, in 27 bytes:
     /// `0xff`, its recipient and its amount. It is still hashed and logged in full.
     struct Run {
@@ -93,7 +94,7 @@ interface IInbox {
     ///  2. Every entry spends both caps, whatever becomes of it, and one that does not fit stops its lane.
     ///     The exceptions are a void entry, which spends neither, and an expired deposit, which spends only the
     ///     burst cap.
-    ///  3. A delivery that consumes nothing reverts.
+    ///  3. A delivery that consumes nothing reverts, with `MissingEntries` if one of its runs starts after the cursor.
     ///  4. Where there is one delivery a block, a small delivery must not waste the block. If it consumes fewer than
     ///     `checkpointSize / 2` entries, it must bring every lane to every checkpoint that it presents, except a lane
     ///     whose caps are left without room for the lane's largest transfer.

@@ -14,7 +14,8 @@ import {Authorization} from "./Types.sol";
 /// never lower a balance unasked. It may refuse any recipient, pause, or block the vault.
 interface IVault {
     /// @param recipient Who is credited on Brindle.
-    /// @param lifetime The seconds after which an undelivered deposit is refunded instead.
+    /// @param lifetime The seconds after which an undelivered deposit is no longer minted. It is refunded instead,
+    /// as soon as the Vault's caps have room.
     /// Zero means an hour; otherwise at least 15 minutes. A Vault with a finality tag adds two hours to either.
     /// @param ref The sender's idempotency key. `IReferences` says when it is checked.
     struct Deposit {
@@ -40,9 +41,10 @@ interface IVault {
 
     /// @notice The token refused a payout's recipient, to whom the amount is now owed.
     event Parked(uint8 indexed lane, uint64 indexed chunk, address indexed creditor, uint64 number, uint256 amount);
+    /// @param remaining What the caps left unpaid. A parked payout has ended at the first payment that leaves nothing.
     /// @param payment The number of this payment to the creditor, counting from 1.
     /// @param previousPaidAt The block of the payment before it, or zero.
-    event DebtPaid(address indexed creditor, uint256 amount, uint56 payment, uint64 previousPaidAt);
+    event DebtPaid(address indexed creditor, uint256 amount, uint128 remaining, uint56 payment, uint64 previousPaidAt);
     event DebtVoided(address indexed creditor, uint256 amount);
     event PayoutRulesSet(PayoutRules rules);
 
@@ -53,6 +55,7 @@ interface IVault {
     error VaultCannotPay();
     error TooLittleBacking(uint256 balance, uint256 needed);
     error NothingOwed(address creditor);
+    error CapsSpent();
 
     /// @notice Locks the caller's dollars, by allowance.
     function deposit(Deposit calldata order) external payable;
@@ -74,7 +77,8 @@ interface IVault {
     /// checkpoint. It lets a checkpoint be delivered in parts when gas has become too costly for one transaction.
     function deliverPart(IInbox.Attestation[] calldata attestations, IInbox.Run[3] calldata runs, uint32 limit) external;
 
-    /// @notice Pays `creditor` all that is owed to it, with no limit on the token's gas.
+    /// @notice Pays `creditor` as much of its debt as the caps have room for, with no limit on the token's gas. The
+    /// payment spends both caps, as a payout of the whole debt's size would, although parking spent them already.
     /// Anyone may call it, unless the bridge is paused.
     function payDebt(address creditor) external;
 

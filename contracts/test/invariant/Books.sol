@@ -2,6 +2,7 @@
 pragma solidity ^0.8.30;
 
 import {IERC20} from "@openzeppelin/contracts/token/ERC20/IERC20.sol";
+import {Math} from "@openzeppelin/contracts/utils/math/Math.sol";
 import {IInbox} from "../../src/interfaces/IInbox.sol";
 import {IMinter} from "../../src/interfaces/IMinter.sol";
 import {IOutbox} from "../../src/interfaces/IOutbox.sol";
@@ -172,10 +173,14 @@ abstract contract Books is Fixture {
             return;
         }
 
-        if (amount != debt[to]) breach[2] = "P2: a creditor was paid something other than its debt";
-        (debt[to], forgedDebt[to]) = (0, 0);
+        uint8 lane = Wire.laneOf(debt[to]);
+        if (amount > debt[to] || (amount < debt[to] && room(vault, lane) > 0)) {
+            breach[2] = "P2: a creditor was paid something other than what the caps allow of its debt";
+        }
+        (debt[to], forgedDebt[to]) = (Math.saturatingSub(debt[to], amount), Math.saturatingSub(forgedDebt[to], amount));
         debtPayments[to]++;
-        reached["debt paid"]++;
+        reached[debt[to] == 0 ? "debt paid" : "debt paid in part"]++;
+        bookSpend(vault, lane, amount, false);
     }
 
     function bookDelivered(Vm.Log memory log) private {
@@ -217,7 +222,7 @@ abstract contract Books is Fixture {
         uncredited |= bitOf(number);
         bool expired = vm.getBlockTimestamp() > transfers[lastRefund].deadline;
         if (transfers[lastRefund].tampered) expired = reason == IMinter.SkipReason.Expired;
-        bookSpend(minter, lastRefund, expired);
+        bookSpend(minter, Wire.laneOf(lastRefund), lastRefund, expired);
     }
 
     function bookMint(address to, uint256 amount) private {
@@ -227,7 +232,7 @@ abstract contract Books is Fixture {
         if (!transfer.tampered && mustSkip(transfer)) breach[1] = "P1: an expired or refused deposit was minted";
         if (transfer.forged) loot += amount;
         reached[transfer.forged ? "forged mint" : "mint"]++;
-        bookSpend(minter, amount, false);
+        bookSpend(minter, Wire.laneOf(amount), amount, false);
     }
 
     function bookPayout(address to, uint256 amount) private {
@@ -240,7 +245,7 @@ abstract contract Books is Fixture {
         }
         if (transfer.forged) loot += amount;
         reached[transfer.forged ? "forged payout" : transfer.kind == BURN ? "release" : "refund"]++;
-        bookSpend(vault, amount, false);
+        bookSpend(vault, Wire.laneOf(amount), amount, false);
     }
 
     function bookParked(address creditor, uint256 amount) private {
@@ -254,11 +259,11 @@ abstract contract Books is Fixture {
     }
 
     /// @dev Checks the caps exactly, with no buckets: a best window always ends at some spend.
-    function bookSpend(Endpoint end, uint256 amount, bool expired) private {
+    function bookSpend(Endpoint end, uint8 lane, uint256 amount, bool expired) private {
         uint256 time = vm.getBlockTimestamp();
         Spend[] storage list = spends[end];
         list.push(Spend(uint64(time), uint64(amount), expired));
-        uint256 tenths = Wire.laneOf(amount) == 0 ? 10 : 9;
+        uint256 tenths = lane == 0 ? 10 : 9;
 
         uint256 sum;
         for (uint256 i = list.length; i > 0 && list[i - 1].time + 1 days >= time; i--) {

@@ -23,6 +23,7 @@ abstract contract Coordinators is Users {
         uint256 dailySpent;
         uint256 burstSpent;
         uint256 consumed;
+        bool hasGap;
     }
 
     /// @dev Stands in a forecast for the block in which the delivery will land.
@@ -189,6 +190,7 @@ abstract contract Coordinators is Users {
         }
         if (result.refusal != 0) return result;
         if (payoutsStopped && result.burstSpent > 0) result.refusal = IVault.VaultCannotPay.selector;
+        else if (result.consumed == 0 && result.hasGap) result.refusal = IInbox.MissingEntries.selector;
         else if (result.consumed == 0) result.refusal = IInbox.NothingDelivered.selector;
         else if (!isVault(to) && wastesTheBlock(to, batch, result)) result.refusal = IInbox.LaneLeftShort.selector;
     }
@@ -215,7 +217,10 @@ abstract contract Coordinators is Users {
         returns (bytes4 refusal)
     {
         Tally memory cursor = result.cursors[lane];
-        if (end.count - cursor.count > Wire.count(run)) return IInbox.MissingEntries.selector;
+        if (end.count - cursor.count > Wire.count(run)) {
+            result.hasGap = true;
+            return 0;
+        }
         run = Wire.slice(run, Wire.count(run) - (end.count - cursor.count), Wire.count(run));
         if (Wire.fold(Position(cursor.count, cursor.hash), run).hash != end.hash) return IInbox.HashMismatch.selector;
 

@@ -107,6 +107,10 @@ abstract contract Promises is Thief {
         drain();
         for (uint256 i; i < USERS; i++) {
             unblockAndPay(user(i));
+            for (uint256 day; debt[user(i)] > 0 && day < 100; day++) {
+                pass(25 hours);
+                unblockAndPay(user(i));
+            }
         }
         vm.assertEq(vault.totalOwed(), 0, "debts remain");
         assertAllPromises();
@@ -135,6 +139,7 @@ abstract contract Promises is Thief {
             ]
         );
         vm.assertTrue(reached["moved with debts"] > 0, "never reached: moved with debts");
+        vm.assertTrue(reached["debt paid in part"] > 0, "never reached: debt paid in part");
         assertReached(["combined payout", "combined payout refused", "part", "short mints", "short payouts"]);
         if (stolenKeys() < 3) return;
         assertReached(["forged mint", "forged skip", "forged payout", "forged debt", "mixed batch"]);

@@ -242,3 +242,10 @@ func (w *World) Resume() {
 		w.Must(w.Govern(direction, bridge.Endpoint.PackResume(w.Status(direction.Destination()).LastPause.Id)))
 	}
 }
+
+// LeastBurst lowers an inbox's burst cap until the largest transfer only just fits.
+func (w *World) LeastBurst(direction protocol.Direction) {
+	limits := w.Status(direction.Destination()).Allowance.Limits
+	limits.Burst = uint64(277_778 * protocol.Unit)
+	w.Must(w.Govern(direction, bridge.Endpoint.PackLowerCaps(limits)))
+}

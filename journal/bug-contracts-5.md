@@ -1,0 +1,21 @@
+Status: fixed
+Test: scripts/forge test --match-test 'testForgedDebtsLeaveTheVaultWithinTheDailyCap|testADebtThatIsLargerThanEitherCapIsPaidInParts'
+
+# Forged debts took three daily caps out of the Vault at once
+
+**How it showed.** Under a daily cap of 1,000,000, three keys forged payouts to a blocked account for three days. Once the account was unblocked,
+3,000,000 left the Vault in two minutes.
+
+**Cause.** A debt spent the caps when it was recorded, and `payDebt` spent none.
+
+**Fix.** `payDebt` pays as much as the caps have room for, and spends that. All or nothing would have stranded any debt above the burst cap.
+`DebtPaid` says what remains. The client and the index call a payout paid only at the payment that leaves nothing. A repair counts a part against
+forged payouts first, so that voiding the rest takes nothing from a true one. The invariants and the lab's checker count payments of debts against the caps.
+
+**Test.** Both tests fail with `payDebt` as it was. Two planted bugs show that the invariants notice a payment that spends no cap, or ignores it.
+`TestAPayoutIsOwedUntilTheLastPartOfItsDebtIsPaid` (client and index) and `TestAPartOfADebtThatWasPaidIsNotVoidedAgain` (repair) cover the readers.
+The Promela model has no caps or debts, so it is unchanged.
+
+**Cost.** A parked payout spends the caps twice, and a large debt takes several transactions. `DebtPaid` has a new field, so a new deployment is needed.
+To keep the Vault under the size limit, the optimizer's runs went from 200 to 20. That and [contracts-1](bug-contracts-1.md) cost a deposit or a burn about 780 gas, and a
+delivered entry about 110. All are within their limits.
