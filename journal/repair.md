@@ -31,9 +31,10 @@ credited one counts as the true one before a skipped or parked one, whose refund
 A refund that was paid, and whose skip a reorg of Brindle then undid, settles its *deposit*.
 
 Matching the whole history as one multiset is wrong. Remittances repeat: the same people, the same sum, each month. A mint
-that a repair wrote off would match next month's deposit, and the next repair would void it. So each incident is matched
-only against the entries that its own repair counted as settled. An incident ends when both ends have been repaired and then
-resumed, which is told by block times: pairing the two ends' repairs by count fails once a reorg removes one of them.
+that a repair wrote off would match next month's deposit, and the next repair would void it. So each repair call carries its
+*basis*: both outboxes and both inboxes, as the plan found them. Nothing that had been consumed by then is matched with an entry
+that was sent afterwards. One executed call says so for both directions, and needs no partner, resume or clock
+([recovery-1](bug-recovery-1.md)). After a resume, an incident is matched only against what its repair counted as settled.
 
 ## What the random histories found
 `TestRandomHistories` plays three incidents in a row on the shipped bytecode: mixed batches, forged skips and debts,
@@ -63,8 +64,6 @@ nonce can be refused by the pause instead. The test now asks for an orphaned rec
 ## Not done
 - If a transfer was truly skipped or parked, and a thief then credits a copy, the copy is the loss and the refund or debt
   stands. Cancelling that instead would be cheaper, but would take money from a true transfer on account of a forged one.
-- A repair made while the other ledger's end is waiting or retired has no partner, so its incident stays open until both
-  ends have been repaired together. Until then, a transfer equal to a written-off forgery makes the audit ask for a repair.
 
 [audit-at-any-age](audit-at-any-age.md) says how the planner does all this without reading the whole history.
 

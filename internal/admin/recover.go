@@ -57,6 +57,10 @@ func checkFitToResume(ctx context.Context, bridge Bridge) error {
 		return fmt.Errorf("not resuming: the audit finds %d faults, such as this one. `trestle audit` lists them, and --force overrides\n  %s",
 			len(report.Faults), report.Faults[0])
 	}
+	// A signer that has halted waits for its direction's new epoch, even if that inbox had nothing to mend.
+	if snapshot.Reconciliation.HalfRepaired {
+		return errors.New("not resuming: only one end has been repaired. Run `trestle admin repair` again to finish")
+	}
 	// SECURITY: after a reorg the repair could fail, say for want of the backing, and the resume still succeed.
 	for _, side := range []protocol.Side{protocol.Brindle, protocol.Ashgrove} {
 		if ledger := snapshot.Ledgers[side]; ledger.Status.RepairedAt != 0 {

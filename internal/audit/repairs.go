@@ -13,8 +13,8 @@ import (
 	"trestle.example/trestle/internal/history"
 )
 
-// readRepairs returns an inbox's repairs, oldest first. The state names the block of the last repair and of the last
-// resume, and each of those logs names the one before, so it takes one query for each and none for the blocks between.
+// readRepairs returns an inbox's repairs, oldest first. The state names the block of the last repair, and each repair's log
+// names the one before, so it takes one query for each and none for the blocks between.
 func readRepairs(ctx context.Context, end bridge.Bridge, ledger LedgerState) ([]history.Repair, error) {
 	var repairs []history.Repair
 	for epoch, block := ledger.Status.Epoch, ledger.Status.RepairedAt; epoch > 0; epoch-- {
@@ -29,42 +29,18 @@ func readRepairs(ctx context.Context, end bridge.Bridge, ledger LedgerState) ([]
 		if err != nil {
 			return nil, err
 		}
-		repairs = append(repairs, history.Repair{IInboxRepair: applied.IInboxRepair, Struck: applied.Struck, Previous: applied.Previous, Place: placeOf(logs[0])})
+		repairs = append(repairs, history.Repair{
+			IInboxRepair: applied.IInboxRepair, Struck: applied.Struck, Previous: applied.Previous, Place: placeOf(logs[0]),
+			Resumed: block <= ledger.Status.LastPause.ResumedAt,
+		})
 		block = applied.PreviousRepairAt
 	}
 	slices.Reverse(repairs)
-
-	resumes := make([]uint64, len(repairs)) // the block of the first resume after each repair, unless another repair came first
-	for block := ledger.Status.LastPause.ResumedAt; len(repairs) > 0 && block >= repairs[0].Block; {
-		logs, err := logsOf(ctx, end, filter(end, []common.Hash{bridge.ResumedTopic}), block, block)
-		if err != nil {
-			return nil, fmt.Errorf("read the resume in block %d: %w", block, err)
-		}
-		previous := block
-		for _, log := range logs {
-			resumed, err := bridge.Endpoint.UnpackResumedEvent(&log)
-			if err != nil {
-				return nil, fmt.Errorf("%w: %w", bridge.ErrBadLogs, err)
-			}
-			previous = min(previous, resumed.Previous.ResumedAt)
-			if after, _ := slices.BinarySearchFunc(repairs, placeOf(log), func(r history.Repair, p history.Place) int { return r.Compare(p) }); after > 0 {
-				resumes[after-1] = block
-			}
-		}
-		if previous == block {
-			return nil, fmt.Errorf("%w: block %d lacks a resume", bridge.ErrBadLogs, block)
-		}
-		block = previous
-	}
 
 	return ethrpc.Each(ctx, end.RPC, len(repairs), func(ctx context.Context, i int) (history.Repair, error) {
 		applied := repairs[i]
 		header, err := end.RPC.HeaderByNumber(ctx, applied.Block)
 		applied.Time = header.Time
-		if err == nil && resumes[i] != 0 {
-			header, err = end.RPC.HeaderByNumber(ctx, resumes[i])
-			applied.ResumedAt = header.Time
-		}
 		return applied, err
 	})
 }

@@ -120,8 +120,8 @@ type Repair struct {
 	Previous [protocol.Lanes]bindings.Tally // the cursors before it
 	Place
 	Time uint64 // of its block
-	// ResumedAt is the time at which the inbox was resumed, if this was its last repair before that.
-	ResumedAt uint64
+	// Resumed means that the inbox has been resumed at some time since.
+	Resumed bool
 }
 
 // Epoch returns the cursor of a lane at the start of an epoch and at its end, which for the present epoch is now.

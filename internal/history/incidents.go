@@ -1,28 +1,138 @@
 package history
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
+	"trestle.example/trestle/contracts/bindings"
 	"trestle.example/trestle/protocol"
 )
 
-// incident is a range of an inbox's epochs in one lane, which is matched separately from the others.
-type incident struct {
-	endEpoch uint64
-	// covers are the source entries that the incident's deliveries can have settled. This keeps a forgery that a repair
-	// wrote off from being matched with an equal transfer that somebody makes a month later.
-	covers numbers
+// Basis is what had been sent and consumed in each direction when a repair was planned, by the side of the source.
+// Executing a repair does not change it, so all the calls of one plan carry the same.
+type Basis = [2]bindings.IInboxProgress
+
+func (h *History) basis() (basis Basis) {
+	for _, direction := range protocol.Directions {
+		channel := h.Channel(direction)
+		progress := channel.consumedBy(uint64(len(channel.Repairs)))
+		for lane, record := range channel.Lanes {
+			progress.Sent[lane] = logged(record.Outbox)
+		}
+		basis[direction.Source()] = progress
+	}
+	return basis
 }
 
-var present = incident{endEpoch: math.MaxUint64, covers: between(0, math.MaxUint64)}
+func logged(tally bindings.Tally) bindings.Position {
+	return bindings.Position{Count: tally.Count, Hash: tally.Hash}
+}
 
-// closure is a time at which both inboxes had been repaired and neither had been resumed. It ends an incident in each lane
-// where both repairs still agree with the source. Where a later reorg has undone that, the incident is matched again,
-// together with the next.
-type closure struct {
-	minter, vault [protocol.Lanes]incident
-	holds         [protocol.Lanes]bool
+func positionOf(p bindings.Position) protocol.Position {
+	return protocol.Position{Count: p.Count, Hash: p.Hash}
+}
+
+// consumedBy returns what the inbox had consumed by the end of an epoch. It leaves Sent blank.
+func (c *Channel) consumedBy(epoch uint64) (progress bindings.IInboxProgress) {
+	for progress.Epoch = epoch; ; progress.Epoch-- {
+		moved := false
+		for lane := range protocol.Lanes {
+			start, end := c.Epoch(lane, progress.Epoch)
+			progress.Consumed[lane], moved = logged(end), moved || end.Count != start.Count
+		}
+		if moved || progress.Epoch == 0 {
+			return progress
+		}
+	}
+}
+
+// hasConsumed reports whether the deliveries that a plan saw in a lane are still there.
+func (c *Channel) hasConsumed(lane int, progress bindings.IInboxProgress) bool {
+	if progress.Epoch > uint64(len(c.Repairs)) {
+		return false
+	}
+	record, seen := &c.Lanes[lane], positionOf(progress.Consumed[lane])
+	switch start, end := c.Epoch(lane, progress.Epoch); {
+	case seen == position(start) || seen == position(end):
+		return true
+	case seen.Count <= start.Count || seen.Count >= end.Count:
+		return false
+	case record.isTrue(position(end)):
+		return record.isTrue(seen)
+	}
+	for consumed := range record.Consumed(progress.Epoch, seen.Count-1, seen.Count) {
+		return consumed.After == seen
+	}
+	return false
+}
+
+// bound limits the source entries that an inbox's deliveries, up to number count of an epoch, can have settled.
+//
+// SECURITY: this keeps a delivery that a repair wrote off from being matched with an equal transfer that somebody makes
+// later, which the next repair would then void. One executed call bounds both directions, with no help from the other
+// end's call, from a resume or from a clock, so that it does not matter how a repair ended.
+type bound struct {
+	epoch, count uint64
+	covers       numbers
+}
+
+// bounds are in the order of the deliveries, and the last includes them all.
+type bounds []bound
+
+// of returns the index of the bound that a delivery falls under.
+func (b bounds) of(delivery *Consumed) int {
+	return slices.IndexFunc(b, func(b bound) bool {
+		return delivery.Epoch < b.epoch || delivery.Epoch == b.epoch && delivery.After.Count <= b.count
+	})
+}
+
+// inPlace returns the numbers of an epoch under which a delivery can have settled the entry with that same number.
+func (b bounds) inPlace(epoch uint64) (allowed numbers) {
+	var after uint64
+	for _, bound := range b {
+		if bound.epoch > epoch {
+			return allowed.plus(between(after, math.MaxUint64).within(bound.covers))
+		} else if bound.epoch == epoch {
+			allowed, after = allowed.plus(between(after, bound.count).within(bound.covers)), bound.count
+		}
+	}
+	return allowed
+}
+
+// bounds returns what the repairs since base say about one direction's deliveries, and the entries of another direction
+// or the same. A reorg that replaces those deliveries or entries takes the bound away.
+func (h *History) bounds(lane int, deliveries, entries protocol.Direction, base closure) (merged bounds) {
+	all, inbox, source := bounds{{math.MaxUint64, math.MaxUint64, between(0, math.MaxUint64)}}, h.Channel(deliveries), h.Channel(entries)
+	for _, repaired := range protocol.Directions {
+		channel := h.Channel(repaired)
+		for epoch := base.ends[repaired.Source()]; epoch < uint64(len(channel.Repairs)); epoch++ {
+			basis := channel.Repairs[epoch].Basis
+			seen, sent := basis[deliveries.Source()], positionOf(basis[entries.Source()].Sent[lane])
+			if repaired == deliveries {
+				seen = inbox.consumedBy(epoch) // The ledger itself shows this, whatever the call says.
+			}
+			if !inbox.hasConsumed(lane, seen) {
+				continue
+			}
+			next := bound{seen.Epoch, seen.Consumed[lane].Count, between(0, sent.Count)}
+			if repaired == entries && source.closes(lane, epoch+1) {
+				next.covers = source.settledBy(lane, epoch+1)
+			} else if !source.Lanes[lane].isTrue(sent) {
+				continue
+			}
+			all = append(all, next)
+		}
+	}
+	slices.SortFunc(all, func(a, b bound) int { return cmp.Or(cmp.Compare(a.epoch, b.epoch), cmp.Compare(a.count, b.count)) })
+	for _, next := range all {
+		if last := len(merged) - 1; last >= 0 && merged[last].epoch == next.epoch && merged[last].count == next.count {
+			merged[last].covers = merged[last].covers.within(next.covers)
+		} else {
+			merged = append(merged, next)
+		}
+	}
+	return merged
 }
 
 // settledBy returns the entries that count as settled at the start of an epoch.
@@ -31,49 +141,75 @@ func (c *Channel) settledBy(lane int, epoch uint64) numbers {
 	return between(0, start.Count).plus(marksAfter(c.Repairs[:epoch], lane).numbers())
 }
 
-// endedBy returns the incident before an epoch, and whether the repair that began the epoch agrees with the source.
-func (c *Channel) endedBy(lane int, epoch uint64) (incident, bool) {
-	record, covers := &c.Lanes[lane], c.settledBy(lane, epoch)
+// stands reports whether the repair that began an epoch has been followed by a resume, and agrees with the source.
+func (c *Channel) stands(lane int, epoch uint64) bool {
+	record := &c.Lanes[lane]
 	start, _ := c.Epoch(lane, epoch)
-	covers = covers.within(record.all())
-	return incident{epoch, covers}, record.isTrue(position(start)) && record.valueOf(covers).Cmp(start.Value) == 0
+	return c.Repairs[epoch-1].Resumed && record.isTrue(position(start)) &&
+		record.valueOf(c.settledBy(lane, epoch).within(record.all())).Cmp(start.Value) == 0
+}
+
+// closes reports whether the repair that began an epoch stands, and had the last word on the deliveries before it.
+func (c *Channel) closes(lane int, epoch uint64) bool {
+	for next := epoch + 1; next <= uint64(len(c.Repairs)) && c.consumedBy(next-1).Epoch < epoch; next++ {
+		if c.stands(lane, next) {
+			return false
+		}
+	}
+	return c.stands(lane, epoch)
+}
+
+// closure is a plan of which both inboxes have executed calls. It ends an incident in each lane where it still bounds both
+// directions. Where a later reorg has undone that, the incident is matched together with the next.
+type closure struct {
+	ends  [2]uint64 // the epochs that its last calls began, by the side of the source
+	holds [protocol.Lanes]bool
 }
 
 // closures returns the closures whose incidents must be matched, oldest first, and the one before them, up to which
-// everything is taken as settled. Unless all are wanted, it stops after the newest that holds: each repair is then checked
+// everything is taken as settled. Unless all are wanted, it stops after the newest that stands: each repair is then checked
 // until a later one has been planned with it in view, and the cost does not grow with the number of past incidents.
 func (h *History) closures(all bool) (base closure, later []closure) {
 	checked := false
 	for i, minter := range slices.Backward(h.Deposits.Repairs) {
-		j := slices.IndexFunc(h.Payouts.Repairs, func(vault Repair) bool {
-			return max(minter.Time, vault.Time) <= min(minter.ResumedAt, vault.ResumedAt)
-		})
-		if j < 0 {
+		c := closure{ends: [2]uint64{h.Deposits.endOf(minter.Basis), h.Payouts.endOf(minter.Basis)}}
+		if c.ends[protocol.Ashgrove] != uint64(i+1) || c.ends[protocol.Brindle] == 0 {
 			continue
 		}
-		var c closure
+		stands, stillSettled := true, true
 		for lane := range protocol.Lanes {
-			var atMinter, atVault bool
-			c.minter[lane], atMinter = h.Deposits.endedBy(lane, uint64(i+1))
-			c.vault[lane], atVault = h.Payouts.endedBy(lane, uint64(j+1))
-			c.holds[lane] = atMinter && atVault
+			c.holds[lane] = true
+			for _, direction := range protocol.Directions {
+				channel, epoch := h.Channel(direction), c.ends[direction.Source()]
+				holds := channel.closes(lane, epoch) || channel.Lanes[lane].isTrue(positionOf(minter.Basis[direction.Source()].Sent[lane]))
+				c.holds[lane], stands = c.holds[lane] && holds, stands && holds && channel.stands(lane, epoch)
+				stillSettled = stillSettled && channel.stillSettled(lane, epoch)
+			}
 		}
-		holds := !slices.Contains(c.holds[:], false)
-		if holds && checked && !all && h.Deposits.stillSettled(c.minter) && h.Payouts.stillSettled(c.vault) {
+		if stands && checked && !all && stillSettled {
 			return c, later
 		}
-		later, checked = slices.Insert(later, 0, c), checked || holds
+		later, checked = slices.Insert(later, 0, c), checked || stands
 	}
 	return closure{}, later
 }
 
+// endOf returns the epoch that the last repair with this basis began, or zero.
+func (c *Channel) endOf(basis Basis) uint64 {
+	for i, applied := range slices.Backward(c.Repairs) {
+		if applied.Basis == basis {
+			return uint64(i + 1)
+		}
+	}
+	return 0
+}
+
 // stillSettled reports whether no later repair has made an entry due again. One that has was correcting a mistake.
-func (c *Channel) stillSettled(lanes [protocol.Lanes]incident) bool {
-	for lane, ended := range lanes {
-		for epoch := ended.endEpoch + 1; epoch <= uint64(len(c.Repairs)); epoch++ {
-			if len(ended.covers.minus(c.settledBy(lane, epoch))) > 0 {
-				return false
-			}
+func (c *Channel) stillSettled(lane int, since uint64) bool {
+	settled := c.settledBy(lane, since).within(c.Lanes[lane].all())
+	for epoch := since + 1; epoch <= uint64(len(c.Repairs)); epoch++ {
+		if len(settled.minus(c.settledBy(lane, epoch))) > 0 {
+			return false
 		}
 	}
 	return true

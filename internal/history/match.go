@@ -2,6 +2,7 @@ package history
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -33,6 +34,8 @@ type laneMatcher struct {
 	lane    int
 	repairs []Repair
 	epochs  []deliveries
+	// own bounds the entries that this direction's deliveries can have settled, and refunds those that the Vault's can.
+	own, refunds bounds
 	// cancelled are parked payouts whose debt was voided, though they look due.
 	cancelled map[payoutID]DebtChange
 
@@ -48,13 +51,21 @@ type laneMatcher struct {
 	closedEpochs uint64
 }
 
-// newLaneMatcher returns a matcher for all that came after an incident. A copy of it can match the lane again.
-func newLaneMatcher(channel *Channel, lane int, base incident) laneMatcher {
+// newLaneMatcher returns a matcher for all that came after a closure. A copy of it can match the lane again.
+func newLaneMatcher(h *History, direction protocol.Direction, lane int, base closure) laneMatcher {
+	channel, first := h.Channel(direction), base.ends[direction.Source()]
 	record := &channel.Lanes[lane]
-	m := laneMatcher{Lane: record, lane: lane, repairs: channel.Repairs, closedEpochs: base.endEpoch}
-	m.base, m.due = base.covers, record.all().minus(base.covers)
-	for epoch := base.endEpoch; epoch <= uint64(len(channel.Repairs)); epoch++ {
+	m := laneMatcher{Lane: record, lane: lane, repairs: channel.Repairs, closedEpochs: first, own: h.bounds(lane, direction, direction, base)}
+	if direction == protocol.Deposits {
+		m.refunds = h.bounds(lane, protocol.Payouts, direction, base)
+	}
+	m.base = channel.settledBy(lane, first).within(record.all())
+	m.due = record.all().minus(m.base)
+	for epoch := first; epoch <= uint64(len(channel.Repairs)); epoch++ {
 		m.epochs = append(m.epochs, channel.deliveriesIn(lane, epoch))
+		if epoch > first && channel.stands(lane, epoch) {
+			m.closedEpochs = epoch
+		}
 	}
 	return m
 }
@@ -62,16 +73,15 @@ func newLaneMatcher(channel *Channel, lane int, base incident) laneMatcher {
 // match matches one lane in both directions together, because a refund links them.
 func match(deposits, payouts *laneMatcher, closures []closure) {
 	for _, c := range closures {
-		if minter, vault := c.minter[deposits.lane], c.vault[deposits.lane]; c.holds[deposits.lane] {
-			matchIncident(deposits, payouts, minter, vault)
-			deposits.closedEpochs, payouts.closedEpochs = minter.endEpoch, vault.endEpoch
+		if c.holds[deposits.lane] {
+			matchIncident(deposits, payouts, c.ends)
 		}
 	}
-	matchIncident(deposits, payouts, present, present)
+	matchIncident(deposits, payouts, [2]uint64{math.MaxUint64, math.MaxUint64})
 }
 
-func matchIncident(deposits, payouts *laneMatcher, minter, vault incident) {
-	unmatched := deposits.byContent(deposits.byNumber(minter), minter, contentOf)
+func matchIncident(deposits, payouts *laneMatcher, ends [2]uint64) {
+	unmatched := deposits.byContent(deposits.byNumber(ends[protocol.Ashgrove]), deposits.own, contentOf)
 	var forged []span
 	for _, delivery := range unmatched {
 		if delivery.Outcome.Skipped() {
@@ -82,15 +92,15 @@ func matchIncident(deposits, payouts *laneMatcher, minter, vault incident) {
 	payouts.due = payouts.due.minus(payouts.forgedRefunds)
 	deposits.unbacked = append(deposits.unbacked, unmatched...)
 
-	unmatched = payouts.byContent(payouts.byNumber(vault), vault, contentOf)
+	unmatched = payouts.byContent(payouts.byNumber(ends[protocol.Brindle]), payouts.own, contentOf)
 	// A reorg of Brindle can undo a skip whose refund was paid. The deposit then looks due, but is not.
-	unmatched = deposits.byContent(unmatched, minter, depositRefundedBy)
+	unmatched = deposits.byContent(unmatched, deposits.refunds, depositRefundedBy)
 	payouts.unbacked = append(payouts.unbacked, unmatched...)
 }
 
-// byNumber matches the incident's deliveries that lie on the source's true history, and returns the others.
-func (m *laneMatcher) byNumber(during incident) (unmatched []*Consumed) {
-	for ; m.read < len(m.epochs) && m.epochs[m.read].epoch < during.endEpoch; m.read++ {
+// byNumber matches the deliveries before an epoch that lie on the source's true history, and returns the others.
+func (m *laneMatcher) byNumber(end uint64) (unmatched []*Consumed) {
+	for ; m.read < len(m.epochs) && m.epochs[m.read].epoch < end; m.read++ {
 		d := m.epochs[m.read]
 		var spans []span
 		for id := range m.cancelled {
@@ -100,7 +110,7 @@ func (m *laneMatcher) byNumber(during incident) (unmatched []*Consumed) {
 		}
 		cancelled := join(spans, 0)
 		regular := d.regular.minus(cancelled)
-		settled := regular.within(during.covers).within(m.due)
+		settled := regular.within(m.own.inPlace(d.epoch)).within(m.due)
 		m.due = m.due.minus(settled)
 
 		notDue := regular.minus(settled)
@@ -123,34 +133,35 @@ func (m *laneMatcher) byNumber(during incident) (unmatched []*Consumed) {
 	return unmatched
 }
 
-// byContent matches each delivery with the oldest due entry of equal content, and returns those that have none. It stops
-// reading once all are matched. An invented delivery makes it read every due entry, since any could be its equal, but it
-// keeps none of them.
-func (m *laneMatcher) byContent(unmatched []*Consumed, during incident, key func(protocol.Entry) content) []*Consumed {
-	waiting := map[content][]*Consumed{}
-	for _, delivery := range unmatched {
-		if wanted := key(delivery.Entry); wanted != (content{}) {
-			waiting[wanted] = append(waiting[wanted], delivery)
-		}
-	}
-	if len(waiting) == 0 {
-		return unmatched
-	}
-
+// byContent matches each delivery with the oldest due entry of equal content within its bound, and returns those that have
+// none. It stops reading once all are matched. An invented delivery makes it read every due entry, since any could be its
+// equal, but it keeps none of them.
+func (m *laneMatcher) byContent(unmatched []*Consumed, limits bounds, key func(protocol.Entry) content) []*Consumed {
 	var settled []span
 	matched := map[*Consumed]bool{}
-	for sent := range m.sent(m.due.within(during.covers)) {
-		found := contentOf(sent.Entry)
-		queue := waiting[found]
-		if len(queue) == 0 {
-			continue
-		}
-		matched[queue[0]], waiting[found], settled = true, queue[1:], append(settled, only(sent.After.Count))
-		if len(queue) == 1 {
-			delete(waiting, found)
+	for i, limit := range limits {
+		waiting := map[content][]*Consumed{}
+		for _, delivery := range unmatched {
+			if wanted := key(delivery.Entry); wanted != (content{}) && limits.of(delivery) == i {
+				waiting[wanted] = append(waiting[wanted], delivery)
+			}
 		}
 		if len(waiting) == 0 {
-			break
+			continue
+		}
+		for sent := range m.sent(m.due.within(limit.covers).minus(join(settled, 0))) {
+			found := contentOf(sent.Entry)
+			queue := waiting[found]
+			if len(queue) == 0 {
+				continue
+			}
+			matched[queue[0]], waiting[found], settled = true, queue[1:], append(settled, only(sent.After.Count))
+			if len(queue) == 1 {
+				delete(waiting, found)
+			}
+			if len(waiting) == 0 {
+				break
+			}
 		}
 	}
 	m.settledByStrays = m.settledByStrays.plus(settled)

@@ -14,6 +14,9 @@ import (
 // Reconciliation compares the contracts' state with what the History says it should be.
 type Reconciliation struct {
 	Minter, Vault InboxResult
+	Basis         Basis
+	// HalfRepaired means that one inbox has just been repaired, and the other has had no call of that plan.
+	HalfRepaired bool
 	// ForgedDebts are the unpaid parts of parked payouts that were due to nobody, sorted by creditor.
 	ForgedDebts []bindings.IVaultDebt
 	// ForgedSince is where the oldest payout of each forged debt was parked.
@@ -31,7 +34,7 @@ type Reconciliation struct {
 type InboxResult struct {
 	Lanes [protocol.Lanes]LaneResult
 	Epoch uint64
-	// JustRepaired means that the inbox has been repaired and has not been resumed since.
+	// JustRepaired means that the inbox has been repaired on this Basis, and has not been resumed since.
 	JustRepaired bool
 	InService    bool
 }
@@ -96,11 +99,16 @@ func (r *Reconciliation) Sound() bool { return r.InOrder() && r.Shortfall == 0 }
 // Reconcile matches every delivery with its source entry, and derives the state that the contracts should have. head is
 // Ashgrove's block. Unless all is set, the incidents before the last repaired one are taken as their repairs left them.
 func Reconcile(h *History, head uint64, all bool) *Reconciliation {
-	r := &Reconciliation{Minter: newInboxResult(&h.Deposits), Vault: newInboxResult(&h.Payouts)}
+	basis := h.basis()
+	r := &Reconciliation{Minter: newInboxResult(&h.Deposits, basis), Vault: newInboxResult(&h.Payouts, basis), Basis: basis}
+	for _, direction := range protocol.Directions {
+		other := h.Channel(direction.Reverse())
+		r.HalfRepaired = r.HalfRepaired || r.Inbox(direction.Destination()).JustRepaired && other.InService && other.endOf(basis) == 0
+	}
 	base, closures := h.closures(all)
 	var unmatched [protocol.Lanes][2]laneMatcher
 	for lane := range protocol.Lanes {
-		unmatched[lane] = [2]laneMatcher{newLaneMatcher(&h.Deposits, lane, base.minter[lane]), newLaneMatcher(&h.Payouts, lane, base.vault[lane])}
+		unmatched[lane] = [2]laneMatcher{newLaneMatcher(h, protocol.Deposits, lane, base), newLaneMatcher(h, protocol.Payouts, lane, base)}
 	}
 	matchLanes := func(cancelled map[payoutID]DebtChange) (forged map[payoutID]DebtChange) {
 		for lane, matchers := range unmatched {
@@ -115,9 +123,9 @@ func Reconcile(h *History, head uint64, all bool) *Reconciliation {
 	}
 
 	forged := matchLanes(nil)
-	standing, since, overStruck := h.balanceDebts(forged, base.vault[0].endEpoch, head)
+	standing, since, overStruck := h.balanceDebts(forged, base.ends[protocol.Brindle], head)
 	if cancelled := h.cancel(overStruck, forged); len(cancelled) > 0 {
-		standing, since, overStruck = h.balanceDebts(matchLanes(cancelled), base.vault[0].endEpoch, head)
+		standing, since, overStruck = h.balanceDebts(matchLanes(cancelled), base.ends[protocol.Brindle], head)
 	}
 	struck := map[common.Address]protocol.Amount{}
 	for _, debt := range overStruck {
@@ -134,9 +142,10 @@ func Reconcile(h *History, head uint64, all bool) *Reconciliation {
 	return r
 }
 
-func newInboxResult(channel *Channel) InboxResult {
-	epoch := len(channel.Repairs)
-	return InboxResult{Epoch: uint64(epoch), InService: channel.InService, JustRepaired: epoch > 0 && channel.Repairs[epoch-1].ResumedAt == 0}
+func newInboxResult(channel *Channel, basis Basis) InboxResult {
+	epoch := uint64(len(channel.Repairs))
+	justRepaired := epoch > 0 && channel.endOf(basis) == epoch && !channel.Repairs[epoch-1].Resumed
+	return InboxResult{Epoch: epoch, InService: channel.InService, JustRepaired: justRepaired}
 }
 
 func (m *laneMatcher) result() LaneResult {

@@ -26,7 +26,7 @@ func NewPlan(r *history.Reconciliation) *Plan { return &Plan{r} }
 // Calls returns the repair calls for one ledger's inbox, in the order in which they must run. After some have run,
 // a new plan yields exactly the remaining ones, so all of them can be scheduled at once.
 //
-// An inbox that needs no change still gets one call, unless it has had one during this pause. A signer that has
+// An inbox that needs no change still gets one call, unless it has had one of this same plan. A signer that has
 // halted waits for a new epoch, and only the Vault's call checks the backing. An end that is waiting or retired
 // takes no call.
 func (p *Plan) Calls(side protocol.Side) (calls [][]byte) {
@@ -39,7 +39,7 @@ func (p *Plan) Calls(side protocol.Side) (calls [][]byte) {
 		return nil
 	}
 
-	part := bindings.IInboxRepair{Epoch: inbox.Epoch}
+	part := bindings.IInboxRepair{Epoch: inbox.Epoch, Basis: p.Basis}
 	var words []bindings.IInboxVoidWord
 	for lane, planned := range inbox.Lanes {
 		part.Found[lane], part.Values[lane] = planned.Found.Hash, planned.Cursor.Value

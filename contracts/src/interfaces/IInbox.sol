@@ -43,6 +43,16 @@ interface IInbox {
         uint256 bits;
     }
 
+    /// @notice How far one direction had come when a repair was planned.
+    /// @param sent The source's outbox.
+    /// @param epoch The last epoch in which the inbox consumed anything, or zero.
+    /// @param consumed The inbox's cursors at the end of that epoch.
+    struct Progress {
+        Position[3] sent;
+        uint64 epoch;
+        Position[3] consumed;
+    }
+
     /// @notice Puts the cursors back on the source's true history.
     /// @param epoch The epoch that the plan ends.
     /// @param found The cursors' hashes when the plan was made. If one has moved, the plan is stale.
@@ -51,12 +61,15 @@ interface IInbox {
     /// @param voids Source entries that later deliveries consume without effect: those already carried
     /// out under another number, and refunds of deposits that were never made.
     /// Marks outlive a repair, so a later plan overwrites those that no longer hold.
+    /// @param basis Deposits and then payouts, as the plan found them. It is only logged. It tells later plans that
+    /// nothing consumed by then can have settled an entry that was sent afterwards, even if the other end has no repair.
     struct Repair {
         uint64 epoch;
         bytes32[3] found;
         Position[3] cursors;
         uint128[3] values;
         VoidWord[] voids;
+        Progress[2] basis;
     }
 
     /// @notice Consecutive entries of one chunk were consumed. Each was credited, unless a `Voided`, `Skipped` or

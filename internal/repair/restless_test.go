@@ -1,0 +1,295 @@
+package repair_test
+
+import (
+	"bytes"
+	"fmt"
+	"math/big"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/types"
+
+	"trestle.example/trestle/contracts/bindings"
+	"trestle.example/trestle/internal/audit/audittest"
+	"trestle.example/trestle/internal/bridge"
+	"trestle.example/trestle/protocol"
+)
+
+// Unlike TestRandomHistories, these histories never come to rest between incidents: void marks, refunds and debts
+// are carried from one into the next. Everybody sends the same sum to everybody, themselves included, so that one
+// transfer's refund has the parties of another. Every repair is interrupted, and reorgs undo parts of it.
+
+var circle = []common.Address{{0x11}, {0x12}, {0x13}}
+
+// route is all that tells two transfers apart. A refund counts towards the route of its deposit.
+type route struct {
+	burn     bool
+	from, to common.Address
+}
+
+func routeOf(e protocol.Entry) route {
+	if e.Kind == protocol.Refund {
+		return route{false, e.Recipient, e.Sender}
+	}
+	return route{e.Kind == protocol.Burn, e.Sender, e.Recipient}
+}
+
+type restless struct {
+	*audittest.World
+	t    *testing.T
+	dice *rand.Rand
+	// standing counts a route's true refunds that were waiting at a repair. They are paid even if a copy was too.
+	standing map[route]int
+	// least is the most by which a route's endings have exceeded its transfers at a repair. That is written off.
+	least map[route]int
+}
+
+func TestRestlessHistories(t *testing.T) {
+	for seed := range uint64(*histories) {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			t.Parallel()
+			p := &restless{World: audittest.New(t, circle...), t: t, dice: rand.New(rand.NewPCG(seed, 1)), standing: map[route]int{}, least: map[route]int{}}
+			for range 4 {
+				p.incident(seed%3 == 0)
+			}
+			p.Relay()
+			p.payDebts()
+			for r, extra := range p.surplus() {
+				if least := p.least[r]; extra < least || extra > least+p.standing[r] {
+					t.Errorf("%+v ended %d times more than it was sent, want %d to %d", r, extra, least, least+p.standing[r])
+				}
+			}
+			if r := p.Audit(); !r.Sound || r.Owed+r.InFlight.Deposits+r.InFlight.Payouts != 0 || r.Backing != r.Supply {
+				t.Errorf("not at rest, or not backed exactly:\n%s", r)
+			}
+		})
+	}
+}
+
+func (p *restless) someone() common.Address { return circle[p.dice.IntN(len(circle))] }
+func (p *restless) way() protocol.Direction { return protocol.Directions[p.dice.IntN(2)] }
+
+// incident, if gentle, only shuffles true transfers, so that each must end exactly once.
+func (p *restless) incident(gentle bool) {
+	floor := map[protocol.Direction]uint64{protocol.Deposits: p.Ashgrove.Tip().Number, protocol.Payouts: p.Brindle.Tip().Number}
+	for range 3 {
+		p.traffic(5)
+		if report := p.Audit(); !report.Sound {
+			p.t.Fatalf("an honest bridge is called unsound:\n%s", report)
+		}
+	}
+	for range 1 + p.dice.IntN(2) {
+		if way := p.way(); gentle || p.dice.IntN(2) == 0 {
+			p.steal(way, gentle)
+		} else {
+			p.reorg(way, floor[way])
+		}
+		if gentle {
+			break // A second thief could not tell what the first had left.
+		}
+		p.traffic(5)
+	}
+	p.repair()
+	for r, extra := range p.surplus() {
+		p.least[r] = max(p.least[r], extra)
+	}
+	if !gentle {
+		p.countStandingRefunds()
+	}
+	p.Resume()
+	if short, full := p.Audit(), p.FullAudit(); !short.Sound || !full.Sound || short.InFlight != full.InFlight {
+		p.t.Fatalf("after the resume, the default audit finds\n%s\nand the full one\n%s", short, full)
+	}
+}
+
+// ending is a delivery, as the logs alone tell it.
+type ending struct {
+	protocol.Entry
+	bridge.Result
+	after  protocol.Position
+	epoch  uint64
+	struck *bool // if it was parked: whether a repair voided any of the debt that it went into
+}
+
+// record returns all that was sent and consumed in one direction.
+func (p *restless) record(way protocol.Direction) (sent []bridge.Queued, consumed []ending) {
+	events := func(side protocol.Side) []bridge.Event {
+		var logs []types.Log
+		for _, block := range p.Source(side.Outbound()).Blocks {
+			logs = append(logs, block.Logs...)
+		}
+		events, err := p.End(side).Decode(slices.DeleteFunc(logs, func(log types.Log) bool { return log.Address != p.End(side).Bridge }))
+		p.Must(err)
+		return events
+	}
+	for _, event := range events(way.Source()) {
+		if queued, ok := event.Value.(bridge.Queued); ok {
+			sent = append(sent, queued)
+		}
+	}
+	var epoch uint64
+	debts := map[common.Address]*bool{}
+	for _, event := range events(way.Destination()) {
+		switch e := event.Value.(type) {
+		case bridge.Repair:
+			epoch++
+		case bridge.Debt:
+			if debts[e.Creditor] == nil || e.Paid {
+				debts[e.Creditor] = new(false)
+			}
+			*debts[e.Creditor] = *debts[e.Creditor] || e.Change < 0 && !e.Paid
+		case bridge.Delivery:
+			for i, entry := range e.Entries {
+				consumed = append(consumed, ending{entry, e.Results[i], e.At(e.First() + uint64(i)).Position, epoch, debts[entry.Recipient]})
+			}
+		}
+	}
+	return sent, consumed
+}
+
+func (p *restless) countStandingRefunds() {
+	sent, consumed := p.record(protocol.Deposits)
+	for _, skip := range consumed {
+		number := skip.after.Count
+		onTrueHistory := number <= uint64(len(sent)) && sent[number-1].Before.Extend(sent[number-1].Entry) == skip.after
+		earlier := skip.epoch+1 < p.Status(protocol.Brindle).Epoch
+		if skip.Refund > p.Status(protocol.Ashgrove).Cursors[0].Count && (onTrueHistory || earlier) {
+			p.standing[routeOf(skip.Entry)]++
+		}
+	}
+}
+
+func (p *restless) traffic(steps int) {
+	for range steps {
+		switch way := p.way(); p.dice.IntN(8) {
+		case 0, 1:
+			if waiting := p.Waiting(way); len(waiting) > 0 {
+				p.deliver(way, waiting[:1+p.dice.IntN(len(waiting))])
+			}
+		case 2:
+			_ = p.Govern(protocol.Payouts, bridge.Endpoint.PackPayDebt(p.someone())) // It reverts if nothing is owed.
+		default:
+			p.Send(way, p.someone(), p.someone(), ten)
+		}
+	}
+}
+
+// deliver has one holder refused or blocked, for this delivery alone.
+func (p *restless) deliver(way protocol.Direction, entries []protocol.Entry) {
+	unlucky := p.someone()
+	bar := func(on bool) {
+		if way == protocol.Deposits {
+			p.Must(p.Govern(way, bindings.NewMinter().PackSetRefused(unlucky, on)))
+		} else if on {
+			p.Issue(audittest.Dollar.PackBlacklist(unlucky))
+		} else {
+			p.Issue(audittest.Dollar.PackUnBlacklist(unlucky))
+		}
+	}
+	bar(true)
+	p.Must(p.Deliver(way, entries...))
+	bar(false)
+}
+
+func (p *restless) steal(way protocol.Direction, gentle bool) {
+	end, waiting := p.End(way.Destination()), p.Waiting(way)
+	for i := range waiting { // What an earlier repair has marked void was carried out already.
+		number := p.Status(way.Destination()).Cursors[0].Count + uint64(i) + 1
+		words, err := bridge.View(p.t.Context(), end.RPC, end.Bridge, p.Source(way.Reverse()).Tip().Hash,
+			bridge.Endpoint.PackVoidWords(0, number/256, common.Big1), bridge.Endpoint.UnpackVoidWords)
+		p.Must(err)
+		if words[0].Bit(int(number%256)) == 1 {
+			waiting[i].Amount = 0
+		}
+	}
+	batch := slices.DeleteFunc(waiting, func(e protocol.Entry) bool { return e.Amount == 0 || p.dice.IntN(3) == 0 })
+	for range p.dice.IntN(4) {
+		entry := protocol.Entry{Kind: protocol.Deposit, Sender: p.someone(), Recipient: p.someone(), Amount: ten, Detail: uint64(p.dice.IntN(2)) << 39}
+		if way == protocol.Payouts {
+			entry.Kind = []protocol.Kind{protocol.Burn, protocol.Refund}[p.dice.IntN(2)]
+		}
+		if !gentle {
+			batch = append(batch, entry)
+		}
+	}
+	p.dice.Shuffle(len(batch), func(i, j int) { batch[i], batch[j] = batch[j], batch[i] })
+	if len(batch) > 0 {
+		p.deliver(way, batch)
+	}
+}
+
+func (p *restless) reorg(way protocol.Direction, floor uint64) {
+	ledger := p.Source(way)
+	orphans := ledger.Rewind(floor + p.dice.Uint64N(ledger.Tip().Number-floor+1))
+	for _, holder := range circle {
+		p.Issue(audittest.Dollar.PackUnBlacklist(holder))
+	}
+	p.dice.Shuffle(len(orphans), func(i, j int) { orphans[i], orphans[j] = orphans[j], orphans[i] })
+	for _, tx := range orphans {
+		if tx.From != audittest.Admin && p.dice.IntN(4) > 0 {
+			p.Must(ledger.Mine(tx))
+		}
+	}
+}
+
+// repair makes one call at a time, plans anew after each, and now and then has a reorg undo what it has done.
+func (p *restless) repair() {
+	p.OnBoth(bridge.Endpoint.PackPause())
+	p.Issue(audittest.Dollar.PackMint(audittest.Deployment.Ashgrove.Bridge, big.NewInt(int64(p.Plan().Shortfall))))
+	paused := map[protocol.Direction]uint64{protocol.Deposits: p.Brindle.Tip().Number, protocol.Payouts: p.Ashgrove.Tip().Number}
+	first := p.Plan()
+	for done := false; !done; {
+		plan := p.Plan()
+		done = true
+		for _, way := range slices.Backward(protocol.Directions[:]) {
+			calls, scheduled := plan.Calls(way.Destination()), first.Calls(way.Destination())
+			if !slices.EqualFunc(calls, scheduled[len(scheduled)-len(calls):], bytes.Equal) || plan.Shortfall != 0 {
+				p.t.Fatalf("%s: the plan has changed half way", way)
+			}
+			if len(calls) > 0 && done {
+				done = false
+				p.Must(p.Execute(way, calls[0]))
+			}
+		}
+		if way := p.way(); !done && p.dice.IntN(4) == 0 {
+			p.Source(way.Reverse()).Rewind(paused[way])
+		}
+	}
+	if report := p.Audit(); !report.Sound {
+		p.t.Fatalf("unsound after the repair:\n%s", report)
+	}
+}
+
+func (p *restless) payDebts() {
+	for _, creditor := range circle {
+		_ = p.Govern(protocol.Payouts, bridge.Endpoint.PackPayDebt(creditor))
+	}
+}
+
+// surplus counts each route's endings, less its transfers. A debt counts as an ending unless a repair voided it.
+// Where a creditor's debts were voided in part, the routes of that creditor cannot be told apart, and none is judged.
+func (p *restless) surplus() map[route]int {
+	counts, unclear := map[route]int{}, map[route]bool{}
+	for _, way := range protocol.Directions {
+		queued, endings := p.record(way)
+		for _, sent := range queued {
+			if sent.Kind != protocol.Refund {
+				counts[routeOf(sent.Entry)]--
+			}
+		}
+		for _, consumed := range endings {
+			switch {
+			case consumed.Outcome == protocol.Parked && *consumed.struck:
+				unclear[routeOf(consumed.Entry)] = true
+			case consumed.Outcome == protocol.Parked || consumed.Outcome == protocol.Credited:
+				counts[routeOf(consumed.Entry)]++
+			}
+		}
+	}
+	for r := range unclear {
+		delete(counts, r)
+	}
+	return counts
+}
