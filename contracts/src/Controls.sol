@@ -47,7 +47,13 @@ abstract contract Controls is IControls {
         phase = isNew ? Phase.Open : Phase.Waiting;
     }
 
-    function pause() external {
+    function pauseUnlessResumed(uint64 resumedAt) external {
+        // SECURITY: a monitor whose node lags would otherwise undo the admin's answer to an incident that is over.
+        if (_pause.resumedAt > resumedAt) revert ResumedSince();
+        pause();
+    }
+
+    function pause() public {
         if (!governance.isMonitor(msg.sender) && msg.sender != governance.admin()) revert NotMonitor(msg.sender);
         if (!paused) _pause.pausedAt = _blockNumber();
         paused = true;

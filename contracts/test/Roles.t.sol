@@ -46,6 +46,26 @@ abstract contract RolesTest is OneEnd {
         pause();
     }
 
+    function testAPauseThatMissedAResumeDoesNotUndoIt() public {
+        vm.roll(5);
+        pause();
+        vm.roll(7);
+        resume(end);
+        vm.expectRevert(err(IControls.ResumedSince.selector));
+        vm.prank(monitor);
+        end.pauseUnlessResumed(6);
+        vm.expectRevert(err(IControls.NotMonitor.selector, mallory));
+        vm.prank(mallory);
+        end.pauseUnlessResumed(7);
+
+        for (uint64 seen = 7; seen <= 8; seen++) {
+            vm.prank(monitor);
+            end.pauseUnlessResumed(seen);
+            vm.assertTrue(end.paused());
+            resume(end);
+        }
+    }
+
     function testResumingNeedsAPause() public {
         vm.expectRevert(err(IControls.BridgeNotPaused.selector));
         vm.prank(admin);

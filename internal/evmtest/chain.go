@@ -180,6 +180,25 @@ func (c *Chain) Reorg(depth int, keep bool) {
 	c.publish(blocks)
 }
 
+// Rebuild replaces the last blocks with as many, under the same timestamps, that hold these transactions.
+func (c *Chain) Rebuild(contents ...[]Tx) {
+	kept := len(c.Blocks) - len(contents)
+	blocks := slices.Clip(c.Blocks[:kept])
+	for i, orphan := range c.Blocks[kept:] {
+		blocks = c.extend(blocks, orphan.Time, contents[i])
+	}
+	c.publish(blocks)
+}
+
+// Withhold returns the transactions that send submits, and keeps them out of the next block.
+func (c *Chain) Withhold(send func()) []Tx {
+	before := len(c.pending)
+	send()
+	made := slices.Clone(c.pending[before:])
+	c.pending = slices.Clip(c.pending[:before])
+	return made
+}
+
 // Shorten replaces the last blocks with one empty block, stamped now.
 func (c *Chain) Shorten(depth int) {
 	c.publish(c.extend(slices.Clip(c.Blocks[:len(c.Blocks)-depth]), c.now(), nil))

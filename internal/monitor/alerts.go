@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"trestle.example/trestle/internal/monitor/judge"
 	"trestle.example/trestle/protocol"
 )
 
@@ -73,6 +74,10 @@ func (m *Monitor) Alerts(now time.Time) (alerts []Alert) {
 		}
 		if lanes := w.verifier.Unrepaired(); len(lanes) > 0 {
 			fire(Unrepaired, "The %s was resumed with lanes %v at odds with %s. They deliver nothing until repaired.", contract, lanes, w.side.Other())
+		}
+		if short := m.solvency.Short; short != nil && w.side == protocol.Ashgrove && len(m.incidents.Open) == 0 {
+			alerts = append(alerts, Alert{Name: Unrepaired, Ledger: w.side.String(), ID: Unrepaired + "-backing", Text: fmt.Sprintf(
+				"The bridge was resumed with the backing %s short of the supply and what is in flight.", judge.Dollars(short))})
 		}
 		if w.suspicion.holds(now) {
 			fire(Suspicious, "%s A reorg, a sequencer's catch-up or a missing log could explain this, so the monitor has not paused.", w.suspicion.text)

@@ -2,6 +2,7 @@ package monitor
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"time"
 
@@ -20,12 +21,16 @@ type Bookmark struct {
 	// Seen is the newest block that was final at the last head.
 	Seen   uint64      `json:"seen"`
 	Resume judge.Block `json:"resume"`
-	// Opening is the state at Resume, or at deployment. It is nil if the node had pruned it.
+	// Answered is the ID of the pause that Resume ended, or zero. It identifies the resume when a reorg moves it.
+	Answered uint64 `json:"answered"`
+	// Opening is the state that the admin accepted with Resume, or that at deployment. It is nil if it is not known.
 	Opening *judge.State `json:"opening"`
 	// Baseline is nil until the end's opening is final, if the end is a successor.
 	Baseline *judge.Baseline `json:"books"`
 	// Unreplayed are final blocks of Ashgrove whose backing has not been compared with their parent's.
 	Unreplayed BlockRanges `json:"unreplayed,omitempty"`
+	// Untraced are final blocks of Ashgrove in which the token's transfers from the vault have not been checked.
+	Untraced BlockRanges `json:"untraced,omitempty"`
 	// Reviewed is the block up to which all deliveries have been reviewed, and Review is the progress beyond it.
 	Reviewed uint64     `json:"reviewed"`
 	Review   ReviewPass `json:"review,omitzero"`
@@ -57,10 +62,12 @@ type follower struct {
 
 // headUpdate is what changed with a new head.
 type headUpdate struct {
-	blocks  []sample // the head, and the blocks between it and the last one
-	extends bool     // the last head is known to be an ancestor of this one
-	resumed bool     // there is a resume that had not been seen before
-	first   bool     // this is the first head read, so its contents may be old
+	before  judge.State // at the last head
+	blocks  []sample    // the head, and the blocks between it and the last one
+	extends bool        // the last head is known to be an ancestor of this one
+	resumed bool        // there is a resume that had not been seen before
+	moved   bool        // that resume is the last one again, which a reorg has put into another block
+	first   bool        // this is the first head read, so its contents may be old
 }
 
 // advance moves the follower to a new head. It changes nothing if it fails. The usual cost is one round trip, or two if
@@ -76,7 +83,7 @@ func (f *follower) advance(ctx context.Context, head ethrpc.Header) (headUpdate,
 	if err != nil {
 		return headUpdate{}, err
 	}
-	if err := next.updateBaseline(ctx, got.resumed); err != nil {
+	if err := next.updateBaseline(ctx, &got); err != nil {
 		return headUpdate{}, err
 	}
 	next.noteMissed()
@@ -111,7 +118,7 @@ func (f *follower) minBlockTime(settings LedgerConfig) time.Duration {
 
 // readHead reads the state at the head, and the blocks since the last one.
 func (f *follower) readHead(ctx context.Context, last ethrpc.Header) (got headUpdate, err error) {
-	got.first = f.outbox == nil
+	got.first, got.before = f.outbox == nil, f.state
 	var gap []sample
 	tasks := []ethrpc.Task{func(ctx context.Context) (err error) {
 		f.state, f.status, err = f.reader.state(ctx, blockOf(f.head))
@@ -182,11 +189,17 @@ func (f *follower) readFinal(ctx context.Context, got *headUpdate) ([]sample, er
 		date(&f.pausedAt, pausedAt)
 	}
 	resume := f.bookmark.Resume
-	if f.hasOtherResume(got.extends) {
+	if other := f.hasOtherResume(got.extends); other && f.state.ResumedAt == 0 {
+		resume = judge.Block{}
+	} else if other {
 		date(&resume, f.state.ResumedAt)
 	}
 	if err := f.RPC.Parallel(ctx, tasks...); err != nil {
 		return nil, err
+	}
+	// SECURITY: a resume that seemed to lie in the future would be taken for the answer to every later incident.
+	if resume.Hash != f.bookmark.Resume.Hash && resume.Time.After(f.state.Block.Time) {
+		return nil, fmt.Errorf("the %s node dates the resume in block %d after its head", f.side, resume.Number)
 	}
 
 	if !keepsCache {
@@ -201,13 +214,14 @@ func (f *follower) readFinal(ctx context.Context, got *headUpdate) ([]sample, er
 }
 
 // hasOtherResume reports whether the head's last resume may be a newer one than the bookmark's, or the same one in another
-// block. The admin's answer still stands if a reorg has removed it, or if the node has gone back to before it.
+// block. The admin's answer still stands if the node has gone back to before it, or if a reorg has removed it and left
+// the pause.
 func (f *follower) hasOtherResume(extends bool) bool {
 	known, shown := f.bookmark.Resume.Number, f.state.ResumedAt
 	if shown == known {
 		return shown != 0 && !extends
 	}
-	return shown > known || (shown != 0 && !f.state.Paused && f.head.Number >= known)
+	return shown > known || (!f.state.Paused && (f.head.Number >= known || f.state.Block.Time.After(f.bookmark.Resume.Time)))
 }
 
 // finalBlock returns the newest block whose entries in a lane are final, by the confirmations that the head shows.
@@ -218,44 +232,69 @@ func (f *follower) finalBlock(lane int) uint64 {
 // finalHeight returns the newest block that is final for every lane.
 func (f *follower) finalHeight() uint64 { return f.finalBlock(protocol.Lanes - 1) }
 
-// noteMissed records the blocks of Ashgrove that became final without having been checked as heads.
+// noteMissed records the blocks of Ashgrove that have become final, and those of them that may not have been checked as heads.
 func (f *follower) noteMissed() {
 	b, final := &f.bookmark, f.finalHeight()
-	b.Unreplayed = b.Unreplayed.below(final + 1) // The node's head may have moved back.
-	if seen := max(b.Seen, f.DeployedAt); f.side == protocol.Ashgrove && final > seen+1 && !f.final.waiting {
-		b.Unreplayed = b.Unreplayed.with(seen+1, final)
+	b.Unreplayed, b.Untraced = b.Unreplayed.below(final+1), b.Untraced.below(final+1) // The node's head may have moved back.
+	if seen := max(b.Seen, f.DeployedAt); f.side == protocol.Ashgrove && final > seen && !f.final.waiting {
+		if b.Untraced = b.Untraced.with(seen+1, final); final > seen+1 {
+			b.Unreplayed = b.Unreplayed.with(seen+1, final)
+		}
 	}
 	b.Seen = final
 }
 
-// updateBaseline sets the baseline, and adds donations to it as they become final. It takes the state at the last resume or
-// at deployment if the node still has that, and otherwise the state at the newest final block.
-func (f *follower) updateBaseline(ctx context.Context, resumed bool) error {
+// openBaseline sets the baseline by the state before the last resume, or at deployment, if the node still has that, and
+// otherwise by the state at the newest final block.
+func (f *follower) openBaseline(ctx context.Context, got *headUpdate) error {
 	b := &f.bookmark
-	if resumed || b.Baseline == nil || b.Baseline.Block < b.Resume.Number {
-		if b.Opening, b.Baseline = nil, nil; f.final.waiting {
+	earlier, answered := b.Opening, b.Answered
+	if b.Opening, b.Baseline, b.Answered = nil, nil, 0; f.final.waiting {
+		return nil
+	}
+	since, count := f.DeployedAt, 1
+	if b.Resume.Number > since {
+		since, count = b.Resume.Number, 2
+	}
+	var around []judge.State
+	var final judge.State
+	var err, finalErr error
+	_ = f.RPC.Parallel(ctx, // Each task keeps its own error.
+		func(ctx context.Context) error { around, err = f.statesUpTo(ctx, since, count); return nil },
+		func(ctx context.Context) error {
+			final, _, finalErr = f.reader.state(ctx, blockOf(f.final.Header))
 			return nil
+		})
+	switch known := err == nil && around[0].HasSlack(); {
+	case !known && since+1-uint64(count) >= f.final.Number: // Only an archive node keeps older state, but any node has this one.
+		return err
+	case finalErr != nil:
+		return finalErr
+	case !known && final.HasSlack():
+		b.Baseline = new(judge.NewBaseline(f.side, final))
+		return nil
+	case !known:
+		return nil
+	}
+	baseline, accepted := judge.Open(f.side, around[count-1], around[0], final)
+	b.Baseline, b.Opening, b.Answered = &baseline, accepted, around[0].Answered
+	// SECURITY: a resume that a reorg has moved accepts no more than it did at first. The payment that had restored the
+	// backing may be gone.
+	if got.moved = got.resumed && answered != 0 && answered == b.Answered; got.moved {
+		if accepted != nil && (earlier == nil || earlier.Slack(f.side).Cmp(accepted.Slack(f.side)) > 0) {
+			b.Opening = earlier
 		}
-		since := max(b.Resume.Number, f.DeployedAt)
-		var opening, final judge.State
-		var finalErr error
-		err := f.RPC.Parallel(ctx,
-			func(ctx context.Context) (err error) { opening, err = f.stateAt(ctx, since); return err },
-			func(ctx context.Context) error {
-				final, _, finalErr = f.reader.state(ctx, blockOf(f.final.Header))
-				return nil
-			})
-		switch {
-		case err == nil && opening.HasSlack():
-			b.Opening = new(opening)
-		case since >= f.final.Number: // Only an archive node keeps older state, but any node has this one.
+	}
+	return nil
+}
+
+// updateBaseline sets the baseline, and adds donations to it as they become final.
+func (f *follower) updateBaseline(ctx context.Context, got *headUpdate) error {
+	b := &f.bookmark
+	if got.resumed || b.Baseline == nil || b.Baseline.Block < b.Resume.Number {
+		if err := f.openBaseline(ctx, got); err != nil || b.Baseline == nil {
 			return err
-		case finalErr != nil || !final.HasSlack():
-			return finalErr
-		default:
-			opening = final
 		}
-		b.Baseline = new(judge.NewBaseline(f.side, opening))
 	}
 	if baseline := *b.Baseline; baseline.HasDonation(f.side, f.state) && f.status.Tag() != protocol.NoTag {
 		b.Baseline = &baseline

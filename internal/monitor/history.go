@@ -2,10 +2,8 @@ package monitor
 
 import (
 	"context"
-	"slices"
 	"time"
 
-	"trestle.example/trestle/internal/ethrpc"
 	"trestle.example/trestle/internal/monitor/judge"
 )
 
@@ -28,7 +26,11 @@ type BlockRange struct {
 type BlockRanges []BlockRange
 
 func (r BlockRanges) with(from, to uint64) BlockRanges {
-	return append(slices.Clip(r.below(from)), BlockRange{from, to})
+	older := r.below(from)
+	if last := len(older) - 1; last >= 0 && older[last].To+1 == from {
+		older, from = older[:last], older[last].From
+	}
+	return append(older, BlockRange{from, to})
 }
 
 // below returns the part that is older than a block.
@@ -52,34 +54,31 @@ type replayState struct {
 
 // replayBacking compares the vault's slack in each missed block with the slack in its parent, back to the last resume or to
 // oldest. This finds a loss that a larger donation in the same period hides from the current state.
-func (f *follower) replayBacking(ctx context.Context, now, oldest time.Time) (result judge.Result, err error) {
+func (f *follower) replayBacking(ctx context.Context, oldest time.Time) (result judge.Result) {
 	b := &f.bookmark
 	if len(b.Unreplayed) == 0 {
-		return result, nil
+		return result
 	}
 	blocks := b.Unreplayed.newest()
-	count := int(min(replayBlocks, blocks.To-blocks.From+1))
-	states, err := ethrpc.Each(ctx, f.RPC, count+1, func(ctx context.Context, i int) (judge.State, error) { return f.stateAt(ctx, blocks.To-uint64(i)) })
-	// The states are newest first, and the older ones may have been pruned.
-	for i := 0; i < count && states[i].Reserve != nil && states[i+1].Reserve != nil; i++ {
-		after, before := states[i], states[i+1]
-		if after.Block.Number <= b.Resume.Number || after.Block.Time.Before(oldest) || before.Waiting {
+	states, err := f.statesUpTo(ctx, blocks.To, 1+int(min(replayBlocks, blocks.To-blocks.From+1)))
+	for i := 1; i < len(states); i++ {
+		after, before := states[i-1], states[i]
+		if after.Block.Number < b.Resume.Number || after.Block.Time.Before(oldest) || before.Waiting {
 			b.Unreplayed = nil
-			return result, nil
+			return result
 		}
 		b.Unreplayed, f.replay.failures = b.Unreplayed.below(after.Block.Number), 0
 		if finding, found := new(judge.NewBaseline(f.side, before)).Check(f.side, after); found && before.HasSlack() {
 			result.Findings = append(result.Findings, finding)
 		}
 	}
-	if err == nil {
-		return result, nil
+	// The token's logs cover the blocks whose state is pruned. Only a few are given up at a time, twice as many after each
+	// failure, since the node may just have had a bad moment.
+	if err != nil && len(b.Unreplayed) > 0 {
+		if f.replay.failures++; f.replay.failures >= replayAttempts {
+			next := b.Unreplayed.newest().To + 1
+			b.Unreplayed = b.Unreplayed.below(next - min(next, 1<<min(f.replay.failures-replayAttempts, 32)))
+		}
 	}
-	if f.replay.failures++; f.replay.failures < replayAttempts {
-		return result, nil
-	}
-	return result, f.replay.retries.try(now, func() (err error) {
-		result.Suspicions, err = f.replayOutflows(ctx, oldest)
-		return err
-	})
+	return result
 }

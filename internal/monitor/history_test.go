@@ -141,6 +141,41 @@ func TestLossInPrunedBlocksIsSuspectedFromTheTokensLogs(t *testing.T) {
 	}
 }
 
+func TestLossThatAGiftInItsBlockMakesUpForIsPaused(t *testing.T) {
+	for _, gift := range []protocol.Amount{10 * unit, 1_000 * unit} {
+		t.Run(gift.String(), func(t *testing.T) {
+			w := start(t)
+			w.gift(gift)
+			w.drain(10 * unit)
+			w.wantPaused(7*time.Minute, judge.Unexplained) // The token's logs are read once they are final.
+			w.resume(ashgrove, w.wipe)
+			w.wantCalm()
+		})
+	}
+}
+
+func TestLossThatARecentGiftCoversIsPausedAtOnce(t *testing.T) {
+	w := start(t)
+	w.gift(1_000 * unit)
+	w.nextBlock(ashgrove)
+	w.drain(10 * unit)
+	w.wantPaused(30*time.Second, judge.Unexplained)
+}
+
+// The token's logs then show payouts that the Vault's do not, but its state accounts for them.
+func TestMissingLogsOfPayoutsAreNoLoss(t *testing.T) {
+	w := start(t)
+	w.nodes[ashgrove].Hide = func(log types.Log) bool {
+		return log.Topics[0] == bridge.DeliveredTopic || log.Topics[0] == bridge.DebtPaidTopic
+	}
+	w.call(ashgrove, admin, w.ends[ashgrove].Token, dollar.PackUnBlacklist(blocked))
+	w.asAdmin(ashgrove, vault.PackPayDebt(blocked))
+	w.run(8 * time.Minute)
+	if w.wantRunning(); len(w.suspicions) > 0 {
+		t.Errorf("it suspected %+v", w.suspicions)
+	}
+}
+
 // A reorg can move an honest release into a block as old, so the ledgers hold no proof against this one.
 func TestEarlyReleaseInTheMonitorsAbsenceIsReported(t *testing.T) {
 	for name, comeBack := range map[string]func(*world){"restart": (*world).restart, "wipe": (*world).wipe} {

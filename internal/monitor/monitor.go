@@ -186,9 +186,13 @@ func (m *Monitor) observe(updates [2]headUpdate, now time.Time) {
 			continue
 		}
 		moved, first, w.stale, other.stale = true, first || got.first, true, true
-		if got.resumed {
+		if got.moved {
+			m.incidents.Move(w.side, w.bookmark.Resume)
+		} else if got.resumed {
 			m.incidents.Resume(w.side, w.bookmark.Resume)
-			w.verifier.DropBefore(w.bookmark.Resume)
+		}
+		if got.resumed {
+			w.verifier.DropBefore(m.incidents.Resumed[w.side])
 		}
 		if !got.extends {
 			other.lookup.forget()
@@ -202,10 +206,22 @@ func (m *Monitor) observe(updates [2]headUpdate, now time.Time) {
 				m.raise(finding, now, !got.first)
 			}
 		}
+		// The baseline leaves out the donations that are not final, so only the last head shows a loss that they cover.
+		if got.extends && got.before.HasSlack() && got.before.Block.Number >= w.bookmark.Resume.Number {
+			if finding, found := new(judge.NewBaseline(w.side, got.before)).Check(w.side, w.state); found {
+				m.raise(finding, now, true)
+			}
+		}
 	}
-	if states, known := m.states(); moved && known && m.handover.Comparable(states) {
+	// A shortfall is reported once, and would be discarded at a height before the last resume.
+	current := m.watchers[protocol.Ashgrove].head.Number >= m.incidents.Resumed[protocol.Ashgrove].Number
+	if states, known := m.states(); moved && known && current && m.handover.Comparable(states) {
 		resumed := [2]time.Time{m.watchers[protocol.Ashgrove].bookmark.Resume.Time, m.watchers[protocol.Brindle].bookmark.Resume.Time}
 		if finding, found := m.solvency.Check(states, resumed, m.acceptedSlack()); found {
+			// If a reorg has undone what the admin resumed with, the other ledger's resume is no answer to that.
+			if vault := m.watchers[protocol.Ashgrove]; updates[protocol.Ashgrove].moved || vault.state.ResumedAt < vault.bookmark.Resume.Number {
+				finding.Since = m.latest(now)
+			}
 			m.raise(finding, now, !first)
 		}
 	}
@@ -301,10 +317,11 @@ func (w *watcher) unverified() *big.Int { return w.verifier.Unverified(w.lookup.
 // raise records a finding. If its side is paused and it is not known to be recent, it is assumed to have caused that pause.
 // Otherwise a monitor that had lost its disk would pause the other side again after the admin had resumed it.
 func (m *Monitor) raise(finding judge.Finding, now time.Time, recent bool) {
-	finding.FoundAt, finding.Since = now.UTC(), finding.Block.Time
-	if paused := m.watchers[finding.Side].pausedAt; paused.Number != 0 && !recent && paused.Time.Before(finding.Since) {
-		finding.Since = paused.Time
+	since := finding.Block.Time
+	if paused := m.watchers[finding.Side].pausedAt; paused.Number != 0 && !recent && paused.Time.Before(since) {
+		since = paused.Time
 	}
+	finding.FoundAt, finding.Since = now.UTC(), cmp.Or(finding.Since, since)
 	m.incidents.Raise(finding)
 }
 
@@ -336,13 +353,14 @@ func (m *Monitor) catchUp(ctx context.Context, now time.Time) {
 	if m.postponed = awaitsDate && !m.postponed; m.postponed {
 		return
 	}
-	var reviewed, replayed [2]judge.Result
+	var reviewed, replayed, traced [2]judge.Result
+	oldest := now.Add(-m.config.Lookback.Duration)
 	errs := m.eachLedger(ctx, func(ctx context.Context, w *watcher) error {
 		return w.RPC.Parallel(ctx,
 			func(ctx context.Context) (err error) { reviewed[w.side], err = w.review.step(ctx, now); return err },
-			func(ctx context.Context) (err error) {
-				replayed[w.side], err = w.replayBacking(ctx, now, now.Add(-m.config.Lookback.Duration))
-				return err
+			func(ctx context.Context) error { replayed[w.side] = w.replayBacking(ctx, oldest); return nil },
+			func(ctx context.Context) error {
+				return w.replay.retries.try(now, func() (err error) { traced[w.side], err = w.traceOutflows(ctx, oldest); return err })
 			},
 			w.readTag,
 			func(ctx context.Context) error { return w.pauser.inspect(ctx, now) })
@@ -354,5 +372,6 @@ func (m *Monitor) catchUp(ctx context.Context, now time.Time) {
 		}
 		m.record(w, reviewed[side], now)
 		m.record(w, replayed[side], now)
+		m.record(w, traced[side], now)
 	}
 }

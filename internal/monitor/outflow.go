@@ -2,6 +2,7 @@ package monitor
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/big"
 	"time"
@@ -27,17 +28,17 @@ var handedOverTopic = bridge.Endpoint.GetABI().Events[bindings.VaultHandedOverEv
 // transferTopic is the ERC-20 event, which the dollar token emits too.
 var transferTopic = backedToken.GetABI().Events[bindings.BackedTokenTransferEventName].ID
 
-// replayOutflows replaces replayBacking where the node has pruned the state. It looks for transactions in which the token's
-// logs show more leaving the vault than the Vault's logs account for. Those are only suspicions, because a node can leave
-// out a log, and no state remains to check the logs against.
-func (f *follower) replayOutflows(ctx context.Context, oldest time.Time) ([]judge.Finding, error) {
+// traceOutflows looks for transactions in which the token's logs show more leaving the vault than the Vault's logs account
+// for. That finds a loss that a donation in the same block makes up for, and one in a block whose state is pruned. It is only a
+// suspicion until the state confirms it, because a node can leave out a log.
+func (f *follower) traceOutflows(ctx context.Context, oldest time.Time) (result judge.Result, _ error) {
 	b := &f.bookmark
-	blocks, size := b.Unreplayed.newest(), max(f.replay.blocks, 1)
-	if blocks.To <= b.Resume.Number {
-		b.Unreplayed = nil
-		return nil, nil
+	if len(b.Untraced) == 0 || b.Untraced.newest().To < b.Resume.Number {
+		b.Untraced = nil
+		return result, nil
 	}
-	from := max(blocks.From, b.Resume.Number+1, blocks.To+1-min(size, blocks.To))
+	blocks, size := b.Untraced.newest(), max(f.replay.blocks, 1)
+	from := max(blocks.From, b.Resume.Number, blocks.To+1-min(size, blocks.To))
 	var top judge.Block
 	var outflows, payments []types.Log
 	read := func(logs *[]types.Log, contract common.Address, topics ...[]common.Hash) ethrpc.Task {
@@ -50,23 +51,73 @@ func (f *follower) replayOutflows(ctx context.Context, oldest time.Time) ([]judg
 		func(ctx context.Context) (err error) { top, err = f.block(ctx, blocks.To); return err },
 		read(&outflows, f.Token, []common.Hash{transferTopic}, []common.Hash{common.BytesToHash(f.End.Bridge[:])}),
 		read(&payments, f.End.Bridge, []common.Hash{bridge.DeliveredTopic, bridge.DebtPaidTopic, handedOverTopic}))
+	size = blocks.To + 1 - from
 	if f.replay.blocks = size / 2; err == nil && len(outflows) < outflowLogs {
 		f.replay.blocks = min(2*size, maxOutflowBlocks)
 	}
 	switch {
 	case err != nil && size > 1:
-		return nil, nil
+		return result, nil
 	case err != nil && (f.replay.retries.delay < maxRetryDelay || top.Time.IsZero()):
-		return nil, fmt.Errorf("read the vault's outflows in block %d: %w", from, err)
+		return result, fmt.Errorf("read the vault's outflows in block %d: %w", from, err)
 	case !top.Time.IsZero() && top.Time.Before(oldest):
-		b.Unreplayed = nil
-		return nil, nil
+		b.Untraced = nil
+		return result, nil
+	case err != nil: // The token's logs cannot be read in pages, so a block that has too many must not hold up the older ones.
+		b.Untraced = b.Untraced.below(from)
+		result.Suspicions = []judge.Finding{{Summary: fmt.Sprintf("The vault's outflows in block %d could not be read, and were not checked: %v.", from, err)}}
+		return result, nil
 	}
-	b.Unreplayed = b.Unreplayed.below(from)
-	if err != nil { // The token's logs cannot be read in pages, so a block that has too many must not hold up the older ones.
-		return []judge.Finding{{Summary: fmt.Sprintf("The vault's outflows in block %d could not be read, and were not checked: %v.", from, err)}}, nil
+	suspicions, err := f.unexplainedOutflows(outflows, payments)
+	if err != nil || len(suspicions) == 0 {
+		if err == nil {
+			b.Untraced = b.Untraced.below(from)
+		}
+		return result, err
 	}
-	return f.unexplainedOutflows(outflows, payments)
+	// One step confirms one block, and the next reads the older ones again.
+	newest := suspicions[len(suspicions)-1]
+	b.Untraced = b.Untraced.below(min(max(newest.Block.Number, from), blocks.To))
+	switch finding, found, err := f.confirmOutflow(ctx, newest, outflows); {
+	case err != nil:
+		result.Suspicions = []judge.Finding{newest}
+	case found:
+		result.Findings = []judge.Finding{finding}
+	}
+	return result, nil
+}
+
+// confirmOutflow compares what the token logged as leaving the vault in a block with what the Vault's state says that it paid.
+// A missing log can only hide a loss from this, and cannot invent one.
+func (f *follower) confirmOutflow(ctx context.Context, suspicion judge.Finding, outflows []types.Log) (_ judge.Finding, found bool, _ error) {
+	states, err := f.statesUpTo(ctx, suspicion.Block.Number, 2)
+	if err != nil {
+		return suspicion, false, err
+	}
+	after, before := states[0], states[1]
+	if after.Block.Hash != suspicion.Block.Hash || after.Epoch != before.Epoch || after.Retired || before.Waiting {
+		return suspicion, false, errors.New("the states cannot be compared")
+	}
+	owed, err := ethrpc.Each(ctx, f.RPC, len(states), func(ctx context.Context, i int) (*big.Int, error) {
+		return bridge.View(ctx, f.RPC, f.End.Bridge, states[i].Block.Hash, bridge.Endpoint.PackTotalOwed(), bridge.Endpoint.UnpackTotalOwed)
+	})
+	if err != nil {
+		return suspicion, false, err
+	}
+	// The Vault has paid what it consumed, less what its debts grew by.
+	loss, counted := new(big.Int).Sub(owed[0], owed[1]), map[uint]bool{}
+	for lane := range after.Cursors {
+		loss.Sub(loss, after.Cursors[lane].Value).Add(loss, before.Cursors[lane].Value)
+	}
+	for _, log := range outflows {
+		if log.BlockHash == after.Block.Hash && len(log.Topics) == 3 && log.Topics[1] == common.BytesToHash(f.End.Bridge[:]) &&
+			log.Topics[2] != log.Topics[1] && !counted[log.Index] {
+			counted[log.Index] = true
+			loss.Add(loss, new(big.Int).SetBytes(log.Data))
+		}
+	}
+	return judge.Finding{Kind: judge.Unexplained, Side: f.side, Block: after.Block, Tx: suspicion.Tx, Summary: fmt.Sprintf(
+		"%s left the vault in %s, and no transfer accounts for it.", judge.Dollars(loss), after.Block)}, loss.Sign() > 0, nil
 }
 
 func (f *follower) unexplainedOutflows(outflows, payments []types.Log) (suspicions []judge.Finding, _ error) {
@@ -102,7 +153,7 @@ func (f *follower) unexplainedOutflows(outflows, payments []types.Log) (suspicio
 		}
 		amount := new(big.Int).SetBytes(log.Data)
 		if left := add(log.TxHash, new(big.Int).Neg(amount)); left.Sign() < 0 {
-			suspicions = append(suspicions, judge.Finding{Summary: fmt.Sprintf(
+			suspicions = append(suspicions, judge.Finding{Block: judge.Block{Number: log.BlockNumber, Hash: log.BlockHash}, Tx: log.TxHash, Summary: fmt.Sprintf(
 				"The token's logs show %s leaving the vault in transaction %s of block %d, and the Vault logged no payment for it.",
 				judge.Dollars(new(big.Int).Neg(left)), log.TxHash, log.BlockNumber)})
 		}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"math/big"
 	"time"
 
@@ -41,7 +42,8 @@ const (
 // balance and by what the node accepts.
 //
 // SECURITY: the pauser always uses the nonce of the head at which it saw the bridge running. If that head is stale and a
-// pause has been included since, the ledger rejects this one. So a lagging node cannot undo the admin's resume.
+// pause has been included since, the ledger rejects this one. The pause also names that head's last resume, and reverts if
+// there has been a later one. So a lagging node cannot undo the admin's resume, whoever made the pause that it ended.
 type pauser struct {
 	follower  *follower
 	key       keys.Key
@@ -148,7 +150,8 @@ func (p *pauser) bid(ctx context.Context, head ethrpc.Header, now time.Time, bum
 			}
 		}
 		offered, err := p.submitter.Submit(ctx, head, types.DynamicFeeTx{
-			Nonce: nonce, GasTipCap: tip, GasFeeCap: feeCap, Gas: gas, To: &p.follower.End.Bridge, Data: bridge.Endpoint.PackPause(),
+			Nonce: nonce, GasTipCap: tip, GasFeeCap: feeCap, Gas: gas, To: &p.follower.End.Bridge,
+			Data: bridge.Endpoint.PackPauseUnlessResumed(p.follower.state.ResumedAt),
 		})
 		switch {
 		case err == nil || ethrpc.IsUnderpriced(err): // An earlier pause is in the mempool, or the next fee bump will succeed.
@@ -193,7 +196,7 @@ func (p *pauser) inspect(ctx context.Context, now time.Time) error {
 // reprice storage, and some rollups charge for their data in gas. The margin is small because a node's fee cap and
 // the key's balance are both divided by the limit.
 func PauseGas(ctx context.Context, contract bridge.Bridge, from common.Address, at common.Hash) (uint64, error) {
-	call := ethereum.CallMsg{From: from, To: &contract.Bridge, Data: bridge.Endpoint.PackPause()}
+	call := ethereum.CallMsg{From: from, To: &contract.Bridge, Data: bridge.Endpoint.PackPauseUnlessResumed(math.MaxUint64)}
 	gas, err := contract.RPC.EstimateGas(ctx, call, at)
 	if err != nil {
 		// Estimation has failures of its own, so a plain call decides whether the pause reverts.

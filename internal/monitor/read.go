@@ -33,8 +33,16 @@ func blockOf(header ethrpc.Header) judge.Block {
 }
 
 func (r reader) block(ctx context.Context, number uint64) (judge.Block, error) {
-	header, err := r.RPC.HeaderByNumber(ctx, number)
+	header, err := r.header(ctx, number)
 	return blockOf(header), err
+}
+
+func (r reader) header(ctx context.Context, number uint64) (ethrpc.Header, error) {
+	header, err := r.RPC.HeaderByNumber(ctx, number)
+	if err == nil && header.Number != number {
+		return ethrpc.Header{}, fmt.Errorf("asked for block %d, the node sent block %d", number, header.Number)
+	}
+	return header, err
 }
 
 // isCanonical reports whether a block is on the node's present branch.
@@ -68,6 +76,11 @@ func (r reader) state(ctx context.Context, at judge.Block) (state judge.State, s
 		ResumedAt: status.LastPause.ResumedAt, RepairedAt: status.RepairedAt, Reserve: reserve,
 		Waiting: phase == bridge.Waiting, Closed: phase >= bridge.Closed, Retired: phase == bridge.Retired,
 	}
+	if state.ResumedAt == at.Number && at.Number != 0 {
+		if state.Answered = status.LastPause.Id; state.Paused {
+			state.Answered-- // It was paused again in the same block.
+		}
+	}
 	if state.Retired && !r.isSuccessor {
 		r.followHandover(ctx, &state, status.Successor)
 	}
@@ -88,13 +101,24 @@ func (r reader) followHandover(ctx context.Context, state *judge.State, successo
 	}
 }
 
-func (r reader) stateAt(ctx context.Context, number uint64) (judge.State, error) {
-	block, err := r.block(ctx, number)
-	if err != nil {
-		return judge.State{}, err
+// statesUpTo reads the states of a block and of its nearest ancestors, newest first, in two round trips. With an error it
+// returns those before the first that failed.
+// SECURITY: it checks each parent's hash, because a donation on another branch would look like a loss.
+func (r reader) statesUpTo(ctx context.Context, number uint64, count int) ([]judge.State, error) {
+	parents := make([]common.Hash, count)
+	states, err := ethrpc.Each(ctx, r.RPC, count, func(ctx context.Context, i int) (state judge.State, err error) {
+		header, err := r.header(ctx, number-uint64(i))
+		if parents[i] = header.Parent; err == nil {
+			state, _, err = r.state(ctx, blockOf(header))
+		}
+		return state, err
+	})
+	for i, state := range states {
+		if state.Reserve == nil || (i > 0 && state.Block.Hash != parents[i-1]) {
+			return states[:i], cmp.Or(err, fmt.Errorf("the %s node replaced block %d while it was being read", r.side, state.Block.Number))
+		}
 	}
-	state, _, err := r.state(ctx, block)
-	return state, err
+	return states, nil
 }
 
 func talliesOf(lanes [protocol.Lanes]bindings.Tally) (tallies [protocol.Lanes]judge.Tally) {
@@ -105,12 +129,9 @@ func talliesOf(lanes [protocol.Lanes]bindings.Tally) (tallies [protocol.Lanes]ju
 }
 
 func (r reader) sampleAt(ctx context.Context, number uint64) (sample, error) {
-	header, err := r.RPC.HeaderByNumber(ctx, number)
+	header, err := r.header(ctx, number)
 	if err != nil {
 		return sample{}, err
-	}
-	if header.Number != number {
-		return sample{}, fmt.Errorf("asked for block %d, the node sent block %d", number, header.Number)
 	}
 	status, err := r.Status(ctx, header.Hash)
 	if err != nil {

@@ -1,10 +1,17 @@
 package monitor_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
+
+	"trestle.example/trestle/contracts/bindings"
+	"trestle.example/trestle/internal/evmtest"
+	"trestle.example/trestle/internal/monitor"
 	"trestle.example/trestle/internal/monitor/judge"
+	"trestle.example/trestle/protocol"
 )
 
 // The admin accepts the state that it resumes, and not what a thief adds later in the same block. The pause has
@@ -20,4 +27,180 @@ func TestForgeryInTheBlockOfAResumeIsNotTakenForAccepted(t *testing.T) {
 	w.run(30 * time.Second)
 	w.restart()
 	w.wantPaused(30*time.Second, judge.Forgery)
+}
+
+func (w *world) signedResume(side protocol.Side) []evmtest.Tx {
+	return []evmtest.Tx{{From: admin, To: w.ends[side].Bridge, Data: w.resumption(side)}}
+}
+
+// include puts transactions into a side's next block, and runs until that is out.
+func (w *world) include(side protocol.Side, txs ...[]evmtest.Tx) {
+	for _, tx := range slices.Concat(txs...) {
+		w.ledgers[side].Submit(tx)
+	}
+	w.nextBlock(side)
+}
+
+// pauseForMaintenance leaves a large burn final and waiting. It returns a forged payout that takes its place, and so is not early.
+func (w *world) pauseForMaintenance() (forgery []evmtest.Tx) {
+	w.asAdmin(ashgrove, vault.PackPause())
+	w.call(brindle, user, w.ends[brindle].Bridge, minter.PackBurn(bindings.IMinterBurn{Recipient: user, Amount: wide(26_000 * unit), ChainId: common.Big1}))
+	w.run(time.Minute)
+	w.idle = true
+	if len(w.undelivered(ashgrove, confirmations[brindle])[2]) == 0 {
+		w.Fatal("no burn is waiting")
+	}
+	return w.ledgers[ashgrove].Withhold(func() { w.deliver(ashgrove, [3][]protocol.Entry{2: {w.loot(ashgrove, 250_000*unit)}}) })
+}
+
+func TestTheftInTheBlockOfAResumeIsPausedInTime(t *testing.T) {
+	together := func(w *world, resume, theft []evmtest.Tx) { w.include(ashgrove, resume, theft) }
+	for name, happen := range map[string]func(w *world, resume, theft []evmtest.Tx){
+		"when nothing else goes wrong": together,
+		"when that block's logs cannot be read": func(w *world, resume, theft []evmtest.Tx) {
+			next := w.ledgers[ashgrove].Tip().Number + 1
+			w.nodes[ashgrove].Unreadable = func(block uint64, _ common.Hash) bool { return block == next }
+			together(w, resume, theft)
+		},
+		"when a reorg of two blocks brings them together": func(w *world, resume, theft []evmtest.Tx) {
+			w.include(ashgrove, resume)
+			w.nextBlock(ashgrove)
+			w.ledgers[ashgrove].Rebuild(slices.Concat(resume, theft), nil)
+		},
+		"when the monitor is wiped meanwhile": func(w *world, resume, theft []evmtest.Tx) {
+			w.stop()
+			together(w, resume, theft)
+			w.wipe()
+		},
+	} {
+		t.Run("a forgery "+name, func(t *testing.T) {
+			w := start(t)
+			forgery := w.pauseForMaintenance()
+			happen(w, w.signedResume(ashgrove), forgery)
+			w.wantPaused(30*time.Second, judge.Forgery)
+		})
+		t.Run("a drain "+name, func(t *testing.T) {
+			w := start(t)
+			w.pauseForMaintenance()
+			happen(w, w.signedResume(ashgrove), w.ledgers[ashgrove].Withhold(func() { w.drain(100_000 * unit) }))
+			w.wantPaused(30*time.Second, judge.Unexplained)
+		})
+	}
+}
+
+// The admin sent the resume before the forgery was made, so it is no answer to it, wherever a reorg puts the two.
+func TestResumeThatAReorgMovesAcceptsNoLaterForgery(t *testing.T) {
+	for name, rebuild := range map[string]func(w *world, pause, resume, forgery []evmtest.Tx){
+		"the forgery comes first": func(w *world, pause, resume, forgery []evmtest.Tx) {
+			w.ledgers[ashgrove].Rebuild(forgery, pause, nil, resume)
+		},
+		"the forgery is dropped": func(w *world, pause, resume, _ []evmtest.Tx) {
+			w.ledgers[ashgrove].Rebuild(nil, pause, nil, resume)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := start(t)
+			w.idle = true
+			w.nextBlock(ashgrove)
+			pause := []evmtest.Tx{{From: admin, To: w.ends[ashgrove].Bridge, Data: vault.PackPause()}}
+			forgery := w.ledgers[ashgrove].Withhold(func() { w.deliver(ashgrove, [3][]protocol.Entry{2: {w.loot(ashgrove, 250_000*unit)}}) })
+			w.include(ashgrove, pause)
+			resume := w.signedResume(ashgrove)
+			w.include(ashgrove, resume)
+			w.include(ashgrove, forgery)
+			w.nextBlock(ashgrove)
+			rebuild(w, pause, resume, forgery)
+			w.wantPaused(30*time.Second, forged...)
+		})
+	}
+}
+
+// The reorg removes a pause and its resume, and the shorter branch has a forgery below the height that the resume had.
+func TestResumeThatAReorgRemovedHidesNoForgery(t *testing.T) {
+	w := start(t)
+	w.idle = true
+	w.nextBlock(ashgrove)
+	w.asAdmin(ashgrove, vault.PackPause())
+	w.nextBlock(ashgrove)
+	w.asAdmin(ashgrove, w.resumption(ashgrove))
+	w.ledgers[ashgrove].Rewind(w.ledgers[ashgrove].Tip().Number - 3)
+	w.forge(ashgrove, 1, w.loot(ashgrove, 250_000*unit))
+	w.wantPaused(30*time.Second, forged...)
+}
+
+// The payment is another account's, so a reorg can drop it and keep the resume.
+func TestShortfallThatAReorgBringsBackIsPaused(t *testing.T) {
+	for _, restart := range []bool{false, true} {
+		t.Run(map[bool]string{false: "while it runs", true: "across a restart"}[restart], func(t *testing.T) {
+			w := start(t)
+			w.drain(100_000 * unit)
+			w.wantPaused(30*time.Second, judge.Unexplained)
+			w.run(7 * time.Minute)
+
+			w.gift(100_000 * unit)
+			w.nextBlock(ashgrove)
+			resume := w.signedResume(ashgrove)
+			w.include(ashgrove, resume)
+			w.asAdmin(brindle, w.resumption(brindle))
+			w.run(2 * time.Second)
+			w.wantCalm()
+
+			if w.ledgers[ashgrove].Rebuild(nil, resume); restart {
+				w.restart()
+			}
+			w.wantPaused(30*time.Second, judge.Shortfall)
+			w.resume(ashgrove, func() {})
+			w.wantRunning()
+		})
+	}
+}
+
+func TestAlertFiresForAsLongAsAnAcceptedShortfallLasts(t *testing.T) {
+	w := start(t)
+	w.drain(100_000 * unit)
+	w.wantPaused(30*time.Second, judge.Unexplained)
+	w.resume(ashgrove, w.wipe)
+	w.wantRunning()
+	w.wantAlert(monitor.Unrepaired, ashgrove)
+	w.gift(100_000 * unit)
+	w.nextBlock(ashgrove)
+	w.wantCalm()
+}
+
+// A stranger's millionth and the admin's resume go back to the pool, and are in the next block.
+func TestDustBeforeAResumePausesNothing(t *testing.T) {
+	for name, layOut := range map[string]func(dust, resume []evmtest.Tx) [][]evmtest.Tx{
+		"in its block":        func(dust, resume []evmtest.Tx) [][]evmtest.Tx { return [][]evmtest.Tx{slices.Concat(dust, resume)} },
+		"in the block before": func(dust, resume []evmtest.Tx) [][]evmtest.Tx { return [][]evmtest.Tx{dust, resume} },
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := start(t)
+			w.asAdmin(ashgrove, vault.PackPause())
+			blocks := layOut(w.ledgers[ashgrove].Withhold(func() { w.gift(1) }), w.signedResume(ashgrove))
+			for _, txs := range blocks {
+				w.include(ashgrove, txs)
+			}
+			w.ledgers[ashgrove].Rebuild(make([][]evmtest.Tx, len(blocks))...)
+			w.include(ashgrove, blocks...)
+			w.run(time.Minute)
+			w.wantCalm()
+		})
+	}
+}
+
+// TestLaggingNodeDoesNotUndoAResume relies on this monitor's own key having paused. Here another has.
+func TestLaggingNodeDoesNotUndoAResumeAfterAnothersPause(t *testing.T) {
+	w := start(t)
+	w.nodes[ashgrove].Lag = 3 * time.Minute
+	w.drain(unit)
+	w.nextBlock(ashgrove)
+	w.asAdmin(ashgrove, vault.PackPause())
+	w.asAdmin(brindle, vault.PackPause())
+	w.gift(unit)
+	w.nextBlock(ashgrove)
+	w.resume(ashgrove, func() {})
+	w.wantRunning()
+
+	w.run(8 * time.Minute)
+	w.wantRunning()
 }

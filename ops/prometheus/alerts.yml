@@ -100,7 +100,7 @@ groups:
         expr: trestle_monitor_alert{alert="unrepaired"} == 1
         labels: { severity: page }
         annotations:
-          summary: "{{ $labels.ledger }} was resumed with a lane that cannot deliver."
+          summary: "{{ $labels.ledger }} was resumed with a lane that cannot deliver, or with the backing short."
           runbook: docs/runbooks/alerts.md#laneunrepaired
       - alert: MonitorBlind
         expr: trestle_monitor_alert{alert="blind"} == 1

@@ -35,12 +35,17 @@ interface IControls {
     error BridgePaused();
     error BridgeNotPaused();
     error WrongPause(uint64 named, uint64 latest);
+    error ResumedSince();
     error WrongPhase(Phase phase);
     error BadLaneLimits();
 
     /// @notice Stops deliveries, new transfers and the paying of debts. For a monitor or the admin.
     /// Pausing twice is no error, since several monitors may race.
     function pause() external;
+
+    /// @notice As `pause`, but reverts if there has been a resume after block `resumedAt`. A monitor names the last
+    /// resume that its node shows.
+    function pauseUnlessResumed(uint64 resumedAt) external;
 
     /// @notice Admin only. `pauseId` must be that of the latest pause, so that a resume which was signed for one
     /// incident cannot end the pause of a later one.

@@ -41,6 +41,27 @@ func NewBaseline(side protocol.Side, state State) Baseline {
 	return Baseline{state.Block.Number, state.Epoch, state.Slack(side)}
 }
 
+// Open returns the baseline that holds from a resume on, and the state whose slack the admin accepted with it, if that can be
+// told. It takes the states before and after the resume's block, and the newest final state.
+func Open(side protocol.Side, before, after, final State) (baseline Baseline, accepted *State) {
+	if before.Epoch != after.Epoch || !before.HasSlack() {
+		return NewBaseline(side, after), nil
+	}
+	// SECURITY: the admin did not accept a loss in the resume's own block, which it cannot have seen.
+	baseline, accepted = NewBaseline(side, before), &before
+	baseline.Block = after.Block.Number
+	if after.Slack(side).Cmp(baseline.Slack) > 0 {
+		accepted = &after
+	}
+	// A donation counts only once it is final, because a reorg that removed it would look like a loss.
+	if side == protocol.Ashgrove && final.Block.Number < before.Block.Number && final.Epoch == before.Epoch && final.HasSlack() {
+		if slack := final.Slack(side); slack.Cmp(baseline.Slack) < 0 {
+			baseline.Slack = slack
+		}
+	}
+	return baseline, accepted
+}
+
 // covers is false for a state that is older than the baseline, and between a repair and its resume.
 func (b *Baseline) covers(state State) bool {
 	return state.Block.Number >= b.Block && state.Epoch == b.Epoch && state.HasSlack()
@@ -77,6 +98,8 @@ func (b *Baseline) Check(side protocol.Side, state State) (finding Finding, foun
 
 // Solvency checks both sides together. It needs no history, so it works even if a baseline was taken after a loss.
 type Solvency struct {
+	// Short is by how much the backing fell short at the last check, whether or not the admin had accepted that, or nil.
+	Short    *big.Int
 	reported *big.Int
 	epochs   [2]uint64
 	seenAt   [2]time.Time // the first block in which each epoch was seen
@@ -85,10 +108,13 @@ type Solvency struct {
 // Check reports a shortfall when it appears or grows. resumedBy is the time of each side's last resume, and
 // accepted is the total slack with which the admin resumed.
 func (s *Solvency) Check(states [2]State, resumedBy [2]time.Time, accepted *big.Int) (finding Finding, found bool) {
-	if !s.comparable(states, resumedBy) || states[protocol.Ashgrove].Superseded || states[protocol.Brindle].Superseded {
+	if s.Short = nil; !s.comparable(states, resumedBy) || states[protocol.Ashgrove].Superseded || states[protocol.Brindle].Superseded {
 		return Finding{}, false
 	}
 	total := TotalSlack(states)
+	if total.Sign() < 0 {
+		s.Short = new(big.Int).Neg(total)
+	}
 	if total.Sign() >= 0 || (accepted != nil && total.Cmp(accepted) >= 0) {
 		s.reported = nil
 		return Finding{}, false

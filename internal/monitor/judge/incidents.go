@@ -72,6 +72,12 @@ func (d *Incidents) Resume(side protocol.Side, at Block) {
 	d.Open = slices.DeleteFunc(d.Open, func(f Finding) bool { return f.Side == side && f.Block.Number < at.Number })
 }
 
+// Move notes that a reorg has put a side's last resume into another block. That closes nothing, because the admin sent it
+// before anything that has been found since.
+func (d *Incidents) Move(side protocol.Side, to Block) {
+	d.Resumed[side].Number = min(d.Resumed[side].Number, to.Number)
+}
+
 // MustPause reports whether a side has to be paused. Any finding pauses both, but the admin resumes them one at a time and
 // in either order. Heights on two ledgers cannot be compared, so the other side's resume is compared by timestamp.
 func (d *Incidents) MustPause(side protocol.Side) bool {

@@ -42,6 +42,8 @@ type State struct {
 	// ResumedAt and RepairedAt are the blocks of the last resume and the last repair, or zero.
 	ResumedAt  uint64 `json:"resumed_at"`
 	RepairedAt uint64 `json:"repaired_at"`
+	// Answered is the ID of the pause that a resume in this block ended, if there was one.
+	Answered uint64 `json:"answered"`
 	// Reserve is the backing on Ashgrove, and the supply on Brindle. For a retired end it is that of the successor, less
 	// the effect of the successor's own transfers, so that a handover changes no slack.
 	Reserve *big.Int `json:"reserve"`
