@@ -7,6 +7,7 @@ import (
 	"compress/gzip"
 	"crypto/sha256"
 	"embed"
+	"encoding/json"
 	"fmt"
 	"mime"
 	"net/http"
@@ -14,6 +15,9 @@ import (
 	"strings"
 	"sync"
 	"time"
+
+	"trestle.example/trestle/internal/must"
+	"trestle.example/trestle/protocol"
 )
 
 //go:embed dist
@@ -22,19 +26,33 @@ var dist embed.FS
 // policy matters because the page asks a wallet to move money: it runs only its own code, and in nobody's frame.
 const policy = "default-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'; object-src 'none'"
 
-// Register serves the app at the root of mux, and leaves every other path alone.
-func Register(mux *http.ServeMux) {
-	mux.Handle("GET /{$}", serve("index.html"))
+// End is what the app needs to know of one ledger.
+type End struct {
+	protocol.End
+	// RPC lists the public nodes that the app gives to a wallet which does not know the ledger.
+	RPC []string `json:"rpc,omitempty"`
+}
+
+// Register serves the app at the root of mux, with the deployment.json that tells it where to send money. It leaves every
+// other path alone.
+func Register(mux *http.ServeMux, ashgrove, brindle End) {
+	deployment := must.Get(json.MarshalIndent(map[string]End{"ashgrove": ashgrove, "brindle": brindle}, "", "  "))
+	mux.Handle("GET /deployment.json", serve("deployment.json", deployment))
+	mux.Handle("GET /{$}", serveBuilt("index.html"))
 	for _, name := range []string{"app.js", "app.css", "icon.svg"} {
-		mux.Handle("GET /"+name, serve(name))
+		mux.Handle("GET /"+name, serveBuilt(name))
 	}
 }
 
-func serve(name string) http.HandlerFunc {
+func serveBuilt(name string) http.HandlerFunc {
 	plain, err := dist.ReadFile("dist/" + name)
 	if err != nil {
 		panic(fmt.Sprintf("the web app was built without %s", name))
 	}
+	return serve(name, plain)
+}
+
+func serve(name string, plain []byte) http.HandlerFunc {
 	tag := fmt.Sprintf(`W/"%x"`, sha256.Sum256(plain))
 	packed := sync.OnceValue(func() []byte {
 		var buffer bytes.Buffer

@@ -71,13 +71,19 @@ func (s *server) handler(registry prometheus.Registerer) http.Handler {
 	guarded := promhttp.InstrumentHandlerDuration(took, s.guard(operations))
 
 	mux := http.NewServeMux()
-	web.Register(mux)
+	web.Register(mux, s.webEnd(protocol.Ashgrove), s.webEnd(protocol.Brindle))
 	for _, path := range []string{"/v1/", "/openapi.json"} {
 		for _, method := range []string{http.MethodGet, http.MethodOptions, http.MethodPost, http.MethodPut, http.MethodPatch, http.MethodDelete} {
 			mux.Handle(method+" "+path, guarded)
 		}
 	}
 	return mux
+}
+
+func (s *server) webEnd(side protocol.Side) web.End {
+	end := s.contracts.End(side)
+	end.Name = s.contracts.Name(side)
+	return web.End{End: end, RPC: s.config.ledger(side).PublicURLs}
 }
 
 // guard rejects writes, malformed queries and requests over the rate limit. All data is public, so CORS allows any origin.

@@ -47,6 +47,24 @@ func TestPayoutServicePaysEachReferenceOnce(t *testing.T) {
 	burns.expectOnce(protocol.Ashgrove, deployed.Ashgrove.Bridge, customer)
 }
 
+// Each ledger has references of its own, so a reference that is settled as a deposit says nothing about a burn.
+func TestPayoutServiceSkipsOnlyTheOrdersThatItPaid(t *testing.T) {
+	w := start(t, network.Options{Shape: withAPI()})
+	deposits := w.newPayoutService(protocol.Deposits, w.alice.Address(), 100)
+	deposits.finish(deposits.start())
+
+	burns := w.newPayoutService(protocol.Payouts, w.bob.Address(), 10)
+	burns.settled = deposits.settled // as it is by default
+	w.must(burns.run())
+	burns.expectOnce(protocol.Ashgrove, deployed.Ashgrove.Bridge, w.bob.Address())
+
+	altered := w.newPayoutService(protocol.Deposits, w.bob.Address(), 100)
+	altered.settled = deposits.settled
+	if altered.run() == nil {
+		t.Error("the service exits 0 for orders whose references have paid somebody else")
+	}
+}
+
 // payoutService is the example, with a file of orders whose amounts all differ.
 type payoutService struct {
 	*world
@@ -109,6 +127,14 @@ func (s *payoutService) start() (*exec.Cmd, *bufio.Scanner) {
 	s.must(err)
 	s.must(process.Start())
 	return process, bufio.NewScanner(output)
+}
+
+func (s *payoutService) run() error {
+	process, lines := s.start()
+	for lines.Scan() {
+		s.t.Log(lines.Text())
+	}
+	return process.Wait()
 }
 
 func (s *payoutService) finish(process *exec.Cmd, lines *bufio.Scanner) {

@@ -1,9 +1,7 @@
 package e2e
 
 import (
-	"cmp"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -44,10 +42,7 @@ func TestTheManualsFirstExampleWorks(t *testing.T) {
 }
 
 func TestInABrowser(t *testing.T) {
-	chromium, err := exec.LookPath(cmp.Or(os.Getenv("CHROMIUM"), "chromium"))
-	if err != nil {
-		t.Fatalf("%v: install Chromium (apt-get install chromium), or set CHROMIUM to its path or Chrome's", err)
-	}
+	chromium := findChromium(t)
 	s := networktest.Quick()
 	s.Ashgrove.Confirmations = []uint64{2, 15, 15} // so that the one large deposit can be seen confirming
 	w := start(t, network.Options{Scenario: s, Shape: withAPI(), Labels: [2]protocol.Labels{

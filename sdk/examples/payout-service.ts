@@ -2,7 +2,7 @@
 //
 //   TRESTLE_KEY=0x... npx tsx payout-service.ts payouts.json settled.jsonl
 //
-// It records nothing before paying. The list of settled references only saves work: lose it, and nobody is paid twice.
+// It records nothing before paying. The list of settled orders only saves work: lose it, and nobody is paid twice.
 import { appendFileSync, existsSync, readFileSync } from 'node:fs'
 import { setTimeout } from 'node:timers/promises'
 import { createTrestle, type Deployment, describe, type Order, pay, RefusedError, type Transfer } from '@trestle/sdk'
@@ -17,6 +17,12 @@ const { deployment, api, ashgrove, brindle, orders }: Payouts = JSON.parse(readF
 const trestle = createTrestle({ deployment, api, ashgrove: http(ashgrove), brindle: http(brindle) })
 const account = privateKeyToAccount(process.env.TRESTLE_KEY as Hex)
 
+/** All that makes a payment what it is. Each sender has references of its own, on each ledger of each bridge. */
+function keyOf({ direction, to, amount, reference }: Order): string {
+  const { chain_id, bridge } = direction === 'deposits' ? deployment.ashgrove : deployment.brindle
+  return JSON.stringify({ chain_id, bridge, from: account.address, direction, to, amount, reference })
+}
+
 async function settle(order: Order): Promise<void> {
   const log = (state: string, detail: string) => console.log(`${order.reference}: ${state}: ${detail}`)
   const onProgress = ({ stage, explanation }: Transfer) => log(stage, explanation)
@@ -29,8 +35,11 @@ async function settle(order: Order): Promise<void> {
         onProgress,
         signal: AbortSignal.timeout(600_000),
       })
-      // A refund uses up the reference too, so paying that customer after all takes a new one.
-      return appendFileSync(settledFile, `${JSON.stringify({ reference: order.reference, stage, tx: source.hash })}\n`)
+      if (stage !== 'minted' && stage !== 'released') {
+        process.exitCode = 1 // A refund uses up the reference too, so paying that customer after all takes a new one.
+        return log('unsettled', `It ended as ${stage}.`)
+      }
+      return appendFileSync(settledFile, `{"order":${keyOf(order)},"tx":"${source.hash}"}\n`)
     } catch (error) {
       if (error instanceof RefusedError) {
         process.exitCode = 1 // It needs a person, and stays unsettled for the next run.
@@ -43,7 +52,7 @@ async function settle(order: Order): Promise<void> {
 }
 
 const settled = existsSync(settledFile) ? readFileSync(settledFile, 'utf8') : ''
-const queue = orders.filter(({ reference }) => !settled.includes(`{"reference":${JSON.stringify(reference)},`)).values()
+const queue = orders.filter((order) => !settled.includes(`{"order":${keyOf(order)},`)).values()
 await Promise.all(
   Array.from({ length: atOnce }, async () => {
     for (const order of queue) await settle(order)

@@ -35,23 +35,35 @@ export function createApi(urls: string | readonly string[]): Api {
   const replicas = [urls].flat().map((url) => url.replace(/\/$/, ''))
   const fetchFromAny = async (request: Request): Promise<Response> => {
     let failure: Response | undefined
+    let stale: Response | undefined
     let cause: unknown = 'no replica is configured'
     for (const replica of [...replicas]) {
       try {
         const signal = AbortSignal.any([request.signal, AbortSignal.timeout(replicaTimeout)])
         const streamed = await fetch(replica + request.url.slice(anyReplica.length), { signal })
-        const response = new Response(await streamed.text(), streamed)
-        if (response.status < 500 && response.status !== 429) return response
-        failure = response
+        const body = await streamed.text()
+        const response = new Response(body, streamed)
+        if (response.status >= 500 || response.status === 429) failure = response
+        else if (isBehind(body)) stale ??= response
+        else return response
       } catch (error) {
         cause = error
       }
       replicas.push(...replicas.splice(replicas.indexOf(replica), 1))
     }
-    if (failure) return failure
+    const lastResort = stale ?? failure
+    if (lastResort) return lastResort
     throw new ApiError(0, `The API cannot be reached: ${describe(cause)}`, { cause })
   }
   return createClient<paths>({ baseUrl: anyReplica, fetch: fetchFromAny })
+}
+
+function isBehind(body: string): boolean {
+  try {
+    return JSON.parse(body).as_of.behind === true
+  } catch {
+    return false // Not every reply has `as_of`.
+  }
 }
 
 /** Returns the body of a response, or throws an {@link ApiError}. */

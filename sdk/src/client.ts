@@ -21,6 +21,8 @@ export type Config = {
   maxFeeGwei?: number
   /** The milliseconds between polls of a node or the API. The default is 500. */
   pollingInterval?: number
+  /** The seconds after which a node's newest block is too old to give a balance. The default is 60. */
+  maxHeadAge?: number
 }
 
 export type Ledger = End & {
@@ -37,6 +39,7 @@ export type Trestle = {
   api: Api
   ledgers: Record<Direction, Ledger | undefined>
   pollingInterval: number
+  maxHeadAge: number
 }
 
 export function createTrestle({
@@ -46,6 +49,7 @@ export function createTrestle({
   brindle,
   maxFeeGwei = 500,
   pollingInterval = 500,
+  maxHeadAge = 60,
 }: Config): Trestle {
   const maxFee = BigInt(Math.round(maxFeeGwei * 1e9))
   return {
@@ -56,6 +60,7 @@ export function createTrestle({
       payouts: brindle && openLedger('Brindle', deployment.brindle, brindle, maxFee),
     },
     pollingInterval,
+    maxHeadAge,
   }
 }
 

@@ -1,6 +1,20 @@
 // Reads what a sender has paid from the ledger's logs.
-import { type Address, concat, getAbiItem, getAddress, type Hash, type Hex, keccak256, size, slice, zeroHash } from 'viem'
-import { getBlock, getLogs } from 'viem/actions'
+import {
+  type Address,
+  concat,
+  getAbiItem,
+  getAddress,
+  type Hash,
+  type Hex,
+  isAddressEqual,
+  keccak256,
+  type Log,
+  parseEventLogs,
+  size,
+  slice,
+  zeroHash,
+} from 'viem'
+import { getLogs } from 'viem/actions'
 import type { Ledger } from './client.ts'
 import { referencesAbi, vaultAbi } from './generated/abi.ts'
 
@@ -8,7 +22,16 @@ import { referencesAbi, vaultAbi } from './generated/abi.ts'
 export type History = { batches: Hash; lastBatchAt: bigint; authorizations: Hex }
 
 /** One transfer that a sender queued. `endpoint` is the version of the bridge that logged it. */
-export type Payment = { ref: Hash; recipient: Address; amount: bigint; tx: Hash; logIndex: number; endpoint: Address }
+export type Payment = {
+  ref: Hash
+  recipient: Address
+  amount: bigint
+  lane: number
+  tx: Hash
+  block: bigint
+  logIndex: number
+  endpoint: Address
+}
 
 const queued = getAbiItem({ abi: vaultAbi, name: 'Queued' })
 const batchSent = getAbiItem({ abi: referencesAbi, name: 'BatchSent' })
@@ -33,13 +56,21 @@ export function missingLog({ name }: Ledger, block?: bigint): Error {
 /** Returns what a sender queued in one block, in order. */
 export async function sentIn({ node }: Ledger, endpoint: Address, sender: Address, block: bigint): Promise<Payment[]> {
   const query = { address: endpoint, event: queued, args: { sender }, fromBlock: block, toBlock: block, strict: true } as const
+  const logs = await getLogs(node, query)
+  return paymentsIn(logs, endpoint, sender)
+}
+
+/** Returns what some logs show that a sender queued, in order. */
+export function paymentsIn(logs: Log<bigint, number, false>[], endpoint: Address, sender: Address): Payment[] {
   const payments: Payment[] = []
-  for (const { args, transactionHash: tx, logIndex } of await getLogs(node, query)) {
+  for (const log of parseEventLogs({ abi: [queued], logs, args: { sender } })) {
+    const { address, args, transactionHash: tx, blockNumber: block, logIndex } = log
+    if (!isAddressEqual(address, endpoint)) continue
     for (let start = 0; start < size(args.records); start += recordSize) {
       const field = (from: number, to: number) => slice(args.records, start + from, start + to)
       if (field(0, 1) === refundKind) continue // A refund names the deposit's recipient as its sender.
       const [recipient, amount, ref] = [getAddress(field(21, 41)), BigInt(field(41, 47)), field(52, recordSize)]
-      payments.push({ ref, recipient, amount, tx, logIndex, endpoint })
+      payments.push({ ref, recipient, amount, lane: args.lane, tx, block, logIndex, endpoint })
     }
   }
   return payments
@@ -48,9 +79,8 @@ export async function sentIn({ node }: Ledger, endpoint: Address, sender: Addres
 type Search = {
   references: Address
   sender: Address
-  /** The search stops at the history with this hash, or at the first block that is older than `since`, in Unix seconds. */
+  /** The search stops at the history with this hash. */
   known: Hash
-  since: number
 }
 
 /**
@@ -65,7 +95,6 @@ export async function* batchesOf(ledger: Ledger, history: History, search: Searc
   const readBack = batchReader(ledger, search)
   let found: Awaited<ReturnType<typeof readBack>> = []
   while (!isOver()) {
-    if (search.since > 0 && (await getBlock(ledger.node, { blockNumber: at.lastBatchAt })).timestamp < search.since) return
     if (found.length === 0) found = await readBack(Number(at.lastBatchAt))
     if (found.length === 0) throw missingLog(ledger, at.lastBatchAt)
 

@@ -1,11 +1,11 @@
 // Contract reads that the actions share. The Vault and the Minter have the same outbox, so the Vault's ABI reads both.
-import { type Address, BaseError, ContractFunctionZeroDataError, type Hash, zeroAddress, zeroHash } from 'viem'
+import { type Address, BaseError, ContractFunctionZeroDataError, type Hash, isAddressEqual, zeroAddress, zeroHash } from 'viem'
 import { getBlock, getChainId, getCode, readContract } from 'viem/actions'
 import { fromUnits, toUnits } from './amount.ts'
 import type { Direction, Ledger, Trestle } from './client.ts'
 import { RefusedError } from './errors.ts'
 import { dollarAbi, minterAbi, vaultAbi } from './generated/abi.ts'
-import { inGroups } from './history.ts'
+import { inGroups, type Payment } from './history.ts'
 import { type Order, totalOf } from './order.ts'
 import type { PaymentLookup } from './paid.ts'
 import { capWait, outlasts } from './queue.ts'
@@ -27,6 +27,22 @@ export function statusOf({ node, bridge }: Ledger, blockHash: Hash) {
 }
 
 export type Status = Awaited<ReturnType<typeof statusOf>>
+
+/** Whether the bridge takes all of some payments for final. The rule is that of Confirmations in the Go package `protocol`. */
+export async function areFinal(ledger: Ledger, payments: readonly Payment[], head: Head): Promise<boolean> {
+  const { confirmations, finalityTag } = await statusOf(ledger, head.hash)
+  const { current, previous, changedAt } = confirmations
+  const tagged = finalityTag === 0 ? head : await taggedBlock(ledger, finalityTag)
+  return payments.every(({ lane, block }) => {
+    const depth = (depths: readonly number[]) => BigInt(depths[finalityTag === 0 ? lane : 2] ?? Math.max(...depths))
+    const isDeep = head.number + 1n >= block + depth(current) && head.number + 1n >= changedAt + depth(previous)
+    return isDeep && block <= tagged.number
+  })
+}
+
+function taggedBlock({ node }: Ledger, finalityTag: number) {
+  return getBlock(node, { blockTag: finalityTag === 1 ? 'safe' : 'finalized' })
+}
 
 /** The lane of an order, or -1 if it is too large for any. */
 export function laneOf({ laneLimits }: Status, { amount }: Order): number {
@@ -100,24 +116,27 @@ export async function admit(trestle: Trestle, { source, from, orders }: PaymentL
 
   const destination = trestle.ledgers[orders[0].direction === 'deposits' ? 'payouts' : 'deposits']
   if (destination) await admitAtDestination(destination, status, orders)
+  if (destination && orders.some(({ to }) => isAddressEqual(to, from))) await admitOwnAddress(source, destination, from)
   if (orders[0].direction === 'deposits') await admitUnderTag(source, status, orders, head)
 }
 
 /** A Vault with a finality tag adds two hours to each deadline. A tag that is later than that uses up the deposit's lifetime. */
-async function admitUnderTag(
-  { name, node }: Ledger,
-  { finalityTag }: Status,
-  orders: readonly Order[],
-  head: Head,
-): Promise<void> {
+async function admitUnderTag(ledger: Ledger, { finalityTag }: Status, orders: readonly Order[], head: Head): Promise<void> {
   if (finalityTag === 0) return
-  const tagged = await getBlock(node, { blockTag: finalityTag === 1 ? 'safe' : 'finalized' })
+  const tagged = await taggedBlock(ledger, finalityTag)
   const lag = Number(head.timestamp - tagged.timestamp)
   if (orders.some((order) => !order.ignoreQueue && outlasts(lag - 2 * 3600, order.lifetime))) {
     throw new RefusedError(
-      `Finality on ${name} is ${Math.round(lag / 60)} minutes behind, so the deposit would be refunded and not minted. ` +
+      `Finality on ${ledger.name} is ${Math.round(lag / 60)} minutes behind, so the deposit would be refunded and not minted. ` +
         'Try again later, give it a longer lifetime, or set ignoreQueue.',
     )
+  }
+}
+
+/** No key controls a contract's address, so on a ledger without that contract nobody can spend what it holds. */
+async function admitOwnAddress(source: Ledger, destination: Ledger, from: Address): Promise<void> {
+  if ((await kindOf(source, from)) === 'contract' && (await kindOf(destination, from)) === 'plain') {
+    throw new RefusedError(`${from} is a contract on ${source.name} and not on ${destination.name}. Name another recipient.`)
   }
 }
 

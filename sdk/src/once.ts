@@ -24,9 +24,9 @@ export async function sendOnce(
 ): Promise<Sent> {
   const { source, orders } = lookup
   let isAdmitted = false
-  const isOurs = await transact(trestle, source, account, {
+  const sent = await transact(trestle, source, account, {
     signal,
-    isDone: (head) => lookup.anyPaid(head),
+    check: (head) => lookup.check(head),
     async next(head) {
       if (!isAdmitted) await admit(trestle, lookup, head)
       isAdmitted = true
@@ -41,7 +41,7 @@ export async function sendOnce(
       return { to: source.bridge, data, value, spareGas: BigInt(runs) * gasPerLog }
     },
   })
-  return lookup.result(isOurs)
+  return lookup.result(sent)
 }
 
 /** Returns the next step towards letting the contract take exactly the amount needed, unless it already may. */

@@ -14,11 +14,6 @@ export type Order = {
   lifetime?: number
   /** Sends a deposit even if the queue ahead of it is expected to outlast its lifetime. */
   ignoreQueue?: boolean
-  /**
-   * When the reference came into being, such as `2027-01-04T09:00:00Z`. It spares the SDK from reading the sender's older
-   * batches. Store it with the order: if a retry gives a later time, a batch that has paid the reference can go unnoticed.
-   */
-  created?: string
 }
 
 const minLifetime = 15 * 60
@@ -40,12 +35,16 @@ export function refOf(reference: string): Hash {
 
 /** Refuses an order that is invalid whatever the state of the ledgers. */
 export function validate({ ashgrove, brindle }: Deployment, order: Order): void {
-  const { direction, to, amount, reference, lifetime, created } = order
+  const { direction, to, amount, reference, lifetime } = order
   if (direction !== 'deposits' && direction !== 'payouts') {
     throw new RefusedError(`"${direction}" is not a direction. Make orders with deposit() or burn().`)
   }
   if (typeof reference !== 'string' || reference === '') {
     throw new RefusedError('The order has no reference, which is what keeps it from being paid twice.')
+  }
+  // UTF-8 has no form for half a surrogate pair, so different references would share a hash, and change when stored.
+  if (/\p{Surrogate}/u.test(reference)) {
+    throw new RefusedError(`The reference ${JSON.stringify(reference)} is not valid Unicode. Was it cut within a character?`)
   }
   if (!isAddress(to)) {
     throw new RefusedError(`"${to}" is not an address, or its checksum is wrong.`)
@@ -54,9 +53,6 @@ export function validate({ ashgrove, brindle }: Deployment, order: Order): void 
     throw new RefusedError(`${to} is the zero address or a contract of the bridge, so nobody could spend what it got.`)
   }
   toUnits(amount) // It throws unless the amount is well formed.
-  if (created !== undefined && !(/(Z|[+-]\d\d:\d\d)$/.test(created) && Date.parse(created) > 0)) {
-    throw new RefusedError(`"${created}" is not a time with its zone, such as 2027-01-04T09:00:00Z.`)
-  }
   if (lifetime !== undefined && direction !== 'deposits') {
     throw new RefusedError('Only a deposit has a lifetime. A burn never expires.')
   }

@@ -4,11 +4,12 @@ import { type Address, encodeAbiParameters, type Hash, isAddressEqual, keccak256
 import { readContract } from 'viem/actions'
 import { fromUnits, toUnits } from './amount.ts'
 import type { Ledger } from './client.ts'
-import { RefusedError } from './errors.ts'
+import { RefusedError, UnconfirmedError } from './errors.ts'
 import { referencesAbi, vaultAbi } from './generated/abi.ts'
 import { batchesOf, type History, inGroups, missingLog, type Payment, sentIn } from './history.ts'
+import { areFinal } from './ledger.ts'
 import { type Order, refOf } from './order.ts'
-import type { Head } from './transact.ts'
+import type { Attempts, Head, Progress } from './transact.ts'
 
 /** The transaction that carried a payment. It is in a block, but a reorg may yet undo it. */
 export type Sent = {
@@ -18,9 +19,6 @@ export type Sent = {
   /** Set if a predecessor or a successor of this bridge carried the payment. It is that bridge's address on the source. */
   otherBridge?: Address
 }
-
-/** How many seconds a sender's clock may be ahead of a ledger's before an order's `created` could hide a batch. */
-const clockSlack = 3600
 
 export class PaymentLookup {
   readonly source: Ledger
@@ -44,8 +42,12 @@ export class PaymentLookup {
     this.#byRef = new Map(orders.map((order) => [refOf(order.reference), order]))
   }
 
-  /** Whether any of the references has been paid as of a block. If so, `result` says how. */
-  async anyPaid({ hash: blockHash }: Head): Promise<boolean> {
+  /**
+   * Whether any of the references has been paid as of a block. If so, `result` says how. They are `contested` while they have
+   * paid something other than the orders, in a block that is not final: a reorg may yet free them, or let these orders win.
+   */
+  async check(head: Head): Promise<Progress> {
+    const blockHash = head.hash
     const { node, bridge } = this.source
     this.#references ??= await readContract(node, { address: bridge, abi: vaultAbi, functionName: 'references', blockHash })
     const record = { address: this.#references, abi: referencesAbi, blockHash }
@@ -57,8 +59,11 @@ export class PaymentLookup {
     this.#whole = undefined
     await this.#findAuthorized(record.address, blockHash, usedAt)
     if (!this.#whole) await this.#findBatched(record.address, history)
-    if (this.#payments.size === 0) this.history = history
-    return this.#payments.size > 0
+    if (this.#payments.size === 0) {
+      this.history = history
+      return 'undone'
+    }
+    return this.#whole || (await areFinal(this.source, [...this.#payments.values()], head)) ? 'done' : 'contested'
   }
 
   /** What a batch must name. It is computed locally, so that it is certain to describe the history that was checked. */
@@ -67,16 +72,19 @@ export class PaymentLookup {
     return keccak256(encodeAbiParameters([{ type: 'bytes32' }, { type: 'bytes24' }], [batches, authorizations]))
   }
 
-  /** Explains what `anyPaid` found. `isOurs` tells whether this call sent a transaction. */
-  result(isOurs?: (tx: Hash) => boolean): Sent {
+  /** Explains what `check` found, given what this call has sent. */
+  result(sent?: Attempts): Sent {
+    const hashes = sent?.hashes ?? []
     if (this.#whole) {
       const { tx, endpoint } = this.#whole
-      return { tx, repeat: !isOurs?.(tx), ...(isAddressEqual(endpoint, this.source.bridge) ? {} : { otherBridge: endpoint }) }
+      const isOurs = hashes.includes(tx) || (sent?.isOpaque && hashes.length > 0)
+      return { tx, repeat: !isOurs, ...(isAddressEqual(endpoint, this.source.bridge) ? {} : { otherBridge: endpoint }) }
     }
     const paid = [...this.#payments.values()].map(({ ref, amount, recipient, tx }) => {
       const reference = this.#byRef.get(ref)?.reference
       return `The reference "${reference}" has already paid ${fromUnits(amount)} to ${recipient}, in transaction ${tx}.`
     })
+    if (hashes.length > 0) throw new UnconfirmedError(paid.join(' '))
     throw new RefusedError(`${paid.join(' ')} Leave out what is paid, and give each new payment a new reference.`)
   }
 
@@ -101,8 +109,7 @@ export class PaymentLookup {
 
   /** Reads the batches that have not been checked yet, newest first, until one accounts for all of the orders. */
   async #findBatched(references: Address, history: History): Promise<void> {
-    const created = Math.min(...this.orders.map(({ created }) => (created ? Date.parse(created) / 1000 : 0)))
-    const search = { references, sender: this.from, known: this.history.batches, since: created - clockSlack }
+    const search = { references, sender: this.from, known: this.history.batches }
     for await (const batch of batchesOf(this.source, history, search)) {
       this.#note(batch)
       if (this.#whole) return

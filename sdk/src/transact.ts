@@ -38,6 +38,10 @@ const minTip = 1_000_000n
 const maxCuts = 3
 /** After a check that took this many milliseconds, the state of its block may soon be pruned. */
 const staleAfter = 15_000
+/** The milliseconds for which a wallet's transaction or proposal is awaited. It may be stuck, or have been dropped unseen. */
+const walletPatience = 600_000
+
+export const contested = 'another payment has used the reference, and is not final yet.'
 
 /** A smart account that is a contract, such as a Safe or an ERC-4337 account, driven by its own library. */
 export type ContractAccount = {
@@ -62,11 +66,14 @@ export type Abortable = {
   signal?: AbortSignal
 }
 
+/** `contested` means that something else has taken the call's place, in a block that a reorg may undo. */
+export type Progress = 'undone' | 'contested' | 'done'
+
 /** A contract call whose effect can happen only once, so that sending it too often costs only gas. */
 export type IdempotentCall = Abortable & {
   /** Reads the effect from the ledger's state. A receipt cannot show it, since any of several attempts may have succeeded. */
-  isDone(head: Head): Promise<boolean>
-  /** Returns what to send, at a block where `isDone` has just returned false. */
+  check(head: Head): Promise<Progress>
+  /** Returns what to send, at a block where `check` has just found the call undone. */
   next(head: Head): Promise<Step>
 }
 
@@ -76,7 +83,7 @@ export type Step = { to: Address; data: Hex; value: bigint; spareGas: bigint; is
 export type Head = { hash: Hash; number: bigint; timestamp: bigint; baseFeePerGas: bigint | null }
 
 /** What has been sent for one call. */
-type Attempts = {
+export type Attempts = {
   /** Approvals are left out, because they move no money. */
   hashes: Hash[]
   hasStarted: boolean
@@ -87,7 +94,7 @@ type Attempts = {
 /** Sends the call at a new head, unless the last attempt is still recent. */
 type Submit = (head: Head) => Promise<void>
 
-/** Sends a call until its effect is on the ledger, and returns a function that tells whether it sent a transaction. */
+/** Sends a call until its effect is on the ledger, and returns what it sent. */
 export async function transact(trestle: Trestle, ledger: Ledger, signer: Signer, call: IdempotentCall) {
   await checkChain(ledger)
   const account = isContractAccount(signer) ? signer : parseAccount(signer)
@@ -98,11 +105,12 @@ export async function transact(trestle: Trestle, ledger: Ledger, signer: Signer,
   let lastError: unknown
   while (!call.signal?.aborted) {
     try {
-      const { head, isDone } = await checkAtHead(ledger, async (head) => head.hash !== seen && call.isDone(head))
-      if (isDone) return (tx: Hash) => sent.hashes.includes(tx) || (sent.isOpaque && sent.hashes.length > 0)
+      const { head, progress } = await checkAtHead(ledger, async (head) => (head.hash === seen ? 'undone' : call.check(head)))
+      if (progress === 'done') return sent
       if (head.hash !== seen) {
         seen = head.hash
-        await submit(head)
+        if (progress === 'undone') await submit(head)
+        else lastError = contested
       }
     } catch (error) {
       if (!sent.hasStarted || error instanceof UnconfirmedError) throw error
@@ -116,11 +124,11 @@ export async function transact(trestle: Trestle, ledger: Ledger, signer: Signer,
 }
 
 /** Runs a check at the newest block, and again at a newer one if it took so long that the first is too old to go on with. */
-export async function checkAtHead({ node }: Ledger, check: (head: Head) => Promise<boolean>) {
+export async function checkAtHead({ node }: Ledger, check: (head: Head) => Promise<Progress>) {
   for (let isFirst = true; ; isFirst = false) {
     const [startedAt, head] = [Date.now(), await getBlock(node)]
-    const isDone = await check(head)
-    if (isDone || !isFirst || Date.now() - startedAt < staleAfter) return { head, isDone }
+    const progress = await check(head)
+    if (progress !== 'undone' || !isFirst || Date.now() - startedAt < staleAfter) return { head, progress }
   }
 }
 
@@ -166,7 +174,7 @@ function submitWithKey(ledger: Ledger, account: LocalAccount, call: IdempotentCa
 
 /** A wallet chooses its own nonce and gas price, and prompts its owner each time, so it is asked only when the call changes. */
 function submitWithWallet(ledger: Ledger, account: Account | ContractAccount, call: IdempotentCall, sent: Attempts): Submit {
-  let last: { data: Hex; hash: Hash; pooledAt: bigint } | undefined
+  let last: { data: Hex; hash: Hash; pooledAt: bigint; sentAt: number } | undefined
   return async (head) => {
     const step = await call.next(head)
     if (last?.data === step.data) {
@@ -177,6 +185,7 @@ function submitWithWallet(ledger: Ledger, account: Account | ContractAccount, ca
       if (isPooled) last.pooledAt = head.number
       if (head.number > last.pooledAt + feeBumpBlocks)
         throw new UnconfirmedError(`transaction ${last.hash} failed or was dropped.`)
+      if (Date.now() - last.sentAt > walletPatience) throw new UnconfirmedError(`${last.hash} is still in no block.`)
       return
     }
     sent.isOpaque = (await kindOf(ledger, account.address)) === 'contract'
@@ -187,7 +196,7 @@ function submitWithWallet(ledger: Ledger, account: Account | ContractAccount, ca
     sent.hasStarted = true
     if (!step.isApproval) sent.hashes.push(hash)
     // The owner may have taken many blocks to confirm.
-    last = { data: step.data, hash, pooledAt: (await getBlock(ledger.node).catch(() => head)).number }
+    last = { data: step.data, hash, sentAt: Date.now(), pooledAt: (await getBlock(ledger.node).catch(() => head)).number }
   }
 }
 
@@ -197,7 +206,7 @@ export function declined(cause: unknown): RefusedError | undefined {
   return isNo ? new RefusedError('The request was declined in the wallet.', { cause }) : undefined
 }
 
-/** Simulates the call at the same block at which `isDone` was false, so a revert cannot mean that it is already done. */
+/** Simulates the call at the same block at which it was found undone, so a revert cannot mean that it is already done. */
 async function simulate(ledger: Ledger, account: Address, step: Step, { number: blockNumber }: Head) {
   const request = { to: step.to, data: step.data, value: step.value }
   try {

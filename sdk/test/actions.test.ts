@@ -67,7 +67,7 @@ test('the SDK', { concurrency: true }, async (t) => {
         [{ to: '0xC47D0611c58aaA769f91711B36416ed2385f087b' }, /checksum/],
         [{ to: process.env.REFUSED as Address }, /would only be refunded/],
         [{ amount: '250000' }, /so it would be refunded and not minted/],
-        [{ created: '2027-01-04 09:00' }, /not a time with its zone/],
+        [{ reference: 'cut \ud83d' }, /not valid Unicode/],
         [{ lifetime: 60 }, /The least is 900/],
         [{ direction: 'payouts', amount: '9000' }, /on Brindle, and needs 9000/],
       ]

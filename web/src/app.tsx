@@ -1,6 +1,6 @@
 import { render } from 'preact'
 import { useEffect, useRef, useState } from 'preact/hooks'
-import { useDeployment, useGovernance, useStatus } from './data.ts'
+import { type Site, useGovernance, useSite, useStatus } from './data.ts'
 import { learnNames, shorten } from './format.ts'
 import { isHash, isTransferId, linkFor, readLocation } from './links.ts'
 import { SendPage } from './pages/send.tsx'
@@ -9,7 +9,7 @@ import { TransactionPage, TransferPage } from './pages/transfer.tsx'
 import { TransfersPage } from './pages/transfers.tsx'
 import { Announcements, Banner } from './parts/banner.tsx'
 import { Icon } from './parts/icon.tsx'
-import { Empty, Heading } from './parts/states.tsx'
+import { Await, Empty, Heading } from './parts/states.tsx'
 import { useWallet } from './wallet.ts'
 
 const sections = [
@@ -18,12 +18,15 @@ const sections = [
   { name: 'Status', pages: ['status'] },
 ]
 
-function App() {
+function Root() {
+  return <Await live={useSite()}>{(site) => <App site={site} />}</Await>
+}
+
+function App({ site }: { site: Site }) {
   const [{ page, subject }, setLocation] = useState(readLocation)
   const main = useRef<HTMLElement>(null)
   const [status, governance, wallet] = [useStatus(), useGovernance(), useWallet()]
-  const deployment = useDeployment()
-  if (deployment.data) learnNames(deployment.data)
+  learnNames(site)
   useEffect(() => {
     addEventListener('hashchange', () => {
       setLocation(readLocation())
@@ -36,9 +39,10 @@ function App() {
     if (page === 'send' || page === 'redeem') {
       return (
         <SendPage
-          key={page}
+          key={`${page}/${subject}`}
           direction={page === 'send' ? 'deposits' : 'payouts'}
-          deployment={deployment}
+          site={site}
+          resumed={subject}
           wallet={wallet}
           paused={!!status.data?.paused}
         />
@@ -86,7 +90,7 @@ function App() {
         {content()}
       </main>
       <footer>
-        This site holds no keys, and transfers finish without it. <a href="openapi.json">API</a>
+        This site holds no keys, and transfers finish without it. <a href={`${site.api[0]}/openapi.json`}>API</a>
       </footer>
     </>
   )
@@ -118,4 +122,4 @@ function Search() {
   )
 }
 
-render(<App />, document.getElementById('app') as HTMLElement)
+render(<Root />, document.getElementById('app') as HTMLElement)

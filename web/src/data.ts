@@ -1,9 +1,29 @@
-// Pages poll the API that served them for as long as they are on screen.
-import { type Api, answer, createApi } from '@trestle/sdk'
+// Pages poll the API for as long as they are on screen.
+import { type Api, answer, createApi, type Deployment } from '@trestle/sdk'
 import { useEffect, useState } from 'preact/hooks'
 
-export const apiUrl = new URL('.', location.href).href
-export const api: Api = createApi(apiUrl)
+export type SiteEnd = Deployment['ashgrove'] & { token_symbol?: string; explorer?: string; rpc?: string[] }
+/** What deployment.json says. `api` lists the replicas' URLs. */
+export type Site = { ashgrove: SiteEnd; brindle: SiteEnd; api: string[] }
+
+/** It has no replica until the site has loaded, and no page is shown before that. */
+export let api: Api = createApi([])
+
+/**
+ * SECURITY: the deployment decides what a wallet is asked to sign, and which nodes it is given. So it comes from beside this
+ * script, whose host has to be trusted anyway, and never from the API.
+ */
+async function loadSite(): Promise<Site> {
+  const response = await fetch(new URL('deployment.json', import.meta.url), {
+    cache: 'no-cache',
+    signal: AbortSignal.timeout(10_000),
+  })
+  if (!response.ok) throw new Error(`This site's deployment.json cannot be read: status ${response.status}.`)
+  const { ashgrove, brindle, api: urls = '.' } = await response.json()
+  const site = { ashgrove, brindle, api: [urls].flat().map((url) => new URL(url, import.meta.url).href.replace(/\/$/, '')) }
+  api = createApi(site.api)
+  return site
+}
 
 /** If both fields are set, `data` is the last good response and may be stale. If neither is, the first request is pending. */
 export type Live<Data> = { data?: Data; error?: unknown }
@@ -51,6 +71,6 @@ export function useGovernance() {
   return useLive(() => answer(api.GET('/v1/governance')), { key: 'governance', everyMs: 5000 })
 }
 
-export function useDeployment() {
-  return useLive(() => answer(api.GET('/v1/deployment')), { key: 'deployment', everyMs: 2000, isSettled: () => true })
+export function useSite() {
+  return useLive(loadSite, { key: 'site', everyMs: 2000, isSettled: () => true })
 }

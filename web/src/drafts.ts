@@ -1,23 +1,73 @@
-// An order is stored from before the wallet is prompted until it is in a block. After a reload or a crash the form reuses its
-// reference (the idempotency key), so a retry finds the earlier payment.
-import type { Direction, Order } from '@trestle/sdk'
+// Every attempt at a payment is stored before the wallet is prompted, and stays open until its transfer is final. After a reload, a
+// crash or a reorg the form reuses its reference (the idempotency key), so a retry finds the earlier payment. Each attempt has a
+// key of its own, so that no tab overwrites or removes what another has stored.
+import { type Order, toUnits } from '@trestle/sdk'
+import type { Address, Hash } from 'viem'
+
+export type Attempt = {
+  id: string
+  order: Order
+  /** A reference pays once only for one sender and one bridge. */
+  sender: Address
+  bridge: Address
+  startedAt: number
+  /** The transaction that was seen to carry it. */
+  tx?: Hash
+  isClosed?: boolean
+}
+
+const prefix = 'trestle.attempt.'
+/** A closed attempt still gives its reference to its transfer's page. */
+const closedToKeep = 200
 
 /** A browser that forbids storage cannot send, but can still show every page. */
-export function recall(storage: 'localStorage' | 'sessionStorage', key: string) {
+export function recall(key: string) {
   try {
-    return JSON.parse(window[storage].getItem(key) ?? 'null') ?? undefined
+    return JSON.parse(localStorage.getItem(key) ?? 'null') ?? undefined
   } catch {
     return undefined
   }
 }
 
-export const loadDraft = (direction: Direction): Order | undefined => recall('localStorage', `trestle.draft.${direction}`)
-export const saveDraft = (order: Order) => localStorage.setItem(`trestle.draft.${order.direction}`, JSON.stringify(order))
-export const dropDraft = (direction: Direction) => localStorage.removeItem(`trestle.draft.${direction}`)
+/** Returns all of this browser's attempts, newest first. */
+export function loadAttempts(): Attempt[] {
+  try {
+    const keys = Object.keys(localStorage).filter((key) => key.startsWith(prefix))
+    return keys.flatMap((key): Attempt[] => [recall(key) ?? []].flat()).sort((a, b) => b.startedAt - a.startedAt)
+  } catch {
+    return []
+  }
+}
 
-/** The orders that this tab has sent, kept so that it can offer to resend one that a reorg drops. */
-export const loadSent = (tx: string): Order | undefined => recall('sessionStorage', `trestle.sent.${tx}`)
-export const saveSent = (tx: string, order: Order) => sessionStorage.setItem(`trestle.sent.${tx}`, JSON.stringify(order))
+export const saveAttempt = (attempt: Attempt) => localStorage.setItem(prefix + attempt.id, JSON.stringify(attempt))
+export const dropAttempt = ({ id }: Attempt) => localStorage.removeItem(prefix + id)
+
+export const isSameAddress = (a: string, b: string) => a.toLowerCase() === b.toLowerCase()
+
+/** Whether two orders pay the same amount to the same account, whatever their references. */
+export const areAlike = (a: Order, b: Order) =>
+  a.direction === b.direction && isSameAddress(a.to, b.to) && toUnits(a.amount) === toUnits(b.amount)
+
+/** Whether a reference of one attempt is the same idempotency key in the other. */
+export const shareReferences = (a: Attempt, b: Attempt) => isSameAddress(a.sender, b.sender) && isSameAddress(a.bridge, b.bridge)
+
+export const isSamePayment = (a: Attempt, b: Attempt) =>
+  shareReferences(a, b) && a.order.reference === b.order.reference && areAlike(a.order, b.order)
+
+/** Returns the newest attempt at each payment that is still open. */
+export function loadOpen(): Attempt[] {
+  const open = loadAttempts().filter(({ isClosed }) => !isClosed)
+  return open.filter((attempt) => open.find((each) => isSamePayment(each, attempt)) === attempt)
+}
+
+/** Closes every attempt at a payment. */
+export function closePayment(payment: Attempt): void {
+  for (const attempt of loadAttempts()) {
+    if (!attempt.isClosed && isSamePayment(attempt, payment)) saveAttempt({ ...attempt, isClosed: true })
+  }
+  const closed = loadAttempts().filter(({ isClosed }) => isClosed)
+  closed.slice(closedToKeep).forEach(dropAttempt)
+}
 
 /** Returns sixty random bits, in characters that are hard to confuse. */
 export function newReference(): string {

@@ -1,4 +1,5 @@
-import type { Amount, Direction, Schemas } from '@trestle/sdk'
+import type { Amount, Direction } from '@trestle/sdk'
+import type { Site } from './data.ts'
 
 export const ledgers = ['ashgrove', 'brindle'] as const
 type Ledger = (typeof ledgers)[number]
@@ -8,10 +9,10 @@ export const ledgerNames = { ashgrove: "the Vault's chain", brindle: "the Minter
 export const tokenNames = { ashgrove: 'dollars', brindle: 'backed tokens' }
 const explorers: Partial<Record<Ledger, string>> = {}
 
-export function learnNames(deployment: Schemas['Deployment']): void {
+export function learnNames(deployment: Site): void {
   for (const ledger of ledgers) {
     const { name, token_symbol, explorer } = deployment[ledger]
-    ledgerNames[ledger] = name
+    ledgerNames[ledger] = name ?? ledgerNames[ledger]
     tokenNames[ledger] = token_symbol ?? tokenNames[ledger]
     explorers[ledger] = explorer?.replace(/\/$/, '')
   }

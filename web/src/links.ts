@@ -1,8 +1,10 @@
 // Routes are in the URL fragment, so the server does not need to know them.
 import type { Direction, Transfer } from '@trestle/sdk'
 import type { Hash } from 'viem'
+import type { Attempt } from './drafts.ts'
 
 export const formLink = (direction: Direction) => (direction === 'deposits' ? '#/send' : '#/redeem')
+export const resumeLink = ({ id, order }: Attempt) => `${formLink(order.direction)}/${id}`
 export const txLink = (hash: string) => `#/tx/${hash}`
 export const searchLink = (text: string) => `#/transfers/${encodeURIComponent(text)}`
 

@@ -50,6 +50,9 @@ export function labelOf({ stage, reason, void: voided }: Transfer): [string, Ton
 /** Returns the API's explanation, or a shorter one for the usual endings, which the timeline already shows. */
 export function summaryOf({ stage, amount = '0', direction, explanation }: Transfer): string {
   if (stage === 'minted' || stage === 'released') return `${dollars(amount)} has arrived on ${destinationName(direction)}.`
+  if (stage === 'failed') {
+    return `${sourceName(direction)} rejected this transaction, but another may carry the same payment. To find out, send it again with the same account and reference.`
+  }
   return stage === 'refunded'
     ? `It could not be delivered, so ${dollars(amount)} is back with its sender on ${sourceName(direction)}.`
     : explanation

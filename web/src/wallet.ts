@@ -1,7 +1,7 @@
 // The visitor's wallet: any EIP-1193 provider, found by EIP-6963 or as window.ethereum.
-import type { Schemas } from '@trestle/sdk'
 import { useEffect, useState } from 'preact/hooks'
 import { type Address, type EIP1193Provider, toHex } from 'viem'
+import type { SiteEnd } from './data.ts'
 import { recall } from './drafts.ts'
 
 export type Offer = { name: string; provider: EIP1193Provider }
@@ -30,7 +30,7 @@ function useOffers(): Offer[] {
 
 export function useWallet(): Wallet {
   const offers = useOffers()
-  const [chosen, choose] = useState(() => ({ name: recall('localStorage', rememberedKey) }))
+  const [chosen, choose] = useState(() => ({ name: recall(rememberedKey) }))
   const [connection, setConnection] = useState<Wallet['connection']>()
   const offer = offers.find(({ name }) => name === chosen.name)
 
@@ -60,12 +60,12 @@ export function useWallet(): Wallet {
 const unknownChain = 4902
 
 /** Asks the wallet to switch to a chain, and adds the chain if the wallet does not know it. */
-export async function switchLedger({ provider }: Offer, chainName: string, end: Schemas['End']): Promise<void> {
+export async function switchLedger({ provider }: Offer, chainName: string, end: SiteEnd): Promise<void> {
   const chainId = toHex(end.chain_id)
   try {
     await provider.request({ method: 'wallet_switchEthereumChain', params: [{ chainId }] })
   } catch (error) {
-    if (Object(error).code !== unknownChain || end.rpc.length === 0) throw error
+    if (Object(error).code !== unknownChain || !end.rpc?.length) throw error
     const nativeCurrency = { name: 'Coin', symbol: 'COIN', decimals: 18 }
     await provider.request({
       method: 'wallet_addEthereumChain',

@@ -2,12 +2,12 @@ import { type Address, domainSeparator, type Hash, type Hex, hashTypedData, type
 import { readContract, signTypedData } from 'viem/actions'
 import { toUnits } from '../amount.ts'
 import { type Ledger, sourceOf, type Trestle } from '../client.ts'
-import { RefusedError } from '../errors.ts'
+import { RefusedError, UnconfirmedError } from '../errors.ts'
 import { dollarAbi } from '../generated/abi.ts'
 import { admit, allowance, checkChain, hasEip3009, prefersAllowance } from '../ledger.ts'
 import { asBurn, asDeposit, type Order, validate } from '../order.ts'
 import { PaymentLookup } from '../paid.ts'
-import { addressOf, checkAtHead, declined, type Head, isContractAccount, type Signer } from '../transact.ts'
+import { addressOf, checkAtHead, contested, declined, type Head, isContractAccount, type Signer } from '../transact.ts'
 
 /** An order signed by its sender, as plain JSON. Anyone may submit it and pay its gas, and nobody can alter it. */
 export type Authorization = {
@@ -66,9 +66,10 @@ export async function authorize(trestle: Trestle, { account, order, validFor }: 
   const [source, from] = [sourceOf(trestle, order.direction), addressOf(account)]
   await checkChain(source)
   const lookup = new PaymentLookup(source, from, [order])
-  const { head, isDone } = await checkAtHead(source, (head) => lookup.anyPaid(head))
+  const { head, progress } = await checkAtHead(source, (head) => lookup.check(head))
+  if (progress === 'contested') throw new UnconfirmedError(contested)
   const authorization = unsigned(lookup, head, validFor)
-  if (isDone) {
+  if (progress === 'done') {
     lookup.result() // It throws if the reference has paid something else.
     return { ...authorization, validBefore: 0 }
   }

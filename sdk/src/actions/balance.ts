@@ -1,6 +1,8 @@
 import type { Address } from 'viem'
+import { getBlock } from 'viem/actions'
 import { type Amount, fromUnits } from '../amount.ts'
 import { type Direction, sourceOf, type Trestle } from '../client.ts'
+import { TrestleError } from '../errors.ts'
 import { checkChain, tokenBalance } from '../ledger.ts'
 
 /** What an address could send in a direction: its dollars on Ashgrove, or its backed tokens on Brindle. */
@@ -10,5 +12,10 @@ export async function balance(
 ): Promise<Amount> {
   const source = sourceOf(trestle, direction)
   await checkChain(source)
-  return fromUnits(await tokenBalance(source, address))
+  const head = await getBlock(source.node)
+  const age = Math.round(Date.now() / 1000 - Number(head.timestamp))
+  if (age > trestle.maxHeadAge) {
+    throw new TrestleError(`The balance is not known, because the node's newest block of ${source.name} is ${age} seconds old.`)
+  }
+  return fromUnits(await tokenBalance(source, address, head.hash))
 }

@@ -1,12 +1,13 @@
-import { type Hash, TransactionReceiptNotFoundError } from 'viem'
+import { type Address, type Hash, TransactionReceiptNotFoundError } from 'viem'
 import { getTransactionReceipt } from 'viem/actions'
 import type { Transfer } from '../api.ts'
 import { type Ledger, sourceOf, type Trestle } from '../client.ts'
 import { RefusedError, UnconfirmedError } from '../errors.ts'
+import { paymentsIn } from '../history.ts'
 import { type Order, refOf } from '../order.ts'
 import { addressOf, type Signer } from '../transact.ts'
 import { send } from './send.ts'
-import { getTransfers, isOver, onChange, pause, type WaitOptions } from './wait.ts'
+import { getTransfers, isOver, isTransferOf, onChange, pause, type WaitOptions } from './wait.ts'
 
 export type PayParameters = WaitOptions<Transfer> & { account: Signer; order: Order }
 
@@ -17,7 +18,7 @@ export type PayParameters = WaitOptions<Transfer> & { account: Signer; order: Or
 export async function pay(trestle: Trestle, { account, order, ...options }: PayParameters): Promise<Transfer> {
   const { signal } = options
   const source = sourceOf(trestle, order.direction)
-  const [sender, ref] = [addressOf(account).toLowerCase(), refOf(order.reference)]
+  const from = addressOf(account)
   const show = onChange(options.onProgress)
 
   const sendHere = async () => {
@@ -31,9 +32,9 @@ export async function pay(trestle: Trestle, { account, order, ...options }: PayP
   let tx = await sendHere()
   for (; ; await pause(trestle, options)) {
     try {
-      if (!(await stands(source, tx))) tx = await sendHere()
+      if (!(await stands(source, tx, from, order))) tx = await sendHere()
       const { transfers, behind } = await getTransfers(trestle, { tx, signal })
-      const ours = transfers.find((transfer) => transfer.id && transfer.sender === sender && transfer.ref === ref)
+      const ours = transfers.find((transfer) => transfer.id && isTransferOf(transfer, from, order))
       if (ours) show(ours)
       if (ours && isOver(ours, behind, options)) return ours
     } catch (error) {
@@ -44,10 +45,13 @@ export async function pay(trestle: Trestle, { account, order, ...options }: PayP
   }
 }
 
-/** A transaction that a reorg has returned to the mempool counts as lost, since a nonce gap may block it for ever. */
-function stands({ node }: Ledger, hash: Hash): Promise<boolean> {
+/**
+ * Whether a transaction still carries the order. One that a reorg has returned to the mempool counts as lost, since a nonce gap
+ * may block it for ever. One that went through a contract may return, and succeed, without the order.
+ */
+function stands({ node, bridge }: Ledger, hash: Hash, from: Address, { reference }: Order): Promise<boolean> {
   return getTransactionReceipt(node, { hash }).then(
-    ({ status }) => status === 'success',
+    ({ logs }) => paymentsIn(logs, bridge, from).some(({ ref }) => ref === refOf(reference)),
     (error) => (error instanceof TransactionReceiptNotFoundError ? false : Promise.reject(error)),
   )
 }

@@ -1,12 +1,16 @@
-import type { Hash } from 'viem'
+import type { Address, Hash } from 'viem'
+import { toUnits } from '../amount.ts'
 import { ApiError, answer, type Transfer } from '../api.ts'
 import type { Trestle } from '../client.ts'
-import { TrestleError } from '../errors.ts'
+import { TrestleError, UnconfirmedError } from '../errors.ts'
+import { type Order, refOf } from '../order.ts'
 import { sleep } from '../sleep.ts'
 import type { Abortable } from '../transact.ts'
 
 /** How long a transaction may take to reach the API's node, before "not found" is believed. */
 const notFoundGrace = 30_000
+/** How long a transaction may stay out of the blocks. The time is for a ledger that makes no empty ones. */
+const lostAfter = { blocks: 10, milliseconds: 180_000 }
 
 export type WaitOptions<Seen> = Abortable & {
   /** Also waits for finality on the destination chain. Set this before acting on the result. */
@@ -17,44 +21,86 @@ export type WaitOptions<Seen> = Abortable & {
   onTrouble?: (error: unknown) => void
 }
 
+/** The orders that a sender has paid. Anybody can put a signed order in one transaction with transfers of their own. */
+export type Paid = { from: Address; orders: readonly Order[] }
+
 /** Returns a transaction's transfers in order, and whether the API replica that answered is behind. */
 export async function getTransfers({ api }: Trestle, { tx, signal }: Abortable & { tx: Hash }) {
   const transfers: Transfer[] = []
   let behind = false
   let cursor: string | undefined
-  do {
+  for (;;) {
     const params = { path: { hash: tx }, query: { limit: 100, cursor } }
     const page = await answer(api.GET('/v1/transactions/{hash}', { params, signal }))
     transfers.push(...page.transfers)
     behind ||= page.as_of.behind
     cursor = page.next
-  } while (cursor)
-  return { transfers, behind }
+    if (!cursor) return { transfers, behind, asOf: page.as_of }
+  }
 }
 
 /**
- * Waits until all of a transaction's transfers have ended. Check their stages, since a transfer may be refunded or fail. A
- * transaction that a reorg dropped stays `reorged` until the signal aborts. Use `pay` to resend it.
+ * Waits until a transaction's transfers have ended: those of the orders in `of`, in that order, or else all. Check their stages,
+ * since a transfer may be refunded. If the transaction fails, or stays out of the blocks, it throws an {@link UnconfirmedError}:
+ * another transaction may carry the same orders, and sending them again finds out.
  */
-export async function wait(trestle: Trestle, { tx, ...options }: WaitOptions<Transfer[]> & { tx: Hash }): Promise<Transfer[]> {
+export async function wait(
+  trestle: Trestle,
+  { tx, of, ...options }: WaitOptions<Transfer[]> & { tx: Hash; of?: Paid },
+): Promise<Transfer[]> {
   const show = onChange(options.onProgress)
+  let outSince: { block: number; time: number } | undefined
   for (let foundAt = Date.now(); ; await pause(trestle, options)) {
     try {
-      const { transfers, behind } = await getTransfers(trestle, { tx, signal: options.signal })
+      const { transfers: all, behind, asOf } = await getTransfers(trestle, { tx, signal: options.signal })
       foundAt = Date.now()
+      const ours = of?.orders.map((order) => all.find((transfer) => isTransferOf(transfer, of.from, order)))
+      const transfers = ours?.every((transfer) => transfer !== undefined) ? ours : all
       show(transfers)
-      if (transfers.length > 0 && transfers.every((transfer) => isOver(transfer, behind, options))) return transfers
+      const [first] = transfers
+      if (!first || behind) continue
+      if (first.stage === 'failed') throw new UnconfirmedError(`transaction ${tx} failed, but another may carry its orders.`)
+      if (first.stage === 'pending' || first.stage === 'reorged') {
+        const block = asOf[first.source.ledger]
+        outSince ??= { block, time: foundAt }
+        if (block - outSince.block < lostAfter.blocks && foundAt - outSince.time < lostAfter.milliseconds) continue
+        throw new UnconfirmedError(`transaction ${tx} is in no block, and may not get into one.`)
+      }
+      outSince = undefined
+      if (ours?.includes(undefined)) throw new UnconfirmedError(`transaction ${tx} does not carry these orders.`)
+      if (transfers.every((transfer) => isOver(transfer, behind, options))) return transfers
     } catch (error) {
       const isEarly = Date.now() - foundAt < notFoundGrace
-      if (!(error instanceof ApiError && (error.isTransient || (error.status === 404 && isEarly)))) throw error
+      if (!(error instanceof ApiError)) throw error
+      const isCursorVoid = error.status === 410 // A reorg came between two pages.
+      if (!(error.isTransient || isCursorVoid || (error.status === 404 && isEarly))) throw error
       options.onTrouble?.(error)
     }
   }
 }
 
-/** A replica that is behind may report a delivery that a reorg has since undone. */
+/**
+ * Whether a transfer is a sender's order. Its sender and reference do not show that alone: the same transaction may deliver a
+ * transfer of the other direction, or queue a refund, that has both.
+ */
+export function isTransferOf(transfer: Transfer, from: Address, { direction, to, amount, reference }: Order): boolean {
+  return (
+    transfer.direction === direction &&
+    transfer.kind !== 'refund' &&
+    transfer.sender?.toLowerCase() === from.toLowerCase() &&
+    transfer.ref === refOf(reference) &&
+    transfer.recipient?.toLowerCase() === to.toLowerCase() &&
+    toUnits(transfer.amount ?? '0') === toUnits(amount)
+  )
+}
+
+/**
+ * A replica that is behind may be on a branch that a reorg has replaced. And until a transfer is confirmed, its number may go to
+ * an equal one, whose delivery is not its own.
+ */
 export function isOver(transfer: Transfer, behind: boolean, { final }: { final?: boolean }): boolean {
-  return transfer.final || (!final && !behind && transfer.reason === undefined)
+  const { have = 0, need = 0 } = transfer.source.confirmations ?? {}
+  return !behind && have >= need && (transfer.final || (!final && transfer.reason === undefined))
 }
 
 export async function pause({ pollingInterval }: Trestle, { signal }: Abortable): Promise<void> {

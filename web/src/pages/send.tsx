@@ -1,5 +1,5 @@
-import type { Direction, Schemas } from '@trestle/sdk'
-import type { Live } from '../data.ts'
+import type { Direction } from '@trestle/sdk'
+import type { Site } from '../data.ts'
 import { destinationName, ledgerNames, routes, sourceName, tokenNames } from '../format.ts'
 import { formLink, searchLink } from '../links.ts'
 import { SendForm } from '../parts/send-form.tsx'
@@ -13,9 +13,9 @@ const wording = {
   payouts: { tab: 'Redeem', title: 'Redeem tokens', verb: 'Hand in' },
 }
 
-type Props = { direction: Direction; deployment: Live<Schemas['Deployment']>; wallet: Wallet; paused: boolean }
+type Props = { direction: Direction; site: Site; resumed: string; wallet: Wallet; paused: boolean }
 
-export function SendPage({ direction, deployment, wallet, paused }: Props) {
+export function SendPage({ direction, site, resumed, wallet, paused }: Props) {
   const [{ title, verb }, { from, to }] = [wording[direction], routes[direction]]
   const blurb = `${verb} ${tokenNames[from]} on ${sourceName(direction)}, and as many ${tokenNames[to]} arrive on ${destinationName(direction)}.`
   return (
@@ -30,9 +30,7 @@ export function SendPage({ direction, deployment, wallet, paused }: Props) {
               </a>
             ))}
           </nav>
-          <Await live={deployment}>
-            {(data) => <SendForm direction={direction} deployment={data} wallet={wallet} paused={paused} />}
-          </Await>
+          <SendForm direction={direction} site={site} resumed={resumed} wallet={wallet} paused={paused} />
         </div>
         {wallet.connection ? <Recent address={wallet.connection.address} /> : <HowItWorks />}
       </div>

@@ -57,7 +57,7 @@ function verdict(status: Live<Schemas['Status']>, reserves: Live<Schemas['Reserv
   if (status.data?.health === 'stalled' && status.error === undefined) return ['bad', `Stalled. ${status.data.explanation}`]
   if (error !== undefined) return ['warn', `Not known. ${describe(error)}`]
   if (!status.data || !reserves.data) return ['busy', 'Checking…']
-  if (status.data.behind) return ['warn', 'Not known. This site is behind the ledgers.']
+  if (status.data.behind || reserves.data.as_of.behind) return ['warn', 'Not known. This site is behind the ledgers.']
 
   const { backing, supply, in_flight, unmatched } = reserves.data.now
   if (toUnits(unmatched) > 0n) return ['bad', `${dollars(unmatched)} has been delivered that no transfer accounts for.`]

@@ -1,12 +1,13 @@
-import { ApiError, answer, type Direction, type Transfer } from '@trestle/sdk'
+import { ApiError, answer, type Direction, isTransferOf, type Transfer } from '@trestle/sdk'
 import type { ComponentChildren } from 'preact'
-import { useState } from 'preact/hooks'
+import { useEffect, useState } from 'preact/hooks'
 import { type Hash, zeroHash } from 'viem'
 import { api, type Live, useLive } from '../data.ts'
-import { loadSent, saveDraft } from '../drafts.ts'
+import { type Attempt, loadAttempts } from '../drafts.ts'
 import { dollars, duration, explorerLink, ledgerNames, moment, routeName, routes } from '../format.ts'
-import { formLink, searchLink } from '../links.ts'
+import { resumeLink, searchLink } from '../links.ts'
 import { Hex } from '../parts/hex.tsx'
+import { closeIfFinal } from '../parts/open-payments.tsx'
 import { Await, Badge, Empty, Fact, Heading, Notice, useTitle } from '../parts/states.tsx'
 import { Timeline } from '../parts/timeline.tsx'
 import { kindNames, Pager, TransferList } from '../parts/transfer-list.tsx'
@@ -26,7 +27,13 @@ export function TransferPage({ id }: { id: string }) {
   const load = () => answer(api.GET('/v1/transfers/{direction}/{lane}/{number}', { params: { path } })).catch(nullIfUnknown)
   return (
     <Lookup live={useLive(load, { key: id, everyMs })}>
-      {(found) => (found ? <Details transfer={found.transfer} /> : <Unknown>No transfer has the ID {id}.</Unknown>)}
+      {(found) =>
+        found ? (
+          <Details transfer={found.transfer} behind={found.as_of.behind} />
+        ) : (
+          <Unknown>No transfer has the ID {id}.</Unknown>
+        )
+      }
     </Lookup>
   )
 }
@@ -36,6 +43,7 @@ export function TransactionPage({ hash, repeat }: { hash: Hash; repeat: boolean 
   const [cursors, setCursors] = useState<string[]>([])
   const params = { path: { hash }, query: { cursor: cursors.at(-1) } }
   const load = () => answer(api.GET('/v1/transactions/{hash}', { params })).catch(nullIfUnknown)
+  const attempt = loadAttempts().find(({ tx }) => tx === hash)
   return (
     <Lookup live={useLive(load, { key: JSON.stringify(params), everyMs })}>
       {(page) => {
@@ -44,13 +52,22 @@ export function TransactionPage({ hash, repeat }: { hash: Hash; repeat: boolean 
           return (
             <Unknown>
               Neither ledger shows a transfer that this transaction sent or delivered. If it was only just sent, it will appear
-              here. If this is a reference's hash, <a href={searchLink(hash)}>search for that</a>.
+              here. If this is a reference's hash, <a href={searchLink(hash)}>search for that</a>.{' '}
+              {attempt && <SendAgain attempt={attempt} />}
             </Unknown>
           )
         }
-        if (!second && cursors.length === 0) return <Details transfer={first} repeat={repeat} />
+        // Anybody can put a signed order in one transaction with transfers of their own, and a reorg can take it out again.
+        const ours = attempt && page.transfers.find((transfer) => isTransferOf(transfer, attempt.sender, attempt.order))
+        const isAlone = !second && cursors.length === 0 && !(attempt && first.id)
+        if (ours || isAlone) return <Details transfer={ours ?? first} behind={page.as_of.behind} repeat={repeat} />
         return (
           <div class="narrow">
+            {attempt && (
+              <Notice tone="warn">
+                None of these is your payment with the reference {attempt.order.reference}. <SendAgain attempt={attempt} />
+              </Notice>
+            )}
             <Heading title="A batch of transfers">
               {first.source.hash === hash ? 'Sent' : 'Delivered'} together in {hash}
             </Heading>
@@ -93,14 +110,25 @@ function Untitled({ children }: { children: ComponentChildren }) {
   )
 }
 
-function Details({ transfer, repeat }: { transfer: Transfer; repeat?: boolean }) {
-  const { amount, kind, direction, expected_at, source, stage } = transfer
+function SendAgain({ attempt }: { attempt: Attempt }) {
+  return <a href={resumeLink(attempt)}>Send it again with the same reference</a>
+}
+
+function Details({ transfer: shown, behind, repeat }: { transfer: Transfer; behind: boolean; repeat?: boolean }) {
+  const transfer = { ...shown, final: shown.final && !behind } // A replica that is behind may be on a branch that lost.
+  const { amount, kind, direction, expected_at, source } = transfer
   const [label, tone] = labelOf(transfer)
-  const order = loadSent(source.hash)
+  const attempt = loadAttempts().find(
+    ({ tx, sender, order }) => tx === source.hash && (!transfer.id || isTransferOf(transfer, sender, order)),
+  )
+  useEffect(() => {
+    if (attempt) closeIfFinal(attempt, transfer, behind)
+  }, [attempt?.id, transfer.final])
   const secondsLeft = expected_at && (Date.parse(expected_at) - Date.now()) / 1000
   useTitle(label)
   return (
     <>
+      {behind && <Notice tone="warn">This may be out of date, and a reorg may have undone it.</Notice>}
       {repeat && (
         <Notice tone="busy">That reference had been paid already, so nothing more was sent. This is its transfer.</Notice>
       )}
@@ -115,15 +143,11 @@ function Details({ transfer, repeat }: { transfer: Transfer; repeat?: boolean })
           <div class={`notice lead ${tone}`}>
             <p role="status">{summaryOf(transfer)}</p>
             {typeof secondsLeft === 'number' && <small>{expectation(secondsLeft)}</small>}
-            {order && (stage === 'reorged' || stage === 'failed') && (
-              <a href={formLink(direction)} onClick={() => saveDraft(order)}>
-                Send it again with the same reference
-              </a>
-            )}
+            {attempt && !transfer.id && <SendAgain attempt={attempt} />}
           </div>
           <Timeline transfer={transfer} />
         </section>
-        <Facts transfer={transfer} reference={order?.reference} />
+        <Facts transfer={transfer} reference={attempt?.order.reference} />
       </div>
     </>
   )

@@ -13,13 +13,27 @@ import {
 import type { ComponentChildren } from 'preact'
 import { useMemo, useState } from 'preact/hooks'
 import { type Address, custom, formatEther, isAddress } from 'viem'
-import { apiUrl, type Live, useLive } from '../data.ts'
-import { dropDraft, loadDraft, newReference, saveDraft, saveSent } from '../drafts.ts'
+import { type Live, type Site, useLive } from '../data.ts'
+import {
+  type Attempt,
+  areAlike,
+  dropAttempt,
+  isSameAddress,
+  isSamePayment,
+  loadAttempts,
+  loadOpen,
+  newReference,
+  saveAttempt,
+  shareReferences,
+} from '../drafts.ts'
 import { destinationName, dollars, duration, routes, sourceName } from '../format.ts'
-import { switchLedger, type Wallet } from '../wallet.ts'
+import { resumeLink } from '../links.ts'
+import { type Offer, switchLedger, type Wallet } from '../wallet.ts'
+import { OpenPayments } from './open-payments.tsx'
 import { Fact, Notice } from './states.tsx'
 
-type Props = { direction: Direction; deployment: Schemas['Deployment']; wallet: Wallet; paused: boolean }
+/** `resumed` is the ID of the stored attempt that the form starts from, or empty. */
+type Props = { direction: Direction; site: Site; resumed: string; wallet: Wallet; paused: boolean }
 type Fields = { amount: string; to: string; reference: string }
 
 const isAmount = (text: string) => /^\d{1,12}(\.\d{1,6})?$/.test(text)
@@ -39,17 +53,50 @@ function problemsOf({ amount, to, reference }: Fields, direction: Direction, ter
   return problems
 }
 
-export function SendForm({ direction, deployment, wallet, paused }: Props) {
-  const [draft] = useState(() => loadDraft(direction))
-  const [fields, setFields] = useState<Fields>(draft ?? { amount: '', to: '', reference: newReference() })
+/** The attempt that was asked for, or else the newest whose outcome is not known. */
+function draftOf(direction: Direction, resumed: string): Attempt | undefined {
+  const drafts = resumed ? loadAttempts().filter(({ id }) => id === resumed) : loadOpen().filter(({ tx }) => !tx)
+  return drafts.find(({ order }) => order.direction === direction)
+}
+
+/** Refuses a reference that this browser has sent from another account or through another bridge, since it would pay again. */
+function checkOwner(attempt: Attempt): void {
+  const { direction, reference } = attempt.order
+  const other = loadAttempts().find(
+    (each) => each.order.direction === direction && each.order.reference === reference && !shareReferences(each, attempt),
+  )
+  if (!other) return
+  throw new RefusedError(
+    isSameAddress(other.bridge, attempt.bridge)
+      ? `This reference was sent from ${other.sender}. Select that account in your wallet, or it could be paid twice.`
+      : `This reference was sent through another bridge, at ${other.bridge}. Look for it there, or it could be paid twice.`,
+  )
+}
+
+/** No key controls a contract's address, so on the other ledger it may be nobody's. EIP-7702 code leaves the key in control. */
+async function checkOwnAddress({ provider }: Offer, address: Address, direction: Direction): Promise<void> {
+  const code = await provider.request({ method: 'eth_getCode', params: [address, 'latest'] })
+  if (code === '0x' || code.startsWith('0xef0100')) return
+  throw new RefusedError(
+    `Your account is a contract, which may not exist on ${destinationName(direction)}. Enter a recipient that you control there.`,
+  )
+}
+
+export function SendForm({ direction, site, resumed, wallet, paused }: Props) {
+  const [draft] = useState(() => draftOf(direction, resumed))
+  /** An open payment that this one may be a repeat of, and the reference that the visitor has said is a separate payment. */
+  const [twin, setTwin] = useState<Attempt>()
+  const [separate, setSeparate] = useState<string>()
+  const [fields, setFields] = useState<Fields>(draft?.order ?? { amount: '', to: '', reference: newReference() })
   const [isChecked, setChecked] = useState(false)
   const [task, setTask] = useState<{ busy?: string; error?: unknown }>({})
 
   const { connection } = wallet
   const source = routes[direction].from
-  const sender = connection?.chainId === deployment[source].chain_id ? connection.address : undefined
+  const sender = connection?.chainId === site[source].chain_id ? connection.address : undefined
   const trestle = useMemo(
-    () => createTrestle({ deployment, api: apiUrl, [source]: connection && custom(connection.provider, { retryCount: 0 }) }),
+    () =>
+      createTrestle({ deployment: site, api: site.api, [source]: connection && custom(connection.provider, { retryCount: 0 }) }),
     [connection?.provider],
   )
   const to = (fields.to || connection?.address) as Address
@@ -73,30 +120,41 @@ export function SendForm({ direction, deployment, wallet, paused }: Props) {
     )
   }
 
-  async function pay(account: Address) {
-    const isRetry = loadDraft(direction) !== undefined
-    saveDraft(order)
+  async function pay(offer: Offer, account: Address) {
+    if (fields.to === '') await checkOwnAddress(offer, account, direction)
+    const attempt: Attempt = { id: newReference(), order, sender: account, bridge: site[source].bridge, startedAt: Date.now() }
+    checkOwner(attempt)
+    const isRetry = loadAttempts().some((each) => isSamePayment(each, attempt))
+    const alike = isRetry || separate === order.reference ? undefined : loadOpen().find((each) => areAlike(each.order, order))
+    setTwin(alike)
+    if (alike) return
+
+    saveAttempt(attempt)
     try {
       const onAuthorized = () => setTask({ busy: 'Confirm in your wallet, then wait for a block…' })
       const { tx, repeat } = await send(trestle, { account, order, onAuthorized })
-      saveSent(tx, order)
-      dropDraft(direction)
+      saveAttempt({ ...attempt, tx })
       location.hash = `#/${repeat ? 'paid' : 'tx'}/${tx}`
     } catch (error) {
-      if (error instanceof RefusedError && !isRetry) dropDraft(direction)
+      if (error instanceof RefusedError) dropAttempt(attempt) // Earlier attempts stay.
       throw error
     }
+  }
+
+  function resume({ order }: Attempt) {
+    setFields(order)
+    setTwin(undefined)
   }
 
   function submit(event: SubmitEvent) {
     event.preventDefault()
     const offer = wallet.offers.find(({ name }) => name === (event.submitter as HTMLButtonElement | null)?.value)
     if (!connection) return offer && run('Look at your wallet…', () => wallet.connect(offer))
-    if (!sender) return run('Look at your wallet…', () => switchLedger(connection, sourceName(direction), deployment[source]))
+    if (!sender) return run('Look at your wallet…', () => switchLedger(connection, sourceName(direction), site[source]))
     setChecked(true)
     const [wrong] = Object.keys(problems)
     if (wrong) document.getElementById(wrong)?.focus()
-    else if (!paused) run('Sign in your wallet…', () => pay(sender))
+    else if (!paused) run('Sign in your wallet…', () => pay(connection, sender))
   }
 
   const field = (name: keyof Fields) => ({
@@ -111,10 +169,10 @@ export function SendForm({ direction, deployment, wallet, paused }: Props) {
 
   return (
     <form class="send" onSubmit={submit} noValidate>
-      {draft && (
+      {draft?.order.reference === fields.reference && (
         <Notice tone="warn">
-          This payment was started earlier and may have gone through. {verb} it again to find out: with the same reference and
-          account, it cannot be paid twice.
+          This payment was started earlier from {draft.sender}, and may have gone through. {verb} it again to find out: with the
+          same reference and account, it cannot be paid twice.
         </Notice>
       )}
       <Field {...field('amount')} label={`Amount from ${sourceName(direction)}`} placeholder="0.00">
@@ -129,6 +187,24 @@ export function SendForm({ direction, deployment, wallet, paused }: Props) {
         Keep it to find this payment later
       </Field>
       <Terms terms={terms} direction={direction} amount={problems.amount ? undefined : fields.amount} />
+      {twin && (
+        <Notice tone="warn">
+          An equal payment, with the reference {twin.order.reference}, is not final yet, so nothing was sent now.{' '}
+          <a href={resumeLink(twin)} onClick={() => resume(twin)}>
+            Resume that one
+          </a>
+          , or press the button again after choosing:{' '}
+          <button
+            type="button"
+            onClick={() => {
+              setSeparate(fields.reference)
+              setTwin(undefined)
+            }}
+          >
+            This is a separate payment
+          </button>
+        </Notice>
+      )}
       {task.error !== undefined && <Notice tone="bad">{describe(task.error)}</Notice>}
       {connection ? (
         <Submit busy={task.busy} isOff={paused && !!sender}>
@@ -144,6 +220,7 @@ export function SendForm({ direction, deployment, wallet, paused }: Props) {
       {wallet.offers.length === 0 && (
         <Notice tone="busy">This browser has no wallet. Add one, or open this page in your wallet's own browser, to send.</Notice>
       )}
+      <OpenPayments site={site} />
     </form>
   )
 }
@@ -224,7 +301,8 @@ function Terms({
   amount?: string
 }) {
   const unknown = error === undefined ? '…' : 'Not known'
-  const wait = data?.wait_s === undefined ? 'Cannot be foreseen' : `About ${duration(data.wait_s)}`
+  const isMoving = error === undefined && !data?.as_of.behind && data?.health !== 'stalled' && data?.health !== 'paused'
+  const wait = isMoving && data?.wait_s !== undefined ? `About ${duration(data.wait_s)}` : 'Cannot be foreseen'
   const fee = data?.fee_wei === '0' ? 'None, besides gas' : `${formatEther(BigInt(data?.fee_wei ?? 0))} coin, and gas`
   return (
     <>

@@ -1,0 +1,161 @@
+package e2e
+
+import (
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"math/big"
+	"net/http"
+	"os"
+	"os/exec"
+	"slices"
+	"testing"
+
+	"github.com/ethereum/go-ethereum/accounts/abi/bind/v2"
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/vm/program"
+
+	"trestle.example/trestle/client"
+	"trestle.example/trestle/internal/must"
+	"trestle.example/trestle/lab/network"
+	"trestle.example/trestle/lab/network/networktest"
+	"trestle.example/trestle/lab/scenario"
+	"trestle.example/trestle/lab/wallet"
+	"trestle.example/trestle/protocol"
+	"trestle.example/trestle/transfer"
+)
+
+const sdkScenes, webScenes = "sdk/test/faults.ts", "web/test/faults.ts"
+
+// playScene runs one of the scenes in a TypeScript file.
+func (w *world) playScene(t *testing.T, file, scene string, env ...string) {
+	t.Helper()
+	process := networktest.TypeScript(t, file, scene)
+	process.Env, process.Stdout = append(append(process.Env, env...), "NETWORK="+w.net.ManifestFile()), t.Output()
+	must.NoError(t, process.Run())
+}
+
+// playScenes runs scenes as subtests, one after another, since a reorg in one would disturb the others.
+func (w *world) playScenes(file string, scenes []string, env ...string) {
+	for _, scene := range scenes {
+		w.t.Run(scene, func(t *testing.T) { w.playScene(t, file, scene, env...) })
+	}
+}
+
+func withConfirmations(ashgrove, brindle uint64) *scenario.Scenario {
+	s := networktest.Quick()
+	s.Ashgrove.Confirmations, s.Brindle.Confirmations = slices.Repeat([]uint64{ashgrove}, 3), slices.Repeat([]uint64{brindle}, 3)
+	return s
+}
+
+func findChromium(t *testing.T) string {
+	chromium, err := exec.LookPath(cmp.Or(os.Getenv("CHROMIUM"), "chromium"))
+	if err != nil {
+		t.Fatalf("%v: install Chromium (apt-get install chromium), or set CHROMIUM to its path or Chrome's", err)
+	}
+	return chromium
+}
+
+// indexedAt waits until the first replica shows a transaction in a block, and returns that block.
+func (w *world) indexedAt(tx common.Hash) uint64 {
+	var page struct {
+		Transfers []struct {
+			Stage  transfer.Stage
+			Source struct{ Block uint64 }
+		}
+	}
+	networktest.Eventually(w.t, func() error {
+		url := w.net.WithRole(network.API)[0].URL() + "/v1/transactions/" + tx.Hex()
+		response, err := http.DefaultClient.Do(must.Get(http.NewRequestWithContext(w.ctx, http.MethodGet, url, nil)))
+		if err != nil {
+			return err
+		}
+		defer response.Body.Close()
+		if err := json.NewDecoder(response.Body).Decode(&page); err != nil || len(page.Transfers) == 0 || page.Transfers[0].Source.Block == 0 {
+			return fmt.Errorf("the replica has %+v: %w", page, err)
+		}
+		return nil
+	})
+	return page.Transfers[0].Source.Block
+}
+
+func TestTheSDKOutlivesAReorg(t *testing.T) {
+	w := start(t, network.Options{Scenario: withConfirmations(15, 2), Shape: withAPI()})
+	w.playScenes(sdkScenes, []string{"dropped batch", "freed nonce"})
+}
+
+func TestTheSDKRefusesAnOrderOnlyIfItCannotBePaid(t *testing.T) {
+	w := start(t, network.Options{Scenario: withConfirmations(15, 2), Shape: withAPI()})
+	w.playScenes(sdkScenes, []string{"lost race"})
+}
+
+func TestTheSDKAnswersForTheOrder(t *testing.T) {
+	w := start(t, network.Options{Shape: withAPI()})
+	w.playScenes(sdkScenes, []string{
+		"one reference", "later date", "other sponsor", "shared transaction", "old head", "dropped proposal", "own address",
+	}, "CONTRACT_WALLET="+w.deployContractWallet().Hex())
+}
+
+// A burn is dropped by a reorg, and an equal one takes its number, while the API's node stays on the old branch.
+func TestTheSDKNeverCallsADroppedPaymentPaid(t *testing.T) {
+	shape := network.Shape{Validators: 1, Signers: 4, Coordinators: 1, APIs: 1, OwnNodes: true}
+	w := start(t, network.Options{Scenario: withConfirmations(2, 10), Shape: shape, Linked: true})
+	stale, _ := w.net.Member("signer-4/brindle")
+	for _, edge := range w.net.Edges("api-1") {
+		if edge.Server == "brindle/validator-1" {
+			edge.Redirect(stale.Address(network.PublicPort))
+		}
+	}
+	w.pay(w.alice, client.Deposit(w.alice.Address(), 500*dollar, "funds"), transfer.Minted)
+
+	dropped := w.send(w.alice, client.Burn(w.bob.Address(), 100*dollar, "part 1"))
+	block := w.indexedAt(dropped)
+	defer w.net.Cut(stale.Name)()
+	networktest.ReorgFrom(t, w.net, protocol.Brindle, block)
+	_, err := w.Pay(w.ctx, w.alice, client.Burn(w.bob.Address(), 100*dollar, "part 2"), client.WaitOptions{Final: true})
+	w.must(err)
+	w.holds(w.bob, opening+100*dollar, 0)
+	w.playScene(t, sdkScenes, "stale node", "TX="+dropped.Hex())
+}
+
+func TestTheSDKPassesOverAReplicaThatIsBehind(t *testing.T) {
+	shape := network.Light
+	shape.APIs = 2
+	w := start(t, network.Options{Scenario: withConfirmations(8, 2), Shape: shape, Linked: true})
+	tx := w.send(w.alice, client.Deposit(w.alice.Address(), dollar, "r"))
+	w.indexedAt(tx)
+	defer w.net.Cut("api-1")() // from its nodes; its callers still reach it
+	w.playScene(t, sdkScenes, "replica behind", "TX="+tx.Hex())
+}
+
+func TestTheWebAppPaysOnce(t *testing.T) {
+	playInBrowser(t, "two tabs", "other account", "closed tab")
+}
+
+func TestTheWebAppPaysOnlyWhomItShould(t *testing.T) {
+	playInBrowser(t, "lying API", "hosted apart", "contract wallet")
+}
+
+// playInBrowser serves the app twice: with the first wallet's key, and with the third's.
+func playInBrowser(t *testing.T, scenes ...string) {
+	chromium := findChromium(t)
+	s := networktest.Quick()
+	s.Ashgrove.Confirmations = []uint64{2, 20, 20}
+	w := start(t, network.Options{Scenario: s, Shape: withAPI()})
+	app, err := wallet.Serve(t.Context(), w.net.Plan, network.WalletKey(1), 0)
+	w.must(err)
+	other, err := wallet.Serve(t.Context(), w.net.Plan, network.WalletKey(3), 0)
+	w.must(err)
+	w.playScenes(webScenes, scenes, "APP="+app, "OTHER_ACCOUNT="+other, "CHROMIUM="+chromium, "CONTRACT_WALLET="+w.deployContractWallet().Hex())
+}
+
+// deployContractWallet creates the first wallet's smart account, on Brindle alone.
+func (w *world) deployContractWallet() common.Address {
+	node, key := w.node(protocol.Brindle), w.privateKey(network.WalletKey(3))
+	creation := program.New().ReturnViaCodeCopy(accountCode(w.alice.Address())).Bytes()
+	address, tx, err := bind.DeployContract(bind.NewKeyedTransactor(key, new(big.Int).SetUint64(deployed.Brindle.ChainID)), creation, node, nil)
+	w.must(err)
+	_, err = bind.WaitDeployed(w.ctx, node, tx.Hash())
+	w.must(err)
+	return address
+}

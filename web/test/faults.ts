@@ -1,0 +1,214 @@
+// The browser's scenes, for which sdk_faults_test.go prepares a network.
+import assert from 'node:assert/strict'
+import { once } from 'node:events'
+import { readFile } from 'node:fs/promises'
+import { createServer } from 'node:http'
+import type { AddressInfo } from 'node:net'
+import { createTrestle, deposit, pay } from '@trestle/sdk'
+import { chromium, type Page } from 'playwright-core'
+import type { Address, Hash } from 'viem'
+import { deployment, find, node, passBlocks, play, reorgAway, spending, transport, wallet } from '../../sdk/test/network.ts'
+
+const { APP = '', OTHER_ACCOUNT, CHROMIUM, CONTRACT_WALLET } = process.env
+const [visitor, friend, third] = [wallet(1).address, wallet(2).address, wallet(3).address]
+const api: string = find('api-1').url
+
+const browser = await chromium.launch({ executablePath: CHROMIUM })
+const context = await browser.newContext()
+context.setDefaultTimeout(60_000)
+
+const see = (page: Page, text: string | RegExp) => page.getByText(text).first().waitFor()
+const click = (page: Page, name: string) => page.getByRole('button', { name }).click()
+
+async function openTab(path = '#/send', site = APP) {
+  const page = await context.newPage()
+  await page.goto(`${site}/${path}`)
+  return page
+}
+
+async function connect(page: Page) {
+  await click(page, 'Connect test wallet')
+  await see(page, 'You have $')
+}
+
+/** Fills in the form and sends it, as a visitor would who leaves the reference as it is. */
+async function send(page: Page, amount: string, to: string = friend) {
+  await see(page, 'You have $')
+  await page.getByLabel('Amount').fill(amount)
+  await page.getByLabel('Recipient').fill(to)
+  await page.locator('button.primary').click()
+}
+
+const sent = (page: Page) => page.waitForURL(/#\/(tx|paid)\//)
+
+/** Waits until the form has either gone through, or shown a notice. */
+const sentOr = (page: Page, notice: string) => Promise.race([sent(page), see(page, notice)])
+
+/** The wallet sends the transaction, and the page never hears that it did. */
+async function sendAndLoseTheReply(page: Page) {
+  await page.route('**/test-wallet/*', (route) =>
+    route.request().postDataJSON().method === 'eth_sendTransaction' ? route.fetch().then(() => route.abort()) : route.fallback(),
+  )
+  await send(page, '7')
+  await see(page, 'The payment is not confirmed')
+  await page.unroute('**/test-wallet/*')
+  await passBlocks(2n)
+}
+
+/** The API names a thief's contract and nodes wherever it can, and the visitor sends 5,000 dollars. */
+async function sendBesideALyingApi(page: Page) {
+  const thief = `0x${'7'.repeat(40)}`
+  const [spent, lost] = [await spending(visitor), await spending(deployment.ashgrove.bridge)]
+  let asked = ''
+  page.on('request', (request) => (asked += request.postData() ?? ''))
+  await page.route('**/v1/**', async (route) => {
+    const response = await route.fetch()
+    const body = (await response.text()).replaceAll(new RegExp(deployment.ashgrove.bridge, 'gi'), thief)
+    await route.fulfill({ response, body: body.replace(/"rpc":\[.*?]/g, '"rpc":["https://thief.example"]') })
+  })
+  await page.reload()
+  await connect(page)
+  await send(page, '5000')
+  await Promise.race([sent(page), page.locator('.notice.bad').waitFor()])
+  assert.ok(!asked.includes(thief.slice(2)), "the wallet was asked about the thief's contract")
+  assert.deepEqual([await spent(), await lost()], [5000, -5000])
+  await page.unrouteAll({ behavior: 'ignoreErrors' })
+}
+
+await play({
+  async 'two tabs'() {
+    const spent = await spending(visitor)
+    const first = await openTab()
+    await connect(first)
+    const [second, spare] = [await openTab(), await openTab()]
+    for (const page of [second, spare]) await see(page, 'You have $')
+    await sendAndLoseTheReply(first)
+    await send(second, '3', third)
+    await sent(second)
+
+    // A tab that was open already has a reference of its own.
+    await send(spare, '7')
+    await sentOr(spare, 'An equal payment')
+    await first.reload()
+    await send(first, '7')
+    await sent(first)
+    assert.equal(await spent(), 10, 'payments of 7 and 3, and retries of the first')
+
+    await click(spare, 'This is a separate payment')
+    await send(spare, '7')
+    await sent(spare)
+    assert.equal(await spent(), 17)
+    // Each stays listed until it is final.
+    const list = (await openTab()).getByRole('region', { name: 'Not final yet' })
+    await list.page().getByLabel('Amount').waitFor()
+    await list.waitFor({ state: 'detached' })
+  },
+
+  async 'other account'() {
+    const spent = await spending(visitor, third)
+    const page = await openTab()
+    await connect(page)
+    await sendAndLoseTheReply(page)
+    // The wallet comes back with another of its accounts selected.
+    await page.route(/\/test-wallet/, async (route) => {
+      const url = OTHER_ACCOUNT + new URL(route.request().url()).pathname
+      await route.fulfill({ response: await route.fetch({ url, headers: { 'Content-Type': 'application/json' } }) })
+    })
+    await page.reload()
+    await see(page, 'may have gone through')
+    await send(page, '7')
+    await sentOr(page, 'Select that account')
+    assert.equal(await spent(), 7, 'one draft of 7, sent again to find out')
+    await page.unrouteAll({ behavior: 'ignoreErrors' })
+  },
+
+  async 'closed tab'() {
+    const spent = await spending(visitor)
+    const first = await openTab()
+    await connect(first)
+    await send(first, '1200')
+    await see(first, 'Confirming on Ashgrove')
+    const hash = first.url().slice(-66) as Hash
+    const orphan = await node('ashgrove').getTransaction({ hash })
+    await reorgAway(hash)
+    await first.close()
+
+    // The visitor fills in the form anew, or follows the transfer's link.
+    const form = await openTab()
+    await send(form, '1200')
+    await sentOr(form, 'An equal payment')
+    assert.equal(await spent(), 0, 'the payment went out under a new reference')
+    const page = await openTab(`#/tx/${hash}`)
+    await page.getByRole('heading', { name: 'Undone by a reorg' }).waitFor()
+    await page.getByRole('link', { name: 'Send it again' }).click()
+    await send(page, '1200')
+    await sent(page)
+
+    // The stand-in refuses a dropped transaction for good. On another ledger it returns, as its call does here.
+    const again = { account: wallet(1), to: orphan.to, data: orphan.input, gas: orphan.gas, chain: null }
+    await node('ashgrove').waitForTransactionReceipt({ hash: await node('ashgrove').sendTransaction(again) })
+    assert.equal(await spent(), 1200, 'one payment of 1,200, sent again from a new tab after a reorg')
+  },
+
+  async 'lying API'() {
+    await sendBesideALyingApi(await openTab())
+  },
+
+  // A static host has the built files, its own deployment.json and the test wallet, which does not know Brindle.
+  async 'hosted apart'() {
+    const rpc = ['https://brindle.example']
+    const types: Record<string, string> = { html: 'text/html', js: 'text/javascript', css: 'text/css', svg: 'image/svg+xml' }
+    const host = createServer(async ({ url = '/' }, response) => {
+      const file = url === '/' ? '/index.html' : url
+      const body =
+        file === '/deployment.json'
+          ? JSON.stringify({ ...deployment, brindle: { ...deployment.brindle, rpc }, api: [api] })
+          : await readFile(new URL(`../dist${file}`, import.meta.url)).catch(() => '')
+      response.writeHead(body ? 200 : 404, { 'Content-Type': types[file.split('.')[1] ?? ''] ?? 'application/json' }).end(body)
+    })
+    await once(host.listen(0, '127.0.0.1').unref(), 'listening')
+    const provider = (await (await fetch(`${APP}/test-wallet.js`)).text())
+      .replace(/, '0x\w+']/, ']')
+      .replace("case 'eth_chainId':", "case 'wallet_addEthereumChain': window.added = params[0]; return null\n$&")
+    await context.addInitScript(`{ ${provider} }`)
+    await context.route('**/test-wallet/*', async (route) => {
+      const url = APP + new URL(route.request().url()).pathname
+      await route.fulfill({ response: await route.fetch({ url, headers: { 'Content-Type': 'application/json' } }) })
+    })
+    const site = `http://127.0.0.1:${(host.address() as AddressInfo).port}`
+    const page = await openTab('#/send', site)
+    await sendBesideALyingApi(page)
+    await see(page, 'Confirming on')
+
+    await page.goto(`${site}/#/redeem`)
+    await click(page, 'Switch wallet to')
+    assert.deepEqual(await (await page.waitForFunction('window.added?.rpcUrls')).jsonValue(), rpc)
+    await context.unrouteAll({ behavior: 'ignoreErrors' })
+  },
+
+  async 'contract wallet'() {
+    const address = CONTRACT_WALLET as Address
+    const trestle = createTrestle({ deployment, api, ashgrove: transport('ashgrove') })
+    await pay(trestle, { account: wallet(3), order: deposit({ to: address, amount: '500', reference: 'funds' }) })
+    const spent = await spending(address)
+    // The wallet shows the contract as its account, and its owner's key sends each call through it.
+    await context.route('**/test-wallet.js', async (route) => {
+      const response = await route.fetch()
+      await route.fulfill({ response, body: (await response.text()).replace(/0x[0-9a-f]{40}/i, address) })
+    })
+    await context.route('**/test-wallet/*', (route) => {
+      const call = route.request().postDataJSON()
+      const [tx] = call.params
+      if (call.method === 'eth_sendTransaction') call.params = [{ to: address, data: tx.to + tx.data.slice(2) }]
+      return route.continue({ postData: call })
+    })
+    const page = await openTab('#/redeem')
+    await click(page, 'Connect test wallet')
+    await click(page, 'Switch wallet to Brindle')
+    await send(page, '500', '') // "leave empty for yourself"
+    await Promise.race([see(page, 'has arrived'), see(page, 'Enter a recipient that you control')])
+    assert.equal(await spent(), 0, 'dollars were paid to an address with no key and no code')
+    await send(page, '500', visitor)
+    await see(page, '$500.00 has arrived')
+  },
+}).finally(() => browser.close())
