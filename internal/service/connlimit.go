@@ -69,10 +69,25 @@ func (l *connLimiter) track(connection net.Conn, state http.ConnState) {
 	}
 	victim := l.victim()
 	l.remove(victim)
-	if secure, ok := victim.(*tls.Conn); ok {
-		victim = secure.NetConn() // Closing TLS writes to the peer, which may not be reading.
+	cut(victim)
+}
+
+// cutAll closes every connection.
+func (l *connLimiter) cutAll() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for connection := range l.places {
+		cut(connection)
 	}
-	_ = victim.Close()
+}
+
+// cut closes a connection without waiting.
+// SECURITY: closing TLS writes to the peer, and waits for ever for another write that the peer does not read.
+func cut(connection net.Conn) {
+	if secure, ok := connection.(*tls.Conn); ok {
+		connection = secure.NetConn()
+	}
+	_ = connection.Close()
 }
 
 func (l *connLimiter) victim() net.Conn {

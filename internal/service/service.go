@@ -26,7 +26,13 @@ import (
 	"trestle.example/trestle/protocol"
 )
 
-const shutdownGrace = 3 * time.Second
+const (
+	shutdownGrace = 3 * time.Second
+	// stopWithin bounds the wait for a task that is in a call which cannot be cancelled, as to a key or a disk.
+	stopWithin = 30 * time.Second
+)
+
+var errStuck = errors.New("a task has not stopped " + stopWithin.String() + " after it was told to; check the key and the disk")
 
 // Service runs a program's tasks until one fails or its context ends.
 type Service struct {
@@ -91,13 +97,25 @@ func (s *Service) Run(ctx context.Context, ready func() error) error {
 	s.Serve(s.ops.Listen, s.ops.TLS, s.opsHandler(ready))
 	promauto.With(s.Metrics).NewGaugeFunc(prometheus.GaugeOpts{Name: "trestle_ready", Help: "1 while /readyz answers 200."},
 		func() float64 { return Indicator(ready() == nil) })
+	return s.runTasks(ctx)
+}
+
+func (s *Service) runTasks(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	for _, task := range s.tasks {
 		group.Go(func() error { return task(ctx) })
 	}
 	s.Log.Info("started", "version", Version())
 	defer s.Log.Info("stopped")
-	return group.Wait()
+	stopped := make(chan error, 1)
+	go func() { stopped <- group.Wait() }()
+	<-ctx.Done()
+	select {
+	case err := <-stopped:
+		return err
+	case <-time.After(stopWithin):
+		return fmt.Errorf("%w (%s)", errStuck, context.Cause(ctx).Error())
+	}
 }
 
 func (s *Service) opsHandler(ready func() error) http.Handler {
@@ -129,10 +147,11 @@ func (s *Service) serve(ctx context.Context, address string, secure TLS, handler
 		}
 		listener = tls.NewListener(listener, config)
 	}
+	connections := newConnLimiter(s.maxConnections)
 	server := &http.Server{
 		Handler:        handler,
 		BaseContext:    func(net.Listener) context.Context { return ctx },
-		ConnState:      newConnLimiter(s.maxConnections).track,
+		ConnState:      connections.track,
 		ReadTimeout:    10 * time.Second,
 		WriteTimeout:   time.Minute,
 		IdleTimeout:    2 * time.Minute,
@@ -149,6 +168,7 @@ func (s *Service) serve(ctx context.Context, address string, secure TLS, handler
 
 	grace, cancel := context.WithTimeout(context.WithoutCancel(ctx), shutdownGrace)
 	defer cancel()
+	context.AfterFunc(grace, connections.cutAll) // Shutdown and Close can both be stuck in closing one.
 	if err := server.Shutdown(grace); !errors.Is(err, context.DeadlineExceeded) {
 		return err
 	}

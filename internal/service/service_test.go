@@ -10,6 +10,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"trestle.example/trestle/internal/must"
@@ -110,4 +111,18 @@ func TestACrowdOfConnectionsNeitherGrowsNorKeepsOthersOut(t *testing.T) {
 	if _, err := crowd[0].Read(make([]byte, 1)); !errors.Is(err, io.EOF) {
 		t.Fatalf("the oldest connection is still held: %v", err)
 	}
+}
+
+func TestATaskThatHangsDoesNotKeepAServiceFromStopping(t *testing.T) {
+	svc := New("test", Ops{LogLevel: slog.LevelError})
+	synctest.Test(t, func(t *testing.T) {
+		release := make(chan struct{})
+		defer close(release)
+		svc.Go(func(context.Context) { <-release })
+		ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
+		defer cancel()
+		if err := svc.runTasks(ctx); !errors.Is(err, errStuck) {
+			t.Fatal(err)
+		}
+	})
 }
