@@ -1,9 +1,11 @@
 package ethrpc
 
 import (
+	"context"
 	"errors"
 	"math/big"
 	"net/http"
+	"os"
 	"regexp"
 	"slices"
 	"strings"
@@ -81,6 +83,17 @@ func IsRevert(err error) bool { return mentions(err, "revert", "out of gas") }
 // isPermanent reports whether every other node would return the same error, so that failover is pointless.
 func isPermanent(err error) bool {
 	return IsRevert(err) || IsUnderpriced(err) || IsAlreadyKnown(err) || IsUnaffordable(err) || isNonceUsed(err)
+}
+
+// isAnswer reports whether an error is a node's reply, and not a failure to get one.
+func isAnswer(err error) bool {
+	_, byRPC := errors.AsType[rpc.Error](err)
+	_, byHTTP := errors.AsType[rpc.HTTPError](err)
+	return byRPC || byHTTP || errors.Is(err, ErrNotFound)
+}
+
+func isTimeout(err error) bool {
+	return errors.Is(err, context.DeadlineExceeded) || errors.Is(err, os.ErrDeadlineExceeded)
 }
 
 func isNonceUsed(err error) bool { return mentions(err, "nonce too low") }

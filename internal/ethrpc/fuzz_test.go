@@ -2,11 +2,16 @@ package ethrpc_test
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"math"
 	"math/big"
+	"net/http"
+	"net/http/httptest"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/ethereum/go-ethereum"
 	"github.com/ethereum/go-ethereum/common"
@@ -37,43 +42,58 @@ func FuzzNodeReplies(f *testing.F) {
 	logText, _ := log.MarshalJSON()
 	for _, result := range []string{
 		"null", `"0x5"`, `"0x"`, "[null]", block(5), "[" + string(logText) + "]", `{"blockNumber":"0x1","status":"0x1"}`,
-		`null,"error":{"code":3,"message":"execution reverted","data":"0xd93c0665"}`,
+		`null,"error":{"code":3,"message":"execution reverted","data":"0xd93c0665"}`, `"`,
 	} {
 		f.Add(result)
 	}
-	methods := []string{
-		"eth_getBlockByNumber", "eth_getBlockByHash", "eth_getLogs", "eth_call", "eth_getTransactionCount", "eth_getBalance",
-		"eth_maxPriorityFeePerGas", "eth_sendRawTransaction", "eth_getTransactionReceipt",
-	}
-	results := map[string]string{}
-	nodes := ethrpc.Dial(chainID, serve(f, results))
+	var answer atomic.Value
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		var request rpcRequest
+		_ = json.NewDecoder(r.Body).Decode(&request)
+		if request.Method == "eth_chainId" || request.Method == "eth_syncing" {
+			fmt.Fprint(w, healthyReply(request))
+		} else {
+			fmt.Fprintf(w, `{"jsonrpc":"2.0","id":%s,"result":%s}`, request.ID, answer.Load())
+		}
+	}))
+	f.Cleanup(server.Close)
+	nodes := ethrpc.Dial(chainID, server.URL)
 	contract, at := bridge.Bridge{RPC: nodes, End: ledger.Bridge().End}, common.Hash{1}
 
 	f.Fuzz(func(t *testing.T, result string) {
-		ctx := t.Context()
-		for _, method := range methods {
-			results[method] = result
+		answer.Store(result)
+		// A reply that is cut short is retried for seconds, and the fuzzer gives up on an input after ten.
+		began := time.Now()
+		soon := func() context.Context {
+			ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
+			t.Cleanup(cancel)
+			return ctx
 		}
+		defer func() {
+			if took := time.Since(began); took > 10*time.Second {
+				t.Errorf("one input took %s", took)
+			}
+		}()
 		usable := func(value *big.Int, err error) {
 			if err == nil && (value == nil || value.Sign() < 0 || value.BitLen() > 256) {
 				t.Errorf("%s passed for a sum of wei", value)
 			}
 		}
-		head, err := nodes.Head(ctx)
+		head, err := nodes.Head(soon())
 		usable(head.BaseFee, err)
-		head, err = nodes.HeaderByHash(ctx, at)
+		head, err = nodes.HeaderByHash(soon(), at)
 		usable(head.BaseFee, err)
-		usable(nodes.Balance(ctx, common.Address{}, at))
-		usable(nodes.SuggestTip(ctx))
+		usable(nodes.Balance(soon(), common.Address{}, at))
+		usable(nodes.SuggestTip(soon()))
 
-		logs, _ := nodes.Logs(ctx, ethereum.FilterQuery{BlockHash: &at})
+		logs, _ := nodes.Logs(soon(), ethereum.FilterQuery{BlockHash: &at})
 		for i := range logs {
 			_, _ = contract.ParseRun(&logs[i])
 		}
-		_, _ = contract.Status(ctx, at)
-		_, _ = nodes.Nonce(ctx, common.Address{}, at)
-		_, _ = nodes.Receipt(ctx, at)
-		_ = nodes.Send(ctx, types.NewTx(&types.DynamicFeeTx{}))
+		_, _ = contract.Status(soon(), at)
+		_, _ = nodes.Nonce(soon(), common.Address{}, at)
+		_, _ = nodes.Receipt(soon(), at)
+		_ = nodes.Send(soon(), types.NewTx(&types.DynamicFeeTx{}))
 	})
 }
 

@@ -1,10 +1,12 @@
 package ethrpc
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"net/url"
 	"strings"
@@ -15,6 +17,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/rpc"
+	"github.com/gorilla/websocket"
 )
 
 const (
@@ -25,12 +28,18 @@ const (
 	probeTimeout = 4 * time.Second
 	pollEvery    = 500 * time.Millisecond // for HTTP nodes, which have no subscriptions
 	redialAfter  = 250 * time.Millisecond
+	// A probe during which this many bytes arrived was waiting behind a long reply. New heads alone are far fewer.
+	busyBytes = 64 << 10
 )
 
 // AnyChain tells Dial to accept a node of any chain. No valid deployment has this chain ID.
 const AnyChain = 0
 
-var errSyncing = errors.New("the node is syncing")
+var (
+	errSyncing = errors.New("the node is syncing")
+	errSilent  = errors.New("the node has stopped answering")
+	errClosed  = errors.New("the client was closed")
+)
 
 // node is one JSON-RPC endpoint.
 type node struct {
@@ -38,8 +47,14 @@ type node struct {
 	name    string // the host alone, since the rest of a URL may be an API key
 	chainID uint64
 
+	transport *http.Transport
+	received  atomic.Uint64 // bytes, on all connections
+
 	mu     sync.Mutex
 	client *rpc.Client
+	// requests is cancelled to end those that are under way, and then replaced.
+	requests context.Context
+	cancel   context.CancelCauseFunc
 }
 
 func newNode(address string, chainID uint64) *node {
@@ -47,10 +62,59 @@ func newNode(address string, chainID uint64) *node {
 	if parsed, err := url.Parse(address); err == nil {
 		n.name += " " + parsed.Host
 	}
+	n.transport = &http.Transport{
+		Proxy: http.ProxyFromEnvironment, DialContext: n.dial, ForceAttemptHTTP2: true,
+		TLSHandshakeTimeout: callTimeout, IdleConnTimeout: 90 * time.Second,
+		// Without pings, every request would go down an HTTP/2 connection that a NAT or a load balancer has forgotten.
+		HTTP2: &http.HTTP2Config{SendPingTimeout: probeEvery, PingTimeout: probeTimeout},
+	}
+	n.requests, n.cancel = context.WithCancelCause(context.Background())
 	return n
 }
 
+func (n *node) dial(ctx context.Context, network, address string) (net.Conn, error) {
+	connection, err := (&net.Dialer{Timeout: callTimeout}).DialContext(ctx, network, address)
+	if err != nil {
+		return nil, err
+	}
+	return countedConn{connection, &n.received}, nil
+}
+
+type countedConn struct {
+	net.Conn
+	received *atomic.Uint64
+}
+
+func (c countedConn) Read(buffer []byte) (int, error) {
+	n, err := c.Conn.Read(buffer)
+	c.received.Add(uint64(n))
+	return n, err
+}
+
+// untilAbandoned returns a context that also ends at the next call of abandon.
+func (n *node) untilAbandoned(ctx context.Context) (context.Context, context.CancelFunc) {
+	n.mu.Lock()
+	requests := n.requests
+	n.mu.Unlock()
+	ctx, cancel := context.WithCancelCause(ctx)
+	stop := context.AfterFunc(requests, func() { cancel(context.Cause(requests)) })
+	return ctx, func() {
+		stop()
+		cancel(nil)
+	}
+}
+
+// abandon fails the requests that are under way. Over HTTP, disconnect does not.
+func (n *node) abandon(cause error) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.cancel(cause)
+	n.requests, n.cancel = context.WithCancelCause(context.Background())
+}
+
 func (n *node) call(ctx context.Context, result any, method string, args ...any) error {
+	ctx, release := n.untilAbandoned(ctx)
+	defer release()
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	client, err := n.connect(ctx)
@@ -59,6 +123,9 @@ func (n *node) call(ctx context.Context, result any, method string, args ...any)
 	}
 	if err == nil {
 		return nil
+	}
+	if errors.Is(context.Cause(ctx), errSilent) {
+		err = errSilent
 	}
 	if withURL, ok := errors.AsType[*url.Error](err); ok {
 		err = withURL.Err
@@ -80,9 +147,7 @@ func (n *node) connect(ctx context.Context) (*rpc.Client, error) {
 		return client, nil
 	}
 
-	client, err := rpc.DialOptions(ctx, n.url,
-		rpc.WithWebsocketMessageSizeLimit(maxReplyBytes),
-		rpc.WithHTTPClient(&http.Client{Transport: limitedTransport{}}))
+	client, err := n.open(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -105,7 +170,32 @@ func (n *node) connect(ctx context.Context) (*rpc.Client, error) {
 	return n.client, nil
 }
 
+// open returns as soon as ctx ends, which the handshake of a WebSocket does not.
+func (n *node) open(ctx context.Context) (*rpc.Client, error) {
+	opened := make(chan reply[*rpc.Client])
+	go func() {
+		client, err := rpc.DialOptions(ctx, n.url,
+			rpc.WithWebsocketMessageSizeLimit(maxReplyBytes),
+			rpc.WithWebsocketDialer(websocket.Dialer{Proxy: http.ProxyFromEnvironment, NetDialContext: n.dial}),
+			rpc.WithHTTPClient(&http.Client{Transport: limitedTransport{n.transport}}))
+		select {
+		case opened <- reply[*rpc.Client]{answer: client, err: err}:
+		case <-ctx.Done():
+			if err == nil {
+				client.Close()
+			}
+		}
+	}()
+	select {
+	case got := <-opened:
+		return got.answer, got.err
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
 func (n *node) disconnect() {
+	n.transport.CloseIdleConnections()
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	if n.client != nil {
@@ -135,6 +225,16 @@ func (n *node) callWithProbeTimeout(ctx context.Context, result any, method stri
 	return n.call(ctx, result, method)
 }
 
+// patiently repeats a probe that timed out while a long reply filled the link.
+func (n *node) patiently(ctx context.Context, probe func() error) error {
+	for {
+		before := n.received.Load()
+		if err := probe(); !isTimeout(err) || ctx.Err() != nil || n.received.Load()-before < busyBytes {
+			return err
+		}
+	}
+}
+
 func (n *node) checkSynced(ctx context.Context) error {
 	var syncing any
 	if err := n.callWithProbeTimeout(ctx, &syncing, "eth_syncing"); err != nil {
@@ -152,7 +252,11 @@ func (n *node) follow(ctx context.Context, report func(Header)) error {
 		return n.subscribe(ctx, report)
 	}
 	for {
-		head, err := retry(ctx, func() (Header, error) { return n.head(ctx) })
+		var head Header
+		err := n.patiently(ctx, func() (err error) {
+			head, err = retry(ctx, func() (Header, error) { return n.head(ctx) })
+			return err
+		})
 		if err != nil {
 			return err
 		}
@@ -194,7 +298,7 @@ func (n *node) subscribe(ctx context.Context, report func(Header)) error {
 		case <-ctx.Done():
 			return context.Cause(ctx)
 		case err := <-subscription.Err():
-			return fmt.Errorf("%s: the subscription ended: %w", n.name, err)
+			return fmt.Errorf("%s: the subscription ended: %w", n.name, redact(n.url, cmp.Or(err, errClosed)))
 		case announced := <-heads:
 			if head, err = announced.decode(); err != nil {
 				return err
@@ -211,7 +315,8 @@ func (n *node) probe(ctx context.Context, announced *atomic.Uint64) error {
 	for {
 		var height hexutil.Uint64
 		before := announced.Load()
-		if err := n.callWithProbeTimeout(ctx, &height, "eth_blockNumber"); err != nil && !isRateLimit(err) {
+		err := n.patiently(ctx, func() error { return n.callWithProbeTimeout(ctx, &height, "eth_blockNumber") })
+		if err != nil && !isRateLimit(err) {
 			return err
 		}
 		select {
@@ -222,17 +327,17 @@ func (n *node) probe(ctx context.Context, announced *atomic.Uint64) error {
 		if uint64(height) > before && announced.Load() == before {
 			return fmt.Errorf("%s: it has block %d, and did not announce it", n.name, height)
 		}
-		if err := n.checkSynced(ctx); err != nil && !isRateLimit(err) {
+		if err := n.patiently(ctx, func() error { return n.checkSynced(ctx) }); err != nil && !isRateLimit(err) {
 			return err
 		}
 	}
 }
 
 // limitedTransport bounds the size of replies, because go-ethereum's HTTP client does not.
-type limitedTransport struct{}
+type limitedTransport struct{ *http.Transport }
 
-func (limitedTransport) RoundTrip(request *http.Request) (*http.Response, error) {
-	response, err := http.DefaultTransport.RoundTrip(request)
+func (t limitedTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	response, err := t.Transport.RoundTrip(request)
 	if err == nil {
 		response.Body = struct {
 			io.Reader

@@ -8,10 +8,18 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/ethereum/go-ethereum/common"
 )
 
-// hedgeAfter is how long a request waits for one node before it is also sent to the next.
-const hedgeAfter = time.Second
+const (
+	// hedgeAfter is how long a request waits for one node before it is also sent to the next.
+	hedgeAfter = time.Second
+	// benchFor is how long a node that has let a request down is asked last.
+	benchFor = 30 * time.Second
+	// asNewSeconds is the most time that is given up to avoid a doubtful node.
+	asNewSeconds = 3
+)
 
 var errNoHeadYet = errors.New("no node has answered yet")
 
@@ -24,8 +32,9 @@ type Nodes struct {
 
 	mu    sync.Mutex
 	views map[*node]view // nil unless Watch is running
-	// preferred is asked first as long as it is at most one block behind. It is nil until Rotate is called.
+	// preferred is asked first as long as it keeps up. It is nil until Rotate is called.
 	preferred *node
+	benched   map[*node]time.Time // until when
 }
 
 // view is the latest head or error that a node reported.
@@ -33,6 +42,13 @@ type view struct {
 	head  Header
 	since time.Time
 	err   error
+}
+
+// keepsUpWith reports whether a node is so little behind another that it can be used instead. Heights alone cannot tell,
+// because a node can claim any.
+func (v view) keepsUpWith(other view) bool {
+	return v.err == nil &&
+		(v.head.Number+1 >= other.head.Number || v.head.Time+asNewSeconds >= min(other.head.Time, uint64(time.Now().Unix())))
 }
 
 // Dial returns a client for a ledger's nodes. It connects on first use, and reconnects after any failure.
@@ -47,6 +63,7 @@ func Dial(chainID uint64, urls ...string) *Nodes {
 // Close drops the connections.
 func (n *Nodes) Close() {
 	for _, node := range n.nodes {
+		node.abandon(errClosed)
 		node.disconnect()
 	}
 }
@@ -71,6 +88,9 @@ func (n *Nodes) Watch(ctx context.Context, changed func()) {
 					}
 				})
 				n.record(node, view{err: err})
+				if isTimeout(err) && ctx.Err() == nil {
+					node.abandon(errSilent)
+				}
 				node.disconnect()
 				select {
 				case <-ctx.Done():
@@ -112,12 +132,68 @@ func (n *Nodes) ranked() (nodes []*node, best view, watched bool) {
 			return first.since.Compare(second.since)
 		}
 	})
-	if view := n.views[n.preferred]; n.preferred != nil && view.err == nil && view.head.Number+1 >= n.views[nodes[0]].head.Number {
-		index := slices.Index(nodes, n.preferred)
-		nodes = slices.Insert(slices.Delete(nodes, index, index+1), 0, n.preferred)
+	promote := func(index int) {
+		node := nodes[index]
+		nodes = slices.Insert(slices.Delete(nodes, index, index+1), 0, node)
+	}
+	if n.preferred != nil && n.views[n.preferred].keepsUpWith(n.views[nodes[0]]) {
+		promote(slices.Index(nodes, n.preferred))
+	}
+	if first := nodes[0]; n.isBenched(first) || (first != n.preferred && n.isAloneAhead(first)) {
+		canReplace := func(other *node) bool {
+			return other != first && !n.isBenched(other) && n.views[other].keepsUpWith(n.views[first])
+		}
+		if index := slices.IndexFunc(nodes, canReplace); index >= 0 {
+			promote(index)
+			nodes = append(slices.Delete(nodes, 1, 2), first)
+		}
 	}
 	return nodes, n.views[nodes[0]], n.views != nil
 }
+
+// isAloneAhead reports whether a node claims a height that more than half are well short of, with blocks that are as new.
+func (n *Nodes) isAloneAhead(node *node) bool {
+	claim, short := n.views[node], 0
+	for _, other := range n.views {
+		if other.head.Number+1 < claim.head.Number && other.keepsUpWith(claim) {
+			short++
+		}
+	}
+	return 2*short > len(n.nodes)
+}
+
+func (n *Nodes) isBenched(node *node) bool { return time.Now().Before(n.benched[node]) }
+
+// bench has other nodes asked before this one for a while, as long as they keep up with it.
+func (n *Nodes) bench(doubtful *node) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.benched == nil {
+		n.benched = map[*node]time.Time{}
+	}
+	n.benched[doubtful] = time.Now().Add(benchFor)
+}
+
+// benchIfUnreadable takes the error of a request at a block, and benches the nodes that call that block their head.
+func (n *Nodes) benchIfUnreadable(ctx context.Context, block common.Hash, err error) {
+	if err == nil || isPermanent(err) || ctx.Err() != nil {
+		return
+	}
+	for _, node := range n.nodes {
+		if view, _ := n.standing(node); view.head.Hash == block {
+			n.bench(node)
+		}
+	}
+}
+
+func (n *Nodes) standing(node *node) (latest view, benched bool) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.views[node], n.isBenched(node)
+}
+
+// isDown reports whether Watch has found the node to be unfit.
+func (v view) isDown() bool { return v.err != nil && !errors.Is(v.err, errNoHeadYet) }
 
 // Rotate fails over to the next node, even if another is faster. Callers use it when they suspect wrong answers.
 func (n *Nodes) Rotate() {
@@ -126,6 +202,7 @@ func (n *Nodes) Rotate() {
 	defer n.mu.Unlock()
 	current := cmp.Or(n.preferred, ranked[0])
 	n.preferred = n.nodes[(slices.Index(n.nodes, current)+1)%len(n.nodes)]
+	delete(n.benched, n.preferred)
 }
 
 // Head implements Client.
@@ -184,28 +261,45 @@ func hedge[T any](ctx context.Context, n *Nodes, request func(context.Context, *
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 
-	unasked, _, _ := n.ranked()
-	replies := make(chan reply[T], len(unasked))
-	var failure reply[T]
-	for waiting := 0; len(unasked) > 0 || waiting > 0; {
-		if len(unasked) > 0 {
-			node := unasked[0]
-			unasked, waiting = unasked[1:], waiting+1
+	nodes, _, _ := n.ranked()
+	replies := make(chan reply[T], len(nodes))
+	var (
+		failure         reply[T]
+		waiting         []int // indexes in nodes
+		refused, denied bool
+	)
+	mayAnswer := func(i int) bool {
+		view, benched := n.standing(nodes[i])
+		return !view.isDown() && (!benched || !refused)
+	}
+	for next := 0; next < len(nodes) || len(waiting) > 0; next++ {
+		if next < len(nodes) {
+			waiting = append(waiting, next)
 			go func() {
-				answer, err := request(ctx, node)
-				replies <- reply[T]{answer: answer, err: err}
+				answer, err := request(ctx, nodes[next])
+				replies <- reply[T]{next, answer, err}
 			}()
 		}
 		select {
 		case <-time.After(hedgeAfter):
-			if len(unasked) == 0 && failure.err != nil {
-				return failure.answer, failure.err // The remaining nodes may never answer.
+			// That one node is down or refuses says nothing of another, which may only have a long reply to send.
+			if next+1 >= len(nodes) && failure.err != nil && (denied || !slices.ContainsFunc(waiting, mayAnswer)) {
+				return failure.answer, failure.err
 			}
 		case got := <-replies:
-			waiting--
+			waiting = slices.DeleteFunc(waiting, func(i int) bool { return i == got.member })
 			if got.err == nil || isPermanent(got.err) {
+				for _, overtaken := range waiting {
+					if overtaken < got.member {
+						n.bench(nodes[overtaken])
+					}
+				}
 				return got.answer, got.err
 			}
+			if isTimeout(got.err) && ctx.Err() == nil {
+				n.bench(nodes[got.member])
+			}
+			refused, denied = refused || isAnswer(got.err), denied || errors.Is(got.err, ErrNotFound)
 			if failure.err == nil {
 				failure = got
 			}

@@ -1,6 +1,8 @@
 package ethrpc
 
 import (
+	"cmp"
+	"encoding/base64"
 	"fmt"
 	"net/url"
 	"slices"
@@ -46,10 +48,19 @@ func redact(address string, err error) error {
 		return err
 	}
 	password, _ := parsed.User.Password()
-	secrets := append(strings.Split(parsed.Path, "/"), parsed.User.Username(), password)
-	for _, values := range parsed.Query() {
-		secrets = append(secrets, values...)
+	// A provider may quote a key as it was sent, decoded, or encoded again.
+	sent := slices.Concat(strings.Split(parsed.EscapedPath(), "/"), []string{parsed.User.Username(), password})
+	for pair := range strings.SplitSeq(parsed.RawQuery, "&") {
+		name, value, _ := strings.Cut(pair, "=")
+		sent = append(sent, cmp.Or(strings.TrimLeft(value, "="), name))
 	}
+	secrets := []string{base64.StdEncoding.EncodeToString([]byte(parsed.User.Username() + ":" + password))}
+	for _, raw := range sent {
+		inPath, _ := url.PathUnescape(raw)
+		inQuery, _ := url.QueryUnescape(raw)
+		secrets = append(secrets, raw, inPath, inQuery, url.QueryEscape(inPath), url.QueryEscape(inQuery), url.PathEscape(inPath))
+	}
+	slices.SortFunc(secrets, func(a, b string) int { return cmp.Compare(len(b), len(a)) }) // One may be a part of another.
 	text := err.Error()
 	for _, secret := range secrets {
 		if len(secret) >= shortestKey {

@@ -60,7 +60,9 @@ func (w wireHeader) decode() (Header, error) {
 
 // HeaderByHash implements Client.
 func (n *Nodes) HeaderByHash(ctx context.Context, hash common.Hash) (Header, error) {
-	return n.header(ctx, "eth_getBlockByHash", hash)
+	header, err := n.header(ctx, "eth_getBlockByHash", hash)
+	n.benchIfUnreadable(ctx, hash, err)
+	return header, err
 }
 
 // HeaderByNumber implements Client.
@@ -97,7 +99,9 @@ func (n *Nodes) Logs(ctx context.Context, query ethereum.FilterQuery) ([]types.L
 
 // Call implements Client.
 func (n *Nodes) Call(ctx context.Context, call ethereum.CallMsg, at common.Hash) ([]byte, error) {
-	return Request[hexutil.Bytes](ctx, n, "eth_call", messageOf(call), atBlock(at))
+	output, err := Request[hexutil.Bytes](ctx, n, "eth_call", messageOf(call), atBlock(at))
+	n.benchIfUnreadable(ctx, at, err)
+	return output, err
 }
 
 // EstimateGas implements Client.
@@ -154,7 +158,26 @@ func (n *Nodes) Send(ctx context.Context, tx *types.Transaction) error {
 	if err != nil {
 		return fmt.Errorf("encode a transaction: %w", err)
 	}
-	_, err = Request[json.RawMessage](ctx, n, "eth_sendRawTransaction", hexutil.Bytes(raw))
+	send := func(ctx context.Context, node *node) (*node, error) {
+		_, err := requestOne[json.RawMessage](ctx, node, "eth_sendRawTransaction", hexutil.Bytes(raw))
+		return node, err
+	}
+	answerer, err := hedgeWithRetry(ctx, n, send)
+	switch {
+	case err == nil || IsAlreadyKnown(err):
+		// A node can accept a transaction and pass it on to nobody, so the others get it too.
+		for _, other := range n.nodes {
+			if latest, _ := n.standing(other); other != answerer && !latest.isDown() {
+				ctx, release := other.untilAbandoned(context.WithoutCancel(ctx))
+				go func() {
+					defer release()
+					_, _ = send(ctx, other)
+				}()
+			}
+		}
+	case isPermanent(err):
+		n.bench(answerer) // No other node was asked, so the next offer goes to one that may disagree.
+	}
 	if isNonceUsed(err) { // An earlier attempt whose reply was lost may have sent this same transaction.
 		if _, missing := n.Receipt(ctx, tx.Hash()); missing == nil {
 			return nil

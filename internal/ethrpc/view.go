@@ -434,10 +434,8 @@ func (n *Nodes) Members() []Client {
 
 // isDown reports whether Watch has found the node to be out of reach.
 func (m member) isDown() bool {
-	m.group.mu.Lock()
-	defer m.group.mu.Unlock()
-	err := m.group.views[m.nodes[0]].err
-	return err != nil && !errors.Is(err, errNoHeadYet)
+	latest, _ := m.group.standing(m.nodes[0])
+	return latest.isDown()
 }
 
 // pause waits, and reports false if ctx ended first.

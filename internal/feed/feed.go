@@ -73,6 +73,8 @@ func newHTTPClient(roots *x509.CertPool) *http.Client {
 	transport := http.DefaultTransport.(*http.Transport).Clone()
 	transport.MaxResponseHeaderBytes = maxHeaderBytes
 	transport.TLSClientConfig = &tls.Config{RootCAs: roots}
+	// Without pings, every request would go down an HTTP/2 connection that a NAT or a load balancer has forgotten.
+	transport.HTTP2 = &http.HTTP2Config{SendPingTimeout: replyGrace, PingTimeout: replyGrace}
 	return &http.Client{
 		Transport: transport,
 		// SECURITY: a dishonest signer must not be able to redirect its readers to another server.

@@ -1,0 +1,22 @@
+Status: fixed
+Test: go test ./internal/ethrpc -count 1 -run '^TestOneBadNode.*$'
+
+# One bad node of three stopped delivery
+
+**How it showed.** The node that announced blocks first kept transactions to itself, claimed to be two blocks ahead, or hung on
+reads. The first two stopped delivery, and the third gave releases a p99 of 59 s.
+
+**Cause.** A transaction went only to the first node that accepted it. The greatest height always won, even after a rotation. A
+node that lost every hedge stayed first.
+
+**Fix.** A transaction that one node accepts is sent to all. A node is asked last for 30 s when it is overtaken, times out, cannot
+answer for its own head, or refuses a transaction. A height that most nodes are two short of is passed over. Neither applies
+unless another node is within a block or 3 s, so a node that really lags is never preferred.
+
+**Test.** The three tests failed with the fix undone. The original cases are `TestOneBadNode…` in `lab/e2e`, and pass; the one
+that measures the p99 needs `TRESTLE_SCALE=full`, and gave under a second.
+
+**Cost.** Each node receives every transaction. A service may follow a node that is up to 3 s behind the best.
+
+**Tried against it.** A node that answers "already known" or "insufficient funds" to everything, two listed nodes, and two honest
+nodes that are 40 s behind the third.
