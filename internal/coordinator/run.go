@@ -149,6 +149,8 @@ func (d *Driver) follow(ctx context.Context, index int) {
 			result = "accepted"
 			if quorums, err = d.addSignatures(index, page); err != nil {
 				result = "rejected"
+			} else if page.State != protocol.Signing {
+				result = "out" // It abstains or has halted. The alerts count only accepted replies as a sign of life.
 			}
 		}
 		d.relayer.metrics.replies.WithLabelValues(signer, result).Inc()

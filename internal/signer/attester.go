@@ -45,6 +45,8 @@ type Attester struct {
 	store       Store
 	maxHeadAge  time.Duration
 	feed        *Feed
+	// maxDestinationAge is maxHeadAge for the other ledger, which may be idle for longer.
+	maxDestinationAge time.Duration
 
 	latest    atomic.Pointer[settlement]                 // from Settle
 	settleErr atomic.Pointer[error]                      // why Settle last failed
@@ -105,6 +107,7 @@ func NewAttester(
 		feed:        newFeed(key.Address()),
 		window:      newWindow(bridge.Bridge{RPC: source, End: route.Source}, route.Origin()),
 	}
+	a.maxDestinationAge = maxHeadAge
 	for lane := range a.readers {
 		a.readers[lane] = a.window.source.CheckedOutboxLane(lane)
 	}
@@ -189,6 +192,8 @@ func (a *Attester) unread() (positions int) {
 
 // Step signs and publishes whatever has become final. Its error is why it abstains or has halted.
 func (a *Attester) Step(ctx context.Context, now time.Time) error {
+	a.feed.setStepping(time.Now())
+	defer a.feed.setStepping(time.Time{})
 	a.moreToSign = false
 	err := a.attest(ctx, now)
 	a.publish(err)
@@ -224,12 +229,12 @@ func (a *Attester) destinationName() string {
 }
 
 func (a *Attester) attest(ctx context.Context, now time.Time) error {
-	if a.adoptSettlement(now); a.settlement == nil {
-		if cause := a.settleErr.Load(); cause != nil {
-			return redactedError{a.destinationName() + " cannot be read", *cause}
+	if a.settlement == nil {
+		if err := a.awaitDestination(ctx, now); err != nil {
+			return err
 		}
-		return errors.New(a.destinationName() + " has not yet told the epoch")
 	}
+	a.adoptSettlement(now)
 	if err := a.enterEpoch(a.settlement.epoch); err != nil {
 		return err
 	}
@@ -237,11 +242,8 @@ func (a *Attester) attest(ctx context.Context, now time.Time) error {
 		return a.stayHalted()
 	}
 
-	head, err := a.window.source.RPC.Head(ctx)
+	head, err := a.freshHead(ctx, now)
 	if err != nil {
-		return redactedError{a.sourceName() + " is syncing, out of reach or on another chain", err}
-	}
-	if err := a.checkFresh(head, now); err != nil {
 		return err
 	}
 	a.destinationIsBehind = ageOf(a.settlement.headTime, now)-ageOf(head.Time, now) > a.maxHeadAge
@@ -276,11 +278,42 @@ func (a *Attester) follow(ctx context.Context, head ethrpc.Header) error {
 	return err
 }
 
+// awaitDestination adopts the first settlement, once the destination's node has caught up. A node that starts from an old
+// disk answers from its old head until it finds a peer, and the epoch that it shows may be long over.
+func (a *Attester) awaitDestination(ctx context.Context, now time.Time) error {
+	latest := a.latest.Load()
+	if latest == nil {
+		if cause := a.settleErr.Load(); cause != nil {
+			return redactedError{a.destinationName() + " cannot be read", *cause}
+		}
+		return errors.New(a.destinationName() + " has not yet told the epoch")
+	}
+	if age := ageOf(latest.headTime, now); age > a.maxDestinationAge {
+		if _, err := a.freshHead(ctx, now); err != nil {
+			return err
+		}
+		if age-a.clockError > a.maxDestinationAge {
+			return fmt.Errorf("%s is stale, and has not yet told the epoch: by this machine's clock its newest block is older than %s",
+				a.destinationName(), a.maxDestinationAge)
+		}
+	}
+	a.settlement = latest
+	return nil
+}
+
+func (a *Attester) freshHead(ctx context.Context, now time.Time) (ethrpc.Header, error) {
+	head, err := a.window.source.RPC.Head(ctx)
+	if err != nil {
+		return head, redactedError{a.sourceName() + " is syncing, out of reach or on another chain", err}
+	}
+	return head, a.checkFresh(head, now)
+}
+
 // adoptSettlement switches to the latest settlement, unless the destination's node is resyncing from old blocks.
 // Following such a node would move the lane checkpoints back to entries that were delivered long ago.
 func (a *Attester) adoptSettlement(now time.Time) {
 	latest := a.latest.Load()
-	if a.settlement == nil || latest.headTime >= a.settlement.headTime || ageOf(latest.headTime, now) <= a.maxHeadAge {
+	if latest.headTime >= a.settlement.headTime || ageOf(latest.headTime, now) <= a.maxHeadAge {
 		a.settlement = latest
 	}
 }
@@ -318,8 +351,8 @@ func (a *Attester) checkAndSign(ctx context.Context) error {
 		return err
 	}
 	if !agrees {
-		reason := fmt.Sprintf("%s was signed at height %d, but the node now shows %s at height %d, which does not extend it",
-			record.Signed, record.Height, final, height)
+		reason := fmt.Sprintf("%s was signed at height %d, on block %d with the hash %s, but the node now shows %s at height %d, "+
+			"which does not extend it", record.Signed, record.Height, record.Anchor.Number, record.Anchor.Hash, final, height)
 		a.epoch.record.Halt, a.epoch.unsaved = reason, true
 		return a.stayHalted()
 	}

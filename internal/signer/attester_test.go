@@ -36,6 +36,8 @@ type world struct {
 	source, destination *bridgetest.FakeChain
 	disk                *flakyStore
 	attester            *Attester
+	// destinationIsOld keeps the destination from catching up when the signer starts.
+	destinationIsOld bool
 }
 
 type flakyStore struct {
@@ -87,8 +89,16 @@ func (w *world) resize(size uint32) {
 	w.destination.Mine()
 }
 
+// catchUpDestination adds the blocks that a starting signer waits for, since most tests mine only on the source.
+func (w *world) catchUpDestination() {
+	for w.attester.settlement == nil && !w.destinationIsOld && w.source.Now().Sub(w.destination.Now()) > maxHeadAge {
+		w.destination.Mine()
+	}
+}
+
 // run lets the signer's three loops work until they have nothing left to do or keep failing. Errors show on the feed.
 func (w *world) run() {
+	w.catchUpDestination()
 	ctx, a := w.Context(), w.attester
 	_ = a.Settle(ctx)
 	_ = a.Step(ctx, w.source.Now())

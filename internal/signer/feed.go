@@ -6,12 +6,18 @@ import (
 	"math"
 	"sort"
 	"sync"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 
 	"trestle.example/trestle/internal/service"
 	"trestle.example/trestle/protocol"
 )
+
+// maxStep is how long a step may run before the signer says that it is stuck. No call to the key or the disk has a limit.
+const maxStep = 10 * time.Second
+
+var errStuck = errors.New("it has waited over " + maxStep.String() + " for its key, its disk or its node")
 
 // Feed holds the signatures and status that a signer publishes for one direction. It is safe for concurrent use.
 type Feed struct {
@@ -21,7 +27,8 @@ type Feed struct {
 	err     error // why the signer is not signing; never served, because it may name hosts and paths
 	changed chan struct{}
 
-	lag service.Lag // of the loop that updates this feed
+	lag      service.Lag // of the loop that updates this feed
+	stepping time.Time   // when the running step began, if there is one
 }
 
 func newFeed(signer common.Address) *Feed {
@@ -40,6 +47,20 @@ func (f *Feed) update(page protocol.Page, lanes [protocol.Lanes][]protocol.Signe
 	f.current, f.err = page, err
 	close(f.changed)
 	f.changed = make(chan struct{})
+}
+
+func (f *Feed) setStepping(since time.Time) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.stepping = since
+}
+
+// overdue says why what the last step published may no longer hold. The caller holds mu.
+func (f *Feed) overdue() error {
+	if !f.stepping.IsZero() && time.Since(f.stepping) > maxStep {
+		return errStuck
+	}
+	return f.lag.Err()
 }
 
 // Page returns the first checkpoints that a query selects.
@@ -66,7 +87,7 @@ func (f *Feed) page(query protocol.FeedQuery) (protocol.Page, <-chan struct{}) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	page := f.current
-	if err := f.lag.Err(); err != nil && page.State == protocol.Signing {
+	if err := f.overdue(); err != nil && page.State == protocol.Signing {
 		page.State, page.Reason = protocol.Abstaining, err.Error()
 	}
 	// The list must be [] in JSON, and not null.
@@ -89,7 +110,7 @@ func firstAfter(signed []protocol.SignedCheckpoint, total uint64) int {
 func (f *Feed) Err() error {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	return errors.Join(f.err, f.lag.Err()) // The last error may be old while a slow step runs.
+	return errors.Join(f.err, f.overdue()) // The last error may be old while a slow step runs.
 }
 
 // status is the feed without its checkpoints.

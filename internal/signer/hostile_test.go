@@ -226,6 +226,7 @@ func TestALongSearchOfANodeWithoutOldLogsIsReported(t *testing.T) {
 		}
 		return nil, nil
 	}
+	w.catchUpDestination()
 	w.check(errors.Join(w.attester.Settle(t.Context()), w.attester.Step(t.Context(), w.source.Now())))
 	for range patience {
 		w.check(w.attester.ReadLogs(t.Context()))

@@ -47,6 +47,7 @@ func Run(ctx context.Context, config Config) error {
 		route := svc.Deployment.Route(source.Outbound())
 		attester := NewAttester(route, nodes[source], nodes[source.Other()], svc.Key,
 			FileStore{Dir: config.DataDir, Route: route}, ledgers[source].MaxHeadAge.Duration)
+		attester.maxDestinationAge = ledgers[source.Other()].MaxHeadAge.Duration
 		feeds[route.Direction], onHead[source] = attester.Feed(), drive(svc, attester)
 	}
 	svc.Serve(config.Listen, config.TLS, Handler(feeds))

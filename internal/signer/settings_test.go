@@ -206,6 +206,7 @@ func TestAReaderThatFollowsAStartingSignerMissesNoRecentHeight(t *testing.T) {
 	}
 	w.attester = NewAttester(testRoute, beforeEachRound{w.source, follow}, w.destination, testKey, memoryStore{}, maxHeadAge)
 	now := time.Unix(int64(w.source.Mine(10).Time), 0)
+	w.catchUpDestination()
 	must.NoError(t, w.attester.Settle(t.Context()))
 	must.NoError(t, w.attester.Step(t.Context(), now))
 	follow()

@@ -64,6 +64,19 @@ tests:
           - { labels: '{alertname="QuorumAtRisk"}', value: 1 }
           - { labels: '{alertname="TransfersLate"}', value: 1 }
 
+  - name: two signers answer, but abstain or have halted
+    interval: 30s
+    input_series:
+      - { series: 'trestle_coordinator_signer_replies_total{signer="a",result="accepted"}', values: "15x20" }
+      - { series: 'trestle_coordinator_signer_replies_total{signer="a",result="out"}', values: "0+15x20" }
+      - { series: 'trestle_coordinator_signer_replies_total{signer="b",result="out"}', values: "0+15x20" }
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 7m
+        exp_samples:
+          - { labels: '{alertname="FeedDown"}', value: 2 }
+          - { labels: '{alertname="QuorumAtRisk"}', value: 1 }
+
   - name: no coordinator reports while deposits are stuck, and payouts have no signer to spare
     interval: 30s
     input_series:
