@@ -92,7 +92,8 @@ func TestTheSDKRefusesAnOrderOnlyIfItCannotBePaid(t *testing.T) {
 func TestTheSDKAnswersForTheOrder(t *testing.T) {
 	w := start(t, network.Options{Shape: withAPI()})
 	w.playScenes(sdkScenes, []string{
-		"one reference", "later date", "other sponsor", "shared transaction", "old head", "dropped proposal", "own address",
+		"one reference", "reused label", "later date", "other sponsor", "shared transaction",
+		"old head", "dropped proposal", "stuck nonce", "own address",
 	}, "CONTRACT_WALLET="+w.deployContractWallet().Hex())
 }
 

@@ -31,6 +31,8 @@ import { sleep } from './sleep.ts'
 
 /** A transaction that is still pending after this many blocks gets a fee bump. */
 const feeBumpBlocks = 3n
+/** A call gives up on a transaction that another, which it did not send, has held up for this many blocks. */
+const heldUpBlocks = 50n
 /** Covers storage that was warm or set when gas was estimated, and is not when the call runs. */
 const spareGas = 60_000n
 const minTip = 1_000_000n
@@ -136,12 +138,18 @@ export async function checkAtHead({ node }: Ledger, check: (head: Head) => Promi
 function submitWithKey(ledger: Ledger, account: LocalAccount, call: IdempotentCall, sent: Attempts): Submit {
   const { address } = account
   let last: { nonce: number; block: bigint } | undefined
+  let front: { nonce: number; since: bigint } | undefined
   let bumps = 0
   // After a node has refused a fee as too high, as geth does above 1 ETH, the next offer leaves less room above the base fee.
   let cuts = 0
   return async (head) => {
     const included = await getTransactionCount(ledger.node, { address, blockHash: head.hash })
     const outstanding = last && included <= last.nonce ? last : undefined
+    if (!outstanding || front?.nonce !== included) front = { nonce: included, since: head.number }
+    // No standard call shows what holds that nonce. It may be no payment at all, so it is not replaced.
+    if (outstanding && included < outstanding.nonce && head.number >= front.since + heldUpBlocks) {
+      throw new UnconfirmedError(`it waits behind the stuck transaction of ${address} with nonce ${included}. Replace that one.`)
+    }
     if (outstanding && head.number < outstanding.block + feeBumpBlocks) return
     if (outstanding) bumps++
 

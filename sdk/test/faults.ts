@@ -25,8 +25,9 @@ import {
   UnconfirmedError,
   wait,
 } from '@trestle/sdk'
-import { type Address, custom, type Hash, type Hex, http, keccak256, zeroHash } from 'viem'
+import { type Address, custom, erc20Abi, type Hash, type Hex, http, keccak256, parseAbi, toHex, zeroHash } from 'viem'
 import { calldata } from '../src/actions/submit.ts'
+import { vaultAbi } from '../src/generated/abi.ts'
 import { control, deployment, find, node, passBlocks, play, reorgAway, spending, transport, until, wallet } from './network.ts'
 
 const [tx, contract] = [process.env.TX as Hash, process.env.CONTRACT_WALLET as Address]
@@ -84,6 +85,31 @@ await play({
       assert.equal((await second(order)).repeat, true)
       assert.equal(await spent(), 10, reference)
     }
+  },
+
+  // The contracts let a caller that checks nothing reuse a reference in a batch. That must not hide the order that was paid.
+  async 'reused label'() {
+    const [order, ledger] = [deposit({ to, amount: '10', reference: 'label' }), node('ashgrove')]
+    const { tx } = await send(trestle, { account, order })
+    const [vault, sender] = [
+      { address: deployment.ashgrove.bridge as Address, abi: vaultAbi },
+      { account, chain: null },
+    ]
+    const mined = async (hash: Hash) => assert.equal((await ledger.waitForTransactionReceipt({ hash })).status, 'success')
+    const address = await ledger.readContract({ ...vault, functionName: 'references' })
+    const sequence = await ledger.readContract({
+      address,
+      abi: parseAbi(['function sequenceOf(address) view returns (bytes32)']),
+      args: [from],
+      functionName: 'sequenceOf',
+    })
+    const reuse = { recipient: from, amount: 20_000_000n, lifetime: 0, ref: refOf('label') }
+    const dollar = { address: deployment.ashgrove.token as Address, abi: erc20Abi }
+    await mined(
+      await ledger.writeContract({ ...dollar, ...sender, functionName: 'approve', args: [vault.address, reuse.amount] }),
+    )
+    await mined(await ledger.writeContract({ ...vault, ...sender, functionName: 'depositMany', args: [[reuse], sequence] }))
+    assert.deepEqual(await send(trestle, { account, order }), { tx, repeat: true })
   },
 
   // An order could once say when it was created, and older batches were then not read.
@@ -152,6 +178,20 @@ await play({
     await assert
       .rejects(sending, { name: 'UnconfirmedError', message: /is still in no block/ })
       .finally(() => clearInterval(clock))
+  },
+
+  // An earlier run's transaction is stuck in the mempool, on a ledger whose every block counts for twenty.
+  async 'stuck nonce'() {
+    const real = config.ashgrove({})
+    const request = async ({ method, params = [] }: { method: string; params?: unknown[] }) => {
+      if (method === 'eth_sendRawTransaction') return zeroHash
+      const result = await real.request({ method, params: method === 'eth_estimateGas' ? [params[0]] : params })
+      if (method === 'eth_getTransactionCount' && params[1] === 'pending') return toHex(Number(result) + 1)
+      return method === 'eth_getBlockByNumber' ? { ...Object(result), number: toHex(20 * Object(result).number) } : result
+    }
+    const stuck = createTrestle({ ...config, ashgrove: custom({ request }, { retryCount: 0 }) })
+    const order = deposit({ to, amount: '2', reference: 'held up' })
+    await assert.rejects(send(stuck, { account, order, signal: AbortSignal.timeout(60_000) }), /behind the stuck transaction/)
   },
 
   async 'own address'() {

@@ -247,6 +247,12 @@ scene('the status page is green only if the API says ok, and a stall shows on ev
   await page.goto(`${APP}/#/send`)
   const banner = page.getByRole('alert').filter({ hasText: 'Transfers are stalled' })
   await banner.waitFor()
+  await see(/^About \d/)
+  await page.route('**/v1/quote?*', async (route) =>
+    route.fulfill({ json: { ...(await (await route.fetch()).json()), health: 'stalled' } }),
+  )
+  await see('Cannot be foreseen')
+  await page.unroute('**/v1/quote?*')
   await page.unroute('**/v1/status')
   await banner.waitFor({ state: 'detached' })
 })
