@@ -26,6 +26,7 @@ contract Minter is IMinter, Endpoint {
     {}
 
     function burn(Burn calldata order) external payable {
+        if (order.ref != 0) references.usePlainly(msg.sender, order.ref);
         _burnOne(msg.sender, order);
     }
 

@@ -24,16 +24,14 @@ contract References is IReferences {
         onlyEndpoint
     {
         address owner = authorization.owner;
-        History storage history = _histories[owner];
-        if (_usedAt[owner][ref] != 0) revert ReferenceUsed(owner, ref);
-        if (history.batches != authorization.batches) revert HistoryChanged(owner);
+        _mark(owner, ref, authorization.batches);
         if (block.timestamp >= authorization.validBefore) revert AuthorizationExpired(authorization.validBefore);
         if (caller != owner && !_isSignedBy(owner, digest, authorization.signature)) revert BadAuthorization(owner);
+    }
 
-        _usedAt[owner][ref] = Chain.blockNumber(ON_ARBITRUM);
-        // SECURITY: this is needed even before the owner's first batch. A reorg can put an authorization ahead of that
-        // batch, and a later batch with the same reference must then be refused.
-        history.authorizations = bytes24(keccak256(abi.encode(history.authorizations, ref)));
+    /// @dev SECURITY: a plain call cannot say which batches its sender has checked, so there must be none.
+    function usePlainly(address owner, bytes32 ref) external onlyEndpoint {
+        _mark(owner, ref, 0);
     }
 
     /// @dev SECURITY: the sequence is a hash and not a count, because a reorg can replace one batch with another.
@@ -63,6 +61,17 @@ contract References is IReferences {
 
     function sequenceOf(address sender) public view returns (bytes32) {
         return keccak256(abi.encode(_histories[sender].batches, _histories[sender].authorizations));
+    }
+
+    function _mark(address owner, bytes32 ref, bytes32 batches) private {
+        History storage history = _histories[owner];
+        if (_usedAt[owner][ref] != 0) revert ReferenceUsed(owner, ref);
+        if (history.batches != batches) revert HistoryChanged(owner);
+
+        _usedAt[owner][ref] = Chain.blockNumber(ON_ARBITRUM);
+        // SECURITY: this is needed even before the owner's first batch. A reorg can put an authorization ahead of that
+        // batch, and a later batch with the same reference must then be refused.
+        history.authorizations = bytes24(keccak256(abi.encode(history.authorizations, ref)));
     }
 
     /// @dev The key is tried first, because it controls an EIP-7702 account whatever the account's code accepts.

@@ -3,7 +3,6 @@ pragma solidity ^0.8.30;
 
 import {IERC20} from "@openzeppelin/contracts/token/ERC20/IERC20.sol";
 import {SafeERC20} from "@openzeppelin/contracts/token/ERC20/utils/SafeERC20.sol";
-import {ECDSA} from "@openzeppelin/contracts/utils/cryptography/ECDSA.sol";
 import {Math} from "@openzeppelin/contracts/utils/math/Math.sol";
 import {SafeCast} from "@openzeppelin/contracts/utils/math/SafeCast.sol";
 import {Endpoint} from "./Endpoint.sol";
@@ -57,6 +56,7 @@ contract Vault is IVault, Endpoint {
     }
 
     function deposit(Deposit calldata order) external payable nonReentrant {
+        if (order.ref != 0) references.usePlainly(msg.sender, order.ref);
         _queueOne(msg.sender, order);
         _pull(msg.sender, order.amount);
     }
@@ -91,7 +91,8 @@ contract Vault is IVault, Endpoint {
     function deliver(Attestation[] calldata attestations, Run[3] calldata runs) external {
         // No run has more entries than the call has bytes. Given a constant, the compiler would make a second copy of
         // the whole delivery for it, and the Vault would be too large to deploy.
-        deliverPart(attestations, runs, msg.data.length.toUint32());
+        // forge-lint: disable-next-line(unsafe-typecast)
+        deliverPart(attestations, runs, uint32(msg.data.length));
     }
 
     function deliverPart(Attestation[] calldata attestations, Run[3] calldata runs, uint32 limit) public {
@@ -100,7 +101,8 @@ contract Vault is IVault, Endpoint {
     }
 
     function payDebt(address creditor) external whenRunning nonReentrant {
-        uint256 whole = owed(creditor);
+        Owed storage debt = _ownDebt(creditor);
+        uint256 whole = debt.amount;
         if (whole == 0) revert NothingOwed(creditor);
         // SECURITY: debts can build up for days, so paying one must spend the caps, or forged ones would leave at once.
         (uint256 daily, uint256 burst) = _caps.room(_laneOf(whole));
@@ -109,7 +111,6 @@ contract Vault is IVault, Endpoint {
         _caps.spend(amount, amount);
 
         _reduceDebt(creditor, amount);
-        Owed storage debt = _owed[creditor];
         emit DebtPaid(creditor, amount, debt.amount, ++debt.payments, debt.paidAt);
         debt.paidAt = _blockNumber();
 
@@ -270,7 +271,7 @@ contract Vault is IVault, Endpoint {
         uint256 before = _balance();
         IReceiveWithAuthorization dollar = IReceiveWithAuthorization(token);
         if (signature.length == 65) {
-            (uint8 v, bytes32 r, bytes32 s) = ECDSA.parseCalldata(signature);
+            (bytes32 r, bytes32 s, uint8 v) = (bytes32(signature[:32]), bytes32(signature[32:64]), uint8(signature[64]));
             dollar.receiveWithAuthorization(owner, address(this), amount, 0, validBefore, nonce, v, r, s);
         } else {
             dollar.receiveWithAuthorization(owner, address(this), amount, 0, validBefore, nonce, signature);

@@ -5,9 +5,8 @@ import {IControls} from "../src/interfaces/IControls.sol";
 import {IEndpoint} from "../src/interfaces/IEndpoint.sol";
 import {IGovernance} from "../src/interfaces/IGovernance.sol";
 import {IInbox} from "../src/interfaces/IInbox.sol";
-import {IMinter} from "../src/interfaces/IMinter.sol";
 import {IVault} from "../src/interfaces/IVault.sol";
-import {Authorization, Config, DEPOSIT, Entry} from "../src/interfaces/Types.sol";
+import {Config, DEPOSIT, Entry} from "../src/interfaces/Types.sol";
 import {Fixture} from "./support/Fixture.sol";
 import {AtMinter} from "./support/OneEnd.sol";
 import {err, vm} from "./support/Vm.sol";
@@ -66,18 +65,6 @@ contract AcceptedRisksAtMinterTest is AtMinter {
             pass(1 days);
         }
         assertCounts(5, 0, 0);
-    }
-
-    function testAPlainTransferDoesNotUseUpAReference() public {
-        IMinter.Burn memory order = IMinter.Burn({chainId: ASHGROVE, recipient: bob, amount: UNIT, ref: "invoice 7"});
-        Authorization memory authorization = Authorization(alice, vm.getBlockTimestamp() + 1 hours, 0, "");
-        authorization.signature = Wire.sign(ALICE_KEY, minter.burnDigest(order, authorization));
-
-        vm.prank(alice);
-        minter.burn(order);
-        vm.prank(mallory);
-        minter.burnFor(order, authorization);
-        vm.assertEq(minter.outbox()[0].count, 2);
     }
 
     function testIfTheGuardianDoesNothingTheTimelockGivesNoticeButNoWayOut() public {

@@ -2,7 +2,9 @@
 pragma solidity ^0.8.30;
 
 import {IControls} from "../src/interfaces/IControls.sol";
+import {IMinter} from "../src/interfaces/IMinter.sol";
 import {IReferences} from "../src/interfaces/IReferences.sol";
+import {IVault} from "../src/interfaces/IVault.sol";
 import {Authorization} from "../src/interfaces/Types.sol";
 import {AtMinter, AtVault, OneEnd} from "./support/OneEnd.sol";
 import {err, vm} from "./support/Vm.sol";
@@ -149,8 +151,27 @@ abstract contract ReferencesTest is OneEnd {
         rejectsBatch(batch, err(IReferences.HistoryChanged.selector, alice));
     }
 
+    /// @dev A relayer could once hold an order until its owner had sent it plainly, and then send it too.
+    function testAPlainTransferUsesUpItsReference() public {
+        (bytes memory held, bytes memory batch) = (signedCall(bob, bytes32(uint256(1))), batchCall(1));
+        callAs(alice, end, plainCall(bytes32(uint256(1))));
+        rejectsCall(held, used(bytes32(uint256(1))));
+        rejectsBatch(plainCall(bytes32(uint256(1))), used(bytes32(uint256(1))));
+        rejectsBatch(batch, err(IReferences.HistoryChanged.selector, alice));
+    }
+
+    function testAPlainTransferCannotRepeatAReferenceThatWasPaidAnotherWay() public {
+        callAs(mallory, end, signedCall(bob, "invoice 7"));
+        rejectsBatch(plainCall("invoice 7"), used("invoice 7"));
+        sendBatch(1);
+        rejectsBatch(plainCall(bytes32(uint256(1))), err(IReferences.HistoryChanged.selector, alice));
+        callAs(alice, end, plainCall(0));
+        callAs(alice, end, plainCall(0));
+    }
+
     function testOnlyTheEndpointWrites() public {
-        bytes[3] memory calls = [
+        bytes[4] memory calls = [
+            abi.encodeCall(IReferences.usePlainly, (alice, 0)),
             abi.encodeCall(IReferences.use, (alice, authorization(alice), 0, 0)),
             abi.encodeCall(IReferences.recordBatch, (alice, references.sequenceOf(alice), new bytes32[](1))),
             abi.encodeCall(IReferences.setEndpoint, admin)
@@ -169,6 +190,11 @@ abstract contract ReferencesTest is OneEnd {
         Authorization memory a = authorization(alice);
         a.signature = Wire.sign(ALICE_KEY, authorizationDigest(recipient, ref, a));
         return authorizedCall(recipient, ref, a);
+    }
+
+    function plainCall(bytes32 ref) private view returns (bytes memory) {
+        if (isVault(end)) return abi.encodeCall(IVault.deposit, IVault.Deposit(bob, UNIT, 0, ref));
+        return abi.encodeCall(IMinter.burn, IMinter.Burn(UNIT, ASHGROVE, bob, ref));
     }
 
     function batchCall(uint256 firstRef) private view returns (bytes memory) {

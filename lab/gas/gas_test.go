@@ -27,8 +27,8 @@ func TestFiguresAreWithinTheLimitsAndCommitted(t *testing.T) {
 		name       string
 		gas, limit uint64
 	}{
-		{"deposit", got.Deposit, 66_000},
-		{"burn", got.Burn, 58_000},
+		{"deposit", got.Deposit, 102_000},
+		{"burn", got.Burn, 94_000},
 		{"mint_new", got.MintNew, 31_500},
 		{"mint_existing", got.MintExisting, 14_000},
 		{"release_new", got.ReleaseNew, 31_000},

@@ -1,7 +1,7 @@
 // Command gas prints what the contracts cost, as one JSON object of receipt gas.
 //
 // It runs the committed bytecode on go-ethereum under Osaka's rules, in the steady state: the bridge has been
-// used before, and the depositor's allowance is unlimited. Batch figures are per transfer, and include the
+// used before, and the depositor's allowance is unlimited. Single transfers have a reference. Batch figures are per transfer, and include the
 // transaction's own cost and its three signatures. The last result is committed as gas.json.
 //
 // With -table it prints the table in docs/performance.md, which also has Circle's USDC and Amsterdam's gas prices.
@@ -14,6 +14,8 @@ import (
 	"math/big"
 	"os"
 	"strings"
+
+	"github.com/ethereum/go-ethereum/common"
 
 	"trestle.example/trestle/contracts/bindings"
 	"trestle.example/trestle/lab/thirdparty"
@@ -76,16 +78,18 @@ func table(usdc *thirdparty.Contracts) (string, error) {
 }
 
 func (s setting) measure() (f figures, err error) {
-	amount, ref := big.NewInt(int64(100*protocol.Unit)), hashOf("an invoice")
+	amount := big.NewInt(int64(100 * protocol.Unit))
 
-	deposit := vaultABI.PackDeposit(bindings.IVaultDeposit{Recipient: holder(0), Amount: amount, Ref: ref})
+	deposit := func(ref common.Hash) []byte {
+		return vaultABI.PackDeposit(bindings.IVaultDeposit{Recipient: holder(0), Amount: amount, Ref: ref})
+	}
 	if f.Deposit, f.ReleaseNew, f.ReleaseExisting, err = s.measureEnd(protocol.Payouts, deposit); err != nil {
 		return f, fmt.Errorf("the Vault: %w", err)
 	}
 
-	burn := minterABI.PackBurn(bindings.IMinterBurn{
-		ChainId: big.NewInt(ashgroveID), Recipient: holder(0), Amount: amount, Ref: ref,
-	})
+	burn := func(ref common.Hash) []byte {
+		return minterABI.PackBurn(bindings.IMinterBurn{ChainId: big.NewInt(ashgroveID), Recipient: holder(0), Amount: amount, Ref: ref})
+	}
 	if f.Burn, f.MintNew, f.MintExisting, err = s.measureEnd(protocol.Deposits, burn); err != nil {
 		return f, fmt.Errorf("the Minter: %w", err)
 	}
@@ -94,7 +98,7 @@ func (s setting) measure() (f figures, err error) {
 
 // measureEnd prices one transfer out of the end that receives inbound, and a batch into it: first to new holders,
 // then to the same ones again.
-func (s setting) measureEnd(inbound protocol.Direction, transfer []byte) (single, toNew, toExisting uint64, err error) {
+func (s setting) measureEnd(inbound protocol.Direction, transfer func(ref common.Hash) []byte) (single, toNew, toExisting uint64, err error) {
 	e := s.newEnd(inbound)
 
 	// The warm-up fills every slot that is only ever empty once, and gives the user tokens to send.
@@ -103,9 +107,9 @@ func (s setting) measureEnd(inbound protocol.Direction, transfer []byte) (single
 		warmUp[i].Recipient = user
 	}
 	e.deliver(warmUp, threshold)
-	e.call(e.Bridge, transfer)
+	e.call(e.Bridge, transfer(hashOf("the invoice before")))
 
-	single = e.call(e.Bridge, transfer)
+	single = e.call(e.Bridge, transfer(hashOf("an invoice")))
 	batch := e.entries(batchSize)
 	perTransfer := func() uint64 { return (e.deliver(batch, threshold) + batchSize - 1) / batchSize }
 	toNew = perTransfer()

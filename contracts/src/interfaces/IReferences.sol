@@ -12,7 +12,8 @@ import {Authorization} from "./Types.sol";
 ///    running hash of the sender's batches instead, so that a client can prove that it has read all of them.
 ///  - Each names the sender's history as the client saw it when it checked the references, and is refused if a
 ///    transfer that could have had the same reference has landed since.
-/// The plain `deposit` and `burn` do not use this record, and their `ref` is only a label.
+/// The plain `deposit` and `burn` mark their reference as an authorization does, unless it is zero, which means none.
+/// They name no history, so a sender that has sent a batch can give a single transfer a reference only by authorization.
 interface IReferences {
     /// @notice What a sender has sent in batches and by authorizations.
     /// @param batches `keccak256(abi.encodePacked(batches before, each ref of the batch))`, or zero before the first.
@@ -37,6 +38,9 @@ interface IReferences {
     /// @notice Checks an authorization that `caller` submitted, and uses up its reference. For the endpoint only.
     /// @param digest What the owner signs. It covers the transfer and the authorization.
     function use(address caller, Authorization calldata authorization, bytes32 ref, bytes32 digest) external;
+
+    /// @notice Uses up the reference of a plain `deposit` or `burn`. For the endpoint only.
+    function usePlainly(address owner, bytes32 ref) external;
 
     /// @notice Checks a batch's sequence, and adds the batch to the sender's history. For the endpoint only.
     function recordBatch(address sender, bytes32 sequence, bytes32[] calldata refs) external;

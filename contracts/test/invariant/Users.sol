@@ -46,6 +46,7 @@ abstract contract Users is Books {
             orders[i] = depositOrder(from);
         }
         if (orders.length == 1) {
+            if (vault.references().historyOf(user(from)).batches != 0) orders[0].ref = 0;
             must(user(from), vault, abi.encodeCall(IVault.deposit, (orders[0])));
         } else {
             must(
@@ -63,6 +64,7 @@ abstract contract Users is Books {
             orders[i] = burnOrder(from);
         }
         if (orders.length == 1) {
+            if (minter.references().historyOf(user(from)).batches != 0) orders[0].ref = 0;
             must(user(from), minter, abi.encodeCall(IMinter.burn, (orders[0])));
         } else {
             must(
