@@ -1,0 +1,16 @@
+Status: fixed
+Test: scripts/forge test --match-test testALaneCannotBeLeftOutOnceTheCapsHaveRoomForItAgain
+
+# Whoever won every slot could have good deposits refunded after the cap had room again
+
+**How it showed.** A cap stopped lane 2 once. A rival then delivered one remittance in every block and left that lane out, until its deposits expired.
+
+**Cause.** A lane stayed marked as behind, and so could be left out, until it had caught up.
+
+**Fix.** There is no mark. A small delivery must bring each lane to every checkpoint that it presents, unless that lane's caps have no room at that
+moment. The Minter's one slot is a given, and the inbox cannot know of a checkpoint that nobody presents. So whoever outbids honest coordinators in every block can still leave
+a lane out for as long as another has a signed backlog to deliver in each. That costs time, and at worst a refund. SECURITY.md says so.
+
+**Test.** It fails when the rule for small deliveries is removed.
+
+**Cost.** None.
