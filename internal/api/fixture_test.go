@@ -107,9 +107,13 @@ func newReplica(t testing.TB, world *audittest.World, adjust ...func(*Config)) *
 
 func (r *replica) announce() {
 	for _, node := range r.nodes {
-		node.announced.Store(new(node.Tip().Header))
-		node.height.Store(node.announced.Load())
+		node.announce()
 	}
+}
+
+func (n *node) announce() {
+	n.announced.Store(new(n.Tip().Header))
+	n.height.Store(n.announced.Load())
 }
 
 func (r *replica) index() {
@@ -127,8 +131,10 @@ func (r *replica) deposit(from, to common.Address, dollars protocol.Amount) stri
 }
 
 func (r *replica) request(path string) *httptest.ResponseRecorder {
+	ctx, cancel := context.WithTimeout(r.t.Context(), time.Minute) // A stream that was not refused would never end.
+	defer cancel()
 	recorder := httptest.NewRecorder()
-	r.handler.ServeHTTP(recorder, httptest.NewRequest(http.MethodGet, path, nil))
+	r.handler.ServeHTTP(recorder, httptest.NewRequestWithContext(ctx, http.MethodGet, path, nil))
 	return recorder
 }
 

@@ -46,8 +46,8 @@ type quoteRequest struct {
 
 type streamRequest struct {
 	Address     string `query:"address" pattern:"^0x[0-9a-fA-F]{40}$" doc:"Only transfers sent or received by this account."`
-	After       string `query:"after" maxLength:"300" doc:"The id of the last message received, from any replica. Without it the stream starts now."`
-	LastEventID string `header:"Last-Event-ID" maxLength:"300" doc:"The same, as a browser sends it. It overrides after."`
+	After       string `query:"after" maxLength:"400" doc:"The id of the last message received, from any replica. Without it the stream starts now."`
+	LastEventID string `header:"Last-Event-ID" maxLength:"400" doc:"The same, as a browser sends it. It overrides after."`
 }
 
 type reply[T any] struct{ Body T }

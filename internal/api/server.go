@@ -22,8 +22,12 @@ import (
 	"trestle.example/trestle/web"
 )
 
-// answerTimeout is the deadline of every request except a stream.
-const answerTimeout = 8 * time.Second
+const (
+	// answerTimeout is the deadline of every request except a stream.
+	answerTimeout = 8 * time.Second
+	// maxSkew is how many seconds the two ledgers' clocks may differ by. It is more than the default limits on a head's age allow.
+	maxSkew = 90
+)
 
 // server is one replica.
 type server struct {
@@ -157,7 +161,14 @@ func (s *server) read(ctx context.Context, look func(*index.Snapshot) error) err
 	if _, err := s.tips(); err != nil {
 		return err
 	}
-	err := s.store.Read(ctx, s.signatures, look)
+	var behind [2]bool
+	for side, ledger := range s.ledgers {
+		behind[side] = ledger.behind() != nil
+	}
+	err := s.store.Read(ctx, s.signatures, func(snapshot *index.Snapshot) error {
+		snapshot.Behind, snapshot.Skew = behind, maxSkew
+		return look(snapshot)
+	})
 	switch {
 	case err == nil:
 		return nil

@@ -50,15 +50,21 @@ func (s *server) readEvents(ctx context.Context, from index.Cursor, account *com
 		var changes []index.Change
 		changes, next, err = snapshot.Changes(from, account, factsPerRead)
 		for _, c := range changes {
-			event := Event{ID: c.ID, Type: string(c.Kind), Ledger: c.Side.String(), Block: c.Block}
-			if c.Transfer != nil {
-				event.Transfer = s.present(c.Transfer, snapshot.Tips)
-			}
-			messages = append(messages, message{event, c.After})
+			messages = append(messages, message{s.event(c, snapshot.Tips), c.After})
 		}
 		return err
 	})
 	return messages, next, err
+}
+
+func (s *server) event(c index.Change, tips index.Tips) Event {
+	event := Event{ID: c.ID, Type: string(c.Kind), Ledger: c.Side.String(), Block: c.Block, BlockHash: c.BlockHash}
+	if c.Transfer != nil {
+		event.Transfer = s.present(c.Transfer, tips)
+	} else {
+		event.Through, event.Hashes = &c.Through, c.Hashes
+	}
+	return event
 }
 
 func (s *server) events(ctx context.Context, request *streamRequest) (*huma.StreamResponse, error) {
@@ -120,53 +126,69 @@ func (s *server) resume(ctx context.Context, after string) (cursor index.Cursor,
 		return cursor, err
 	}
 	var tips index.Tips
-	var known [2]bool
+	var known, holds [2]bool
 	err = s.read(ctx, func(snapshot *index.Snapshot) (err error) {
-		tips = snapshot.Tips
+		if tips = snapshot.Tips; after == "" {
+			cursor, err = snapshot.Now()
+		}
 		for side := 0; side < len(known) && err == nil; side++ {
-			known[side], err = snapshot.Knows(protocol.Side(side), cursor[side])
+			if known[side], err = snapshot.Knows(protocol.Side(side), cursor[side]); err == nil {
+				holds[side], err = snapshot.Holds(protocol.Side(side), cursor[side])
+			}
 		}
 		return err
 	})
-	if err != nil {
+	if err != nil || after == "" {
 		return cursor, err
 	}
-	if after == "" {
-		return tips.Now(), nil
-	}
 	for side, ledger := range s.ledgers {
-		if err := s.checkPoint(ctx, ledger, cursor[side], tips[side].Number, known[side]); err != nil {
+		if err := checkPoint(ledger, cursor[side], tips[side].Number, known[side]); err != nil {
 			return cursor, err
+		}
+		if !holds[side] {
+			return cursor, huma.Error410Gone(fmt.Sprintf("A reorg has replaced blocks of %s that were final, and this replica never saw them.", ledger.name) + startAnew)
+		}
+		if !known[side] {
+			if cursor[side], err = s.place(ctx, ledger, cursor[side]); err != nil {
+				return cursor, err
+			}
 		}
 	}
 	return cursor.Elsewhere(), nil
 }
 
-func (s *server) checkPoint(ctx context.Context, ledger *indexedLedger, point index.Point, indexed uint64, known bool) error {
-	const instead = " Start a new stream, and then list the transfers that you are waiting for."
+const startAnew = " Start a new stream, and then list the transfers that you are waiting for."
+
+func checkPoint(ledger *indexedLedger, point index.Point, indexed uint64, known bool) error {
 	switch {
-	case point.Block > indexed+aheadBlocks:
-		return huma.Error410Gone(fmt.Sprintf("There is no block %d of %s.", point.Block, ledger.name) + instead)
-	case point.Block > indexed:
+	case point.Block > indexed+aheadBlocks && (!known || point.Hash == common.Hash{}):
+		return huma.Error410Gone(fmt.Sprintf("There is no block %d of %s.", point.Block, ledger.name) + startAnew)
+	case point.Block > indexed && (!known || point.Hash == common.Hash{}):
 		return behindError(fmt.Errorf("the stream was at block %d of %s, which its nodes do not have", point.Block, ledger.name))
 	case point.Block+resumeBlocks < indexed:
-		return huma.Error410Gone(fmt.Sprintf("A stream can go back %d blocks, and that is further.", resumeBlocks) + instead)
+		return huma.Error410Gone(fmt.Sprintf("A stream can go back %d blocks, and that is further.", resumeBlocks) + startAnew)
 	case slices.Min(point.Final[:])+resumeBlocks < point.Block: // The client chooses these heights, and each one costs a read.
-		return huma.Error410Gone(fmt.Sprintf("A stream can wait %d blocks for finality, and this one has waited longer.", resumeBlocks) + instead)
-	case known:
-		return nil
+		return huma.Error410Gone(fmt.Sprintf("A stream can wait %d blocks for finality, and this one has waited longer.", resumeBlocks) + startAnew)
+	}
+	return nil
+}
+
+// place finds out whether a point that the index does not know is on the ledger. If not, the stream goes back to what was final.
+func (s *server) place(ctx context.Context, ledger *indexedLedger, point index.Point) (index.Point, error) {
+	if s.store.History(ledger.side).At(point.Block) != nil {
+		return point.Astray(), nil
 	}
 	if err := s.limiter.admitToNodes(ctx); err != nil {
-		return err
+		return point, err
 	}
 	header, err := ledger.nodes.HeaderByNumber(ctx, point.Block)
 	if err != nil {
-		return behindError(errNoNode(ledger.name))
+		return point, behindError(errNoNode(ledger.name))
 	}
 	if header.Hash != point.Hash {
-		return huma.Error410Gone(fmt.Sprintf("The stream was on a branch of %s that a reorg replaced, and this replica never saw it.", ledger.name) + instead)
+		return point.Astray(), nil
 	}
-	return nil
+	return point, nil
 }
 
 func (s *server) watch(ctx context.Context, request *transactionRequest) (*huma.StreamResponse, error) {

@@ -17,6 +17,8 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/ethereum/go-ethereum/common"
+
 	"trestle.example/trestle/internal/evmtest"
 	"trestle.example/trestle/internal/index"
 	"trestle.example/trestle/protocol"
@@ -61,10 +63,27 @@ func TestAStreamResumesOnAnotherReplicaOrSaysThatItCannot(t *testing.T) {
 	world.Ashgrove.Pass(2)
 	second.index()
 	late.index()
-	late.refuses("/v1/events?after="+stream.id, http.StatusGone, "never saw it")
 	resumed := listen(t, second.url+"/v1/events?address="+alice.Hex(), stream.id)
 	expectEvent(resumed, "reorg")
 	expectEvent(resumed, "reorged 2")
+
+	// A replica that never saw the old branch goes back to what was final.
+	reorg := expectEvent(listen(t, late.url+"/v1/events?address="+alice.Hex(), stream.id), "reorg")
+	if reorg.Block > fork || *reorg.Through < original.Block || !slices.Equal(reorg.Hashes, []common.Hash{world.Ashgrove.At(fork).Hash}) {
+		t.Errorf("the blocks after %d were replaced, and it says %+v", fork, reorg)
+	}
+
+	// It cannot do that if the reorg was deeper than any lane waits.
+	first.deposit(alice, bob, 3)
+	world.Ashgrove.Pass(4)
+	first.deposit(alice, bob, 4)
+	second.index()
+	expectEvent(resumed, "sent 3")
+	expectEvent(resumed, "sent 4")
+	world.Ashgrove.Rewind(fork + 2)
+	world.Ashgrove.Pass(6)
+	late.index()
+	late.refuses("/v1/events?after="+resumed.id, http.StatusGone, "never saw them")
 }
 
 func TestAWatchedTransactionIsSentAgainAtEachChange(t *testing.T) {
@@ -104,7 +123,7 @@ func TestAWebhookIsSignedRetriedAndResumed(t *testing.T) {
 		if json.Unmarshal(body, &delivery) != nil || request.Header.Get("webhook-signature") != "v1,"+base64.StdEncoding.EncodeToString(mac.Sum(nil)) {
 			t.Errorf("%v %s", request.Header, body)
 		}
-		attempts <- attempt{request.Header.Get("webhook-id"), delivery.Events}
+		attempts <- attempt{request.Header.Get("webhook-id"), slices.DeleteFunc(delivery.Events, func(e Event) bool { return e.Type == string(index.Blocks) })}
 		w.WriteHeader(<-statuses)
 	}))
 	defer receiver.Close()
@@ -150,14 +169,13 @@ func TestAWebhookIsSignedRetriedAndResumed(t *testing.T) {
 	statuses <- http.StatusOK
 }
 
-// A receiver that follows the manual drops repeats by ID, and discards the events that a reorg voids.
 func TestAReceiverThatFollowsTheManualKeepsEveryEventThroughReorgs(t *testing.T) {
 	r := startReplica(t)
 	r.index()
 	tips, err := r.store.Tips()
 	r.Must(err)
-	cursor, seen := tips.Now(), map[string]bool{}
-	var standing []Event
+	cursor, to := tips.Now(), newReceiver(t)
+	to.mayLoseFinal = true // These reorgs are deeper than the lane waits.
 	expect := func(after string) {
 		t.Helper()
 		r.index()
@@ -166,18 +184,11 @@ func TestAReceiverThatFollowsTheManualKeepsEveryEventThroughReorgs(t *testing.T)
 			r.Must(err)
 			more, cursor = next != cursor, next
 			for _, m := range messages {
-				switch {
-				case seen[m.ID]:
-				case m.Type == string(index.Reorg):
-					standing = slices.DeleteFunc(standing, func(e Event) bool { return e.Ledger == m.Ledger && e.Block >= m.Block })
-				default:
-					standing = append(standing, m.Event)
-				}
-				seen[m.ID] = true
+				to.take(m.Event)
 			}
 		}
 		var types []string
-		for _, event := range standing {
+		for _, event := range to.standing() {
 			types = append(types, event.Type)
 		}
 		if got := strings.Join(types, " "); got != "sent delivered final" {
@@ -194,7 +205,7 @@ func TestAReceiverThatFollowsTheManualKeepsEveryEventThroughReorgs(t *testing.T)
 	r.Brindle.Rewind(mint.Number)
 	r.Brindle.Pass(2)
 	expect("a reorg that the mint survives")
-	if final := standing[2]; final.Block != mint.Number {
+	if final := to.standing()[2]; final.Block != mint.Number {
 		t.Errorf("the final event names block %d, which that reorg replaced, and not the mint's", final.Block)
 	}
 
@@ -222,8 +233,42 @@ func TestACursorCannotAskForEveryPastFinality(t *testing.T) {
 	const head = 10 * resumeBlocks
 	for oldest, isRefused := range map[uint64]bool{0: true, head - resumeBlocks: false} {
 		point := index.Point{Block: head, Final: [protocol.Lanes]uint64{head, oldest, head}}
-		if err := new(server).checkPoint(t.Context(), new(indexedLedger), point, head, true); (err != nil) != isRefused {
+		if err := checkPoint(new(indexedLedger), point, head, true); (err != nil) != isRefused {
 			t.Errorf("a cursor that waits for the finality of block %d gave %v", oldest, err)
 		}
+	}
+}
+
+func TestAnEventThatReplacesAVoidOneHasAnotherID(t *testing.T) {
+	for kind, side := range map[string]protocol.Side{"sent": protocol.Ashgrove, "delivered": protocol.Brindle, "final": protocol.Brindle} {
+		t.Run(kind, func(t *testing.T) {
+			r, to := startReplica(t), newReceiver(t)
+			to.mayLoseFinal = true
+			ledger := r.Source(side.Outbound())
+			if r.deposit(alice, bob, 5); kind != "sent" {
+				r.Ashgrove.Pass(1)
+				r.Relay()
+			}
+			block := ledger.Tip().Number
+			if kind == "final" {
+				ledger.Pass(1)
+			}
+			r.index()
+			c := r.call(to).tell()
+			before := to.standing()
+
+			// The transaction returns at its old height and time.
+			tx := ledger.At(block).Logs[0].TxHash
+			ledger.Reorg(int(ledger.Tip().Number+1-block), true)
+			for i := range ledger.At(block).Logs {
+				ledger.At(block).Logs[i].TxHash = tx
+			}
+			r.index()
+			c.tell()
+			after := to.standing()
+			if void, next := before[len(before)-1], after[len(after)-1]; len(after) != len(before) || next.Type != kind || next.ID == void.ID {
+				t.Errorf("%+v was replaced by %+v: %q", void, next, to.log)
+			}
+		})
 	}
 }

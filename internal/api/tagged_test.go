@@ -47,3 +47,18 @@ func TestStatusesAndQuotesFollowTheFinalityTag(t *testing.T) {
 		t.Errorf("the quote is %+v, and the health %+v", q, c.health())
 	}
 }
+
+func TestAnEndIsAnnouncedWhenTheTagMovesOnAnIdleChain(t *testing.T) {
+	t.Parallel()
+	r, to := newReplica(t, audittest.NewTagged(t, alice)), newReceiver(t)
+	r.deposit(alice, bob, 5)
+	r.Ashgrove.Finalized = r.Ashgrove.Tip().Number
+	r.Relay()
+	r.index()
+	c := r.call(to).tell()
+	to.expect("sent 5", "delivered 5")
+	r.Brindle.Finalized = r.Brindle.Tip().Number
+	r.index()
+	c.tell()
+	to.expect("sent 5", "delivered 5", "final 5")
+}

@@ -18,10 +18,12 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
 	standardwebhooks "github.com/standard-webhooks/standard-webhooks/libraries/go"
 
 	"trestle.example/trestle/internal/index"
 	"trestle.example/trestle/internal/service"
+	"trestle.example/trestle/protocol"
 )
 
 const (
@@ -29,6 +31,8 @@ const (
 	firstBackoff   = 250 * time.Millisecond
 	maxBackoff     = time.Minute
 	saveIdleEvery  = 10 * time.Second
+	// listEvery is how many blocks must have become final before a request is made only to list their hashes.
+	listEvery = 8
 )
 
 // SECURITY: redirects are not followed, so a receiver cannot forward a signed request to another server.
@@ -68,32 +72,124 @@ func (s *server) newWebhookSender(hook Webhook) (*webhookSender, error) {
 
 func (w *webhookSender) setting() string { return "webhook " + w.Name }
 
+// progress is how far a receiver has been told.
+//
+// The receiver may also hold events of a branch that this index never saw: from the other replica, or from this one before it
+// lost its disk or its last save. So the sender lists the hashes of all blocks as they become final, and once, when it has
+// reached the head after a start, of those that are not final yet.
+type progress struct {
+	cursor   index.Cursor
+	unlisted [2]uint64 // the first block whose hash has not been listed as final
+
+	placed   bool    // The cursor has been compared with the index.
+	reviewed [2]bool // The blocks that are not final have been listed.
+}
+
+const progressFormat = "%s %d %d"
+
+func (p progress) String() string {
+	return fmt.Sprintf(progressFormat, p.cursor, p.unlisted[0], p.unlisted[1])
+}
+
+func (w *webhookSender) load(ctx context.Context) (progress, error) {
+	var p progress
+	var cursor string
+	saved, err := w.store.Setting(ctx, w.setting())
+	_, _ = fmt.Sscanf(saved, progressFormat, &cursor, &p.unlisted[0], &p.unlisted[1]) // The comparison below catches errors.
+	if p.cursor, _ = index.ParseCursor(cursor); p.String() != saved {
+		start := index.Beginning(w.contracts)
+		p = progress{cursor: start, unlisted: [2]uint64{start[0].Block, start[1].Block}}
+	}
+	return p, err
+}
+
 func (w *webhookSender) run(ctx context.Context) {
-	cursor := index.Beginning(w.contracts)
-	w.retry(ctx, func() error {
-		saved, err := w.store.Setting(ctx, w.setting())
-		if parsed, bad := index.ParseCursor(saved); bad == nil {
-			cursor = parsed
-		}
+	var told progress
+	w.retry(ctx, func() (err error) {
+		told, err = w.load(ctx)
 		return err
 	})
 	for saved := w.now(); ctx.Err() == nil; {
-		changed := w.changed.next()
-		messages, next, err := w.readEvents(ctx, cursor, w.Address)
-		if err != nil || next == cursor {
-			await(ctx, changed)
-			continue
-		}
-		if len(messages) > 0 && !w.deliver(ctx, messages) {
+		changed, before := w.changed.next(), told
+		var sent bool
+		if !w.retry(ctx, func() (err error) {
+			told, sent, err = w.step(ctx, told)
+			return err
+		}) {
 			return
 		}
-		if cursor = next; len(messages) > 0 || w.now().Sub(saved) > saveIdleEvery {
-			if err := w.store.SaveSetting(ctx, w.setting(), cursor.String()); err != nil && ctx.Err() == nil {
+		if told == before {
+			await(ctx, changed)
+		} else if sent || w.now().Sub(saved) > saveIdleEvery {
+			if err := w.store.SaveSetting(ctx, w.setting(), told.String()); err != nil && ctx.Err() == nil {
 				w.log.Warn("a webhook's progress was not saved, so a restart will repeat events", "webhook", w.Name, "error", err)
 			}
 			saved = w.now()
 		}
 	}
+}
+
+// step makes at most one request. It reads the index again for every attempt, so that it never sends what a reorg undid while
+// the receiver was down.
+func (w *webhookSender) step(ctx context.Context, told progress) (next progress, sent bool, err error) {
+	var delivery Delivery
+	if w.read(ctx, func(snapshot *index.Snapshot) error {
+		next = told
+		changes, err := next.advance(snapshot, w.Address)
+		for _, change := range changes {
+			delivery.Events = append(delivery.Events, w.event(change, snapshot.Tips))
+		}
+		return err
+	}) != nil {
+		return told, false, nil //nolint:nilerr // The replica is behind, which it reports elsewhere, and the receiver has not failed.
+	}
+	if len(delivery.Events) == 0 {
+		return next, false, nil
+	}
+	body, _ := json.Marshal(delivery) // These types always encode.
+	if err := w.post(ctx, body); err != nil {
+		return told, false, err
+	}
+	return next, true, nil
+}
+
+// advance returns the next changes, and moves past them.
+func (p *progress) advance(snapshot *index.Snapshot, account *common.Address) (changes []index.Change, err error) {
+	for side := 0; !p.placed && side < len(p.cursor); side++ {
+		known, err := snapshot.Knows(protocol.Side(side), p.cursor[side])
+		if err != nil {
+			return nil, err
+		}
+		if !known {
+			p.cursor[side] = p.cursor[side].Astray()
+		}
+	}
+	p.placed = true
+	if changes, p.cursor, err = snapshot.Changes(p.cursor, account, factsPerRead); err != nil {
+		return nil, err
+	}
+	hasRequest := len(changes) > 0
+	for _, side := range protocol.Sides {
+		point, tip := p.cursor[side], snapshot.Tips[side]
+		open, atHead := point.FirstOpen(), point.Hash == tip.Hash
+		from, through := min(p.unlisted[side], open), tip.Number
+		switch p.unlisted[side] = from; {
+		case snapshot.Behind[side]:
+			continue
+		case atHead && !p.reviewed[side]:
+		case open >= from+index.MaxHashes, open >= from+listEvery && (atHead || hasRequest):
+			through = open - 1
+		default:
+			continue
+		}
+		list, err := snapshot.ListBlocks(index.Blocks, side, from, through)
+		if err != nil {
+			return nil, err
+		}
+		changes, p.unlisted[side] = append(changes, list), min(list.Through+1, open)
+		p.reviewed[side] = p.reviewed[side] || list.Through >= min(tip.Number, open+index.MaxHashes-1)
+	}
+	return changes, nil
 }
 
 // retry calls try with exponential backoff until it succeeds. It returns false if ctx ends first.
@@ -109,15 +205,6 @@ func (w *webhookSender) retry(ctx context.Context, try func() error) bool {
 			return false
 		}
 	}
-}
-
-func (w *webhookSender) deliver(ctx context.Context, messages []message) bool {
-	var delivery Delivery
-	for _, m := range messages {
-		delivery.Events = append(delivery.Events, m.Event)
-	}
-	body, _ := json.Marshal(delivery) // These types always encode.
-	return w.retry(ctx, func() error { return w.post(ctx, body) })
 }
 
 // post sends one request, signed according to the Standard Webhooks specification.

@@ -64,7 +64,7 @@ func (s *Snapshot) divergence(source protocol.Side, lane int) (diverged bool, di
 		if last == nil {
 			return false, nil, err
 		}
-		diverged = s.Tips[source].Time > last.Time
+		diverged = s.IsPast(source, last.Time)
 	}
 	if !diverged {
 		return false, nil, nil

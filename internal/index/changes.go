@@ -2,9 +2,11 @@ package index
 
 import (
 	"crypto/sha256"
+	"database/sql"
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -22,20 +24,26 @@ const (
 	WasDelivered ChangeKind = "delivered"
 	BecameFinal  ChangeKind = "final"
 	WasReorged   ChangeKind = "reorged"
-	Reorg        ChangeKind = "reorg" // The ledger's blocks from Block on were replaced.
+	Reorg        ChangeKind = "reorg"  // The ledger's blocks from Block on were replaced.
+	Blocks       ChangeKind = "blocks" // It only lists hashes, for a reader that has heard from other indexes too.
 )
 
 // Change is one event in the stream.
 type Change struct {
-	// ID is the same in every index, and differs from that of any change which a reorg voided.
+	// ID is the same in every index. It covers BlockHash, so it differs from that of any change on another branch.
 	ID   string
 	Kind ChangeKind
 	Side protocol.Side
 	// Block is the block whose replacement voids the change. For BecameFinal that is the block of the delivery, and not the one
 	// that made it final, because a reorg of later blocks leaves the delivery where it is.
-	Block    uint64
-	Transfer *Transfer // as it is now; nil for a Reorg
-	After    Cursor    // where a reader resumes after this change
+	Block     uint64
+	BlockHash common.Hash // zero for WasReorged, Reorg and Blocks
+	Transfer  *Transfer   // as it is now; nil for Reorg and Blocks
+	// For Reorg and Blocks, Hashes has the ledger's blocks from Block to Through that have facts. A change at one of these
+	// heights is true only if its BlockHash is among them, so a reader need not know who told it, or in what order.
+	Through uint64
+	Hashes  []common.Hash
+	After   Cursor // where a reader resumes after this change
 }
 
 // Cursor is a position in both ledgers' changes. Changes are derived from the facts, block by block and in a fixed order, so a
@@ -52,6 +60,29 @@ type Point struct {
 	// Final is each lane's first block whose ends have not been announced as final. Keeping it here means that a change of
 	// the lane's confirmations neither skips a block nor repeats one.
 	Final [protocol.Lanes]uint64
+	// Anchor identifies the facts of the blocks that are taken as final, so that an index which never saw Hash can tell
+	// whether they still stand. It is zero if it is not known.
+	Anchor uint64
+
+	astray bool // Hash is not known to be on the ledger, nor to have left it.
+}
+
+// FirstOpen is the first block that is not yet final in every lane. All changes of earlier blocks have been read.
+func (p Point) FirstOpen() uint64 { return min(slices.Min(p.Final[:]), p.Block) }
+
+// anchored is the block before which Anchor covers the facts.
+func (p Point) anchored() uint64 {
+	if p.Hash == (common.Hash{}) {
+		return p.Block + 1
+	}
+	return p.FirstOpen()
+}
+
+// Astray returns a point whose branch the index does not know. Reading from it gives a Reorg, and then every change again
+// that was not final.
+func (p Point) Astray() Point {
+	p.astray = true
+	return p
 }
 
 // phase reads one kind of change from a block. A block's phases always run in the same order.
@@ -86,6 +117,8 @@ var phases = func() []phase {
 	return phases
 }()
 
+var firstFinalPhase = slices.IndexFunc(phases, func(p phase) bool { return p.kind == BecameFinal })
+
 // Now returns the cursor after all changes up to these blocks.
 func (t Tips) Now() (cursor Cursor) {
 	for side, tip := range t {
@@ -106,12 +139,12 @@ func Beginning(deployment protocol.Deployment) (cursor Cursor) {
 	return cursor
 }
 
-const pointFormat = "%d.%d.%x.%d.%d.%d.%x"
+const pointFormat = "%d.%d.%x.%d.%d.%d.%x.%x"
 
 func (c Cursor) String() string {
 	texts := make([]string, len(c))
 	for side, point := range c {
-		texts[side] = fmt.Sprintf(pointFormat, point.Block, point.Phase, int64(point.Done), point.Final[0], point.Final[1], point.Final[2], point.Hash[:])
+		texts[side] = fmt.Sprintf(pointFormat, point.Block, point.Phase, int64(point.Done), point.Final[0], point.Final[1], point.Final[2], point.Anchor, point.Hash[:])
 	}
 	return strings.Join(texts, "-")
 }
@@ -124,7 +157,7 @@ func ParseCursor(text string) (c Cursor, err error) {
 		var hash []byte
 		point := &c[side]
 		// The round trip below catches errors.
-		_, _ = fmt.Sscanf(part, pointFormat, &point.Block, &point.Phase, &point.Done, &point.Final[0], &point.Final[1], &point.Final[2], &hash)
+		_, _ = fmt.Sscanf(part, pointFormat, &point.Block, &point.Phase, &point.Done, &point.Final[0], &point.Final[1], &point.Final[2], &point.Anchor, &hash)
 		point.Hash = common.BytesToHash(hash)
 		valid = valid && point.Block <= maxBlock && point.Phase >= 0 && point.Phase <= len(phases) && point.Done >= 0
 	}
@@ -155,19 +188,83 @@ func (s *Snapshot) Knows(side protocol.Side, point Point) (bool, error) {
 	return s.scan(selectFork, []any{point.Hash[:]}, new(Pos))
 }
 
+var (
+	selectLastBlock = prepare("SELECT hash FROM blocks WHERE pos >= $1 AND pos < $2 ORDER BY pos DESC LIMIT 1")
+	selectBlocks    = prepare("SELECT pos, hash FROM blocks WHERE pos >= $1 AND pos < $2 ORDER BY pos LIMIT $3")
+	selectBlock     = prepare("SELECT hash FROM blocks WHERE pos = $1")
+)
+
+// anchor shortens the hash of the last block with facts before the given one, which stands for all facts so far. It is never zero.
+func (s *Snapshot) anchor(side protocol.Side, before uint64) (uint64, error) {
+	var hash common.Hash
+	_, err := s.scan(selectLastBlock, []any{PosOf(side, 0), PosOf(side, before)}, &hash)
+	return uint64(fingerprint(hash)) | 1, err
+}
+
+// Holds reports whether the facts that a point takes as final still stand, or else the index knows where they were replaced.
+func (s *Snapshot) Holds(side protocol.Side, point Point) (bool, error) {
+	if point.Anchor == 0 || point.anchored() > s.Tips[side].Number+1 {
+		return true, nil
+	}
+	anchor, err := s.anchor(side, point.anchored())
+	if err != nil || anchor == point.Anchor {
+		return true, err
+	}
+	return s.scan(selectFork, []any{point.Hash[:]}, new(Pos))
+}
+
+// Now returns the cursor after all changes so far.
+func (s *Snapshot) Now() (cursor Cursor, err error) {
+	cursor = s.Tips.Now()
+	for side := 0; side < len(cursor) && err == nil; side++ {
+		cursor[side].Anchor, err = s.anchor(protocol.Side(side), cursor[side].anchored())
+	}
+	return cursor, err
+}
+
+// MaxHashes is the most blocks that one change lists.
+const MaxHashes = 512
+
+// ListBlocks returns a Blocks or a Reorg for some heights. It ends before through if they have too many blocks to list.
+func (s *Snapshot) ListBlocks(kind ChangeKind, side protocol.Side, from, through uint64) (Change, error) {
+	var last Pos
+	hashes, err := selectAll(s.session, selectBlocks, func(rows *sql.Rows) (hash common.Hash, err error) {
+		err = rows.Scan(&last, &hash)
+		return hash, err
+	}, PosOf(side, from), PosOf(side, through+1), MaxHashes)
+	if len(hashes) == MaxHashes {
+		through = last.Block()
+	}
+	id := changeID(kind, side, from, through, hashes)
+	return Change{ID: id, Kind: kind, Side: side, Block: from, Through: through, Hashes: append([]common.Hash{}, hashes...)}, err
+}
+
+func changeID(parts ...any) string {
+	id := sha256.Sum256(fmt.Appendln(nil, parts...))
+	return hex.EncodeToString(id[:16])
+}
+
 // blocksPerRead bounds the work of one call of Changes, however few changes it finds.
 const blocksPerRead = 8
 
 // Changes returns what has happened to an account's transfers since a cursor, or to all transfers if account is nil. It reads
-// about limit facts of each side. If it returns the cursor that it was given, there is nothing more for now.
+// about limit facts of each side, and none of a side that is Behind, whose branch may be a replaced one. If it returns the
+// cursor that it was given, there is nothing more for now.
 func (s *Snapshot) Changes(cursor Cursor, account *common.Address, limit int) ([]Change, Cursor, error) {
-	r := &changeReader{Snapshot: s, cursor: cursor, versions: map[Pos]blockVersion{}}
+	r := &changeReader{Snapshot: s, cursor: cursor, hashes: map[Pos]common.Hash{}, anchors: map[Pos]uint64{}}
 	if account != nil {
 		r.account = account[:]
 	}
 	for _, side := range protocol.Sides {
+		if s.Behind[side] {
+			continue
+		}
 		r.side, r.point, r.left = side, &r.cursor[side], limit
-		if err := errors.Join(r.backUp(), r.readBlocks()); err != nil {
+		ready, err := r.backUp()
+		if ready && err == nil {
+			err = errors.Join(r.readBlocks(), r.setAnchor())
+		}
+		if err != nil {
 			return nil, cursor, err
 		}
 	}
@@ -184,63 +281,83 @@ type changeReader struct {
 	point *Point
 	left  int
 
-	versions map[Pos]blockVersion
+	hashes  map[Pos]common.Hash
+	anchors map[Pos]uint64
 }
 
-// blockVersion distinguishes blocks of one height. It also changes when one reorg removes a block and another restores it.
-type blockVersion struct {
-	hash      common.Hash
-	comebacks int64
+func (r *changeReader) setAnchor() (err error) {
+	key := PosOf(r.side, r.point.anchored())
+	if r.anchors[key] == 0 {
+		r.anchors[key], err = r.anchor(r.side, key.Block())
+	}
+	r.point.Anchor = r.anchors[key]
+	return err
 }
 
-var selectVersion = prepare("SELECT b.hash, COALESCE((SELECT c.times FROM comebacks c WHERE c.hash = b.hash), 0) FROM blocks b WHERE b.pos = $1")
+func (r *changeReader) append(change Change) error {
+	err := r.setAnchor()
+	change.After = r.cursor
+	r.changes = append(r.changes, change)
+	return err
+}
 
 // add appends a change, with an ID derived from its block and the fact that caused it.
 func (r *changeReader) add(kind ChangeKind, block uint64, cause Item, t *Transfer) error {
-	key := PosOf(r.side, block)
-	version, known := r.versions[key]
-	if !known {
-		found, err := r.scan(selectVersion, []any{key}, &version.hash, &version.comebacks)
-		if err != nil {
-			return err
-		}
-		if !found { // A reorg's first new block has no row if it was read as part of a range.
-			version.hash = cause.Tx
-		} else {
-			r.versions[key] = version
+	var hash common.Hash
+	if key := PosOf(r.side, block); kind != WasReorged {
+		if hash = r.hashes[key]; hash == (common.Hash{}) {
+			if _, err := r.scan(selectBlock, []any{key}, &hash); err != nil {
+				return err
+			}
+			r.hashes[key] = hash
 		}
 	}
-	if kind == Reorg {
-		cause = Item{} // The block that a reader had reached differs between readers of one reorg.
-	}
-	id := sha256.Sum256(fmt.Append(nil, kind, r.side, block, version.hash, version.comebacks, cause.Tx, cause.Lane, cause.Number))
-	r.changes = append(r.changes, Change{hex.EncodeToString(id[:16]), kind, r.side, block, t, r.cursor})
-	return nil
+	id := changeID(kind, r.side, block, hash, cause.Tx, cause.Lane, cause.Number)
+	return r.append(Change{ID: id, Kind: kind, Side: r.side, Block: block, BlockHash: hash, Transfer: t})
 }
 
 func (r *changeReader) enter(block uint64) {
 	*r.point = Point{Block: block, Hash: r.histories[r.side].At(block).hash(), Final: r.point.Final}
 }
 
-// backUp moves the cursor back to the fork if a reorg has replaced its block.
-func (r *changeReader) backUp() error {
+// backUp moves the cursor back to the fork if a reorg has replaced its block. It reports whether the index has reached the cursor.
+func (r *changeReader) backUp() (ready bool, err error) {
 	var parted Pos
-	if forked, err := r.scan(selectFork, []any{r.point.Hash[:]}, &parted); !forked || parted.Block() > r.Tips[r.side].Number {
-		if forked {
-			r.left = 0 // The new branch has not been indexed yet.
+	forked, err := r.scan(selectFork, []any{r.point.Hash[:]}, &parted)
+	if err != nil {
+		return false, err
+	}
+	from, tip := min(parted.Block(), r.point.Block), r.Tips[r.side].Number
+	if !forked {
+		holds, err := r.Holds(r.side, *r.point)
+		if err != nil || (holds && !r.point.astray) {
+			return r.point.Block <= tip, err
 		}
-		return err
+		if holds { // Otherwise the reorg was of unknown depth.
+			from = r.point.FirstOpen()
+		}
 	}
-	replaced := r.point.Hash
-	r.enter(parted.Block())
+	if from = max(from, r.first[r.side]); from > tip {
+		return false, nil
+	}
+	change, err := r.ListBlocks(Reorg, r.side, from, max(from, r.point.Block))
+	if err != nil {
+		return false, err
+	}
+	r.enter(from)
 	for lane, next := range r.point.Final {
-		r.point.Final[lane] = min(next, parted.Block())
+		r.point.Final[lane] = min(next, from)
 	}
-	return r.add(Reorg, parted.Block(), Item{Place: Place{Tx: replaced}}, nil)
+	return true, r.append(change)
 }
 
 func (r *changeReader) readBlocks() error {
-	tip := r.Tips[r.side].Number
+	tip, rule := r.Tips[r.side].Number, r.Tips[r.side].State.Finality()
+	for lane, next := range r.point.Final { // A finality tag can move without a new block.
+		if r.point.Phase == len(phases) && r.point.Block == tip && next <= rule.FinalBlock(lane, tip) {
+			r.point.Phase = firstFinalPhase
+		}
+	}
 	for blocks := 0; r.left > 0 && r.point.Block <= tip; {
 		if r.point.Phase < len(phases) {
 			if err := r.readPhase(phases[r.point.Phase]); err != nil {
@@ -307,16 +424,10 @@ func (r *changeReader) readSent(p phase, block uint64, args []any) error {
 func (r *changeReader) readConsumed(p phase, block uint64, args []any) error {
 	rows, err := selectAll(r.session, p.query, scanConsumed, args...)
 	for _, consumed := range rows {
-		t, err := r.owner(consumed)
-		if err != nil {
+		t, decided, err := r.subject(p, consumed)
+		if err != nil || !decided {
+			r.left = 0
 			return err
-		}
-		if t == nil && r.Tips[r.side.Other()].Time <= consumed.Time {
-			r.left = 0 // Wait for the source's indexer. An entry still missing after the delivery's time was forged.
-			return nil
-		}
-		if t != nil && p.kind == BecameFinal && !t.Final() {
-			t = nil // This is a debt that has just been paid, or a delivery that a repair has undone.
 		}
 		if err := r.pass(p.kind, block, consumed.Item, t); err != nil {
 			return err
@@ -325,11 +436,44 @@ func (r *changeReader) readConsumed(p phase, block uint64, args []any) error {
 	return err
 }
 
+// subject returns the transfer to announce for something that an inbox consumed, or nil if there is none. A change that is
+// passed over never comes again, so it reports that the matter is undecided while more blocks could change the answer.
+func (r *changeReader) subject(p phase, consumed Consumed) (t *Transfer, decided bool, err error) {
+	source := r.side.Other()
+	sent, err := r.sent(source, consumed.Lane, consumed.Number)
+	if sent == nil {
+		return nil, r.IsPast(source, consumed.Time), err
+	}
+	// SECURITY: until the source's entry is confirmed, it may be another transfer's, on a branch that a reorg has replaced.
+	if !r.txAt(sent.Place, sent.Lane).Confirmations.Reached() {
+		return nil, false, nil
+	}
+	if t, err = r.ownerOf(sent, consumed); t == nil || p.kind != BecameFinal || t.Final() {
+		return t, true, err
+	}
+	if !p.debts && consumed.Settled != 0 { // What is final so far is the debt, because a reorg may yet undo its settlement.
+		r.unsettled = consumed.Settled
+		t, err = r.ownerOf(sent, consumed)
+		if r.unsettled = 0; t == nil || t.Final() {
+			return t, true, err
+		}
+	}
+	// A void waits for its repair to be deep. Anything else is a delivery that a repair has undone.
+	return nil, t.Stage != transfer.Voided, nil
+}
+
 // owner returns the transfer that an inbox consumed, or for a refund its deposit. It is nil if the source has no such entry.
 func (s *Snapshot) owner(consumed Consumed) (*Transfer, error) {
 	sent, err := s.sent(consumed.Pos.Side().Other(), consumed.Lane, consumed.Number)
-	if sent == nil || sent.Entry != consumed.Entry {
+	if sent == nil {
 		return nil, err
+	}
+	return s.ownerOf(sent, consumed)
+}
+
+func (s *Snapshot) ownerOf(sent *Sent, consumed Consumed) (*Transfer, error) {
+	if sent.Entry != consumed.Entry {
+		return nil, nil
 	}
 	if deposit, err := s.refundedBy(*sent); deposit != nil || err != nil {
 		return deposit, err

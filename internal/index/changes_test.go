@@ -18,10 +18,12 @@ func TestEachEndIsAnnouncedOnceAndFinalOnlyAtDepth(t *testing.T) {
 		f.send(protocol.Payouts, alice, carol, 2)
 		f.send(protocol.Deposits, alice, bob, 2000)
 		f.expectChanges(&cursor, "sent 1", "sent 2", "sent 2000")
+		f.Ashgrove.Pass(2)
+		f.Must(f.Deliver(protocol.Deposits, f.Waiting(protocol.Deposits)...))
+		f.Brindle.Pass(1)
 		f.Relay()
 		f.expectChanges(&cursor, "delivered 1", "delivered 1", "delivered 2", "delivered 2000") // the skip, and its refund
 		f.Ashgrove.Pass(1)
-		f.Brindle.Pass(1)
 		f.expectChanges(&cursor, "final 1", "final 2")
 		f.Brindle.Pass(1)
 		f.expectChanges(&cursor, "final 2000")
@@ -85,6 +87,7 @@ func TestADeliveryWaitsForItsSourceButAForgeryStopsNothing(t *testing.T) {
 	each(t, func(t *testing.T, f *fixture) {
 		cursor := f.now()
 		f.send(protocol.Deposits, alice, bob, 5)
+		f.Ashgrove.Pass(1)
 		f.Relay()
 		f.Must(f.follow(protocol.Brindle))
 		if early := f.changes(&cursor, nil); len(early) > 0 {
@@ -140,5 +143,20 @@ func TestEveryCursorResumesOnARebuiltReplica(t *testing.T) {
 				t.Errorf("among carol's changes is %+v", change.Transfer)
 			}
 		}
+	})
+}
+
+func TestADebtIsAnnouncedAsFinalThoughItsPaymentIsUndone(t *testing.T) {
+	each(t, func(_ *testing.T, f *fixture) {
+		f.Issue(audittest.Dollar.PackBlacklist(carol))
+		cursor := f.now()
+		f.send(protocol.Payouts, alice, carol, 2)
+		f.Brindle.Pass(1)
+		f.Relay()
+		f.payDebt(carol)
+		f.expectChanges(&cursor, "sent 2", "delivered 2", "final 2", "delivered 2")
+		f.Ashgrove.Rewind(f.Ashgrove.Tip().Number - 1)
+		f.Ashgrove.Pass(4)
+		f.expectChanges(&cursor, "reorg ashgrove")
 	})
 }

@@ -34,10 +34,9 @@ var (
 	deleteSummaries = prepare("DELETE FROM marks WHERE pos >= $1 AND pos < $2")
 	selectTip       = prepare("SELECT hash FROM marks WHERE pos >= $1 AND pos < $2 ORDER BY pos DESC LIMIT 1")
 
-	insertFork    = prepare("INSERT INTO forks VALUES ($1, $2) ON CONFLICT (hash) DO UPDATE SET parted = excluded.parted")
-	deleteFork    = prepare("DELETE FROM forks WHERE hash = $1")
-	insertBlock   = prepare("INSERT INTO blocks VALUES ($1, $2) ON CONFLICT (pos) DO NOTHING")
-	countComeback = prepare("INSERT INTO comebacks SELECT hash, 1 FROM forks WHERE hash = $1 ON CONFLICT (hash) DO UPDATE SET times = comebacks.times + 1")
+	insertFork  = prepare("INSERT INTO forks VALUES ($1, $2) ON CONFLICT (hash) DO UPDATE SET parted = excluded.parted")
+	deleteFork  = prepare("DELETE FROM forks WHERE hash = $1")
+	insertBlock = prepare("INSERT INTO blocks VALUES ($1, $2) ON CONFLICT (pos) DO NOTHING")
 	// A transaction that is back in a block is no longer an orphan.
 	deleteReturned = prepare("DELETE FROM orphaned WHERE tx IN (SELECT tx FROM sent WHERE pos >= $1 AND pos < $2)")
 
@@ -90,16 +89,7 @@ func (s *Store) Commit(ctx context.Context, batch Batch) error {
 		if tip, err := t.tipHash(batch.Side); err != nil || tip != history.Tip().hash() || (kept == 0 && batch.Base != nil) {
 			return errors.Join(err, errMoved)
 		}
-		// This comes first because replace lists blocks as forks even if they are only being read again.
-		for _, summary := range batch.Summaries {
-			if err := t.exec(countComeback, summary.Hash[:]); err != nil {
-				return err
-			}
-		}
 		if err := t.replace(batch, history[kept:]); err != nil {
-			return err
-		}
-		if err := t.addBlocks(batch, kept < len(history)); err != nil {
 			return err
 		}
 		if err := t.addFacts(batch.Side, batch.Facts); err != nil {
@@ -148,16 +138,6 @@ func (t *session) replace(batch Batch, replaced History) error {
 	}
 	for _, summary := range replaced {
 		if err := t.exec(insertFork, summary.Hash[:], batch.start()); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// addBlocks records the hashes of blocks that replace others, since those have changes even if they have no facts.
-func (t *session) addBlocks(batch Batch, replaces bool) error {
-	for i := 0; replaces && i < len(batch.Summaries); i++ {
-		if err := t.exec(insertBlock, PosOf(batch.Side, batch.Summaries[i].Number), batch.Summaries[i].Hash[:]); err != nil {
 			return err
 		}
 	}

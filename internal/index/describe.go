@@ -82,7 +82,7 @@ func (s *Snapshot) addDelivery(f *transfer.Facts, t *Transfer, consumed Consumed
 	switch {
 	case consumed.Outcome == protocol.Voided:
 		return s.addCopies(f, consumed.Pos)
-	case consumed.Outcome == protocol.Parked && consumed.Settled != 0:
+	case consumed.Outcome == protocol.Parked && consumed.Settled != 0 && consumed.Settled != s.unsettled:
 		var debt Debt
 		if _, err := s.scan(selectDebt, []any{consumed.Settled}, &debt.Pos, &debt.Tx, &debt.Time, &debt.Paid); err != nil {
 			return err

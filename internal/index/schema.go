@@ -6,7 +6,7 @@ import (
 )
 
 // schemaVersion rises with any change to what is stored. There are no migrations: the index is rebuilt.
-const schemaVersion = 4
+const schemaVersion = 5
 
 // schema is written for PostgreSQL. A dialect adapts it.
 var schema = sentTable("sent") + sentTable("orphaned") + `
@@ -42,9 +42,8 @@ CREATE TABLE marks (pos BIGINT PRIMARY KEY, hash BYTEA NOT NULL, body BYTEA NOT 
 CREATE TABLE forks (hash BYTEA PRIMARY KEY, parted BIGINT NOT NULL);
 CREATE INDEX forks_by_block ON forks (parted);
 
--- The hashes of the blocks that have facts or that replaced others, and how often a later reorg brought a replaced block back.
+-- The hashes of the blocks that have facts.
 CREATE TABLE blocks (pos BIGINT PRIMARY KEY, hash BYTEA NOT NULL);
-CREATE TABLE comebacks (hash BYTEA PRIMARY KEY, times BIGINT NOT NULL);
 `
 
 const settingsSchema = `CREATE TABLE IF NOT EXISTS settings (name TEXT PRIMARY KEY, value TEXT NOT NULL)`

@@ -47,8 +47,14 @@ func (s *Store) Tips() (Tips, error) {
 // Snapshot is the index at one moment.
 type Snapshot struct {
 	Tips Tips
+	// Behind marks the sides that are not known to be current, and Skew is how many seconds the ledgers' clocks may differ by.
+	// The caller sets them.
+	Behind [2]bool
+	Skew   uint64
 
 	*session
+	first      [2]uint64
+	unsettled  Pos // a debt's settlement that descriptions leave out
 	histories  [2]History
 	signatures Signatures
 	fronts     [2][protocol.Lanes]*Sent
@@ -59,7 +65,7 @@ type Snapshot struct {
 // Read calls look with a snapshot that is valid until look returns. The error is ErrUnchecked if the index is not verified yet.
 func (s *Store) Read(ctx context.Context, signatures Signatures, look func(*Snapshot) error) error {
 	return s.read(ctx, func(t *session) error {
-		snapshot := &Snapshot{session: t, signatures: signatures, voids: map[voidWord]common.Hash{}}
+		snapshot := &Snapshot{session: t, first: s.first, signatures: signatures, voids: map[voidWord]common.Hash{}}
 		for _, side := range protocol.Sides {
 			hash, err := t.tipHash(side)
 			history := s.History(side)
@@ -76,6 +82,12 @@ func (s *Store) Read(ctx context.Context, signatures Signatures, look func(*Snap
 		}
 		return look(snapshot)
 	})
+}
+
+// IsPast reports whether a side is indexed beyond a time of the other ledger, whatever their clocks say. A delivery of that
+// time which still has no entry in its source was forged.
+func (s *Snapshot) IsPast(source protocol.Side, unix uint64) bool {
+	return !s.Behind[source] && s.Tips[source].Time > unix+s.Skew
 }
 
 // queryPair is the same query prepared for the tables sent and orphaned.

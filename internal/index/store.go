@@ -49,6 +49,8 @@ type Store struct {
 	// The writer has a connection of its own, so that no number of readers can keep it waiting.
 	reader, writer pool
 
+	first [2]uint64 // the blocks that the contracts were deployed in
+
 	committing sync.Mutex
 	histories  [2]atomic.Pointer[History]
 }
@@ -67,7 +69,7 @@ func IsPostgres(location string) bool {
 
 // Open opens the index at a path or a PostgreSQL URL, and creates it if needed.
 func Open(ctx context.Context, location string, deployment protocol.Deployment) (*Store, error) {
-	s := &Store{dialect: postgres}
+	s := &Store{dialect: postgres, first: [2]uint64{deployment.Ashgrove.DeployedAt, deployment.Brindle.DeployedAt}}
 	reader, writer := location, location
 	if !IsPostgres(location) {
 		path, err := filepath.Abs(location)

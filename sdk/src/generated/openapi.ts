@@ -383,20 +383,29 @@ export interface components {
         Event: {
             /**
              * Format: int64
-             * @description The block in which it happened. For final, the block of the delivery or payment that became final.
+             * @description The block in which it happened. For final, the block of the delivery or payment that became final. For reorg and blocks, the first that hashes covers.
              */
             block: number;
-            /** @description The same on every replica and at every retry, and never that of an event which a reorg voided. Use it to drop repeats. */
+            /** @description That block's hash, for sent, delivered and final. */
+            block_hash?: Hex;
+            /** @description For reorg and blocks. Of this ledger's events in these blocks, those whose block_hash is listed stand, and the others are void. */
+            hashes?: Hex[];
+            /** @description The same on every replica and at every retry, and never that of an event on another branch. Use it to recognise repeats, but apply every event that has hashes. */
             id: string;
             /** @enum {string} */
             ledger: "ashgrove" | "brindle";
-            /** @description The transfer as it is now, which may be past this event. Absent for a reorg. */
+            /**
+             * Format: int64
+             * @description For reorg and blocks, the last block that hashes covers.
+             */
+            through?: number;
+            /** @description The transfer as it is now, which may be past this event. Absent for reorg and blocks. */
             transfer?: components["schemas"]["Transfer"];
             /**
-             * @description sent: in a block of its source. delivered: consumed by its destination, or its debt settled. final: its end is deep enough to act on. reorged: its transaction left the source. reorg: the ledger's blocks from this one on were replaced, and their events are void.
+             * @description sent: in a block of its source. delivered: consumed by its destination, or its debt settled. final: its end is deep enough to act on. reorged: its transaction left the source, which holds while no sent event of that transaction stands. reorg: the ledger's blocks from this one on were replaced. blocks: only in webhooks, the ledger's hashes at some heights.
              * @enum {string}
              */
-            type: "sent" | "delivered" | "final" | "reorged" | "reorg";
+            type: "sent" | "delivered" | "final" | "reorged" | "reorg" | "blocks";
         };
         Governance: {
             as_of: components["schemas"]["AsOf"];
