@@ -32,26 +32,56 @@ type Holding struct {
 
 // Balance reads an address's balances. A transfer that is still in flight appears in neither.
 func (c *Client) Balance(ctx context.Context, address common.Address) (Balance, error) {
-	balance := Balance{Address: address}
-	read := func(l *endpoint, holding *Holding) func(context.Context) error {
-		return func(ctx context.Context) error {
-			head, err := l.head(ctx)
-			if err == nil {
-				holding.Tokens, err = l.amount(ctx, l.Token, head, token.PackBalanceOf(address))
+	var unmatched absence
+	for {
+		var behind []protocol.Side
+		var now views
+		heads := c.heads(ctx)
+		balance, err := read(ctx, c, func(both views) (balance Balance, err error) {
+			if now, err = both, both.doubt(); err == nil {
+				balance, behind, err = both.balance(ctx, address)
 			}
-			if err == nil {
-				holding.CoinWei, err = l.nodes.Balance(ctx, address, head.Hash)
-			}
-			if err == nil && l == c.ashgrove {
-				balance.Owed, err = l.owed(ctx, head, address)
-			}
-			return err
+			return balance, err
+		})
+		if err != nil {
+			return Balance{}, fmt.Errorf("read the balances of %s: %w", address, err)
+		}
+		if proved, _ := unmatched.provedBy(now, behind...); proved {
+			return balance, nil
+		}
+		if !c.awaitBlock(ctx, heads) {
+			return Balance{}, fmt.Errorf("%w: the nodes of %s lack transfers that have been delivered: %w", ErrCannotTell, now[behind[0]].name, ctx.Err())
 		}
 	}
-	if err := c.ashgrove.nodes.Parallel(ctx, read(c.ashgrove, &balance.Ashgrove), read(c.brindle, &balance.Brindle)); err != nil {
-		return Balance{}, fmt.Errorf("read the balances of %s: %w", address, err)
+}
+
+// balance also lists the ledgers that lack entries which the other has consumed. Unless those were forged, that ledger's
+// nodes are behind, and the money would be counted on both.
+func (v views) balance(ctx context.Context, address common.Address) (balance Balance, behind []protocol.Side, _ error) {
+	balance.Address = address
+	holdings := [...]*Holding{&balance.Ashgrove, &balance.Brindle}
+	ends, err := ethrpc.Each(ctx, v[0].RPC, len(v), func(ctx context.Context, side int) (_ bridge.Status, err error) {
+		l, head := v[side], v[side].view.Block
+		if holdings[side].Tokens, err = l.amount(ctx, l.Token, head, token.PackBalanceOf(address)); err == nil {
+			holdings[side].CoinWei, err = l.RPC.Balance(ctx, address, head.Hash)
+		}
+		if err == nil && protocol.Side(side) == protocol.Ashgrove {
+			balance.Owed, err = l.owed(ctx, head, address)
+		}
+		if err != nil {
+			return bridge.Status{}, err
+		}
+		return l.Status(ctx, head.Hash)
+	})
+	for _, side := range protocol.Sides {
+		for lane, tip := range ends[side].Outbox {
+			cursor := ends[side.Other()].Cursors[lane]
+			if cursor.Count > tip.Count || cursor.Count == tip.Count && cursor.Hash != tip.Hash {
+				behind = append(behind, side)
+			}
+		}
 	}
-	return balance, nil
+	return balance, behind, err
 }
 
 // PayDebt makes the Vault pay a creditor all that it owes it, which works once the dollar's issuer has stopped
@@ -59,12 +89,12 @@ func (c *Client) Balance(ctx context.Context, address common.Address) (Balance, 
 // the caps takes several transactions, and the call fails while the caps have no room at all.
 func (c *Client) PayDebt(ctx context.Context, payer Key, creditor common.Address) (Sent, error) {
 	l, asked := c.ashgrove, false
-	head, ours, err := l.transact(ctx, payer, idempotentCall{
+	at, ours, err := l.transact(ctx, payer, idempotentCall{
 		next: func(ethrpc.Header) (step, error) {
 			return step{Call: Call{To: l.contract, Data: vault.PackPayDebt(creditor)}}, nil
 		},
-		done: func(head ethrpc.Header) (bool, error) {
-			owed, err := l.owed(ctx, head, creditor)
+		done: func(at *endpoint) (bool, error) {
+			owed, err := at.owed(ctx, at.view.Block, creditor)
 			if err == nil && owed == 0 && !asked {
 				return false, refuse("the Vault owes %s nothing", creditor)
 			}
@@ -76,9 +106,9 @@ func (c *Client) PayDebt(ctx context.Context, payer Key, creditor common.Address
 		return Sent{}, err
 	}
 	var paid types.Log
-	record, err := l.Creditor(ctx, head.Hash, creditor)
+	record, err := at.Creditor(ctx, at.view.Block.Hash, creditor)
 	if err == nil {
-		paid, err = l.LastPayment(ctx, record)
+		paid, err = at.LastPayment(ctx, record)
 	}
 	if err != nil {
 		return Sent{}, fmt.Errorf("the debt is gone, but its payment was not found: %w", err)
@@ -92,7 +122,7 @@ func (l *endpoint) owed(ctx context.Context, head ethrpc.Header, creditor common
 
 // amount calls a view function that returns a number of tokens. An unlimited allowance becomes the largest Amount.
 func (l *endpoint) amount(ctx context.Context, contract common.Address, head ethrpc.Header, input []byte) (protocol.Amount, error) {
-	value, err := bridge.View(ctx, l.nodes, contract, head.Hash, input, token.UnpackBalanceOf)
+	value, err := bridge.View(ctx, l.RPC, contract, head.Hash, input, token.UnpackBalanceOf)
 	switch {
 	case err != nil:
 		return 0, err
@@ -104,5 +134,5 @@ func (l *endpoint) amount(ctx context.Context, contract common.Address, head eth
 
 // flag calls a view function that returns a boolean.
 func (l *endpoint) flag(ctx context.Context, contract common.Address, head ethrpc.Header, input []byte) (bool, error) {
-	return bridge.View(ctx, l.nodes, contract, head.Hash, input, token.UnpackPaused)
+	return bridge.View(ctx, l.RPC, contract, head.Hash, input, token.UnpackPaused)
 }

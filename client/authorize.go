@@ -45,18 +45,26 @@ func (c *Client) Authorize(ctx context.Context, key Key, order Order, validFor t
 		return Authorization{}, err
 	}
 	source, lookup, account := c.source(order.Direction), c.lookUp(key.Address(), order), accountOf(key)
-	head, paid, err := source.checkAtHead(ctx, func(head ethrpc.Header) (bool, error) { return lookup.anyPaid(ctx, head) })
-	if err != nil {
-		return Authorization{}, err
+	var at *endpoint
+	for {
+		var paid bool
+		var err error
+		if at, paid, err = source.checkAtHead(ctx, func(at *endpoint) (bool, error) { return lookup.paidAt(ctx, at) }); err != nil {
+			return Authorization{}, err
+		}
+		if !paid {
+			break
+		}
+		if _, settled, err := lookup.settle(ctx, at); settled {
+			return Authorization{Order: order, From: account.Account}, err
+		}
 	}
-	if paid {
-		_, err := lookup.result(nil)
-		return Authorization{Order: order, From: account.Account}, err
-	}
-	if err := c.preflight(ctx, head, account.Account, order); err != nil {
-		return Authorization{}, err
+	if err := c.preflight(ctx, at, account.Account, order); err != nil {
+		return Authorization{}, doubted(err, at.doubt)
 	}
 
+	var err error
+	head := at.view.Block
 	a := newAuthorization(lookup, head, validFor)
 	if order.Direction == protocol.Deposits {
 		if a.TokenSignature, err = c.tokenSignatureIfNeeded(ctx, head, account, a); err != nil {

@@ -21,6 +21,7 @@ const (
 	pollEvery         = 200 * time.Millisecond
 	headTimeout       = 5 * time.Second // how long to wait for a ledger that is out of reach
 	defaultMaxFeeGwei = 500
+	defaultMaxHeadAge = 40 * time.Second
 )
 
 var (
@@ -48,6 +49,10 @@ type endpoint struct {
 	contract   common.Address // the Vault or the Minter
 	nodes      *ethrpc.Nodes
 	maxFeeGwei uint64
+	maxHeadAge time.Duration
+	// These are set only in what look returns. doubt says why the view is not known to be current.
+	view  *ethrpc.View
+	doubt error
 	// sending is held from reading an account's next nonce until a node has the transaction.
 	sending sync.Mutex
 	turns   sync.Map // a semaphore for each account that has sent through this client
@@ -55,7 +60,7 @@ type endpoint struct {
 
 // Open returns a client, which follows the ledgers' heads until it is closed. Open does not wait for the nodes to answer.
 func Open(config Config) (*Client, error) {
-	if err := errors.Join(config.Deployment.Validate(), config.checkURLs()); err != nil {
+	if err := errors.Join(config.Deployment.Validate(), config.check()); err != nil {
 		return nil, err
 	}
 	feeds, err := feed.NewReader(config.SignersCA)
@@ -64,6 +69,7 @@ func Open(config Config) (*Client, error) {
 	}
 	for _, settings := range []*NodeConfig{&config.Ashgrove, &config.Brindle} {
 		settings.MaxFeeGwei = cmp.Or(settings.MaxFeeGwei, defaultMaxFeeGwei)
+		settings.MaxHeadAge.Duration = cmp.Or(settings.MaxHeadAge.Duration, defaultMaxHeadAge)
 	}
 	ctx, stop := context.WithCancel(context.Background())
 	c := &Client{config: config, deployment: config.Deployment, feeds: feeds, stop: stop}
@@ -73,6 +79,7 @@ func Open(config Config) (*Client, error) {
 		return &endpoint{
 			Bridge: bridge.Bridge{RPC: nodes, End: end},
 			name:   config.Deployment.Name(side), contract: end.Bridge, nodes: nodes, maxFeeGwei: settings.MaxFeeGwei,
+			maxHeadAge: settings.MaxHeadAge.Duration,
 		}
 	}
 	c.ashgrove = watch(protocol.Ashgrove, config.Deployment.Ashgrove, config.Ashgrove)
@@ -100,19 +107,6 @@ func (c *Client) source(direction protocol.Direction) *endpoint {
 
 func (c *Client) destination(direction protocol.Direction) *endpoint {
 	return c.source(direction.Reverse())
-}
-
-// head returns the newest block that any node has shown.
-func (l *endpoint) head(ctx context.Context) (ethrpc.Header, error) {
-	for deadline := time.Now().Add(headTimeout); ; {
-		head, err := l.nodes.Head(ctx)
-		if err == nil {
-			return head, nil
-		}
-		if time.Now().After(deadline) || !sleep(ctx, 10*time.Millisecond) {
-			return head, fmt.Errorf("%s is out of reach: %w", l.name, err)
-		}
-	}
 }
 
 func checkDirection(direction protocol.Direction) error {

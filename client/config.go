@@ -3,6 +3,7 @@ package client
 import (
 	"crypto/ecdsa"
 	"errors"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 
@@ -26,13 +27,30 @@ type Config struct {
 
 // NodeConfig says how to reach one ledger.
 type NodeConfig struct {
-	// URLs are ws or http nodes. The client asks the one with the newest block first.
+	// URLs are ws or http nodes. The client asks all of them for their heads, and needs more than half to agree.
 	URLs []string `toml:"urls"`
 	// MaxFeeGwei is the highest gas price that the client will pay. Zero means 500.
 	MaxFeeGwei uint64 `toml:"max_fee_gwei,omitempty"`
+	// MaxHeadAge is how old the newest block may be before the client says that it cannot tell. Zero means 40 seconds.
+	MaxHeadAge Duration `toml:"max_head_age,omitempty"`
 }
 
-func (c Config) checkURLs() error {
+// Duration is a time.Duration that a file writes as "40s".
+type Duration struct{ time.Duration }
+
+// MarshalText implements encoding.TextMarshaler.
+func (d Duration) MarshalText() ([]byte, error) { return []byte(d.String()), nil }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (d *Duration) UnmarshalText(text []byte) (err error) {
+	d.Duration, err = time.ParseDuration(string(text))
+	return err
+}
+
+func (c Config) check() error {
+	if min(c.Ashgrove.MaxHeadAge.Duration, c.Brindle.MaxHeadAge.Duration) < 0 {
+		return errors.New("max_head_age must be positive")
+	}
 	return errors.Join(
 		feed.CheckURLs(c.Signers),
 		ethrpc.CheckURLs("ashgrove.urls", c.Ashgrove.URLs...),
@@ -62,7 +80,7 @@ func (f File) Validate() error {
 	if f.DeploymentFile == "" {
 		return errors.New("deployment is required")
 	}
-	return f.checkURLs()
+	return f.check()
 }
 
 // Key signs for one account. Implement it to keep the key in a hardware module.

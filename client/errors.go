@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+
+	"trestle.example/trestle/internal/ethrpc"
 )
 
 var (
@@ -16,8 +18,11 @@ var (
 	// ErrUnknown means that the nodes have no such transfer, in a block or in the mempool.
 	ErrUnknown = errors.New("no such transfer")
 
+	// ErrCannotTell means that the nodes were not shown to be current, so they prove nothing. Ask again, or list other nodes.
+	ErrCannotTell = ethrpc.ErrCannotTell
+
 	// ErrReorged means that a reorg removed a transaction from the ledger, and no node holds it any longer.
-	ErrReorged = errors.New("a reorg undid the transaction, so the money is still the sender's")
+	ErrReorged = errors.New("a reorg undid the transaction, so it has moved no money; its order may still be paid, so retry only with the same reference")
 
 	// ErrStaleAuthorization comes with ErrRefused or ErrUnconfirmed. The order is unpaid, and must be signed again.
 	ErrStaleAuthorization = errors.New("the sender has sent a batch since it signed, so it must authorize the order again")
@@ -32,5 +37,17 @@ func refusedAgain(refusal error) error {
 	if errors.Is(refusal, ErrStaleAuthorization) {
 		return fmt.Errorf("%w, but %w", ErrUnconfirmed, ErrStaleAuthorization)
 	}
-	return fmt.Errorf("%w, but cannot be sent again now: %s", ErrUnconfirmed, strings.TrimPrefix(refusal.Error(), ErrRefused.Error()+": "))
+	return fmt.Errorf("%w, but cannot be sent again now: %s", ErrUnconfirmed, reasonOf(refusal))
+}
+
+// doubted rewords a refusal that rests on nodes which may be out of date.
+func doubted(err, doubt error) error {
+	if doubt == nil || !errors.Is(err, ErrRefused) {
+		return err
+	}
+	return fmt.Errorf("%w\nAs far as the nodes show, %s", doubt, reasonOf(err))
+}
+
+func reasonOf(refusal error) string {
+	return strings.TrimPrefix(refusal.Error(), ErrRefused.Error()+": ")
 }

@@ -15,22 +15,18 @@ import (
 
 var batchSentTopic = references.GetABI().Events["BatchSent"].ID
 
-// batches yields the transfers of each batch in a sender's history, newest first. It stops at the history whose hash is
-// known, or at the first block that is older than since, in Unix seconds.
+// batches yields the transfers of each batch in a sender's history, newest first. It stops at the history whose hash is known.
 //
 // SECURITY: each batch must extend the hash before it to the hash after it, starting from the contract's own. So a node
 // that lags or leaves out a log causes an error, and cannot make a paid reference look unpaid.
-func (p *paymentLookup) batches(ctx context.Context, at bindings.IReferencesHistory, known common.Hash, since uint64) iter.Seq2[[]payment, error] {
+func (p *paymentLookup) batches(ctx context.Context, at bindings.IReferencesHistory, known common.Hash) iter.Seq2[[]payment, error] {
 	return func(yield func([]payment, error) bool) {
 		search := batchSearch{paymentLookup: p, reader: newRangeReader(p.source.RPC, filter(p.references, batchSentTopic, addressTopic(p.from)), true)}
 		isOver := func() bool { return at.Batches == known || at.Batches == common.Hash{} }
 		for !isOver() {
-			group, err := search.next(ctx, at.LastBatchAt, since)
+			group, err := search.next(ctx, at.LastBatchAt)
 			if err != nil {
 				yield(nil, fmt.Errorf("read the batches of %s from block %d back: %w", p.from, at.LastBatchAt, err))
-				return
-			}
-			if len(group) == 0 {
 				return
 			}
 			for _, batch := range group {
@@ -69,13 +65,7 @@ type batchSearch struct {
 }
 
 // next returns the newest batches that it has not returned yet, the first of which must be in the given block.
-// It returns none if that block is older than since.
-func (s *batchSearch) next(ctx context.Context, block, since uint64) ([]sentBatch, error) {
-	if since > 0 {
-		if header, err := s.source.RPC.HeaderByNumber(ctx, block); err != nil || header.Time < since {
-			return nil, err
-		}
-	}
+func (s *batchSearch) next(ctx context.Context, block uint64) ([]sentBatch, error) {
 	if len(s.found) == 0 {
 		var err error
 		if s.found, _, err = s.reader.read(ctx, 0, block); err != nil {

@@ -9,8 +9,8 @@ import (
 
 // Importing expvar or net/http/pprof is enough to publish a program's command line on http.DefaultServeMux.
 func TestLinksNoServerAndNoMetrics(t *testing.T) {
-	out, err := exec.CommandContext(t.Context(), "go", "list", "-deps", ".").Output()
-	if err != nil || !strings.HasSuffix(string(out), "/client\n") {
+	out, err := exec.CommandContext(t.Context(), "go", "list", "-deps", "./...", "../transfer/...", "../protocol/...", "../contracts/bindings").Output()
+	if err != nil || !strings.Contains(string(out), "/trestle/client\n") {
 		t.Fatalf("list dependencies: %v\n%s", err, out)
 	}
 	forbidden := regexp.MustCompile(`(?m)^(expvar|net/http/pprof|golang.org/x/net/trace|.*prometheus.*|.*/internal/(service|coordinator))$`)

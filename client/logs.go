@@ -128,19 +128,19 @@ type receipt struct {
 	events []bridge.Event
 }
 
-// receipt returns a transaction's receipt, if its block is on the best node's chain. A node that lags may
-// still hold one from a branch that a reorg has replaced.
+// receipt returns a transaction's receipt, if its block is on the view's branch. A node that lags may still hold one from
+// a branch that a reorg has replaced.
 func (l *endpoint) receipt(ctx context.Context, tx common.Hash) (*receipt, error) {
+	placed, err := l.view.Receipt(ctx, tx)
+	if err != nil {
+		return nil, err
+	}
 	found, err := ethrpc.Request[receipt](ctx, l.nodes, "eth_getTransactionReceipt", tx)
+	if errors.Is(err, ethrpc.ErrNotFound) || err == nil && found.BlockHash != placed.BlockHash {
+		err = &ethrpc.CannotTellError{Reason: ethrpc.Moved, Detail: "the nodes have the transaction in different blocks"}
+	}
 	if err != nil {
 		return nil, err
-	}
-	block, err := l.nodes.HeaderByNumber(ctx, uint64(found.Block))
-	if err != nil {
-		return nil, err
-	}
-	if block.Hash != found.BlockHash {
-		return nil, ethrpc.ErrNotFound
 	}
 	// SECURITY: any other contract in the transaction can log a lookalike of the bridge's events.
 	found.events, err = l.Decode(slices.DeleteFunc(found.Logs, func(log types.Log) bool { return log.Address != l.contract }))

@@ -7,6 +7,7 @@ import (
 	"math/big"
 	"slices"
 	"time"
+	"unicode/utf8"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/crypto"
@@ -25,16 +26,13 @@ type Order struct {
 	Direction protocol.Direction `json:"direction"`
 	To        common.Address     `json:"to"`
 	Amount    protocol.Amount    `json:"amount"`
-	// Reference is the sender's own name for the payment. Only its hash is stored on the ledger.
+	// Reference is the sender's own name for the payment. It must be UTF-8. Only its hash is stored on the ledger.
 	// It is the idempotency key: one order is paid for each direction, sender and reference.
 	Reference string `json:"reference"`
 	// Lifetime is how long a deposit may go undelivered before it is refunded instead. Zero means an hour.
 	Lifetime time.Duration `json:"lifetime,omitempty"`
 	// IgnoreQueue sends a deposit even if the queue ahead of it is expected to outlast its lifetime.
 	IgnoreQueue bool `json:"ignore_queue,omitempty"`
-	// Created, if set, is when the reference came into being, and spares the client from reading the sender's older batches.
-	// Store it with the order. If a retry sets it to a later time, a batch that has paid the reference can go unnoticed.
-	Created time.Time `json:"created,omitzero"`
 }
 
 // Deposit is an order to lock dollars on Ashgrove, and mint the same amount to an account on Brindle.
@@ -50,12 +48,21 @@ func Burn(to common.Address, amount protocol.Amount, reference string) Order {
 // Ref is the reference as the ledger shows it: its Keccak-256 hash.
 func (o Order) Ref() common.Hash { return crypto.Keccak256Hash([]byte(o.Reference)) }
 
+// SentAs reports whether a transfer is the one that an account sent for this order, in a transaction. Anyone can carry
+// out a signed order in one transaction with other transfers, under the same reference.
+func (o Order) SentAs(t transfer.Transfer, from common.Address, tx common.Hash) bool {
+	return t.Source.Hash == tx && t.Direction == o.Direction && t.Kind != protocol.Refund.String() &&
+		t.Sender == from && t.Ref == o.Ref() && t.Recipient == o.To && t.Amount == o.Amount
+}
+
 // validate refuses an order that is invalid regardless of the ledgers' state.
 func (o Order) validate(d protocol.Deployment) error {
 	unspendable := []common.Address{{}, d.Ashgrove.Bridge, d.Ashgrove.Token, d.Brindle.Bridge, d.Brindle.Token}
 	switch {
 	case o.Reference == "":
 		return refuse("the order has no reference, which is what keeps it from being paid twice")
+	case !utf8.ValidString(o.Reference):
+		return refuse("the reference %q is not UTF-8, so it would change if it were stored as JSON; use hex for bytes", o.Reference)
 	case slices.Contains(unspendable, o.To):
 		return refuse("%s is the zero address or a contract of the bridge, so nobody could spend what it got", o.To)
 	case o.Lifetime != 0 && o.Direction != protocol.Deposits:
@@ -78,11 +85,22 @@ func totalOf(orders []Order) (total protocol.Amount) {
 
 // preflight refuses valid orders of one direction that would revert now, or that would end in a refund or a debt. It
 // reads the source at the block where they were found unpaid, so that an earlier attempt's success cannot cause a refusal.
-func (c *Client) preflight(ctx context.Context, head ethrpc.Header, from common.Address, orders ...Order) error {
-	s, err := c.takeSnapshot(ctx, orders[0].Direction, &head)
+func (c *Client) preflight(ctx context.Context, source *endpoint, from common.Address, orders ...Order) error {
+	var both views
+	direction := orders[0].Direction
+	destination, err := c.destination(direction).look(ctx)
 	if err != nil {
 		return err
 	}
+	both[direction.Source()], both[direction.Destination()] = source, destination
+	s, err := c.takeSnapshot(ctx, direction, both)
+	if err != nil {
+		return err
+	}
+	return doubted(s.checkOrders(ctx, from, orders), destination.doubt)
+}
+
+func (s *snapshot) checkOrders(ctx context.Context, from common.Address, orders []Order) error {
 	if err := s.checkOpen(); err != nil {
 		return err
 	}
@@ -102,7 +120,7 @@ func (c *Client) preflight(ctx context.Context, head ethrpc.Header, from common.
 	}
 	checks = append(checks,
 		func(ctx context.Context) error {
-			held, err := s.source.amount(ctx, s.source.Token, head, token.PackBalanceOf(from))
+			held, err := s.source.amount(ctx, s.source.Token, s.sourceHead, token.PackBalanceOf(from))
 			if total := totalOf(orders); err == nil && held < total {
 				return refuse("%s has %s on %s, and needs %s", from, held, s.source.name, total)
 			}

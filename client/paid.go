@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 
@@ -14,9 +13,6 @@ import (
 	"trestle.example/trestle/internal/ethrpc"
 	"trestle.example/trestle/protocol"
 )
-
-// clockSlack is how far a sender's clock may be ahead of a ledger's before Order.Created could hide a batch.
-const clockSlack = time.Hour
 
 // paymentLookup finds out whether a sender's references have been paid, by any way of sending. Every way of sending
 // asks it first, and then names the history that it checked, so that the contract refuses the call if that is out of date.
@@ -39,6 +35,12 @@ type payment struct {
 
 func (c *Client) lookUp(from common.Address, orders ...Order) *paymentLookup {
 	return &paymentLookup{source: c.source(orders[0].Direction).Bridge, from: from, orders: orders}
+}
+
+// paidAt is anyPaid for the result of a look.
+func (p *paymentLookup) paidAt(ctx context.Context, at *endpoint) (bool, error) {
+	p.source = at.Bridge
+	return p.anyPaid(ctx, at.view.Block)
 }
 
 // anyPaid reports whether any of the references has been paid as of head. If so, result says how.
@@ -134,12 +136,7 @@ func endpointsOf(ctx context.Context, node ethrpc.Client, record common.Address,
 // findBatched reads the sender's batches, newest first, until one accounts for all of the orders. It does not read
 // again those that an earlier call of anyPaid checked.
 func (p *paymentLookup) findBatched(ctx context.Context, history bindings.IReferencesHistory) error {
-	created := slices.MinFunc(p.orders, func(a, b Order) int { return a.Created.Compare(b.Created) }).Created
-	var since uint64
-	if !created.IsZero() {
-		since = uint64(max(0, created.Add(-clockSlack).Unix()))
-	}
-	for batch, err := range p.batches(ctx, history, p.history.Batches, since) {
+	for batch, err := range p.batches(ctx, history, p.history.Batches) {
 		if err != nil {
 			return err
 		}
@@ -186,7 +183,41 @@ func (p *paymentLookup) result(ours []common.Hash) (Sent, error) {
 				order.Reference, earlier.Amount, earlier.Recipient, earlier.Tx))
 		}
 	}
+	if len(ours) > 0 {
+		// SECURITY: what this call sent is public, and is good again if a reorg drops the other payment.
+		return Sent{}, fmt.Errorf("%w if a reorg undoes another: %s; send the same order again to learn which stands", ErrUnconfirmed, strings.Join(paid, "; "))
+	}
 	return Sent{}, refuse("%s; leave out what is paid, and give each new payment a new reference", strings.Join(paid, "; "))
+}
+
+// settle is result for a call that has sent nothing. A refusal makes its caller give up an order or rename it, so it needs
+// payments that are final. Until they are, settle pauses and returns false, and the caller must look again.
+func (p *paymentLookup) settle(ctx context.Context, at *endpoint) (_ Sent, settled bool, _ error) {
+	sent, refusal := p.result(nil)
+	if refusal == nil && at.doubt == nil {
+		return sent, true, nil
+	}
+	head := at.view.Block
+	status, err := at.Status(ctx, head.Hash)
+	if err != nil {
+		return Sent{}, true, err
+	}
+	rule, err := at.Finality(ctx, status, head.Number)
+	if err != nil {
+		return Sent{}, true, err
+	}
+	for _, paid := range p.payments {
+		switch {
+		case rule.FinalAt(paid.Lane, paid.Block) <= head.Number:
+		case at.doubt != nil:
+			return Sent{}, true, fmt.Errorf("a reorg may have undone the payment in transaction %s: %w", paid.Tx, at.doubt)
+		case !sleep(ctx, recheckEvery):
+			return Sent{}, true, fmt.Errorf("another payment has the reference, in transaction %s, and is not final yet: %w", paid.Tx, ctx.Err())
+		default:
+			return Sent{}, false, nil
+		}
+	}
+	return sent, true, refusal
 }
 
 // sentLog is one Queued event of the sender's.

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
@@ -122,13 +123,17 @@ func TestScaleALookupGrowsOnlyWithTheSendersBatches(t *testing.T) {
 	}
 	expect("160 batches", burns("new"), false, 13)
 	expect("the oldest of them", burns("fee 0"), true, 13)
+}
 
-	l.Wait(2 * 3600)
-	l.send(true, "recent")
-	orders := burns("new", "recent")
-	orders[0].Created, orders[1].Created = time.Unix(int64(l.Tip().Time), 0), time.Unix(int64(l.Tip().Time)+3000, 0)
-	expect("a reference created since", orders[:1], false, 6)
-	expect("a sender whose clock is fast", orders[1:], true, 6)
+// A sender that keeps its orders as JSON may still have a creation time in them, and the wrong one.
+func TestNoTimeInAnOrderHidesTheBatchThatPaidIt(t *testing.T) {
+	l := newLedger(t, protocol.Payouts)
+	l.send(true, "invoice")
+	orders := burns("invoice")
+	must.NoError(t, json.Unmarshal([]byte(`{"created": "2030-01-01T00:00:00Z"}`), &orders[0]))
+	if _, paid, _, err := l.lookUp(orders); !paid {
+		t.Errorf("the reference looks unpaid: %v", err)
+	}
 }
 
 func TestTheGasMarginCoversARunThatAChunkSplits(t *testing.T) {

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math/big"
@@ -45,10 +46,16 @@ func (c *Client) Quote(ctx context.Context, direction protocol.Direction, amount
 	if err := checkDirection(direction); err != nil {
 		return Quote{}, refuse("%w", err)
 	}
-	s, err := c.takeSnapshot(ctx, direction, nil)
-	if err != nil {
-		return Quote{}, err
-	}
+	return read(ctx, c, func(both views) (Quote, error) {
+		s, err := c.takeSnapshot(ctx, direction, both)
+		if err = cmp.Or(both.doubt(), err); err != nil {
+			return Quote{}, err
+		}
+		return s.quote(ctx, amount)
+	})
+}
+
+func (s *snapshot) quote(ctx context.Context, amount protocol.Amount) (Quote, error) {
 	if err := s.checkAmount(amount); err != nil {
 		return Quote{}, err
 	}
@@ -74,7 +81,7 @@ func (c *Client) Quote(ctx context.Context, direction protocol.Direction, amount
 		Ahead:          s.status().InFlight(lane),
 		Fits:           wait == 0,
 		CapWaitSeconds: uint64((wait + time.Second - 1) / time.Second),
-		WouldExpire:    direction == protocol.Deposits && transfer.Outlasts(wait+overrun, 0),
+		WouldExpire:    s.route.Direction == protocol.Deposits && transfer.Outlasts(wait+overrun, 0),
 		Minimum:        protocol.Amount(s.outbox.Terms.Minimum.Uint64()),
 		Maximum:        s.outbox.Limits().Max(),
 		FeeWei:         s.outbox.Fee(amount),

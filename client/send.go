@@ -51,11 +51,12 @@ func (c *Client) Pay(ctx context.Context, key Key, order Order, options WaitOpti
 		if err != nil {
 			return transfer.Transfer{}, err
 		}
-		transfers, err := (&waiter{WaitOptions: options, client: c, tx: sent.Tx, included: true}).run(ctx)
-		ours := slices.IndexFunc(transfers, func(t transfer.Transfer) bool { return t.Sender == key.Address() && t.Ref == order.Ref() })
+		isOurs := func(t transfer.Transfer) bool { return order.SentAs(t, key.Address(), sent.Tx) }
+		transfers, err := (&waiter{WaitOptions: options, client: c, tx: sent.Tx, isOurs: isOurs}).run(ctx)
+		ours := slices.IndexFunc(transfers, isOurs)
 		switch {
-		case errors.Is(err, ErrReorged) || errors.Is(err, ErrUnknown) || (err == nil && ours < 0):
-			sleep(ctx, pollEvery) // A reorg dropped the transaction, or made it fail.
+		case errors.Is(err, errResend):
+			sleep(ctx, pollEvery)
 			continue
 		case ours < 0:
 			return transfer.Transfer{}, err
@@ -74,9 +75,9 @@ func (c *Client) Send(ctx context.Context, key Key, order Order) (Sent, error) {
 	source, lookup := c.source(order.Direction), c.lookUp(key.Address(), order)
 	share, byAllowance := int64(1), false
 	if order.Direction == protocol.Deposits {
-		head, err := source.head(ctx)
+		at, err := source.look(ctx)
 		if err == nil {
-			byAllowance, err = source.prefersAllowance(ctx, head, key.Address())
+			byAllowance, err = at.prefersAllowance(ctx, at.view.Block, key.Address())
 		}
 		if err != nil {
 			return Sent{}, err
@@ -112,11 +113,12 @@ func (c *Client) Send(ctx context.Context, key Key, order Order) (Sent, error) {
 // is included, the contract refuses it, and the next round checks the new history.
 func (c *Client) sendOnce(ctx context.Context, payer Key, lookup *paymentLookup, next func(ethrpc.Header) (step, error)) (Sent, error) {
 	source, admitted := c.source(lookup.orders[0].Direction), false
-	_, ours, err := source.transact(ctx, payer, idempotentCall{
-		done: func(head ethrpc.Header) (bool, error) { return lookup.anyPaid(ctx, head) },
+	var checked *endpoint
+	call := idempotentCall{
+		done: func(at *endpoint) (bool, error) { checked = at; return lookup.paidAt(ctx, at) },
 		next: func(head ethrpc.Header) (step, error) {
 			if !admitted {
-				if err := c.preflight(ctx, head, lookup.from, lookup.orders...); err != nil {
+				if err := c.preflight(ctx, checked, lookup.from, lookup.orders...); err != nil {
 					return step{}, err
 				}
 				admitted = true
@@ -135,11 +137,19 @@ func (c *Client) sendOnce(ctx context.Context, payer Key, lookup *paymentLookup,
 			}
 			return payment, nil
 		},
-	})
-	if err != nil {
-		return Sent{}, err
 	}
-	return lookup.result(ours)
+	for {
+		at, ours, err := source.transact(ctx, payer, call)
+		if err != nil {
+			return Sent{}, err
+		}
+		if len(ours) > 0 {
+			return lookup.result(ours)
+		}
+		if sent, settled, err := lookup.settle(ctx, at); settled {
+			return sent, err
+		}
+	}
 }
 
 // approval returns the next step towards letting the contract take exactly the amount needed, or the zero step if it already may.

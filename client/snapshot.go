@@ -57,20 +57,12 @@ type debtKey struct {
 	block    uint64
 }
 
-// takeSnapshot reads the source at the block given, or else at its newest.
-func (c *Client) takeSnapshot(ctx context.Context, direction protocol.Direction, sourceHead *ethrpc.Header) (s *snapshot, err error) {
-	s = &snapshot{
-		route: c.deployment.Route(direction), signers: c.config.Signers, feeds: c.feeds, source: c.source(direction), destination: c.destination(direction),
+func (c *Client) takeSnapshot(ctx context.Context, direction protocol.Direction, both views) (*snapshot, error) {
+	source, destination := both[direction.Source()], both[direction.Destination()]
+	s := &snapshot{
+		route: c.deployment.Route(direction), signers: c.config.Signers, feeds: c.feeds,
+		source: source, destination: destination, sourceHead: source.view.Block, head: destination.view.Block,
 		inboxLogs: map[laneEpoch]*laneLog{}, debts: map[debtKey]debtHistory{}, marks: map[voidWord]*big.Int{}, rewinds: map[voidWord][]rewound{},
-	}
-	// The destination's block is chosen first, so that the source's includes every entry that the destination has consumed.
-	if s.head, err = s.destination.head(ctx); err != nil {
-		return nil, err
-	}
-	if sourceHead != nil {
-		s.sourceHead = *sourceHead
-	} else if s.sourceHead, err = s.source.head(ctx); err != nil {
-		return nil, err
 	}
 	read := func(l *endpoint, at ethrpc.Header, status *bridge.Status, rule *protocol.Confirmations) ethrpc.Task {
 		return func(ctx context.Context) (err error) {

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -19,11 +20,31 @@ import (
 // Status describes the transfers that a transaction on either ledger sent, in order, and then those that it
 // delivered or whose debt it paid. A transaction that is waiting for a block, or that reverted, gives one Transfer that says so.
 //
-// The error is ErrUnknown only if both ledgers have answered. If one is out of reach, Status returns a different error.
+// Before it returns ErrUnknown, it waits for a new block of each ledger. Unless all of the transfers are final, it returns
+// ErrCannotTell if the nodes cannot be shown to be current.
 func (c *Client) Status(ctx context.Context, tx common.Hash) ([]transfer.Transfer, error) {
+	return readOrDeny(ctx, c, protocol.Sides[:], func(both views) ([]transfer.Transfer, error) {
+		transfers, err := c.statusAt(ctx, both, tx)
+		if err = cmp.Or(err, both.vouchFor(transfers...)); err != nil {
+			return nil, err
+		}
+		return transfers, nil
+	})
+}
+
+// vouchFor returns an error if the views are in doubt, and a newer block could change what they say of the transfers.
+func (v views) vouchFor(transfers ...transfer.Transfer) error {
+	if slices.ContainsFunc(transfers, func(t transfer.Transfer) bool { return !t.Final() || t.Stage == transfer.Owed }) {
+		return v.doubt()
+	}
+	return nil
+}
+
+// statusAt is Status without the proof of an absence, or of anything else.
+func (c *Client) statusAt(ctx context.Context, both views, tx common.Hash) ([]transfer.Transfer, error) {
 	var errs [len(protocol.Directions)]error
 	answers, _ := ethrpc.Each(ctx, c.ashgrove.RPC, len(errs), func(ctx context.Context, i int) (transfers []transfer.Transfer, _ error) {
-		transfers, errs[i] = c.statusOn(ctx, protocol.Directions[i], tx)
+		transfers, errs[i] = (&tracer{client: c, views: both}).statusOn(ctx, protocol.Directions[i], tx)
 		return transfers, nil
 	})
 	var lastErr error
@@ -38,20 +59,21 @@ func (c *Client) Status(ctx context.Context, tx common.Hash) ([]transfer.Transfe
 	if lastErr != nil {
 		return nil, fmt.Errorf("cannot tell what became of %s: %w", tx, lastErr)
 	}
-	return nil, fmt.Errorf("%w: neither ledger has transaction %s, in a block or waiting for one. "+
-		"Either the hash is wrong, or it was replaced or dropped and has moved no money", ErrUnknown, tx)
+	return nil, fmt.Errorf("%w: neither ledger has transaction %s, in a block or waiting for one, as of %s block %d and %s block %d. "+
+		"Either the hash is wrong, or it was replaced or dropped and has moved no money. Another transaction may have carried its order, "+
+		"so retry only with the same reference", ErrUnknown, tx, both[0].name, both[0].view.Block.Number, both[1].name, both[1].view.Block.Number)
 }
 
-var errNotHere = errors.New("the transaction is not on this ledger")
+var (
+	errNotHere     = errors.New("the transaction is not on this ledger")
+	errNoTransfers = errors.New("neither sent nor delivered a transfer")
+)
 
-func (c *Client) statusOn(ctx context.Context, direction protocol.Direction, tx common.Hash) ([]transfer.Transfer, error) {
-	source := c.source(direction)
-	if _, err := source.head(ctx); err != nil {
-		return nil, err
-	}
+func (tr *tracer) statusOn(ctx context.Context, direction protocol.Direction, tx common.Hash) ([]transfer.Transfer, error) {
+	source := tr.views[direction.Source()]
 	included, err := source.receipt(ctx, tx)
 	if errors.Is(err, ethrpc.ErrNotFound) {
-		waiting, err := source.nodes.HasTransaction(ctx, tx)
+		waiting, err := source.view.HasTransaction(ctx, tx)
 		if err == nil && !waiting {
 			return nil, errNotHere
 		}
@@ -61,7 +83,6 @@ func (c *Client) statusOn(ctx context.Context, direction protocol.Direction, tx 
 		return nil, err
 	}
 
-	tr := tracer{client: c}
 	s, err := tr.snapshot(ctx, direction)
 	if err != nil {
 		return nil, err
@@ -97,9 +118,17 @@ func (c *Client) statusOn(ctx context.Context, direction protocol.Direction, tx 
 			return nil, err
 		}
 	}
+	// A refund is shown with its deposit. Alone, it would pass for a payment to whoever asks about this delivery.
+	refunds := map[transfer.ID]bool{}
+	for _, t := range delivered {
+		if t.Refund != nil {
+			refunds[t.Refund.ID] = true
+		}
+	}
+	sent = slices.DeleteFunc(sent, func(t transfer.Transfer) bool { return refunds[t.ID] })
 	transfers := slices.Concat(sent, delivered, paid)
 	if len(transfers) == 0 {
-		return nil, fmt.Errorf("%w: transaction %s is on %s, but neither sent nor delivered a transfer", ErrUnknown, tx, source.name)
+		return nil, fmt.Errorf("%w: transaction %s is on %s, but %w", ErrUnknown, tx, source.name, errNoTransfers)
 	}
 	return transfers, nil
 }
@@ -157,9 +186,18 @@ func (tr *tracer) traceDelivered(ctx context.Context, direction protocol.Directi
 	return transfers, nil
 }
 
-// StatusOf describes the transfer that currently has an ID.
+// StatusOf describes the transfer that currently has an ID. Its errors are like those of Status.
 func (c *Client) StatusOf(ctx context.Context, id transfer.ID) (transfer.Transfer, error) {
-	return (&tracer{client: c}).byID(ctx, id)
+	if !id.Valid() {
+		return transfer.Transfer{}, fmt.Errorf("%w: %s is not an ID", ErrUnknown, id)
+	}
+	return readOrDeny(ctx, c, []protocol.Side{id.Direction.Source()}, func(both views) (transfer.Transfer, error) {
+		t, err := (&tracer{client: c, views: both}).byID(ctx, id)
+		if err = cmp.Or(err, both.vouchFor(t)); err != nil {
+			return transfer.Transfer{}, err
+		}
+		return t, nil
+	})
 }
 
 func (tr *tracer) byID(ctx context.Context, id transfer.ID) (transfer.Transfer, error) {
@@ -171,8 +209,8 @@ func (tr *tracer) byID(ctx context.Context, id transfer.ID) (transfer.Transfer, 
 		return transfer.Transfer{}, err
 	}
 	if count := s.outbox.Outbox[id.Lane].Count; id.Number > count {
-		return transfer.Transfer{}, fmt.Errorf("%w: that lane has %d so far. One that is not yet in a block has no ID; ask by its transaction",
-			ErrUnknown, count)
+		return transfer.Transfer{}, fmt.Errorf("%w: that lane has %d as of block %d. One that is not yet in a block has no ID; ask by its transaction",
+			ErrUnknown, count, s.sourceHead.Number)
 	}
 	entry, err := s.entry(ctx, id.Lane, id.Number, 0)
 	if err != nil {
@@ -184,7 +222,7 @@ func (tr *tracer) byID(ctx context.Context, id transfer.ID) (transfer.Transfer, 
 // traceDebtPayment describes the parked payouts that were ended by a payment which left nothing owed. They are the
 // creditor's newest parked payouts, back to where they add up to that payment and the parts that went before it.
 func (tr *tracer) traceDebtPayment(ctx context.Context, debt bridge.Debt, paid *types.Log) (transfers []transfer.Transfer, _ error) {
-	l, left := tr.client.ashgrove, -debt.Change
+	l, left := tr.views[protocol.Ashgrove], -debt.Change
 	for part := debt; part.Payment > 1 && part.PreviousPaidAt >= l.DeployedAt; {
 		log, err := l.LastPayment(ctx, bridge.Creditor{Address: debt.Creditor, Payments: part.Payment - 1, PaidAt: part.PreviousPaidAt})
 		if errors.Is(err, bridge.ErrBadLogs) { // A predecessor made it, so all that this Vault parked comes after it.
@@ -224,6 +262,7 @@ func (tr *tracer) traceDebtPayment(ctx context.Context, debt bridge.Debt, paid *
 // tracer follows transfers for one request. It takes a snapshot of each direction when that is first needed.
 type tracer struct {
 	client    *Client
+	views     views
 	snapshots map[protocol.Direction]*snapshot
 }
 
@@ -231,7 +270,7 @@ func (tr *tracer) snapshot(ctx context.Context, direction protocol.Direction) (s
 	if s = tr.snapshots[direction]; s != nil {
 		return s, nil
 	}
-	if s, err = tr.client.takeSnapshot(ctx, direction, nil); err != nil {
+	if s, err = tr.client.takeSnapshot(ctx, direction, tr.views); err != nil {
 		return nil, err
 	}
 	if tr.snapshots == nil {

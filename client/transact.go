@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math/big"
 	"slices"
+	"time"
 
 	"github.com/ethereum/go-ethereum"
 	"github.com/ethereum/go-ethereum/common"
@@ -32,7 +33,7 @@ const (
 // idempotentCall is a contract call whose effect can happen only once, so that a needless retry costs only gas.
 type idempotentCall struct {
 	// done checks the ledger for the effect. A receipt cannot tell, because any of several attempts may have succeeded.
-	done func(ethrpc.Header) (bool, error)
+	done func(*endpoint) (bool, error)
 	// next returns what to send, at a block where done has just returned false.
 	next func(ethrpc.Header) (step, error)
 }
@@ -53,48 +54,61 @@ type attempts struct {
 	// These describe the last attempt that a node accepted.
 	nonce, block uint64
 	accepted     bool
+	// blocked names an earlier transaction of the account that the last attempt waits for.
+	blocked error
 }
 
-// transact retries a call until it is done. It returns a head that shows the effect, and the transactions that it sent.
+// transact retries a call until it is done. It returns a look that shows the effect, and the transactions that it sent.
 // Unlike a coordinator's account, a user's is shared with other programs, so each nonce comes from the mempool.
-func (l *endpoint) transact(ctx context.Context, key Key, call idempotentCall) (ethrpc.Header, []common.Hash, error) {
+func (l *endpoint) transact(ctx context.Context, key Key, call idempotentCall) (*endpoint, []common.Hash, error) {
 	var sent attempts
 	var seen common.Hash
 	var lastErr error
 	for {
-		head, err := l.head(ctx)
-		if err == nil && head.Hash != seen {
-			var done bool
-			if head, done, err = l.checkAtHead(ctx, call.done); done && err == nil {
-				return head, sent.hashes, nil
+		announced, _ := l.nodes.Head(ctx)
+		at, done, err := l.checkAtHead(ctx, func(at *endpoint) (bool, error) {
+			if at.view.Block.Hash == seen {
+				return false, nil
 			}
-			if err == nil {
-				seen, err = head.Hash, l.attempt(ctx, accountOf(key), call, head, &sent)
-			}
+			return call.done(at)
+		})
+		if done && err == nil {
+			return at, sent.hashes, nil
 		}
+		if err == nil && at.view.Block.Hash != seen {
+			seen, err = at.view.Block.Hash, l.attempt(ctx, accountOf(key), call, at.view.Block, &sent)
+		}
+		isRefusal := errors.Is(err, ErrRefused)
 		lastErr = cmp.Or(err, lastErr)
 		switch {
-		case len(sent.hashes) == 0 && err != nil && (sent.bumps == 0 && sent.costLimit == nil && !sent.accepted || errors.Is(err, ErrRefused)):
-			return head, nil, err
-		case errors.Is(err, ErrRefused):
-			return head, nil, refusedAgain(err)
-		case !sleep(ctx, pollEvery):
-			return head, nil, fmt.Errorf("%w: %w", ErrUnconfirmed, errors.Join(ctx.Err(), lastErr))
+		case isRefusal && len(sent.hashes) > 0:
+			return nil, nil, refusedAgain(err)
+		case isRefusal && sent.accepted:
+			return nil, nil, fmt.Errorf("an approval was sent, but the payment cannot be: %s", reasonOf(err))
+		case isRefusal:
+			return nil, nil, doubted(err, at.doubt)
+		case err != nil && len(sent.hashes) == 0 && sent.bumps == 0 && sent.costLimit == nil && !sent.accepted && !hasReason(err, ethrpc.Moved):
+			return nil, nil, err
+		}
+		for since, head := time.Now(), announced; head.Hash == announced.Hash && time.Since(since) < recheckEvery; head, _ = l.nodes.Head(ctx) {
+			if !sleep(ctx, pollEvery) {
+				return nil, nil, fmt.Errorf("%w: %w", ErrUnconfirmed, errors.Join(ctx.Err(), lastErr, sent.blocked))
+			}
 		}
 	}
 }
 
 // checkAtHead runs a check at the newest block. If that took so long that the block's state may soon be pruned, it
 // runs the check again at a newer one.
-func (l *endpoint) checkAtHead(ctx context.Context, check func(ethrpc.Header) (bool, error)) (head ethrpc.Header, done bool, err error) {
-	for checked := false; ; checked = true {
-		newest, err := l.head(ctx)
-		if err != nil || checked && newest.Number < head.Number+staleAfterBlocks {
-			return head, false, err
+func (l *endpoint) checkAtHead(ctx context.Context, check func(*endpoint) (bool, error)) (at *endpoint, done bool, err error) {
+	for {
+		before, _ := l.nodes.Head(ctx)
+		if at, err = l.look(ctx); err != nil {
+			return nil, false, err
 		}
-		head = newest
-		if done, err = check(head); done || err != nil {
-			return head, done, err
+		done, err = check(at)
+		if after, _ := l.nodes.Head(ctx); done || err != nil || after.Number < max(before.Number, at.view.Block.Number)+staleAfterBlocks {
+			return at, done, err
 		}
 	}
 }
@@ -107,6 +121,9 @@ func (l *endpoint) attempt(ctx context.Context, account SmartAccount, call idemp
 		return err
 	}
 	outstanding := sent.accepted && included <= sent.nonce
+	if sent.blocked = nil; outstanding && included < sent.nonce {
+		sent.blocked = fmt.Errorf("it waits behind the transaction of %s with nonce %d, which a wallet can speed up or cancel", key.Address(), included)
+	}
 	if outstanding && head.Number < sent.block+bumpAfterBlocks {
 		return nil
 	}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
+	"trestle.example/trestle/internal/ethrpc"
 	"trestle.example/trestle/protocol"
 	"trestle.example/trestle/transfer"
 )
@@ -19,6 +20,8 @@ const (
 	recheckEvery = time.Second
 	// returnBlocks is how many blocks Wait allows for a reorged transaction to reappear in a mempool.
 	returnBlocks = 3
+	// stuckBlocks is how many it allows for one that is in a mempool to reappear in a block.
+	stuckBlocks = 10
 )
 
 // WaitOptions adjust a wait. The zero value waits until the transfers have ended, and reports no progress.
@@ -33,22 +36,34 @@ type WaitOptions struct {
 
 // Wait follows a transaction's transfers until all have ended, and returns them. Check their stages, because a
 // transfer can end without paying its recipient. With an error, Wait returns the state that it last saw.
+//
+// A transaction that reverted is not the end of its order, which another may have carried or may yet carry. The error is
+// then ErrUnconfirmed. Send the order again, which finds that other transaction if there is one.
 func (c *Client) Wait(ctx context.Context, tx common.Hash, options WaitOptions) ([]transfer.Transfer, error) {
 	return (&waiter{WaitOptions: options, client: c, tx: tx}).run(ctx)
 }
 
 func (w *waiter) run(ctx context.Context) ([]transfer.Transfer, error) {
-	for c := w.client; ; {
-		heads := c.heads(ctx)
-		if over, err := w.poll(ctx); over {
+	for {
+		heads := w.client.heads(ctx)
+		over, err := w.poll(ctx)
+		if over {
 			return w.last, err
 		}
-		for since := time.Now(); heads == c.heads(ctx) && time.Since(since) < recheckEvery; {
-			if !sleep(ctx, pollEvery/4) {
-				return w.last, fmt.Errorf("stopped waiting, which does not stop the transfer: %w", errors.Join(ctx.Err(), w.lastErr))
-			}
+		if err != nil && ctx.Err() == nil && w.Trouble != nil && (w.lastErr == nil || !isSameTrouble(w.lastErr, err)) {
+			w.Trouble(err)
+		}
+		if ctx.Err() == nil {
+			w.lastErr = err
+		}
+		if !w.client.awaitBlock(ctx, heads) {
+			return w.last, fmt.Errorf("stopped waiting, which does not stop the transfer: %w", errors.Join(ctx.Err(), w.lastErr))
 		}
 	}
+}
+
+func isSameTrouble(a, b error) bool {
+	return a.Error() == b.Error() || hasReason(a, ethrpc.Stale) && hasReason(b, ethrpc.Stale) // The age is in the text.
 }
 
 // heads returns the cached head of each ledger. It sends no request.
@@ -58,62 +73,110 @@ func (c *Client) heads(ctx context.Context) [2]common.Hash {
 	return [2]common.Hash{ashgrove.Hash, brindle.Hash}
 }
 
+// awaitBlock waits for other heads, or until it is time to look again anyway. It reports false if ctx ended first.
+func (c *Client) awaitBlock(ctx context.Context, heads [2]common.Hash) bool {
+	for since := time.Now(); sleep(ctx, pollEvery/4); {
+		if heads != c.heads(ctx) || time.Since(since) >= recheckEvery {
+			return true
+		}
+	}
+	return false
+}
+
+var errResend = errors.New("the order must be sent again")
+
 type waiter struct {
 	WaitOptions
 	client *Client
 	tx     common.Hash
-	// included means that the transaction has been in a block, and that the caller can resend it. If a reorg puts
-	// it back in the mempool, it then counts as dropped, because it may be stuck behind a missing nonce forever.
-	included bool
+	// isOurs is set by a caller that has seen the transaction carry its order, and can resend that. Only the order's
+	// transfer is then followed, and errResend says that the transaction no longer has it.
+	isOurs func(transfer.Transfer) bool
 
 	last      []transfer.Transfer
 	lastErr   error
-	droppedAt uint64 // the source's height when the transaction vanished
+	inBlock   *transfer.Transfer // the first transfer, as it was when the transaction was last seen in a block
+	missing   absence
+	droppedAt uint64 // the source's height when the transaction was found to have left its block
 }
 
-func (w *waiter) poll(ctx context.Context) (over bool, err error) {
-	transfers, err := w.client.Status(ctx, w.tx)
-	if err == nil && w.included && transfers[0].Stage == transfer.Pending {
-		err = ErrUnknown
-	}
-	switch {
-	case errors.Is(err, ErrUnknown) && w.last == nil:
-		return true, err
-	case errors.Is(err, ErrUnknown):
-		return w.dropped(ctx)
-	case err != nil:
-		if ctx.Err() == nil && w.Trouble != nil && (w.lastErr == nil || w.lastErr.Error() != err.Error()) {
-			w.Trouble(err)
-		}
-		w.lastErr = err
-		return false, nil
-	}
-	w.lastErr = nil
-	w.report(transfers)
-	return !slices.ContainsFunc(transfers, func(t transfer.Transfer) bool { return !t.Ended() || (w.Final && !t.Final()) }), nil
-}
-
-// dropped handles a transaction that the nodes knew earlier and no longer know.
-func (w *waiter) dropped(ctx context.Context) (over bool, err error) {
-	was := w.last[0]
-	head, err := w.client.source(was.Direction).head(ctx)
+// poll returns the error that ends the wait, or else one that it will retry.
+func (w *waiter) poll(ctx context.Context) (over bool, _ error) {
+	both, err := w.client.look(ctx)
 	if err != nil {
-		w.lastErr = err
+		return false, err
+	}
+	transfers, err := w.client.statusAt(ctx, both, w.tx)
+	isPending := err == nil && transfers[0].Stage == transfer.Pending
+	switch {
+	case w.isOurs != nil && w.last == nil && (isPending || errors.Is(err, ErrUnknown)):
+		return true, errResend
+	case errors.Is(err, errNoTransfers) && w.last == nil:
+		return true, err
+	case errors.Is(err, ErrUnknown) || isPending && w.inBlock != nil:
+		return w.dropped(both, err)
+	case err != nil:
+		return false, err
+	}
+	if w.isOurs != nil {
+		if transfers = slices.DeleteFunc(transfers, func(t transfer.Transfer) bool { return !w.isOurs(t) }); len(transfers) == 0 {
+			return true, errResend // A reorg has made it fail.
+		}
+	}
+	if w.missing, w.droppedAt = (absence{}), 0; !isPending {
+		w.inBlock = &transfers[0]
+	}
+	if err := both.vouchFor(transfers...); err != nil {
+		return false, err
+	}
+	w.report(transfers)
+	if slices.ContainsFunc(transfers, func(t transfer.Transfer) bool { return !t.Ended() || (w.Final && !t.Final()) }) {
 		return false, nil
 	}
-	if was.Stage == transfer.Pending {
-		return true, fmt.Errorf("%w: transaction %s has left the pool and is in no block, so it moved no money", ErrUnknown, w.tx)
+	if transfers[0].Stage == transfer.Failed {
+		return true, fmt.Errorf("%w in another: transaction %s reverted; send the same order again, which finds its payment if there is one",
+			ErrUnconfirmed, w.tx)
 	}
-	if was.Source.Hash != w.tx || was.Kind == protocol.Refund.String() {
-		// ErrReorged would say that the money is still the sender's, but it is in the Vault.
+	return true, nil
+}
+
+// dropped handles a transaction that is in no block. denial is nil if a reorg has put it back in a mempool.
+func (w *waiter) dropped(both views, denial error) (over bool, _ error) {
+	was, sides := w.inBlock, protocol.Sides[:]
+	isDelivery := was != nil && (was.Source.Hash != w.tx || was.Kind == protocol.Refund.String())
+	if was != nil && !isDelivery {
+		sides = []protocol.Side{was.Direction.Source()}
+	}
+	proved, doubt := w.missing.provedBy(both, sides...)
+	switch {
+	case doubt != nil && w.isOurs != nil:
+		return true, errResend // That needs no proof, because it cannot pay twice.
+	case !proved:
+		return false, doubt
+	case was == nil:
+		return true, denial
+	case isDelivery:
+		// ErrReorged would say that no money has moved, but it is in the Vault.
 		return true, fmt.Errorf("%w: a reorg dropped the delivery %s, and its transfers will be delivered again; ask by their IDs",
 			ErrUnknown, w.tx)
 	}
-	if was.Stage != transfer.Reorged {
-		w.droppedAt = head.Number
+	height := both[sides[0]].view.Block.Number
+	if w.droppedAt == 0 {
+		w.droppedAt = height
 		w.report(describeUnqueued(transfer.Orphaned, was.Direction, transfer.Tx{Hash: w.tx}))
 	}
-	return head.Number >= w.droppedAt+returnBlocks, ErrReorged
+	switch {
+	case height < w.droppedAt+returnBlocks:
+		return false, nil
+	case w.isOurs != nil:
+		return true, errResend
+	case denial != nil:
+		return true, ErrReorged
+	case height < w.droppedAt+stuckBlocks:
+		return false, nil
+	}
+	return true, fmt.Errorf("%w: a reorg put transaction %s back in the pool, perhaps behind a nonce that it freed; send the same order again",
+		ErrUnconfirmed, w.tx)
 }
 
 func (w *waiter) report(transfers []transfer.Transfer) {

@@ -28,11 +28,10 @@ These are the costs on a year-old bridge whose provider allows 2,000 blocks in a
 | Has never batched, and the reference is new | 3, and no logs | 2 |
 | The reference was paid singly | 6 | 5 |
 | Has sent 160 batches | 164 | 13 |
-| The same, with `Created` after all but the last | 22 | 6 |
 
 The client reads a batch's transfers from its own block, and not from the range in which it found the batch. Reading the range
-would take fewer requests, but its reply would grow with the sender's single payments too. `Created` is the one setting that can
-cause a second payment, if a retry moves it forward, so it is off by default and allows the sender's clock an hour of error.
+would take fewer requests, but its reply would grow with the sender's single payments too. A creation time in the order once bounded the
+search, but [a wrong one paid twice](bug-clients-12.md).
 
 The price of this design is contention. A batch makes its sender's unused authorizations void, and of two overlapping payments
 from one account, one reverts if the other is a batch. The Go client makes its own calls take turns for that reason.

@@ -79,7 +79,7 @@ Each figure is for both ledgers, which are read together.
 
 | Step | Round trips | Bytes | Memory | What bounds it |
 | --- | --- | --- | --- | --- |
-| Checking a reference | Two, or five if it is paid. One more for each 16 of the sender's batches, or for each if they are many hours apart | The sender's own batches | 16 batches, and the list of one round's | The sender's history, which `Created` cuts short. It is read once in a call, and then only what is new |
+| Checking a reference | Two, or five if it is paid. One more for each 16 of the sender's batches, or for each if they are many hours apart | The sender's own batches | 16 batches, and the list of one round's | The sender's history. It is read once in a call, and then only what is new |
 | The checks before sending | Two, and one for each 32 recipients | Two `status()` replies | Constant | They read only state |
 | `Status` of a waiting transfer | About five, and a search for the front of the lane | A receipt, two chunks and a page of each feed | The same | Each `Queued` event has the cumulative value, so the backlog is never read |
 | Finding an entry or its delivery by number | One to three if it is recent. 7 to 11 among a billion in a year | Under 1.2 MB in those runs | One page | Random probes narrow the blocks about eightfold in each round. A lane that idles for hours costs a round for each burst since: 30 for 25 bursts |

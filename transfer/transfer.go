@@ -45,7 +45,7 @@ const (
 	ForBlock    Reason = "block"    // inclusion on the source
 	ForDepth    Reason = "depth"    // confirmations
 	ForQuorum   Reason = "quorum"   // signatures
-	ForDelivery Reason = "delivery" // a coordinator, or package relay
+	ForDelivery Reason = "delivery" // a coordinator, or `trestle relay`
 	ForCap      Reason = "cap"      // room under the destination's caps, for it or a transfer ahead of it
 	ForPause    Reason = "pause"    // the admin to resume the destination
 	ForToken    Reason = "token"    // the dollar's issuer, who has paused it or blocked the Vault
@@ -208,7 +208,7 @@ func (t Transfer) Explain(d protocol.Deployment) string {
 	case Reorged:
 		return fmt.Sprintf("A reorg took the transaction off %s. The money is the sender's unless it returns.", source)
 	case Failed:
-		return fmt.Sprintf("The transaction reverted on %s, and moved no money.", source)
+		return fmt.Sprintf("The transaction reverted on %s, and moved no money. Another may have carried the same order, so retry only with its reference.", source)
 	case Minted:
 		return fmt.Sprintf("%s was minted to %s on %s.", t.Amount, t.Recipient, destination)
 	case Released:

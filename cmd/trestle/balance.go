@@ -35,7 +35,7 @@ func (w *wallet) whose(args []string) (common.Address, error) {
 		}
 		return address, err
 	}
-	key, err := w.file.Key.Open()
+	key, err := w.key()
 	if err != nil {
 		return common.Address{}, err
 	}

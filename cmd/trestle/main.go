@@ -43,14 +43,14 @@ func main() {
 // exitCode lets a script tell where the money is. Any other failure may be retried.
 func exitCode(err error) int {
 	switch {
+	case errors.Is(err, keys.ErrWrongPIN): // It comes first, because each further try brings the module nearer to locking.
+		return 4 // The systemd units do not restart on it.
 	case errors.Is(err, errUsage):
 		return 64 // EX_USAGE, as in sysexits.h.
 	case errors.Is(err, client.ErrRefused):
 		return 2
 	case errors.Is(err, errUnpaid):
 		return 3
-	case errors.Is(err, keys.ErrWrongPIN):
-		return 4 // The systemd units do not restart on it.
 	}
 	return 1
 }

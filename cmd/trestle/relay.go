@@ -5,7 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"trestle.example/trestle/client/relay"
+	"trestle.example/trestle/internal/relay"
 )
 
 func relayCommand() *cobra.Command {
@@ -16,11 +16,11 @@ func relayCommand() *cobra.Command {
 It need not be your transfer. Your key pays the gas, also of the other transfers that are signed and waiting.`,
 		Args: cobra.ExactArgs(1),
 	}, func(ctx context.Context, w *wallet, args []string) error {
-		tx, _, err := w.lookUp(ctx, args[0])
+		tx, named, err := w.lookUp(ctx, args[0])
 		if err != nil {
 			return err
 		}
-		key, err := w.file.Key.Open()
+		key, err := w.key()
 		if err != nil {
 			return err
 		}
@@ -28,6 +28,6 @@ It need not be your transfer. Your key pays the gas, also of the other transfers
 		if err != nil {
 			return err
 		}
-		return w.conclude(args[0], transfers, waitFlags{})
+		return w.conclude(args[0], named, transfers, waitFlags{})
 	})
 }

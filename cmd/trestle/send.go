@@ -5,9 +5,11 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"regexp"
 	"strings"
-	"time"
+	"unicode"
 
+	"github.com/ethereum/go-ethereum/common"
 	"github.com/spf13/cobra"
 
 	"trestle.example/trestle/client"
@@ -56,8 +58,6 @@ reference that another program has sent or is still sending, alone or in a batch
 	flags := command.Flags()
 	flags.StringVar(&s.to, "to", "", "the recipient's `address` (default your own)")
 	flags.StringVar(&s.order.Reference, "ref", "", "your own name for this payment, such as an invoice number (default a random one)")
-	flags.TimeVar(&s.order.Created, "created", time.Time{}, []string{time.RFC3339},
-		"the `time` when the reference was made, such as 2027-01-04T09:00:00Z, so that your older batches need not be read")
 	flags.BoolVar(&s.quote, "quote", false, "say what it would wait for, and send nothing")
 	s.register(command)
 	return command
@@ -74,9 +74,10 @@ func (s *sending) run(ctx context.Context, w *wallet, args []string) (err error)
 		}
 	}
 	quote, err := w.Quote(ctx, order.Direction, order.Amount)
-	if err != nil {
+	if err != nil && (s.quote || !errors.Is(err, client.ErrCannotTell)) { // Sending needs no proof that the nodes are current.
 		return err
 	}
+	mayWait := err == nil && !quote.Fits
 	if s.quote {
 		return w.result(quote, describeQuote(quote))
 	}
@@ -88,20 +89,20 @@ func (s *sending) run(ctx context.Context, w *wallet, args []string) (err error)
 		order.To = key.Address()
 	}
 	if order.Reference == "" {
-		order.Reference, order.Created = strings.ToLower(rand.Text()), time.Now()
+		order.Reference = strings.ToLower(rand.Text())
 	}
 
 	// The reference (the idempotency key) is printed before anything is sent, so that a retry can reuse it.
-	w.say("%s to %s, with --ref %s", order.Amount, order.To, order.Reference)
-	if !quote.Fits {
+	w.say("%s to %s, with %s", order.Amount, order.To, refFlag(order.Reference))
+	if mayWait {
 		w.say("%s", describeCapWait(quote))
 	}
-	transfer, err := s.pay(ctx, w, key, order)
+	transfer, err := s.pay(ctx, w, w.Client, key, order)
 	switch {
 	case errors.Is(err, client.ErrRefused):
 		return err
 	case err != nil:
-		return fmt.Errorf("%w\nRun the same command with --ref %q to carry on. It will not pay twice", err, order.Reference)
+		return fmt.Errorf("%w\nRun the same command with %s to carry on. It will not pay twice", err, refFlag(order.Reference))
 	}
 	if err := w.result(payment{order.Reference, transfer}, describe(w.file.Deployment, transfer)); err != nil {
 		return err
@@ -109,8 +110,28 @@ func (s *sending) run(ctx context.Context, w *wallet, args []string) (err error)
 	return s.verdict(transfer)
 }
 
-func (s *sending) pay(ctx context.Context, w *wallet, key client.Key, order client.Order) (transfer.Transfer, error) {
-	sent, err := w.Send(ctx, key, order)
+var plainWord = regexp.MustCompile(`^[\w./:-]+$`)
+
+// refFlag writes the flag as a shell reads it. It leaves out a reference that would not survive being copied from a terminal.
+func refFlag(reference string) string {
+	switch {
+	case plainWord.MatchString(reference):
+		return "--ref " + reference
+	case strings.ContainsFunc(reference, func(r rune) bool { return r > unicode.MaxASCII || !unicode.IsPrint(r) }):
+		return "the same --ref"
+	}
+	return "--ref '" + strings.ReplaceAll(reference, "'", `'\''`) + "'"
+}
+
+// payer is what pay needs of a client.
+type payer interface {
+	Send(context.Context, client.Key, client.Order) (client.Sent, error)
+	Pay(context.Context, client.Key, client.Order, client.WaitOptions) (transfer.Transfer, error)
+	Status(context.Context, common.Hash) ([]transfer.Transfer, error)
+}
+
+func (s *sending) pay(ctx context.Context, w *wallet, bridge payer, key client.Key, order client.Order) (transfer.Transfer, error) {
+	sent, err := bridge.Send(ctx, key, order)
 	if err == nil {
 		err = sent.Traceable()
 	}
@@ -123,16 +144,21 @@ func (s *sending) pay(ctx context.Context, w *wallet, key client.Key, order clie
 		w.say("sent in transaction %s", sent.Tx)
 	}
 	if s.waits() {
-		return w.Pay(ctx, key, order, w.watching(s.final))
+		paid, err := bridge.Pay(ctx, key, order, w.watching(s.final))
+		if errors.Is(err, client.ErrRefused) && !sent.Repeat { // Pay does not know that this run has sent something.
+			reason := strings.TrimPrefix(err.Error(), client.ErrRefused.Error()+": ")
+			err = fmt.Errorf("%w, but cannot be sent again now: %s", client.ErrUnconfirmed, reason)
+		}
+		return paid, err
 	}
-	transfers, err := w.Status(ctx, sent.Tx)
+	transfers, err := bridge.Status(ctx, sent.Tx)
 	if err != nil {
 		return transfer.Transfer{}, err
 	}
 	for _, transfer := range transfers {
-		if transfer.Ref == order.Ref() && transfer.Sender == key.Address() {
+		if order.SentAs(transfer, key.Address(), sent.Tx) {
 			return transfer, nil
 		}
 	}
-	return transfers[0], nil // A reorg has just taken it out of its block.
+	return transfer.Transfer{}, fmt.Errorf("%w, but a reorg has just undone it", client.ErrUnconfirmed)
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/spf13/cobra"
 
+	"trestle.example/trestle/protocol"
 	"trestle.example/trestle/transfer"
 )
 
@@ -23,13 +24,14 @@ Name it by the transaction that sent or delivered it, on either ledger, or by it
 		Args: cobra.ExactArgs(1),
 	}, func(ctx context.Context, w *wallet, args []string) error {
 		tx, transfers, err := w.lookUp(ctx, args[0])
+		named := transfers
 		if err == nil && waiting.waits() {
 			transfers, err = w.Wait(ctx, tx, w.watching(waiting.final))
 		}
 		if err != nil {
 			return err
 		}
-		return w.conclude(args[0], transfers, waiting)
+		return w.conclude(args[0], named, transfers, waiting)
 	})
 	waiting.register(command)
 	return command
@@ -52,10 +54,24 @@ func (w *wallet) lookUp(ctx context.Context, name string) (tx common.Hash, trans
 	return got.Source.Hash, []transfer.Transfer{got}, err
 }
 
-// conclude prints transfers. An ID selects one transfer of a batch, unless a reorg has renumbered them since.
-func (w *wallet) conclude(name string, transfers []transfer.Transfer, waiting waitFlags) error {
-	if i := slices.IndexFunc(transfers, func(t transfer.Transfer) bool { return t.ID.String() == name }); i >= 0 {
-		transfers = transfers[i : i+1]
+// conclude prints transfers. If the name is an ID, it prints only the one that lookUp found, which a reorg may have renumbered.
+func (w *wallet) conclude(name string, named, transfers []transfer.Transfer, waiting waitFlags) error {
+	if was := named[0]; was.ID.String() == name {
+		var same []transfer.Transfer
+		for _, t := range transfers {
+			if leg := t.Leg(); was.Kind == protocol.Refund.String() {
+				t = leg
+			}
+			if t.Direction == was.Direction && t.Kind == was.Kind && t.Ref == was.Ref &&
+				t.Sender == was.Sender && t.Recipient == was.Recipient && t.Amount == was.Amount {
+				same = append(same, t)
+			}
+		}
+		if len(same) == 0 {
+			return fmt.Errorf("a reorg has undone what was %s; ask again by its transaction, %s", name, was.Source.Hash)
+		}
+		i := max(0, slices.IndexFunc(same, func(t transfer.Transfer) bool { return t.ID == was.ID }))
+		transfers = same[i : i+1]
 	}
 	if err := w.result(transfers, describe(w.file.Deployment, transfers...)); err != nil {
 		return err
@@ -77,8 +93,12 @@ func (f waitFlags) waits() bool { return f.wait || f.final }
 // verdict returns an error for a transfer that ended unpaid, so that a script cannot mistake a refund for a payment.
 func (f waitFlags) verdict(transfers ...transfer.Transfer) error {
 	for _, t := range transfers {
-		if f.waits() && t.Stage != transfer.Minted && t.Stage != transfer.Released {
-			return fmt.Errorf("%w: the transfer ended as %s", errUnpaid, t.Stage)
+		switch {
+		case !f.waits() || t.Stage == transfer.Minted || t.Stage == transfer.Released || t.Void.Outcome == transfer.VoidPaid:
+		case t.Void.Outcome == transfer.VoidUnknown:
+			return fmt.Errorf("a repair voided %s, and the ledgers do not say whether %s had been paid", t.ID, t.Recipient)
+		default:
+			return fmt.Errorf("%w: %s, to %s, ended as %s", errUnpaid, t.ID, t.Recipient, t.Stage)
 		}
 	}
 	return nil

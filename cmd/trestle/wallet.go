@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"trestle.example/trestle/client"
 	"trestle.example/trestle/transfer"
@@ -41,6 +42,15 @@ func walletCommand(command *cobra.Command, run func(context.Context, *wallet, []
 
 	command.RunE = func(command *cobra.Command, args []string) (err error) {
 		w.out, w.aside, w.started = command.OutOrStdout(), command.ErrOrStderr(), time.Now()
+		// A script's unset variable must not pass for the default, which is a new reference, the sender itself, or another key.
+		command.Flags().Visit(func(flag *pflag.Flag) {
+			if flag.Value.String() == "" {
+				err = usageError(fmt.Errorf("--%s is empty", flag.Name))
+			}
+		})
+		if err != nil {
+			return err
+		}
 		w.file, err = client.LoadFile(cmp.Or(path, os.Getenv(clientFileVariable), "client.toml"))
 		if errors.Is(err, fs.ErrNotExist) {
 			err = fmt.Errorf("%w\nName a client's file with --config or $%s; docs/client.md describes it", err, clientFileVariable)
@@ -62,6 +72,15 @@ func walletCommand(command *cobra.Command, run func(context.Context, *wallet, []
 		return run(ctx, &w, args)
 	}
 	return command
+}
+
+// key unlocks the key for a command that is not a payment.
+func (w *wallet) key() (client.Key, error) {
+	key, err := w.file.Key.Open()
+	if err != nil && w.file.Key.PKCS11 == (client.PKCS11{}) { // A hardware module may only be out of reach.
+		err = usageError(err)
+	}
+	return key, err
 }
 
 // say prints a line of progress.

@@ -14,10 +14,10 @@ import (
 	"github.com/ethereum/go-ethereum/core/types"
 
 	"trestle.example/trestle/client"
-	"trestle.example/trestle/client/relay"
 	"trestle.example/trestle/contracts/bindings"
 	"trestle.example/trestle/internal/evmtest"
 	"trestle.example/trestle/internal/keys"
+	"trestle.example/trestle/internal/relay"
 	"trestle.example/trestle/lab/network"
 	"trestle.example/trestle/lab/network/networktest"
 	"trestle.example/trestle/protocol"
@@ -94,7 +94,7 @@ func TestARefundThatIsOwedAndThenPaid(t *testing.T) {
 	}
 	w.issuerCalls(token.PackUnpause())
 	parked := w.reaches(tx, transfer.Owed, "")
-	if got, err := w.Status(w.ctx, parked.Destination.Hash); err != nil || len(got) != 2 || got[0].Kind != "refund" || got[1].ID != parked.ID {
+	if got, err := w.Status(w.ctx, parked.Destination.Hash); err != nil || len(got) != 1 || got[0].ID != parked.ID || got[0].Refund.ID != parked.Refund.ID {
 		t.Fatalf("the delivery that skipped it shows %+v, %v", got, err)
 	}
 	if err := <-relayed; err == nil || errors.Is(err, client.ErrRefused) || !strings.Contains(err.Error(), "AccountBlacklisted") {

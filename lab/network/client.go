@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"time"
 
 	"github.com/ethereum/go-ethereum"
 	"github.com/ethereum/go-ethereum/accounts/abi"
@@ -27,6 +28,9 @@ func (p *Plan) clientFile() client.File {
 		for _, url := range p.Sockets(protocol.Side(chain)) {
 			*urls = append(*urls, url+p.nodePath())
 		}
+	}
+	for side, nodes := range []*client.NodeConfig{&file.Ashgrove, &file.Brindle} {
+		nodes.MaxHeadAge.Duration = max(40*time.Second, 3*p.Scenario.Ledger(protocol.Side(side)).BlockTime.Duration)
 	}
 	if p.Wallets > 0 {
 		file.Key = client.KeyFile{

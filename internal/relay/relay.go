@@ -1,6 +1,5 @@
-// Package relay delivers transfers without a coordinator. It is separate from package client because it runs the
-// coordinator's code, and so links Prometheus and registers pprof and expvar on http.DefaultServeMux.
-// A program that imports it should serve a mux of its own.
+// Package relay delivers transfers without a coordinator, for `trestle relay`. It runs the coordinator's code, which
+// registers pprof and expvar on http.DefaultServeMux, so other modules must not be able to import it.
 package relay
 
 import (
@@ -80,7 +79,9 @@ func waitAndRelay(ctx context.Context, c *client.Client, payer client.Key, tx co
 	}
 	transfers, err := c.Wait(ctx, tx, inner)
 	if cause := context.Cause(ctx); err != nil && errors.Is(cause, client.ErrRefused) {
-		err = cause
+		if err = cause; len(running) > 1 { // The other direction's relayer may have sent a delivery.
+			err = errors.New(strings.TrimPrefix(cause.Error(), client.ErrRefused.Error()+": "))
+		}
 	}
 	return transfers, err
 }

@@ -1,0 +1,41 @@
+package client
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"trestle.example/trestle/internal/ethrpc"
+	"trestle.example/trestle/protocol"
+	"trestle.example/trestle/transfer"
+)
+
+// dropFor tells a waiter, at one block after another, that its transaction has left its block. It returns how the wait ended.
+func dropFor(blocks uint64, age time.Duration, denial error) error {
+	w := waiter{inBlock: &transfer.Transfer{Direction: protocol.Deposits}}
+	for block := range blocks {
+		head := ethrpc.Header{Number: 100 + block, Hash: common.Hash{1, byte(block)}, Time: uint64(time.Now().Add(-age).Unix())}
+		at := &endpoint{view: &ethrpc.View{Block: head}}
+		if over, err := w.dropped(views{at, at}, denial); over {
+			return err
+		}
+	}
+	return nil
+}
+
+func TestAWaitEndsWhenAReorgLeavesItsTransactionInThePool(t *testing.T) {
+	if err := dropFor(60, -time.Second, nil); !errors.Is(err, ErrUnconfirmed) {
+		t.Errorf("after 60 blocks: %v", err)
+	}
+}
+
+func TestOnlyABlockMadeSinceProvesThatATransactionWasDropped(t *testing.T) {
+	if err := dropFor(60, 30*time.Second, ErrUnknown); err != nil {
+		t.Errorf("on the word of a node that lags: %v", err)
+	}
+	if err := dropFor(60, -time.Second, ErrUnknown); !errors.Is(err, ErrReorged) {
+		t.Errorf("on the word of a current node: %v", err)
+	}
+}

@@ -1,0 +1,72 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"testing"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"trestle.example/trestle/client"
+	"trestle.example/trestle/internal/evmtest"
+	"trestle.example/trestle/internal/keys"
+	"trestle.example/trestle/protocol"
+	"trestle.example/trestle/transfer"
+)
+
+// undone is a bridge on which a reorg and a pause come just after Send has returned.
+type undone struct{ stranger transfer.Transfer }
+
+func (undone) Send(context.Context, client.Key, client.Order) (client.Sent, error) {
+	return client.Sent{Tx: common.Hash{1}}, nil
+}
+
+func (undone) Pay(context.Context, client.Key, client.Order, client.WaitOptions) (transfer.Transfer, error) {
+	return transfer.Transfer{}, fmt.Errorf("%w: the bridge is paused", client.ErrRefused)
+}
+
+func (u undone) Status(context.Context, common.Hash) ([]transfer.Transfer, error) {
+	return []transfer.Transfer{u.stranger}, nil
+}
+
+func TestARunThatHasSentSaysNeitherRefusedNorDone(t *testing.T) {
+	order := client.Deposit(common.Address{7}, protocol.Unit, "r")
+	bridge := undone{transfer.Transfer{Stage: transfer.Minted, Ref: order.Ref(), Source: transfer.Tx{Hash: common.Hash{1}}}}
+	for _, wait := range []bool{true, false} {
+		s := sending{waitFlags: waitFlags{wait: wait}}
+		if got, err := s.pay(t.Context(), &wallet{aside: io.Discard}, bridge, evmtest.Key(1), order); err == nil || exitCode(err) != 1 {
+			t.Errorf("with --wait=%t it gives %+v, %v", wait, got, err)
+		}
+	}
+}
+
+func TestAWrongPINHasItsOwnExitCodeInEveryCommand(t *testing.T) {
+	for _, err := range []error{keys.ErrWrongPIN, fmt.Errorf("%w: %w", client.ErrRefused, keys.ErrWrongPIN), usageError(keys.ErrWrongPIN)} {
+		if code := exitCode(err); code != 4 {
+			t.Errorf("%v exits %d", err, code)
+		}
+	}
+}
+
+func TestAVoidedTransferExitsByWhoGotTheMoney(t *testing.T) {
+	for outcome, want := range map[transfer.VoidOutcome]int{transfer.VoidPaid: 0, transfer.VoidUnknown: 1, transfer.VoidRefunded: 3, transfer.VoidOwed: 3} {
+		code := 0
+		if err := (waitFlags{wait: true}).verdict(transfer.Transfer{Stage: transfer.Voided, Void: transfer.Void{Outcome: outcome}}); err != nil {
+			code = exitCode(err)
+		}
+		if code != want {
+			t.Errorf("voided and %s exits %d, and not %d", outcome, code, want)
+		}
+	}
+}
+
+func TestAnIDKeepsToItsTransferWhenAReorgRenumbersABatch(t *testing.T) {
+	id := func(number uint64) transfer.ID { return transfer.ID{Direction: protocol.Deposits, Number: number} }
+	asked := transfer.Transfer{ID: id(2), Ref: common.Hash{2}, Stage: transfer.Confirming}
+	ended := []transfer.Transfer{{ID: id(2), Ref: common.Hash{1}, Stage: transfer.Minted}, {ID: id(3), Ref: common.Hash{2}, Stage: transfer.Refunded}}
+	w := wallet{out: io.Discard}
+	if err := w.conclude(id(2).String(), []transfer.Transfer{asked}, ended, waitFlags{wait: true}); err == nil || exitCode(err) != 3 {
+		t.Errorf("the transfer was refunded, and the command gives %v", err)
+	}
+}

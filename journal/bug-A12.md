@@ -1,0 +1,19 @@
+Status: fixed
+Test: go test -C lab ./e2e -count 1 -run '^(TestAVoidedTransferSaysWhoGotTheMoneyAndTakesNoRoom)$' && go test ./cmd/trestle ./internal/index -count 1 -run '^(TestAVoidedTransferExitsByWhoGotTheMoney|TestAVoidedTransferSaysWhoGotTheMoney|TestAVoidedTransferTakesNoRoomUnderTheCaps)$'
+
+# `voided` did not say who got the money, and `cap` was said for `delivery`
+
+**How it showed.** A deposit whose copy had been skipped and refunded was `voided`, which the runbook read as paid. Just after a
+repair, void entries counted against the caps. With `--wait`, a voided transfer whose recipient had been paid exited 3, "the recipient
+was not paid".
+
+**Cause.** The status did not look at what became of the copy, and the command looked only at the stage.
+
+**Fix.** `void.outcome` says `paid`, `refunded`, `owed` or `unknown`, and void entries take no room. The command exits 0 for `paid`, 1
+for `unknown`, and otherwise 3.
+
+**Test.** The original form of the first test failed at 7c56a28. The test of the exit codes fails with their fix undone.
+
+**Cost.** None.
+
+**Tried against it.** Equal transfers whose copies ended differently are `unknown`, since the ledgers do not say which was which.
