@@ -34,6 +34,8 @@ The default has a price. A true lane 0 deposit that is minted more than about 6 
 blocks early that moves no money, used to pause the bridge and now raises `suspicious`. With `min_block_time = "12s"` both
 pause as before, and `TestShorterBranchPausesNothing` passes with either value.
 
+That price was too high, and Ashgrove's default is now 12 s: see [monitor-2](bug-monitor-2.md).
+
 ## The past cannot be dated
 The review of past deliveries has only the destination's timestamps to go by. After a stall of 84 s, a sequencer's first
 catch-up block holds an honest mint that looks exactly like one made on the first confirmation. We looked for an order of events

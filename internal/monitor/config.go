@@ -39,14 +39,11 @@ type LedgerConfig struct {
 	// Skew is how far the ledger's timestamps may be ahead of this machine's clock. It delays a pause by as much.
 	Skew service.Duration `toml:"skew"`
 	// MinBlockTime is the least difference between the timestamps of consecutive blocks. A more exact value lets the monitor
-	// prove more early deliveries. The monitor takes it for zero once it has seen blocks come faster.
+	// prove more early deliveries. Once it has seen blocks come faster, it takes it for a second, or for zero.
 	MinBlockTime service.Duration `toml:"min_block_time"`
 	// MaxBackdating, unless zero, is how much older than the true time the ledger's timestamps may be. A sequencer
 	// that catches up after a stall backdates its blocks. Without a bound, a past delivery's timestamp proves nothing.
 	MaxBackdating service.Duration `toml:"max_backdating"`
-	// CountOnNextSlot takes the node's head for the ledger's newest block until MinBlockTime after its timestamp, so that a
-	// forgery is paused without waiting for the next block. A reorg can then make the monitor pause an honest bridge.
-	CountOnNextSlot bool `toml:"count_on_next_slot"`
 	// MinFinalityTime, for a ledger that is final by a tag, is the least time from a block's publication until it has the tag.
 	// With it, a delivery of a newer entry is proof of theft, and so is a forgery that a head of up to this age lacks.
 	MinFinalityTime service.Duration `toml:"min_finality_time"`
@@ -56,18 +53,18 @@ type LedgerConfig struct {
 
 // DefaultConfig holds the settings that a file may leave out.
 func DefaultConfig() Config {
-	ledger := func(skew time.Duration) LedgerConfig {
+	ledger := func(skew, blockTime time.Duration) LedgerConfig {
 		return LedgerConfig{
 			MaxHeadAge: service.Duration{Duration: time.Minute}, Skew: service.Duration{Duration: skew},
-			MinBlockTime: service.Duration{Duration: time.Second}, PauseTipGwei: 10_000,
+			MinBlockTime: service.Duration{Duration: blockTime}, PauseTipGwei: 10_000,
 		}
 	}
 	// Ashgrove needs less skew, because its long block time adds margin: the last block that can prove a delivery early is
 	// the one before the block that makes the entry final.
 	return Config{
 		Lookback: service.Duration{Duration: 24 * time.Hour},
-		Ashgrove: ledger(time.Second),
-		Brindle:  ledger(2 * time.Second),
+		Ashgrove: ledger(time.Second, 12*time.Second),
+		Brindle:  ledger(2*time.Second, time.Second),
 	}
 }
 
@@ -106,9 +103,6 @@ func (l LedgerConfig) validate(side protocol.Side) error {
 	}
 	if l.MinBlockTime.Duration < 0 || l.MaxBackdating.Duration < 0 || l.MinFinalityTime.Duration < 0 {
 		return fmt.Errorf("[%s] min_block_time, max_backdating and min_finality_time cannot be negative", side)
-	}
-	if l.CountOnNextSlot && l.MinBlockTime.Duration <= l.Skew.Duration {
-		return fmt.Errorf("[%s] count_on_next_slot needs min_block_time to be the ledger's slot time, and longer than skew", side)
 	}
 	return ethrpc.CheckOwnNode(side.String()+".urls", l.URLs)
 }

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -30,6 +31,12 @@ type savedMemory struct {
 	Memory
 }
 
+// checkedFile is the file's outer form. A wrong digit in the memory would still parse, and look like a loss.
+type checkedFile struct {
+	Checksum uint32          `json:"crc32"`
+	Content  json.RawMessage `json:"content"`
+}
+
 // load reads the saved Memory. It returns the zero Memory if there is no file, and with any error.
 func (f dataDir) load() (Memory, error) {
 	path := filepath.Join(f.dir, memoryFile)
@@ -37,9 +44,16 @@ func (f dataDir) load() (Memory, error) {
 	if errors.Is(err, fs.ErrNotExist) {
 		return Memory{}, nil
 	}
+	var file checkedFile
 	var saved savedMemory
 	if err == nil {
-		err = json.Unmarshal(text, &saved)
+		err = json.Unmarshal(text, &file)
+	}
+	if err == nil && crc32.ChecksumIEEE(file.Content) != file.Checksum {
+		err = errors.New("it is damaged")
+	}
+	if err == nil {
+		err = json.Unmarshal(file.Content, &saved)
 	}
 	if err == nil && saved.Deployment.Identity() != f.deployment.Identity() {
 		err = errors.New("it belongs to another deployment")
@@ -64,5 +78,6 @@ func (f dataDir) save(memory Memory) error {
 	if err != nil {
 		return err
 	}
+	text = fmt.Appendf(nil, "{\"crc32\": %d, \"content\": %s}\n", crc32.ChecksumIEEE(text), text)
 	return fsutil.Replace(filepath.Join(f.dir, memoryFile), text, fileMode)
 }

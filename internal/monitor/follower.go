@@ -31,6 +31,8 @@ type Bookmark struct {
 	Unreplayed BlockRanges `json:"unreplayed,omitempty"`
 	// Untraced are final blocks of Ashgrove in which the token's transfers from the vault have not been checked.
 	Untraced BlockRanges `json:"untraced,omitempty"`
+	// Nudged is one more than the nonce of the last transaction that asked the ledger for a block, or zero.
+	Nudged uint64 `json:"nudged,omitempty"`
 	// Reviewed is the block up to which all deliveries have been reviewed, and Review is the progress beyond it.
 	Reviewed uint64     `json:"reviewed"`
 	Review   ReviewPass `json:"review,omitzero"`
@@ -107,13 +109,15 @@ func (f *follower) noteBlockTime(ancestors []sample) {
 	}
 }
 
-// minBlockTime returns the configured value, or zero once the ledger has disproved it. A value that is too high would
-// make an honest delivery look premature after a reorg.
+// minBlockTime returns the configured value until the ledger disproves it, then the second that go-ethereum guarantees, and
+// then zero. A value that is too high would make an honest delivery look premature after a reorg.
 func (f *follower) minBlockTime(settings LedgerConfig) time.Duration {
-	if f.shortestGap != nil && *f.shortestGap < settings.MinBlockTime.Duration {
-		return 0
+	for _, least := range []time.Duration{settings.MinBlockTime.Duration, min(settings.MinBlockTime.Duration, time.Second)} {
+		if f.shortestGap == nil || *f.shortestGap >= least {
+			return least
+		}
 	}
-	return settings.MinBlockTime.Duration
+	return 0
 }
 
 // readHead reads the state at the head, and the blocks since the last one.

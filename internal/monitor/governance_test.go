@@ -240,3 +240,15 @@ func TestHandoverThatStrandsTransfersIsPaused(t *testing.T) {
 		})
 	}
 }
+
+func TestBadHandoverThatWasAnsweredStaysClosedAfterARestart(t *testing.T) {
+	m := startMove(t, false)
+	m.old.idle = true
+	m.old.run(15 * time.Second)
+	m.handOver(brindle)
+	m.old.wantPaused(30*time.Second, judge.BadHandover)
+	m.old.resume(ashgrove, func() {})
+	m.old.restart()
+	m.old.run(time.Minute)
+	m.old.wantRunning()
+}

@@ -1,6 +1,7 @@
 package monitor_test
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -17,6 +18,7 @@ import (
 	"trestle.example/trestle/internal/bridge/bridgetest"
 	"trestle.example/trestle/internal/ethrpc"
 	"trestle.example/trestle/internal/evmtest"
+	"trestle.example/trestle/internal/knownbug"
 	"trestle.example/trestle/internal/monitor"
 	"trestle.example/trestle/internal/monitor/judge"
 	"trestle.example/trestle/protocol"
@@ -327,4 +329,137 @@ func TestLogsFromAnotherBranchDoNotHideAResume(t *testing.T) {
 	view.rival = nil
 	w.run(30 * time.Second)
 	w.wantRunning()
+}
+
+// garbling is a node whose replies pass through the functions that are set.
+type garbling struct {
+	*evmtest.Node
+	header func(*ethrpc.Header)
+	output func(input, output []byte) []byte
+}
+
+func (n *garbling) HeaderByNumber(ctx context.Context, number uint64) (ethrpc.Header, error) {
+	header, err := n.Node.HeaderByNumber(ctx, number)
+	if n.header != nil {
+		n.header(&header)
+	}
+	return header, err
+}
+
+func (n *garbling) Call(ctx context.Context, call ethereum.CallMsg, at common.Hash) ([]byte, error) {
+	output, err := n.Node.Call(ctx, call, at)
+	if n.output != nil {
+		output = n.output(call.Data, output)
+	}
+	return output, err
+}
+
+func (w *world) garble(side protocol.Side) *garbling {
+	node, ledgers := &garbling{Node: w.nodes[side]}, [2]ethrpc.Client{w.nodes[ashgrove], w.nodes[brindle]}
+	ledgers[side] = node
+	w.monitor = monitor.New(w.config, deployment, ledgers, pauseKey, w.monitor.Memory())
+	w.run(time.Second)
+	return node
+}
+
+func TestGarbledHeaderOfAResumeHidesNoLaterTheft(t *testing.T) {
+	for name, spoil := range map[string]func(*ethrpc.Header){
+		"its number": func(h *ethrpc.Header) { h.Number += 1_000 },
+		"its time":   func(h *ethrpc.Header) { h.Time += 1_000 },
+	} {
+		for _, inbox := range protocol.Sides {
+			t.Run(fmt.Sprint(name, " ", inbox), func(t *testing.T) {
+				w := start(t)
+				node := w.garble(brindle)
+				w.asAdmin(brindle, vault.PackPause())
+				resumedAt := w.ledgers[brindle].Tip().Number + 1
+				node.header = func(h *ethrpc.Header) {
+					if h.Number == resumedAt {
+						spoil(h)
+						node.header = nil
+					}
+				}
+				w.asAdmin(brindle, w.resumption(brindle))
+				w.run(30 * time.Second)
+				w.restart()
+				w.forge(inbox, 1, w.loot(inbox, 900*unit))
+				w.wantPaused(30*time.Second, forged...)
+			})
+		}
+	}
+}
+
+func TestOneGarbledReplyPausesNothing(t *testing.T) {
+	w := start(t)
+	node := w.garble(ashgrove)
+	node.output = func(input, output []byte) []byte {
+		if !bytes.Equal(input, vault.PackBacking()) {
+			return output
+		}
+		node.output = nil
+		return make([]byte, common.HashLength)
+	}
+	w.run(30 * time.Second)
+	var found error
+	if w.status(brindle).Paused {
+		found = fmt.Errorf("paused for %v", w.findings())
+	}
+	knownbug.Expect(t, "monitor-6", "paused for [unexplained", found)
+}
+
+// The parent's number is answered from a branch that has a gift, which the head's branch lacks.
+func TestGiftOnAnotherBranchIsNoLoss(t *testing.T) {
+	w := start(t)
+	w.stop()
+	rival := w.branch(t)
+	rival.gift(unit)
+	rival.nextBlock(ashgrove)
+	other := *rival.ledgers[ashgrove].Tip()
+	other.Hash = common.Hash{1}
+	w.run(7 * time.Minute)
+	node := &spliced{w.nodes[ashgrove], other}
+	w.monitor = monitor.New(w.config, deployment, [2]ethrpc.Client{node, w.nodes[brindle]}, pauseKey, w.memory)
+	w.run(30 * time.Second)
+	w.wantRunning()
+}
+
+// The monitor skips a head, and is given that block from a branch with other deposits. Honest deliveries then pass it.
+func TestSkippedBlockFromAnotherBranchConvictsNobody(t *testing.T) {
+	w := start(t)
+	node := &spliced{Node: w.nodes[ashgrove]}
+	m := monitor.New(w.config, deployment, [2]ethrpc.Client{node, w.nodes[brindle]}, pauseKey, w.monitor.Memory())
+	w.monitor = m
+	w.nextBlock(ashgrove)
+	w.monitor = nil
+	w.call(ashgrove, user, w.ends[ashgrove].Bridge, vault.PackDeposit(bindings.IVaultDeposit{Recipient: user, Amount: wide(unit)}))
+	w.nextBlock(ashgrove)
+	rival := w.ledgers[ashgrove].Clone(&w.now)
+	rival.Reorg(1, true)
+	w.nextBlock(ashgrove)
+	w.monitor, node.other = m, *rival.Tip()
+	node.other.Hash = common.Hash{1}
+	w.step()
+	node.other = evmtest.Block{}
+	w.run(3 * time.Minute)
+	w.wantRunning()
+}
+
+// spliced is a node that answers for one height from another branch.
+type spliced struct {
+	*evmtest.Node
+	other evmtest.Block
+}
+
+func (n *spliced) HeaderByNumber(ctx context.Context, number uint64) (ethrpc.Header, error) {
+	if number == n.other.Number {
+		return n.other.Header, nil
+	}
+	return n.Node.HeaderByNumber(ctx, number)
+}
+
+func (n *spliced) Call(ctx context.Context, call ethereum.CallMsg, at common.Hash) ([]byte, error) {
+	if at == n.other.Hash {
+		return n.EVM.Call(n.other.Header, n.other.State.Copy(), call)
+	}
+	return n.Node.Call(ctx, call, at)
 }

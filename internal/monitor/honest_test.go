@@ -118,17 +118,6 @@ func TestReorgAcrossAChangeOfConfirmations(t *testing.T) {
 	}
 }
 
-func TestCountingOnTheNextSlotPausesNoHonestBridgeWithoutReorgs(t *testing.T) {
-	w := start(t)
-	w.config.Ashgrove.CountOnNextSlot = true
-	w.describeLedgers()
-	for _, lag := range []time.Duration{0, 5 * time.Second, 40 * time.Second, 0} {
-		w.nodes[ashgrove].Lag = lag
-		w.run(time.Minute)
-	}
-	w.wantCalm()
-}
-
 func TestBranchOneBlockShorterRaisesNoAlert(t *testing.T) {
 	w := start(t)
 	w.run(8 * time.Second) // Deposits have been minted on their eighth confirmation, which now goes.

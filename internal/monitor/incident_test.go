@@ -1,6 +1,7 @@
 package monitor_test
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -11,6 +12,7 @@ import (
 
 	"trestle.example/trestle/contracts/bindings"
 	"trestle.example/trestle/internal/bridge"
+	"trestle.example/trestle/internal/knownbug"
 	"trestle.example/trestle/internal/monitor"
 	"trestle.example/trestle/internal/monitor/judge"
 	"trestle.example/trestle/internal/must"
@@ -141,29 +143,21 @@ func TestTimeToPauseAtEveryPhase(t *testing.T) {
 // The thief takes all that the default caps allow in every block, from each second of Ashgrove's block on. It hides behind
 // the entries that are queued, so that only a later block can convict it.
 func TestLossUnderTheDefaultCaps(t *testing.T) {
-	for _, nextSlot := range []bool{false, true} {
-		for phase := range 12 {
-			t.Run(fmt.Sprint(nextSlot, phase), func(t *testing.T) {
-				w := start(t)
-				w.config.Ashgrove.CountOnNextSlot, w.config.Ashgrove.MinBlockTime.Duration = nextSlot, 12*time.Second
-				w.restart()
-				w.gift(50_000_000 * unit)
-				for _, side := range protocol.Sides {
-					w.timelocked(side, vault.PackSetCaps(bridge.PackCaps(protocol.DefaultCaps[side])))
-				}
-				w.nextBlock(ashgrove)
-				w.run(time.Duration(phase) * time.Second)
-				stolen := w.raid()
-				// These ledgers put the pause last in its block, so the Vault loses a second bucket that a real pause outbids.
-				limits := [2]protocol.Amount{25_000_000 * unit, 25_000_000 * unit}
-				if nextSlot {
-					limits[brindle] = 7_000_000 * unit
-				}
-				if t.Log(stolen); stolen[ashgrove] > limits[ashgrove] || stolen[brindle] > limits[brindle] || min(stolen[ashgrove], stolen[brindle]) == 0 {
-					t.Errorf("the thief took %v", stolen)
-				}
-			})
-		}
+	for phase := range 12 {
+		t.Run(fmt.Sprint(phase), func(t *testing.T) {
+			w := start(t)
+			w.gift(50_000_000 * unit)
+			for _, side := range protocol.Sides {
+				w.timelocked(side, vault.PackSetCaps(bridge.PackCaps(protocol.DefaultCaps[side])))
+			}
+			w.nextBlock(ashgrove)
+			w.run(time.Duration(phase) * time.Second)
+			stolen := w.raid()
+			// These ledgers put the pause last in its block, so the Vault loses a second bucket that a real pause outbids.
+			if t.Log(stolen); max(stolen[ashgrove], stolen[brindle]) > 25_000_000*unit || min(stolen[ashgrove], stolen[brindle]) == 0 {
+				t.Errorf("the thief took %v", stolen)
+			}
+		})
 	}
 }
 
@@ -191,6 +185,8 @@ func (w *world) raid() (stolen [2]protocol.Amount) {
 // A shorter branch could explain the timing, and no count or sum is wrong, so only the entry itself gives this away.
 func TestDivertedEntryIsPausedBeforeItIsFinal(t *testing.T) {
 	w := start(t)
+	w.config.Ashgrove.MinBlockTime.Duration = time.Second
+	w.restart()
 	w.idle = true
 	for range 3 {
 		w.call(ashgrove, user, w.ends[ashgrove].Bridge, vault.PackDeposit(bindings.IVaultDeposit{Recipient: user, Amount: wide(unit)}))
@@ -203,6 +199,88 @@ func TestDivertedEntryIsPausedBeforeItIsFinal(t *testing.T) {
 	w.deliver(brindle, entries)
 	if took := w.wantPaused(25*time.Second, judge.Forgery); took[brindle] > 14*time.Second {
 		t.Errorf("the Minter took %s", took[brindle])
+	}
+}
+
+// The thief mints true deposits two or more blocks before they are final. One block early cannot be told from on time.
+func TestTrueDepositsMintedEarlyArePausedWithTheDefaultSettings(t *testing.T) {
+	for _, c := range []struct{ lane, has int }{{0, 1}, {0, 2}, {0, 4}, {0, 6}, {1, 8}, {1, 12}, {1, 14}, {2, 24}, {2, 30}} {
+		for _, after := range []time.Duration{time.Second, 8 * time.Second} {
+			t.Run(fmt.Sprint(c, after), func(t *testing.T) {
+				w := start(t)
+				w.nextBlock(ashgrove)
+				amount := []protocol.Amount{100, 2_000, 30_000}[c.lane] * unit
+				w.call(ashgrove, user, w.ends[ashgrove].Bridge, vault.PackDeposit(bindings.IVaultDeposit{Recipient: user, Amount: wide(amount)}))
+				for range c.has {
+					w.nextBlock(ashgrove)
+				}
+				w.run(after)
+				early := confirmations[ashgrove]
+				early[c.lane] = uint32(c.has)
+				w.relay(brindle, early)
+				w.nextBlock(brindle)
+				if took := w.wantPaused(25*time.Second, judge.Premature); took[brindle] > 12*time.Second-after {
+					t.Errorf("the Minter took %s", took[brindle])
+				}
+			})
+		}
+	}
+}
+
+// A sequencer's catch-up leaves the same blocks, so only max_backdating can tell the monitor that there was none.
+func TestTrueDepositsMintedEarlyInTheMonitorsAbsenceArePausedWithTheDefaultSettings(t *testing.T) {
+	w := start(t)
+	w.run(2 * time.Second)
+	w.stop()
+	w.relay(brindle, [3]uint32{1, 16, 32})
+	w.run(3 * time.Minute)
+	w.restart()
+	w.run(40 * time.Second)
+	w.wantAlert(monitor.Suspicious, brindle)
+	var found error
+	if !w.status(brindle).Paused {
+		found = errors.New("the Minter is not paused")
+	}
+	knownbug.Expect(t, "monitor-5", "not paused", found)
+}
+
+// The source makes a block only when somebody sends it a transaction, and the thief picks a time when nobody does.
+func TestForgeryAgainstAnIdleSourceIsPausedInTime(t *testing.T) {
+	for phase := range 12 {
+		t.Run(fmt.Sprint(phase), func(t *testing.T) {
+			w := start(t)
+			w.sleepy[brindle] = true
+			w.run(time.Duration(20+phase) * time.Second)
+			if sent := len(w.ledgers[brindle].Included); sent > 0 {
+				t.Fatalf("the monitor sent %d transactions to an honest bridge", sent)
+			}
+			w.idle = true
+			w.hiddenForgery(ashgrove)
+			w.nextBlock(ashgrove)
+			w.wantPaused(13*time.Second, judge.Forgery)
+		})
+	}
+}
+
+// The node stands still, so the monitor asks for a block, and cannot see that this has used up its nonce.
+func TestAskingForABlockDelaysNoPause(t *testing.T) {
+	for _, restart := range []bool{false, true} {
+		t.Run(fmt.Sprint(restart), func(t *testing.T) {
+			w := start(t)
+			w.nodes[brindle].Lag = 10 * time.Minute
+			w.run(2 * time.Minute)
+			if w.wantRunning(); len(w.ledgers[brindle].Included) != 1 {
+				t.Fatalf("the monitor sent %d transactions", len(w.ledgers[brindle].Included))
+			}
+			if restart {
+				w.restart()
+			}
+			w.drain(unit)
+			w.nextBlock(ashgrove)
+			if took := w.wantPaused(13*time.Second, judge.Unexplained); took[brindle] > 2*time.Second {
+				t.Errorf("the Minter took %s", took[brindle])
+			}
+		})
 	}
 }
 

@@ -107,11 +107,8 @@ func newOutboxLookup(source *follower, settings LedgerConfig) outboxLookup {
 
 func (l *outboxLookup) outbox() judge.Source {
 	source := *l.source.outbox
-	if l.settings.CountOnNextSlot {
-		source.NextSlot = l.source.minBlockTime(l.settings)
-	}
 	if source.Tagged {
-		source.NextSlot, source.TagGrace = max(source.NextSlot, l.settings.MinFinalityTime.Duration), l.settings.MaxHeadAge.Duration
+		source.MinFinality, source.TagGrace = l.settings.MinFinalityTime.Duration, l.settings.MaxHeadAge.Duration
 	}
 	return source
 }

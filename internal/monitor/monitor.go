@@ -19,8 +19,9 @@ import (
 // Memory is what a monitor keeps across a restart. It saves rereading the ledgers, and preserves a finding whose block was
 // orphaned. A monitor starts for the first time with the zero Memory.
 type Memory struct {
-	Bookmarks [2]Bookmark     `json:"bookmarks"`
-	Incidents judge.Incidents `json:"docket"`
+	Bookmarks   [2]Bookmark     `json:"bookmarks"`
+	Incidents   judge.Incidents `json:"docket"`
+	BadHandover bool            `json:"bad_handover,omitempty"` // one has been reported
 }
 
 // Monitor watches both ledgers. It is not safe for concurrent use.
@@ -46,7 +47,8 @@ type watcher struct {
 	pauser   *pauser
 
 	reachable    bool
-	stale        bool // the verifier has not been run against the latest heads
+	headSince    time.Time // when the head was first seen
+	stale        bool      // the verifier has not been run against the latest heads
 	stepErr      error
 	failingSince time.Time
 	lookupErr    error // why the verifier's last run left a claim undecided
@@ -59,7 +61,7 @@ type watcher struct {
 
 // New returns a monitor that has read nothing yet. It reads ledgers[side], and ignores the files and URLs in config.
 func New(config Config, deployment protocol.Deployment, ledgers [2]ethrpc.Client, key keys.Key, memory Memory) *Monitor {
-	m := &Monitor{config: config, incidents: memory.Incidents}
+	m := &Monitor{config: config, incidents: memory.Incidents, handover: judge.Handover{Reported: memory.BadHandover}}
 	var followers [2]*follower
 	for _, side := range protocol.Sides {
 		contract := bridge.Bridge{RPC: ledgers[side], End: deployment.End(side)}
@@ -85,7 +87,7 @@ func New(config Config, deployment protocol.Deployment, ledgers [2]ethrpc.Client
 
 // Memory returns a copy of the state to save.
 func (m *Monitor) Memory() Memory {
-	memory := Memory{Incidents: m.incidents}
+	memory := Memory{Incidents: m.incidents, BadHandover: m.handover.Reported}
 	memory.Incidents.Open = slices.Clone(m.incidents.Open)
 	for side, w := range m.watchers {
 		if memory.Bookmarks[side] = w.bookmark; w.bookmark.Baseline != nil {
@@ -185,6 +187,7 @@ func (m *Monitor) observe(updates [2]headUpdate, now time.Time) {
 		if len(got.blocks) == 0 {
 			continue
 		}
+		w.headSince = now
 		moved, first, w.stale, other.stale = true, first || got.first, true, true
 		if got.moved {
 			m.incidents.Move(w.side, w.bookmark.Resume)
@@ -342,6 +345,13 @@ func (m *Monitor) enforce(ctx context.Context, w *watcher, now time.Time) error 
 	return w.pauser.submit(ctx, m.latest(now))
 }
 
+// needsBlock reports whether a ledger has gone idle while only its next block can show whether a delivery was forged.
+func (m *Monitor) needsBlock(side protocol.Side, now time.Time) bool {
+	source, inbox := m.watchers[side], m.watchers[side.Other()]
+	return len(m.incidents.Open) == 0 && now.Sub(source.headSince) >= quietFor+2*source.minBlockTime(source.settings) &&
+		inbox.verifier.AwaitsBlock(inbox.lookup.outbox(), now)
+}
+
 // catchUp does the work that can wait until any pause has been sent.
 func (m *Monitor) catchUp(ctx context.Context, now time.Time) {
 	if i := slices.IndexFunc(m.incidents.Open, func(f judge.Finding) bool { return f.Claim != nil }); i >= 0 {
@@ -354,6 +364,7 @@ func (m *Monitor) catchUp(ctx context.Context, now time.Time) {
 		return
 	}
 	var reviewed, replayed, traced [2]judge.Result
+	idle := [2]bool{m.needsBlock(protocol.Ashgrove, now), m.needsBlock(protocol.Brindle, now)}
 	oldest := now.Add(-m.config.Lookback.Duration)
 	errs := m.eachLedger(ctx, func(ctx context.Context, w *watcher) error {
 		return w.RPC.Parallel(ctx,
@@ -363,7 +374,12 @@ func (m *Monitor) catchUp(ctx context.Context, now time.Time) {
 				return w.replay.retries.try(now, func() (err error) { traced[w.side], err = w.traceOutflows(ctx, oldest); return err })
 			},
 			w.readTag,
-			func(ctx context.Context) error { return w.pauser.inspect(ctx, now) })
+			func(ctx context.Context) error {
+				if idle[w.side] {
+					return w.pauser.nudge(ctx, now)
+				}
+				return w.pauser.inspect(ctx, now)
+			})
 	})
 	for side, w := range m.watchers {
 		w.pastErr = errs[side]

@@ -21,6 +21,9 @@ const (
 	maxUnsent      = 1_000
 )
 
+// webhookClient follows no redirect, because the answer of a proxy's sign-in page would be taken for the receiver's.
+var webhookClient = &http.Client{CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
+
 // notifier reports to the log and the webhook when an alert fires or is resolved. It never blocks the monitor.
 type notifier struct {
 	log    *slog.Logger
@@ -28,8 +31,10 @@ type notifier struct {
 	wake   service.Wake
 	firing []Alert
 
-	mu     sync.Mutex
-	unsent []Alert
+	mu      sync.Mutex
+	unsent  []*Alert
+	told    map[string]bool // the IDs of the alerts that the receiver knows to be firing
+	posting string          // the ID of the latest post
 }
 
 // announce takes the alerts that are firing now, and reports what changed since the last call.
@@ -53,33 +58,67 @@ func missingFrom(known, alerts []Alert) []Alert {
 	})
 }
 
+// enqueue keeps at most the last beginning and the last end of each alert, so one that flaps takes no more room.
+// SECURITY: a stolen admin key can cause any number of alerts. Only those that ended unheard ever make way for others.
 func (n *notifier) enqueue(alert Alert) {
+	if n.url == "" {
+		return
+	}
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	limit := maxUnsent
-	if alert.Name == ChangeScheduled {
-		limit /= 10 // SECURITY: a stolen admin key can cause any number of these, which must not crowd out the others.
+	n.unsent = slices.DeleteFunc(n.unsent, func(old *Alert) bool { return old.ID == alert.ID && old.Resolved == alert.Resolved })
+	if n.unsent = append(n.unsent, &alert); len(n.unsent) > maxUnsent {
+		last := map[string]*Alert{}
+		for _, a := range n.unsent {
+			last[a.ID] = a
+		}
+		if i := slices.IndexFunc(n.unsent, func(a *Alert) bool {
+			return last[a.ID].Resolved && a.Name != Incident && !n.told[a.ID] && a.ID != n.posting
+		}); i >= 0 {
+			id := n.unsent[i].ID
+			n.unsent = slices.DeleteFunc(n.unsent, func(a *Alert) bool { return a.ID == id })
+		}
 	}
-	if n.url != "" && (len(n.unsent) < limit || alert.Name == Incident) {
-		n.unsent = append(n.unsent, alert)
-		n.wake.Poke()
-	}
+	n.wake.Poke()
 }
 
-// flush posts the queued alerts in order. An alert leaves the queue only when the receiver has accepted it.
+// flush posts the queued alerts in order. An alert leaves the queue only when the receiver has accepted it. After a
+// failure it goes to the back, so that one which the receiver never takes holds up no other.
 func (n *notifier) flush(ctx context.Context) error {
-	n.mu.Lock()
-	batch := slices.Clone(n.unsent)
-	n.mu.Unlock()
-	for _, alert := range batch {
-		if err := n.post(ctx, alert); err != nil {
+	for alert := n.next(); alert != nil; alert = n.next() {
+		err := n.post(ctx, *alert)
+		if n.posted(alert, err == nil); err != nil {
 			return fmt.Errorf("call the webhook: %w", err)
 		}
-		n.mu.Lock()
-		n.unsent = n.unsent[1:]
-		n.mu.Unlock()
 	}
 	return nil
+}
+
+func (n *notifier) next() *Alert {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if len(n.unsent) == 0 {
+		return nil
+	}
+	if n.told == nil {
+		n.told = map[string]bool{}
+	}
+	n.posting = n.unsent[0].ID
+	return n.unsent[0]
+}
+
+func (n *notifier) posted(alert *Alert, accepted bool) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if !accepted {
+		same := slices.DeleteFunc(slices.Clone(n.unsent), func(a *Alert) bool { return a.ID != alert.ID })
+		n.unsent = append(slices.DeleteFunc(n.unsent, func(a *Alert) bool { return a.ID == alert.ID }), same...)
+		return
+	}
+	n.unsent = slices.DeleteFunc(n.unsent, func(a *Alert) bool { return a == alert })
+	if n.told[alert.ID] = true; alert.Resolved {
+		delete(n.told, alert.ID)
+	}
 }
 
 func (n *notifier) post(ctx context.Context, alert Alert) error {
@@ -94,7 +133,7 @@ func (n *notifier) post(ctx context.Context, alert Alert) error {
 		return err
 	}
 	request.Header.Set("Content-Type", "application/json")
-	response, err := http.DefaultClient.Do(request)
+	response, err := webhookClient.Do(request)
 	if withURL, ok := errors.AsType[*url.Error](err); ok {
 		return withURL.Err // A webhook's URL is usually its secret.
 	}

@@ -34,6 +34,9 @@ const (
 	// maxBackoff bounds how often the gas limit and the wait are doubled after pauses that failed on the ledger.
 	maxBackoff = 6
 
+	// quietFor is how long a head may stand, beyond two block times, before the ledger is taken for idle.
+	quietFor = 3 * time.Second
+
 	inspectEvery   = 30 * time.Second
 	pausesToAfford = 20
 )
@@ -50,6 +53,7 @@ type pauser struct {
 	submitter *txmgr.Submitter
 	opening   *big.Int // the first bid's tip
 	bidding
+	nudgedAt time.Time
 
 	// These fields hold the results of the last inspect.
 	balance     *big.Int
@@ -112,7 +116,7 @@ func (p *pauser) bid(ctx context.Context, head ethrpc.Header, now time.Time, bum
 	if err != nil {
 		return err
 	}
-	if p.sent && nonce > p.nonce {
+	if p.sent && nonce > p.nonce && nonce != p.follower.bookmark.Nudged {
 		// The pause was included and did not hold, though its simulation passed. Running out of gas is the likely
 		// cause. Each retry has twice the gas at a quarter of the tip, so all retries together tip no more than the opening bid.
 		p.bidding = bidding{bidAt: now, nextAt: p.nextAt, failures: p.failures + 1}
@@ -149,10 +153,17 @@ func (p *pauser) bid(ctx context.Context, head ethrpc.Header, now time.Time, bum
 				return fmt.Errorf("%s has %s wei, which does not cover the base fee; send it more", p.key.Address(), p.balance)
 			}
 		}
-		offered, err := p.submitter.Submit(ctx, head, types.DynamicFeeTx{
+		pause := types.DynamicFeeTx{
 			Nonce: nonce, GasTipCap: tip, GasFeeCap: feeCap, Gas: gas, To: &p.follower.End.Bridge,
 			Data: bridge.Endpoint.PackPauseUnlessResumed(p.follower.state.ResumedAt),
-		})
+		}
+		offered, err := p.submitter.Submit(ctx, head, pause)
+		// SECURITY: a nudge may have used this nonce in a block that the node has yet to show.
+		if pause.Nonce++; p.follower.bookmark.Nudged == pause.Nonce {
+			if second, secondErr := p.submitter.Submit(ctx, head, pause); err != nil && secondErr == nil {
+				offered, err = second, nil
+			}
+		}
 		switch {
 		case err == nil || ethrpc.IsUnderpriced(err): // An earlier pause is in the mempool, or the next fee bump will succeed.
 			p.tip = offered.GasTipCap()
@@ -163,6 +174,25 @@ func (p *pauser) bid(ctx context.Context, head ethrpc.Header, now time.Time, bum
 		// Nodes describe their fee limits in too many ways to parse them all, and a low fee is better than no pause.
 		tip = new(big.Int).Div(offered.GasTipCap(), big.NewInt(bumpFactor))
 	}
+}
+
+// nudge sends the key's own account nothing, so that a ledger which makes no empty blocks makes one.
+func (p *pauser) nudge(ctx context.Context, now time.Time) error {
+	if now.Sub(p.nudgedAt) < quietFor {
+		return nil
+	}
+	p.nudgedAt = now
+	head, self := p.follower.head, p.key.Address()
+	nonce, err := p.follower.RPC.Nonce(ctx, self, head.Hash)
+	if err != nil {
+		return err
+	}
+	p.follower.bookmark.Nudged = nonce + 1
+	// A node that lags makes this needless and gets it refused, and the blind alert covers a ledger that stays still.
+	_, _ = p.submitter.Submit(ctx, head, types.DynamicFeeTx{
+		Nonce: nonce, GasTipCap: gwei(1), GasFeeCap: new(big.Int).Add(gwei(1), new(big.Int).Lsh(head.BaseFee, 1)), Gas: p.gas, To: &self,
+	})
+	return nil
 }
 
 // estimate updates the gas limit. After an error the previous limit is kept.

@@ -197,6 +197,31 @@ func TestScaleStartOnAYearOldBridge(t *testing.T) {
 	w.wantRunning()
 }
 
+// Lane 2 has been idle for six months. A delivery of one burn out of two makes the monitor search for that entry.
+func TestScaleBurnInAnIdleLaneHoldsUpNoStep(t *testing.T) {
+	t.Parallel()
+	w := startOld(t)
+	w.call(brindle, w.ends[brindle].Bridge, w.ends[brindle].Token, bindings.NewBackedToken().PackMint(user, wide(2_000_000*unit)))
+	w.gift(2_000_000 * unit)
+	w.idle, w.config.Lookback.Duration = true, time.Minute
+	w.run(40 * 12 * time.Second)
+	for _, node := range w.nodes {
+		node.KeepsStates = 33 // So the state before that mint is gone.
+	}
+	d := w.atADistance(50 * time.Millisecond)
+	d.runCalmly(30 * time.Second)
+	for range 2 {
+		w.call(brindle, user, w.ends[brindle].Bridge, minter.PackBurn(bindings.IMinterBurn{Recipient: user, Amount: wide(26_000 * unit), ChainId: common.Big1}))
+	}
+	d.runCalmly(15 * time.Second)
+	d.worst = bridgetest.Meter{}
+	w.deliver(ashgrove, [3][]protocol.Entry{2: w.undelivered(ashgrove, confirmations[brindle])[2][:1]})
+	d.runCalmly(8 * time.Minute) // until the review has been through it too
+	if count := w.status(ashgrove).Cursors[2].Count; count != evmtest.OldCounts[2]+1 || d.worst.Requests > 100 || d.worst.Elapsed > time.Second {
+		t.Errorf("the cursor is at %d, and the worst step cost %+v", count, d.worst)
+	}
+}
+
 func TestScaleMonitorKeepsUpFarFromItsNodes(t *testing.T) {
 	for phase := range 12 {
 		t.Run(fmt.Sprint(phase), func(t *testing.T) {

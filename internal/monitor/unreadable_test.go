@@ -48,6 +48,12 @@ func TestThiefIsPausedAfterABlockWhoseLogsCannotBeRead(t *testing.T) {
 			w.run(3 * time.Minute)
 			w.forge(brindle, 3, w.loot(brindle, 1_000*unit))
 		},
+		"in the manner of a flood, 40 entries a block": func(w *world) {
+			w.forge(brindle, 1, w.loot(brindle, 1_000*unit))
+			for range 5 {
+				w.forge(brindle, 40, w.loot(brindle, 1_000*unit))
+			}
+		},
 		"in another lane":     func(w *world) { w.forge(brindle, 1, w.loot(brindle, 250_000*unit)) },
 		"on the other ledger": func(w *world) { w.forge(ashgrove, 40, w.loot(ashgrove, 1_000*unit)) },
 	}

@@ -54,8 +54,9 @@ type world struct {
 	nodes     [2]*evmtest.Node // the monitor's
 	successor *world           // another deployment on the same ledgers, which runs along with this one
 	halted    [2]bool
-	idle      bool   // nobody delivers
-	tagLag    uint64 // if not zero, each ledger's finalized block follows so many seconds behind its head
+	sleepy    [2]bool // the ledger makes a block only for a transaction from the monitor
+	idle      bool    // nobody delivers
+	tagLag    uint64  // if not zero, each ledger's finalized block follows so many seconds behind its head
 
 	config     monitor.Config
 	monitor    *monitor.Monitor // nil while it is down
@@ -210,7 +211,7 @@ func (w *world) run(duration time.Duration) {
 			}
 		}
 		for _, side := range protocol.Sides {
-			if w.now.Unix()%int64(evmtest.BlockSeconds[side]) != 0 || w.halted[side] {
+			if w.now.Unix()%int64(evmtest.BlockSeconds[side]) != 0 || w.halted[side] || (w.sleepy[side] && w.ledgers[side].Mempool == nil) {
 				continue
 			}
 			// Ashgrove's blocks deliver from Brindle, and the next of Brindle's from Ashgrove.

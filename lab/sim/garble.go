@@ -22,6 +22,7 @@ func (g garbler) strikes() bool {
 		return false
 	}
 	g.w.reached("reply garbled")
+	g.garbledReplies++
 	return true
 }
 

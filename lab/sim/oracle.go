@@ -294,6 +294,7 @@ func (o *oracle) included(l *ledger, b *block, r receipt) {
 			l.Side, b.Number, r.tx.hash[:4], r.tx.from[:2], r.tx.nonce, bridge.Explain(r.Err), b.books.tip(), b.books.consumed)
 	}
 	switch {
+	case r.tx.from == monitorKey.Address() && r.tx.to == r.tx.from: // It asked for a block.
 	case r.tx.from == monitorKey.Address():
 		if !o.wronged && !o.excused {
 			o.w.fail(falseAlarm, "the monitor paused %s without a finding", l.Side)

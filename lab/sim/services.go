@@ -358,7 +358,16 @@ type monitorHost struct {
 	monitor *monitor.Monitor
 	saved   []byte
 	loop    thread
+	// garbledBefore is how many replies its nodes had garbled when the present process started.
+	garbledBefore int
 }
+
+func (m *monitorHost) garbledReplies() int {
+	return m.nodes[protocol.Ashgrove].garbledReplies + m.nodes[protocol.Brindle].garbledReplies
+}
+
+// misled reports that the present process has been given nonsense. Nothing that such a process knows is saved.
+func (m *monitorHost) misled() bool { return m.garbledReplies() > m.garbledBefore }
 
 func (m *monitorHost) crash() {
 	m.killThreads()
@@ -370,6 +379,7 @@ func (m *monitorHost) step() {
 		return
 	}
 	if m.monitor == nil {
+		m.garbledBefore = m.garbledReplies()
 		var memory monitor.Memory
 		if m.saved != nil {
 			must.Do(json.Unmarshal(m.saved, &memory))

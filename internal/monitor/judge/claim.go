@@ -40,9 +40,8 @@ type Source struct {
 	Head  Block
 	Tip   [protocol.Lanes]Tally
 	Final [protocol.Lanes]Tally
-	// NextSlot is zero, unless the operator counts on there being no newer block for so long after Head, or on no
-	// newer block becoming final for so long.
-	NextSlot time.Duration
+	// MinFinality is zero, unless the operator counts on no block after Head becoming final for so long.
+	MinFinality time.Duration
 	// Tagged means that Final goes by a tag. The signers' nodes may report a tag up to TagGrace before this one does.
 	Tagged   bool
 	TagGrace time.Duration
@@ -72,10 +71,14 @@ func (t Timing) Anchor(lane int, queuedAt uint64) uint64 {
 // The block given is the Anchor, or an ancestor of it, so every such branch was built on it.
 //
 // For example, with confirmations of 8, 16 and 32, a lane 1 entry in block 100 is final at height 115. A reorg of seven blocks
-// from there keeps block 108. So the entry was not final until seven block times after block 108.
+// from there keeps block 108. So the entry was not final until seven block times after block 108. One of the gaps is
+// allowed to be as short as a second, since a branch's first block may come out of step.
 func (t Timing) EarliestFinal(lane int, queuedAt uint64, anchor Block) time.Time {
 	missing := t.Confirmations.FinalAt(lane, queuedAt) - anchor.Number
-	return anchor.Time.Add(time.Duration(missing) * t.MinBlockTime)
+	if missing == 0 {
+		return anchor.Time
+	}
+	return anchor.Time.Add(time.Duration(missing-1)*t.MinBlockTime + min(t.MinBlockTime, time.Second))
 }
 
 // Location is what the source's state says about the block that queued an entry.
@@ -121,7 +124,7 @@ func (c *Claim) judge(source Source, lookup EntryLookup, skew time.Duration) (ve
 		return c.matchFinal(lookup)
 	// SECURITY: entries that are not final count as evidence only in a block stamped after the claim. Such a block includes
 	// all that was final at the time, whatever reorg came between. A lagging node or a halted ledger shows no such block.
-	case !c.Predates(source.Head.Time.Add(source.NextSlot), skew):
+	case !c.Predates(source.Head.Time.Add(source.MinFinality), skew):
 		return undecided, nil
 	case c.End.Count > tip.Count:
 		return missing, nil
@@ -193,10 +196,8 @@ func (c *Claim) Premature(inbox protocol.Side, notFinalAt Block) Finding {
 func (c *Claim) findingFor(inbox protocol.Side, why verdict, source Source) Finding {
 	tip, final := source.Tip[c.Lane].Count, source.Final[c.Lane].Count
 	later := fmt.Sprintf("by %s, but at its later %s, %s", clock(c.MadeBy), source.Head, inbox.Other())
-	if !c.Predates(source.Head.Time, 0) && source.Tagged {
+	if !c.Predates(source.Head.Time, 0) {
 		later = fmt.Sprintf("by %s, before any block could be final that follows %s, at which %s", clock(c.MadeBy), source.Head, inbox.Other())
-	} else if !c.Predates(source.Head.Time, 0) {
-		later = fmt.Sprintf("by %s, before the slot that follows %s, at which %s", clock(c.MadeBy), source.Head, inbox.Other())
 	}
 	kind, reason := Forgery, fmt.Sprintf("and that is not what %s made final (up to entry %d, at %s)", inbox.Other(), final, source.Head)
 	switch why {

@@ -11,7 +11,8 @@ import (
 // lag, so it compares the ends only once the other ledger has a block that was stamped after the first end moved.
 type Handover struct {
 	openBy, retiredBy [2]time.Time
-	reported          bool
+	// Reported outlasts a restart, so that a handover which the admin has answered is not reported again.
+	Reported bool
 }
 
 // Check reports an end that was retired while the other was open or had transfers under way, which a quorum of honest
@@ -28,10 +29,10 @@ func (h *Handover) Check(states [2]State, now time.Time) (finding Finding, found
 		own, other := states[side], states[side.Other()]
 		date(&h.openBy[side], !own.Waiting)
 		date(&h.retiredBy[side], own.Retired)
-		if h.reported || !own.Retired || !other.Block.Time.After(h.retiredBy[side]) || (other.Closed && consumedAll(own, other) && consumedAll(other, own)) {
+		if h.Reported || !own.Retired || !other.Block.Time.After(h.retiredBy[side]) || (other.Closed && consumedAll(own, other) && consumedAll(other, own)) {
 			continue
 		}
-		h.reported = true
+		h.Reported = true
 		return Finding{Kind: BadHandover, Side: side, Block: own.Block, Summary: fmt.Sprintf(
 			"The %s was handed over by %s, but at its later %s the %s was still open or had transfers under way.",
 			side.Contract(), clock(h.retiredBy[side]), other.Block, side.Other().Contract())}, true

@@ -133,7 +133,7 @@ func loseFirstPause(l *ledger, everyCopy bool) *lossyNode {
 		if json.Unmarshal(body, &call) == nil && call.Method == "eth_sendRawTransaction" {
 			var raw hexutil.Bytes
 			tx := new(types.Transaction)
-			if json.Unmarshal(call.Params[0], &raw) == nil && tx.UnmarshalBinary(raw) == nil && bytes.Equal(tx.Data(), vault.PackPause()) {
+			if json.Unmarshal(call.Params[0], &raw) == nil && tx.UnmarshalBinary(raw) == nil && bytes.Equal(tx.Data(), vault.PackPauseUnlessResumed(0)) {
 				n.servePause(w, l, call, tx, body)
 				return
 			}

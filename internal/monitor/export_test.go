@@ -1,0 +1,17 @@
+package monitor
+
+import (
+	"path/filepath"
+
+	"trestle.example/trestle/protocol"
+)
+
+// Save writes a memory as Run does, and returns its file.
+func Save(dir string, deployment protocol.Deployment, memory Memory) (string, error) {
+	return filepath.Join(dir, memoryFile), dataDir{dir, deployment}.save(memory)
+}
+
+// Load reads a memory as Run does.
+func Load(dir string, deployment protocol.Deployment) (Memory, error) {
+	return dataDir{dir, deployment}.load()
+}

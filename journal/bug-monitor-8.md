@@ -1,0 +1,18 @@
+Status: fixed
+Test: go test ./internal/monitor -count 1 -run '^(TestGarbledHeaderOfAResumeHidesNoLaterTheft)$'
+
+# One garbled header could keep a ledger from being paused
+
+**How it showed.** A node gave the block of Brindle's resume a timestamp in the future. A later forgery on Ashgrove then left the
+Minter running, also after a restart.
+
+**Cause.** The resume was saved as it came, and counted as the answer to every earlier time.
+
+**Fix.** A resume that is dated after the head is an error, and is read again. So is any header with another number than was asked
+for.
+
+**Test.** The case of the timestamp fails without its check.
+
+**Cost.** None.
+
+**Tried against it.** A wrong number, and thefts on either ledger.
