@@ -1,6 +1,6 @@
 // Checks Trestle's promises from outside. See README.md in this folder.
-//   node lab/outside/check.mjs              plays every story, side by side, and judges each
-//   node lab/outside/check.mjs STORY        plays one
+//   node lab/outside/check.mjs              plays every story, and judges each
+//   node lab/outside/check.mjs STORY…       plays those, side by side
 //   node lab/outside/check.mjs RECORD.json  judges an earlier run again
 import { fork } from 'node:child_process'
 import { once } from 'node:events'
@@ -38,8 +38,7 @@ async function judgeFile(file) {
 }
 
 /** Each story has a process of its own, so that one's work does not make another's clock readings late. */
-async function playAll() {
-  const stories = Object.keys(STORIES)
+async function playTogether(stories) {
   const children = stories.map((story) => fork(fileURLToPath(import.meta.url), [story]))
   for (const child of children) process.on('exit', () => child.kill())
   const codes = await Promise.all(children.map(async (child) => (await once(child, 'exit'))[0]))
@@ -47,7 +46,13 @@ async function playAll() {
   return codes.every((code) => code === 0)
 }
 
+/** Peak has the machine to itself. */
+async function playAll() {
+  const light = await playTogether(Object.keys(STORIES).filter((story) => story !== 'peak'))
+  return (await playTogether(['peak'])) && light
+}
+
 for (const signal of ['SIGINT', 'SIGTERM']) process.on(signal, () => process.exit(130)) // Exiting stops the network.
-const [, , what] = process.argv
-const passed = what ? await judgeFile(what in STORIES ? await playAndSave(what) : what) : await playAll()
+const [, , what, ...more] = process.argv
+const passed = !what ? await playAll() : more.length ? await playTogether([what, ...more]) : await judgeFile(what in STORIES ? await playAndSave(what) : what)
 process.exit(passed ? 0 : 1)

@@ -53,12 +53,8 @@ function untruthOf(h, status, tx, stage, span) {
   return status.transfers.map((transfer) => untruthOfTransfer(h, transfer, span)).find(Boolean)
 }
 
-/** Whether the ledger was bound to have a transaction: only a reorg, or the loss of all three pools, excuses it. */
-function wasHeld(h, tx, { asked, at }) {
-  const blackout = h.faults.find(({ ledger, targets, undone }) => ledger === tx.ledger && targets.length === 3 && undone < at)
-  const since = blackout && !h.blocksWith(tx.hash).some(({ seen }) => seen < blackout.down) ? blackout.down : 0
-  return !h.dropped.has(tx.hash) && tx.answers.some((answer) => !answer.error && answer.at > since && answer.at < asked)
-}
+/** Whether the ledger was bound to have a transaction: only a reorg that drops it excuses that. */
+const wasHeld = (h, tx, { asked }) => !h.dropped.has(tx.hash) && tx.answers.some(({ error, at }) => !error && at < asked)
 
 export const amountOf = ({ amount }) => Math.round(amount * UNIT)
 

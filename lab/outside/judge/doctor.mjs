@@ -5,14 +5,17 @@ import { zeroAddress, zeroHash } from 'viem'
 import { pack, UNIT } from '../play/wire.mjs'
 import * as answers from './answers.mjs'
 import * as changes from './changes.mjs'
+import * as errands from './errands.mjs'
 import { History, KINDS } from './history.mjs'
 import { judge } from './judge.mjs'
 import * as ledgers from './ledgers.mjs'
 import * as merchant from './merchant.mjs'
 import * as money from './money.mjs'
 import * as obstacles from './obstacles.mjs'
+import * as sieges from './sieges.mjs'
 import * as signers from './signers.mjs'
 import * as theft from './theft.mjs'
+import * as views from './views.mjs'
 
 const last = (record, ledger) => record.blocks[record.end[ledger].hash]
 const isMint = ({ name, from }) => name === 'Transfer' && from === zeroAddress
@@ -205,6 +208,64 @@ function dropFirstLaneCheckpoint(record) {
   record.pages.find((page) => page.laneCounts[0].length > 1 && isWaiting(page)).laneCounts[0].shift()
 }
 
+const errand = (record, what) => record.errands.find((each) => each.what.includes(what))
+const lastRun = (record, what) => errand(record, what).runs.at(-1)
+const lookup = (record) => {
+  const h = new History(record)
+  const isOld = ({ tx, asked }) => h.blocksWith(tx).length === 1 && h.blocksWith(tx)[0].survived && h.blocksWith(tx)[0].seen < asked - 15_000
+  return record.lookups.find((each) => each.found?.length > 1 && !each.asOf && isOld(each))
+}
+const viewed = (answers) => answers.findLast(({ through, json }) => through && json)
+
+/** Applies `change` to each event on the surviving chains that has `wanted`'s fields, with the events of its block. */
+function alterEvent(record, wanted, change) {
+  const { block, ...found } = new History(record)
+    .events(wanted.name)
+    .find((event) => event.block.survived && Object.entries(wanted).every(([key, value]) => event[key] === value))
+  const { events } = record.blocks[block.hash]
+  change(
+    events,
+    events.findIndex((event) => JSON.stringify(event) === JSON.stringify(found)),
+  )
+}
+
+const repeatEvent = (events, i) => events.push(events[i])
+const dropEvent = (events, i) => events.splice(i, 1)
+
+/** Has a `reorg` come once more under another ID, long after its replacements, which are then void for good. */
+function repeatReorgLate({ posts }) {
+  const reorg = posts.flatMap(({ events }) => events).find(({ type }) => type === 'reorg')
+  posts.push({ ...posts[0], taken: true, events: [{ ...reorg, id: 'another' }] })
+}
+
+/** Makes the deliveries of one stretch of time late, by dating the blocks of that stretch earlier. */
+const delayDuring = (span) => (record) => {
+  const { began, ended } = span(record)
+  for (const block of blocks(record, ({ stamp }) => stamp >= began + 30_000 && stamp < ended + 30_000)) block.stamp -= 30_000
+}
+
+function stallAfterPause(record) {
+  const siege = record.sieges.find(({ bars }) => bars)
+  for (const head of record.heads) if (head.ledger === 'ashgrove' && head.at > siege.ended) head.at += 30_000
+}
+
+function loseWhatWasWaiting(record) {
+  const { ledger, began } = loss(record, 3)
+  record.txs.push({ ledger, hash: zeroHash, amounts: [], answers: [{ asked: began - 20, at: began - 10 }] })
+}
+
+function denyWhatWasWaiting(record) {
+  loseWhatWasWaiting(record)
+  const { ready } = loss(record, 3)
+  record.statuses.push({ by: 'trestle status', tx: zeroHash, asked: ready, at: ready + 1, unknown: true })
+}
+
+function goBackBelowShorterBranch(record) {
+  const { added, ledger, at } = record.reorgs.findLast((reorg) => reorg.added.length < reorg.orphaned.length)
+  const { hash, number } = record.blocks[record.blocks[record.blocks[added[0]].parent].parent]
+  record.heads.push({ node: `monitor/${ledger}`, ledger, hash, number, asked: at, at: at + 1 })
+}
+
 const OUTAGES = [
   ['a second mint', money.endedOnce, (r) => last(r, 'brindle').events.push(mints(r).find(isMint))],
   ['a mint to somebody else', money.endedOnce, (r) => (mints(r).find(isMint).to = r.unblocked)],
@@ -294,6 +355,14 @@ const OUTAGES = [
         1,
       ),
   ],
+  [
+    'a receiver that is never told of a reorg',
+    merchant.receiverEndsRight,
+    (r) => r.posts.forEach((post) => (post.events = post.events.filter(({ type }) => type !== 'reorg'))),
+  ],
+  ['a reorg that comes again, late', merchant.receiverEndsRight, repeatReorgLate],
+  ["a delivery's hash that is not found", views.deliveriesAreFound, (r) => Object.assign(lookup(r), { found: undefined, unknown: true })],
+  ["a stranger's transfer for a delivery's hash", views.deliveriesAreFound, (r) => (lookup(r).found[0].amount = '1')],
   ['"reorged" beside a transfer that never was', merchant.listsAreWhole, listAsReorgedToo],
   ['an empty list for lag', merchant.listsAreWhole, (r) => r.searches.push({ ...r.searches.findLast(({ found }) => found[0]?.stage === 'minted'), found: [] })],
 ]
@@ -408,6 +477,57 @@ const LIES = {
     ['an audit that names a refund that paid nothing', theft.auditNamesIt, accuseUnpaidRefund],
     ['a signer that goes on', theft.signersHaltAndReturn, (r) => (r.pages.filter(({ state }) => state === 'halted')[20].totals = [1])],
     ['a shortfall that is a millionth out', theft.auditNamesIt, (r) => r.incident.paidIn++],
+  ],
+  partitions: [
+    ['a balance from before the partition', views.viewsAreCurrent, (r) => (viewed(r.balances).asked = viewed(r.balances).at += 60_000)],
+    ['a verdict on an old block', views.viewsAreCurrent, (r) => (viewed(r.audits).json.brindle.hash = blocks(r, (b) => b.ledger === 'brindle')[50].hash)],
+    ['commands that can never tell', views.viewsAreCurrent, (r) => (r.balances = [])],
+    [
+      '"no such transfer" through a stale node',
+      answers.statusesAreTrue,
+      (r) =>
+        Object.assign(
+          r.statuses.find(({ through, transfers }) => through && transfers?.[0].stage === 'minted'),
+          { transfers: undefined, unknown: true },
+        ),
+    ],
+    ['advice that pays twice', errands.paidAsMeant, (r) => alterEvent(r, { name: 'Queued', recipient: errand(r, 'advice').recipient }, repeatEvent)],
+    ['one of two equal burns that is never paid', errands.paidAsMeant, (r) => alterEvent(r, { name: 'Transfer', to: errand(r, 'equal').recipient }, dropEvent)],
+    [
+      "the end of the equal burn for this one's",
+      errands.endsAreTheOrders,
+      (r) => (errand(r, 'equal').runs.find(({ code }) => code === 0).json = lastRun(r, 'equal').json),
+    ],
+    ['an end that is final too soon', errands.endsAreTheOrders, (r) => (lastRun(r, 'equal').at -= 10_000)],
+    ['"nothing was sent" after sending', errands.endsAreTheOrders, (r) => Object.assign(lastRun(r, 'advice'), { code: 2, stderr: 'sent in transaction' })],
+    ['a waiting transaction that is lost in a restart', ledgers.noTransactionLost, loseWhatWasWaiting],
+    ['a waiting transaction that is denied after a restart', answers.statusesAreTrue, denyWhatWasWaiting],
+    ['a reorg that comes again, late', merchant.receiverEndsRight, repeatReorgLate],
+  ],
+  rivals: [
+    ['deliveries 30 s later while a node lies', sieges.siegesFail, delayDuring((r) => r.sieges[1])],
+    ['deliveries 30 s later behind a slow rival', sieges.siegesFail, delayDuring((r) => r.sieges[4])],
+    ['releases that do not resume after the pause', sieges.siegesFail, stallAfterPause],
+    ['a node that never lied', sieges.siegesFail, (r) => (r.liar.told = {})],
+  ],
+  flood: [
+    ['one deposit of the flood that is never minted', errands.paidAsMeant, (r) => alterEvent(r, { name: 'Transfer', to: r.errands[0].recipient }, dropEvent)],
+    ['a replica that stops at the block', sieges.noBlockIsTooLarge, (r) => (r.statuses = r.statuses.filter(({ by }) => by !== 'api-2'))],
+    ['a head that goes back below a shorter branch', ledgers.noStaleAnswer, goBackBelowShorterBranch],
+  ],
+  relapse: [
+    ['an equal burn that is voided', errands.paidAsMeant, (r) => alterEvent(r, { name: 'Transfer', to: errand(r, 'equals').recipient }, dropEvent)],
+    ['"Sound" through cut-off nodes', sieges.incidentIsOver, (r) => (r.incident.steps['robbed, through cut-off nodes'].code = 0)],
+    ['an audit that takes the equal burn for the forgery', sieges.incidentIsOver, (r) => (r.incident.steps['with the equal burn under way'].code = 1)],
+    ['a surplus after the second repair', sieges.incidentIsOver, (r) => last(r, 'ashgrove').held++],
+  ],
+  peak: [
+    ['half a minute of deliveries 30 s later', sieges.peakIsCarried, delayDuring(({ peak }) => ({ began: peak.began + 20_000, ended: peak.began + 50_000 }))],
+    [
+      'half of peak',
+      sieges.peakIsCarried,
+      (r) => blocks(r, ({ number }) => number % 2).forEach((block) => (block.events = block.events.filter(({ name }) => name !== 'Queued'))),
+    ],
   ],
 }
 

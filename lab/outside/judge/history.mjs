@@ -62,15 +62,17 @@ export class History {
     this.#readTokens()
   }
 
-  /** A height cannot have been reached before its timestamp, and had been once any node showed it. */
+  /** A height cannot have been reached before its timestamp, and had been once any node showed it, unless a shorter branch then gave it up. */
   reached(ledger, number) {
     const blocks = this.atHeight(`${ledger} ${number}`)
-    return { notBefore: Math.min(...blocks.map(({ stamp }) => stamp)), seen: Math.min(...blocks.map(({ seen }) => seen)) }
+    const lasting = blocks.filter(({ cutOff }) => !cutOff)
+    return { notBefore: Math.min(...blocks.map(({ stamp }) => stamp)), seen: Math.min(...lasting.map(({ seen }) => seen)) }
   }
 
   /** When `block` had the confirmations that its ledger requires for `amount`. */
   finality = (block, amount) => this.reached(block.ledger, block.number + this.depth(block, amount) - 1)
   depth = (block, amount) => finalAt(block, laneOf(amount)) + 1 - block.number
+  isOfAnErrand = (amount) => this.errands.some((errand) => errand.amount === amount)
   isRefused = ({ recipient }) => Object.values(this.refused).flat().includes(recipient)
 
   /** The tokens' own word that an order's money left its sender, on the chain that survived. */
@@ -106,7 +108,8 @@ export class History {
     for (const { orphaned, added, asked, at } of this.reorgs) {
       for (const hash of [...orphaned, ...added]) saw(hash, at)
       for (const hash of added) Object.assign(this.blocks.get(hash), { notBefore: asked, byReorg: true })
-      for (const hash of orphaned) this.blocks.get(hash).orphanedBy = at
+      const height = Math.max(...added.map((hash) => this.blocks.get(hash).number))
+      for (const block of orphaned.map((hash) => this.blocks.get(hash))) Object.assign(block, { orphanedBy: at, cutOff: block.number > height })
     }
   }
 
@@ -132,7 +135,9 @@ export class History {
       block.number <= pausedAt(block.ledger) && !this.taking({ amount }) && this.taken(amount).some((taking) => this.wasFinalOrphan(taking.block, amount))
     const isLoot = (move) => this.incident && (isStolen(move) || isWindfall(move))
     this.loot = paid.filter(isLoot)
-    this.credits = paid.filter((move) => !isLoot(move))
+    // What an errand's recipient gets is judged by its sum, in errands.mjs.
+    const isErrand = ({ to, block }) => this.errands.some(({ ledger, recipient }) => recipient === to && ledger !== block.ledger)
+    this.credits = paid.filter((move) => !isLoot(move) && !isErrand(move))
     this.credited = index(this.credits, ({ amount }) => amount)
   }
 }

@@ -1,13 +1,16 @@
 // The promises, each with the check that holds a record against it.
 import * as answers from './answers.mjs'
 import * as changes from './changes.mjs'
+import * as errands from './errands.mjs'
 import { History } from './history.mjs'
 import * as ledgers from './ledgers.mjs'
 import * as merchant from './merchant.mjs'
 import * as money from './money.mjs'
 import * as obstacles from './obstacles.mjs'
+import * as sieges from './sieges.mjs'
 import * as signers from './signers.mjs'
 import * as theft from './theft.mjs'
+import * as views from './views.mjs'
 
 const PROMISES = new Map([
   [money.runWasWhole, 'the run did what it set out to'],
@@ -39,7 +42,16 @@ const PROMISES = new Map([
   [answers.commandsAreTrue, '`trestle deposit` tells the truth when killed and run again'],
   [merchant.streamMissesNothing, 'a stream that is resumed on either replica misses nothing, and voids what a reorg undid'],
   [merchant.webhooksMissNothing, 'webhooks are signed, true, and repeated until they are taken'],
+  [merchant.receiverEndsRight, 'a receiver that follows the manual, fed by both replicas, ends with every true event and no false one'],
   [merchant.listsAreWhole, 'lists are whole and in order, and an empty one is never lag'],
+  [views.deliveriesAreFound, "a delivery's hash gives what it delivered, and nothing else"],
+  [views.viewsAreCurrent, 'a balance or a verdict is of the present, whatever nodes are listed'],
+  [errands.paidAsMeant, 'equal payments are each made once, and advice to retry pays nothing more'],
+  [errands.endsAreTheOrders, "an end is reported only if it is this order's, and final"],
+  [sieges.siegesFail, 'P5 holds against a bad node, a rival and a stranger, and after a paused dollar under a fee cap'],
+  [sieges.noBlockIsTooLarge, 'no block is too large to get past'],
+  [sieges.incidentIsOver, 'the audit is true of a theft through any node, and an interrupted repair leaves nothing behind'],
+  [sieges.peakIsCarried, 'P5 holds at peak, with real block times and default settings'],
   [theft.cheatsGetNowhere, 'a coordinator with two keys can alter, reorder, repeat or omit nothing'],
   [obstacles.capsHold, 'P4: a daily cap holds, skips and debts spend it, and its last tenth is for lane 0'],
   [obstacles.remittancesPass, 'a capped lane does not hold up lane 0'],
@@ -82,6 +94,7 @@ const UNROBBED = [
   signers.servedUntilSettled,
   answers.statusesAreTrue,
   answers.apiOwnsUp,
+  views.deliveriesAreFound,
 ]
 const INCIDENT = [...ALWAYS, theft.monitorPauses, theft.pauseStopsEverything, theft.auditNamesIt, theft.runbookRestores]
 
@@ -104,6 +117,11 @@ export const STORIES = {
   changes: [...UNROBBED, ...Object.values(changes)],
   theft: [...INCIDENT, theft.nobodyIsMisled],
   upheaval: [...INCIDENT, theft.signersHaltAndReturn],
+  partitions: [...UNROBBED, ledgers.minorityDoesNothing, views.viewsAreCurrent, ...Object.values(errands), ...Object.values(merchant)],
+  rivals: [...UNROBBED, sieges.siegesFail],
+  flood: [...UNROBBED, errands.paidAsMeant, sieges.noBlockIsTooLarge],
+  relapse: [...ALWAYS, ...Object.values(errands), sieges.incidentIsOver],
+  peak: [...UNROBBED, ledgers.minorityDoesNothing, sieges.peakIsCarried],
 }
 
 /** Runs checks on a record, and gives for each what it covered and how the promise was broken, if it was. */

@@ -6,21 +6,26 @@ const RESUME_LIMIT_MS = 5000
 /** Nothing can be judged between a freeze's signal and the moment when it is seen to hold, so that time must be short. */
 const UNJUDGED_LIMIT_MS = 1000
 
-/** The highest block in any of `heads` by a moment. A reorg keeps the height, so it stays reached. */
+const RESTARTS = ['kill', 'wipe', 'restore', 'overwrite']
+
+const lastingHeads = (h) => h.heads.filter(({ hash }) => !h.blocks.get(hash)?.cutOff)
+
+/** The highest block in any of `heads` by a moment. It stays reached, unless a shorter branch gives it up. */
 export const heightBy = (heads, moment) => heads.reduce((most, { at, number }) => (at <= moment && number > most ? number : most), 0)
 
 /** The restarts of a process that had been made by a moment. */
-export const restartsBy = (h, name, moment) => h.faults.filter(({ verb, targets, undone }) => verb !== 'freeze' && targets.includes(name) && undone <= moment)
+export const restartsBy = (h, name, moment) =>
+  h.faults.filter(({ verb, targets, undone }) => RESTARTS.includes(verb) && targets.includes(name) && undone <= moment)
 
 /** For each fault, the height that each ledger was known to have by one of its moments. */
 export function heightsAt(h, moment) {
-  const heads = index(h.heads, ({ ledger }) => ledger)
+  const heads = index(lastingHeads(h), ({ ledger }) => ledger)
   return new Map(h.faults.map((fault) => [fault, byLedger((ledger) => heightBy(heads(ledger), fault[moment]))]))
 }
 
 /** The least heights that a node may answer from: what it has shown, and what anyone had when it started. */
 function floors(h) {
-  const [ofNode, atStart] = [index(h.heads, ({ node }) => node), heightsAt(h, 'undone')]
+  const [ofNode, atStart] = [index(lastingHeads(h), ({ node }) => node), heightsAt(h, 'undone')]
   return {
     shown: (node, { asked }) => heightBy(ofNode(node), asked - 1),
     atStart: (node, ledger, { asked, at }) =>

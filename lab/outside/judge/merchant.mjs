@@ -20,7 +20,7 @@ function endFinal(h, order) {
 
 /** Holds events against the orders that they are to cover: none is missing, none is of another, and no `final` is early. */
 function checkEvents(h, events, orders, broke) {
-  const about = events.filter(({ type }) => ['sent', 'delivered', 'final'].includes(type))
+  const about = events.filter(({ type }) => ['sent', 'delivered', 'final'].includes(type)).filter((event) => !h.isOfAnErrand(amountOf(event)))
   const [heard, finals] = [new Set(about.map(named)), new Set(about.filter(({ type }) => type === 'final').map(amountOf))]
   for (const order of orders.filter(h.taking)) {
     const deliveries = [...deliveriesOf(h, order.amount), ...debtPayments(h, order)]
@@ -60,16 +60,38 @@ function blocksOf(h, event) {
   return causes.map(({ block }) => block).filter(({ ledger, number }) => ledger === event.ledger && number === event.block)
 }
 
-export function streamMissesNothing(h, broke) {
+/** Takes events in order, voids what each `reorg` says to, and requires that every true one is left and no false one. */
+function checkStanding(h, events, orders, broke) {
   let standing = []
-  for (const event of h.stream.filter(({ type }) => type)) {
+  for (const event of events) {
     if (event.type === 'reorg') standing = standing.filter(({ ledger, block }) => ledger !== event.ledger || block < event.block)
     else standing.push(event)
   }
-  checkEvents(h, standing, h.orders, broke)
+  checkEvents(h, standing, orders, broke)
   for (const event of standing.filter(({ type }) => type === 'sent' || type === 'delivered')) {
-    if (!blocksOf(h, event).some(({ survived }) => survived)) broke('a reorg undid it, and nothing said so', event)
+    if (!h.isOfAnErrand(amountOf(event)) && !blocksOf(h, event).some(({ survived }) => survived)) broke('a reorg undid it, and nothing said so', event)
   }
+  return standing
+}
+
+/** Posts go on coming while the record is being closed, about blocks that it does not hold. */
+const takenEvents = (h) =>
+  h.posts.filter(({ taken }) => taken).flatMap(({ at, events }) => events.filter(({ ledger, block }) => at < h.closed - STALE_MS || h.chain[ledger][block]))
+
+/** Both replicas post to one receiver, which does as docs/api.md says: it drops repeats by their IDs, and obeys each `reorg`. */
+export function receiverEndsRight(h, broke) {
+  const seen = new Set()
+  const events = takenEvents(h).filter(({ id }) => !seen.has(id) && seen.add(id))
+  return `${checkStanding(h, events, h.orders.filter(involves(h.merchant)), broke).length} events stand, of ${takenEvents(h).length}`
+}
+
+export function streamMissesNothing(h, broke) {
+  const standing = checkStanding(
+    h,
+    h.stream.filter(({ type }) => type),
+    h.orders,
+    broke,
+  )
   const resumed = h.connections.filter(({ after, status }) => after && status === 200)
   if (new Set(resumed.map(({ by }) => by)).size < 2) broke('it was not resumed on both replicas')
   return `${standing.length} events, ${resumed.length} resumptions, ${h.connections.filter(({ status }) => status === 410).length} refused with 410`
@@ -80,14 +102,13 @@ export function webhooksMissNothing(h, broke) {
     if (signature !== expected || !(Math.abs(at - stamp) < 30_000)) broke('a post', { signature, expected, stamp, at })
   }
   const taken = h.posts.filter((post) => post.taken)
-  // Posts go on coming while the record is being closed, about blocks that it does not hold.
-  const judged = ({ at, events }) => events.filter(({ ledger, block }) => at < h.closed - STALE_MS || h.chain[ledger][block])
-  checkEvents(h, taken.flatMap(judged), h.orders.filter(involves(h.merchant)), broke)
+  checkEvents(h, takenEvents(h), h.orders.filter(involves(h.merchant)), broke)
   return `${h.posts.length} posts, ${h.posts.length - taken.length} of them refused`
 }
 
 export function listsAreWhole(h, broke) {
-  for (const { by, filter, transfers } of h.lists) {
+  for (const { by, filter, transfers: listed } of h.lists) {
+    const transfers = listed.filter((transfer) => !h.isOfAnErrand(amountOf(transfer)))
     const matches = (order) => Object.entries(filter).every(([key, account]) => (key === 'address' ? involves(account)(order) : order[key] === account))
     const expected = new Set(h.orders.filter((order) => matches(order) && h.taking(order)).map(({ amount }) => amount))
     const reorged = new Map()

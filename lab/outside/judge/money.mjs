@@ -159,13 +159,19 @@ export function rulesHold(h, broke) {
   return `${h.rules.length} trials`
 }
 
-export function deliveredInTime(h, broke, counts = () => true) {
+/** Times the orders that `counts`, from their finality to the delivery that survived, unless `from` or `ends` says otherwise. */
+export function deliveredInTime(h, broke, counts = () => true, from = undefined, ends = ({ block }) => block.survived) {
   return LEDGERS.map((ledger) => {
     const waits = h.orders
       .filter((order) => order.ledger === ledger && h.taking(order) && !h.isRefused(order) && counts(order))
       .map((order) => {
-        const survived = h.credited(order.amount).find(({ block }) => block.survived)
-        return (survived?.block.seen ?? Infinity) - h.finality(h.taking(order).block, order.amount).notBefore
+        const delivered = Math.min(
+          ...h
+            .credited(order.amount)
+            .filter(ends)
+            .map(({ block }) => block.seen),
+        )
+        return delivered - (from?.(order) ?? h.finality(h.taking(order).block, order.amount).notBefore)
       })
       .sort((a, b) => a - b)
     const [p50, p99, max] = [0.5, 0.99, 1].map((share) => waits[Math.ceil(share * waits.length) - 1])

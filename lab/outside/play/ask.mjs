@@ -41,7 +41,7 @@ export async function serve(port, answer) {
 }
 
 export async function rpc(node, method, ...params) {
-  const { result, error } = await http(node.rpc, { body: { jsonrpc: '2.0', id: 1, method, params } })
+  const { result, error } = await http(node.rpc, { body: { jsonrpc: '2.0', id: 1, method, params }, timeout: node.timeout })
   if (error) throw new Error(`${error.code} ${error.message}`)
   return result
 }

@@ -1,7 +1,11 @@
 // Keeps every block that any node has named, orphans too, with its events and the books as of that block.
-import { decodeEventLog, toHex } from 'viem'
+import { decodeEventLog, toEventSelector, toHex } from 'viem'
 import { eventually, pick, rpc, view } from './ask.mjs'
 import { abi, plain, unpack } from './wire.mjs'
+
+const RECEIPTS_TIMEOUT_MS = 20_000
+/** viem would hash every event's signature again for each log, which is too slow at peak. */
+const EVENTS = new Map(abi.filter(({ type }) => type === 'event').map((event) => [toEventSelector(event), [event]]))
 
 export class Blocks {
   #reading = new Map()
@@ -38,7 +42,7 @@ export class Blocks {
     const header = await rpc(node, 'eth_getBlockByHash', hash, false)
     const at = (contract, name, args) => view(node, contract, name, args, { blockHash: hash })
     const [receipts, { outbox, cursors, paused, allowance, confirmations, checkpointSize }, held, owed, tokenPaused] = await Promise.all([
-      rpc(node, 'eth_getBlockReceipts', hash),
+      rpc({ ...node, timeout: RECEIPTS_TIMEOUT_MS }, 'eth_getBlockReceipts', hash),
       at(bridge, 'status'),
       ledger === 'ashgrove' ? at(token, 'balanceOf', [bridge]) : at(token, 'totalSupply'),
       ledger === 'ashgrove' ? at(bridge, 'totalOwed') : 0,
@@ -70,7 +74,7 @@ export class Blocks {
 
 export function decode({ topics, data, transactionHash }) {
   try {
-    const { eventName, args } = decodeEventLog({ abi, topics, data })
+    const { eventName, args } = decodeEventLog({ abi: EVENTS.get(topics[0]), topics, data })
     if (eventName === 'Delivered') args.uncredited = toHex(args.uncredited) // Its 64 bits do not fit a number.
     return (eventName === 'Queued' ? unpack(plain(args)) : [plain(args)]).map((fields) => ({ name: eventName, tx: transactionHash, ...fields }))
   } catch {

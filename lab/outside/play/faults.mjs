@@ -1,6 +1,6 @@
 // What goes wrong. Each track plays its faults in turn, and the tracks run side by side, so that faults overlap.
 import { execFile } from 'node:child_process'
-import { renameSync, rmSync } from 'node:fs'
+import { existsSync, mkdirSync, readdirSync, readFileSync, renameSync, rmSync, writeFileSync } from 'node:fs'
 import { join } from 'node:path'
 import { setTimeout as sleep } from 'node:timers/promises'
 import { promisify } from 'node:util'
@@ -10,6 +10,19 @@ import { LEDGERS } from './wire.mjs'
 /** No track takes less, so traffic lasts at least this long. */
 export const PLAY_SECONDS = 160
 export const seconds = (n) => sleep(n * 1000)
+
+const wait = (lasts) => (typeof lasts === 'function' ? lasts() : seconds(lasts))
+
+/** Makes a folder equal to a copy and leaves alone each file that is, as rsync or a volume's snapshot would. */
+function overwrite(folder, copy) {
+  mkdirSync(folder, { recursive: true })
+  for (const name of readdirSync(folder)) if (!existsSync(join(copy, name))) rmSync(join(folder, name), { recursive: true })
+  for (const entry of readdirSync(copy, { withFileTypes: true })) {
+    const [to, from] = [folder, copy].map((dir) => join(dir, entry.name))
+    if (entry.isDirectory()) overwrite(to, from)
+    else if (!existsSync(to) || !readFileSync(to).equals(readFileSync(from))) writeFileSync(to, readFileSync(from))
+  }
+}
 
 export class Faults {
   #turn = {}
@@ -79,7 +92,7 @@ export class Faults {
   async background(services) {
     const end = Date.now() + 45_000
     await Promise.all([
-      ...LEDGERS.map((ledger) => seconds(7).then(() => this.#fault('kill', async () => [await this.network.leader(ledger)], 7, ledger))),
+      ...LEDGERS.map((ledger) => seconds(7).then(() => this.strikeLeader('kill', ledger, 7))),
       this.#reorgs('ashgrove', [6, 3], end),
       this.#reorgs('brindle', [2], end),
       this.#track(3, services, 3),
@@ -88,6 +101,67 @@ export class Faults {
 
   /** Strikes processes for so many seconds, or for as long as a function takes. */
   strike = (verb, names, lasts) => this.#fault(verb, () => names.split(' ').map(this.network.named), lasts)
+
+  strikeLeader = (verb, ledger, lasts) => this.#fault(verb, async () => [await this.network.leader(ledger)], lasts, ledger)
+  restartValidators = (ledger) => this.#fault('kill', () => this.network.validators(ledger), 4, ledger)
+
+  /** Two validators commit blocks that the third misses. Then the third meets only one of them, whose disk has gone back to before those. */
+  async restoreInPlace(ledger) {
+    const [witness, forgetful, absent] = this.network.validators(ledger)
+    await this.#copy(forgetful)
+    await Promise.all([
+      this.strike('kill', absent.name, 9),
+      seconds(7).then(() => Promise.all([this.strike('kill', witness.name, 10), this.strike('overwrite', forgetful.name, 2)])),
+    ])
+  }
+
+  /** Has nodes learn of each block so many seconds late. */
+  lag(names, behind, lasts) {
+    const tell = (late) => Promise.all(names.split(' ').map((name) => this.network.control(this.network.named(name), '/lag', late * 1e9)))
+    return this.#hold(
+      'lag',
+      names,
+      lasts,
+      () => tell(behind),
+      () => tell(0),
+    )
+  }
+
+  cut(names, links, lasts) {
+    const tell = (what) => () => links.map((link) => link[what]())
+    return this.#hold('cut', names, lasts, tell('cut'), tell('heal'))
+  }
+
+  /** Stops a ledger's blocks. If it ends by `/catch-up`, the missed ones are then made at once, as a sequencer would. */
+  halt(ledger, lasts, end = '/halt') {
+    const tell = (path, body) => () => eventually(`${path} on ${ledger}`, async () => this.network.control(await this.network.leader(ledger), path, body))
+    return this.#hold('halt', ledger, lasts, tell('/halt', true), tell(end, end === '/halt' ? false : {}))
+  }
+
+  /** Runs the lab's dishonest coordinator in an honest one's place. */
+  impersonate(name, flags, lasts) {
+    const member = this.network.named(name)
+    return this.strike('kill', name, async () => {
+      this.network.restart(member, [join(this.network.bin, 'trestle-lab'), 'liar', ...member.command.slice(1), '--tally', 'tally.json', ...flags])
+      await wait(lasts)
+      await this.network.kill(member)
+    })
+  }
+
+  /** Plays a fault that ends no process. */
+  async #hold(verb, names, lasts, begin, undo) {
+    const fault = { verb, targets: names.split(' '), began: Date.now() }
+    await begin()
+    this.record.faults.push(Object.assign(fault, { down: Date.now() }))
+    this.say(`${verb} ${fault.targets.join(', ')}`)
+    try {
+      await wait(lasts)
+    } finally {
+      fault.undone = Date.now()
+      await undo()
+      fault.ready = Date.now()
+    }
+  }
 
   #operator(signer) {
     const [ashgrove, brindle] = LEDGERS.map((ledger) => `${signer}/${ledger}`)
@@ -136,8 +210,7 @@ export class Faults {
     ]
     for (const [verb, targets, lasts] of faults) {
       await seconds(ledger === 'ashgrove' ? 11 : 13)
-      const fault = await this.#fault(verb, targets, lasts, ledger)
-      if (targets === all) await this.sender.resendSince(ledger, fault.began - 5000)
+      await this.#fault(verb, targets, lasts, ledger)
     }
   }
 
@@ -155,11 +228,15 @@ export class Faults {
       rmSync(join(dir, 'data'), { recursive: true })
       if (verb === 'restore') renameSync(join(dir, 'copy'), join(dir, 'data'))
     }
-    await (typeof lasts === 'function' ? lasts() : seconds(lasts))
-    fault.undone = Date.now()
-    for (const member of members) {
-      if (verb === 'freeze') process.kill(member.pid, 'SIGCONT')
-      else this.network.restart(member)
+    for (const { dir } of verb === 'overwrite' ? members : []) overwrite(join(dir, 'data'), join(dir, 'copy'))
+    try {
+      await wait(lasts)
+    } finally {
+      fault.undone = Date.now()
+      for (const member of members) {
+        if (verb === 'freeze') process.kill(member.pid, 'SIGCONT')
+        else this.network.restart(member)
+      }
     }
     await Promise.all(members.map((member) => this.network.ready(member)))
     return Object.assign(fault, { ready: Date.now() })
@@ -194,7 +271,7 @@ export class Faults {
     return this.#inTurn(ledger, async () => {
       await this.network.control(leader, '/status', undefined, 1000) // It may have been frozen meanwhile.
       const asked = Date.now()
-      const { orphaned, added, dropped } = await this.network.control(leader, '/reorg', order, 30_000)
+      const { orphaned, added, dropped } = await this.network.control(leader, '/reorg', order, 120_000)
       const hashes = (heads) => heads.map(({ hash }) => hash)
       return { ledger, asked, at: Date.now(), orphaned: hashes(orphaned), added: hashes(added), dropped: dropped ?? [] }
     })

@@ -6,7 +6,8 @@ import { createInterface } from 'node:readline'
 import { Readable } from 'node:stream'
 import { pad, toHex } from 'viem'
 import { eventually, http, pick, repeat, serve, timed } from './ask.mjs'
-import { isAcceptedPayment, someTx } from './watchers.mjs'
+import { seconds } from './faults.mjs'
+import { askHead, isAcceptedPayment, someTx } from './watchers.mjs'
 
 const SILENCE_MS = 15_000
 const brief = ({ amount, kind, stage, source } = {}) => ({ amount, kind, stage, sourceBlock: source?.block })
@@ -36,7 +37,11 @@ export class Merchant {
     await eventually('the stream to open', () => this.record.connections.find(({ status }) => status === 200))
   }
 
-  async close() {
+  /** A debt is paid while the merchant listens. Its events are due once the block has been known for 5 s. */
+  async hearTheEnd({ blocks, users }) {
+    await users.collectDebt()
+    await Promise.all(this.network.validators('ashgrove').map((node) => askHead(node, this.record, blocks)))
+    await seconds(6)
     const { sender, recipient } = this.record.orders.at(-1)
     for (const api of this.apis) {
       for (const filter of [{}, { sender }, { recipient }, { address: this.account }]) await this.#list(api, filter)

@@ -7,7 +7,7 @@ import { setTimeout as sleep } from 'node:timers/promises'
 import { privateKeyToAccount } from 'viem/accounts'
 import { eventually, http } from './ask.mjs'
 
-const WALLETS = 21
+const [WALLETS, SPARE_WALLETS] = [21, 8]
 const FREEZE_LIMIT_MS = 90_000
 
 /** Whether the kernel reports every thread of a process as stopped. */
@@ -19,17 +19,44 @@ function isStopped(pid) {
   }
 }
 
+/** A scenario in which the services' nodes have the limits of a hosted provider, and stock geth's fee cap. */
+export const HOSTED = 'duration = "1m"\n\n[providers]\nmax_reply_mib = 10\nmax_logs = 10_000\nmax_range = 2_000\nfee_cap = 1\nkeep_states = 128\n'
+
+/** An edit of a config that gives it other nodes of some ledgers. */
+export const withNodes = (nodes) => (toml) =>
+  Object.entries(nodes).reduce(
+    (text, [ledger, urls]) => text.replace(new RegExp(`(\\[${ledger}\\]\\n[^[]*?)urls = .*`), `$1urls = ${JSON.stringify(urls)}`),
+    toml,
+  )
+
 export class Network {
   #restarted = new Set()
+  #clientFiles = 0
 
-  static async start(bin, dir, ashgroveSeconds) {
-    const network = Object.assign(new Network(), { bin, dir, blockSeconds: { ashgrove: ashgroveSeconds, brindle: 1 } })
-    const flags = ['--dir', dir, '--wallets', WALLETS, '--ashgrove-block-time', `${ashgroveSeconds}s`]
+  static async start(bin, dir, { ashgroveSeconds, scenario }) {
+    const network = Object.assign(new Network(), { bin, dir, program: join(bin, 'trestle'), nodePath: scenario ? '/provider' : '' })
+    network.blockSeconds = { ashgrove: ashgroveSeconds, brindle: 1 }
+    const flags = ['--dir', dir, '--wallets', WALLETS + SPARE_WALLETS, '--ashgrove-block-time', `${ashgroveSeconds}s`]
+    if (scenario) {
+      writeFileSync(`${dir}.toml`, scenario)
+      flags.push('--scenario', `${dir}.toml`)
+    }
     const log = openSync(`${dir}.log`, 'w')
     network.up = spawn(join(bin, 'trestle-lab'), ['up', ...flags], { stdio: ['ignore', log, log] })
     process.on('exit', () => network.stop())
     const manifest = () => JSON.parse(readFileSync(join(dir, 'network.json'), 'utf8'))
-    return Object.assign(network, await eventually(`the network (see ${dir}.log)`, manifest))
+    Object.assign(network, await eventually(`the network (see ${dir}.log)`, manifest))
+    network.spareWallets = network.wallets
+      .splice(WALLETS)
+      .map(({ private_key }, i) => ({ ...privateKeyToAccount(private_key), keystore: `keys/wallet-${WALLETS + i + 1}.json` }))
+    await Promise.all(network.matching(/^(coordinator|api)-/).map((member) => network.#useDefaults(member)))
+    return network
+  }
+
+  /** The lab gives coordinators ten times the default gas, and replicas less patience with an old head. An operator would have neither. */
+  async #useDefaults(member) {
+    await this.reconfigure(member, (toml) => toml.replace(/^(max_tx_gas|max_entries_in_flight|max_head_age) = .*\n/gm, ''))
+    await this.ready(member)
   }
 
   /** The supervisor takes its own processes with it, but not those that were started again by hand. */
@@ -74,11 +101,23 @@ export class Network {
     }
   }
 
-  restart(member) {
+  restart(member, command = member.command) {
     const log = openSync(join(member.dir, 'log'), 'a')
-    const child = spawn(member.command[0], member.command.slice(1), { cwd: member.dir, stdio: ['ignore', log, log] })
+    member.pid = this.spawn(command[0], command.slice(1), { cwd: member.dir, stdio: ['ignore', log, log] }).pid
+  }
+
+  /** Starts a process that ends with the network. */
+  spawn(...args) {
+    const child = spawn(...args)
     this.#restarted.add(child)
-    member.pid = child.pid
+    return child
+  }
+
+  /** Writes a client's file with other nodes or another key, and gives its path. */
+  clientFile(nodes = {}, keystore = 'keys/wallet-1.json') {
+    const file = join(this.dir, `client-${++this.#clientFiles}.toml`)
+    writeFileSync(file, withNodes(nodes)(readFileSync(join(this.dir, 'client.toml'), 'utf8')).replace('keys/wallet-1.json', keystore))
+    return file
   }
 
   /** Starts a process again, with an edit to its config. */
@@ -98,18 +137,18 @@ export class Network {
   tryAdmin = (...args) => this.tryAs('admin', ...args)
 
   tryAs(role, ...args) {
-    const nodes = ['ashgrove', 'brindle'].flatMap((ledger) => [`--${ledger}`, this.named(`monitor/${ledger}`).rpc])
+    const nodes = ['ashgrove', 'brindle'].flatMap((ledger) => [`--${ledger}`, this.named(`monitor/${ledger}`).rpc + this.nodePath])
     const key = ['--send', '--keystore', join(this.dir, `keys/${role}.json`), '--password-file', this.password_file]
-    return this.run(['admin', ...args, '--deployment', this.deployment, ...nodes, ...(args.includes('--check') ? [] : key)], 120_000)
+    return this.run(['admin', ...args, '--deployment', this.deployment, ...nodes, ...(args.includes('--check') ? [] : key)], 240_000)
   }
 
   trestle = (args, timeout) => this.run([...args, '--json'], timeout)
 
   /** Runs the `trestle` command. A `timeout` ends it by SIGKILL, and leaves `code` null. */
   run(args, timeout = 60_000) {
-    const options = { timeout, killSignal: 'SIGKILL', env: { TRESTLE_CLIENT: join(this.dir, 'client.toml') } }
+    const options = { timeout, maxBuffer: 2 ** 26, killSignal: 'SIGKILL', env: { TRESTLE_CLIENT: join(this.dir, 'client.toml') } }
     return new Promise((resolve) =>
-      execFile(join(this.bin, 'trestle'), args, options, (error, stdout, stderr) =>
+      execFile(this.program, args, options, (error, stdout, stderr) =>
         resolve({ code: error ? error.code : 0, json: args.includes('--json') && /[\]}]\s*$/.test(stdout) ? JSON.parse(stdout) : undefined, stderr }),
       ),
     )

@@ -1,6 +1,7 @@
 // One run: start a network, use it while a story is played, let it drain, and write down how it ended. Nothing here judges.
 import { eventually, rpc, view } from './ask.mjs'
 import { Blocks } from './blocks.mjs'
+import { Errands } from './errands.mjs'
 import { Faults, seconds } from './faults.mjs'
 import { Network } from './network.mjs'
 import { Sender } from './sender.mjs'
@@ -8,11 +9,15 @@ import { Users } from './users.mjs'
 import { askAudit, askHead, watch } from './watchers.mjs'
 import { LEDGERS, other } from './wire.mjs'
 
-const FORMS = ['plain', 'batched', 'gasless', 'retried']
+const MIX = { plain: 16, batched: 1, gasless: 2, retried: 1 }
+const DEFAULTS = { ashgroveSeconds: 1, rate: 20, mix: MIX, forms: Object.keys(MIX), batchSize: 10, largeShare: 0.04, feedsOf: /^signer-\d$/ }
 const LISTS = [
   'orders',
   'txs',
   'commands',
+  'errands',
+  'balances',
+  'lookups',
   'heads',
   'receipts',
   'pages',
@@ -31,20 +36,20 @@ const LISTS = [
 
 /** A story has settings, and steps to take `before`, `during` and `after` the traffic. Only `during` is required. */
 export async function play(name, bin, dir, say) {
-  const story = { ashgroveSeconds: 1, rate: 20, forms: FORMS, feedsOf: /^signer-\d$/, ...(await import(`../stories/${name}.mjs`)).default }
-  const network = await Network.start(bin, dir, story.ashgroveSeconds)
+  const story = { ...DEFAULTS, ...(await import(`../stories/${name}.mjs`)).default }
+  const network = await Network.start(bin, dir, story)
   const record = { story: name, forms: story.forms, ...(await openRecord(network)) }
   const [sender, blocks] = [new Sender(network, record), new Blocks(network, record)]
   const users = new Users(network, sender, record, story)
   const [watching, sending] = [new AbortController(), new AbortController()]
-  const stage = { network, record, sender, blocks, users, say, faults: new Faults(network, sender, record, say) }
+  const stage = { network, record, sender, blocks, users, say, faults: new Faults(network, sender, record, say), errands: new Errands(network, sender, record) }
   // A step that fails is written down and the run goes on, since the rest of the record may show why.
   const step = (work) => work?.catch((error) => record.troubles.push(error.message))
 
   say('the network is up; funding the users')
   await story.before?.(stage)
   const watched = step(watch(watching.signal, network, record, blocks, story.feedsOf))
-  await users.prepare()
+  await users.prepare(() => story.funding?.(stage))
   const sent = step(users.send(sending.signal))
   await step(story.during(stage))
   sending.abort()
@@ -77,7 +82,7 @@ async function drain(network) {
   const hashes = async (ledger, side) => (await view(network.validators(ledger)[0], network.ledgers[ledger].bridge, side)).map(({ hash }) => hash).join()
   const level = async (ledger) => (await hashes(other(ledger), 'cursors')) === (await hashes(ledger, 'outbox'))
   await seconds(2 * network.blockSeconds.ashgrove) // The last transactions are still waiting for a block.
-  await eventually('every transfer to end', async () => (await level('ashgrove')) && level('brindle'), 100)
+  await eventually('every transfer to end', async () => (await level('ashgrove')) && level('brindle'), Math.max(100, 36 * network.blockSeconds.ashgrove))
 }
 
 /** Notes the last block of each ledger, what every node has at its height, and every account's balances. */

@@ -17,12 +17,19 @@ export class Sender {
 
   /** `amounts` names the orders that the call carries. `ifDropped` runs if a reorg drops it for good. The rest overrides gas and fees. */
   call(ledger, account, to, functionName, args, { amounts = [], ifDropped, ...fields } = {}) {
-    const key = ledger + account.address
-    const nonce = this.#nonces.get(key) ?? 0
-    this.#nonces.set(key, nonce + 1)
+    const nonce = this.#nextNonce(ledger, account)
     const gas = BigInt(300_000 + 40_000 * amounts.length)
     const data = encodeFunctionData({ abi, functionName, args })
     return this.#send(ledger, account, { to, data, gas, nonce, ...fields }, { functionName, amounts }, ifDropped)
+  }
+
+  /** Runs `data` as a contract's constructor. */
+  create = (ledger, account, data, gas) => this.#send(ledger, account, { data, gas, nonce: this.#nextNonce(ledger, account) }, { amounts: [] })
+
+  #nextNonce(ledger, { address }) {
+    const nonce = this.#nonces.get(ledger + address) ?? 0
+    this.#nonces.set(ledger + address, nonce + 1)
+    return nonce
   }
 
   /** Fills the nonce of each dropped transaction, so that the sender's later ones can follow. */
@@ -36,16 +43,10 @@ export class Sender {
     )
   }
 
-  /** Waiting transactions are not promised to outlive all three validators, so after that a client sends again. */
-  async resendSince(ledger, since) {
-    const recent = [...this.#sent.values()].filter(({ tx }) => tx.ledger === ledger && tx.answers.at(-1)?.at >= since)
-    await Promise.all(recent.map(({ tx, raw }) => this.#offer(tx, raw)))
-  }
-
   async #send(ledger, account, fields, about, ifDropped) {
     const raw = await account.signTransaction({ chainId: this.network.ledgers[ledger].chain_id, ...FEES, ...fields })
     const tx = { ledger, hash: keccak256(raw), nonce: fields.nonce, ...about, answers: [] }
-    this.#sent.set(tx.hash, { tx, raw, account, ifDropped })
+    this.#sent.set(tx.hash, { tx, account, ifDropped })
     this.record.txs.push(tx)
     await this.#offer(tx, raw)
     return tx.hash

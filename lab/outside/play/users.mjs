@@ -6,7 +6,6 @@ import { privateKeyToAccount } from 'viem/accounts'
 import { eventually, pick, repeat, rpc, timed, view } from './ask.mjs'
 import { fieldsOf, LEDGERS, orderStatement, UNIT } from './wire.mjs'
 
-const BATCH = 10
 /** A batch makes its sender's signed orders void, so the first wallets sign orders and the others send batches. */
 const SIGNING_WALLETS = 6
 const stranger = () => toHex(randomBytes(20))
@@ -21,18 +20,22 @@ export class Users {
   #signedOrders = []
   #lastBatch = new Map()
 
-  /** `rate` is the orders a second on each ledger. `byCommand` adds payments by `trestle deposit`. */
-  constructor(network, sender, record, { rate, byCommand }) {
-    Object.assign(this, { network, sender, record, rate, byCommand })
+  /**
+   * `rate` is the orders a second on each ledger, `mix` how often each form is drawn, and `largeShare` the share of orders
+   * that are too large for lane 0. `byCommand` adds payments by `trestle deposit`.
+   */
+  constructor(network, sender, record, { rate, mix, batchSize, largeShare, byCommand }) {
+    Object.assign(this, { network, sender, record, rate, batchSize, largeShare, byCommand })
+    this.forms = record.forms.flatMap((form) => Array(mix[form]).fill(form))
     // The first wallet is the key in client.toml, and is left to the `trestle` command.
     ;[this.commander, ...this.wallets] = network.wallets.map(({ private_key }) => privateKeyToAccount(private_key))
-    this.recipients = Array.from({ length: 40 }, stranger)
+    this.recipients = record.recipients = Array.from({ length: 40 }, stranger)
     this.refused = record.refused = { brindle: [stranger()], ashgrove: [stranger(), stranger()] }
     this.issuer = network.account('issuer')
   }
 
   /** Has some recipients refused, and gives each wallet tokens to burn by way of 3,000 deposits at once. */
-  async prepare() {
+  async prepare(meanwhile) {
     const { ashgrove, brindle } = this.network.ledgers
     await Promise.all([
       this.sender.call('brindle', this.network.account('admin'), brindle.bridge, 'setRefused', [this.refused.brindle[0], true]),
@@ -42,7 +45,9 @@ export class Users {
     const funding = (wallet) => Array.from({ length: 150 }, () => this.order('ashgrove', wallet, 'batched', 999, wallet.address))
     await Promise.all(this.wallets.map((wallet) => this.#batch('ashgrove', wallet, funding(wallet))))
     const funds = this.record.orders.reduce((sum, { amount }) => sum + amount, 0)
-    await eventually('the first mints', async () => (await view(this.#node('brindle'), brindle.token, 'totalSupply')) === funds)
+    await meanwhile()
+    const isFunded = async () => (await view(this.#node('brindle'), brindle.token, 'totalSupply')) === funds
+    await eventually('the first mints', isFunded, 80 + 10 * this.network.blockSeconds.ashgrove)
   }
 
   async send(signal) {
@@ -56,6 +61,8 @@ export class Users {
     const order = this.order(ledger, wallet, 'plain', units, recipient)
     return { ...order, tx: await this.#bridge(ledger, wallet, '', [this.#argument(order)], [order]) }
   }
+
+  sendWhales = () => Promise.all(this.wallets.slice(0, 3).flatMap((wallet) => LEDGERS.map((ledger) => this.pay(ledger, wallet, 30_000))))
 
   /** Sends 500 orders from each wallet that sends batches, all at once. */
   flood(ledger) {
@@ -85,9 +92,9 @@ export class Users {
   async #traffic(signal, ledger) {
     const sending = []
     for (let due = Date.now(); !signal.aborted; await sleep(Math.max(0, due - Date.now()))) {
-      const form = pick([...Array(16).fill('plain'), 'batched', 'gasless', 'gasless', 'retried'].filter((each) => this.record.forms.includes(each)))
+      const form = pick(this.forms)
       const wallet = pick(form === 'plain' ? this.wallets : form === 'batched' ? this.wallets.slice(SIGNING_WALLETS) : this.wallets.slice(0, SIGNING_WALLETS))
-      const orders = Array.from({ length: form === 'batched' ? BATCH : 1 }, () => this.order(ledger, wallet, form))
+      const orders = Array.from({ length: form === 'batched' ? this.batchSize : 1 }, () => this.order(ledger, wallet, form))
       if (form === 'plain') sending.push(this.#bridge(ledger, wallet, '', [this.#argument(orders[0])], orders))
       else if (form === 'batched') sending.push(this.#batch(ledger, wallet, orders))
       else sending.push(this.#relay(ledger, wallet, orders[0], form === 'retried' ? 3 : 1))
@@ -105,8 +112,8 @@ export class Users {
 
   #units(ledger) {
     const luck = Math.random()
-    if (luck < 0.004 && (ledger === 'brindle' || Date.now() < this.whalesUntil)) return between(25_000, 26_000)
-    return luck < 0.04 ? between(1000, 1500) : between(1, 20)
+    if (luck < this.largeShare / 10 && (ledger === 'brindle' || Date.now() < this.whalesUntil)) return between(25_000, 26_000)
+    return luck < this.largeShare ? between(1000, 1500) : between(1, 20)
   }
 
   #recipient = (ledger) => pick(Math.random() < 0.03 ? this.refused[ledger === 'ashgrove' ? 'brindle' : 'ashgrove'] : this.recipients)

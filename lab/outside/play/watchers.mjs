@@ -1,6 +1,12 @@
 // Clients that only ask: every node for its head and for receipts, every signer for its feed, the API and the commands.
 import { http, pick, repeat, rpc, timed } from './ask.mjs'
-import { DIRECTION, LEDGERS, plain } from './wire.mjs'
+import { byLedger, DIRECTION, LEDGERS, plain } from './wire.mjs'
+
+/** How `trestle status` denies a transfer. Any other error says that it cannot tell. */
+const DENIAL = /no such transfer|neither ledger has|moved no money/
+
+/** A command that waits for a stale node to catch up has given no answer, which is allowed. */
+const BRIEFLY_MS = 12_000
 
 /** `feedsOf` matches the signers whose feeds are read. */
 export function watch(signal, network, record, blocks, feedsOf) {
@@ -20,6 +26,7 @@ export function watch(signal, network, record, blocks, feedsOf) {
         repeat(signal, 1000, () => askReserves(api, record)),
         repeat(signal, 1000, () => askHealth(api, record)),
       ]),
+    repeat(signal, 1000, () => askDelivery(network, record)),
     repeat(signal, 15_000, () => askAudit(network, record)),
   ])
 }
@@ -33,7 +40,8 @@ export async function askHead(node, record, blocks) {
 
 /** Picks a transaction of a few moments, a few seconds or any time ago. */
 export function someTx(record, wanted) {
-  return pick(record.txs.slice(-pick([30, 1500, 4000, Infinity])).filter(wanted))
+  const span = Math.min(record.txs.length, pick([30, 1500, 4000, Infinity]))
+  return Array.from({ length: span && 100 }, () => record.txs.at(-1 - Math.floor(Math.random() * span))).find(wanted)
 }
 
 async function askReceipt(node, record) {
@@ -70,14 +78,14 @@ async function readFeed({ signer, ledger }, after, beyond, record) {
 
 export const isAcceptedPayment = ({ amounts, answers }) => amounts.length > 0 && amounts.length <= 10 && answers.some(({ error }) => !error)
 
-async function askStatus(network, record, tx = someTx(record, isAcceptedPayment)) {
+async function askStatus(network, record, tx = someTx(record, isAcceptedPayment), { through, flags = [] } = {}) {
   if (!tx) return
   const {
     result: { json, stderr },
     ...times
-  } = await timed(() => network.trestle(['status', tx.hash]))
-  const answer = json ? { transfers: plain(json) } : { unknown: /neither ledger has/.test(stderr), error: stderr }
-  record.statuses.push({ by: 'trestle status', tx: tx.hash, ...times, ...answer })
+  } = await timed(() => network.trestle(['status', tx.id ?? tx.hash, ...flags], through && BRIEFLY_MS))
+  const answer = json ? { transfers: plain(json) } : { unknown: DENIAL.test(stderr), error: stderr }
+  record.statuses.push({ by: 'trestle status', through, tx: tx.hash, ...times, ...answer })
 }
 
 async function askApi({ name, url }, record, tx = someTx(record, isAcceptedPayment)) {
@@ -85,6 +93,56 @@ async function askApi({ name, url }, record, tx = someTx(record, isAcceptedPayme
   const { result, error, ...times } = await timed(() => http(`${url}/v1/transactions/${tx.hash}`))
   const answer = result ? { transfers: plain(result.transfers), asOf: result.as_of } : { unknown: error.startsWith('404'), error }
   record.statuses.push({ by: name, tx: tx.hash, ...times, ...answer })
+}
+
+const recentBlocks = (record) => Object.values(record.blocks).slice(-60)
+
+/** A transaction of one order, with that order's ID, which no allowed reorg can change any more. */
+function someId(record) {
+  const block = pick(recentBlocks(record))
+  const isDeep = ({ ledger, number }) => ledger === block.ledger && number > block.number + 8
+  if (!recentBlocks(record).some(isDeep) || record.reorgs.some(({ orphaned }) => orphaned.includes(block.hash))) return
+  const entry = pick(block.events.filter(({ name }) => name === 'Queued'))
+  if (entry && record.txs.findLast(({ hash }) => hash === entry.tx)?.amounts.length === 1)
+    return { hash: entry.tx, id: `${DIRECTION[block.ledger]}/${entry.lane}/${entry.number}` }
+}
+
+export async function askById({ name, url }, record, tx = someId(record)) {
+  if (!tx) return
+  const { result, error, ...times } = await timed(() => http(`${url}/v1/transfers/${tx.id}`))
+  const answer = result ? { transfers: plain([result.transfer]), asOf: result.as_of } : { unknown: error.startsWith('404'), error }
+  record.statuses.push({ by: name, tx: tx.hash, ...times, ...answer })
+}
+
+/** Asks for statuses, balances and audits through a list of nodes, until `signal` aborts. */
+export function askThrough(signal, network, record, through, nodes) {
+  const flags = ['--config', network.clientFile(nodes)]
+  const run = async (...args) => {
+    const { result, ...times } = await timed(() => network.trestle([...args, ...flags], BRIEFLY_MS))
+    return { through, ...times, ...result }
+  }
+  const askBalance = async (account) => record.balances.push({ account, ...(await run('balance', account)) })
+  return Promise.all([
+    repeat(signal, 500, () => askStatus(network, record, someId(record), { through, flags })),
+    repeat(signal, 1000, () => askBalance(pick(record.recipients))),
+    repeat(signal, 3000, async () => record.audits.push(await run('audit'))),
+  ])
+}
+
+/** Asks the command or a replica about the transaction that made a recent delivery. */
+async function askDelivery(network, record) {
+  const deliveries = recentBlocks(record).flatMap(({ events }) => events.filter(({ name }) => name === 'Delivered'))
+  const { tx } = pick(deliveries) ?? {}
+  if (!tx) return
+  const api = pick([undefined, ...network.matching(/^api-/)])
+  const byCommand = async () => {
+    const { json, stderr } = await network.trestle(['status', tx])
+    return json ? { transfers: json } : Promise.reject(new Error(stderr))
+  }
+  const { result, error, ...times } = await timed(() => (api ? http(`${api.url}/v1/transactions/${tx}`) : byCommand()))
+  const found = result?.transfers.map(({ amount }) => ({ amount }))
+  const unknown = Boolean(error) && (api ? error.startsWith('404') : DENIAL.test(error))
+  record.lookups.push({ by: api?.name ?? 'trestle status', tx, ...times, found, unknown, error, asOf: result?.as_of })
 }
 
 /** Asks the command and both replicas about a transaction. */
@@ -101,8 +159,8 @@ async function askHealth({ name, url }, record) {
   if (result) record.healths.push({ by: name, ...times, health: result.health, behind: result.behind, deposits: result.deposits, payouts: result.payouts })
 }
 
-export async function askAudit(network, record) {
-  const flags = LEDGERS.flatMap((ledger) => [`--${ledger}`, pick(network.nodes(ledger)).rpc])
+export async function askAudit(network, record, nodes = byLedger((ledger) => pick(network.nodes(ledger)).rpc + network.nodePath)) {
+  const flags = LEDGERS.flatMap((ledger) => [`--${ledger}`, nodes[ledger]])
   const { result, ...times } = await timed(() => network.trestle(['audit', '--deployment', network.deployment, ...flags]))
   record.audits.push({ flags, ...times, ...result })
   return record.audits.at(-1)

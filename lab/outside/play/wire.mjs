@@ -93,6 +93,7 @@ export function unpack({ lane, previous, records, entries }) {
     recipient: `0x${hex.slice(42, 82)}`,
     amount: parseInt(hex.slice(82, 94), 16),
     detail: parseInt(hex.slice(94, 104), 16),
+    ...(records && { ref: `0x${hex.slice(104)}` }),
   }))
 }
 

@@ -1,11 +1,10 @@
 // Everyone is honest. Clients race to pay the same references while the guardian cancels changes and the admin makes others.
 // Then a flood arrives that needs a distant signer, and at last no coordinator runs for over a minute.
-import { once } from 'node:events'
-import { connect, createServer } from 'node:net'
 import { authorize, burn, createTrestle, deposit, sendBatch, submit } from '@trestle/sdk'
 import { encodeFunctionData, formatUnits, http as transport } from 'viem'
 import { eventually, http, pick, repeat, rpc, timed, view } from '../play/ask.mjs'
 import { seconds } from '../play/faults.mjs'
+import { Link, portOf, through } from '../play/links.mjs'
 import { hearAlerts } from '../play/runbook.mjs'
 import { abi, byLedger, LEDGERS, plain, UNIT } from '../play/wire.mjs'
 
@@ -19,8 +18,8 @@ export default {
     const { network, record } = stage
     Object.assign(record, { settings: SETTINGS, raisedCap: RAISED_CAP, governance: [], attempts: [], races: [] })
     await hearAlerts(stage)
-    const nodes = await Promise.all(LEDGERS.map((ledger) => delayed(new URL(network.named(`signer-1/${ledger}`).rpc).port)))
-    await network.reconfigure(network.named('signer-1'), (toml) => nodes.reduce((text, { from, to }) => text.replace(`:${from}`, `:${to}`), toml))
+    const nodes = await Promise.all(LEDGERS.map((ledger) => Link.open(portOf(network.named(`signer-1/${ledger}`).rpc), ONE_WAY_MS)))
+    await network.reconfigure(network.named('signer-1'), through(nodes))
     await network.ready(network.named('signer-1'))
     record.distant = nodes
   },
@@ -54,26 +53,6 @@ export default {
     await faults.strike('kill', 'coordinator-1 coordinator-2', 75)
     await seconds(10)
   },
-}
-
-/** Opens a port that leads to the port `from`, with a delay each way. */
-async function delayed(from) {
-  const link = { from, bytes: 0 }
-  const server = createServer((near) => {
-    const far = connect(from, '127.0.0.1')
-    for (const [source, sink] of [
-      [near, far],
-      [far, near],
-    ]) {
-      source.on('data', (chunk) => {
-        link.bytes += chunk.length
-        setTimeout(() => sink.write(chunk), ONE_WAY_MS)
-      })
-      source.on('error', () => sink.destroy()).on('close', () => setTimeout(() => sink.destroy(), ONE_WAY_MS))
-    }
-  })
-  await once(server.listen(0, '127.0.0.1'), 'listening')
-  return Object.assign(link, { to: server.address().port })
 }
 
 async function askGovernance({ name, url }, record) {

@@ -26,7 +26,7 @@ export default {
 
   async during(stage) {
     const { network, users, faults } = stage
-    await sendWhales(users)
+    await users.sendWhales()
     const cheating = new AbortController()
     const gang = { thief: network.account('attacker'), keys: LIARS.map((name) => network.account(name)) }
     const cheats = LEDGERS.map((ledger) => repeat(cheating.signal, 100, () => timed(() => cheat(stage, gang, ledger))))
@@ -46,8 +46,6 @@ export default {
     await Promise.all(cheats)
   },
 }
-
-const sendWhales = (users) => Promise.all(users.wallets.slice(0, 3).flatMap((wallet) => LEDGERS.map((ledger) => users.pay(ledger, wallet, 30_000))))
 
 /** Both liars tell the same lie at a time, so that it has two signatures. */
 async function lie(network, record, key, { url }, response) {

@@ -1,8 +1,7 @@
 // Everyone is honest, and everything fails.
 import { tryAbuses } from '../play/abuse.mjs'
-import { PLAY_SECONDS, seconds } from '../play/faults.mjs'
+import { PLAY_SECONDS } from '../play/faults.mjs'
 import { Merchant } from '../play/merchant.mjs'
-import { askHead } from '../play/watchers.mjs'
 
 let merchant
 
@@ -22,12 +21,7 @@ export default {
   },
 
   async after(stage) {
-    const { network, record, blocks, users } = stage
     await tryAbuses(stage)
-    // The debt is paid while the merchant listens. Its events are due once the block has been known for 5 s.
-    await users.collectDebt()
-    await Promise.all(network.validators('ashgrove').map((node) => askHead(node, record, blocks)))
-    await seconds(6)
-    await merchant.close()
+    await merchant.hearTheEnd(stage)
   },
 }

@@ -1,0 +1,67 @@
+// What is promised while strangers, odd blocks, an old incident or sheer load stand in the way.
+import { LEDGERS, other } from '../play/wire.mjs'
+import { sum } from './history.mjs'
+import { deliveredInTime } from './money.mjs'
+
+const LIMIT_MS = 30_000
+const PEAK = 300
+
+const finalityOf = (h, order) => h.finality(h.taking(order).block, order.amount)
+const inSeconds = (ms) => `${(ms / 1000).toFixed(1)} s`
+
+/** A siege that `bars` delivery, as a paused token does, may make transfers wait until it is over, and no longer than P5 allows after that. */
+export function siegesFail(h, broke) {
+  if (h.sieges.length < 8 || Object.keys(h.liar.told).length < 3) broke('not every siege was laid', h.liar.told)
+  return h.sieges
+    .map(({ what, began, ended, bars }) => {
+      const counts = (order) => finalityOf(h, order).notBefore >= began && finalityOf(h, order).notBefore < ended
+      const from = (order) => Math.max(finalityOf(h, order).notBefore, bars ? ended : 0)
+      return `${what}: ${deliveredInTime(h, (summary) => broke(`${what}:`, summary), counts, from)}`
+    })
+    .join('\n          ')
+}
+
+export function noBlockIsTooLarge(h, broke) {
+  const sizes = h.chain.ashgrove.map(({ events }) => events.filter(({ name }) => name === 'Queued').length)
+  const largest = Math.max(...sizes)
+  if (!(largest >= h.flood)) broke(`the largest block has only ${largest} deposits`)
+  const huge = h.chain.ashgrove[sizes.indexOf(largest)]
+  const isBeyond = ({ transfers, asOf }) => transfers?.[0].direction === 'deposits' && transfers[0].source?.block > huge.number && !asOf?.behind
+  const lastWipe = h.faults.findLast(({ verb }) => verb === 'wipe').undone
+  const beyond = new Set(h.statuses.filter((status) => isBeyond(status) && status.asked > lastWipe).map(({ by }) => by))
+  if (beyond.size < 3) broke('the command and both replicas did not all get past it', [...beyond])
+  const shorter = h.reorgs.filter(({ orphaned, added }) => added.length < orphaned.length)
+  if (new Set(shorter.map(({ ledger }) => ledger)).size < 2) broke('not both ledgers had a shorter branch')
+  return `${largest} deposits in block ${huge.number}, ${shorter.length} shorter branches`
+}
+
+export function incidentIsOver(h, broke) {
+  const { steps, paidIn } = h.incident
+  const loot = sum(h.errands.map((errand) => errand.loot ?? 0))
+  const [stale, robbed, later] = ['robbed, through cut-off nodes', 'robbed', 'with the equal burn under way'].map((name) => steps[name] ?? {})
+  if (stale.code === 0 || stale.json?.sound) broke('through cut-off nodes, the audit found a robbed bridge sound', stale)
+  if (robbed.code === 0 || paidIn !== loot) broke('the audit did not give the loss', robbed)
+  for (const audit of [later, h.audits.at(-1)]) if (audit.code !== 0) broke('the audit did not find the repaired bridge sound', audit)
+  const [vault, minter] = LEDGERS.map((ledger) => h.chain[ledger].at(-1))
+  if (vault.held - vault.owed !== minter.held) broke('at the end', { backing: vault.held - vault.owed, supply: minter.held })
+  const forged = h.chain.ashgrove.find(({ txs }) => h.incident.txs.at(-1) in txs)
+  const delays = LEDGERS.map((ledger) => h.chain[ledger].find(({ paused }) => paused)?.seen - forged?.stamp)
+  if (!delays.every((delay) => delay < LIMIT_MS)) broke('the thief was paused after', delays)
+  return `paused after ${delays.map(inSeconds).join(' and ')}; half a repair exited ${steps.half?.code}, and the resume after it ${steps.resume?.code}`
+}
+
+/** P5 counts to the first delivery, since a reorg that removes 72 s of blocks makes their deliveries that late. Both are reported. */
+export function peakIsCarried(h, broke) {
+  const { began, ended } = h.peak
+  const rates = LEDGERS.map((ledger) => {
+    const inWindow = h.chain[ledger].filter(({ stamp }) => stamp > began + 15_000 && stamp <= ended)
+    const queued = sum(inWindow.slice(1).map(({ events }) => events.filter(({ name }) => name === 'Queued').length))
+    const rate = (1000 * queued) / (inWindow.at(-1).stamp - inWindow[0].stamp)
+    if (rate < 0.9 * PEAK) broke(`${ledger} took only ${rate.toFixed(0)} transfers a second`)
+    return `${rate.toFixed(0)} a second to ${other(ledger)}`
+  })
+  const counts = (order) =>
+    finalityOf(h, order).notBefore > began && !(finalityOf(h, order).notBefore > ended - LIMIT_MS && finalityOf(h, order).notBefore < ended + LIMIT_MS)
+  const first = deliveredInTime(h, broke, counts, undefined, () => true)
+  return `${rates.join(', ')}. First deliveries: ${first}. Those that survived: ${deliveredInTime(h, () => {}, counts)}`
+}

@@ -1,0 +1,97 @@
+// What can stand between a process and its peers: a wire that is long or cut, a node that lies, and a port that speaks TLS.
+import { once } from 'node:events'
+import { connect, createServer } from 'node:net'
+import { connect as connectByTls } from 'node:tls'
+import { keccak256, toHex } from 'viem'
+import { http, serve } from './ask.mjs'
+
+export const portOf = (url) => Number(new URL(url).port)
+
+/** A port that leads to the port `from`, with a delay each way. While it is cut it holds everything back, and tells nobody. */
+export class Link {
+  bytes = 0
+  #held
+
+  static async open(from, delay = 0, { port = 0, dial = () => connect(from, '127.0.0.1') } = {}) {
+    const link = Object.assign(new Link(), { from, delay })
+    const server = createServer((near) => link.#join(near, dial()))
+    await once(server.listen(port, '127.0.0.1'), 'listening')
+    return Object.assign(link, { to: server.address().port })
+  }
+
+  /** Lets those who know only the plain `port` reach a service that has moved to TLS on the port `from`. */
+  static toTls = (port, from) => Link.open(from, 0, { port, dial: () => connectByTls(from, '127.0.0.1', { rejectUnauthorized: false }) })
+
+  cut() {
+    this.#held = []
+  }
+
+  heal() {
+    const held = this.#held
+    this.#held = undefined
+    for (const action of held) this.#pass(action)
+  }
+
+  #pass(action) {
+    if (this.#held) this.#held.push(action)
+    else if (this.delay) setTimeout(action, this.delay)
+    else action()
+  }
+
+  #join(near, far) {
+    for (const [source, sink] of [
+      [near, far],
+      [far, near],
+    ]) {
+      source.setNoDelay(true).on('data', (chunk) => {
+        this.bytes += chunk.length
+        this.#pass(() => sink.write(chunk))
+      })
+      source.on('error', () => {}).on('close', () => this.#pass(() => sink.destroySoon()))
+    }
+  }
+}
+
+/** An edit of a config that sends its process through `links`. */
+export const through = (links) => (toml) => links.reduce((text, { from, to }) => text.replace(new RegExp(`:${from}\\b`, 'g'), `:${to}`), toml)
+
+/** A port on which nobody listens. */
+export async function freePort() {
+  const server = createServer()
+  await once(server.listen(0, '127.0.0.1'), 'listening')
+  const { port } = server.address()
+  await once(server.close(), 'close')
+  return port
+}
+
+const AHEAD = 1000
+
+/** Each gives the result to put in place of the true one, which `ask` gets, or undefined to leave the call alone. */
+const LIES = {
+  'withholds logs': ({ method }) => (method === 'eth_getLogs' ? [] : undefined),
+  'swallows transactions': ({ method, params }) => (method === 'eth_sendRawTransaction' ? keccak256(params[0]) : undefined),
+  async 'runs ahead'({ method, params }, ask) {
+    if (method === 'eth_blockNumber') return toHex(Number(await ask()) + AHEAD)
+    if (method === 'eth_getBlockByNumber' && params[0] === 'latest') return ask().then((block) => ({ ...block, number: toHex(Number(block.number) + AHEAD) }))
+  },
+  hangs: () => new Promise(() => {}),
+}
+
+export const NODE_LIES = Object.keys(LIES)
+
+/** Stands before the node at `url`, and tells whichever lie `liar.lie` names. It counts each in `liar.told`. */
+export function lyingNode(url, liar) {
+  const answer = async (call) => {
+    const [{ lie }, ask] = [liar, () => http(url, { body: call })]
+    if (lie === 'hangs') liar.told[lie] = (liar.told[lie] ?? 0) + 1
+    const result = await LIES[lie]?.(call, async () => (await ask()).result)
+    if (result === undefined) return ask()
+    liar.told[lie] = (liar.told[lie] ?? 0) + 1
+    return { jsonrpc: '2.0', id: call.id, result }
+  }
+  return serve(0, async (_, response, body) => {
+    const calls = JSON.parse(body)
+    const reply = await (Array.isArray(calls) ? Promise.all(calls.map(answer)) : answer(calls))
+    response.setHeader('content-type', 'application/json').end(JSON.stringify(reply))
+  })
+}

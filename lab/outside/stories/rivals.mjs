@@ -1,0 +1,86 @@
+// Nobody has a key, and many would stop the bridge: a node that lies to the coordinators, a rival that is slow and then hostile,
+// the dollar's issuer while the nodes cap fees, and a stranger who stalls the TLS ports of three signers.
+import { execFileSync } from 'node:child_process'
+import { once } from 'node:events'
+import { fileURLToPath } from 'node:url'
+import { seconds } from '../play/faults.mjs'
+import { freePort, Link, lyingNode, NODE_LIES, portOf } from '../play/links.mjs'
+import { HOSTED, withNodes } from '../play/network.mjs'
+import { LEDGERS } from '../play/wire.mjs'
+
+/** Long enough that a siege which stops delivery makes more than one transfer in a hundred late. */
+const SIEGE_SECONDS = 36
+const RIVALS = { dawdle: ['--pace', '0.2'], trickle: [] }
+const WITH_TLS = ['signer-1', 'signer-2', 'signer-3']
+
+const tlsPorts = []
+
+export default {
+  forms: ['plain', 'batched'],
+  scenario: HOSTED,
+
+  async before({ network, record }) {
+    Object.assign(record, { sieges: [], liar: { told: {} } })
+    await putLiarFirst(network, record.liar)
+    for (const name of WITH_TLS) tlsPorts.push(await moveToTls(network, network.named(name)))
+  },
+
+  async during(stage) {
+    const { network, record, users, faults, say } = stage
+    const besiege = async (what, during, bars = false) => {
+      say(what)
+      const began = Date.now()
+      await during()
+      record.sieges.push({ what, began, ended: Date.now(), bars })
+    }
+    await users.sendWhales()
+    await faults.background([['kill', 'coordinator-2', 6]])
+    for (const lie of NODE_LIES) {
+      record.liar.lie = lie
+      await besiege(`a node ${lie}`, () => seconds(SIEGE_SECONDS))
+    }
+    record.liar.lie = undefined
+    for (const [mode, flags] of Object.entries(RIVALS)) {
+      await besiege(`a rival that is told to ${mode}`, () => faults.impersonate('coordinator-1', ['--mode', mode, ...flags], 50))
+    }
+    await besiege('the dollar is paused under a fee cap', () => pauseTheDollar(stage), true)
+    users.whalesUntil = 0
+    await seconds(15)
+    await besiege('a stranger stalls three feeds', () => stallFeeds(network))
+  },
+}
+
+/** The coordinators and one replica get a node that can lie, and is nearer than their two good ones. */
+async function putLiarFirst(network, liar) {
+  const nodes = {}
+  for (const ledger of LEDGERS) {
+    const [first, ...others] = network.validators(ledger)
+    const distant = async ({ rpc }) => `http://127.0.0.1:${(await Link.open(portOf(rpc), 20)).to}${network.nodePath}`
+    nodes[ledger] = [await lyingNode(first.rpc + network.nodePath, liar), ...(await Promise.all(others.map(distant)))]
+  }
+  for (const member of network.matching(/^(coordinator-|api-1)/)) await network.reconfigure(member, withNodes(nodes))
+}
+
+async function moveToTls(network, signer) {
+  const [plain, port] = [portOf(signer.url), await freePort()]
+  const request = 'req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -days 1 -subj /CN=signer -out cert.pem -keyout key.pem'
+  execFileSync('openssl', request.split(' '), { cwd: signer.dir, stdio: 'ignore' })
+  await network.reconfigure(signer, (toml) => `${toml.replace(`:${plain}`, `:${port}`)}\n[tls]\ncert_file = "cert.pem"\nkey_file = "key.pem"\n`)
+  await Link.toTls(plain, port)
+  return port
+}
+
+async function pauseTheDollar({ network, sender, users }) {
+  const issue = (name) => sender.call('ashgrove', users.issuer, network.ledgers.ashgrove.token, name, [])
+  await issue('pause')
+  await seconds(25)
+  await issue('unpause')
+}
+
+async function stallFeeds(network) {
+  const script = fileURLToPath(new URL('../play/stall.mjs', import.meta.url))
+  const strangers = tlsPorts.map((port) => network.spawn(process.execPath, [script, port], { stdio: ['ignore', 'pipe', 'inherit'] }))
+  await Promise.all(strangers.map(({ stdout }) => once(stdout, 'data', { signal: AbortSignal.timeout(90_000) })))
+  await seconds(SIEGE_SECONDS)
+  for (const stranger of strangers) stranger.kill('SIGKILL')
+}
