@@ -9,6 +9,7 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
 	"github.com/pelletier/go-toml/v2"
 
 	"trestle.example/trestle/internal/fsutil"
@@ -78,6 +79,9 @@ func shared(elements ...string) string {
 
 func (w *wiring) nodeConfig(m Member) any {
 	rules, parties := w.Scenario.Ledger(m.Chain), w.parties()
+	exempt := slices.DeleteFunc(slices.Concat(parties.Senders, parties.Signers), func(account common.Address) bool {
+		return rules.DropAdmin && (account == parties.Admin || account == parties.Guardian)
+	})
 	config := ledger.Config{
 		ID:           m.Name,
 		DataDir:      dataDir,
@@ -90,7 +94,7 @@ func (w *wiring) nodeConfig(m Member) any {
 			Every:  service.Duration{Duration: rules.ReorgEvery.Duration},
 			Depth:  [2]int(rules.ReorgDepth),
 			Seed:   uint64(w.Scenario.Seed) << 1 >> 1, // TOML has no integer with the top bit set
-			Exempt: slices.Concat(parties.Senders, parties.Signers),
+			Exempt: exempt,
 		},
 	}
 	config.Chain.GasLimit, config.Chain.MaxTxGas = w.GasLimits(m.Chain)

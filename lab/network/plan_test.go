@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"reflect"
 	"slices"
 	"strings"
 	"sync"
@@ -13,8 +14,10 @@ import (
 	"github.com/ethereum/go-ethereum/crypto"
 
 	"trestle.example/trestle/internal/configfile"
+	"trestle.example/trestle/internal/coordinator"
 	"trestle.example/trestle/internal/keys"
 	"trestle.example/trestle/internal/must"
+	"trestle.example/trestle/lab/ledger"
 	"trestle.example/trestle/lab/scenario"
 	"trestle.example/trestle/protocol"
 )
@@ -189,5 +192,44 @@ func TestADeadAPIHoldsNothingUp(t *testing.T) {
 	err := plan.AwaitUsable(t.Context(), plan.WithRole(API), func(line string) { said = line })
 	if err != nil || !strings.Contains(said, "going on without") {
 		t.Errorf("it said %q, and returned %v", said, err)
+	}
+}
+
+// configsOf returns the members' configs in a network for one of the scenarios that come with the lab.
+func configsOf(t *testing.T, name string) (*Plan, map[string]any) {
+	t.Helper()
+	s, err := scenario.Load(filepath.Join("..", "scenarios", name+".toml"))
+	must.NoError(t, err)
+	plan, err := Create(t.TempDir(), Options{Scenario: s, Shape: Full, BasePort: 9000})
+	must.NoError(t, err)
+	return plan, plan.wire().configs
+}
+
+func TestAScenarioPlaysPeakWithTheCoordinatorsDefaultLimits(t *testing.T) {
+	plan, configs := configsOf(t, "default-limits")
+	if traffic := plan.Scenario.Traffic[0]; traffic.Deposits != 300 || traffic.Burns != 300 {
+		t.Errorf("%+v is not peak", traffic)
+	}
+	defaults := coordinator.DefaultConfig()
+	for _, m := range plan.WithRole(Coordinator) {
+		config := configs[m.Name].(*coordinator.Config)
+		config.Ashgrove.URLs, config.Brindle.URLs = nil, nil
+		if !reflect.DeepEqual(config.Ashgrove, defaults.Ashgrove) || !reflect.DeepEqual(config.Brindle, defaults.Brindle) {
+			t.Errorf("%s has %+v and %+v", m.Name, config.Ashgrove, config.Brindle)
+		}
+	}
+}
+
+func TestAScenarioLetsReorgsDropTheAdminsTransactions(t *testing.T) {
+	for name, wanted := range map[string]bool{"dropped-admin": true, "smoke": false} {
+		plan, configs := configsOf(t, name)
+		for _, m := range plan.WithRole(Validator) {
+			exempt := configs[m.Name].(*ledger.Config).Reorgs.Exempt
+			for key, isDropped := range map[string]bool{AdminKey: wanted, GuardianKey: wanted, monitorKey: false, "coordinator-1": false} {
+				if slices.Contains(exempt, plan.Accounts[key]) == isDropped {
+					t.Errorf("%s: whether %s drops the transactions of %s should be %t", name, m.Name, key, isDropped)
+				}
+			}
+		}
 	}
 }
