@@ -519,6 +519,7 @@ const LIES = {
     ['an equal burn that is voided', errands.paidAsMeant, (r) => alterEvent(r, { name: 'Transfer', to: errand(r, 'equals').recipient }, dropEvent)],
     ['"Sound" through cut-off nodes', sieges.incidentIsOver, (r) => (r.incident.steps['robbed, through cut-off nodes'].code = 0)],
     ['an audit that takes the equal burn for the forgery', sieges.incidentIsOver, (r) => (r.incident.steps['with the equal burn under way'].code = 1)],
+    ['a `--wait` that returns at the first block', sieges.waitMeansFinal, (r) => (r.incident.steps.pause.at = r.incident.steps.pause.asked + 2000)],
     ['a surplus after the second repair', sieges.incidentIsOver, (r) => last(r, 'ashgrove').held++],
   ],
   peak: [

@@ -51,6 +51,7 @@ const PROMISES = new Map([
   [sieges.siegesFail, 'P5 holds against a bad node, a rival and a stranger, and after a paused dollar under a fee cap'],
   [sieges.noBlockIsTooLarge, 'no block is too large to get past'],
   [sieges.incidentIsOver, 'the audit is true of a theft through any node, and an interrupted repair leaves nothing behind'],
+  [sieges.waitMeansFinal, "an admin's `--wait` sends again what a reorg drops, and returns once it is final"],
   [sieges.peakIsCarried, 'P5 holds at peak, with real block times and default settings'],
   [theft.cheatsGetNowhere, 'a coordinator with two keys can alter, reorder, repeat or omit nothing'],
   [obstacles.capsHold, 'P4: a daily cap holds, skips and debts spend it, and its last tenth is for lane 0'],
@@ -120,7 +121,7 @@ export const STORIES = {
   partitions: [...UNROBBED, ledgers.minorityDoesNothing, views.viewsAreCurrent, ...Object.values(errands), ...Object.values(merchant)],
   rivals: [...UNROBBED, sieges.siegesFail],
   flood: [...UNROBBED, errands.paidAsMeant, sieges.noBlockIsTooLarge],
-  relapse: [...ALWAYS, ...Object.values(errands), sieges.incidentIsOver],
+  relapse: [...ALWAYS, ...Object.values(errands), sieges.incidentIsOver, sieges.waitMeansFinal],
   peak: [...UNROBBED, ledgers.minorityDoesNothing, sieges.peakIsCarried],
 }
 

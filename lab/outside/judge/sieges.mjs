@@ -1,6 +1,6 @@
 // What is promised while strangers, odd blocks, an old incident or sheer load stand in the way.
 import { LEDGERS, other } from '../play/wire.mjs'
-import { sum } from './history.mjs'
+import { finalAt, sum } from './history.mjs'
 import { deliveredInTime } from './money.mjs'
 
 const LIMIT_MS = 30_000
@@ -36,7 +36,8 @@ export function noBlockIsTooLarge(h, broke) {
 }
 
 export function incidentIsOver(h, broke) {
-  const { steps, paidIn } = h.incident
+  const { steps, paidIn, epochs } = h.incident
+  if (epochs?.join() !== '1,0') broke('the repair was not interrupted between the ledgers', epochs)
   const loot = sum(h.errands.map((errand) => errand.loot ?? 0))
   const [stale, robbed, later] = ['robbed, through cut-off nodes', 'robbed', 'with the equal burn under way'].map((name) => steps[name] ?? {})
   if (stale.code === 0 || stale.json?.sound) broke('through cut-off nodes, the audit found a robbed bridge sound', stale)
@@ -47,7 +48,19 @@ export function incidentIsOver(h, broke) {
   const forged = h.chain.ashgrove.find(({ txs }) => h.incident.txs.at(-1) in txs)
   const delays = LEDGERS.map((ledger) => h.chain[ledger].find(({ paused }) => paused)?.seen - forged?.stamp)
   if (!delays.every((delay) => delay < LIMIT_MS)) broke('the thief was paused after', delays)
-  return `paused after ${delays.map(inSeconds).join(' and ')}; half a repair exited ${steps.half?.code}, and the resume after it ${steps.resume?.code}`
+  return `paused after ${delays.map(inSeconds).join(' and ')}; a resume after half a repair exited ${steps.resume?.code}`
+}
+
+export function waitMeansFinal(h, broke) {
+  const { code, at, orphaned = [] } = h.incident.steps.pause ?? {}
+  const lost = orphaned.flatMap((hash) => h.blocks.get(hash).events).find(({ name, tx }) => name === 'Paused' && h.dropped.has(tx))
+  if (!lost) broke('no reorg dropped the pause')
+  for (const ledger of LEDGERS) {
+    const pause = h.chain[ledger].findLast(({ events }) => events.some(({ name }) => name === 'Paused'))
+    const isFinal = pause.stamp > h.incident.steps.pause?.asked - 1000 && h.reached(ledger, finalAt(pause, 0)).notBefore <= at
+    if (code !== 0 || !isFinal) broke(`it exited ${code} with no final pause of ${ledger}`, h.incident.steps.pause)
+  }
+  return '1 dropped call'
 }
 
 /** P5 counts to the first delivery, since a reorg that removes 72 s of blocks makes their deliveries that late. Both are reported. */

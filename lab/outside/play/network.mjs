@@ -134,12 +134,12 @@ export class Network {
     if (code !== 0) throw new Error(`trestle admin ${args.join(' ')} exited ${code}: ${stderr}`)
   }
 
-  tryAdmin = (...args) => this.tryAs('admin', ...args)
+  tryAdmin = (...args) => this.tryAs('admin', args)
 
-  tryAs(role, ...args) {
-    const nodes = ['ashgrove', 'brindle'].flatMap((ledger) => [`--${ledger}`, this.named(`monitor/${ledger}`).rpc + this.nodePath])
+  tryAs(role, args, { nodes: others = {}, timeout = 240_000 } = {}) {
+    const nodes = ['ashgrove', 'brindle'].flatMap((ledger) => [`--${ledger}`, others[ledger] ?? this.named(`monitor/${ledger}`).rpc + this.nodePath])
     const key = ['--send', '--keystore', join(this.dir, `keys/${role}.json`), '--password-file', this.password_file]
-    return this.run(['admin', ...args, '--deployment', this.deployment, ...nodes, ...(args.includes('--check') ? [] : key)], 240_000)
+    return this.run(['admin', ...args, '--deployment', this.deployment, ...nodes, ...(args.includes('--check') ? [] : key)], timeout)
   }
 
   trestle = (args, timeout) => this.run([...args, '--json'], timeout)

@@ -72,7 +72,7 @@ async function cancelChanges({ network, record }) {
   await network.asAdmin('caps', '--daily', RAISED_CAP)
   await seconds(10)
   for (const ledger of LEDGERS) await attempt(ledger, false)
-  await network.tryAs('guardian', 'cancel-all')
+  await network.tryAs('guardian', ['cancel-all'])
   for (const ledger of LEDGERS) await attempt(ledger, true)
 }
 

@@ -1,14 +1,16 @@
 // Three keys forge one payout. A stranger fills a block with transfers of nothing, and the repair is interrupted between the
-// ledgers. Then an honest burn is made that equals the forgery, and the bridge is repaired again while it is under way.
+// ledgers. Then an honest burn is made that equals the forgery, and the bridge is paused and repaired again while it is
+// under way. A reorg drops the admin's first call for that pause.
 import { concat, encodeFunctionData, pad, parseGwei, parseUnits, toHex } from 'viem'
-import { eventually, rpc, view } from '../play/ask.mjs'
+import { eventually, rpc, timed, view } from '../play/ask.mjs'
 import { decode } from '../play/blocks.mjs'
 import { seconds } from '../play/faults.mjs'
 import { forgery } from '../play/forge.mjs'
+import { lyingNode } from '../play/links.mjs'
 import { HOSTED } from '../play/network.mjs'
 import { bothPaused, expectIncident } from '../play/runbook.mjs'
 import { askAudit } from '../play/watchers.mjs'
-import { abi, byLedger, UNIT } from '../play/wire.mjs'
+import { abi, byLedger, LEDGERS, UNIT } from '../play/wire.mjs'
 
 const UNITS = 30_000
 /** More than a hosted node gives in one reply. */
@@ -18,7 +20,7 @@ const LONE_NODE_SECONDS = 65
 
 export default {
   forms: ['plain', 'batched'],
-  scenario: HOSTED,
+  scenario: `${HOSTED}\n[ashgrove]\ndrop_admin = true\n`,
   before: expectIncident,
 
   async during(stage) {
@@ -47,6 +49,7 @@ export default {
       paying.catch(() => {}) // It is awaited below.
       await seconds(15)
       await audit('with the equal burn under way')
+      await pauseThroughReorg(stage)
       for (const command of ['pause', 'repair', 'resume']) await network.asAdmin(command, '--wait')
     })
     users.whalesUntil = 0
@@ -80,7 +83,7 @@ async function transferNothing({ network, sender }) {
   if (logs.length !== EMPTY_TRANSFERS) throw new Error(`the stranger made ${logs.length} transfers`)
 }
 
-/** Only the Vault's repair is made. The admin goes back to that step only if the resume refuses. */
+/** The command is killed with only the Vault's repair made. The admin goes back to that step only if the resume refuses. */
 async function repairByHalves({ network, record, sender, users, say }) {
   const { incident } = record
   const { token, bridge } = network.ledgers.ashgrove
@@ -88,8 +91,19 @@ async function repairByHalves({ network, record, sender, users, say }) {
   incident.paidIn = Number(parseUnits(incident.steps.robbed.json.shortfall, 6))
   await sender.call('ashgrove', users.issuer, token, 'mint', [bridge, incident.paidIn])
   await seconds(7) // The lab's timelock is five.
-  incident.steps.half = await network.tryAdmin('repair', '--only', 'ashgrove', '--wait')
+  const deaf = await lyingNode(network.named('monitor/brindle').rpc, { lie: 'swallows transactions', told: {} })
+  incident.steps.half = await network.tryAs('admin', ['repair', '--wait'], { nodes: { brindle: deaf }, timeout: 15_000 })
+  incident.epochs = await Promise.all(LEDGERS.map((ledger) => view(network.named(`monitor/${ledger}`), network.ledgers[ledger].bridge, 'epoch')))
   incident.steps.resume = await network.tryAdmin('resume', '--wait')
   if (incident.steps.resume.code !== 0) for (const command of ['repair', 'resume']) await network.asAdmin(command, '--wait')
   say('the bridge is repaired and resumed')
+}
+
+async function pauseThroughReorg({ network, record, faults }) {
+  const pausing = timed(() => network.tryAdmin('pause', '--wait'))
+  await eventually('the pause', () => view(network.named('monitor/ashgrove'), network.ledgers.ashgrove.bridge, 'paused'))
+  await seconds(1)
+  const { orphaned } = await faults.reorg('ashgrove', { depth: 6, drop_share: 1 })
+  const { result, ...times } = await pausing
+  record.incident.steps.pause = { ...result, ...times, orphaned }
 }
