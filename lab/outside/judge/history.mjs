@@ -108,8 +108,11 @@ export class History {
     for (const { orphaned, added, asked, at } of this.reorgs) {
       for (const hash of [...orphaned, ...added]) saw(hash, at)
       for (const hash of added) Object.assign(this.blocks.get(hash), { notBefore: asked, byReorg: true })
+      for (const hash of orphaned) this.blocks.get(hash).orphanedBy = at
+    }
+    for (const { ledger, added, at } of this.reorgs) {
       const height = Math.max(...added.map((hash) => this.blocks.get(hash).number))
-      for (const block of orphaned.map((hash) => this.blocks.get(hash))) Object.assign(block, { orphanedBy: at, cutOff: block.number > height })
+      for (const block of this.all) if (block.ledger === ledger && block.number > height && block.orphanedBy <= at) block.cutOff = true
     }
   }
 

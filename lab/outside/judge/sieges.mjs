@@ -9,16 +9,16 @@ const PEAK = 300
 const finalityOf = (h, order) => h.finality(h.taking(order).block, order.amount)
 const inSeconds = (ms) => `${(ms / 1000).toFixed(1)} s`
 
-/** A siege that `bars` delivery, as a paused token does, may make transfers wait until it is over, and no longer than P5 allows after that. */
+/** A siege that `bars` releases, as a paused token does, may make them wait until it is over, and no longer than P5 allows after that. */
 export function siegesFail(h, broke) {
   if (h.sieges.length < 8 || Object.keys(h.liar.told).length < 3) broke('not every siege was laid', h.liar.told)
   return h.sieges
     .map(({ what, began, ended, bars }) => {
       const counts = (order) => finalityOf(h, order).notBefore >= began && finalityOf(h, order).notBefore < ended
-      const from = (order) => Math.max(finalityOf(h, order).notBefore, bars ? ended : 0)
+      const from = (order) => Math.max(finalityOf(h, order).notBefore, bars && order.ledger === 'brindle' ? ended : 0)
       return `${what}: ${deliveredInTime(h, (summary) => broke(`${what}:`, summary), counts, from)}`
     })
-    .join('\n          ')
+    .join('. ')
 }
 
 export function noBlockIsTooLarge(h, broke) {

@@ -77,7 +77,7 @@ export class Errands {
     await first
   }
 
-  /** Has every spare wallet deposit a dollar so many times, in batches. It gives their transactions. */
+  /** Has every spare wallet deposit a dollar so many times, in batches. It gives each one's first and last transaction. */
   async flood(count) {
     const { bridge, token } = this.network.ledgers.ashgrove
     const send = async (wallet) => {
@@ -89,7 +89,7 @@ export class Errands {
         hashes.push(await this.sender.call('ashgrove', wallet, bridge, 'depositMany', [orders, keccak256(concat([batches, zeroHash]))], { gas: 5_000_000n }))
         batches = keccak256(concat([batches, ...orders.map(({ ref }) => ref)]))
       }
-      return hashes
+      return [hashes[0], hashes.at(-1)]
     }
     return (await Promise.all(this.wallets.map(send))).flat()
   }

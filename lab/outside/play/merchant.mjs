@@ -8,6 +8,7 @@ import { pad, toHex } from 'viem'
 import { eventually, http, pick, repeat, serve, timed } from './ask.mjs'
 import { seconds } from './faults.mjs'
 import { askHead, isAcceptedPayment, someTx } from './watchers.mjs'
+import { UNIT } from './wire.mjs'
 
 const SILENCE_MS = 15_000
 const brief = ({ amount, kind, stage, source } = {}) => ({ amount, kind, stage, sourceBlock: source?.block })
@@ -92,7 +93,8 @@ export class Merchant {
   }
 
   async #search({ name, url }) {
-    const tx = someTx(this.record, isAcceptedPayment)
+    const hasRef = ({ amounts: [first] }) => !this.record.orders[(first % UNIT) - 1].lacksRef
+    const tx = someTx(this.record, (each) => isAcceptedPayment(each) && hasRef(each))
     if (!tx) return
     const [amount] = tx.amounts
     const { result, ...times } = await timed(() => http(`${url}/v1/transfers?ref=${pad(toHex(amount))}`))

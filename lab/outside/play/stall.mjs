@@ -8,6 +8,8 @@ import { setTimeout as sleep } from 'node:timers/promises'
 import { connect as connectByTls } from 'node:tls'
 
 const CROWD = 4200
+/** A server gives a request ten seconds. If the sealing takes most of that, the attack has failed, and the program exits 1. */
+const PATIENCE_MS = 7000
 const [APPLICATION_DATA, HANDSHAKE] = [23, 22]
 const KEY_UPDATE = [24, 0, 0, 1, 1]
 const port = Number(process.argv[2])
@@ -37,7 +39,7 @@ function slowRequest(secret) {
   return Buffer.concat(records)
 }
 
-// The server would not wait for the sealing, so the handshake's last flight is held back until that is done.
+// The handshake's last flight is held back until the sealing is done, so that the time for the request starts only then.
 const raw = connect(port, '127.0.0.1').on('error', () => {})
 let secret
 const flight = []
@@ -56,8 +58,10 @@ client.on('keylog', (line) => {
   if (label === 'CLIENT_TRAFFIC_SECRET_0') secret = Buffer.from(hex, 'hex')
 })
 await once(client, 'secureConnect')
+const began = Date.now()
 await sleep(100)
 raw.pause().write(Buffer.concat([...flight, slowRequest(secret)]))
+if (Date.now() - began > PATIENCE_MS) process.exit(1)
 await sleep(4000)
 
 const crowd = []

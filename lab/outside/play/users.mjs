@@ -106,6 +106,8 @@ export class Users {
   order(ledger, wallet, form, units = this.#units(ledger), recipient = this.#recipient(ledger)) {
     const amount = units * UNIT + this.record.orders.length + 1
     const order = { ledger, form, amount, sender: wallet.address.toLowerCase(), recipient: recipient.toLowerCase() }
+    // The contracts take a plain transfer from a sender of batches only if it has no reference.
+    if (form === 'plain' && this.wallets.indexOf(wallet) >= SIGNING_WALLETS) order.lacksRef = true
     this.record.orders.push(order)
     return order
   }
@@ -119,8 +121,8 @@ export class Users {
   #recipient = (ledger) => pick(Math.random() < 0.03 ? this.refused[ledger === 'ashgrove' ? 'brindle' : 'ashgrove'] : this.recipients)
   #node = (ledger) => pick(this.network.nodes(ledger))
 
-  #argument({ recipient, amount }) {
-    return { recipient, amount, ref: pad(toHex(amount)), lifetime: 0, chainId: this.network.ledgers.ashgrove.chain_id }
+  #argument({ recipient, amount, lacksRef }) {
+    return { recipient, amount, ref: lacksRef ? zeroHash : pad(toHex(amount)), lifetime: 0, chainId: this.network.ledgers.ashgrove.chain_id }
   }
 
   #bridge(ledger, account, suffix, args, orders, ifDropped) {

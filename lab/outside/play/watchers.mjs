@@ -135,11 +135,15 @@ async function askDelivery(network, record) {
   const { tx } = pick(deliveries) ?? {}
   if (!tx) return
   const api = pick([undefined, ...network.matching(/^api-/)])
+  const byApi = async (cursor) => {
+    const page = await http(`${api.url}/v1/transactions/${tx}?limit=100${cursor ? `&cursor=${encodeURIComponent(cursor)}` : ''}`)
+    return { ...page, transfers: [...page.transfers, ...(page.next ? (await byApi(page.next)).transfers : [])] }
+  }
   const byCommand = async () => {
     const { json, stderr } = await network.trestle(['status', tx])
     return json ? { transfers: json } : Promise.reject(new Error(stderr))
   }
-  const { result, error, ...times } = await timed(() => (api ? http(`${api.url}/v1/transactions/${tx}`) : byCommand()))
+  const { result, error, ...times } = await timed(() => (api ? byApi() : byCommand()))
   const found = result?.transfers.map(({ amount }) => ({ amount }))
   const unknown = Boolean(error) && (api ? error.startsWith('404') : DENIAL.test(error))
   record.lookups.push({ by: api?.name ?? 'trestle status', tx, ...times, found, unknown, error, asOf: result?.as_of })

@@ -1,16 +1,17 @@
 // Everyone is honest, and the ledgers are odd. Their branches get shorter, they stall and catch up, and then one block holds
-// 72,000 deposits, which is more than a hosted node will give in one reply. Some services meet that block with empty disks.
+// 48,000 deposits, which is more than a hosted node will give in one reply. Some services meet that block with empty disks.
 import { eventually, rpc, view } from '../play/ask.mjs'
 import { seconds } from '../play/faults.mjs'
 import { HOSTED } from '../play/network.mjs'
 import { LEDGERS } from '../play/wire.mjs'
 
-const DEPOSITS = 72_000
+const DEPOSITS = 48_000
 const DEEPEST_REORG = 6
 
 export default {
   ashgroveSeconds: 3,
-  scenario: HOSTED,
+  // A block holds 8 MB of transactions, so the flood cannot outgrow a reply of 10 MiB.
+  scenario: HOSTED.replace('max_reply_mib = 10', 'max_reply_mib = 5'),
 
   async during(stage) {
     const { network, record, users, faults } = stage
@@ -45,8 +46,7 @@ async function floodOneBlock({ network, faults, errands }) {
   })
   const node = await network.leader('ashgrove')
   const heightOf = (hash) => eventually('the flood', async () => (await rpc(node, 'eth_getTransactionByHash', hash)).blockNumber)
-  const heights = []
-  for (const hash of hashes) heights.push(Number(await heightOf(hash)))
+  const heights = (await Promise.all(hashes.map(heightOf))).map(Number)
   if (new Set(heights).size === 1) return
   await faults.halt('ashgrove', async () => {
     const depth = Number(await rpc(node, 'eth_blockNumber')) - Math.min(...heights) + 1

@@ -1,8 +1,8 @@
 // Nobody has a key, and many would stop the bridge: a node that lies to the coordinators, a rival that is slow and then hostile,
 // the dollar's issuer while the nodes cap fees, and a stranger who stalls the TLS ports of three signers.
 import { execFileSync } from 'node:child_process'
-import { once } from 'node:events'
 import { fileURLToPath } from 'node:url'
+import { eventually } from '../play/ask.mjs'
 import { seconds } from '../play/faults.mjs'
 import { freePort, Link, lyingNode, NODE_LIES, portOf } from '../play/links.mjs'
 import { HOSTED, withNodes } from '../play/network.mjs'
@@ -79,8 +79,12 @@ async function pauseTheDollar({ network, sender, users }) {
 
 async function stallFeeds(network) {
   const script = fileURLToPath(new URL('../play/stall.mjs', import.meta.url))
-  const strangers = tlsPorts.map((port) => network.spawn(process.execPath, [script, port], { stdio: ['ignore', 'pipe', 'inherit'] }))
-  await Promise.all(strangers.map(({ stdout }) => once(stdout, 'data', { signal: AbortSignal.timeout(90_000) })))
+  const stall = (port) =>
+    new Promise((resolve) => {
+      const stranger = network.spawn(process.execPath, [script, port], { stdio: ['ignore', 'pipe', 'inherit'] })
+      stranger.on('exit', () => resolve(false)).stdout.on('data', () => resolve(stranger))
+    })
+  const strangers = await Promise.all(tlsPorts.map((port) => eventually('a machine that is fast enough to stall a feed', () => stall(port), 60)))
   await seconds(SIEGE_SECONDS)
   for (const stranger of strangers) stranger.kill('SIGKILL')
 }
