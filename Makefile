@@ -120,9 +120,10 @@ sim: build
 fuzz:
 	scripts/fuzz
 
-# Uses five full networks while their parts fail or lie, and holds what clients saw against each promise. About 6 minutes.
+# Uses full networks while their parts fail or lie, and holds what clients saw against each promise. About 18 minutes.
+# For some of the stories: make check-promises STORIES="theft flood".
 check-promises: build sdk
-	node lab/outside/check.mjs
+	node lab/outside/check.mjs $(STORIES)
 
 # This needs to reach Go's vulnerability database, so it is not part of `make test`.
 vuln: $(GOVULNCHECK)

@@ -106,7 +106,15 @@ const claimDebtPaid = (alter) => (record) => {
   const [block] = blocks(record, ({ events }) => events.some(isPayment))
   const { amount } = record.orders.find((order) => order.recipient === record.unblocked && h.taking(order))
   const claimed = alter({ record, block, payment: block.events.find(isPayment) })
-  record.stream.push({ type: 'delivered', ledger: 'ashgrove', block: claimed.number, amount: `${amount / UNIT}`, at: record.closed })
+  record.stream.push({
+    type: 'delivered',
+    ledger: 'ashgrove',
+    block: claimed.number,
+    block_hash: claimed.hash,
+    id: 'claimed',
+    amount: `${amount / UNIT}`,
+    at: record.closed,
+  })
 }
 
 function giveToCreditor({ record, block, payment }) {
@@ -232,10 +240,15 @@ function alterEvent(record, wanted, change) {
 const repeatEvent = (events, i) => events.push(events[i])
 const dropEvent = (events, i) => events.splice(i, 1)
 
-/** Has a `reorg` come once more under another ID, long after its replacements, which are then void for good. */
-function repeatReorgLate({ posts }) {
-  const reorg = posts.flatMap(({ events }) => events).find(({ type }) => type === 'reorg')
-  posts.push({ ...posts[0], taken: true, events: [{ ...reorg, id: 'another' }] })
+/** Has the receiver told, at the very end, that a block of one of its `final` events is not the ledger's. */
+function voidFinalEvent({ posts }) {
+  const { ledger, block } = posts.flatMap(({ events }) => events).find(({ type }) => type === 'final')
+  posts.push({ ...posts[0], taken: true, events: [{ type: 'reorg', ledger, block, through: block, hashes: [zeroHash] }] })
+}
+
+function announceUnderAnotherId({ posts }) {
+  const event = posts.flatMap(({ events }) => events).find(({ type }) => type === 'final')
+  posts.push({ ...posts[0], taken: true, events: [{ ...event, id: 'another' }] })
 }
 
 /** Makes the deliveries of one stretch of time late, by dating the blocks of that stretch earlier. */
@@ -358,9 +371,10 @@ const OUTAGES = [
   [
     'a receiver that is never told of a reorg',
     merchant.receiverEndsRight,
-    (r) => r.posts.forEach((post) => (post.events = post.events.filter(({ type }) => type !== 'reorg'))),
+    (r) => r.posts.forEach((post) => (post.events = post.events.filter(({ hashes }) => !hashes))),
   ],
-  ['a reorg that comes again, late', merchant.receiverEndsRight, repeatReorgLate],
+  ['a true event that is voided for good', merchant.receiverEndsRight, voidFinalEvent],
+  ['a payment that is announced under two IDs', merchant.receiverEndsRight, announceUnderAnotherId],
   ["a delivery's hash that is not found", views.deliveriesAreFound, (r) => Object.assign(lookup(r), { found: undefined, unknown: true })],
   ["a stranger's transfer for a delivery's hash", views.deliveriesAreFound, (r) => (lookup(r).found[0].amount = '1')],
   ['"reorged" beside a transfer that never was', merchant.listsAreWhole, listAsReorgedToo],
@@ -502,7 +516,7 @@ const LIES = {
     ['"nothing was sent" after sending', errands.endsAreTheOrders, (r) => Object.assign(lastRun(r, 'advice'), { code: 2, stderr: 'sent in transaction' })],
     ['a waiting transaction that is lost in a restart', ledgers.noTransactionLost, loseWhatWasWaiting],
     ['a waiting transaction that is denied after a restart', answers.statusesAreTrue, denyWhatWasWaiting],
-    ['a reorg that comes again, late', merchant.receiverEndsRight, repeatReorgLate],
+    ['a true event that is voided for good', merchant.receiverEndsRight, voidFinalEvent],
   ],
   rivals: [
     ['deliveries 30 s later while a node lies', sieges.siegesFail, delayDuring((r) => r.sieges[1])],

@@ -133,7 +133,11 @@ export async function judge(record, checks = STORIES[record.story]) {
   for (const check of checks) {
     const breaches = []
     const broke = (...parts) => breaches.push(parts.map((part) => (typeof part === 'string' ? part : JSON.stringify(part))).join(' '))
-    verdicts.push({ promise: PROMISES.get(check), covered: await check(history, broke), breaches })
+    // A run that broke one promise may lack what another check needs. That must not hide the other verdicts.
+    const covered = await Promise.resolve()
+      .then(() => check(history, broke))
+      .catch((error) => broke('it could not be judged:', error.stack) && 'nothing')
+    verdicts.push({ promise: PROMISES.get(check), covered, breaches })
   }
   return verdicts
 }

@@ -53,24 +53,33 @@ function debtPayments(h, order) {
   })
 }
 
-/** The blocks, orphans too, of which a `sent` or a `delivered` is true. */
+/** The blocks, orphans too, of which an event is true. */
 function blocksOf(h, event) {
   const amount = amountOf(event)
   const causes = event.type === 'sent' ? h.taken(amount) : [...deliveriesOf(h, amount), ...debtPayments(h, h.order.get(amount))]
   return causes.map(({ block }) => block).filter(({ ledger, number }) => ledger === event.ledger && number === event.block)
 }
 
-/** Takes events in order, voids what each `reorg` says to, and requires that every true one is left and no false one. */
+/** Keeps to the three rules of docs/api.md, and requires that every true event then stands, and no false one. */
 function checkStanding(h, events, orders, broke) {
-  let standing = []
+  const held = new Map()
   for (const event of events) {
-    if (event.type === 'reorg') standing = standing.filter(({ ledger, block }) => ledger !== event.ledger || block < event.block)
-    else standing.push(event)
+    if (event.block_hash) held.set(event.id, { ...event, at: held.get(event.id)?.at ?? event.at, stands: true })
+    for (const each of event.hashes ? held.values() : []) {
+      if (each.ledger === event.ledger && each.block >= event.block && each.block <= event.through) each.stands = event.hashes.includes(each.block_hash)
+    }
   }
+  const standing = [...held.values()].filter(({ stands }) => stands)
   checkEvents(h, standing, orders, broke)
-  for (const event of standing.filter(({ type }) => type === 'sent' || type === 'delivered')) {
-    if (!h.isOfAnErrand(amountOf(event)) && !blocksOf(h, event).some(({ survived }) => survived)) broke('a reorg undid it, and nothing said so', event)
+  for (const event of [...held.values()].filter((each) => (each.stands || each.type === 'final') && !h.isOfAnErrand(amountOf(each)))) {
+    if (!blocksOf(h, event).some(({ survived, hash }) => survived && hash === event.block_hash)) broke('a reorg undid it, and it stands or was final', event)
   }
+  const said = standing.filter((event) => !h.isOfAnErrand(amountOf(event))).map(named)
+  if (new Set(said).size < said.length)
+    broke(
+      'one event stands under two IDs',
+      said.find((name, i) => said.indexOf(name) < i),
+    )
   return standing
 }
 
@@ -78,11 +87,9 @@ function checkStanding(h, events, orders, broke) {
 const takenEvents = (h) =>
   h.posts.filter(({ taken }) => taken).flatMap(({ at, events }) => events.filter(({ ledger, block }) => at < h.closed - STALE_MS || h.chain[ledger][block]))
 
-/** Both replicas post to one receiver, which does as docs/api.md says: it drops repeats by their IDs, and obeys each `reorg`. */
+/** Both replicas post to one receiver. */
 export function receiverEndsRight(h, broke) {
-  const seen = new Set()
-  const events = takenEvents(h).filter(({ id }) => !seen.has(id) && seen.add(id))
-  return `${checkStanding(h, events, h.orders.filter(involves(h.merchant)), broke).length} events stand, of ${takenEvents(h).length}`
+  return `${checkStanding(h, takenEvents(h), h.orders.filter(involves(h.merchant)), broke).length} events stand, of ${takenEvents(h).length}`
 }
 
 export function streamMissesNothing(h, broke) {

@@ -1,5 +1,5 @@
 // One run: start a network, use it while a story is played, let it drain, and write down how it ended. Nothing here judges.
-import { eventually, rpc, view } from './ask.mjs'
+import { eventually, rpc, timed, view } from './ask.mjs'
 import { Blocks } from './blocks.mjs'
 import { Errands } from './errands.mjs'
 import { Faults, seconds } from './faults.mjs'
@@ -79,7 +79,7 @@ async function openRecord(network) {
 }
 
 async function drain(network) {
-  const hashes = async (ledger, side) => (await view(network.validators(ledger)[0], network.ledgers[ledger].bridge, side)).map(({ hash }) => hash).join()
+  const hashes = async (ledger, side) => (await view(await network.leader(ledger), network.ledgers[ledger].bridge, side)).map(({ hash }) => hash).join()
   const level = async (ledger) => (await hashes(other(ledger), 'cursors')) === (await hashes(ledger, 'outbox'))
   await seconds(2 * network.blockSeconds.ashgrove) // The last transactions are still waiting for a block.
   await eventually('every transfer to end', async () => (await level('ashgrove')) && level('brindle'), Math.max(100, 36 * network.blockSeconds.ashgrove))
@@ -95,7 +95,8 @@ async function closeRecord(network, record, blocks) {
     const end = { hash, nodes: {}, accounts: {} }
     record.end[ledger] = end
     for (const each of network.nodes(ledger)) {
-      end.nodes[each.name] = (await eventually(`${each.name} to be level`, () => rpc(each, 'eth_getBlockByNumber', number, false), 20)).hash
+      const level = await timed(() => eventually(`${each.name} to be level`, () => rpc(each, 'eth_getBlockByNumber', number, false), 20))
+      end.nodes[each.name] = level.result?.hash ?? level.error
     }
     for (const account of accounts) {
       const at = (contract, name, block) => view(node, contract, name, [account], block)

@@ -9,7 +9,7 @@ import { Merchant } from '../play/merchant.mjs'
 import { askById, askThrough } from '../play/watchers.mjs'
 import { byLedger, LEDGERS } from '../play/wire.mjs'
 
-/** A client with one node can tell that it is cut off only by the age of its head, for which client.md allows a minute. */
+/** A client with one node can tell that it is cut off only by the age of its head, and none allows more than a minute for that. */
 const LONE_NODE_SECONDS = 65
 const SMALL_SIDE = 'ashgrove/validator-3 brindle/validator-3 api-2'
 
