@@ -106,8 +106,8 @@ export class Users {
   order(ledger, wallet, form, units = this.#units(ledger), recipient = this.#recipient(ledger)) {
     const amount = units * UNIT + this.record.orders.length + 1
     const order = { ledger, form, amount, sender: wallet.address.toLowerCase(), recipient: recipient.toLowerCase() }
-    // The contracts take a plain transfer from a sender of batches only if it has no reference.
-    if (form === 'plain' && this.wallets.indexOf(wallet) >= SIGNING_WALLETS) order.lacksRef = true
+    // The contracts take a plain transfer from a sender of batches only if it has no reference. On Ashgrove, all have sent one.
+    if (form === 'plain' && (ledger === 'ashgrove' || this.wallets.indexOf(wallet) >= SIGNING_WALLETS)) order.lacksRef = true
     this.record.orders.push(order)
     return order
   }
