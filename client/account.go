@@ -113,7 +113,7 @@ func (c *Client) PayDebt(ctx context.Context, payer Key, creditor common.Address
 	if err != nil {
 		return Sent{}, fmt.Errorf("the debt is gone, but its payment was not found: %w", err)
 	}
-	return Sent{Tx: paid.TxHash, Repeat: !slices.Contains(ours, paid.TxHash)}, nil
+	return Sent{Tx: paid.TxHash, Repeat: !slices.Contains(ours.hashes, paid.TxHash)}, nil
 }
 
 func (l *endpoint) owed(ctx context.Context, head ethrpc.Header, creditor common.Address) (protocol.Amount, error) {

@@ -40,6 +40,10 @@ func refusedAgain(refusal error) error {
 	return fmt.Errorf("%w, but cannot be sent again now: %s", ErrUnconfirmed, reasonOf(refusal))
 }
 
+func refusedAfterApproval(refusal error) error {
+	return fmt.Errorf("an approval was sent, but the payment cannot be: %s", reasonOf(refusal))
+}
+
 // doubted rewords a refusal that rests on nodes which may be out of date.
 func doubted(err, doubt error) error {
 	if doubt == nil || !errors.Is(err, ErrRefused) {

@@ -138,15 +138,19 @@ func (c *Client) sendOnce(ctx context.Context, payer Key, lookup *paymentLookup,
 			return payment, nil
 		},
 	}
-	for {
+	for approved := false; ; {
 		at, ours, err := source.transact(ctx, payer, call)
 		if err != nil {
 			return Sent{}, err
 		}
-		if len(ours) > 0 {
-			return lookup.result(ours)
+		if len(ours.hashes) > 0 {
+			return lookup.result(ours.hashes)
 		}
+		approved = approved || ours.accepted
 		if sent, settled, err := lookup.settle(ctx, at); settled {
+			if approved && errors.Is(err, ErrRefused) {
+				err = refusedAfterApproval(err)
+			}
 			return sent, err
 		}
 	}

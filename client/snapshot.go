@@ -173,6 +173,16 @@ func (s *snapshot) obstacle(ctx context.Context, entry bridge.Queued) (transfer.
 	if err != nil {
 		return "", err
 	}
+	// An expired deposit spends only the burst cap. Deadlines are nearly in order, so the first and the last stand for all.
+	if entry.Kind == protocol.Deposit && entry.Detail < s.head.Time {
+		front, err := s.entry(ctx, lane, s.inbox.Cursors[lane].Count+1, 0)
+		if err != nil {
+			return "", err
+		}
+		if front.Detail < s.head.Time {
+			room = protocol.Amount(s.inbox.Allowance.BurstRoom[lane])
+		}
+	}
 	// A repair counts every void entry into the cursor's value in advance, also those behind this one.
 	voidBehind, err := s.voidValueAfter(ctx, entry)
 	needed := new(big.Int).Sub(run.At(entry.Number()).Value, s.inbox.Cursors[lane].Value)

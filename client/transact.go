@@ -58,9 +58,9 @@ type attempts struct {
 	blocked error
 }
 
-// transact retries a call until it is done. It returns a look that shows the effect, and the transactions that it sent.
+// transact retries a call until it is done. It returns a look that shows the effect, and what it sent.
 // Unlike a coordinator's account, a user's is shared with other programs, so each nonce comes from the mempool.
-func (l *endpoint) transact(ctx context.Context, key Key, call idempotentCall) (*endpoint, []common.Hash, error) {
+func (l *endpoint) transact(ctx context.Context, key Key, call idempotentCall) (*endpoint, attempts, error) {
 	var sent attempts
 	var seen common.Hash
 	var lastErr error
@@ -73,7 +73,7 @@ func (l *endpoint) transact(ctx context.Context, key Key, call idempotentCall) (
 			return call.done(at)
 		})
 		if done && err == nil {
-			return at, sent.hashes, nil
+			return at, sent, nil
 		}
 		if err == nil && at.view.Block.Hash != seen {
 			seen, err = at.view.Block.Hash, l.attempt(ctx, accountOf(key), call, at.view.Block, &sent)
@@ -82,17 +82,17 @@ func (l *endpoint) transact(ctx context.Context, key Key, call idempotentCall) (
 		lastErr = cmp.Or(err, lastErr)
 		switch {
 		case isRefusal && len(sent.hashes) > 0:
-			return nil, nil, refusedAgain(err)
+			return nil, sent, refusedAgain(err)
 		case isRefusal && sent.accepted:
-			return nil, nil, fmt.Errorf("an approval was sent, but the payment cannot be: %s", reasonOf(err))
+			return nil, sent, refusedAfterApproval(err)
 		case isRefusal:
-			return nil, nil, doubted(err, at.doubt)
+			return nil, sent, doubted(err, at.doubt)
 		case err != nil && len(sent.hashes) == 0 && sent.bumps == 0 && sent.costLimit == nil && !sent.accepted && !hasReason(err, ethrpc.Moved):
-			return nil, nil, err
+			return nil, sent, err
 		}
 		for since, head := time.Now(), announced; head.Hash == announced.Hash && time.Since(since) < recheckEvery; head, _ = l.nodes.Head(ctx) {
 			if !sleep(ctx, pollEvery) {
-				return nil, nil, fmt.Errorf("%w: %w", ErrUnconfirmed, errors.Join(ctx.Err(), lastErr, sent.blocked))
+				return nil, sent, fmt.Errorf("%w: %w", ErrUnconfirmed, errors.Join(ctx.Err(), lastErr, sent.blocked))
 			}
 		}
 	}

@@ -2,23 +2,30 @@ package client
 
 import (
 	"testing"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 
 	"trestle.example/trestle/internal/audit/audittest"
+	"trestle.example/trestle/internal/bridge"
 	"trestle.example/trestle/internal/must"
 	"trestle.example/trestle/protocol"
 	"trestle.example/trestle/transfer"
 )
 
-// statusOf describes a transfer of lane 0, whatever the time on the world's ledgers.
-func statusOf(t *testing.T, w *audittest.World, direction protocol.Direction, number uint64) transfer.Transfer {
-	t.Helper()
+// tracerOf reads a world, whatever the time on its ledgers.
+func tracerOf(t *testing.T, w *audittest.World) *tracer {
 	at := func(side protocol.Side) *endpoint {
 		return &endpoint{Bridge: w.End(side), contract: w.End(side).Bridge}
 	}
 	c := &Client{deployment: audittest.Deployment, ashgrove: at(protocol.Ashgrove), brindle: at(protocol.Brindle)}
-	got, err := (&tracer{client: c, views: must.Get(c.look(t.Context()))}).byID(t.Context(), transfer.ID{Direction: direction, Number: number})
+	return &tracer{client: c, views: must.Get(c.look(t.Context()))}
+}
+
+// statusOf describes a transfer of lane 0.
+func statusOf(t *testing.T, w *audittest.World, direction protocol.Direction, number uint64) transfer.Transfer {
+	t.Helper()
+	got, err := tracerOf(t, w).byID(t.Context(), transfer.ID{Direction: direction, Number: number})
 	must.NoError(t, err)
 	return got
 }
@@ -65,4 +72,22 @@ func TestAStruckRefundIsNotPaidWithTheCreditorsTrueDebts(t *testing.T) {
 	w.Issue(token.PackUnBlacklist(creditor))
 	w.Must(w.Govern(protocol.Payouts, vault.PackPayDebt(creditor)))
 	expect(transfer.Released)
+}
+
+func TestAnExpiredDepositDoesNotWaitForTheDailyCap(t *testing.T) {
+	w := audittest.New(t, sender)
+	caps := protocol.CapLimits{Daily: 300_000 * protocol.Unit, Burst: 1 << 50, Refill: time.Hour}
+	w.Must(w.Govern(protocol.Deposits, vault.PackLowerCaps(bridge.PackCaps(caps))))
+	for range 2 {
+		w.Send(protocol.Deposits, sender, creditor, 200_000*protocol.Unit)
+	}
+	w.Relay()
+	for _, want := range []transfer.Reason{transfer.ForCap, ""} {
+		s := must.Get(tracerOf(t, w).snapshot(t.Context(), protocol.Deposits))
+		if got, err := s.obstacle(t.Context(), must.Get(s.entry(t.Context(), 2, 2, 0))); got != want || err != nil {
+			t.Errorf("it waits for %q, and not for %q: %v", got, want, err)
+		}
+		w.Brindle.Wait(3_601)
+		w.Brindle.Pass(1)
+	}
 }

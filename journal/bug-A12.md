@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test -C lab ./e2e -count 1 -run '^(TestAVoidedTransferSaysWhoGotTheMoneyAndTakesNoRoom)$' && go test ./cmd/trestle ./internal/index -count 1 -run '^(TestAVoidedTransferExitsByWhoGotTheMoney|TestAVoidedTransferSaysWhoGotTheMoney|TestAVoidedTransferTakesNoRoomUnderTheCaps)$'
+Test: go test -C lab ./e2e -count 1 -run '^(TestAVoidedTransferSaysWhoGotTheMoneyAndTakesNoRoom)$' && go test ./client ./cmd/trestle ./internal/index -count 1 -run '^(TestAnExpiredDepositDoesNotWaitForTheDailyCap|TestAVoidedTransferExitsByWhoGotTheMoney|TestAVoidedTransferSaysWhoGotTheMoney|TestAVoidedTransferTakesNoRoomUnderTheCaps)$'
 
 # `voided` did not say who got the money, and `cap` was said for `delivery`
 
@@ -17,3 +17,4 @@ for `unknown`, and otherwise 3.
 **Cost.** None.
 
 **Tried against it.** Equal transfers whose copies ended differently are `unknown`, since the ledgers do not say which was which.
+The client also said `cap` of an expired deposit, which spends no daily cap. That is fixed too, and its test failed without the fix.
