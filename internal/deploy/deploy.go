@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"os"
 	"slices"
 	"strings"
@@ -60,7 +59,7 @@ func Run(ctx context.Context, plan Plan, key keys.Key, options Options) error {
 	for _, side := range protocol.Sides {
 		d := newLedgerDeployer(plan, deployment, side, key, options.Out)
 		defer d.nodes.Close()
-		d.local.DeployedAt = written.End(side).DeployedAt
+		d.local.DeployedAt, d.hasFile = written.End(side).DeployedAt, written.End(side).Bridge != common.Address{}
 		deployers, refusals = append(deployers, d), append(refusals, d.wrap(d.preflight(ctx, plan)))
 	}
 	if err := errors.Join(refusals...); err != nil {
@@ -78,6 +77,9 @@ func Run(ctx context.Context, plan Plan, key keys.Key, options Options) error {
 		if end.DeployedAt, err = deployers[i].deployAndWait(ctx); err != nil {
 			return deployers[i].wrap(err)
 		}
+		if err := deployers[i].checkWritten(end.DeployedAt, true); err != nil {
+			return deployers[i].wrap(err)
+		}
 		end.TokenSymbol = deployers[i].tokenSymbol(ctx)
 	}
 	if err := VerifyPair(ctx, [2]Contract{deployers[0].Contract, deployers[1].Contract}); err != nil {
@@ -87,8 +89,10 @@ func Run(ctx context.Context, plan Plan, key keys.Key, options Options) error {
 	if err != nil {
 		return err
 	}
-	if err := fsutil.WriteNew(options.File, text, 0o644); err != nil && !errors.Is(err, fs.ErrExist) {
-		return err
+	if !deployers[0].hasFile {
+		if err := fsutil.WriteNew(options.File, text, 0o644); err != nil {
+			return err
+		}
 	}
 	fmt.Fprintf(options.Out, "%s says where the bridge is. It holds no secret: give it to every operator and user.\n", options.File)
 	return nil
@@ -115,6 +119,7 @@ type ledgerDeployer struct {
 	key      keys.Key
 	sender   *txmgr.Sender
 	out      io.Writer
+	hasFile  bool // The deployment file exists, and local.DeployedAt is from there.
 
 	gas         uint64
 	submittedAt *uint64 // the block at which the creation was last sent
@@ -151,7 +156,8 @@ func (d *ledgerDeployer) preflight(ctx context.Context, plan Plan) error {
 		return err
 	}
 	d.code = d.creationCode(settings)
-	if block, exists, err := d.find(ctx, head); err != nil {
+	block, exists, err := d.find(ctx, head)
+	if err = cmp.Or(err, d.checkWritten(block, exists)); err != nil {
 		return err
 	} else if exists {
 		d.logf("the %s is at %s already, since block %d", d.side.Contract(), d.local.Bridge, block)
@@ -168,6 +174,16 @@ func (d *ledgerDeployer) preflight(ctx context.Context, plan Plan) error {
 		return fmt.Errorf("the admin %s is no contract here: it must be a multisig, since it can do anything after the timelock", d.settings.Admin)
 	}
 	return d.estimateGas(ctx, head)
+}
+
+// checkWritten refuses a deployment file that names another block than the one which created the contract. A rehearsal on a fork,
+// with the same key, leaves such a file, and services that were given it would not read the blocks before that one.
+func (d *ledgerDeployer) checkWritten(block uint64, exists bool) error {
+	if d.hasFile && (!exists || block != d.local.DeployedAt) {
+		return fmt.Errorf("the deployment file exists and has deployed_at = %d, but this chain did not create the %s in that block: "+
+			"remove the file, or name another with --out", d.local.DeployedAt, d.side.Contract())
+	}
+	return nil
 }
 
 // tokenSymbol returns nothing if the symbol cannot be read, since it is optional in ERC-20 and is only shown.
@@ -263,7 +279,7 @@ func (d *ledgerDeployer) find(ctx context.Context, head ethrpc.Header) (block ui
 	if len(code) == 0 {
 		return 0, false, fmt.Errorf("the first transaction of %s created no %s: %w", d.key.Address(), d.side.Contract(), errKeyUsed)
 	}
-	if d.local.DeployedAt != 0 { // The file of an earlier run spares a search back through the bridge's whole life.
+	if d.local.DeployedAt != 0 && d.local.DeployedAt <= head.Number { // The file of an earlier run spares a search back through the bridge's whole life.
 		if code, err := d.creation(ctx, d.local.DeployedAt); err != nil || bytes.Equal(code, d.code) {
 			return d.local.DeployedAt, err == nil, err
 		}

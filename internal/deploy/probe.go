@@ -77,7 +77,7 @@ func (c Contract) checkMethods(ctx context.Context, head ethrpc.Header) error {
 }
 
 // CheckState asks for the oldest state that a signer reads when the deepest lane has the given confirmations.
-func (c Contract) CheckState(ctx context.Context, head ethrpc.Header, confirmations uint64) error {
+func CheckState(ctx context.Context, nodes ethrpc.Client, head ethrpc.Header, confirmations uint64) error {
 	needed := confirmations + protocol.RecentHeights
 	if head.Number < needed {
 		if needed > usualStates {
@@ -86,9 +86,9 @@ func (c Contract) CheckState(ctx context.Context, head ethrpc.Header, confirmati
 		}
 		return nil
 	}
-	oldest, err := c.nodes.HeaderByNumber(ctx, head.Number+1-needed)
+	oldest, err := nodes.HeaderByNumber(ctx, head.Number+1-needed)
 	if err == nil {
-		_, err = c.nodes.Balance(ctx, c.local.Bridge, oldest.Hash)
+		_, err = nodes.Balance(ctx, common.Address{}, oldest.Hash)
 	}
 	if err != nil {
 		return fmt.Errorf("%d confirmations need the state of %d blocks, with a signer's window, and the node does not have it; "+
@@ -300,7 +300,7 @@ func (d *ledgerDeployer) probe(ctx context.Context, plan Plan, head ethrpc.Heade
 		return 0, err
 	}
 	depth := uint64(d.settings.Confirmations[protocol.Lanes-1])
-	err := errors.Join(d.CheckState(ctx, head, depth), d.CheckTag(ctx, head, d.settings.FinalityTag), d.CheckBlocks(ctx, head, depth))
+	err := errors.Join(CheckState(ctx, d.nodes, head, depth), d.CheckTag(ctx, head, d.settings.FinalityTag), d.CheckBlocks(ctx, head, depth))
 	costs, costsErr := d.MeasureCosts(ctx, head, cmp.Or(plan.DollarHolder.Address, plan.predecessor.Ashgrove.Bridge))
 	if err != nil || costsErr != nil {
 		return 0, errors.Join(err, costsErr)

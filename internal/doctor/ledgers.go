@@ -135,7 +135,7 @@ func (r *Report) checkHistory(ctx context.Context, e *ledgerView, subject string
 
 // checkFinality looks for what keeps a node from showing transfers as final to every service in good time.
 func (r *Report) checkFinality(ctx context.Context, e *ledgerView, subject string) bool {
-	if err := e.contract.CheckState(ctx, e.head, e.status.Depth().Deepest()); err != nil {
+	if err := deploy.CheckState(ctx, e.nodes, e.head, e.status.Depth().Deepest()); err != nil {
 		r.add(Warning, subject, "have the node keep more state; until then a signer on it signs fewer heights, and quorums form later", "%v", err)
 	}
 	return !r.fault(subject, e.contract.CheckTag(ctx, e.head, e.status.Tag()), "use a node that serves the tag, and see that it follows its consensus client or parent chain")

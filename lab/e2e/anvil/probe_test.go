@@ -5,12 +5,14 @@ package anvil
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"encoding/json"
 	"fmt"
 	"io"
 	"math/big"
 	"net/http"
 	"net/http/httptest"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
@@ -19,8 +21,10 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/ethereum/go-ethereum/params"
 	"github.com/ethereum/go-ethereum/rpc"
+	"github.com/pelletier/go-toml/v2"
 
 	"trestle.example/trestle/internal/deploy"
 	"trestle.example/trestle/internal/evmtest"
@@ -114,6 +118,7 @@ func TestDeployRefusesWhatCannotWork(t *testing.T) {
 		{name: "a costly dollar", token: tether{extraGas: 30_000}, want: "checkpoint_size is 180", passes: true},
 		{name: "and a stated size", token: tether{extraGas: 30_000}, from: depths, to: depths + "\ncheckpoint_size = 300", want: "does not fit"},
 		{name: "small blocks", flags: "--gas-limit 12000000", from: depths, to: depths + "\ncheckpoint_size = 360", want: "transaction of 12000000 gas"},
+		{name: "smaller blocks, and no stated size", flags: "--gas-limit 10000000", want: "checkpoint_size is 180", passes: true},
 		{name: "before Cancun", flags: "--hardfork shanghai", want: "Cancun's opcodes"},
 		{name: "before EIP-1559", flags: "--hardfork berlin", want: "no base fee"},
 		{name: "no fee history", refuse: "eth_feeHistory", want: "the node must serve"},
@@ -122,6 +127,7 @@ func TestDeployRefusesWhatCannotWork(t *testing.T) {
 		{name: "no overrides", refuse: `"code"`, want: "state overrides"},
 		{name: "the deepest that fits", flags: "--prune-history 128", then: mine, from: depths, to: "[3, 4, 90]", want: "Nothing was sent", passes: true},
 		{name: "no room for the window", flags: "--prune-history 128", then: mine, from: depths, to: "[3, 4, 110]", want: "state of 142 blocks"},
+		{name: "deeper than any state", flags: "--prune-history 128", then: mine, from: depths, to: "[3, 4, 140]", want: "state of 172 blocks"},
 		{name: "too young to tell", from: depths, to: "[3, 4, 140]", want: "too young"},
 		{name: "no tag", refuse: "finalized", from: depths, to: tagged, want: "does not serve the finalized block"},
 		{name: "a stuck tag", then: idle, from: depths, to: tagged, want: "behind the head"},
@@ -155,4 +161,42 @@ func TestDeployRefusesWhatCannotWork(t *testing.T) {
 		}
 		w.processes.Process(fmt.Sprint("chain-", i)).Kill()
 	}
+}
+
+// A rehearsal on forks of the two chains, with the same plan and key, leaves such a file.
+func TestDeployLeavesNoFileWithTheWrongBlocks(t *testing.T) {
+	t.Parallel()
+	w, key := newWorld(t, startAnvil), evmtest.Key("deployer")
+	for _, name := range append([]string{"deployer", "monitor", "admin", "guardian", "alice"}, signers...) {
+		w.parties[name] = &party{world: w, name: name, account: evmtest.Key(name).Address(), keyTable: "[key]\nkeystore = 'k'\npassword_file = 'p'\n"}
+	}
+	w.issueDollars()
+	w.fund("deployer")
+	deployer := w.parties["deployer"]
+	deployer.write("plan.toml", w.plan())
+	plan, err := deploy.LoadPlan(deployer.path("plan.toml"))
+	w.must(err)
+	run := func() error {
+		ctx, cancel := context.WithTimeout(t.Context(), networktest.Patience)
+		defer cancel()
+		return deploy.Run(ctx, plan, key, deploy.Options{File: deployer.path("deployment.toml"), Send: true, Out: io.Discard})
+	}
+	refuses := func(block uint64) {
+		t.Helper()
+		bridge := crypto.CreateAddress(key.Address(), 0)
+		deployer.write("deployment.toml", string(must.Get(toml.Marshal(protocol.Deployment{
+			Ashgrove: protocol.End{ChainID: w.ashgrove.ChainID, Bridge: bridge, Token: w.ashgrove.Token, DeployedAt: block},
+			Brindle:  protocol.End{ChainID: w.brindle.ChainID, Bridge: bridge, Token: crypto.CreateAddress(bridge, 1), DeployedAt: block},
+		}))))
+		if err := run(); err == nil || !strings.Contains(err.Error(), "remove the file") {
+			t.Fatalf("with a file that has deployed_at = %d: %v", block, err)
+		}
+		w.must(os.Remove(deployer.path("deployment.toml")))
+	}
+	refuses(1)
+	refuses(1_000)
+	w.must(run())
+	w.must(run())
+	refuses(1)
+	refuses(1_000)
 }
