@@ -88,7 +88,7 @@ func (c *console) task(use, summary string, args cobra.PositionalArgs, build fun
 
 // prepare completes the options, and unlocks the key if there is anything to sign.
 func (c *console) prepare(command *cobra.Command) (err error) {
-	c.options.Out = command.OutOrStdout()
+	c.options.Out, c.options.UntilFinal = command.OutOrStdout(), c.options.Wait
 	if !c.send {
 		return nil
 	}

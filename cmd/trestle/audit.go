@@ -40,11 +40,16 @@ func auditCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			read := audit.Read
+			read, readNewest := audit.Read, audit.ReadNewest
 			if full {
-				read, replay.OnProgress = replay.Read, progressBar(command.ErrOrStderr())
+				read, readNewest, replay.OnProgress = replay.Read, replay.ReadNewest, progressBar(command.ErrOrStderr())
 			}
-			snapshot, err := read(command.Context(), bridge.ForAudit(), audit.Heights{ashgrove.to, brindle.to})
+			var snapshot *audit.Snapshot
+			if ashgrove.to == nil {
+				snapshot, err = readNewest(command.Context(), bridge.ForAudit(), where.fresh)
+			} else {
+				snapshot, err = read(command.Context(), bridge.ForAudit(), audit.Heights{ashgrove.to, brindle.to})
+			}
 			if err != nil {
 				return fmt.Errorf("no verdict: %w", err)
 			}

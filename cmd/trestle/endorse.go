@@ -1,9 +1,7 @@
 package main
 
 import (
-	"context"
 	"fmt"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -50,23 +48,12 @@ func (e *endorser) open(command *cobra.Command, _ []string) (err error) {
 	}
 	e.bridge = admin.NewBridge(deployment,
 		ethrpc.Dial(deployment.Ashgrove.ChainID, e.config.Ashgrove.URLs...), ethrpc.Dial(deployment.Brindle.ChainID, e.config.Brindle.URLs...))
+	// The nodes are held to the limit at which the signer itself abstains.
+	for side, nodes := range [...]signer.NodeConfig{e.config.Ashgrove, e.config.Brindle} {
+		e.bridge[side].Fresh.MaxAge = nodes.MaxHeadAge.Duration
+	}
 	if e.ends, err = e.bridge.Select(e.only); err != nil {
 		return usageError(err)
-	}
-	return nil
-}
-
-// checkFresh holds the nodes to the limit at which the signer itself abstains.
-func (e *endorser) checkFresh(ctx context.Context, contracts []*admin.Contract) error {
-	for _, contract := range contracts {
-		head, err := contract.RPC.Head(ctx)
-		if err != nil {
-			return fmt.Errorf("%s: %w", contract.Side, err)
-		}
-		limit := [...]signer.NodeConfig{e.config.Ashgrove, e.config.Brindle}[contract.Side].MaxHeadAge.Duration
-		if age := time.Since(time.Unix(int64(head.Time), 0)); age > limit {
-			return fmt.Errorf("%s: the node's newest block is %s old: let it catch up", contract.Side, age.Round(time.Second))
-		}
 	}
 	return nil
 }
@@ -78,9 +65,6 @@ func (e *endorser) handOver() *cobra.Command {
 		RunE: func(command *cobra.Command, args []string) error {
 			successor, err := configfile.LoadDeployment(args[0])
 			if err != nil {
-				return err
-			}
-			if err := e.checkFresh(command.Context(), e.bridge[:]); err != nil {
 				return err
 			}
 			notes, statements, err := admin.Move{From: e.bridge, To: successor}.Statements(command.Context(), e.ends)
@@ -102,9 +86,6 @@ func (e *endorser) replace() *cobra.Command {
 		Args: cobra.ExactArgs(2), PreRunE: e.open,
 		RunE: func(command *cobra.Command, args []string) (err error) {
 			if replacement.Role, replacement.Account, err = parseRoleAndAddress(args); err != nil {
-				return err
-			}
-			if err := e.checkFresh(command.Context(), e.ends); err != nil {
 				return err
 			}
 			statements, err := replacement.Statements(command.Context(), e.ends)

@@ -24,6 +24,7 @@ type bridgeFlags struct {
 	deployment        string
 	vault, minter     string
 	ashgrove, brindle []string
+	fresh             ethrpc.Freshness
 	// key is the configuration file's [key] table, if it has one.
 	key keys.Config
 }
@@ -32,6 +33,7 @@ func (f *bridgeFlags) register(flags *pflag.FlagSet) {
 	flags.StringVar(&f.config, "config", "", "a client's TOML `file`, in place of the other flags, which show a URL's secrets to every user (default $"+clientFileVariable+")")
 	flags.StringSliceVar(&f.ashgrove, "ashgrove", nil, "the JSON-RPC `URL` of a node of the Vault's chain; repeat it for spares")
 	flags.StringSliceVar(&f.brindle, "brindle", nil, "the same for the Minter's chain")
+	flags.DurationVar(&f.fresh.MaxAge, "max-head-age", ethrpc.DefaultMaxAge, "conclude nothing from nodes whose newest block is older; raise it for a chain that is ever idle for longer")
 	flags.StringVar(&f.deployment, "deployment", "", "the public deployment `file`")
 	flags.StringVar(&f.vault, "vault", "", "the Vault's `address`, in place of the file")
 	flags.StringVar(&f.minter, "minter", "", "the Minter's `address`, in place of the file")
@@ -61,7 +63,11 @@ func (f *bridgeFlags) open(ctx context.Context) (admin.Bridge, error) {
 		return admin.Bridge{}, err
 	}
 	ashgrove, brindle := ethrpc.Dial(deployment.Ashgrove.ChainID, f.ashgrove...), ethrpc.Dial(deployment.Brindle.ChainID, f.brindle...)
-	return admin.NewBridge(deployment, ashgrove, brindle), nil
+	contracts := admin.NewBridge(deployment, ashgrove, brindle)
+	for _, contract := range contracts {
+		contract.Fresh = f.fresh
+	}
+	return contracts, nil
 }
 
 func (f *bridgeFlags) locate(ctx context.Context) (deployment protocol.Deployment, err error) {

@@ -18,6 +18,7 @@ import (
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/crypto"
 
+	"trestle.example/trestle/internal/ethrpc"
 	"trestle.example/trestle/internal/keys"
 	"trestle.example/trestle/internal/service"
 )
@@ -37,6 +38,8 @@ type Call struct {
 	MinGas uint64
 	// overtakes is set for a call that replaces the key's pending transaction instead of waiting for it.
 	overtakes bool
+	// staysBehind is set for a call that must not take the place of an earlier command's, if a reorg drops that.
+	staysBehind bool
 	// timelock is nil for a call that takes effect at once.
 	timelock *timelock
 }
@@ -57,6 +60,13 @@ type Proposal struct {
 	Unread error
 	// Obstacle is why the timelocked calls cannot be executed. They can still be scheduled.
 	Obstacle error
+	// premises are the blocks that showed the rest of the goal to have been reached.
+	premises []premise
+}
+
+type premise struct {
+	contract *Contract
+	block    ethrpc.Header
 }
 
 // Task proposes calls, and changes nothing.
@@ -77,6 +87,8 @@ type Options struct {
 	MaxFeeGwei uint64
 	// Wait makes Run wait for timelocks and confirmations, instead of asking to be run again.
 	Wait bool
+	// UntilFinal makes a Run that sends return only once no allowed reorg can undo the goal. It sends a dropped call again.
+	UntilFinal bool
 }
 
 // Run takes a task as far as the options and the ledgers allow.
@@ -88,11 +100,17 @@ func Run(ctx context.Context, task Task, options Options) error {
 		}
 		options.show(proposal)
 		switch {
-		case len(proposal.Calls) == 0:
-			if proposal.Unread == nil {
-				options.say("Nothing to do.")
-			}
+		case len(proposal.Calls) == 0 && proposal.Unread != nil:
 			return proposal.Unread
+		case len(proposal.Calls) == 0:
+			// A run that was interrupted may have made the calls only a block ago.
+			if again, err := options.awaitPremises(ctx, proposal); err != nil {
+				return err
+			} else if again {
+				continue
+			}
+			options.say("Nothing to do.")
+			return nil
 		case options.Calldata:
 			options.printCalldata(proposal.Calls)
 			return proposal.Unread
@@ -114,17 +132,17 @@ func (o Options) propose(ctx context.Context, task Task) (Proposal, error) {
 	for said := false; ; said = true {
 		began := time.Now()
 		proposal, err := task(ctx)
-		if !errors.Is(err, ErrTooEarly) {
+		if !errors.Is(err, ErrTooEarly) && !errors.Is(err, ethrpc.ErrCannotTell) {
 			return proposal, err
 		}
 		if !o.Wait {
-			return proposal, fmt.Errorf("%w; try again then, or add --wait", err)
+			return proposal, fmt.Errorf("%w; try again later, or add --wait", err)
 		}
 		if !said {
 			o.say("Waiting: %v.", err)
 		}
 		if !service.Sleep(ctx, max(time.Second, time.Since(began))) { // A slow task gives the node a rest.
-			return proposal, ctx.Err()
+			return proposal, errors.Join(ctx.Err(), err)
 		}
 	}
 }
@@ -212,23 +230,27 @@ func (o Options) printCalldata(all []Call) {
 	}
 }
 
-// send sends the calls. It reports whether it waited for a timelock, in which case the task must be run again.
+// send sends the calls. It reports whether the task must be run again, after a timelock or a reorg.
 func (o Options) send(ctx context.Context, proposal Proposal) (again bool, err error) {
 	now, later := split(proposal.Calls)
 	if proposal.Urgent {
-		return false, o.sendTogether(ctx, now)
-	}
-	if err := o.sendInOrder(ctx, now); err != nil {
-		return false, err
+		err = o.sendTogether(ctx, now)
+	} else {
+		err = o.sendAndSettle(ctx, now)
 	}
 	switch {
+	case err != nil:
+		return false, err
 	case len(later) == 0:
-		return false, nil
+		return o.awaitPremises(ctx, proposal)
 	case proposal.Obstacle != nil:
 		return false, fmt.Errorf("scheduled, and not executed: %w", proposal.Obstacle)
 	// Nothing is executed until every call is ready, so that the two contracts do not disagree for long.
 	case !slices.ContainsFunc(later, func(c Call) bool { return !c.timelock.ready() }):
-		return false, o.sendInOrder(ctx, later)
+		if err := o.sendAndSettle(ctx, later); err != nil {
+			return false, err
+		}
+		return o.awaitPremises(ctx, proposal)
 	case !o.Wait:
 		o.say("Not executed yet. Run this again when the timelock is over; `trestle admin status` says when.")
 		return false, nil

@@ -44,7 +44,7 @@ type world struct {
 func newWorld(t *testing.T, contracts *audittest.World) *world {
 	w := &world{World: contracts, t: t}
 	for _, side := range protocol.Sides {
-		w.bridge[side] = &Contract{Side: side, Bridge: w.End(side)}
+		w.bridge[side] = &Contract{Side: side, Bridge: w.End(side), Fresh: w.Fresh()}
 	}
 	w.ends = w.bridge[:]
 	return w
@@ -145,6 +145,16 @@ func TestMistakesAreRefusedBeforeTheTimelock(t *testing.T) {
 	w.refuses(NominateAdmin(w.ends, theGuardian), "is the guardian")
 	w.refuses(SetGuardian(w.ends, evmtest.Key(0).Address()), "none of those")
 	w.refuses(Accept(w.ends, Admin, newcomer), "neither nominated nor proposed")
+}
+
+func TestSettingsThatWouldStopEveryTransferAreRefused(t *testing.T) {
+	w := newWorld(t, audittest.NewOld(t))
+	for _, contract := range w.ends {
+		contract.RPC = evmtest.Pruned(w.Source(contract.Side.Outbound()), new(bridgetest.Meter))
+	}
+	w.refuses(SetConfirmations(w.ends, [3]uint32{3, 4, 140}), "need the state of 172 blocks")
+	w.refuses(SetCheckpointSize(w.ends, 2_000), "fits no transaction")
+	w.carryOut(theAdmin, SetConfirmations(w.ends, [3]uint32{3, 4, 90}))
 }
 
 func TestALapsedChangeIsScheduledAgain(t *testing.T) {
@@ -295,6 +305,11 @@ func closeWithFinality(t *testing.T, contracts *audittest.World) {
 	// Closing again changes what the signers sign, even if it names the same successor.
 	w.Must(w.Execute(protocol.Payouts, endpoint.PackClose(move.To.Ashgrove.Bridge)))
 	w.refuses(move.Drained(), "not yet with finality")
+	closedAt := w.Ashgrove.Tip().Number
+	w.Ashgrove.Hide = func(log types.Log) bool { return log.BlockNumber == closedAt }
+	if _, err := move.Drained()(t.Context()); err == nil {
+		t.Error("a closing whose log the node leaves out was taken for final")
+	}
 }
 
 func TestOnlyAClosedAndDrainedBridgeIsEndorsed(t *testing.T) {

@@ -3,8 +3,10 @@ package admin
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 
@@ -19,6 +21,8 @@ import (
 type Contract struct {
 	Side protocol.Side
 	bridge.Bridge
+	// Fresh says which heads are too old to conclude anything from.
+	Fresh ethrpc.Freshness
 	nodes *ethrpc.Nodes
 }
 
@@ -29,8 +33,8 @@ type Bridge [2]*Contract
 // NewBridge connects to a deployment through each ledger's nodes.
 func NewBridge(deployment protocol.Deployment, ashgrove, brindle *ethrpc.Nodes) Bridge {
 	return Bridge{
-		{protocol.Ashgrove, bridge.Bridge{RPC: ashgrove, End: deployment.Ashgrove}, ashgrove},
-		{protocol.Brindle, bridge.Bridge{RPC: brindle, End: deployment.Brindle}, brindle},
+		{Side: protocol.Ashgrove, Bridge: bridge.Bridge{RPC: ashgrove, End: deployment.Ashgrove}, nodes: ashgrove},
+		{Side: protocol.Brindle, Bridge: bridge.Bridge{RPC: brindle, End: deployment.Brindle}, nodes: brindle},
 	}
 }
 
@@ -48,25 +52,53 @@ func (b Bridge) ForAudit() audit.Contracts {
 	return audit.Contracts{b[protocol.Ashgrove].Bridge, b[protocol.Brindle].Bridge}
 }
 
+func (b Bridge) audit(ctx context.Context) (*audit.Snapshot, error) {
+	snapshot, err := audit.ReadNewest(ctx, b.ForAudit(), b[protocol.Ashgrove].Fresh)
+	if errors.Is(err, audit.ErrUnsettled) {
+		err = fmt.Errorf("%w: %w", ErrTooEarly, err)
+	}
+	return snapshot, err
+}
+
 var endpoint, minter, governance = bridge.Endpoint, bindings.NewMinter(), bridge.Governance
 
 // viewBatch makes several view calls at one block. It stops reading after a failure, so callers check err once.
 type viewBatch struct {
 	ctx      context.Context
 	contract *Contract
+	branch   bridge.Bridge // for what is read by block number
 	head     ethrpc.Header
 	status   bridge.Status
 	err      error
 }
 
-// read starts a viewBatch at the newest block.
+// read starts a viewBatch at the newest block, if the nodes are shown to be current.
 func (c *Contract) read(ctx context.Context) *viewBatch {
-	head, err := c.RPC.Head(ctx)
-	return c.readAt(ctx, head, err)
+	current, err := ethrpc.Current(ctx, c.RPC, c.Fresh)
+	if err != nil {
+		return &viewBatch{ctx: ctx, contract: c, err: c.wrap(err)}
+	}
+	return c.readAt(ctx, current, current.Block, nil)
 }
 
-func (c *Contract) readAt(ctx context.Context, block ethrpc.Header, err error) *viewBatch {
-	r := &viewBatch{ctx: ctx, contract: c, head: block}
+// agreeWithin is the most that a node which hangs can delay a pause or a cancellation.
+const agreeWithin = 3 * time.Second
+
+// latest returns the newest block that can be had, and a client for its branch, for a call that must not wait for the nodes to
+// agree. doubt is why that block may be out of date.
+func (c *Contract) latest(ctx context.Context) (branch ethrpc.Client, head ethrpc.Header, doubt, err error) {
+	soon, cancel := context.WithTimeout(ctx, agreeWithin)
+	defer cancel()
+	current, doubt := ethrpc.Current(soon, c.RPC, c.Fresh)
+	if doubt == nil {
+		return current, current.Block, nil, nil
+	}
+	head, err = c.RPC.Head(ctx)
+	return c.RPC, head, doubt, err
+}
+
+func (c *Contract) readAt(ctx context.Context, branch ethrpc.Client, block ethrpc.Header, err error) *viewBatch {
+	r := &viewBatch{ctx: ctx, contract: c, branch: bridge.Bridge{RPC: branch, End: c.End}, head: block}
 	if err == nil {
 		r.status, err = c.Status(ctx, block.Hash)
 	}
@@ -117,18 +149,23 @@ func (r *viewBatch) timelocked(to common.Address, data []byte, format string, ar
 func onEach(contracts []*Contract, missing func(*viewBatch) ([]Call, error)) Task {
 	return func(ctx context.Context) (proposal Proposal, err error) {
 		for _, contract := range contracts {
-			r := contract.read(ctx)
-			if r.err != nil {
-				return Proposal{}, r.err
-			}
-			calls, err := missing(r)
-			if err = cmp.Or(r.err, contract.wrap(err)); err != nil {
+			if err := proposal.add(contract.read(ctx), missing); err != nil {
 				return Proposal{}, err
 			}
-			proposal.Calls = append(proposal.Calls, calls...)
 		}
 		return proposal, nil
 	}
+}
+
+func (p *Proposal) add(r *viewBatch, missing func(*viewBatch) ([]Call, error)) error {
+	if r.err != nil {
+		return r.err
+	}
+	calls, err := missing(r)
+	if err = cmp.Or(r.err, r.contract.wrap(err)); err == nil {
+		p.Calls, p.premises = append(p.Calls, calls...), append(p.premises, premise{r.contract, r.head})
+	}
+	return err
 }
 
 func (c *Contract) wrap(err error) error {

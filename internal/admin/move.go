@@ -5,9 +5,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/ethereum/go-ethereum"
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/types"
 
 	"trestle.example/trestle/internal/bridge"
 	"trestle.example/trestle/internal/deploy"
@@ -99,6 +101,7 @@ func (m Move) verifySuccessor(ctx context.Context) (notes []string, err error) {
 		if contract.ChainID != old.ChainID || contract.Token != old.Token {
 			return nil, old.wrap(errors.New("the successor's file names another chain or token"))
 		}
+		contract.Fresh = old.Fresh
 		r := contract.read(ctx)
 		predecessor := view(r, r.endpoint(), endpoint.PackPredecessor(), endpoint.UnpackPredecessor)
 		if r.err != nil {
@@ -128,8 +131,8 @@ func (m Move) readDrained(ctx context.Context) (final [2]*viewBatch, err error) 
 		if r.err != nil {
 			return final, r.err
 		}
-		block, err := contract.Final(ctx, r.head, r.status.Depth().Deepest())
-		newest[side], final[side] = r, contract.readAt(ctx, block, err)
+		block, err := r.branch.Final(ctx, r.head, r.status.Depth().Deepest())
+		newest[side], final[side] = r, contract.readAt(ctx, r.branch.RPC, block, err)
 		if final[side].err != nil {
 			return final, final[side].err
 		}
@@ -139,11 +142,14 @@ func (m Move) readDrained(ctx context.Context) (final [2]*viewBatch, err error) 
 	}
 	isFinal := checkDrained([2]bridge.Status{final[0].status, final[1].status}, m.To) == nil
 	for side, r := range final {
+		if !isFinal {
+			break
+		}
 		isTagged, err := r.isUnchangedSinceTag()
 		if err != nil {
 			return final, r.contract.wrap(err)
 		}
-		isFinal = isFinal && isTagged && r.handoverStatement().Digest == newest[side].handoverStatement().Digest
+		isFinal = isTagged && r.handoverStatement().Digest == newest[side].handoverStatement().Digest
 	}
 	if !isFinal {
 		return final, fmt.Errorf("%w: both ends are closed and drained, but not yet with finality", ErrTooEarly)
@@ -154,7 +160,7 @@ func (m Move) readDrained(ctx context.Context) (final [2]*viewBatch, err error) 
 // isUnchangedSinceTag reports whether the lanes, the epoch and the choice of a successor are the same as at the finality
 // tag, if there is one. The node has no state there, but each of them names the block of its last change or logs it.
 func (r *viewBatch) isUnchangedSinceTag() (bool, error) {
-	rule, err := r.contract.Finality(r.ctx, r.status, r.head.Number)
+	rule, err := r.branch.Finality(r.ctx, r.status, r.head.Number)
 	if err != nil || rule.TagLag == 0 {
 		return err == nil, err
 	}
@@ -166,12 +172,17 @@ func (r *viewBatch) isUnchangedSinceTag() (bool, error) {
 		return false, nil
 	}
 	closings := ethereum.FilterQuery{Addresses: []common.Address{r.contract.End.Bridge}, Topics: [][]common.Hash{{endpoint.GetABI().Events["Closed"].ID}}}
-	for page, err := range ethrpc.Pages(r.ctx, r.contract.RPC, closings, tagged+1, r.head.Number) {
-		if err != nil || len(page.Logs) > 0 {
+	// SECURITY: a node can leave a log out, so it must show every closing that the state counts.
+	var seen uint64
+	for page, err := range ethrpc.PagesBackward(r.ctx, r.branch.RPC, closings, r.contract.DeployedAt, r.head.Number) {
+		if err != nil || slices.ContainsFunc(page.Logs, func(log types.Log) bool { return log.BlockNumber > tagged }) {
 			return false, err
 		}
+		if seen += uint64(len(page.Logs)); seen >= r.status.Closings {
+			return true, nil
+		}
 	}
-	return true, nil
+	return false, fmt.Errorf("%w: they show %d of its %d closings", bridge.ErrBadLogs, seen, r.status.Closings)
 }
 
 // checkDrained requires that no transfer is under way, and that none can start.

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"trestle.example/trestle/internal/audit"
+	"trestle.example/trestle/internal/ethrpc"
 	"trestle.example/trestle/internal/history"
 	"trestle.example/trestle/internal/repair"
 	"trestle.example/trestle/protocol"
@@ -23,17 +24,27 @@ func Pause(contracts []*Contract) Task {
 	}
 }
 
-// Resume resumes the contracts. Unless forced, it requires that the audit passes and that any repair is final.
+// Resume resumes the contracts. Unless forced, it requires that the audit passes and that any repair and the backing are final.
 //
-// SECURITY: each call names the pause that was read before the audit, so it cannot end a pause that the audit has not seen.
+// SECURITY: each call names the pause that was read before the first audit, so it cannot end one that began during a wait.
 func Resume(bridge Bridge, contracts []*Contract, force bool) Task {
+	pauses := map[*Contract]uint64{}
 	resume := onEach(contracts, func(r *viewBatch) ([]Call, error) {
+		pause := r.status.LastPause
+		if _, seen := pauses[r.contract]; !seen {
+			pauses[r.contract] = pause.Id
+		}
 		if !r.status.Paused {
 			return nil, nil
 		}
-		pause := r.status.LastPause
-		return []Call{r.immediate(r.endpoint(), endpoint.PackResume(pause.Id), "resume from pause %d, paused since block %d", pause.Id, pause.PausedAt)}, nil
+		if pause.Id > pauses[r.contract] {
+			return nil, errors.New("it has been paused again since this command began: find out why, and then run this again")
+		}
+		call := r.immediate(r.endpoint(), endpoint.PackResume(pause.Id), "resume from pause %d, paused since block %d", pause.Id, pause.PausedAt)
+		call.staysBehind = true // SECURITY: the call before it may be the one that removed the stolen keys.
+		return []Call{call}, nil
 	})
+	var backedAt ethrpc.Header
 	return func(ctx context.Context) (Proposal, error) {
 		proposal, err := resume(ctx)
 		if err != nil || len(proposal.Calls) == 0 {
@@ -44,12 +55,12 @@ func Resume(bridge Bridge, contracts []*Contract, force bool) Task {
 			return proposal, nil
 		}
 		proposal.Notes = []string{"The audit finds the bridge sound."}
-		return proposal, checkFitToResume(ctx, bridge)
+		return proposal, checkFitToResume(ctx, bridge, &backedAt)
 	}
 }
 
-func checkFitToResume(ctx context.Context, bridge Bridge) error {
-	snapshot, err := audit.Read(ctx, bridge.ForAudit(), audit.Heights{})
+func checkFitToResume(ctx context.Context, bridge Bridge, backedAt *ethrpc.Header) error {
+	snapshot, err := bridge.audit(ctx)
 	if err != nil {
 		return fmt.Errorf("audit before resuming: %w", err)
 	}
@@ -68,6 +79,35 @@ func checkFitToResume(ctx context.Context, bridge Bridge) error {
 				return err
 			}
 		}
+	}
+	return checkBackingFinal(ctx, snapshot, backedAt)
+}
+
+// checkBackingFinal requires that the Vault would still be backed without what it has been given in blocks that are not final.
+// A node has no state at a distant finality tag. The only proof then is that backedAt, where an earlier audit passed, has
+// become final.
+//
+// SECURITY: the payment is another account's, so a reorg can drop it and keep the resume.
+func checkBackingFinal(ctx context.Context, snapshot *audit.Snapshot, backedAt *ethrpc.Header) error {
+	ledger, vault := snapshot.Ledgers[protocol.Ashgrove], snapshot.Holder()
+	final, err := vault.Final(ctx, ledger.Head, ledger.Finality.Deepest())
+	if err != nil {
+		return err
+	}
+	surplus, err := snapshot.SurplusAsOf(ctx, final)
+	if err == nil && surplus >= 0 {
+		return nil
+	} else if err == nil {
+		return fmt.Errorf("%w: the Vault needs %s that it was given after block %d, the last that is final", ErrTooEarly, protocol.Amount(-surplus), final.Number)
+	} else if ledger.Finality.Tag == protocol.NoTag {
+		return fmt.Errorf("read the backing at block %d, the last that is final: %w", final.Number, err)
+	}
+	if now, err := vault.RPC.HeaderByNumber(ctx, backedAt.Number); err != nil || now.Hash != backedAt.Hash {
+		*backedAt = ledger.Head
+	}
+	if backedAt.Number > final.Number {
+		return fmt.Errorf("%w: the node has no state at the %s block, so only --wait can see the backing of block %d become final",
+			ErrTooEarly, ledger.Finality.Tag, backedAt.Number)
 	}
 	return nil
 }
@@ -112,6 +152,7 @@ func planRepair(ctx context.Context, bridge Bridge) (proposal Proposal, mismatch
 	// The Vault comes first, because only its repair can fail for lack of backing.
 	for _, contract := range bridge {
 		r, calls := contract.read(ctx), plan.Calls(contract.Side)
+		proposal.premises = append(proposal.premises, premise{contract, snapshot.Ledgers[contract.Side].Head})
 		proposal.Notes = append(proposal.Notes, describe(contract, plan.Inbox(contract.Side))...)
 		for part, data := range calls {
 			proposal.Calls = append(proposal.Calls, r.timelocked(r.endpoint(), data,
@@ -144,11 +185,13 @@ func planRepair(ctx context.Context, bridge Bridge) (proposal Proposal, mismatch
 // readPaused audits the bridge once both pauses are final, so that everyone computes the same plan.
 func readPaused(ctx context.Context, bridge Bridge) (*audit.Snapshot, error) {
 	for _, contract := range bridge {
-		if r := contract.read(ctx); !r.status.Paused {
-			return nil, errors.Join(r.err, fmt.Errorf("%s is not known to be paused: run `trestle admin pause` first", contract.Side))
+		if r := contract.read(ctx); r.err != nil {
+			return nil, r.err
+		} else if !r.status.Paused {
+			return nil, fmt.Errorf("%s is not paused: run `trestle admin pause` first", contract.Side)
 		}
 	}
-	snapshot, err := audit.Read(ctx, bridge.ForAudit(), audit.Heights{})
+	snapshot, err := bridge.audit(ctx)
 	if err != nil {
 		return nil, err
 	}

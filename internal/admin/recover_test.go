@@ -2,13 +2,20 @@ package admin
 
 import (
 	"context"
+	"errors"
+	"io"
 	"math/big"
+	"slices"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 
+	"trestle.example/trestle/internal/audit"
 	"trestle.example/trestle/internal/audit/audittest"
 	"trestle.example/trestle/internal/bridge"
+	"trestle.example/trestle/internal/bridge/bridgetest"
 	"trestle.example/trestle/internal/ethrpc"
 	"trestle.example/trestle/internal/evmtest"
 	"trestle.example/trestle/protocol"
@@ -155,5 +162,142 @@ func TestAWrittenOffDeliverySwallowsNoLaterTransfer(t *testing.T) {
 				}
 			})
 		}
+	}
+}
+
+// The runbook's way for a loss to the dollar's issuer is "5, then 7", with no repair whose finality resume would wait for.
+func TestResumeWaitsUntilTheBackingIsFinal(t *testing.T) {
+	vault, million := audittest.Deployment.Ashgrove, big.NewInt(int64(1_000_000*protocol.Unit))
+	drain := func(w *world) {
+		w.Must(w.Ashgrove.Mine(evmtest.Tx{From: vault.Bridge, To: vault.Token, Data: audittest.Dollar.PackTransfer(relative, million)}))
+		w.OnBoth(endpoint.PackPause())
+		w.finality()
+	}
+	t.Run("by confirmations", func(t *testing.T) {
+		w := newDeepWorld(t)
+		drain(w)
+		w.Issue(audittest.Dollar.PackMint(vault.Bridge, million))
+		for final := w.Ashgrove.Tip().Number + 31; ; {
+			_, err := Resume(w.bridge, w.ends, false)(t.Context())
+			if head := w.Ashgrove.Tip().Number; (err == nil) != (head >= final) || err != nil && !errors.Is(err, ErrTooEarly) {
+				t.Fatalf("the payment is final at block %d, and at %d: %v", final, head, err)
+			} else if err == nil {
+				return
+			}
+		}
+	})
+	t.Run("by a tag at which the node has no state", func(t *testing.T) {
+		w := newWorld(t, audittest.NewTagged(t, remitter))
+		drain(w)
+		w.Ashgrove.KeepsStates, w.Ashgrove.Finalized = 4, w.Ashgrove.Tip().Number-10
+		w.Issue(audittest.Dollar.PackMint(vault.Bridge, million))
+		paidAt, resume := w.Ashgrove.Tip().Number, Resume(w.bridge, w.ends, false)
+		w.refuses(resume, "too early")
+		w.Ashgrove.Pass(10)
+		w.Ashgrove.Finalized = paidAt - 1
+		w.refuses(resume, "too early")
+		w.Ashgrove.Finalized = paidAt
+		w.carryOut(theAdmin, resume)
+	})
+	t.Run("but not for traffic or a gift that it does not need", func(t *testing.T) {
+		w := newDeepWorld(t)
+		w.Issue(audittest.Dollar.PackBlacklist(relative))
+		w.finality()
+		for _, direction := range protocol.Directions {
+			w.Send(direction, remitter, relative, remittance)
+			w.Send(direction, remitter, remitter, 3*remittance)
+		}
+		w.Relay()
+		w.Send(protocol.Deposits, remitter, relative, 7*remittance)
+		w.OnBoth(endpoint.PackPause())
+		w.Issue(audittest.Dollar.PackMint(vault.Bridge, common.Big1))
+		w.carryOut(theAdmin, Resume(w.bridge, w.ends, false))
+	})
+}
+
+func TestAResumeThatWaitsDoesNotEndALaterPause(t *testing.T) {
+	w := newDeepWorld(t)
+	w.send(w.planRepair()...)
+	resume := Resume(w.bridge, w.ends, false)
+	w.refuses(resume, "too early")
+	w.finality()
+	w.OnBoth(endpoint.PackPause())
+	w.refuses(resume, "paused again")
+}
+
+func TestNodesThatAreCutOffLeaveNothingDone(t *testing.T) {
+	w := newDeepWorld(t)
+	w.OnBoth(endpoint.PackPause())
+	w.finality()
+	seen := w.schedule(theAdmin, SetCheckpointSize(w.ends, 77))[0]
+	for _, contract := range w.ends {
+		chain := *w.Source(contract.Side.Outbound()).Chain
+		chain.Blocks, chain.History = slices.Clone(chain.Blocks), nil
+		contract.RPC = &evmtest.Node{Chain: &chain}
+	}
+	unseen := Call{To: seen.To, Data: endpoint.PackSetCheckpointSize(1)}
+	w.Must(w.Ashgrove.Mine(evmtest.Tx{From: theAdmin, To: seen.timelock.governance, Data: governance.PackSchedule(unseen.To, unseen.Data)}))
+	w.Must(w.Ashgrove.Mine(evmtest.Tx{From: theAdmin, To: seen.timelock.governance, Data: governance.PackSetMonitor(newcomer, true)}))
+	w.Ashgrove.Wait(24 * 60 * 60)
+
+	var said strings.Builder
+	_, checked := CheckRepair(t.Context(), w.bridge)
+	_, endorsed := w.replacement(Admin, 48*time.Hour).Statements(t.Context(), w.ends)
+	for command, err := range map[string]error{
+		"cancel":         Run(t.Context(), Cancel(w.ends, unseen.ID()), Options{Out: &said}),
+		"remove-monitor": Run(t.Context(), SetMonitors(w.ends, []common.Address{newcomer}, false), Options{Out: &said}),
+		"resume":         Run(t.Context(), Resume(w.bridge, w.ends, false), Options{Out: &said}),
+		"status":         Status(t.Context(), w.ends, io.Discard),
+		"repair --check": checked,
+		"endorse":        endorsed,
+	} {
+		if !errors.Is(err, ethrpc.ErrCannotTell) || strings.Contains(said.String(), "Nothing to do") {
+			t.Errorf("%s gave %v, and said %q", command, err, &said)
+		}
+	}
+	if len(w.plan(Cancel(w.ends, seen.ID()))) != 1 || len(w.plan(Pause(w.ends))) != 2 {
+		t.Error("a cancellation or a pause should not wait for the nodes")
+	}
+}
+
+// Anybody can send the Vault nothing, or take nothing from it, while the bridge is paused too.
+func TestTransfersOfNothingDoNotPreventARepair(t *testing.T) {
+	t.Parallel()
+	const mostLogs = 10_000 // of a hosted node
+	w, vault := newDeepWorld(t), audittest.Deployment.Ashgrove
+	w.dropDelivered(protocol.Payouts)
+	w.OnBoth(endpoint.PackPause())
+	for range mostLogs + 1 {
+		w.Ashgrove.Submit(evmtest.Tx{From: newcomer, To: vault.Token, Data: audittest.Dollar.PackTransfer(vault.Bridge, common.Big0)})
+		w.Ashgrove.Submit(evmtest.Tx{From: newcomer, To: vault.Token, Data: audittest.Dollar.PackTransferFrom(vault.Bridge, newcomer, common.Big0)})
+	}
+	w.Ashgrove.Pass(1)
+	w.ends[0].RPC = &bridgetest.Provider{Client: w.ends[0].RPC, Meter: new(bridgetest.Meter), MaxLogs: mostLogs}
+
+	w.send(w.planRepair()...)
+	w.send(w.planResume()...)
+	s, err := new(audit.Replay).ReadNewest(t.Context(), w.bridge.ForAudit(), w.Fresh())
+	w.Must(err)
+	if r := audit.Judge(s, 0, 0); !r.Sound || r.Ashgrove.Unread != 1 || len(r.History) != 1 {
+		t.Errorf("wrong report:\n%s", r)
+	}
+}
+
+// The nodes are pruned and have a provider's limits, and each way has carried a billion transfers.
+func TestAYearOldBridgeIsRepairedAndResumedInAFewRequests(t *testing.T) {
+	w, meter := newWorld(t, audittest.NewOld(t, remitter)), new(bridgetest.Meter)
+	for _, contract := range w.ends {
+		node := w.Source(contract.Side.Outbound())
+		provider := evmtest.Pruned(node, meter)
+		provider.Client, contract.RPC = ticking{node}, provider
+	}
+	w.Send(protocol.Deposits, remitter, relative, remittance)
+	w.Must(w.Deliver(protocol.Deposits, protocol.Entry{Kind: protocol.Deposit, Recipient: newcomer, Amount: remittance, Detail: 1 << 39}))
+	w.send(w.planRepair()...)
+	w.send(w.planResume()...)
+	w.Relay()
+	t.Logf("%d requests, and %d KB of logs", meter.Requests, meter.LogBytes>>10)
+	if r := w.Audit(); !r.Sound || w.received(protocol.Deposits) != remittance || meter.Requests > 250 || meter.LogBytes > 1<<20 {
+		t.Errorf("wrong or costly:\n%s", r)
 	}
 }

@@ -174,7 +174,8 @@ func KeepCancelling(ctx context.Context, contracts []*Contract, options Options)
 		loops.Go(func() {
 			for said := ""; ctx.Err() == nil; service.Sleep(ctx, time.Second) {
 				proposal, err := CancelAll([]*Contract{contract})(ctx)
-				err = errors.Join(err, proposal.Unread, options.sendInOrder(ctx, proposal.Calls))
+				_, failure := options.sendInOrder(ctx, proposal.Calls)
+				err = errors.Join(err, proposal.Unread, failure)
 				if err != nil && ctx.Err() == nil && err.Error() != said {
 					said = err.Error()
 					options.say("Still trying: %s", said)
@@ -186,12 +187,13 @@ func KeepCancelling(ctx context.Context, contracts []*Contract, options Options)
 }
 
 // onEachUrgently is onEach for a call that races a timelock, and so must not depend on the other ledger's node.
+// It acts on nodes that may be out of date too, but does not take their word that nothing else is to be done.
 func onEachUrgently(contracts []*Contract, missing func(*viewBatch) ([]Call, error)) Task {
 	return func(ctx context.Context) (Proposal, error) {
 		all := Proposal{Urgent: true}
 		for _, contract := range contracts {
-			proposal, err := onEach([]*Contract{contract}, missing)(ctx)
-			all.Calls, all.Unread = append(all.Calls, proposal.Calls...), errors.Join(all.Unread, err)
+			branch, head, doubt, err := contract.latest(ctx)
+			all.Unread = errors.Join(all.Unread, cmp.Or(all.add(contract.readAt(ctx, branch, head, err), missing), contract.wrap(doubt)))
 		}
 		return all, nil
 	}

@@ -5,8 +5,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"sync"
+	"time"
 
+	"github.com/ethereum/go-ethereum"
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
 
@@ -23,85 +26,278 @@ const (
 	maxNonces = 8
 )
 
-func (o Options) sendInOrder(ctx context.Context, calls []Call) error {
+// sendInOrder returns once every call has succeeded in a block. If a reorg drops one, it is sent again before those after it.
+func (o Options) sendInOrder(ctx context.Context, calls []Call) (txs []*pendingTx, _ error) {
 	for _, call := range calls {
-		done, err := o.transact(ctx, call)
-		if err != nil {
-			return err
+		tx := &pendingTx{call: call}
+		if err := o.start(ctx, tx); err != nil {
+			return nil, tx.wrap(err)
 		}
-		o.say("%s", done)
+		txs = append(txs, tx)
+		if err := o.follow(ctx, txs, false); err != nil {
+			return nil, err
+		}
 	}
-	return nil
+	return txs, nil
+}
+
+func (o Options) sendAndSettle(ctx context.Context, calls []Call) error {
+	txs, err := o.sendInOrder(ctx, calls)
+	if err != nil || !o.UntilFinal || len(txs) == 0 {
+		return err
+	}
+	o.say("Waiting for finality.")
+	return o.follow(ctx, txs, true)
 }
 
 func (o Options) sendTogether(ctx context.Context, calls []Call) error {
-	var (
-		sending  sync.WaitGroup
-		mu       sync.Mutex
-		failures []error
-	)
-	for _, call := range calls {
-		sending.Go(func() {
-			done, err := o.transact(ctx, call)
-			mu.Lock()
-			defer mu.Unlock()
-			if failures = append(failures, err); err == nil {
-				o.say("%s", done)
-			}
-		})
+	var sending sync.WaitGroup
+	failures := make([]error, len(calls))
+	o.Out = &lockedWriter{to: o.Out}
+	for i, call := range calls {
+		sending.Go(func() { failures[i] = o.sendAndSettle(ctx, []Call{call}) })
 	}
 	sending.Wait()
 	return errors.Join(failures...)
 }
 
-// transact returns once the call has succeeded in a block, with a line that says so.
-func (o Options) transact(ctx context.Context, call Call) (string, error) {
-	hash, outcome, err := o.include(ctx, call)
-	// Two commands may share a key, as `cancel-all --watch` and `replace` do while a stolen admin is removed.
-	for tried := 1; errors.Is(err, errNonceTaken) && tried < maxNonces; tried++ {
-		hash, outcome, err = o.include(ctx, call)
-	}
-	if err == nil && !outcome.Succeeded {
-		err = fmt.Errorf("transaction %s reverted in block %d: run this again to see why", hash, outcome.Block)
-	}
-	if err != nil {
-		return "", fmt.Errorf("%s: %s: %w", call.Contract.Side, call.Summary, err)
-	}
-	return fmt.Sprintf("%s: done in block %d, transaction %s: %s", call.Contract.Side, outcome.Block, hash, call.Summary), nil
+type lockedWriter struct {
+	mu sync.Mutex
+	to io.Writer
 }
 
-func (o Options) include(ctx context.Context, call Call) (common.Hash, ethrpc.Receipt, error) {
-	contract := call.Contract
+func (w *lockedWriter) Write(text []byte) (int, error) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.to.Write(text)
+}
+
+// tip is a ledger's newest block, as far as its nodes can tell.
+type tip struct {
+	branch ethrpc.Client
+	head   ethrpc.Header
+	// final is the newest block that no allowed reorg can replace. Nodes that are behind can only make it too low.
+	final uint64
+}
+
+func (c *Contract) readTip(ctx context.Context, withFinality bool) (t tip, doubt, err error) {
+	if t.branch, t.head, doubt, err = c.latest(ctx); err != nil || !withFinality {
+		return t, doubt, err
+	}
+	r := c.readAt(ctx, t.branch, t.head, nil)
+	if r.err != nil {
+		return t, doubt, r.err
+	}
+	rule, err := r.branch.Finality(ctx, r.status, t.head.Number)
+	t.final = t.head.Number + 1 - min(rule.Deepest(), t.head.Number+1)
+	return t, doubt, err
+}
+
+// holds reports whether a block is on the tip's branch.
+func (t tip) holds(ctx context.Context, number uint64, hash common.Hash) (bool, error) {
+	if number > t.head.Number {
+		return false, nil
+	}
+	header, err := t.branch.HeaderByNumber(ctx, number)
+	return err == nil && header.Hash == hash, err
+}
+
+// patience returns a function that says why a wait goes on, at most once a minute for each ledger.
+func (o Options) patience() func(*Contract, error) {
+	said := map[*Contract]time.Time{}
+	return func(contract *Contract, why error) {
+		if why != nil && time.Since(said[contract]) > time.Minute {
+			said[contract] = time.Now()
+			o.say("Still trying: %v", contract.wrap(why))
+		}
+	}
+}
+
+// awaitPremises waits until the blocks that a proposal was read at are final. It reports whether a reorg replaced one instead.
+func (o Options) awaitPremises(ctx context.Context, proposal Proposal) (replaced bool, _ error) {
+	if !o.UntilFinal || o.Key == nil {
+		return false, nil
+	}
+	explain := o.patience()
+	for _, premise := range proposal.premises {
+		for said := false; ; said = true {
+			t, doubt, err := premise.contract.readTip(ctx, true)
+			if err == nil && t.head.Number >= premise.block.Number {
+				var holds bool
+				if holds, err = t.holds(ctx, premise.block.Number, premise.block.Hash); err == nil && (!holds || t.final >= premise.block.Number) {
+					replaced = replaced || !holds
+					break
+				}
+			}
+			if !said {
+				o.say("%s: waiting until block %d is final.", premise.contract.Side, premise.block.Number)
+			}
+			if explain(premise.contract, cmp.Or(err, doubt)); !service.Sleep(ctx, pollEvery) {
+				return false, fmt.Errorf("%s: block %d is not final yet: %w", premise.contract.Side, premise.block.Number, ctx.Err())
+			}
+		}
+	}
+	return replaced, nil
+}
+
+// follow returns once all the transactions are in blocks, or in final ones. It always attends to the first that is not.
+func (o Options) follow(ctx context.Context, txs []*pendingTx, untilFinal bool) error {
+	explain := o.patience()
+	for {
+		var waiting *pendingTx
+		tips := map[*Contract]tip{}
+		for _, tx := range txs {
+			contract := tx.call.Contract
+			// An earlier call can hold up only those of its own ledger.
+			if tx.isFinal || !untilFinal && contract != txs[len(txs)-1].call.Contract {
+				continue
+			}
+			t, known := tips[contract]
+			var doubt, err error
+			if !known {
+				t, doubt, err = contract.readTip(ctx, untilFinal)
+				tips[contract] = t
+			}
+			if err == nil {
+				err = o.advance(ctx, tx, t)
+			}
+			// Once a transaction may be in a mempool, a transient error is no reason to give up.
+			if _, isFatal := errors.AsType[fatalError](err); isFatal {
+				return tx.wrap(err)
+			}
+			if explain(contract, cmp.Or(err, doubt)); err != nil || tx.receipt == nil {
+				waiting = tx
+				break
+			}
+			if tx.isFinal = untilFinal && tx.receipt.Block <= t.final; untilFinal && !tx.isFinal {
+				waiting = cmp.Or(waiting, tx)
+			}
+		}
+		if waiting == nil {
+			return nil
+		}
+		if !service.Sleep(ctx, pollEvery) {
+			last := waiting.sent[len(waiting.sent)-1]
+			return waiting.wrap(fmt.Errorf("transaction %s is unconfirmed; check with `trestle admin status`: %w", last.Hash, ctx.Err()))
+		}
+	}
+}
+
+// fatalError ends the wait for a call.
+type fatalError struct{ error }
+
+func (e fatalError) Unwrap() error { return e.error }
+
+// pendingTx is one call, with every transaction that has been sent for it.
+type pendingTx struct {
+	call    Call
+	gas     uint64
+	sender  *txmgr.Sender
+	sent    []txmgr.Sent
+	nonces  int
+	since   uint64 // the head at the last send, or when the nonce last looked wrong
+	suspect bool   // The last look found the nonce used, or the one before it unused.
+	receipt *ethrpc.Receipt
+	isFinal bool
+}
+
+func (tx *pendingTx) wrap(err error) error {
+	return fmt.Errorf("%s: %s: %w", tx.call.Contract.Side, tx.call.Summary, err)
+}
+
+// advance looks for a call's receipt on the tip's branch. Without one, it sends the call again with a higher fee whenever it has
+// waited for bumpAfter blocks.
+func (o Options) advance(ctx context.Context, tx *pendingTx, t tip) error {
+	if tx.receipt != nil {
+		if holds, err := t.holds(ctx, tx.receipt.Block, tx.receipt.BlockHash); holds || err != nil {
+			return err
+		}
+		o.say("%s: block %d is gone, and with it the call to %s", tx.call.Contract.Side, tx.receipt.Block, tx.call.Summary)
+		tx.receipt, tx.since, tx.suspect = nil, t.head.Number, false
+	}
+	if err := o.findReceipt(ctx, tx, t); err != nil || tx.receipt != nil || t.head.Number < tx.since+bumpAfter {
+		return err
+	}
+
+	included, err := tx.sender.Observe(ctx, t.head)
+	switch nonce := tx.sent[len(tx.sent)-1].Nonce; {
+	case err != nil:
+		return err
+	case included == nonce:
+		tx.sender.Abandon()
+		tx.sender.BumpFee()
+		return tx.submit(ctx, t.head)
+	case !tx.suspect: // The receipt may be late, or a transaction that a reorg removed may come back.
+		tx.since, tx.suspect = t.head.Number, true
+		return nil
+	case included < nonce && tx.call.staysBehind:
+		return fatalError{errors.New("a reorg has dropped an earlier transaction of this key, and this one waits behind it: " +
+			"see in `trestle admin status` what is missing, run that command again, and then this one")}
+	case tx.nonces >= maxNonces:
+		return fatalError{errors.New("other transactions of this key keep taking its nonce")}
+	}
+	// Two commands may share a key, as `cancel-all --watch` and `replace` do while a stolen admin is removed. Or a reorg has
+	// dropped an earlier command's transaction, which nobody sends again.
+	return o.start(ctx, tx)
+}
+
+func (o Options) findReceipt(ctx context.Context, tx *pendingTx, t tip) error {
+	var reverted, failure error
+	for _, sent := range tx.sent {
+		receipt, err := t.branch.Receipt(ctx, sent.Hash)
+		holds := false
+		if err == nil {
+			holds, err = t.holds(ctx, receipt.Block, receipt.BlockHash)
+		}
+		switch {
+		case holds && receipt.Succeeded:
+			tx.receipt = &receipt
+			o.say("%s: done in block %d, transaction %s: %s", tx.call.Contract.Side, receipt.Block, sent.Hash, tx.call.Summary)
+			return nil
+		case holds:
+			reverted = fatalError{fmt.Errorf("transaction %s reverted in block %d: run this again to see why", sent.Hash, receipt.Block)}
+		case !errors.Is(err, ethrpc.ErrNotFound):
+			failure = cmp.Or(failure, err)
+		}
+	}
+	return cmp.Or(failure, reverted)
+}
+
+// start sends a call with the key's next nonce.
+func (o Options) start(ctx context.Context, tx *pendingTx) error {
+	call, contract := tx.call, tx.call.Contract
 	if !call.overtakes {
 		contract.awaitIdleKey(ctx, o.Key.Address())
 	}
-	// The estimate also simulates the call, so a call that would revert is never sent.
-	gas, err := ethrpc.Request[hexutil.Uint64](ctx, contract.nodes, "eth_estimateGas",
-		map[string]any{"from": o.Key.Address(), "to": call.To, "input": hexutil.Bytes(call.Data)})
+	t, _, err := contract.readTip(ctx, false)
 	if err != nil {
-		return common.Hash{}, ethrpc.Receipt{}, bridge.Explain(err)
+		return err
 	}
+	if err := o.findReceipt(ctx, tx, t); err != nil || tx.receipt != nil {
+		return err
+	}
+	// The estimate also simulates the call, so a call that would revert is never sent.
+	gas, err := contract.RPC.EstimateGas(ctx, ethereum.CallMsg{From: o.Key.Address(), To: &call.To, Data: call.Data}, t.head.Hash)
+	if ethrpc.IsRevert(err) {
+		return fatalError{bridge.Explain(err)}
+	} else if err != nil {
+		return err
+	}
+	tx.gas, tx.sender = max(gas+gas/4, call.MinGas), txmgr.New(contract.RPC, contract.ChainID, o.Key, o.MaxFeeGwei)
+	if _, err := tx.sender.Observe(ctx, t.head); err != nil {
+		return err
+	}
+	tx.nonces++
+	return tx.submit(ctx, t.head)
+}
 
-	tx := pendingTx{call: call, gas: max(uint64(gas+gas/4), call.MinGas), sender: txmgr.New(contract.RPC, contract.ChainID, o.Key, o.MaxFeeGwei)}
-	if err := tx.sendOrBump(ctx); err != nil {
-		return common.Hash{}, ethrpc.Receipt{}, err
+func (tx *pendingTx) submit(ctx context.Context, head ethrpc.Header) error {
+	tx.since = head.Number
+	sent, err := tx.sender.Send(ctx, tx.call.To, tx.call.Data, tx.gas)
+	if err == nil {
+		tx.sent, tx.suspect = append(tx.sent, sent), false
 	}
-	for service.Sleep(ctx, pollEvery) {
-		absent := true
-		for _, sent := range tx.sent {
-			outcome, err := contract.RPC.Receipt(ctx, sent.Hash)
-			if err == nil {
-				return sent.Hash, outcome, nil
-			}
-			absent = absent && errors.Is(err, ethrpc.ErrNotFound)
-		}
-		// The transaction may be in the mempool, so a transient error is no reason to give up.
-		if err = tx.sendOrBump(ctx); errors.Is(err, errNonceTaken) && absent {
-			break
-		}
-	}
-	return common.Hash{}, ethrpc.Receipt{}, fmt.Errorf("transaction %s is unconfirmed; check with `trestle admin status`: %w",
-		tx.sent[len(tx.sent)-1].Hash, cmp.Or(ctx.Err(), err))
+	return err
 }
 
 // awaitIdleKey lets a transaction that the account already has in the mempool be included, so that two commands with one
@@ -111,7 +307,7 @@ func (c *Contract) awaitIdleKey(ctx context.Context, account common.Address) {
 	first, err := c.RPC.Head(ctx)
 	for head := first; err == nil && head.Number < first.Number+bumpAfter; head, err = c.RPC.Head(ctx) {
 		included, err := c.RPC.Nonce(ctx, account, head.Hash)
-		if err != nil {
+		if err != nil || c.nodes == nil || c.Fresh.Check(head) != nil {
 			return
 		}
 		pending, err := ethrpc.Request[hexutil.Uint64](ctx, c.nodes, "eth_getTransactionCount", account, "pending")
@@ -119,44 +315,4 @@ func (c *Contract) awaitIdleKey(ctx context.Context, account common.Address) {
 			return
 		}
 	}
-}
-
-var errNonceTaken = errors.New("another transaction of this key took its nonce")
-
-// pendingTx is one transaction with its fee bumps, which all share a nonce.
-type pendingTx struct {
-	call   Call
-	gas    uint64
-	sender *txmgr.Sender
-	sent   []txmgr.Sent
-	since  uint64 // the head at the last send
-	used   bool   // a block has been seen to use the nonce
-}
-
-// sendOrBump sends the transaction, and bumps its fee whenever it has waited for bumpAfter blocks.
-func (tx *pendingTx) sendOrBump(ctx context.Context) error {
-	head, err := tx.call.Contract.RPC.Head(ctx)
-	if err != nil || len(tx.sent) > 0 && head.Number < tx.since+bumpAfter {
-		return err
-	}
-	included, err := tx.sender.Observe(ctx, head)
-	if err != nil {
-		return err
-	}
-	if len(tx.sent) > 0 {
-		switch nonce := tx.sent[0].Nonce; {
-		case included > nonce && tx.used:
-			return errNonceTaken
-		case included != nonce: // The receipt may be late, or a reorg may have removed the previous transaction.
-			tx.since, tx.used = head.Number, included > nonce
-			return nil
-		}
-		tx.sender.Abandon()
-		tx.sender.BumpFee()
-	}
-	sent, err := tx.sender.Send(ctx, tx.call.To, tx.call.Data, tx.gas)
-	if err == nil {
-		tx.sent, tx.since = append(tx.sent, sent), head.Number
-	}
-	return err
 }

@@ -10,6 +10,8 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"trestle.example/trestle/contracts/bindings"
+	"trestle.example/trestle/internal/bridge"
+	"trestle.example/trestle/internal/deploy"
 	"trestle.example/trestle/protocol"
 )
 
@@ -54,6 +56,12 @@ func SetConfirmations(contracts []*Contract, wanted [protocol.Lanes]uint32) Task
 		if wanted == has {
 			return nil, nil
 		}
+		// No service starts without the state at the deepest lane's block, and deposits would still lock money.
+		if deepest := wanted[protocol.Lanes-1]; deepest > has[protocol.Lanes-1] {
+			if err := deploy.CheckState(r.ctx, r.branch.RPC, r.head, uint64(deepest)); err != nil {
+				return nil, err
+			}
+		}
 		return []Call{r.timelocked(r.endpoint(), endpoint.PackSetConfirmations(wanted), "change the confirmations from %v to %v", has, wanted)}, nil
 	})
 }
@@ -67,8 +75,31 @@ func SetCheckpointSize(contracts []*Contract, size uint32) Task {
 		if size == r.status.CheckpointSize {
 			return nil, nil
 		}
+		if largest := bridge.DefaultSettings(r.contract.Side).CheckpointSize; size > max(largest, r.status.CheckpointSize) {
+			return nil, fmt.Errorf("the checkpoint size must be at most %d: a checkpoint that fits no transaction stops its lane for a whole timelock", largest)
+		}
+		if size > r.status.CheckpointSize {
+			if err := r.checkFits(size); err != nil {
+				return nil, err
+			}
+		}
 		return []Call{r.timelocked(r.endpoint(), endpoint.PackSetCheckpointSize(size), "change the checkpoint size from %d to %d", r.status.CheckpointSize, size)}, nil
 	})
+}
+
+// checkFits measures, as `trestle deploy` does, whether a checkpoint of that size fits a transaction at today's prices.
+func (r *viewBatch) checkFits(size uint32) error {
+	var deployment protocol.Deployment
+	deployment.Ashgrove, deployment.Brindle = r.contract.End, r.contract.End // Only this side's is read.
+	costs, err := deploy.At(r.contract.nodes, deployment, r.contract.Side).MeasureCosts(r.ctx, r.head, r.endpoint())
+	if err != nil && !errors.Is(err, deploy.ErrNotMeasured) {
+		return err
+	}
+	var payoutGas uint32
+	if r.contract.Side == protocol.Ashgrove {
+		payoutGas = r.payoutRules().Gas
+	}
+	return costs.Check(size, payoutGas)
 }
 
 // SetPayoutRules sets how the Vault pays. Zero gas or a nil probe keeps that setting.

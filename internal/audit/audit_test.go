@@ -296,7 +296,7 @@ func TestTokenLogsThatCannotBeReadAreReported(t *testing.T) {
 	w.Ashgrove.Pass(3)
 	contracts := w.Ledgers()
 	contracts[protocol.Ashgrove].RPC = &bridgetest.Provider{Client: w.Ashgrove, Meter: new(bridgetest.Meter), MaxLogs: 20}
-	s, err := new(audit.Replay).Read(t.Context(), contracts, audit.Heights{})
+	s, err := new(audit.Replay).ReadNewest(t.Context(), contracts, w.Fresh())
 	w.Must(err)
 	if r := audit.Judge(s, 0, 0); !r.Sound || r.Ashgrove.Unread != 1 || !strings.Contains(r.String(), "too large to check") {
 		t.Errorf("wrong report:\n%s", r)
@@ -325,7 +325,7 @@ func TestANodeThatIsBehindAccusesNobody(t *testing.T) {
 	w.Relay()
 
 	node.requests = 2
-	s, err := audit.Read(t.Context(), ledgers, audit.Heights{})
+	s, err := audit.ReadNewest(t.Context(), ledgers, w.Fresh())
 	if err != nil || !audit.Judge(s, 0, 0).Sound {
 		t.Errorf("once it has caught up, the bridge should be sound (%v)", err)
 	}
@@ -333,7 +333,7 @@ func TestANodeThatIsBehindAccusesNobody(t *testing.T) {
 	node.requests = 1 << 30
 	ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
 	defer cancel()
-	if _, err := audit.Read(ctx, ledgers, audit.Heights{}); err == nil || !strings.Contains(err.Error(), "not keeping up") {
+	if _, err := audit.ReadNewest(ctx, ledgers, w.Fresh()); err == nil || !strings.Contains(err.Error(), "not keeping up") {
 		t.Errorf("while it is stuck there should be no verdict, got %v", err)
 	}
 }

@@ -2,6 +2,7 @@ package audit
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"trestle.example/trestle/internal/bridge"
+	"trestle.example/trestle/internal/ethrpc"
 	"trestle.example/trestle/internal/service"
 	"trestle.example/trestle/protocol"
 )
@@ -18,18 +20,58 @@ const (
 	askEvery      = 250 * time.Millisecond
 )
 
+// ErrUnsettled means that an inbox disagrees with entries that are not final on their source's nodes. Either the bridge has
+// been robbed, or those nodes are on a branch that is being replaced.
+var ErrUnsettled = errors.New("an inbox disagrees with entries that are not final yet")
+
+// readNewest audits the newest blocks that are shown to be current.
+//
+// SECURITY: a node that lags during a reorg shows as many entries as the inbox has consumed, but in another order. So only
+// an entry that is final on that node can accuse anyone.
+func readNewest(ctx context.Context, contracts Contracts, fresh ethrpc.Freshness, full *Replay) (*Snapshot, error) {
+	for deadline := time.Now().Add(catchUpWithin); ; {
+		began := time.Now()
+		s, err := read(ctx, contracts, full, func() (*Snapshot, error) { return chooseCut(ctx, contracts, fresh) })
+		if err == nil {
+			return s, nil
+		}
+		if !errors.Is(err, ErrUnsettled) || time.Now().After(deadline) || !service.Sleep(ctx, max(askEvery, time.Since(began))) {
+			return nil, err
+		}
+	}
+}
+
+// checkSettled fails if a lane leaves its source's history at an entry that is not final.
+func (s *Snapshot) checkSettled() error {
+	for _, direction := range protocol.Directions {
+		source := &s.Ledgers[direction.Source()]
+		for lane, result := range s.Reconciliation.Inbox(direction.Destination()).Lanes {
+			if result.Sound() || result.Reached >= min(result.Found.Count, source.Status.Outbox[lane].Count) {
+				continue
+			}
+			block := s.lanes[source.Side][lane].Prefix(result.Reached + 1).BlockNumber
+			if final := source.Finality.FinalAt(lane, block); final > source.Head.Number {
+				return fmt.Errorf("%w: %s has consumed something else for entry %d/%d, which is final at block %d of %s, whose nodes are at %d. "+
+					"That is a theft, or nodes that lag during a reorg; if in doubt, pause", ErrUnsettled,
+					source.Side.Other(), lane, result.Reached+1, final, source.Side, source.Head.Number)
+			}
+		}
+	}
+	return nil
+}
+
 // chooseCut picks the pair of blocks to audit. An inbox that is ahead of its source has been robbed, or else the source's
 // node is behind. To tell the two apart, chooseCut waits until both nodes have moved past that time, and checks again.
-func chooseCut(ctx context.Context, contracts Contracts, upTo Heights) (*Snapshot, error) {
-	first, err := readHeads(ctx, contracts, upTo)
-	if err != nil || upTo != (Heights{}) || !first.isAheadOf(first) {
+func chooseCut(ctx context.Context, contracts Contracts, fresh ethrpc.Freshness) (*Snapshot, error) {
+	first, err := readCurrent(ctx, contracts, fresh)
+	if err != nil || !first.isAheadOf(first) {
 		return first, err
 	}
 
 	moment := max(first.Ledgers[protocol.Ashgrove].Head.Time, first.Ledgers[protocol.Brindle].Head.Time)
 	deadline := time.Now().Add(catchUpWithin)
 	for {
-		later, err := readHeads(ctx, contracts, upTo)
+		later, err := readCurrent(ctx, contracts, fresh)
 		ashgrove, brindle := later.Ledgers[protocol.Ashgrove].Head, later.Ledgers[protocol.Brindle].Head
 		switch {
 		case err != nil || !later.isAheadOf(later):
@@ -37,10 +79,67 @@ func chooseCut(ctx context.Context, contracts Contracts, upTo Heights) (*Snapsho
 		case first.isAheadOf(later) && min(ashgrove.Time, brindle.Time) > moment:
 			return later, nil
 		case time.Now().After(deadline) || !service.Sleep(ctx, askEvery):
-			return nil, fmt.Errorf(
+			return later, fmt.Errorf(
 				"an inbox has consumed entries that its source's node does not show, and that node is not keeping up "+
 					"(ashgrove is at block %d of %s, brindle at block %d of %s): use a node that is, or name the blocks to audit",
 				ashgrove.Number, clock(ashgrove.Time), brindle.Number, clock(brindle.Time))
+		}
+	}
+}
+
+// readCurrent reads the state through a view of each ledger, so that every later lookup comes from the same branch.
+func readCurrent(ctx context.Context, contracts Contracts, fresh ethrpc.Freshness) (*Snapshot, error) {
+	s, l := &Snapshot{contracts: contracts, isNewest: true}, &lookups{ctx: ctx}
+	for _, side := range protocol.Sides {
+		if view, err := ethrpc.Current(ctx, contracts[side].RPC, fresh); l.ok(side, err) {
+			s.contracts[side].RPC, s.Ledgers[side].Head = view, view.Block
+		}
+	}
+	s.readState(l)
+	return s, l.err
+}
+
+// readNamed reads the state at two given blocks.
+func readNamed(ctx context.Context, contracts Contracts, upTo Heights) (*Snapshot, error) {
+	s, l := &Snapshot{contracts: contracts}, &lookups{ctx: ctx}
+	for _, side := range protocol.Sides {
+		if header, err := contracts[side].RPC.HeaderByNumber(ctx, *upTo[side]); l.ok(side, err) {
+			s.Ledgers[side].Head = header
+		}
+	}
+	if s.readState(l); l.err == nil {
+		for _, deployment := range s.deployments() {
+			deployment.checkNotCutShort(l)
+		}
+	}
+	return s, l.err
+}
+
+// checkNotCutShort refuses blocks at which an inbox is ahead of its source only because the source's block is too early.
+func (s *Snapshot) checkNotCutShort(l *lookups) {
+	for _, side := range protocol.Sides {
+		source, ledger := s.contracts[side], s.Ledgers[side]
+		for lane, cursor := range s.Ledgers[side.Other()].Status.Cursors {
+			if cursor.Count <= ledger.Status.Outbox[lane].Count {
+				continue
+			}
+			head, err := source.RPC.Head(l.ctx)
+			if !l.ok(side, err) || head.Hash == ledger.Head.Hash {
+				break
+			}
+			now, err := source.Status(l.ctx, head.Hash)
+			if !l.ok(side, err) || now.Outbox[lane].Count < cursor.Count {
+				continue
+			}
+			reader := source.OutboxLane(lane)
+			runs, err := bridge.Await(l.ctx, func() ([]bridge.Run, error) {
+				return reader.Find(l.ctx, bridge.TallyOf(now.Outbox[lane]), cursor.Count)
+			})
+			if err == nil && runs[0].At(cursor.Count).Hash == cursor.Hash {
+				err = fmt.Errorf("the range ends at block %d, and %s had by then consumed entries up to block %d: name a later block",
+					ledger.Head.Number, side.Other(), runs[0].Block)
+			}
+			l.ok(side, err)
 		}
 	}
 }
@@ -71,20 +170,9 @@ func (s *Snapshot) find(vault common.Address) *Snapshot {
 	return nil
 }
 
-// readHeads reads the state of the deployment and, at the same blocks, of those that it shares the backing with. The
+// readState reads the state of the deployment and, at the same blocks, of those that it shares the backing with. The
 // supply and the dollars belong to whichever ends are in service, so P3 can only be judged of them all together.
-func readHeads(ctx context.Context, contracts Contracts, upTo Heights) (*Snapshot, error) {
-	s, l := &Snapshot{contracts: contracts}, &lookups{ctx: ctx}
-	for _, side := range protocol.Sides {
-		var err error
-		if ledger := &s.Ledgers[side]; upTo[side] == nil {
-			ledger.Head, err = contracts[side].RPC.Head(ctx)
-		} else {
-			ledger.Head, err = contracts[side].RPC.HeaderByNumber(ctx, *upTo[side])
-		}
-		l.ok(side, err)
-	}
-
+func (s *Snapshot) readState(l *lookups) {
 	for i := 0; l.err == nil && i <= len(s.Related); i++ {
 		deployment := s.deployments()[i]
 		deployment.readStatus(l)
@@ -92,7 +180,7 @@ func readHeads(ctx context.Context, contracts Contracts, upTo Heights) (*Snapsho
 			if l.err != nil || ledger.inService() {
 				continue
 			}
-			related := &Snapshot{contracts: contracts, Ledgers: s.Ledgers}
+			related := &Snapshot{contracts: s.contracts, Ledgers: s.Ledgers}
 			related.contracts[side].Bridge = ledger.predecessor
 			if ledger.Status.InPhase() == bridge.Retired {
 				related.contracts[side].Bridge = ledger.Status.Successor
@@ -105,7 +193,6 @@ func readHeads(ctx context.Context, contracts Contracts, upTo Heights) (*Snapsho
 			}
 		}
 	}
-	return s, l.err
 }
 
 func (s *Snapshot) readStatus(l *lookups) {

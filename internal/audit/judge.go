@@ -231,6 +231,18 @@ func (j *judge) debts() {
 	}
 }
 
+// openingShortfall works the balance and the supply back from the state through a replay's logs, which no hash covers, and
+// returns by how much they leave the bridge short at its deployment. A move takes both from another deployment's logs.
+func (s *Snapshot) openingShortfall() protocol.Amount {
+	for _, ledger := range s.Ledgers {
+		if ledger.Replayed == nil || ledger.predecessor != (common.Address{}) || !ledger.inService() {
+			return 0
+		}
+	}
+	balance, supply := int64(s.Balance)-s.Ledgers[protocol.Ashgrove].Replayed.Change, int64(s.Supply)-s.Ledgers[protocol.Brindle].Replayed.Change
+	return protocol.Amount(max(supply-balance, 0))
+}
+
 // totals completes the check of P3. Backing minus supply minus in flight can fall only through an unbacked delivery or a
 // change that no transfer explains. So if a replay finds neither, a bridge that started backed was backed at every height.
 func (j *judge) totals() {
@@ -243,6 +255,10 @@ func (j *judge) totals() {
 			text := fmt.Sprintf("%s by %s more than the bridge's transfers explain", what, ledger.Replayed.Unexplained[block])
 			j.add(ledger.Side, Finding{Promise: "P3", Kind: Unexplained, Place: history.Place{Block: block}, Text: text}, j.Shortfall == 0)
 		}
+	}
+	if short := j.snapshot.openingShortfall(); short > 0 && j.Shortfall == 0 {
+		text := fmt.Sprintf("the Vault's balance fell by at least %s in a block whose logs do not show it, or the bridge opened that much short", short)
+		j.add(protocol.Ashgrove, Finding{Promise: "P3", Kind: Unexplained, Place: history.Place{Block: j.snapshot.contracts[protocol.Ashgrove].DeployedAt}, Text: text}, true)
 	}
 	if j.Shortfall > 0 {
 		j.standing("P3", Shortfall, protocol.Ashgrove, "the Vault is %s short of the supply, what is in flight and what it owes", j.Shortfall)

@@ -7,6 +7,7 @@ import (
 	"iter"
 	"math/big"
 	"slices"
+	"sort"
 
 	"github.com/ethereum/go-ethereum"
 	"github.com/ethereum/go-ethereum/common"
@@ -34,14 +35,11 @@ func (l *lookups) ok(side protocol.Side, err error) bool {
 }
 
 // logs yields the logs of a range of blocks, given the pages of that range.
-func (l *lookups) logs(side protocol.Side, pages iter.Seq2[ethrpc.Page, error], backward bool) iter.Seq[types.Log] {
+func (l *lookups) logs(side protocol.Side, pages iter.Seq2[ethrpc.Page, error]) iter.Seq[types.Log] {
 	return func(yield func(types.Log) bool) {
 		for page, err := range pages {
 			if !l.ok(side, err) {
 				return
-			}
-			if backward {
-				slices.Reverse(page.Logs)
 			}
 			for _, log := range page.Logs {
 				if !yield(log) {
@@ -251,37 +249,127 @@ func blockSoonAfter(ctx context.Context, end bridge.Bridge, head ethrpc.Header, 
 // debtLogs implements history.DebtLogs.
 type debtLogs struct {
 	*lookups
-	vault bridge.Bridge
+	vault    bridge.Bridge
+	snapshot *Snapshot
 }
 
 func (d debtLogs) Payments(from, to uint64) iter.Seq[history.DebtChange] {
-	return d.changes(ethrpc.Pages(d.ctx, d.vault.RPC, filter(d.vault, []common.Hash{bridge.DebtPaidTopic}), from, to), false)
+	return d.changes(ethrpc.Pages(d.ctx, d.vault.RPC, filter(d.vault, []common.Hash{bridge.DebtPaidTopic}), from, to))
 }
 
 func (d debtLogs) Before(creditor common.Address, block uint64) iter.Seq[history.DebtChange] {
-	parked := filter(d.vault, []common.Hash{bridge.ParkedTopic}, nil, nil, []common.Hash{topicOf(creditor)})
-	paid := filter(d.vault, []common.Hash{bridge.DebtPaidTopic}, []common.Hash{topicOf(creditor)})
-	return d.changes(func(yield func(ethrpc.Page, error) bool) {
-		for page, err := range ethrpc.PagesBackward(d.ctx, d.vault.RPC, parked, d.vault.DeployedAt, block) {
-			if err == nil {
-				var payments []types.Log
-				payments, err = logsOf(d.ctx, d.vault, paid, page.From, page.To)
-				page.Logs = append(page.Logs, payments...)
-				slices.SortFunc(page.Logs, func(a, b types.Log) int { return placeOf(a).Compare(placeOf(b)) })
-			}
-			if !yield(page, err) {
-				return
-			}
-		}
-	}, true)
+	d.confirm(creditor, block)
+	return d.backward(creditor, block)
 }
 
-func (d debtLogs) changes(pages iter.Seq2[ethrpc.Page, error], backward bool) iter.Seq[history.DebtChange] {
+// confirm works a creditor's record back from the state, until the debt that stood in a block began.
+//
+// SECURITY: no hash covers these logs. Without a Parked, a plan would take a payout whose debt was voided for carried out.
+func (d debtLogs) confirm(creditor common.Address, block uint64) {
+	ledger, repairs := d.snapshot.Ledgers[protocol.Ashgrove], d.snapshot.Payouts.Repairs
+	record, err := d.vault.Creditor(d.ctx, ledger.Head.Hash, creditor)
+	var inherited bridge.Creditor
+	if predecessor := d.vault; err == nil && ledger.predecessor != (common.Address{}) {
+		predecessor.Bridge = ledger.predecessor
+		inherited, err = predecessor.Creditor(d.ctx, ledger.Head.Hash, creditor)
+	}
+	if !d.ok(protocol.Ashgrove, err) {
+		return
+	}
+	owed, payments, paidAt := int64(record.Owed), record.Payments, record.PaidAt // paidAt is of the latest payment not yet seen
+	unequal := fmt.Errorf("%w: they do not add up to the debt to %s", bridge.ErrBadLogs, creditor)
+	undoRepairs := func(after history.Place) {
+		for ; len(repairs) > 0 && repairs[len(repairs)-1].Compare(after) > 0; repairs = repairs[:len(repairs)-1] {
+			for _, debt := range repairs[len(repairs)-1].Struck {
+				if debt.Creditor == creditor {
+					owed += debt.Amount.Int64()
+				}
+			}
+		}
+	}
+	for change := range d.backward(creditor, ledger.Head.Number) {
+		undoRepairs(change.Place)
+		isMissing := change.Block < paidAt || change.Paid && (change.Payment != payments || int64(change.Remaining) != owed)
+		if change.Paid {
+			owed, payments, paidAt = owed+int64(change.Amount), payments-1, change.PreviousPaidAt
+		} else {
+			owed -= int64(change.Amount)
+		}
+		if isMissing || owed < 0 {
+			d.ok(protocol.Ashgrove, unequal)
+			return
+		}
+		if owed == 0 && change.Block < block {
+			return
+		}
+	}
+	if undoRepairs(history.Place{}); owed != int64(inherited.Owed) || payments != inherited.Payments {
+		d.ok(protocol.Ashgrove, unequal)
+	}
+}
+
+// backward yields a creditor's parked payouts and payments, newest first.
+func (d debtLogs) backward(creditor common.Address, block uint64) iter.Seq[history.DebtChange] {
+	parked := filter(d.vault, []common.Hash{bridge.ParkedTopic}, nil, nil, []common.Hash{topicOf(creditor)})
+	paid := filter(d.vault, []common.Hash{bridge.DebtPaidTopic}, []common.Hash{topicOf(creditor)})
 	return func(yield func(history.DebtChange) bool) {
-		for log := range d.logs(protocol.Ashgrove, pages, backward) {
+		for end := block + 1; end > d.vault.DeployedAt && d.err == nil; {
+			for page, refused := range ethrpc.PagesBackward(d.ctx, d.vault.RPC, parked, d.vault.DeployedAt, end-1) {
+				payments, err := logsOf(d.ctx, d.vault, paid, page.From, page.To)
+				page.Logs, end = append(page.Logs, payments...), page.From
+				changes := slices.Collect(d.changes(func(yield func(ethrpc.Page, error) bool) { yield(page, err) }))
+				if refused != nil {
+					changes = append(changes, d.parkedIn(page.From, creditor)...)
+				}
+				slices.SortStableFunc(changes, func(a, b history.DebtChange) int { return a.Compare(b.Place) })
+				for _, change := range slices.Backward(changes) {
+					if !yield(change) {
+						return
+					}
+				}
+				if d.err != nil {
+					return
+				}
+			}
+		}
+	}
+}
+
+// parkedIn reads a block's deliveries by number, since anyone can have more payouts parked in it than one reply holds.
+func (d debtLogs) parkedIn(block uint64, creditor common.Address) (changes []history.DebtChange) {
+	channel := &d.snapshot.Payouts
+	for lane, record := range channel.Lanes {
+		for epoch := range uint64(len(channel.Repairs)) + 1 {
+			start, end := channel.Epoch(lane, epoch)
+			if block < start.BlockNumber || block > end.BlockNumber {
+				continue
+			}
+			earlier := sort.Search(int(end.Count-start.Count), func(i int) bool {
+				for consumed := range record.Consumed(epoch, start.Count+uint64(i), start.Count+uint64(i)+1) {
+					return consumed.Block >= block
+				}
+				return true
+			})
+			for consumed := range record.Consumed(epoch, start.Count+uint64(earlier), end.Count) {
+				if consumed.Block > block {
+					break
+				}
+				if consumed.Outcome == protocol.Parked && consumed.Recipient == creditor {
+					changes = append(changes, history.DebtChange{Creditor: creditor, Amount: consumed.Amount, Lane: lane, Number: consumed.After.Count, Place: consumed.Place})
+				}
+			}
+		}
+	}
+	return changes
+}
+
+func (d debtLogs) changes(pages iter.Seq2[ethrpc.Page, error]) iter.Seq[history.DebtChange] {
+	return func(yield func(history.DebtChange) bool) {
+		for log := range d.logs(protocol.Ashgrove, pages) {
 			debt, err := bridge.ParseDebt(&log)
 			change := history.DebtChange{
 				Creditor: debt.Creditor, Amount: protocol.Amount(max(debt.Change, -debt.Change)), Paid: debt.Paid, InPart: debt.Remaining > 0,
+				Remaining: debt.Remaining, Payment: debt.Payment, PreviousPaidAt: debt.PreviousPaidAt,
 				Lane: debt.Lane, Number: debt.Number, Place: placeOf(log),
 			}
 			if !d.ok(protocol.Ashgrove, err) || !yield(change) {

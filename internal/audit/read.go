@@ -6,9 +6,12 @@
 package audit
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"math/big"
+	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
@@ -31,7 +34,7 @@ var (
 // Contracts holds the Vault and the Minter, indexed by protocol.Side.
 type Contracts [2]bridge.Bridge
 
-// Heights holds the last block to read on each ledger, indexed by protocol.Side. Nil means the newest block.
+// Heights holds the last block to read on each ledger, indexed by protocol.Side. Neither may be nil.
 type Heights [2]*uint64
 
 // Snapshot is a bridge at one block of each ledger, and the state that it should have there.
@@ -42,6 +45,7 @@ type Snapshot struct {
 	// Related are the predecessors and successors that share the backing while an end is waiting or retired.
 	Related []*Snapshot
 
+	isNewest  bool // The contracts are read through current views.
 	contracts Contracts
 	lanes     [2][protocol.Lanes]*laneLogs // by the source's side
 }
@@ -63,20 +67,27 @@ func (l *LedgerState) inService() bool {
 	return l.Status.InPhase() == bridge.Open || l.Status.InPhase() == bridge.Closed
 }
 
-// Read audits the present state, and the last incident that was repaired.
+// Read audits the state at two blocks, and the last incident that had been repaired by then.
 func Read(ctx context.Context, contracts Contracts, upTo Heights) (*Snapshot, error) {
-	return read(ctx, contracts, upTo, nil)
+	return read(ctx, contracts, nil, func() (*Snapshot, error) { return readNamed(ctx, contracts, upTo) })
 }
 
-func read(ctx context.Context, contracts Contracts, upTo Heights, full *Replay) (s *Snapshot, err error) {
+// ReadNewest is Read for the present. Its error matches ethrpc.ErrCannotTell if the nodes are not shown to be current.
+func ReadNewest(ctx context.Context, contracts Contracts, fresh ethrpc.Freshness) (*Snapshot, error) {
+	return readNewest(ctx, contracts, fresh, nil)
+}
+
+func read(ctx context.Context, contracts Contracts, full *Replay, cut func() (*Snapshot, error)) (s *Snapshot, err error) {
 	const attempts = 5
 	for range attempts {
-		if s, err = chooseCut(ctx, contracts, upTo); err != nil {
-			return nil, err
+		if s, err = cut(); err == nil {
+			err = s.examine(ctx, full)
 		}
-		// Logs are requested by block number, so they belong to the heads' chains only if those are still canonical.
-		err = s.examine(ctx, full)
-		if err = errors.Join(err, s.checkCanonical(ctx)); !errors.Is(err, errReorged) {
+		// Logs are requested by block number, so without a view they belong to the heads' chains only if those are still canonical.
+		if err != nil || !s.isNewest {
+			err = errors.Join(err, s.checkCanonical(ctx, contracts))
+		}
+		if moved, ok := errors.AsType[*ethrpc.CannotTellError](err); !errors.Is(err, errReorged) && (!ok || moved.Reason != ethrpc.Moved) {
 			break
 		}
 	}
@@ -86,13 +97,16 @@ func read(ctx context.Context, contracts Contracts, upTo Heights, full *Replay) 
 	return s, nil
 }
 
-func (s *Snapshot) checkCanonical(ctx context.Context) error {
+func (s *Snapshot) checkCanonical(ctx context.Context, contracts Contracts) error {
 	for side, ledger := range s.Ledgers {
-		now, err := s.contracts[side].RPC.HeaderByNumber(ctx, ledger.Head.Number)
+		if ledger.Head.Hash == (common.Hash{}) {
+			continue
+		}
+		now, err := contracts[side].RPC.HeaderByNumber(ctx, ledger.Head.Number)
 		if errors.Is(err, ethrpc.ErrNotFound) || err == nil && now.Hash != ledger.Head.Hash {
 			return errReorged
 		} else if err != nil {
-			return fmt.Errorf("%s: %w", ledger.Side, err)
+			return fmt.Errorf("%s: %w", protocol.Side(side), err)
 		}
 	}
 	return nil
@@ -120,13 +134,50 @@ func (s *Snapshot) examine(ctx context.Context, full *Replay) error {
 			s.Elsewhere += related.Reconciliation.Minter.InFlight() + related.Reconciliation.Vault.InFlight()
 		}
 	}
-	if s.reconcile(l, full != nil); l.err == nil && full != nil {
+	s.reconcile(l, full != nil)
+	for _, deployment := range s.deployments() {
+		if l.err == nil && s.isNewest {
+			unsettled := deployment.checkSettled()
+			l.err = cmp.Or(l.err, unsettled)
+		}
+	}
+	if l.err == nil && full != nil {
 		return full.run(l, s, ownDebts)
 	}
 	return l.err
 }
 
 func (s *Snapshot) deployments() []*Snapshot { return append([]*Snapshot{s}, s.Related...) }
+
+// Holder returns the Vault that is in service, which holds the dollars.
+func (s *Snapshot) Holder() bridge.Bridge { return s.holder().contracts[protocol.Ashgrove] }
+
+func (s *Snapshot) holder() *Snapshot {
+	all := s.deployments()
+	return all[max(0, slices.IndexFunc(all, func(d *Snapshot) bool { return d.Ledgers[protocol.Ashgrove].inService() }))]
+}
+
+// SurplusAsOf returns the surplus of a sound bridge, less what the Vault has been given since an earlier block of Ashgrove.
+// No repair may lie between.
+func (s *Snapshot) SurplusAsOf(ctx context.Context, block ethrpc.Header) (int64, error) {
+	now, l := s.holder(), &lookups{ctx: ctx}
+	then, vault := &Snapshot{contracts: now.contracts}, now.contracts[protocol.Ashgrove]
+	then.Ledgers[protocol.Ashgrove].Head = block
+	status, err := vault.Status(ctx, block.Hash)
+	if err != nil {
+		return 0, err
+	}
+	// Deposits and payouts change the balance by just as much as they change the lanes' values and the debts.
+	lanes := new(big.Int)
+	for lane := range protocol.Lanes {
+		latest := now.Ledgers[protocol.Ashgrove].Status
+		lanes.Add(lanes, latest.Outbox[lane].Value).Sub(lanes, status.Outbox[lane].Value)
+		lanes.Sub(lanes, latest.Cursors[lane].Value).Add(lanes, status.Cursors[lane].Value)
+	}
+	balance := then.amount(l, protocol.Ashgrove, vault.Token, token.PackBalanceOf(vault.Bridge))
+	owed := then.amount(l, protocol.Ashgrove, vault.Bridge, bridge.Endpoint.PackTotalOwed())
+	return int64(balance) - int64(owed) + lanes.Int64() - int64(s.Reconciliation.NeededBacking), l.err
+}
 
 // amount calls a view that returns a sum of dollars, at the audited block.
 func (s *Snapshot) amount(l *lookups, side protocol.Side, contract common.Address, input []byte) protocol.Amount {
@@ -157,7 +208,7 @@ func (s *Snapshot) reconcile(l *lookups, allIncidents bool) {
 			}
 		}
 	}
-	s.Debts = debtLogs{l, s.contracts[protocol.Ashgrove]}
+	s.Debts = debtLogs{l, s.contracts[protocol.Ashgrove], s}
 	s.Reconciliation = history.Reconcile(&s.History, s.Ledgers[protocol.Ashgrove].Head.Number, allIncidents)
 	s.confirmDebts(l)
 }

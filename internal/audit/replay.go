@@ -59,10 +59,23 @@ type Replayed struct {
 	// Unread counts the blocks whose token logs the node refused. Anyone can fill a block with transfers of zero, and those
 	// logs have no topic to page by.
 	Unread uint64
+	// Change is by how much the logs say that the Vault's balance, or the supply, has risen since the deployment.
+	Change int64
 }
 
 // Read audits the bridge as the function Read does, and then replays it.
 func (r *Replay) Read(ctx context.Context, contracts Contracts, upTo Heights) (*Snapshot, error) {
+	return r.withFile(func() (*Snapshot, error) {
+		return read(ctx, contracts, r, func() (*Snapshot, error) { return readNamed(ctx, contracts, upTo) })
+	})
+}
+
+// ReadNewest audits the bridge as the function ReadNewest does, and then replays it.
+func (r *Replay) ReadNewest(ctx context.Context, contracts Contracts, fresh ethrpc.Freshness) (*Snapshot, error) {
+	return r.withFile(func() (*Snapshot, error) { return readNewest(ctx, contracts, fresh, r) })
+}
+
+func (r *Replay) withFile(audit func() (*Snapshot, error)) (*Snapshot, error) {
 	if r.File != "" {
 		content, err := os.ReadFile(r.File)
 		if err == nil {
@@ -72,7 +85,7 @@ func (r *Replay) Read(ctx context.Context, contracts Contracts, upTo Heights) (*
 			return nil, fmt.Errorf("read the progress in %s, which can be deleted to start again: %w", r.File, err)
 		}
 	}
-	s, err := read(ctx, contracts, upTo, r)
+	s, err := audit()
 	return s, errors.Join(err, r.save())
 }
 
@@ -197,7 +210,7 @@ func (l *ledgerReplay) open() (stop func()) {
 		})
 	}
 	query := filter(l.end, []common.Hash{bridge.DebtPaidTopic, bridge.DebtVoidedTopic, handedOverTopic})
-	l.others = newStream(l.logs(l.side, ethrpc.Pages(l.ctx, l.end.RPC, query, l.Next, l.snapshot.Ledgers[l.side].Head.Number), false))
+	l.others = newStream(l.logs(l.side, ethrpc.Pages(l.ctx, l.end.RPC, query, l.Next, l.snapshot.Ledgers[l.side].Head.Number)))
 
 	return func() {
 		for lane := range protocol.Lanes {
@@ -241,10 +254,20 @@ func (l *ledgerReplay) tokenFilter() ethereum.FilterQuery {
 // apply replays the blocks of a page of the token's logs, or the one block whose token logs the node refused.
 func (l *ledgerReplay) apply(page ethrpc.Page, refused error) {
 	excess := map[uint64]int64{} // what the token paid in each block, less what the bridge did
+	deposits, paid := map[uint64]deposited{}, int64(0)
 	for lane := range protocol.Lanes {
 		inPage := func(run epochRun) bool { return run.Block <= page.To }
 		for run := range l.queued[lane].while(inPage) {
 			l.Outbox[lane] = bridge.Run{Before: run.Before, End: run.End, Block: run.Block}
+			for _, entry := range run.Entries {
+				switch entry.Kind {
+				case protocol.Deposit:
+					deposits[run.Block] = deposited{deposits[run.Block].count + 1, deposits[run.Block].value + int64(entry.Amount)}
+				case protocol.Burn:
+					l.Change -= int64(entry.Amount)
+				default:
+				}
+			}
 		}
 		for run := range l.delivered[lane].while(inPage) {
 			l.Inbox[lane], l.Epochs[lane] = bridge.Run{Before: run.Before, End: run.End, Block: run.Block}, run.epoch
@@ -252,7 +275,7 @@ func (l *ledgerReplay) apply(page ethrpc.Page, refused error) {
 				if outcome := run.Results[i].Outcome; outcome == protocol.Parked {
 					l.Owed += int64(entry.Amount)
 				} else if outcome == protocol.Credited && entry.Recipient != l.end.Bridge {
-					excess[run.Block] -= int64(entry.Amount)
+					excess[run.Block], paid = excess[run.Block]-int64(entry.Amount), paid+int64(entry.Amount)
 				}
 			}
 		}
@@ -261,26 +284,74 @@ func (l *ledgerReplay) apply(page ethrpc.Page, refused error) {
 	logs := slices.AppendSeq(page.Logs, l.others.while(func(log types.Log) bool { return log.BlockNumber <= page.To }))
 	slices.SortFunc(logs, func(a, b types.Log) int { return placeOf(a).Compare(placeOf(b)) })
 	for _, log := range logs {
-		excess[log.BlockNumber] += l.paidBy(log)
+		amount := l.paidBy(log)
+		excess[log.BlockNumber], paid = excess[log.BlockNumber]+amount, paid-min(amount, 0)
 	}
 
 	if refused != nil {
-		// The same query, for an account that has no logs, tells a reply that is too large from a node that is failing.
-		query := l.tokenFilter()
-		query.Topics[1] = []common.Hash{common.MaxHash}
-		if _, err := logsOf(l.ctx, l.end, query, page.From, page.To); err != nil {
-			l.ok(l.side, refused)
-		}
+		l.confirmRefused(page, refused)
 		l.Unread, excess = l.Unread+1, nil
 	}
 	for block, amount := range excess {
 		if amount > 0 {
-			l.Unexplained[block] = protocol.Amount(amount)
+			l.Unexplained[block], paid = protocol.Amount(amount), paid+amount
 		} else if amount < 0 {
 			l.ok(l.side, fmt.Errorf("%w: the token did not log all that block %d credits", bridge.ErrBadLogs, block))
 		}
 	}
+	if l.side == protocol.Ashgrove {
+		l.Change += l.received(page, deposits) - paid
+	} else {
+		l.Change += paid
+	}
 	l.Next = page.To + 1
+}
+
+// deposited is the deposits of one block.
+type deposited struct{ count, value int64 }
+
+// received returns what came into the Vault in a page's blocks. Where the token's logs are too many, refused or missing, it counts
+// only the deposits. That can make the opening balance look higher, and never lower.
+func (l *ledgerReplay) received(blocks ethrpc.Page, deposits map[uint64]deposited) (total int64) {
+	query := ethereum.FilterQuery{Addresses: []common.Address{l.end.Token}, Topics: [][]common.Hash{{transferTopic}, nil, {topicOf(l.end.Bridge)}}}
+	logged := map[uint64]int64{}
+	for next := blocks.From; next <= blocks.To && l.err == nil; {
+		end := next
+		for end <= blocks.To && deposits[end].count <= bridge.MaxPageChunks*protocol.ChunkSize {
+			end++
+		}
+		if end == next {
+			next++
+			continue
+		}
+		for page, err := range ethrpc.Pages(l.ctx, l.end.RPC, query, next, end-1) {
+			if next = page.To + 1; err != nil {
+				l.confirmRefused(page, err)
+			}
+			for _, log := range page.Logs {
+				if log.Topics[1] != log.Topics[2] {
+					logged[log.BlockNumber] += new(big.Int).SetBytes(log.Data).Int64()
+				}
+			}
+		}
+	}
+	for block, queued := range deposits {
+		logged[block] = max(logged[block], queued.value)
+	}
+	for _, amount := range logged {
+		total += amount
+	}
+	return total
+}
+
+// confirmRefused fails unless only the size of a block's token logs kept them from being read. The same query, for an account
+// that has no logs, tells that from a node that is failing.
+func (l *ledgerReplay) confirmRefused(page ethrpc.Page, refused error) {
+	query := l.tokenFilter()
+	query.Topics[1] = []common.Hash{common.MaxHash}
+	if _, err := logsOf(l.ctx, l.end, query, page.From, page.To); err != nil {
+		l.ok(l.side, refused)
+	}
 }
 
 // paidBy applies a log, and returns what it adds to the token's payments in excess of the bridge's.

@@ -111,7 +111,7 @@ func TestScaleOneHugeBlockIsAuditedRepairedAndReplayed(t *testing.T) {
 	w.Repair()
 
 	contracts, meter := hosted(w)
-	s, err := new(audit.Replay).Read(t.Context(), contracts, audit.Heights{})
+	s, err := new(audit.Replay).ReadNewest(t.Context(), contracts, w.Fresh())
 	w.Must(err)
 	t.Logf("the replay: %v, %d requests, at most %d KB in a reply", meter.Elapsed, meter.Requests, meter.LargestReply>>10)
 	if r := audit.Judge(s, 0, 0); !r.Sound || !r.Full || r.Ashgrove.Unread+r.Brindle.Unread > 0 || meter.LargestReply > 6<<20 {
@@ -191,7 +191,7 @@ func TestScaleTheReplayResumesAndHoldsNoHistory(t *testing.T) {
 	file, before, most := filepath.Join(t.TempDir(), "progress.json"), heap(), 0
 	replay := func(ctx context.Context, onProgress func(protocol.Side, uint64, uint64)) (*audit.Snapshot, *bridgetest.Meter, error) {
 		contracts, meter := hosted(w)
-		s, err := (&audit.Replay{File: file, OnProgress: onProgress}).Read(ctx, contracts, audit.Heights{})
+		s, err := (&audit.Replay{File: file, OnProgress: onProgress}).ReadNewest(ctx, contracts, w.Fresh())
 		return s, meter, err
 	}
 

@@ -87,7 +87,7 @@ func TestTwoEndsOfDifferentBridgesGetNoVerdict(t *testing.T) {
 	other, settings := w.Ledgers(), audittest.Settings(protocol.Brindle, [3]uint32{1, 1, 1})
 	other[protocol.Brindle].Bridge = crypto.CreateAddress(mallory, 0)
 	w.Must(w.Brindle.Mine(evmtest.Creation(mallory, settings.CreationCode(audittest.Deployment.Route(protocol.Payouts)))))
-	if _, err := audit.Read(t.Context(), other, audit.Heights{}); err == nil || !strings.Contains(err.Error(), "not one bridge") {
+	if _, err := audit.ReadNewest(t.Context(), other, w.Fresh()); err == nil || !strings.Contains(err.Error(), "not one bridge") {
 		t.Errorf("got %v", err)
 	}
 }

@@ -110,6 +110,9 @@ type DebtChange struct {
 	InPart   bool // The caps left some of the debt unpaid.
 	Lane     int  // Lane and Number identify a parked payout.
 	Number   uint64
+	// Remaining, Payment and PreviousPaidAt are what a payment left, its number, and the block of the one before.
+	Remaining               protocol.Amount
+	Payment, PreviousPaidAt uint64
 	Place
 }
 

@@ -42,6 +42,8 @@ type InboxResult struct {
 // LaneResult is the result for one lane. Found is the inbox's cursor, and Cursor is what it should be.
 type LaneResult struct {
 	Found, Cursor bindings.Tally
+	// Reached is the entry at which the inbox last stood on the source's history.
+	Reached uint64
 	// Words holds the correct value of each word of void marks that the inbox has wrong.
 	Words []bindings.IInboxVoidWord
 	// Voids counts the entries beyond Cursor that must have no effect.
@@ -164,6 +166,7 @@ func (m *laneMatcher) result() LaneResult {
 	return LaneResult{
 		Found:    m.Cursor,
 		Cursor:   bindings.Tally{Count: count, Hash: m.Prefix(count).Hash, Value: new(big.Int).Sub(m.Outbox.Value, inFlight)},
+		Reached:  reached,
 		Words:    m.changedWords(marked, marksOf(voids), count),
 		Voids:    int(voids.size()),
 		InFlight: protocol.Amount(inFlight.Uint64()),

@@ -14,6 +14,7 @@ import (
 	"trestle.example/trestle/contracts/bindings"
 	"trestle.example/trestle/internal/audit"
 	"trestle.example/trestle/internal/bridge"
+	"trestle.example/trestle/internal/ethrpc"
 	"trestle.example/trestle/internal/evmtest"
 	"trestle.example/trestle/internal/keys"
 	"trestle.example/trestle/internal/repair"
@@ -39,7 +40,8 @@ const Opening = 100_000_000 * protocol.Unit
 type World struct {
 	Ashgrove, Brindle *evmtest.Node
 
-	t testing.TB
+	t     testing.TB
+	clock *time.Time
 }
 
 // New deploys a bridge, whose opening supply is exactly backed.
@@ -72,7 +74,7 @@ func Settings(side protocol.Side, confirmations [3]uint32) bridge.Settings {
 
 func deploy(t testing.TB, confirmations [3]uint32, tag protocol.FinalityTag, old bool, users []common.Address) *World {
 	clock := time.Unix(1_800_000_000, 0)
-	w := &World{Ashgrove: &evmtest.Node{Chain: evmtest.NewChain(1, &clock)}, Brindle: &evmtest.Node{Chain: evmtest.NewChain(2, &clock)}, t: t}
+	w := &World{Ashgrove: &evmtest.Node{Chain: evmtest.NewChain(1, &clock)}, Brindle: &evmtest.Node{Chain: evmtest.NewChain(2, &clock)}, t: t, clock: &clock}
 	for _, direction := range protocol.Directions {
 		settings := Settings(direction.Source(), confirmations)
 		settings.FinalityTag = tag
@@ -206,6 +208,11 @@ func (w *World) Execute(direction protocol.Direction, data []byte) error {
 // Ledgers is the world as the audit takes it.
 func (w *World) Ledgers() audit.Contracts {
 	return audit.Contracts{w.End(protocol.Ashgrove), w.End(protocol.Brindle)}
+}
+
+// Fresh is the usual limits on a head's age, by the world's clock.
+func (w *World) Fresh() ethrpc.Freshness {
+	return ethrpc.Freshness{Now: func() time.Time { return *w.clock }}
 }
 
 // Read takes a snapshot at both tips.

@@ -1,0 +1,177 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"io"
+	"math/big"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/state"
+	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/holiman/uint256"
+
+	"trestle.example/trestle/internal/audit/audittest"
+	"trestle.example/trestle/internal/ethrpc"
+	"trestle.example/trestle/internal/evmtest"
+	"trestle.example/trestle/protocol"
+)
+
+var adminKey = evmtest.Key("admin")
+
+// pooled is a node with a mempool for one account, on a ledger that makes a block a second.
+type pooled struct {
+	*evmtest.Node
+	pool     map[uint64]*types.Transaction // by nonce
+	receipts map[common.Hash]ethrpc.Receipt
+	last     time.Time
+	onBlock  func()
+	sends    int
+	// dropAfterSend is the send after which a reorg drops the last block.
+	dropAfterSend int
+}
+
+func (p *pooled) Head(ctx context.Context) (ethrpc.Header, error) {
+	for ; time.Since(p.last) >= time.Second; p.last = p.last.Add(time.Second) {
+		nonce := p.Tip().State.Copy().GetNonce(adminKey.Address())
+		tx := p.pool[nonce]
+		delete(p.pool, nonce)
+		p.Mempool = tx
+		if p.Pass(1); tx != nil {
+			p.receipts[tx.Hash()] = ethrpc.Receipt{Block: p.Tip().Number, BlockHash: p.Tip().Hash, Succeeded: len(p.Tip().Logs) > 0}
+		}
+		if p.onBlock != nil {
+			p.onBlock()
+		}
+	}
+	return p.Node.Head(ctx)
+}
+
+func (p *pooled) Send(_ context.Context, tx *types.Transaction) error {
+	if tx.Nonce() < p.Tip().State.Copy().GetNonce(adminKey.Address()) {
+		return errors.New("nonce too low")
+	}
+	p.pool[tx.Nonce()] = tx
+	if p.sends++; p.sends == p.dropAfterSend {
+		p.Reorg(1, false)
+	}
+	return nil
+}
+
+// Receipt goes on giving the receipts of orphaned blocks, as a node that has not yet taken a reorg does.
+func (p *pooled) Receipt(_ context.Context, tx common.Hash) (ethrpc.Receipt, error) {
+	if receipt, found := p.receipts[tx]; found {
+		return receipt, nil
+	}
+	return ethrpc.Receipt{}, ethrpc.ErrNotFound
+}
+
+func (*pooled) SuggestTip(context.Context) (*big.Int, error) { return big.NewInt(1), nil }
+
+// dropAt replaces Brindle's last blocks with empty ones, once it has made so many more.
+func (p *pooled) dropAt(blocks uint64, depth int) {
+	at := p.Tip().Number + blocks
+	p.onBlock = func() {
+		if p.Tip().Number == at {
+			p.Reorg(depth, false)
+			p.onBlock = nil
+		}
+	}
+}
+
+// withSender runs a test on Brindle alone, whose admin has a key. Its time passes only while everything waits.
+func withSender(t *testing.T, test func(w *world, node *pooled, run func(task Task, wait bool) string)) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, audittest.NewDeep(t, [3]uint32{8, 16, 32}))
+		w.ends = w.ends[protocol.Brindle:]
+		w.carryOut(theAdmin, NominateAdmin(w.ends, adminKey.Address()))
+		w.carryOut(adminKey.Address(), Accept(w.ends, Admin, adminKey.Address()))
+		w.Must(w.Brindle.Mine(evmtest.Tx{Effect: func(world *state.StateDB) { world.SetBalance(adminKey.Address(), uint256.NewInt(1<<62), 0) }}))
+		w.Brindle.Pass(32)
+		node := &pooled{Node: w.Brindle, pool: map[uint64]*types.Transaction{}, receipts: map[common.Hash]ethrpc.Receipt{}, last: time.Now()}
+		w.ends[0].RPC = node
+
+		test(w, node, func(task Task, wait bool) string {
+			t.Helper()
+			patience := 20 * time.Second // of blocks, beyond finality
+			if wait {
+				patience += 2 * 32 * time.Second
+			}
+			ctx, cancel := context.WithTimeout(t.Context(), patience)
+			defer cancel()
+			var said strings.Builder
+			if err := Run(ctx, task, Options{Out: &said, Key: adminKey, MaxFeeGwei: 5_000, Wait: wait, UntilFinal: wait}); err != nil {
+				t.Fatalf("%v, after it said:\n%s", err, &said)
+			}
+			return said.String()
+		})
+	})
+}
+
+func TestADroppedCallIsSentAgainAndWaitOutlastsAnyAllowedReorg(t *testing.T) {
+	refuse := func(w *world, recipients ...common.Address) Task { return SetRefused(w.bridge, recipients, true) }
+	wantFinal := func(w *world, task Task) {
+		w.t.Helper()
+		w.Brindle.Reorg(31, false)
+		if left := w.plan(task); len(left) > 0 {
+			w.t.Errorf("it exited 0, and after a reorg it has yet to %s", left[0].Summary)
+		}
+	}
+	for name, test := range map[string]func(*world, *pooled, func(Task, bool) string){
+		"a pause that a reorg of three blocks drops": func(w *world, node *pooled, run func(Task, bool) string) {
+			node.dropAt(3, 3)
+			run(Pause(w.ends), true)
+			if w.Brindle.Reorg(31, false); !w.Status(protocol.Brindle).Paused {
+				w.t.Error("`pause --send --wait` exited 0, and after a reorg the Minter runs")
+			}
+		},
+		"the first of two calls, while the second is in the mempool": func(w *world, node *pooled, run func(Task, bool) string) {
+			node.dropAfterSend = 2
+			task := refuse(w, remitter, relative)
+			if said := run(task, false); len(w.plan(task)) > 0 || !strings.Contains(said, "is gone") {
+				w.t.Errorf("it exited 0 with a call not made:\n%s", said)
+			}
+		},
+		"the call of an earlier command, whose nonce this one follows": func(w *world, node *pooled, run func(Task, bool) string) {
+			run(refuse(w, remitter), false)
+			node.dropAfterSend = 2
+			task := refuse(w, remitter, relative)
+			run(task, true)
+			wantFinal(w, task)
+		},
+		"the call of a run that was killed, so that there seems to be nothing to do": func(w *world, node *pooled, run func(Task, bool) string) {
+			task := refuse(w, remitter)
+			run(task, false)
+			node.dropAt(2, 3)
+			run(task, true)
+			wantFinal(w, task)
+		},
+		"the scheduling of a change": func(w *world, node *pooled, run func(Task, bool) string) {
+			task := SetCheckpointSize(w.ends, 77)
+			node.dropAt(2, 2)
+			run(task, true)
+			wantFinal(w, task)
+		},
+	} {
+		t.Run(name, func(t *testing.T) { withSender(t, test) })
+	}
+}
+
+func TestAResumeDoesNotTakeThePlaceOfADroppedRotation(t *testing.T) {
+	withSender(t, func(w *world, node *pooled, run func(Task, bool) string) {
+		rotate := Rotate(w.ends, Rotation{Remove: []common.Address{evmtest.Key(0).Address()}, Add: []common.Address{newcomer}})
+		run(Pause(w.ends), false)
+		run(rotate, false)
+		w.Brindle.Pass(2)
+		run(rotate, false)
+		node.dropAfterSend = node.sends + 1
+		err := Run(w.t.Context(), Resume(w.bridge, w.ends, true), Options{Out: io.Discard, Key: adminKey, MaxFeeGwei: 5_000})
+		if err == nil || !strings.Contains(err.Error(), "dropped an earlier transaction") || !w.Status(protocol.Brindle).Paused {
+			w.t.Errorf("the old key is a signer again, and resume gave %v", err)
+		}
+	})
+}

@@ -1,0 +1,250 @@
+package audit_test
+
+import (
+	"context"
+	"errors"
+	"math/big"
+	"slices"
+	"strings"
+	"testing"
+	"testing/synctest"
+
+	"github.com/ethereum/go-ethereum"
+	"github.com/ethereum/go-ethereum/accounts/abi"
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/types"
+
+	"trestle.example/trestle/contracts/bindings"
+	"trestle.example/trestle/internal/audit"
+	"trestle.example/trestle/internal/audit/audittest"
+	"trestle.example/trestle/internal/bridge"
+	"trestle.example/trestle/internal/bridge/bridgetest"
+	"trestle.example/trestle/internal/ethrpc"
+	"trestle.example/trestle/internal/evmtest"
+	"trestle.example/trestle/protocol"
+)
+
+// frozen is a node that goes on showing the blocks that a ledger has now.
+func frozen(ledger *evmtest.Node) *evmtest.Node {
+	chain := *ledger.Chain
+	chain.Blocks, chain.History = slices.Clone(chain.Blocks), nil
+	return &evmtest.Node{Chain: &chain}
+}
+
+// listed is several nodes, of which the first that can answers whatever is not asked of them all.
+type listed struct {
+	ethrpc.Client
+	others []ethrpc.Client
+}
+
+func (l listed) Members() []ethrpc.Client { return append([]ethrpc.Client{l.Client}, l.others...) }
+
+func (l listed) Call(ctx context.Context, call ethereum.CallMsg, at common.Hash) (output []byte, err error) {
+	for _, node := range l.Members() {
+		if output, err = node.Call(ctx, call, at); err == nil {
+			break
+		}
+	}
+	return output, err
+}
+
+// verdict is `trestle audit` without a range, and with one ledger's nodes replaced. Its waits take no time.
+func verdict(t *testing.T, w *audittest.World, side protocol.Side, nodes ethrpc.Client) (report *audit.Report, err error) {
+	contracts := w.Ledgers()
+	contracts[side].RPC = nodes
+	synctest.Test(t, func(t *testing.T) {
+		var s *audit.Snapshot
+		if s, err = audit.ReadNewest(t.Context(), contracts, w.Fresh()); err == nil {
+			report = audit.Judge(s, 0, 0)
+		}
+	})
+	return report, err
+}
+
+// growing is a node whose ledger makes a block whenever it is asked for its head.
+type growing struct{ *evmtest.Node }
+
+func (g growing) Head(ctx context.Context) (ethrpc.Header, error) {
+	g.Pass(1)
+	return g.Node.Head(ctx)
+}
+
+// A node that is behind during a reorg still shows the old branch, with as many entries in another order.
+func TestANodeThatIsBehindDuringAReorgAccusesNobody(t *testing.T) {
+	w := audittest.NewDeep(t, [3]uint32{8, 16, 32}, alice)
+	fork := w.Ashgrove.Tip().Number
+	w.Send(protocol.Deposits, alice, bob, ten)
+	w.Send(protocol.Deposits, alice, bob, 2*ten)
+	w.Ashgrove.Pass(4)
+	behind := frozen(w.Ashgrove)
+
+	w.Ashgrove.Rewind(fork) // six blocks
+	w.Send(protocol.Deposits, alice, bob, 2*ten)
+	w.Send(protocol.Deposits, alice, bob, ten)
+	w.Ashgrove.Pass(7) // Both now have their eight confirmations.
+	w.Relay()
+
+	if r, err := verdict(t, w, protocol.Ashgrove, behind); !errors.Is(err, audit.ErrUnsettled) {
+		t.Errorf("by that node alone there should be no verdict (%v):\n%s", err, r)
+	}
+	if r, err := verdict(t, w, protocol.Ashgrove, listed{behind, []ethrpc.Client{w.Ashgrove, w.Ashgrove}}); err != nil || !r.Sound {
+		t.Errorf("two nodes that keep up should outvote it (%v):\n%s", err, r)
+	}
+}
+
+func TestAForgeryInThePlaceOfANewEntryIsNamedOnceThatIsFinal(t *testing.T) {
+	w := audittest.NewDeep(t, [3]uint32{8, 16, 32}, alice)
+	w.Send(protocol.Deposits, alice, bob, ten)
+	final := w.Ashgrove.Tip().Number + 7
+	w.Must(w.Deliver(protocol.Deposits, forgedMint))
+	if r, err := verdict(t, w, protocol.Ashgrove, growing{w.Ashgrove}); err != nil || r.Shortfall != ten || r.Ashgrove.To != final {
+		t.Errorf("want the theft named at block %d (%v):\n%s", final, err, r)
+	}
+}
+
+// A node that is cut off from its ledger goes on answering, with its last block.
+func TestANodeThatIsCutOffVouchesForNobody(t *testing.T) {
+	w := honest(t)
+	cutOff, forged := frozen(w.Brindle), forgedMint
+	forged.Amount = protocol.DefaultLaneLimits.Max()
+	w.Must(w.Deliver(protocol.Deposits, slices.Repeat([]protocol.Entry{forged}, 100)...))
+	w.Ashgrove.Pass(1)
+	w.Brindle.Pass(1)
+	w.Ashgrove.Pass(1)
+	if r, err := verdict(t, w, protocol.Brindle, listed{cutOff, []ethrpc.Client{growing{w.Brindle}}}); err == nil && r.Sound {
+		t.Errorf("it believed the first node, although the second has newer blocks:\n%s", r)
+	}
+
+	w.Ashgrove.Wait(24 * 60 * 60)
+	w.Ashgrove.Pass(1)
+	w.Brindle.Pass(1)
+	if r, err := verdict(t, w, protocol.Brindle, cutOff); !errors.Is(err, ethrpc.ErrCannotTell) {
+		t.Errorf("the Vault is %s short, and with a node that is a day behind the audit says (%v):\n%s", w.Audit().Shortfall, err, r)
+	}
+}
+
+func TestARangeThatEndsBeforeADeliverysSourceAccusesNobody(t *testing.T) {
+	w := audittest.New(t, alice)
+	before := w.Ashgrove.Tip().Number
+	w.Send(protocol.Deposits, alice, bob, ten)
+	w.Relay()
+	if _, err := audit.Read(t.Context(), w.Ledgers(), audit.Heights{&before, &w.Brindle.Tip().Number}); err == nil || !strings.Contains(err.Error(), "name a later block") {
+		t.Errorf("there should be no verdict, got %v", err)
+	}
+}
+
+func TestAMissingLogChangesNeitherTheVerdictNorThePlan(t *testing.T) {
+	t.Run("an old Resumed, while the bridge is paused", func(t *testing.T) {
+		w := audittest.New(t, alice)
+		w.Send(protocol.Payouts, alice, bob, ten)
+		w.Relay()
+		w.Brindle.Rewind(0) // too deep: the payout is written off
+		w.Repair()
+		w.Resume()
+		w.Send(protocol.Payouts, alice, bob, ten) // next month's
+		w.OnBoth(bridge.Endpoint.PackPause())
+		hideEachLog(t, w)
+
+		w.Brindle.Hide = func(log types.Log) bool { return log.Topics[0] == bridge.ResumedTopic }
+		if r := w.Audit(); !r.Sound || r.InFlight.Payouts != ten {
+			t.Errorf("the plan voids %d honest burn, and the audit says:\n%s", w.Plan().Vault.Lanes[0].Voids, r)
+		}
+	})
+
+	// The refund is voided as a second copy of a deposit that was minted. Then a reorg undoes the mint.
+	t.Run("the Parked of a debt that was voided", func(t *testing.T) {
+		w := audittest.New(t, alice)
+		w.Send(protocol.Deposits, alice, bob, ten)
+		w.Relay()
+		for _, amount := range []protocol.Amount{3 * ten, 2 * ten} { // One true debt is paid, and one stands.
+			w.Issue(audittest.Dollar.PackUnBlacklist(alice))
+			_ = w.Govern(protocol.Payouts, bridge.Endpoint.PackPayDebt(alice)) // It reverts if nothing is owed.
+			w.Issue(audittest.Dollar.PackBlacklist(alice))
+			w.Send(protocol.Payouts, alice, alice, 200*amount)
+			w.Relay()
+		}
+		w.Must(w.Deliver(protocol.Payouts, protocol.Entry{Kind: protocol.Refund, Sender: bob, Recipient: alice, Amount: ten}))
+		w.Repair()
+		w.Resume()
+		w.OnBoth(bridge.Endpoint.PackPause())
+		w.Brindle.Rewind(0)
+		for _, amount := range []protocol.Amount{3 * ten, 2 * ten} {
+			w.Send(protocol.Payouts, alice, alice, 200*amount)
+		}
+		if r := w.Audit(); r.InFlight.Deposits != ten {
+			t.Fatalf("with every log, the deposit should be due:\n%s", r)
+		}
+		hideEachLog(t, w)
+
+		// The lane's own logs are read without the creditor's topic, and so may come from another node.
+		contracts := w.Ledgers()
+		contracts[protocol.Ashgrove].RPC = noParkedByCreditor{w.Ashgrove}
+		if s, err := audit.Read(t.Context(), contracts, audit.Heights{&w.Ashgrove.Tip().Number, &w.Brindle.Tip().Number}); !errors.Is(err, bridge.ErrBadLogs) {
+			t.Errorf("there should be no verdict (%v):\n%s", err, audit.Judge(s, 0, 0))
+		}
+	})
+
+	t.Run("a Transfer of the dollar", func(t *testing.T) {
+		w := audittest.New(t, alice)
+		w.Send(protocol.Deposits, alice, bob, ten)
+		w.Relay()
+		w.Ashgrove.Hide = func(log types.Log) bool { return log.Address == vault.Token }
+		for _, r := range []*audit.Report{w.Audit(), w.FullAudit()} {
+			if !r.Sound || len(r.History) > 0 {
+				t.Errorf("a loss is invented:\n%s", r)
+			}
+		}
+	})
+
+	t.Run("the Transfer that emptied the Vault", func(t *testing.T) {
+		w := honest(t)
+		all := big.NewInt(int64(audittest.Opening - 8*ten))
+		w.Must(w.Ashgrove.Mine(evmtest.Tx{From: vault.Bridge, To: vault.Token, Data: audittest.Dollar.PackTransfer(mallory, all)}))
+		emptied := w.Ashgrove.Tip().Number
+		w.Issue(audittest.Dollar.PackMint(vault.Bridge, all))
+		for _, hidden := range []uint64{0, emptied} {
+			w.Ashgrove.Hide = func(log types.Log) bool { return hidden != 0 && log.BlockNumber == hidden }
+			if r := w.FullAudit(); len(r.History) != 1 || !strings.Contains(r.History[0].Text, " "+protocol.Amount(all.Uint64()).String()+" ") {
+				t.Errorf("P3 did not hold at block %d, and the audit says:\n%s", emptied, r)
+			}
+		}
+	})
+}
+
+// A wrong repair has voided a true debt, so the plan has to find the payout that it stood for.
+func TestABlockFullOfOneCreditorsDebtsDoesNotPreventARepair(t *testing.T) {
+	const mostLogs = 100
+	w := audittest.New(t, alice)
+	w.Issue(audittest.Dollar.PackBlacklist(blocked))
+	w.Send(protocol.Payouts, alice, blocked, ten)
+	w.Relay()
+	w.OnBoth(bridge.Endpoint.PackPause())
+	wrong, err := bridge.Endpoint.GetABI().Methods["repair"].Inputs.Unpack(w.Plan().Calls(protocol.Ashgrove)[0][4:])
+	w.Must(err)
+	plan, struck := *abi.ConvertType(wrong[0], new(bindings.IInboxRepair)).(*bindings.IInboxRepair), bindings.IVaultDebt{Creditor: blocked, Amount: big.NewInt(int64(ten))}
+	w.Must(w.Execute(protocol.Payouts, bridge.Endpoint.PackRepair(plan, []bindings.IVaultDebt{struck}, common.Big0)))
+	w.Resume()
+	for range 2 {
+		for range 2 * mostLogs {
+			w.Send(protocol.Payouts, alice, blocked, protocol.Unit)
+		}
+		w.Relay()
+	}
+
+	contracts := w.Ledgers()
+	contracts[protocol.Ashgrove].RPC = &bridgetest.Provider{Client: w.Ashgrove, Meter: new(bridgetest.Meter), MaxLogs: mostLogs}
+	s, err := audit.Read(t.Context(), contracts, audit.Heights{&w.Ashgrove.Tip().Number, &w.Brindle.Tip().Number})
+	w.Must(err)
+	if r := audit.Judge(s, 0, 0); r.String() != w.Audit().String() || r.InFlight.Payouts != ten {
+		t.Errorf("the voided payout should be due again:\n%s", r)
+	}
+}
+
+type noParkedByCreditor struct{ ethrpc.Client }
+
+func (n noParkedByCreditor) Logs(ctx context.Context, query ethereum.FilterQuery) ([]types.Log, error) {
+	if len(query.Topics) == 4 && query.Topics[0][0] == bridge.ParkedTopic {
+		return nil, nil
+	}
+	return n.Client.Logs(ctx, query)
+}

@@ -1,0 +1,19 @@
+Status: fixed
+Test: go test ./internal/admin -count 1 -run '^TestResumeWaitsUntilTheBackingIsFinal$'
+
+# `resume` trusted a payment that was not final, and the monitor then accepted the shortfall
+
+**How it showed.** After a loss to the dollar's issuer, `resume` passed with the restoring payment at one confirmation. A reorg of two blocks
+dropped the payment and kept the resume, which is another account's. The bridge then ran 1,000,000 short.
+
+**Cause.** `resume` waited only for a repair to be final, and that way through the runbook has none.
+
+**Fix.** The Vault must be backed without whatever it has been given since the last final block. Under a finality tag the node may have no
+state there. `resume --wait` then waits until a block at which its audit passed has become final.
+
+**Test.** Both ways to finality failed with the check taken out.
+
+**Cost.** A resume comes the deepest lane's wait after the payment. Under a tag on pruned nodes, every resume needs `--wait`, and takes
+the tag's lag.
+
+**Tried against it.** Deposits, payouts, debts and a stranger's gift in the last blocks do not delay a resume that needs no payment.

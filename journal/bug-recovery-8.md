@@ -1,0 +1,23 @@
+Status: fixed
+Test: go test ./internal/admin -count 1 -run '^TestADroppedCallIsSentAgainAndWaitOutlastsAnyAllowedReorg$'
+
+# An admin command hung after a one-block reorg, and `--wait` did not wait for finality
+
+**How it showed.** `refuse A B --send` said "done" for A, which a reorg then dropped, and never ended. `pause --send --wait` exited 0 at
+one confirmation, and after a reorg of three blocks the Vault was running.
+
+**Cause.** A command forgot each call at its first receipt. The next then waited behind a nonce that nobody sent again.
+
+**Fix.** A command follows all its calls, believes a receipt only from the current branch, and sends a dropped call again. It repeats
+the call and not the task, so it cannot undo a later pause or a guardian's cancellation. With `--wait` it returns once each call is as
+deep as the deepest lane. The blocks that showed the rest of the goal as reached must be final too, since a run that was killed may
+have made them just before; if a reorg replaces one, the task is asked again. A call behind an earlier command's dropped transaction
+takes that nonce. A resume stops with an error instead, since the dropped call may have removed stolen keys.
+
+**Test.** Five cases, each of which failed with the wait for finality or the second sending taken out.
+`TestAPauseThatWaitsOutlastsAShallowReorg`, in lab/e2e, runs the command. The case of `refuse` was played again by hand on a
+running ledger, and ended four blocks after the reorg with both calls made.
+
+**Cost.** `--send --wait` takes the deepest lane's wait after each step, and once even if there is nothing to do.
+
+**Tried against it.** Receipts of orphaned blocks, and `TestAResumeDoesNotTakeThePlaceOfADroppedRotation`.
