@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/monitor -count 1 -run '^(TestLossThatAGiftInItsBlockMakesUpForIsPaused|TestLossThatARecentGiftCoversIsPausedAtOnce|TestMissingLogsOfPayoutsAreNoLoss)$'
+Test: go test ./internal/monitor -count 1 -run '^(TestLossThatAGiftInItsBlockMakesUpForIsPaused|TestLossThatARecentGiftCoversIsPausedAtOnce|TestMissingLogsOfPayoutsAreNoLoss|TestSlowLogsOfTheTokenDelayNoPause)$'
 
 # A gift hid a loss from the vault
 
@@ -19,3 +19,6 @@ the vault is no poorer for that block.
 
 **Tried against it.** A gift of exactly the amount lost, and a node that hides the Vault's logs of payouts and of a paid debt. A
 token that takes without a log, in a block with a gift as large, leaves no trace on the ledger.
+
+Anybody can make those logs slow to read, so they wait while a delivery awaits its proof or a pause is under way. The last test failed
+before that change. A query that has already begun can still delay the first look at a forgery.

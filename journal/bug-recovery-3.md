@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/monitor -count 1 -run '^(TestTheftInTheBlockOfAResumeIsPausedInTime|TestResumeThatAReorgMovesAcceptsNoLaterForgery|TestResumeThatAReorgRemovedHidesNoForgery)$'
+Test: go test ./internal/monitor -count 1 -run '^(TestTheftInTheBlockOfAResumeIsPausedInTime|TestResumeThatAReorgMovesAcceptsNoLaterForgery|TestResumeThatAReorgRemovedHidesNoForgery|TestResumeAcceptsNoLossFromThePauseThatIsNotFinal)$'
 
 # A theft in the block of a resume was taken for accepted
 
@@ -21,3 +21,6 @@ at 7c56a28, and had been fixed since. The four drains and the three reorgs faile
 
 **Tried against it.** Unreadable logs, a wipe, and reorgs that reorder or drop the pause, the resume and the forgery. A monitor
 that never saw the first branch cannot tell a moved resume from a deliberate one, and raises `unrepaired`.
+
+A loss in the blocks just before the resume was accepted too, although the admin may have signed the resume earlier. A loss from the
+time of the pause now counts as accepted only if it was final. The last test failed before that change.

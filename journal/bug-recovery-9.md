@@ -9,12 +9,12 @@ new `not_paused` was dropped for good. And one alert that the receiver always re
 **Cause.** The default HTTP client follows redirects, and the queue was first in, first out, with a fixed limit.
 
 **Fix.** No redirect is followed. The queue keeps each alert's last beginning and last end, and only alerts that began and ended
-unheard make way for others. A failed post goes to the back.
+unheard make way for others. An alert that gets a 4xx other than 429, or a 500, is passed over until the next attempt. Sending every
+failed post to the back was tried first, and made `TestProgramPausesAThiefAndSaysSo` hear of the incident last.
 
 **Test.** Each test fails when its part of the fix is undone.
 
-**Cost.** A webhook behind a 307 or 308 has to be given by its final address. After a failure, different alerts can arrive out of
-order.
+**Cost.** A webhook behind a 307 or 308 has to be given by its final address. After such a refusal, different alerts can arrive out of order.
 
 **Tried against it.** Five kinds of redirect, a flapping alert, 1,000 different ones, and the end of an alert whose beginning the
 receiver had heard.

@@ -281,6 +281,18 @@ func (f *follower) openBaseline(ctx context.Context, got *headUpdate) error {
 		return nil
 	}
 	baseline, accepted := judge.Open(f.side, around[count-1], around[0], final)
+	// SECURITY: a resume can be signed long before it is included, so it accepts a loss from the time of the pause only if
+	// that was final. A loss from before the pause is what the resume answers.
+	before := around[count-1]
+	settled := max(before.PausedAt, before.RepairedAt, f.status.Depth().FinalBlock(protocol.Lanes-1, since))
+	if accepted != nil && before.Paused && settled < before.Block.Number {
+		states, err := f.statesUpTo(ctx, settled, 1)
+		if err != nil && settled >= f.final.Number {
+			return err
+		} else if err == nil && states[0].HasSlack() && states[0].Slack(f.side).Cmp(accepted.Slack(f.side)) > 0 {
+			baseline.Slack, accepted = states[0].Slack(f.side), &states[0]
+		}
+	}
 	b.Baseline, b.Opening, b.Answered = &baseline, accepted, around[0].Answered
 	// SECURITY: a resume that a reorg has moved accepts no more than it did at first. The payment that had restored the
 	// backing may be gone.

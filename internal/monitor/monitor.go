@@ -348,8 +348,16 @@ func (m *Monitor) enforce(ctx context.Context, w *watcher, now time.Time) error 
 // needsBlock reports whether a ledger has gone idle while only its next block can show whether a delivery was forged.
 func (m *Monitor) needsBlock(side protocol.Side, now time.Time) bool {
 	source, inbox := m.watchers[side], m.watchers[side.Other()]
-	return len(m.incidents.Open) == 0 && now.Sub(source.headSince) >= quietFor+2*source.minBlockTime(source.settings) &&
-		inbox.verifier.AwaitsBlock(inbox.lookup.outbox(), now)
+	_, due := inbox.verifier.AwaitsBlock(inbox.lookup.outbox(), now)
+	return due && len(m.incidents.Open) == 0 && now.Sub(source.headSince) >= quietFor+2*source.minBlockTime(source.settings)
+}
+
+// isPressed reports whether a pause is under way, or the next block may call for one.
+func (m *Monitor) isPressed(now time.Time) bool {
+	return slices.ContainsFunc(m.watchers[:], func(w *watcher) bool {
+		awaits, _ := w.verifier.AwaitsBlock(w.lookup.outbox(), now)
+		return awaits || (m.incidents.MustPause(w.side) && !w.state.Paused)
+	})
 }
 
 // catchUp does the work that can wait until any pause has been sent.
@@ -365,12 +373,15 @@ func (m *Monitor) catchUp(ctx context.Context, now time.Time) {
 	}
 	var reviewed, replayed, traced [2]judge.Result
 	idle := [2]bool{m.needsBlock(protocol.Ashgrove, now), m.needsBlock(protocol.Brindle, now)}
-	oldest := now.Add(-m.config.Lookback.Duration)
+	oldest, pressed := now.Add(-m.config.Lookback.Duration), m.isPressed(now)
 	errs := m.eachLedger(ctx, func(ctx context.Context, w *watcher) error {
 		return w.RPC.Parallel(ctx,
 			func(ctx context.Context) (err error) { reviewed[w.side], err = w.review.step(ctx, now); return err },
 			func(ctx context.Context) error { replayed[w.side] = w.replayBacking(ctx, oldest); return nil },
 			func(ctx context.Context) error {
+				if pressed { // SECURITY: anybody can fill a block with the token's logs, which then take seconds to read.
+					return nil
+				}
 				return w.replay.retries.try(now, func() (err error) { traced[w.side], err = w.traceOutflows(ctx, oldest); return err })
 			},
 			w.readTag,

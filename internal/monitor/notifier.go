@@ -21,6 +21,8 @@ const (
 	maxUnsent      = 1_000
 )
 
+var errRefused = errors.New("it refused an alert")
+
 // webhookClient follows no redirect, because the answer of a proxy's sign-in page would be taken for the receiver's.
 var webhookClient = &http.Client{CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
 
@@ -82,40 +84,42 @@ func (n *notifier) enqueue(alert Alert) {
 	n.wake.Poke()
 }
 
-// flush posts the queued alerts in order. An alert leaves the queue only when the receiver has accepted it. After a
-// failure it goes to the back, so that one which the receiver never takes holds up no other.
-func (n *notifier) flush(ctx context.Context) error {
-	for alert := n.next(); alert != nil; alert = n.next() {
-		err := n.post(ctx, *alert)
-		if n.posted(alert, err == nil); err != nil {
-			return fmt.Errorf("call the webhook: %w", err)
+// flush posts the queued alerts in order. An alert leaves the queue only when the receiver has accepted it. One that the
+// receiver may be refusing for its contents holds up no other.
+func (n *notifier) flush(ctx context.Context) (err error) {
+	refused := map[string]bool{}
+	for alert := n.next(refused); alert != nil; alert = n.next(refused) {
+		postErr := n.post(ctx, *alert)
+		if postErr == nil {
+			n.accepted(alert)
+			continue
 		}
+		if err = fmt.Errorf("call the webhook: %w", postErr); !errors.Is(err, errRefused) {
+			break
+		}
+		refused[alert.ID] = true
 	}
-	return nil
+	return err
 }
 
-func (n *notifier) next() *Alert {
+func (n *notifier) next(refused map[string]bool) *Alert {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if len(n.unsent) == 0 {
+	i := slices.IndexFunc(n.unsent, func(a *Alert) bool { return !refused[a.ID] })
+	if i < 0 {
 		return nil
 	}
+	n.posting = n.unsent[i].ID
+	return n.unsent[i]
+}
+
+func (n *notifier) accepted(alert *Alert) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.unsent = slices.DeleteFunc(n.unsent, func(a *Alert) bool { return a == alert })
 	if n.told == nil {
 		n.told = map[string]bool{}
 	}
-	n.posting = n.unsent[0].ID
-	return n.unsent[0]
-}
-
-func (n *notifier) posted(alert *Alert, accepted bool) {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	if !accepted {
-		same := slices.DeleteFunc(slices.Clone(n.unsent), func(a *Alert) bool { return a.ID != alert.ID })
-		n.unsent = append(slices.DeleteFunc(n.unsent, func(a *Alert) bool { return a.ID == alert.ID }), same...)
-		return
-	}
-	n.unsent = slices.DeleteFunc(n.unsent, func(a *Alert) bool { return a == alert })
 	if n.told[alert.ID] = true; alert.Resolved {
 		delete(n.told, alert.ID)
 	}
@@ -141,6 +145,9 @@ func (n *notifier) post(ctx context.Context, alert Alert) error {
 		return err
 	}
 	defer response.Body.Close()
+	if code := response.StatusCode; code >= http.StatusBadRequest && code <= http.StatusInternalServerError && code != http.StatusTooManyRequests {
+		return fmt.Errorf("%w with %s", errRefused, response.Status)
+	}
 	if response.StatusCode/100 != 2 {
 		return fmt.Errorf("it answered %s", response.Status)
 	}

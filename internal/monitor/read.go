@@ -73,7 +73,7 @@ func (r reader) state(ctx context.Context, at judge.Block) (state judge.State, s
 	phase := status.InPhase()
 	state = judge.State{
 		Block: at, Paused: status.Paused, Epoch: status.Epoch, Outbox: talliesOf(status.Outbox), Cursors: talliesOf(status.Cursors),
-		ResumedAt: status.LastPause.ResumedAt, RepairedAt: status.RepairedAt, Reserve: reserve,
+		PausedAt: status.LastPause.PausedAt, ResumedAt: status.LastPause.ResumedAt, RepairedAt: status.RepairedAt, Reserve: reserve,
 		Waiting: phase == bridge.Waiting, Closed: phase >= bridge.Closed, Retired: phase == bridge.Retired,
 	}
 	if state.ResumedAt == at.Number && at.Number != 0 {

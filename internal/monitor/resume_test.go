@@ -155,6 +155,27 @@ func TestShortfallThatAReorgBringsBackIsPaused(t *testing.T) {
 	}
 }
 
+// A resume can be signed long before it is included, and a loss while the ledger is paused does not change the pause's ID.
+func TestResumeAcceptsNoLossFromThePauseThatIsNotFinal(t *testing.T) {
+	for _, side := range protocol.Sides {
+		for name, between := range map[string]func(*world){"running": func(*world) {}, "wiped": (*world).wipe} {
+			t.Run(side.String()+" "+name, func(t *testing.T) {
+				w := start(t)
+				w.asAdmin(side, vault.PackPause())
+				resume := w.signedResume(side)
+				[]func(protocol.Amount){w.drain, w.inflate}[side](100_000 * unit)
+				w.nextBlock(side)
+				w.nextBlock(side)
+				w.include(side, resume)
+				between(w)
+				w.wantPaused(30*time.Second, judge.Unexplained)
+				w.resume(ashgrove, func() {})
+				w.wantRunning()
+			})
+		}
+	}
+}
+
 func TestAlertFiresForAsLongAsAnAcceptedShortfallLasts(t *testing.T) {
 	w := start(t)
 	w.drain(100_000 * unit)

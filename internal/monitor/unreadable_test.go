@@ -77,6 +77,30 @@ func TestThiefIsPausedAfterABlockWhoseLogsCannotBeRead(t *testing.T) {
 	}
 }
 
+// Anybody can fill a block with transfers of nothing from the vault, and a query for them can take seconds to fail.
+func TestSlowLogsOfTheTokenDelayNoPause(t *testing.T) {
+	w := start(t)
+	asked := 0
+	w.nodes[ashgrove].Unreadable = func(_ uint64, event common.Hash) bool {
+		if event != dollar.GetABI().Events["Transfer"].ID {
+			return false
+		}
+		asked++
+		return true
+	}
+	w.nextBlock(ashgrove)
+	w.idle = true
+	w.hiddenForgery(brindle)
+	w.nextBlock(brindle)
+	before := asked
+	for seconds := 0; !w.status(ashgrove).Paused; seconds++ {
+		if seconds > 25 || before == 0 || asked > before {
+			t.Fatalf("it asked for them %d times before the forgery, and %d times after", before, asked-before)
+		}
+		w.run(time.Second)
+	}
+}
+
 func TestHonestDeliveriesFromAnUnreadableBlockPauseNothing(t *testing.T) {
 	w := start(t)
 	w.fatBlock()

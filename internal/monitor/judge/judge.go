@@ -39,7 +39,9 @@ type State struct {
 	Epoch   uint64                `json:"epoch"`
 	Outbox  [protocol.Lanes]Tally `json:"outbox"`
 	Cursors [protocol.Lanes]Tally `json:"cursors"`
-	// ResumedAt and RepairedAt are the blocks of the last resume and the last repair, or zero.
+	// PausedAt, ResumedAt and RepairedAt are the blocks in which the last pause began, of the last resume and of the last
+	// repair, or zero.
+	PausedAt   uint64 `json:"paused_at"`
 	ResumedAt  uint64 `json:"resumed_at"`
 	RepairedAt uint64 `json:"repaired_at"`
 	// Answered is the ID of the pause that a resume in this block ended, if there was one.

@@ -99,12 +99,14 @@ func (v *DeliveryVerifier) AwaitsDate(source Source) bool {
 	return slices.ContainsFunc(v.pending, func(c *Claim) bool { return c.MadeBy.IsZero() && c.End.Count > source.Final[c.Lane].Count })
 }
 
-// AwaitsBlock reports whether a claim can be decided only by a newer block of the source, and one stamped now would do.
-func (v *DeliveryVerifier) AwaitsBlock(source Source, now time.Time) bool {
-	return slices.ContainsFunc(v.pending, func(c *Claim) bool {
-		return !c.cleared && !c.accepted && c.End.Count > source.Final[c.Lane].Count &&
-			!c.Predates(source.Head.Time, v.skew) && c.Predates(now.Truncate(time.Second), v.skew)
-	})
+// AwaitsBlock reports whether a claim can be decided only by a newer block of the source, and whether one stamped now would do.
+func (v *DeliveryVerifier) AwaitsBlock(source Source, now time.Time) (awaits, due bool) {
+	for _, c := range v.pending {
+		if !c.cleared && !c.accepted && c.End.Count > source.Final[c.Lane].Count && !c.Predates(source.Head.Time, v.skew) {
+			awaits, due = true, due || c.Predates(now.Truncate(time.Second), v.skew)
+		}
+	}
+	return awaits, due
 }
 
 // Stamp dates the claims that have no date yet, and reports whether there were any.
