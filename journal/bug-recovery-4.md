@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/admin -count 1 -run '^TestResumeWaitsUntilTheBackingIsFinal$'
+Test: go test ./internal/admin ./internal/monitor -count 1 -run '^(TestResumeWaitsUntilTheBackingIsFinal|TestShortfallThatAReorgBringsBackIsPaused|TestAlertFiresForAsLongAsAnAcceptedShortfallLasts)$'
 
 # `resume` trusted a payment that was not final, and the monitor then accepted the shortfall
 
@@ -17,3 +17,8 @@ state there. `resume --wait` then waits until a block at which its audit passed 
 the tag's lag.
 
 **Tried against it.** Deposits, payouts, debts and a stranger's gift in the last blocks do not delay a resume that needs no payment.
+
+**The monitor's half.** It took the state at a resume for accepted anew each time a reorg moved that resume. It now knows a resume by the
+pause that it ends, and keeps the higher slack, so it pauses when the restoring payment is dropped. `unrepaired` fires for as long as the
+backing is short, accepted or not, which covers a monitor that never saw the payment. `TestShortfallThatAReorgBringsBackIsPaused` and
+`TestAlertFiresForAsLongAsAnAcceptedShortfallLasts`, in internal/monitor, failed before the change.
