@@ -16,8 +16,10 @@ import (
 	"net/http"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
+	"trestle.example/trestle/internal/must"
 	"trestle.example/trestle/internal/service/tlstest"
 )
 
@@ -139,5 +141,31 @@ func TestAStalledTLSConnectionStopsNoListener(t *testing.T) {
 		}
 	case <-time.After(20 * time.Second):
 		t.Error("20 s after it was told to stop, the service is still running")
+	}
+}
+
+// On a busy machine the test above may not reach the stall. A pipe has no buffer, so here every write stalls.
+func TestAStalledTLSConnectionIsClosedWithoutAWrite(t *testing.T) {
+	certFile, keyFile := tlstest.Issue(t, t.TempDir(), time.Hour)
+	config := &tls.Config{Certificates: []tls.Certificate{*must.Get(TLS{certFile, keyFile}.Load())}, SessionTicketsDisabled: true}
+	for name, closeIt := range map[string]func(*connLimiter){
+		"for a newcomer": func(l *connLimiter) {
+			newcomer, _ := net.Pipe()
+			l.track(newcomer, http.StateNew)
+		},
+		"at a shutdown": (*connLimiter).cutAll,
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			near, far := net.Pipe()
+			go tls.Client(far, &tls.Config{InsecureSkipVerify: true}).HandshakeContext(t.Context()) //nolint:errcheck,gosec // The server reports it.
+			server, limiter := tls.Server(near, config), newConnLimiter(1)
+			must.NoError(t, server.HandshakeContext(t.Context()))
+			limiter.track(server, http.StateNew)
+			began := time.Now()
+			closeIt(limiter)
+			if waited := time.Since(began); waited > 0 || near.SetDeadline(began) == nil {
+				t.Errorf("%s: it waited %s for the peer, or left the connection open", name, waited)
+			}
+		})
 	}
 }

@@ -149,7 +149,13 @@ func (a *Attester) settle(ctx context.Context) error {
 	}
 	settled, err := a.destination.Status(ctx, final.Hash)
 	if err != nil {
-		return err
+		if newest.RepairedAt > final.Number {
+			return err
+		}
+		// The confirmations may be deeper than the node keeps state. As under a tag, the head then gives the epoch.
+		next.epoch = newest.Epoch
+		a.latest.Store(next)
+		return nil
 	}
 	next.epoch, next.settled = settled.Epoch, settled.Consumed()
 	a.latest.Store(next)

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"trestle.example/trestle/contracts/bindings"
+	"trestle.example/trestle/internal/bridge/bridgetest"
 	"trestle.example/trestle/internal/ethrpc"
 	"trestle.example/trestle/internal/must"
 	"trestle.example/trestle/protocol"
@@ -213,4 +214,33 @@ func TestAReaderThatFollowsAStartingSignerMissesNoRecentHeight(t *testing.T) {
 	if heard != recentHeights+1 {
 		t.Fatalf("the reader heard %d checkpoints, want %d", heard, recentHeights+1)
 	}
+}
+
+// The contracts take up to 100,000 confirmations, and cannot know how much state the signers' nodes keep.
+func TestConfirmationsDeeperThanTheNodesKeepStateStopNoSigner(t *testing.T) {
+	w := worldWithOneSigned(t)
+	pass := func(blocks int) {
+		for range blocks {
+			w.source.Mine()
+			w.destination.Mine()
+			w.run()
+		}
+	}
+	for _, ledger := range []*bridgetest.FakeChain{w.source, w.destination} {
+		ledger.Status.Confirmations.Current[2], ledger.Status.Confirmations.ChangedAt = 200, ledger.Idle(0).Number+1
+	}
+	pass(300)
+	w.destination.Status.Epoch, w.destination.Status.RepairedAt = 1, w.destination.Idle(0).Number+1
+	if pass(199); w.page().Epoch != 0 {
+		t.Fatal("it left the epoch before the repair was final")
+	}
+	if pass(1); w.page().Epoch != 1 {
+		t.Fatal("it never learned of the repair")
+	}
+
+	w.restart()
+	w.deposit()
+	w.expect(protocol.Abstaining)
+	pass(200 - int(w.source.StateKept)) // Its window then reaches back far enough.
+	w.expect(protocol.Signing, 2)
 }
