@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/service -count 1 -run '^TestAStalledTLSConnectionStopsNoListener$'
+Test: go test ./internal/service -count 1 -run '^TestAStalledTLSConnection.*$'
 
 # A stalled TLS connection stopped a listener for good (also api-1)
 
@@ -15,7 +15,8 @@ connection.
 
 **Test.** The test stalls a connection, crowds it out, and then stalls another before it stops the service. With only the
 limiter's fix, the service was still running after 20 s. With the TLS connection closed in place of the TCP one, the listener
-answered nobody. The limit is 64 connections there, for speed. Under `-race` the server may be too slow to reach the stall.
+answered nobody. The limit is 64 connections there, for speed. On a busy machine the server may be too slow to reach the stall, so
+a second test uses a pipe, on which every write stalls. It too failed without the fix.
 
 **Cost.** None.
 

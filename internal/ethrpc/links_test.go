@@ -321,3 +321,42 @@ func TestTheProbeSparesAReplyThatIsArriving(t *testing.T) {
 		})
 	}
 }
+
+// Anybody can make a transaction whose logs are over the limit of a reply, and ask the API about it again and again.
+func TestAHugeReceiptDoesNotKeepBreakingAWebSocket(t *testing.T) {
+	t.Parallel()
+	var broken atomic.Int32 // connections that had been used for anything else
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		connection, err := new(websocket.Upgrader).Upgrade(w, r, nil)
+		if err != nil {
+			return
+		}
+		defer connection.Close()
+		for request, shared := (rpcRequest{}), false; connection.ReadJSON(&request) == nil; shared = shared || request.Method == "eth_call" {
+			if request.Method != "eth_getTransactionReceipt" {
+				_ = connection.WriteMessage(websocket.TextMessage, []byte(healthyReply(request)))
+				continue
+			}
+			if shared {
+				broken.Add(1)
+			}
+			time.Sleep(100 * time.Millisecond)
+			_, _ = connection.UnderlyingConn().Write([]byte{0x81, 127, 0, 0, 0, 0, 0x10, 0, 0, 0}) // the head of a frame of 256 MiB
+		}
+	}))
+	t.Cleanup(server.Close)
+	nodes := ethrpc.Dial(chainID, strings.Replace(server.URL, "http", "ws", 1))
+	defer nodes.Close()
+	for range 5 {
+		eventually(t, func() error {
+			_, err := nodes.Call(t.Context(), ethereum.CallMsg{}, common.Hash{5})
+			return err
+		})
+		if _, err := nodes.Receipt(t.Context(), common.Hash{1}); err == nil || errors.Is(err, ethrpc.ErrNotFound) {
+			t.Fatalf("the receipt: %v", err)
+		}
+	}
+	if broken.Load() > 1 {
+		t.Fatalf("five look-ups broke the shared connection %d times", broken.Load())
+	}
+}

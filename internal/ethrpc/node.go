@@ -30,6 +30,8 @@ const (
 	redialAfter  = 250 * time.Millisecond
 	// A probe during which this many bytes arrived was waiting behind a long reply. New heads alone are far fewer.
 	busyBytes = 64 << 10
+	// asideFor is how long receipts have a connection of their own, after one has broken the usual one.
+	asideFor = time.Hour
 )
 
 // AnyChain tells Dial to accept a node of any chain. No valid deployment has this chain ID.
@@ -48,17 +50,20 @@ type node struct {
 	chainID uint64
 
 	transport *http.Transport
-	received  atomic.Uint64 // bytes, on all connections
+	received  *atomic.Uint64 // bytes, on all connections
 
 	mu     sync.Mutex
 	client *rpc.Client
 	// requests is cancelled to end those that are under way, and then replaced.
 	requests context.Context
 	cancel   context.CancelCauseFunc
+	// aside is a second connection to the node, for receipts until asideUntil.
+	aside      *node
+	asideUntil time.Time
 }
 
 func newNode(address string, chainID uint64) *node {
-	n := &node{url: address, name: "node", chainID: chainID}
+	n := &node{url: address, name: "node", chainID: chainID, received: new(atomic.Uint64)}
 	if parsed, err := url.Parse(address); err == nil {
 		n.name += " " + parsed.Host
 	}
@@ -77,7 +82,7 @@ func (n *node) dial(ctx context.Context, network, address string) (net.Conn, err
 	if err != nil {
 		return nil, err
 	}
-	return countedConn{connection, &n.received}, nil
+	return countedConn{connection, n.received}, nil
 }
 
 type countedConn struct {
@@ -117,12 +122,16 @@ func (n *node) call(ctx context.Context, result any, method string, args ...any)
 	defer release()
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	client, err := n.connect(ctx)
+	link := n.linkFor(method)
+	client, err := link.connect(ctx)
 	if err == nil {
 		err = client.CallContext(ctx, result, method, args...)
 	}
 	if err == nil {
 		return nil
+	}
+	if method == receiptMethod && !isAnswer(err) && !errors.Is(err, context.Canceled) {
+		n.afterLostReceipt(link, err)
 	}
 	if errors.Is(context.Cause(ctx), errSilent) {
 		err = errSilent
@@ -134,6 +143,36 @@ func (n *node) call(ctx context.Context, result any, method string, args ...any)
 		err = fmt.Errorf("%w: %w", errDropped, err)
 	}
 	return fmt.Errorf("%s: %s: %w", n.name, method, redact(n.url, err))
+}
+
+const receiptMethod = "eth_getTransactionReceipt"
+
+// linkFor returns the connection for a request.
+//
+// SECURITY: a receipt holds all of a transaction's logs, so a stranger chooses its size, and a reply that is over the limit
+// breaks a WebSocket for every request on it. Receipts usually share the connection all the same, because behind a load
+// balancer a second one may reach a node other than the one whose head was checked.
+func (n *node) linkFor(method string) *node {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if method == receiptMethod && time.Now().Before(n.asideUntil) {
+		return n.aside
+	}
+	return n
+}
+
+func (n *node) afterLostReceipt(link *node, err error) {
+	if link != n {
+		link.disconnect() // No probe watches it.
+	}
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if errors.Is(err, websocket.ErrReadLimit) {
+		if n.asideUntil = time.Now().Add(asideFor); n.aside == nil {
+			n.aside = newNode(n.url, n.chainID)
+			n.aside.received = n.received
+		}
+	}
 }
 
 func (n *node) subscribes() bool { return strings.HasPrefix(n.url, "ws") }
@@ -201,6 +240,9 @@ func (n *node) disconnect() {
 	if n.client != nil {
 		go n.client.Close() // Closing waits for a peer that may be silent.
 		n.client = nil
+	}
+	if n.aside != nil {
+		n.aside.disconnect()
 	}
 }
 

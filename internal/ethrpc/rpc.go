@@ -193,7 +193,7 @@ func (n *Nodes) Receipt(ctx context.Context, tx common.Hash) (Receipt, error) {
 		BlockHash common.Hash    `json:"blockHash"`
 		Status    hexutil.Uint64 `json:"status"`
 		GasUsed   hexutil.Uint64 `json:"gasUsed"`
-	}](ctx, n, "eth_getTransactionReceipt", tx)
+	}](ctx, n, receiptMethod, tx)
 	succeeded := uint64(receipt.Status) == types.ReceiptStatusSuccessful
 	return Receipt{uint64(receipt.Block), receipt.BlockHash, succeeded, uint64(receipt.GasUsed)}, err
 }
