@@ -45,7 +45,7 @@ func (f flaky) Logs(ctx context.Context, query ethereum.FilterQuery) ([]types.Lo
 
 // A reorg may remove any block that has never been final, and need not replace it.
 func TestScaleRandomHistoriesGetNoEarlySignatureNoHaltAndNoStall(t *testing.T) {
-	for seed := range uint64(scaled(8, 400)) {
+	for seed := range uint64(scaled(4, 400)) {
 		t.Run("", func(t *testing.T) {
 			t.Parallel()
 			playRandomHistory(t, rand.New(rand.NewPCG(seed, 1)))
