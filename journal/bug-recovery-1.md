@@ -23,5 +23,6 @@ with "10 was sent and 0 paid". `TestRestlessHistories` plays four interrupted re
 too-deep reorg brings a dropped transfer back ahead of the pause after a call has been executed, it counts as a new transfer.
 The shortfall that was paid in covers it.
 
-**Tried against it.** 1,500 seeds each of `TestRandomHistories` and `TestRestlessHistories`. A repair made by hand with a blank
+**Tried against it.** 1,500 seeds each of `TestRandomHistories` and `TestRestlessHistories`, and 500 of
+`TestAnUnfinishedRepairChangesNoEnding`, which compares a repair of one end with a repair of both. A repair made by hand with a blank
 basis still ends its own inbox's incident at the resume.

@@ -17,4 +17,5 @@ a running network.
 **Cost.** A forgery in the place of a new entry is named only once that entry is final: up to its lane's wait later.
 
 **Tried against it.** Two nodes that keep up outvote the one that lags. `TestAForgeryInThePlaceOfANewEntryIsNamedOnceThatIsFinal` shows that
-a theft is named at exactly that block.
+a theft is named at exactly that block. An inbox that was ahead by count could still be accused if its ledger's clock was slow, so that wait
+now goes by this machine's clock too (`TestANodeThatIsBehindAccusesNobodyWhenTheOtherLedgersClockIsSlow`).

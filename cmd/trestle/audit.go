@@ -46,7 +46,7 @@ func auditCommand() *cobra.Command {
 			}
 			var snapshot *audit.Snapshot
 			if ashgrove.to == nil {
-				snapshot, err = readNewest(command.Context(), bridge.ForAudit(), where.fresh)
+				snapshot, err = readNewest(command.Context(), bridge.ForAudit(), bridge.Freshness())
 			} else {
 				snapshot, err = read(command.Context(), bridge.ForAudit(), audit.Heights{ashgrove.to, brindle.to})
 			}

@@ -1,10 +1,12 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"os"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/spf13/pflag"
@@ -24,7 +26,7 @@ type bridgeFlags struct {
 	deployment        string
 	vault, minter     string
 	ashgrove, brindle []string
-	fresh             ethrpc.Freshness
+	maxHeadAge        time.Duration
 	// key is the configuration file's [key] table, if it has one.
 	key keys.Config
 }
@@ -33,7 +35,7 @@ func (f *bridgeFlags) register(flags *pflag.FlagSet) {
 	flags.StringVar(&f.config, "config", "", "a client's TOML `file`, in place of the other flags, which show a URL's secrets to every user (default $"+clientFileVariable+")")
 	flags.StringSliceVar(&f.ashgrove, "ashgrove", nil, "the JSON-RPC `URL` of a node of the Vault's chain; repeat it for spares")
 	flags.StringSliceVar(&f.brindle, "brindle", nil, "the same for the Minter's chain")
-	flags.DurationVar(&f.fresh.MaxAge, "max-head-age", ethrpc.DefaultMaxAge, "conclude nothing from nodes whose newest block is older; raise it for a chain that is ever idle for longer")
+	flags.DurationVar(&f.maxHeadAge, "max-head-age", 0, "conclude nothing from nodes whose newest block is older (default: the file's max_head_age, or 1m)")
 	flags.StringVar(&f.deployment, "deployment", "", "the public deployment `file`")
 	flags.StringVar(&f.vault, "vault", "", "the Vault's `address`, in place of the file")
 	flags.StringVar(&f.minter, "minter", "", "the Minter's `address`, in place of the file")
@@ -45,6 +47,7 @@ func (f *bridgeFlags) open(ctx context.Context) (admin.Bridge, error) {
 	if f.config == "" && !byFlags {
 		f.config = os.Getenv(clientFileVariable)
 	}
+	var maxHeadAges [2]time.Duration
 	if f.config != "" {
 		if byFlags {
 			return admin.Bridge{}, usageError(errors.New("--config says where the bridge and the nodes are: leave out the flags that do"))
@@ -54,6 +57,7 @@ func (f *bridgeFlags) open(ctx context.Context) (admin.Bridge, error) {
 			return admin.Bridge{}, err
 		}
 		f.deployment, f.ashgrove, f.brindle, f.key = file.DeploymentFile, file.Ashgrove.URLs, file.Brindle.URLs, keys.Config(file.Key)
+		maxHeadAges = [2]time.Duration{file.Ashgrove.MaxHeadAge.Duration, file.Brindle.MaxHeadAge.Duration}
 	}
 	if err := errors.Join(ethrpc.CheckURLs("--ashgrove", f.ashgrove...), ethrpc.CheckURLs("--brindle", f.brindle...)); err != nil {
 		return admin.Bridge{}, usageError(err)
@@ -64,8 +68,8 @@ func (f *bridgeFlags) open(ctx context.Context) (admin.Bridge, error) {
 	}
 	ashgrove, brindle := ethrpc.Dial(deployment.Ashgrove.ChainID, f.ashgrove...), ethrpc.Dial(deployment.Brindle.ChainID, f.brindle...)
 	contracts := admin.NewBridge(deployment, ashgrove, brindle)
-	for _, contract := range contracts {
-		contract.Fresh = f.fresh
+	for side, contract := range contracts {
+		contract.Fresh.MaxAge = cmp.Or(f.maxHeadAge, maxHeadAges[side])
 	}
 	return contracts, nil
 }

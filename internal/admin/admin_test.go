@@ -44,7 +44,7 @@ type world struct {
 func newWorld(t *testing.T, contracts *audittest.World) *world {
 	w := &world{World: contracts, t: t}
 	for _, side := range protocol.Sides {
-		w.bridge[side] = &Contract{Side: side, Bridge: w.End(side), Fresh: w.Fresh()}
+		w.bridge[side] = &Contract{Side: side, Bridge: w.End(side), Fresh: w.Fresh()[side]}
 	}
 	w.ends = w.bridge[:]
 	return w

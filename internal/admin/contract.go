@@ -52,8 +52,13 @@ func (b Bridge) ForAudit() audit.Contracts {
 	return audit.Contracts{b[protocol.Ashgrove].Bridge, b[protocol.Brindle].Bridge}
 }
 
+// Freshness returns the limits on the nodes' heads in the form that audit.ReadNewest takes.
+func (b Bridge) Freshness() audit.Freshness {
+	return audit.Freshness{b[protocol.Ashgrove].Fresh, b[protocol.Brindle].Fresh}
+}
+
 func (b Bridge) audit(ctx context.Context) (*audit.Snapshot, error) {
-	snapshot, err := audit.ReadNewest(ctx, b.ForAudit(), b[protocol.Ashgrove].Fresh)
+	snapshot, err := audit.ReadNewest(ctx, b.ForAudit(), b.Freshness())
 	if errors.Is(err, audit.ErrUnsettled) {
 		err = fmt.Errorf("%w: %w", ErrTooEarly, err)
 	}

@@ -28,7 +28,7 @@ var ErrUnsettled = errors.New("an inbox disagrees with entries that are not fina
 //
 // SECURITY: a node that lags during a reorg shows as many entries as the inbox has consumed, but in another order. So only
 // an entry that is final on that node can accuse anyone.
-func readNewest(ctx context.Context, contracts Contracts, fresh ethrpc.Freshness, full *Replay) (*Snapshot, error) {
+func readNewest(ctx context.Context, contracts Contracts, fresh Freshness, full *Replay) (*Snapshot, error) {
 	for deadline := time.Now().Add(catchUpWithin); ; {
 		began := time.Now()
 		s, err := read(ctx, contracts, full, func() (*Snapshot, error) { return chooseCut(ctx, contracts, fresh) })
@@ -62,13 +62,18 @@ func (s *Snapshot) checkSettled() error {
 
 // chooseCut picks the pair of blocks to audit. An inbox that is ahead of its source has been robbed, or else the source's
 // node is behind. To tell the two apart, chooseCut waits until both nodes have moved past that time, and checks again.
-func chooseCut(ctx context.Context, contracts Contracts, fresh ethrpc.Freshness) (*Snapshot, error) {
+func chooseCut(ctx context.Context, contracts Contracts, fresh Freshness) (*Snapshot, error) {
 	first, err := readCurrent(ctx, contracts, fresh)
 	if err != nil || !first.isAheadOf(first) {
 		return first, err
 	}
 
-	moment := max(first.Ledgers[protocol.Ashgrove].Head.Time, first.Ledgers[protocol.Brindle].Head.Time)
+	// The inbox's ledger may stamp its blocks too early, so this machine's clock counts too.
+	now := time.Now
+	if fresh[protocol.Ashgrove].Now != nil {
+		now = fresh[protocol.Ashgrove].Now
+	}
+	moment := max(first.Ledgers[protocol.Ashgrove].Head.Time, first.Ledgers[protocol.Brindle].Head.Time, uint64(now().Unix()))
 	deadline := time.Now().Add(catchUpWithin)
 	for {
 		later, err := readCurrent(ctx, contracts, fresh)
@@ -88,10 +93,10 @@ func chooseCut(ctx context.Context, contracts Contracts, fresh ethrpc.Freshness)
 }
 
 // readCurrent reads the state through a view of each ledger, so that every later lookup comes from the same branch.
-func readCurrent(ctx context.Context, contracts Contracts, fresh ethrpc.Freshness) (*Snapshot, error) {
+func readCurrent(ctx context.Context, contracts Contracts, fresh Freshness) (*Snapshot, error) {
 	s, l := &Snapshot{contracts: contracts, isNewest: true}, &lookups{ctx: ctx}
 	for _, side := range protocol.Sides {
-		if view, err := ethrpc.Current(ctx, contracts[side].RPC, fresh); l.ok(side, err) {
+		if view, err := ethrpc.Current(ctx, contracts[side].RPC, fresh[side]); l.ok(side, err) {
 			s.contracts[side].RPC, s.Ledgers[side].Head = view, view.Block
 		}
 	}

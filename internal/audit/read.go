@@ -34,6 +34,9 @@ var (
 // Contracts holds the Vault and the Minter, indexed by protocol.Side.
 type Contracts [2]bridge.Bridge
 
+// Freshness holds the limits on the age of each ledger's newest block, indexed by protocol.Side.
+type Freshness [2]ethrpc.Freshness
+
 // Heights holds the last block to read on each ledger, indexed by protocol.Side. Neither may be nil.
 type Heights [2]*uint64
 
@@ -73,7 +76,7 @@ func Read(ctx context.Context, contracts Contracts, upTo Heights) (*Snapshot, er
 }
 
 // ReadNewest is Read for the present. Its error matches ethrpc.ErrCannotTell if the nodes are not shown to be current.
-func ReadNewest(ctx context.Context, contracts Contracts, fresh ethrpc.Freshness) (*Snapshot, error) {
+func ReadNewest(ctx context.Context, contracts Contracts, fresh Freshness) (*Snapshot, error) {
 	return readNewest(ctx, contracts, fresh, nil)
 }
 

@@ -71,7 +71,7 @@ func (r *Replay) Read(ctx context.Context, contracts Contracts, upTo Heights) (*
 }
 
 // ReadNewest audits the bridge as the function ReadNewest does, and then replays it.
-func (r *Replay) ReadNewest(ctx context.Context, contracts Contracts, fresh ethrpc.Freshness) (*Snapshot, error) {
+func (r *Replay) ReadNewest(ctx context.Context, contracts Contracts, fresh Freshness) (*Snapshot, error) {
 	return r.withFile(func() (*Snapshot, error) { return readNewest(ctx, contracts, fresh, r) })
 }
 

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/ethereum/go-ethereum"
 	"github.com/ethereum/go-ethereum/accounts/abi"
@@ -90,6 +91,33 @@ func TestANodeThatIsBehindDuringAReorgAccusesNobody(t *testing.T) {
 	if r, err := verdict(t, w, protocol.Ashgrove, listed{behind, []ethrpc.Client{w.Ashgrove, w.Ashgrove}}); err != nil || !r.Sound {
 		t.Errorf("two nodes that keep up should outvote it (%v):\n%s", err, r)
 	}
+}
+
+// The source's node is eight seconds behind, and the inbox's ledger stamps its blocks ten seconds early.
+func TestANodeThatIsBehindAccusesNobodyWhenTheOtherLedgersClockIsSlow(t *testing.T) {
+	w := audittest.New(t, alice)
+	w.Brindle.Pass(20)
+	w.Send(protocol.Payouts, alice, bob, ten)
+	route := audittest.Deployment.Route(protocol.Payouts)
+	w.Ashgrove.Submit(evmtest.Tx{From: bob, To: vault.Bridge, Data: evmtest.Deliver(route, 0, route.Origin(), audittest.Signers, w.Waiting(protocol.Payouts)...)})
+	w.Ashgrove.MinePending(w.Brindle.Tip().Time - 10)
+	w.Brindle.SetLag(8 * time.Second)
+
+	contracts := w.Ledgers()
+	contracts[protocol.Ashgrove].RPC, contracts[protocol.Brindle].RPC = slow{w.Ashgrove}, growing{w.Brindle}
+	synctest.Test(t, func(t *testing.T) {
+		if s, err := audit.ReadNewest(t.Context(), contracts, w.Fresh()); err != nil || !audit.Judge(s, 0, 0).Sound {
+			t.Errorf("an honest bridge is accused, or has no verdict (%v)", err)
+		}
+	})
+}
+
+// slow is growing for a ledger that goes by its own clock.
+type slow struct{ *evmtest.Node }
+
+func (s slow) Head(ctx context.Context) (ethrpc.Header, error) {
+	s.MinePending(s.Tip().Time + 2)
+	return s.Node.Head(ctx)
 }
 
 func TestAForgeryInThePlaceOfANewEntryIsNamedOnceThatIsFinal(t *testing.T) {

@@ -3,6 +3,7 @@ package repair_test
 import (
 	"bytes"
 	"fmt"
+	"maps"
 	"math/big"
 	"math/rand/v2"
 	"slices"
@@ -50,7 +51,7 @@ func TestRestlessHistories(t *testing.T) {
 	for seed := range uint64(*histories) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
-			p := &restless{World: audittest.New(t, circle...), t: t, dice: rand.New(rand.NewPCG(seed, 1)), standing: map[route]int{}, least: map[route]int{}}
+			p := newRestless(t, seed)
 			for range 4 {
 				p.incident(seed%3 == 0)
 			}
@@ -68,11 +69,51 @@ func TestRestlessHistories(t *testing.T) {
 	}
 }
 
+// Each history is played twice, and only one of its first repairs is finished. Transfers that equal every forgery follow, and
+// then a second repair. Every route must end as often in both.
+func TestAnUnfinishedRepairChangesNoEnding(t *testing.T) {
+	for seed := range uint64(*histories) {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			t.Parallel()
+			play := func(repaired ...protocol.Side) map[route]int {
+				p := newRestless(t, seed)
+				p.incident(false)
+				p.harm(false)
+				p.OnBoth(bridge.Endpoint.PackPause())
+				plan := p.Plan()
+				p.Issue(audittest.Dollar.PackMint(audittest.Deployment.Ashgrove.Bridge, big.NewInt(int64(plan.Shortfall))))
+				for _, side := range repaired {
+					p.Must(p.Execute(side.Inbound(), plan.Calls(side)[0]))
+				}
+				p.Resume()
+				for range 20 {
+					p.Send(p.way(), p.someone(), p.someone(), ten)
+				}
+				p.repair()
+				p.Resume()
+				p.Relay()
+				p.payDebts()
+				if r := p.FullAudit(); !r.Sound || r.Owed+r.InFlight.Deposits+r.InFlight.Payouts != 0 || r.Backing != r.Supply {
+					t.Errorf("with a repair of %v, it is not at rest, or not backed exactly:\n%s", repaired, r)
+				}
+				return p.surplus()
+			}
+			if want, got := play(protocol.Sides[:]...), play(protocol.Sides[seed%2]); !maps.Equal(got, want) {
+				t.Errorf("the routes ended %v times more than they were sent, want %v", got, want)
+			}
+		})
+	}
+}
+
+func newRestless(t *testing.T, seed uint64) *restless {
+	return &restless{World: audittest.New(t, circle...), t: t, dice: rand.New(rand.NewPCG(seed, 1)), standing: map[route]int{}, least: map[route]int{}}
+}
+
 func (p *restless) someone() common.Address { return circle[p.dice.IntN(len(circle))] }
 func (p *restless) way() protocol.Direction { return protocol.Directions[p.dice.IntN(2)] }
 
-// incident, if gentle, only shuffles true transfers, so that each must end exactly once.
-func (p *restless) incident(gentle bool) {
+// harm, if gentle, only shuffles true transfers, so that each must end exactly once.
+func (p *restless) harm(gentle bool) {
 	floor := map[protocol.Direction]uint64{protocol.Deposits: p.Ashgrove.Tip().Number, protocol.Payouts: p.Brindle.Tip().Number}
 	for range 3 {
 		p.traffic(5)
@@ -91,6 +132,10 @@ func (p *restless) incident(gentle bool) {
 		}
 		p.traffic(5)
 	}
+}
+
+func (p *restless) incident(gentle bool) {
+	p.harm(gentle)
 	p.repair()
 	for r, extra := range p.surplus() {
 		p.least[r] = max(p.least[r], extra)

@@ -76,7 +76,7 @@ func TestTheAuditOfARunningNetworkAccusesNobodyDuringAReorg(t *testing.T) {
 	w.must(err)
 	until := time.Now().Add(8 * time.Second)
 	networktest.Eventually(t, func() error {
-		snapshot, err := audit.ReadNewest(t.Context(), own, ethrpc.Freshness{})
+		snapshot, err := audit.ReadNewest(t.Context(), own, audit.Freshness{})
 		if err != nil {
 			return err
 		}

@@ -211,8 +211,9 @@ func (w *World) Ledgers() audit.Contracts {
 }
 
 // Fresh is the usual limits on a head's age, by the world's clock.
-func (w *World) Fresh() ethrpc.Freshness {
-	return ethrpc.Freshness{Now: func() time.Time { return *w.clock }}
+func (w *World) Fresh() audit.Freshness {
+	usual := ethrpc.Freshness{Now: func() time.Time { return *w.clock }}
+	return audit.Freshness{usual, usual}
 }
 
 // Read takes a snapshot at both tips.
