@@ -91,7 +91,8 @@ func (f *Feed) page(query protocol.FeedQuery) (protocol.Page, <-chan struct{}) {
 		page.State, page.Reason = protocol.Abstaining, err.Error()
 	}
 	// The list must be [] in JSON, and not null.
-	page.Checkpoints = append([]protocol.SignedCheckpoint{}, page.Checkpoints[firstAfter(page.Checkpoints, query.After):]...)
+	heights := page.Checkpoints[firstAfter(page.Checkpoints, query.After):]
+	page.Checkpoints = append([]protocol.SignedCheckpoint{}, heights[:min(len(heights), protocol.MaxPageSize)]...)
 	if query.Lanes != nil {
 		for lane, signed := range f.lanes {
 			signed = signed[firstAfter(signed, query.Lanes[lane]):]

@@ -107,3 +107,29 @@ func TestOnlyTheOperatorLearnsAddressesAndPaths(t *testing.T) {
 		})
 	}
 }
+
+// Ashgrove's deepest lane takes 384 s, in which Brindle makes more blocks than a page has checkpoints.
+func TestADeliveredCheckpointIsServedUntilItsDeliveryIsFinal(t *testing.T) {
+	const heights = 400
+	w := newWorld(t)
+	for range heights + 2 {
+		height := w.source.Mine(10).Number
+		if w.run(); height%100 == 0 {
+			w.destination.Consume(w.source.Outbox(height - 2))
+			w.destination.Mine()
+		}
+	}
+	served := func() (totals []uint64) {
+		for query := (protocol.FeedQuery{}); ; query.After = totals[len(totals)-1] {
+			page := w.attester.Feed().Page(query).Checkpoints
+			if totals = append(totals, totalsOf(page)...); len(page) != protocol.MaxPageSize {
+				return totals
+			}
+		}
+	}
+	if totals := served(); len(totals) != heights || len(w.page().Checkpoints) != protocol.MaxPageSize {
+		t.Fatalf("it serves %d checkpoints from %d on", len(totals), totals[0])
+	}
+	w.destination.Idle(8)
+	w.expect(protocol.Signing, heights-1, heights)
+}

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"math"
 	"slices"
 	"time"
 
@@ -181,7 +180,7 @@ func (s *signerHost) step(source protocol.Side) {
 
 // showFeed shows the oracle everything new that a feed serves.
 func (s *signerHost) showFeed(source protocol.Side) {
-	for query := (protocol.FeedQuery{Lanes: new([protocol.Lanes]uint64)}); ; query.After = math.MaxUint64 {
+	for query := (protocol.FeedQuery{Lanes: new([protocol.Lanes]uint64)}); ; {
 		page := s.attesters[source].Feed().Page(query)
 		for _, signed := range slices.Concat(page.Checkpoints, page.LaneCheckpoints) {
 			if said := (statement{folio{source, page.Epoch}, signed.Lanes}); !s.judged[said] {
@@ -189,8 +188,11 @@ func (s *signerHost) showFeed(source protocol.Side) {
 				s.w.oracle.signed(s, said, signed.Signature)
 			}
 		}
-		if len(page.LaneCheckpoints) == 0 {
+		if len(page.LaneCheckpoints) == 0 && len(page.Checkpoints) < protocol.MaxPageSize {
 			return
+		}
+		for _, signed := range page.Checkpoints {
+			query.After = signed.Lanes.Total()
 		}
 		for _, signed := range page.LaneCheckpoints {
 			for lane, position := range signed.Lanes {
