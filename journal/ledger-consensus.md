@@ -89,6 +89,7 @@ taken out, `TestValidatorThatLostBlocksElectsNobodyWhoLacksThem` forks the ledge
 | After every start, ask both others, and support no candidate behind either | Safe in every case. But with one validator dead, an ordinary restart of a second stops the ledger until the first returns. |
 | **The same, but only on a disk that is empty or a copy** | It must recognise a copy. |
 
+The last was built first, and then replaced by the third: a restore in place keeps the seal ([bug-ledgers-2](bug-ledgers-2.md)).
 By its contents, an old copy is exactly the disk of a validator that was down for a while. But no copy of a file keeps its
 inode and change time, so the Raft database records those of an empty file, `seal`, once the log has caught up. A false
 alarm costs only the asking. What escapes is a rollback below the file system, such as a volume snapshot; the manual says

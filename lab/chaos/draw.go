@@ -88,6 +88,7 @@ func (d *drawing) withFaults() *scenario.Scenario {
 		})
 	}
 	d.varyLedgerFaults()
+	d.returnForRestarts()
 	slices.SortStableFunc(d.Faults, func(a, b scenario.Fault) int { return int(a.At.Duration - b.At.Duration) })
 	return d.Scenario
 }

@@ -163,6 +163,39 @@ func (d *drawing) varyLedgerFaults() {
 	}
 }
 
+// returnForRestarts has a validator that was to be lost for good come back if another of its ledger restarts, since that
+// one takes no part until both others have answered it.
+func (d *drawing) returnForRestarts() {
+	var returns []scenario.Fault
+	for i := range d.Faults {
+		f := &d.Faults[i]
+		if f.For.Duration != 0 || !slices.Contains([]scenario.Verb{scenario.Kill, scenario.Freeze, scenario.Cut, scenario.Slow}, f.Do) {
+			continue
+		}
+		for _, lost := range only(f.Target, scenario.Validator) {
+			if restart := lastRestartBeside(lost, d.Faults); restart > 0 {
+				f.Target = slices.DeleteFunc(slices.Clone(f.Target), func(t scenario.Target) bool { return t == lost })
+				back := *f
+				back.Target, back.For.Duration = []scenario.Target{lost}, max(restart-f.At.Duration, 0)+5*time.Second
+				returns = append(returns, back)
+			}
+		}
+	}
+	d.Faults = append(slices.DeleteFunc(d.Faults, func(f scenario.Fault) bool { return len(f.Target) == 0 }), returns...)
+}
+
+// lastRestartBeside is when the faults last start another validator of that one's ledger, or zero.
+func lastRestartBeside(validator scenario.Target, faults []scenario.Fault) (last time.Duration) {
+	for _, f := range faults {
+		for _, t := range only(f.Target, scenario.Validator, scenario.Leader, scenario.WholeLedger) {
+			if t != validator && t.Chain() == validator.Chain() && (f.Do == scenario.Kill || f.Do == scenario.Wipe || f.Do == scenario.Rewind) {
+				last = max(last, f.At.Duration+f.For.Duration)
+			}
+		}
+	}
+	return last
+}
+
 // deepestReorg is how far below a ledger's highest block the faults can reach. Other faults may delay them until
 // they all come at once, and then each starts from a chain that the others have shortened.
 func deepestReorg(faults []scenario.Fault, chain protocol.Side) int {

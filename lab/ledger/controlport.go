@@ -84,13 +84,13 @@ func headOf(header *types.Header) control.Head {
 	return control.Head{Number: header.Number.Uint64(), Hash: header.Hash(), Time: header.Time}
 }
 
-func (n *Node) setLag(_ context.Context, behind time.Duration) (control.Status, error) {
+func (n *Node) setLag(ctx context.Context, behind time.Duration) (control.Status, error) {
 	if len(n.peers) == 0 {
 		return control.Status{}, errors.New("a ledger's only validator cannot lag: it must see each block to make the next")
 	}
 	n.lag.Store(int64(max(behind, 0)))
 	if n.validator != nil && behind > 0 {
-		n.validator.Resign() // the producer cannot if it is waiting, from now on late, for its own entry
+		n.validator.Resign(ctx)
 	}
 	return n.status(), nil
 }

@@ -1,7 +1,9 @@
 package ledger_test
 
 import (
+	"bytes"
 	"context"
+	"io/fs"
 	"math/big"
 	"os"
 	"path/filepath"
@@ -19,6 +21,7 @@ import (
 	"trestle.example/trestle/lab/ledger"
 	"trestle.example/trestle/lab/ledger/control"
 	"trestle.example/trestle/lab/ledger/ledgertest"
+	"trestle.example/trestle/lab/supervisor"
 )
 
 const (
@@ -210,7 +213,7 @@ func TestMinorityMakesNoBlocksAndTakesNoTransactions(t *testing.T) {
 	leader, second, third := c.roles()
 	follower := c.members[3]
 	restart := second.process.Kill()
-	third.process.Kill()
+	returnThird := third.process.Kill()
 	stopped := leader.Await("to step down", func(s control.Status) bool { return !s.Leader })
 	for _, m := range []member{leader, follower} {
 		if err := dial(t, m.HTTP).SendTransaction(t.Context(), newWallet(0).next()); err == nil || !strings.Contains(err.Error(), "too few validators") {
@@ -226,8 +229,16 @@ func TestMinorityMakesNoBlocksAndTakesNoTransactions(t *testing.T) {
 	}
 	expectRefusal(t, follower)
 
-	must.NoError(t, restart()) // two of three are enough again, as long as their disks are their own
+	// Nor can a validator know that its disk is, until both others have answered. Then two of three are enough again.
+	must.NoError(t, restart())
+	second.AwaitStatus()
+	time.Sleep(quietSpell)
+	expectRefusal(t, second)
+	must.NoError(t, returnThird())
+	second.AwaitReady()
+	third.process.Kill()
 	follower.reach(stopped.Seq + 3)
+	follower.advance(2)
 }
 
 func expectRefusal(t *testing.T, m member) {
@@ -248,23 +259,43 @@ func expectRefusal(t *testing.T, m member) {
 // the second loses them. Plain Raft would now elect the third, and the ledger would fork.
 func TestValidatorThatLostBlocksElectsNobodyWhoLacksThem(t *testing.T) {
 	t.Parallel()
-	for _, loss := range []string{"wipe", "rewind"} {
+	for _, loss := range []string{"wipe", "rewind", "restored in place", "moved away and back"} {
 		t.Run(loss, func(t *testing.T) {
 			t.Parallel()
 			c := startCluster(t, threeAndOne(nil))
-			leader, second, third := c.roles()
-			old := filepath.Join(t.TempDir(), "old")
+			_, second, _ := c.roles()
+			dir, old := second.Config.DataDir, filepath.Join(t.TempDir(), "old")
 			second.advance(1)
-			must.NoError(t, second.process.Snapshot(old))
+			if loss == "moved away and back" {
+				restart := second.process.Kill()
+				must.NoError(t, os.Rename(dir, old))
+				must.NoError(t, restart())
+				second.advance(1)
+			} else {
+				must.NoError(t, second.process.Snapshot(old))
+			}
+			leader, third, other := c.roles()
+			if leader == second {
+				leader = other
+			} else if third == second {
+				third = other
+			}
 			returnThird := third.process.Kill()
+			client := dial(t, c.members[3].HTTP)
+			tx := send(t, client, newWallet(0).next())
+			awaitReceipt(t, client, tx)
 			published := c.members[3].advance(3)
 
-			returnLeader := leader.process.Kill()
-			if loss == "wipe" {
+			returnLeader, returnSecond := leader.process.Kill(), second.process.Kill()
+			switch loss {
+			case "wipe":
 				must.NoError(t, must.Get(second.process.Wipe())())
-			} else {
+			case "restored in place":
+				restoreInPlace(t, old, dir)
+			default:
 				must.NoError(t, must.Get(second.process.Rewind(old))())
 			}
+			must.NoError(t, returnSecond())
 			must.NoError(t, returnThird())
 			second.AwaitStatus()
 			third.AwaitStatus()
@@ -280,9 +311,37 @@ func TestValidatorThatLostBlocksElectsNobodyWhoLacksThem(t *testing.T) {
 			for _, m := range c.members {
 				m.reach(published.Seq + 2)
 				expectBlock(t, m, published.Head)
+				awaitReceipt(t, dial(t, m.HTTP), tx)
 			}
 		})
 	}
+}
+
+// restoreInPlace does what `rsync -a --delete` does: it leaves alone the files that are the same in the backup.
+func restoreInPlace(t *testing.T, backup, dir string) {
+	must.NoError(t, filepath.WalkDir(dir, func(path string, file fs.DirEntry, err error) error {
+		if err != nil || path == dir {
+			return err
+		}
+		original := filepath.Join(backup, must.Get(filepath.Rel(dir, path)))
+		if _, err := os.Stat(original); err == nil && (file.IsDir() || bytes.Equal(must.Get(os.ReadFile(original)), must.Get(os.ReadFile(path)))) {
+			return nil
+		}
+		if err := os.RemoveAll(path); err != nil || !file.IsDir() {
+			return err
+		}
+		return fs.SkipDir
+	}))
+	must.NoError(t, filepath.WalkDir(backup, func(path string, file fs.DirEntry, err error) error {
+		target := filepath.Join(dir, must.Get(filepath.Rel(backup, path)))
+		if _, missing := os.Stat(target); err != nil || missing == nil {
+			return err
+		}
+		if file.IsDir() {
+			return os.Mkdir(target, 0o700)
+		}
+		return supervisor.CopyFile(path, target)
+	}))
 }
 
 func expectBlock(t *testing.T, m member, want control.Head) {

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"time"
 
-	"trestle.example/trestle/internal/service"
 	"trestle.example/trestle/lab/ledger/entry"
 	"trestle.example/trestle/lab/ledger/peer"
 	"trestle.example/trestle/lab/ledger/replica"
@@ -20,20 +19,6 @@ func (n *Node) follow(ctx context.Context) {
 		}
 		return n.replica.Accept(record)
 	}, n.log)
-}
-
-// sitOutLag sleeps in steps, because the lag can be changed or ended meanwhile.
-func (n *Node) sitOutLag(ctx context.Context, published time.Time) error {
-	for lag := n.lag.Load(); lag > 0; lag = n.lag.Load() {
-		wait := time.Until(published.Add(time.Duration(lag)))
-		if wait <= 0 {
-			break
-		}
-		if !service.Sleep(ctx, min(wait, 100*time.Millisecond)) {
-			break
-		}
-	}
-	return ctx.Err()
 }
 
 // catchUp opens the RPC port once the node is level with a leader that a majority has just confirmed.
@@ -90,6 +75,9 @@ func (n *Node) confirmedSeq() (uint64, error) {
 	if err := n.validator.Confirm(); err != nil {
 		return 0, err
 	}
+	if n.lags() {
+		return 0, errHeldBack
+	}
 	if seq := n.replica.Released(); seq > 0 {
 		return seq, nil
 	}
@@ -102,14 +90,26 @@ type agreed struct {
 	node *Node
 }
 
-// Commit stops the node if an agreed entry cannot be applied, because no later one could be either.
 func (a agreed) Commit(data []byte, proposed time.Time) error {
-	if err := a.node.sitOutLag(a.node.ctx, proposed); err != nil {
+	if a.node.held.hold(heldEntry{data, proposed}, a.node.lag.Load() > 0) {
+		return errHeldBack
+	}
+	return a.node.commit(data)
+}
+
+func (a agreed) HoldsBack() bool {
+	_, held := a.node.held.first()
+	return held
+}
+
+// commit stops the node if an agreed entry cannot be applied, because no later one could be either.
+func (n *Node) commit(data []byte) error {
+	if err := n.ctx.Err(); err != nil {
 		return err
 	}
-	err := a.Replica.Commit(data, a.node.clock.now())
+	err := n.replica.Commit(data, n.clock.now())
 	if err != nil && !errors.Is(err, replica.ErrSuperseded) {
-		a.node.stop(err)
+		n.stop(err)
 	}
 	return err
 }

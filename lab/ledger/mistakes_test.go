@@ -190,3 +190,16 @@ func TestInvalidBlockFromAPeerIsRefusedAndTheTrueOneStillImports(t *testing.T) {
 	follower.Start()
 	follower.AwaitReady()
 }
+
+func TestFolderWithoutItsSnapshotsIsRefused(t *testing.T) {
+	t.Parallel()
+	node := ledgertest.Start(t, ledgertest.Options{Adjust: func(c *ledger.Config) { c.RaftLogSize = 4 }}).Nodes[0]
+	for range 20 {
+		must.Get(control.Ledger{node.Control}.Halt(t.Context(), true))
+	}
+	node.Await("to cut its Raft log", func(s control.Status) bool { return s.RaftLog <= 12 })
+	node.Stop()
+	must.NoError(t, os.RemoveAll(filepath.Join(node.Config.DataDir, "raft", "snapshots")))
+	ledgertest.AwaitPortsClosed(t, node.Config)
+	failToStart(t, node.Config, "is in no snapshot")
+}

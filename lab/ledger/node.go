@@ -36,6 +36,7 @@ type Node struct {
 	ready     atomic.Bool
 	target    atomic.Uint64 // the entry that the node is catching up to
 	lag       atomic.Int64
+	held      heldEntries
 
 	ctx     context.Context
 	stop    context.CancelCauseFunc
@@ -51,7 +52,7 @@ func Start(cfg Config, log *slog.Logger) (*Node, error) {
 	if err := cfg.Validate(); err != nil {
 		return nil, err
 	}
-	n := &Node{cfg: cfg, log: log}
+	n := &Node{cfg: cfg, log: log, held: heldEntries{wake: make(chan struct{}, 1)}}
 	n.ctx, n.stop = context.WithCancelCause(context.Background())
 	if err := n.start(); err != nil {
 		return nil, errors.Join(err, n.Close())
@@ -155,7 +156,7 @@ func (n *Node) startValidator(ports listeners) (err error) {
 		others = append(others, consensus.Peer{ID: client.ID, Address: n.cfg.Validators[i].Raft, Position: client.Position})
 	}
 	n.validator, err = consensus.Open(consensus.Config{
-		ID: n.cfg.ID, Dir: filepath.Join(n.cfg.DataDir, "raft"), Listener: ports.raft,
+		ID: n.cfg.ID, Ledger: n.replica.Genesis(), Dir: filepath.Join(n.cfg.DataDir, "raft"), Listener: ports.raft,
 		Peers: others, LogSize: n.cfg.RaftLogSize, Log: n.log,
 	})
 	if err != nil {
@@ -166,9 +167,11 @@ func (n *Node) startValidator(ports listeners) (err error) {
 	for i, other := range n.peers {
 		n.tasks.Go(func() { n.clock.watch(n.ctx, i, other) })
 	}
-	n.producer = &producer{cfg: &n.cfg, log: n.log, clock: n.clock, replica: n.replica, validator: n.validator, lag: &n.lag, commands: make(chan command)}
+	n.producer = &producer{cfg: &n.cfg, log: n.log, clock: n.clock, replica: n.replica, validator: n.validator, lags: n.lags, commands: make(chan command)}
 	n.run(func() error { return n.validator.Run(n.ctx, agreed{n.replica, n}) })
 	n.run(func() error { return n.producer.run(n.ctx) })
+	n.tasks.Go(n.applyHeld)
+	n.tasks.Go(n.resignWhileLagging)
 	n.serve(ports.peer, peer.Validator{
 		Genesis: n.replica.Genesis(), Log: n.replica, Clock: n.cfg.Clock,
 		ConfirmedSeq: n.confirmedSeq, Position: n.validator.Position, Admit: n.admitFromPeer,

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"sync/atomic"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -39,7 +38,7 @@ type producer struct {
 	clock     *clock
 	replica   *replica.Replica
 	validator *consensus.Validator
-	lag       *atomic.Int64
+	lags      func() bool
 	commands  chan command
 	// head is the latest block that this producer has seen, and headSeen is when it first did, as a monotonic time.
 	head     common.Hash
@@ -65,9 +64,7 @@ func (p *producer) do(ctx context.Context, run func() error) error {
 func (p *producer) run(ctx context.Context) error {
 	for {
 		wait := idleInterval
-		if p.lag.Load() > 0 {
-			p.validator.Resign()
-		} else if p.leads() && !p.replica.Cursor().Halted {
+		if p.leads() && !p.replica.Cursor().Halted {
 			wait = p.untilNextBlock()
 		}
 		select {
@@ -90,8 +87,9 @@ func (p *producer) run(ctx context.Context) error {
 	}
 }
 
-// leads is false on a lagging validator, which still votes but does not know the latest block.
-func (p *producer) leads() bool { return p.lag.Load() == 0 && p.validator.Lead() }
+// leads is false on a lagging validator, which still votes but does not know the latest block. It looks
+// twice, because Lead hands the node every earlier entry.
+func (p *producer) leads() bool { return !p.lags() && p.validator.Lead() && !p.lags() }
 
 func (p *producer) nextSlot() time.Time { return p.slotAfter(p.replica.Head()) }
 

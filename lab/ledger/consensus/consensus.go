@@ -2,7 +2,7 @@
 //
 // It adds two things to the library. A snapshot is only an entry's number, because the ledger keeps its
 // own history and a validator can fetch it from the others; that keeps the Raft log short. And a validator
-// whose disk is empty or old is kept from going back on what it promised before (see rejoin.go).
+// whose disk may be empty or old is kept from going back on what it promised before (see rejoin.go).
 package consensus
 
 import (
@@ -36,6 +36,8 @@ var ErrNotLeader = raft.ErrNotLeader
 type StateMachine interface {
 	// Commit applies an agreed entry. The proposer gets the error; any but a harmless one must stop the node.
 	Commit(entry []byte, proposed time.Time) error
+	// HoldsBack reports whether Commit has put off applying any entry.
+	HoldsBack() bool
 	// Applied is the number of the last entry applied.
 	Applied() uint64
 	// Sync makes what is applied survive a loss of power.
@@ -53,7 +55,9 @@ type Peer struct {
 
 // Config describes one validator.
 type Config struct {
-	ID       string
+	ID string
+	// Ledger tells this ledger's validators from any other's: it is the hash of block 0.
+	Ledger   [32]byte
 	Dir      string
 	Listener net.Listener
 	Peers    []Peer
@@ -71,6 +75,8 @@ type Validator struct {
 	stopped chan struct{}
 	// settled is the term in which this node, as leader, has applied all that earlier leaders committed.
 	settled atomic.Uint64
+	// handovers counts the attempts to resign, so that the other validators take turns.
+	handovers atomic.Uint64
 }
 
 // Open reads the validator's Raft state. It takes no part until Run.
@@ -95,14 +101,21 @@ func (v *Validator) Run(ctx context.Context, ledger StateMachine) error {
 	}
 	logger := hclog.FromStandardLogger(slog.NewLogLogger(v.cfg.Log.Handler(), slog.LevelWarn),
 		&hclog.LoggerOptions{Name: "raft", Level: hclog.Warn, Exclude: newRepeatFilter()})
-	transport := newTransport(ctx, v.cfg, floor, logger)
+	running, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	store := failStop{v.disk.log, v.disk.votes, func(err error) { stop(fmt.Errorf("write the Raft state in %s: %w", v.cfg.Dir, err)) }}
+	transport := newTransport(running, v.cfg, floor, logger)
 	defer transport.Close()
-	r, err := raft.NewRaft(v.raftConfig(logger), &machine{ctx, ledger}, v.disk.log, v.disk.votes, v.disk.snapshots, transport)
+	r, err := raft.NewRaft(v.raftConfig(logger), &machine{running, ledger, v.disk}, store, store, v.disk.snapshots, transport)
 	if err != nil {
 		return fmt.Errorf("start Raft from %s: %w", v.cfg.Dir, err)
 	}
 	v.raft.Store(r)
-	return errors.Join(v.watch(ctx, r, floor), r.Shutdown().Error())
+	v.watch(running, r)
+	if ctx.Err() == nil {
+		err = context.Cause(running)
+	}
+	return errors.Join(err, r.Shutdown().Error())
 }
 
 func (v *Validator) raftConfig(logger hclog.Logger) *raft.Config {
@@ -115,22 +128,16 @@ func (v *Validator) raftConfig(logger hclog.Logger) *raft.Config {
 	return c
 }
 
-func (v *Validator) watch(ctx context.Context, r *raft.Raft, floor peer.Position) error {
-	tick := time.NewTicker(100 * time.Millisecond)
-	defer tick.Stop()
+func (v *Validator) watch(ctx context.Context, r *raft.Raft) {
 	for {
 		select {
 		case <-ctx.Done():
-			return nil
+			return
 		case leading := <-r.LeaderCh():
 			v.cfg.Log.Info("leadership changed", "leading", leading, "term", r.CurrentTerm())
 			select {
 			case v.changed <- struct{}{}:
 			default:
-			}
-		case <-tick.C:
-			if err := v.trustOnceCaughtUp(floor); err != nil {
-				return err
 			}
 		}
 	}
@@ -155,10 +162,22 @@ func (v *Validator) Lead() bool {
 	return true
 }
 
-// Resign hands the lead to another validator, if this one has it and another will take it.
-func (v *Validator) Resign() {
-	if r := v.raft.Load(); r != nil && r.State() == raft.Leader {
-		_ = v.await(r.LeadershipTransfer()) // the caller tries again
+// Resign hands the lead to another validator, if this one has it and another will take it. The library would choose one
+// that lacks no entry, even if it is dead.
+func (v *Validator) Resign(ctx context.Context) {
+	r := v.raft.Load()
+	for range v.cfg.Peers {
+		if r == nil || r.State() != raft.Leader {
+			return
+		}
+		other := v.cfg.Peers[v.handovers.Add(1)%uint64(len(v.cfg.Peers))]
+		asking, cancel := context.WithTimeout(ctx, electionTimeout)
+		_, err := other.Position(asking)
+		cancel()
+		if err == nil {
+			_ = v.await(r.LeadershipTransferToServer(raft.ServerID(other.ID), raft.ServerAddress(other.ID))) // the caller tries again
+			return
+		}
 	}
 }
 

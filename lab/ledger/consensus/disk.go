@@ -1,17 +1,15 @@
 package consensus
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"io"
-	"os"
+	"math"
 	"path/filepath"
 	"runtime/debug"
 
 	"github.com/hashicorp/raft"
 	raftboltdb "github.com/hashicorp/raft-boltdb/v2"
-	"golang.org/x/sys/unix"
 
 	"trestle.example/trestle/lab/ledger/peer"
 )
@@ -22,20 +20,13 @@ var (
 	keyVoteTerm      = []byte("LastVoteTerm")
 	keyVoteCandidate = []byte("LastVoteCand")
 	keyVote          = []byte("Vote")
-	keySeal          = []byte("Seal")
 )
 
 // disk is a validator's Raft state. Every write to it is synced.
-//
-// An old copy of a folder looks just like the folder of a validator that has been down for a while. What
-// tells them apart is the seal: an empty file whose inode and change time, which no copy preserves, are
-// recorded in the log's database.
 type disk struct {
 	log       *raftboltdb.BoltStore
 	votes     *voteStore
 	snapshots raft.SnapshotStore
-	seal      string
-	trusted   bool
 }
 
 func openDisk(dir string) (d *disk, err error) {
@@ -45,7 +36,7 @@ func openDisk(dir string) (d *disk, err error) {
 			err = fmt.Errorf("%v", cause)
 		}
 	}()
-	d = &disk{seal: filepath.Join(dir, "seal")}
+	d = &disk{}
 	if d.snapshots, err = raft.NewFileSnapshotStore(dir, 1, io.Discard); err != nil {
 		return nil, err
 	}
@@ -53,38 +44,61 @@ func openDisk(dir string) (d *disk, err error) {
 		return nil, err
 	}
 	d.votes = &voteStore{StableStore: d.log}
-	if _, err := d.position(); err != nil {
+	if err = d.checkLog(); err == nil {
+		err = d.dropStaleLog()
+	}
+	if err != nil {
 		return nil, errors.Join(err, d.log.Close())
 	}
-	recorded, _ := d.log.Get(keySeal) // whatever is missing leaves the disk untrusted
-	actual, _ := fingerprint(d.seal)
-	d.trusted = actual != nil && bytes.Equal(actual, recorded)
 	return d, nil
 }
 
-func fingerprint(path string) ([]byte, error) {
-	var stat unix.Stat_t
-	if err := unix.Stat(path, &stat); err != nil {
-		return nil, err
+// latestSnapshot has the index 0 if there is none.
+func (d *disk) latestSnapshot() (raft.SnapshotMeta, error) {
+	newestFirst, err := d.snapshots.List()
+	if len(newestFirst) == 0 {
+		return raft.SnapshotMeta{}, err
 	}
-	return fmt.Appendf(nil, "%d %d", stat.Ino, stat.Ctim.Nano()), nil
+	return *newestFirst[0], err
 }
 
-// trust seals the folder. If the seal is lost with the power, the validator merely asks the others again.
-func (d *disk) trust() error {
-	file, err := os.Create(d.seal)
+// checkLog reads every entry after the snapshot, because the library panics if it cannot.
+func (d *disk) checkLog() error {
+	snapshot, err := d.latestSnapshot()
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(file.Sync(), file.Close()); err != nil {
-		return err
-	}
-	seal, err := fingerprint(d.seal)
+	end, err := d.position()
 	if err != nil {
 		return err
 	}
-	d.trusted = true
-	return d.log.Set(keySeal, seal)
+	for index := snapshot.Index + 1; index <= end.LastLogIndex; index++ {
+		if err := d.log.GetLog(index, new(raft.Log)); err != nil {
+			return fmt.Errorf("entry %d is in no snapshot, and the log lacks it: %w", index, err)
+		}
+	}
+	return nil
+}
+
+// dropStaleLog deletes a log that does not lead up to the snapshot. After installing a leader's snapshot the library
+// keeps the end of the old log, which may never have been committed, and as leader would send it on as if it had.
+func (d *disk) dropStaleLog() error {
+	snapshot, err := d.latestSnapshot()
+	if err != nil {
+		return err
+	}
+	first, err := d.log.FirstIndex()
+	if err != nil || first == 0 || first > snapshot.Index {
+		return err
+	}
+	var covered raft.Log
+	switch err := d.log.GetLog(snapshot.Index, &covered); {
+	case errors.Is(err, raft.ErrLogNotFound):
+		return d.log.DeleteRange(first, snapshot.Index)
+	case err != nil || covered.Term == snapshot.Term:
+		return err
+	}
+	return d.log.DeleteRange(first, math.MaxUint64)
 }
 
 func (d *disk) term() (uint64, error) {
@@ -122,14 +136,12 @@ func (d *disk) position() (p peer.Position, err error) {
 		p.LastLogTerm, p.LastLogIndex = last.Term, last.Index
 		break
 	}
-	snapshots, err := d.snapshots.List()
+	snapshot, err := d.latestSnapshot()
 	if err != nil {
 		return p, err
 	}
-	for _, s := range snapshots {
-		if !below(s.Term, s.Index, p) {
-			p.LastLogTerm, p.LastLogIndex = s.Term, s.Index
-		}
+	if !below(snapshot.Term, snapshot.Index, p) {
+		p.LastLogTerm, p.LastLogIndex = snapshot.Term, snapshot.Index
 	}
 	p.Term, err = d.term()
 	return p, err

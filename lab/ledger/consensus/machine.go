@@ -13,11 +13,19 @@ import (
 type machine struct {
 	ctx    context.Context
 	ledger StateMachine
+	disk   *disk
 }
 
 func (m *machine) Apply(log *raft.Log) any { return m.ledger.Commit(log.Data, log.AppendedAt) }
 
+// Snapshot fails if the ledger has not applied every entry that Raft has handed it, since Raft would forget those.
 func (m *machine) Snapshot() (raft.FSMSnapshot, error) {
+	if err := m.ctx.Err(); err != nil { // a node that is stopping skips entries
+		return nil, err
+	}
+	if m.ledger.HoldsBack() {
+		return nil, errors.New("the ledger is holding entries back")
+	}
 	return snapshot{m.ledger, m.ledger.Applied()}, nil
 }
 
@@ -30,7 +38,10 @@ func (m *machine) Restore(from io.ReadCloser) error {
 	if err := m.ledger.Fetch(m.ctx, seq); err != nil {
 		return err
 	}
-	return m.ledger.Sync()
+	if err := m.ledger.Sync(); err != nil {
+		return err
+	}
+	return m.disk.dropStaleLog()
 }
 
 type snapshot struct {

@@ -11,20 +11,16 @@ import (
 )
 
 // Raft is safe only if a validator remembers its votes and the entries that it acknowledged. One that
-// returns with an empty or old disk does not, so it asks ALL the others before it takes part:
+// returns with an empty or old disk does not, and nothing on a disk can show that it is not old. So after every start
+// a validator asks ALL the others before it takes part:
 //
 //   - Every term in which it voted or acknowledged is known to that term's candidate. So it adopts the
 //     highest term, and counts its vote in that term as cast.
 //   - Every entry that it acknowledged is held by the leader that sent it. So the most advanced log is a
 //     floor, and it supports no candidate, itself included, whose log is below that.
-//
-// It asks again after every restart until its own log has reached the floor.
 
-// rejoin returns the floor, which is zero for a disk that is trusted.
+// rejoin returns the floor.
 func (v *Validator) rejoin(ctx context.Context) (floor peer.Position, err error) {
-	if v.disk.trusted {
-		return floor, nil
-	}
 	var term uint64
 	for _, other := range v.cfg.Peers {
 		position, err := v.ask(ctx, other)
@@ -49,7 +45,7 @@ func (v *Validator) ask(ctx context.Context, other Peer) (peer.Position, error) 
 			return position, nil
 		}
 		if attempt%50 == 0 {
-			v.cfg.Log.Warn("this disk is new or restored, so the node takes no part until every other validator has answered",
+			v.cfg.Log.Warn("this disk may be new or restored, so the node takes no part until every other validator has answered",
 				"validator", other.ID, "error", err)
 		}
 		if !peer.Pause(ctx) {
@@ -75,17 +71,6 @@ func (v *Validator) bootstrap() error {
 	}
 	_, unused := raft.NewInmemTransport("")
 	return raft.BootstrapCluster(v.raftConfig(nil), v.disk.log, v.disk.log, v.disk.snapshots, unused, members)
-}
-
-func (v *Validator) trustOnceCaughtUp(floor peer.Position) error {
-	if v.disk.trusted {
-		return nil
-	}
-	own, err := v.disk.position()
-	if err != nil || below(own.LastLogTerm, own.LastLogIndex, floor) {
-		return err
-	}
-	return v.disk.trust()
 }
 
 // below is Raft's order on logs.

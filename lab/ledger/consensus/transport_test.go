@@ -3,6 +3,7 @@ package consensus
 import (
 	"errors"
 	"net"
+	"strings"
 	"testing"
 
 	"github.com/hashicorp/go-hclog"
@@ -73,5 +74,21 @@ func TestARequestForVotesReachesAValidatorThatHasRestarted(t *testing.T) {
 		}
 		voter.CloseStreams()
 		must.Do(voter.Close())
+	}
+}
+
+func TestRequestReachesOnlyTheValidatorThatItIsFor(t *testing.T) {
+	t.Parallel()
+	for name, victim := range map[string]Config{"of another ledger": {ID: "b", Ledger: [32]byte{1}}, "of this ledger": {ID: "c"}} {
+		peers, listeners := listen()
+		victim.Listener = listeners[1]
+		reached := newTransport(t.Context(), victim, peer.Position{}, hclog.NewNullLogger())
+		defer reached.Close()
+		mistaken := newTransport(t.Context(), Config{ID: "a", Listener: listeners[0], Peers: peers[1:]}, peer.Position{}, hclog.NewNullLogger())
+		defer mistaken.Close()
+		err := mistaken.AppendEntries("b", "b", &raft.AppendEntriesRequest{Term: 9}, &raft.AppendEntriesResponse{})
+		if err == nil || !strings.Contains(err.Error(), "is not the Raft port") {
+			t.Errorf("sending to another validator %s: %v", name, err)
+		}
 	}
 }

@@ -1,0 +1,16 @@
+Status: fixed
+Test: go test -C lab ./ledger/consensus -count 1 -run '^TestValidatorCatchesUpThroughASnapshotThatIsSlowToInstall$'
+
+# With a short Raft log, a validator never caught up
+
+**How it showed.** With `raft_log_size = 4` and entries that take 0.35 s to execute, it had stored no Raft entry after three
+minutes.
+
+**Cause.** Installing a snapshot means fetching and executing its entries. The leader gave that 3 s, backed off, and came back
+with a newer snapshot.
+
+**Fix.** The leader offers the same snapshot until it is answered. A longer timeout would only have moved the limit.
+
+**Test.** It failed with the fix taken out.
+
+**Cost.** None.
