@@ -72,6 +72,15 @@ func Run(ctx context.Context, options Options) (*Report, error) {
 	if options.Probe && ctx.Err() == nil {
 		r.probe(ctx, report)
 	}
+	if r.network != nil {
+		r.network.Close()
+		for len(r.network.Crashes) > 0 { // such as a panic on closing
+			report.Fail(ProcessCrashed, (<-r.network.Crashes).Error())
+		}
+		for len(r.network.OptionalCrashes) > 0 {
+			report.Warnings = append(report.Warnings, (<-r.network.OptionalCrashes).Error())
+		}
+	}
 	return report, report.write(options.Out)
 }
 

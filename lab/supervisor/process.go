@@ -46,6 +46,8 @@ type life struct {
 	doomed atomic.Bool   // the supervisor means it to end
 	ended  chan struct{} // closed once cmd.ProcessState is set
 	frozen bool
+	// crashed says that it ended by itself. It may be read once ended is closed.
+	crashed bool
 }
 
 func (l *life) alive() bool {
@@ -149,6 +151,7 @@ func (p *Process) start() error {
 
 	cmd := exec.Command(p.command()[0], p.command()[1:]...)
 	cmd.Dir = p.Dir
+	cmd.Env = append(cmd.Environ(), "GORACE=halt_on_error=1 "+os.Getenv("GORACE")) // or a race would only be logged
 	cmd.Stdout, cmd.Stderr = log, log
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pgid: p.group}
 	if err := cmd.Start(); err != nil {
@@ -158,13 +161,18 @@ func (p *Process) start() error {
 	p.life = l
 	go func() {
 		_ = cmd.Wait() // the outcome is in cmd.ProcessState
-		crashed := !l.doomed.Load()
+		l.crashed = !l.doomed.Load()
 		close(l.ended)
-		if crashed {
-			p.onCrash(Crash{Name: p.Name, Status: cmd.ProcessState.String(), LogFile: p.LogFile, LastWords: lastLines(p.LogFile)})
+		if l.crashed {
+			p.report(l)
 		}
 	}()
 	return nil
+}
+
+func (p *Process) report(l *life) {
+	state := l.cmd.ProcessState
+	p.onCrash(Crash{Name: p.Name, Status: state.String(), LogFile: p.LogFile, LastWords: lastWords(p.LogFile, isFault(state))})
 }
 
 func (l *life) setFrozen(frozen bool) {
@@ -200,6 +208,9 @@ func (p *Process) end(grace time.Duration) {
 	<-l.ended
 	p.used = p.usage()
 	p.life = nil
+	if !l.crashed && isFault(l.cmd.ProcessState) {
+		p.report(l)
+	}
 }
 
 // retire ends the process for good.

@@ -38,8 +38,8 @@ type Supervisor struct {
 	delays    map[string]time.Duration
 }
 
-// New returns a supervisor that calls onCrash whenever a process ends without being told to.
-// Such a process is not started again.
+// New returns a supervisor that calls onCrash whenever a process ends without being told to, in which case it is not
+// started again, and whenever one panics or reports a data race while it stops. onCrash must not call the process.
 func New(onCrash func(Crash)) (*Supervisor, error) {
 	watchdog := exec.Command("/bin/sh", "-c", watchdogScript)
 	watchdog.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}

@@ -109,7 +109,7 @@ func TestAStandInIsSubjectToOtherHolds(t *testing.T) {
 		t.Fatal("the stand-in runs though the process is held down")
 	}
 	must.NoError(t, restart())
-	eventually(t, "the stand-in runs", func() bool { return strings.Contains(lastLines(p.LogFile), "impostor") })
+	eventually(t, "the stand-in runs", func() bool { return strings.Contains(lastWords(p.LogFile, false), "impostor") })
 	standIn := p.PID()
 	must.NoError(t, restore())
 	if p.PID() == standIn || p.PID() == 0 {
@@ -227,7 +227,7 @@ func TestRestartDemandsACleanExit(t *testing.T) {
 	spec := script(dir, "polite", "trap 'exit 0' TERM; echo listening; while :; do sleep 0.05; done")
 	polite, err := newSupervisor(t).Start(spec)
 	must.NoError(t, err)
-	eventually(t, "it catches SIGTERM", func() bool { return lastLines(spec.LogFile) == "listening" })
+	eventually(t, "it catches SIGTERM", func() bool { return lastWords(spec.LogFile, false) == "listening" })
 	before := polite.PID()
 	must.NoError(t, polite.Restart())
 	if after := polite.PID(); after == 0 || after == before {
@@ -235,5 +235,21 @@ func TestRestartDemandsACleanExit(t *testing.T) {
 	}
 	if err := sleeper(t).Restart(); err == nil {
 		t.Error("death by the signal passed for a clean exit")
+	}
+}
+
+func TestPanicOrRaceWhileStoppingIsACrash(t *testing.T) {
+	for ending, want := range map[string]string{
+		`printf "panic: closed\n1\n2\n3\n"; exit 2`:        "panic: closed",
+		`echo "WARNING: DATA RACE"; echo $GORACE; exit 66`: "halt_on_error=1",
+		`exit 0`: "",
+	} {
+		var said string
+		s := must.Get(New(func(crash Crash) { said = crash.Error() }))
+		p := must.Get(s.Start(script(t.TempDir(), "node", "trap '"+ending+"' TERM; echo up; while :; do sleep 0.05; done")))
+		eventually(t, "it is up", func() bool { return len(must.Get(os.ReadFile(p.LogFile))) > 0 })
+		if s.Close(); (said == "") != (want == "") || !strings.Contains(said, want) {
+			t.Errorf("after %s, the crash is %q", ending, said)
+		}
 	}
 }
