@@ -45,15 +45,10 @@ func (c *clock) now() time.Time {
 // vote is own unless the reading rules it out. A slow answer rules out little, so delay is never taken for skew.
 func (r clockReading) vote(own time.Time) time.Time {
 	earliest, latest := r.said.Add(time.Since(r.answered)), r.said.Add(time.Since(r.asked))
-	switch {
-	case r.said.IsZero():
+	if r.said.IsZero() || (own.After(earliest.Add(-clockTolerance)) && own.Before(latest.Add(clockTolerance))) {
 		return own
-	case own.Before(earliest.Add(-clockTolerance)):
-		return earliest
-	case own.After(latest.Add(clockTolerance)):
-		return latest
 	}
-	return own
+	return earliest // any later time might stamp a block in the future
 }
 
 // watch keeps reading i up to date until ctx ends.

@@ -17,7 +17,10 @@ import (
 // Defaults for the keys that a config may leave out.
 const (
 	// DefaultGasLimit keeps three times peak under the base fee's target, which is half the limit.
-	DefaultGasLimit    = 2_000_000_000
+	DefaultGasLimit = 2_000_000_000
+	// DefaultMaxTxGas fits the coordinator's largest batch. A transaction cannot be interrupted, so this bounds
+	// the time and memory that one can take.
+	DefaultMaxTxGas    = 200_000_000
 	DefaultPoolSize    = 200_000
 	DefaultCacheMiB    = 384
 	DefaultRaftLogSize = 64
@@ -57,8 +60,8 @@ type Chain struct {
 	ID        uint64           `toml:"id"`
 	BlockTime service.Duration `toml:"block_time"` // whole seconds
 	GasLimit  uint64           `toml:"gas_limit,omitempty"`
-	MaxTxGas  uint64           `toml:"max_tx_gas,omitempty"` // zero allows a whole block's
-	Fork      string           `toml:"fork,omitempty"`       // "prague" (the default) or "osaka"
+	MaxTxGas  uint64           `toml:"max_tx_gas,omitempty"`
+	Fork      string           `toml:"fork,omitempty"` // "prague" (the default) or "osaka"
 }
 
 // Reorgs says how the leader reorganises the chain. Followers ignore it.
@@ -89,6 +92,7 @@ func (c *Config) Validate() error {
 	c.CacheMiB = cmp.Or(c.CacheMiB, DefaultCacheMiB)
 	c.RaftLogSize = cmp.Or(c.RaftLogSize, DefaultRaftLogSize)
 	c.Chain.GasLimit = cmp.Or(c.Chain.GasLimit, DefaultGasLimit)
+	c.Chain.MaxTxGas = cmp.Or(c.Chain.MaxTxGas, DefaultMaxTxGas)
 	c.Chain.Fork = cmp.Or(c.Chain.Fork, "prague")
 	if c.Clock == nil {
 		c.Clock = time.Now

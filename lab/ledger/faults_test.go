@@ -3,7 +3,9 @@ package ledger_test
 import (
 	"bytes"
 	"context"
+	"errors"
 	"io/fs"
+	"log/slog"
 	"math/big"
 	"os"
 	"path/filepath"
@@ -423,4 +425,58 @@ func TestPublishedBlocksSurviveTheLossOfEveryUnsyncedWrite(t *testing.T) {
 		expectBlock(t, m, published.Head)
 		awaitReceipt(t, dial(t, m.HTTP), tx)
 	}
+}
+
+// Two disks are lost at once while the third validator is down, so only the followers still hold the last blocks.
+func TestFollowerOfALostBranchExitsWithTheReason(t *testing.T) {
+	t.Parallel()
+	configs := ledgertest.Configs(t, ledgertest.Options{Validators: 3, Followers: 3})
+	var nodes []member
+	for _, cfg := range configs {
+		nodes = append(nodes, member{Node: ledgertest.NewNode(t, cfg)})
+	}
+	start := func(m member) *ledger.Node {
+		ledgertest.AwaitPortsClosed(t, m.Config)
+		node := must.Get(ledger.Start(m.Config, slog.New(slog.DiscardHandler)))
+		t.Cleanup(func() { _ = node.Close() })
+		return node
+	}
+	expectExit := func(node *ledger.Node) {
+		t.Helper()
+		select {
+		case <-node.Done():
+			expectError(t, node.Close(), "a branch that the validators have lost")
+		case <-time.After(ledgertest.Patience):
+			t.Fatal("the follower goes on serving it")
+		}
+	}
+	validators, followers := nodes[:3], nodes[3:]
+	var ports control.Ledger
+	for _, m := range validators {
+		m.Start()
+		ports = append(ports, m.Control)
+	}
+	running, ahead, overtaken := start(followers[0]), start(followers[1]), start(followers[2])
+	for _, m := range nodes {
+		m.AwaitReady()
+	}
+	validators[2].Stop()
+	published := validators[0].advance(5)
+	for _, m := range followers {
+		m.reach(published.Seq)
+	}
+	must.NoError(t, errors.Join(ahead.Close(), overtaken.Close()))
+	for _, m := range validators[:2] {
+		m.Stop()
+		must.NoError(t, os.RemoveAll(m.Config.DataDir))
+	}
+	for _, m := range validators {
+		m.Start()
+	}
+	c := &cluster{t: t, control: ports}
+	c.repeatHalt(1, true)
+	expectExit(running)
+	expectExit(start(followers[1]))
+	c.repeatHalt(30, false)
+	expectExit(start(followers[2]))
 }

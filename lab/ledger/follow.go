@@ -3,8 +3,10 @@ package ledger
 import (
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
+	"trestle.example/trestle/internal/service"
 	"trestle.example/trestle/lab/ledger/entry"
 	"trestle.example/trestle/lab/ledger/peer"
 	"trestle.example/trestle/lab/ledger/replica"
@@ -23,65 +25,95 @@ func (n *Node) follow(ctx context.Context) {
 
 // catchUp opens the RPC port once the node is level with a leader that a majority has just confirmed.
 // No other validator's word will do: it may be cut off, or catching up itself.
-func (n *Node) catchUp() {
+func (n *Node) catchUp() (ready bool) {
 	for {
 		target, err := n.askLeader()
 		if err != nil {
 			if !peer.Pause(n.ctx) {
-				return
+				return false
 			}
 			continue
 		}
 		n.target.Store(target)
 		nearly := target <= n.replica.Applied()+1 // otherwise the ledger moves on while the node gets there
 		if n.replica.AwaitApplied(n.ctx, target) != nil {
-			return
+			return false
 		}
 		if nearly {
 			n.ready.Store(true)
 			n.log.Info("caught up", "head", n.replica.Head().Number)
-			return
+			return true
+		}
+	}
+}
+
+// stallInterval is how long a node goes without an entry before it asks whether it is still on the ledger's branch.
+const stallInterval = 2 * time.Second
+
+// watchBranch runs until the node stops. A node whose branch is lost sees nothing but entries that do not come.
+func (n *Node) watchBranch() {
+	for last := n.replica.Applied(); service.Sleep(n.ctx, stallInterval); last = n.replica.Applied() {
+		if n.replica.Applied() == last {
+			_, _ = n.askLeader() // which stops the node if it must
 		}
 	}
 }
 
 var errNoLeader = errors.New("no validator leads")
 
-// askLeader returns the log's last entry, from the first validator that can vouch for it.
+// askLeader returns the log's last entry, from the first validator that can vouch for it. It stops the node if that
+// validator's log has never been where this node is.
 func (n *Node) askLeader() (uint64, error) {
+	cursor := n.replica.Cursor()
+	place := peer.Place{Seq: cursor.Seq, Head: cursor.Head}
 	if n.validator != nil {
-		if seq, err := n.confirmedSeq(); err == nil {
-			return seq, nil
+		if own, err := n.confirm(place); err == nil {
+			return own.Seq, nil
 		}
 	}
 	ctx, cancel := context.WithCancel(n.ctx)
 	defer cancel()
-	answers := make(chan uint64, len(n.peers))
+	answers := make(chan peer.Confirmation, len(n.peers))
 	for _, validator := range n.peers {
 		go func() {
-			seq, _ := validator.ConfirmedSeq(ctx) // all but the leader refuse
-			answers <- seq
+			answer, _ := validator.Confirm(ctx, place) // all but the leader refuse
+			answers <- answer
 		}()
 	}
 	for range n.peers {
-		if seq := <-answers; seq > 0 {
-			return seq, nil
+		if answer := <-answers; answer.Astray {
+			err := fmt.Errorf("this node is on a branch that the validators have lost: their log has no entry %d that ends at block %s. "+
+				"%s may be its only copy; move the folder away, and the node will catch up", place.Seq, place.Head, n.cfg.DataDir)
+			n.stop(err)
+			return 0, err
+		} else if answer.Seq > 0 {
+			return answer.Seq, nil
 		}
 	}
 	return 0, errNoLeader
 }
 
-func (n *Node) confirmedSeq() (uint64, error) {
+func (n *Node) confirm(place peer.Place) (answer peer.Confirmation, err error) {
 	if err := n.validator.Confirm(); err != nil {
-		return 0, err
+		return answer, err
+	}
+	if place.Seq > n.replica.Released() && !n.lags() { // another validator may have let the entry out first
+		if err := n.validator.Barrier(); err != nil {
+			return answer, err
+		}
 	}
 	if n.lags() {
-		return 0, errHeldBack
+		return answer, errHeldBack
 	}
-	if seq := n.replica.Released(); seq > 0 {
-		return seq, nil
+	if answer.Seq = n.replica.Released(); answer.Seq == 0 {
+		return answer, errors.New("the ledger has no block yet")
 	}
-	return 0, errors.New("the ledger has no block yet")
+	if answer.Astray = place.Seq > answer.Seq; answer.Astray {
+		return answer, nil
+	}
+	head, err := n.replica.HeadAfter(place.Seq)
+	answer.Astray = head != place.Head
+	return answer, err
 }
 
 // agreed is the replica as Raft drives it.

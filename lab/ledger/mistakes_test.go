@@ -173,8 +173,8 @@ func TestInvalidBlockFromAPeerIsRefusedAndTheTrueOneStillImports(t *testing.T) {
 	} {
 		liar := httptest.NewServer(peer.Validator{
 			Genesis: first.ParentHash(), Log: forgedLog{entry.Record{Seq: 1, Data: data}},
-			ConfirmedSeq: func() (uint64, error) { return 1, nil },
-			Admit:        func([]*types.Transaction) ([]error, error) { return nil, nil },
+			Confirm: func(peer.Place) (peer.Confirmation, error) { return peer.Confirmation{Seq: 1}, nil },
+			Admit:   func([]*types.Transaction) ([]error, error) { return nil, nil },
 		}.Handler())
 		cfg, log := configs[1], &lockedBuffer{}
 		cfg.Validators = []ledger.Validator{{ID: "liar", Peer: liar.Listener.Addr().String()}}

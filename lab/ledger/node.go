@@ -109,8 +109,12 @@ func (n *Node) start() error {
 	} else {
 		n.tasks.Go(func() { n.follow(n.ctx) })
 	}
-	n.tasks.Go(func() { n.relay.Run(n.ctx) })
-	n.tasks.Go(n.catchUp)
+	n.tasks.Go(func() {
+		if n.catchUp() { // until then its pool may be as old as its disk
+			n.tasks.Go(n.watchBranch)
+			n.relay.Run(n.ctx)
+		}
+	})
 	n.serve(ports.rpc, rpc)
 	n.serve(ports.control, n.controlHandler())
 	n.log.Info("started", "validator", n.cfg.IsValidator(), "head", n.replica.Head().Number, "rpc", ports.rpc.Addr())
@@ -139,7 +143,8 @@ func (n *Node) bind() (ports listeners, err error) {
 func (n *Node) openReplica() error {
 	c, err := chain.Open(chain.Config{
 		DataDir: n.cfg.DataDir, GenesisDir: n.cfg.GenesisDir, CacheMiB: n.cfg.CacheMiB,
-		ChainID: n.cfg.Chain.ID, GasLimit: n.cfg.Chain.GasLimit, MaxTxGas: n.cfg.Chain.MaxTxGas, Osaka: n.cfg.Chain.Fork == "osaka",
+		ChainID: n.cfg.Chain.ID, GasLimit: n.cfg.Chain.GasLimit, Osaka: n.cfg.Chain.Fork == "osaka",
+		MaxTxGas: n.cfg.Chain.MaxTxGas, MaxCallGas: max(n.cfg.Chain.MaxTxGas, DefaultMaxTxGas),
 	})
 	if err != nil {
 		return err
@@ -174,7 +179,7 @@ func (n *Node) startValidator(ports listeners) (err error) {
 	n.tasks.Go(n.resignWhileLagging)
 	n.serve(ports.peer, peer.Validator{
 		Genesis: n.replica.Genesis(), Log: n.replica, Clock: n.cfg.Clock,
-		ConfirmedSeq: n.confirmedSeq, Position: n.validator.Position, Admit: n.admitFromPeer,
+		Confirm: n.confirm, Position: n.validator.Position, Admit: n.admitFromPeer,
 	}.Handler())
 	return nil
 }

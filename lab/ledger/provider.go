@@ -15,7 +15,6 @@ import (
 	"github.com/ethereum/go-ethereum/eth/filters"
 	"github.com/ethereum/go-ethereum/params"
 	"github.com/ethereum/go-ethereum/rpc"
-	"github.com/gorilla/websocket"
 )
 
 // ProviderPath is where a node answers within the limits of Config.Provider. Any other path has no limits.
@@ -169,7 +168,7 @@ func mapCalls(text []byte, replace func(call) any) []byte {
 
 func (p provider) serveCalls(next http.Handler) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
-		body, err := io.ReadAll(http.MaxBytesReader(w, r.Body, maxRequestSize))
+		body, err := readRequest(w, r)
 		if err != nil {
 			http.Error(w, err.Error(), http.StatusRequestEntityTooLarge)
 			return
@@ -181,36 +180,4 @@ func (p provider) serveCalls(next http.Handler) http.HandlerFunc {
 		w.WriteHeader(reply.Code)
 		_, _ = w.Write(p.limit(reply.Body.Bytes())) // the client has gone
 	}
-}
-
-func (p provider) serveSocket(w http.ResponseWriter, r *http.Request, server *rpc.Server) {
-	upgrader := websocket.Upgrader{CheckOrigin: func(*http.Request) bool { return true }}
-	conn, err := upgrader.Upgrade(w, r, nil)
-	if err != nil {
-		return // Upgrade has told the client.
-	}
-	conn.SetReadLimit(maxRequestSize)
-	server.ServeCodec(rpc.NewCodec(&limitedSocket{Conn: conn, provider: p}), 0)
-}
-
-// limitedSocket turns a WebSocket into the stream that the RPC server's codec reads, and writes one message at a time.
-type limitedSocket struct {
-	*websocket.Conn
-	provider
-	unread bytes.Buffer
-}
-
-func (s *limitedSocket) Read(into []byte) (int, error) {
-	for s.unread.Len() == 0 {
-		_, request, err := s.ReadMessage()
-		if err != nil {
-			return 0, err
-		}
-		s.unread.Write(s.screen(s.node.ctx, request))
-	}
-	return s.unread.Read(into)
-}
-
-func (s *limitedSocket) Write(reply []byte) (int, error) {
-	return len(reply), s.WriteMessage(websocket.TextMessage, s.limit(reply))
 }

@@ -43,7 +43,7 @@ func (n *Node) rpcHandler() (http.Handler, error) {
 		server.RegisterName("web3", web3Methods{}),
 	)
 	anywhere := []string{"*"}
-	sockets, calls := server.WebsocketHandler(anywhere), n.serveCalls(server)
+	calls := n.serveCalls(server)
 	openCalls := node.NewHTTPHandlerStack(calls, anywhere, anywhere, nil, true)
 	limitedCalls := node.NewHTTPHandlerStack(provider{n}.serveCalls(calls), anywhere, anywhere, nil, true)
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
@@ -56,16 +56,16 @@ func (n *Node) rpcHandler() (http.Handler, error) {
 		case !n.ready.Load():
 			http.Error(w, errCatchingUp.Error(), http.StatusServiceUnavailable)
 		case isLimited:
-			provider{n}.serveSocket(backlogged{w}, r, server)
+			serveSocket(backlogged{w}, r, server, &provider{n})
 		default:
-			sockets.ServeHTTP(backlogged{w}, r)
+			serveSocket(backlogged{w}, r, server, nil)
 		}
 	}), err
 }
 
 func (n *Node) serveCalls(server http.Handler) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
-		body, err := io.ReadAll(http.MaxBytesReader(w, r.Body, maxRequestSize))
+		body, err := readRequest(w, r)
 		if err != nil {
 			http.Error(w, err.Error(), http.StatusRequestEntityTooLarge)
 			return
@@ -78,6 +78,30 @@ func (n *Node) serveCalls(server http.Handler) http.HandlerFunc {
 		r.Body = io.NopCloser(bytes.NewReader(body))
 		server.ServeHTTP(w, r)
 	}
+}
+
+func readRequest(w http.ResponseWriter, r *http.Request) ([]byte, error) {
+	body, err := io.ReadAll(http.MaxBytesReader(w, r.Body, maxRequestSize))
+	return cutBatch(body), err
+}
+
+// cutBatch leaves a batch that is too long just enough calls to be refused for that. Everything that reads a batch
+// decodes all of it first, and a request has room for five million calls.
+func cutBatch(request []byte) []byte {
+	if bytes.Count(request, []byte(",")) <= maxBatchCalls {
+		return request
+	}
+	decoder := json.NewDecoder(bytes.NewReader(request))
+	if first, _ := decoder.Token(); first != json.Delim('[') {
+		return request
+	}
+	var skipped json.RawMessage
+	for range maxBatchCalls + 1 {
+		if !decoder.More() || decoder.Decode(&skipped) != nil {
+			return request
+		}
+	}
+	return append(request[:decoder.InputOffset()], ']')
 }
 
 type call struct {

@@ -115,15 +115,15 @@ func (w *wiring) nodeConfig(m Member) any {
 }
 
 // GasLimits returns the most gas of a ledger's blocks and of its transactions. Unless the scenario sets a limit, a
-// block has room for the scenario's largest flood.
+// block and a transaction have room for the scenario's largest flood.
 func (p *Plan) GasLimits(chain protocol.Side) (block, tx uint64) {
-	block = ledger.DefaultGasLimit
+	block, tx = ledger.DefaultGasLimit, ledger.DefaultMaxTxGas
 	for _, f := range p.Scenario.Floods(chain) {
-		block = max(block, flood.Of(f).Gas()+ledger.DefaultGasLimit/2)
+		block, tx = max(block, flood.Of(f).Gas()+ledger.DefaultGasLimit/2), max(tx, flood.Of(f).Gas())
 	}
 	rules := p.Scenario.Ledger(chain)
 	block = cmp.Or(rules.GasLimit, block)
-	return block, min(cmp.Or(rules.MaxTxGas, block), block)
+	return block, min(cmp.Or(rules.MaxTxGas, tx), block)
 }
 
 // nodePath is what follows a node's address in the URLs that the bridge's services and clients are given.

@@ -3,7 +3,6 @@
 package chain
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -37,7 +36,8 @@ type Config struct {
 	GenesisDir string
 	ChainID    uint64
 	GasLimit   uint64
-	MaxTxGas   uint64 // zero allows a whole block's
+	MaxTxGas   uint64
+	MaxCallGas uint64 // of eth_call and eth_estimateGas
 	Osaka      bool
 	CacheMiB   int
 }
@@ -52,6 +52,8 @@ type Chain struct {
 	maxTxGas uint64
 	logs     *logSearch
 	reorg    sync.RWMutex // held for writing while the head moves to another branch
+	stop     context.CancelFunc
+	tasks    sync.WaitGroup
 }
 
 // Open locks the data folder, clones the genesis folder if there is no chain yet, and starts go-ethereum.
@@ -73,10 +75,13 @@ func Open(cfg Config) (*Chain, error) {
 		return nil, errors.Join(err, stack.Close())
 	}
 	blocks := backend.BlockChain()
-	return &Chain{
+	ctx, stop := context.WithCancel(context.Background())
+	c := &Chain{
 		stack: stack, eth: backend, blocks: blocks, signer: types.LatestSigner(blocks.Config()), caches: findCaches(blocks),
-		maxTxGas: cmp.Or(cfg.MaxTxGas, cfg.GasLimit), logs: newLogSearch(backend),
-	}, nil
+		maxTxGas: cfg.MaxTxGas, logs: newLogSearch(backend), stop: stop,
+	}
+	c.tasks.Go(func() { c.guardOrphans(ctx) })
+	return c, nil
 }
 
 func start(stack *node.Node, cfg Config, root common.Hash) (*eth.Ethereum, error) {
@@ -194,7 +199,7 @@ func (cfg Config) geth() *ethconfig.Config {
 	c.DatabaseHandles = 1024
 	c.TransactionHistory = 0
 	c.LogNoHistory = true
-	c.RPCGasCap, c.RPCTxFeeCap = cfg.GasLimit, 0
+	c.RPCGasCap, c.RPCTxFeeCap = min(cfg.MaxCallGas, cfg.GasLimit), 0
 	c.Miner.GasCeil = cfg.GasLimit
 	c.GPO.Blocks = 3
 	// go-ethereum's pools cannot be left out, so they are priced to refuse everything. Package pool says why.
@@ -204,7 +209,11 @@ func (cfg Config) geth() *ethconfig.Config {
 }
 
 // Close stops go-ethereum and unlocks the folder.
-func (c *Chain) Close() error { return c.stack.Close() }
+func (c *Chain) Close() error {
+	c.stop()
+	c.tasks.Wait()
+	return c.stack.Close()
+}
 
 // DB is the chain's database. Writes to it survive a crash in the order that they were made.
 func (c *Chain) DB() ethdb.KeyValueStore { return c.eth.ChainDb() }

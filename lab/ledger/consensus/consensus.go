@@ -190,6 +190,9 @@ func (v *Validator) Confirm() error {
 	return v.await(r.VerifyLeader())
 }
 
+// Barrier returns once the ledger has been handed every entry that was committed before the call. It is for a leader.
+func (v *Validator) Barrier() error { return v.await(v.raft.Load().Barrier(0)) }
+
 // Propose returns once the entry is committed and applied here. After any error but ErrNotLeader, it may
 // be committed yet.
 func (v *Validator) Propose(entry []byte) error {

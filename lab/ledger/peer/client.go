@@ -13,6 +13,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/rlp"
 )
 
@@ -46,9 +47,26 @@ func Dial(id, address string, genesis fmt.Stringer) *Client {
 // Close drops the idle connections.
 func (c *Client) Close() { c.http.CloseIdleConnections() }
 
-// ConfirmedSeq returns the log's last entry, if this validator leads and a majority still says so.
-func (c *Client) ConfirmedSeq(ctx context.Context) (seq uint64, err error) {
-	return seq, c.call(ctx, "/confirmed", nil, &seq)
+// Place is how far a node has come: its last entry, and the head that this left.
+type Place struct {
+	Seq  uint64
+	Head common.Hash
+}
+
+// Confirmation is the word of a leader that a majority has just confirmed.
+type Confirmation struct {
+	Seq uint64 // the log's last entry
+	// Astray says that the log has never been at the place that the leader was asked about.
+	Astray bool
+}
+
+// Confirm fails unless this validator leads and a majority still says so.
+func (c *Client) Confirm(ctx context.Context, place Place) (confirmation Confirmation, err error) {
+	request, err := rlp.EncodeToBytes(place)
+	if err == nil {
+		err = c.call(ctx, "/confirmed", request, &confirmation)
+	}
+	return confirmation, err
 }
 
 // Position returns the end of the validator's Raft log, whether or not it is taking part in Raft yet.

@@ -1,9 +1,11 @@
 package peer
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -17,7 +19,7 @@ const (
 	probeInterval = time.Second
 )
 
-// ErrNoQuorum means that too few validators answered. Those that did may still include the transaction.
+// ErrNoQuorum means that neither a majority of the validators took a transaction nor all refused it. One may include it yet.
 var ErrNoQuorum = errors.New("too few validators answered: the transaction may or may not be included, and it is safe to send it again")
 
 // Pool is the transactions that this node holds.
@@ -60,29 +62,34 @@ func (r *Relay) Offer(tx *types.Transaction) Ballot {
 	return ballot
 }
 
-// Await returns nil once that many validators hold the transaction, or else a validator's reason.
-func (b Ballot) Await(ctx context.Context, holders int) error {
-	reason := ErrNoQuorum
-	for waiting := cap(b); holders > 0; waiting-- {
-		if waiting < holders {
-			return reason
-		}
-		var verdict error
+// Tally is what the validators said of a transaction. Those that it does not count were silent.
+type Tally struct {
+	Holders  int
+	Refusals []error
+}
+
+// Count adds a validator's verdict.
+func (t *Tally) Count(verdict error) {
+	if verdict == nil {
+		t.Holders++
+	} else if !errors.Is(verdict, ErrNoQuorum) {
+		t.Refusals = append(t.Refusals, verdict)
+	}
+}
+
+// Await counts verdicts until the tally has that many holders, every validator has been heard or given up on, or ctx ends.
+func (b Ballot) Await(ctx context.Context, tally *Tally, holders int) {
+	for waiting := cap(b); waiting > 0 && tally.Holders < holders; waiting-- {
 		select {
-		case verdict = <-b:
+		case verdict := <-b:
+			tally.Count(verdict)
 		case <-ctx.Done():
 			if len(b) == 0 { // a whole batch shares ctx, and this ballot may have been settled in time
-				return reason
+				return
 			}
-			verdict = <-b
-		}
-		if verdict == nil {
-			holders--
-		} else if !errors.Is(verdict, ErrNoQuorum) {
-			reason = verdict
+			tally.Count(<-b)
 		}
 	}
-	return nil
 }
 
 type offer struct {
@@ -145,9 +152,7 @@ func (l *link) run(ctx context.Context) {
 			upToDate = ""
 			Pause(ctx)
 		case run != upToDate:
-			for _, tx := range l.pool.All() {
-				l.enqueue(offer{tx: tx})
-			}
+			l.offerAgain(l.pool.All())
 			upToDate = run
 		case !more:
 			select {
@@ -161,12 +166,22 @@ func (l *link) run(ctx context.Context) {
 }
 
 func (l *link) offerRefusedAgain() {
+	var txs []*types.Transaction
 	for hash := range l.refused {
 		if tx := l.pool.Get(hash); tx != nil {
-			l.enqueue(offer{tx: tx})
+			txs = append(txs, tx)
 		}
 	}
 	clear(l.refused)
+	l.offerAgain(txs)
+}
+
+// offerAgain goes in order of nonce, since a pool has less room for transactions behind a gap.
+func (l *link) offerAgain(txs []*types.Transaction) {
+	slices.SortFunc(txs, func(a, b *types.Transaction) int { return cmp.Compare(a.Nonce(), b.Nonce()) })
+	for _, tx := range txs {
+		l.enqueue(offer{tx: tx})
+	}
 }
 
 func (l *link) send(ctx context.Context, batch []offer) (run string, err error) {

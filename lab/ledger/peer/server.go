@@ -14,18 +14,18 @@ import (
 
 // Validator is what stands behind a peer port.
 type Validator struct {
-	Genesis      common.Hash
-	Log          Log
-	ConfirmedSeq func() (uint64, error)
-	Position     func() (Position, error)
-	Clock        func() time.Time
+	Genesis  common.Hash
+	Log      Log
+	Confirm  func(Place) (Confirmation, error)
+	Position func() (Position, error)
+	Clock    func() time.Time
 	// Admit returns a verdict on each transaction, or an error if it can judge none.
 	Admit func([]*types.Transaction) ([]error, error)
 }
 
 // verdicts answers a batch of transactions.
 type verdicts struct {
-	// Run changes when the validator restarts, and so has lost its pool.
+	// Run changes when the validator restarts, and so may have lost its pool.
 	Run      string
 	Refusals []string // "" for a transaction that it holds
 }
@@ -35,7 +35,13 @@ func (v Validator) Handler() http.Handler {
 	run := rand.Text()
 	mux := http.NewServeMux()
 	mux.Handle(StreamPattern, StreamHandler(v.Log))
-	mux.Handle("POST /confirmed", answer(func(*http.Request) (any, error) { return v.ConfirmedSeq() }))
+	mux.Handle("POST /confirmed", answer(func(r *http.Request) (any, error) {
+		var place Place
+		if err := rlp.NewStream(r.Body, 1024).Decode(&place); err != nil {
+			return nil, err
+		}
+		return v.Confirm(place)
+	}))
 	mux.Handle("POST /position", answer(func(*http.Request) (any, error) { return v.Position() }))
 	mux.Handle("POST /clock", answer(func(*http.Request) (any, error) { return uint64(v.Clock().UnixNano()), nil }))
 	mux.Handle("POST /transactions", answer(func(r *http.Request) (any, error) {

@@ -29,6 +29,13 @@ const (
 	slotSize         = 1024 // bytes; a larger transaction counts as several
 	priceBumpPercent = 10
 	rememberedExits  = 1 << 16
+
+	// leastShare is the slots that any share of the pool has at least, so that small pools take large transactions.
+	leastShare = 1024
+	// tipClasses is the number of classes that tips fall into, each of which has tips twice those of the last.
+	tipClasses = 64
+	// urgentDepth is how many of a sender's transactions can be waiting while another still counts as urgent.
+	urgentDepth = 16
 )
 
 // Refusals that go-ethereum has no error for.
@@ -55,13 +62,15 @@ type Pool struct {
 	byHash   map[common.Hash]*types.Transaction
 	accounts map[common.Address]*account
 	slots    int
-	tips     big.Int // summed over the pool
+	byTip    [tipClasses]int // how many transactions each class has
 	exits    lru.BasicLRU[common.Hash, string]
+	journal  *journal // nil if the pool is in memory alone
 }
 
 type account struct {
 	byNonce map[uint64]*types.Transaction
 	cost    big.Int
+	slots   int
 }
 
 // New returns an empty pool for that many transactions.
@@ -102,6 +111,7 @@ func (p *Pool) Add(tx *types.Transaction) (fresh bool, err error) {
 		return false, err
 	}
 	p.insert(sender, tx)
+	p.journal.write()
 	return true, nil
 }
 
@@ -117,26 +127,51 @@ func (p *Pool) judge(tx *types.Transaction, from *account, next uint64, balance 
 	if balance.Cmp(cost) < 0 {
 		return fmt.Errorf("%w: balance %s, cost with the sender's other pooled transactions %s", core.ErrInsufficientFunds, balance, cost)
 	}
-	// A tenth more room is kept for what a full pool must not shut out: a pause that outbids the crowd,
-	// and a transaction that frees others.
-	room := p.capacity
-	if rival != nil || (tx.Nonce() == next && len(from.byNonce) > 0) || p.outbids(tx) {
-		room += p.capacity/10 + 1
+	growth := slots(tx)
+	if rival != nil {
+		if growth -= slots(rival); growth <= 0 {
+			return nil
+		}
 	}
-	if p.slots+slots(tx) > room {
+	if from.slots+growth > p.share(4) {
+		return fmt.Errorf("%w for this sender, who has %d transactions waiting; send this one again later", ErrFull, len(from.byNonce))
+	}
+	if need := p.slots + growth; need > min(p.share(2), p.capacity) && need > p.room(tx, from, next) {
 		return fmt.Errorf("%w: it holds %d transactions; send this one again later, or with a higher tip", ErrFull, len(p.byHash))
 	}
 	return nil
 }
 
+func (p *Pool) share(divisor int) int { return max(p.capacity/divisor, leastShare) }
+
+// room is how full the pool may get with this transaction. One behind a missing nonce costs its sender nothing, and gets
+// half. A tenth more is kept for what a full pool must not shut out. Half of that is for a replacement and for a
+// transaction that frees others. The rest opens step by step as the tip doubles, so a pause that outbids the crowd finds
+// room unless others are paying as much.
+func (p *Pool) room(tx *types.Transaction, from *account, next uint64) int {
+	class := tipClass(tx)
+	for nonce := tx.Nonce(); nonce > next; nonce-- {
+		earlier := from.byNonce[nonce-1]
+		if earlier == nil {
+			return min(p.share(2), p.capacity)
+		}
+		class = min(class, tipClass(earlier)) // it can go no sooner than they do
+	}
+	half := (p.capacity/10 + 2) / 2
+	switch {
+	case tx.Nonce()-next <= urgentDepth && slices.ContainsFunc(p.byTip[:class], func(count int) bool { return count > 0 }):
+		return p.capacity + half + (half*class+tipClasses-1)/tipClasses
+	case from.byNonce[tx.Nonce()] != nil || from.byNonce[tx.Nonce()+1] != nil:
+		return p.capacity + half
+	}
+	return p.capacity
+}
+
+func tipClass(tx *types.Transaction) int { return min(tx.GasTipCap().BitLen(), tipClasses-1) }
+
 func bumped(offer, old *big.Int) bool {
 	least := new(big.Int).Mul(old, big.NewInt(100+priceBumpPercent))
 	return offer.Cmp(old) > 0 && offer.Cmp(least.Div(least, big.NewInt(100))) >= 0
-}
-
-// outbids reports whether the tip is above the pool's mean.
-func (p *Pool) outbids(tx *types.Transaction) bool {
-	return new(big.Int).Mul(tx.GasTipCap(), big.NewInt(int64(len(p.byHash)))).Cmp(&p.tips) > 0
 }
 
 func slots(tx *types.Transaction) int { return 1 + int(tx.Size()/slotSize) }
@@ -152,8 +187,10 @@ func (p *Pool) insert(sender common.Address, tx *types.Transaction) {
 	}
 	from.byNonce[tx.Nonce()], p.byHash[tx.Hash()] = tx, tx
 	from.cost.Add(&from.cost, tx.Cost())
-	p.tips.Add(&p.tips, tx.GasTipCap())
+	p.byTip[tipClass(tx)]++
+	from.slots += slots(tx)
 	p.slots += slots(tx)
+	p.journal.note(tx.Hash(), tx)
 }
 
 func (p *Pool) remove(tx *types.Transaction) {
@@ -162,8 +199,10 @@ func (p *Pool) remove(tx *types.Transaction) {
 	delete(p.byHash, tx.Hash())
 	delete(from.byNonce, tx.Nonce())
 	from.cost.Sub(&from.cost, tx.Cost())
-	p.tips.Sub(&p.tips, tx.GasTipCap())
+	p.byTip[tipClass(tx)]--
+	from.slots -= slots(tx)
 	p.slots -= slots(tx)
+	p.journal.note(tx.Hash(), nil)
 	if len(from.byNonce) == 0 {
 		delete(p.accounts, sender)
 	}
@@ -196,6 +235,7 @@ func (p *Pool) Advance(included, orphaned []*types.Transaction, dropped []common
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	defer p.journal.write()
 	for _, hash := range dropped {
 		gone[hash] = true
 		if tx := p.byHash[hash]; tx != nil {

@@ -1,6 +1,7 @@
 package pool
 
 import (
+	"cmp"
 	"errors"
 	"math/big"
 	"strings"
@@ -12,18 +13,22 @@ import (
 	"github.com/ethereum/go-ethereum/core/txpool"
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/crypto"
+	"github.com/ethereum/go-ethereum/ethdb/memorydb"
+
+	"trestle.example/trestle/internal/must"
 )
 
 var signer = types.LatestSignerForChainID(common.Big1)
 
-// head is a ledger on which every account has the same nonce, and can pay for ten transactions.
+// head is a ledger on which every account has the same nonce, and by default can pay for ten transactions.
 type head struct {
 	nonce             uint64
+	balance           int64
 	included, dropped common.Hash
 }
 
 func (h *head) Account(common.Address) (uint64, *big.Int, error) {
-	return h.nonce, big.NewInt(10 * 1000), nil
+	return h.nonce, big.NewInt(cmp.Or(h.balance, 10*1000)), nil
 }
 func (h *head) Included(tx common.Hash) bool { return tx == h.included }
 func (h *head) Dropped(tx common.Hash) bool  { return tx == h.dropped }
@@ -91,7 +96,7 @@ func TestFollowsBlocksAndReorgs(t *testing.T) {
 	expect(t, p, txs[0], nil)
 	expect(t, p, rival, nil)
 	p.Advance(txs, nil, nil, time.Now())
-	if p.Len() != 0 || p.slots != 0 || p.tips.Sign() != 0 || !strings.HasPrefix(p.Exit(rival.Hash()), "its nonce was used") {
+	if p.Len() != 0 || p.slots != 0 || p.byTip != [tipClasses]int{} || !strings.HasPrefix(p.Exit(rival.Hash()), "its nonce was used") {
 		t.Errorf("it holds %d, and says %q", p.Len(), p.Exit(rival.Hash()))
 	}
 
@@ -105,5 +110,64 @@ func TestFollowsBlocksAndReorgs(t *testing.T) {
 	p.Advance(nil, nil, nil, time.Now().Add(Lifetime+time.Second))
 	if p.Len() != 0 || p.Exit(txs[4].Hash()) == "" {
 		t.Errorf("it holds %d, and says %q", p.Len(), p.Exit(txs[4].Hash()))
+	}
+}
+
+// crowd has the senders add large and then small transactions, from the first nonce on, until the pool takes no more.
+func crowd(p *Pool, senders int, first uint64, tips ...int64) {
+	for sender := range senders {
+		key, nonce := crypto.ToECDSAUnsafe(crypto.Keccak256([]byte{1, byte(sender)})), first
+		for _, tip := range tips {
+			for _, size := range []int{120 << 10, 0} {
+				for ; ; nonce++ {
+					tx := &types.DynamicFeeTx{Nonce: nonce, Gas: 1, GasTipCap: big.NewInt(tip), GasFeeCap: big.NewInt(tip), Data: make([]byte, size)}
+					if _, err := p.Add(types.MustSignNewTx(key, signer, tx)); err != nil {
+						break
+					}
+				}
+			}
+		}
+	}
+}
+
+func TestNobodyShutsThePoolWithoutPaying(t *testing.T) {
+	const capacity, gwei = 20_000, 1e9
+	ordinary, pause := sign(1, 0, 0, gwei), sign(2, 0, 2*gwei, 2*gwei)
+	for name, c := range map[string]struct {
+		fill     func(*Pool)
+		admitted []*types.Transaction
+	}{
+		"one account, behind a gap":   {func(p *Pool) { crowd(p, 1, 1, 0, 1) }, []*types.Transaction{ordinary, pause}},
+		"one account, with no gap":    {func(p *Pool) { crowd(p, 1, 0, 0, 1) }, []*types.Transaction{ordinary, pause}},
+		"many, behind gaps, any tips": {func(p *Pool) { crowd(p, 30, 1, 0, 1, 1000*gwei) }, []*types.Transaction{ordinary, pause}},
+		"many, with tips of a few wei": {func(p *Pool) {
+			for tip := range int64(4) {
+				crowd(p, 10*int(tip+1), 0, tip)
+			}
+		}, []*types.Transaction{pause}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			p := New(&head{balance: 1e18}, signer, capacity)
+			c.fill(p)
+			for _, tx := range c.admitted {
+				expect(t, p, tx, nil)
+			}
+		})
+	}
+}
+
+func TestResumesWithWhatWasWaitingAndNothingElse(t *testing.T) {
+	db, ledger := memorydb.New(), &head{}
+	before := New(ledger, signer, 100)
+	must.Do(before.Resume(db))
+	included, replaced, replacement, orphan := plain(1, 0), plain(1, 1), sign(1, 1, 200, 2000), plain(2, 0)
+	for _, tx := range []*types.Transaction{included, replaced, replacement} {
+		expect(t, before, tx, nil)
+	}
+	before.Advance([]*types.Transaction{included}, []*types.Transaction{orphan}, nil, time.Now())
+	after := New(ledger, signer, 100)
+	must.Do(after.Resume(db))
+	if kept := after.Get(replacement.Hash()); after.Len() != 2 || after.Get(orphan.Hash()) == nil || kept == nil || !kept.Time().Equal(replacement.Time()) {
+		t.Errorf("it holds %v", after.All())
 	}
 }

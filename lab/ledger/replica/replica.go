@@ -82,7 +82,7 @@ type proposal struct {
 	last  *chain.Draft
 }
 
-// Open resumes from what the chain's database holds. Validators archive the entries.
+// Open resumes from what the chain's database holds. Validators archive the entries, and keep their pool there too.
 func Open(c *chain.Chain, poolSize int, archive bool, log *slog.Logger) (*Replica, error) {
 	r := &Replica{Chain: c, log: log, archive: archive}
 	r.Pool = pool.New(r, c.Signer(), poolSize)
@@ -101,6 +101,11 @@ func Open(c *chain.Chain, poolSize int, archive bool, log *slog.Logger) (*Replic
 	r.cursor.Store(&cursor)
 	r.applied.raise(cursor.Seq)
 	r.released.raise(cursor.Seq)
+	if archive {
+		if err := r.Pool.Resume(c.DB()); err != nil {
+			return nil, err
+		}
+	}
 	return r, r.loadDropped()
 }
 
@@ -133,6 +138,27 @@ func (r *Replica) Record(ctx context.Context, seq uint64) (record entry.Record, 
 		return record, err
 	}
 	return record, r.read(recordKey(seq), &record)
+}
+
+// HeadAfter returns the head that an entry left. It is for validators, and for entries that they have released.
+func (r *Replica) HeadAfter(seq uint64) (common.Hash, error) {
+	for cursor := r.Cursor(); seq > 0; seq-- {
+		if seq == cursor.Seq {
+			return cursor.Head, nil
+		}
+		var record entry.Record
+		if err := r.read(recordKey(seq), &record); err != nil {
+			return common.Hash{}, err
+		}
+		e, err := record.Decode()
+		if err != nil {
+			return common.Hash{}, err
+		}
+		if len(e.Blocks) > 0 {
+			return e.Blocks[len(e.Blocks)-1].Hash(), nil
+		}
+	}
+	return r.Genesis(), nil
 }
 
 // Dropped reports whether a reorg dropped the transaction for good.
@@ -260,6 +286,9 @@ func (r *Replica) moveHead(e *entry.Entry) error {
 		return err
 	}
 	if err := r.Import(parent, e.Blocks); err != nil {
+		return err
+	}
+	if err := r.KeepOrphans(orphans); err != nil {
 		return err
 	}
 	for _, tx := range e.Dropped { // before the head moves, or the pool could take one back meanwhile

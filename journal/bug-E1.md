@@ -1,0 +1,18 @@
+Status: fixed
+Test: go test -C lab ./ledger/... ./network -count 1 -run '^(TestValidatorsWithSlowDisksElectALeader|TestTransactBuildsOnWhatAnotherValidatorHasShown)$'
+
+# Two tests failed once each on a busy machine
+
+**How it showed.** `TestLosingTheLeaderCostsSecondsAndNothingElse` saw a gap of 6.58 s against its 6 s.
+`TestProgramPausesAThiefAndSaysSo` got `BridgeNotPaused()` on resuming.
+
+**Cause.** The first: an election took six synced writes, longer on a busy disk than the candidate waited. The second: the lab
+estimated the resume on a validator that had not yet applied the pause. Neither failing run's logs were kept, so both causes were
+found by reproducing the symptom. [ledger-consensus](ledger-consensus.md) has the measurements.
+
+**Fix.** A vote is saved in one write, and a candidate waits 1 to 2 s. `network.Transact` waits until its validator is current.
+The timed tests run alone. Both tests and their limits are unchanged.
+
+**Test.** TESTED
+
+**Cost.** A lost round of an election costs up to 2 s, not 1 s.

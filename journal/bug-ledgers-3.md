@@ -1,0 +1,21 @@
+Status: fixed
+Test: go test -C lab ./ledger/pool -count 1 -run '^TestNobodyShutsThePoolWithoutPaying$'
+
+# One account shut the pool to everyone, for nothing
+
+**How it showed.** 1,841 large transactions behind a missing nonce filled the pool and its reserve. A tip of 1,000,000 gwei was
+then refused, and the attacker had spent nothing.
+
+**Cause.** There was no limit for one sender or for transactions behind a gap, and one wei above the mean tip opened the whole
+reserve.
+
+**Fix.** One sender may fill a quarter of the pool. A transaction behind a gap is taken only while the pool is under half full.
+The upper half of the reserve opens step by step as the tip doubles, and only to a transaction near the front of its sender's
+queue, at the lowest tip in that queue. So whoever shuts out a tip must offer half of it on transactions that the next blocks
+execute. Still nothing is evicted, because an accepted transaction must stay accepted.
+
+**Test.** One sender and many, with and without gaps. Every case failed before the fix.
+
+**Cost.** A sender can have 50,000 slots waiting, not 200,000. In a pool that is over half full, nonces must arrive in order. Many
+senders can still fill the ordinary part of the pool with cheap transactions that do execute, and then a newcomer needs a higher
+tip.

@@ -1,0 +1,19 @@
+Status: fixed
+Test: go test -C lab ./ledger -count 1 -run '^(TestSpendingAtOnceIsNeverRefusedAndThenIncluded|TestTransactionIsRefusedOnlyIfNoValidatorCanHoldIt)$'
+
+# A refused transaction was included
+
+**How it showed.** An account spent as soon as its node showed that it was funded. It was told `insufficient funds`, and the
+transaction was included.
+
+**Cause.** The validators learn of a block at different moments. One validator's refusal was passed on as final, while another
+held the transaction.
+
+**Fix.** Every validator is asked, even if the node's own pool refuses. A refusal is final only if all refuse. While they disagree
+the node asks again, for 3 s, and then answers `too few validators answered`. Two refusals need not be unanimous, since a silent
+validator will read them from the log: a transaction that a reorg dropped, and a nonce that a majority twice say is used.
+
+**Test.** The first is the original case, and the second holds the validators apart with `lag`. Both failed before the fix.
+
+**Cost.** While a validator is silent, any other refusal comes as `too few validators answered` with the reason appended, after
+0.2 s if it is dead and 3 s if it is frozen.
