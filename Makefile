@@ -22,7 +22,6 @@ CHAOS_AT_ONCE := $(shell echo $$(( ($$(getconf _NPROCESSORS_ONLN) + 7) / 8 )))
 
 # These tests assert a limit on elapsed time. test-timed runs them one at a time, and every other tier skips them.
 TIMED := TestLosingTheLeaderCostsSecondsAndNothingElse TestAWrongClockDoesNotStopTheLedger \
-	TestOneTransactionNeitherStopsALedgerNorExhaustsItsNodes \
 	TestSubscriberThatStopsReadingDoesNotStallTheOthers TestSmokeScenario TestRotatingASignerStrandsNothing \
 	TestMonitorStopsAThief TestAThiefIsPausedOnStockGeth
 TIMED_PATTERN := '^($(subst $() ,|,$(TIMED)))$$'

@@ -13,6 +13,8 @@ ledger's, which is the median of the validators' clocks. That median had a flaw 
 that a reading allowed, and under load stamped a block 40 ms in the future, which failed the ledger's test. It now takes the
 earliest.
 
-**Test.** TESTED
+**Test.** The signer's test failed when it no longer believed two live ledgers, the monitor's when the alert was not held, and
+`TestOutvotedClockIsNeverAheadOfTheOthers` with the latest time. `TestAWrongClockDoesNotStopTheLedger` saw a block take 30.4 s
+before there was a median.
 
 **Cost.** None.

@@ -13,6 +13,7 @@ found by reproducing the symptom. [ledger-consensus](ledger-consensus.md) has th
 **Fix.** A vote is saved in one write, and a candidate waits 1 to 2 s. `network.Transact` waits until its validator is current.
 The timed tests run alone. Both tests and their limits are unchanged.
 
-**Test.** TESTED
+**Test.** With the old timeout and the old two writes for a vote, no election ended in a minute. Without the wait, the second test got
+`BridgeNotPaused()`. On a busy machine, the longest gap in six runs of the timed test was 1.5 s.
 
 **Cost.** A lost round of an election costs up to 2 s, not 1 s.

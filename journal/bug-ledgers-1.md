@@ -15,7 +15,10 @@ validators while heartbeats are in flight, and no test there broke a disk.
 **Fix.** The transport declines that fast path. And any failed write of a term, a vote or an entry ends `Run` with the reason
 (`failstop.go`). Before, a validator that could not save entries stayed up on an old head.
 
-**Test.** One real validator, with the other two played over TCP. Each test failed with its fix taken out.
+**Test.** One real validator, with the other two played over TCP. Each test failed with its fix taken out, except
+`TestValidatorClosesCleanlyAmongHeartbeats`, which depends on chance.
 
 **Cost.** Heartbeats wait behind the receiver's fsync, so a leader steps down if both others' disks stall for 500 ms. A validator
 with a full disk now exits.
+
+**Tried against it.** The package passed 300 runs of 300 under `-race`, ten at a time on four cores.

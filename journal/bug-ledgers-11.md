@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test -C lab ./ledger/consensus -count 1 -run '^TestValidatorCatchesUpThroughASnapshotThatIsSlowToInstall$'
+Test: go test -C lab ./ledger/consensus -count 1 -run '^TestLeaderWaitsForASnapshotThatIsSlowToInstall$'
 
 # With a short Raft log, a validator never caught up
 
@@ -11,6 +11,8 @@ with a newer snapshot.
 
 **Fix.** The leader offers the same snapshot until it is answered. A longer timeout would only have moved the limit.
 
-**Test.** It failed with the fix taken out.
+**Test.** An install of 7 s must succeed. It failed with the fix taken out.
 
 **Cost.** None.
+
+**Tried against it.** In the original case the validator is level after 22 s, and after 68 s with the default log.

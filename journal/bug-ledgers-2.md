@@ -17,4 +17,4 @@ supports no candidate behind either.
 **Cost.** Availability. With one validator down, restarting a second stops the ledger until the first is back. Nothing less will
 do: the two that are up cannot tell a plain restart from one on an old disk that had committed blocks with the absent validator.
 So `TestMinorityMakesNoBlocksAndTakesNoTransactions` now expects that wait, and chaos brings a lost validator back when another
-restarts, as do the regressions `chaos-170` and `chaos-theft-205`, which then lose it again.
+restarts, as do the regressions `chaos-141`, `chaos-170` and `chaos-theft-205`, which then lose it again.

@@ -19,3 +19,5 @@ execute. Still nothing is evicted, because an accepted transaction must stay acc
 **Cost.** A sender can have 50,000 slots waiting, not 200,000. In a pool that is over half full, nonces must arrive in order. Many
 senders can still fill the ordinary part of the pool with cheap transactions that do execute, and then a newcomer needs a higher
 tip.
+
+**Tried against it.** The original case, against a real node with the default pool, now passes.

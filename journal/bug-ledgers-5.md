@@ -15,3 +15,5 @@ again at each start in case a crash came in between.
 **Test.** They look at the log that is left, which is quick and certain, and failed with the fix taken out.
 
 **Cost.** None.
+
+**Tried against it.** The original case, on three real processes, now passes.

@@ -12,3 +12,5 @@ Test: go test -C lab ./ledger/... -count 1 -run '^(TestLaggingValidatorStartsAga
 **Test.** Both failed with the fix taken out.
 
 **Cost.** A lagging validator's Raft log grows until the lag ends.
+
+**Tried against it.** The original case, ten stops with the default log, now passes.

@@ -14,3 +14,5 @@ wants, and logs the mistake.
 **Test.** It sends to a validator of another ledger and to the wrong one of the same ledger, and failed with the check taken out.
 
 **Cost.** A change of protocol, and half a round trip for each new connection.
+
+**Tried against it.** The original case, with two ledgers of real processes, now passes.

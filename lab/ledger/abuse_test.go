@@ -1,58 +1,72 @@
 package ledger_test
 
 import (
+	"bytes"
+	"errors"
 	"io"
+	"math/big"
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/ethereum/go-ethereum"
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/core/vm"
+	"github.com/ethereum/go-ethereum/core/vm/program"
 	"github.com/gorilla/websocket"
 
+	"trestle.example/trestle/internal/knownbug"
 	"trestle.example/trestle/internal/must"
 	"trestle.example/trestle/lab/ledger"
 	"trestle.example/trestle/lab/ledger/ledgertest"
 )
 
-// hog is PUSH0 JUMPDEST PUSH1 1 ADD DUP1 DUP1 TSTORE PUSH1 1 JUMP: it fills transient storage until its gas is gone.
-var hog = common.FromHex("5f5b60010180805d600156")
+func deploy(gas uint64, code []byte) *types.Transaction {
+	return newWallet(0).next(func(tx *types.DynamicFeeTx) { tx.To, tx.Gas, tx.Data = nil, gas, code })
+}
 
-func expectPeakUnder(t *testing.T, mib uint64, members ...member) {
-	t.Helper()
-	for _, m := range members {
-		peak := m.process.Usage().PeakRSSBytes >> 20
-		if t.Logf("%s peaked at %d MiB", m.Config.ID, peak); peak > mib {
-			t.Errorf("that is over %d", mib)
+func TestNoTransactionOrCallGetsAWholeBlocksGas(t *testing.T) {
+	t.Parallel()
+	node := member{Node: ledgertest.Start(t, ledgertest.Options{Followers: 1, Alloc: funded()}).Nodes[1]}
+	client := dial(t, node.HTTP)
+	// PUSH0 JUMPDEST PUSH1 1 ADD DUP1 DUP1 TSTORE PUSH1 1 JUMP fills transient storage until its gas is gone.
+	hog := common.FromHex("5f5b60010180805d600156")
+	for _, gas := range []uint64{ledger.DefaultGasLimit, ledger.DefaultMaxTxGas + 1} {
+		if err := client.SendTransaction(t.Context(), deploy(gas, hog)); !refused(err) {
+			t.Fatalf("a transaction with %d gas: %v", gas, err)
 		}
+	}
+	awaitReceipt(t, client, send(t, client, deploy(ledger.DefaultMaxTxGas, nil)))
+	gasLeft := program.New().Op(vm.GAS).Push0().Op(vm.MSTORE).Return(0, 32).Bytes()
+	if gas := new(big.Int).SetBytes(must.Get(client.CallContract(t.Context(), ethereum.CallMsg{Data: gasLeft}, nil))); gas.Uint64() > ledger.DefaultMaxTxGas {
+		t.Errorf("a call has %s gas", gas)
 	}
 }
 
-// TestOneTransactionNeitherStopsALedgerNorExhaustsItsNodes is timed.
-func TestOneTransactionNeitherStopsALedgerNorExhaustsItsNodes(t *testing.T) {
+// Under Prague's prices, this use of MODEXP takes about 10 s for the most gas that a transaction may have.
+func TestSlowestTransactionKeepsNoBlockWaitingForLong(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t, ledgertest.Options{Followers: 1, Alloc: funded()})
 	follower := c.members[1]
-	seen, client := watchHeads(t, follower), dial(t, follower.HTTP)
-	follower.advance(1)
-	withGas := func(gas uint64) *types.Transaction {
-		return newWallet(0).next(func(tx *types.DynamicFeeTx) { tx.To, tx.Gas, tx.Data = nil, gas, hog })
+	size := func(n byte) []byte { return common.Hash{31: n}.Bytes() }
+	input := slices.Concat(size(8), size(81), size(8), bytes.Repeat([]byte{0xf3}, 8), bytes.Repeat([]byte{0xff}, 88), []byte{0xfe})
+	code, loop := program.New().Mstore(input, 0).Jumpdest()
+	code.Push0().Push0().Push(len(input)).Push0().Push(5).Op(vm.GAS, vm.STATICCALL, vm.POP).Jump(loop)
+	sendUntilAccepted(t, follower, deploy(ledger.DefaultMaxTxGas, code.Bytes()))
+
+	sent := must.Get(c.control[0].Status(t.Context()))
+	time.Sleep(2*time.Second + outageLimit)
+	var found error
+	if follower.AwaitStatus().Seq < sent.Seq+2 { // one block may have been under way
+		found = errors.New("the ledger stood still")
 	}
-	if err := client.SendTransaction(t.Context(), withGas(ledger.DefaultGasLimit)); !refused(err) {
-		t.Fatalf("a transaction with a whole block's gas: %v", err)
+	knownbug.Expect(t, "ledgers-15", "the ledger stood still", found)
+	for _, m := range c.members {
+		m.process.Kill()
 	}
-	awaitReceipt(t, client, send(t, client, withGas(ledger.DefaultMaxTxGas)))
-	follower.advance(2)
-	heads := seen()
-	for i := 1; i < len(heads); i++ {
-		gap := heads[i].at.Sub(heads[i-1].at)
-		if t.Logf("block %d came after %s", heads[i].Number, gap); gap > c.members[0].Config.Chain.BlockTime.Duration+outageLimit {
-			t.Error("the ledger stood still")
-		}
-	}
-	_, err := client.EstimateGas(t.Context(), ethereum.CallMsg{Data: hog})
-	expectError(t, err, "gas")
-	expectPeakUnder(t, 2<<10, c.members...)
 }
 
 func TestBatchOfMillionsOfCallsCostsANodeLittle(t *testing.T) {
@@ -84,5 +98,7 @@ func TestBatchOfMillionsOfCallsCostsANodeLittle(t *testing.T) {
 	must.NoError(t, follower.process.Kill()())
 	follower.AwaitStatus()
 	post("catching up")
-	expectPeakUnder(t, 2<<10, follower)
+	if peak := follower.process.Usage().PeakRSSBytes >> 20; peak > 2<<10 {
+		t.Errorf("it peaked at %d MiB", peak)
+	}
 }

@@ -97,12 +97,12 @@ func (n *Node) confirm(place peer.Place) (answer peer.Confirmation, err error) {
 	if err := n.validator.Confirm(); err != nil {
 		return answer, err
 	}
-	if place.Seq > n.replica.Released() && !n.lags() { // another validator may have let the entry out first
+	if place.Seq > n.replica.Released() { // another validator may have let the entry out first
 		if err := n.validator.Barrier(); err != nil {
 			return answer, err
 		}
 	}
-	if n.lags() {
+	if n.lags() || n.ctx.Err() != nil { // either way, it has been handed entries that it has not applied
 		return answer, errHeldBack
 	}
 	if answer.Seq = n.replica.Released(); answer.Seq == 0 {

@@ -33,8 +33,6 @@ type stage struct {
 type memoryLedger struct {
 	mu      sync.Mutex
 	entries []string
-	// fetch is called for each entry that the ledger gets from another validator.
-	fetch func()
 }
 
 func (l *memoryLedger) Commit(entry []byte, _ time.Time) error {
@@ -56,9 +54,7 @@ func (l *memoryLedger) Sync() error     { return nil }
 
 func (l *memoryLedger) Fetch(ctx context.Context, seq uint64) error {
 	for l.Applied() < seq && ctx.Err() == nil {
-		if l.fetch != nil {
-			l.fetch()
-		}
+		time.Sleep(350 * time.Millisecond) // about what a block of Brindle takes at peak
 		must.Do(l.Commit([]byte("fetched"), time.Time{}))
 	}
 	return ctx.Err()

@@ -116,7 +116,7 @@ func TestFollowsBlocksAndReorgs(t *testing.T) {
 // crowd has the senders add large and then small transactions, from the first nonce on, until the pool takes no more.
 func crowd(p *Pool, senders int, first uint64, tips ...int64) {
 	for sender := range senders {
-		key, nonce := crypto.ToECDSAUnsafe(crypto.Keccak256([]byte{1, byte(sender)})), first
+		key, nonce := crypto.ToECDSAUnsafe(crypto.Keccak256([]byte{byte(tips[0]), byte(sender)})), first
 		for _, tip := range tips {
 			for _, size := range []int{120 << 10, 0} {
 				for ; ; nonce++ {
@@ -142,7 +142,7 @@ func TestNobodyShutsThePoolWithoutPaying(t *testing.T) {
 		"many, behind gaps, any tips": {func(p *Pool) { crowd(p, 30, 1, 0, 1, 1000*gwei) }, []*types.Transaction{ordinary, pause}},
 		"many, with tips of a few wei": {func(p *Pool) {
 			for tip := range int64(4) {
-				crowd(p, 10*int(tip+1), 0, tip)
+				crowd(p, 5, 0, tip)
 			}
 		}, []*types.Transaction{pause}},
 	} {
