@@ -32,8 +32,14 @@ func (c *Client) Status(ctx context.Context, tx common.Hash) ([]transfer.Transfe
 	})
 }
 
-// vouchFor returns an error if the views are in doubt, and a newer block could change what they say of the transfers.
+// vouchFor returns an error unless the views show where the transfers' money is. Views that are in doubt show only what is final.
 func (v views) vouchFor(transfers ...transfer.Transfer) error {
+	for _, t := range transfers {
+		if leg := t.Leg(); leg.MayBeDelivered {
+			return fmt.Errorf("%w whether %s or an equal transfer was delivered, until it is confirmed on %s",
+				ErrCannotTell, leg.ID, v[leg.Direction.Source()].name)
+		}
+	}
 	if slices.ContainsFunc(transfers, func(t transfer.Transfer) bool { return !t.Final() || t.Stage == transfer.Owed }) {
 		return v.doubt()
 	}

@@ -1,6 +1,8 @@
 package client
 
 import (
+	"errors"
+	"strings"
 	"testing"
 	"time"
 
@@ -89,5 +91,22 @@ func TestAnExpiredDepositDoesNotWaitForTheDailyCap(t *testing.T) {
 		}
 		w.Brindle.Wait(3_601)
 		w.Brindle.Pass(1)
+	}
+}
+
+// The deposit keeps its block and its number, and loses confirmations.
+func TestAShorterBranchDoesNotPutMintedMoneyBackInTheVault(t *testing.T) {
+	w := audittest.NewDeep(t, [3]uint32{8, 8, 8}, sender)
+	w.Send(protocol.Deposits, sender, creditor, protocol.Unit)
+	w.Ashgrove.Pass(9)
+	w.Relay()
+	w.Ashgrove.Shorten(5)
+	got, both := statusOf(t, w, protocol.Deposits, 1), views{{}, {}}
+	if err := both.vouchFor(got); !errors.Is(err, ErrCannotTell) || !strings.Contains(got.Explain(audittest.Deployment), "may have arrived") {
+		t.Errorf("it is %s: %s: %v", got.Stage, got.Explain(audittest.Deployment), err)
+	}
+	w.Ashgrove.Pass(2)
+	if got := statusOf(t, w, protocol.Deposits, 1); got.Stage != transfer.Minted || both.vouchFor(got) != nil {
+		t.Errorf("once the branch has grown, it is %s", got.Stage)
 	}
 }

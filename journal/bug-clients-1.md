@@ -19,7 +19,7 @@ both parts to be paid. Both failed on the code before the fix. `TestDescribe` fa
 confirmed. `TestTheSDKNeverCallsADroppedPaymentPaid` is the original case; the fix in `transfer` alone makes it pass.
 `TestTheSDKAnswersForTheOrder/shared_transaction` fails without the SDK's guard.
 
-**Cost.** A reader whose source node lags shows `confirming` for a delivered transfer, until that node has the confirmations.
+**Cost.** A reader whose source node lags cannot tell that a transfer was delivered ([outside-1](bug-outside-1.md)), until that node has the confirmations.
 
 **Tried against it.** The lagging node is given a `max_head_age` of an hour, so that age is no guard. A void mark on the twin, a
 current node listed beside the stale one, and a reorg that renumbers a batch under `status ID --wait`, which then printed another

@@ -97,7 +97,7 @@ func Describe(f Facts) Transfer {
 	// SECURITY: an entry holds no reference, so equal entries need not be one transfer. Until the transfer is confirmed,
 	// the source may be read on a branch that a reorg has replaced, and the inbox may have consumed its twin.
 	case !f.Confirmed():
-		t.Stage, t.Reason = Confirming, ForDepth
+		t.Stage, t.Reason, t.MayBeDelivered = Confirming, ForDepth, f.Delivery.Entry == f.Entry
 	// SECURITY: a consumed number does not prove a payment. After a forgery or a deep reorg, the inbox may have used
 	// the number for a different entry.
 	case f.Delivery.Entry == f.Entry:

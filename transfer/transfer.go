@@ -145,6 +145,10 @@ type Transfer struct {
 	// Destination is the transaction that delivered it, whatever the outcome. For a debt that was paid later, it is the payment.
 	Destination *Tx `json:"destination,omitempty"`
 
+	// MayBeDelivered means that an equal entry was delivered under its number, although it is Confirming. Either the source
+	// is read on a lost branch and that was a twin, or a reorg to a shorter branch has taken confirmations from it since.
+	MayBeDelivered bool `json:"-"`
+
 	Skipped SkipCause `json:"skipped,omitempty"`
 	Refund  *Transfer `json:"refund,omitempty"`
 	Void    Void      `json:"void,omitzero"` // set if it is Voided
@@ -221,6 +225,10 @@ func (t Transfer) Explain(d protocol.Deployment) string {
 	}
 	switch t.Reason {
 	case ForDepth:
+		if t.MayBeDelivered {
+			return fmt.Sprintf("%s has taken this transfer or an equal one, so the money may have arrived. Which it was will be known once "+
+				"it is confirmed on %s, where it has %s confirmations.", destination, source, t.Source.Confirmations)
+		}
 		return fmt.Sprintf("It has %s confirmations on %s.", t.Source.Confirmations, source)
 	case ForQuorum:
 		return fmt.Sprintf("It is final on %s, and has %s signatures.", source, t.Signatures)

@@ -151,7 +151,14 @@ func TestPayThroughANodeFortySecondsBehindPaysBothParts(t *testing.T) {
 	see := sync.OnceFunc(func() { close(seen) })
 	go func() {
 		defer see()
-		_, err := behind.Pay(w.ctx, w.alice, part1, client.WaitOptions{Progress: func([]transfer.Transfer) { see() }})
+		_, err := behind.Pay(w.ctx, w.alice, part1, client.WaitOptions{
+			Progress: func([]transfer.Transfer) { see() },
+			Trouble: func(err error) {
+				if strings.Contains(err.Error(), "an equal transfer") {
+					see()
+				}
+			},
+		})
 		paid <- err
 	}()
 	networktest.AwaitPooled(t, w.net, protocol.Brindle, 1)
