@@ -2,6 +2,7 @@
 import { randomBytes } from 'node:crypto'
 import { encodeFunctionData, parseGwei, toHex } from 'viem'
 import { http, pick, repeat, rpc, serve, timed, view } from '../play/ask.mjs'
+import { decode } from '../play/blocks.mjs'
 import { seconds } from '../play/faults.mjs'
 import { delivery, forgery, invented, recentEntries, sign } from '../play/forge.mjs'
 import { abi, DIRECTION, fold, LEDGERS, other, plain, UNIT } from '../play/wire.mjs'
@@ -124,10 +125,12 @@ async function cheat(stage, gang, ledger) {
     const call = { to: end.bridge, data: encodeFunctionData({ abi, functionName: 'deliver', args }) }
     const [
       {
-        calls: [{ status }],
+        calls: [{ status, logs }],
       },
     ] = await rpc(node, 'eth_simulateV1', { blockStateCalls: [{ calls: [call] }] }, at)
-    record.tricks.push({ ledger, trick, passed: status === '0x1' })
+    // The Vault passes over a run with a gap and takes the other lanes, so there the question is whether lane 0 moved.
+    const isPassedOver = ledger === 'ashgrove' && trick === 'omitted' && !logs?.flatMap(decode).some(({ name, lane }) => name === 'Delivered' && lane === 0)
+    record.tricks.push({ ledger, trick, passed: status === '0x1' && !isPassedOver })
   }
   await seconds(0.7)
 }
