@@ -1,6 +1,6 @@
 // A stranger who stalls a TLS port: node stall.mjs PORT. It makes the server block in a write, crowds it with idle
 // connections, prints a line, and holds its socket until it is killed. It is a process of its own because it computes for seconds.
-import { createCipheriv, createHmac } from 'node:crypto'
+import { createCipheriv, hash } from 'node:crypto'
 import { once } from 'node:events'
 import { connect } from 'node:net'
 import { Duplex } from 'node:stream'
@@ -11,32 +11,46 @@ const CROWD = 4200
 /** A server gives a request ten seconds. If the sealing takes most of that, the attack has failed, and the program exits 1. */
 const PATIENCE_MS = 7000
 const [APPLICATION_DATA, HANDSHAKE] = [23, 22]
-const KEY_UPDATE = [24, 0, 0, 1, 1]
+const KEY_UPDATE = Buffer.from([24, 0, 0, 1, 1, HANDSHAKE])
 const port = Number(process.argv[2])
+
+/** Returns a function that gives TLS 1.3's expansion of a secret under one label. It spells HMAC out, which is several times faster. */
+function expansion(label, length) {
+  const inner = Buffer.concat([Buffer.alloc(64, 0x36), Buffer.from([0, length, 6 + label.length]), Buffer.from(`tls13 ${label}\0\x01`)])
+  const outer = Buffer.alloc(96, 0x5c)
+  return (secret) => {
+    for (let i = 0; i < 32; i++) {
+      inner[i] = secret[i] ^ 0x36
+      outer[i] = secret[i] ^ 0x5c
+    }
+    outer.write(hash('sha256', inner, 'latin1'), 64, 'latin1')
+    return Buffer.from(hash('sha256', outer, 'latin1').slice(0, length), 'latin1')
+  }
+}
+
+const [keyOf, ivOf, nextOf] = [expansion('key', 16), expansion('iv', 12), expansion('traffic upd', 32)]
 
 /** Seals the records of a slow request by hand. Between its bytes are KeyUpdates, each of which the server must answer. */
 function slowRequest(secret) {
-  const records = []
-  let sequence = 0
-  const expand = (label, length) =>
-    createHmac('sha256', secret)
-      .update(Buffer.from([0, length, 6 + label.length, ...Buffer.from(`tls13 ${label}`), 0, 1]))
-      .digest()
-      .subarray(0, length)
-  const seal = (kind, content) => {
-    const [nonce, header] = [expand('iv', 12), Buffer.from([APPLICATION_DATA, 3, 3, 0, content.length + 17])]
+  const request = Buffer.from(`GET / HTTP/1.1\r\nX: ${'x'.repeat(16_000)}`)
+  const records = Buffer.alloc(request.length * 16 * 27)
+  let [sequence, end] = [0, 0]
+  const seal = (content) => {
+    const [nonce, header] = [ivOf(secret), Buffer.from([APPLICATION_DATA, 3, 3, 0, content.length + 16])]
     nonce[11] ^= sequence++
-    const cipher = createCipheriv('aes-128-gcm', expand('key', 16), nonce).setAAD(header)
-    records.push(Buffer.concat([header, cipher.update(Buffer.from([...content, kind])), cipher.final(), cipher.getAuthTag()]))
+    const cipher = createCipheriv('aes-128-gcm', keyOf(secret), nonce).setAAD(header)
+    for (const part of [header, cipher.update(content), cipher.final(), cipher.getAuthTag()]) end += part.copy(records, end)
   }
-  for (const byte of Buffer.from(`GET / HTTP/1.1\r\nX: ${'x'.repeat(16_000)}`)) {
-    seal(APPLICATION_DATA, [byte])
+  for (const byte of request) {
+    seal(Buffer.from([byte, APPLICATION_DATA]))
+    // The server takes only 16 records in a row that carry no data.
     for (let i = 0; i < 15; i++) {
-      seal(HANDSHAKE, KEY_UPDATE)
-      ;[secret, sequence] = [expand('traffic upd', 32), 0]
+      seal(KEY_UPDATE)
+      secret = nextOf(secret)
+      sequence = 0
     }
   }
-  return Buffer.concat(records)
+  return records.subarray(0, end)
 }
 
 // The handshake's last flight is held back until the sealing is done, so that the time for the request starts only then.
