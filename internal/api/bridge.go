@@ -93,14 +93,43 @@ func (s *server) reserves(tips index.Tips) Reserves {
 	now := max(tips[protocol.Ashgrove].Time, tips[protocol.Brindle].Time)
 	reserves := Reserves{Now: reserveAt(tips, now), History: []Reserve{}, AsOf: s.asOf(tips)}
 	ashgrove, brindle := s.store.History(protocol.Ashgrove), s.store.History(protocol.Brindle)
+	histories := [2]index.History{ashgrove, brindle}
+	reserves.AsOf.Behind = reserves.AsOf.Behind || mayBeLag(histories, tips)
 	for at := max(now-now%historyStep, historySpan) - historySpan; at <= now; at += historyStep {
 		then := index.Tips{ashgrove.Before(at), brindle.Before(at)}
 		// If the indexer skipped blocks, the two summaries may be far apart in time, and their totals would not add up.
-		if isContiguous(ashgrove, then[protocol.Ashgrove]) && isContiguous(brindle, then[protocol.Brindle]) {
+		if isContiguous(ashgrove, then[protocol.Ashgrove]) && isContiguous(brindle, then[protocol.Brindle]) && !mayBeLag(histories, then) {
 			reserves.History = append(reserves.History, reserveAt(then, at))
 		}
 	}
 	return reserves
+}
+
+// mayBeLag reports whether a destination has consumed more than its source shows, and the reason may be only that the source's
+// block is the earlier of the two. That is ruled out if the excess outlasts any difference between the ledgers' clocks.
+func mayBeLag(histories [2]index.History, at index.Tips) bool {
+	var excess bool
+	for _, side := range protocol.Sides {
+		source, destination := at[side], at[side.Other()]
+		// Pair the destination with a much later source, or failing that the newest source with a much earlier destination.
+		later := histories[side].Before(destination.Time + maxSkew)
+		if later == nil || later.Number < source.Number {
+			later = source
+		}
+		earlier := destination
+		if later == histories[side].Tip() && later.Time < destination.Time+maxSkew {
+			earlier = histories[side.Other()].Before(later.Time - min(later.Time, maxSkew))
+		}
+		for lane := range protocol.Lanes {
+			if destination.Totals.Inbox[lane].Value > source.Totals.Outbox[lane].Value {
+				if earlier != nil && earlier.Totals.Inbox[lane].Value > later.Totals.Outbox[lane].Value {
+					return false
+				}
+				excess = true
+			}
+		}
+	}
+	return excess
 }
 
 // isContiguous reports whether a summary is the tip or is followed by that of the next block.

@@ -9,7 +9,6 @@ import (
 	"log/slog"
 	"net/http"
 	"net/http/httptest"
-	"path/filepath"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -17,6 +16,7 @@ import (
 	"time"
 
 	"github.com/danielgtaylor/huma/v2"
+	"github.com/ethereum/go-ethereum"
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -34,17 +34,32 @@ type node struct {
 	*evmtest.Node
 	announced, height atomic.Pointer[ethrpc.Header]
 	silent            atomic.Bool
-	outcomes          sync.Map // of transactions that sent nothing; nil for one in the pool
+	peers             []ethrpc.Client // the other listed nodes
+	failover          *node           // is asked about blocks that this one does not have
+	outcomes          sync.Map        // of transactions that sent nothing; nil for one in the pool
 }
 
 func (n *node) Head(context.Context) (ethrpc.Header, error) { return *n.announced.Load(), nil }
 func (n *node) Rotate()                                     {}
 
-func (n *node) Height(context.Context) (uint64, error) {
-	if n.silent.Load() {
-		return 0, errors.New("dial tcp: secret.example")
+func (n *node) Members() []ethrpc.Client { return append([]ethrpc.Client{asked{n}}, n.peers...) }
+
+func (n *node) Call(ctx context.Context, call ethereum.CallMsg, at common.Hash) ([]byte, error) {
+	result, err := n.Node.Call(ctx, call, at)
+	if err != nil && n.failover != nil {
+		return n.failover.Call(ctx, call, at)
 	}
-	return n.height.Load().Number, nil
+	return result, err
+}
+
+// asked is a node that answers with the block that it has, and not the one that it has announced.
+type asked struct{ *node }
+
+func (n asked) Head(context.Context) (ethrpc.Header, error) {
+	if n.silent.Load() {
+		return ethrpc.Header{}, errors.New("dial tcp: secret.example")
+	}
+	return *n.height.Load(), nil
 }
 
 func (n *node) HasTransaction(_ context.Context, tx common.Hash) (bool, error) {
@@ -89,7 +104,7 @@ func newReplica(t testing.TB, world *audittest.World, adjust ...func(*Config)) *
 	for _, change := range adjust {
 		change(&config)
 	}
-	store, err := index.Open(t.Context(), filepath.Join(config.DataDir, IndexFile), audittest.Deployment)
+	store, err := index.Open(t.Context(), config.indexLocation(), audittest.Deployment)
 	world.Must(err)
 	t.Cleanup(store.Close)
 

@@ -4,36 +4,29 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"github.com/ethereum/go-ethereum/common"
-	"github.com/ethereum/go-ethereum/common/hexutil"
 
 	"trestle.example/trestle/internal/ethrpc"
 	"trestle.example/trestle/internal/index"
 	"trestle.example/trestle/protocol"
 )
 
-// maxLag is how long a block may be known and not indexed before the replica says that it is behind.
-const maxLag = 2 * time.Second
+const (
+	// maxLag is how long a block may be known and not indexed before the replica says that it is behind.
+	maxLag = 2 * time.Second
+	// askEvery is the least time between two rounds of asking all nodes for a head that the index already has.
+	askEvery = 250 * time.Millisecond
+	// askTimeout bounds such a round.
+	askTimeout = 3 * time.Second
+)
 
-// nodeClient is the RPC client for one ledger's nodes.
+// nodeClient is the RPC client for one ledger's nodes. Its Head answers from memory, and its members' make a request.
 type nodeClient interface {
-	ethrpc.Client
-	// Height makes an RPC call, whereas Head answers from memory.
-	Height(ctx context.Context) (uint64, error)
-	// HasTransaction reports whether a node has a transaction in a block or in its mempool.
-	HasTransaction(ctx context.Context, tx common.Hash) (bool, error)
+	ethrpc.Group
 	Rotate()
-}
-
-type nodes struct{ *ethrpc.Nodes }
-
-func (n nodes) Height(ctx context.Context) (uint64, error) {
-	height, err := ethrpc.Request[hexutil.Uint64](ctx, n.Nodes, "eth_blockNumber")
-	return uint64(height), err
 }
 
 // indexedLedger runs one ledger's indexer and tracks how far behind it is.
@@ -43,23 +36,55 @@ type indexedLedger struct {
 	nodes      nodeClient
 	store      *index.Store
 	indexer    *index.Indexer
+	source     struct{ ethrpc.Client } // what the indexer reads in this step
 	maxHeadAge time.Duration
 	changed    *broadcast
 	now        func() time.Time
 
-	// currentAt is the last moment at which the index is known to have had the nodes' newest block.
-	currentAt atomic.Pointer[time.Time]
+	current atomic.Pointer[sighting]
+	// undecided is why the nodes have given no head to follow since then, or nil.
+	undecided atomic.Pointer[error]
 }
 
-// follow indexes every block that the nodes have.
+// sighting is a moment at which the index had the nodes' newest block.
+type sighting struct {
+	at     time.Time
+	losses uint64 // the store's
+}
+
+// currentAt returns the last moment at which the index is known to have had the nodes' newest block. It is nil after a start,
+// and after the database has gone back.
+func (l *indexedLedger) currentAt() *time.Time {
+	if last := l.current.Load(); last != nil && last.losses == l.store.Losses() {
+		return &last.at
+	}
+	return nil
+}
+
+func (l *indexedLedger) freshness(maxAge time.Duration) ethrpc.Freshness {
+	return ethrpc.Freshness{MaxAge: maxAge, MaxAhead: max(l.maxHeadAge, ethrpc.DefaultMaxAhead), Now: l.now}
+}
+
+// follow indexes the branch that most of the nodes are on, up to its newest block.
 func (l *indexedLedger) follow(ctx context.Context) error {
 	for {
-		asked := l.now()
-		head, err := l.nodes.Head(ctx)
+		announced, err := l.nodes.Head(ctx)
+		before, losses, currentAt := l.tip(), l.store.Losses(), l.currentAt()
+		if err == nil && len(l.nodes.Members()) > 1 && currentAt != nil && before != nil && announced.Hash == before.Hash && l.now().Sub(*currentAt) < askEvery {
+			return nil
+		}
+		head, err := l.elect(ctx, announced)
 		if err != nil {
+			l.undecided.Store(new(l.explain(err)))
 			return err
 		}
-		before := l.tip()
+		asked := l.now()
+		if before != nil && head.Number < before.Number {
+			// SECURITY: only a head that is current may take blocks back. An old one is just a node that lags.
+			if err := l.freshness(l.maxHeadAge).Check(head); err != nil {
+				return err
+			}
+		}
 		more, err := l.indexer.Step(ctx, head)
 		if errors.Is(err, index.ErrBadLogs) {
 			l.nodes.Rotate()
@@ -67,15 +92,57 @@ func (l *indexedLedger) follow(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		if !more {
-			l.currentAt.Store(&asked)
+		tip := l.tip()
+		wasBehind := l.behind() != nil
+		if tip != nil && tip.Hash == head.Hash {
+			l.current.Store(&sighting{asked, losses})
+			l.undecided.Store(nil)
+		} else if tip != nil {
+			l.undecided.Store(new(fmt.Errorf("it has indexed %s to block %d, and its nodes are at %d", l.name, tip.Number, head.Number)))
 		}
-		if l.tip() != before {
+		if tip != before || (wasBehind && l.behind() == nil) {
 			l.changed.notify()
-		} else if !more {
+		}
+		if tip == before && !more {
 			return nil
 		}
 	}
+}
+
+// elect returns the head to follow, however old it is, and points the indexer at nodes that are on its branch.
+func (l *indexedLedger) elect(ctx context.Context, announced ethrpc.Header) (ethrpc.Header, error) {
+	l.source.Client = l.nodes
+	voters := ethrpc.Client(l.nodes)
+	if len(l.nodes.Members()) == 1 {
+		voters = l.source // This hides the members, so a lone node's announcement counts and costs no request.
+	}
+	ctx, cancel := context.WithTimeout(ctx, askTimeout)
+	defer cancel()
+	view, err := ethrpc.Current(ctx, voters, l.freshness(math.MaxInt64))
+	if err != nil {
+		return ethrpc.Header{}, err
+	}
+	// The node that announced the highest block is asked first, and it may be on another branch.
+	if head := view.Block; announced.Hash != head.Hash && announced.Hash != head.Parent && announced.Parent != head.Hash {
+		l.source.Client = view
+	}
+	return view.Block, nil
+}
+
+// explain says why the nodes gave no current view. The text is shown to the public, so it never quotes an RPC error.
+func (l *indexedLedger) explain(err error) error {
+	doubt, _ := errors.AsType[*ethrpc.CannotTellError](err)
+	switch {
+	case doubt != nil && doubt.Reason == ethrpc.Stale:
+		return fmt.Errorf("the next block of %s is overdue: the ledger has stopped, or its nodes lag", l.name)
+	case doubt != nil && doubt.Reason == ethrpc.Future:
+		return fmt.Errorf("the newest block of %s is stamped in the future", l.name)
+	case doubt != nil && doubt.Reason != ethrpc.TooFew:
+		return fmt.Errorf("its nodes of %s are on different branches", l.name)
+	case len(l.nodes.Members()) > 1:
+		return fmt.Errorf("no more than half of its nodes of %s answer", l.name)
+	}
+	return errNoNode(l.name)
 }
 
 func (l *indexedLedger) tip() *index.Summary { return l.store.History(l.side).Tip() }
@@ -83,14 +150,17 @@ func (l *indexedLedger) tip() *index.Summary { return l.store.History(l.side).Ti
 // behind says why the index may be out of date. The text is shown to the public, so it never quotes an RPC error.
 func (l *indexedLedger) behind() error {
 	head, err := l.nodes.Head(context.Background()) // from memory
-	tip, currentAt := l.tip(), l.currentAt.Load()
+	tip, currentAt, undecided := l.tip(), l.currentAt(), l.undecided.Load()
+	isLate := currentAt == nil || l.now().Sub(*currentAt) > maxLag
 	switch {
 	case err != nil:
 		return fmt.Errorf("no node of %s is in reach", l.name)
-	case tip == nil || tip.State == nil:
+	case tip != nil && tip.State == nil, tip == nil && undecided == nil:
 		return fmt.Errorf("its index of %s is being built", l.name)
-	case currentAt == nil || (tip.Hash != head.Hash && head.Number >= tip.Number && l.now().Sub(*currentAt) > maxLag):
-		return fmt.Errorf("it has indexed %s to block %d of %d", l.name, tip.Number, head.Number)
+	case undecided != nil && (isLate || tip == nil):
+		return *undecided
+	case currentAt == nil || (isLate && tip.Hash != head.Hash):
+		return fmt.Errorf("it has indexed %s to block %d, and its nodes are at %d", l.name, tip.Number, head.Number)
 	case l.now().Sub(index.Clock(tip.Time)) > l.maxHeadAge:
 		return fmt.Errorf("its newest block of %s dates from %s: the ledger has stopped, or its nodes lag", l.name, index.Clock(tip.Time).Format(time.RFC3339))
 	}

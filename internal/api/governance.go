@@ -39,7 +39,7 @@ type governanceReading struct {
 // by leaving out a log. If the reading fails, the previous one is kept and soon counts as stale.
 func (s *server) readGovernance(ctx context.Context, side protocol.Side) {
 	// The reading is only as current as the index, which may still be catching up.
-	currentAt := s.ledgers[side].currentAt.Load()
+	currentAt := s.ledgers[side].currentAt()
 	tip, reading := s.ledgers[side].tip(), governanceReading{}
 	if currentAt == nil || tip == nil || tip.State == nil {
 		return

@@ -57,7 +57,7 @@ func (s *server) measure(ctx context.Context) {
 	// know that a transfer is still waiting, while one whose nodes answer but have no new blocks can.
 	var seen [2]time.Time
 	for side, ledger := range s.ledgers {
-		if at := ledger.currentAt.Load(); at != nil {
+		if at := ledger.currentAt(); at != nil {
 			seen[side] = *at
 		}
 	}
@@ -70,7 +70,7 @@ func (s *server) measure(ctx context.Context) {
 				if err != nil {
 					return err
 				}
-				m.queues[source].add(backlog, snapshot.Tips.Status(source.Outbound()), lane, until)
+				m.queues[source].add(backlog, snapshot.Tips.Status(source.Outbound()), lane, until, s.store.History(source.Other()))
 			}
 		}
 		return nil
@@ -80,7 +80,7 @@ func (s *server) measure(ctx context.Context) {
 	}
 }
 
-func (q *queue) add(backlog index.Backlog, status bridge.DirectionStatus, lane int, until time.Time) {
+func (q *queue) add(backlog index.Backlog, status bridge.DirectionStatus, lane int, until time.Time, destination index.History) {
 	q.diverged = q.diverged || backlog.Diverged
 	if backlog.Since.IsZero() {
 		return
@@ -91,12 +91,30 @@ func (q *queue) add(backlog index.Backlog, status bridge.DirectionStatus, lane i
 	// The burst cap refills between deliveries, so the first transfer often fits while the cap sets the pace. A bucket
 	// that is over half spent shows that. A large backlog does not: if nobody relays, the bucket fills up and stays full.
 	caps, room := status.Destination.Allowance, status.Room(lane)
-	throttled := caps.BurstRoom[0] < caps.Limits.Burst/2 && (backlog.Value > room || age > lateAfter)
+	throttled := caps.BurstRoom[0] < caps.Limits.Burst/2 && (backlog.Value > room || age > lateAfter) &&
+		movedOrHeld(destination, lane, backlog.First, until.Add(-stalledAfter))
 	if !backlog.Diverged && (backlog.First > room || throttled) {
 		q.capped = true
 	} else {
 		q.unexplained = max(q.unexplained, age)
 	}
+}
+
+// movedOrHeld reports whether a lane has made a delivery since a time, or has lacked the room for its first transfer. If not,
+// other lanes have spent the bucket, and it is not what this one waits for.
+func movedOrHeld(destination index.History, lane int, first protocol.Amount, since time.Time) bool {
+	for _, summary := range slices.Backward(destination) {
+		if summary.Totals.Inbox[lane].Count != destination.Tip().Totals.Inbox[lane].Count {
+			return true
+		}
+		if index.Clock(summary.Time).Before(since) {
+			return false
+		}
+		if summary.State != nil && summary.State.Room(lane) < first {
+			return true
+		}
+	}
+	return true // The history is too short to tell.
 }
 
 // conditions are the facts that decide one direction's health and its expected times.

@@ -85,6 +85,15 @@ func TestHealth(t *testing.T) {
 			r.Relay()
 			r.wait(2)
 		}, "degraded cap", 60},
+		"another lane keeps the bucket half spent": {func(r *replica) {
+			r.lowerCaps(900_000_000, 600_000)
+			r.deposit(alice, bob, 5)
+			r.deposit(alice, bob, 200_000)
+			r.deposit(alice, bob, 200_000)
+			r.wait(70)
+			r.Must(r.Deliver(protocol.Deposits, r.Waiting(protocol.Deposits)[1:]...))
+			r.wait(1)
+		}, "stalled delivery", 65},
 		"more than the cap waits, but nobody relays": {func(r *replica) { capped(r, 9_000_000); r.wait(80) }, "stalled delivery", 65},
 		"a forgery took a transfer's number": {func(r *replica) {
 			r.Must(r.Deliver(protocol.Deposits, forged))

@@ -30,6 +30,7 @@ type limiter struct {
 type quota struct {
 	requests, nodes *rate.Limiter
 	streams         int
+	turn            chan struct{} // held by the one stream of the client that reads the index or waits to
 }
 
 // quotaKey is the context key of a request's quota.
@@ -56,7 +57,7 @@ func (l *limiter) quota(r *http.Request) *quota {
 	if known, found := l.quotas.Get(network); found {
 		return known
 	}
-	fresh := &quota{requests: perSecond(l.Rate), nodes: perSecond(max(l.NodeRate/2, 1))}
+	fresh := &quota{requests: perSecond(l.Rate), nodes: perSecond(max(l.NodeRate/2, 1)), turn: make(chan struct{}, 1)}
 	if known, found, _ := l.quotas.PeekOrAdd(network, fresh); found {
 		return known
 	}

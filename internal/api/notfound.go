@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"sync"
 	"time"
 
@@ -12,36 +13,38 @@ import (
 
 	"trestle.example/trestle/internal/ethrpc"
 	"trestle.example/trestle/internal/index"
+	"trestle.example/trestle/protocol"
 	"trestle.example/trestle/transfer"
 )
 
-// A "not found" answer can make a caller pay again. The API therefore gives it only when the index has every block that a node
-// had after the request arrived. It is not enough that the index was current recently: the process may have been frozen.
+// A "not found" answer can make a caller pay again. The API therefore gives it only when the index has the newest block of a
+// view that was taken after the request arrived. It is not enough that the index was current recently: the process may have
+// been frozen.
 
-// heightQueryGap is the minimum time between two height queries, however many clients are waiting.
-const heightQueryGap = 10 * time.Millisecond
+// viewQueryGap is the minimum time between two view queries, however many clients are waiting.
+const viewQueryGap = 10 * time.Millisecond
 
-// heightQueries lets waiting requests share the next query. A request never joins a query that was sent before it arrived.
-type heightQueries struct {
+// viewQueries lets waiting requests share the next query. A request never joins a query that was sent before it arrived.
+type viewQueries struct {
 	mu      sync.Mutex
-	waiting *heightQuery
+	waiting *viewQuery
 	asking  sync.Mutex
 }
 
-type heightQuery struct {
-	done    chan struct{}
-	heights [2]uint64
-	err     error
+type viewQuery struct {
+	done  chan struct{}
+	views [2]*ethrpc.View
+	errs  [2]error
 }
 
-func (s *server) nextHeightQuery() *heightQuery {
-	r := &s.heightQueries
+func (s *server) nextViewQuery() *viewQuery {
+	r := &s.viewQueries
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.waiting != nil {
 		return r.waiting
 	}
-	next := &heightQuery{done: make(chan struct{})}
+	next := &viewQuery{done: make(chan struct{})}
 	r.waiting = next
 	go func() {
 		r.asking.Lock()
@@ -52,78 +55,84 @@ func (s *server) nextHeightQuery() *heightQuery {
 
 		ctx, cancel := context.WithTimeout(context.Background(), maxLag)
 		defer cancel()
+		var sides sync.WaitGroup
 		for side, ledger := range s.ledgers {
-			var err error
-			if next.heights[side], err = ledger.nodes.Height(ctx); err != nil {
-				next.err = errNoNode(ledger.name)
-			}
+			sides.Go(func() {
+				var err error
+				if next.views[side], err = ethrpc.Current(ctx, ledger.nodes, ledger.freshness(ledger.maxHeadAge)); err != nil {
+					next.errs[side] = ledger.explain(err)
+				}
+			})
 		}
+		sides.Wait()
 		close(next.done)
-		time.Sleep(heightQueryGap)
+		time.Sleep(viewQueryGap)
 	}()
 	return next
 }
 
-// catchUp waits until the index has every block that the nodes have now. Its error is an HTTP response.
-func (s *server) catchUp(ctx context.Context) error {
+// catchUp waits until the index has the ledgers as they are now, and returns that view of them. Its error is an HTTP response.
+func (s *server) catchUp(ctx context.Context) (views [2]*ethrpc.View, err error) {
 	if err := s.behind(); err != nil {
-		return behindError(err)
+		return views, behindError(err)
 	}
-	query := s.nextHeightQuery()
+	query := s.nextViewQuery()
 	select {
 	case <-query.done:
 	case <-ctx.Done():
-		return behindError(errors.New("its nodes are slow to answer"))
+		return views, behindError(errors.New("its nodes are slow to answer"))
 	}
-	if query.err != nil {
-		return behindError(query.err)
+	if err := errors.Join(query.errs[:]...); err != nil {
+		return views, behindError(err)
 	}
 	timeout := time.After(maxLag)
 	for side, ledger := range s.ledgers {
-		for changed := s.changed.next(); !ledger.has(query.heights[side]); changed = s.changed.next() {
+		head := query.views[side].Block
+		for changed := s.changed.next(); !s.store.History(ledger.side).Has(head.Number, head.Hash); changed = s.changed.next() {
 			select {
 			case <-changed:
 			case <-timeout:
-				return behindError(fmt.Errorf("it has yet to index block %d of %s", query.heights[side], ledger.name))
+				return views, behindError(fmt.Errorf("it has yet to index block %d of %s", head.Number, ledger.name))
 			}
 		}
 	}
-	return nil
+	return query.views, nil
 }
 
-// has reports whether the index reaches a height, on the branch that the nodes last announced.
-func (l *indexedLedger) has(height uint64) bool {
-	head, _ := l.nodes.Head(context.Background())
-	tip := l.tip()
-	return tip != nil && tip.Number >= height && (head.Number != tip.Number || head.Hash == tip.Hash)
-}
-
-// findPage runs a lookup. If the result is empty, it catches up with the nodes and runs the lookup again.
-func (s *server) findPage(ctx context.Context, look func(*index.Snapshot) (index.Page, error)) (TransferPage, error) {
+// findPage runs a lookup. Unless the result is enough as it is, it catches up with the nodes and runs the lookup again.
+func (s *server) findPage(ctx context.Context, enough func(TransferPage) bool, look func(*index.Snapshot) (index.Page, error)) (TransferPage, error) {
 	page, err := s.readPage(ctx, look)
-	if err != nil || len(page.Transfers) > 0 {
+	if enough(page) || (err != nil && !hasStatus(err, http.StatusGone)) { // The cursor may be from a replica that is a block ahead.
 		return page, err
 	}
-	if err := s.catchUp(ctx); err != nil {
-		return page, err
+	views, err := s.catchUp(ctx)
+	if err == nil {
+		page, err = s.readPage(ctx, look)
 	}
-	return s.readPage(ctx, look)
+	for side := 0; err == nil && !enough(page) && side < len(views); side++ {
+		// Nothing but its age shows that a lone node has been cut off, so a denial allows it less.
+		if ledger := s.ledgers[side]; len(ledger.nodes.Members()) == 1 {
+			if err = ledger.freshness(ledger.maxHeadAge / 2).Check(views[side].Block); err != nil {
+				err = behindError(ledger.explain(err))
+			}
+		}
+	}
+	page.views = views
+	return page, err
 }
+
+func isFound(page TransferPage) bool { return len(page.Transfers) > 0 }
 
 var errNotIndexedYet = behindError(errors.New("the transaction is in a block that it has yet to index"))
 
-// askNodes asks the nodes about a transaction that the index did not have at the blocks of asOf. It may be pending or reverted.
-func (s *server) askNodes(ctx context.Context, tx common.Hash, asOf AsOf) (*index.Transfer, error) {
+// askNodes asks the nodes about a transaction that findPage did not find. It may be pending or reverted.
+func (s *server) askNodes(ctx context.Context, tx common.Hash, page TransferPage) (*index.Transfer, error) {
 	if err := s.limiter.admitToNodes(ctx); err != nil {
-		return nil, err
-	}
-	tips, err := s.tips()
-	if err != nil {
 		return nil, err
 	}
 	for side, ledger := range s.ledgers {
 		facts := transfer.Facts{ID: transfer.ID{Direction: ledger.side.Outbound()}, Source: transfer.Tx{Hash: tx}}
-		known, err := ledger.nodes.HasTransaction(ctx, tx)
+		known, err := page.views[side].HasTransaction(ctx, tx)
 		if err == nil && !known {
 			continue
 		}
@@ -131,23 +140,29 @@ func (s *server) askNodes(ctx context.Context, tx common.Hash, asOf AsOf) (*inde
 		if err == nil {
 			outcome, err = ledger.nodes.Receipt(ctx, tx)
 		}
-		indexed, summary := [...]uint64{asOf.Ashgrove, asOf.Brindle}[side], s.store.History(ledger.side).At(outcome.Block)
+		indexed, summary := page.tips[side].Number, s.store.History(ledger.side).At(outcome.Block)
 		switch {
 		case errors.Is(err, ethrpc.ErrNotFound):
 			facts.Inclusion = transfer.InMempool
 		case err != nil:
-			return nil, behindError(errNoNode(ledger.name))
+			return nil, behindError(ledger.explain(err))
 		case outcome.Block > indexed || (summary != nil && summary.Hash != outcome.BlockHash) || s.indexedSince(ctx, tx):
 			return nil, errNotIndexedYet
 		case outcome.Succeeded:
 			return nil, huma.Error404NotFound(fmt.Sprintf("Transaction %s is on %s, but sent nothing across the bridge and delivered no transfer.", tx, ledger.name))
 		default:
-			facts.Inclusion, facts.Source = transfer.Reverted, transfer.NewTx(tx, outcome.Block, indexed, tips[side].State.Finality().Required(0, outcome.Block))
+			facts.Inclusion, facts.Source = transfer.Reverted, failedAt(tx, outcome.Block, page.tips[side])
 		}
 		return &index.Transfer{Transfer: transfer.Describe(facts)}, nil
 	}
 	return nil, huma.Error404NotFound(fmt.Sprintf("Neither ledger has transaction %s, in a block or waiting for one. "+
 		"Either the hash is wrong, or it was replaced or dropped and has moved no money.", tx))
+}
+
+// failedAt describes a transaction that sent nothing. A reorg could still make it a transfer of any lane, so it needs the last
+// lane's confirmations.
+func failedAt(tx common.Hash, block uint64, tip *index.Summary) transfer.Tx {
+	return transfer.NewTx(tx, block, tip.Number, tip.State.Finality().Required(protocol.Lanes-1, block))
 }
 
 // indexedSince reports whether the index may have gained a transaction since the lookup, as when a reorg adds it to an old

@@ -16,7 +16,7 @@ import (
 // Paging holds the parameters of every list. It is exported because huma ignores unexported embedded fields.
 type Paging struct {
 	Limit  int    `query:"limit" minimum:"1" maximum:"100" default:"25"`
-	Cursor string `query:"cursor" maxLength:"64" doc:"The next of the page before."`
+	Cursor string `query:"cursor" maxLength:"100" doc:"The next of the page before."`
 }
 
 type transactionRequest struct {
@@ -64,9 +64,10 @@ func (s *server) register(mux *http.ServeMux) huma.API {
 	schemas.RegisterTypeAlias(reflect.TypeFor[common.Address](), reflect.TypeFor[addressText]())
 	schemas.RegisterTypeAlias(reflect.TypeFor[protocol.Amount](), reflect.TypeFor[amountText]())
 
-	get(api, "getTransaction", "/v1/transactions/{hash}", "The transfers that a transaction sent or delivered, in its order", s.transaction, http.StatusNotFound)
+	get(api, "getTransaction", "/v1/transactions/{hash}", "The transfers that a transaction sent or delivered, in its order", s.transaction,
+		http.StatusNotFound, http.StatusGone)
 	get(api, "getTransfer", "/v1/transfers/{direction}/{lane}/{number}", "The transfer that has an ID", s.transfer, http.StatusNotFound)
-	get(api, "listTransfers", "/v1/transfers", "Transfers, newest first: all, or by one filter, or by ref and sender", s.list)
+	get(api, "listTransfers", "/v1/transfers", "Transfers, newest first: all, or by one filter, or by ref and sender", s.list, http.StatusGone)
 	get(api, "getQuote", "/v1/quote", "What a transfer would meet if it were sent now", s.quote)
 	get(api, "getStatus", "/v1/status", "Whether transfers are moving and why not, and whether this replica is behind", s.status)
 	get(api, "getReserves", "/v1/reserves", "Backing against supply, now and lately", fromTips(s, s.reserves))

@@ -51,7 +51,7 @@ func Run(ctx context.Context, config Config) error {
 		dialled, wake := ethrpc.Dial(deployment.End(side).ChainID, config.ledger(side).URLs...), service.NewWake()
 		defer dialled.Close()
 		svc.Go(func(ctx context.Context) { dialled.Watch(ctx, wake.Poke) })
-		ledgers[side], wakes[side] = nodes{dialled}, wake
+		ledgers[side], wakes[side] = dialled, wake
 	}
 	s := newServer(config, deployment, store, ledgers, svc.Log)
 	if s.feeds, err = feed.NewReader(config.SignersCA); err != nil {

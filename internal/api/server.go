@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"github.com/danielgtaylor/huma/v2"
+	"github.com/ethereum/go-ethereum/common"
+	lru "github.com/hashicorp/golang-lru/v2"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
@@ -38,25 +40,28 @@ type server struct {
 	log       *slog.Logger
 	now       func() time.Time
 
-	ledgers       [2]*indexedLedger
-	tallies       [2]*signatureTally // by source
-	measured      atomic.Pointer[measurement]
-	governed      [2]atomic.Pointer[governanceReading]
-	changed       broadcast
-	heightQueries heightQueries
-	limiter       *limiter
-	webhooks      []*webhookSender
-	streamReads   chan struct{}
+	ledgers     [2]*indexedLedger
+	tallies     [2]*signatureTally // by source
+	measured    atomic.Pointer[measurement]
+	governed    [2]atomic.Pointer[governanceReading]
+	changed     broadcast
+	viewQueries viewQueries
+	receipts    *lru.Cache[common.Hash, orphanReceipt]
+	limiter     *limiter
+	webhooks    []*webhookSender
+	streamReads chan struct{}
 }
 
 func newServer(config Config, deployment protocol.Deployment, store *index.Store, ledgers [2]nodeClient, log *slog.Logger) *server {
 	s := &server{config: config, contracts: deployment, store: store, log: log, now: time.Now, limiter: newLimiter(config.Limits)}
+	s.receipts, _ = lru.New[common.Hash, orphanReceipt](keptReceipts) // The size is positive.
 	s.streamReads = make(chan struct{}, streamReaders)
 	for _, side := range protocol.Sides {
 		s.ledgers[side] = &indexedLedger{
-			side: side, name: s.contracts.Name(side), nodes: ledgers[side], store: store, indexer: index.NewIndexer(store, deployment, side, ledgers[side]),
+			side: side, name: s.contracts.Name(side), nodes: ledgers[side], store: store,
 			maxHeadAge: config.ledger(side).MaxHeadAge.Duration, changed: &s.changed, now: func() time.Time { return s.now() },
 		}
+		s.ledgers[side].indexer = index.NewIndexer(store, deployment, side, &s.ledgers[side].source)
 		s.tallies[side] = newSignatureTally(deployment.Route(side.Outbound()), len(config.Signers))
 	}
 	return s
@@ -158,6 +163,7 @@ func (s *server) asOf(tips index.Tips) AsOf {
 
 // read calls look with a snapshot of the index. Its error is an HTTP response.
 func (s *server) read(ctx context.Context, look func(*index.Snapshot) error) error {
+	losses := s.store.Losses()
 	if _, err := s.tips(); err != nil {
 		return err
 	}
@@ -166,6 +172,9 @@ func (s *server) read(ctx context.Context, look func(*index.Snapshot) error) err
 		behind[side] = ledger.behind() != nil
 	}
 	err := s.store.Read(ctx, s.signatures, func(snapshot *index.Snapshot) error {
+		if s.store.Losses() != losses {
+			return index.ErrUnchecked
+		}
 		snapshot.Behind, snapshot.Skew = behind, maxSkew
 		return look(snapshot)
 	})
@@ -173,7 +182,9 @@ func (s *server) read(ctx context.Context, look func(*index.Snapshot) error) err
 	case err == nil:
 		return nil
 	case errors.Is(err, index.ErrUnchecked):
-		return behindError(err)
+		return behindError(index.ErrUnchecked)
+	case errors.Is(err, index.ErrPagesMoved):
+		return huma.Error410Gone("A reorg has moved these transfers since the last page. Start again from the first.")
 	case ctx.Err() == nil:
 		s.log.Error("cannot read the index", "error", err)
 	}
@@ -187,8 +198,8 @@ func (s *server) tips() (index.Tips, error) {
 		return tips, behindError(err)
 	}
 	// After a restart the database may be arbitrarily old.
-	if s.ledgers[protocol.Ashgrove].currentAt.Load() == nil || s.ledgers[protocol.Brindle].currentAt.Load() == nil {
-		return tips, behindError(errors.New("it has not caught up since it started"))
+	if s.ledgers[protocol.Ashgrove].currentAt() == nil || s.ledgers[protocol.Brindle].currentAt() == nil {
+		return tips, behindError(errors.New("it has not caught up since it started or its database went back"))
 	}
 	return tips, nil
 }

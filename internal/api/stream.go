@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"math"
 	"net/http"
 	"reflect"
 	"slices"
@@ -27,6 +28,8 @@ const (
 	streamReaders = 2
 	// readEvery keeps a stream that is far behind from using a whole core. It still allows 10,000 facts a second.
 	readEvery = 25 * time.Millisecond
+	// A stream that has lost maxSlip against the head, and maxSlipBlocks too, is ended, so that its client tries the other replica.
+	maxSlip, maxSlipBlocks = 10 * time.Second, 3
 	// watchEvery is the minimum time between two lookups of a watched transaction.
 	watchEvery = 250 * time.Millisecond
 	// resumeBlocks is how far back a stream may start: over a day of Brindle.
@@ -82,12 +85,15 @@ func (s *server) events(ctx context.Context, request *streamRequest) (*huma.Stre
 	return stream(func(out *sender) {
 		// A message with only an id advances the client's cursor, so that a quiet stream resumes from a recent block.
 		out.send(cursor.String(), nil)
+		leastLag := [2]uint64{math.MaxUint64, math.MaxUint64}
 		for told := s.now(); out.flush() && service.Sleep(ctx, readEvery); {
 			changed := s.changed.next()
-			s.streamReads <- struct{}{}
-			messages, next, err := s.readEvents(ctx, cursor, account)
-			<-s.streamReads
-			if err != nil {
+			var messages []message
+			var next index.Cursor
+			if s.inTurn(ctx, func() (err error) {
+				messages, next, err = s.readEvents(ctx, cursor, account)
+				return err
+			}) != nil {
 				return
 			}
 			for _, m := range messages {
@@ -97,6 +103,10 @@ func (s *server) events(ctx context.Context, request *streamRequest) (*huma.Stre
 				out.send(next.String(), nil)
 				told = s.now()
 			}
+			if s.slips(next, &leastLag) && len(messages) > 0 {
+				out.flush()
+				return
+			}
 			// A replica that is behind closes the stream. The client learns why when it reconnects.
 			if next == cursor && (!out.flush() || s.behind() != nil || !await(ctx, changed)) {
 				return
@@ -104,6 +114,35 @@ func (s *server) events(ctx context.Context, request *streamRequest) (*huma.Stre
 			cursor = next
 		}
 	}), nil
+}
+
+// inTurn runs a stream's read of the index. A client's streams queue among themselves first, so each client gets an equal share of
+// the reads however many streams it has.
+func (s *server) inTurn(ctx context.Context, read func() error) error {
+	for _, turn := range []chan struct{}{quotaOf(ctx).turn, s.streamReads} {
+		select {
+		case turn <- struct{}{}:
+			defer func() { <-turn }()
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	return read()
+}
+
+// slips reports whether a stream is much further behind the index than it has been, and keeps track of that least lag.
+func (s *server) slips(cursor index.Cursor, least *[2]uint64) bool {
+	for side, point := range cursor {
+		history := s.store.History(protocol.Side(side))
+		if tip := history.Tip(); tip != nil {
+			lag := tip.Number - min(tip.Number, point.Block)
+			least[side] = min(least[side], lag)
+			if lost := lag - least[side]; lost >= maxSlipBlocks && time.Duration(lost)*history.BlockTime() > maxSlip {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 func await(ctx context.Context, changed <-chan struct{}) bool {
@@ -122,7 +161,7 @@ func (s *server) resume(ctx context.Context, after string) (cursor index.Cursor,
 	}
 	ctx, cancel := context.WithTimeout(ctx, answerTimeout)
 	defer cancel()
-	if err := s.catchUp(ctx); err != nil {
+	if _, err := s.catchUp(ctx); err != nil {
 		return cursor, err
 	}
 	var tips index.Tips

@@ -37,6 +37,7 @@ func TestStatusesAndQuotesFollowTheFinalityTag(t *testing.T) {
 	for range 190 {
 		r.Ashgrove.Wait(59)
 		r.Ashgrove.Pass(1)
+		r.clock.Store(int64(r.Ashgrove.Tip().Time))
 		r.index()
 	}
 	r.Brindle.Pass(1)

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net/http"
 
 	"github.com/danielgtaylor/huma/v2"
 	"github.com/ethereum/go-ethereum/common"
@@ -38,14 +37,16 @@ func (s *server) findTransaction(ctx context.Context, request *transactionReques
 		return TransferPage{}, err
 	}
 	tx := common.HexToHash(request.Hash)
-	page, err := s.findPage(ctx, func(snapshot *index.Snapshot) (index.Page, error) { return snapshot.ByTx(tx, after, request.Limit) })
-	if err != nil || isQueued(page) || request.Cursor != "" {
+	page, err := s.findPage(ctx, isQueued, func(snapshot *index.Snapshot) (index.Page, error) { return snapshot.ByTx(tx, after, request.Limit) })
+	if err != nil {
 		return page, err
 	}
-	unqueued, err := s.askNodes(ctx, tx, page.AsOf)
-	if len(page.Transfers) > 0 && (hasStatus(err, http.StatusNotFound) || (err == nil && unqueued.Stage == transfer.Pending)) {
-		return page, nil // The transaction is still reorged. Had it returned and reverted, only the nodes would know.
+	if isFound(page) || request.Cursor != "" {
+		s.receipts.Remove(tx) // One transaction is worth asking about afresh.
+		err = s.markFailed(ctx, &page)
+		return page, err
 	}
+	unqueued, err := s.askNodes(ctx, tx, page)
 	if err == nil {
 		page.Transfers = []Transfer{*s.render(unqueued)}
 	}
@@ -54,7 +55,7 @@ func (s *server) findTransaction(ctx context.Context, request *transactionReques
 
 func (s *server) transfer(ctx context.Context, request *transferRequest) (OneTransfer, error) {
 	id := transfer.ID{Direction: request.Direction, Lane: request.Lane, Number: uint64(request.Number)}
-	page, err := s.findPage(ctx, func(snapshot *index.Snapshot) (page index.Page, err error) {
+	page, err := s.findPage(ctx, isFound, func(snapshot *index.Snapshot) (page index.Page, err error) {
 		t, err := snapshot.ByID(id)
 		if t != nil {
 			page.Transfers = []*index.Transfer{t}
@@ -80,14 +81,14 @@ func (s *server) list(ctx context.Context, request *listRequest) (TransferPage, 
 	if err != nil {
 		return TransferPage{}, err
 	}
-	return s.findPage(ctx, func(snapshot *index.Snapshot) (index.Page, error) { return snapshot.List(filter, after, request.Limit) })
+	page, err := s.findPage(ctx, isFound, func(snapshot *index.Snapshot) (index.Page, error) { return snapshot.List(filter, after, request.Limit) })
+	if err == nil {
+		err = s.markFailed(ctx, &page)
+	}
+	return page, err
 }
 
 func (r listRequest) filter() (index.Filter, error) {
-	ref := crypto.Keccak256Hash([]byte(r.Ref))
-	if common.IsHexHash(r.Ref) && r.Ref[:2] == "0x" {
-		ref = common.HexToHash(r.Ref)
-	}
 	switch r.Paging = (Paging{}); r {
 	case listRequest{}:
 		return index.All(), nil
@@ -98,15 +99,24 @@ func (r listRequest) filter() (index.Filter, error) {
 	case listRequest{Recipient: r.Recipient}:
 		return index.To(common.HexToAddress(r.Recipient)), nil
 	}
-	switch {
-	case ref == common.Hash{}:
-		return index.Filter{}, huma.Error422UnprocessableEntity("A ref of all zeros means none, and cannot be searched for.")
-	case r == listRequest{Ref: r.Ref}:
-		return index.Labelled(ref), nil
-	case r == listRequest{Ref: r.Ref, Sender: r.Sender}:
-		return index.LabelledBy(ref, common.HexToAddress(r.Sender)), nil
+	var labelled func(common.Hash) index.Filter
+	switch r {
+	case listRequest{Ref: r.Ref}:
+		labelled = index.Labelled
+	case listRequest{Ref: r.Ref, Sender: r.Sender}:
+		labelled = func(ref common.Hash) index.Filter { return index.LabelledBy(ref, common.HexToAddress(r.Sender)) }
+	default:
+		return nil, huma.Error422UnprocessableEntity("Give one of address, sender, recipient and ref, or ref with sender.")
 	}
-	return index.Filter{}, huma.Error422UnprocessableEntity("Give one of address, sender, recipient and ref, or ref with sender.")
+	// The clients hash every reference, even one that looks like a hash.
+	filter := labelled(crypto.Keccak256Hash([]byte(r.Ref)))
+	if !common.IsHexHash(r.Ref) || r.Ref[:2] != "0x" {
+		return filter, nil
+	}
+	if ref := common.HexToHash(r.Ref); ref != (common.Hash{}) {
+		return filter.Or(labelled(ref)), nil
+	}
+	return nil, huma.Error422UnprocessableEntity("A ref of all zeros means none, and cannot be searched for.")
 }
 
 func (s *server) readPage(ctx context.Context, look func(*index.Snapshot) (index.Page, error)) (TransferPage, error) {
@@ -121,7 +131,7 @@ func (s *server) readPage(ctx context.Context, look func(*index.Snapshot) (index
 		return TransferPage{}, err
 	}
 	next, _ := found.Next.MarshalText()
-	page := TransferPage{Transfers: make([]Transfer, len(found.Transfers)), Next: string(next), AsOf: s.asOf(tips)}
+	page := TransferPage{Transfers: make([]Transfer, len(found.Transfers)), Next: string(next), AsOf: s.asOf(tips), tips: tips}
 	for i, t := range found.Transfers {
 		page.Transfers[i] = *s.present(t, tips)
 	}

@@ -5,6 +5,8 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
+	"trestle.example/trestle/internal/ethrpc"
+	"trestle.example/trestle/internal/index"
 	"trestle.example/trestle/protocol"
 	"trestle.example/trestle/transfer"
 )
@@ -63,6 +65,9 @@ type TransferPage struct {
 	Transfers []Transfer `json:"transfers" nullable:"false"`
 	Next      string     `json:"next,omitempty" doc:"Pass it as cursor for the next page. Absent on the last."`
 	AsOf      AsOf       `json:"as_of"`
+
+	tips  index.Tips
+	views [2]*ethrpc.View // if the lookup had to catch up
 }
 
 // Event is one change, in the stream or in a webhook.

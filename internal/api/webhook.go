@@ -83,6 +83,7 @@ type progress struct {
 
 	placed   bool    // The cursor has been compared with the index.
 	reviewed [2]bool // The blocks that are not final have been listed.
+	losses   uint64  // the store's, after each of which both are done again
 }
 
 const progressFormat = "%s %d %d"
@@ -134,7 +135,9 @@ func (w *webhookSender) run(ctx context.Context) {
 func (w *webhookSender) step(ctx context.Context, told progress) (next progress, sent bool, err error) {
 	var delivery Delivery
 	if w.read(ctx, func(snapshot *index.Snapshot) error {
-		next = told
+		if next = told; next.losses != w.store.Losses() {
+			next.placed, next.reviewed, next.losses = false, [2]bool{}, w.store.Losses()
+		}
 		changes, err := next.advance(snapshot, w.Address)
 		for _, change := range changes {
 			delivery.Events = append(delivery.Events, w.event(change, snapshot.Tips))

@@ -40,12 +40,8 @@ var (
 	// A transaction that is back in a block is no longer an orphan.
 	deleteReturned = prepare("DELETE FROM orphaned WHERE tx IN (SELECT tx FROM sent WHERE pos >= $1 AND pos < $2)")
 
-	// selectOwed includes the parts that have been paid since the oldest payout that has not ended.
-	selectOwed = prepare(`SELECT CAST(SUM(change) AS BIGINT) FROM debts WHERE creditor = $1 AND pos <= $2 AND NOT (paid AND pos >
-		(SELECT COALESCE(MIN(pos), $2) FROM consumed WHERE recipient = $1 AND outcome = 1 AND settled = 0))`)
-	// A payment that leaves nothing owed ends all of a creditor's payouts. When a repair voids part of a debt, the event does not say which payouts
-	// that was. Like the client, the index picks the payouts that are larger than the remaining debt.
-	settleParked = prepare("UPDATE consumed SET settled = $2 WHERE recipient = $1 AND pos < $2 AND outcome = 1 AND settled = 0 AND amount > $3")
+	// A payment that leaves nothing owed ends all of a creditor's payouts.
+	settleParked = prepare("UPDATE consumed SET settled = $2 WHERE recipient = $1 AND pos < $2 AND outcome = 1 AND settled = 0")
 )
 
 // keepOrphans copies the transfers that a reorg removed. Each keeps its block number, and is keyed after that height's earlier
@@ -82,6 +78,9 @@ func (s *Store) Commit(ctx context.Context, batch Batch) error {
 	defer s.committing.Unlock()
 	history := s.History(batch.Side)
 	kept := slices.Index(history, batch.Base) + 1
+	for _, summary := range batch.Summaries {
+		summary.Serial = history.serial() + 1
+	}
 	next := slices.Concat(history[:kept], batch.Summaries)
 	next = next[max(0, len(next)-historyLength):]
 
@@ -104,7 +103,7 @@ func (s *Store) Commit(ctx context.Context, batch Batch) error {
 	})
 	if err != nil {
 		// A commit whose reply was lost may have happened, and a database that failed over may have gone back.
-		return errors.Join(err, s.loadHistory(ctx, batch.Side))
+		return errors.Join(err, s.reload(ctx))
 	}
 	s.histories[batch.Side].Store(&next)
 	return nil
@@ -168,13 +167,12 @@ func (t *session) addFacts(side protocol.Side, facts Facts) error {
 		if debt.Change >= 0 || debt.InPart {
 			continue
 		}
-		var remaining int64
-		if !debt.Paid {
-			if _, err := t.scan(selectOwed, []any{debt.Creditor[:], debt.Pos}, &remaining); err != nil {
-				return err
-			}
+		if debt.Paid {
+			err = t.exec(settleParked, debt.Creditor[:], debt.Pos)
+		} else {
+			err = t.strike(debt)
 		}
-		if err := t.exec(settleParked, debt.Creditor[:], debt.Pos, remaining); err != nil {
+		if err != nil {
 			return err
 		}
 	}

@@ -110,8 +110,15 @@ func (s *Snapshot) addDelivery(f *transfer.Facts, t *Transfer, consumed Consumed
 func (s *Snapshot) addCopies(f *transfer.Facts, before Pos) (err error) {
 	inbox := before.Side()
 	var repair, lastDelivery Pos
-	if _, err := s.scan(selectVoids, []any{inbox, f.ID.Lane, int64(f.ID.Number / 256), before}, &repair, new(common.Hash)); err != nil {
-		return err
+	for { // A later repair may have written the same word again, for the sake of other entries.
+		var bits common.Hash
+		if _, err := s.scan(selectVoids, []any{inbox, f.ID.Lane, int64(f.ID.Number / 256), before}, &before, &bits); err != nil {
+			return err
+		}
+		if !isMarked(bits, f.ID.Number) {
+			break
+		}
+		repair = before
 	}
 	f.Repair = s.txAt(Place{Pos: repair}, protocol.Lanes-1)
 	if found, err := s.scan(selectLastDelivery, []any{PosOf(inbox, 0), repair}, &lastDelivery); !found {

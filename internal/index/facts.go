@@ -109,6 +109,8 @@ type Summary struct {
 	Hash   common.Hash
 	Time   uint64
 	Totals bridge.Totals
+	// Serial counts the side's commits, and shows when the database has gone back.
+	Serial uint64
 	// State is nil if the block was committed together with later ones, or if the nodes had pruned it. The logs so far are
 	// then checked at a later block.
 	State *State

@@ -26,6 +26,19 @@ func (t History) Tip() *Summary {
 	return t[len(t)-1]
 }
 
+func (t History) serial() uint64 {
+	if len(t) == 0 {
+		return 0
+	}
+	return t.Tip().Serial
+}
+
+// Has reports whether the history has a summary of a block.
+func (t History) Has(number uint64, hash common.Hash) bool {
+	summary := t.At(number)
+	return summary != nil && summary.Hash == hash
+}
+
 func (m *Summary) hash() common.Hash {
 	if m == nil {
 		return common.Hash{}

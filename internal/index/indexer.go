@@ -77,12 +77,13 @@ type span struct {
 // commits. A block that is too large for a page is staged in the store, out of readers' sight, until its last page has been read.
 // At the head, a step takes one round trip however many blocks are new.
 //
-// A head below the tip comes from a lagging node, and is ignored. After a reorg, one commit both removes the old blocks and
-// adds the new ones, so a transfer that merely moved never appears to be missing.
+// A head that is one of the indexed blocks comes from a lagging node, and is ignored. Any other is followed even if it is lower
+// than the tip, so the caller must pass such a head only if it is current. After a reorg, one commit both removes the old
+// blocks and adds the new ones, so a transfer that merely moved never appears to be missing.
 func (ix *Indexer) Step(ctx context.Context, head ethrpc.Header) (more bool, err error) {
 	history := ix.store.History(ix.side)
 	tip := history.Tip()
-	if head.Number < ix.bridge.DeployedAt || head.Number > maxBlock || (tip != nil && head.Number < tip.Number) {
+	if head.Number < ix.bridge.DeployedAt || head.Number > maxBlock || lags(history, head) {
 		return false, nil
 	}
 	if tip != nil && head.Hash == tip.Hash {
@@ -90,6 +91,9 @@ func (ix *Indexer) Step(ctx context.Context, head ethrpc.Header) (more bool, err
 	}
 	if err := ix.start(ctx, head); err != nil {
 		return false, err
+	}
+	if ix.staged != nil && head.Number+stateKept < ix.staged.To {
+		ix.staged = nil
 	}
 	s, blocks, width, forked := ix.staged, ix.blocks, ix.width, ix.forked
 	var logs []types.Log
@@ -103,6 +107,8 @@ func (ix *Indexer) Step(ctx context.Context, head ethrpc.Header) (more bool, err
 	case len(s.Unread) > 0:
 		if err = ix.store.write(ctx, func(t *session) error { return t.stage(ix.side, s, logs, ix.staged == nil) }); err == nil {
 			ix.staged = s
+		} else {
+			err = errors.Join(err, ix.store.recover(ctx))
 		}
 	default:
 		err = ix.commit(ctx, history, s, logs)
@@ -120,6 +126,19 @@ func (ix *Indexer) Step(ctx context.Context, head ethrpc.Header) (more bool, err
 		return true, nil
 	}
 	return false, err
+}
+
+// lags reports whether a head may be an ancestor of the tip. One that has no summary to compare with is given the benefit of
+// the doubt, unless it is further back than a current node can be.
+func lags(history History, head ethrpc.Header) bool {
+	tip := history.Tip()
+	if tip == nil || head.Number >= tip.Number {
+		return false
+	}
+	if summary := history.At(head.Number); summary != nil {
+		return summary.Hash == head.Hash
+	}
+	return head.Number+stateKept > tip.Number
 }
 
 // followTag updates the tip when a finality tag moves without a new block, as it does on an idle rollup. It changes only
@@ -166,6 +185,9 @@ func (ix *Indexer) findBase(ctx context.Context, history History, head ethrpc.He
 	}
 	headers := map[uint64]ethrpc.Header{head.Number: head}
 	for i, summary := range slices.Backward(history) {
+		if summary.Number > head.Number {
+			continue
+		}
 		if _, known := headers[summary.Number]; !known {
 			var numbers []uint64
 			for _, older := range history[max(0, i+1-min(2*(len(history)-i)+2, maxHeaders)) : i+1] {

@@ -19,10 +19,13 @@ type session struct {
 }
 
 func (s *Store) read(ctx context.Context, work func(*session) error) error {
+	s.reading.RLock()
+	defer s.reading.RUnlock()
 	return s.reader.transact(ctx, &s.snapshot, work)
 }
 
 func (s *Store) write(ctx context.Context, work func(*session) error) error {
+	defer s.trimLog(ctx)
 	return s.writer.transact(ctx, nil, work)
 }
 

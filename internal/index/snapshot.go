@@ -64,7 +64,8 @@ type Snapshot struct {
 
 // Read calls look with a snapshot that is valid until look returns. The error is ErrUnchecked if the index is not verified yet.
 func (s *Store) Read(ctx context.Context, signatures Signatures, look func(*Snapshot) error) error {
-	return s.read(ctx, func(t *session) error {
+	committed, wentBack := [2]uint64{s.History(protocol.Ashgrove).serial(), s.History(protocol.Brindle).serial()}, false
+	err := s.read(ctx, func(t *session) error {
 		snapshot := &Snapshot{session: t, first: s.first, signatures: signatures, voids: map[voidWord]common.Hash{}}
 		for _, side := range protocol.Sides {
 			hash, err := t.tipHash(side)
@@ -75,6 +76,9 @@ func (s *Store) Read(ctx context.Context, signatures Signatures, look func(*Snap
 			if err != nil {
 				return err
 			}
+			if wentBack = history.serial() < committed[side]; wentBack {
+				return ErrUnchecked
+			}
 			snapshot.histories[side], snapshot.Tips[side] = history, history.Tip()
 		}
 		if err := snapshot.Tips.check(); err != nil {
@@ -82,6 +86,10 @@ func (s *Store) Read(ctx context.Context, signatures Signatures, look func(*Snap
 		}
 		return look(snapshot)
 	})
+	if wentBack {
+		return errors.Join(err, s.recover(ctx))
+	}
+	return err
 }
 
 // IsPast reports whether a side is indexed beyond a time of the other ledger, whatever their clocks say. A delivery of that
@@ -159,16 +167,26 @@ type Bookmark struct {
 	Pos  Pos
 	// OrphanFollows means that the next page starts with an orphan that has the same time and position.
 	OrphanFollows bool
+	// Blocks are each side's newest that later pages can draw on, and Seal identifies the facts up to them. A reorg that
+	// changes those could move a transfer from one side of the bookmark to the other.
+	Blocks [2]uint64
+	Seal   uint64
 }
 
-const orphanFollows = "-o"
+// ErrPagesMoved means that a bookmark is not from the ledgers as this index has them.
+var ErrPagesMoved = errors.New("a reorg has moved these transfers since the last page")
+
+const (
+	bookmarkFormat = "%x-%x-%x-%x-%x"
+	orphanFollows  = "-o"
+)
 
 // MarshalText implements encoding.TextMarshaler. The zero Bookmark is empty.
 func (b Bookmark) MarshalText() ([]byte, error) {
 	if b == (Bookmark{}) {
 		return nil, nil
 	}
-	text := fmt.Appendf(nil, "%x-%x", b.Time, int64(b.Pos))
+	text := fmt.Appendf(nil, bookmarkFormat, b.Time, int64(b.Pos), b.Blocks[0], b.Blocks[1], b.Seal)
 	if b.OrphanFollows {
 		text = append(text, orphanFollows...)
 	}
@@ -178,11 +196,38 @@ func (b Bookmark) MarshalText() ([]byte, error) {
 // UnmarshalText implements encoding.TextUnmarshaler.
 func (b *Bookmark) UnmarshalText(text []byte) error {
 	*b = Bookmark{OrphanFollows: bytes.HasSuffix(text, []byte(orphanFollows))}
-	_, _ = fmt.Sscanf(string(text), "%x-%x", &b.Time, &b.Pos) // The round trip below catches errors.
-	if again, _ := b.MarshalText(); string(again) != string(text) || b.Time > math.MaxInt64 || b.Pos < 0 {
+	_, _ = fmt.Sscanf(string(text), bookmarkFormat, &b.Time, &b.Pos, &b.Blocks[0], &b.Blocks[1], &b.Seal) // The round trip below catches errors.
+	if again, _ := b.MarshalText(); string(again) != string(text) || b.Time > math.MaxInt64 || b.Pos < 0 || slices.Max(b.Blocks[:]) > maxBlock {
 		return errors.New("it is not the next of any page")
 	}
 	return nil
+}
+
+func (s *Snapshot) seal(blocks [2]uint64, salt Pos) (uint64, error) {
+	ashgrove, err := s.anchor(protocol.Ashgrove, blocks[protocol.Ashgrove]+1)
+	brindle, brindleErr := s.anchor(protocol.Brindle, blocks[protocol.Brindle]+1)
+	return ashgrove ^ brindle<<1 ^ uint64(salt), errors.Join(err, brindleErr)
+}
+
+// turn reads a page if its bookmark still holds, and seals the next. The salt is anything else that must not change.
+func (s *Snapshot) turn(after Bookmark, salt Pos, read func() (Page, error)) (Page, error) {
+	if after != (Bookmark{}) {
+		if seal, err := s.seal(after.Blocks, salt); err != nil || seal != after.Seal {
+			return Page{}, cmp.Or(err, ErrPagesMoved)
+		}
+	}
+	page, err := read()
+	if next := &page.Next; err == nil && *next != (Bookmark{}) {
+		for side, history := range s.histories {
+			if summary := history.Before(next.Time); summary != nil {
+				next.Blocks[side] = summary.Number
+			}
+		}
+		side := next.Pos.Side()
+		next.Blocks[side] = min(next.Pos.Block(), s.Tips[side].Number)
+		next.Seal, err = s.seal(next.Blocks, salt)
+	}
+	return page, err
 }
 
 // Page is one page of transfers. Next is set if there are more.
@@ -194,7 +239,7 @@ type Page struct {
 func (s *Snapshot) page(rows []found, limit int) (page Page, err error) {
 	if len(rows) > limit {
 		last, next := rows[limit-1], rows[limit]
-		rows, page.Next = rows[:limit], Bookmark{last.Time, last.Pos, next.Time == last.Time && next.Pos == last.Pos}
+		rows, page.Next = rows[:limit], Bookmark{Time: last.Time, Pos: last.Pos, OrphanFollows: next.Time == last.Time && next.Pos == last.Pos}
 	}
 	page.Transfers = make([]*Transfer, len(rows))
 	for i, row := range rows {
@@ -206,7 +251,20 @@ func (s *Snapshot) page(rows []found, limit int) (page Page, err error) {
 }
 
 // ByTx returns the transfers that a transaction sent, delivered or paid the debt of, in its order.
-func (s *Snapshot) ByTx(tx common.Hash, after Bookmark, limit int) (page Page, err error) {
+func (s *Snapshot) ByTx(tx common.Hash, after Bookmark, limit int) (Page, error) {
+	page, err := s.byTx(tx, after, limit)
+	if err != nil || (after == Bookmark{} && page.Next == Bookmark{}) {
+		return page, err
+	}
+	var start Pos // It changes when an orphan returns.
+	first, err := s.factsOf(tx, 0, 1)
+	if len(first) > 0 {
+		start = first[0].Pos
+	}
+	return s.turn(after, start, func() (Page, error) { return page, err })
+}
+
+func (s *Snapshot) byTx(tx common.Hash, after Bookmark, limit int) (page Page, err error) {
 	// Some facts belong to no transfer, so it can take several reads to fill a page.
 	for from, more := after.Pos, true; more; {
 		facts, err := s.factsOf(tx, from, limit+1)
@@ -269,49 +327,54 @@ func (s *Snapshot) factsOf(tx common.Hash, after Pos, limit int) (facts []txFact
 }
 
 // Filter selects transfers. Its constructors allow only the queries that a database index supports.
-type Filter struct {
-	lists []queryPair
-	args  []any
+type Filter []listing
+
+// listing is a query with its arguments.
+type listing struct {
+	queryPair
+	args []any
 }
 
 // All selects every transfer.
-func All() Filter { return Filter{lists: []queryPair{listAll}} }
+func All() Filter { return Filter{{listAll, nil}} }
 
 // From selects what an account sent.
-func From(sender common.Address) Filter { return Filter{[]queryPair{listBySender}, []any{sender[:]}} }
+func From(sender common.Address) Filter { return Filter{{listBySender, []any{sender[:]}}} }
 
 // To selects what was sent to an account.
-func To(recipient common.Address) Filter {
-	return Filter{[]queryPair{listByRecipient}, []any{recipient[:]}}
-}
+func To(recipient common.Address) Filter { return Filter{{listByRecipient, []any{recipient[:]}}} }
 
 // Involving selects what an account sent or received.
-func Involving(account common.Address) Filter {
-	return Filter{[]queryPair{listBySender, listByRecipient}, []any{account[:]}}
-}
+func Involving(account common.Address) Filter { return From(account).Or(To(account)) }
 
 // Labelled selects what anyone sent under a reference.
-func Labelled(ref common.Hash) Filter { return Filter{[]queryPair{listByRef}, []any{ref[:]}} }
+func Labelled(ref common.Hash) Filter { return Filter{{listByRef, []any{ref[:]}}} }
 
 // LabelledBy selects what one account sent under a reference.
 func LabelledBy(ref common.Hash, sender common.Address) Filter {
-	return Filter{[]queryPair{listByRefAndSender}, []any{ref[:], sender[:]}}
+	return Filter{{listByRefAndSender, []any{ref[:], sender[:]}}}
 }
+
+// Or selects what either filter does.
+func (f Filter) Or(other Filter) Filter { return slices.Concat(f, other) }
 
 // List returns deposits and burns, newest first, including those that a reorg removed.
 func (s *Snapshot) List(filter Filter, after Bookmark, limit int) (Page, error) {
+	return s.turn(after, 0, func() (Page, error) { return s.list(filter, after, limit) })
+}
+
+func (s *Snapshot) list(filter Filter, after Bookmark, limit int) (Page, error) {
 	if after == (Bookmark{}) {
 		after.Time = math.MaxInt64
 	}
-	args := append([]any{int64(after.Time), after.Pos, limit + 1}, filter.args...)
-	orphanArgs := slices.Clone(args)
-	if after.OrphanFollows {
-		orphanArgs[1] = after.Pos + 1
-	}
 	var rows, orphanRows []found
-	for _, list := range filter.lists {
+	for _, list := range filter {
+		args := append([]any{int64(after.Time), after.Pos, limit + 1}, list.args...)
 		live, err := s.find(list.sent, false, args...)
-		orphans, orphansErr := s.find(list.orphaned, true, orphanArgs...)
+		if after.OrphanFollows {
+			args[1] = after.Pos + 1
+		}
+		orphans, orphansErr := s.find(list.orphaned, true, args...)
 		if err := errors.Join(err, orphansErr); err != nil {
 			return Page{}, err
 		}

@@ -1,12 +1,14 @@
 package index
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
 	"testing"
 
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/types"
 
 	"trestle.example/trestle/internal/audit/audittest"
 	"trestle.example/trestle/internal/bridge"
@@ -343,5 +345,46 @@ func TestAVoidedTransferTakesNoRoomUnderTheCaps(t *testing.T) {
 		f.lowerCaps(protocol.Deposits, 550_000, 1<<30)
 		f.expect(fits, transfer.Ready, transfer.ForDelivery)
 		f.expect(waits, transfer.Ready, transfer.ForCap)
+	})
+}
+
+func TestMoneyThatWasNeverPaidIsNotCalledReleased(t *testing.T) {
+	forged := protocol.Entry{Kind: protocol.Deposit, Sender: carol, Recipient: bob, Amount: 9 * protocol.Unit, Detail: 1 << 39}
+	each(t, func(t *testing.T, f *fixture) {
+		// A forged deposit is skipped. Its refund is a true entry of Brindle's outbox, which a repair voids.
+		f.refuse(bob)
+		f.Must(f.Deliver(protocol.Deposits, forged))
+		refund := f.Brindle.Tip().Hash
+		f.Repair()
+		f.Resume()
+		f.Relay()
+		f.expect(refund, transfer.Voided, "")
+		f.Must(f.Deliver(protocol.Payouts, protocol.Entry{Kind: protocol.Burn, Recipient: alice, Amount: protocol.Unit}))
+		f.Repair()
+		f.Resume()
+		f.Ashgrove.Pass(2 * stateKept)
+		f.Ashgrove.KeepsStates = stateKept // so that no totals can be checked between the repairs
+		f.Ashgrove.Hide = func(log types.Log) bool { return log.Topics[0] == bridge.Endpoint.GetABI().Events["Voided"].ID }
+		if err := f.replica().follow(protocol.Ashgrove); !errors.Is(err, ErrBadLogs) {
+			t.Errorf("a rebuild without the Voided log gives %v", err)
+		}
+		f.Ashgrove.Hide, f.Ashgrove.KeepsStates = nil, 0
+
+		// Such a refund is parked among true debts to the same creditor, and so is a forged payout.
+		f.Issue(audittest.Dollar.PackBlacklist(carol))
+		larger, equal := f.send(protocol.Payouts, alice, carol, 20), f.send(protocol.Payouts, alice, carol, 9)
+		f.Must(f.Deliver(protocol.Deposits, forged))
+		refund = f.Brindle.Tip().Hash
+		later := f.send(protocol.Payouts, alice, carol, 9)
+		f.Brindle.Pass(1)
+		f.Relay()
+		f.Must(f.Deliver(protocol.Payouts, protocol.Entry{Kind: protocol.Burn, Sender: bob, Recipient: carol, Amount: 11 * protocol.Unit}))
+		f.Repair()
+		f.Resume()
+		f.payDebt(carol)
+		f.expect(refund, transfer.Voided, "")
+		for _, tx := range []common.Hash{larger, equal, later} {
+			f.expect(tx, transfer.Released, "")
+		}
 	})
 }

@@ -20,7 +20,11 @@ import (
 	"trestle.example/trestle/protocol"
 )
 
-const readConnections = 8
+const (
+	readConnections = 8
+	// maxLogBytes is the size at which SQLite's write-ahead log is emptied. At peak it is a third of that, unless readers overlap.
+	maxLogBytes = 128 << 20
+)
 
 // ErrForeign means that a database was created for another deployment, or by another version.
 var ErrForeign = errors.New("the index belongs to another deployment or version; delete it, and it will be rebuilt")
@@ -49,10 +53,17 @@ type Store struct {
 	// The writer has a connection of its own, so that no number of readers can keep it waiting.
 	reader, writer pool
 
-	first [2]uint64 // the blocks that the contracts were deployed in
+	identity string
+	first    [2]uint64 // the blocks that the contracts were deployed in
 
 	committing sync.Mutex
 	histories  [2]atomic.Pointer[History]
+	losses     atomic.Uint64
+
+	// reading is shared by all readers, so that the writer can hold them back while it empties SQLite's log.
+	reading  sync.RWMutex
+	logPath  string
+	logLimit int64
 }
 
 type pool struct {
@@ -84,7 +95,7 @@ func Open(ctx context.Context, location string, deployment protocol.Deployment) 
 		reader = (&url.URL{Scheme: "file", Path: path}).String() + "?_pragma=busy_timeout(10000)"
 		writer = reader + "&_txlock=immediate&_pragma=journal_mode(wal)&_pragma=synchronous(normal)" +
 			"&_pragma=cache_size(-24576)&_pragma=wal_autocheckpoint(8192)&_pragma=journal_size_limit(268435456)"
-		s.dialect = sqlite
+		s.dialect, s.logPath, s.logLimit = sqlite, path+"-wal", maxLogBytes
 	}
 
 	s.writer.bulk = IsPostgres(location)
@@ -108,7 +119,8 @@ func (p *pool) open(driver, source string, connections int) (err error) {
 }
 
 func (s *Store) start(ctx context.Context, deployment protocol.Deployment) error {
-	if err := s.create(ctx, fmt.Sprintf("version %d of %v", schemaVersion, deployment.Identity())); err != nil {
+	s.identity = fmt.Sprintf("version %d of %v", schemaVersion, deployment.Identity())
+	if err := s.create(ctx); err != nil {
 		return err
 	}
 	for _, p := range []*pool{&s.writer, &s.reader} {
@@ -123,7 +135,7 @@ func (s *Store) start(ctx context.Context, deployment protocol.Deployment) error
 	return errors.Join(s.loadHistory(ctx, protocol.Ashgrove), s.loadHistory(ctx, protocol.Brindle))
 }
 
-func (s *Store) create(ctx context.Context, identity string) error {
+func (s *Store) create(ctx context.Context) error {
 	return s.write(ctx, func(t *session) error {
 		if _, err := t.tx.ExecContext(ctx, settingsSchema); err != nil {
 			return err
@@ -132,9 +144,9 @@ func (s *Store) create(ctx context.Context, identity string) error {
 		err := t.tx.QueryRowContext(ctx, "SELECT value FROM settings WHERE name = 'identity'").Scan(&found)
 		if errors.Is(err, sql.ErrNoRows) {
 			if _, err = t.tx.ExecContext(ctx, s.adapt.Replace(schema)); err == nil {
-				_, err = t.tx.ExecContext(ctx, s.adapt.Replace("INSERT INTO settings VALUES ('identity', $1)"), identity)
+				_, err = t.tx.ExecContext(ctx, s.adapt.Replace("INSERT INTO settings VALUES ('identity', $1)"), s.identity)
 			}
-		} else if err == nil && found != identity {
+		} else if err == nil && found != s.identity {
 			return ErrForeign
 		}
 		return err
@@ -158,11 +170,46 @@ var selectSummaries = prepare("SELECT body FROM marks WHERE pos >= $1 AND pos < 
 func (s *Store) loadHistory(ctx context.Context, side protocol.Side) error {
 	return s.read(ctx, func(t *session) error {
 		history, err := t.summaries(side, historyLength)
-		if err == nil {
-			s.histories[side].Store(&history)
+		if err != nil {
+			return err
 		}
-		return err
+		if known := s.histories[side].Load(); known != nil && history.serial() < known.serial() {
+			s.losses.Add(1)
+		}
+		s.histories[side].Store(&history)
+		return nil
 	})
+}
+
+// reload takes the database as it is now. PostgreSQL is a process of its own, which may come back with an older disk or an empty
+// one. The caller holds s.committing.
+func (s *Store) reload(ctx context.Context) error {
+	if err := s.create(ctx); err != nil {
+		return err
+	}
+	return errors.Join(s.loadHistory(ctx, protocol.Ashgrove), s.loadHistory(ctx, protocol.Brindle))
+}
+
+func (s *Store) recover(ctx context.Context) error {
+	s.committing.Lock()
+	defer s.committing.Unlock()
+	return s.reload(ctx)
+}
+
+// Losses counts the times that the database was found to have lost commits. After each, it may be arbitrarily old.
+func (s *Store) Losses() uint64 { return s.losses.Load() }
+
+// trimLog empties SQLite's write-ahead log if it is too large. SQLite does that only at a moment when nobody is reading, and one
+// client can see to it that there is none.
+func (s *Store) trimLog(ctx context.Context) {
+	if info, err := os.Stat(s.logPath); err != nil || info.Size() <= s.logLimit {
+		return
+	}
+	// If these fail, the next commit tries again. The first does most of the copying while readers go on.
+	_, _ = s.writer.ExecContext(ctx, "PRAGMA wal_checkpoint(PASSIVE)")
+	s.reading.Lock()
+	defer s.reading.Unlock()
+	_, _ = s.writer.ExecContext(ctx, "PRAGMA wal_checkpoint(TRUNCATE)")
 }
 
 func (t *session) summaries(side protocol.Side, count int) (History, error) {

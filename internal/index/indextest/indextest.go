@@ -30,16 +30,19 @@ func Each(t *testing.T, test func(t *testing.T, fresh func() string)) {
 		test(t, func() string { return filepath.Join(t.TempDir(), "index.db") })
 	})
 	t.Run("postgres", func(t *testing.T) {
-		_, err := findInitdb()
-		tooltest.Require(t, "PostgreSQL", err)
-		test(t, func() string {
-			location, err := newDatabase(t.Context())
-			if err != nil {
-				t.Fatal(err)
-			}
-			return location
-		})
+		test(t, func() string { return Postgres(t) })
 	})
+}
+
+// Postgres returns the location of a new, empty PostgreSQL database.
+func Postgres(t *testing.T) string {
+	_, err := findInitdb()
+	tooltest.Require(t, "PostgreSQL", err)
+	location, err := newDatabase(t.Context())
+	if err != nil {
+		t.Fatal(err)
+	}
+	return location
 }
 
 // Main runs the tests, and then stops the server if one of them needed it.

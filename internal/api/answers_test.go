@@ -1,0 +1,210 @@
+package api
+
+import (
+	"math/big"
+	"net/http"
+	"testing"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"trestle.example/trestle/client"
+	"trestle.example/trestle/contracts/bindings"
+	"trestle.example/trestle/internal/audit/audittest"
+	"trestle.example/trestle/internal/bridge"
+	"trestle.example/trestle/internal/ethrpc"
+	"trestle.example/trestle/internal/evmtest"
+	"trestle.example/trestle/protocol"
+	"trestle.example/trestle/transfer"
+)
+
+// rename gives the transaction of a ledger's newest block another hash.
+func rename(ledger *evmtest.Node, tx common.Hash) {
+	for i := range ledger.Tip().Logs {
+		ledger.Tip().Logs[i].TxHash = tx
+	}
+}
+
+func TestFinalIsNeverUndone(t *testing.T) {
+	t.Parallel()
+	t.Run("failed", func(t *testing.T) {
+		r, tx := startReplica(t), common.Hash{9}
+		r.Ashgrove.Pass(1) // A deposit of 250,000 reverts in this block, and its lane waits for four.
+		r.nodes[protocol.Ashgrove].outcomes.Store(tx, ethrpc.Receipt{Block: r.Ashgrove.Tip().Number, BlockHash: r.Ashgrove.Tip().Hash})
+		for confirmations := 1; confirmations <= 4; confirmations++ {
+			r.index()
+			if got := fetch[TransferPage](r, "/v1/transactions/"+tx.Hex()).Transfers[0]; got.Stage != transfer.Failed || got.Final != (confirmations == 4) {
+				t.Errorf("at %d confirmations it is %s, and final is %t", confirmations, got.Stage, got.Final)
+			}
+			r.Ashgrove.Pass(1)
+		}
+	})
+
+	// A burn is paid under a wrong number, so the repair marks it void.
+	voided := func(t *testing.T) (r *replica, expect func(transfer.Stage, bool)) {
+		r = startReplica(t)
+		burn(r.World, 5)
+		burn(r.World, 6)
+		r.Must(r.Deliver(protocol.Payouts, r.Waiting(protocol.Payouts)[1]))
+		r.Repair()
+		return r, func(stage transfer.Stage, final bool) {
+			t.Helper()
+			r.index()
+			if got := fetch[OneTransfer](r, "/v1/transfers/payouts/0/2").Transfer; got.Stage != stage || got.Final != final {
+				t.Errorf("it is %s, and final is %t", got.Stage, got.Final)
+			}
+		}
+	}
+	t.Run("voided, and a reorg of one block", func(t *testing.T) {
+		r, expect := voided(t)
+		expect(transfer.Voided, false)
+		r.Ashgrove.Rewind(r.Ashgrove.Tip().Number - 1)
+		r.Ashgrove.Pass(1)
+		expect(transfer.Signing, false)
+	})
+	t.Run("voided, and passed over", func(t *testing.T) {
+		r, expect := voided(t)
+		r.Resume()
+		r.Ashgrove.Pass(10)
+		expect(transfer.Voided, true)
+		r.Relay()
+		expect(transfer.Voided, true)
+	})
+	t.Run("voided, and repaired again", func(t *testing.T) {
+		r, expect := voided(t)
+		r.Resume()
+		r.Ashgrove.Pass(10)
+		expect(transfer.Voided, true)
+		burn(r.World, 7)
+		r.Must(r.Deliver(protocol.Payouts, r.Waiting(protocol.Payouts)[2]))
+		r.Repair()
+		expect(transfer.Voided, true)
+		if got := fetch[OneTransfer](r, "/v1/transfers/payouts/0/2").Transfer.Void; got.Outcome != transfer.VoidPaid {
+			t.Errorf("it was paid, and is voided as %+v", got)
+		}
+	})
+	t.Run("voided, in the stream", func(t *testing.T) {
+		r, _ := voided(t)
+		to := newReceiver(t)
+		r.Resume()
+		r.Relay()
+		r.Ashgrove.Pass(1) // The repair has four confirmations.
+		r.index()
+		r.call(to).tell()
+		to.expect("sent 5", "delivered 5", "final 5", "sent 6", "delivered 6", "final 6")
+	})
+}
+
+func TestAListSaysThatAReorgedTransactionHasFailed(t *testing.T) {
+	for name, succeeded := range map[string]bool{"it reverted": false, "it sent nothing": true} {
+		t.Run(name, func(t *testing.T) {
+			r := startReplica(t)
+			fork := r.Ashgrove.Tip().Number
+			tx := r.deposit(alice, bob, 5)
+			r.index()
+			r.Ashgrove.Rewind(fork)
+			r.Ashgrove.Pass(1)
+			expect := func(stage transfer.Stage) {
+				t.Helper()
+				r.index()
+				for _, path := range []string{"/v1/transfers?sender=" + alice.Hex(), "/v1/transactions/" + tx} {
+					if got := fetch[TransferPage](r, path).Transfers; len(got) != 1 || got[0].Stage != stage || got[0].Final != (stage == transfer.Failed) || got[0].Sender != alice {
+						t.Errorf("%s should give %s: %+v", path, stage, got)
+					}
+				}
+			}
+			expect(transfer.Reorged)
+			r.Ashgrove.Pass(1)
+			returned := ethrpc.Receipt{Block: r.Ashgrove.Tip().Number, BlockHash: r.Ashgrove.Tip().Hash, Succeeded: succeeded}
+			r.nodes[protocol.Ashgrove].outcomes.Store(common.HexToHash(tx), returned)
+			r.Ashgrove.Pass(50)
+			expect(transfer.Failed)
+		})
+	}
+}
+
+func TestAReferenceThatLooksLikeAHashIsFound(t *testing.T) {
+	r := startReplica(t)
+	reference := common.Hash{0xab, 0xcd}.Hex() // such as an order's digest
+	order := bindings.IVaultDeposit{Recipient: bob, Amount: big.NewInt(1 << 24), Ref: client.Order{Reference: reference}.Ref()}
+	r.Must(r.Ashgrove.Mine(evmtest.Tx{From: alice, To: audittest.Deployment.Ashgrove.Bridge, Data: bridge.Endpoint.PackDeposit(order)}))
+	r.index()
+	for _, query := range []string{reference, reference + "&sender=" + alice.Hex(), common.Hash(order.Ref).Hex()} {
+		if got := fetch[TransferPage](r, "/v1/transfers?ref="+query).Transfers; len(got) != 1 {
+			t.Errorf("%s gives %+v", query, got)
+		}
+	}
+}
+
+func TestPagesNeitherSkipNorRepeatAcrossAReorg(t *testing.T) {
+	tx := common.Hash{9}
+	for name, blocks := range map[string][2]int{"to an earlier block": {1, 0}, "to a later block": {0, 1}, "back from no block": {-1, 0}} {
+		t.Run(name, func(t *testing.T) {
+			r := startReplica(t)
+			orders := make([]bindings.IVaultDeposit, 150)
+			for i := range orders {
+				orders[i] = bindings.IVaultDeposit{Recipient: bob, Amount: big.NewInt(int64(i+1) * int64(protocol.Unit))}
+			}
+			fork := r.Ashgrove.Tip().Number
+			sequence, err := bridge.View(t.Context(), r.Ashgrove, r.Status(protocol.Ashgrove).References, r.Ashgrove.Tip().Hash,
+				bridge.References.PackSequenceOf(alice), bridge.References.UnpackSequenceOf)
+			r.Must(err)
+			mine := func(after int) {
+				r.Ashgrove.Rewind(fork)
+				r.Ashgrove.Pass(max(after, 0))
+				r.Must(r.Ashgrove.Mine(evmtest.Tx{From: alice, To: audittest.Deployment.Ashgrove.Bridge, Data: bridge.Endpoint.PackDepositMany(orders, sequence)}))
+				rename(r.Ashgrove, tx)
+				r.Ashgrove.Pass(1 - max(after, 0))
+				if r.index(); after < 0 {
+					r.Ashgrove.Rewind(fork)
+					r.Ashgrove.Pass(2)
+					r.index()
+				}
+			}
+			mine(blocks[0])
+			var seconds []string
+			for _, path := range []string{"/v1/transactions/" + tx.Hex() + "?limit=100", "/v1/transfers?limit=100"} {
+				seconds = append(seconds, path+"&cursor="+fetch[TransferPage](r, path).Next)
+			}
+			r.Ashgrove.Pass(1) // New blocks leave a cursor good.
+			r.index()
+			for _, path := range seconds {
+				if got := len(fetch[TransferPage](r, path).Transfers); got != 50 {
+					t.Errorf("%s has %d transfers", path, got)
+				}
+			}
+			mine(blocks[1])
+			for _, path := range seconds {
+				r.refuses(path, http.StatusGone, "Start again")
+			}
+		})
+	}
+}
+
+func TestAnHonestBridgeIsNotReportedAsRobbed(t *testing.T) {
+	r := startReplica(t, func(c *Config) { c.Ashgrove, c.Brindle = DefaultConfig().Ashgrove, DefaultConfig().Brindle })
+	isRobbed := func(at Reserve) bool { return at.Unmatched > 0 || at.Backing < at.Supply }
+	r.index()
+	// Its Brindle node is 4 s late, which is within max_head_age, and a burn is released meanwhile.
+	r.Send(protocol.Payouts, alice, bob, 900*protocol.Unit)
+	r.Brindle.Pass(2)
+	r.Relay()
+	r.clock.Store(int64(r.Ashgrove.Tip().Time))
+	r.nodes[protocol.Ashgrove].announce()
+	r.Must(r.ledgers[protocol.Ashgrove].follow(t.Context()))
+	if got := fetch[Reserves](r, "/v1/reserves"); !got.AsOf.Behind && isRobbed(got.Now) {
+		t.Errorf("the reserves are %+v, as of %+v", got.Now, got.AsOf)
+	}
+	r.wait(1)
+	if got := fetch[Reserves](r, "/v1/reserves"); got.AsOf.Behind || isRobbed(got.Now) {
+		t.Errorf("once it has caught up, the reserves are %+v, as of %+v", got.Now, got.AsOf)
+	}
+
+	r.Must(r.Deliver(protocol.Payouts, protocol.Entry{Kind: protocol.Burn, Recipient: carol, Amount: 7 * protocol.Unit}))
+	for range maxSkew/10 + 2 {
+		r.wait(10)
+	}
+	got := fetch[Reserves](r, "/v1/reserves")
+	if got.AsOf.Behind || !isRobbed(got.Now) || !isRobbed(got.History[len(got.History)-1]) {
+		t.Errorf("after a theft, the reserves are %+v", got)
+	}
+}

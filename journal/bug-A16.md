@@ -1,0 +1,20 @@
+Status: fixed
+Test: go test ./internal/service ./internal/api -count 1 -run '^(TestAFloodOfConnectionsCutsNeitherAStreamNorANewcomer|TestAFewClientsCannotTakeEveryStream)$'
+
+# Idle connections cut other people's streams
+
+**How it showed.** One address with 4,100 idle connections cut other clients' event streams, and eight addresses could take all
+256 places.
+
+**Cause.** Past its limit a listener closed the quietest connection, which is a stream. Each address could have an eighth of the
+places.
+
+**Fix.** It closes a connection of the client that has the most, and idle ones before busy ones if there are more of those. A
+client's allowance of streams shrinks as the places fill.
+
+**Test.** The first test fails when busy connections go first, and the second with a fixed eighth.
+
+**Cost.** None.
+
+**Tried against it.** Floods from one address, from many, and through the honest client's own proxy. It takes over 90 addresses to
+fill the places.

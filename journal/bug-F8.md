@@ -1,0 +1,18 @@
+Status: fixed
+Test: go test ./internal/api -count 1 -run '^TestAListSaysThatAReorgedTransactionHasFailed$'
+
+# Lists said for ever that a failed transaction waited for a block
+
+**How it showed.** Fifty blocks after a reorged transaction returned and reverted, its hash gave `failed` and the sender's list
+`reorged`.
+
+**Cause.** A revert leaves no log, and only the look-up by hash asked the nodes.
+
+**Fix.** Every page asks for the receipts of its reorged transactions, once for each tip. One that returned and succeeded without
+sending anything is `failed` too.
+
+**Test.** Both of those fail without it.
+
+**Cost.** Such a page counts against `node_rate`, once for ten transactions, and is a 503 if the nodes do not answer.
+
+**Tried against it.** A receipt of a later block, or of another branch, is not used.

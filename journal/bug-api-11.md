@@ -1,0 +1,21 @@
+Status: fixed
+Test: go test ./internal/index -count 1 -run '^TestMoneyThatWasNeverPaidIsNotCalledReleased$'
+
+# A voided refund was called released and final
+
+**How it showed.** (a) A repair voided a parked refund of 9, whose creditor was also truly owed 20. When the 20 was paid, the
+index called both paid. (b) A rebuild missed a `Voided` log if another repair followed.
+
+**Cause.** (a) A repair names only a creditor and a sum, and the index voided only payouts that were larger than what remained.
+(b) The later repair overwrote the only total that showed the gap.
+
+**Fix.** (a) The index voids payouts until they cover the sum: first refunds of deposits that the Vault does not have, then
+entries that the repair rewound, and true debts last. (b) `Delivered` marks the entries that were not credited, and each must have
+its log.
+
+**Test.** One case for each. (a) fails when forged refunds are not put first, and (b) without the check of the marks.
+
+**Cost.** None.
+
+**Tried against it.** True debts of the same amount before and after the refund, and a forged payout to the same creditor. Only a
+wrong repair strikes true debts; the index then picks the newest, and calls their outcome `unknown`.

@@ -1,0 +1,16 @@
+Status: fixed
+Test: go test ./internal/api -count 1 -run '^TestAReferenceThatLooksLikeAHashIsFound$'
+
+# A reference that looked like a hash was not found
+
+**How it showed.** A reference whose text is `0x` and 64 hex digits gave an empty list.
+
+**Cause.** The clients hash every reference, and the API took such a one as hashed already.
+
+**Fix.** It searches both readings.
+
+**Test.** It fails with only the old one.
+
+**Cost.** Two more queries for such a reference.
+
+**Tried against it.** With and without `sender`, and by the hashed form.
