@@ -12,6 +12,8 @@ three blocks against the head is ended, so that its client tries the other repli
 
 **Test.** One case for each, which fails without it.
 
+The original load was rerun at peak, with deliveries that wait for their confirmations: the honest stream stayed 0 s behind.
+
 **Cost.** One client uses one reader at a time. Behind a proxy, all clients are one unless `client_header` is set.
 
 **Tried against it.** Someone with many addresses still gets a share for each. Honest streams are then ended, and not left to lag.

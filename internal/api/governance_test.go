@@ -16,6 +16,7 @@ import (
 	"trestle.example/trestle/internal/evmtest"
 	"trestle.example/trestle/internal/index"
 	"trestle.example/trestle/protocol"
+	"trestle.example/trestle/transfer"
 )
 
 // govern sends a call from the admin to a ledger's Governance.
@@ -126,6 +127,9 @@ func TestAMoveToASuccessorIsShownAndTheSuccessorCanBeIndexed(t *testing.T) {
 	r.Brindle.Pass(1)
 	r.Relay()
 
+	away := newReplica(t, r.World) // It misses the whole move.
+	away.index()
+
 	next, settings := r.contracts, audittest.Settings(protocol.Ashgrove, [3]uint32{2, 3, 4})
 	old, creator := r.contracts.Ashgrove.Bridge, common.Address{0xc0}
 	next.Ashgrove.Bridge, next.Ashgrove.DeployedAt, settings.Predecessor = crypto.CreateAddress(creator, 0), r.Ashgrove.Tip().Number+1, old
@@ -150,11 +154,18 @@ func TestAMoveToASuccessorIsShownAndTheSuccessorCanBeIndexed(t *testing.T) {
 	expect("closed")
 	r.Must(r.Govern(protocol.Payouts, bridge.Endpoint.PackHandOver(r.endorse(protocol.Ashgrove, old, bridge.Endpoint.PackHandoverDigest()))))
 	expect("retired")
-	r.Issue(audittest.Dollar.PackUnBlacklist(carol))
-	r.Must(r.Ashgrove.Mine(evmtest.Tx{From: carol, To: next.Ashgrove.Bridge, Data: bridge.Endpoint.PackPayDebt(carol)}))
-	expect("retired")
 	if got := fetch[OneTransfer](r, "/v1/transfers/payouts/0/1").Transfer.Explanation; !strings.Contains(got, next.Ashgrove.Bridge.Hex()) {
 		t.Errorf("of the inherited debt, it says %q", got)
+	}
+	r.Issue(audittest.Dollar.PackUnBlacklist(carol))
+	r.Must(r.Ashgrove.Mine(evmtest.Tx{From: carol, To: next.Ashgrove.Bridge, Data: bridge.Endpoint.PackPayDebt(carol)}))
+	payment := r.Ashgrove.Tip().Hash
+	expect("retired")
+	for _, replica := range []*replica{r, away, newReplica(t, r.World)} {
+		replica.index()
+		if got := fetch[OneTransfer](replica, "/v1/transfers/payouts/0/1").Transfer; got.Stage != transfer.Released || got.Destination.Hash != payment {
+			t.Errorf("the successor has paid the debt, and it is %+v", got)
+		}
 	}
 	if health := fetch[Status](r, "/v1/status").Deposits; health.Reason != "closed" {
 		t.Errorf("the health is %+v", health)

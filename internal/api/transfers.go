@@ -145,8 +145,7 @@ func (s *server) present(t *index.Transfer, tips index.Tips) *Transfer {
 		shown.ExpectedAt = s.forecast(leg.Direction, tips).delivery(leg)
 	}
 	if vault := tips[protocol.Ashgrove].State; leg.Stage == transfer.Owed && vault.InPhase() == bridge.Retired {
-		shown.Explanation = fmt.Sprintf("The dollar refused to pay %s, and the debt of %s passed to the bridge's successor, %s. "+
-			"This API cannot see whether the successor has paid it.", leg.Recipient, leg.Amount, vault.Successor)
+		shown.Explanation += fmt.Sprintf(" The debt has passed to the bridge's successor, %s.", vault.Successor)
 	}
 	if t.Back != nil {
 		shown.Refund.ExpectedAt = shown.ExpectedAt

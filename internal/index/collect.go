@@ -3,6 +3,7 @@ package index
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
@@ -18,6 +19,7 @@ var ErrBadLogs = errors.New("the node's logs do not add up to the contract's own
 type collector struct {
 	side   protocol.Side
 	bridge bridge.Bridge
+	heirs  []common.Address
 	totals bridge.Totals
 	facts  Facts
 	at     Place // of the last fact
@@ -27,6 +29,14 @@ type collector struct {
 
 // add takes the next logs, whose BlockTimestamp is set, and returns their facts.
 func (c *collector) add(logs []types.Log) (Facts, error) {
+	var inherited []types.Log // These come last, since a retired Vault logs nothing about transfers.
+	logs = slices.DeleteFunc(slices.Clone(logs), func(log types.Log) bool {
+		isHeirs := slices.Contains(c.heirs, log.Address)
+		if isHeirs {
+			inherited = append(inherited, log)
+		}
+		return isHeirs
+	})
 	events, err := c.bridge.Decode(logs)
 	if err != nil {
 		return Facts{}, fmt.Errorf("%w: %w", ErrBadLogs, err)
@@ -34,15 +44,25 @@ func (c *collector) add(logs []types.Log) (Facts, error) {
 	c.facts = Facts{Blocks: map[uint64]common.Hash{}}
 	for _, event := range events {
 		log := event.Log
-		c.finish(log.BlockNumber)
-		c.at = Place{max(c.at.Pos, PosOf(c.side, log.BlockNumber)), log.TxHash, log.BlockTimestamp}
-		c.facts.Blocks[log.BlockNumber] = log.BlockHash
+		c.enter(log)
 		c.addFacts(event)
 		if err := c.totals.Add(event); err != nil {
 			return Facts{}, fmt.Errorf("%w: block %d: %w", ErrBadLogs, log.BlockNumber, err)
 		}
 	}
+	for i := range inherited {
+		if err := c.addInherited(&inherited[i]); err != nil {
+			return Facts{}, err
+		}
+	}
 	return c.facts, nil
+}
+
+// enter moves on to a log's block and transaction.
+func (c *collector) enter(log *types.Log) {
+	c.finish(log.BlockNumber)
+	c.at = Place{max(c.at.Pos, PosOf(c.side, log.BlockNumber)), log.TxHash, log.BlockTimestamp}
+	c.facts.Blocks[log.BlockNumber] = log.BlockHash
 }
 
 // finish records the totals so far in the summaries of the blocks before the given one.

@@ -126,6 +126,8 @@ type State struct {
 	Hourly [25]protocol.Amount
 	// TokenStopped means that the dollar is paused, or has blocked the Vault.
 	TokenStopped bool
+	// Heirs are the Vaults that have followed a retired one.
+	Heirs []common.Address `json:",omitempty"`
 	// TagLag is how many blocks the finality tag was behind this block when it was read, if there is a tag.
 	TagLag uint64 `json:",omitempty"`
 }

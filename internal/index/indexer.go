@@ -36,6 +36,9 @@ type Indexer struct {
 	opening bridge.Totals
 	// predecessor is the contract that this one replaces, if any.
 	predecessor common.Address
+	heirs       []common.Address
+	// surveyed is a recent head at which the state was read, so that heirs is complete for the blocks before it.
+	surveyed uint64
 	// deepest is the most confirmations that a lane needed at the last state that was read.
 	deepest uint64
 	// blocks and chunks size the log queries. They shrink when a query fails, because providers' limits are not published.
@@ -122,7 +125,7 @@ func (ix *Indexer) Step(ctx context.Context, head ethrpc.Header) (more bool, err
 		ix.forked = false
 		return ix.staged != nil || s.To < head.Number, nil
 	}
-	if ix.blocks < blocks || ix.width < width || (ix.forked && !forked) { // The next step will ask differently, so it need not wait.
+	if ix.blocks < blocks || ix.width < width || (ix.forked && !forked) || errors.Is(err, errNewHeir) { // The next step will ask differently, so it need not wait.
 		return true, nil
 	}
 	return false, err
@@ -163,17 +166,20 @@ func (ix *Indexer) followTag(ctx context.Context, history History) error {
 }
 
 func (ix *Indexer) start(ctx context.Context, head ethrpc.Header) (err error) {
-	if ix.started {
+	if ix.started && head.Number <= ix.surveyed+stateKept {
 		return nil
 	}
-	ix.predecessor, err = bridge.View(ctx, ix.bridge.RPC, ix.bridge.Bridge, head.Hash, bridge.Endpoint.PackPredecessor(), bridge.Endpoint.UnpackPredecessor)
-	if err == nil {
-		_, err = ix.readState(ctx, head.Number, head.Hash)
+	state, err := ix.readState(ctx, head.Number, head.Hash)
+	if err != nil {
+		return err
 	}
-	if err == nil {
-		ix.staged, err = ix.store.stagedSpan(ctx, ix.side)
+	if ix.learnHeirs(state); !ix.started {
+		ix.predecessor, err = bridge.View(ctx, ix.bridge.RPC, ix.bridge.Bridge, head.Hash, bridge.Endpoint.PackPredecessor(), bridge.Endpoint.UnpackPredecessor)
+		if err == nil {
+			ix.staged, err = ix.store.stagedSpan(ctx, ix.side)
+		}
 	}
-	ix.started = err == nil
+	ix.started, ix.surveyed = err == nil, head.Number
 	return err
 }
 
@@ -279,6 +285,12 @@ func (ix *Indexer) readFirstPage(ctx context.Context, history History, head ethr
 		return nil, nil, errReorged
 	}
 	logs, err := ix.cut(ctx, s, page, min(least, s.To), head)
+	if ix.learnHeirs(s.State) {
+		return nil, nil, errNewHeir
+	}
+	if s.State != nil {
+		ix.surveyed = max(ix.surveyed, s.To)
+	}
 	return s, logs, err
 }
 
@@ -359,7 +371,7 @@ func (s *span) stamp(logs []types.Log) error {
 
 // commit turns a span's logs into facts, and stores them if they add up to the contract's totals.
 func (ix *Indexer) commit(ctx context.Context, history History, s *span, logs []types.Log) error {
-	batch, c := Batch{Side: ix.side}, collector{side: ix.side, bridge: ix.bridge, totals: ix.opening}
+	batch, c := Batch{Side: ix.side}, collector{side: ix.side, bridge: ix.bridge, heirs: ix.heirs, totals: ix.opening}
 	if s.Base != (common.Hash{}) {
 		if batch.Base = history.At(s.From - 1); batch.Base.hash() != s.Base {
 			return errMoved

@@ -89,6 +89,9 @@ func (ix *Indexer) readPage(ctx context.Context, blocks ethereum.FilterQuery, fe
 	}
 	if first {
 		queries = append(queries, ethereum.FilterQuery{Addresses: []common.Address{ix.bridge.Bridge}, Topics: [][]common.Hash{unchunkedTopics}})
+		if len(ix.heirs) > 0 {
+			queries = append(queries, ethereum.FilterQuery{Addresses: ix.heirs, Topics: [][]common.Hash{{bridge.DebtPaidTopic}}})
+		}
 	}
 	parts := ix.split(blocks)
 	answers, err := ethrpc.Each(ctx, ix.bridge.RPC, len(queries)*len(parts), func(ctx context.Context, i int) ([]types.Log, error) {

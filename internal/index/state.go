@@ -78,6 +78,9 @@ func (ix *Indexer) readState(ctx context.Context, number uint64, at common.Hash)
 		state.Inherited = 0
 	}
 	rule, err := ix.bridge.Finality(ctx, state.Status, number)
+	if err == nil {
+		state.Heirs, err = ix.readHeirs(ctx, state.Status, at)
+	}
 	if err != nil {
 		return nil, err
 	}

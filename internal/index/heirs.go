@@ -1,0 +1,57 @@
+package index
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/types"
+
+	"trestle.example/trestle/contracts/bindings"
+	"trestle.example/trestle/internal/bridge"
+	"trestle.example/trestle/protocol"
+)
+
+// A retired Vault's debts pass to its successors, so their payments end this index's payouts.
+
+var (
+	references = bindings.NewReferences()
+
+	errNewHeir = errors.New("the Vault has a new successor, whose logs must be read too")
+)
+
+// readHeirs lists the Vaults that have followed this one, if it is retired.
+func (ix *Indexer) readHeirs(ctx context.Context, status bridge.Status, at common.Hash) (heirs []common.Address, err error) {
+	if ix.side != protocol.Ashgrove || status.InPhase() != bridge.Retired {
+		return nil, nil
+	}
+	heir, err := bridge.View(ctx, ix.bridge.RPC, status.References, at, references.PackEndpoint(), references.UnpackEndpoint)
+	for err == nil && heir != ix.bridge.Bridge && heir != (common.Address{}) && !slices.Contains(heirs, heir) {
+		heirs = append(heirs, heir)
+		heir, err = bridge.View(ctx, ix.bridge.RPC, heir, at, bridge.Endpoint.PackPredecessor(), bridge.Endpoint.UnpackPredecessor)
+	}
+	return heirs, err
+}
+
+// learnHeirs adds a state's heirs to those whose logs are read, and reports whether any is new.
+func (ix *Indexer) learnHeirs(state *State) (isNew bool) {
+	for i := 0; state != nil && i < len(state.Heirs); i++ {
+		if !slices.Contains(ix.heirs, state.Heirs[i]) {
+			ix.heirs, isNew = append(ix.heirs, state.Heirs[i]), true
+		}
+	}
+	return isNew
+}
+
+// addInherited records an heir's payment of a debt. No total covers it, so a node that hides it leaves the payout owed.
+func (c *collector) addInherited(log *types.Log) error {
+	debt, err := bridge.ParseDebt(log)
+	if err != nil || !debt.Paid {
+		return fmt.Errorf("%w: block %d has a log that no successor made", ErrBadLogs, log.BlockNumber)
+	}
+	c.enter(log)
+	c.addFacts(bridge.Event{Log: log, Value: debt})
+	return nil
+}
