@@ -34,7 +34,7 @@ linters:
           list-mode: lax
           files:
             - "${config-path}/{protocol,contracts/bindings}/*.go"
-            - "${config-path}/internal/{monitor,monitor/judge,bridge,configfile,ethrpc,fsutil,keys,service,txmgr}/*.go"
+            - "${config-path}/internal/{monitor,monitor/judge,bridge,configfile,ethrpc,fsutil,keys,service,daemon,txmgr}/*.go"
             - "!$test"
           allow:
             - trestle.example/trestle/protocol$
@@ -45,6 +45,7 @@ linters:
             - trestle.example/trestle/internal/fsutil$
             - trestle.example/trestle/internal/keys$
             - trestle.example/trestle/internal/service$
+            - trestle.example/trestle/internal/daemon$
             - trestle.example/trestle/internal/txmgr$
             - trestle.example/trestle/internal/monitor/judge$
           deny:
@@ -83,7 +84,7 @@ linters:
             - { pkg: trestle.example/trestle/internal/coordinator, desc: the client must link no server }
             - { pkg: trestle.example/trestle/internal/index, desc: the client must link no server }
             - { pkg: trestle.example/trestle/internal/monitor, desc: the client must link no server }
-            - { pkg: trestle.example/trestle/internal/service, desc: the client must link no server }
+            - { pkg: trestle.example/trestle/internal/daemon, desc: the client must link no server }
             - { pkg: trestle.example/trestle/internal/signer, desc: the client must link no server }
         keys:
           list-mode: lax
@@ -91,7 +92,7 @@ linters:
             - "${config-path}/internal/keys/*.go"
             - "!$test"
           deny:
-            - { pkg: trestle.example/trestle/internal/service, desc: the client links keys and must link no server }
+            - { pkg: trestle.example/trestle/internal/daemon, desc: the client links keys and must link no server }
         audit:
           list-mode: lax
           files:

@@ -22,5 +22,5 @@
 // # Finding the money
 //
 // [Client.Status] and [Client.StatusOf] return a [transfer.Transfer], whose Stage says where it is
-// and whose Reason says what it is waiting for. If the coordinators are down, `trestle relay` delivers it without them.
+// and whose Reason says what it is waiting for. If the coordinators are down, package relay delivers it without them.
 package client

@@ -8,11 +8,12 @@ published its command line, password included. After the first fix, importing `c
 
 **Cause.** Relaying runs the coordinator's code, which links `internal/service` and Prometheus, and Prometheus imports expvar.
 
-**Fix.** `client` links neither. Relaying has moved to `internal/relay`, which other modules cannot import, and remains available as
-`trestle relay`.
+**Fix.** `client` links neither. Nor does `client/relay`: what serves HTTP has moved from `internal/service` to `internal/daemon`, and the
+coordinator takes its metrics through an interface.
 
-**Test.** It lists the dependencies of every package that another module can import. It fails while `client/relay` exists.
+**Test.** It lists the dependencies of every package that another module can import. It failed while `client/relay` linked Prometheus.
 
-**Cost.** Go programs can no longer relay in their own process.
+**Cost.** `Client.Relay` is now `relay.Deliver`.
 
-**Tried against it.** A handler cannot be taken off the default mux, so nothing short of not linking it would do.
+**Tried against it.** A handler cannot be taken off the default mux, so nothing short of not linking it would do. A second reading found
+that making the package internal had taken relaying from Go programs, and gave it back.

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/service ./internal/api -count 1 -run '^(TestAFloodOfConnectionsCutsNeitherAStreamNorANewcomer|TestAFewClientsCannotTakeEveryStream)$'
+Test: go test ./internal/daemon ./internal/api -count 1 -run '^(TestAFloodOfConnectionsCutsNeitherAStreamNorANewcomer|TestAFewClientsCannotTakeEveryStream)$'
 
 # Idle connections cut other people's streams
 

@@ -5,7 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"trestle.example/trestle/internal/relay"
+	"trestle.example/trestle/client/relay"
 )
 
 func relayCommand() *cobra.Command {

@@ -7,6 +7,7 @@ import (
 
 	"trestle.example/trestle/internal/api"
 	"trestle.example/trestle/internal/coordinator"
+	"trestle.example/trestle/internal/coordinator/serve"
 	"trestle.example/trestle/internal/monitor"
 	"trestle.example/trestle/internal/signer"
 )
@@ -16,7 +17,7 @@ func signerCommand() *cobra.Command {
 }
 
 func coordinatorCommand() *cobra.Command {
-	return serviceCommand("coordinator", "Gather signatures and deliver transfers", coordinator.LoadConfig, coordinator.Run)
+	return serviceCommand("coordinator", "Gather signatures and deliver transfers", coordinator.LoadConfig, serve.Run)
 }
 
 func monitorCommand() *cobra.Command {

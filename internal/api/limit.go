@@ -11,7 +11,7 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/time/rate"
 
-	"trestle.example/trestle/internal/service"
+	"trestle.example/trestle/internal/daemon"
 )
 
 const maxClients = 1 << 16
@@ -53,7 +53,7 @@ func (l *limiter) quota(r *http.Request) *quota {
 			address = last
 		}
 	}
-	network := service.ClientNetwork(address)
+	network := daemon.ClientNetwork(address)
 	if known, found := l.quotas.Get(network); found {
 		return known
 	}

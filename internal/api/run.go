@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"trestle.example/trestle/internal/configfile"
+	"trestle.example/trestle/internal/daemon"
 	"trestle.example/trestle/internal/ethrpc"
 	"trestle.example/trestle/internal/feed"
 	"trestle.example/trestle/internal/index"
@@ -44,7 +45,7 @@ func Run(ctx context.Context, config Config) error {
 	}
 	defer store.Close()
 
-	svc := service.New("api", config.Ops)
+	svc := daemon.New("api", config.Ops)
 	var ledgers [2]nodeClient
 	var wakes [2]service.Wake
 	for _, side := range protocol.Sides {

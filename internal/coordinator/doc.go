@@ -7,5 +7,5 @@
 //  3. works out the next batch from the cursors, the caps and the limits of a transaction (planner);
 //  4. sends it, unless another coordinator is doing the job (failover).
 //
-// Relayer starts no goroutine and reads no clock. Run supplies both.
+// Relayer starts no goroutine and reads no clock. A Driver supplies both.
 package coordinator

@@ -10,6 +10,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"trestle.example/trestle/internal/daemon"
 	"trestle.example/trestle/internal/feed"
 	"trestle.example/trestle/internal/must"
 	"trestle.example/trestle/protocol"
@@ -29,7 +30,7 @@ func TestOnlyASignerThatIsSigningCountsAsUp(t *testing.T) {
 		w, registry := newWorld(t, protocol.Payouts, false), prometheus.NewRegistry()
 		w.mine(3, small)
 		options := w.relayer.options
-		options.Metrics = registry
+		options.Metrics = daemon.Labelled(registry, "direction", "payouts")
 		driver := NewDriver(feed.Reader{}, []string{signer.URL}, options)
 		must.NoError(t, driver.step(t.Context()))
 		driver.follow(ctx, 0)

@@ -1,28 +1,36 @@
 package coordinator
 
 import (
-	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/promauto"
-
 	"trestle.example/trestle/internal/ethrpc"
 	"trestle.example/trestle/internal/service"
-	"trestle.example/trestle/protocol"
 )
 
+// Registry makes one direction's metrics. It keeps Prometheus, which imports expvar, out of programs that only relay.
+type Registry interface {
+	Gauge(name, help string) (set func(float64))
+	GaugeFunc(name, help string, read func() float64)
+	Counter(name, help string, by ...string) (add func(float64, ...string))
+}
+
 type metrics struct {
-	active, final, backlog, consumed, feeBalance prometheus.Gauge
-	batches, gas, replies                        *prometheus.CounterVec
+	active, final, backlog, consumed, feeBalance func(float64)
+	batches, gas, replies                        func(float64, ...string)
 	countedFinal                                 uint64 // a few seconds old
 }
 
-func newMetrics(registry prometheus.Registerer, direction protocol.Direction) *metrics {
+func newMetrics(registry Registry) *metrics {
 	const prefix = "trestle_coordinator_"
-	factory, labels := promauto.With(registry), prometheus.Labels{"direction": string(direction)}
-	gauge := func(name, help string) prometheus.Gauge {
-		return factory.NewGauge(prometheus.GaugeOpts{Name: prefix + name, Help: help, ConstLabels: labels})
+	gauge := func(name, help string) func(float64) {
+		if registry == nil {
+			return func(float64) {}
+		}
+		return registry.Gauge(prefix+name, help)
 	}
-	counter := func(name, help string, by ...string) *prometheus.CounterVec {
-		return factory.NewCounterVec(prometheus.CounterOpts{Name: prefix + name, Help: help, ConstLabels: labels}, by)
+	counter := func(name, help string, by ...string) func(float64, ...string) {
+		if registry == nil {
+			return func(float64, ...string) {}
+		}
+		return registry.Counter(prefix+name, help, by...)
 	}
 	return &metrics{
 		active:     gauge("active", "1 while sending, 0 while watching another coordinator."),
@@ -37,10 +45,10 @@ func newMetrics(registry prometheus.Registerer, direction protocol.Direction) *m
 }
 
 func (m *metrics) observe(active bool, signed, consumed uint64) {
-	m.active.Set(service.Indicator(active))
-	m.final.Set(float64(max(m.countedFinal, signed)))
-	m.backlog.Set(float64(signed - consumed))
-	m.consumed.Set(float64(consumed))
+	m.active(service.Indicator(active))
+	m.final(float64(max(m.countedFinal, signed)))
+	m.backlog(float64(signed - consumed))
+	m.consumed(float64(consumed))
 }
 
 func (m *metrics) count(receipt ethrpc.Receipt) {
@@ -48,6 +56,6 @@ func (m *metrics) count(receipt ethrpc.Receipt) {
 	if receipt.Succeeded {
 		result = "delivered"
 	}
-	m.batches.WithLabelValues(result).Inc()
-	m.gas.WithLabelValues(result).Add(float64(receipt.GasUsed))
+	m.batches(1, result)
+	m.gas(float64(receipt.GasUsed), result)
 }

@@ -7,8 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus"
-
 	"trestle.example/trestle/contracts/bindings"
 	"trestle.example/trestle/internal/bridge"
 	"trestle.example/trestle/internal/ethrpc"
@@ -31,7 +29,7 @@ type Options struct {
 	Standby    bool
 	Patience   time.Duration
 	Log        *slog.Logger
-	Metrics    prometheus.Registerer // may be nil
+	Metrics    Registry // may be nil
 }
 
 // Relayer delivers one direction. Its caller asks each signer's feed for what Query returns, passes the replies to
@@ -86,7 +84,7 @@ func NewRelayer(options Options) *Relayer {
 		source:      source{Bridge: bridge.Bridge{RPC: options.Source, End: options.Route.Source}},
 		destination: bridge.Bridge{RPC: options.Destination, End: options.Route.Destination},
 		sender:      txmgr.New(options.Destination, options.Route.Destination.ChainID, options.Key, options.Limits.MaxFeeGwei),
-		metrics:     newMetrics(options.Metrics, options.Route.Direction),
+		metrics:     newMetrics(options.Metrics),
 		signatures:  signaturePool{route: options.Route},
 		failover:    newFailover(options.Standby, options.Patience),
 

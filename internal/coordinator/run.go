@@ -9,10 +9,7 @@ import (
 	"time"
 
 	"github.com/ethereum/go-ethereum/params"
-	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"trestle.example/trestle/internal/ethrpc"
 	"trestle.example/trestle/internal/feed"
 	"trestle.example/trestle/internal/service"
 	"trestle.example/trestle/protocol"
@@ -27,39 +24,6 @@ const (
 	// feedBackoff delays the next request to a feed that answered at once and completed no quorum, so a lying signer costs little.
 	feedBackoff = 200 * time.Millisecond
 )
-
-// Run delivers both directions until ctx ends.
-func Run(ctx context.Context, config Config) error {
-	svc, err := service.Open("coordinator", config.Ops, config.Deployment, config.Key)
-	if err != nil {
-		return err
-	}
-	feeds, err := feed.NewReader(config.SignersCA)
-	if err != nil {
-		return err
-	}
-
-	ledgers := [2]LedgerConfig{config.Ashgrove, config.Brindle}
-	var drivers []*Driver
-	for _, direction := range protocol.Directions {
-		var driver *Driver
-		// Each direction has its own connections, so that a large reply for one never delays the other.
-		dial := func(side protocol.Side) *ethrpc.Nodes {
-			return svc.Dial(side, func() { driver.Wake() }, ledgers[side].URLs...)
-		}
-		source, destination := dial(direction.Source()), dial(direction.Destination())
-		driver = NewDriver(feeds, config.Signers, Options{
-			Route: svc.Deployment.Route(direction), Source: source, RotateSource: source.Rotate, Destination: destination,
-			Key: svc.Key, Limits: ledgers[direction.Destination()],
-			Standby: config.Standby, Patience: config.Patience.Duration,
-			Log: svc.Log.With("direction", direction), Metrics: svc.Metrics,
-		})
-		drivers = append(drivers, driver)
-		svc.Go(driver.Run)
-	}
-	svc.Log.Info("coordinating", "address", svc.Key.Address(), "standby", config.Standby)
-	return svc.Run(ctx, func() error { return errors.Join(drivers[0].Err(), drivers[1].Err()) })
-}
 
 // Driver runs a Relayer in real time, following every signer's feed at once.
 type Driver struct {
@@ -81,10 +45,9 @@ func NewDriver(feeds feed.Reader, signers []string, options Options) *Driver {
 	d := &Driver{feeds: feeds, signers: signers, wake: service.NewWake(), lastErr: errors.New("starting")}
 	options.Background = d.background
 	d.relayer = NewRelayer(options)
-	promauto.With(options.Metrics).NewGaugeFunc(prometheus.GaugeOpts{
-		Name: "trestle_coordinator_lag_seconds", Help: "How long the oldest unprocessed block or signature has waited.",
-		ConstLabels: prometheus.Labels{"direction": string(options.Route.Direction)},
-	}, d.lag.Seconds)
+	if options.Metrics != nil {
+		options.Metrics.GaugeFunc("trestle_coordinator_lag_seconds", "How long the oldest unprocessed block or signature has waited.", d.lag.Seconds)
+	}
 	return d
 }
 
@@ -153,7 +116,7 @@ func (d *Driver) follow(ctx context.Context, index int) {
 				result = "out" // It abstains or has halted. The alerts count only accepted replies as a sign of life.
 			}
 		}
-		d.relayer.metrics.replies.WithLabelValues(signer, result).Inc()
+		d.relayer.metrics.replies(1, signer, result)
 		if quorums > 0 {
 			d.Wake()
 		}
@@ -187,6 +150,6 @@ func (d *Driver) measureBalance(ctx context.Context) error {
 		return fmt.Errorf("read the fee balance: %w", err)
 	}
 	coins, _ := new(big.Rat).SetFrac(wei, big.NewInt(params.Ether)).Float64()
-	d.relayer.metrics.feeBalance.Set(coins)
+	d.relayer.metrics.feeBalance(coins)
 	return nil
 }

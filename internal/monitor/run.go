@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"trestle.example/trestle/internal/daemon"
 	"trestle.example/trestle/internal/ethrpc"
 	"trestle.example/trestle/internal/service"
 	"trestle.example/trestle/protocol"
@@ -25,7 +26,7 @@ type outcome struct {
 
 // Run runs the monitor until ctx ends.
 func Run(ctx context.Context, config Config) error {
-	svc, err := service.Open("monitor", config.Ops, config.Deployment, config.Key)
+	svc, err := daemon.Open("monitor", config.Ops, config.Deployment, config.Key)
 	if err != nil {
 		return err
 	}

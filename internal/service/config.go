@@ -1,5 +1,5 @@
-// Package service is what Trestle's long-running programs have in common: structured logs, metrics, health checks
-// and a graceful stop.
+// Package service is what Trestle's long-running programs have in common, short of serving anything: settings and loops.
+// Package daemon has the rest.
 package service
 
 import (
@@ -41,4 +41,12 @@ func CheckListen(key, address string) error {
 		return fmt.Errorf("%s is %q, and must be host:port, such as \"127.0.0.1:9100\"", key, address)
 	}
 	return nil
+}
+
+// Indicator converts a condition to a gauge's value, 1 or 0.
+func Indicator(holds bool) float64 {
+	if holds {
+		return 1
+	}
+	return 0
 }

@@ -69,7 +69,8 @@ func (r *certReloader) certificate(now time.Time) (*tls.Certificate, error) {
 	return r.current, nil
 }
 
-func (t TLS) serverConfig(log *slog.Logger) (*tls.Config, error) {
+// ServerConfig serves the certificate, and reads it again when it is renewed.
+func (t TLS) ServerConfig(log *slog.Logger) (*tls.Config, error) {
 	source := &certReloader{files: t, log: log}
 	_, err := source.certificate(time.Now())
 	return &tls.Config{

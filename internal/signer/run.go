@@ -13,6 +13,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"trestle.example/trestle/internal/daemon"
 	"trestle.example/trestle/internal/ethrpc"
 	"trestle.example/trestle/internal/fsutil"
 	"trestle.example/trestle/internal/service"
@@ -26,7 +27,7 @@ const (
 
 // Run signs until ctx ends.
 func Run(ctx context.Context, config Config) error {
-	svc, err := service.Open("signer", config.Ops, config.Deployment, config.Key)
+	svc, err := daemon.Open("signer", config.Ops, config.Deployment, config.Key)
 	if err != nil {
 		return err
 	}
@@ -56,7 +57,7 @@ func Run(ctx context.Context, config Config) error {
 }
 
 // drive adds the tasks that run an attester in real time. It returns the function to call for each new source block.
-func drive(svc *service.Service, attester *Attester) (onHead func()) {
+func drive(svc *daemon.Service, attester *Attester) (onHead func()) {
 	log := svc.Log.With("direction", attester.route.Direction)
 	report := newReporter(svc.Metrics, log, attester)
 	sign, read, lag := service.NewWake(), service.NewWake(), &attester.feed.lag

@@ -22,6 +22,7 @@ import (
 	"trestle.example/trestle/client"
 	"trestle.example/trestle/internal/bridge"
 	"trestle.example/trestle/internal/coordinator"
+	"trestle.example/trestle/internal/coordinator/serve"
 	"trestle.example/trestle/internal/ethrpc"
 	"trestle.example/trestle/lab/genesis"
 	"trestle.example/trestle/lab/network"
@@ -106,7 +107,7 @@ func startBehind(t *testing.T, nearest *nodeFront) *world {
 		config.Brindle.URLs = append(config.Brindle.URLs, f.serve(t, w.net.Validators(protocol.Brindle)[0]))
 	}
 	ended := make(chan error)
-	go func() { ended <- coordinator.Run(t.Context(), config) }()
+	go func() { ended <- serve.Run(t.Context(), config) }()
 	t.Cleanup(func() { w.must(<-ended) })
 
 	w.mints("while all is well", 3*deliveryPromise)

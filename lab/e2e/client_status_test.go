@@ -14,10 +14,10 @@ import (
 	"github.com/ethereum/go-ethereum/core/types"
 
 	"trestle.example/trestle/client"
+	"trestle.example/trestle/client/relay"
 	"trestle.example/trestle/contracts/bindings"
 	"trestle.example/trestle/internal/evmtest"
 	"trestle.example/trestle/internal/keys"
-	"trestle.example/trestle/internal/relay"
 	"trestle.example/trestle/lab/network"
 	"trestle.example/trestle/lab/network/networktest"
 	"trestle.example/trestle/protocol"

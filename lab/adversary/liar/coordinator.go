@@ -14,6 +14,7 @@ import (
 	"github.com/ethereum/go-ethereum/params"
 
 	"trestle.example/trestle/internal/coordinator"
+	"trestle.example/trestle/internal/daemon"
 	"trestle.example/trestle/internal/feed"
 	"trestle.example/trestle/internal/keys"
 	"trestle.example/trestle/internal/service"
@@ -37,7 +38,7 @@ func RunCoordinator(ctx context.Context, options Options) error {
 	if err != nil {
 		return err
 	}
-	svc, err := service.Open("hostile coordinator", config.Ops, config.Deployment, config.Key)
+	svc, err := daemon.Open("hostile coordinator", config.Ops, config.Deployment, config.Key)
 	if err != nil {
 		return err
 	}

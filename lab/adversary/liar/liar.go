@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"trestle.example/trestle/internal/bridge"
+	"trestle.example/trestle/internal/daemon"
 	"trestle.example/trestle/internal/ethrpc"
 	"trestle.example/trestle/internal/service"
 	"trestle.example/trestle/lab/ledger"
@@ -58,7 +59,7 @@ type tally struct {
 }
 
 // keepTally opens a tally, which svc saves for as long as it runs.
-func keepTally(svc *service.Service, path string) (*tally, error) {
+func keepTally(svc *daemon.Service, path string) (*tally, error) {
 	counts, err := ReadTally(path)
 	t := &tally{path: path, counts: counts}
 	svc.Loop(svc.Log, nil, saveEvery, t.save)
@@ -98,7 +99,7 @@ type lookout struct {
 }
 
 // newLookout has svc watch both ledgers, and poke news whenever either has a new head.
-func newLookout(svc *service.Service, direction protocol.Direction, urls [2][]string) *lookout {
+func newLookout(svc *daemon.Service, direction protocol.Direction, urls [2][]string) *lookout {
 	l := &lookout{route: svc.Deployment.Route(direction), news: service.NewWake()}
 	dial := func(side protocol.Side) bridge.Bridge {
 		var unlimited []string // An attacker does not put up with a provider's limits.

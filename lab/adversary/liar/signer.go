@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"trestle.example/trestle/internal/daemon"
 	"trestle.example/trestle/internal/feed"
 	"trestle.example/trestle/internal/keys"
 	"trestle.example/trestle/internal/service"
@@ -42,7 +43,7 @@ func RunSigner(ctx context.Context, options Options) error {
 	if err != nil {
 		return err
 	}
-	svc, err := service.Open("lying signer", config.Ops, config.Deployment, config.Key)
+	svc, err := daemon.Open("lying signer", config.Ops, config.Deployment, config.Key)
 	if err != nil {
 		return err
 	}

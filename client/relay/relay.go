@@ -1,5 +1,5 @@
-// Package relay delivers transfers without a coordinator, for `trestle relay`. It runs the coordinator's code, which
-// registers pprof and expvar on http.DefaultServeMux, so other modules must not be able to import it.
+// Package relay delivers transfers without a coordinator, by running the coordinator's code in the caller's process.
+// Like package client, it serves nothing and registers no HTTP handler.
 package relay
 
 import (

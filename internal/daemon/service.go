@@ -1,4 +1,6 @@
-package service
+// Package daemon runs a long-running program: structured logs, metrics, health checks and a graceful stop.
+// Importing it registers pprof and expvar on http.DefaultServeMux, so no package that other modules can import may link it.
+package daemon
 
 import (
 	"context"
@@ -23,6 +25,7 @@ import (
 	"trestle.example/trestle/internal/configfile"
 	"trestle.example/trestle/internal/ethrpc"
 	"trestle.example/trestle/internal/keys"
+	"trestle.example/trestle/internal/service"
 	"trestle.example/trestle/protocol"
 )
 
@@ -43,23 +46,23 @@ type Service struct {
 	Key        keys.Key
 
 	maxConnections int
-	ops            Ops
+	ops            service.Ops
 	tasks          []func(context.Context) error
 }
 
 // New returns a service that logs JSON to standard error.
-func New(name string, ops Ops) *Service {
+func New(name string, ops service.Ops) *Service {
 	metrics := prometheus.NewRegistry()
 	metrics.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	promauto.With(metrics).NewGauge(prometheus.GaugeOpts{
-		Name: "trestle_build_info", Help: "Always 1.", ConstLabels: prometheus.Labels{"service": name, "version": Version()},
+		Name: "trestle_build_info", Help: "Always 1.", ConstLabels: prometheus.Labels{"service": name, "version": service.Version()},
 	}).Set(1)
 	logger := slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: ops.LogLevel}))
 	return &Service{Log: logger.With("service", name), Metrics: metrics, ops: ops, maxConnections: maxConnections}
 }
 
 // Open is New for a service that signs. It also reads the deployment file and unlocks the key.
-func Open(name string, ops Ops, deploymentFile string, key keys.Config) (s *Service, err error) {
+func Open(name string, ops service.Ops, deploymentFile string, key keys.Config) (s *Service, err error) {
 	s = New(name, ops)
 	if s.Deployment, err = configfile.LoadDeployment(deploymentFile); err == nil {
 		s.Key, err = keys.Open(key)
@@ -75,8 +78,8 @@ func (s *Service) Dial(side protocol.Side, onHead func(), urls ...string) *ethrp
 }
 
 // Loop adds a task that runs the function Loop.
-func (s *Service) Loop(log *slog.Logger, wake Wake, interval time.Duration, step func(context.Context) error) {
-	s.Go(func(ctx context.Context) { Loop(ctx, log, wake, interval, step) })
+func (s *Service) Loop(log *slog.Logger, wake service.Wake, interval time.Duration, step func(context.Context) error) {
+	s.Go(func(ctx context.Context) { service.Loop(ctx, log, wake, interval, step) })
 }
 
 // Go adds a task for Run to start. A task returns when its context ends.
@@ -88,7 +91,7 @@ func (s *Service) Go(task func(context.Context)) {
 }
 
 // Serve adds an HTTP listener for Run to start. Requests' contexts are cancelled when the service stops.
-func (s *Service) Serve(address string, secure TLS, handler http.Handler) {
+func (s *Service) Serve(address string, secure service.TLS, handler http.Handler) {
 	s.tasks = append(s.tasks, func(ctx context.Context) error { return s.serve(ctx, address, secure, handler) })
 }
 
@@ -96,7 +99,7 @@ func (s *Service) Serve(address string, secure TLS, handler http.Handler) {
 func (s *Service) Run(ctx context.Context, ready func() error) error {
 	s.Serve(s.ops.Listen, s.ops.TLS, s.opsHandler(ready))
 	promauto.With(s.Metrics).NewGaugeFunc(prometheus.GaugeOpts{Name: "trestle_ready", Help: "1 while /readyz answers 200."},
-		func() float64 { return Indicator(ready() == nil) })
+		func() float64 { return service.Indicator(ready() == nil) })
 	return s.runTasks(ctx)
 }
 
@@ -105,7 +108,7 @@ func (s *Service) runTasks(ctx context.Context) error {
 	for _, task := range s.tasks {
 		group.Go(func() error { return task(ctx) })
 	}
-	s.Log.Info("started", "version", Version())
+	s.Log.Info("started", "version", service.Version())
 	defer s.Log.Info("stopped")
 	stopped := make(chan error, 1)
 	go func() { stopped <- group.Wait() }()
@@ -134,14 +137,14 @@ func (s *Service) opsHandler(ready func() error) http.Handler {
 	return mux
 }
 
-func (s *Service) serve(ctx context.Context, address string, secure TLS, handler http.Handler) error {
+func (s *Service) serve(ctx context.Context, address string, secure service.TLS, handler http.Handler) error {
 	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", address)
 	if err != nil {
 		return fmt.Errorf("%w; stop what uses that address, or configure another", err)
 	}
 	defer listener.Close()
 	if secure.Enabled() {
-		config, err := secure.serverConfig(s.Log)
+		config, err := secure.ServerConfig(s.Log)
 		if err != nil {
 			return err
 		}
@@ -185,12 +188,4 @@ func (l serverLog) Write(line []byte) (int, error) {
 	}
 	l.Log(context.Background(), level, strings.TrimSpace(string(line)))
 	return len(line), nil
-}
-
-// Indicator converts a condition to a gauge's value, 1 or 0.
-func Indicator(holds bool) float64 {
-	if holds {
-		return 1
-	}
-	return 0
 }

@@ -1,4 +1,4 @@
-package service
+package daemon
 
 import (
 	"bytes"
@@ -20,6 +20,7 @@ import (
 	"time"
 
 	"trestle.example/trestle/internal/must"
+	"trestle.example/trestle/internal/service"
 	"trestle.example/trestle/internal/service/tlstest"
 )
 
@@ -89,9 +90,9 @@ func TestAStalledTLSConnectionStopsNoListener(t *testing.T) {
 	t.Parallel()
 	certFile, keyFile := tlstest.Issue(t, t.TempDir(), time.Hour)
 	public, ops := freeAddress(t), freeAddress(t)
-	svc := New("test", Ops{Listen: ops, LogLevel: slog.LevelError})
+	svc := New("test", service.Ops{Listen: ops, LogLevel: slog.LevelError})
 	svc.maxConnections = 64
-	svc.Serve(public, TLS{certFile, keyFile}, http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(w, "page") }))
+	svc.Serve(public, service.TLS{CertFile: certFile, KeyFile: keyFile}, http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(w, "page") }))
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
 	stopped := make(chan error, 1)
@@ -147,7 +148,7 @@ func TestAStalledTLSConnectionStopsNoListener(t *testing.T) {
 // On a busy machine the test above may not reach the stall. A pipe has no buffer, so here every write stalls.
 func TestAStalledTLSConnectionIsClosedWithoutAWrite(t *testing.T) {
 	certFile, keyFile := tlstest.Issue(t, t.TempDir(), time.Hour)
-	config := &tls.Config{Certificates: []tls.Certificate{*must.Get(TLS{certFile, keyFile}.Load())}, SessionTicketsDisabled: true}
+	config := &tls.Config{Certificates: []tls.Certificate{*must.Get(service.TLS{CertFile: certFile, KeyFile: keyFile}.Load())}, SessionTicketsDisabled: true}
 	for name, closeIt := range map[string]func(*connLimiter){
 		"for a newcomer": func(l *connLimiter) {
 			newcomer, _ := net.Pipe()

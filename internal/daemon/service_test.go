@@ -1,4 +1,4 @@
-package service
+package daemon
 
 import (
 	"context"
@@ -14,14 +14,15 @@ import (
 	"time"
 
 	"trestle.example/trestle/internal/must"
+	"trestle.example/trestle/internal/service"
 )
 
 // start runs a service that serves handler, and returns its public and ops addresses and what stops it.
 func start(t *testing.T, handler http.HandlerFunc, ready func() error) (public, ops string, stop func() error) {
 	public, ops = freeAddress(t), freeAddress(t)
-	svc := New("test", Ops{Listen: ops, LogLevel: slog.LevelError})
+	svc := New("test", service.Ops{Listen: ops, LogLevel: slog.LevelError})
 	svc.maxConnections = 4
-	svc.Serve(public, TLS{}, handler)
+	svc.Serve(public, service.TLS{}, handler)
 	ctx, cancel := context.WithCancel(t.Context())
 	stopped := make(chan error, 1)
 	go func() { stopped <- svc.Run(ctx, ready) }()
@@ -114,7 +115,7 @@ func TestACrowdOfConnectionsNeitherGrowsNorKeepsOthersOut(t *testing.T) {
 }
 
 func TestATaskThatHangsDoesNotKeepAServiceFromStopping(t *testing.T) {
-	svc := New("test", Ops{LogLevel: slog.LevelError})
+	svc := New("test", service.Ops{LogLevel: slog.LevelError})
 	synctest.Test(t, func(t *testing.T) {
 		release := make(chan struct{})
 		defer close(release)

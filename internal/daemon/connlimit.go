@@ -1,4 +1,4 @@
-package service
+package daemon
 
 import (
 	"container/list"
