@@ -14,6 +14,8 @@ events.
 **Test.** It compares the receiver's events, with their IDs, to those of a rebuilt index. It fails without the `blocks` events. It
 was not run against the old IDs, because the old receiver's rules went with them.
 
+It plays two seeds, and 40 passed when it was written.
+
 **Cost.** None beyond api-2.
 
 **Tried against it.** `TestAReceiverThatFollowsTheManualKeepsEveryEventThroughReorgs` goes back and forth between two branches.

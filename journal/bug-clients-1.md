@@ -24,3 +24,6 @@ confirmed. `TestTheSDKNeverCallsADroppedPaymentPaid` is the original case; the f
 **Tried against it.** The lagging node is given a `max_head_age` of an hour, so that age is no guard. A void mark on the twin, a
 current node listed beside the stale one, and a reorg that renumbers a batch under `status ID --wait`, which then printed another
 order's end (`TestAnIDKeepsToItsTransferWhenAReorgRenumbersABatch`).
+
+**The API's events.** The stream waits until the source's entry is confirmed before it announces a delivery, so it neither names the twin
+nor skips `final`. `TestADroppedBurnIsNotAnnouncedAsItsTwin`, in `internal/api`, checks that and the look-up, and fails without the wait.

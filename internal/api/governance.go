@@ -118,12 +118,15 @@ func (s *server) governance(context.Context, *struct{}) (Governance, error) {
 		return Governance{}, err
 	}
 	var ledgers [2]LedgerGovernance
+	asOf := s.asOf(tips)
 	for _, side := range protocol.Sides {
 		reading := s.governed[side].Load()
 		if reading == nil || s.now().Sub(reading.takenAt) > maxGovernanceAge {
 			return Governance{}, behindError(fmt.Errorf("it has not read the schedule of %s lately", s.contracts.Name(side)))
 		}
 		ledgers[side] = reading.LedgerGovernance
+		asOf.Behind = asOf.Behind || s.now().Sub(reading.takenAt) > maxLag+readGovernanceEvery
 	}
-	return Governance{ledgers[protocol.Ashgrove], ledgers[protocol.Brindle], s.asOf(tips)}, nil
+	asOf.Ashgrove, asOf.Brindle = ledgers[protocol.Ashgrove].Block, ledgers[protocol.Brindle].Block
+	return Governance{ledgers[protocol.Ashgrove], ledgers[protocol.Brindle], asOf}, nil
 }

@@ -171,3 +171,16 @@ func TestAMoveToASuccessorIsShownAndTheSuccessorCanBeIndexed(t *testing.T) {
 		t.Errorf("the health is %+v", health)
 	}
 }
+
+func TestAnOldScheduleIsNotPassedOffAsCurrent(t *testing.T) {
+	r := startReplica(t)
+	r.index()
+	read := r.Brindle.Tip().Number
+	for _, side := range protocol.Sides {
+		r.readGovernance(t.Context(), side)
+	}
+	r.wait(20)
+	if got := fetch[Governance](r, "/v1/governance").AsOf; !got.Behind || got.Brindle != read {
+		t.Errorf("it was read 20 s ago, at block %d, and is as of %+v", read, got)
+	}
+}

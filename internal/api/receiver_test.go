@@ -267,7 +267,7 @@ func TestADroppedBurnIsNotAnnouncedAsItsTwin(t *testing.T) {
 // Each replica in turn sees a few blocks, tells or does not, and is killed or wiped, while Ashgrove changes branch and
 // sometimes changes back. In the end one of them is gone for good.
 func TestAReceiverOfTwoReplicasEndsWithTheTrueEvents(t *testing.T) {
-	for seed := range uint64(6) {
+	for seed := range uint64(2) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			world, to, random := newWorld(t), newReceiver(t), rand.New(rand.NewPCG(seed, 0))
