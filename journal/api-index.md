@@ -18,7 +18,7 @@ against skips, and by the cursor's value. Now `Delivered` [marks such entries](n
 cannot be checked without an archive node, so they are stored unchecked, and nothing is served until a later block adds up.
 
 **"Not found".** A lag threshold does not make it true: a replica that has just been thawed or cut off believes itself
-current. So a miss asks the nodes for their height, in a question shared by all who are waiting, and waits for the index.
+current. So a miss asks the nodes for their head, in a question shared by all who are waiting, and waits for the index.
 With that step removed, `TestReplicasUnderFaults` gets 4 empty lists for mined payments, each marked as not behind.
 
 **Events.** A table of events would number them differently on each replica, and differently again after a rebuild. They
