@@ -172,7 +172,7 @@ func TestInvalidBlockFromAPeerIsRefusedAndTheTrueOneStillImports(t *testing.T) {
 		"cannot replace 1 block": must.Get((&entry.Entry{Seq: 1, Blocks: []*types.Block{first.Block}, Replaced: 1}).Encode()),
 	} {
 		liar := httptest.NewServer(peer.Validator{
-			Genesis: first.ParentHash(), Log: forgedLog{entry.Record{Seq: 1, Data: data}},
+			ID: "liar", Genesis: first.ParentHash(), Log: forgedLog{entry.Record{Seq: 1, Data: data}},
 			Confirm: func(peer.Place) (peer.Confirmation, error) { return peer.Confirmation{Seq: 1}, nil },
 			Admit:   func([]*types.Transaction) ([]error, error) { return nil, nil },
 		}.Handler())

@@ -178,7 +178,7 @@ func (n *Node) startValidator(ports listeners) (err error) {
 	n.tasks.Go(n.applyHeld)
 	n.tasks.Go(n.resignWhileLagging)
 	n.serve(ports.peer, peer.Validator{
-		Genesis: n.replica.Genesis(), Log: n.replica, Clock: n.cfg.Clock,
+		ID: n.cfg.ID, Genesis: n.replica.Genesis(), Log: n.replica, Clock: n.cfg.Clock,
 		Confirm: n.confirm, Position: n.validator.Position, Admit: n.admitFromPeer,
 	}.Handler())
 	return nil

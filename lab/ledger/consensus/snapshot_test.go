@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/binary"
+	"slices"
 	"testing"
 
 	"github.com/hashicorp/raft"
@@ -80,5 +81,22 @@ func TestLeaderWaitsForASnapshotThatIsSlowToInstall(t *testing.T) {
 	s.install(2, 150, 20)
 	if applied := s.ledger.Applied(); applied != 20 {
 		t.Errorf("it has %d entries of 20", applied)
+	}
+}
+
+// b is sending a the log from its start, as after a wipe, but a has since been restored with an entry that lost.
+func TestValidatorCommitsOnlyEntriesThatTheLeaderHasVouchedFor(t *testing.T) {
+	t.Parallel()
+	s := newStage(t)
+	agreed := &raft.Log{Index: 2, Term: 2, Data: []byte("agreed")}
+	s.send("c", raft.AppendEntriesRequest{Term: 2, PrevLogEntry: 1, PrevLogTerm: 1, Entries: []*raft.Log{agreed, {Index: 3, Term: 2, Data: []byte("lost")}}})
+	s.send("b", raft.AppendEntriesRequest{Term: 3, PrevLogEntry: 1, PrevLogTerm: 1, LeaderCommitIndex: 4, Entries: []*raft.Log{agreed}})
+	s.send("b", raft.AppendEntriesRequest{
+		Term: 3, PrevLogEntry: 2, PrevLogTerm: 2, LeaderCommitIndex: 4,
+		Entries: []*raft.Log{{Index: 3, Term: 3, Type: raft.LogNoop}, {Index: 4, Term: 3, Data: []byte("next")}},
+	})
+	await(t, "the last entry", func() bool { return slices.Contains(s.ledger.all(), "next") })
+	if got := s.ledger.all(); len(got) != 2 {
+		t.Errorf("a committed %q", got)
 	}
 }

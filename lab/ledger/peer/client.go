@@ -20,6 +20,8 @@ import (
 const (
 	// genesisHeader names the caller's block 0, so that a node of another ledger is turned away.
 	genesisHeader = "Trestle-Genesis"
+	// validatorHeader names the validator that the caller means to reach.
+	validatorHeader = "Trestle-Validator"
 
 	maxMessageSize = 1 << 30 // a deep reorg of full blocks
 	requestTimeout = 5 * time.Second
@@ -41,7 +43,7 @@ func NewClient(id, url string, header http.Header) *Client {
 
 // Dial returns a client of a validator's peer port, for a node whose block 0 is genesis.
 func Dial(id, address string, genesis fmt.Stringer) *Client {
-	return NewClient(id, "http://"+address, http.Header{genesisHeader: {genesis.String()}})
+	return NewClient(id, "http://"+address, http.Header{genesisHeader: {genesis.String()}, validatorHeader: {id}})
 }
 
 // Close drops the idle connections.

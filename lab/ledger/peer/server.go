@@ -14,6 +14,7 @@ import (
 
 // Validator is what stands behind a peer port.
 type Validator struct {
+	ID       string
 	Genesis  common.Hash
 	Log      Log
 	Confirm  func(Place) (Confirmation, error)
@@ -51,6 +52,10 @@ func (v Validator) Handler() http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if theirs := r.Header.Get(genesisHeader); theirs != v.Genesis.String() {
 			http.Error(w, fmt.Sprintf("this validator's block 0 is %s, not %s: compare genesis_dir and [chain]", v.Genesis, theirs), http.StatusConflict)
+			return
+		}
+		if wanted := r.Header.Get(validatorHeader); wanted != v.ID {
+			http.Error(w, fmt.Sprintf("this is validator %q, not %q: correct its peer address", v.ID, wanted), http.StatusConflict)
 			return
 		}
 		mux.ServeHTTP(w, r)
