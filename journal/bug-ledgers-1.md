@@ -18,7 +18,7 @@ validators while heartbeats are in flight, and no test there broke a disk.
 **Test.** One real validator, with the other two played over TCP. Each test failed with its fix taken out, except
 `TestValidatorClosesCleanlyAmongHeartbeats`, which depends on chance.
 
-**Cost.** Heartbeats wait behind the receiver's fsync, so a leader steps down if both others' disks stall for 500 ms. A validator
+**Cost.** Heartbeats waited behind the receiver's fsync, until [bug-ledgers-18](bug-ledgers-18.md). A validator
 with a full disk now exits.
 
 **Tried against it.** The package passed 300 runs of 300 under `-race`, ten at a time on four cores.

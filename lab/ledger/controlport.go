@@ -55,6 +55,8 @@ func handle[Request, Reply any](act func(context.Context, Request) (Reply, error
 		switch reply, err := act(r.Context(), request); {
 		case errors.Is(err, consensus.ErrNotLeader):
 			http.Error(w, err.Error(), http.StatusMisdirectedRequest)
+		case errors.Is(err, errNotAgreed):
+			http.Error(w, err.Error(), http.StatusBadGateway)
 		case err != nil:
 			http.Error(w, err.Error(), http.StatusConflict)
 		default:

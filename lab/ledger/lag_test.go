@@ -2,7 +2,6 @@ package ledger_test
 
 import (
 	"context"
-	"errors"
 	"testing"
 	"time"
 
@@ -14,15 +13,12 @@ import (
 
 // repeatHalt adds entries that hold no block, as a quick stand-in for that many seconds of Brindle.
 func (c *cluster) repeatHalt(entries int, halted bool) (last control.Status) {
-	for made, failures := 0, 0; made < entries; {
+	for range entries {
 		ctx, cancel := context.WithTimeout(c.t.Context(), ledgertest.Patience)
 		status, err := c.control.Halt(ctx, halted)
 		cancel()
-		if err == nil {
-			last, made = status, made+1
-		} else if failures++; failures > 10 || errors.Is(err, context.DeadlineExceeded) { // a busy machine may change the leader
-			c.t.Fatal(err)
-		}
+		must.NoError(c.t, err)
+		last = status
 	}
 	return last
 }

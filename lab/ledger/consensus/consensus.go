@@ -110,6 +110,7 @@ func (v *Validator) Run(ctx context.Context, ledger StateMachine) error {
 	if err != nil {
 		return fmt.Errorf("start Raft from %s: %w", v.cfg.Dir, err)
 	}
+	transport.raft.Store(r)
 	v.raft.Store(r)
 	v.watch(running, r)
 	if ctx.Err() == nil {

@@ -155,3 +155,36 @@ func TestNewTermOnAFullDiskStopsTheValidatorWithTheReason(t *testing.T) {
 		t.Errorf("Run returned %v", s.failure)
 	}
 }
+
+// stalledStore holds up the saving of a vote, and with it Raft's main loop.
+type stalledStore struct {
+	raft.StableStore
+	stalled, released chan struct{}
+	armed             atomic.Bool
+}
+
+func (s *stalledStore) Set(key, value []byte) error {
+	if s.armed.CompareAndSwap(true, false) {
+		close(s.stalled)
+		<-s.released
+	}
+	return s.StableStore.Set(key, value)
+}
+
+// A leader steps down if nobody answers its heartbeats for half a second, which a busy disk can take over one write.
+func TestValidatorThatWaitsForItsDiskAnswersOnlyItsOwnTermsHeartbeats(t *testing.T) {
+	t.Parallel()
+	store := &stalledStore{stalled: make(chan struct{}), released: make(chan struct{})}
+	s := newStage(t, func(a *Validator) { store.StableStore, a.disk.votes.StableStore = a.disk.log, store })
+	defer close(store.released)
+	store.armed.Store(true)
+	go func() {
+		request := &raft.RequestVoteRequest{RPCHeader: header("c"), Term: 4, LastLogIndex: 1, LastLogTerm: 1}
+		_ = s.others["c"].RequestVote("a", "a", request, &raft.RequestVoteResponse{})
+	}()
+	<-store.stalled
+	await(t, "an answer to the new leader", func() bool { return s.send("c", raft.AppendEntriesRequest{Term: 4}).Success })
+	if s.send("b", raft.AppendEntriesRequest{Term: 3}).Success {
+		t.Error("it confirmed a leader of an earlier term")
+	}
+}

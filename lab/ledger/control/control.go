@@ -3,7 +3,9 @@ package control
 
 import (
 	"bytes"
+	"cmp"
 	"context"
+	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -19,6 +21,9 @@ import (
 
 // ErrNotLeader means that nothing was done, because the node does not make the ledger's blocks.
 var ErrNotLeader = errors.New("this node is not the ledger's leader")
+
+// errUnconfirmed means that the node lost the lead during a command, which may take effect yet.
+var errUnconfirmed = errors.New("the validators did not confirm the command")
 
 // Head names a block.
 type Head struct {
@@ -120,6 +125,7 @@ func (l Ledger) findLeader(ctx context.Context) (index int, status Status, found
 
 // Reorg returns once the reorg is committed.
 func (l Ledger) Reorg(ctx context.Context, reorg Reorg) (Reorged, error) {
+	reorg.Key = cmp.Or(reorg.Key, rand.Text())
 	return command[Reorged](ctx, l, "/reorg", reorg)
 }
 
@@ -153,13 +159,14 @@ func (l Ledger) AwaitCurrent(ctx context.Context, node Node) error {
 	}
 }
 
+// command tries until a leader has carried it out. Every command is safe to repeat.
 func command[Reply any](ctx context.Context, l Ledger, path string, request any) (Reply, error) {
 	for {
 		i, _, err := l.Leader(ctx)
 		if err != nil {
 			return *new(Reply), err
 		}
-		if reply, err := call[Reply](ctx, l[i], http.MethodPost, path, request); !errors.Is(err, ErrNotLeader) {
+		if reply, err := call[Reply](ctx, l[i], http.MethodPost, path, request); !errors.Is(err, ErrNotLeader) && !errors.Is(err, errUnconfirmed) {
 			return reply, err
 		}
 	}
@@ -196,6 +203,8 @@ func (n Node) fetch(ctx context.Context, method, path string, body []byte) ([]by
 		return nil, err
 	case response.StatusCode == http.StatusMisdirectedRequest:
 		return nil, ErrNotLeader
+	case response.StatusCode == http.StatusBadGateway:
+		return nil, errUnconfirmed
 	case response.StatusCode != http.StatusOK:
 		return nil, fmt.Errorf("%s%s: %s: %s", n.URL, path, response.Status, strings.TrimSpace(string(data)))
 	}

@@ -1,0 +1,18 @@
+Status: fixed
+Test: go test -C lab ./ledger/... -count 1 -run '^(TestValidatorThatWaitsForItsDiskAnswersOnlyItsOwnTermsHeartbeats|TestCommandIsRepeatedIfTheLeaderChangesUnderIt)$'
+
+# A busy machine deposed a healthy leader, and failed its command
+
+**How it showed.** `TestRaftLogStaysShortAndWipedNodesReplayEverything` failed once on an overloaded machine, when a halt got
+`leadership lost while committing log` with no fault.
+
+**Cause.** The nodes' logs were lost, so there are two candidates. Since [bug-ledgers-1](bug-ledgers-1.md), heartbeats waited
+behind the receiver's fsync, and a leader steps down after 500 ms without an answer. Or the processes got no CPU for as long.
+Either way, the control client took a change of leader for a failure.
+
+**Fix.** While Raft's main loop is busy, the transport answers a heartbeat of the current term itself, which changes no state. And
+the client repeats a command that the leader could not confirm; a reorg always has an idempotency key.
+
+**Test.** Both failed before the fix.
+
+**Cost.** None.
