@@ -6,8 +6,8 @@ import { heightBy, restartsBy } from './ledgers.mjs'
 
 /** After a start or a gap, a signer signs this many of the newest heights. */
 const RECENT_HEIGHTS = 32
-/** A page has at most this many checkpoints of each lane. */
-const LANE_PAGE = 64
+/** A page has at most this many checkpoints of each lane, and of heights. */
+const [LANE_PAGE, HEIGHT_PAGE] = [64, 256]
 
 const key = (lanes) => lanes.map(({ count, hash }) => `${count}:${hash}`).join()
 
@@ -67,7 +67,8 @@ export function feedsAreWhole(h, broke) {
     if (!page.laneCounts.every((counts, lane) => sizes.some((size) => isWhole(h, page, lane, counts, size)))) broke('it leaves out a lane checkpoint', page)
     if (totals.some((total, i) => total <= totals[i - 1])) broke('its checkpoints are out of order', page)
     const newest = ofHeights.findLast(({ height }) => height <= page.height)
-    if (state === 'signing' && newest?.total > after && !totals.includes(newest.total)) broke('it does not serve its newest checkpoint', page)
+    if (state === 'signing' && newest?.total > after && !totals.includes(newest.total) && !(totals[HEIGHT_PAGE - 1] < newest.total))
+      broke('it does not serve its newest checkpoint', page)
     const missing = ofHeights.filter(({ total, height }) => total > after && total < totals.at(-1) && !totals.includes(total) && !sleptThrough(page, height))
     if (missing.some(({ total }) => total > totals[0])) broke('its checkpoints are not consecutive', page)
     else if (missing.length && at < settledNotBefore(h, other(ledger), missing.at(-1))) broke('it let go of a checkpoint too soon', page)
@@ -94,7 +95,11 @@ export function servedUntilSettled(h, broke) {
     const sinceResize = h.all.filter((block) => block.ledger === destination && block.number >= resized)
     const isOfAnOldSize = (count, at) => sinceResize.some(({ notBefore, checkpointSize }) => notBefore <= at && count % checkpointSize)
     const lists = [
-      { of: (page) => page.totals, wants: (page, total) => total > page.after, lanes: (total) => ofHeights.find((each) => each.total === total)?.lanes },
+      {
+        of: (page) => page.totals,
+        wants: ({ after, totals }, total) => total > after && !(totals[HEIGHT_PAGE - 1] < total),
+        lanes: (total) => ofHeights.find((each) => each.total === total)?.lanes,
+      },
       ...[0, 1, 2].map((lane) => ({
         of: (page) => page.laneCounts[lane],
         wants: ({ beyond, laneCounts, at }, count) => count > beyond[lane] && !(laneCounts[lane][LANE_PAGE - 1] < count) && !isOfAnOldSize(count, at),
