@@ -52,12 +52,12 @@ export function incidentIsOver(h, broke) {
 }
 
 export function waitMeansFinal(h, broke) {
-  const { code, at, orphaned = [] } = h.incident.steps.pause ?? {}
+  const { code, asked, at, orphaned = [] } = h.incident.steps.pause ?? {}
   const lost = orphaned.flatMap((hash) => h.blocks.get(hash).events).find(({ name, tx }) => name === 'Paused' && h.dropped.has(tx))
   if (!lost) broke('no reorg dropped the pause')
   for (const ledger of LEDGERS) {
-    const pause = h.chain[ledger].findLast(({ events }) => events.some(({ name }) => name === 'Paused'))
-    const isFinal = pause.stamp > h.incident.steps.pause?.asked - 1000 && h.reached(ledger, finalAt(pause, 0)).notBefore <= at
+    const pause = h.chain[ledger].find(({ stamp, events }) => stamp > asked - 1000 && events.some(({ name }) => name === 'Paused'))
+    const isFinal = pause && h.reached(ledger, finalAt(pause, 0)).notBefore <= at
     if (code !== 0 || !isFinal) broke(`it exited ${code} with no final pause of ${ledger}`, h.incident.steps.pause)
   }
   return '1 dropped call'
