@@ -6,6 +6,8 @@ import { heightsAt, restartsBy } from './ledgers.mjs'
 /** An answer may be this much out of date when the question is asked: nodes do not get a block at the same moment. */
 export const STALE_MS = 5000
 const API_MAX_HEAD_AGE_MS = { ashgrove: 40_000, brindle: 8000 }
+/** A replica is behind once a block has waited this long to be indexed. */
+const INDEXING_MS = 2000
 const [LATE_MS, STALLED_MS] = [30_000, 60_000]
 const HEALTHS = ['ok', 'degraded', 'stalled', 'paused']
 const REASONS = { pending: 'block', confirming: 'depth', signing: 'quorum', ready: 'delivery' }
@@ -121,7 +123,11 @@ export function apiOwnsUp(h, broke) {
   for (const answer of answers.filter(({ asOf }) => !asOf.behind)) {
     for (const ledger of LEDGERS) {
       const height = answer.asOf[ledger]
-      if (answer.asked - h.reached(ledger, height).notBefore > API_MAX_HEAD_AGE_MS[ledger]) broke(`it is far behind on ${ledger}, and denies it`, answer)
+      // After a gap between blocks, the newest is fresh while the one before it, which may still be served for a moment, is not.
+      const next = h.reached(ledger, height + 1)
+      const isBeingIndexed = next.notBefore <= answer.at && next.notBefore >= answer.asked - INDEXING_MS
+      if (answer.asked - h.reached(ledger, height).notBefore > API_MAX_HEAD_AGE_MS[ledger] && !isBeingIndexed)
+        broke(`it is far behind on ${ledger}, and denies it`, answer)
       if (restartsBy(h, answer.by, answer.asked).some((fault) => height < atStart.get(fault)[ledger])) broke('it answers from before it started', answer)
     }
   }
