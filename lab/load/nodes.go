@@ -105,9 +105,14 @@ func sendTo(ctx context.Context, client *rpc.Client, txs []hexutil.Bytes) []erro
 	return errs
 }
 
+// accepted tells whether the ledger has undertaken to include the transaction.
+func accepted(err error) bool {
+	return err == nil || strings.Contains(err.Error(), "already known")
+}
+
 // taken tells whether the ledger has, or once had, the transaction. Nodes say so only in words.
 func taken(err error) bool {
-	return err == nil || slices.ContainsFunc([]string{"already known", "nonce too low", "dropped by a reorg"},
+	return accepted(err) || slices.ContainsFunc([]string{"nonce too low", "dropped by a reorg"},
 		func(words string) bool { return strings.Contains(err.Error(), words) })
 }
 

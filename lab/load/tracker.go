@@ -1,6 +1,7 @@
 package load
 
 import (
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -12,12 +13,15 @@ import (
 	"trestle.example/trestle/lab/scenario"
 )
 
-// A transaction that a node took is sent again after it has missed this many
-// blocks, twice as many each time. Counting blocks keeps a halted ledger quiet.
+// A transaction whose nonce a node says is used, which a reorg may have undone, is sent again after
+// this many blocks, twice as many each time. Counting blocks keeps a halted ledger quiet.
 const (
 	firstPatience = 2
 	mostPatience  = 8
 )
+
+// never is when a transaction that the ledger has accepted is sent again. Any sooner would hide its loss.
+const never = math.MaxInt
 
 // order is a transaction to sign and send.
 type order struct {
@@ -124,6 +128,9 @@ func (t *tracker) answered(orders []order, errs []error, now time.Duration) {
 			}
 			s.patience = min(max(2*s.patience, firstPatience), mostPatience)
 			s.resendAt = t.published + int(s.patience)
+			if accepted(errs[i]) {
+				s.resendAt = never
+			}
 		default:
 			sent.LastError = errs[i].Error()
 			if !unreachable(errs[i]) {
@@ -141,7 +148,7 @@ func (t *tracker) observe(p control.Publication) {
 	kept := len(t.branch) - p.Replaced
 	for _, i := range slices.Concat(t.branch[kept:]...) {
 		t.slots[i].included = false
-		t.slots[i].resendAt = t.published + firstPatience // the ledger means to bring it back itself
+		t.slots[i].resendAt = never // the ledger brings it back itself, or says that it is dropped
 		t.included--
 		t.oldest = min(t.oldest, i)
 	}

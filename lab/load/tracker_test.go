@@ -82,10 +82,10 @@ func TestSendsOnTimeWhateverIsOutstanding(t *testing.T) {
 	b.resend()
 }
 
-func TestResendsWhatMissesBlocksAndWhatReachedNoNode(t *testing.T) {
+func TestResendsWhatReachedNoNodeOrMetAUsedNonce(t *testing.T) {
 	b := newBench(t, 3)
 	first := b.send(b.due(time.Minute), errors.New("connection refused"), 0, 1, 2)
-	again := b.resend(0, 1, 2)
+	again := b.send(b.overdue(maxBatch), errors.New("nonce too low"), 0, 1, 2)
 	if first[1].Hash() != again[1].Hash() {
 		t.Error("a transfer changed its hash, so it could be told from itself")
 	}
@@ -99,6 +99,18 @@ func TestResendsWhatMissesBlocksAndWhatReachedNoNode(t *testing.T) {
 	if sent := b.record()[1]; sent.Tx != first[1].Hash() || sent.Attempts != 3 || sent.LastError != "connection refused" {
 		t.Errorf("recorded %+v", sent)
 	}
+}
+
+func TestNeverResendsWhatWasAccepted(t *testing.T) {
+	b := newBench(t, 2)
+	txs := b.send(b.due(time.Minute), nil, 0, 1)
+	b.mine(txs[0])
+	b.publish(control.Publication{Replaced: 1})
+	for range 3 * mostPatience {
+		b.mine()
+		b.resend()
+	}
+	b.wantPending(2)
 }
 
 func TestFillsTheNonceOfADroppedTransfer(t *testing.T) {
