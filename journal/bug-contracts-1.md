@@ -15,4 +15,7 @@ over, and is an error only if the delivery consumes nothing.
 **Test.** The first test is the original case, whose earlier form failed at 7c56a28. The second reverts with `MissingEntries` on the contracts from before
 this change. The invariants forecast both rules.
 
+`TestARivalCannotKeepCoordinatorsFromTheVault` in `lab/sim` plays a rival that opens and closes each block against the real coordinators, under
+the default bucket and the original slow one. No remittance waits over 12 s. Its earlier form failed at 7c56a28.
+
 **Cost.** A few gas for each delivery. A new deployment is needed.

@@ -13,4 +13,7 @@ token makes debts, which anyone can have paid. The payout gas can be raised thro
 
 **Test.** Both tests fail when `deliverPart` is made to ignore its limit.
 
+`TestACheckpointThatTheTokenMakesCostlyIsDeliveredInParts` in `lab/sim` has the real coordinator deliver 80 and 359 costly refusals, and 300 payouts
+of a token that takes 130,000 more gas. It fails when the coordinator never splits a checkpoint.
+
 **Cost.** Each part carries the whole run up to its checkpoint, so calldata is paid again for each. A new deployment is needed.

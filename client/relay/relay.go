@@ -66,7 +66,7 @@ func waitAndRelay(ctx context.Context, c *client.Client, payer client.Key, tx co
 	}
 	inner.Progress = func(transfers []transfer.Transfer) {
 		for _, t := range transfers {
-			if leg := t.Leg(); leg.Stage == transfer.Ready && !running[leg.Direction] {
+			if leg := t.Leg(); isFinalAndWaiting(leg) && !running[leg.Direction] {
 				running[leg.Direction] = true
 				tasks.Go(func() { stop(runRelayer(ctx, c, payer, leg.Direction, inner.Trouble)) })
 			}
@@ -84,6 +84,11 @@ func waitAndRelay(ctx context.Context, c *client.Client, payer client.Key, tx co
 		}
 	}
 	return transfers, err
+}
+
+// isFinalAndWaiting does not ask for a count of the signatures, which gives up on slow feeds sooner than a relayer does.
+func isFinalAndWaiting(leg transfer.Transfer) bool {
+	return leg.Stage == transfer.Ready || (leg.Stage == transfer.Signing && leg.Reason == transfer.ForQuorum)
 }
 
 // runRelayer runs the coordinator's relayer for one direction until ctx ends. It fails at once if the payer has no gas.

@@ -12,6 +12,9 @@ import (
 	"trestle.example/trestle/internal/service"
 )
 
+// These bound max_entries_in_flight while it follows the traffic.
+const LeastInFlight, mostInFlight = 20_000, 120_000
+
 // Config is a coordinator's TOML file. It names no data folder, because a coordinator is stateless.
 type Config struct {
 	Deployment string   `toml:"deployment"` // path of the public deployment file
@@ -39,8 +42,8 @@ type LedgerConfig struct {
 	MaxTxBytes uint64   `toml:"max_tx_bytes"`
 	// GasPerEntry is what one entry is expected to cost at most. If it turns out to cost more, the coordinator learns that.
 	GasPerEntry uint64 `toml:"gas_per_entry"`
-	// MaxEntriesInFlight keeps one lane's backlog from swamping a block. It applies to each lane.
-	MaxEntriesInFlight uint64 `toml:"max_entries_in_flight"`
+	// MaxEntriesInFlight keeps one lane's backlog from swamping a block. It applies to each lane. Zero follows the traffic.
+	MaxEntriesInFlight uint64 `toml:"max_entries_in_flight,omitempty"`
 	// MaxFeeGwei bounds the gas price, however often a delivery's fee is bumped.
 	MaxFeeGwei uint64 `toml:"max_fee_gwei"`
 }
@@ -49,7 +52,7 @@ type LedgerConfig struct {
 func DefaultConfig() Config {
 	ledger := func(gasPerEntry uint64) LedgerConfig {
 		return LedgerConfig{
-			MaxTxGas: 1 << 24, MaxTxBytes: 128 << 10, GasPerEntry: gasPerEntry, MaxEntriesInFlight: 20_000, MaxFeeGwei: 500,
+			MaxTxGas: 1 << 24, MaxTxBytes: 128 << 10, GasPerEntry: gasPerEntry, MaxFeeGwei: 500,
 		}
 	}
 	return Config{
@@ -81,7 +84,7 @@ func (c Config) Validate() error {
 }
 
 func (l LedgerConfig) validate(name string) error {
-	if l.MaxTxGas == 0 || l.MaxTxBytes == 0 || l.GasPerEntry == 0 || l.MaxEntriesInFlight == 0 || l.MaxFeeGwei == 0 {
+	if l.MaxTxGas == 0 || l.MaxTxBytes == 0 || l.GasPerEntry == 0 || l.MaxFeeGwei == 0 {
 		return fmt.Errorf("every limit under [%s] must be positive", name)
 	}
 	return ethrpc.CheckURLs(name+".urls", l.URLs...)

@@ -8,8 +8,18 @@ import (
 	"trestle.example/trestle/protocol"
 )
 
-// probation is in blocks. See failover.lost.
-const probation = 64
+const (
+	// probation is in blocks. See failover.lost.
+	probation = 64
+	// crowding is in blocks. See failover.yield.
+	crowding = 16
+	// secondThoughts is the patience that a rival gains by winning a race, on a ledger whose blocks are at most that far
+	// apart. P5 has no room for it where they are slower.
+	secondThoughts = 3 * time.Second
+	// maxLateness is how long a block may take to be built and to reach us. If every block seems to take longer, our
+	// clock is ahead. A standby waits that much longer at worst, which P5 must have room for.
+	maxLateness = 3 * time.Second
+)
 
 // failover decides whether this coordinator is active or on standby. Coordinators never talk to each other. A standby
 // takes over when work stays undelivered, and an active one steps down when a rival keeps delivering first. A wrong
@@ -24,7 +34,11 @@ type failover struct {
 	losses                        int
 	lastLoss                      uint64    // the block in which a rival last won
 	steppedDownAt, probationUntil uint64    // blocks
+	crowdedUntil                  uint64    // block
 	watched                       []dueWork // oldest first
+	// isUntried means that nothing has been sent since the takeover, and wasRefused that the inbox has refused
+	// an attempt. Whatever did that has probably held the rival up too.
+	isUntried, wasRefused bool
 	// base is how far the rival should have come by the head, and due how far by the block after it.
 	base, due counts
 }
@@ -64,12 +78,16 @@ func (f *failover) expect(cursors, planned, deliverable counts, now moment) {
 // check makes this coordinator active if the rival has missed a deadline. The slack is added to the patience.
 func (f *failover) check(head ethrpc.Header, now time.Time, slack time.Duration) {
 	if len(f.watched) > 0 && f.watched[0].since.missedBy(head, now, f.patience+slack) {
-		f.active, f.losses = true, 0
-		if f.steppedDownAt != 0 && head.Number < f.steppedDownAt+probation {
+		f.active, f.losses, f.isUntried, f.wasRefused = true, 0, true, false
+		if f.hasJustLost(head.Number) {
 			f.probationUntil = head.Number + probation
 		}
 		f.forget()
 	}
+}
+
+func (f *failover) hasJustLost(block uint64) bool {
+	return f.steppedDownAt != 0 && block < f.steppedDownAt+probation
 }
 
 // observe takes a new head. It forgets the work that the cursors have passed, and that of the lanes which have used up
@@ -97,21 +115,45 @@ func (f *failover) won(block uint64) {
 	}
 }
 
-// lost records that our latest mined batch reverted because a rival had already delivered all of it.
+// lost records that a rival has done our work in a block.
 //
 // A slow rival could win one race after each takeover, and so be granted the patience again and again. One that has
 // failed soon after we stepped down is therefore on probation, during which only a second block in a row counts as a loss.
 func (f *failover) lost(block uint64) {
+	if block == f.lastLoss {
+		return
+	}
 	if block < f.probationUntil && block != f.lastLoss+1 {
 		f.lastLoss = block
 		return
 	}
-	if block != f.lastLoss {
-		f.losses, f.lastLoss = f.losses+1, block
-	}
+	f.losses, f.lastLoss = f.losses+1, block
 	if f.losses >= f.maxLosses {
 		f.active, f.steppedDownAt = false, block
 	}
+}
+
+// yield records that a block with deliveries had no room for all of ours. Sending the same entries as a rival only takes
+// space from it, so for a while a rival may stay a block behind, as long as it keeps the backlog from growing.
+func (f *failover) yield(block uint64) { f.crowdedUntil = block + crowding }
+
+// ledgerClock tells the time of the destination's blocks by our own clock, which may be set wrong.
+type ledgerClock struct {
+	// lateness is how long after its timestamp each of the last heads was seen.
+	lateness [64]time.Duration
+	isSet    bool
+}
+
+func (c *ledgerClock) observe(head ethrpc.Header, seen time.Time) {
+	pushSample(c.lateness[:], seen.Sub(time.Unix(int64(head.Time), 0)), !c.isSet)
+	c.isSet = true
+}
+
+// local returns the header with the timestamp that our clock would have given it.
+func (c *ledgerClock) local(head ethrpc.Header) ethrpc.Header {
+	least := slices.Min(c.lateness[:])
+	head.Time += uint64((least - min(max(least, 0), maxLateness)) / time.Second)
+	return head
 }
 
 // moment is a local time together with the destination's height at that time.
@@ -123,7 +165,7 @@ type moment struct {
 // missedBy reports whether head was produced late enough to have included a transaction sent at that moment.
 func (m moment) missedBy(head ethrpc.Header, now time.Time, grace time.Duration) bool {
 	byItsClock := head.Number > m.height && time.Unix(int64(head.Time), 0).Sub(m.time) >= grace
-	// The timestamp test never passes if the ledger's clock runs behind ours, so elapsed local time counts too.
+	// A ledger that is catching up stamps its blocks in the past, so elapsed local time counts too.
 	byOurClock := head.Number >= m.height+3 && now.Sub(m.time) >= 5*grace
 	return byItsClock || byOurClock
 }

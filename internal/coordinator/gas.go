@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"strings"
@@ -24,6 +25,8 @@ const (
 	gasMemory    = time.Hour
 	unlimitedGas = math.MaxUint64
 )
+
+var errWouldRevert = errors.New("the inbox would refuse the next batch")
 
 // gasModel is what batches have been seen to need beyond the configured prices, after a repricing, an upgrade of the
 // token, or a rise in a rollup's charge for data.
@@ -82,6 +85,11 @@ func (r *Relayer) nextBatch(p planner, f forecast, now time.Time) (*batch, uint6
 	for gas := preferred; ; gas = min(gas+gas/4+baseGas, most) {
 		p.limits.maxGas = gas
 		next, err := p.next(f)
+		if gas == most && errors.Is(err, errTooLarge) {
+			// With many signers, a full checkpoint may fit only beside the signatures of one attestation.
+			p.limits.fixedGas -= (maxAttestations - 1) * uint64(r.status.Threshold) * signatureGas
+			next = p.oneLane(f)
+		}
 		if next != nil {
 			// Unused gas is not charged. The headroom lets a small batch survive a repricing, and its receipt reveal it.
 			bound := min(p.limits.bound(*next), gas)
@@ -114,7 +122,7 @@ func (r *Relayer) simulate(ctx context.Context, b batch, data []byte, gas uint64
 		r.simulateNext = false
 		return gas, nil
 	case isPermanentRevert(err):
-		return 0, fmt.Errorf("the inbox would refuse the next batch: %w", err)
+		return 0, fmt.Errorf("%w: %w", errWouldRevert, err)
 	case err != nil:
 		r.simulateNext = !ethrpc.IsRevert(err) // A node's failure must not stop the batch, but proves nothing.
 		return gas, nil

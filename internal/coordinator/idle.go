@@ -37,8 +37,12 @@ func (r *Relayer) wakeLedger(ctx context.Context, p planner, f forecast, now tim
 	}
 	r.options.Log.Info("the ledger makes no blocks while transfers wait for one; sending an empty transaction")
 	defer r.sender.Abandon() // A batch may replace it.
-	if _, err := r.sender.Send(ctx, r.sender.Address(), nil, min(emptyTxGas+r.gas.fixed.at(now), r.options.Limits.MaxTxGas)); err != nil {
+	if _, err := r.sender.Send(ctx, r.sender.Address(), nil, r.emptyGas()); err != nil {
 		return fmt.Errorf("make the idle ledger produce a block: %w", err)
 	}
 	return nil
+}
+
+func (r *Relayer) emptyGas() uint64 {
+	return min(emptyTxGas+r.gas.fixed.at(r.quietSince), r.options.Limits.MaxTxGas)
 }

@@ -81,15 +81,21 @@ func (r *Relayer) reconcile(included uint64, areSignaturesVoid bool, now time.Ti
 	r.mined = r.mined[max(0, len(r.mined)-maxBatchesInFlight):]
 	if len(r.pending) > 0 {
 		next := r.pending[0]
+		if r.delivered > 0 && next.at.missedBy(r.clock.local(r.head), now, inclusionGrace) {
+			r.failover.yield(r.head.Number)
+		}
 		switch {
 		case next.Nonce != included || !within(next.from, cursors) || areSignaturesVoid:
 			r.options.Log.Info("the ledger is not where our batches assumed; planning anew", "block", r.head.Number)
-		case !next.at.missedBy(r.head, now, inclusionGrace):
+		case !next.at.missedBy(r.clock.local(r.head), now, inclusionGrace):
 			return
 		case !r.isRunning() || within(next.reach, cursors):
 			// A higher fee would only buy a revert.
 		default:
-			r.passedOver, r.hadOurBatches = true, wereAnyMined
+			r.passedOver, r.wasFull = true, wereAnyMined || r.isKeepingUp
+			if r.isKeepingUp && !wereAnyMined {
+				r.failover.lost(r.head.Number)
+			}
 			return
 		}
 	}
@@ -101,6 +107,15 @@ func (r *Relayer) abandon() {
 	r.sender.Abandon()
 }
 
+// withdraw cancels the batches that a coordinator has left in the mempool on stepping down, if blocks are full.
+// They would take the space that the rival needs for the same entries.
+func (r *Relayer) withdraw(ctx context.Context) {
+	if r.passedOver = false; r.head.Number < r.failover.crowdedUntil && !r.status.OneDeliveryPerBlock {
+		r.abandon()
+		r.sender.CancelCalls(ctx, r.emptyGas())
+	}
+}
+
 // bumpFees replaces the pending transactions after a block has left them out. Each keeps its nonce and its entries, so
 // that whichever version of each is included, none overlaps the next.
 func (r *Relayer) bumpFees(ctx context.Context, p planner, f forecast, now time.Time) error {
@@ -109,8 +124,8 @@ func (r *Relayer) bumpFees(ctx context.Context, p planner, f forecast, now time.
 		if first := r.pending[0]; r.sender.IsPricedOut(first.Nonce) {
 			r.options.Log.Info("the base fee has outgrown a batch; pricing it again", "tx", first.Hash)
 		} else {
-			// A block that took some of our batches was full. Offering more helps only if others paid more than we did.
-			if isOutbid := r.sender.RaiseToMedian(ctx); r.hadOurBatches && !isOutbid {
+			// In a full block, offering more helps only if others paid more than we did.
+			if isOutbid := r.sender.RaiseToMedian(ctx); r.wasFull && !isOutbid {
 				return nil
 			}
 			r.options.Log.Info("a batch was passed over; bumping its fee", "tx", first.Hash)

@@ -31,6 +31,8 @@ type forecast struct {
 	served counts
 	// isStopped marks a lane that a cap will stop within a batch in flight, so that its cursor is not known exactly.
 	isStopped [protocol.Lanes]bool
+	// isBehind means that batches of ours come first in the same block.
+	isBehind bool
 }
 
 func forecastOf(status bridge.Status, timestamp uint64) forecast {
@@ -46,7 +48,7 @@ func forecastOf(status bridge.Status, timestamp uint64) forecast {
 func (f forecast) later(by time.Duration) forecast {
 	seconds, period := protocol.Amount(min(by, f.caps.Refill)/time.Second), protocol.Amount(f.caps.Refill/time.Second)
 	refill := f.caps.Burst/period*seconds + f.caps.Burst%period*seconds/period // The plain product could overflow.
-	f.time += uint64(by / time.Second)
+	f.time, f.isBehind = f.time+uint64(by/time.Second), false
 	// Only lane 0's room shows how much of the reserve has been spent, which the refill must replace first.
 	if f.burst[0] += min(refill, f.caps.Burst-min(f.burst[0], f.caps.Burst)); refill > 0 {
 		for lane := 1; lane < protocol.Lanes; lane++ {
@@ -75,6 +77,7 @@ func (f *forecast) dailyCost(entry protocol.Entry) protocol.Amount {
 // charged all the room that it could use.
 func (f forecast) after(b batch) forecast {
 	turn := slices.Max(f.served[:]) + 1
+	f.isBehind = true
 	for lane, end := range b.ends {
 		if end != nil && b.end(lane) > f.cursors[lane] {
 			f.spend(min(b.daily[lane], f.daily[lane]), min(b.burst[lane], f.burst[lane]))
@@ -149,6 +152,8 @@ type planner struct {
 	stops   [protocol.Lanes][]*attestation // ascending, and all within the windows
 	limits  limits
 	status  bridge.Status
+	// covering has, for each lane, every attestation that its window holds, of which stops keeps one for each count.
+	covering [protocol.Lanes][]*attestation
 }
 
 // next returns a batch that makes progress from f, or nil if there is none.
@@ -167,6 +172,9 @@ func (p planner) next(f forecast) (*batch, error) {
 		return nil, nil
 	}
 
+	if b := p.opening(f); b != nil {
+		return b, nil
+	}
 	shared := p.share(f)
 	if b := p.finish(f, shared); b != nil {
 		return b, nil
@@ -195,6 +203,61 @@ func (p planner) next(f forecast) (*batch, error) {
 		return b, nil
 	}
 	return nil, errTooLarge
+}
+
+// opening returns a batch for a transfer that fits the bucket only before the lower lanes have drawn on it. The inbox
+// serves those first, so under a small cap their steady traffic would keep it out for good. It gets the start of a block
+// to itself, unless its lane had a part in the last delivery, or lane 0 alone has more than the caps allow.
+func (p planner) opening(f forecast) *batch {
+	if f.isBehind {
+		return nil
+	}
+	rest := f
+	if p.advance(&rest, 0, p.last(0)) < p.last(0) {
+		return nil
+	}
+	for lane := 1; lane < protocol.Lanes; lane++ {
+		isStarved := p.last(lane) > f.cursors[lane] && f.served[lane] < slices.Max(f.served[:]) && p.affords(f, lane) && !p.affords(rest, lane)
+		if p.advance(&rest, lane, p.last(lane)); !isStarved {
+			continue
+		}
+		// The Minter takes it only with a checkpoint that asks nothing more of the other lanes, which is an older one.
+		for _, end := range p.covering[lane] {
+			b := batch{from: f.cursors}
+			if b.ends[lane] = end; end.count(lane) <= f.cursors[lane] {
+				continue
+			}
+			carried := b.size()
+			if !p.fitsBytes(b) {
+				break
+			}
+			if p.limits.allowsParts && carried > 1 {
+				b.part = 1
+			}
+			if !p.limits.fitsGas(carried, b.size()) {
+				break
+			}
+			if found := p.finish(f, b); found != nil {
+				return found
+			}
+		}
+	}
+	return nil
+}
+
+// oneLane returns a batch of a single lane, the one that has waited longest among those that can go alone.
+func (p planner) oneLane(f forecast) *batch {
+	lanes := []int{0, 1, 2}
+	slices.SortStableFunc(lanes, func(x, y int) int { return cmp.Compare(f.served[x], f.served[y]) })
+	for _, lane := range lanes {
+		alone := p
+		alone.stops, alone.covering = [protocol.Lanes][]*attestation{}, [protocol.Lanes][]*attestation{}
+		alone.stops[lane] = p.stops[lane]
+		if b, _ := alone.next(f); b != nil {
+			return b
+		}
+	}
+	return nil
 }
 
 // split returns a part of the next checkpoint of the lane that has waited longest, when no whole one fits a transaction.

@@ -1,11 +1,14 @@
 package coordinator
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
 	"slices"
 	"time"
+
+	"github.com/ethereum/go-ethereum/common"
 
 	"trestle.example/trestle/contracts/bindings"
 	"trestle.example/trestle/internal/bridge"
@@ -50,8 +53,17 @@ type Relayer struct {
 	announced uint64 // the height of the destination's newest block, read or not
 	// These are the last measurements of each. The smallest is used, so that a few missed slots or one slow reply change
 	// nothing. Too long a block time would plan for room that the caps will not have.
-	blockTimes [8]time.Duration
-	roundTrips [2]time.Duration
+	blockTimes   [8]time.Duration
+	roundTrips   [2]time.Duration
+	hasBlockTime bool
+	clock        ledgerClock
+	// delivered is how many entries were consumed since the head before, and backlog how many signed ones were left.
+	// isKeepingUp means that some were consumed, and that no more were left than at the head before.
+	delivered, backlog uint64
+	isKeepingUp        bool
+	// arrivals are the entries that the source queued between each of the last heads, and queued its total at the last.
+	arrivals [2]uint64
+	queued   uint64
 
 	quietSince time.Time // when there was last a new head, or a transaction was sent
 
@@ -60,10 +72,11 @@ type Relayer struct {
 	nonce   *uint64     // the account's, at head; nil until it has been read
 	pending []pendingTx // sent and not yet included, in nonce order
 	mined   []pendingTx // included, but their receipts have not been read yet
-	// passedOver means that the head left out a pending batch, and hadOurBatches that it included others of ours.
-	passedOver, hadOurBatches bool
-	misses                    int    // the fee bumps since a block last included a batch of ours
-	feeSettledAt              uint64 // the last block whose receipts changed the fee
+	// passedOver means that the head left out a pending batch, and wasFull that it had others of ours or of a rival.
+	passedOver, wasFull bool
+	misses              int         // the fee bumps since a block last included a batch of ours
+	feeSettledAt        uint64      // the last block whose receipts changed the fee
+	madeWayAt           common.Hash // the last head at which makeWay gave batches up
 	// simulateNext is set at the start and after a batch fails, so that the next is estimated before it is sent.
 	simulateNext bool
 	gas          gasModel
@@ -159,9 +172,11 @@ func (r *Relayer) readDestination(ctx context.Context, head ethrpc.Header) read 
 				return err
 			}
 			if parent.Hash == head.Parent && head.Number > 0 {
-				pushSample(r.blockTimes[:], time.Duration(head.Time-min(parent.Time, head.Time))*time.Second, r.head.Time == 0)
+				pushSample(r.blockTimes[:], time.Duration(head.Time-min(parent.Time, head.Time))*time.Second, !r.hasBlockTime)
+				r.hasBlockTime = true
 			}
 			pushSample(r.roundTrips[:], r.destinationJob.took, false)
+			r.clock.observe(head, r.destinationJob.started)
 			r.payoutGas = uint64(payouts.Gas)
 			r.adopt(head, status, observe(), r.destinationJob.ended)
 			return nil
@@ -193,6 +208,8 @@ func (r *Relayer) adopt(head ethrpc.Header, status bridge.Status, included uint6
 	for i := range r.failover.watched {
 		r.failover.watched[i].since.height = min(r.failover.watched[i].since.height, r.announced)
 	}
+	queued := r.source.status.Sent().Total()
+	r.arrivals, r.queued = [2]uint64{r.arrivals[1], queued - min(r.queued, queued)}, queued
 	r.signatures.follow(status, r.windowSize())
 	for lane, cursor := range status.Consumed() {
 		if status.Epoch != before.Epoch {
@@ -205,9 +222,13 @@ func (r *Relayer) adopt(head ethrpc.Header, status bridge.Status, included uint6
 	areSignaturesVoid := status.Epoch != before.Epoch || status.Threshold != before.Threshold || !slices.Equal(status.Signers, before.Signers)
 	hasGoneBack := !before.Consumed().Within(status.Consumed())
 	r.simulateNext = r.simulateNext || hasGoneBack // A batch that had succeeded may have reverted on the new branch.
-	if !r.isRunning() || areSignaturesVoid || hasGoneBack {
+	if !r.isRunning() || !r.sender.CanPayBaseFee() || areSignaturesVoid || hasGoneBack {
 		r.failover.forget()
 	}
+	consumed := sum(r.cursors())
+	backlog := sum(r.signatures.signed()) - consumed
+	r.delivered = consumed - min(before.Consumed().Total(), consumed)
+	r.backlog, r.isKeepingUp = backlog, r.delivered > 0 && backlog <= r.backlog
 	r.failover.observe(r.cursors(), r.cappedLanes())
 	r.reconcile(included, areSignaturesVoid, now)
 }
@@ -236,22 +257,31 @@ func (r *Relayer) deliver(ctx context.Context, now time.Time) error {
 		return nil
 	}
 
-	p := planner{&r.source.windows, stops, r.gas.apply(r.configuredLimits(), now), r.status}
+	p := planner{windows: &r.source.windows, limits: r.gas.apply(r.configuredLimits(), now), status: r.status, covering: stops}
+	for lane := range stops {
+		p.stops[lane] = slices.CompactFunc(slices.Clone(stops[lane]), func(a, b *attestation) bool { return a.count(lane) == b.count(lane) })
+	}
 	// The batches will run in the next block, so they are planned for the room that the caps will have then.
 	f := forecastOf(r.status, r.head.Time).later(r.blockTime())
-	if !r.failover.active {
+	if !r.failover.active && r.sender.CanPayBaseFee() {
 		r.watchRival(p, f, now)
 	}
 	if !r.failover.active {
 		r.sendErr = nil
+		r.withdraw(ctx)
 	} else if !now.Before(r.sendAgainAt) {
 		if r.sendErr = r.sendBatches(ctx, r.withinFlightLimit(p), f, now); r.sendErr != nil {
 			r.sendAgainAt = now.Add(retryAfter)
-		} else {
+		} else if r.failover.active {
 			r.sendErr = r.wakeLedger(ctx, p, f, now)
 		}
 	}
 	return errors.Join(err, r.sendErr)
+}
+
+// flightLimit is max_entries_in_flight. Unless that is set, it is three blocks of steady traffic, within bounds.
+func (r *Relayer) flightLimit() uint64 {
+	return cmp.Or(r.options.Limits.MaxEntriesInFlight, min(max(3*slices.Min(r.arrivals[:]), LeastInFlight), mostInFlight))
 }
 
 // withinFlightLimit leaves each lane the stops within max_entries_in_flight of its cursor, and at least one.
@@ -260,7 +290,7 @@ func (r *Relayer) withinFlightLimit(p planner) planner {
 		return p // One transaction is already the most that a block takes.
 	}
 	for lane, stops := range p.stops {
-		limit := r.status.Cursors[lane].Count + r.options.Limits.MaxEntriesInFlight
+		limit := r.status.Cursors[lane].Count + r.flightLimit()
 		if beyond := slices.IndexFunc(stops, func(a *attestation) bool { return a.count(lane) > limit }); beyond >= 0 {
 			p.stops[lane] = stops[:max(beyond, 1)]
 		}
@@ -277,7 +307,7 @@ func (r *Relayer) watchRival(p planner, f forecast, now time.Time) {
 	}
 	planned, limited := f, r.withinFlightLimit(p)
 	for range maxBatchesInFlight {
-		next, _ := limited.next(planned)
+		next, _, _ := r.nextBatch(limited, planned, now)
 		if next == nil {
 			break
 		}
@@ -287,13 +317,26 @@ func (r *Relayer) watchRival(p planner, f forecast, now time.Time) {
 	}
 	r.failover.expect(f.cursors, planned.cursors, deliverable, moment{now, r.head.Number})
 	// The rival is probably as far from its node as we are, and needs a round trip to read and another to send.
-	r.failover.check(r.head, now, 2*min(r.roundTrip(), time.Second))
+	slack := 2 * min(r.roundTrip(), time.Second)
+	if r.isKeepingUp && r.head.Number < r.failover.crowdedUntil {
+		slack += r.blockTime()
+	}
+	if r.failover.hasJustLost(r.head.Number) && r.blockTime() <= secondThoughts {
+		slack += secondThoughts
+	}
+	r.failover.check(r.clock.local(r.head), now, slack)
+	// The rival may have stopped because the inbox refuses every batch.
+	if r.failover.active {
+		r.simulateNext = true
+		r.abandon()
+	}
 }
 
 func (r *Relayer) sendBatches(ctx context.Context, p planner, f forecast, now time.Time) error {
 	if err := r.bumpFees(ctx, p, f, now); err != nil {
 		return err
 	}
+	r.makeWay(p, f)
 	behind := func(b batch) {
 		if f = f.after(b); r.status.OneDeliveryPerBlock {
 			f = f.later(r.blockTime())
@@ -302,23 +345,64 @@ func (r *Relayer) sendBatches(ctx context.Context, p planner, f forecast, now ti
 	for _, sent := range r.pending {
 		behind(sent.batch)
 	}
-	for r.maySend(now) {
+	for refused := uint64(unlimitedGas); r.maySend(now); {
 		next, gas, err := r.nextBatch(p, f, now)
 		if next == nil {
 			return err
 		}
-		data := next.calldata(&r.source.windows)
-		if r.simulateNext && len(r.pending) == 0 {
-			if gas, err = r.simulate(ctx, *next, data, gas, now); gas == 0 {
+		// A simulation runs at the head, where it would fail for want of the room that the next block brings.
+		if atHead := forecastOf(r.status, r.head.Time); r.simulateNext && p.execute(atHead, *next).cursors == atHead.cursors {
+			if slices.Max(atHead.served[:]) == r.head.Number {
+				r.simulateNext = false // The inbox has just taken a delivery.
+			} else if next, gas, err = r.nextBatch(p, atHead, now); next == nil {
 				return err
 			}
 		}
-		if err := r.send(ctx, *next, data, gas, now); err != nil {
+		data := next.calldata(&r.source.windows)
+		if r.simulateNext && len(r.pending) == 0 {
+			if gas, err = r.simulate(ctx, *next, data, gas, now); gas == 0 {
+				r.failover.wasRefused = r.failover.wasRefused || errors.Is(err, errWouldRevert)
+				return err
+			}
+		}
+		if r.isRivalExcused(*next, refused != unlimitedGas) {
+			r.failover.active = false
+			return nil
+		}
+		switch err := r.send(ctx, *next, data, gas, now); {
+		case err == nil:
+			behind(*next)
+		case errors.Is(err, txmgr.ErrTooMuchGas) && gas < refused:
+			refused = gas // A smaller batch goes at once, before a standby misses it.
+		default:
 			return err
 		}
-		behind(*next)
 	}
 	return nil
+}
+
+// isRivalExcused reports whether a takeover that has sent nothing yet should end. Either the inbox has only now begun to
+// take batches again, or the node has forced ours down to the size of the rival's.
+func (r *Relayer) isRivalExcused(next batch, wasTooLarge bool) bool {
+	isNoLarger := r.status.OneDeliveryPerBlock && wasTooLarge && next.size() <= r.delivered
+	return r.failover.isUntried && (r.failover.wasRefused || isNoLarger)
+}
+
+// makeWay gives up the batches in flight to the Vault if they would take the room of a transfer that must open a block.
+func (r *Relayer) makeWay(p planner, f forecast) {
+	if r.status.OneDeliveryPerBlock || len(r.pending) == 0 || r.madeWayAt == r.head.Hash {
+		return
+	}
+	opening, behind := p.opening(f), f
+	for _, sent := range r.pending {
+		behind = behind.after(sent.batch)
+	}
+	for lane := range protocol.Lanes {
+		if opening != nil && opening.ends[lane] != nil && behind.cursors[lane] == f.cursors[lane] && !p.affords(behind, lane) {
+			r.madeWayAt = r.head.Hash
+			r.abandon()
+		}
+	}
 }
 
 func (r *Relayer) send(ctx context.Context, b batch, data []byte, gas uint64, now time.Time) error {
@@ -327,6 +411,7 @@ func (r *Relayer) send(ctx context.Context, b batch, data []byte, gas uint64, no
 		r.simulateNext = r.simulateNext || ethrpc.IsGasTooLow(err)
 		return err
 	}
+	r.failover.isUntried = false
 	if r.estimableGas != unlimitedGas {
 		r.unestimated, r.estimableGas = &b.from, unlimitedGas
 	}

@@ -15,6 +15,7 @@ import (
 	"trestle.example/trestle/internal/bridge"
 	"trestle.example/trestle/internal/bridge/bridgetest"
 	"trestle.example/trestle/internal/ethrpc"
+	"trestle.example/trestle/internal/evmtest"
 	"trestle.example/trestle/internal/must"
 	"trestle.example/trestle/protocol"
 )
@@ -593,5 +594,28 @@ func TestAFewMissedSlotsDoNotPromiseMoreRoom(t *testing.T) {
 	}
 	if got := w.relayer.blockTime(); got != time.Second {
 		t.Errorf("the next batch is planned for a block time of %s", got)
+	}
+}
+
+// The contracts take any majority. One call of burnMany or depositMany fills a checkpoint.
+func TestAFullCheckpointFitsWithManySignatures(t *testing.T) {
+	for _, direction := range protocol.Directions {
+		for _, threshold := range []int{8, 25} {
+			w, size := newWorld(t, direction, false), bridge.DefaultSettings(direction.Destination()).CheckpointSize
+			status := &w.destination.Status
+			w.size, status.CheckpointSize, status.Threshold, status.Signers = uint64(size), size, uint8(threshold), nil
+			for index := range 2*threshold - 1 {
+				status.Signers = append(status.Signers, evmtest.Key(index).Address())
+			}
+			w.destination.Mine()
+			w.restart(func(o *Options) { // These are also the limits of trestle relay.
+				o.Limits = [...]LedgerConfig{DefaultConfig().Ashgrove, DefaultConfig().Brindle}[direction.Destination()]
+			})
+			w.mine(1, slices.Repeat([]protocol.Amount{small}, int(size))...)
+			for signer := range threshold {
+				w.sign(signer)
+			}
+			w.expect(fmt.Sprintf("0: [%d 0 0]", size))
+		}
 	}
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -42,7 +41,7 @@ type source struct {
 
 // windowSize is how many entries of each lane are held. It covers those in flight, and as many again for the next block.
 func (r *Relayer) windowSize() uint64 {
-	return max(minWindow, 2*r.options.Limits.MaxEntriesInFlight, 2*uint64(r.status.CheckpointSize))
+	return max(minWindow, 2*r.flightLimit(), 2*uint64(r.status.CheckpointSize))
 }
 
 // observeSource reads the outbox's newest entries before they are final, so that nothing has to be read between a
@@ -135,7 +134,6 @@ func (r *Relayer) stops(now time.Time) (stops [protocol.Lanes][]*attestation, er
 				stops[lane], w.proven = append(stops[lane], a), max(w.proven, a.count(lane))
 			}
 		}
-		stops[lane] = slices.CompactFunc(stops[lane], func(a, b *attestation) bool { return a.count(lane) == b.count(lane) })
 		if s.status.CheckpointSize == 0 {
 			continue
 		}

@@ -44,6 +44,9 @@ type traffic struct {
 	// arrivals are the height checkpoints that have not been consumed yet, and worstWait the longest that one has taken.
 	arrivals  []arrival
 	worstWait time.Duration
+	// space, unless zero, is how many entries the calldata of one block can hold, and carried is how many all have held.
+	space, carried uint64
+	highestTip     int64
 }
 
 type arrival struct {
@@ -189,25 +192,25 @@ func (p *peer) step() {
 func (w *traffic) mineDestination() {
 	w.spent -= min(w.spent, w.caps.Burst/protocol.Amount(w.caps.Refill/time.Second)*protocol.Amount(w.blockTime/time.Second))
 	number, isTaken := must.Get(w.destination.Head(w.Context())).Number+1, false
-	tipOf := func(p *peer) int64 {
-		if i := slices.IndexFunc(w.mempool, func(tx queuedTx) bool { return tx.from == p }); i >= 0 {
-			return w.mempool[i].GasTipCap().Int64()
+	space := cmp.Or(w.space, math.MaxUint64)
+	slices.SortStableFunc(w.mempool, func(a, b queuedTx) int { return b.GasTipCapCmp(a.Transaction) })
+	for {
+		i := slices.IndexFunc(w.mempool, func(tx queuedTx) bool {
+			return tx.Nonce() == tx.from.nonce && tx.arrives < w.clock && entriesOf(tx.Transaction) <= space
+		})
+		if i < 0 {
+			break
 		}
-		return 0
-	}
-	for _, p := range slices.SortedStableFunc(slices.Values(w.peers), func(a, b *peer) int { return cmp.Compare(tipOf(b), tipOf(a)) }) {
-		for {
-			i := slices.IndexFunc(w.mempool, func(tx queuedTx) bool { return tx.from == p && tx.Nonce() == p.nonce && tx.arrives < w.clock })
-			if i < 0 {
-				break
-			}
-			succeeded := (!isTaken || !w.destination.Status.OneDeliveryPerBlock) && w.execute(w.mempool[i].Transaction, number)
-			if isTaken = isTaken || succeeded; !succeeded {
-				p.reverted++
-			}
-			w.receipts[w.mempool[i].Hash()] = ethrpc.Receipt{Block: number, Succeeded: succeeded}
-			w.mempool, p.nonce = slices.Delete(w.mempool, i, i+1), p.nonce+1
+		tx := w.mempool[i]
+		space, w.carried = space-entriesOf(tx.Transaction), w.carried+entriesOf(tx.Transaction)
+		if w.mempool, tx.from.nonce = slices.Delete(w.mempool, i, i+1), tx.from.nonce+1; len(tx.Data()) == 0 {
+			continue
 		}
+		succeeded := (!isTaken || !w.destination.Status.OneDeliveryPerBlock) && w.execute(tx.Transaction, number)
+		if isTaken = isTaken || succeeded; !succeeded {
+			tx.from.reverted++
+		}
+		w.receipts[tx.Hash()], w.highestTip = ethrpc.Receipt{Block: number, Succeeded: succeeded}, max(w.highestTip, tx.GasTipCap().Int64())
 	}
 	w.publish()
 	for len(w.arrivals) > 0 {
@@ -216,6 +219,17 @@ func (w *traffic) mineDestination() {
 		}
 		w.arrivals = w.arrivals[1:]
 	}
+}
+
+func entriesOf(tx *types.Transaction) (entries uint64) {
+	if len(tx.Data()) == 0 {
+		return 0
+	}
+	_, runs := decode(tx)
+	for _, run := range runs {
+		entries += uint64(len(run.Entries) / protocol.EntrySize)
+	}
+	return entries
 }
 
 func (w *traffic) room(lane int) (daily, burst protocol.Amount) {
@@ -301,7 +315,7 @@ func TestScaleAnOutageAtPeakClearsAtTheRefillRate(t *testing.T) {
 			outage, limit = 10*time.Minute, 199*time.Second
 		}
 		w.run(outage, nil)
-		active, standby := w.join(0, nil), w.join(0, func(l *LedgerConfig) { l.MaxEntriesInFlight /= 4 })
+		active, standby := w.join(0, nil), w.join(0, func(l *LedgerConfig) { l.MaxEntriesInFlight = LeastInFlight / 4 })
 		took := w.run(2*limit, w.isCurrent)
 		w.Logf("an outage of %s cleared in %s, with %d batches", outage, took, active.sent)
 		if took > limit || active.reverted > 0 || standby.sent > 0 {
@@ -397,5 +411,38 @@ func TestAStandbyTakesOverFromARivalOfAnyPace(t *testing.T) {
 			}
 			t.Logf("the longest that a signed transfer waited was %s", w.worstWait)
 		})
+	}
+}
+
+// One block has room for only two thirds of the waiting releases, so the standby takes over. Later blocks have little to spare.
+func TestTwoCoordinatorsDoNotCrowdEachOtherOutOfFullBlocks(t *testing.T) {
+	t.Parallel()
+	for _, space := range []uint64{4_000, 4_400, 5_400} {
+		t.Run(fmt.Sprint(space), func(t *testing.T) {
+			t.Parallel()
+			w := newTraffic(t, protocol.Payouts)
+			w.join(0, nil)
+			w.join(0, nil)
+			w.run(36*time.Second, nil)
+			w.space = 2_400
+			w.run(12*time.Second, nil)
+			w.space = space
+			w.run(5*time.Minute, nil)
+			waste := float64(w.carried)/float64(w.destination.Status.Consumed().Total()) - 1
+			t.Logf("%.1f%% were carried twice, the longest wait was %s, and the highest tip %d wei", 100*waste, w.worstWait, w.highestTip)
+			if waste > 0.05 || w.worstWait >= 30*time.Second || w.highestTip > 2e9 {
+				t.Fail()
+			}
+		})
+	}
+}
+
+func TestScaleTenPeaksNeedNoSetting(t *testing.T) {
+	t.Parallel()
+	w := newTraffic(t, protocol.Payouts)
+	w.caps.Daily, w.caps.Burst, w.perSecond = 10*w.caps.Daily, 10*w.caps.Burst, 3_000
+	w.join(0, nil)
+	if w.run(72*time.Second, nil); w.worstWait >= 30*time.Second || !w.isCurrent() {
+		t.Errorf("a signed transfer waited %s", w.worstWait)
 	}
 }

@@ -38,12 +38,20 @@ func NewSubmitter(ledger ethrpc.Client, chainID uint64, key keys.Key) *Submitter
 // Submit sends tx, with its fees lowered if the node's fee cap requires that. It returns the last version that it
 // offered, even with an error, or nil if it offered none. A transaction that the node already has counts as accepted.
 func (s *Submitter) Submit(ctx context.Context, head ethrpc.Header, tx types.DynamicFeeTx) (offered *types.Transaction, err error) {
+	return s.submit(ctx, head, tx, func() (*big.Int, *big.Int) { return tx.GasTipCap, tx.GasFeeCap })
+}
+
+// submit asks for the fees before each attempt, so that they can allow for a limit that it has just learned.
+func (s *Submitter) submit(
+	ctx context.Context, head ethrpc.Header, tx types.DynamicFeeTx, fees func() (tip, feeCap *big.Int),
+) (offered *types.Transaction, err error) {
 	if head.Time >= s.learnedAt+limitSecs {
 		s.costLimit = nil
 	}
 	tx.ChainID = s.chainID
 	for range maxAttempts {
-		if limit := s.priceLimit(tx.Gas); limit != nil && limit.Cmp(tx.GasFeeCap) < 0 {
+		tx.GasTipCap, tx.GasFeeCap = fees()
+		if limit := s.priceLimit(tx.Gas); limit != nil && limit.Cmp(tx.GasFeeCap) <= 0 {
 			if limit.Cmp(head.BaseFee) <= 0 {
 				return offered, fmt.Errorf("%w: the node's fee cap of %s wei does not cover %d gas at the base fee of %s wei; raise its --rpc.txfeecap",
 					ErrTooMuchGas, s.costLimit, tx.Gas, head.BaseFee)

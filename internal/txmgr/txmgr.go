@@ -11,6 +11,7 @@ import (
 	"maps"
 	"math"
 	"math/big"
+	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
@@ -45,6 +46,8 @@ type Sender struct {
 
 	// offers holds the last transaction that a node accepted for each nonce that has not been included.
 	offers map[uint64]*types.Transaction
+	// floors holds the last that was accepted or refused as underpriced. The next for that nonce must offer more.
+	floors map[uint64]*types.Transaction
 	// gasLimit is the most gas to give a transaction until the block time gasLimitEnd.
 	gasLimit, gasLimitEnd uint64
 }
@@ -64,6 +67,7 @@ func New(ledger ethrpc.Client, chainID uint64, key keys.Key, maxFeeGwei uint64) 
 		maxFee:    new(big.Int).Mul(new(big.Int).SetUint64(maxFeeGwei), big.NewInt(params.GWei)),
 		premium:   par,
 		offers:    map[uint64]*types.Transaction{},
+		floors:    map[uint64]*types.Transaction{},
 	}
 }
 
@@ -112,7 +116,9 @@ func (s *Sender) Prepare(head ethrpc.Header) (tasks []ethrpc.Task, observe func(
 			s.next = included
 		}
 		s.head, s.included = head, included
-		maps.DeleteFunc(s.offers, func(nonce uint64, _ *types.Transaction) bool { return nonce < included })
+		isUsed := func(nonce uint64, _ *types.Transaction) bool { return nonce < included }
+		maps.DeleteFunc(s.offers, isUsed)
+		maps.DeleteFunc(s.floors, isUsed)
 		return included
 	}
 }
@@ -147,7 +153,10 @@ func (s *Sender) MaxGas() uint64 {
 		most = s.gasLimit
 	}
 	if limit := s.submitter.costLimit; limit != nil {
-		_, feeCap := s.feesFor(s.next)
+		_, feeCap := s.fees()
+		if old := s.floors[s.next]; old != nil {
+			feeCap = bigMax(feeCap, outbid(outbid(outbid(old.GasFeeCap())))) // The replacement should be replaceable too.
+		}
 		if gas := new(big.Int).Div(limit, bigMax(feeCap, common.Big1)); gas.IsUint64() {
 			most = min(most, gas.Uint64())
 		}
@@ -181,37 +190,39 @@ func (s *Sender) Rebroadcast(ctx context.Context, nonce uint64, to common.Addres
 	return true
 }
 
+// CanPayBaseFee reports whether the head's base fee is below the most that the sender may offer.
+func (s *Sender) CanPayBaseFee() bool { return s.head.BaseFee.Cmp(s.maxFee) < 0 }
+
 func (s *Sender) send(ctx context.Context, nonce uint64, to *common.Address, data []byte, gas uint64) (Sent, error) {
-	if s.head.BaseFee.Cmp(s.maxFee) >= 0 {
+	if !s.CanPayBaseFee() {
 		return Sent{}, fmt.Errorf("the base fee of %s wei is more than max_fee_gwei allows; waiting for it to fall", s.head.BaseFee)
 	}
 	for attempt := 1; ; attempt++ {
-		tip, feeCap := s.feesFor(nonce)
-		tx, err := s.submitter.Submit(ctx, s.head, types.DynamicFeeTx{
-			Nonce: nonce, GasTipCap: tip, GasFeeCap: feeCap, Gas: gas, To: to, Data: data,
-		})
+		tx, err := s.submitter.submit(ctx, s.head, types.DynamicFeeTx{Nonce: nonce, Gas: gas, To: to, Data: data},
+			func() (*big.Int, *big.Int) { return s.feesFor(nonce, gas) })
 		switch {
 		case err == nil:
-			s.next, s.offers[nonce] = max(s.next, nonce+1), tx
+			s.next, s.offers[nonce], s.floors[nonce] = max(s.next, nonce+1), tx, tx
 			return Sent{tx.Nonce(), tx.Hash()}, nil
 		case ethrpc.IsUnaffordable(err) && s.premium > par:
 			// Otherwise only a success lowers the fees, so a rival who bid them above our balance could stop us for
 			// good.
-			s.premium = max(s.premium*2/3, par)
+			s.premium, s.floors[nonce] = max(s.premium*2/3, par), s.offers[nonce]
 			return Sent{}, fmt.Errorf("send from %s: %w", s.key.Address(), err)
 		case ethrpc.IsUnaffordable(err) || ethrpc.IsGasTooHigh(err):
 			// The balance may also have to cover a fee for the data, as on an OP chain, which no field shows.
 			s.Shrink(gas)
+			s.floors[nonce] = s.offers[nonce]
 			return Sent{}, fmt.Errorf("send from %s: %w: %w", s.key.Address(), ErrTooMuchGas, err)
 		case !ethrpc.IsUnderpriced(err):
 			return Sent{}, fmt.Errorf("send from %s: %w", s.key.Address(), err)
-		case tx.GasFeeCap().Cmp(feeCap) < 0:
+		case tx.GasTipCapIntCmp(s.maxFee) == 0:
+			return Sent{}, fmt.Errorf("%w, at the most that max_fee_gwei allows", err)
+		case tx.GasTipCapIntCmp(s.ceiling(gas)) == 0:
 			s.Shrink(gas)
 			return Sent{}, fmt.Errorf("%w: %w, at the most that the node's fee cap allows; raise its --rpc.txfeecap", ErrTooMuchGas, err)
-		case tip.Cmp(s.maxFee) == 0 || (feeCap.Cmp(s.maxFee) == 0 && s.offers[nonce] != nil):
-			// A replacement must raise both prices, so no tip can replace our own transaction at the highest max fee.
-			return Sent{}, fmt.Errorf("%w, at the most that max_fee_gwei allows", err)
 		}
+		s.floors[nonce] = tx
 		s.BumpFee()
 		if attempt == maxAttempts {
 			return Sent{}, fmt.Errorf("send from %s: %w", s.key.Address(), err)
@@ -221,6 +232,19 @@ func (s *Sender) send(ctx context.Context, nonce uint64, to *common.Address, dat
 
 // Abandon gives up on every pending transaction. Later ones reuse their nonces and replace them in the mempool.
 func (s *Sender) Abandon() { s.next = s.included }
+
+// CancelCalls abandons every pending transaction, and tries once to replace each that has data with one that does nothing.
+func (s *Sender) CancelCalls(ctx context.Context, gas uint64) {
+	defer s.Abandon()
+	for _, nonce := range slices.Sorted(maps.Keys(s.offers)) {
+		if len(s.offers[nonce].Data()) == 0 {
+			continue
+		}
+		if _, err := s.Replace(ctx, nonce, s.Address(), nil, gas); err != nil {
+			delete(s.offers, nonce)
+		}
+	}
+}
 
 // BumpFee raises the fees of later transactions by half, which is more than any node asks for a replacement.
 func (s *Sender) BumpFee() {
@@ -246,16 +270,36 @@ func (s *Sender) DecayFee() { s.premium = max(s.premium*15/16, par) }
 
 // feesFor returns the fees for a nonce, which are enough to replace our own transaction if one is pending there. That
 // surcharge ends with the nonce, so replacing our own transactions does not raise the fees of later ones.
-func (s *Sender) feesFor(nonce uint64) (tip, feeCap *big.Int) {
+//
+// A replacement must raise the max fee as well as the tip, so one at the ceiling would keep a low tip for good. The max
+// fee therefore stays well below the ceiling while it can, and an offer that can never be replaced has the highest tip.
+func (s *Sender) feesFor(nonce, gas uint64) (tip, feeCap *big.Int) {
 	tip, feeCap = s.fees()
-	if old := s.offers[nonce]; old != nil {
-		replace := func(market, old *big.Int) *big.Int { // Nodes ask for a tenth more.
-			return bigMin(bigMax(market, old.Add(old, new(big.Int).Rsh(old, 3))), s.maxFee)
-		}
-		tip, feeCap = replace(tip, old.GasTipCap()), replace(feeCap, old.GasFeeCap())
+	ceiling := s.ceiling(gas)
+	feeCap = bigMin(feeCap, new(big.Int).Div(new(big.Int).Lsh(ceiling, 1), big.NewInt(3)))
+	if old := s.floors[nonce]; old != nil {
+		tip, feeCap = bigMax(tip, outbid(old.GasTipCap())), bigMax(feeCap, outbid(old.GasFeeCap()))
+	}
+	feeCap = bigMax(feeCap, new(big.Int).Add(outbid(s.head.BaseFee), tip)) // The base fee rises by an eighth at most.
+
+	// Only a refusal reveals the node's cap. Just below the usual one, going over it finds out in time.
+	usual := new(big.Int).Div(big.NewInt(params.Ether), new(big.Int).SetUint64(max(gas, 1)))
+	if s.submitter.costLimit == nil && feeCap.Cmp(usual) <= 0 && outbid(feeCap).Cmp(usual) > 0 {
+		feeCap = usual.Add(usual, common.Big1)
+	}
+	if outbid(feeCap).Cmp(ceiling) > 0 {
+		return ceiling, ceiling
 	}
 	return tip, feeCap
 }
+
+// ceiling is the highest max fee that our own limit and the node's cap allow with that much gas.
+func (s *Sender) ceiling(gas uint64) *big.Int {
+	return bigMin(s.maxFee, cmp.Or(s.submitter.priceLimit(gas), s.maxFee))
+}
+
+// outbid adds an eighth to a price. Nodes ask a replacement for a tenth more.
+func outbid(price *big.Int) *big.Int { return new(big.Int).Add(price, new(big.Int).Rsh(price, 3)) }
 
 func (s *Sender) fees() (tip, feeCap *big.Int) {
 	raise := func(price *big.Int) *big.Int {

@@ -34,11 +34,6 @@ func (w *wiring) coordinatorConfig(m Member) any {
 		_, maxTxGas := w.GasLimits(protocol.Side(chain))
 		ledger.URLs, ledger.MaxTxGas = w.dialAll(m, w.Validators(protocol.Side(chain))), min(deliveryGas, maxTxGas)
 	}
-	// docs/runbooks/sizing.md tells an operator to allow for three blocks of the busiest traffic.
-	for _, phase := range w.Scenario.Traffic {
-		perBlock := phase.Burns * w.Scenario.Ledger(protocol.Ashgrove).BlockTime.Seconds()
-		config.Ashgrove.MaxEntriesInFlight = max(config.Ashgrove.MaxEntriesInFlight, uint64(3*perBlock))
-	}
 	return &config
 }
 
