@@ -187,6 +187,48 @@ var adminFaults = []fault{
 	}},
 }
 
+// lastingFaults are those under which P5 still holds. They never end.
+var lastingFaults = []fault{
+	{"base fee stays high", func(w *world) func() { w.anyLedger().baseFee = 5 * gwei; return nil }},
+	{"tips stay high", func(w *world) func() {
+		l := w.anyLedger()
+		l.minTip, l.showsTips = 2*gwei, true
+		return nil
+	}},
+	{"two signers' nodes stay bad", func(w *world) func() {
+		if !slices.ContainsFunc(w.signers, func(s *signerHost) bool { return s.lies || s.gone || s.gullible }) {
+			for _, index := range w.random.Perm(len(w.signers))[:2] {
+				pick(w, w.signers[index].nodes[:]...).ailments = w.lastingAilment()
+			}
+		}
+		return nil
+	}},
+	{"a coordinator's node stays bad", func(w *world) func() {
+		if !w.coordinators[0].gone && !w.coordinators[1].gone {
+			pick(w, pick(w, w.coordinators...).nodes[:]...).ailments = w.lastingAilment()
+		}
+		return nil
+	}},
+	{"first of several nodes withholds logs", func(w *world) func() {
+		side := w.anyLedger().Side
+		for _, c := range w.coordinators {
+			c.nodes[side].omits, c.nodes[side].hasSpare = 1, true
+		}
+		return nil
+	}},
+}
+
+func (w *world) lastingAilment() ailments {
+	return pick(w, ailments{down: true}, ailments{lag: 40}, ailments{omits: 0.5}, ailments{fails: 0.3}, ailments{badSender: true})
+}
+
+// inflictLasting starts one lasting fault in half of the runs.
+func (w *world) inflictLasting() {
+	if w.chance(0.5) && !w.oracle.undisturbed {
+		w.inflict(pick(w, lastingFaults...))
+	}
+}
+
 // deceive has a signer's node show it a branch that no ledger ever had, long enough for a transfer in it to look final.
 func (w *world) deceive() (end func()) {
 	i := slices.IndexFunc(w.signers, func(s *signerHost) bool { return s.gullible })

@@ -32,19 +32,21 @@ func TestRealChains(t *testing.T) {
 	for name, c := range map[string]struct {
 		habits
 		play func(*ledger)
-		// These bound the waste: the batches of a lone coordinator that revert, and the tip of the last batch.
+		// These bound the waste: the batches that revert, and the tip of the last batch.
 		reverts int
 		tip     int64
+		// holdsUpLeader means that the leader misses blocks, so that a standby must step in, and may collide with it.
+		holdsUpLeader bool
 	}{
 		"a repricing in mid-run": {play: func(l *ledger) {
 			l.receive(6, 60)
 			l.evm.Rules.AmsterdamTime, l.repriced = new(l.clock()+1), true
 			l.receive(6, 60)
 			l.receive(500, 120)
-		}, reverts: 4},
+		}, reverts: 4, holdsUpLeader: true},
 		"costlier entries, where a transaction cannot grow": {habits: habits{gasPerByte: 400, repriced: true}, play: (*ledger).receiveStream, reverts: 2},
-		"a block gas limit below a batch":                   {habits: habits{gasLimit: 6_000_000}, play: (*ledger).receiveStream},
-		"blocks that others fill":                           {habits: habits{freeGas: 6_000_000}, play: (*ledger).receiveStream, tip: 500 * gwei},
+		"a block gas limit below a batch":                   {habits: habits{gasLimit: 6_000_000}, play: (*ledger).receiveStream, holdsUpLeader: true},
+		"blocks that others fill":                           {habits: habits{freeGas: 6_000_000}, play: (*ledger).receiveStream, tip: 500 * gwei, holdsUpLeader: true},
 		"a base fee that rises a hundredfold and falls": {play: func(l *ledger) {
 			l.w.traffic = traffic{0.5, []int{0}, 4}
 			l.moveBaseFee(100 * gwei)
@@ -86,20 +88,20 @@ func TestRealChains(t *testing.T) {
 				l.w.tick()
 			}
 			l.pool, l.halted = nil, false // The delivery is lost.
-		}},
+		}, holdsUpLeader: true},
 		"missed slots": {habits: habits{missesSlots: 0.3}, play: (*ledger).receiveStream, reverts: 2, tip: 2 * gwei},
 		"a sequencer's stall": {play: func(l *ledger) {
 			l.w.traffic = traffic{0.3, []int{0, 1, 2}, 2}
 			l.w.pass(20)
 			l.stalledUntil, l.pace = l.w.ticks+200, 5
 			l.w.pass(300)
-		}},
+		}, holdsUpLeader: true},
 	} {
 		for _, side := range []protocol.Side{protocol.Ashgrove, protocol.Brindle} {
 			for seed := range *habitSeeds {
 				t.Run(fmt.Sprint(name, "/", side, "/", seed), func(t *testing.T) {
 					t.Parallel()
-					isAlone := seed%2 == 0 // While a standby is active too, one of each two batches reverts.
+					isAlone := seed%2 == 0
 					w := newWorld(seed, map[bool]io.Writer{true: os.Stdout}[*traceHabits])
 					w.adjust = func(s protocol.Side, terms *terms) {
 						w.isSpreadOut, *terms = false, defaultTerms(s)
@@ -126,7 +128,10 @@ func TestRealChains(t *testing.T) {
 					}
 					reverts, tip := w.ledgers[side].waste()
 					t.Logf("%d s, %d batches reverted, and the last tipped %.1f gwei", w.ticks, reverts, float64(tip)/gwei)
-					if (isAlone && reverts > c.reverts) || tip > max(c.tip, 2*gwei) {
+					if !isAlone && c.holdsUpLeader {
+						reverts -= 4
+					}
+					if reverts > c.reverts || tip > max(c.tip, 2*gwei) {
 						t.Fail()
 					}
 				})

@@ -13,6 +13,7 @@ import (
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/ethereum/go-ethereum/params"
+	"github.com/holiman/uint256"
 
 	"trestle.example/trestle/internal/bridge"
 	"trestle.example/trestle/internal/ethrpc"
@@ -53,6 +54,9 @@ type ledger struct {
 	// missed are the timestamps of blocks that are due and not yet made. From the tick stalledUntil on, pace are made at a time.
 	missed             []uint64
 	stalledUntil, pace int
+
+	// mistimed are the blocks since the last delivery in which a batch reverted because of the block's time.
+	mistimed []*block
 
 	halted  bool
 	baseFee int64
@@ -122,6 +126,9 @@ func (l *ledger) accept(tx *transaction) error {
 	if err := l.refusal(tx); err != nil {
 		return err
 	}
+	if !tx.isAffordable(l.head().state) {
+		return errors.New("insufficient funds for gas * price + value")
+	}
 	if i := l.rivalOf(tx); i >= 0 {
 		old := l.pool[i]
 		if old.hash == tx.hash {
@@ -139,6 +146,14 @@ func (l *ledger) accept(tx *transaction) error {
 	}
 	l.submit(tx)
 	return nil
+}
+
+func (tx *transaction) isAffordable(world *state.StateDB) bool {
+	return world.GetBalance(tx.from).Cmp(cost(tx.gas, tx.feeCap)) >= 0
+}
+
+func cost(gas uint64, price int64) *uint256.Int {
+	return new(uint256.Int).Mul(uint256.NewInt(gas), uint256.NewInt(uint64(max(price, 0))))
 }
 
 func saturate(wei *big.Int) int64 {
@@ -251,14 +266,20 @@ func (l *ledger) build(parent *block, timestamp uint64, offered []*transaction) 
 		serial: len(l.blocks), state: parent.state, answers: map[string][]byte{}, timeless: parent.timeless,
 	}
 	for waiting := slices.Clone(offered); ; {
-		i := slices.IndexFunc(waiting, func(tx *transaction) bool { return !tx.signed || tx.nonce == b.state.GetNonce(tx.from) })
+		i := slices.IndexFunc(waiting, func(tx *transaction) bool {
+			return !tx.signed || (tx.nonce == b.state.GetNonce(tx.from) && tx.isAffordable(b.state))
+		})
 		if i < 0 {
 			break
 		}
 		if len(b.receipts) == 0 {
 			b.state, b.timeless = parent.state.Copy(), map[string][]byte{}
 		}
-		b.receipts = append(b.receipts, l.apply(b.Header, b.state, waiting[i]))
+		r := l.apply(b.Header, b.state, waiting[i])
+		if b.receipts = append(b.receipts, r); r.tx.signed { // The EVM has charged the base fee.
+			b.state.SubBalance(r.tx.from, cost(r.GasUsed, min(r.tx.tip, r.tx.feeCap-l.baseFee)), 0)
+			b.state.Finalise(l.evm.Rules.Rules(common.Big1, true, b.Time))
+		}
 		waiting = slices.Delete(waiting, i, i+1)
 	}
 	b.books = l.w.oracle.enter(l, parent.books, b)

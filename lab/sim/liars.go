@@ -115,8 +115,18 @@ func (w *world) harass(l *ledger) {
 		gas = uint64(w.between(150_000, 500_000)) // in the hope of a skip or a debt
 	}
 	tx := d.to(l, pick[int64](w, 0, 20, 20, 5_000)*gwei)
+	if trick >= 8 && l.Side == protocol.Ashgrove {
+		w.reached("attacker asked for a part")
+		tx.data = inPart(tx.data, uint32(w.between(0, 3)))
+	}
 	tx.gas = max(gas, 50*uint64(len(tx.data))+21_000)
 	l.submit(tx)
+}
+
+// inPart turns a call of deliver into one of deliverPart, which leaves the cursors between checkpoints.
+func inPart(call []byte, limit uint32) []byte {
+	contract := vault.GetABI()
+	return must.Get(contract.Pack("deliverPart", append(must.Get(contract.Methods["deliver"].Inputs.Unpack(call[4:])), limit)...))
 }
 
 // dawdle is a rival that makes valid deliveries, as small as it can and at its own pace, to keep a standby idle.
@@ -124,7 +134,11 @@ func (w *world) dawdle(l *ledger) {
 	if w.dawdling > 0 && w.ticks%(w.dawdling*l.blockTicks) == 0 {
 		if d, found := w.signedDelivery(l, nil, false); found {
 			w.reached("rival dawdled")
-			l.submit(d.to(l, 2*usualFee))
+			tx := d.to(l, 2*usualFee)
+			if l.Side == protocol.Ashgrove && w.dawdling%2 == 1 {
+				tx.data = inPart(tx.data, 1)
+			}
+			l.submit(tx)
 		}
 	}
 }

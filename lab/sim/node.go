@@ -65,7 +65,16 @@ type ailments struct {
 	omits     float64 // the chance of each log
 	garbles   float64 // the chance of each answer
 	badSender bool    // it loses transactions, or its replies to them
+	hasSpare  bool    // its service has a healthy node as well, to which it must turn by itself
 	fiction   []*block
+}
+
+// rotate makes a service turn to its other node, if it has one.
+func (n *node) rotate() {
+	if n.w.reached("source doubted"); n.hasSpare {
+		n.w.reached("turned to another node")
+		n.ailments = ailments{}
+	}
 }
 
 var _ ethrpc.Client = (*node)(nil)
@@ -280,9 +289,12 @@ func (n *node) Balance(_ context.Context, account common.Address, at common.Hash
 // MedianTip is no better than SuggestTip.
 func (n *node) MedianTip(ctx context.Context, _ uint64) (*big.Int, error) { return n.SuggestTip(ctx) }
 
-// SuggestTip knows nothing of congestion, so a sender has to find the price by itself.
+// SuggestTip usually knows nothing of congestion, so a sender has to find the price by itself.
 func (n *node) SuggestTip(context.Context) (*big.Int, error) {
 	_, err := n.look()
+	if n.showsTips {
+		return big.NewInt(max(usualFee, n.minTip)), err
+	}
 	return big.NewInt(usualFee), err
 }
 

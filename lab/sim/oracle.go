@@ -8,7 +8,6 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"trestle.example/trestle/internal/bridge"
-	"trestle.example/trestle/internal/ethrpc"
 	"trestle.example/trestle/internal/keys"
 	"trestle.example/trestle/internal/monitor/judge"
 	"trestle.example/trestle/protocol"
@@ -264,7 +263,11 @@ func (o *oracle) sent(n *node, tx *transaction, size uint64) {
 	if beyond && tx.from != monitorKey.Address() {
 		o.w.fail(badBatch, "%d gas, %d bytes and a fee of %d are beyond %+v", tx.gas, size, tx.feeCap, l.limits)
 	}
-	if tx.from == monitorKey.Address() || n.garbled {
+	if tx.from == monitorKey.Address() {
+		return
+	}
+	if n.host.misled() {
+		o.plans[tx.hash] = plan{isMisled: true}
 		return
 	}
 	p := plan{view: n.plannedOn, isDistant: n.host.wasDistant, process: o.coordinatorOf(tx).starts}
@@ -288,7 +291,9 @@ func (o *oracle) coordinatorOf(tx *transaction) *coordinatorHost {
 
 // included holds an honest coordinator to batches that fail only because the ledger has moved on.
 func (o *oracle) included(l *ledger, b *block, r receipt) {
-	o.w.record(r.tx.hash[:], r.tx.data, r.Err == nil)
+	if o.w.record(r.tx.hash[:], r.tx.data, r.Err == nil); r.delivered(l) {
+		l.mistimed = nil
+	}
 	if o.w.trace != nil {
 		o.w.logf("%s block %d: %x from %x, nonce %d: %v; outbox %s, inbox %s",
 			l.Side, b.Number, r.tx.hash[:4], r.tx.from[:2], r.tx.nonce, bridge.Explain(r.Err), b.books.tip(), b.books.consumed)
@@ -308,8 +313,7 @@ func (o *oracle) included(l *ledger, b *block, r receipt) {
 		o.w.reached("standby delivered")
 	case r.tx.signed && r.Err != nil:
 		o.w.reached("batch reverted: " + errorName(r.Err))
-		isUnderfunded := l.repriced && (ethrpc.IsOutOfGas(r.Err) || errorName(r.Err) == "TooLittleGas")
-		if !isUnderfunded && !o.coordinatorOf(r.tx).misled() {
+		if !l.isUnderfunded(r.Err) && !o.plans[r.tx.hash].isMisled {
 			o.checkRevert(l, b, r)
 		}
 	}

@@ -6,8 +6,12 @@ import (
 	"slices"
 	"time"
 
+	"trestle.example/trestle/internal/coordinator"
 	"trestle.example/trestle/protocol"
 )
+
+// p5 is the promise, in seconds from finality to delivery.
+const p5 = 30
 
 // roundTrips is how many requests, one after another, lie between a cold start and a delivery: three for a signer to
 // settle, three for its window, two for a lane checkpoint, two that a standby grants its rival, and one each for a
@@ -17,9 +21,9 @@ const roundTrips = 12
 // tagRoundTrips is what a tag adds to a cold start: up to ten shared blocks, each found in the logs in about a dozen.
 const tagRoundTrips = 120
 
-// patience is how many ticks an inbox may leave work undone while nothing is wrong: P5's 30 s, less the 12 s block
-// that those include, plus the blocks that a standby lets pass before it steps in, plus roundTrips to the farthest node.
-func (l *ledger) patience() int { return 18 + 4*l.blockTicks + l.w.ticksFor(roundTrips) }
+// patience is how many ticks an inbox may leave work undone while nothing is wrong: P5's 30 s, or less where blocks are
+// short, plus roundTrips to the farthest node.
+func (l *ledger) patience() int { return min(18+4*l.blockTicks, p5) + l.w.ticksFor(roundTrips) }
 
 // coldStart is how many more ticks signers may take under a tag, once, after a restart or a gap.
 func (l *ledger) coldStart() int {
@@ -66,7 +70,7 @@ func (w *world) demandUpTo(l *ledger, last func(lane int) *block) {
 	}
 	perBlock := 1
 	if !l.status().OneDeliveryPerBlock {
-		perBlock = min(max(int(l.limits.MaxEntriesInFlight/uint64(l.status().CheckpointSize))/2, 1), 16)
+		perBlock = min(max(int(cmp.Or(l.limits.MaxEntriesInFlight, coordinator.LeastInFlight)/uint64(l.status().CheckpointSize))/2, 1), 16)
 	}
 	allowed := l.coldStart() + l.patience() + (checkpoints+perBlock-1)/perBlock*l.blockTicks + w.ticksFor(2*checkpoints)
 	for start := w.ticks; !goal.Within(l.head().books.consumed); w.tick() {
@@ -151,6 +155,7 @@ func (l *ledger) survey() (due, blocked, unripe bool) {
 // a few of them has the admin raise the caps.
 func (w *world) demandDelivery() {
 	w.endFaults()
+	w.inflictLasting()
 	for waits := 0; !w.drain(); waits++ {
 		w.reached("waited for a cap")
 		if waits == 3 {

@@ -17,6 +17,8 @@ import (
 
 // plan is what a coordinator knew when it sent a batch.
 type plan struct {
+	// isMisled means that a node had garbled its answers to the process, so that nothing is known of the plan.
+	isMisled bool
 	// view is the last head whose state it had read.
 	view *block
 	// ahead are its own batches that were to run first, in nonce order.
@@ -79,7 +81,7 @@ func (o *oracle) checkRevert(l *ledger, in *block, r receipt) {
 	c.revived = c.reorged && l.anyExpired(c.found, in.Time, uint64(int64(in.Time)-c.delay))
 	c.warned = c.tokenPaused && !p.unsimulated && o.hasSeenTokenPause(l, p, r.tx.from)
 	// A batch in flight may be doomed by something that happened after it was sent, and take those behind it along.
-	if err != nil && !c.doomed {
+	if err != nil && !c.doomed && !l.isUnderfunded(err) {
 		o.w.fail(badBatch, "%s block %d: %v, and it was already wrong at block %d, for which it was planned: %v",
 			l.Side, in.Number, bridge.Explain(r.Err), p.view.Number, bridge.Explain(err))
 	}
@@ -89,7 +91,18 @@ func (o *oracle) checkRevert(l *ledger, in *block, r receipt) {
 		o.w.fail(badBatch, "%s block %d: %v, and nothing since block %d, for which it was planned, explains that",
 			l.Side, in.Number, bridge.Explain(r.Err), p.view.Number)
 	}
+	// A block's time may surprise a coordinator, but it must not make the same mistake in block after block.
+	if (cause == refill || cause == earlyBlock) && !slices.Contains(l.mistimed, in) {
+		if l.mistimed = append(l.mistimed, in); len(l.mistimed) > 2 {
+			o.w.fail(badBatch, "%s block %d: %v, the third block with no delivery between that %s has spoiled", l.Side, in.Number, bridge.Explain(r.Err), cause)
+		}
+	}
 	o.w.reached("batch reverted: " + name + ", after " + cause)
+}
+
+// isUnderfunded reports whether a batch lacked gas on a ledger whose prices have changed.
+func (l *ledger) isUnderfunded(err error) bool {
+	return l.repriced && (ethrpc.IsOutOfGas(err) || errorName(err) == "TooLittleGas")
 }
 
 // anyExpired reports whether a deposit that a small delivery could reach expired between two times. Only a delivery of
@@ -132,7 +145,7 @@ func (o *oracle) hasSeenTokenPause(l *ledger, p plan, sender common.Address) boo
 	return false
 }
 
-const refill = "a cap's refill"
+const refill, earlyBlock = "a cap's refill", "an early block"
 
 // plannedDelay is how late, in seconds, docs/coordinator.md says that a batch can be included and still succeed.
 const plannedDelay = 30
@@ -165,9 +178,9 @@ func (c changes) causeOf(errorName string) string {
 	case "AlreadyDeliveredInThisBlock":
 		return when(c.slotTaken, cmp.Or(c.race(), when(c.sentEarly, "sending a block early")))
 	case "MissingEntries":
-		return when(behind, cmp.Or(c.race(), when(c.delay < 0, "an early block")))
+		return when(behind, cmp.Or(c.race(), when(c.delay < 0, earlyBlock)))
 	case "NothingDelivered":
-		return cmp.Or(when(beyond || lessRoom, c.race()), when(lessRoom && c.delay < 0, "an early block"), when(c.revived, "a reorg to before an expiry"))
+		return cmp.Or(when(beyond || lessRoom, c.race()), when(lessRoom && c.delay < 0, earlyBlock), when(c.revived, "a reorg to before an expiry"))
 	case "HashMismatch":
 		return when(forked && c.undermined, c.race())
 	case "LaneLeftShort": // The batch left a lane out, or cut it short, because a cap had stopped it or was going to.

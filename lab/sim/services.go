@@ -252,6 +252,9 @@ func (c *coordinatorHost) crash() {
 	c.killThreads()
 	c.relayers, c.replies, c.reads = [2]*coordinator.Relayer{}, [2][]reply{}, [2][]*backgroundRead{}
 	c.starts++
+	for _, n := range c.nodes {
+		n.garbled = n.garbles > 0 // A new process has been told nothing.
+	}
 	c.clockError = pick(c.w, 0, 0, 0, 3*time.Second, -3*time.Second, time.Hour, -time.Hour)
 }
 
@@ -263,7 +266,7 @@ func (c *coordinatorHost) step(source protocol.Side) {
 		c.relayers[source] = coordinator.NewRelayer(coordinator.Options{
 			Route: deployment.Route(source.Outbound()), Source: c.links[source],
 			Destination:  &planWatcher{link: c.links[1-source], node: c.nodes[1-source]},
-			RotateSource: func() { c.w.reached("source doubted") },
+			RotateSource: c.nodes[source].rotate,
 			Background:   func(task func()) { c.reads[source] = append(c.reads[source], &backgroundRead{task: task}) },
 			Key:          coordinatorKeys[c.index], Limits: c.nodes[1-source].limits,
 			Standby: c.index > 0, Patience: coordinator.DefaultConfig().Patience.Duration, Log: c.log(source),

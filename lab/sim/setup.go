@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/params"
 	"github.com/holiman/uint256"
 
 	"trestle.example/trestle/contracts/bindings"
@@ -22,6 +23,8 @@ const (
 	timelock  = 3 // seconds
 	// Each user starts with this much on either ledger.
 	fortune = 100_000_000 * unit
+	// coordinatorEther is all that a coordinator has for its fees on each ledger. One that wastes it stalls the run.
+	coordinatorEther = 20
 )
 
 var (
@@ -141,8 +144,11 @@ func (l *ledger) deploy(chain *evmtest.Chain) {
 			call(l.Bridge, l.Token, dollar.PackMint(user, wide(fortune)))
 		}
 	}
-	for _, account := range slices.Concat(users, []common.Address{admin, attacker, monitorKey.Address()}, evmtest.Addresses(coordinatorKeys...)) {
+	for _, account := range slices.Concat(users, []common.Address{admin, attacker, monitorKey.Address()}) {
 		chain.Tip().State.SetBalance(account, new(uint256.Int).Lsh(uint256.NewInt(1), 72), 0)
+	}
+	for _, key := range coordinatorKeys {
+		chain.Tip().State.SetBalance(key.Address(), cost(coordinatorEther, params.Ether), 0)
 	}
 	settings := evmtest.Settings(l.Side, admin, evmtest.Addresses(signerKeys...), monitorKey.Address())
 	settings.Confirmations, settings.CheckpointSize, settings.Caps, settings.Timelock = narrow(l.depths), uint32(l.checkpointSize), l.caps, timelock

@@ -36,7 +36,10 @@ var wanted = []string{
 	"delivered entry lost its confirmations", "delivery in a catch-up block",
 	// Finality by tag.
 	"node's tag behind", "tag stalls", "delivered while no two signers' tags agreed", "reorg beyond the confirmations, above the tag",
+	// Faults that outlast the demand for delivery.
+	"base fee stays high", "tips stay high", "two signers' nodes stay bad", "a coordinator's node stays bad", "turned to another node",
 	// The admin, and attackers.
+	"attacker asked for a part",
 	"signer rotated", "new epoch", "attacker's delivery accepted", "attacker's delivery refused: LaneLeftShort",
 	"signer halted", "forgery carried out", "monitor paused both ledgers",
 }

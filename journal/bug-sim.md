@@ -1,0 +1,20 @@
+Status: fixed
+Test: go test -C lab ./sim -count 1 -run '^TestSample$'
+
+# The simulation allowed 66 s for P5, charged no tips, and ended every fault before it demanded delivery
+
+**How it showed.** 26,000 seeds passed while [coordinator-1](bug-coordinator-1.md), [-2](bug-coordinator-2.md), [-4](bug-coordinator-4.md), [-5](bug-coordinator-5.md) and [-7b](bug-coordinator-7b.md) were there.
+
+**Fix.**
+- The bound on a wait is at most 30 s for services near their nodes. Distant ones still get twelve round trips more.
+- Tips are charged, a coordinator has 20 ETH, and two nodes in three cap fees.
+- In half of the runs a fault that P5 allows for lasts while delivery is demanded. In one, both coordinators' first node withholds logs, and they must turn to another.
+- The hostile coordinator and the dawdler call `deliverPart`, which leaves cursors between checkpoints.
+- `delivery_test.go` plays peak at life size, with the default limits.
+
+**Test.** The sample fails unless it reaches each of the new states, which no seed could reach before. The life-size tests found the stall of coordinator-5 under geth's cap, and
+showed coordinator-7b and [contracts-3](bug-contracts-3.md).
+
+**What it still lacks.** `ethrpc.Nodes` chooses among live nodes with goroutines and timers, so it is not simulated. `TestOneBadNode…` covers it.
+
+**Cost.** Seeds tell other stories than before. The package's tests take about twice as long.
