@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/coordinator -count 1 -run '^TestAStandbyTakesOverFromARivalOfAnyPace$'
+Test: go test ./internal/coordinator -count 1 -run '^TestAStandbyWithTheDefaultLimitsTakesOverFromASlowRival$'
 
 # A slow coordinator kept the standby idle
 
@@ -7,6 +7,6 @@ Test: go test ./internal/coordinator -count 1 -run '^TestAStandbyTakesOverFromAR
 
 **Cause and fix.** Those of [coordinator-3](bug-coordinator-3.md).
 
-**Test.** Rivals at five paces, the original one among them. The longest wait is 23 s. It fails when the standby plans only its first batch.
+**Test.** The original rival, which fails it when the standby plans only its first batch. `TestAStandbyTakesOverFromARivalOfAnyPace` has five paces, and a longest wait of 23 s.
 
 **Cost.** While both send, the slower one's batches revert.

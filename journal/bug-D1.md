@@ -9,6 +9,6 @@ Test: go test -C lab ./sim -count 1 -run '^TestRealChains$/a_repricing'
 
 **Fix.** They learn it from receipts, and estimate a batch at the start and after a failure ([learning-gas](learning-gas.md)).
 
-**Test.** The fork comes in mid-run, on either ledger, before six new recipients and then 500. It stalls when nothing is learned. `make test-real` runs geth under the same rules.
+**Test.** The fork comes in mid-run, on either ledger, before six new recipients and then 500. It fails when nothing is learned. `make test-real` runs geth under the same rules.
 
 **Cost.** A repricing reverts two or three batches, and later ones exceed `max_tx_gas` by as much as the price rose.

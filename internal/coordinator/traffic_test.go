@@ -446,3 +446,14 @@ func TestScaleTenPeaksNeedNoSetting(t *testing.T) {
 		t.Errorf("a signed transfer waited %s", w.worstWait)
 	}
 }
+
+// The standby's first batch is a ninth of what a block brings, so the rival always delivers that much.
+func TestAStandbyWithTheDefaultLimitsTakesOverFromASlowRival(t *testing.T) {
+	t.Parallel()
+	w := newTraffic(t, protocol.Payouts)
+	w.join(0, func(l *LedgerConfig) { l.MaxTxGas, l.MaxEntriesInFlight = 1<<24, 2_500 })
+	w.join(0, func(l *LedgerConfig) { *l = DefaultConfig().Ashgrove })
+	if w.run(2*time.Minute, nil); w.worstWait > 25*time.Second {
+		t.Errorf("a signed transfer waited %s", w.worstWait)
+	}
+}
