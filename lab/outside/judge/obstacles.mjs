@@ -1,6 +1,6 @@
 // What is promised when a cap is spent, the dollar is paused, or no coordinator runs.
 import { LEDGERS, other, UNIT } from '../play/wire.mjs'
-import { index, KINDS, laneOf } from './history.mjs'
+import { index, KINDS, laneOf, sum } from './history.mjs'
 import { deliveredInTime } from './money.mjs'
 
 const STOPPED_BLOCKS = 10
@@ -21,6 +21,7 @@ export function capsHold(h, broke) {
     for (const {
       hash,
       number,
+      events,
       allowance: {
         limits: { daily: dailyCap },
         dailyRoom: [dailyLeft],
@@ -30,6 +31,8 @@ export function capsHold(h, broke) {
         spent += amount
         if (spent > (lane === 0 ? dailyCap : dailyCap - dailyCap / 10)) broke(`${ledger} ${number} overspent in lane ${lane}`, { spent, dailyCap })
       }
+      // A debt counts again when it is paid.
+      spent += sum(events.filter(({ name }) => name === 'DebtPaid').map(({ amount }) => amount))
       if (dailyLeft !== dailyCap - spent) broke(`${ledger} ${number} has counted otherwise`, { spent, dailyCap, dailyLeft })
     }
     const blocks = stopped(h, ledger)

@@ -8,6 +8,8 @@ import { fieldsOf, LEDGERS, orderStatement, UNIT } from './wire.mjs'
 
 /** A batch makes its sender's signed orders void, so the first wallets sign orders and the others send batches. */
 const SIGNING_WALLETS = 6
+/** A wallet gets 150,000 to burn. One that has burned this much could not afford another whale and its small orders. */
+const SPENDTHRIFT = 100_000
 const stranger = () => toHex(randomBytes(20))
 const between = (least, most) => least + Math.floor(Math.random() * (most - least))
 
@@ -19,6 +21,7 @@ export class Users {
   #commands = []
   #signedOrders = []
   #lastBatch = new Map()
+  #burned = new Map()
 
   /**
    * `rate` is the orders a second on each ledger, `mix` how often each form is drawn, and `largeShare` the share of orders
@@ -103,18 +106,20 @@ export class Users {
     await Promise.all(sending)
   }
 
-  order(ledger, wallet, form, units = this.#units(ledger), recipient = this.#recipient(ledger)) {
+  order(ledger, wallet, form, units = this.#units(ledger, wallet), recipient = this.#recipient(ledger)) {
     const amount = units * UNIT + this.record.orders.length + 1
     const order = { ledger, form, amount, sender: wallet.address.toLowerCase(), recipient: recipient.toLowerCase() }
     // The contracts take a plain transfer from a sender of batches only if it has no reference. On Ashgrove, all have sent one.
     if (form === 'plain' && (ledger === 'ashgrove' || this.wallets.indexOf(wallet) >= SIGNING_WALLETS)) order.lacksRef = true
+    if (ledger === 'brindle') this.#burned.set(wallet, (this.#burned.get(wallet) ?? 0) + units)
     this.record.orders.push(order)
     return order
   }
 
-  #units(ledger) {
+  #units(ledger, wallet) {
+    const mayBeWhale = ledger === 'brindle' ? !(this.#burned.get(wallet) > SPENDTHRIFT) : Date.now() < this.whalesUntil
     const luck = Math.random()
-    if (luck < this.largeShare / 10 && (ledger === 'brindle' || Date.now() < this.whalesUntil)) return between(25_000, 26_000)
+    if (luck < this.largeShare / 10 && mayBeWhale) return between(25_000, 26_000)
     return luck < this.largeShare ? between(1000, 1500) : between(1, 20)
   }
 
