@@ -71,9 +71,9 @@ function mintDroppedAgain(record) {
   )
 }
 
-function listAsReorgedToo({ orders, lists: [{ transfers }] }) {
+function listOnceMore({ orders, lists: [{ transfers }] }, stage) {
   const sentOnce = new Set(orders.filter(({ form }) => form === 'plain').map(({ amount }) => amount))
-  transfers.push({ ...transfers.find((transfer) => transfer.stage === 'minted' && sentOnce.has(answers.amountOf(transfer))), stage: 'reorged' })
+  transfers.push({ ...transfers.find((transfer) => transfer.stage === 'minted' && sentOnce.has(answers.amountOf(transfer))), stage })
 }
 
 function callOrphanFinal(record) {
@@ -377,7 +377,8 @@ const OUTAGES = [
   ['a payment that is announced under two IDs', merchant.receiverEndsRight, announceUnderAnotherId],
   ["a delivery's hash that is not found", views.deliveriesAreFound, (r) => Object.assign(lookup(r), { found: undefined, unknown: true })],
   ["a stranger's transfer for a delivery's hash", views.deliveriesAreFound, (r) => (lookup(r).found[0].amount = '1')],
-  ['"reorged" beside a transfer that never was', merchant.listsAreWhole, listAsReorgedToo],
+  ['"reorged" beside a transfer that never was', merchant.listsAreWhole, (r) => listOnceMore(r, 'reorged')],
+  ['"failed" beside a transfer that never did', merchant.listsAreWhole, (r) => listOnceMore(r, 'failed')],
   ['an empty list for lag', merchant.listsAreWhole, (r) => r.searches.push({ ...r.searches.findLast(({ found }) => found[0]?.stage === 'minted'), found: [] })],
 ]
 

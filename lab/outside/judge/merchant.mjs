@@ -113,6 +113,8 @@ export function webhooksMissNothing(h, broke) {
   return `${h.posts.length} posts, ${h.posts.length - taken.length} of them refused`
 }
 
+const isLost = ({ stage }) => stage === 'reorged' || stage === 'failed'
+
 export function listsAreWhole(h, broke) {
   for (const { by, filter, transfers: listed } of h.lists) {
     const transfers = listed.filter((transfer) => !h.isOfAnErrand(amountOf(transfer)))
@@ -121,23 +123,25 @@ export function listsAreWhole(h, broke) {
     const reorged = new Map()
     for (const transfer of transfers) {
       const order = h.order.get(amountOf(transfer))
-      // A signed order whose transaction a reorg took away is submitted again, and is then listed once for each.
+      // An order is also listed once for each transaction that a reorg took from it: as `failed` if that came back and reverted.
       const lostOne = () => {
+        const hasReturned = (tx) => h.blocksWith(tx).some(({ survived }) => survived)
         const lost = new Set(
           h
             .taken(order.amount)
             .map(({ tx }) => tx)
-            .filter((tx) => tx !== h.taking(order)?.tx),
+            .filter((tx) => tx !== h.taking(order)?.tx && hasReturned(tx) === (transfer.stage === 'failed')),
         )
-        return reorged.set(order, (reorged.get(order) ?? 0) + 1).get(order) <= lost.size
+        const key = `${transfer.stage} ${order.amount}`
+        return reorged.set(key, (reorged.get(key) ?? 0) + 1).get(key) <= lost.size
       }
-      const right = transfer.stage === 'reorged' ? matches(order) && lostOne() : expected.delete(order.amount)
+      const right = isLost(transfer) ? matches(order) && lostOne() : expected.delete(order.amount)
       if (!right) broke(`${by} lists it wrongly, or twice`, filter, transfer)
     }
     if (expected.size) broke(`${by} leaves out`, filter, [...expected])
     for (const ledger of LEDGERS) {
       const heights = transfers
-        .filter((transfer) => transfer.stage !== 'reorged' && h.order.get(amountOf(transfer)).ledger === ledger)
+        .filter((transfer) => !isLost(transfer) && h.order.get(amountOf(transfer)).ledger === ledger)
         .map(({ sourceBlock }) => sourceBlock)
       if (heights.some((height, i) => height > heights[i - 1])) broke(`${by} does not list the newest first`, filter)
     }
