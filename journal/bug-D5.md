@@ -21,3 +21,4 @@ transaction undone, all four runs stall for 300 s.
 
 **Tried against it.** A chain that is busy when it is probed passes `deploy` with any confirmations. A lone transfer there is
 slow, but becomes final. `TestDeployRefusesWhatCannotWork` covers the refusal.
+A second reading ran the anvil test, and found that one failed send hung the SDK on an idle chain ([sdk-7](bug-sdk-7.md)).

@@ -8,12 +8,14 @@ is no code and no key.
 
 **Cause.** The form took an empty recipient for the sender's address, whatever kind of account that was.
 
-**Fix.** In both directions, the form requires a recipient if the account has code other than an EIP-7702 delegation. An SDK that
-has both ledgers' nodes also refuses a contract's payment to its own address where it has no code.
+**Fix.** In both directions, the form requires a recipient other than the account itself, if the account has code other than an
+EIP-7702 delegation. The SDK refuses a contract's payment to its own address unless it sees code there on the other ledger.
 
 **Test.** Without the fix, the browser's scene paid 500 to that address, and the SDK asked the wallet to send it.
 
-**Cost.** One request for a payment to oneself.
+**Cost.** One request for a payment to oneself. The web app sees only the wallet's ledger, so a contract that is on both has to
+use the SDK or the command line to pay itself.
 
 **Tried against it.** The same wallet then redeems to a named recipient, and `TestSmartAccountsUseEveryWay` still pays contracts
-that exist on both ledgers. The web app sees only the wallet's ledger, so it sends to any address that the visitor types.
+that exist on both ledgers. A second reading lost the 500 by typing the wallet's own address, and an SDK with one ledger's node
+asked the wallet to send it. Both are now refused, and are in the tests.

@@ -16,3 +16,5 @@ order that ends as anything but `minted` or `released` is not recorded, and make
 **Cost.** An old record matches nothing, so its orders are looked up on the ledger once more.
 
 **Tried against it.** The same references with another recipient, which are now refused with exit 1.
+A second reading ran both of the service's tests, and read the record's matching against torn lines and references with quotes. It
+found that an old node could make the service give an order up ([sdk-6](bug-sdk-6.md)).

@@ -17,3 +17,4 @@ and the dollars must reach the true Vault. Without the fix, the wallet was asked
 
 **Tried against it.** The app on a static host with the API on another origin, and a wallet that has to be given Brindle's nodes.
 The amount, recipient and fee come from the form and the wallet's ledger.
+A second reading ran the tests and read what reaches the wallet. Nothing of the API's does.

@@ -15,3 +15,4 @@ still at 1 of 8 confirmations.
 **Cost.** While all replicas are behind, each request goes to all of them.
 
 **Tried against it.** A replica that is behind beside one that is down: its answer is still returned, marked as behind.
+A second reading ran the test, and read the failover between the pages of one transaction, which a cursor's 410 makes safe.

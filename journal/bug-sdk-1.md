@@ -15,3 +15,4 @@ its blocks hid the batch that had paid.
 **Cost.** A sender with 160 batches makes 164 requests in 13 round trips for each payment, where `created` allowed 22 in 6.
 
 **Tried against it.** The tests of `lab/e2e/pay_once_test.go`, which mix every way of sending.
+A second reading ran the test, and read the search of a sender's batches against reorgs between its requests.

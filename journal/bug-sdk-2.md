@@ -16,3 +16,4 @@ known.
 **Cost.** One more request. The web app shows no balance if the ledger is idle for a minute, or the visitor's clock is that fast.
 
 **Tried against it.** Nothing more. The SDK has one transport for a ledger, so it cannot compare nodes.
+A second reading found the same old balance in the refusals of `send` ([sdk-6](bug-sdk-6.md)).

@@ -16,4 +16,5 @@ ended the call.
 **Cost.** A multisig that takes longer has to call again, which proposes again unless the first has been carried out. Only one can
 pay.
 
-**Tried against it.** Nothing more.
+**Tried against it.**
+A second reading found that the ten minutes never ran out on a ledger without empty blocks ([sdk-7](bug-sdk-7.md)).

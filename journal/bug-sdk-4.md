@@ -1,20 +1,22 @@
-Status: fixed
-Test: make sdk && go test -C lab ./e2e -count 1 -run '^TestTheSDKAnswersForTheOrder$/^stuck_nonce$'
+Status: open
+Test: make sdk && go test -C lab ./e2e -count 1 -run '^TestTheSDKGetsPastTheStuckTransactionOfAnEarlierRun$'
 
-# The SDK waited for ever, in silence, behind an earlier run's stuck transaction
+# A retry waits behind the stuck transaction of an earlier run
 
 **How it showed.** It was found by reading. If the base fee outgrows a transaction that an earlier run left in the mempool, a
-retry takes the next nonce, and raises its own fee to no effect.
+retry takes the next nonce, and raises its own fee to no effect. Nothing is paid twice.
 
-**Cause.** A call watched only its own transaction.
+**Cause.** A call watched only its own transaction, and no standard call shows which transaction holds a nonce.
 
-**Fix.** When an earlier nonce has held it up for 50 blocks, the call ends with an `UnconfirmedError` that names that nonce. It
-does not replace that transaction: no standard call shows what it is, and it may be another program's. So the payment still waits
-until the fee falls or somebody replaces it.
+**Fix.** In part. After ten blocks, the SDK asks the node for that transaction with `txpool_contentFrom`. If it is a payment or an
+approval such as the clients send, and bears the account's signature, the SDK sends the same call again at the present fees.
+Another program's transaction is left alone, since that program might pay again once its hash had vanished. **On a node that does
+not show its mempool, the payment still waits.** After 50 blocks the call ends with an `UnconfirmedError` that names the nonce.
 
-**Test.** A node reports one more pending transaction than it ever includes. Without the fix, only the test's signal ended the
-call.
+**Test.** `stuck_payment` fails without the fix. `hidden_mempool` is expected to fail.
 
-**Cost.** None.
+**Cost.** One request for each block that a call is held up beyond ten. The retry's own transaction reverts if the earlier one
+pays the order.
 
-**Tried against it.** Nothing more.
+**Tried against it.** A plain deposit at that nonce (`stuck_stranger`) and a call that the node invents (`lying_mempool`) are not
+signed. By hand, it replaced an underpriced transaction in stock geth's pool.

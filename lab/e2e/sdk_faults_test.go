@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/ethereum/go-ethereum/accounts/abi/bind/v2"
@@ -16,6 +17,7 @@ import (
 	"github.com/ethereum/go-ethereum/core/vm/program"
 
 	"trestle.example/trestle/client"
+	"trestle.example/trestle/internal/knownbug"
 	"trestle.example/trestle/internal/must"
 	"trestle.example/trestle/lab/network"
 	"trestle.example/trestle/lab/network/networktest"
@@ -97,6 +99,26 @@ func TestTheSDKAnswersForTheOrder(t *testing.T) {
 	}, "CONTRACT_WALLET="+w.deployContractWallet().Hex())
 }
 
+func TestTheSDKCopesWithNodesAndWallets(t *testing.T) {
+	w := start(t, network.Options{Shape: withAPI()})
+	w.playScenes(sdkScenes, []string{"old refusal", "never indexed", "sped up", "idle ledger", "emptied transaction", "finality tag"})
+}
+
+func TestTheSDKGetsPastTheStuckTransactionOfAnEarlierRun(t *testing.T) {
+	w := start(t, network.Options{Shape: withAPI()})
+	w.playScenes(sdkScenes, []string{"stuck payment", "stuck stranger", "lying mempool"})
+	t.Run("hidden mempool", func(t *testing.T) {
+		var output strings.Builder
+		process := networktest.TypeScript(t, sdkScenes, "hidden mempool")
+		process.Env, process.Stdout, process.Stderr = append(process.Env, "NETWORK="+w.net.ManifestFile()), &output, &output
+		found := process.Run()
+		if found != nil {
+			found = fmt.Errorf("%w: %s", found, &output)
+		}
+		knownbug.Expect(t, "sdk-4", "it waits behind the stuck transaction", found)
+	})
+}
+
 // A burn is dropped by a reorg, and an equal one takes its number, while the API's node stays on the old branch.
 func TestTheSDKNeverCallsADroppedPaymentPaid(t *testing.T) {
 	shape := network.Shape{Validators: 1, Signers: 4, Coordinators: 1, APIs: 1, OwnNodes: true}
@@ -135,6 +157,10 @@ func TestTheWebAppPaysOnce(t *testing.T) {
 
 func TestTheWebAppPaysOnlyWhomItShould(t *testing.T) {
 	playInBrowser(t, "lying API", "hosted apart", "contract wallet")
+}
+
+func TestTheWebAppFindsTheRightTransfer(t *testing.T) {
+	playInBrowser(t, "shared transaction", "void cursor", "other bridge")
 }
 
 // playInBrowser serves the app twice: with the first wallet's key, and with the third's.

@@ -21,7 +21,7 @@ export type Config = {
   maxFeeGwei?: number
   /** The milliseconds between polls of a node or the API. The default is 500. */
   pollingInterval?: number
-  /** The seconds after which a node's newest block is too old to give a balance. The default is 60. */
+  /** The seconds after which a node's newest block is too old to give a balance, or to refuse an order. The default is 60. */
   maxHeadAge?: number
 }
 

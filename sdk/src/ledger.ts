@@ -3,7 +3,7 @@ import { type Address, BaseError, ContractFunctionZeroDataError, type Hash, isAd
 import { getBlock, getChainId, getCode, readContract } from 'viem/actions'
 import { fromUnits, toUnits } from './amount.ts'
 import type { Direction, Ledger, Trestle } from './client.ts'
-import { RefusedError } from './errors.ts'
+import { RefusedError, TrestleError } from './errors.ts'
 import { dollarAbi, minterAbi, vaultAbi } from './generated/abi.ts'
 import { inGroups, type Payment } from './history.ts'
 import { type Order, totalOf } from './order.ts'
@@ -19,6 +19,22 @@ export async function checkChain(ledger: Ledger): Promise<void> {
   const id = await getChainId(ledger.node)
   if (id !== ledger.chain_id) {
     throw new RefusedError(`The wallet or node is on chain ${id}, and ${ledger.name} is chain ${ledger.chain_id}.`)
+  }
+}
+
+/** Throws that something is not known, if the block that it would rest on is too old. */
+export function checkAge({ maxHeadAge }: Trestle, { name }: Ledger, head: Head, what: string): void {
+  const age = Math.round(Date.now() / 1000 - Number(head.timestamp))
+  if (age > maxHeadAge) {
+    throw new TrestleError(`${what} is not known, because the node's newest block of ${name} is ${age} seconds old.`)
+  }
+}
+
+/** Passes on a refusal only if its block is recent. An old block may send an order, since the contract checks that again. */
+function ifCurrent(trestle: Trestle, ledger: Ledger, head: Head) {
+  return (error: unknown): never => {
+    if (error instanceof RefusedError) checkAge(trestle, ledger, head, `${error.message} But whether that still holds`)
+    throw error
   }
 }
 
@@ -93,7 +109,19 @@ export async function kindOf({ node }: Ledger, address: Address): Promise<'plain
  * Refuses orders that would revert now, or that would end in a refund or a debt. It reads the source at the block where they
  * were found unpaid, so that the success of an earlier attempt cannot cause a refusal.
  */
-export async function admit(trestle: Trestle, { source, from, orders }: PaymentLookup, head: Head): Promise<void> {
+export async function admit(trestle: Trestle, lookup: PaymentLookup, head: Head): Promise<void> {
+  const { source, from, orders } = lookup
+  const status = await admitAtSource(lookup, head).catch(ifCurrent(trestle, source, head))
+  const destination = trestle.ledgers[orders[0].direction === 'deposits' ? 'payouts' : 'deposits']
+  if (destination) {
+    const [there] = await Promise.all([getBlock(destination.node), checkChain(destination)])
+    await admitAtDestination(destination, status, orders, there).catch(ifCurrent(trestle, destination, there))
+  }
+  if (orders.some(({ to }) => isAddressEqual(to, from))) await admitOwnAddress(source, destination, from)
+  if (orders[0].direction === 'deposits') await admitUnderTag(source, status, orders, head)
+}
+
+async function admitAtSource({ source, from, orders }: PaymentLookup, head: Head): Promise<Status> {
   const [status, held] = await Promise.all([statusOf(source, head.hash), tokenBalance(source, from, head.hash)])
   if (status.successor !== zeroAddress) {
     throw new RefusedError(`The bridge is closed, and its successor on ${source.name} is ${status.successor}. Use that bridge.`)
@@ -113,11 +141,7 @@ export async function admit(trestle: Trestle, { source, from, orders }: PaymentL
   }
   const needed = totalOf(orders)
   if (held < needed) throw new RefusedError(`${from} has ${fromUnits(held)} on ${source.name}, and needs ${fromUnits(needed)}.`)
-
-  const destination = trestle.ledgers[orders[0].direction === 'deposits' ? 'payouts' : 'deposits']
-  if (destination) await admitAtDestination(destination, status, orders)
-  if (destination && orders.some(({ to }) => isAddressEqual(to, from))) await admitOwnAddress(source, destination, from)
-  if (orders[0].direction === 'deposits') await admitUnderTag(source, status, orders, head)
+  return status
 }
 
 /** A Vault with a finality tag adds two hours to each deadline. A tag that is later than that uses up the deposit's lifetime. */
@@ -134,8 +158,14 @@ async function admitUnderTag(ledger: Ledger, { finalityTag }: Status, orders: re
 }
 
 /** No key controls a contract's address, so on a ledger without that contract nobody can spend what it holds. */
-async function admitOwnAddress(source: Ledger, destination: Ledger, from: Address): Promise<void> {
-  if ((await kindOf(source, from)) === 'contract' && (await kindOf(destination, from)) === 'plain') {
+async function admitOwnAddress(source: Ledger, destination: Ledger | undefined, from: Address): Promise<void> {
+  if ((await kindOf(source, from)) !== 'contract') return
+  if (!destination) {
+    throw new RefusedError(
+      `${from} is a contract, which may not exist on the other ledger. Name another recipient, or add that ledger's transport.`,
+    )
+  }
+  if ((await kindOf(destination, from)) === 'plain') {
     throw new RefusedError(`${from} is a contract on ${source.name} and not on ${destination.name}. Name another recipient.`)
   }
 }
@@ -144,9 +174,8 @@ function refuseIfPaused({ name }: Ledger, { paused }: Status): void {
   if (paused) throw new RefusedError(`The bridge is paused on ${name}. Try again once it has resumed.`)
 }
 
-async function admitAtDestination(ledger: Ledger, outbox: Status, orders: PaymentLookup['orders']): Promise<void> {
+async function admitAtDestination(ledger: Ledger, outbox: Status, orders: PaymentLookup['orders'], head: Head): Promise<void> {
   const { direction } = orders[0]
-  const [head] = await Promise.all([getBlock(ledger.node), checkChain(ledger)])
   const [inbox, hourly] = await Promise.all([
     statusOf(ledger, head.hash),
     readContract(ledger.node, { address: ledger.bridge, abi: vaultAbi, functionName: 'hourlySpending', blockHash: head.hash }),

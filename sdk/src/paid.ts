@@ -14,7 +14,7 @@ import type { Attempts, Head, Progress } from './transact.ts'
 /** The transaction that carried a payment. It is in a block, but a reorg may yet undo it. */
 export type Sent = {
   tx: Hash
-  /** An earlier call, or somebody else's, had paid it. This call moved no money. */
+  /** Another call had paid it, and this one moved no money. It is false once a wallet has taken this call's order. */
   repeat: boolean
   /** Set if a predecessor or a successor of this bridge carried the payment. It is that bridge's address on the source. */
   otherBridge?: Address

@@ -28,9 +28,12 @@ import { RefusedError, UnconfirmedError } from './errors.ts'
 import { dollarAbi, minterAbi, referencesAbi, vaultAbi } from './generated/abi.ts'
 import { checkChain, kindOf } from './ledger.ts'
 import { sleep } from './sleep.ts'
+import { speedUp } from './stuck.ts'
 
 /** A transaction that is still pending after this many blocks gets a fee bump. */
 const feeBumpBlocks = 3n
+/** After this many blocks, a call speeds up what holds it up. A sender that still runs would have done so itself. */
+const speedUpBlocks = 10n
 /** A call gives up on a transaction that another, which it did not send, has held up for this many blocks. */
 const heldUpBlocks = 50n
 /** Covers storage that was warm or set when gas was estimated, and is not when the call runs. */
@@ -40,6 +43,8 @@ const minTip = 1_000_000n
 const maxCuts = 3
 /** After a check that took this many milliseconds, the state of its block may soon be pruned. */
 const staleAfter = 15_000
+/** A ledger may make no empty blocks, so its newest is looked at again after this many milliseconds. */
+const idleAfter = 30_000
 /** The milliseconds for which a wallet's transaction or proposal is awaited. It may be stuck, or have been dropped unseen. */
 const walletPatience = 600_000
 
@@ -89,29 +94,31 @@ export type Attempts = {
   /** Approvals are left out, because they move no money. */
   hashes: Hash[]
   hasStarted: boolean
-  /** The account is a contract, whose hashes need not be those of transactions. */
+  /** The hashes came from a wallet, which may have replaced its transaction, or have named a proposal. */
   isOpaque: boolean
 }
 
-/** Sends the call at a new head, unless the last attempt is still recent. */
-type Submit = (head: Head) => Promise<void>
+/** Sends the call, unless the last attempt is still recent. The head is new, unless the ledger `isIdle`. */
+type Submit = (head: Head, isIdle: boolean) => Promise<void>
 
 /** Sends a call until its effect is on the ledger, and returns what it sent. */
 export async function transact(trestle: Trestle, ledger: Ledger, signer: Signer, call: IdempotentCall) {
   await checkChain(ledger)
   const account = isContractAccount(signer) ? signer : parseAccount(signer)
-  const sent: Attempts = { hashes: [], hasStarted: false, isOpaque: false }
+  const sent: Attempts = { hashes: [], hasStarted: false, isOpaque: account.type !== 'local' }
   const submit =
     account.type === 'local' ? submitWithKey(ledger, account, call, sent) : submitWithWallet(ledger, account, call, sent)
-  let seen: Hash | undefined
+  let seen: { hash: Hash; at: number } | undefined
   let lastError: unknown
   while (!call.signal?.aborted) {
     try {
-      const { head, progress } = await checkAtHead(ledger, async (head) => (head.hash === seen ? 'undone' : call.check(head)))
+      const recent = seen && Date.now() - seen.at < idleAfter ? seen.hash : undefined
+      const { head, progress } = await checkAtHead(ledger, async (head) => (head.hash === recent ? 'undone' : call.check(head)))
       if (progress === 'done') return sent
-      if (head.hash !== seen) {
-        seen = head.hash
-        if (progress === 'undone') await submit(head)
+      if (head.hash !== recent) {
+        const isIdle = head.hash === seen?.hash
+        seen = { hash: head.hash, at: Date.now() }
+        if (progress === 'undone') await submit(head, isIdle)
         else lastError = contested
       }
     } catch (error) {
@@ -139,19 +146,27 @@ function submitWithKey(ledger: Ledger, account: LocalAccount, call: IdempotentCa
   const { address } = account
   let last: { nonce: number; block: bigint } | undefined
   let front: { nonce: number; since: bigint } | undefined
+  let waitingSince = 0n
   let bumps = 0
   // After a node has refused a fee as too high, as geth does above 1 ETH, the next offer leaves less room above the base fee.
   let cuts = 0
-  return async (head) => {
+  const nextNonce = () => getTransactionCount(ledger.node, { address, blockTag: 'pending' })
+  return async (head, isIdle) => {
     const included = await getTransactionCount(ledger.node, { address, blockHash: head.hash })
     const outstanding = last && included <= last.nonce ? last : undefined
     if (!outstanding || front?.nonce !== included) front = { nonce: included, since: head.number }
-    // No standard call shows what holds that nonce. It may be no payment at all, so it is not replaced.
-    if (outstanding && included < outstanding.nonce && head.number >= front.since + heldUpBlocks) {
+    if (!outstanding) waitingSince = head.number
+    const isHeldUp = outstanding && included < outstanding.nonce
+    if (isHeldUp && head.number >= waitingSince + speedUpBlocks) {
+      // A node need not show its mempool, and a failure here must not stop this call's own fee bumps.
+      await speedUp(ledger, account, included, await price(ledger, head, 0, cuts)).catch(() => {})
+    }
+    if (isHeldUp && head.number >= front.since + heldUpBlocks) {
       throw new UnconfirmedError(`it waits behind the stuck transaction of ${address} with nonce ${included}. Replace that one.`)
     }
-    if (outstanding && head.number < outstanding.block + feeBumpBlocks) return
-    if (outstanding) bumps++
+    if (outstanding && head.number >= outstanding.block + feeBumpBlocks) bumps++
+    // An idle ledger makes no block for a transaction that its node has lost.
+    else if (outstanding && !(isIdle && (await nextNonce()) <= outstanding.nonce)) return
 
     const step = await call.next(head)
     const [request, fees, balance] = await Promise.all([
@@ -163,7 +178,7 @@ function submitWithKey(ledger: Ledger, account: LocalAccount, call: IdempotentCa
       throw new RefusedError(`${address} has too little coin on ${ledger.name} to pay for gas.`)
     }
     await ledger.inTurn(async () => {
-      const next = await getTransactionCount(ledger.node, { address, blockTag: 'pending' })
+      const next = await nextNonce()
       // The lower nonce replaces the last attempt, or fills a gap that a reorg left before it.
       const nonce = Math.min(next, outstanding?.nonce ?? next)
       const serializedTransaction = await account.signTransaction({ chainId: ledger.chain_id, nonce, ...request, ...fees })
@@ -183,12 +198,13 @@ function submitWithKey(ledger: Ledger, account: LocalAccount, call: IdempotentCa
 /** A wallet chooses its own nonce and gas price, and prompts its owner each time, so it is asked only when the call changes. */
 function submitWithWallet(ledger: Ledger, account: Account | ContractAccount, call: IdempotentCall, sent: Attempts): Submit {
   let last: { data: Hex; hash: Hash; pooledAt: bigint; sentAt: number } | undefined
+  let isContract = false
   return async (head) => {
     const step = await call.next(head)
     if (last?.data === step.data) {
       const isPooled = await getTransaction(ledger.node, { hash: last.hash }).then(
         (tx) => tx.blockNumber === null,
-        (error) => (error instanceof TransactionNotFoundError ? sent.isOpaque : Promise.reject(error)),
+        (error) => (error instanceof TransactionNotFoundError ? isContract : Promise.reject(error)),
       )
       if (isPooled) last.pooledAt = head.number
       if (head.number > last.pooledAt + feeBumpBlocks)
@@ -196,7 +212,7 @@ function submitWithWallet(ledger: Ledger, account: Account | ContractAccount, ca
       if (Date.now() - last.sentAt > walletPatience) throw new UnconfirmedError(`${last.hash} is still in no block.`)
       return
     }
-    sent.isOpaque = (await kindOf(ledger, account.address)) === 'contract'
+    isContract = (await kindOf(ledger, account.address)) === 'contract'
     const request = await simulate(ledger, account.address, step, head)
     const sending =
       account.type === 'contract' ? account.sendTransaction(request) : sendTransaction(ledger.node, { account, ...request })

@@ -25,7 +25,23 @@ import {
   UnconfirmedError,
   wait,
 } from '@trestle/sdk'
-import { type Address, custom, erc20Abi, type Hash, type Hex, http, keccak256, parseAbi, toHex, zeroHash } from 'viem'
+import {
+  type Address,
+  custom,
+  decodeFunctionResult,
+  encodeFunctionData,
+  encodeFunctionResult,
+  erc20Abi,
+  type Hash,
+  type Hex,
+  http,
+  keccak256,
+  parseAbi,
+  parseTransaction,
+  type TransactionSerializable,
+  toHex,
+  zeroHash,
+} from 'viem'
 import { calldata } from '../src/actions/submit.ts'
 import { vaultAbi } from '../src/generated/abi.ts'
 import { control, deployment, find, node, passBlocks, play, reorgAway, spending, transport, until, wallet } from './network.ts'
@@ -59,6 +75,60 @@ async function withPages(alter: (page: Schemas['TransferPage']) => void) {
   })
   await once(server.listen(0, '127.0.0.1').unref(), 'listening')
   return createTrestle({ ...config, api: `http://127.0.0.1:${(server.address() as AddressInfo).port}` })
+}
+
+type Call = { method: string; params?: unknown[] }
+
+/** A client whose node of Ashgrove is the true one, behind a go-between. */
+function through(between: (call: Call, forward: (call: Call) => Promise<unknown>) => Promise<unknown>) {
+  const real = config.ashgrove({})
+  const request = (call: Call) => between(call, (call) => real.request(call))
+  return createTrestle({ ...config, ashgrove: custom({ request }, { retryCount: 0 }) })
+}
+
+/** Makes the clock run a minute ahead for each half second, until the function that it returns is called. */
+function hurry(): () => void {
+  const [now, start] = [Date.now, Date.now()]
+  const clock = mock.method(Date, 'now', () => start + 120 * (now() - start))
+  return () => clock.mock.restore()
+}
+
+/**
+ * Leaves a payment's transaction in the mempool, at a fee that the ledger has outgrown, and sends the order again. The ledger's
+ * every block counts for ten. `show` may give other calldata for that transaction: what the account signed, or what the node says.
+ */
+async function retryBehind(reference: string, show: () => { signed?: Hex; shown?: Hex }) {
+  const [order, killed] = [deposit({ to, amount: '2', reference }), new AbortController()]
+  const heads = new Set<Hash>()
+  let left: TransactionSerializable | undefined
+  const stuck = through(async (call, forward) => {
+    const { method, params = [] } = call
+    if (method === 'eth_sendRawTransaction') {
+      const tx = parseTransaction(params[0] as Hex)
+      if (tx.nonce === left?.nonce) return forward(call)
+      left ??= tx
+      killed.abort()
+      return zeroHash
+    }
+    if (method === 'txpool_contentFrom') {
+      const { to, data, gas = 0n, nonce = 0, chainId = 0 } = left ?? {}
+      const { signed = data, shown = signed } = show()
+      const outgrown = { chainId, nonce, to, data: signed, gas, maxFeePerGas: 1n, maxPriorityFeePerGas: 1n }
+      const { r, s, yParity = 0 } = parseTransaction(await account.signTransaction(outgrown))
+      const fees = { maxFeePerGas: '0x1', maxPriorityFeePerGas: '0x1' }
+      return {
+        pending: {
+          [nonce]: { type: '0x2', to, input: shown, gas: toHex(gas), value: '0x0', ...fees, r, s, yParity: toHex(yParity) },
+        },
+      }
+    }
+    if (method === 'eth_getTransactionCount' && params[1] === 'pending' && left) return toHex(Number(left.nonce) + 1)
+    const result = await forward(method === 'eth_estimateGas' ? { method, params: [params[0]] } : call)
+    if (method !== 'eth_getBlockByNumber') return result
+    return { ...Object(result), number: toHex(10 * heads.add(Object(result).hash).size) }
+  })
+  await assert.rejects(send(stuck, { account, order, signal: killed.signal }), UnconfirmedError)
+  return send(stuck, { account, order, signal: AbortSignal.timeout(60_000) })
 }
 
 /** A smart account whose library takes every call, and never carries one out. */
@@ -167,6 +237,97 @@ await play({
     await assert.rejects(balance(trestle, asked), /The balance is not known/)
   },
 
+  // What a node that is cut off says of a balance, a pause or a refusal may long have changed.
+  async 'old refusal'() {
+    const order = burn({ to, amount: '250000', reference: 'more than it has' })
+    await assert.rejects(send(trestle, { account, order }), { name: 'RefusedError', message: /and needs 250000/ })
+    mock.timers.enable({ apis: ['Date'], now: Date.now() + 600_000 })
+    for (const action of [send, authorize]) {
+      await assert.rejects(action(trestle, { account, order }), { name: 'TrestleError', message: /is not known.*seconds old/ })
+    }
+  },
+
+  // A replica that never saw the transaction's block, or the transaction, answers 404.
+  async 'never indexed'() {
+    const restore = hurry()
+    const waiting = wait(trestle, { tx: keccak256('0x01'), signal: AbortSignal.timeout(60_000) })
+    await assert.rejects(waiting, UnconfirmedError).finally(restore)
+  },
+
+  // A wallet's owner speeds the transaction up, so the one that pays has another hash than the wallet gave.
+  async 'sped up'() {
+    const browser = through(async (call, forward) => {
+      if (call.method === 'eth_getTransactionByHash') return { hash: zeroHash, blockNumber: null }
+      if (call.method !== 'eth_sendTransaction') return forward(call)
+      const [{ to, data }] = call.params as [{ to: Address; data: Hex }]
+      await node('ashgrove').sendTransaction({ account, to, data, chain: null })
+      return zeroHash
+    })
+    const order = deposit({ to, amount: '3', reference: 'sped up' })
+    const dollar = { address: deployment.ashgrove.token as Address, abi: erc20Abi, account, chain: null }
+    const args = [deployment.ashgrove.bridge, 3_000_000n] as const
+    const hash = await node('ashgrove').writeContract({ ...dollar, functionName: 'approve', args })
+    await node('ashgrove').waitForTransactionReceipt({ hash })
+    assert.equal((await sendBatch(browser, { account: from, orders: [order] })).repeat, false)
+    assert.equal((await sendBatch(browser, { account: from, orders: [order] })).repeat, true)
+  },
+
+  // The ledger makes no empty blocks. Its node fails the first transaction, and takes and loses the second.
+  async 'idle ledger'() {
+    const spent = await spending(from)
+    let [offers, idleHead, restore] = [0, undefined as unknown, () => {}]
+    const idle = through(async (call, forward) => {
+      if (call.method === 'eth_getBlockByNumber' && offers < 3) {
+        idleHead ??= await forward(call)
+        return idleHead
+      }
+      if (call.method !== 'eth_sendRawTransaction') return forward(call)
+      if (++offers === 1) {
+        restore = hurry()
+        throw new Error('the node is restarting')
+      }
+      if (offers === 2) return zeroHash
+      restore()
+      return forward(call)
+    })
+    await send(idle, { account, order: deposit({ to, amount: '2', reference: 'idle' }), signal: AbortSignal.timeout(60_000) })
+    assert.equal(await spent(), 2)
+  },
+
+  // A reorg can bring back a call through a contract, with the same hash and without the order.
+  async 'emptied transaction'() {
+    const order = deposit({ to, amount: '4', reference: 'emptied' })
+    const methods: string[] = []
+    const emptied = through(async (call, forward) => {
+      const reply = await forward(call)
+      methods.push(call.method)
+      return call.method === 'eth_getTransactionReceipt' ? { ...Object(reply), logs: [] } : reply
+    })
+    await pay(emptied, { account, order })
+    const after = methods.slice(methods.indexOf('eth_getTransactionReceipt'))
+    assert.ok(after.includes('eth_call'), 'the ledger was not asked again whether the order is paid')
+  },
+
+  // The Vault has a finality tag, so depth alone does not make a reference's other payment final.
+  async 'finality tag'() {
+    const [first, second] = [to, from].map((to) => deposit({ to, amount: '1', reference: 'tagged' })) as [Order, Order]
+    const { source } = await pay(trestle, { account, order: first, final: true })
+    const status = { abi: vaultAbi, functionName: 'status' } as const
+    let finalized = Number(source.block) - 1
+    const tagged = through(async (call, forward) => {
+      const [subject] = call.params ?? []
+      if (subject === 'finalized') return forward({ ...call, params: [toHex(finalized), false] })
+      const data = (await forward(call)) as Hex
+      if (Object(subject).data !== encodeFunctionData(status)) return data
+      const confirmations = { current: [1, 1, 1], previous: [1, 1, 1], changedAt: 0n } as const
+      const result = { ...decodeFunctionResult({ ...status, data }), confirmations, finalityTag: 2 }
+      return encodeFunctionResult({ ...status, result })
+    })
+    await assert.rejects(authorize(tagged, { account, order: second }), UnconfirmedError)
+    finalized++
+    await assert.rejects(authorize(tagged, { account, order: second }), { name: 'RefusedError', message: /already paid 1 / })
+  },
+
   async 'dropped proposal'() {
     await fundContract()
     const now = Date.now
@@ -194,11 +355,51 @@ await play({
     await assert.rejects(send(stuck, { account, order, signal: AbortSignal.timeout(60_000) }), /behind the stuck transaction/)
   },
 
+  async 'stuck payment'() {
+    const spent = await spending(from)
+    await retryBehind('left behind', () => ({}))
+    assert.equal(await spent(), 2)
+  },
+
+  // Another program's transaction must keep its hash, or that program might pay again.
+  async 'stuck stranger'() {
+    const plain = { recipient: to, amount: 1_000_000n, lifetime: 0, ref: zeroHash }
+    const input = encodeFunctionData({
+      abi: parseAbi(['function deposit((address recipient, uint256 amount, uint32 lifetime, bytes32 ref))']),
+      args: [plain],
+    })
+    const nonce = await node('ashgrove').getTransactionCount({ address: from })
+    await assert.rejects(
+      retryBehind('behind a stranger', () => ({ signed: input })),
+      /behind the stuck transaction/,
+    )
+    assert.equal(await node('ashgrove').getTransactionCount({ address: from }), nonce)
+  },
+
+  // The node invents a payment to a thief, which the account has never signed.
+  async 'lying mempool'() {
+    const order = deposit({ to: wallet(3).address, amount: '1', reference: 'stolen' })
+    const shown = calldata(deployment, { order, from, validBefore: 2 ** 40, batches: zeroHash, signature: '0x' })
+    const nonce = await node('ashgrove').getTransactionCount({ address: from })
+    await assert.rejects(
+      retryBehind('behind a lie', () => ({ shown })),
+      /behind the stuck transaction/,
+    )
+    assert.equal(await node('ashgrove').getTransactionCount({ address: from }), nonce)
+  },
+
+  async 'hidden mempool'() {
+    await retryBehind('left unseen', () => assert.fail('the method txpool_contentFrom does not exist'))
+  },
+
   async 'own address'() {
     await fundContract()
     const order = burn({ to: contract, amount: '500', reference: 'to itself' })
     const sending = send(trestle, { account: idleAccount(() => assert.fail('the wallet was asked')), order })
     await assert.rejects(sending, { name: 'RefusedError', message: /is a contract on Brindle and not on Ashgrove/ })
+    const oneLedger = createTrestle({ deployment, brindle: config.brindle })
+    const unchecked = send(oneLedger, { account: idleAccount(() => assert.fail('the wallet was asked')), order })
+    await assert.rejects(unchecked, { name: 'RefusedError', message: /may not exist on the other ledger/ })
   },
 
   // Two orders race under one reference, as when a retry corrects the recipient.

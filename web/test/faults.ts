@@ -6,7 +6,7 @@ import { createServer } from 'node:http'
 import type { AddressInfo } from 'node:net'
 import { createTrestle, deposit, pay } from '@trestle/sdk'
 import { chromium, type Page } from 'playwright-core'
-import type { Address, Hash } from 'viem'
+import { type Address, type Hash, toFunctionSelector } from 'viem'
 import { deployment, find, node, passBlocks, play, reorgAway, spending, transport, wallet } from '../../sdk/test/network.ts'
 
 const { APP = '', OTHER_ACCOUNT, CHROMIUM, CONTRACT_WALLET } = process.env
@@ -150,6 +150,75 @@ await play({
     assert.equal(await spent(), 1200, 'one payment of 1,200, sent again from a new tab after a reorg')
   },
 
+  // Whoever carries out a signed order can put a page of other transfers before it.
+  async 'shared transaction'() {
+    const page = await openTab()
+    await page.route('**/v1/transactions/*', async (route) => {
+      const url = new URL(route.request().url())
+      const response = await route.fetch({ url: url.origin + url.pathname })
+      const json = await response.json()
+      if (!json.transfers?.[0]?.id || url.searchParams.has('cursor')) return route.fulfill({ response })
+      const strangers = { ...json.transfers[0], id: 'deposits/0/999', sender: third, amount: '1' }
+      await route.fulfill({ response, json: { ...json, transfers: [strangers], next: 'ours' } })
+    })
+    await connect(page)
+    await send(page, '9')
+    await Promise.race([see(page, '$9.00 has arrived'), see(page, 'None of these is your payment')])
+    assert.equal(await page.getByText('$9.00 has arrived').count(), 1)
+    await page.unrouteAll({ behavior: 'ignoreErrors' })
+  },
+
+  // A reorg comes between two pages of a list.
+  async 'void cursor'() {
+    const trestle = createTrestle({ deployment, api, ashgrove: transport('ashgrove') })
+    const order = deposit({ to: friend, amount: '1', reference: 'listed' })
+    const { source } = await pay(trestle, { account: wallet(3), order })
+    await context.route(/\/v1\/trans(fers|actions)/, async (route) => {
+      if (route.request().url().includes('cursor=')) return route.fulfill({ status: 410, json: { detail: 'Start again.' } })
+      const json = await (await route.fetch()).json()
+      const [first] = json.transfers
+      await route.fulfill({ json: { ...json, transfers: [first, { ...first, id: 'deposits/0/999' }], next: 'void' } })
+    })
+    for (const path of ['#/transfers', `#/tx/${source.hash}`]) {
+      const page = await openTab(path)
+      await Promise.all([page.waitForResponse(/cursor=/), page.getByText('Page 1').locator('+ button').click()])
+      await see(page, 'Page 1')
+    }
+    await context.unrouteAll({ behavior: 'ignoreErrors' })
+  },
+
+  async 'other bridge'() {
+    const [vault, other] = [deployment.ashgrove.bridge.toLowerCase().slice(2), '7'.repeat(40)]
+    const trestle = createTrestle({ deployment, api, ashgrove: transport('ashgrove') })
+    const order = deposit({ to: friend, amount: '6', reference: 'moved' })
+    await pay(trestle, { account: wallet(1), order })
+    const spent = await spending(visitor)
+
+    // The ledger shows that the Vault has handed over, and that its successor paid the reference.
+    const page = await openTab()
+    await page.route('**/test-wallet/*', async (route) => {
+      const asked = route.request().postData() ?? ''
+      const isOther = asked.includes(other) || asked.includes(toFunctionSelector('endpoint()'))
+      if (!isOther) return route.fallback()
+      const response = await route.fetch({ postData: asked.replaceAll(other, vault) })
+      await route.fulfill({ response, body: (await response.text()).replaceAll(new RegExp(vault, 'gi'), other) })
+    })
+    await connect(page)
+    await page.getByLabel('Reference').fill(order.reference)
+    await send(page, '6')
+    await sentOr(page, `through the bridge at 0x${other}`)
+    assert.doesNotMatch(page.url(), /#\/paid/, "this bridge's API knows nothing of that transaction")
+    await page.unrouteAll({ behavior: 'ignoreErrors' })
+
+    // The site now serves another bridge than the one through which this browser sent a reference.
+    const kept = { id: 'kept', order: { ...order, reference: 'kept' }, sender: visitor, bridge: `0x${other}`, startedAt: 1 }
+    await page.evaluate(`localStorage.setItem('trestle.attempt.kept', '${JSON.stringify(kept)}')`)
+    const resumed = await openTab('#/send/kept')
+    await send(resumed, '6')
+    await sentOr(resumed, 'was sent through another bridge')
+    assert.equal(await spent(), 0)
+  },
+
   async 'lying API'() {
     await sendBesideALyingApi(await openTab())
   },
@@ -208,6 +277,11 @@ await play({
     await send(page, '500', '') // "leave empty for yourself"
     await Promise.race([see(page, 'has arrived'), see(page, 'Enter a recipient that you control')])
     assert.equal(await spent(), 0, 'dollars were paid to an address with no key and no code')
+    await page.reload()
+    await click(page, 'Switch wallet to Brindle')
+    await send(page, '500', address)
+    await Promise.race([see(page, 'has arrived'), see(page, 'Enter a recipient that you control')])
+    assert.equal(await spent(), 0, 'dollars were paid to the address that it typed, which has no key and no code')
     await send(page, '500', visitor)
     await see(page, '$500.00 has arrived')
   },

@@ -2,8 +2,7 @@ import type { Address } from 'viem'
 import { getBlock } from 'viem/actions'
 import { type Amount, fromUnits } from '../amount.ts'
 import { type Direction, sourceOf, type Trestle } from '../client.ts'
-import { TrestleError } from '../errors.ts'
-import { checkChain, tokenBalance } from '../ledger.ts'
+import { checkAge, checkChain, tokenBalance } from '../ledger.ts'
 
 /** What an address could send in a direction: its dollars on Ashgrove, or its backed tokens on Brindle. */
 export async function balance(
@@ -13,9 +12,6 @@ export async function balance(
   const source = sourceOf(trestle, direction)
   await checkChain(source)
   const head = await getBlock(source.node)
-  const age = Math.round(Date.now() / 1000 - Number(head.timestamp))
-  if (age > trestle.maxHeadAge) {
-    throw new TrestleError(`The balance is not known, because the node's newest block of ${source.name} is ${age} seconds old.`)
-  }
+  checkAge(trestle, source, head, 'The balance')
   return fromUnits(await tokenBalance(source, address, head.hash))
 }

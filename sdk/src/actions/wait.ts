@@ -25,7 +25,7 @@ export type WaitOptions<Seen> = Abortable & {
 export type Paid = { from: Address; orders: readonly Order[] }
 
 /** Returns a transaction's transfers in order, and whether the API replica that answered is behind. */
-export async function getTransfers({ api }: Trestle, { tx, signal }: Abortable & { tx: Hash }) {
+export async function getTransfers({ api }: Pick<Trestle, 'api'>, { tx, signal }: Abortable & { tx: Hash }) {
   const transfers: Transfer[] = []
   let behind = false
   let cursor: string | undefined
@@ -72,8 +72,9 @@ export async function wait(
     } catch (error) {
       const isEarly = Date.now() - foundAt < notFoundGrace
       if (!(error instanceof ApiError)) throw error
+      if (error.status === 404 && !isEarly) throw new UnconfirmedError(`transaction ${tx} is not found, or sent no transfer.`)
       const isCursorVoid = error.status === 410 // A reorg came between two pages.
-      if (!(error.isTransient || isCursorVoid || (error.status === 404 && isEarly))) throw error
+      if (!(error.isTransient || isCursorVoid || error.status === 404)) throw error
       options.onTrouble?.(error)
     }
   }

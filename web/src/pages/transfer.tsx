@@ -1,4 +1,4 @@
-import { ApiError, answer, type Direction, isTransferOf, type Transfer } from '@trestle/sdk'
+import { ApiError, answer, type Direction, getTransfers, isTransferOf, type Schemas, type Transfer } from '@trestle/sdk'
 import type { ComponentChildren } from 'preact'
 import { useEffect, useState } from 'preact/hooks'
 import { type Hash, zeroHash } from 'viem'
@@ -10,7 +10,7 @@ import { Hex } from '../parts/hex.tsx'
 import { closeIfFinal } from '../parts/open-payments.tsx'
 import { Await, Badge, Empty, Fact, Heading, Notice, useTitle } from '../parts/states.tsx'
 import { Timeline } from '../parts/timeline.tsx'
-import { kindNames, Pager, TransferList } from '../parts/transfer-list.tsx'
+import { kindNames, Pager, TransferList, useRestart } from '../parts/transfer-list.tsx'
 import { labelOf, summaryOf } from '../story.ts'
 
 const everyMs = 1000
@@ -42,10 +42,18 @@ export function TransferPage({ id }: { id: string }) {
 export function TransactionPage({ hash, repeat }: { hash: Hash; repeat: boolean }) {
   const [cursors, setCursors] = useState<string[]>([])
   const params = { path: { hash }, query: { cursor: cursors.at(-1) } }
-  const load = () => answer(api.GET('/v1/transactions/{hash}', { params })).catch(nullIfUnknown)
   const attempt = loadAttempts().find(({ tx }) => tx === hash)
+  const isOurs = (transfer: Transfer) => !!attempt && isTransferOf(transfer, attempt.sender, attempt.order)
+  async function load(): Promise<Schemas['TransferPage']> {
+    const page = await answer(api.GET('/v1/transactions/{hash}', { params }))
+    if (!attempt || !page.next || page.transfers.some(isOurs)) return page
+    const { transfers, behind } = await getTransfers({ api }, { tx: hash })
+    return transfers.some(isOurs) ? { transfers: transfers.filter(isOurs), as_of: { ...page.as_of, behind } } : page
+  }
+  const live = useLive(() => load().catch(nullIfUnknown), { key: JSON.stringify(params), everyMs })
+  useRestart(live, setCursors)
   return (
-    <Lookup live={useLive(load, { key: JSON.stringify(params), everyMs })}>
+    <Lookup live={live}>
       {(page) => {
         const [first, second] = page?.transfers ?? []
         if (!page || !first) {
@@ -58,7 +66,7 @@ export function TransactionPage({ hash, repeat }: { hash: Hash; repeat: boolean 
           )
         }
         // Anybody can put a signed order in one transaction with transfers of their own, and a reorg can take it out again.
-        const ours = attempt && page.transfers.find((transfer) => isTransferOf(transfer, attempt.sender, attempt.order))
+        const ours = page.transfers.find(isOurs)
         const isAlone = !second && cursors.length === 0 && !(attempt && first.id)
         if (ours || isAlone) return <Details transfer={ours ?? first} behind={page.as_of.behind} repeat={repeat} />
         return (

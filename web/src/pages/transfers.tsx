@@ -3,7 +3,7 @@ import { useState } from 'preact/hooks'
 import { isAddress } from 'viem'
 import { api, useLive } from '../data.ts'
 import { Await, Empty, Heading, Notice } from '../parts/states.tsx'
-import { Pager, TransferList } from '../parts/transfer-list.tsx'
+import { Pager, TransferList, useRestart } from '../parts/transfer-list.tsx'
 
 export function useTransfers(search: string, limit: number, cursor?: string) {
   const filter = isAddress(search, { strict: false }) ? { address: search } : { ref: search || undefined }
@@ -15,6 +15,7 @@ export function useTransfers(search: string, limit: number, cursor?: string) {
 export function TransfersPage({ search }: { search: string }) {
   const [cursors, setCursors] = useState<string[]>([])
   const live = useTransfers(search, 20, cursors.at(-1))
+  useRestart(live, setCursors)
   const isReference = search !== '' && !isAddress(search, { strict: false })
   return (
     <div class="narrow">

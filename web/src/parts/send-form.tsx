@@ -78,7 +78,7 @@ async function checkOwnAddress({ provider }: Offer, address: Address, direction:
   const code = await provider.request({ method: 'eth_getCode', params: [address, 'latest'] })
   if (code === '0x' || code.startsWith('0xef0100')) return
   throw new RefusedError(
-    `Your account is a contract, which may not exist on ${destinationName(direction)}. Enter a recipient that you control there.`,
+    `Your account is a contract, which may not exist on ${destinationName(direction)}. Enter a recipient that you control there, other than this address.`,
   )
 }
 
@@ -121,7 +121,7 @@ export function SendForm({ direction, site, resumed, wallet, paused }: Props) {
   }
 
   async function pay(offer: Offer, account: Address) {
-    if (fields.to === '') await checkOwnAddress(offer, account, direction)
+    if (isSameAddress(order.to, account)) await checkOwnAddress(offer, account, direction)
     const attempt: Attempt = { id: newReference(), order, sender: account, bridge: site[source].bridge, startedAt: Date.now() }
     checkOwner(attempt)
     const isRetry = loadAttempts().some((each) => isSamePayment(each, attempt))
@@ -132,7 +132,10 @@ export function SendForm({ direction, site, resumed, wallet, paused }: Props) {
     saveAttempt(attempt)
     try {
       const onAuthorized = () => setTask({ busy: 'Confirm in your wallet, then wait for a block…' })
-      const { tx, repeat } = await send(trestle, { account, order, onAuthorized })
+      const { tx, repeat, otherBridge } = await send(trestle, { account, order, onAuthorized })
+      if (otherBridge) {
+        throw new RefusedError(`This payment was made in ${tx}, through the bridge at ${otherBridge}. Follow it there.`)
+      }
       saveAttempt({ ...attempt, tx })
       location.hash = `#/${repeat ? 'paid' : 'tx'}/${tx}`
     } catch (error) {

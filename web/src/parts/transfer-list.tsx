@@ -1,4 +1,6 @@
-import type { Transfer } from '@trestle/sdk'
+import { ApiError, type Transfer } from '@trestle/sdk'
+import { useEffect } from 'preact/hooks'
+import type { Live } from '../data.ts'
 import { ago, dollars, shorten } from '../format.ts'
 import { transferLink } from '../links.ts'
 import { labelOf } from '../story.ts'
@@ -39,6 +41,13 @@ export function TransferList({
       })}
     </ul>
   )
+}
+
+/** Goes back to the first page when a reorg has made a later one's cursor void. */
+export function useRestart({ error }: Live<unknown>, go: (cursors: string[]) => void): void {
+  useEffect(() => {
+    if (error instanceof ApiError && error.status === 410) go([])
+  }, [error])
 }
 
 /** Pages through a list from the API. `cursors` holds the cursors of the earlier pages. */

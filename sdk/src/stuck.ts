@@ -1,0 +1,68 @@
+// A transaction that an earlier run left in the mempool holds up every later one of its account, once the fees have outgrown it.
+import {
+  type Address,
+  type Hex,
+  isAddressEqual,
+  keccak256,
+  type LocalAccount,
+  pad,
+  type RpcTransaction,
+  recoverAddress,
+  serializeTransaction,
+  toFunctionSelector,
+} from 'viem'
+import { sendRawTransaction } from 'viem/actions'
+import type { Ledger } from './client.ts'
+import { minterAbi, vaultAbi } from './generated/abi.ts'
+
+export type Fees = { maxFeePerGas: bigint; maxPriorityFeePerGas: bigint }
+
+type Content = Partial<Record<'pending' | 'queued', Record<number, RpcTransaction>>>
+
+const paysOnce = ['depositFor', 'depositMany', 'burnFor', 'burnMany']
+
+/** Whether a call is one that the clients send. Whoever sent it looks for its effect, and not for its hash. */
+function isIdempotent({ bridge, token }: Ledger, to: Address, input: Hex): boolean {
+  if (isAddressEqual(to, token))
+    return input.startsWith(toFunctionSelector('approve(address,uint256)') + pad(bridge).slice(2).toLowerCase())
+  return (
+    isAddressEqual(to, bridge) &&
+    [...vaultAbi, ...minterAbi].some(
+      (item) => item.type === 'function' && paysOnce.includes(item.name) && input.startsWith(toFunctionSelector(item)),
+    )
+  )
+}
+
+/**
+ * Sends the call that holds a nonce again, at the fees that the ledger now asks. It needs a node that shows its mempool.
+ * Another program's transaction is left alone: that program would see its hash vanish, and might pay again.
+ */
+export async function speedUp(ledger: Ledger, account: LocalAccount, nonce: number, market: Fees): Promise<void> {
+  const { pending, queued } = await ledger.node.request<{ Method: string; Parameters: [Address]; ReturnType: Content }>({
+    method: 'txpool_contentFrom',
+    params: [account.address],
+  })
+  const pooled = pending?.[nonce] ?? queued?.[nonce]
+  if (pooled?.type !== '0x2' || !pooled.to || !isIdempotent(ledger, pooled.to, pooled.input)) return
+  const [cap, tip] = [BigInt(pooled.maxFeePerGas), BigInt(pooled.maxPriorityFeePerGas)]
+  const call = {
+    chainId: ledger.chain_id,
+    nonce,
+    to: pooled.to,
+    data: pooled.input,
+    value: BigInt(pooled.value),
+    gas: BigInt(pooled.gas),
+  }
+  // SECURITY: the account must have signed this very call, or a node could have it sign a payment to anybody.
+  const hash = keccak256(serializeTransaction({ ...call, maxFeePerGas: cap, maxPriorityFeePerGas: tip }))
+  const signature = { r: pad(pooled.r), s: pad(pooled.s), yParity: Number(pooled.yParity ?? pooled.v) }
+  if (!isAddressEqual(await recoverAddress({ hash, signature }), account.address)) return
+  // Other calls may be waiting behind it too, and must not outbid each other.
+  if (cap >= market.maxFeePerGas && tip >= market.maxPriorityFeePerGas) return
+
+  const outbid = (old: bigint, asked: bigint) => (asked > old + old / 8n ? asked : old + old / 8n + 1n)
+  const fees = { maxFeePerGas: outbid(cap, market.maxFeePerGas), maxPriorityFeePerGas: outbid(tip, market.maxPriorityFeePerGas) }
+  if (fees.maxFeePerGas > ledger.maxFee) return
+  const serializedTransaction = await account.signTransaction({ ...call, ...fees })
+  await sendRawTransaction(ledger.node, { serializedTransaction })
+}
