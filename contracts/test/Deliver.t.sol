@@ -145,6 +145,12 @@ abstract contract DeliverTest is OneEnd {
         rejects(batch, err(IInbox.MissingEntries.selector, 0, 0));
     }
 
+    function testAnEmptyRunLeavesItsLaneOutAndIsNoGap() public {
+        Batch memory batch = signed(inLane(0, toBob(3, UNIT)));
+        batch.runs[0].entries = "";
+        rejects(batch, err(IInbox.NothingDelivered.selector));
+    }
+
     function testRejectsPartOfAnEntry() public {
         Batch memory batch = simpleBatch();
         batch.runs[0].entries = bytes.concat(hex"00", batch.runs[0].entries);

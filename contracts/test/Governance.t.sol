@@ -184,6 +184,39 @@ contract GovernanceTest is AtVault {
         run(bob, accept(ADMIN));
     }
 
+    /// @dev The thief has one role and three signers' keys. The other role acts only once in each timelock.
+    /// forge-config: default.fuzz.runs = 32
+    function testNoOrderOfAThiefsCallsTakesTheOtherRole(uint256 seed, bool hasAdmin) public {
+        (address thief, address honest) = hasAdmin ? (admin, guardian) : (guardian, admin);
+        (IGovernance.Role held, IGovernance.Role wanted) = hasAdmin ? (ADMIN, GUARDIAN) : (GUARDIAN, ADMIN);
+        for (uint256 step; step < 48; step++) {
+            if (step % 8 == 0) {
+                run(honest, cancelAll);
+                run(honest, propose(held, bob, QUORUM));
+            }
+            seed = uint256(keccak256(abi.encode(seed)));
+            bytes memory change = (seed >> 8) % 2 == 0
+                ? abi.encodeCall(IGovernance.setGuardian, mallory)
+                : abi.encodeCall(IGovernance.nominateAdmin, mallory);
+            bytes[8] memory calls = [
+                schedule(change),
+                change,
+                cancelAll,
+                propose(wanted, mallory, QUORUM),
+                abi.encodeCall(IGovernance.withdrawReplacement, held),
+                abi.encodeCall(IGovernance.setMonitor, (bob, true)),
+                accept(wanted),
+                acceptAdmin
+            ];
+            vm.prank(seed % 8 < 6 ? thief : mallory);
+            (bool isDone,) = address(governance).call(calls[seed % 8]);
+            vm.assertFalse(isDone && seed % 8 >= 6);
+            vm.assertEq(governance.admin(), admin);
+            vm.assertEq(governance.guardian(), guardian);
+            pass(TIMELOCK / 8);
+        }
+    }
+
     function propose(IGovernance.Role role, address account, uint256 signers) private view returns (bytes memory) {
         uint256 validBefore = vm.getBlockTimestamp() + 1 hours;
         uint32 nonce = governance.status().replacements[uint256(role)].nonce;
