@@ -17,3 +17,4 @@ when a failed lookup again skips the lane.
 
 **Tried against it.** Restarts, wipes, and nodes that give no logs at all. A thief who stays inside the unreadable block and
 within its value leaves nothing in the state; the monitor is then `blind`.
+A second reading ran the tests and read the fix, and found nothing.

@@ -17,3 +17,4 @@ the next two for the dating, and the last three for the branch.
 **Cost.** None.
 
 **Tried against it.** Dropping the oldest claims in place of the newest fails `TestBusyThiefCannotStayAheadOfALaggingNode`.
+A second reading ran the monitor's tests and read its guards, and found nothing.

@@ -18,3 +18,4 @@ a wipe.
 **Cost.** The early release is reported and not paused, which is all that the ledgers allow: see [monitor-5](bug-monitor-5.md).
 
 **Tried against it.** Pruned nodes, paid debts, and a gift in the loss's own block, which became [monitor-1](bug-monitor-1.md).
+A second reading ran the tests, and agrees that the row is fixed: it asked that both cases be seen, as far as the ledgers allow.

@@ -17,3 +17,4 @@ lab/e2e/anvil, loses the first pause on real geth: the Vault was paused after 24
 
 **Tried against it.** Caps that are not stated or are below the opening bid, a rival who pays nearly the cap, and nodes whose
 estimates are wrong.
+A second reading ran the tests and read the fix, and found nothing.

@@ -17,3 +17,5 @@ fail when the monitor insists on the state at deployment.
 **Cost.** None.
 
 **Tried against it.** Thefts before the start, in its first seconds and after it, at each second of Ashgrove's block.
+A second reading found that the made-up year delivered each entry as it was queued, which the monitor can now prove premature. Its
+tests have a year of timely deliveries instead.

@@ -16,3 +16,4 @@ entry still is. See [monitor-proof.md](monitor-proof.md).
 **Cost.** None on a ledger with slots, since [monitor-2](bug-monitor-2.md).
 
 **Tried against it.** Branches up to six blocks shorter, nodes up to 80 s behind, and a wipe afterwards.
+A second reading ran the tests and 4,600 seeds of the simulation, and found nothing.

@@ -16,3 +16,4 @@ them.
 **Cost.** [monitor-5](bug-monitor-5.md): a true delivery that came early in the monitor's absence only alerts.
 
 **Tried against it.** Stalls of one and of eight minutes, on either ledger.
+A second reading added a catch-up that is followed by a reorg of up to seven blocks, in the monitor's absence. Nothing paused.

@@ -16,3 +16,4 @@ each time.
 
 **Tried against it.** Appointing the key again pauses within 2 s. A node whose estimate hides the failure costs under one coin in
 three minutes.
+A second reading ran the tests and read the fix, and found nothing.

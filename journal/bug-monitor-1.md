@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/monitor -count 1 -run '^(TestLossThatAGiftInItsBlockMakesUpForIsPaused|TestLossThatARecentGiftCoversIsPausedAtOnce|TestMissingLogsOfPayoutsAreNoLoss|TestSlowLogsOfTheTokenDelayNoPause)$'
+Test: go test ./internal/monitor -count 1 -run '^(TestLossThatAGiftInItsBlockMakesUpForIsPaused|TestLossThatARecentGiftCoversIsPausedAtOnce|TestMissingLogsOfPayoutsAreNoLoss|TestSlowLogsOfTheTokenDelayNoPause|TestTheftThatBeginsWhileTheTokensLogsAreReadIsPausedInTime|TestLaggingNodeDoesNotKeepTheTokensLogsFromBeingRead)$'
 
 # A gift hid a loss from the vault
 
@@ -20,5 +20,10 @@ the vault is no poorer for that block.
 **Tried against it.** A gift of exactly the amount lost, and a node that hides the Vault's logs of payouts and of a paid debt. A
 token that takes without a log, in a block with a gift as large, leaves no trace on the ledger.
 
-Anybody can make those logs slow to read, so they wait while a delivery awaits its proof or a pause is under way. The last test failed
-before that change. A query that has already begun can still delay the first look at a forgery.
+Anybody can make those logs slow to read, so they wait while a delivery awaits its proof or a pause is under way. The fourth test failed
+before that change.
+
+**Tried against it.** A second reading found that a query which had already begun could delay a pause beyond 30 s, and that behind a
+lagging node the logs were never read. A query is now given up after 4 s, and waits at most a minute for its turn; the last two
+tests fail with 15 s and with an hour. A node that needs over 4 s for one block's logs makes the monitor pass over that block with
+`suspicious`. Debts that are paid in parts were checked by reading: the log's amount and the fall of `totalOwed` are both the part.

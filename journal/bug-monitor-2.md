@@ -18,3 +18,5 @@ conviction. If the ledger shows faster blocks, the monitor falls back to a secon
 lower. Where slots were missed, a lost branch may have filled them, and the monitor allows for that.
 
 **Tried against it.** `TestShorterBranchPausesNothing`, the random mishaps and the simulation pass with the new default.
+A second reading ran 4,600 seeds of the simulation, and read how the lab stamps a longer branch: it keeps to the slots, so it cannot
+make an entry final sooner than the monitor allows. Other block times were only read.

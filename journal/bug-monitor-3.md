@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/monitor -count 1 -run '^(TestForgeryAgainstAnIdleSourceIsPausedInTime|TestAskingForABlockDelaysNoPause)$'
+Test: go test ./internal/monitor -count 1 -run '^(TestForgeryAgainstAnIdleSourceIsPausedInTime|TestAskingForABlockDelaysNoPause|TestForgeryAgainstAnIdleSourceIsPausedBetweenTwoResumes|TestForgeryAgainstASlowSourceThatGoesIdleIsPausedInTime)$'
 
 # A theft against an idle source was bounded only by the caps
 
@@ -19,3 +19,6 @@ transfer, and the second test fails without the second nonce.
 **Tried against it.** A node that stands still while the transfer is mined, with a restart. A source that is halted takes no
 transaction and looks exactly like a node that is cut off, so there the monitor is `blind`, and `max_unverified` is the operator's
 choice.
+A second reading broke it twice. No block was asked for while any finding was open, so a theft from the ledger that the admin had
+resumed first stood for good. And an idle Ashgrove was asked only after 27 s, which is now 15 s. The last two tests failed before.
+The pause under two nonces was only read.

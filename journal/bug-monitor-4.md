@@ -10,10 +10,11 @@ looked forged.
 
 **Fix.** The option is removed, and a file that names it is refused.
 
-**Test.** It checks that refusal. It was not run against the code that had the option.
+**Test.** It checks that refusal. It fails when the option is put back into the settings.
 
 **Cost.** Operators lose the choice of a worst loss of 5,750,000 from the Minter in place of 15,750,000. The option was off by
 default and is newer than 7c56a28.
 
 **Tried against it.** `min_finality_time` shares the mechanism, and rests on a block's least time to finality instead of on the
 node's being current.
+A second reading put the setting back, and saw the test fail.

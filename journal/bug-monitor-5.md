@@ -11,12 +11,18 @@ token is unbacked; had a reorg removed them, it would pause.
 the first catch-up block, which has the same number, timestamp and contents as the thief's block. For a release, an allowed reorg
 does the same. So any rule that pauses for the one pauses for the other, which is [A6](bug-A6.md).
 
-**Fix.** None is possible from the ledgers alone. Ordering the two ledgers by later releases needs no clock, but a reorg can move
-a release back by all of lane 0's wait. An operator who knows that Brindle never backdates blocks sets `max_backdating`, and the
-monitor then pauses. A second monitor that was up pauses at once.
+**Fix.** In part, and no more is possible from the ledgers alone. If the Vault released a burn from the mint's block or a later one, the
+mint came before that release, whatever the timestamps say. The monitor now pauses if such a release is in the newest block that every
+branch which made the deposit final must have had. That convicts a mint in lanes 1 and 2 that lacked at least as many confirmations as
+lane 0 waits for, while burns are being released. For lane 0 that block is the deposit's own, so nothing can convict it, and the same
+holds for a smaller head start, for releases, and under a finality tag. An operator who knows that Brindle never backdates blocks sets
+`max_backdating`, and the monitor then pauses. A second monitor that was up pauses at once.
 
-**Test.** It requires the alert, and is expected to fail on the pause.
+**Test.** It mints in lane 0, requires the alert, and is expected to fail on the pause.
+`TestLargeDepositsMintedEarlyInTheMonitorsAbsenceArePaused` fails without the new proof.
 
-**Cost.** None.
+**Cost.** Up to eight queries for logs for each past delivery that looks early.
 
-**Tried against it.** `TestIncidentInTheMonitorsAbsenceIsFound` shows the pause with `max_backdating`.
+**Tried against it.** `TestIncidentInTheMonitorsAbsenceIsFound` shows the pause with `max_backdating`. A second reading found that
+lanes 1 and 2 could be convicted. `TestCatchUpAndReorgTogetherPauseNothing` shows that the bound is exact: with the next block taken
+for proof, it pauses an honest bridge.

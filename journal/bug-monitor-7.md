@@ -15,3 +15,4 @@ Test: go test ./internal/monitor -count 1 -run '^(TestBadHandoverThatWasAnswered
 
 **Tried against it.** With an empty disk the state still shows stranded transfers, and the monitor pauses once more, as it does
 for a shortfall.
+A second reading ran the tests and read the fix, and found nothing.

@@ -16,3 +16,4 @@ for.
 **Cost.** None.
 
 **Tried against it.** A wrong number, and thefts on either ledger.
+A second reading ran the tests and read the fix, and found nothing.

@@ -15,3 +15,4 @@ raised a finding.
 **Cost.** The file's format changes, and an older file is ignored.
 
 **Tried against it.** Flips in the checksum and in the names around it.
+A second reading ran the tests, and found nothing.

@@ -21,3 +21,5 @@ show a resume, it cannot pause that ledger for a new incident either.
 
 **Tried against it.** Dust in the resume's block and in the block before it. `TestLaggingNodeDoesNotUndoAResume` and the random
 mishaps pass unchanged.
+A second reading ran the tests, read `pauseUnlessResumed` and its caller, and moved a resume that followed a stranger's dust. It
+found nothing.

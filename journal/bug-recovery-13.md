@@ -18,3 +18,4 @@ is gone, so there is no line to undo: the test's original form fails at 7c56a28.
 
 **Tried against it.** A delivery that ends inside a block, so that state alone cannot check it, on pruned nodes, until the review
 has passed it too.
+A second reading ran the tests and read the fix, and found nothing.

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/monitor -count 1 -run '^(TestTheftInTheBlockOfAResumeIsPausedInTime|TestResumeThatAReorgMovesAcceptsNoLaterForgery|TestResumeThatAReorgRemovedHidesNoForgery|TestResumeAcceptsNoLossFromThePauseThatIsNotFinal)$'
+Test: go test ./internal/monitor -count 1 -run '^(TestTheftInTheBlockOfAResumeIsPausedInTime|TestResumeThatAReorgMovesAcceptsNoLaterForgery|TestResumeThatAReorgRemovedHidesNoForgery|TestResumeAcceptsNoLossFromThePauseThatIsNotFinal|TestResumeThatAReorgMovesAcceptsNothingThatTheReorgAdded|TestResumeThatAReorgMovesStillAcceptsWhatItDid)$'
 
 # A theft in the block of a resume was taken for accepted
 
@@ -24,3 +24,7 @@ that never saw the first branch cannot tell a moved resume from a deliberate one
 
 A loss in the blocks just before the resume was accepted too, although the admin may have signed the resume earlier. A loss from the
 time of the pause now counts as accepted only if it was final. The last test failed before that change.
+
+**Tried against it.** A second reading broke it: a forgery, or a drain that an older gift covers, which first appeared on the new
+branch ahead of a pause and its resume was accepted. A moved resume now keeps the cursors and the baseline that it had at first, and
+`memory.json` has a field for those cursors. The four cases failed before that change.

@@ -22,3 +22,6 @@ the tag's lag.
 pause that it ends, and keeps the higher slack, so it pauses when the restoring payment is dropped. `unrepaired` fires for as long as the
 backing is short, accepted or not, which covers a monitor that never saw the payment. `TestShortfallThatAReorgBringsBackIsPaused` and
 `TestAlertFiresForAsLongAsAnAcceptedShortfallLasts`, in internal/monitor, failed before the change.
+
+**Tried against it.** A second reading of the monitor's half ran its tests, and moved a resume that had accepted a drain or a
+forgery: nothing paused again. What else it found is in [recovery-3](bug-recovery-3.md).

@@ -18,3 +18,4 @@ failed post to the back was tried first, and made `TestProgramPausesAThiefAndSay
 
 **Tried against it.** Five kinds of redirect, a flapping alert, 1,000 different ones, and the end of an alert whose beginning the
 receiver had heard.
+A second reading ran the tests, and found nothing.

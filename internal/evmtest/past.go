@@ -37,6 +37,7 @@ const (
 type past struct {
 	route  protocol.Route // from this ledger
 	blocks uint64
+	wait   uint64 // blocks from an entry to its delivery
 	end    uint64 // the time of the first real block
 	// hashes has, for each source and lane, the running hashes from the first linked chunk on.
 	hashes [2][protocol.Lanes][]common.Hash
@@ -47,9 +48,12 @@ type past struct {
 // fills the 128 blocks that a pruned node keeps, so Blocks no longer starts at block 0: use Tip and At.
 //
 // Serve the chain with Pruned.
-func (c *Chain) Age(route protocol.Route) {
+func (c *Chain) Age(route protocol.Route) { c.AgeWithWait(route, 0) }
+
+// AgeWithWait is Age for a bridge that delivered each entry so many seconds after it was queued, and not at once.
+func (c *Chain) AgeWithWait(route protocol.Route, seconds uint64) {
 	side, world := route.Direction.Source(), c.Tip().State.Copy()
-	p := &past{route: route, blocks: yearSeconds / BlockSeconds[side], end: c.now() - (keptStates-1)*BlockSeconds[side]}
+	p := &past{route: route, wait: seconds / BlockSeconds[side], blocks: yearSeconds / BlockSeconds[side], end: c.now() - (keptStates-1)*BlockSeconds[side]}
 	back := protocol.Route{Direction: route.Direction.Reverse(), Source: route.Destination, Destination: route.Source}
 	for _, r := range []protocol.Route{route, back} {
 		for lane, origin := range r.Origin() {
@@ -128,13 +132,24 @@ func (p *past) busyBlocks(lane int) uint64 {
 	if lane == protocol.Lanes-1 {
 		return p.blocks / 2
 	}
-	return p.blocks - 1
+	return p.blocks - 1 - p.wait
+}
+
+// delay is how many blocks later than busyBlocks says a direction's logs come.
+func (p *past) delay(direction protocol.Direction) uint64 {
+	if direction == p.route.Direction {
+		return 0
+	}
+	return p.wait
 }
 
 // tally returns a lane after some whole chunks.
 func (p *past) tally(direction protocol.Direction, lane int, chunks uint64) bindings.Tally {
 	all, hashes := OldCounts[lane]/protocol.ChunkSize, p.hashes[direction.Source()][lane]
 	tally := bindings.Tally{Count: chunks * protocol.ChunkSize, BlockNumber: (chunks*p.busyBlocks(lane) + all - 1) / all}
+	if chunks > 0 {
+		tally.BlockNumber += p.delay(direction)
+	}
 	tally.Value, tally.Hash = big.NewInt(int64(tally.Count)*int64(oldEntry(direction, lane).Amount)), common.BigToHash(big.NewInt(int64(chunks)))
 	if behind := all - chunks; behind < uint64(len(hashes)) {
 		tally.Hash = hashes[uint64(len(hashes))-1-behind]
@@ -154,7 +169,8 @@ func (p *past) logs(query ethereum.FilterQuery, from, to uint64) (logs []types.L
 		for _, direction := range protocol.Directions {
 			for lane := range protocol.Lanes {
 				all, busy := OldCounts[lane]/protocol.ChunkSize, p.busyBlocks(lane)
-				for chunk := (number - 1) * all / busy; chunk < min(number*all/busy, all); chunk++ {
+				at := number - min(number, p.delay(direction))
+				for chunk := (max(at, 1) - 1) * all / busy; chunk < min(at*all/busy, all); chunk++ {
 					if log := p.log(direction, lane, chunk, number); bridgetest.Matches(query, log) {
 						log.Index, log.Data = uint(len(logs)), p.data(direction, lane, chunk)
 						logs = append(logs, log)

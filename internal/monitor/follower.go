@@ -3,6 +3,7 @@ package monitor
 import (
 	"context"
 	"fmt"
+	"math/big"
 	"slices"
 	"time"
 
@@ -25,6 +26,8 @@ type Bookmark struct {
 	Answered uint64 `json:"answered"`
 	// Opening is the state that the admin accepted with Resume, or that at deployment. It is nil if it is not known.
 	Opening *judge.State `json:"opening"`
+	// Accepted are the cursors that the admin accepted with Resume, where it was first seen. It is nil if they are not known.
+	Accepted *[protocol.Lanes]protocol.Position `json:"accepted,omitempty"`
 	// Baseline is nil until the end's opening is final, if the end is a successor.
 	Baseline *judge.Baseline `json:"books"`
 	// Unreplayed are final blocks of Ashgrove whose backing has not been compared with their parent's.
@@ -127,7 +130,7 @@ func (f *follower) readHead(ctx context.Context, last ethrpc.Header) (got headUp
 	tasks := []ethrpc.Task{func(ctx context.Context) (err error) {
 		f.state, f.status, err = f.reader.state(ctx, blockOf(f.head))
 		return err
-	}}
+	}, func(ctx context.Context) error { return confirmHead(ctx, f.RPC, f.head) }}
 	if !got.first {
 		tasks = append(tasks, f.readRoles())
 	}
@@ -149,7 +152,7 @@ func (f *follower) readHead(ctx context.Context, last ethrpc.Header) (got headUp
 func (f *follower) readRoles() ethrpc.Task {
 	governance := f.status.Governance
 	return func(ctx context.Context) error {
-		roles, err := f.Roles(ctx, governance, f.head.Hash)
+		roles, err := f.asking(false).Roles(ctx, governance, f.head.Hash)
 		if f.rolesErr = err; err == nil {
 			f.roles = &roles
 		}
@@ -252,8 +255,8 @@ func (f *follower) noteMissed() {
 // otherwise by the state at the newest final block.
 func (f *follower) openBaseline(ctx context.Context, got *headUpdate) error {
 	b := &f.bookmark
-	earlier, answered := b.Opening, b.Answered
-	if b.Opening, b.Baseline, b.Answered = nil, nil, 0; f.final.waiting {
+	earlier := *b
+	if b.Opening, b.Accepted, b.Baseline, b.Answered = nil, nil, nil, 0; f.final.waiting {
 		return nil
 	}
 	since, count := f.DeployedAt, 1
@@ -294,14 +297,32 @@ func (f *follower) openBaseline(ctx context.Context, got *headUpdate) error {
 		}
 	}
 	b.Baseline, b.Opening, b.Answered = &baseline, accepted, around[0].Answered
-	// SECURITY: a resume that a reorg has moved accepts no more than it did at first. The payment that had restored the
-	// backing may be gone.
-	if got.moved = got.resumed && answered != 0 && answered == b.Answered; got.moved {
-		if accepted != nil && (earlier == nil || earlier.Slack(f.side).Cmp(accepted.Slack(f.side)) > 0) {
-			b.Opening = earlier
+	b.Accepted = new([protocol.Lanes]protocol.Position)
+	for lane, cursor := range around[0].Cursors {
+		if cursor.Block < since {
+			b.Accepted[lane] = cursor.Position
 		}
 	}
+	if got.moved = got.resumed && earlier.Answered != 0 && earlier.Answered == b.Answered; got.moved {
+		b.acceptNoMoreThan(earlier, f.side, final)
+	}
 	return nil
+}
+
+// acceptNoMoreThan holds a resume that a reorg has moved to what it accepted at first.
+// SECURITY: the payment that had restored the backing may be gone, and the reorg may have put a theft ahead of the resume.
+func (b *Bookmark) acceptNoMoreThan(earlier Bookmark, side protocol.Side, final judge.State) {
+	b.Accepted = earlier.Accepted
+	if b.Opening != nil && (earlier.Opening == nil || earlier.Opening.Slack(side).Cmp(b.Opening.Slack(side)) > 0) {
+		b.Opening = earlier.Opening
+	}
+	if old := earlier.Baseline; old != nil && old.Epoch == b.Baseline.Epoch && final.Epoch == old.Epoch && final.HasSlack() {
+		// The old baseline can include a donation that is not final, and the final state can predate a loss that was accepted.
+		floor := slices.MinFunc([]*big.Int{old.Slack, final.Slack(side)}, (*big.Int).Cmp)
+		if floor.Cmp(b.Baseline.Slack) > 0 {
+			b.Baseline.Slack = floor
+		}
+	}
 }
 
 // updateBaseline sets the baseline, and adds donations to it as they become final.

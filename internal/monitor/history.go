@@ -2,6 +2,7 @@ package monitor
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"trestle.example/trestle/internal/monitor/judge"
@@ -50,6 +51,7 @@ type replayState struct {
 	failures int    // steps in a row that could not read an old state
 	blocks   uint64 // in the next query for the vault's outflows
 	retries  backoff
+	tracedAt time.Time // when that query last had its turn
 }
 
 // replayBacking compares the vault's slack in each missed block with the slack in its parent, back to the last resume or to
@@ -60,7 +62,12 @@ func (f *follower) replayBacking(ctx context.Context, oldest time.Time) (result 
 		return result
 	}
 	blocks := b.Unreplayed.newest()
-	states, err := f.statesUpTo(ctx, blocks.To, 1+int(min(replayBlocks, blocks.To-blocks.From+1)))
+	count := 1 + int(min(replayBlocks, blocks.To-blocks.From+1))
+	states, err := f.asking(false).statesUpTo(ctx, blocks.To, count)
+	// One answer to each request is enough to show that nothing changed.
+	if slices.ContainsFunc(states, func(s judge.State) bool { return s.Slack(f.side).Cmp(states[0].Slack(f.side)) != 0 }) {
+		states, err = f.statesUpTo(ctx, blocks.To, count)
+	}
 	for i := 1; i < len(states); i++ {
 		after, before := states[i-1], states[i]
 		if after.Block.Number < b.Resume.Number || after.Block.Time.Before(oldest) || before.Waiting {

@@ -18,7 +18,6 @@ import (
 	"trestle.example/trestle/internal/bridge/bridgetest"
 	"trestle.example/trestle/internal/ethrpc"
 	"trestle.example/trestle/internal/evmtest"
-	"trestle.example/trestle/internal/knownbug"
 	"trestle.example/trestle/internal/monitor"
 	"trestle.example/trestle/internal/monitor/judge"
 	"trestle.example/trestle/protocol"
@@ -400,11 +399,9 @@ func TestOneGarbledReplyPausesNothing(t *testing.T) {
 		return make([]byte, common.HashLength)
 	}
 	w.run(30 * time.Second)
-	var found error
-	if w.status(brindle).Paused {
-		found = fmt.Errorf("paused for %v", w.findings())
+	if w.wantCalm(); node.output != nil {
+		t.Fatal("nothing was garbled")
 	}
-	knownbug.Expect(t, "monitor-6", "paused for [unexplained", found)
 }
 
 // The parent's number is answered from a branch that has a gift, which the head's branch lacks.

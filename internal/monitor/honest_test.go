@@ -12,6 +12,7 @@ import (
 
 	"trestle.example/trestle/contracts/bindings"
 	"trestle.example/trestle/internal/bridge"
+	"trestle.example/trestle/internal/evmtest"
 	"trestle.example/trestle/internal/monitor"
 	"trestle.example/trestle/internal/monitor/judge"
 	"trestle.example/trestle/internal/must"
@@ -146,6 +147,29 @@ func TestSequencerCatchUpPausesNothing(t *testing.T) {
 				w.wantCalm()
 			})
 		}
+	}
+}
+
+// The reorg moves the releases of burns that followed the catch-up into blocks from before the minted deposits were final.
+func TestCatchUpAndReorgTogetherPauseNothing(t *testing.T) {
+	for depth := 5; depth <= 7; depth++ {
+		t.Run(fmt.Sprint(depth), func(t *testing.T) {
+			w := start(t)
+			w.stop()
+			w.halted[brindle] = true
+			w.run(2 * time.Minute)
+			w.relay(brindle, confirmations[ashgrove])
+			w.catchUp(brindle, 1)
+			w.halted[brindle] = false
+			w.run(time.Second)
+			release := w.ledgers[ashgrove].Withhold(func() { w.relay(ashgrove, confirmations[brindle]) })
+			w.ledgers[ashgrove].Rebuild(slices.Concat([][]evmtest.Tx{release}, make([][]evmtest.Tx, depth-1))...)
+			w.run(7 * time.Minute)
+			w.restart()
+			w.run(time.Minute)
+			w.wantRunning()
+			w.wantAlert(monitor.Suspicious, brindle)
+		})
 	}
 }
 

@@ -227,6 +227,22 @@ func TestTrueDepositsMintedEarlyArePausedWithTheDefaultSettings(t *testing.T) {
 	}
 }
 
+// The Vault released later burns before any branch can have made these deposits final, which no catch-up explains.
+func TestLargeDepositsMintedEarlyInTheMonitorsAbsenceArePaused(t *testing.T) {
+	for name, early := range map[string][3]uint32{"lane 1": {8, 1, 32}, "lane 2": {8, 16, 12}} {
+		t.Run(name, func(t *testing.T) {
+			w := start(t)
+			w.run(2 * time.Second)
+			w.stop()
+			w.relay(brindle, early)
+			w.run(8 * time.Minute)
+			w.nodes[ashgrove].KeepsStates, w.nodes[brindle].KeepsStates = 33, 128
+			w.restart()
+			w.wantPaused(40*time.Second, judge.Premature)
+		})
+	}
+}
+
 // A sequencer's catch-up leaves the same blocks, so only max_backdating can tell the monitor that there was none.
 func TestTrueDepositsMintedEarlyInTheMonitorsAbsenceArePausedWithTheDefaultSettings(t *testing.T) {
 	w := start(t)
@@ -465,4 +481,28 @@ func TestWarnings(t *testing.T) {
 		}
 	}
 	w.wantRunning()
+}
+
+// Brindle is still paused for an earlier incident, so nobody sends it anything.
+func TestForgeryAgainstAnIdleSourceIsPausedBetweenTwoResumes(t *testing.T) {
+	w := start(t)
+	w.inflate(unit)
+	w.wantPaused(30*time.Second, judge.Unexplained)
+	w.asAdmin(ashgrove, w.resumption(ashgrove))
+	w.run(time.Minute)
+	w.sleepy[brindle], w.idle = true, true
+	w.hiddenForgery(ashgrove)
+	w.nextBlock(ashgrove)
+	w.wantPaused(13*time.Second, judge.Forgery)
+}
+
+// Ashgrove makes no empty blocks either, and its last one comes just before the forgery.
+func TestForgeryAgainstASlowSourceThatGoesIdleIsPausedInTime(t *testing.T) {
+	w := start(t)
+	w.nextBlock(ashgrove)
+	w.sleepy[ashgrove], w.idle = true, true
+	w.hiddenForgery(brindle)
+	if w.run(30 * time.Second); !w.status(brindle).Paused {
+		t.Fatal("the Minter is not paused")
+	}
 }

@@ -64,8 +64,8 @@ func New(config Config, deployment protocol.Deployment, ledgers [2]ethrpc.Client
 	m := &Monitor{config: config, incidents: memory.Incidents, handover: judge.Handover{Reported: memory.BadHandover}}
 	var followers [2]*follower
 	for _, side := range protocol.Sides {
-		contract := bridge.Bridge{RPC: ledgers[side], End: deployment.End(side)}
-		followers[side] = &follower{reader: reader{Bridge: contract, side: side}, bookmark: memory.Bookmarks[side]}
+		contract := bridge.Bridge{RPC: askingTwice{ledgers[side]}, End: deployment.End(side)}
+		followers[side] = &follower{reader: reader{Bridge: contract, once: ledgers[side], side: side}, bookmark: memory.Bookmarks[side]}
 	}
 	settings := [2]LedgerConfig{config.Ashgrove, config.Brindle}
 	for _, side := range protocol.Sides {
@@ -203,7 +203,7 @@ func (m *Monitor) observe(updates [2]headUpdate, now time.Time) {
 		if !got.first {
 			w.review.noteLive(got.blocks)
 		}
-		w.verifier.Observe(w.state)
+		w.verifier.Observe(w.state, w.bookmark.Accepted)
 		if baseline := w.bookmark.Baseline; baseline != nil {
 			if finding, found := baseline.Check(w.side, w.state); found {
 				m.raise(finding, now, !got.first)
@@ -349,7 +349,9 @@ func (m *Monitor) enforce(ctx context.Context, w *watcher, now time.Time) error 
 func (m *Monitor) needsBlock(side protocol.Side, now time.Time) bool {
 	source, inbox := m.watchers[side], m.watchers[side.Other()]
 	_, due := inbox.verifier.AwaitsBlock(inbox.lookup.outbox(), now)
-	return due && len(m.incidents.Open) == 0 && now.Sub(source.headSince) >= quietFor+2*source.minBlockTime(source.settings)
+	// An open finding is no reason to wait if the admin has resumed the inbox. A pause of the source makes a block by itself.
+	needless := m.incidents.MustPause(inbox.side) || (m.incidents.MustPause(side) && !source.state.Paused)
+	return due && !needless && now.Sub(source.headSince) >= quietFor+source.minBlockTime(source.settings)
 }
 
 // isPressed reports whether a pause is under way, or the next block may call for one.
@@ -379,9 +381,12 @@ func (m *Monitor) catchUp(ctx context.Context, now time.Time) {
 			func(ctx context.Context) (err error) { reviewed[w.side], err = w.review.step(ctx, now); return err },
 			func(ctx context.Context) error { replayed[w.side] = w.replayBacking(ctx, oldest); return nil },
 			func(ctx context.Context) error {
-				if pressed { // SECURITY: anybody can fill a block with the token's logs, which then take seconds to read.
+				// SECURITY: anybody can fill a block with the token's logs, which then take seconds to read. But a monitor
+				// whose node lags is always pressed.
+				if w.replay.tracedAt = cmp.Or(w.replay.tracedAt, now); pressed && now.Sub(w.replay.tracedAt) < maxTraceWait {
 					return nil
 				}
+				w.replay.tracedAt = now
 				return w.replay.retries.try(now, func() (err error) { traced[w.side], err = w.traceOutflows(ctx, oldest); return err })
 			},
 			w.readTag,

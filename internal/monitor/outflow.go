@@ -23,6 +23,13 @@ const (
 	outflowLogs      = 1_000
 )
 
+const (
+	// outflowTimeout bounds a query for the token's logs, so that a theft which begins meanwhile is still paused within 30 s.
+	outflowTimeout = 4 * time.Second
+	// maxTraceWait is the longest that those queries give way to deliveries that await their proof.
+	maxTraceWait = time.Minute
+)
+
 var handedOverTopic = bridge.Endpoint.GetABI().Events[bindings.VaultHandedOverEventName].ID
 
 // transferTopic is the ERC-20 event, which the dollar token emits too.
@@ -41,16 +48,18 @@ func (f *follower) traceOutflows(ctx context.Context, oldest time.Time) (result 
 	from := max(blocks.From, b.Resume.Number, blocks.To+1-min(size, blocks.To))
 	var top judge.Block
 	var outflows, payments []types.Log
-	read := func(logs *[]types.Log, contract common.Address, topics ...[]common.Hash) ethrpc.Task {
+	read := func(logs *[]types.Log, query ethereum.FilterQuery) ethrpc.Task {
 		return func(ctx context.Context) (err error) {
-			*logs, err = f.logs(ctx, ethereum.FilterQuery{Addresses: []common.Address{contract}, Topics: topics}, from, blocks.To)
+			*logs, err = logsInTime(ctx, f.once, query, from, blocks.To)
 			return err
 		}
 	}
 	err := f.RPC.Parallel(ctx,
 		func(ctx context.Context) (err error) { top, err = f.block(ctx, blocks.To); return err },
-		read(&outflows, f.Token, []common.Hash{transferTopic}, []common.Hash{common.BytesToHash(f.End.Bridge[:])}),
-		read(&payments, f.End.Bridge, []common.Hash{bridge.DeliveredTopic, bridge.DebtPaidTopic, handedOverTopic}))
+		read(&outflows, f.outflowFilter()),
+		read(&payments, ethereum.FilterQuery{
+			Addresses: []common.Address{f.End.Bridge}, Topics: [][]common.Hash{{bridge.DeliveredTopic, bridge.DebtPaidTopic, handedOverTopic}},
+		}))
 	size = blocks.To + 1 - from
 	if f.replay.blocks = size / 2; err == nil && len(outflows) < outflowLogs {
 		f.replay.blocks = min(2*size, maxOutflowBlocks)
@@ -78,7 +87,7 @@ func (f *follower) traceOutflows(ctx context.Context, oldest time.Time) (result 
 	// One step confirms one block, and the next reads the older ones again.
 	newest := suspicions[len(suspicions)-1]
 	b.Untraced = b.Untraced.below(min(max(newest.Block.Number, from), blocks.To))
-	switch finding, found, err := f.confirmOutflow(ctx, newest, outflows); {
+	switch finding, found, err := f.confirmOutflow(ctx, newest); {
 	case err != nil:
 		result.Suspicions = []judge.Finding{newest}
 	case found:
@@ -87,9 +96,19 @@ func (f *follower) traceOutflows(ctx context.Context, oldest time.Time) (result 
 	return result, nil
 }
 
+func (f *follower) outflowFilter() ethereum.FilterQuery {
+	return ethereum.FilterQuery{Addresses: []common.Address{f.Token}, Topics: [][]common.Hash{{transferTopic}, {common.BytesToHash(f.End.Bridge[:])}}}
+}
+
+func logsInTime(ctx context.Context, node ethrpc.Client, query ethereum.FilterQuery, from, to uint64) ([]types.Log, error) {
+	ctx, cancel := context.WithTimeout(ctx, outflowTimeout)
+	defer cancel()
+	return logsIn(ctx, node, query, from, to)
+}
+
 // confirmOutflow compares what the token logged as leaving the vault in a block with what the Vault's state says that it paid.
 // A missing log can only hide a loss from this, and cannot invent one.
-func (f *follower) confirmOutflow(ctx context.Context, suspicion judge.Finding, outflows []types.Log) (_ judge.Finding, found bool, _ error) {
+func (f *follower) confirmOutflow(ctx context.Context, suspicion judge.Finding) (_ judge.Finding, found bool, _ error) {
 	states, err := f.statesUpTo(ctx, suspicion.Block.Number, 2)
 	if err != nil {
 		return suspicion, false, err
@@ -101,6 +120,10 @@ func (f *follower) confirmOutflow(ctx context.Context, suspicion judge.Finding, 
 	owed, err := ethrpc.Each(ctx, f.RPC, len(states), func(ctx context.Context, i int) (*big.Int, error) {
 		return bridge.View(ctx, f.RPC, f.End.Bridge, states[i].Block.Hash, bridge.Endpoint.PackTotalOwed(), bridge.Endpoint.UnpackTotalOwed)
 	})
+	if err != nil {
+		return suspicion, false, err
+	}
+	outflows, err := logsInTime(ctx, f.RPC, f.outflowFilter(), after.Block.Number, after.Block.Number)
 	if err != nil {
 		return suspicion, false, err
 	}

@@ -34,7 +34,7 @@ const (
 	// maxBackoff bounds how often the gas limit and the wait are doubled after pauses that failed on the ledger.
 	maxBackoff = 6
 
-	// quietFor is how long a head may stand, beyond two block times, before the ledger is taken for idle.
+	// quietFor is how long a head may stand, beyond a block time, before the ledger is taken for idle.
 	quietFor = 3 * time.Second
 
 	inspectEvery   = 30 * time.Second

@@ -24,8 +24,17 @@ var backedToken = bindings.NewBackedToken()
 // reader reads one ledger, and converts the results to package judge's types.
 type reader struct {
 	bridge.Bridge
+	once        ethrpc.Client // the node behind RPC, for answers that are asked for again before they count as evidence
 	side        protocol.Side
 	isSuccessor bool
+}
+
+// asking returns a reader that makes each request twice, as r does, or only once.
+func (r reader) asking(twice bool) reader {
+	if !twice {
+		r.RPC = r.once
+	}
+	return r
 }
 
 func blockOf(header ethrpc.Header) judge.Block {
@@ -157,9 +166,9 @@ func (r reader) ancestors(ctx context.Context, child ethrpc.Header, count uint64
 	return samples, nil
 }
 
-func (r reader) logs(ctx context.Context, query ethereum.FilterQuery, from, to uint64) ([]types.Log, error) {
+func logsIn(ctx context.Context, node ethrpc.Client, query ethereum.FilterQuery, from, to uint64) ([]types.Log, error) {
 	query.FromBlock, query.ToBlock = new(big.Int).SetUint64(from), new(big.Int).SetUint64(to)
-	return r.RPC.Logs(ctx, query)
+	return node.Logs(ctx, query)
 }
 
 // deliveries reads what the inbox consumed of a lane's chunks first to last, in the blocks from to to.
@@ -168,7 +177,7 @@ func (r reader) deliveries(ctx context.Context, lane int, first, last, from, to 
 	for chunk := first; chunk <= last; chunk++ {
 		chunks = append(chunks, chunk)
 	}
-	logs, err := r.logs(ctx, r.ChunkFilter([]common.Hash{bridge.DeliveredTopic}, lane, chunks...), from, to)
+	logs, err := logsIn(ctx, r.RPC, r.ChunkFilter([]common.Hash{bridge.DeliveredTopic}, lane, chunks...), from, to)
 	if err != nil {
 		return nil, fmt.Errorf("read the deliveries of lane %d in %s block %d: %w", lane, r.side, to, err)
 	}

@@ -1,6 +1,7 @@
 package monitor_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -224,4 +225,61 @@ func TestLaggingNodeDoesNotUndoAResumeAfterAnothersPause(t *testing.T) {
 
 	w.run(8 * time.Minute)
 	w.wantRunning()
+}
+
+// The theft first appears on the new branch, ahead of a pause and a resume that the monitor has already seen.
+func TestResumeThatAReorgMovesAcceptsNothingThatTheReorgAdded(t *testing.T) {
+	for name, steal := range map[string]func(*world){
+		"a forgery":                  func(w *world) { w.deliver(ashgrove, [3][]protocol.Entry{2: {w.loot(ashgrove, 250_000*unit)}}) },
+		"a drain that a gift covers": func(w *world) { w.drain(10 * unit) },
+	} {
+		for _, restart := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, " restart=", restart), func(t *testing.T) {
+				w := start(t)
+				if w.idle = true; name != "a forgery" {
+					w.gift(1_000 * unit)
+					w.run(7 * time.Minute)
+				}
+				w.nextBlock(ashgrove)
+				theft := w.ledgers[ashgrove].Withhold(func() { steal(w) })
+				w.nextBlock(ashgrove)
+				pause := []evmtest.Tx{{From: admin, To: w.ends[ashgrove].Bridge, Data: vault.PackPause()}}
+				w.include(ashgrove, pause)
+				resume := w.signedResume(ashgrove)
+				w.include(ashgrove, resume)
+				if w.ledgers[ashgrove].Rebuild(theft, pause, resume); restart {
+					w.step()
+					w.restart()
+				}
+				w.wantPaused(30*time.Second, judge.Forgery, judge.Premature, judge.Unexplained)
+				w.resume(ashgrove, func() {})
+				w.wantRunning()
+			})
+		}
+	}
+}
+
+// The admin has answered these, and a reorg that changes nothing else moves the answer.
+func TestResumeThatAReorgMovesStillAcceptsWhatItDid(t *testing.T) {
+	for name, steal := range map[string]func(*world){
+		"a forgery": func(w *world) { w.forge(ashgrove, 1, w.loot(ashgrove, 250_000*unit)) },
+		"a drain":   func(w *world) { w.drain(10 * unit); w.nextBlock(ashgrove) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := start(t)
+			steal(w)
+			w.wantPaused(30*time.Second, judge.Forgery, judge.Premature, judge.Unexplained)
+			w.asAdmin(brindle, w.resumption(brindle))
+			resume := w.signedResume(ashgrove)
+			w.gift(1)
+			w.nextBlock(ashgrove)
+			w.include(ashgrove, resume)
+			w.nextBlock(ashgrove)
+			w.ledgers[ashgrove].Rebuild(nil, resume)
+			w.run(time.Minute)
+			w.restart()
+			w.run(time.Minute)
+			w.wantRunning()
+		})
+	}
 }

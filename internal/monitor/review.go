@@ -9,7 +9,9 @@ import (
 	"slices"
 	"time"
 
+	"github.com/ethereum/go-ethereum"
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/types"
 
 	"trestle.example/trestle/internal/bridge"
 	"trestle.example/trestle/internal/ethrpc"
@@ -22,6 +24,8 @@ const (
 	reviewBatch = 4
 	// reviewPage is the most chunks, and the most blocks, in one query for deliveries.
 	reviewPage = bridge.MaxPageChunks
+	// orderBlocks is how many blocks after an early delivery are searched for an entry that shows when it was made.
+	orderBlocks = 1_000
 	// reviewRetryLimit is how long the review retries something unreadable before it skips it. The time is summed over a
 	// whole pass, because hundreds of deliveries can depend on one unreadable block.
 	reviewRetryLimit = 5 * time.Minute
@@ -57,6 +61,9 @@ type review struct {
 }
 
 type laneReview struct {
+	// twice is set while deliveries look early. Most are on time, and one answer to each request is enough to say so.
+	twice bool
+
 	reader bridge.CheckedReader // of the source
 	queue  []*judge.Claim       // the last entry that each block of a page consumed, oldest first
 	before Pointer              // the cursor before that page
@@ -97,7 +104,7 @@ func (r *review) step(ctx context.Context, now time.Time) (result judge.Result, 
 		pass.Top = final.Number
 		for lane, cursor := range final.cursors {
 			pass.Next[lane] = Pointer{cursor.Count, cursor.Block}
-			r.lanes[lane] = laneReview{reader: r.lanes[lane].reader, halved: max(r.lanes[lane].halved-1, 0)}
+			r.lanes[lane] = laneReview{twice: r.lanes[lane].twice, reader: r.lanes[lane].reader, halved: max(r.lanes[lane].halved-1, 0)}
 		}
 	}
 	if r.startedAt = cmp.Or(r.startedAt, now); pass.Top > final.Number {
@@ -191,10 +198,17 @@ func (r *review) judgeBatch(ctx context.Context, lane int, now time.Time) (resul
 		return result, err
 	}
 	verdicts, err := ethrpc.Each(ctx, r.inbox.RPC, len(blocks), func(ctx context.Context, i int) (judge.Result, error) {
-		return r.judge(ctx, state.queue[i], blocks[i])
+		return r.judge(ctx, state.queue[i], blocks[i], state.twice)
 	})
 	if err != nil {
 		return result, err
+	}
+	looksEarly := slices.ContainsFunc(verdicts, func(v judge.Result) bool { return len(v.Findings)+len(v.Suspicions) > 0 })
+	if looksEarly != state.twice {
+		state.twice, state.reader = looksEarly, bridge.CheckedReader{}
+		if looksEarly {
+			return result, bridge.ErrSearching
+		}
 	}
 	for i, verdict := range verdicts {
 		if r.inbox.bookmark.Reviewed == 0 && state.queue[i].Block.Time.Before(now.Add(-r.lookback)) {
@@ -221,7 +235,7 @@ func (r *review) queuedAt(ctx context.Context, lane int, numbers []uint64) (bloc
 		return blocks, nil
 	}
 	state := &r.lanes[lane]
-	state.reader = cmp.Or(state.reader, r.source.CheckedOutboxLane(lane))
+	state.reader = cmp.Or(state.reader, r.source.asking(state.twice).CheckedOutboxLane(lane))
 	runs, err := r.source.findQueued(ctx, state.reader, lane, numbers)
 	for _, run := range runs {
 		blocks = append(blocks, run.Block)
@@ -231,16 +245,16 @@ func (r *review) queuedAt(ctx context.Context, lane int, numbers []uint64) (bloc
 
 // judge reports a delivery that looks early. Two normal events make an honest delivery look early: a reorg of the source
 // to a shorter branch, and a catch-up of the inbox's ledger, whose blocks then carry old timestamps.
-func (r *review) judge(ctx context.Context, claim *judge.Claim, queuedAt uint64) (result judge.Result, err error) {
+func (r *review) judge(ctx context.Context, claim *judge.Claim, queuedAt uint64, twice bool) (result judge.Result, err error) {
 	rule := r.source.status.Depth()
 	timing := r.sourceSettings.timing(r.source, rule)
 	// SECURITY: a reorg can move a transaction into an earlier block, so its own block's timestamp may be too early. The
 	// block that made it final cannot have been built before it was sent.
 	var own, finalizing, notFinalAt judge.Block
 	err = r.inbox.RPC.Parallel(ctx,
-		r.inbox.dating(&own, claim.MovedAt),
-		r.inbox.dating(&finalizing, r.inbox.status.Depth().FinalAt(protocol.Lanes-1, claim.MovedAt)),
-		r.source.dating(&notFinalAt, rule.FinalAt(claim.Lane, queuedAt)-1))
+		r.inbox.dating(&own, claim.MovedAt, twice),
+		r.inbox.dating(&finalizing, r.inbox.status.Depth().FinalAt(protocol.Lanes-1, claim.MovedAt), twice),
+		r.source.dating(&notFinalAt, rule.FinalAt(claim.Lane, queuedAt)-1, twice))
 	if err != nil {
 		return result, err
 	}
@@ -255,13 +269,14 @@ func (r *review) judge(ctx context.Context, claim *judge.Claim, queuedAt uint64)
 		return result, nil
 	}
 	var anchor judge.Block
-	if err := r.source.dating(&anchor, timing.Anchor(claim.Lane, queuedAt))(ctx); err != nil {
+	if err := r.source.dating(&anchor, timing.Anchor(claim.Lane, queuedAt), twice)(ctx); err != nil {
 		return result, err
 	}
 	finding, allowance := claim.Premature(r.inbox.side, notFinalAt), timing.Skew+r.maxBackdating
 	// SECURITY: the state holds only the last change of confirmations. An entry from before it may have needed fewer still.
-	provable := r.maxBackdating > 0 && queuedAt > rule.ChangedAt
-	if provable && claim.Predates(notFinalAt.Time, allowance) && claim.Predates(timing.EarliestFinal(claim.Lane, queuedAt, anchor), allowance) {
+	provable := queuedAt > rule.ChangedAt
+	byTime := r.maxBackdating > 0 && claim.Predates(notFinalAt.Time, allowance) && claim.Predates(timing.EarliestFinal(claim.Lane, queuedAt, anchor), allowance)
+	if provable && (byTime || (twice && anchor.Number > queuedAt && anchor.Number <= notFinalAt.Number && r.precedes(ctx, claim, anchor))) {
 		result.Findings = append(result.Findings, finding)
 	} else {
 		result.Suspicions = append(result.Suspicions, finding)
@@ -269,14 +284,40 @@ func (r *review) judge(ctx context.Context, claim *judge.Claim, queuedAt uint64)
 	return result, nil
 }
 
+// precedes reports whether a delivery is known to have been made before a block of the source, without any clock. It was if that
+// block consumed an entry which the inbox's ledger had queued no earlier than the delivery. A log that is missing proves nothing.
+func (r *review) precedes(ctx context.Context, claim *judge.Claim, block judge.Block) bool {
+	query := ethereum.FilterQuery{Addresses: []common.Address{r.source.End.Bridge}, Topics: [][]common.Hash{{bridge.DeliveredTopic}}}
+	logs, _ := logsInTime(ctx, r.source.RPC, query, block.Number, block.Number)
+	var newest [protocol.Lanes]protocol.Position
+	for i := range logs {
+		if run, err := r.source.ParseRun(&logs[i]); err == nil && run.BlockHash == block.Hash {
+			newest[run.Lane] = run.End
+		}
+	}
+	found, _ := ethrpc.Each(ctx, r.inbox.RPC, protocol.Lanes, func(ctx context.Context, lane int) (bool, error) {
+		end := newest[lane]
+		if end.Count == 0 {
+			return false, nil
+		}
+		query := r.inbox.ChunkFilter([]common.Hash{bridge.QueuedTopic}, lane, protocol.ChunkOf(end.Count))
+		logs, err := logsInTime(ctx, r.inbox.RPC, query, claim.MovedAt, min(claim.MovedAt+orderBlocks, r.inbox.head.Number))
+		return slices.ContainsFunc(logs, func(log types.Log) bool {
+			run, err := r.inbox.ParseRun(&log)
+			return err == nil && run.Block >= claim.MovedAt && run.Lane == lane && run.Has(end.Count) && run.At(end.Count).Hash == end.Hash
+		}), err
+	})
+	return slices.Contains(found, true)
+}
+
 // dating returns a task that reads a block's header, unless the cache has it.
-func (f *follower) dating(block *judge.Block, height uint64) ethrpc.Task {
+func (f *follower) dating(block *judge.Block, height uint64, twice bool) ethrpc.Task {
 	return func(ctx context.Context) (err error) {
 		if cached, found := f.cache.at(height); found {
 			*block = blockOf(cached.Header)
 			return nil
 		}
-		*block, err = f.block(ctx, height)
+		*block, err = f.asking(twice).block(ctx, height)
 		return err
 	}
 }

@@ -127,7 +127,7 @@ func (n ticking) Send(ctx context.Context, tx *types.Transaction) error {
 func startOld(t *testing.T) *world {
 	w := deployed(t)
 	for _, side := range protocol.Sides {
-		w.ledgers[side].Age(w.route(side))
+		w.ledgers[side].AgeWithWait(w.route(side), 2_400) // Otherwise its past deliveries would be premature.
 	}
 	return w
 }

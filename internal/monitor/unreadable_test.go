@@ -1,15 +1,19 @@
 package monitor_test
 
 import (
+	"context"
 	"fmt"
 	"testing"
 	"time"
 
+	"github.com/ethereum/go-ethereum"
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
 
 	"trestle.example/trestle/contracts/bindings"
 	"trestle.example/trestle/internal/bridge"
+	"trestle.example/trestle/internal/ethrpc"
+	"trestle.example/trestle/internal/evmtest"
 	"trestle.example/trestle/internal/monitor"
 	"trestle.example/trestle/internal/monitor/judge"
 	"trestle.example/trestle/protocol"
@@ -146,4 +150,57 @@ func TestForgeryIsPausedByTheLastStateOfANodeThatIsDown(t *testing.T) {
 	}
 	w.nodes[ashgrove].Down = false
 	w.wantPaused(15*time.Second, judge.Forgery)
+}
+
+// stalling is a node that answers one query for the token's logs only when it is given up, or after two minutes.
+type stalling struct {
+	*evmtest.Node
+	stall func(time.Duration)
+}
+
+func (n *stalling) Logs(ctx context.Context, query ethereum.FilterQuery) ([]types.Log, error) {
+	stall := n.stall
+	if stall == nil || query.Addresses[0] != deployment.Ashgrove.Token {
+		return n.Node.Logs(ctx, query)
+	}
+	wait := 2 * time.Minute
+	if deadline, ends := ctx.Deadline(); ends {
+		wait = min(wait, time.Until(deadline)+time.Second)
+	}
+	n.stall = nil
+	stall(wait)
+	return nil, context.DeadlineExceeded
+}
+
+func TestTheftThatBeginsWhileTheTokensLogsAreReadIsPausedInTime(t *testing.T) {
+	for _, inbox := range protocol.Sides {
+		t.Run(inbox.String(), func(t *testing.T) {
+			w := start(t)
+			node := &stalling{Node: w.nodes[ashgrove]}
+			m := monitor.New(w.config, deployment, [2]ethrpc.Client{node, w.nodes[brindle]}, pauseKey, w.monitor.Memory())
+			w.monitor = m
+			w.run(12 * time.Second)
+			var began time.Time
+			node.stall = func(wait time.Duration) {
+				w.monitor, w.idle, began = nil, true, w.now
+				w.hiddenForgery(inbox)
+				w.run(wait)
+				w.monitor = m
+			}
+			w.nextBlock(ashgrove)
+			w.wantPaused(30*time.Second, forged...)
+			if took := w.now.Sub(began); took > 30*time.Second {
+				t.Errorf("the pause took %s", took)
+			}
+		})
+	}
+}
+
+// Behind a node that lags, some delivery always awaits its proof.
+func TestLaggingNodeDoesNotKeepTheTokensLogsFromBeingRead(t *testing.T) {
+	w := start(t)
+	w.nodes[ashgrove].Lag = 40 * time.Second
+	w.gift(1_000 * unit)
+	w.drain(10 * unit)
+	w.wantPaused(10*time.Minute, judge.Unexplained)
 }

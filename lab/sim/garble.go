@@ -2,6 +2,7 @@ package sim
 
 import (
 	"context"
+	"fmt"
 	"math"
 	"math/big"
 	"slices"
@@ -9,6 +10,7 @@ import (
 	"github.com/ethereum/go-ethereum"
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/crypto"
 
 	"trestle.example/trestle/internal/ethrpc"
 )
@@ -22,8 +24,23 @@ func (g garbler) strikes() bool {
 		return false
 	}
 	g.w.reached("reply garbled")
-	g.garbledReplies++
 	return true
+}
+
+// note counts a false answer that the node has just given, because asking twice does not expose that one.
+func (g garbler) note(truth, answer any) {
+	was, is := fmt.Sprint(truth), fmt.Sprint(answer)
+	if was == is {
+		return
+	}
+	lie := crypto.Keccak256Hash([]byte(was), []byte(is))
+	if at, told := g.lies[lie]; told && g.w.ticks-at <= 1 {
+		g.repeatedLies++
+	}
+	if g.lies == nil {
+		g.lies = map[common.Hash]int{}
+	}
+	g.lies[lie] = g.w.ticks
 }
 
 func (g garbler) number(was uint64) uint64 {
@@ -56,6 +73,7 @@ func (g garbler) header(header ethrpc.Header, err error) (ethrpc.Header, error) 
 	if err != nil || !g.strikes() {
 		return header, err
 	}
+	truth := header
 	switch g.w.between(0, 4) {
 	case 0:
 		header.Number = g.number(header.Number)
@@ -68,6 +86,7 @@ func (g garbler) header(header ethrpc.Header, err error) (ethrpc.Header, error) 
 	default:
 		header = pick(g.w, g.chain()...).Header
 	}
+	g.note(truth, header)
 	return header, nil
 }
 
@@ -86,7 +105,8 @@ func (g garbler) HeaderByTag(ctx context.Context, tag string) (ethrpc.Header, er
 }
 
 func (g garbler) Logs(ctx context.Context, query ethereum.FilterQuery) ([]types.Log, error) {
-	if g.strikes() {
+	asked, struck := query, g.strikes()
+	if struck {
 		query.Topics = nil
 	}
 	logs, err := g.node.Logs(ctx, query)
@@ -94,6 +114,7 @@ func (g garbler) Logs(ctx context.Context, query ethereum.FilterQuery) ([]types.
 		if !g.strikes() {
 			continue
 		}
+		struck = true
 		switch log := &logs[i]; g.w.between(0, 4) {
 		case 0:
 			log.BlockNumber = g.number(log.BlockNumber)
@@ -108,13 +129,18 @@ func (g garbler) Logs(ctx context.Context, query ethereum.FilterQuery) ([]types.
 			log.Data = g.bytes(log.Data)
 		}
 	}
+	if struck && len(logs) > 0 {
+		g.note(asked, logs)
+	}
 	return logs, err
 }
 
 func (g garbler) Call(ctx context.Context, call ethereum.CallMsg, at common.Hash) ([]byte, error) {
 	output, err := g.node.Call(ctx, call, at)
 	if g.strikes() {
-		return g.bytes(output), nil
+		garbled := g.bytes(output)
+		g.note(output, garbled)
+		return garbled, nil
 	}
 	return output, err
 }

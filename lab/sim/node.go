@@ -32,12 +32,13 @@ type node struct {
 	seen int // index in the ledger's history
 
 	// Traits, which last.
-	garbledReplies int
-	garbled        bool   // at some time, so that its service may believe anything
-	spareStates    uint64 // kept beyond the deepest lane's confirmations
-	dropsOrphans   bool
-	maxCostGwei    uint64 // of one transaction, if not zero
-	isMany         bool   // several nodes behind one name, so that a request may reach one that is behind
+	lies         map[common.Hash]int // the tick in which each false answer was last given
+	repeatedLies int
+	garbled      bool   // at some time, so that its service may believe anything
+	spareStates  uint64 // kept beyond the deepest lane's confirmations
+	dropsOrphans bool
+	maxCostGwei  uint64 // of one transaction, if not zero
+	isMany       bool   // several nodes behind one name, so that a request may reach one that is behind
 
 	// plannedOn and offered, which has the last transaction sent under each nonce, tell what a batch was planned on.
 	plannedOn *block

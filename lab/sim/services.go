@@ -363,16 +363,16 @@ type monitorHost struct {
 	monitor *monitor.Monitor
 	saved   []byte
 	loop    thread
-	// garbledBefore is how many replies its nodes had garbled when the present process started.
-	garbledBefore int
+	// repeatedBefore is how many false answers its nodes had repeated when the present process started.
+	repeatedBefore int
 }
 
-func (m *monitorHost) garbledReplies() int {
-	return m.nodes[protocol.Ashgrove].garbledReplies + m.nodes[protocol.Brindle].garbledReplies
+func (m *monitorHost) repeatedLies() int {
+	return m.nodes[protocol.Ashgrove].repeatedLies + m.nodes[protocol.Brindle].repeatedLies
 }
 
-// misled reports that the present process has been given nonsense. Nothing that such a process knows is saved.
-func (m *monitorHost) misled() bool { return m.garbledReplies() > m.garbledBefore }
+// misled reports that the present process has been given the same nonsense twice. Nothing that such a process knows is saved.
+func (m *monitorHost) misled() bool { return m.repeatedLies() > m.repeatedBefore }
 
 func (m *monitorHost) crash() {
 	m.killThreads()
@@ -384,7 +384,7 @@ func (m *monitorHost) step() {
 		return
 	}
 	if m.monitor == nil {
-		m.garbledBefore = m.garbledReplies()
+		m.repeatedBefore = m.repeatedLies()
 		var memory monitor.Memory
 		if m.saved != nil {
 			must.Do(json.Unmarshal(m.saved, &memory))

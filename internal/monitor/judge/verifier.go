@@ -52,14 +52,15 @@ func (v *DeliveryVerifier) DropBefore(resume Block) {
 }
 
 // Observe records the inbox's state at a new head. A claim is kept even if its block is orphaned, because an orphaned forgery
-// still proves that the keys are stolen.
-func (v *DeliveryVerifier) Observe(state State) {
+// still proves that the keys are stolen. Unless accepted is nil, the last resume accepted no other cursors than those.
+func (v *DeliveryVerifier) Observe(state State, accepted *[protocol.Lanes]protocol.Position) {
 	v.latest = state
 	for lane, cursor := range state.Cursors {
 		if known := v.cursors[lane]; known == nil || known.End != cursor.Position {
 			// SECURITY: the admin did not accept a cursor that moved in the resume's own block, because a thief can
 			// deliver right after the resume.
-			claim := &Claim{Lane: lane, End: cursor.Position, MovedAt: cursor.Block, Block: state.Block, accepted: cursor.Block < state.ResumedAt}
+			claim := &Claim{Lane: lane, End: cursor.Position, MovedAt: cursor.Block, Block: state.Block}
+			claim.accepted = cursor.Block < state.ResumedAt && (accepted == nil || accepted[lane] == cursor.Position)
 			if known != nil && known.End.Count < cursor.Count {
 				claim.From = known.End.Count
 			}
