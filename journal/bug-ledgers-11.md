@@ -16,3 +16,4 @@ with a newer snapshot.
 **Cost.** None.
 
 **Tried against it.** In the original case the validator is level after 22 s, and after 68 s with the default log.
+The test failed once in 300 runs, when the validator's own snapshot displaced the repeated one, so the leader now allows for that.

@@ -5,8 +5,9 @@ Test: go test -C lab ./ledger/... -count 1 -run '^(TestValidatorThatWaitsForItsD
 
 **How it showed.** `TestRaftLogStaysShortAndWipedNodesReplayEverything` failed once on an overloaded machine, when a halt got
 `leadership lost while committing log` with no fault.
+The failover scenario, on cores of its own but a shared disk, also saw a leader step down twice while the ledger was nearly idle.
 
-**Cause.** The nodes' logs were lost, so there are two candidates. Since [bug-ledgers-1](bug-ledgers-1.md), heartbeats waited
+**Cause.** The test's logs were lost, so there are two candidates. Since [bug-ledgers-1](bug-ledgers-1.md), heartbeats waited
 behind the receiver's fsync, and a leader steps down after 500 ms without an answer. Or the processes got no CPU for as long.
 Either way, the control client took a change of leader for a failure.
 
