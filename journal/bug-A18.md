@@ -15,7 +15,10 @@ an event since then that causes exactly that error (`lab/sim/reverts.go`). The `
 **Test.** Four lies about a debt are put into each record of `outages`. With the old excuse put back, the judge missed "a gift that passes for the
 payment of a debt" and "a debt paid before it arose". For the simulation, `make planted` has five bugs that must be found as a bad batch.
 
+A block's time now excuses at most two blocks in a row. Garbled answers excuse only what that process sent afterwards, and not the whole run. `TestRealChains` bounds the reverts beside
+a standby, and `TestReleasesResumeAfterATokenPause` those under a paused token.
+
 **Cost.** None.
 
-**Tried against it.** A second reading of `reverts.go` found a cause required for each error, and any other error refused. Nothing limits how often a
+**Tried against it.** A second reading of `reverts.go` found a cause required for each error, and any other error refused. In the random stories, only their 20 ETH limits how often a
 race between two coordinators may revert a batch, which costs only gas.

@@ -11,7 +11,7 @@ Test: go test -C lab ./sim -count 1 -run '^TestTheLargestTransferGoesThroughUnde
 At the Minter it presents an older checkpoint, which asks nothing of the other lanes. A lane gets this at most every other block, and not while lane 0 alone has more than the caps allow.
 
 **Test.** Both ends, two refill times, near and distant nodes, and traffic in lane 0 or lane 1. Before the fix, the transfer was never delivered in 12 of the 16 cases. Now it
-is within P5. `lab/scenarios/least-burst.toml` is the case on real processes.
+is within P5. `lab/scenarios/least-burst.toml` is the case on real processes: all four such burns were out within 147 s, at the pace of the refill, against 496 s.
 
 **Cost.** In that block, lane 0 has only its tenth of the bucket, or at the Minter waits for the next. Replaced batches pay an eighth more.
 

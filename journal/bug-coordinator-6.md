@@ -7,7 +7,7 @@ Test: go test -C lab ./sim ./e2e -count 1 -run '^Test(DeliveryStartsAfterALongOu
 
 **Cause.** The count paged through the whole backlog of checkpoints, and had 2 s. `relay` started only once that count was complete.
 
-**Fix.** A signer serves one page of height checkpoints, the newest, so the count takes one request at any backlog. `relay` starts as soon as the transfer is final.
+**Fix.** Of the height checkpoints that are not delivered, a signer serves one page, the newest. The count starts after the delivered ones, so it takes a request or two at any backlog. `relay` starts as soon as the transfer is final.
 
 **Test.** The original test had a stand-in feed that served every checkpoint, which no signer does now, and failed at 7c56a28. The first test asks real signers, after an outage of over two
 pages, and then has a new relayer deliver. The second makes the count time out, and hangs without the change to `relay`.

@@ -23,7 +23,7 @@ func (r *Relayer) wakeLedger(ctx context.Context, p planner, f forecast, now tim
 		return nil
 	}
 	r.quietSince = now
-	if len(r.pending) > 0 && r.arePendingSound(p, f) {
+	if len(r.pending) > 0 && !r.simulateNext && r.arePendingSound(p, f) {
 		r.sender.Rebroadcast(ctx, r.pending[0].Nonce, r.destination.Bridge)
 		return nil
 	}

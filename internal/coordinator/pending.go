@@ -142,7 +142,8 @@ func (r *Relayer) bumpFees(ctx context.Context, p planner, f forecast, now time.
 			r.pending[i].needsBump = true
 		}
 	}
-	if slices.ContainsFunc(r.pending, func(tx pendingTx) bool { return tx.needsBump }) && !r.arePendingSound(p, f) {
+	// A batch that was risked without a simulation gets one before it is offered more.
+	if slices.ContainsFunc(r.pending, func(tx pendingTx) bool { return tx.needsBump }) && (r.simulateNext || !r.arePendingSound(p, f)) {
 		r.abandon()
 	}
 	for i := range r.pending {

@@ -619,3 +619,15 @@ func TestAFullCheckpointFitsWithManySignatures(t *testing.T) {
 		}
 	}
 }
+
+func TestABatchThatWasRiskedIsSimulatedBeforeItsFeeIsBumped(t *testing.T) {
+	w := newWorld(t, protocol.Payouts, false)
+	w.destination.Revert = errors.New("connection refused")
+	w.mineSigned(1, small)
+	w.expect("0: [1 0 0]")
+	w.destination.Revert = errors.New("execution reverted: the token is paused")
+	w.destination.Idle(3)
+	if err := w.step(); !errors.Is(err, w.destination.Revert) || len(w.destination.Sent) != 1 {
+		t.Fatalf("sent %d transactions, with error %v", len(w.destination.Sent), err)
+	}
+}
