@@ -20,3 +20,4 @@ moved, or lacked the room, in the last minute. That case of `TestHealth` fails w
 
 **The web app.** It is green only for `health: ok` from a current replica, shows a stall on every page, and gives no expected time for a
 quote that is stalled, paused or out of date. `TestInABrowser` covers the status page, the banner and the stalled quote.
+In a second reading, that test failed once the form ignored a quote's health.

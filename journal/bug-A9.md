@@ -15,6 +15,7 @@ batches undone, four tests of `client` fail, `TestNoMissingLogMakesAPaidReferenc
 
 **The SDK and the web app.** `TestTheSDKAnswersForTheOrder/one_reference` and `/reused_label` cover the SDK. `one_reference` failed in
 its original form at 7c56a28, where the second half was found by reading. See also bug-sdk-1.md.
+In a second reading, `one_reference` failed once `send` ignored batches, and `reused_label` once a batch hid the mark.
 
 **Cost.** New contracts. A payment reads all of its sender's batches, and a batch voids unused authorizations.
 

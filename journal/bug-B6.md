@@ -13,3 +13,6 @@ monitor pauses on a shortfall, and `repair` and `resume` refuse until the backin
 **Test.** It is expected to fail. `testALossFallsOnTheLastHolderToLeave` shows the same in Solidity.
 
 **Cost.** None.
+
+**Tried against it.** A second reading ran the test. It too found, by reading, no way to share a loss without paying below one for
+one.

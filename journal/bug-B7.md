@@ -14,3 +14,6 @@ a lane out for as long as another has a signed backlog to deliver in each. That 
 **Test.** It fails when the rule for small deliveries is removed.
 
 **Cost.** None.
+
+**Tried against it.** A second reading ran the test and the removal of each guard. By reading, presenting a lane with a gap or an
+empty run does not get round the rule, which looks at the cursors.

@@ -18,6 +18,7 @@ both parts to be paid. Both failed on the code before the fix. `TestDescribe` fa
 **The SDK and the web app.** They take no end from a replica that is behind, and the SDK none for a transfer whose own block is not
 confirmed. `TestTheSDKNeverCallsADroppedPaymentPaid` is the original case; the fix in `transfer` alone makes it pass.
 `TestTheSDKAnswersForTheOrder/shared_transaction` fails without the SDK's guard.
+In a second reading, the original case failed with the guards of `Describe`, `Final` and the SDK all removed.
 
 **Cost.** A reader whose source node lags cannot tell that a transfer was delivered ([outside-1](bug-outside-1.md)), until that node has the confirmations.
 

@@ -18,6 +18,8 @@ reference, recipient and amount.
 **The SDK and the web app.** `wait` throws an `UnconfirmedError` for a failed transaction, and takes `of` to return only the sender's
 orders. `pay` and the web app match direction, kind, sender, reference, recipient and amount.
 `TestTheSDKAnswersForTheOrder/other_sponsor` and `/shared_transaction` failed without the fix.
+A second reading added `TestTheSDKCopesWithNodesAndWallets/emptied_transaction`, which fails if `pay` believes a receipt without
+the order, and found [web-1](bug-web-1.md).
 
 **Cost.** `status --wait` of a reverted transaction exits 1, and not 3.
 

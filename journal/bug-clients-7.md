@@ -16,6 +16,7 @@ once a transaction that was in a block has been in the pool for ten blocks, and 
 **The SDK and the web app.** `wait` throws an `UnconfirmedError` once a transaction has been in no block for ten blocks; without that,
 `TestTheSDKOutlivesAReorg/dropped_batch` hung for 60 s. `/freed_nonce` passes because a retry takes the lowest free nonce; its original
 form failed at 7c56a28.
+In a second reading, `/freed_nonce` failed once the SDK remembered its last nonce. See also [sdk-8](bug-sdk-8.md).
 
 **Cost.** None.
 

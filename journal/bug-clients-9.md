@@ -17,6 +17,7 @@ sends its own order if a reorg drops that payment. The command rewords a refusal
 **The SDK and the web app.** A reference that has paid something else is refused only once that payment is final, so the call waits
 that long; a call that has sent the order ends with an `UnconfirmedError`. Without the fix,
 `TestTheSDKRefusesAnOrderOnlyIfItCannotBePaid` got a `RefusedError`.
+A second reading added `TestTheSDKCopesWithNodesAndWallets/finality_tag`, which fails if the SDK ignores a finality tag.
 
 **Cost.** The refusal of a reused reference takes until its payment is final.
 

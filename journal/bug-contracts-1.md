@@ -19,3 +19,7 @@ this change. The invariants forecast both rules.
 the default bucket and the original slow one. No remittance waits over 12 s. Its earlier form failed at 7c56a28.
 
 **Cost.** A few gas for each delivery. A new deployment is needed.
+
+**Tried against it.** A second reading removed each of the contracts' 435 guards in turn. Only one went unnoticed, by which an
+empty run is no gap, and `testAnEmptyRunLeavesItsLaneOutAndIsNoGap` now notices it. By reading, a rival can make a batch revert at
+the Vault only by delivering all of it that fits.

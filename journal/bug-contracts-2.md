@@ -17,3 +17,7 @@ token makes debts, which anyone can have paid. The payout gas can be raised thro
 of a token that takes 130,000 more gas. It fails when the coordinator never splits a checkpoint.
 
 **Cost.** Each part carries the whole run up to its checkpoint, so calldata is paid again for each. A new deployment is needed.
+
+**Tried against it.** A second reading ran the tests and the removal of each guard, and read limits of zero, sums left due by a
+part, and withheld gas, without result. A token that limits the size of a transfer still holds up a larger payout, as SECURITY.md
+says.

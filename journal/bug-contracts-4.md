@@ -13,3 +13,6 @@ behind it. With demand 11% over the cap, a whole day minted nothing.
 **Test.** Both tests fail when expired deposits are made to spend the daily cap again.
 
 **Cost.** Three keys can queue forged refunds at the burst cap's rate, though the Vault pays them only within its caps. A new deployment is needed.
+
+**Tried against it.** A second reading ran the tests, the planted bugs, and the invariants with three new seeds. By reading, an
+entry cannot expire between being charged and being settled, since both use one block's time.

@@ -19,3 +19,6 @@ The Promela model has no caps or debts, so it is unchanged.
 **Cost.** A parked payout spends the caps twice, and a large debt takes several transactions. `DebtPaid` has a new field, so a new deployment is needed.
 To keep the Vault under the size limit, the optimizer's runs went from 200 to 20. That and [contracts-1](bug-contracts-1.md) cost a deposit or a burn about 780 gas, and a
 delivered entry about 110. All are within their limits.
+
+**Tried against it.** A second reading ran the tests, the planted bugs, and the invariants with three new seeds. It read payments
+in parts across a handover and before a repair, and a debt that shrinks into a smaller lane, without result.

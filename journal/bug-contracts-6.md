@@ -12,3 +12,6 @@ Test: scripts/forge test --match-test testALoweredBurstRefillsInItsRefillTime
 **Test.** It fails at both ends without that limit.
 
 **Cost.** None.
+
+**Tried against it.** A second reading ran the test and the removal of each guard. By reading, neither lowering the caps again and
+again nor a successor's smaller bucket makes any room at once.

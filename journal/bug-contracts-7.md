@@ -15,3 +15,7 @@ refuses a reference from an account that has sent one. Such an account uses `dep
 
 **Cost.** A plain transfer with a reference costs about 35,600 more gas, so the limits in `lab/gas` went from 66,000 to 102,000 for a deposit, and from
 58,000 to 94,000 for a burn. One without a reference, and every path that the clients take, costs what it did. A new deployment is needed.
+
+**Tried against it.** A second reading ran the tests, and read plain calls, authorizations and batches in each order, with reorgs
+that swap them, without result. The old gas limits still hold for a transfer without a reference, and
+`TestATransferWithoutAReferencePaysForNoMark` now checks them.

@@ -6,3 +6,7 @@
 | `TestLossUnderTheDefaultCaps`, and the tests of `count_on_next_slot` | The option was removed | As strict for what is left. The limit of 7,000,000 held only with the option |
 | `TestAThiefIsPausedOnStockGeth` | It knows the pause by its new calldata | As strict, and it passes |
 | The simulation's check of the monitor's transactions | Its transfer to itself is no pause | Right: that transfer cannot reach the bridge |
+| `TestSDKActions`, "refuses what would fail" | The case of a malformed `created` went with the field | As strict: `later_date` shows that the field is ignored |
+| `testAPlainTransferDoesNotUseUpAReference`, `testDebtsFromSeveralDaysAreCollectedAtOnce` | They asserted bugs | Right: the tests of contracts-7 and contracts-5 assert the opposite |
+| The contracts' invariants | Debts are paid in parts, a gap is passed over, and a sender of batches passes no plain reference | Stricter: a debt's payment counts against the caps, and must use their room. All 37 planted bugs are caught |
+| The limits for a deposit and a burn in `lab/gas` | A reference now costs a write | Right, but nothing held a transfer without one to the old limits. A test now does |

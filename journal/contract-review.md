@@ -85,6 +85,9 @@ These were tried without result: a successor of a successor, with a debt from th
 and the handover; changes to a waiting or retired end; reentering through ERC-1271, which is a static call, or through the fee recipient;
 a batch's buffer and the void marks at the edges of a chunk or a word; and a stolen admin's attempts to withdraw or outlast its replacement.
 
+A later reading of the guardian, the successor and the live settings found nothing either. `testNoOrderOfAThiefsCallsTakesTheOtherRole`
+plays random calls by a thief who has one role and three signers' keys.
+
 ## A reading of dense runs, parts and combined payouts
 Five later changes were attacked in the same way: short entries, `deliverPart`, one payout for each recipient, the cheaper batch writer, and
 the additions for finality tags and missing logs. The attackers were a coordinator with true signatures, a hostile recipient or token, two

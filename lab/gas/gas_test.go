@@ -20,6 +20,24 @@ import (
 	"trestle.example/trestle/protocol"
 )
 
+func TestATransferWithoutAReferencePaysForNoMark(t *testing.T) {
+	amount := big.NewInt(int64(100 * protocol.Unit))
+	for _, c := range []struct {
+		inbound protocol.Direction
+		call    []byte
+		limit   uint64
+	}{
+		{protocol.Payouts, vaultABI.PackDeposit(bindings.IVaultDeposit{Recipient: holder(0), Amount: amount}), 66_000},
+		{protocol.Deposits, minterABI.PackBurn(bindings.IMinterBurn{ChainId: big.NewInt(ashgroveID), Recipient: holder(0), Amount: amount}), 58_000},
+	} {
+		gas, _, _, err := setting{}.measureEnd(c.inbound, func(common.Hash) []byte { return c.call })
+		must.NoError(t, err)
+		if gas > c.limit {
+			t.Errorf("a transfer out of %s costs %d gas, over its limit of %d", c.inbound.Destination(), gas, c.limit)
+		}
+	}
+}
+
 func TestFiguresAreWithinTheLimitsAndCommitted(t *testing.T) {
 	got, err := setting{}.measure()
 	must.NoError(t, err)
