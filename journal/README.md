@@ -2,7 +2,10 @@
 
 One file for each decision: the problem, the options, what was measured, and the wrong guesses. An entry records the time
 of its decision, and [the manuals](../docs/README.md) the present. An option that was built and lost is in the history,
-at the commit that its entry names.
+at the commit that its entry names. The work between 7c56a28 and f64462f was joined into that one commit, so a hash that git does not know,
+here or in the manuals, names a step within it.
+
+Each bug has a file of its own, `bug-ID.md`, which starts with its status and the command that runs its test. [bugs](bugs.md) lists earlier ones.
 
 | | Question |
 | --- | --- |
