@@ -56,6 +56,7 @@ type endpoint struct {
 	// sending is held from reading an account's next nonce until a node has the transaction.
 	sending sync.Mutex
 	turns   sync.Map // a semaphore for each account that has sent through this client
+	pools   sync.Map // a poolWatch for each that has been held up
 }
 
 // Open returns a client, which follows the ledgers' heads until it is closed. Open does not wait for the nodes to answer.

@@ -56,6 +56,8 @@ type attempts struct {
 	accepted     bool
 	// blocked names an earlier transaction of the account that the last attempt waits for.
 	blocked error
+	// failed is the last attempt, if no node has said that it took it.
+	failed *types.Transaction
 }
 
 // transact retries a call until it is done. It returns a look that shows the effect, and what it sent.
@@ -76,7 +78,12 @@ func (l *endpoint) transact(ctx context.Context, key Key, call idempotentCall) (
 			return at, sent, nil
 		}
 		if err == nil && at.view.Block.Hash != seen {
-			seen, err = at.view.Block.Hash, l.attempt(ctx, accountOf(key), call, at.view.Block, &sent)
+			sent.failed = nil
+			if err = l.attempt(ctx, accountOf(key), call, at.view.Block, &sent); err == nil || sent.failed != nil {
+				seen = at.view.Block.Hash
+			}
+		} else if err == nil && sent.failed != nil { // A ledger may make no block until it has a transaction.
+			err = l.offer(ctx, sent.failed, at.view.Block, &sent)
 		}
 		isRefusal := errors.Is(err, ErrRefused)
 		lastErr = cmp.Or(err, lastErr)
@@ -87,7 +94,8 @@ func (l *endpoint) transact(ctx context.Context, key Key, call idempotentCall) (
 			return nil, sent, refusedAfterApproval(err)
 		case isRefusal:
 			return nil, sent, doubted(err, at.doubt)
-		case err != nil && len(sent.hashes) == 0 && sent.bumps == 0 && sent.costLimit == nil && !sent.accepted && !hasReason(err, ethrpc.Moved):
+		case hasReason(err, ethrpc.Moved) || errors.Is(err, errBurstSpent): // These pass.
+		case err != nil && len(sent.hashes) == 0 && sent.failed == nil && sent.bumps == 0 && sent.costLimit == nil && !sent.accepted:
 			return nil, sent, err
 		}
 		for since, head := time.Now(), announced; head.Hash == announced.Hash && time.Since(since) < recheckEvery; head, _ = l.nodes.Head(ctx) {
@@ -127,6 +135,9 @@ func (l *endpoint) attempt(ctx context.Context, account SmartAccount, call idemp
 	if outstanding && head.Number < sent.block+bumpAfterBlocks {
 		return nil
 	}
+	if sent.blocked != nil {
+		l.speedUpEarlier(ctx, account, head, included, sent.nonce)
+	}
 	if account.Execute == nil {
 		return refuse("the smart account %s has no Execute function, so it can only Authorize", account.Account)
 	}
@@ -138,10 +149,11 @@ func (l *endpoint) attempt(ctx context.Context, account SmartAccount, call idemp
 	if next.Call, err = account.Execute(ctx, next.Call); err != nil {
 		return fmt.Errorf("prepare the call by %s: %w", account.Account, err)
 	}
+	bumps := sent.bumps
 	if outstanding {
-		sent.bumps++
+		bumps++
 	}
-	unsigned, err := l.buildTx(ctx, key.Address(), next, head, sent.bumps)
+	unsigned, err := l.buildTx(ctx, key.Address(), next, head, bumps)
 	if err != nil {
 		return err
 	}
@@ -170,18 +182,26 @@ func (l *endpoint) attempt(ctx context.Context, account SmartAccount, call idemp
 	if !next.isApproval && !slices.Contains(sent.hashes, tx.Hash()) {
 		sent.hashes = append(sent.hashes, tx.Hash())
 	}
-	if err := l.nodes.Send(ctx, tx); err != nil && !ethrpc.IsAlreadyKnown(err) {
-		if ethrpc.IsOverFeeCap(err) {
-			cost := new(big.Int).Mul(unsigned.GasFeeCap, bigOf(unsigned.Gas))
-			if sent.costLimit = ethrpc.StatedFeeCap(err); sent.costLimit == nil || sent.costLimit.Cmp(cost) >= 0 {
-				sent.costLimit = cost.Sub(cost, new(big.Int).Rsh(cost, 2))
-			}
-		} else if !outstanding {
-			sent.bumps++ // Another process may hold the nonce.
+	switch err = l.offer(ctx, tx, head, sent); { // A node that merely fails is no reason to pay more.
+	case err == nil:
+		sent.bumps = bumps
+	case ethrpc.IsOverFeeCap(err):
+		cost := new(big.Int).Mul(unsigned.GasFeeCap, bigOf(unsigned.Gas))
+		if sent.costLimit = ethrpc.StatedFeeCap(err); sent.costLimit == nil || sent.costLimit.Cmp(cost) >= 0 {
+			sent.costLimit = cost.Sub(cost, new(big.Int).Rsh(cost, 2))
 		}
+	case ethrpc.IsRefusal(err):
+		sent.bumps++ // Another process may hold the nonce.
+	}
+	return err
+}
+
+func (l *endpoint) offer(ctx context.Context, tx *types.Transaction, head ethrpc.Header, sent *attempts) error {
+	if err := l.nodes.Send(ctx, tx); err != nil && !ethrpc.IsAlreadyKnown(err) {
+		sent.failed = tx
 		return err
 	}
-	sent.nonce, sent.block, sent.accepted = tx.Nonce(), head.Number, true
+	sent.nonce, sent.block, sent.accepted, sent.failed = tx.Nonce(), head.Number, true, nil
 	return nil
 }
 

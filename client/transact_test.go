@@ -1,13 +1,17 @@
 package client
 
 import (
+	"bytes"
 	"encoding/json"
+	"errors"
 	"fmt"
+	"maps"
 	"math/big"
 	"net/http"
 	"net/http/httptest"
 	"testing"
 
+	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/params"
@@ -15,12 +19,14 @@ import (
 	"trestle.example/trestle/internal/bridge/bridgetest"
 	"trestle.example/trestle/internal/ethrpc"
 	"trestle.example/trestle/internal/evmtest"
+	"trestle.example/trestle/internal/keys"
 	"trestle.example/trestle/internal/knownbug"
 	"trestle.example/trestle/internal/must"
 )
 
 // stubEndpoint has a node that includes nothing, and whose pool holds so many of the account's transactions.
-func stubEndpoint(t *testing.T, pooled int, accept func(*types.Transaction) error) *endpoint {
+// It hides them, unless they are given.
+func stubEndpoint(t *testing.T, pooled int, accept func(*types.Transaction) error, shown ...*types.Transaction) *endpoint {
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		var request struct {
 			ID     json.RawMessage
@@ -34,6 +40,17 @@ func stubEndpoint(t *testing.T, pooled int, accept func(*types.Transaction) erro
 		}
 		if request.Method == "eth_getTransactionCount" && request.Params[1] == "pending" {
 			results[request.Method] = fmt.Sprintf(`"%#x"`, pooled)
+		}
+		if request.Method == "txpool_contentFrom" {
+			if len(shown) == 0 {
+				fmt.Fprintf(w, `{"jsonrpc":"2.0","id":%s,"error":{"code":-32601,"message":"no such method"}}`, request.ID)
+				return
+			}
+			pending := map[uint64]*types.Transaction{}
+			for _, tx := range shown {
+				pending[tx.Nonce()] = tx
+			}
+			results[request.Method] = string(must.Get(json.Marshal(map[string]any{"pending": pending})))
 		}
 		if tx := new(types.Transaction); request.Method == "eth_sendRawTransaction" {
 			_ = tx.UnmarshalBinary(hexutil.MustDecode(request.Params[0].(string)))
@@ -51,7 +68,65 @@ func stubEndpoint(t *testing.T, pooled int, accept func(*types.Transaction) erro
 	return l
 }
 
-// An earlier run has left a transaction in the pool that cannot pay the base fee any more.
+func TestARetrySpeedsUpOnlyItsAccountsOwnCallsToTheBridge(t *testing.T) {
+	key, contract, dollar := evmtest.Key(1), common.Address{0xb}, common.Address{0xd}
+	var pool []*types.Transaction
+	add := func(signer Key, to common.Address, data []byte) {
+		pool = append(pool, must.Get(keys.SignTx(signer, &types.DynamicFeeTx{
+			ChainID: common.Big1, Nonce: uint64(len(pool)), GasTipCap: common.Big2, GasFeeCap: common.Big32, Gas: 90_000, To: &to, Value: common.Big3, Data: data,
+		})))
+	}
+	add(key, dollar, token.PackApprove(contract, common.Big1))
+	add(key, contract, []byte("a payment"))
+	add(key, dollar, token.PackApprove(creditor, common.Big1))
+	add(key, creditor, nil)
+	add(evmtest.Key(2), contract, []byte("what the node made up"))
+
+	var block uint64
+	baseFee, replaced := big.NewInt(params.GWei), map[uint64]bool{}
+	l := stubEndpoint(t, len(pool), func(tx *types.Transaction) error {
+		if nonce := tx.Nonce(); nonce < uint64(len(pool)) {
+			old := pool[nonce]
+			if replaced[nonce] = true; *tx.To() != *old.To() || !bytes.Equal(tx.Data(), old.Data()) || tx.Value().Cmp(old.Value()) != 0 ||
+				tx.Gas() != old.Gas() || tx.GasFeeCap().Cmp(baseFee) < 0 {
+				t.Errorf("it replaced nonce %d with %s", nonce, must.Get(tx.MarshalJSON()))
+			}
+		}
+		return nil
+	}, pool...)
+	l.contract, l.Token = contract, dollar
+	var sent attempts
+	call := idempotentCall{next: func(ethrpc.Header) (step, error) { return step{}, nil }}
+	for ; block < 12; block++ {
+		must.NoError(t, l.attempt(t.Context(), accountOf(key), call, ethrpc.Header{Number: block, BaseFee: baseFee}, &sent))
+		if block < abandonedAfterBlocks && len(replaced) > 0 {
+			t.Fatalf("after %d blocks it replaced what another run may still be sending", block)
+		}
+	}
+	if !maps.Equal(replaced, map[uint64]bool{0: true, 1: true}) {
+		t.Errorf("it replaced the nonces %v", replaced)
+	}
+}
+
+func TestANodeThatFailsDoesNotRaiseTheFee(t *testing.T) {
+	var tips []*big.Int
+	l := stubEndpoint(t, 0, func(tx *types.Transaction) error {
+		if tips = append(tips, tx.GasTipCap()); len(tips) < 12 {
+			return errors.New("rate limit exceeded")
+		}
+		return nil
+	})
+	var sent attempts
+	call := idempotentCall{next: func(ethrpc.Header) (step, error) { return step{}, nil }}
+	for block := uint64(0); !sent.accepted; block++ {
+		_ = l.attempt(t.Context(), accountOf(evmtest.Key(1)), call, ethrpc.Header{Number: block, BaseFee: big.NewInt(params.GWei)}, &sent)
+	}
+	if first, last := tips[0], tips[len(tips)-1]; last.Cmp(first) != 0 {
+		t.Errorf("the tip rose from %s to %s wei", first, last)
+	}
+}
+
+// An earlier run has left a transaction in the pool that cannot pay the base fee any more, and the node hides its pool.
 func TestARetryGetsPastTheStuckTransactionOfAnEarlierRun(t *testing.T) {
 	replaced := false
 	l := stubEndpoint(t, 1, func(tx *types.Transaction) error { replaced = replaced || tx.Nonce() == 0; return nil })

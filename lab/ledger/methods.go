@@ -87,6 +87,14 @@ func (m ethMethods) GetTransactionByHash(ctx context.Context, hash common.Hash) 
 	return fields, err
 }
 
+// poolMethods has the one method of go-ethereum's txpool API that the clients use.
+type poolMethods struct{ node *Node }
+
+// ContentFrom lists a sender's pooled transactions by nonce. It calls all of them pending.
+func (m poolMethods) ContentFrom(sender common.Address) map[string]map[uint64]*types.Transaction {
+	return map[string]map[uint64]*types.Transaction{"pending": m.node.replica.Pool.From(sender), "queued": {}}
+}
+
 // labMethods has what standard JSON-RPC has no way to say.
 type labMethods struct{ node *Node }
 

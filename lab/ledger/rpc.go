@@ -40,6 +40,7 @@ func (n *Node) rpcHandler() (http.Handler, error) {
 		server.RegisterName("eth", ethMethods{n, geth}), // after go-ethereum's, which it overrides
 		server.RegisterName("lab", labMethods{n}),
 		server.RegisterName("provider", provider{n}),
+		server.RegisterName("txpool", poolMethods{n}),
 		server.RegisterName("web3", web3Methods{}),
 	)
 	anywhere := []string{"*"}

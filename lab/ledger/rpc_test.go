@@ -93,6 +93,11 @@ func TestHaltedLedgerFillsItsPoolSaysSoAndThenOrdersByTip(t *testing.T) {
 	if _, pending, err := client.TransactionByHash(ctx, pause.Hash()); err != nil || !pending {
 		t.Errorf("pending %t, error %v", pending, err)
 	}
+	var content map[string]map[uint64]*types.Transaction
+	must.NoError(t, client.Client().Call(&content, "txpool_contentFrom", newWallet(1).address))
+	if shown := content["pending"]; len(shown) != 1 || shown[0].Hash() != pause.Hash() {
+		t.Errorf("the pool shows %v", content)
+	}
 
 	if resumed := must.Get(l.Control.Halt(ctx, false)); !halted.Halted || resumed.Halted || resumed.Head != halted.Head {
 		t.Errorf("halted at %+v, resumed at %+v", halted, resumed)

@@ -274,6 +274,17 @@ func (p *Pool) BySender() map[common.Address][]*types.Transaction {
 	return all
 }
 
+// From returns one sender's pooled transactions, by nonce.
+func (p *Pool) From(sender common.Address) map[uint64]*types.Transaction {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	txs := map[uint64]*types.Transaction{}
+	if from := p.accounts[sender]; from != nil {
+		maps.Copy(txs, from.byNonce)
+	}
+	return txs
+}
+
 // All returns every pooled transaction, in no order.
 func (p *Pool) All() []*types.Transaction {
 	p.mu.Lock()
