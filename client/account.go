@@ -2,13 +2,13 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"math/big"
 	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
-	"github.com/ethereum/go-ethereum/core/types"
 
 	"trestle.example/trestle/internal/bridge"
 	"trestle.example/trestle/internal/ethrpc"
@@ -60,18 +60,18 @@ func (c *Client) Balance(ctx context.Context, address common.Address) (Balance, 
 func (v views) balance(ctx context.Context, address common.Address) (balance Balance, behind []protocol.Side, _ error) {
 	balance.Address = address
 	holdings := [...]*Holding{&balance.Ashgrove, &balance.Brindle}
-	ends, err := ethrpc.Each(ctx, v[0].RPC, len(v), func(ctx context.Context, side int) (_ bridge.Status, err error) {
+	ends, err := ethrpc.Each(ctx, v[0].RPC, len(v), func(ctx context.Context, side int) (status bridge.Status, err error) {
 		l, head := v[side], v[side].view.Block
 		if holdings[side].Tokens, err = l.amount(ctx, l.Token, head, token.PackBalanceOf(address)); err == nil {
 			holdings[side].CoinWei, err = l.RPC.Balance(ctx, address, head.Hash)
 		}
+		if err == nil {
+			status, err = l.Status(ctx, head.Hash)
+		}
 		if err == nil && protocol.Side(side) == protocol.Ashgrove {
-			balance.Owed, err = l.owed(ctx, head, address)
+			balance.Owed, err = l.owed(ctx, head, status, address)
 		}
-		if err != nil {
-			return bridge.Status{}, err
-		}
-		return l.Status(ctx, head.Hash)
+		return status, err
 	})
 	for _, side := range protocol.Sides {
 		for lane, tip := range ends[side].Outbox {
@@ -86,38 +86,75 @@ func (v views) balance(ctx context.Context, address common.Address) (balance Bal
 
 // PayDebt makes the Vault pay a creditor all that it owes it, which works once the dollar's issuer has stopped
 // blocking that address. Anyone may call it, and the payer spends only gas. A debt that is larger than the room under
-// the caps takes several transactions, and the call fails while the caps have no room at all.
+// the caps takes several transactions. The call waits for the burst cap between them, and fails if the daily cap is spent.
 func (c *Client) PayDebt(ctx context.Context, payer Key, creditor common.Address) (Sent, error) {
-	l, asked := c.ashgrove, false
+	var before, now bridge.Creditor
+	l := c.ashgrove
 	at, ours, err := l.transact(ctx, payer, idempotentCall{
-		next: func(ethrpc.Header) (step, error) {
-			return step{Call: Call{To: l.contract, Data: vault.PackPayDebt(creditor)}}, nil
-		},
-		done: func(at *endpoint) (bool, error) {
-			owed, err := at.owed(ctx, at.view.Block, creditor)
-			if err == nil && owed == 0 && !asked {
-				return false, refuse("the Vault owes %s nothing", creditor)
+		next: func(head ethrpc.Header) (step, error) {
+			status, err := l.Status(ctx, head.Hash)
+			if err == nil {
+				err = checkRoomForDebt(status, now.Owed)
 			}
-			asked = true
-			return owed == 0, err
+			return step{Call: Call{To: l.contract, Data: vault.PackPayDebt(creditor)}}, err
+		},
+		done: func(at *endpoint) (_ bool, err error) {
+			if now, err = at.Creditor(ctx, at.view.Block.Hash, creditor); err != nil {
+				return false, err
+			}
+			if before.Owed == 0 {
+				if before = now; now.Owed == 0 {
+					return false, refuse("the Vault owes %s nothing", creditor)
+				}
+			}
+			return now.Owed == 0, nil
 		},
 	})
 	if err != nil {
 		return Sent{}, err
 	}
-	var paid types.Log
-	record, err := at.Creditor(ctx, at.view.Block.Hash, creditor)
-	if err == nil {
-		paid, err = at.LastPayment(ctx, record)
-	}
-	if err != nil {
-		return Sent{}, fmt.Errorf("the debt is gone, but its payment was not found: %w", err)
-	}
-	return Sent{Tx: paid.TxHash, Repeat: !slices.Contains(ours.hashes, paid.TxHash)}, nil
+	tx, err := at.paymentInFull(ctx, before, now)
+	return Sent{Tx: tx, Repeat: err == nil && !slices.Contains(ours.hashes, tx)}, err
 }
 
-func (l *endpoint) owed(ctx context.Context, head ethrpc.Header, creditor common.Address) (protocol.Amount, error) {
-	return l.amount(ctx, l.contract, head, vault.PackOwed(creditor))
+// checkRoomForDebt returns an error unless a payment is worth its gas. The burst cap refills a little in every block, so a part
+// is paid only if it is as large as a transfer can be.
+func checkRoomForDebt(status bridge.Status, owed protocol.Amount) error {
+	limits := status.Limits()
+	part := min(owed, limits.Max())
+	lane := limits.LaneOf(part)
+	switch daily := protocol.Amount(status.Allowance.DailyRoom[lane]); {
+	case daily < part:
+		return refuse("%s is still owed, and the daily cap has room for %s; try again once it has refilled", owed, daily)
+	case status.Room(lane) < part:
+		return fmt.Errorf("%s is still owed, and %w", owed, errBurstSpent)
+	}
+	return nil
+}
+
+var errBurstSpent = errors.New("waits for the burst cap to refill")
+
+// paymentInFull returns the transaction that paid off a debt between two readings of its record.
+func (l *endpoint) paymentInFull(ctx context.Context, before, now bridge.Creditor) (common.Hash, error) {
+	if now.Payments > before.Payments {
+		paid, err := l.LastPayment(ctx, now)
+		if err != nil {
+			return common.Hash{}, fmt.Errorf("the debt is gone, but its payment was not found: %w", err)
+		}
+		if debt, _ := bridge.ParseDebt(&paid); debt.Remaining == 0 { // LastPayment has parsed it.
+			return paid.TxHash, nil
+		}
+	}
+	return common.Hash{}, fmt.Errorf("the debt to %s is gone, but was not paid in full: a repair or a reorg has undone it", now.Address)
+}
+
+// owed asks the Vault that holds the debts now. One that has handed over keeps them as they were then.
+func (l *endpoint) owed(ctx context.Context, head ethrpc.Header, status bridge.Status, creditor common.Address) (protocol.Amount, error) {
+	payers, err := (&snapshot{destination: l, head: head, inbox: status}).debtPayers(ctx)
+	if err != nil {
+		return 0, err
+	}
+	return l.amount(ctx, payers[0], head, vault.PackOwed(creditor))
 }
 
 // amount calls a view function that returns a number of tokens. An unlimited allowance becomes the largest Amount.

@@ -77,14 +77,16 @@ func (s *snapshot) addDebt(ctx context.Context, f *transfer.Facts, delivery brid
 		return err
 	}
 	var payment *types.Log
-	left := debt.owed // what was owed when the payment was made, or now, with the parts since the delivery
+	left := debt.owed         // what was owed when the payment was made, or now
+	var parts protocol.Amount // what was paid of the debt between the delivery and then
 	for i, log := range debt.payments {
 		if isAfter(log.BlockNumber, log.Index, delivery.Block, delivery.Index) {
 			paid, _ := bridge.ParseDebt(&log) // debtSince has parsed it.
 			if paid.Remaining == 0 {
-				payment, left = &debt.payments[i], 0
+				payment, left, parts = &debt.payments[i], protocol.Amount(-paid.Change), 0
+			} else {
+				parts += protocol.Amount(-paid.Change)
 			}
-			left += protocol.Amount(-paid.Change)
 		}
 	}
 
@@ -102,12 +104,12 @@ func (s *snapshot) addDebt(ctx context.Context, f *transfer.Facts, delivery brid
 			}
 		}
 	}
-	voided := left < f.Entry.Amount
+	voided := left+parts < f.Entry.Amount
 	if voided && struck == 0 {
 		return fmt.Errorf("%s was parked, but is neither owed nor paid: the ledger changed while it was being read; ask again", f.ID)
 	}
-	// Of the payouts that stay delivered, a repair strikes only the refunds of forgeries.
-	if !voided && struck >= f.Entry.Amount && f.Entry.Kind == protocol.Refund {
+	// Of the payouts that stay delivered, a repair strikes only the refunds of forgeries, less any part that has been paid.
+	if !voided && struck > 0 && struck+parts >= f.Entry.Amount && f.Entry.Kind == protocol.Refund {
 		if voided, err = s.refundsForgery(ctx, f); err != nil {
 			return err
 		}
@@ -161,7 +163,7 @@ func (s *snapshot) strikesSince(ctx context.Context, creditor common.Address, fr
 	return strikes, nil
 }
 
-// refundsForgery reports whether a refund is that of a deposit which the Vault's outbox does not have under that number.
+// refundsForgery reports whether a refund is that of a deposit which the Vault's outbox does not have.
 func (s *snapshot) refundsForgery(ctx context.Context, f *transfer.Facts) (bool, error) {
 	lane, query := f.ID.Lane, filter(s.source.contract)
 	query.Topics = [][]common.Hash{bridge.DeliveryTopics, {{common.HashLength - 1: byte(lane)}}}
@@ -180,14 +182,49 @@ func (s *snapshot) refundsForgery(ctx context.Context, f *transfer.Facts) (bool,
 			continue
 		}
 		number, tip := skip.First()+uint64(i), s.inbox.Outbox[lane]
-		if number > tip.Count {
-			return true, nil
+		deposits := &laneLog{contract: s.destination.Bridge, lane: lane, event: bridge.QueuedTopic, tip: bridge.TallyOf(tip)}
+		if number <= tip.Count {
+			if run, err := deposits.find(ctx, number, number); err != nil || run.Entry(number) == skip.Entry(number) {
+				return false, err
+			}
 		}
-		deposits := laneLog{contract: s.destination.Bridge, lane: lane, event: bridge.QueuedTopic, tip: bridge.TallyOf(tip)}
-		run, err := deposits.find(ctx, number, number)
-		return err == nil && run.Entry(number) != skip.Entry(number), err
+		displaced, err := s.wasDisplaced(ctx, deposits, skip.Entry(number), f.Source)
+		return !displaced, err
 	}
 	return false, fmt.Errorf("block %d has the delivery that sent %s: %w", f.Source.Block, f.ID, errNoLog)
+}
+
+// wasDisplaced reports whether an entry that Brindle skipped in a transaction was the only copy of a true deposit, which a repair
+// has voided since. The snapshot is one of payouts.
+func (s *snapshot) wasDisplaced(ctx context.Context, deposits *laneLog, skipped protocol.Entry, in transfer.Tx) (bool, error) {
+	brindle := &snapshot{destination: s.source, inbox: s.outbox, inboxLogs: map[laneEpoch]*laneLog{}, rewinds: map[voidWord][]rewound{}}
+	for epoch, at := s.outbox.Epoch, s.outbox.RepairedAt; epoch > 0 && at >= in.Block; epoch-- {
+		r, err := brindle.repairOf(ctx, epoch-1)
+		if err != nil {
+			return false, err
+		}
+		for _, word := range r.Voids {
+			for bit := range word.Bits.BitLen() {
+				number := word.Index*marksPerWord + uint64(bit)
+				if int(word.Lane) != deposits.lane || word.Bits.Bit(bit) == 0 || number == 0 || number > deposits.tip.Count {
+					continue
+				}
+				run, err := deposits.find(ctx, number, number+marksPerWord)
+				if err != nil {
+					return false, err
+				}
+				void := transfer.Facts{ID: transfer.ID{Lane: deposits.lane, Number: number}, Entry: run.Entry(number)}
+				if skipped.Detail = void.Entry.Detail; skipped != void.Entry {
+					continue
+				}
+				if err := brindle.addCopies(ctx, &void, r.block); err != nil || len(void.Copies) == 1 && void.Copies[0].Tx == in.Hash {
+					return err == nil, err
+				}
+			}
+		}
+		at = r.PreviousRepairAt
+	}
+	return false, nil
 }
 
 // debtSince reads what a creditor is owed, and its payments from a block on. A debt that has not been paid costs no log

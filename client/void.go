@@ -158,7 +158,7 @@ func (s *snapshot) addCopies(ctx context.Context, f *transfer.Facts, block uint6
 	if f.Repair, err = s.voidedBy(ctx, f.ID, block); err != nil {
 		return fmt.Errorf("%s is void, but the repair was not found: %w", f.ID, err)
 	}
-	word := voidWord{f.ID.Lane, f.ID.Number / marksPerWord, block}
+	word := voidWord{f.ID.Lane, f.ID.Number / marksPerWord, f.Repair.Block}
 	candidates, known := s.rewinds[word]
 	if !known {
 		if candidates, err = s.rewoundBy(ctx, word); err != nil {

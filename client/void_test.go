@@ -7,9 +7,11 @@ import (
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/crypto"
 
 	"trestle.example/trestle/internal/audit/audittest"
 	"trestle.example/trestle/internal/bridge"
+	"trestle.example/trestle/internal/evmtest"
 	"trestle.example/trestle/internal/must"
 	"trestle.example/trestle/protocol"
 	"trestle.example/trestle/transfer"
@@ -108,5 +110,126 @@ func TestAShorterBranchDoesNotPutMintedMoneyBackInTheVault(t *testing.T) {
 	w.Ashgrove.Pass(2)
 	if got := statusOf(t, w, protocol.Deposits, 1); got.Stage != transfer.Minted || both.vouchFor(got) != nil {
 		t.Errorf("once the branch has grown, it is %s", got.Stage)
+	}
+}
+
+// A part of the debt is paid before the repair, which then strikes less than the forged refund's amount.
+func TestARefundThatWasPaidInPartAndStruckIsNotCalledPaid(t *testing.T) {
+	refused, large := common.Address{8}, 200_000*protocol.Unit
+	w := audittest.New(t, sender, creditor)
+	w.Must(w.Govern(protocol.Deposits, minter.PackSetRefused(refused, true)))
+	w.Send(protocol.Payouts, sender, creditor, large)
+	w.Issue(token.PackBlacklist(creditor))
+	w.Relay()
+	w.Issue(token.PackMint(audittest.Deployment.Ashgrove.Bridge, bigOf(uint64(2*large))))
+	forged := protocol.Entry{Kind: protocol.Deposit, Sender: creditor, Recipient: refused, Amount: large, Detail: 1 << 39}
+	w.Must(w.Deliver(protocol.Deposits, forged, forged))
+	w.Relay()
+	w.LeastBurst(protocol.Payouts)
+	w.Issue(token.PackUnBlacklist(creditor))
+	record := func() bridge.Creditor {
+		return must.Get(w.End(protocol.Ashgrove).Creditor(t.Context(), w.Ashgrove.Tip().Hash, creditor))
+	}
+	pay := func() {
+		w.Ashgrove.Pass(60)
+		w.Must(w.Govern(protocol.Payouts, vault.PackPayDebt(creditor)))
+	}
+	pay() // 250,000 of 600,000
+	w.Repair()
+	w.Resume()
+	if owed := record().Owed; owed != large {
+		t.Fatalf("after the repair, %s is owed", owed)
+	}
+	pay()
+	var called protocol.Amount
+	for number := range uint64(3) {
+		got := must.Get(tracerOf(t, w).byID(t.Context(), transfer.ID{Direction: protocol.Payouts, Lane: 2, Number: number + 1}))
+		if got.Stage == transfer.Released {
+			called += got.Amount
+		} else if number == 0 {
+			t.Errorf("the true burn is %s", got.Stage)
+		}
+	}
+	if called > 450_000*protocol.Unit {
+		t.Errorf("450,000 was paid, and the statuses say %s", called)
+	}
+}
+
+// The creditor's last payment is that of an earlier debt.
+func TestADebtThatARepairStruckIsNotCalledPaid(t *testing.T) {
+	w := audittest.New(t, sender)
+	park(w, 2, false)
+	w.Ashgrove.Wait(600)
+	record := func() bridge.Creditor {
+		return must.Get(w.End(protocol.Ashgrove).Creditor(t.Context(), w.Ashgrove.Tip().Hash, creditor))
+	}
+	before := record()
+	w.Repair()
+	if tx, err := tracerOf(t, w).views[protocol.Ashgrove].paymentInFull(t.Context(), before, record()); err == nil || record().Owed != 0 {
+		t.Errorf("it was paid in %s, and %s is owed", tx, record().Owed)
+	}
+}
+
+func TestABalanceShowsNoDebtThatASuccessorHasPaid(t *testing.T) {
+	w, next := audittest.New(t, sender), audittest.Deployment
+	w.Send(protocol.Payouts, sender, creditor, protocol.Unit)
+	w.Issue(token.PackBlacklist(creditor))
+	w.Relay()
+	old, settings := w.End(protocol.Ashgrove), audittest.Settings(protocol.Ashgrove, [3]uint32{1, 1, 1})
+	settings.Predecessor, next.Ashgrove.Bridge = old.Bridge, crypto.CreateAddress(common.Address{0x5a}, 0)
+	w.Must(w.Ashgrove.Mine(evmtest.Creation(common.Address{0x5a}, settings.CreationCode(next.Route(protocol.Deposits)))))
+	w.Must(w.Execute(protocol.Payouts, vault.PackClose(next.Ashgrove.Bridge)))
+	digest := must.Get(bridge.View(t.Context(), old.RPC, old.Bridge, w.Ashgrove.Tip().Hash, vault.PackHandoverDigest(), vault.UnpackHandoverDigest))
+	w.Must(w.Govern(protocol.Payouts, vault.PackHandOver(evmtest.Sign(digest, audittest.Signers...))))
+	expect := func(owed protocol.Amount) {
+		t.Helper()
+		if got, _, err := tracerOf(t, w).views.balance(t.Context(), creditor); err != nil || got.Owed != owed {
+			t.Errorf("%s is owed, and the balance is %+v, %v", owed, got, err)
+		}
+	}
+	expect(protocol.Unit)
+	w.Issue(token.PackUnBlacklist(creditor))
+	w.Must(w.Ashgrove.Mine(evmtest.Tx{From: sender, To: next.Ashgrove.Bridge, Data: vault.PackPayDebt(creditor)}))
+	expect(0)
+}
+
+// A forgery has displaced a true deposit, which was skipped. Its refund stands, although the repair strikes another of its creditor's.
+func TestTheRefundOfADisplacedDepositIsNotTakenForAStruckOne(t *testing.T) {
+	refused := common.Address{8}
+	w := audittest.New(t, sender, creditor)
+	w.Must(w.Govern(protocol.Deposits, minter.PackSetRefused(refused, true)))
+	w.Send(protocol.Deposits, creditor, refused, 5*protocol.Unit)
+	w.Issue(token.PackBlacklist(creditor))
+	w.Issue(token.PackMint(audittest.Deployment.Ashgrove.Bridge, bigOf(uint64(9*protocol.Unit))))
+	forged := protocol.Entry{Kind: protocol.Deposit, Sender: creditor, Recipient: refused, Amount: 9 * protocol.Unit, Detail: 1 << 39}
+	w.Must(w.Deliver(protocol.Deposits, forged, w.Waiting(protocol.Deposits)[0]))
+	w.Relay()
+	w.Repair()
+	w.Resume()
+	expect := func(trueRefund transfer.Stage) {
+		t.Helper()
+		for i, want := range []transfer.Stage{transfer.Voided, trueRefund} {
+			if got := statusOf(t, w, protocol.Payouts, uint64(i+1)); got.Stage != want {
+				t.Errorf("the refund of %s is %s, and should be %s", got.Amount, got.Stage, want)
+			}
+		}
+	}
+	expect(transfer.Owed)
+	w.Relay()
+	w.Issue(token.PackUnBlacklist(creditor))
+	w.Must(w.Govern(protocol.Payouts, vault.PackPayDebt(creditor)))
+	expect(transfer.Released)
+}
+
+func TestALaterRepairDoesNotChangeWhoGotAVoidedTransfersMoney(t *testing.T) {
+	w := audittest.New(t, sender)
+	for i := range 2 { // Both repairs write the same word of marks.
+		w.Send(protocol.Payouts, sender, creditor, protocol.Amount(i+1)*protocol.Unit)
+		w.Must(w.Deliver(protocol.Payouts, protocol.Entry{Kind: protocol.Burn, Recipient: sender, Amount: 5}, w.Waiting(protocol.Payouts)[i]))
+		w.Repair()
+		w.Resume()
+		if got := statusOf(t, w, protocol.Payouts, 1); got.Void.Outcome != transfer.VoidPaid {
+			t.Errorf("after repair %d it is %s, with the outcome %s", i+1, got.Stage, got.Void.Outcome)
+		}
 	}
 }

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/index -count 1 -run '^TestMoneyThatWasNeverPaidIsNotCalledReleased$'
+Test: go test ./internal/index -count 1 -run '^TestMoneyThatWasNeverPaidIsNotCalledReleased$' && go test ./client -count 1 -run '^(TestAStruckRefundIsNotPaidWithTheCreditorsTrueDebts|TestARefundThatWasPaidInPartAndStruckIsNotCalledPaid|TestTheRefundOfADisplacedDepositIsNotTakenForAStruckOne)$'
 
 # A voided refund was called released and final
 
@@ -17,5 +17,12 @@ its log.
 
 **Cost.** None.
 
-**Tried against it.** True debts of the same amount before and after the refund, and a forged payout to the same creditor. Only a
-wrong repair strikes true debts; the index then picks the newest, and calls their outcome `unknown`.
+**The Go client.** A parked refund is struck if a repair took something off its creditor's debt that, with the parts paid, covers it, and
+if the Vault's outbox lacks its deposit under that number and as a voided transfer. Where that leaves several and the ledgers do not say
+which, each is `voided` with the outcome `unknown`.
+
+**Tried against it.** True debts of the same amount before and after the refund, and a forged payout to the same creditor. Only a wrong
+repair strikes true debts; the index then picks the newest, and calls their outcome `unknown`. A second reading broke the Go client's rule
+twice, and each test failed before its fix. After a part payment, the repair strikes less than a forged refund's amount, and 600,000 was
+called released of 450,000 paid. The true refund of a displaced deposit was called voided. 700 random histories of true and forged debts,
+parts and repairs then showed no more as paid or owed than there was.

@@ -22,3 +22,5 @@ delivered entry about 110. All are within their limits.
 
 **Tried against it.** A second reading ran the tests, the planted bugs, and the invariants with three new seeds. It read payments
 in parts across a handover and before a repair, and a debt that shrinks into a smaller lane, without result.
+A second reading of the Go client found [clients-17](bug-clients-17.md), and a refund that was paid in part, struck
+and called released ([api-11](bug-api-11.md)).

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"path/filepath"
 	"testing"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -50,7 +51,7 @@ func TestAWrongPINHasItsOwnExitCodeInEveryCommand(t *testing.T) {
 }
 
 func TestAVoidedTransferExitsByWhoGotTheMoney(t *testing.T) {
-	for outcome, want := range map[transfer.VoidOutcome]int{transfer.VoidPaid: 0, transfer.VoidUnknown: 1, transfer.VoidRefunded: 3, transfer.VoidOwed: 3} {
+	for outcome, want := range map[transfer.VoidOutcome]int{transfer.VoidPaid: 0, transfer.VoidUnknown: 1, transfer.VoidRefunded: 3, transfer.VoidOwed: 1} {
 		code := 0
 		if err := (waitFlags{wait: true}).verdict(transfer.Transfer{Stage: transfer.Voided, Void: transfer.Void{Outcome: outcome}}); err != nil {
 			code = exitCode(err)
@@ -68,5 +69,13 @@ func TestAnIDKeepsToItsTransferWhenAReorgRenumbersABatch(t *testing.T) {
 	w := wallet{out: io.Discard}
 	if err := w.conclude(id(2).String(), []transfer.Transfer{asked}, ended, waitFlags{wait: true}); err == nil || exitCode(err) != 3 {
 		t.Errorf("the transfer was refunded, and the command gives %v", err)
+	}
+}
+
+func TestAKeystoreThatWillNotOpenIsAMistakeInTheFile(t *testing.T) {
+	missing := filepath.Join(t.TempDir(), "missing")
+	w := wallet{file: client.File{Key: client.KeyFile{Keystore: missing, PasswordFile: missing}}}
+	if _, err := w.key(); err == nil || exitCode(err) != 64 {
+		t.Errorf("it gives %v", err)
 	}
 }

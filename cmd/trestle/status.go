@@ -97,6 +97,9 @@ func (f waitFlags) verdict(transfers ...transfer.Transfer) error {
 		case !f.waits() || t.Stage == transfer.Minted || t.Stage == transfer.Released || t.Void.Outcome == transfer.VoidPaid:
 		case t.Void.Outcome == transfer.VoidUnknown:
 			return fmt.Errorf("a repair voided %s, and the ledgers do not say whether %s had been paid", t.ID, t.Recipient)
+		case t.Void.Outcome == transfer.VoidOwed:
+			return fmt.Errorf("a repair voided %s because it had become a debt to %s, which may have been paid since; `trestle balance` shows what is owed",
+				t.ID, t.Recipient)
 		default:
 			return fmt.Errorf("%w: %s, to %s, ended as %s", errUnpaid, t.ID, t.Recipient, t.Stage)
 		}
