@@ -20,6 +20,8 @@ type paymentLookup struct {
 	source bridge.Bridge
 	from   common.Address
 	orders []Order // of one direction, with distinct references
+	// willWait means that the caller goes on to follow the payment, and so needs no proof yet that it stands.
+	willWait bool
 
 	references common.Address              // the ledger's References contract
 	history    bindings.IReferencesHistory // a history in which none of the references is paid
@@ -194,7 +196,7 @@ func (p *paymentLookup) result(ours []common.Hash) (Sent, error) {
 // payments that are final. Until they are, settle pauses and returns false, and the caller must look again.
 func (p *paymentLookup) settle(ctx context.Context, at *endpoint) (_ Sent, settled bool, _ error) {
 	sent, refusal := p.result(nil)
-	if refusal == nil && at.doubt == nil {
+	if refusal == nil && (at.doubt == nil || p.willWait && sent.Traceable() == nil) {
 		return sent, true, nil
 	}
 	head := at.view.Block

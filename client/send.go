@@ -41,7 +41,7 @@ func (s Sent) Traceable() error {
 // It is safe to call again with the same order.
 func (c *Client) Pay(ctx context.Context, key Key, order Order, options WaitOptions) (transfer.Transfer, error) {
 	for again := false; ; again = true {
-		sent, err := c.Send(ctx, key, order)
+		sent, err := c.send(ctx, key, order, true)
 		if err == nil {
 			err = sent.Traceable()
 		}
@@ -69,10 +69,15 @@ func (c *Client) Pay(ctx context.Context, key Key, order Order, options WaitOpti
 // in any way, Send returns the transaction that paid it. The key pays for gas. An ordinary account needs no approval if
 // the dollar has EIP-3009. Otherwise Send first approves a deposit's amount, if the Vault's allowance is less.
 func (c *Client) Send(ctx context.Context, key Key, order Order) (Sent, error) {
+	return c.send(ctx, key, order, false)
+}
+
+func (c *Client) send(ctx context.Context, key Key, order Order, willWait bool) (Sent, error) {
 	if err := order.validate(c.deployment); err != nil {
 		return Sent{}, err
 	}
 	source, lookup := c.source(order.Direction), c.lookUp(key.Address(), order)
+	lookup.willWait = willWait
 	share, byAllowance := int64(1), false
 	if order.Direction == protocol.Deposits {
 		at, err := source.look(ctx)

@@ -113,6 +113,11 @@ type absence struct {
 func (a *absence) provedBy(now views, sides ...protocol.Side) (proved bool, _ error) {
 	if a.since.IsZero() {
 		a.since, a.seen = time.Now(), now
+		for _, l := range now { // If this clock is slow, the other ledger's shows that it is later.
+			if stamped := time.Unix(int64(l.view.Block.Time), 0); l.doubt == nil && stamped.After(a.since) {
+				a.since = stamped
+			}
+		}
 	}
 	proved = true
 	for _, side := range sides {

@@ -39,3 +39,16 @@ func TestOnlyABlockMadeSinceProvesThatATransactionWasDropped(t *testing.T) {
 		t.Errorf("on the word of a current node: %v", err)
 	}
 }
+
+// The clock is 20 s slow, and Ashgrove's only node is as far behind, so its blocks look new. Brindle's show that they are not.
+func TestASlowClockDoesNotHideANodesLag(t *testing.T) {
+	var missing absence
+	for block := range int64(25) {
+		at := func(ahead int64) *endpoint {
+			return &endpoint{view: &ethrpc.View{Block: ethrpc.Header{Hash: common.Hash{1, byte(block)}, Time: uint64(time.Now().Unix() + block + ahead)}}}
+		}
+		if proved, _ := missing.provedBy(views{at(0), at(20)}, protocol.Ashgrove); proved && block < 10 || !proved && block >= 20 {
+			t.Errorf("after %d blocks, proved is %t", block, proved)
+		}
+	}
+}

@@ -15,5 +15,8 @@ accounts for all of the orders. A single payment is found by the block in its ma
 
 **Cost.** None beyond [A9](bug-A9.md).
 
-**Tried against it.** The advice to "leave out what is paid" was given of payments that a reorg could still drop. It now waits until
-they are final: see [clients-9](bug-clients-9.md).
+**The SDK and the web app.** `TestTheSDKAnswersForTheOrder/one_reference` and `/reused_label` cover the SDK.
+
+**Tried against it.** The advice to "leave out what is paid" was given of payments that a reorg could still drop. It now waits until they
+are final: see [clients-9](bug-clients-9.md). A second reading ran both tests and read `settle`, and found only
+[clients-14](bug-clients-14.md).

@@ -15,4 +15,8 @@ entries are left out.
 
 **Cost.** Two more indexes.
 
-**Tried against it.** A delivery with skips, mints and a forgery, read one transfer to a page.
+**The Go client.** The status of a delivery lists its transfers, each with its refund inside (`TestARefundThatIsOwedAndThenPaid` and
+`TestThereAndBack` in lab/e2e).
+
+**Tried against it.** A delivery with skips, mints and a forgery, read one transfer to a page. A second reading ran the Go client's two
+tests, and asked it about the last part of a debt's payment.

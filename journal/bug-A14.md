@@ -17,4 +17,5 @@ at 7c56a28, and their tests came with their fixes.
 
 **Cost.** Scripts see 64 where they saw 1.
 
-**Tried against it.** A misspelt subcommand of a group, and empty flags ([clients-4](bug-clients-4.md)).
+**Tried against it.** A misspelt subcommand of a group, and empty flags ([clients-4](bug-clients-4.md)). A second reading added the
+missing test of a keystore that will not open (`TestAKeystoreThatWillNotOpenIsAMistakeInTheFile`), which passed.

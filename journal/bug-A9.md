@@ -21,4 +21,5 @@ In a second reading, `one_reference` failed once `send` ignored batches, and `re
 
 **Tried against it.** Crashes with both transactions in the pool, racing processes, hidden logs and a successor have tests. A second
 reading went through reorgs that swap a batch and an authorization, and found one way to pay twice: [clients-12](bug-clients-12.md). A
-direct call of a contract that skips the client's check is not covered.
+direct call of a contract that skips the client's check is not covered. Another reading ran the tests of crashes, races and lagging logs
+again, after changing how attempts are repeated.

@@ -16,5 +16,7 @@ consumed what the other lacks, waits for a newer block of the latter.
 **Cost.** A round trip for each request, and up to a second while a listed node hangs. After a forgery, a balance takes one more block.
 See also [clients-2](bug-clients-2.md).
 
-**Tried against it.** The stale node alone, with a head that is still recent, counted the money twice even with a view. That is what
-the comparison is for. Quotes and the checks before a payment are tested on an old head.
+**Tried against it.** The stale node alone, with a head that is still recent, counted the money twice even with a view. That is what the
+comparison is for. Quotes and the checks before a payment are tested on an old head. A second reading ran the commands with one of three
+validators frozen, and on ledgers that had been idle for over 40 s. There only final transfers had a status until `max_head_age` was
+raised, as the manual says.

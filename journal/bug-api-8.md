@@ -17,5 +17,8 @@ index is the oldest one since which the entry has been marked.
 
 **Cost.** Both ends are final later.
 
-**Tried against it.** A second repair that writes the same word of marks. That made a final void not final, and its outcome
-`unknown`, until the index looked for the oldest repair.
+**The Go client.** `TestARevertedTransactionIsNotTheEndOfItsOrder` (lab/e2e) and `TestVoidedIsFinalFromTheDepthOfItsRepair` (client) cover
+it.
+
+**Tried against it.** A second repair that writes the same word of marks. That made a final void not final, and its outcome `unknown`,
+until the index looked for the oldest repair. A second reading ran the Go client's two tests.

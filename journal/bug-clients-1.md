@@ -22,9 +22,10 @@ In a second reading, the original case failed with the guards of `Describe`, `Fi
 
 **Cost.** A reader whose source node lags cannot tell that a transfer was delivered ([outside-1](bug-outside-1.md)), until that node has the confirmations.
 
-**Tried against it.** The lagging node is given a `max_head_age` of an hour, so that age is no guard. A void mark on the twin, a
-current node listed beside the stale one, and a reorg that renumbers a batch under `status ID --wait`, which then printed another
-order's end (`TestAnIDKeepsToItsTransferWhenAReorgRenumbersABatch`).
+**Tried against it.** The lagging node is given a `max_head_age` of an hour, so that age is no guard. A void mark on the twin, a current
+node listed beside the stale one, and a reorg that renumbers a batch under `status ID --wait`, which then printed another order's end
+(`TestAnIDKeepsToItsTransferWhenAReorgRenumbersABatch`). A second reading ran both tests and read the paths from a receipt to an end, and
+found no other way to a twin.
 
 **The API's events.** The stream waits until the source's entry is confirmed before it announces a delivery, so it neither names the twin
 nor skips `final`. `TestADroppedBurnIsNotAnnouncedAsItsTwin`, in `internal/api`, checks that and the look-up, and fails without the wait.

@@ -23,5 +23,6 @@ the order, and found [web-1](bug-web-1.md).
 
 **Cost.** `status --wait` of a reverted transaction exits 1, and not 3.
 
-**Tried against it.** A reorg just after `Send`, after which the transaction has only the stranger's transfer. The command printed
-that, and now exits 1 (`TestARunThatHasSentSaysNeitherRefusedNorDone`).
+**Tried against it.** A reorg just after `Send`, after which the transaction has only the stranger's transfer. The command printed that,
+and now exits 1 (`TestARunThatHasSentSaysNeitherRefusedNorDone`). A second reading ran the tests and read the matching of orders, and
+found nothing.

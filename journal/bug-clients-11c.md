@@ -16,4 +16,5 @@ Test: go test ./client -count 1 -run '^(TestAnOrderThatIsAcceptedKeepsItsReferen
 
 **Cost.** A binary reference must be written as text, such as hex.
 
-**Tried against it.** An encoded surrogate is refused. NUL, U+2028 and U+FFFD are accepted, and survive JSON.
+**Tried against it.** An encoded surrogate is refused. NUL, U+2028 and U+FFFD are accepted, and survive JSON. A second reading ran the
+test, and read that each way of sending validates its order.

@@ -14,4 +14,5 @@ from `time.Now()`, missed the batch that had paid, and the contract accepted the
 
 **Cost.** Every payment reads all of its sender's batches: 13 round trips for 160. That includes a reference that the command makes up.
 
-**Tried against it.** A stored order that still has the field is read without it.
+**Tried against it.** A stored order that still has the field is read without it. A second reading ran the test, and read that the search
+stops only at the empty history or at one that it has checked.

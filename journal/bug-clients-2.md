@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test -C lab ./e2e -count 1 -run '^(TestLosingTheBetterOfTwoNodesIsNoReorg|TestANodeThatIsCutOffIsNotBelieved)$' && go test ./internal/ethrpc -count 1 -run '^(TestANodesDenialCountsOnceHoweverOftenOthersAreRetried)$'
+Test: go test -C lab ./e2e -count 1 -run '^(TestLosingTheBetterOfTwoNodesIsNoReorg|TestANodeThatIsCutOffIsNotBelieved)$' && go test ./internal/ethrpc -count 1 -run '^(TestANodesDenialCountsOnceHoweverOftenOthersAreRetried)$' && go test ./client -count 1 -run '^(TestASlowClockDoesNotHideANodesLag)$'
 
 # A minted transfer was said to have "moved no money"
 
@@ -22,6 +22,7 @@ noticed. Otherwise the answer is `ErrCannotTell`. `Pay` needs no proof to send a
 or an idle ledger and the default `max_head_age`, only final transfers have a status, and there is no balance or quote. Payments are
 still sent. A read costs a round trip for the heads, and one more for each query by block number.
 
-**Tried against it.** A node cut off for 5 s and for 45 s, one that lags by 10 s, a dead node beside a stale one, and look-ups by hash
-and by ID. A clock that is slow by as much as a lone node lags still hides that lag; past 30 s, a current node's blocks are refused as
-from the future.
+**Tried against it.** A node cut off for 5 s and for 45 s, one that lags by 10 s, a dead node beside a stale one, and look-ups by hash and
+by ID. A second reading found that a clock which is slow by as much as a lone node lags hid that lag. The block must now also be later
+than the other ledger's head was, and `TestASlowClockDoesNotHideANodesLag` failed without that. Only a slow clock and the nodes of both
+ledgers, all behind by the same time, look like the present. It also found [clients-14](bug-clients-14.md).

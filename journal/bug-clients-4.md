@@ -15,4 +15,5 @@ empty flag of a user's command exits 64.
 
 **Cost.** None.
 
-**Tried against it.** Apostrophes and backticks, and an empty `--config`, which fell back to another file and so to another key.
+**Tried against it.** Apostrophes and backticks, and an empty `--config`, which fell back to another file and so to another key. A second
+reading ran the test and read the quoting, and found nothing.

@@ -20,5 +20,5 @@ In a second reading, `/freed_nonce` failed once the SDK remembered its last nonc
 
 **Cost.** None.
 
-**Tried against it.** The dropped batch is offered again behind the gap. The lab's ledger refuses it, so the second test plays that
-case to the waiter alone.
+**Tried against it.** The dropped batch is offered again behind the gap. The lab's ledger refuses it, so the second test plays that case
+to the waiter alone. A second reading ran both tests and read the waiter's ends, and found nothing more.

@@ -21,5 +21,6 @@ A second reading added `TestTheSDKCopesWithNodesAndWallets/finality_tag`, which 
 
 **Cost.** The refusal of a reused reference takes until its payment is final.
 
-**Tried against it.** A retry of the loser before the winner is final. By reading, a payment that was refused after its approval was
-sent, and `relay` after it had delivered one leg, also said that nothing was sent, and no longer do.
+**Tried against it.** A retry of the loser before the winner is final. By reading, a payment that was refused after its approval was sent,
+and `relay` after it had delivered one leg, also said that nothing was sent, and no longer do. A second reading ran both of those cases on
+a network, and they held (`TestACallThatSentAnApprovalOrADeliveryDoesNotSayThatItSentNothing`).

@@ -16,5 +16,6 @@ stage `confirming`, since a list must still be served, and its explanation says 
 
 **Cost.** No status from the client for as many blocks as the branch was shortened by, at most.
 
-**Tried against it.** Comparing the time of the source's head with that of the delivery would tell the two cases apart, but only while
-the ledgers' clocks agree, and a mistake would call a dropped payment paid. It is not done.
+**Tried against it.** Comparing the time of the source's head with that of the delivery would tell the two cases apart, but only while the
+ledgers' clocks agree, and a mistake would call a dropped payment paid. It is not done. A second reading ran the test and read the check,
+and did not repeat the flood.

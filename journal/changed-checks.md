@@ -10,3 +10,6 @@
 | `testAPlainTransferDoesNotUseUpAReference`, `testDebtsFromSeveralDaysAreCollectedAtOnce` | They asserted bugs | Right: the tests of contracts-7 and contracts-5 assert the opposite |
 | The contracts' invariants | Debts are paid in parts, a gap is passed over, and a sender of batches passes no plain reference | Stricter: a debt's payment counts against the caps, and must use their room. All 37 planted bugs are caught |
 | The limits for a deposit and a burn in `lab/gas` | A reference now costs a write | Right, but nothing held a transfer without one to the old limits. A test now does |
+| `TestDescribe`'s void rows, and ten tests of the index and the API | They expected an end for a transfer that was not confirmed (clients-1) | Right, and as strict: each gains a source block, and no assertion changed |
+| `TestScaleALookupGrowsOnlyWithTheSendersBatches` | Two cases tested `Order.Created`, which is gone | Right: the other cases and limits are unchanged |
+| `TestARefundThatIsOwedAndThenPaid` in lab/e2e | A delivery shows a refund inside its deposit (A13) | As strict: it still checks both, and now the refund's ID |

@@ -1,0 +1,146 @@
+package e2e
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"math/big"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/params"
+
+	"trestle.example/trestle/client"
+	"trestle.example/trestle/client/relay"
+	"trestle.example/trestle/internal/keys"
+	"trestle.example/trestle/internal/must"
+	"trestle.example/trestle/lab/network"
+	"trestle.example/trestle/lab/network/networktest"
+	"trestle.example/trestle/protocol"
+	"trestle.example/trestle/transfer"
+)
+
+func TestTheCommandsWorkWithANodeDown(t *testing.T) {
+	w := start(t, network.Options{})
+	live, dead := w.net.Validators(protocol.Ashgrove)[0].Address(network.PublicPort), "127.0.0.1:1"
+	second, _ := w.distant(w.net.Validators(protocol.Ashgrove)[0], 0)
+
+	ofTwo := w.saved(w.listing(protocol.Ashgrove, dead, live))
+	waiting := w.trestle("deposit", "7", "--ref", "one of two", "--wait", "--config", ofTwo)
+	ofThree := w.saved(w.listing(protocol.Ashgrove, dead, live, second))
+	w.trestle("deposit", "5", "--ref", "one of three", "--wait", "--config", ofThree).Expect(0, "minted")
+	waiting.Expect(0, "minted")
+	w.trestle("balance", "--json", "--config", ofThree).Expect(0, `"999988"`)
+	w.trestle("status", "0x"+strings.Repeat("12", 32), "--config", ofThree).Expect(1, "no such transfer")
+}
+
+// A ledger that makes blocks only for transactions gives no new head after which to try again.
+func TestAPaymentIsOfferedAgainOnAnIdleLedger(t *testing.T) {
+	w := start(t, network.Options{Shape: withoutCoordinator})
+	node := httputil.NewSingleHostReverseProxy(must.Get(url.Parse("http://" + w.net.Validators(protocol.Ashgrove)[0].Address(network.PublicPort))))
+	var failed atomic.Bool
+	flaky := httptest.NewServer(http.HandlerFunc(func(reply http.ResponseWriter, r *http.Request) {
+		body, _ := io.ReadAll(r.Body)
+		var call struct {
+			ID     json.RawMessage
+			Method string
+		}
+		if json.Unmarshal(body, &call) == nil && call.Method == "eth_sendRawTransaction" && !failed.Swap(true) {
+			fmt.Fprintf(reply, `{"jsonrpc":"2.0","id":%s,"error":{"code":-32000,"message":"txpool is full"}}`, call.ID)
+			return
+		}
+		r.Body = io.NopCloser(bytes.NewReader(body))
+		node.ServeHTTP(reply, r)
+	}))
+	t.Cleanup(flaky.Close)
+	config := w.clientFile().Config
+	config.Ashgrove.URLs = []string{flaky.URL}
+
+	w.halt(protocol.Ashgrove, true)
+	through, sent := w.connect(config), make(chan error, 1)
+	go func() {
+		_, err := through.Send(w.ctx, w.alice, client.Deposit(w.bob.Address(), 7*dollar, "r"))
+		sent <- err
+	}()
+	networktest.AwaitPooled(t, w.net, protocol.Ashgrove, 1)
+	w.halt(protocol.Ashgrove, false)
+	w.must(<-sent)
+}
+
+func TestACallThatSentAnApprovalOrADeliveryDoesNotSayThatItSentNothing(t *testing.T) {
+	w := start(t, network.Options{Shape: withoutCoordinator})
+	w.halt(protocol.Ashgrove, true)
+	results := make(chan error, 1)
+	go func() {
+		_, err := w.SendBatch(w.ctx, w.bob, []client.Order{client.Deposit(w.bob.Address(), 7*dollar, "r")})
+		results <- err
+	}()
+	networktest.AwaitPooled(t, w.net, protocol.Ashgrove, 1)
+	paused := make(chan error, 1)
+	go func() {
+		paused <- w.net.Transact(w.ctx, network.AdminKey, protocol.Ashgrove, deployed.Ashgrove.Bridge, vault.PackPause())
+	}()
+	networktest.AwaitPooled(t, w.net, protocol.Ashgrove, 2)
+	w.halt(protocol.Ashgrove, false)
+	w.must(<-paused)
+	if err := <-results; err == nil || errors.Is(err, client.ErrRefused) || !strings.Contains(err.Error(), "an approval was sent") {
+		t.Errorf("the batch gives %v", err)
+	}
+	w.resume(protocol.Ashgrove)
+
+	// The relay's key has coin on Brindle, where the deposit is skipped, and none for its refund.
+	tx, payer := w.send(w.alice, client.Deposit(w.bob.Address(), 9*dollar, "r")), w.stranger()
+	w.adminCalls(protocol.Brindle, minter.PackSetRefused(w.bob.Address(), true))
+	w.giveCoin(protocol.Brindle, payer)
+	if got, err := relay.Deliver(w.ctx, w.Client, payer, tx, client.WaitOptions{}); err == nil || errors.Is(err, client.ErrRefused) ||
+		!strings.Contains(err.Error(), "has no coin") || got[0].Stage != transfer.Refunding {
+		t.Errorf("the relay gives %+v, %v", got, err)
+	}
+}
+
+// The burst cap has a little room in every block, which must not become a transaction in every block.
+func TestALargeDebtIsPaidInFewParts(t *testing.T) {
+	s := networktest.Quick()
+	s.Caps.Burst, s.Caps.BurstRefill.Duration = 280_000, 8*time.Second
+	w := start(t, network.Options{Scenario: s})
+	largest := protocol.DefaultLaneLimits.Max()
+	for _, reference := range []string{"1", "2"} {
+		w.pay(w.alice, client.Deposit(w.alice.Address(), largest, reference), transfer.Minted)
+	}
+	w.issuerCalls(token.PackPause()) // This holds the payouts back until their recipient is blocked.
+	sent, err := w.SendBatch(w.ctx, w.alice, []client.Order{client.Burn(w.bob.Address(), largest, "1"), client.Burn(w.bob.Address(), largest, "2")})
+	w.must(err)
+	w.issuerCalls(token.PackBlacklist(w.bob.Address()))
+	w.issuerCalls(token.PackUnpause())
+	must.Get(w.Wait(w.ctx, sent.Tx, client.WaitOptions{}))
+	w.issuerCalls(token.PackUnBlacklist(w.bob.Address()))
+
+	paid, err := w.PayDebt(w.ctx, w.carol, w.bob.Address())
+	w.must(err)
+	w.holds(w.bob, opening+2*largest, 0)
+	if parts := must.Get(w.node(protocol.Ashgrove).NonceAt(w.ctx, w.carol.Address(), nil)); parts != 2 || paid.Repeat {
+		t.Errorf("it took %d transactions, and gives %+v", parts, paid)
+	}
+	if got, err := w.Status(w.ctx, paid.Tx); err != nil || len(got) != 2 || got[0].Stage != transfer.Released || got[1].Stage != transfer.Released {
+		t.Errorf("the last part shows %+v, %v", got, err)
+	}
+}
+
+func (w *world) giveCoin(on protocol.Side, to client.Key) {
+	node, address := w.node(on), to.Address()
+	tx := must.Get(keys.SignTx(w.carol, &types.DynamicFeeTx{
+		ChainID: must.Get(node.ChainID(w.ctx)), Nonce: must.Get(node.PendingNonceAt(w.ctx, w.carol.Address())), To: &address, Value: big.NewInt(params.Ether),
+		Gas: 300_000, GasTipCap: big.NewInt(params.GWei), GasFeeCap: big.NewInt(100 * params.GWei),
+	}))
+	w.must(node.SendTransaction(w.ctx, tx))
+	networktest.Eventually(w.t, func() error { _, err := node.TransactionReceipt(w.ctx, tx.Hash()); return err })
+}
