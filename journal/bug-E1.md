@@ -17,3 +17,7 @@ The timed tests run alone. Both tests and their limits are unchanged.
 `BridgeNotPaused()`. On a busy machine, the longest gap in six runs of the timed test was 1.5 s.
 
 **Cost.** A lost round of an election costs up to 2 s, not 1 s.
+
+The second test later failed with `WrongPause(0, 1)`, for a like reason: it read the pause's ID from a validator that had not yet
+applied the pause. Its `resume` now waits for that validator before it reads.
+With that validator lagging by 6 s, the test failed so without the wait and passed with it.

@@ -85,7 +85,7 @@ func TestProgramPausesAThiefAndSaysSo(t *testing.T) {
 	})
 
 	// The admin resumes too soon, and the thief is waiting, while the monitor's pause has a new leader to reach.
-	w.adminCalls(protocol.Brindle, minter.PackResume(w.status(deployed.Brindle).LastPause.Id))
+	w.resume(protocol.Brindle)
 	leader, _, err := n.Ledger(protocol.Brindle).Leader(t.Context())
 	w.must(err)
 	n.Process(n.Validators(protocol.Brindle)[leader].Name).Kill()

@@ -284,6 +284,8 @@ func (w *world) timelocked(on protocol.Side, data []byte) {
 
 func (w *world) resume(on protocol.Side) {
 	w.t.Helper()
+	// The pause may have been seen through another node, and the validator that is asked for its ID can be behind that.
+	w.must(w.net.Ledger(on).AwaitCurrent(w.ctx, w.net.Control(w.net.Validators(on)[0])))
 	w.adminCalls(on, bridge.Endpoint.PackResume(w.status(deployed.End(on)).LastPause.Id))
 }
 
