@@ -29,8 +29,13 @@ export async function bothPaused({ network, say }) {
   say('both ledgers are paused')
 }
 
+export function recover(stage, stolen) {
+  stage.network.recovery = followRunbook(stage, stolen)
+  return stage.network.recovery
+}
+
 /** The runbook's seven steps. Each command that changes something is run twice, as after an interruption. */
-export async function recover({ network, record, sender, users, say }, stolen) {
+async function followRunbook({ network, record, sender, users, say }, stolen) {
   const { incident } = record
   await seconds(3)
   const evidence = join(network.named('monitor').dir, 'data/evidence')
