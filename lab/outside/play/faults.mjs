@@ -1,5 +1,6 @@
 // What goes wrong. Each track plays its faults in turn, and the tracks run side by side, so that faults overlap.
 import { execFile } from 'node:child_process'
+import { randomUUID } from 'node:crypto'
 import { existsSync, mkdirSync, readdirSync, readFileSync, renameSync, rmSync, writeFileSync } from 'node:fs'
 import { join } from 'node:path'
 import { setTimeout as sleep } from 'node:timers/promises'
@@ -259,18 +260,21 @@ export class Faults {
   }
 
   async reorg(ledger, order) {
-    const reorg = await eventually(`a reorg of ${ledger}`, () => this.#orderReorg(ledger, order))
+    // An order whose reply is lost may still take effect. With a key, asking again gives that reorg and not a second one.
+    const request = { order: { ...order, key: randomUUID() } }
+    const reorg = await eventually(`a reorg of ${ledger}`, () => this.#orderReorg(ledger, request))
     this.record.reorgs.push(reorg)
     this.say(`reorg ${ledger}: ${reorg.orphaned.length} blocks, ${reorg.dropped.length} transactions dropped`)
     await this.sender.dropped(reorg.dropped)
     return reorg
   }
 
-  async #orderReorg(ledger, order) {
+  async #orderReorg(ledger, request) {
     const leader = await this.network.leader(ledger)
     return this.#inTurn(ledger, async () => {
       await this.network.control(leader, '/status', undefined, 1000) // It may have been frozen meanwhile.
-      const asked = Date.now()
+      request.asked ??= Date.now()
+      const { order, asked } = request
       const { orphaned, added, dropped } = await this.network.control(leader, '/reorg', order, 120_000)
       const hashes = (heads) => heads.map(({ hash }) => hash)
       return { ledger, asked, at: Date.now(), orphaned: hashes(orphaned), added: hashes(added), dropped: dropped ?? [] }
