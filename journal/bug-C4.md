@@ -20,3 +20,4 @@ audit's part of C1: a block larger than any reply is audited, repaired and repla
 
 **Tried against it.** 72,000 deposits in one block, with an invented delivery before them. Memory still grows with the deliveries
 that a thief makes between the divergence and the pause, since the report names each.
+A second reading measured that at 614 bytes for each of 105,000 forged deliveries. It does not grow with the bridge's age, and a stranger cannot add to it.

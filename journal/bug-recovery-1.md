@@ -26,3 +26,5 @@ The shortfall that was paid in covers it.
 **Tried against it.** 1,500 seeds each of `TestRandomHistories` and `TestRestlessHistories`, and 500 of
 `TestAnUnfinishedRepairChangesNoEnding`, which compares a repair of one end with a repair of both. A repair made by hand with a blank
 basis still ends its own inbox's incident at the resume.
+A second reading played random wrong and partial repairs, with forced resumes and later equal transfers. None voided a transfer that was not
+carried out, but some paid one twice: [recovery-18](bug-recovery-18.md).

@@ -14,5 +14,6 @@ listed that as a limit.
 
 **Cost.** None.
 
-**Tried against it.** A past theft is still named by an audit of its blocks (`TestARepairedIncidentIsHistory`). The nodes have to have the
-later blocks: a range that ends at a lagging node's own head is believed, so the manual asks for final blocks.
+**Tried against it.** A past theft is still named by an audit of its blocks (`TestARepairedIncidentIsHistory`). A second reading had an honest
+bridge accused by a range that ended at a lagging node's own head, or on a branch since replaced. A range that finds an inbox at fault now needs current nodes
+that hold both blocks, and a verdict on the present (`ConfirmFaults`). `TestARangeThatEndsAtALaggingNodesHeadAccusesNobody` failed without that.

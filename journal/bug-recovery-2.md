@@ -19,4 +19,5 @@ by hand: all three commands and `audit --full` exit 0.
 
 **Cost.** None.
 
-**Tried against it.** Every other query of the audit names chunks, a repair's epoch, or events that a stranger cannot make at will.
+**Tried against it.** Every other query of the audit names chunks, a repair's epoch, or events that a stranger cannot make at will. A second
+reading found one that he can, once there are many debts: [recovery-19](bug-recovery-19.md).

@@ -19,3 +19,6 @@ a running network.
 **Tried against it.** Two nodes that keep up outvote the one that lags. `TestAForgeryInThePlaceOfANewEntryIsNamedOnceThatIsFinal` shows that
 a theft is named at exactly that block. An inbox that was ahead by count could still be accused if its ledger's clock was slow, so that wait
 now goes by this machine's clock too (`TestANodeThatIsBehindAccusesNobodyWhenTheOtherLedgersClockIsSlow`).
+A second reading had an honest bridge accused through a source that stamps its blocks 20 s late, on a node 15 s behind
+(`TestANodeThatIsBehindAccusesNobodyWhenItsOwnLedgersClockIsFast`, which fails without the fix). Unless both ends are paused, the audit now also waits
+out the 30 s by which a stamp may be ahead. A theft on a running bridge is named that much later.

@@ -21,3 +21,4 @@ their original forms failed at 7c56a28. The third asks the full replay, since th
 
 **Tried against it.** Each log hidden in turn, in the first and fourth cases. A node that hides both a past loss and the gift that
 made up for it still hides that line of history. Only old state could show it, and it changes no verdict and no plan.
+A second reading ran that case, and lists it as [recovery-22](bug-recovery-22.md). It only read how a hidden payment in part is caught, by the Vault's count of payments.

@@ -13,3 +13,4 @@
 | `TestDescribe`'s void rows, and ten tests of the index and the API | They expected an end for a transfer that was not confirmed (clients-1) | Right, and as strict: each gains a source block, and no assertion changed |
 | `TestScaleALookupGrowsOnlyWithTheSendersBatches` | Two cases tested `Order.Created`, which is gone | Right: the other cases and limits are unchanged |
 | `TestARefundThatIsOwedAndThenPaid` in lab/e2e | A delivery shows a refund inside its deposit (A13) | As strict: it still checks both, and now the refund's ID |
+| `TestANodeThatIsBehindAccusesNobody`, `TestTokenLogsThatCannotBeReadAreReported`, `TestTwoEndsOfDifferentBridgesGetNoVerdict` and the audit's `TestScale…` | `Read` without heights became `ReadNewest` | As strict: only the call changed |

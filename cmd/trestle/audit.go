@@ -50,6 +50,9 @@ func auditCommand() *cobra.Command {
 			} else {
 				snapshot, err = read(command.Context(), bridge.ForAudit(), audit.Heights{ashgrove.to, brindle.to})
 			}
+			if err == nil {
+				err = snapshot.ConfirmFaults(command.Context(), bridge.Freshness())
+			}
 			if err != nil {
 				return fmt.Errorf("no verdict: %w", err)
 			}

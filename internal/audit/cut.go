@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -68,20 +69,23 @@ func chooseCut(ctx context.Context, contracts Contracts, fresh Freshness) (*Snap
 		return first, err
 	}
 
-	// The inbox's ledger may stamp its blocks too early, so this machine's clock counts too.
+	// The inbox's ledger may stamp its blocks too early, so this machine's clock counts too. The source's may stamp them too late,
+	// which would hide that its node lags. That does not matter while both ends are paused.
 	now := time.Now
 	if fresh[protocol.Ashgrove].Now != nil {
 		now = fresh[protocol.Ashgrove].Now
 	}
-	moment := max(first.Ledgers[protocol.Ashgrove].Head.Time, first.Ledgers[protocol.Brindle].Head.Time, uint64(now().Unix()))
-	deadline := time.Now().Add(catchUpWithin)
+	began, ahead := now(), cmp.Or(max(fresh[protocol.Ashgrove].MaxAhead, fresh[protocol.Brindle].MaxAhead), ethrpc.DefaultMaxAhead)
+	moment := max(first.Ledgers[protocol.Ashgrove].Head.Time, first.Ledgers[protocol.Brindle].Head.Time, uint64(began.Unix()))
+	deadline := time.Now().Add(catchUpWithin + ahead)
 	for {
 		later, err := readCurrent(ctx, contracts, fresh)
 		ashgrove, brindle := later.Ledgers[protocol.Ashgrove].Head, later.Ledgers[protocol.Brindle].Head
+		reached := min(ashgrove.Time, brindle.Time)
 		switch {
 		case err != nil || !later.isAheadOf(later):
 			return later, err
-		case first.isAheadOf(later) && min(ashgrove.Time, brindle.Time) > moment:
+		case first.isAheadOf(later) && reached > moment && (later.isPaused() || reached > uint64(began.Add(ahead).Unix())):
 			return later, nil
 		case time.Now().After(deadline) || !service.Sleep(ctx, askEvery):
 			return later, fmt.Errorf(
@@ -90,6 +94,18 @@ func chooseCut(ctx context.Context, contracts Contracts, fresh Freshness) (*Snap
 				ashgrove.Number, clock(ashgrove.Time), brindle.Number, clock(brindle.Time))
 		}
 	}
+}
+
+// isPaused reports whether every end that is in service is paused.
+func (s *Snapshot) isPaused() bool {
+	for _, deployment := range s.deployments() {
+		for _, ledger := range deployment.Ledgers {
+			if ledger.inService() && !ledger.Status.Paused {
+				return false
+			}
+		}
+	}
+	return true
 }
 
 // readCurrent reads the state through a view of each ledger, so that every later lookup comes from the same branch.
@@ -118,6 +134,27 @@ func readNamed(ctx context.Context, contracts Contracts, upTo Heights) (*Snapsho
 		}
 	}
 	return s, l.err
+}
+
+// ConfirmFaults fails if an inbox seems to be at fault at two named blocks, and the nodes are not shown to know enough to say so.
+// A node that lags has only the blocks that make an honest delivery look forged.
+func (s *Snapshot) ConfirmFaults(ctx context.Context, fresh Freshness) error {
+	if s.isNewest || !slices.ContainsFunc(s.deployments(), func(d *Snapshot) bool { return !d.Reconciliation.InOrder() }) {
+		return nil
+	}
+	present, err := readNewest(ctx, s.contracts, fresh, nil)
+	if err != nil {
+		return err
+	}
+	l := &lookups{ctx: ctx, err: s.checkCanonical(ctx, present.contracts)}
+	for _, deployment := range s.deployments() {
+		current := *deployment
+		for side, end := range present.contracts {
+			current.contracts[side].RPC = end.RPC
+		}
+		current.checkNotCutShort(l)
+	}
+	return l.err
 }
 
 // checkNotCutShort refuses blocks at which an inbox is ahead of its source only because the source's block is too early.

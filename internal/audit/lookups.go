@@ -55,6 +55,25 @@ func logsOf(ctx context.Context, end bridge.Bridge, query ethereum.FilterQuery, 
 	return end.RPC.Logs(ctx, query)
 }
 
+// pagesOr is ethrpc.Pages, with another way to read each block that the node refuses.
+func pagesOr(
+	ctx context.Context, end bridge.Bridge, query ethereum.FilterQuery, from, to uint64, otherwise func(block uint64) ([]types.Log, error),
+) iter.Seq2[ethrpc.Page, error] {
+	return func(yield func(ethrpc.Page, error) bool) {
+		for next := from; next <= to; {
+			for page, err := range ethrpc.Pages(ctx, end.RPC, query, next, to) {
+				if next = page.To + 1; err != nil && page.From == page.To {
+					page.Logs, err = otherwise(page.From)
+					slices.SortFunc(page.Logs, func(a, b types.Log) int { return placeOf(a).Compare(placeOf(b)) })
+				}
+				if !yield(page, err) || err != nil {
+					return
+				}
+			}
+		}
+	}
+}
+
 func filter(end bridge.Bridge, topics ...[]common.Hash) ethereum.FilterQuery {
 	return ethereum.FilterQuery{Addresses: []common.Address{end.Bridge}, Topics: topics}
 }
@@ -253,8 +272,15 @@ type debtLogs struct {
 	snapshot *Snapshot
 }
 
-func (d debtLogs) Payments(from, to uint64) iter.Seq[history.DebtChange] {
-	return d.changes(ethrpc.Pages(d.ctx, d.vault.RPC, filter(d.vault, []common.Hash{bridge.DebtPaidTopic}), from, to))
+// Payments reads a block by creditor if it must, since anyone can have more debts paid in it than one reply holds.
+func (d debtLogs) Payments(creditors []common.Address, from, to uint64) iter.Seq[history.DebtChange] {
+	paid := []common.Hash{bridge.DebtPaidTopic}
+	return d.changes(pagesOr(d.ctx, d.vault, filter(d.vault, paid), from, to, func(block uint64) ([]types.Log, error) {
+		each, err := ethrpc.Each(d.ctx, d.vault.RPC, len(creditors), func(ctx context.Context, i int) ([]types.Log, error) {
+			return logsOf(ctx, d.vault, filter(d.vault, paid, []common.Hash{topicOf(creditors[i])}), block, block)
+		})
+		return slices.Concat(each...), err
+	}))
 }
 
 func (d debtLogs) Before(creditor common.Address, block uint64) iter.Seq[history.DebtChange] {

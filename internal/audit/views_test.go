@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math/big"
+	"reflect"
 	"slices"
 	"strings"
 	"testing"
@@ -22,6 +23,7 @@ import (
 	"trestle.example/trestle/internal/bridge/bridgetest"
 	"trestle.example/trestle/internal/ethrpc"
 	"trestle.example/trestle/internal/evmtest"
+	"trestle.example/trestle/internal/knownbug"
 	"trestle.example/trestle/protocol"
 )
 
@@ -275,4 +277,171 @@ func (n noParkedByCreditor) Logs(ctx context.Context, query ethereum.FilterQuery
 		return nil, nil
 	}
 	return n.Client.Logs(ctx, query)
+}
+
+// Anyone may pay any debt, so a thief can have them all paid in one block while a forged one stands.
+func TestABlockFullOfPaidDebtsDoesNotPreventARepair(t *testing.T) {
+	const mostLogs = 100
+	w := audittest.New(t, alice)
+	creditors := []common.Address{bob}
+	for i := range mostLogs {
+		creditors = append(creditors, common.Address{0xcc, byte(i)})
+	}
+	for _, creditor := range creditors[1:] {
+		w.Issue(audittest.Dollar.PackBlacklist(creditor))
+		w.Send(protocol.Payouts, alice, creditor, ten)
+		w.Relay()
+	}
+	for _, creditor := range []common.Address{bob, blocked} {
+		w.Issue(audittest.Dollar.PackBlacklist(creditor))
+		w.Must(w.Deliver(protocol.Payouts, protocol.Entry{Kind: protocol.Burn, Recipient: creditor, Amount: ten}))
+	}
+	for _, creditor := range creditors {
+		w.Issue(audittest.Dollar.PackUnBlacklist(creditor))
+	}
+	for _, creditor := range creditors {
+		w.Ashgrove.Submit(evmtest.Tx{From: mallory, To: vault.Bridge, Data: bridge.Endpoint.PackPayDebt(creditor)})
+	}
+	w.Ashgrove.Pass(3)
+
+	contracts, tips := w.Ledgers(), audit.Heights{&w.Ashgrove.Tip().Number, &w.Brindle.Tip().Number}
+	contracts[protocol.Ashgrove].RPC = &bridgetest.Provider{Client: w.Ashgrove, Meter: new(bridgetest.Meter), MaxLogs: mostLogs}
+	s, err := audit.Read(t.Context(), contracts, tips)
+	w.Must(err)
+	if r := audit.Judge(s, 0, 0); r.String() != w.Audit().String() || r.Shortfall != ten || len(s.Reconciliation.ForgedDebts) != 1 {
+		t.Errorf("one forged debt was paid, and one stands:\n%s", r)
+	}
+	s, err = new(audit.Replay).Read(t.Context(), contracts, tips)
+	w.Must(err)
+	if r := audit.Judge(s, 0, 0); !reflect.DeepEqual(r.Faults, w.FullAudit().Faults) || r.Ashgrove.Unread != 1 {
+		t.Errorf("the replay finds:\n%s", r)
+	}
+}
+
+// It takes a token that refuses a payout and allows the debt's payment in one block, as one that needs more than the payout's gas does.
+func TestABlockFullOfPaymentsToAForgedCreditorDoesNotPreventARepair(t *testing.T) {
+	const mostLogs = 20
+	w, route := audittest.New(t, alice), audittest.Deployment.Route(protocol.Payouts)
+	forged, cursors := protocol.Entry{Kind: protocol.Burn, Recipient: bob, Amount: ten}, route.Origin()
+	for range mostLogs + 1 {
+		w.Ashgrove.Submit(evmtest.Tx{From: audittest.Admin, To: vault.Token, Data: audittest.Dollar.PackBlacklist(bob)})
+		w.Ashgrove.Submit(evmtest.Tx{From: mallory, To: vault.Bridge, Data: evmtest.Deliver(route, 0, cursors, audittest.Signers, forged)})
+		w.Ashgrove.Submit(evmtest.Tx{From: audittest.Admin, To: vault.Token, Data: audittest.Dollar.PackUnBlacklist(bob)})
+		w.Ashgrove.Submit(evmtest.Tx{From: mallory, To: vault.Bridge, Data: bridge.Endpoint.PackPayDebt(bob)})
+		cursors[0] = cursors[0].Extend(forged)
+	}
+	w.Ashgrove.Pass(1)
+	contracts := w.Ledgers()
+	contracts[protocol.Ashgrove].RPC = mostPayments{w.Ashgrove, mostLogs}
+	_, err := audit.Read(t.Context(), contracts, audit.Heights{&w.Ashgrove.Tip().Number, &w.Brindle.Tip().Number})
+	knownbug.Expect(t, "recovery-23", "too large", err)
+}
+
+// mostPayments is a node with a limit on the DebtPaid logs of a reply.
+type mostPayments struct {
+	ethrpc.Client
+	limit int
+}
+
+func (m mostPayments) Logs(ctx context.Context, query ethereum.FilterQuery) ([]types.Log, error) {
+	logs, err := m.Client.Logs(ctx, query)
+	if len(logs) > m.limit && query.Topics[0][0] == bridge.DebtPaidTopic {
+		return nil, bridgetest.Refusal("the response is too large")
+	}
+	return logs, err
+}
+
+// fast is a node that shows a ledger's blocks one at a time, while its time passes.
+type fast struct {
+	*evmtest.Node
+	ledger *evmtest.Node
+	now    time.Time
+}
+
+func (f *fast) Head(ctx context.Context) (ethrpc.Header, error) {
+	if shown := len(f.Blocks); shown < len(f.ledger.Blocks) {
+		f.Blocks, f.now = f.ledger.Blocks[:shown+1], f.now.Add(time.Second)
+	}
+	return f.Node.Head(ctx)
+}
+
+// The source stamps its blocks twenty seconds late, and its node is fifteen seconds behind.
+func TestANodeThatIsBehindAccusesNobodyWhenItsOwnLedgersClockIsFast(t *testing.T) {
+	w := audittest.New(t, alice)
+	w.Brindle.Pass(30)
+	node := &fast{Node: frozen(w.Brindle), ledger: w.Brindle}
+	w.Brindle.Pass(14)
+	w.Send(protocol.Payouts, alice, bob, ten)
+	node.now = time.Unix(int64(w.Brindle.Tip().Time)-20, 0)
+	route := audittest.Deployment.Route(protocol.Payouts)
+	w.Ashgrove.Submit(evmtest.Tx{From: bob, To: vault.Bridge, Data: evmtest.Deliver(route, 0, route.Origin(), audittest.Signers, w.Waiting(protocol.Payouts)...)})
+	w.Ashgrove.MinePending(w.Brindle.Tip().Time - 20)
+
+	contracts, fresh := w.Ledgers(), ethrpc.Freshness{Now: func() time.Time { return node.now }}
+	contracts[protocol.Ashgrove].RPC, contracts[protocol.Brindle].RPC = slow{w.Ashgrove}, node
+	synctest.Test(t, func(t *testing.T) {
+		if s, err := audit.ReadNewest(t.Context(), contracts, audit.Freshness{fresh, fresh}); err != nil || !audit.Judge(s, 0, 0).Sound {
+			t.Errorf("an honest bridge is accused, or has no verdict (%v)", err)
+		}
+	})
+}
+
+func TestARangeThatEndsAtALaggingNodesHeadAccusesNobody(t *testing.T) {
+	rangeOn := func(t *testing.T, w *audittest.World, behind *evmtest.Node, nodes ethrpc.Client) (err error) {
+		contracts := w.Ledgers()
+		contracts[protocol.Ashgrove].RPC, contracts[protocol.Brindle].RPC = nodes, growing{w.Brindle}
+		synctest.Test(t, func(t *testing.T) {
+			var s *audit.Snapshot
+			if s, err = audit.Read(t.Context(), contracts, audit.Heights{new(behind.Tip().Number), new(w.Brindle.Tip().Number)}); err == nil {
+				err = s.ConfirmFaults(t.Context(), w.Fresh())
+			}
+		})
+		return err
+	}
+	t.Run("before a delivery's source", func(t *testing.T) {
+		w := audittest.New(t, alice)
+		behind := frozen(w.Ashgrove)
+		w.Send(protocol.Deposits, alice, bob, ten)
+		w.Relay()
+		catchingUp := &lagging{Node: w.Ashgrove, head: behind.Tip().Header, requests: 2}
+		for _, nodes := range []ethrpc.Client{behind, catchingUp} {
+			if rangeOn(t, w, behind, nodes) == nil {
+				t.Error("there should be no verdict")
+			}
+		}
+	})
+	t.Run("on a branch that was replaced", func(t *testing.T) {
+		w := audittest.NewDeep(t, [3]uint32{8, 16, 32}, alice)
+		fork := w.Ashgrove.Tip().Number
+		w.Send(protocol.Deposits, alice, bob, ten)
+		behind := frozen(w.Ashgrove)
+		w.Ashgrove.Rewind(fork)
+		w.Send(protocol.Deposits, alice, bob, 2*ten)
+		w.Ashgrove.Pass(7)
+		w.Relay()
+		for _, nodes := range []ethrpc.Client{behind, listed{behind, []ethrpc.Client{w.Ashgrove, w.Ashgrove}}} {
+			if rangeOn(t, w, behind, nodes) == nil {
+				t.Error("there should be no verdict")
+			}
+		}
+	})
+	t.Run("but a theft is named", func(t *testing.T) {
+		w := audittest.New(t, alice)
+		w.Must(w.Deliver(protocol.Deposits, forgedMint))
+		w.Must(rangeOn(t, w, w.Ashgrove, growing{w.Ashgrove}))
+	})
+}
+
+// No hash or count covers the token's logs, and a pruned node has no old balance.
+func TestAPastLossIsListedIfTheNodeHidesItsRefillToo(t *testing.T) {
+	w := honest(t)
+	before, million := w.Ashgrove.Tip().Number, big.NewInt(int64(1_000_000*protocol.Unit))
+	w.Must(w.Ashgrove.Mine(evmtest.Tx{From: vault.Bridge, To: vault.Token, Data: audittest.Dollar.PackTransfer(mallory, million)}))
+	w.Issue(audittest.Dollar.PackMint(vault.Bridge, million))
+	w.Ashgrove.Hide = func(log types.Log) bool { return log.BlockNumber > before }
+	var found error
+	if len(w.FullAudit().History) == 0 {
+		found = errors.New("the history lists no loss")
+	}
+	knownbug.Expect(t, "recovery-22", "lists no loss", found)
 }

@@ -47,13 +47,17 @@ func (h *History) balanceDebts(
 		repair *Repair
 	}
 	steps := []step{{DebtChange: DebtChange{Place: Place{Block: head, Index: ^uint(0)}}, repair: &Repair{}}}
+	var creditors []common.Address
 	for _, payout := range forged {
-		steps = append(steps, step{DebtChange: payout})
+		steps, creditors = append(steps, step{DebtChange: payout}), append(creditors, payout.Creditor)
 	}
+	slices.SortFunc(creditors, common.Address.Cmp)
+	creditors = slices.Compact(creditors)
 	for _, applied := range h.Payouts.Repairs[epoch:] {
 		steps = append(steps, step{DebtChange{Place: applied.Place}, &applied})
 	}
-	slices.SortFunc(steps, func(a, b step) int { return a.Compare(b.Place) })
+	// A cancelled payout has the place of the repair that voided it, and must come first.
+	slices.SortStableFunc(steps, func(a, b step) int { return a.Compare(b.Place) })
 
 	standing, since = map[common.Address]protocol.Amount{}, map[common.Address]DebtStart{}
 	var (
@@ -63,7 +67,7 @@ func (h *History) balanceDebts(
 	)
 	for _, s := range steps {
 		if len(standing) > 0 && unread <= s.Block {
-			payments, unread = slices.AppendSeq(payments, h.Debts.Payments(max(unread, previous.Block), s.Block)), s.Block+1
+			payments, unread = slices.AppendSeq(payments, h.Debts.Payments(creditors, max(unread, previous.Block), s.Block)), s.Block+1
 		}
 		for ; len(payments) > 0 && payments[0].Compare(s.Place) < 0; payments = payments[1:] {
 			switch paid := payments[0]; {
@@ -103,25 +107,68 @@ func (h *History) balanceDebts(
 
 // cancel selects parked payouts that must count as never made. After a debt was correctly voided, a reorg can give the
 // source a matching transfer, and that transfer is still due. The Vault does not record which payouts a voided sum stood
-// for, but any that add up to it leave the creditor with the right amount.
+// for, but any that add up to it leave the creditor with the right amount. Each is given the place of that repair, so that no
+// earlier payment is counted against it.
 func (h *History) cancel(overStruck []DebtChange, forged map[payoutID]DebtChange) map[payoutID]DebtChange {
 	cancelled := map[payoutID]DebtChange{}
 	for _, missing := range overStruck {
+		var newest, chosen []parkedPayout
+		left := missing.Amount
 		for change := range h.Debts.Before(missing.Creditor, missing.Block) {
 			if change.Compare(missing.Place) > 0 {
 				continue
 			}
 			epoch, _ := slices.BinarySearchFunc(h.Payouts.Repairs, change.Place, func(r Repair, p Place) int { return r.Compare(p) })
 			id := payoutID{change.Lane, uint64(epoch), change.Number}
-			if !change.Paid && change.Amount <= missing.Amount && forged[id].Amount == 0 && cancelled[id].Amount == 0 {
-				cancelled[id], missing.Amount = change, missing.Amount-change.Amount
+			if payout := (parkedPayout{id, change.Amount}); !change.Paid && change.Amount <= missing.Amount && forged[id].Amount == 0 && cancelled[id].Amount == 0 {
+				if len(newest) < mostPayouts {
+					newest = append(newest, payout)
+				}
+				if change.Amount <= left {
+					chosen, left = append(chosen, payout), left-change.Amount
+				}
 			}
-			if change.Paid && !change.InPart || missing.Amount == 0 {
+			if change.Paid && !change.InPart || left == 0 {
 				break
 			}
 		}
+		if left > 0 {
+			if exact := addingUpTo(missing.Amount, newest); exact != nil {
+				chosen = exact
+			}
+		}
+		for _, payout := range chosen {
+			cancelled[payout.id] = DebtChange{Creditor: missing.Creditor, Amount: payout.amount, Place: missing.Place}
+		}
 	}
 	return cancelled
+}
+
+type parkedPayout struct {
+	id     payoutID
+	amount protocol.Amount
+}
+
+// These limit the search for payouts that add up to a sum, which is exhaustive among sixteen.
+const (
+	mostPayouts = 1 << 10
+	mostSums    = 1 << 16
+)
+
+// addingUpTo returns some of the payouts that are worth exactly a total, or nil.
+func addingUpTo(total protocol.Amount, payouts []parkedPayout) (chosen []parkedPayout) {
+	sums, reachedBy := []protocol.Amount{0}, map[protocol.Amount]parkedPayout{}
+	for _, payout := range payouts {
+		for _, earlier := range sums {
+			if sum := earlier + payout.amount; reachedBy[sum].amount == 0 && (sum == total || sum < total && len(sums) < mostSums) {
+				sums, reachedBy[sum] = append(sums, sum), payout
+			}
+		}
+	}
+	for left := total; reachedBy[left].amount > 0; left -= reachedBy[left].amount {
+		chosen = append(chosen, reachedBy[left])
+	}
+	return chosen
 }
 
 func byCreditor(amounts map[common.Address]protocol.Amount) (debts []bindings.IVaultDebt) {

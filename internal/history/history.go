@@ -67,8 +67,8 @@ type LaneLogs interface {
 
 // DebtLogs looks up the Vault's debts.
 type DebtLogs interface {
-	// Payments yields the payments of debts in a range of blocks, oldest first.
-	Payments(from, to uint64) iter.Seq[DebtChange]
+	// Payments yields the payments of debts in a range of blocks, oldest first. It may leave out those to other creditors.
+	Payments(creditors []common.Address, from, to uint64) iter.Seq[DebtChange]
 	// Before yields what was parked for a creditor or paid to it, newest first, from a block back to the deployment.
 	Before(creditor common.Address, block uint64) iter.Seq[DebtChange]
 }

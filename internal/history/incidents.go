@@ -116,10 +116,12 @@ func (h *History) bounds(lane int, deliveries, entries protocol.Direction, base 
 				continue
 			}
 			next := bound{seen.Epoch, seen.Consumed[lane].Count, between(0, sent.Count)}
-			if repaired == entries && source.closes(lane, epoch+1) {
+			// What the call left settled is only the second choice, since a wrong one may have left too little.
+			if !source.Lanes[lane].isTrue(sent) {
+				if repaired != entries || !source.closes(lane, epoch+1) {
+					continue
+				}
 				next.covers = source.settledBy(lane, epoch+1)
-			} else if !source.Lanes[lane].isTrue(sent) {
-				continue
 			}
 			all = append(all, next)
 		}
@@ -181,9 +183,10 @@ func (h *History) closures(all bool) (base closure, later []closure) {
 			c.holds[lane] = true
 			for _, direction := range protocol.Directions {
 				channel, epoch := h.Channel(direction), c.ends[direction.Source()]
-				holds := channel.closes(lane, epoch) || channel.Lanes[lane].isTrue(positionOf(minter.Basis[direction.Source()].Sent[lane]))
+				sent := positionOf(minter.Basis[direction.Source()].Sent[lane])
+				holds := channel.closes(lane, epoch) || channel.Lanes[lane].isTrue(sent)
 				c.holds[lane], stands = c.holds[lane] && holds, stands && holds && channel.stands(lane, epoch)
-				stillSettled = stillSettled && channel.stillSettled(lane, epoch)
+				stillSettled = stillSettled && channel.stillSettled(lane, epoch, sent.Count)
 			}
 		}
 		if stands && checked && !all && stillSettled {
@@ -204,11 +207,13 @@ func (c *Channel) endOf(basis Basis) uint64 {
 	return 0
 }
 
-// stillSettled reports whether no later repair has made an entry due again. One that has was correcting a mistake.
-func (c *Channel) stillSettled(lane int, since uint64) bool {
+// stillSettled reports whether no later repair has made an entry due again, or voided one of the first sent that this one left
+// due. One that has may have been correcting a mistake.
+func (c *Channel) stillSettled(lane int, since, sent uint64) bool {
 	settled := c.settledBy(lane, since).within(c.Lanes[lane].all())
 	for epoch := since + 1; epoch <= uint64(len(c.Repairs)); epoch++ {
-		if len(settled.minus(c.settledBy(lane, epoch))) > 0 {
+		voided := marksAfter(c.Repairs[:epoch], lane).numbers().within(between(0, sent))
+		if len(settled.minus(c.settledBy(lane, epoch))) > 0 || len(voided.minus(settled)) > 0 {
 			return false
 		}
 	}

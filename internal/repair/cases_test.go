@@ -2,6 +2,7 @@ package repair_test
 
 import (
 	"bytes"
+	"errors"
 	"math/big"
 	"slices"
 	"testing"
@@ -13,6 +14,7 @@ import (
 	"trestle.example/trestle/internal/audit"
 	"trestle.example/trestle/internal/audit/audittest"
 	"trestle.example/trestle/internal/bridge"
+	"trestle.example/trestle/internal/knownbug"
 	"trestle.example/trestle/protocol"
 )
 
@@ -251,4 +253,113 @@ func TestALargePlanIsSplit(t *testing.T) {
 	if plan := w.Plan(); !plan.Sound() || plan.Vault.Epoch != 2 || plan.Vault.Lanes[0].Voids != 105_000 {
 		t.Errorf("%d refunds are void after %d calls; sound: %t", plan.Vault.Lanes[0].Voids, plan.Vault.Epoch, plan.Sound())
 	}
+}
+
+// burnsReturn has a too-deep reorg drop burns that were parked, and a repair void their debt. A second one then brings them back.
+func burnsReturn(t *testing.T, dropped, kept []protocol.Amount, beforeRepair func(*audittest.World)) *audittest.World {
+	w := audittest.New(t, alice)
+	burn := func(amounts ...protocol.Amount) {
+		for _, amount := range amounts {
+			w.Send(protocol.Payouts, alice, bob, amount)
+		}
+	}
+	w.Issue(audittest.Dollar.PackBlacklist(bob))
+	burn(slices.Concat(dropped, kept)...)
+	w.Relay()
+	w.Brindle.Rewind(0)
+	burn(kept...)
+	w.Send(protocol.Payouts, alice, mallory, dropped[0])
+	w.Issue(audittest.Dollar.PackUnBlacklist(bob))
+	beforeRepair(w)
+	w.Repair()
+	w.Brindle.Rewind(0)
+	burn(slices.Concat(dropped, kept)...)
+	return w
+}
+
+func collectDebt(w *audittest.World) {
+	for range 4 {
+		w.Ashgrove.Pass(60)
+		w.Relay()
+		_ = w.Govern(protocol.Payouts, bridge.Endpoint.PackPayDebt(bob)) // It reverts if nothing is owed.
+	}
+}
+
+func payOnePart(burst protocol.Amount) func(*audittest.World) {
+	return func(w *audittest.World) {
+		limits := w.Status(protocol.Ashgrove).Allowance.Limits
+		limits.Burst = uint64(burst)
+		w.Must(w.Govern(protocol.Payouts, bridge.Endpoint.PackLowerCaps(limits)))
+		w.Ashgrove.Pass(60)
+		w.Must(w.Govern(protocol.Payouts, bridge.Endpoint.PackPayDebt(bob)))
+	}
+}
+
+func TestAVoidedDebtThatTurnsOutTrueIsRestoredInFull(t *testing.T) {
+	t.Run("behind a smaller true payout", func(t *testing.T) {
+		w := burnsReturn(t, []protocol.Amount{5 * ten}, []protocol.Amount{3 * ten}, func(*audittest.World) {})
+		finish(t, w)
+		collectDebt(w)
+		wantBalance(t, w, protocol.Deposits, bob, 8*ten)
+	})
+	t.Run("after a part that was worth whole payouts", func(t *testing.T) {
+		const each = 135_000 * protocol.Unit
+		w := burnsReturn(t, []protocol.Amount{each, each, each}, nil, payOnePart(300_000*protocol.Unit))
+		w.Ashgrove.Pass(60)
+		finish(t, w)
+		collectDebt(w)
+		wantBalance(t, w, protocol.Deposits, bob, 3*each)
+	})
+}
+
+func TestAVoidedRestOfADebtThatTurnsOutTrueIsRestored(t *testing.T) {
+	const each = 200_000 * protocol.Unit
+	w := burnsReturn(t, []protocol.Amount{each, each}, nil, payOnePart(300_000*protocol.Unit))
+	w.Repair()
+	w.Resume()
+	collectDebt(w)
+	var found error
+	if report := w.Audit(); !report.Sound {
+		found = errors.New(report.String())
+	}
+	knownbug.Expect(t, "recovery-21", "a repair voided 130000 that was truly owed", found)
+}
+
+// A thief delivers the second of two deposits. A wrong repair forgets to void it, and the admin forces a resume.
+func TestAPlanVoidsWhatAWrongRepairLeftDue(t *testing.T) {
+	play := func(statesBasis bool) protocol.Amount {
+		w := audittest.New(t, alice)
+		w.Send(protocol.Deposits, alice, bob, ten)
+		w.Send(protocol.Deposits, alice, bob, 2*ten)
+		w.Must(w.Deliver(protocol.Deposits, w.Waiting(protocol.Deposits)[1]))
+		w.OnBoth(bridge.Endpoint.PackPause())
+		wrong, other := unchanged(w, protocol.Brindle), unchanged(w, protocol.Ashgrove)
+		wrong.Cursors[0], wrong.Values[0] = bindings.Position{Hash: audittest.Deployment.Route(protocol.Deposits).Origin()[0].Hash}, common.Big0
+		if statesBasis {
+			wrong.Basis, other.Basis = w.Plan().Basis, w.Plan().Basis
+		}
+		w.Must(w.Execute(protocol.Payouts, bridge.Endpoint.PackRepair(other, nil, common.Big0)))
+		w.Must(w.Execute(protocol.Deposits, bindings.NewMinter().PackRepair(wrong)))
+		w.Resume()
+		w.Send(protocol.Payouts, alice, alice, ten)
+		for range 2 {
+			w.Repair()
+			w.Resume()
+			w.Relay()
+			if report := w.Audit(); statesBasis && !report.Sound {
+				t.Errorf("after the right repair:\n%s", report)
+			}
+		}
+		return w.Audit().Supply - (audittest.Opening - ten)
+	}
+	if minted := play(true); minted != 3*ten {
+		t.Errorf("%s was deposited and %s minted", 3*ten, minted)
+	}
+	t.Run("with a blank basis", func(t *testing.T) {
+		var found error
+		if minted := play(false); minted != 3*ten {
+			found = errors.New("it minted " + minted.String())
+		}
+		knownbug.Expect(t, "recovery-24", "it minted 50", found)
+	})
 }

@@ -105,6 +105,63 @@ func TestAnUnfinishedRepairChangesNoEnding(t *testing.T) {
 	}
 }
 
+// Only true transfers are shuffled, so each must end exactly once. Wrong repairs then set the void marks at random, and the admin
+// may force a resume, after which more equal transfers are sent. Nothing is delivered until two right repairs have followed.
+func TestWrongRepairsThatAreCaughtInTimeChangeNoEnding(t *testing.T) {
+	for seed := range uint64(*histories) {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			t.Parallel()
+			p := newRestless(t, seed)
+			p.incident(true)
+			p.harm(true)
+			p.OnBoth(bridge.Endpoint.PackPause())
+			for _, way := range []protocol.Direction{protocol.Deposits, protocol.Payouts, p.way()}[p.dice.IntN(2):] {
+				p.repairWrongly(way)
+			}
+			for step := range 3 {
+				if step > 0 {
+					p.Repair()
+				} else if seed%4 == 0 {
+					continue
+				}
+				p.Resume()
+				for range 10 {
+					p.Send(p.way(), p.someone(), p.someone(), ten)
+				}
+			}
+			p.Relay()
+			p.payDebts()
+			for r, extra := range p.surplus() {
+				if extra != 0 {
+					t.Errorf("%+v ended %d times more than it was sent", r, extra)
+				}
+			}
+			if r := p.FullAudit(); !r.Sound || r.Backing != r.Supply {
+				t.Errorf("not backed exactly:\n%s", r)
+			}
+		})
+	}
+}
+
+// repairWrongly makes a call with the plan's basis and cursor, and with a value that agrees with its own marks.
+func (p *restless) repairWrongly(way protocol.Direction) {
+	plan, call, marks := p.Plan(), unchanged(p.World, way.Destination()), new(big.Int)
+	cursor := plan.Inbox(way.Destination()).Lanes[0].Cursor
+	settled := int64(cursor.Count)
+	for number := cursor.Count + 1; number <= p.Status(way.Source()).Outbox[0].Count; number++ {
+		if p.dice.IntN(2) == 0 {
+			marks, settled = marks.SetBit(marks, int(number), 1), settled+1
+		}
+	}
+	call.Basis, call.Voids = plan.Basis, []bindings.IInboxVoidWord{{Bits: marks}}
+	call.Cursors[0], call.Values[0] = bindings.Position{Count: cursor.Count, Hash: cursor.Hash}, big.NewInt(settled*int64(ten))
+	data := bindings.NewMinter().PackRepair(call)
+	if way == protocol.Payouts {
+		data = bridge.Endpoint.PackRepair(call, nil, common.Big0)
+	}
+	p.Must(p.Execute(way, data))
+}
+
 func newRestless(t *testing.T, seed uint64) *restless {
 	return &restless{World: audittest.New(t, circle...), t: t, dice: rand.New(rand.NewPCG(seed, 1)), standing: map[route]int{}, least: map[route]int{}}
 }
