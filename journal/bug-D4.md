@@ -18,3 +18,4 @@ failed with the probe taken out.
 **Cost.** None.
 
 **Tried against it.** The admin could set the same depth later: see [recovery-15](bug-recovery-15.md).
+A second reading ran the test and read the probe. It found nothing.

@@ -19,3 +19,4 @@ right before this change, and its original form failed at 7c56a28.
 
 **Tried against it.** A block before the creation and one beyond the head, each before and after the contracts exist. Running again with the
 right file still succeeds. The admin could set the same size later: see [recovery-15](bug-recovery-15.md).
+A second reading ran both tests, and read the probes and the check of the file. It found nothing.

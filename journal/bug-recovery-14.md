@@ -15,3 +15,4 @@ rests on the same check. A reorg could still have undone that closing. A second 
 **Cost.** The search goes back to the first closing.
 
 **Tried against it.** A second closing that names the same successor.
+A second reading ran the test and read the check. It found nothing.

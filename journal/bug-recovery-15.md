@@ -15,3 +15,4 @@ deliveries for a whole timelock, while deposits lock money. A second reading fou
 **Cost.** None.
 
 **Tried against it.** The probes see only the admin's nodes, and a multisig can still send such a call by hand.
+A second reading ran the test and read the checks. It found nothing.

@@ -15,3 +15,4 @@ operator had never seen. A second reading found it.
 **Cost.** After another pause, the operator has to run the command again.
 
 **Tried against it.** The same check guards the repetition after a reorg ([recovery-8](bug-recovery-8.md)).
+A second reading ran the test and read the check. It found nothing.

@@ -23,5 +23,11 @@ pause that it ends, and keeps the higher slack, so it pauses when the restoring 
 backing is short, accepted or not, which covers a monitor that never saw the payment. `TestShortfallThatAReorgBringsBackIsPaused` and
 `TestAlertFiresForAsLongAsAnAcceptedShortfallLasts`, in internal/monitor, failed before the change.
 
-**Tried against it.** A second reading of the monitor's half ran its tests, and moved a resume that had accepted a drain or a
+**A second case.** The check looked only at the last final block. If the loss was not final either, it passed, and a reorg could keep the loss and
+drop its refill. It now looks at every block since, which costs about four requests each. Under a tag that is more than 256 blocks behind, it needs `--wait`.
+The case "after a loss that is not final either" failed before that change.
+
+**Tried against it.** A second reading found that case, and only read the check across a handover: the new Vault has no balance at the final block, so the resume waits.
+A loss and its refill within one block, or both during a wait for a tag and between two audits, leave no state to see. Only the monitor guards against those.
+A second reading of the monitor's half ran its tests, and moved a resume that had accepted a drain or a
 forgery: nothing paused again. What else it found is in [recovery-3](bug-recovery-3.md).

@@ -19,3 +19,5 @@ for a minute, unless the operator lists other nodes or raises the limit. Each qu
 
 **Tried against it.** A node that has only just been cut off, listed before one that has not. With one node alone, a verdict can be as
 old as the limit.
+A second reading judged that harmless for the audit, whose verdict is true of the two blocks that it names, and for `repair` and `resume`, whose calls
+name the cursors and the pause. It was not harmless for "Nothing to do": [recovery-25](bug-recovery-25.md).

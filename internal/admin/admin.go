@@ -7,6 +7,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -69,6 +70,21 @@ type premise struct {
 	block    ethrpc.Header
 }
 
+// restsOnEarlierBlocks reports whether the proposal leaves a ledger alone on the word of a block from before the command began. It
+// keeps that moment in began. The limit on a head's age ends the wait for a later block. An idle ledger may never make one.
+func (p Proposal) restsOnEarlierBlocks(began map[*Contract]uint64) (earlier bool) {
+	for _, premise := range p.premises {
+		contract, now := premise.contract, time.Now
+		if contract.Fresh.Now != nil {
+			now = contract.Fresh.Now
+		}
+		began[contract] = cmp.Or(began[contract], uint64(now().Unix()))
+		hasCall := slices.ContainsFunc(p.Calls, func(c Call) bool { return c.Contract == contract })
+		earlier = earlier || !hasCall && premise.block.Time < began[contract] && contract.Fresh.MaxAge <= ethrpc.DefaultMaxAge
+	}
+	return earlier && p.Unread == nil
+}
+
 // Task proposes calls, and changes nothing.
 type Task func(context.Context) (Proposal, error)
 
@@ -93,10 +109,18 @@ type Options struct {
 
 // Run takes a task as far as the options and the ledgers allow.
 func Run(ctx context.Context, task Task, options Options) error {
-	for {
+	for began := map[*Contract]uint64{}; ; {
 		proposal, err := options.propose(ctx, task)
 		if err != nil {
 			return err
+		}
+		// SECURITY: a node that lags by seconds has not seen the change that a guardian has just been alerted of.
+		isUnsure := proposal.restsOnEarlierBlocks(began)
+		if sendsFirst := proposal.Urgent && options.Key != nil && len(proposal.Calls) > 0; isUnsure && !sendsFirst {
+			if !service.Sleep(ctx, pollEvery) {
+				return fmt.Errorf("the nodes have shown no block since this command began: %w", ctx.Err())
+			}
+			continue
 		}
 		options.show(proposal)
 		switch {
@@ -120,7 +144,7 @@ func Run(ctx context.Context, task Task, options Options) error {
 			options.say("Nothing was sent. Add --send to do it, or --safe-dir or --calldata for a multisig.")
 			return proposal.Unread
 		}
-		if again, err := options.send(ctx, proposal); err != nil || !again {
+		if again, err := options.send(ctx, proposal); err != nil || !again && !isUnsure {
 			return errors.Join(err, proposal.Unread)
 		}
 	}

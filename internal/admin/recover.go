@@ -94,22 +94,40 @@ func checkBackingFinal(ctx context.Context, snapshot *audit.Snapshot, backedAt *
 	if err != nil {
 		return err
 	}
-	surplus, err := snapshot.SurplusAsOf(ctx, final)
-	if err == nil && surplus >= 0 {
-		return nil
-	} else if err == nil {
-		return fmt.Errorf("%w: the Vault needs %s that it was given after block %d, the last that is final", ErrTooEarly, protocol.Amount(-surplus), final.Number)
-	} else if ledger.Finality.Tag == protocol.NoTag {
-		return fmt.Errorf("read the backing at block %d, the last that is final: %w", final.Number, err)
+	if isTagged := ledger.Finality.Tag != protocol.NoTag; !isTagged || ledger.Head.Number-final.Number <= mostOpenBlocks {
+		surplus, err := leastSurplus(ctx, snapshot, final.Number)
+		if err == nil && surplus >= 0 {
+			return nil
+		} else if err == nil {
+			return fmt.Errorf("%w: the Vault needs %s that it was given after block %d, the last that is final", ErrTooEarly, protocol.Amount(-surplus), final.Number)
+		} else if !isTagged {
+			return fmt.Errorf("read the backing since block %d, the last that is final: %w", final.Number, err)
+		}
 	}
 	if now, err := vault.RPC.HeaderByNumber(ctx, backedAt.Number); err != nil || now.Hash != backedAt.Hash {
 		*backedAt = ledger.Head
 	}
 	if backedAt.Number > final.Number {
-		return fmt.Errorf("%w: the node has no state at the %s block, so only --wait can see the backing of block %d become final",
+		return fmt.Errorf("%w: the state since the %s block cannot be read, so only --wait can see the backing of block %d become final",
 			ErrTooEarly, ledger.Finality.Tag, backedAt.Number)
 	}
 	return nil
+}
+
+// mostOpenBlocks is the most blocks since a finality tag whose state a resume reads.
+const mostOpenBlocks = 256
+
+// leastSurplus looks at every block from the final one on, because a reorg can also keep a recent loss and drop its refill.
+func leastSurplus(ctx context.Context, snapshot *audit.Snapshot, final uint64) (int64, error) {
+	nodes, head := snapshot.Holder().RPC, snapshot.Ledgers[protocol.Ashgrove].Head.Number
+	surpluses, err := ethrpc.Each(ctx, nodes, int(head-min(final, head)), func(ctx context.Context, i int) (int64, error) {
+		block, err := nodes.HeaderByNumber(ctx, final+uint64(i))
+		if err != nil {
+			return 0, err
+		}
+		return snapshot.SurplusAsOf(ctx, block)
+	})
+	return slices.Min(append(surpluses, 0)), err
 }
 
 func checkFinal(ledger audit.LedgerState, what string, block uint64) error {

@@ -186,6 +186,15 @@ func TestResumeWaitsUntilTheBackingIsFinal(t *testing.T) {
 			}
 		}
 	})
+	t.Run("after a loss that is not final either", func(t *testing.T) {
+		w := newDeepWorld(t)
+		w.OnBoth(endpoint.PackPause())
+		w.finality()
+		w.Must(w.Ashgrove.Mine(evmtest.Tx{From: vault.Bridge, To: vault.Token, Data: audittest.Dollar.PackTransfer(relative, million)}))
+		w.Issue(audittest.Dollar.PackMint(vault.Bridge, million))
+		w.refuses(Resume(w.bridge, w.ends, false), "too early")
+		w.send(w.planResume()...)
+	})
 	t.Run("by a tag at which the node has no state", func(t *testing.T) {
 		w := newWorld(t, audittest.NewTagged(t, remitter))
 		drain(w)

@@ -231,14 +231,38 @@ func (o Options) advance(ctx context.Context, tx *pendingTx, t tip) error {
 		tx.since, tx.suspect = t.head.Number, true
 		return nil
 	case included < nonce && tx.call.staysBehind:
-		return fatalError{errors.New("a reorg has dropped an earlier transaction of this key, and this one waits behind it: " +
-			"see in `trestle admin status` what is missing, run that command again, and then this one")}
+		// SECURITY: if it stayed in the mempool, it would follow whatever the key sends next.
+		_, err := tx.sender.Replace(ctx, nonce, o.Key.Address(), nil, tx.gas)
+		if err != nil {
+			err = fmt.Errorf("it could not be withdrawn, so pause again first: %w", err)
+		}
+		return fatalError{errors.Join(errors.New("a reorg has dropped an earlier transaction of this key, and this one was behind it: "+
+			"see in `trestle admin status` what is missing, run that command again, and then this one"), err)}
+	case included < nonce:
+		return tx.fillGap(ctx, t.head, included, nonce)
 	case tx.nonces >= maxNonces:
 		return fatalError{errors.New("other transactions of this key keep taking its nonce")}
 	}
-	// Two commands may share a key, as `cancel-all --watch` and `replace` do while a stolen admin is removed. Or a reorg has
-	// dropped an earlier command's transaction, which nobody sends again.
+	// Two commands may share a key, as `cancel-all --watch` and `replace` do while a stolen admin is removed.
 	return o.start(ctx, tx)
+}
+
+// fillGap puts empty transactions in the place of an earlier command's, which a reorg has dropped and nobody sends again.
+//
+// SECURITY: if the call moved to the first free nonce instead, its old copy would stay in the mempool, and undo a later command.
+func (tx *pendingTx) fillGap(ctx context.Context, head ethrpc.Header, included, nonce uint64) error {
+	tx.since = head.Number
+	tx.sender.BumpFee()
+	for free := included; free < nonce; free++ {
+		if _, err := tx.sender.Replace(ctx, free, tx.sender.Address(), nil, tx.gas); err != nil {
+			return err
+		}
+	}
+	sent, err := tx.sender.Replace(ctx, nonce, tx.call.To, tx.call.Data, tx.gas)
+	if err == nil {
+		tx.sent, tx.suspect = append(tx.sent, sent), false
+	}
+	return err
 }
 
 func (o Options) findReceipt(ctx context.Context, tx *pendingTx, t tip) error {

@@ -31,8 +31,8 @@ type pooled struct {
 	last     time.Time
 	onBlock  func()
 	sends    int
-	// dropAfterSend is the send after which a reorg drops the last block.
-	dropAfterSend int
+	// dropAfterSend is the send after which a reorg drops the last block, or the last dropDepth.
+	dropAfterSend, dropDepth int
 }
 
 func (p *pooled) Head(ctx context.Context) (ethrpc.Header, error) {
@@ -57,7 +57,7 @@ func (p *pooled) Send(_ context.Context, tx *types.Transaction) error {
 	}
 	p.pool[tx.Nonce()] = tx
 	if p.sends++; p.sends == p.dropAfterSend {
-		p.Reorg(1, false)
+		p.Reorg(max(1, p.dropDepth), false)
 	}
 	return nil
 }
@@ -174,4 +174,62 @@ func TestAResumeDoesNotTakeThePlaceOfADroppedRotation(t *testing.T) {
 			w.t.Errorf("the old key is a signer again, and resume gave %v", err)
 		}
 	})
+}
+
+// dropEarlierAtNextSend has a reorg drop the last blocks just as the next transaction reaches the mempool, where it then stays.
+func (p *pooled) dropEarlierAtNextSend(since uint64) {
+	p.dropAfterSend, p.dropDepth = p.sends+1, int(p.Tip().Number-since)
+}
+
+func TestACallBehindDroppedTransactionsLeavesNoCopyToUndoALaterCommand(t *testing.T) {
+	withSender(t, func(w *world, node *pooled, run func(Task, bool) string) {
+		start := w.Brindle.Tip().Number
+		run(SetRefused(w.bridge, []common.Address{remitter, newcomer}, true), false)
+		node.dropEarlierAtNextSend(start)
+		run(SetRefused(w.bridge, []common.Address{relative}, true), false)
+
+		admit := SetRefused(w.bridge, []common.Address{relative}, false)
+		run(admit, false)
+		time.Sleep(5 * time.Second)
+		if left := w.plan(admit); len(left) > 0 {
+			w.t.Errorf("an old transaction has undone the call to %s", left[0].Summary)
+		}
+	})
+}
+
+func TestAResumeThatHasFailedDoesNotFollowTheKeysNextCall(t *testing.T) {
+	withSender(t, func(w *world, node *pooled, run func(Task, bool) string) {
+		run(Pause(w.ends), false)
+		start := w.Brindle.Tip().Number
+		run(SetRefused(w.bridge, []common.Address{remitter}, true), false)
+		node.dropEarlierAtNextSend(start)
+		if Run(w.t.Context(), Resume(w.bridge, w.ends, true), Options{Out: io.Discard, Key: adminKey, MaxFeeGwei: 5_000}) == nil {
+			w.t.Fatal("it resumed in the place of a dropped call")
+		}
+		run(SetRefused(w.bridge, []common.Address{relative}, true), false)
+		time.Sleep(5 * time.Second)
+		if _, err := node.Head(w.t.Context()); err != nil || !w.Status(protocol.Brindle).Paused {
+			w.t.Errorf("the resume that failed has been executed after all (%v)", err)
+		}
+	})
+}
+
+// A guardian who is alerted of a change runs the command within seconds, so a head that is merely recent proves nothing.
+func TestANodeThatLagsDoesNotSayThatThereIsNothingToCancel(t *testing.T) {
+	for _, lagging := range protocol.Sides {
+		synctest.Test(t, func(t *testing.T) {
+			w := newWorld(t, audittest.New(t))
+			w.Ashgrove.Pass(40)
+			w.Brindle.Pass(1)
+			w.schedule(theAdmin, SetCheckpointSize(w.ends[lagging:lagging+1], 77))
+			w.Source(lagging.Outbound()).SetLag(20 * time.Second)
+			for _, contract := range w.ends {
+				contract.RPC = ticking{w.Source(contract.Side.Outbound())}
+			}
+			var said strings.Builder
+			if err := Run(t.Context(), CancelAll(w.ends), Options{Out: &said, Calldata: true}); err != nil || !strings.Contains(said.String(), "cancel all 1") {
+				t.Errorf("with a lagging node of %s it gave %v, and said:\n%s", lagging, err, &said)
+			}
+		})
+	}
 }
