@@ -13,4 +13,4 @@ Test: go test ./internal/coordinator -count 1 -run '^TestTwoCoordinatorsDoNotCro
 patience. The run on twelve machines was not repeated.
 
 **Cost.** Each cancellation is an empty transaction. If the rival dies while it is a block behind, the oldest releases wait a third block, up to 38 s. When blocks stay too small for the traffic,
-P5 cannot hold, and both coordinators still send.
+P5 cannot hold, and both coordinators still send, and [their tips creep up](bug-coordinator-15.md).

@@ -15,6 +15,8 @@ Test: go test -C lab ./sim -count 1 -run '^TestSample$'
 **Test.** The sample fails unless it reaches each of the new states, which no seed could reach before. The life-size tests found the stall of coordinator-5 under geth's cap, and
 showed coordinator-7b and [contracts-3](bug-contracts-3.md).
 
+Under the new bound, a seed showed that the oracle wanted an entry delivered whose confirmations a shorter branch had taken before any quorum signed it. Such an entry is now due once it is final again.
+
 **What it still lacks.** `ethrpc.Nodes` chooses among live nodes with goroutines and timers, so it is not simulated. `TestOneBadNode…` covers it.
 
 **Cost.** Seeds tell other stories than before. The package's tests take about twice as long.

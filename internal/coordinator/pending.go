@@ -58,7 +58,7 @@ func (r *Relayer) maySend(now time.Time) bool {
 // head. If those still pending can no longer succeed, they are all abandoned, and the next batch is planned from the
 // cursors. That one rule covers reorgs, rivals and changes of the signers.
 func (r *Relayer) reconcile(included uint64, areSignaturesVoid bool, now time.Time) {
-	cursors, wereAnyMined := r.cursors(), false
+	cursors, wereAnyMined, byOthers := r.cursors(), false, r.delivered
 	// An abandoned batch can still be included, and nothing here says whether it succeeded.
 	isPending := func(nonce uint64) bool {
 		return slices.ContainsFunc(r.pending, func(tx pendingTx) bool { return tx.Nonce == nonce })
@@ -72,6 +72,7 @@ func (r *Relayer) reconcile(included uint64, areSignaturesVoid bool, now time.Ti
 	for len(r.pending) > 0 && r.pending[0].Nonce < included {
 		mined := r.pending[0]
 		mined.done, mined.data, wereAnyMined = within(mined.reach, cursors), nil, true
+		byOthers -= min(mined.size(), byOthers)
 		r.simulateNext = !mined.done && (r.simulateNext || !mined.isEarly)
 		r.pending, r.mined = slices.Delete(r.pending, 0, 1), append(r.mined, mined)
 	}
@@ -92,8 +93,10 @@ func (r *Relayer) reconcile(included uint64, areSignaturesVoid bool, now time.Ti
 		case !r.isRunning() || within(next.reach, cursors):
 			// A higher fee would only buy a revert.
 		default:
-			r.passedOver, r.wasFull = true, wereAnyMined || r.isKeepingUp
-			if r.isKeepingUp && !wereAnyMined {
+			r.passedOver, r.hadOurs = true, wereAnyMined
+			isOutrun := r.isKeepingUp && !wereAnyMined
+			r.hadRivals = isOutrun || (!r.status.OneDeliveryPerBlock && 2*byOthers >= max(slices.Min(r.arrivals[:]), next.size(), 2*smallBatch))
+			if isOutrun {
 				r.failover.lost(r.head.Number)
 			}
 			return
@@ -116,6 +119,17 @@ func (r *Relayer) withdraw(ctx context.Context) {
 	}
 }
 
+// unblock uses up the next nonce with an empty transaction, for which the node's fee cap allows a far higher price.
+func (r *Relayer) unblock(ctx context.Context) {
+	if len(r.pending) == 0 && r.unblockedAt != r.head.Hash {
+		r.unblockedAt = r.head.Hash
+		r.sender.RaiseToMedian(ctx)
+		r.sender.BumpFee()
+		_, _ = r.sender.Send(ctx, r.sender.Address(), nil, r.emptyGas()) // The batch's own error is reported.
+		r.abandon()
+	}
+}
+
 // bumpFees replaces the pending transactions after a block has left them out. Each keeps its nonce and its entries, so
 // that whichever version of each is included, none overlaps the next.
 func (r *Relayer) bumpFees(ctx context.Context, p planner, f forecast, now time.Time) error {
@@ -123,11 +137,16 @@ func (r *Relayer) bumpFees(ctx context.Context, p planner, f forecast, now time.
 		r.passedOver = false
 		if first := r.pending[0]; r.sender.IsPricedOut(first.Nonce) {
 			r.options.Log.Info("the base fee has outgrown a batch; pricing it again", "tx", first.Hash)
-		} else {
-			// In a full block, offering more helps only if others paid more than we did.
-			if isOutbid := r.sender.RaiseToMedian(ctx); r.wasFull && !isOutbid {
-				return nil
+		} else if isOutbid := r.sender.RaiseToMedian(ctx); !isOutbid && (r.hadOurs || r.hadRivals) {
+			// The block was full, and offering more helps only if others paid more than we did.
+			if !r.hadOurs && (r.simulateNext || !r.arePendingSound(p, f)) {
+				r.abandon()
 			}
+			for i := 0; i < len(r.pending) && !r.hadOurs; i++ { // The node may also have lost them.
+				r.sender.Rebroadcast(ctx, r.pending[i].Nonce, r.destination.Bridge)
+			}
+			return nil
+		} else if !r.hadRivals { // A rival that is doing the work may be our twin, so we only match what it pays.
 			r.options.Log.Info("a batch was passed over; bumping its fee", "tx", first.Hash)
 			r.sender.BumpFee()
 			if r.misses++; r.misses >= shrinkAfter && first.size() >= smallBatch {

@@ -72,11 +72,13 @@ type Relayer struct {
 	nonce   *uint64     // the account's, at head; nil until it has been read
 	pending []pendingTx // sent and not yet included, in nonce order
 	mined   []pendingTx // included, but their receipts have not been read yet
-	// passedOver means that the head left out a pending batch, and wasFull that it had others of ours or of a rival.
-	passedOver, wasFull bool
-	misses              int         // the fee bumps since a block last included a batch of ours
-	feeSettledAt        uint64      // the last block whose receipts changed the fee
-	madeWayAt           common.Hash // the last head at which makeWay gave batches up
+	// passedOver means that the head left out a pending batch, hadOurs that it had others of ours, and hadRivals that it
+	// had a good part of the work from someone else.
+	passedOver, hadOurs, hadRivals bool
+	misses                         int         // the fee bumps since a block last included a batch of ours
+	feeSettledAt                   uint64      // the last block whose receipts changed the fee
+	madeWayAt                      common.Hash // the last head at which makeWay gave batches up
+	unblockedAt                    common.Hash // the last head at which unblock sent a transaction
 	// simulateNext is set at the start and after a batch fails, so that the next is estimated before it is sent.
 	simulateNext bool
 	gas          gasModel
@@ -374,6 +376,9 @@ func (r *Relayer) sendBatches(ctx context.Context, p planner, f forecast, now ti
 			behind(*next)
 		case errors.Is(err, txmgr.ErrTooMuchGas) && gas < refused:
 			refused = gas // A smaller batch goes at once, before a standby misses it.
+		case errors.Is(err, txmgr.ErrBlocked):
+			r.unblock(ctx)
+			return err
 		default:
 			return err
 		}

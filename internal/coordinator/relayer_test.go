@@ -631,3 +631,22 @@ func TestABatchThatWasRiskedIsSimulatedBeforeItsFeeIsBumped(t *testing.T) {
 		t.Fatalf("sent %d transactions, with error %v", len(w.destination.Sent), err)
 	}
 }
+
+// The pending transaction has a max fee of 100 gwei. The node's cap allows that only with less than 500,000 gas.
+func TestANonceThatNoBatchCanTakeOverIsUsedUp(t *testing.T) {
+	w := newWorld(t, protocol.Payouts, false)
+	w.destination.Refuse = func(tx *types.Transaction) error {
+		if err := bridgetest.FeeCap(0.05)(tx); err != nil || tx.GasFeeCap().Cmp(big.NewInt(110e9)) >= 0 {
+			return err
+		}
+		return errors.New("replacement transaction underpriced")
+	}
+	w.mineSigned(1, small)
+	for range 3 {
+		w.destination.Mine()
+		_ = w.step()
+	}
+	if sent := w.destination.Sent; len(sent) == 0 || sent[0].Nonce() != 0 || len(sent[0].Data()) > 0 {
+		t.Fatalf("%d transactions were accepted, and the first should be an empty one", len(sent))
+	}
+}

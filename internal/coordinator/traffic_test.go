@@ -19,6 +19,7 @@ import (
 	"trestle.example/trestle/internal/bridge/bridgetest"
 	"trestle.example/trestle/internal/ethrpc"
 	"trestle.example/trestle/internal/evmtest"
+	"trestle.example/trestle/internal/knownbug"
 	"trestle.example/trestle/internal/must"
 	"trestle.example/trestle/protocol"
 )
@@ -194,6 +195,7 @@ func (w *traffic) mineDestination() {
 	number, isTaken := must.Get(w.destination.Head(w.Context())).Number+1, false
 	space := cmp.Or(w.space, math.MaxUint64)
 	slices.SortStableFunc(w.mempool, func(a, b queuedTx) int { return b.GasTipCapCmp(a.Transaction) })
+	var tips []int64
 	for {
 		i := slices.IndexFunc(w.mempool, func(tx queuedTx) bool {
 			return tx.Nonce() == tx.from.nonce && tx.arrives < w.clock && entriesOf(tx.Transaction) <= space
@@ -202,6 +204,9 @@ func (w *traffic) mineDestination() {
 			break
 		}
 		tx := w.mempool[i]
+		if tips = append(tips, tx.GasTipCap().Int64()); w.space > 0 {
+			w.destination.MarketTip = tips[len(tips)/2]
+		}
 		space, w.carried = space-entriesOf(tx.Transaction), w.carried+entriesOf(tx.Transaction)
 		if w.mempool, tx.from.nonce = slices.Delete(w.mempool, i, i+1), tx.from.nonce+1; len(tx.Data()) == 0 {
 			continue
@@ -456,4 +461,34 @@ func TestAStandbyWithTheDefaultLimitsTakesOverFromASlowRival(t *testing.T) {
 	if w.run(2*time.Minute, nil); w.worstWait > 25*time.Second {
 		t.Errorf("a signed transfer waited %s", w.worstWait)
 	}
+}
+
+// overload runs two coordinators for some blocks that have room for five sixths of the traffic. The backlog grows
+// whoever delivers, so a higher tip buys nothing.
+func overload(t *testing.T, blocks uint64) (highestTip int64) {
+	t.Parallel()
+	w := newTraffic(t, protocol.Payouts)
+	w.perSecond, w.space = 100, 1_000
+	for range 2 {
+		w.join(0, func(l *LedgerConfig) { l.MaxTxGas = 1 << 24 })
+	}
+	w.run(time.Duration(blocks)*w.blockTime, nil)
+	if delivered := w.destination.Status.Consumed().Total(); delivered < blocks*w.space*4/5 {
+		t.Errorf("%d blocks delivered %d entries", blocks, delivered)
+	}
+	return w.highestTip
+}
+
+func TestCoordinatorsStartNoFeeWarInBlocksThatAreTooSmall(t *testing.T) {
+	if tip := overload(t, 15); tip > 3e9 {
+		t.Errorf("the tip rose to %d wei", tip)
+	}
+}
+
+func TestTheTipStaysLevelInBlocksThatAreTooSmall(t *testing.T) {
+	var found error
+	if tip := overload(t, 40); tip > 3e9 {
+		found = fmt.Errorf("the tip rose to %d wei", tip)
+	}
+	knownbug.Expect(t, "coordinator-15", "the tip rose", found)
 }

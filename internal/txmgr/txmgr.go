@@ -7,11 +7,13 @@ package txmgr
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"math"
 	"math/big"
 	"slices"
+	"strings"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
@@ -30,6 +32,9 @@ const (
 	maxAttempts   = 6
 )
 
+// ErrBlocked means that a pending transaction may tip too little, and that only one with less gas can replace it.
+var ErrBlocked = errors.New("an earlier transaction is in the way")
+
 // Sender sends one account's transactions. Nobody else may use the account. It is not safe for concurrent use.
 type Sender struct {
 	ledger    ethrpc.Client
@@ -43,6 +48,7 @@ type Sender struct {
 	tip      *big.Int
 	tipTime  uint64
 	premium  int64
+	paidTip  *big.Int // the highest of our transactions that were included since the head before
 
 	// offers holds the last transaction that a node accepted for each nonce that has not been included.
 	offers map[uint64]*types.Transaction
@@ -116,6 +122,12 @@ func (s *Sender) Prepare(head ethrpc.Header) (tasks []ethrpc.Task, observe func(
 			s.next = included
 		}
 		s.head, s.included = head, included
+		s.paidTip = common.Big0
+		for nonce, tx := range s.offers {
+			if nonce < included {
+				s.paidTip = bigMax(s.paidTip, tx.GasTipCap())
+			}
+		}
 		isUsed := func(nonce uint64, _ *types.Transaction) bool { return nonce < included }
 		maps.DeleteFunc(s.offers, isUsed)
 		maps.DeleteFunc(s.floors, isUsed)
@@ -219,11 +231,20 @@ func (s *Sender) send(ctx context.Context, nonce uint64, to *common.Address, dat
 		case tx.GasTipCapIntCmp(s.maxFee) == 0:
 			return Sent{}, fmt.Errorf("%w, at the most that max_fee_gwei allows", err)
 		case tx.GasTipCapIntCmp(s.ceiling(gas)) == 0:
+			if old := s.offers[nonce]; old == nil || old.GasTipCapIntCmp(old.GasFeeCap()) < 0 {
+				err = fmt.Errorf("%w: %w", ErrBlocked, err)
+			}
 			s.Shrink(gas)
 			return Sent{}, fmt.Errorf("%w: %w, at the most that the node's fee cap allows; raise its --rpc.txfeecap", ErrTooMuchGas, err)
 		}
-		s.floors[nonce] = tx
-		s.BumpFee()
+		if strings.Contains(err.Error(), "replacement") {
+			// It is our own, from before a restart, so only this nonce needs more. With outbid's eighth, this adds a half.
+			third := func(price *big.Int) *big.Int { return price.Add(price, new(big.Int).Div(price, big.NewInt(3))) }
+			s.floors[nonce] = types.NewTx(&types.DynamicFeeTx{GasTipCap: third(tx.GasTipCap()), GasFeeCap: third(tx.GasFeeCap())})
+		} else {
+			s.floors[nonce] = tx
+			s.BumpFee()
+		}
 		if attempt == maxAttempts {
 			return Sent{}, fmt.Errorf("send from %s: %w", s.key.Address(), err)
 		}
@@ -258,7 +279,7 @@ func (s *Sender) BumpFee() {
 func (s *Sender) RaiseToMedian(ctx context.Context) bool {
 	offered, _ := s.fees()
 	paid, err := s.ledger.MedianTip(ctx, s.head.Number)
-	if err != nil || paid.Cmp(offered) <= 0 {
+	if err != nil || paid.Cmp(bigMax(offered, s.paidTip)) <= 0 { // We may have filled that block ourselves.
 		return false
 	}
 	s.tip, s.tipTime, s.premium = paid, s.head.Time, par

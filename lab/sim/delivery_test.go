@@ -229,6 +229,28 @@ func TestABatchSentNearAFeeLimitDoesNotStick(t *testing.T) {
 	}
 }
 
+// A small batch goes out at a high base fee. Under geth's cap, the larger one that should replace it cannot offer as much.
+func TestASmallBatchWithAHighMaxFeeDoesNotBlockLargerOnes(t *testing.T) {
+	t.Parallel()
+	onStage(t, protocol.Brindle, func(_ protocol.Side, terms *terms) { terms.depths, terms.showsTips = [3]uint64{1, 2, 3}, true }, func(s *stage) {
+		s.coordinators[1].gone, s.baseFee = true, 100*gwei
+		s.send(1, 10)
+		for len(s.pool) == 0 {
+			s.run(1, 0)
+		}
+		s.baseFee, s.minTip, s.coordinators[0].off = usualFee, 3*gwei, true
+		s.coordinators[0].crash()
+		s.send(600, 10)
+		s.run(13, 0)
+		s.coordinators[0].off = false
+		s.run(p5, 0)
+		s.demandP5(0, 0)
+		if _, tip := s.waste(); tip > 10*gwei {
+			t.Error("outbidding its own transaction raised the fees of later ones")
+		}
+	})
+}
+
 // The leader stops at each second of a block in turn.
 func TestAStandbyStepsInWhateverItsClock(t *testing.T) {
 	t.Parallel()

@@ -43,12 +43,24 @@ func (w *world) ticksFor(trips int) int {
 // waiting returns the entry that a lane of the inbox needs next, if it is final, and whether the caps have room for it.
 func (l *ledger) waiting(lane int) (next *item, fits bool) {
 	items, number := l.other().head().books.outbox[lane], l.head().books.consumed[lane].Count+1
-	if number >= uint64(len(items)) || !items[number].final || l.other().isRegrowing() {
+	if number >= uint64(len(items)) || !items[number].final || l.other().isRegrowing() || l.lacksConfirmations(lane) {
 		return nil, false
 	}
 	next, room := items[number], l.status().Allowance
 	fitsDaily := isExpired(next.Entry, l.head().Time) || uint64(next.Amount) <= room.DailyRoom[lane]
 	return next, fitsDaily && uint64(next.Amount) <= room.BurstRoom[lane]
+}
+
+// lacksConfirmations reports that a lane's next entry is not final at the source's present height, and has no quorum.
+// A shorter branch can take its confirmations away before the signers have seen them.
+func (l *ledger) lacksConfirmations(lane int) bool {
+	source, number := l.other(), l.head().books.consumed[lane].Count+1
+	if number >= uint64(len(source.head().books.outbox[lane])) || number < uint64(len(source.finalBlock(source.head().Number, lane).books.outbox[lane])) {
+		return false
+	}
+	return !slices.ContainsFunc(l.w.oracle.statements, func(said statement) bool {
+		return said.folio == folio{source.Side, l.status().Epoch} && said.Checkpoint[lane].Count >= number && len(l.w.oracle.signatures[said]) >= threshold
+	})
 }
 
 // demandThroughput wants the entries that are final now to be consumed at a pace that no rival can prevent. That is one
@@ -146,7 +158,7 @@ func (w *world) drain() (done bool) {
 func (l *ledger) survey() (due, blocked, unripe bool) {
 	for lane, items := range l.other().head().books.outbox {
 		next, fits := l.waiting(lane)
-		due, blocked, unripe = due || fits, blocked || (next != nil && !fits), unripe || !items[len(items)-1].final || l.other().isRegrowing()
+		due, blocked, unripe = due || fits, blocked || (next != nil && !fits), unripe || !items[len(items)-1].final || l.other().isRegrowing() || l.lacksConfirmations(lane)
 	}
 	return due, blocked, unripe
 }
