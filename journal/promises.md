@@ -2,23 +2,36 @@
 
 The project's checker and load generator were written alongside the bridge, and could share its blind spots.
 [`lab/outside/`](../lab/outside/README.md) is a second client and judge, written from the documents alone. `make check-promises`
-runs it in about eight minutes. Repeat it after any change to a service, a node or the client.
+runs it. Repeat it after any change to a service, a node or the client. **A row of [the list](#the-list) is never dropped or weakened,
+and each broken one is a bug.**
 
-## The runs
+## The last runs
 
-Six stories are played side by side, each on a full network of its own.
+Each story's last run, on a machine that was busy with other work.
+
+| Stories | At | Result |
+| --- | --- | --- |
+| `peak` | 5b0c995 | All 22 checks kept, for 153,708 transfers. The p99 to the first delivery was 9.2 s for mints and 14.6 s for releases. To the release that survived the reorg it was 79.8 s (X7) |
+| `outages`, `liars`, `obstacles`, `changes`, `upheaval`, `relapse` | e40e439 | All 135 checks kept, for 77,269 transfers |
+| `theft`, `partitions`, `rivals`, `flood` | dfb984b | All 87 checks kept, for 57,941 transfers |
+
+The judge noticed every planted lie in those runs. At e40e439, `theft` and `partitions` had failed on [mistakes of the check's own](#what-it-found).
+
+## The stories
+
+Each story has a full network of its own, in which every node and service is a process with its default limits.
 
 `outages` has 2 s blocks on Ashgrove. After 3,000 deposits at once, 21 wallets send 50 deposits and 50 burns a
 second for 170 s, each through a random node: all lanes; plain, batched, gasless, submitted three times, and by a
 `trestle deposit` that is killed part-way; 3% to refused or blocked recipients. No two have the same amount, so the tokens'
-events alone say whose money moved. An accepted transaction is not sent again, unless all three validators died holding it.
+events alone say whose money moved. An accepted transaction is never sent again.
 
 Meanwhile, overlapping: signers, their nodes, leaders and other validators, coordinators, the monitor and its nodes, and
 the API are killed, frozen, wiped and restored from an old copy. Two validators are frozen at once, all three are killed
 at once, and at times three signers or both coordinators are out. Each ledger is reorganised every 12 s, up to 6 and 2
 blocks deep, and half the reorgs drop 5% of their transactions.
 
-The other five have 1 s blocks and 20 + 20 transfers a second, and lighter kills, wipes and reorgs beneath their plots.
+Unless their plots say otherwise, the others have 1 s blocks and 20 + 20 transfers a second, and lighter kills, wipes and reorgs beneath their plots.
 
 | Story | Plot |
 | --- | --- |
@@ -27,10 +40,172 @@ The other five have 1 s blocks and 20 + 20 transfers a second, and lighter kills
 | `theft` | Three keys forge mints, payouts, a skip and a debt, redirect true transfers, and deliver others under wrong numbers. The monitor is frozen until both ledgers are robbed. The admin follows the runbook, and the thief never stops |
 | `changes` | The guardian cancels a raise of both caps. `trestle` and the SDK then race to pay the same references singly, gasless and in batches, while the admin raises Ashgrove's confirmations, lowers Brindle's and shrinks both checkpoint sizes. Then 7,000 deposits and 7,000 burns arrive at once, while two signers are out and a third is half a second from its nodes. Then no coordinator runs for 75 s |
 | `upheaval` | Ashgrove is reorganised 12 blocks deep, and drops a fifth of their transactions. The admin follows the runbook |
+| `partitions` | The command's advice to retry is pasted into a shell. A reorg drops one of two equal burns, whose sender's node has yet to hear of it. A validator of each ledger is cut off with a replica for 80 s, and `status`, `balance` and `audit` are asked through six lists of stale, distant, hanging and dead nodes. A validator's folder is restored in place while another is down. All validators are killed. One receiver takes both replicas' webhooks |
+| `rivals` | Behind a provider's limits and geth's fee cap, the nearest node of both coordinators and a replica withholds logs, swallows transactions, claims to be ahead, and hangs. A rival dawdles, and then trickles. The dollar is paused for 25 s. A stranger stalls the TLS ports of three signers, which stopped a feed for good at 7c56a28 |
+| `flood` | With 3 s blocks on Ashgrove, both ledgers go to shorter branches, and stall and catch up. One block then holds 48,000 deposits, which is more than the nodes give in a reply. Three signers, a replica and the monitor meet it with empty disks |
+| `relapse` | Three keys forge a payout, and the audit is asked through nodes that are cut off. A stranger makes 12,000 transfers of nothing. The repair is killed between the ledgers. An honest burn then equals the forgery, and a second pause, which a reorg drops, and a second repair come while it is under way |
+| `peak` | 300 + 300 transfers a second for four minutes, a third of them single, with 12 s blocks on Ashgrove. One signer is dead, and another's nodes are 40 s behind through a reorg of six blocks. Leaders, coordinators, replicas and the monitor fail in turn. Then all validators are killed |
 
-## Checked from outside
+## The list
 
-**The last run of all six stories, at e60b482, kept all of its 131 checks, but the command failed, because the judge missed one of its 121
+"The brief" is the product's first description, from which the README's promises come. X1 and so on are [limits](#limits) that a document puts on a row.
+"Before" is the result at 7c56a28, where a row is that old, and names the bugs, which are in `bug-ID.md`. "Held" means only that it held in these runs:
+a test of one case broke many such rows, and [the README](../README.md#known-issues) lists the bugs that are still open.
+
+### Money
+
+| ID | Promise | Made in | False if | Limits | Before | Now |
+| --- | --- | --- | --- | --- | --- | --- |
+| M1 | A final deposit ends in one mint, or in one refund to its sender | the brief, README P1 | after the drain it has no end, two, or both | X1 X2 X3 X9 | **Broken** (C1) | Held in every story |
+| M2 | A burn is released at most once, to the ledger and address that it named, and never expires | the brief, README P2 | it has two payouts, another payee, or none | X1 X2 | Held | Held in every story |
+| M3 | Transfers are one for one, and a refund returns it all | the brief | a balance differs from the orders |  | Held | Held in every story |
+| M4 | The supply never exceeds the backing, and the ledgers' state alone shows it | the brief, README P3 | at some pair of heads, the supply is above the Vault's balance less its debts | X1 | Held | Held at every cut of the stories without an incident |
+| M5 | Nothing is delivered before its depth, which grows with the amount | the brief, IOutbox | a credit precedes that block, or its source is an orphan | X1 | Held | Held in every story |
+| M6 | Entries are taken in order, once, on 3 of 5 signatures | the brief, IInbox | there is a gap or a repeat, or fewer than 3 signers |  | Held | Held: `liars`, `outages` |
+| M7 | Two keys move nothing, stop nothing and halt nobody | the brief, README P4, SECURITY | there is a false credit, pause or halt |  | Held | Held: `liars`, `outages` |
+| M8 | Three keys take no more than the daily cap, and when watched, one burst and its refill | the brief, README P4, SECURITY | forged credits add up to more | X4 | Held | Held: `outages` by moving the clock, and `theft`. A day of real traffic rests on `contracts/test/invariant` |
+| M9 | A coordinator or relayer alters, reorders, repeats and omits nothing | the brief, SECURITY | M1 to M6 fail while one lies |  | Held | Held: `liars`, `rivals` |
+| M10 | A stuck transfer is refunded or owed, and holds up no other | the brief, IVault, web.md | those behind it are late | X2 | Held | Held in every story. **Open** for a token that limits a transfer's size, which no story has ([contracts-9](bug-contracts-9.md)) |
+| M11 | The Minter takes one delivery a block, and keeps up | the brief, IMinter | a block has two, or the backlog grows |  | Held | Held in every story, and with default limits in `peak` |
+| M12 | Transfers up to 250,000 work, for 2 million users | the brief | a good order reverts or never ends |  | Held | Held up to 150,000, in `obstacles`. Not from outside: the largest amount and 2 million users, since it has 29 wallets. See `lab/scenarios/peak.toml` |
+| M13 | The last tenth of a cap is for lane 0. A paused dollar makes no debts. Anyone may have a debt paid | SECURITY, IVault | the sums of deliveries and debts say otherwise |  | Held | Held: `obstacles`, `outages` |
+| M14 | A pause stops everything. Monitors only pause. The admin widens nothing without notice | the brief, IGoverned | a call passes that should revert |  | Held | Held: `outages`, `theft` |
+| M15 | A loss falls on all holders together | SECURITY, at 7c56a28 | early burners are paid in full |  | **Broken** (B6) | **False, and corrected** in SECURITY.md. [A test](bug-B6.md) shows who bears a loss |
+| M16 | The Vault pays a recipient exactly the sum of its entries. Logs say what the tokens did, and none can be hidden | IVault, IInbox | a log and the token differ, or a mark is wrong |  |  | Held in every story |
+| M17 | Short entries and parts cannot change what was signed | IInbox, IVault | a false part or entry passes |  |  | Held: `outages` |
+| M18 | An expired deposit spends only the burst cap, so an overloaded bridge mints at the cap's rate | SECURITY | mints stop with room under the daily cap |  |  | Held in a simulated raid, in `outages`. Days of overload rest on `contracts/test` |
+| M19 | Each lane's fee is exact and goes to the fee recipient. The payout rules can follow a costlier token | IOutbox, IVault | a wrong fee passes, or the Vault locks |  |  | Not from outside: the lab's bridge has no fees, and its token one cost. See `contracts/test` |
+
+### Time
+
+| ID | Promise | Made in | False if | Limits | Before | Now |
+| --- | --- | --- | --- | --- | --- | --- |
+| T1 | With three honest signers up, the p99 from finality is under 30 s at peak | the brief, README P5 | it is not, in a stretch with three up | X5 X6 X7 | **Broken** (C1, C2, C7, F7) | Held in `peak`, to the first delivery. With short blocks it held to the surviving one: `outages`, `liars`, `changes`, `rivals` |
+| T2 | One lagging node, or a lying, hung or dead signer, costs no wait | the brief, coordinator.md | T1 fails in that stretch | X5 | Held | Held: `liars`, `peak` |
+| T3 | A standby steps in when the other does less than it would | coordinator.md | T1 fails with a slow or dead first coordinator |  | **Broken** (C7) | Held: `rivals`, `outages` |
+| T4 | Otherwise the bridge is late or paused, never wrong, and resumes by itself | the brief, README | M1 to M6 fail in an outage, or it does not drain afterwards |  | **Broken** (C1) | Held in every story |
+| T5 | With no coordinator, `relay` delivers | SECURITY, client.md | the transfer does not end |  | Held | Held: `obstacles` |
+| T6 | Nobody without a key can stop or starve the bridge | SECURITY, signer.md, coordinator.md | T1 fails under a rival, a bad node or a stranger's connections |  |  | Held: `rivals`. **Open** for a rival who starves the other lanes behind a backlog, which no story plays ([contracts-8](bug-contracts-8.md)). A full mempool and a greedy client of the API rest on their packages' tests |
+| T7 | Each step has a bounded cost: no block, backlog, age or provider's limit stops a service | the manuals, [step-costs.md](step-costs.md) | a service does not get past one |  |  | Held for one block and a provider's limits: `flood`, `relapse`. Not from outside: a year of history. See the `TestScale…` tests |
+| T8 | A coordinator learns gas and fees, fits a node's fee cap, and splits what does not fit | coordinator.md, chains.md | delivery does not resume after a repricing, a fee spike or a token's pause | X22 |  | Held for a paused token under a fee cap: `rivals`. **Open** for a costly checkpoint of mints (X22). Not from outside: the stand-in ledgers cannot be repriced. See `TestRealChains` |
+
+### Failing nodes
+
+| ID | Promise | Made in | False if | Limits | Before | Now |
+| --- | --- | --- | --- | --- | --- | --- |
+| N1 | A kill, pause, cut or restart costs time, and never a right answer | the brief | any reply during a fault is false | X8 X10 X20 | **Broken** (F1, F2, F3) | Held in every story, within X20 |
+| N2 | A node on an old or empty disk catches up before it answers or votes | the brief, ledgers.md | its first height is below what had been published | X11 | Held | Held: `outages`, and `partitions` for a folder restored in place |
+| N3 | No published block is lost, and nodes agree | the brief, ledgers.md | a block is gone with no reorg ordered |  | Held | Held in every story |
+| N4 | No accepted transaction is lost | the brief, ledgers.md | one that was sent once and accepted is in no block | X12 | **Broken** (F4) | Held in every story, with all validators killed in `outages`, `partitions` and `peak` |
+| N5 | Blocks resume within 5 s of losing a validator. With two out, nothing is accepted | ledgers.md | the gap is longer, or a reply in the outage accepts one |  | Held | Held in every story. **Open** for one costly transaction, which no story sends ([ledgers-15](bug-ledgers-15.md)) |
+| N6 | A bad config, disk or peer makes a process exit or abstain, with its data intact | ledgers.md, signer.md | it panics, or the data is gone |  | Not checked | Not from outside: it needs broken disks and peers. See the packages' tests |
+| N7 | One wrong clock stops no ledger and no signer. Published blocks and a signer's record outlast a loss of power | ledgers.md, signer.md | blocks or signatures stop, or something synced is gone |  |  | Not from outside: one machine has one clock, and SIGKILL keeps the page cache. See `lab/ledger` and `internal/signer` |
+
+### Signers
+
+| ID | Promise | Made in | False if | Limits | Before | Now |
+| --- | --- | --- | --- | --- | --- | --- |
+| S1 | A signer signs only what is final on its own node | the brief, signer.md | a checkpoint that it serves is false or early |  | Held | Held in the stories without an incident |
+| S2 | It halts on a too-deep reorg and only then, stays so, and takes up the repair | signer.md | its feed's state does not match the reorgs | X13 | Held | Held: `upheaval`, and no false halt in any other |
+| S3 | `signing` means caught up. After a wipe it signs the same checkpoints | the brief, signer.md | its feed's height is behind the ledger's | X5 | **Broken** (A14) | Held after each restart and wipe |
+| S4 | It serves a checkpoint until that is settled. It has no peers, and its feed leaks no paths | signer.md | a feed has a gap |  | Held in part | Serving held, in `peak` too after [outside-2](bug-outside-2.md). A client cannot see the rest |
+| S5 | Lane checkpoints are true and final, and none that is needed is left out | signer.md | one is false, early or missing |  |  | Held in the stories without an incident |
+
+### Monitor, audit and recovery
+
+| ID | Promise | Made in | False if | Limits | Before | Now |
+| --- | --- | --- | --- | --- | --- | --- |
+| W1 | The monitor pauses both ledgers on a forgery, a deep reorg or a shortfall, also after a wipe | the brief, monitor.md | one of them is not paused | X14 X21 | Held | Held: `theft`, `upheaval`, `relapse`. **Open** for true entries delivered early in its absence (X14). Not from outside: a shortfall, an old bridge and a thief who fills blocks. See `internal/monitor` |
+| W2 | It does not pause an honest bridge | monitor.md | there is a pause with no incident | X15 | Held | Held in every story, with shorter branches and catch-ups in `flood` |
+| W3 | It alerts with evidence until the alert is taken, and a resumed incident stays closed | monitor.md | a webhook's record lacks one |  | Held | Held: `theft`, `upheaval`. Only `incident` and `change_scheduled` are judged |
+| W4 | `audit` exits 0 only if the bridge is sound, accuses nobody falsely, and names each bad transfer | audit.md | its verdict differs from the record | X20 | **Broken** (C1) | Held in every story, and through stale nodes in `partitions` and `relapse`. Only the finding `unbacked` occurs. **Open** in cases that no story plays ([recovery-22](bug-recovery-22.md), [recovery-23](bug-recovery-23.md)) |
+| W5 | After the runbook each honest transfer has ended once, and commands can be repeated | recovery.md, admin.md | a balance is wrong after a recovery |  | Held | Held: `theft`, `upheaval`, and an interrupted repair in `relapse`. **Open** in cases that no story plays ([recovery-21](bug-recovery-21.md), [recovery-24](bug-recovery-24.md)) |
+| W6 | A rotation and an upgrade strand nothing. `deploy` survives a crash. `doctor` names each fault. No secret is logged | admin.md, upgrade.md, deploying.md, operating.md | T1 fails during one, or a command's output is wrong |  | Not checked | A rotation during a pause held, in `theft`. Not from outside: the rest needs two releases and real chains. See `rotation.toml` and `make test-real` |
+| W7 | An admin's `--wait` returns only once the call is final, and a dropped call is sent again | admin.md | a reorg undoes a command that has exited 0, or the command hangs |  |  | Held: `relapse` |
+| W8 | `deploy` refuses a chain, node or token that cannot work, before it sends anything | deploying.md, chains.md | it deploys a bridge that cannot deliver | X23 |  | Not from outside: the lab puts the contracts in the genesis. See `make test-real` |
+
+### Governance and moving
+
+| ID | Promise | Made in | False if | Limits | Before | Now |
+| --- | --- | --- | --- | --- | --- | --- |
+| G1 | The guardian can cancel any scheduled change, and do nothing else | SECURITY, IGovernance | a cancelled change can be made, or another of its calls passes |  |  | Held: `changes`, `outages` |
+| G2 | Each scheduled change shows in the API and in an alert | api.md, monitor.md | a list differs from its block's events, or no alert comes |  |  | Held: `changes` |
+| G3 | A resume ends only the pause that it names | admin.md, IControls | an old one passes |  |  | Held: `outages` |
+| G4 | A quorum of signers can replace a stolen admin or a rogue guardian, and opposite proposals block each other | SECURITY, roles.md | a role is taken over, or cannot be won back | X4 |  | No story yet. See `Governance.t.sol` and the drills in `lab/e2e` |
+| G5 | New confirmations apply to later blocks only, and services take up new settings with no restart | admin.md, signer.md, monitor.md | a signature, credit or status follows another block's rule |  |  | Held: `changes` |
+| G6 | A move to a successor needs both ends drained, and keeps the token, backing, debts, references and spent caps | upgrade.md, IEndpoint | one of them is lost, or the monitor or the audit misses a loss |  |  | No story yet. See `Handover.t.sol` and the drills in `lab/e2e` |
+| G7 | Under a finality tag, nothing is delivered before its block has the tag, and a thief gets no more time | deploying.md, SECURITY | a credit precedes the tag, or a theft is paused later | X1 X21 |  | Not from outside: the stand-in ledgers have no tags. See `internal/signer`, `internal/monitor` and the simulation |
+
+### Clients: the command line, Go and the SDK
+
+| ID | Promise | Made in | False if | Limits | Before | Now |
+| --- | --- | --- | --- | --- | --- | --- |
+| K1 | One reference pays once, whatever is killed or repeated | client.md, sdk.md | there are two debits under one reference | X16 | Held | Held: `outages`, `theft`, and the advice to retry in `partitions` |
+| K2 | Trying again is always safe | the web app | the same, by any route | X16 | **Broken** (A9) | Held for the command and the SDK: `changes`. Not from outside: no browser is run. See `lab/e2e` |
+| K3 | A batch is sent once, and a retry names its transaction | client.md, sdk.md | there are two debits, or a paid batch is called unsent |  | **Broken** (A10) | Held: `changes` |
+| K4 | Exit code 0 with `--wait` means that the recipient has it, 2 that nothing was sent, and 1 "run it again". `--final` holds | client.md | the code differs from the ledgers |  | Held | Held: `outages`, and for equal payments in `partitions` and `relapse` |
+| K5 | A stage says where the money is, and a reason what it waits for | client.md | it was not so at any time during the call | X8 X17 X20 | **Broken** (F1) | Held in every story, in `flood` too after [outside-1](bug-outside-1.md). Whether `signing` or `ready` was the right word is not judged |
+| K6 | "Has moved no money" is said only if it is true | client.md | it is said of a transfer that is in a block | X8 X20 | **Broken** (F2) | Held in the stories without an incident, and through stale nodes in `partitions` |
+| K7 | `balance` and quotes are of the newest blocks, and a refused order sends nothing | client.md | they differ from the ledgers | X8 X20 | **Broken** (F1) | `balance` held: `partitions`. Quotes and refusals have no story yet. See `client` |
+| K8 | A reference pays once across paths: single, batched and gasless, from Go or TypeScript, at the same time, and after a move | client.md, sdk.md, IReferences | there are two debits, or a client names another payment | X16 |  | Held: `changes`, `outages`. After a move it has no story yet |
+| K9 | A `voided` transfer says who got the money, and in which delivery | client.md | the token's events say otherwise | X3 |  | Held: `theft`. Only the outcome `paid` occurs |
+| K10 | Smart accounts and a dollar without EIP-3009 can use every way of sending. A deposit that would expire in the queue is refused | client.md, sdk.md | one of them fails, or locks money only to refund it |  |  | Not from outside: it has only plain keys and one token. See `lab/e2e` and `make test-real` |
+| K11 | The Go client registers no HTTP handler. `trestle` links none of the lab, and has no switch to misbehave | README, client.md | the binary has one |  |  | Not from outside: it is about the code. See `TestLinksNothingFromTheLab` |
+
+### The API and the web app
+
+| ID | Promise | Made in | False if | Limits | Before | Now |
+| --- | --- | --- | --- | --- | --- | --- |
+| Q1 | An answer was true at `as_of`, and `final` is never early | api.md | the ledgers at those blocks say otherwise | X18 | **Broken** (F8) | Held in the stories without an incident |
+| Q2 | A 404 or an empty list is never lag | api.md | one is given for a transfer that is in a block | X10 | **Broken** (F3) | Held: `outages`, and on the small side of a partition in `partitions` |
+| Q3 | A replica says `behind` when it is, and 503 after a start until it has caught up | the brief, api.md | `as_of` is older than that allows | X10 | Held | Held in the stories without an incident |
+| Q4 | A transfer is found by its transaction or its delivery's. Lists are whole and in order | api.md, web.md | a hash or a page misses it | X18 | **Broken** (A13, F6) | Held in the stories without an incident |
+| Q5 | A resumed stream misses nothing and voids what a reorg undid, and a repeat keeps its `id` | api.md | a transfer cannot be rebuilt from the events | X19 | **Broken** (A11, F5) | Held: `outages`, `partitions` |
+| Q6 | Webhooks are signed, in order, and sent at least once | api.md | a receiver's record says otherwise |  | Held | Held: `outages`, `partitions` |
+| Q7 | `expected_at` and `wait_s` are absent when they cannot be foreseen | api.md | they slide while nothing moves |  | **Broken** (A8) | No story yet. See `internal/api` |
+| Q8 | The reserves are the ledgers', and `unmatched` without `behind` is a forgery | openapi.json | they differ from the blocks |  | Held | The totals held in the stories without an incident. `unmatched` is not judged |
+| Q9 | The status page says that all is well only if it is, and a pause shows on every page | web.md | it is green while transfers are stuck |  | **Broken** (A8) | Not from outside: no browser is run. What the page reads is Q12. See `TestInABrowser` |
+| Q10 | A forgery is `repair` and never `minted`, and signatures are verified | api.md | a displaced transfer is called paid |  | Held | Held: `theft` |
+| Q11 | Look-ups have a p99 under 50 ms, and one client cannot take all the streams | api.md | they take longer, or others are shut out |  | Not checked | Not from outside: its own load would be measured too. See `trestle-lab lookups` and `internal/api` |
+| Q12 | `health` is `paused` exactly during a pause, never `ok` once a final transfer has waited 30 s, and `stalled` after 60 s that no cap explains | api.md | it differs from the ledgers |  |  | Held in every story, in `partitions` too after [outside-3](bug-outside-3.md) |
+| Q13 | A receiver that follows the manual, fed by both replicas, ends with every true event and no false one | api.md | one is missing or false after reorgs, kills and wipes |  |  | Held: `outages`, `partitions` |
+| Q14 | Nothing that the API answers can change what a wallet signs | SECURITY, web.md | an altered reply redirects money |  |  | Not from outside: no browser is run. See `web/test` |
+
+### Limits
+
+Each is an exception that a document makes or has made. One that the brief does not allow is a bug, and the judge does not excuse it, with the exception of X20.
+
+| ID | The documents allow | Does the brief? | Now |
+| --- | --- | --- | --- |
+| X1 | Reorgs must be shallower than the lane, and the dollar must not take from the Vault | Yes: no design avoids it | Stands |
+| X2 | A payout or refund to a blocked account is `owed`, perhaps for ever | It is a third end, and unavoidable | Stands |
+| X3 | After a repair a transfer may be `voided` | Only if it was carried out | It says who got the money (A12), or `unknown` |
+| X4 | The cap is for each ledger, so there are two a day, and the admin must be honest | The brief has one cap and no admin | Stands, as a stated assumption |
+| X5 | The three signers must be current | Only where the quorum needs a signer whose node has not seen the block | Stands that far. `peak` allows a lagging node no cost beside three others |
+| X6 | P5 needs an honest coordinator and room under the caps | Yes, but a slow one must not idle the standby | Stands |
+| X7 | The clock stops at the first delivery, though a reorg undoes it | A reorg that removes 72 s of blocks makes their deliveries that late | Stands. `peak` reports both, and the other stories count to the delivery that survived |
+| X8 | The client believes its nodes, and half of those listed may deny a transaction | No | Removed (F1, F2), but for X20 |
+| X9 | A deposit that waits an hour is refunded, good or not | Yes | Stands |
+| X10 | A node that lags by less than `max_head_age` passes for current if it is alone in reach | No | Removed (F3), but for X20 |
+| X11 | After a volume is rolled back, the operator must delete `raft/seal` | No | Removed (ledgers-2) |
+| X12 | Waiting transactions are lost if all validators go down | No | Removed (F4) |
+| X13 | A signer on an old or empty disk forgets what it signed, and any halt | With no peers it cannot get them back | Stands. It must still catch up before it signs |
+| X14 | The monitor misses early true deliveries and small losses, and wants old state after a wipe | No | Narrowed (A3, A19). [monitor.md](../docs/monitor.md#limits) lists what is left, and see [monitor-5](bug-monitor-5.md) |
+| X15 | The monitor may pause after a reorg to a shorter branch | No | Removed (A5). With an empty disk it may still pause again for what the admin had accepted |
+| X16 | A batch's references are only labels, and so are those of the plain calls | No | Removed (A9, contracts-7) |
+| X17 | Just after a repair, `cap` may be said for `delivery` | No | Removed (A12) |
+| X18 | Lists show a transaction that returned and reverted as `reorged` for ever | No | Removed (F8) |
+| X19 | A stream answers 410 for a place on a branch that the replica never saw | Yes: it is an honest refusal | Stands only for final blocks |
+| X20 | With one listed node, only the age of its head shows that it is cut off | Not in words, but nothing else can show it | Stands for up to `max_head_age`, a minute for the audit. The stories ask through a lone node only after that |
+| X21 | The monitor believes its own nodes, and by default does not pause while a source is halted | The caps bound the loss | Stands |
+| X22 | A full checkpoint of mints waits while the node's fee cap or the chain's blocks cannot take it | No: it is a stall | Open ([coordinator-11](bug-coordinator-11.md)) |
+| X23 | `deploy` does not detect a token that rebases, or an idle chain that is busy when it is probed | It cannot see either | Stands |
+
+## An earlier run in detail
+
+This is of the first six stories, before the checks of the other five were written.
+
+**The run of all six stories at e60b482 kept all of its 131 checks, but the command failed, because the judge missed one of its 121
 planted lies.** That lie set `final` on the first mint that lacked the field. In this run that was an answer of `trestle status`, which has no
 such field, for a mint with 3 of 3 confirmations, so the planted statement was true. The lie now picks a mint that lacks confirmations. The same
 record was then judged again, without a new run, and the judge noticed it. A second reading found the new lie as strict.
@@ -42,7 +217,7 @@ The run of all six before that, at f19c134, failed 3 of 115 checks, none of them
 ([what it found](#what-it-found)). The other two had one cause in the story `theft`: an honest delivery took lane 0 past the thief's
 entries in the same block, so no transfer was left to be voided. The thief now goes on until lane 0 is robbed too.
 
-The figures in the three tables are from the last run. The first table is of `outages`.
+The figures in the three tables are from the run at e60b482. The first table is of `outages`.
 
 | Promise | Made in | How | Covered |
 | --- | --- | --- | --- |
@@ -106,36 +281,13 @@ These promises came with the new contracts.
 | Short entries cannot change what was signed. A checkpoint can be delivered in parts, each once, and only if all of it is true | IInbox, IVault | `eth_simulateV1`, each refusal beside a call that passes | 9 trials |
 | A signer serves what it has served until its delivery is final, in any state, unless it restarts | signer.md | Every feed, in the four stories without an incident | 7,287 checkpoints |
 
-## Not checked from outside
-
-These need a peak's load, a node that lies, a broken disk or a browser, or have no story yet. The last column is the
-project's own evidence, which this check does not vouch for.
-
-| Promise | Made in | Rests on |
-| --- | --- | --- |
-| P5 at peak, with 12 s blocks and two signers out for good; a liar costs no wait at all | README, coordinator.md | `lab/scenarios/peak.toml`, `lab/scenarios/hostile.toml` |
-| P1 to P5 with a poisoned node | SECURITY, coordinator.md | `lab/scenarios/hostile.toml`, the simulation |
-| P4: the daily cap over a day of real traffic, where here only the clock is moved | SECURITY, IInbox | `Caps.t.sol`, `Theft.t.sol`, `contracts/test/invariant` |
-| The monitor pauses on a shortfall or an unexplained change, and outbids a thief who fills blocks; its alerts other than `incident` | monitor.md | `internal/monitor`, `lab/scenarios/theft.toml` |
-| The audit's findings other than `unbacked` | audit.md | `internal/audit` |
-| A repair after a too-deep reorg of Brindle; a rotation while the bridge runs | admin.md, the runbook | the drills in `lab/e2e`, `lab/scenarios/rotation.toml` |
-| A signer catches a missing log, uses no node but its own, and records before it publishes | signer.md | `internal/signer` |
-| A full or damaged disk, a locked folder or a wrong config makes a process abstain or exit, and leaves its data | signer.md, monitor.md, ledgers.md | their packages' tests |
-| A node refuses an invalid block; a cut-off validator forks nothing; a stuck subscriber stalls nobody | ledgers.md | `lab/ledger`, `lab/scenarios/every-fault.toml` |
-| Published blocks and a signer's record survive a loss of power | ledgers.md, signer.md | Not shown here: SIGKILL keeps the page cache |
-| A move to a successor keeps the backing, the debts, the references and the spent caps, and needs both ends drained | IEndpoint, admin.md | `Handover.t.sol`, the drills in `lab/e2e` |
-| A quorum of signers can replace a stolen admin or a rogue guardian, and opposite proposals block each other | SECURITY, IGovernance | `Governance.t.sol`, the drills in `lab/e2e` |
-| Every step has a bounded cost, on a year-old bridge, behind a backlog of millions, and within a provider's limits | the manuals, [step-costs.md](step-costs.md) | The `TestScale…` tests; `backlog.toml`, `flood.toml` and `hosted-nodes.toml` in `lab/scenarios` |
-| Fees by lane; smart accounts; the refusal of a deposit that would expire in the queue; the payout rules | IOutbox, IVault, client.md | `lab/e2e`, `contracts/test` |
-| A rival cannot waste the Minter's slot with lane checkpoints, and a standby takes over from a slow one | IInbox, coordinator.md | `Deliver.t.sol`, `lab/scenarios/slow-rival.toml` |
-| Finality by a `safe` or `finalized` tag | deploying.md, signer.md, SECURITY | `internal/signer`, `internal/monitor`, the simulation |
-| A coordinator splits a checkpoint and learns gas and fees; `deploy` refuses a chain or token that cannot work | coordinator.md, chains.md | `TestRealChains` in `lab/sim`, `make test-real` |
-| The outcomes of `voided` other than `paid`; `--wait --final`; whether `signing` or `ready` was the right word | client.md | `client`, `cmd/trestle` |
-| The API's quotes, forecasts and limits; the rest of the SDK, and the web app | api.md, sdk.md, web.md | `internal/api`, `sdk`, `web` |
-| `trestle` links none of the lab, and has no switch to misbehave | README | `TestLinksNothingFromTheLab`, and reading |
-
 ## What it found
 
+- **A minted deposit that was said to be in the Vault**, after a reorg to a shorter branch ([outside-1](bug-outside-1.md)).
+- **A signer that let go of a checkpoint too soon**, which took real block times to show ([outside-2](bug-outside-2.md)).
+- **A replica that called a working bridge stalled**, from the small side of a partition ([outside-3](bug-outside-3.md)).
+- **Known bugs, before their fixes.** `partitions` forked a ledger (ledgers-2), `peak` lost 1,989 accepted transactions (F4), and in `relapse` the
+  audit found a robbed bridge sound (recovery-6) and `pause --wait` returned too soon (recovery-8).
 - **An old list of scheduled changes.** A replica whose disk had been wiped read the list while it was catching up, and then served
   it as current. It was 45 blocks old. The list is now dated by the index that it was read at.
 - **A signer that had just started hid its recent heights**, fixed in eecb31f. It published its newest checkpoint one round trip before
@@ -159,12 +311,17 @@ project's own evidence, which this check does not vouch for.
   - It took an orphan for the delivery that a reorg had put back at the same height, and so called `final` a lie.
   - Its wallets believed that `nonce too low`, it expected a `Transfer` for each deposit of a batch, and one of its lies
     was too small to be one.
+  - It read only the first page of a delivery's transfers, counted heights that a shorter branch had given up, took a later pause for the one
+    that it was timing, allowed a replica no time to index the first block after a gap, and let a wallet order more than it had.
+  - It lagged behind the contracts: a paid debt now spends the caps, the Vault passes over a run with a gap, and a plain call uses up its reference.
+  - It ordered a reorg again, with no key, when a deposed leader's reply was lost, and took the first one for a fork. And it expected a coordinator to be
+    ready while the bridge needed a repair.
   - One run broke off because the shell that had started it ended, which killed a frozen process.
   - It did not know that a signed order is listed once for each transaction that a reorg took from it, or that paying a debt
     is a `delivered` event, which both follow from api.md. And it judged webhooks about blocks after its record's end. These
     three corrections came with the check of lists and webhooks, and a second reader found each justified but too wide.
     Now a `reorged` row is allowed once for each lost transaction, and a late webhook only while the record is closing. The third
-    was narrowed later, as [the table above](#checked-from-outside) says.
+    was narrowed later, as [a second reading](#a-second-reading-of-the-replaced-checks-and-the-narrowed-excuses) says.
 
 ### A second reading of the earlier corrections
 
