@@ -16,7 +16,17 @@ unless another node is within a block or 3 s, so a node that really lags is neve
 **Test.** The three tests failed with the fix undone. The original cases are `TestOneBadNode…` in `lab/e2e`, and pass; the one
 that measures the p99 needs `TRESTLE_SCALE=full`, and gave under a second.
 
-**Cost.** Each node receives every transaction. A service may follow a node that is up to 3 s behind the best.
+**Cost.** Each node receives every transaction. A service may follow a node whose next block is up to 3 s overdue. A call that truly
+reverts, as for a flag that the dollar lacks, moves a service on to its next node.
 
 **Tried against it.** A node that answers "already known" or "insufficient funds" to everything, two listed nodes, and two honest
 nodes that are 40 s behind the third.
+A second reading found three more ways for one node to lead, each now fixed and with a test that failed before. Between 12 s blocks
+the sound nodes seemed over 3 s old, so they now keep up until their next block is overdue. Sound nodes that were benched for a used
+nonce could not replace it, so the one benched longest ago now does. And it escaped the bench by announcing a new head before a read
+failed, or by reverting every call, so the node that gave a head is remembered.
+
+A node that invents state, or readable blocks on top of the true chain, is still believed, by `ethrpc.Current` too. It cannot be told from
+the one current node of three, and SECURITY.md lists that assumption.
+The copies that `Send` hands to other nodes were read against the client's "not sent": they go out only once a node has accepted the
+transaction, and the client records its hash before it sends.

@@ -16,3 +16,6 @@ or if a node has refused the request and the remaining ones have lately let one 
 **Cost.** In a command, a request that one node refuses can wait 15 s, once, for another that is frozen.
 
 **Tried against it.** The dead node listed first, and nodes that are not watched.
+A second reading found that a slow, sound node was still given up if it had been benched for a refused transaction while another
+refused the request. Only a node that was too slow is now given up (`TestOneBadNodeThatRefusesFailsNoSlowRequestToABenchedOne`,
+which failed before).

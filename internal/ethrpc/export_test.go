@@ -3,6 +3,7 @@ package ethrpc
 import (
 	"crypto/tls"
 	"crypto/x509"
+	"time"
 )
 
 // Trust makes a test server's certificate the only one that is accepted.
@@ -23,3 +24,16 @@ func (n *Nodes) IsWatched() bool {
 	}
 	return true
 }
+
+// Announce stands in for Watch, which has just heard of a head from the node at that index.
+func (n *Nodes) Announce(index int, head Header) {
+	n.mu.Lock()
+	if n.views == nil {
+		n.views = map[*node]view{}
+	}
+	n.mu.Unlock()
+	n.record(n.nodes[index], view{head: head, since: time.Now()})
+}
+
+// Bench does to the node at that index what a refused transaction does.
+func (n *Nodes) Bench(index int) { n.bench(n.nodes[index]) }

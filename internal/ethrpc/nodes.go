@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/lru"
 )
 
 const (
@@ -19,6 +20,10 @@ const (
 	benchFor = 30 * time.Second
 	// asNewSeconds is the most time that is given up to avoid a doubtful node.
 	asNewSeconds = 3
+	// maxBlockSeconds bounds the wait for a node's next block, because on a ledger that idles the last interval can be any.
+	maxBlockSeconds = 12
+	// maxSources outlasts a read that fails slowly, even if a node announces dozens of heads a second.
+	maxSources = 1_024
 )
 
 var errNoHeadYet = errors.New("no node has answered yet")
@@ -35,6 +40,10 @@ type Nodes struct {
 	// preferred is asked first as long as it keeps up. It is nil until Rotate is called.
 	preferred *node
 	benched   map[*node]time.Time // until when
+	// silent is the part of benched that is for not answering in time.
+	silent map[*node]time.Time
+	// sources has the node from which each recent result of Head came.
+	sources lru.BasicLRU[common.Hash, *node]
 }
 
 // view is the latest head or error that a node reported.
@@ -42,18 +51,20 @@ type view struct {
 	head  Header
 	since time.Time
 	err   error
+	// blockSeconds is the time for each block between the node's last two heads.
+	blockSeconds uint64
 }
 
 // keepsUpWith reports whether a node is so little behind another that it can be used instead. Heights alone cannot tell,
-// because a node can claim any.
+// because a node can claim any. So a node also keeps up until its next block is overdue.
 func (v view) keepsUpWith(other view) bool {
-	return v.err == nil &&
-		(v.head.Number+1 >= other.head.Number || v.head.Time+asNewSeconds >= min(other.head.Time, uint64(time.Now().Unix())))
+	return v.err == nil && (v.head.Number+1 >= other.head.Number ||
+		v.head.Time+asNewSeconds >= other.head.Time || v.head.Time+v.blockSeconds+asNewSeconds >= uint64(time.Now().Unix()))
 }
 
 // Dial returns a client for a ledger's nodes. It connects on first use, and reconnects after any failure.
 func Dial(chainID uint64, urls ...string) *Nodes {
-	nodes := new(Nodes)
+	nodes := &Nodes{sources: lru.NewBasicLRU[common.Hash, *node](maxSources)}
 	for _, address := range urls {
 		nodes.nodes = append(nodes.nodes, newNode(address, chainID))
 	}
@@ -105,8 +116,13 @@ func (n *Nodes) Watch(ctx context.Context, changed func()) {
 func (n *Nodes) record(node *node, latest view) (changed bool) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if latest.err == nil && latest.head.Hash == n.views[node].head.Hash {
+	last := n.views[node]
+	if latest.err == nil && latest.head.Hash == last.head.Hash {
 		return false
+	}
+	latest.blockSeconds = last.blockSeconds
+	if last.head.Time > 0 && latest.head.Time >= last.head.Time && latest.head.Number > last.head.Number {
+		latest.blockSeconds = min((latest.head.Time-last.head.Time)/(latest.head.Number-last.head.Number), maxBlockSeconds)
 	}
 	n.views[node] = latest
 	return true
@@ -139,12 +155,18 @@ func (n *Nodes) ranked() (nodes []*node, best view, watched bool) {
 	if n.preferred != nil && n.views[n.preferred].keepsUpWith(n.views[nodes[0]]) {
 		promote(slices.Index(nodes, n.preferred))
 	}
-	if first := nodes[0]; n.isBenched(first) || (first != n.preferred && n.isAloneAhead(first)) {
-		canReplace := func(other *node) bool {
-			return other != first && !n.isBenched(other) && n.views[other].keepsUpWith(n.views[first])
+	first := nodes[0]
+	if isAlone := first != n.preferred && n.isAloneAhead(first); isAlone || n.isBenched(first) {
+		// Sound nodes are benched too, for a used nonce or a slow reply, so the one that failed longest ago may have to do.
+		best := 0
+		for i, other := range nodes {
+			isBetter := n.isBenched(nodes[best]) && n.benched[other].Before(n.benched[nodes[best]])
+			if (isBetter || (isAlone && best == 0)) && n.views[other].keepsUpWith(n.views[first]) {
+				best = i
+			}
 		}
-		if index := slices.IndexFunc(nodes, canReplace); index >= 0 {
-			promote(index)
+		if best > 0 {
+			promote(best)
 			nodes = append(slices.Delete(nodes, 1, 2), first)
 		}
 	}
@@ -174,22 +196,32 @@ func (n *Nodes) bench(doubtful *node) {
 	n.benched[doubtful] = time.Now().Add(benchFor)
 }
 
-// benchIfUnreadable takes the error of a request at a block, and benches the nodes that call that block their head.
-func (n *Nodes) benchIfUnreadable(ctx context.Context, block common.Hash, err error) {
-	if err == nil || isPermanent(err) || ctx.Err() != nil {
-		return
+// benchSilent benches a node that was too slow, which is then not waited for once another has refused a request.
+func (n *Nodes) benchSilent(slow *node) {
+	n.bench(slow)
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.silent == nil {
+		n.silent = map[*node]time.Time{}
 	}
-	for _, node := range n.nodes {
-		if view, _ := n.standing(node); view.head.Hash == block {
-			n.bench(node)
-		}
+	n.silent[slow] = n.benched[slow]
+}
+
+// benchSource follows a failed read at a block. It benches the node that gave that block as its head, whatever it has
+// announced since.
+func (n *Nodes) benchSource(ctx context.Context, block common.Hash) {
+	n.mu.Lock()
+	source, known := n.sources.Peek(block)
+	n.mu.Unlock()
+	if known && ctx.Err() == nil {
+		n.bench(source)
 	}
 }
 
-func (n *Nodes) standing(node *node) (latest view, benched bool) {
+func (n *Nodes) standing(node *node) (latest view, wasSilent bool) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	return n.views[node], n.isBenched(node)
+	return n.views[node], time.Now().Before(n.silent[node])
 }
 
 // isDown reports whether Watch has found the node to be unfit.
@@ -207,7 +239,10 @@ func (n *Nodes) Rotate() {
 
 // Head implements Client.
 func (n *Nodes) Head(ctx context.Context) (Header, error) {
-	if _, best, watched := n.ranked(); watched {
+	if nodes, best, watched := n.ranked(); watched {
+		n.mu.Lock()
+		defer n.mu.Unlock()
+		n.sources.Add(best.head.Hash, nodes[0])
 		return best.head, best.err
 	}
 	return retry(ctx, func() (Header, error) { return n.newestHead(ctx) })
@@ -269,8 +304,8 @@ func hedge[T any](ctx context.Context, n *Nodes, request func(context.Context, *
 		refused, denied bool
 	)
 	mayAnswer := func(i int) bool {
-		view, benched := n.standing(nodes[i])
-		return !view.isDown() && (!benched || !refused)
+		view, wasSilent := n.standing(nodes[i])
+		return !view.isDown() && (!wasSilent || !refused)
 	}
 	for next := 0; next < len(nodes) || len(waiting) > 0; next++ {
 		if next < len(nodes) {
@@ -291,13 +326,13 @@ func hedge[T any](ctx context.Context, n *Nodes, request func(context.Context, *
 			if got.err == nil || isPermanent(got.err) {
 				for _, overtaken := range waiting {
 					if overtaken < got.member {
-						n.bench(nodes[overtaken])
+						n.benchSilent(nodes[overtaken])
 					}
 				}
 				return got.answer, got.err
 			}
 			if isTimeout(got.err) && ctx.Err() == nil {
-				n.bench(nodes[got.member])
+				n.benchSilent(nodes[got.member])
 			}
 			refused, denied = refused || isAnswer(got.err), denied || errors.Is(got.err, ErrNotFound)
 			if failure.err == nil {

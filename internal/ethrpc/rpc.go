@@ -61,7 +61,9 @@ func (w wireHeader) decode() (Header, error) {
 // HeaderByHash implements Client.
 func (n *Nodes) HeaderByHash(ctx context.Context, hash common.Hash) (Header, error) {
 	header, err := n.header(ctx, "eth_getBlockByHash", hash)
-	n.benchIfUnreadable(ctx, hash, err)
+	if err != nil {
+		n.benchSource(ctx, hash)
+	}
 	return header, err
 }
 
@@ -100,7 +102,9 @@ func (n *Nodes) Logs(ctx context.Context, query ethereum.FilterQuery) ([]types.L
 // Call implements Client.
 func (n *Nodes) Call(ctx context.Context, call ethereum.CallMsg, at common.Hash) ([]byte, error) {
 	output, err := Request[hexutil.Bytes](ctx, n, "eth_call", messageOf(call), atBlock(at))
-	n.benchIfUnreadable(ctx, at, err)
+	if len(output) == 0 { // A revert or an empty result may be true, but no other node has confirmed it.
+		n.benchSource(ctx, at)
+	}
 	return output, err
 }
 
