@@ -18,3 +18,6 @@ earliest.
 before there was a median.
 
 **Cost.** None.
+
+**Tried against it.** A second reading of the signer's half found that two nodes which are delayed alike passed for a fast clock
+([signer-12](bug-signer-12.md)).

@@ -36,6 +36,10 @@ const (
 	Halted     SignerState = "halted"     // until the next repair epoch
 )
 
+// LateAlike is the reason of a signer that abstains only in name, because its heads look old and it cannot tell why.
+// A reader that has a node can tell from the page's height.
+const LateAlike = "this machine's clock is fast, or else both nodes are delayed alike; it signs what is final on its node"
+
 // Page is a signer's reply. Only its signatures can be verified, so the other fields are untrusted.
 type Page struct {
 	Signer common.Address `json:"signer"`

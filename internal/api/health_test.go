@@ -163,3 +163,16 @@ func TestNothingIsPromisedWhileTransfersAreStuck(t *testing.T) {
 		t.Errorf("the metrics say %s", got)
 	}
 }
+
+func TestASignerWithAFastClockKeepsUpIfItsHeightDoes(t *testing.T) {
+	members, tally := []common.Address{{1}, {2}, {3}}, signatureTally{}
+	late := SignerHealth{State: string(protocol.Abstaining), Reason: protocol.LateAlike}
+	tally.feeds = []feedState{
+		{SignerHealth: late, address: members[0], height: 1_000},
+		{SignerHealth: late, address: members[1], height: 700},
+		{SignerHealth: SignerHealth{State: string(protocol.Abstaining)}, address: members[2], height: 1_000},
+	}
+	if count := tally.keepingUp(members, 1_000, time.Second); count != 1 {
+		t.Fatalf("%d signers keep up", count)
+	}
+}

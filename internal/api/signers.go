@@ -171,7 +171,8 @@ func (t *signatureTally) keepingUp(members []common.Address, head uint64, blockT
 	defer t.mu.Unlock()
 	for _, member := range members {
 		if slices.ContainsFunc(t.feeds, func(v feedState) bool {
-			return v.address == member && v.State == string(protocol.Signing) && time.Duration(head-min(head, v.height))*blockTime <= lateAfter
+			isSigning := v.State == string(protocol.Signing) || v.Reason == protocol.LateAlike
+			return v.address == member && isSigning && time.Duration(head-min(head, v.height))*blockTime <= lateAfter
 		}) {
 			count++
 		}

@@ -28,6 +28,9 @@ const maxDelivered = 2_048
 // errUnread means that the window lacks a block that the head's checkpoint needs.
 var errUnread = errors.New("its newest blocks are still being read")
 
+// errLateAlike is the state of a signer that signs on heads that look old. Nothing that it has can tell the two causes apart.
+var errLateAlike = errors.New(protocol.LateAlike)
+
 // ErrHalted wraps the reason why a signer has stopped attesting a direction for the rest of an epoch.
 var ErrHalted = errors.New("halted")
 
@@ -218,6 +221,9 @@ func (a *Attester) publish(err error) {
 	var lanes [protocol.Lanes][]protocol.SignedCheckpoint
 	if a.epoch != nil {
 		page.Epoch, page.Checkpoints, lanes = a.epoch.number, a.epoch.heights, a.epoch.lanes
+	}
+	if err == nil && a.clockError > 0 {
+		err = errLateAlike
 	}
 	if err != nil {
 		page.State, page.Reason = protocol.Abstaining, err.Error()

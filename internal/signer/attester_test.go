@@ -397,28 +397,50 @@ func TestAFastClockIsToldFromStaleNodes(t *testing.T) {
 		source, destination int // blocks in each second, of which a ledger makes one
 		reason              string
 	}{
-		"both nodes are live":     {1, 1, ""},
+		"both nodes are live":     {1, 1, errLateAlike.Error()},
 		"the source has stopped":  {0, 1, "the ashgrove node is stale"},
 		"both nodes have stopped": {0, 0, "both nodes look equally stale"},
 		"both are replaying":      {3, 3, "both nodes look equally stale"},
 	} {
 		t.Run(name, func(t *testing.T) {
-			w := newWorld(t)
+			w, isLive := newWorld(t), c.source == 1 && c.destination == 1
 			w.deposit()
 			for second := range 200 {
 				w.source.Idle(c.source)
 				w.destination.Idle(c.destination)
 				now := bridgetest.Start.Add(time.Hour + time.Duration(second)*time.Second)
-				err := errors.Join(w.attester.Settle(t.Context()), w.attester.Step(t.Context(), now))
-				if err == nil && (c.reason != "" || second < 60) {
+				_ = errors.Join(w.attester.Settle(t.Context()), w.attester.Step(t.Context(), now))
+				if page := w.page(); page.State == protocol.Signing || len(page.Checkpoints) > 0 && (!isLive || second < 60) {
 					t.Fatalf("it signs after %d s", second)
 				}
 			}
 			page := w.page()
-			if !strings.HasPrefix(page.Reason, c.reason) || c.reason == "" && (page.State != protocol.Signing || w.attester.clockError < 59*time.Minute) {
+			if !strings.HasPrefix(page.Reason, c.reason) || isLive && (len(page.Checkpoints) != 1 || w.attester.clockError < 59*time.Minute) {
 				t.Fatalf("it is %s (%s), and takes its clock to be %s fast", page.State, page.Reason, w.attester.clockError)
 			}
 		})
+	}
+}
+
+// The clock is right, and both nodes fall five minutes behind and then keep pace, as behind one slow link.
+func TestNodesThatAreDelayedAlikeDoNotPassForCurrent(t *testing.T) {
+	w := worldWithOneSigned(t)
+	w.destination.Idle(3)
+	step := func(delay time.Duration) {
+		w.source.Mine(10)
+		w.destination.Mine()
+		_ = errors.Join(w.attester.Settle(t.Context()), w.attester.Step(t.Context(), w.source.Now().Add(delay)))
+	}
+	for second := range 200 {
+		if step(5 * time.Minute); w.page().State != protocol.Abstaining || w.attester.Feed().Err() == nil {
+			t.Fatalf("after %d s it is %s, on a head that is five minutes old", second, w.page().State)
+		}
+	}
+	if height, _ := w.newest(); height.Total() != 199 {
+		t.Errorf("it has signed %s, and not all that is final on its node", height)
+	}
+	if step(0); w.page().State != protocol.Signing {
+		t.Errorf("once they are current, it says: %s", w.page().Reason)
 	}
 }
 
