@@ -19,3 +19,4 @@ at 7c56a28, and their tests came with their fixes.
 
 **Tried against it.** A misspelt subcommand of a group, and empty flags ([clients-4](bug-clients-4.md)). A second reading added the
 missing test of a keystore that will not open (`TestAKeystoreThatWillNotOpenIsAMistakeInTheFile`), which passed.
+A second reading of the signer's half ran its tests, and found one more misreport ([signer-12](bug-signer-12.md)).

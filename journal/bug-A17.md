@@ -18,3 +18,5 @@ the next two for the dating, and the last three for the branch.
 
 **Tried against it.** Dropping the oldest claims in place of the newest fails `TestBusyThiefCannotStayAheadOfALaggingNode`.
 A second reading ran the monitor's tests and read its guards, and found nothing.
+Another ran the signer's tests and read its store: no crash can damage both copies of a record. If a disk does, the signer waits for
+its operator with the files intact, since they may hold a halt; an empty disk gives it no such sign.

@@ -19,3 +19,6 @@ fixture, which expects them.
 
 **Tried against it.** The scenario flood, unchanged, passes: all 200,000 deposits of its block were minted, at 4,080 a second.
 Ordinary deposits behind them waited up to 49 s.
+A second reading ran the tests and read the lane reader, but did not play the flood again. The 49 s are the flood itself, since a
+lane is delivered in order and the block held eleven minutes of peak traffic; P5 is promised at peak. Two logs that are altered to
+agree can get a false lane checkpoint signed, but only by a signer whose own node lies, which SECURITY.md counts as dishonest.

@@ -16,3 +16,4 @@ follower is gone, so the fix cannot be undone; the original case, the scenario f
 **Cost.** None.
 
 **Tried against it.** The scenario far-nodes, unchanged, passes with a p99 of 2.1 s for releases.
+A second reading ran the test and read the window, and found nothing.

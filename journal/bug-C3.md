@@ -17,3 +17,4 @@ original forms of the tests of the backlog and of idle lanes failed at 7c56a28.
 **Cost.** A feed has a second kind of checkpoint.
 
 **Tried against it.** Two lanes idle for 170,000 blocks, with two new blocks for every query of logs.
+A second reading ran the tests, and added one for a backlog of more heights than a signer serves ([outside-2](bug-outside-2.md)).

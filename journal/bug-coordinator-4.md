@@ -30,3 +30,5 @@ A node that invents state, or readable blocks on top of the true chain, is still
 the one current node of three, and SECURITY.md lists that assumption.
 The copies that `Send` hands to other nodes were read against the client's "not sent": they go out only once a node has accepted the
 transaction, and the client records its hash before it sends.
+
+With these fixes the three original cases passed again, the p99 included. CI runs only the quick test of that case, because it takes three minutes.

@@ -16,3 +16,4 @@ way.
 **Cost.** None.
 
 **Tried against it.** A minute of fuzzing ran 4,407 inputs and found nothing.
+A second reading ran the seeds, and compared the target with the old one: it makes the same requests and checks.

@@ -17,3 +17,6 @@ cap holds a lane (C3). The newest and the lane checkpoints cover every entry tha
 **Cost.** Under 1 MB for each direction. A reader that asks from the start must ask again after a full page.
 
 **Tried against it.** Once the deliveries are final, only the undelivered checkpoints remain.
+A second reading undid 1,000 heights of deliveries by a reorg. The first page then ended at the newest height, and no lane had a gap
+of more than one checkpoint size (`TestABacklogOfMoreHeightsThanAreServedCanBeDeliveredInSmallRuns`). The coordinator, the API and
+the client were read, and each asks again after a full page.

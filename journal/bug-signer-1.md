@@ -21,3 +21,4 @@ a second test uses a pipe, on which every write stalls. It too failed without th
 **Cost.** None.
 
 **Tried against it.** The second stall, which showed that the first fix had left the shutdown open to the same attack.
+A second reading ran the tests and read the limiter and the shutdown for another close that can wait, and found none.

@@ -18,3 +18,4 @@ fix.
 a WebSocket.
 
 **Tried against it.** A second request, which has to connect, over both HTTP and a WebSocket.
+A second reading ran the tests and read how requests are ended, and found nothing.

@@ -16,3 +16,5 @@ a repair. Nor could it have started, or followed the cursors.
 out of the deepest lane: 72 blocks in the test.
 
 **Tried against it.** It does not leave the epoch a block before the repair is final.
+A second reading ran the test and read the fallback. A passing failure of the node takes it too, which only has the signer serve
+more until the next head.

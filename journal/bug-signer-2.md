@@ -18,3 +18,4 @@ failing after a minute.
 
 **Tried against it.** HTTP/1.1, where one request that picks a forgotten connection can still take its full 15 s before the next
 succeeds.
+A second reading ran the tests and read both transports, and found nothing.

@@ -16,3 +16,5 @@ attempts over a WebSocket failed.
 **Cost.** None.
 
 **Tried against it.** A frozen node is still given up after one probe (`TestARequestEndsWhenItsNodeIsFoundSilent`).
+A second reading ran the test and read the probe. A node that only streams bytes is never found silent, but its requests still time
+out and bench it.

@@ -16,3 +16,4 @@ on such replies.
 **Cost.** A new value of the label `result`.
 
 **Tried against it.** A signer that says `signing` still counts as up.
+A second reading ran the test, and found a signer that was out and said `signing` ([signer-12](bug-signer-12.md)).

@@ -19,3 +19,5 @@ next block there.
 
 **Tried against it.** A fast clock (`TestAFastClockIsToldFromStaleNodes`), and an idle destination with a longer limit than the
 source's.
+A second reading ran the tests and read the start. On a destination that makes no empty blocks, no coordinator sends a transaction
+to end that wait, so `max_head_age` must cover its longest idle time, as docs/deploying.md says.

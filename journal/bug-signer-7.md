@@ -17,3 +17,4 @@ limit.
 **Cost.** None.
 
 **Tried against it.** No new block arrives in the test, so the lag cannot give it away. The signer resumes once the call returns.
+A second reading ran the tests and read the feed and the stop, and found nothing.

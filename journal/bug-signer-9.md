@@ -15,3 +15,4 @@ basic authentication.
 **Cost.** None.
 
 **Tried against it.** Keys in the path, in a query without a name, and with escapes in lower case.
+A second reading ran the tests and read each path by which a node's error leaves `node.go`, and found none that is not redacted.

@@ -14,3 +14,6 @@
 | `TestScaleALookupGrowsOnlyWithTheSendersBatches` | Two cases tested `Order.Created`, which is gone | Right: the other cases and limits are unchanged |
 | `TestARefundThatIsOwedAndThenPaid` in lab/e2e | A delivery shows a refund inside its deposit (A13) | As strict: it still checks both, and now the refund's ID |
 | `TestANodeThatIsBehindAccusesNobody`, `TestTokenLogsThatCannotBeReadAreReported`, `TestTwoEndsOfDifferentBridgesGetNoVerdict` and the audit's `TestScale…` | `Read` without heights became `ReadNewest` | As strict: only the call changed |
+| The signer's fixtures, and three tests of its start | A starting signer now waits for a recent block of the destination, so they mine some | As strict: no assertion changed, and the old destination has tests of its own |
+| `FuzzNodeReplies` | Each request has a deadline of 100 ms | As strict: the same requests and checks, and one more seed |
+| The simulation's reading of a feed | Height checkpoints now come in pages | As strict: it reads every page |

@@ -2,6 +2,7 @@ package signer
 
 import (
 	"errors"
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -142,5 +143,43 @@ func TestAHaltNamesTheBlockThatWasSigned(t *testing.T) {
 	w.deposit()
 	if page := w.expect(protocol.Halted); !strings.Contains(page.Reason, signed.Hash.Hex()) {
 		t.Fatalf("its reason is %q", page.Reason)
+	}
+}
+
+// A destination reorg undoes 1,000 heights of deliveries, of which only the newest page is then served.
+func TestABacklogOfMoreHeightsThanAreServedCanBeDeliveredInSmallRuns(t *testing.T) {
+	const size = 40
+	w := newWorld(t)
+	w.attester = NewAttester(testRoute, w.source, w.destination, testKey, memoryStore{}, maxHeadAge)
+	w.resize(size)
+	var head uint64
+	for block := range 1_000 {
+		head = w.source.Mine([]protocol.Amount{10, 2_000, 100_000}[:1+block%3]...).Number
+		w.run()
+	}
+	w.destination.Consume(w.source.Outbox(head - 8))
+	w.destination.Mine()
+	w.source.Idle(8)
+	w.run()
+	w.destination.Rewind(1)
+	w.destination.Consume(testRoute.Origin())
+	w.destination.Idle(2)
+	w.run()
+
+	page := w.page()
+	if len(page.Checkpoints) != protocol.MaxPageSize || page.Checkpoints[protocol.MaxPageSize-1].Lanes != w.source.Outbox(head) {
+		t.Fatalf("the first page has %d heights, and should end at the newest", len(page.Checkpoints))
+	}
+	for lane, end := range w.source.Outbox(head) {
+		stops := []uint64{0, end.Count}
+		for _, signed := range page.LaneCheckpoints {
+			stops = append(stops, signed.Lanes[lane].Count)
+		}
+		slices.Sort(stops)
+		for i, stop := range stops[1:] {
+			if stop-stops[i] > size {
+				t.Errorf("lane %d has no checkpoint between %d and %d", lane, stops[i], stop)
+			}
+		}
 	}
 }
