@@ -20,3 +20,5 @@ pays the order.
 
 **Tried against it.** A plain deposit at that nonce (`stuck_stranger`) and a call that the node invents (`lying_mempool`) are not
 signed. By hand, it replaced an underpriced transaction in stock geth's pool.
+A second reading found [sdk-9](bug-sdk-9.md). By reading, a node can have only a call signed again that the account has signed under that
+nonce. A program that calls `depositMany` itself with the same key cannot be told from a client.

@@ -16,3 +16,4 @@ ended the call.
 **Cost.** One look every 30 s while a ledger is idle or halted.
 
 **Tried against it.** `TestTheSDKRefusesAnOrderOnlyIfItCannotBePaid`, which halts a ledger, still passes.
+A second reading, which ran nothing, found that the resend takes only a nonce that the node shows as free, or its own.

@@ -1,6 +1,7 @@
 // A transaction that an earlier run left in the mempool holds up every later one of its account, once the fees have outgrown it.
 import {
   type Address,
+  type Hash,
   type Hex,
   isAddressEqual,
   keccak256,
@@ -36,8 +37,9 @@ function isIdempotent({ bridge, token }: Ledger, to: Address, input: Hex): boole
 /**
  * Sends the call that holds a nonce again, at the fees that the ledger now asks. It needs a node that shows its mempool.
  * Another program's transaction is left alone: that program would see its hash vanish, and might pay again.
+ * If the transaction is one of `own`, its replacement is added to them.
  */
-export async function speedUp(ledger: Ledger, account: LocalAccount, nonce: number, market: Fees): Promise<void> {
+export async function speedUp(ledger: Ledger, account: LocalAccount, nonce: number, market: Fees, own: Hash[]): Promise<void> {
   const { pending, queued } = await ledger.node.request<{ Method: string; Parameters: [Address]; ReturnType: Content }>({
     method: 'txpool_contentFrom',
     params: [account.address],
@@ -54,15 +56,17 @@ export async function speedUp(ledger: Ledger, account: LocalAccount, nonce: numb
     gas: BigInt(pooled.gas),
   }
   // SECURITY: the account must have signed this very call, or a node could have it sign a payment to anybody.
-  const hash = keccak256(serializeTransaction({ ...call, maxFeePerGas: cap, maxPriorityFeePerGas: tip }))
+  const old = { ...call, maxFeePerGas: cap, maxPriorityFeePerGas: tip }
+  const hash = keccak256(serializeTransaction(old))
   const signature = { r: pad(pooled.r), s: pad(pooled.s), yParity: Number(pooled.yParity ?? pooled.v) }
   if (!isAddressEqual(await recoverAddress({ hash, signature }), account.address)) return
   // Other calls may be waiting behind it too, and must not outbid each other.
   if (cap >= market.maxFeePerGas && tip >= market.maxPriorityFeePerGas) return
 
-  const outbid = (old: bigint, asked: bigint) => (asked > old + old / 8n ? asked : old + old / 8n + 1n)
+  const outbid = (bid: bigint, asked: bigint) => (asked > bid + bid / 8n ? asked : bid + bid / 8n + 1n)
   const fees = { maxFeePerGas: outbid(cap, market.maxFeePerGas), maxPriorityFeePerGas: outbid(tip, market.maxPriorityFeePerGas) }
   if (fees.maxFeePerGas > ledger.maxFee) return
   const serializedTransaction = await account.signTransaction({ ...call, ...fees })
+  if (own.includes(keccak256(serializeTransaction(old, signature)))) own.push(keccak256(serializedTransaction))
   await sendRawTransaction(ledger.node, { serializedTransaction })
 }

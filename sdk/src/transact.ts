@@ -159,7 +159,7 @@ function submitWithKey(ledger: Ledger, account: LocalAccount, call: IdempotentCa
     const isHeldUp = outstanding && included < outstanding.nonce
     if (isHeldUp && head.number >= waitingSince + speedUpBlocks) {
       // A node need not show its mempool, and a failure here must not stop this call's own fee bumps.
-      await speedUp(ledger, account, included, await price(ledger, head, 0, cuts)).catch(() => {})
+      await speedUp(ledger, account, included, await price(ledger, head, 0, cuts), sent.hashes).catch(() => {})
     }
     if (isHeldUp && head.number >= front.since + heldUpBlocks) {
       throw new UnconfirmedError(`it waits behind the stuck transaction of ${address} with nonce ${included}. Replace that one.`)

@@ -388,6 +388,35 @@ await play({
     assert.equal(await node('ashgrove').getTransactionCount({ address: from }), nonce)
   },
 
+  // The node takes the call's first transaction and fails to say so. The fees then outgrow it, and the call speeds it up.
+  async 'own stuck attempt'() {
+    const [spent, heads] = [await spending(from), new Set<Hash>()]
+    let first: ReturnType<typeof parseTransaction> | undefined
+    const stuck = through(async (call, forward) => {
+      const { method, params = [] } = call
+      if (method === 'eth_sendRawTransaction') {
+        const tx = parseTransaction(params[0] as Hex)
+        if (first) return tx.nonce === first.nonce ? forward(call) : zeroHash
+        first = tx
+        throw new Error('the request timed out')
+      }
+      if (first && method === 'txpool_contentFrom') {
+        const { to, data, nonce = 0, gas = 0n, maxFeePerGas = 0n, maxPriorityFeePerGas = 0n, r, s, yParity = 0 } = first
+        const fees = { maxFeePerGas: toHex(maxFeePerGas), maxPriorityFeePerGas: toHex(maxPriorityFeePerGas) }
+        const pooled = { type: '0x2', to, input: data, gas: toHex(gas), value: '0x0', ...fees, r, s, yParity: toHex(yParity) }
+        return { pending: { [nonce]: pooled } }
+      }
+      if (first && method === 'eth_maxPriorityFeePerGas') return toHex(2n * (first.maxPriorityFeePerGas ?? 0n))
+      if (first && method === 'eth_getTransactionCount' && params[1] === 'pending') return toHex(Number(first.nonce) + 1)
+      const result = await forward(method === 'eth_estimateGas' ? { method, params: [params[0]] } : call)
+      if (method !== 'eth_getBlockByNumber') return result
+      return { ...Object(result), number: toHex(10 * heads.add(Object(result).hash).size) }
+    })
+    const order = deposit({ to, amount: '2', reference: 'its own' })
+    const { repeat } = await send(stuck, { account, order, signal: AbortSignal.timeout(60_000) })
+    assert.deepEqual({ repeat, spent: await spent() }, { repeat: false, spent: 2 })
+  },
+
   async 'hidden mempool'() {
     await retryBehind('left unseen', () => assert.fail('the method txpool_contentFrom does not exist'))
   },
