@@ -27,3 +27,4 @@ before that change.
 lagging node the logs were never read. A query is now given up after 4 s, and waits at most a minute for its turn; the last two
 tests fail with 15 s and with an hour. A node that needs over 4 s for one block's logs makes the monitor pass over that block with
 `suspicious`. Debts that are paid in parts were checked by reading: the log's amount and the fall of `totalOwed` are both the part.
+One garbled reply could still lose the pause ([monitor-10](bug-monitor-10.md)).

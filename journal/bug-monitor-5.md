@@ -26,3 +26,5 @@ holds for a smaller head start, for releases, and under a finality tag. An opera
 **Tried against it.** `TestIncidentInTheMonitorsAbsenceIsFound` shows the pause with `max_backdating`. A second reading found that
 lanes 1 and 2 could be convicted. `TestCatchUpAndReorgTogetherPauseNothing` shows that the bound is exact: with the next block taken
 for proof, it pauses an honest bridge.
+A further reading ran 120 random honest histories of catch-ups, allowed reorgs of both ledgers and lagging nodes. Each raised `suspicious`,
+and none paused. Changed confirmations, repairs and tags were only read. One failed query lost the proof ([monitor-10](bug-monitor-10.md)).

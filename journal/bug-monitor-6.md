@@ -24,3 +24,5 @@ checks of that ledger until its next block.
 
 **Tried against it.** One reply in ten garbled, on either ledger, followed by a theft, and 4,600 seeds of the simulation with the
 narrower excuse. The opposite harm, a garbled reply that hides later thefts, is [monitor-8](bug-monitor-8.md).
+A further reading found [monitor-10](bug-monitor-10.md) and [monitor-11](bug-monitor-11.md). It read what is asked twice, and found nothing whose
+two answers a thief can make differ.

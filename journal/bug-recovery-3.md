@@ -28,3 +28,4 @@ time of the pause now counts as accepted only if it was final. The last test fai
 **Tried against it.** A second reading broke it: a forgery, or a drain that an older gift covers, which first appeared on the new
 branch ahead of a pause and its resume was accepted. A moved resume now keeps the cursors and the baseline that it had at first, and
 `memory.json` has a field for those cursors. The four cases failed before that change.
+A further reading broke it with a resume that returns a block after the reorg ([monitor-9](bug-monitor-9.md)).

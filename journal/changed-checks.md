@@ -17,3 +17,4 @@
 | The signer's fixtures, and three tests of its start | A starting signer now waits for a recent block of the destination, so they mine some | As strict: no assertion changed, and the old destination has tests of its own |
 | `FuzzNodeReplies` | Each request has a deadline of 100 ms | As strict: the same requests and checks, and one more seed |
 | The simulation's reading of a feed | Height checkpoints now come in pages | As strict: it reads every page |
+| `startOld`, the year-old bridge of the monitor's scale tests | Its past deliveries had no confirmations, which the review now proves | Right: that history is a theft. But it also hid a step of 126 requests, over the limit of 100. A new test keeps the old history ([monitor-11](bug-monitor-11.md)) |

@@ -1,6 +1,7 @@
 package monitor
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math/big"
@@ -24,6 +25,8 @@ type Bookmark struct {
 	Resume judge.Block `json:"resume"`
 	// Answered is the ID of the pause that Resume ended, or zero. It identifies the resume when a reorg moves it.
 	Answered uint64 `json:"answered"`
+	// Orphaned is the highest Answered of a resume that a reorg has removed along with its pause. Both can be included again.
+	Orphaned uint64 `json:"orphaned,omitempty"`
 	// Opening is the state that the admin accepted with Resume, or that at deployment. It is nil if it is not known.
 	Opening *judge.State `json:"opening"`
 	// Accepted are the cursors that the admin accepted with Resume, where it was first seen. It is nil if they are not known.
@@ -256,6 +259,9 @@ func (f *follower) noteMissed() {
 func (f *follower) openBaseline(ctx context.Context, got *headUpdate) error {
 	b := &f.bookmark
 	earlier := *b
+	if earlier.Answered > f.status.LastPause.Id {
+		b.Orphaned = max(b.Orphaned, earlier.Answered)
+	}
 	if b.Opening, b.Accepted, b.Baseline, b.Answered = nil, nil, nil, 0; f.final.waiting {
 		return nil
 	}
@@ -303,16 +309,17 @@ func (f *follower) openBaseline(ctx context.Context, got *headUpdate) error {
 			b.Accepted[lane] = cursor.Position
 		}
 	}
-	if got.moved = got.resumed && earlier.Answered != 0 && earlier.Answered == b.Answered; got.moved {
+	if got.moved = got.resumed && b.Answered != 0 && (b.Answered == earlier.Answered || b.Answered <= earlier.Orphaned); got.moved {
 		b.acceptNoMoreThan(earlier, f.side, final)
 	}
 	return nil
 }
 
-// acceptNoMoreThan holds a resume that a reorg has moved to what it accepted at first.
+// acceptNoMoreThan holds a resume that a reorg has moved to what it accepted at first, or, if it was gone for a while, to
+// what the resume before it did.
 // SECURITY: the payment that had restored the backing may be gone, and the reorg may have put a theft ahead of the resume.
 func (b *Bookmark) acceptNoMoreThan(earlier Bookmark, side protocol.Side, final judge.State) {
-	b.Accepted = earlier.Accepted
+	b.Accepted = cmp.Or(earlier.Accepted, new([protocol.Lanes]protocol.Position))
 	if b.Opening != nil && (earlier.Opening == nil || earlier.Opening.Slack(side).Cmp(b.Opening.Slack(side)) > 0) {
 		b.Opening = earlier.Opening
 	}

@@ -52,6 +52,8 @@ type replayState struct {
 	blocks   uint64 // in the next query for the vault's outflows
 	retries  backoff
 	tracedAt time.Time // when that query last had its turn
+	// unconfirmed is how many attempts in a row have failed to compare a suspicious outflow with the state.
+	unconfirmed int
 }
 
 // replayBacking compares the vault's slack in each missed block with the slack in its parent, back to the last resume or to

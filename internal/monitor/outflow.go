@@ -28,6 +28,8 @@ const (
 	outflowTimeout = 4 * time.Second
 	// maxTraceWait is the longest that those queries give way to deliveries that await their proof.
 	maxTraceWait = time.Minute
+	// confirmAttempts is how often the state is asked to confirm a loss before it is assumed to be pruned.
+	confirmAttempts = 5
 )
 
 var handedOverTopic = bridge.Endpoint.GetABI().Events[bindings.VaultHandedOverEventName].ID
@@ -86,13 +88,16 @@ func (f *follower) traceOutflows(ctx context.Context, oldest time.Time) (result 
 	}
 	// One step confirms one block, and the next reads the older ones again.
 	newest := suspicions[len(suspicions)-1]
-	b.Untraced = b.Untraced.below(min(max(newest.Block.Number, from), blocks.To))
 	switch finding, found, err := f.confirmOutflow(ctx, newest); {
 	case err != nil:
 		result.Suspicions = []judge.Finding{newest}
+		if f.replay.unconfirmed++; f.replay.unconfirmed < confirmAttempts {
+			return result, fmt.Errorf("confirm the vault's outflows in block %d: %w", newest.Block.Number, err)
+		}
 	case found:
 		result.Findings = []judge.Finding{finding}
 	}
+	b.Untraced, f.replay.unconfirmed = b.Untraced.below(min(max(newest.Block.Number, from), blocks.To)), 0
 	return result, nil
 }
 

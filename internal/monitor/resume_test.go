@@ -283,3 +283,35 @@ func TestResumeThatAReorgMovesStillAcceptsWhatItDid(t *testing.T) {
 		})
 	}
 }
+
+// The reorg returns the admin's pause and resume to the mempool, and the next block has both.
+func TestResumeThatReturnsAfterAReorgAcceptsNothingThatTheReorgAdded(t *testing.T) {
+	for name, steal := range map[string]func(*world){
+		"nothing":   func(*world) {},
+		"a forgery": func(w *world) { w.deliver(ashgrove, [3][]protocol.Entry{2: {w.loot(ashgrove, 250_000*unit)}}) },
+		"a drain":   func(w *world) { w.drain(10 * unit) },
+	} {
+		for _, restart := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, " restart=", restart), func(t *testing.T) {
+				w := start(t)
+				w.idle = true
+				w.nextBlock(ashgrove)
+				theft := w.ledgers[ashgrove].Withhold(func() { steal(w) })
+				pause := []evmtest.Tx{{From: admin, To: w.ends[ashgrove].Bridge, Data: vault.PackPause()}}
+				w.include(ashgrove, pause)
+				resume := w.signedResume(ashgrove)
+				w.include(ashgrove, resume)
+				w.ledgers[ashgrove].Rebuild(theft, nil)
+				if w.run(5 * time.Second); restart {
+					w.restart()
+				}
+				w.include(ashgrove, pause, resume)
+				if w.run(30 * time.Second); len(theft) > 0 {
+					w.wantPaused(0, judge.Forgery, judge.Premature, judge.Unexplained, judge.Shortfall)
+					w.resume(ashgrove, func() {})
+				}
+				w.wantRunning()
+			})
+		}
+	}
+}

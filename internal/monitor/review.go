@@ -29,7 +29,11 @@ const (
 	// reviewRetryLimit is how long the review retries something unreadable before it skips it. The time is summed over a
 	// whole pass, because hundreds of deliveries can depend on one unreadable block.
 	reviewRetryLimit = 5 * time.Minute
+	// orderRetryLimit is how much of that time goes to logs that could turn a suspicion into proof.
+	orderRetryLimit = time.Minute
 )
+
+var errUnordered = errors.New("read the logs that show when a delivery was made")
 
 // ReviewPass is a review of the deliveries from the block Top back to Bookmark.Reviewed. Top is zero between passes.
 type ReviewPass struct {
@@ -187,7 +191,11 @@ func (r *review) judgeBatch(ctx context.Context, lane int, now time.Time) (resul
 	state := &r.lanes[lane]
 	state.queue = slices.DeleteFunc(state.queue, func(c *judge.Claim) bool { return c.MovedAt < r.floor() })
 	var numbers []uint64
-	for _, claim := range state.queue[:min(reviewBatch, len(state.queue))] {
+	batch := reviewBatch
+	if state.twice {
+		batch /= 2
+	}
+	for _, claim := range state.queue[:min(batch, len(state.queue))] {
 		// Otherwise either the source's node is behind, or the verifier will report this delivery.
 		if claim.End.Count <= r.source.outbox.Final[lane].Count {
 			numbers = append(numbers, claim.End.Count)
@@ -197,8 +205,13 @@ func (r *review) judgeBatch(ctx context.Context, lane int, now time.Time) (resul
 	if err != nil {
 		return result, err
 	}
+	unordered := make([]error, len(blocks))
 	verdicts, err := ethrpc.Each(ctx, r.inbox.RPC, len(blocks), func(ctx context.Context, i int) (judge.Result, error) {
-		return r.judge(ctx, state.queue[i], blocks[i], state.twice)
+		verdict, err := r.judge(ctx, state.queue[i], blocks[i], state.twice)
+		if errors.Is(err, errUnordered) {
+			unordered[i], err = err, nil
+		}
+		return verdict, err
 	})
 	if err != nil {
 		return result, err
@@ -216,6 +229,9 @@ func (r *review) judgeBatch(ctx context.Context, lane int, now time.Time) (resul
 			continue
 		}
 		result.Findings, result.Suspicions = append(result.Findings, verdict.Findings...), append(result.Suspicions, verdict.Suspicions...)
+	}
+	if err := cmp.Or(unordered...); err != nil && state.stuckFor < orderRetryLimit {
+		return result, err
 	}
 	state.queue = state.queue[len(verdicts):]
 	return result, nil
@@ -244,7 +260,8 @@ func (r *review) queuedAt(ctx context.Context, lane int, numbers []uint64) (bloc
 }
 
 // judge reports a delivery that looks early. Two normal events make an honest delivery look early: a reorg of the source
-// to a shorter branch, and a catch-up of the inbox's ledger, whose blocks then carry old timestamps.
+// to a shorter branch, and a catch-up of the inbox's ledger, whose blocks then carry old timestamps. With errUnordered,
+// the result is a suspicion that another attempt may prove.
 func (r *review) judge(ctx context.Context, claim *judge.Claim, queuedAt uint64, twice bool) (result judge.Result, err error) {
 	rule := r.source.status.Depth()
 	timing := r.sourceSettings.timing(r.source, rule)
@@ -275,27 +292,33 @@ func (r *review) judge(ctx context.Context, claim *judge.Claim, queuedAt uint64,
 	finding, allowance := claim.Premature(r.inbox.side, notFinalAt), timing.Skew+r.maxBackdating
 	// SECURITY: the state holds only the last change of confirmations. An entry from before it may have needed fewer still.
 	provable := queuedAt > rule.ChangedAt
-	byTime := r.maxBackdating > 0 && claim.Predates(notFinalAt.Time, allowance) && claim.Predates(timing.EarliestFinal(claim.Lane, queuedAt, anchor), allowance)
-	if provable && (byTime || (twice && anchor.Number > queuedAt && anchor.Number <= notFinalAt.Number && r.precedes(ctx, claim, anchor))) {
+	proven := r.maxBackdating > 0 && claim.Predates(notFinalAt.Time, allowance) && claim.Predates(timing.EarliestFinal(claim.Lane, queuedAt, anchor), allowance)
+	if provable && !proven && twice && anchor.Number > queuedAt && anchor.Number <= notFinalAt.Number {
+		proven, err = r.precedes(ctx, claim, anchor)
+	}
+	if provable && proven {
 		result.Findings = append(result.Findings, finding)
 	} else {
 		result.Suspicions = append(result.Suspicions, finding)
 	}
-	return result, nil
+	return result, err
 }
 
 // precedes reports whether a delivery is known to have been made before a block of the source, without any clock. It was if that
 // block consumed an entry which the inbox's ledger had queued no earlier than the delivery. A log that is missing proves nothing.
-func (r *review) precedes(ctx context.Context, claim *judge.Claim, block judge.Block) bool {
+func (r *review) precedes(ctx context.Context, claim *judge.Claim, block judge.Block) (bool, error) {
 	query := ethereum.FilterQuery{Addresses: []common.Address{r.source.End.Bridge}, Topics: [][]common.Hash{{bridge.DeliveredTopic}}}
-	logs, _ := logsInTime(ctx, r.source.RPC, query, block.Number, block.Number)
+	logs, err := logsInTime(ctx, r.source.RPC, query, block.Number, block.Number)
+	if err != nil {
+		return false, fmt.Errorf("%w: %w", errUnordered, err)
+	}
 	var newest [protocol.Lanes]protocol.Position
 	for i := range logs {
 		if run, err := r.source.ParseRun(&logs[i]); err == nil && run.BlockHash == block.Hash {
 			newest[run.Lane] = run.End
 		}
 	}
-	found, _ := ethrpc.Each(ctx, r.inbox.RPC, protocol.Lanes, func(ctx context.Context, lane int) (bool, error) {
+	found, err := ethrpc.Each(ctx, r.inbox.RPC, protocol.Lanes, func(ctx context.Context, lane int) (bool, error) {
 		end := newest[lane]
 		if end.Count == 0 {
 			return false, nil
@@ -307,7 +330,10 @@ func (r *review) precedes(ctx context.Context, claim *judge.Claim, block judge.B
 			return err == nil && run.Block >= claim.MovedAt && run.Lane == lane && run.Has(end.Count) && run.At(end.Count).Hash == end.Hash
 		}), err
 	})
-	return slices.Contains(found, true)
+	if isFound := slices.Contains(found, true); isFound || err == nil {
+		return isFound, nil
+	}
+	return false, fmt.Errorf("%w: %w", errUnordered, err)
 }
 
 // dating returns a task that reads a block's header, unless the cache has it.

@@ -21,6 +21,7 @@ import (
 	"trestle.example/trestle/internal/ethrpc"
 	"trestle.example/trestle/internal/evmtest"
 	"trestle.example/trestle/internal/monitor"
+	"trestle.example/trestle/internal/monitor/judge"
 	"trestle.example/trestle/internal/must"
 	"trestle.example/trestle/protocol"
 )
@@ -195,6 +196,27 @@ func TestScaleStartOnAYearOldBridge(t *testing.T) {
 		t.Error("that is too much")
 	}
 	w.wantRunning()
+}
+
+// Every past delivery looks early, so the review asks twice, and looks for the order of the two ledgers.
+func TestScaleStartOnAYearOfEarlyDeliveries(t *testing.T) {
+	t.Parallel()
+	w := deployed(t)
+	for _, side := range protocol.Sides {
+		w.ledgers[side].Age(w.route(side))
+	}
+	d := w.atADistance(50 * time.Millisecond)
+	for range scaled(20, 500) {
+		if err := d.step(); err != nil && !errors.Is(err, bridge.ErrBadLogs) {
+			t.Fatal(err)
+		}
+	}
+	if w.monitor = d.Monitor; d.worst.Requests > 100 || d.worst.Elapsed > time.Second {
+		t.Errorf("the worst step cost %+v", d.worst)
+	}
+	if !slices.Contains(w.findings(), judge.Premature) {
+		t.Errorf("the findings are %v", w.findings())
+	}
 }
 
 // Lane 2 has been idle for six months. A delivery of one burn out of two makes the monitor search for that entry.

@@ -204,3 +204,35 @@ func TestLaggingNodeDoesNotKeepTheTokensLogsFromBeingRead(t *testing.T) {
 	w.drain(10 * unit)
 	w.wantPaused(10*time.Minute, judge.Unexplained)
 }
+
+// The logs that order the two ledgers cannot be read until the monitor has found the mint suspicious.
+func TestLogsThatFailForAMomentLoseNoProofOfAnEarlyMint(t *testing.T) {
+	for side, topic := range [2]common.Hash{ashgrove: bridge.DeliveredTopic, brindle: bridge.QueuedTopic} {
+		t.Run(protocol.Side(side).String(), func(t *testing.T) {
+			w := start(t)
+			w.run(2 * time.Second)
+			w.stop()
+			w.relay(brindle, [3]uint32{8, 1, 32})
+			w.run(8 * time.Minute)
+			w.nodes[side].Unreadable = func(_ uint64, event common.Hash) bool { return event == topic && !w.fires(monitor.Suspicious, brindle) }
+			w.restart()
+			w.wantPaused(time.Minute, judge.Premature)
+		})
+	}
+}
+
+func TestOneGarbledReplyLosesNoProofOfALossThatAGiftMakesUpFor(t *testing.T) {
+	w := start(t)
+	w.gift(1_000 * unit)
+	w.drain(10 * unit)
+	w.nextBlock(ashgrove)
+	lost, reads := w.ledgers[ashgrove].Tip().Number, 0
+	w.nodes[ashgrove].Alter = func(log *types.Log) {
+		if log.BlockNumber == lost && len(log.Topics) == 3 && log.Topics[2] == common.BytesToHash(robber[:]) {
+			if reads++; reads == 2 {
+				log.Index++
+			}
+		}
+	}
+	w.wantPaused(8*time.Minute, judge.Unexplained)
+}
