@@ -15,4 +15,5 @@ the IDs of the void ones. A receiver that dropped repeats lost 31,731 in one run
 **Cost.** A row for each block with facts, and a new field.
 
 **Tried against it.** Random histories of two replicas that are killed and wiped while Ashgrove changes branch and changes back
-(`TestAReceiverOfTwoReplicasEndsWithTheTrueEvents`).
+(`TestAReceiverOfTwoReplicasEndsWithTheTrueEvents`). A second reading played random histories with reorgs of both ledgers, lagging
+nodes, late requests, old disks and a stream that is cut off, and every ID matched a rebuild's.

@@ -20,3 +20,4 @@ entries are left out.
 
 **Tried against it.** A delivery with skips, mints and a forgery, read one transfer to a page. A second reading ran the Go client's two
 tests, and asked it about the last part of a debt's payment.
+Another read the index's fix and ran its test.

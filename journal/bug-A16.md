@@ -17,4 +17,4 @@ client's allowance of streams shrinks as the places fill.
 **Cost.** None.
 
 **Tried against it.** Floods from one address, from many, and through the honest client's own proxy. It takes over 90 addresses to
-fill the places.
+fill the places. A second reading only ran its test.

@@ -16,7 +16,8 @@ use the same verdict. [api-health.md](api-health.md) has the design.
 **Cost.** Two small queries for each lane, four times a second.
 
 **Tried against it.** A half-spent burst bucket explained any wait, even if other lanes had spent it. Now the lane must also have
-moved, or lacked the room, in the last minute. That case of `TestHealth` fails without it.
+moved, or lacked the room, in the last minute. That case of `TestHealth` fails without it. A second reading added the test of
+[outside-3](bug-outside-3.md), and otherwise only read the code.
 
 **The web app.** It is green only for `health: ok` from a current replica, shows a stall on every page, and gives no expected time for a
 quote that is stalled, paused or out of date. `TestInABrowser` covers the status page, the banner and the stalled quote.

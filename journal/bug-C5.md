@@ -13,4 +13,5 @@ Test: go test ./internal/index -count 1 -run '^TestALookUpCostsNoMoreDuringACapp
 
 **Cost.** Eight bytes for each entry. The index still keeps all history, as it must to find old transfers.
 
-**Tried against it.** Void entries in the backlog cost by the size of the repair, and not of the backlog.
+**Tried against it.** Void entries in the backlog cost by the size of the repair, and not of the backlog. A second reading read the
+fix and ran its test, and tried nothing else.

@@ -18,4 +18,5 @@ The original partition was rerun on a network: all 120 answers in 30 s were 503.
 
 **Cost.** As api-4. With one node, a missed slot on Ashgrove makes denials 503 until the next block.
 
-**Tried against it.** Nothing more.
+**Tried against it.** A second reading froze one validator of each ledger on a network, and then killed it. Every denial was still a
+404, in up to 4 s. The lone node is listed as open, in [api-23](bug-api-23.md).

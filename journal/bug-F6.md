@@ -15,5 +15,5 @@ a network: the replica had all 72,000 deposits 13 s after their block.
 
 **Cost.** A few more queries for each block.
 
-**Tried against it.** The test restarts the indexer after every page. `TestAHalfReadBlockMayBeReplacedOrLackALog` replaces the
-block meanwhile.
+**Tried against it.** The test restarts the indexer after every page. `TestAHalfReadBlockMayBeReplacedOrLackALog` replaces the block
+meanwhile. A second reading read the fix and ran its test, and tried nothing else.

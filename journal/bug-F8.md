@@ -15,4 +15,5 @@ sending anything is `failed` too.
 
 **Cost.** Such a page counts against `node_rate`, once for ten transactions, and is a 503 if the nodes do not answer.
 
-**Tried against it.** A receipt of a later block, or of another branch, is not used.
+**Tried against it.** A receipt of a later block, or of another branch, is not used. A second reading read the fix and ran its test,
+and tried nothing else.

@@ -17,4 +17,5 @@ the wait.
 
 **Cost.** A forged delivery holds up its ledger's events for 90 s, and the health can take that long to say `repair`.
 
-**Tried against it.** A lagging node that shows a dropped burn whose twin was paid.
+**Tried against it.** A lagging node that shows a dropped burn whose twin was paid. A second reading played random histories with
+reorgs of both ledgers, lagging nodes, late requests, old disks and a stream that is cut off, and no delivery was passed over.

@@ -26,3 +26,5 @@ repair strikes true debts; the index then picks the newest, and calls their outc
 twice, and each test failed before its fix. After a part payment, the repair strikes less than a forged refund's amount, and 600,000 was
 called released of 450,000 paid. The true refund of a displaced deposit was called voided. 700 random histories of true and forged debts,
 parts and repairs then showed no more as paid or owed than there was.
+For the index, `TestARepairStrikesNoCustomersPayout` played 60 such histories: every customer's burn was released, and never more than
+was paid. The index still calls that true refund voided: [api-25](bug-api-25.md).

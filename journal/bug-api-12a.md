@@ -13,4 +13,5 @@ Test: go test ./internal/api -count 1 -run '^TestAReferenceThatLooksLikeAHashIsF
 
 **Cost.** Two more queries for such a reference.
 
-**Tried against it.** With and without `sender`, and by the hashed form.
+**Tried against it.** With and without `sender`, and by the hashed form. A second reading read the fix and ran its test, and tried
+nothing else.

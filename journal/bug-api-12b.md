@@ -14,4 +14,5 @@ the caller starts again. That covers lists too.
 
 **Cost.** Cursors have a new form, and a reorg can end a walk through the newest pages.
 
-**Tried against it.** New blocks leave a cursor good. A replica catches up before it refuses one, since it may be from the other.
+**Tried against it.** New blocks leave a cursor good. A replica catches up before it refuses one, since it may be from the other. A
+second reading read the fix and ran its test, and tried nothing else.

@@ -14,4 +14,5 @@ Test: go test ./internal/api -count 1 -run '^TestAnHonestBridgeIsNotReportedAsRo
 
 **Cost.** The status page says "not known" for the first 90 s of a theft, unless the monitor has paused the bridge.
 
-**Tried against it.** Nothing more.
+**Tried against it.** A second reading went through `mayBeLag` for a new index, a gap in the history and a shorter branch, by
+reading only, and found nothing.

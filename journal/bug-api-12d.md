@@ -13,4 +13,5 @@ Test: go test ./internal/api -count 1 -run '^TestADatabaseThatCameBackEmptyIsReb
 
 **Cost.** None.
 
-**Tried against it.** A database that comes back old is api-3.
+**Tried against it.** A database that comes back old is api-3. A second reading read the fix and ran its test, and tried nothing
+else.

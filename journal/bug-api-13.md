@@ -18,4 +18,5 @@ It plays two seeds, and 40 passed when it was written.
 
 **Cost.** None beyond api-2.
 
-**Tried against it.** `TestAReceiverThatFollowsTheManualKeepsEveryEventThroughReorgs` goes back and forth between two branches.
+**Tried against it.** `TestAReceiverThatFollowsTheManualKeepsEveryEventThroughReorgs` goes back and forth between two branches. A
+second reading made the ID cover how many of the index's reorgs had parted at the block, and the test failed for both seeds.

@@ -14,4 +14,5 @@ payment, and the transfer stayed `owed` with no `final` event.
 
 **Cost.** A repair can hold up its ledger's events for the last lane's depth.
 
-**Tried against it.** Nothing more.
+**Tried against it.** A second reading found that a receiver which catches up was told twice of the payment:
+[api-20](bug-api-20.md).

@@ -13,4 +13,4 @@ Test: go test ./internal/api -count 1 -run '^TestAnEndIsAnnouncedWhenTheTagMoves
 
 **Cost.** None.
 
-**Tried against it.** Nothing more.
+**Tried against it.** A second reading read the fix and ran its test, and tried nothing else.

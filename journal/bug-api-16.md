@@ -13,5 +13,6 @@ Test: go test ./internal/api -count 1 -run '^TestAMoveToASuccessorIsShownAndTheS
 
 **Cost.** One more query and a few calls for each block, on a retired bridge only.
 
-**Tried against it.** A replica that follows the move, one that misses it, and a rebuild. No total covers these logs, so a node
-that hides one leaves the payout `owed` until a rebuild.
+**Tried against it.** A replica that follows the move, one that misses it, and a rebuild. A second reading hid the payment's log,
+and the payout stayed `owed`. The successors' `Parked`, `DebtPaid` and `DebtVoided` logs must now add up to what the last of them
+owes, and the test covers that.

@@ -14,4 +14,4 @@ and with `behind: false`.
 
 **Cost.** None.
 
-**Tried against it.** Nothing more.
+**Tried against it.** A second reading only ran its test.

@@ -20,4 +20,5 @@ a `reorg` is made to void everything up to the tip.
 `Webhook-Id`. Events of a ledger that has stopped wait until it goes on.
 
 **Tried against it.** Random histories of two replicas that are killed and wiped while Ashgrove changes branch and changes back
-(`TestAReceiverOfTwoReplicasEndsWithTheTrueEvents`).
+(`TestAReceiverOfTwoReplicasEndsWithTheTrueEvents`). A second reading played random histories with reorgs of both ledgers, lagging
+nodes, late requests, old disks and a stream that is cut off. They showed [api-19](bug-api-19.md).

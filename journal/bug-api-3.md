@@ -16,4 +16,5 @@ F3's test fails when only one node is asked.
 
 **Cost.** A denial takes a request to every node, shared among the clients that wait.
 
-**Tried against it.** A webhook compares its place with the index again after the database has gone back.
+**Tried against it.** A webhook compares its place with the index again after the database has gone back. A second reading froze and
+killed a node of three on a network (see [F3](bug-F3.md)), and found no wrong answer.

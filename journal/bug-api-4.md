@@ -18,5 +18,5 @@ and the second also when the indexer reads from the highest node.
 **Cost.** With several nodes, a step takes one more round trip, and each node is asked for its head about twice a second. A
 replica stops indexing without more than half of its nodes, so two tolerate no failure.
 
-**Tried against it.** An old head of another branch takes nothing back (`TestAnOldHeadOfAnotherBranchTakesNothingBack`). A liar
-that only extends the true branch is believed until the others have their next block.
+**Tried against it.** An old head of another branch takes nothing back (`TestAnOldHeadOfAnotherBranchTakesNothingBack`). A second
+reading had a liar extend the true branch, which gave a false `final`: [api-22](bug-api-22.md).

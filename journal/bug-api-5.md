@@ -16,4 +16,4 @@ The original load was rerun for two minutes at peak: the log was never seen over
 
 **Cost.** When that happens, requests wait for the reads under way and for the checkpoint.
 
-**Tried against it.** Nothing more.
+**Tried against it.** A second reading read the fix and ran its test, and tried nothing else.

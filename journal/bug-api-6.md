@@ -16,4 +16,5 @@ The original load was rerun at peak, with deliveries that wait for their confirm
 
 **Cost.** One client uses one reader at a time. Behind a proxy, all clients are one unless `client_header` is set.
 
-**Tried against it.** Someone with many addresses still gets a share for each. Honest streams are then ended, and not left to lag.
+**Tried against it.** Someone with many addresses still gets a share for each. Honest streams are then ended, and not left to lag. A
+second reading read the fix and ran its test, and tried nothing else.

@@ -13,4 +13,5 @@ Test: go test ./internal/index -count 1 -run '^TestARebuildEndsOnAPrunedNode$'
 
 **Cost.** None.
 
-**Tried against it.** `TestWhatCouldNotBeCheckedIsNotServedAndIsReadAgain` hides a log in such a range.
+**Tried against it.** `TestWhatCouldNotBeCheckedIsNotServedAndIsReadAgain` hides a log in such a range. A second reading read the
+fix and ran its test, and tried nothing else.

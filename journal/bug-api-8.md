@@ -22,3 +22,4 @@ it.
 
 **Tried against it.** A second repair that writes the same word of marks. That made a final void not final, and its outcome `unknown`,
 until the index looked for the oldest repair. A second reading ran the Go client's two tests.
+Another read the API's fix and ran its test.

@@ -19,5 +19,5 @@ before it went for good. A stream that resumes on a branch that the replica neve
 transfers.
 
 **Tried against it.** Random histories of two replicas that are killed and wiped while Ashgrove changes branch and changes back
-(`TestAReceiverOfTwoReplicasEndsWithTheTrueEvents`). A false event can still stand if its request is delayed until after the block
-is final, and its sender never runs again.
+(`TestAReceiverOfTwoReplicasEndsWithTheTrueEvents`). A second reading played random histories with reorgs of both ledgers, lagging
+nodes, late requests, old disks and a stream that is cut off. They showed [api-18](bug-api-18.md) and [api-21](bug-api-21.md).

@@ -24,3 +24,4 @@ delivered entry about 110. All are within their limits.
 in parts across a handover and before a repair, and a debt that shrinks into a smaller lane, without result.
 A second reading of the Go client found [clients-17](bug-clients-17.md), and a refund that was paid in part, struck
 and called released ([api-11](bug-api-11.md)).
+For the index, see the random histories in [api-11](bug-api-11.md).

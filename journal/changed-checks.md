@@ -18,3 +18,6 @@
 | `FuzzNodeReplies` | Each request has a deadline of 100 ms | As strict: the same requests and checks, and one more seed |
 | The simulation's reading of a feed | Height checkpoints now come in pages | As strict: it reads every page |
 | `startOld`, the year-old bridge of the monitor's scale tests | Its past deliveries had no confirmations, which the review now proves | Right: that history is a theft. But it also hid a step of 126 requests, over the limit of 100. A new test keeps the old history ([monitor-11](bug-monitor-11.md)) |
+| Tests of the index and the API that mine one more block of the source, and the skip in `TestEachEndIsAnnouncedOnceAndFinalOnlyAtDepth` | They expected an end for a transfer that was not confirmed | Right, and as strict: the same expectations |
+| `TestAReceiverThatFollowsTheManualKeepsEveryEventThroughReorgs`, `TestAStreamResumesOnAnotherReplicaOrSaysThatItCannot`, `TestAWebhookIsSignedRetriedAndResumed` | Events are voided by hash, and an unseen branch gets a `reorg` | As strict: the same events must stand, and a reorg that is too deep is still a 410 |
+| `TestStatusesAndQuotesFollowTheFinalityTag` | Its clock moves with the chain, since blocks from the future are refused | As strict |

@@ -3,15 +3,19 @@ package api
 import (
 	"database/sql"
 	"encoding/json"
+	"errors"
 	"net/http"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/ethereum/go-ethereum/core/types"
+
 	"trestle.example/trestle/internal/ethrpc"
 	"trestle.example/trestle/internal/evmtest"
 	"trestle.example/trestle/internal/index"
 	"trestle.example/trestle/internal/index/indextest"
+	"trestle.example/trestle/internal/knownbug"
 	"trestle.example/trestle/protocol"
 	"trestle.example/trestle/transfer"
 )
@@ -237,4 +241,119 @@ func TestADatabaseThatCameBackEmptyIsRebuilt(t *testing.T) {
 		}
 		fetch[OneTransfer](r, firstDeposit[1])
 	})
+}
+
+func TestOneLiarOfThreeCannotHaveABurnCalledPaid(t *testing.T) {
+	for name, underTrueHash := range map[string]bool{"it invents blocks": false, "it invents what a true block holds": true} {
+		t.Run(name, func(t *testing.T) {
+			r := startReplica(t)
+			burn(r.World, 900)
+			r.index()
+			fork := r.Ashgrove.Tip().Number
+			r.Relay()
+			r.Ashgrove.Pass(4)
+			lie := r.Ashgrove.Blocks
+			if r.Ashgrove.Rewind(fork); underTrueHash {
+				r.Ashgrove.Pass(5)
+			}
+			honest := r.peer()
+			r.peer()
+			r.Ashgrove.Blocks = lie
+			for number := fork + 1; underTrueHash && number <= r.Ashgrove.Tip().Number; number++ {
+				block := r.Ashgrove.At(number)
+				block.Header = honest.At(number).Header
+				for i := range block.Logs {
+					block.Logs[i].BlockHash = block.Hash
+				}
+			}
+			r.clock.Add(3)
+			r.try()
+			if got := fetch[OneTransfer](r, "/v1/transfers/payouts/0/1").Transfer; got.Stage == transfer.Released {
+				t.Errorf("a burn that nobody has paid is released, and final is %t", got.Final)
+			}
+		})
+	}
+}
+
+func TestAReplicaIsBehindWhileMostOfItsNodesLag(t *testing.T) {
+	r := startReplica(t)
+	r.peer()
+	r.peer()
+	r.index()
+	r.Ashgrove.Wait(11)
+	r.deposit(alice, bob, 5)
+	r.clock.Add(12)
+	if r.try(); !fetch[Status](r, "/v1/status").Behind {
+		t.Error("it lacks the newest block, and does not say so")
+	}
+	r.neverDenies(firstDeposit...)
+}
+
+func TestAReplicaThatIsCutOffWithOneNodeReportsNoStall(t *testing.T) {
+	r := startReplica(t)
+	r.deposit(alice, bob, 5)
+	r.Ashgrove.Pass(1)
+	var others [2]*node
+	for i := range others {
+		others[i] = &node{Node: r.Brindle}
+		others[i].announce()
+		r.nodes[protocol.Brindle].peers = append(r.nodes[protocol.Brindle].peers, asked{others[i]})
+	}
+	r.index()
+	for _, other := range others {
+		other.silent.Store(true)
+	}
+	r.clock.Add(90)
+	r.try()
+	r.measure(t.Context())
+	if got := fetch[Status](r, "/v1/status"); got.Health.Health != healthDegraded || got.Reason != "stale" {
+		t.Errorf("it cannot see whether the deposit was minted, and says %+v", got.Health)
+	}
+}
+
+func TestAShorterBranchDoesNotPutMintedMoneyBackInTheVault(t *testing.T) {
+	r := startReplica(t)
+	tx := r.deposit(alice, bob, 50_000)
+	r.Ashgrove.Pass(3)
+	r.Relay()
+	r.index()
+	paths := []string{"/v1/transactions/" + tx, "/v1/transfers/deposits/2/1", "/v1/transfers?sender=" + alice.Hex()}
+	r.Ashgrove.Shorten(3)
+	r.index()
+	for _, path := range paths {
+		r.refuses(path, http.StatusServiceUnavailable, "or an equal transfer")
+	}
+	r.Ashgrove.Pass(2)
+	r.index()
+	if got := fetch[OneTransfer](r, paths[1]).Transfer; got.Stage != transfer.Minted {
+		t.Errorf("once the branch has grown, it is %s", got.Stage)
+	}
+}
+
+// A node that is cut off looks like a block that is late, until the block is overdue.
+func TestALoneNodeThatWasJustCutOffDeniesNothing(t *testing.T) {
+	r := startReplica(t, func(c *Config) { c.Ashgrove = DefaultConfig().Ashgrove })
+	r.index()
+	r.see(protocol.Ashgrove)
+	r.deposit(alice, bob, 5)
+	var denial error
+	if r.index(); r.request(firstDeposit[1]).Code == http.StatusNotFound {
+		denial = errors.New("a deposit that is in a block is denied")
+	}
+	knownbug.Expect(t, "api-23", "is denied", denial)
+}
+
+// No hash in the bridge's state covers the transaction that a log names.
+func TestOneLiarOfThreeCannotRenameATransaction(t *testing.T) {
+	r := startReplica(t)
+	tx := r.deposit(alice, bob, 5)
+	r.peer()
+	r.peer()
+	r.Ashgrove.Alter = func(log *types.Log) { log.TxHash[0]++ }
+	r.index()
+	var lie error
+	if got := fetch[OneTransfer](r, firstDeposit[1]).Transfer.Source.Hash; got.Hex() != tx {
+		lie = errors.New("the deposit is shown under another transaction")
+	}
+	knownbug.Expect(t, "api-24", "another transaction", lie)
 }

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -9,6 +10,10 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/ethereum/go-ethereum"
+	"github.com/ethereum/go-ethereum/common"
+
+	"trestle.example/trestle/internal/bridge"
 	"trestle.example/trestle/internal/ethrpc"
 	"trestle.example/trestle/internal/index"
 	"trestle.example/trestle/protocol"
@@ -36,7 +41,7 @@ type indexedLedger struct {
 	nodes      nodeClient
 	store      *index.Store
 	indexer    *index.Indexer
-	source     struct{ ethrpc.Client } // what the indexer reads in this step
+	source     source
 	maxHeadAge time.Duration
 	changed    *broadcast
 	now        func() time.Time
@@ -44,6 +49,23 @@ type indexedLedger struct {
 	current atomic.Pointer[sighting]
 	// undecided is why the nodes have given no head to follow since then, or nil.
 	undecided atomic.Pointer[error]
+}
+
+// source is what the indexer reads in one step.
+type source struct {
+	ethrpc.Client
+	nodes ethrpc.Group
+}
+
+var statusCall = bridge.Endpoint.PackStatus()
+
+// Call implements ethrpc.Client.
+// SECURITY: the logs are checked against the bridge's status, so no one node may decide that.
+func (s *source) Call(ctx context.Context, call ethereum.CallMsg, at common.Hash) ([]byte, error) {
+	if bytes.Equal(call.Data, statusCall) && len(s.nodes.Members()) > 1 {
+		return ethrpc.CallMost(ctx, s.nodes, call, at)
+	}
+	return s.Client.Call(ctx, call, at)
 }
 
 // sighting is a moment at which the index had the nodes' newest block.
@@ -65,7 +87,7 @@ func (l *indexedLedger) freshness(maxAge time.Duration) ethrpc.Freshness {
 	return ethrpc.Freshness{MaxAge: maxAge, MaxAhead: max(l.maxHeadAge, ethrpc.DefaultMaxAhead), Now: l.now}
 }
 
-// follow indexes the branch that most of the nodes are on, up to its newest block.
+// follow indexes the branch that most of the nodes are on, up to the newest block that most of them have.
 func (l *indexedLedger) follow(ctx context.Context) error {
 	for {
 		announced, err := l.nodes.Head(ctx)
@@ -73,7 +95,7 @@ func (l *indexedLedger) follow(ctx context.Context) error {
 		if err == nil && len(l.nodes.Members()) > 1 && currentAt != nil && before != nil && announced.Hash == before.Hash && l.now().Sub(*currentAt) < askEvery {
 			return nil
 		}
-		head, err := l.elect(ctx, announced)
+		head, newest, err := l.elect(ctx, announced)
 		if err != nil {
 			l.undecided.Store(new(l.explain(err)))
 			return err
@@ -94,11 +116,11 @@ func (l *indexedLedger) follow(ctx context.Context) error {
 		}
 		tip := l.tip()
 		wasBehind := l.behind() != nil
-		if tip != nil && tip.Hash == head.Hash {
+		if tip != nil && tip.Hash == head.Hash && index.Clock(newest.Time).Sub(index.Clock(head.Time)) <= maxLag {
 			l.current.Store(&sighting{asked, losses})
 			l.undecided.Store(nil)
 		} else if tip != nil {
-			l.undecided.Store(new(fmt.Errorf("it has indexed %s to block %d, and its nodes are at %d", l.name, tip.Number, head.Number)))
+			l.undecided.Store(new(fmt.Errorf("it has indexed %s to block %d, and its nodes are at %d", l.name, tip.Number, newest.Number)))
 		}
 		if tip != before || (wasBehind && l.behind() == nil) {
 			l.changed.notify()
@@ -109,24 +131,26 @@ func (l *indexedLedger) follow(ctx context.Context) error {
 	}
 }
 
-// elect returns the head to follow, however old it is, and points the indexer at nodes that are on its branch.
-func (l *indexedLedger) elect(ctx context.Context, announced ethrpc.Header) (ethrpc.Header, error) {
-	l.source.Client = l.nodes
+// elect returns the head to follow, however old it is, and points the indexer at nodes that are on its branch. It also returns
+// the newest block that any of them has, which may be an invention.
+func (l *indexedLedger) elect(ctx context.Context, announced ethrpc.Header) (head, newest ethrpc.Header, err error) {
+	l.source = source{l.nodes, l.nodes}
 	voters := ethrpc.Client(l.nodes)
 	if len(l.nodes.Members()) == 1 {
-		voters = l.source // This hides the members, so a lone node's announcement counts and costs no request.
+		voters = &l.source // This hides the members, so a lone node's announcement counts and costs no request.
 	}
 	ctx, cancel := context.WithTimeout(ctx, askTimeout)
 	defer cancel()
 	view, err := ethrpc.Current(ctx, voters, l.freshness(math.MaxInt64))
 	if err != nil {
-		return ethrpc.Header{}, err
+		return head, newest, err
 	}
+	shared := view.Shared()
 	// The node that announced the highest block is asked first, and it may be on another branch.
-	if head := view.Block; announced.Hash != head.Hash && announced.Hash != head.Parent && announced.Parent != head.Hash {
-		l.source.Client = view
+	if head = shared.Block; announced.Hash != head.Hash && announced.Hash != head.Parent && announced.Parent != head.Hash {
+		l.source.Client = shared
 	}
-	return view.Block, nil
+	return head, view.Block, nil
 }
 
 // explain says why the nodes gave no current view. The text is shown to the public, so it never quotes an RPC error.

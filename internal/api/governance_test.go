@@ -1,6 +1,7 @@
 package api
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
 	"strings"
@@ -160,6 +161,20 @@ func TestAMoveToASuccessorIsShownAndTheSuccessorCanBeIndexed(t *testing.T) {
 	r.Issue(audittest.Dollar.PackUnBlacklist(carol))
 	r.Must(r.Ashgrove.Mine(evmtest.Tx{From: carol, To: next.Ashgrove.Bridge, Data: bridge.Endpoint.PackPayDebt(carol)}))
 	payment := r.Ashgrove.Tip().Hash
+	r.Ashgrove.Hide = func(log types.Log) bool { return log.Topics[0] == bridge.DebtPaidTopic }
+	r.announce()
+	if err := r.ledgers[protocol.Ashgrove].follow(t.Context()); !errors.Is(err, index.ErrBadLogs) {
+		t.Errorf("a node that hides the payment gives %v", err)
+	}
+	r.Ashgrove.Hide = nil
+	expect("retired")
+
+	// The successor's own debts count towards its total too.
+	r.Issue(audittest.Dollar.PackBlacklist(bob))
+	status, err := bridge.Bridge{RPC: r.Ashgrove, End: next.Ashgrove}.Status(t.Context(), r.Ashgrove.Tip().Hash)
+	r.Must(err)
+	parked := protocol.Entry{Kind: protocol.Burn, Sender: alice, Recipient: bob, Amount: protocol.Unit}
+	r.Must(r.Ashgrove.Mine(evmtest.Tx{From: alice, To: next.Ashgrove.Bridge, Data: evmtest.Deliver(next.Route(protocol.Payouts), status.Epoch, status.Consumed(), audittest.Signers, parked)}))
 	expect("retired")
 	for _, replica := range []*replica{r, away, newReplica(t, r.World)} {
 		replica.index()

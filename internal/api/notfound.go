@@ -102,12 +102,15 @@ func (s *server) catchUp(ctx context.Context) (views [2]*ethrpc.View, err error)
 // findPage runs a lookup. Unless the result is enough as it is, it catches up with the nodes and runs the lookup again.
 func (s *server) findPage(ctx context.Context, enough func(TransferPage) bool, look func(*index.Snapshot) (index.Page, error)) (TransferPage, error) {
 	page, err := s.readPage(ctx, look)
-	if enough(page) || (err != nil && !hasStatus(err, http.StatusGone)) { // The cursor may be from a replica that is a block ahead.
+	if (enough(page) && page.doubt == nil) || (err != nil && !hasStatus(err, http.StatusGone)) { // The cursor may be from a replica that is a block ahead.
 		return page, err
 	}
 	views, err := s.catchUp(ctx)
 	if err == nil {
 		page, err = s.readPage(ctx, look)
+	}
+	if err == nil && page.doubt != nil {
+		return TransferPage{}, page.doubt
 	}
 	for side := 0; err == nil && !enough(page) && side < len(views); side++ {
 		// Nothing but its age shows that a lone node has been cut off, so a denial allows it less.

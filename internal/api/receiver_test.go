@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"testing"
@@ -31,14 +32,26 @@ type receiver struct {
 	held []Event
 	void map[string]bool
 	log  []string
+	// late has the requests that failed while isSlow was set. They are still on their way.
+	isSlow bool
+	late   []lateRequest
+}
+
+type lateRequest struct {
+	Delivery
+	stamp int64
 }
 
 func newReceiver(t *testing.T) *receiver {
 	r := &receiver{t: t, void: map[string]bool{}}
-	server := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
 		var delivery Delivery
 		if err := json.NewDecoder(request.Body).Decode(&delivery); err != nil {
 			t.Error(err)
+		}
+		if r.holdsUp(delivery, request) {
+			w.WriteHeader(http.StatusGatewayTimeout)
+			return
 		}
 		for _, event := range delivery.Events {
 			r.take(event)
@@ -50,6 +63,40 @@ func newReceiver(t *testing.T) *receiver {
 		t.Fatal(err)
 	}
 	return r
+}
+
+func (r *receiver) holdsUp(delivery Delivery, request *http.Request) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if stamp, _ := strconv.ParseInt(request.Header.Get("Webhook-Timestamp"), 10, 64); r.isSlow {
+		r.late = append(r.late, lateRequest{delivery, stamp})
+	}
+	return r.isSlow
+}
+
+// slowly holds up the request that a sender makes next.
+func (r *receiver) slowly(c *caller) {
+	set := func(isSlow bool) {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		r.isSlow = isSlow
+	}
+	set(true)
+	defer set(false)
+	c.told, _, _ = c.step(r.t.Context(), c.told)
+}
+
+// takeLate lets the requests arrive that were held up, and refuses those that are over five minutes old.
+func (r *receiver) takeLate(now uint64) {
+	r.mu.Lock()
+	late := r.late
+	r.late = nil
+	r.mu.Unlock()
+	for _, request := range late {
+		for i := 0; i < len(request.Events) && request.stamp+300 >= int64(now); i++ {
+			r.take(request.Events[i])
+		}
+	}
 }
 
 func summary(event Event) string {
@@ -67,6 +114,9 @@ func (r *receiver) take(event Event) {
 	case event.Hashes != nil:
 		for _, e := range r.held {
 			if e.Ledger == event.Ledger && event.Block <= e.Block && e.Block <= *event.Through {
+				if lane := e.Transfer.ID[strings.Index(e.Transfer.ID, "/")+1] - '0'; e.Type == string(index.BecameFinal) && e.Block > event.FinalBlocks[lane] {
+					continue
+				}
 				if r.void[e.ID] = !slices.Contains(event.Hashes, e.BlockHash); r.void[e.ID] && e.Type == string(index.BecameFinal) && !r.mayLoseFinal {
 					r.t.Errorf("%q is voided: %q", summary(e), r.log)
 				}
@@ -252,9 +302,7 @@ func TestADroppedBurnIsNotAnnouncedAsItsTwin(t *testing.T) {
 	r.Must(r.ledgers[protocol.Ashgrove].follow(t.Context()))
 	c := r.call(to).tell()
 	to.expect("sent 100")
-	if got := fetch[TransferPage](r, "/v1/transactions/"+dropped.Hex()).Transfers[0]; got.Final || got.Reason == "" {
-		t.Errorf("the dropped burn is %s, and final is %t", got.Stage, got.Final)
-	}
+	r.refuses("/v1/transactions/"+dropped.Hex(), http.StatusServiceUnavailable, "cannot tell")
 
 	r.index()
 	c.tell()

@@ -246,6 +246,7 @@ func FuzzRequests(f *testing.F) {
 
 	r := newReplica(f, newWorld(f))
 	tx := r.deposit(alice, bob, 5)
+	r.Ashgrove.Pass(1)
 	r.Relay()
 	r.index()
 	tips, _ := r.store.Tips()

@@ -65,7 +65,7 @@ func (s *server) event(c index.Change, tips index.Tips) Event {
 	if c.Transfer != nil {
 		event.Transfer = s.present(c.Transfer, tips)
 	} else {
-		event.Through, event.Hashes = &c.Through, c.Hashes
+		event.Through, event.Hashes, event.FinalBlocks = &c.Through, c.Hashes, c.Final[:]
 	}
 	return event
 }

@@ -134,6 +134,11 @@ func (s *server) readPage(ctx context.Context, look func(*index.Snapshot) (index
 	page := TransferPage{Transfers: make([]Transfer, len(found.Transfers)), Next: string(next), AsOf: s.asOf(tips), tips: tips}
 	for i, t := range found.Transfers {
 		page.Transfers[i] = *s.present(t, tips)
+		if leg := t.Leg(); leg.MayBeDelivered {
+			page.doubt = tryAgain(huma.Error503ServiceUnavailable(fmt.Sprintf(
+				"This replica cannot tell whether %s or an equal transfer was delivered, until it is confirmed on %s. Ask again.",
+				leg.ID, s.contracts.Name(leg.Direction.Source()))))
+		}
 	}
 	return page, nil
 }

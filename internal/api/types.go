@@ -68,18 +68,20 @@ type TransferPage struct {
 
 	tips  index.Tips
 	views [2]*ethrpc.View // if the lookup had to catch up
+	doubt error           // why it must not be served, if a transfer may have been delivered although it is confirming
 }
 
 // Event is one change, in the stream or in a webhook.
 type Event struct {
-	ID        string        `json:"id" doc:"The same on every replica and at every retry, and never that of an event on another branch. Use it to recognise repeats, but apply every event that has hashes."`
-	Type      string        `json:"type" enum:"sent,delivered,final,reorged,reorg,blocks" doc:"sent: in a block of its source. delivered: consumed by its destination, or its debt settled. final: its end is deep enough to act on. reorged: its transaction left the source, which holds while no sent event of that transaction stands. reorg: the ledger's blocks from this one on were replaced. blocks: only in webhooks, the ledger's hashes at some heights."`
-	Ledger    string        `json:"ledger" enum:"ashgrove,brindle"`
-	Block     uint64        `json:"block" doc:"The block in which it happened. For final, the block of the delivery or payment that became final. For reorg and blocks, the first that hashes covers."`
-	BlockHash common.Hash   `json:"block_hash,omitzero" doc:"That block's hash, for sent, delivered and final."`
-	Through   *uint64       `json:"through,omitempty" doc:"For reorg and blocks, the last block that hashes covers."`
-	Hashes    []common.Hash `json:"hashes,omitzero" required:"false" nullable:"false" doc:"For reorg and blocks. Of this ledger's events in these blocks, those whose block_hash is listed stand, and the others are void."`
-	Transfer  *Transfer     `json:"transfer,omitempty" doc:"The transfer as it is now, which may be past this event. Absent for reorg and blocks."`
+	ID          string        `json:"id" doc:"The same on every replica and at every retry, and never that of an event on another branch. Use it to recognise repeats, but apply every event that has hashes."`
+	Type        string        `json:"type" enum:"sent,delivered,final,reorged,reorg,blocks" doc:"sent: in a block of its source. delivered: consumed by its destination, or its debt settled. final: its end is deep enough to act on. reorged: its transaction left the source, which holds while no sent event of that transaction stands. reorg: the ledger's blocks from this one on were replaced. blocks: only in webhooks, the ledger's hashes at some heights."`
+	Ledger      string        `json:"ledger" enum:"ashgrove,brindle"`
+	Block       uint64        `json:"block" doc:"The block in which it happened. For final, the block of the delivery or payment that became final. For reorg and blocks, the first that hashes covers."`
+	BlockHash   common.Hash   `json:"block_hash,omitzero" doc:"That block's hash, for sent, delivered and final."`
+	Through     *uint64       `json:"through,omitempty" doc:"For reorg and blocks, the last block that hashes covers."`
+	Hashes      []common.Hash `json:"hashes,omitzero" required:"false" nullable:"false" doc:"For reorg and blocks. Of this ledger's events in these blocks, those whose block_hash is listed stand, and the others are void."`
+	FinalBlocks []uint64      `json:"final_blocks,omitzero" required:"false" nullable:"false" doc:"With hashes, each lane's newest final block. A final event of a later block is not voided."`
+	Transfer    *Transfer     `json:"transfer,omitempty" doc:"The transfer as it is now, which may be past this event, except that the first final of a debt shows it owed. Absent for reorg and blocks."`
 }
 
 // Quote gives the conditions that would apply to a transfer if it were sent now.

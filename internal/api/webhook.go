@@ -33,10 +33,13 @@ const (
 	saveIdleEvery  = 10 * time.Second
 	// listEvery is how many blocks must have become final before a request is made only to list their hashes.
 	listEvery = 8
+	// relistAfter is twice the age at which a receiver refuses a request.
+	relistAfter = 10 * time.Minute
 )
 
 // SECURITY: redirects are not followed, so a receiver cannot forward a signed request to another server.
 var hookClient = &http.Client{
+	Transport:     http.DefaultTransport.(*http.Transport).Clone(), // Nothing else can then close its connections.
 	Timeout:       15 * time.Second,
 	CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 }
@@ -76,31 +79,41 @@ func (w *webhookSender) setting() string { return "webhook " + w.Name }
 //
 // The receiver may also hold events of a branch that this index never saw: from the other replica, or from this one before it
 // lost its disk or its last save. So the sender lists the hashes of all blocks as they become final, and once, when it has
-// reached the head after a start, of those that are not final yet.
+// reached the head after a start, of those that are not final yet. A request of an old branch may arrive after that, so it lists
+// them all again when it is too late for any such request.
 type progress struct {
 	cursor   index.Cursor
 	unlisted [2]uint64 // the first block whose hash has not been listed as final
+	// unconfirmed is the first block that has been listed only once.
+	unconfirmed [2]uint64
+
+	// The blocks before due are to be listed again now, and those before marked a while after markedAt.
+	due, marked [2]uint64
+	markedAt    int64
 
 	placed   bool    // The cursor has been compared with the index.
 	reviewed [2]bool // The blocks that are not final have been listed.
 	losses   uint64  // the store's, after each of which both are done again
 }
 
-const progressFormat = "%s %d %d"
+const progressFormat = "%s %d %d %d %d"
 
 func (p progress) String() string {
-	return fmt.Sprintf(progressFormat, p.cursor, p.unlisted[0], p.unlisted[1])
+	return fmt.Sprintf(progressFormat, p.cursor, p.unlisted[0], p.unlisted[1], p.unconfirmed[0], p.unconfirmed[1])
 }
 
 func (w *webhookSender) load(ctx context.Context) (progress, error) {
 	var p progress
 	var cursor string
 	saved, err := w.store.Setting(ctx, w.setting())
-	_, _ = fmt.Sscanf(saved, progressFormat, &cursor, &p.unlisted[0], &p.unlisted[1]) // The comparison below catches errors.
+	// The comparison below catches errors.
+	_, _ = fmt.Sscanf(saved, progressFormat, &cursor, &p.unlisted[0], &p.unlisted[1], &p.unconfirmed[0], &p.unconfirmed[1])
 	if p.cursor, _ = index.ParseCursor(cursor); p.String() != saved {
 		start := index.Beginning(w.contracts)
 		p = progress{cursor: start, unlisted: [2]uint64{start[0].Block, start[1].Block}}
+		p.unconfirmed = p.unlisted
 	}
+	p.marked, p.markedAt = p.unlisted, w.now().Unix()
 	return p, err
 }
 
@@ -134,9 +147,14 @@ func (w *webhookSender) run(ctx context.Context) {
 // the receiver was down.
 func (w *webhookSender) step(ctx context.Context, told progress) (next progress, sent bool, err error) {
 	var delivery Delivery
+	now := w.now() // The request is as old as what it says, however long this process is frozen before it is sent.
 	if w.read(ctx, func(snapshot *index.Snapshot) error {
 		if next = told; next.losses != w.store.Losses() {
 			next.placed, next.reviewed, next.losses = false, [2]bool{}, w.store.Losses()
+		}
+		lag := max(w.config.Ashgrove.MaxHeadAge.Duration, w.config.Brindle.MaxHeadAge.Duration) // of another sender
+		if now.Sub(time.Unix(next.markedAt, 0)) > relistAfter+lag {
+			next.due, next.marked, next.markedAt = next.marked, next.unlisted, now.Unix()
 		}
 		changes, err := next.advance(snapshot, w.Address)
 		for _, change := range changes {
@@ -150,7 +168,7 @@ func (w *webhookSender) step(ctx context.Context, told progress) (next progress,
 		return next, false, nil
 	}
 	body, _ := json.Marshal(delivery) // These types always encode.
-	if err := w.post(ctx, body); err != nil {
+	if err := w.post(ctx, body, now); err != nil {
 		return told, false, err
 	}
 	return next, true, nil
@@ -172,6 +190,9 @@ func (p *progress) advance(snapshot *index.Snapshot, account *common.Address) (c
 		return nil, err
 	}
 	hasRequest := len(changes) > 0
+	if changes, err = p.relist(snapshot, changes); err != nil {
+		return nil, err
+	}
 	for _, side := range protocol.Sides {
 		point, tip := p.cursor[side], snapshot.Tips[side]
 		open, atHead := point.FirstOpen(), point.Hash == tip.Hash
@@ -195,6 +216,23 @@ func (p *progress) advance(snapshot *index.Snapshot, account *common.Address) (c
 	return changes, nil
 }
 
+// relist adds the lists that are due for the second time.
+func (p *progress) relist(snapshot *index.Snapshot, changes []index.Change) ([]index.Change, error) {
+	for _, side := range protocol.Sides {
+		open := min(p.unlisted[side], p.cursor[side].FirstOpen()) // A reorg that is too deep takes it back.
+		p.unconfirmed[side], p.due[side], p.marked[side] = min(p.unconfirmed[side], open), min(p.due[side], open), min(p.marked[side], open)
+		if snapshot.Behind[side] || p.unconfirmed[side] >= p.due[side] || p.due[side] > snapshot.Tips[side].Number {
+			continue
+		}
+		list, err := snapshot.ListBlocks(index.Blocks, side, p.unconfirmed[side], p.due[side]-1)
+		if err != nil {
+			return nil, err
+		}
+		changes, p.unconfirmed[side] = append(changes, list), list.Through+1
+	}
+	return changes, nil
+}
+
 // retry calls try with exponential backoff until it succeeds. It returns false if ctx ends first.
 func (w *webhookSender) retry(ctx context.Context, try func() error) bool {
 	defer w.failures.Store(0)
@@ -211,13 +249,13 @@ func (w *webhookSender) retry(ctx context.Context, try func() error) bool {
 }
 
 // post sends one request, signed according to the Standard Webhooks specification.
-func (w *webhookSender) post(ctx context.Context, body []byte) error {
+func (w *webhookSender) post(ctx context.Context, body []byte, now time.Time) error {
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, w.URL, bytes.NewReader(body))
 	if err != nil {
 		return err
 	}
 	digest := sha256.Sum256(body)
-	id, now := hex.EncodeToString(digest[:16]), w.now()
+	id := hex.EncodeToString(digest[:16])
 	signature, _ := w.signer.Sign(id, now, body) // Signing with an HMAC cannot fail.
 	request.Header.Set("Content-Type", "application/json")
 	request.Header.Set(standardwebhooks.HeaderWebhookID, id)

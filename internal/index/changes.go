@@ -38,12 +38,15 @@ type Change struct {
 	// that made it final, because a reorg of later blocks leaves the delivery where it is.
 	Block     uint64
 	BlockHash common.Hash // zero for WasReorged, Reorg and Blocks
-	Transfer  *Transfer   // as it is now; nil for Reorg and Blocks
+	Transfer  *Transfer   // as it is now, except that a debt's BecameFinal shows it owed; nil for Reorg and Blocks
 	// For Reorg and Blocks, Hashes has the ledger's blocks from Block to Through that have facts. A change at one of these
 	// heights is true only if its BlockHash is among them, so a reader need not know who told it, or in what order.
 	Through uint64
 	Hashes  []common.Hash
-	After   Cursor // where a reader resumes after this change
+	// Final has each lane's newest block that is final, or was before this reorg. The list says nothing of a later block's
+	// BecameFinal, because that may be from an index which has seen more of the ledger.
+	Final [protocol.Lanes]uint64
+	After Cursor // where a reader resumes after this change
 }
 
 // Cursor is a position in both ledgers' changes. Changes are derived from the facts, block by block and in a fixed order, so a
@@ -63,8 +66,12 @@ type Point struct {
 	// Anchor identifies the facts of the blocks that are taken as final, so that an index which never saw Hash can tell
 	// whether they still stand. It is zero if it is not known.
 	Anchor uint64
+	// Reach is the last height that a Reorg listed, until the point gets there, and ReachAnchor identifies the facts up to it.
+	// The list may have made void changes stand again, so the reader must be told if those blocks are replaced in turn.
+	Reach, ReachAnchor uint64
 
-	astray bool // Hash is not known to be on the ledger, nor to have left it.
+	astray bool   // Hash is not known to be on the ledger, nor to have left it.
+	listed uint64 // the next height to list, while a reorg takes several changes
 }
 
 // FirstOpen is the first block that is not yet final in every lane. All changes of earlier blocks have been read.
@@ -139,12 +146,13 @@ func Beginning(deployment protocol.Deployment) (cursor Cursor) {
 	return cursor
 }
 
-const pointFormat = "%d.%d.%x.%d.%d.%d.%x.%x"
+const pointFormat = "%d.%d.%x.%d.%d.%d.%x.%d.%x.%x"
 
 func (c Cursor) String() string {
 	texts := make([]string, len(c))
 	for side, point := range c {
-		texts[side] = fmt.Sprintf(pointFormat, point.Block, point.Phase, int64(point.Done), point.Final[0], point.Final[1], point.Final[2], point.Anchor, point.Hash[:])
+		texts[side] = fmt.Sprintf(pointFormat, point.Block, point.Phase, int64(point.Done), point.Final[0], point.Final[1], point.Final[2],
+			point.Anchor, point.Reach, point.ReachAnchor, point.Hash[:])
 	}
 	return strings.Join(texts, "-")
 }
@@ -157,9 +165,10 @@ func ParseCursor(text string) (c Cursor, err error) {
 		var hash []byte
 		point := &c[side]
 		// The round trip below catches errors.
-		_, _ = fmt.Sscanf(part, pointFormat, &point.Block, &point.Phase, &point.Done, &point.Final[0], &point.Final[1], &point.Final[2], &point.Anchor, &hash)
+		_, _ = fmt.Sscanf(part, pointFormat, &point.Block, &point.Phase, &point.Done, &point.Final[0], &point.Final[1], &point.Final[2],
+			&point.Anchor, &point.Reach, &point.ReachAnchor, &hash)
 		point.Hash = common.BytesToHash(hash)
-		valid = valid && point.Block <= maxBlock && point.Phase >= 0 && point.Phase <= len(phases) && point.Done >= 0
+		valid = valid && max(point.Block, point.Reach) <= maxBlock && point.Phase >= 0 && point.Phase <= len(phases) && point.Done >= 0
 	}
 	if !valid || c.String() != text {
 		return Cursor{}, errors.New("it is not the id of any message")
@@ -235,8 +244,11 @@ func (s *Snapshot) ListBlocks(kind ChangeKind, side protocol.Side, from, through
 	if len(hashes) == MaxHashes {
 		through = last.Block()
 	}
-	id := changeID(kind, side, from, through, hashes)
-	return Change{ID: id, Kind: kind, Side: side, Block: from, Through: through, Hashes: append([]common.Hash{}, hashes...)}, err
+	list := Change{ID: changeID(kind, side, from, through, hashes), Kind: kind, Side: side, Block: from, Through: through, Hashes: append([]common.Hash{}, hashes...)}
+	for lane := range list.Final {
+		list.Final[lane] = s.Tips[side].State.Finality().FinalBlock(lane, s.Tips[side].Number)
+	}
+	return list, err
 }
 
 func changeID(parts ...any) string {
@@ -317,7 +329,11 @@ func (r *changeReader) add(kind ChangeKind, block uint64, cause Item, t *Transfe
 }
 
 func (r *changeReader) enter(block uint64) {
-	*r.point = Point{Block: block, Hash: r.histories[r.side].At(block).hash(), Final: r.point.Final}
+	next := Point{Block: block, Hash: r.histories[r.side].At(block).hash(), Final: r.point.Final}
+	if block < r.point.Reach {
+		next.Reach, next.ReachAnchor = r.point.Reach, r.point.ReachAnchor
+	}
+	*r.point = next
 }
 
 // backUp moves the cursor back to the fork if a reorg has replaced its block. It reports whether the index has reached the cursor.
@@ -326,6 +342,13 @@ func (r *changeReader) backUp() (ready bool, err error) {
 	forked, err := r.scan(selectFork, []any{r.point.Hash[:]}, &parted)
 	if err != nil {
 		return false, err
+	}
+	if r.point.Reach != 0 {
+		anchor, err := r.anchor(r.side, r.point.Reach+1)
+		if err != nil {
+			return false, err
+		}
+		r.point.astray = r.point.astray || anchor != r.point.ReachAnchor
 	}
 	from, tip := min(parted.Block(), r.point.Block), r.Tips[r.side].Number
 	if !forked {
@@ -340,8 +363,22 @@ func (r *changeReader) backUp() (ready bool, err error) {
 	if from = max(from, r.first[r.side]); from > tip {
 		return false, nil
 	}
-	change, err := r.ListBlocks(Reorg, r.side, from, max(from, r.point.Block))
+	through := max(from, r.point.Block, r.point.Reach)
+	change, err := r.ListBlocks(Reorg, r.side, max(from, r.point.listed), through)
 	if err != nil {
+		return false, err
+	}
+	for lane, next := range r.point.Final {
+		change.Final[lane] = max(change.Final[lane]+1, next) - 1
+	}
+	if change.Through < through { // The point stays where it is, so a reader that is cut off gets every part again.
+		r.point.listed, r.point.Reach, r.point.ReachAnchor = change.Through+1, through, 0 // No anchor is zero.
+		change.After = r.cursor
+		r.changes = append(r.changes, change)
+		return false, nil
+	}
+	r.point.Reach = min(through, tip)
+	if r.point.ReachAnchor, err = r.anchor(r.side, r.point.Reach+1); err != nil {
 		return false, err
 	}
 	r.enter(from)
@@ -448,15 +485,16 @@ func (r *changeReader) subject(p phase, consumed Consumed) (t *Transfer, decided
 	if !r.txAt(sent.Place, sent.Lane).Confirmations.Reached() {
 		return nil, false, nil
 	}
-	if t, err = r.ownerOf(sent, consumed); t == nil || p.kind != BecameFinal || t.Final() {
-		return t, true, err
-	}
-	if !p.debts && consumed.Settled != 0 { // What is final so far is the debt, because a reorg may yet undo its settlement.
-		r.unsettled = consumed.Settled
-		t, err = r.ownerOf(sent, consumed)
-		if r.unsettled = 0; t == nil || t.Final() {
-			return t, true, err
+	// SECURITY: this end is the debt. Its settlement has a change of its own, and a reader must not be told twice that it was paid.
+	if p.kind == BecameFinal && !p.debts && consumed.Settled != 0 {
+		if consumed.Settled.Block() == consumed.Pos.Block() { // The two changes would have one ID.
+			return nil, true, nil
 		}
+		r.unsettled = consumed.Settled
+	}
+	t, err = r.ownerOf(sent, consumed)
+	if r.unsettled = 0; t == nil || p.kind != BecameFinal || t.Final() {
+		return t, true, err
 	}
 	// A void waits for its repair to be deep. Anything else is a delivery that a repair has undone.
 	return nil, t.Stage != transfer.Voided, nil

@@ -45,13 +45,15 @@ func (ix *Indexer) learnHeirs(state *State) (isNew bool) {
 	return isNew
 }
 
-// addInherited records an heir's payment of a debt. No total covers it, so a node that hides it leaves the payout owed.
+// addInherited adds a change in an heir's debts to the sum owed, so that none can be hidden. It records only a payment.
 func (c *collector) addInherited(log *types.Log) error {
 	debt, err := bridge.ParseDebt(log)
-	if err != nil || !debt.Paid {
+	if err != nil {
 		return fmt.Errorf("%w: block %d has a log that no successor made", ErrBadLogs, log.BlockNumber)
 	}
 	c.enter(log)
-	c.addFacts(bridge.Event{Log: log, Value: debt})
+	if c.totals.Owed += protocol.Amount(debt.Change); debt.Paid {
+		c.addFacts(bridge.Event{Log: log, Value: debt})
+	}
 	return nil
 }

@@ -90,7 +90,7 @@ func (ix *Indexer) readPage(ctx context.Context, blocks ethereum.FilterQuery, fe
 	if first {
 		queries = append(queries, ethereum.FilterQuery{Addresses: []common.Address{ix.bridge.Bridge}, Topics: [][]common.Hash{unchunkedTopics}})
 		if len(ix.heirs) > 0 {
-			queries = append(queries, ethereum.FilterQuery{Addresses: ix.heirs, Topics: [][]common.Hash{{bridge.DebtPaidTopic}}})
+			queries = append(queries, ethereum.FilterQuery{Addresses: ix.heirs, Topics: [][]common.Hash{{bridge.ParkedTopic, bridge.DebtPaidTopic, bridge.DebtVoidedTopic}}})
 		}
 	}
 	parts := ix.split(blocks)

@@ -3,6 +3,7 @@ package index
 import (
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
@@ -12,6 +13,7 @@ import (
 
 	"trestle.example/trestle/internal/audit/audittest"
 	"trestle.example/trestle/internal/bridge"
+	"trestle.example/trestle/internal/knownbug"
 	"trestle.example/trestle/protocol"
 	"trestle.example/trestle/transfer"
 )
@@ -387,4 +389,86 @@ func TestMoneyThatWasNeverPaidIsNotCalledReleased(t *testing.T) {
 			f.expect(tx, transfer.Released, "")
 		}
 	})
+}
+
+// A repair names only a creditor and a sum. Whatever was forged, copied or paid in part, the index must not take a customer's
+// payout for one that was struck, nor call more released than was paid.
+func TestARepairStrikesNoCustomersPayout(t *testing.T) {
+	for seed := range uint64(4) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			f, random := newFixture(t, func() string { return t.TempDir() + "/index.db" }), rand.New(rand.NewPCG(seed, 0))
+			f.refuse(bob)
+			f.LeastBurst(protocol.Payouts)
+			f.Issue(audittest.Dollar.PackBlacklist(carol))
+			var burns, refunds []common.Hash
+			for range 3 {
+				for range 5 {
+					dollars := 60_000 * protocol.Amount(1+random.IntN(3))
+					f.Ashgrove.Pass(10)
+					switch random.IntN(5) {
+					case 0, 1:
+						burns = append(burns, f.send(protocol.Payouts, alice, carol, dollars))
+					case 2:
+						f.Must(f.Deliver(protocol.Deposits, protocol.Entry{Kind: protocol.Deposit, Sender: carol, Recipient: bob, Amount: dollars * protocol.Unit, Detail: 1 << 39}))
+						refunds = append(refunds, f.Brindle.Tip().Hash)
+					case 3:
+						f.Must(f.Deliver(protocol.Payouts, protocol.Entry{Kind: protocol.Burn, Sender: bob, Recipient: carol, Amount: dollars * protocol.Unit}))
+					default:
+						f.Issue(audittest.Dollar.PackUnBlacklist(carol))
+						_ = f.Govern(protocol.Payouts, bridge.Endpoint.PackPayDebt(carol)) // She may be owed nothing.
+						f.Issue(audittest.Dollar.PackBlacklist(carol))
+					}
+					f.Ashgrove.Pass(10)
+					f.Relay()
+				}
+				f.Repair()
+				f.Resume()
+			}
+			f.Issue(audittest.Dollar.PackUnBlacklist(carol))
+			for range 20 {
+				f.Ashgrove.Pass(10)
+				f.Relay()
+				_ = f.Govern(protocol.Payouts, bridge.Endpoint.PackPayDebt(carol))
+			}
+			f.Brindle.Pass(4)
+			var released protocol.Amount
+			for _, tx := range burns {
+				released += f.expect(tx, transfer.Released, "").Amount
+			}
+			for _, tx := range refunds {
+				if got := f.transfer(tx); got.Stage == transfer.Released {
+					released += got.Amount
+				}
+			}
+			paid, err := bridge.View(t.Context(), f.Ashgrove, audittest.Deployment.Ashgrove.Token, f.Ashgrove.Tip().Hash, token.PackBalanceOf(carol), token.UnpackBalanceOf)
+			if f.Must(err); released > amountOf(paid) {
+				t.Errorf("%s is called released, and %s was paid", released, amountOf(paid))
+			}
+		})
+	}
+}
+
+func TestTheTrueRefundOfADisplacedDepositIsNotStruck(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, func() string { return t.TempDir() + "/index.db" })
+	f.refuse(carol)
+	f.send(protocol.Deposits, alice, carol, 9)
+	f.Issue(audittest.Dollar.PackBlacklist(alice))
+	forged := protocol.Entry{Kind: protocol.Deposit, Recipient: bob, Amount: protocol.Unit, Detail: 1 << 39}
+	f.Must(f.Deliver(protocol.Deposits, forged, f.Waiting(protocol.Deposits)[0]))
+	refund := f.Brindle.Tip().Hash
+	f.Brindle.Pass(1)
+	f.Must(f.Deliver(protocol.Payouts, f.Waiting(protocol.Payouts)[0], protocol.Entry{Kind: protocol.Burn, Recipient: alice, Amount: 11 * protocol.Unit}))
+	f.Repair()
+	f.Resume()
+	f.payDebt(alice)
+	payment, err := bridge.ParseDebt(&f.Ashgrove.Tip().Logs[0])
+	if f.Must(err); payment.Change != -9*int64(protocol.Unit) {
+		t.Fatalf("the payment is %+v", payment)
+	}
+	if got := f.transfer(refund); got.Stage != transfer.Released {
+		err = fmt.Errorf("a refund that was paid is %s", got.Stage)
+	}
+	knownbug.Expect(t, "api-25", "is voided", err)
 }

@@ -20,7 +20,12 @@ var token = bindings.NewDollarToken()
 const owedBias = 1 << 62
 
 // totals returns what the contract's logs must add up to.
-func (s *State) totals() bridge.Totals { return s.Totals(owedBias + s.Owed - s.Inherited) }
+func (s *State) totals() bridge.Totals {
+	if len(s.Heirs) > 0 {
+		return s.Totals(owedBias + s.HeirOwes - s.Inherited)
+	}
+	return s.Totals(owedBias + s.Owed - s.Inherited)
+}
 
 func amountOf(value *big.Int) protocol.Amount {
 	if !value.IsUint64() {
@@ -80,6 +85,9 @@ func (ix *Indexer) readState(ctx context.Context, number uint64, at common.Hash)
 	rule, err := ix.bridge.Finality(ctx, state.Status, number)
 	if err == nil {
 		state.Heirs, err = ix.readHeirs(ctx, state.Status, at)
+	}
+	if err == nil && len(state.Heirs) > 0 {
+		err = amount(&state.HeirOwes, state.Heirs[0], bridge.Endpoint.PackTotalOwed())(ctx)
 	}
 	if err != nil {
 		return nil, err

@@ -388,6 +388,8 @@ export interface components {
             block: number;
             /** @description That block's hash, for sent, delivered and final. */
             block_hash?: Hex;
+            /** @description With hashes, each lane's newest final block. A final event of a later block is not voided. */
+            final_blocks?: number[];
             /** @description For reorg and blocks. Of this ledger's events in these blocks, those whose block_hash is listed stand, and the others are void. */
             hashes?: Hex[];
             /** @description The same on every replica and at every retry, and never that of an event on another branch. Use it to recognise repeats, but apply every event that has hashes. */
@@ -399,7 +401,7 @@ export interface components {
              * @description For reorg and blocks, the last block that hashes covers.
              */
             through?: number;
-            /** @description The transfer as it is now, which may be past this event. Absent for reorg and blocks. */
+            /** @description The transfer as it is now, which may be past this event, except that the first final of a debt shows it owed. Absent for reorg and blocks. */
             transfer?: components["schemas"]["Transfer"];
             /**
              * @description sent: in a block of its source. delivered: consumed by its destination, or its debt settled. final: its end is deep enough to act on. reorged: its transaction left the source, which holds while no sent event of that transaction stands. reorg: the ledger's blocks from this one on were replaced. blocks: only in webhooks, the ledger's hashes at some heights.
