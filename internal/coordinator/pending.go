@@ -64,18 +64,22 @@ func (r *Relayer) reconcile(included uint64, areSignaturesVoid bool, now time.Ti
 		return slices.ContainsFunc(r.pending, func(tx pendingTx) bool { return tx.Nonce == nonce })
 	}
 	if r.nonce != nil && included > *r.nonce && (!isPending(*r.nonce) || !isPending(included-1)) {
-		r.simulateNext = true
+		r.simulateNext, r.failedAt = true, r.head.Hash
 	}
 	// A reorg that frees a nonce may also have undone whatever made the last simulation succeed.
 	r.simulateNext = r.simulateNext || (r.nonce != nil && included < *r.nonce)
+	endsInAbandoned := r.nonce != nil && included > *r.nonce && !isPending(included-1)
 	r.nonce = &included
 	for len(r.pending) > 0 && r.pending[0].Nonce < included {
 		mined := r.pending[0]
 		mined.done, mined.data, wereAnyMined = within(mined.reach, cursors), nil, true
-		byOthers -= min(mined.size(), byOthers)
+		if byOthers -= min(mined.size(), byOthers); !mined.done {
+			r.failedAt = r.head.Hash
+		}
 		r.simulateNext = !mined.done && (r.simulateNext || !mined.isEarly)
 		r.pending, r.mined = slices.Delete(r.pending, 0, 1), append(r.mined, mined)
 	}
+	r.simulateNext = r.simulateNext || endsInAbandoned // Successes before it prove nothing.
 	if wereAnyMined {
 		r.misses = 0
 	}

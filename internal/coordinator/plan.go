@@ -393,6 +393,16 @@ func (p planner) leavesALaneShort(b batch, after forecast) bool {
 	return false
 }
 
+// fallsShort reports whether a batch would no longer get as far as it was planned to.
+func (p planner) fallsShort(f forecast, b batch) bool {
+	for lane := range b.ends {
+		if b.end(lane) > p.windows[lane].end() {
+			return true
+		}
+	}
+	return !within(b.reach, p.execute(f, b).cursors)
+}
+
 // execute returns the inbox as it would be after a batch.
 func (p planner) execute(f forecast, b batch) forecast {
 	for lane := range b.ends {

@@ -79,6 +79,7 @@ type Relayer struct {
 	feeSettledAt                   uint64      // the last block whose receipts changed the fee
 	madeWayAt                      common.Hash // the last head at which makeWay gave batches up
 	unblockedAt                    common.Hash // the last head at which unblock sent a transaction
+	failedAt                       common.Hash // the last head by which a batch was included that may have left work undone
 	// simulateNext is set at the start and after a batch fails, so that the next is estimated before it is sent.
 	simulateNext bool
 	gas          gasModel
@@ -339,6 +340,9 @@ func (r *Relayer) sendBatches(ctx context.Context, p planner, f forecast, now ti
 		return err
 	}
 	r.makeWay(p, f)
+	if r.status.OneDeliveryPerBlock && len(r.pending) > 0 && p.fallsShort(f, r.pending[0].batch) {
+		return nil // A rival has spent the room that it counted on, so the next batch would start in the wrong place.
+	}
 	behind := func(b batch) {
 		if f = f.after(b); r.status.OneDeliveryPerBlock {
 			f = f.later(r.blockTime())
@@ -354,8 +358,8 @@ func (r *Relayer) sendBatches(ctx context.Context, p planner, f forecast, now ti
 		}
 		// A simulation runs at the head, where it would fail for want of the room that the next block brings.
 		if atHead := forecastOf(r.status, r.head.Time); r.simulateNext && p.execute(atHead, *next).cursors == atHead.cursors {
-			if slices.Max(atHead.served[:]) == r.head.Number {
-				r.simulateNext = false // The inbox has just taken a delivery.
+			if slices.Max(atHead.served[:]) == r.head.Number && r.failedAt != r.head.Hash {
+				r.simulateNext = false // The inbox has just taken a delivery, and refused none of ours.
 			} else if next, gas, err = r.nextBatch(p, atHead, now); next == nil {
 				return err
 			}

@@ -650,3 +650,16 @@ func TestANonceThatNoBatchCanTakeOverIsUsedUp(t *testing.T) {
 		t.Fatalf("%d transactions were accepted, and the first should be an empty one", len(sent))
 	}
 }
+
+func TestSimulatesAfterAnAbandonedBatchFollowsOneThatSucceeded(t *testing.T) {
+	w := newWorld(t, protocol.Payouts, false)
+	w.mineSigned(1, small)
+	w.expect("0: [1 0 0]")
+	w.destination.Revert, w.destination.AccountNonce = errors.New("execution reverted: the token is paused"), 2
+	w.destination.Consume(w.source.Outbox(1))
+	w.destination.Mine()
+	w.mineSigned(1, small)
+	if err := w.step(); !errors.Is(err, w.destination.Revert) || len(w.destination.Sent) != 1 {
+		t.Fatalf("sent %d transactions, with error %v", len(w.destination.Sent), err)
+	}
+}
