@@ -7,6 +7,7 @@ import (
 	"math"
 	"math/big"
 	"slices"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 
@@ -89,12 +90,18 @@ func (v views) balance(ctx context.Context, address common.Address) (balance Bal
 // the caps takes several transactions. The call waits for the burst cap between them, and fails if the daily cap is spent.
 func (c *Client) PayDebt(ctx context.Context, payer Key, creditor common.Address) (Sent, error) {
 	var before, now bridge.Creditor
+	var wokenAt time.Time
 	l := c.ashgrove
 	at, ours, err := l.transact(ctx, payer, idempotentCall{
 		next: func(head ethrpc.Header) (step, error) {
 			status, err := l.Status(ctx, head.Hash)
-			if err == nil {
-				err = checkRoomForDebt(status, now.Owed)
+			if err != nil {
+				return step{}, err
+			}
+			err = checkRoomForDebt(status, now.Owed)
+			if err != nil && min(time.Since(time.Unix(int64(head.Time), 0)), time.Since(wokenAt)) > idleAfter {
+				wokenAt = time.Now() // Only a new block can show that the caps have refilled, so this call does nothing.
+				return step{Call: Call{To: accountOf(payer).Key.Address()}}, nil
 			}
 			return step{Call: Call{To: l.contract, Data: vault.PackPayDebt(creditor)}}, err
 		},
@@ -131,6 +138,9 @@ func checkRoomForDebt(status bridge.Status, owed protocol.Amount) error {
 	}
 	return nil
 }
+
+// idleAfter is how long a ledger may go without a block before it is taken to make blocks only for transactions.
+const idleAfter = 30 * time.Second
 
 var errBurstSpent = errors.New("waits for the burst cap to refill")
 

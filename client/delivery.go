@@ -194,10 +194,11 @@ func (s *snapshot) refundsForgery(ctx context.Context, f *transfer.Facts) (bool,
 	return false, fmt.Errorf("block %d has the delivery that sent %s: %w", f.Source.Block, f.ID, errNoLog)
 }
 
-// wasDisplaced reports whether an entry that Brindle skipped in a transaction was the only copy of a true deposit, which a repair
-// has voided since. The snapshot is one of payouts.
+// wasDisplaced reports whether an entry that Brindle skipped in a transaction was a copy of a true deposit, which a repair has
+// voided since. Equal deposits have the same copies, so there must be a deposit for each. The snapshot is one of payouts.
 func (s *snapshot) wasDisplaced(ctx context.Context, deposits *laneLog, skipped protocol.Entry, in transfer.Tx) (bool, error) {
 	brindle := &snapshot{destination: s.source, inbox: s.outbox, inboxLogs: map[laneEpoch]*laneLog{}, rewinds: map[voidWord][]rewound{}}
+	originals := map[uint64]bool{}
 	for epoch, at := s.outbox.Epoch, s.outbox.RepairedAt; epoch > 0 && at >= in.Block; epoch-- {
 		r, err := brindle.repairOf(ctx, epoch-1)
 		if err != nil {
@@ -217,8 +218,13 @@ func (s *snapshot) wasDisplaced(ctx context.Context, deposits *laneLog, skipped 
 				if skipped.Detail = void.Entry.Detail; skipped != void.Entry {
 					continue
 				}
-				if err := brindle.addCopies(ctx, &void, r.block); err != nil || len(void.Copies) == 1 && void.Copies[0].Tx == in.Hash {
-					return err == nil, err
+				if err := brindle.addCopies(ctx, &void, r.block); err != nil {
+					return false, err
+				}
+				if slices.ContainsFunc(void.Copies, func(c transfer.Copy) bool { return c.Tx == in.Hash }) {
+					if originals[number] = true; len(originals) >= len(void.Copies) {
+						return true, nil
+					}
 				}
 			}
 		}

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"math/big"
 	"sync"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
@@ -17,6 +18,9 @@ import (
 
 // abandonedAfterBlocks is long enough for a run that is still going to have raised its own fee.
 const abandonedAfterBlocks = 2 * bumpAfterBlocks
+
+// poolTimeout is how long each node has to show its mempool.
+const poolTimeout = 5 * time.Second
 
 // poolWatch is what the mempool held of one account, at the last block at which this client looked.
 type poolWatch struct {
@@ -39,23 +43,49 @@ func (l *endpoint) speedUpEarlier(ctx context.Context, account SmartAccount, hea
 		return
 	}
 	watch.nextAt = head.Number + abandonedAfterBlocks
-	pool, err := ethrpc.Request[map[string]map[string]json.RawMessage](ctx, l.nodes, "txpool_contentFrom", key.Address())
-	if err != nil {
-		return
-	}
 	earlier := watch.seen
 	watch.seen = map[common.Hash]bool{}
-	for _, group := range pool { // pending, queued, and on some nodes those that cannot pay the base fee
-		for _, text := range group {
-			tx := new(types.Transaction)
-			if tx.UnmarshalJSON(text) != nil || tx.Nonce() < from {
-				continue
-			}
-			if watch.seen[tx.Hash()] = true; earlier[tx.Hash()] && tx.Nonce() < before && l.isCallOf(account, tx) {
-				_ = l.speedUp(ctx, key, tx, head) // It is tried again at the next look.
+	for nonce, tx := range l.pooled(ctx, key.Address()) {
+		if tx == nil || nonce < from {
+			continue
+		}
+		if watch.seen[tx.Hash()] = true; earlier[tx.Hash()] && nonce < before && l.isCallOf(account, tx) {
+			_ = l.speedUp(ctx, key, tx, head, nonce == from) // It is tried again at the next look.
+		}
+	}
+}
+
+// pooled returns the best offer that the nodes hold for each of an account's nonces, or nil where they hold different calls.
+//
+// SECURITY: a node may still hold a call that the account has cancelled. A higher fee for it would replace what took its place.
+func (l *endpoint) pooled(ctx context.Context, account common.Address) map[uint64]*types.Transaction {
+	ctx, cancel := context.WithTimeout(ctx, poolTimeout)
+	defer cancel()
+	best := map[uint64]*types.Transaction{}
+	for _, pool := range ethrpc.RequestAll[map[string]map[uint64]json.RawMessage](ctx, l.nodes, "txpool_contentFrom", account) {
+		for _, group := range pool { // pending, queued, and on some nodes those that cannot pay the base fee
+			for nonce, text := range group {
+				tx := new(types.Transaction)
+				switch other, found := best[nonce]; {
+				case tx.UnmarshalJSON(text) != nil || tx.Nonce() != nonce || found && (other == nil || !isSameCall(tx, other)):
+					best[nonce] = nil
+				case !found || tx.GasFeeCapCmp(other) > 0:
+					best[nonce] = tx
+				}
 			}
 		}
 	}
+	return best
+}
+
+func isSameCall(a, b *types.Transaction) bool {
+	return a.To() != nil && b.To() != nil && *a.To() == *b.To() && a.Value().Cmp(b.Value()) == 0 && bytes.Equal(a.Data(), b.Data())
+}
+
+// offersEnough reports whether a transaction would pay the tip that the node suggests, also if the base fee rose by half.
+func offersEnough(tx *types.Transaction, tip *big.Int, head ethrpc.Header) bool {
+	needed := new(big.Int).Add(head.BaseFee, new(big.Int).Rsh(head.BaseFee, 1))
+	return tx.GasTipCapIntCmp(tip) >= 0 && tx.GasFeeCapIntCmp(needed.Add(needed, tip)) >= 0
 }
 
 // isCallOf reports whether a transaction is one that this package could have sent for the account.
@@ -72,9 +102,10 @@ func (l *endpoint) isCallOf(account SmartAccount, tx *types.Transaction) bool {
 }
 
 // speedUp sends the same call again, at today's price or at half as much again as it offered, whichever is more.
-func (l *endpoint) speedUp(ctx context.Context, key Key, tx *types.Transaction, head ethrpc.Header) error {
+// One that is not the account's next may be waiting only for its turn, so it is left alone if it offers enough.
+func (l *endpoint) speedUp(ctx context.Context, key Key, tx *types.Transaction, head ethrpc.Header, isNext bool) error {
 	tip, err := l.nodes.SuggestTip(ctx)
-	if err != nil {
+	if err != nil || !isNext && offersEnough(tx, tip, head) {
 		return err
 	}
 	limit := new(big.Int).Mul(bigOf(l.maxFeeGwei), big.NewInt(params.GWei))

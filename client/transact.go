@@ -54,6 +54,7 @@ type attempts struct {
 	// These describe the last attempt that a node accepted.
 	nonce, block uint64
 	accepted     bool
+	last         *types.Transaction
 	// blocked names an earlier transaction of the account that the last attempt waits for.
 	blocked error
 	// failed is the last attempt, if no node has said that it took it.
@@ -137,6 +138,9 @@ func (l *endpoint) attempt(ctx context.Context, account SmartAccount, call idemp
 	}
 	if sent.blocked != nil {
 		l.speedUpEarlier(ctx, account, head, included, sent.nonce)
+		if fine, err := l.awaitsOnlyItsTurn(ctx, key.Address(), sent.last, head); fine || err != nil {
+			return err
+		}
 	}
 	if account.Execute == nil {
 		return refuse("the smart account %s has no Execute function, so it can only Authorize", account.Account)
@@ -196,12 +200,22 @@ func (l *endpoint) attempt(ctx context.Context, account SmartAccount, call idemp
 	return err
 }
 
+// awaitsOnlyItsTurn reports whether a transaction is in the mempool, with no gap before it, and offers enough. A higher fee would be wasted.
+func (l *endpoint) awaitsOnlyItsTurn(ctx context.Context, account common.Address, tx *types.Transaction, head ethrpc.Header) (bool, error) {
+	next, err := l.nextNonce(ctx, account)
+	if err != nil || next <= tx.Nonce() {
+		return false, err
+	}
+	tip, err := l.nodes.SuggestTip(ctx)
+	return err == nil && offersEnough(tx, tip, head), err
+}
+
 func (l *endpoint) offer(ctx context.Context, tx *types.Transaction, head ethrpc.Header, sent *attempts) error {
 	if err := l.nodes.Send(ctx, tx); err != nil && !ethrpc.IsAlreadyKnown(err) {
 		sent.failed = tx
 		return err
 	}
-	sent.nonce, sent.block, sent.accepted, sent.failed = tx.Nonce(), head.Number, true, nil
+	sent.nonce, sent.block, sent.accepted, sent.last, sent.failed = tx.Nonce(), head.Number, true, tx, nil
 	return nil
 }
 

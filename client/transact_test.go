@@ -9,6 +9,7 @@ import (
 	"math/big"
 	"net/http"
 	"net/http/httptest"
+	"sync/atomic"
 	"testing"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -27,6 +28,10 @@ import (
 // stubEndpoint has a node that includes nothing, and whose pool holds so many of the account's transactions.
 // It hides them, unless they are given.
 func stubEndpoint(t *testing.T, pooled int, accept func(*types.Transaction) error, shown ...*types.Transaction) *endpoint {
+	return endpointAt(t, stubNode(t, pooled, accept, shown...))
+}
+
+func stubNode(t *testing.T, pooled int, accept func(*types.Transaction) error, shown ...*types.Transaction) (url string) {
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		var request struct {
 			ID     json.RawMessage
@@ -62,7 +67,11 @@ func stubEndpoint(t *testing.T, pooled int, accept func(*types.Transaction) erro
 		fmt.Fprintf(w, `{"jsonrpc":"2.0","id":%s,"result":%s}`, request.ID, results[request.Method])
 	}))
 	t.Cleanup(server.Close)
-	l := &endpoint{nodes: ethrpc.Dial(1, server.URL), maxFeeGwei: 500}
+	return server.URL
+}
+
+func endpointAt(t *testing.T, urls ...string) *endpoint {
+	l := &endpoint{nodes: ethrpc.Dial(1, urls...), maxFeeGwei: 500}
 	t.Cleanup(l.nodes.Close)
 	l.ChainID = 1
 	return l
@@ -157,5 +166,62 @@ func TestAFeeThatTheNodeCapsIsLoweredAndNotBumped(t *testing.T) {
 	}
 	if err := attempt(50); err != nil || sent.bumps > 0 {
 		t.Fatalf("after %d fee bumps: %v", sent.bumps, err)
+	}
+}
+
+func pooledCall(nonce uint64, to common.Address, feeCap *big.Int) *types.Transaction {
+	return must.Get(keys.SignTx(evmtest.Key(1), &types.DynamicFeeTx{
+		ChainID: common.Big1, Nonce: nonce, GasTipCap: new(big.Int).Rsh(feeCap, 4), GasFeeCap: feeCap, Gas: 90_000, To: &to,
+	}))
+}
+
+// attemptFor makes an attempt in each of so many blocks.
+func attemptFor(t *testing.T, l *endpoint, sent *attempts, from, blocks uint64, baseFeeGwei int64) {
+	call := idempotentCall{next: func(ethrpc.Header) (step, error) { return step{}, nil }}
+	for block := range blocks {
+		head := ethrpc.Header{Number: from + block, BaseFee: big.NewInt(baseFeeGwei * params.GWei)}
+		must.NoError(t, l.attempt(t.Context(), accountOf(evmtest.Key(1)), call, head, sent))
+	}
+}
+
+// Something else of the account's is stuck. Behind it wait an earlier run's payment and this one, which both offer enough.
+func TestWaitingBehindAnotherNonceDoesNotRaiseTheFee(t *testing.T) {
+	contract, last := common.Address{0xb}, map[uint64]*types.Transaction{}
+	pool := []*types.Transaction{pooledCall(0, creditor, common.Big32), pooledCall(1, contract, big.NewInt(3*params.GWei))}
+	accept := func(tx *types.Transaction) error { last[tx.Nonce()] = tx; return nil }
+	l := stubEndpoint(t, 2, accept, pool...)
+	l.contract = contract
+	var sent attempts
+	attemptFor(t, l, &sent, 0, 1, 1)
+	first := last[2]
+	l = stubEndpoint(t, 3, accept, pool...)
+	l.contract = contract
+	attemptFor(t, l, &sent, 1, 120, 1)
+	if last[1] != nil || last[2] != first {
+		t.Errorf("the tip rose from %s to %s wei; the earlier payment was replaced: %t", first.GasTipCap(), last[2].GasTipCap(), last[1] != nil)
+	}
+	attemptFor(t, l, &sent, 121, 12, 10)
+	for nonce := uint64(1); nonce <= 2; nonce++ {
+		if tx := last[nonce]; tx == nil || tx.GasFeeCap().Cmp(big.NewInt(10*params.GWei)) < 0 {
+			t.Errorf("nonce %d was not raised to the new base fee", nonce)
+		}
+	}
+}
+
+// The account's wallet has cancelled a payment, and one node has not heard of that.
+func TestARetryDoesNotBringBackWhatWasCancelled(t *testing.T) {
+	contract := common.Address{0xb}
+	payment := pooledCall(0, contract, common.Big32)
+	for other, want := range map[*types.Transaction]bool{
+		pooledCall(0, evmtest.Key(1).Address(), common.Big256): false,
+		pooledCall(0, contract, common.Big256):                 true, // the same call, which is no reason to stop
+	} {
+		var replaced atomic.Bool
+		accept := func(tx *types.Transaction) error { replaced.CompareAndSwap(false, tx.Nonce() == 0); return nil }
+		l := endpointAt(t, stubNode(t, 1, accept, payment), stubNode(t, 1, accept, other), stubNode(t, 1, accept))
+		l.contract = contract
+		if attemptFor(t, l, new(attempts), 0, 18, 1); replaced.Load() != want {
+			t.Errorf("with a transaction to %s on another node, it replaced the nonce: %t", other.To(), replaced.Load())
+		}
 	}
 }

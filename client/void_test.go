@@ -233,3 +233,37 @@ func TestALaterRepairDoesNotChangeWhoGotAVoidedTransfersMoney(t *testing.T) {
 		}
 	}
 }
+
+// Two equal deposits were displaced, so each has two copies, and both refunds are true.
+func TestTheRefundsOfEqualDisplacedDepositsStand(t *testing.T) {
+	refused := common.Address{8}
+	w := audittest.New(t, sender, creditor)
+	w.Must(w.Govern(protocol.Deposits, minter.PackSetRefused(refused, true)))
+	for range 2 {
+		w.Send(protocol.Deposits, creditor, refused, 5*protocol.Unit)
+	}
+	w.Issue(token.PackBlacklist(creditor))
+	w.Issue(token.PackMint(audittest.Deployment.Ashgrove.Bridge, bigOf(uint64(18*protocol.Unit))))
+	forged, waiting := protocol.Entry{Kind: protocol.Deposit, Sender: creditor, Recipient: refused, Amount: 9 * protocol.Unit, Detail: 1 << 39}, w.Waiting(protocol.Deposits)
+	w.Must(w.Deliver(protocol.Deposits, forged, forged, waiting[0], waiting[1]))
+	w.Relay()
+	w.Repair()
+	w.Resume()
+	for i, want := range []transfer.Stage{transfer.Voided, transfer.Voided, transfer.Owed, transfer.Owed} {
+		if got := statusOf(t, w, protocol.Payouts, uint64(i+1)); got.Stage != want {
+			t.Errorf("the refund of %s is %s, and should be %s", got.Amount, got.Stage, want)
+		}
+	}
+}
+
+// Its parking is final, but the debt may have been paid since.
+func TestOwedIsNotReportedFromNodesInDoubt(t *testing.T) {
+	w := audittest.New(t, sender)
+	w.Send(protocol.Payouts, sender, creditor, protocol.Unit)
+	w.Issue(token.PackBlacklist(creditor))
+	w.Relay()
+	got := statusOf(t, w, protocol.Payouts, 1)
+	if err := (views{{doubt: ErrCannotTell}, {}}).vouchFor(got); got.Stage != transfer.Owed || !got.Final() || !errors.Is(err, ErrCannotTell) {
+		t.Errorf("it is %s, and final is %t: %v", got.Stage, got.Final(), err)
+	}
+}

@@ -32,6 +32,9 @@ type WaitOptions struct {
 	Progress func([]transfer.Transfer)
 	// Trouble is called with each new error that Wait will retry, such as an unreachable ledger.
 	Trouble func(error)
+	// Unproved is called in place of Progress, at each look, while the client cannot tell whether what the nodes show is so.
+	// That is good enough to deliver a transfer, which the contracts make safe. Never report it, or act on it otherwise.
+	Unproved func([]transfer.Transfer)
 }
 
 // Wait follows a transaction's transfers until all have ended, and returns them. Check their stages, because a
@@ -127,6 +130,9 @@ func (w *waiter) poll(ctx context.Context) (over bool, _ error) {
 		w.inBlock = &transfers[0]
 	}
 	if err := both.vouchFor(transfers...); err != nil {
+		if w.Unproved != nil {
+			w.Unproved(transfers)
+		}
 		return false, err
 	}
 	w.report(transfers)

@@ -8,6 +8,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"trestle.example/trestle/internal/ethrpc"
+	"trestle.example/trestle/internal/knownbug"
 	"trestle.example/trestle/protocol"
 	"trestle.example/trestle/transfer"
 )
@@ -51,4 +52,19 @@ func TestASlowClockDoesNotHideANodesLag(t *testing.T) {
 			t.Errorf("after %d blocks, proved is %t", block, proved)
 		}
 	}
+}
+
+// The clock is a minute slow, and the nodes of both ledgers are as far behind, so they lack a transaction of a moment ago.
+func TestASlowClockDoesNotHideTheLagOfBothLedgers(t *testing.T) {
+	const slow, lag = time.Minute, time.Minute
+	var missing absence
+	var found error
+	for block := range byte(2) {
+		stamped := time.Now().Add(slow - lag)
+		at := &endpoint{view: &ethrpc.View{Block: ethrpc.Header{Hash: common.Hash{1, block}, Time: uint64(stamped.Unix())}}}
+		if proved, _ := missing.provedBy(views{at, at}, protocol.Sides[:]...); proved {
+			found = errors.New("a block from before the question proved an absence")
+		}
+	}
+	knownbug.Expect(t, "clients-24", "proved an absence", found)
 }

@@ -22,3 +22,4 @@ either, since it depends on the fees and the time of the earlier run. When the c
 
 **Tried against it.** A transaction that the node made up, an approval of somebody else and a plain transfer are left alone. anvil drops a
 transaction that cannot pay the base fee, so nothing sticks there.
+A further reading found [clients-20](bug-clients-20.md) and [clients-21](bug-clients-21.md), and by reading no way to have another call signed, or one paid twice.

@@ -16,3 +16,4 @@ says that a wait goes on. A `Pay` that was repeated did the same.
 **Cost.** None.
 
 **Tried against it.** With one of three nodes down, the test also pays, reads a balance and asks for an unknown hash.
+A further reading ran the test and read the fix, and found nothing.

@@ -15,3 +15,4 @@ of that on Brindle reaches `max_fee_gwei`, and all of the tip is then paid.
 **Cost.** None.
 
 **Tried against it.** Processes that fight over nonces still get through (`TestRacingProcessesPayAReferenceOnce`).
+A further reading ran the test and read the fix, and found [clients-20](bug-clients-20.md).

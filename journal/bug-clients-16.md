@@ -15,3 +15,4 @@ repeated.
 **Cost.** None.
 
 **Tried against it.** By reading, signing anew each second would pile up duplicates if only the replies were lost, so the bytes are kept.
+A further reading ran the test and read the fix, and found nothing.

@@ -17,3 +17,4 @@ and says so if the daily cap is spent. It returns only a new payment that left n
 **Cost.** The client does not pay a part that is smaller than that. The contract still does, if it is called directly.
 
 **Tried against it.** The status of the last part lists both payouts as released.
+A further reading found [clients-23](bug-clients-23.md).

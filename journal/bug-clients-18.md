@@ -14,3 +14,4 @@ Test: go test ./client -count 1 -run '^(TestABalanceShowsNoDebtThatASuccessorHas
 **Cost.** None.
 
 **Tried against it.** A debt that the successor has not paid yet is still shown.
+A further reading ran the test and read the fix, and found nothing.

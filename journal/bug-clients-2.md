@@ -19,10 +19,12 @@ noticed. Otherwise the answer is `ErrCannotTell`. `Pay` needs no proof to send a
 `UnconfirmedError`. Whether to send is read from the contract, which refuses a call that rests on an old history.
 
 **Cost.** "No such transfer" takes up to a block time, and is never said on a ledger that makes no block. With one of two nodes down,
-or an idle ledger and the default `max_head_age`, only final transfers have a status, and there is no balance, quote or `relay`.
+or an idle ledger and the default `max_head_age`, only final transfers have a status, and there is no balance or quote.
 Payments are still sent. A read costs a round trip for the heads, and one more for each query by block number.
 
 **Tried against it.** A node cut off for 5 s and for 45 s, one that lags by 10 s, a dead node beside a stale one, and look-ups by hash and
 by ID. A second reading found that a clock which is slow by as much as a lone node lags hid that lag. The block must now also be later
 than the other ledger's head was, and `TestASlowClockDoesNotHideANodesLag` failed without that. Only a slow clock and the nodes of both
-ledgers, all behind by the same time, look like the present. It also found [clients-14](bug-clients-14.md).
+ledgers, all behind by the same time, look like the present ([clients-24](bug-clients-24.md)). It also found
+[clients-14](bug-clients-14.md), and a third reading [clients-19](bug-clients-19.md). An `owed` transfer can be final and yet be paid later, so it is never
+reported from nodes in doubt (`TestOwedIsNotReportedFromNodesInDoubt`).

@@ -21,3 +21,5 @@
 | Tests of the index and the API that mine one more block of the source, and the skip in `TestEachEndIsAnnouncedOnceAndFinalOnlyAtDepth` | They expected an end for a transfer that was not confirmed | Right, and as strict: the same expectations |
 | `TestAReceiverThatFollowsTheManualKeepsEveryEventThroughReorgs`, `TestAStreamResumesOnAnotherReplicaOrSaysThatItCannot`, `TestAWebhookIsSignedRetriedAndResumed` | Events are voided by hash, and an unseen branch gets a `reorg` | As strict: the same events must stand, and a reorg that is too deep is still a 410 |
 | `TestStatusesAndQuotesFollowTheFinalityTag` | Its clock moves with the chain, since blocks from the future are refused | As strict |
+| `TestLinksNoServerAndNoMetrics` | It forbade `internal/service` and `internal/coordinator`, whose servers moved to `internal/daemon` | As strict: expvar, pprof, x/net/trace and Prometheus stay forbidden, and it now covers `client/relay` |
+| `TestAVoidedTransferExitsByWhoGotTheMoney` | The outcome `owed` exits 1, and no longer 3 | Right: 3 says that the recipient was not paid, and the debt may have been paid since. The code is still exact, and the other rows are unchanged |

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"strings"
 	"sync"
 
@@ -25,7 +26,8 @@ import (
 // delivers the transfers itself, and their refunds too. If a transfer ends as a debt that can be paid, Deliver pays it.
 //
 // The key needs gas on the destination, and must send nothing else meanwhile. The inbox takes
-// transfers in order, so the key also pays the gas of all others that are signed and waiting.
+// transfers in order, so the key also pays the gas of all others that are signed and waiting. If the source makes no
+// empty blocks, the key needs gas there too, for the empty transactions that give a transfer its confirmations.
 func Deliver(ctx context.Context, c *client.Client, payer client.Key, tx common.Hash, options client.WaitOptions) ([]transfer.Transfer, error) {
 	transfers, err := waitAndRelay(ctx, c, payer, tx, options)
 	if err != nil {
@@ -38,7 +40,7 @@ func Deliver(ctx context.Context, c *client.Client, payer client.Key, tx common.
 			if _, err := c.PayDebt(ctx, payer, creditor); err != nil {
 				// The delivery may have been sent, so this must not be reported as a refusal.
 				reason := strings.TrimPrefix(err.Error(), client.ErrRefused.Error()+": ")
-				return transfers, fmt.Errorf("the Vault still keeps what it owes %s: %s", creditor, reason)
+				return transfers, fmt.Errorf("pay the Vault's debt to %s: %s", creditor, reason)
 			}
 		}
 	}
@@ -64,13 +66,41 @@ func waitAndRelay(ctx context.Context, c *client.Client, payer client.Key, tx co
 			options.Trouble(err)
 		}
 	}
-	inner.Progress = func(transfers []transfer.Transfer) {
+	wakers := map[protocol.Direction]context.CancelFunc{}
+	help := func(transfers []transfer.Transfer) {
 		for _, t := range transfers {
-			if leg := t.Leg(); isFinalAndWaiting(leg) && !running[leg.Direction] {
+			switch leg, back := t.Leg(), t.Leg().Direction.Reverse(); {
+			case isFinalAndWaiting(leg) && !running[leg.Direction]:
+				if end := wakers[leg.Direction]; end != nil {
+					end()
+				}
 				running[leg.Direction] = true
-				tasks.Go(func() { stop(runRelayer(ctx, c, payer, leg.Direction, inner.Trouble)) })
+				tasks.Go(func() { stop(runRelayer(ctx, c, payer, leg.Direction, c.Config().Signers, inner.Trouble)) })
+			case leg.Stage == transfer.Confirming && !running[back] && wakers[back] == nil:
+				// A relayer that follows no signer delivers nothing, but still has an idle destination make blocks.
+				waking, end := context.WithCancel(ctx)
+				wakers[back] = end
+				tasks.Go(func() { _ = runRelayer(waking, c, payer, back, nil, inner.Trouble) })
 			}
 		}
+	}
+	var owed []transfer.Transfer
+	inner.Unproved = func(transfers []transfer.Transfer) {
+		help(transfers)
+		// Nodes that are in doubt never prove a debt, but can prove its payment.
+		if slices.ContainsFunc(transfers, func(t transfer.Transfer) bool { return t.Stage == transfer.Owed }) &&
+			!slices.ContainsFunc(transfers, func(t transfer.Transfer) bool { return !t.Ended() }) {
+			owed = transfers
+			stop(nil)
+		}
+		reporting.Lock()
+		defer reporting.Unlock()
+		if options.Unproved != nil {
+			options.Unproved(transfers)
+		}
+	}
+	inner.Progress = func(transfers []transfer.Transfer) {
+		help(transfers)
 		reporting.Lock()
 		defer reporting.Unlock()
 		if options.Progress != nil {
@@ -78,6 +108,9 @@ func waitAndRelay(ctx context.Context, c *client.Client, payer client.Key, tx co
 		}
 	}
 	transfers, err := c.Wait(ctx, tx, inner)
+	if owed != nil {
+		return owed, nil
+	}
 	if cause := context.Cause(ctx); err != nil && errors.Is(cause, client.ErrRefused) {
 		if err = cause; len(running) > 1 { // The other direction's relayer may have sent a delivery.
 			err = errors.New(strings.TrimPrefix(cause.Error(), client.ErrRefused.Error()+": "))
@@ -91,8 +124,8 @@ func isFinalAndWaiting(leg transfer.Transfer) bool {
 	return leg.Stage == transfer.Ready || (leg.Stage == transfer.Signing && leg.Reason == transfer.ForQuorum)
 }
 
-// runRelayer runs the coordinator's relayer for one direction until ctx ends. It fails at once if the payer has no gas.
-func runRelayer(ctx context.Context, c *client.Client, payer client.Key, direction protocol.Direction, onError func(error)) error {
+// runRelayer runs the coordinator's relayer for one direction until ctx ends. It fails at once if the payer has no gas to deliver.
+func runRelayer(ctx context.Context, c *client.Client, payer client.Key, direction protocol.Direction, signers []string, onError func(error)) error {
 	config, defaults := c.Config(), coordinator.DefaultConfig()
 	route, from, to, limits := config.Deployment.Route(direction), config.Brindle, config.Ashgrove, defaults.Ashgrove
 	if direction == protocol.Deposits {
@@ -106,12 +139,12 @@ func runRelayer(ctx context.Context, c *client.Client, payer client.Key, directi
 	source, destination := ethrpc.Dial(route.Source.ChainID, from.URLs...), ethrpc.Dial(route.Destination.ChainID, to.URLs...)
 	defer source.Close()
 	defer destination.Close()
-	if head, err := destination.Head(ctx); err == nil {
+	if head, err := destination.Head(ctx); err == nil && signers != nil {
 		if gas, err := destination.Balance(ctx, payer.Address(), head.Hash); err == nil && gas.Sign() == 0 {
 			return fmt.Errorf("%w: %s has no coin on %s to pay for the delivery", client.ErrRefused, payer.Address(), direction.Destination())
 		}
 	}
-	driver := coordinator.NewDriver(feeds, config.Signers, coordinator.Options{
+	driver := coordinator.NewDriver(feeds, signers, coordinator.Options{
 		Route: route, Source: source, Destination: destination,
 		Key: payer, Limits: limits, Patience: defaults.Patience.Duration, Log: slog.New(slog.DiscardHandler),
 	})

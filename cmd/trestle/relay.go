@@ -2,9 +2,13 @@ package main
 
 import (
 	"context"
+	"errors"
+	"fmt"
 
+	"github.com/ethereum/go-ethereum/common"
 	"github.com/spf13/cobra"
 
+	"trestle.example/trestle/client"
 	"trestle.example/trestle/client/relay"
 )
 
@@ -17,7 +21,11 @@ It need not be your transfer. Your key pays the gas, also of the other transfers
 		Args: cobra.ExactArgs(1),
 	}, func(ctx context.Context, w *wallet, args []string) error {
 		tx, named, err := w.lookUp(ctx, args[0])
-		if err != nil {
+		if errors.Is(err, client.ErrCannotTell) && ctx.Err() == nil {
+			if tx == (common.Hash{}) {
+				return fmt.Errorf("%w\nName the transfer by its transaction, which can be relayed all the same", err)
+			}
+		} else if err != nil {
 			return err
 		}
 		key, err := w.key()

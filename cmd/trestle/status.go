@@ -56,7 +56,8 @@ func (w *wallet) lookUp(ctx context.Context, name string) (tx common.Hash, trans
 
 // conclude prints transfers. If the name is an ID, it prints only the one that lookUp found, which a reorg may have renumbered.
 func (w *wallet) conclude(name string, named, transfers []transfer.Transfer, waiting waitFlags) error {
-	if was := named[0]; was.ID.String() == name {
+	if len(named) > 0 && named[0].ID.String() == name {
+		was := named[0]
 		var same []transfer.Transfer
 		for _, t := range transfers {
 			if leg := t.Leg(); was.Kind == protocol.Refund.String() {

@@ -18,6 +18,19 @@ func Request[T any](ctx context.Context, n *Nodes, method string, args ...any) (
 	return hedgeWithRetry(ctx, n, func(ctx context.Context, node *node) (T, error) { return requestOne[T](ctx, node, method, args...) })
 }
 
+// RequestAll makes a call of every node, and returns the results of those that give one before ctx ends.
+func RequestAll[T any](ctx context.Context, n *Nodes, method string, args ...any) (answers []T) {
+	askAll(ctx, n.Members(), func(ctx context.Context, one Client) (T, error) {
+		return requestOne[T](ctx, one.(member).nodes[0], method, args...)
+	}, func(got reply[T]) progress {
+		if got.err == nil {
+			answers = append(answers, got.answer)
+		}
+		return notYet
+	})
+	return answers
+}
+
 func requestOne[T any](ctx context.Context, node *node, method string, args ...any) (answer T, err error) {
 	var result *T
 	if err := node.call(ctx, &result, method, args...); err != nil {

@@ -1,0 +1,83 @@
+package e2e
+
+import (
+	"context"
+	"sync"
+	"testing"
+	"time"
+
+	"trestle.example/trestle/client"
+	"trestle.example/trestle/client/relay"
+	"trestle.example/trestle/internal/bridge"
+	"trestle.example/trestle/internal/service"
+	"trestle.example/trestle/lab/network"
+	"trestle.example/trestle/lab/network/networktest"
+	"trestle.example/trestle/protocol"
+	"trestle.example/trestle/transfer"
+)
+
+func TestRelayWorksWhileTheNodesAreInDoubt(t *testing.T) {
+	w := start(t, network.Options{Shape: withoutCoordinator})
+	ofTwo := w.saved(w.listing(protocol.Ashgrove, "127.0.0.1:1", w.net.Validators(protocol.Ashgrove)[0].Address(network.PublicPort)))
+	tx := w.send(w.alice, client.Deposit(w.alice.Address(), 7*dollar, "one of two"))
+	w.trestle("relay", tx.String(), "--config", ofTwo).Expect(0, "7 was minted")
+
+	tx = w.send(w.alice, client.Burn(w.bob.Address(), 3*dollar, "a debt"))
+	w.issuerCalls(token.PackBlacklist(w.bob.Address()))
+	w.trestle("relay", tx.String(), "--config", ofTwo).Expect(1, "AccountBlacklisted")
+	w.issuerCalls(token.PackUnBlacklist(w.bob.Address()))
+	w.trestle("relay", tx.String(), "--config", ofTwo).Expect(0, "3 was paid")
+
+	tx = w.send(w.alice, client.Deposit(w.bob.Address(), 5*dollar, "idle"))
+	w.reaches(tx, transfer.Ready, transfer.ForDelivery)
+	w.halt(protocol.Ashgrove, true)
+	idle := w.clientFile()
+	idle.Ashgrove.MaxHeadAge.Duration = time.Nanosecond
+	w.trestle("relay", tx.String(), "--config", w.saved(idle)).Expect(0, "5 was minted")
+}
+
+// A halted ledger stands for one that makes a block only for a transaction. No coordinator is there to send one.
+func TestRelayGetsATransferItsConfirmationsOnAnIdleLedger(t *testing.T) {
+	s := networktest.Quick()
+	s.Ashgrove.Confirmations = []uint64{15, 15, 15}
+	w := start(t, network.Options{Scenario: s, Shape: withoutCoordinator})
+	tx := w.send(w.alice, client.Deposit(w.bob.Address(), 7*dollar, "r"))
+	w.halt(protocol.Ashgrove, true)
+	relayed := make(chan error, 1)
+	go func() {
+		_, err := relay.Deliver(w.ctx, w.Client, w.carol, tx, client.WaitOptions{})
+		relayed <- err
+	}()
+	networktest.AwaitPooled(t, w.net, protocol.Ashgrove, 1)
+	w.halt(protocol.Ashgrove, false)
+	w.must(<-relayed)
+}
+
+// Only a new block can show that the caps have refilled.
+func TestADebtThatWaitsForTheCapsWakesAnIdleLedger(t *testing.T) {
+	s := networktest.Quick()
+	s.Caps.Burst = 280_000
+	w := start(t, network.Options{Scenario: s})
+	caps := protocol.CapLimits{Daily: 280_000 * dollar, Burst: 280_000 * dollar, Refill: 24 * time.Hour}
+	w.adminCalls(protocol.Ashgrove, vault.PackLowerCaps(bridge.PackCaps(caps)))
+	w.pay(w.alice, client.Deposit(w.alice.Address(), 200_000*dollar, "r"), transfer.Minted)
+	w.issuerCalls(token.PackPause()) // This holds the payout back until its recipient is blocked.
+	tx := w.send(w.alice, client.Burn(w.bob.Address(), 200_000*dollar, "r"))
+	w.issuerCalls(token.PackBlacklist(w.bob.Address()))
+	w.issuerCalls(token.PackUnpause())
+	w.reaches(tx, transfer.Owed, "")
+	w.issuerCalls(token.PackUnBlacklist(w.bob.Address()))
+	w.net.Process("coordinator-1").Kill()
+
+	w.halt(protocol.Ashgrove, true)
+	ctx, cancel := context.WithCancel(w.ctx)
+	var paying sync.WaitGroup
+	defer paying.Wait()
+	defer cancel()
+	paying.Go(func() {
+		for service.Sleep(ctx, time.Second) {
+			_, _ = w.PayDebt(ctx, w.carol, w.bob.Address()) // It is refused as long as the head is recent.
+		}
+	})
+	networktest.AwaitPooled(t, w.net, protocol.Ashgrove, 1)
+}
