@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/ethereum/go-ethereum/accounts/abi"
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/params"
@@ -88,7 +89,8 @@ func offersEnough(tx *types.Transaction, tip *big.Int, head ethrpc.Header) bool 
 	return tx.GasTipCapIntCmp(tip) >= 0 && tx.GasFeeCapIntCmp(needed.Add(needed, tip)) >= 0
 }
 
-// isCallOf reports whether a transaction is one that this package could have sent for the account.
+// isCallOf reports whether a transaction is one that this package could have sent for the account. Whoever sent any other
+// may be watching its hash, and might pay again if that vanished.
 //
 // SECURITY: without the check of the signature, a node could have the key sign any call that it made up.
 func (l *endpoint) isCallOf(account SmartAccount, tx *types.Transaction) bool {
@@ -97,8 +99,19 @@ func (l *endpoint) isCallOf(account SmartAccount, tx *types.Transaction) bool {
 		return false
 	}
 	approval := token.PackApprove(l.contract, new(big.Int))
-	isApproval := *tx.To() == l.Token && bytes.HasPrefix(tx.Data(), approval[:len(approval)-common.HashLength])
-	return *tx.To() == l.contract || isApproval || *tx.To() == account.Account && account.Account != signer
+	makes := func(to common.Address, start []byte) bool {
+		if account.Account != signer && *tx.To() == account.Account { // Each kind of account wraps a call in its own way.
+			return bytes.Contains(tx.Data(), to[:]) && bytes.Contains(tx.Data(), start)
+		}
+		return *tx.To() == to && bytes.HasPrefix(tx.Data(), start)
+	}
+	ofVault, ofMinter := vault.GetABI().Methods, minter.GetABI().Methods
+	for _, method := range []abi.Method{ofVault["depositFor"], ofVault["depositMany"], ofVault["payDebt"], ofMinter["burnFor"], ofMinter["burnMany"]} {
+		if makes(l.contract, method.ID) {
+			return true
+		}
+	}
+	return makes(l.Token, approval[:len(approval)-common.HashLength])
 }
 
 // speedUp sends the same call again, at today's price or at half as much again as it offered, whichever is more.

@@ -9,6 +9,7 @@ import (
 	"math/big"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"sync/atomic"
 	"testing"
 
@@ -17,6 +18,7 @@ import (
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/params"
 
+	"trestle.example/trestle/contracts/bindings"
 	"trestle.example/trestle/internal/bridge/bridgetest"
 	"trestle.example/trestle/internal/ethrpc"
 	"trestle.example/trestle/internal/evmtest"
@@ -86,10 +88,10 @@ func TestARetrySpeedsUpOnlyItsAccountsOwnCallsToTheBridge(t *testing.T) {
 		})))
 	}
 	add(key, dollar, token.PackApprove(contract, common.Big1))
-	add(key, contract, []byte("a payment"))
+	add(key, contract, aPayment)
 	add(key, dollar, token.PackApprove(creditor, common.Big1))
 	add(key, creditor, nil)
-	add(evmtest.Key(2), contract, []byte("what the node made up"))
+	add(evmtest.Key(2), contract, aPayment) // The node made this one up.
 
 	var block uint64
 	baseFee, replaced := big.NewInt(params.GWei), map[uint64]bool{}
@@ -169,9 +171,11 @@ func TestAFeeThatTheNodeCapsIsLoweredAndNotBumped(t *testing.T) {
 	}
 }
 
+var aPayment = vault.PackDepositMany(nil, common.Hash{})
+
 func pooledCall(nonce uint64, to common.Address, feeCap *big.Int) *types.Transaction {
 	return must.Get(keys.SignTx(evmtest.Key(1), &types.DynamicFeeTx{
-		ChainID: common.Big1, Nonce: nonce, GasTipCap: new(big.Int).Rsh(feeCap, 4), GasFeeCap: feeCap, Gas: 90_000, To: &to,
+		ChainID: common.Big1, Nonce: nonce, GasTipCap: new(big.Int).Rsh(feeCap, 4), GasFeeCap: feeCap, Gas: 90_000, To: &to, Data: aPayment,
 	}))
 }
 
@@ -222,6 +226,31 @@ func TestARetryDoesNotBringBackWhatWasCancelled(t *testing.T) {
 		l.contract = contract
 		if attemptFor(t, l, new(attempts), 0, 18, 1); replaced.Load() != want {
 			t.Errorf("with a transaction to %s on another node, it replaced the nonce: %t", other.To(), replaced.Load())
+		}
+	}
+}
+
+// A program that sent one of the others would see its hash vanish, and might pay again.
+func TestOnlyACallThatPaysOnceIsSpedUp(t *testing.T) {
+	key, contract, dollar, safe := evmtest.Key(1), common.Address{0xb}, common.Address{0xd}, common.Address{0x5}
+	l := &endpoint{contract: contract}
+	l.ChainID, l.Token = 1, dollar
+	for name, c := range map[string]struct {
+		Call
+		want bool
+	}{
+		"a batch":         {Call{To: contract, Data: aPayment}, true},
+		"a debt":          {Call{To: contract, Data: vault.PackPayDebt(creditor)}, true},
+		"an approval":     {Call{To: dollar, Data: token.PackApprove(contract, common.Big1)}, true},
+		"a plain deposit": {Call{To: contract, Data: vault.PackDeposit(bindings.IVaultDeposit{Amount: common.Big1})}, false},
+		"a transfer":      {Call{To: dollar, Data: token.PackTransfer(creditor, common.Big1)}, false},
+	} {
+		wrapped := Call{To: safe, Data: slices.Concat([]byte("exec"), common.LeftPadBytes(c.To[:], 32), c.Data)}
+		for account, call := range map[common.Address]Call{key.Address(): c.Call, safe: wrapped} {
+			tx := must.Get(keys.SignTx(key, &types.DynamicFeeTx{ChainID: common.Big1, To: &call.To, Data: call.Data}))
+			if l.isCallOf(SmartAccount{Account: account, Key: key}, tx) != c.want {
+				t.Errorf("%s of %s is sped up: %t", name, account, !c.want)
+			}
 		}
 	}
 }

@@ -8,7 +8,7 @@ only its own fee, so it waited until the fee fell or the pool dropped the first.
 
 **Cause.** The client keeps no state, and standard JSON-RPC cannot show which transaction holds a nonce.
 
-**Fix.** A payment that is held up asks `txpool_contentFrom`. An earlier call to the bridge, or an approval of it, that the account has
+**Fix.** A payment that is held up asks `txpool_contentFrom`. An earlier call of the clients to the bridge, or an approval of it, that the account has
 signed and that has not changed for six blocks is sent again as it is, with a higher fee. That cancels nothing.
 
 **Still open** on a node that does not serve that method, as hosted nodes may not, and as geth does only if `txpool` is among its APIs.
@@ -22,4 +22,5 @@ either, since it depends on the fees and the time of the earlier run. When the c
 
 **Tried against it.** A transaction that the node made up, an approval of somebody else and a plain transfer are left alone. anvil drops a
 transaction that cannot pay the base fee, so nothing sticks there.
-A further reading found [clients-20](bug-clients-20.md) and [clients-21](bug-clients-21.md), and by reading no way to have another call signed, or one paid twice.
+A further reading found [clients-20](bug-clients-20.md), [clients-21](bug-clients-21.md) and [clients-25](bug-clients-25.md), and by reading no way to have
+a call signed that the account had not signed before.

@@ -47,7 +47,9 @@ func TestARetryGetsAStuckPaymentThrough(t *testing.T) {
 		a.do("eth_sendRawTransaction", hexutil.Bytes(must.Get(tx.MarshalBinary())))
 	}
 	leave(0, a.Token, erc20.PackApprove(a.Bridge, dollars(7)))
-	leave(1, a.Bridge, vault.PackDeposit(bindings.IVaultDeposit{Recipient: alice.account, Amount: dollars(7), Ref: crypto.Keccak256Hash([]byte("r"))}))
+	deposit := bindings.IVaultDeposit{Recipient: alice.account, Amount: dollars(7), Ref: crypto.Keccak256Hash([]byte("r"))}
+	emptyHistory := crypto.Keccak256Hash(make([]byte, 2*common.HashLength))
+	leave(1, a.Bridge, vault.PackDepositMany([]bindings.IVaultDeposit{deposit}, emptyHistory))
 	w.eventually(func() error {
 		if a.number("eth_getTransactionCount", alice.account, "pending") < 2 {
 			return errors.New("the pool lacks them")
