@@ -56,17 +56,6 @@ contract AcceptedRisksAtMinterTest is AtMinter {
         vm.assertEq(governance.admin(), bob);
     }
 
-    function testAtTheLowestCapOneRemittanceADayHoldsUpTheLargestTransfer() public {
-        lowerCaps(277_778e6, BURST_CAP);
-        for (uint256 day; day < 5; day++) {
-            bytes[3] memory entries = inLane(0, toBob(1, UNIT));
-            entries[2] = toBob(1, MAX_AMOUNT);
-            submit(end, signed(entries));
-            pass(1 days);
-        }
-        assertCounts(5, 0, 0);
-    }
-
     function testIfTheGuardianDoesNothingTheTimelockGivesNoticeButNoWayOut() public {
         callAs(admin, end, abi.encodeCall(IControls.pause, ()));
         bytes memory takeover = abi.encodeCall(IGovernance.setSigners, (addressesOf(sortedKeys(666, 5)), 3));

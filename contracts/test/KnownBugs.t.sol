@@ -8,7 +8,7 @@ import {AtMinter, AtVault} from "./support/OneEnd.sol";
 import {err, vm} from "./support/Vm.sol";
 import {Batch} from "./support/Wire.sol";
 
-// Each test is expected to fail with the error that it names, for as long as its bug in journal/ is open.
+// Each test is expected to fail in the way that it asserts, for as long as its bug in journal/ is open.
 
 contract KnownBugsAtMinterTest is AtMinter {
     /// @dev Bug contracts-8. The rival outbids the honest coordinator in every block.
@@ -22,6 +22,18 @@ contract KnownBugsAtMinterTest is AtMinter {
         vm.assertGt(room(end, 0), UNIT);
         vm.expectRevert(err(IInbox.AlreadyDeliveredInThisBlock.selector));
         end.deliver(remittance.attestations, remittance.runs);
+    }
+
+    /// @dev Bug contracts-10. Lane 2 should have moved.
+    function testExpectedFailureTheLargestTransferPassesOneRemittanceADayAtTheLowestCap() public {
+        lowerCaps(277_778e6, BURST_CAP);
+        for (uint256 day; day < 5; day++) {
+            bytes[3] memory entries = inLane(0, toBob(1, UNIT));
+            entries[2] = toBob(1, MAX_AMOUNT);
+            submit(end, signed(entries));
+            pass(1 days);
+        }
+        assertCounts(5, 0, 0);
     }
 }
 
