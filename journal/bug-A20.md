@@ -21,3 +21,4 @@ before there was a median.
 
 **Tried against it.** A second reading of the signer's half found that two nodes which are delayed alike passed for a fast clock
 ([signer-12](bug-signer-12.md)).
+One of the ledger's half only ran its two tests, under `-race` on a busy machine. They passed.

@@ -21,3 +21,6 @@ The timed tests run alone. Both tests and their limits are unchanged.
 The second test later failed with `WrongPause(0, 1)`, for a like reason: it read the pause's ID from a validator that had not yet
 applied the pause. Its `resume` now waits for that validator before it reads.
 With that validator lagging by 6 s, the test failed so without the wait and passed with it.
+
+**Tried against it.** A second reading read the single write of a vote, and ran the ledger's two tests of elections under `-race` on
+a busy machine. They passed.

@@ -14,3 +14,6 @@ it keep their order, so the pool that a node wakes up with matches its head, orp
 **Test.** The first kills all three during a halt. It failed before the fix.
 
 **Cost.** An fsync on two validators before each acceptance, shared by transactions that arrive together.
+
+**Tried against it.** A second reading followed each way of saying "held" to its fsync, and found that a transaction was still
+dropped after 30 minutes ([bug-ledgers-19](bug-ledgers-19.md)). Its tests passed under `-race` on a busy machine.

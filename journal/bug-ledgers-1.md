@@ -22,3 +22,5 @@ validators while heartbeats are in flight, and no test there broke a disk.
 with a full disk now exits.
 
 **Tried against it.** The package passed 300 runs of 300 under `-race`, ten at a time on four cores.
+A second reading checked that the heartbeats which the transport now answers itself write nothing, and that `Run` leaves none that
+could reach the disk. Its tests passed under `-race` on a busy machine.

@@ -17,3 +17,7 @@ the verdict ignored.
 
 **Cost.** A change of protocol. A follower that keeps running serves its branch until there is a leader to ask, and for up to 4 s
 more.
+
+**Tried against it.** A second reading looked for a false verdict by reading: a node ahead of the leader, a deposed, lagging or
+stopping leader, and entries without blocks. The barrier and the checks after it cover each. Its tests passed under `-race` on a
+busy machine.

@@ -17,3 +17,5 @@ with a newer snapshot.
 
 **Tried against it.** In the original case the validator is level after 22 s, and after 68 s with the default log.
 The test failed once in 300 runs, when the validator's own snapshot displaced the repeated one, so the leader now allows for that.
+A second reading read the loop, which ends with the validator or after two quick failures. Its tests passed under `-race` on a busy
+machine.

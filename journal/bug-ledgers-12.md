@@ -15,3 +15,6 @@ the lag in the node's own queue (`lag.go`).
 **Test.** Both failed before the fix.
 
 **Cost.** A lagging validator holds its late entries in memory.
+
+**Tried against it.** A second reading read the queue and the handover, and found nothing. Its tests passed under `-race` on a busy
+machine.

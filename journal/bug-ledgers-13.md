@@ -17,3 +17,4 @@ out.
 **Cost.** Orphans are stored twice. One is missing for up to a second when the freezer passes it.
 
 **Tried against it.** The original case, with 90,010 real blocks, now passes.
+A second reading only ran the test.

@@ -12,3 +12,5 @@ Test: go test -C lab ./ledger -count 1 -run '^TestFolderWithoutItsSnapshotsIsRef
 **Test.** It failed before the fix.
 
 **Cost.** None.
+
+**Tried against it.** A second reading read `checkLog`, and found nothing. Its tests passed under `-race` on a busy machine.

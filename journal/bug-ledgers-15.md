@@ -15,3 +15,7 @@ about twice peak. A deadline for each transaction would drop honest batches and 
 stall every block without paying. Neither was built. A scenario can set a lower `max_tx_gas`.
 
 **Test.** It is marked as expected to fail.
+
+**Tried against it.** A second reading ran the test, which failed as expected, and by reading found no other way: a deadline would
+lose an accepted transaction, and Osaka's price for `MODEXP` comes with a limit of 16,777,216 gas, which `fork = "osaka"` already
+offers.

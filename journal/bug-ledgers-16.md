@@ -14,3 +14,6 @@ committed, the validator applied it.
 **Test.** It failed before the fix.
 
 **Cost.** None.
+
+**Tried against it.** A second reading read the clamp against the library's `appendEntries`, and found nothing. Its tests passed
+under `-race` on a busy machine.

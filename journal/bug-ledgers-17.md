@@ -13,3 +13,6 @@ and for letting a restarted validator vote.
 **Test.** It failed before the fix.
 
 **Cost.** A change of protocol.
+
+**Tried against it.** A second reading read the check, which covers every path of the peer port. Its tests passed under `-race` on a
+busy machine.

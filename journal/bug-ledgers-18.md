@@ -17,3 +17,6 @@ the client repeats a command that the leader could not confirm; a reorg always h
 **Test.** Both failed before the fix.
 
 **Cost.** None.
+
+**Tried against it.** A second reading found, by reading, that none of ledgers-1 returns: the answer changes no state, counts
+towards no commit, and is given only in a term that the validator has not left. Its tests passed under `-race` on a busy machine.

@@ -18,3 +18,7 @@ supports no candidate behind either.
 do: the two that are up cannot tell a plain restart from one on an old disk that had committed blocks with the absent validator.
 So `TestMinorityMakesNoBlocksAndTakesNoTransactions` now expects that wait, and chaos brings a lost validator back when another
 restarts, as do the regressions `chaos-141`, `chaos-170` and `chaos-theft-205`, which then lose it again.
+
+**Tried against it.** A second reading played the three regressions in their first form, which failed only for want of a leader
+([changed-checks](changed-checks.md)), and found [bug-ledgers-20](bug-ledgers-20.md). Its tests passed under `-race` on a busy
+machine.

@@ -17,3 +17,5 @@ again at each start in case a crash came in between.
 **Cost.** None.
 
 **Tried against it.** The original case, on three real processes, now passes.
+A second reading went through `dropStaleLog` for a log that ends before, at and after the snapshot, and found no case that keeps a
+stale entry or deletes an acknowledged one. Its tests passed under `-race` on a busy machine.

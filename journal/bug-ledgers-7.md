@@ -14,3 +14,5 @@ Test: go test -C lab ./ledger/... -count 1 -run '^(TestLaggingValidatorStartsAga
 **Cost.** A lagging validator's Raft log grows until the lag ends.
 
 **Tried against it.** The original case, ten stops with the default log, now passes.
+A second reading read the snapshot's two guards against the queue of held entries, and found no gap. Its tests passed under `-race`
+on a busy machine.

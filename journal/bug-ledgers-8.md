@@ -13,3 +13,5 @@ message must be one JSON value of at most 16 MiB.
 **Test.** It failed with the cut taken out. The node now peaks at about 150 MiB.
 
 **Cost.** The node no longer pings its WebSockets. TCP's keep-alive finds dead ones.
+
+**Tried against it.** A second reading only ran the test.

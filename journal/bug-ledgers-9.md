@@ -16,3 +16,4 @@ wants, and logs the mistake.
 **Cost.** A change of protocol, and half a round trip for each new connection.
 
 **Tried against it.** The original case, with two ledgers of real processes, now passes.
+A second reading read the greeting on both ends, and found nothing. Its tests passed under `-race` on a busy machine.

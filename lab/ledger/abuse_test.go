@@ -63,6 +63,7 @@ func TestSlowestTransactionKeepsNoBlockWaitingForLong(t *testing.T) {
 	if follower.AwaitStatus().Seq < sent.Seq+2 { // one block may have been under way
 		found = errors.New("the ledger stood still")
 	}
+	knownbug.Expect(t, "ledgers-4", "the ledger stood still", found)
 	knownbug.Expect(t, "ledgers-15", "the ledger stood still", found)
 	for _, m := range c.members {
 		m.process.Kill()

@@ -23,6 +23,7 @@ import (
 	"trestle.example/trestle/lab/ledger"
 	"trestle.example/trestle/lab/ledger/control"
 	"trestle.example/trestle/lab/ledger/ledgertest"
+	"trestle.example/trestle/lab/link"
 	"trestle.example/trestle/lab/supervisor"
 )
 
@@ -241,6 +242,31 @@ func TestMinorityMakesNoBlocksAndTakesNoTransactions(t *testing.T) {
 	third.process.Kill()
 	follower.reach(stopped.Seq + 3)
 	follower.advance(2)
+}
+
+// Whoever restarts the validators in turn takes "ready" to mean that the next can be spared.
+func TestValidatorIsNotReadyUntilItTakesPart(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, ledgertest.Options{Validators: 3})
+	halted := c.repeatHalt(1, true)
+	_, second, third := c.roles()
+	second.reach(halted.Seq)
+	cut := func(cut bool) {
+		for _, edge := range c.Edges(second.Config.ID) {
+			if edge.Server == third.Config.ID {
+				edge.Set(link.Conditions{Cut: cut})
+			}
+		}
+	}
+	cut(true)
+	must.NoError(t, second.process.Restart())
+	second.AwaitStatus()
+	time.Sleep(quietSpell)
+	expectRefusal(t, second)
+	cut(false)
+	second.AwaitReady()
+	third.process.Kill()
+	c.repeatHalt(1, false)
 }
 
 func expectRefusal(t *testing.T, m member) {

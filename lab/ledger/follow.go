@@ -28,7 +28,7 @@ func (n *Node) follow(ctx context.Context) {
 func (n *Node) catchUp() (ready bool) {
 	for {
 		target, err := n.askLeader()
-		if err != nil {
+		if err != nil || (n.validator != nil && !n.validator.Joined()) { // until then it neither votes nor hears of blocks
 			if !peer.Pause(n.ctx) {
 				return false
 			}

@@ -97,10 +97,9 @@ func (s *submission) decide(validators, round int) (done bool) {
 	case len(refusals) == validators && round == 0:
 		*s.verdict = refusals[0]
 		return true
-	case !slices.ContainsFunc(refusals, func(refusal error) bool { return !says(core.ErrNonceTooLow)(refusal) }):
-		// A silent validator will see the same block use the nonce. Asking twice allows for a reorg on its way.
-		*s.verdict = refusals[0]
-	default: // A validator that was silent may have taken it. The others' reason still tells the sender what to change.
+	default:
+		// A validator that was silent may have taken it, even with a nonce that the others say is used: it may know of a reorg
+		// that they do not. Their reason still tells the sender what to change.
 		*s.verdict = fmt.Errorf("%w; those that answered say: %w", peer.ErrNoQuorum, refusals[0])
 	}
 	return round > 0

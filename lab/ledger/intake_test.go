@@ -1,6 +1,8 @@
 package ledger_test
 
 import (
+	"context"
+	"fmt"
 	"math/big"
 	"strings"
 	"testing"
@@ -82,7 +84,7 @@ func TestTransactionIsRefusedOnlyIfNoValidatorCanHoldIt(t *testing.T) {
 		}
 	}
 
-	// A silent validator may hold anything but a nonce that a block has used.
+	// A silent validator may hold anything.
 	for _, m := range []member{second, third} {
 		must.Get(m.Control.Lag(t.Context(), 0))
 	}
@@ -93,7 +95,9 @@ func TestTransactionIsRefusedOnlyIfNoValidatorCanHoldIt(t *testing.T) {
 	if err := answer(follower, newWallet(102).next()); err == nil || refused(err) {
 		t.Errorf("with a validator silent: %v", err)
 	}
-	ledgertest.Eventually(t, "a used nonce to be refused", func() bool { return refused(answer(follower, newWallet(0).next())) })
+	ledgertest.Eventually(t, "a used nonce to be named", func() bool {
+		return strings.Contains(fmt.Sprint(answer(follower, newWallet(0).next())), "those that answered say: nonce too low")
+	})
 }
 
 func TestAcceptedTransactionOutlivesARestartOfAllThreeValidators(t *testing.T) {
@@ -114,4 +118,31 @@ func TestAcceptedTransactionOutlivesARestartOfAllThreeValidators(t *testing.T) {
 	}
 	c.repeatHalt(1, false)
 	awaitReceipt(t, dial(t, c.members[0].HTTP), tx)
+}
+
+// A reorg has freed a nonce. The only validator that knows it is frozen, and takes the transaction when it wakes.
+func TestUsedNonceIsNoRefusalWhileAValidatorIsSilent(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, ledgertest.Options{Validators: 3, Alloc: funded()})
+	first := newWallet(0).next()
+	sendUntilAccepted(t, c.members[0], first)
+	receipt := awaitReceipt(t, dial(t, c.members[0].HTTP), first)
+	halted := c.repeatHalt(1, true)
+	leader, second, third := c.roles()
+	for _, m := range []member{second, third} {
+		m.reach(halted.Seq)
+		must.Get(m.Control.Lag(t.Context(), time.Hour))
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), ledgertest.Patience)
+	defer cancel()
+	must.Get(c.control.Reorg(ctx, control.Reorg{Depth: int(halted.Head.Number-receipt.BlockNumber.Uint64()) + 1, DropShare: 1}))
+
+	thaw := leader.process.Freeze()
+	tx := newWallet(0).next(func(tx *types.DynamicFeeTx) { tx.Gas++ })
+	err := dial(t, second.HTTP).SendTransaction(t.Context(), tx)
+	must.NoError(t, thaw())
+	if refused(err) {
+		leader.Await("to hold the transaction", func(s control.Status) bool { return s.Pooled == 1 })
+		t.Errorf("the answer was %q, and %s holds the transaction", err, leader.Config.ID)
+	}
 }

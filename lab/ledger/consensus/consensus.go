@@ -144,6 +144,9 @@ func (v *Validator) watch(ctx context.Context, r *raft.Raft) {
 	}
 }
 
+// Joined reports whether the others have answered, and the validator takes part in Raft.
+func (v *Validator) Joined() bool { return v.raft.Load() != nil }
+
 // Changed signals that the node may have gained or lost the lead.
 func (v *Validator) Changed() <-chan struct{} { return v.changed }
 

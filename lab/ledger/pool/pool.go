@@ -13,7 +13,6 @@ import (
 	"math/big"
 	"slices"
 	"sync"
-	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/lru"
@@ -23,9 +22,6 @@ import (
 )
 
 const (
-	// Lifetime is how long a transaction may wait, as it does behind a missing nonce.
-	Lifetime = 30 * time.Minute
-
 	slotSize         = 1024 // bytes; a larger transaction counts as several
 	priceBumpPercent = 10
 	rememberedExits  = 1 << 16
@@ -36,6 +32,8 @@ const (
 	tipClasses = 64
 	// urgentDepth is how many of a sender's transactions can be waiting while another still counts as urgent.
 	urgentDepth = 16
+	// sweptSenders is how many senders' accounts are read again after each block.
+	sweptSenders = 64
 )
 
 // Refusals that go-ethereum has no error for.
@@ -150,8 +148,8 @@ func (p *Pool) share(divisor int) int { return max(p.capacity/divisor, leastShar
 // room unless others are paying as much.
 func (p *Pool) room(tx *types.Transaction, from *account, next uint64) int {
 	class := tipClass(tx)
-	for nonce := tx.Nonce(); nonce > next; nonce-- {
-		earlier := from.byNonce[nonce-1]
+	for nonce := next; nonce < tx.Nonce(); nonce++ { // from the front, so that only a queue that will pay makes this long
+		earlier := from.byNonce[nonce]
 		if earlier == nil {
 			return min(p.share(2), p.capacity)
 		}
@@ -228,7 +226,7 @@ func (p *Pool) sender(tx *types.Transaction) common.Address {
 
 // Advance follows a move of the head. Orphaned transactions come back, even to a full pool, unless they
 // were dropped or are among the included.
-func (p *Pool) Advance(included, orphaned []*types.Transaction, dropped []common.Hash, now time.Time) {
+func (p *Pool) Advance(included, orphaned []*types.Transaction, dropped []common.Hash) {
 	gone := make(map[common.Hash]bool, len(included)+len(dropped))
 	for _, tx := range included {
 		gone[tx.Hash()] = true
@@ -254,9 +252,34 @@ func (p *Pool) Advance(included, orphaned []*types.Transaction, dropped []common
 			p.evict(rival, "its nonce was used by "+tx.Hash().Hex())
 		}
 	}
-	for _, tx := range p.byHash {
-		if now.Sub(tx.Time()) > Lifetime {
-			p.evict(tx, fmt.Sprintf("no block could take it for %s: check its nonce, fee and sender's balance", Lifetime))
+	p.sweep()
+}
+
+// sweep looks at some senders, other ones each time, for transactions that can no longer run. Through delegated code
+// (EIP-7702), somebody else's transaction can use an account's nonces or empty it, and what it has waiting would then
+// fill the pool for nothing. One that lacks only funds may stay for as long as there is room, since they may come back.
+func (p *Pool) sweep() {
+	left := sweptSenders
+	for sender, from := range p.accounts {
+		if left--; left < 0 {
+			return
+		}
+		next, balance, err := p.ledger.Account(sender)
+		if err != nil {
+			continue // no proof against it
+		}
+		for nonce, tx := range from.byNonce {
+			if nonce < next {
+				p.evict(tx, "its nonce was used")
+			}
+		}
+		if p.slots <= min(p.share(2), p.capacity) || from.cost.Cmp(balance) <= 0 {
+			continue
+		}
+		for _, nonce := range slices.Backward(slices.Sorted(maps.Keys(from.byNonce))) {
+			if from.cost.Cmp(balance) > 0 {
+				p.remove(from.byNonce[nonce]) // with no verdict, since a pool that has room keeps it
+			}
 		}
 	}
 }

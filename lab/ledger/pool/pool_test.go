@@ -95,19 +95,20 @@ func TestFollowsBlocksAndReorgs(t *testing.T) {
 	sender, rival := p.sender(txs[0]), sign(1, 1, 1, 1000)
 	expect(t, p, txs[0], nil)
 	expect(t, p, rival, nil)
-	p.Advance(txs, nil, nil, time.Now())
+	p.Advance(txs, nil, nil)
 	if p.Len() != 0 || p.slots != 0 || p.byTip != [tipClasses]int{} || !strings.HasPrefix(p.Exit(rival.Hash()), "its nonce was used") {
 		t.Errorf("it holds %d, and says %q", p.Len(), p.Exit(rival.Hash()))
 	}
 
 	ledger.nonce = 1
-	p.Advance(txs[:1], txs, []common.Hash{txs[2].Hash()}, time.Now())
+	p.Advance(txs[:1], txs, []common.Hash{txs[2].Hash()})
 	back := p.BySender()[sender]
 	if next, _ := p.NextNonce(sender); next != 2 || len(back) != 3 || back[0] != txs[1] || back[1] != txs[3] || back[2] != txs[4] {
 		t.Errorf("next nonce %d, with %d back in the pool", next, len(back))
 	}
 
-	p.Advance(nil, nil, nil, time.Now().Add(Lifetime+time.Second))
+	ledger.nonce = 5
+	p.Advance(nil, nil, nil)
 	if p.Len() != 0 || p.Exit(txs[4].Hash()) == "" {
 		t.Errorf("it holds %d, and says %q", p.Len(), p.Exit(txs[4].Hash()))
 	}
@@ -164,10 +165,53 @@ func TestResumesWithWhatWasWaitingAndNothingElse(t *testing.T) {
 	for _, tx := range []*types.Transaction{included, replaced, replacement} {
 		expect(t, before, tx, nil)
 	}
-	before.Advance([]*types.Transaction{included}, []*types.Transaction{orphan}, nil, time.Now())
+	before.Advance([]*types.Transaction{included}, []*types.Transaction{orphan}, nil)
 	after := New(ledger, signer, 100)
 	must.Do(after.Resume(db))
 	if kept := after.Get(replacement.Hash()); after.Len() != 2 || after.Get(orphan.Hash()) == nil || kept == nil || !kept.Time().Equal(replacement.Time()) {
 		t.Errorf("it holds %v", after.All())
+	}
+}
+
+func TestNoTransactionIsLostByWaiting(t *testing.T) {
+	p, txs := New(&head{}, signer, 100), []*types.Transaction{plain(1, 0), plain(2, 1)}
+	for _, tx := range txs {
+		tx.SetTime(time.Now().Add(-24 * time.Hour)) // the ledger was halted, or the missing nonce is slow to come
+		expect(t, p, tx, nil)
+	}
+	if p.Advance(nil, nil, nil); p.Len() != len(txs) {
+		t.Errorf("it holds %d of %d", p.Len(), len(txs))
+	}
+}
+
+// Accounts with delegated code (EIP-7702) can be emptied, or have their nonces used, by somebody else's transaction.
+func TestTransactionsThatCanNoLongerRunDoNotKeepThePoolShut(t *testing.T) {
+	const capacity, gwei = 4_000, 1e9
+	for name, after := range map[string]head{"emptied": {balance: 2 * gwei}, "nonces used": {nonce: 1e6, balance: 1e18}} {
+		t.Run(name, func(t *testing.T) {
+			ledger := &head{balance: 1e18}
+			p := New(ledger, signer, capacity)
+			crowd(p, 5, 0, 3*gwei)
+			crowd(p, 5, 0, 1000*gwei+1)
+			pause := sign(2, after.nonce, 2*gwei, 2*gwei)
+			*ledger = after
+			expect(t, p, pause, ErrFull)
+			p.Advance(nil, nil, nil)
+			expect(t, p, pause, nil)
+		})
+	}
+}
+
+// Such a queue costs its sender nothing, and neither does a refusal.
+func TestRefusalDoesNotWalkAQueueThatIsBehindAGap(t *testing.T) {
+	const capacity, queued = 4_096, 1_000
+	p := New(&head{balance: 1e18}, signer, capacity)
+	for nonce := range uint64(queued) {
+		expect(t, p, plain(1, 1+nonce), nil)
+	}
+	crowd(p, 2, 1, 0)
+	tx := plain(1, 1+queued)
+	if allocations := testing.AllocsPerRun(10, func() { expect(t, p, tx, ErrFull) }); allocations > queued/10 {
+		t.Errorf("a refusal took %.0f allocations", allocations)
 	}
 }

@@ -300,7 +300,7 @@ func (r *Replica) moveHead(e *entry.Entry) error {
 	if err := r.SetHead(e.Blocks[len(e.Blocks)-1]); err != nil {
 		return err
 	}
-	r.Pool.Advance(transactions(e.Blocks), transactions(orphans), e.Dropped, time.Now())
+	r.Pool.Advance(transactions(e.Blocks), transactions(orphans), e.Dropped)
 	return nil
 }
 
