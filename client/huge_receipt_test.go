@@ -1,9 +1,11 @@
 package client
 
 import (
+	"bytes"
 	"encoding/json"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"testing"
 
 	"github.com/ethereum/go-ethereum"
@@ -18,6 +20,19 @@ import (
 
 // A relayer has wrapped a deposit in a transaction that logs more than the node will send. The node gives everything else.
 func TestADepositIsFoundInATransactionWhoseReceiptIsTooLarge(t *testing.T) {
+	if found, err := receiptWithout(t, "eth_getTransactionReceipt"); err != nil || found.Status != 1 || len(found.events) != 1 {
+		t.Fatalf("%+v, %v", found, err)
+	}
+}
+
+// The bridge's own logs of that block are too large as well.
+func TestADepositIsFoundWhenItsReceiptAndItsBlockAreTooLarge(t *testing.T) {
+	_, err := receiptWithout(t, "eth_getTransactionReceipt", "eth_getLogs")
+	knownbug.Expect(t, "rpc-2", "response too large", err)
+}
+
+// receiptWithout reads a deposit's receipt from a node whose replies to some methods are too large, unless they name a topic.
+func receiptWithout(t *testing.T, tooLarge ...string) (*receipt, error) {
 	chain := bridgetest.New(protocol.Deposits, [3]uint32{1, 2, 3})
 	head, end := chain.Mine(10), chain.Bridge().End
 	logs := must.Get(chain.Logs(t.Context(), ethereum.FilterQuery{FromBlock: common.Big1, ToBlock: common.Big1}))
@@ -27,10 +42,13 @@ func TestADepositIsFoundInATransactionWhoseReceiptIsTooLarge(t *testing.T) {
 		"eth_getTransactionByHash": map[string]any{"blockNumber": "0x1", "blockHash": head.Hash},
 	}
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		var request struct{ Method string }
+		var request struct {
+			Method string
+			Params json.RawMessage
+		}
 		_ = json.NewDecoder(r.Body).Decode(&request)
 		reply := map[string]any{"result": results[request.Method]}
-		if request.Method == "eth_getTransactionReceipt" {
+		if slices.Contains(tooLarge, request.Method) && !bytes.Contains(request.Params, []byte("topics")) {
 			reply = map[string]any{"error": map[string]any{"code": -32003, "message": "response too large"}}
 		}
 		_ = json.NewEncoder(w).Encode(reply)
@@ -40,6 +58,5 @@ func TestADepositIsFoundInATransactionWhoseReceiptIsTooLarge(t *testing.T) {
 	t.Cleanup(l.nodes.Close)
 	l.RPC, l.End = l.nodes, end
 
-	_, err := must.Get(l.look(t.Context())).receipt(t.Context(), logs[0].TxHash)
-	knownbug.Expect(t, "rpc-2", "response too large", err)
+	return must.Get(l.look(t.Context())).receipt(t.Context(), logs[0].TxHash)
 }

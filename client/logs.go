@@ -133,9 +133,19 @@ type receipt struct {
 func (l *endpoint) receipt(ctx context.Context, tx common.Hash) (*receipt, error) {
 	placed, err := l.view.Receipt(ctx, tx)
 	if err != nil {
+		if errors.Is(err, ErrCannotTell) {
+			if found := l.receiptFromLogs(ctx, tx); found != nil {
+				return found, nil
+			}
+		}
 		return nil, err
 	}
-	found, err := ethrpc.Request[receipt](ctx, l.nodes, "eth_getTransactionReceipt", tx)
+	var found receipt
+	if most, ok := l.RPC.(*ethrpc.Voted); ok {
+		found, err = ethrpc.RequestVoted(ctx, most, func(r *receipt) { r.Logs = ethrpc.Comparable(r.Logs) }, "eth_getTransactionReceipt", tx)
+	} else {
+		found, err = ethrpc.Request[receipt](ctx, l.nodes, "eth_getTransactionReceipt", tx)
+	}
 	if errors.Is(err, ethrpc.ErrNotFound) || err == nil && found.BlockHash != placed.BlockHash {
 		err = &ethrpc.CannotTellError{Reason: ethrpc.Moved, Detail: "the nodes have the transaction in different blocks"}
 	}
@@ -145,4 +155,22 @@ func (l *endpoint) receipt(ctx context.Context, tx common.Hash) (*receipt, error
 	// SECURITY: any other contract in the transaction can log a lookalike of the bridge's events.
 	found.events, err = l.Decode(slices.DeleteFunc(found.Logs, func(log types.Log) bool { return log.Address != l.contract }))
 	return &found, err
+}
+
+// receiptFromLogs stands in for a receipt that the nodes will not send, because other contracts in the transaction have logged
+// too much. It is nil unless the bridge's logs of that block show the transaction.
+func (l *endpoint) receiptFromLogs(ctx context.Context, tx common.Hash) *receipt {
+	found, err := ethrpc.Request[receipt](ctx, l.nodes, "eth_getTransactionByHash", tx) // It names its block as a receipt does.
+	if err != nil || found.BlockHash == (common.Hash{}) || uint64(found.Block) > l.view.Block.Number {
+		return nil
+	}
+	logs, err := l.RPC.Logs(ctx, between(filter(l.contract), uint64(found.Block), uint64(found.Block)))
+	if logs = slices.DeleteFunc(logs, func(log types.Log) bool { return log.TxHash != tx || log.Address != l.contract }); err != nil || len(logs) == 0 {
+		return nil
+	}
+	if found.events, err = l.Decode(logs); err != nil {
+		return nil
+	}
+	found.Status = 1 // One that reverts leaves no logs.
+	return &found
 }

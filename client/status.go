@@ -48,6 +48,51 @@ func (v views) vouchFor(transfers ...transfer.Transfer) error {
 
 // statusAt is Status without the proof of an absence, or of anything else.
 func (c *Client) statusAt(ctx context.Context, both views, tx common.Hash) ([]transfer.Transfer, error) {
+	return both.agreed(ctx, func(both views) ([]transfer.Transfer, error) { return c.traceTx(ctx, both, tx) })
+}
+
+// statusOfAt is the same for StatusOf.
+func (c *Client) statusOfAt(ctx context.Context, both views, id transfer.ID) (transfer.Transfer, error) {
+	found, err := both.agreed(ctx, func(both views) ([]transfer.Transfer, error) {
+		t, err := (&tracer{client: c, views: both}).byID(ctx, id)
+		return []transfer.Transfer{t}, err
+	})
+	if err != nil {
+		return transfer.Transfer{}, err
+	}
+	return found[0], nil
+}
+
+// agreed returns what trace finds.
+//
+// SECURITY: one node can invent blocks on top of the true chain, or state and logs in true ones. So a delivery or an end is
+// traced again, on nothing but what more than half of the nodes say.
+func (v views) agreed(ctx context.Context, trace func(views) ([]transfer.Transfer, error)) ([]transfer.Transfer, error) {
+	claimed, err := trace(v)
+	if err != nil || !slices.ContainsFunc(claimed, func(t transfer.Transfer) bool { return t.Ended() || t.Destination != nil }) {
+		return claimed, err
+	}
+	most, isOlder := v, false
+	for side, l := range v {
+		if voted := l.view.Voted(ctx); voted != nil {
+			most[side] = &endpoint{Bridge: bridge.Bridge{RPC: voted, End: l.End}, name: l.name, contract: l.contract, nodes: l.nodes, view: voted.View}
+			isOlder = isOlder || voted.Block.Hash != l.view.Block.Hash
+		}
+	}
+	if most == v {
+		return claimed, nil
+	}
+	transfers, err := trace(most)
+	isSame := func(a, b transfer.Transfer) bool {
+		return a.ID == b.ID && a.Stage == b.Stage && a.Leg().Stage == b.Leg().Stage
+	}
+	if isOlder && (err != nil || !slices.EqualFunc(claimed, transfers, isSame)) { // The one node may be right, and the others lag.
+		return nil, &ethrpc.CannotTellError{Reason: ethrpc.Moved, Detail: "no more than half of the nodes have the block that decides it"}
+	}
+	return transfers, err
+}
+
+func (c *Client) traceTx(ctx context.Context, both views, tx common.Hash) ([]transfer.Transfer, error) {
 	var errs [len(protocol.Directions)]error
 	answers, _ := ethrpc.Each(ctx, c.ashgrove.RPC, len(errs), func(ctx context.Context, i int) (transfers []transfer.Transfer, _ error) {
 		transfers, errs[i] = (&tracer{client: c, views: both}).statusOn(ctx, protocol.Directions[i], tx)
@@ -198,7 +243,7 @@ func (c *Client) StatusOf(ctx context.Context, id transfer.ID) (transfer.Transfe
 		return transfer.Transfer{}, fmt.Errorf("%w: %s is not an ID", ErrUnknown, id)
 	}
 	return readOrDeny(ctx, c, []protocol.Side{id.Direction.Source()}, func(both views) (transfer.Transfer, error) {
-		t, err := (&tracer{client: c, views: both}).byID(ctx, id)
+		t, err := c.statusOfAt(ctx, both, id)
 		if err = cmp.Or(err, both.vouchFor(t)); err != nil {
 			return transfer.Transfer{}, err
 		}

@@ -1,5 +1,5 @@
 Status: open
-Test: go test ./client -count 1 -run '^TestADepositIsFoundInATransactionWhoseReceiptIsTooLarge$'
+Test: go test ./client -count 1 -run '^TestADepositIsFoundWhenItsReceiptAndItsBlockAreTooLarge$'
 
 # The client cannot follow a transaction whose receipt is too large
 
@@ -9,11 +9,12 @@ Nothing false is said, and signers, coordinators and the API's index read no str
 
 **Cause.** The client learns a transaction's transfers from its receipt, and no node gives a receipt in pages.
 
-**Fix.** None yet, and none was built. The bridge's logs of that block would do against padding by another contract, but a block of many
-deposits is too large as well. A whole fix has to find the block's chunks in each lane, without the state of that block.
+**Fix.** In part. Without a receipt, the client takes the transaction's events from the bridge's logs of its block, so padding by another
+contract does nothing. It is still open for a block whose logs of the bridge are too large as well, and for a padded transaction that has none.
+A whole fix has to find the block's chunks in each lane, without the state of that block, and that was not built.
 
-**Test.** It is expected to fail. Its node refuses the receipt, and gives the transaction's block and the bridge's logs.
+**Test.** It is expected to fail. `TestADepositIsFoundInATransactionWhoseReceiptIsTooLarge` is the first case, which failed before and now passes.
 
-**Cost.** None.
+**Cost.** Up to two more requests when no receipt can be read.
 
 **Tried against it.** Every use of a receipt in the Go code was read. Each treats the failure as an error, and none as a missing transaction.

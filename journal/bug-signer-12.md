@@ -16,3 +16,4 @@ The API can tell them apart by the feed's height, so it still counts a signer wh
 **Cost.** A signer whose clock is over `max_head_age` fast is not ready until the clock is set, and counts as out for `QuorumAtRisk`.
 
 **Tried against it.** It has signed all that is final on its node meanwhile, and says `signing` at the first current head.
+A second reading, by reading and by its tests, found that coordinators and the API still take its signatures, and that its reason is not cut short.

@@ -29,3 +29,4 @@
 | `TestFollowsBlocksAndReorgs` | The sum of tips is gone. Then its last step, which expected a drop after 30 minutes (ledgers-19), came to expect one for a used nonce | The first is as strict. The second was made by the second reading |
 | `TestTransactionIsRefusedOnlyIfNoValidatorCanHoldIt` | It expected a final `nonce too low` with a validator silent (ledgers-6), and now expects that reason in an answer that is not final | Made by the second reading |
 | `TestNoTransactionOrCallGetsAWholeBlocksGas` | It leaves out the original's limit of 6 s between blocks | Not as strict, so ledgers-4 is open again |
+| `TestAFastClockIsToldFromStaleNodes` | It expected the state `signing`, which is false when both nodes are delayed alike (signer-12) | Right, but it had stopped checking that each step fails on stale nodes, where there may be nothing to sign. That check is back, and passes |

@@ -409,8 +409,8 @@ func TestAFastClockIsToldFromStaleNodes(t *testing.T) {
 				w.source.Idle(c.source)
 				w.destination.Idle(c.destination)
 				now := bridgetest.Start.Add(time.Hour + time.Duration(second)*time.Second)
-				_ = errors.Join(w.attester.Settle(t.Context()), w.attester.Step(t.Context(), now))
-				if page := w.page(); page.State == protocol.Signing || len(page.Checkpoints) > 0 && (!isLive || second < 60) {
+				err := errors.Join(w.attester.Settle(t.Context()), w.attester.Step(t.Context(), now))
+				if page := w.page(); page.State == protocol.Signing || (err == nil || len(page.Checkpoints) > 0) && (!isLive || second < 60) {
 					t.Fatalf("it signs after %d s", second)
 				}
 			}

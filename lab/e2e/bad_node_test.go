@@ -24,6 +24,7 @@ import (
 	"trestle.example/trestle/internal/coordinator"
 	"trestle.example/trestle/internal/coordinator/serve"
 	"trestle.example/trestle/internal/ethrpc"
+	"trestle.example/trestle/internal/knownbug"
 	"trestle.example/trestle/lab/genesis"
 	"trestle.example/trestle/lab/network"
 	"trestle.example/trestle/protocol"
@@ -199,4 +200,16 @@ func TestOneBadNodeThatHangsOnReadsDelaysNoReleaseBeyondThePromise(t *testing.T)
 	if t.Logf("p99 is %s, and %d of %d burns have been released", p99.Round(time.Second), released, len(finalAt)); p99 >= deliveryPromise {
 		t.Fail()
 	}
+}
+
+// The node has the true blocks, and has them first. It only misstates the coordinator's nonce.
+func TestANodeThatInventsStateStopsNoDelivery(t *testing.T) {
+	w := startBehind(t, &nodeFront{answer: func(request nodeRequest) (any, bool) {
+		return hexutil.Uint64(1_000), request.Method == "eth_getTransactionCount"
+	}})
+	got, err := w.Pay(w.forAtMost(deliveryPromise), w.alice, client.Deposit(w.alice.Address(), 10_000*protocol.Unit, "r"), client.WaitOptions{})
+	if err != nil {
+		err = fmt.Errorf("the deposit is %q: %w", got.Stage, err)
+	}
+	knownbug.Expect(t, "rpc-4", "context deadline exceeded", err)
 }
