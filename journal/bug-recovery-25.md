@@ -17,3 +17,5 @@ off makes none, and ends in `cannot tell`. A cancellation of what the nodes do s
 
 **Tried against it.** The lag on either ledger. The proof is as good as the ledger's stamps, and is not asked for where `--max-head-age` has been raised
 above a minute, since an idle ledger makes no block.
+A further reading halted Ashgrove. `cancel-all` was sent on Brindle within a second, and ended in `cannot tell` once Ashgrove's head was a minute old. A pause
+never enters this wait, since it reads nothing first.

@@ -31,3 +31,4 @@ The case "after a loss that is not final either" failed before that change.
 A loss and its refill within one block, or both during a wait for a tag and between two audits, leave no state to see. Only the monitor guards against those.
 A second reading of the monitor's half ran its tests, and moved a resume that had accepted a drain or a
 forgery: nothing paused again. What else it found is in [recovery-3](bug-recovery-3.md).
+A further reading only read the check of every block, and found nothing.

@@ -24,3 +24,5 @@ running ledger, and ended four blocks after the reorg with both calls made.
 A second reading broke it twice, with transactions that stayed in the mempool. A call that had moved to a free nonce left a copy, which undid a later command, and a
 resume that had failed was executed after the key's next call. `TestACallBehindDroppedTransactionsLeavesNoCopyToUndoALaterCommand` and
 `TestAResumeThatHasFailedDoesNotFollowTheKeysNextCall` failed before the fix above took its present form.
+A further reading had the node refuse one of the empty transactions. The one before it then released a resume that was waiting in the mempool, without the call
+that it followed. The gap is now filled from the top (`TestFillingAGapReleasesNoResumeThatWaitsBehindIt`, which failed before).

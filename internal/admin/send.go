@@ -253,8 +253,9 @@ func (o Options) advance(ctx context.Context, tx *pendingTx, t tip) error {
 func (tx *pendingTx) fillGap(ctx context.Context, head ethrpc.Header, included, nonce uint64) error {
 	tx.since = head.Number
 	tx.sender.BumpFee()
-	for free := included; free < nonce; free++ {
-		if _, err := tx.sender.Replace(ctx, free, tx.sender.Address(), nil, tx.gas); err != nil {
+	// SECURITY: the lowest nonce comes last, since it releases whatever still waits above it, such as a resume. A pause undoes that.
+	for above := nonce; above > included; above-- {
+		if _, err := tx.sender.Replace(ctx, above-1, tx.sender.Address(), nil, tx.gas); err != nil && !tx.call.overtakes {
 			return err
 		}
 	}

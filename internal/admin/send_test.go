@@ -233,3 +233,41 @@ func TestANodeThatLagsDoesNotSayThatThereIsNothingToCancel(t *testing.T) {
 		})
 	}
 }
+
+// choosy is a node that fails to take the first transaction for one nonce.
+type choosy struct {
+	*pooled
+	nonce  uint64
+	failed bool
+}
+
+func (c *choosy) Send(ctx context.Context, tx *types.Transaction) error {
+	if tx.Nonce() == c.nonce && !c.failed {
+		c.failed = true
+		return errors.New("try again later")
+	}
+	return c.pooled.Send(ctx, tx)
+}
+
+func TestFillingAGapReleasesNoResumeThatWaitsBehindIt(t *testing.T) {
+	withSender(t, func(w *world, node *pooled, run func(Task, bool) string) {
+		run(Pause(w.ends), false)
+		start := w.Brindle.Tip().Number
+		run(SetRefused(w.bridge, []common.Address{remitter}, true), false)
+		run(Resume(w.bridge, w.ends, true), false)
+		resume := node.Included[len(node.Included)-1]
+
+		// A reorg drops both calls, and only the resume returns to the mempool.
+		node.dropEarlierAtNextSend(start)
+		node.onBlock = func() {
+			if node.sends >= node.dropAfterSend {
+				node.pool[resume.Nonce()], node.onBlock = resume, nil
+			}
+		}
+		w.ends[0].RPC = &choosy{pooled: node, nonce: resume.Nonce()}
+		run(SetRefused(w.bridge, []common.Address{relative}, true), false)
+		if !w.Status(protocol.Brindle).Paused {
+			w.t.Error("the resume has been executed without the call before it")
+		}
+	})
+}
