@@ -17,3 +17,4 @@ listed that as a limit.
 **Tried against it.** A past theft is still named by an audit of its blocks (`TestARepairedIncidentIsHistory`). A second reading had an honest
 bridge accused by a range that ended at a lagging node's own head, or on a branch since replaced. A range that finds an inbox at fault now needs current nodes
 that hold both blocks, and a verdict on the present (`ConfirmFaults`). `TestARangeThatEndsAtALaggingNodesHeadAccusesNobody` failed without that.
+A further reading read that change and ran its test, and found nothing.

@@ -19,3 +19,4 @@ starts from no repair that left an entry due which a later one has voided.
 
 **Tried against it.** 300 histories with up to three wrong or partial calls, with and without a resume, and with reorgs that undid some.
 800 seeds of each random test of internal/repair. A wrong call with a blank basis is [recovery-24](bug-recovery-24.md).
+A further reading found that this fix could void a later transfer: [recovery-26](bug-recovery-26.md).

@@ -17,3 +17,4 @@ a payout parked before.
 
 **Tried against it.** Payments in parts cannot fill a block, since a part leaves the caps no room. One creditor's payments can, in
 [recovery-23](bug-recovery-23.md).
+A further reading read that change and ran its test, and found nothing.

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/repair -count 1 -run '^TestAVoidedDebtThatTurnsOutTrueIsRestoredInFull$'
+Test: go test ./internal/repair -count 1 -run '^(TestAVoidedDebtThatTurnsOutTrueIsRestoredInFull|TestOneOfTwoEqualVoidedPayoutsThatTurnsOutTrueIsRestored)$'
 
 # A voided debt that turned out to be true was restored only in part
 
@@ -18,3 +18,5 @@ payouts that it had chosen.
 
 **Tried against it.** 150 random histories of true and forged debts to one creditor, paid in parts across three repairs: each ended with exactly
 the true payouts and the shortfall paid. A sum that no whole payouts add up to is [recovery-21](bug-recovery-21.md).
+A further reading voided two equal payouts, and brought one burn back. It was not restored, since the second payout took the place of the first. The
+search now repeats until it finds no more, which costs one matching for each such copy. The second test failed before that. See also [recovery-27](bug-recovery-27.md).

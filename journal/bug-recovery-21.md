@@ -15,3 +15,5 @@ the backing by a plan alone. Pay the creditor the named sum by hand, and resume 
 **Test.** It is expected to fail.
 
 **Tried against it.** The search of [recovery-20](bug-recovery-20.md), which mends each case in which whole payouts add up.
+A further reading looked for a plan within the contracts, by reading alone, and found none: the Vault pays only whole entries and debts, and no call raises a
+debt. Voiding only whole payouts would avoid the case, but would pay a thief the rest of a forged one.

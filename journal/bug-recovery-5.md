@@ -22,3 +22,4 @@ now goes by this machine's clock too (`TestANodeThatIsBehindAccusesNobodyWhenThe
 A second reading had an honest bridge accused through a source that stamps its blocks 20 s late, on a node 15 s behind
 (`TestANodeThatIsBehindAccusesNobodyWhenItsOwnLedgersClockIsFast`, which fails without the fix). Unless both ends are paused, the audit now also waits
 out the 30 s by which a stamp may be ahead. A theft on a running bridge is named that much later.
+A further reading read that change and ran its test, and found nothing.

@@ -122,6 +122,12 @@ func (l *laneLogs) Prefix(count uint64) bindings.Tally {
 	return l.prefixes[count]
 }
 
+func (l *laneLogs) Stamp(block uint64) uint64 {
+	header, err := l.snapshot.contracts[l.direction.Source()].RPC.HeaderByNumber(l.ctx, block)
+	l.ok(l.direction.Source(), err)
+	return header.Time
+}
+
 func (l *laneLogs) Sent(after, last uint64) iter.Seq[history.Sent] {
 	return func(yield func(history.Sent) bool) {
 		for run := range l.queued(after, last) {

@@ -59,6 +59,8 @@ type Lane struct {
 type LaneLogs interface {
 	// Prefix returns the source's tally after count entries, which is at most the number that it has.
 	Prefix(count uint64) bindings.Tally
+	// Stamp returns the time of one of the source's blocks.
+	Stamp(block uint64) uint64
 	// Sent yields the source's entries above after, up to and including last.
 	Sent(after, last uint64) iter.Seq[Sent]
 	// Consumed does the same for the entries that the inbox consumed in one epoch.

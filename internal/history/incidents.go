@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"sort"
 
 	"trestle.example/trestle/contracts/bindings"
 	"trestle.example/trestle/protocol"
@@ -115,13 +116,19 @@ func (h *History) bounds(lane int, deliveries, entries protocol.Direction, base 
 			if !inbox.hasConsumed(lane, seen) {
 				continue
 			}
+			isKnown, stands := source.Lanes[lane].isTrue(sent), repaired == entries && source.stands(lane, epoch+1)
+			if basis == (Basis{}) {
+				sent.Count, isKnown = h.sentBefore(lane, entries, channel.Repairs[epoch])
+			}
+			// A wrong call may have left too little settled, and a right one may state too old a basis.
 			next := bound{seen.Epoch, seen.Consumed[lane].Count, between(0, sent.Count)}
-			// What the call left settled is only the second choice, since a wrong one may have left too little.
-			if !source.Lanes[lane].isTrue(sent) {
-				if repaired != entries || !source.closes(lane, epoch+1) {
-					continue
-				}
-				next.covers = source.settledBy(lane, epoch+1)
+			switch {
+			case isKnown && stands:
+				next.covers = next.covers.plus(source.settledBy(lane, epoch+1))
+			case stands:
+				next.covers = source.settledBy(lane, source.lastWord(lane, epoch+1))
+			case !isKnown:
+				continue
 			}
 			all = append(all, next)
 		}
@@ -135,6 +142,22 @@ func (h *History) bounds(lane int, deliveries, entries protocol.Direction, base 
 		}
 	}
 	return merged
+}
+
+// sentBefore stands in for a blank basis. It counts the entries that precede the source's own last call without one, and are
+// stamped before the repair.
+//
+// SECURITY: either sign alone could void a later transfer. The source's call may be of a later incident, and a stamp backdated.
+func (h *History) sentBefore(lane int, entries protocol.Direction, repair Repair) (count uint64, found bool) {
+	record, own := &h.Channel(entries).Lanes[lane], h.Channel(entries.Reverse())
+	epoch := own.endOf(Basis{})
+	if epoch == 0 {
+		return 0, false
+	}
+	return uint64(sort.Search(int(record.Outbox.Count), func(i int) bool {
+		block := record.Prefix(uint64(i + 1)).BlockNumber
+		return block >= own.Repairs[epoch-1].Block || record.Stamp(block) >= repair.Time
+	})), true
 }
 
 // settledBy returns the entries that count as settled at the start of an epoch.
@@ -153,12 +176,18 @@ func (c *Channel) stands(lane int, epoch uint64) bool {
 
 // closes reports whether the repair that began an epoch stands, and had the last word on the deliveries before it.
 func (c *Channel) closes(lane int, epoch uint64) bool {
+	return c.lastWord(lane, epoch) == epoch && c.stands(lane, epoch)
+}
+
+// lastWord returns the newest epoch whose repair stands and followed this epoch's with no delivery between, or else this epoch.
+func (c *Channel) lastWord(lane int, epoch uint64) uint64 {
+	last := epoch
 	for next := epoch + 1; next <= uint64(len(c.Repairs)) && c.consumedBy(next-1).Epoch < epoch; next++ {
 		if c.stands(lane, next) {
-			return false
+			last = next
 		}
 	}
-	return c.stands(lane, epoch)
+	return last
 }
 
 // closure is a plan of which both inboxes have executed calls. It ends an incident in each lane where it still bounds both
@@ -186,6 +215,9 @@ func (h *History) closures(all bool) (base closure, later []closure) {
 				sent := positionOf(minter.Basis[direction.Source()].Sent[lane])
 				holds := channel.closes(lane, epoch) || channel.Lanes[lane].isTrue(sent)
 				c.holds[lane], stands = c.holds[lane] && holds, stands && holds && channel.stands(lane, epoch)
+				if minter.Basis == (Basis{}) {
+					sent.Count = math.MaxUint64
+				}
 				stillSettled = stillSettled && channel.stillSettled(lane, epoch, sent.Count)
 			}
 		}

@@ -126,8 +126,20 @@ func Reconcile(h *History, head uint64, all bool) *Reconciliation {
 
 	forged := matchLanes(nil)
 	standing, since, overStruck := h.balanceDebts(forged, base.ends[protocol.Brindle], head)
-	if cancelled := h.cancel(overStruck, forged); len(cancelled) > 0 {
-		standing, since, overStruck = h.balanceDebts(matchLanes(cancelled), base.ends[protocol.Brindle], head)
+	// With one payout cancelled, a voided copy of it can take its place, and must be cancelled in turn.
+	for cancelled := map[payoutID]DebtChange{}; ; {
+		more := h.cancel(overStruck, forged)
+		if len(more) == 0 {
+			break
+		}
+		for id, payout := range more {
+			if id.epoch < base.ends[protocol.Brindle] { // A debt can be older than the incidents that have been matched.
+				return Reconcile(h, head, true)
+			}
+			cancelled[id] = payout
+		}
+		forged = matchLanes(cancelled)
+		standing, since, overStruck = h.balanceDebts(forged, base.ends[protocol.Brindle], head)
 	}
 	struck := map[common.Address]protocol.Amount{}
 	for _, debt := range overStruck {

@@ -14,6 +14,7 @@ import (
 	"trestle.example/trestle/internal/audit"
 	"trestle.example/trestle/internal/audit/audittest"
 	"trestle.example/trestle/internal/bridge"
+	"trestle.example/trestle/internal/history"
 	"trestle.example/trestle/internal/knownbug"
 	"trestle.example/trestle/protocol"
 )
@@ -327,7 +328,7 @@ func TestAVoidedRestOfADebtThatTurnsOutTrueIsRestored(t *testing.T) {
 
 // A thief delivers the second of two deposits. A wrong repair forgets to void it, and the admin forces a resume.
 func TestAPlanVoidsWhatAWrongRepairLeftDue(t *testing.T) {
-	play := func(statesBasis bool) protocol.Amount {
+	play := func(statesBasis, bothEnds bool) protocol.Amount {
 		w := audittest.New(t, alice)
 		w.Send(protocol.Deposits, alice, bob, ten)
 		w.Send(protocol.Deposits, alice, bob, 2*ten)
@@ -338,7 +339,9 @@ func TestAPlanVoidsWhatAWrongRepairLeftDue(t *testing.T) {
 		if statesBasis {
 			wrong.Basis, other.Basis = w.Plan().Basis, w.Plan().Basis
 		}
-		w.Must(w.Execute(protocol.Payouts, bridge.Endpoint.PackRepair(other, nil, common.Big0)))
+		if bothEnds {
+			w.Must(w.Execute(protocol.Payouts, bridge.Endpoint.PackRepair(other, nil, common.Big0)))
+		}
 		w.Must(w.Execute(protocol.Deposits, bindings.NewMinter().PackRepair(wrong)))
 		w.Resume()
 		w.Send(protocol.Payouts, alice, alice, ten)
@@ -346,20 +349,140 @@ func TestAPlanVoidsWhatAWrongRepairLeftDue(t *testing.T) {
 			w.Repair()
 			w.Resume()
 			w.Relay()
-			if report := w.Audit(); statesBasis && !report.Sound {
+			if report := w.Audit(); (statesBasis || bothEnds) && !report.Sound {
 				t.Errorf("after the right repair:\n%s", report)
 			}
 		}
 		return w.Audit().Supply - (audittest.Opening - ten)
 	}
-	if minted := play(true); minted != 3*ten {
-		t.Errorf("%s was deposited and %s minted", 3*ten, minted)
+	for _, minted := range []protocol.Amount{play(true, true), play(true, false), play(false, true)} {
+		if minted != 3*ten {
+			t.Errorf("%s was deposited and %s minted", 3*ten, minted)
+		}
 	}
-	t.Run("with a blank basis", func(t *testing.T) {
+	t.Run("with a blank basis, of one end alone", func(t *testing.T) {
 		var found error
-		if minted := play(false); minted != 3*ten {
+		if minted := play(false, false); minted != 3*ten {
 			found = errors.New("it minted " + minted.String())
 		}
 		knownbug.Expect(t, "recovery-24", "it minted 50", found)
 	})
+}
+
+// Once the first voided payout counts as never made, the second looks like the burn's delivery.
+func TestOneOfTwoEqualVoidedPayoutsThatTurnsOutTrueIsRestored(t *testing.T) {
+	w := audittest.New(t, alice)
+	w.Issue(audittest.Dollar.PackBlacklist(bob))
+	w.Send(protocol.Payouts, alice, bob, ten)
+	w.Send(protocol.Payouts, alice, bob, ten)
+	w.Relay()
+	w.Issue(audittest.Dollar.PackUnBlacklist(bob))
+	w.Brindle.Rewind(0)
+	w.Send(protocol.Payouts, alice, mallory, ten)
+	w.Repair()
+	w.Brindle.Rewind(0)
+	w.Send(protocol.Payouts, alice, bob, ten)
+	for range 4 {
+		finish(t, w)
+		collectDebt(w)
+		wantBalance(t, w, protocol.Deposits, bob, ten)
+		w.Send(protocol.Deposits, alice, alice, ten)
+	}
+}
+
+func TestATrueDebtFromBeforeEarlierRepairsIsRestored(t *testing.T) {
+	w := audittest.New(t, alice)
+	w.Issue(audittest.Dollar.PackBlacklist(bob))
+	w.Send(protocol.Payouts, alice, bob, ten)
+	for range 3 {
+		w.Send(protocol.Deposits, alice, alice, ten)
+		finish(t, w)
+	}
+	w.OnBoth(bridge.Endpoint.PackPause())
+	debts := []bindings.IVaultDebt{{Creditor: bob, Amount: big.NewInt(int64(ten))}}
+	w.Must(w.Execute(protocol.Payouts, bridge.Endpoint.PackRepair(unchanged(w, protocol.Ashgrove), debts, common.Big0)))
+	if w.Audit().Sound {
+		t.Error("a true debt has been voided, and the audit finds the bridge sound")
+	}
+	w.Issue(audittest.Dollar.PackUnBlacklist(bob))
+	for range 4 {
+		finish(t, w)
+		wantBalance(t, w, protocol.Deposits, bob, ten)
+		w.Send(protocol.Deposits, alice, alice, ten)
+	}
+}
+
+// The call is right in all but its basis, which is from before the incident.
+func TestARightRepairWithAnOldBasisIsNotUndone(t *testing.T) {
+	w := audittest.New(t, alice)
+	old := w.Plan().Basis
+	w.Send(protocol.Deposits, alice, bob, ten)
+	w.Send(protocol.Deposits, alice, bob, 2*ten)
+	w.Must(w.Deliver(protocol.Deposits, w.Waiting(protocol.Deposits)[1]))
+	w.OnBoth(bridge.Endpoint.PackPause())
+	plan := w.Plan()
+	plan.Basis = old
+	for _, side := range protocol.Sides {
+		w.Must(w.Execute(side.Inbound(), plan.Calls(side)[0]))
+	}
+	w.Resume()
+	w.Relay()
+	if report := w.Audit(); !report.Sound {
+		t.Errorf("each deposit has been minted once:\n%s", report)
+	}
+	finish(t, w)
+	wantBalance(t, w, protocol.Payouts, bob, 3*ten)
+}
+
+// The burn equals a payout that a repair with a blank basis wrote off.
+func TestARepairWithABlankBasisSwallowsNoLaterTransfer(t *testing.T) {
+	for _, c := range []struct{ bothEnds, backdated, minterLater bool }{
+		{true, false, false}, {true, true, false}, {false, true, false}, {false, false, true}, {true, false, true},
+	} {
+		w := audittest.New(t, alice)
+		w.Must(w.Deliver(protocol.Payouts, protocol.Entry{Kind: protocol.Burn, Sender: alice, Recipient: bob, Amount: ten}))
+		w.OnBoth(bridge.Endpoint.PackPause())
+		plan := w.Plan()
+		plan.Basis = history.Basis{}
+		w.Issue(audittest.Dollar.PackMint(audittest.Deployment.Ashgrove.Bridge, big.NewInt(int64(plan.Shortfall))))
+		w.Must(w.Execute(protocol.Payouts, plan.Calls(protocol.Ashgrove)[0]))
+		if c.backdated { // The repair is stamped later than all that follows on Brindle.
+			stamp := w.Ashgrove.Tip().Time + 600
+			w.Ashgrove.Submit(w.Ashgrove.Rewind(w.Ashgrove.Tip().Number - 1)[0])
+			w.Ashgrove.MinePending(stamp)
+		}
+		if c.bothEnds {
+			w.Must(w.Execute(protocol.Deposits, plan.Calls(protocol.Brindle)[0]))
+		}
+		w.Resume()
+		w.Send(protocol.Payouts, alice, bob, ten)
+		if c.minterLater {
+			w.OnBoth(bridge.Endpoint.PackPause())
+			w.Must(w.Execute(protocol.Deposits, bindings.NewMinter().PackRepair(unchanged(w, protocol.Brindle))))
+			w.Resume()
+		}
+		w.Ashgrove.Wait(3600)
+		finish(t, w)
+		wantBalance(t, w, protocol.Deposits, bob, 2*ten)
+	}
+}
+
+// A reorg replaces the basis of a repair that wrote a payout off. The next repair leaves an equal burn due, and it must stay so.
+func TestAResumeDoesNotChangeWhatARepairLeftDue(t *testing.T) {
+	w := audittest.New(t, alice)
+	w.Send(protocol.Payouts, alice, mallory, 2*ten)
+	w.Must(w.Deliver(protocol.Payouts, protocol.Entry{Kind: protocol.Burn, Sender: alice, Recipient: bob, Amount: ten}))
+	w.Repair()
+	w.Resume()
+	w.Brindle.Rewind(0)
+	w.Send(protocol.Payouts, alice, mallory, 3*ten)
+	w.Send(protocol.Payouts, alice, bob, ten)
+	w.Repair()
+	before := w.Audit()
+	w.Resume()
+	if after := w.Audit(); !after.Sound || after.InFlight != before.InFlight {
+		t.Errorf("before the resume:\n%s\nand after it:\n%s", before, after)
+	}
+	finish(t, w)
+	wantBalance(t, w, protocol.Deposits, bob, 2*ten)
 }

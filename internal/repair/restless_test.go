@@ -13,6 +13,7 @@ import (
 	"github.com/ethereum/go-ethereum/core/types"
 
 	"trestle.example/trestle/contracts/bindings"
+	"trestle.example/trestle/internal/audit"
 	"trestle.example/trestle/internal/audit/audittest"
 	"trestle.example/trestle/internal/bridge"
 	"trestle.example/trestle/protocol"
@@ -107,7 +108,11 @@ func TestAnUnfinishedRepairChangesNoEnding(t *testing.T) {
 
 // Only true transfers are shuffled, so each must end exactly once. Wrong repairs then set the void marks at random, and the admin
 // may force a resume, after which more equal transfers are sent. Nothing is delivered until two right repairs have followed.
-func TestWrongRepairsThatAreCaughtInTimeChangeNoEnding(t *testing.T) {
+func TestWrongRepairsThatAreCaughtInTimeChangeNoEnding(t *testing.T) { playWrongRepairs(t, false) }
+
+func TestWrongRepairsOfBothEndsWithABlankBasisChangeNoEnding(t *testing.T) { playWrongRepairs(t, true) }
+
+func playWrongRepairs(t *testing.T, blank bool) {
 	for seed := range uint64(*histories) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
@@ -115,8 +120,12 @@ func TestWrongRepairsThatAreCaughtInTimeChangeNoEnding(t *testing.T) {
 			p.incident(true)
 			p.harm(true)
 			p.OnBoth(bridge.Endpoint.PackPause())
-			for _, way := range []protocol.Direction{protocol.Deposits, protocol.Payouts, p.way()}[p.dice.IntN(2):] {
-				p.repairWrongly(way)
+			ways := []protocol.Direction{protocol.Deposits, protocol.Payouts, p.way()}[p.dice.IntN(2):]
+			if blank && !slices.Contains(ways, protocol.Deposits) {
+				ways = append(ways, protocol.Deposits)
+			}
+			for _, way := range ways {
+				p.repairWrongly(way, blank)
 			}
 			for step := range 3 {
 				if step > 0 {
@@ -143,8 +152,45 @@ func TestWrongRepairsThatAreCaughtInTimeChangeNoEnding(t *testing.T) {
 	}
 }
 
-// repairWrongly makes a call with the plan's basis and cursor, and with a value that agrees with its own marks.
-func (p *restless) repairWrongly(way protocol.Direction) {
+// Reorgs reach back past earlier repairs, and replace their bases. Whatever a plan then leaves due must stay due.
+func TestAResumeChangesNoVerdict(t *testing.T) {
+	for seed := range uint64(*histories) {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			t.Parallel()
+			p := newRestless(t, seed)
+			floor := map[protocol.Direction]uint64{protocol.Deposits: p.Ashgrove.Tip().Number, protocol.Payouts: p.Brindle.Tip().Number}
+			for round := range 4 {
+				p.traffic(p.dice.IntN(5))
+				if round == 0 || p.dice.IntN(3) == 0 {
+					p.steal(p.way(), false)
+				}
+				if round > 0 && p.dice.IntN(3) > 0 {
+					way := p.way()
+					p.Source(way).Rewind(floor[way] + p.dice.Uint64N(p.Source(way).Tip().Number-floor[way]+1))
+					for _, holder := range circle {
+						p.Issue(audittest.Dollar.PackUnBlacklist(holder))
+					}
+					if !p.Status(way.Source()).Paused {
+						for range p.dice.IntN(8) {
+							p.Send(way, p.someone(), p.someone(), ten)
+						}
+					}
+				}
+				p.Repair()
+				before := p.Audit()
+				p.Resume()
+				for _, after := range []*audit.Report{p.Audit(), p.FullAudit()} {
+					if !before.Sound || !after.Sound || after.InFlight != before.InFlight {
+						t.Fatalf("before the resume:\n%s\nand after it:\n%s", before, after)
+					}
+				}
+			}
+		})
+	}
+}
+
+// repairWrongly makes a call with the plan's cursor, its basis or a blank one, and with a value that agrees with its own marks.
+func (p *restless) repairWrongly(way protocol.Direction, blank bool) {
 	plan, call, marks := p.Plan(), unchanged(p.World, way.Destination()), new(big.Int)
 	cursor := plan.Inbox(way.Destination()).Lanes[0].Cursor
 	settled := int64(cursor.Count)
@@ -153,7 +199,9 @@ func (p *restless) repairWrongly(way protocol.Direction) {
 			marks, settled = marks.SetBit(marks, int(number), 1), settled+1
 		}
 	}
-	call.Basis, call.Voids = plan.Basis, []bindings.IInboxVoidWord{{Bits: marks}}
+	if call.Voids = []bindings.IInboxVoidWord{{Bits: marks}}; !blank {
+		call.Basis = plan.Basis
+	}
 	call.Cursors[0], call.Values[0] = bindings.Position{Count: cursor.Count, Hash: cursor.Hash}, big.NewInt(settled*int64(ten))
 	data := bindings.NewMinter().PackRepair(call)
 	if way == protocol.Payouts {
