@@ -30,3 +30,15 @@
 | `TestTransactionIsRefusedOnlyIfNoValidatorCanHoldIt` | It expected a final `nonce too low` with a validator silent (ledgers-6), and now expects that reason in an answer that is not final | Made by the second reading |
 | `TestNoTransactionOrCallGetsAWholeBlocksGas` | It leaves out the original's limit of 6 s between blocks | Not as strict, so ledgers-4 is open again |
 | `TestAFastClockIsToldFromStaleNodes` | It expected the state `signing`, which is false when both nodes are delayed alike (signer-12) | Right, but it had stopped checking that each step fails on stale nodes, where there may be nothing to sign. That check is back, and passes |
+| The outside check's trick `omitted`, on Ashgrove | The Vault passes over a run with a gap, so the call succeeds | It was wrong, but became looser: any call with no `Delivered` log for lane 0 counted as refused. Now lane 0's cursor must not move, and the logs and cursors must equal those of the same delivery without that run |
+| Its `apiOwnsUp`, for the first block after a gap | A replica has 2 s to index a block | Right by api.md, and it excuses only those 2 s. But nothing held a replica to them, so 39 s of Ashgrove could pass for current. A block that has waited 2 s, and the usual 5 s of slack, now fails, and a planted lie shows it |
+| Its heights that a shorter branch gave up | A head may then go back | It was wrong, but became looser: those heights were excused before the reorg too. They now count until it is ordered, and a planted lie shows it |
+| Its full page of height checkpoints | The feed has pages ([outside-2](bug-outside-2.md)) | It was wrong, but became looser: nobody asked for the next page, and a longer page was excused too. The reader now asks on, and a longer page fails |
+| The 10 s before the dollar's pause in `rivals` | The pause held up the last releases of the siege before it | Right, but the transfers of those 10 s were timed in no siege. They now count with the pause's |
+| Its receiver, which voids by hash | The events' format changed | Stricter. It now obeys `final_blocks`, which must not be early |
+| Its lists with a `failed` row | A transaction that returned and reverted is no longer `reorged` (F8) | Stricter: each lost transaction allows one row, of the right stage |
+| Its sum under a cap, and its wallets' whales | A paid debt spends the caps, and a wallet ordered more than it had | Right. The sum is still exact, and a wallet still draws whales until it has burned 100,000 |
+| Its wait for a coordinator after a recovery, and its key for each reorg | A coordinator is not ready before a repair, and a lost reply ordered a second reorg | Right. No check changed, and the 90 s are the same |
+| Its stories without a resend, its errands, and its plain orders without a reference | New stories, F4 and contracts-7 | Stricter for the old stories. An errand's recipient is judged by its sum, so the depth of those payments is checked only where a command waited for them. Searches by reference leave out the orders that have none |
+| Its `waitMeansFinal`, and the size of its flood | It timed a later pause, and 72,000 deposits do not fit a block of 8 MB | Right. The limit on a reply was halved, so 48,000 still outgrow it |
+| `TestResendsWhatReachedNoNodeOrMetAUsedNonce`, in `lab/load` | What was accepted is no longer sent again | As strict, with the same steps. The load is stricter, since a lost transaction now fails the run |

@@ -93,7 +93,7 @@ function untruthOfTransfer(h, transfer, span) {
 
 /** What stood in a signed entry's way, at each block that its destination may have been at. */
 function obstacles(h, { block: { ledger }, lane, number }, span) {
-  const wasHead = (block) => stood(block, span) && h.reached(block.ledger, block.number + 1).seen >= span.from
+  const wasHead = (block) => stood(block, span) && !h.wasPassed(block, span)
   return h.all
     .filter((block) => block.ledger === other(ledger) && wasHead(block))
     .flatMap(({ cursors, allowance, tokenPaused }) => {
@@ -114,7 +114,7 @@ function endings(h, order, kind) {
 function untruthOfDepth(h, block, { confirmations: { have, need } }, amount, span) {
   if (need !== h.depth(block, amount)) return `lane ${laneOf(amount)} does not need ${need} confirmations`
   if (h.reached(block.ledger, block.number + have - 1).notBefore > span.to) return `it did not have ${have} confirmations`
-  if (have < need && h.reached(block.ledger, block.number + have).seen < span.from) return `it had more than ${have} confirmations`
+  if (have < need && h.reached(block.ledger, block.number + have, span.to).seen < span.from) return `it had more than ${have} confirmations`
 }
 
 export function apiOwnsUp(h, broke) {
@@ -124,11 +124,13 @@ export function apiOwnsUp(h, broke) {
     for (const ledger of LEDGERS) {
       const height = answer.asOf[ledger]
       // After a gap between blocks, the newest is fresh while the one before it, which may still be served for a moment, is not.
-      const next = h.reached(ledger, height + 1)
+      const next = h.reached(ledger, height + 1, answer.at)
       const isBeingIndexed = next.notBefore <= answer.at && next.notBefore >= answer.asked - INDEXING_MS
       if (answer.asked - h.reached(ledger, height).notBefore > API_MAX_HEAD_AGE_MS[ledger] && !isBeingIndexed)
         broke(`it is far behind on ${ledger}, and denies it`, answer)
-      if (restartsBy(h, answer.by, answer.asked).some((fault) => height < atStart.get(fault)[ledger])) broke('it answers from before it started', answer)
+      if (next.seen < answer.asked - INDEXING_MS - STALE_MS) broke(`a block of ${ledger} has long waited to be indexed, and it denies that`, answer)
+      if (restartsBy(h, answer.by, answer.asked).some((fault) => height < atStart(answer.at).get(fault)[ledger]))
+        broke('it answers from before it started', answer)
     }
   }
   for (const answer of h.reserves) {
@@ -151,12 +153,12 @@ function isCapped(h, { ledger, cursors, allowance: { limits, dailyRoom, burstRoo
  */
 function oldestWait(h, source, answer) {
   const span = spanOf(h, answer)
-  const heads = h.all.filter((block) => block.ledger === other(source) && stood(block, span) && h.reached(block.ledger, block.number + 1).seen >= span.from)
+  const heads = h.all.filter((block) => block.ledger === other(source) && stood(block, span) && !h.wasPassed(block, span))
   const finalities = (choose, lanes) =>
     lanes.flatMap((lane) => {
       const cursor = choose(...heads.map(({ cursors }) => cursors[lane].count))
       const block = h.chain[source].find(({ outbox }) => outbox[lane].count > cursor)
-      return block ? [h.reached(source, finalAt(block, lane))] : []
+      return block ? [h.reached(source, finalAt(block, lane), span.to)] : []
     })
   const least = (lanes) => span.from - Math.min(...finalities(Math.max, lanes).map(({ seen }) => seen))
   const most = (lanes) => span.to - Math.min(...finalities(Math.min, lanes).map(({ notBefore }) => notBefore))
@@ -168,13 +170,11 @@ export function healthIsTrue(h, broke) {
   const said = {}
   for (const answer of h.healths) {
     const span = spanOf(h, answer)
-    const paused = LEDGERS.some((ledger) =>
-      h.all.every((block) => block.ledger !== ledger || block.paused || !stood(block, span) || h.reached(ledger, block.number + 1).seen < span.from),
-    )
+    const paused = LEDGERS.some((ledger) => h.all.every((block) => block.ledger !== ledger || block.paused || !stood(block, span) || h.wasPassed(block, span)))
     const worst = HEALTHS[Math.max(...LEDGERS.map((source) => HEALTHS.indexOf(answer[DIRECTION[source]].health)))]
     if (answer.health !== worst) broke('it is not the health of the direction that is worse off', answer)
     if (paused && (answer.behind ? answer.health === 'ok' : answer.health !== 'paused')) broke('the bridge was paused', answer)
-    const wasPaused = (block) => block.paused && block.notBefore <= span.to && (answer.behind || h.reached(block.ledger, block.number + 1).seen >= span.from)
+    const wasPaused = (block) => block.paused && block.notBefore <= span.to && (answer.behind || !h.wasPassed(block, span))
     if (answer.health === 'paused' && !h.all.some(wasPaused)) broke('the bridge was not paused', answer)
     for (const source of LEDGERS) {
       const [{ health, reason }, { least, unexplained }] = [answer[DIRECTION[source]], oldestWait(h, source, answer)]

@@ -243,7 +243,7 @@ const dropEvent = (events, i) => events.splice(i, 1)
 /** Has the receiver told, at the very end, that a block of one of its `final` events is not the ledger's. */
 function voidFinalEvent({ posts }) {
   const { ledger, block } = posts.flatMap(({ events }) => events).find(({ type }) => type === 'final')
-  posts.push({ ...posts[0], taken: true, events: [{ type: 'reorg', ledger, block, through: block, hashes: [zeroHash] }] })
+  posts.push({ ...posts[0], taken: true, events: [{ type: 'reorg', ledger, block, through: block, hashes: [zeroHash], final_blocks: [block, block, block] }] })
 }
 
 function announceUnderAnotherId({ posts }) {
@@ -277,6 +277,25 @@ function goBackBelowShorterBranch(record) {
   const { added, ledger, at } = record.reorgs.findLast((reorg) => reorg.added.length < reorg.orphaned.length)
   const { hash, number } = record.blocks[record.blocks[record.blocks[added[0]].parent].parent]
   record.heads.push({ node: `monitor/${ledger}`, ledger, hash, number, asked: at, at: at + 1 })
+}
+
+/** Has a node go back one block just before a shorter branch would have excused that. */
+function goBackBeforeShorterBranch(record) {
+  const h = new History(record)
+  const isDoomed = (hash) => h.blocks.get(hash)?.cutOff && !h.blocks.get(hash).byReorg
+  const head = record.heads.find(({ hash, at }) => isDoomed(hash) && isDoomed(h.blocks.get(hash).parent) && at + 3 < h.blocks.get(hash).cutOff)
+  record.heads.push({ ...head, hash: h.blocks.get(head.hash).parent, number: head.number - 1, asked: head.at + 1, at: head.at + 2 })
+}
+
+/** Ashgrove's `max_head_age` is so long that only the rule about indexing can notice this. */
+function indexAshgroveLate({ reserves, statuses }) {
+  const { asOf } = reserves.find(({ asOf }) => !asOf.behind && asOf.ashgrove > 30)
+  statuses.push({ ...reserves.find((answer) => answer.asOf === asOf), by: 'another', asOf: { ...asOf, ashgrove: asOf.ashgrove - 8 } })
+}
+
+function sayCaughtUpLater(record) {
+  const page = record.pages.find(({ state, ledger, height }) => state === 'signing' && ledger === 'brindle' && height > 0)
+  repeatPage(record, page, { asked: page.at + 20_000, at: page.at + 20_001 })
 }
 
 const OUTAGES = [
@@ -338,6 +357,12 @@ const OUTAGES = [
   ],
   ['an empty feed while it abstains', signers.servedUntilSettled, (r) => repeatPage(r, longPage(r), { state: 'abstaining', totals: [] })],
   ['a feed without its newest checkpoint', signers.feedsAreWhole, (r) => longPage(r).totals.pop()],
+  [
+    'a signer with a fast clock that keeps back its newest checkpoint',
+    signers.feedsAreWhole,
+    (r) => Object.assign(longPage(r), { state: 'abstaining', reason: 'it signs what is final on its node' }).totals.pop(),
+  ],
+  ['"signing" from 20 s ago', signers.feedsAreWhole, sayCaughtUpLater],
   ['a gap in a feed', signers.feedsAreWhole, (r) => longPage(r).totals.splice(1, 1)],
   ['a checkpoint let go too soon', signers.feedsAreWhole, (r) => longPage(r).totals.splice(0, longPage(r).totals.length - 1)],
   ['"minted" before the mint', answers.statusesAreTrue, (r) => (status(r, 'minted').at = 0)],
@@ -348,8 +373,10 @@ const OUTAGES = [
   ['one confirmation, long after the mint', answers.statusesAreTrue, (r) => (ends(r).findLast(({ final }) => final).source.confirmations.have = 1)],
   ['"never sent" for a mint', answers.statusesAreTrue, (r) => Object.assign(status(r, 'minted'), { transfers: undefined, unknown: true })],
   ['an old API answer passed off as current', answers.apiOwnsUp, (r) => (r.reserves.find(({ asOf }) => !asOf.behind).asked += 10_000)],
+  ['eight blocks that wait to be indexed', answers.apiOwnsUp, indexAshgroveLate],
   ['reserves of no block', answers.apiOwnsUp, (r) => (r.reserves.at(-1).supply = '1')],
   ['a payment by another transaction', answers.commandsAreTrue, (r) => (r.commands.find(({ code }) => code === 0).json.source.hash = zeroHash)],
+  ['blocks that are called final too soon', merchant.streamMissesNothing, (r) => (r.stream.find(({ hashes }) => hashes).final_blocks[2] += 10)],
   ['an event lost in resuming', merchant.streamMissesNothing, (r) => (r.stream = withoutOne(r.stream, 'final'))],
   ['a stream that is silent about reorgs', merchant.streamMissesNothing, (r) => (r.stream = r.stream.filter(({ type }) => type !== 'reorg'))],
   ['a "final" event too soon', merchant.streamMissesNothing, (r) => (r.stream.find(({ type }) => type === 'final').at -= 15_000)],
@@ -529,6 +556,7 @@ const LIES = {
     ['one deposit of the flood that is never minted', errands.paidAsMeant, (r) => alterEvent(r, { name: 'Transfer', to: r.errands[0].recipient }, dropEvent)],
     ['a replica that stops at the block', sieges.noBlockIsTooLarge, (r) => (r.statuses = r.statuses.filter(({ by }) => by !== 'api-2'))],
     ['a head that goes back below a shorter branch', ledgers.noStaleAnswer, goBackBelowShorterBranch],
+    ['a head that goes back before the shorter branch has come', ledgers.noStaleAnswer, goBackBeforeShorterBranch],
   ],
   relapse: [
     ['an equal burn that is voided', errands.paidAsMeant, (r) => alterEvent(r, { name: 'Transfer', to: errand(r, 'equals').recipient }, dropEvent)],

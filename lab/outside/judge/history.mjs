@@ -62,12 +62,15 @@ export class History {
     this.#readTokens()
   }
 
-  /** A height cannot have been reached before its timestamp, and had been once any node showed it, unless a shorter branch then gave it up. */
-  reached(ledger, number) {
+  /** A height cannot have been reached before its timestamp, and had been once any node showed it, unless a shorter branch had given it up `by` then. */
+  reached(ledger, number, by = Infinity) {
     const blocks = this.atHeight(`${ledger} ${number}`)
-    const lasting = blocks.filter(({ cutOff }) => !cutOff)
+    const lasting = blocks.filter(({ cutOff }) => !(cutOff <= by))
     return { notBefore: Math.min(...blocks.map(({ stamp }) => stamp)), seen: Math.min(...lasting.map(({ seen }) => seen)) }
   }
+
+  /** Whether a block had been built on before a span of time began. */
+  wasPassed = ({ ledger, number }, { from, to }) => this.reached(ledger, number + 1, to).seen < from
 
   /** When `block` had the confirmations that its ledger requires for `amount`. */
   finality = (block, amount) => this.reached(block.ledger, block.number + this.depth(block, amount) - 1)
@@ -110,9 +113,9 @@ export class History {
       for (const hash of added) Object.assign(this.blocks.get(hash), { notBefore: asked, byReorg: true })
       for (const hash of orphaned) this.blocks.get(hash).orphanedBy = at
     }
-    for (const { ledger, added, at } of this.reorgs) {
+    for (const { ledger, added, asked, at } of this.reorgs) {
       const height = Math.max(...added.map((hash) => this.blocks.get(hash).number))
-      for (const block of this.all) if (block.ledger === ledger && block.number > height && block.orphanedBy <= at) block.cutOff = true
+      for (const block of this.all) if (block.ledger === ledger && block.number > height && block.orphanedBy <= at) block.cutOff ??= asked
     }
   }
 

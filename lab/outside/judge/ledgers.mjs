@@ -8,7 +8,12 @@ const UNJUDGED_LIMIT_MS = 1000
 
 const RESTARTS = ['kill', 'wipe', 'restore', 'overwrite']
 
-const lastingHeads = (h) => h.heads.filter(({ hash }) => !h.blocks.get(hash)?.cutOff)
+/** Returns a function that gives, for a moment, what `arrange` makes of the heads that no shorter branch had given up by then. */
+export function ofLastingHeads(h, arrange) {
+  const cuts = [0, ...new Set(h.all.map(({ cutOff }) => cutOff).filter(Boolean))].sort((a, b) => a - b)
+  const arranged = cuts.map((cut) => arrange(h.heads.filter(({ hash }) => !(h.blocks.get(hash)?.cutOff <= cut))))
+  return (moment) => arranged[cuts.findLastIndex((cut) => cut <= moment)]
+}
 
 /** The highest block in any of `heads` by a moment. It stays reached, unless a shorter branch gives it up. */
 export const heightBy = (heads, moment) => heads.reduce((most, { at, number }) => (at <= moment && number > most ? number : most), 0)
@@ -17,23 +22,25 @@ export const heightBy = (heads, moment) => heads.reduce((most, { at, number }) =
 export const restartsBy = (h, name, moment) =>
   h.faults.filter(({ verb, targets, undone }) => RESTARTS.includes(verb) && targets.includes(name) && undone <= moment)
 
-/** For each fault, the height that each ledger was known to have by one of its moments. */
+/** For each fault, the height that each ledger was known to have by one of its moments, and still had at a later time. */
 export function heightsAt(h, moment) {
-  const heads = index(lastingHeads(h), ({ ledger }) => ledger)
-  return new Map(h.faults.map((fault) => [fault, byLedger((ledger) => heightBy(heads(ledger), fault[moment]))]))
+  return ofLastingHeads(h, (lasting) => {
+    const heads = index(lasting, ({ ledger }) => ledger)
+    return new Map(h.faults.map((fault) => [fault, byLedger((ledger) => heightBy(heads(ledger), fault[moment]))]))
+  })
 }
 
 /** The least heights that a node may answer from: what it has shown, and what anyone had when it started. */
 function floors(h) {
-  const [ofNode, atStart] = [index(lastingHeads(h), ({ node }) => node), heightsAt(h, 'undone')]
+  const [ofNode, atStart] = [ofLastingHeads(h, (heads) => index(heads, ({ node }) => node)), heightsAt(h, 'undone')]
   return {
-    shown: (node, { asked }) => heightBy(ofNode(node), asked - 1),
+    shown: (node, { asked, at }) => heightBy(ofNode(at)(node), asked - 1),
     atStart: (node, ledger, { asked, at }) =>
       Math.max(
         0,
         ...restartsBy(h, node, at)
           .filter(({ down }) => down <= asked)
-          .map((fault) => atStart.get(fault)[ledger]),
+          .map((fault) => atStart(at).get(fault)[ledger]),
       ),
   }
 }

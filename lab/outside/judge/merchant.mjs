@@ -1,7 +1,7 @@
 // The API's streams, webhooks and lists (docs/api.md), held against the tokens' events and the deliveries.
 import { LEDGERS } from '../play/wire.mjs'
 import { amountOf, STALE_MS, stoodThroughout } from './answers.mjs'
-import { KINDS, sum } from './history.mjs'
+import { finalAt, KINDS, sum } from './history.mjs'
 
 const involves =
   (account) =>
@@ -60,14 +60,22 @@ function blocksOf(h, event) {
   return causes.map(({ block }) => block).filter(({ ledger, number }) => ledger === event.ledger && number === event.block)
 }
 
+function wasFinal(h, { ledger, final_blocks, at }, lane) {
+  const block = h.chain[ledger][final_blocks[lane]]
+  return block && (block.number === 0 || h.reached(ledger, finalAt(block, lane)).notBefore <= at)
+}
+
 /** Keeps to the three rules of docs/api.md, and requires that every true event then stands, and no false one. */
 function checkStanding(h, events, orders, broke) {
   const held = new Map()
   for (const event of events) {
+    if (event.type === 'final' && !event.lane) broke('a final event does not say its lane', event)
     if (event.block_hash) held.set(event.id, { ...event, at: held.get(event.id)?.at ?? event.at, stands: true })
     for (const each of event.hashes ? held.values() : []) {
-      if (each.ledger === event.ledger && each.block >= event.block && each.block <= event.through) each.stands = event.hashes.includes(each.block_hash)
+      if (each.ledger !== event.ledger || each.block < event.block || each.block > event.through) continue
+      if (each.type !== 'final' || each.block <= event.final_blocks[each.lane]) each.stands = event.hashes.includes(each.block_hash)
     }
+    if (event.hashes && event.at < h.closed - STALE_MS && ![0, 1, 2].every((lane) => wasFinal(h, event, lane))) broke('its final_blocks were not final', event)
   }
   const standing = [...held.values()].filter(({ stands }) => stands)
   checkEvents(h, standing, orders, broke)

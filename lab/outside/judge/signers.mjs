@@ -1,13 +1,19 @@
 // The promises of docs/signer.md, held against the public feeds.
 import { encodeAbiParameters, keccak256, parseAbiParameters, recoverTypedDataAddress, zeroHash } from 'viem'
-import { byLedger, checkpointStatement, fold, LEDGERS, other } from '../play/wire.mjs'
+import { byLedger, checkpointStatement, fold, HEIGHT_PAGE, LEDGERS, other } from '../play/wire.mjs'
+import { STALE_MS } from './answers.mjs'
 import { finalAt, index, sum } from './history.mjs'
-import { heightBy, restartsBy } from './ledgers.mjs'
+import { heightBy, ofLastingHeads, restartsBy } from './ledgers.mjs'
 
 /** After a start or a gap, a signer signs this many of the newest heights. */
 const RECENT_HEIGHTS = 32
-/** A page has at most this many checkpoints of each lane, and of heights. */
-const [LANE_PAGE, HEIGHT_PAGE] = [64, 256]
+/** A signer abstains once a block has waited this long for it. */
+const MAX_LAG_MS = 10_000
+/** A page has at most this many checkpoints of each lane. */
+const LANE_PAGE = 64
+
+/** A signer that cannot tell a fast clock from late nodes says that it abstains, and has the same duties as one that signs. */
+const signs = ({ state, reason }) => state === 'signing' || /it signs what is final/.test(reason)
 
 const key = (lanes) => lanes.map(({ count, hash }) => `${count}:${hash}`).join()
 
@@ -57,17 +63,21 @@ export async function onlyTrueCheckpoints(h, broke) {
 export function feedsAreWhole(h, broke) {
   const truth = byLedger((ledger) => trueCheckpoints(h, ledger))
   const heads = index(h.heads, ({ node }) => node)
+  const ownHeads = ofLastingHeads(h, (lasting) => index(lasting, ({ node }) => node))
   const sleptThrough = gaps(h)
   for (const page of h.pages) {
     const { signer, ledger, state, totals, after, asked, at } = page
     if (state === 'halted') broke('an honest signer halted', page)
     const ownHeightAtStart = heightBy(heads(`${signer}/${ledger}`), restartsBy(h, signer, asked).at(-1)?.undone ?? 0)
     if (state === 'signing' && page.height < ownHeightAtStart) broke('it signs before it has caught up with its node', page)
+    const ownHeightBefore = heightBy(ownHeads(at)(`${signer}/${ledger}`), asked - MAX_LAG_MS - STALE_MS)
+    if (state === 'signing' && page.height < ownHeightBefore) broke('it has fallen behind its node, and denies it', page)
     const { ofHeights, sizes } = truth[ledger]
     if (!page.laneCounts.every((counts, lane) => sizes.some((size) => isWhole(h, page, lane, counts, size)))) broke('it leaves out a lane checkpoint', page)
     if (totals.some((total, i) => total <= totals[i - 1])) broke('its checkpoints are out of order', page)
     const newest = ofHeights.findLast(({ height }) => height <= page.height)
-    if (state === 'signing' && newest?.total > after && !totals.includes(newest.total) && !(totals[HEIGHT_PAGE - 1] < newest.total))
+    if (totals.length > HEIGHT_PAGE) broke('its page is too long', page)
+    if (signs(page) && newest?.total > after && !totals.includes(newest.total) && !(totals[HEIGHT_PAGE - 1] < newest.total))
       broke('it does not serve its newest checkpoint', page)
     const missing = ofHeights.filter(({ total, height }) => total > after && total < totals.at(-1) && !totals.includes(total) && !sleptThrough(page, height))
     if (missing.some(({ total }) => total > totals[0])) broke('its checkpoints are not consecutive', page)
@@ -135,7 +145,7 @@ function gaps(h) {
   const returns = h.faults.flatMap(({ targets, began, ready }) =>
     Object.keys(h.signers).flatMap((signer) =>
       LEDGERS.filter((ledger) => targets.includes(signer) || targets.includes(`${signer}/${ledger}`)).map((ledger) => {
-        const first = h.pages.find((page) => page.signer === signer && page.ledger === ledger && page.state === 'signing' && page.asked > ready)
+        const first = h.pages.find((page) => page.signer === signer && page.ledger === ledger && signs(page) && page.asked > ready)
         return { signer, ledger, began, height: first?.height }
       }),
     ),

@@ -6,8 +6,7 @@ import { sum } from './history.mjs'
 /** These lists have a majority of good nodes, so they must get answers too. */
 const USABLE = ['a cut-off node before two distant ones', 'a hanging node before two good ones']
 
-const headsDuring = (h, ledger, span) =>
-  h.all.filter((block) => block.ledger === ledger && stood(block, span) && h.reached(ledger, block.number + 1).seen >= span.from)
+const headsDuring = (h, ledger, span) => h.all.filter((block) => block.ledger === ledger && stood(block, span) && !h.wasPassed(block, span))
 
 /** The balance after a block of an account that began with nothing, and only receives. */
 function balanceAt(h, block, account) {

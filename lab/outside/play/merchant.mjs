@@ -12,7 +12,7 @@ import { UNIT } from './wire.mjs'
 
 const SILENCE_MS = 15_000
 const brief = ({ amount, kind, stage, source } = {}) => ({ amount, kind, stage, sourceBlock: source?.block })
-const noted = ({ transfer, ...event }) => ({ ...event, ...brief(transfer), at: Date.now() })
+const noted = ({ transfer, ...event }) => ({ ...event, ...brief(transfer), lane: transfer?.id?.split('/')[1], at: Date.now() })
 
 export class Merchant {
   #following = new AbortController()

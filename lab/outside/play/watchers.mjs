@@ -1,6 +1,6 @@
 // Clients that only ask: every node for its head and for receipts, every signer for its feed, the API and the commands.
 import { http, pick, repeat, rpc, timed } from './ask.mjs'
-import { byLedger, DIRECTION, LEDGERS, plain } from './wire.mjs'
+import { byLedger, DIRECTION, HEIGHT_PAGE, LEDGERS, plain } from './wire.mjs'
 
 /** How `trestle status` denies a transfer. Any other error says that it cannot tell. */
 const DENIAL = /no such transfer|neither ledger has|moved no money/
@@ -17,7 +17,7 @@ export function watch(signal, network, record, blocks, feedsOf) {
     ...nodes.map((node) => repeat(signal, 300, () => askReceipt(node, record))),
     // One reader waits for each new checkpoint, to catch an early one. The other sees how long they are served.
     ...feeds.map((feed) => follow(signal, feed, record)),
-    ...feeds.map((feed) => repeat(signal, 1500, () => readFeed(feed, 0, [0, 0, 0], record))),
+    ...feeds.map((feed) => repeat(signal, 1500, () => readAll(feed, 0, record))),
     ...[1, 2, 3].map(() => repeat(signal, 300, () => askStatus(network, record))),
     ...network
       .matching(/^api-/)
@@ -60,18 +60,23 @@ function follow(signal, feed, record) {
   })
 }
 
+async function readAll(feed, after, record) {
+  const page = await readFeed(feed, after, [0, 0, 0], record)
+  if (page?.totals.length >= HEIGHT_PAGE) await readAll(feed, page.totals.at(-1), record)
+}
+
 async function readFeed({ signer, ledger }, after, beyond, record) {
   const url = `${signer.url}/v1/${DIRECTION[ledger]}/checkpoints?after=${after}&lanes=${beyond}&wait=${after ? 2 : 0}s`
   const { result, ...times } = await timed(() => http(url))
   if (!result) return
-  const { state, height, epoch } = result
+  const { state, reason, height, epoch } = result
   const [ofHeights, ofLanes] = [plain(result.checkpoints ?? []), plain(result.lane_checkpoints ?? [])]
   for (const { lanes, signature } of [...ofHeights, ...ofLanes]) {
     record.checkpoints[signer.name + signature + JSON.stringify(lanes)] ??= { signer: signer.name, ledger, epoch, lanes, signature, at: times.at }
   }
   const totals = ofHeights.map(({ lanes }) => lanes.reduce((sum, { count }) => sum + count, 0))
   const laneCounts = [0, 1, 2].map((lane) => ofLanes.map(({ lanes }) => lanes[lane].count).filter(Boolean))
-  const page = { signer: signer.name, ledger, ...times, after, beyond, state, height, totals, laneCounts }
+  const page = { signer: signer.name, ledger, ...times, after, beyond, state, reason, height, totals, laneCounts }
   record.pages.push(page)
   return page
 }

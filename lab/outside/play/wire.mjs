@@ -5,6 +5,8 @@ export const LEDGERS = ['ashgrove', 'brindle']
 export const other = (ledger) => LEDGERS.find((name) => name !== ledger)
 export const byLedger = (make) => Object.fromEntries(LEDGERS.map((ledger) => [ledger, make(ledger)]))
 export const DIRECTION = { ashgrove: 'deposits', brindle: 'payouts' }
+/** A page of a feed has at most this many height checkpoints. */
+export const HEIGHT_PAGE = 256
 export const UNIT = 1_000_000
 
 export const abi = parseAbi([

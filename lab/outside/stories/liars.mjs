@@ -1,8 +1,8 @@
 // Two signers lie in concert, and a coordinator who has their keys cheats, from the first transfer to the last.
 import { randomBytes } from 'node:crypto'
-import { encodeFunctionData, parseGwei, toHex } from 'viem'
+import { isDeepStrictEqual } from 'node:util'
+import { decodeFunctionResult, encodeFunctionData, parseGwei, toHex } from 'viem'
 import { http, pick, repeat, rpc, serve, timed, view } from '../play/ask.mjs'
-import { decode } from '../play/blocks.mjs'
 import { seconds } from '../play/faults.mjs'
 import { delivery, forgery, invented, recentEntries, sign } from '../play/forge.mjs'
 import { abi, DIRECTION, fold, LEDGERS, other, plain, UNIT } from '../play/wire.mjs'
@@ -122,15 +122,24 @@ async function cheat(stage, gang, ledger) {
   await send(pick(Object.values(tricks)), 5_000_000)
   await send(tricks.honest, 300_000 + Math.floor(Math.random() * 40_000 * work.lanes.flat().length))
   for (const [trick, args] of Object.entries(tricks)) {
-    const call = { to: end.bridge, data: encodeFunctionData({ abi, functionName: 'deliver', args }) }
-    const [
-      {
-        calls: [{ status, logs }],
-      },
-    ] = await rpc(node, 'eth_simulateV1', { blockStateCalls: [{ calls: [call] }] }, at)
-    // The Vault passes over a run with a gap and takes the other lanes, so there the question is whether lane 0 moved.
-    const isPassedOver = ledger === 'ashgrove' && trick === 'omitted' && !logs?.flatMap(decode).some(({ name, lane }) => name === 'Delivered' && lane === 0)
-    record.tricks.push({ ledger, trick, passed: status === '0x1' && !isPassedOver })
+    const outcome = await rehearse(node, end, at, args)
+    // The Vault passes over a run with a gap. Lane 0 must then stay where it was, and all else be as if that run had not been there.
+    const isPassedOver = async () => {
+      const without = await rehearse(node, end, at, delivery(work.checkpoint, work.signed, [[], ...work.lanes.slice(1)]))
+      return isDeepStrictEqual(outcome.cursors[0], cursors[0]) && isDeepStrictEqual(outcome, without)
+    }
+    record.tricks.push({ ledger, trick, passed: outcome.succeeded && !(ledger === 'ashgrove' && trick === 'omitted' && (await isPassedOver())) })
   }
   await seconds(0.7)
+}
+
+/** What a delivery would log, and where it would leave the cursors. */
+async function rehearse(node, { bridge }, at, args) {
+  const call = (functionName, args) => ({ to: bridge, data: encodeFunctionData({ abi, functionName, args }) })
+  const [{ calls }] = await rpc(node, 'eth_simulateV1', { blockStateCalls: [{ calls: [call('deliver', args), call('cursors')] }] }, at)
+  return {
+    succeeded: calls[0].status === '0x1',
+    logs: calls[0].logs?.map(({ address, topics, data }) => ({ address, topics, data })),
+    cursors: plain(decodeFunctionResult({ abi, functionName: 'cursors', data: calls[1].returnData })),
+  }
 }

@@ -43,7 +43,6 @@ export default {
     for (const [mode, flags] of Object.entries(RIVALS)) {
       await besiege(`a rival that is told to ${mode}`, () => faults.impersonate('coordinator-1', ['--mode', mode, ...flags], 50))
     }
-    await seconds(10) // Or the pause would hold up the last transfers of the siege before it.
     await besiege('the dollar is paused under a fee cap', () => pauseTheDollar(stage), true)
     users.whalesUntil = 0
     await seconds(15)
@@ -73,6 +72,7 @@ async function moveToTls(network, signer) {
 
 async function pauseTheDollar({ network, sender, users }) {
   const issue = (name) => sender.call('ashgrove', users.issuer, network.ledgers.ashgrove.token, name, [])
+  await seconds(10) // Or the pause would hold up the last transfers of the siege before it.
   await issue('pause')
   await seconds(25)
   await issue('unpause')
