@@ -50,14 +50,14 @@ Unless their plots say otherwise, the others have 1 s blocks and 20 + 20 transfe
 
 "The brief" is the product's first description, from which the README's promises come. X1 and so on are [limits](#limits) that a document puts on a row.
 "Before" is the result at 7c56a28, where a row is that old, and names the bugs, which are in `bug-ID.md`. "Held" means only that it held in these runs:
-a test of one case broke many such rows, and [the README](../README.md#known-issues) lists the bugs that are still open.
+a test of one case broke many such rows. **Open** names the bugs of [the README](../README.md#known-issues) that break a row all the same.
 
 ### Money
 
 | ID | Promise | Made in | False if | Limits | Before | Now |
 | --- | --- | --- | --- | --- | --- | --- |
-| M1 | A final deposit ends in one mint, or in one refund to its sender | the brief, README P1 | after the drain it has no end, two, or both | X1 X2 X3 X9 | **Broken** (C1) | Held in every story |
-| M2 | A burn is released at most once, to the ledger and address that it named, and never expires | the brief, README P2 | it has two payouts, another payee, or none | X1 X2 | Held | Held in every story |
+| M1 | A final deposit ends in one mint, or in one refund to its sender | the brief, README P1 | after the drain it has no end, two, or both | X1 X2 X3 X9 | **Broken** (C1) | Held in every story. **Open** after a wrong repair that was made by hand ([recovery-24](bug-recovery-24.md)) |
+| M2 | A burn is released at most once, to the ledger and address that it named, and never expires | the brief, README P2 | it has two payouts, another payee, or none | X1 X2 | Held | Held in every story. **Open** after a wrong repair that was made by hand, and for the voided rest of a debt ([recovery-24](bug-recovery-24.md), [recovery-21](bug-recovery-21.md)) |
 | M3 | Transfers are one for one, and a refund returns it all | the brief | a balance differs from the orders |  | Held | Held in every story |
 | M4 | The supply never exceeds the backing, and the ledgers' state alone shows it | the brief, README P3 | at some pair of heads, the supply is above the Vault's balance less its debts | X1 | Held | Held at every cut of the stories without an incident |
 | M5 | Nothing is delivered before its depth, which grows with the amount | the brief, IOutbox | a credit precedes that block, or its source is an orphan | X1 | Held | Held in every story |
@@ -67,10 +67,10 @@ a test of one case broke many such rows, and [the README](../README.md#known-iss
 | M9 | A coordinator or relayer alters, reorders, repeats and omits nothing | the brief, SECURITY | M1 to M6 fail while one lies |  | Held | Held: `liars`, `rivals` |
 | M10 | A stuck transfer is refunded or owed, and holds up no other | the brief, IVault, web.md | those behind it are late | X2 | Held | Held in every story. **Open** for a token that limits a transfer's size, which no story has ([contracts-9](bug-contracts-9.md)) |
 | M11 | The Minter takes one delivery a block, and keeps up | the brief, IMinter | a block has two, or the backlog grows |  | Held | Held in every story, and with default limits in `peak` |
-| M12 | Transfers up to 250,000 work, for 2 million users | the brief | a good order reverts or never ends |  | Held | Held up to 150,000, in `obstacles`. Not from outside: the largest amount and 2 million users, since it has 29 wallets. See `lab/scenarios/peak.toml` |
+| M12 | Transfers up to 250,000 work, for 2 million users | the brief | a good order reverts or never ends |  | Held | Held up to 150,000, in `obstacles`. Not from outside: the largest amount and 2 million users, since it has 29 wallets. See `lab/scenarios/peak.toml`. **Open** for the largest transfers under a very low daily cap ([contracts-10](bug-contracts-10.md)) |
 | M13 | The last tenth of a cap is for lane 0. A paused dollar makes no debts. Anyone may have a debt paid | SECURITY, IVault | the sums of deliveries and debts say otherwise |  | Held | Held: `obstacles`, `outages` |
 | M14 | A pause stops everything. Monitors only pause. The admin widens nothing without notice | the brief, IGoverned | a call passes that should revert |  | Held | Held: `outages`, `theft` |
-| M15 | A loss falls on all holders together | SECURITY, at 7c56a28 | early burners are paid in full |  | **Broken** (B6) | **False, and corrected** in SECURITY.md. [A test](bug-B6.md) shows who bears a loss |
+| M15 | A loss falls on all holders together | SECURITY, at 7c56a28 | early burners are paid in full |  | **Broken** (B6) | **Open** ([B6](bug-B6.md)). SECURITY.md now says who bears a loss, and no story plays one |
 | M16 | The Vault pays a recipient exactly the sum of its entries. Logs say what the tokens did, and none can be hidden | IVault, IInbox | a log and the token differ, or a mark is wrong |  |  | Held in every story |
 | M17 | Short entries and parts cannot change what was signed | IInbox, IVault | a false part or entry passes |  |  | Held: `outages` |
 | M18 | An expired deposit spends only the burst cap, so an overloaded bridge mints at the cap's rate | SECURITY | mints stop with room under the daily cap |  |  | Held in a simulated raid, in `outages`. Days of overload rest on `contracts/test` |
@@ -80,24 +80,24 @@ a test of one case broke many such rows, and [the README](../README.md#known-iss
 
 | ID | Promise | Made in | False if | Limits | Before | Now |
 | --- | --- | --- | --- | --- | --- | --- |
-| T1 | With three honest signers up, the p99 from finality is under 30 s at peak | the brief, README P5 | it is not, in a stretch with three up | X5 X6 X7 | **Broken** (C1, C2, C7, F7) | Held in `peak`, to the first delivery. With short blocks it held to the surviving one: `outages`, `liars`, `changes`, `rivals` |
+| T1 | With three honest signers up, the p99 from finality is under 30 s at peak | the brief, README P5 | it is not, in a stretch with three up | X5 X6 X7 | **Broken** (C1, C2, C7, F7) | Held in `peak`, to the first delivery. With short blocks it held to the surviving one: `outages`, `liars`, `changes`, `rivals`. **Open** for a rival behind a backlog, and for high fees on Brindle ([contracts-8](bug-contracts-8.md), [coordinator-11](bug-coordinator-11.md)) |
 | T2 | One lagging node, or a lying, hung or dead signer, costs no wait | the brief, coordinator.md | T1 fails in that stretch | X5 | Held | Held: `liars`, `peak` |
 | T3 | A standby steps in when the other does less than it would | coordinator.md | T1 fails with a slow or dead first coordinator |  | **Broken** (C7) | Held: `rivals`, `outages` |
-| T4 | Otherwise the bridge is late or paused, never wrong, and resumes by itself | the brief, README | M1 to M6 fail in an outage, or it does not drain afterwards |  | **Broken** (C1) | Held in every story |
+| T4 | Otherwise the bridge is late or paused, never wrong, and resumes by itself | the brief, README | M1 to M6 fail in an outage, or it does not drain afterwards |  | **Broken** (C1) | Held in every story. **Open** for waits that only an operator can end ([contracts-9](bug-contracts-9.md), [contracts-10](bug-contracts-10.md), [coordinator-11](bug-coordinator-11.md)) |
 | T5 | With no coordinator, `relay` delivers | SECURITY, client.md | the transfer does not end |  | Held | Held: `obstacles` |
 | T6 | Nobody without a key can stop or starve the bridge | SECURITY, signer.md, coordinator.md | T1 fails under a rival, a bad node or a stranger's connections |  |  | Held: `rivals`. **Open** for a rival who starves the other lanes behind a backlog, which no story plays ([contracts-8](bug-contracts-8.md)). A full mempool and a greedy client of the API rest on their packages' tests |
-| T7 | Each step has a bounded cost: no block, backlog, age or provider's limit stops a service | the manuals, [step-costs.md](step-costs.md) | a service does not get past one |  |  | Held for one block and a provider's limits: `flood`, `relapse`. Not from outside: a year of history. See the `TestScale…` tests |
-| T8 | A coordinator learns gas and fees, fits a node's fee cap, and splits what does not fit | coordinator.md, chains.md | delivery does not resume after a repricing, a fee spike or a token's pause | X22 |  | Held for a paused token under a fee cap: `rivals`. **Open** for a costly checkpoint of mints (X22). Not from outside: the stand-in ledgers cannot be repriced. See `TestRealChains` |
+| T7 | Each step has a bounded cost: no block, backlog, age or provider's limit stops a service | the manuals, [step-costs.md](step-costs.md) | a service does not get past one |  |  | Held for one block and a provider's limits: `flood`, `relapse`. Not from outside: a year of history. See the `TestScale…` tests. **Open** for a huge receipt, and a block full of one creditor's payments ([rpc-2](bug-rpc-2.md), [recovery-23](bug-recovery-23.md)) |
+| T8 | A coordinator learns gas and fees, fits a node's fee cap, and splits what does not fit | coordinator.md, chains.md | delivery does not resume after a repricing, a fee spike or a token's pause | X22 |  | Held for a paused token under a fee cap: `rivals`. **Open** for a costly checkpoint of mints, and for tips under full blocks ([coordinator-11](bug-coordinator-11.md), [coordinator-15](bug-coordinator-15.md)). Not from outside: the stand-in ledgers cannot be repriced. See `TestRealChains` |
 
 ### Failing nodes
 
 | ID | Promise | Made in | False if | Limits | Before | Now |
 | --- | --- | --- | --- | --- | --- | --- |
-| N1 | A kill, pause, cut or restart costs time, and never a right answer | the brief | any reply during a fault is false | X8 X10 X20 | **Broken** (F1, F2, F3) | Held in every story, within X20 |
+| N1 | A kill, pause, cut or restart costs time, and never a right answer | the brief | any reply during a fault is false | X8 X10 X20 | **Broken** (F1, F2, F3) | Held in every story. **Open** for a lone node that has just been cut off, and a signer that was frozen ([outside-5](bug-outside-5.md), [api-23](bug-api-23.md), [outside-4](bug-outside-4.md)) |
 | N2 | A node on an old or empty disk catches up before it answers or votes | the brief, ledgers.md | its first height is below what had been published | X11 | Held | Held: `outages`, and `partitions` for a folder restored in place |
 | N3 | No published block is lost, and nodes agree | the brief, ledgers.md | a block is gone with no reorg ordered |  | Held | Held in every story |
 | N4 | No accepted transaction is lost | the brief, ledgers.md | one that was sent once and accepted is in no block | X12 | **Broken** (F4) | Held in every story, with all validators killed in `outages`, `partitions` and `peak` |
-| N5 | Blocks resume within 5 s of losing a validator. With two out, nothing is accepted | ledgers.md | the gap is longer, or a reply in the outage accepts one |  | Held | Held in every story. **Open** for one costly transaction, which no story sends ([ledgers-15](bug-ledgers-15.md)) |
+| N5 | Blocks resume within 5 s of losing a validator. With two out, nothing is accepted | ledgers.md | the gap is longer, or a reply in the outage accepts one |  | Held | Held in every story. **Open** for one costly transaction, which no story sends ([ledgers-4](bug-ledgers-4.md), [ledgers-15](bug-ledgers-15.md)) |
 | N6 | A bad config, disk or peer makes a process exit or abstain, with its data intact | ledgers.md, signer.md | it panics, or the data is gone |  | Not checked | Not from outside: it needs broken disks and peers. See the packages' tests |
 | N7 | One wrong clock stops no ledger and no signer. Published blocks and a signer's record outlast a loss of power | ledgers.md, signer.md | blocks or signatures stop, or something synced is gone |  |  | Not from outside: one machine has one clock, and SIGKILL keeps the page cache. See `lab/ledger` and `internal/signer` |
 
@@ -107,19 +107,19 @@ a test of one case broke many such rows, and [the README](../README.md#known-iss
 | --- | --- | --- | --- | --- | --- | --- |
 | S1 | A signer signs only what is final on its own node | the brief, signer.md | a checkpoint that it serves is false or early |  | Held | Held in the stories without an incident |
 | S2 | It halts on a too-deep reorg and only then, stays so, and takes up the repair | signer.md | its feed's state does not match the reorgs | X13 | Held | Held: `upheaval`, and no false halt in any other |
-| S3 | `signing` means caught up. After a wipe it signs the same checkpoints | the brief, signer.md | its feed's height is behind the ledger's | X5 | **Broken** (A14) | Held after each restart and wipe |
-| S4 | It serves a checkpoint until that is settled. It has no peers, and its feed leaks no paths | signer.md | a feed has a gap |  | Held in part | Serving held, in `peak` too after [outside-2](bug-outside-2.md). A client cannot see the rest |
+| S3 | `signing` means caught up. After a wipe it signs the same checkpoints | the brief, signer.md | its feed's height is behind the ledger's | X5 | **Broken** (A14) | Held after each restart and wipe. **Open** just after a long freeze, which no story plays ([outside-4](bug-outside-4.md)) |
+| S4 | It serves a checkpoint until that is settled. It has no peers, and its feed leaks no paths | signer.md | a feed has a gap | X24 | Held in part | Serving held, in `peak` too after [outside-2](bug-outside-2.md). A client cannot see the rest |
 | S5 | Lane checkpoints are true and final, and none that is needed is left out | signer.md | one is false, early or missing |  |  | Held in the stories without an incident |
 
 ### Monitor, audit and recovery
 
 | ID | Promise | Made in | False if | Limits | Before | Now |
 | --- | --- | --- | --- | --- | --- | --- |
-| W1 | The monitor pauses both ledgers on a forgery, a deep reorg or a shortfall, also after a wipe | the brief, monitor.md | one of them is not paused | X14 X21 | Held | Held: `theft`, `upheaval`, `relapse`. **Open** for true entries delivered early in its absence (X14). Not from outside: a shortfall, an old bridge and a thief who fills blocks. See `internal/monitor` |
+| W1 | The monitor pauses both ledgers on a forgery, a deep reorg or a shortfall, also after a wipe | the brief, monitor.md | one of them is not paused | X14 X21 | Held | Held: `theft`, `upheaval`, `relapse`. **Open** for true entries delivered early in its absence ([monitor-5](bug-monitor-5.md)). Not from outside: a shortfall, an old bridge and a thief who fills blocks. See `internal/monitor` |
 | W2 | It does not pause an honest bridge | monitor.md | there is a pause with no incident | X15 | Held | Held in every story, with shorter branches and catch-ups in `flood` |
 | W3 | It alerts with evidence until the alert is taken, and a resumed incident stays closed | monitor.md | a webhook's record lacks one |  | Held | Held: `theft`, `upheaval`. Only `incident` and `change_scheduled` are judged |
 | W4 | `audit` exits 0 only if the bridge is sound, accuses nobody falsely, and names each bad transfer | audit.md | its verdict differs from the record | X20 | **Broken** (C1) | Held in every story, and through stale nodes in `partitions` and `relapse`. Only the finding `unbacked` occurs. **Open** in cases that no story plays ([recovery-22](bug-recovery-22.md), [recovery-23](bug-recovery-23.md)) |
-| W5 | After the runbook each honest transfer has ended once, and commands can be repeated | recovery.md, admin.md | a balance is wrong after a recovery |  | Held | Held: `theft`, `upheaval`, and an interrupted repair in `relapse`. **Open** in cases that no story plays ([recovery-21](bug-recovery-21.md), [recovery-24](bug-recovery-24.md)) |
+| W5 | After the runbook each honest transfer has ended once, and commands can be repeated | recovery.md, admin.md | a balance is wrong after a recovery |  | Held | Held: `theft`, `upheaval`, and an interrupted repair in `relapse`. **Open** in cases that no story plays ([recovery-21](bug-recovery-21.md), [recovery-23](bug-recovery-23.md), [recovery-24](bug-recovery-24.md)) |
 | W6 | A rotation and an upgrade strand nothing. `deploy` survives a crash. `doctor` names each fault. No secret is logged | admin.md, upgrade.md, deploying.md, operating.md | T1 fails during one, or a command's output is wrong |  | Not checked | A rotation during a pause held, in `theft`. Not from outside: the rest needs two releases and real chains. See `rotation.toml` and `make test-real` |
 | W7 | An admin's `--wait` returns only once the call is final, and a dropped call is sent again | admin.md | a reorg undoes a command that has exited 0, or the command hangs |  |  | Held: `relapse` |
 | W8 | `deploy` refuses a chain, node or token that cannot work, before it sends anything | deploying.md, chains.md | it deploys a bridge that cannot deliver | X23 |  | Not from outside: the lab puts the contracts in the genesis. See `make test-real` |
@@ -144,36 +144,37 @@ a test of one case broke many such rows, and [the README](../README.md#known-iss
 | K2 | Trying again is always safe | the web app | the same, by any route | X16 | **Broken** (A9) | Held for the command and the SDK: `changes`. Not from outside: no browser is run. See `lab/e2e` |
 | K3 | A batch is sent once, and a retry names its transaction | client.md, sdk.md | there are two debits, or a paid batch is called unsent |  | **Broken** (A10) | Held: `changes` |
 | K4 | Exit code 0 with `--wait` means that the recipient has it, 2 that nothing was sent, and 1 "run it again". `--final` holds | client.md | the code differs from the ledgers |  | Held | Held: `outages`, and for equal payments in `partitions` and `relapse` |
-| K5 | A stage says where the money is, and a reason what it waits for | client.md | it was not so at any time during the call | X8 X17 X20 | **Broken** (F1) | Held in every story, in `flood` too after [outside-1](bug-outside-1.md). Whether `signing` or `ready` was the right word is not judged |
-| K6 | "Has moved no money" is said only if it is true | client.md | it is said of a transfer that is in a block | X8 X20 | **Broken** (F2) | Held in the stories without an incident, and through stale nodes in `partitions` |
-| K7 | `balance` and quotes are of the newest blocks, and a refused order sends nothing | client.md | they differ from the ledgers | X8 X20 | **Broken** (F1) | `balance` held: `partitions`. Quotes and refusals have no story yet. See `client` |
+| K5 | A stage says where the money is, and a reason what it waits for | client.md | it was not so at any time during the call | X8 X17 X20 | **Broken** (F1) | Held in every story, in `flood` too after [outside-1](bug-outside-1.md). Whether `signing` or `ready` was the right word is not judged. **Open** for a lone node that has just been cut off, a slow clock, and a huge receipt ([outside-5](bug-outside-5.md), [clients-24](bug-clients-24.md), [rpc-2](bug-rpc-2.md)) |
+| K6 | "Has moved no money" is said only if it is true | client.md | it is said of a transfer that is in a block | X8 | **Broken** (F2) | Held in the stories without an incident, and through stale nodes in `partitions`. **Open** for a slow clock with nodes that lag by as much ([clients-24](bug-clients-24.md)) |
+| K7 | `balance` and quotes are of the newest blocks, and a refused order sends nothing | client.md | they differ from the ledgers | X8 X20 | **Broken** (F1) | `balance` held: `partitions`. Quotes and refusals have no story yet. See `client`. **Open** for a lone node that has just been cut off ([outside-5](bug-outside-5.md)) |
 | K8 | A reference pays once across paths: single, batched and gasless, from Go or TypeScript, at the same time, and after a move | client.md, sdk.md, IReferences | there are two debits, or a client names another payment | X16 |  | Held: `changes`, `outages`. After a move it has no story yet |
 | K9 | A `voided` transfer says who got the money, and in which delivery | client.md | the token's events say otherwise | X3 |  | Held: `theft`. Only the outcome `paid` occurs |
 | K10 | Smart accounts and a dollar without EIP-3009 can use every way of sending. A deposit that would expire in the queue is refused | client.md, sdk.md | one of them fails, or locks money only to refund it |  |  | Not from outside: it has only plain keys and one token. See `lab/e2e` and `make test-real` |
 | K11 | The Go client registers no HTTP handler. `trestle` links none of the lab, and has no switch to misbehave | README, client.md | the binary has one |  |  | Not from outside: it is about the code. See `TestLinksNothingFromTheLab` |
+| K12 | A retry pays if no earlier run has, whatever the fees have done since | client.md, sdk.md | it waits behind an earlier run's transaction |  |  | No story yet. See `lab/e2e/anvil`. **Open** on a node that hides its pool ([clients-13](bug-clients-13.md), [sdk-4](bug-sdk-4.md)) |
 
 ### The API and the web app
 
 | ID | Promise | Made in | False if | Limits | Before | Now |
 | --- | --- | --- | --- | --- | --- | --- |
-| Q1 | An answer was true at `as_of`, and `final` is never early | api.md | the ledgers at those blocks say otherwise | X18 | **Broken** (F8) | Held in the stories without an incident |
-| Q2 | A 404 or an empty list is never lag | api.md | one is given for a transfer that is in a block | X10 | **Broken** (F3) | Held: `outages`, and on the small side of a partition in `partitions` |
-| Q3 | A replica says `behind` when it is, and 503 after a start until it has caught up | the brief, api.md | `as_of` is older than that allows | X10 | Held | Held in the stories without an incident |
-| Q4 | A transfer is found by its transaction or its delivery's. Lists are whole and in order | api.md, web.md | a hash or a page misses it | X18 | **Broken** (A13, F6) | Held in the stories without an incident |
+| Q1 | An answer was true at `as_of`, and `final` is never early | api.md | the ledgers at those blocks say otherwise | X18 | **Broken** (F8) | Held in the stories without an incident. **Open** for what one lying node can misreport, and a true refund after a repair ([api-24](bug-api-24.md), [api-25](bug-api-25.md)) |
+| Q2 | A 404 or an empty list is never lag | api.md | one is given for a transfer that is in a block | X10 | **Broken** (F3) | Held: `outages`, and on the small side of a partition in `partitions`. **Open** for a replica that is cut off with its only node ([api-23](bug-api-23.md)) |
+| Q3 | A replica says `behind` when it is, and 503 after a start until it has caught up | the brief, api.md | `as_of` is older than that allows | X10 | Held | Held in the stories without an incident. **Open** for a replica that is cut off with its only node ([api-23](bug-api-23.md)) |
+| Q4 | A transfer is found by its transaction or its delivery's. Lists are whole and in order | api.md, web.md | a hash or a page misses it | X18 | **Broken** (A13, F6) | Held in the stories without an incident. **Open** if a node lies about a hash or a reference ([api-24](bug-api-24.md)) |
 | Q5 | A resumed stream misses nothing and voids what a reorg undid, and a repeat keeps its `id` | api.md | a transfer cannot be rebuilt from the events | X19 | **Broken** (A11, F5) | Held: `outages`, `partitions` |
 | Q6 | Webhooks are signed, in order, and sent at least once | api.md | a receiver's record says otherwise |  | Held | Held: `outages`, `partitions` |
 | Q7 | `expected_at` and `wait_s` are absent when they cannot be foreseen | api.md | they slide while nothing moves |  | **Broken** (A8) | No story yet. See `internal/api` |
-| Q8 | The reserves are the ledgers', and `unmatched` without `behind` is a forgery | openapi.json | they differ from the blocks |  | Held | The totals held in the stories without an incident. `unmatched` is not judged |
+| Q8 | The reserves are the ledgers', and `unmatched` without `behind` is a forgery | openapi.json | they differ from the blocks |  | Held | The totals held in the stories without an incident. `unmatched` is not judged. **Open** if a node lies about them ([api-24](bug-api-24.md)) |
 | Q9 | The status page says that all is well only if it is, and a pause shows on every page | web.md | it is green while transfers are stuck |  | **Broken** (A8) | Not from outside: no browser is run. What the page reads is Q12. See `TestInABrowser` |
 | Q10 | A forgery is `repair` and never `minted`, and signatures are verified | api.md | a displaced transfer is called paid |  | Held | Held: `theft` |
 | Q11 | Look-ups have a p99 under 50 ms, and one client cannot take all the streams | api.md | they take longer, or others are shut out |  | Not checked | Not from outside: its own load would be measured too. See `trestle-lab lookups` and `internal/api` |
-| Q12 | `health` is `paused` exactly during a pause, never `ok` once a final transfer has waited 30 s, and `stalled` after 60 s that no cap explains | api.md | it differs from the ledgers |  |  | Held in every story, in `partitions` too after [outside-3](bug-outside-3.md) |
+| Q12 | `health` is `paused` exactly during a pause, never `ok` once a final transfer has waited 30 s, and `stalled` after 60 s that no cap explains | api.md | it differs from the ledgers |  |  | Held in every story, in `partitions` too after [outside-3](bug-outside-3.md). **Open** for a replica that is cut off with its only node ([api-23](bug-api-23.md)) |
 | Q13 | A receiver that follows the manual, fed by both replicas, ends with every true event and no false one | api.md | one is missing or false after reorgs, kills and wipes |  |  | Held: `outages`, `partitions` |
 | Q14 | Nothing that the API answers can change what a wallet signs | SECURITY, web.md | an altered reply redirects money |  |  | Not from outside: no browser is run. See `web/test` |
 
 ### Limits
 
-Each is an exception that a document makes or has made. One that the brief does not allow is a bug, and the judge does not excuse it, with the exception of X20.
+Each is an exception that a document makes or has made. One that the brief does not allow is a bug, and the judge does not excuse it.
 
 | ID | The documents allow | Does the brief? | Now |
 | --- | --- | --- | --- |
@@ -196,10 +197,11 @@ Each is an exception that a document makes or has made. One that the brief does 
 | X17 | Just after a repair, `cap` may be said for `delivery` | No | Removed (A12) |
 | X18 | Lists show a transaction that returned and reverted as `reorged` for ever | No | Removed (F8) |
 | X19 | A stream answers 410 for a place on a branch that the replica never saw | Yes: it is an honest refusal | Stands only for final blocks |
-| X20 | With one listed node, only the age of its head shows that it is cut off | Not in words, but nothing else can show it | Stands for up to `max_head_age`, a minute for the audit. The stories ask through a lone node only after that |
+| X20 | With one listed node, only the age of its head shows that it is cut off | No: waiting for a new block would show it | Open ([outside-5](bug-outside-5.md), [api-23](bug-api-23.md)). An audit can be a minute old, but names its blocks. The stories ask through a lone node only after that |
 | X21 | The monitor believes its own nodes, and by default does not pause while a source is halted | The caps bound the loss | Stands |
 | X22 | A full checkpoint of mints waits while the node's fee cap or the chain's blocks cannot take it | No: it is a stall | Open ([coordinator-11](bug-coordinator-11.md)) |
 | X23 | `deploy` does not detect a token that rebases, or an idle chain that is busy when it is probed | It cannot see either | Stands |
+| X24 | A signer keeps only the newest 256 height checkpoints that have not been delivered | Not in words, but the newest and the lane checkpoints cover every entry of the others | Stands. The judge does not excuse it, and no story has such a backlog |
 
 ## An earlier run in detail
 
@@ -286,6 +288,7 @@ These promises came with the new contracts.
 - **A minted deposit that was said to be in the Vault**, after a reorg to a shorter branch ([outside-1](bug-outside-1.md)).
 - **A signer that let go of a checkpoint too soon**, which took real block times to show ([outside-2](bug-outside-2.md)).
 - **A replica that called a working bridge stalled**, from the small side of a partition ([outside-3](bug-outside-3.md)).
+- **Two more, by holding this list against the code**: a signer's state after a freeze ([outside-4](bug-outside-4.md)), and a status through a lone node ([outside-5](bug-outside-5.md)).
 - **Known bugs, before their fixes.** `partitions` forked a ledger (ledgers-2), `peak` lost 1,989 accepted transactions (F4), and in `relapse` the
   audit found a robbed bridge sound (recovery-6) and `pause --wait` returned too soon (recovery-8).
 - **An old list of scheduled changes.** A replica whose disk had been wiped read the list while it was catching up, and then served

@@ -13,6 +13,7 @@ import (
 
 	"trestle.example/trestle/internal/bridge/bridgetest"
 	"trestle.example/trestle/internal/keys"
+	"trestle.example/trestle/internal/knownbug"
 	"trestle.example/trestle/internal/must"
 	"trestle.example/trestle/internal/service"
 	"trestle.example/trestle/protocol"
@@ -451,6 +452,20 @@ func TestTheOperatorIsToldWhyTheEpochIsUnknown(t *testing.T) {
 	if trouble := w.attester.Feed().Err(); !errors.Is(trouble, w.destination.Down) || strings.Contains(page.Reason, "secret") {
 		t.Fatalf("the operator is told %q, and the public %q", trouble, page.Reason)
 	}
+}
+
+// A process that is frozen between two steps hears of no block, and takes requests as soon as it runs again.
+func TestASignerThatWasFrozenDoesNotSayThatItHasCaughtUp(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := worldWithOneSigned(t)
+		time.Sleep(10 * time.Minute)
+		w.source.Idle(600)
+		var found error
+		if w.page().State == protocol.Signing {
+			found = errors.New("it says that it has caught up, 600 blocks behind its node")
+		}
+		knownbug.Expect(t, "outside-4", "has caught up", found)
+	})
 }
 
 func TestASignerThatFallsBehindSaysSo(t *testing.T) {
