@@ -19,3 +19,13 @@ stall every block without paying. Neither was built. A scenario can set a lower 
 **Tried against it.** A second reading ran the test, which failed as expected, and by reading found no other way: a deadline would
 lose an accepted transaction, and Osaka's price for `MODEXP` comes with a limit of 16,777,216 gas, which `fork = "osaka"` already
 offers.
+
+A third reading tried two ways on go-ethereum's EVM alone, on a busy machine, and neither is enough:
+- **Cancelling at the deadline.** `Cancel` after 500 ms stopped the loop on `MODEXP` at once. But one call of `BLAKE2F` with
+  193,000,000 rounds ran for 4.3 s regardless. The sender of a cancelled transaction pays nothing, so it could send one for every
+  block, and an honest batch on a busy machine would be dropped after it had been accepted.
+- **Limiting `MODEXP`.** Ten loops were timed with 20,000,000 gas. Scaled to 200,000,000, `MODEXP` takes 7.3 s of CPU, `BLAKE2F` 3.3 s,
+  `ECRECOVER` 2.3 s, `TSTORE` 1.9 s, and four other curve operations about 1.5 s each. A follower waits for that twice, so with no
+  `MODEXP` at all the gap is still over 6 s. Limiting the rest would change the EVM that the lab is there to imitate.
+
+Executing it beside the leader's blocks was not built. It must run again on the state of the block that takes it, and on every follower.

@@ -15,6 +15,7 @@ looking at its sender's account ([bug-ledgers-3](bug-ledgers-3.md)).
 **Test.** It failed before the fix, with 0 of 2 transactions left.
 
 **Cost.** A transaction behind a nonce that never comes waits for ever, and runs if that nonce does come: replace it to cancel it.
-Such transactions can hold half of the pool, as they could before by being sent again.
+Such transactions can hold half of the pool, as they could before by being sent again, and more after reorgs.
 
-**Tried against it.** The pool's and the ledger's tests, under `-race`. Nobody but its author has read it yet.
+**Tried against it.** A second reading found two ways in which transactions behind a gap kept out a pause, and now for good:
+[bug-ledgers-21](bug-ledgers-21.md) and [bug-ledgers-22](bug-ledgers-22.md).

@@ -15,4 +15,6 @@ stopped the ledger.
 
 **Cost.** None.
 
-**Tried against it.** The ledger's tests, under `-race`. Nobody but its author has read it yet.
+**Tried against it.** A second reading looked, by reading, for a start that would now never be ready. A validator that has not joined
+gives no leader its majority, so only a cut or a loss between it and one other makes it wait longer. The ledger's tests passed under
+`-race`, and so did `chaos-141` and `chaos-170` without it.

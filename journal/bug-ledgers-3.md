@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test -C lab ./ledger/pool -count 1 -run '^(TestNobodyShutsThePoolWithoutPaying|TestTransactionsThatCanNoLongerRunDoNotKeepThePoolShut|TestRefusalDoesNotWalkAQueueThatIsBehindAGap)$'
+Test: go test -C lab ./ledger/pool -count 1 -run '^(TestNobodyShutsThePoolWithoutPaying|TestTransactionsThatCanNoLongerRunDoNotKeepThePoolShut|TestRefusalDoesNotWalkAQueueThatIsBehindAGap|TestLargeSendersOfAFullPoolCannotHideAmongSmallOnes)$'
 
 # One account shut the pool to everyone, for nothing
 
@@ -26,3 +26,5 @@ with high tips and are then emptied, or have their nonces used, as delegated cod
 each block the pool now reads 64 senders' accounts, drops used nonces and, if it is over half full, what a sender can no longer pay
 for. And each refusal of a transaction behind 49,000 others and a gap held the pool's lock for 21 ms, at no cost to its sender: the
 search for a gap now starts at the front, and takes 1.5 µs.
+A third reading hid the emptied accounts among 2,000 small senders, so that the 64 seldom included one: while the pool is full, it
+now also reads every sender with 128 slots or more. That test failed before the change.

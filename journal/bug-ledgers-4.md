@@ -19,3 +19,4 @@ can still take are [bug-ledgers-15](bug-ledgers-15.md), which is open.
 **Tried against it.** A second reading holds this to be narrowed and not fixed. The minutes and the gigabytes are gone, but the
 original test allowed 6 s between blocks, and the same kind of transaction still takes longer. The second test shows that, and is
 marked as expected to fail.
+A third reading tried cancelling the EVM and limiting `MODEXP`, and neither was enough: see [bug-ledgers-15](bug-ledgers-15.md).

@@ -22,3 +22,4 @@ validator will read it from the log: a transaction that a reorg dropped.
 the reorg that had freed it, and took the transaction after the client was told `nonce too low`. That is the third test, and the
 exception is gone. The code that matches the appended reason by its text (`ethrpc`, `txmgr`, the sending loops of the Go client and
 the SDK, the load) was only read: it changes a fee, or sends again, or goes on waiting.
+A third reading read `decide` and the Go callers that match `nonce too low`, ran the tests under `-race`, and found nothing.

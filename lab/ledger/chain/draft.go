@@ -89,14 +89,24 @@ func (d *Draft) add(tx *types.Transaction) error {
 	return nil
 }
 
-// Fill adds what it can of txs, in that order, until the deadline, if there is one.
+// Fill adds what it can of txs, in that order, until the deadline, if there is one. Time spent on those that cannot go
+// in does not count: they pay nothing whatever tip they offer, and could keep all others out of every block.
 func (d *Draft) Fill(txs []*types.Transaction, deadline time.Time) {
 	defer d.chain.warm(d.parent, d.header, txs)()
+	left, behindGap := time.Until(deadline), map[common.Address]bool{}
 	for _, tx := range txs {
-		if !deadline.IsZero() && time.Now().After(deadline) {
-			return
+		start := time.Now()
+		sender, _ := types.Sender(d.chain.signer, tx) // add fails if this does
+		if behindGap[sender] {
+			continue
 		}
-		_ = d.add(tx) // it stays in the pool, or goes back there, for a later block
+		if err := d.add(tx); err != nil { // it stays in the pool, or goes back there, for a later block
+			behindGap[sender] = errors.Is(err, core.ErrNonceTooHigh)
+		} else if !deadline.IsZero() {
+			if left -= time.Since(start); left <= 0 {
+				return
+			}
+		}
 	}
 }
 

@@ -34,6 +34,8 @@ const (
 	urgentDepth = 16
 	// sweptSenders is how many senders' accounts are read again after each block.
 	sweptSenders = 64
+	// largeSender is the slots from which a sender's account is read after every block that leaves the pool full.
+	largeSender = 128
 )
 
 // Refusals that go-ethereum has no error for.
@@ -60,6 +62,7 @@ type Pool struct {
 	byHash   map[common.Hash]*types.Transaction
 	accounts map[common.Address]*account
 	slots    int
+	stranded int             // the sum of the accounts'
 	byTip    [tipClasses]int // how many transactions each class has
 	exits    lru.BasicLRU[common.Hash, string]
 	journal  *journal // nil if the pool is in memory alone
@@ -69,6 +72,8 @@ type account struct {
 	byNonce map[uint64]*types.Transaction
 	cost    big.Int
 	slots   int
+	// stranded is how many of the slots were behind a missing nonce at the last sweep.
+	stranded int
 }
 
 // New returns an empty pool for that many transactions.
@@ -134,7 +139,11 @@ func (p *Pool) judge(tx *types.Transaction, from *account, next uint64, balance 
 	if from.slots+growth > p.share(4) {
 		return fmt.Errorf("%w for this sender, who has %d transactions waiting; send this one again later", ErrFull, len(from.byNonce))
 	}
-	if need := p.slots + growth; need > min(p.share(2), p.capacity) && need > p.room(tx, from, next) {
+	need, half := p.slots+growth, min(p.share(2), p.capacity)
+	if tx.Nonce() == next { // Reorgs can leave any amount behind gaps, for good. That must not shut out what can run at once.
+		need -= max(p.stranded-half, 0)
+	}
+	if need > half && need > p.room(tx, from, next) {
 		return fmt.Errorf("%w: it holds %d transactions; send this one again later, or with a higher tip", ErrFull, len(p.byHash))
 	}
 	return nil
@@ -200,10 +209,16 @@ func (p *Pool) remove(tx *types.Transaction) {
 	p.byTip[tipClass(tx)]--
 	from.slots -= slots(tx)
 	p.slots -= slots(tx)
+	p.strand(from, min(from.stranded, from.slots))
 	p.journal.note(tx.Hash(), nil)
 	if len(from.byNonce) == 0 {
 		delete(p.accounts, sender)
 	}
+}
+
+func (p *Pool) strand(from *account, slots int) {
+	p.stranded += slots - from.stranded
+	from.stranded = slots
 }
 
 func (p *Pool) evict(tx *types.Transaction, reason string) {
@@ -259,10 +274,12 @@ func (p *Pool) Advance(included, orphaned []*types.Transaction, dropped []common
 // (EIP-7702), somebody else's transaction can use an account's nonces or empty it, and what it has waiting would then
 // fill the pool for nothing. One that lacks only funds may stay for as long as there is room, since they may come back.
 func (p *Pool) sweep() {
-	left := sweptSenders
+	left, full := sweptSenders, p.slots >= p.capacity
 	for sender, from := range p.accounts {
-		if left--; left < 0 {
+		if left--; left < 0 && !full {
 			return
+		} else if left < 0 && from.slots < largeSender {
+			continue
 		}
 		next, balance, err := p.ledger.Account(sender)
 		if err != nil {
@@ -273,14 +290,18 @@ func (p *Pool) sweep() {
 				p.evict(tx, "its nonce was used")
 			}
 		}
-		if p.slots <= min(p.share(2), p.capacity) || from.cost.Cmp(balance) <= 0 {
-			continue
-		}
-		for _, nonce := range slices.Backward(slices.Sorted(maps.Keys(from.byNonce))) {
-			if from.cost.Cmp(balance) > 0 {
-				p.remove(from.byNonce[nonce]) // with no verdict, since a pool that has room keeps it
+		if p.slots > min(p.share(2), p.capacity) && from.cost.Cmp(balance) > 0 {
+			for _, nonce := range slices.Backward(slices.Sorted(maps.Keys(from.byNonce))) {
+				if from.cost.Cmp(balance) > 0 {
+					p.remove(from.byNonce[nonce]) // with no verdict, since a pool that has room keeps it
+				}
 			}
 		}
+		stranded := from.slots
+		for ; from.byNonce[next] != nil; next++ {
+			stranded -= slots(from.byNonce[next])
+		}
+		p.strand(from, stranded)
 	}
 }
 

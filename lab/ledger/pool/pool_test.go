@@ -215,3 +215,44 @@ func TestRefusalDoesNotWalkAQueueThatIsBehindAGap(t *testing.T) {
 		t.Errorf("a refusal took %.0f allocations", allocations)
 	}
 }
+
+// A reorg that drops a sender's first transaction leaves all the others behind a gap, however many there are.
+func TestWhatAReorgLeftBehindAGapDoesNotKeepThePoolShut(t *testing.T) {
+	const capacity, gwei = 4_000, 1e9
+	db, ledger := memorydb.New(), &head{nonce: 1, balance: 1e18}
+	p := New(ledger, signer, capacity)
+	must.Do(p.Resume(db))
+	crowd(p, 5, 1, 3*gwei)
+	crowd(p, 5, 1, 1000*gwei+1)
+	held := p.Len()
+	ledger.nonce = 0
+	restarted := New(ledger, signer, capacity)
+	must.Do(restarted.Resume(db))
+	for _, p := range []*Pool{p, restarted} {
+		if p.Advance(nil, nil, nil); p.Len() != held {
+			t.Errorf("it holds %d of %d", p.Len(), held)
+		}
+		expect(t, p, sign(1, 0, 0, gwei), nil)
+		expect(t, p, sign(2, 0, 2*gwei, 2*gwei), nil)
+		expect(t, p, sign(3, 1, 2*gwei, 2*gwei), ErrFull)
+	}
+
+	ledger.nonce = 1 // now they can run, and take room again
+	p.Advance(nil, nil, nil)
+	expect(t, p, sign(4, 1, 0, gwei), ErrFull)
+}
+
+func TestLargeSendersOfAFullPoolCannotHideAmongSmallOnes(t *testing.T) {
+	const capacity, gwei = 4_000, 1e9
+	ledger := &head{balance: 1e18}
+	p := New(ledger, signer, capacity)
+	for range capacity / 2 {
+		expect(t, p, types.MustSignNewTx(must.Get(crypto.GenerateKey()), signer, &types.DynamicFeeTx{Nonce: 1}), nil)
+	}
+	crowd(p, 3, 0, 1000*gwei+1)
+	ledger.balance = 2 * gwei
+	if p.Advance(nil, nil, nil); p.slots > capacity*3/4 {
+		t.Errorf("%d slots are still taken", p.slots)
+	}
+	expect(t, p, sign(2, 0, 2*gwei, 2*gwei), nil)
+}
