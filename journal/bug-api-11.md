@@ -27,5 +27,5 @@ twice, and each test failed before its fix. After a part payment, the repair str
 called released of 450,000 paid. The true refund of a displaced deposit was called voided. 700 random histories of true and forged debts,
 parts and repairs then showed no more as paid or owed than there was.
 For the index, `TestARepairStrikesNoCustomersPayout` played 60 such histories: every customer's burn was released, and never more than
-was paid. The index still calls that true refund voided: [api-25](bug-api-25.md).
+was paid. The index called that true refund voided too: [api-25](bug-api-25.md).
 A further reading of the Go client found [clients-22](bug-clients-22.md).

@@ -16,3 +16,4 @@ Test: go test ./internal/api -count 1 -run '^TestAMoveToASuccessorIsShownAndTheS
 **Tried against it.** A replica that follows the move, one that misses it, and a rebuild. A second reading hid the payment's log,
 and the payout stayed `owed`. The successors' `Parked`, `DebtPaid` and `DebtVoided` logs must now add up to what the last of them
 owes, and the test covers that.
+Another reading of these totals found that the successor's debt came from one node, which [api-24](bug-api-24.md) fixes.

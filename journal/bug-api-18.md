@@ -15,5 +15,5 @@ minutes old, and a request is stamped before the index is read.
 
 **Cost.** A few more requests every ten minutes. A false event that is not `final` can stand for up to 25 minutes.
 
-**Tried against it.** `TestReceiversEndWithTheTrueEventsWhateverLagsOrIsLate` played 300 random histories (`-seeds 300`). Nobody but
-its author has attacked it.
+**Tried against it.** `TestReceiversEndWithTheTrueEventsWhateverLagsOrIsLate` played 300 random histories (`-seeds 300`). A second
+reading read the second listing, ran that test, and found nothing.

@@ -18,3 +18,4 @@ it needs.
 **Cost.** Cursors have two more parts.
 
 **Tried against it.** `TestReceiversEndWithTheTrueEventsWhateverLagsOrIsLate` played 300 histories, with those four.
+A second reading only read it: a cursor that moves to a replica which has not reached that height gets a `reorg`, and its events again.

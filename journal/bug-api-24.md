@@ -1,16 +1,19 @@
-Status: open
-Test: go test ./internal/api -count 1 -run '^TestOneLiarOfThreeCannotRenameATransaction$'
+Status: fixed
+Test: go test ./internal/api -count 1 -run '^TestOneLiarOfThreeCannot(RenameATransaction|HaveATransactionCalledFailed)$'
 
-# One lying node can show a transfer under another transaction
+# One lying node could show a transfer under another transaction
 
-**How it showed.** One node of three changed the transaction's hash in a deposit's log, and the index kept it. By reading, the same
-holds for a reference, the finality tag, and the figures in `reserves`.
+**How it showed.** One node of three changed the transaction's hash in a deposit's log, and the index kept it. With a false receipt it
+had a waiting transaction called `failed`. By reading, the same held for a reference, the finality tag, and the figures in `reserves`.
 
-**Cause.** These are read from one node, and no hash in the bridge's status covers them.
+**Cause.** These were read from one node, and no hash in the bridge's status covers them.
 
-**Why it is open.** It needs every log and call from more than half of the nodes, which about triples the load on them. That was not
-tried.
+**Fix.** The API reads headers, logs, calls and receipts through `ethrpc.Majority`, which needs the same answer from more than half of the
+nodes. A tag is where more than half of them have it.
 
-**Test.** It is expected to fail.
+**Test.** Both fail when one node is asked.
 
-**Tried against it.** Nothing more.
+**Cost.** Every listed node gets every request, so three nodes do three times the work, and the replica decodes each log two or three times.
+With one node down, both others must answer.
+
+**Tried against it.** A false tag and a false call, in `internal/ethrpc`. Nobody but its author has attacked it.

@@ -43,3 +43,6 @@
 | Its stories without a resend, its errands, and its plain orders without a reference | New stories, F4 and contracts-7 | Stricter for the old stories. An errand's recipient is judged by its sum, so the depth of those payments is checked only where a command waited for them. Searches by reference leave out the orders that have none |
 | Its `waitMeansFinal`, and the size of its flood | It timed a later pause, and 72,000 deposits do not fit a block of 8 MB | Right. The limit on a reply was halved, so 48,000 still outgrow it |
 | `TestResendsWhatReachedNoNodeOrMetAUsedNonce`, in `lab/load` | What was accepted is no longer sent again | As strict, with the same steps. The load is stricter, since a lost transaction now fails the run |
+| `TestADroppedBurnIsNotAnnouncedAsItsTwin` | The dropped burn is a 503, where any stage that was not final passed | Right, and stricter: one answer passes, and the events expected are the same |
+| `FuzzRequests` | Its deposit is confirmed before it is delivered | Right: an unconfirmed delivery is now a 503, which has its own test. Any other 503 still fails it |
+| The API tests' model receiver | It obeys `final_blocks` | Right: that is the manual's rule. It still fails if a `final` is voided, and `TestAReorgThatIsTooDeepVoidsAFinalEvent` shows that one can be |

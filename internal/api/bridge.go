@@ -68,7 +68,7 @@ func (s *server) refuses(ctx context.Context, side protocol.Side, tip *index.Sum
 		return nil, err
 	}
 	var refused bool
-	contract := bridge.Bridge{RPC: s.ledgers[side].nodes, End: s.contracts.End(side)}
+	contract := bridge.Bridge{RPC: s.ledgers[side].agreed, End: s.contracts.End(side)}
 	if side == protocol.Brindle {
 		refused, err = bridge.View(ctx, contract.RPC, contract.Bridge, tip.Hash, minter.PackRefused(recipient), minter.UnpackRefused)
 	} else {

@@ -1,14 +1,17 @@
 package api
 
 import (
+	"context"
 	"database/sql"
 	"encoding/json"
 	"errors"
 	"net/http"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
 
 	"trestle.example/trestle/internal/ethrpc"
@@ -351,9 +354,54 @@ func TestOneLiarOfThreeCannotRenameATransaction(t *testing.T) {
 	r.peer()
 	r.Ashgrove.Alter = func(log *types.Log) { log.TxHash[0]++ }
 	r.index()
-	var lie error
 	if got := fetch[OneTransfer](r, firstDeposit[1]).Transfer.Source.Hash; got.Hex() != tx {
-		lie = errors.New("the deposit is shown under another transaction")
+		t.Error("the deposit is shown under another transaction")
 	}
-	knownbug.Expect(t, "api-24", "another transaction", lie)
+}
+
+func TestOneLiarOfThreeCannotHaveATransactionCalledFailed(t *testing.T) {
+	r := startReplica(t)
+	tx, block := common.Hash{7}, r.Ashgrove.Tip()
+	r.peer().outcomes.Store(tx, nil)
+	r.peer().outcomes.Store(tx, nil)
+	r.index()
+	r.nodes[protocol.Ashgrove].outcomes.Store(tx, ethrpc.Receipt{Block: block.Number, BlockHash: block.Hash})
+	if got := fetch[TransferPage](r, "/v1/transactions/"+tx.Hex()).Transfers[0]; got.Stage == transfer.Failed {
+		t.Error("a transaction that is waiting for a block is called failed")
+	}
+}
+
+func TestOneLiarOfThreeCannotKeepAReplicaBehind(t *testing.T) {
+	for name, lead := range map[string]uint64{"the next block": 1, "a far block": 1000} {
+		t.Run(name, func(t *testing.T) {
+			r := startReplica(t)
+			liar := &boaster{asked: asked{r.nodes[protocol.Ashgrove]}}
+			r.nodes[protocol.Ashgrove].peers = []ethrpc.Client{asked{r.nodes[protocol.Ashgrove]}, liar}
+			for block := range 80 { // It outlasts distrustFor.
+				r.Ashgrove.Wait(11)
+				r.Ashgrove.Pass(1)
+				tip := r.Ashgrove.Tip()
+				liar.head.Store(&ethrpc.Header{Number: tip.Number + lead, Hash: common.Hash{byte(block), 1}, Parent: tip.Hash, Time: tip.Time + 3})
+				r.clock.Store(int64(tip.Time))
+				if r.try(); block >= 2 {
+					r.refuses(firstDeposit[1], http.StatusNotFound, "No transfer has")
+				}
+			}
+		})
+	}
+}
+
+// boaster is a node that has the ledger, and invents a block after it.
+type boaster struct {
+	asked
+	head atomic.Pointer[ethrpc.Header]
+}
+
+func (b *boaster) Head(context.Context) (ethrpc.Header, error) { return *b.head.Load(), nil }
+
+func (b *boaster) HeaderByNumber(ctx context.Context, number uint64) (ethrpc.Header, error) {
+	if head := b.head.Load(); number == head.Number {
+		return *head, nil
+	}
+	return b.asked.HeaderByNumber(ctx, number)
 }

@@ -40,7 +40,6 @@ type node struct {
 }
 
 func (n *node) Head(context.Context) (ethrpc.Header, error) { return *n.announced.Load(), nil }
-func (n *node) Rotate()                                     {}
 
 func (n *node) Members() []ethrpc.Client { return append([]ethrpc.Client{asked{n}}, n.peers...) }
 

@@ -1,7 +1,6 @@
 package api
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -10,10 +9,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/ethereum/go-ethereum"
-	"github.com/ethereum/go-ethereum/common"
-
-	"trestle.example/trestle/internal/bridge"
 	"trestle.example/trestle/internal/ethrpc"
 	"trestle.example/trestle/internal/index"
 	"trestle.example/trestle/protocol"
@@ -26,13 +21,12 @@ const (
 	askEvery = 250 * time.Millisecond
 	// askTimeout bounds such a round.
 	askTimeout = 3 * time.Second
+	// distrustFor is how long nobody waits for a node's blocks after one of them has turned out not to be on the ledger.
+	distrustFor = 10 * time.Minute
 )
 
 // nodeClient is the RPC client for one ledger's nodes. Its Head answers from memory, and its members' make a request.
-type nodeClient interface {
-	ethrpc.Group
-	Rotate()
-}
+type nodeClient = ethrpc.Group
 
 // indexedLedger runs one ledger's indexer and tracks how far behind it is.
 type indexedLedger struct {
@@ -41,7 +35,7 @@ type indexedLedger struct {
 	nodes      nodeClient
 	store      *index.Store
 	indexer    *index.Indexer
-	source     source
+	agreed     ethrpc.Client // SECURITY: whatever goes into an answer is read here, so that no one node decides it.
 	maxHeadAge time.Duration
 	changed    *broadcast
 	now        func() time.Time
@@ -49,23 +43,9 @@ type indexedLedger struct {
 	current atomic.Pointer[sighting]
 	// undecided is why the nodes have given no head to follow since then, or nil.
 	undecided atomic.Pointer[error]
-}
 
-// source is what the indexer reads in one step.
-type source struct {
-	ethrpc.Client
-	nodes ethrpc.Group
-}
-
-var statusCall = bridge.Endpoint.PackStatus()
-
-// Call implements ethrpc.Client.
-// SECURITY: the logs are checked against the bridge's status, so no one node may decide that.
-func (s *source) Call(ctx context.Context, call ethereum.CallMsg, at common.Hash) ([]byte, error) {
-	if bytes.Equal(call.Data, statusCall) && len(s.nodes.Members()) > 1 {
-		return ethrpc.CallMost(ctx, s.nodes, call, at)
-	}
-	return s.Client.Call(ctx, call, at)
+	claims  map[int]ethrpc.Header // by node, the oldest block that it gave ahead of the index
+	refuted sync.Map              // by node, when such a block last turned out not to be on the ledger
 }
 
 // sighting is a moment at which the index had the nodes' newest block.
@@ -95,7 +75,7 @@ func (l *indexedLedger) follow(ctx context.Context) error {
 		if err == nil && len(l.nodes.Members()) > 1 && currentAt != nil && before != nil && announced.Hash == before.Hash && l.now().Sub(*currentAt) < askEvery {
 			return nil
 		}
-		head, newest, err := l.elect(ctx, announced)
+		head, newest, err := l.elect(ctx)
 		if err != nil {
 			l.undecided.Store(new(l.explain(err)))
 			return err
@@ -108,15 +88,12 @@ func (l *indexedLedger) follow(ctx context.Context) error {
 			}
 		}
 		more, err := l.indexer.Step(ctx, head)
-		if errors.Is(err, index.ErrBadLogs) {
-			l.nodes.Rotate()
-		}
 		if err != nil {
 			return err
 		}
 		tip := l.tip()
 		wasBehind := l.behind() != nil
-		if tip != nil && tip.Hash == head.Hash && index.Clock(newest.Time).Sub(index.Clock(head.Time)) <= maxLag {
+		if tip != nil && tip.Hash == head.Hash && (newest.Hash == tip.Hash || index.Clock(newest.Time).Sub(index.Clock(tip.Time)) <= maxLag) {
 			l.current.Store(&sighting{asked, losses})
 			l.undecided.Store(nil)
 		} else if tip != nil {
@@ -131,26 +108,61 @@ func (l *indexedLedger) follow(ctx context.Context) error {
 	}
 }
 
-// elect returns the head to follow, however old it is, and points the indexer at nodes that are on its branch. It also returns
-// the newest block that any of them has, which may be an invention.
-func (l *indexedLedger) elect(ctx context.Context, announced ethrpc.Header) (head, newest ethrpc.Header, err error) {
-	l.source = source{l.nodes, l.nodes}
-	voters := ethrpc.Client(l.nodes)
-	if len(l.nodes.Members()) == 1 {
-		voters = &l.source // This hides the members, so a lone node's announcement counts and costs no request.
+// elect returns the head to follow, however old it is. It also returns the newest block that a trusted node has, which may be an
+// invention.
+func (l *indexedLedger) elect(ctx context.Context) (head, newest ethrpc.Header, err error) {
+	voters, isAlone := ethrpc.Client(l.nodes), len(l.nodes.Members()) == 1
+	if isAlone {
+		voters = l.agreed // This hides the members, so a lone node's announcement counts and costs no request.
 	}
-	ctx, cancel := context.WithTimeout(ctx, askTimeout)
+	asking, cancel := context.WithTimeout(ctx, askTimeout)
 	defer cancel()
-	view, err := ethrpc.Current(ctx, voters, l.freshness(math.MaxInt64))
+	view, err := ethrpc.Current(asking, voters, l.freshness(math.MaxInt64))
 	if err != nil {
 		return head, newest, err
 	}
-	shared := view.Shared()
-	// The node that announced the highest block is asked first, and it may be on another branch.
-	if head = shared.Block; announced.Hash != head.Hash && announced.Hash != head.Parent && announced.Parent != head.Hash {
-		l.source.Client = shared
+	if head = view.Shared().Block; isAlone {
+		return head, head, nil
 	}
-	return head, view.Block, nil
+	if tip := l.tip(); tip == nil || tip.Hash != head.Hash || tip.Number != head.Number { // The rest of the header is one node's word.
+		ctx, cancel := context.WithTimeout(ctx, askTimeout) // A node that hangs may have used up the first.
+		defer cancel()
+		if head, err = l.agreed.HeaderByNumber(ctx, head.Number); err != nil {
+			return head, newest, err
+		}
+	}
+	l.checkClaims(view)
+	return head, l.trusted(view).Block, nil
+}
+
+// checkClaims remembers a block that one node has ahead of the rest, and notes the nodes whose blocks the ledger has passed by.
+// Until then, a node that invents a block looks like the only one that is current.
+func (l *indexedLedger) checkClaims(view *ethrpc.View) {
+	history := l.store.History(l.side)
+	tip := history.Tip()
+	if tip == nil {
+		return
+	}
+	for node, claim := range l.claims {
+		if tip.Number < claim.Number && tip.Time <= claim.Time {
+			continue
+		}
+		if summary := history.At(claim.Number); tip.Number < claim.Number || (summary != nil && summary.Hash != claim.Hash) {
+			l.refuted.Store(node, l.now())
+		}
+		delete(l.claims, node)
+	}
+	if _, isOpen := l.claims[view.Leader]; !isOpen && view.Block.Number > view.Shared().Block.Number {
+		l.claims[view.Leader] = view.Block
+	}
+}
+
+// trusted takes a view back to the block that most nodes have, if its own is from a node that has lately given a false one.
+func (l *indexedLedger) trusted(view *ethrpc.View) *ethrpc.View {
+	if at, ok := l.refuted.Load(view.Leader); ok && l.now().Sub(at.(time.Time)) < distrustFor {
+		return view.Shared()
+	}
+	return view
 }
 
 // explain says why the nodes gave no current view. The text is shown to the public, so it never quotes an RPC error.

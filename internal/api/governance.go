@@ -48,7 +48,7 @@ func (s *server) readGovernance(ctx context.Context, side protocol.Side) {
 		reading = *last
 	}
 	if reading.hash != tip.Hash || slices.ContainsFunc(reading.Scheduled, ScheduledChange.isUnread) {
-		contract := bridge.Bridge{RPC: s.ledgers[side].nodes, End: s.contracts.End(side)}
+		contract := bridge.Bridge{RPC: s.ledgers[side].agreed, End: s.contracts.End(side)}
 		roles, err := contract.Roles(ctx, tip.State.Governance, tip.Hash)
 		if err != nil {
 			s.log.Warn("cannot read the scheduled changes", "ledger", side.String(), "error", err)

@@ -61,6 +61,8 @@ func (s *server) nextViewQuery() *viewQuery {
 				var err error
 				if next.views[side], err = ethrpc.Current(ctx, ledger.nodes, ledger.freshness(ledger.maxHeadAge)); err != nil {
 					next.errs[side] = ledger.explain(err)
+				} else {
+					next.views[side] = ledger.trusted(next.views[side])
 				}
 			})
 		}
@@ -141,7 +143,7 @@ func (s *server) askNodes(ctx context.Context, tx common.Hash, page TransferPage
 		}
 		var outcome ethrpc.Receipt
 		if err == nil {
-			outcome, err = ledger.nodes.Receipt(ctx, tx)
+			outcome, err = ledger.agreed.Receipt(ctx, tx)
 		}
 		indexed, summary := page.tips[side].Number, s.store.History(ledger.side).At(outcome.Block)
 		switch {

@@ -18,6 +18,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
+	"trestle.example/trestle/internal/ethrpc"
 	"trestle.example/trestle/internal/feed"
 	"trestle.example/trestle/internal/index"
 	"trestle.example/trestle/protocol"
@@ -58,10 +59,10 @@ func newServer(config Config, deployment protocol.Deployment, store *index.Store
 	s.streamReads = make(chan struct{}, streamReaders)
 	for _, side := range protocol.Sides {
 		s.ledgers[side] = &indexedLedger{
-			side: side, name: s.contracts.Name(side), nodes: ledgers[side], store: store,
+			side: side, name: s.contracts.Name(side), nodes: ledgers[side], agreed: ethrpc.Majority(ledgers[side]), store: store, claims: map[int]ethrpc.Header{},
 			maxHeadAge: config.ledger(side).MaxHeadAge.Duration, changed: &s.changed, now: func() time.Time { return s.now() },
 		}
-		s.ledgers[side].indexer = index.NewIndexer(store, deployment, side, &s.ledgers[side].source)
+		s.ledgers[side].indexer = index.NewIndexer(store, deployment, side, s.ledgers[side].agreed)
 		s.tallies[side] = newSignatureTally(deployment.Route(side.Outbound()), len(config.Signers))
 	}
 	return s

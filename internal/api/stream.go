@@ -220,7 +220,7 @@ func (s *server) place(ctx context.Context, ledger *indexedLedger, point index.P
 	if err := s.limiter.admitToNodes(ctx); err != nil {
 		return point, err
 	}
-	header, err := ledger.nodes.HeaderByNumber(ctx, point.Block)
+	header, err := ledger.agreed.HeaderByNumber(ctx, point.Block)
 	if err != nil {
 		return point, behindError(errNoNode(ledger.name))
 	}

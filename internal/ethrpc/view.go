@@ -92,6 +92,8 @@ type Group interface {
 type View struct {
 	Client
 	Block Header
+	// Leader is the listed node that gave Block.
+	Leader int
 
 	members []Client
 	first   atomic.Int64 // the member to ask first
@@ -101,27 +103,9 @@ type View struct {
 // Shared returns the view at the newest block that more than half of the listed nodes have. One node may have invented
 // those after it.
 func (v *View) Shared() *View {
-	shared := &View{Client: v.Client, Block: v.shared.answer, members: v.members, shared: v.shared}
+	shared := &View{Client: v.Client, Block: v.shared.answer, Leader: v.shared.member, members: v.members, shared: v.shared}
 	shared.first.Store(int64(v.shared.member))
 	return shared
-}
-
-// CallMost returns the result of a call if more than half of the listed nodes give it.
-func CallMost(ctx context.Context, ledger Group, call ethereum.CallMsg, at common.Hash) (result []byte, err error) {
-	members, votes := ledger.Members(), map[string]int{}
-	var failure error
-	err = cannotTell(Split, "the nodes do not agree on the state at block %s", at)
-	askAll(ctx, members, func(ctx context.Context, node Client) ([]byte, error) { return node.Call(ctx, call, at) },
-		func(got reply[[]byte]) progress {
-			if got.err != nil {
-				failure = cmp.Or(failure, got.err)
-			} else if votes[string(got.answer)]++; 2*votes[string(got.answer)] > len(members) {
-				result, failure, err = got.answer, nil, nil
-				return done
-			}
-			return notYet
-		})
-	return result, cmp.Or(failure, err)
 }
 
 // Current asks every node for its head. It returns the newest head that is fresh, and on whose branch more than half of
@@ -190,7 +174,7 @@ func elect(ctx context.Context, members []Client, replies []reply[Header], fresh
 		if best != nil {
 			return nil, split // Nodes that have not reached the fork count for both sides.
 		}
-		best, settled = &View{Block: candidate.answer, members: members, shared: shared}, ancestors
+		best, settled = &View{Block: candidate.answer, Leader: candidate.member, members: members, shared: shared}, ancestors
 		best.first.Store(int64(candidate.member))
 	}
 	if best == nil {

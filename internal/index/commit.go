@@ -28,7 +28,7 @@ var errMoved = errors.New("the database is not as this process left it; give eac
 var (
 	insertSent      = prepareInsertion("sent", sentColumns, "")
 	insertConsumed  = prepareInsertion("consumed", consumedColumns, "")
-	insertDebt      = prepareInsertion("debts", "pos, tx, time, creditor, change, paid", "")
+	insertDebt      = prepareInsertion("debts", "pos, tx, time, creditor, change, paid, in_part", "")
 	insertVoids     = prepareInsertion("voids", "pos, side, lane, word, bits", "")
 	insertSummary   = prepare("INSERT INTO marks VALUES ($1, $2, $3)")
 	deleteSummaries = prepare("DELETE FROM marks WHERE pos >= $1 AND pos < $2")
@@ -163,16 +163,11 @@ func (t *session) addFacts(side protocol.Side, facts Facts) error {
 			return err
 		}
 	}
-	for _, debt := range facts.Debts {
-		if debt.Change >= 0 || debt.InPart {
-			continue
-		}
-		if debt.Paid {
-			err = t.exec(settleParked, debt.Creditor[:], debt.Pos)
-		} else {
-			err = t.strike(debt)
-		}
-		if err != nil {
+	if err := t.settle(facts.Debts); err != nil {
+		return err
+	}
+	if side == protocol.Brindle {
+		if err := t.strikeAgain(facts.Voids); err != nil {
 			return err
 		}
 	}
@@ -180,6 +175,20 @@ func (t *session) addFacts(side protocol.Side, facts Facts) error {
 		return nil
 	}
 	return t.exec(deleteReturned, facts.Sent[0].Pos, facts.Sent[len(facts.Sent)-1].Pos+1)
+}
+
+// settle ends the payouts that some changes of debts paid or voided.
+func (t *session) settle(debts []Debt) (err error) {
+	for _, debt := range debts {
+		switch {
+		case err != nil || debt.Change >= 0 || debt.InPart:
+		case debt.Paid:
+			err = t.exec(settleParked, debt.Creditor[:], debt.Pos)
+		default:
+			err = t.strike(debt)
+		}
+	}
+	return err
 }
 
 func insertAll[T any](t *session, into insertion, rows []T, values func(*T) []any) error {

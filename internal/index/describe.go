@@ -105,30 +105,36 @@ func (s *Snapshot) addDelivery(f *transfer.Facts, t *Transfer, consumed Consumed
 	return nil
 }
 
-// addCopies finds the deliveries that carried out an entry which a repair voided before the given key. It looks among
-// those that the repair rewound. Repairs with no delivery between them count as parts of one repair.
 func (s *Snapshot) addCopies(f *transfer.Facts, before Pos) (err error) {
+	var repair Pos
+	repair, f.Copies, err = s.copies(f.ID.Lane, f.ID.Number, f.Entry, before)
+	f.Repair = s.txAt(Place{Pos: repair}, protocol.Lanes-1)
+	return err
+}
+
+// copies finds the repair that voided an entry before the given key, and the deliveries that carried the entry out. It looks among
+// those that the repair rewound. Repairs with no delivery between them count as parts of one repair.
+func (t *session) copies(lane int, number uint64, entry protocol.Entry, before Pos) (repair Pos, copies []transfer.Copy, err error) {
 	inbox := before.Side()
-	var repair, lastDelivery Pos
+	var lastDelivery Pos
 	for { // A later repair may have written the same word again, for the sake of other entries.
 		var bits common.Hash
-		if _, err := s.scan(selectVoids, []any{inbox, f.ID.Lane, int64(f.ID.Number / 256), before}, &before, &bits); err != nil {
-			return err
+		if _, err := t.scan(selectVoids, []any{inbox, lane, int64(number / 256), before}, &before, &bits); err != nil {
+			return 0, nil, err
 		}
-		if !isMarked(bits, f.ID.Number) {
+		if !isMarked(bits, number) {
 			break
 		}
 		repair = before
 	}
-	f.Repair = s.txAt(Place{Pos: repair}, protocol.Lanes-1)
-	if found, err := s.scan(selectLastDelivery, []any{PosOf(inbox, 0), repair}, &lastDelivery); !found {
-		return err
+	if found, err := t.scan(selectLastDelivery, []any{PosOf(inbox, 0), repair}, &lastDelivery); !found {
+		return repair, nil, err
 	}
-	f.Copies, err = selectAll(s.session, selectRewound, func(rows *sql.Rows) (c transfer.Copy, err error) {
+	copies, err = selectAll(t, selectRewound, func(rows *sql.Rows) (c transfer.Copy, err error) {
 		err = rows.Scan(&c.Tx, &c.Outcome)
 		return c, err
-	}, f.Entry.Recipient[:], f.Entry.Sender[:], int64(f.Entry.Amount), int64(f.Entry.Kind), lastDelivery, repair)
-	return err
+	}, entry.Recipient[:], entry.Sender[:], int64(entry.Amount), int64(entry.Kind), lastDelivery, repair)
+	return repair, copies, err
 }
 
 // addWait gathers the facts about an entry that the inbox has not reached.

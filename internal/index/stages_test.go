@@ -13,7 +13,6 @@ import (
 
 	"trestle.example/trestle/internal/audit/audittest"
 	"trestle.example/trestle/internal/bridge"
-	"trestle.example/trestle/internal/knownbug"
 	"trestle.example/trestle/protocol"
 	"trestle.example/trestle/transfer"
 )
@@ -450,25 +449,44 @@ func TestARepairStrikesNoCustomersPayout(t *testing.T) {
 }
 
 func TestTheTrueRefundOfADisplacedDepositIsNotStruck(t *testing.T) {
-	t.Parallel()
-	f := newFixture(t, func() string { return t.TempDir() + "/index.db" })
-	f.refuse(carol)
-	f.send(protocol.Deposits, alice, carol, 9)
-	f.Issue(audittest.Dollar.PackBlacklist(alice))
-	forged := protocol.Entry{Kind: protocol.Deposit, Recipient: bob, Amount: protocol.Unit, Detail: 1 << 39}
-	f.Must(f.Deliver(protocol.Deposits, forged, f.Waiting(protocol.Deposits)[0]))
-	refund := f.Brindle.Tip().Hash
-	f.Brindle.Pass(1)
-	f.Must(f.Deliver(protocol.Payouts, f.Waiting(protocol.Payouts)[0], protocol.Entry{Kind: protocol.Burn, Recipient: alice, Amount: 11 * protocol.Unit}))
-	f.Repair()
-	f.Resume()
-	f.payDebt(alice)
-	payment, err := bridge.ParseDebt(&f.Ashgrove.Tip().Logs[0])
-	if f.Must(err); payment.Change != -9*int64(protocol.Unit) {
-		t.Fatalf("the payment is %+v", payment)
+	// A forged payout is made, or else the refund of a forged deposit.
+	for _, forgedRefund := range []bool{false, true} {
+		t.Run(fmt.Sprint(forgedRefund), func(t *testing.T) {
+			each(t, func(t *testing.T, f *fixture) {
+				f.refuse(carol)
+				f.send(protocol.Deposits, alice, carol, 9)
+				f.send(protocol.Deposits, bob, bob, 50)
+				f.Issue(audittest.Dollar.PackBlacklist(alice))
+				forged := protocol.Entry{Kind: protocol.Deposit, Recipient: bob, Amount: protocol.Unit, Detail: 1 << 39}
+				if forgedRefund {
+					forged.Sender, forged.Recipient = alice, carol
+				}
+				displaced := f.Waiting(protocol.Deposits)[0]
+				f.Must(f.Deliver(protocol.Deposits, forged))
+				struck := f.Brindle.Tip().Hash
+				f.Must(f.Deliver(protocol.Deposits, displaced))
+				refund := f.Brindle.Tip().Hash
+				f.Brindle.Pass(1)
+				payouts := f.Waiting(protocol.Payouts)
+				if !forgedRefund {
+					payouts = append(payouts, protocol.Entry{Kind: protocol.Burn, Recipient: alice, Amount: 11 * protocol.Unit})
+				}
+				f.Must(f.Deliver(protocol.Payouts, payouts...))
+				f.Repair()
+				f.Resume()
+				f.payDebt(alice)
+				payment, err := bridge.ParseDebt(&f.Ashgrove.Tip().Logs[0])
+				if f.Must(err); payment.Change != -9*int64(protocol.Unit) {
+					t.Fatalf("the payment is %+v", payment)
+				}
+				for _, first := range protocol.Sides {
+					f := f.replica()
+					f.Must(f.follow(first))
+					if f.expect(refund, transfer.Released, ""); forgedRefund {
+						f.expect(struck, transfer.Voided, "")
+					}
+				}
+			})
+		})
 	}
-	if got := f.transfer(refund); got.Stage != transfer.Released {
-		err = fmt.Errorf("a refund that was paid is %s", got.Stage)
-	}
-	knownbug.Expect(t, "api-25", "is voided", err)
 }
