@@ -12,3 +12,5 @@ Test: go test -C lab ./sim -count 1 -run '^TestRealChains$/a_repricing'
 **Test.** The fork comes in mid-run, on either ledger, before six new recipients and then 500. It fails when nothing is learned. `make test-real` runs geth under the same rules.
 
 **Cost.** A repricing reverts two or three batches, and later ones exceed `max_tx_gas` by as much as the price rose.
+
+**Tried against it.** A second reading ran the test and read the fix, and found nothing. It did not run geth.

@@ -13,3 +13,5 @@ Test: go test -C lab ./sim -count 1 -run '^TestRealChains$/Arbitrum'
 change was not undone to see this test fail, and no Arbitrum node was run.
 
 **Cost.** A new deployment is needed.
+
+**Tried against it.** A second reading ran the test and read the coordinator's part. It did not undo the contracts' change either.

@@ -14,3 +14,5 @@ over another lane ([contracts-1](bug-contracts-1.md)). A revert there does not r
 case is `TestNoBatchCountsOnRoomThatARefillCouldGiveToAnother`, which fails when a batch in flight is charged nothing.
 
 **Cost.** Lanes 1 and 2 wait while a batch that a cap will stop is in flight.
+
+**Tried against it.** A second reading ran six mixes of large transfers beside peak, under three burst caps. At the Vault, the remittances' p99 was 12 s, and up to 29 s under the least cap. The Minter broke P5, as [coordinator-17](bug-coordinator-17.md).

@@ -12,3 +12,5 @@ Test: go test ./internal/coordinator -count 1 -run '^TestScaleTenPeaksNeedNoSett
 **Test.** The model at 3,000 burns a second, which fails with a constant 20,000. The scenario itself was not run again.
 
 **Cost.** At that load the coordinator holds up to six times as many entries. A backlog without such traffic takes no more memory than before.
+
+**Tried against it.** A second reading ran the test and read the fix, and found nothing. It did not run the scenario.

@@ -12,3 +12,5 @@ meanwhile are refunded afterwards. A chain whose blocks cannot hold a checkpoint
 peak ([learning-gas](learning-gas.md)). Allowing parts only at a high base fee needs a change to the contract, and was not built.
 
 **Until then.** The coordinator's error and `trestle doctor` both say to raise `--rpc.txfeecap`. The admin can also lower the checkpoint size.
+
+**Tried against it.** A second reading ran the test, read the planner, and found no fix short of a change to the Minter.

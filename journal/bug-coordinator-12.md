@@ -12,3 +12,5 @@ Test: go test ./internal/coordinator -count 1 -run '^TestABatchThatWasRiskedIsSi
 **Test.** The test and the seed both fail without the fix.
 
 **Cost.** One request.
+
+**Tried against it.** A second reading ran the test and read the fix, and found nothing. 3,000 new seeds passed.

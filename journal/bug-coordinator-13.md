@@ -13,3 +13,5 @@ One that was left out for the other coordinator's batches also offered half as m
 **Test.** Two coordinators, for 15 such blocks. It fails without the fix. A much slower rise remains, as [coordinator-15](bug-coordinator-15.md).
 
 **Cost.** While blocks are full, a rival that pays as much as we do and does half the work can come first. A node that cannot give the median tip then leaves us at our own.
+
+**Tried against it.** A second reading ran slow rivals in nearly full blocks, which break P5 with and without this fix ([coordinator-18](bug-coordinator-18.md)). Without it, the tip again reached 219 gwei.

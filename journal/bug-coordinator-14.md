@@ -12,3 +12,5 @@ Test: go test ./internal/coordinator -count 1 -run '^TestANonceThatNoBatchCanTak
 **Test.** It and the seed fail without the empty transaction. `TestASmallBatchWithAHighMaxFeeDoesNotBlockLargerOnes` in `lab/sim` covers the restart.
 
 **Cost.** An empty transaction, and a block.
+
+**Tried against it.** A second reading ran the test and read the fix, and found nothing. 3,000 new seeds passed.

@@ -10,3 +10,5 @@ Test: go test ./internal/coordinator -count 1 -run '^TestTheTipStaysLevelInBlock
 **What was tried.** Leaving the spoiled batches in the mempool only halved the rise, and was taken out. Letting the standby rest would let a slow rival break P5.
 
 **Until then.** Stop the standby until the backlog has cleared.
+
+**Tried against it.** A second reading stopped a coordinator from matching its rival's tip. After 40 blocks the tip was 3.2 gwei and not 8.8, which still fails the test. That was not kept: the model's node always suggests 1 gwei, where a real one would follow the rise.

@@ -13,3 +13,5 @@ and goes only if the head has a delivery and no failure of ours.
 **Test.** Both seeds fail without the fix. The second case is also `TestSimulatesAfterAnAbandonedBatchFollowsOneThatSucceeded`.
 
 **Cost.** A block, in each case.
+
+**Tried against it.** A second reading ran both seeds and read the fix. 3,000 new seeds passed.

@@ -14,3 +14,5 @@ A standby that finds the inbox refusing every batch gives the leader the first b
 part, 66 batches reverted, against the 12 that were in flight.
 
 **Cost.** If the leader dies during the pause, delivery resumes one block later.
+
+**Tried against it.** A second reading ran the test and read the fix, and found nothing. It ran no other pause than those of 3,000 new seeds, which passed.

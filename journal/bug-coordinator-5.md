@@ -14,3 +14,6 @@ tip. Just below geth's usual cap, the sender first offers a little more, to lear
 **Test.** Five cases, the original first. They fail when the max fee may go to the limit with a small tip.
 
 **Cost.** Within a fifth of a limit, or after three or four replacements near one, a batch pays all that the limit allows.
+
+**Tried against it.** A second reading replaced one nonce until it tipped the whole limit, at eight base fees and three sizes. Under 500 gwei, that takes 43 replacements at a base fee of 1 gwei, 21 at 20 and 7 at 100. A full batch under geth's cap
+gets there after 25, and after only 3 at a base fee of 20 gwei, where it then pays three times the market rate. Reading the callers, the admin's and `deploy` included, showed no way for a stranger to force that without keeping the transaction out of as many blocks.

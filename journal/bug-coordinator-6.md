@@ -13,3 +13,5 @@ Test: go test -C lab ./sim ./e2e -count 1 -run '^Test(DeliveryStartsAfterALongOu
 pages, and then has a new relayer deliver. The second makes the count time out, and hangs without the change to `relay`.
 
 **Cost.** None.
+
+**Tried against it.** A second reading ran the test and read the fix in `client/relay`, and found nothing. It ran no variation.

@@ -12,3 +12,5 @@ Test: go test ./internal/coordinator -count 1 -run '^TestAFullCheckpointFitsWith
 **Test.** Thresholds of 8 and 25, at both ends. The Minter's case of 25 fails without the last step. The original case failed at 7c56a28.
 
 **Cost.** None. Above a threshold of 62, the Minter needs a smaller checkpoint size or a larger `max_tx_gas`, and the coordinator says so.
+
+**Tried against it.** A second reading ran the test and read the fix, and found nothing. It ran no variation.

@@ -13,3 +13,5 @@ a block was seen would not do: a large block arrives seconds late, and would see
 **Test.** The original cases, and a clock that is an hour behind. Before the fix, the three failed with the same waits.
 
 **Cost.** A clock that is ahead still costs up to 3 s. If every block arrives over 5 s late, a standby may step in needlessly.
+
+**Tried against it.** A second reading ran the test and read the fix, and found nothing. It ran no variation.

@@ -15,3 +15,5 @@ down to the size of the rival's, it goes back to watching. Where blocks are at m
 and four more reverts are allowed.
 
 **Cost.** A slow rival can hold up mints for 3 s longer.
+
+**Tried against it.** A second reading ran the test and read the fix. Beside a backlog of large deposits at the Minter, a standby still collides with a working leader now and then, which costs only gas.

@@ -20,3 +20,6 @@ Under the new bound, a seed showed that the oracle wanted an entry delivered who
 **What it still lacks.** `ethrpc.Nodes` chooses among live nodes with goroutines and timers, so it is not simulated. `TestOneBadNode…` covers it.
 
 **Cost.** Seeds tell other stories than before. The package's tests take about twice as long.
+
+**Tried against it.** A second reading ran 3,000 new seeds, which passed. It read the excuse for lost confirmations: that holds only while the source's present height does not make the entry final and no quorum has signed it, and the drain
+still waits for the entry. Without it, seed 7022665 fails. No test had peak beside large deposits at the Minter, which hid [coordinator-17](bug-coordinator-17.md).

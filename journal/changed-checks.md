@@ -46,3 +46,6 @@
 | `TestADroppedBurnIsNotAnnouncedAsItsTwin` | The dropped burn is a 503, where any stage that was not final passed | Right, and stricter: one answer passes, and the events expected are the same |
 | `FuzzRequests` | Its deposit is confirmed before it is delivered | Right: an unconfirmed delivery is now a 503, which has its own test. Any other 503 still fails it |
 | The API tests' model receiver | It obeys `final_blocks` | Right: that is the manual's rule. It still fails if a `final` is voided, and `TestAReorgThatIsTooDeepVoidsAFinalEvent` shows that one can be |
+| The simulation's `patience` and `waiting` | The bound is at most 30 s. An entry whose confirmations a reorg took before a quorum signed it is not due until it is final again | Stricter, and right: no honest signer may sign such an entry, and the drain still waits for it |
+| `TestRealChains`, and the simulation's check of reverts | Reverts are bounded beside a standby too. A rehearsal that runs out of gas on a repriced ledger is excused | Stricter: the standby's runs had no bound. No random story is repriced, and the tests that are bound their reverts or their waits |
+| The miner of the coordinator's traffic model | It orders by transaction, and can be full | As strict: no limit changed, and blocks are unbounded unless a test says otherwise |

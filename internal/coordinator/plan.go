@@ -16,6 +16,9 @@ var errTooLarge = errors.New(
 // maxDelay is how late a batch can be included and still be sure to pass the inbox's rule for small deliveries.
 const maxDelay = 30 * time.Second
 
+// extraTurns is in blocks. With both other lanes held back by a cap, it leaves lane 0 two blocks in three. See planner.handicap.
+const extraTurns = 4
+
 type (
 	counts  = [protocol.Lanes]uint64
 	amounts = [protocol.Lanes]protocol.Amount
@@ -217,7 +220,7 @@ func (p planner) opening(f forecast) *batch {
 		return nil
 	}
 	for lane := 1; lane < protocol.Lanes; lane++ {
-		isStarved := p.last(lane) > f.cursors[lane] && f.served[lane] < slices.Max(f.served[:]) && p.affords(f, lane) && !p.affords(rest, lane)
+		isStarved := p.last(lane) > f.cursors[lane] && f.served[lane]+p.handicap(f) < slices.Max(f.served[:]) && p.affords(f, lane) && !p.affords(rest, lane)
 		if p.advance(&rest, lane, p.last(lane)); !isStarved {
 			continue
 		}
@@ -243,6 +246,15 @@ func (p planner) opening(f forecast) *batch {
 		}
 	}
 	return nil
+}
+
+// handicap is how many more blocks a lane that a cap holds back waits for its turn. Such a turn consumes little, but takes
+// the block's one delivery, and every other block is too few for a backlog in lane 0.
+func (p planner) handicap(f forecast) uint64 {
+	if p.status.OneDeliveryPerBlock && p.last(0) > f.cursors[0]+p.limits.entries() {
+		return extraTurns
+	}
+	return 0
 }
 
 // oneLane returns a batch of a single lane, the one that has waited longest among those that can go alone.
@@ -309,7 +321,13 @@ func (p planner) share(f forecast) batch {
 		return try(lane, p.stops[lane][len(p.stops[lane])-1], func(after forecast) bool { return after.cursors[lane] == p.last(lane) })
 	})
 
-	slices.SortFunc(lanes, func(x, y int) int { return cmp.Or(cmp.Compare(f.served[x], f.served[y]), x-y) })
+	order := f.served
+	for _, lane := range lanes {
+		if alone, first := f, p.stops[lane][0].count(lane); lane > 0 && p.advance(&alone, lane, first) < first {
+			order[lane] += p.handicap(f)
+		}
+	}
+	slices.SortFunc(lanes, func(x, y int) int { return cmp.Or(cmp.Compare(order[x], order[y]), x-y) })
 	for turn := 0; len(lanes) > 0; turn++ {
 		lanes = slices.DeleteFunc(lanes, func(lane int) bool {
 			return turn == len(p.stops[lane]) ||

@@ -442,6 +442,44 @@ func TestTwoCoordinatorsDoNotCrowdEachOtherOutOfFullBlocks(t *testing.T) {
 	}
 }
 
+func (w *traffic) lateness() error {
+	if w.worstWait < 30*time.Second {
+		return nil
+	}
+	return fmt.Errorf("a signed transfer waited %s", w.worstWait)
+}
+
+// Blocks have a fifth to spare. Whenever the slow coordinator comes first, the other's copies of its entries take the rest.
+func TestASlowRivalDoesNotHoldUpReleasesInNearlyFullBlocks(t *testing.T) {
+	t.Parallel()
+	w := newTraffic(t, protocol.Payouts)
+	w.space = 4_400
+	w.join(0, func(l *LedgerConfig) { l.MaxTxGas, l.MaxEntriesInFlight = 1<<24, 2_000 })
+	w.join(0, func(l *LedgerConfig) { *l = DefaultConfig().Ashgrove })
+	w.run(3*time.Minute, nil)
+	knownbug.Expect(t, "coordinator-18", "a signed transfer waited", w.lateness())
+}
+
+// After a short block, the leader keeps pace most of a block behind. Then it is lost, and so are its batches in the mempool.
+func TestAStandbyStepsInPromptlyAfterFullBlocks(t *testing.T) {
+	t.Parallel()
+	w := newTraffic(t, protocol.Payouts)
+	for range 2 {
+		w.join(0, func(l *LedgerConfig) { *l = DefaultConfig().Ashgrove })
+	}
+	w.run(36*time.Second, nil)
+	w.space = 1_200
+	w.run(12*time.Second, nil)
+	w.space = 3_700
+	if w.run(38*time.Second, nil); w.lateness() != nil {
+		t.Fatal("before the leader was lost, ", w.lateness())
+	}
+	w.mempool = slices.DeleteFunc(w.mempool, func(tx queuedTx) bool { return tx.from == w.peers[0] })
+	w.peers, w.space = w.peers[1:], 0
+	w.run(time.Minute, nil)
+	knownbug.Expect(t, "coordinator-19", "a signed transfer waited", w.lateness())
+}
+
 func TestScaleTenPeaksNeedNoSetting(t *testing.T) {
 	t.Parallel()
 	w := newTraffic(t, protocol.Payouts)

@@ -127,6 +127,30 @@ func TestRemittancesDoNotWaitBehindOneWhale(t *testing.T) {
 	})
 }
 
+// Large deposits outrun the bucket. With the default limits, a turn of their lane takes the whole of a block's one delivery.
+func TestRemittancesKeepUpAtTheMinterBesideWhales(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct{ seconds, medium, large int }{"in one lane": {300, 60, 0}, "in both lanes": {156, 60, 5}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			onStage(t, protocol.Brindle, func(_ protocol.Side, terms *terms) { terms.depths = [3]uint64{1, 2, 3} }, func(s *stage) {
+				for range c.seconds {
+					s.send(c.medium, 25_000)
+					s.send(c.large, 250_000)
+					s.run(1, peak)
+				}
+				if s.demandP5(0, 0); slices.Max(s.waits[0]) > 20 {
+					t.Error("the remittances fall behind")
+				}
+				// The bucket refills 1,000,000 a second, and the first of them are final after half a minute.
+				if minted := 25_000*len(s.waits[1]) + 250_000*len(s.waits[2]); minted < (c.seconds-30)*750_000 || len(s.waits[2]) < 20*c.large {
+					t.Errorf("only %d and %d of the large deposits were minted", len(s.waits[1]), len(s.waits[2]))
+				}
+			})
+		})
+	}
+}
+
 // Under the least burst cap that the contracts take, the largest transfer fits only a bucket that is quite full.
 func TestTheLargestTransferGoesThroughUnderTheLeastBurstCap(t *testing.T) {
 	t.Parallel()

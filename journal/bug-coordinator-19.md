@@ -1,0 +1,13 @@
+Status: open
+Test: go test ./internal/coordinator -count 1 -run '^TestAStandbyStepsInPromptlyAfterFullBlocks$'
+
+# After full blocks, a standby steps in a block late
+
+**How it shows.** In a model at peak, a short block leaves the leader most of a block behind, and it keeps pace from there. It is then lost together with its batches in the mempool, and the oldest releases wait 34 s.
+A rival can do the same on purpose. Where the leader's batches stayed in the mempool, the wait was 23 s.
+
+**Cause.** The fix of [coordinator-9](bug-coordinator-9.md) lets such a rival stay a block behind, for 16 blocks after one that had no room for the standby's batches. Without that patience, this test keeps P5.
+
+**What was tried.** P5 has room for about 3 s of it. With that, the two coordinators crowd each other again: 15% were carried twice, and releases waited 34 s with no failure at all. That is worse, so the patience stays.
+
+**Until then.** The standby takes over by itself, one block later than usual.
