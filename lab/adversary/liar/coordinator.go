@@ -26,6 +26,8 @@ const (
 	tipFactor = 2
 	// A feed is read again from its start this often, in case a reorg or a lie has changed it.
 	rereadEvery = 2 * time.Second
+	// The node that is asked for a receipt may be behind the one that showed the nonce used, so it is asked again.
+	maxLooks = 100
 )
 
 // RunCoordinator is hostile as a coordinator until ctx ends.
@@ -82,8 +84,9 @@ type hostile struct {
 }
 
 type offer struct {
-	tip *big.Int
-	txs []common.Hash
+	tip   *big.Int
+	txs   []common.Hash
+	looks int // for its receipt
 }
 
 // gather keeps every signature that a feed serves, whatever it is over.
@@ -196,13 +199,18 @@ func (h *hostile) settle(ctx context.Context, next uint64) {
 		if nonce >= next {
 			continue
 		}
-		delete(h.offers, nonce)
+		found := false
 		for _, tx := range offer.txs {
 			if outcome, err := h.destination.RPC.Receipt(ctx, tx); err == nil && outcome.Succeeded {
 				h.count("accepted", 1)
+				found = true
 			} else if err == nil {
 				h.count("reverted", 1)
+				found = true
 			}
+		}
+		if offer.looks++; found || offer.looks == maxLooks {
+			delete(h.offers, nonce)
 		}
 	}
 }
