@@ -16,3 +16,4 @@ run's payment that waited there too, and offered enough, was also replaced.
 
 **Tried against it.** Both transactions still follow a base fee that rises tenfold. By reading, a node that lies can still raise a fee, as it can by
 suggesting a high tip, but never past `max_fee_gwei`.
+A second reading, which only read this fix, found nothing. The SDK had the same bug ([sdk-10](bug-sdk-10.md)).

@@ -16,3 +16,4 @@ and sent it to every node, where it would replace the wallet's transaction.
 
 **Tried against it.** The same call at two prices is still sped up, also beside a node that hides its pool. A replacement that no listed node shows cannot be
 known of; what is signed again is then still the account's own call, at its own nonce, so it pays at most once.
+A second reading, which only read this fix, found nothing. The SDK had the same bug ([sdk-11](bug-sdk-11.md)).

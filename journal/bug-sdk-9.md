@@ -16,3 +16,4 @@ rose, and it sped up the first, which paid. `send` returned `repeat: true`.
 
 **Tried against it.** The other scenes of stuck transactions. If a call that is still running has its transaction sped up by another
 call, it too would report a repeat, with the right transaction. That was only read, and needs fees that outrun its own bumps.
+A second reading reran the test and read the fix, and found nothing.

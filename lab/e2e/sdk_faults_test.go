@@ -119,6 +119,11 @@ func TestTheSDKGetsPastTheStuckTransactionOfAnEarlierRun(t *testing.T) {
 	})
 }
 
+func TestTheSDKRaisesOnlyTheFeesThatItShould(t *testing.T) {
+	w := start(t, network.Options{Shape: withAPI()})
+	w.playScenes(sdkScenes, []string{"waiting its turn", "cancelled payment", "silent mempools"})
+}
+
 // A burn is dropped by a reorg, and an equal one takes its number, while the API's node stays on the old branch.
 func TestTheSDKNeverCallsADroppedPaymentPaid(t *testing.T) {
 	shape := network.Shape{Validators: 1, Signers: 4, Coordinators: 1, APIs: 1, OwnNodes: true}

@@ -10,7 +10,9 @@ import {
   type RpcTransaction,
   recoverAddress,
   serializeTransaction,
+  type Transport,
   toFunctionSelector,
+  withTimeout,
 } from 'viem'
 import { sendRawTransaction } from 'viem/actions'
 import type { Ledger } from './client.ts'
@@ -21,6 +23,41 @@ export type Fees = { maxFeePerGas: bigint; maxPriorityFeePerGas: bigint }
 type Content = Partial<Record<'pending' | 'queued', Record<number, RpcTransaction>>>
 
 const paysOnce = ['depositFor', 'depositMany', 'burnFor', 'burnMany']
+
+/** The milliseconds that each node has to show its mempool. */
+const poolTimeout = 5000
+
+export const offersEnough = (offer: Fees, market: Fees): boolean =>
+  offer.maxFeePerGas >= market.maxFeePerGas && offer.maxPriorityFeePerGas >= market.maxPriorityFeePerGas
+
+type Node = Pick<ReturnType<Transport>, 'request'>
+
+/** The nodes that a `fallback` transport lists, or else the transport's one. */
+function nodesOf(node: Node, value?: Record<string, unknown>): Node[] {
+  const listed = value?.transports as ReturnType<Transport>[] | undefined
+  return listed?.flatMap((each) => nodesOf(each, each.value)) ?? [node]
+}
+
+/**
+ * Returns the best offer that the nodes hold for a nonce, or nothing if they hold different calls.
+ *
+ * SECURITY: a node may still hold a call that the account has cancelled. A higher fee for it would replace what took its place.
+ */
+async function pooledAt({ node }: Ledger, account: Address, nonce: number): Promise<RpcTransaction | undefined> {
+  const read = async ({ request }: Node) => {
+    const { pending, queued } = await request<{ Method: string; Parameters: [Address]; ReturnType: Content }>({
+      method: 'txpool_contentFrom',
+      params: [account],
+    })
+    return pending?.[nonce] ?? queued?.[nonce] ?? []
+  }
+  const answers = nodesOf(node, node.transport).map((each) =>
+    withTimeout(() => read(each), { timeout: poolTimeout }).catch(() => []),
+  )
+  const held = (await Promise.all(answers)).flat()
+  if (new Set(held.map(({ to, value, input }) => `${to} ${value} ${input}`.toLowerCase())).size > 1) return undefined
+  return held.sort((a, b) => Number(b.maxFeePerGas) - Number(a.maxFeePerGas))[0]
+}
 
 /** Whether a call is one that the clients send. Whoever sent it looks for its effect, and not for its hash. */
 function isIdempotent({ bridge, token }: Ledger, to: Address, input: Hex): boolean {
@@ -40,11 +77,7 @@ function isIdempotent({ bridge, token }: Ledger, to: Address, input: Hex): boole
  * If the transaction is one of `own`, its replacement is added to them.
  */
 export async function speedUp(ledger: Ledger, account: LocalAccount, nonce: number, market: Fees, own: Hash[]): Promise<void> {
-  const { pending, queued } = await ledger.node.request<{ Method: string; Parameters: [Address]; ReturnType: Content }>({
-    method: 'txpool_contentFrom',
-    params: [account.address],
-  })
-  const pooled = pending?.[nonce] ?? queued?.[nonce]
+  const pooled = await pooledAt(ledger, account.address, nonce)
   if (pooled?.type !== '0x2' || !pooled.to || !isIdempotent(ledger, pooled.to, pooled.input)) return
   const [cap, tip] = [BigInt(pooled.maxFeePerGas), BigInt(pooled.maxPriorityFeePerGas)]
   const call = {
@@ -61,7 +94,7 @@ export async function speedUp(ledger: Ledger, account: LocalAccount, nonce: numb
   const signature = { r: pad(pooled.r), s: pad(pooled.s), yParity: Number(pooled.yParity ?? pooled.v) }
   if (!isAddressEqual(await recoverAddress({ hash, signature }), account.address)) return
   // Other calls may be waiting behind it too, and must not outbid each other.
-  if (cap >= market.maxFeePerGas && tip >= market.maxPriorityFeePerGas) return
+  if (offersEnough(old, market)) return
 
   const outbid = (bid: bigint, asked: bigint) => (asked > bid + bid / 8n ? asked : bid + bid / 8n + 1n)
   const fees = { maxFeePerGas: outbid(cap, market.maxFeePerGas), maxPriorityFeePerGas: outbid(tip, market.maxPriorityFeePerGas) }

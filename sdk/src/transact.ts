@@ -28,7 +28,7 @@ import { RefusedError, UnconfirmedError } from './errors.ts'
 import { dollarAbi, minterAbi, referencesAbi, vaultAbi } from './generated/abi.ts'
 import { checkChain, kindOf } from './ledger.ts'
 import { sleep } from './sleep.ts'
-import { speedUp } from './stuck.ts'
+import { type Fees, offersEnough, speedUp } from './stuck.ts'
 
 /** A transaction that is still pending after this many blocks gets a fee bump. */
 const feeBumpBlocks = 3n
@@ -144,7 +144,7 @@ export async function checkAtHead({ node }: Ledger, check: (head: Head) => Promi
 /** Other programs and earlier runs may use the same account, so each nonce comes from the node's mempool. */
 function submitWithKey(ledger: Ledger, account: LocalAccount, call: IdempotentCall, sent: Attempts): Submit {
   const { address } = account
-  let last: { nonce: number; block: bigint } | undefined
+  let last: { nonce: number; block: bigint; fees: Fees } | undefined
   let front: { nonce: number; since: bigint } | undefined
   let waitingSince = 0n
   let bumps = 0
@@ -164,7 +164,12 @@ function submitWithKey(ledger: Ledger, account: LocalAccount, call: IdempotentCa
     if (isHeldUp && head.number >= front.since + heldUpBlocks) {
       throw new UnconfirmedError(`it waits behind the stuck transaction of ${address} with nonce ${included}. Replace that one.`)
     }
-    if (outstanding && head.number >= outstanding.block + feeBumpBlocks) bumps++
+    const isOverdue = outstanding && head.number >= outstanding.block + feeBumpBlocks
+    if (isOverdue && isHeldUp && (await nextNonce()) > outstanding.nonce) {
+      // It is in the mempool, and no fee gets it past the nonce before it.
+      if (offersEnough(outstanding.fees, await price(ledger, head, 0, cuts))) return
+    }
+    if (isOverdue) bumps++
     // An idle ledger makes no block for a transaction that its node has lost.
     else if (outstanding && !(isIdle && (await nextNonce()) <= outstanding.nonce)) return
 
@@ -190,7 +195,7 @@ function submitWithKey(ledger: Ledger, account: LocalAccount, call: IdempotentCa
         else if (!outstanding && /underpriced|fee too low|less than block base fee/i.test(String(error))) bumps++
         throw error
       })
-      last = { nonce, block: head.number }
+      last = { nonce, block: head.number, fees }
     })
   }
 }

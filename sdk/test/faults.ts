@@ -32,11 +32,13 @@ import {
   encodeFunctionData,
   encodeFunctionResult,
   erc20Abi,
+  fallback,
   type Hash,
   type Hex,
   http,
   keccak256,
   parseAbi,
+  parseGwei,
   parseTransaction,
   type TransactionSerializable,
   toHex,
@@ -78,12 +80,16 @@ async function withPages(alter: (page: Schemas['TransferPage']) => void) {
 }
 
 type Call = { method: string; params?: unknown[] }
+type Pool = () => Promise<unknown>
 
-/** A client whose node of Ashgrove is the true one, behind a go-between. */
-function through(between: (call: Call, forward: (call: Call) => Promise<unknown>) => Promise<unknown>) {
+/** A client whose node of Ashgrove is the true one, behind a go-between. Each of `pools` gives the mempool of a further node. */
+function through(between: (call: Call, forward: (call: Call) => Promise<unknown>) => Promise<unknown>, pools: Pool[] = []) {
   const real = config.ashgrove({})
-  const request = (call: Call) => between(call, (call) => real.request(call))
-  return createTrestle({ ...config, ashgrove: custom({ request }, { retryCount: 0 }) })
+  const first = custom({ request: (call: Call) => between(call, (call) => real.request(call)) }, { retryCount: 0 })
+  const others = pools.map((pool) =>
+    custom({ request: (call: Call) => (call.method === 'txpool_contentFrom' ? pool() : real.request(call)) }),
+  )
+  return createTrestle({ ...config, ashgrove: pools.length > 0 ? fallback([first, ...others]) : first })
 }
 
 /** Makes the clock run a minute ahead for each half second, until the function that it returns is called. */
@@ -93,13 +99,27 @@ function hurry(): () => void {
   return () => clock.mock.restore()
 }
 
+/** Forwards calls to a ledger whose every block counts for ten. Gas is still estimated at the block that the caller means. */
+function countingTens() {
+  const heights: Hex[] = []
+  return async (call: Call, forward: (call: Call) => Promise<unknown>) => {
+    const { method, params = [] } = call
+    if (method === 'eth_estimateGas') return forward({ method, params: [params[0], heights[Number(params[1]) / 10 - 1]] })
+    const result = await forward(call)
+    if (method !== 'eth_getBlockByNumber') return result
+    const { number } = Object(result)
+    if (!heights.includes(number)) heights.push(number)
+    return { ...Object(result), number: toHex(10 * (heights.indexOf(number) + 1)) }
+  }
+}
+
 /**
  * Leaves a payment's transaction in the mempool, at a fee that the ledger has outgrown, and sends the order again. The ledger's
  * every block counts for ten. `show` may give other calldata for that transaction: what the account signed, or what the node says.
  */
-async function retryBehind(reference: string, show: () => { signed?: Hex; shown?: Hex }) {
+async function retryBehind(reference: string, show: () => { signed?: Hex; shown?: Hex }, pools: Pool[] = []) {
   const [order, killed] = [deposit({ to, amount: '2', reference }), new AbortController()]
-  const heads = new Set<Hash>()
+  const renumber = countingTens()
   let left: TransactionSerializable | undefined
   const stuck = through(async (call, forward) => {
     const { method, params = [] } = call
@@ -123,10 +143,8 @@ async function retryBehind(reference: string, show: () => { signed?: Hex; shown?
       }
     }
     if (method === 'eth_getTransactionCount' && params[1] === 'pending' && left) return toHex(Number(left.nonce) + 1)
-    const result = await forward(method === 'eth_estimateGas' ? { method, params: [params[0]] } : call)
-    if (method !== 'eth_getBlockByNumber') return result
-    return { ...Object(result), number: toHex(10 * heads.add(Object(result).hash).size) }
-  })
+    return renumber(call, forward)
+  }, pools)
   await assert.rejects(send(stuck, { account, order, signal: killed.signal }), UnconfirmedError)
   return send(stuck, { account, order, signal: AbortSignal.timeout(60_000) })
 }
@@ -390,7 +408,7 @@ await play({
 
   // The node takes the call's first transaction and fails to say so. The fees then outgrow it, and the call speeds it up.
   async 'own stuck attempt'() {
-    const [spent, heads] = [await spending(from), new Set<Hash>()]
+    const [spent, renumber] = [await spending(from), countingTens()]
     let first: ReturnType<typeof parseTransaction> | undefined
     const stuck = through(async (call, forward) => {
       const { method, params = [] } = call
@@ -408,13 +426,54 @@ await play({
       }
       if (first && method === 'eth_maxPriorityFeePerGas') return toHex(2n * (first.maxPriorityFeePerGas ?? 0n))
       if (first && method === 'eth_getTransactionCount' && params[1] === 'pending') return toHex(Number(first.nonce) + 1)
-      const result = await forward(method === 'eth_estimateGas' ? { method, params: [params[0]] } : call)
-      if (method !== 'eth_getBlockByNumber') return result
-      return { ...Object(result), number: toHex(10 * heads.add(Object(result).hash).size) }
+      return renumber(call, forward)
     })
     const order = deposit({ to, amount: '2', reference: 'its own' })
     const { repeat } = await send(stuck, { account, order, signal: AbortSignal.timeout(60_000) })
     assert.deepEqual({ repeat, spent: await spent() }, { repeat: false, spent: 2 })
+  },
+
+  // No fee gets a transaction past the nonce before it. Every block counts for five, and the base fee rises tenfold once.
+  async 'waiting its turn'() {
+    const [offers, heads] = [[] as bigint[], new Set<Hash>()]
+    const waiting = through(async (call, forward) => {
+      const { method, params = [] } = call
+      if (method === 'eth_sendRawTransaction') {
+        offers.push(parseTransaction(params[0] as Hex).maxFeePerGas ?? 0n)
+        return zeroHash
+      }
+      if (method === 'eth_maxPriorityFeePerGas') return '0x0'
+      const result = await forward(method === 'eth_estimateGas' ? { method, params: [params[0]] } : call)
+      if (method === 'eth_getTransactionCount' && params[1] === 'pending') return toHex(Number(result) + (offers.length ? 2 : 1))
+      if (method !== 'eth_getBlockByNumber') return result
+      const { size } = heads.add(Object(result).hash)
+      return { ...Object(result), number: toHex(5 * size), baseFeePerGas: toHex(parseGwei(size < 5 ? '1' : '10')) }
+    })
+    const order = deposit({ to, amount: '2', reference: 'in line' })
+    await assert.rejects(send(waiting, { account, order, signal: AbortSignal.timeout(60_000) }), /behind the stuck transaction/)
+    assert.deepEqual(offers, [parseGwei('2.001'), parseGwei('30.0015')])
+  },
+
+  // A wallet has cancelled the payment, which the first node still holds.
+  async 'cancelled payment'() {
+    const nonce = await node('ashgrove').getTransactionCount({ address: from })
+    const current = async () => ({ pending: { [nonce]: { type: '0x2', to: from, input: '0x', value: '0x0' } } })
+    await assert.rejects(
+      retryBehind('cancelled', () => ({}), [current]),
+      /behind the stuck transaction/,
+    )
+    assert.equal(await node('ashgrove').getTransactionCount({ address: from }), nonce)
+  },
+
+  async 'silent mempools'() {
+    const spent = await spending(from)
+    const [empty, hidden, hung] = [
+      async () => ({}),
+      () => Promise.reject(new Error('no such method')),
+      () => new Promise(() => {}),
+    ]
+    await retryBehind('seen by one', () => ({}), [empty, hidden, hung])
+    assert.equal(await spent(), 2)
   },
 
   async 'hidden mempool'() {
