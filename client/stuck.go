@@ -98,14 +98,20 @@ func (l *endpoint) isCallOf(account SmartAccount, tx *types.Transaction) bool {
 	if err != nil || signer != account.Key.Address() || tx.Type() != types.DynamicFeeTxType || tx.To() == nil {
 		return false
 	}
+	ofVault, ofMinter := vault.GetABI().Methods, minter.GetABI().Methods
+	isWrapped := account.Account != signer && *tx.To() == account.Account // Each kind of account wraps a call in its own way.
+	for _, plain := range []abi.Method{ofVault["deposit"], ofMinter["burn"], token.GetABI().Methods["transfer"]} {
+		if isWrapped && bytes.Contains(tx.Data(), plain.ID) { // It may be bundled with an approval.
+			return false
+		}
+	}
 	approval := token.PackApprove(l.contract, new(big.Int))
 	makes := func(to common.Address, start []byte) bool {
-		if account.Account != signer && *tx.To() == account.Account { // Each kind of account wraps a call in its own way.
+		if isWrapped {
 			return bytes.Contains(tx.Data(), to[:]) && bytes.Contains(tx.Data(), start)
 		}
 		return *tx.To() == to && bytes.HasPrefix(tx.Data(), start)
 	}
-	ofVault, ofMinter := vault.GetABI().Methods, minter.GetABI().Methods
 	for _, method := range []abi.Method{ofVault["depositFor"], ofVault["depositMany"], ofVault["payDebt"], ofMinter["burnFor"], ofMinter["burnMany"]} {
 		if makes(l.contract, method.ID) {
 			return true

@@ -230,6 +230,24 @@ func TestARetryDoesNotBringBackWhatWasCancelled(t *testing.T) {
 	}
 }
 
+// Such an account usually approves and pays in one transaction, and a payee can choose an address that looks like a selector.
+func TestASmartAccountsPlainPaymentIsNotSpedUp(t *testing.T) {
+	key, contract, dollar, safe := evmtest.Key(1), common.Address{0xb}, common.Address{0xd}, common.Address{0x5}
+	l := &endpoint{contract: contract}
+	l.ChainID, l.Token = 1, dollar
+	approval, lookalike := slices.Concat(dollar[:], token.PackApprove(contract, common.Big1)), common.BytesToAddress(aPayment[:4])
+	for name, calls := range map[string][][]byte{
+		"an approval and a deposit": {approval, contract[:], vault.PackDeposit(bindings.IVaultDeposit{Amount: common.Big1})},
+		"a batch and a transfer":    {contract[:], aPayment, dollar[:], token.PackTransfer(creditor, common.Big1)},
+		"a burn to a lookalike":     {contract[:], minter.PackBurn(bindings.IMinterBurn{Recipient: lookalike, Amount: common.Big1, ChainId: common.Big1})},
+	} {
+		tx := must.Get(keys.SignTx(key, &types.DynamicFeeTx{ChainID: common.Big1, To: &safe, Data: slices.Concat(calls...)}))
+		if l.isCallOf(SmartAccount{Account: safe, Key: key}, tx) {
+			t.Errorf("%s is sped up", name)
+		}
+	}
+}
+
 // A program that sent one of the others would see its hash vanish, and might pay again.
 func TestOnlyACallThatPaysOnceIsSpedUp(t *testing.T) {
 	key, contract, dollar, safe := evmtest.Key(1), common.Address{0xb}, common.Address{0xd}, common.Address{0x5}

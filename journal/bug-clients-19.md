@@ -19,3 +19,4 @@ source, the key pays for one empty transaction for each confirmation.
 
 **Tried against it.** A debt whose creditor is still blocked, and then is not, with one of two nodes down. By reading, if both ledgers are idle
 and the destination needs several confirmations, the transfer is delivered, but is reported only with the longer `max_head_age` that the manual asks for.
+A second reading found [clients-26](bug-clients-26.md).

@@ -49,3 +49,4 @@
 | The simulation's `patience` and `waiting` | The bound is at most 30 s. An entry whose confirmations a reorg took before a quorum signed it is not due until it is final again | Stricter, and right: no honest signer may sign such an entry, and the drain still waits for it |
 | `TestRealChains`, and the simulation's check of reverts | Reverts are bounded beside a standby too. A rehearsal that runs out of gas on a repriced ledger is excused | Stricter: the standby's runs had no bound. No random story is repriced, and the tests that are bound their reverts or their waits |
 | The miner of the coordinator's traffic model | It orders by transaction, and can be full | As strict: no limit changed, and blocks are unbounded unless a test says otherwise |
+| `TestARetrySpeedsUpOnlyItsAccountsOwnCallsToTheBridge`, `TestARetryGetsAStuckPaymentThrough` | The earlier run's stuck call was arbitrary bytes, or a plain `deposit`, which are now left alone (clients-25). It is a `depositMany` | Right, and as strict: no client sends the old calls, and no assertion changed. The call that the node makes up is now one that only its signature rules out |

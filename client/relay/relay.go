@@ -10,8 +10,11 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/ethereum/go-ethereum/core/types"
 
 	"trestle.example/trestle/client"
 	"trestle.example/trestle/internal/coordinator"
@@ -144,8 +147,12 @@ func runRelayer(ctx context.Context, c *client.Client, payer client.Key, directi
 			return fmt.Errorf("%w: %s has no coin on %s to pay for the delivery", client.ErrRefused, payer.Address(), direction.Destination())
 		}
 	}
+	var sendTo ethrpc.Client = destination
+	if signers == nil {
+		sendTo = replacingNothing{destination, payer.Address()}
+	}
 	driver := coordinator.NewDriver(feeds, signers, coordinator.Options{
-		Route: route, Source: source, Destination: destination,
+		Route: route, Source: source, Destination: sendTo,
 		Key: payer, Limits: limits, Patience: defaults.Patience.Duration, Log: slog.New(slog.DiscardHandler),
 	})
 
@@ -161,4 +168,24 @@ func runRelayer(ctx context.Context, c *client.Client, payer client.Key, directi
 		}
 	}
 	return nil
+}
+
+// poolTimeout is how long each node has to say which nonces its mempool holds.
+const poolTimeout = 2 * time.Second
+
+// replacingNothing sends a transaction only if its nonce is free. A relayer outbids whatever holds its next nonce, and on a
+// transfer's source that may be one of the account's payments.
+type replacingNothing struct {
+	*ethrpc.Nodes
+	account common.Address
+}
+
+func (r replacingNothing) Send(ctx context.Context, tx *types.Transaction) error {
+	asking, cancel := context.WithTimeout(ctx, poolTimeout)
+	defer cancel()
+	next := ethrpc.RequestAll[hexutil.Uint64](asking, r.Nodes, "eth_getTransactionCount", r.account, "pending")
+	if len(next) == 0 || uint64(slices.Max(next)) > tx.Nonce() {
+		return fmt.Errorf("another transaction may be waiting with nonce %d", tx.Nonce())
+	}
+	return r.Nodes.Send(ctx, tx)
 }

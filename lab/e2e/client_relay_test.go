@@ -2,13 +2,20 @@ package e2e
 
 import (
 	"context"
+	"math/big"
 	"sync"
 	"testing"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/params"
+
 	"trestle.example/trestle/client"
 	"trestle.example/trestle/client/relay"
 	"trestle.example/trestle/internal/bridge"
+	"trestle.example/trestle/internal/keys"
+	"trestle.example/trestle/internal/must"
 	"trestle.example/trestle/internal/service"
 	"trestle.example/trestle/lab/network"
 	"trestle.example/trestle/lab/network/networktest"
@@ -51,6 +58,48 @@ func TestRelayGetsATransferItsConfirmationsOnAnIdleLedger(t *testing.T) {
 	networktest.AwaitPooled(t, w.net, protocol.Ashgrove, 1)
 	w.halt(protocol.Ashgrove, false)
 	w.must(<-relayed)
+}
+
+// watchedKey says when it is asked to sign.
+type watchedKey struct {
+	client.Key
+	asked func()
+}
+
+func (k watchedKey) Sign(digest common.Hash) ([65]byte, error) {
+	k.asked()
+	return k.Key.Sign(digest)
+}
+
+// The ledger stalls with a payment of the relay's key in its mempool, from before the relay started.
+func TestRelayCancelsNoPaymentOnAStalledSource(t *testing.T) {
+	s := networktest.Quick()
+	s.Ashgrove.Confirmations = []uint64{15, 15, 15}
+	w := start(t, network.Options{Scenario: s, Shape: withoutCoordinator})
+	tx := w.send(w.alice, client.Deposit(w.bob.Address(), 7*dollar, "r"))
+	w.halt(protocol.Ashgrove, true)
+	node := w.node(protocol.Ashgrove)
+	tip, baseFee := must.Get(node.SuggestGasTipCap(w.ctx)), must.Get(node.HeaderByNumber(w.ctx, nil)).BaseFee
+	payment := must.Get(keys.SignTx(w.carol, &types.DynamicFeeTx{
+		ChainID: must.Get(node.ChainID(w.ctx)), Nonce: must.Get(node.PendingNonceAt(w.ctx, w.carol.Address())), Gas: params.TxGas,
+		GasTipCap: tip, GasFeeCap: new(big.Int).Add(tip, new(big.Int).Lsh(baseFee, 1)), To: new(w.bob.Address()), Value: common.Big1,
+	}))
+	w.must(node.SendTransaction(w.ctx, payment))
+
+	asked, ask := context.WithCancel(w.ctx)
+	relayed := make(chan error, 1)
+	go func() {
+		defer ask()
+		_, err := relay.Deliver(w.ctx, w.Client, watchedKey{w.carol, ask}, tx, client.WaitOptions{})
+		relayed <- err
+	}()
+	<-asked.Done()
+	service.Sleep(w.ctx, 2*time.Second) // It would outbid the payment now.
+	w.halt(protocol.Ashgrove, false)
+	w.must(<-relayed)
+	if _, err := node.TransactionReceipt(w.ctx, payment.Hash()); err != nil {
+		t.Fatalf("the payment was cancelled: %v", err)
+	}
 }
 
 // Only a new block can show that the caps have refilled.
