@@ -16,3 +16,4 @@ for a drain in the block of a gift. The node had failed for a moment, or garbled
 a lane's review for a minute.
 
 **Tried against it.** The existing tests of pruned state and of hidden logs, which still raise the alert.
+A second reading, which only read the fix, found that both retries are bounded.

@@ -13,4 +13,4 @@ Test: go test ./internal/monitor -count 1 -run '^TestScaleStartOnAYearOfEarlyDel
 
 **Cost.** Deliveries that look early take twice as many steps to review.
 
-**Tried against it.** Nothing more.
+**Tried against it.** A second reading only read the fix, and found nothing.

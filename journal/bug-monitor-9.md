@@ -14,8 +14,10 @@ finding, and accepts no more than the resume before it did.
 
 **Test.** The four cases with a theft failed before the change. Without a theft, the bridge keeps running.
 
-**Cost.** `memory.json` has a new field. After such a reorg, the admin may have to resume twice, because a new resume of that ID looks
-like the old one.
+**Cost.** `memory.json` has a new field. After such a reorg, the admin may have to resume once more for each pause ID that it removed, because a
+new resume of such an ID looks like the old one.
 
 **Tried against it.** A restart between the reorg and the resume's return. A monitor that never saw the first branch still cannot
 tell, as in [recovery-3](bug-recovery-3.md).
+A second reading ran 60 random histories of pauses, resumes and gifts that reorgs removed, and that returned or did not, with restarts and
+wiped disks. No honest bridge was paused, a later theft always was, and the admin's resume held by the fifth try.
