@@ -1,18 +1,17 @@
-Status: open
+Status: fixed
 Test: go test ./internal/api -count 1 -run '^TestALoneNodeThatWasJustCutOffDeniesNothing$'
 
-# A replica that is cut off with its only node denies a new transfer
+# A replica that was cut off with its only node denied a new transfer
 
-**How it showed.** With one listed node, a deposit that is in a block is a 404 for up to half of `max_head_age`. If the cut lasts a
-minute, the health can say `stalled`, with the reason `stale`. All three nodes being cut off with the replica is the same, for the
-whole of `max_head_age`.
+**How it showed.** With one listed node, a deposit that was in a block was a 404 for up to half of `max_head_age`.
 
-**Cause.** Until its next block is overdue, a node that is cut off answers exactly as a current one does. After that it answers as a
-halted ledger does.
+**Cause.** Until its next block is overdue, a node that is cut off answers exactly as a current one does.
 
-**Why it is open.** Only a block made after the request proves that the view is current, which is what the Go client waits for. On
-Ashgrove that is longer than the 8 s that a request has, and on an idle chain it never comes. That was not built.
+**Fix.** Before a 404 or an empty list, the replica waits up to 6 s for the next block of each ledger that has one listed node, and looks
+again. Without that block it answers 503. The two other cases that were first listed here are open, as [api-27](bug-api-27.md).
 
-**Test.** It shows the denial, and is expected to fail.
+**Test.** By ID, by transaction and in a list. The first was a 404 before the fix.
 
-**Tried against it.** Nothing more.
+**Cost.** With one node, a denial takes up to 6 s, about half are a 503 on a ledger of 12 s blocks, and an idle ledger gives none.
+
+**Tried against it.** The network tests of the API, the SDK and the web app, which list one node. Nobody but its author has attacked it.

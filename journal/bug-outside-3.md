@@ -9,7 +9,7 @@ s on the other side.
 **Cause.** That validator's old head counted as a sight of the destination, so the wait went on being counted.
 
 **Fix.** That of [api-4](bug-api-4.md): only a head that more than half of the nodes share counts. With one listed node it is
-[api-23](bug-api-23.md).
+[api-27](bug-api-27.md).
 
 **Test.** It fails when only the node in reach is asked. The partition was played again, with 118 answers `degraded` and none
 `stalled`.

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"net/http"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -149,8 +150,13 @@ func TestAReplicaBesideACutOffNodeDeniesNothing(t *testing.T) {
 			for range peers {
 				others = append(others, r.peer())
 			}
-			r.index()
-			r.refuses(firstDeposit[1], http.StatusNotFound, "No transfer has")
+			r.listThrice(protocol.Brindle)
+			if r.index(); peers == 0 {
+				r.deniesAsBlocksCome(firstDeposit[1])
+				r.clock.Store(int64(r.Ashgrove.Tip().Time))
+			} else {
+				r.refuses(firstDeposit[1], http.StatusNotFound, "No transfer has")
+			}
 			for _, other := range others {
 				other.silent.Store(true)
 			}
@@ -333,9 +339,43 @@ func TestAShorterBranchDoesNotPutMintedMoneyBackInTheVault(t *testing.T) {
 	}
 }
 
+// deniesAsBlocksCome checks for a 404 while Ashgrove makes blocks.
+func (r *replica) deniesAsBlocksCome(path string) {
+	r.t.Helper()
+	answered := make(chan struct{})
+	go func() {
+		defer close(answered)
+		r.refuses(path, http.StatusNotFound, "No transfer has")
+	}()
+	for {
+		select {
+		case <-answered:
+			return
+		case <-time.After(100 * time.Millisecond):
+		}
+		r.Ashgrove.Pass(1)
+		r.index()
+	}
+}
+
 // A node that is cut off looks like a block that is late, until the block is overdue.
 func TestALoneNodeThatWasJustCutOffDeniesNothing(t *testing.T) {
 	r := startReplica(t, func(c *Config) { c.Ashgrove = DefaultConfig().Ashgrove })
+	r.listThrice(protocol.Brindle)
+	r.index()
+	r.see(protocol.Ashgrove)
+	tx := r.deposit(alice, bob, 5)
+	r.index()
+	var requests sync.WaitGroup
+	for _, path := range append(firstDeposit, "/v1/transactions/"+tx) {
+		requests.Go(func() { r.refuses(path, http.StatusServiceUnavailable, "no new block") })
+	}
+	requests.Wait()
+}
+
+func TestNodesThatWereAllJustCutOffDenyNothing(t *testing.T) {
+	r := startReplica(t, func(c *Config) { c.Ashgrove = DefaultConfig().Ashgrove })
+	r.listThrice(protocol.Sides[:]...)
 	r.index()
 	r.see(protocol.Ashgrove)
 	r.deposit(alice, bob, 5)
@@ -343,7 +383,7 @@ func TestALoneNodeThatWasJustCutOffDeniesNothing(t *testing.T) {
 	if r.index(); r.request(firstDeposit[1]).Code == http.StatusNotFound {
 		denial = errors.New("a deposit that is in a block is denied")
 	}
-	knownbug.Expect(t, "api-23", "is denied", denial)
+	knownbug.Expect(t, "api-27", "is denied", denial)
 }
 
 // No hash in the bridge's state covers the transaction that a log names.
@@ -375,6 +415,7 @@ func TestOneLiarOfThreeCannotKeepAReplicaBehind(t *testing.T) {
 	for name, lead := range map[string]uint64{"the next block": 1, "a far block": 1000} {
 		t.Run(name, func(t *testing.T) {
 			r := startReplica(t)
+			r.listThrice(protocol.Brindle)
 			liar := &boaster{asked: asked{r.nodes[protocol.Ashgrove]}}
 			r.nodes[protocol.Ashgrove].peers = []ethrpc.Client{asked{r.nodes[protocol.Ashgrove]}, liar}
 			for block := range 80 { // It outlasts distrustFor.

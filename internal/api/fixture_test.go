@@ -119,6 +119,13 @@ func newReplica(t testing.TB, world *audittest.World, adjust ...func(*Config)) *
 	return r
 }
 
+// listThrice lists a ledger's node three times, so that a denial waits for no new block.
+func (r *replica) listThrice(sides ...protocol.Side) {
+	for _, side := range sides {
+		r.nodes[side].peers = []ethrpc.Client{asked{r.nodes[side]}, asked{r.nodes[side]}}
+	}
+}
+
 func (r *replica) announce() {
 	for _, node := range r.nodes {
 		node.announce()

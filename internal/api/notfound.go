@@ -24,6 +24,9 @@ import (
 // viewQueryGap is the minimum time between two view queries, however many clients are waiting.
 const viewQueryGap = 10 * time.Millisecond
 
+// blockWait is how long a denial waits for a new block. It leaves the request time to be answered.
+const blockWait = answerTimeout - maxLag
+
 // viewQueries lets waiting requests share the next query. A request never joins a query that was sent before it arrived.
 type viewQueries struct {
 	mu      sync.Mutex
@@ -124,6 +127,43 @@ func (s *server) findPage(ctx context.Context, enough func(TransferPage) bool, l
 	}
 	page.views = views
 	return page, err
+}
+
+// denyLate runs a lookup. If that denies a transfer, it waits for the next block of each ledger that has only one node, and runs it
+// again. Nothing else shows that such a node has not been cut off.
+func (s *server) denyLate(ctx context.Context, look func() (TransferPage, error)) (TransferPage, error) {
+	result, err := look()
+	if !hasStatus(err, http.StatusNotFound) && (err != nil || isFound(result)) {
+		return result, err
+	}
+	seen, waited := [2]*index.Summary{s.ledgers[0].tip(), s.ledgers[1].tip()}, false
+	wait, cancel := context.WithTimeout(ctx, blockWait)
+	defer cancel()
+	for side, ledger := range s.ledgers {
+		if len(ledger.nodes.Members()) > 1 {
+			continue
+		}
+		waited = true
+		for changed := s.changed.next(); !isAfter(ledger.tip(), seen[side]); changed = s.changed.next() {
+			select {
+			case <-changed:
+			case <-wait.Done():
+				return TransferPage{}, behindError(fmt.Errorf("its only node of %s has shown no new block since the request", ledger.name))
+			}
+		}
+	}
+	if waited {
+		return look()
+	}
+	return result, err
+}
+
+func isAfter(block, other *index.Summary) bool {
+	return block != nil && other != nil && block.Number > other.Number
+}
+
+func (s *server) findOrDeny(ctx context.Context, look func(*index.Snapshot) (index.Page, error)) (TransferPage, error) {
+	return s.denyLate(ctx, func() (TransferPage, error) { return s.findPage(ctx, isFound, look) })
 }
 
 func isFound(page TransferPage) bool { return len(page.Transfers) > 0 }

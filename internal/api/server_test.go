@@ -29,6 +29,7 @@ var unknownTx = "/v1/transactions/" + common.Hash{9}.Hex()
 
 func TestATransferIsFoundEveryWay(t *testing.T) {
 	r := startReplica(t)
+	r.listThrice(protocol.Sides[:]...)
 	ref := client.Order{Reference: "invoice 7"}.Ref()
 	order := bindings.IVaultDeposit{Recipient: bob, Amount: big.NewInt(1 << 24), Ref: ref}
 	r.Must(r.Ashgrove.Mine(evmtest.Tx{From: alice, To: audittest.Deployment.Ashgrove.Bridge, Data: bridge.Endpoint.PackDeposit(order)}))
@@ -61,6 +62,7 @@ func TestATransferIsFoundEveryWay(t *testing.T) {
 
 func TestTheNodesAccountForWhatIsInNoOutbox(t *testing.T) {
 	r := startReplica(t)
+	r.listThrice(protocol.Sides[:]...)
 	r.index()
 	r.refuses(unknownTx, http.StatusNotFound, "Neither ledger has")
 	r.refuses("/v1/transfers/payouts/2/1", http.StatusNotFound, "No transfer has")
@@ -221,6 +223,7 @@ func TestEachClientHasItsOwnRate(t *testing.T) {
 
 func TestHostileRequestsAreRefused(t *testing.T) {
 	r := startReplica(t)
+	r.listThrice(protocol.Sides[:]...)
 	r.index()
 	for status, paths := range map[int][]string{
 		http.StatusBadRequest: {"/v1/transfers?ref=", "/v1/transfers?ref=%zz", "/v1/transfers?ref=a;b=c", "/v1/transfers?limit=1&limit=2"},
@@ -245,6 +248,7 @@ func TestHostileRequestsAreRefused(t *testing.T) {
 func FuzzRequests(f *testing.F) {
 
 	r := newReplica(f, newWorld(f))
+	r.listThrice(protocol.Sides[:]...)
 	tx := r.deposit(alice, bob, 5)
 	r.Ashgrove.Pass(1)
 	r.Relay()
