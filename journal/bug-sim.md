@@ -23,3 +23,5 @@ Under the new bound, a seed showed that the oracle wanted an entry delivered who
 
 **Tried against it.** A second reading ran 3,000 new seeds, which passed. It read the excuse for lost confirmations: that holds only while the source's present height does not make the entry final and no quorum has signed it, and the drain
 still waits for the entry. Without it, seed 7022665 fails. No test had peak beside large deposits at the Minter, which hid [coordinator-17](bug-coordinator-17.md).
+Of 4,000 more seeds, two failed through the simulation's own fault. At 9200469 its monitor had the default `min_block_time` of 12 s on a ledger with 4 s blocks, against the manual, and now gets 1 s there. At 9202202
+the oracle missed a rival's delivery as the cause of a revert, because parts ahead of that batch overshot in the rehearsal. Both are in `seeds.txt`.

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"bytes"
 	"cmp"
 	"slices"
 	"strings"
@@ -41,6 +42,8 @@ type changes struct {
 	pipelineBroken bool
 	// doomed means that the batch depended on one ahead that could no longer succeed at the plan's view.
 	doomed bool
+	// followsAPart means that a batch ahead in the plan calls deliverPart.
+	followsAPart bool
 	// undermined means that a forgery or too deep a reorg may have put a cursor on another history.
 	undermined bool
 	// slotTaken means that a delivery succeeded earlier in the same block.
@@ -76,6 +79,8 @@ func (o *oracle) checkRevert(l *ledger, in *block, r receipt) {
 			break
 		}
 	}
+	part := bridge.Endpoint.GetABI().Methods["deliverPart"].ID
+	c.followsAPart = slices.ContainsFunc(p.ahead, func(tx *transaction) bool { return bytes.HasPrefix(tx.data, part) })
 	c.undermined, c.sentEarly = o.undermined, p.isDistant && len(p.ahead) > 0
 	c.expired = l.anyExpired(c.found, uint64(int64(in.Time)-c.delay), in.Time)
 	c.revived = c.reorged && l.anyExpired(c.found, in.Time, uint64(int64(in.Time)-c.delay))
@@ -165,6 +170,8 @@ func (c changes) causeOf(errorName string) string {
 
 	// The rehearsal of a doomed batch also fell short, so its cursors are no measure of what the batch assumed.
 	behind = behind || (c.doomed && c.pipelineBroken)
+	// It can also overshoot, since the parts ahead count from wherever a rival has left the cursor.
+	isOutrun := c.doomed && c.overtaken && c.followsAPart
 
 	switch errorName {
 	case "BridgePaused":
@@ -180,7 +187,7 @@ func (c changes) causeOf(errorName string) string {
 	case "MissingEntries":
 		return when(behind, cmp.Or(c.race(), when(c.delay < 0, earlyBlock)))
 	case "NothingDelivered":
-		return cmp.Or(when(beyond || lessRoom, c.race()), when(lessRoom && c.delay < 0, earlyBlock), when(c.revived, "a reorg to before an expiry"))
+		return cmp.Or(when(beyond || lessRoom || isOutrun, c.race()), when(lessRoom && c.delay < 0, earlyBlock), when(c.revived, "a reorg to before an expiry"))
 	case "HashMismatch":
 		return when(forked && c.undermined, c.race())
 	case "LaneLeftShort": // The batch left a lane out, or cut it short, because a cap had stopped it or was going to.

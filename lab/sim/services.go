@@ -394,6 +394,9 @@ func (m *monitorHost) step() {
 		allowance := m.nodes[protocol.Ashgrove].clockError.Abs() + m.nodes[protocol.Brindle].clockError.Abs()
 		config.Ashgrove.Skew.Duration += allowance
 		config.Brindle.Skew.Duration += allowance
+		if least := &config.Ashgrove.MinBlockTime.Duration; time.Duration(m.w.ledgers[protocol.Ashgrove].blockTicks)*time.Second < *least {
+			*least = time.Second
+		}
 		m.monitor = monitor.New(config, deployment, [2]ethrpc.Client{m.links[protocol.Ashgrove], m.links[protocol.Brindle]}, monitorKey, memory)
 	}
 	ended := m.run(&m.loop, func() { m.complain(protocol.Ashgrove, m.monitor.Step(context.Background(), m.now())) })
