@@ -193,7 +193,8 @@ func (r *Relayer) arePendingSound(p planner, f forecast) bool {
 				return false
 			}
 		}
-		if reach := p.execute(f, tx.batch).cursors; reach == f.cursors || !within(tx.reach, reach) {
+		after := p.execute(f, tx.batch)
+		if after.cursors == f.cursors || !within(tx.reach, after.cursors) || p.leavesALaneShort(batch{from: f.cursors, ends: tx.ends}, after) {
 			return false
 		}
 		f = f.after(tx.batch)
