@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -400,17 +401,27 @@ func askAll[T any](ctx context.Context, members []Client, request func(context.C
 		take(reply[T]{0, answer, err})
 		return
 	}
+	// A connection may be slow to notice that its request was cancelled, and is safe to leave. Any other client, such as
+	// a ledger in memory, is the caller's again when this returns.
+	var borrowed sync.WaitGroup
+	defer borrowed.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	replies, awaited := make(chan reply[T], len(members)), map[int]bool{}
 	for i, node := range members {
-		if one, ok := node.(member); !ok || !one.isDown() {
+		one, isConnection := node.(member)
+		if !isConnection || !one.isDown() {
 			awaited[i] = true
 		}
-		go func() {
+		ask := func() {
 			answer, err := request(ctx, node)
 			replies <- reply[T]{i, answer, err}
-		}()
+		}
+		if isConnection {
+			go ask()
+		} else {
+			borrowed.Go(ask)
+		}
 	}
 	var grace <-chan time.Time
 	for range members {
