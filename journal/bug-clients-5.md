@@ -22,5 +22,5 @@ is refused there for other accounts.
 **Tried against it.** A tab that was open before the first payment failed, a form filled in anew after the reorg, and the dropped
 call's return. Another browser, or cleared site data, has no record: there only the reference protects.
 A second reading ran the tests, and read the orders in which two tabs can save, drop and close attempts, without finding a second
-payment. It found three false messages that could prompt one: [sdk-5](bug-sdk-5.md), [web-1](bug-web-1.md) and [web-2](bug-
-web-2.md).
+payment. It found three false messages that could prompt one: [sdk-5](bug-sdk-5.md), [web-1](bug-web-1.md) and 
+[web-2](bug-web-2.md).

@@ -1,4 +1,4 @@
-Status: open
+Status: fixed
 Test: go test ./internal/signer -count 1 -run '^TestASignerThatWasFrozenDoesNotSayThatItHasCaughtUp$'
 
 # A signer that was frozen says `signing` before it has caught up
@@ -8,9 +8,8 @@ from the moment that it runs again until its next step ends. What it signs is no
 
 **Cause.** The feed measures how long a step has run, and how long a block that it has heard of has waited. A frozen process has heard of none.
 
-**Why it is open.** No fix has been tried. The feed could abstain whenever its last step began over 10 s ago, since one is due every half second.
+**Fix.** A running signer's feed abstains once the step whose result it serves began over 10 s ago. It still serves what was signed.
 
-**Test.** It is expected to fail: ten minutes pass with no step, and the feed says `signing` 600 blocks behind its node. The outside check
-now looks for this too, but its stories freeze a signer for only 10 s.
+**Test.** Ten minutes pass with no step. It ran as an expected failure until the fix. The outside check looks for this too, but its stories freeze a signer for only 10 s.
 
-**Tried against it.** Nothing more.
+**Cost.** A signer whose steps take over 5 s each shows `abstaining` for part of the time.

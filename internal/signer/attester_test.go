@@ -13,7 +13,6 @@ import (
 
 	"trestle.example/trestle/internal/bridge/bridgetest"
 	"trestle.example/trestle/internal/keys"
-	"trestle.example/trestle/internal/knownbug"
 	"trestle.example/trestle/internal/must"
 	"trestle.example/trestle/internal/service"
 	"trestle.example/trestle/protocol"
@@ -458,13 +457,20 @@ func TestTheOperatorIsToldWhyTheEpochIsUnknown(t *testing.T) {
 func TestASignerThatWasFrozenDoesNotSayThatItHasCaughtUp(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		w := worldWithOneSigned(t)
+		feed := w.attester.Feed()
+		feed.expectSteps()
+		if page := w.page(); page.State != protocol.Signing {
+			t.Fatalf("before the freeze it is %s: %s", page.State, page.Reason)
+		}
 		time.Sleep(10 * time.Minute)
 		w.source.Idle(600)
-		var found error
-		if w.page().State == protocol.Signing {
-			found = errors.New("it says that it has caught up, 600 blocks behind its node")
+		if w.page().State == protocol.Signing || feed.Err() == nil {
+			t.Error("it says that it has caught up, 600 blocks behind its node")
 		}
-		knownbug.Expect(t, "outside-4", "has caught up", found)
+		if feed.setStepping(time.Now()); w.page().State == protocol.Signing {
+			t.Error("it says that it has caught up, as soon as its next step begins")
+		}
+		w.expect(protocol.Signing, 1)
 	})
 }
 

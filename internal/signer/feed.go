@@ -19,6 +19,8 @@ const maxStep = 10 * time.Second
 
 var errStuck = errors.New("it has waited over " + maxStep.String() + " for its key, its disk or its node")
 
+var errOutOfDate = errors.New("it has not looked at its node in the last " + maxStep.String())
+
 // Feed holds the signatures and status that a signer publishes for one direction. It is safe for concurrent use.
 type Feed struct {
 	mu      sync.Mutex
@@ -29,6 +31,8 @@ type Feed struct {
 
 	lag      service.Lag // of the loop that updates this feed
 	stepping time.Time   // when the running step began, if there is one
+	asOf     time.Time   // when the step began whose result is being served
+	isLooped bool        // A step is due every retryEvery, which is not so where the caller has a clock of its own.
 }
 
 func newFeed(signer common.Address) *Feed {
@@ -44,7 +48,7 @@ func (f *Feed) update(page protocol.Page, lanes [protocol.Lanes][]protocol.Signe
 	for lane, signed := range lanes {
 		f.lanes[lane] = append(f.lanes[lane][:0], signed...)
 	}
-	f.current, f.err = page, err
+	f.current, f.err, f.asOf = page, err, f.stepping
 	close(f.changed)
 	f.changed = make(chan struct{})
 }
@@ -55,10 +59,20 @@ func (f *Feed) setStepping(since time.Time) {
 	f.stepping = since
 }
 
+// expectSteps makes the feed abstain whenever steps have stopped, as they do while the process is frozen.
+func (f *Feed) expectSteps() {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.isLooped = true
+}
+
 // overdue says why what the last step published may no longer hold. The caller holds mu.
 func (f *Feed) overdue() error {
 	if !f.stepping.IsZero() && time.Since(f.stepping) > maxStep {
 		return errStuck
+	}
+	if f.isLooped && !f.asOf.IsZero() && time.Since(f.asOf) > maxStep {
+		return errOutOfDate
 	}
 	return f.lag.Err()
 }

@@ -63,6 +63,7 @@ func drive(svc *daemon.Service, attester *Attester) (onHead func()) {
 	sign, read, lag := service.NewWake(), service.NewWake(), &attester.feed.lag
 
 	svc.Go(func(ctx context.Context) { lag.Log(ctx, log) })
+	attester.Feed().expectSteps()
 	svc.Loop(log, nil, retryEvery, attester.Settle)
 	svc.Loop(log, read, retryEvery, func(ctx context.Context) error {
 		err := attester.readLogs(ctx, sign.Poke)
