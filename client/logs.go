@@ -143,6 +143,11 @@ func (l *endpoint) receipt(ctx context.Context, tx common.Hash) (*receipt, error
 	var found receipt
 	if most, ok := l.RPC.(*ethrpc.Voted); ok {
 		found, err = ethrpc.RequestVoted(ctx, most, func(r *receipt) { r.Logs = ethrpc.Comparable(r.Logs) }, "eth_getTransactionReceipt", tx)
+		if err != nil { // It may be too large for some of the nodes.
+			if found := l.receiptFromLogs(ctx, tx); found != nil {
+				return found, nil
+			}
+		}
 	} else {
 		found, err = ethrpc.Request[receipt](ctx, l.nodes, "eth_getTransactionReceipt", tx)
 	}

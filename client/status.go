@@ -66,10 +66,11 @@ func (c *Client) statusOfAt(ctx context.Context, both views, id transfer.ID) (tr
 // agreed returns what trace finds.
 //
 // SECURITY: one node can invent blocks on top of the true chain, or state and logs in true ones. So a delivery or an end is
-// traced again, on nothing but what more than half of the nodes say.
+// traced again, on nothing but what more than half of the nodes say. So is a transaction that seems to have moved nothing.
 func (v views) agreed(ctx context.Context, trace func(views) ([]transfer.Transfer, error)) ([]transfer.Transfer, error) {
 	claimed, err := trace(v)
-	if err != nil || !slices.ContainsFunc(claimed, func(t transfer.Transfer) bool { return t.Ended() || t.Destination != nil }) {
+	isDecided := err == nil && slices.ContainsFunc(claimed, func(t transfer.Transfer) bool { return t.Ended() || t.Destination != nil })
+	if !isDecided && !errors.Is(err, errNoTransfers) {
 		return claimed, err
 	}
 	most, isOlder := v, false
@@ -80,9 +81,12 @@ func (v views) agreed(ctx context.Context, trace func(views) ([]transfer.Transfe
 		}
 	}
 	if most == v {
-		return claimed, nil
+		return claimed, err
 	}
 	transfers, err := trace(most)
+	if errors.Is(err, errNoTransfers) { // No newer block changes that.
+		return nil, err
+	}
 	isSame := func(a, b transfer.Transfer) bool {
 		return a.ID == b.ID && a.Stage == b.Stage && a.Leg().Stage == b.Leg().Stage
 	}

@@ -18,3 +18,4 @@ A whole fix has to find the block's chunks in each lane, without the state of th
 **Cost.** Up to two more requests when no receipt can be read.
 
 **Tried against it.** Every use of a receipt in the Go code was read. Each treats the failure as an error, and none as a missing transaction.
+A second reading followed a deposit to its end through three nodes that all refused its receipt. Nodes that differ in that were [rpc-6](bug-rpc-6.md).

@@ -17,5 +17,7 @@ than half of the listed nodes. If they lack the newest block after a second, it 
 **Cost.** With several nodes, such an answer takes twice the round trips, and asks every node. Most nodes must keep the logs. While only one node has the
 delivery, the client cannot tell. With two listed, it waits for the slower.
 
-**Tried against it.** Only by its author. The vote on receipts has been run against honest nodes alone. A lone node is still believed about a final
+**Tried against it.** A second reading followed a deposit on a running network with one or two nodes 2.5 s behind, and one down or hung: each wait ended
+rightly. A lagging node added up to 2 s to `Status`, and 8 s beside a hung one. A receipt that falsely said "reverted" was outvoted, but other changed receipts
+showed [rpc-6](bug-rpc-6.md) and [rpc-7](bug-rpc-7.md). A lone node is still believed about a final
 transfer while most are out of reach or split, and [rpc-5](bug-rpc-5.md) has what else one node can misstate.

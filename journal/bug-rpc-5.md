@@ -12,4 +12,4 @@ audit, and have `Send` or `Pay` take a reference for used.
 
 **Test.** It shows the deposit, and is expected to fail.
 
-**Tried against it.** Nothing more.
+**Tried against it.** A second reading had the first node name a false block in a receipt. The client could not tell, for all of a wait of 30 s.

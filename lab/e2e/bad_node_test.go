@@ -27,7 +27,9 @@ import (
 	"trestle.example/trestle/internal/knownbug"
 	"trestle.example/trestle/lab/genesis"
 	"trestle.example/trestle/lab/network"
+	"trestle.example/trestle/lab/network/networktest"
 	"trestle.example/trestle/protocol"
+	"trestle.example/trestle/transfer"
 )
 
 const deliveryPromise = 30 * time.Second
@@ -212,4 +214,48 @@ func TestANodeThatInventsStateStopsNoDelivery(t *testing.T) {
 		err = fmt.Errorf("the deposit is %q: %w", got.Stage, err)
 	}
 	knownbug.Expect(t, "rpc-4", "context deadline exceeded", err)
+}
+
+// The first nodes that the client lists change each receipt of Ashgrove. The others are honest, and farther away.
+func TestNodesThatWithholdOrChangeAReceiptHideNoDeposit(t *testing.T) {
+	w := start(t, network.Options{Shape: network.Shape{Validators: 1, Signers: 3, Coordinators: 1}})
+	minted, err := w.Pay(w.ctx, w.alice, client.Deposit(w.bob.Address(), 7*dollar, "r"), client.WaitOptions{Final: true})
+	w.must(err)
+	withhold := func(reply, _ map[string]any) {
+		delete(reply, "result")
+		reply["error"] = map[string]any{"code": -32003, "message": "response too large"}
+	}
+	for name, c := range map[string]struct {
+		bad, honest int
+		change      func(reply, receipt map[string]any)
+	}{
+		"too large for one of two":   {1, 1, withhold},
+		"too large for two of three": {2, 1, withhold},
+		"reverted":                   {1, 2, func(_, receipt map[string]any) { receipt["status"] = "0x0" }},
+		"without logs":               {1, 2, func(_, receipt map[string]any) { receipt["logs"] = []any{} }},
+	} {
+		front := &nodeFront{alter: func(text []byte) []byte {
+			var reply map[string]any
+			_ = json.Unmarshal(text, &reply)
+			if receipt, _ := reply["result"].(map[string]any); receipt["cumulativeGasUsed"] != nil {
+				c.change(reply, receipt)
+				text, _ = json.Marshal(reply)
+			}
+			return text
+		}}
+		front.sick.Store(true)
+		node, config := w.net.Validators(protocol.Ashgrove)[0], w.clientFile().Config
+		config.Ashgrove.URLs = nil
+		for range c.bad {
+			config.Ashgrove.URLs = append(config.Ashgrove.URLs, front.serve(t, node))
+		}
+		for range c.honest {
+			address, _ := w.distant(node, 20*time.Millisecond)
+			config.Ashgrove.URLs = append(config.Ashgrove.URLs, "ws://"+address)
+		}
+		got, err := w.connect(config).Wait(w.forAtMost(networktest.Patience), minted.Source.Hash, client.WaitOptions{})
+		if err != nil || got[0].Stage != transfer.Minted {
+			t.Errorf("%s: got %+v, %v", name, got, err)
+		}
+	}
 }
