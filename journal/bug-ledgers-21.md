@@ -17,4 +17,5 @@ been kept out like that, and since [bug-ledgers-19](bug-ledgers-19.md) for good.
 for every block with 100,000 funded accounts that each have one transaction behind a gap.
 
 **Tried against it.** Those two cases, in which the transaction that could run is now in every draft, and the ledger's tests under
-`-race`. Nobody but its author has read it yet.
+`-race`. A second reading, by reading and by its test, found no stall of an honest ledger: a pool and a reorg both give each
+sender's transactions in order of nonce, so none that could run is passed over.

@@ -17,4 +17,5 @@ pool takes no room from a transaction with its sender's next nonce. Nothing is e
 **Cost.** In such a pool a sender can have only one transaction waiting, until the gaps are filled. Further reorgs can strand more,
 so a pool can then grow beyond `pool_size`.
 
-**Tried against it.** The pool's and the ledger's tests, under `-race`. Nobody but its author has read it yet.
+**Tried against it.** The pool's and the ledger's tests, under `-race`. A second reading, by reading and by its test, found no stall of
+an honest ledger: the count can only admit more.

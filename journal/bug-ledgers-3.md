@@ -28,3 +28,4 @@ for. And each refusal of a transaction behind 49,000 others and a gap held the p
 search for a gap now starts at the front, and takes 1.5 µs.
 A third reading hid the emptied accounts among 2,000 small senders, so that the 64 seldom included one: while the pool is full, it
 now also reads every sender with 128 slots or more. That test failed before the change.
+A fourth read that change for stalls of an honest ledger, and found none.

@@ -20,3 +20,4 @@ payouts that it had chosen.
 the true payouts and the shortfall paid. A sum that no whole payouts add up to is [recovery-21](bug-recovery-21.md).
 A further reading voided two equal payouts, and brought one burn back. It was not restored, since the second payout took the place of the first. The
 search now repeats until it finds no more, which costs one matching for each such copy. The second test failed before that. See also [recovery-27](bug-recovery-27.md).
+Another reading checked that the search ends: each pass adds a payout, and the Vault refuses one of zero, which would repeat for ever.

@@ -18,4 +18,5 @@ backdated block then leave the same record, and matching them would void that tr
 **Cost.** A binary search of each lane for each such call that the audit matches.
 
 **Tried against it.** 300 random histories with wrong calls on both ends. Going by the stamps alone, or by the source's call alone, fails
-`TestARepairWithABlankBasisSwallowsNoLaterTransfer`. A later transfer could still be voided if it were backdated and also followed by another call with a blank basis.
+`TestARepairWithABlankBasisSwallowsNoLaterTransfer`.
+A further reading found that this fix caused two bugs: [recovery-28](bug-recovery-28.md), which is fixed, and [recovery-29](bug-recovery-29.md), which is open.

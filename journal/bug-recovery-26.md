@@ -18,3 +18,4 @@ deliveries left settled.
 **Cost.** None.
 
 **Tried against it.** 4,000 histories with reorgs past earlier repairs, and 300 seeds of each other random test of internal/repair.
+A further reading read the change and ran 300 new seeds of each random test, and found nothing.

@@ -16,3 +16,4 @@ its burn never became due again.
 **Cost.** Such an audit reads every past incident.
 
 **Tried against it.** Three more repairs after the right one, which pay nothing twice.
+A further reading read the change and ran its test. The audit starts over at most once.

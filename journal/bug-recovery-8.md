@@ -26,3 +26,4 @@ resume that had failed was executed after the key's next call. `TestACallBehindD
 `TestAResumeThatHasFailedDoesNotFollowTheKeysNextCall` failed before the fix above took its present form.
 A further reading had the node refuse one of the empty transactions. The one before it then released a resume that was waiting in the mempool, without the call
 that it followed. The gap is now filled from the top (`TestFillingAGapReleasesNoResumeThatWaitsBehindIt`, which failed before).
+Another reading read that change and ran its test, and found nothing.

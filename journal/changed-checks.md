@@ -50,3 +50,6 @@
 | `TestRealChains`, and the simulation's check of reverts | Reverts are bounded beside a standby too. A rehearsal that runs out of gas on a repriced ledger is excused | Stricter: the standby's runs had no bound. No random story is repriced, and the tests that are bound their reverts or their waits |
 | The miner of the coordinator's traffic model | It orders by transaction, and can be full | As strict: no limit changed, and blocks are unbounded unless a test says otherwise |
 | `TestARetrySpeedsUpOnlyItsAccountsOwnCallsToTheBridge`, `TestARetryGetsAStuckPaymentThrough` | The earlier run's stuck call was arbitrary bytes, or a plain `deposit`, which are now left alone (clients-25). It is a `depositMany` | Right, and as strict: no client sends the old calls, and no assertion changed. The call that the node makes up is now one that only its signature rules out |
+| `TestAPlanVoidsWhatAWrongRepairLeftDue` | Its expected failure, with a blank basis on both ends, now passes. The same history with one end alone takes its place | Right, and stricter: it asserts three cases where it asserted one. The random test beside it draws the same dice |
+| `TestADepositIsFoundInATransactionWhoseReceiptIsTooLarge` | It was an expected failure (rpc-2) | Right, and stricter: with the same node it must now find the deposit, and what is still open has its own test |
+| `TestAFastClockIsToldFromStaleNodes`, again, and the `drain` of `chaos-141` and `chaos-170` | A check and a deadline were put back | Right, and stricter, by reading: 47 s and 93 s make the first deadline of 140 s |

@@ -56,8 +56,8 @@ a test of one case broke many such rows. **Open** names the bugs of [the README]
 
 | ID | Promise | Made in | False if | Limits | Before | Now |
 | --- | --- | --- | --- | --- | --- | --- |
-| M1 | A final deposit ends in one mint, or in one refund to its sender | the brief, README P1 | after the drain it has no end, two, or both | X1 X2 X3 X9 | **Broken** (C1) | Held in every story. **Open** after a wrong repair that was made by hand ([recovery-24](bug-recovery-24.md)) |
-| M2 | A burn is released at most once, to the ledger and address that it named, and never expires | the brief, README P2 | it has two payouts, another payee, or none | X1 X2 | Held | Held in every story. **Open** after a wrong repair that was made by hand, and for the voided rest of a debt ([recovery-24](bug-recovery-24.md), [recovery-21](bug-recovery-21.md)) |
+| M1 | A final deposit ends in one mint, or in one refund to its sender | the brief, README P1 | after the drain it has no end, two, or both | X1 X2 X3 X9 | **Broken** (C1) | Held in every story. **Open** after a wrong repair that was made by hand ([recovery-24](bug-recovery-24.md), [recovery-29](bug-recovery-29.md)) |
+| M2 | A burn is released at most once, to the ledger and address that it named, and never expires | the brief, README P2 | it has two payouts, another payee, or none | X1 X2 | Held | Held in every story. **Open** after a wrong repair that was made by hand, and for the voided rest of a debt ([recovery-24](bug-recovery-24.md), [recovery-29](bug-recovery-29.md), [recovery-21](bug-recovery-21.md)) |
 | M3 | Transfers are one for one, and a refund returns it all | the brief | a balance differs from the orders |  | Held | Held in every story |
 | M4 | The supply never exceeds the backing, and the ledgers' state alone shows it | the brief, README P3 | at some pair of heads, the supply is above the Vault's balance less its debts | X1 | Held | Held at every cut of the stories without an incident |
 | M5 | Nothing is delivered before its depth, which grows with the amount | the brief, IOutbox | a credit precedes that block, or its source is an orphan | X1 | Held | Held in every story |
@@ -119,7 +119,7 @@ a test of one case broke many such rows. **Open** names the bugs of [the README]
 | W2 | It does not pause an honest bridge | monitor.md | there is a pause with no incident | X15 | Held | Held in every story, with shorter branches and catch-ups in `flood` |
 | W3 | It alerts with evidence until the alert is taken, and a resumed incident stays closed | monitor.md | a webhook's record lacks one |  | Held | Held: `theft`, `upheaval`. Only `incident` and `change_scheduled` are judged |
 | W4 | `audit` exits 0 only if the bridge is sound, accuses nobody falsely, and names each bad transfer | audit.md | its verdict differs from the record | X20 | **Broken** (C1) | Held in every story, and through stale nodes in `partitions` and `relapse`. Only the finding `unbacked` occurs. **Open** in cases that no story plays ([recovery-22](bug-recovery-22.md), [recovery-23](bug-recovery-23.md)) |
-| W5 | After the runbook each honest transfer has ended once, and commands can be repeated | recovery.md, admin.md | a balance is wrong after a recovery |  | Held | Held: `theft`, `upheaval`, and an interrupted repair in `relapse`. **Open** in cases that no story plays ([recovery-21](bug-recovery-21.md), [recovery-23](bug-recovery-23.md), [recovery-24](bug-recovery-24.md)) |
+| W5 | After the runbook each honest transfer has ended once, and commands can be repeated | recovery.md, admin.md | a balance is wrong after a recovery |  | Held | Held: `theft`, `upheaval`, and an interrupted repair in `relapse`. **Open** in cases that no story plays ([recovery-21](bug-recovery-21.md), [recovery-23](bug-recovery-23.md), [recovery-24](bug-recovery-24.md), [recovery-29](bug-recovery-29.md)) |
 | W6 | A rotation and an upgrade strand nothing. `deploy` survives a crash. `doctor` names each fault. No secret is logged | admin.md, upgrade.md, deploying.md, operating.md | T1 fails during one, or a command's output is wrong |  | Not checked | A rotation during a pause held, in `theft`. Not from outside: the rest needs two releases and real chains. See `rotation.toml` and `make test-real` |
 | W7 | An admin's `--wait` returns only once the call is final, and a dropped call is sent again | admin.md | a reorg undoes a command that has exited 0, or the command hangs |  |  | Held: `relapse` |
 | W8 | `deploy` refuses a chain, node or token that cannot work, before it sends anything | deploying.md, chains.md | it deploys a bridge that cannot deliver | X23 |  | Not from outside: the lab puts the contracts in the genesis. See `make test-real` |

@@ -118,11 +118,13 @@ func (h *History) bounds(lane int, deliveries, entries protocol.Direction, base 
 			}
 			isKnown, stands := source.Lanes[lane].isTrue(sent), repaired == entries && source.stands(lane, epoch+1)
 			if basis == (Basis{}) {
-				sent.Count, isKnown = h.sentBefore(lane, entries, channel.Repairs[epoch])
+				sent.Count, isKnown = h.sentBefore(lane, entries, channel.Repairs[epoch], stands)
 			}
 			// A wrong call may have left too little settled, and a right one may state too old a basis.
 			next := bound{seen.Epoch, seen.Consumed[lane].Count, between(0, sent.Count)}
 			switch {
+			case isKnown && stands && basis == (Basis{}): // The count may be too low, and must not undo a later repair.
+				next.covers = next.covers.plus(source.settledBy(lane, source.lastWord(lane, epoch+1)))
 			case isKnown && stands:
 				next.covers = next.covers.plus(source.settledBy(lane, epoch+1))
 			case stands:
@@ -148,7 +150,8 @@ func (h *History) bounds(lane int, deliveries, entries protocol.Direction, base 
 // stamped before the repair.
 //
 // SECURITY: either sign alone could void a later transfer. The source's call may be of a later incident, and a stamp backdated.
-func (h *History) sentBefore(lane int, entries protocol.Direction, repair Repair) (count uint64, found bool) {
+// But that call may also be of an earlier incident, so it is left out where nothing else says what the repair settled.
+func (h *History) sentBefore(lane int, entries protocol.Direction, repair Repair, stands bool) (count uint64, found bool) {
 	record, own := &h.Channel(entries).Lanes[lane], h.Channel(entries.Reverse())
 	epoch := own.endOf(Basis{})
 	if epoch == 0 {
@@ -156,7 +159,7 @@ func (h *History) sentBefore(lane int, entries protocol.Direction, repair Repair
 	}
 	return uint64(sort.Search(int(record.Outbox.Count), func(i int) bool {
 		block := record.Prefix(uint64(i + 1)).BlockNumber
-		return block >= own.Repairs[epoch-1].Block || record.Stamp(block) >= repair.Time
+		return stands && block >= own.Repairs[epoch-1].Block || record.Stamp(block) >= repair.Time
 	})), true
 }
 

@@ -434,36 +434,80 @@ func TestARightRepairWithAnOldBasisIsNotUndone(t *testing.T) {
 	wantBalance(t, w, protocol.Payouts, bob, 3*ten)
 }
 
-// The burn equals a payout that a repair with a blank basis wrote off.
+// blankRepair says how a forged payout is written off, by a right plan that has lost its basis.
+type blankRepair struct{ bothEnds, backdated, minterLater bool }
+
+// play sends an equal burn afterwards, and repairs again.
+func (c blankRepair) play(t *testing.T) *audittest.World {
+	w := audittest.New(t, alice)
+	w.Must(w.Deliver(protocol.Payouts, protocol.Entry{Kind: protocol.Burn, Sender: alice, Recipient: bob, Amount: ten}))
+	w.OnBoth(bridge.Endpoint.PackPause())
+	plan := w.Plan()
+	plan.Basis = history.Basis{}
+	w.Issue(audittest.Dollar.PackMint(audittest.Deployment.Ashgrove.Bridge, big.NewInt(int64(plan.Shortfall))))
+	w.Must(w.Execute(protocol.Payouts, plan.Calls(protocol.Ashgrove)[0]))
+	if c.backdated { // The repair is stamped later than all that follows on Brindle.
+		stamp := w.Ashgrove.Tip().Time + 600
+		w.Ashgrove.Submit(w.Ashgrove.Rewind(w.Ashgrove.Tip().Number - 1)[0])
+		w.Ashgrove.MinePending(stamp)
+	}
+	if c.bothEnds {
+		w.Must(w.Execute(protocol.Deposits, plan.Calls(protocol.Brindle)[0]))
+	}
+	w.Resume()
+	w.Send(protocol.Payouts, alice, bob, ten)
+	if c.minterLater {
+		w.OnBoth(bridge.Endpoint.PackPause())
+		w.Must(w.Execute(protocol.Deposits, bindings.NewMinter().PackRepair(unchanged(w, protocol.Brindle))))
+		w.Resume()
+	}
+	w.Ashgrove.Wait(3600)
+	finish(t, w)
+	return w
+}
+
 func TestARepairWithABlankBasisSwallowsNoLaterTransfer(t *testing.T) {
-	for _, c := range []struct{ bothEnds, backdated, minterLater bool }{
+	for _, c := range []blankRepair{
 		{true, false, false}, {true, true, false}, {false, true, false}, {false, false, true}, {true, false, true},
 	} {
+		wantBalance(t, c.play(t), protocol.Deposits, bob, 2*ten)
+	}
+}
+
+func TestTwoRepairsWithABlankBasisSwallowNoBackdatedTransfer(t *testing.T) {
+	for _, c := range []blankRepair{{false, true, true}, {true, true, true}} {
+		w := c.play(t)
+		balance, err := bridge.View(t.Context(), w.Ashgrove, audittest.Deployment.Ashgrove.Token, w.Ashgrove.Tip().Hash,
+			audittest.Dollar.PackBalanceOf(bob), audittest.Dollar.UnpackBalanceOf)
+		w.Must(err)
+		var found error
+		if paid := protocol.Amount(balance.Uint64()); paid != 2*ten {
+			found = errors.New("it paid " + paid.String() + " in all")
+		}
+		knownbug.Expect(t, "recovery-29", "it paid 10 in all", found)
+	}
+}
+
+// The Vault is resumed first, and takes a deposit that equals a forged mint or refund which was written off.
+func TestAnUnresumedRepairWithABlankBasisSwallowsNoLaterDeposit(t *testing.T) {
+	for way, forged := range map[protocol.Direction]protocol.Entry{
+		protocol.Deposits: {Kind: protocol.Deposit, Sender: alice, Recipient: mallory, Amount: ten},
+		protocol.Payouts:  {Kind: protocol.Refund, Sender: mallory, Recipient: alice, Amount: ten},
+	} {
 		w := audittest.New(t, alice)
-		w.Must(w.Deliver(protocol.Payouts, protocol.Entry{Kind: protocol.Burn, Sender: alice, Recipient: bob, Amount: ten}))
+		w.Must(w.Deliver(way, forged))
 		w.OnBoth(bridge.Endpoint.PackPause())
 		plan := w.Plan()
 		plan.Basis = history.Basis{}
 		w.Issue(audittest.Dollar.PackMint(audittest.Deployment.Ashgrove.Bridge, big.NewInt(int64(plan.Shortfall))))
-		w.Must(w.Execute(protocol.Payouts, plan.Calls(protocol.Ashgrove)[0]))
-		if c.backdated { // The repair is stamped later than all that follows on Brindle.
-			stamp := w.Ashgrove.Tip().Time + 600
-			w.Ashgrove.Submit(w.Ashgrove.Rewind(w.Ashgrove.Tip().Number - 1)[0])
-			w.Ashgrove.MinePending(stamp)
+		for _, side := range protocol.Sides {
+			w.Must(w.Execute(side.Inbound(), plan.Calls(side)[0]))
 		}
-		if c.bothEnds {
-			w.Must(w.Execute(protocol.Deposits, plan.Calls(protocol.Brindle)[0]))
+		w.Must(w.Govern(protocol.Payouts, bridge.Endpoint.PackResume(w.Status(protocol.Ashgrove).LastPause.Id)))
+		w.Send(protocol.Deposits, alice, mallory, ten)
+		if due := w.Plan().Minter.InFlight(); due != ten {
+			t.Errorf("after a forged %s, a plan leaves %s of the later deposit due", forged.Kind, due)
 		}
-		w.Resume()
-		w.Send(protocol.Payouts, alice, bob, ten)
-		if c.minterLater {
-			w.OnBoth(bridge.Endpoint.PackPause())
-			w.Must(w.Execute(protocol.Deposits, bindings.NewMinter().PackRepair(unchanged(w, protocol.Brindle))))
-			w.Resume()
-		}
-		w.Ashgrove.Wait(3600)
-		finish(t, w)
-		wantBalance(t, w, protocol.Deposits, bob, 2*ten)
 	}
 }
 
@@ -485,4 +529,29 @@ func TestAResumeDoesNotChangeWhatARepairLeftDue(t *testing.T) {
 	}
 	finish(t, w)
 	wantBalance(t, w, protocol.Deposits, bob, 2*ten)
+}
+
+// The Vault's call with a blank basis is from before the deposits, so it says nothing of what the Minter's call had in view.
+func TestAnOldCallWithABlankBasisHasNothingPaidTwice(t *testing.T) {
+	for _, isRight := range []bool{false, true} {
+		w := audittest.New(t, alice)
+		w.OnBoth(bridge.Endpoint.PackPause())
+		w.Must(w.Execute(protocol.Payouts, bridge.Endpoint.PackRepair(unchanged(w, protocol.Ashgrove), nil, common.Big0)))
+		w.Resume()
+		w.Send(protocol.Deposits, alice, bob, ten)
+		w.Send(protocol.Deposits, alice, bob, 2*ten)
+		w.Must(w.Deliver(protocol.Deposits, w.Waiting(protocol.Deposits)[1]))
+		w.OnBoth(bridge.Endpoint.PackPause())
+		call := unchanged(w, protocol.Brindle)
+		call.Cursors[0], call.Values[0] = bindings.Position{Hash: audittest.Deployment.Route(protocol.Deposits).Origin()[0].Hash}, common.Big0
+		if isRight {
+			call.Voids, call.Values[0] = []bindings.IInboxVoidWord{{Bits: big.NewInt(1 << 2)}}, big.NewInt(int64(2*ten))
+		}
+		w.Must(w.Execute(protocol.Deposits, bindings.NewMinter().PackRepair(call)))
+		for range 3 {
+			finish(t, w)
+			wantBalance(t, w, protocol.Payouts, bob, 3*ten)
+			w.Send(protocol.Payouts, alice, alice, ten)
+		}
+	}
 }
