@@ -80,6 +80,16 @@ func IsRefusal(err error) bool {
 // IsRevert reports that a call ran and failed.
 func IsRevert(err error) bool { return mentions(err, "revert", "out of gas") }
 
+// underflow is the revert data of Solidity's Panic(0x11).
+const underflow = "0x4e487b710000000000000000000000000000000000000000000000000000000000000011"
+
+// mayBeTornRead reports whether a call may have run with one block's time and the next block's state, as it can on anvil
+// while that block is mined. The time since the caps were last spent is then negative.
+func mayBeTornRead(err error) bool {
+	withData, ok := errors.AsType[rpc.DataError](err)
+	return ok && withData.ErrorData() == underflow
+}
+
 // isPermanent reports whether every other node would return the same error, so that failover is pointless.
 func isPermanent(err error) bool {
 	return IsRevert(err) || IsUnderpriced(err) || IsAlreadyKnown(err) || IsUnaffordable(err) || isNonceUsed(err)
@@ -105,6 +115,9 @@ var errDropped = errors.New("the reply was cut off")
 // handled by failover instead, and a limit on a range of logs by Pages.
 func isTransient(err error) bool {
 	const internalError = -32603
+	if mayBeTornRead(err) {
+		return true
+	}
 	if err == nil || isPermanent(err) || IsOverFeeCap(err) { // A fee cap is not permanent, but only another node can help.
 		return false
 	}

@@ -9,6 +9,8 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/ethereum/go-ethereum"
+	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
 
 	"trestle.example/trestle/internal/ethrpc"
@@ -54,6 +56,62 @@ func TestOnlyTransientErrorsAreRetried(t *testing.T) {
 		}))
 		if _, err := nodes.SuggestTip(t.Context()); (err == nil) != trouble.passes {
 			t.Errorf("after %s: %v", name, err)
+		}
+	}
+}
+
+// The reply is anvil's, when it runs status() with one block's time and the next block's state.
+func TestAReadThatIsTornByMiningIsRepeated(t *testing.T) {
+	t.Parallel()
+	const reply = `{"error":{"code":3,"message":"execution reverted: panic: arithmetic underflow or overflow (0x11)","data":"0x4e487b71%064x"}}`
+	panicking := func(code int, times int32) *ethrpc.Nodes {
+		var asked atomic.Int32
+		return ethrpc.Dial(chainID, provider(t, func(w http.ResponseWriter, _ string) {
+			if asked.Add(1) <= times {
+				fmt.Fprintf(w, reply, code)
+			} else {
+				fmt.Fprint(w, `{"result":"0x11"}`)
+			}
+		}))
+	}
+	if _, err := panicking(0x11, 2).Call(t.Context(), ethereum.CallMsg{}, common.Hash{1}); err != nil {
+		t.Errorf("a call: %v", err)
+	}
+	if _, err := panicking(0x11, 2).EstimateGas(t.Context(), ethereum.CallMsg{}, common.Hash{1}); err != nil {
+		t.Errorf("an estimate: %v", err)
+	}
+	if _, err := panicking(0x12, 1).Call(t.Context(), ethereum.CallMsg{}, common.Hash{1}); !ethrpc.IsRevert(err) {
+		t.Errorf("another panic: %v", err)
+	}
+	if _, err := panicking(0x11, 100).Call(t.Context(), ethereum.CallMsg{}, common.Hash{1}); !ethrpc.IsRevert(err) {
+		t.Errorf("an underflow that lasts: %v", err)
+	}
+}
+
+func TestAReadFromTheNextBlocksStateIsNotPassedOn(t *testing.T) {
+	const right, next, revert = `"result":"0x01"`, `"result":"0x02"`, `"error":{"code":3,"message":"execution reverted"}`
+	for name, c := range map[string]struct {
+		chain   uint64
+		replies []string
+	}{
+		"neither is torn":     {31_337, []string{right, right}},
+		"the first is torn":   {31_337, []string{next, right, right}},
+		"the second is torn":  {31_338, []string{right, next, right, right}},
+		"a torn one reverts":  {31_337, []string{revert, right, right}},
+		"a chain in real use": {1, []string{right}},
+	} {
+		var asked atomic.Int32
+		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if request, _ := io.ReadAll(r.Body); strings.Contains(string(request), "eth_chainId") {
+				fmt.Fprintf(w, `{"result":"%#x"}`, c.chain)
+			} else {
+				fmt.Fprintf(w, "{%s}", c.replies[min(int(asked.Add(1)), len(c.replies))-1])
+			}
+		}))
+		t.Cleanup(server.Close)
+		got, err := ethrpc.Dial(c.chain, server.URL).Call(t.Context(), ethereum.CallMsg{}, common.Hash{1})
+		if err != nil || string(got) != "\x01" || int(asked.Load()) != len(c.replies) {
+			t.Errorf("%s: got %x and %v, in %d requests", name, got, err, asked.Load())
 		}
 	}
 }

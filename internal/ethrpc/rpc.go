@@ -15,7 +15,13 @@ import (
 
 // Request makes any JSON-RPC call. A result of null is ErrNotFound.
 func Request[T any](ctx context.Context, n *Nodes, method string, args ...any) (T, error) {
-	return hedgeWithRetry(ctx, n, func(ctx context.Context, node *node) (T, error) { return requestOne[T](ctx, node, method, args...) })
+	ask := func() (T, error) {
+		return hedgeWithRetry(ctx, n, func(ctx context.Context, node *node) (T, error) { return requestOne[T](ctx, node, method, args...) })
+	}
+	if n.mayTear(args) {
+		return untilSteady(ask)
+	}
+	return ask()
 }
 
 // RequestAll makes a call of every node, and returns the results of those that give one before ctx ends.
@@ -215,5 +221,9 @@ func (n *Nodes) Receipt(ctx context.Context, tx common.Hash) (Receipt, error) {
 	return Receipt{uint64(receipt.Block), receipt.BlockHash, succeeded, uint64(receipt.GasUsed)}, err
 }
 
-// atBlock names a block as EIP-1898 does.
-func atBlock(hash common.Hash) any { return map[string]common.Hash{"blockHash": hash} }
+// blockByHash names a block as EIP-1898 does.
+type blockByHash struct {
+	Hash common.Hash `json:"blockHash"`
+}
+
+func atBlock(hash common.Hash) any { return blockByHash{hash} }

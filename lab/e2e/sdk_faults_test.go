@@ -104,6 +104,11 @@ func TestTheSDKCopesWithNodesAndWallets(t *testing.T) {
 	w.playScenes(sdkScenes, []string{"old refusal", "never indexed", "sped up", "idle ledger", "emptied transaction", "finality tag"})
 }
 
+func TestTheSDKRepeatsAReadThatIsTornByMining(t *testing.T) {
+	w := start(t, network.Options{Shape: withAPI()})
+	w.playScenes(sdkScenes, []string{"torn reads", "state of the next block"})
+}
+
 func TestTheSDKGetsPastTheStuckTransactionOfAnEarlierRun(t *testing.T) {
 	w := start(t, network.Options{Shape: withAPI()})
 	w.playScenes(sdkScenes, []string{"stuck payment", "stuck stranger", "lying mempool", "own stuck attempt"})

@@ -1,6 +1,7 @@
 import { type Address, type Chain, type Client, createClient, defineChain, type Transport } from 'viem'
 import { type Api, createApi } from './api.ts'
 import { RefusedError } from './errors.ts'
+import { repeatingTornReads } from './torn.ts'
 
 /** `deposits` go from Ashgrove to Brindle, and `payouts` come back. */
 export type Direction = 'deposits' | 'payouts'
@@ -73,7 +74,7 @@ function openLedger(defaultName: string, end: End, transport: Transport, maxFee:
     ...end,
     name,
     maxFee,
-    node: createClient({ chain, transport, ccipRead: false, cacheTime: 0 }),
+    node: createClient({ chain, transport: repeatingTornReads(transport, end.chain_id), ccipRead: false, cacheTime: 0 }),
     inTurn(task) {
       const result = last.then(task, task)
       last = result

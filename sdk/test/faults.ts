@@ -3,6 +3,7 @@ import assert from 'node:assert/strict'
 import { once } from 'node:events'
 import { createServer } from 'node:http'
 import type { AddressInfo } from 'node:net'
+import { text } from 'node:stream/consumers'
 import { mock } from 'node:test'
 import {
   answer,
@@ -46,6 +47,7 @@ import {
 } from 'viem'
 import { calldata } from '../src/actions/submit.ts'
 import { vaultAbi } from '../src/generated/abi.ts'
+import { tokenBalance } from '../src/ledger.ts'
 import { control, deployment, find, node, passBlocks, play, reorgAway, spending, transport, until, wallet } from './network.ts'
 
 const [tx, contract] = [process.env.TX as Hash, process.env.CONTRACT_WALLET as Address]
@@ -532,6 +534,37 @@ await play({
     await assert.rejects(wait(trestle, { ...sent, final: true, signal: AbortSignal.timeout(60_000) }), UnconfirmedError)
     await sendBatch(trestle, { account, orders })
     assert.equal(await spent(), 10)
+  },
+
+  async 'torn reads'() {
+    // Each distinct read is first answered as anvil can answer it while it mines.
+    const asked = new Set<string>()
+    const message = 'execution reverted: panic: arithmetic underflow or overflow (0x11)'
+    const error = { code: 3, message, data: `0x4e487b71${'11'.padStart(64, '0')}` }
+    const server = createServer(async (request, response) => {
+      const body = await text(request)
+      const { id, method, params } = JSON.parse(body)
+      const read = JSON.stringify([method, params?.[0]])
+      const isTorn = ['eth_call', 'eth_estimateGas'].includes(method) && !asked.has(read)
+      asked.add(read)
+      const forwarded = { method: 'POST', headers: { 'Content-Type': 'application/json' }, body }
+      const reply = isTorn ? { id, error } : await (await fetch(find('ashgrove/validator-1').rpc, forwarded)).json()
+      response.writeHead(200, forwarded.headers).end(JSON.stringify(reply))
+    })
+    await once(server.listen(0, '127.0.0.1').unref(), 'listening')
+    const torn = createTrestle({ ...config, ashgrove: http(`http://127.0.0.1:${(server.address() as AddressInfo).port}`) })
+    const spent = await spending(from)
+    await send(torn, { account, order: deposit({ to, amount: '10', reference: 'torn' }) })
+    assert.equal(await spent(), 10)
+  },
+
+  async 'state of the next block'() {
+    const answers = [2n, 1n, 1n].map((units) => toHex(units, { size: 32 }))
+    const ashgrove = custom({ request: async () => answers.shift() })
+    const onAnvil = { ...deployment, ashgrove: { ...deployment.ashgrove, chain_id: 31_337 } }
+    const { deposits } = createTrestle({ deployment: onAnvil, ashgrove }).ledgers
+    assert.equal(await tokenBalance(deposits ?? assert.fail(), from, zeroHash), 1n)
+    assert.deepEqual(answers, [])
   },
 
   async 'freed nonce'() {

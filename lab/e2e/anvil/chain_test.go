@@ -238,6 +238,20 @@ func (l *ledger) awaitBalance(account common.Address, dollars protocol.Amount) {
 	})
 }
 
+// setGasLimit returns once the head has the limit. Anvil loses a limit that is set while it mines a block.
+func (l *ledger) setGasLimit(limit hexutil.Uint64) {
+	l.t.Helper()
+	l.eventually(func() error {
+		l.do("evm_setBlockGasLimit", limit)
+		l.do("evm_mine")
+		var head struct{ GasLimit hexutil.Uint64 }
+		if l.must(l.client.Call(&head, "eth_getBlockByNumber", "latest", false)); head.GasLimit != limit {
+			return fmt.Errorf("the gas limit is still %d", head.GasLimit)
+		}
+		return nil
+	})
+}
+
 // hold makes a block for each transaction and no other, so that a reorg has exactly the depth that is meant.
 func (l *ledger) hold() (release func()) {
 	l.do("evm_setIntervalMining", 0)

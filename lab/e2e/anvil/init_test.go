@@ -72,8 +72,7 @@ func TestABridgeFromInitCarriesADollarLikeUSDT(t *testing.T) {
 	signer.write("config.toml", strings.Replace(config, w.brindle.url(""), w.brindle.without("finalized"), 1))
 	signer.expect(1, "does not serve the finalized block", "doctor", "signer")
 	signer.write("config.toml", config)
-	w.brindle.do("evm_setBlockGasLimit", hexutil.Uint64(10_000_000))
-	w.brindle.do("evm_mine")
+	w.brindle.setGasLimit(10_000_000)
 	signer.expect(1, "does not fit a transaction", "doctor", "signer")
 }
 
