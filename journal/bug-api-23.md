@@ -14,4 +14,4 @@ again. Without that block it answers 503. The two other cases that were first li
 
 **Cost.** With one node, a denial takes up to 6 s, about half are a 503 on a ledger of 12 s blocks, and an idle ledger gives none.
 
-**Tried against it.** The network tests of the API, the SDK and the web app, which list one node. Nobody but its author has attacked it.
+**Tried against it.** The network tests of the API, the SDK and the web app, which list one node. A second reading reran the test under `-race` and read the fix, and found nothing.

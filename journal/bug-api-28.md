@@ -1,5 +1,5 @@
 Status: fixed
-Test: make sdk real-release && go test -C lab ./e2e/anvil -tags anvil -count 1 -run '^TestFinalityByTag$'
+Test: go test ./internal/api -count 1 -run '^TestAReplicaFollowsALoneNodeThatLeapsAhead$'
 
 # A replica with one node crashed with a stack overflow
 
@@ -10,6 +10,8 @@ more than a block from the elected one.
 
 **Fix.** Since d771cdc the indexer's client is made once, and never replaced.
 
-**Test.** It failed once in this way, and passes now. It depends on when anvil's blocks are announced, so it need not fail every time without the fix.
+**Test.** A lone node announces four blocks between two looks at its head. On the commit before d771cdc, that overflows the stack.
 
 **Cost.** None.
+
+**Tried against it.** A second reading wrote that test, and read the rest of `follow`.

@@ -19,3 +19,4 @@ A smart account's transaction must contain such a call, and no plain `deposit`, 
 deposit in one transaction, and with a payee whose address looks like a selector. The second test failed before that change. By reading, a bundle
 of a client's call with a call of some other contract is still sped up as a whole. The SDK never had this bug (`stuck_stranger`), and speeds up
 no smart account's transaction.
+A third reading reran the tests and read the last change, and found nothing.

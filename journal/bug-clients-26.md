@@ -17,3 +17,4 @@ whatever holds the next nonce. But the source is where that key pays.
 
 **Tried against it.** The idle source of clients-19 is still woken. By reading, the relayer that delivers does replace what the key has
 waiting on the destination, as it must for an earlier run's batch. The manual asks for a key that sends nothing else meanwhile.
+A second reading reran the test and read the fix, and found nothing.

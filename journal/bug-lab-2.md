@@ -15,3 +15,5 @@ once for a receipt, from a node that could be behind the one that had shown its 
 **Test.** There is no test that fails every time without this.
 
 **Cost.** About a minute of CI.
+
+**Tried against it.** A second reading only read it. The test still runs in CI, with every lie and assertion that it had.

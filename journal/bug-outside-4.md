@@ -13,3 +13,5 @@ from the moment that it runs again until its next step ends. What it signs is no
 **Test.** Ten minutes pass with no step. It ran as an expected failure until the fix. The outside check looks for this too, but its stories freeze a signer for only 10 s.
 
 **Cost.** A signer whose steps take over 5 s each shows `abstaining` for part of the time.
+
+**Tried against it.** A second reading reran the test under `-race` and read the fix, and found nothing. A freeze of under 10 s is not noticed.

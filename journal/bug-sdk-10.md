@@ -16,3 +16,4 @@ base fee went from 1 to 10.
 after another.
 
 **Tried against it.** The offer still follows a base fee that rises tenfold, and `freed_nonce` still fills the gap that a reorg leaves.
+A second reading reran the test and read the fix, and found nothing.

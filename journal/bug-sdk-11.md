@@ -18,3 +18,4 @@ retry signed the payment again with a higher fee, and it was paid.
 listed node shows cannot be known of, so with a single node the SDK goes by that one.
 That scene showed a race in the stuck scenes' own go-between, which estimated gas at the newest block, where the payment could already be
 made. It now estimates at the block that the SDK names, as a node does.
+A second reading reran the test and read the fix, and found nothing.

@@ -53,3 +53,8 @@
 | `TestAPlanVoidsWhatAWrongRepairLeftDue` | Its expected failure, with a blank basis on both ends, now passes. The same history with one end alone takes its place | Right, and stricter: it asserts three cases where it asserted one. The random test beside it draws the same dice |
 | `TestADepositIsFoundInATransactionWhoseReceiptIsTooLarge` | It was an expected failure (rpc-2) | Right, and stricter: with the same node it must now find the deposit, and what is still open has its own test |
 | `TestAFastClockIsToldFromStaleNodes`, again, and the `drain` of `chaos-141` and `chaos-170` | A check and a deadline were put back | Right, and stricter, by reading: 47 s and 93 s make the first deadline of 140 s |
+| `TestATransferIsFoundEveryWay`, `TestTheNodesAccountForWhatIsInNoOutbox`, `TestHostileRequestsAreRefused`, `FuzzRequests` | They expected a 404 from a lone node with no new block (api-23), and now list it three times | Right, and as strict: no expectation changed. A lone node's 404 is now checked by ID only, in the next row's test |
+| `TestAReplicaBesideACutOffNodeDeniesNothing` | Its lone node makes blocks during the first 404 | As strict: the same 404 and the same 503s, with the clock 24 s after the newest block |
+| `TestTheTrueRefundOfADisplacedDepositIsNotStruck` | It was an expected failure | Stricter: the old case is asserted, beside a forged refund, with either ledger indexed first |
+| The go-between of the SDK's stuck scenes | It estimated gas at the newest block, and now at the one that the SDK names | Right, since a node does so, and as strict: no assertion changed, and a block still counts for ten |
+| `TestEveryLieIsToldAndDoesNoHarm` | It is in `TIMED`, and the liar asks again for a receipt (lab-2) | As strict in what it checks: the scenario and the assertions are unchanged, and only a real receipt counts as evidence. It no longer has the other tiers' load, which it never specified. One of its two failures was not traced |

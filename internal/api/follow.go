@@ -21,7 +21,8 @@ const (
 	askEvery = 250 * time.Millisecond
 	// askTimeout bounds such a round.
 	askTimeout = 3 * time.Second
-	// distrustFor is how long nobody waits for a node's blocks after one of them has turned out not to be on the ledger.
+	// distrustFor is how long nobody waits for a node's blocks after two of them, no further apart than this, have turned out
+	// not to be on the ledger. One may just have been replaced by a reorg.
 	distrustFor = 10 * time.Minute
 )
 
@@ -45,7 +46,8 @@ type indexedLedger struct {
 	undecided atomic.Pointer[error]
 
 	claims  map[int]ethrpc.Header // by node, the oldest block that it gave ahead of the index
-	refuted sync.Map              // by node, when such a block last turned out not to be on the ledger
+	missed  map[int]time.Time     // by node, when such a block last turned out not to be on the ledger
+	refuted sync.Map              // by node, when that last happened within distrustFor of the time before
 }
 
 // sighting is a moment at which the index had the nodes' newest block.
@@ -148,7 +150,10 @@ func (l *indexedLedger) checkClaims(view *ethrpc.View) {
 			continue
 		}
 		if summary := history.At(claim.Number); tip.Number < claim.Number || (summary != nil && summary.Hash != claim.Hash) {
-			l.refuted.Store(node, l.now())
+			if last, ok := l.missed[node]; ok && l.now().Sub(last) < distrustFor {
+				l.refuted.Store(node, l.now())
+			}
+			l.missed[node] = l.now()
 		}
 		delete(l.claims, node)
 	}
@@ -157,7 +162,7 @@ func (l *indexedLedger) checkClaims(view *ethrpc.View) {
 	}
 }
 
-// trusted takes a view back to the block that most nodes have, if its own is from a node that has lately given a false one.
+// trusted takes a view back to the block that most nodes have, if its own is from a node that has lately given false ones.
 func (l *indexedLedger) trusted(view *ethrpc.View) *ethrpc.View {
 	if at, ok := l.refuted.Load(view.Leader); ok && l.now().Sub(at.(time.Time)) < distrustFor {
 		return view.Shared()

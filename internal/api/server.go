@@ -59,7 +59,8 @@ func newServer(config Config, deployment protocol.Deployment, store *index.Store
 	s.streamReads = make(chan struct{}, streamReaders)
 	for _, side := range protocol.Sides {
 		s.ledgers[side] = &indexedLedger{
-			side: side, name: s.contracts.Name(side), nodes: ledgers[side], agreed: ethrpc.Majority(ledgers[side]), store: store, claims: map[int]ethrpc.Header{},
+			side: side, name: s.contracts.Name(side), nodes: ledgers[side], agreed: ethrpc.Majority(ledgers[side]), store: store,
+			claims: map[int]ethrpc.Header{}, missed: map[int]time.Time{},
 			maxHeadAge: config.ledger(side).MaxHeadAge.Duration, changed: &s.changed, now: func() time.Time { return s.now() },
 		}
 		s.ledgers[side].indexer = index.NewIndexer(store, deployment, side, s.ledgers[side].agreed)

@@ -13,6 +13,7 @@ import (
 
 	"trestle.example/trestle/internal/audit/audittest"
 	"trestle.example/trestle/internal/bridge"
+	"trestle.example/trestle/internal/knownbug"
 	"trestle.example/trestle/protocol"
 	"trestle.example/trestle/transfer"
 )
@@ -489,4 +490,32 @@ func TestTheTrueRefundOfADisplacedDepositIsNotStruck(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestATrueRefundIsNotCalledVoidedBetweenTheTwoEndsRepairs(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, func() string { return t.TempDir() + "/index.db" })
+	f.refuse(carol)
+	f.send(protocol.Deposits, alice, carol, 9)
+	f.send(protocol.Deposits, bob, bob, 50)
+	f.Issue(audittest.Dollar.PackBlacklist(alice))
+	displaced := f.Waiting(protocol.Deposits)[0]
+	f.Must(f.Deliver(protocol.Deposits, protocol.Entry{Kind: protocol.Deposit, Recipient: bob, Amount: protocol.Unit, Detail: 1 << 39}))
+	f.Must(f.Deliver(protocol.Deposits, displaced))
+	refund := f.Brindle.Tip().Hash
+	f.Brindle.Pass(1)
+	f.Must(f.Deliver(protocol.Payouts, f.Waiting(protocol.Payouts)[0], protocol.Entry{Kind: protocol.Burn, Recipient: alice, Amount: 11 * protocol.Unit}))
+	f.Must(f.follow(protocol.Brindle))
+	f.Repair()
+	f.Must(f.follow(protocol.Ashgrove))
+	var wrong error
+	f.peek(func(s *Snapshot) error {
+		page, err := s.ByTx(refund, Bookmark{}, 1)
+		if err == nil && page.Transfers[0].Stage == transfer.Voided {
+			wrong = fmt.Errorf("a refund that is still owed is %s", transfer.Voided)
+		}
+		return err
+	})
+	knownbug.Expect(t, "api-30", "is voided", wrong)
+	f.expect(refund, transfer.Owed, f.transfer(refund).Reason)
 }
