@@ -14,4 +14,5 @@ from the moment that it runs again until its next step ends. What it signs is no
 
 **Cost.** A signer whose steps take over 5 s each shows `abstaining` for part of the time.
 
-**Tried against it.** A second reading reran the test under `-race` and read the fix, and found nothing. A freeze of under 10 s is not noticed.
+**Tried against it.** A second reading reran the test under `-race` and read the fix. By reading, a freeze of under 10 s is not noticed, and
+the first step after a longer one may still use the head that it had in memory, if that is not yet too old.
