@@ -12,3 +12,5 @@ Test: go test ./internal/coordinator -count 1 -run '^Test(FullBlocksBumpWhatIsPe
 **Test.** One test for each half. The second fails when every revert raises the fees. The first one's earlier form showed the resending at 7c56a28.
 
 **Cost.** None. Two coordinators overlapping each other is [coordinator-9](bug-coordinator-9.md).
+
+**Tried against it.** A second reading ran both tests, and read how pending batches are bumped and when a revert raises the tip. It found nothing, and ran no variation of its own.

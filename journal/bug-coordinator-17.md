@@ -16,3 +16,6 @@ The second case came with the fix of [contracts-3](bug-contracts-3.md), which ga
 up to 27 batches reverted in six minutes, against 11.
 
 **Tried against it.** Eight mixes of large deposits under three burst caps, beside peak: the remittances' p99 was at most 17 s, where it had been up to 61 s.
+A second reading ran two small burst caps, near and far, with and without the fix, and found no lane starved. Under the least cap, lane 1 pays more than the cost above: in two minutes it got 146 mints against 205,
+and from 500 ms away 25 against 144, while lanes 0 and 2 gained. From that far, the simulation's remittances fall behind peak with or without the fix (36 s to 48 s within five minutes, beside large deposits, with it).
+The coordinator's own model, whose clock is ten times finer, keeps them under 10 s with the usual mix. The difference was not traced.

@@ -12,3 +12,6 @@ the wait grows. With half to spare, the worst seen was 36 s. A coordinator that 
 [coordinator-9](bug-coordinator-9.md). Waiting for a second such block passed that test, and left waits of up to 70 s. Always outbidding brought back [coordinator-13](bug-coordinator-13.md), and did not help. None was kept.
 
 **Until then.** Give all coordinators the same limits, or stop the slower one.
+
+**Tried against it.** A second reading ran the test and both remedies, and tried no other fix. With the same limits, no wait exceeded 12 s. After the slower one is stopped, the backlog clears slowly:
+in the third minute the longest wait was 37 s, against 62 s with both running.

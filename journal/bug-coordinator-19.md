@@ -11,3 +11,5 @@ A rival can do the same on purpose. Where the leader's batches stayed in the mem
 **What was tried.** P5 has room for about 3 s of it. With that, the two coordinators crowd each other again: 15% were carried twice, and releases waited 34 s with no failure at all. That is worse, so the patience stays.
 
 **Until then.** The standby takes over by itself, one block later than usual.
+
+**Tried against it.** A second reading lost the leader at five moments, from 26 s to 110 s after the short block. Each time the longest wait was 34 s, and the standby had caught up a minute later. It tried no other fix.

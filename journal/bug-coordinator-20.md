@@ -14,3 +14,4 @@ Test: go test -C lab ./sim -count 1 -run '^TestSeedsThatOnceFailed$/^9300648$'
 **Cost.** None.
 
 **Tried against it.** 3,000 new seeds.
+A second reading saw the seed fail without the fix, and compared the check with the Minter's rule. A batch that it wrongly gave up would only be planned again.

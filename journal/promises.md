@@ -87,7 +87,7 @@ a test of one case broke many such rows. **Open** names the bugs of [the README]
 | T5 | With no coordinator, `relay` delivers | SECURITY, client.md | the transfer does not end |  | Held | Held: `obstacles` |
 | T6 | Nobody without a key can stop or starve the bridge | SECURITY, signer.md, coordinator.md | T1 fails under a rival, a bad node or a stranger's connections |  |  | Held: `rivals`. **Open** for a rival who starves the other lanes behind a backlog, which no story plays ([contracts-8](bug-contracts-8.md)). A full mempool and a greedy client of the API rest on their packages' tests |
 | T7 | Each step has a bounded cost: no block, backlog, age or provider's limit stops a service | the manuals, [step-costs.md](step-costs.md) | a service does not get past one |  |  | Held for one block and a provider's limits: `flood`, `relapse`. Not from outside: a year of history. See the `TestScale…` tests. **Open** for a huge receipt, and a block full of one creditor's payments ([rpc-2](bug-rpc-2.md), [recovery-23](bug-recovery-23.md)) |
-| T8 | A coordinator learns gas and fees, fits a node's fee cap, and splits what does not fit | coordinator.md, chains.md | delivery does not resume after a repricing, a fee spike or a token's pause | X22 |  | Held for a paused token under a fee cap: `rivals`. **Open** for a costly checkpoint of mints, and for tips under full blocks ([coordinator-11](bug-coordinator-11.md), [coordinator-15](bug-coordinator-15.md)). Not from outside: the stand-in ledgers cannot be repriced. See `TestRealChains` |
+| T8 | A coordinator learns gas and fees, fits a node's fee cap, and splits what does not fit | coordinator.md, chains.md | delivery does not resume after a repricing, a fee spike or a token's pause | X22 |  | Held for a paused token under a fee cap: `rivals`. **Open** for a costly checkpoint of mints, for tips under full blocks, and for peak at 200 gwei ([coordinator-11](bug-coordinator-11.md), [coordinator-15](bug-coordinator-15.md), [coordinator-21](bug-coordinator-21.md)). Not from outside: the stand-in ledgers cannot be repriced. See `TestRealChains` |
 
 ### Failing nodes
 

@@ -16,6 +16,7 @@ import (
 	"trestle.example/trestle/internal/bridge/bridgetest"
 	"trestle.example/trestle/internal/ethrpc"
 	"trestle.example/trestle/internal/evmtest"
+	"trestle.example/trestle/internal/knownbug"
 	"trestle.example/trestle/internal/must"
 	"trestle.example/trestle/protocol"
 )
@@ -662,4 +663,21 @@ func TestSimulatesAfterAnAbandonedBatchFollowsOneThatSucceeded(t *testing.T) {
 	if err := w.step(); !errors.Is(err, w.destination.Revert) || len(w.destination.Sent) != 1 {
 		t.Fatalf("sent %d transactions, with error %v", len(w.destination.Sent), err)
 	}
+}
+
+// The Vault counts a part from its cursor, wherever a rival has left that.
+func TestAPartInFlightIsCountedFromARivalsDelivery(t *testing.T) {
+	w := newWorld(t, protocol.Payouts, false)
+	w.restart(func(o *Options) { o.Limits.MaxTxGas = gasOf(protocol.Payouts, o.Limits, 2) })
+	w.mineSigned(1, small, small, small, small)
+	must.NoError(t, w.step())
+	first := w.relayer.pending[0].batch
+	if first.part == 0 {
+		t.Fatal("the first batch is no part")
+	}
+	var found error
+	if got := (forecast{cursors: counts{1}}).after(first).cursors[0]; got != 1+first.part {
+		found = fmt.Errorf("the next batch would start after entry %d, and the part ends at %d", got, 1+first.part)
+	}
+	knownbug.Expect(t, "coordinator-22", "the next batch would start", found)
 }

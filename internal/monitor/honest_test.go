@@ -77,6 +77,19 @@ func TestShorterBranchPausesNothing(t *testing.T) {
 	}
 }
 
+// With the configured value, no branch that the monitor assumes could explain these mints.
+func TestABlockTimeThatTheLedgerHasDisprovedPausesNothing(t *testing.T) {
+	w := start(t)
+	w.config.Ashgrove.MinBlockTime.Duration = time.Minute
+	w.restart()
+	w.nodes[ashgrove].Lag = 30 * time.Second
+	w.run(2*time.Minute + 4*time.Second)
+	w.ledgers[ashgrove].Shorten(4)
+	w.nodes[ashgrove].SetLag(0)
+	w.run(2 * time.Minute)
+	w.wantRunning()
+}
+
 // Entries before the change keep their confirmations. The reorg either removes the change, or moves it into an earlier block.
 func TestReorgAcrossAChangeOfConfirmations(t *testing.T) {
 	for _, changed := range [][3]uint32{{4, 8, 16}, {12, 20, 36}} {

@@ -221,6 +221,22 @@ func TestPeakKeepsP5AtAHighBaseFeeUnderGethsCap(t *testing.T) {
 	}
 }
 
+// The batches that fit the cap are so small that the most in flight do not hold a block's traffic.
+func TestPeakKeepsP5AtAVeryHighBaseFeeUnderGethsCap(t *testing.T) {
+	onVault(t, func(s *stage) {
+		s.coordinators[1].gone = true
+		s.head().state.SetBalance(coordinatorKeys[0].Address(), cost(1_000, ether), 0)
+		s.baseFee = 250 * gwei
+		s.run(12, 0)
+		s.run(72, peak)
+		var found error
+		if wait := slices.Max(s.waits[0]); wait >= p5 {
+			found = fmt.Errorf("a release waited %d s, and the last block had %d transactions", wait, len(s.head().receipts))
+		}
+		knownbug.Expect(t, "coordinator-21", "a release waited", found)
+	})
+}
+
 // No node takes a replacement unless its max fee rises too, so a batch at the highest max fee keeps its tip for good.
 func TestABatchSentNearAFeeLimitDoesNotStick(t *testing.T) {
 	t.Parallel()
