@@ -14,5 +14,7 @@ plan left that deposit due, even if the call had rightly voided it and nothing h
 
 **Cost.** Until such a call has been resumed, a backdated transfer is open to [recovery-29](bug-recovery-29.md).
 
-**Tried against it.** Only by its author. Giving no bound to a call that does not stand fails `TestAnUnresumedRepairWithABlankBasisSwallowsNoLaterDeposit`.
+**Tried against it.** Giving no bound to a call that does not stand fails `TestAnUnresumedRepairWithABlankBasisSwallowsNoLaterDeposit`.
 Each random test of internal/repair passed 300 new seeds.
+A second reading found nothing. The change applies only to a blank basis, which no plan has: 300 new random histories of planned calls never reached it.
+Another 180 passed in which planned repairs followed a call with a blank basis that changed nothing, on either end or both.

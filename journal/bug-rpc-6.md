@@ -14,4 +14,5 @@ and from then on could not tell.
 
 **Cost.** Two more requests when that vote fails.
 
-**Tried against it.** Only by its author, with the client's other tests.
+**Tried against it.** The client's other tests. A second reading, in memory, had the vote on every receipt fail. The logs of two nodes then showed a
+deposit and the payment of a debt. When a node named a false block for the transaction, the client could not tell.
