@@ -16,3 +16,4 @@ node has the block, and after `max_head_age` at the latest. Always waiting would
 **Cost.** A liar keeps a replica behind for two claims, where it was one.
 
 **Tried against it.** The test of api-26 passes unchanged.
+A second reading, of the code alone, found nothing more.

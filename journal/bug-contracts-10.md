@@ -14,3 +14,5 @@ promised, and the inbox cannot hold remittances back for a transfer that nobody 
 **Test.** It expects lane 2 not to move.
 
 **Cost.** None.
+
+**Tried against it.** Nothing beyond the options above.

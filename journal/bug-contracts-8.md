@@ -14,3 +14,5 @@ stop this. A fix needs a new way to announce a checkpoint without taking the slo
 **Test.** It expects the honest delivery to find the slot taken after 30 s.
 
 **Cost.** None.
+
+**Tried against it.** Nothing beyond the options above.

@@ -14,3 +14,5 @@ be collected while the limit stands. A fix needs `payDebt` to take an amount, an
 **Test.** It expects `VaultCannotPay`.
 
 **Cost.** None.
+
+**Tried against it.** Nothing beyond the options above.

@@ -28,3 +28,4 @@ The test now waits until the head has the limit.
 **Tried against it.** On anvil, with four callers and a block every 50 ms, the Go client got the next block's state in 124 of 19,141 calls without
 the repeat, and in none of 14,237 with it. The repeat is no proof: if anvil stalls in mid-block for the whole of two reads, both can come from the next
 block. An anvil with another chain ID gets only the retry.
+A second reading, of the code alone, found no new power in the retry: a node that sends the panic could as well hang, and a pause calls no token.
