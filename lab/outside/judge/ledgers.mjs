@@ -81,6 +81,8 @@ export function noStaleAnswer(h, broke) {
     const settled = blocks.length === 1 && blocks[0].survived && !blocks[0].byReorg
     if (receipt.block || !settled) continue
     const { ledger, number } = blocks[0]
+    // If a shorter branch had yet to give up that height, the block did not exist yet, and the node's height was of another.
+    if (h.atHeight(`${ledger} ${number}`).some(({ cutOff }) => cutOff > receipt.at)) continue
     if (number <= Math.max(floor.shown(receipt.node, receipt), floor.atStart(receipt.node, ledger, receipt))) broke('a receipt was denied', receipt)
   }
   return `${heads.length} heads, ${h.receipts.length} receipts, ${h.heads.filter(({ error }) => /^-32002/.test(error)).length} refusals while catching up`
