@@ -23,3 +23,4 @@ a standby, and `TestReleasesResumeAfterATokenPause` those under a paused token.
 **Tried against it.** A second reading of `reverts.go` found a cause required for each error, and any other error refused. In the random stories, only their 20 ETH limits how often a
 race between two coordinators may revert a batch, which costs only gas.
 A further reading found that the new excuse for too little gas needs a repriced ledger, which only the hand-written tests have.
+At e44edd5, `outages` passed and the judge noticed its four lies about a debt. That reading did not run the simulation.

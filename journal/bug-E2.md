@@ -17,3 +17,4 @@ user who is not root now includes the update too. Every test that needs npm is i
 
 **Tried against it.** `go test ./...` passed on a fresh clone, with Go, a C compiler and a few basic commands on the `PATH`, and no Node.
 `make test` was not run on a machine without package lists.
+A second reading only ran the test.

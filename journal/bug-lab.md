@@ -21,3 +21,4 @@ new scenarios, so they cannot run without them.
 
 **Tried against it.** `dropped-admin.toml` passed, with the rotation made again after a reorg. The load's own tests passed three times under the race
 detector, and so did the six scenarios on which chaos once failed, and eight seeds.
+A second reading read the change to the load, and ran the four tests. Every story of `lab/outside` was then played with the default limits, and lost no accepted transaction.

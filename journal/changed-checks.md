@@ -62,3 +62,4 @@
 | The simulation's check of reverts, for parts | `NothingDelivered` is excused if the batch was doomed, follows a part, and another delivery came first | Right: at seed 9202202 a rival had delivered all of its entries after the block for which it was planned. It excuses one more case, and as for the other races does not check which entries the rival took. A batch that was wrong when planned, with none failing ahead of it, still fails it ([coordinator-22](bug-coordinator-22.md)) |
 | `TestABridgeFromInitCarriesADollarLikeUSDT` | Anvil loses a gas limit that is set while it mines, so the test sets it until the head has it | As strict, by reading: the same limit and assertions |
 | `TestARepairWithABlankBasisSwallowsNoLaterTransfer` | Its body is now shared with the test of recovery-29 | As strict, by reading: the same five cases and assertion |
+| The outside check's denied receipts, before a shorter branch | The narrowing of heights above held nodes to blocks that had not been made, and failed `flood` | Made by the second reading. It excuses only a block at a height that a later reorg gave up, and the same record was judged again |

@@ -7,15 +7,15 @@ and each broken one is a bug.**
 
 ## The last runs
 
-Each story's last run, on a machine that was busy with other work.
+All eleven stories were played once at e44edd5, at the same time, on a machine that was busy with other work. The column "Now" is of that run.
 
-| Stories | At | Result |
-| --- | --- | --- |
-| `peak` | 5b0c995 | All 22 checks kept, for 153,708 transfers. The p99 to the first delivery was 9.2 s for mints and 14.6 s for releases. To the release that survived the reorg it was 79.8 s (X7) |
-| `outages`, `liars`, `obstacles`, `changes`, `upheaval`, `relapse` | e40e439 | All 135 checks kept, for 77,269 transfers |
-| `theft`, `partitions`, `rivals`, `flood` | dfb984b | All 87 checks kept, for 57,941 transfers |
+| Stories | Result |
+| --- | --- |
+| `peak` | All 22 checks kept, for 152,719 transfers. The p99 to the first delivery was 11.1 s for mints and 15.5 s for releases. To the release that survived the reorg it was 79.9 s (X7) |
+| `flood` | 21 of 22 checks kept. The other failed on [a mistake of the judge](#what-it-found). With that corrected, the same record kept all 22 |
+| The other nine | All 200 checks kept, for 123,948 transfers |
 
-The judge noticed every planted lie in those runs. At e40e439, `theft` and `partitions` had failed on [mistakes of the check's own](#what-it-found).
+The judge noticed all 158 planted lies.
 
 ## The stories
 
@@ -80,20 +80,20 @@ a test of one case broke many such rows. **Open** names the bugs of [the README]
 
 | ID | Promise | Made in | False if | Limits | Before | Now |
 | --- | --- | --- | --- | --- | --- | --- |
-| T1 | With three honest signers up, the p99 from finality is under 30 s at peak | the brief, README P5 | it is not, in a stretch with three up | X5 X6 X7 | **Broken** (C1, C2, C7, F7) | Held in `peak`, to the first delivery. With short blocks it held to the surviving one: `outages`, `liars`, `changes`, `rivals`. **Open** for a rival behind a backlog, and for high fees on Brindle ([contracts-8](bug-contracts-8.md), [coordinator-11](bug-coordinator-11.md)) |
-| T2 | One lagging node, or a lying, hung or dead signer, costs no wait | the brief, coordinator.md | T1 fails in that stretch | X5 | Held | Held: `liars`, `peak` |
-| T3 | A standby steps in when the other does less than it would | coordinator.md | T1 fails with a slow or dead first coordinator |  | **Broken** (C7) | Held: `rivals`, `outages` |
+| T1 | With three honest signers up, the p99 from finality is under 30 s at peak | the brief, README P5 | it is not, in a stretch with three up | X5 X6 X7 | **Broken** (C1, C2, C7, F7) | Held in `peak`, to the first delivery. With short blocks it held to the surviving one: `outages`, `liars`, `changes`, `rivals`. **Open** for a rival behind a backlog, and for high fees on Brindle ([contracts-8](bug-contracts-8.md), [coordinator-11](bug-coordinator-11.md)), and under full blocks or high fees on Ashgrove ([coordinator-18](bug-coordinator-18.md), [coordinator-19](bug-coordinator-19.md), [coordinator-21](bug-coordinator-21.md)) |
+| T2 | One lagging node, or a lying, hung or dead signer, costs no wait | the brief, coordinator.md | T1 fails in that stretch | X5 | Held | Held: `liars`, `peak`. **Open** for a coordinator's node that misstates its state ([rpc-4](bug-rpc-4.md)) |
+| T3 | A standby steps in when the other does less than it would | coordinator.md | T1 fails with a slow or dead first coordinator |  | **Broken** (C7) | Held: `rivals`, `outages`. **Open** under full blocks on Ashgrove ([coordinator-18](bug-coordinator-18.md), [coordinator-19](bug-coordinator-19.md)) |
 | T4 | Otherwise the bridge is late or paused, never wrong, and resumes by itself | the brief, README | M1 to M6 fail in an outage, or it does not drain afterwards |  | **Broken** (C1) | Held in every story. **Open** for waits that only an operator can end ([contracts-9](bug-contracts-9.md), [contracts-10](bug-contracts-10.md), [coordinator-11](bug-coordinator-11.md)) |
 | T5 | With no coordinator, `relay` delivers | SECURITY, client.md | the transfer does not end |  | Held | Held: `obstacles` |
-| T6 | Nobody without a key can stop or starve the bridge | SECURITY, signer.md, coordinator.md | T1 fails under a rival, a bad node or a stranger's connections |  |  | Held: `rivals`. **Open** for a rival who starves the other lanes behind a backlog, which no story plays ([contracts-8](bug-contracts-8.md)). A full mempool and a greedy client of the API rest on their packages' tests |
+| T6 | Nobody without a key can stop or starve the bridge | SECURITY, signer.md, coordinator.md | T1 fails under a rival, a bad node or a stranger's connections |  |  | Held: `rivals`. **Open** for a rival who starves the other lanes behind a backlog, which no story plays ([contracts-8](bug-contracts-8.md)). Also for a coordinator's node that misstates its state ([rpc-4](bug-rpc-4.md)). A full mempool and a greedy client of the API rest on their packages' tests |
 | T7 | Each step has a bounded cost: no block, backlog, age or provider's limit stops a service | the manuals, [step-costs.md](step-costs.md) | a service does not get past one |  |  | Held for one block and a provider's limits: `flood`, `relapse`. Not from outside: a year of history. See the `TestScale…` tests. **Open** for a huge receipt, and a block full of one creditor's payments ([rpc-2](bug-rpc-2.md), [recovery-23](bug-recovery-23.md)) |
-| T8 | A coordinator learns gas and fees, fits a node's fee cap, and splits what does not fit | coordinator.md, chains.md | delivery does not resume after a repricing, a fee spike or a token's pause | X22 |  | Held for a paused token under a fee cap: `rivals`. **Open** for a costly checkpoint of mints, for tips under full blocks, and for peak at 200 gwei ([coordinator-11](bug-coordinator-11.md), [coordinator-15](bug-coordinator-15.md), [coordinator-21](bug-coordinator-21.md)). Not from outside: the stand-in ledgers cannot be repriced. See `TestRealChains` |
+| T8 | A coordinator learns gas and fees, fits a node's fee cap, and splits what does not fit | coordinator.md, chains.md | delivery does not resume after a repricing, a fee spike or a token's pause | X22 |  | Held for a paused token under a fee cap: `rivals`. **Open** for a costly checkpoint of mints, for tips under full blocks, and for peak at 200 gwei ([coordinator-11](bug-coordinator-11.md), [coordinator-15](bug-coordinator-15.md), [coordinator-21](bug-coordinator-21.md)). Also for a needless batch that reverts ([coordinator-22](bug-coordinator-22.md)). Not from outside: the stand-in ledgers cannot be repriced. See `TestRealChains` |
 
 ### Failing nodes
 
 | ID | Promise | Made in | False if | Limits | Before | Now |
 | --- | --- | --- | --- | --- | --- | --- |
-| N1 | A kill, pause, cut or restart costs time, and never a right answer | the brief | any reply during a fault is false | X8 X10 X20 | **Broken** (F1, F2, F3) | Held in every story. **Open** for a lone node that has just been cut off, and a signer that was frozen ([outside-5](bug-outside-5.md), [api-27](bug-api-27.md), [outside-4](bug-outside-4.md)) |
+| N1 | A kill, pause, cut or restart costs time, and never a right answer | the brief | any reply during a fault is false | X8 X10 X20 | **Broken** (F1, F2, F3) | Held in every story. **Open** for a lone node that has just been cut off ([outside-5](bug-outside-5.md), [api-27](bug-api-27.md)) |
 | N2 | A node on an old or empty disk catches up before it answers or votes | the brief, ledgers.md | its first height is below what had been published | X11 | Held | Held: `outages`, and `partitions` for a folder restored in place |
 | N3 | No published block is lost, and nodes agree | the brief, ledgers.md | a block is gone with no reorg ordered |  | Held | Held in every story |
 | N4 | No accepted transaction is lost | the brief, ledgers.md | one that was sent once and accepted is in no block | X12 | **Broken** (F4) | Held in every story, with all validators killed in `outages`, `partitions` and `peak` |
@@ -107,7 +107,7 @@ a test of one case broke many such rows. **Open** names the bugs of [the README]
 | --- | --- | --- | --- | --- | --- | --- |
 | S1 | A signer signs only what is final on its own node | the brief, signer.md | a checkpoint that it serves is false or early |  | Held | Held in the stories without an incident |
 | S2 | It halts on a too-deep reorg and only then, stays so, and takes up the repair | signer.md | its feed's state does not match the reorgs | X13 | Held | Held: `upheaval`, and no false halt in any other |
-| S3 | `signing` means caught up. After a wipe it signs the same checkpoints | the brief, signer.md | its feed's height is behind the ledger's | X5 | **Broken** (A14) | Held after each restart and wipe. **Open** just after a long freeze, which no story plays ([outside-4](bug-outside-4.md)) |
+| S3 | `signing` means caught up. After a wipe it signs the same checkpoints | the brief, signer.md | its feed's height is behind the ledger's | X5 | **Broken** (A14) | Held after each restart and wipe, and against its own node throughout. No story has a long freeze ([outside-4](bug-outside-4.md), fixed) |
 | S4 | It serves a checkpoint until that is settled. It has no peers, and its feed leaks no paths | signer.md | a feed has a gap | X24 | Held in part | Serving held, in `peak` too after [outside-2](bug-outside-2.md). A client cannot see the rest |
 | S5 | Lane checkpoints are true and final, and none that is needed is left out | signer.md | one is false, early or missing |  |  | Held in the stories without an incident |
 
@@ -118,7 +118,7 @@ a test of one case broke many such rows. **Open** names the bugs of [the README]
 | W1 | The monitor pauses both ledgers on a forgery, a deep reorg or a shortfall, also after a wipe | the brief, monitor.md | one of them is not paused | X14 X21 | Held | Held: `theft`, `upheaval`, `relapse`. **Open** for true entries delivered early in its absence ([monitor-5](bug-monitor-5.md)). Not from outside: a shortfall, an old bridge and a thief who fills blocks. See `internal/monitor` |
 | W2 | It does not pause an honest bridge | monitor.md | there is a pause with no incident | X15 | Held | Held in every story, with shorter branches and catch-ups in `flood` |
 | W3 | It alerts with evidence until the alert is taken, and a resumed incident stays closed | monitor.md | a webhook's record lacks one |  | Held | Held: `theft`, `upheaval`. Only `incident` and `change_scheduled` are judged |
-| W4 | `audit` exits 0 only if the bridge is sound, accuses nobody falsely, and names each bad transfer | audit.md | its verdict differs from the record | X20 | **Broken** (C1) | Held in every story, and through stale nodes in `partitions` and `relapse`. Only the finding `unbacked` occurs. **Open** in cases that no story plays ([recovery-22](bug-recovery-22.md), [recovery-23](bug-recovery-23.md)) |
+| W4 | `audit` exits 0 only if the bridge is sound, accuses nobody falsely, and names each bad transfer | audit.md | its verdict differs from the record | X20 | **Broken** (C1) | Held in every story, and through stale nodes in `partitions` and `relapse`. Only the finding `unbacked` occurs. **Open** in cases that no story plays ([recovery-22](bug-recovery-22.md), [recovery-23](bug-recovery-23.md)), and for one lying node of three ([rpc-5](bug-rpc-5.md)) |
 | W5 | After the runbook each honest transfer has ended once, and commands can be repeated | recovery.md, admin.md | a balance is wrong after a recovery |  | Held | Held: `theft`, `upheaval`, and an interrupted repair in `relapse`. **Open** in cases that no story plays ([recovery-21](bug-recovery-21.md), [recovery-23](bug-recovery-23.md), [recovery-24](bug-recovery-24.md), [recovery-29](bug-recovery-29.md)) |
 | W6 | A rotation and an upgrade strand nothing. `deploy` survives a crash. `doctor` names each fault. No secret is logged | admin.md, upgrade.md, deploying.md, operating.md | T1 fails during one, or a command's output is wrong |  | Not checked | A rotation during a pause held, in `theft`. Not from outside: the rest needs two releases and real chains. See `rotation.toml` and `make test-real` |
 | W7 | An admin's `--wait` returns only once the call is final, and a dropped call is sent again | admin.md | a reorg undoes a command that has exited 0, or the command hangs |  |  | Held: `relapse` |
@@ -142,11 +142,11 @@ a test of one case broke many such rows. **Open** names the bugs of [the README]
 | --- | --- | --- | --- | --- | --- | --- |
 | K1 | One reference pays once, whatever is killed or repeated | client.md, sdk.md | there are two debits under one reference | X16 | Held | Held: `outages`, `theft`, and the advice to retry in `partitions` |
 | K2 | Trying again is always safe | the web app | the same, by any route | X16 | **Broken** (A9) | Held for the command and the SDK: `changes`. Not from outside: no browser is run. See `lab/e2e` |
-| K3 | A batch is sent once, and a retry names its transaction | client.md, sdk.md | there are two debits, or a paid batch is called unsent |  | **Broken** (A10) | Held: `changes` |
+| K3 | A batch is sent once, and a retry names its transaction | client.md, sdk.md | there are two debits, or a paid batch is called unsent |  | **Broken** (A10) | Held: `changes`. **Open** for one lying node of three, which can have an order called sent ([rpc-5](bug-rpc-5.md)) |
 | K4 | Exit code 0 with `--wait` means that the recipient has it, 2 that nothing was sent, and 1 "run it again". `--final` holds | client.md | the code differs from the ledgers |  | Held | Held: `outages`, and for equal payments in `partitions` and `relapse` |
-| K5 | A stage says where the money is, and a reason what it waits for | client.md | it was not so at any time during the call | X8 X17 X20 | **Broken** (F1) | Held in every story, in `flood` too after [outside-1](bug-outside-1.md). Whether `signing` or `ready` was the right word is not judged. **Open** for a lone node that has just been cut off, a slow clock, and a huge receipt ([outside-5](bug-outside-5.md), [clients-24](bug-clients-24.md), [rpc-2](bug-rpc-2.md)) |
+| K5 | A stage says where the money is, and a reason what it waits for | client.md | it was not so at any time during the call | X8 X17 X20 | **Broken** (F1) | Held in every story, in `flood` too after [outside-1](bug-outside-1.md). Whether `signing` or `ready` was the right word is not judged. **Open** for a lone node that has just been cut off, a slow clock, and a huge receipt ([outside-5](bug-outside-5.md), [clients-24](bug-clients-24.md), [rpc-2](bug-rpc-2.md)), and for one lying node of three ([rpc-5](bug-rpc-5.md)) |
 | K6 | "Has moved no money" is said only if it is true | client.md | it is said of a transfer that is in a block | X8 | **Broken** (F2) | Held in the stories without an incident, and through stale nodes in `partitions`. **Open** for a slow clock with nodes that lag by as much ([clients-24](bug-clients-24.md)) |
-| K7 | `balance` and quotes are of the newest blocks, and a refused order sends nothing | client.md | they differ from the ledgers | X8 X20 | **Broken** (F1) | `balance` held: `partitions`. Quotes and refusals have no story yet. See `client`. **Open** for a lone node that has just been cut off ([outside-5](bug-outside-5.md)) |
+| K7 | `balance` and quotes are of the newest blocks, and a refused order sends nothing | client.md | they differ from the ledgers | X8 X20 | **Broken** (F1) | `balance` held: `partitions`. Quotes and refusals have no story yet. See `client`. **Open** for a lone node that has just been cut off ([outside-5](bug-outside-5.md)), and for one lying node of three ([rpc-5](bug-rpc-5.md)) |
 | K8 | A reference pays once across paths: single, batched and gasless, from Go or TypeScript, at the same time, and after a move | client.md, sdk.md, IReferences | there are two debits, or a client names another payment | X16 |  | Held: `changes`, `outages`. After a move it has no story yet |
 | K9 | A `voided` transfer says who got the money, and in which delivery | client.md | the token's events say otherwise | X3 |  | Held: `theft`. Only the outcome `paid` occurs |
 | K10 | Smart accounts and a dollar without EIP-3009 can use every way of sending. A deposit that would expire in the queue is refused | client.md, sdk.md | one of them fails, or locks money only to refund it |  |  | Not from outside: it has only plain keys and one token. See `lab/e2e` and `make test-real` |
@@ -157,7 +157,7 @@ a test of one case broke many such rows. **Open** names the bugs of [the README]
 
 | ID | Promise | Made in | False if | Limits | Before | Now |
 | --- | --- | --- | --- | --- | --- | --- |
-| Q1 | An answer was true at `as_of`, and `final` is never early | api.md | the ledgers at those blocks say otherwise | X18 | **Broken** (F8) | Held in the stories without an incident. What one lying node could misreport, and a true refund after a repair, are fixed ([api-24](bug-api-24.md), [api-25](bug-api-25.md)) |
+| Q1 | An answer was true at `as_of`, and `final` is never early | api.md | the ledgers at those blocks say otherwise | X18 | **Broken** (F8) | Held in the stories without an incident. What one lying node could misreport, and a true refund after a repair, are fixed ([api-24](bug-api-24.md), [api-25](bug-api-25.md)). **Open** for a refund between the two halves of a repair ([api-30](bug-api-30.md)) |
 | Q2 | A 404 or an empty list is never lag | api.md | one is given for a transfer that is in a block | X10 | **Broken** (F3) | Held: `outages`, and on the small side of a partition in `partitions`. **Open** for a replica that is cut off with all its nodes ([api-27](bug-api-27.md)), and after two reorgs ([api-29](bug-api-29.md)) |
 | Q3 | A replica says `behind` when it is, and 503 after a start until it has caught up | the brief, api.md | `as_of` is older than that allows | X10 | Held | Held in the stories without an incident. **Open** for a replica that is cut off with its only node ([api-27](bug-api-27.md)) |
 | Q4 | A transfer is found by its transaction or its delivery's. Lists are whole and in order | api.md, web.md | a hash or a page misses it | X18 | **Broken** (A13, F6) | Held in the stories without an incident. A lie about a hash or a reference is now outvoted ([api-24](bug-api-24.md)) |
@@ -319,6 +319,8 @@ These promises came with the new contracts.
   - It lagged behind the contracts: a paid debt now spends the caps, the Vault passes over a run with a gap, and a plain call uses up its reference.
   - It ordered a reorg again, with no key, when a deposed leader's reply was lost, and took the first one for a fork. And it expected a coordinator to be
     ready while the bridge needed a repair.
+  - It held a node to the receipts of a shorter branch's later blocks before they had been made, because the old branch had those heights. That came
+    with a narrowing of its own, and showed in seven receipts of `flood`. A denial is now excused only before the reorg that gave up that height.
   - One run broke off because the shell that had started it ended, which killed a frozen process.
   - It did not know that a signed order is listed once for each transaction that a reorg took from it, or that paying a debt
     is a `delivered` event, which both follow from api.md. And it judged webhooks about blocks after its record's end. These
