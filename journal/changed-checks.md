@@ -63,3 +63,4 @@
 | `TestABridgeFromInitCarriesADollarLikeUSDT` | Anvil loses a gas limit that is set while it mines, so the test sets it until the head has it | As strict, by reading: the same limit and assertions |
 | `TestARepairWithABlankBasisSwallowsNoLaterTransfer` | Its body is now shared with the test of recovery-29 | As strict, by reading: the same five cases and assertion |
 | The outside check's denied receipts, before a shorter branch | The narrowing of heights above held nodes to blocks that had not been made, and failed `flood` | Made by the second reading. It excuses only a block at a height that a later reorg gave up, and the same record was judged again |
+| The outside check's denied receipts | After the tightening above, it held a node to a block that was made after its answer | Right, by reading: a denial is excused only if a reorg gave up that height later, so the surviving block did not yet exist |
