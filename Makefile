@@ -23,7 +23,8 @@ CHAOS_AT_ONCE := $(shell echo $$(( ($$(getconf _NPROCESSORS_ONLN) + 7) / 8 )))
 # These tests assert a limit on elapsed time. test-timed runs them one at a time, and every other tier skips them.
 TIMED := TestLosingTheLeaderCostsSecondsAndNothingElse TestAWrongClockDoesNotStopTheLedger \
 	TestSubscriberThatStopsReadingDoesNotStallTheOthers TestSmokeScenario TestRotatingASignerStrandsNothing \
-	TestMonitorStopsAThief TestAThiefIsPausedOnStockGeth TestEveryLieIsToldAndDoesNoHarm
+	TestMonitorStopsAThief TestAThiefIsPausedOnStockGeth TestEveryLieIsToldAndDoesNoHarm \
+	TestSlowestTransactionKeepsNoBlockWaitingForLong
 TIMED_PATTERN := '^($(subst $() ,|,$(TIMED)))$$'
 LAB_TEST := go test -C lab -timeout 30m
 LAB_PACKAGES = $(shell go list -C lab ./... | grep -v /lab/e2e)

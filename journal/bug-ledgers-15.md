@@ -1,31 +1,28 @@
-Status: open
-Test: go test -C lab ./ledger -count 1 -run '^TestSlowestTransactionKeepsNoBlockWaitingForLong$'
+Status: fixed
+Test: go test -C lab ./ledger ./ledger/chain -count 1 -run '^(TestSlowestTransactionKeepsNoBlockWaitingForLong|TestTransactionThatUsesUpItsWorkFailsAndPaysOnEveryNode)$'
 
-# One slow transaction can still hold up a stand-in ledger for seconds
+# One slow transaction held up a stand-in ledger for seconds
 
-**How it showed.** While fixing [bug-ledgers-4](bug-ledgers-4.md). With 200,000,000 gas, a loop on `MODEXP` takes 9.5 s of CPU on
-the leader and then again on each follower. The loop on `TSTORE` takes 2.3 s, and left gaps of 6 to 16 s on an overloaded machine.
-The sender pays for the gas, and nothing is lost or wrong.
+**How it showed.** While fixing [bug-ledgers-4](bug-ledgers-4.md). With 200,000,000 gas, a loop on `MODEXP` took 9.5 s of CPU on
+the leader and then again on each follower. The loop on `TSTORE` took 2.3 s, and left gaps of 6 to 16 s on an overloaded machine.
 
-**Cause.** A transaction cannot be interrupted, the coordinator's largest batch needs 160,000,000 gas, and Prague underprices some
-operations.
+**Cause.** The coordinator's largest batch needs a gas limit of 160,000,000, and some operations take ten times as long for each unit of gas.
 
-**Fix.** None yet. A default low enough for 5 s, about 30,000,000, would hold the Minter, which takes one delivery a block, to
-about twice peak. A deadline for each transaction would drop honest batches and floods on a busy machine, and let the attacker
-stall every block without paying. Neither was built. A scenario can set a lower `max_tx_gas`.
+**Fix.** A transaction also has a limit on [work](../docs/ledgers.md#work), which is counted and not timed. One that passes it is stopped, reverted,
+and included as out of gas, so it pays and nothing that was accepted is lost. The leader marks such a block, and the other nodes
+check it by drafting it again. Every other block is still imported by go-ethereum, which counts nothing.
 
-**Test.** It is marked as expected to fail.
+A deadline was tried first. It could not stop one long call of `BLAKE2F`, let the sender stall every block without paying, and would have
+dropped honest batches on a busy machine. Limiting `MODEXP` alone left the gap over 6 s.
 
-**Tried against it.** A second reading ran the test, which failed as expected, and by reading found no other way: a deadline would
-lose an accepted transaction, and Osaka's price for `MODEXP` comes with a limit of 16,777,216 gas, which `fork = "osaka"` already
-offers.
+**Test.** The first was marked as expected to fail, and keeps its transaction and its limit. It now runs in `TIMED`. The second has a case
+for each kind of work, and checks on a second node that the transaction paid and left nothing, and that the next one ran. Without the limit, its
+seven costly transactions succeed.
 
-A third reading tried two ways on go-ethereum's EVM alone, on a busy machine, and neither is enough:
-- **Cancelling at the deadline.** `Cancel` after 500 ms stopped the loop on `MODEXP` at once. But one call of `BLAKE2F` with
-  193,000,000 rounds ran for 4.3 s regardless. The sender of a cancelled transaction pays nothing, so it could send one for every
-  block, and an honest batch on a busy machine would be dropped after it had been accepted.
-- **Limiting `MODEXP`.** Ten loops were timed with 20,000,000 gas. Scaled to 200,000,000, `MODEXP` takes 7.3 s of CPU, `BLAKE2F` 3.3 s,
-  `ECRECOVER` 2.3 s, `TSTORE` 1.9 s, and four other curve operations about 1.5 s each. A follower waits for that twice, so with no
-  `MODEXP` at all the gap is still over 6 s. Limiting the rest would change the EVM that the lab is there to imitate.
+**Cost.** The ledgers differ from Ethereum for such transactions, and `eth_estimateGas` does not foresee it. Above 30,000,000 gas the leader
+runs the slower, traced interpreter, at about 10 ns more for each instruction. A batch of 128 KB takes it 0.1 to 0.2 s in all.
 
-Executing it beside the leader's blocks was not built. It must run again on the state of the block that takes it, and on every follower.
+**Tried against it.** Twenty-four loops were timed with 200,000,000 gas, on a busy machine and a state of 1,000,000 accounts. `MODEXP` now takes 0.6 s
+of CPU, `KECCAK256` 0.8 s, and cold accounts 1.3 s. The slowest were the plainest instructions, at 1.7 s. A first version counted no instructions, and
+`KECCAK256` then took 2.4 s. In a run with floods, the largest batches used at most 14,000,000 units of 200,000,000, and 10,000 single transfers
+in one transaction used 104,000,000.

@@ -1,4 +1,4 @@
-Status: open
+Status: fixed
 Test: go test -C lab ./ledger -count 1 -run '^(TestNoTransactionOrCallGetsAWholeBlocksGas|TestSlowestTransactionKeepsNoBlockWaitingForLong)$'
 
 # One transaction stopped a ledger for minutes
@@ -8,15 +8,13 @@ every node.
 
 **Cause.** A transaction could have a whole block's gas, and the leader looks at its deadline only between transactions.
 
-**Fix.** In part. `max_tx_gas` is 200,000,000 by default, just above the coordinator's largest batch, and `eth_call` and `eth_estimateGas`
-get no more. With that much the loop takes 2.3 s of CPU, and the nodes peaked at 1 GB at most. The seconds that one transaction
-can still take are [bug-ledgers-15](bug-ledgers-15.md), which is open.
+**Fix.** `max_tx_gas` is 200,000,000 by default, just above the coordinator's largest batch, and `eth_call` and `eth_estimateGas`
+get no more. With that much the loop still took 2.3 s of CPU, and others took longer. The limit on work of
+[bug-ledgers-15](bug-ledgers-15.md) stops it after 0.2 s.
 
-**Test.** The original transaction is refused. Without the default it was accepted.
+**Test.** The original transaction is refused. Without the default it was accepted. The second test holds the slowest transaction that was
+known to the original's limit on the time between blocks.
 
-**Cost.** A scenario with a larger `flood` raises the limit to fit it.
+**Cost.** A scenario with a larger `flood` raises the limit to fit it, and a transaction's work with it.
 
-**Tried against it.** A second reading holds this to be narrowed and not fixed. The minutes and the gigabytes are gone, but the
-original test allowed 6 s between blocks, and the same kind of transaction still takes longer. The second test shows that, and is
-marked as expected to fail.
-A third reading tried cancelling the EVM and limiting `MODEXP`, and neither was enough: see [bug-ledgers-15](bug-ledgers-15.md).
+**Tried against it.** A second reading held the limit on gas alone to be too little, which led to ledgers-15.

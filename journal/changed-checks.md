@@ -29,7 +29,7 @@
 | `TestFollowsBlocksAndReorgs` | The sum of tips is gone. Then its last step, which expected a drop after 30 minutes (ledgers-19), came to expect one for a used nonce | The first is as strict. The second is right too, by a third reading: the drop for age was the bug, and the pool must still end empty and give a reason |
 | `TestTransactionIsRefusedOnlyIfNoValidatorCanHoldIt` | It expected a final `nonce too low` with a validator silent (ledgers-6), and now expects that reason in an answer that is not final | Right, and as strict, by a third reading: the reason must still be named, and `TestUsedNonceIsNoRefusalWhileAValidatorIsSilent` shows that the old answer was false |
 | `chaos-141` and `chaos-170`, again | They gained 2 s of traffic at 45 s, after the last loss | The traffic is right, and seeds and faults are unchanged. But the longer `duration` moved the deadline from 140 s to 167 s, so `drain` is now 93 s, which puts it back. Both ended within 55 s |
-| `TestNoTransactionOrCallGetsAWholeBlocksGas` | It leaves out the original's limit of 6 s between blocks | Not as strict, so ledgers-4 is open again |
+| `TestNoTransactionOrCallGetsAWholeBlocksGas` | It leaves out the original's limit of 6 s between blocks | Not as strict, so ledgers-4 was opened again. `TestSlowestTransactionKeepsNoBlockWaitingForLong` now holds the limit |
 | `TestAFastClockIsToldFromStaleNodes` | It expected the state `signing`, which is false when both nodes are delayed alike (signer-12) | Right, but it had stopped checking that each step fails on stale nodes, where there may be nothing to sign. That check is back, and passes |
 | The outside check's trick `omitted`, on Ashgrove | The Vault passes over a run with a gap, so the call succeeds | It was wrong, but became looser: any call with no `Delivered` log for lane 0 counted as refused. Now lane 0's cursor must not move, and the logs and cursors must equal those of the same delivery without that run |
 | Its `apiOwnsUp`, for the first block after a gap | A replica has 2 s to index a block | Right by api.md, and it excuses only those 2 s. But nothing held a replica to them, so 39 s of Ashgrove could pass for current. A block that has waited 2 s, and the usual 5 s of slack, now fails, and a planted lie shows it |

@@ -97,7 +97,7 @@ a test of one case broke many such rows. **Open** names the bugs of [the README]
 | N2 | A node on an old or empty disk catches up before it answers or votes | the brief, ledgers.md | its first height is below what had been published | X11 | Held | Held: `outages`, and `partitions` for a folder restored in place |
 | N3 | No published block is lost, and nodes agree | the brief, ledgers.md | a block is gone with no reorg ordered |  | Held | Held in every story |
 | N4 | No accepted transaction is lost | the brief, ledgers.md | one that was sent once and accepted is in no block | X12 | **Broken** (F4) | Held in every story, with all validators killed in `outages`, `partitions` and `peak` |
-| N5 | Blocks resume within 5 s of losing a validator. With two out, nothing is accepted | ledgers.md | the gap is longer, or a reply in the outage accepts one |  | Held | Held in every story. **Open** for one costly transaction, which no story sends ([ledgers-4](bug-ledgers-4.md), [ledgers-15](bug-ledgers-15.md)) |
+| N5 | Blocks resume within 5 s of losing a validator. With two out, nothing is accepted | ledgers.md | the gap is longer, or a reply in the outage accepts one |  | Held | Held in every story. One costly transaction, which no story sends, has a test of its own ([ledgers-4](bug-ledgers-4.md), [ledgers-15](bug-ledgers-15.md)) |
 | N6 | A bad config, disk or peer makes a process exit or abstain, with its data intact | ledgers.md, signer.md | it panics, or the data is gone |  | Not checked | Not from outside: it needs broken disks and peers. See the packages' tests |
 | N7 | One wrong clock stops no ledger and no signer. Published blocks and a signer's record outlast a loss of power | ledgers.md, signer.md | blocks or signatures stop, or something synced is gone |  |  | Not from outside: one machine has one clock, and SIGKILL keeps the page cache. See `lab/ledger` and `internal/signer` |
 

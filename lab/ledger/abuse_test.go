@@ -2,7 +2,6 @@ package ledger_test
 
 import (
 	"bytes"
-	"errors"
 	"io"
 	"math/big"
 	"net/http"
@@ -18,7 +17,6 @@ import (
 	"github.com/ethereum/go-ethereum/core/vm/program"
 	"github.com/gorilla/websocket"
 
-	"trestle.example/trestle/internal/knownbug"
 	"trestle.example/trestle/internal/must"
 	"trestle.example/trestle/lab/ledger"
 	"trestle.example/trestle/lab/ledger/ledgertest"
@@ -46,7 +44,7 @@ func TestNoTransactionOrCallGetsAWholeBlocksGas(t *testing.T) {
 	}
 }
 
-// Under Prague's prices, this use of MODEXP takes about 10 s for the most gas that a transaction may have.
+// Under Prague's prices, this use of MODEXP would take about 10 s for the most gas that a transaction may have.
 func TestSlowestTransactionKeepsNoBlockWaitingForLong(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, ledgertest.Options{Followers: 1, Alloc: funded()})
@@ -55,18 +53,16 @@ func TestSlowestTransactionKeepsNoBlockWaitingForLong(t *testing.T) {
 	input := slices.Concat(size(8), size(81), size(8), bytes.Repeat([]byte{0xf3}, 8), bytes.Repeat([]byte{0xff}, 88), []byte{0xfe})
 	code, loop := program.New().Mstore(input, 0).Jumpdest()
 	code.Push0().Push0().Push(len(input)).Push0().Push(5).Op(vm.GAS, vm.STATICCALL, vm.POP).Jump(loop)
-	sendUntilAccepted(t, follower, deploy(ledger.DefaultMaxTxGas, code.Bytes()))
+	hog := deploy(ledger.DefaultMaxTxGas, code.Bytes())
+	sendUntilAccepted(t, follower, hog)
 
 	sent := must.Get(c.control[0].Status(t.Context()))
 	time.Sleep(2*time.Second + outageLimit)
-	var found error
 	if follower.AwaitStatus().Seq < sent.Seq+2 { // one block may have been under way
-		found = errors.New("the ledger stood still")
+		t.Error("the ledger stood still")
 	}
-	knownbug.Expect(t, "ledgers-4", "the ledger stood still", found)
-	knownbug.Expect(t, "ledgers-15", "the ledger stood still", found)
-	for _, m := range c.members {
-		m.process.Kill()
+	if receipt := awaitReceipt(t, dial(t, follower.HTTP), hog); receipt.GasUsed != hog.Gas() {
+		t.Errorf("it paid for %d gas", receipt.GasUsed)
 	}
 }
 

@@ -18,8 +18,8 @@ import (
 const (
 	// DefaultGasLimit keeps three times peak under the base fee's target, which is half the limit.
 	DefaultGasLimit = 2_000_000_000
-	// DefaultMaxTxGas fits the coordinator's largest batch. A transaction cannot be interrupted, so this bounds
-	// the time and memory that one can take.
+	// DefaultMaxTxGas fits the coordinator's largest batch. With package chain's limit on work, it bounds
+	// the time and memory that one transaction can take.
 	DefaultMaxTxGas    = 200_000_000
 	DefaultPoolSize    = 200_000
 	DefaultCacheMiB    = 384

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math"
 	"math/big"
 	"time"
 
@@ -13,6 +14,7 @@ import (
 	"github.com/ethereum/go-ethereum/core"
 	"github.com/ethereum/go-ethereum/core/rawdb"
 	"github.com/ethereum/go-ethereum/core/state"
+	"github.com/ethereum/go-ethereum/core/tracing"
 	"github.com/ethereum/go-ethereum/core/txpool"
 	"github.com/ethereum/go-ethereum/core/txpool/txorder"
 	"github.com/ethereum/go-ethereum/core/types"
@@ -24,6 +26,9 @@ import (
 // maxBodySize leaves room for the header under the protocol's limit on a block.
 const maxBodySize = params.MaxBlockSize - 1<<20
 
+// A block's extra data is its salt, and one more byte if a transaction in it ran out of work.
+const saltSize = 8
+
 var errBlockFull = errors.New("the block is full")
 
 // Draft is a block under construction. Unlike go-ethereum's miner it keeps the resulting state, so that
@@ -33,6 +38,7 @@ type Draft struct {
 	parent   *types.Header
 	header   *types.Header
 	world    *state.StateDB
+	meter    *meter
 	evm      *vm.EVM
 	gas      *core.GasPool
 	size     uint64
@@ -61,10 +67,12 @@ func (c *Chain) Draft(parent *types.Header, timestamp, salt uint64) (*Draft, err
 		return nil, fmt.Errorf("open the state of block %d: %w", parent.Number, err)
 	}
 	world.StartPrefetcher("draft", nil)
-	evm := vm.NewEVM(core.NewEVMBlockContext(header, c.blocks, &header.Coinbase), world, rules, vm.Config{})
+	meter := &meter{StateDB: world, left: math.MaxUint64}
+	evm := vm.NewEVM(core.NewEVMBlockContext(header, c.blocks, &header.Coinbase), meter, rules, vm.Config{})
+	meter.watch(evm)
 	evm.SetJumpDestCache(c.blocks.JumpDestCache())
 	core.PreExecution(context.Background(), header.ParentBeaconRoot, parent, rules, evm, header.Number, header.Time)
-	return &Draft{chain: c, parent: parent, header: header, world: world, evm: evm, gas: core.NewGasPool(header.GasLimit)}, nil
+	return &Draft{chain: c, parent: parent, header: header, world: world, meter: meter, evm: evm, gas: core.NewGasPool(header.GasLimit)}, nil
 }
 
 // add executes a transaction, or leaves the draft as it was and says why it cannot go in.
@@ -77,16 +85,42 @@ func (d *Draft) add(tx *types.Transaction) error {
 		return err
 	}
 	d.world.SetTxContext(tx.Hash(), len(d.txs), uint32(len(d.txs)+1))
-	world, gas := d.world.Snapshot(), d.gas.Snapshot()
-	receipt, _, err := core.ApplyTransactionWithEVM(context.Background(), message, d.gas, d.world,
-		d.header.Number, common.Hash{}, d.header.Time, tx, d.evm)
+	receipt, err := d.apply(tx, message)
+	if errors.Is(err, errTooMuchWork) {
+		receipt, err = d.fail(tx, *message)
+	}
 	if err != nil {
-		d.world.RevertToSnapshot(world)
-		d.gas.Set(gas)
 		return err
 	}
 	d.txs, d.receipts, d.size = append(d.txs, tx), append(d.receipts, receipt), d.size+tx.Size()
 	return nil
+}
+
+func (d *Draft) apply(tx *types.Transaction, message *core.Message) (receipt *types.Receipt, err error) {
+	world, gas := d.world.Snapshot(), d.gas.Snapshot()
+	if tx.Gas() > maxUnwatchedGas {
+		d.evm.Config.Tracer = &tracing.Hooks{OnOpcodeV2: d.meter.onInstruction}
+		defer func() { d.evm.Config.Tracer = nil }()
+	}
+	err = d.meter.run(max(tx.Gas(), minWork), func() (err error) {
+		receipt, _, err = core.ApplyTransactionWithEVM(context.Background(), message, d.gas, d.world,
+			d.header.Number, common.Hash{}, d.header.Time, tx, d.evm)
+		return err
+	})
+	if err != nil {
+		d.world.RevertToSnapshot(world)
+		d.gas.Set(gas)
+	}
+	return receipt, err
+}
+
+// fail executes a transaction as one that runs out of gas at once: it uses its nonce, and pays for all its gas.
+func (d *Draft) fail(tx *types.Transaction, message core.Message) (*types.Receipt, error) {
+	message.To = new(common.Address)
+	d.evm.SetPrecompiles(vm.PrecompiledContracts{*message.To: unaffordable{}})
+	defer d.meter.watch(d.evm)
+	d.header.Extra = append(d.header.Extra[:saltSize], 1)
+	return d.apply(tx, &message)
 }
 
 // Fill adds what it can of txs, in that order, until the deadline, if there is one. Time spent on those that cannot go

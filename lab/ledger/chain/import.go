@@ -2,6 +2,7 @@ package chain
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 
@@ -55,8 +56,33 @@ func (c *Chain) execute(parent *types.Header, block *types.Block) error {
 		return err
 	}
 	defer c.warm(parent, block.Header(), block.Transactions())()
+	if len(block.Extra()) > saltSize {
+		return c.redraft(parent, block)
+	}
 	_, err := c.blocks.InsertBlockWithoutSetHead(context.Background(), block, false)
 	return err
+}
+
+// redraft checks and stores a block in which a transaction ran out of work, of which go-ethereum knows nothing.
+func (c *Chain) redraft(parent *types.Header, block *types.Block) error {
+	draft, err := c.Draft(parent, block.Time(), binary.BigEndian.Uint64(block.Extra()))
+	if err != nil {
+		return err
+	}
+	var invalid error
+	for _, tx := range block.Transactions() {
+		if invalid = draft.add(tx); invalid != nil {
+			break
+		}
+	}
+	again, err := draft.Seal()
+	if err := errors.Join(invalid, err); err != nil {
+		return err
+	}
+	if again.Hash() != block.Hash() {
+		return fmt.Errorf("its transactions make block %s", again.Hash())
+	}
+	return draft.Store()
 }
 
 // SetHead makes a stored block the latest, and tells subscribers what came and went.
