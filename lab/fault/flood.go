@@ -77,7 +77,7 @@ func floodLedger(ctx context.Context, a *act) (effect, error) {
 
 // sign returns one block's transactions: one, or as many as the ledger's limit on a transaction's gas calls for.
 func (f flooding) sign(ctx context.Context, nonce uint64) (txs []*types.Transaction, err error) {
-	status, err := insist(ctx, f.act, askTimeout, func(ctx context.Context) (bridge.Status, error) {
+	status, err := insist(ctx, f.act, time.Minute, func(ctx context.Context) (bridge.Status, error) {
 		head, err := f.nodes.Head(ctx)
 		if err != nil {
 			return bridge.Status{}, err
