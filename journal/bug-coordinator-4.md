@@ -26,7 +26,7 @@ the sound nodes seemed over 3 s old, so they now keep up until their next block 
 nonce could not replace it, so the one benched longest ago now does. And it escaped the bench by announcing a new head before a read
 failed, or by reverting every call, so the node that gave a head is remembered.
 
-A node that misstates state still stops delivery, which is open as [rpc-4](bug-rpc-4.md). A further reading ran the ranking for ten simulated
+A node that misstated state still stopped delivery, until [rpc-4](bug-rpc-4.md) was fixed. A further reading ran the ranking for ten simulated
 minutes with frozen and lagging nodes and random benching, at both block times: the head was never more than a block and 3 s late. A node that is
 always a block behind does lead while the others are benched, so the head can step back by one.
 The copies that `Send` hands to other nodes were read against the client's "not sent": they go out only once a node has accepted the

@@ -1,17 +1,24 @@
-Status: open
-Test: go test -C lab ./e2e -count 1 -run '^TestANodeThatInventsStateStopsNoDelivery$'
+Status: fixed
+Test: go test -C lab ./e2e -count 1 -run '^(TestANodeThatInventsStateStopsNoDelivery|TestNoLieOfOneNodeStopsADelivery)$'
 
-# One node of three that misstates state stops a coordinator
+# One node of three that misstated state stopped a coordinator
 
 **How it showed.** In a second reading of [coordinator-4](bug-coordinator-4.md). The node that had each block first gave a false nonce for the
-coordinator's account. After 30 s a signed deposit still waited, although the other two nodes were sound. By reading, a false pause, cursor, epoch
-or base fee does the same, and so does an estimate that always reverts.
+coordinator's account. After 30 s a signed deposit still waited, although the other two nodes were sound. A false status, base fee, estimate or fee cap did the same.
 
-**Cause.** The destination is read from one node, which is benched only when a request fails.
+**Cause.** Each ledger was read from one node, which was benched only when a request failed.
 
-**Why it is open.** No fix was built. A vote on each read would stop a coordinator that has only one good node, which it must survive. Changing nodes
-when nothing moves needs a sign of waiting work that the liar cannot hide, and the feeds are asked from the cursors that it reports.
+**Fix.** `ethrpc.Checked` still answers from one node, so nothing waits for a vote and one good node is enough. It then puts the same question to the others, once they have the block.
+A node that is contradicted, and confirmed by none, is asked last for ten minutes. The relayer then forgets everything, as at a restart, because a lie can teach it a gas price, a tip or a
+deadline that would outlast the liar. A node that is down, refuses or lags has no say. Where it is one node against one, they lead in turns. The tip is the nodes' median, and a refused
+transaction is put to a vote. Moving on whenever nothing is delivered would not have done: a liar can report deliveries.
 
-**Test.** It is expected to fail.
+The signer and the monitor are not affected, because each takes exactly one node of a ledger, its operator's own. SECURITY.md says what follows if that one lies.
 
-**Tried against it.** Nothing more.
+**Test.** The original case, and four more lies on a network. Each failed with the check taken out of the service. `checked_test.go` in `internal/ethrpc` has invented blocks, one node against one,
+a node that accepts every transaction, false tips, and a lone good node beside others that are down, refuse or lag.
+
+**Cost.** Each of a coordinator's nodes now gets its calls of state, about three for each block, though not its queries of logs. A liar delays delivery by 2 to 15 s every ten minutes, and the batch that was
+planned on its lie may revert or overpay. A sound node whose block a reorg replaces before any other has it is doubted in the same way. A refusal takes one more round trip.
+
+**Tried against it.** The cases of the tests. With one liar and one node down, the good node leads only half of the time, which is too little for peak.

@@ -139,7 +139,8 @@ func runRelayer(ctx context.Context, c *client.Client, payer client.Key, directi
 	if err != nil {
 		return err
 	}
-	source, destination := ethrpc.Dial(route.Source.ChainID, from.URLs...), ethrpc.Dial(route.Destination.ChainID, to.URLs...)
+	source := ethrpc.Dial(route.Source.ChainID, from.URLs...).CrossChecked()
+	destination := ethrpc.Dial(route.Destination.ChainID, to.URLs...).CrossChecked()
 	defer source.Close()
 	defer destination.Close()
 	if head, err := destination.Head(ctx); err == nil && signers != nil {
@@ -149,11 +150,12 @@ func runRelayer(ctx context.Context, c *client.Client, payer client.Key, directi
 	}
 	var sendTo ethrpc.Client = destination
 	if signers == nil {
-		sendTo = replacingNothing{destination, payer.Address()}
+		sendTo = replacingNothing{destination.Nodes, payer.Address()}
 	}
 	driver := coordinator.NewDriver(feeds, signers, coordinator.Options{
 		Route: route, Source: source, Destination: sendTo,
-		Key: payer, Limits: limits, Patience: defaults.Patience.Duration, Log: slog.New(slog.DiscardHandler),
+		Misled: func() error { return errors.Join(source.Misled(), destination.Misled()) },
+		Key:    payer, Limits: limits, Patience: defaults.Patience.Duration, Log: slog.New(slog.DiscardHandler),
 	})
 
 	var running sync.WaitGroup

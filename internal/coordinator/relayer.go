@@ -24,6 +24,8 @@ type Options struct {
 	Source, Destination ethrpc.Client
 	// RotateSource, if set, makes Source fail over to another of its nodes.
 	RotateSource func()
+	// Misled, if set, reports once that a node's answer has turned out to be false.
+	Misled func() error
 	// Background, if set, runs a read outside Step, and then calls Step again. The Driver uses a goroutine, and the
 	// simulation runs the task at a moment that its seed chooses. Without it, Step waits for each read.
 	Background func(task func())
@@ -95,12 +97,19 @@ func NewRelayer(options Options) *Relayer {
 	if options.Background == nil {
 		options.Background = func(task func()) { task() }
 	}
-	r := &Relayer{
+	r := new(Relayer)
+	r.reset(options, newMetrics(options.Metrics))
+	return r
+}
+
+// reset forgets everything, as a restart would. The reads that are under way are never applied.
+func (r *Relayer) reset(options Options, metrics *metrics) {
+	*r = Relayer{
 		options:     options,
 		source:      source{Bridge: bridge.Bridge{RPC: options.Source, End: options.Route.Source}},
 		destination: bridge.Bridge{RPC: options.Destination, End: options.Route.Destination},
 		sender:      txmgr.New(options.Destination, options.Route.Destination.ChainID, options.Key, options.Limits.MaxFeeGwei),
-		metrics:     newMetrics(options.Metrics),
+		metrics:     metrics,
 		signatures:  signaturePool{route: options.Route},
 		failover:    newFailover(options.Standby, options.Patience),
 
@@ -110,7 +119,6 @@ func NewRelayer(options Options) *Relayer {
 	for lane := range r.source.readers {
 		r.source.readers[lane] = r.source.OutboxLane(lane)
 	}
-	return r
 }
 
 // Query returns the parameters of the next request to a feed. The caller numbers the feeds from zero.
@@ -125,6 +133,7 @@ func (r *Relayer) AddSignatures(feed int, page protocol.Page) (quorums int, err 
 // Step applies the reads that have finished, starts the next ones, and sends what can be sent. Each read is a bounded
 // piece of work, so a long backlog takes many steps. After an error, call it again.
 func (r *Relayer) Step(ctx context.Context, now time.Time) error {
+	r.forgetLies()
 	r.signatures.expire(now)
 	head, err := r.destination.RPC.Head(ctx)
 	if err != nil {
@@ -139,6 +148,19 @@ func (r *Relayer) Step(ctx context.Context, now time.Time) error {
 		err = r.deliver(ctx, now)
 	}
 	return errors.Join(err, sourceErr, r.receiptsJob.err)
+}
+
+// forgetLies starts afresh after a false answer, which may have taught it any price, limit or deadline.
+func (r *Relayer) forgetLies() {
+	if r.options.Misled == nil {
+		return
+	}
+	if reason := r.options.Misled(); reason != nil {
+		r.options.Log.Warn("a node may be lying; reading everything again, from another if there is one", "reason", reason)
+		wasActive := r.failover.active
+		r.reset(r.options, r.metrics)
+		r.failover.active = r.failover.active || wasActive
+	}
 }
 
 // readDestination reads all that a batch depends on in one round trip.

@@ -27,6 +27,8 @@ const (
 
 // Driver runs a Relayer in real time, following every signer's feed at once.
 type Driver struct {
+	options Options
+	metrics *metrics
 	feeds   feed.Reader
 	signers []string
 	wake    service.Wake
@@ -44,7 +46,8 @@ type Driver struct {
 func NewDriver(feeds feed.Reader, signers []string, options Options) *Driver {
 	d := &Driver{feeds: feeds, signers: signers, wake: service.NewWake(), lastErr: errors.New("starting")}
 	options.Background = d.background
-	d.relayer = NewRelayer(options)
+	d.options, d.relayer = options, NewRelayer(options)
+	d.metrics = d.relayer.metrics
 	if options.Metrics != nil {
 		options.Metrics.GaugeFunc("trestle_coordinator_lag_seconds", "How long the oldest unprocessed block or signature has waited.", d.lag.Seconds)
 	}
@@ -72,12 +75,12 @@ func (d *Driver) Err() error {
 	if err == nil {
 		return nil
 	}
-	return fmt.Errorf("%s: %w", d.relayer.options.Route.Direction, err)
+	return fmt.Errorf("%s: %w", d.options.Route.Direction, err)
 }
 
 // Run delivers until ctx ends.
 func (d *Driver) Run(ctx context.Context) {
-	log := d.relayer.options.Log
+	log := d.options.Log
 	var tasks sync.WaitGroup
 	for index := range d.signers {
 		tasks.Go(func() { d.follow(ctx, index) })
@@ -102,7 +105,7 @@ func (d *Driver) step(ctx context.Context) error {
 
 // follow long-polls one signer's feed for the signatures still missing. It holds no lock while it waits.
 func (d *Driver) follow(ctx context.Context, index int) {
-	signer, options := d.signers[index], d.relayer.options
+	signer, options := d.signers[index], d.options
 	again := service.NewWake()
 	service.Loop(ctx, options.Log.With("signer", signer), again, feedBackoff, func(ctx context.Context) error {
 		query, asked := d.query(index), time.Now()
@@ -116,7 +119,7 @@ func (d *Driver) follow(ctx context.Context, index int) {
 				result = "out" // It abstains or has halted. The alerts count only accepted replies as a sign of life.
 			}
 		}
-		d.relayer.metrics.replies(1, signer, result)
+		d.metrics.replies(1, signer, result)
 		if quorums > 0 {
 			d.Wake()
 		}
@@ -140,7 +143,7 @@ func (d *Driver) addSignatures(index int, page protocol.Page) (quorums int, err 
 }
 
 func (d *Driver) measureBalance(ctx context.Context) error {
-	options := d.relayer.options
+	options := d.options
 	head, err := options.Destination.Head(ctx)
 	if err != nil {
 		return nil //nolint:nilerr // The steps report an unreachable ledger.
@@ -150,6 +153,6 @@ func (d *Driver) measureBalance(ctx context.Context) error {
 		return fmt.Errorf("read the fee balance: %w", err)
 	}
 	coins, _ := new(big.Rat).SetFrac(wei, big.NewInt(params.Ether)).Float64()
-	d.relayer.metrics.feeBalance(coins)
+	d.metrics.feeBalance(coins)
 	return nil
 }

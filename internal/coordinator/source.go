@@ -183,11 +183,11 @@ func (r *Relayer) countFinal(ctx context.Context, now time.Time) read {
 	if now.Sub(s.finalJob.started) < countFinalEvery {
 		return nil
 	}
-	if head, status := s.head, s.status; status.Tag() != protocol.NoTag {
+	if head, status, tagged := s.head, s.status, s.tagged; status.Tag() != protocol.NoTag {
 		return func() func() error {
-			s.tagged.Record(head, status)
-			_ = s.tagged.Advance(ctx)
-			final, _ := s.tagged.Final()
+			tagged.Record(head, status)
+			_ = tagged.Advance(ctx)
+			final, _ := tagged.Final()
 			return func() error { r.metrics.countedFinal = final.Sent().Total(); return nil }
 		}
 	}

@@ -3,6 +3,7 @@ package ethrpc
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math/big"
 	"net/http"
 	"os"
@@ -75,6 +76,19 @@ func IsRefusal(err error) bool {
 	_, byRPC := errors.AsType[rpc.Error](err)
 	_, byHTTP := errors.AsType[rpc.HTTPError](err)
 	return (byRPC || byHTTP) && !isTransient(err) && !isNonceUsed(err)
+}
+
+// isOverLimit reports whether a node refused a transaction for its fees or its gas.
+func isOverLimit(err error) bool {
+	return IsUnderpriced(err) || IsUnaffordable(err) || IsGasTooLow(err) || IsGasTooHigh(err) || IsOverFeeCap(err)
+}
+
+// kindOfRefusal is equal for two answers to a transaction that teach its sender the same.
+func kindOfRefusal(err error) string {
+	if err == nil {
+		return "none"
+	}
+	return fmt.Sprint(IsUnderpriced(err), IsUnaffordable(err), IsGasTooLow(err), IsGasTooHigh(err), IsOverFeeCap(err), StatedFeeCap(err))
 }
 
 // IsRevert reports that a call ran and failed.

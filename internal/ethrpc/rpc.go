@@ -194,7 +194,9 @@ func (n *Nodes) Send(ctx context.Context, tx *types.Transaction) error {
 				ctx, release := other.untilAbandoned(context.WithoutCancel(ctx))
 				go func() {
 					defer release()
-					_, _ = send(ctx, other)
+					if _, err := send(ctx, other); isOverLimit(err) {
+						traceOf(ctx).refusals.Add(1)
+					}
 				}()
 			}
 		}

@@ -3,10 +3,12 @@ package e2e
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"os"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -24,7 +26,6 @@ import (
 	"trestle.example/trestle/internal/coordinator"
 	"trestle.example/trestle/internal/coordinator/serve"
 	"trestle.example/trestle/internal/ethrpc"
-	"trestle.example/trestle/internal/knownbug"
 	"trestle.example/trestle/lab/genesis"
 	"trestle.example/trestle/lab/network"
 	"trestle.example/trestle/lab/network/networktest"
@@ -83,7 +84,10 @@ func (f *nodeFront) serve(t *testing.T, node network.Member) (url string) {
 			var request nodeRequest
 			if _ = json.Unmarshal(text, &request); f.answer != nil && f.sick.Load() {
 				if result, taken := f.answer(request); taken {
-					if result != nil {
+					if refusal, is := result.(error); is {
+						encoded, _ := json.Marshal(map[string]any{"jsonrpc": "2.0", "id": request.ID, "error": map[string]any{"code": -32000, "message": refusal.Error()}})
+						reply(encoded)
+					} else if result != nil {
 						encoded, _ := json.Marshal(map[string]any{"jsonrpc": "2.0", "id": request.ID, "result": result})
 						reply(encoded)
 					}
@@ -101,21 +105,24 @@ func (f *nodeFront) serve(t *testing.T, node network.Member) (url string) {
 // and current, but hear of each block 300 ms after it.
 func startBehind(t *testing.T, nearest *nodeFront) *world {
 	w := start(t, network.Options{Shape: network.Shape{Validators: 1, Signers: 3, Coordinators: 1}})
+	w.net.Process("coordinator-1").Kill()
+	w.coordinateBehind(nearest)
+	w.mints("while all is well", 3*deliveryPromise)
+	nearest.sick.Store(true)
+	return w
+}
+
+func (w *world) coordinateBehind(nearest *nodeFront) {
 	member, _ := w.net.Member("coordinator-1")
-	w.net.Process(member.Name).Kill()
 	config, err := coordinator.LoadConfig(w.net.ConfigFile(member))
 	w.must(err)
 	config.Brindle.URLs = nil
 	for _, f := range []*nodeFront{nearest, {later: 300 * time.Millisecond}, {later: 300 * time.Millisecond}} {
-		config.Brindle.URLs = append(config.Brindle.URLs, f.serve(t, w.net.Validators(protocol.Brindle)[0]))
+		config.Brindle.URLs = append(config.Brindle.URLs, f.serve(w.t, w.net.Validators(protocol.Brindle)[0]))
 	}
 	ended := make(chan error)
-	go func() { ended <- serve.Run(t.Context(), config) }()
-	t.Cleanup(func() { w.must(<-ended) })
-
-	w.mints("while all is well", 3*deliveryPromise)
-	nearest.sick.Store(true)
-	return w
+	go func() { ended <- serve.Run(w.t.Context(), config) }()
+	w.t.Cleanup(func() { w.must(<-ended) })
 }
 
 func (w *world) mints(ref string, within time.Duration) {
@@ -209,11 +216,34 @@ func TestANodeThatInventsStateStopsNoDelivery(t *testing.T) {
 	w := startBehind(t, &nodeFront{answer: func(request nodeRequest) (any, bool) {
 		return hexutil.Uint64(1_000), request.Method == "eth_getTransactionCount"
 	}})
-	got, err := w.Pay(w.forAtMost(deliveryPromise), w.alice, client.Deposit(w.alice.Address(), 10_000*protocol.Unit, "r"), client.WaitOptions{})
-	if err != nil {
-		err = fmt.Errorf("the deposit is %q: %w", got.Stage, err)
+	w.mints("with one node of three misstating the nonce", deliveryPromise)
+}
+
+// Each lie is told to a new coordinator from its start, by the node of Brindle that has every block first.
+func TestNoLieOfOneNodeStopsADelivery(t *testing.T) {
+	w := start(t, network.Options{Shape: network.Shape{Validators: 1, Signers: 3, Coordinators: 1}})
+	w.net.Process("coordinator-1").Kill()
+	always := func(method string, result any) func(nodeRequest) (any, bool) {
+		return func(request nodeRequest) (any, bool) { return result, request.Method == method }
 	}
-	knownbug.Expect(t, "rpc-4", "context deadline exceeded", err)
+	replace := func(pattern, with string) func([]byte) []byte {
+		compiled := regexp.MustCompile(pattern)
+		return func(text []byte) []byte { return compiled.ReplaceAll(text, []byte(with)) }
+	}
+	for name, liar := range map[string]*nodeFront{
+		"a contract that is blank":   {answer: always("eth_call", make(hexutil.Bytes, 8_192))},
+		"a base fee above the limit": {alter: replace(`"baseFeePerGas":"\w+"`, `"baseFeePerGas":"0xffffffffffff"`)},
+		"estimates that revert":      {answer: always("eth_estimateGas", errors.New("execution reverted: no"))},
+		"a tiny fee cap":             {answer: always("eth_sendRawTransaction", errors.New("underpriced, and exceeds the configured cap (1 wei)"))},
+	} {
+		t.Run(name, func(t *testing.T) {
+			own := *w
+			own.t = t
+			liar.sick.Store(true)
+			own.coordinateBehind(liar)
+			own.mints(name, deliveryPromise)
+		})
+	}
 }
 
 // The first nodes that the client lists change each receipt of Ashgrove. The others are honest, and farther away.

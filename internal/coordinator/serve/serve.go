@@ -28,13 +28,14 @@ func Run(ctx context.Context, config coordinator.Config) error {
 	for _, direction := range protocol.Directions {
 		var driver *coordinator.Driver
 		// Each direction has its own connections, so that a large reply for one never delays the other.
-		dial := func(side protocol.Side) *ethrpc.Nodes {
-			return svc.Dial(side, func() { driver.Wake() }, ledgers[side].URLs...)
+		dial := func(side protocol.Side) *ethrpc.Checked {
+			return svc.Dial(side, func() { driver.Wake() }, ledgers[side].URLs...).CrossChecked()
 		}
 		source, destination := dial(direction.Source()), dial(direction.Destination())
 		driver = coordinator.NewDriver(feeds, config.Signers, coordinator.Options{
 			Route: svc.Deployment.Route(direction), Source: source, RotateSource: source.Rotate, Destination: destination,
-			Key: svc.Key, Limits: ledgers[direction.Destination()],
+			Misled: func() error { return errors.Join(source.Misled(), destination.Misled()) },
+			Key:    svc.Key, Limits: ledgers[direction.Destination()],
 			Standby: config.Standby, Patience: config.Patience.Duration,
 			Log: svc.Log.With("direction", direction), Metrics: daemon.Labelled(svc.Metrics, "direction", string(direction)),
 		})
