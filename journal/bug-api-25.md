@@ -19,4 +19,4 @@ when the payouts are not settled again.
 **Cost.** The index's schema is version 7, since it now keeps which payments were in part.
 
 **Tried against it.** `TestARepairStrikesNoCustomersPayout` still passes. A second reading reran the test and read `strikeAgain`. It showed
-that the answer is still wrong between the two ends' repairs, which is open as [api-30](bug-api-30.md).
+that the answer was still wrong between the two ends' repairs, which is [api-30](bug-api-30.md).

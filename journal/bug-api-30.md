@@ -1,15 +1,21 @@
-Status: open
-Test: go test ./internal/index -count 1 -run '^TestATrueRefundIsNotCalledVoidedBetweenTheTwoEndsRepairs$'
+Status: fixed
+Test: go test ./internal/index ./internal/api -count 1 -run '^Test(ATrueRefundIsNotCalledVoidedBetween|ADebtIsNotShownBetween|NothingThatIsSaidDuringARepair)'
 
-# Between the two ends' repairs, the index calls a true refund voided
+# Between the two ends' repairs, the index called a true refund voided
 
-**How it showed.** In the history of [api-25](bug-api-25.md), with Ashgrove's repair indexed and Brindle's not yet, the refund that is still owed
-is `voided`. It is `owed` again once Brindle's repair is indexed. No money moves wrongly.
+**How it showed.** In the history of [api-25](bug-api-25.md), with Ashgrove's repair indexed and Brindle's not yet, the refund that was still owed
+was `voided`, and a forged one could be `owed`. Streams and webhooks announced the wrong one as `final`, and never took that back.
 
 **Cause.** A repair names only a creditor and a sum, and only Brindle's void marks tell this refund from that of a forgery.
 
-**Why it is open.** No fix has been tried. The API could answer 503 for such a creditor's payouts until both ends are repaired.
+**Fix.** A strike is undecided while its creditor was owed a refund, and either Brindle's inbox has left Ashgrove's history in that lane and has not been
+rewound, or Brindle is paused and a further call could still mark one of the creditor's deposits, or the index has yet to read that refund on Brindle.
+A page that holds one of that creditor's debts is then a 503. Events stop before the repair's block, since the set of payouts that it settled may change.
 
-**Test.** It is expected to fail. It also checks that the answer is right afterwards.
+**Test.** The first case, which was an expected failure; the same through the API; and random mixes of true and forged deposits, with Brindle's repair in one
+call or two, whose answers are compared with what the contracts owe, and whose stream with one that is read afterwards. They fail without the rule.
 
-**Tried against it.** Nothing more.
+**Cost.** Those 503s, also for a list that holds such a debt. Events wait until Brindle is repaired, or until it resumes if the creditor has a deposit waiting.
+A later incident can make an earlier strike undecided for as long as it lasts.
+
+**Tried against it.** 400 random histories. They found [api-31](bug-api-31.md).

@@ -208,3 +208,28 @@ func TestAnHonestBridgeIsNotReportedAsRobbed(t *testing.T) {
 		t.Errorf("after a theft, the reserves are %+v", got)
 	}
 }
+
+func TestADebtIsNotShownBetweenTheTwoEndsRepairs(t *testing.T) {
+	r := startReplica(t)
+	r.Must(r.Govern(protocol.Deposits, minter.PackSetRefused(carol, true)))
+	r.deposit(alice, carol, 9)
+	r.Issue(audittest.Dollar.PackBlacklist(alice))
+	forged := protocol.Entry{Kind: protocol.Deposit, Sender: alice, Recipient: carol, Amount: 4 * protocol.Unit, Detail: 1 << 39}
+	r.Must(r.Deliver(protocol.Deposits, forged, r.Waiting(protocol.Deposits)[0]))
+	r.Must(r.Deliver(protocol.Payouts, r.Waiting(protocol.Payouts)...))
+	r.OnBoth(bridge.Endpoint.PackPause())
+	plan := r.Plan()
+	r.Must(r.Execute(protocol.Payouts, plan.Calls(protocol.Ashgrove)[0]))
+	r.index()
+	paths := map[transfer.Stage]string{transfer.Voided: "/v1/transfers/payouts/0/1", transfer.Owed: "/v1/transfers/payouts/0/2"}
+	for _, path := range paths {
+		r.refuses(path, http.StatusServiceUnavailable, "whether a repair cancelled the debt")
+	}
+	r.Must(r.Execute(protocol.Deposits, plan.Calls(protocol.Brindle)[0]))
+	r.index()
+	for stage, path := range paths {
+		if got := fetch[OneTransfer](r, path).Transfer.Stage; got != stage {
+			t.Errorf("%s is %s, and should be %s", path, got, stage)
+		}
+	}
+}

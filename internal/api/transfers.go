@@ -136,6 +136,11 @@ func (s *server) readPage(ctx context.Context, look func(*index.Snapshot) (index
 	page := TransferPage{Transfers: make([]Transfer, len(found.Transfers)), Next: string(next), AsOf: s.asOf(tips), tips: tips}
 	for i, t := range found.Transfers {
 		page.Transfers[i] = *s.present(t, tips)
+		if t.Undecided {
+			page.doubt = tryAgain(huma.Error503ServiceUnavailable(fmt.Sprintf(
+				"This replica cannot tell whether a repair cancelled the debt for %s, until the repair on %s is complete too. Ask again.",
+				t.ID, s.contracts.Name(protocol.Brindle))))
+		}
 		if leg := t.Leg(); leg.MayBeDelivered {
 			page.doubt = tryAgain(huma.Error503ServiceUnavailable(fmt.Sprintf(
 				"This replica cannot tell whether %s or an equal transfer was delivered, until it is confirmed on %s. Ask again.",

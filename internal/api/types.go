@@ -68,7 +68,7 @@ type TransferPage struct {
 
 	tips  index.Tips
 	views [2]*ethrpc.View // if the lookup had to catch up
-	doubt error           // why it must not be served, if a transfer may have been delivered although it is confirming
+	doubt error           // why it must not be served, if the index cannot tell a transfer's stage yet
 }
 
 // Event is one change, in the stream or in a webhook.

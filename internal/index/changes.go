@@ -97,7 +97,7 @@ type phase struct {
 	kind  ChangeKind
 	query statement
 	lane  int  // A BecameFinal phase reads the next block that has this lane's confirmations.
-	debts bool // It is the second of the lane's two, and reads the entries whose debts the block settled.
+	debts bool // It is the second of two, and reads the entries whose debts the block settled.
 }
 
 // A phase's query takes the range of the block's keys, the last key already read, an account or NULL, and a limit.
@@ -113,7 +113,7 @@ var phases = func() []phase {
 	}
 	phases := []phase{
 		{kind: WasReorged, query: sent.orphaned}, {kind: WasSent, query: sent.sent},
-		{kind: WasDelivered, query: consumed(inBlock)}, {kind: WasDelivered, query: consumed(settledInBlock)},
+		{kind: WasDelivered, query: consumed(inBlock)}, {kind: WasDelivered, query: consumed(settledInBlock), debts: true},
 	}
 	for lane := range protocol.Lanes {
 		// A skipped deposit ends with its refund.
@@ -420,6 +420,12 @@ func (r *changeReader) readPhase(p phase) (err error) {
 			return nil
 		}
 	}
+	if p.debts && r.side == protocol.Ashgrove {
+		if undecided, err := r.hasUndecided(block); undecided || err != nil {
+			r.left = 0
+			return err
+		}
+	}
 	args := []any{PosOf(r.side, block), PosOf(r.side, block+1), r.point.Done, r.account, r.left}
 	if p.kind == WasSent || p.kind == WasReorged {
 		err = r.readSent(p, block, args)
@@ -428,7 +434,7 @@ func (r *changeReader) readPhase(p phase) (err error) {
 	}
 	switch {
 	case r.left == 0:
-	case p.debts: // The lane's two phases run again, because lowering its confirmations makes many blocks final at once.
+	case p.debts && p.kind == BecameFinal: // The lane's two phases run again, because lowering its confirmations makes many blocks final at once.
 		r.point.Phase, r.point.Done, r.point.Final[p.lane], r.left = r.point.Phase-1, 0, block+1, r.left-1
 	default:
 		r.point.Phase, r.point.Done = r.point.Phase+1, 0
@@ -448,7 +454,8 @@ func (r *changeReader) readSent(p phase, block uint64, args []any) error {
 	rows, err := r.find(p.query, p.kind == WasReorged, args...)
 	for _, row := range rows {
 		t, err := r.describe(row)
-		if err != nil {
+		if err != nil || t.Undecided {
+			r.left = 0
 			return err
 		}
 		if err := r.pass(p.kind, block, row.Item, t); err != nil {
@@ -493,7 +500,10 @@ func (r *changeReader) subject(p phase, consumed Consumed) (t *Transfer, decided
 		r.unsettled = consumed.Settled
 	}
 	t, err = r.ownerOf(sent, consumed)
-	if r.unsettled = 0; t == nil || p.kind != BecameFinal || t.Final() {
+	if r.unsettled = 0; t != nil && t.Undecided {
+		return nil, false, err
+	}
+	if t == nil || p.kind != BecameFinal || t.Final() {
 		return t, true, err
 	}
 	// A void waits for its repair to be deep. Anything else is a delivery that a repair has undone.

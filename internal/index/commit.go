@@ -54,7 +54,7 @@ var keepOrphans = prepare(fmt.Sprintf(`INSERT INTO orphaned (%s)
 
 // keepRewound copies the last thing consumed under each number that a repair rewinds, unless it was void (outcome 2).
 var keepRewound = prepare(`INSERT INTO rewound
-		SELECT CAST($1 AS BIGINT), tx, kind, sender, recipient, amount, outcome FROM consumed c
+		SELECT CAST($1 AS BIGINT), tx, kind, sender, recipient, amount, outcome, lane, refund FROM consumed c
 		WHERE side = $2 AND lane = $3 AND number > $4 AND number <= $5 AND outcome <> 2 AND pos = (
 			SELECT l.pos FROM consumed l WHERE l.side = c.side AND l.lane = c.lane AND l.number = c.number AND l.pos < $1
 			ORDER BY l.pos DESC LIMIT 1)`)

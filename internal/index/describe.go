@@ -1,6 +1,7 @@
 package index
 
 import (
+	"cmp"
 	"database/sql"
 	"fmt"
 	"time"
@@ -17,6 +18,8 @@ type Transfer struct {
 	SentAt, DeliveredAt time.Time
 	// Back is Refund, with its times.
 	Back *Transfer
+	// Undecided means that it became a debt, and that the index cannot tell yet whether a repair struck it. It must not be shown.
+	Undecided bool
 }
 
 var (
@@ -72,13 +75,19 @@ func (s *Snapshot) txAt(place Place, lane int) transfer.Tx {
 	return transfer.NewTx(place.Tx, place.Pos.Block(), tip.Number, tip.State.Finality().Required(lane, place.Pos.Block()))
 }
 
-// addDelivery gathers the facts about an entry whose number the inbox has consumed. It also sets t.DeliveredAt and t.Back.
+// addDelivery gathers the facts about an entry whose number the inbox has consumed. It also sets t.DeliveredAt, t.Back and t.Undecided.
 func (s *Snapshot) addDelivery(f *transfer.Facts, t *Transfer, consumed Consumed) (err error) {
 	f.Delivery = &transfer.Delivery{Entry: consumed.Entry, Tx: s.txAt(consumed.Place, consumed.Lane), Outcome: consumed.Outcome}
 	if consumed.Entry != f.Entry {
 		return nil
 	}
 	t.DeliveredAt = Clock(consumed.Time)
+	if consumed.Outcome == protocol.Parked {
+		t.Undecided, err = s.isUndecided(consumed.Recipient, consumed.Pos, cmp.Or(consumed.Settled, endOf(protocol.Ashgrove)))
+		if t.Undecided || err != nil {
+			return err
+		}
+	}
 	switch {
 	case consumed.Outcome == protocol.Voided:
 		return s.addCopies(f, consumed.Pos)
@@ -100,41 +109,43 @@ func (s *Snapshot) addDelivery(f *transfer.Facts, t *Transfer, consumed Consumed
 		if t.Back == nil {
 			return fmt.Errorf("the index lacks the refund of %s; delete it, and it will be rebuilt", f.ID)
 		}
-		f.Delivery.Refund = new(t.Back.Transfer)
+		f.Delivery.Refund, t.Undecided = new(t.Back.Transfer), t.Back.Undecided
 	}
 	return nil
 }
 
-func (s *Snapshot) addCopies(f *transfer.Facts, before Pos) (err error) {
-	var repair Pos
-	repair, f.Copies, err = s.copies(f.ID.Lane, f.ID.Number, f.Entry, before)
-	f.Repair = s.txAt(Place{Pos: repair}, protocol.Lanes-1)
+// addCopies finds the repair that voided an entry before the given key, and the deliveries that carried the entry out. It looks among
+// those that the repair rewound.
+func (s *Snapshot) addCopies(f *transfer.Facts, before Pos) error {
+	lastDelivery, repair, err := s.voidedBy(f.ID.Lane, f.ID.Number, before)
+	if f.Repair = s.txAt(Place{Pos: repair}, protocol.Lanes-1); lastDelivery != 0 {
+		f.Copies, err = selectAll(s.session, selectRewound, scanCopy,
+			f.Entry.Recipient[:], f.Entry.Sender[:], int64(f.Entry.Amount), int64(f.Entry.Kind), lastDelivery, repair)
+	}
 	return err
 }
 
-// copies finds the repair that voided an entry before the given key, and the deliveries that carried the entry out. It looks among
-// those that the repair rewound. Repairs with no delivery between them count as parts of one repair.
-func (t *session) copies(lane int, number uint64, entry protocol.Entry, before Pos) (repair Pos, copies []transfer.Copy, err error) {
+func scanCopy(rows *sql.Rows) (c transfer.Copy, err error) {
+	err = rows.Scan(&c.Tx, &c.Outcome)
+	return c, err
+}
+
+// voidedBy finds the repair that voided a number before the given key, and the last delivery before that repair. Either is zero if
+// there is none. Repairs with no delivery between them count as parts of one repair.
+func (t *session) voidedBy(lane int, number uint64, before Pos) (lastDelivery, repair Pos, err error) {
 	inbox := before.Side()
-	var lastDelivery Pos
 	for { // A later repair may have written the same word again, for the sake of other entries.
 		var bits common.Hash
 		if _, err := t.scan(selectVoids, []any{inbox, lane, int64(number / 256), before}, &before, &bits); err != nil {
-			return 0, nil, err
+			return 0, 0, err
 		}
 		if !isMarked(bits, number) {
 			break
 		}
 		repair = before
 	}
-	if found, err := t.scan(selectLastDelivery, []any{PosOf(inbox, 0), repair}, &lastDelivery); !found {
-		return repair, nil, err
-	}
-	copies, err = selectAll(t, selectRewound, func(rows *sql.Rows) (c transfer.Copy, err error) {
-		err = rows.Scan(&c.Tx, &c.Outcome)
-		return c, err
-	}, entry.Recipient[:], entry.Sender[:], int64(entry.Amount), int64(entry.Kind), lastDelivery, repair)
-	return repair, copies, err
+	_, err = t.scan(selectLastDelivery, []any{PosOf(inbox, 0), repair}, &lastDelivery)
+	return lastDelivery, repair, err
 }
 
 // addWait gathers the facts about an entry that the inbox has not reached.

@@ -6,7 +6,7 @@ import (
 )
 
 // schemaVersion rises with any change to what is stored. There are no migrations: the index is rebuilt.
-const schemaVersion = 7
+const schemaVersion = 8
 
 // schema is written for PostgreSQL. A dialect adapts it.
 var schema = sentTable("sent") + sentTable("orphaned") + `
@@ -16,6 +16,7 @@ CREATE TABLE consumed (` + itemSchema + `, outcome SMALLINT NOT NULL, refund BIG
 CREATE INDEX consumed_by_id ON consumed (side, lane, number, pos);
 CREATE INDEX consumed_by_tx ON consumed (tx, pos);
 CREATE INDEX consumed_unsettled ON consumed (recipient, pos) WHERE outcome = 1 AND settled = 0;
+CREATE INDEX consumed_parked_refunds ON consumed (recipient, pos) WHERE outcome = 1 AND kind = 3;
 CREATE INDEX consumed_by_settlement ON consumed (settled, pos) WHERE settled > 0;
 
 CREATE TABLE debts (
@@ -23,6 +24,7 @@ CREATE TABLE debts (
 	in_part BOOLEAN NOT NULL);
 CREATE INDEX debts_by_tx ON debts (tx, pos);
 CREATE INDEX debts_by_creditor ON debts (creditor, pos);
+CREATE INDEX debts_struck ON debts (creditor, pos) WHERE change < 0 AND NOT paid;
 
 CREATE TABLE voids (pos BIGINT PRIMARY KEY, side SMALLINT NOT NULL, lane SMALLINT NOT NULL, word BIGINT NOT NULL, bits BYTEA NOT NULL);
 CREATE INDEX voids_by_word ON voids (side, lane, word, pos);
@@ -30,7 +32,7 @@ CREATE INDEX voids_by_word ON voids (side, lane, word, pos);
 -- What an inbox had carried out beyond the cursor that a repair rewound it to. The repair's key is in the column repair.
 CREATE TABLE rewound (
 	repair BIGINT NOT NULL, tx BYTEA NOT NULL, kind SMALLINT NOT NULL, sender BYTEA NOT NULL, recipient BYTEA NOT NULL,
-	amount BIGINT NOT NULL, outcome SMALLINT NOT NULL);
+	amount BIGINT NOT NULL, outcome SMALLINT NOT NULL, lane SMALLINT NOT NULL, refund BIGINT NOT NULL);
 CREATE INDEX rewound_by_repair ON rewound (repair);
 CREATE INDEX rewound_by_content ON rewound (recipient, sender, amount, kind, repair);
 

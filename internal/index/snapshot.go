@@ -60,13 +60,14 @@ type Snapshot struct {
 	fronts     [2][protocol.Lanes]*Sent
 	voidsAhead [2][protocol.Lanes][]Sent
 	voids      map[voidWord]common.Hash
+	undecided  map[Pos]bool // by strike
 }
 
 // Read calls look with a snapshot that is valid until look returns. The error is ErrUnchecked if the index is not verified yet.
 func (s *Store) Read(ctx context.Context, signatures Signatures, look func(*Snapshot) error) error {
 	committed, wentBack := [2]uint64{s.History(protocol.Ashgrove).serial(), s.History(protocol.Brindle).serial()}, false
 	err := s.read(ctx, func(t *session) error {
-		snapshot := &Snapshot{session: t, first: s.first, signatures: signatures, voids: map[voidWord]common.Hash{}}
+		snapshot := &Snapshot{session: t, first: s.first, signatures: signatures, voids: map[voidWord]common.Hash{}, undecided: map[Pos]bool{}}
 		for _, side := range protocol.Sides {
 			hash, err := t.tipHash(side)
 			history := s.History(side)

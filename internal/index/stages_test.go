@@ -13,7 +13,6 @@ import (
 
 	"trestle.example/trestle/internal/audit/audittest"
 	"trestle.example/trestle/internal/bridge"
-	"trestle.example/trestle/internal/knownbug"
 	"trestle.example/trestle/protocol"
 	"trestle.example/trestle/transfer"
 )
@@ -508,14 +507,14 @@ func TestATrueRefundIsNotCalledVoidedBetweenTheTwoEndsRepairs(t *testing.T) {
 	f.Must(f.follow(protocol.Brindle))
 	f.Repair()
 	f.Must(f.follow(protocol.Ashgrove))
-	var wrong error
 	f.peek(func(s *Snapshot) error {
 		page, err := s.ByTx(refund, Bookmark{}, 1)
-		if err == nil && page.Transfers[0].Stage == transfer.Voided {
-			wrong = fmt.Errorf("a refund that is still owed is %s", transfer.Voided)
+		if err == nil && (page.Transfers[0].Stage == transfer.Voided || !page.Transfers[0].Undecided) {
+			t.Errorf("a refund that is still owed is %s", page.Transfers[0].Stage)
 		}
 		return err
 	})
-	knownbug.Expect(t, "api-30", "is voided", wrong)
-	f.expect(refund, transfer.Owed, f.transfer(refund).Reason)
+	if f.expect(refund, transfer.Owed, f.transfer(refund).Reason).Undecided {
+		t.Error("it is still undecided")
+	}
 }

@@ -11,15 +11,15 @@ import (
 )
 
 // A repair names a creditor and a sum, and not the payouts that it voids. This file works them out when it is indexed, and again
-// when Brindle's repair is, which may be later.
+// when Brindle's repair is, which may be later. In between, the payouts that Brindle's repair could affect are undecided.
 
 // suspicion says how likely a repair is to have meant a parked payout.
 type suspicion int
 
 const (
-	forgedRefund    suspicion = iota // It refunds a deposit that the Vault's outbox does not have.
+	forgedRefund    suspicion = iota // It refunds a deposit that the Vault's outbox does not have, or a rewound copy of one.
 	rewoundEntry                     // The repair took the inbox back to before it, so it may be forged.
-	displacedRefund                  // It refunds a true deposit that was delivered under another number. A second copy may look the same.
+	displacedRefund                  // It refunds a true deposit that was delivered under another number.
 	trueDebt                         // Only a wrong repair strikes it.
 )
 
@@ -32,6 +32,9 @@ var (
 	selectParked = prepare("SELECT " + consumedColumns + " FROM consumed WHERE recipient = $1 AND pos < $2 AND outcome = 1 AND settled = 0")
 	wasRewound   = prepare("SELECT tx FROM rewound WHERE recipient = $1 AND sender = $2 AND amount = $3 AND kind = $4 AND repair > $5")
 	settleOne    = prepare("UPDATE consumed SET settled = $2 WHERE pos = $1")
+
+	selectRewoundSkip = prepare("SELECT repair FROM rewound WHERE recipient = $1 AND sender = $2 AND amount = $3 AND kind = 1 AND lane = $4 AND refund = $5 LIMIT 1")
+	selectCopyRefunds = prepare("SELECT refund FROM rewound WHERE recipient = $1 AND sender = $2 AND amount = $3 AND kind = 1 AND lane = $4 AND repair > $5 AND repair < $6")
 
 	// The "+ 0" keeps the planner from walking all deposits.
 	selectNearVoids = prepare("SELECT " + sentColumns + ` FROM sent s WHERE sender = $1 AND kind <> 3 AND side + 0 = 0
@@ -74,6 +77,9 @@ func (t *session) suspect(payout Consumed) (suspicion, error) {
 	if payout.Kind != protocol.Refund {
 		return trueDebt, nil
 	}
+	if rewound, err := t.isSkipRewound(payout); rewound || err != nil {
+		return forgedRefund, err
+	}
 	deposit, err := selectOne(t, selectByID, scanSent, protocol.Ashgrove, payout.Lane, int64(payout.Detail))
 	if deposit == nil || deposit.Sender != payout.Recipient || deposit.Recipient != payout.Sender || deposit.Amount != payout.Amount {
 		return forgedRefund, err
@@ -81,18 +87,26 @@ func (t *session) suspect(payout Consumed) (suspicion, error) {
 	return trueDebt, nil
 }
 
-// clearDisplaced finds the refunds that were made for the only copy of one of a creditor's deposits, which Brindle has voided since.
+// isSkipRewound reports whether a repair took Brindle's inbox back to before the delivery that made a refund.
+func (t *session) isSkipRewound(refund Consumed) (bool, error) {
+	return t.scan(selectRewoundSkip, []any{refund.Sender[:], refund.Recipient[:], int64(refund.Amount), refund.Lane, int64(refund.Number)}, new(Pos))
+}
+
+// equalVoids identifies the deposits of one sender that one repair voided, and that it could not tell apart.
+type equalVoids struct {
+	lane         int
+	recipient    common.Address
+	amount       protocol.Amount
+	lastDelivery Pos // before the repair
+}
+
+// clearDisplaced finds the refunds that were made for copies of a creditor's deposits, which Brindle has voided since.
 func (t *session) clearDisplaced(creditor common.Address, payouts []parked) error {
-	type skip struct {
-		tx        common.Hash
-		recipient common.Address
-		amount    protocol.Amount
-	}
-	displaced := map[skip]bool{}
 	deposits, err := selectAll(t, selectNearVoids, scanSent, creditor[:])
 	if err != nil {
 		return err
 	}
+	groups, repairs := map[equalVoids]int{}, map[Pos]Pos{}
 	for _, deposit := range deposits {
 		before := endOf(protocol.Brindle)
 		consumed, err := selectOne(t, selectConsumed, scanConsumed, protocol.Brindle, deposit.Lane, int64(deposit.Number))
@@ -102,24 +116,28 @@ func (t *session) clearDisplaced(creditor common.Address, payouts []parked) erro
 		if consumed != nil && consumed.Outcome == protocol.Voided {
 			before = consumed.Pos
 		}
-		_, copies, err := t.copies(deposit.Lane, deposit.Number, deposit.Entry, before)
+		lastDelivery, repair, err := t.voidedBy(deposit.Lane, deposit.Number, before)
 		if err != nil {
 			return err
 		}
-		if len(copies) == 1 && copies[0].Outcome.Skipped() {
-			displaced[skip{copies[0].Tx, deposit.Recipient, deposit.Amount}] = true
+		if key := (equalVoids{deposit.Lane, deposit.Recipient, deposit.Amount, lastDelivery}); lastDelivery != 0 {
+			groups[key], repairs[lastDelivery] = groups[key]+1, max(repairs[lastDelivery], repair)
 		}
 	}
-	for i, payout := range payouts {
-		if payout.suspicion != forgedRefund || len(displaced) == 0 {
-			continue
-		}
-		refund, err := selectOne(t, selectByID, scanSent, protocol.Brindle, payout.Lane, int64(payout.Number))
+	for key, voided := range groups {
+		// Each deposit makes one copy true: a minted one, whose refund is zero, or else the oldest.
+		refunds, err := selectAll(t, selectCopyRefunds, func(rows *sql.Rows) (refund uint64, err error) {
+			err = rows.Scan(&refund)
+			return refund, err
+		}, key.recipient[:], creditor[:], int64(key.amount), key.lane, key.lastDelivery, repairs[key.lastDelivery])
 		if err != nil {
 			return err
 		}
-		if refund != nil && refund.Entry == payout.Entry && displaced[skip{refund.Tx, payout.Sender, payout.Amount}] {
-			payouts[i].suspicion = displacedRefund
+		slices.Sort(refunds)
+		for i, payout := range payouts {
+			if payout.suspicion == forgedRefund && payout.Lane == key.lane && slices.Contains(refunds[:min(voided, len(refunds))], payout.Number) {
+				payouts[i].suspicion = displacedRefund
+			}
 		}
 	}
 	return nil
@@ -159,4 +177,99 @@ func (t *session) strikeAgain(voids []Voids) error {
 		}
 	}
 	return nil
+}
+
+var (
+	selectLastStrike    = prepare("SELECT pos, time FROM debts WHERE creditor = $1 AND pos > $2 AND pos <= $3 AND change < 0 AND NOT paid ORDER BY pos DESC LIMIT 1")
+	selectCreditors     = prepare("SELECT DISTINCT creditor FROM debts WHERE pos > $1 AND pos < $2 AND change + 0 < 0")
+	selectSentDuring    = prepare("SELECT " + sentColumns + " FROM sent WHERE sender = $1 AND kind <> 3 AND time >= $2 AND time <= $3")
+	selectRefundsOwedAt = prepare("SELECT " + consumedColumns + ` FROM consumed
+		WHERE recipient = $1 AND pos < $2 AND outcome = 1 AND kind = 3 AND (settled + 0 = 0 OR settled + 0 >= $2)`)
+)
+
+// isUndecided reports whether a repair struck a creditor's debt between two keys, and it takes more of Brindle's repair to tell
+// which payouts it meant.
+func (s *Snapshot) isUndecided(creditor common.Address, after, through Pos) (undecided bool, err error) {
+	if s.Tips[protocol.Ashgrove].Totals.Epoch == 0 {
+		return false, nil
+	}
+	var strike Place
+	if found, err := s.scan(selectLastStrike, []any{creditor[:], after, through}, &strike.Pos, &strike.Time); !found {
+		return false, err
+	}
+	undecided, known := s.undecided[strike.Pos]
+	if !known {
+		undecided, err = s.awaitsBrindle(creditor, strike)
+		s.undecided[strike.Pos] = undecided
+	}
+	return undecided, err
+}
+
+// awaitsBrindle reports whether a strike had a refund to choose from that Brindle's repair may yet show to be true, or forged.
+func (s *Snapshot) awaitsBrindle(creditor common.Address, strike Place) (bool, error) {
+	var astray [protocol.Lanes]bool
+	brindle := s.Tips[protocol.Brindle]
+	for lane := range astray {
+		diverged, _, err := s.divergence(protocol.Ashgrove, lane)
+		if err != nil {
+			return false, err
+		}
+		astray[lane] = diverged || brindle.Totals.Inbox[lane].Count > s.Tips[protocol.Ashgrove].Totals.Outbox[lane].Count
+	}
+	marksMayCome, err := s.mayYetBeVoided(creditor, strike)
+	if err != nil || (!marksMayCome && !slices.Contains(astray[:], true) && brindle.Time > strike.Time+s.Skew) {
+		return false, err
+	}
+	refunds, err := selectAll(s.session, selectRefundsOwedAt, scanConsumed, creditor[:], strike.Pos)
+	for _, refund := range refunds {
+		rewound, err := s.isSkipRewound(refund)
+		isUnseen := refund.Number > brindle.Totals.Outbox[refund.Lane].Count && brindle.Time <= refund.Time+s.Skew
+		if err != nil || isUnseen || (rewound && marksMayCome) || (!rewound && astray[refund.Lane]) {
+			return true, err
+		}
+	}
+	return false, err
+}
+
+// mayYetBeVoided reports whether a further call of Brindle's repair could mark a deposit that an account sent before a strike.
+func (s *Snapshot) mayYetBeVoided(sender common.Address, strike Place) (bool, error) {
+	inbox := s.Tips[protocol.Brindle].State
+	for lane := 0; inbox.Paused && lane < protocol.Lanes; lane++ {
+		front, err := s.sent(protocol.Ashgrove, lane, inbox.Cursors[lane].Count+1)
+		if err != nil {
+			return false, err
+		}
+		if front == nil {
+			continue
+		}
+		deposits, err := selectAll(s.session, selectSentDuring, scanSent, sender[:], int64(front.Time), int64(strike.Time))
+		if err != nil {
+			return false, err
+		}
+		for _, deposit := range deposits {
+			if deposit.Kind != protocol.Deposit || deposit.Lane != lane || deposit.Number < front.Number {
+				continue
+			}
+			if void, err := s.isVoid(protocol.Brindle, lane, deposit.Number); !void {
+				return true, err
+			}
+		}
+	}
+	return false, nil
+}
+
+// hasUndecided reports whether the payouts that a block of Ashgrove settled may yet turn out to be others.
+func (s *Snapshot) hasUndecided(block uint64) (undecided bool, err error) {
+	if s.Tips[protocol.Ashgrove].Totals.Epoch == 0 {
+		return false, nil
+	}
+	end := PosOf(protocol.Ashgrove, block+1)
+	creditors, err := selectAll(s.session, selectCreditors, func(rows *sql.Rows) (creditor common.Address, err error) {
+		err = rows.Scan(&creditor)
+		return creditor, err
+	}, PosOf(protocol.Ashgrove, block), end)
+	for i := 0; err == nil && !undecided && i < len(creditors); i++ {
+		undecided, err = s.isUndecided(creditors[i], 0, end)
+	}
+	return undecided, err
 }
