@@ -80,7 +80,7 @@ a test of one case broke many such rows. **Open** names the bugs of [the README]
 
 | ID | Promise | Made in | False if | Limits | Before | Now |
 | --- | --- | --- | --- | --- | --- | --- |
-| T1 | With three honest signers up, the p99 from finality is under 30 s at peak | the brief, README P5 | it is not, in a stretch with three up | X5 X6 X7 | **Broken** (C1, C2, C7, F7) | Held in `peak`, to the first delivery. With short blocks it held to the surviving one: `outages`, `liars`, `changes`, `rivals`. **Open** for a rival behind a backlog, and for high fees on Brindle ([contracts-8](bug-contracts-8.md), [coordinator-11](bug-coordinator-11.md)), and under full blocks or high fees on Ashgrove ([coordinator-18](bug-coordinator-18.md), [coordinator-19](bug-coordinator-19.md), [coordinator-21](bug-coordinator-21.md)) |
+| T1 | With three honest signers up, the p99 from finality is under 30 s at peak | the brief, README P5 | it is not, in a stretch with three up | X5 X6 X7 | **Broken** (C1, C2, C7, F7) | Held in `peak`, to the first delivery. With short blocks it held to the surviving one: `outages`, `liars`, `changes`, `rivals`. **Open** for a rival behind a backlog, and for high fees on Brindle ([contracts-8](bug-contracts-8.md), [coordinator-11](bug-coordinator-11.md)), and under full blocks or high fees on Ashgrove ([coordinator-18](bug-coordinator-18.md), [coordinator-19](bug-coordinator-19.md), [coordinator-21](bug-coordinator-21.md)). **Open** after a reorg if blocks are also late ([F7](bug-F7.md)) |
 | T2 | One lagging node, or a lying, hung or dead signer, costs no wait | the brief, coordinator.md | T1 fails in that stretch | X5 | Held | Held: `liars`, `peak`. A coordinator's node that misstates its state costs up to 15 s, and no story plays one ([rpc-4](bug-rpc-4.md)) |
 | T3 | A standby steps in when the other does less than it would | coordinator.md | T1 fails with a slow or dead first coordinator |  | **Broken** (C7) | Held: `rivals`, `outages`. **Open** under full blocks on Ashgrove ([coordinator-18](bug-coordinator-18.md), [coordinator-19](bug-coordinator-19.md)) |
 | T4 | Otherwise the bridge is late or paused, never wrong, and resumes by itself | the brief, README | M1 to M6 fail in an outage, or it does not drain afterwards |  | **Broken** (C1) | Held in every story. **Open** for waits that only an operator can end ([contracts-9](bug-contracts-9.md), [contracts-10](bug-contracts-10.md), [coordinator-11](bug-coordinator-11.md)) |
