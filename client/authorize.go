@@ -108,7 +108,9 @@ func (c *Client) Submit(ctx context.Context, payer Key, a Authorization) (Sent, 
 		if lookup.history.Batches != a.Batches {
 			return step{}, refuse("%w", ErrStaleAuthorization)
 		}
-		return c.authorizedStep(a), nil
+		next := c.authorizedStep(a)
+		next.isSponsored = true
+		return next, nil
 	})
 }
 

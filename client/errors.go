@@ -26,6 +26,9 @@ var (
 
 	// ErrStaleAuthorization comes with ErrRefused or ErrUnconfirmed. The order is unpaid, and must be signed again.
 	ErrStaleAuthorization = errors.New("the sender has sent a batch since it signed, so it must authorize the order again")
+
+	// ErrFailingAuthorization comes with ErrUnconfirmed. Each further Submit would cost the sponsor more gas.
+	ErrFailingAuthorization = errors.New("the authorization passes a simulation and keeps failing in blocks, at the sponsor's cost, so do not submit it again")
 )
 
 func refuse(format string, args ...any) error {
@@ -34,8 +37,10 @@ func refuse(format string, args ...any) error {
 
 // refusedAgain rewords the refusal of a retry, for which "nothing was sent" would be untrue.
 func refusedAgain(refusal error) error {
-	if errors.Is(refusal, ErrStaleAuthorization) {
-		return fmt.Errorf("%w, but %w", ErrUnconfirmed, ErrStaleAuthorization)
+	for _, reason := range []error{ErrStaleAuthorization, ErrFailingAuthorization} {
+		if errors.Is(refusal, reason) {
+			return fmt.Errorf("%w, but %w", ErrUnconfirmed, reason)
+		}
 	}
 	return fmt.Errorf("%w, but cannot be sent again now: %s", ErrUnconfirmed, reasonOf(refusal))
 }

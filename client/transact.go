@@ -28,6 +28,8 @@ const (
 	minTipWei = params.GWei / 1_000
 	// staleAfterBlocks is the age at which a block is too old to go on with, since most nodes keep only 128 states.
 	staleAfterBlocks = 64
+	// maxSponsoredFailures bounds what a sender can make its sponsor spend, by accepting its signature only in simulations.
+	maxSponsoredFailures = 3
 )
 
 // idempotentCall is a contract call whose effect can happen only once, so that a needless retry costs only gas.
@@ -43,6 +45,8 @@ type step struct {
 	Call
 	isApproval bool
 	spareGas   uint64 // how much more than its estimate this particular call may need
+	// isSponsored means that somebody else's code may decide whether it succeeds.
+	isSponsored bool
 }
 
 // attempts are the transactions sent for one idempotentCall.
@@ -149,6 +153,9 @@ func (l *endpoint) attempt(ctx context.Context, account SmartAccount, call idemp
 	if err != nil {
 		return err
 	}
+	if next.isSponsored && l.keepsFailing(ctx, sent.hashes) {
+		return refuse("%w", ErrFailingAuthorization)
+	}
 	next.Value = cmp.Or(next.Value, new(big.Int))
 	if next.Call, err = account.Execute(ctx, next.Call); err != nil {
 		return fmt.Errorf("prepare the call by %s: %w", account.Account, err)
@@ -198,6 +205,17 @@ func (l *endpoint) attempt(ctx context.Context, account SmartAccount, call idemp
 		sent.bumps++ // Another process may hold the nonce.
 	}
 	return err
+}
+
+// keepsFailing reports whether maxSponsoredFailures of the transactions have reverted in a block.
+func (l *endpoint) keepsFailing(ctx context.Context, hashes []common.Hash) bool {
+	failures := 0
+	for i := 0; i < len(hashes) && failures+len(hashes)-i >= maxSponsoredFailures; i++ {
+		if receipt, err := l.nodes.Receipt(ctx, hashes[i]); err == nil && !receipt.Succeeded {
+			failures++
+		}
+	}
+	return failures >= maxSponsoredFailures
 }
 
 // awaitsOnlyItsTurn reports whether a transaction is in the mempool, with no gap before it, and offers enough. A higher fee would be wasted.

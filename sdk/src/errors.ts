@@ -28,6 +28,17 @@ export class StaleAuthorizationError extends RefusedError {
   }
 }
 
+/** Each further `submit` would cost the sponsor more gas. */
+export class FailingAuthorizationError extends UnconfirmedError {
+  override name = 'FailingAuthorizationError'
+
+  constructor() {
+    super(undefined)
+    this.message =
+      "The authorization passes a simulation and keeps failing in blocks, at the sponsor's cost, so do not submit it again."
+  }
+}
+
 /** Describes any error in one sentence, without the request and the links that viem appends. */
 export function describe(error: unknown): string {
   const { shortMessage, message } = Object(error)

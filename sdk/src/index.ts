@@ -10,7 +10,14 @@ export { getTransfers, isOver, isTransferOf, type Paid, wait } from './actions/w
 export { type Amount, fromUnits, toUnits } from './amount.ts'
 export { type Api, ApiError, answer, createApi, type Schemas, type Transfer } from './api.ts'
 export { type Config, createTrestle, type Deployment, type Direction, type Trestle } from './client.ts'
-export { describe, RefusedError, StaleAuthorizationError, TrestleError, UnconfirmedError } from './errors.ts'
+export {
+  describe,
+  FailingAuthorizationError,
+  RefusedError,
+  StaleAuthorizationError,
+  TrestleError,
+  UnconfirmedError,
+} from './errors.ts'
 export { burn, deposit, type Order, refOf } from './order.ts'
 export type { Sent } from './paid.ts'
 export type { ContractAccount, Signer } from './transact.ts'

@@ -31,7 +31,7 @@ export function checkAge({ maxHeadAge }: Trestle, { name }: Ledger, head: Head, 
 }
 
 /** Passes on a refusal only if its block is recent. An old block may send an order, since the contract checks that again. */
-function ifCurrent(trestle: Trestle, ledger: Ledger, head: Head) {
+export function ifCurrent(trestle: Trestle, ledger: Ledger, head: Head) {
   return (error: unknown): never => {
     if (error instanceof RefusedError) checkAge(trestle, ledger, head, `${error.message} But whether that still holds`)
     throw error

@@ -18,7 +18,7 @@ const gwei = 1_000_000_000n
  */
 export async function sendOnce(
   trestle: Trestle,
-  { account, signal }: Abortable & { account: Signer },
+  { account, signal, isSponsored }: Abortable & { account: Signer; isSponsored?: boolean },
   lookup: PaymentLookup,
   next: (head: Head) => Promise<Step | Hex>,
 ): Promise<Sent> {
@@ -26,6 +26,7 @@ export async function sendOnce(
   let isAdmitted = false
   const sent = await transact(trestle, source, account, {
     signal,
+    isSponsored,
     check: (head) => lookup.check(head),
     async next(head) {
       if (!isAdmitted) await admit(trestle, lookup, head)

@@ -19,14 +19,15 @@ import {
   getBlock,
   getTransaction,
   getTransactionCount,
+  getTransactionReceipt,
   sendRawTransaction,
   sendTransaction,
 } from 'viem/actions'
 import { parseAccount } from 'viem/utils'
 import type { Ledger, Trestle } from './client.ts'
-import { RefusedError, UnconfirmedError } from './errors.ts'
+import { FailingAuthorizationError, RefusedError, UnconfirmedError } from './errors.ts'
 import { dollarAbi, minterAbi, referencesAbi, vaultAbi } from './generated/abi.ts'
-import { checkChain, kindOf } from './ledger.ts'
+import { checkChain, ifCurrent, kindOf } from './ledger.ts'
 import { sleep } from './sleep.ts'
 import { type Fees, offersEnough, speedUp } from './stuck.ts'
 
@@ -47,6 +48,8 @@ const staleAfter = 15_000
 const idleAfter = 30_000
 /** The milliseconds for which a wallet's transaction or proposal is awaited. It may be stuck, or have been dropped unseen. */
 const walletPatience = 600_000
+/** Bounds what a sender can make its sponsor spend, by accepting its signature only in simulations. */
+const maxSponsoredFailures = 3
 
 export const contested = 'another payment has used the reference, and is not final yet.'
 
@@ -82,6 +85,8 @@ export type IdempotentCall = Abortable & {
   check(head: Head): Promise<Progress>
   /** Returns what to send, at a block where `check` has just found the call undone. */
   next(head: Head): Promise<Step>
+  /** Somebody else's code may decide whether it succeeds. */
+  isSponsored?: boolean
 }
 
 /** The call that has the effect, or an approval that must come before it. `spareGas` is added to its estimate. */
@@ -107,7 +112,9 @@ export async function transact(trestle: Trestle, ledger: Ledger, signer: Signer,
   const account = isContractAccount(signer) ? signer : parseAccount(signer)
   const sent: Attempts = { hashes: [], hasStarted: false, isOpaque: account.type !== 'local' }
   const submit =
-    account.type === 'local' ? submitWithKey(ledger, account, call, sent) : submitWithWallet(ledger, account, call, sent)
+    account.type === 'local'
+      ? submitWithKey(trestle, ledger, account, call, sent)
+      : submitWithWallet(trestle, ledger, account, call, sent)
   let seen: { hash: Hash; at: number } | undefined
   let lastError: unknown
   while (!call.signal?.aborted) {
@@ -142,7 +149,7 @@ export async function checkAtHead({ node }: Ledger, check: (head: Head) => Promi
 }
 
 /** Other programs and earlier runs may use the same account, so each nonce comes from the node's mempool. */
-function submitWithKey(ledger: Ledger, account: LocalAccount, call: IdempotentCall, sent: Attempts): Submit {
+function submitWithKey(trestle: Trestle, ledger: Ledger, account: LocalAccount, call: IdempotentCall, sent: Attempts): Submit {
   const { address } = account
   let last: { nonce: number; block: bigint; fees: Fees } | undefined
   let front: { nonce: number; since: bigint } | undefined
@@ -174,13 +181,15 @@ function submitWithKey(ledger: Ledger, account: LocalAccount, call: IdempotentCa
     else if (outstanding && !(isIdle && (await nextNonce()) <= outstanding.nonce)) return
 
     const step = await call.next(head)
+    if (call.isSponsored && (await keepsFailing(ledger, sent.hashes))) throw new FailingAuthorizationError()
+    const refuse = ifCurrent(trestle, ledger, head)
     const [request, fees, balance] = await Promise.all([
       simulate(ledger, address, step, head),
       price(ledger, head, bumps, cuts),
       getBalance(ledger.node, { address }),
-    ])
+    ]).catch(refuse)
     if (balance < request.value + request.gas * fees.maxFeePerGas) {
-      throw new RefusedError(`${address} has too little coin on ${ledger.name} to pay for gas.`)
+      refuse(new RefusedError(`${address} has too little coin on ${ledger.name} to pay for gas.`))
     }
     await ledger.inTurn(async () => {
       const next = await nextNonce()
@@ -200,8 +209,25 @@ function submitWithKey(ledger: Ledger, account: LocalAccount, call: IdempotentCa
   }
 }
 
+/** Whether too many of the transactions have reverted in a block. One that was replaced has no receipt. */
+async function keepsFailing({ node }: Ledger, hashes: readonly Hash[]): Promise<boolean> {
+  if (hashes.length < maxSponsoredFailures) return false
+  let failures = 0
+  for (const hash of new Set(hashes)) {
+    const receipt = await getTransactionReceipt(node, { hash }).catch(() => undefined)
+    if (receipt?.status === 'reverted') failures++
+  }
+  return failures >= maxSponsoredFailures
+}
+
 /** A wallet chooses its own nonce and gas price, and prompts its owner each time, so it is asked only when the call changes. */
-function submitWithWallet(ledger: Ledger, account: Account | ContractAccount, call: IdempotentCall, sent: Attempts): Submit {
+function submitWithWallet(
+  trestle: Trestle,
+  ledger: Ledger,
+  account: Account | ContractAccount,
+  call: IdempotentCall,
+  sent: Attempts,
+): Submit {
   let last: { data: Hex; hash: Hash; pooledAt: bigint; sentAt: number } | undefined
   let isContract = false
   return async (head) => {
@@ -218,7 +244,7 @@ function submitWithWallet(ledger: Ledger, account: Account | ContractAccount, ca
       return
     }
     isContract = (await kindOf(ledger, account.address)) === 'contract'
-    const request = await simulate(ledger, account.address, step, head)
+    const request = await simulate(ledger, account.address, step, head).catch(ifCurrent(trestle, ledger, head))
     const sending =
       account.type === 'contract' ? account.sendTransaction(request) : sendTransaction(ledger.node, { account, ...request })
     const hash = await sending.catch((error) => Promise.reject(declined(error) ?? new UnconfirmedError(error)))

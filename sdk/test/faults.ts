@@ -17,6 +17,7 @@ import {
   getTransfers,
   type Order,
   pay,
+  RefusedError,
   refOf,
   type Schemas,
   send,
@@ -42,6 +43,7 @@ import {
   parseGwei,
   parseTransaction,
   type TransactionSerializable,
+  toFunctionSelector,
   toHex,
   zeroHash,
 } from 'viem'
@@ -265,6 +267,38 @@ await play({
     for (const action of [send, authorize]) {
       await assert.rejects(action(trestle, { account, order }), { name: 'TrestleError', message: /is not known.*seconds old/ })
     }
+  },
+
+  // The node has missed what would let each order through: the coin, the allowance, or the batch that a signature names.
+  async 'other old refusals'() {
+    const order = deposit({ to, amount: '3', reference: 'let through since' })
+    const signed = await authorize(trestle, { account, order })
+    const withoutCoin = through(async (call, forward) => (call.method === 'eth_getBalance' ? '0x0' : forward(call)))
+    const eip3009 = toFunctionSelector('authorizationState(address,bytes32)')
+    const plainToken = through(async (call, forward) =>
+      Object(call.params?.[0]).data?.startsWith(eip3009) ? '0x' : forward(call),
+    )
+    const calls = [
+      () => send(withoutCoin, { account, order }),
+      () => authorize(plainToken, { account: wallet(3), order }),
+      () => submit(trestle, { account, authorization: { ...signed, batches: keccak256('0x01') } }),
+      () => submit(trestle, { account, authorization: { ...signed, from: to } }),
+    ]
+    for (const call of calls) await assert.rejects(call, RefusedError)
+    mock.timers.enable({ apis: ['Date'], now: Date.now() + 600_000 })
+    for (const call of calls) await assert.rejects(call, { name: 'TrestleError', message: /is not known.*seconds old/ })
+  },
+
+  async 'drained sponsor'() {
+    const order = burn({ to, amount: '1', reference: 'bait' })
+    const authorization = { order, from: contract, validBefore: 2 ** 32, batches: zeroHash, signature: '0x' } as const
+    const sponsor = wallet(3)
+    const before = await node('brindle').getTransactionCount(sponsor)
+    const ended = await submit(trestle, { account: sponsor, authorization, signal: AbortSignal.timeout(60_000) }).catch(
+      (error) => error,
+    )
+    assert.equal((await node('brindle').getTransactionCount(sponsor)) - before, 3, 'transactions that the sponsor paid for')
+    assert.equal(ended.name, 'FailingAuthorizationError')
   },
 
   // A replica that never saw the transaction's block, or the transaction, answers 404.

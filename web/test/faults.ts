@@ -104,6 +104,16 @@ await play({
     await list.waitFor({ state: 'detached' })
   },
 
+  async 'old balance'() {
+    const page = await openTab()
+    await connect(page)
+    await page.route('**/test-wallet/*', (route) => route.abort())
+    await see(page, 'Your balance is not known')
+    assert.equal(await page.getByText('You have $').count(), 0)
+    await page.unroute('**/test-wallet/*')
+    await see(page, 'You have $')
+  },
+
   async 'other account'() {
     const spent = await spending(visitor, third)
     const page = await openTab()

@@ -4,7 +4,7 @@ import { toUnits } from '../amount.ts'
 import { type Ledger, sourceOf, type Trestle } from '../client.ts'
 import { RefusedError, UnconfirmedError } from '../errors.ts'
 import { dollarAbi } from '../generated/abi.ts'
-import { admit, allowance, checkChain, hasEip3009, prefersAllowance } from '../ledger.ts'
+import { admit, allowance, checkChain, hasEip3009, ifCurrent, prefersAllowance } from '../ledger.ts'
 import { asBurn, asDeposit, type Order, validate } from '../order.ts'
 import { PaymentLookup } from '../paid.ts'
 import { addressOf, checkAtHead, contested, declined, type Head, isContractAccount, type Signer } from '../transact.ts'
@@ -79,10 +79,11 @@ export async function authorize(trestle: Trestle, { account, order, validFor }: 
     order.direction === 'deposits' &&
     !((await prefersAllowance(source, from)) && (await allowance(source, from, head)) >= toUnits(order.amount))
   if (needsTokenSignature && !(await hasEip3009(source))) {
-    throw new RefusedError(
+    const refusal = new RefusedError(
       `This dollar token cannot be moved by a signature (EIP-3009), so ${from} must first approve the Vault, ${source.bridge}, ` +
         `for ${order.amount}. Or send the deposit from that account, which approves it.`,
     )
+    ifCurrent(trestle, source, head)(refusal)
   }
   authorization.signature = await sign(source, account, typedOrder(trestle, authorization))
   if (needsTokenSignature) authorization.tokenSignature = await signForToken(trestle, account, authorization)

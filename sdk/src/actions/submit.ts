@@ -2,6 +2,7 @@ import { encodeFunctionData, type Hex } from 'viem'
 import { type Deployment, sourceOf, type Trestle } from '../client.ts'
 import { StaleAuthorizationError } from '../errors.ts'
 import { minterAbi, vaultAbi } from '../generated/abi.ts'
+import { ifCurrent } from '../ledger.ts'
 import { sendOnce } from '../once.ts'
 import { asBurn, asDeposit, validate } from '../order.ts'
 import { PaymentLookup, type Sent } from '../paid.ts'
@@ -15,8 +16,8 @@ export async function submit(trestle: Trestle, { authorization, ...payer }: Subm
   const { order, from, batches } = authorization
   validate(trestle.deployment, order)
   const lookup = new PaymentLookup(sourceOf(trestle, order.direction), from, [order])
-  return sendOnce(trestle, payer, lookup, async () => {
-    if (batches !== lookup.history.batches) throw new StaleAuthorizationError()
+  return sendOnce(trestle, { ...payer, isSponsored: true }, lookup, async (head) => {
+    if (batches !== lookup.history.batches) ifCurrent(trestle, lookup.source, head)(new StaleAuthorizationError())
     return calldata(trestle.deployment, authorization)
   })
 }

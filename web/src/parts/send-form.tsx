@@ -179,7 +179,7 @@ export function SendForm({ direction, site, resumed, wallet, paused }: Props) {
         </Notice>
       )}
       <Field {...field('amount')} label={`Amount from ${sourceName(direction)}`} placeholder="0.00">
-        {held.data !== undefined && `You have ${dollars(held.data)}`}
+        {held.error !== undefined ? 'Your balance is not known' : held.data !== undefined && `You have ${dollars(held.data)}`}
       </Field>
       <Field
         {...field('to')}
