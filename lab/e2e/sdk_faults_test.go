@@ -170,7 +170,7 @@ func TestTheWebAppPaysOnlyWhomItShould(t *testing.T) {
 }
 
 func TestTheWebAppFindsTheRightTransfer(t *testing.T) {
-	playInBrowser(t, "shared transaction", "void cursor", "other bridge", "old balance")
+	playInBrowser(t, "shared transaction", "void cursor", "other bridge", "old balance", "old pause")
 }
 
 // playInBrowser serves the app twice: with the first wallet's key, and with the third's.

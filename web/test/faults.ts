@@ -114,6 +114,25 @@ await play({
     await see(page, 'You have $')
   },
 
+  // The bridge is not paused. The page last heard that it was, or hears so from a replica that is behind.
+  async 'old pause'() {
+    let state: 'current' | 'behind' | 'gone' = 'current'
+    await context.route('**/v1/status', async (route) => {
+      if (state === 'gone') return route.abort()
+      const status = await (await route.fetch()).json()
+      await route.fulfill({ json: { ...status, paused: true, health: 'paused', behind: state === 'behind' } })
+    })
+    const page = await openTab('#/status')
+    for (const doubt of ['gone', 'behind'] as const) {
+      state = 'current'
+      await see(page, 'Paused. Transfers wait')
+      state = doubt
+      await see(page, 'Not known.')
+      await see(page, 'It may have resumed since')
+    }
+    await context.unrouteAll({ behavior: 'ignoreErrors' })
+  },
+
   async 'other account'() {
     const spent = await spending(visitor, third)
     const page = await openTab()

@@ -53,7 +53,8 @@ export function StatusPage({ status, governance }: { status: Live<Schemas['Statu
 /** Reports that all is well only when fresh responses say so. */
 function verdict(status: Live<Schemas['Status']>, reserves: Live<Schemas['Reserves']>): [Tone, string] {
   const error = status.error ?? reserves.error
-  if (status.data?.paused) return ['bad', 'Paused. Transfers wait until the bridge resumes.']
+  const isCurrent = status.error === undefined && !status.data?.behind
+  if (status.data?.paused && isCurrent) return ['bad', 'Paused. Transfers wait until the bridge resumes.']
   if (status.data?.health === 'stalled' && status.error === undefined) return ['bad', `Stalled. ${status.data.explanation}`]
   if (error !== undefined) return ['warn', `Not known. ${describe(error)}`]
   if (!status.data || !reserves.data) return ['busy', 'Checking…']

@@ -16,6 +16,7 @@ export function Banner({ status: { data, error } }: { status: Live<Schemas['Stat
         <p>
           <strong>The bridge is paused on {ends.join(' and ')}.</strong> Sending is off, and transfers on their way may wait until
           it resumes.
+          {(error !== undefined || data.behind) && ' It may have resumed since, because this site is out of date.'}
         </p>
       </div>
     )
