@@ -13,7 +13,8 @@ monitor sees happen, it dates by its own clock.
 **Test.** Three cases fail when the review trusts the timestamps. The simulation draws catch-up blocks and excuses no pause for
 them.
 
-**Cost.** [monitor-5](bug-monitor-5.md): a true delivery that came early in the monitor's absence only alerts.
+**Cost.** [monitor-5](bug-monitor-5.md): a true mint that came early in the monitor's absence only alerted, until signers were made to
+wait out a stall. The test keeps its case for a Brindle for which they do not wait.
 
 **Tried against it.** Stalls of one and of eight minutes, on either ledger.
 A second reading added a catch-up that is followed by a reorg of up to seven blocks, in the monitor's absence. Nothing paused.

@@ -1,30 +1,33 @@
-Status: open
-Test: go test ./internal/monitor -count 1 -run '^(TestTrueDepositsMintedEarlyInTheMonitorsAbsenceArePausedWithTheDefaultSettings)$'
+Status: fixed
+Test: go test ./internal/monitor ./internal/signer -count 1 -run '^(TestTrueDepositsMintedEarlyInTheMonitorsAbsenceArePausedWithTheDefaultSettings|TestDepositsMintedALittleEarlyInTheMonitorsAbsenceArePaused|TestNoDepositIsSignedAheadOfAStalledDestination)$'
 
-# A true delivery that came early in the monitor's absence only raises an alert
+# A true deposit that was minted early in the monitor's absence only raised an alert
 
-**How it showed.** Three keys mint true deposits on their first confirmation while the monitor is down. On its return it raises
-`suspicious` and does not pause. 7c56a28 paused for such mints, though not for releases. The deposits are final by then, so no
-token is unbacked; had a reorg removed them, it would pause.
+**How it showed.** Three keys mint true deposits on their first confirmation while the monitor is down. On its return it raised
+`suspicious` and did not pause. 7c56a28 paused for such mints, though not for releases.
 
-**Cause.** Only the destination's timestamps date a past delivery. An honest mint that is sent during a sequencer's stall lands in
-the first catch-up block, which has the same number, timestamp and contents as the thief's block. For a release, an allowed reorg
-does the same. So any rule that pauses for the one pauses for the other, which is [A6](bug-A6.md).
+**Cause.** Only the destination's timestamps date a past delivery. An honest mint that was signed during a sequencer's stall landed in
+the first catch-up block, which has the same number, timestamp and contents as the thief's block ([A6](bug-A6.md)). So no rule of the
+monitor alone can tell them apart. Nor would a source block's hash in the signature: the thief invents one, and it looks like an orphan.
 
-**Fix.** In part, and no more is possible from the ledgers alone. If the Vault released a burn from the mint's block or a later one, the
-mint came before that release, whatever the timestamps say. The monitor now pauses if such a release is in the newest block that every
-branch which made the deposit final must have had. That convicts a mint in lanes 1 and 2 that lacked at least as many confirmations as
-lane 0 waits for, while burns are being released. For lane 0 that block is the deposit's own, so nothing can convict it, and the same
-holds for a smaller head start, for releases, and under a finality tag. An operator who knows that Brindle never backdates blocks sets
-`max_backdating`, and the monitor then pauses. A second monitor that was up pauses at once.
+**Fix.** Honest signers no longer make that block possible. They sign a deposit only once a block of Brindle that no reorg will replace is
+about as new as the Ashgrove block that makes the deposit final (`protocol/lead.go`). A quorum holds an honest signer, so an honest mint always
+follows such a block. The review applies the same rule to the blocks before a mint that looks early, and pauses if none allowed it. It
+compares only the ledgers' timestamps. With the default ledgers it convicts a mint that is over 12 s older than the last block at which the
+deposit was not final, as 7c56a28 did. No contract or format changes.
 
-**Test.** It mints in lane 0, requires the alert, and is expected to fail on the pause.
-`TestLargeDepositsMintedEarlyInTheMonitorsAbsenceArePaused` fails without the new proof.
+An earlier, partial fix stays: a release of a later burn also dates a mint (`TestLargeDepositsMintedEarlyInTheMonitorsAbsenceArePaused`).
 
-**Cost.** Up to eight queries for logs for each past delivery that looks early.
+**What still only alerts.** An early release, as at 7c56a28: an allowed reorg moves an honest one further back than any burn waits. A mint
+where either ledger has a tag, or where Brindle has one confirmation in every lane: that is how a ledger without empty blocks is set up, and a
+signer cannot tell its idling from a stall. There `max_backdating` gives the pause.
 
-**Tried against it.** `TestIncidentInTheMonitorsAbsenceIsFound` shows the pause with `max_backdating`. A second reading found that
-lanes 1 and 2 could be convicted. `TestCatchUpAndReorgTogetherPauseNothing` shows that the bound is exact: with the next block taken
-for proof, it pauses an honest bridge.
-A further reading ran 120 random honest histories of catch-ups, allowed reorgs of both ledgers and lagging nodes. Each raised `suspicious`,
-and none paused. Changed confirmations, repairs and tags were only read. One failed query lost the proof ([monitor-10](bug-monitor-10.md)).
+**Test.** The first was the expected failure. The signer's test requires that neither kind of checkpoint is signed ahead, also after a restart.
+
+**Cost.** A signer signs no deposit while Brindle is stalled or its Brindle node is down, and is late by as much as that node is over 10 s behind.
+It reads two more headers for each of Brindle's blocks, in no more round trips. On a Brindle that idles although it has several confirmations,
+the coordinator sends empty transactions until the signers sign. Signers of an earlier version could make a monitor of this one pause after a catch-up.
+
+**Tried against it.** A first version went by Brindle's head. `TestHonestMintsInBackdatedBlocksPauseNothing` skips slots at random, orphans the
+blocks that the signers saw, and backdates their replacements: that version pauses, and this one does not. The simulation runs the real signers
+through stalls, catch-ups and shorter branches.

@@ -43,6 +43,8 @@ that needs no clock: a release on Ashgrove shows that Brindle's earlier blocks e
 seven blocks back, which is all of lane 0's wait. So the review only alerts, unless the operator states a bound in
 `max_backdating`. Forgeries are unaffected, since the cursor's hash keeps them for good.
 
+Signers now wait out a stall of Brindle, which dates a mint after all: see [monitor-5](bug-monitor-5.md).
+
 ## Without logs
 A step now judges the states that it has read and sends any pause, and only then looks anything up. Removing the early return
 was not enough, for three reasons.

@@ -115,7 +115,7 @@ a test of one case broke many such rows. **Open** names the bugs of [the README]
 
 | ID | Promise | Made in | False if | Limits | Before | Now |
 | --- | --- | --- | --- | --- | --- | --- |
-| W1 | The monitor pauses both ledgers on a forgery, a deep reorg or a shortfall, also after a wipe | the brief, monitor.md | one of them is not paused | X14 X21 | Held | Held: `theft`, `upheaval`, `relapse`. **Open** for true entries delivered early in its absence ([monitor-5](bug-monitor-5.md)). Not from outside: a shortfall, an old bridge and a thief who fills blocks. See `internal/monitor` |
+| W1 | The monitor pauses both ledgers on a forgery, a deep reorg or a shortfall, also after a wipe | the brief, monitor.md | one of them is not paused | X14 X21 | Held | Held: `theft`, `upheaval`, `relapse`. Not from outside: a shortfall, an old bridge and a thief who fills blocks. See `internal/monitor` |
 | W2 | It does not pause an honest bridge | monitor.md | there is a pause with no incident | X15 | Held | Held in every story, with shorter branches and catch-ups in `flood` |
 | W3 | It alerts with evidence until the alert is taken, and a resumed incident stays closed | monitor.md | a webhook's record lacks one |  | Held | Held: `theft`, `upheaval`. Only `incident` and `change_scheduled` are judged |
 | W4 | `audit` exits 0 only if the bridge is sound, accuses nobody falsely, and names each bad transfer | audit.md | its verdict differs from the record | X20 | **Broken** (C1) | Held in every story, and through stale nodes in `partitions` and `relapse`. Only the finding `unbacked` occurs. **Open** in cases that no story plays ([recovery-22](bug-recovery-22.md), [recovery-23](bug-recovery-23.md)), and for one lying node of three ([rpc-5](bug-rpc-5.md)) |
@@ -191,7 +191,7 @@ Each is an exception that a document makes or has made. One that the brief does 
 | X11 | After a volume is rolled back, the operator must delete `raft/seal` | No | Removed (ledgers-2) |
 | X12 | Waiting transactions are lost if all validators go down | No | Removed (F4) |
 | X13 | A signer on an old or empty disk forgets what it signed, and any halt | With no peers it cannot get them back | Stands. It must still catch up before it signs |
-| X14 | The monitor misses early true deliveries and small losses, and wants old state after a wipe | No | Narrowed (A3, A19). [monitor.md](../docs/monitor.md#limits) lists what is left, and see [monitor-5](bug-monitor-5.md) |
+| X14 | The monitor misses early true deliveries and small losses, and wants old state after a wipe | No | Narrowed (A3, A19, monitor-5). [monitor.md](../docs/monitor.md#limits) lists what is left |
 | X15 | The monitor may pause after a reorg to a shorter branch | No | Removed (A5). With an empty disk it may still pause again for what the admin had accepted |
 | X16 | A batch's references are only labels, and so are those of the plain calls | No | Removed (A9, contracts-7) |
 | X17 | Just after a repair, `cap` may be said for `delivery` | No | Removed (A12) |

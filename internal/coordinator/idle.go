@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"time"
+
+	"trestle.example/trestle/protocol"
 )
 
 const (
@@ -31,6 +33,10 @@ func (r *Relayer) wakeLedger(ctx context.Context, p planner, f forecast, now tim
 	needsBlock := false
 	for lane, sent := range r.status.Outbox {
 		needsBlock = needsBlock || len(p.stops[lane]) > 0 || r.status.Depth().FinalBlock(lane, r.head.Number) < sent.BlockNumber
+	}
+	// Signers wait for such a ledger too, before they sign a deposit.
+	if r.options.Route.Direction == protocol.Deposits && protocol.LeadApplies(r.source.status.Depth(), r.status.Depth()) {
+		needsBlock = needsBlock || !r.source.status.Sent().Within(r.status.Consumed())
 	}
 	if !needsBlock || r.sender.Rebroadcast(ctx, *r.nonce, r.sender.Address()) {
 		return nil

@@ -146,6 +146,9 @@ func TestSequencerCatchUpPausesNothing(t *testing.T) {
 		for _, stall := range []time.Duration{time.Minute, 8 * time.Minute} {
 			t.Run(fmt.Sprint(side, stall), func(t *testing.T) {
 				w := start(t)
+				if side == brindle {
+					w.letSignersRunAhead()
+				}
 				w.halted[side] = true
 				w.run(stall)
 				w.relay(side, confirmations[side.Other()])
@@ -168,6 +171,7 @@ func TestCatchUpAndReorgTogetherPauseNothing(t *testing.T) {
 	for depth := 5; depth <= 7; depth++ {
 		t.Run(fmt.Sprint(depth), func(t *testing.T) {
 			w := start(t)
+			w.letSignersRunAhead()
 			w.stop()
 			w.halted[brindle] = true
 			w.run(2 * time.Minute)

@@ -1,7 +1,6 @@
 package monitor_test
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -12,7 +11,6 @@ import (
 
 	"trestle.example/trestle/contracts/bindings"
 	"trestle.example/trestle/internal/bridge"
-	"trestle.example/trestle/internal/knownbug"
 	"trestle.example/trestle/internal/monitor"
 	"trestle.example/trestle/internal/monitor/judge"
 	"trestle.example/trestle/internal/must"
@@ -107,11 +105,6 @@ func TestIncidentInTheMonitorsAbsenceIsFound(t *testing.T) {
 					i.commit(w)
 					w.run(3 * time.Minute)
 					comeBack(w)
-					if !described && i.name == "true deposits, too early" { // A sequencer's catch-up looks the same.
-						w.run(40 * time.Second)
-						w.wantAlert(monitor.Suspicious, brindle)
-						return
-					}
 					w.wantPaused(40*time.Second, i.kinds...)
 
 					w.resume(brindle, func() { w.run(15 * time.Second); w.wipe() })
@@ -243,7 +236,7 @@ func TestLargeDepositsMintedEarlyInTheMonitorsAbsenceArePaused(t *testing.T) {
 	}
 }
 
-// A sequencer's catch-up leaves the same blocks, so only max_backdating can tell the monitor that there was none.
+// No catch-up explains this block, because honest signers do not sign while Brindle is stalled.
 func TestTrueDepositsMintedEarlyInTheMonitorsAbsenceArePausedWithTheDefaultSettings(t *testing.T) {
 	w := start(t)
 	w.run(2 * time.Second)
@@ -251,13 +244,7 @@ func TestTrueDepositsMintedEarlyInTheMonitorsAbsenceArePausedWithTheDefaultSetti
 	w.relay(brindle, [3]uint32{1, 16, 32})
 	w.run(3 * time.Minute)
 	w.restart()
-	w.run(40 * time.Second)
-	w.wantAlert(monitor.Suspicious, brindle)
-	var found error
-	if !w.status(brindle).Paused {
-		found = errors.New("the Minter is not paused")
-	}
-	knownbug.Expect(t, "monitor-5", "not paused", found)
+	w.wantPaused(40*time.Second, judge.Premature)
 }
 
 // The source makes a block only when somebody sends it a transaction, and the thief picks a time when nobody does.

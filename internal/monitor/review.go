@@ -293,6 +293,12 @@ func (r *review) judge(ctx context.Context, claim *judge.Claim, queuedAt uint64,
 	// SECURITY: the state holds only the last change of confirmations. An entry from before it may have needed fewer still.
 	provable := queuedAt > rule.ChangedAt
 	proven := r.maxBackdating > 0 && claim.Predates(notFinalAt.Time, allowance) && claim.Predates(timing.EarliestFinal(claim.Lane, queuedAt, anchor), allowance)
+	if provable && !proven && twice {
+		finalBy := min(notFinalAt.Time.Unix(), timing.EarliestFinal(claim.Lane, queuedAt, anchor).Unix())
+		if proven, err = r.predatesSigning(ctx, claim, uint64(finalBy)); err != nil {
+			return result, err
+		}
+	}
 	if provable && !proven && twice && anchor.Number > queuedAt && anchor.Number <= notFinalAt.Number {
 		proven, err = r.precedes(ctx, claim, anchor)
 	}
@@ -302,6 +308,34 @@ func (r *review) judge(ctx context.Context, claim *judge.Claim, queuedAt uint64,
 		result.Suspicions = append(result.Suspicions, finding)
 	}
 	return result, err
+}
+
+// predatesSigning reports whether no block before a mint allowed an honest signer to sign at an Ashgrove block with that timestamp.
+// It compares timestamps of the ledgers alone, so it holds whatever the clocks said, and however far a block was backdated.
+func (r *review) predatesSigning(ctx context.Context, claim *judge.Claim, timestamp uint64) (bool, error) {
+	rule := r.inbox.status.Depth()
+	// SECURITY: the rule must have applied on either side of the last change of confirmations, which is all that the state holds.
+	if r.inbox.side != protocol.Brindle || claim.MovedAt <= rule.ChangedAt ||
+		!protocol.LeadApplies(r.source.status.Depth(), rule) || min(rule.Current[protocol.Lanes-1], rule.Previous[protocol.Lanes-1]) == 1 {
+		return false, nil
+	}
+	own := uint64(claim.Block.Time.Unix())
+	if rule.SignableUntil(own, protocol.MaxPace) < timestamp {
+		return true, nil
+	} else if own+protocol.MaxLead >= timestamp {
+		return false, nil
+	}
+	times, err := ethrpc.Each(ctx, r.inbox.RPC, int(min(ethrpc.MaxParallel, claim.MovedAt)), func(ctx context.Context, i int) (uint64, error) {
+		var block judge.Block
+		err := r.inbox.dating(&block, claim.MovedAt-1-uint64(i), true)(ctx)
+		return uint64(block.Time.Unix()), err
+	})
+	for i := 0; err == nil && i+1 < len(times) && rule.SignableUntil(times[i], times[i]-times[i+1]) < timestamp; i++ {
+		if rule.SignableUntil(times[i], protocol.MaxPace) < timestamp {
+			return true, nil
+		}
+	}
+	return false, err
 }
 
 // precedes reports whether a delivery is known to have been made before a block of the source, without any clock. It was if that

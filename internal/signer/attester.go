@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -77,6 +78,8 @@ type Attester struct {
 type settlement struct {
 	head     common.Hash
 	headTime uint64
+	// signableUntil is the latest timestamp of a source block whose height checkpoint may be signed. See protocol.MaxLead.
+	signableUntil uint64
 	// cursors and checkpointSize are those at the head. They only choose which true checkpoints are signed.
 	cursors        protocol.Checkpoint
 	checkpointSize uint64
@@ -125,7 +128,7 @@ func NewAttester(
 func (a *Attester) Feed() *Feed { return a.feed }
 
 // Settle reads the destination's epoch, cursors and checkpoint size. It is separate from Step because signing can
-// continue without it: height checkpoints for ever, and lane checkpoints until laneWindow of them wait.
+// continue without it, as far as protocol.MaxLead allows, and lane checkpoints until laneWindow of them wait.
 func (a *Attester) Settle(ctx context.Context) error {
 	err := a.settle(ctx)
 	if err != nil {
@@ -147,10 +150,17 @@ func (a *Attester) settle(ctx context.Context) error {
 		return err
 	}
 	next := &settlement{head: head.Hash, headTime: head.Time, cursors: newest.Consumed(), checkpointSize: uint64(newest.CheckpointSize)}
-	if newest.Tag() != protocol.NoTag {
+	if next.signableUntil = math.MaxUint64; newest.Tag() != protocol.NoTag {
 		return a.settleByTag(ctx, next, newest, head.Number)
 	}
-	final, err := a.destination.Final(ctx, head, head.Number+1-newest.Finality().FinalBlock(protocol.Lanes-1, head.Number))
+	var final ethrpc.Header
+	err = a.destination.RPC.Parallel(ctx, func(ctx context.Context) (err error) {
+		final, err = a.destination.Final(ctx, head, head.Number+1-newest.Finality().FinalBlock(protocol.Lanes-1, head.Number))
+		return err
+	}, func(ctx context.Context) (err error) {
+		next.signableUntil, err = a.signableUntil(ctx, head, newest.Depth())
+		return err
+	})
 	if err != nil {
 		return err
 	}
@@ -167,6 +177,19 @@ func (a *Attester) settle(ctx context.Context) error {
 	next.epoch, next.settled = settled.Epoch, settled.Consumed()
 	a.latest.Store(next)
 	return nil
+}
+
+// signableUntil leaves the source's tag to signable.
+func (a *Attester) signableUntil(ctx context.Context, head ethrpc.Header, rule protocol.Confirmations) (uint64, error) {
+	if a.route.Direction != protocol.Deposits || !protocol.LeadApplies(protocol.Confirmations{}, rule) {
+		return math.MaxUint64, nil
+	}
+	settled := head.Number - min(head.Number, rule.Unsettled())
+	times, err := ethrpc.Each(ctx, a.destination.RPC, 2, func(ctx context.Context, i int) (uint64, error) {
+		header, err := a.destination.RPC.HeaderByNumber(ctx, settled-min(settled, uint64(i)))
+		return header.Time, err
+	})
+	return min(head.Time+protocol.MaxLead, rule.SignableUntil(times[0], times[0]-times[1])), err
 }
 
 // ReadLogs reads a page of the positions that each lane's next checkpoints need, for a later Step to sign. It is separate
@@ -383,7 +406,10 @@ func (a *Attester) checkAndSign(ctx context.Context) error {
 		return err
 	}
 
-	if err := a.signHeights(final); err != nil {
+	if height, final, ok = a.signable(); !ok {
+		return fmt.Errorf("%s is stale, or its ledger has stalled: deposits wait until its blocks are as new as theirs", a.destinationName())
+	}
+	if err := a.signHeights(height, final); err != nil {
 		return err
 	}
 	a.height = height
@@ -392,6 +418,19 @@ func (a *Attester) checkAndSign(ctx context.Context) error {
 		err = cmp.Or(err, a.signLane(lane, v, position.Count))
 	}
 	return err
+}
+
+// signable returns the newest recent height that protocol.MaxLead allows, and its checkpoint.
+// SECURITY: a signature that was made during the destination's stall could be delivered in a backdated block. That block would
+// look just like one in which stolen keys had minted early.
+func (a *Attester) signable() (height uint64, final protocol.Checkpoint, ok bool) {
+	for _, b := range a.window.chain[:min(len(a.window.chain), recentHeights+1)] {
+		if b.hasHeader && (b.time <= a.settlement.signableUntil || a.tagged != nil) {
+			final, _, ok = a.window.final(b.number)
+			return b.number, final, ok
+		}
+	}
+	return 0, final, false
 }
 
 func (a *Attester) enterEpoch(number uint64) error {
@@ -438,9 +477,9 @@ func (a *Attester) stayHalted() error {
 	return errors.Join(fmt.Errorf("%w: %s", ErrHalted, a.epoch.record.Halt), a.flush())
 }
 
-// signHeights signs the checkpoint of each recent height that has none yet.
-func (a *Attester) signHeights(newest protocol.Checkpoint) error {
-	for height := a.window.firstRecent(); height <= a.window.height(); height++ {
+// signHeights signs the checkpoint of each recent height up to last that has none yet.
+func (a *Attester) signHeights(last uint64, newest protocol.Checkpoint) error {
+	for height := a.window.firstRecent(); height <= last; height++ {
 		if checkpoint, _, ok := a.window.final(height); ok {
 			if err := a.signHeight(checkpoint, newest); err != nil {
 				return err

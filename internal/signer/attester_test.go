@@ -36,7 +36,7 @@ type world struct {
 	source, destination *bridgetest.FakeChain
 	disk                *flakyStore
 	attester            *Attester
-	// destinationIsOld keeps the destination from catching up when the signer starts.
+	// destinationIsOld keeps the destination from catching up with the source.
 	destinationIsOld bool
 }
 
@@ -89,11 +89,17 @@ func (w *world) resize(size uint32) {
 	w.destination.Mine()
 }
 
-// catchUpDestination adds the blocks that a starting signer waits for, since most tests mine only on the source.
+// catchUpDestination adds the blocks that a signer waits for, since most tests mine only on the source.
 func (w *world) catchUpDestination() {
-	for w.attester.settlement == nil && !w.destinationIsOld && w.source.Now().Sub(w.destination.Now()) > maxHeadAge {
+	for !w.destinationIsOld && w.source.Now().Sub(w.destination.Now()) > protocol.MaxLead*time.Second/2 {
 		w.destination.Mine()
 	}
+}
+
+// makesNoEmptyBlocks gives the destination the confirmations of such a ledger, for which signers do not wait.
+func (w *world) makesNoEmptyBlocks() {
+	w.destination.Status.Confirmations.Current, w.destination.Status.Confirmations.Previous = [3]uint32{1, 1, 1}, [3]uint32{1, 1, 1}
+	w.destination.Mine()
 }
 
 // run lets the signer's three loops work until they have nothing left to do or keep failing. Errors show on the feed.

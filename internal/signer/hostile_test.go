@@ -368,6 +368,7 @@ func TestADestinationReplayingItsPastIsIgnored(t *testing.T) {
 	w.expectLanes(protocol.Signing)
 
 	w.destination.Rewind(200)
+	w.destinationIsOld = true
 	w.expectLanes(protocol.Signing)
 	if w.source.Now().Sub(w.destination.Now()) < time.Minute {
 		t.Fatal("the destination was not stale")

@@ -112,6 +112,7 @@ func TestOnlyTheOperatorLearnsAddressesAndPaths(t *testing.T) {
 func TestADeliveredCheckpointIsServedUntilItsDeliveryIsFinal(t *testing.T) {
 	const heights = 400
 	w := newWorld(t)
+	w.destination.Idle(heights) // It makes few blocks below, so nothing is settled.
 	for range heights + 2 {
 		height := w.source.Mine(10).Number
 		if w.run(); height%100 == 0 {

@@ -110,6 +110,7 @@ func TestScaleFastBlocksFromAFarNode(t *testing.T) {
 			start := meter.Elapsed
 			w.destination.Consume(height)
 			w.destination.Mine()
+			w.catchUpDestination()
 			must.NoError(t, w.attester.Settle(t.Context()))
 			must.NoError(t, w.attester.Step(t.Context(), w.source.Now()))
 			end := meter.Elapsed

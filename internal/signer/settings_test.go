@@ -154,7 +154,9 @@ func TestTheLaneWindowFollowsTheCursorBothWays(t *testing.T) {
 func TestSigningGoesOnWithoutTheDestinationAndSaysWhenTheWindowIsFull(t *testing.T) {
 	w := newWorld(t)
 	w.source.Batched = true
+	w.makesNoEmptyBlocks()
 	w.expect(protocol.Signing)
+	w.destinationIsOld = true
 	w.destination.Down = errors.New("connection refused")
 	w.source.Mine(dollars(4*laneWindow, 10)...)
 	w.source.Idle(3_600)

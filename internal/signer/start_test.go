@@ -104,6 +104,7 @@ func TestAStartBesideAnOldDestinationDoesNotAnswerForAnEpochLongOver(t *testing.
 
 func TestAStartBesideAnIdleDestinationGoesByThatLedgersLimit(t *testing.T) {
 	w := newWorld(t)
+	w.makesNoEmptyBlocks()
 	w.source.Idle(1_000)
 	w.deposit()
 	w.destinationIsOld, w.attester.maxDestinationAge = true, time.Hour
@@ -152,6 +153,7 @@ func TestABacklogOfMoreHeightsThanAreServedCanBeDeliveredInSmallRuns(t *testing.
 	w := newWorld(t)
 	w.attester = NewAttester(testRoute, w.source, w.destination, testKey, memoryStore{}, maxHeadAge)
 	w.resize(size)
+	w.destination.Idle(1_010) // It makes no block below, so nothing is settled.
 	var head uint64
 	for block := range 1_000 {
 		head = w.source.Mine([]protocol.Amount{10, 2_000, 100_000}[:1+block%3]...).Number

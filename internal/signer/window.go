@@ -35,9 +35,9 @@ type window struct {
 }
 
 type block struct {
-	number       uint64
+	number, time uint64
 	hash, parent common.Hash
-	hasHeader    bool // Otherwise only its child has named it, and parent is unknown.
+	hasHeader    bool // Otherwise only its child has named it, and parent and time are unknown.
 	state        *outboxState
 	tried        bool // whether the state has been asked for
 }
@@ -72,7 +72,7 @@ func (w *window) clear() {
 
 func (w *window) add(header ethrpc.Header) *block {
 	b := w.named(header.Number, header.Hash)
-	b.parent, b.hasHeader = header.Parent, true
+	b.parent, b.time, b.hasHeader = header.Parent, header.Time, true
 	return b
 }
 

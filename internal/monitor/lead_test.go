@@ -1,0 +1,111 @@
+package monitor_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"trestle.example/trestle/contracts/bindings"
+	"trestle.example/trestle/internal/monitor/judge"
+	"trestle.example/trestle/protocol"
+)
+
+// letSignersRunAhead gives Brindle one confirmation, now and before the last change, so that signers sign during its stalls.
+func (w *world) letSignersRunAhead() {
+	for range 2 {
+		w.timelocked(brindle, minter.PackSetConfirmations([3]uint32{1, 1, 1}))
+		w.run(22 * time.Second)
+	}
+	if protocol.LeadApplies(w.status(ashgrove).Depth(), w.status(brindle).Depth()) {
+		w.Fatal("the confirmations have not changed")
+	}
+}
+
+// signable returns the confirmations of the newest deposits that an honest signer signs now.
+func (w *world) signable() [3]uint32 {
+	needed := confirmations[ashgrove]
+	rule, own, other := w.status(brindle).Depth(), w.ledgers[ashgrove].Blocks, w.ledgers[brindle].Blocks
+	settled := uint64(len(other)-1) - rule.Unsettled()
+	until := rule.SignableUntil(other[settled].Time, other[settled].Time-other[settled-1].Time)
+	for i := len(own) - 1; own[i].Time > until; i-- {
+		for lane := range needed {
+			needed[lane]++
+		}
+	}
+	return needed
+}
+
+// The thief's block is at least 13 s older than the last one at which the deposit was not final.
+func TestDepositsMintedALittleEarlyInTheMonitorsAbsenceArePaused(t *testing.T) {
+	for _, c := range []struct{ lane, has, after int }{{0, 2, 1}, {0, 4, 1}, {0, 5, 1}, {0, 5, 10}, {1, 13, 10}, {2, 29, 10}} {
+		t.Run(fmt.Sprint(c), func(t *testing.T) {
+			w := start(t)
+			w.nextBlock(ashgrove)
+			w.stop()
+			amount := []protocol.Amount{100, 2_000, 30_000}[c.lane] * unit
+			w.call(ashgrove, user, w.ends[ashgrove].Bridge, vault.PackDeposit(bindings.IVaultDeposit{Recipient: user, Amount: wide(amount)}))
+			for range c.has {
+				w.nextBlock(ashgrove)
+			}
+			w.run(time.Duration(c.after) * time.Second)
+			early := confirmations[ashgrove]
+			early[c.lane] = uint32(c.has)
+			w.relay(brindle, early)
+			w.run(2 * time.Minute)
+			w.wipe()
+			w.wantPaused(40*time.Second, judge.Premature)
+		})
+	}
+}
+
+func TestCatchUpAfterWhatSignersSignedPausesNothing(t *testing.T) {
+	for _, stall := range []time.Duration{time.Minute, 8 * time.Minute} {
+		t.Run(stall.String(), func(t *testing.T) {
+			w := start(t)
+			w.run(11 * time.Second)
+			w.halted[brindle] = true
+			w.run(stall)
+			w.relay(brindle, w.signable())
+			w.catchUp(brindle, 1)
+			w.halted[brindle] = false
+			w.run(2 * time.Minute)
+			w.wantCalm()
+		})
+	}
+}
+
+// Brindle skips slots, loses the blocks that the signers saw, and fills those slots after all. Whatever has been signed is
+// delivered in the oldest block that can take it.
+func TestHonestMintsInBackdatedBlocksPauseNothing(t *testing.T) {
+	for seed := range uint64(8) {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			w, random := start(t), rand.New(rand.NewPCG(seed, 5))
+			w.stop()
+			w.idle, w.halted[brindle] = true, true
+			l := w.ledgers[brindle]
+			for range 12 {
+				for range random.IntN(5) {
+					w.run(time.Duration(1+random.IntN(30)) * time.Second)
+					w.mine(brindle)
+				}
+				w.run(time.Duration(1+random.IntN(40)) * time.Second)
+				signed := w.signable()
+				if depth := random.IntN(3); depth > 0 && l.Blocks[len(l.Blocks)-depth].Txs == nil {
+					l.Blocks = l.Blocks[: len(l.Blocks)-depth : len(l.Blocks)-depth]
+				}
+				w.relay(brindle, signed)
+				w.catchUp(brindle, 1)
+				w.run(3 * time.Second)
+				w.catchUp(brindle, 1)
+			}
+			w.idle, w.halted[brindle] = false, false
+			w.run(15 * time.Second)
+			w.restart()
+			w.run(time.Minute)
+			if w.wantRunning(); w.monitor.Memory().Bookmarks[brindle].Reviewed+30 < l.Tip().Number {
+				t.Error("the review has not reached the mints")
+			}
+		})
+	}
+}
