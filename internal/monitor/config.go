@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"net/url"
+	"slices"
 	"time"
 
 	"trestle.example/trestle/internal/configfile"
@@ -31,9 +32,9 @@ type Config struct {
 	Ops      service.Ops  `toml:"ops"`
 }
 
-// LedgerConfig describes one ledger: the operator's own node, the ledger's timing, and the fee for a pause.
+// LedgerConfig describes one ledger: the operator's own nodes, the ledger's timing, and the fee for a pause.
 type LedgerConfig struct {
-	URLs []string `toml:"urls"` // exactly one
+	URLs []string `toml:"urls"` // one, or three or more, of which more than half must agree
 	// MaxHeadAge is how old the node's newest block may be before the blind alert fires.
 	MaxHeadAge service.Duration `toml:"max_head_age"`
 	// Skew is how far the ledger's timestamps may be ahead of this machine's clock. It delays a pause by as much.
@@ -104,5 +105,8 @@ func (l LedgerConfig) validate(side protocol.Side) error {
 	if l.MinBlockTime.Duration < 0 || l.MaxBackdating.Duration < 0 || l.MinFinalityTime.Duration < 0 {
 		return fmt.Errorf("[%s] min_block_time, max_backdating and min_finality_time cannot be negative", side)
 	}
-	return ethrpc.CheckOwnNode(side.String()+".urls", l.URLs)
+	if len(l.URLs) == 2 || len(slices.Compact(slices.Sorted(slices.Values(l.URLs)))) < len(l.URLs) {
+		return fmt.Errorf("%s.urls must list one node, or three or more different ones: either of two could keep the monitor from pausing", side)
+	}
+	return ethrpc.CheckURLs(side.String()+".urls", l.URLs...)
 }

@@ -122,6 +122,11 @@ func (l *outboxLookup) begin() {
 	}
 }
 
+// isSearching reports whether the verifier waits for a query of logs that has not failed.
+func (l *outboxLookup) isSearching() bool {
+	return slices.ContainsFunc(l.lanes[:], func(lane laneLookup) bool { return len(lane.logs.wanted) > 0 && lane.logs.err == nil })
+}
+
 // forget drops the logs that a reorg may have orphaned.
 func (l *outboxLookup) forget() {
 	for lane := range l.lanes {

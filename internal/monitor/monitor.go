@@ -35,6 +35,8 @@ type Monitor struct {
 	steppedAt time.Time
 	slowStep  warning
 	postponed bool // the last step left out catchUp's work
+	// pastReadAt is when the review last had its turn.
+	pastReadAt time.Time
 }
 
 // watcher holds everything that concerns one ledger: the checks of its inbox and reserve, and its pause.
@@ -163,6 +165,9 @@ func (m *Monitor) latest(now time.Time) time.Time {
 func (w *watcher) readHead(ctx context.Context) (headUpdate, error) {
 	head, err := w.RPC.Head(ctx)
 	if w.reachable = err == nil; err != nil || head.Hash == w.head.Hash {
+		if err == nil && w.rolesErr != nil { // A node that had yet to get the head may have it now.
+			err = w.readRoles()(ctx)
+		}
 		return headUpdate{}, err
 	}
 	got, err := w.advance(ctx, head)
@@ -376,10 +381,26 @@ func (m *Monitor) catchUp(ctx context.Context, now time.Time) {
 	var reviewed, replayed, traced [2]judge.Result
 	idle := [2]bool{m.needsBlock(protocol.Ashgrove, now), m.needsBlock(protocol.Brindle, now)}
 	oldest, pressed := now.Add(-m.config.Lookback.Duration), m.isPressed(now)
+	// A search for a cursor's entry gets one query in each step, so it goes first. It may be all that stands before a pause.
+	searching := slices.ContainsFunc(m.watchers[:], func(w *watcher) bool { return w.lookup.isSearching() })
+	if m.pastReadAt = cmp.Or(m.pastReadAt, now); !searching || now.Sub(m.pastReadAt) >= maxTraceWait {
+		searching, m.pastReadAt = false, now
+	}
+	pressed = pressed || searching
 	errs := m.eachLedger(ctx, func(ctx context.Context, w *watcher) error {
 		return w.RPC.Parallel(ctx,
-			func(ctx context.Context) (err error) { reviewed[w.side], err = w.review.step(ctx, now); return err },
-			func(ctx context.Context) error { replayed[w.side] = w.replayBacking(ctx, oldest); return nil },
+			func(ctx context.Context) (err error) {
+				if !searching {
+					reviewed[w.side], err = w.review.step(ctx, now)
+				}
+				return err
+			},
+			func(ctx context.Context) error {
+				if !searching {
+					replayed[w.side] = w.replayBacking(ctx, oldest)
+				}
+				return nil
+			},
 			func(ctx context.Context) error {
 				// SECURITY: anybody can fill a block with the token's logs, which then take seconds to read. But a monitor
 				// whose node lags is always pressed.

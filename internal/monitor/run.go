@@ -37,9 +37,15 @@ func Run(ctx context.Context, config Config) error {
 	}
 
 	newHead, newFinding := service.NewWake(), service.NewWake()
-	ashgrove := svc.Dial(protocol.Ashgrove, newHead.Poke, config.Ashgrove.URLs...)
-	brindle := svc.Dial(protocol.Brindle, newHead.Poke, config.Brindle.URLs...)
-	monitor := New(config, svc.Deployment, [2]ethrpc.Client{ashgrove, brindle}, svc.Key, memory)
+	var ledgers [2]ethrpc.Client
+	for side, urls := range [2][]string{config.Ashgrove.URLs, config.Brindle.URLs} {
+		var nodes []ethrpc.Client
+		for _, url := range urls {
+			nodes = append(nodes, svc.Dial(protocol.Side(side), newHead.Poke, url))
+		}
+		ledgers[side] = Panel(nodes...)
+	}
+	monitor := New(config, svc.Deployment, ledgers, svc.Key, memory)
 	notifier := &notifier{log: svc.Log, url: config.Webhook, wake: service.NewWake()}
 	report := newMetrics(svc.Metrics)
 	var last atomic.Pointer[outcome]

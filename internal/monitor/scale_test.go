@@ -34,6 +34,8 @@ type distant struct {
 	ran    time.Duration // how far the world has been run
 	second func()        // is called before each second of the world, if it is set
 
+	providers [2]*bridgetest.Provider
+
 	worst bridgetest.Meter // the most that one step has cost
 }
 
@@ -43,7 +45,7 @@ func (w *world) atADistance(roundTrip time.Duration) *distant {
 	for side, node := range w.nodes {
 		provider := evmtest.Pruned(node, &d.meter)
 		provider.Client, provider.RoundTrip = ticking{node, d}, roundTrip
-		ledgers[side] = provider
+		ledgers[side], d.providers[side] = provider, provider
 	}
 	w.monitor, d.Monitor = nil, monitor.New(w.config, w.deployment(), ledgers, pauseKey, monitor.Memory{})
 	return d
@@ -175,6 +177,20 @@ func TestScaleWipedMonitorOnAYearOldBridgePausesAThiefInTime(t *testing.T) {
 			t.Logf("the Vault was paused after %s and the Minter after %s", took[ashgrove], took[brindle])
 		})
 	}
+}
+
+// Only a log proves this forgery. The node allows five blocks in a query, so the search takes many steps, and so does the review.
+func TestTheReviewDoesNotHoldUpTheSearchForAForgery(t *testing.T) {
+	w := start(t)
+	w.stop()
+	w.run(12 * time.Second)
+	w.forge(ashgrove, 1, w.loot(ashgrove, unit))
+	w.run(7 * time.Minute)
+	d := w.atADistance(1_200 * time.Millisecond)
+	for _, provider := range d.providers {
+		provider.MaxRange = 5
+	}
+	d.timeToPause(100*time.Second, func() bool { return true })
 }
 
 func TestScaleStartOnAYearOldBridge(t *testing.T) {

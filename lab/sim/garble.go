@@ -27,20 +27,20 @@ func (g garbler) strikes() bool {
 	return true
 }
 
-// note counts a false answer that the node has just given, because asking twice does not expose that one.
-func (g garbler) note(truth, answer any) {
-	was, is := fmt.Sprint(truth), fmt.Sprint(answer)
-	if was == is {
-		return
+// tells reports whether the node gives a false answer, and not the truth.
+func (g garbler) tells(truth, answer any) bool {
+	if !g.neverRepeats {
+		return true
 	}
-	lie := crypto.Keccak256Hash([]byte(was), []byte(is))
-	if at, told := g.lies[lie]; told && g.w.ticks-at <= 1 {
-		g.repeatedLies++
+	lie := crypto.Keccak256Hash(fmt.Append(nil, truth), fmt.Append(nil, answer))
+	if g.lies[lie] {
+		return false
 	}
 	if g.lies == nil {
-		g.lies = map[common.Hash]int{}
+		g.lies = map[common.Hash]bool{}
 	}
-	g.lies[lie] = g.w.ticks
+	g.lies[lie] = true
+	return true
 }
 
 func (g garbler) number(was uint64) uint64 {
@@ -86,7 +86,9 @@ func (g garbler) header(header ethrpc.Header, err error) (ethrpc.Header, error) 
 	default:
 		header = pick(g.w, g.chain()...).Header
 	}
-	g.note(truth, header)
+	if !g.tells(truth, header) {
+		return truth, nil
+	}
 	return header, nil
 }
 
@@ -129,8 +131,8 @@ func (g garbler) Logs(ctx context.Context, query ethereum.FilterQuery) ([]types.
 			log.Data = g.bytes(log.Data)
 		}
 	}
-	if struck && len(logs) > 0 {
-		g.note(asked, logs)
+	if struck && len(logs) > 0 && !g.tells(asked, logs) {
+		return g.node.Logs(ctx, asked)
 	}
 	return logs, err
 }
@@ -138,9 +140,9 @@ func (g garbler) Logs(ctx context.Context, query ethereum.FilterQuery) ([]types.
 func (g garbler) Call(ctx context.Context, call ethereum.CallMsg, at common.Hash) ([]byte, error) {
 	output, err := g.node.Call(ctx, call, at)
 	if g.strikes() {
-		garbled := g.bytes(output)
-		g.note(output, garbled)
-		return garbled, nil
+		if garbled := g.bytes(output); g.tells(output, garbled) {
+			return garbled, nil
+		}
 	}
 	return output, err
 }

@@ -32,8 +32,8 @@ type node struct {
 	seen int // index in the ledger's history
 
 	// Traits, which last.
-	lies         map[common.Hash]int // the tick in which each false answer was last given
-	repeatedLies int
+	lies         map[common.Hash]bool // the false answers that it has given, if it never repeats one
+	neverRepeats bool
 	garbled      bool   // at some time, so that its service may believe anything
 	spareStates  uint64 // kept beyond the deepest lane's confirmations
 	dropsOrphans bool

@@ -49,8 +49,8 @@ type oracle struct {
 	undermined bool
 	// undisturbed means that one coordinator has the ledgers to itself, so that only a cap's refill may fail a batch.
 	undisturbed bool
-	// wronged means that the monitor has had cause to pause, and excused that its own node had lied to it.
-	wronged, excused bool
+	// wronged means that the monitor has had cause to pause.
+	wronged bool
 }
 
 type statement struct {
@@ -244,13 +244,9 @@ func (o *oracle) halted(s *signerHost, why error) {
 	}
 }
 
-// accused judges a finding of the monitor's. Nothing that an honest ledger does excuses one.
+// accused judges a finding of the monitor's. Nothing excuses one against an honest bridge.
 func (o *oracle) accused(finding judge.Finding) {
-	switch {
-	case o.wronged:
-	case o.w.monitor.misled():
-		o.excused = true
-	default:
+	if !o.wronged {
 		o.w.fail(falseAlarm, "%s", finding.Summary)
 	}
 }
@@ -301,7 +297,7 @@ func (o *oracle) included(l *ledger, b *block, r receipt) {
 	switch {
 	case r.tx.from == monitorKey.Address() && r.tx.to == r.tx.from: // It asked for a block.
 	case r.tx.from == monitorKey.Address():
-		if !o.wronged && !o.excused {
+		if !o.wronged {
 			o.w.fail(falseAlarm, "the monitor paused %s without a finding", l.Side)
 		}
 	case r.tx.from == attacker && r.Err == nil:

@@ -363,16 +363,18 @@ type monitorHost struct {
 	monitor *monitor.Monitor
 	saved   []byte
 	loop    thread
-	// repeatedBefore is how many false answers its nodes had repeated when the present process started.
-	repeatedBefore int
+	// hasPanel gives it two more nodes of each ledger, which do not garble.
+	hasPanel bool
 }
 
-func (m *monitorHost) repeatedLies() int {
-	return m.nodes[protocol.Ashgrove].repeatedLies + m.nodes[protocol.Brindle].repeatedLies
+func (m *monitorHost) ledger(side protocol.Side) ethrpc.Client {
+	if !m.hasPanel {
+		return m.links[side]
+	}
+	honest := *m.links[side].Provider
+	honest.Client = m.nodes[side]
+	return monitor.Panel(m.links[side], link{&honest, &m.host}, link{&honest, &m.host})
 }
-
-// misled reports that the present process has been given the same nonsense twice. Nothing that such a process knows is saved.
-func (m *monitorHost) misled() bool { return m.repeatedLies() > m.repeatedBefore }
 
 func (m *monitorHost) crash() {
 	m.killThreads()
@@ -384,7 +386,6 @@ func (m *monitorHost) step() {
 		return
 	}
 	if m.monitor == nil {
-		m.repeatedBefore = m.repeatedLies()
 		var memory monitor.Memory
 		if m.saved != nil {
 			must.Do(json.Unmarshal(m.saved, &memory))
@@ -397,14 +398,14 @@ func (m *monitorHost) step() {
 		if least := &config.Ashgrove.MinBlockTime.Duration; time.Duration(m.w.ledgers[protocol.Ashgrove].blockTicks)*time.Second < *least {
 			*least = time.Second
 		}
-		m.monitor = monitor.New(config, deployment, [2]ethrpc.Client{m.links[protocol.Ashgrove], m.links[protocol.Brindle]}, monitorKey, memory)
+		m.monitor = monitor.New(config, deployment, [2]ethrpc.Client{m.ledger(protocol.Ashgrove), m.ledger(protocol.Brindle)}, monitorKey, memory)
 	}
 	ended := m.run(&m.loop, func() { m.complain(protocol.Ashgrove, m.monitor.Step(context.Background(), m.now())) })
 	memory := m.monitor.Memory()
 	for _, finding := range memory.Incidents.Open {
 		m.w.oracle.accused(finding)
 	}
-	if ended && m.w.chance(0.1) && !m.misled() {
+	if ended && m.w.chance(0.1) {
 		m.saved = must.Get(json.Marshal(memory))
 	}
 }

@@ -177,7 +177,12 @@ func (w *world) playNonsense() {
 		misled = append(misled, &w.signers[index].host)
 	}
 	if w.chance(0.5) {
-		misled = append(misled, &w.monitor.host)
+		// Nothing can expose a lone node that keeps to its story, so such a monitor's node never tells the same lie twice.
+		misled, w.monitor.hasPanel = append(misled, &w.monitor.host), w.chance(0.5)
+		for _, n := range w.monitor.nodes {
+			n.neverRepeats = !w.monitor.hasPanel
+		}
+		w.monitor.crash()
 	}
 	garbling := fault{"node garbles", func(w *world) func() {
 		n := pick(w, pick(w, misled...).nodes[:]...)
@@ -191,7 +196,6 @@ func (w *world) playNonsense() {
 		w.storm(10, hostFaults, []fault{shallowReorg})
 	}
 	w.endFaults()
-	w.monitor.crash() // The admin cannot resume until the monitor has forgotten what it was told.
 	w.demandDelivery()
 }
 
