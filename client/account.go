@@ -31,29 +31,23 @@ type Holding struct {
 	CoinWei *big.Int        `json:"coin_wei"` // the native token, which pays for gas
 }
 
-// Balance reads an address's balances. A transfer that is still in flight appears in neither.
+// Balance reads an address's balances, once each ledger has made a new block. A transfer that is still in flight appears in neither.
 func (c *Client) Balance(ctx context.Context, address common.Address) (Balance, error) {
 	var unmatched absence
-	for {
-		var behind []protocol.Side
-		var now views
-		heads := c.heads(ctx)
-		balance, err := read(ctx, c, func(both views) (balance Balance, err error) {
-			if now, err = both, both.doubt(); err == nil {
-				balance, behind, err = both.balance(ctx, address)
-			}
-			return balance, err
-		})
-		if err != nil {
-			return Balance{}, fmt.Errorf("read the balances of %s: %w", address, err)
+	balance, err := readCurrent(ctx, c, nil, func(both views) (Balance, []protocol.Side, error) {
+		if err := both.doubt(); err != nil {
+			return Balance{}, nil, err
 		}
-		if proved, _ := unmatched.provedBy(now, behind...); proved {
-			return balance, nil
+		balance, behind, err := both.balance(ctx, address)
+		if proved, _ := unmatched.provedBy(both, behind...); !proved && err == nil {
+			err = errBehind
 		}
-		if !c.awaitBlock(ctx, heads) {
-			return Balance{}, fmt.Errorf("%w: the nodes of %s lack transfers that have been delivered: %w", ErrCannotTell, now[behind[0]].name, ctx.Err())
-		}
+		return balance, protocol.Sides[:], err
+	})
+	if err != nil {
+		return Balance{}, fmt.Errorf("read the balances of %s: %w", address, err)
 	}
+	return balance, nil
 }
 
 // balance also lists the ledgers that lack entries which the other has consumed. Unless those were forged, that ledger's
@@ -91,10 +85,12 @@ func (v views) balance(ctx context.Context, address common.Address) (balance Bal
 func (c *Client) PayDebt(ctx context.Context, payer Key, creditor common.Address) (Sent, error) {
 	var before, now bridge.Creditor
 	var wokenAt time.Time
+	var wasAlone bool
 	l := c.ashgrove
-	at, ours, err := l.transact(ctx, payer, idempotentCall{
+	var checked *endpoint
+	at, ours, err := c.transact(ctx, l, payer, []protocol.Side{protocol.Ashgrove}, idempotentCall{
 		next: func(head ethrpc.Header) (step, error) {
-			status, err := l.Status(ctx, head.Hash)
+			status, err := checked.Status(ctx, head.Hash)
 			if err != nil {
 				return step{}, err
 			}
@@ -109,7 +105,9 @@ func (c *Client) PayDebt(ctx context.Context, payer Key, creditor common.Address
 			if now, err = at.Creditor(ctx, at.view.Block.Hash, creditor); err != nil {
 				return false, err
 			}
-			if before.Owed == 0 {
+			// A record that one node gave alone is replaced, unless the debt has been paid since.
+			if checked = at; before.Owed == 0 || wasAlone && now.Owed > 0 {
+				wasAlone = at.isAlone
 				if before = now; now.Owed == 0 {
 					return false, refuse("the Vault owes %s nothing", creditor)
 				}
@@ -119,6 +117,9 @@ func (c *Client) PayDebt(ctx context.Context, payer Key, creditor common.Address
 	})
 	if err != nil {
 		return Sent{}, err
+	}
+	if at.isAlone {
+		return Sent{}, fmt.Errorf("only one node says that the debt is gone: %w", at.doubt)
 	}
 	tx, err := at.paymentInFull(ctx, before, now)
 	return Sent{Tx: tx, Repeat: err == nil && !slices.Contains(ours.hashes, tx)}, err

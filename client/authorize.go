@@ -48,8 +48,12 @@ func (c *Client) Authorize(ctx context.Context, key Key, order Order, validFor t
 	var at *endpoint
 	for {
 		var paid bool
-		var err error
-		if at, paid, err = source.checkAtHead(ctx, func(at *endpoint) (bool, error) { return lookup.paidAt(ctx, at) }); err != nil {
+		if err := unlessStale(ctx, c, protocol.Sides[:], func() (err error) {
+			if at, paid, err = source.checkAtHead(ctx, func(at *endpoint) (bool, error) { return lookup.paidAt(ctx, at) }); err != nil || paid {
+				return err
+			}
+			return doubted(c.preflight(ctx, at, account.Account, order), at.doubt)
+		}); err != nil {
 			return Authorization{}, err
 		}
 		if !paid {
@@ -59,16 +63,12 @@ func (c *Client) Authorize(ctx context.Context, key Key, order Order, validFor t
 			return Authorization{Order: order, From: account.Account}, err
 		}
 	}
-	if err := c.preflight(ctx, at, account.Account, order); err != nil {
-		return Authorization{}, doubted(err, at.doubt)
-	}
 
 	var err error
-	head := at.view.Block
-	a := newAuthorization(lookup, head, validFor)
+	a := newAuthorization(lookup, at.view.Block, validFor)
 	if order.Direction == protocol.Deposits {
-		if a.TokenSignature, err = c.tokenSignatureIfNeeded(ctx, head, account, a); err != nil {
-			return Authorization{}, err
+		if a.TokenSignature, err = c.tokenSignatureIfNeeded(ctx, at, account, a); err != nil {
+			return Authorization{}, doubted(err, at.doubt)
 		}
 	}
 	if a.Signature, err = account.sign(c.digest(a)); err != nil {
@@ -78,12 +78,12 @@ func (c *Client) Authorize(ctx context.Context, key Key, order Order, validFor t
 }
 
 // tokenSignatureIfNeeded returns nil if the deposit is to be taken from the sender's allowance.
-func (c *Client) tokenSignatureIfNeeded(ctx context.Context, head ethrpc.Header, account SmartAccount, a Authorization) ([]byte, error) {
-	l := c.ashgrove
-	if preferred, err := l.prefersAllowance(ctx, head, a.From); err != nil {
+func (c *Client) tokenSignatureIfNeeded(ctx context.Context, l *endpoint, account SmartAccount, a Authorization) ([]byte, error) {
+	head := l.view.Block
+	if preferred, err := l.prefersAllowance(ctx, a.From); err != nil {
 		return nil, err
 	} else if !preferred {
-		return c.signForToken(ctx, head, account, a)
+		return c.signForToken(ctx, l, account, a)
 	}
 	allowed, err := l.amount(ctx, l.Token, head, token.PackAllowance(a.From, l.contract))
 	if err != nil || allowed >= a.Amount {
@@ -95,7 +95,7 @@ func (c *Client) tokenSignatureIfNeeded(ctx context.Context, head ethrpc.Header,
 		return nil, refuse("this dollar token cannot be moved by a signature (EIP-3009), so %s must first approve the Vault, %s, for %s; "+
 			"or send the deposit from that account, which approves it", a.From, l.contract, a.Amount)
 	}
-	return c.signForToken(ctx, head, account, a)
+	return c.signForToken(ctx, l, account, a)
 }
 
 // Submit is Send for an order that somebody else has signed. The payer pays for gas and any fee.
@@ -104,7 +104,7 @@ func (c *Client) Submit(ctx context.Context, payer Key, a Authorization) (Sent, 
 		return Sent{}, err
 	}
 	lookup := c.lookUp(a.From, a.Order)
-	return c.sendOnce(ctx, payer, lookup, func(ethrpc.Header) (step, error) {
+	return c.sendOnce(ctx, payer, lookup, func(*endpoint) (step, error) {
 		if lookup.history.Batches != a.Batches {
 			return step{}, refuse("%w", ErrStaleAuthorization)
 		}
@@ -141,9 +141,8 @@ func (c *Client) digest(a Authorization) common.Hash {
 }
 
 // signForToken signs the EIP-3009 transfer of a deposit to the Vault. Its nonce ties it to that one authorization.
-func (c *Client) signForToken(ctx context.Context, head ethrpc.Header, account SmartAccount, a Authorization) ([]byte, error) {
-	l := c.ashgrove
-	domain, err := bridge.View(ctx, l.nodes, l.Token, head.Hash, token.PackDOMAINSEPARATOR(), token.UnpackDOMAINSEPARATOR)
+func (c *Client) signForToken(ctx context.Context, l *endpoint, account SmartAccount, a Authorization) ([]byte, error) {
+	domain, err := bridge.View(ctx, l.RPC, l.Token, l.view.Block.Hash, token.PackDOMAINSEPARATOR(), token.UnpackDOMAINSEPARATOR)
 	if err != nil {
 		return nil, fmt.Errorf("read the dollar's EIP-712 domain: %w", err)
 	}

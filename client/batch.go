@@ -5,7 +5,6 @@ import (
 	"fmt"
 
 	"trestle.example/trestle/contracts/bindings"
-	"trestle.example/trestle/internal/ethrpc"
 	"trestle.example/trestle/protocol"
 )
 
@@ -37,11 +36,11 @@ func (c *Client) SendBatch(ctx context.Context, key Key, orders []Order) (Sent, 
 	for _, order := range orders {
 		deposits, burns = append(deposits, order.asDeposit()), append(burns, order.asBurn(c.deployment))
 	}
-	return c.sendOnce(ctx, key, lookup, func(head ethrpc.Header) (step, error) {
+	return c.sendOnce(ctx, key, lookup, func(at *endpoint) (step, error) {
 		if source == c.brindle {
 			return step{Call: Call{Data: minter.PackBurnMany(burns, lookup.sequence())}}, nil
 		}
-		if approval, err := source.approval(ctx, head, key.Address(), totalOf(orders)); approval.isApproval || err != nil {
+		if approval, err := at.approval(ctx, key.Address(), totalOf(orders)); approval.isApproval || err != nil {
 			return approval, err
 		}
 		return step{Call: Call{Data: vault.PackDepositMany(deposits, lookup.sequence())}}, nil

@@ -53,9 +53,12 @@ type endpoint struct {
 	// These are set only in what look returns. doubt says why the view is not known to be current.
 	view  *ethrpc.View
 	doubt error
+	// isAlone means that the view is that of one node of three or more, because most are out of reach or differ. It is good only for sending.
+	isAlone bool
 	// sending is held from reading an account's next nonce until a node has the transaction.
 	sending sync.Mutex
 	turns   sync.Map // a semaphore for each account that has sent through this client
+	nonces  sync.Map // for each of those, the nonce after the last that a node took
 	pools   sync.Map // a poolWatch for each that has been held up
 }
 

@@ -1,19 +1,27 @@
 package client
 
 import (
-	"bytes"
+	"context"
 	"encoding/json"
+	"errors"
+	"maps"
+	"math/rand/v2"
 	"net/http"
 	"net/http/httptest"
 	"slices"
+	"sync"
 	"testing"
 
 	"github.com/ethereum/go-ethereum"
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/ethereum/go-ethereum/core/types"
 
+	"trestle.example/trestle/internal/audit/audittest"
+	"trestle.example/trestle/internal/bridge"
 	"trestle.example/trestle/internal/bridge/bridgetest"
 	"trestle.example/trestle/internal/ethrpc"
-	"trestle.example/trestle/internal/knownbug"
+	"trestle.example/trestle/internal/evmtest"
 	"trestle.example/trestle/internal/must"
 	"trestle.example/trestle/protocol"
 )
@@ -27,36 +35,136 @@ func TestADepositIsFoundInATransactionWhoseReceiptIsTooLarge(t *testing.T) {
 
 // The bridge's own logs of that block are too large as well.
 func TestADepositIsFoundWhenItsReceiptAndItsBlockAreTooLarge(t *testing.T) {
-	_, err := receiptWithout(t, "eth_getTransactionReceipt", "eth_getLogs")
-	knownbug.Expect(t, "rpc-2", "response too large", err)
+	if found, err := receiptWithout(t, "eth_getTransactionReceipt", "eth_getLogs"); err != nil || found.Status != 1 || len(found.events) != 1 {
+		t.Fatalf("%+v, %v", found, err)
+	}
 }
 
-// receiptWithout reads a deposit's receipt from a node whose replies to some methods are too large, unless they name a topic.
 func receiptWithout(t *testing.T, tooLarge ...string) (*receipt, error) {
 	chain := bridgetest.New(protocol.Deposits, [3]uint32{1, 2, 3})
-	head, end := chain.Mine(10), chain.Bridge().End
+	head := chain.Mine(10)
 	logs := must.Get(chain.Logs(t.Context(), ethereum.FilterQuery{FromBlock: common.Big1, ToBlock: common.Big1}))
-	results := map[string]any{
-		"eth_chainId": "0x1", "eth_syncing": false, "eth_getLogs": logs,
-		"eth_getBlockByNumber":     map[string]any{"number": "0x1", "hash": head.Hash},
-		"eth_getTransactionByHash": map[string]any{"blockNumber": "0x1", "blockHash": head.Hash},
+	return limited(t, chain.Bridge(), map[common.Hash]ethrpc.Header{logs[0].TxHash: head}, tooLarge...).receipt(t.Context(), logs[0].TxHash)
+}
+
+// limited looks at a ledger through a node whose replies to some methods are too large, unless they name chunks or a rare event.
+func limited(t *testing.T, end bridge.Bridge, blocks map[common.Hash]ethrpc.Header, tooLarge ...string) *endpoint {
+	answer := func(ctx context.Context, method string, params []json.RawMessage) (result any, err error) {
+		var first struct {
+			To                 common.Address
+			Input              hexutil.Bytes
+			Topics             [][]common.Hash
+			FromBlock, ToBlock hexutil.Uint64
+		}
+		var tx common.Hash
+		var number hexutil.Uint64
+		for _, into := range []any{&first, &tx, &number} {
+			if len(params) > 0 {
+				_ = json.Unmarshal(params[0], into)
+			}
+		}
+		isRare := len(first.Topics) == 1 && slices.Contains([]common.Hash{bridge.DebtPaidTopic, bridge.RepairedTopic}, first.Topics[0][0])
+		if slices.Contains(tooLarge, method) && !isRare && (len(first.Topics) < 3 || len(first.Topics[2]) == 0) {
+			return nil, errors.New("response too large")
+		}
+		head := must.Get(end.RPC.Head(ctx))
+		switch method {
+		case "eth_chainId":
+			return "0x1", nil
+		case "eth_getBlockByNumber":
+			if string(params[0]) != `"latest"` {
+				head, err = end.RPC.HeaderByNumber(ctx, uint64(number))
+			}
+			return map[string]any{"number": hexutil.Uint64(head.Number), "hash": head.Hash, "parentHash": head.Parent}, err
+		case "eth_getTransactionByHash":
+			return map[string]any{"blockNumber": hexutil.Uint64(blocks[tx].Number), "blockHash": blocks[tx].Hash}, nil
+		case "eth_call":
+			output, err := end.RPC.Call(ctx, ethereum.CallMsg{To: &first.To, Data: first.Input}, head.Hash)
+			return hexutil.Bytes(output), err
+		case "eth_getLogs":
+			query := ethereum.FilterQuery{Addresses: []common.Address{end.Bridge}, Topics: first.Topics}
+			logs, err := end.RPC.Logs(ctx, between(query, uint64(first.FromBlock), uint64(first.ToBlock)))
+			return append([]types.Log{}, logs...), err
+		}
+		return false, nil
 	}
+	var serving sync.Mutex
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		serving.Lock()
+		defer serving.Unlock()
 		var request struct {
 			Method string
-			Params json.RawMessage
+			Params []json.RawMessage
 		}
 		_ = json.NewDecoder(r.Body).Decode(&request)
-		reply := map[string]any{"result": results[request.Method]}
-		if slices.Contains(tooLarge, request.Method) && !bytes.Contains(request.Params, []byte("topics")) {
-			reply = map[string]any{"error": map[string]any{"code": -32003, "message": "response too large"}}
+		result, err := answer(r.Context(), request.Method, request.Params)
+		reply := map[string]any{"result": result}
+		if err != nil {
+			reply = map[string]any{"error": map[string]any{"code": -32003, "message": err.Error()}}
 		}
 		_ = json.NewEncoder(w).Encode(reply)
 	}))
 	t.Cleanup(server.Close)
 	l := &endpoint{nodes: ethrpc.Dial(1, server.URL), contract: end.Bridge}
 	t.Cleanup(l.nodes.Close)
-	l.RPC, l.End = l.nodes, end
+	l.RPC, l.End = l.nodes, end.End
+	return must.Get(l.look(t.Context()))
+}
 
-	return must.Get(l.look(t.Context())).receipt(t.Context(), logs[0].TxHash)
+// A random history has blocks of many transactions, debts and repairs. Each transaction must show the events of its own logs.
+func TestEveryTransactionIsReadByChunksAsItsReceiptWouldBe(t *testing.T) {
+	t.Parallel()
+	random, w := rand.New(rand.NewPCG(1, 2)), audittest.New(t, sender)
+	for round := range 6 {
+		for range 1 + random.IntN(4) {
+			for range 1 + random.IntN(3) {
+				deposit := Deposit(sender, protocol.Amount(1+random.IntN(3))*[]protocol.Amount{1, 20_000 * protocol.Unit}[random.IntN(2)], "").asDeposit()
+				deposit.Ref = common.Hash{}
+				for range 1 + random.IntN(30) {
+					w.Ashgrove.Submit(evmtest.Tx{From: sender, To: audittest.Deployment.Ashgrove.Bridge, Data: vault.PackDeposit(deposit)})
+				}
+			}
+			w.Ashgrove.MinePending(w.Ashgrove.Tip().Time + 12)
+			w.Ashgrove.Wait(600)
+			w.Send(protocol.Payouts, sender, sender, protocol.Unit)
+		}
+		if w.Relay(); round%2 == 1 {
+			park(w, 3, round == 3)
+			w.Ashgrove.Wait(600)
+			w.Repair()
+			w.Resume()
+			w.Issue(token.PackUnBlacklist(creditor))
+		}
+	}
+	for _, side := range protocol.Sides {
+		end, blocks, want := w.End(side), map[common.Hash]ethrpc.Header{}, map[common.Hash][]uint{}
+		for _, block := range w.Source(side.Outbound()).Blocks {
+			for _, log := range block.Logs {
+				if blocks[log.TxHash] = block.Header; log.Address == end.Bridge &&
+					slices.Contains([]common.Hash{bridge.QueuedTopic, bridge.DeliveredTopic, bridge.DebtPaidTopic}, log.Topics[0]) {
+					want[log.TxHash] = append(want[log.TxHash], log.Index)
+				}
+			}
+		}
+		l := limited(t, end, blocks, "eth_getTransactionReceipt", "eth_getLogs")
+		for _, tx := range slices.SortedFunc(maps.Keys(blocks), common.Hash.Cmp) {
+			block := blocks[tx]
+			if isCrowded := len(w.Source(side.Outbound()).Blocks[block.Number].Logs) > 20; len(want[tx]) < 2 && random.IntN(40) > 0 && (isCrowded || random.IntN(3) > 0) {
+				continue // A sample will do.
+			}
+			found, err := l.receipt(t.Context(), tx)
+			if err != nil {
+				t.Fatalf("%s, block %d: %v", side, block.Number, err)
+			}
+			var got []uint
+			for _, event := range found.events {
+				if event.Log.Topics[0] != bridge.ParkedTopic && event.Log.Topics[0] != bridge.RepairedTopic && event.Log.Topics[0] != bridge.DebtVoidedTopic {
+					got = append(got, event.Log.Index)
+				}
+			}
+			if got = slices.Compact(got); !slices.Equal(got, want[tx]) {
+				t.Errorf("%s, block %d: logs %v, want %v", side, block.Number, got, want[tx])
+			}
+		}
+	}
 }

@@ -132,30 +132,16 @@ type receipt struct {
 // a branch that a reorg has replaced.
 func (l *endpoint) receipt(ctx context.Context, tx common.Hash) (*receipt, error) {
 	placed, err := l.view.Receipt(ctx, tx)
-	if err != nil {
-		if errors.Is(err, ErrCannotTell) {
-			if found := l.receiptFromLogs(ctx, tx); found != nil {
-				return found, nil
-			}
-		}
+	if errors.Is(err, ErrCannotTell) {
+		return l.receiptFromLogs(ctx, tx, err)
+	} else if err != nil {
 		return nil, err
 	}
-	var found receipt
-	if most, ok := l.RPC.(*ethrpc.Voted); ok {
-		found, err = ethrpc.RequestVoted(ctx, most, func(r *receipt) { r.Logs = ethrpc.Comparable(r.Logs) }, "eth_getTransactionReceipt", tx)
-		if err != nil { // It may be too large for some of the nodes.
-			if found := l.receiptFromLogs(ctx, tx); found != nil {
-				return found, nil
-			}
-		}
-	} else {
-		found, err = ethrpc.Request[receipt](ctx, l.nodes, "eth_getTransactionReceipt", tx)
-	}
+	found, err := ethrpc.RequestOf(ctx, l.view, func(r *receipt) { r.Logs = ethrpc.Comparable(r.Logs) }, "eth_getTransactionReceipt", tx)
 	if errors.Is(err, ethrpc.ErrNotFound) || err == nil && found.BlockHash != placed.BlockHash {
-		err = &ethrpc.CannotTellError{Reason: ethrpc.Moved, Detail: "the nodes have the transaction in different blocks"}
-	}
-	if err != nil {
-		return nil, err
+		return nil, &ethrpc.CannotTellError{Reason: ethrpc.Moved, Detail: "the nodes have the transaction in different blocks"}
+	} else if err != nil {
+		return l.receiptFromLogs(ctx, tx, err)
 	}
 	// SECURITY: any other contract in the transaction can log a lookalike of the bridge's events.
 	found.events, err = l.Decode(slices.DeleteFunc(found.Logs, func(log types.Log) bool { return log.Address != l.contract }))
@@ -163,19 +149,33 @@ func (l *endpoint) receipt(ctx context.Context, tx common.Hash) (*receipt, error
 }
 
 // receiptFromLogs stands in for a receipt that the nodes will not send, because other contracts in the transaction have logged
-// too much. It is nil unless the bridge's logs of that block show the transaction.
-func (l *endpoint) receiptFromLogs(ctx context.Context, tx common.Hash) *receipt {
-	found, err := ethrpc.Request[receipt](ctx, l.nodes, "eth_getTransactionByHash", tx) // It names its block as a receipt does.
-	if err != nil || found.BlockHash == (common.Hash{}) || uint64(found.Block) > l.view.Block.Number {
-		return nil
+// too much. It returns their refusal if the bridge's logs of that block cannot tell what the transaction did.
+func (l *endpoint) receiptFromLogs(ctx context.Context, tx common.Hash, refusal error) (*receipt, error) {
+	found, err := ethrpc.RequestOf[receipt](ctx, l.view, nil, "eth_getTransactionByHash", tx) // It names its block as a receipt does.
+	if err != nil {
+		return nil, refusal
 	}
-	logs, err := l.RPC.Logs(ctx, between(filter(l.contract), uint64(found.Block), uint64(found.Block)))
-	if logs = slices.DeleteFunc(logs, func(log types.Log) bool { return log.TxHash != tx || log.Address != l.contract }); err != nil || len(logs) == 0 {
-		return nil
+	block := uint64(found.Block)
+	if onBranch, err := l.view.Contains(ctx, block, found.BlockHash); err != nil {
+		return nil, refusal
+	} else if !onBranch {
+		if ethrpc.IsTooLarge(refusal) && block > l.view.Block.Number {
+			return nil, ethrpc.ErrNotFound
+		}
+		return nil, refusal
 	}
-	if found.events, err = l.Decode(logs); err != nil {
-		return nil
+	logs, err := l.RPC.Logs(ctx, between(filter(l.contract), block, block))
+	logs = slices.DeleteFunc(logs, func(log types.Log) bool { return log.TxHash != tx || log.Address != l.contract })
+	// One that reverts leaves no logs, so it has succeeded if it has any, or if its receipt is too large.
+	if err != nil || len(logs) == 0 && ethrpc.IsTooLarge(refusal) {
+		logs, err = l.logsByChunk(ctx, block, tx)
 	}
-	found.Status = 1 // One that reverts leaves no logs.
-	return &found
+	if err == nil {
+		found.events, err = l.Decode(logs)
+	}
+	if err != nil || len(logs) == 0 && !ethrpc.IsTooLarge(refusal) {
+		return nil, errors.Join(refusal, err)
+	}
+	found.Status = 1
+	return &found, nil
 }

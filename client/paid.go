@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -22,6 +23,8 @@ type paymentLookup struct {
 	orders []Order // of one direction, with distinct references
 	// willWait means that the caller goes on to follow the payment, and so needs no proof yet that it stands.
 	willWait bool
+	news     *absence // since the call began
+	wasAlone bool     // The last look was one node's.
 
 	references common.Address              // the ledger's References contract
 	history    bindings.IReferencesHistory // a history in which none of the references is paid
@@ -41,8 +44,18 @@ func (c *Client) lookUp(from common.Address, orders ...Order) *paymentLookup {
 
 // paidAt is anyPaid for the result of a look.
 func (p *paymentLookup) paidAt(ctx context.Context, at *endpoint) (bool, error) {
-	p.source = at.Bridge
+	if p.wasAlone { // SECURITY: it may have named a contract of its own.
+		p.references, p.history = common.Address{}, bindings.IReferencesHistory{}
+	}
+	p.source, p.wasAlone = at.Bridge, at.isAlone
+	p.news = cmp.Or(p.news, sinceAsked(ctx))
+	_, _ = p.news.provedBy(p.sourceOnly(at))
 	return p.anyPaid(ctx, at.view.Block)
+}
+
+func (p *paymentLookup) sourceOnly(at *endpoint) (only views) {
+	only[p.orders[0].Direction.Source()] = at
+	return only
 }
 
 // anyPaid reports whether any of the references has been paid as of head. If so, result says how.
@@ -196,8 +209,12 @@ func (p *paymentLookup) result(ours []common.Hash) (Sent, error) {
 // payments that are final. Until they are, settle pauses and returns false, and the caller must look again.
 func (p *paymentLookup) settle(ctx context.Context, at *endpoint) (_ Sent, settled bool, _ error) {
 	sent, refusal := p.result(nil)
-	if refusal == nil && (at.doubt == nil || p.willWait && sent.Traceable() == nil) {
+	isCurrent, _ := p.news.showsCurrent(p.sourceOnly(at), p.orders[0].Direction.Source())
+	if refusal == nil && (isCurrent || p.willWait && sent.Traceable() == nil) {
 		return sent, true, nil
+	}
+	if at.isAlone {
+		return Sent{}, true, fmt.Errorf("only one node says that the reference has been paid: %w", at.doubt)
 	}
 	head := at.view.Block
 	status, err := at.Status(ctx, head.Hash)
@@ -213,7 +230,9 @@ func (p *paymentLookup) settle(ctx context.Context, at *endpoint) (_ Sent, settl
 		case rule.FinalAt(paid.Lane, paid.Block) <= head.Number:
 		case at.doubt != nil:
 			return Sent{}, true, fmt.Errorf("a reorg may have undone the payment in transaction %s: %w", paid.Tx, at.doubt)
-		case !sleep(ctx, recheckEvery):
+		case refusal == nil && !sleep(ctx, pollEvery):
+			return Sent{}, true, fmt.Errorf("%w: the nodes show the payment in transaction %s, but have had no new block since: %w", ErrCannotTell, paid.Tx, ctx.Err())
+		case refusal != nil && !sleep(ctx, recheckEvery):
 			return Sent{}, true, fmt.Errorf("another payment has the reference, in transaction %s, and is not final yet: %w", paid.Tx, ctx.Err())
 		default:
 			return Sent{}, false, nil

@@ -41,24 +41,26 @@ type Quote struct {
 	FeeWei  *big.Int        `json:"fee_wei"` // paid in the source's native token, in addition to gas; the amount arrives in full
 }
 
-// Quote describes a transfer before it is sent.
+// Quote describes a transfer before it is sent, once each ledger has made a new block.
 func (c *Client) Quote(ctx context.Context, direction protocol.Direction, amount protocol.Amount) (Quote, error) {
 	if err := checkDirection(direction); err != nil {
 		return Quote{}, refuse("%w", err)
 	}
-	return read(ctx, c, func(both views) (Quote, error) {
+	var refusal error
+	quote, err := readCurrent(ctx, c, nil, func(both views) (quote Quote, _ []protocol.Side, _ error) {
 		s, err := c.takeSnapshot(ctx, direction, both)
 		if err = cmp.Or(both.doubt(), err); err != nil {
-			return Quote{}, err
+			return Quote{}, nil, err
 		}
-		return s.quote(ctx, amount)
+		if refusal = s.checkAmount(amount); refusal == nil {
+			quote, err = s.quote(ctx, amount)
+		}
+		return quote, protocol.Sides[:], err
 	})
+	return quote, cmp.Or(err, refusal)
 }
 
 func (s *snapshot) quote(ctx context.Context, amount protocol.Amount) (Quote, error) {
-	if err := s.checkAmount(amount); err != nil {
-		return Quote{}, err
-	}
 	queue, err := s.queue(ctx)
 	if err != nil {
 		return Quote{}, err

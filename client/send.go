@@ -40,6 +40,12 @@ func (s Sent) Traceable() error {
 // Pay sends an order and waits until the transfer has ended. It resends the order if a reorg drops it.
 // It is safe to call again with the same order.
 func (c *Client) Pay(ctx context.Context, key Key, order Order, options WaitOptions) (transfer.Transfer, error) {
+	ctx = ethrpc.Asking(ctx)
+	if news := sinceAsked(ctx); news.Since.IsZero() { // The wait begins here, so that the payment's own block counts as a new one.
+		if both, err := c.look(ctx); err == nil {
+			_, _ = news.provedBy(both)
+		}
+	}
 	for again := false; ; again = true {
 		sent, err := c.send(ctx, key, order, true)
 		if err == nil {
@@ -52,7 +58,7 @@ func (c *Client) Pay(ctx context.Context, key Key, order Order, options WaitOpti
 			return transfer.Transfer{}, err
 		}
 		isOurs := func(t transfer.Transfer) bool { return order.SentAs(t, key.Address(), sent.Tx) }
-		transfers, err := (&waiter{WaitOptions: options, client: c, tx: sent.Tx, isOurs: isOurs}).run(ctx)
+		transfers, err := (&waiter{WaitOptions: options, client: c, tx: sent.Tx, isOurs: isOurs, news: sinceAsked(ctx)}).run(ctx)
 		ours := slices.IndexFunc(transfers, isOurs)
 		switch {
 		case errors.Is(err, errResend):
@@ -82,7 +88,7 @@ func (c *Client) send(ctx context.Context, key Key, order Order, willWait bool) 
 	if order.Direction == protocol.Deposits {
 		at, err := source.look(ctx)
 		if err == nil {
-			byAllowance, err = at.prefersAllowance(ctx, at.view.Block, key.Address())
+			byAllowance, err = at.prefersAllowance(ctx, key.Address())
 		}
 		if err != nil {
 			return Sent{}, err
@@ -97,16 +103,16 @@ func (c *Client) send(ctx context.Context, key Key, order Order, willWait bool) 
 	}
 	defer release()
 
-	return c.sendOnce(ctx, key, lookup, func(head ethrpc.Header) (step, error) {
-		a := newAuthorization(lookup, head, ownAuthorizationLife) // The owner is the caller, so it needs no signature.
+	return c.sendOnce(ctx, key, lookup, func(at *endpoint) (step, error) {
+		a := newAuthorization(lookup, at.view.Block, ownAuthorizationLife) // The owner is the caller, so it needs no signature.
 		if order.Direction == protocol.Payouts {
 			return c.authorizedStep(a), nil
 		}
 		if !byAllowance {
-			a.TokenSignature, err = c.signForToken(ctx, head, accountOf(key), a)
+			a.TokenSignature, err = c.signForToken(ctx, at, accountOf(key), a)
 			return c.authorizedStep(a), err
 		}
-		if approval, err := source.approval(ctx, head, a.From, order.Amount); approval.isApproval || err != nil {
+		if approval, err := at.approval(ctx, a.From, order.Amount); approval.isApproval || err != nil {
 			return approval, err
 		}
 		return c.authorizedStep(a), nil
@@ -116,7 +122,7 @@ func (c *Client) send(ctx context.Context, key Key, order Order, willWait bool) 
 // sendOnce sends the lookup's orders until one of their references is paid. next is called just after the lookup has found
 // them unpaid, and returns an approval or the calldata of the payment. If the sender's history changes before the payment
 // is included, the contract refuses it, and the next round checks the new history.
-func (c *Client) sendOnce(ctx context.Context, payer Key, lookup *paymentLookup, next func(ethrpc.Header) (step, error)) (Sent, error) {
+func (c *Client) sendOnce(ctx context.Context, payer Key, lookup *paymentLookup, next func(*endpoint) (step, error)) (Sent, error) {
 	source, admitted := c.source(lookup.orders[0].Direction), false
 	var checked *endpoint
 	call := idempotentCall{
@@ -128,11 +134,11 @@ func (c *Client) sendOnce(ctx context.Context, payer Key, lookup *paymentLookup,
 				}
 				admitted = true
 			}
-			payment, err := next(head)
+			payment, err := next(checked)
 			if err != nil || payment.isApproval {
 				return payment, err
 			}
-			status, err := source.Status(ctx, head.Hash)
+			status, err := checked.Status(ctx, head.Hash)
 			if err != nil {
 				return step{}, err
 			}
@@ -144,7 +150,7 @@ func (c *Client) sendOnce(ctx context.Context, payer Key, lookup *paymentLookup,
 		},
 	}
 	for approved := false; ; {
-		at, ours, err := source.transact(ctx, payer, call)
+		at, ours, err := c.transact(ctx, source, payer, protocol.Sides[:], call)
 		if err != nil {
 			return Sent{}, err
 		}
@@ -162,14 +168,15 @@ func (c *Client) sendOnce(ctx context.Context, payer Key, lookup *paymentLookup,
 }
 
 // approval returns the next step towards letting the contract take exactly the amount needed, or the zero step if it already may.
-func (l *endpoint) approval(ctx context.Context, head ethrpc.Header, owner common.Address, needed protocol.Amount) (step, error) {
+func (l *endpoint) approval(ctx context.Context, owner common.Address, needed protocol.Amount) (step, error) {
+	head := l.view.Block
 	allowed, err := l.amount(ctx, l.Token, head, token.PackAllowance(owner, l.contract))
 	if err != nil || allowed >= needed {
 		return step{}, err
 	}
 	approve := token.PackApprove(l.contract, bigOf(uint64(needed)))
 	if allowed > 0 { // A token such as USDT changes an allowance only to or from zero.
-		_, err := l.nodes.Call(ctx, ethereum.CallMsg{From: owner, To: &l.Token, Data: approve}, head.Hash)
+		_, err := l.RPC.Call(ctx, ethereum.CallMsg{From: owner, To: &l.Token, Data: approve}, head.Hash)
 		if ethrpc.IsRevert(err) {
 			approve = token.PackApprove(l.contract, new(big.Int))
 		} else if err != nil {
@@ -181,12 +188,12 @@ func (l *endpoint) approval(ctx context.Context, head ethrpc.Header, owner commo
 
 // prefersAllowance reports whether the dollar may refuse an account's signature. It may have no EIP-3009 at all. A token
 // such as USDC asks an account's code about any signature, and an EIP-7702 delegate may reject its own key's.
-func (l *endpoint) prefersAllowance(ctx context.Context, head ethrpc.Header, account common.Address) (bool, error) {
-	code, err := l.nodes.Code(ctx, account, head.Hash)
+func (l *endpoint) prefersAllowance(ctx context.Context, account common.Address) (bool, error) {
+	code, err := l.view.Code(ctx, account)
 	if err != nil || len(code) > 0 {
 		return true, err
 	}
-	signs, err := l.TokenHasEIP3009(ctx, head.Hash)
+	signs, err := l.TokenHasEIP3009(ctx, l.view.Block.Hash)
 	return !signs, err
 }
 

@@ -20,20 +20,36 @@ import (
 // Status describes the transfers that a transaction on either ledger sent, in order, and then those that it
 // delivered or whose debt it paid. A transaction that is waiting for a block, or that reverted, gives one Transfer that says so.
 //
-// Before it returns ErrUnknown, it waits for a new block of each ledger. Unless all of the transfers are final, it returns
+// Unless all of the transfers are final, it waits for a new block of each ledger that could change the answer, and returns
 // ErrCannotTell if the nodes cannot be shown to be current.
 func (c *Client) Status(ctx context.Context, tx common.Hash) ([]transfer.Transfer, error) {
-	return readOrDeny(ctx, c, protocol.Sides[:], func(both views) ([]transfer.Transfer, error) {
+	return readCurrent(ctx, c, protocol.Sides[:], func(both views) ([]transfer.Transfer, []protocol.Side, error) {
 		transfers, err := c.statusAt(ctx, both, tx)
-		if err = cmp.Or(err, both.vouchFor(transfers...)); err != nil {
-			return nil, err
-		}
-		return transfers, nil
+		return transfers, restOn(transfers...), cmp.Or(err, both.vouchFor(transfers...))
 	})
+}
+
+// restOn returns the ledgers whose next blocks can change the stages of some transfers.
+func restOn(transfers ...transfer.Transfer) (sides []protocol.Side) {
+	for _, t := range transfers {
+		switch {
+		case t.Final() && t.Stage != transfer.Owed:
+		case t.Stage == transfer.Pending || t.Stage == transfer.Confirming:
+			sides = append(sides, t.Direction.Source())
+		case (t.Stage == transfer.Minted || t.Stage == transfer.Released) && t.Source.Confirmations.Reached():
+			sides = append(sides, t.Direction.Destination())
+		default:
+			return protocol.Sides[:]
+		}
+	}
+	return sides
 }
 
 // vouchFor returns an error unless the views show where the transfers' money is. Views that are in doubt show only what is final.
 func (v views) vouchFor(transfers ...transfer.Transfer) error {
+	if err := v.hearsay(); err != nil {
+		return err
+	}
 	for _, t := range transfers {
 		if leg := t.Leg(); leg.MayBeDelivered {
 			return fmt.Errorf("%w whether %s or an equal transfer was delivered, until it is confirmed on %s",
@@ -46,57 +62,13 @@ func (v views) vouchFor(transfers ...transfer.Transfer) error {
 	return nil
 }
 
-// statusAt is Status without the proof of an absence, or of anything else.
-func (c *Client) statusAt(ctx context.Context, both views, tx common.Hash) ([]transfer.Transfer, error) {
-	return both.agreed(ctx, func(both views) ([]transfer.Transfer, error) { return c.traceTx(ctx, both, tx) })
-}
-
-// statusOfAt is the same for StatusOf.
+// statusOfAt is StatusOf without the proof of an absence, or of anything else.
 func (c *Client) statusOfAt(ctx context.Context, both views, id transfer.ID) (transfer.Transfer, error) {
-	found, err := both.agreed(ctx, func(both views) ([]transfer.Transfer, error) {
-		t, err := (&tracer{client: c, views: both}).byID(ctx, id)
-		return []transfer.Transfer{t}, err
-	})
-	if err != nil {
-		return transfer.Transfer{}, err
-	}
-	return found[0], nil
+	return (&tracer{client: c, views: both}).byID(ctx, id)
 }
 
-// agreed returns what trace finds.
-//
-// SECURITY: one node can invent blocks on top of the true chain, or state and logs in true ones. So a delivery or an end is
-// traced again, on nothing but what more than half of the nodes say. So is a transaction that seems to have moved nothing.
-func (v views) agreed(ctx context.Context, trace func(views) ([]transfer.Transfer, error)) ([]transfer.Transfer, error) {
-	claimed, err := trace(v)
-	isDecided := err == nil && slices.ContainsFunc(claimed, func(t transfer.Transfer) bool { return t.Ended() || t.Destination != nil })
-	if !isDecided && !errors.Is(err, errNoTransfers) {
-		return claimed, err
-	}
-	most, isOlder := v, false
-	for side, l := range v {
-		if voted := l.view.Voted(ctx); voted != nil {
-			most[side] = &endpoint{Bridge: bridge.Bridge{RPC: voted, End: l.End}, name: l.name, contract: l.contract, nodes: l.nodes, view: voted.View}
-			isOlder = isOlder || voted.Block.Hash != l.view.Block.Hash
-		}
-	}
-	if most == v {
-		return claimed, err
-	}
-	transfers, err := trace(most)
-	if errors.Is(err, errNoTransfers) { // No newer block changes that.
-		return nil, err
-	}
-	isSame := func(a, b transfer.Transfer) bool {
-		return a.ID == b.ID && a.Stage == b.Stage && a.Leg().Stage == b.Leg().Stage
-	}
-	if isOlder && (err != nil || !slices.EqualFunc(claimed, transfers, isSame)) { // The one node may be right, and the others lag.
-		return nil, &ethrpc.CannotTellError{Reason: ethrpc.Moved, Detail: "no more than half of the nodes have the block that decides it"}
-	}
-	return transfers, err
-}
-
-func (c *Client) traceTx(ctx context.Context, both views, tx common.Hash) ([]transfer.Transfer, error) {
+// statusAt is the same for Status.
+func (c *Client) statusAt(ctx context.Context, both views, tx common.Hash) ([]transfer.Transfer, error) {
 	var errs [len(protocol.Directions)]error
 	answers, _ := ethrpc.Each(ctx, c.ashgrove.RPC, len(errs), func(ctx context.Context, i int) (transfers []transfer.Transfer, _ error) {
 		transfers, errs[i] = (&tracer{client: c, views: both}).statusOn(ctx, protocol.Directions[i], tx)
@@ -246,12 +218,9 @@ func (c *Client) StatusOf(ctx context.Context, id transfer.ID) (transfer.Transfe
 	if !id.Valid() {
 		return transfer.Transfer{}, fmt.Errorf("%w: %s is not an ID", ErrUnknown, id)
 	}
-	return readOrDeny(ctx, c, []protocol.Side{id.Direction.Source()}, func(both views) (transfer.Transfer, error) {
+	return readCurrent(ctx, c, []protocol.Side{id.Direction.Source()}, func(both views) (transfer.Transfer, []protocol.Side, error) {
 		t, err := c.statusOfAt(ctx, both, id)
-		if err = cmp.Or(err, both.vouchFor(t)); err != nil {
-			return transfer.Transfer{}, err
-		}
-		return t, nil
+		return t, restOn(t), cmp.Or(err, both.vouchFor(t))
 	})
 }
 

@@ -123,7 +123,7 @@ func (l *endpoint) isCallOf(account SmartAccount, tx *types.Transaction) bool {
 // speedUp sends the same call again, at today's price or at half as much again as it offered, whichever is more.
 // One that is not the account's next may be waiting only for its turn, so it is left alone if it offers enough.
 func (l *endpoint) speedUp(ctx context.Context, key Key, tx *types.Transaction, head ethrpc.Header, isNext bool) error {
-	tip, err := l.nodes.SuggestTip(ctx)
+	tip, err := ethrpc.Median(l.nodes).SuggestTip(ctx)
 	if err != nil || !isNext && offersEnough(tx, tip, head) {
 		return err
 	}

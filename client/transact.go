@@ -11,13 +11,13 @@ import (
 
 	"github.com/ethereum/go-ethereum"
 	"github.com/ethereum/go-ethereum/common"
-	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/params"
 
 	"trestle.example/trestle/internal/bridge"
 	"trestle.example/trestle/internal/ethrpc"
 	"trestle.example/trestle/internal/keys"
+	"trestle.example/trestle/protocol"
 )
 
 const (
@@ -65,22 +65,41 @@ type attempts struct {
 	failed *types.Transaction
 }
 
-// transact retries a call until it is done. It returns a look that shows the effect, and what it sent.
+// transact is endpoint.transact, whose refusals rest on some ledgers.
+func (c *Client) transact(
+	ctx context.Context, l *endpoint, key Key, sides []protocol.Side, call idempotentCall,
+) (at *endpoint, sent attempts, _ error) {
+	err := unlessStale(ctx, c, sides, func() (err error) {
+		at, sent, err = l.transact(ctx, key, call)
+		return err
+	})
+	return at, sent, err
+}
+
+// transact retries a call until it is done. It returns a look that shows the effect, and what it sent. If it sent nothing,
+// that look may be one node's.
 // Unlike a coordinator's account, a user's is shared with other programs, so each nonce comes from the mempool.
 func (l *endpoint) transact(ctx context.Context, key Key, call idempotentCall) (*endpoint, attempts, error) {
 	var sent attempts
 	var seen common.Hash
+	var wasAlone bool
 	var lastErr error
 	for {
 		announced, _ := l.nodes.Head(ctx)
 		at, done, err := l.checkAtHead(ctx, func(at *endpoint) (bool, error) {
+			if at.isAlone != wasAlone { // What one node said of a block does not stand for the others.
+				seen, wasAlone = common.Hash{}, at.isAlone
+			}
 			if at.view.Block.Hash == seen {
 				return false, nil
 			}
 			return call.done(at)
 		})
 		if done && err == nil {
-			return at, sent, nil
+			if !at.isAlone || len(sent.hashes) == 0 {
+				return at, sent, nil
+			}
+			err = at.doubt // One node can invent the effect, so the others must come back.
 		}
 		if err == nil && at.view.Block.Hash != seen {
 			sent.failed = nil
@@ -129,7 +148,7 @@ func (l *endpoint) checkAtHead(ctx context.Context, check func(*endpoint) (bool,
 // attempt sends the call or bumps its fee, unless the last attempt was sent too recently.
 func (l *endpoint) attempt(ctx context.Context, account SmartAccount, call idempotentCall, head ethrpc.Header, sent *attempts) error {
 	key := account.Key
-	included, err := l.nodes.Nonce(ctx, key.Address(), head.Hash)
+	included, err := ethrpc.Median(l.nodes).Nonce(ctx, key.Address(), head.Hash)
 	if err != nil {
 		return err
 	}
@@ -196,6 +215,9 @@ func (l *endpoint) attempt(ctx context.Context, account SmartAccount, call idemp
 	switch err = l.offer(ctx, tx, head, sent); { // A node that merely fails is no reason to pay more.
 	case err == nil:
 		sent.bumps = bumps
+		if last, known := l.nonces.Load(key.Address()); !known || !outstanding || last.(uint64) <= tx.Nonce() {
+			l.nonces.Store(key.Address(), tx.Nonce()+1)
+		}
 	case ethrpc.IsOverFeeCap(err):
 		cost := new(big.Int).Mul(unsigned.GasFeeCap, bigOf(unsigned.Gas))
 		if sent.costLimit = ethrpc.StatedFeeCap(err); sent.costLimit == nil || sent.costLimit.Cmp(cost) >= 0 {
@@ -224,7 +246,7 @@ func (l *endpoint) awaitsOnlyItsTurn(ctx context.Context, account common.Address
 	if err != nil || next <= tx.Nonce() {
 		return false, err
 	}
-	tip, err := l.nodes.SuggestTip(ctx)
+	tip, err := ethrpc.Median(l.nodes).SuggestTip(ctx)
 	return err == nil && offersEnough(tx, tip, head), err
 }
 
@@ -242,10 +264,10 @@ func (l *endpoint) buildTx(ctx context.Context, from common.Address, call step, 
 	var balance, tip *big.Int
 	err := l.nodes.Parallel(ctx,
 		func(ctx context.Context) (err error) {
-			balance, err = l.nodes.Balance(ctx, from, head.Hash)
+			balance, err = ethrpc.Median(l.nodes).Balance(ctx, from, head.Hash)
 			return err
 		},
-		func(ctx context.Context) (err error) { tip, err = l.nodes.SuggestTip(ctx); return err })
+		func(ctx context.Context) (err error) { tip, err = ethrpc.Median(l.nodes).SuggestTip(ctx); return err })
 	if err != nil {
 		return nil, err
 	}
@@ -283,7 +305,7 @@ func (l *endpoint) buildTx(ctx context.Context, from common.Address, call step, 
 
 // estimate runs a call at the block where done returned false, so a revert cannot mean that the call is already done.
 func (l *endpoint) estimate(ctx context.Context, call ethereum.CallMsg, head ethrpc.Header) (uint64, error) {
-	gas, err := l.nodes.EstimateGas(ctx, call, head.Hash)
+	gas, err := ethrpc.Median(l.nodes).EstimateGas(ctx, call, head.Hash)
 	if ethrpc.IsRevert(err) {
 		return 0, refuse("%s would reject it: %w", l.name, bridge.Explain(err))
 	}
@@ -292,6 +314,7 @@ func (l *endpoint) estimate(ctx context.Context, call ethereum.CallMsg, head eth
 
 // nextNonce is the first nonce that neither a block nor the mempool has used.
 func (l *endpoint) nextNonce(ctx context.Context, account common.Address) (uint64, error) {
-	nonce, err := ethrpc.Request[hexutil.Uint64](ctx, l.nodes, "eth_getTransactionCount", account, "pending")
-	return uint64(nonce), err
+	stored, _ := l.nonces.Load(account)
+	expected, _ := stored.(uint64)
+	return l.nodes.NextNonce(ctx, account, expected)
 }

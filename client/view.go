@@ -13,39 +13,38 @@ import (
 	"trestle.example/trestle/protocol"
 )
 
-const (
-	// loneNodeTimeout is how long a node has to give its head, once most of the others have failed to.
-	loneNodeTimeout = 2 * time.Second
-	// stampSlack is how long before its arrival a block may be stamped, because timestamps are whole seconds.
-	stampSlack = 2 * time.Second
-)
+// loneNodeTimeout is how long a node has to give its head, once most of the others have failed to.
+const loneNodeTimeout = 2 * time.Second
 
 var anyAge = ethrpc.Freshness{MaxAge: math.MaxInt64, MaxAhead: math.MaxInt64}
 
 // look returns the endpoint as of its ledger's newest block. All that is read through the result is on that block's branch.
 //
-// If that block cannot be shown to be current, the result has a doubt. It is then good only for what is final, and for
-// sending, which the contracts make safe.
+// It is what more than half of the listed nodes say. If their block is not recent, the result has a doubt, and is good only for
+// what is final. If they agree on none, it is one node's. Of three or more, that is good only for sending, which the contracts make safe.
 func (l *endpoint) look(ctx context.Context) (*endpoint, error) {
 	for deadline := time.Now().Add(headTimeout); ; {
-		view, doubt := ethrpc.Current(ctx, l.RPC, anyAge)
-		isLate := time.Now().After(deadline)
-		if doubt == nil {
-			doubt = ethrpc.Freshness{MaxAge: l.maxHeadAge}.Check(view.Block)
-		} else if isLate || !hasReason(doubt, ethrpc.Split) { // Nodes differ for a moment in every reorg.
+		view, doubt := ethrpc.Agreed(ctx, l.RPC, l.freshness())
+		isLate, isAlone := time.Now().After(deadline), view == nil && ethrpc.MayHaveLiar(l.RPC)
+		if view == nil && (isLate || !hasReason(doubt, ethrpc.Split)) { // Nodes differ for a moment in every reorg.
 			view = l.bestNode(ctx)
 		}
 		if doubt != nil {
 			doubt = fmt.Errorf("%s: %w", l.name, doubt)
 		}
 		if view != nil {
-			return &endpoint{Bridge: bridge.Bridge{RPC: view, End: l.End}, name: l.name, contract: l.contract, nodes: l.nodes, view: view, doubt: doubt}, nil
+			return &endpoint{
+				Bridge: bridge.Bridge{RPC: view, End: l.End}, name: l.name, contract: l.contract, nodes: l.nodes, maxHeadAge: l.maxHeadAge,
+				view: view, doubt: doubt, isAlone: isAlone,
+			}, nil
 		}
 		if isLate || !sleep(ctx, pollEvery/4) {
 			return nil, errors.Join(fmt.Errorf("a ledger is out of reach: %w", doubt), ctx.Err())
 		}
 	}
 }
+
+func (l *endpoint) freshness() ethrpc.Freshness { return ethrpc.Freshness{MaxAge: l.maxHeadAge} }
 
 // bestNode returns a view of the one node with the highest head, or nil if none answers.
 func (l *endpoint) bestNode(ctx context.Context) (best *ethrpc.View) {
@@ -84,10 +83,23 @@ func (c *Client) look(ctx context.Context) (both views, _ error) {
 
 func (v views) doubt() error { return cmp.Or(v[protocol.Ashgrove].doubt, v[protocol.Brindle].doubt) }
 
+// hearsay returns an error if a view is that of one node of several, which can invent anything.
+func (v views) hearsay() error {
+	for _, l := range v {
+		if l.isAlone {
+			return l.doubt
+		}
+	}
+	return nil
+}
+
 // read calls do with a look at both ledgers, and again if a reorg replaced what it was reading.
 func read[T any](ctx context.Context, c *Client, do func(views) (T, error)) (answer T, _ error) {
 	for deadline := time.Now().Add(headTimeout); ; {
 		both, err := c.look(ctx)
+		if err == nil {
+			err = both.hearsay()
+		}
 		if err != nil {
 			return answer, err
 		}
@@ -100,22 +112,27 @@ func read[T any](ctx context.Context, c *Client, do func(views) (T, error)) (ans
 	}
 }
 
-// absence is something that the nodes have not shown since some moment.
+// absence is something that the nodes have not shown since some moment: a transfer, or whatever has happened after their block.
 //
 // SECURITY: a node that is cut off, or that lags, has a head that passes for recent and lacks the newest transfers.
 // So an absence is proved only by a block that was made after it was first noticed.
-type absence struct {
-	since time.Time
-	seen  views
-}
+type absence ethrpc.Question
+
+// sinceAsked returns the absence of any news since the question, which may be older than the call.
+func sinceAsked(ctx context.Context) *absence { return (*absence)(ethrpc.QuestionOf(ctx)) }
 
 // provedBy reports whether the ledgers on the given sides have made such a block. The error says why none can be expected.
+// The view of another side may be nil.
 func (a *absence) provedBy(now views, sides ...protocol.Side) (proved bool, _ error) {
-	if a.since.IsZero() {
-		a.since, a.seen = time.Now(), now
-		for _, l := range now { // If this clock is slow, the other ledger's shows that it is later.
-			if stamped := time.Unix(int64(l.view.Block.Time), 0); l.doubt == nil && stamped.After(a.since) {
-				a.since = stamped
+	if a.Since.IsZero() {
+		a.Since = time.Now()
+		for side, l := range now {
+			if l == nil {
+				continue
+			}
+			a.Seen[side] = l.view.Block.Hash
+			if stamped := time.Unix(int64(l.view.Block.Time), 0); l.doubt == nil && stamped.After(a.Since) {
+				a.Since = stamped // If this clock is slow, the other ledger's shows that it is later.
 			}
 		}
 	}
@@ -125,28 +142,86 @@ func (a *absence) provedBy(now views, sides ...protocol.Side) (proved bool, _ er
 			return false, now[side].doubt
 		}
 		head := now[side].view.Block
-		proved = proved && head.Hash != a.seen[side].view.Block.Hash && int64(head.Time) >= a.since.Add(-stampSlack).Unix()
+		proved = proved && head.Hash != a.Seen[side] && int64(head.Time) >= a.Since.Add(-ethrpc.StampSlack).Unix()
 	}
 	return proved, nil
 }
 
-// readOrDeny is read for a question whose answer can be an ErrUnknown. It returns that only once the absence is proved.
-func readOrDeny[T any](ctx context.Context, c *Client, sides []protocol.Side, do func(views) (T, error)) (none T, _ error) {
-	var missing absence
+// showsCurrent is provedBy for an answer that is no denial. On a ledger that idles, only the age of the head can count.
+func (a *absence) showsCurrent(now views, sides ...protocol.Side) (bool, error) {
+	var busy []protocol.Side
+	for _, side := range sides {
+		if now[side].doubt != nil || !now[side].freshness().MayIdle() {
+			busy = append(busy, side)
+		}
+	}
+	return a.provedBy(now, busy...)
+}
+
+// readCurrent is read for an answer that a new block of some ledgers can change, which do returns too. It waits until those
+// have made a block since the question. An ErrUnknown rests on the sides that can deny.
+func readCurrent[T any](ctx context.Context, c *Client, canDeny []protocol.Side, do func(views) (T, []protocol.Side, error)) (none T, _ error) {
+	news, missing := sinceAsked(ctx), absence{}
+	for {
+		var now views
+		var sides []protocol.Side
+		heads := c.heads(ctx)
+		answer, err := read(ctx, c, func(both views) (answer T, err error) {
+			now = both
+			_, _ = news.provedBy(both) // The wait begins before a slow read.
+			answer, sides, err = do(both)
+			return answer, err
+		})
+		unproved := "the nodes have had no new block since the question, and may be cut off"
+		switch {
+		case errors.Is(err, ErrUnknown) && !errors.Is(err, errNoTransfers):
+			if proved, doubt := missing.provedBy(now, canDeny...); proved {
+				return none, err
+			} else if doubt != nil {
+				return none, fmt.Errorf("the nodes do not show it, but it may exist: %w", doubt)
+			}
+			unproved = "the nodes do not show it, but have had no new block since"
+		case err != nil && !errors.Is(err, errBehind):
+			return none, err
+		default:
+			if proved, doubt := news.showsCurrent(now, sides...); doubt != nil {
+				return none, doubt
+			} else if (proved || ethrpc.IsForHint(ctx)) && err == nil {
+				return answer, nil
+			}
+		}
+		if !c.awaitBlock(ctx, heads) {
+			return none, fmt.Errorf("%w: %s: %w", ErrCannotTell, unproved, ctx.Err())
+		}
+	}
+}
+
+// errBehind has readCurrent wait for another block.
+var errBehind = errors.New("the nodes are behind")
+
+// unlessStale returns what try does, but for a refusal. That may rest on nodes which have just been cut off, so it waits until
+// some ledgers have made a block, and tries once more.
+func unlessStale(ctx context.Context, c *Client, sides []protocol.Side, try func() error) error {
+	news, refusal := sinceAsked(ctx), try()
+	if !errors.Is(refusal, ErrRefused) {
+		return refusal
+	}
 	for {
 		var now views
 		heads := c.heads(ctx)
-		answer, err := read(ctx, c, func(both views) (T, error) { now = both; return do(both) })
-		if !errors.Is(err, ErrUnknown) || errors.Is(err, errNoTransfers) {
-			return answer, err
+		for _, side := range sides {
+			var err error
+			if now[side], err = c.source(side.Outbound()).look(ctx); err != nil {
+				return doubted(refusal, err)
+			}
 		}
-		if proved, doubt := missing.provedBy(now, sides...); proved {
-			return none, err
-		} else if doubt != nil {
-			return none, fmt.Errorf("the nodes do not show it, but it may exist: %w", doubt)
+		if proved, doubt := news.showsCurrent(now, sides...); doubt != nil {
+			return doubted(refusal, doubt)
+		} else if proved {
+			return try()
 		}
 		if !c.awaitBlock(ctx, heads) {
-			return none, fmt.Errorf("%w: the nodes do not show it, but have had no new block since: %w", ErrCannotTell, ctx.Err())
+			return doubted(refusal, fmt.Errorf("%w: the nodes have had no new block since: %w", ErrCannotTell, ctx.Err()))
 		}
 	}
 }

@@ -43,7 +43,7 @@ type WaitOptions struct {
 // A transaction that reverted is not the end of its order, which another may have carried or may yet carry. The error is
 // then ErrUnconfirmed. Send the order again, which finds that other transaction if there is one.
 func (c *Client) Wait(ctx context.Context, tx common.Hash, options WaitOptions) ([]transfer.Transfer, error) {
-	return (&waiter{WaitOptions: options, client: c, tx: tx}).run(ctx)
+	return (&waiter{WaitOptions: options, client: c, tx: tx, news: sinceAsked(ctx)}).run(ctx)
 }
 
 func (w *waiter) run(ctx context.Context) ([]transfer.Transfer, error) {
@@ -100,7 +100,8 @@ type waiter struct {
 	lastErr   error
 	inBlock   *transfer.Transfer // the first transfer, as it was when the transaction was last seen in a block
 	missing   absence
-	droppedAt uint64 // the source's height when the transaction was found to have left its block
+	news      *absence // since the wait began
+	droppedAt uint64   // the source's height when the transaction was found to have left its block
 }
 
 // poll returns the error that ends the wait, or else one that it will retry.
@@ -109,12 +110,15 @@ func (w *waiter) poll(ctx context.Context) (over bool, _ error) {
 	if err != nil {
 		return false, err
 	}
+	_, _ = w.news.provedBy(both)
 	transfers, err := w.client.statusAt(ctx, both, w.tx)
 	isPending := err == nil && transfers[0].Stage == transfer.Pending
 	switch {
-	case w.isOurs != nil && w.last == nil && (isPending || errors.Is(err, ErrUnknown)):
+	case w.isOurs != nil && w.inBlock == nil && (isPending || errors.Is(err, ErrUnknown)):
 		return true, errResend
-	case errors.Is(err, errNoTransfers) && w.last == nil:
+	case errors.Is(err, errNoTransfers) && both.hearsay() != nil:
+		return false, both.hearsay()
+	case errors.Is(err, errNoTransfers) && w.inBlock == nil && w.last == nil:
 		return true, err
 	case errors.Is(err, ErrUnknown) || isPending && w.inBlock != nil:
 		return w.dropped(both, err)
@@ -126,10 +130,11 @@ func (w *waiter) poll(ctx context.Context) (over bool, _ error) {
 			return true, errResend // A reorg has made it fail.
 		}
 	}
-	if w.missing, w.droppedAt = (absence{}), 0; !isPending {
+	if w.missing, w.droppedAt = (absence{}), 0; !isPending && both.hearsay() == nil {
 		w.inBlock = &transfers[0]
 	}
-	if err := both.vouchFor(transfers...); err != nil {
+	isCurrent, _ := w.news.showsCurrent(both, restOn(transfers...)...)
+	if err := both.vouchFor(transfers...); err != nil || !isCurrent {
 		if w.Unproved != nil {
 			w.Unproved(transfers)
 		}

@@ -1,18 +1,24 @@
-Status: open
-Test: go test ./client -count 1 -run '^TestALoneNodeThatIsCutOffDoesNotPassForCurrent$'
+Status: fixed
+Test: go test ./client -count 1 -run '^(TestALoneNodeThatIsCutOffDoesNotPassForCurrent|TestNothingButWhatIsFinalRestsOnABlockFromBeforeTheQuestion)$'
 
-# Through a node that has just been cut off, a status can be 40 s old
+# Through a node that had just been cut off, a status could be 40 s old
 
 **How it showed.** The list of promises had it as a limit, X20, which the brief does not allow. If a ledger's only listed node, or most of them, was cut off
-less than `max_head_age` ago, `status` calls a minted deposit `signing`. By reading, a balance or a quote can be as old. It is what is left of
+less than `max_head_age` ago, `status` called a minted deposit `signing`. A balance, a quote, a refusal or an audit could be as old. It is what was left of
 [F1](bug-F1.md), and the client's side of [api-23](bug-api-23.md).
 
-**Cause.** Until its head is too old, a node that is cut off answers as a current one does. The client waits for a new block only before it denies a
-transfer, or counts money on both ledgers.
+**Cause.** Until its head is too old, a node that is cut off answers as a current one does.
 
-**Why it is open.** No fix has been tried. Waiting for a new block of each ledger before every answer that is not final would do, and would make each
-take up to 12 s.
+**Fix.** Whatever is not final waits until each ledger that could change it has a new block, stamped no more than 2 s before the question. That holds for a status,
+a balance, a quote, a refusal, "paid already", `audit` and `admin status`. A wait, a payment or a command needs that block once, and a payment's own block counts.
+The admin's other commands had such a wait, but skipped it for a `max_head_age` over a minute, which `trestle init` writes for Ethereum.
 
-**Test.** It is expected to fail: 20 s after the mint, nodes that stand at the block before it give the stage `signing` with no doubt.
+A ledger that makes no empty blocks cannot give that proof: its nodes send exactly what nodes that are cut off would. A `max_head_age` over five minutes
+says that the ledger is such a one, and there only the head's age counts.
 
-**Tried against it.** Nothing more.
+**Test.** The first test was an expected failure. The second asks each kind of question through nodes that stop, and through nodes that go on.
+
+**Cost.** Those answers take up to one block of the slower ledger, 12 s. A wait reports no progress until then, but ends no later. While a ledger is halted,
+they are "cannot tell" at once, and not after 40 s. Sending waits for nothing.
+
+**Tried against it.** The tests of `lab/e2e` that cut off, halt and delay nodes. One of them asked a halted ledger about its mempool, and now has to say that it idles.

@@ -17,4 +17,4 @@ receipt stays an error, and is never taken for a missing one.
 each costs up to 64 MiB of traffic.
 
 **Tried against it.** The second connection is replaced after each failure.
-A second reading ran the test. That the receipt stays unreadable is open for the client, as [rpc-2](bug-rpc-2.md).
+A second reading ran the test. That the receipt stayed unreadable for the client was [rpc-2](bug-rpc-2.md).

@@ -1,21 +1,21 @@
-Status: open
-Test: go test ./client -count 1 -run '^TestADepositIsFoundWhenItsReceiptAndItsBlockAreTooLarge$'
+Status: fixed
+Test: go test ./client -count 1 -run '^(TestADepositIsFoundWhenItsReceiptAndItsBlockAreTooLarge|TestEveryTransactionIsReadByChunksAsItsReceiptWouldBe)$'
 
-# The client cannot follow a transaction whose receipt is too large
+# The client could not follow a transaction whose receipt was too large
 
 **How it showed.** In a second reading of [rpc-1](bug-rpc-1.md). Whoever relays a gasless payment can wrap it in a transaction that logs
-more than a provider's 10 MB, or the client's 64 MiB. `Status` and `Wait` then answer "cannot tell" for as long as they use that node.
-Nothing false is said, and signers, coordinators and the API's index read no stranger's receipt, so the transfer ends as usual.
+more than a provider's 10 MB, or the client's 64 MiB. `Status` and `Wait` then answered "cannot tell" for as long as they used that node.
 
 **Cause.** The client learns a transaction's transfers from its receipt, and no node gives a receipt in pages.
 
-**Fix.** In part. Without a receipt, the client takes the transaction's events from the bridge's logs of its block, so padding by another
-contract does nothing. It is still open for a block whose logs of the bridge are too large as well, and for a padded transaction that has none.
-A whole fix has to find the block's chunks in each lane, without the state of that block, and that was not built.
+**Fix.** Without a receipt, the client takes the transaction's events from the bridge's logs of its block. If those are too large as well, it searches each lane
+of the outbox, and of the inbox in each epoch, for the entries of that block, and reads them eight chunks at a time. The lanes' counts show that none is left out.
+A transaction whose receipt is too large has not reverted, so one without such logs is said to have moved no transfer.
 
-**Test.** It is expected to fail. `TestADepositIsFoundInATransactionWhoseReceiptIsTooLarge` is the first case, which failed before and now passes.
+**Test.** The first test was an expected failure, and its node now refuses every query that names no chunk or rare event. The second reads transactions of a random history
+with crowded blocks, debts and repairs in that way, and compares them with their own logs.
 
-**Cost.** Up to two more requests when no receipt can be read.
+**Cost.** Up to two more requests when no receipt can be read. In a block that is too large, also a search of each lane, with a number of look-ups that is logarithmic in the entries since.
 
-**Tried against it.** Every use of a receipt in the Go code was read. Each treats the failure as an error, and none as a missing transaction.
-A second reading followed a deposit to its end through three nodes that all refused its receipt. Nodes that differ in that were [rpc-6](bug-rpc-6.md).
+**Tried against it.** A block's payments of debts are still one query, because they name no chunk. A call pays all that the caps allow, so to fill 10 MB takes about 15,000
+debts that the dollar's issuer has caused and then let be paid. The answer would be "cannot tell". Nodes that differ over a receipt were [rpc-6](bug-rpc-6.md).

@@ -19,5 +19,5 @@ delivery, the client cannot tell. With two listed, it waits for the slower.
 
 **Tried against it.** A second reading followed a deposit on a running network with one or two nodes 2.5 s behind, and one down or hung: each wait ended
 rightly. A lagging node added up to 2 s to `Status`, and 8 s beside a hung one. A receipt that falsely said "reverted" was outvoted, but other changed receipts
-showed [rpc-6](bug-rpc-6.md) and [rpc-7](bug-rpc-7.md). A lone node is still believed about a final
-transfer while most are out of reach or split, and [rpc-5](bug-rpc-5.md) has what else one node can misstate.
+showed [rpc-6](bug-rpc-6.md) and [rpc-7](bug-rpc-7.md). What else one node could misstate
+was [rpc-5](bug-rpc-5.md), whose fix has replaced the second trace by a vote on every read.

@@ -1,15 +1,25 @@
-Status: open
-Test: go test ./client -count 1 -run '^TestOneLiarOfThreeCannotShowADepositAsOnItsWay$'
+Status: fixed
+Test: go test ./client -count 1 -run '^(TestOneLiarOfThreeCannotShowADepositAsOnItsWay|TestOneBadNodeOfThreeNeitherChangesNorPreventsAnAnswer|TestOneNodeOfThreeIsNotBelievedWhileTheOthersAreDown)$'
 
-# One node of three can mislead the client about what has not ended
+# One node of three could mislead the client about what had not ended
 
-**How it showed.** One node invented a block with a deposit, and the client said `signing`. By reading, it can also misstate a balance, a quote or an
-audit, and have `Send` or `Pay` take a reference for used.
+**How it showed.** One node invented a block with a deposit, and the client said `signing`. It could also misstate a balance, a quote or an
+audit, have `Send` take a reference for used, and invent a final transfer while the other two were out of reach.
 
-**Cause.** Only a delivery or an end is traced again by a vote of the nodes ([rpc-3](bug-rpc-3.md)).
+**Cause.** Only a delivery or an end was traced again by a vote of the nodes ([rpc-3](bug-rpc-3.md)).
 
-**Why it is open.** The same vote on every read would fix it, but would fail a quote or a payment whenever most nodes lag. That was not tried.
+**Fix.** The client, the audit and the admin's commands read through `ethrpc.Agreed`. Its block is the newest whose whole header more than half of the
+listed nodes give, and each call, balance, log, receipt and tag is what more than half say of that block's branch. A revert and "not found" are votes too.
+Mempools differ, so one node shows a transaction to be pending if it gives the signed transaction. Nonces, tips and estimates are the nodes' median.
+While most of three or more nodes are out of reach, a payment or a pause is still sent through the rest, but nothing is concluded from them.
+Of two nodes, more than half is both, so either alone is still believed about what is final.
 
-**Test.** It shows the deposit, and is expected to fail.
+**Test.** The first test was an expected failure. The second compares each kind of answer with an honest node's, while one node lags, is down,
+invents blocks, or alters, fails and hangs at random. `TestANodeThatFuzzesItsRepliesChangesNothingThatTheCommandsSay` in `lab/e2e` pays, retries and audits
+beside a node that changes its replies on the wire.
 
-**Tried against it.** A second reading had the first node name a false block in a receipt. The client could not tell, for all of a wait of 30 s.
+**Cost.** Every request goes to every listed node, so most of them must keep the logs and state that it needs. An answer is as new as the middle node.
+With two of three nodes out of reach, not even a final transfer has a status, and a payment or a pause is sent but not confirmed.
+
+**Tried against it.** The random liars above. A node that has once seen a signed transaction can show it as pending after the others have dropped it.
+That is true as far as it goes, since that node can still send it.

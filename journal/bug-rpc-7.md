@@ -13,6 +13,6 @@ Test: go test -C lab ./e2e -count 1 -run '^TestNodesThatWithholdOrChangeAReceipt
 
 **Cost.** With several nodes, asking about a transaction that has no transfer takes twice the round trips, and waits until most have its block.
 
-**Tried against it.** The client's other tests. A lone node is still believed while most are out of reach ([rpc-5](bug-rpc-5.md)).
+**Tried against it.** The client's other tests. A lone node was still believed while most are out of reach ([rpc-5](bug-rpc-5.md)).
 A second reading, in memory, had one of Brindle's two nodes stop before a burn whose debt was later paid. The client could not tell of that payment, and did
 not deny it. It still answered for a transaction on Ashgrove that had moved nothing.

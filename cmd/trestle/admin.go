@@ -129,7 +129,14 @@ func (c *console) status() *cobra.Command {
 	return &cobra.Command{
 		Use: "status", Short: "Show each end's settings, roles and scheduled changes", Args: cobra.NoArgs, PreRunE: c.open,
 		RunE: func(command *cobra.Command, _ []string) error {
-			return admin.Status(command.Context(), c.ends, command.OutOrStdout())
+			var current []*admin.Contract
+			failures := admin.AwaitNewBlocks(command.Context(), c.ends)
+			for i, failure := range failures {
+				if failure == nil {
+					current = append(current, c.ends[i])
+				}
+			}
+			return errors.Join(append(failures, admin.Status(command.Context(), current, command.OutOrStdout()))...)
 		},
 	}
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"trestle.example/trestle/internal/admin"
 	"trestle.example/trestle/internal/audit"
 	"trestle.example/trestle/protocol"
 )
@@ -46,7 +47,9 @@ func auditCommand() *cobra.Command {
 			}
 			var snapshot *audit.Snapshot
 			if ashgrove.to == nil {
-				snapshot, err = readNewest(command.Context(), bridge.ForAudit(), bridge.Freshness())
+				if err = errors.Join(admin.AwaitNewBlocks(command.Context(), bridge[:])...); err == nil {
+					snapshot, err = readNewest(command.Context(), bridge.ForAudit(), bridge.Freshness())
+				}
 			} else {
 				snapshot, err = read(command.Context(), bridge.ForAudit(), audit.Heights{ashgrove.to, brindle.to})
 			}

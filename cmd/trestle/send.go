@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"trestle.example/trestle/client"
+	"trestle.example/trestle/internal/ethrpc"
 	"trestle.example/trestle/protocol"
 	"trestle.example/trestle/transfer"
 )
@@ -73,14 +74,19 @@ func (s *sending) run(ctx context.Context, w *wallet, args []string) (err error)
 			return fmt.Errorf("%w: %w", client.ErrRefused, err)
 		}
 	}
-	quote, err := w.Quote(ctx, order.Direction, order.Amount)
-	if err != nil && (s.quote || !errors.Is(err, client.ErrCannotTell)) { // Sending needs no proof that the nodes are current.
+	if s.quote {
+		quote, err := w.Quote(ctx, order.Direction, order.Amount)
+		if err != nil {
+			return err
+		}
+		return w.result(quote, describeQuote(quote))
+	}
+	// This quote is only for a warning, so it waits for no new block. Sending makes its own checks.
+	quote, err := w.Quote(ethrpc.ForHint(ctx), order.Direction, order.Amount)
+	if err != nil && !errors.Is(err, client.ErrCannotTell) && !errors.Is(err, client.ErrRefused) {
 		return err
 	}
 	mayWait := err == nil && !quote.Fits
-	if s.quote {
-		return w.result(quote, describeQuote(quote))
-	}
 	key, err := w.file.Key.Open()
 	if err != nil {
 		return fmt.Errorf("%w: %w", client.ErrRefused, err)

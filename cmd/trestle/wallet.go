@@ -15,6 +15,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"trestle.example/trestle/client"
+	"trestle.example/trestle/internal/ethrpc"
 	"trestle.example/trestle/transfer"
 )
 
@@ -63,7 +64,7 @@ func walletCommand(command *cobra.Command, run func(context.Context, *wallet, []
 		}
 		defer w.Close()
 
-		ctx := command.Context()
+		ctx := ethrpc.Asking(command.Context())
 		if timeout > 0 {
 			var cancel context.CancelFunc
 			ctx, cancel = context.WithTimeout(ctx, timeout)

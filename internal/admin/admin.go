@@ -80,7 +80,7 @@ func (p Proposal) restsOnEarlierBlocks(began map[*Contract]uint64) (earlier bool
 		}
 		began[contract] = cmp.Or(began[contract], uint64(now().Unix()))
 		hasCall := slices.ContainsFunc(p.Calls, func(c Call) bool { return c.Contract == contract })
-		earlier = earlier || !hasCall && premise.block.Time < began[contract] && contract.Fresh.MaxAge <= ethrpc.DefaultMaxAge
+		earlier = earlier || !hasCall && premise.block.Time < began[contract] && !contract.Fresh.MayIdle()
 	}
 	return earlier && p.Unread == nil
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -71,7 +72,7 @@ var endpoint, minter, governance = bridge.Endpoint, bindings.NewMinter(), bridge
 type viewBatch struct {
 	ctx      context.Context
 	contract *Contract
-	branch   bridge.Bridge // for what is read by block number
+	branch   bridge.Bridge
 	head     ethrpc.Header
 	status   bridge.Status
 	err      error
@@ -79,11 +80,22 @@ type viewBatch struct {
 
 // read starts a viewBatch at the newest block, if the nodes are shown to be current.
 func (c *Contract) read(ctx context.Context) *viewBatch {
-	current, err := ethrpc.Current(ctx, c.RPC, c.Fresh)
+	current, err := ethrpc.Agreed(ctx, c.RPC, c.Fresh)
 	if err != nil {
 		return &viewBatch{ctx: ctx, contract: c, err: c.wrap(err)}
 	}
 	return c.readAt(ctx, current, current.Block, nil)
+}
+
+// AwaitNewBlocks is ethrpc.AwaitNewBlock on several ledgers at once. It returns the error of each.
+func AwaitNewBlocks(ctx context.Context, contracts []*Contract) []error {
+	var waiting sync.WaitGroup
+	failures := make([]error, len(contracts))
+	for i, contract := range contracts {
+		waiting.Go(func() { failures[i] = contract.wrap(ethrpc.AwaitNewBlock(ctx, contract.RPC, contract.Fresh)) })
+	}
+	waiting.Wait()
+	return failures
 }
 
 // agreeWithin is the most that a node which hangs can delay a pause or a cancellation.
@@ -94,9 +106,9 @@ const agreeWithin = 3 * time.Second
 func (c *Contract) latest(ctx context.Context) (branch ethrpc.Client, head ethrpc.Header, doubt, err error) {
 	soon, cancel := context.WithTimeout(ctx, agreeWithin)
 	defer cancel()
-	current, doubt := ethrpc.Current(soon, c.RPC, c.Fresh)
-	if doubt == nil {
-		return current, current.Block, nil, nil
+	current, doubt := ethrpc.Agreed(soon, c.RPC, c.Fresh)
+	if current != nil {
+		return current, current.Block, doubt, nil
 	}
 	head, err = c.RPC.Head(ctx)
 	return c.RPC, head, doubt, err
@@ -105,7 +117,7 @@ func (c *Contract) latest(ctx context.Context) (branch ethrpc.Client, head ethrp
 func (c *Contract) readAt(ctx context.Context, branch ethrpc.Client, block ethrpc.Header, err error) *viewBatch {
 	r := &viewBatch{ctx: ctx, contract: c, branch: bridge.Bridge{RPC: branch, End: c.End}, head: block}
 	if err == nil {
-		r.status, err = c.Status(ctx, block.Hash)
+		r.status, err = r.branch.Status(ctx, block.Hash)
 	}
 	r.err = c.wrap(err)
 	return r
@@ -114,7 +126,7 @@ func (c *Contract) readAt(ctx context.Context, branch ethrpc.Client, block ethrp
 func view[T any](r *viewBatch, of common.Address, input []byte, unpack func([]byte) (T, error)) (value T) {
 	if r.err == nil {
 		var err error
-		value, err = bridge.View(r.ctx, r.contract.RPC, of, r.head.Hash, input, unpack)
+		value, err = bridge.View(r.ctx, r.branch.RPC, of, r.head.Hash, input, unpack)
 		r.err = r.contract.wrap(err)
 	}
 	return value

@@ -11,7 +11,6 @@ import (
 
 	"github.com/ethereum/go-ethereum"
 	"github.com/ethereum/go-ethereum/common"
-	"github.com/ethereum/go-ethereum/common/hexutil"
 
 	"trestle.example/trestle/internal/bridge"
 	"trestle.example/trestle/internal/ethrpc"
@@ -80,6 +79,9 @@ type tip struct {
 	final uint64
 }
 
+// isHearsay reports whether the tip is one node's word, because most are out of reach or differ.
+func (t tip) isHearsay() bool { return ethrpc.MayHaveLiar(t.branch) }
+
 func (c *Contract) readTip(ctx context.Context, withFinality bool) (t tip, doubt, err error) {
 	if t.branch, t.head, doubt, err = c.latest(ctx); err != nil || !withFinality {
 		return t, doubt, err
@@ -122,7 +124,7 @@ func (o Options) awaitPremises(ctx context.Context, proposal Proposal) (replaced
 	for _, premise := range proposal.premises {
 		for said := false; ; said = true {
 			t, doubt, err := premise.contract.readTip(ctx, true)
-			if err == nil && t.head.Number >= premise.block.Number {
+			if err == nil && !t.isHearsay() && t.head.Number >= premise.block.Number {
 				var holds bool
 				if holds, err = t.holds(ctx, premise.block.Number, premise.block.Hash); err == nil && (!holds || t.final >= premise.block.Number) {
 					replaced = replaced || !holds
@@ -165,7 +167,7 @@ func (o Options) follow(ctx context.Context, txs []*pendingTx, untilFinal bool) 
 			if _, isFatal := errors.AsType[fatalError](err); isFatal {
 				return tx.wrap(err)
 			}
-			if explain(contract, cmp.Or(err, doubt)); err != nil || tx.receipt == nil {
+			if explain(contract, cmp.Or(err, doubt)); err != nil || tx.receipt == nil || tx.isHearsay || t.isHearsay() {
 				waiting = tx
 				break
 			}
@@ -198,7 +200,9 @@ type pendingTx struct {
 	since   uint64 // the head at the last send, or when the nonce last looked wrong
 	suspect bool   // The last look found the nonce used, or the one before it unused.
 	receipt *ethrpc.Receipt
-	isFinal bool
+	// isHearsay means that one node gave the receipt alone. That is enough to stop sending, and not to report.
+	isHearsay bool
+	isFinal   bool
 }
 
 func (tx *pendingTx) wrap(err error) error {
@@ -208,6 +212,9 @@ func (tx *pendingTx) wrap(err error) error {
 // advance looks for a call's receipt on the tip's branch. Without one, it sends the call again with a higher fee whenever it has
 // waited for bumpAfter blocks.
 func (o Options) advance(ctx context.Context, tx *pendingTx, t tip) error {
+	if tx.isHearsay {
+		tx.receipt, tx.isHearsay = nil, false
+	}
 	if tx.receipt != nil {
 		if holds, err := t.holds(ctx, tx.receipt.Block, tx.receipt.BlockHash); holds || err != nil {
 			return err
@@ -275,6 +282,9 @@ func (o Options) findReceipt(ctx context.Context, tx *pendingTx, t tip) error {
 			holds, err = t.holds(ctx, receipt.Block, receipt.BlockHash)
 		}
 		switch {
+		case holds && t.isHearsay():
+			tx.receipt, tx.isHearsay = &receipt, true
+			return nil
 		case holds && receipt.Succeeded:
 			tx.receipt = &receipt
 			o.say("%s: done in block %d, transaction %s: %s", tx.call.Contract.Side, receipt.Block, sent.Hash, tx.call.Summary)
@@ -302,13 +312,13 @@ func (o Options) start(ctx context.Context, tx *pendingTx) error {
 		return err
 	}
 	// The estimate also simulates the call, so a call that would revert is never sent.
-	gas, err := contract.RPC.EstimateGas(ctx, ethereum.CallMsg{From: o.Key.Address(), To: &call.To, Data: call.Data}, t.head.Hash)
+	gas, err := ethrpc.Median(contract.RPC).EstimateGas(ctx, ethereum.CallMsg{From: o.Key.Address(), To: &call.To, Data: call.Data}, t.head.Hash)
 	if ethrpc.IsRevert(err) {
 		return fatalError{bridge.Explain(err)}
 	} else if err != nil {
 		return err
 	}
-	tx.gas, tx.sender = max(gas+gas/4, call.MinGas), txmgr.New(contract.RPC, contract.ChainID, o.Key, o.MaxFeeGwei)
+	tx.gas, tx.sender = max(gas+gas/4, call.MinGas), txmgr.New(ethrpc.Median(contract.RPC), contract.ChainID, o.Key, o.MaxFeeGwei)
 	if _, err := tx.sender.Observe(ctx, t.head); err != nil {
 		return err
 	}
@@ -329,14 +339,14 @@ func (tx *pendingTx) submit(ctx context.Context, head ethrpc.Header) error {
 // key do not replace each other's transactions for ever. One that is still there after bumpAfter blocks is stuck, and the
 // caller goes on to replace it. An error also ends the wait, since the caller's next request will report it.
 func (c *Contract) awaitIdleKey(ctx context.Context, account common.Address) {
-	first, err := c.RPC.Head(ctx)
-	for head := first; err == nil && head.Number < first.Number+bumpAfter; head, err = c.RPC.Head(ctx) {
-		included, err := c.RPC.Nonce(ctx, account, head.Hash)
+	_, first, _, err := c.latest(ctx)
+	for head := first; err == nil && head.Number < first.Number+bumpAfter; _, head, _, err = c.latest(ctx) {
+		included, err := ethrpc.Median(c.RPC).Nonce(ctx, account, head.Hash)
 		if err != nil || c.nodes == nil || c.Fresh.Check(head) != nil {
 			return
 		}
-		pending, err := ethrpc.Request[hexutil.Uint64](ctx, c.nodes, "eth_getTransactionCount", account, "pending")
-		if err != nil || uint64(pending) <= included || !service.Sleep(ctx, pollEvery) {
+		pending, err := c.nodes.NextNonce(ctx, account, 0)
+		if err != nil || pending <= included || !service.Sleep(ctx, pollEvery) {
 			return
 		}
 	}

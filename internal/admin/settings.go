@@ -150,7 +150,7 @@ func SetTerms(contracts []*Contract, change Terms) Task {
 // CollectFees sends the fees to the fee recipient. Any key may send it.
 func CollectFees(contracts []*Contract) Task {
 	return onEach(contracts, func(r *viewBatch) ([]Call, error) {
-		fees, err := r.contract.RPC.Balance(r.ctx, r.endpoint(), r.head.Hash)
+		fees, err := r.branch.RPC.Balance(r.ctx, r.endpoint(), r.head.Hash)
 		if err != nil || fees.Sign() == 0 {
 			return nil, err
 		}

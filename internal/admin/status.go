@@ -111,7 +111,7 @@ func (r *viewBatch) describeChange(ctx context.Context, change bindings.IGoverna
 		return "repair (`trestle admin repair --check` compares it with the ledgers)" + target
 	}
 	var arguments []string
-	data, err := r.contract.ScheduledCall(ctx, r.status.Governance, change)
+	data, err := r.branch.ScheduledCall(ctx, r.status.Governance, change)
 	if err == nil {
 		_, arguments, err = bridge.DescribeCall(data)
 	}

@@ -30,6 +30,16 @@ var ErrUnsettled = errors.New("an inbox disagrees with entries that are not fina
 // SECURITY: a node that lags during a reorg shows as many entries as the inbox has consumed, but in another order. So only
 // an entry that is final on that node can accuse anyone.
 func readNewest(ctx context.Context, contracts Contracts, fresh Freshness, full *Replay) (*Snapshot, error) {
+	for side, end := range contracts {
+		// SECURITY: if a node is ahead of the rest, either it lies or they are cut off. Their next block shows which.
+		if group, ok := end.RPC.(ethrpc.Group); ok && len(group.Members()) > 1 {
+			if view, err := ethrpc.Agreed(ctx, group, fresh[side]); err == nil && view.IsOutrun {
+				if err := ethrpc.AwaitNewBlock(ctx, group, fresh[side]); err != nil {
+					return nil, fmt.Errorf("%s: %w", protocol.Side(side), err)
+				}
+			}
+		}
+	}
 	for deadline := time.Now().Add(catchUpWithin); ; {
 		began := time.Now()
 		s, err := read(ctx, contracts, full, func() (*Snapshot, error) { return chooseCut(ctx, contracts, fresh) })
@@ -112,7 +122,7 @@ func (s *Snapshot) isPaused() bool {
 func readCurrent(ctx context.Context, contracts Contracts, fresh Freshness) (*Snapshot, error) {
 	s, l := &Snapshot{contracts: contracts, isNewest: true}, &lookups{ctx: ctx}
 	for _, side := range protocol.Sides {
-		if view, err := ethrpc.Current(ctx, contracts[side].RPC, fresh[side]); l.ok(side, err) {
+		if view, err := ethrpc.Agreed(ctx, contracts[side].RPC, fresh[side]); l.ok(side, err) {
 			s.contracts[side].RPC, s.Ledgers[side].Head = view, view.Block
 		}
 	}
@@ -122,15 +132,29 @@ func readCurrent(ctx context.Context, contracts Contracts, fresh Freshness) (*Sn
 
 // readNamed reads the state at two given blocks.
 func readNamed(ctx context.Context, contracts Contracts, upTo Heights) (*Snapshot, error) {
-	s, l := &Snapshot{contracts: contracts}, &lookups{ctx: ctx}
+	s, l := &Snapshot{contracts: contracts, nodes: contracts}, &lookups{ctx: ctx}
+	var views [len(protocol.Sides)]*ethrpc.View
 	for _, side := range protocol.Sides {
-		if header, err := contracts[side].RPC.HeaderByNumber(ctx, *upTo[side]); l.ok(side, err) {
+		if group, ok := contracts[side].RPC.(ethrpc.Group); ok && len(group.Members()) > 1 {
+			var err error
+			if views[side], err = ethrpc.Agreed(ctx, group, ethrpc.Freshness{}); views[side] == nil { // Any age will do.
+				l.ok(side, err)
+				continue
+			}
+			s.contracts[side].RPC = views[side]
+		}
+		if header, err := s.contracts[side].RPC.HeaderByNumber(ctx, *upTo[side]); l.ok(side, err) {
 			s.Ledgers[side].Head = header
 		}
 	}
 	if s.readState(l); l.err == nil {
 		for _, deployment := range s.deployments() {
 			deployment.checkNotCutShort(l)
+			for side, view := range views {
+				if view != nil { // A replay must outlast the reorgs of later blocks.
+					deployment.contracts[side].RPC = view.At(s.Ledgers[side].Head)
+				}
+			}
 		}
 	}
 	return s, l.err
@@ -142,7 +166,7 @@ func (s *Snapshot) ConfirmFaults(ctx context.Context, fresh Freshness) error {
 	if s.isNewest || !slices.ContainsFunc(s.deployments(), func(d *Snapshot) bool { return !d.Reconciliation.InOrder() }) {
 		return nil
 	}
-	present, err := readNewest(ctx, s.contracts, fresh, nil)
+	present, err := readNewest(ctx, s.nodes, fresh, nil)
 	if err != nil {
 		return err
 	}

@@ -50,6 +50,7 @@ type Snapshot struct {
 
 	isNewest  bool // The contracts are read through current views.
 	contracts Contracts
+	nodes     Contracts                    // without views, if the blocks were named
 	lanes     [2][protocol.Lanes]*laneLogs // by the source's side
 }
 
@@ -105,7 +106,11 @@ func (s *Snapshot) checkCanonical(ctx context.Context, contracts Contracts) erro
 		if ledger.Head.Hash == (common.Hash{}) {
 			continue
 		}
-		now, err := contracts[side].RPC.HeaderByNumber(ctx, ledger.Head.Number)
+		nodes := contracts[side].RPC
+		if group, ok := nodes.(ethrpc.Group); ok {
+			nodes = ethrpc.Majority(group)
+		}
+		now, err := nodes.HeaderByNumber(ctx, ledger.Head.Number)
 		if errors.Is(err, ethrpc.ErrNotFound) || err == nil && now.Hash != ledger.Head.Hash {
 			return errReorged
 		} else if err != nil {

@@ -419,10 +419,14 @@ func TestARangeThatEndsAtALaggingNodesHeadAccusesNobody(t *testing.T) {
 		w.Send(protocol.Deposits, alice, bob, 2*ten)
 		w.Ashgrove.Pass(7)
 		w.Relay()
-		for _, nodes := range []ethrpc.Client{behind, listed{behind, []ethrpc.Client{w.Ashgrove, w.Ashgrove}}} {
-			if rangeOn(t, w, behind, nodes) == nil {
-				t.Error("there should be no verdict")
-			}
+		if rangeOn(t, w, behind, behind) == nil {
+			t.Error("there should be no verdict")
+		}
+		contracts := w.Ledgers()
+		contracts[protocol.Ashgrove].RPC = listed{behind, []ethrpc.Client{w.Ashgrove, w.Ashgrove}}
+		s, err := audit.Read(t.Context(), contracts, audit.Heights{new(behind.Tip().Number), new(w.Brindle.Tip().Number)})
+		if w.Must(err); !audit.Judge(s, 0, 0).Sound || s.Ledgers[protocol.Ashgrove].Head.Hash == behind.Tip().Hash {
+			t.Errorf("two nodes that keep up should outvote it:\n%s", audit.Judge(s, 0, 0))
 		}
 	})
 	t.Run("but a theft is named", func(t *testing.T) {

@@ -91,8 +91,21 @@ func kindOfRefusal(err error) string {
 	return fmt.Sprint(IsUnderpriced(err), IsUnaffordable(err), IsGasTooLow(err), IsGasTooHigh(err), IsOverFeeCap(err), StatedFeeCap(err))
 }
 
+// IsTooLarge reports that a reply was more than the node will send, or than this client will take.
+func IsTooLarge(err error) bool {
+	return mentions(err, "too large", "too big", "read limit exceeded", "response size")
+}
+
 // IsRevert reports that a call ran and failed.
 func IsRevert(err error) bool { return mentions(err, "revert", "out of gas") }
+
+// revertData returns what a revert says of its reason.
+func revertData(err error) string {
+	if withData, ok := errors.AsType[rpc.DataError](err); ok {
+		return fmt.Sprint(withData.ErrorData(), withData.Error())
+	}
+	return err.Error()
+}
 
 // underflow is the revert data of Solidity's Panic(0x11).
 const underflow = "0x4e487b710000000000000000000000000000000000000000000000000000000000000011"

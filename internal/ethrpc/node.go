@@ -381,10 +381,7 @@ type limitedTransport struct{ *http.Transport }
 func (t limitedTransport) RoundTrip(request *http.Request) (*http.Response, error) {
 	response, err := t.Transport.RoundTrip(request)
 	if err == nil {
-		response.Body = struct {
-			io.Reader
-			io.Closer
-		}{io.LimitReader(response.Body, maxReplyBytes), response.Body}
+		response.Body = http.MaxBytesReader(nil, response.Body, maxReplyBytes)
 	}
 	return response, err
 }

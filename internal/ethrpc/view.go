@@ -22,6 +22,9 @@ const (
 	DefaultMaxAhead = 30 * time.Second
 )
 
+// idleAbove is the MaxAge above which a ledger is taken to make blocks only for transactions.
+const idleAbove = 5 * time.Minute
+
 // catchUpFor is how long a node is given to receive a block that another already has.
 const catchUpFor = time.Second
 
@@ -33,14 +36,20 @@ type Freshness struct {
 	Now      func() time.Time // time.Now if nil
 }
 
+// MayIdle reports whether the ledger is said to make no empty blocks. No wait can then show that its nodes are current.
+func (f Freshness) MayIdle() bool { return f.MaxAge > idleAbove }
+
+func (f Freshness) now() time.Time {
+	if f.Now != nil {
+		return f.Now()
+	}
+	return time.Now()
+}
+
 // Check returns a *CannotTellError if a head is too old, or from the future.
 func (f Freshness) Check(head Header) error {
-	now := time.Now()
-	if f.Now != nil {
-		now = f.Now()
-	}
 	const latest = 1 << 40 // Later times overflow.
-	age := now.Sub(time.Unix(int64(min(head.Time, latest)), 0))
+	age := f.now().Sub(time.Unix(int64(min(head.Time, latest)), 0))
 	if limit := cmp.Or(f.MaxAge, DefaultMaxAge); age > limit {
 		return cannotTell(Stale, "the newest block, %d, is %s old, and the limit is %s: the node may be cut off, the ledger idle, or this clock wrong",
 			head.Number, age.Round(time.Second), limit)
@@ -95,10 +104,13 @@ type View struct {
 	Block Header
 	// Leader is the listed node that gave Block.
 	Leader int
+	// IsOutrun means that Agreed has passed over a later block, which too few nodes have.
+	IsOutrun bool
 
 	members []Client
 	first   atomic.Int64 // the member to ask first
 	shared  reply[Header]
+	holders []atomic.Bool // nil unless reads are voted on: the members that held Block when last asked
 }
 
 // Shared returns the view at the newest block that more than half of the listed nodes have. One node may have invented
@@ -112,10 +124,7 @@ func (v *View) Shared() *View {
 // Current asks every node for its head. It returns the newest head that is fresh, and on whose branch more than half of
 // the listed nodes are, or else a *CannotTellError. A node that only lags is on the branch.
 func Current(ctx context.Context, ledger Client, fresh Freshness) (*View, error) {
-	members := []Client{ledger}
-	if group, ok := ledger.(Group); ok {
-		members = group.Members()
-	}
+	members := membersOf(ledger)
 	var (
 		view    *View
 		err     error
@@ -228,12 +237,17 @@ func (v *View) HeaderByNumber(ctx context.Context, number uint64) (Header, error
 		return Header{}, ErrNotFound
 	case number == v.Block.Number:
 		return v.Block, nil
+	case v.isVoted():
+		return voteOnBranch(ctx, v, headerKey, func(ctx context.Context, node Client) (Header, error) { return node.HeaderByNumber(ctx, number) })
 	}
 	return onBranch(ctx, v, func(node Client) (Header, error) { return node.HeaderByNumber(ctx, number) })
 }
 
 // HeaderByTag returns a block of the view's branch, which is the view's own if the tag has passed it since.
 func (v *View) HeaderByTag(ctx context.Context, tag string) (Header, error) {
+	if v.isVoted() {
+		return v.votedTag(ctx, tag)
+	}
 	header, err := onBranch(ctx, v, func(node Client) (Header, error) { return node.HeaderByTag(ctx, tag) })
 	if err == nil && header.Number > v.Block.Number {
 		return v.Block, nil
@@ -243,6 +257,15 @@ func (v *View) HeaderByTag(ctx context.Context, tag string) (Header, error) {
 
 // Logs reads a range from a node that is on the view's branch.
 func (v *View) Logs(ctx context.Context, query ethereum.FilterQuery) ([]types.Log, error) {
+	if v.isVoted() {
+		return voteOnBranch(ctx, v, digestOf, func(ctx context.Context, node Client) ([]types.Log, error) {
+			logs, err := node.Logs(ctx, query)
+			if query.BlockHash == nil { // The nodes differ in what they have after the view's block.
+				logs = slices.DeleteFunc(slices.Clone(logs), func(log types.Log) bool { return log.BlockNumber > v.Block.Number })
+			}
+			return Comparable(logs), err
+		})
+	}
 	if query.BlockHash != nil {
 		return v.Client.Logs(ctx, query)
 	}
@@ -293,6 +316,9 @@ func onBranch[T any](ctx context.Context, v *View, read func(Client) (T, error))
 // Receipt returns a transaction's receipt if it is in the view's block or an ancestor. The error is ErrNotFound only if
 // more than half of the listed nodes hold the view's block and know of no such receipt.
 func (v *View) Receipt(ctx context.Context, tx common.Hash) (Receipt, error) {
+	if v.isVoted() {
+		return v.votedReceipt(ctx, tx)
+	}
 	return lookUp(ctx, v, func(ctx context.Context, node Client) (Receipt, error) {
 		receipt, err := node.Receipt(ctx, tx)
 		if err != nil {
@@ -312,6 +338,9 @@ func (v *View) Receipt(ctx context.Context, tx common.Hash) (Receipt, error) {
 // HasTransaction reports whether any node has a transaction in a block or in its mempool. It is false only if more than
 // half of the listed nodes hold the view's block and deny the transaction. Anyone who saw it can still send it again.
 func (v *View) HasTransaction(ctx context.Context, tx common.Hash) (bool, error) {
+	if v.isVoted() {
+		return v.votedTransaction(ctx, tx)
+	}
 	has, err := lookUp(ctx, v, func(ctx context.Context, node Client) (bool, error) {
 		pool, ok := node.(interface {
 			HasTransaction(context.Context, common.Hash) (bool, error)
@@ -396,8 +425,13 @@ const (
 
 // askAll puts a request to every node at once, and passes each reply to take, which it calls at least once.
 func askAll[T any](ctx context.Context, members []Client, request func(context.Context, Client) (T, error), take func(reply[T]) progress) {
+	askEach(ctx, members, func(ctx context.Context, index int) (T, error) { return request(ctx, members[index]) }, take)
+}
+
+// askEach is askAll for a request that takes a node's index.
+func askEach[T any](ctx context.Context, members []Client, request func(context.Context, int) (T, error), take func(reply[T]) progress) {
 	if len(members) == 1 {
-		answer, err := request(ctx, members[0])
+		answer, err := request(ctx, 0)
 		take(reply[T]{0, answer, err})
 		return
 	}
@@ -414,7 +448,7 @@ func askAll[T any](ctx context.Context, members []Client, request func(context.C
 			awaited[i] = true
 		}
 		ask := func() {
-			answer, err := request(ctx, node)
+			answer, err := request(ctx, i)
 			replies <- reply[T]{i, answer, err}
 		}
 		if isConnection {

@@ -130,7 +130,14 @@ func TestPendingFailedAndUnknownAreToldApart(t *testing.T) {
 	})
 	w.must(err)
 	w.must(w.node(protocol.Ashgrove).SendTransaction(w.ctx, unapproved))
-	w.reaches(unapproved.Hash(), transfer.Pending, transfer.ForBlock)
+	if got, err := w.Status(w.forAtMost(time.Second), unapproved.Hash()); !errors.Is(err, client.ErrCannotTell) {
+		t.Errorf("a ledger without blocks looks like nodes that are cut off, and yet it gave %+v, %v", got, err)
+	}
+	idle := w.clientFile()
+	idle.Ashgrove.MaxHeadAge.Duration = time.Hour
+	if got, err := w.connect(idle.Config).Status(w.ctx, unapproved.Hash()); err != nil || got[0].Stage != transfer.Pending || got[0].Reason != transfer.ForBlock {
+		t.Fatalf("got %+v, %v", got, err)
+	}
 	w.halt(protocol.Ashgrove, false)
 	w.reaches(unapproved.Hash(), transfer.Failed, "")
 

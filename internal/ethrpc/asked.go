@@ -1,0 +1,65 @@
+package ethrpc
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+)
+
+// StampSlack is how long before its arrival a block may be stamped, because timestamps are whole seconds.
+const StampSlack = 2 * time.Second
+
+// AwaitNewBlock returns once most nodes have a block that was made after it was called. Until then, nodes that have just been
+// cut off look current. The limit on a head's age ends the wait. An idle ledger may never make a block, and is not waited for.
+func AwaitNewBlock(ctx context.Context, ledger Client, fresh Freshness) error {
+	began, first := fresh.now().Add(-StampSlack).Unix(), common.Hash{}
+	for !fresh.MayIdle() {
+		view, err := Agreed(ctx, ledger, fresh)
+		if err == nil {
+			if first = cmp.Or(first, view.Block.Hash); view.Block.Hash != first && int64(view.Block.Time) >= began {
+				break
+			}
+		} else if first == (common.Hash{}) || view != nil || fresh.now().Unix() > began+int64(cmp.Or(fresh.MaxAge, DefaultMaxAge).Seconds()) {
+			return err // Nodes that have agreed may differ for a moment, as in every reorg.
+		}
+		if !pause(ctx, pollEvery/2) {
+			return fmt.Errorf("%w: the nodes have shown no new block since the question: %w", ErrCannotTell, ctx.Err())
+		}
+	}
+	return nil
+}
+
+// Question is when something was first asked of a bridge's ledgers, and which heads they had then. Any block that was made
+// since shows that a ledger's nodes are current.
+type Question struct {
+	Since time.Time // zero until the first look
+	Seen  [2]common.Hash
+}
+
+type (
+	questionKey struct{}
+	hintKey     struct{}
+)
+
+// Asking returns a context whose calls are parts of one question, so that they wait for a new block only once. They must not
+// run at the same time.
+func Asking(ctx context.Context) context.Context {
+	return context.WithValue(ctx, questionKey{}, QuestionOf(ctx))
+}
+
+// QuestionOf returns the question that a context is part of, or else a new one.
+func QuestionOf(ctx context.Context) *Question {
+	if question, ok := ctx.Value(questionKey{}).(*Question); ok {
+		return question
+	}
+	return new(Question)
+}
+
+// ForHint returns a context for an answer that nobody relies on, and that therefore waits for no new block.
+func ForHint(ctx context.Context) context.Context { return context.WithValue(ctx, hintKey{}, true) }
+
+// IsForHint reports whether ForHint made a context.
+func IsForHint(ctx context.Context) bool { return ctx.Value(hintKey{}) != nil }

@@ -1,0 +1,139 @@
+package ethrpc
+
+import (
+	"cmp"
+	"context"
+	"math/big"
+	"slices"
+	"time"
+
+	"github.com/ethereum/go-ethereum"
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
+)
+
+// Median returns a client for sending, whose nonces, balances, estimates and tips are the middle ones of those that the nodes
+// give. One node of three cannot move them, and one that is left alone is enough to send through.
+func Median(ledger Client) Client {
+	if members := membersOf(ledger); len(members) > 1 {
+		return median{ledger, members}
+	}
+	return ledger
+}
+
+type median struct {
+	Client
+	members []Client
+}
+
+// gather returns the nodes' numbers in ascending order. A revert counts as the lowest, and is the error if it is in the middle.
+func gather(ctx context.Context, members []Client, read func(context.Context, Client) (*big.Int, error)) (numbers []*big.Int, _ error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var failure, revert error
+	var patience *time.Timer
+	replied := make([]bool, len(members))
+	askAll(ctx, members, read, func(got reply[*big.Int]) progress {
+		if replied[got.member] = true; IsRevert(got.err) {
+			got.answer, revert = big.NewInt(-1), got.err
+		} else if got.err != nil {
+			if one, ok := members[got.member].(member); ok && patience != nil && ctx.Err() != nil {
+				one.group.benchSilent(one.nodes[0])
+			}
+			failure, got.answer = cmp.Or(failure, got.err), nil
+		}
+		if got.answer != nil {
+			if numbers = append(numbers, got.answer); 2*countOf(numbers, got.answer, textOf) > len(members) {
+				return done
+			}
+			if patience == nil {
+				patience = time.AfterFunc(2*hedgeAfter, cancel)
+			}
+		}
+		for i, node := range members {
+			if one, ok := node.(member); !replied[i] && (!ok || patience == nil || !one.isSilent()) {
+				return notYet
+			}
+		}
+		if patience != nil { // Only nodes that have hung lately are left.
+			patience.Reset(hedgeAfter / 4)
+		}
+		return notYet
+	})
+	if patience != nil {
+		patience.Stop()
+	}
+	if len(numbers) == 0 {
+		return nil, failure
+	}
+	if slices.SortFunc(numbers, (*big.Int).Cmp); numbers[len(numbers)/2].Sign() < 0 && revert != nil {
+		return nil, revert
+	}
+	return numbers, nil
+}
+
+// isSilent reports whether the node is out of reach, or has lately been too slow.
+func (m member) isSilent() bool {
+	latest, wasSilent := m.group.standing(m.nodes[0])
+	return wasSilent || latest.isDown()
+}
+
+func (m median) middle(ctx context.Context, read func(context.Context, Client) (*big.Int, error)) (*big.Int, error) {
+	numbers, err := gather(ctx, m.members, read)
+	if err != nil {
+		return nil, err
+	}
+	return numbers[len(numbers)/2], nil
+}
+
+func (m median) middleAt(ctx context.Context, at common.Hash, read func(context.Context, Client) (uint64, error)) (uint64, error) {
+	number, err := m.middle(ctx, func(ctx context.Context, node Client) (*big.Int, error) {
+		number, err := onceItHas(ctx, node, at, func() (uint64, error) { return read(ctx, node) })
+		return new(big.Int).SetUint64(number), err
+	})
+	if err != nil {
+		return 0, err
+	}
+	return number.Uint64(), nil
+}
+
+func (m median) Nonce(ctx context.Context, account common.Address, at common.Hash) (uint64, error) {
+	return m.middleAt(ctx, at, func(ctx context.Context, node Client) (uint64, error) { return node.Nonce(ctx, account, at) })
+}
+
+func (m median) EstimateGas(ctx context.Context, call ethereum.CallMsg, at common.Hash) (uint64, error) {
+	return m.middleAt(ctx, at, func(ctx context.Context, node Client) (uint64, error) { return node.EstimateGas(ctx, call, at) })
+}
+
+func (m median) Balance(ctx context.Context, account common.Address, at common.Hash) (*big.Int, error) {
+	return m.middle(ctx, func(ctx context.Context, node Client) (*big.Int, error) {
+		return onceItHas(ctx, node, at, func() (*big.Int, error) { return node.Balance(ctx, account, at) })
+	})
+}
+
+func (m median) SuggestTip(ctx context.Context) (*big.Int, error) {
+	return m.middle(ctx, func(ctx context.Context, node Client) (*big.Int, error) { return node.SuggestTip(ctx) })
+}
+
+// NextNonce returns the first nonce of an account that neither a block nor the mempools have used. It is the nodes' middle
+// answer. A transaction takes time to reach them all, so a higher answer counts too, up to the one that the caller expects.
+func (n *Nodes) NextNonce(ctx context.Context, account common.Address, expected uint64) (uint64, error) {
+	read := func(ctx context.Context, node Client) (*big.Int, error) {
+		nonce, err := Request[hexutil.Uint64](ctx, node.(member).Nodes, "eth_getTransactionCount", account, "pending")
+		return new(big.Int).SetUint64(uint64(nonce)), err
+	}
+	nonces, err := gather(ctx, n.Members(), read)
+	if err != nil {
+		return 0, err
+	}
+	middle := nonces[len(nonces)/2].Uint64()
+	if middle >= expected || len(n.nodes) == 1 {
+		return middle, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, hedgeAfter)
+	defer cancel()
+	for _, claim := range RequestAll[hexutil.Uint64](ctx, n, "eth_getTransactionCount", account, "pending") {
+		middle = max(middle, min(uint64(claim), expected))
+	}
+	return middle, nil
+}
