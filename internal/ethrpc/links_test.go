@@ -360,3 +360,27 @@ func TestAHugeReceiptDoesNotKeepBreakingAWebSocket(t *testing.T) {
 		t.Fatalf("five look-ups broke the shared connection %d times", broken.Load())
 	}
 }
+
+// A request is written just as its deadline passes, before its context has ended.
+func TestARequestWhoseDeadlinePassesBreaksNoOther(t *testing.T) {
+	t.Parallel()
+	var connections atomic.Int32
+	node := serveBusy(t, "ws")
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		connections.Add(1)
+		node.ServeHTTP(w, r)
+	}))
+	t.Cleanup(server.Close)
+	nodes := ethrpc.Dial(chainID, "ws://"+server.Listener.Addr().String())
+	t.Cleanup(nodes.Close)
+	for _, ctx := range []context.Context{t.Context(), overdue{t.Context()}, t.Context()} {
+		_, _ = nodes.HeaderByNumber(ctx, 5)
+	}
+	if connections.Load() != 1 {
+		t.Errorf("it took %d connections", connections.Load())
+	}
+}
+
+type overdue struct{ context.Context }
+
+func (overdue) Deadline() (time.Time, bool) { return time.Now(), true }

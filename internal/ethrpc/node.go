@@ -125,7 +125,7 @@ func (n *node) call(ctx context.Context, result any, method string, args ...any)
 	link := n.linkFor(method)
 	client, err := link.connect(ctx)
 	if err == nil {
-		err = client.CallContext(ctx, result, method, args...)
+		err = client.CallContext(timeToWrite{ctx}, result, method, args...)
 	}
 	if err == nil {
 		return nil
@@ -143,6 +143,18 @@ func (n *node) call(ctx context.Context, result any, method string, args ...any)
 		err = fmt.Errorf("%w: %w", errDropped, err)
 	}
 	return fmt.Errorf("%s: %s: %w", n.name, method, redact(n.url, err))
+}
+
+// timeToWrite ends with its context, but leaves a request time to be written. go-ethereum applies the deadline to the
+// WebSocket, and a write that misses it breaks that for every other request, and for the subscription.
+type timeToWrite struct{ context.Context }
+
+func (c timeToWrite) Deadline() (time.Time, bool) {
+	deadline, ok := c.Context.Deadline()
+	if least := time.Now().Add(probeTimeout); deadline.Before(least) {
+		deadline = least
+	}
+	return deadline, ok
 }
 
 const receiptMethod = "eth_getTransactionReceipt"
