@@ -189,6 +189,9 @@ func (s *snapshot) refundsForgery(ctx context.Context, f *transfer.Facts) (bool,
 			}
 		}
 		displaced, err := s.wasDisplaced(ctx, deposits, skip.Entry(number), f.Source)
+		if err == nil && !displaced && s.outbox.RepairedAt < f.Source.Block { // Only Brindle's repair marks a displaced deposit.
+			err = fmt.Errorf("%w whether a repair has voided %s, until %s has been repaired too", ErrCannotTell, f.ID, s.source.name)
+		}
 		return !displaced, err
 	}
 	return false, fmt.Errorf("block %d has the delivery that sent %s: %w", f.Source.Block, f.ID, errNoLog)

@@ -267,3 +267,22 @@ func TestOwedIsNotReportedFromNodesInDoubt(t *testing.T) {
 		t.Errorf("it is %s, and final is %t: %v", got.Stage, got.Final(), err)
 	}
 }
+
+// Ashgrove has been repaired, and Brindle, whose marks tell a displaced deposit from a forgery, has not.
+func TestATrueRefundIsNotCalledVoidedBetweenTheTwoEndsRepairs(t *testing.T) {
+	refused := common.Address{8}
+	w := audittest.New(t, sender, creditor)
+	w.Must(w.Govern(protocol.Deposits, minter.PackSetRefused(refused, true)))
+	w.Send(protocol.Deposits, creditor, refused, 5*protocol.Unit)
+	w.Issue(token.PackBlacklist(creditor))
+	w.Issue(token.PackMint(audittest.Deployment.Ashgrove.Bridge, bigOf(uint64(9*protocol.Unit))))
+	forged := protocol.Entry{Kind: protocol.Deposit, Sender: creditor, Recipient: refused, Amount: 9 * protocol.Unit, Detail: 1 << 39}
+	w.Must(w.Deliver(protocol.Deposits, forged, w.Waiting(protocol.Deposits)[0]))
+	w.Relay()
+	before := cloneOf(w.Brindle)
+	w.Repair()
+	w.Brindle = before
+	if got, err := tracerOf(t, w).byID(t.Context(), transfer.ID{Direction: protocol.Payouts, Number: 2}); !errors.Is(err, ErrCannotTell) {
+		t.Errorf("a refund that is still owed is %s: %v", got.Stage, err)
+	}
+}
