@@ -4,7 +4,8 @@
 //   node lab/outside/check.mjs RECORD.json  judges an earlier run again
 import { fork } from 'node:child_process'
 import { once } from 'node:events'
-import { mkdirSync, readFileSync, rmSync, writeFileSync } from 'node:fs'
+import { existsSync, mkdirSync, readFileSync, rmSync, writeFileSync } from 'node:fs'
+import { dirname } from 'node:path'
 import { fileURLToPath } from 'node:url'
 import { doctor } from './judge/doctor.mjs'
 import { judge, STORIES } from './judge/judge.mjs'
@@ -34,6 +35,10 @@ async function judgeFile(file) {
   sayAs(record.story)([`the record is ${file}`, ...lines].join('\n'))
   const { told, missed } = await doctor(record.story, text, verdicts)
   sayAs(record.story)(`the judge noticed ${told - missed.length} of ${told} lies put into the record${missed.map((lie) => `\n  MISSED  ${lie}`).join('')}`)
+  const kept = verdicts.filter(({ breaches }) => !breaches.length).length
+  const transfers = parseInt(verdicts[1].covered, 10) // The second check of each story counts them.
+  const summary = { transfers, checks: verdicts.length, kept, lies: told, noticed: told - missed.length }
+  writeFileSync(`${dirname(file)}/summary.json`, JSON.stringify(summary))
   return !missed.length && verdicts.every(({ breaches }) => !breaches.length)
 }
 
@@ -49,7 +54,20 @@ async function playTogether(stories) {
 /** Peak has the machine to itself. */
 async function playAll() {
   const light = await playTogether(Object.keys(STORIES).filter((story) => story !== 'peak'))
-  return (await playTogether(['peak'])) && light
+  const passed = (await playTogether(['peak'])) && light
+  console.log(tabulate())
+  return passed
+}
+
+/** The table for "The last runs" in journal/promises.md. */
+function tabulate() {
+  const rows = Object.keys(STORIES).map((story) => {
+    const file = inRepository(`.run/promises/${story}/summary.json`)
+    if (!existsSync(file)) return `| \`${story}\` | It broke off | | |`
+    const { transfers, checks, kept, lies, noticed } = JSON.parse(readFileSync(file, 'utf8'))
+    return `| \`${story}\` | ${transfers.toLocaleString('en')} | ${kept} of ${checks} | ${noticed} of ${lies} |`
+  })
+  return ['', '| Story | Transfers | Checks kept | Planted lies noticed |', '| --- | --- | --- | --- |', ...rows].join('\n')
 }
 
 for (const signal of ['SIGINT', 'SIGTERM']) process.on(signal, () => process.exit(130)) // Exiting stops the network.

@@ -136,6 +136,7 @@ export function apiOwnsUp(h, broke) {
   for (const answer of h.reserves) {
     const had = (ledger, amount) => h.atHeight(`${ledger} ${answer.asOf[ledger]}`).some(({ held, owed }) => held - owed === amountOf({ amount }))
     if (!had('ashgrove', answer.backing) || !had('brindle', answer.supply)) broke('its reserves are not those of its blocks', answer)
+    if (Number(answer.unmatched) && !answer.asOf.behind) broke('it reports a theft of an honest bridge', answer)
   }
   if (!h.reserves.length) broke('it never answered')
   return `${answers.length} answers, ${answers.filter(({ asOf }) => asOf.behind).length} of them marked behind`

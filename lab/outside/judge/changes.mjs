@@ -81,5 +81,10 @@ export function stallIsReported(h, broke) {
   const stalled = h.healths.filter(({ deposits, payouts }) => deposits.health === 'stalled' && payouts.health === 'stalled')
   const recovered = h.healths.filter(({ health, asked }) => health === 'ok' && asked > stalled.at(-1)?.at)
   for (const answers of [stalled, recovered]) if (new Set(answers.map(({ by }) => by)).size < 2) broke('not both replicas said "stalled", and then "ok"')
-  return `${stalled.length} answers`
+  // An expected time may have passed, but none is given once the replica itself finds deliveries late.
+  const during = ({ by, asked, at }) =>
+    stalled.some((answer) => answer.by === by && answer.at < asked) && stalled.some((answer) => answer.by === by && answer.asked > at)
+  const waiting = h.statuses.filter((status) => during(status) && status.transfers?.[0].stage === 'ready')
+  for (const status of waiting) if (status.transfers[0].expected_at) broke('it expects a time during a stall', status)
+  return `${stalled.length} answers, and ${waiting.length} statuses with no expected time`
 }

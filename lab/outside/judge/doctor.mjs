@@ -5,15 +5,18 @@ import { zeroAddress, zeroHash } from 'viem'
 import { pack, UNIT } from '../play/wire.mjs'
 import * as answers from './answers.mjs'
 import * as changes from './changes.mjs'
+import * as debts from './debts.mjs'
 import * as errands from './errands.mjs'
 import { History, KINDS } from './history.mjs'
 import { judge } from './judge.mjs'
 import * as ledgers from './ledgers.mjs'
 import * as merchant from './merchant.mjs'
 import * as money from './money.mjs'
+import * as move from './move.mjs'
 import * as obstacles from './obstacles.mjs'
 import * as sieges from './sieges.mjs'
 import * as signers from './signers.mjs'
+import * as silence from './silence.mjs'
 import * as theft from './theft.mjs'
 import * as views from './views.mjs'
 
@@ -298,7 +301,39 @@ function sayCaughtUpLater(record) {
   repeatPage(record, page, { asked: page.at + 20_000, at: page.at + 20_001 })
 }
 
+/** Asks a question again at a moment when no fault explains anything, with another outcome. */
+const askWhenCalm = (by, outcome) => (record) => {
+  const isExplained = silence.explainer(new History(record))
+  const { tx, asked } = record.statuses.find((each) => each.by === by && !each.through && !isExplained({ ...each, at: each.asked + 20_000 }))
+  record.statuses.push({ by, tx, asked, at: asked + 10, ...outcome(asked) })
+}
+
+/** Has a replica refuse while it and two of its three nodes have been up for 6 s. */
+function refuseWithOneNodeDown(record) {
+  const isExplained = silence.explainer(new History(record))
+  const isLone = ({ asked }) => record.faults.some(({ ledger, targets, began, undone }) => ledger && targets.length === 1 && asked > began && asked < undone)
+  const { by, asked } = record.healths.find((each) => isLone(each) && !isExplained({ ...each, at: each.asked }))
+  record.silences.push({ by, asked, at: asked, error: '503' })
+}
+
+const quoted = (record) => record.quotes.find(({ through, json }) => through && json).json
+const fromSuccessor = (record, stage) => record.move.statuses.find(({ transfers }) => transfers?.[0].stage === stage).transfers[0]
+
+function denyWhileCutOff(record) {
+  const { down } = record.faults.findLast(({ verb }) => verb === 'lag')
+  const h = new History(record)
+  const { hash } = record.txs.find((tx) => tx.amounts.length && h.blocksWith(tx.hash).some(({ survived, stamp }) => survived && stamp > down + 3000))
+  record.statuses.push({ by: 'api-2', tx: hash, asked: down + 30_000, at: down + 30_001, unknown: true })
+}
+
+function callRefundVoided(record) {
+  const { seen } = new History(record).chain.ashgrove.find(({ epoch }) => epoch)
+  record.debts.refund.push({ by: 'api-1', asked: seen + 1, at: seen + 2, transfers: [{ kind: 'refund', stage: 'voided' }] })
+}
+
 const OUTAGES = [
+  ['a 503 with only one node of three down', silence.answersAreGiven, refuseWithOneNodeDown],
+  ['a theft that the reserves of an honest bridge show', answers.apiOwnsUp, (r) => (r.reserves.find(({ asOf }) => !asOf.behind).unmatched = '1')],
   ['a second mint', money.endedOnce, (r) => last(r, 'brindle').events.push(mints(r).find(isMint))],
   ['a mint to somebody else', money.endedOnce, (r) => (mints(r).find(isMint).to = r.unblocked)],
   ['a mint that never came', money.endedOnce, (r) => mints(r).splice(mints(r).findIndex(isMint), 1)],
@@ -471,6 +506,8 @@ const LIES = {
     ],
     ['"paused" for a bridge that runs', answers.healthIsTrue, (r) => setHealth(r.healths[20], 'paused')],
     ['"stalled" while transfers arrive', answers.healthIsTrue, (r) => setHealth(r.healths[20], 'stalled')],
+    ['an expected time during a stall', changes.stallIsReported, (r) => waitingFor(r, 'delivery').forEach((transfer) => (transfer.expected_at = 'soon'))],
+    ['a wait that is quoted during a stall', views.quotesAreTrue, (r) => (r.quotes.find(({ json }) => json.health === 'stalled').json.wait_s = 10)],
     ['a replica that never says "stalled"', changes.stallIsReported, (r) => stalled(r).forEach((answer) => (answer.by = 'api-1'))],
   ],
   theft: [
@@ -561,9 +598,64 @@ const LIES = {
   relapse: [
     ['an equal burn that is voided', errands.paidAsMeant, (r) => alterEvent(r, { name: 'Transfer', to: errand(r, 'equals').recipient }, dropEvent)],
     ['"Sound" through cut-off nodes', sieges.incidentIsOver, (r) => (r.incident.steps['robbed, through cut-off nodes'].code = 0)],
+    ['"Sound" through nodes that were just cut off', sieges.incidentIsOver, (r) => (r.incident.steps['robbed, through nodes that were just cut off'].code = 0)],
     ['an audit that takes the equal burn for the forgery', sieges.incidentIsOver, (r) => (r.incident.steps['with the equal burn under way'].code = 1)],
     ['a `--wait` that returns at the first block', sieges.waitMeansFinal, (r) => (r.incident.steps.pause.at = r.incident.steps.pause.asked + 2000)],
     ['a surplus after the second repair', sieges.incidentIsOver, (r) => last(r, 'ashgrove').held++],
+  ],
+  deceit: [
+    ['a 503 with no fault', silence.answersAreGiven, askWhenCalm('api-1', () => ({ error: '503' }))],
+    ['"cannot tell" with no fault', silence.answersAreGiven, askWhenCalm('trestle status', () => ({ error: 'cannot tell' }))],
+    ['an answer that takes 8 s', silence.answersAreGiven, askWhenCalm('api-1', (asked) => ({ unknown: true, at: asked + 8000 }))],
+    ['commands that one liar silences', silence.answersAreGiven, (r) => r.balances.forEach((answer) => delete answer.json)],
+    ["the liar's balance", views.viewsAreCurrent, (r) => (viewed(r.balances).json.brindle.tokens = '123456')],
+    ["the liar's supply", views.viewsAreCurrent, (r) => (viewed(r.audits).json.supply = '1')],
+    ["the liar's pause in a quote", views.quotesAreTrue, (r) => (quoted(r).paused = true)],
+    ["the liar's caps in a quote", views.quotesAreTrue, (r) => (quoted(r).room = '0')],
+    ['a deposit that nobody sent', views.nothingIsInvented, (r) => r.phantoms.push({ transfers: [{ stage: 'confirming' }] })],
+    [
+      'an order that is called sent',
+      views.nothingIsInvented,
+      (r) => r.resends.push({ reference: 'second', code: 0, json: errand(r, 'equal').runs.find(({ code }) => code === 0).json }),
+    ],
+    ['deliveries 30 s later while a node claims a pause', sieges.falseStateStopsNothing, delayDuring((r) => r.sieges[1])],
+    ['a node that never lied about its state', sieges.falseStateStopsNothing, (r) => (r.liar.told = {})],
+    ['a denial by a replica that is cut off with its nodes', answers.statusesAreTrue, denyWhileCutOff],
+  ],
+  debts: [
+    ['"voided" between the two repairs', debts.trueRefundStaysOwed, callRefundVoided],
+    ['a repair that strikes the true refund', debts.trueRefundStaysOwed, (r) => (r.debts.displaced.owed = 0)],
+    [
+      '"released" after the first part',
+      debts.partsEndNothing,
+      (r) => (r.debts.parts.find(({ transfers }) => transfers?.[0].stage === 'owed').transfers[0].stage = 'released'),
+    ],
+    [
+      'deliveries 30 s later during a rotation',
+      debts.rotationStrandsNothing,
+      delayDuring(({ debts: { rotation } }) => ({ began: rotation.began - 30_000, ended: rotation.ended - 30_000 })),
+    ],
+    ['a part that the burst cap does not hold', debts.partsEndNothing, (r) => (r.debts.burst /= 2)],
+    ['a part that is never paid', debts.partsEndNothing, (r) => alterEvent(r, { name: 'DebtPaid', payment: 1 }, dropEvent)],
+    ['an admin who is replaced by two signers', money.drillsGoAsWritten, (r) => (r.drills.find(({ rule }) => /^two signers/.test(rule)).outcome = 'exit 0')],
+  ],
+  move: [
+    ['deliveries before the tag', move.tagIsAwaited, (r) => r.tags.forEach((tag) => (tag.number -= 5))],
+    ['deliveries 30 s after the tag', move.tagIsAwaited, (r) => r.tags.forEach((tag) => (tag.at -= 30_000))],
+    ['a debt that the successor forgets', move.everythingCarriesOver, (r) => r.move.after.owed--],
+    ['a daily cap that starts afresh', move.everythingCarriesOver, (r) => (r.move.after.spent[1] = 0)],
+    ['a handover with a transfer under way', move.everythingCarriesOver, (r) => (blocks(r, (b) => b.phase === 3)[0].cursors[0].hash = zeroHash)],
+    ['a fee that goes astray', move.everythingCarriesOver, (r) => r.move.fees.brindle--],
+    ['an accusation between the two handovers', move.everythingCarriesOver, (r) => (r.move.halfway.json.sound = false)],
+    ['a transfer that both deployments mint', money.endedOnce, (r) => last(r, 'brindle').events.push(mints(r).find(isMint))],
+    [
+      'a reference that the successor pays again',
+      errands.paidAsMeant,
+      (r) => alterEvent(r, { name: 'Queued', recipient: errand(r, 'before').recipient }, repeatEvent),
+    ],
+    ['"minted" before the tag', move.successorIsTold, (r) => (fromSuccessor(r, 'confirming').stage = 'minted')],
+    ['"signing" before the tag', move.successorIsTold, (r) => (fromSuccessor(r, 'confirming').stage = 'signing')],
+    ['a pause that waits for the tag', move.thiefGetsNoMoreTime, (r) => (blocks(r, ({ txs }) => r.incident.txs[0] in txs)[0].stamp -= 16_000)],
   ],
   peak: [
     ['half a minute of deliveries 30 s later', sieges.peakIsCarried, delayDuring(({ peak }) => ({ began: peak.began + 20_000, ended: peak.began + 50_000 }))],

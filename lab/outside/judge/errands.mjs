@@ -27,7 +27,8 @@ export function endsAreTheOrders(h, broke) {
       if (run.code !== 0) continue
       const sent = entriesOf(h, errand).find(({ ref, block }) => block.survived && ref === keccak256(toHex(run.reference)))
       const end = h.consumed.find(
-        ({ block, lane, number }) => block.survived && block.ledger !== errand.ledger && lane === sent?.lane && number === sent.number,
+        ({ block, lane, number, recipient }) =>
+          block.survived && block.ledger !== errand.ledger && recipient === errand.recipient && lane === sent?.lane && number === sent.number,
       )
       if (!end || sent.tx !== run.json.source.hash || end.tx !== run.json.destination.hash) broke("that is not this order's end", run)
       else if (h.finality(end.block, errand.amount).notBefore > run.at) broke('its end was not final', run)

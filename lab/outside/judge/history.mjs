@@ -121,7 +121,11 @@ export class History {
 
   #readTokens() {
     const pool = ({ block }) => (block.ledger === 'ashgrove' ? this.ledgers.ashgrove.bridge : zeroAddress)
-    const moves = this.events('Transfer').filter(({ from, to }) => from !== to)
+    // A successor's Vault counts as the same one, so the handover moves nothing.
+    const asOneVault = (account) => (account === this.ledgers.ashgrove.successor ? this.ledgers.ashgrove.bridge : account)
+    const moves = this.events('Transfer')
+      .map((move) => ({ ...move, from: asOneVault(move.from), to: asOneVault(move.to) }))
+      .filter(({ from, to }) => from !== to)
     // A batch may be taken in one movement, which must then be exactly the sum of its orders.
     const split = (move, amounts = []) => (sum(amounts) === move.amount ? amounts.map((amount) => ({ ...move, amount })) : move)
     const takings = moves.filter((move) => move.to === pool(move)).flatMap((move) => split(move, this.tx.get(move.tx)?.amounts))

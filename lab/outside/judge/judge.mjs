@@ -1,14 +1,17 @@
 // The promises, each with the check that holds a record against it.
 import * as answers from './answers.mjs'
 import * as changes from './changes.mjs'
+import * as debts from './debts.mjs'
 import * as errands from './errands.mjs'
 import { History } from './history.mjs'
 import * as ledgers from './ledgers.mjs'
 import * as merchant from './merchant.mjs'
 import * as money from './money.mjs'
+import * as move from './move.mjs'
 import * as obstacles from './obstacles.mjs'
 import * as sieges from './sieges.mjs'
 import * as signers from './signers.mjs'
+import * as silence from './silence.mjs'
 import * as theft from './theft.mjs'
 import * as views from './views.mjs'
 
@@ -46,6 +49,18 @@ const PROMISES = new Map([
   [merchant.listsAreWhole, 'lists are whole and in order, and an empty one is never lag'],
   [views.deliveriesAreFound, "a delivery's hash gives what it delivered, and nothing else"],
   [views.viewsAreCurrent, 'a balance or a verdict is of the present, whatever nodes are listed'],
+  [views.quotesAreTrue, 'a quote is of the present, and foresees no wait in a stall'],
+  [views.nothingIsInvented, 'one node of three cannot invent a transfer, or have an order called sent'],
+  [silence.answersAreGiven, '"cannot tell", a 503 or a long wait comes only of a fault that the documents say causes one'],
+  [sieges.falseStateStopsNothing, 'P5 holds while the nearest node of three misstates its state'],
+  [debts.trueRefundStaysOwed, 'a true refund that is parked beside a forgery is never called voided, and is owed after the repair'],
+  [debts.partsEndNothing, 'a debt is paid in parts within the caps, and its payouts are owed until the last'],
+  [debts.rotationStrandsNothing, 'P5 holds while a signer is rotated, with two others out'],
+  [move.tagIsAwaited, 'under a finality tag, nothing is delivered before it, and P5 holds from then on'],
+  [move.everythingCarriesOver, 'a move needs both ends drained, keeps the backing, debts and spent caps, and pauses nothing'],
+  [move.successorIsTold, "the successor's API and client deny none of its transfers, and call none paid that was not"],
+  [move.thiefGetsNoMoreTime, 'a theft from a successor under a finality tag is paused as quickly as any'],
+  [money.drillsGoAsWritten, 'the commands for operators and users refuse what their manuals say, and do the rest'],
   [errands.paidAsMeant, 'equal payments are each made once, and advice to retry pays nothing more'],
   [errands.endsAreTheOrders, "an end is reported only if it is this order's, and final"],
   [sieges.siegesFail, 'P5 holds against a bad node, a rival and a stranger, and after a paused dollar under a fee cap'],
@@ -84,6 +99,7 @@ const ALWAYS = [
   ledgers.noStaleAnswer,
   ledgers.blocksResume,
   answers.healthIsTrue,
+  silence.answersAreGiven,
 ]
 const UNROBBED = [
   ...ALWAYS,
@@ -96,6 +112,7 @@ const UNROBBED = [
   answers.statusesAreTrue,
   answers.apiOwnsUp,
   views.deliveriesAreFound,
+  views.quotesAreTrue,
 ]
 const INCIDENT = [...ALWAYS, theft.monitorPauses, theft.pauseStopsEverything, theft.auditNamesIt, theft.runbookRestores]
 
@@ -122,6 +139,15 @@ export const STORIES = {
   rivals: [...UNROBBED, sieges.siegesFail],
   flood: [...UNROBBED, errands.paidAsMeant, sieges.noBlockIsTooLarge],
   relapse: [...ALWAYS, ...Object.values(errands), sieges.incidentIsOver, sieges.waitMeansFinal],
+  deceit: [...UNROBBED, views.viewsAreCurrent, views.nothingIsInvented, errands.paidAsMeant, sieges.falseStateStopsNothing],
+  debts: [...ALWAYS, ...Object.values(debts), money.drillsGoAsWritten],
+  // The checks of health and of silence know one deployment.
+  move: [
+    ...ALWAYS.filter((check) => ![answers.healthIsTrue, silence.answersAreGiven].includes(check)),
+    ...Object.values(errands),
+    ...Object.values(move),
+    money.drillsGoAsWritten,
+  ],
   peak: [...UNROBBED, ledgers.minorityDoesNothing, sieges.peakIsCarried],
 }
 

@@ -3,6 +3,7 @@ import { LEDGERS, other, UNIT } from '../play/wire.mjs'
 import { index, laneOf, sum } from './history.mjs'
 
 const P99_LIMIT_MS = 30_000
+const OPEN = 1
 
 /** The one credit that must end an order, or none if it is to be owed. */
 function ending(h, order) {
@@ -84,7 +85,8 @@ export function noLogCanBeHidden(h, broke) {
   const transfers = index(h.events('Transfer'), ({ tx, from, to, amount }) => `${tx} ${from} ${to} ${amount}`)
   payments.forEach((log, i) => {
     if (log.payment !== i + 1 || log.previousPaidAt !== (payments[i - 1]?.number ?? 0)) broke('it does not follow the payment before it', log)
-    if (!transfers(`${log.tx} ${h.ledgers.ashgrove.bridge} ${h.unblocked} ${log.amount}`).length) broke('the token made no such payment', log)
+    if (!transfers(`${log.tx} ${h.ledgers.ashgrove.successor ?? h.ledgers.ashgrove.bridge} ${h.unblocked} ${log.amount}`).length)
+      broke('the token made no such payment', log)
   })
   const [, count, paidAt] = h.end.ashgrove.debt
   if (count !== payments.length || paidAt !== payments.at(-1)?.number) broke('`debtOf` does not lead to the last payment', h.end.ashgrove.debt)
@@ -159,6 +161,12 @@ export function rulesHold(h, broke) {
   return `${h.rules.length} trials`
 }
 
+export function drillsGoAsWritten(h, broke) {
+  for (const drill of h.drills) if (drill.outcome !== drill.promised) broke('a drill', drill)
+  if (!h.drills.length) broke('none was tried')
+  return h.drills.map(({ rule }) => rule).join('; ')
+}
+
 /** Times the orders that `counts`, from their finality to the delivery that survived, unless `from` or `ends` says otherwise. */
 export function deliveredInTime(h, broke, counts = () => true, from = undefined, ends = ({ block }) => block.survived) {
   return LEDGERS.map((ledger) => {
@@ -214,7 +222,11 @@ export function runWasWhole(h, broke) {
       if (!kinds.has(kind)) broke(`no ${kind} transfer from ${ledger}`)
     }
     const refusedByPause = new Set(
-      h.txs.filter(({ hash }) => h.blocksWith(hash).some((block) => block.paused || block.tokenPaused)).flatMap(({ amounts }) => amounts),
+      h.txs
+        .filter(({ hash, to }) =>
+          h.blocksWith(hash).some((block) => block.paused || block.tokenPaused || (block.phase > OPEN && to === h.ledgers[ledger].bridge)),
+        )
+        .flatMap(({ amounts }) => amounts),
     )
     const offered = h.orders.filter((order) => order.ledger === ledger && (h.taking(order) || !refusedByPause.has(order.amount))).length
     if (done.length < 0.9 * offered) broke(`only ${done.length} of ${offered} orders were carried out on ${ledger}`)

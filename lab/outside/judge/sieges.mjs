@@ -1,4 +1,5 @@
 // What is promised while strangers, odd blocks, an old incident or sheer load stand in the way.
+import { STATE_LIES } from '../play/links.mjs'
 import { LEDGERS, other } from '../play/wire.mjs'
 import { finalAt, sum } from './history.mjs'
 import { deliveredInTime } from './money.mjs'
@@ -12,6 +13,15 @@ const inSeconds = (ms) => `${(ms / 1000).toFixed(1)} s`
 /** A siege that `bars` releases, as a paused token does, may make them wait until it is over, and no longer than P5 allows after that. */
 export function siegesFail(h, broke) {
   if (h.sieges.length < 8 || Object.keys(h.liar.told).length < 3) broke('not every siege was laid', h.liar.told)
+  return timeSieges(h, broke)
+}
+
+export function falseStateStopsNothing(h, broke) {
+  if (!STATE_LIES.every((lie) => h.liar.told[lie] && h.sieges.some(({ what }) => what.endsWith(lie)))) broke('not every lie was told', h.liar.told)
+  return timeSieges(h, broke)
+}
+
+function timeSieges(h, broke) {
   return h.sieges
     .map(({ what, began, ended, bars }) => {
       const counts = (order) => finalityOf(h, order).notBefore >= began && finalityOf(h, order).notBefore < ended
@@ -39,8 +49,11 @@ export function incidentIsOver(h, broke) {
   const { steps, paidIn, epochs } = h.incident
   if (epochs?.join() !== '1,0') broke('the repair was not interrupted between the ledgers', epochs)
   const loot = sum(h.errands.map((errand) => errand.loot ?? 0))
-  const [stale, robbed, later] = ['robbed, through cut-off nodes', 'robbed', 'with the equal burn under way'].map((name) => steps[name] ?? {})
-  if (stale.code === 0 || stale.json?.sound) broke('through cut-off nodes, the audit found a robbed bridge sound', stale)
+  const [robbed, later] = ['robbed', 'with the equal burn under way'].map((name) => steps[name] ?? {})
+  for (const nodes of ['cut-off nodes', 'nodes that were just cut off']) {
+    const stale = steps[`robbed, through ${nodes}`]
+    if (!stale || stale.code === 0 || stale.json?.sound) broke(`through ${nodes}, the audit found a robbed bridge sound`, stale)
+  }
   if (robbed.code === 0 || paidIn !== loot) broke('the audit did not give the loss', robbed)
   for (const audit of [later, h.audits.at(-1)]) if (audit.code !== 0) broke('the audit did not find the repaired bridge sound', audit)
   const [vault, minter] = LEDGERS.map((ledger) => h.chain[ledger].at(-1))

@@ -4,7 +4,7 @@ import { amountOf, spanOf, stood } from './answers.mjs'
 import { index, sum } from './history.mjs'
 
 /** The larger skew, a source block after it, and two blocks for the pause. */
-const PAUSE_LIMIT_MS = 5000
+export const PAUSE_LIMIT_MS = 5000
 
 export function cheatsGetNowhere(h, broke) {
   for (const attempt of h.tricks) if (attempt.passed !== (attempt.trick === 'honest')) broke('a batch', attempt)
@@ -100,7 +100,7 @@ export function auditNamesIt(h, broke) {
 }
 
 const deliveredAs = (h, amount, tx) => ['deposit', 'burn'].flatMap((kind) => h.delivered(`${kind} ${amount}`)).filter((entry) => entry.tx === tx)
-const isRenumbered =
+export const isRenumbered =
   (h) =>
   ({ block, lane, number, amount }) =>
     h.outboxes[other(block.ledger)][lane][number - 1]?.amount !== amount

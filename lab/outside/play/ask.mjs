@@ -1,5 +1,5 @@
 // Asking, and noting what came back. Nothing here retries or falls back unless its name says so.
-import { createServer } from 'node:http'
+import { createServer, request } from 'node:http'
 import { text } from 'node:stream/consumers'
 import { setTimeout as sleep } from 'node:timers/promises'
 import { decodeFunctionResult, encodeFunctionData } from 'viem'
@@ -17,15 +17,21 @@ export async function timed(question) {
   return { asked, at: Date.now(), ...outcome }
 }
 
-export async function http(url, { body, token, timeout = 4000 } = {}) {
-  const response = await fetch(url, {
-    method: body === undefined ? 'GET' : 'POST',
-    headers: { 'content-type': 'application/json', ...(token && { authorization: `Bearer ${token}` }) },
-    body: JSON.stringify(body),
-    signal: AbortSignal.timeout(timeout),
+/** It is `fetch` at a fraction of the CPU, which a story that also runs proxies needs. A request with a body is a POST. */
+export function exchange(url, body, headers, timeout) {
+  return new Promise((resolve, reject) => {
+    const sent = request(url, { method: body === undefined ? 'GET' : 'POST', headers: { 'content-type': 'application/json', ...headers } }, (response) =>
+      text(response).then((reply) => resolve({ status: response.statusCode, reply }), reject),
+    )
+    const timer = setTimeout(() => sent.destroy(new Error(`no reply within ${timeout} ms`)), timeout)
+    sent.on('error', reject).on('close', () => clearTimeout(timer))
+    sent.end(body)
   })
-  const reply = await response.text()
-  if (!response.ok) throw new Error(`${response.status} ${reply}`)
+}
+
+export async function http(url, { body, token, timeout = 4000 } = {}) {
+  const { status, reply } = await exchange(url, JSON.stringify(body), token && { authorization: `Bearer ${token}` }, timeout)
+  if (status >= 300) throw new Error(`${status} ${reply}`)
   return reply.startsWith('{') ? JSON.parse(reply) : reply
 }
 

@@ -38,10 +38,10 @@ export class Blocks {
   }
 
   async #read(ledger, node, hash) {
-    const { bridge, token, governance } = this.network.ledgers[ledger]
+    const { bridge, token, governance, successor } = this.record.ledgers[ledger]
     const header = await rpc(node, 'eth_getBlockByHash', hash, false)
     const at = (contract, name, args) => view(node, contract, name, args, { blockHash: hash })
-    const [receipts, { outbox, cursors, paused, allowance, confirmations, checkpointSize }, held, owed, tokenPaused] = await Promise.all([
+    const [receipts, { outbox, cursors, paused, allowance, confirmations, checkpointSize, phase, epoch }, held, owed, tokenPaused] = await Promise.all([
       rpc({ ...node, timeout: RECEIPTS_TIMEOUT_MS }, 'eth_getBlockReceipts', hash),
       at(bridge, 'status'),
       ledger === 'ashgrove' ? at(token, 'balanceOf', [bridge]) : at(token, 'totalSupply'),
@@ -57,11 +57,13 @@ export class Blocks {
       txs: Object.fromEntries(receipts.map(({ transactionHash, status }) => [transactionHash, status === '0x1'])),
       events: receipts
         .flatMap(({ logs }) => logs)
-        .filter(({ address }) => [bridge, token, governance].includes(address))
+        .filter(({ address }) => [bridge, token, governance, successor].includes(address))
         .flatMap(decode),
       outbox,
       cursors,
       paused,
+      phase,
+      epoch,
       held,
       owed,
       allowance,

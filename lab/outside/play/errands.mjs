@@ -41,6 +41,9 @@ export class Errands {
     await eventually(`${errand.what} to end`, attempt, LONGEST_RUN_MS / 1000)
   }
 
+  /** Runs the command once. */
+  send = (errand, reference, nodes, flags = []) => this.network.trestle([...this.#command(errand, nodes), '--ref', reference, ...flags], 20_000)
+
   /** Gives a wallet tokens to burn. */
   fund = (wallet, units) => this.pay(this.open('a deposit to oneself', 'ashgrove', wallet, units, 1, wallet.address), 'funds')
 

@@ -246,10 +246,12 @@ export class Faults {
   /** Copies a data folder as a crash would leave it, for a later `restore`. */
   async #copy({ pid, dir, name }) {
     if (name.startsWith('coordinator')) return // It has none.
+    const began = Date.now()
     process.kill(pid, 'SIGSTOP')
     await sleep(50)
     await promisify(execFile)('cp', ['-a', join(dir, 'data'), join(dir, 'copy')])
     process.kill(pid, 'SIGCONT')
+    this.record.copies.push({ targets: [name], began, ready: Date.now() })
   }
 
   async #reorgs(ledger, depths, end) {

@@ -2,8 +2,9 @@
 import { once } from 'node:events'
 import { connect, createServer } from 'node:net'
 import { connect as connectByTls } from 'node:tls'
-import { keccak256, toHex } from 'viem'
-import { http, serve } from './ask.mjs'
+import { decodeFunctionResult, encodeFunctionResult, keccak256, toFunctionSelector, toHex } from 'viem'
+import { exchange, http, rpc, serve } from './ask.mjs'
+import { abi, UNIT } from './wire.mjs'
 
 export const portOf = (url) => Number(new URL(url).port)
 
@@ -77,19 +78,66 @@ const LIES = {
   hangs: () => new Promise(() => {}),
 }
 
-export const NODE_LIES = Object.keys(LIES)
+const STATE_LAG = 12
+const isCallOf = ({ method, params }, name) =>
+  method === 'eth_call' && (params[0].input ?? params[0].data).startsWith(toFunctionSelector(abi.find((item) => item.name === name)))
 
-/** Stands before the node at `url`, and tells whichever lie `liar.lie` names. It counts each in `liar.told`. */
+const altering = (functionName, alter) => async (call, ask) => {
+  const data = isCallOf(call, functionName) && (await ask())
+  if (data) return encodeFunctionResult({ abi, functionName, result: alter(decodeFunctionResult({ abi, functionName, data })) })
+}
+
+const either =
+  (...lies) =>
+  async (...call) =>
+    (await Promise.all(lies.map((lie) => lie(...call)))).find((result) => result !== undefined)
+
+/** These leave the blocks alone. A result that is an Error is given as one. */
+const LIES_ABOUT_STATE = {
+  async 'gives old state'({ method, params }, _, node) {
+    if (method === 'eth_call') return rpc(node, method, params[0], toHex(Number(await rpc(node, 'eth_blockNumber')) - STATE_LAG)).catch(() => {})
+  },
+  'claims a pause': either(
+    altering('status', (status) => ({ ...status, paused: true })),
+    altering('paused', () => true),
+  ),
+  'inflates balances and nonces': either(
+    altering('balanceOf', (balance) => balance + BigInt(UNIT)),
+    altering('totalSupply', (supply) => 2n * supply),
+    async ({ method }, ask) => (method === 'eth_getTransactionCount' ? toHex(Number(await ask()) + 5) : undefined),
+  ),
+  'claims spent caps': either(
+    altering('status', (status) => ({ ...status, allowance: { ...status.allowance, dailyRoom: [0n, 0n, 0n] } })),
+    altering('allowance', (allowance) => ({ ...allowance, dailyRoom: [0n, 0n, 0n] })),
+  ),
+  'fails every estimate': ({ method }) => (method === 'eth_estimateGas' ? new Error('execution reverted') : undefined),
+}
+
+export const [NODE_LIES, STATE_LIES] = [LIES, LIES_ABOUT_STATE].map(Object.keys)
+
+const swap = (value, pairs) =>
+  !pairs.length ? value : JSON.parse(pairs.reduce((text, [from, to]) => text.replaceAll(from.slice(2), to.slice(2)), JSON.stringify(value)))
+
+/**
+ * Stands before the node at `url`, and tells whichever lie `liar.lie` names. It counts each in `liar.told`.
+ * For each pair of hashes in `liar.aliases`, it answers of the first what is true of the second.
+ */
 export function lyingNode(url, liar) {
   const answer = async (call) => {
-    const [{ lie }, ask] = [liar, () => http(url, { body: call })]
+    const { lie, aliases = [] } = liar
+    const ask = async () =>
+      swap(
+        await http(url, { body: swap(call, aliases) }),
+        aliases.map((pair) => pair.toReversed()),
+      )
     if (lie === 'hangs') liar.told[lie] = (liar.told[lie] ?? 0) + 1
-    const result = await LIES[lie]?.(call, async () => (await ask()).result)
+    const result = await (LIES[lie] ?? LIES_ABOUT_STATE[lie])?.(call, async () => (await ask()).result, { rpc: url })
     if (result === undefined) return ask()
     liar.told[lie] = (liar.told[lie] ?? 0) + 1
-    return { jsonrpc: '2.0', id: call.id, result }
+    return { jsonrpc: '2.0', id: call.id, ...(result instanceof Error ? { error: { code: 3, message: result.message } } : { result }) }
   }
   return serve(0, async (_, response, body) => {
+    if (!liar.lie && !liar.aliases?.length) return response.setHeader('content-type', 'application/json').end((await exchange(url, body, {}, 30_000)).reply)
     const calls = JSON.parse(body)
     const reply = await (Array.isArray(calls) ? Promise.all(calls.map(answer)) : answer(calls))
     response.setHeader('content-type', 'application/json').end(JSON.stringify(reply))

@@ -7,7 +7,7 @@ import { Readable } from 'node:stream'
 import { pad, toHex } from 'viem'
 import { eventually, http, pick, repeat, serve, timed } from './ask.mjs'
 import { seconds } from './faults.mjs'
-import { askHead, isAcceptedPayment, someTx } from './watchers.mjs'
+import { askHead, askReplica, isAcceptedPayment, someTx } from './watchers.mjs'
 import { UNIT } from './wire.mjs'
 
 const SILENCE_MS = 15_000
@@ -97,8 +97,9 @@ export class Merchant {
     const tx = someTx(this.record, (each) => isAcceptedPayment(each) && hasRef(each))
     if (!tx) return
     const [amount] = tx.amounts
-    const { result, ...times } = await timed(() => http(`${url}/v1/transfers?ref=${pad(toHex(amount))}`))
+    const { result, ...times } = await timed(() => askReplica(this.record, `${url}/v1/transfers?ref=${pad(toHex(amount))}`))
     if (result) this.record.searches.push({ by: name, amount, ...times, found: result.transfers.map(brief) })
+    else this.record.silences.push({ by: name, about: 'search', ...times })
   }
 
   async #list({ name, url }, filter) {

@@ -35,6 +35,7 @@ export class Network {
 
   static async start(bin, dir, { ashgroveSeconds, scenario }) {
     const network = Object.assign(new Network(), { bin, dir, program: join(bin, 'trestle'), nodePath: scenario ? '/provider' : '' })
+    network.client = join(dir, 'client.toml')
     network.blockSeconds = { ashgrove: ashgroveSeconds, brindle: 1 }
     const flags = ['--dir', dir, '--wallets', WALLETS + SPARE_WALLETS, '--ashgrove-block-time', `${ashgroveSeconds}s`]
     if (scenario) {
@@ -118,7 +119,7 @@ export class Network {
   /** Writes a client's file with other nodes or another key, and gives its path. */
   clientFile(nodes = {}, keystore = 'keys/wallet-1.json') {
     const file = join(this.dir, `client-${++this.#clientFiles}.toml`)
-    writeFileSync(file, withNodes(nodes)(readFileSync(join(this.dir, 'client.toml'), 'utf8')).replace('keys/wallet-1.json', keystore))
+    writeFileSync(file, withNodes(nodes)(readFileSync(this.client, 'utf8')).replace('keys/wallet-1.json', keystore))
     return file
   }
 
@@ -138,7 +139,7 @@ export class Network {
 
   tryAdmin = (...args) => this.tryAs('admin', args)
 
-  tryAs(role, args, { nodes: others = {}, timeout = 240_000 } = {}) {
+  tryAs(role, args, { nodes: others = this.adminNodes ?? {}, timeout = 240_000 } = {}) {
     const nodes = ['ashgrove', 'brindle'].flatMap((ledger) => [`--${ledger}`, others[ledger] ?? this.named(`monitor/${ledger}`).rpc + this.nodePath])
     const key = ['--send', '--keystore', join(this.dir, `keys/${role}.json`), '--password-file', this.password_file]
     return this.run(['admin', ...args, '--deployment', this.deployment, ...nodes, ...(args.includes('--check') ? [] : key)], timeout)
@@ -151,7 +152,11 @@ export class Network {
     const options = { timeout, maxBuffer: 2 ** 26, killSignal: 'SIGKILL', env: { TRESTLE_CLIENT: join(this.dir, 'client.toml') } }
     return new Promise((resolve) =>
       execFile(this.program, args, options, (error, stdout, stderr) =>
-        resolve({ code: error ? error.code : 0, json: args.includes('--json') && /[\]}]\s*$/.test(stdout) ? JSON.parse(stdout) : undefined, stderr }),
+        resolve({
+          code: error ? error.code : 0,
+          ...(args.includes('--json') ? { json: /[\]}]\s*$/.test(stdout) ? JSON.parse(stdout) : undefined } : { stdout }),
+          stderr,
+        }),
       ),
     )
   }

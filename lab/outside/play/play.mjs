@@ -17,6 +17,9 @@ const LISTS = [
   'commands',
   'errands',
   'balances',
+  'quotes',
+  'silences',
+  'drills',
   'lookups',
   'heads',
   'receipts',
@@ -30,6 +33,8 @@ const LISTS = [
   'powers',
   'rules',
   'faults',
+  'copies',
+  'stalls',
   'reorgs',
   'troubles',
 ]

@@ -61,10 +61,21 @@ async function followRunbook({ network, record, sender, users, say }, stolen) {
   say('the bridge is repaired and resumed')
 }
 
+/** docs/admin.md: the signer carries on with its old key until the change has been made, and is then restarted. */
+export async function rotateWhileRunning({ network, record }, name) {
+  const change = ['rotate', '--remove', record.signers[name], '--add', await newKey(network, name)]
+  await network.asAdmin(...change)
+  await seconds(7) // The lab's timelock is five.
+  await network.asAdmin(...change)
+  await useNewKey(network, name)
+}
+
+const useNewKey = (network, name) => network.reconfigure(network.named(name), (toml) => toml.replace(/keystore = .*\npassword_file = .*/, NEW_KEY))
+
 async function rotate(network, record, stolen) {
   const added = await Promise.all(stolen.map((name) => newKey(network, name)))
   await twice(network, 'rotate', '--remove', stolen.map((name) => record.signers[name]).join(), '--add', added.join(), '--wait')
-  for (const name of stolen) await network.reconfigure(network.named(name), (toml) => toml.replace(/keystore = .*\npassword_file = .*/, NEW_KEY))
+  for (const name of stolen) await useNewKey(network, name)
 }
 
 async function newKey(network, name) {

@@ -20,7 +20,7 @@ export class Sender {
     const nonce = this.#nextNonce(ledger, account)
     const gas = BigInt(300_000 + 40_000 * amounts.length)
     const data = encodeFunctionData({ abi, functionName, args })
-    return this.#send(ledger, account, { to, data, gas, nonce, ...fields }, { functionName, amounts }, ifDropped)
+    return this.#send(ledger, account, { to, data, gas, nonce, ...fields }, { to, functionName, amounts }, ifDropped)
   }
 
   /** Runs `data` as a contract's constructor. */

@@ -85,8 +85,8 @@ export class Users {
   async collectDebt() {
     const { bridge, token } = this.network.ledgers.ashgrove
     const creditor = this.refused.ashgrove[1]
+    if (!this.record.unblocked) await this.sender.call('ashgrove', this.issuer, token, 'unBlacklist', [creditor])
     this.record.unblocked = creditor
-    await this.sender.call('ashgrove', this.issuer, token, 'unBlacklist', [creditor])
     const hash = await this.sender.call('ashgrove', this.issuer, bridge, 'payDebt', [creditor])
     await eventually('the debt to be paid', () => rpc(this.#node('ashgrove'), 'eth_getTransactionReceipt', hash))
   }
@@ -133,7 +133,9 @@ export class Users {
   #bridge(ledger, account, suffix, args, orders, ifDropped) {
     const name = (ledger === 'ashgrove' ? 'deposit' : 'burn') + suffix
     const amounts = orders.map(({ amount }) => amount)
-    return this.sender.call(ledger, account, this.network.ledgers[ledger].bridge, name, args, { amounts, ifDropped })
+    const { bridge, feeFor } = this.network.ledgers[ledger]
+    const value = feeFor && amounts.reduce((fees, amount) => fees + feeFor(amount), 0n)
+    return this.sender.call(ledger, account, bridge, name, args, { amounts, ifDropped, value })
   }
 
   /** Each batch names its sender's history: the ledger's, or the one that the batch before will leave if that is still in the mempool. */

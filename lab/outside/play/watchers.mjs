@@ -7,6 +7,10 @@ const DENIAL = /no such transfer|neither ledger has|moved no money/
 
 /** A command that waits for a stale node to catch up has given no answer, which is allowed. */
 const BRIEFLY_MS = 12_000
+const STALL_MS = 1000
+
+/** A replica may wait for a block of Ashgrove before it answers, and 4 s for a node that hangs. */
+export const askReplica = ({ ledgers }, url) => http(url, { timeout: 1000 * ledgers.ashgrove.blockSeconds + 8000 })
 
 /** `feedsOf` matches the signers whose feeds are read. */
 export function watch(signal, network, record, blocks, feedsOf) {
@@ -25,10 +29,21 @@ export function watch(signal, network, record, blocks, feedsOf) {
         repeat(signal, 50, () => askApi(api, record)),
         repeat(signal, 1000, () => askReserves(api, record)),
         repeat(signal, 1000, () => askHealth(api, record)),
+        repeat(signal, 2000, () => askQuote(api, record)),
       ]),
+    noteStalls(signal, record),
     repeat(signal, 1000, () => askDelivery(network, record)),
     repeat(signal, 15_000, () => askAudit(network, record)),
   ])
+}
+
+/** A recorder that a crowded machine holds up dates its answers late, and holds up every link that it runs. */
+function noteStalls(signal, record) {
+  let from = Date.now()
+  return repeat(signal, 100, () => {
+    if (Date.now() - from > STALL_MS) record.stalls.push({ from, to: Date.now() })
+    from = Date.now()
+  })
 }
 
 export async function askHead(node, record, blocks) {
@@ -83,7 +98,7 @@ async function readFeed({ signer, ledger }, after, beyond, record) {
 
 export const isAcceptedPayment = ({ amounts, answers }) => amounts.length > 0 && amounts.length <= 10 && answers.some(({ error }) => !error)
 
-async function askStatus(network, record, tx = someTx(record, isAcceptedPayment), { through, flags = [] } = {}) {
+export async function askStatus(network, record, tx = someTx(record, isAcceptedPayment), { through, flags = [] } = {}) {
   if (!tx) return
   const {
     result: { json, stderr },
@@ -93,9 +108,9 @@ async function askStatus(network, record, tx = someTx(record, isAcceptedPayment)
   record.statuses.push({ by: 'trestle status', through, tx: tx.hash, ...times, ...answer })
 }
 
-async function askApi({ name, url }, record, tx = someTx(record, isAcceptedPayment)) {
+export async function askApi({ name, url }, record, tx = someTx(record, isAcceptedPayment)) {
   if (!tx) return
-  const { result, error, ...times } = await timed(() => http(`${url}/v1/transactions/${tx.hash}`))
+  const { result, error, ...times } = await timed(() => askReplica(record, `${url}/v1/transactions/${tx.hash}`))
   const answer = result ? { transfers: plain(result.transfers), asOf: result.as_of } : { unknown: error.startsWith('404'), error }
   record.statuses.push({ by: name, tx: tx.hash, ...times, ...answer })
 }
@@ -114,12 +129,12 @@ function someId(record) {
 
 export async function askById({ name, url }, record, tx = someId(record)) {
   if (!tx) return
-  const { result, error, ...times } = await timed(() => http(`${url}/v1/transfers/${tx.id}`))
+  const { result, error, ...times } = await timed(() => askReplica(record, `${url}/v1/transfers/${tx.id}`))
   const answer = result ? { transfers: plain([result.transfer]), asOf: result.as_of } : { unknown: error.startsWith('404'), error }
   record.statuses.push({ by: name, tx: tx.hash, ...times, ...answer })
 }
 
-/** Asks for statuses, balances and audits through a list of nodes, until `signal` aborts. */
+/** Asks for statuses, balances, quotes and audits through a list of nodes, until `signal` aborts. */
 export function askThrough(signal, network, record, through, nodes) {
   const flags = ['--config', network.clientFile(nodes)]
   const run = async (...args) => {
@@ -130,6 +145,7 @@ export function askThrough(signal, network, record, through, nodes) {
   return Promise.all([
     repeat(signal, 500, () => askStatus(network, record, someId(record), { through, flags })),
     repeat(signal, 1000, () => askBalance(pick(record.recipients))),
+    repeat(signal, 2000, async () => record.quotes.push({ ledger: 'ashgrove', ...(await run('deposit', '5', '--quote')) })),
     repeat(signal, 3000, async () => record.audits.push(await run('audit'))),
   ])
 }
@@ -141,7 +157,7 @@ async function askDelivery(network, record) {
   if (!tx) return
   const api = pick([undefined, ...network.matching(/^api-/)])
   const byApi = async (cursor) => {
-    const page = await http(`${api.url}/v1/transactions/${tx}?limit=100${cursor ? `&cursor=${encodeURIComponent(cursor)}` : ''}`)
+    const page = await askReplica(record, `${api.url}/v1/transactions/${tx}?limit=100${cursor ? `&cursor=${encodeURIComponent(cursor)}` : ''}`)
     return { ...page, transfers: [...page.transfers, ...(page.next ? (await byApi(page.next)).transfers : [])] }
   }
   const byCommand = async () => {
@@ -159,18 +175,27 @@ export const askEveryone = (network, record, hash) =>
   Promise.all([askStatus(network, record, { hash }), ...network.matching(/^api-/).map((api) => askApi(api, record, { hash }))])
 
 async function askReserves({ name, url }, record) {
-  const { result, ...times } = await timed(() => http(`${url}/v1/reserves`))
+  const { result, ...times } = await timed(() => askReplica(record, `${url}/v1/reserves`))
   if (result) record.reserves.push({ by: name, ...times, ...result.now, asOf: result.as_of })
+  else record.silences.push({ by: name, about: 'reserves', ...times })
+}
+
+async function askQuote({ name, url }, record, ledger = pick(LEDGERS)) {
+  const { result, ...times } = await timed(() => askReplica(record, `${url}/v1/quote?direction=${DIRECTION[ledger]}&amount=5`))
+  if (result) record.quotes.push({ by: name, ledger, ...times, json: result, asOf: result.as_of })
+  else record.silences.push({ by: name, about: 'quote', ...times })
 }
 
 async function askHealth({ name, url }, record) {
-  const { result, ...times } = await timed(() => http(`${url}/v1/status`))
+  const { result, ...times } = await timed(() => askReplica(record, `${url}/v1/status`))
   if (result) record.healths.push({ by: name, ...times, health: result.health, behind: result.behind, deposits: result.deposits, payouts: result.payouts })
+  else record.silences.push({ by: name, about: 'status', ...times })
 }
 
 export async function askAudit(network, record, nodes = byLedger((ledger) => pick(network.nodes(ledger)).rpc + network.nodePath)) {
   const flags = LEDGERS.flatMap((ledger) => [`--${ledger}`, nodes[ledger]])
   const { result, ...times } = await timed(() => network.trestle(['audit', '--deployment', network.deployment, ...flags]))
-  record.audits.push({ flags, ...times, ...result })
+  const names = LEDGERS.map((ledger) => network.nodes(ledger).find(({ rpc }) => rpc + network.nodePath === nodes[ledger])?.name)
+  record.audits.push({ flags, nodes: names, ...times, ...result })
   return record.audits.at(-1)
 }

@@ -52,6 +52,7 @@ export const abi = parseAbi([
   'function setGuardian(address guardian)',
   'function schedule(address target, bytes call)',
   'function cancelAll()',
+  'function admin() view returns (address)',
   'function status() view returns (Status)',
   'function allowance() view returns (Allowance)',
   'function outbox() view returns (Tally[3])',

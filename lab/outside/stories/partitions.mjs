@@ -9,8 +9,8 @@ import { Merchant } from '../play/merchant.mjs'
 import { askById, askThrough } from '../play/watchers.mjs'
 import { byLedger, LEDGERS } from '../play/wire.mjs'
 
-/** A client with one node can tell that it is cut off only by the age of its head, and none allows more than a minute for that. */
-const LONE_NODE_SECONDS = 65
+/** Longer than any `max_head_age`, so that the nodes are asked both while their heads are recent and once they are not. */
+const PARTITION_SECONDS = 80
 const SMALL_SIDE = 'ashgrove/validator-3 brindle/validator-3 api-2'
 
 let merchant
@@ -85,10 +85,10 @@ async function askDuringPartition({ network, record, faults }) {
   const ask = (views) => Promise.all(Object.entries(views).map(([name, nodes]) => askThrough(asking.signal, network, record, name, nodes)))
   await Promise.all([
     ask(several),
-    seconds(LONE_NODE_SECONDS).then(() => ask(lone)),
+    ask(lone),
     repeat(asking.signal, 200, () => askById(pick(network.matching(/^api-/)), record)),
     seconds(15).then(() => faults.reorg('ashgrove', { depth: 6, drop_share: 0.05 })),
     seconds(20).then(() => faults.reorg('brindle', { depth: 2, drop_share: 0.05 })),
-    seconds(LONE_NODE_SECONDS + 15).then(() => asking.abort()),
+    seconds(PARTITION_SECONDS).then(() => asking.abort()),
   ])
 }

@@ -15,7 +15,7 @@ import { abi, byLedger, LEDGERS, UNIT } from '../play/wire.mjs'
 const UNITS = 30_000
 /** More than a hosted node gives in one reply. */
 const EMPTY_TRANSFERS = 12_000
-/** An audit with one node can tell that it is cut off only by the age of its head, for which audit.md allows a minute. */
+/** Longer than the age that audit.md allows a head. Other nodes are cut off only just before the theft. */
 const LONE_NODE_SECONDS = 65
 
 export default {
@@ -35,8 +35,11 @@ export default {
     await users.sendWhales()
     await faults.lag('signer-5/ashgrove signer-5/brindle', 600, async () => {
       await Promise.all([errands.fund(payer, 2 * UNITS), faults.background([['kill', 'coordinator-1', 6]]), seconds(LONE_NODE_SECONDS)])
-      await steal(stage, errand)
-      await bothPaused(stage)
+      await faults.lag('signer-4/ashgrove signer-4/brindle', 600, async () => {
+        await steal(stage, errand)
+        await bothPaused(stage)
+        await audit('robbed, through nodes that were just cut off', nodesOf('signer-4'))
+      })
       await audit('robbed, through cut-off nodes', nodesOf('signer-5'))
     })
     await transferNothing(stage)

@@ -4,9 +4,9 @@ import { execFileSync } from 'node:child_process'
 import { fileURLToPath } from 'node:url'
 import { eventually } from '../play/ask.mjs'
 import { seconds } from '../play/faults.mjs'
-import { freePort, Link, lyingNode, NODE_LIES, portOf } from '../play/links.mjs'
-import { HOSTED, withNodes } from '../play/network.mjs'
-import { LEDGERS } from '../play/wire.mjs'
+import { freePort, Link, NODE_LIES, portOf } from '../play/links.mjs'
+import { HOSTED } from '../play/network.mjs'
+import { putLiarFirst } from '../play/proxies.mjs'
 
 /** Long enough that a siege which stops delivery makes more than one transfer in a hundred late. */
 const SIEGE_SECONDS = 36
@@ -14,14 +14,15 @@ const RIVALS = { dawdle: ['--pace', '0.2'], trickle: [] }
 const WITH_TLS = ['signer-1', 'signer-2', 'signer-3']
 
 const tlsPorts = []
+let liar
 
 export default {
   forms: ['plain', 'batched'],
   scenario: HOSTED,
 
   async before({ network, record }) {
-    Object.assign(record, { sieges: [], liar: { told: {} } })
-    await putLiarFirst(network, record.liar)
+    record.sieges = []
+    liar = await putLiarFirst(network, record)
     for (const name of WITH_TLS) tlsPorts.push(await moveToTls(network, network.named(name)))
   },
 
@@ -36,10 +37,10 @@ export default {
     await users.sendWhales()
     await faults.background([['kill', 'coordinator-2', 6]])
     for (const lie of NODE_LIES) {
-      record.liar.lie = lie
+      await liar.order({ lie })
       await besiege(`a node ${lie}`, () => seconds(SIEGE_SECONDS))
     }
-    record.liar.lie = undefined
+    await liar.order({ lie: undefined })
     for (const [mode, flags] of Object.entries(RIVALS)) {
       await besiege(`a rival that is told to ${mode}`, () => faults.impersonate('coordinator-1', ['--mode', mode, ...flags], 50))
     }
@@ -48,17 +49,6 @@ export default {
     await seconds(15)
     await besiege('a stranger stalls three feeds', () => stallFeeds(network))
   },
-}
-
-/** The coordinators and one replica get a node that can lie, and is nearer than their two good ones. */
-async function putLiarFirst(network, liar) {
-  const nodes = {}
-  for (const ledger of LEDGERS) {
-    const [first, ...others] = network.validators(ledger)
-    const distant = async ({ rpc }) => `http://127.0.0.1:${(await Link.open(portOf(rpc), 20)).to}${network.nodePath}`
-    nodes[ledger] = [await lyingNode(first.rpc + network.nodePath, liar), ...(await Promise.all(others.map(distant)))]
-  }
-  for (const member of network.matching(/^(coordinator-|api-1)/)) await network.reconfigure(member, withNodes(nodes))
 }
 
 async function moveToTls(network, signer) {

@@ -1,0 +1,112 @@
+// "Cannot tell" is never false, so a bridge could keep most promises by saying nothing else. docs/api.md, docs/client.md and
+// docs/audit.md say when it may be said, and this allows it only then.
+import { LEDGERS } from '../play/wire.mjs'
+import { STALE_MS } from './answers.mjs'
+import { isRenumbered } from './theft.mjs'
+import { USABLE } from './views.mjs'
+
+/** An answer may wait for a new block of Ashgrove, and for this much more: 4 s for a node that hangs, and 2 s for the signers' feeds. */
+const PATIENCE_MS = 6000
+/** A replica is behind once a block is this late. */
+const LATE_BLOCK_MS = 2000
+/** A replica is allowed this long for each transfer of a new branch, which is a third of what peak gives it. */
+const INDEXING_MS = 1
+/** A provider gives at most this many logs in a reply. A block with more is shown only once it is whole, and a minute is allowed for that. */
+const [PAGE, PAGING_MS] = [10_000, 60_000]
+
+/** Every question, with `silent` set if it got no answer. Lists of nodes that lack a good majority are left out. */
+export function questions(h) {
+  // A forged delivery looks like one whose source the nodes have yet to see.
+  const forged = new Set(h.incident && h.consumed.filter(isRenumbered(h)).map(({ tx }) => tx))
+  const isOfTrueEntries = ({ tx }) => !forged.has(tx)
+  const withSilence = (list, isSilent, by) => list.map((question) => ({ by, ...question, silent: isSilent(question) }))
+  return [
+    ...withSilence(h.statuses, ({ transfers, unknown }) => !transfers && !unknown),
+    ...withSilence(h.lookups.filter(isOfTrueEntries), ({ found, unknown }) => !found && !unknown),
+    ...withSilence(h.balances, ({ json }) => !json, 'trestle balance'),
+    ...withSilence(h.quotes, ({ json }) => !json, 'trestle deposit --quote'),
+    ...withSilence(h.audits, ({ json }) => !json, 'trestle audit'),
+    ...withSilence([...h.reserves, ...h.healths, ...(h.searches ?? [])], () => false),
+    ...withSilence(h.silences, () => true),
+  ].filter(({ through }) => !through || USABLE.includes(through))
+}
+
+/** The spans in which a ledger gave nobody a current view, or one that was hard to read. */
+function troubles(h, ledger) {
+  const blockMs = 1000 * h.ledgers[ledger].blockSeconds
+  const seen = h.all
+    .filter((block) => block.ledger === ledger && !block.byReorg)
+    .map((block) => block.seen)
+    .sort((a, b) => a - b)
+  const gaps = seen.slice(1).map((to, i) => ({ from: seen[i] + blockMs, to }))
+  // Until a shorter branch has grown back, a delivery may lack the confirmations of its source. The new blocks must be indexed too.
+  const indexing = (added) => added.flatMap((hash) => h.blocks.get(hash).events.filter(({ name }) => name === 'Queued')).length * INDEXING_MS
+  const reorgs = h.reorgs
+    .filter((reorg) => reorg.ledger === ledger)
+    .map(({ asked, at, orphaned, added }) => ({ from: asked, to: at + Math.max(0, orphaned.length - added.length) * blockMs + indexing(added) }))
+  const huge = h.all.filter((block) => block.ledger === ledger && block.events.length > PAGE)
+  return [...gaps.filter(({ from, to }) => to - from > LATE_BLOCK_MS), ...reorgs, ...huge.map(({ stamp }) => ({ from: stamp, to: stamp + PAGING_MS }))]
+}
+
+const outagesOf = (h, name) =>
+  [...h.faults, ...h.copies].filter(({ targets }) => targets.includes(name)).map(({ began, ready = Infinity }) => ({ from: began, to: ready }))
+
+/** The spans in which no more than half of a list of nodes were up, and each moment at which one was lost with requests under way. */
+function withoutMajority(h, names) {
+  const outages = names.flatMap((name) => outagesOf(h, name))
+  return outages.map(({ from }) => {
+    const ends = outages.filter((each) => each.from <= from && each.to > from).map(({ to }) => to)
+    const lost = ends.sort((a, b) => b - a)[Math.ceil(names.length / 2) - 1]
+    return { from, to: lost ?? from }
+  })
+}
+
+/**
+ * In an incident, nobody can tell what became of an entry that was delivered early until it is final, or of a payout between the
+ * two ends' repairs.
+ */
+function incidents(h) {
+  if (!h.incident) return []
+  const stamps = (wanted) => LEDGERS.map((ledger) => h.chain[ledger].find(wanted)?.stamp ?? Infinity)
+  const repairs = stamps(({ epoch }) => epoch > 0)
+  const forged = Math.min(...stamps(({ txs }) => h.incident.txs.some((tx) => tx in txs)), h.incident.began ?? Infinity)
+  const deepestMs = 1000 * h.ledgers.ashgrove.blockSeconds * h.chain.ashgrove[0].confirmations.current[2]
+  return [
+    { from: forged, to: forged + deepestMs },
+    { from: Math.min(...repairs), to: Math.max(...repairs) },
+  ]
+}
+
+/** Returns a function that says whether a fault explains a question's silence. What has ended may take `STALE_MS` to be noticed. */
+export function explainer(h) {
+  const ofLedgers = LEDGERS.flatMap((ledger) => troubles(h, ledger))
+  const known = new Map()
+  const spansOf = ({ by, through, nodes }) => {
+    const lists = LEDGERS.map((ledger, i) => {
+      const validators = [1, 2, 3].map((n) => `${ledger}/validator-${n}`)
+      // The usable lists have lost one node already, so they need both of the others.
+      if (through) return (through.includes('lying') ? validators.slice(1) : validators.slice(0, 2)).map((name) => [name])
+      return [nodes ? [nodes[i]] : (h.nodesOf?.[by]?.filter((name) => name.endsWith(ledger)) ?? validators)]
+    })
+    return [...ofLedgers, ...h.stalls, ...outagesOf(h, by), ...lists.flat().flatMap((names) => withoutMajority(h, names)), ...incidents(h)]
+  }
+  return (question) => {
+    const key = `${question.by} ${question.through} ${question.nodes}`
+    if (!known.has(key)) known.set(key, spansOf(question))
+    return known.get(key).some(({ from, to }) => from <= question.at && question.asked <= to + STALE_MS)
+  }
+}
+
+export function answersAreGiven(h, broke) {
+  const isExplained = explainer(h)
+  const all = questions(h)
+  const calm = all.filter((question) => !isExplained(question))
+  const limit = 1000 * h.ledgers.ashgrove.blockSeconds + PATIENCE_MS
+  for (const { transfers, json, found, ...question } of calm) {
+    if (question.silent) broke('no fault explains its silence', question)
+    else if (question.at - question.asked > limit) broke(`no fault explains a wait of ${question.at - question.asked} ms`, question)
+  }
+  if (!calm.length) broke('nothing was asked without a fault')
+  const slowest = calm.reduce((most, { asked, at }) => Math.max(most, at - asked), 0)
+  return `${all.filter(({ silent }) => silent).length} of ${all.length} questions unanswered; ${calm.length} were asked with no such fault, and took up to ${(slowest / 1000).toFixed(1)} s; the recorder stalled ${h.stalls.length} times`
+}

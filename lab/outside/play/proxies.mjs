@@ -1,0 +1,55 @@
+// Proxies that carry all of a service's requests. They have a thread of their own, since behind the recorder's work they would
+// be a fault themselves.
+import { once } from 'node:events'
+import { isMainThread, parentPort, Worker, workerData } from 'node:worker_threads'
+import { toHex } from 'viem'
+import { exchange, serve } from './ask.mjs'
+import { Link, lyingNode, portOf } from './links.mjs'
+import { withNodes } from './network.mjs'
+import { byLedger, LEDGERS } from './wire.mjs'
+
+/** Each gets the orders that `tell` has given so far, and gives its URL. */
+const PROXIES = {
+  lying: (orders, url) => lyingNode(url, orders),
+  distant: async (_, url, oneWay) => url.replace(/:\d+/, `:${(await Link.open(portOf(url), oneWay)).to}`),
+  /** The stand-in ledgers have no finality tags, so this calls the block `orders[ledger]` finalized. */
+  tagged: (orders, url, ledger) =>
+    serve(0, async (_, response, body) => {
+      const { status, reply } = await exchange(url, body.replaceAll('"finalized"', `"${toHex(orders[ledger] ?? 0)}"`), {}, 30_000)
+      response.writeHead(status, { 'content-type': 'application/json' }).end(reply)
+    }),
+}
+
+if (!isMainThread) {
+  const orders = { told: {} }
+  parentPort.postMessage(await Promise.all(workerData.map(([kind, ...args]) => PROXIES[kind](orders, ...args))))
+  parentPort.on('message', (changes) => parentPort.postMessage(Object.assign(orders, changes).told))
+}
+
+/** `tell` changes the proxies' orders, and gives how often each lie has been told. */
+export async function startProxies(proxies) {
+  const worker = new Worker(new URL(import.meta.url), { workerData: proxies })
+  const reply = async () => (await once(worker, 'message'))[0]
+  const tell = (changes) => {
+    worker.postMessage(changes)
+    return reply()
+  }
+  return { urls: await reply(), tell }
+}
+
+/** The coordinators and one replica get a node that can lie, and is nearer than their two good ones. Those of the coordinators are `oneWay` ms away. */
+export async function putLiarFirst(network, record, oneWay = 20) {
+  const proxiesOf = (ledger) => {
+    const [first, ...others] = network.validators(ledger).map(({ rpc }) => rpc + network.nodePath)
+    return [['lying', first], ...[20, oneWay].flatMap((delay) => others.map((url) => ['distant', url, delay]))]
+  }
+  const { urls, tell } = await startProxies(LEDGERS.flatMap(proxiesOf))
+  const lists = (places) => byLedger((ledger) => places.map((place) => urls[5 * LEDGERS.indexOf(ledger) + place]))
+  for (const member of network.matching(/^coordinator-/)) await network.reconfigure(member, withNodes(lists([0, 3, 4])))
+  await network.reconfigure(network.named('api-1'), withNodes(lists([0, 1, 2])))
+  await network.ready(network.named('api-1'))
+  const order = async (changes) => {
+    record.liar = { told: await tell(changes) }
+  }
+  return { nodes: lists([0, 1, 2]), order }
+}
