@@ -14,7 +14,7 @@ forged payouts first, so that voiding the rest takes nothing from a true one. Th
 
 **Test.** Both tests fail with `payDebt` as it was. Two planted bugs show that the invariants notice a payment that spends no cap, or ignores it.
 `TestAPayoutIsOwedUntilTheLastPartOfItsDebtIsPaid` (client and index) and `TestAPartOfADebtThatWasPaidIsNotVoidedAgain` (repair) cover the readers.
-The Promela model has no caps or debts, so it is unchanged.
+`lab/model/caps.pml` checks the rule in every state of a small Vault, and breaks with `payDebt` as it was.
 
 **Cost.** A parked payout spends the caps twice, and a large debt takes several transactions. `DebtPaid` has a new field, so a new deployment is needed.
 To keep the Vault under the size limit, the optimizer's runs went from 200 to 20. That and [contracts-1](bug-contracts-1.md) cost a deposit or a burn about 780 gas, and a
