@@ -8,8 +8,8 @@ Test: scripts/forge test --match-test testALaneCannotBeLeftOutOnceTheCapsHaveRoo
 **Cause.** A lane stayed marked as behind, and so could be left out, until it had caught up.
 
 **Fix.** There is no mark. A small delivery must bring each lane to every checkpoint that it presents, unless that lane's caps have no room at that
-moment. The Minter's one slot is a given, and the inbox cannot know of a checkpoint that nobody presents. So whoever outbids honest coordinators in every block can still leave
-a lane out for as long as another has a signed backlog to deliver in each. That costs time, and at worst a refund. SECURITY.md says so.
+moment. That rule knows only of the checkpoints that a delivery presents, and does not bind a part. Against those, a coordinator announces what is waiting,
+and the lanes take turns ([contracts-8](bug-contracts-8.md)).
 
 **Test.** It fails when the rule for small deliveries is removed.
 

@@ -11,7 +11,7 @@ Test: go test -C lab ./sim -count 1 -run '^TestPeakKeepsP5AtAHighBaseFeeUnderGet
 
 **Test.** Peak at 40 and 100 gwei keeps a p99 of 12 s with no revert. The first fails when the refusal teaches nothing.
 
-**Cost.** Smaller batches pay for more signatures, and parts for more calldata. The Minter takes no parts: see [coordinator-11](bug-coordinator-11.md).
+**Cost.** Smaller batches pay for more signatures, and parts for more calldata. For the Minter, see [coordinator-11](bug-coordinator-11.md).
 
 **Tried against it.** A second reading ran peak at steady, rising and jumping base fees. A steady 150 gwei kept a p99 of 12 s. A jump to 100 gwei kept 24 s, but beside a standby 128 batches reverted.
 From 200 gwei the releases fall behind ([coordinator-21](bug-coordinator-21.md)).

@@ -80,14 +80,14 @@ a test of one case broke many such rows. **Open** names the bugs of [the README]
 
 | ID | Promise | Made in | False if | Limits | Before | Now |
 | --- | --- | --- | --- | --- | --- | --- |
-| T1 | With three honest signers up, the p99 from finality is under 30 s at peak | the brief, README P5 | it is not, in a stretch with three up | X5 X6 X7 | **Broken** (C1, C2, C7, F7) | Held in `peak`, to the first delivery. With short blocks it held to the surviving one: `outages`, `liars`, `changes`, `rivals`. **Open** for a rival behind a backlog, and for high fees on Brindle ([contracts-8](bug-contracts-8.md), [coordinator-11](bug-coordinator-11.md)), and under full blocks or high fees on Ashgrove ([coordinator-18](bug-coordinator-18.md), [coordinator-19](bug-coordinator-19.md), [coordinator-21](bug-coordinator-21.md)). **Open** after a reorg if blocks are also late ([F7](bug-F7.md)) |
+| T1 | With three honest signers up, the p99 from finality is under 30 s at peak | the brief, README P5 | it is not, in a stretch with three up | X5 X6 X7 | **Broken** (C1, C2, C7, F7) | Held in `peak`, to the first delivery. With short blocks it held to the surviving one: `outages`, `liars`, `changes`, `rivals`. **Open** under full blocks or high fees on Ashgrove ([coordinator-18](bug-coordinator-18.md), [coordinator-19](bug-coordinator-19.md), [coordinator-21](bug-coordinator-21.md)). **Open** after a reorg if blocks are also late ([F7](bug-F7.md)) |
 | T2 | One lagging node, or a lying, hung or dead signer, costs no wait | the brief, coordinator.md | T1 fails in that stretch | X5 | Held | Held: `liars`, `peak`. A coordinator's node that misstates its state costs up to 15 s, and no story plays one ([rpc-4](bug-rpc-4.md)) |
 | T3 | A standby steps in when the other does less than it would | coordinator.md | T1 fails with a slow or dead first coordinator |  | **Broken** (C7) | Held: `rivals`, `outages`. **Open** under full blocks on Ashgrove ([coordinator-18](bug-coordinator-18.md), [coordinator-19](bug-coordinator-19.md)) |
-| T4 | Otherwise the bridge is late or paused, never wrong, and resumes by itself | the brief, README | M1 to M6 fail in an outage, or it does not drain afterwards |  | **Broken** (C1) | Held in every story. **Open** for waits that only an operator can end ([contracts-9](bug-contracts-9.md), [contracts-10](bug-contracts-10.md), [coordinator-11](bug-coordinator-11.md)) |
+| T4 | Otherwise the bridge is late or paused, never wrong, and resumes by itself | the brief, README | M1 to M6 fail in an outage, or it does not drain afterwards |  | **Broken** (C1) | Held in every story. **Open** for waits that only an operator can end ([contracts-9](bug-contracts-9.md), [contracts-10](bug-contracts-10.md)) |
 | T5 | With no coordinator, `relay` delivers | SECURITY, client.md | the transfer does not end |  | Held | Held: `obstacles` |
-| T6 | Nobody without a key can stop or starve the bridge | SECURITY, signer.md, coordinator.md | T1 fails under a rival, a bad node or a stranger's connections |  |  | Held: `rivals`. **Open** for a rival who starves the other lanes behind a backlog, which no story plays ([contracts-8](bug-contracts-8.md)). A full mempool and a greedy client of the API rest on their packages' tests |
+| T6 | Nobody without a key can stop or starve the bridge | SECURITY, signer.md, coordinator.md | T1 fails under a rival, a bad node or a stranger's connections |  |  | Held: `rivals`. A full mempool and a greedy client of the API rest on their packages' tests |
 | T7 | Each step has a bounded cost: no block, backlog, age or provider's limit stops a service | the manuals, [step-costs.md](step-costs.md) | a service does not get past one |  |  | Held for one block and a provider's limits: `flood`, `relapse`. Not from outside: a year of history. See the `TestScale…` tests. **Open** for a block full of one creditor's payments ([recovery-23](bug-recovery-23.md)) |
-| T8 | A coordinator learns gas and fees, fits a node's fee cap, and splits what does not fit | coordinator.md, chains.md | delivery does not resume after a repricing, a fee spike or a token's pause | X22 |  | Held for a paused token under a fee cap: `rivals`. **Open** for a costly checkpoint of mints, for tips under full blocks, and for peak at 200 gwei ([coordinator-11](bug-coordinator-11.md), [coordinator-15](bug-coordinator-15.md), [coordinator-21](bug-coordinator-21.md)). Also for a needless batch that reverts ([coordinator-22](bug-coordinator-22.md)). Not from outside: the stand-in ledgers cannot be repriced. See `TestRealChains` |
+| T8 | A coordinator learns gas and fees, fits a node's fee cap, and splits what does not fit | coordinator.md, chains.md | delivery does not resume after a repricing, a fee spike or a token's pause | X22 |  | Held for a paused token under a fee cap: `rivals`. **Open** for tips under full blocks, and for peak at 200 gwei ([coordinator-15](bug-coordinator-15.md), [coordinator-21](bug-coordinator-21.md)). Also for a needless batch that reverts ([coordinator-22](bug-coordinator-22.md)). Not from outside: the stand-in ledgers cannot be repriced. See `TestRealChains` |
 
 ### Failing nodes
 
@@ -199,7 +199,7 @@ Each is an exception that a document makes or has made. One that the brief does 
 | X19 | A stream answers 410 for a place on a branch that the replica never saw | Yes: it is an honest refusal | Stands only for final blocks |
 | X20 | With one listed node, only the age of its head shows that it is cut off | No: waiting for a new block would show it | Fixed for the client and the audit ([outside-5](bug-outside-5.md)), and open for the API ([api-27](bug-api-27.md)) |
 | X21 | The monitor believes its own nodes, and by default does not pause while a source is halted | The caps bound the loss | Stands |
-| X22 | A full checkpoint of mints waits while the node's fee cap or the chain's blocks cannot take it | No: it is a stall | Open ([coordinator-11](bug-coordinator-11.md)) |
+| X22 | A full checkpoint of mints waits while the node's fee cap or the chain's blocks cannot take it | No: it is a stall | Fixed ([coordinator-11](bug-coordinator-11.md)) |
 | X23 | `deploy` does not detect a token that rebases, or an idle chain that is busy when it is probed | It cannot see either | Stands |
 | X24 | A signer keeps only the newest 256 height checkpoints that have not been delivered | Not in words, but the newest and the lane checkpoints cover every entry of the others | Stands. The judge does not excuse it, and no story has such a backlog |
 

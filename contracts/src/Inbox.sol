@@ -35,8 +35,8 @@ abstract contract Inbox is Controls, IInbox, ReentrancyGuardTransient {
     uint64 public epoch;
     uint32 internal _checkpointSize;
     uint64 internal _repairedAt;
-    uint64 private _deliveredAt;
-    Tally[3] private _cursors;
+    uint64 internal _deliveredAt;
+    Tally[3] internal _cursors;
     Caps.State internal _caps;
     mapping(uint256 index => uint256 bits)[3] private _voids;
 
@@ -110,6 +110,11 @@ abstract contract Inbox is Controls, IInbox, ReentrancyGuardTransient {
     /// or one transfer could freeze its lane. If it does not credit the recipient, it must call `_markUncredited`.
     function _settle(uint8 lane, uint256 number, EntryRef entry) internal virtual;
 
+    /// @dev Tells whether a delivery with that limit is free of the rule for small deliveries.
+    function _mayLeaveLanesShort(uint32) internal pure virtual returns (bool) {
+        return false;
+    }
+
     /// @dev Each lane consumes at most `limit` entries.
     function _deliver(Attestation[] calldata attestations, Run[3] calldata runs, uint32 limit)
         internal
@@ -120,10 +125,7 @@ abstract contract Inbox is Controls, IInbox, ReentrancyGuardTransient {
             if (_deliveredAt == _blockNumber()) revert AlreadyDeliveredInThisBlock();
             _deliveredAt = _blockNumber();
         }
-        if (attestations.length == 0) revert NoAttestation();
-        for (uint256 i; i < attestations.length; i++) {
-            governance.verify(checkpointDigest(attestations[i].checkpoint), attestations[i].signatures);
-        }
+        _verify(attestations);
 
         Admitted[3] memory admitted;
         for (uint8 lane; lane < LANES; lane++) {
@@ -140,7 +142,20 @@ abstract contract Inbox is Controls, IInbox, ReentrancyGuardTransient {
             }
             revert NothingDelivered();
         }
+        if (_mayLeaveLanesShort(limit)) return;
         if (ONE_DELIVERY_PER_BLOCK && consumed < _checkpointSize / 2) _checkNoLaneLeftShort(attestations);
+    }
+
+    function _verify(Attestation[] calldata attestations) internal view {
+        if (attestations.length == 0) revert NoAttestation();
+        for (uint256 i; i < attestations.length; i++) {
+            governance.verify(checkpointDigest(attestations[i].checkpoint), attestations[i].signatures);
+        }
+    }
+
+    function _hasRoomForLargest(uint8 lane) internal view returns (bool) {
+        (uint256 daily, uint256 burst) = _caps.room(lane);
+        return Math.min(daily, burst) >= _laneLimit(lane);
     }
 
     function _markUncredited(uint256 entryNumber) internal {
@@ -255,13 +270,11 @@ abstract contract Inbox is Controls, IInbox, ReentrancyGuardTransient {
         }
     }
 
-    /// @dev SECURITY: without this, whoever wins every block could deliver a few entries of one lane in each, and let
-    /// the other lanes expire. With it, that takes a backlog with a checkpoint for every block.
+    /// @dev Keeps a delivery from wasting the block. Against whoever wins every block, the Minter also has turns.
     /// The rule keeps no state, so a lane is protected again as soon as the caps have room for it.
     function _checkNoLaneLeftShort(Attestation[] calldata attestations) private view {
         for (uint8 lane; lane < LANES; lane++) {
-            (uint256 daily, uint256 burst) = _caps.room(lane);
-            if (Math.min(daily, burst) < _laneLimit(lane)) continue;
+            if (!_hasRoomForLargest(lane)) continue;
             for (uint256 i; i < attestations.length; i++) {
                 uint64 signed = attestations[i].checkpoint[lane].count;
                 if (_cursors[lane].count < signed) revert LaneLeftShort(lane, _cursors[lane].count, signed);

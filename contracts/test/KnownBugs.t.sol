@@ -1,29 +1,14 @@
 // SPDX-License-Identifier: MIT
 pragma solidity ^0.8.30;
 
-import {IInbox} from "../src/interfaces/IInbox.sol";
 import {IVault} from "../src/interfaces/IVault.sol";
 import {AwkwardToken} from "./support/AwkwardToken.sol";
 import {AtMinter, AtVault} from "./support/OneEnd.sol";
-import {err, vm} from "./support/Vm.sol";
-import {Batch} from "./support/Wire.sol";
+import {err} from "./support/Vm.sol";
 
 // Each test is expected to fail in the way that it asserts, for as long as its bug in journal/ is open.
 
 contract KnownBugsAtMinterTest is AtMinter {
-    /// @dev Bug contracts-8. The rival outbids the honest coordinator in every block.
-    function testExpectedFailureARivalCannotKeepALaneWithRoomWaitingForThirtySeconds() public {
-        Batch memory whales = signed(inLane(2, toBob(400, MAX_AMOUNT)));
-        Batch memory remittance = laneCheckpoint(0, toBob(1, UNIT));
-        for (uint256 second; second <= 30; second++) {
-            pass(1);
-            submit(end, whales);
-        }
-        vm.assertGt(room(end, 0), UNIT);
-        vm.expectRevert(err(IInbox.AlreadyDeliveredInThisBlock.selector));
-        end.deliver(remittance.attestations, remittance.runs);
-    }
-
     /// @dev Bug contracts-10. Lane 2 should have moved.
     function testExpectedFailureTheLargestTransferPassesOneRemittanceADayAtTheLowestCap() public {
         lowerCaps(277_778e6, BURST_CAP);

@@ -1,6 +1,8 @@
 package coordinator
 
 import (
+	"cmp"
+	"math"
 	"slices"
 
 	"trestle.example/trestle/contracts/bindings"
@@ -22,7 +24,8 @@ const (
 type limits struct {
 	maxBytes                      uint64 // of the entries
 	maxGas, fixedGas, gasPerEntry uint64
-	allowsParts                   bool // only the Vault does
+	// isVault decides how a checkpoint that does not fit is cut: by planner.split, or else by planner.inTurn.
+	isVault bool
 }
 
 // limitsOf takes the gas that the Vault gives its token for a payout, which must still be left at the last entry.
@@ -30,7 +33,7 @@ func limitsOf(ledger LedgerConfig, threshold, payoutGas uint64) limits {
 	fixedBytes := envelopeBytes + maxAttestations*(attestationBytes+threshold*uint64(len(protocol.Signature{})))
 	return limits{
 		maxBytes: ledger.MaxTxBytes - min(fixedBytes, ledger.MaxTxBytes),
-		maxGas:   ledger.MaxTxGas, gasPerEntry: ledger.GasPerEntry, allowsParts: payoutGas > 0,
+		maxGas:   ledger.MaxTxGas, gasPerEntry: ledger.GasPerEntry, isVault: payoutGas > 0,
 		fixedGas: baseGas + payoutGas*64/63 + maxAttestations*threshold*signatureGas,
 	}
 }
@@ -57,8 +60,8 @@ func (l limits) bound(b batch) uint64 {
 	return gas
 }
 
-// calldata encodes the call of deliver.
-func (b batch) calldata(windows *[protocol.Lanes]window) []byte {
+// calldata encodes the call of deliver, or of the Minter's offer if there is anything to announce.
+func (b batch) calldata(windows *[protocol.Lanes]window, newest ...*attestation) []byte {
 	var presented []*attestation
 	var runs [protocol.Lanes]bindings.IInboxRun
 	for lane, end := range b.ends {
@@ -79,15 +82,22 @@ func (b batch) calldata(windows *[protocol.Lanes]window) []byte {
 		}
 	}
 
-	attestations := make([]bindings.IInboxAttestation, len(presented))
-	for i, a := range presented {
-		attestations[i].Signatures = a.signatures
+	switch {
+	case len(newest) > 0:
+		return minter.PackOffer(pack(presented), runs, uint32(cmp.Or(b.part, math.MaxUint32)), pack(newest))
+	case b.part > 0:
+		return bridge.Endpoint.PackDeliverPart(pack(presented), runs, uint32(b.part))
+	}
+	return bridge.Endpoint.PackDeliver(pack(presented), runs)
+}
+
+func pack(attestations []*attestation) []bindings.IInboxAttestation {
+	packed := make([]bindings.IInboxAttestation, len(attestations))
+	for i, a := range attestations {
+		packed[i].Signatures = a.signatures
 		for lane, position := range a.checkpoint {
-			attestations[i].Checkpoint[lane] = bindings.Position{Count: position.Count, Hash: position.Hash}
+			packed[i].Checkpoint[lane] = bindings.Position{Count: position.Count, Hash: position.Hash}
 		}
 	}
-	if b.part > 0 {
-		return bridge.Endpoint.PackDeliverPart(attestations, runs, uint32(b.part))
-	}
-	return bridge.Endpoint.PackDeliver(attestations, runs)
+	return packed
 }

@@ -82,13 +82,27 @@ func (r *Relayer) nextBatch(p planner, f forecast, now time.Time) (*batch, uint6
 	p.limits = r.gas.apply(configured, now)
 	most := configured.maxGas + p.limits.fixedGas - configured.fixedGas + configured.entries()*r.gas.perEntry.at(now)
 	preferred := min(most, r.sender.MaxGas(), r.estimableGas)
+	spareSignatures := (maxAttestations - 1) * uint64(r.status.Threshold) * signatureGas
+	plan := func() (*batch, error) { return p.next(f) }
+	if !p.limits.isVault {
+		// The Minter takes one batch a block. So a checkpoint is cut only if it cannot be sent whole, and is not passed
+		// over for smaller batches of other lanes.
+		t, hard := r.nextTurns(p, f), p.limits
+		hard.maxGas = min(most, r.sender.MostGas(), r.estimableGas)
+		whole := hard.fixedGas + uint64(r.status.CheckpointSize)*hard.gasPerEntry
+		mayCut := whole-spareSignatures > hard.maxGas && (!t.isContested || r.takesPart(hard.entries()/4*3))
+		plan, preferred = func() (*batch, error) { return p.inTurn(f, t, mayCut) }, max(preferred, min(whole, most))
+		if mayCut {
+			preferred = hard.maxGas
+		}
+	}
 	for gas := preferred; ; gas = min(gas+gas/4+baseGas, most) {
 		p.limits.maxGas = gas
-		next, err := p.next(f)
+		next, err := plan()
 		if gas == most && errors.Is(err, errTooLarge) {
 			// With many signers, a full checkpoint may fit only beside the signatures of one attestation.
-			p.limits.fixedGas -= (maxAttestations - 1) * uint64(r.status.Threshold) * signatureGas
-			next = p.oneLane(f)
+			p.limits.fixedGas -= spareSignatures
+			next = p.oneLane(f, r.nextTurns(p, f))
 		}
 		if next != nil {
 			// Unused gas is not charged. The headroom lets a small batch survive a repricing, and its receipt reveal it.

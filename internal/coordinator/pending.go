@@ -9,6 +9,7 @@ import (
 
 	"trestle.example/trestle/internal/ethrpc"
 	"trestle.example/trestle/internal/txmgr"
+	"trestle.example/trestle/protocol"
 )
 
 const (
@@ -32,6 +33,8 @@ type pendingTx struct {
 	needsBump bool
 	// isEarly means that the batch before it had not been included yet, although the inbox takes one delivery a block.
 	isEarly bool
+	// isOffer means that it also succeeds if it only announces.
+	isOffer bool
 	// done records whether anyone had delivered the batch's entries by the time that its nonce was used.
 	done bool
 }
@@ -194,7 +197,7 @@ func (r *Relayer) arePendingSound(p planner, f forecast) bool {
 			}
 		}
 		after := p.execute(f, tx.batch)
-		if after.cursors == f.cursors || !within(tx.reach, after.cursors) || p.leavesALaneShort(batch{from: f.cursors, ends: tx.ends}, after) {
+		if after.cursors == f.cursors || !within(tx.reach, after.cursors) || p.leavesALaneShort(batch{from: f.cursors, ends: tx.ends, part: tx.part}, after) {
 			return false
 		}
 		f = f.after(tx.batch)
@@ -231,7 +234,7 @@ func (r *Relayer) readReceipts(ctx context.Context) read {
 func (r *Relayer) applyReceipt(tx pendingTx, receipt ethrpc.Receipt, isLast bool) {
 	r.metrics.count(receipt)
 	switch {
-	case receipt.Succeeded:
+	case receipt.Succeeded && (tx.done || !tx.isOffer):
 		r.failover.won(receipt.Block)
 		r.learnGas(tx.batch, receipt.GasUsed+r.payoutGas, r.receiptsJob.ended)
 		r.sender.DecayFee()
@@ -243,6 +246,9 @@ func (r *Relayer) applyReceipt(tx pendingTx, receipt ethrpc.Receipt, isLast bool
 		if r.status.OneDeliveryPerBlock && slices.Max(served[:]) >= receipt.Block && receipt.Block != r.feeSettledAt {
 			r.sender.BumpFee()
 			r.feeSettledAt = receipt.Block
+			if r.options.Route.Direction == protocol.Deposits {
+				r.offerUntil = receipt.Block + offerFor
+			}
 		}
 	case isLast: // A rival that won only the earlier batches has not taken over.
 		r.failover.lost(receipt.Block)
@@ -250,7 +256,9 @@ func (r *Relayer) applyReceipt(tx pendingTx, receipt ethrpc.Receipt, isLast bool
 }
 
 // isPermanentRevert reports whether a simulation's failure would recur in the next block. The simulation runs in the
-// head block, which may already have its one delivery, and a node error says nothing about the batch.
+// head block, which may already have its one delivery, has other turns, and on geth has no base fee to excuse a part.
+// A node error says nothing about the batch.
 func isPermanentRevert(err error) bool {
-	return ethrpc.IsRevert(err) && !strings.Contains(err.Error(), "AlreadyDeliveredInThisBlock")
+	return ethrpc.IsRevert(err) && !slices.ContainsFunc([]string{"AlreadyDeliveredInThisBlock", "OutOfTurn", "PartTooSmall"},
+		func(name string) bool { return strings.Contains(err.Error(), name) })
 }

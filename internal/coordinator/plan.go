@@ -96,7 +96,7 @@ type batch struct {
 	// Each lane's run starts after its count in from, and ends at its attestation in ends. Nil leaves the lane out.
 	from counts
 	ends [protocol.Lanes]*attestation
-	// part, unless zero, is how many entries the Vault is asked to consume of the batch's one run.
+	// part, unless zero, is how many entries the inbox is asked to consume of the batch's one run.
 	part uint64
 	// reach is where the cursors will at least be afterwards.
 	reach counts
@@ -234,7 +234,7 @@ func (p planner) opening(f forecast) *batch {
 			if !p.fitsBytes(b) {
 				break
 			}
-			if p.limits.allowsParts && carried > 1 {
+			if p.limits.isVault && carried > 1 {
 				b.part = 1
 			}
 			if !p.limits.fitsGas(carried, b.size()) {
@@ -258,14 +258,14 @@ func (p planner) handicap(f forecast) uint64 {
 }
 
 // oneLane returns a batch of a single lane, the one that has waited longest among those that can go alone.
-func (p planner) oneLane(f forecast) *batch {
+func (p planner) oneLane(f forecast, t turns) *batch {
 	lanes := []int{0, 1, 2}
 	slices.SortStableFunc(lanes, func(x, y int) int { return cmp.Compare(f.served[x], f.served[y]) })
 	for _, lane := range lanes {
 		alone := p
 		alone.stops, alone.covering = [protocol.Lanes][]*attestation{}, [protocol.Lanes][]*attestation{}
 		alone.stops[lane] = p.stops[lane]
-		if b, _ := alone.next(f); b != nil {
+		if b, _ := alone.next(f); b != nil && t.hasTurn[lane] {
 			return b
 		}
 	}
@@ -275,7 +275,7 @@ func (p planner) oneLane(f forecast) *batch {
 // split returns a part of the next checkpoint of the lane that has waited longest, when no whole one fits a transaction.
 // The part must carry all the entries up to the checkpoint, because they prove it.
 func (p planner) split(f forecast) *batch {
-	if !p.limits.allowsParts {
+	if !p.limits.isVault {
 		return nil
 	}
 	lanes := []int{0, 1, 2}
@@ -399,7 +399,8 @@ func (p planner) finish(f forecast, b batch) *batch {
 
 // leavesALaneShort is the inbox's rule against wasting a block's one delivery, given the state after the batch.
 func (p planner) leavesALaneShort(b batch, after forecast) bool {
-	if !p.status.OneDeliveryPerBlock || sum(after.cursors)-sum(b.from) >= uint64(p.status.CheckpointSize/2) {
+	isFree := !p.status.OneDeliveryPerBlock || (b.part > 0 && !p.limits.isVault)
+	if isFree || sum(after.cursors)-sum(b.from) >= uint64(p.status.CheckpointSize/2) {
 		return false
 	}
 	for lane, largest := range p.status.Limits() {

@@ -52,7 +52,10 @@ type Relayer struct {
 	head      ethrpc.Header
 	status    bridge.Status
 	payoutGas uint64
-	announced uint64 // the height of the destination's newest block, read or not
+	// announcements are the Minter's at head. Batches go as offers until the block offerUntil.
+	announcements [protocol.Lanes]bindings.IMinterAnnouncement
+	offerUntil    uint64
+	announced     uint64 // the height of the destination's newest block, read or not
 	// These are the last measurements of each. The smallest is used, so that a few missed slots or one slow reply change
 	// nothing. Too long a block time would plan for room that the caps will not have.
 	blockTimes   [8]time.Duration
@@ -172,6 +175,7 @@ func (r *Relayer) readDestination(ctx context.Context, head ethrpc.Header) read 
 		contract, parent = r.destination, r.head
 		status           bridge.Status
 		payouts          bindings.IVaultPayoutRules
+		announcements    [protocol.Lanes]bindings.IMinterAnnouncement
 	)
 	tasks, observe := r.sender.Prepare(head)
 	tasks = append(tasks, func(ctx context.Context) (err error) {
@@ -181,6 +185,11 @@ func (r *Relayer) readDestination(ctx context.Context, head ethrpc.Header) read 
 	if r.options.Route.Direction == protocol.Payouts {
 		tasks = append(tasks, func(ctx context.Context) (err error) {
 			payouts, err = bridge.View(ctx, contract.RPC, contract.Bridge, head.Hash, bridge.Endpoint.PackPayoutRules(), bridge.Endpoint.UnpackPayoutRules)
+			return err
+		})
+	} else {
+		tasks = append(tasks, func(ctx context.Context) (err error) {
+			announcements, err = bridge.View(ctx, contract.RPC, contract.Bridge, head.Hash, minter.PackAnnouncements(), minter.UnpackAnnouncements)
 			return err
 		})
 	}
@@ -202,7 +211,7 @@ func (r *Relayer) readDestination(ctx context.Context, head ethrpc.Header) read 
 			}
 			pushSample(r.roundTrips[:], r.destinationJob.took, false)
 			r.clock.observe(head, r.destinationJob.started)
-			r.payoutGas = uint64(payouts.Gas)
+			r.payoutGas, r.announcements = uint64(payouts.Gas), announcements
 			r.adopt(head, status, observe(), r.destinationJob.ended)
 			return nil
 		}
@@ -386,7 +395,7 @@ func (r *Relayer) sendBatches(ctx context.Context, p planner, f forecast, now ti
 				return err
 			}
 		}
-		data := next.calldata(&r.source.windows)
+		data := r.encode(p, *next)
 		if r.simulateNext && len(r.pending) == 0 {
 			if gas, err = r.simulate(ctx, *next, data, gas, now); gas == 0 {
 				r.failover.wasRefused = r.failover.wasRefused || errors.Is(err, errWouldRevert)
@@ -448,7 +457,7 @@ func (r *Relayer) send(ctx context.Context, b batch, data []byte, gas uint64, no
 	}
 	r.quietSince = now
 	isEarly := r.status.OneDeliveryPerBlock && len(r.pending) > 0
-	r.pending = append(r.pending, pendingTx{batch: b, Sent: sent, data: data, gas: gas, at: moment{now, r.announced}, isEarly: isEarly})
+	r.pending = append(r.pending, pendingTx{batch: b, Sent: sent, data: data, gas: gas, at: moment{now, r.announced}, isEarly: isEarly, isOffer: r.isOffering()})
 	r.options.Log.Debug("sent a batch", "tx", sent.Hash, "nonce", sent.Nonce, "entries", b.size(), "reach", b.reach)
 	return nil
 }

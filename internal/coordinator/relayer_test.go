@@ -405,6 +405,9 @@ func TestNothingIsSentToAnEndThatHasNotOpenedOrHasRetired(t *testing.T) {
 
 func TestASmallerCheckpointSizeFreesEntriesThatDoNotFit(t *testing.T) {
 	w := newWorld(t, protocol.Deposits, false)
+	w.restart(func(o *Options) {
+		o.Limits.MaxTxBytes -= limitsOf(o.Limits, 3, 0).maxBytes - 10*protocol.ShortEntrySize
+	})
 	w.destination.Status.CheckpointSize = 12
 	w.destination.Mine()
 	w.mine(1, slices.Repeat([]protocol.Amount{small}, 12)...)
@@ -418,6 +421,18 @@ func TestASmallerCheckpointSizeFreesEntriesThatDoNotFit(t *testing.T) {
 	w.sign(0, 1, 2)
 	w.destination.Mine()
 	w.expect("0: [8 0 0]")
+}
+
+func TestACheckpointThatNeedsTooMuchGasIsMintedInParts(t *testing.T) {
+	w := newWorld(t, protocol.Deposits, false)
+	w.size, w.destination.Status.CheckpointSize = 12, 12
+	w.destination.Mine()
+	w.mineSigned(1, slices.Repeat([]protocol.Amount{small}, 12)...)
+	w.expect("0: [12 0 0]")
+	arguments := must.Get(minter.GetABI().Methods["deliverPart"].Inputs.Unpack(w.destination.Sent[0].Data()[4:]))
+	if arguments[2] != uint32(7) {
+		t.Errorf("the limit is %v", arguments[2])
+	}
 }
 
 func TestEntriesThatAReorgReplacesBeforeTheyAreFinalAreReadAgain(t *testing.T) {

@@ -176,6 +176,20 @@ func (s *Sender) MaxGas() uint64 {
 	return most
 }
 
+// MostGas is like MaxGas, but leaves only enough under the node's fee cap to pay the market rate for two more blocks.
+func (s *Sender) MostGas() uint64 {
+	most := uint64(math.MaxUint64)
+	if s.head.Time < s.gasLimitEnd {
+		most = s.gasLimit
+	}
+	if limit := s.submitter.costLimit; limit != nil {
+		if gas := new(big.Int).Div(limit, new(big.Int).Add(outbid(outbid(s.head.BaseFee)), s.tip)); gas.IsUint64() {
+			most = min(most, gas.Uint64())
+		}
+	}
+	return most
+}
+
 // Shrink lowers MaxGas for a while, because a transaction with that much gas did not get through.
 func (s *Sender) Shrink(gas uint64) {
 	s.gasLimit, s.gasLimitEnd = gas/4*3, s.head.Time+limitSecs

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -385,10 +384,8 @@ func TestAFullCheckpointIsMintedAtAHighBaseFeeUnderGethsCap(t *testing.T) {
 		for range 5 {
 			s.other().submit(s.toNewcomers(100, unit))
 		}
-		var found error
 		if s.run(12+p5, 0); len(s.waits[0]) < 500 {
-			found = errors.New(s.coordinators[0].complaints[protocol.Ashgrove])
+			t.Error(s.coordinators[0].complaints[protocol.Ashgrove])
 		}
-		knownbug.Expect(t, "coordinator-11", "raise its --rpc.txfeecap", found)
 	})
 }

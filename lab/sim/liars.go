@@ -95,7 +95,7 @@ func (w *world) harass(l *ledger) {
 		}
 	}
 	trick := w.between(0, 9)
-	d, found := w.signedDelivery(l, stolen, trick == 1)
+	d, found := w.signedDelivery(l, stolen, trick == 1 || (trick == 7 && l.Side == protocol.Brindle))
 	if !found {
 		return
 	}
@@ -115,9 +115,13 @@ func (w *world) harass(l *ledger) {
 		gas = uint64(w.between(150_000, 500_000)) // in the hope of a skip or a debt
 	}
 	tx := d.to(l, pick[int64](w, 0, 20, 20, 5_000)*gwei)
-	if trick >= 8 && l.Side == protocol.Ashgrove {
+	if trick >= 8 {
 		w.reached("attacker asked for a part")
 		tx.data = inPart(tx.data, uint32(w.between(0, 3)))
+	}
+	if trick == 7 && l.Side == protocol.Brindle {
+		w.reached("attacker made an offer")
+		tx.data = asOffer(tx.data)
 	}
 	tx.gas = max(gas, 50*uint64(len(tx.data))+21_000)
 	l.submit(tx)
@@ -129,13 +133,20 @@ func inPart(call []byte, limit uint32) []byte {
 	return must.Get(contract.Pack("deliverPart", append(must.Get(contract.Methods["deliver"].Inputs.Unpack(call[4:])), limit)...))
 }
 
+// asOffer turns a call of deliver into one that delivers nothing, and announces its checkpoint if the block has had its delivery.
+func asOffer(call []byte) []byte {
+	contract := minter.GetABI()
+	arguments := must.Get(contract.Methods["deliver"].Inputs.Unpack(call[4:]))
+	return must.Get(contract.Pack("offer", append(arguments, uint32(0), arguments[0])...))
+}
+
 // dawdle is a rival that makes valid deliveries, as small as it can and at its own pace, to keep a standby idle.
 func (w *world) dawdle(l *ledger) {
 	if w.dawdling > 0 && w.ticks%(w.dawdling*l.blockTicks) == 0 {
 		if d, found := w.signedDelivery(l, nil, false); found {
 			w.reached("rival dawdled")
 			tx := d.to(l, 2*usualFee)
-			if l.Side == protocol.Ashgrove && w.dawdling%2 == 1 {
+			if w.dawdling%2 == 1 {
 				tx.data = inPart(tx.data, 1)
 			}
 			l.submit(tx)

@@ -10,6 +10,7 @@ import (
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/core/vm"
 
+	"trestle.example/trestle/contracts/bindings"
 	"trestle.example/trestle/internal/bridge"
 	"trestle.example/trestle/internal/ethrpc"
 	"trestle.example/trestle/internal/must"
@@ -51,6 +52,11 @@ type changes struct {
 	// tokenPaused is about the dollar token, when the batch ran. warned means that the coordinator had already seen
 	// that pause revert one of its batches.
 	tokenPaused, warned bool
+	// announced means that the Minter had an announcement that had not ended, when the batch ran, and reannounced that its
+	// announcements had changed since the plan.
+	announced, reannounced bool
+	// isLate means that the batch ran in another block than the one for which it was planned.
+	isLate bool
 	// sentEarly means that a distant coordinator did not wait to see the batch ahead included.
 	sentEarly bool
 	// delay is how much later than planned the batch's block was stamped, in seconds.
@@ -73,7 +79,7 @@ func (o *oracle) checkRevert(l *ledger, in *block, r receipt) {
 		planned, aheadFailed, failure := l.rehearse(p, r.tx, blockTime)
 		if c.planned == nil || failure == nil {
 			c.planned, c.doomed, err = l.statusAt(planned), aheadFailed && failure != nil, failure
-			c.delay = int64(in.Time - planned.Time)
+			c.delay, c.isLate = int64(in.Time-planned.Time), in.Number != planned.Number
 		}
 		if failure == nil {
 			break
@@ -184,6 +190,8 @@ func (c changes) causeOf(errorName string) string {
 		return when(newEpoch, "a change of epoch")
 	case "AlreadyDeliveredInThisBlock":
 		return when(c.slotTaken, cmp.Or(c.race(), when(c.sentEarly, "sending a block early")))
+	case "OutOfTurn", "PartTooSmall":
+		return when(c.announced, cmp.Or(c.race(), when(c.isLate, "a late block"), when(c.reannounced, "an announcement"), when(moreRoom && c.delay > 0, refill)))
 	case "MissingEntries":
 		return when(behind, cmp.Or(c.race(), when(c.delay < 0, earlyBlock)))
 	case "NothingDelivered":
@@ -248,6 +256,11 @@ func (l *ledger) changesSince(p plan, in *block, batch *transaction) (c changes)
 	}
 	c.found, c.pipelineBroken = l.statusAt(before), landed < len(p.ahead)
 	c.tokenPaused = l.isTokenPaused(before)
+	if l.Side == protocol.Brindle {
+		known := l.announcementsAt(before)
+		c.announced = slices.ContainsFunc(known[:], func(a bindings.IMinterAnnouncement) bool { return in.Number < a.Until })
+		c.reannounced = known != l.announcementsAt(p.view)
+	}
 	return c
 }
 
@@ -273,6 +286,10 @@ func (l *ledger) rehearse(p plan, batch *transaction, blockTime uint64) (planned
 // scratch is a block with a copy of another's state, which the oracle may change.
 func (l *ledger) scratch(on *block, header ethrpc.Header) *block {
 	return &block{Header: header, state: on.state.Copy(), answers: map[string][]byte{}, timeless: map[string][]byte{}}
+}
+
+func (l *ledger) announcementsAt(b *block) [protocol.Lanes]bindings.IMinterAnnouncement {
+	return must.Get(minter.UnpackAnnouncements(must.Get(l.view(b, l.Bridge, minter.PackAnnouncements()))))
 }
 
 func (l *ledger) isTokenPaused(b *block) bool {

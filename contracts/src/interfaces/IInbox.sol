@@ -111,6 +111,7 @@ interface IInbox {
     ///  4. Where there is one delivery a block, a small delivery must not waste the block. If it consumes fewer than
     ///     `checkpointSize / 2` entries, it must bring every lane to every checkpoint that it presents, except a lane
     ///     whose caps are left without room for the lane's largest transfer.
+    ///  5. At the Minter, lanes that have been announced take turns. See `IMinter.offer`.
     function deliver(Attestation[] calldata attestations, Run[3] calldata runs) external;
 
     /// @notice Timelocked. What has been spent stays spent, though a smaller bucket is at most empty.

@@ -17,6 +17,13 @@ interface IMinter {
         bytes32 ref;
     }
 
+    /// @notice That a lane is signed up to `count`. It binds deliveries from the block `from`, and not from `until` on.
+    struct Announcement {
+        uint64 count;
+        uint64 from;
+        uint64 until;
+    }
+
     enum SkipReason {
         Refused,
         Expired
@@ -28,6 +35,8 @@ interface IMinter {
     event RefusalSet(address indexed recipient, bool refused);
 
     error WrongChain(uint256 given, uint256 expected);
+    error OutOfTurn();
+    error PartTooSmall();
 
     /// @notice Burns the caller's tokens.
     function burn(Burn calldata order) external payable;
@@ -39,6 +48,28 @@ interface IMinter {
     /// @notice Burns the owner's tokens, once for each reference. The caller pays the gas and the fee.
     function burnFor(Burn calldata order, Authorization calldata authorization) external payable;
 
+    /// @notice Like `deliver`, but each lane consumes at most `limit` entries, and rule 4 does not apply. It is for a
+    /// checkpoint that does not fit a transaction, and for a lane that must go alone. A limit that is no
+    /// less than the call's length in bytes means `deliver`.
+    function deliverPart(IInbox.Attestation[] calldata attestations, IInbox.Run[3] calldata runs, uint32 limit) external;
+
+    /// @notice Like `deliverPart`, unless the block has had its one delivery. Then it delivers nothing, and announces how
+    /// far `newest` shows each lane to be signed, or reverts as `deliver` does if that is no news.
+    ///
+    /// A lane is *waiting* while its cursor is short of an announcement that is 4 blocks old, and the caps have room for
+    /// its largest transfer. It is *rested* if it has not moved in the last 7 blocks. While any lane is waiting:
+    ///  1. A delivery must move a rested lane. If no waiting lane is rested, it may instead move the lowest waiting lane,
+    ///     or one below that. So each waiting lane moves about every 8 blocks, and the lowest gets the other blocks.
+    ///  2. `limit` must not stop a lane, unless it is at least `checkpointSize`. At a base fee at which that many mints of
+    ///     40,000 gas would cost over 1 ether, it is enough that `limit` of them would cost a third of one.
+    /// An announcement ends 64 blocks after its count last rose, and lapses if its lane does not move for 16.
+    function offer(
+        IInbox.Attestation[] calldata attestations,
+        IInbox.Run[3] calldata runs,
+        uint32 limit,
+        IInbox.Attestation[] calldata newest
+    ) external;
+
     /// @notice Deposits to a refused recipient are refunded. Tokens that it holds are not frozen. Admin only.
     function setRefused(address recipient, bool isRefused) external;
 
@@ -48,6 +79,9 @@ interface IMinter {
     /// @notice The EIP-712 digest of `Burn(address owner,uint256 chainId,address recipient,uint256 amount,bytes32 ref,
     /// uint256 validBefore,bytes32 batches)`. It does not depend on the authorization's signature.
     function burnDigest(Burn calldata order, Authorization calldata authorization) external view returns (bytes32);
+
+    /// @notice Each lane's last announcement, which may have ended.
+    function announcements() external view returns (Announcement[3] memory);
 
     function refused(address recipient) external view returns (bool);
 }

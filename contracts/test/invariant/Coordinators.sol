@@ -4,6 +4,7 @@ pragma solidity ^0.8.30;
 import {Math} from "@openzeppelin/contracts/utils/math/Math.sol";
 import {IControls} from "../../src/interfaces/IControls.sol";
 import {IInbox} from "../../src/interfaces/IInbox.sol";
+import {IMinter} from "../../src/interfaces/IMinter.sol";
 import {IVault} from "../../src/interfaces/IVault.sol";
 import {DEPOSIT, Position, Tally} from "../../src/interfaces/Types.sol";
 import {Endpoint} from "../support/Interfaces.sol";
@@ -34,6 +35,9 @@ abstract contract Coordinators is Users {
     /// @dev The longest prefix of each lane that an inbox has consumed just as the source has it.
     mapping(Endpoint to => uint64[3]) internal agreed;
     bool private payoutsStopped;
+    /// @dev What `contest` has announced to the Minter, and in which block.
+    uint64[3] private announced;
+    uint256 private announcedAt;
 
     function deliverHonestly(uint256 seed) public action(seed) {
         Endpoint to = anyEnd();
@@ -55,7 +59,35 @@ abstract contract Coordinators is Users {
 
     /// @dev Leads with any checkpoint, and gives each lane the same one, another one (often a lane checkpoint), or nothing.
     function deliverCrookedly(uint256 seed) public action(seed) {
-        Endpoint to = anyEnd();
+        checkCrooked(anyEnd());
+    }
+
+    /// @dev Loses a block of the Minter to a rival, announces all that is signed, and lets the rival try on.
+    function contest(uint256 seed) public action(seed) {
+        for (uint256 i; i < 6; i++) {
+            uint48 amount = open(DEPOSIT, user(0), user(0), i < 4 ? 0 : 1);
+            transfers[amount].deadline = uint40(vm.getBlockTimestamp() + 1 hours);
+            must(user(0), vault, abi.encodeCall(IVault.deposit, IVault.Deposit(user(0), amount, 0, 0)));
+            signOutboxes();
+        }
+        Batch memory batch = latestBatch(minter);
+        if (!check(minter, batch, 1)) return;
+        try minter.offer(batch.attestations, batch.runs, NO_LIMIT, batch.attestations) {} catch {}
+        announcedAt = vm.getBlockNumber();
+        for (uint256 lane; lane < 3; lane++) {
+            announced[lane] = batch.attestations[0].checkpoint[lane].count;
+        }
+        vm.roll(announcedAt + 2);
+        for (uint256 i; i < 8; i++) {
+            vm.roll(vm.getBlockNumber() + (oneIn(5) ? draw(1, 9) : 0));
+            batch = latestBatch(minter);
+            batch.runs[draw(0, 1)].entries = "";
+            oneIn(3) ? checkCrooked(minter) : check(minter, batch, uint32(draw(1, 2)));
+        }
+        vm.roll(vm.getBlockNumber() + 64);
+    }
+
+    function checkCrooked(Endpoint to) private returns (bool) {
         Batch memory batch;
         batch.attestations = new IInbox.Attestation[](2);
         batch.attestations[0] = attest(to, recentCheckpoint(to), QUORUM << draw(0, 2));
@@ -69,7 +101,7 @@ abstract contract Coordinators is Users {
             uint256 first = Math.min(end, oneIn(2) ? cursors[lane].count : draw(0, cursors[lane].count + 1));
             batch.runs[lane].entries = Wire.slice(queued[otherThan(to)][lane], first, end);
         }
-        check(to, batch);
+        return check(to, batch);
     }
 
     /// @dev Offers ever more gas until the batch goes through. The books notice if that changed an outcome.
@@ -103,10 +135,14 @@ abstract contract Coordinators is Users {
     }
 
     /// @dev Submits a well-signed batch, and tells whether it went through. Most entries that may be short are written
-    /// so, and a third of the Vault's deliveries are parts.
+    /// so, and a third of the deliveries are parts.
     function check(Endpoint to, Batch memory batch) internal returns (bool) {
         uint256 style = uint256(keccak256(abi.encode(dice, vm.getBlockNumber())));
-        uint32 limit = isVault(to) && style % 3 == 0 ? uint32(style / 3 % 3 + 1) : NO_LIMIT;
+        return check(to, batch, style % 3 == 0 ? uint32(style / 3 % 3 + 1) : NO_LIMIT);
+    }
+
+    function check(Endpoint to, Batch memory batch, uint32 limit) private returns (bool) {
+        uint256 style = uint256(keccak256(abi.encode(dice, vm.getBlockNumber())));
         Forecast memory expected = forecast(to, batch, limit);
 
         bool isDense = shorten(batch, style | style >> 1);
@@ -119,6 +155,8 @@ abstract contract Coordinators is Users {
         else if (expected.refusal != 0) surprise = "a batch went through that should have been refused";
 
         if (expected.refusal == IInbox.LaneLeftShort.selector) reached["hog refused"]++;
+        if (expected.refusal == IMinter.OutOfTurn.selector) reached["out of turn"]++;
+        if (expected.refusal == IMinter.PartTooSmall.selector) reached["part too small"]++;
         if (expected.refusal == IVault.VaultCannotPay.selector) reached["vault could not pay"]++;
         if (refusal == 0) confirm(to, expected);
         return refusal == 0;
@@ -192,7 +230,36 @@ abstract contract Coordinators is Users {
         if (payoutsStopped && result.burstSpent > 0) result.refusal = IVault.VaultCannotPay.selector;
         else if (result.consumed == 0 && result.hasGap) result.refusal = IInbox.MissingEntries.selector;
         else if (result.consumed == 0) result.refusal = IInbox.NothingDelivered.selector;
-        else if (!isVault(to) && wastesTheBlock(to, batch, result)) result.refusal = IInbox.LaneLeftShort.selector;
+        else if (!isVault(to)) result.refusal = forecastTurn(batch, result);
+    }
+
+    /// @dev The base fee is zero here, and every limit is less than a checkpoint.
+    function forecastTurn(Batch memory batch, Forecast memory result) private returns (bytes4) {
+        if (result.limit == NO_LIMIT && wastesTheBlock(minter, batch, result)) return IInbox.LaneLeftShort.selector;
+        Tally[3] memory before = minter.cursors();
+        uint256 number = vm.getBlockNumber() + 1;
+        uint256 lowest = 3;
+        bool isOverdue;
+        for (uint8 lane; lane < 3; lane++) {
+            if (number < announcedAt + 4 || number >= announcedAt + 64 || announced[lane] <= before[lane].count) {
+                continue;
+            }
+            if (number >= Math.max(announcedAt + 4, before[lane].blockNumber) + 16) continue;
+            if (room(minter, lane) < [1_000e6, 25_000e6, MAX_AMOUNT][lane]) continue;
+            lowest = Math.min(lowest, lane);
+            isOverdue = isOverdue || number >= before[lane].blockNumber + 8;
+        }
+        if (lowest == 3) return 0;
+
+        bool isInTurn;
+        for (uint8 lane; lane < 3; lane++) {
+            uint256 count = result.cursors[lane].count;
+            bool isShort = count < batch.attestations[batch.runs[lane].attestation].checkpoint[lane].count;
+            if (isShort && count - before[lane].count == result.limit) return IMinter.PartTooSmall.selector;
+            bool hasTurn = number >= before[lane].blockNumber + 8 || (!isOverdue && lane <= lowest);
+            isInTurn = isInTurn || (hasTurn && count > before[lane].count);
+        }
+        return isInTurn ? bytes4(0) : IMinter.OutOfTurn.selector;
     }
 
     function wastesTheBlock(Endpoint to, Batch memory batch, Forecast memory result) private returns (bool) {

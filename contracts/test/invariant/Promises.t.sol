@@ -141,7 +141,9 @@ abstract contract Promises is Thief {
         vm.assertTrue(reached["moved with debts"] > 0, "never reached: moved with debts");
         vm.assertTrue(reached["debt paid in part"] > 0, "never reached: debt paid in part");
         assertReached(["combined payout", "combined payout refused", "part", "short mints", "short payouts"]);
-        if (stolenKeys() < 3) return;
+        if (stolenKeys() < 3) {
+            return vm.assertTrue(reached["out of turn"] + reached["part too small"] > 0, "never reached: a turn");
+        }
         assertReached(["forged mint", "forged skip", "forged payout", "forged debt", "mixed batch"]);
         assertReached(["repair", "second repair", "void", "debt voided", "refund voided"]);
     }
@@ -159,7 +161,7 @@ abstract contract Promises is Thief {
 
     /// @dev An action that is listed twice is twice as likely.
     function actions() private pure returns (bytes4[] memory list) {
-        bytes4[23] memory all = [
+        bytes4[24] memory all = [
             this.deposits.selector,
             this.deposits.selector,
             this.burns.selector,
@@ -176,6 +178,7 @@ abstract contract Promises is Thief {
             this.deliverCrookedly.selector,
             this.deliverCrookedly.selector,
             this.overload.selector,
+            this.contest.selector,
             this.deliverStarved.selector,
             this.deliverInOutage.selector,
             this.steal.selector,

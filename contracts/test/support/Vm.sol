@@ -28,6 +28,7 @@ interface Vm {
 
     function chainId(uint256 id) external;
     function roll(uint256 height) external;
+    function fee(uint256 baseFee) external;
     function warp(uint256 timestamp) external;
     // The optimizer takes block.number and block.timestamp for constants, so tests read them through these.
     function getBlockNumber() external view returns (uint256);

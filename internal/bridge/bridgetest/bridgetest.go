@@ -158,6 +158,8 @@ func (l *FakeChain) Rewind(blocks int) (restore func()) {
 
 func (l *FakeChain) tip() *block { return l.canonical[len(l.canonical)-1] }
 
+var minter = bindings.NewMinter()
+
 var queuedData = bridge.Endpoint.GetABI().Events["Queued"].Inputs.NonIndexed()
 
 func (l *FakeChain) queuedLog(in ethrpc.Header, lane int, before bindings.Tally, records []byte) types.Log {
@@ -236,6 +238,10 @@ func (l *FakeChain) Call(_ context.Context, call ethereum.CallMsg, at common.Has
 	definition := bridge.Endpoint.GetABI()
 	method, err := definition.MethodById(call.Data)
 	if err != nil {
+		definition = minter.GetABI()
+		method, err = definition.MethodById(call.Data)
+	}
+	if err != nil {
 		return nil, err
 	}
 	switch method.Name {
@@ -243,6 +249,8 @@ func (l *FakeChain) Call(_ context.Context, call ethereum.CallMsg, at common.Has
 		return method.Outputs.Pack(b.status)
 	case "outbox":
 		return method.Outputs.Pack(b.status.Outbox)
+	case "announcements":
+		return method.Outputs.Pack([protocol.Lanes]bindings.IMinterAnnouncement{})
 	case "payoutRules":
 		return method.Outputs.Pack(bindings.IVaultPayoutRules{Gas: protocol.DefaultPayoutGas, Probe: true})
 	}
