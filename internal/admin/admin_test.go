@@ -372,3 +372,32 @@ func TestASafeGetsAFileForEachLedgerAndEachSideOfTheTimelock(t *testing.T) {
 		t.Errorf("a folder with an earlier command's files should be refused, got %v", err)
 	}
 }
+
+// A thief has the admin's key and three signers' keys. Only the guardian's standing proposal keeps it from removing the guardian.
+func TestAProposalIsRenewedBeforeItLapses(t *testing.T) {
+	const week = 7 * 24 * time.Hour
+	w := newWorld(t, audittest.New(t))
+	w.ends = w.ends[:1]
+	pass := func(d time.Duration) { w.Ashgrove.Wait(uint64(d / time.Second)); w.Ashgrove.Pass(1) }
+	propose := func(role Role, from, account common.Address) Task {
+		p := w.replacement(role, time.Hour)
+		p.Account = account
+		task := p.Propose(w.ends, w.endorse(p, 0, 1, 2))
+		w.carryOut(from, task)
+		return task
+	}
+	first, thief := propose(Admin, theGuardian, newcomer), common.Address{0xee}
+	pass(week)
+	propose(Guardian, theAdmin, thief)
+	if left := w.plan(first); len(left) > 0 {
+		t.Errorf("with the endorsements that it has used, it wants to %s", left[0].Summary)
+	}
+
+	renewal := w.replacement(Admin, time.Hour)
+	w.refuses(renewal.Propose(w.ends, w.endorse(renewal, 0, 1)), "the endorsements of 2")
+	propose(Admin, theGuardian, newcomer)
+	pass(week + time.Hour)
+	if w.mine(thief, w.plan(Accept(w.ends, Guardian, thief))...) == nil {
+		t.Error("the thief has become the guardian")
+	}
+}

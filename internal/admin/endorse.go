@@ -63,12 +63,17 @@ func (p Replacement) statement(r *viewBatch, roles bindings.IGovernanceStatus) (
 	if until <= r.head.Time || until > r.head.Time+grace {
 		return Statement{}, fmt.Errorf("--valid-before must be within 14 days after the ledger's time, %s", formatTime(r.head.Time))
 	}
-	message := crypto.Keccak256Hash(replacementType, word(uint64(p.Role)), addressWord(p.Account), word(uint64(roles.Replacements[p.Role].Nonce)), word(until))
 	return Statement{
 		Side: r.contract.Side, signers: r.status.Signers,
 		Summary: fmt.Sprintf("make %s the %s, in place of %s", p.Account, p.Role, p.Role.holder(roles)),
-		Digest:  protocol.End{ChainID: r.contract.ChainID, Bridge: r.status.Governance}.TypedDigest(message),
+		Digest:  p.digest(r, roles.Replacements[p.Role].Nonce),
 	}, r.checkCandidate(p.Role, p.Account, roles)
+}
+
+func (p Replacement) digest(r *viewBatch, nonce uint32) common.Hash {
+	until := uint64(max(p.ValidBefore.Unix(), 0))
+	message := crypto.Keccak256Hash(replacementType, word(uint64(p.Role)), addressWord(p.Account), word(uint64(nonce)), word(until))
+	return protocol.End{ChainID: r.contract.ChainID, Bridge: r.status.Governance}.TypedDigest(message)
 }
 
 func (r *viewBatch) handoverStatement() Statement {

@@ -92,8 +92,14 @@ func (p Replacement) Propose(contracts []*Contract, endorsements []protocol.Sign
 	return onEach(contracts, func(r *viewBatch) ([]Call, error) {
 		roles := r.roles()
 		proposed := roles.Replacements[p.Role]
-		if p.Role.holder(roles) == p.Account || proposed.Account == p.Account && r.timelockFor(proposed).pending() {
+		if p.Role.holder(roles) == p.Account {
 			return nil, nil
+		}
+		// SECURITY: new endorsements renew a proposal that stands. If it had to lapse first, a thief's would be accepted in between.
+		if proposed.Account == p.Account && r.timelockFor(proposed).pending() {
+			if _, err := r.quorum(p.digest(r, proposed.Nonce-1), endorsements); err == nil {
+				return nil, nil
+			}
 		}
 		statement, err := p.statement(r, roles)
 		if err != nil {
