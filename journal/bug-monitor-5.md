@@ -31,3 +31,4 @@ the coordinator sends empty transactions until the signers sign. Signers of an e
 **Tried against it.** A first version went by Brindle's head. `TestHonestMintsInBackdatedBlocksPauseNothing` skips slots at random, orphans the
 blocks that the signers saw, and backdates their replacements: that version pauses, and this one does not. The simulation runs the real signers
 through stalls, catch-ups and shorter branches.
+5,000 seeds passed. A signer that was holding deposits back first still said `signing`, which means caught up, and now says `abstaining`.

@@ -3,9 +3,9 @@ package protocol
 // A signer signs a deposit only once Brindle's own time has nearly reached the Ashgrove block that makes the deposit final. A
 // sequencer's catch-up then cannot backdate an honest mint, so a monitor can take a mint in an older block for proof of theft.
 const (
-	// MaxLead is by how many seconds that block may be ahead of Brindle.
-	MaxLead = 10
-	// MaxPace is the most seconds that are allowed for each of Brindle's blocks that is not final yet.
+	// MaxLead is by how many seconds that block may be ahead of Brindle's next one.
+	MaxLead = 9
+	// MaxPace is the most seconds that are allowed for that next block, and for each that is not final yet.
 	MaxPace = 12
 )
 
@@ -21,5 +21,5 @@ func (c Confirmations) Unsettled() uint64 { return max(c.Current[0], c.Previous[
 // SignableUntil returns the latest timestamp that such an Ashgrove block may have. It goes by the timestamp of a Brindle block
 // that no reorg will replace, and by the seconds since its parent, because a monitor can read only those later.
 func (c Confirmations) SignableUntil(settled, gap uint64) uint64 {
-	return settled + c.Unsettled()*min(gap, MaxPace) + MaxLead
+	return settled + (c.Unsettled()+1)*min(gap, MaxPace) + MaxLead
 }

@@ -26,6 +26,8 @@ const (
 	reviewPage = bridge.MaxPageChunks
 	// orderBlocks is how many blocks after an early delivery are searched for an entry that shows when it was made.
 	orderBlocks = 1_000
+	// leadBlocks is how many blocks before an early mint are searched for one that allowed it. The default ledgers need 35.
+	leadBlocks = 40
 	// reviewRetryLimit is how long the review retries something unreadable before it skips it. The time is summed over a
 	// whole pass, because hundreds of deliveries can depend on one unreadable block.
 	reviewRetryLimit = 5 * time.Minute
@@ -325,7 +327,7 @@ func (r *review) predatesSigning(ctx context.Context, claim *judge.Claim, timest
 	} else if own+protocol.MaxLead >= timestamp {
 		return false, nil
 	}
-	times, err := ethrpc.Each(ctx, r.inbox.RPC, int(min(ethrpc.MaxParallel, claim.MovedAt)), func(ctx context.Context, i int) (uint64, error) {
+	times, err := ethrpc.Each(ctx, r.inbox.RPC, int(min(leadBlocks, claim.MovedAt)), func(ctx context.Context, i int) (uint64, error) {
 		var block judge.Block
 		err := r.inbox.dating(&block, claim.MovedAt-1-uint64(i), true)(ctx)
 		return uint64(block.Time.Unix()), err

@@ -189,7 +189,8 @@ func (a *Attester) signableUntil(ctx context.Context, head ethrpc.Header, rule p
 		header, err := a.destination.RPC.HeaderByNumber(ctx, settled-min(settled, uint64(i)))
 		return header.Time, err
 	})
-	return min(head.Time+protocol.MaxLead, rule.SignableUntil(times[0], times[0]-times[1])), err
+	gap := times[0] - times[1]
+	return min(head.Time+min(gap, protocol.MaxPace)+protocol.MaxLead, rule.SignableUntil(times[0], gap)), err
 }
 
 // ReadLogs reads a page of the positions that each lane's next checkpoints need, for a later Step to sign. It is separate
@@ -406,8 +407,11 @@ func (a *Attester) checkAndSign(ctx context.Context) error {
 		return err
 	}
 
-	if height, final, ok = a.signable(); !ok {
-		return fmt.Errorf("%s is stale, or its ledger has stalled: deposits wait until its blocks are as new as theirs", a.destinationName())
+	if height, final, ok = a.signable(); height < a.window.height() {
+		err = fmt.Errorf("%s is stale, or its ledger has stalled: deposits wait until its blocks are as new as theirs", a.destinationName())
+	}
+	if !ok {
+		return err
 	}
 	if err := a.signHeights(height, final); err != nil {
 		return err

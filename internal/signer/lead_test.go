@@ -17,14 +17,14 @@ func TestNoDepositIsSignedAheadOfAStalledDestination(t *testing.T) {
 	for range protocol.MaxLead + 5 {
 		w.source.Mine(10)
 	}
-	want := w.finalByEntry(20 + protocol.MaxLead).Total()
+	want := w.finalByEntry(21 + protocol.MaxLead).Total()
 	for _, restarts := range []bool{false, true} {
 		if restarts {
 			w.restart()
 		}
 		w.run()
-		if height, lane := w.newest(); height.Total() != want || lane != want {
-			t.Fatalf("it has signed %s, and a lane checkpoint at %d, want %d", height, lane, want)
+		if height, lane := w.newest(); height.Total() != want || lane != want || w.page().State != protocol.Abstaining {
+			t.Fatalf("it is %s, and has signed %s and a lane checkpoint at %d, want %d", w.page().State, height, lane, want)
 		}
 	}
 
