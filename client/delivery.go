@@ -95,21 +95,21 @@ func (s *snapshot) addDebt(ctx context.Context, f *transfer.Facts, delivery brid
 	if err != nil {
 		return err
 	}
-	var struck protocol.Amount
+	var struck int64
 	var last transfer.Tx
 	for _, r := range strikes {
 		if isAfter(r.block, r.index, delivery.Block, delivery.Index) && (payment == nil || isAfter(payment.BlockNumber, payment.Index, r.block, r.index)) {
-			if struck += r.amount; r.block > last.Block {
+			if struck += r.amount; r.amount > 0 && r.block > last.Block {
 				last = s.destinationTx(r.tx, r.block, protocol.Lanes-1)
 			}
 		}
 	}
 	voided := left+parts < f.Entry.Amount
-	if voided && struck == 0 {
+	if voided && struck <= 0 {
 		return fmt.Errorf("%s was parked, but is neither owed nor paid: the ledger changed while it was being read; ask again", f.ID)
 	}
 	// Of the payouts that stay delivered, a repair strikes only the refunds of forgeries, less any part that has been paid.
-	if !voided && struck > 0 && struck+parts >= f.Entry.Amount && f.Entry.Kind == protocol.Refund {
+	if !voided && struck > 0 && protocol.Amount(struck)+parts >= f.Entry.Amount && f.Entry.Kind == protocol.Refund {
 		if voided, err = s.refundsForgery(ctx, f); err != nil {
 			return err
 		}
@@ -126,10 +126,10 @@ func isAfter(block uint64, index uint, otherBlock uint64, otherIndex uint) bool 
 	return block > otherBlock || block == otherBlock && index > otherIndex
 }
 
-// strike is what one repair took off a creditor's debt.
+// strike is what one repair took off a creditor's debt. It is negative if the repair restored that much.
 type strike struct {
 	repair
-	amount protocol.Amount
+	amount int64
 }
 
 // strikesSince lists the repairs that have reduced a debt from a block on, in this Vault or in its successors.
@@ -154,7 +154,7 @@ func (s *snapshot) strikesSince(ctx context.Context, creditor common.Address, fr
 			}
 			for _, debt := range r.Struck {
 				if debt.Creditor == creditor {
-					strikes = append(strikes, strike{r, protocol.Amount(debt.Amount.Uint64())})
+					strikes = append(strikes, strike{r, debt.Amount.Int64()})
 				}
 			}
 			block = r.PreviousRepairAt

@@ -1,19 +1,23 @@
-Status: open
+Status: fixed
 Test: go test ./internal/repair -count 1 -run '^TestAVoidedRestOfADebtThatTurnsOutTrueIsRestored$'
 
-# The voided rest of a debt cannot be restored if it turns out to be true
+# The voided rest of a debt could not be restored if it turned out to be true
 
 **How it showed.** Two parked burns of 200,000 were paid 270,000 in part. A too-deep reorg dropped both, and a repair rightly voided the other
-130,000. A second too-deep reorg brought them back. The creditor stays 130,000 short. The audit says UNSOUND, and names the creditor and the sum.
+130,000. A second too-deep reorg brought them back. The creditor stayed 130,000 short.
 
-**Cause.** A repair can only lower a debt, or have a whole payout delivered again. The search for whole payouts that add up to a sum is also
-exhaustive only among sixteen.
+**Cause.** A repair could only lower a debt, or have a whole payout delivered again.
 
-**Fix.** None. Delivering a whole payout again would pay its paid part twice. A repair that could raise a debt would let the admin take
-the backing by a plan alone. Pay the creditor the named sum by hand, and resume with `--force`.
+**Fix.** The Vault records what its repairs have voided of each creditor's debts, and a repair may give back up to that much, as a negative amount. The admin
+gains nothing that it would not have had by never voiding the debt: a quorum signed for it, it must be backed, and paying it spends the caps. A plan restores
+each wrongly voided sum that no whole payouts add up to, after matching every past incident. A sum that was restored without cause counts as a forged debt.
 
-**Test.** It is expected to fail.
+**Test.** The audit said UNSOUND before. The creditor now ends with exactly 400,000, also after four more repairs. `testARepairRestoresNoMoreThanRepairsHaveVoided`
+and the invariants, with a planted bug, cover the limit.
 
-**Tried against it.** The search of [recovery-20](bug-recovery-20.md), which mends each case in which whole payouts add up.
-A further reading looked for a plan within the contracts, by reading alone, and found none: the Vault pays only whole entries and debts, and no call raises a
-debt. Voiding only whole payouts would avoid the case, but would pay a thief the rest of a forged one.
+**Cost.** A changed format: the amounts of `repair`'s debts and of `DebtVoided` are signed. Voiding a debt costs 22,000 more gas, so a call now takes 150
+debts and 300 words of marks, down from 250 and 400.
+
+**Tried against it.** `TestDebtsThatAreVoidedAndRestoredAtRandomEndExactly`. A successor cannot restore what its predecessor voided, as it cannot
+repair its predecessor's lanes. A plan also restores nothing to a creditor whose debt the Vault inherited, since its own history cannot show that debt to be true. The
+audit names that sum, and the contract takes a call that restores it.

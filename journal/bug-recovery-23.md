@@ -1,17 +1,19 @@
-Status: open
+Status: fixed
 Test: go test ./internal/audit -count 1 -run '^TestABlockFullOfPaymentsToAForgedCreditorDoesNotPreventARepair$'
 
-# A block full of payments to one creditor stops the audit on a node that limits its replies
+# A block full of payments to one creditor stopped the audit on a node that limits its replies
 
 **How it showed.** Within one block, forged payouts to one account were parked and paid, in turn, more often than a reply has logs. The audit gave no
-verdict, so there was no plan. It takes three keys, a token that refuses a payout and allows `payDebt` in the same block, and, at a hosted node's
-10,000 logs, as many deliveries in that block. `--full` alone also stops at such a block of true payouts, and at one that is full of
-payments of a predecessor's debts.
+verdict, so there was no plan. `--full` alone also stopped at such a block of true payouts, and at one that was full of payments of a predecessor's debts.
 
-**Cause.** The creditor is the only topic of `DebtPaid`, so one creditor's logs cannot be read in pages.
+**Cause.** The creditor was the only topic of `DebtPaid`, so one creditor's logs could not be read in pages.
 
-**Fix.** None yet. It needs the payment's number as a topic, which changes the event for every reader. Use a node of your own, with no such limit.
+**Fix.** The event has two more topics: the number of the payment to that creditor, and its `serial` among all of the Vault's payments, whose count
+`debtPayments` gives. A block that the node refuses is read by serial (`Bridge.PaymentsIn`), whoever its creditors are, and one payment is read by its number.
 
-**Test.** It is expected to fail.
+**Test.** It failed with "too large" before. It now also checks the replay, the creditor's history and the look-up of the last payment.
 
-**Tried against it.** Reading by creditor ([recovery-19](bug-recovery-19.md)). The Vault's record leads to a payment's block, and not to one log in it.
+**Cost.** A changed event. A payment costs about 6,000 more gas, and the Vault's first about 23,000. A refused block takes one request for every thousand
+payments that the Vault has made since.
+
+**Tried against it.** `TestABlockFullOfPaidDebtsDoesNotPreventARepair`, which has many creditors, passes without the search by creditor that it once needed.

@@ -1,22 +1,22 @@
-Status: open
+Status: fixed
 Test: go test ./internal/repair -count 1 -run '^TestAPlanVoidsWhatAWrongRepairLeftDue$'
 
-# A wrong repair of one end, with a blank basis, is not put right once it has been resumed
+# A wrong repair of one end, with a blank basis, was not put right once it had been resumed
 
 **How it showed.** A repair made by hand, with a blank basis, left a deposit due that a thief had already delivered. The admin forced a resume. The next
-plan asked for the backing and left it due, so 30 was deposited and 50 minted. `resume` without `--force` refuses after such a repair.
+plan asked for the backing and left it due, so 30 was deposited and 50 minted.
 
-**Cause.** Only the basis says which entries had been sent by then.
+**Cause.** Only the basis says which entries had been sent by then, and the contracts took any basis.
 
-**Fix.** Only where both ends had such a call, as in the case that first showed it. An entry then counts as sent if it precedes the call on its own ledger, and is
-stamped before the call on the other (`sentBefore`). With a call on one end alone, only the stamps are left. A written-off forgery and a later, equal transfer in a
-backdated block then leave the same record, and matching them would void that transfer ([recovery-1](bug-recovery-1.md)). Send only the calls that
-`trestle admin repair` plans.
+**Fix.** Each end reverts with `FalseBasis` unless the basis has its own outbox, the cursors that its last delivery left, and a hash for each lane of
+the other outbox (`_repairOnBasis`). That also refuses a basis that was copied from an earlier plan, unless nothing has been delivered since, in which case it
+still bounds every delivery rightly. The guess that stood in for a blank basis, `sentBefore`, is gone.
 
-**Test.** Its case "with a blank basis, of one end alone" is expected to fail. `TestWrongRepairsOfBothEndsWithABlankBasisChangeNoEnding` failed before the change.
+**Test.** Each case now sends the blank call, requires the refusal, and then sends the same wrong call with its basis. On the old contracts the case of one
+end alone minted 50. `testRejectsABasisThatIsBlankOrFalse` and `testTheBasisIsWhatTheLastDeliveryLeft` cover each part of the check.
 
-**Cost.** A binary search of each lane for each such call that the audit matches.
+**Cost.** A changed contract. A repair writes two more slots, up to about 45,000 gas. A reorg that changes an end's own outbox between the plan and the call now
+makes the call revert, and it must be scheduled again.
 
-**Tried against it.** 300 random histories with wrong calls on both ends. Going by the stamps alone, or by the source's call alone, fails
-`TestARepairWithABlankBasisSwallowsNoLaterTransfer`.
-A further reading found that this fix caused two bugs: [recovery-28](bug-recovery-28.md), which is fixed, and [recovery-29](bug-recovery-29.md), which is open.
+**Tried against it.** The random tests of internal/repair and the invariants, whose repairs follow one another with and without deliveries. An end cannot check
+what the basis says of the other outbox: [recovery-30](bug-recovery-30.md).

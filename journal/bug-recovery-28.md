@@ -12,7 +12,7 @@ plan left that deposit due, even if the call had rightly voided it and nothing h
 
 **Test.** Both cases failed before the change, and pass on the code from before `sentBefore`.
 
-**Cost.** Until such a call has been resumed, a backdated transfer is open to [recovery-29](bug-recovery-29.md).
+**Cost.** None now. The contracts have since come to refuse a blank basis, and `sentBefore` is gone ([recovery-29](bug-recovery-29.md)).
 
 **Tried against it.** Giving no bound to a call that does not stand fails `TestAnUnresumedRepairWithABlankBasisSwallowsNoLaterDeposit`.
 Each random test of internal/repair passed 300 new seeds.

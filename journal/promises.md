@@ -56,8 +56,8 @@ a test of one case broke many such rows. **Open** names the bugs of [the README]
 
 | ID | Promise | Made in | False if | Limits | Before | Now |
 | --- | --- | --- | --- | --- | --- | --- |
-| M1 | A final deposit ends in one mint, or in one refund to its sender | the brief, README P1 | after the drain it has no end, two, or both | X1 X2 X3 X9 | **Broken** (C1) | Held in every story. **Open** after a wrong repair that was made by hand ([recovery-24](bug-recovery-24.md), [recovery-29](bug-recovery-29.md)) |
-| M2 | A burn is released at most once, to the ledger and address that it named, and never expires | the brief, README P2 | it has two payouts, another payee, or none | X1 X2 | Held | Held in every story. **Open** after a wrong repair that was made by hand, and for the voided rest of a debt ([recovery-24](bug-recovery-24.md), [recovery-29](bug-recovery-29.md), [recovery-21](bug-recovery-21.md)) |
+| M1 | A final deposit ends in one mint, or in one refund to its sender | the brief, README P1 | after the drain it has no end, two, or both | X1 X2 X3 X9 | **Broken** (C1) | Held in every story |
+| M2 | A burn is released at most once, to the ledger and address that it named, and never expires | the brief, README P2 | it has two payouts, another payee, or none | X1 X2 | Held | Held in every story |
 | M3 | Transfers are one for one, and a refund returns it all | the brief | a balance differs from the orders |  | Held | Held in every story |
 | M4 | The supply never exceeds the backing, and the ledgers' state alone shows it | the brief, README P3 | at some pair of heads, the supply is above the Vault's balance less its debts | X1 | Held | Held at every cut of the stories without an incident |
 | M5 | Nothing is delivered before its depth, which grows with the amount | the brief, IOutbox | a credit precedes that block, or its source is an orphan | X1 | Held | Held in every story |
@@ -65,7 +65,7 @@ a test of one case broke many such rows. **Open** names the bugs of [the README]
 | M7 | Two keys move nothing, stop nothing and halt nobody | the brief, README P4, SECURITY | there is a false credit, pause or halt |  | Held | Held: `liars`, `outages` |
 | M8 | Three keys take no more than the daily cap, and when watched, one burst and its refill | the brief, README P4, SECURITY | forged credits add up to more | X4 | Held | Held: `outages` by moving the clock, and `theft`. A day of real traffic rests on `contracts/test/invariant` |
 | M9 | A coordinator or relayer alters, reorders, repeats and omits nothing | the brief, SECURITY | M1 to M6 fail while one lies |  | Held | Held: `liars`, `rivals` |
-| M10 | A stuck transfer is refunded or owed, and holds up no other | the brief, IVault, web.md | those behind it are late | X2 | Held | Held in every story. **Open** for a token that limits a transfer's size, which no story has ([contracts-9](bug-contracts-9.md)) |
+| M10 | A stuck transfer is refunded or owed, and holds up no other | the brief, IVault, web.md | those behind it are late | X2 | Held | Held in every story |
 | M11 | The Minter takes one delivery a block, and keeps up | the brief, IMinter | a block has two, or the backlog grows |  | Held | Held in every story, and with default limits in `peak` |
 | M12 | Transfers up to 250,000 work, for 2 million users | the brief | a good order reverts or never ends |  | Held | Held up to 150,000, in `obstacles`. Not from outside: the largest amount and 2 million users, since it has 29 wallets. See `lab/scenarios/peak.toml`. **Open** for the largest transfers under a very low daily cap ([contracts-10](bug-contracts-10.md)) |
 | M13 | The last tenth of a cap is for lane 0. A paused dollar makes no debts. Anyone may have a debt paid | SECURITY, IVault | the sums of deliveries and debts say otherwise |  | Held | Held: `obstacles`, `outages` |
@@ -83,10 +83,10 @@ a test of one case broke many such rows. **Open** names the bugs of [the README]
 | T1 | With three honest signers up, the p99 from finality is under 30 s at peak | the brief, README P5 | it is not, in a stretch with three up | X5 X6 X7 | **Broken** (C1, C2, C7, F7) | Held in `peak`, to the first delivery. With short blocks it held to the surviving one: `outages`, `liars`, `changes`, `rivals`. **Open** under full blocks or high fees on Ashgrove ([coordinator-18](bug-coordinator-18.md), [coordinator-19](bug-coordinator-19.md), [coordinator-21](bug-coordinator-21.md)). **Open** after a reorg if blocks are also late ([F7](bug-F7.md)) |
 | T2 | One lagging node, or a lying, hung or dead signer, costs no wait | the brief, coordinator.md | T1 fails in that stretch | X5 | Held | Held: `liars`, `peak`. A coordinator's node that misstates its state costs up to 15 s, and no story plays one ([rpc-4](bug-rpc-4.md)) |
 | T3 | A standby steps in when the other does less than it would | coordinator.md | T1 fails with a slow or dead first coordinator |  | **Broken** (C7) | Held: `rivals`, `outages`. **Open** under full blocks on Ashgrove ([coordinator-18](bug-coordinator-18.md), [coordinator-19](bug-coordinator-19.md)) |
-| T4 | Otherwise the bridge is late or paused, never wrong, and resumes by itself | the brief, README | M1 to M6 fail in an outage, or it does not drain afterwards |  | **Broken** (C1) | Held in every story. **Open** for waits that only an operator can end ([contracts-9](bug-contracts-9.md), [contracts-10](bug-contracts-10.md)) |
+| T4 | Otherwise the bridge is late or paused, never wrong, and resumes by itself | the brief, README | M1 to M6 fail in an outage, or it does not drain afterwards |  | **Broken** (C1) | Held in every story. **Open** for waits that only an operator can end ([contracts-10](bug-contracts-10.md)) |
 | T5 | With no coordinator, `relay` delivers | SECURITY, client.md | the transfer does not end |  | Held | Held: `obstacles` |
 | T6 | Nobody without a key can stop or starve the bridge | SECURITY, signer.md, coordinator.md | T1 fails under a rival, a bad node or a stranger's connections |  |  | Held: `rivals`. A full mempool and a greedy client of the API rest on their packages' tests |
-| T7 | Each step has a bounded cost: no block, backlog, age or provider's limit stops a service | the manuals, [step-costs.md](step-costs.md) | a service does not get past one |  |  | Held for one block and a provider's limits: `flood`, `relapse`. Not from outside: a year of history. See the `TestScale…` tests. **Open** for a block full of one creditor's payments ([recovery-23](bug-recovery-23.md)) |
+| T7 | Each step has a bounded cost: no block, backlog, age or provider's limit stops a service | the manuals, [step-costs.md](step-costs.md) | a service does not get past one |  |  | Held for one block and a provider's limits: `flood`, `relapse`. Not from outside: a year of history. See the `TestScale…` tests |
 | T8 | A coordinator learns gas and fees, fits a node's fee cap, and splits what does not fit | coordinator.md, chains.md | delivery does not resume after a repricing, a fee spike or a token's pause | X22 |  | Held for a paused token under a fee cap: `rivals`. **Open** for tips under full blocks, and for peak at 200 gwei ([coordinator-15](bug-coordinator-15.md), [coordinator-21](bug-coordinator-21.md)). Also for a needless batch that reverts ([coordinator-22](bug-coordinator-22.md)). Not from outside: the stand-in ledgers cannot be repriced. See `TestRealChains` |
 
 ### Failing nodes
@@ -118,8 +118,8 @@ a test of one case broke many such rows. **Open** names the bugs of [the README]
 | W1 | The monitor pauses both ledgers on a forgery, a deep reorg or a shortfall, also after a wipe | the brief, monitor.md | one of them is not paused | X14 X21 | Held | Held: `theft`, `upheaval`, `relapse`. Not from outside: a shortfall, an old bridge and a thief who fills blocks. See `internal/monitor` |
 | W2 | It does not pause an honest bridge | monitor.md | there is a pause with no incident | X15 | Held | Held in every story, with shorter branches and catch-ups in `flood` |
 | W3 | It alerts with evidence until the alert is taken, and a resumed incident stays closed | monitor.md | a webhook's record lacks one |  | Held | Held: `theft`, `upheaval`. Only `incident` and `change_scheduled` are judged |
-| W4 | `audit` exits 0 only if the bridge is sound, accuses nobody falsely, and names each bad transfer | audit.md | its verdict differs from the record | X20 | **Broken** (C1) | Held in every story, and through stale nodes in `partitions` and `relapse`. Only the finding `unbacked` occurs. **Open** in cases that no story plays ([recovery-22](bug-recovery-22.md), [recovery-23](bug-recovery-23.md)) |
-| W5 | After the runbook each honest transfer has ended once, and commands can be repeated | recovery.md, admin.md | a balance is wrong after a recovery |  | Held | Held: `theft`, `upheaval`, and an interrupted repair in `relapse`. **Open** in cases that no story plays ([recovery-21](bug-recovery-21.md), [recovery-23](bug-recovery-23.md), [recovery-24](bug-recovery-24.md), [recovery-29](bug-recovery-29.md)) |
+| W4 | `audit` exits 0 only if the bridge is sound, accuses nobody falsely, and names each bad transfer | audit.md | its verdict differs from the record | X20 | **Broken** (C1) | Held in every story, and through stale nodes in `partitions` and `relapse`. Only the finding `unbacked` occurs. **Open** in cases that no story plays ([recovery-22](bug-recovery-22.md)) |
+| W5 | After the runbook each honest transfer has ended once, and commands can be repeated | recovery.md, admin.md | a balance is wrong after a recovery |  | Held | Held: `theft`, `upheaval`, and an interrupted repair in `relapse` |
 | W6 | A rotation and an upgrade strand nothing. `deploy` survives a crash. `doctor` names each fault. No secret is logged | admin.md, upgrade.md, deploying.md, operating.md | T1 fails during one, or a command's output is wrong |  | Not checked | A rotation during a pause held, in `theft`. Not from outside: the rest needs two releases and real chains. See `rotation.toml` and `make test-real` |
 | W7 | An admin's `--wait` returns only once the call is final, and a dropped call is sent again | admin.md | a reorg undoes a command that has exited 0, or the command hangs |  |  | Held: `relapse` |
 | W8 | `deploy` refuses a chain, node or token that cannot work, before it sends anything | deploying.md, chains.md | it deploys a bridge that cannot deliver | X23 |  | Not from outside: the lab puts the contracts in the genesis. See `make test-real` |

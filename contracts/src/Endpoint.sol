@@ -4,7 +4,7 @@ pragma solidity ^0.8.30;
 import {Controls} from "./Controls.sol";
 import {Inbox} from "./Inbox.sol";
 import {IEndpoint} from "./interfaces/IEndpoint.sol";
-import {Config, Tally} from "./interfaces/Types.sol";
+import {Config, LANES, Tally} from "./interfaces/Types.sol";
 import {Caps} from "./libraries/Caps.sol";
 import {TypedData} from "./libraries/TypedData.sol";
 import {Outbox} from "./Outbox.sol";
@@ -17,6 +17,9 @@ abstract contract Endpoint is Outbox, Inbox, IEndpoint {
 
     address private _successor;
     uint64 private _closings;
+    /// @dev Hashes of the cursors as the last repair left them, and as the last delivery before it did.
+    bytes32 private _repairedCursors;
+    bytes32 private _deliveredCursors;
 
     constructor(Config memory config, address localToken) Controls(config) Outbox(config, localToken) Inbox(config) {}
 
@@ -82,10 +85,33 @@ abstract contract Endpoint is Outbox, Inbox, IEndpoint {
         );
     }
 
+    /// @dev `_repair`, if the half of the plan's basis that this end can see is true, and the other half is stated.
+    /// SECURITY: later plans have only the basis to tell a transfer that a thief delivered from an equal one that was
+    /// sent after the repair. With a blank or an old one they would pay the first twice, or void the second.
+    function _repairOnBasis(Repair calldata plan, Progress calldata inbound, Progress calldata outbound) internal {
+        bytes32 found = _positionsOf(cursors());
+        if (found != _repairedCursors) _deliveredCursors = found;
+        _repair(plan);
+        _repairedCursors = _positionsOf(cursors());
+
+        if (keccak256(abi.encode(inbound.consumed)) != _deliveredCursors) revert FalseBasis();
+        if (keccak256(abi.encode(outbound.sent)) != _positionsOf(outbox())) revert FalseBasis();
+        for (uint256 lane; lane < LANES; lane++) {
+            if (inbound.sent[lane].hash == 0) revert FalseBasis();
+        }
+    }
+
     /// @dev Gives the successor what makes this end a Vault or a Minter.
     function _handOverAssets(address successor) internal virtual;
 
     function _takeOverDebts() internal virtual {}
+
+    /// @dev Hashes the lanes as a `Position[3]`.
+    function _positionsOf(Tally[3] memory lanes) private pure returns (bytes32) {
+        return keccak256(
+            abi.encode(lanes[0].count, lanes[0].hash, lanes[1].count, lanes[1].hash, lanes[2].count, lanes[2].hash)
+        );
+    }
 
     function _hashOf(Tally[3] memory lanes) private pure returns (bytes32) {
         return keccak256(abi.encode(lanes[0].hash, lanes[1].hash, lanes[2].hash));

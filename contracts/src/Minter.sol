@@ -112,7 +112,7 @@ contract Minter is IMinter, Endpoint {
     }
 
     function repair(Repair calldata plan) external timelocked {
-        _repair(plan);
+        _repairOnBasis(plan, plan.basis[0], plan.basis[1]);
     }
 
     function refused(address recipient) external view returns (bool) {

@@ -5,6 +5,7 @@ import {IERC20} from "@openzeppelin/contracts/token/ERC20/IERC20.sol";
 import {SafeERC20} from "@openzeppelin/contracts/token/ERC20/utils/SafeERC20.sol";
 import {Math} from "@openzeppelin/contracts/utils/math/Math.sol";
 import {SafeCast} from "@openzeppelin/contracts/utils/math/SafeCast.sol";
+import {SignedMath} from "@openzeppelin/contracts/utils/math/SignedMath.sol";
 import {Endpoint} from "./Endpoint.sol";
 import {IVault} from "./interfaces/IVault.sol";
 import {Authorization, BURN, Config, DEPOSIT, FinalityTag, REFUND} from "./interfaces/Types.sol";
@@ -47,6 +48,9 @@ contract Vault is IVault, Endpoint {
     PayoutRules private _payoutRules;
     uint256 public totalOwed;
     mapping(address creditor => Owed) private _owed;
+    /// @dev What this vault's repairs have voided of each debt, and not restored.
+    mapping(address creditor => uint256) private _voided;
+    uint256 public debtPayments;
 
     constructor(Config memory config, address dollar, uint32 payoutGas) Endpoint(config, dollar) {
         // A call to an address without code succeeds, and would pass for a payout.
@@ -108,13 +112,12 @@ contract Vault is IVault, Endpoint {
         (uint256 daily, uint256 burst) = _caps.room(_laneOf(whole));
         uint256 amount = Math.min(whole, Math.min(daily, burst));
         if (amount == 0) revert CapsSpent();
+        amount = _payAtMost(creditor, amount);
         _caps.spend(amount, amount);
 
         _reduceDebt(creditor, amount);
-        emit DebtPaid(creditor, amount, debt.amount, ++debt.payments, debt.paidAt);
+        emit DebtPaid(creditor, amount, debt.amount, ++debt.payments, debt.paidAt, ++debtPayments);
         debt.paidAt = _blockNumber();
-
-        IERC20(token).safeTransfer(creditor, amount);
     }
 
     function setPayoutRules(PayoutRules calldata rules) external timelocked {
@@ -122,10 +125,9 @@ contract Vault is IVault, Endpoint {
     }
 
     function repair(Repair calldata plan, Debt[] calldata forgedDebts, uint256 neededBacking) external timelocked {
-        _repair(plan);
+        _repairOnBasis(plan, plan.basis[1], plan.basis[0]);
         for (uint256 i; i < forgedDebts.length; i++) {
-            _reduceDebt(forgedDebts[i].creditor, forgedDebts[i].amount);
-            emit DebtVoided(forgedDebts[i].creditor, forgedDebts[i].amount);
+            _voidDebt(forgedDebts[i].creditor, forgedDebts[i].amount);
         }
         _requireBacking(neededBacking);
     }
@@ -196,12 +198,14 @@ contract Vault is IVault, Endpoint {
         // so an entry becomes a debt only if it is refused by itself.
         if (due != amount && _tryPayout(recipient, amount)) return;
 
-        // If the vault cannot even pay itself, the recipient is not the trouble. This call has no limit on its gas,
+        // If the vault cannot even pay itself, the recipient is not the trouble. These calls have no limit on their gas,
         // so that a token which has become costlier makes debts, which can be paid, and does not lock the vault.
-        if (_payoutRules.probe && !_tryPay(address(this), amount, gasleft())) revert VaultCannotPay();
+        // So does a token that refuses only the size of the transfer.
+        if (_payoutRules.probe && !_tryPay(address(this), amount, gasleft())) {
+            if (_balance() < amount || !_tryPay(address(this), 1, gasleft())) revert VaultCannotPay();
+        }
 
-        _ownDebt(recipient).amount += amount.toUint128();
-        totalOwed += amount;
+        _raiseDebt(recipient, amount);
         _markUncredited(number);
         emit Parked(lane, Entries.chunkOf(number.toUint64()), recipient, number.toUint64(), amount);
     }
@@ -228,6 +232,16 @@ contract Vault is IVault, Endpoint {
         uint256 gas = _payoutRules.gas;
         if (gasleft() < gas * 64 / 63 + 10_000) revert TooLittleGas();
         return _tryPay(recipient, amount, gas);
+    }
+
+    /// @dev Halves the payment until the token takes it. If it takes none, the last call reverts with its reason.
+    /// SECURITY: the caller cannot choose the size, or anyone could fill blocks with payments of dust.
+    function _payAtMost(address creditor, uint256 amount) private returns (uint256) {
+        for (; amount > 1; amount >>= 1) {
+            if (_tryPay(creditor, amount, gasleft())) return amount;
+        }
+        IERC20(token).safeTransfer(creditor, amount);
+        return amount;
     }
 
     function _tryPay(address recipient, uint256 amount, uint256 gasLimit) private returns (bool paid) {
@@ -277,6 +291,24 @@ contract Vault is IVault, Endpoint {
             dollar.receiveWithAuthorization(owner, address(this), amount, 0, validBefore, nonce, signature);
         }
         _checkReceived(before, amount);
+    }
+
+    /// @dev SECURITY: a repair restores no more than repairs have voided, so every debt is one that a quorum signed for.
+    function _voidDebt(address creditor, int256 amount) private {
+        uint256 size = SignedMath.abs(amount);
+        if (amount < 0) {
+            _voided[creditor] -= size;
+            _raiseDebt(creditor, size);
+        } else {
+            _reduceDebt(creditor, size);
+            _voided[creditor] += size;
+        }
+        emit DebtVoided(creditor, amount);
+    }
+
+    function _raiseDebt(address creditor, uint256 amount) private {
+        _ownDebt(creditor).amount += amount.toUint128();
+        totalOwed += amount;
     }
 
     function _reduceDebt(address creditor, uint256 amount) private {

@@ -9,7 +9,7 @@ import {Authorization} from "../src/interfaces/Types.sol";
 import {AwkwardToken} from "./support/AwkwardToken.sol";
 import {Vault} from "./support/Interfaces.sol";
 import {AtVault} from "./support/OneEnd.sol";
-import {err, vm} from "./support/Vm.sol";
+import {bound, err, vm} from "./support/Vm.sol";
 import {Batch} from "./support/Wire.sol";
 
 /// @notice The vault over a token less well behaved than USDC is today.
@@ -94,6 +94,41 @@ contract AwkwardTokensTest is AtVault {
         submitWithLeastGas(signed(inLane(0, toBob(5, UNIT))));
         vm.assertEq(awkward.balanceOf(bob), 5 * UNIT);
         vm.assertEq(vault.totalOwed(), 0);
+    }
+
+    /// @dev Bug contracts-9.
+    function testATokenThatLimitsOneTransferHoldsUpNoSmallerPayout() public {
+        awkward.setCeiling(2 * UNIT);
+        submitWithLeastGas(signed(inLane(0, bytes.concat(entry(alice, 3 * UNIT), entry(bob, UNIT)))));
+        vm.assertEq(awkward.balanceOf(bob), UNIT);
+        vm.assertEq(vault.owed(alice), 3 * UNIT);
+
+        vault.payDebt(alice);
+        vault.payDebt(alice);
+        vm.assertEq(awkward.balanceOf(alice), PLENTY + 3 * UNIT);
+        vm.assertEq(vault.totalOwed(), 0);
+    }
+
+    function testADebtIsCollectedUnderAnyLimitAndSpendsTheCapsOnce(uint256 ceiling, uint256 amount) public {
+        ceiling = bound(ceiling, 1, 10) * 10 ** (ceiling % 8);
+        amount = bound(amount, ceiling + 1, 9 * ceiling);
+        awkward.setCeiling(ceiling);
+        submit(vault, signed(inLane(0, entry(bob, amount))));
+        for (uint256 left = amount; left > 0; left = vault.owed(bob)) {
+            vault.payDebt(bob);
+            vm.assertLe(left < ceiling ? left : ceiling, 2 * (left - vault.owed(bob)) + 1, "a part is dust");
+            vm.assertEq(awkward.balanceOf(bob), amount - vault.owed(bob));
+        }
+        vm.assertEq(vault.allowance().dailyRoom[0], DAILY_CAP - 2 * amount);
+    }
+
+    function testStarvingAPaymentOfGasCannotMakeItSmaller() public {
+        awkward.setToil(PAYOUT_GAS);
+        submit(vault, simpleBatch());
+        for (uint256 gas = 20_000; vault.debtPayments() == 0; gas += 5_000) {
+            try vault.payDebt{gas: gas}(bob) {} catch {}
+        }
+        vm.assertEq(awkward.balanceOf(bob), UNIT);
     }
 
     function testStarvingACostlyTokenOfGasCannotCauseADebt() public {

@@ -87,7 +87,7 @@ contract HandoverTest is Fixture {
 
             dollar.unBlacklist(bob);
             vm.expectEmit(address(vault));
-            emit IVault.DebtPaid(bob, 7e6, 0, payment, paidAt);
+            emit IVault.DebtPaid(bob, 7e6, 0, payment, paidAt, payment == 3 ? 2 : 1);
             vault.payDebt(bob);
             paidAt = uint64(vm.getBlockNumber());
             assertDebt(0, payment, paidAt);

@@ -1,10 +1,11 @@
 // SPDX-License-Identifier: MIT
 pragma solidity ^0.8.30;
 
-import {IVault} from "../src/interfaces/IVault.sol";
+import {IEndpoint} from "../src/interfaces/IEndpoint.sol";
 import {AwkwardToken} from "./support/AwkwardToken.sol";
+import {Vault} from "./support/Interfaces.sol";
 import {AtMinter, AtVault} from "./support/OneEnd.sol";
-import {err} from "./support/Vm.sol";
+import {vm} from "./support/Vm.sol";
 
 // Each test is expected to fail in the way that it asserts, for as long as its bug in journal/ is open.
 
@@ -23,16 +24,17 @@ contract KnownBugsAtMinterTest is AtMinter {
 }
 
 contract KnownBugsAtVaultTest is AtVault {
-    /// @dev Bug contracts-9.
-    function testExpectedFailureATokenThatLimitsOneTransferHoldsUpNoSmallerPayout() public {
+    /// @dev Bug contracts-11.
+    function testExpectedFailureATokenThatLimitsOneTransferLetsTheVaultBeHandedOver() public {
         AwkwardToken awkward = new AwkwardToken();
         deployBridge(address(awkward));
-        end = vault;
         awkward.mint(address(vault), PLENTY);
-        awkward.setCeiling(2 * UNIT);
-        rejects(
-            signed(inLane(0, bytes.concat(entry(alice, 3 * UNIT), entry(bob, UNIT)))),
-            err(IVault.VaultCannotPay.selector)
-        );
+        awkward.setCeiling(PLENTY - 1);
+        (Vault next,) = deploySuccessors();
+        on(vault);
+        govern(vault, abi.encodeCall(IEndpoint.close, address(next)));
+        bytes memory call = abi.encodeCall(IEndpoint.handOver, signAll(vault.handoverDigest(), QUORUM));
+        vm.expectRevert(abi.encodeWithSignature("SafeERC20FailedOperation(address)", awkward));
+        callAs(admin, vault, call);
     }
 }

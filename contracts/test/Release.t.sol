@@ -201,7 +201,7 @@ contract ReleaseTest is AtVault {
         dollar.unBlacklist(bob);
 
         vm.expectEmit(address(vault));
-        emit IVault.DebtPaid(bob, 540_000e6, 960_000e6, 1, 0);
+        emit IVault.DebtPaid(bob, 540_000e6, 960_000e6, 1, 0, 1);
         vault.payDebt(bob);
         vm.expectRevert(err(IVault.CapsSpent.selector));
         vault.payDebt(bob);
@@ -214,6 +214,7 @@ contract ReleaseTest is AtVault {
             vm.assertEq(vault.owed(bob), uint256(left[i]) * UNIT);
         }
         vm.assertEq(dollar.balanceOf(bob), 6 * MAX_AMOUNT);
+        vm.assertEq(vault.debtPayments(), 4);
     }
 
     function testASmallDebtMayUseTheTenthThatIsKeptForRemittances() public {
@@ -262,6 +263,50 @@ contract ReleaseTest is AtVault {
             pass(40);
             submit(end, signed(inLane(2, entry(recipient, MAX_AMOUNT))));
         }
+    }
+
+    /// @dev Bug recovery-21.
+    function testARepairRestoresNoMoreThanRepairsHaveVoided() public {
+        oweBob(5);
+        pause();
+        govern(vault, voidCall(bob, 3e6));
+        govern(vault, voidCall(bob, -2e6));
+        vm.assertEq(vault.owed(bob), 4 * UNIT);
+        vm.assertEq(vault.totalOwed(), 4 * UNIT);
+
+        bytes[2] memory calls = [voidCall(bob, -1e6 - 1), voidCall(mallory, -1)];
+        for (uint256 i; i < calls.length; i++) {
+            giveNotice(vault, calls[i]);
+            vm.expectRevert(abi.encodeWithSignature("Panic(uint256)", 0x11));
+            callAs(admin, vault, calls[i]);
+        }
+        bytes memory rest = voidCall(bob, -1e6);
+        giveNotice(vault, rest);
+        vm.expectEmit(address(vault));
+        emit IVault.DebtVoided(bob, -1e6);
+        callAs(admin, vault, rest);
+
+        resume(vault);
+        dollar.unBlacklist(bob);
+        vault.payDebt(bob);
+        vm.assertEq(dollar.balanceOf(bob), 5 * UNIT);
+    }
+
+    function testARestoredDebtMustBeBacked() public {
+        oweBob(5);
+        pause();
+        govern(vault, voidCall(bob, 3e6));
+        leaveInVault(4 * UNIT);
+        bytes memory call = voidCall(bob, -3e6);
+        giveNotice(vault, call);
+        vm.expectRevert(err(IVault.TooLittleBacking.selector, 4 * UNIT, 5 * UNIT));
+        callAs(admin, vault, call);
+    }
+
+    function voidCall(address creditor, int256 amount) private view returns (bytes memory) {
+        IVault.Debt[] memory debts = new IVault.Debt[](1);
+        debts[0] = IVault.Debt(creditor, amount);
+        return abi.encodeCall(IVault.repair, (emptyPlan(vault), debts, 0));
     }
 
     function testDebtsWaitOutAPause() public {

@@ -28,6 +28,38 @@ abstract contract RepairTest is OneEnd {
         rejectsPlan(plan, err(IInbox.StalePlan.selector));
     }
 
+    /// @dev Bugs recovery-24 and recovery-29.
+    function testRejectsABasisThatIsBlankOrFalse(uint8 part, uint8 lane) public {
+        submit(end, simpleBatch());
+        pause();
+        IInbox.Repair memory plan = emptyPlan(end);
+        (uint256 inbound, uint256 outbound) = isVault(end) ? (1, 0) : (0, 1);
+        (part, lane) = (part % 6, lane % 3);
+        if (part == 0) delete plan.basis;
+        if (part == 1) delete plan.basis[inbound].sent[lane];
+        if (part == 2) plan.basis[inbound].consumed[lane].count++;
+        if (part == 3) plan.basis[inbound].consumed[lane].hash = "false";
+        if (part == 4) plan.basis[outbound].sent[lane].count++;
+        if (part == 5) plan.basis[outbound].sent[lane].hash = "false";
+        rejectsPlan(plan, err(IInbox.FalseBasis.selector));
+    }
+
+    /// @dev The parts of a plan have one basis, although the first moves the cursors.
+    function testTheBasisIsWhatTheLastDeliveryLeft() public {
+        IInbox.Repair memory old = emptyPlan(end);
+        submit(end, simpleBatch());
+        IInbox.Repair memory plan = emptyPlan(end);
+        plan.cursors = old.cursors;
+        repair(plan);
+
+        pause();
+        IInbox.Repair memory next = emptyPlan(end);
+        vm.assertEq(abi.encode(next.basis), abi.encode(old.basis));
+        rejectsPlan(next, err(IInbox.FalseBasis.selector));
+        next.basis = plan.basis;
+        govern(end, repairCall(end, next));
+    }
+
     function testSignaturesOnAnOrphanedBranchCannotBeReplayed() public {
         Batch memory orphaned = simpleBatch();
         Position memory empty = emptyPlan(end).cursors[0];

@@ -1,6 +1,7 @@
 // SPDX-License-Identifier: MIT
 pragma solidity ^0.8.30;
 
+import {SafeCast} from "@openzeppelin/contracts/utils/math/SafeCast.sol";
 import {IControls} from "../src/interfaces/IControls.sol";
 import {IGovernance} from "../src/interfaces/IGovernance.sol";
 import {IInbox} from "../src/interfaces/IInbox.sol";
@@ -82,7 +83,7 @@ contract TheftTest is Fixture {
         (plan.cursors[0], plan.values[0]) = (start(minter, 0), REFUNDED);
         plan.voids = onlyVoid(2);
         IVault.Debt[] memory debts = new IVault.Debt[](1);
-        debts[0] = IVault.Debt(blocked, PARKED);
+        debts[0] = IVault.Debt(blocked, SafeCast.toInt256(PARKED));
         uint256 needed = backed.totalSupply() + 50e6 + 7e6;
         bytes memory call = abi.encodeCall(IVault.repair, (plan, debts, needed));
         giveNotice(vault, call);

@@ -193,6 +193,9 @@ func planRepair(ctx context.Context, bridge Bridge) (proposal Proposal, mismatch
 	for _, debt := range plan.ForgedDebts {
 		proposal.Notes = append(proposal.Notes, fmt.Sprintf("void %s of the debt to %s", protocol.Amount(debt.Amount.Uint64()), debt.Creditor))
 	}
+	for _, debt := range plan.RestoredDebts {
+		proposal.Notes = append(proposal.Notes, fmt.Sprintf("restore %s of the debt to %s", protocol.Amount(-debt.Amount.Int64()), debt.Creditor))
+	}
 	proposal.Notes = append(proposal.Notes, fmt.Sprintf("backing needed: %s", plan.NeededBacking))
 	if plan.Shortfall > 0 {
 		proposal.Obstacle = fmt.Errorf("first send %s of the token %s to the Vault, %s", plan.Shortfall, bridge[protocol.Ashgrove].Token, bridge[protocol.Ashgrove].Bridge.Bridge)

@@ -278,15 +278,25 @@ type debtLogs struct {
 	snapshot *Snapshot
 }
 
-// Payments reads a block by creditor if it must, since anyone can have more debts paid in it than one reply holds.
-func (d debtLogs) Payments(creditors []common.Address, from, to uint64) iter.Seq[history.DebtChange] {
-	paid := []common.Hash{bridge.DebtPaidTopic}
-	return d.changes(pagesOr(d.ctx, d.vault, filter(d.vault, paid), from, to, func(block uint64) ([]types.Log, error) {
-		each, err := ethrpc.Each(d.ctx, d.vault.RPC, len(creditors), func(ctx context.Context, i int) ([]types.Log, error) {
-			return logsOf(ctx, d.vault, filter(d.vault, paid, []common.Hash{topicOf(creditors[i])}), block, block)
-		})
-		return slices.Concat(each...), err
-	}))
+// Payments reads a block in pages if it must, since anyone can have more debts paid in it than one reply holds.
+func (d debtLogs) Payments(from, to uint64) iter.Seq[history.DebtChange] {
+	return d.changes(pagesOr(d.ctx, d.vault, filter(d.vault, []common.Hash{bridge.DebtPaidTopic}), from, to, d.paidIn))
+}
+
+func (d debtLogs) paidIn(block uint64) ([]types.Log, error) {
+	return d.vault.PaymentsIn(d.ctx, d.snapshot.Ledgers[protocol.Ashgrove].Head.Hash, block)
+}
+
+func (d debtLogs) Inherited(creditor common.Address) protocol.Amount { return d.inherited(creditor).Owed }
+
+func (d debtLogs) inherited(creditor common.Address) (record bridge.Creditor) {
+	if ledger, predecessor := d.snapshot.Ledgers[protocol.Ashgrove], d.vault; ledger.predecessor != (common.Address{}) {
+		var err error
+		predecessor.Bridge = ledger.predecessor
+		record, err = predecessor.Creditor(d.ctx, ledger.Head.Hash, creditor)
+		d.ok(protocol.Ashgrove, err)
+	}
+	return record
 }
 
 func (d debtLogs) Before(creditor common.Address, block uint64) iter.Seq[history.DebtChange] {
@@ -300,11 +310,7 @@ func (d debtLogs) Before(creditor common.Address, block uint64) iter.Seq[history
 func (d debtLogs) confirm(creditor common.Address, block uint64) {
 	ledger, repairs := d.snapshot.Ledgers[protocol.Ashgrove], d.snapshot.Payouts.Repairs
 	record, err := d.vault.Creditor(d.ctx, ledger.Head.Hash, creditor)
-	var inherited bridge.Creditor
-	if predecessor := d.vault; err == nil && ledger.predecessor != (common.Address{}) {
-		predecessor.Bridge = ledger.predecessor
-		inherited, err = predecessor.Creditor(d.ctx, ledger.Head.Hash, creditor)
-	}
+	inherited := d.inherited(creditor)
 	if !d.ok(protocol.Ashgrove, err) {
 		return
 	}
@@ -347,9 +353,13 @@ func (d debtLogs) backward(creditor common.Address, block uint64) iter.Seq[histo
 	return func(yield func(history.DebtChange) bool) {
 		for end := block + 1; end > d.vault.DeployedAt && d.err == nil; {
 			for page, refused := range ethrpc.PagesBackward(d.ctx, d.vault.RPC, parked, d.vault.DeployedAt, end-1) {
-				payments, err := logsOf(d.ctx, d.vault, paid, page.From, page.To)
-				page.Logs, end = append(page.Logs, payments...), page.From
-				changes := slices.Collect(d.changes(func(yield func(ethrpc.Page, error) bool) { yield(page, err) }))
+				end = page.From
+				changes := slices.Collect(d.changes(func(yield func(ethrpc.Page, error) bool) { yield(page, nil) }))
+				for payment := range d.changes(pagesOr(d.ctx, d.vault, paid, page.From, page.To, d.paidIn)) {
+					if payment.Creditor == creditor {
+						changes = append(changes, payment)
+					}
+				}
 				if refused != nil {
 					changes = append(changes, d.parkedIn(page.From, creditor)...)
 				}

@@ -221,56 +221,14 @@ func (l *ledgerReplay) open() (stop func()) {
 	}
 }
 
-// debtLogsIn reads a block in which more debts were paid than one reply holds. Only the creditors divide those logs, so it goes
-// through every payout that was parked before, a thousand creditors at a time. The sum of the debts shows if any was missed.
+// debtLogsIn reads a block in which more debts were paid than one reply holds. The sum of the debts shows if any was missed.
 func (l *ledgerReplay) debtLogsIn(block uint64) ([]types.Log, error) {
-	const mostTopics = 1000 // that geth takes
 	logs, err := logsOf(l.ctx, l.end, filter(l.end, []common.Hash{bridge.DebtVoidedTopic, handedOverTopic}), block, block)
 	if err != nil {
 		return nil, err
 	}
-	var (
-		batch []common.Hash
-		paid  = map[common.Hash]bool{}
-	)
-	flush := func() error {
-		for size := len(batch); len(batch) > 0; {
-			size = min(size, len(batch))
-			found, err := logsOf(l.ctx, l.end, filter(l.end, []common.Hash{bridge.DebtPaidTopic}, batch[:size]), block, block)
-			if err != nil && size == 1 {
-				return err
-			} else if err != nil {
-				size /= 2
-				continue
-			}
-			for _, log := range found {
-				paid[log.Topics[1]] = true
-			}
-			logs, batch = append(logs, found...), batch[size:]
-		}
-		return nil
-	}
-	for lane, record := range l.snapshot.Payouts.Lanes {
-		for epoch := range uint64(len(l.snapshot.Payouts.Repairs)) + 1 {
-			start, end := l.snapshot.Payouts.Epoch(lane, epoch)
-			for consumed := range record.Consumed(epoch, start.Count, end.Count) {
-				if consumed.Block > block {
-					break
-				}
-				if creditor := topicOf(consumed.Recipient); consumed.Outcome == protocol.Parked && !paid[creditor] && !slices.Contains(batch, creditor) {
-					batch = append(batch, creditor)
-				}
-				if len(batch) < mostTopics {
-					continue
-				}
-				if err := flush(); err != nil {
-					return nil, err
-				}
-			}
-		}
-	}
-	err = flush()
-	return logs, err
+	payments, err := l.end.PaymentsIn(l.ctx, l.snapshot.Ledgers[l.side].Head.Hash, block)
+	return append(logs, payments...), err
 }
 
 // chain yields the runs from a saved position, or else from start, and checks that they fold from there to end.

@@ -333,8 +333,24 @@ func TestABlockFullOfPaymentsToAForgedCreditorDoesNotPreventARepair(t *testing.T
 	w.Ashgrove.Pass(1)
 	contracts := w.Ledgers()
 	contracts[protocol.Ashgrove].RPC = mostPayments{w.Ashgrove, mostLogs}
-	_, err := audit.Read(t.Context(), contracts, audit.Heights{&w.Ashgrove.Tip().Number, &w.Brindle.Tip().Number})
-	knownbug.Expect(t, "recovery-23", "too large", err)
+	tips := audit.Heights{&w.Ashgrove.Tip().Number, &w.Brindle.Tip().Number}
+	s, err := audit.Read(t.Context(), contracts, tips)
+	w.Must(err)
+	if r := audit.Judge(s, 0, 0); r.String() != w.Audit().String() || r.Shortfall != (mostLogs+1)*ten {
+		t.Errorf("every forged debt was paid:\n%s", r)
+	}
+	s, err = new(audit.Replay).Read(t.Context(), contracts, tips)
+	w.Must(err)
+	if r := audit.Judge(s, 0, 0); r.String() != w.FullAudit().String() {
+		t.Errorf("the replay finds:\n%s", r)
+	}
+	if changes := slices.Collect(s.Debts.Before(bob, *tips[protocol.Ashgrove])); len(changes) != 2*(mostLogs+1) {
+		t.Errorf("the creditor's history has %d changes", len(changes))
+	}
+	creditor, err := contracts[protocol.Ashgrove].Creditor(t.Context(), w.Ashgrove.Tip().Hash, bob)
+	w.Must(err)
+	_, err = contracts[protocol.Ashgrove].LastPayment(t.Context(), creditor)
+	w.Must(err)
 }
 
 // mostPayments is a node with a limit on the DebtPaid logs of a reply.

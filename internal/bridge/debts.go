@@ -1,9 +1,11 @@
 package bridge
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math/big"
+	"slices"
 
 	"github.com/ethereum/go-ethereum"
 	"github.com/ethereum/go-ethereum/common"
@@ -34,7 +36,7 @@ func (b Bridge) LastPayment(ctx context.Context, creditor Creditor) (types.Log, 
 	block := new(big.Int).SetUint64(creditor.PaidAt)
 	logs, err := b.RPC.Logs(ctx, ethereum.FilterQuery{
 		Addresses: []common.Address{b.Bridge}, FromBlock: block, ToBlock: block,
-		Topics: [][]common.Hash{{DebtPaidTopic}, {common.BytesToHash(creditor.Address[:])}},
+		Topics: [][]common.Hash{{DebtPaidTopic}, {common.BytesToHash(creditor.Address[:])}, {numberTopic(creditor.Payments)}},
 	})
 	if err != nil {
 		return types.Log{}, err
@@ -45,4 +47,38 @@ func (b Bridge) LastPayment(ctx context.Context, creditor Creditor) (types.Log, 
 		}
 	}
 	return types.Log{}, fmt.Errorf("%w: block %d lacks a payment to %s", ErrBadLogs, creditor.PaidAt, creditor.Address)
+}
+
+func numberTopic(number uint64) common.Hash { return common.BigToHash(new(big.Int).SetUint64(number)) }
+
+// PaymentsIn reads the DebtPaid logs of a block that has more of them than one reply holds, oldest first. It pages by their
+// serial numbers, back from the Vault's count at a later block.
+func (b Bridge) PaymentsIn(ctx context.Context, at common.Hash, block uint64) (payments []types.Log, _ error) {
+	const mostTopics = 1000 // that geth takes
+	count, err := View(ctx, b.RPC, b.Bridge, at, Endpoint.PackDebtPayments(), Endpoint.UnpackDebtPayments)
+	if err != nil {
+		return nil, err
+	}
+	number := new(big.Int).SetUint64(block)
+	for last, size := count.Uint64(), uint64(mostTopics); last > 0; {
+		serials := make([]common.Hash, min(size, last))
+		for i := range serials {
+			serials[i] = numberTopic(last - uint64(i))
+		}
+		logs, err := b.RPC.Logs(ctx, ethereum.FilterQuery{
+			Addresses: []common.Address{b.Bridge}, FromBlock: number, ToBlock: number, Topics: [][]common.Hash{{DebtPaidTopic}, nil, nil, serials},
+		})
+		if err != nil {
+			if size = uint64(len(serials)) / 2; size == 0 {
+				return nil, err
+			}
+			continue
+		}
+		if len(logs) == 0 && len(payments) > 0 { // A block's serials are consecutive.
+			break
+		}
+		payments, last = append(payments, logs...), last-uint64(len(serials))
+	}
+	slices.SortFunc(payments, func(a, b types.Log) int { return cmp.Compare(a.Index, b.Index) })
+	return payments, nil
 }

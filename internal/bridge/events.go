@@ -183,10 +183,11 @@ type Result struct {
 // Debt is a change in what the Vault owes one creditor.
 type Debt struct {
 	Creditor common.Address
-	// Change is positive when a payout was parked. It is negative when the debt was paid or a repair voided it.
-	Change int64
-	Paid   bool
-	// Remaining is what the caps left unpaid. Only a payment that leaves nothing ends the creditor's parked payouts.
+	// Change is positive when a payout was parked, or a repair restored a debt. It is negative when the debt was paid or a
+	// repair voided it.
+	Change         int64
+	Paid, Restored bool
+	// Remaining is what a payment left unpaid. Only a payment that leaves nothing ends the creditor's parked payouts.
 	Remaining protocol.Amount
 	// Payment is the number of a payment to this creditor, and PreviousPaidAt is the block of the one before it.
 	Payment, PreviousPaidAt uint64
@@ -212,7 +213,7 @@ func ParseDebt(log *types.Log) (Debt, error) {
 		}
 	default:
 		if e, err := Endpoint.UnpackDebtVoidedEvent(log); err == nil {
-			return Debt{Creditor: e.Creditor, Change: -e.Amount.Int64()}, nil
+			return Debt{Creditor: e.Creditor, Change: -e.Amount.Int64(), Restored: e.Amount.Sign() < 0}, nil
 		}
 	}
 	return Debt{}, errors.New("the node sent a debt event that the contract cannot have logged")
@@ -223,7 +224,7 @@ type Repair struct {
 	bindings.IInboxRepair
 	Previous         [protocol.Lanes]bindings.Tally // the cursors that it found
 	PreviousRepairAt uint64                         // a block, or zero
-	Struck           []bindings.IVaultDebt          // the debts that it voided, if it was the Vault's
+	Struck           []bindings.IVaultDebt          // the debts that it voided (or restored, if negative), if it was the Vault's
 }
 
 // ParseRepair decodes a Repaired event of either contract.

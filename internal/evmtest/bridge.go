@@ -138,3 +138,16 @@ func (c *Chain) SetBalance(token, holder common.Address, amount uint64) {
 	world.SetState(token, supplySlot, common.BigToHash(new(big.Int).SetUint64(supply)))
 	c.Tip().State = world
 }
+
+// EmptyRepair returns a plan that leaves an end's cursors as they are. The end takes its basis unless a repair has moved them
+// since its last delivery. Of the other end it states only what this one has consumed.
+func EmptyRepair(side protocol.Side, status bridge.Status) bindings.IInboxRepair {
+	plan := bindings.IInboxRepair{Epoch: status.Epoch}
+	for lane, cursor := range status.Cursors {
+		plan.Found[lane], plan.Values[lane] = cursor.Hash, cursor.Value
+		plan.Cursors[lane] = bindings.Position{Count: cursor.Count, Hash: cursor.Hash}
+		plan.Basis[side].Sent[lane] = bindings.Position{Count: status.Outbox[lane].Count, Hash: status.Outbox[lane].Hash}
+	}
+	plan.Basis[side.Other()] = bindings.IInboxProgress{Sent: plan.Cursors, Epoch: status.Epoch, Consumed: plan.Cursors}
+	return plan
+}

@@ -37,7 +37,7 @@ func forgedPayouts(vault *InboxResult) map[payoutID]DebtChange {
 }
 
 // balanceDebts follows the forged payouts, and the repairs from an epoch on, up to the block head. It returns the forged
-// debts that still stand, and the sums that repairs voided beyond the forged ones. A forged debt that has been paid counts
+// debts that still stand, and the sums that repairs voided beyond the forged ones and have not restored. A forged debt that has been paid counts
 // as an ordinary loss. Payments are looked up only for the blocks in which a forged debt stood.
 func (h *History) balanceDebts(
 	forged map[payoutID]DebtChange, epoch, head uint64,
@@ -47,12 +47,9 @@ func (h *History) balanceDebts(
 		repair *Repair
 	}
 	steps := []step{{DebtChange: DebtChange{Place: Place{Block: head, Index: ^uint(0)}}, repair: &Repair{}}}
-	var creditors []common.Address
 	for _, payout := range forged {
-		steps, creditors = append(steps, step{DebtChange: payout}), append(creditors, payout.Creditor)
+		steps = append(steps, step{DebtChange: payout})
 	}
-	slices.SortFunc(creditors, common.Address.Cmp)
-	creditors = slices.Compact(creditors)
 	for _, applied := range h.Payouts.Repairs[epoch:] {
 		steps = append(steps, step{DebtChange{Place: applied.Place}, &applied})
 	}
@@ -67,7 +64,7 @@ func (h *History) balanceDebts(
 	)
 	for _, s := range steps {
 		if len(standing) > 0 && unread <= s.Block {
-			payments, unread = slices.AppendSeq(payments, h.Debts.Payments(creditors, max(unread, previous.Block), s.Block)), s.Block+1
+			payments, unread = slices.AppendSeq(payments, h.Debts.Payments(max(unread, previous.Block), s.Block)), s.Block+1
 		}
 		for ; len(payments) > 0 && payments[0].Compare(s.Place) < 0; payments = payments[1:] {
 			switch paid := payments[0]; {
@@ -82,14 +79,24 @@ func (h *History) balanceDebts(
 		}
 		previous = s.Place
 
-		if s.repair == nil {
-			if standing[s.Creditor] == 0 {
-				since[s.Creditor] = DebtStart{Place: s.Place}
+		forge := func(creditor common.Address, amount protocol.Amount) {
+			if standing[creditor] == 0 {
+				since[creditor] = DebtStart{Place: s.Place}
 			}
-			standing[s.Creditor] += s.Amount
+			standing[creditor] += amount
+		}
+		if s.repair == nil {
+			forge(s.Creditor, s.Amount)
 			continue
 		}
 		for _, debt := range s.repair.Struck {
+			if isRestored(debt) {
+				var excess protocol.Amount
+				if overStruck, excess = restore(overStruck, debt); excess > 0 {
+					forge(debt.Creditor, excess)
+				}
+				continue
+			}
 			struck, stood := protocol.Amount(debt.Amount.Uint64()), standing[debt.Creditor]
 			if struck < stood {
 				standing[debt.Creditor] -= struck
@@ -105,10 +112,28 @@ func (h *History) balanceDebts(
 	return standing, since, overStruck
 }
 
+func isRestored(debt bindings.IVaultDebt) bool { return debt.Amount.Sign() < 0 }
+
+// restore takes a restored sum off those that were wrongly voided, and returns what is left of each. A plan restores one
+// whole sum at a time, so that the others keep the payouts that were cancelled for them.
+func restore(overStruck []DebtChange, debt bindings.IVaultDebt) (_ []DebtChange, excess protocol.Amount) {
+	excess = protocol.Amount(-debt.Amount.Int64())
+	if i := slices.IndexFunc(overStruck, func(c DebtChange) bool { return c.Creditor == debt.Creditor && c.Amount == excess }); i >= 0 {
+		return slices.Delete(overStruck, i, i+1), 0
+	}
+	for i := range slices.Backward(overStruck) {
+		if overStruck[i].Creditor == debt.Creditor {
+			part := min(excess, overStruck[i].Amount)
+			overStruck[i].Amount, excess = overStruck[i].Amount-part, excess-part
+		}
+	}
+	return slices.DeleteFunc(overStruck, func(c DebtChange) bool { return c.Amount == 0 }), excess
+}
+
 // cancel selects parked payouts that must count as never made. After a debt was correctly voided, a reorg can give the
 // source a matching transfer, and that transfer is still due. The Vault does not record which payouts a voided sum stood
 // for, but any that add up to it leave the creditor with the right amount. Each is given the place of that repair, so that no
-// earlier payment is counted against it.
+// earlier payment is counted against it. If none add up to it, the plan restores the sum itself.
 func (h *History) cancel(overStruck []DebtChange, forged map[payoutID]DebtChange) map[payoutID]DebtChange {
 	cancelled := map[payoutID]DebtChange{}
 	for _, missing := range overStruck {
@@ -133,9 +158,7 @@ func (h *History) cancel(overStruck []DebtChange, forged map[payoutID]DebtChange
 			}
 		}
 		if left > 0 {
-			if exact := addingUpTo(missing.Amount, newest); exact != nil {
-				chosen = exact
-			}
+			chosen = addingUpTo(missing.Amount, newest)
 		}
 		for _, payout := range chosen {
 			cancelled[payout.id] = DebtChange{Creditor: missing.Creditor, Amount: payout.amount, Place: missing.Place}

@@ -69,10 +69,12 @@ type LaneLogs interface {
 
 // DebtLogs looks up the Vault's debts.
 type DebtLogs interface {
-	// Payments yields the payments of debts in a range of blocks, oldest first. It may leave out those to other creditors.
-	Payments(creditors []common.Address, from, to uint64) iter.Seq[DebtChange]
+	// Payments yields the payments of debts in a range of blocks, oldest first.
+	Payments(from, to uint64) iter.Seq[DebtChange]
 	// Before yields what was parked for a creditor or paid to it, newest first, from a block back to the deployment.
 	Before(creditor common.Address, block uint64) iter.Seq[DebtChange]
+	// Inherited returns what the Vault's predecessor owed a creditor.
+	Inherited(creditor common.Address) protocol.Amount
 }
 
 // Place is where an event was logged on its ledger.
@@ -109,7 +111,7 @@ type DebtChange struct {
 	Creditor common.Address
 	Amount   protocol.Amount
 	Paid     bool
-	InPart   bool // The caps left some of the debt unpaid.
+	InPart   bool // The payment left some of the debt unpaid.
 	Lane     int  // Lane and Number identify a parked payout.
 	Number   uint64
 	// Remaining, Payment and PreviousPaidAt are what a payment left, its number, and the block of the one before.
@@ -121,7 +123,7 @@ type DebtChange struct {
 // Repair is a repair call that was executed.
 type Repair struct {
 	bindings.IInboxRepair
-	Struck   []bindings.IVaultDebt          // the debts that it voided
+	Struck   []bindings.IVaultDebt          // the debts that it voided, or restored if negative
 	Previous [protocol.Lanes]bindings.Tally // the cursors before it
 	Place
 	Time uint64 // of its block

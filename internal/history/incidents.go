@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"math"
 	"slices"
-	"sort"
 
 	"trestle.example/trestle/contracts/bindings"
 	"trestle.example/trestle/protocol"
@@ -117,14 +116,9 @@ func (h *History) bounds(lane int, deliveries, entries protocol.Direction, base 
 				continue
 			}
 			isKnown, stands := source.Lanes[lane].isTrue(sent), repaired == entries && source.stands(lane, epoch+1)
-			if basis == (Basis{}) {
-				sent.Count, isKnown = h.sentBefore(lane, entries, channel.Repairs[epoch], stands)
-			}
 			// A wrong call may have left too little settled, and a right one may state too old a basis.
 			next := bound{seen.Epoch, seen.Consumed[lane].Count, between(0, sent.Count)}
 			switch {
-			case isKnown && stands && basis == (Basis{}): // The count may be too low, and must not undo a later repair.
-				next.covers = next.covers.plus(source.settledBy(lane, source.lastWord(lane, epoch+1)))
 			case isKnown && stands:
 				next.covers = next.covers.plus(source.settledBy(lane, epoch+1))
 			case stands:
@@ -144,23 +138,6 @@ func (h *History) bounds(lane int, deliveries, entries protocol.Direction, base 
 		}
 	}
 	return merged
-}
-
-// sentBefore stands in for a blank basis. It counts the entries that precede the source's own last call without one, and are
-// stamped before the repair.
-//
-// SECURITY: either sign alone could void a later transfer. The source's call may be of a later incident, and a stamp backdated.
-// But that call may also be of an earlier incident, so it is left out where nothing else says what the repair settled.
-func (h *History) sentBefore(lane int, entries protocol.Direction, repair Repair, stands bool) (count uint64, found bool) {
-	record, own := &h.Channel(entries).Lanes[lane], h.Channel(entries.Reverse())
-	epoch := own.endOf(Basis{})
-	if epoch == 0 {
-		return 0, false
-	}
-	return uint64(sort.Search(int(record.Outbox.Count), func(i int) bool {
-		block := record.Prefix(uint64(i + 1)).BlockNumber
-		return stands && block >= own.Repairs[epoch-1].Block || record.Stamp(block) >= repair.Time
-	})), true
 }
 
 // settledBy returns the entries that count as settled at the start of an epoch.
@@ -218,9 +195,6 @@ func (h *History) closures(all bool) (base closure, later []closure) {
 				sent := positionOf(minter.Basis[direction.Source()].Sent[lane])
 				holds := channel.closes(lane, epoch) || channel.Lanes[lane].isTrue(sent)
 				c.holds[lane], stands = c.holds[lane] && holds, stands && holds && channel.stands(lane, epoch)
-				if minter.Basis == (Basis{}) {
-					sent.Count = math.MaxUint64
-				}
 				stillSettled = stillSettled && channel.stillSettled(lane, epoch, sent.Count)
 			}
 		}

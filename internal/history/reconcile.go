@@ -21,9 +21,12 @@ type Reconciliation struct {
 	ForgedDebts []bindings.IVaultDebt
 	// ForgedSince is where the oldest payout of each forged debt was parked.
 	ForgedSince map[common.Address]DebtStart
-	// StruckDebts are sums that a wrong repair took off true debts. No set of whole payouts adds up to them, so delivering
+	// StruckDebts are sums that a repair took off true debts. No set of whole payouts adds up to them, so delivering
 	// payouts again cannot restore them.
 	StruckDebts []bindings.IVaultDebt
+	// RestoredDebts are those sums as the Vault's repair gives them back, which is as negative amounts. They leave out a
+	// creditor of the predecessor, whose debt this history cannot show to be true.
+	RestoredDebts []bindings.IVaultDebt
 	// NeededBacking is the supply plus everything that is due. The supply includes forged tokens, which are fungible.
 	NeededBacking protocol.Amount
 	// Shortfall is what must be paid into the Vault before it can be repaired.
@@ -92,7 +95,7 @@ func (m *InboxResult) Sound() bool {
 
 // InOrder reports whether there is nothing to repair.
 func (r *Reconciliation) InOrder() bool {
-	return r.Minter.Sound() && r.Vault.Sound() && len(r.ForgedDebts) == 0
+	return r.Minter.Sound() && r.Vault.Sound() && len(r.ForgedDebts)+len(r.RestoredDebts) == 0
 }
 
 // Sound reports whether there is nothing to repair and nothing to pay in.
@@ -141,13 +144,20 @@ func Reconcile(h *History, head uint64, all bool) *Reconciliation {
 		forged = matchLanes(cancelled)
 		standing, since, overStruck = h.balanceDebts(forged, base.ends[protocol.Brindle], head)
 	}
-	struck := map[common.Address]protocol.Amount{}
+	// SECURITY: a sum may have been voided for a forgery in an older incident, or restored for an older mistake.
+	restores := func(applied Repair) bool { return slices.ContainsFunc(applied.Struck, isRestored) }
+	if first := base.ends[protocol.Brindle]; first > 0 && (len(overStruck) > 0 || slices.ContainsFunc(h.Payouts.Repairs[first:], restores)) {
+		return Reconcile(h, head, true)
+	}
+	struck, trulyOwed := map[common.Address]protocol.Amount{}, h.Owed
 	for _, debt := range overStruck {
-		struck[debt.Creditor] += debt.Amount
+		if struck[debt.Creditor] += debt.Amount; h.Debts.Inherited(debt.Creditor) == 0 {
+			trulyOwed += debt.Amount
+			r.RestoredDebts = append(r.RestoredDebts, bindings.IVaultDebt{Creditor: debt.Creditor, Amount: big.NewInt(-int64(debt.Amount))})
+		}
 	}
 	r.ForgedDebts, r.ForgedSince, r.StruckDebts = byCreditor(standing), since, byCreditor(struck)
 
-	trulyOwed := h.Owed
 	for _, amount := range standing {
 		trulyOwed -= min(amount, trulyOwed)
 	}

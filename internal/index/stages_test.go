@@ -475,7 +475,7 @@ func TestTheTrueRefundOfADisplacedDepositIsNotStruck(t *testing.T) {
 				f.Repair()
 				f.Resume()
 				f.payDebt(alice)
-				payment, err := bridge.ParseDebt(&f.Ashgrove.Tip().Logs[0])
+				payment, err := bridge.ParseDebt(&f.Ashgrove.Tip().Logs[1]) // The first log is the token's.
 				if f.Must(err); payment.Change != -9*int64(protocol.Unit) {
 					t.Fatalf("the payment is %+v", payment)
 				}

@@ -201,9 +201,9 @@ func TestEarlyReleaseInTheMonitorsAbsenceIsReported(t *testing.T) {
 
 // repair sets an inbox's cursors.
 func (w *world) repair(side protocol.Side, cursors [3]bindings.Tally) {
-	plan := bindings.IInboxRepair{Epoch: w.status(side).Epoch}
+	plan := evmtest.EmptyRepair(side, w.status(side))
 	for lane, cursor := range cursors {
-		plan.Found[lane], plan.Values[lane] = w.status(side).Cursors[lane].Hash, cursor.Value
+		plan.Values[lane] = cursor.Value
 		plan.Cursors[lane] = bindings.Position{Count: cursor.Count, Hash: cursor.Hash}
 	}
 	w.timelocked(side, [][]byte{vault.PackRepair(plan, nil, common.Big0), minter.PackRepair(plan)}[side])

@@ -3,10 +3,14 @@ package repair_test
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"math/big"
+	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 
+	"github.com/ethereum/go-ethereum/accounts/abi"
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/params"
 
@@ -14,8 +18,8 @@ import (
 	"trestle.example/trestle/internal/audit"
 	"trestle.example/trestle/internal/audit/audittest"
 	"trestle.example/trestle/internal/bridge"
+	"trestle.example/trestle/internal/evmtest"
 	"trestle.example/trestle/internal/history"
-	"trestle.example/trestle/internal/knownbug"
 	"trestle.example/trestle/protocol"
 )
 
@@ -168,14 +172,33 @@ func TestTheVaultIsNotRepairedUntilItIsBacked(t *testing.T) {
 }
 
 // unchanged returns a repair that leaves an inbox's cursors as they are.
-func unchanged(w *audittest.World, side protocol.Side) (plan bindings.IInboxRepair) {
-	status := w.Status(side)
-	for lane, cursor := range status.Cursors {
-		plan.Epoch, plan.Found[lane], plan.Values[lane] = status.Epoch, cursor.Hash, cursor.Value
-		plan.Cursors[lane] = bindings.Position{Count: cursor.Count, Hash: cursor.Hash}
-	}
+func unchanged(w *audittest.World, side protocol.Side) bindings.IInboxRepair {
+	plan := evmtest.EmptyRepair(side, w.Status(side))
+	plan.Basis = w.Plan().Basis
 	return plan
 }
+
+// withBasis returns a repair call with another basis.
+func withBasis(w *audittest.World, side protocol.Side, call []byte, basis history.Basis) []byte {
+	method := [...]abi.ABI{bridge.Endpoint.GetABI(), bindings.NewMinter().GetABI()}[side].Methods["repair"]
+	arguments, err := method.Inputs.Unpack(call[4:])
+	w.Must(err)
+	plan := *abi.ConvertType(arguments[0], new(bindings.IInboxRepair)).(*bindings.IInboxRepair)
+	plan.Basis = basis
+	packed, err := method.Inputs.Pack(append([]any{plan}, arguments[1:]...)...)
+	w.Must(err)
+	return slices.Concat(method.ID, packed)
+}
+
+// executeAfter has an admin try a call with a false basis, and execute it as it is once the contract has refused that.
+func executeAfter(w *audittest.World, basis history.Basis, side protocol.Side, call []byte) {
+	if err := w.Execute(side.Inbound(), withBasis(w, side, call, basis)); err == nil || !strings.Contains(err.Error(), "FalseBasis") {
+		w.Must(errors.Join(errors.New("the false basis was not refused"), err))
+	}
+	w.Must(w.Execute(side.Inbound(), call))
+}
+
+var blank history.Basis
 
 // The second wrong repair agrees with the present state in every way, so only matching its incident again shows it.
 func TestAPlanUndoesAWrongRepair(t *testing.T) {
@@ -319,11 +342,18 @@ func TestAVoidedRestOfADebtThatTurnsOutTrueIsRestored(t *testing.T) {
 	w.Repair()
 	w.Resume()
 	collectDebt(w)
-	var found error
-	if report := w.Audit(); !report.Sound {
-		found = errors.New(report.String())
+	if report := w.Audit(); !report.Sound || report.Owed != 0 {
+		t.Errorf("not at rest:\n%s", report)
 	}
-	knownbug.Expect(t, "recovery-21", "a repair voided 130000 that was truly owed", found)
+	for range 4 {
+		wantBalance(t, w, protocol.Deposits, bob, 2*each)
+		w.Send(protocol.Deposits, alice, alice, ten)
+		finish(t, w)
+		collectDebt(w)
+	}
+	if report := w.FullAudit(); !report.Sound {
+		t.Errorf("the full audit finds:\n%s", report)
+	}
 }
 
 // A thief delivers the second of two deposits. A wrong repair forgets to void it, and the admin forces a resume.
@@ -336,37 +366,34 @@ func TestAPlanVoidsWhatAWrongRepairLeftDue(t *testing.T) {
 		w.OnBoth(bridge.Endpoint.PackPause())
 		wrong, other := unchanged(w, protocol.Brindle), unchanged(w, protocol.Ashgrove)
 		wrong.Cursors[0], wrong.Values[0] = bindings.Position{Hash: audittest.Deployment.Route(protocol.Deposits).Origin()[0].Hash}, common.Big0
-		if statesBasis {
-			wrong.Basis, other.Basis = w.Plan().Basis, w.Plan().Basis
+		execute := func(side protocol.Side, call []byte) {
+			if statesBasis {
+				w.Must(w.Execute(side.Inbound(), call))
+			} else {
+				executeAfter(w, blank, side, call)
+			}
 		}
 		if bothEnds {
-			w.Must(w.Execute(protocol.Payouts, bridge.Endpoint.PackRepair(other, nil, common.Big0)))
+			execute(protocol.Ashgrove, bridge.Endpoint.PackRepair(other, nil, common.Big0))
 		}
-		w.Must(w.Execute(protocol.Deposits, bindings.NewMinter().PackRepair(wrong)))
+		execute(protocol.Brindle, bindings.NewMinter().PackRepair(wrong))
 		w.Resume()
 		w.Send(protocol.Payouts, alice, alice, ten)
 		for range 2 {
 			w.Repair()
 			w.Resume()
 			w.Relay()
-			if report := w.Audit(); (statesBasis || bothEnds) && !report.Sound {
+			if report := w.Audit(); !report.Sound {
 				t.Errorf("after the right repair:\n%s", report)
 			}
 		}
 		return w.Audit().Supply - (audittest.Opening - ten)
 	}
-	for _, minted := range []protocol.Amount{play(true, true), play(true, false), play(false, true)} {
+	for _, minted := range []protocol.Amount{play(true, true), play(true, false), play(false, true), play(false, false)} {
 		if minted != 3*ten {
 			t.Errorf("%s was deposited and %s minted", 3*ten, minted)
 		}
 	}
-	t.Run("with a blank basis, of one end alone", func(t *testing.T) {
-		var found error
-		if minted := play(false, false); minted != 3*ten {
-			found = errors.New("it minted " + minted.String())
-		}
-		knownbug.Expect(t, "recovery-24", "it minted 50", found)
-	})
 }
 
 // Once the first voided payout counts as never made, the second looks like the burn's delivery.
@@ -412,7 +439,7 @@ func TestATrueDebtFromBeforeEarlierRepairsIsRestored(t *testing.T) {
 	}
 }
 
-// The call is right in all but its basis, which is from before the incident.
+// The call is at first right in all but its basis, which is from before the incident.
 func TestARightRepairWithAnOldBasisIsNotUndone(t *testing.T) {
 	w := audittest.New(t, alice)
 	old := w.Plan().Basis
@@ -421,9 +448,8 @@ func TestARightRepairWithAnOldBasisIsNotUndone(t *testing.T) {
 	w.Must(w.Deliver(protocol.Deposits, w.Waiting(protocol.Deposits)[1]))
 	w.OnBoth(bridge.Endpoint.PackPause())
 	plan := w.Plan()
-	plan.Basis = old
 	for _, side := range protocol.Sides {
-		w.Must(w.Execute(side.Inbound(), plan.Calls(side)[0]))
+		executeAfter(w, old, side, plan.Calls(side)[0])
 	}
 	w.Resume()
 	w.Relay()
@@ -434,7 +460,7 @@ func TestARightRepairWithAnOldBasisIsNotUndone(t *testing.T) {
 	wantBalance(t, w, protocol.Payouts, bob, 3*ten)
 }
 
-// blankRepair says how a forged payout is written off, by a right plan that has lost its basis.
+// blankRepair says how a forged payout is written off, by a right plan that is first sent without its basis.
 type blankRepair struct{ bothEnds, backdated, minterLater bool }
 
 // play sends an equal burn afterwards, and repairs again.
@@ -443,22 +469,21 @@ func (c blankRepair) play(t *testing.T) *audittest.World {
 	w.Must(w.Deliver(protocol.Payouts, protocol.Entry{Kind: protocol.Burn, Sender: alice, Recipient: bob, Amount: ten}))
 	w.OnBoth(bridge.Endpoint.PackPause())
 	plan := w.Plan()
-	plan.Basis = history.Basis{}
 	w.Issue(audittest.Dollar.PackMint(audittest.Deployment.Ashgrove.Bridge, big.NewInt(int64(plan.Shortfall))))
-	w.Must(w.Execute(protocol.Payouts, plan.Calls(protocol.Ashgrove)[0]))
+	executeAfter(w, blank, protocol.Ashgrove, plan.Calls(protocol.Ashgrove)[0])
 	if c.backdated { // The repair is stamped later than all that follows on Brindle.
 		stamp := w.Ashgrove.Tip().Time + 600
 		w.Ashgrove.Submit(w.Ashgrove.Rewind(w.Ashgrove.Tip().Number - 1)[0])
 		w.Ashgrove.MinePending(stamp)
 	}
 	if c.bothEnds {
-		w.Must(w.Execute(protocol.Deposits, plan.Calls(protocol.Brindle)[0]))
+		executeAfter(w, blank, protocol.Brindle, plan.Calls(protocol.Brindle)[0])
 	}
 	w.Resume()
 	w.Send(protocol.Payouts, alice, bob, ten)
 	if c.minterLater {
 		w.OnBoth(bridge.Endpoint.PackPause())
-		w.Must(w.Execute(protocol.Deposits, bindings.NewMinter().PackRepair(unchanged(w, protocol.Brindle))))
+		executeAfter(w, blank, protocol.Brindle, bindings.NewMinter().PackRepair(unchanged(w, protocol.Brindle)))
 		w.Resume()
 	}
 	w.Ashgrove.Wait(3600)
@@ -476,15 +501,7 @@ func TestARepairWithABlankBasisSwallowsNoLaterTransfer(t *testing.T) {
 
 func TestTwoRepairsWithABlankBasisSwallowNoBackdatedTransfer(t *testing.T) {
 	for _, c := range []blankRepair{{false, true, true}, {true, true, true}} {
-		w := c.play(t)
-		balance, err := bridge.View(t.Context(), w.Ashgrove, audittest.Deployment.Ashgrove.Token, w.Ashgrove.Tip().Hash,
-			audittest.Dollar.PackBalanceOf(bob), audittest.Dollar.UnpackBalanceOf)
-		w.Must(err)
-		var found error
-		if paid := protocol.Amount(balance.Uint64()); paid != 2*ten {
-			found = errors.New("it paid " + paid.String() + " in all")
-		}
-		knownbug.Expect(t, "recovery-29", "it paid 10 in all", found)
+		wantBalance(t, c.play(t), protocol.Deposits, bob, 2*ten)
 	}
 }
 
@@ -498,10 +515,9 @@ func TestAnUnresumedRepairWithABlankBasisSwallowsNoLaterDeposit(t *testing.T) {
 		w.Must(w.Deliver(way, forged))
 		w.OnBoth(bridge.Endpoint.PackPause())
 		plan := w.Plan()
-		plan.Basis = history.Basis{}
 		w.Issue(audittest.Dollar.PackMint(audittest.Deployment.Ashgrove.Bridge, big.NewInt(int64(plan.Shortfall))))
 		for _, side := range protocol.Sides {
-			w.Must(w.Execute(side.Inbound(), plan.Calls(side)[0]))
+			executeAfter(w, blank, side, plan.Calls(side)[0])
 		}
 		w.Must(w.Govern(protocol.Payouts, bridge.Endpoint.PackResume(w.Status(protocol.Ashgrove).LastPause.Id)))
 		w.Send(protocol.Deposits, alice, mallory, ten)
@@ -531,12 +547,12 @@ func TestAResumeDoesNotChangeWhatARepairLeftDue(t *testing.T) {
 	wantBalance(t, w, protocol.Deposits, bob, 2*ten)
 }
 
-// The Vault's call with a blank basis is from before the deposits, so it says nothing of what the Minter's call had in view.
+// The Vault's call is from before the deposits, so it says nothing of what the Minter's call had in view.
 func TestAnOldCallWithABlankBasisHasNothingPaidTwice(t *testing.T) {
 	for _, isRight := range []bool{false, true} {
 		w := audittest.New(t, alice)
 		w.OnBoth(bridge.Endpoint.PackPause())
-		w.Must(w.Execute(protocol.Payouts, bridge.Endpoint.PackRepair(unchanged(w, protocol.Ashgrove), nil, common.Big0)))
+		executeAfter(w, blank, protocol.Ashgrove, bridge.Endpoint.PackRepair(unchanged(w, protocol.Ashgrove), nil, common.Big0))
 		w.Resume()
 		w.Send(protocol.Deposits, alice, bob, ten)
 		w.Send(protocol.Deposits, alice, bob, 2*ten)
@@ -547,11 +563,61 @@ func TestAnOldCallWithABlankBasisHasNothingPaidTwice(t *testing.T) {
 		if isRight {
 			call.Voids, call.Values[0] = []bindings.IInboxVoidWord{{Bits: big.NewInt(1 << 2)}}, big.NewInt(int64(2*ten))
 		}
-		w.Must(w.Execute(protocol.Deposits, bindings.NewMinter().PackRepair(call)))
+		executeAfter(w, blank, protocol.Brindle, bindings.NewMinter().PackRepair(call))
 		for range 3 {
 			finish(t, w)
 			wantBalance(t, w, protocol.Payouts, bob, 3*ten)
 			w.Send(protocol.Payouts, alice, alice, ten)
 		}
+	}
+}
+
+// Every payout is true. Wrong repairs void parts of the debt and restore parts of what they voided, while it is being paid in parts.
+func TestDebtsThatAreVoidedAndRestoredAtRandomEndExactly(t *testing.T) {
+	for seed := range uint64(*histories / 2) {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			t.Parallel()
+			const step = 15_000 * protocol.Unit
+			w, dice := audittest.New(t, alice), rand.New(rand.NewPCG(seed, 2))
+			w.LeastBurst(protocol.Payouts)
+			var sent, voided protocol.Amount
+			for range 3 {
+				w.Issue(audittest.Dollar.PackBlacklist(bob))
+				for range 1 + dice.IntN(3) {
+					amount := step * protocol.Amount(4+dice.IntN(12))
+					w.Send(protocol.Payouts, alice, bob, amount)
+					w.Ashgrove.Wait(60)
+					w.Relay()
+					sent += amount
+				}
+				w.Issue(audittest.Dollar.PackUnBlacklist(bob))
+				if w.Ashgrove.Wait(60); dice.IntN(2) == 0 {
+					w.Must(w.Govern(protocol.Payouts, bridge.Endpoint.PackPayDebt(bob)))
+				}
+				w.OnBoth(bridge.Endpoint.PackPause())
+				change := int64(min(step*protocol.Amount(1+dice.IntN(20)), w.Audit().Owed))
+				if dice.IntN(3) == 0 {
+					change = -int64(voided) / int64(1+dice.IntN(2))
+				}
+				debts := []bindings.IVaultDebt{{Creditor: bob, Amount: big.NewInt(change)}}
+				w.Must(w.Execute(protocol.Payouts, bridge.Endpoint.PackRepair(unchanged(w, protocol.Ashgrove), debts, common.Big0)))
+				if voided += protocol.Amount(change); dice.IntN(2) == 0 {
+					w.Repair()
+					voided = 0
+				}
+				w.Resume()
+			}
+			for range 2 {
+				w.Repair()
+				w.Resume()
+				for range 3 {
+					collectDebt(w)
+				}
+				wantBalance(t, w, protocol.Deposits, bob, sent)
+				if r := w.FullAudit(); !r.Sound || !w.Audit().Sound || r.Backing != r.Supply {
+					t.Fatalf("not backed exactly:\n%s", r)
+				}
+			}
+		})
 	}
 }

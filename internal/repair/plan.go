@@ -4,17 +4,18 @@ package repair
 
 import (
 	"math/big"
+	"slices"
 
 	"trestle.example/trestle/contracts/bindings"
 	"trestle.example/trestle/internal/history"
 	"trestle.example/trestle/protocol"
 )
 
-// These limit the size of one call. A word costs about 25,000 gas and a debt about 10,000, so a full call stays well within
+// These limit the size of one call. A word costs about 25,000 gas and a debt about 33,000, so a full call stays well within
 // a transaction's 16,777,216 gas, and within 128 KB.
 const (
-	wordsPerCall = 400
-	debtsPerCall = 250
+	wordsPerCall = 300
+	debtsPerCall = 150
 )
 
 // Plan is a repair of both inboxes.
@@ -33,7 +34,7 @@ func (p *Plan) Calls(side protocol.Side) (calls [][]byte) {
 	inbox := p.Inbox(side)
 	var debts []bindings.IVaultDebt
 	if side == protocol.Ashgrove {
-		debts = p.ForgedDebts
+		debts = slices.Concat(p.ForgedDebts, p.RestoredDebts)
 	}
 	if !inbox.InService || inbox.JustRepaired && inbox.Sound() && len(debts) == 0 {
 		return nil

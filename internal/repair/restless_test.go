@@ -189,8 +189,8 @@ func TestAResumeChangesNoVerdict(t *testing.T) {
 	}
 }
 
-// repairWrongly makes a call with the plan's cursor, its basis or a blank one, and with a value that agrees with its own marks.
-func (p *restless) repairWrongly(way protocol.Direction, blank bool) {
+// repairWrongly makes a call with the plan's cursor and basis, and with a value that agrees with its own marks.
+func (p *restless) repairWrongly(way protocol.Direction, triesBlank bool) {
 	plan, call, marks := p.Plan(), unchanged(p.World, way.Destination()), new(big.Int)
 	cursor := plan.Inbox(way.Destination()).Lanes[0].Cursor
 	settled := int64(cursor.Count)
@@ -199,15 +199,17 @@ func (p *restless) repairWrongly(way protocol.Direction, blank bool) {
 			marks, settled = marks.SetBit(marks, int(number), 1), settled+1
 		}
 	}
-	if call.Voids = []bindings.IInboxVoidWord{{Bits: marks}}; !blank {
-		call.Basis = plan.Basis
-	}
+	call.Voids = []bindings.IInboxVoidWord{{Bits: marks}}
 	call.Cursors[0], call.Values[0] = bindings.Position{Count: cursor.Count, Hash: cursor.Hash}, big.NewInt(settled*int64(ten))
 	data := bindings.NewMinter().PackRepair(call)
 	if way == protocol.Payouts {
 		data = bridge.Endpoint.PackRepair(call, nil, common.Big0)
 	}
-	p.Must(p.Execute(way, data))
+	if triesBlank {
+		executeAfter(p.World, blank, way.Destination(), data)
+	} else {
+		p.Must(p.Execute(way, data))
+	}
 }
 
 func newRestless(t *testing.T, seed uint64) *restless {

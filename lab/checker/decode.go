@@ -127,7 +127,7 @@ func (e *events) addAdminEvent(name string, log *types.Log) error {
 		})
 	case "DebtVoided":
 		return with(log, vaultABI.UnpackDebtVoidedEvent, func(d *bindings.VaultDebtVoided) {
-			e.voidDebts = append(e.voidDebts, debt{d.Creditor, amountOf(d.Amount)})
+			e.voidDebts = append(e.voidDebts, debt{d.Creditor, int64(d.Amount.Sign()) * amountOf(new(big.Int).Abs(d.Amount))})
 		})
 	case "Repaired":
 		return e.addRepair(log)

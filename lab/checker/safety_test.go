@@ -286,7 +286,7 @@ func TestOwedFundsAreNotBacking(t *testing.T) {
 		t.Errorf("burns %+v, reserve %+v", r.Burns, r.Reserve)
 	}
 	pay := func(d *draft) {
-		d.emit("DebtPaid", blocked, big.NewInt(100*unit), new(big.Int), big.NewInt(1), uint64(0))
+		d.emit("DebtPaid", blocked, big.NewInt(100*unit), new(big.Int), big.NewInt(1), uint64(0), big.NewInt(1))
 		d.move(deployed.Vault, blocked, 100*unit)
 	}
 	w.mine(ashgrove, w.tx(pay))

@@ -238,6 +238,8 @@ func (w *world) forge(entries ...protocol.Entry) (plan bindings.IInboxRepair) {
 func (w *world) repair(plan bindings.IInboxRepair) {
 	w.t.Helper()
 	w.adminCalls(protocol.Brindle, minter.PackPause())
+	w.must(w.net.Ledger(protocol.Brindle).AwaitCurrent(w.ctx, w.net.Control(w.net.Validators(protocol.Brindle)[0])))
+	plan.Basis = evmtest.EmptyRepair(protocol.Brindle, w.status(deployed.End(protocol.Brindle))).Basis
 	w.timelocked(protocol.Brindle, minter.PackRepair(plan))
 }
 

@@ -120,10 +120,7 @@ func (l *ledger) withNotice(target common.Address, call []byte) (common.Address,
 
 // emptyRepair leaves the cursors where they are. It still voids every signature.
 func (l *ledger) emptyRepair() []byte {
-	plan := bindings.IInboxRepair{Epoch: l.status().Epoch}
-	for lane, cursor := range l.status().Cursors {
-		plan.Found[lane], plan.Cursors[lane], plan.Values[lane] = cursor.Hash, bindings.Position{Count: cursor.Count, Hash: cursor.Hash}, cursor.Value
-	}
+	plan := evmtest.EmptyRepair(l.Side, *l.status())
 	if l.Side == protocol.Ashgrove {
 		return vault.PackRepair(plan, nil, common.Big0)
 	}

@@ -61,8 +61,9 @@ interface IInbox {
     /// @param voids Source entries that later deliveries consume without effect: those already carried
     /// out under another number, and refunds of deposits that were never made.
     /// Marks outlive a repair, so a later plan overwrites those that no longer hold.
-    /// @param basis Deposits and then payouts, as the plan found them. It is only logged. It tells later plans that
-    /// nothing consumed by then can have settled an entry that was sent afterwards, even if the other end has no repair.
+    /// @param basis Deposits and then payouts, as the plan found them. It tells later plans that nothing consumed by
+    /// then can have settled an entry that was sent afterwards, even if the other end has no repair. Each end checks
+    /// what it has itself sent and consumed, and that what the other has sent is not left blank.
     struct Repair {
         uint64 epoch;
         bytes32[3] found;
@@ -101,6 +102,7 @@ interface IInbox {
     error ZeroCheckpointSize();
     error NotLower();
     error StalePlan();
+    error FalseBasis();
 
     /// @notice Moves each lane toward the checkpoint that its run names. Anyone may call it.
     ///  1. Entries already consumed are passed over. The rest must fold from the cursor's hash to the signed hash.

@@ -11,7 +11,7 @@ import {Authorization} from "./Types.sol";
 /// If the token refuses the sum, each entry is offered by itself before it is recorded as owed.
 ///
 /// For the promises to hold, the token must have 6 decimals, debit the vault by exactly what it sends, and
-/// never lower a balance unasked. It may refuse any recipient, pause, or block the vault.
+/// never lower a balance unasked. It may refuse any recipient, limit the size of a payout, pause, or block the vault.
 interface IVault {
     /// @param recipient Who is credited on Brindle.
     /// @param lifetime The seconds after which an undelivered deposit is no longer minted. It is refunded instead,
@@ -25,9 +25,10 @@ interface IVault {
         bytes32 ref;
     }
 
+    /// @param amount What a repair takes off the creditor's debt. If it is negative, the repair gives that much back.
     struct Debt {
         address creditor;
-        uint256 amount;
+        int256 amount;
     }
 
     /// @notice How the vault pays, which may have to follow a change in the token or in the price of gas.
@@ -39,13 +40,22 @@ interface IVault {
         bool probe;
     }
 
-    /// @notice The token refused a payout's recipient, to whom the amount is now owed.
+    /// @notice The token refused a payout, whose amount is now owed to its recipient.
     event Parked(uint8 indexed lane, uint64 indexed chunk, address indexed creditor, uint64 number, uint256 amount);
-    /// @param remaining What the caps left unpaid. A parked payout has ended at the first payment that leaves nothing.
+    /// @param remaining What is left unpaid. A parked payout has ended at the first payment that leaves nothing.
     /// @param payment The number of this payment to the creditor, counting from 1.
     /// @param previousPaidAt The block of the payment before it, or zero.
-    event DebtPaid(address indexed creditor, uint256 amount, uint128 remaining, uint56 payment, uint64 previousPaidAt);
-    event DebtVoided(address indexed creditor, uint256 amount);
+    /// @param serial The number of this payment among all that this vault has made, by which a block is read in pages.
+    event DebtPaid(
+        address indexed creditor,
+        uint256 amount,
+        uint128 remaining,
+        uint56 indexed payment,
+        uint64 previousPaidAt,
+        uint256 indexed serial
+    );
+    /// @param amount As in `Debt`, so it is negative if a repair restored what an earlier one had voided.
+    event DebtVoided(address indexed creditor, int256 amount);
     event PayoutRulesSet(PayoutRules rules);
 
     error LifetimeTooShort(uint32 lifetime, uint32 minimum);
@@ -79,6 +89,7 @@ interface IVault {
 
     /// @notice Pays `creditor` as much of its debt as the caps have room for, with no limit on the token's gas. The
     /// payment spends both caps, as a payout of the whole debt's size would, although parking spent them already.
+    /// If the token refuses that much, the payment is halved until the token takes it.
     /// Anyone may call it, unless the bridge is paused.
     function payDebt(address creditor) external;
 
@@ -86,7 +97,8 @@ interface IVault {
     function setPayoutRules(PayoutRules calldata rules) external;
 
     /// @notice Timelocked, and only while paused.
-    /// @param forgedDebts Parked payouts that match no burn or refund.
+    /// @param forgedDebts Parked payouts that match no burn or refund. A negative amount restores a debt that turned
+    /// out to be true, up to what this vault's repairs have voided of that creditor's debts.
     /// @param neededBacking The supply and all that is in flight once both ends are repaired.
     function repair(IInbox.Repair calldata plan, Debt[] calldata forgedDebts, uint256 neededBacking) external;
 
@@ -106,6 +118,8 @@ interface IVault {
     /// They lead to every `DebtPaid` log, a predecessor's included, so a reader can tell that a node has left one out.
     function debtOf(address creditor) external view returns (uint128 amount, uint56 payments, uint64 paidAt);
 
+    /// @notice The `serial` of this vault's last `DebtPaid`.
+    function debtPayments() external view returns (uint256);
     function totalOwed() external view returns (uint256);
     function payoutRules() external view returns (PayoutRules memory);
 }

@@ -1,6 +1,7 @@
 // SPDX-License-Identifier: MIT
 pragma solidity ^0.8.30;
 
+import {SafeCast} from "@openzeppelin/contracts/utils/math/SafeCast.sol";
 import {IControls} from "../../src/interfaces/IControls.sol";
 import {IGovernance} from "../../src/interfaces/IGovernance.sol";
 import {IInbox} from "../../src/interfaces/IInbox.sol";
@@ -17,6 +18,9 @@ import {Coordinators} from "./Coordinators.sol";
 abstract contract Thief is Coordinators {
     /// @dev Whether a quorum of stolen keys has delivered since the last repair.
     bool internal robbed;
+    mapping(Endpoint => mapping(address creditor => uint256)) private voided;
+    mapping(Endpoint => bytes32) private repairedTo;
+    mapping(Endpoint => bytes) private deliveredTo;
 
     function stolenKeys() internal pure virtual returns (uint256);
 
@@ -46,15 +50,18 @@ abstract contract Thief is Coordinators {
 
         IVault.Debt[] memory forged = new IVault.Debt[](USERS);
         for (uint256 i; i < USERS; i++) {
-            forged[i] = IVault.Debt(user(i), forgedDebt[user(i)]);
-            if (forged[i].amount > 0) reached["debt voided"]++;
-            loot -= forged[i].amount;
-            debt[user(i)] -= forged[i].amount;
+            uint256 amount = forgedDebt[user(i)];
+            forged[i] = IVault.Debt(user(i), SafeCast.toInt256(amount));
+            if (amount > 0) reached["debt voided"]++;
+            loot -= amount;
+            debt[user(i)] -= amount;
+            voided[vault][user(i)] += amount;
             forgedDebt[user(i)] = 0;
         }
         dollar.mint(address(vault), loot);
         govern(minter, abi.encodeCall(IMinter.repair, (plan(minter))));
         govern(vault, abi.encodeCall(IVault.repair, (plan(vault), forged, backed.totalSupply() + inFlight())));
+        tryToRaiseADebt();
         if (robbed) reached[reached["repair"] == 0 ? "repair" : "second repair"]++;
         (loot, robbed) = (0, false);
 
@@ -63,9 +70,35 @@ abstract contract Thief is Coordinators {
         expectBadSignatures(attempt(mallory, minter, deliverCall(stale), gasleft()));
     }
 
+    /// @dev An admin may take back what repairs have voided, and not a millionth more. Neither call is kept.
+    function tryToRaiseADebt() private {
+        IInbox.Repair memory next = emptyPlan(vault);
+        next.basis[1].consumed = abi.decode(deliveredTo[vault], (Position[3]));
+        IVault.Debt[] memory debts = new IVault.Debt[](1);
+        for (uint256 i; i < 2 * USERS; i++) {
+            uint256 amount = voided[vault][user(i / 2)] + i % 2;
+            if (amount <= 1 && i > 1) continue;
+            uint256 before = vm.snapshotState();
+            dollar.mint(address(vault), amount);
+            debts[0] = IVault.Debt(user(i / 2), -SafeCast.toInt256(amount));
+            bytes memory call = abi.encodeCall(IVault.repair, (next, debts, 0));
+            giveNotice(vault, call);
+            vm.prank(admin);
+            (bool ok,) = address(vault).call(call);
+            vm.revertToState(before);
+            if (ok != (i % 2 == 0)) breach[4] = "P4: a repair restores something other than what was voided";
+        }
+    }
+
     /// @dev Rewinds each lane to where it last agreed with the source, and voids what must not take effect after that.
     function plan(Endpoint to) private returns (IInbox.Repair memory result) {
         result = emptyPlan(to);
+        // A repair that follows no delivery states the cursors that the last delivery left.
+        IInbox.Progress memory inbound = result.basis[isVault(to) ? 1 : 0];
+        if (keccak256(abi.encode(inbound.consumed)) == repairedTo[to]) {
+            inbound.consumed = abi.decode(deliveredTo[to], (Position[3]));
+        }
+        deliveredTo[to] = abi.encode(inbound.consumed);
         result.voids = new IInbox.VoidWord[](3);
         for (uint8 lane; lane < 3; lane++) {
             Position memory prefix = truePrefix(to, lane, agreed[to][lane]);
@@ -83,6 +116,7 @@ abstract contract Thief is Coordinators {
                 if (marked || number <= prefix.count) result.values[lane] += amount;
             }
         }
+        repairedTo[to] = keccak256(abi.encode(result.cursors));
     }
 
     function isSettled(Endpoint to, uint256 amount) private view returns (bool) {

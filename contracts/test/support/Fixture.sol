@@ -261,11 +261,16 @@ abstract contract Fixture {
     /// @dev A repair that leaves the cursors as they are.
     function emptyPlan(Endpoint end) internal view returns (IInbox.Repair memory plan) {
         plan.epoch = end.epoch();
-        Tally[3] memory cursors = end.cursors();
+        (Tally[3] memory cursors, Tally[3] memory sent) = (end.cursors(), end.outbox());
+        IInbox.Progress memory inbound = plan.basis[isVault(end) ? 1 : 0];
+        IInbox.Progress memory outbound = plan.basis[isVault(end) ? 0 : 1];
         for (uint256 lane; lane < 3; lane++) {
             plan.found[lane] = cursors[lane].hash;
             plan.cursors[lane] = Position(cursors[lane].count, cursors[lane].hash);
             plan.values[lane] = cursors[lane].value;
+            inbound.sent[lane] = Position(cursors[lane].count, cursors[lane].hash);
+            inbound.consumed[lane] = Position(cursors[lane].count, cursors[lane].hash);
+            outbound.sent[lane] = Position(sent[lane].count, sent[lane].hash);
         }
     }
 

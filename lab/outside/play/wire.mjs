@@ -72,7 +72,7 @@ export const abi = parseAbi([
   'event Voided(uint8 indexed lane, uint64 indexed chunk, uint64 number)',
   'event Skipped(uint8 indexed lane, uint64 indexed chunk, uint64 number, uint8 reason, uint64 refund)',
   'event Parked(uint8 indexed lane, uint64 indexed chunk, address indexed creditor, uint64 number, uint256 amount)',
-  'event DebtPaid(address indexed creditor, uint256 amount, uint128 remaining, uint56 payment, uint64 previousPaidAt)',
+  'event DebtPaid(address indexed creditor, uint256 amount, uint128 remaining, uint56 indexed payment, uint64 previousPaidAt, uint256 indexed serial)',
   'event Paused(address indexed by, uint64 id)',
   'event Scheduled(bytes32 indexed id, address indexed target, uint256 readyAt, bytes call)',
   'event Cancelled(bytes32 indexed id)',
