@@ -50,6 +50,7 @@ type endpoint struct {
 	nodes      *ethrpc.Nodes
 	maxFeeGwei uint64
 	maxHeadAge time.Duration
+	clock      *signersClock
 	// These are set only in what look returns. doubt says why the view is not known to be current.
 	view  *ethrpc.View
 	doubt error
@@ -77,13 +78,14 @@ func Open(config Config) (*Client, error) {
 	}
 	ctx, stop := context.WithCancel(context.Background())
 	c := &Client{config: config, deployment: config.Deployment, feeds: feeds, stop: stop}
+	clock := newSignersClock(feeds, config.Signers)
 	watch := func(side protocol.Side, end protocol.End, settings NodeConfig) *endpoint {
 		nodes := ethrpc.Dial(end.ChainID, settings.URLs...)
 		c.watchers.Go(func() { nodes.Watch(ctx, func() {}) })
 		return &endpoint{
 			Bridge: bridge.Bridge{RPC: nodes, End: end},
 			name:   config.Deployment.Name(side), contract: end.Bridge, nodes: nodes, maxFeeGwei: settings.MaxFeeGwei,
-			maxHeadAge: settings.MaxHeadAge.Duration,
+			maxHeadAge: settings.MaxHeadAge.Duration, clock: clock,
 		}
 	}
 	c.ashgrove = watch(protocol.Ashgrove, config.Deployment.Ashgrove, config.Ashgrove)

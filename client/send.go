@@ -155,7 +155,11 @@ func (c *Client) sendOnce(ctx context.Context, payer Key, lookup *paymentLookup,
 			return Sent{}, err
 		}
 		if len(ours.hashes) > 0 {
-			return lookup.result(ours.hashes)
+			sent, err := lookup.result(ours.hashes)
+			if err == nil && !sent.Repeat {
+				lookup.news.Paid[lookup.orders[0].Direction.Source()] = lookup.whole.Block
+			}
+			return sent, err
 		}
 		approved = approved || ours.accepted
 		if sent, settled, err := lookup.settle(ctx, at); settled {

@@ -86,9 +86,9 @@ func (c *Client) statusAt(ctx context.Context, both views, tx common.Hash) ([]tr
 	if lastErr != nil {
 		return nil, fmt.Errorf("cannot tell what became of %s: %w", tx, lastErr)
 	}
-	return nil, fmt.Errorf("%w: neither ledger has transaction %s, in a block or waiting for one, as of %s block %d and %s block %d. "+
+	return nil, fmt.Errorf("%w: neither ledger has transaction %s, in a block or waiting for one, as of %s and %s. "+
 		"Either the hash is wrong, or it was replaced or dropped and has moved no money. Another transaction may have carried its order, "+
-		"so retry only with the same reference", ErrUnknown, tx, both[0].name, both[0].view.Block.Number, both[1].name, both[1].view.Block.Number)
+		"so retry only with the same reference", ErrUnknown, tx, both[0].asOf(), both[1].asOf())
 }
 
 var (
@@ -233,8 +233,8 @@ func (tr *tracer) byID(ctx context.Context, id transfer.ID) (transfer.Transfer, 
 		return transfer.Transfer{}, err
 	}
 	if count := s.outbox.Outbox[id.Lane].Count; id.Number > count {
-		return transfer.Transfer{}, fmt.Errorf("%w: that lane has %d as of block %d. One that is not yet in a block has no ID; ask by its transaction",
-			ErrUnknown, count, s.sourceHead.Number)
+		return transfer.Transfer{}, fmt.Errorf("%w: that lane has %d as of %s. One that is not yet in a block has no ID; ask by its transaction",
+			ErrUnknown, count, s.source.asOf())
 	}
 	entry, err := s.entry(ctx, id.Lane, id.Number, 0)
 	if err != nil {

@@ -35,7 +35,7 @@ func (l *endpoint) look(ctx context.Context) (*endpoint, error) {
 		if view != nil {
 			return &endpoint{
 				Bridge: bridge.Bridge{RPC: view, End: l.End}, name: l.name, contract: l.contract, nodes: l.nodes, maxHeadAge: l.maxHeadAge,
-				view: view, doubt: doubt, isAlone: isAlone,
+				clock: l.clock, view: view, doubt: doubt, isAlone: isAlone,
 			}, nil
 		}
 		if isLate || !sleep(ctx, pollEvery/4) {
@@ -83,6 +83,11 @@ func (c *Client) look(ctx context.Context) (both views, _ error) {
 
 func (v views) doubt() error { return cmp.Or(v[protocol.Ashgrove].doubt, v[protocol.Brindle].doubt) }
 
+// asOf names a view's block and its time. If this clock and the signers' are all slow, only its reader can see that it is old.
+func (l *endpoint) asOf() string {
+	return fmt.Sprintf("%s block %d of %s", l.name, l.view.Block.Number, time.Unix(int64(l.view.Block.Time), 0).UTC().Format(time.RFC3339))
+}
+
 // hearsay returns an error if a view is that of one node of several, which can invent anything.
 func (v views) hearsay() error {
 	for _, l := range v {
@@ -125,12 +130,13 @@ func sinceAsked(ctx context.Context) *absence { return (*absence)(ethrpc.Questio
 // The view of another side may be nil.
 func (a *absence) provedBy(now views, sides ...protocol.Side) (proved bool, _ error) {
 	if a.Since.IsZero() {
-		a.Since = time.Now()
+		a.At, a.Since = time.Now(), time.Now()
 		for side, l := range now {
 			if l == nil {
 				continue
 			}
 			a.Seen[side] = l.view.Block.Hash
+			l.clock.correct(a.At) // The signers answer while the block is awaited.
 			if stamped := time.Unix(int64(l.view.Block.Time), 0); l.doubt == nil && stamped.After(a.Since) {
 				a.Since = stamped // If this clock is slow, the other ledger's shows that it is later.
 			}
@@ -142,7 +148,11 @@ func (a *absence) provedBy(now views, sides ...protocol.Side) (proved bool, _ er
 			return false, now[side].doubt
 		}
 		head := now[side].view.Block
-		proved = proved && head.Hash != a.Seen[side] && int64(head.Time) >= a.Since.Add(-ethrpc.StampSlack).Unix()
+		if a.Paid[side] > 0 && head.Number >= a.Paid[side] {
+			continue
+		}
+		asked, isKnown := now[side].clock.correct(a.At)
+		proved = proved && isKnown && head.Hash != a.Seen[side] && time.Unix(int64(head.Time), 0).Add(ethrpc.StampSlack).Unix() >= max(a.Since.Unix(), asked.Unix())
 	}
 	return proved, nil
 }
@@ -187,6 +197,9 @@ func readCurrent[T any](ctx context.Context, c *Client, canDeny []protocol.Side,
 			if proved, doubt := news.showsCurrent(now, sides...); doubt != nil {
 				return none, doubt
 			} else if (proved || ethrpc.IsForHint(ctx)) && err == nil {
+				if len(sides) > 0 && !ethrpc.IsForHint(ctx) {
+					news.AsOf = now[protocol.Ashgrove].asOf() + " and " + now[protocol.Brindle].asOf()
+				}
 				return answer, nil
 			}
 		}

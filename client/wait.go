@@ -140,6 +140,7 @@ func (w *waiter) poll(ctx context.Context) (over bool, _ error) {
 		}
 		return false, err
 	}
+	w.news.AsOf = "" // An earlier answer's blocks do not date this one.
 	w.report(transfers)
 	if slices.ContainsFunc(transfers, func(t transfer.Transfer) bool { return !t.Ended() || (w.Final && !t.Final()) }) {
 		return false, nil
@@ -182,7 +183,7 @@ func (w *waiter) dropped(both views, denial error) (over bool, _ error) {
 	case w.isOurs != nil:
 		return true, errResend
 	case denial != nil:
-		return true, ErrReorged
+		return true, fmt.Errorf("as of %s, %w", both[sides[0]].asOf(), ErrReorged)
 	case height < w.droppedAt+stuckBlocks:
 		return false, nil
 	}

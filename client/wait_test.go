@@ -2,12 +2,15 @@ package client
 
 import (
 	"errors"
+	"net/http"
+	"net/http/httptest"
 	"testing"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 
 	"trestle.example/trestle/internal/ethrpc"
+	"trestle.example/trestle/internal/feed"
 	"trestle.example/trestle/internal/knownbug"
 	"trestle.example/trestle/protocol"
 	"trestle.example/trestle/transfer"
@@ -56,12 +59,51 @@ func TestASlowClockDoesNotHideANodesLag(t *testing.T) {
 
 // The clock is a minute slow, and the nodes of both ledgers are as far behind, so they lack a transaction of a moment ago.
 func TestASlowClockDoesNotHideTheLagOfBothLedgers(t *testing.T) {
+	const slow, lag, dead = time.Minute, time.Minute, time.Duration(1)
+	for name, leads := range map[string][]time.Duration{
+		"honest signers":       {slow, slow, slow, slow, slow},
+		"two that are down":    {dead, slow, dead, slow, slow},
+		"two that are slow":    {0, -time.Hour, slow, slow, slow},
+		"two that are far off": {time.Hour, time.Hour, slow, slow, slow},
+	} {
+		var signers []string
+		for _, lead := range leads {
+			signer := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+				w.Header().Set("Date", time.Now().Add(lead).UTC().Format(http.TimeFormat))
+			}))
+			if t.Cleanup(signer.Close); lead == dead {
+				signer.Close()
+			}
+			signers = append(signers, signer.URL)
+		}
+		var missing absence
+		clock, asked := newSignersClock(feed.Reader{}, signers), time.Now()
+		provedBy := func(block byte, stamped time.Time) bool {
+			at := &endpoint{clock: clock, view: &ethrpc.View{Block: ethrpc.Header{Hash: common.Hash{1, block}, Time: uint64(stamped.Unix())}}}
+			proved, _ := missing.provedBy(views{at, at}, protocol.Sides[:]...)
+			return proved
+		}
+		for block, isKnown := byte(0), false; !isKnown || block < 2; block++ {
+			if _, isKnown = clock.correct(asked); provedBy(block, time.Now().Add(slow-lag)) {
+				t.Fatalf("with %s, a block from before the question proved an absence", name)
+			}
+			time.Sleep(20 * time.Millisecond)
+		}
+		if !provedBy(255, time.Now().Add(slow+time.Second)) {
+			t.Errorf("with %s, a block from after the question proves nothing", name)
+		}
+	}
+}
+
+// The same, while the signers are out of reach.
+func TestASlowClockDoesNotHideTheLagOfBothLedgersWithoutSigners(t *testing.T) {
 	const slow, lag = time.Minute, time.Minute
 	var missing absence
 	var found error
+	clock := &signersClock{askedAt: time.Now()}
 	for block := range byte(2) {
 		stamped := time.Now().Add(slow - lag)
-		at := &endpoint{view: &ethrpc.View{Block: ethrpc.Header{Hash: common.Hash{1, block}, Time: uint64(stamped.Unix())}}}
+		at := &endpoint{clock: clock, view: &ethrpc.View{Block: ethrpc.Header{Hash: common.Hash{1, block}, Time: uint64(stamped.Unix())}}}
 		if proved, _ := missing.provedBy(views{at, at}, protocol.Sides[:]...); proved {
 			found = errors.New("a block from before the question proved an absence")
 		}

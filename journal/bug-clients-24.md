@@ -1,18 +1,24 @@
 Status: open
-Test: go test ./client -count 1 -run '^(TestASlowClockDoesNotHideTheLagOfBothLedgers)$'
+Test: go test ./client -count 1 -run '^TestASlowClockDoesNotHideTheLagOfBothLedgers(WithoutSigners)?$'
 
 # A slow clock hides nodes of both ledgers that lag by as much
 
-**How it showed.** With a clock that is a minute slow, and nodes of both ledgers that keep making blocks a minute late, an old block proves an
-absence. `status` then calls a new transaction unknown, or gives an earlier stage.
+**How it showed.** With a clock that is a minute slow, and nodes of both ledgers that keep making blocks a minute late, an old block proved an
+absence. `status` then called a new transaction unknown, or gave an earlier stage.
 
-**Cause.** The client judges a block's age by its own clock and by the other ledger's ([clients-2](bug-clients-2.md)).
+**Cause.** The client judged a block's age only by its own clock and by the other ledger's ([clients-2](bug-clients-2.md)).
 
-**Fix.** None is possible from the clock and the nodes. All that the client sees is exactly what it would have seen a minute earlier with a true
-clock and current nodes, when that answer was right. It would take a further source of time, and the signers are not believed.
+**Fix.** The client also reads the date of a reply from each signer's feed, and takes the third latest. A block must be stamped after the question by that
+time too. Two dishonest signers cannot move it beyond an honest one's, and it can only make the client wait for a later block.
 
-**Test.** It is expected to fail: a block from before the question proves the absence.
+**Still open** if fewer than three honest signers can be reached as well, and no fix is possible there. Take a true clock, current nodes and those signers down,
+a minute earlier: the client gets the same readings and replies, and there the answer is right. It could only refuse every answer whenever the signers are down,
+which is when a status is needed most. So a denial names its blocks and their times, and so does a command that prints a status, a balance or a quote.
+As of those blocks it is true. The Go values of a status, a balance and a quote do not carry that time.
 
-**Cost.** None. A retry with the same reference still pays once, and what is called final is final.
+**Test.** The first test was an expected failure, and now has signers that are honest, down, slow or far off. The second has none, and is expected to fail.
+
+**Cost.** One request to each signer for a question, at most every 10 s. It overlaps the wait for a new block, and takes up to 2 s if feeds hang.
 
 **Tried against it.** A true clock shows the lag, and so do current nodes of the other ledger (`TestASlowClockDoesNotHideANodesLag`).
+A retry with the same reference still pays once, and what is called final is final.

@@ -21,4 +21,4 @@ says that the ledger is such a one, and there only the head's age counts.
 **Cost.** Those answers take up to one block of the slower ledger, 12 s. A wait reports no progress until then, but ends no later. While a ledger is halted,
 they are "cannot tell" at once, and not after 40 s. Sending waits for nothing.
 
-**Tried against it.** The tests of `lab/e2e` that cut off, halt and delay nodes. One of them asked a halted ledger about its mempool, and now has to say that it idles.
+**Tried against it.** The tests of `lab/e2e` that cut off, halt and delay nodes. Two of them asked about a halted ledger, and now have to say that it idles.

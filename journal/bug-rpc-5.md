@@ -11,6 +11,7 @@ audit, have `Send` take a reference for used, and invent a final transfer while 
 **Fix.** The client, the audit and the admin's commands read through `ethrpc.Agreed`. Its block is the newest whose whole header more than half of the
 listed nodes give, and each call, balance, log, receipt and tag is what more than half say of that block's branch. A revert and "not found" are votes too.
 Mempools differ, so one node shows a transaction to be pending if it gives the signed transaction. Nonces, tips and estimates are the nodes' median.
+Without a deployment file, the chain and the token are voted on too.
 While most of three or more nodes are out of reach, a payment or a pause is still sent through the rest, but nothing is concluded from them.
 Of two nodes, more than half is both, so either alone is still believed about what is final.
 

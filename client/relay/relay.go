@@ -143,8 +143,8 @@ func runRelayer(ctx context.Context, c *client.Client, payer client.Key, directi
 	destination := ethrpc.Dial(route.Destination.ChainID, to.URLs...).CrossChecked()
 	defer source.Close()
 	defer destination.Close()
-	if head, err := destination.Head(ctx); err == nil && signers != nil {
-		if gas, err := destination.Balance(ctx, payer.Address(), head.Hash); err == nil && gas.Sign() == 0 {
+	if view, _ := ethrpc.Agreed(ctx, destination.Nodes, ethrpc.Freshness{}); view != nil && signers != nil {
+		if gas, err := view.Balance(ctx, payer.Address(), view.Block.Hash); err == nil && gas.Sign() == 0 {
 			return fmt.Errorf("%w: %s has no coin on %s to pay for the delivery", client.ErrRefused, payer.Address(), direction.Destination())
 		}
 	}

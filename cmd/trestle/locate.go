@@ -85,10 +85,10 @@ func (f *bridgeFlags) locate(ctx context.Context) (deployment protocol.Deploymen
 	if err != nil {
 		return deployment, err
 	}
-	if deployment.Ashgrove, err = bridge.Discover(ctx, f.ashgrove[0], addresses[0]); err != nil {
+	if deployment.Ashgrove, err = bridge.Discover(ctx, f.ashgrove, addresses[0]); err != nil {
 		return deployment, fmt.Errorf("ashgrove: %w", err)
 	}
-	if deployment.Brindle, err = bridge.Discover(ctx, f.brindle[0], addresses[1]); err != nil {
+	if deployment.Brindle, err = bridge.Discover(ctx, f.brindle, addresses[1]); err != nil {
 		return deployment, fmt.Errorf("brindle: %w", err)
 	}
 	return deployment, deployment.Validate()

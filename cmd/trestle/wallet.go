@@ -29,6 +29,7 @@ type wallet struct {
 	json       bool
 	out, aside io.Writer
 	started    time.Time
+	question   *ethrpc.Question
 }
 
 // walletCommand completes a command that needs a wallet.
@@ -65,6 +66,7 @@ func walletCommand(command *cobra.Command, run func(context.Context, *wallet, []
 		defer w.Close()
 
 		ctx := ethrpc.Asking(command.Context())
+		w.question = ethrpc.QuestionOf(ctx)
 		if timeout > 0 {
 			var cancel context.CancelFunc
 			ctx, cancel = context.WithTimeout(ctx, timeout)
@@ -91,6 +93,9 @@ func (w *wallet) say(format string, args ...any) {
 
 // result prints a value as JSON, or else the text.
 func (w *wallet) result(value any, text string) error {
+	if w.question != nil && w.question.AsOf != "" {
+		w.say("as of %s", w.question.AsOf)
+	}
 	if w.json {
 		encoder := json.NewEncoder(w.out)
 		encoder.SetIndent("", "  ")

@@ -35,8 +35,13 @@ func AwaitNewBlock(ctx context.Context, ledger Client, fresh Freshness) error {
 // Question is when something was first asked of a bridge's ledgers, and which heads they had then. Any block that was made
 // since shows that a ledger's nodes are current.
 type Question struct {
-	Since time.Time // zero until the first look
+	At    time.Time // by this machine's clock
+	Since time.Time // the same, or a ledger's time if that was later. It is zero until the first look.
 	Seen  [2]common.Hash
+	// Paid is the block, if any, that holds a payment which the asker has sent since. It is new, however it is stamped.
+	Paid [2]uint64
+	// AsOf names the blocks of the last answer that was not final.
+	AsOf string
 }
 
 type (

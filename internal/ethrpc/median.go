@@ -27,6 +27,9 @@ type median struct {
 }
 
 // gather returns the nodes' numbers in ascending order. A revert counts as the lowest, and is the error if it is in the middle.
+//
+// It waits for more than half of the nodes, unless Watch has found them to be down. Without Watch, it waits only so long, since
+// a pause must get past nodes that hang.
 func gather(ctx context.Context, members []Client, read func(context.Context, Client) (*big.Int, error)) (numbers []*big.Int, _ error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -34,31 +37,31 @@ func gather(ctx context.Context, members []Client, read func(context.Context, Cl
 	var patience *time.Timer
 	replied := make([]bool, len(members))
 	askAll(ctx, members, read, func(got reply[*big.Int]) progress {
-		if replied[got.member] = true; IsRevert(got.err) {
-			got.answer, revert = big.NewInt(-1), got.err
-		} else if got.err != nil {
-			if one, ok := members[got.member].(member); ok && patience != nil && ctx.Err() != nil {
-				one.group.benchSilent(one.nodes[0])
-			}
-			failure, got.answer = cmp.Or(failure, got.err), nil
-		}
-		if got.answer != nil {
-			if numbers = append(numbers, got.answer); 2*countOf(numbers, got.answer, textOf) > len(members) {
-				return done
-			}
-			if patience == nil {
+		switch replied[got.member] = true; {
+		case got.err == nil:
+			numbers = append(numbers, got.answer)
+			if one, ok := members[got.member].(member); ok && patience == nil && !one.isWatched() {
 				patience = time.AfterFunc(2*hedgeAfter, cancel)
 			}
+		case IsRevert(got.err):
+			numbers, revert = append(numbers, big.NewInt(-1)), got.err
+		default:
+			failure = cmp.Or(failure, got.err)
+		}
+		switch {
+		case len(numbers) == 0:
+			return notYet
+		case 2*countOf(numbers, numbers[len(numbers)-1], textOf) > len(members):
+			return done
+		case 2*len(numbers) > len(members):
+			return enough
 		}
 		for i, node := range members {
-			if one, ok := node.(member); !replied[i] && (!ok || patience == nil || !one.isSilent()) {
+			if one, ok := node.(member); !replied[i] && (!ok || !one.isDown()) {
 				return notYet
 			}
 		}
-		if patience != nil { // Only nodes that have hung lately are left.
-			patience.Reset(hedgeAfter / 4)
-		}
-		return notYet
+		return done
 	})
 	if patience != nil {
 		patience.Stop()
@@ -72,10 +75,9 @@ func gather(ctx context.Context, members []Client, read func(context.Context, Cl
 	return numbers, nil
 }
 
-// isSilent reports whether the node is out of reach, or has lately been too slow.
-func (m member) isSilent() bool {
-	latest, wasSilent := m.group.standing(m.nodes[0])
-	return wasSilent || latest.isDown()
+func (m member) isWatched() bool {
+	_, _, watched := m.group.ranked()
+	return watched
 }
 
 func (m median) middle(ctx context.Context, read func(context.Context, Client) (*big.Int, error)) (*big.Int, error) {

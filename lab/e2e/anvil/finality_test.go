@@ -67,9 +67,11 @@ func TestFinalityByTag(t *testing.T) {
 	mine(a, 499)
 	shows(lost, `"have":500`)
 	shows(kept, `"reason":"depth"`)
+	alice.write("config.toml", strings.Replace(alice.config(), "[ashgrove]\n", "[ashgrove]\nmax_head_age = '1h'\n", 1)) // It is held, so it idles.
 	if output, _ := alice.try("status", kept.TxHash.Hex()); !strings.Contains(output, "501 of 521") {
 		t.Errorf("the client does not count toward the tag:\n%s", output)
 	}
+	alice.write("config.toml", alice.config())
 	a.do("evm_revert", fork)
 	deposit(30) // It takes the lost deposit's number.
 	mine(a, tagDistance+1)
