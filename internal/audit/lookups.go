@@ -287,7 +287,9 @@ func (d debtLogs) paidIn(block uint64) ([]types.Log, error) {
 	return d.vault.PaymentsIn(d.ctx, d.snapshot.Ledgers[protocol.Ashgrove].Head.Hash, block)
 }
 
-func (d debtLogs) Inherited(creditor common.Address) protocol.Amount { return d.inherited(creditor).Owed }
+func (d debtLogs) Inherited(creditor common.Address) protocol.Amount {
+	return d.inherited(creditor).Owed
+}
 
 func (d debtLogs) inherited(creditor common.Address) (record bridge.Creditor) {
 	if ledger, predecessor := d.snapshot.Ledgers[protocol.Ashgrove], d.vault; ledger.predecessor != (common.Address{}) {
