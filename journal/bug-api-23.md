@@ -8,7 +8,7 @@ Test: go test ./internal/api -count 1 -run '^TestALoneNodeThatWasJustCutOffDenie
 **Cause.** Until its next block is overdue, a node that is cut off answers exactly as a current one does.
 
 **Fix.** Before a 404 or an empty list, the replica waits up to 6 s for the next block of each ledger that has one listed node, and looks
-again. Without that block it answers 503. The two other cases that were first listed here are open, as [api-27](bug-api-27.md).
+again. Without that block it answers 503. [api-27](bug-api-27.md) has since replaced that with a stricter wait, for any number of nodes.
 
 **Test.** By ID, by transaction and in a list. The first was a 404 before the fix.
 

@@ -1,17 +1,32 @@
-Status: open
-Test: go test ./internal/api -count 1 -run '^TestNodesThatWereAllJustCutOffDenyNothing$'
+Status: fixed
+Test: go test ./internal/api -count 1 -run '^Test(NodesThatWereAllJustCutOffDenyNothing|OnlyABlockThatWasMadeAfterTheRequestAllowsADenial|OneClientsDenialsLeaveRoomForOthers|Health)$'
 
-# A replica that is cut off with most of its nodes denies a new transfer
+# A replica that was cut off with most of its nodes denied a new transfer
 
-**How it showed.** When all three listed nodes are cut off from the ledger, a deposit that is in a block is a 404 for up to `max_head_age`.
-By reading, after a minute the health can say `stalled`, with the reason `stale`, as it can with one listed node.
-Until `max_head_age` the replica does not say `behind`, with one node or three.
+**How it showed.** When all listed nodes were cut off from the ledger, a deposit that was in a block was a 404 for up to `max_head_age`. Until then the
+replica did not say `behind`, and after a minute its health could be `stalled` while transfers were being delivered. A lone node that only lagged got past
+the wait of [api-23](bug-api-23.md), since it gets new blocks too.
 
 **Cause.** Until their next block is overdue, such nodes answer exactly as current ones do. After that they answer as a halted ledger's do.
 
-**Why it is open.** The wait of [api-23](bug-api-23.md) would end the denial, but on Ashgrove it would make every 404 and every empty list of
-every replica take up to 6 s, and half of them a 503. It was not tried with three nodes. Nothing that these nodes say tells a cut from a halt.
+**Fix.**
+- A 404 or an empty list waits until the index has a block that is stamped after the request, and later than any that it had then. It is then looked up again,
+  and the answer's own blocks must meet that test. The index takes only blocks that most nodes have. The block must also be as high as a quorum of signers was.
+- Waiting denials share 1,024 places as streams share theirs, so they cannot fill the server's connections. When they go on, they queue for the nodes within
+  the client's half of `node_rate`.
+- A list that has something does not wait, so `as_of.time` says up to when it is whole.
+- Once a block is 4 s overdue, the replica is behind and stops counting the wait, if a quorum of signers is past its nodes or no signer says otherwise.
+  Signers have nodes of their own, and two that lie change nothing while an honest one is heard to agree with the nodes.
 
-**Test.** It shows the denial, and is expected to fail.
+**What no fix can reach.** A replica cannot know of a block before it is due, so `behind` comes 4 s after that. If its clock is slow, its nodes lag by as
+much, and it hears no quorum of current signers, then nothing that it can see differs from a current ledger. That takes three faults, and is
+the API's side of [clients-24](bug-clients-24.md).
 
-**Tried against it.** Nothing more.
+**Test.** The expected failure, now also by transaction and in a list; nodes that lag; a slow clock; both; a flood of denials; and five cases of health. Each fails
+without its rule. Tests that expect a 404 now make a block while the request waits.
+
+**Cost.** A denial takes up to 13 s on a ledger of 12 s blocks, and is a 503 after a missed slot or on an idle ledger. The web app takes as long to show that an
+address has no transfers. One client gets about ten denials a second. The SDK gives a lookup 30 s before it tries the next replica, where it was 10.
+A replica that hears no signer is behind whenever a block is late, and calls a halt `degraded`. `as_of` has a new field.
+
+**Tried against it.** The network tests of the API, the SDK and the web app.

@@ -93,7 +93,7 @@ a test of one case broke many such rows. **Open** names the bugs of [the README]
 
 | ID | Promise | Made in | False if | Limits | Before | Now |
 | --- | --- | --- | --- | --- | --- | --- |
-| N1 | A kill, pause, cut or restart costs time, and never a right answer | the brief | any reply during a fault is false | X8 X10 X20 | **Broken** (F1, F2, F3) | Held in every story. **Open** for a lone node that has just been cut off ([api-27](bug-api-27.md)) |
+| N1 | A kill, pause, cut or restart costs time, and never a right answer | the brief | any reply during a fault is false | X8 X10 X20 | **Broken** (F1, F2, F3) | Held in every story. Fixed for a lone node that has just been cut off ([outside-5](bug-outside-5.md), [api-27](bug-api-27.md)) |
 | N2 | A node on an old or empty disk catches up before it answers or votes | the brief, ledgers.md | its first height is below what had been published | X11 | Held | Held: `outages`, and `partitions` for a folder restored in place |
 | N3 | No published block is lost, and nodes agree | the brief, ledgers.md | a block is gone with no reorg ordered |  | Held | Held in every story |
 | N4 | No accepted transaction is lost | the brief, ledgers.md | one that was sent once and accepted is in no block | X12 | **Broken** (F4) | Held in every story, with all validators killed in `outages`, `partitions` and `peak` |
@@ -158,8 +158,8 @@ a test of one case broke many such rows. **Open** names the bugs of [the README]
 | ID | Promise | Made in | False if | Limits | Before | Now |
 | --- | --- | --- | --- | --- | --- | --- |
 | Q1 | An answer was true at `as_of`, and `final` is never early | api.md | the ledgers at those blocks say otherwise | X18 | **Broken** (F8) | Held in the stories without an incident. What one lying node could misreport, and a true refund during and after a repair, are fixed ([api-24](bug-api-24.md), [api-25](bug-api-25.md), [api-30](bug-api-30.md), [api-31](bug-api-31.md)) |
-| Q2 | A 404 or an empty list is never lag | api.md | one is given for a transfer that is in a block | X10 | **Broken** (F3) | Held: `outages`, and on the small side of a partition in `partitions`. **Open** for a replica that is cut off with all its nodes ([api-27](bug-api-27.md)), and after two reorgs ([api-29](bug-api-29.md)) |
-| Q3 | A replica says `behind` when it is, and 503 after a start until it has caught up | the brief, api.md | `as_of` is older than that allows | X10 | Held | Held in the stories without an incident. **Open** for a replica that is cut off with its only node ([api-27](bug-api-27.md)) |
+| Q2 | A 404 or an empty list is never lag | api.md | one is given for a transfer that is in a block | X10 | **Broken** (F3) | Held: `outages`, and on the small side of a partition in `partitions`. Fixed for a replica that is cut off with all its nodes ([api-27](bug-api-27.md)), and after two reorgs ([api-29](bug-api-29.md)) |
+| Q3 | A replica says `behind` when it is, and 503 after a start until it has caught up | the brief, api.md | `as_of` is older than that allows | X10 | Held | Held in the stories without an incident. Fixed for a replica that is cut off with its only node ([api-27](bug-api-27.md)) |
 | Q4 | A transfer is found by its transaction or its delivery's. Lists are whole and in order | api.md, web.md | a hash or a page misses it | X18 | **Broken** (A13, F6) | Held in the stories without an incident. A lie about a hash or a reference is now outvoted ([api-24](bug-api-24.md)) |
 | Q5 | A resumed stream misses nothing and voids what a reorg undid, and a repeat keeps its `id` | api.md | a transfer cannot be rebuilt from the events | X19 | **Broken** (A11, F5) | Held: `outages`, `partitions` |
 | Q6 | Webhooks are signed, in order, and sent at least once | api.md | a receiver's record says otherwise |  | Held | Held: `outages`, `partitions` |
@@ -168,7 +168,7 @@ a test of one case broke many such rows. **Open** names the bugs of [the README]
 | Q9 | The status page says that all is well only if it is, and a pause shows on every page | web.md | it is green while transfers are stuck |  | **Broken** (A8) | Not from outside: no browser is run. What the page reads is Q12. See `TestInABrowser` |
 | Q10 | A forgery is `repair` and never `minted`, and signatures are verified | api.md | a displaced transfer is called paid |  | Held | Held: `theft` |
 | Q11 | Look-ups have a p99 under 50 ms, and one client cannot take all the streams | api.md | they take longer, or others are shut out |  | Not checked | Not from outside: its own load would be measured too. See `trestle-lab lookups` and `internal/api` |
-| Q12 | `health` is `paused` exactly during a pause, never `ok` once a final transfer has waited 30 s, and `stalled` after 60 s that no cap explains | api.md | it differs from the ledgers |  |  | Held in every story, in `partitions` too after [outside-3](bug-outside-3.md). **Open** for a replica that is cut off with its only node ([api-27](bug-api-27.md)) |
+| Q12 | `health` is `paused` exactly during a pause, never `ok` once a final transfer has waited 30 s, and `stalled` after 60 s that no cap explains | api.md | it differs from the ledgers |  |  | Held in every story, in `partitions` too after [outside-3](bug-outside-3.md). Fixed for a replica that is cut off with its only node ([api-27](bug-api-27.md)) |
 | Q13 | A receiver that follows the manual, fed by both replicas, ends with every true event and no false one | api.md | one is missing or false after reorgs, kills and wipes |  |  | Held: `outages`, `partitions` |
 | Q14 | Nothing that the API answers can change what a wallet signs | SECURITY, web.md | an altered reply redirects money |  |  | Not from outside: no browser is run. See `web/test` |
 
@@ -197,7 +197,7 @@ Each is an exception that a document makes or has made. One that the brief does 
 | X17 | Just after a repair, `cap` may be said for `delivery` | No | Removed (A12) |
 | X18 | Lists show a transaction that returned and reverted as `reorged` for ever | No | Removed (F8) |
 | X19 | A stream answers 410 for a place on a branch that the replica never saw | Yes: it is an honest refusal | Stands only for final blocks |
-| X20 | With one listed node, only the age of its head shows that it is cut off | No: waiting for a new block would show it | Fixed for the client and the audit ([outside-5](bug-outside-5.md)), and open for the API ([api-27](bug-api-27.md)) |
+| X20 | With one listed node, only the age of its head shows that it is cut off | No: waiting for a new block would show it | Fixed for the client and the audit ([outside-5](bug-outside-5.md)), and for the API ([api-27](bug-api-27.md)) |
 | X21 | The monitor believes its own nodes, and by default does not pause while a source is halted | The caps bound the loss | Stands |
 | X22 | A full checkpoint of mints waits while the node's fee cap or the chain's blocks cannot take it | No: it is a stall | Fixed ([coordinator-11](bug-coordinator-11.md)) |
 | X23 | `deploy` does not detect a token that rebases, or an idle chain that is busy when it is probed | It cannot see either | Stands |

@@ -8,7 +8,6 @@ import (
 	"testing"
 
 	"trestle.example/trestle/internal/ethrpc"
-	"trestle.example/trestle/internal/knownbug"
 	"trestle.example/trestle/protocol"
 )
 
@@ -56,7 +55,9 @@ func TestANodeIsStillWaitedForAfterAReorg(t *testing.T) {
 }
 
 func TestANodeIsStillWaitedForAfterTwoReorgs(t *testing.T) {
-	knownbug.Expect(t, "api-29", "is denied", denialAfterOrphans(t, 2))
+	if err := denialAfterOrphans(t, 2); err != nil {
+		t.Error(err)
+	}
 }
 
 // leaping is a node that announces several blocks just after it is first asked.

@@ -4,8 +4,8 @@ import (
 	"context"
 	"database/sql"
 	"encoding/json"
-	"errors"
 	"net/http"
+	"net/http/httptest"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -19,7 +19,6 @@ import (
 	"trestle.example/trestle/internal/evmtest"
 	"trestle.example/trestle/internal/index"
 	"trestle.example/trestle/internal/index/indextest"
-	"trestle.example/trestle/internal/knownbug"
 	"trestle.example/trestle/protocol"
 	"trestle.example/trestle/transfer"
 )
@@ -45,7 +44,7 @@ func (r *replica) neverDenies(paths ...string) {
 func (r *replica) try() {
 	r.announce()
 	for _, ledger := range r.ledgers {
-		_ = ledger.follow(r.t.Context())
+		_ = ledger.follow(context.Background()) // A fuzz target may not ask for the test's.
 	}
 }
 
@@ -151,12 +150,16 @@ func TestAReplicaBesideACutOffNodeDeniesNothing(t *testing.T) {
 				others = append(others, r.peer())
 			}
 			r.listThrice(protocol.Brindle)
-			if r.index(); peers == 0 {
-				r.deniesAsBlocksCome(firstDeposit[1])
-				r.clock.Store(int64(r.Ashgrove.Tip().Time))
-			} else {
-				r.refuses(firstDeposit[1], http.StatusNotFound, "No transfer has")
-			}
+			r.index()
+			r.whileWaiting(func() { r.refuses(firstDeposit[1], http.StatusNotFound, "No transfer has") }, func() {
+				r.Ashgrove.Pass(1)
+				for _, other := range others {
+					other.Blocks = r.Ashgrove.Blocks
+					other.announce()
+				}
+				r.index()
+			})
+			r.clock.Store(int64(r.Ashgrove.Tip().Time))
 			for _, other := range others {
 				other.silent.Store(true)
 			}
@@ -339,25 +342,6 @@ func TestAShorterBranchDoesNotPutMintedMoneyBackInTheVault(t *testing.T) {
 	}
 }
 
-// deniesAsBlocksCome checks for a 404 while Ashgrove makes blocks.
-func (r *replica) deniesAsBlocksCome(path string) {
-	r.t.Helper()
-	answered := make(chan struct{})
-	go func() {
-		defer close(answered)
-		r.refuses(path, http.StatusNotFound, "No transfer has")
-	}()
-	for {
-		select {
-		case <-answered:
-			return
-		case <-time.After(100 * time.Millisecond):
-		}
-		r.Ashgrove.Pass(1)
-		r.index()
-	}
-}
-
 // A node that is cut off looks like a block that is late, until the block is overdue.
 func TestALoneNodeThatWasJustCutOffDeniesNothing(t *testing.T) {
 	r := startReplica(t, func(c *Config) { c.Ashgrove = DefaultConfig().Ashgrove })
@@ -378,12 +362,84 @@ func TestNodesThatWereAllJustCutOffDenyNothing(t *testing.T) {
 	r.listThrice(protocol.Sides[:]...)
 	r.index()
 	r.see(protocol.Ashgrove)
-	r.deposit(alice, bob, 5)
-	var denial error
-	if r.index(); r.request(firstDeposit[1]).Code == http.StatusNotFound {
-		denial = errors.New("a deposit that is in a block is denied")
+	tx := r.deposit(alice, bob, 5)
+	r.index()
+	for _, path := range append(firstDeposit, "/v1/transactions/"+tx) {
+		r.refuses(path, http.StatusServiceUnavailable, "no new block")
 	}
-	knownbug.Expect(t, "api-27", "is denied", denial)
+}
+
+// Nodes that lag get new blocks too, and a slow clock makes old blocks look new.
+func TestOnlyABlockThatWasMadeAfterTheRequestAllowsADenial(t *testing.T) {
+	for name, c := range map[string]struct {
+		slowBy int64
+		lag    bool
+	}{"the nodes lag": {0, true}, "the clock is slow": {20, false}, "both": {20, true}} {
+		t.Run(name, func(t *testing.T) {
+			r := startReplica(t)
+			r.listThrice(protocol.Sides[:]...)
+			r.Ashgrove.Pass(5)
+			r.deposit(alice, bob, 5)
+			blocks := r.Ashgrove.Blocks
+			r.clock.Store(int64(r.Ashgrove.Tip().Time) - c.slowBy)
+			for i := 0; name == "both" && i < 5; i++ {
+				tally := r.tallies[protocol.Ashgrove]
+				tally.feeds = append(tally.feeds, feedState{SignerHealth: SignerHealth{HeardAt: r.now()}, height: r.Ashgrove.Tip().Number})
+			}
+			r.Ashgrove.Blocks = blocks[:len(blocks)-3]
+			r.index()
+			r.whileWaiting(func() {
+				if reply := r.request(firstDeposit[1]); reply.Code != http.StatusOK {
+					t.Errorf("a deposit that was in a block is %d %s", reply.Code, reply.Body)
+				}
+			}, func() {
+				if c.lag {
+					r.Ashgrove.Blocks = blocks[:len(blocks)-1]
+					r.index()
+					time.Sleep(50 * time.Millisecond) // A wrong answer needs a moment.
+				}
+				r.Ashgrove.Blocks = blocks
+				r.Ashgrove.Pass(1)
+				r.index()
+			})
+		})
+	}
+}
+
+func TestOneClientsDenialsLeaveRoomForOthers(t *testing.T) {
+	r := startReplica(t, func(c *Config) { c.Limits.ClientHeader = "X-Forwarded-For" })
+	r.index()
+	r.blockWait = blockWait
+	const flood = 300
+	stranger, other := make(chan int, flood), make(chan int, 1)
+	ask := func(client string, codes chan<- int) {
+		request, reply := httptest.NewRequest(http.MethodGet, firstDeposit[1], nil), httptest.NewRecorder()
+		request.Header.Set("X-Forwarded-For", client)
+		r.handler.ServeHTTP(reply, request)
+		codes <- reply.Code
+	}
+	for range flood {
+		go ask("192.0.2.1", stranger)
+	}
+	for r.waiting()+len(stranger) < flood {
+		time.Sleep(time.Millisecond)
+	}
+	held := r.waiting()
+	go ask("192.0.2.2", other)
+	for r.waiting()+len(other) == held {
+		time.Sleep(time.Millisecond)
+	}
+	r.Ashgrove.Pass(1)
+	r.index()
+	if code := <-other; held > maxWaiting/8 || code != http.StatusNotFound {
+		t.Errorf("one client had %d requests waiting, and another got %d", held, code)
+	}
+	for range flood {
+		<-stranger
+	}
+	if left := r.waiting(); left != 0 {
+		t.Errorf("%d slots were not given back", left)
+	}
 }
 
 // No hash in the bridge's state covers the transaction that a log names.
@@ -418,14 +474,19 @@ func TestOneLiarOfThreeCannotKeepAReplicaBehind(t *testing.T) {
 			r.listThrice(protocol.Brindle)
 			liar := &boaster{asked: asked{r.nodes[protocol.Ashgrove]}}
 			r.nodes[protocol.Ashgrove].peers = []ethrpc.Client{asked{r.nodes[protocol.Ashgrove]}, liar}
-			for block := range 80 { // It outlasts distrustFor.
-				r.Ashgrove.Wait(11)
-				r.Ashgrove.Pass(1)
-				tip := r.Ashgrove.Tip()
-				liar.head.Store(&ethrpc.Header{Number: tip.Number + lead, Hash: common.Hash{byte(block), 1}, Parent: tip.Hash, Time: tip.Time + 3})
-				r.clock.Store(int64(tip.Time))
-				if r.try(); block >= 2 {
-					r.refuses(firstDeposit[1], http.StatusNotFound, "No transfer has")
+			for block := range 81 { // It outlasts distrustFor.
+				mine := func() {
+					r.Ashgrove.Wait(11)
+					r.Ashgrove.Pass(1)
+					tip := r.Ashgrove.Tip()
+					liar.head.Store(&ethrpc.Header{Number: tip.Number + lead, Hash: common.Hash{byte(block), 1}, Parent: tip.Hash, Time: tip.Time + 3})
+					r.clock.Store(int64(tip.Time))
+					r.try()
+				}
+				if block <= 2 {
+					mine()
+				} else {
+					r.whileWaiting(func() { r.refuses(firstDeposit[1], http.StatusNotFound, "No transfer has") }, mine)
 				}
 			}
 		})

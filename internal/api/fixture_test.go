@@ -111,6 +111,7 @@ func newReplica(t testing.TB, world *audittest.World, adjust ...func(*Config)) *
 	r.server = newServer(config, audittest.Deployment, store, [2]nodeClient{r.nodes[0], r.nodes[1]}, slog.New(slog.DiscardHandler))
 	r.clock.Store(int64(world.Brindle.Tip().Time)) // It stands still unless a test moves it.
 	r.now = func() time.Time { return time.Unix(r.clock.Load(), 0) }
+	r.blockWait = 100 * time.Millisecond // No block comes unless a test makes it.
 	r.handler = r.server.handler(prometheus.NewRegistry())
 	listener := httptest.NewServer(r.handler)
 	t.Cleanup(listener.Close)
@@ -119,11 +120,54 @@ func newReplica(t testing.TB, world *audittest.World, adjust ...func(*Config)) *
 	return r
 }
 
-// listThrice lists a ledger's node three times, so that a denial waits for no new block.
+// listThrice lists a ledger's node three times.
 func (r *replica) listThrice(sides ...protocol.Side) {
 	for _, side := range sides {
 		r.nodes[side].peers = []ethrpc.Client{asked{r.nodes[side]}, asked{r.nodes[side]}}
 	}
+}
+
+// asBlocksCome makes a request. Once that waits for new blocks, it gives both ledgers one.
+func (r *replica) asBlocksCome(request func()) {
+	r.t.Helper()
+	r.whileWaiting(request, func() {
+		r.Ashgrove.Wait(uint64(max(0, r.clock.Load()-int64(r.Ashgrove.Tip().Time))))
+		r.Ashgrove.Pass(1)
+		r.Brindle.Pass(1)
+		r.index()
+	})
+}
+
+// whileWaiting makes a request, and calls act if that waits for new blocks.
+func (r *replica) whileWaiting(request, act func()) {
+	usual, answered := r.blockWait, make(chan struct{})
+	r.blockWait = blockWait
+	defer func() { r.blockWait = usual }()
+	go func() {
+		defer close(answered)
+		request()
+	}()
+	for r.waiting() == 0 {
+		select {
+		case <-answered:
+			return
+		case <-time.After(time.Millisecond):
+		}
+	}
+	act()
+	<-answered
+}
+
+func (r *replica) waiting() int {
+	r.limiter.slotsMu.Lock()
+	defer r.limiter.slotsMu.Unlock()
+	return r.limiter.waiting
+}
+
+// denies checks for a 404 while the ledgers make blocks.
+func (r *replica) denies(path, detail string) {
+	r.t.Helper()
+	r.asBlocksCome(func() { r.refuses(path, http.StatusNotFound, detail) })
 }
 
 func (r *replica) announce() {

@@ -17,6 +17,8 @@ import (
 const (
 	// maxLag is how long a block may be known and not indexed before the replica says that it is behind.
 	maxLag = 2 * time.Second
+	// overdueAfter is how late a ledger's next block may be before the signers must bear out that there is none.
+	overdueAfter = 4 * time.Second
 	// askEvery is the least time between two rounds of asking all nodes for a head that the index already has.
 	askEvery = 250 * time.Millisecond
 	// askTimeout bounds such a round.
@@ -37,6 +39,7 @@ type indexedLedger struct {
 	store      *index.Store
 	indexer    *index.Indexer
 	agreed     ethrpc.Client // SECURITY: whatever goes into an answer is read here, so that no one node decides it.
+	signers    *signatureTally
 	maxHeadAge time.Duration
 	changed    *broadcast
 	now        func() time.Time
@@ -204,8 +207,22 @@ func (l *indexedLedger) behind() error {
 		return fmt.Errorf("it has indexed %s to block %d, and its nodes are at %d", l.name, tip.Number, head.Number)
 	case l.now().Sub(index.Clock(tip.Time)) > l.maxHeadAge:
 		return fmt.Errorf("its newest block of %s dates from %s: the ledger has stopped, or its nodes lag", l.name, index.Clock(tip.Time).Format(time.RFC3339))
+	case l.mayBeCutOff():
+		return fmt.Errorf("its next block of %s is overdue, and the signers do not confirm that there is none", l.name)
 	}
 	return nil
+}
+
+// mayBeCutOff reports whether the ledger may have gone on without the nodes. Nodes that are cut off together answer as those of a
+// ledger that is idle or halted do, so only the signers, who have nodes of their own, can tell these apart.
+func (l *indexedLedger) mayBeCutOff() bool {
+	history, inbox := l.store.History(l.side), l.store.History(l.side.Other()).Tip()
+	tip := history.Tip()
+	if tip == nil || inbox == nil || inbox.State == nil {
+		return false
+	}
+	age := l.now().Sub(index.Clock(tip.Time))
+	return age > overdueAfter && age > history.BlockTime()+overdueAfter && l.signers.disputes(tip.Number, inbox.State.Threshold, l.now())
 }
 
 func (l *indexedLedger) status() (status LedgerStatus) {

@@ -30,6 +30,7 @@ const (
 type governanceReading struct {
 	LedgerGovernance
 	hash    common.Hash
+	madeAt  time.Time // the block's timestamp
 	takenAt time.Time
 	// reads counts the readings, so that calls whose logs cannot be read take turns and do not hold up the others.
 	reads int
@@ -55,7 +56,7 @@ func (s *server) readGovernance(ctx context.Context, side protocol.Side) {
 			return
 		}
 		known := reading.Scheduled
-		reading.LedgerGovernance, reading.hash = describeRoles(roles, tip), tip.Hash
+		reading.LedgerGovernance, reading.hash, reading.madeAt = describeRoles(roles, tip), tip.Hash, index.Clock(tip.Time)
 		reading.addChanges(ctx, contract, roles.Scheduled, known)
 	}
 	reading.takenAt = *currentAt
@@ -124,7 +125,9 @@ func (s *server) governance(context.Context, *struct{}) (Governance, error) {
 		if reading == nil || s.now().Sub(reading.takenAt) > maxGovernanceAge {
 			return Governance{}, behindError(fmt.Errorf("it has not read the schedule of %s lately", s.contracts.Name(side)))
 		}
-		ledgers[side] = reading.LedgerGovernance
+		if ledgers[side] = reading.LedgerGovernance; reading.madeAt.Before(asOf.Time) {
+			asOf.Time = reading.madeAt
+		}
 		asOf.Behind = asOf.Behind || s.now().Sub(reading.takenAt) > maxLag+readGovernanceEvery
 	}
 	asOf.Ashgrove, asOf.Brindle = ledgers[protocol.Ashgrove].Block, ledgers[protocol.Brindle].Block

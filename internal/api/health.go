@@ -54,10 +54,10 @@ type queue struct {
 // measure reads the backlogs. If that fails, the previous measurement is kept and soon counts as stale.
 func (s *server) measure(ctx context.Context) {
 	// A wait is counted only up to the last moment at which the destination was seen. A replica that is cut off cannot
-	// know that a transfer is still waiting, while one whose nodes answer but have no new blocks can.
+	// know that a transfer is still waiting, while one that sees a ledger make no new blocks can.
 	var seen [2]time.Time
 	for side, ledger := range s.ledgers {
-		if at := ledger.currentAt(); at != nil {
+		if at := ledger.currentAt(); at != nil && !ledger.mayBeCutOff() {
 			seen[side] = *at
 		}
 	}

@@ -44,6 +44,19 @@ func TestHealth(t *testing.T) {
 	stuck := func(seconds uint64) func(*replica) {
 		return func(r *replica) { r.deposit(alice, bob, 5); r.wait(seconds) }
 	}
+	// standStill lets time pass while the nodes get no block. The signers that can be heard are some blocks past them.
+	standStill := func(seconds int64, leads ...uint64) func(*replica) {
+		return func(r *replica) {
+			stuck(10)(r)
+			r.clock.Add(seconds)
+			for side, tally := range r.tallies {
+				for i, lead := range leads {
+					tally.feeds[i].height, tally.feeds[i].HeardAt = r.ledgers[side].tip().Number+lead, r.now()
+				}
+			}
+			r.index()
+		}
+	}
 	// capped sends five deposits of 200,000 dollars to an inbox whose burst cap is 300,000.
 	capped := func(r *replica, daily protocol.Amount) {
 		r.lowerCaps(daily, 300_000)
@@ -111,8 +124,13 @@ func TestHealth(t *testing.T) {
 			r.clock.Add(7200)
 			r.measure(r.t.Context())
 		}, "degraded stale", 8},
-		"the chains have stopped": {func(r *replica) { stuck(10)(r); r.clock.Add(7200); r.index() }, "stalled stale", 7200},
-		"the index is unreadable": {func(r *replica) { r.store.Close(); r.clock.Add(10); r.measure(r.t.Context()) }, "degraded stale", 0},
+		"the chains have stopped":                      {standStill(7200, 0, 0, 0, 0, 0), "stalled stale", 7200},
+		"they have stopped, and two signers lie":       {standStill(70, 9, 9, 0, 0, 0), "stalled delivery", 70},
+		"it is cut off with its nodes and the signers": {standStill(7200), "degraded stale", 6},
+		"it is cut off with its nodes":                 {standStill(7200, 9, 9, 9, 0, 0), "degraded stale", 6},
+		"it has just missed a block":                   {standStill(7, 1, 1, 1, 1, 1), "degraded stale", 6},
+		"a block is only late":                         {standStill(7, 0, 0, 0, 0, 0), "ok ", 13},
+		"the index is unreadable":                      {func(r *replica) { r.store.Close(); r.clock.Add(10); r.measure(r.t.Context()) }, "degraded stale", 0},
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := newSignedReplica(t)

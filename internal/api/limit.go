@@ -14,7 +14,11 @@ import (
 	"trestle.example/trestle/internal/daemon"
 )
 
-const maxClients = 1 << 16
+const (
+	maxClients = 1 << 16
+	// maxWaiting is how many denials may wait for a block. It leaves most of the server's connections to other requests.
+	maxWaiting = 1_024
+)
 
 // limiter enforces the rate limits.
 type limiter struct {
@@ -22,15 +26,15 @@ type limiter struct {
 	quotas *lru.Cache[netip.Prefix, *quota]
 	nodes  *rate.Limiter
 
-	streamsMu sync.Mutex // also guards each quota's stream count
-	streams   int
+	slotsMu          sync.Mutex // also guards each quota's counts
+	streams, waiting int
 }
 
 // quota is what one client may still use.
 type quota struct {
-	requests, nodes *rate.Limiter
-	streams         int
-	turn            chan struct{} // held by the one stream of the client that reads the index or waits to
+	requests, nodes  *rate.Limiter
+	streams, waiting int
+	turn             chan struct{} // held by the one stream of the client that reads the index or waits to
 }
 
 // quotaKey is the context key of a request's quota.
@@ -66,34 +70,55 @@ func (l *limiter) quota(r *http.Request) *quota {
 
 func quotaOf(ctx context.Context) *quota { return ctx.Value(quotaKey{}).(*quota) }
 
+// patientKey marks the context of a request that has waited for a block. All such requests go on at once, so they queue for the nodes.
+type patientKey struct{}
+
 // admitToNodes charges a request for one RPC call. One client may use at most half of the shared rate.
 func (l *limiter) admitToNodes(ctx context.Context) error {
-	if !quotaOf(ctx).nodes.Allow() || !l.nodes.Allow() {
-		return tryAgain(huma.Error429TooManyRequests("The answer needs a ledger's node, and too many have of late. Try again in a second."))
+	for _, limit := range []*rate.Limiter{quotaOf(ctx).nodes, l.nodes} {
+		if !limit.Allow() && (ctx.Value(patientKey{}) == nil || limit.Wait(ctx) != nil) {
+			return tryAgain(huma.Error429TooManyRequests("The answer needs a ledger's node, and too many have of late. Try again in a second."))
+		}
 	}
 	return nil
 }
 
 // admitStream reserves a stream slot until ctx ends.
-//
-// A client's share shrinks as the slots fill, so that a few clients cannot take them all. The last quarter is kept for clients
-// that have no stream yet, and no client may hold more than a fifth of the free slots outside that quarter. Of 256 slots, the
-// first client can take 32, the second 26, and eight together 146.
 func (l *limiter) admitStream(ctx context.Context) error {
-	quota := quotaOf(ctx)
-	l.streamsMu.Lock()
-	defer l.streamsMu.Unlock()
-	free := l.Streams - l.streams - 1
-	if free < 0 || quota.streams >= max(1, (free-l.Streams/4)/5) {
+	release := l.take(l.Streams, &l.streams, &quotaOf(ctx).streams)
+	if release == nil {
 		return tryAgain(huma.Error429TooManyRequests("Too many streams are open. Close one, or poll instead."))
 	}
-	l.streams++
-	quota.streams++
-	context.AfterFunc(ctx, func() {
-		l.streamsMu.Lock()
-		defer l.streamsMu.Unlock()
-		l.streams--
-		quota.streams--
-	})
+	context.AfterFunc(ctx, release)
 	return nil
+}
+
+// admitWait reserves a slot for a denial that waits for a block.
+func (l *limiter) admitWait(ctx context.Context) (release func(), err error) {
+	if release = l.take(maxWaiting, &l.waiting, &quotaOf(ctx).waiting); release == nil {
+		err = tryAgain(huma.Error429TooManyRequests("Nothing was found so far, and too many requests are waiting for a block to be sure. Try again in a second."))
+	}
+	return release, err
+}
+
+// take reserves one of some slots, of which all clients hold taken, and this one holds own. It returns nil if the client may not.
+//
+// A client's share shrinks as the slots fill, so that a few clients cannot take them all. The last quarter is kept for clients
+// that have none yet, and no client may hold more than a fifth of the free slots outside that quarter. Of 256 slots, the
+// first client can take 32, the second 26, and eight together 146.
+func (l *limiter) take(slots int, taken, own *int) (release func()) {
+	l.slotsMu.Lock()
+	defer l.slotsMu.Unlock()
+	free := slots - *taken - 1
+	if free < 0 || *own >= max(1, (free-slots/4)/5) {
+		return nil
+	}
+	*taken++
+	*own++
+	return func() {
+		l.slotsMu.Lock()
+		defer l.slotsMu.Unlock()
+		*taken--
+		*own--
+	}
 }

@@ -17,15 +17,18 @@ import (
 	"trestle.example/trestle/transfer"
 )
 
-// A "not found" answer can make a caller pay again. The API therefore gives it only when the index has the newest block of a
-// view that was taken after the request arrived. It is not enough that the index was current recently: the process may have
-// been frozen.
+// A "not found" answer can make a caller pay again. The API therefore gives it only when the index has a block that was made after
+// the request arrived, and the newest block of a view that was taken after that.
 
 // viewQueryGap is the minimum time between two view queries, however many clients are waiting.
 const viewQueryGap = 10 * time.Millisecond
 
-// blockWait is how long a denial waits for a new block. It leaves the request time to be answered.
-const blockWait = answerTimeout - maxLag
+const (
+	// blockWait is how long a denial waits for a new block. That is a slot of 12 s, and the time for its block to arrive and be indexed.
+	blockWait = 20 * time.Second
+	// lookupTimeout is the deadline of a request that may have to wait for that.
+	lookupTimeout = blockWait + 5*time.Second
+)
 
 // viewQueries lets waiting requests share the next query. A request never joins a query that was sent before it arrived.
 type viewQueries struct {
@@ -129,41 +132,68 @@ func (s *server) findPage(ctx context.Context, enough func(TransferPage) bool, l
 	return page, err
 }
 
-// denyLate runs a lookup. If that denies a transfer, it waits for the next block of each ledger that has only one node, and runs it
-// again. Nothing else shows that such a node has not been cut off.
-func (s *server) denyLate(ctx context.Context, look func() (TransferPage, error)) (TransferPage, error) {
-	result, err := look()
-	if !hasStatus(err, http.StatusNotFound) && (err != nil || isFound(result)) {
-		return result, err
+// denyLate runs a lookup. If that denies a transfer, it waits until the index has a block of each of some ledgers that was made after
+// the request, and runs it again. Nothing else shows that the nodes have not been cut off together, and do not lag.
+func (s *server) denyLate(ctx context.Context, sides []protocol.Side, look func(context.Context) (TransferPage, error)) (TransferPage, error) {
+	asked := uint64(s.now().Unix())
+	denies := func(page TransferPage, err error) bool {
+		return hasStatus(err, http.StatusNotFound) || (err == nil && !isFound(page))
 	}
-	seen, waited := [2]*index.Summary{s.ledgers[0].tip(), s.ledgers[1].tip()}, false
-	wait, cancel := context.WithTimeout(ctx, blockWait)
+	first, cancel := context.WithTimeout(ctx, answerTimeout)
 	defer cancel()
-	for side, ledger := range s.ledgers {
-		if len(ledger.nodes.Members()) > 1 {
-			continue
-		}
-		waited = true
-		for changed := s.changed.next(); !isAfter(ledger.tip(), seen[side]); changed = s.changed.next() {
-			select {
-			case <-changed:
-			case <-wait.Done():
-				return TransferPage{}, behindError(fmt.Errorf("its only node of %s has shown no new block since the request", ledger.name))
+	page, err := look(first)
+	if !denies(page, err) {
+		return page, err
+	}
+	// A block's stamp is no proof alone, because this clock may be slow. Nor is its arrival, because nodes that lag get blocks too.
+	// If both are so, only the signers can show it.
+	seen, reached := page.tips, [2]uint64{}
+	for _, side := range sides {
+		reached[side] = s.tallies[side].reached(seen[side.Other()].State.Threshold, s.now())
+	}
+	isLater := func(side protocol.Side, block *index.Summary) bool {
+		return block != nil && block.Time > max(asked, seen[side].Time) && block.Number >= reached[side]
+	}
+	if err := s.awaitBlocks(ctx, sides, isLater); err != nil {
+		return TransferPage{}, err
+	}
+	if page, err = look(context.WithValue(ctx, patientKey{}, true)); denies(page, err) {
+		for _, side := range sides {
+			if !isLater(side, page.tips[side]) { // A reorg has taken it back.
+				return TransferPage{}, errNoNewBlock(s.ledgers[side].name)
 			}
 		}
 	}
-	if waited {
-		return look()
+	return page, err
+}
+
+func (s *server) awaitBlocks(ctx context.Context, sides []protocol.Side, isLater func(protocol.Side, *index.Summary) bool) error {
+	release, err := s.limiter.admitWait(ctx)
+	if err != nil {
+		return err
 	}
-	return result, err
+	defer release()
+	ctx, cancel := context.WithTimeout(ctx, s.blockWait)
+	defer cancel()
+	for _, side := range sides {
+		ledger := s.ledgers[side]
+		for changed := s.changed.next(); !isLater(side, ledger.tip()); changed = s.changed.next() {
+			select {
+			case <-changed:
+			case <-ctx.Done():
+				return errNoNewBlock(ledger.name)
+			}
+		}
+	}
+	return nil
 }
 
-func isAfter(block, other *index.Summary) bool {
-	return block != nil && other != nil && block.Number > other.Number
+func errNoNewBlock(name string) error {
+	return behindError(fmt.Errorf("its nodes of %s have shown no new block since the request", name))
 }
 
-func (s *server) findOrDeny(ctx context.Context, look func(*index.Snapshot) (index.Page, error)) (TransferPage, error) {
-	return s.denyLate(ctx, func() (TransferPage, error) { return s.findPage(ctx, isFound, look) })
+func (s *server) findOrDeny(ctx context.Context, sides []protocol.Side, look func(*index.Snapshot) (index.Page, error)) (TransferPage, error) {
+	return s.denyLate(ctx, sides, func(ctx context.Context) (TransferPage, error) { return s.findPage(ctx, isFound, look) })
 }
 
 func isFound(page TransferPage) bool { return len(page.Transfers) > 0 }

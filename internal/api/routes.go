@@ -4,6 +4,7 @@ import (
 	"context"
 	"net/http"
 	"reflect"
+	"strings"
 
 	"github.com/danielgtaylor/huma/v2"
 	"github.com/danielgtaylor/huma/v2/adapters/humago"
@@ -99,8 +100,12 @@ func operation(id, path, summary string, failures ...int) huma.Operation {
 func get[Request, Body any](
 	api huma.API, id, path, summary string, answer func(context.Context, *Request) (Body, error), failures ...int,
 ) {
+	timeout := answerTimeout
+	if strings.HasPrefix(path, "/v1/transfers") || strings.HasPrefix(path, "/v1/transactions") {
+		timeout = lookupTimeout
+	}
 	huma.Register(api, operation(id, path, summary, failures...), func(ctx context.Context, request *Request) (*reply[Body], error) {
-		ctx, cancel := context.WithTimeout(ctx, answerTimeout)
+		ctx, cancel := context.WithTimeout(ctx, timeout)
 		defer cancel()
 		body, err := answer(ctx, request)
 		return &reply[Body]{body}, err

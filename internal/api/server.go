@@ -26,7 +26,7 @@ import (
 )
 
 const (
-	// answerTimeout is the deadline of every request except a stream.
+	// answerTimeout is the deadline of every request except a stream, and a lookup that waits for a block.
 	answerTimeout = 8 * time.Second
 	// maxSkew is how many seconds the two ledgers' clocks may differ by. It is more than the default limits on a head's age allow.
 	maxSkew = 90
@@ -40,6 +40,7 @@ type server struct {
 	store     *index.Store
 	log       *slog.Logger
 	now       func() time.Time
+	blockWait time.Duration
 
 	ledgers     [2]*indexedLedger
 	tallies     [2]*signatureTally // by source
@@ -54,7 +55,7 @@ type server struct {
 }
 
 func newServer(config Config, deployment protocol.Deployment, store *index.Store, ledgers [2]nodeClient, log *slog.Logger) *server {
-	s := &server{config: config, contracts: deployment, store: store, log: log, now: time.Now, limiter: newLimiter(config.Limits)}
+	s := &server{config: config, contracts: deployment, store: store, log: log, now: time.Now, blockWait: blockWait, limiter: newLimiter(config.Limits)}
 	s.receipts, _ = lru.New[common.Hash, orphanReceipt](keptReceipts) // The size is positive.
 	s.streamReads = make(chan struct{}, streamReaders)
 	for _, side := range protocol.Sides {
@@ -65,6 +66,7 @@ func newServer(config Config, deployment protocol.Deployment, store *index.Store
 		}
 		s.ledgers[side].indexer = index.NewIndexer(store, deployment, side, s.ledgers[side].agreed)
 		s.tallies[side] = newSignatureTally(deployment.Route(side.Outbound()), len(config.Signers))
+		s.ledgers[side].signers = s.tallies[side]
 	}
 	return s
 }
@@ -160,7 +162,8 @@ func (s *server) behind() error {
 }
 
 func (s *server) asOf(tips index.Tips) AsOf {
-	return AsOf{Behind: s.behind() != nil, Ashgrove: tips[protocol.Ashgrove].Number, Brindle: tips[protocol.Brindle].Number}
+	ashgrove, brindle := tips[protocol.Ashgrove], tips[protocol.Brindle]
+	return AsOf{Behind: s.behind() != nil, Ashgrove: ashgrove.Number, Brindle: brindle.Number, Time: index.Clock(min(ashgrove.Time, brindle.Time))}
 }
 
 // read calls look with a snapshot of the index. Its error is an HTTP response.

@@ -49,9 +49,11 @@ func TestATransferIsFoundEveryWay(t *testing.T) {
 	if got := fetch[OneTransfer](r, "/v1/transfers/deposits/0/1").Transfer; got.Stage != transfer.Minted || got.Amount.String() != "16.777216" {
 		t.Errorf("by its ID: %+v", got)
 	}
-	if page := fetch[TransferPage](r, "/v1/transfers?ref=invoice+7&sender="+bob.Hex()); len(page.Transfers) != 0 {
-		t.Errorf("another sender's: %+v", page)
-	}
+	r.asBlocksCome(func() {
+		if page := fetch[TransferPage](r, "/v1/transfers?ref=invoice+7&sender="+bob.Hex()); len(page.Transfers) != 0 {
+			t.Errorf("another sender's: %+v", page)
+		}
+	})
 	r.deposit(alice, bob, 5)
 	r.index()
 	first := fetch[TransferPage](r, "/v1/transfers?limit=1")
@@ -64,8 +66,8 @@ func TestTheNodesAccountForWhatIsInNoOutbox(t *testing.T) {
 	r := startReplica(t)
 	r.listThrice(protocol.Sides[:]...)
 	r.index()
-	r.refuses(unknownTx, http.StatusNotFound, "Neither ledger has")
-	r.refuses("/v1/transfers/payouts/2/1", http.StatusNotFound, "No transfer has")
+	r.denies(unknownTx, "Neither ledger has")
+	r.denies("/v1/transfers/payouts/2/1", "No transfer has")
 
 	tip, outcomes := r.Brindle.Tip(), &r.nodes[protocol.Brindle].outcomes
 	for stage, outcome := range map[transfer.Stage]any{transfer.Pending: nil, transfer.Failed: ethrpc.Receipt{Block: tip.Number, BlockHash: tip.Hash}} {
@@ -75,7 +77,7 @@ func TestTheNodesAccountForWhatIsInNoOutbox(t *testing.T) {
 		}
 	}
 	outcomes.Store(common.Hash{9}, ethrpc.Receipt{Block: tip.Number, BlockHash: tip.Hash, Succeeded: true})
-	r.refuses(unknownTx, http.StatusNotFound, "sent nothing")
+	r.denies(unknownTx, "sent nothing")
 	outcomes.Store(common.Hash{9}, ethrpc.Receipt{Block: tip.Number, BlockHash: common.Hash{1}, Succeeded: true})
 	r.refuses(unknownTx, http.StatusServiceUnavailable, "yet to index")
 }
@@ -239,7 +241,7 @@ func TestHostileRequestsAreRefused(t *testing.T) {
 		},
 	} {
 		for _, path := range paths {
-			r.refuses(path, status, "")
+			r.asBlocksCome(func() { r.refuses(path, status, "") })
 		}
 	}
 }
@@ -267,7 +269,11 @@ func FuzzRequests(f *testing.F) {
 		defer cancel()
 		request, reply := httptest.NewRequestWithContext(ctx, http.MethodGet, "/", nil), httptest.NewRecorder()
 		request.URL = &url.URL{Path: "/v1/" + path, RawQuery: query}
-		r.handler.ServeHTTP(&impatient{ResponseRecorder: reply, hangUp: cancel}, request)
+		r.whileWaiting(func() { r.handler.ServeHTTP(&impatient{ResponseRecorder: reply, hangUp: cancel}, request) }, func() {
+			r.Ashgrove.Pass(1)
+			r.Brindle.Pass(1)
+			r.try()
+		})
 		isAhead := strings.Contains(reply.Body.String(), "which its nodes do not have") // as another replica's cursor may be
 		if isProblem := reply.Code >= 400; (reply.Code >= 500 && !isAhead) || (isProblem && !json.Valid(reply.Body.Bytes())) {
 			t.Fatalf("%d %s", reply.Code, reply.Body)

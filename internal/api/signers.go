@@ -20,6 +20,8 @@ const (
 	// maxVotes bounds the memory that one feed can use. Signers agree on recent checkpoints, and reach remembers the older ones.
 	maxVotes       = 2 * protocol.MaxPageSize
 	maxReasonRunes = 200
+	// heardFor is how long what a feed says of its height counts.
+	heardFor = 3 * time.Second
 
 	unreachable = "unreachable"
 	invalid     = "invalid"
@@ -178,6 +180,33 @@ func (t *signatureTally) keepingUp(members []common.Address, head uint64, blockT
 		}
 	}
 	return count
+}
+
+// heights returns the blocks that the feeds have lately said they are at, highest first.
+func (t *signatureTally) heights(now time.Time) (heights []uint64) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, feed := range t.feeds {
+		if now.Sub(feed.HeardAt) <= heardFor {
+			heights = append(heights, feed.height)
+		}
+	}
+	slices.Sort(heights)
+	slices.Reverse(heights)
+	return heights
+}
+
+// reached returns the newest block that a quorum of the feeds is at, or zero. An honest signer has then seen it.
+func (t *signatureTally) reached(threshold uint8, now time.Time) uint64 {
+	if heights := t.heights(now); threshold > 0 && len(heights) >= int(threshold) {
+		return heights[threshold-1]
+	}
+	return 0
+}
+
+// disputes reports whether a quorum of the feeds is past a block, or none of them says that it is not.
+func (t *signatureTally) disputes(head uint64, threshold uint8, now time.Time) bool {
+	return len(t.feeds) > 0 && (t.reached(threshold, now) > head || !slices.ContainsFunc(t.heights(now), func(height uint64) bool { return height <= head }))
 }
 
 func (s *server) signers(tips index.Tips) Signers {

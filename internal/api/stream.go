@@ -234,13 +234,13 @@ func (s *server) watch(ctx context.Context, request *transactionRequest) (*huma.
 	if err := s.limiter.admitStream(ctx); err != nil {
 		return nil, err
 	}
-	look := func() (TransferPage, error) {
-		ctx, cancel := context.WithTimeout(ctx, answerTimeout)
+	look := func(find func(context.Context, *transactionRequest) (TransferPage, error), timeout time.Duration) (TransferPage, error) {
+		ctx, cancel := context.WithTimeout(ctx, timeout)
 		defer cancel()
-		return s.transaction(ctx, request)
+		return find(ctx, request)
 	}
 	changed := s.changed.next()
-	last, err := look()
+	last, err := look(s.transaction, lookupTimeout)
 	if err != nil {
 		return nil, err
 	}
@@ -248,11 +248,11 @@ func (s *server) watch(ctx context.Context, request *transactionRequest) (*huma.
 		out.send("", last)
 		for told := s.now(); out.flush() && await(ctx, changed) && service.Sleep(ctx, watchEvery); {
 			changed = s.changed.next()
-			page, err := look()
+			page, err := look(s.transactionNow, answerTimeout)
 			if hasStatus(err, http.StatusTooManyRequests) {
 				continue // The transaction is not in a block, and the rate limit on RPC calls has been reached.
 			}
-			if err != nil {
+			if err != nil || !isFound(page) {
 				return // The client learns why when it reconnects.
 			}
 			if page.AsOf.Behind != last.AsOf.Behind || !reflect.DeepEqual(page.Transfers, last.Transfers) {

@@ -24,13 +24,16 @@ func (p Paging) bookmark() (after index.Bookmark, err error) {
 }
 
 func (s *server) transaction(ctx context.Context, request *transactionRequest) (TransferPage, error) {
-	return s.denyLate(ctx, func() (TransferPage, error) {
-		page, err := s.findTransaction(ctx, request)
-		if errors.Is(err, errNotIndexedYet) { // The block arrived during the lookup, and the index is about to have it.
-			return s.findTransaction(ctx, request)
-		}
-		return page, err
-	})
+	return s.denyLate(ctx, protocol.Sides[:], func(ctx context.Context) (TransferPage, error) { return s.transactionNow(ctx, request) })
+}
+
+// transactionNow waits for no block, so its 404 must not be served.
+func (s *server) transactionNow(ctx context.Context, request *transactionRequest) (TransferPage, error) {
+	page, err := s.findTransaction(ctx, request)
+	if errors.Is(err, errNotIndexedYet) { // The block arrived during the lookup, and the index is about to have it.
+		return s.findTransaction(ctx, request)
+	}
+	return page, err
 }
 
 func (s *server) findTransaction(ctx context.Context, request *transactionRequest) (TransferPage, error) {
@@ -57,7 +60,7 @@ func (s *server) findTransaction(ctx context.Context, request *transactionReques
 
 func (s *server) transfer(ctx context.Context, request *transferRequest) (OneTransfer, error) {
 	id := transfer.ID{Direction: request.Direction, Lane: request.Lane, Number: uint64(request.Number)}
-	page, err := s.findOrDeny(ctx, func(snapshot *index.Snapshot) (page index.Page, err error) {
+	page, err := s.findOrDeny(ctx, []protocol.Side{id.Direction.Source()}, func(snapshot *index.Snapshot) (page index.Page, err error) {
 		t, err := snapshot.ByID(id)
 		if t != nil {
 			page.Transfers = []*index.Transfer{t}
@@ -83,7 +86,9 @@ func (s *server) list(ctx context.Context, request *listRequest) (TransferPage, 
 	if err != nil {
 		return TransferPage{}, err
 	}
-	page, err := s.findOrDeny(ctx, func(snapshot *index.Snapshot) (index.Page, error) { return snapshot.List(filter, after, request.Limit) })
+	page, err := s.findOrDeny(ctx, protocol.Sides[:], func(snapshot *index.Snapshot) (index.Page, error) {
+		return snapshot.List(filter, after, request.Limit)
+	})
 	if err == nil {
 		err = s.markFailed(ctx, &page)
 	}

@@ -15,9 +15,10 @@ import (
 
 // AsOf says which blocks a response is based on.
 type AsOf struct {
-	Behind   bool   `json:"behind" doc:"This replica lags, or cannot see a ledger. The answer was true at these blocks, and may be no longer."`
-	Ashgrove uint64 `json:"ashgrove" doc:"The newest block of the Vault's chain in the index."`
-	Brindle  uint64 `json:"brindle" doc:"The newest block of the Minter's chain in the index."`
+	Behind   bool      `json:"behind" doc:"This replica lags, or cannot see a ledger. The answer was true at these blocks, and may be no longer."`
+	Ashgrove uint64    `json:"ashgrove" doc:"The newest block of the Vault's chain in the index."`
+	Brindle  uint64    `json:"brindle" doc:"The newest block of the Minter's chain in the index."`
+	Time     time.Time `json:"time" doc:"The earlier of those blocks' timestamps. The answer may lack what has happened since, even if behind is false."`
 }
 
 // Tx is a transaction at one end of a transfer.

@@ -27,6 +27,8 @@ export class ApiError extends TrestleError {
 }
 
 const replicaTimeout = 10_000
+/** Before a replica says that there is no such transfer, it waits up to 25 s for new blocks. */
+const lookupTimeout = 30_000
 /** A placeholder for the URL of the replica that is tried. */
 const anyReplica = 'http://replica.invalid'
 
@@ -34,12 +36,13 @@ const anyReplica = 'http://replica.invalid'
 export function createApi(urls: string | readonly string[]): Api {
   const replicas = [urls].flat().map((url) => url.replace(/\/$/, ''))
   const fetchFromAny = async (request: Request): Promise<Response> => {
+    const timeout = /^\/v1\/(transfers|transactions)/.test(new URL(request.url).pathname) ? lookupTimeout : replicaTimeout
     let failure: Response | undefined
     let stale: Response | undefined
     let cause: unknown = 'no replica is configured'
     for (const replica of [...replicas]) {
       try {
-        const signal = AbortSignal.any([request.signal, AbortSignal.timeout(replicaTimeout)])
+        const signal = AbortSignal.any([request.signal, AbortSignal.timeout(timeout)])
         const streamed = await fetch(replica + request.url.slice(anyReplica.length), { signal })
         const body = await streamed.text()
         const response = new Response(body, streamed)

@@ -279,6 +279,11 @@ export interface components {
              * @description The newest block of the Minter's chain in the index.
              */
             brindle: number;
+            /**
+             * Format: date-time
+             * @description The earlier of those blocks' timestamps. The answer may lack what has happened since, even if behind is false.
+             */
+            time: string;
         };
         CapUse: {
             burst_cap: string;

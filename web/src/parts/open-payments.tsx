@@ -30,11 +30,16 @@ export function OpenPayments({ site }: { site: Site }) {
   )
 }
 
+/** A lookup of a lost transaction waits for a block. Several at once would take all of the browser's connections to the API. */
+let lastLookup: Promise<unknown> = Promise.resolve()
+
 function Row({ site, attempt, onClosed }: { site: Site; attempt: Attempt; onClosed(): void }) {
   const { order, sender, tx } = attempt
   async function load() {
     if (!tx) return undefined
-    const { transfers, behind } = await getTransfers(createTrestle({ deployment: site, api: site.api }), { tx })
+    const lookup = lastLookup.then(() => getTransfers(createTrestle({ deployment: site, api: site.api }), { tx }))
+    lastLookup = lookup.catch(() => {})
+    const { transfers, behind } = await lookup
     const ours = transfers.find((transfer) => isTransferOf(transfer, sender, order))
     if (closeIfFinal(attempt, ours, behind)) onClosed()
     return behind ? undefined : ours
