@@ -1,7 +1,7 @@
-Status: open
-Test: go test ./internal/api -count 1 -run '^TestTwoNodesOfThreeSufficeWhileABlockArrives$'
+Status: fixed
+Test: go test ./internal/api -count 1 -run '^Test(TwoNodesOfThreeSufficeWhileABlockArrives|ALookupOutlastsTheArrivalOfItsBlock)$'
 
-# With one node of three down, a replica refuses a question that falls on a new block, and gives a false reason
+# With one node of three down, a replica refused a question that fell on a new block, and gave a false reason
 
 **How it showed.** The outside check began to allow a 503 only where api.md does. In `theft`, `partitions` and `debts`, with one validator down, a
 replica said "no more than half of its nodes answer" although two of three did. It happened four times in about 30,000 questions, each time
@@ -10,8 +10,10 @@ while a block was arriving. The next question was answered.
 **Cause.** A transaction that the index lacks is looked up by a vote on its receipt. One live node had its block and the other not yet, so neither
 answer had a majority. By reading, "the transaction is in a block that it has yet to index" is a 503 by the same race, with no node down.
 
-**Why it is open.** No fix has been tried. The replica could look again for a moment.
+**Fix.** In both cases the replica looks again, five times in 2 s, also for a list with reorged transfers. If the nodes still differ, the 503 says so.
 
-**Test.** It is expected to fail.
+**Test.** The expected failure, and a receipt that is ahead of the index three times. Both fail without the repeats.
+
+**Cost.** Such a 503 comes 2 s later, and each look counts against `node_rate`.
 
 **Tried against it.** Nothing more.

@@ -13,6 +13,7 @@ import (
 
 	"trestle.example/trestle/internal/ethrpc"
 	"trestle.example/trestle/internal/index"
+	"trestle.example/trestle/internal/service"
 	"trestle.example/trestle/protocol"
 	"trestle.example/trestle/transfer"
 )
@@ -198,7 +199,26 @@ func (s *server) findOrDeny(ctx context.Context, sides []protocol.Side, look fun
 
 func isFound(page TransferPage) bool { return len(page.Transfers) > 0 }
 
-var errNotIndexedYet = behindError(errors.New("the transaction is in a block that it has yet to index"))
+// raceError is an HTTP response that a block may have caused by arriving during the lookup.
+type raceError struct{ error }
+
+func (e raceError) Unwrap() error { return e.error }
+
+var errNotIndexedYet error = raceError{behindError(errors.New("the transaction is in a block that it has yet to index"))}
+
+func errNodesDiffer(name string) error {
+	return raceError{behindError(fmt.Errorf("no more than half of its nodes of %s give the same answer", name))}
+}
+
+// pastRaces repeats a lookup for as long as the nodes and the index may need to get a block that one node has.
+func pastRaces(ctx context.Context, look func() (TransferPage, error)) (TransferPage, error) {
+	for pause := maxLag / 32; ; pause *= 2 {
+		page, err := look()
+		if _, isRace := errors.AsType[raceError](err); !isRace || pause >= maxLag || !service.Sleep(ctx, pause) {
+			return page, err
+		}
+	}
+}
 
 // askNodes asks the nodes about a transaction that findPage did not find. It may be pending or reverted.
 func (s *server) askNodes(ctx context.Context, tx common.Hash, page TransferPage) (*index.Transfer, error) {
@@ -220,7 +240,7 @@ func (s *server) askNodes(ctx context.Context, tx common.Hash, page TransferPage
 		case errors.Is(err, ethrpc.ErrNotFound):
 			facts.Inclusion = transfer.InMempool
 		case err != nil:
-			return nil, behindError(ledger.explain(err))
+			return nil, errNodesDiffer(ledger.name)
 		case outcome.Block > indexed || (summary != nil && summary.Hash != outcome.BlockHash) || s.indexedSince(ctx, tx):
 			return nil, errNotIndexedYet
 		case outcome.Succeeded:

@@ -82,7 +82,7 @@ func (s *server) receiptsOf(ctx context.Context, ledger *indexedLedger, tip *ind
 		return receipt, err
 	})
 	if err != nil {
-		return nil, behindError(errNoNode(ledger.name))
+		return nil, errNodesDiffer(ledger.name)
 	}
 	history := s.store.History(ledger.side)
 	for i, receipt := range found {

@@ -10,7 +10,6 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"trestle.example/trestle/internal/ethrpc"
-	"trestle.example/trestle/internal/knownbug"
 	"trestle.example/trestle/protocol"
 )
 
@@ -40,9 +39,31 @@ func TestTwoNodesOfThreeSufficeWhileABlockArrives(t *testing.T) {
 	first.peers = []ethrpc.Client{slowerNode{asked{first}, new(atomic.Bool)}, lostNode{asked{first}}}
 	r.index()
 	first.outcomes.Store(tx, ethrpc.Receipt{Block: block.Number, BlockHash: block.Hash})
-	var refusal error
 	if reply := r.request("/v1/transactions/" + tx.Hex()); reply.Code != http.StatusOK {
-		refusal = errors.New(reply.Body.String())
+		t.Error(reply.Body.String())
 	}
-	knownbug.Expect(t, "outside-6", "no more than half of its nodes", refusal)
+}
+
+// aheadNode is a node that gives a receipt of a block that it has not announced, the first few times that it is asked.
+type aheadNode struct {
+	*node
+	times atomic.Int64
+}
+
+func (n *aheadNode) Receipt(ctx context.Context, tx common.Hash) (ethrpc.Receipt, error) {
+	receipt, err := n.node.Receipt(ctx, tx)
+	if n.times.Add(-1) >= 0 {
+		receipt.Block++
+	}
+	return receipt, err
+}
+
+func TestALookupOutlastsTheArrivalOfItsBlock(t *testing.T) {
+	r := startReplica(t)
+	r.index()
+	tx, block, ahead := common.Hash{7}, r.Ashgrove.Tip(), &aheadNode{node: r.nodes[protocol.Ashgrove]}
+	ahead.outcomes.Store(tx, ethrpc.Receipt{Block: block.Number, BlockHash: block.Hash})
+	ahead.times.Store(3)
+	r.ledgers[protocol.Ashgrove].agreed = ahead
+	fetch[TransferPage](r, "/v1/transactions/"+tx.Hex())
 }

@@ -3,7 +3,6 @@ package api
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 
 	"github.com/danielgtaylor/huma/v2"
@@ -29,11 +28,7 @@ func (s *server) transaction(ctx context.Context, request *transactionRequest) (
 
 // transactionNow waits for no block, so its 404 must not be served.
 func (s *server) transactionNow(ctx context.Context, request *transactionRequest) (TransferPage, error) {
-	page, err := s.findTransaction(ctx, request)
-	if errors.Is(err, errNotIndexedYet) { // The block arrived during the lookup, and the index is about to have it.
-		return s.findTransaction(ctx, request)
-	}
-	return page, err
+	return pastRaces(ctx, func() (TransferPage, error) { return s.findTransaction(ctx, request) })
 }
 
 func (s *server) findTransaction(ctx context.Context, request *transactionRequest) (TransferPage, error) {
@@ -86,13 +81,15 @@ func (s *server) list(ctx context.Context, request *listRequest) (TransferPage, 
 	if err != nil {
 		return TransferPage{}, err
 	}
-	page, err := s.findOrDeny(ctx, protocol.Sides[:], func(snapshot *index.Snapshot) (index.Page, error) {
-		return snapshot.List(filter, after, request.Limit)
+	return pastRaces(ctx, func() (TransferPage, error) {
+		page, err := s.findOrDeny(ctx, protocol.Sides[:], func(snapshot *index.Snapshot) (index.Page, error) {
+			return snapshot.List(filter, after, request.Limit)
+		})
+		if err == nil {
+			err = s.markFailed(ctx, &page)
+		}
+		return page, err
 	})
-	if err == nil {
-		err = s.markFailed(ctx, &page)
-	}
-	return page, err
 }
 
 func (r listRequest) filter() (index.Filter, error) {
