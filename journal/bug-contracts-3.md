@@ -15,7 +15,7 @@ is within P5. `lab/scenarios/least-burst.toml` is the case on real processes: al
 
 **Cost.** In that block, lane 0 has only its tenth of the bucket, or at the Minter waits for the next. Replaced batches pay an eighth more.
 
-**What it does not change.** The daily cap is shared in the same way, and no order of deliveries frees it: a transfer waits while it and the last 25 hours' spending exceed nine tenths of that cap.
+**What it does not change.** The daily cap is shared in the same way, and no order of deliveries frees it. That is [contracts-10](bug-contracts-10.md).
 
 **Tried against it.** A second reading ran six mixes of large transfers beside peak, at both ends and under three burst caps, with and without the opening. At the Minter it took too many blocks from lane 0, which is fixed as
 [coordinator-17](bug-coordinator-17.md). At the Vault under the least cap, with both large lanes overloaded, the remittances' p99 was 28 s, against 15 to 24 s without it, and up to 110 batches reverted in 13 blocks, against 48.

@@ -67,8 +67,8 @@ a test of one case broke many such rows. **Open** names the bugs of [the README]
 | M9 | A coordinator or relayer alters, reorders, repeats and omits nothing | the brief, SECURITY | M1 to M6 fail while one lies |  | Held | Held: `liars`, `rivals` |
 | M10 | A stuck transfer is refunded or owed, and holds up no other | the brief, IVault, web.md | those behind it are late | X2 | Held | Held in every story |
 | M11 | The Minter takes one delivery a block, and keeps up | the brief, IMinter | a block has two, or the backlog grows |  | Held | Held in every story, and with default limits in `peak` |
-| M12 | Transfers up to 250,000 work, for 2 million users | the brief | a good order reverts or never ends |  | Held | Held up to 150,000, in `obstacles`. Not from outside: the largest amount and 2 million users, since it has 29 wallets. See `lab/scenarios/peak.toml`. **Open** for the largest transfers under a very low daily cap ([contracts-10](bug-contracts-10.md)) |
-| M13 | The last tenth of a cap is for lane 0. A paused dollar makes no debts. Anyone may have a debt paid | SECURITY, IVault | the sums of deliveries and debts say otherwise |  | Held | Held: `obstacles`, `outages` |
+| M12 | Transfers up to 250,000 work, for 2 million users | the brief | a good order reverts or never ends |  | Held | Held up to 150,000, in `obstacles`. Not from outside: the largest amount and 2 million users, since it has 29 wallets. See `lab/scenarios/peak.toml`. |
+| M13 | The last tenth of a cap is for lane 0. A paused dollar makes no debts. Anyone may have a debt paid | SECURITY, IVault | the sums of deliveries and debts say otherwise |  | Held | Held: `obstacles`, `outages`. A lane that has been idle for a day may take one transfer from the daily tenth, or M12 could not hold ([contracts-10](bug-contracts-10.md)) |
 | M14 | A pause stops everything. Monitors only pause. The admin widens nothing without notice | the brief, IGoverned | a call passes that should revert |  | Held | Held: `outages`, `theft` |
 | M15 | A loss falls on all holders together | SECURITY, at 7c56a28 | early burners are paid in full |  | **Broken** (B6) | **Open** ([B6](bug-B6.md)). SECURITY.md now says who bears a loss, and no story plays one |
 | M16 | The Vault pays a recipient exactly the sum of its entries. Logs say what the tokens did, and none can be hidden | IVault, IInbox | a log and the token differ, or a mark is wrong |  |  | Held in every story |
@@ -83,7 +83,7 @@ a test of one case broke many such rows. **Open** names the bugs of [the README]
 | T1 | With three honest signers up, the p99 from finality is under 30 s at peak | the brief, README P5 | it is not, in a stretch with three up | X5 X6 X7 | **Broken** (C1, C2, C7, F7) | Held in `peak`, to the first delivery. With short blocks it held to the surviving one: `outages`, `liars`, `changes`, `rivals`. **Open** under full blocks or high fees on Ashgrove ([coordinator-18](bug-coordinator-18.md), [coordinator-19](bug-coordinator-19.md), [coordinator-21](bug-coordinator-21.md)). **Open** after a reorg if blocks are also late ([F7](bug-F7.md)) |
 | T2 | One lagging node, or a lying, hung or dead signer, costs no wait | the brief, coordinator.md | T1 fails in that stretch | X5 | Held | Held: `liars`, `peak`. A coordinator's node that misstates its state costs up to 15 s, and no story plays one ([rpc-4](bug-rpc-4.md)) |
 | T3 | A standby steps in when the other does less than it would | coordinator.md | T1 fails with a slow or dead first coordinator |  | **Broken** (C7) | Held: `rivals`, `outages`. **Open** under full blocks on Ashgrove ([coordinator-18](bug-coordinator-18.md), [coordinator-19](bug-coordinator-19.md)) |
-| T4 | Otherwise the bridge is late or paused, never wrong, and resumes by itself | the brief, README | M1 to M6 fail in an outage, or it does not drain afterwards |  | **Broken** (C1) | Held in every story. **Open** for waits that only an operator can end ([contracts-10](bug-contracts-10.md)) |
+| T4 | Otherwise the bridge is late or paused, never wrong, and resumes by itself | the brief, README | M1 to M6 fail in an outage, or it does not drain afterwards |  | **Broken** (C1) | Held in every story. |
 | T5 | With no coordinator, `relay` delivers | SECURITY, client.md | the transfer does not end |  | Held | Held: `obstacles` |
 | T6 | Nobody without a key can stop or starve the bridge | SECURITY, signer.md, coordinator.md | T1 fails under a rival, a bad node or a stranger's connections |  |  | Held: `rivals`. A full mempool and a greedy client of the API rest on their packages' tests |
 | T7 | Each step has a bounded cost: no block, backlog, age or provider's limit stops a service | the manuals, [step-costs.md](step-costs.md) | a service does not get past one |  |  | Held for one block and a provider's limits: `flood`, `relapse`. Not from outside: a year of history. See the `TestScale…` tests |

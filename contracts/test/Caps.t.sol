@@ -74,6 +74,49 @@ abstract contract CapsTest is OneEnd {
         vm.assertEq(token.balanceOf(bob), LOW);
     }
 
+    /// @dev Bug contracts-10.
+    function testTheLargestTransferPassesOneRemittanceADayAtTheLowestCap() public {
+        lowerCaps(277_778e6, BURST_CAP);
+        for (uint256 day; day < 5; day++) {
+            bytes[3] memory entries = inLane(0, toBob(1, UNIT));
+            entries[2] = toBob(1, MAX_AMOUNT);
+            submit(end, signed(entries));
+            pass(1 days);
+        }
+        assertCounts(5, 0, 3); // Each counts for 25 hours.
+    }
+
+    function testTheLargestTransferPassesWheneverTheWholeCapHasRoom(uint256 cap, uint256 others) public {
+        cap = bound(cap, 277_778, 500_000) * UNIT;
+        others = bound(others, 0, 20);
+        lowerCaps(uint64(cap), BURST_CAP);
+        submit(end, signed([toBob(1, UNIT), toBob(others, 10_000e6), toBob(1, MAX_AMOUNT)]));
+        vm.assertEq(end.cursors()[2].count, UNIT + others * 10_000e6 + MAX_AMOUNT <= cap ? 1 : 0);
+    }
+
+    function testALaneTakesOneTransferADayFromTheLastTenth() public {
+        lowerCaps(5 * LOW, BURST_CAP);
+        submit(end, signed(inLane(1, toBob(180, 25_000e6))));
+        vm.assertEq(abi.encode(end.allowance().dailyRoom), abi.encode(LOW / 2, 0, MAX_AMOUNT));
+        submit(end, signed(inLane(2, toBob(1, 30_000e6))));
+        vm.assertEq(end.allowance().dailyRoom[2], 0);
+
+        pass(25 hours - 1);
+        submit(end, signed(inLane(0, toBob(1, UNIT))));
+        pass(1);
+        submit(end, signed([bytes(""), toBob(179, 25_000e6), toBob(3, MAX_AMOUNT)]));
+        assertCounts(1, 359, 2);
+    }
+
+    function testALaneThatSpendsNothingKeepsItsTransfer() public {
+        lowerCaps(277_778e6, BURST_CAP);
+        submit(end, signed([toBob(1, UNIT), toBob(2, 25_000e6), toBob(1, MAX_AMOUNT)]));
+        pass(24 hours);
+        submit(end, signed([toBob(1, UNIT), "", toBob(1, MAX_AMOUNT)]));
+        pass(1 hours);
+        submit(end, signed(inLane(2, toBob(1, MAX_AMOUNT))));
+    }
+
     function testTheBurstRefillsEvenlyInItsRefillTime(uint256 secs, bool slow) public {
         secs = bound(secs, 0, 120);
         uint32 refill = slow ? 80 : 40;

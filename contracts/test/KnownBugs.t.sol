@@ -4,24 +4,10 @@ pragma solidity ^0.8.30;
 import {IEndpoint} from "../src/interfaces/IEndpoint.sol";
 import {AwkwardToken} from "./support/AwkwardToken.sol";
 import {Vault} from "./support/Interfaces.sol";
-import {AtMinter, AtVault} from "./support/OneEnd.sol";
+import {AtVault} from "./support/OneEnd.sol";
 import {vm} from "./support/Vm.sol";
 
 // Each test is expected to fail in the way that it asserts, for as long as its bug in journal/ is open.
-
-contract KnownBugsAtMinterTest is AtMinter {
-    /// @dev Bug contracts-10. Lane 2 should have moved.
-    function testExpectedFailureTheLargestTransferPassesOneRemittanceADayAtTheLowestCap() public {
-        lowerCaps(277_778e6, BURST_CAP);
-        for (uint256 day; day < 5; day++) {
-            bytes[3] memory entries = inLane(0, toBob(1, UNIT));
-            entries[2] = toBob(1, MAX_AMOUNT);
-            submit(end, signed(entries));
-            pass(1 days);
-        }
-        assertCounts(5, 0, 0);
-    }
-}
 
 contract KnownBugsAtVaultTest is AtVault {
     /// @dev Bug contracts-11.

@@ -61,7 +61,11 @@ func (f forecast) later(by time.Duration) forecast {
 	return f
 }
 
-func (f *forecast) spend(daily, burst protocol.Amount) {
+// spend charges a run. Its lane then has no more of the daily cap's last tenth, if it had some.
+func (f *forecast) spend(by int, daily, burst protocol.Amount) {
+	if by > 0 && daily > 0 {
+		f.daily[by] = min(f.daily[by], f.daily[0]-min(protocol.Reserve(f.caps.Daily), f.daily[0]))
+	}
 	for lane := range protocol.Lanes {
 		f.daily[lane] -= min(daily, f.daily[lane])
 		f.burst[lane] -= min(burst, f.burst[lane])
@@ -83,7 +87,7 @@ func (f forecast) after(b batch) forecast {
 	f.isBehind = true
 	for lane, end := range b.ends {
 		if end != nil && b.end(lane) > f.cursors[lane] {
-			f.spend(min(b.daily[lane], f.daily[lane]), min(b.burst[lane], f.burst[lane]))
+			f.spend(lane, min(b.daily[lane], f.daily[lane]), min(b.burst[lane], f.burst[lane]))
 			f.cursors[lane], f.served[lane] = max(f.cursors[lane], b.reach[lane]), turn
 			f.isStopped[lane] = b.reach[lane] < b.end(lane)
 		}
@@ -446,7 +450,7 @@ func (p planner) advance(f *forecast, lane int, through uint64) uint64 {
 		daily, burst = daily+cost, burst+amount
 		f.cursors[lane]++
 	}
-	f.spend(daily, burst)
+	f.spend(lane, daily, burst)
 	return f.cursors[lane]
 }
 

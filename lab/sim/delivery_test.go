@@ -184,6 +184,30 @@ func TestTheLargestTransferGoesThroughUnderTheLeastBurstCap(t *testing.T) {
 	}
 }
 
+// Under the least daily cap, the largest transfer fits nine tenths only on a day without any other.
+func TestTheLargestTransferGoesThroughUnderTheLeastDailyCap(t *testing.T) {
+	t.Parallel()
+	for _, side := range []protocol.Side{protocol.Ashgrove, protocol.Brindle} {
+		t.Run(side.String(), func(t *testing.T) {
+			t.Parallel()
+			onStage(t, side, func(s protocol.Side, terms *terms) {
+				if terms.Daily = 277_778 * unit; s != side {
+					terms.blockTicks = 1
+				}
+			}, func(s *stage) {
+				s.send(1, 1_001)
+				s.run(30, 1)
+				s.send(2, 250_000)
+				s.run(90, 1)
+				reverts, _ := s.waste()
+				if s.demandP5(0, 0); len(s.waits[2]) != 1 || s.waits[2][0] >= p5 || reverts > 0 {
+					t.Errorf("the large transfers waited %v s, and %d batches reverted", s.waits[2], reverts)
+				}
+			})
+		})
+	}
+}
+
 func TestReleasesResumeAfterATokenPause(t *testing.T) {
 	onVault(t, func(s *stage) {
 		s.run(24, peak)
