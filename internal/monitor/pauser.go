@@ -81,6 +81,15 @@ func newPauser(follower *follower, key keys.Key, tipGwei uint64) *pauser {
 // reset forgets the current attempt to pause.
 func (p *pauser) reset() { p.bidding = bidding{} }
 
+// beganPause reports whether the ledger's present pause began with the one that is being sent, so that it was running until then.
+func (p *pauser) beganPause(ctx context.Context) bool {
+	if !p.sent {
+		return false
+	}
+	nonce, err := p.follower.RPC.Nonce(ctx, p.key.Address(), p.follower.pausedAt.Hash)
+	return err == nil && nonce > max(p.nonce, p.follower.bookmark.Nudged)
+}
+
 // submit sends the pause, and sends it again every second, because a node may lose its mempool.
 func (p *pauser) submit(ctx context.Context, now time.Time) error {
 	head := p.follower.head

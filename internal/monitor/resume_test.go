@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/types"
 
 	"trestle.example/trestle/contracts/bindings"
 	"trestle.example/trestle/internal/evmtest"
@@ -313,5 +314,33 @@ func TestResumeThatReturnsAfterAReorgAcceptsNothingThatTheReorgAdded(t *testing.
 				w.wantRunning()
 			})
 		}
+	}
+}
+
+// The Vault is paused while Brindle stands still, and resumed. The theft comes later, in a block that is stamped earlier.
+func TestAnEarlierResumeDoesNotAnswerATheftInABackdatedBlock(t *testing.T) {
+	for _, pause := range []string{"backdated too", "refused"} {
+		t.Run("the Minter's pause is "+pause, func(t *testing.T) {
+			w := start(t)
+			w.halted[brindle] = true
+			w.asAdmin(ashgrove, vault.PackPause())
+			w.asAdmin(ashgrove, w.resumption(ashgrove))
+			w.run(30 * time.Second)
+			if pause == "refused" {
+				w.nodes[brindle].Refuse = func(*types.Transaction) error { return evmtest.ErrLost }
+			}
+			w.deliver(brindle, [3][]protocol.Entry{{w.loot(brindle, 900*unit)}})
+			w.ledgers[brindle].MinePending(w.ledgers[brindle].Tip().Time + 1)
+			w.step()
+			w.catchUp(brindle, 1)
+			w.halted[brindle] = false
+			if w.run(13 * time.Second); !w.status(ashgrove).Paused {
+				t.Fatalf("the Vault runs, and the findings are %v", w.findings())
+			}
+			w.nodes[brindle].Refuse = nil
+			w.wantPaused(5*time.Second, forged...)
+			w.resume(ashgrove, func() { w.run(15 * time.Second); w.wipe() })
+			w.wantRunning()
+		})
 	}
 }

@@ -78,6 +78,17 @@ func (d *Incidents) Move(side protocol.Side, to Block) {
 	d.Resumed[side].Number = min(d.Resumed[side].Number, to.Number)
 }
 
+// Outlasts notes that a side was still running at a time, so that no resume of the other side until then has answered its findings.
+// Their own blocks cannot show that, because a sequencer's catch-up backdates them.
+func (d *Incidents) Outlasts(side protocol.Side, runningAt func(Finding) time.Time) {
+	resumed := d.Resumed[side.Other()].Time
+	for i, f := range d.Open {
+		if f.Side == side && resumed.After(f.Since) && !runningAt(f).Before(resumed) {
+			d.Open[i].Since = resumed
+		}
+	}
+}
+
 // MustPause reports whether a side has to be paused. Any finding pauses both, but the admin resumes them one at a time and
 // in either order. Heights on two ledgers cannot be compared, so the other side's resume is compared by timestamp.
 func (d *Incidents) MustPause(side protocol.Side) bool {
