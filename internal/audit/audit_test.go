@@ -95,7 +95,7 @@ func TestEachBreachIsNamed(t *testing.T) {
 		},
 		"dollars that vanish": {
 			func(w *audittest.World) { w.Ashgrove.SetBalance(vault.Token, vault.Bridge, 1) },
-			[]audit.Kind{audit.Shortfall}, "short of the supply",
+			[]audit.Kind{audit.Shortfall, audit.Unexplained}, "short of the supply",
 		},
 		"dollars that the token moves": {
 			func(w *audittest.World) {

@@ -46,6 +46,8 @@ type Scope struct {
 	Delivered uint64      `json:"delivered"` // the sum of its inbox's cursors
 	// Unread counts the blocks in which a full audit could not read the token's logs.
 	Unread uint64 `json:"unread,omitempty"`
+	// Unproved counts the blocks for which the nodes had no state. Unless it is zero, a full audit cannot tell that it has listed every past loss.
+	Unproved uint64 `json:"unproved,omitempty"`
 }
 
 // InFlight is the value that has left one ledger and is still due on the other.
@@ -134,6 +136,9 @@ func (s *Snapshot) scope(side protocol.Side, from uint64) Scope {
 	}
 	if ledger.Replayed != nil {
 		scope.Unread = ledger.Replayed.Unread
+		if blocks := scope.To - min(scope.To, ledger.Replayed.End.DeployedAt); side == protocol.Ashgrove {
+			scope.Unproved = blocks - min(blocks, ledger.Replayed.Weighed)
+		}
 	}
 	return scope
 }

@@ -45,6 +45,9 @@ func (r *Report) String() string {
 	line("in flight  %s (%s to brindle, %s to ashgrove)", r.InFlight.total(), r.InFlight.Deposits, r.InFlight.Payouts)
 	line("backing    %s", r.Backing)
 	line("owed       %s (held by the Vault, and not backing)", r.Owed)
+	if r.Ashgrove.Unproved > 0 {
+		line("history    cannot tell if every past loss is listed: ashgrove's nodes have no state for %d blocks, as archive nodes would", r.Ashgrove.Unproved)
+	}
 	if r.Sound {
 		line("surplus    %s", r.Backing-r.Supply-r.InFlight.total())
 		line("\nSound: P1, P2 and P3 hold.")

@@ -11,6 +11,7 @@ import (
 	"math/big"
 	"os"
 	"slices"
+	"sort"
 	"time"
 
 	"github.com/ethereum/go-ethereum"
@@ -59,6 +60,8 @@ type Replayed struct {
 	// Unread counts the blocks whose token logs the node refused. Anyone can fill a block with transfers of zero, and those
 	// logs have no topic to page by.
 	Unread uint64
+	// Weighed counts the blocks since the deployment whose change in the Vault's balance was read from the state.
+	Weighed uint64
 	// Change is by how much the logs say that the Vault's balance, or the supply, has risen since the deployment.
 	Change int64
 }
@@ -291,11 +294,19 @@ func (l *ledgerReplay) apply(page ethrpc.Page, refused error) {
 		}
 	}
 
+	payouts := maps.Clone(excess) // what the bridge itself paid in each block, as a negative sum
+	movedAt := page.To + 1        // the first block in which the dollars are a successor's
+	if !l.Active {
+		movedAt = 0
+	}
 	logs := slices.AppendSeq(page.Logs, l.others.while(func(log types.Log) bool { return log.BlockNumber <= page.To }))
 	slices.SortFunc(logs, func(a, b types.Log) int { return placeOf(a).Compare(placeOf(b)) })
 	for _, log := range logs {
 		amount := l.paidBy(log)
 		excess[log.BlockNumber], paid = excess[log.BlockNumber]+amount, paid-min(amount, 0)
+		if payouts[log.BlockNumber] += min(amount, 0); !l.Active {
+			movedAt = min(movedAt, log.BlockNumber)
+		}
 	}
 
 	if refused != nil {
@@ -310,11 +321,58 @@ func (l *ledgerReplay) apply(page ethrpc.Page, refused error) {
 		}
 	}
 	if l.side == protocol.Ashgrove {
+		paid += l.weigh(page, movedAt, func(block uint64) int64 { return deposits[block].value + payouts[block] })
 		l.Change += l.received(page, deposits) - paid
 	} else {
 		l.Change += paid
 	}
 	l.Next = page.To + 1
+}
+
+// weigh compares the Vault's balance after each block of a page with the one before, as far as the nodes have that state. It
+// records each fall that the bridge's own entries do not explain, and returns how much of that the token's logs did not show.
+//
+// SECURITY: no hash covers the token's logs, and a loss and its refill that are both left out cancel in the present balance.
+func (l *ledgerReplay) weigh(page ethrpc.Page, movedAt uint64, explained func(block uint64) int64) (unlogged int64) {
+	const batch = 256
+	first, end := max(page.From, l.end.DeployedAt+1), min(page.To+1, movedAt)
+	if l.Weighed += page.To + 1 - max(first, end); first >= end || l.err != nil || l.balanceAt(l.ctx, end-1) == nil {
+		l.ok(l.side, l.ctx.Err())
+		return 0
+	}
+	if l.balanceAt(l.ctx, first-1) == nil { // A pruned node has only its newest states.
+		first += 1 + uint64(sort.Search(int(end-first), func(i int) bool { return l.balanceAt(l.ctx, first+uint64(i)) != nil }))
+	}
+	for ; first < end && l.ok(l.side, l.ctx.Err()); first += batch {
+		balances, err := ethrpc.Each(l.ctx, l.end.RPC, int(min(end-first, batch))+1, func(ctx context.Context, i int) (*big.Int, error) {
+			return l.balanceAt(ctx, first-1+uint64(i)), nil
+		})
+		for i := 1; l.ok(l.side, err) && i < len(balances); i++ {
+			if balances[i-1] == nil || balances[i] == nil {
+				continue
+			}
+			block := first - 1 + uint64(i)
+			fall := balances[i-1].Int64() + explained(block) - balances[i].Int64()
+			if l.Weighed++; fall > int64(l.Unexplained[block]) {
+				l.Unexplained[block], unlogged = protocol.Amount(fall), unlogged+fall-int64(l.Unexplained[block])
+			}
+		}
+	}
+	l.ok(l.side, l.ctx.Err())
+	return unlogged
+}
+
+// balanceAt returns the Vault's balance after a block, or nil if the nodes do not give it.
+func (l *ledgerReplay) balanceAt(ctx context.Context, block uint64) *big.Int {
+	header, err := l.end.RPC.HeaderByNumber(ctx, block)
+	if err != nil {
+		return nil
+	}
+	balance, err := bridge.View(ctx, l.end.RPC, l.end.Token, header.Hash, token.PackBalanceOf(l.end.Bridge), token.UnpackBalanceOf)
+	if err != nil || !balance.IsInt64() {
+		return nil
+	}
+	return balance
 }
 
 // deposited is the deposits of one block.

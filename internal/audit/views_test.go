@@ -23,7 +23,6 @@ import (
 	"trestle.example/trestle/internal/bridge/bridgetest"
 	"trestle.example/trestle/internal/ethrpc"
 	"trestle.example/trestle/internal/evmtest"
-	"trestle.example/trestle/internal/knownbug"
 	"trestle.example/trestle/protocol"
 )
 
@@ -459,9 +458,17 @@ func TestAPastLossIsListedIfTheNodeHidesItsRefillToo(t *testing.T) {
 	w.Must(w.Ashgrove.Mine(evmtest.Tx{From: vault.Bridge, To: vault.Token, Data: audittest.Dollar.PackTransfer(mallory, million)}))
 	w.Issue(audittest.Dollar.PackMint(vault.Bridge, million))
 	w.Ashgrove.Hide = func(log types.Log) bool { return log.BlockNumber > before }
-	var found error
-	if len(w.FullAudit().History) == 0 {
-		found = errors.New("the history lists no loss")
+	if r := w.FullAudit(); len(r.History) != 1 || r.History[0].Block != before+1 || !strings.Contains(r.String(), "fell by 1000000 ") || r.Ashgrove.Unproved != 0 {
+		t.Errorf("the history should list the loss:\n%s", r)
 	}
-	knownbug.Expect(t, "recovery-22", "lists no loss", found)
+
+	w.Ashgrove.Pass(10)
+	for kept := uint64(1); kept < 16; kept++ {
+		w.Ashgrove.KeepsStates = kept
+		r := w.FullAudit()
+		blocks, isKept := w.Ashgrove.Tip().Number-vault.DeployedAt, w.Ashgrove.Tip().Number-kept < before
+		if (len(r.History) == 1) != isKept || r.Ashgrove.Unproved != blocks-(kept-1) || !strings.Contains(r.String(), "cannot tell if every past loss is listed") {
+			t.Errorf("a node with %d states gives:\n%s", kept, r)
+		}
+	}
 }
