@@ -257,8 +257,16 @@ func (s *snapshot) debtSince(ctx context.Context, address common.Address, from u
 	reader := newRangeReader(holder.RPC, query, true)
 	for next, block := creditor.Payments, creditor.PaidAt; next > 0 && block >= from; {
 		logs, _, err := reader.read(ctx, from, block)
-		if err != nil {
-			return debtHistory{}, err
+		if err != nil { // One block can have more of them than a reply holds.
+			page, numbers := between(query, block, block), make([]common.Hash, min(next, protocol.ChunkSize))
+			for i := range numbers {
+				numbers[i] = common.BigToHash(bigOf(next - uint64(i)))
+			}
+			page.Topics = append(slices.Clip(page.Topics), numbers)
+			if logs, err = holder.RPC.Logs(ctx, page); err != nil {
+				return debtHistory{}, err
+			}
+			slices.Reverse(logs)
 		}
 		found := len(debt.payments)
 		for _, log := range logs {

@@ -1,16 +1,19 @@
 package client
 
 import (
+	"context"
 	"reflect"
 	"slices"
 	"testing"
 
+	"github.com/ethereum/go-ethereum"
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
 
 	"trestle.example/trestle/internal/audit/audittest"
 	"trestle.example/trestle/internal/bridge"
 	"trestle.example/trestle/internal/bridge/bridgetest"
+	"trestle.example/trestle/internal/ethrpc"
 	"trestle.example/trestle/internal/evmtest"
 	"trestle.example/trestle/internal/must"
 	"trestle.example/trestle/protocol"
@@ -120,4 +123,25 @@ func TestAPayoutIsOwedUntilTheLastPartOfItsDebtIsPaid(t *testing.T) {
 			t.Fatalf("after part %d of 3: %+v", part+1, got)
 		}
 	}
+}
+
+// Bug recovery-23.
+func TestABlockFullOfOneCreditorsPaymentsDoesNotHideAStatus(t *testing.T) {
+	w := audittest.New(t, sender)
+	entries, end := park(w, 2*protocol.ChunkSize, true), w.End(protocol.Ashgrove)
+	end.RPC = mostPayments{end.RPC}
+	if got := must.Get(deliveryOf(t, w, end, protocol.Ashgrove, 1, entries[0])); got.DebtPayment == nil {
+		t.Errorf("the first payout was paid, and is %+v", got)
+	}
+}
+
+// mostPayments is a node that puts at most a chunk of DebtPaid logs in a reply.
+type mostPayments struct{ ethrpc.Client }
+
+func (m mostPayments) Logs(ctx context.Context, query ethereum.FilterQuery) ([]types.Log, error) {
+	logs, err := m.Client.Logs(ctx, query)
+	if len(logs) > protocol.ChunkSize && query.Topics[0][0] == bridge.DebtPaidTopic {
+		return nil, bridgetest.Refusal("the response is too large")
+	}
+	return logs, err
 }

@@ -13,7 +13,8 @@ gains nothing that it would not have had by never voiding the debt: a quorum sig
 each wrongly voided sum that no whole payouts add up to, after matching every past incident. A sum that was restored without cause counts as a forged debt.
 
 **Test.** The audit said UNSOUND before. The creditor now ends with exactly 400,000, also after four more repairs. `testARepairRestoresNoMoreThanRepairsHaveVoided`
-and the invariants, with a planted bug, cover the limit.
+and the invariants, with a planted bug, cover the limit. `TestAPayoutWhoseDebtWasRestoredIsOwedAgain` found the API still calling such a payout `voided`, which it
+now takes back once the whole sum has been restored.
 
 **Cost.** A changed format: the amounts of `repair`'s debts and of `DebtVoided` are signed. Voiding a debt costs 22,000 more gas, so a call now takes 150
 debts and 300 words of marks, down from 250 and 400.

@@ -9,9 +9,10 @@ verdict, so there was no plan. `--full` alone also stopped at such a block of tr
 **Cause.** The creditor was the only topic of `DebtPaid`, so one creditor's logs could not be read in pages.
 
 **Fix.** The event has two more topics: the number of the payment to that creditor, and its `serial` among all of the Vault's payments, whose count
-`debtPayments` gives. A block that the node refuses is read by serial (`Bridge.PaymentsIn`), whoever its creditors are, and one payment is read by its number.
+`debtPayments` gives. A block that the node refuses is read by serial (`Bridge.PaymentsIn`), whoever its creditors are, by the audit and the API's index. The client reads a creditor's payments by their numbers.
 
 **Test.** It failed with "too large" before. It now also checks the replay, the creditor's history and the look-up of the last payment.
+`TestABlockFullOfPaidDebtsIsIndexed` and `TestABlockFullOfOneCreditorsPaymentsDoesNotHideAStatus` failed in the same way before those readers paged.
 
 **Cost.** A changed event. A payment costs about 6,000 more gas, and the Vault's first about 23,000. A refused block takes one request for every thousand
 payments that the Vault has made since.

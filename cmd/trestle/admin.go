@@ -207,10 +207,14 @@ func (c *console) payoutRules() *cobra.Command {
 }
 
 func (c *console) repair() *cobra.Command {
-	var check bool
+	var check, force bool
 	command := c.task("repair", "Put both inboxes back on the true history (timelocked)", cobra.NoArgs, func([]string) (admin.Task, error) {
+		if force {
+			return admin.ForcedRepair(c.bridge), c.requireBoth("a repair")
+		}
 		return admin.Repair(c.bridge), c.requireBoth("a repair")
 	})
+	command.Flags().BoolVar(&force, "force", false, "plan even if the ledgers cannot tell whether some transfer has been carried out")
 	command.Flags().BoolVar(&check, "check", false, "only verify that the scheduled repair is the one that the ledgers give")
 	run := command.RunE
 	command.RunE = func(command *cobra.Command, args []string) error {

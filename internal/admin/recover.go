@@ -138,16 +138,22 @@ func checkFinal(ledger audit.LedgerState, what string, block uint64) error {
 }
 
 // Repair puts both inboxes back on the true history, with a plan computed from the ledgers alone.
-func Repair(bridge Bridge) Task {
+// It refuses while the ledgers cannot tell whether some transfer has been carried out.
+func Repair(bridge Bridge) Task { return repairTask(bridge, false) }
+
+// ForcedRepair is Repair, for an admin who accepts what the plan assumes of those transfers.
+func ForcedRepair(bridge Bridge) Task { return repairTask(bridge, true) }
+
+func repairTask(bridge Bridge, force bool) Task {
 	return func(ctx context.Context) (Proposal, error) {
-		proposal, _, err := planRepair(ctx, bridge)
+		proposal, _, err := planRepair(ctx, bridge, force)
 		return proposal, err
 	}
 }
 
 // CheckRepair lets anyone verify the admin's repair. It fails unless the scheduled repairs are exactly the plan.
 func CheckRepair(ctx context.Context, bridge Bridge) (matching int, err error) {
-	proposal, mismatches, err := planRepair(ctx, bridge)
+	proposal, mismatches, err := planRepair(ctx, bridge, true)
 	if err != nil {
 		return 0, err
 	}
@@ -160,12 +166,18 @@ func CheckRepair(ctx context.Context, bridge Bridge) (matching int, err error) {
 }
 
 // planRepair proposes the repair, and returns an error for each scheduled repair that is not part of the plan.
-func planRepair(ctx context.Context, bridge Bridge) (proposal Proposal, mismatches []error, err error) {
+func planRepair(ctx context.Context, bridge Bridge, force bool) (proposal Proposal, mismatches []error, err error) {
 	snapshot, err := readPaused(ctx, bridge)
 	if err != nil {
 		return Proposal{}, nil, err
 	}
 	plan := repair.NewPlan(snapshot.Reconciliation)
+	for _, doubt := range plan.Doubts {
+		if !force {
+			return Proposal{}, nil, fmt.Errorf("no plan: %s. `trestle audit` lists all %d such transfers, and --force accepts them as they are listed", doubt, len(plan.Doubts))
+		}
+		proposal.Notes = append(proposal.Notes, fmt.Sprintf("WARNING: %s.", doubt))
+	}
 
 	// The Vault comes first, because only its repair can fail for lack of backing.
 	for _, contract := range bridge {

@@ -12,6 +12,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
+	"trestle.example/trestle/contracts/bindings"
 	"trestle.example/trestle/internal/audit"
 	"trestle.example/trestle/internal/audit/audittest"
 	"trestle.example/trestle/internal/bridge"
@@ -308,5 +309,50 @@ func TestAYearOldBridgeIsRepairedAndResumedInAFewRequests(t *testing.T) {
 	t.Logf("%d requests, and %d KB of logs", meter.Requests, meter.LogBytes>>10)
 	if r := w.Audit(); !r.Sound || w.received(protocol.Deposits) != remittance || meter.Requests > 250 || meter.LogBytes > 1<<20 {
 		t.Errorf("wrong or costly:\n%s", r)
+	}
+}
+
+// A thief delivers the second of two deposits. A call made by hand misstates what the Vault had sent, which the Minter cannot check.
+func TestARepairIsNotPlannedOnABasisThatMayBeFalse(t *testing.T) {
+	for name, c := range map[string]struct{ invented, resumed, forged bool }{
+		"an old outbox, so that the deposit would be minted twice":  {resumed: true},
+		"an invented outbox, with the same result":                  {invented: true, resumed: true},
+		"an invented outbox, so that a later deposit would be void": {invented: true, forged: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newDeepWorld(t)
+			w.Send(protocol.Deposits, remitter, relative, 2*remittance)
+			if !c.forged {
+				w.Send(protocol.Deposits, remitter, relative, remittance)
+			}
+			w.Must(w.Deliver(protocol.Deposits, protocol.Entry{Kind: protocol.Deposit, Sender: remitter, Recipient: relative, Amount: remittance, Detail: 1 << 39}))
+			w.OnBoth(endpoint.PackPause())
+			wrong, inbound := evmtest.EmptyRepair(protocol.Brindle, w.Status(protocol.Brindle)), protocol.Ashgrove
+			wrong.Cursors[0], wrong.Values[0] = bindings.Position{Hash: audittest.Deployment.Route(protocol.Deposits).Origin()[0].Hash}, common.Big0
+			if !c.invented {
+				wrong.Basis[inbound].Sent = wrong.Cursors
+			}
+			w.Must(w.Execute(protocol.Deposits, bindings.NewMinter().PackRepair(wrong)))
+			if c.resumed {
+				w.Resume()
+			} else {
+				w.Must(w.Govern(protocol.Payouts, endpoint.PackResume(w.Status(protocol.Ashgrove).LastPause.Id)))
+				w.Send(protocol.Deposits, remitter, relative, remittance)
+			}
+			w.OnBoth(endpoint.PackPause())
+			w.finality()
+			w.refuses(Repair(w.bridge), "cannot tell whether deposit 0/2")
+			if report := w.Audit(); len(report.Doubts) != 1 || strings.Contains(report.String(), "passes over it") != c.forged {
+				t.Errorf("the audit does not say what the plan assumes:\n%s", report)
+			}
+
+			// The admin can still choose the plan, which settles the question.
+			w.Issue(audittest.Dollar.PackMint(audittest.Deployment.Ashgrove.Bridge, big.NewInt(int64(w.Plan().Shortfall))))
+			w.carryOut(theAdmin, ForcedRepair(w.bridge))
+			w.send(w.planResume()...)
+			if report := w.Audit(); !report.Sound || len(report.Doubts) > 0 {
+				t.Errorf("after the forced repair:\n%s", report)
+			}
+		})
 	}
 }

@@ -32,6 +32,8 @@ type Report struct {
 	// Faults are problems that still exist at the last blocks audited. History lists those that have been resolved.
 	Faults  []Finding `json:"faults"`
 	History []Finding `json:"history"`
+	// Doubts name the transfers that may or may not have been carried out. The figures take each as a plan would.
+	Doubts []string `json:"doubts,omitempty"`
 }
 
 // Scope is what was audited of one ledger.
@@ -114,6 +116,9 @@ func Judge(s *Snapshot, ashgroveFrom, brindleFrom uint64) *Report {
 			j.lane(protocol.Ashgrove, lane)
 		}
 		j.debts()
+		for _, doubt := range j.reconciled.Doubts {
+			j.Doubts = append(j.Doubts, j.where+doubt.String())
+		}
 	}
 	j.totals()
 	for _, findings := range [][]Finding{j.Faults, j.History} {

@@ -36,6 +36,10 @@ func (r *Report) String() string {
 		line("")
 	}
 
+	if len(r.Doubts) > 0 {
+		line("Doubts (%d):\n  %s\n", len(r.Doubts), strings.Join(r.Doubts, "\n  "))
+	}
+
 	line("ashgrove   %s", r.Ashgrove)
 	line("brindle    %s", r.Brindle)
 	for _, vault := range r.Related {

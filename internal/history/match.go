@@ -31,6 +31,7 @@ func depositRefundedBy(e protocol.Entry) content {
 // laneMatcher matches the deliveries in one lane of one direction with the source's entries.
 type laneMatcher struct {
 	*Lane
+	source  protocol.Side
 	lane    int
 	repairs []Repair
 	epochs  []deliveries
@@ -55,7 +56,7 @@ type laneMatcher struct {
 func newLaneMatcher(h *History, direction protocol.Direction, lane int, base closure) laneMatcher {
 	channel, first := h.Channel(direction), base.ends[direction.Source()]
 	record := &channel.Lanes[lane]
-	m := laneMatcher{Lane: record, lane: lane, repairs: channel.Repairs, closedEpochs: first, own: h.bounds(lane, direction, direction, base)}
+	m := laneMatcher{Lane: record, source: direction.Source(), lane: lane, repairs: channel.Repairs, closedEpochs: first, own: h.bounds(lane, direction, direction, base)}
 	if direction == protocol.Deposits {
 		m.refunds = h.bounds(lane, protocol.Payouts, direction, base)
 	}

@@ -27,6 +27,8 @@ type Reconciliation struct {
 	// RestoredDebts are those sums as the Vault's repair gives them back, which is as negative amounts. They leave out a
 	// creditor of the predecessor, whose debt this history cannot show to be true.
 	RestoredDebts []bindings.IVaultDebt
+	// Doubts are the transfers of which the ledgers cannot tell whether they have been carried out.
+	Doubts []Doubt
 	// NeededBacking is the supply plus everything that is due. The supply includes forged tokens, which are fungible.
 	NeededBacking protocol.Amount
 	// Shortfall is what must be paid into the Vault before it can be repaired.
@@ -116,11 +118,13 @@ func Reconcile(h *History, head uint64, all bool) *Reconciliation {
 		unmatched[lane] = [2]laneMatcher{newLaneMatcher(h, protocol.Deposits, lane, base), newLaneMatcher(h, protocol.Payouts, lane, base)}
 	}
 	matchLanes := func(cancelled map[payoutID]DebtChange) (forged map[payoutID]DebtChange) {
+		r.Doubts = nil
 		for lane, matchers := range unmatched {
 			deposits, payouts := &matchers[0], &matchers[1]
 			payouts.cancelled = cancelled
 			match(deposits, payouts, closures)
 			r.Minter.Lanes[lane], r.Vault.Lanes[lane] = deposits.result(), payouts.result()
+			r.Doubts = slices.Concat(r.Doubts, deposits.doubts(&h.Payouts, payouts.unbacked), payouts.doubts(&h.Deposits, nil))
 		}
 		forged = forgedPayouts(&r.Vault)
 		maps.Copy(forged, cancelled)

@@ -181,6 +181,8 @@ func (t *session) addFacts(side protocol.Side, facts Facts) error {
 func (t *session) settle(debts []Debt) (err error) {
 	for _, debt := range debts {
 		switch {
+		case err == nil && debt.Change > 0 && debt.InPart:
+			err = t.restore(debt)
 		case err != nil || debt.Change >= 0 || debt.InPart:
 		case debt.Paid:
 			err = t.exec(settleParked, debt.Creditor[:], debt.Pos)

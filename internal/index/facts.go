@@ -74,7 +74,7 @@ type Debt struct {
 	Creditor common.Address
 	Change   int64
 	Paid     bool // A decrease that is not a payment comes from a repair.
-	InPart   bool // The caps left some of the debt unpaid, so the payment ends no payout.
+	InPart   bool // A payment left some of the debt unpaid, and so ends no payout. An increase with this set is a repair's.
 }
 
 // Voids is one 256-bit word that a repair wrote to the bitmap of void entries.

@@ -97,7 +97,11 @@ func (ix *Indexer) readPage(ctx context.Context, blocks ethereum.FilterQuery, fe
 	answers, err := ethrpc.Each(ctx, ix.bridge.RPC, len(queries)*len(parts), func(ctx context.Context, i int) ([]types.Log, error) {
 		query := parts[i%len(parts)]
 		query.Addresses, query.Topics = queries[i/len(parts)].Addresses, queries[i/len(parts)].Topics
-		return ix.bridge.RPC.Logs(ctx, query)
+		logs, err := ix.bridge.RPC.Logs(ctx, query)
+		if err != nil && ix.side == protocol.Ashgrove && slices.Equal(query.Topics[0], unchunkedTopics) && (query.BlockHash != nil || query.FromBlock.Cmp(query.ToBlock) == 0) {
+			return ix.readUnchunked(ctx, query)
+		}
+		return logs, err
 	})
 	if err != nil {
 		ix.shrink(blocks)
@@ -122,6 +126,29 @@ func (ix *Indexer) readPage(ctx context.Context, blocks ethereum.FilterQuery, fe
 		return cmp.Or(cmp.Compare(a.BlockNumber, b.BlockNumber), cmp.Compare(a.Index, b.Index))
 	})
 	return p, p.followRepairs()
+}
+
+// readUnchunked reads the events without a chunk of one block, in which more debts may have been paid than a reply holds.
+func (ix *Indexer) readUnchunked(ctx context.Context, query ethereum.FilterQuery) ([]types.Log, error) {
+	query.Topics = [][]common.Hash{{bridge.RepairedTopic, bridge.DebtVoidedTopic}}
+	logs, err := ix.bridge.RPC.Logs(ctx, query)
+	if err != nil {
+		return nil, err
+	}
+	var block ethrpc.Header
+	if query.BlockHash == nil {
+		block.Number = query.FromBlock.Uint64()
+	} else if block, err = ix.bridge.RPC.HeaderByHash(ctx, *query.BlockHash); err != nil {
+		return nil, err
+	}
+	head, err := ix.bridge.RPC.Head(ctx)
+	if err != nil {
+		return nil, err
+	} else if head.Number < block.Number {
+		return nil, fmt.Errorf("the node does not have block %d", block.Number)
+	}
+	payments, err := ix.bridge.PaymentsIn(ctx, head.Hash, block.Number)
+	return append(logs, payments...), err
 }
 
 // split cuts a short range into queries of at most ix.width blocks. A longer range is left whole, because it can still shrink.

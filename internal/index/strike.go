@@ -39,8 +39,10 @@ var (
 	// The "+ 0" keeps the planner from walking all deposits.
 	selectNearVoids = prepare("SELECT " + sentColumns + ` FROM sent s WHERE sender = $1 AND kind <> 3 AND side + 0 = 0
 		AND EXISTS (SELECT 1 FROM voids v WHERE v.side = 1 AND v.lane = s.lane AND v.word = s.number / 256)`)
-	selectDebtsOf = prepare("SELECT pos, change, paid, in_part FROM debts WHERE creditor = $1 AND change < 0 ORDER BY pos")
-	unsettle      = prepare("UPDATE consumed SET settled = 0 WHERE settled > 0 AND settled = $1")
+	selectDebtsOf = prepare("SELECT pos, change, paid, in_part FROM debts WHERE creditor = $1 AND (change < 0 OR in_part) ORDER BY pos")
+	selectUndone  = prepare(`SELECT d.pos FROM debts d WHERE creditor = $1 AND d.pos < $2 AND change = $3 AND NOT paid
+		AND EXISTS (SELECT 1 FROM consumed c WHERE c.settled > 0 AND c.settled = d.pos) ORDER BY d.pos DESC LIMIT 1`)
+	unsettle = prepare("UPDATE consumed SET settled = 0 WHERE settled > 0 AND settled = $1")
 )
 
 // strike marks as void enough of a creditor's payouts to cover what a repair took off the debt.
@@ -64,6 +66,15 @@ func (t *session) strike(debt Debt) error {
 		payouts = payouts[1:]
 	}
 	return err
+}
+
+// restore makes the payouts that a repair voided owed again, once a later one has given back that whole sum.
+func (t *session) restore(debt Debt) error {
+	var undone Pos
+	if found, err := t.scan(selectUndone, []any{debt.Creditor[:], debt.Pos, -debt.Change}, &undone); !found || err != nil {
+		return err
+	}
+	return t.exec(unsettle, undone)
 }
 
 func (t *session) suspect(payout Consumed) (suspicion, error) {

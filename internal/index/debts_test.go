@@ -1,0 +1,63 @@
+package index
+
+import (
+	"math/big"
+	"testing"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"trestle.example/trestle/contracts/bindings"
+	"trestle.example/trestle/internal/audit/audittest"
+	"trestle.example/trestle/internal/bridge"
+	"trestle.example/trestle/internal/bridge/bridgetest"
+	"trestle.example/trestle/internal/evmtest"
+	"trestle.example/trestle/protocol"
+	"trestle.example/trestle/transfer"
+)
+
+// Bug recovery-23.
+func TestABlockFullOfPaidDebtsIsIndexed(t *testing.T) {
+	const mostLogs = 10
+	f := newFixture(t, func() string { return t.TempDir() + "/index.db" })
+	burns := map[common.Address]common.Hash{}
+	for i := range byte(3 * mostLogs) {
+		creditor := common.Address{0xcc, i}
+		f.Issue(audittest.Dollar.PackBlacklist(creditor))
+		burns[creditor] = f.send(protocol.Payouts, alice, creditor, 1)
+		f.Relay()
+		f.Issue(audittest.Dollar.PackUnBlacklist(creditor))
+	}
+	f.Brindle.Pass(3)
+	f.now()
+	for creditor := range burns {
+		f.Ashgrove.Submit(evmtest.Tx{From: bob, To: vault, Data: bridge.Endpoint.PackPayDebt(creditor)})
+	}
+	f.Ashgrove.Pass(3)
+	f.host(protocol.Ashgrove, new(bridgetest.Meter)).MaxLogs = mostLogs
+	for range 20 { // Each refusal narrows the queries.
+		_ = f.follow(protocol.Ashgrove)
+	}
+	for _, burn := range burns {
+		f.expect(burn, transfer.Released, "")
+	}
+}
+
+// Bug recovery-21. A wrong repair voids a part of a true debt, which no payout adds up to, and the next restores it.
+func TestAPayoutWhoseDebtWasRestoredIsOwedAgain(t *testing.T) {
+	each(t, func(t *testing.T, f *fixture) {
+		f.Issue(audittest.Dollar.PackBlacklist(carol))
+		burn := f.send(protocol.Payouts, alice, carol, 10)
+		f.Relay()
+		f.OnBoth(bridge.Endpoint.PackPause())
+		wrong := evmtest.EmptyRepair(protocol.Ashgrove, f.Status(protocol.Ashgrove))
+		part := []bindings.IVaultDebt{{Creditor: carol, Amount: big.NewInt(int64(4 * protocol.Unit))}}
+		f.Must(f.Execute(protocol.Payouts, bridge.Endpoint.PackRepair(wrong, part, common.Big0)))
+		f.now()
+		f.Repair()
+		f.Resume()
+		f.expect(burn, transfer.Owed, "")
+		f.payDebt(carol)
+		f.expect(burn, transfer.Released, "")
+		f.replica().expect(burn, transfer.Released, "")
+	})
+}
