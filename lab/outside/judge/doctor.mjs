@@ -622,6 +622,10 @@ const LIES = {
     ['a node that never lied about its state', sieges.falseStateStopsNothing, (r) => (r.liar.told = {})],
     ['a denial by a replica that is cut off with its nodes', answers.statusesAreTrue, denyWhileCutOff],
   ],
+  hog: [
+    ['remittances that wait out the rival', sieges.noLaneStarves, delayDuring(({ hogging: { began } }) => ({ began, ended: began + 15_000 }))],
+    ['a rival that never bid', sieges.noLaneStarves, (r) => (r.txs = r.txs.filter(({ functionName }) => functionName !== 'deliver'))],
+  ],
   debts: [
     ['"voided" between the two repairs', debts.trueRefundStaysOwed, callRefundVoided],
     ['a repair that strikes the true refund', debts.trueRefundStaysOwed, (r) => (r.debts.displaced.owed = 0)],

@@ -53,6 +53,7 @@ const PROMISES = new Map([
   [views.nothingIsInvented, 'one node of three cannot invent a transfer, or have an order called sent'],
   [silence.answersAreGiven, '"cannot tell", a 503 or a long wait comes only of a fault that the documents say causes one'],
   [sieges.falseStateStopsNothing, 'P5 holds while the nearest node of three misstates its state'],
+  [sieges.noLaneStarves, 'P5 holds for lane 0 while a rival outbids everyone for the backlog of another lane'],
   [debts.trueRefundStaysOwed, 'a true refund that is parked beside a forgery is never called voided, and is owed after the repair'],
   [debts.partsEndNothing, 'a debt is paid in parts within the caps, and its payouts are owed until the last'],
   [debts.rotationStrandsNothing, 'P5 holds while a signer is rotated, with two others out'],
@@ -140,6 +141,7 @@ export const STORIES = {
   flood: [...UNROBBED, errands.paidAsMeant, sieges.noBlockIsTooLarge],
   relapse: [...ALWAYS, ...Object.values(errands), sieges.incidentIsOver, sieges.waitMeansFinal],
   deceit: [...UNROBBED, views.viewsAreCurrent, views.nothingIsInvented, errands.paidAsMeant, sieges.falseStateStopsNothing],
+  hog: [...UNROBBED, errands.paidAsMeant, sieges.noLaneStarves],
   debts: [...ALWAYS, ...Object.values(debts), money.drillsGoAsWritten],
   // The checks of health and of silence know one deployment.
   move: [

@@ -36,7 +36,8 @@ export function everythingCarriesOver(h, broke) {
   for (const ledger of LEDGERS) {
     const [closed, retired] = [CLOSED, RETIRED].map((wanted) => h.chain[ledger].find(({ phase }) => phase === wanted))
     const hashes = (tallies) => tallies.map(({ hash }) => hash).join()
-    if (hashes(closed.outbox) !== hashes(h.chain[ledger].at(-1).outbox)) broke(`${ledger} took a transfer after it had closed`)
+    const isLate = ({ block, tx }) => block.ledger === ledger && block.number > closed.number && h.tx.get(tx)?.to === h.ledgers[ledger].bridge
+    if (h.events('Queued').some(isLate)) broke(`${ledger} took a transfer after it had closed`)
     if (hashes(retired.cursors) !== hashes(h.chain[other(ledger)].at(-1).outbox)) broke(`${ledger} handed over before it was drained`)
     const sent = h.events('Queued').filter(({ block, kind }) => block.ledger === ledger && block.survived && block.number >= retired.number && kind !== 3)
     const due = sum(sent.map(({ amount }) => fees.gwei[laneOf(amount)] * GWEI))

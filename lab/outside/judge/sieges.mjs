@@ -31,6 +31,21 @@ function timeSieges(h, broke) {
     .join('. ')
 }
 
+export function noLaneStarves(h, broke) {
+  const { began, ended } = h.hogging
+  const blocks = h.chain.brindle.filter(({ stamp }) => stamp > began && stamp < ended)
+  const bids = blocks.map(({ txs }) =>
+    Object.keys(txs)
+      .filter((tx) => h.tx.get(tx)?.functionName === 'deliver')
+      .map((tx) => txs[tx]),
+  )
+  const [contested, won] = [bids.filter(({ length }) => length).length, bids.filter((outcomes) => outcomes.includes(true)).length]
+  const hasBacklog = blocks.at(-1).cursors[1].count < h.outboxes.ashgrove[1].length
+  if (contested < 0.9 * blocks.length || !won || !hasBacklog) broke('the rival did not bid for every block, behind a backlog', { contested, won, hasBacklog })
+  const counts = (order) => finalityOf(h, order).notBefore >= began && finalityOf(h, order).notBefore < ended
+  return `the rival won ${won} of ${blocks.length} blocks; ${deliveredInTime(h, broke, counts)}`
+}
+
 export function noBlockIsTooLarge(h, broke) {
   const sizes = h.chain.ashgrove.map(({ events }) => events.filter(({ name }) => name === 'Queued').length)
   const largest = Math.max(...sizes)

@@ -80,20 +80,20 @@ export class Errands {
     await first
   }
 
-  /** Has every spare wallet deposit a dollar so many times, in batches. It gives each one's first and last transaction. */
-  async flood(count) {
+  /** Has a wallet make so many equal deposits, in batches. It gives the first and the last transaction. */
+  async sendBatches(wallet, units, count) {
     const { bridge, token } = this.network.ledgers.ashgrove
-    const send = async (wallet) => {
-      const { recipient, amount } = this.open('a flood', 'ashgrove', wallet, 1, count)
-      await this.sender.call('ashgrove', wallet, token, 'approve', [bridge, maxUint256])
-      const hashes = []
-      for (let batches = zeroHash; hashes.length * BATCH < count; ) {
-        const orders = Array.from({ length: BATCH }, (_, i) => ({ recipient, amount, lifetime: 0, ref: pad(toHex(1 + i + hashes.length * BATCH)) }))
-        hashes.push(await this.sender.call('ashgrove', wallet, bridge, 'depositMany', [orders, keccak256(concat([batches, zeroHash]))], { gas: 5_000_000n }))
-        batches = keccak256(concat([batches, ...orders.map(({ ref }) => ref)]))
-      }
-      return [hashes[0], hashes.at(-1)]
+    const { recipient, amount } = this.open('a flood', 'ashgrove', wallet, units, count)
+    await this.sender.call('ashgrove', wallet, token, 'approve', [bridge, maxUint256])
+    const hashes = []
+    for (let batches = zeroHash; hashes.length * BATCH < count; ) {
+      const orders = Array.from({ length: BATCH }, (_, i) => ({ recipient, amount, lifetime: 0, ref: pad(toHex(1 + i + hashes.length * BATCH)) }))
+      hashes.push(await this.sender.call('ashgrove', wallet, bridge, 'depositMany', [orders, keccak256(concat([batches, zeroHash]))], { gas: 5_000_000n }))
+      batches = keccak256(concat([batches, ...orders.map(({ ref }) => ref)]))
     }
-    return (await Promise.all(this.wallets.map(send))).flat()
+    return [hashes[0], hashes.at(-1)]
   }
+
+  /** Has every spare wallet deposit a dollar so many times. */
+  flood = async (count) => (await Promise.all(this.wallets.map((wallet) => this.sendBatches(wallet, 1, count)))).flat()
 }

@@ -128,8 +128,8 @@ export class Faults {
     )
   }
 
-  cut(names, links, lasts) {
-    const tell = (what) => () => links.map((link) => link[what]())
+  cut(names, proxies, lasts) {
+    const tell = (wires) => () => proxies.tell({ wires })
     return this.#hold('cut', names, lasts, tell('cut'), tell('heal'))
   }
 

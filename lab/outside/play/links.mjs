@@ -8,13 +8,13 @@ import { abi, UNIT } from './wire.mjs'
 
 export const portOf = (url) => Number(new URL(url).port)
 
-/** A port that leads to the port `from`, with a delay each way. While it is cut it holds everything back, and tells nobody. */
+/** A port that leads to the port `from`, with a delay each way. While it is cut it holds everything back, and tells nobody. `alter` may rewrite requests. */
 export class Link {
   bytes = 0
   #held
 
-  static async open(from, delay = 0, { port = 0, dial = () => connect(from, '127.0.0.1') } = {}) {
-    const link = Object.assign(new Link(), { from, delay })
+  static async open(from, delay = 0, { port = 0, alter, dial = () => connect(from, '127.0.0.1') } = {}) {
+    const link = Object.assign(new Link(), { from, delay, alter })
     const server = createServer((near) => link.#join(near, dial()))
     await once(server.listen(port, '127.0.0.1'), 'listening')
     return Object.assign(link, { to: server.address().port })
@@ -46,7 +46,7 @@ export class Link {
     ]) {
       source.setNoDelay(true).on('data', (chunk) => {
         this.bytes += chunk.length
-        this.#pass(() => sink.write(chunk))
+        this.#pass(() => sink.write(this.alter && source === near ? this.alter(chunk) : chunk))
       })
       source.on('error', () => {}).on('close', () => this.#pass(() => sink.destroySoon()))
     }

@@ -3,30 +3,39 @@
 import { once } from 'node:events'
 import { isMainThread, parentPort, Worker, workerData } from 'node:worker_threads'
 import { toHex } from 'viem'
-import { exchange, serve } from './ask.mjs'
 import { Link, lyingNode, portOf } from './links.mjs'
 import { withNodes } from './network.mjs'
 import { byLedger, LEDGERS } from './wire.mjs'
 
-/** Each gets the orders that `tell` has given so far, and gives its URL. */
+const TAG = '"finalized"'
+const wires = []
+
+/** Each gets the orders that `tell` has given so far, and gives its URL, or a wire its port. */
 const PROXIES = {
   lying: (orders, url) => lyingNode(url, orders),
   distant: async (_, url, oneWay) => url.replace(/:\d+/, `:${(await Link.open(portOf(url), oneWay)).to}`),
-  /** The stand-in ledgers have no finality tags, so this calls the block `orders[ledger]` finalized. */
-  tagged: (orders, url, ledger) =>
-    serve(0, async (_, response, body) => {
-      const { status, reply } = await exchange(url, body.replaceAll('"finalized"', `"${toHex(orders[ledger] ?? 0)}"`), {}, 30_000)
-      response.writeHead(status, { 'content-type': 'application/json' }).end(reply)
-    }),
+  async wire(_, port) {
+    const link = await Link.open(port)
+    wires.push(link)
+    return link.to
+  },
+  /** The stand-in ledgers have no finality tags, so this calls the block `orders[ledger]` finalized. A request keeps its length. */
+  async tagged(orders, url, ledger) {
+    const alter = (chunk) => Buffer.from(chunk.toString('latin1').replaceAll(TAG, `"${toHex(orders[ledger] ?? 0)}"`.padEnd(TAG.length)), 'latin1')
+    return `http://127.0.0.1:${(await Link.open(portOf(url), 0, { alter })).to}`
+  },
 }
 
 if (!isMainThread) {
   const orders = { told: {} }
   parentPort.postMessage(await Promise.all(workerData.map(([kind, ...args]) => PROXIES[kind](orders, ...args))))
-  parentPort.on('message', (changes) => parentPort.postMessage(Object.assign(orders, changes).told))
+  parentPort.on('message', (changes) => {
+    for (const wire of changes.wires ? wires : []) wire[changes.wires]()
+    parentPort.postMessage(Object.assign(orders, changes).told)
+  })
 }
 
-/** `tell` changes the proxies' orders, and gives how often each lie has been told. */
+/** `tell` changes the proxies' orders, or has the `wires` 'cut' or 'heal', and gives how often each lie has been told. */
 export async function startProxies(proxies) {
   const worker = new Worker(new URL(import.meta.url), { workerData: proxies })
   const reply = async () => (await once(worker, 'message'))[0]

@@ -6,6 +6,7 @@ import { pick, repeat, serve } from '../play/ask.mjs'
 import { seconds } from '../play/faults.mjs'
 import { freePort, Link, portOf, through } from '../play/links.mjs'
 import { Merchant } from '../play/merchant.mjs'
+import { startProxies } from '../play/proxies.mjs'
 import { askById, askThrough } from '../play/watchers.mjs'
 import { byLedger, LEDGERS } from '../play/wire.mjs'
 
@@ -55,15 +56,16 @@ async function wirePartition(network) {
     readFileSync(join(dir, 'config.toml'), 'utf8')
       .match(/\[listen\][^[]*/)[0]
       .match(/(?<=:)\d+/g)
-  const linksTo = (nodes) => Promise.all(nodes.flatMap(portsOf).map((port) => Link.open(port)))
   const validators = LEDGERS.flatMap(network.validators)
   const [small, large] = [true, false].map((wanted) => validators.filter(({ name }) => SMALL_SIDE.includes(name) === wanted))
-  const [toSmall, toLarge] = [await linksTo(small), await linksTo(large)]
+  const ports = validators.flatMap(portsOf)
+  const proxies = await startProxies(ports.map((port) => ['wire', port]))
+  const [toSmall, toLarge] = [small, large].map((nodes) => nodes.flatMap(portsOf).map((from) => ({ from, to: proxies.urls[ports.indexOf(from)] })))
   for (const member of [...validators, network.named('api-2')]) {
     await network.reconfigure(member, through(large.includes(member) ? toSmall : toLarge))
     await network.ready(member)
   }
-  return [...toSmall, ...toLarge]
+  return proxies
 }
 
 async function askDuringPartition({ network, record, faults }) {
