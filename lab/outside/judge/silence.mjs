@@ -5,8 +5,8 @@ import { STALE_MS } from './answers.mjs'
 import { isRenumbered } from './theft.mjs'
 import { USABLE } from './views.mjs'
 
-/** An answer may wait for a new block of Ashgrove, and for this much more: 4 s for a node that hangs, and 2 s for the signers' feeds. */
-const PATIENCE_MS = 6000
+/** An answer may wait for a new block of Ashgrove, and for this much more. A node that hangs may add 8 s to the block and its second. */
+const [PATIENCE_MS, WITH_A_HANGING_NODE_MS] = [6000, 9000]
 /** A replica is behind once a block is this late. */
 const LATE_BLOCK_MS = 2000
 /** A replica is allowed this long for each transfer of a new branch, which is a third of what peak gives it. */
@@ -101,10 +101,15 @@ export function answersAreGiven(h, broke) {
   const isExplained = explainer(h)
   const all = questions(h)
   const calm = all.filter((question) => !isExplained(question))
-  const limit = 1000 * h.ledgers.ashgrove.blockSeconds + PATIENCE_MS
+  const hangs = [
+    ...h.faults.filter(({ verb, targets }) => ['freeze', 'cut'].includes(verb) && targets.some((name) => name.includes('validator'))),
+    ...(h.sieges ?? []).filter(({ what }) => what.endsWith('hangs')).map(({ began, ended }) => ({ began, undone: ended })),
+  ]
+  const meetsHang = ({ through, asked, at }) => through?.includes('hanging') || hangs.some(({ began, undone }) => began <= at && asked <= undone)
+  const limit = (question) => 1000 * h.ledgers.ashgrove.blockSeconds + (meetsHang(question) ? WITH_A_HANGING_NODE_MS : PATIENCE_MS)
   for (const { transfers, json, found, ...question } of calm) {
     if (question.silent) broke('no fault explains its silence', question)
-    else if (question.at - question.asked > limit) broke(`no fault explains a wait of ${question.at - question.asked} ms`, question)
+    else if (question.at - question.asked > limit(question)) broke(`no fault explains a wait of ${question.at - question.asked} ms`, question)
   }
   if (!calm.length) broke('nothing was asked without a fault')
   const slowest = calm.reduce((most, { asked, at }) => Math.max(most, at - asked), 0)

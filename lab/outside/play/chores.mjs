@@ -20,7 +20,8 @@ export async function tryRefusals(stage) {
     'a deposit to the Minter': ['deposit', '5', '--to', network.ledgers.brindle.bridge],
   }
   for (const [what, args] of Object.entries(orders)) await expectExit(stage, `${what} is refused`, 2, /./, pay(...args))
-  await expectExit(stage, 'an amount is never rounded', 64, /./, pay('deposit', '1.0000001'))
+  await expectExit(stage, 'an amount is never rounded', 2, /decimal/, pay('deposit', '1.0000001'))
+  await expectExit(stage, 'an empty flag is a mistake', 64, /./, pay('deposit', '5', '--to', ''))
   await expectExit(stage, 'a quote is given', 0, /./, pay('deposit', '5', '--quote'))
   const nonces = await Promise.all(LEDGERS.map((ledger) => rpc(network.validators(ledger)[0], 'eth_getTransactionCount', wallet.address, 'pending')))
   note(stage, 'none of those sends anything', '0x0,0x0', nonces.join())

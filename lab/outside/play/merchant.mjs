@@ -97,7 +97,7 @@ export class Merchant {
     const tx = someTx(this.record, (each) => isAcceptedPayment(each) && hasRef(each))
     if (!tx) return
     const [amount] = tx.amounts
-    const { result, ...times } = await timed(() => askReplica(this.record, `${url}/v1/transfers?ref=${pad(toHex(amount))}`))
+    const { result, ...times } = await timed(() => askReplica(`${url}/v1/transfers?ref=${pad(toHex(amount))}`))
     if (result) this.record.searches.push({ by: name, amount, ...times, found: result.transfers.map(brief) })
     else this.record.silences.push({ by: name, about: 'search', ...times })
   }

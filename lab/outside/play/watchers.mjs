@@ -9,8 +9,8 @@ const DENIAL = /no such transfer|neither ledger has|moved no money/
 const BRIEFLY_MS = 12_000
 const STALL_MS = 1000
 
-/** A replica may wait for a block of Ashgrove before it answers, and 4 s for a node that hangs. */
-export const askReplica = ({ ledgers }, url) => http(url, { timeout: 1000 * ledgers.ashgrove.blockSeconds + 8000 })
+/** docs/api.md says to allow a lookup 30 s. */
+export const askReplica = (url) => http(url, { timeout: 30_000 })
 
 /** `feedsOf` matches the signers whose feeds are read. */
 export function watch(signal, network, record, blocks, feedsOf) {
@@ -110,7 +110,7 @@ export async function askStatus(network, record, tx = someTx(record, isAcceptedP
 
 export async function askApi({ name, url }, record, tx = someTx(record, isAcceptedPayment)) {
   if (!tx) return
-  const { result, error, ...times } = await timed(() => askReplica(record, `${url}/v1/transactions/${tx.hash}`))
+  const { result, error, ...times } = await timed(() => askReplica(`${url}/v1/transactions/${tx.hash}`))
   const answer = result ? { transfers: plain(result.transfers), asOf: result.as_of } : { unknown: error.startsWith('404'), error }
   record.statuses.push({ by: name, tx: tx.hash, ...times, ...answer })
 }
@@ -129,7 +129,7 @@ function someId(record) {
 
 export async function askById({ name, url }, record, tx = someId(record)) {
   if (!tx) return
-  const { result, error, ...times } = await timed(() => askReplica(record, `${url}/v1/transfers/${tx.id}`))
+  const { result, error, ...times } = await timed(() => askReplica(`${url}/v1/transfers/${tx.id}`))
   const answer = result ? { transfers: plain([result.transfer]), asOf: result.as_of } : { unknown: error.startsWith('404'), error }
   record.statuses.push({ by: name, tx: tx.hash, ...times, ...answer })
 }
@@ -157,7 +157,7 @@ async function askDelivery(network, record) {
   if (!tx) return
   const api = pick([undefined, ...network.matching(/^api-/)])
   const byApi = async (cursor) => {
-    const page = await askReplica(record, `${api.url}/v1/transactions/${tx}?limit=100${cursor ? `&cursor=${encodeURIComponent(cursor)}` : ''}`)
+    const page = await askReplica(`${api.url}/v1/transactions/${tx}?limit=100${cursor ? `&cursor=${encodeURIComponent(cursor)}` : ''}`)
     return { ...page, transfers: [...page.transfers, ...(page.next ? (await byApi(page.next)).transfers : [])] }
   }
   const byCommand = async () => {
@@ -175,19 +175,19 @@ export const askEveryone = (network, record, hash) =>
   Promise.all([askStatus(network, record, { hash }), ...network.matching(/^api-/).map((api) => askApi(api, record, { hash }))])
 
 async function askReserves({ name, url }, record) {
-  const { result, ...times } = await timed(() => askReplica(record, `${url}/v1/reserves`))
+  const { result, ...times } = await timed(() => askReplica(`${url}/v1/reserves`))
   if (result) record.reserves.push({ by: name, ...times, ...result.now, asOf: result.as_of })
   else record.silences.push({ by: name, about: 'reserves', ...times })
 }
 
 async function askQuote({ name, url }, record, ledger = pick(LEDGERS)) {
-  const { result, ...times } = await timed(() => askReplica(record, `${url}/v1/quote?direction=${DIRECTION[ledger]}&amount=5`))
+  const { result, ...times } = await timed(() => askReplica(`${url}/v1/quote?direction=${DIRECTION[ledger]}&amount=5`))
   if (result) record.quotes.push({ by: name, ledger, ...times, json: result, asOf: result.as_of })
   else record.silences.push({ by: name, about: 'quote', ...times })
 }
 
 async function askHealth({ name, url }, record) {
-  const { result, ...times } = await timed(() => askReplica(record, `${url}/v1/status`))
+  const { result, ...times } = await timed(() => askReplica(`${url}/v1/status`))
   if (result) record.healths.push({ by: name, ...times, health: result.health, behind: result.behind, deposits: result.deposits, payouts: result.payouts })
   else record.silences.push({ by: name, about: 'status', ...times })
 }

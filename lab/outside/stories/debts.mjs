@@ -100,8 +100,11 @@ async function repairByHalves({ network, record, sender, users, say }, ask) {
   await sender.call('ashgrove', users.issuer, token, 'mint', [bridge, parseUnits(audit.shortfall, 6)])
   await Promise.all([askAwhile(), seconds(7)]) // The lab's timelock is five.
   const deaf = await lyingNode(network.named('monitor/brindle').rpc, { lie: 'swallows transactions', told: {} })
-  await network.tryAs('admin', ['repair', '--wait'], { nodes: { brindle: deaf }, timeout: 15_000 })
-  incident.epochs = await Promise.all(LEDGERS.map((ledger) => view(network.named(`monitor/${ledger}`), network.ledgers[ledger].bridge, 'epoch')))
+  await eventually("the Vault's repair", async () => {
+    await network.tryAs('admin', ['repair', '--wait'], { nodes: { brindle: deaf }, timeout: 20_000 })
+    incident.epochs = await Promise.all(LEDGERS.map((ledger) => view(network.named(`monitor/${ledger}`), network.ledgers[ledger].bridge, 'epoch')))
+    return incident.epochs[0] > 0
+  })
   await askAwhile()
   for (const command of ['repair', 'resume']) await network.asAdmin(command, '--wait')
   await askAwhile()

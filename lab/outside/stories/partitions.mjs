@@ -4,7 +4,7 @@ import { readFileSync } from 'node:fs'
 import { join } from 'node:path'
 import { pick, repeat, serve } from '../play/ask.mjs'
 import { seconds } from '../play/faults.mjs'
-import { freePort, Link, portOf, through } from '../play/links.mjs'
+import { freePort, through } from '../play/links.mjs'
 import { Merchant } from '../play/merchant.mjs'
 import { startProxies } from '../play/proxies.mjs'
 import { askById, askThrough } from '../play/watchers.mjs'
@@ -70,8 +70,8 @@ async function wirePartition(network) {
 
 async function askDuringPartition({ network, record, faults }) {
   const urls = byLedger((ledger) => network.validators(ledger).map(({ rpc }) => rpc))
-  const distant = async (url) => `http://127.0.0.1:${(await Link.open(portOf(url), 20)).to}`
-  const far = { ashgrove: await Promise.all(urls.ashgrove.map(distant)), brindle: await Promise.all(urls.brindle.map(distant)) }
+  const distant = async (nodes) => (await startProxies(nodes.map((url) => ['distant', url, 20]))).urls
+  const far = { ashgrove: await distant(urls.ashgrove), brindle: await distant(urls.brindle) }
   const [dead, hanging] = [`http://127.0.0.1:${await freePort()}`, await serve(0, () => {})]
   const several = {
     'a cut-off node before two distant ones': byLedger((ledger) => [urls[ledger][2], far[ledger][0], far[ledger][1]]),
