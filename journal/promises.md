@@ -7,15 +7,19 @@ and each broken one is a bug.**
 
 ## The last runs
 
-All eleven stories were played once at e44edd5, at the same time, on a machine that was busy with other work. The column "Now" is of that run.
+`make check-promises` ends with a table. Put it here with the commit, and for each check that is `BROKEN` mark its row below and open a bug.
 
-| Stories | Result |
+**At e7ea31b**, the eleven stories of that time kept all 244 checks, for 290,310 transfers, and the judge noticed all 158 planted lies. In `peak`
+the p99 to the first delivery was 9.4 s for mints and 23.0 s for releases. To the release that survived the reorg it was 80.2 s (X7).
+
+Four stories and stricter checks were then added, for the bugs that were still open. Played against the contracts and services of before their fixes, they failed as they should:
+
+| Story | What broke |
 | --- | --- |
-| `peak` | All 22 checks kept, for 152,719 transfers. The p99 to the first delivery was 11.1 s for mints and 15.5 s for releases. To the release that survived the reorg it was 79.9 s (X7) |
-| `flood` | 21 of 22 checks kept. The other failed on [a mistake of the judge](#what-it-found). With that corrected, the same record kept all 22 |
-| The other nine | All 200 checks kept, for 123,948 transfers |
-
-The judge noticed all 158 planted lies.
+| `deceit` | One liar of three gave false balances, quotes and statuses, and had the audit accuse an honest bridge (rpc-5). Deliveries stopped for 55 s (rpc-4). A replica denied accepted transactions (api-27) |
+| `partitions`, `relapse` | Through a lone node that had just been cut off, statuses and balances were old, and the audit found a robbed bridge sound (outside-5) |
+| `debts` | Both replicas and the command called a true refund `voided` between the two repairs (api-30) |
+| `hog` | The rival won all 50 blocks, and remittances waited 51 s (contracts-8) |
 
 ## The stories
 
@@ -40,16 +44,20 @@ Unless their plots say otherwise, the others have 1 s blocks and 20 + 20 transfe
 | `theft` | Three keys forge mints, payouts, a skip and a debt, redirect true transfers, and deliver others under wrong numbers. The monitor is frozen until both ledgers are robbed. The admin follows the runbook, and the thief never stops |
 | `changes` | The guardian cancels a raise of both caps. `trestle` and the SDK then race to pay the same references singly, gasless and in batches, while the admin raises Ashgrove's confirmations, lowers Brindle's and shrinks both checkpoint sizes. Then 7,000 deposits and 7,000 burns arrive at once, while two signers are out and a third is half a second from its nodes. Then no coordinator runs for 75 s |
 | `upheaval` | Ashgrove is reorganised 12 blocks deep, and drops a fifth of their transactions. The admin follows the runbook |
-| `partitions` | The command's advice to retry is pasted into a shell. A reorg drops one of two equal burns, whose sender's node has yet to hear of it. A validator of each ledger is cut off with a replica for 80 s, and `status`, `balance` and `audit` are asked through six lists of stale, distant, hanging and dead nodes. A validator's folder is restored in place while another is down. All validators are killed. One receiver takes both replicas' webhooks |
+| `partitions` | The command's advice to retry is pasted into a shell. A reorg drops one of two equal burns, whose sender's node has yet to hear of it. A validator of each ledger is cut off with a replica for 80 s, and `status`, `balance` and `audit` are asked through six lists of stale, distant, hanging and dead nodes, from the first second. A validator's folder is restored in place while another is down. All validators are killed. One receiver takes both replicas' webhooks |
 | `rivals` | Behind a provider's limits and geth's fee cap, the nearest node of both coordinators and a replica withholds logs, swallows transactions, claims to be ahead, and hangs. A rival dawdles, and then trickles. The dollar is paused for 25 s. A stranger stalls the TLS ports of three signers, which stopped a feed for good at 7c56a28 |
 | `flood` | With 3 s blocks on Ashgrove, both ledgers go to shorter branches, and stall and catch up. One block then holds 48,000 deposits, which is more than the nodes give in a reply. Three signers, a replica and the monitor meet it with empty disks |
-| `relapse` | Three keys forge a payout, and the audit is asked through nodes that are cut off. A stranger makes 12,000 transfers of nothing. The repair is killed between the ledgers. An honest burn then equals the forgery, and a second pause, which a reorg drops, and a second repair come while it is under way |
+| `relapse` | Three keys forge a payout, and the audit is asked through nodes that were cut off a minute before, and just before. A stranger makes 12,000 transfers of nothing. The repair is killed between the ledgers. An honest burn then equals the forgery, and a second pause, which a reorg drops, and a second repair come while it is under way |
+| `deceit` | The nearest node of three gives old state, claims a pause, inflates balances and nonces, claims spent caps, and fails estimates. It does so to both coordinators, a replica, and `status`, `balance`, `audit` and quotes. It shows a transaction that nobody sent, and a reference that nobody used. Then the other replica is cut off together with all its nodes for 45 s |
+| `hog` | Brindle's burst cap holds back 500 large deposits. For 50 s a rival outbids the coordinators in every block, with that lane's checkpoint alone |
+| `debts` | Three keys deliver a true deposit under another number, and its refund is parked beside a forged payout. Everyone is asked about it before, between and after the two ends' repairs. A signer is rotated while two are out, and another's record is damaged. A debt is paid in parts. A stolen admin is replaced, against a counter-proposal |
+| `move` | The bridge moves under traffic to a successor with fees and a finality tag, which a proxy gives each node. `deploy` is given bad plans, and is killed. The successor's services are killed and wiped, the tag stops, and Ashgrove is reorganised 34 blocks deep. At the end three keys rob the successor |
 | `peak` | 300 + 300 transfers a second for four minutes, a third of them single, with 12 s blocks on Ashgrove. One signer is dead, and another's nodes are 40 s behind through a reorg of six blocks. Leaders, coordinators, replicas and the monitor fail in turn. Then all validators are killed |
 
 ## The list
 
 "The brief" is the product's first description, from which the README's promises come. X1 and so on are [limits](#limits) that a document puts on a row.
-"Before" is the result at 7c56a28, where a row is that old, and names the bugs, which are in `bug-ID.md`. "Held" means only that it held in these runs:
+"Before" is the result at 7c56a28, where a row is that old, and names the bugs, which are in `bug-ID.md`. "Now" is of [the last runs](#the-last-runs). "Held" means only that it held in them:
 a test of one case broke many such rows. **Open** names the bugs of [the README](../README.md#known-issues) that break a row all the same.
 
 ### Money
@@ -67,25 +75,27 @@ a test of one case broke many such rows. **Open** names the bugs of [the README]
 | M9 | A coordinator or relayer alters, reorders, repeats and omits nothing | the brief, SECURITY | M1 to M6 fail while one lies |  | Held | Held: `liars`, `rivals` |
 | M10 | A stuck transfer is refunded or owed, and holds up no other | the brief, IVault, web.md | those behind it are late | X2 | Held | Held in every story |
 | M11 | The Minter takes one delivery a block, and keeps up | the brief, IMinter | a block has two, or the backlog grows |  | Held | Held in every story, and with default limits in `peak` |
-| M12 | Transfers up to 250,000 work, for 2 million users | the brief | a good order reverts or never ends |  | Held | Held up to 150,000, in `obstacles`. Not from outside: the largest amount and 2 million users, since it has 29 wallets. See `lab/scenarios/peak.toml`. |
-| M13 | The last tenth of a cap is for lane 0. A paused dollar makes no debts. Anyone may have a debt paid | SECURITY, IVault | the sums of deliveries and debts say otherwise |  | Held | Held: `obstacles`, `outages`. A lane that has been idle for a day may take one transfer from the daily tenth, or M12 could not hold ([contracts-10](bug-contracts-10.md)) |
+| M12 | Transfers up to 250,000 work, for 2 million users | the brief | a good order reverts or never ends |  | Held | Held, for 250,000 in `move`. Not from outside: 2 million users, since one process cannot sign for them. See `lab/scenarios/peak.toml`. |
+| M13 | The last tenth of a cap is for lane 0. A paused dollar makes no debts. Anyone may have a debt paid | SECURITY, IVault | the sums of deliveries and debts say otherwise | X26 | Held | Held: `obstacles`, `outages`. A lane that has been idle for a day may take one transfer from the daily tenth, or M12 could not hold ([contracts-10](bug-contracts-10.md)) |
 | M14 | A pause stops everything. Monitors only pause. The admin widens nothing without notice | the brief, IGoverned | a call passes that should revert |  | Held | Held: `outages`, `theft` |
 | M15 | A loss falls on all holders together | SECURITY, at 7c56a28 | early burners are paid in full |  | **Broken** (B6) | **Open** ([B6](bug-B6.md)). SECURITY.md now says who bears a loss, and no story plays one |
 | M16 | The Vault pays a recipient exactly the sum of its entries. Logs say what the tokens did, and none can be hidden | IVault, IInbox | a log and the token differ, or a mark is wrong |  |  | Held in every story |
 | M17 | Short entries and parts cannot change what was signed | IInbox, IVault | a false part or entry passes |  |  | Held: `outages` |
 | M18 | An expired deposit spends only the burst cap, so an overloaded bridge mints at the cap's rate | SECURITY | mints stop with room under the daily cap |  |  | Held in a simulated raid, in `outages`. Days of overload rest on `contracts/test` |
-| M19 | Each lane's fee is exact and goes to the fee recipient. The payout rules can follow a costlier token | IOutbox, IVault | a wrong fee passes, or the Vault locks |  |  | Not from outside: the lab's bridge has no fees, and its token one cost. See `contracts/test` |
+| M19 | Each lane's fee is exact and goes to the fee recipient. The payout rules can follow a costlier token | IOutbox, IVault | a wrong fee passes, or the Vault locks |  |  | The fees held: `move`. Not from outside: the lab's token has one cost. See `contracts/test` |
+| M20 | A debt is paid within the caps, in parts if need be, and its payouts are `owed` until the last | SECURITY, IVault, client.md | a part exceeds a cap, the parts do not add up, or a payout is called paid sooner |  |  | Held: `debts`, `obstacles` |
+| M21 | No cap can be set so low that the largest transfer never fits | the brief, IInbox | such a cap is accepted |  |  | Held: `debts` |
 
 ### Time
 
 | ID | Promise | Made in | False if | Limits | Before | Now |
 | --- | --- | --- | --- | --- | --- | --- |
 | T1 | With three honest signers up, the p99 from finality is under 30 s at peak | the brief, README P5 | it is not, in a stretch with three up | X5 X6 X7 | **Broken** (C1, C2, C7, F7) | Held in `peak`, to the first delivery. With short blocks it held to the surviving one: `outages`, `liars`, `changes`, `rivals`. **Open** under full blocks or high fees on Ashgrove ([coordinator-18](bug-coordinator-18.md), [coordinator-19](bug-coordinator-19.md), [coordinator-21](bug-coordinator-21.md)). **Open** after a reorg if blocks are also late ([F7](bug-F7.md)) |
-| T2 | One lagging node, or a lying, hung or dead signer, costs no wait | the brief, coordinator.md | T1 fails in that stretch | X5 | Held | Held: `liars`, `peak`. A coordinator's node that misstates its state costs up to 15 s, and no story plays one ([rpc-4](bug-rpc-4.md)) |
+| T2 | One lagging node, or a lying, hung or dead signer, costs no wait | the brief, coordinator.md | T1 fails in that stretch | X5 | Held | Held: `liars`, `peak`. A coordinator's node that misstates its state costs up to 15 s, and T1 held in `deceit` ([rpc-4](bug-rpc-4.md)) |
 | T3 | A standby steps in when the other does less than it would | coordinator.md | T1 fails with a slow or dead first coordinator |  | **Broken** (C7) | Held: `rivals`, `outages`. **Open** under full blocks on Ashgrove ([coordinator-18](bug-coordinator-18.md), [coordinator-19](bug-coordinator-19.md)) |
 | T4 | Otherwise the bridge is late or paused, never wrong, and resumes by itself | the brief, README | M1 to M6 fail in an outage, or it does not drain afterwards |  | **Broken** (C1) | Held in every story. |
 | T5 | With no coordinator, `relay` delivers | SECURITY, client.md | the transfer does not end |  | Held | Held: `obstacles` |
-| T6 | Nobody without a key can stop or starve the bridge | SECURITY, signer.md, coordinator.md | T1 fails under a rival, a bad node or a stranger's connections |  |  | Held: `rivals`. A full mempool and a greedy client of the API rest on their packages' tests |
+| T6 | Nobody without a key can stop or starve the bridge | SECURITY, signer.md, coordinator.md | T1 fails under a rival, a bad node or a stranger's connections |  |  | Held: `rivals`, `deceit`, and `hog` for a rival behind a backlog. A full mempool and a greedy client of the API rest on their packages' tests |
 | T7 | Each step has a bounded cost: no block, backlog, age or provider's limit stops a service | the manuals, [step-costs.md](step-costs.md) | a service does not get past one |  |  | Held for one block and a provider's limits: `flood`, `relapse`. Not from outside: a year of history. See the `TestScale…` tests |
 | T8 | A coordinator learns gas and fees, fits a node's fee cap, and splits what does not fit | coordinator.md, chains.md | delivery does not resume after a repricing, a fee spike or a token's pause | X22 |  | Held for a paused token under a fee cap: `rivals`. **Open** for tips under full blocks, and for peak at 200 gwei ([coordinator-15](bug-coordinator-15.md), [coordinator-21](bug-coordinator-21.md)). Also for a needless batch that reverts ([coordinator-22](bug-coordinator-22.md)). Not from outside: the stand-in ledgers cannot be repriced. See `TestRealChains` |
 
@@ -98,8 +108,11 @@ a test of one case broke many such rows. **Open** names the bugs of [the README]
 | N3 | No published block is lost, and nodes agree | the brief, ledgers.md | a block is gone with no reorg ordered |  | Held | Held in every story |
 | N4 | No accepted transaction is lost | the brief, ledgers.md | one that was sent once and accepted is in no block | X12 | **Broken** (F4) | Held in every story, with all validators killed in `outages`, `partitions` and `peak` |
 | N5 | Blocks resume within 5 s of losing a validator. With two out, nothing is accepted | ledgers.md | the gap is longer, or a reply in the outage accepts one |  | Held | Held in every story. One costly transaction, which no story sends, has a test of its own ([ledgers-4](bug-ledgers-4.md), [ledgers-15](bug-ledgers-15.md)) |
-| N6 | A bad config, disk or peer makes a process exit or abstain, with its data intact | ledgers.md, signer.md | it panics, or the data is gone |  | Not checked | Not from outside: it needs broken disks and peers. See the packages' tests |
+| N6 | A bad config, disk or peer makes a process exit or abstain, with its data intact | ledgers.md, signer.md | it panics, or the data is gone |  | Not checked | Held for a folder in use and a damaged record: `debts`. Not from outside: a full disk needs a file system of its own, and a bad peer the ledger's wire format. See the packages' tests |
 | N7 | One wrong clock stops no ledger and no signer. Published blocks and a signer's record outlast a loss of power | ledgers.md, signer.md | blocks or signatures stop, or something synced is gone |  |  | Not from outside: one machine has one clock, and SIGKILL keeps the page cache. See `lab/ledger` and `internal/signer` |
+| N8 | A replica or a command fails to answer only for a cause that its manual names. One node of three that is lost or lies is none | api.md, client.md, audit.md | there is a 503, a "cannot tell", or a wait of over an Ashgrove block and 6 s, with no such cause in the last 5 s |  |  | **Broken** at e7ea31b ([outside-6](bug-outside-6.md)). Judged in every story but `move` |
+| N9 | One node of three cannot omit, invent or alter anything in an answer | SECURITY, api.md, client.md, audit.md | a status, balance, quote or verdict follows the liar, or an order is called sent | X25 |  | **Broken** at e7ea31b ([rpc-5](bug-rpc-5.md)). Held since: `deceit`, `rivals` |
+| X26 | A lane that has been idle for a day may take one transfer from the daily cap's last tenth | Not in words, but M12 needs it under a very low cap | Stands ([contracts-10](bug-contracts-10.md)). The judge does not excuse it, and no story has such a lane |
 
 ### Signers
 
@@ -120,9 +133,12 @@ a test of one case broke many such rows. **Open** names the bugs of [the README]
 | W3 | It alerts with evidence until the alert is taken, and a resumed incident stays closed | monitor.md | a webhook's record lacks one |  | Held | Held: `theft`, `upheaval`. Only `incident` and `change_scheduled` are judged |
 | W4 | `audit` exits 0 only if the bridge is sound, accuses nobody falsely, and names each bad transfer | audit.md | its verdict differs from the record | X20 | **Broken** (C1) | Held in every story, and through stale nodes in `partitions` and `relapse`. Only the finding `unbacked` occurs |
 | W5 | After the runbook each honest transfer has ended once, and commands can be repeated | recovery.md, admin.md | a balance is wrong after a recovery |  | Held | Held: `theft`, `upheaval`, and an interrupted repair in `relapse` |
-| W6 | A rotation and an upgrade strand nothing. `deploy` survives a crash. `doctor` names each fault. No secret is logged | admin.md, upgrade.md, deploying.md, operating.md | T1 fails during one, or a command's output is wrong |  | Not checked | A rotation during a pause held, in `theft`. Not from outside: the rest needs two releases and real chains. See `rotation.toml` and `make test-real` |
+| W6 | A rotation and an upgrade strand nothing. `deploy` survives a crash. `doctor` names each fault. No secret is logged | admin.md, upgrade.md, deploying.md, operating.md | T1 fails during one, or a command's output is wrong |  | Not checked | A rotation held during a pause in `theft`, and under traffic in `debts`. A crash of `deploy`, a node of the wrong chain for `doctor`, and the logs held: `move`, `debts`. Not from outside: an upgrade needs two releases, and most of `doctor`'s faults real chains. See `make test-real` |
 | W7 | An admin's `--wait` returns only once the call is final, and a dropped call is sent again | admin.md | a reorg undoes a command that has exited 0, or the command hangs |  |  | Held: `relapse` |
-| W8 | `deploy` refuses a chain, node or token that cannot work, before it sends anything | deploying.md, chains.md | it deploys a bridge that cannot deliver | X23 |  | Not from outside: the lab puts the contracts in the genesis. See `make test-real` |
+| W8 | `deploy` refuses a chain, node or token that cannot work, before it sends anything | deploying.md, chains.md | it deploys a bridge that cannot deliver | X23 |  | Held for a node of the wrong chain, or with no tag: `move`. Not from outside: the lab has one kind of chain and token. See `make test-real` |
+| W9 | `audit --full` finds each past loss, and goes on from its saved place. A range is judged as of its last blocks | audit.md | a repaired theft is missing from the history, or a verdict is of other blocks |  |  | The history held: `debts`. Not from outside: the stories' ledgers are too short to interrupt a replay. See `internal/audit` |
+| W10 | The pause outbids a thief, fits a node's fee cap, and is sent again until it is final. A blind, late or dismissed monitor alerts | the brief, monitor.md | a ledger runs on after a finding, or no alert comes | X21 |  | Held under a fee cap: `relapse`. The rest has no story yet. See `internal/monitor` and `make test-timed` |
+| W11 | An admin's files for a Safe do what the command would. A key in a hardware module stays there, and a wrong PIN is offered once | admin.md, operating.md | a file does something else, or a token is locked |  |  | Not from outside: the lab's admin is one key, and it has no module. See `make test-real` |
 
 ### Governance and moving
 
@@ -131,10 +147,10 @@ a test of one case broke many such rows. **Open** names the bugs of [the README]
 | G1 | The guardian can cancel any scheduled change, and do nothing else | SECURITY, IGovernance | a cancelled change can be made, or another of its calls passes |  |  | Held: `changes`, `outages` |
 | G2 | Each scheduled change shows in the API and in an alert | api.md, monitor.md | a list differs from its block's events, or no alert comes |  |  | Held: `changes` |
 | G3 | A resume ends only the pause that it names | admin.md, IControls | an old one passes |  |  | Held: `outages` |
-| G4 | A quorum of signers can replace a stolen admin or a rogue guardian, and opposite proposals block each other | SECURITY, roles.md | a role is taken over, or cannot be won back | X4 |  | No story yet. See `Governance.t.sol` and the drills in `lab/e2e` |
+| G4 | A quorum of signers can replace a stolen admin or a rogue guardian, and opposite proposals block each other | SECURITY, roles.md | a role is taken over, or cannot be won back | X4 |  | Held for a stolen admin, against a counter-proposal: `debts`. For a rogue guardian see the drills in `lab/e2e` |
 | G5 | New confirmations apply to later blocks only, and services take up new settings with no restart | admin.md, signer.md, monitor.md | a signature, credit or status follows another block's rule |  |  | Held: `changes` |
-| G6 | A move to a successor needs both ends drained, and keeps the token, backing, debts, references and spent caps | upgrade.md, IEndpoint | one of them is lost, or the monitor or the audit misses a loss |  |  | No story yet. See `Handover.t.sol` and the drills in `lab/e2e` |
-| G7 | Under a finality tag, nothing is delivered before its block has the tag, and a thief gets no more time | deploying.md, SECURITY | a credit precedes the tag, or a theft is paused later | X1 X21 |  | Not from outside: the stand-in ledgers have no tags. See `internal/signer`, `internal/monitor` and the simulation |
+| G6 | A move to a successor needs both ends drained, and keeps the token, backing, debts, references and spent caps | upgrade.md, IEndpoint | one of them is lost, or the monitor or the audit misses a loss |  |  | Held: `move`. For a loss in the handover itself see `Handover.t.sol` and `internal/monitor` |
+| G7 | Under a finality tag, nothing is delivered before its block has the tag, and a thief gets no more time | deploying.md, SECURITY | a credit precedes the tag, or a theft is paused later | X1 X21 |  | Held: `move`, where a proxy supplies the tag, and all nodes show the same one. For tags that differ see `internal/signer` and the simulation |
 
 ### Clients: the command line, Go and the SDK
 
@@ -146,12 +162,14 @@ a test of one case broke many such rows. **Open** names the bugs of [the README]
 | K4 | Exit code 0 with `--wait` means that the recipient has it, 2 that nothing was sent, and 1 "run it again". `--final` holds | client.md | the code differs from the ledgers |  | Held | Held: `outages`, and for equal payments in `partitions` and `relapse` |
 | K5 | A stage says where the money is, and a reason what it waits for | client.md | it was not so at any time during the call | X8 X17 X20 | **Broken** (F1) | Held in every story, in `flood` too after [outside-1](bug-outside-1.md). Whether `signing` or `ready` was the right word is not judged. **Open** for a slow clock while the signers are out of reach ([clients-24](bug-clients-24.md)) |
 | K6 | "Has moved no money" is said only if it is true | client.md | it is said of a transfer that is in a block | X8 | **Broken** (F2) | Held in the stories without an incident, and through stale nodes in `partitions`. **Open** for a slow clock with nodes that lag by as much, and no signers in reach ([clients-24](bug-clients-24.md)) |
-| K7 | `balance` and quotes are of the newest blocks, and a refused order sends nothing | client.md | they differ from the ledgers | X8 X20 | **Broken** (F1) | `balance` held: `partitions`. Quotes and refusals have no story yet. See `client`. |
-| K8 | A reference pays once across paths: single, batched and gasless, from Go or TypeScript, at the same time, and after a move | client.md, sdk.md, IReferences | there are two debits, or a client names another payment | X16 |  | Held: `changes`, `outages`. After a move it has no story yet |
+| K7 | `balance` and quotes are of the newest blocks, and a refused order sends nothing | client.md | they differ from the ledgers | X8 X20 | **Broken** (F1) | Held: `partitions` and `deceit`, and `debts` for refusals. |
+| K8 | A reference pays once across paths: single, batched and gasless, from Go or TypeScript, at the same time, and after a move | client.md, sdk.md, IReferences | there are two debits, or a client names another payment | X16 |  | Held: `changes`, `outages`. After a move: `move` |
 | K9 | A `voided` transfer says who got the money, and in which delivery | client.md | the token's events say otherwise | X3 |  | Held: `theft`. Only the outcome `paid` occurs |
 | K10 | Smart accounts and a dollar without EIP-3009 can use every way of sending. A deposit that would expire in the queue is refused | client.md, sdk.md | one of them fails, or locks money only to refund it |  |  | Not from outside: it has only plain keys and one token. See `lab/e2e` and `make test-real` |
 | K11 | The Go client registers no HTTP handler. `trestle` links none of the lab, and has no switch to misbehave | README, client.md | the binary has one |  |  | Not from outside: it is about the code. See `TestLinksNothingFromTheLab` |
-| K12 | A retry pays if no earlier run has, whatever the fees have done since | client.md, sdk.md | it waits behind an earlier run's transaction |  |  | No story yet. See `lab/e2e/anvil`. **Open** on a node that hides its pool ([clients-13](bug-clients-13.md), [sdk-4](bug-sdk-4.md)) |
+| K12 | A retry pays if no earlier run has, whatever the fees have done since | client.md, sdk.md | it waits behind an earlier run's transaction |  |  | Not from outside: the stand-in ledgers' base fee rises only once a block has used a billion gas. See `lab/e2e/anvil`. **Open** on a node that hides its pool ([clients-13](bug-clients-13.md), [sdk-4](bug-sdk-4.md)) |
+| K13 | An amount is never rounded, and a mistake in the command line does nothing | client.md, sdk.md | another amount is sent, or the exit code is not 2 or 64 |  |  | Held for the command: `debts` |
+| K14 | The SDK takes no end from a replica that is behind, and waits only for its caller's transfers. The web app keeps each open order through a crash | sdk.md, web.md | it reports an old or another's end, or a retry gets a new reference |  |  | Not from outside: the SDK is run only to send, and no browser is. See `sdk/test` and `TestInABrowser` |
 
 ### The API and the web app
 
@@ -163,14 +181,22 @@ a test of one case broke many such rows. **Open** names the bugs of [the README]
 | Q4 | A transfer is found by its transaction or its delivery's. Lists are whole and in order | api.md, web.md | a hash or a page misses it | X18 | **Broken** (A13, F6) | Held in the stories without an incident. A lie about a hash or a reference is now outvoted ([api-24](bug-api-24.md)) |
 | Q5 | A resumed stream misses nothing and voids what a reorg undid, and a repeat keeps its `id` | api.md | a transfer cannot be rebuilt from the events | X19 | **Broken** (A11, F5) | Held: `outages`, `partitions` |
 | Q6 | Webhooks are signed, in order, and sent at least once | api.md | a receiver's record says otherwise |  | Held | Held: `outages`, `partitions` |
-| Q7 | `expected_at` and `wait_s` are absent when they cannot be foreseen | api.md | they slide while nothing moves |  | **Broken** (A8) | No story yet. See `internal/api` |
-| Q8 | The reserves are the ledgers', and `unmatched` without `behind` is a forgery | openapi.json | they differ from the blocks |  | Held | The totals held in the stories without an incident. `unmatched` is not judged. A lie about them is now outvoted ([api-24](bug-api-24.md)) |
+| Q7 | `expected_at` and `wait_s` are absent when they cannot be foreseen | api.md | they slide while nothing moves |  | **Broken** (A8) | Held for a stall: `changes` |
+| Q8 | The reserves are the ledgers', and `unmatched` without `behind` is a forgery | openapi.json | they differ from the blocks |  | Held | The totals held in the stories without an incident. So did `unmatched`, which was zero unless `behind`. A lie about them is now outvoted ([api-24](bug-api-24.md)) |
 | Q9 | The status page says that all is well only if it is, and a pause shows on every page | web.md | it is green while transfers are stuck |  | **Broken** (A8) | Not from outside: no browser is run. What the page reads is Q12. See `TestInABrowser` |
 | Q10 | A forgery is `repair` and never `minted`, and signatures are verified | api.md | a displaced transfer is called paid |  | Held | Held: `theft` |
-| Q11 | Look-ups have a p99 under 50 ms, and one client cannot take all the streams | api.md | they take longer, or others are shut out |  | Not checked | Not from outside: its own load would be measured too. See `trestle-lab lookups` and `internal/api` |
+| Q11 | Look-ups have a p99 under 50 ms, and one client cannot take all the streams | api.md | they take longer, or others are shut out |  | Not checked | The streams held: `debts`. Not from outside: the 50 ms, since the check's own load would be measured too. See `trestle-lab lookups` and `internal/api` |
 | Q12 | `health` is `paused` exactly during a pause, never `ok` once a final transfer has waited 30 s, and `stalled` after 60 s that no cap explains | api.md | it differs from the ledgers |  |  | Held in every story, in `partitions` too after [outside-3](bug-outside-3.md). Fixed for a replica that is cut off with its only node ([api-27](bug-api-27.md)) |
 | Q13 | A receiver that follows the manual, fed by both replicas, ends with every true event and no false one | api.md | one is missing or false after reorgs, kills and wipes |  |  | Held: `outages`, `partitions` |
 | Q14 | Nothing that the API answers can change what a wallet signs | SECURITY, web.md | an altered reply redirects money |  |  | Not from outside: no browser is run. See `web/test` |
+| Q15 | A wrong request gets a 4xx that says what to do, and never a wider search | api.md | an unknown parameter is ignored |  |  | Held for an unknown parameter: `debts` |
+
+### The project
+
+| ID | Promise | Made in | False if | Limits | Before | Now |
+| --- | --- | --- | --- | --- | --- | --- |
+| R1 | `make demo` and `make test` work from a fresh clone, and each known issue has a test that is expected to fail | README | one of them fails, or an issue has no test |  |  | Not from outside: it is about the repository. See `.ci/run` |
+| R2 | The measured figures can be repeated | README, performance.md | a scenario gives much worse ones |  |  | Not from outside: they need an idle machine and the lab's own load. `peak` gives an upper bound on the main one |
 
 ### Limits
 
@@ -202,6 +228,7 @@ Each is an exception that a document makes or has made. One that the brief does 
 | X22 | A full checkpoint of mints waits while the node's fee cap or the chain's blocks cannot take it | No: it is a stall | Fixed ([coordinator-11](bug-coordinator-11.md)) |
 | X23 | `deploy` does not detect a token that rebases, or an idle chain that is busy when it is probed | It cannot see either | Stands |
 | X24 | A signer keeps only the newest 256 height checkpoints that have not been delivered | Not in words, but the newest and the lane checkpoints cover every entry of the others | Stands. The judge does not excuse it, and no story has such a backlog |
+| X25 | One node can show any hash as `pending` | An honest node may be the only one whose pool has a transaction, and `pending` says that no money has moved | Stands |
 
 ## An earlier run in detail
 
@@ -289,6 +316,7 @@ These promises came with the new contracts.
 - **A signer that let go of a checkpoint too soon**, which took real block times to show ([outside-2](bug-outside-2.md)).
 - **A replica that called a working bridge stalled**, from the small side of a partition ([outside-3](bug-outside-3.md)).
 - **Two more, by holding this list against the code**: a signer's state after a freeze ([outside-4](bug-outside-4.md)), and a status through a lone node ([outside-5](bug-outside-5.md)).
+- **A 503 with a false reason**, with one node of three down ([outside-6](bug-outside-6.md)), and **a liar that slow good nodes never contradicted** ([outside-7](bug-outside-7.md)).
 - **Known bugs, before their fixes.** `partitions` forked a ledger (ledgers-2), `peak` lost 1,989 accepted transactions (F4), and in `relapse` the
   audit found a robbed bridge sound (recovery-6) and `pause --wait` returned too soon (recovery-8).
 - **An old list of scheduled changes.** A replica whose disk had been wiped read the list while it was catching up, and then served
