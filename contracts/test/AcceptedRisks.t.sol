@@ -16,7 +16,7 @@ import {Batch, Wire} from "./support/Wire.sol";
 
 contract AcceptedRisksAtMinterTest is AtMinter {
     /// @dev 100,000,000 in one checkpoint: 36,000,000 pass at once, and the rest at 1,000,000 a second.
-    function testAHogCanSpendEverySlotOnABacklog() public {
+    function testAHogCanSpendEverySlotOnABacklogUntilALaneIsAnnounced() public {
         Batch memory whales = signed(inLane(2, toBob(400, MAX_AMOUNT)));
         submit(end, whales);
 
@@ -29,7 +29,7 @@ contract AcceptedRisksAtMinterTest is AtMinter {
         vm.assertEq(slots, 64);
     }
 
-    function testAHogCanLeaveALaneOutWhileAnotherFillsALaneCheckpointInEveryBlock() public {
+    function testAHogCanLeaveOutALaneThatNobodyAnnounces() public {
         Batch memory honest = laneCheckpoint(1, toBob(1, 2_000e6));
         for (uint256 slot; slot < 5; slot++) {
             submit(end, laneCheckpoint(0, toBob(CHECKPOINT_SIZE, UNIT)));

@@ -78,12 +78,16 @@ func (f *failover) expect(cursors, planned, deliverable counts, now moment) {
 // check makes this coordinator active if the rival has missed a deadline. The slack is added to the patience.
 func (f *failover) check(head ethrpc.Header, now time.Time, slack time.Duration) {
 	if len(f.watched) > 0 && f.watched[0].since.missedBy(head, now, f.patience+slack) {
-		f.active, f.losses, f.isUntried, f.wasRefused = true, 0, true, false
-		if f.hasJustLost(head.Number) {
-			f.probationUntil = head.Number + probation
-		}
-		f.forget()
+		f.takeOver(head.Number)
 	}
+}
+
+func (f *failover) takeOver(block uint64) {
+	f.active, f.losses, f.isUntried, f.wasRefused = true, 0, true, false
+	if f.hasJustLost(block) {
+		f.probationUntil = block + probation
+	}
+	f.forget()
 }
 
 func (f *failover) hasJustLost(block uint64) bool {

@@ -359,6 +359,9 @@ func (r *Relayer) watchRival(p planner, f forecast, now time.Time) {
 		slack += secondThoughts
 	}
 	r.failover.check(r.clock.local(r.head), now, slack)
+	if r.hasNews(p) {
+		r.failover.takeOver(r.head.Number)
+	}
 	// The rival may have stopped because the inbox refuses every batch.
 	if r.failover.active {
 		r.simulateNext = true

@@ -131,6 +131,17 @@ func (p planner) alone(f forecast, lane int, mayCut bool) *batch {
 // isOffering reports whether a batch that loses its block should tell the Minter what is waiting.
 func (r *Relayer) isOffering() bool { return r.head.Number < r.offerUntil }
 
+// hasNews reports that a rival works only through what is announced, and that more is signed. P5 has no room to wait for
+// that rival to fall behind, and then for the announcement to bind.
+func (r *Relayer) hasNews(p planner) bool {
+	for lane, known := range r.announcements {
+		if r.isOffering() && r.head.Number < known.Until && p.last(lane) > max(known.Count, r.status.Cursors[lane].Count) {
+			return true
+		}
+	}
+	return false
+}
+
 // encode returns a batch's calldata. An offer shows how far each lane could be delivered, as far as the transaction has space.
 func (r *Relayer) encode(p planner, b batch) []byte {
 	var newest []*attestation

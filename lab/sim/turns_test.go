@@ -61,7 +61,9 @@ func TestARivalThatWinsEveryBlockStarvesNoLaneOfTheMinter(t *testing.T) {
 						s.send(2, 2_000)
 						s.run(1, peak)
 					}
-					s.demandP5(0, 0)
+					if s.demandP5(0, 0); slices.Max(s.waits[0]) > 20 {
+						t.Error("the remittances are announced too late, and would fall behind in a longer run")
+					}
 					s.demandP5(1, 0)
 					if won := s.coverage["attacker's delivery accepted"]; won < 100 || len(s.waits[2]) < 200 {
 						t.Errorf("the rival won %d blocks, and %d of the large deposits were minted", won, len(s.waits[2]))
