@@ -1,13 +1,17 @@
-Status: open
+Status: fixed
 Test: go test ./internal/coordinator -count 1 -run '^TestAPartInFlightIsCountedFromARivalsDelivery$'
 
-# After a rival's delivery, a coordinator sends a part that its earlier one makes needless
+# After a rival's delivery, a coordinator sent a part that its earlier one made needless
 
-**How it shows.** At seed 81009534, a part for entry 13 was in flight when the other coordinator delivered that entry. The sender saw that, and sent a part for entry 14. Its first part consumed entry 14, and the second
-reverted with `NothingDelivered`. That costs only gas. `trestle-lab sim --seed 81009534` fails for it.
+**How it showed.** At seed 81009534, a part for entry 13 was in flight when the other coordinator delivered that entry. The sender saw that, and sent a part for entry 14. Its first part consumed entry 14, and the second
+reverted with `NothingDelivered`. That cost only gas.
 
-**Cause.** The Vault counts a part from its cursor. The forecast counts it from where it was planned.
+**Cause.** The inbox counts a part from its cursor. The forecast counted it from where it was planned.
 
-**Why it is open.** It was found late, and no fix was tried. The test shows the wrong forecast, and the seed shows the revert.
+**Fix.** The forecast counts it from the cursor. Such a part consumes other entries than were planned, so it is charged the value of all that it carries, and nothing more is planned behind it in its lane.
 
-**Until then.** Parts are sent only if a checkpoint does not fit one transaction, or to open a block. Keep `max_tx_gas` at its default or above.
+**Test.** It was an expected failure, and passes. So does the seed, which failed just before the fix.
+
+**Cost.** After a rival has overtaken a part, that lane's next batch may wait for the part's block.
+
+**Tried against it.** Simulated seeds, whose oracle rehearses each reverted batch on the state for which it was planned.

@@ -59,7 +59,7 @@
 | The go-between of the SDK's stuck scenes | It estimated gas at the newest block, and now at the one that the SDK names | Right, since a node does so, and as strict: no assertion changed, and a block still counts for ten |
 | `TestEveryLieIsToldAndDoesNoHarm` | It is in `TIMED`, and the liar asks again for a receipt (lab-2) | As strict in what it checks: the scenario and the assertions are unchanged, and only a real receipt counts as evidence. It no longer has the other tiers' load, which it never specified. One of its two failures was not traced |
 | The simulation's monitor | It gets a `min_block_time` of 1 s where Ashgrove's blocks are under 12 s apart | Right: the manual requires that, and seed 9200469 was the misconfiguration that [monitor-2](bug-monitor-2.md) warns of. As strict, since the monitor took 1 s anyway once it had seen such blocks. No test of the monitor's own covered that fallback, so `TestABlockTimeThatTheLedgerHasDisprovedPausesNothing` now does, and fails without it |
-| The simulation's check of reverts, for parts | `NothingDelivered` is excused if the batch was doomed, follows a part, and another delivery came first | Right: at seed 9202202 a rival had delivered all of its entries after the block for which it was planned. It excuses one more case, and as for the other races does not check which entries the rival took. A batch that was wrong when planned, with none failing ahead of it, still fails it ([coordinator-22](bug-coordinator-22.md)) |
+| The simulation's check of reverts, for parts | `NothingDelivered` is excused if the batch was doomed, follows a part, and another delivery came first | Right: at seed 9202202 a rival had delivered all of its entries after the block for which it was planned. It excuses one more case, and as for the other races does not check which entries the rival took. A batch that was wrong when planned, with none failing ahead of it, still fails it (as it did for [coordinator-22](bug-coordinator-22.md)) |
 | `TestABridgeFromInitCarriesADollarLikeUSDT` | Anvil loses a gas limit that is set while it mines, so the test sets it until the head has it | As strict, by reading: the same limit and assertions |
 | `TestARepairWithABlankBasisSwallowsNoLaterTransfer` | Its body is now shared with the test of recovery-29 | As strict, by reading: the same five cases and assertion |
 | The outside check's denied receipts, before a shorter branch | The narrowing of heights above held nodes to blocks that had not been made, and failed `flood` | Made by the second reading. It excuses only a block at a height that a later reorg gave up, and the same record was judged again |

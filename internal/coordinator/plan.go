@@ -86,7 +86,14 @@ func (f forecast) after(b batch) forecast {
 	turn := slices.Max(f.served[:]) + 1
 	f.isBehind = true
 	for lane, end := range b.ends {
-		if end != nil && b.end(lane) > f.cursors[lane] {
+		switch {
+		case end == nil:
+		case b.part > 0 && b.from[lane] < f.cursors[lane] && f.cursors[lane] < end.count(lane):
+			// The inbox counts a part from its cursor, which a rival has moved. What the part now spends is not known.
+			f.spend(lane, min(b.daily[lane], f.daily[lane]), min(b.burst[lane], f.burst[lane]))
+			f.spend(lane, min(b.beyond, f.daily[lane]), min(b.beyond, f.burst[lane]))
+			f.cursors[lane], f.served[lane], f.isStopped[lane] = min(f.cursors[lane]+b.part, end.count(lane)), turn, true
+		case b.end(lane) > f.cursors[lane]:
 			f.spend(lane, min(b.daily[lane], f.daily[lane]), min(b.burst[lane], f.burst[lane]))
 			f.cursors[lane], f.served[lane] = max(f.cursors[lane], b.reach[lane]), turn
 			f.isStopped[lane] = b.reach[lane] < b.end(lane)
@@ -106,6 +113,8 @@ type batch struct {
 	reach counts
 	// daily and burst are what each run spends if no cap stops it.
 	daily, burst amounts
+	// beyond is the value of the entries that a part carries only as proof.
+	beyond protocol.Amount
 }
 
 // end returns how far a lane gets unless a cap stops it.
@@ -396,6 +405,9 @@ func (p planner) finish(f forecast, b batch) *batch {
 		}
 		for _, entry := range p.windows[lane].between(b.from[lane], b.end(lane)) {
 			b.daily[lane], b.burst[lane] = b.daily[lane]+f.dailyCost(entry.Entry), b.burst[lane]+entry.Amount
+		}
+		for _, entry := range p.windows[lane].between(b.end(lane), b.ends[lane].count(lane)) {
+			b.beyond += entry.Amount
 		}
 	}
 	return &b

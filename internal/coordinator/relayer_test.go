@@ -16,7 +16,6 @@ import (
 	"trestle.example/trestle/internal/bridge/bridgetest"
 	"trestle.example/trestle/internal/ethrpc"
 	"trestle.example/trestle/internal/evmtest"
-	"trestle.example/trestle/internal/knownbug"
 	"trestle.example/trestle/internal/must"
 	"trestle.example/trestle/protocol"
 )
@@ -690,9 +689,7 @@ func TestAPartInFlightIsCountedFromARivalsDelivery(t *testing.T) {
 	if first.part == 0 {
 		t.Fatal("the first batch is no part")
 	}
-	var found error
 	if got := (forecast{cursors: counts{1}}).after(first).cursors[0]; got != 1+first.part {
-		found = fmt.Errorf("the next batch would start after entry %d, and the part ends at %d", got, 1+first.part)
+		t.Errorf("the next batch would start after entry %d, and the part ends at %d", got, 1+first.part)
 	}
-	knownbug.Expect(t, "coordinator-22", "the next batch would start", found)
 }
