@@ -13,4 +13,4 @@ On real processes, `slow-rival.toml` passed with p99s of 7.0 s and 21.6 s.
 
 **Cost.** While both send, the slower one's batches revert.
 
-**Tried against it.** A second reading ran rivals of four paces in blocks with 11% to 50% to spare. The standby takes over, but there its copies crowd the block ([coordinator-18](bug-coordinator-18.md)).
+**Tried against it.** A second reading ran rivals of four paces in blocks with 11% to 50% to spare. The standby takes over, but there its copies crowded the block ([coordinator-18](bug-coordinator-18.md)).

@@ -14,4 +14,4 @@ Test: go test -C lab ./sim -count 1 -run '^TestPeakKeepsP5AtAHighBaseFeeUnderGet
 **Cost.** Smaller batches pay for more signatures, and parts for more calldata. For the Minter, see [coordinator-11](bug-coordinator-11.md).
 
 **Tried against it.** A second reading ran peak at steady, rising and jumping base fees. A steady 150 gwei kept a p99 of 12 s. A jump to 100 gwei kept 24 s, but beside a standby 128 batches reverted.
-From 200 gwei the releases fall behind ([coordinator-21](bug-coordinator-21.md)).
+From 200 gwei the releases fell behind ([coordinator-21](bug-coordinator-21.md)).

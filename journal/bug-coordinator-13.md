@@ -10,8 +10,8 @@ One that was left out for the other coordinator's batches also offered half as m
 
 **Fix.** A median counts only if it is above what we paid in that block. If a rival delivered half a block's arrivals to the Vault, its tip is matched and not exceeded, and our batches are sent again unchanged.
 
-**Test.** Two coordinators, for 15 such blocks. It fails without the fix. A much slower rise remains, as [coordinator-15](bug-coordinator-15.md).
+**Test.** Two coordinators, for 15 such blocks. It fails without the fix. A much slower rise remained, as [coordinator-15](bug-coordinator-15.md).
 
 **Cost.** While blocks are full, a rival that pays as much as we do and does half the work can come first. A node that cannot give the median tip then leaves us at our own.
 
-**Tried against it.** A second reading ran slow rivals in nearly full blocks, which break P5 with and without this fix ([coordinator-18](bug-coordinator-18.md)). Without it, the tip again reached 219 gwei.
+**Tried against it.** A second reading ran slow rivals in nearly full blocks, which broke P5 with and without this fix ([coordinator-18](bug-coordinator-18.md)). Without it, the tip again reached 219 gwei.

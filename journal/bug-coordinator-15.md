@@ -1,14 +1,17 @@
-Status: open
+Status: fixed
 Test: go test ./internal/coordinator -count 1 -run '^TestTheTipStaysLevelInBlocksThatAreTooSmall$'
 
-# While blocks stay too small for the traffic, two coordinators' tips creep up
+# While blocks stayed too small for the traffic, two coordinators' tips crept up
 
-**How it shows.** In a model whose blocks hold five sixths of the releases, the tip rises by an eighth in every other block, without end but `max_fee_gwei`. Delivery goes on at the blocks' pace.
+**How it showed.** In a model whose blocks hold five sixths of the releases, the tip rose by an eighth in every other block, without end but `max_fee_gwei`.
 
-**Cause.** A standby cannot tell that backlog from a slow rival's, so both send. When one has delivered the other's batches, the other replaces them, and a node wants more for any replacement.
+**Cause.** A standby cannot tell that backlog from a slow rival's, so both sent. When one had delivered the other's batches, the other replaced them, and a node wants more for any replacement.
 
-**What was tried.** Leaving the spoiled batches in the mempool only halved the rise, and was taken out. Letting the standby rest would let a slow rival break P5.
+**Fix.** That of [coordinator-18](bug-coordinator-18.md). The one that is left out cancels its batches, and its next attempt has new nonces, at the going tip. The standby does not rest, so a slow rival is still found out.
 
-**Until then.** Stop the standby until the backlog has cleared.
+**Test.** It was an expected failure, and passes.
 
-**Tried against it.** A second reading stopped a coordinator from matching its rival's tip. After 40 blocks the tip was 3.2 gwei and not 8.8, which still fails the test. That was not kept: the model's node always suggests 1 gwei, where a real one would follow the rise.
+**Cost.** While the backlog lasts, the standby tries again in every other block, and pays for an empty transaction in place of each batch.
+
+**Tried against it.** 80 blocks that hold five sixths and eleven twelfths, at two distances. The tip stayed under 1.7 gwei, where it had reached 49 to 82, and 96% of the space or more was used. In far smaller blocks
+they still outbid each other ([coordinator-24](bug-coordinator-24.md)).

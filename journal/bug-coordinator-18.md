@@ -1,17 +1,20 @@
-Status: open
-Test: go test ./internal/coordinator -count 1 -run '^TestASlowRivalDoesNotHoldUpReleasesInNearlyFullBlocks$'
+Status: fixed
+Test: go test ./internal/coordinator -count 1 -run '^(TestASlowRivalDoesNotHoldUpReleasesInNearlyFullBlocks|TestTheFasterCoordinatorKeepsNearlyFullBlocks)$'
 
-# In nearly full blocks, another coordinator's copies hold up releases
+# In nearly full blocks, another coordinator's copies held up releases
 
-**How it shows.** In a model at peak whose blocks have a fifth to spare, one coordinator is limited to 2,000 releases a block, and the other has the default limits. Releases wait 53 s after three minutes, and
-the wait grows. With half to spare, the worst seen was 36 s. A coordinator that dies while both are sending can cause one wait of 36 s, through the batches that it leaves in the mempool.
+**How it showed.** In a model at peak whose blocks have a fifth to spare, one coordinator was limited to 2,000 releases a block, and the other had the default limits. Releases waited 53 s after three minutes, and
+the wait grew. A coordinator that died while both were sending could cause one wait of 36 s, through the batches that it left in the mempool.
 
-**Cause.** Both start at the cursors. Whenever the slow one comes first, the other's copies of the same entries take the rest of the block. The faster one does not hold a higher tip, so they take turns at coming first.
+**Cause.** Nothing settled which of two coordinators a full block belongs to. The one that was left out replaced its spoiled batches, which must offer an eighth more, and so came first in the next block. Whenever the slow one came first,
+the other's copies of the same entries took the rest. Outbidding alone had been tried, and only set them bidding.
 
-**What was tried.** Outbidding after a block of wasted copies, and holding that tip for 16 blocks, kept most cases under 30 s. But it also set two healthy coordinators bidding, and failed the test of
-[coordinator-9](bug-coordinator-9.md). Waiting for a second such block passed that test, and left waits of up to 70 s. Always outbidding brought back [coordinator-13](bug-coordinator-13.md), and did not help. None was kept.
+**Fix.** Two rules settle it. A standby that takes over from a rival that is still delivering outbids it at once, provided that it can keep up with the traffic itself. A coordinator gives way at once, and cancels its batches, when a block
+left some of them out and a rival delivered half a block's arrivals beyond all of its own that were included. One that had next to nothing in such a block only matches the tip at its takeovers in the next 16 blocks.
 
-**Until then.** Give all coordinators the same limits, or stop the slower one.
+**Test.** The original case was an expected failure, and passes. The second test has either coordinator slow, at three paces.
 
-**Tried against it.** A second reading ran the test and both remedies, and tried no other fix. With the same limits, no wait exceeded 12 s. After the slower one is stopped, the backlog clears slowly:
-in the third minute the longest wait was 37 s, against 62 s with both running.
+**Cost.** Such a takeover tips half as much again for the batches that it sends before its first block.
+
+**Tried against it.** Slow leaders, slow standbys, twins and a leader that dies, at two distances, in blocks with 3% to 94% to spare. No wait exceeded 27 s, against 65 s before, and no tip 2.2 gwei. A stranger who outbids
+every block and delivers slowly can still make the coordinators' copies waste its space, much as it could fill it. That was not run.

@@ -14,4 +14,4 @@ Test: go test -C lab ./sim -count 1 -run '^TestAStrangerCannot'
 **Cost.** Each takeover can cost one block's batches in reverts.
 
 **Tried against it.** A stranger who does all the work whenever a coordinator has sent any, and the least while both watch: p99 23 s.
-A second reading ran both tests, and then slow rivals in nearly full blocks, which do break P5 ([coordinator-18](bug-coordinator-18.md)).
+A second reading ran both tests, and then slow rivals in nearly full blocks, which did break P5 ([coordinator-18](bug-coordinator-18.md)).

@@ -13,7 +13,7 @@ Test: go test ./internal/coordinator -count 1 -run '^TestTwoCoordinatorsDoNotCro
 patience. The run on twelve machines was not repeated.
 
 **Cost.** Each cancellation is an empty transaction. If the rival dies while it is a block behind, the oldest releases wait a third block, up to 38 s ([coordinator-19](bug-coordinator-19.md)). When blocks stay too small for the traffic,
-P5 cannot hold, and both coordinators still send, and [their tips creep up](bug-coordinator-15.md).
+P5 cannot hold, and [the tips crept up](bug-coordinator-15.md).
 
 **Tried against it.** A second reading tried other short blocks, lost either coordinator at five moments, and added slow rivals. Two healthy coordinators kept every wait under 24 s, but carried up to 13% twice after a block with no room at all.
 The rest found [coordinator-18](bug-coordinator-18.md) and [coordinator-19](bug-coordinator-19.md).

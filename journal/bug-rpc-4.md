@@ -13,7 +13,7 @@ A node that is contradicted, and confirmed by none, is asked last for ten minute
 deadline that would outlast the liar. A node that is down, refuses or lags has no say. Where it is one node against one, they lead in turns. The tip is the nodes' median, and a refused
 transaction is put to a vote. Moving on whenever nothing is delivered would not have done: a liar can report deliveries.
 
-The signer and the monitor are not affected, because each takes exactly one node of a ledger, its operator's own. SECURITY.md says what follows if that one lies.
+A signer takes exactly one node of a ledger, its operator's own, and SECURITY.md says what follows if that one lies. So does a monitor, unless it lists three and takes their vote ([monitor-12](bug-monitor-12.md)).
 
 **Test.** The original case, and four more lies on a network. With the check taken out of the service, all failed but the reverting estimate, which a sound node can answer by chance. `checked_test.go` in `internal/ethrpc` has invented blocks, one node against one,
 a node that accepts every transaction, false tips, and a lone good node beside others that are down, refuse or lag.

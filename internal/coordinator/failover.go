@@ -39,6 +39,8 @@ type failover struct {
 	// isUntried means that nothing has been sent since the takeover, and wasRefused that the inbox has refused
 	// an attempt. Whatever did that has probably held the rival up too.
 	isUntried, wasRefused bool
+	// wasShutOut is about the last block in which it gave way.
+	wasShutOut bool
 	// base is how far the rival should have come by the head, and due how far by the block after it.
 	base, due counts
 }
@@ -140,6 +142,12 @@ func (f *failover) lost(block uint64) {
 // yield records that a block with deliveries had no room for all of ours. Sending the same entries as a rival only takes
 // space from it, so for a while a rival may stay a block behind, as long as it keeps the backlog from growing.
 func (f *failover) yield(block uint64) { f.crowdedUntil = block + crowding }
+
+// giveWay steps down at once, because a rival has done much of the work in a block that had no room for all of ours.
+// If that block had next to none of ours, the rival may have filled it, and then coming first would gain nothing.
+func (f *failover) giveWay(block uint64, wasShutOut bool) {
+	f.active, f.steppedDownAt, f.wasShutOut = false, block, wasShutOut
+}
 
 // ledgerClock tells the time of the destination's blocks by our own clock, which may be set wrong.
 type ledgerClock struct {

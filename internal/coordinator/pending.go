@@ -13,9 +13,13 @@ import (
 )
 
 const (
-	maxBatchesInFlight = 64 // what geth's mempool queues for one account by default
+	// maxBatchesInFlight holds a block's traffic at peak even in the smallest parts that geth's fee cap leads to. Its
+	// mempool limits an account to 64 transactions only behind a gap in the nonces.
+	maxBatchesInFlight = 256
 	// maxBlocksAhead bounds the batches in flight to an inbox that takes one delivery a block.
 	maxBlocksAhead = 4
+	// unsteadyFor is in blocks. See maySend.
+	unsteadyFor = 128
 	// A batch counts as underpriced or dropped once a block produced this long after it was sent has left it out.
 	inclusionGrace = 2 * time.Second
 	// shrinkAfter is how many fee bumps in a row may fail before the batches are taken to be too large for the blocks.
@@ -43,7 +47,9 @@ type pendingTx struct {
 //
 // Where there is one delivery a block, a relayer near its node waits to see each batch included. From far away, the
 // news and the next batch would take longer than a block to travel, and every other block would be lost. So a distant
-// relayer sends its batches one block time apart, which puts them in consecutive blocks if the delay is steady.
+// relayer sends its batches one block time apart, which puts them in consecutive blocks if the delay is steady. So does one
+// with a backlog whose node is near, but far from the block producer. Once two batches have met in a block, which spoils
+// all those behind them too, it leaves more time between them for a while.
 func (r *Relayer) maySend(now time.Time) bool {
 	if r.simulateNext && len(r.pending) > 0 {
 		return false // The batch in flight may be about to revert, and one behind it cannot be simulated.
@@ -52,9 +58,13 @@ func (r *Relayer) maySend(now time.Time) bool {
 		return len(r.pending) < maxBatchesInFlight
 	}
 	last, blockTime := r.pending[len(r.pending)-1], r.blockTime()
-	isDistant := blockTime > 0 && r.roundTrip() >= blockTime/5
+	isLate := r.lateBatches >= maxBlocksAhead && r.backlog > 2*last.size()
+	isDistant, gap := blockTime > 0 && (r.roundTrip() >= blockTime/5 || isLate), blockTime
+	if r.head.Number < r.unsteadyUntil {
+		gap += blockTime / 4
+	}
 	isStopped := last.size() > sum(last.reach)-sum(last.from)
-	return isDistant && !isStopped && len(r.pending) < maxBlocksAhead && now.Sub(last.at.time) >= blockTime && r.announced > last.at.height
+	return isDistant && !isStopped && len(r.pending) < maxBlocksAhead && now.Sub(last.at.time) >= gap && r.announced > last.at.height
 }
 
 // reconcile compares the pending transactions with a new head. The argument included is the account's nonce at that
@@ -89,8 +99,13 @@ func (r *Relayer) reconcile(included uint64, areSignaturesVoid bool, now time.Ti
 	r.mined = r.mined[max(0, len(r.mined)-maxBatchesInFlight):]
 	if len(r.pending) > 0 {
 		next := r.pending[0]
+		hadRivals := !r.status.OneDeliveryPerBlock && 2*byOthers >= max(slices.Min(r.arrivals[:]), next.size(), 2*smallBatch)
 		if r.delivered > 0 && next.at.missedBy(r.clock.local(r.head), now, inclusionGrace) {
 			r.failover.yield(r.head.Number)
+			// Replacing our batches would put them ahead of the rival's, which would then do the same.
+			if hadRivals && r.failover.active {
+				r.failover.giveWay(r.head.Number, byOthers >= r.delivered/4*3)
+			}
 		}
 		switch {
 		case next.Nonce != included || !within(next.from, cursors) || areSignaturesVoid:
@@ -102,7 +117,7 @@ func (r *Relayer) reconcile(included uint64, areSignaturesVoid bool, now time.Ti
 		default:
 			r.passedOver, r.hadOurs = true, wereAnyMined
 			isOutrun := r.isKeepingUp && !wereAnyMined
-			r.hadRivals = isOutrun || (!r.status.OneDeliveryPerBlock && 2*byOthers >= max(slices.Min(r.arrivals[:]), next.size(), 2*smallBatch))
+			r.hadRivals = isOutrun || hadRivals
 			if isOutrun {
 				r.failover.lost(r.head.Number)
 			}
@@ -233,9 +248,16 @@ func (r *Relayer) readReceipts(ctx context.Context) read {
 
 func (r *Relayer) applyReceipt(tx pendingTx, receipt ethrpc.Receipt, isLast bool) {
 	r.metrics.count(receipt)
+	if r.lateBatches++; receipt.Block <= tx.at.height+1 && !tx.isEarly {
+		r.lateBatches = 0
+	}
+	if tx.isEarly && receipt.Block == r.deliveredAt {
+		r.unsteadyUntil = receipt.Block + unsteadyFor
+	}
 	switch {
 	case receipt.Succeeded && (tx.done || !tx.isOffer):
 		r.failover.won(receipt.Block)
+		r.deliveredAt = receipt.Block
 		r.learnGas(tx.batch, receipt.GasUsed+r.payoutGas, r.receiptsJob.ended)
 		r.sender.DecayFee()
 		r.feeSettledAt = receipt.Block

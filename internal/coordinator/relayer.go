@@ -85,6 +85,10 @@ type Relayer struct {
 	madeWayAt                      common.Hash // the last head at which makeWay gave batches up
 	unblockedAt                    common.Hash // the last head at which unblock sent a transaction
 	failedAt                       common.Hash // the last head by which a batch was included that may have left work undone
+	// lateBatches is how many in a row have missed the block after the one at which they were sent, or were sent early.
+	lateBatches int
+	// deliveredAt is the last block in which a batch succeeded. Until the block unsteadyUntil, batches go further apart.
+	deliveredAt, unsteadyUntil uint64
 	// simulateNext is set at the start and after a batch fails, so that the next is estimated before it is sent.
 	simulateNext bool
 	gas          gasModel
@@ -298,7 +302,7 @@ func (r *Relayer) deliver(ctx context.Context, now time.Time) error {
 	// The batches will run in the next block, so they are planned for the room that the caps will have then.
 	f := forecastOf(r.status, r.head.Time).later(r.blockTime())
 	if !r.failover.active && r.sender.CanPayBaseFee() {
-		r.watchRival(p, f, now)
+		r.watchRival(ctx, p, f, now)
 	}
 	if !r.failover.active {
 		r.sendErr = nil
@@ -333,7 +337,7 @@ func (r *Relayer) withinFlightLimit(p planner) planner {
 }
 
 // watchRival tells the failover what this standby would deliver in the next block if it were active.
-func (r *Relayer) watchRival(p planner, f forecast, now time.Time) {
+func (r *Relayer) watchRival(ctx context.Context, p planner, f forecast, now time.Time) {
 	var deliverable counts
 	for lane := range deliverable {
 		alone := f
@@ -366,6 +370,20 @@ func (r *Relayer) watchRival(p planner, f forecast, now time.Time) {
 	if r.failover.active {
 		r.simulateNext = true
 		r.abandon()
+		if keepsPace := sum(planned.cursors) >= min(sum(f.cursors)+slices.Min(r.arrivals[:]), sum(deliverable)); keepsPace {
+			r.overtake(ctx)
+		}
+	}
+}
+
+// overtake prices a takeover's batches to come before those of a rival that is still delivering to the Vault. Behind
+// them, they would fill the block with copies. The rival then gives way, so the premium is paid once.
+func (r *Relayer) overtake(ctx context.Context) {
+	if r.status.OneDeliveryPerBlock || r.delivered == 0 {
+		return
+	}
+	if r.sender.RaiseToMedian(ctx); !r.failover.wasShutOut || r.head.Number >= r.failover.crowdedUntil {
+		r.sender.BumpFee()
 	}
 }
 

@@ -67,10 +67,13 @@ type peer struct {
 	t               *traffic
 	relayer         *Relayer
 	roundTrip, busy time.Duration
-	reads           map[time.Duration][]func()
-	nonce           uint64
-	nonces          map[common.Hash]uint64
-	sent, reverted  int
+	// A transaction takes lag longer to get from the node to the block producer, and up to jitter more.
+	lag, jitter    time.Duration
+	delays         *rand.Rand
+	reads          map[time.Duration][]func()
+	nonce          uint64
+	nonces         map[common.Hash]uint64
+	sent, reverted int
 }
 
 func newTraffic(t *testing.T, direction protocol.Direction) *traffic {
@@ -85,7 +88,8 @@ func newTraffic(t *testing.T, direction protocol.Direction) *traffic {
 
 // join starts a coordinator with the lab's limits, which is a standby unless it is the first.
 func (w *traffic) join(roundTrip time.Duration, change func(*LedgerConfig)) *peer {
-	p := &peer{Client: w.destination, t: w, roundTrip: roundTrip, reads: map[time.Duration][]func(){}, nonces: map[common.Hash]uint64{}}
+	p := &peer{Client: w.destination, t: w, roundTrip: roundTrip, delays: rand.New(rand.NewPCG(3, uint64(len(w.peers)))),
+		reads: map[time.Duration][]func(){}, nonces: map[common.Hash]uint64{}}
 	limits := DefaultConfig().Brindle
 	if limits.MaxTxGas = 120_000_000; change != nil {
 		change(&limits)
@@ -134,7 +138,7 @@ func (p *peer) Receipt(_ context.Context, tx common.Hash) (ethrpc.Receipt, error
 func (p *peer) Send(_ context.Context, tx *types.Transaction) error {
 	p.busy = max(p.busy, p.t.clock) + p.roundTrip
 	p.t.mempool = slices.DeleteFunc(p.t.mempool, func(old queuedTx) bool { return old.from == p && old.Nonce() == tx.Nonce() })
-	p.t.mempool = append(p.t.mempool, queuedTx{tx, p, p.busy - p.roundTrip/2})
+	p.t.mempool = append(p.t.mempool, queuedTx{tx, p, p.busy - p.roundTrip/2 + p.lag + time.Duration(p.delays.Int64N(int64(p.jitter)+1))})
 	p.sent++
 	return nil
 }
@@ -392,6 +396,26 @@ func TestADistantCoordinatorUsesEveryBlockOfTheMinter(t *testing.T) {
 	}
 }
 
+// With the default limits, peak needs more than every other block. The lags put the batches anywhere within a block's time.
+func TestMintsKeepUpWhateverTheWayToTheBlockProducer(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct{ roundTrip, lag, jitter time.Duration }{
+		"a near node, far from the producer":   {tick, 6 * tick, tick},
+		"a far node, and an unsteady way":      {10 * tick, 3 * tick, 3 * tick},
+		"half a second, at the end of a block": {5 * tick, 9 * tick, 3 * tick},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := newTraffic(t, protocol.Deposits)
+			p := w.join(c.roundTrip, func(l *LedgerConfig) { *l = DefaultConfig().Brindle })
+			p.lag, p.jitter = c.lag, c.jitter
+			if w.run(3*time.Minute, nil); w.worstWait > 20*time.Second || p.reverted > 10 {
+				t.Errorf("a signed transfer waited %s, and %d batches reverted", w.worstWait, p.reverted)
+			}
+		})
+	}
+}
+
 func TestAStandbyTakesOverFromARivalOfAnyPace(t *testing.T) {
 	t.Parallel()
 	for name, c := range map[string]struct {
@@ -457,7 +481,31 @@ func TestASlowRivalDoesNotHoldUpReleasesInNearlyFullBlocks(t *testing.T) {
 	w.join(0, func(l *LedgerConfig) { l.MaxTxGas, l.MaxEntriesInFlight = 1<<24, 2_000 })
 	w.join(0, func(l *LedgerConfig) { *l = DefaultConfig().Ashgrove })
 	w.run(3*time.Minute, nil)
-	knownbug.Expect(t, "coordinator-18", "a signed transfer waited", w.lateness())
+	must.NoError(t, w.lateness())
+}
+
+// Either coordinator may be the slow one, and a short block may come between them.
+func TestTheFasterCoordinatorKeepsNearlyFullBlocks(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct{ leader, standby, short, space uint64 }{
+		{400, 0, 3_700, 3_700}, {2_000, 0, 3_700, 3_700}, {3_000, 0, 4_000, 4_000}, {0, 2_000, 2_400, 3_700}, {0, 3_000, 1_200, 4_000},
+	} {
+		t.Run(fmt.Sprint(c), func(t *testing.T) {
+			t.Parallel()
+			w := newTraffic(t, protocol.Payouts)
+			for _, inFlight := range []uint64{c.leader, c.standby} {
+				w.join(0, func(l *LedgerConfig) { *l = DefaultConfig().Ashgrove; l.MaxEntriesInFlight = inFlight })
+			}
+			w.space = c.space
+			w.run(36*time.Second, nil)
+			w.space = c.short
+			w.run(12*time.Second, nil)
+			w.space = c.space
+			if w.run(2*time.Minute, nil); w.lateness() != nil || w.highestTip > 3e9 {
+				t.Errorf("the longest wait was %s, and the highest tip %d wei", w.worstWait, w.highestTip)
+			}
+		})
+	}
 }
 
 // After a short block, the leader keeps pace most of a block behind. Then it is lost, and so are its batches in the mempool.
@@ -474,8 +522,9 @@ func TestAStandbyStepsInPromptlyAfterFullBlocks(t *testing.T) {
 	if w.run(38*time.Second, nil); w.lateness() != nil {
 		t.Fatal("before the leader was lost, ", w.lateness())
 	}
-	w.mempool = slices.DeleteFunc(w.mempool, func(tx queuedTx) bool { return tx.from == w.peers[0] })
-	w.peers, w.space = w.peers[1:], 0
+	leader := slices.IndexFunc(w.peers, func(p *peer) bool { return p.relayer.failover.active })
+	w.mempool = slices.DeleteFunc(w.mempool, func(tx queuedTx) bool { return tx.from == w.peers[leader] })
+	w.peers, w.space = slices.Delete(w.peers, leader, leader+1), 0
 	w.run(time.Minute, nil)
 	knownbug.Expect(t, "coordinator-19", "a signed transfer waited", w.lateness())
 }
@@ -524,9 +573,22 @@ func TestCoordinatorsStartNoFeeWarInBlocksThatAreTooSmall(t *testing.T) {
 }
 
 func TestTheTipStaysLevelInBlocksThatAreTooSmall(t *testing.T) {
-	var found error
 	if tip := overload(t, 40); tip > 3e9 {
-		found = fmt.Errorf("the tip rose to %d wei", tip)
+		t.Errorf("the tip rose to %d wei", tip)
 	}
-	knownbug.Expect(t, "coordinator-15", "the tip rose", found)
+}
+
+// Blocks hold under half of the traffic, so a rival that fills them looks like one that does a token share of the work.
+func TestTheTipStaysLevelInBlocksThatAreFarTooSmall(t *testing.T) {
+	t.Parallel()
+	w := newTraffic(t, protocol.Payouts)
+	w.perSecond, w.space = 100, 500
+	for range 2 {
+		w.join(0, func(l *LedgerConfig) { l.MaxTxGas = 1 << 24 })
+	}
+	var found error
+	if w.run(25*w.blockTime, nil); w.highestTip > 3e9 {
+		found = fmt.Errorf("the tip rose to %d wei", w.highestTip)
+	}
+	knownbug.Expect(t, "coordinator-24", "the tip rose", found)
 }

@@ -244,7 +244,7 @@ func TestPeakKeepsP5AtAHighBaseFeeUnderGethsCap(t *testing.T) {
 	}
 }
 
-// The batches that fit the cap are so small that the most in flight do not hold a block's traffic.
+// The batches that fit the cap are so small that a block's traffic takes 144 of them.
 func TestPeakKeepsP5AtAVeryHighBaseFeeUnderGethsCap(t *testing.T) {
 	onVault(t, func(s *stage) {
 		s.coordinators[1].gone = true
@@ -252,11 +252,26 @@ func TestPeakKeepsP5AtAVeryHighBaseFeeUnderGethsCap(t *testing.T) {
 		s.baseFee = 250 * gwei
 		s.run(12, 0)
 		s.run(72, peak)
+		if wait := slices.Max(s.waits[0]); wait >= p5 {
+			t.Errorf("a release waited %d s, and the last block had %d transactions", wait, len(s.head().receipts))
+		}
+	})
+}
+
+// Each batch waits for the node's answer to the one before, so a block's time is too short to send 144.
+func TestPeakKeepsP5AtAVeryHighBaseFeeFromAFarNode(t *testing.T) {
+	onVault(t, func(s *stage) {
+		s.coordinators[1].gone = true
+		s.coordinators[0].congest(200 * time.Millisecond)
+		s.head().state.SetBalance(coordinatorKeys[0].Address(), cost(1_000, ether), 0)
+		s.baseFee = 250 * gwei
+		s.run(12, 0)
+		s.run(84, peak)
 		var found error
 		if wait := slices.Max(s.waits[0]); wait >= p5 {
-			found = fmt.Errorf("a release waited %d s, and the last block had %d transactions", wait, len(s.head().receipts))
+			found = fmt.Errorf("a release waited %d s", wait)
 		}
-		knownbug.Expect(t, "coordinator-21", "a release waited", found)
+		knownbug.Expect(t, "coordinator-25", "a release waited", found)
 	})
 }
 
