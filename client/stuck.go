@@ -10,6 +10,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/accounts/abi"
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/params"
 
@@ -22,6 +23,9 @@ const abandonedAfterBlocks = 2 * bumpAfterBlocks
 
 // poolTimeout is how long each node has to show its mempool.
 const poolTimeout = 5 * time.Second
+
+// byNonceMethod is served by some nodes that have no txpool methods.
+const byNonceMethod = "eth_getTransactionBySenderAndNonce"
 
 // poolWatch is what the mempool held of one account, at the last block at which this client looked.
 type poolWatch struct {
@@ -46,7 +50,7 @@ func (l *endpoint) speedUpEarlier(ctx context.Context, account SmartAccount, hea
 	watch.nextAt = head.Number + abandonedAfterBlocks
 	earlier := watch.seen
 	watch.seen = map[common.Hash]bool{}
-	for nonce, tx := range l.pooled(ctx, key.Address()) {
+	for nonce, tx := range l.pooled(ctx, key.Address(), from) {
 		if tx == nil || nonce < from {
 			continue
 		}
@@ -59,11 +63,23 @@ func (l *endpoint) speedUpEarlier(ctx context.Context, account SmartAccount, hea
 // pooled returns the best offer that the nodes hold for each of an account's nonces, or nil where they hold different calls.
 //
 // SECURITY: a node may still hold a call that the account has cancelled. A higher fee for it would replace what took its place.
-func (l *endpoint) pooled(ctx context.Context, account common.Address) map[uint64]*types.Transaction {
+func (l *endpoint) pooled(ctx context.Context, account common.Address, front uint64) map[uint64]*types.Transaction {
 	ctx, cancel := context.WithTimeout(ctx, poolTimeout)
 	defer cancel()
 	best := map[uint64]*types.Transaction{}
-	for _, pool := range ethrpc.RequestAll[map[string]map[uint64]json.RawMessage](ctx, l.nodes, "txpool_contentFrom", account) {
+	var atFront []json.RawMessage
+	var asking sync.WaitGroup
+	asking.Go(func() {
+		atFront = ethrpc.RequestAll[json.RawMessage](ctx, l.nodes, byNonceMethod, account, hexutil.Uint64(front))
+	})
+	pools := ethrpc.RequestAll[map[string]map[uint64]json.RawMessage](ctx, l.nodes, "txpool_contentFrom", account)
+	asking.Wait()
+	for _, text := range atFront {
+		if bytes.HasPrefix(text, []byte("{")) { // Some give only a hash.
+			pools = append(pools, map[string]map[uint64]json.RawMessage{"pending": {front: text}})
+		}
+	}
+	for _, pool := range pools {
 		for _, group := range pool { // pending, queued, and on some nodes those that cannot pay the base fee
 			for nonce, text := range group {
 				tx := new(types.Transaction)

@@ -48,8 +48,11 @@ func stubNode(t *testing.T, pooled int, accept func(*types.Transaction) error, s
 		if request.Method == "eth_getTransactionCount" && request.Params[1] == "pending" {
 			results[request.Method] = fmt.Sprintf(`"%#x"`, pooled)
 		}
+		if results[byNonceMethod] = "null"; request.Method == byNonceMethod && r.URL.Path == "/by-nonce" {
+			results[request.Method] = string(must.Get(shown[hexutil.MustDecodeUint64(request.Params[1].(string))].MarshalJSON()))
+		}
 		if request.Method == "txpool_contentFrom" {
-			if len(shown) == 0 {
+			if len(shown) == 0 || r.URL.Path == "/by-nonce" {
 				fmt.Fprintf(w, `{"jsonrpc":"2.0","id":%s,"error":{"code":-32601,"message":"no such method"}}`, request.ID)
 				return
 			}
@@ -151,6 +154,20 @@ func TestARetryGetsPastTheStuckTransactionOfAnEarlierRun(t *testing.T) {
 		found = fmt.Errorf("after 60 blocks: %w", sent.blocked)
 	}
 	knownbug.Expect(t, "clients-13", "with nonce 0", found)
+}
+
+// The node serves no txpool method, but gives a transaction by its sender and nonce.
+func TestARetryFindsTheStuckTransactionByItsNonce(t *testing.T) {
+	contract := common.Address{0xb}
+	for to, want := range map[common.Address]bool{contract: true, creditor: false} {
+		var replaced atomic.Bool
+		accept := func(tx *types.Transaction) error { replaced.CompareAndSwap(false, tx.Nonce() == 0); return nil }
+		l := endpointAt(t, stubNode(t, 1, accept, pooledCall(0, to, common.Big32))+"/by-nonce")
+		l.contract = contract
+		if attemptFor(t, l, new(attempts), 0, 18, 1); replaced.Load() != want {
+			t.Errorf("it replaced the call to %s: %t", to, replaced.Load())
+		}
+	}
 }
 
 // A large batch at twice a base fee of 50 gwei would cost more than geth's cap of 1 ETH, but it can pay the base fee.

@@ -11,12 +11,16 @@ only its own fee, so it waited until the fee fell or the pool dropped the first.
 **Fix.** A payment that is held up asks `txpool_contentFrom`. An earlier call of the clients to the bridge, or an approval of it, that the account has
 signed and that has not changed for six blocks is sent again as it is, with a higher fee. That cancels nothing.
 
-**Still open** on a node that does not serve that method, as hosted nodes may not, and as geth does only if `txpool` is among its APIs.
-The nonce could then only be replaced blindly, which might cancel something else that the account sent. Its hash cannot be worked out
-either, since it depends on the fees and the time of the earlier run. When the call times out, its error names the nonce.
+It also asks `eth_getTransactionBySenderAndNonce`, which reth serves without its `txpool` methods, and it asks every listed node.
 
-**Test.** The first test has such a node, and is expected to fail. The second failed on the code before the fix.
-`TestARetryGetsAStuckPaymentThrough` in `lab/e2e/anvil` runs the command against geth.
+**Still open** if no listed node serves either, as with a hosted geth, and no safe fix is possible there. Take two pools, in which the nonce is held by an earlier
+run's payment and by a wallet's transfer, with the same gas and fees. The account's nonces and balance are the same in both, and so is the answer to any
+replacement. The pending block has neither, since neither can pay the base fee. A subscription shows only what arrives later. Every other standard
+call needs the hash, which depends on the earlier run's order, time, gas and fees. So whatever gets past the first also cancels the second.
+When the call times out, its error names the nonce. Another account can still `Submit` the order.
+
+**Test.** The first test has such a node, and is expected to fail. The second failed on the code before the fix, and so did
+`TestARetryFindsTheStuckTransactionByItsNonce`, whose node is a stub. `TestARetryGetsAStuckPaymentThrough` in `lab/e2e/anvil` runs the command against geth.
 
 **Cost.** The retry's own transaction reverts once the earlier one has paid, which wastes its gas. The lab's ledgers now serve the method.
 

@@ -8,14 +8,14 @@ retry takes the next nonce, and raises its own fee to no effect. Nothing is paid
 
 **Cause.** A call watched only its own transaction, and no standard call shows which transaction holds a nonce.
 
-**Fix.** In part. After ten blocks, the SDK asks the node for that transaction with `txpool_contentFrom`. If it is a payment or an
+**Fix.** In part. After ten blocks, the SDK asks the node for that transaction with `txpool_contentFrom` and `eth_getTransactionBySenderAndNonce`. If it is a payment or an
 approval such as the clients send, and bears the account's signature, the SDK sends the same call again at the present fees.
 Another program's transaction is left alone, since that program might pay again once its hash had vanished. **On a node that does
-not show its mempool, the payment still waits.** After 50 blocks the call ends with an `UnconfirmedError` that names the nonce.
+not serve either, the payment still waits,** and [no safe fix is possible](bug-clients-13.md). After 50 blocks the call ends with an `UnconfirmedError` that names the nonce.
 
-**Test.** `stuck_payment` fails without the fix. `hidden_mempool` is expected to fail.
+**Test.** `stuck_payment` fails without the fix, and `stuck_payment_by_nonce` has a node with only the second method. `hidden_mempool` is expected to fail.
 
-**Cost.** One request for each block that a call is held up beyond ten. The retry's own transaction reverts if the earlier one
+**Cost.** Two requests for each block that a call is held up beyond ten. The retry's own transaction reverts if the earlier one
 pays the order.
 
 **Tried against it.** A plain deposit at that nonce (`stuck_stranger`) and a call that the node invents (`lying_mempool`) are not

@@ -111,7 +111,7 @@ func TestTheSDKRepeatsAReadThatIsTornByMining(t *testing.T) {
 
 func TestTheSDKGetsPastTheStuckTransactionOfAnEarlierRun(t *testing.T) {
 	w := start(t, network.Options{Shape: withAPI()})
-	w.playScenes(sdkScenes, []string{"stuck payment", "stuck stranger", "lying mempool", "own stuck attempt"})
+	w.playScenes(sdkScenes, []string{"stuck payment", "stuck payment by nonce", "stuck stranger", "lying mempool", "own stuck attempt"})
 	t.Run("hidden mempool", func(t *testing.T) {
 		var output strings.Builder
 		process := networktest.TypeScript(t, sdkScenes, "hidden mempool")

@@ -12,6 +12,7 @@ import {
   serializeTransaction,
   type Transport,
   toFunctionSelector,
+  toHex,
   withTimeout,
 } from 'viem'
 import { sendRawTransaction } from 'viem/actions'
@@ -51,8 +52,16 @@ async function pooledAt({ node }: Ledger, account: Address, nonce: number): Prom
     })
     return pending?.[nonce] ?? queued?.[nonce] ?? []
   }
-  const answers = nodesOf(node, node.transport).map((each) =>
-    withTimeout(() => read(each), { timeout: poolTimeout }).catch(() => []),
+  // Some nodes that have no txpool methods serve this one. Others give only a hash.
+  const readByNonce = async ({ request }: Node) => {
+    const found = await request<{ Method: string; Parameters: [Address, Hex]; ReturnType: RpcTransaction | Hash | null }>({
+      method: 'eth_getTransactionBySenderAndNonce',
+      params: [account, toHex(nonce)],
+    })
+    return found && typeof found === 'object' ? found : []
+  }
+  const answers = nodesOf(node, node.transport).flatMap((each) =>
+    [read, readByNonce].map((ask) => withTimeout(() => ask(each), { timeout: poolTimeout }).catch(() => [])),
   )
   const held = (await Promise.all(answers)).flat()
   if (new Set(held.map(({ to, value, input }) => `${to} ${value} ${input}`.toLowerCase())).size > 1) return undefined

@@ -121,7 +121,7 @@ function countingTens() {
  * Leaves a payment's transaction in the mempool, at a fee that the ledger has outgrown, and sends the order again. The ledger's
  * every block counts for ten. `show` may give other calldata for that transaction: what the account signed, or what the node says.
  */
-async function retryBehind(reference: string, show: () => { signed?: Hex; shown?: Hex }, pools: Pool[] = []) {
+async function retryBehind(reference: string, show: () => { signed?: Hex; shown?: Hex }, pools: Pool[] = [], byNonce = false) {
   const [order, killed] = [deposit({ to, amount: '2', reference }), new AbortController()]
   const renumber = countingTens()
   let left: TransactionSerializable | undefined
@@ -134,17 +134,15 @@ async function retryBehind(reference: string, show: () => { signed?: Hex; shown?
       killed.abort()
       return zeroHash
     }
-    if (method === 'txpool_contentFrom') {
+    if (byNonce && method === 'txpool_contentFrom') assert.fail('the method txpool_contentFrom does not exist')
+    if (method === (byNonce ? 'eth_getTransactionBySenderAndNonce' : 'txpool_contentFrom')) {
       const { to, data, gas = 0n, nonce = 0, chainId = 0 } = left ?? {}
       const { signed = data, shown = signed } = show()
       const outgrown = { chainId, nonce, to, data: signed, gas, maxFeePerGas: 1n, maxPriorityFeePerGas: 1n }
       const { r, s, yParity = 0 } = parseTransaction(await account.signTransaction(outgrown))
       const fees = { maxFeePerGas: '0x1', maxPriorityFeePerGas: '0x1' }
-      return {
-        pending: {
-          [nonce]: { type: '0x2', to, input: shown, gas: toHex(gas), value: '0x0', ...fees, r, s, yParity: toHex(yParity) },
-        },
-      }
+      const pooled = { type: '0x2', to, input: shown, gas: toHex(gas), value: '0x0', ...fees, r, s, yParity: toHex(yParity) }
+      return byNonce ? pooled : { pending: { [nonce]: pooled } }
     }
     if (method === 'eth_getTransactionCount' && params[1] === 'pending' && left) return toHex(Number(left.nonce) + 1)
     return renumber(call, forward)
@@ -510,6 +508,12 @@ await play({
       () => new Promise(() => {}),
     ]
     await retryBehind('seen by one', () => ({}), [empty, hidden, hung])
+    assert.equal(await spent(), 2)
+  },
+
+  async 'stuck payment by nonce'() {
+    const spent = await spending(from)
+    await retryBehind('found by nonce', () => ({}), [], true)
     assert.equal(await spent(), 2)
   },
 
