@@ -26,7 +26,9 @@ func (l *endpoint) logsByChunk(ctx context.Context, block uint64, tx common.Hash
 	ofOthers := func(log types.Log) bool { return log.TxHash != tx }
 	logs, err := l.RPC.Logs(ctx, between(filter(l.contract, bridge.DebtPaidTopic), block, block))
 	if err != nil {
-		return nil, err
+		if logs, err = l.PaymentsIn(ctx, l.view.Block.Hash, block); err != nil {
+			return nil, err
+		}
 	}
 	logs = slices.DeleteFunc(logs, ofOthers)
 	for lane := range protocol.Lanes {

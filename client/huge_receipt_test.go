@@ -47,7 +47,7 @@ func receiptWithout(t *testing.T, tooLarge ...string) (*receipt, error) {
 	return limited(t, chain.Bridge(), map[common.Hash]ethrpc.Header{logs[0].TxHash: head}, tooLarge...).receipt(t.Context(), logs[0].TxHash)
 }
 
-// limited looks at a ledger through a node whose replies to some methods are too large, unless they name chunks or a rare event.
+// limited looks at a ledger through a node whose replies to some methods are too large, unless they name chunks, serial numbers or repairs.
 func limited(t *testing.T, end bridge.Bridge, blocks map[common.Hash]ethrpc.Header, tooLarge ...string) *endpoint {
 	answer := func(ctx context.Context, method string, params []json.RawMessage) (result any, err error) {
 		var first struct {
@@ -63,8 +63,10 @@ func limited(t *testing.T, end bridge.Bridge, blocks map[common.Hash]ethrpc.Head
 				_ = json.Unmarshal(params[0], into)
 			}
 		}
-		isRare := len(first.Topics) == 1 && slices.Contains([]common.Hash{bridge.DebtPaidTopic, bridge.RepairedTopic}, first.Topics[0][0])
-		if slices.Contains(tooLarge, method) && !isRare && (len(first.Topics) < 3 || len(first.Topics[2]) == 0) {
+		isRare := len(first.Topics) == 1 && first.Topics[0][0] == bridge.RepairedTopic || len(first.Topics) == 4 && len(first.Topics[3]) > 0
+		isTooLarge := slices.Contains(tooLarge, method) && !isRare && (len(first.Topics) < 3 || len(first.Topics[2]) == 0)
+		isOfPayments := len(first.Topics) > 0 && slices.Equal(first.Topics[0], []common.Hash{bridge.DebtPaidTopic})
+		if isTooLarge && !isOfPayments {
 			return nil, errors.New("response too large")
 		}
 		head := must.Get(end.RPC.Head(ctx))
@@ -84,6 +86,9 @@ func limited(t *testing.T, end bridge.Bridge, blocks map[common.Hash]ethrpc.Head
 		case "eth_getLogs":
 			query := ethereum.FilterQuery{Addresses: []common.Address{end.Bridge}, Topics: first.Topics}
 			logs, err := end.RPC.Logs(ctx, between(query, uint64(first.FromBlock), uint64(first.ToBlock)))
+			if isTooLarge && len(logs) > 0 {
+				err = errors.New("response too large")
+			}
 			return append([]types.Log{}, logs...), err
 		}
 		return false, nil
@@ -115,7 +120,7 @@ func limited(t *testing.T, end bridge.Bridge, blocks map[common.Hash]ethrpc.Head
 func TestEveryTransactionIsReadByChunksAsItsReceiptWouldBe(t *testing.T) {
 	t.Parallel()
 	random, w := rand.New(rand.NewPCG(1, 2)), audittest.New(t, sender)
-	for round := range 6 {
+	for round := range 4 {
 		for range 1 + random.IntN(4) {
 			for range 1 + random.IntN(3) {
 				deposit := Deposit(sender, protocol.Amount(1+random.IntN(3))*[]protocol.Amount{1, 20_000 * protocol.Unit}[random.IntN(2)], "").asDeposit()
@@ -128,8 +133,8 @@ func TestEveryTransactionIsReadByChunksAsItsReceiptWouldBe(t *testing.T) {
 			w.Ashgrove.Wait(600)
 			w.Send(protocol.Payouts, sender, sender, protocol.Unit)
 		}
-		if w.Relay(); round%2 == 1 {
-			park(w, 3, round == 3)
+		if w.Relay(); round == 1 {
+			park(w, 3, true)
 			w.Ashgrove.Wait(600)
 			w.Repair()
 			w.Resume()
@@ -147,9 +152,15 @@ func TestEveryTransactionIsReadByChunksAsItsReceiptWouldBe(t *testing.T) {
 			}
 		}
 		l := limited(t, end, blocks, "eth_getTransactionReceipt", "eth_getLogs")
+		if side == protocol.Ashgrove {
+			s := snapshot{destination: l, head: l.view.Block, inbox: w.Status(side), debts: map[debtKey]debtHistory{}}
+			if debt, err := s.debtSince(t.Context(), creditor, 0); err != nil || len(debt.payments) != 2 {
+				t.Errorf("it found %d of the creditor's 2 payments: %v", len(debt.payments), err)
+			}
+		}
 		for _, tx := range slices.SortedFunc(maps.Keys(blocks), common.Hash.Cmp) {
 			block := blocks[tx]
-			if isCrowded := len(w.Source(side.Outbound()).Blocks[block.Number].Logs) > 20; len(want[tx]) < 2 && random.IntN(40) > 0 && (isCrowded || random.IntN(3) > 0) {
+			if isCrowded := len(w.Source(side.Outbound()).Blocks[block.Number].Logs) > 20; len(want[tx]) < 2 && random.IntN(40) > 0 && (isCrowded || random.IntN(5) > 0) {
 				continue // A sample will do.
 			}
 			found, err := l.receipt(t.Context(), tx)

@@ -165,5 +165,5 @@ func (l *endpoint) speedUp(ctx context.Context, key Key, tx *types.Transaction, 
 	if err != nil {
 		return err
 	}
-	return l.nodes.Send(ctx, faster)
+	return ethrpc.Median(l.nodes).Send(ctx, faster)
 }

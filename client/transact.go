@@ -251,7 +251,7 @@ func (l *endpoint) awaitsOnlyItsTurn(ctx context.Context, account common.Address
 }
 
 func (l *endpoint) offer(ctx context.Context, tx *types.Transaction, head ethrpc.Header, sent *attempts) error {
-	if err := l.nodes.Send(ctx, tx); err != nil && !ethrpc.IsAlreadyKnown(err) {
+	if err := ethrpc.Median(l.nodes).Send(ctx, tx); err != nil && !ethrpc.IsAlreadyKnown(err) {
 		sent.failed = tx
 		return err
 	}

@@ -160,6 +160,11 @@ func (w *waiter) dropped(both views, denial error) (over bool, _ error) {
 		sides = []protocol.Side{was.Direction.Source()}
 	}
 	proved, doubt := w.missing.provedBy(both, sides...)
+	if hearsay := both.hearsay(); hearsay != nil {
+		proved, doubt = false, hearsay
+	} else if was != nil && !isDelivery && both[sides[0]].view.Block.Number < was.Source.Block {
+		proved = false // The block that most nodes have can step back a little, when one of them changes sides.
+	}
 	switch {
 	case doubt != nil && w.isOurs != nil:
 		return true, errResend // That needs no proof, because it cannot pay twice.

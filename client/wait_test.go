@@ -110,3 +110,22 @@ func TestASlowClockDoesNotHideTheLagOfBothLedgersWithoutSigners(t *testing.T) {
 	}
 	knownbug.Expect(t, "clients-24", "proved an absence", found)
 }
+
+// A liar sides first with the node that has the transaction's block, and then with one that is a second behind.
+func TestAViewThatStepsBackIsNoReorg(t *testing.T) {
+	tx := common.Hash{7}
+	for name, isAlone := range map[string]bool{"below the transaction's block": false, "with one node of the other ledger": true} {
+		w := waiter{tx: tx, inBlock: &transfer.Transfer{Direction: protocol.Deposits, Source: transfer.Tx{Hash: tx, Block: 100}}}
+		other := &endpoint{view: new(ethrpc.View)}
+		first := uint64(98)
+		if isAlone {
+			other.isAlone, other.doubt, first = true, ErrCannotTell, 101
+		}
+		for block := first; block < first+2; block++ {
+			at := &endpoint{view: &ethrpc.View{Block: ethrpc.Header{Number: block, Hash: common.Hash{1, byte(block)}, Time: uint64(time.Now().Unix()) + 1}}}
+			if over, err := w.dropped(views{at, other}, nil); over || w.last != nil {
+				t.Errorf("%s, it reports %+v, %v", name, w.last, err)
+			}
+		}
+	}
+}

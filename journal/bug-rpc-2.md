@@ -10,12 +10,12 @@ more than a provider's 10 MB, or the client's 64 MiB. `Status` and `Wait` then a
 
 **Fix.** Without a receipt, the client takes the transaction's events from the bridge's logs of its block. If those are too large as well, it searches each lane
 of the outbox, and of the inbox in each epoch, for the entries of that block, and reads them eight chunks at a time. The lanes' counts show that none is left out.
+Payments of debts are paged by their serial numbers.
 A transaction whose receipt is too large has not reverted, so one without such logs is said to have moved no transfer.
 
-**Test.** The first test was an expected failure, and its node now refuses every query that names no chunk or rare event. The second reads transactions of a random history
+**Test.** The first test was an expected failure, and its node now refuses every query that names no chunk, serial number or repair. The second reads transactions of a random history
 with crowded blocks, debts and repairs in that way, and compares them with their own logs.
 
 **Cost.** Up to two more requests when no receipt can be read. In a block that is too large, also a search of each lane, with a number of look-ups that is logarithmic in the entries since.
 
-**Tried against it.** A block's payments of debts are still one query, because they name no chunk. A call pays all that the caps allow, so to fill 10 MB takes about 15,000
-debts that the dollar's issuer has caused and then let be paid. The answer would be "cannot tell". Nodes that differ over a receipt were [rpc-6](bug-rpc-6.md).
+**Tried against it.** That random history. Nodes that differ over a receipt were [rpc-6](bug-rpc-6.md).

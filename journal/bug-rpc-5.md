@@ -22,5 +22,8 @@ beside a node that changes its replies on the wire.
 **Cost.** Every request goes to every listed node, so most of them must keep the logs and state that it needs. An answer is as new as the middle node.
 With two of three nodes out of reach, not even a final transfer has a status, and a payment or a pause is sent but not confirmed.
 
-**Tried against it.** The random liars above. A node that has once seen a signed transaction can show it as pending after the others have dropped it.
+**Tried against it.** The random liars above. Reading the fix again found three more things, each now with a test. One node's refusal of a transaction ended a pause
+(`TestOneNodeOfThreeCannotRefuseATransaction`). A liar that changed sides could make the view step back, which a wait reported as a reorg (`TestAViewThatStepsBackIsNoReorg`).
+And `cancel-all --watch` would have stopped to wait for most nodes (`TestOneNodeOfThreeIsEnoughToActAndNotToConfirm`).
+A node that has once seen a signed transaction can show it as pending after the others have dropped it.
 That is true as far as it goes, since that node can still send it.

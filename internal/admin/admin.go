@@ -105,6 +105,8 @@ type Options struct {
 	Wait bool
 	// UntilFinal makes a Run that sends return only once no allowed reorg can undo the goal. It sends a dropped call again.
 	UntilFinal bool
+	// goesOn is set for a loop that must not stop for most of the nodes to come back, and that reports no result.
+	goesOn bool
 }
 
 // Run takes a task as far as the options and the ledgers allow.

@@ -176,6 +176,7 @@ func CancelAll(contracts []*Contract) Task {
 // change through on the other.
 func KeepCancelling(ctx context.Context, contracts []*Contract, options Options) {
 	var loops sync.WaitGroup
+	options.goesOn = true
 	for _, contract := range contracts {
 		loops.Go(func() {
 			for said := ""; ctx.Err() == nil; service.Sleep(ctx, time.Second) {

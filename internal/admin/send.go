@@ -167,7 +167,7 @@ func (o Options) follow(ctx context.Context, txs []*pendingTx, untilFinal bool) 
 			if _, isFatal := errors.AsType[fatalError](err); isFatal {
 				return tx.wrap(err)
 			}
-			if explain(contract, cmp.Or(err, doubt)); err != nil || tx.receipt == nil || tx.isHearsay || t.isHearsay() {
+			if explain(contract, cmp.Or(err, doubt)); err != nil || tx.receipt == nil || (tx.isHearsay || t.isHearsay()) && !o.goesOn {
 				waiting = tx
 				break
 			}

@@ -10,6 +10,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/ethereum/go-ethereum"
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/state"
 	"github.com/ethereum/go-ethereum/core/types"
@@ -268,6 +269,37 @@ func TestFillingAGapReleasesNoResumeThatWaitsBehindIt(t *testing.T) {
 		run(SetRefused(w.bridge, []common.Address{relative}, true), false)
 		if !w.Status(protocol.Brindle).Paused {
 			w.t.Error("the resume has been executed without the call before it")
+		}
+	})
+}
+
+// dead is a node that is out of reach.
+type dead struct{ ethrpc.Client }
+
+var errDead = errors.New("connection refused")
+
+func (dead) Head(context.Context) (ethrpc.Header, error)                        { return ethrpc.Header{}, errDead }
+func (dead) SuggestTip(context.Context) (*big.Int, error)                       { return nil, errDead }
+func (dead) Nonce(context.Context, common.Address, common.Hash) (uint64, error) { return 0, errDead }
+func (dead) EstimateGas(context.Context, ethereum.CallMsg, common.Hash) (uint64, error) {
+	return 0, errDead
+}
+
+func TestOneNodeOfThreeIsEnoughToActAndNotToConfirm(t *testing.T) {
+	withSender(t, func(w *world, node *pooled, _ func(Task, bool) string) {
+		var said strings.Builder
+		options := Options{Out: &said, Key: adminKey, MaxFeeGwei: 5_000}
+		for size := range uint32(2) {
+			w.ends[0].RPC = node
+			w.schedule(adminKey.Address(), SetCheckpointSize(w.ends, 70+size))
+			w.ends[0].RPC = evmtest.Listed{Client: node, Others: []ethrpc.Client{dead{}, dead{}}}
+			proposal, _ := CancelAll(w.ends)(context.Background())
+			ctx, cancel := context.WithTimeout(context.Background(), 20*time.Second)
+			options.goesOn = size == 0 // as KeepCancelling does
+			_, err := options.sendInOrder(ctx, proposal.Calls)
+			if cancel(); options.goesOn != (err == nil) || strings.Contains(said.String(), "done in block") || node.sends != int(size)+1 {
+				t.Errorf("after %d transactions it gave %v, and said:\n%s", node.sends, err, &said)
+			}
 		}
 	})
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/ethereum/go-ethereum"
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/ethereum/go-ethereum/core/types"
 )
 
 // Median returns a client for sending, whose nonces, balances, estimates and tips are the middle ones of those that the nodes
@@ -115,6 +116,32 @@ func (m median) Balance(ctx context.Context, account common.Address, at common.H
 
 func (m median) SuggestTip(ctx context.Context) (*big.Int, error) {
 	return m.middle(ctx, func(ctx context.Context, node Client) (*big.Int, error) { return node.SuggestTip(ctx) })
+}
+
+// Send takes no one node's refusal. It then offers the transaction to each, and fails only if none takes it.
+func (m median) Send(ctx context.Context, tx *types.Transaction) error {
+	refusal := m.Client.Send(ctx, tx)
+	if !isAnswer(refusal) {
+		return refusal
+	}
+	ctx, cancel := context.WithTimeout(ctx, 2*hedgeAfter)
+	defer cancel()
+	kinds := map[string]int{}
+	askAll(ctx, m.members, func(ctx context.Context, node Client) (struct{}, error) { return struct{}{}, node.Send(ctx, tx) },
+		func(got reply[struct{}]) progress {
+			if got.err == nil || IsAlreadyKnown(got.err) {
+				refusal = nil
+				return done
+			}
+			if kind := kindOfRefusal(got.err); isAnswer(got.err) {
+				if kinds[kind]++; 2*kinds[kind] > len(m.members) {
+					refusal = got.err
+					return done
+				}
+			}
+			return notYet
+		})
+	return refusal
 }
 
 // NextNonce returns the first nonce of an account that neither a block nor the mempools have used. It is the nodes' middle

@@ -69,7 +69,6 @@ func TestANodeThatFuzzesItsRepliesChangesNothingThatTheCommandsSay(t *testing.T)
 	}
 
 	var asking sync.WaitGroup
-	defer asking.Wait()
 	asking.Go(func() {
 		if sent, err := misled.Send(w.ctx, w.alice, order); err != nil || !sent.Repeat || sent.Tx != paid.Source.Hash {
 			t.Errorf("a retry gave %+v, %v", sent, err)
@@ -93,4 +92,7 @@ func TestANodeThatFuzzesItsRepliesChangesNothingThatTheCommandsSay(t *testing.T)
 			}
 		})
 	}
+	asking.Wait()
+	w.trestle("admin", "pause", "--send", "--config", path, "--keystore", w.net.Keystore(network.AdminKey), "--password-file", w.net.PasswordFile()).
+		Expect(0, "ashgrove: done", "brindle: done")
 }
