@@ -18,5 +18,5 @@ over 2 s ahead of the rest, the replica is behind, unless that node has been cau
 
 **Tried against it.** On a network, one validator of each ledger was frozen for 30 s and then killed. No answer was a 503 or
 `behind`.
-In three minutes at peak on a crowded machine, 6 of 1,166 answers were one or the other; the cause was not traced.
+In three minutes at peak on a crowded machine, 6 of 1,166 answers were one or the other; see [api-32](bug-api-32.md).
 A second reading found that the liar could keep a replica behind: [api-26](bug-api-26.md).

@@ -25,8 +25,9 @@ the API's side of [clients-24](bug-clients-24.md).
 **Test.** The expected failure, now also by transaction and in a list; nodes that lag; a slow clock; both; a flood of denials; and five cases of health. Each fails
 without its rule. Tests that expect a 404 now make a block while the request waits.
 
-**Cost.** A denial takes up to 13 s on a ledger of 12 s blocks, and is a 503 after a missed slot or on an idle ledger. The web app takes as long to show that an
-address has no transfers. One client gets about ten denials a second. The SDK gives a lookup 30 s before it tries the next replica, where it was 10.
+**Cost.** A denial takes up to 17 s on a ledger of 12 s blocks, and is a 503 after a missed slot or on an idle ledger. The web app takes as long to show that an
+address has no transfers. One client gets about eight denials a second. The SDK gives a lookup 30 s before it tries the next replica, where it was 10.
 A replica that hears no signer is behind whenever a block is late, and calls a halt `degraded`. `as_of` has a new field.
 
-**Tried against it.** The network tests of the API, the SDK and the web app.
+**Tried against it.** The network tests of the API, the SDK and the web app. In two minutes of `peak`, where Ashgrove's blocks came 3 s after their stamps, 44 of 45
+questions about nothing got a denial, in up to 15.9 s, or 2.9 s for a payout's ID. The other was a 503 at once, for the reason of [api-32](bug-api-32.md).

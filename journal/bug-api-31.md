@@ -15,4 +15,5 @@ deposit makes one equal copy true, a minted one first and then the oldest, whate
 
 **Cost.** The index's schema is version 8, since it keeps the refund of each rewound delivery.
 
-**Tried against it.** `TestARepairStrikesNoCustomersPayout` and the test of api-25 pass unchanged.
+**Tried against it.** `TestARepairStrikesNoCustomersPayout` and the test of api-25 pass unchanged. In 48 more histories, of three incidents each, with too-deep reorgs,
+payments and either end repaired first, what the index called owed added up to the Vault's debt, and a rebuilt index and a replayed stream agreed with the live ones.

@@ -14,7 +14,7 @@ each wrongly voided sum that no whole payouts add up to, after matching every pa
 
 **Test.** The audit said UNSOUND before. The creditor now ends with exactly 400,000, also after four more repairs. `testARepairRestoresNoMoreThanRepairsHaveVoided`
 and the invariants, with a planted bug, cover the limit. `TestAPayoutWhoseDebtWasRestoredIsOwedAgain` found the API still calling such a payout `voided`, which it
-now takes back once the whole sum has been restored.
+now takes back once the sum has been restored ([api-33](bug-api-33.md)).
 
 **Cost.** A changed format: the amounts of `repair`'s debts and of `DebtVoided` are signed. Voiding a debt costs 22,000 more gas, so a call now takes 150
 debts and 300 words of marks, down from 250 and 400.

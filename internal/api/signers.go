@@ -63,8 +63,9 @@ func (s *server) pollFeed(ctx context.Context, direction protocol.Direction, i i
 	}
 	t, status := s.tallies[direction.Source()], tips.Status(direction)
 	after, quorum := t.prepare(i, status.Destination)
+	asked := s.now() // The reply is as old as this, however long the process is frozen before it reads it.
 	page, err := s.feeds.Fetch(ctx, s.config.Signers[i], direction, protocol.FeedQuery{After: after}, 0)
-	if t.add(i, quorum, status, page, err == nil, s.now()) {
+	if t.add(i, quorum, status, page, err == nil, asked) {
 		s.changed.notify()
 	}
 }

@@ -130,10 +130,15 @@ func (t *session) replace(batch Batch, replaced History) error {
 	if err := t.exec(keepOrphans, PosOf(batch.Side, replaced[0].Number), endOf(batch.Side)); err != nil {
 		return err
 	}
-	for _, s := range undo {
-		if err := t.exec(s, batch.start(), endOf(batch.Side)); err != nil {
-			return err
-		}
+	restored, err := selectAll(t, selectRestored, scanAddress, batch.start(), endOf(batch.Side))
+	for i := 0; err == nil && i < len(undo); i++ {
+		err = t.exec(undo[i], batch.start(), endOf(batch.Side))
+	}
+	for i := 0; err == nil && i < len(restored); i++ {
+		err = t.settleAgain(restored[i])
+	}
+	if err != nil {
+		return err
 	}
 	for _, summary := range replaced {
 		if err := t.exec(insertFork, summary.Hash[:], batch.start()); err != nil {

@@ -61,3 +61,36 @@ func TestAPayoutWhoseDebtWasRestoredIsOwedAgain(t *testing.T) {
 		f.replica().expect(burn, transfer.Released, "")
 	})
 }
+
+func TestARestorationNeedNotMirrorOneStrike(t *testing.T) {
+	for name, c := range map[string]struct {
+		forged  protocol.Amount
+		strikes []int64
+	}{"two strikes": {0, []int64{4, 3}}, "a forgery and a part": {6, []int64{10}}, "one strike": {0, []int64{4}}} {
+		t.Run(name, func(t *testing.T) {
+			each(t, func(t *testing.T, f *fixture) {
+				f.refuse(bob)
+				f.Issue(audittest.Dollar.PackBlacklist(carol))
+				burn, refund := f.send(protocol.Payouts, alice, carol, 10), common.Hash{}
+				if c.forged > 0 {
+					f.Must(f.Deliver(protocol.Deposits, protocol.Entry{Kind: protocol.Deposit, Sender: carol, Recipient: bob, Amount: c.forged * protocol.Unit, Detail: 1 << 39}))
+					refund = f.Brindle.Tip().Hash
+				}
+				f.Relay()
+				f.OnBoth(bridge.Endpoint.PackPause())
+				for _, dollars := range c.strikes {
+					part := []bindings.IVaultDebt{{Creditor: carol, Amount: big.NewInt(dollars * int64(protocol.Unit))}}
+					f.Must(f.Execute(protocol.Payouts, bridge.Endpoint.PackRepair(evmtest.EmptyRepair(protocol.Ashgrove, f.Status(protocol.Ashgrove)), part, common.Big0)))
+				}
+				fork := f.Ashgrove.Tip().Number
+				f.Repair()
+				if f.expect(burn, transfer.Owed, ""); c.forged > 0 {
+					f.expect(refund, transfer.Voided, "")
+				}
+				f.Ashgrove.Rewind(fork)
+				f.Ashgrove.Pass(1)
+				f.expect(burn, transfer.Voided, "")
+			})
+		})
+	}
+}

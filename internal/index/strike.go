@@ -39,10 +39,10 @@ var (
 	// The "+ 0" keeps the planner from walking all deposits.
 	selectNearVoids = prepare("SELECT " + sentColumns + ` FROM sent s WHERE sender = $1 AND kind <> 3 AND side + 0 = 0
 		AND EXISTS (SELECT 1 FROM voids v WHERE v.side = 1 AND v.lane = s.lane AND v.word = s.number / 256)`)
-	selectDebtsOf = prepare("SELECT pos, change, paid, in_part FROM debts WHERE creditor = $1 AND (change < 0 OR in_part) ORDER BY pos")
-	selectUndone  = prepare(`SELECT d.pos FROM debts d WHERE creditor = $1 AND d.pos < $2 AND change = $3 AND NOT paid
-		AND EXISTS (SELECT 1 FROM consumed c WHERE c.settled > 0 AND c.settled = d.pos) ORDER BY d.pos DESC LIMIT 1`)
-	unsettle = prepare("UPDATE consumed SET settled = 0 WHERE settled > 0 AND settled = $1")
+	selectDebtsOf   = prepare("SELECT pos, change, paid, in_part FROM debts WHERE creditor = $1 AND (change < 0 OR in_part) ORDER BY pos")
+	selectRestored  = prepare("SELECT DISTINCT creditor FROM debts WHERE pos >= $1 AND pos < $2 AND change + 0 > 0 AND in_part")
+	selectSettledBy = prepare("SELECT " + consumedColumns + " FROM consumed WHERE settled > 0 AND settled = $1")
+	unsettle        = prepare("UPDATE consumed SET settled = 0 WHERE settled > 0 AND settled = $1")
 )
 
 // strike marks as void enough of a creditor's payouts to cover what a repair took off the debt.
@@ -66,15 +66,6 @@ func (t *session) strike(debt Debt) error {
 		payouts = payouts[1:]
 	}
 	return err
-}
-
-// restore makes the payouts that a repair voided owed again, once a later one has given back that whole sum.
-func (t *session) restore(debt Debt) error {
-	var undone Pos
-	if found, err := t.scan(selectUndone, []any{debt.Creditor[:], debt.Pos, -debt.Change}, &undone); !found || err != nil {
-		return err
-	}
-	return t.exec(unsettle, undone)
 }
 
 func (t *session) suspect(payout Consumed) (suspicion, error) {
@@ -169,25 +160,72 @@ func (t *session) strikeAgain(voids []Voids) error {
 		}
 	}
 	for creditor := range senders {
-		debts, err := selectAll(t, selectDebtsOf, func(rows *sql.Rows) (Debt, error) {
-			debt := Debt{Creditor: creditor}
-			err := rows.Scan(&debt.Pos, &debt.Change, &debt.Paid, &debt.InPart)
-			return debt, err
-		}, creditor[:])
-		if !slices.ContainsFunc(debts, func(debt Debt) bool { return !debt.Paid }) {
-			debts = nil
+		if err := t.settleAgain(creditor); err != nil {
+			return err
 		}
-		for i := 0; err == nil && i < len(debts); i++ {
-			err = t.exec(unsettle, debts[i].Pos)
+	}
+	return nil
+}
+
+// settleAgain settles a creditor's payouts afresh, if a repair has struck any.
+func (t *session) settleAgain(creditor common.Address) error {
+	debts, err := t.debtsOf(creditor)
+	if err != nil || !slices.ContainsFunc(debts, func(debt Debt) bool { return !debt.Paid }) {
+		return err
+	}
+	for _, debt := range debts {
+		if err := t.exec(unsettle, debt.Pos); err != nil {
+			return err
 		}
-		if err == nil {
-			err = t.settle(debts)
+	}
+	return t.settle(debts)
+}
+
+// debtsOf returns what payments and repairs have done to a creditor's debt.
+func (t *session) debtsOf(creditor common.Address) ([]Debt, error) {
+	return selectAll(t, selectDebtsOf, func(rows *sql.Rows) (Debt, error) {
+		debt := Debt{Creditor: creditor}
+		err := rows.Scan(&debt.Pos, &debt.Change, &debt.Paid, &debt.InPart)
+		return debt, err
+	}, creditor[:])
+}
+
+// restore reopens the least suspect of a creditor's struck payouts, as far as the others still cover the sum that stays voided.
+func (t *session) restore(restoration Debt) error {
+	debts, err := t.debtsOf(restoration.Creditor)
+	var struck []parked
+	var spare int64
+	for _, debt := range debts {
+		if debt.Paid || debt.Pos > restoration.Pos {
+			continue
+		}
+		spare += debt.Change
+		payouts, err := selectAll(t, selectSettledBy, scanConsumed, debt.Pos)
+		for i := 0; err == nil && i < len(payouts); i++ {
+			payout := parked{Consumed: payouts[i]}
+			payout.suspicion, err = t.suspect(payouts[i])
+			struck, spare = append(struck, payout), spare+int64(payout.Amount)
 		}
 		if err != nil {
 			return err
 		}
 	}
-	return nil
+	if err == nil {
+		err = t.clearDisplaced(restoration.Creditor, struck)
+	}
+	slices.SortFunc(struck, func(a, b parked) int { return cmp.Or(cmp.Compare(b.suspicion, a.suspicion), cmp.Compare(a.Pos, b.Pos)) })
+	for _, payout := range struck {
+		// The slack in a forgery that was paid in part must not reopen another.
+		if err == nil && int64(payout.Amount) <= spare && payout.suspicion != forgedRefund {
+			err, spare = t.exec(settleOne, payout.Pos, 0), spare-int64(payout.Amount)
+		}
+	}
+	return err
+}
+
+func scanAddress(rows *sql.Rows) (address common.Address, err error) {
+	err = rows.Scan(&address)
+	return address, err
 }
 
 var (
@@ -275,10 +313,7 @@ func (s *Snapshot) hasUndecided(block uint64) (undecided bool, err error) {
 		return false, nil
 	}
 	end := PosOf(protocol.Ashgrove, block+1)
-	creditors, err := selectAll(s.session, selectCreditors, func(rows *sql.Rows) (creditor common.Address, err error) {
-		err = rows.Scan(&creditor)
-		return creditor, err
-	}, PosOf(protocol.Ashgrove, block), end)
+	creditors, err := selectAll(s.session, selectCreditors, scanAddress, PosOf(protocol.Ashgrove, block), end)
 	for i := 0; err == nil && !undecided && i < len(creditors); i++ {
 		undecided, err = s.isUndecided(creditors[i], 0, end)
 	}
