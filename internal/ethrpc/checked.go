@@ -20,8 +20,10 @@ import (
 const (
 	// checkFor is how long the other nodes have to reach the block of an answer. It is a little over one of the slowest blocks.
 	checkFor = (maxBlockSeconds + 1) * time.Second
-	// A node contradicts an answer only if it does so checkTries times, recheckAfter apart. It may be about to see a reorg.
-	checkTries, recheckAfter = 3, time.Second
+	// A node contradicts an answer only if it still does so when asked contradictFor later. It may be about to see a reorg.
+	contradictFor, recheckAfter = 2 * time.Second, time.Second
+	// hearWithin bounds each of those requests.
+	hearWithin = 5 * time.Second
 	// doubtFor is how long a node that the others have contradicted is asked last.
 	doubtFor = 10 * time.Minute
 )
@@ -190,16 +192,17 @@ func (c *Checked) hear(ctx context.Context, other member, height uint64, due tim
 	if latest.err != nil || (latest.head.Number < height && !isFresh) {
 		return abstains
 	}
-	ctx, cancel := context.WithTimeout(ctx, (checkTries+1)*recheckAfter)
-	defer cancel()
-	for try := 1; ; try++ {
-		isSame, err := agrees(ctx, other)
+	for began := time.Now(); ; {
+		isLast := time.Since(began) >= contradictFor
+		asking, cancel := context.WithTimeout(ctx, hearWithin)
+		isSame, err := agrees(asking, other)
+		cancel()
 		switch {
 		case isSame && err == nil:
 			return confirms
-		case try == checkTries && (err == nil || errors.Is(err, ErrNotFound)):
+		case isLast && (err == nil || errors.Is(err, ErrNotFound)):
 			return contradicts
-		case try == checkTries || !pause(ctx, recheckAfter):
+		case isLast || !pause(ctx, recheckAfter):
 			return abstains
 		}
 	}

@@ -1,7 +1,6 @@
 package ethrpc_test
 
 import (
-	"errors"
 	"fmt"
 	"net/http"
 	"testing"
@@ -11,7 +10,6 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"trestle.example/trestle/internal/ethrpc"
-	"trestle.example/trestle/internal/knownbug"
 )
 
 // The test waits for the verdict on a control, whose check starts later and takes as long as any.
@@ -33,9 +31,7 @@ func TestGoodNodesThatAreSlowStillContradictALiar(t *testing.T) {
 			_, _ = each.EstimateGas(t.Context(), ethereum.CallMsg{}, common.Hash{50})
 		}
 	})
-	var found error
 	if !nodes.IsDoubted(0) {
-		found = errors.New("the liar is not doubted")
+		t.Error("the liar is not doubted")
 	}
-	knownbug.Expect(t, "outside-7", "is not doubted", found)
 }
