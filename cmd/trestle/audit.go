@@ -12,6 +12,7 @@ import (
 
 	"trestle.example/trestle/internal/admin"
 	"trestle.example/trestle/internal/audit"
+	"trestle.example/trestle/internal/ethrpc"
 	"trestle.example/trestle/protocol"
 )
 
@@ -48,7 +49,9 @@ func auditCommand() *cobra.Command {
 			var snapshot *audit.Snapshot
 			if ashgrove.to == nil {
 				if err = errors.Join(admin.AwaitNewBlocks(command.Context(), bridge[:])...); err == nil {
-					snapshot, err = readNewest(command.Context(), bridge.ForAudit(), bridge.Freshness())
+					ctx := ethrpc.Asking(command.Context())
+					ethrpc.QuestionOf(ctx).IsAwaited = true
+					snapshot, err = readNewest(ctx, bridge.ForAudit(), bridge.Freshness())
 				}
 			} else {
 				snapshot, err = read(command.Context(), bridge.ForAudit(), audit.Heights{ashgrove.to, brindle.to})
