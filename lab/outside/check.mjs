@@ -5,6 +5,7 @@
 import { fork } from 'node:child_process'
 import { once } from 'node:events'
 import { existsSync, mkdirSync, readFileSync, rmSync, writeFileSync } from 'node:fs'
+import { availableParallelism } from 'node:os'
 import { dirname } from 'node:path'
 import { fileURLToPath } from 'node:url'
 import { doctor } from './judge/doctor.mjs'
@@ -43,18 +44,24 @@ async function judgeFile(file) {
 }
 
 /** Each story has a process of its own, so that one's work does not make another's clock readings late. */
-async function playTogether(stories) {
-  const children = stories.map((story) => fork(fileURLToPath(import.meta.url), [story]))
-  for (const child of children) process.on('exit', () => child.kill())
-  const codes = await Promise.all(children.map(async (child) => (await once(child, 'exit'))[0]))
-  for (const [i, story] of stories.entries()) sayAs(story)(codes[i] === 0 ? 'passed' : 'FAILED')
-  return codes.every((code) => code === 0)
+async function playApart(story) {
+  const child = fork(fileURLToPath(import.meta.url), [story])
+  process.on('exit', () => child.kill())
+  const [code] = await once(child, 'exit')
+  sayAs(story)(code === 0 ? 'passed' : 'FAILED')
+  return code === 0
 }
 
-/** Peak has the machine to itself. */
+const allPass = async (runs) => (await Promise.all(runs)).every(Boolean)
+
+/** Peak starts once it can have twice the eight cores that it needs, beside two for each story that is still running. */
 async function playAll() {
-  const light = await playTogether(Object.keys(STORIES).filter((story) => story !== 'peak'))
-  const passed = (await playTogether(['peak'])) && light
+  const light = Object.keys(STORIES).filter((story) => story !== 'peak')
+  const runs = light.map(playApart)
+  const running = new Set(runs)
+  for (const run of runs) run.then(() => running.delete(run))
+  while (running.size && 2 * running.size + 16 > availableParallelism()) await Promise.race(running)
+  const passed = await allPass([...runs, playApart('peak')])
   console.log(tabulate())
   return passed
 }
@@ -70,7 +77,12 @@ function tabulate() {
   return ['', '| Story | Transfers | Checks kept | Planted lies noticed |', '| --- | --- | --- | --- |', ...rows].join('\n')
 }
 
+process.setMaxListeners(0) // Each story adds one.
 for (const signal of ['SIGINT', 'SIGTERM']) process.on(signal, () => process.exit(130)) // Exiting stops the network.
 const [, , what, ...more] = process.argv
-const passed = !what ? await playAll() : more.length ? await playTogether([what, ...more]) : await judgeFile(what in STORIES ? await playAndSave(what) : what)
+const passed = !what
+  ? await playAll()
+  : more.length
+    ? await allPass([what, ...more].map(playApart))
+    : await judgeFile(what in STORIES ? await playAndSave(what) : what)
 process.exit(passed ? 0 : 1)

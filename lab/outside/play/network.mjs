@@ -1,7 +1,7 @@
 // A full network from `trestle-lab up`, handled as an operator would: by network.json, signals and folders.
 import { execFile, spawn } from 'node:child_process'
 import { createDecipheriv, scryptSync } from 'node:crypto'
-import { existsSync, openSync, readdirSync, readFileSync, rmSync, writeFileSync } from 'node:fs'
+import { openSync, readdirSync, readFileSync, rmSync, writeFileSync } from 'node:fs'
 import { join } from 'node:path'
 import { setTimeout as sleep } from 'node:timers/promises'
 import { privateKeyToAccount } from 'viem/accounts'
@@ -16,6 +16,15 @@ function isStopped(pid) {
     return readdirSync(`/proc/${pid}/task`).every((thread) => /^State:\s+T/m.test(readFileSync(`/proc/${pid}/task/${thread}/status`, 'utf8')))
   } catch {
     return false // A thread ended while the list was being read.
+  }
+}
+
+/** When a process began, if it exists. A busy machine soon gives its ID to another. */
+function birthOf(pid) {
+  try {
+    return readFileSync(`/proc/${pid}/stat`, 'utf8').split(') ').at(-1).split(' ')[19]
+  } catch {
+    return undefined
   }
 }
 
@@ -89,8 +98,9 @@ export class Network {
   }
 
   async kill(member) {
+    const birth = birthOf(member.pid)
     process.kill(member.pid, 'SIGKILL')
-    await eventually(`${member.name} to end`, () => !existsSync(`/proc/${member.pid}`))
+    await eventually(`${member.name} to end`, () => birthOf(member.pid) !== birth)
   }
 
   /**

@@ -10,10 +10,11 @@ import { byLedger, LEDGERS } from './wire.mjs'
 const TAG = '"finalized"'
 const wires = []
 
-/** Each gets the orders that `tell` has given so far, and gives its URL, or a wire its port. */
+/** Each gets the orders that `tell` has given so far, and gives its URL, or else its port. */
 const PROXIES = {
   lying: (orders, url) => lyingNode(url, orders),
   distant: async (_, url, oneWay) => url.replace(/:\d+/, `:${(await Link.open(portOf(url), oneWay)).to}`),
+  tls: (_, port, from) => Link.toTls(port, from).then(({ to }) => to),
   async wire(_, port) {
     const link = await Link.open(port)
     wires.push(link)

@@ -4,9 +4,9 @@ import { execFileSync } from 'node:child_process'
 import { fileURLToPath } from 'node:url'
 import { eventually } from '../play/ask.mjs'
 import { seconds } from '../play/faults.mjs'
-import { freePort, Link, NODE_LIES, portOf } from '../play/links.mjs'
+import { freePort, NODE_LIES, portOf } from '../play/links.mjs'
 import { HOSTED } from '../play/network.mjs'
-import { putLiarFirst } from '../play/proxies.mjs'
+import { putLiarFirst, startProxies } from '../play/proxies.mjs'
 
 /** Long enough that a siege which stops delivery makes more than one transfer in a hundred late. */
 const SIEGE_SECONDS = 36
@@ -56,7 +56,7 @@ async function moveToTls(network, signer) {
   const request = 'req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -days 1 -subj /CN=signer -out cert.pem -keyout key.pem'
   execFileSync('openssl', request.split(' '), { cwd: signer.dir, stdio: 'ignore' })
   await network.reconfigure(signer, (toml) => `${toml.replace(`:${plain}`, `:${port}`)}\n[tls]\ncert_file = "cert.pem"\nkey_file = "key.pem"\n`)
-  await Link.toTls(plain, port)
+  await startProxies([['tls', plain, port]])
   return port
 }
 
