@@ -13,7 +13,8 @@ evidence of such a loss but the logs that it hides. The report counts those bloc
 
 **Test.** The history was empty before. The test also takes nodes that keep from 1 to 15 states: each lists the loss exactly if it has the state, and counts the rest.
 
-**Cost.** Two more requests for each block of Ashgrove on an archive node, which is about five million for a year. A pruned node costs two for each page.
+**Cost.** Two more requests for each block of Ashgrove on an archive node, which is about five million for a year. A pruned node costs a few for each page.
 
-**Tried against it.** The audit's tests that hide each log in turn, move to a successor, and resume from a progress file. A file from before this change counts its
+**Tried against it.** The audit's tests that hide each log in turn, move to a successor, and resume from a progress file. Given only addresses, the first version also read every block before the Vault, and
+called those unproved (`TestAReplayByAddressesWeighsNoBlockBeforeTheVault`). A file from before this change counts its
 blocks as unproved. A loss and its refill within one block show only in the logs, but leave the bridge short at no height.

@@ -336,7 +336,12 @@ func (l *ledgerReplay) apply(page ethrpc.Page, refused error) {
 func (l *ledgerReplay) weigh(page ethrpc.Page, movedAt uint64, explained func(block uint64) int64) (unlogged int64) {
 	const batch = 256
 	first, end := max(page.From, l.end.DeployedAt+1), min(page.To+1, movedAt)
-	if l.Weighed += page.To + 1 - max(first, end); first >= end || l.err != nil || l.balanceAt(l.ctx, end-1) == nil {
+	l.Weighed += page.To + 1 - max(first, end)
+	if first < end && l.end.DeployedAt == 0 && l.predatesVault(first-1) { // Addresses alone do not say where the bridge begins.
+		before := uint64(sort.Search(int(end-first), func(i int) bool { return !l.predatesVault(first - 1 + uint64(i)) }))
+		l.Weighed, first = l.Weighed+before, first+before
+	}
+	if first >= end || l.err != nil || l.balanceAt(l.ctx, end-1) == nil {
 		l.ok(l.side, l.ctx.Err())
 		return 0
 	}
@@ -360,6 +365,16 @@ func (l *ledgerReplay) weigh(page ethrpc.Page, movedAt uint64, explained func(bl
 	}
 	l.ok(l.side, l.ctx.Err())
 	return unlogged
+}
+
+// predatesVault reports whether a block's state is known to have no Vault.
+func (l *ledgerReplay) predatesVault(block uint64) bool {
+	header, err := l.end.RPC.HeaderByNumber(l.ctx, block)
+	if err != nil {
+		return false
+	}
+	output, err := l.end.RPC.Call(l.ctx, ethereum.CallMsg{To: &l.end.Bridge, Data: bridge.Endpoint.PackEpoch()}, header.Hash)
+	return err == nil && len(output) == 0
 }
 
 // balanceAt returns the Vault's balance after a block, or nil if the nodes do not give it.

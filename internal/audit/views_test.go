@@ -472,3 +472,31 @@ func TestAPastLossIsListedIfTheNodeHidesItsRefillToo(t *testing.T) {
 		}
 	}
 }
+
+// young is a node of a chain on which nothing had been deployed before a block.
+type young struct {
+	*evmtest.Node
+	since uint64
+	early *int // counts the calls before that
+}
+
+func (y young) Call(ctx context.Context, call ethereum.CallMsg, at common.Hash) ([]byte, error) {
+	if header, err := y.HeaderByHash(ctx, at); err == nil && header.Number < y.since {
+		*y.early++
+		return nil, nil
+	}
+	return y.Node.Call(ctx, call, at)
+}
+
+func TestAReplayByAddressesWeighsNoBlockBeforeTheVault(t *testing.T) {
+	w := audittest.New(t, alice)
+	w.Ashgrove.Pass(1000)
+	contracts, node := w.Ledgers(), young{w.Ashgrove, w.Ashgrove.Tip().Number, new(int)}
+	contracts[protocol.Ashgrove].RPC, contracts[protocol.Ashgrove].DeployedAt = node, 0
+	w.Send(protocol.Deposits, alice, bob, ten)
+	s, err := new(audit.Replay).Read(t.Context(), contracts, audit.Heights{&w.Ashgrove.Tip().Number, &w.Brindle.Tip().Number})
+	w.Must(err)
+	if r := audit.Judge(s, 0, 0); !r.Sound || r.Ashgrove.Unproved > 0 || *node.early > 100 {
+		t.Errorf("after %d calls about earlier blocks:\n%s", *node.early, r)
+	}
+}
