@@ -226,6 +226,13 @@ const lookup = (record) => {
   const isOld = ({ tx, asked }) => h.blocksWith(tx).length === 1 && h.blocksWith(tx)[0].survived && h.blocksWith(tx)[0].seen < asked - 15_000
   return record.lookups.find((each) => each.found?.length > 1 && !each.asOf && isOld(each))
 }
+
+function endJustBeforeFinality(record) {
+  const [h, run] = [new History(record), lastRun(record, 'equal')]
+  const block = h.blocksWith(run.json.destination.hash).find(({ survived }) => survived)
+  run.at = h.finality(block, errand(record, 'equal').amount).notBefore - 1
+}
+
 const viewed = (answers) => answers.findLast(({ through, json }) => through && json)
 
 /** Applies `change` to each event on the surviving chains that has `wanted`'s fields, with the events of its block. */
@@ -577,7 +584,7 @@ const LIES = {
       errands.endsAreTheOrders,
       (r) => (errand(r, 'equal').runs.find(({ code }) => code === 0).json = lastRun(r, 'equal').json),
     ],
-    ['an end that is final too soon', errands.endsAreTheOrders, (r) => (lastRun(r, 'equal').at -= 10_000)],
+    ['an end that is final too soon', errands.endsAreTheOrders, endJustBeforeFinality],
     ['"nothing was sent" after sending', errands.endsAreTheOrders, (r) => Object.assign(lastRun(r, 'advice'), { code: 2, stderr: 'sent in transaction' })],
     ['a waiting transaction that is lost in a restart', ledgers.noTransactionLost, loseWhatWasWaiting],
     ['a waiting transaction that is denied after a restart', answers.statusesAreTrue, denyWhatWasWaiting],

@@ -140,11 +140,11 @@ function pagesByLife(h, signer, ledger) {
   return [undefined, ...restarts].map((start, i) => pages.filter(({ asked, at }) => !(asked < start?.undone) && !(at > restarts[i]?.began)))
 }
 
-/** Returns a function that says whether a height was no longer recent when a signer, or its node, came back from a fault. */
+/** Returns a function that says whether a height was no longer recent when a signer, or its node, came back from a fault. Deposits wait for its node of Brindle too. */
 function gaps(h) {
   const returns = h.faults.flatMap(({ targets, began, ready }) =>
     Object.keys(h.signers).flatMap((signer) =>
-      LEDGERS.filter((ledger) => targets.includes(signer) || targets.includes(`${signer}/${ledger}`)).map((ledger) => {
+      LEDGERS.filter((ledger) => [signer, `${signer}/${ledger}`, `${signer}/brindle`].some((name) => targets.includes(name))).map((ledger) => {
         const first = h.pages.find((page) => page.signer === signer && page.ledger === ledger && signs(page) && page.asked > ready)
         return { signer, ledger, began, height: first?.height }
       }),
