@@ -109,7 +109,6 @@ func (s *snapshot) queue(ctx context.Context) (transfer.Queue, error) {
 	q := transfer.Queue{DailyCap: caps.Daily, BurstCap: caps.Burst, Refill: caps.Refill, Now: time.Unix(int64(s.head.Time), 0)}
 	for lane := range protocol.Lanes {
 		q.InFlight[lane], q.BurstRoom[lane] = s.status().InFlight(lane), protocol.Amount(s.inbox.Allowance.BurstRoom[lane])
-		q.DailyRoom[lane] = protocol.Amount(s.inbox.Allowance.DailyRoom[lane])
 	}
 	for age, spent := range hourly {
 		q.Hourly[age] = protocol.Amount(spent.Uint64())

@@ -80,7 +80,7 @@ func TestAStruckRefundIsNotPaidWithTheCreditorsTrueDebts(t *testing.T) {
 
 func TestAnExpiredDepositDoesNotWaitForTheDailyCap(t *testing.T) {
 	w := audittest.New(t, sender)
-	caps := protocol.CapLimits{Daily: 300_000 * protocol.Unit, Burst: 1 << 50, Refill: time.Hour}
+	caps := protocol.CapLimits{Daily: 312_500 * protocol.Unit, Burst: 1 << 50, Refill: time.Hour}
 	w.Must(w.Govern(protocol.Deposits, vault.PackLowerCaps(bridge.PackCaps(caps))))
 	for range 2 {
 		w.Send(protocol.Deposits, sender, creditor, 200_000*protocol.Unit)

@@ -64,3 +64,6 @@
 | `TestARepairWithABlankBasisSwallowsNoLaterTransfer` | Its body is now shared with the test of recovery-29 | As strict, by reading: the same five cases and assertion |
 | The outside check's denied receipts, before a shorter branch | The narrowing of heights above held nodes to blocks that had not been made, and failed `flood` | Made by the second reading. It excuses only a block at a height that a later reorg gave up, and the same record was judged again |
 | The outside check's denied receipts | After the tightening above, it held a node to a block that was made after its answer | Right, by reading: a denial is excused only if a reorg gave up that height later, so the surviving block did not yet exist |
+| `testADepositThatNeverFitsIsRefunded`, and the invariants' nine tenths | The first fix of contracts-10 let a large transfer use the last tenth | Wrong, since that weakened M13. The fix was undone, and both are restored |
+| `testNoCapIsSoLowThatTheLargestTransferNeverFits`, the seeds' least caps, and seven tests with a daily cap of 280,000 or 300,000 | The contracts now refuse a daily cap under 312,500 (contracts-10), so they use that | Made by the second reading. Only the cap changed, and one quoted room that follows from it |
+| `TestASmallerCheckpointSizeFreesEntriesThatDoNotFit`, and contracts-8's expected failure | The Minter takes parts, and the honest side now calls `offer` | Right, by reading: the case of too much gas has its own test, and the rival and the assertion are the same |

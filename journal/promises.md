@@ -76,7 +76,7 @@ a test of one case broke many such rows. **Open** names the bugs of [the README]
 | M10 | A stuck transfer is refunded or owed, and holds up no other | the brief, IVault, web.md | those behind it are late | X2 | Held | Held in every story |
 | M11 | The Minter takes one delivery a block, and keeps up | the brief, IMinter | a block has two, or the backlog grows |  | Held | Held in every story, and with default limits in `peak` |
 | M12 | Transfers up to 250,000 work, for 2 million users | the brief | a good order reverts or never ends |  | Held | Held, for 250,000 in `move`. Not from outside: 2 million users, since one process cannot sign for them. See `lab/scenarios/peak.toml`. |
-| M13 | The last tenth of a cap is for lane 0. A paused dollar makes no debts. Anyone may have a debt paid | SECURITY, IVault | the sums of deliveries and debts say otherwise | X26 | Held | Held: `obstacles`, `outages`. A lane that has been idle for a day may take one transfer from the daily tenth, or M12 could not hold ([contracts-10](bug-contracts-10.md)) |
+| M13 | The last tenth of a cap is for lane 0. A paused dollar makes no debts. Anyone may have a debt paid | SECURITY, IVault | the sums of deliveries and debts say otherwise |  | Held | Held: `obstacles`, `outages` |
 | M14 | A pause stops everything. Monitors only pause. The admin widens nothing without notice | the brief, IGoverned | a call passes that should revert |  | Held | Held: `outages`, `theft` |
 | M15 | A loss falls on all holders together | SECURITY, at 7c56a28 | early burners are paid in full |  | **Broken** (B6) | **Open** ([B6](bug-B6.md)). SECURITY.md now says who bears a loss, and no story plays one |
 | M16 | The Vault pays a recipient exactly the sum of its entries. Logs say what the tokens did, and none can be hidden | IVault, IInbox | a log and the token differ, or a mark is wrong |  |  | Held in every story |
@@ -112,7 +112,6 @@ a test of one case broke many such rows. **Open** names the bugs of [the README]
 | N7 | One wrong clock stops no ledger and no signer. Published blocks and a signer's record outlast a loss of power | ledgers.md, signer.md | blocks or signatures stop, or something synced is gone |  |  | Not from outside: one machine has one clock, and SIGKILL keeps the page cache. See `lab/ledger` and `internal/signer` |
 | N8 | A replica or a command fails to answer only for a cause that its manual names. One node of three that is lost or lies is none | api.md, client.md, audit.md | there is a 503, a "cannot tell", or a wait of over an Ashgrove block and 6 s, with no such cause in the last 5 s |  |  | **Broken** at e7ea31b ([outside-6](bug-outside-6.md)). Judged in every story but `move` |
 | N9 | One node of three cannot omit, invent or alter anything in an answer | SECURITY, api.md, client.md, audit.md | a status, balance, quote or verdict follows the liar, or an order is called sent | X25 |  | **Broken** at e7ea31b ([rpc-5](bug-rpc-5.md)). Held since: `deceit`, `rivals` |
-| X26 | A lane that has been idle for a day may take one transfer from the daily cap's last tenth | Not in words, but M12 needs it under a very low cap | Stands ([contracts-10](bug-contracts-10.md)). The judge does not excuse it, and no story has such a lane |
 
 ### Signers
 

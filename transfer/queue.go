@@ -19,10 +19,10 @@ const (
 
 // Queue is the value that is in flight in one direction, together with the caps of its destination.
 type Queue struct {
-	InFlight             [protocol.Lanes]protocol.Amount
-	DailyCap, BurstCap   protocol.Amount
-	Refill               time.Duration // how long the empty burst bucket takes to fill
-	DailyRoom, BurstRoom [protocol.Lanes]protocol.Amount
+	InFlight           [protocol.Lanes]protocol.Amount
+	DailyCap, BurstCap protocol.Amount
+	Refill             time.Duration // how long the empty burst bucket takes to fill
+	BurstRoom          [protocol.Lanes]protocol.Amount
 	// Hourly is what was spent of the daily cap in this clock hour, and in each of the 24 before it.
 	Hourly [windowHours]protocol.Amount
 	Now    time.Time // the destination's block time
@@ -39,13 +39,7 @@ func (q Queue) Wait(lane int, amount protocol.Amount) time.Duration {
 	}
 	short := needed - min(needed, q.BurstRoom[lane])
 	burst := float64(short) / float64(max(q.BurstCap, 1)) * float64(q.Refill)
-	daily := q.dailyWait(lane, needed)
-	// More room than the lane's share is what it may take from the reserve, after a day in which it spent nothing.
-	shared := q.DailyRoom[0] - min(protocol.Reserve(q.DailyCap), q.DailyRoom[0])
-	if q.DailyRoom[lane] > shared && q.InFlight[lane]+amount <= q.DailyRoom[lane] && needed <= q.DailyRoom[0] {
-		daily = 0
-	}
-	return time.Duration(min(max(burst, daily), math.MaxInt64/2))
+	return time.Duration(min(max(burst, q.dailyWait(lane, needed)), math.MaxInt64/2))
 }
 
 // dailyWait returns nanoseconds as a float, because a queue can be longer than a Duration can express.

@@ -16,11 +16,11 @@ func TestQueueWait(t *testing.T) {
 		DailyCap, BurstCap, Refill, Now int64
 		BurstRoom                       [protocol.Lanes]uint64
 		Cases                           []struct {
-			Name                string
-			InFlight, DailyRoom [protocol.Lanes]uint64
-			SpentByAge          map[int]uint64
-			Lane, Wait          int
-			Outlasts            bool
+			Name       string
+			InFlight   [protocol.Lanes]uint64
+			SpentByAge map[int]uint64
+			Lane, Wait int
+			Outlasts   bool
 		}
 	}
 	must.NoError(t, json.Unmarshal(must.Get(os.ReadFile("testdata/queues.json")), &file))
@@ -31,7 +31,6 @@ func TestQueueWait(t *testing.T) {
 		}
 		for lane := range protocol.Lanes {
 			q.InFlight[lane], q.BurstRoom[lane] = protocol.Amount(c.InFlight[lane]), protocol.Amount(file.BurstRoom[lane])
-			q.DailyRoom[lane] = protocol.Amount(c.DailyRoom[lane])
 		}
 		for age, spent := range c.SpentByAge {
 			q.Hourly[age] = protocol.Amount(spent)

@@ -39,8 +39,6 @@ abstract contract Inbox is Controls, IInbox, ReentrancyGuardTransient {
     Tally[3] internal _cursors;
     Caps.State internal _caps;
     mapping(uint256 index => uint256 bits)[3] private _voids;
-    /// @dev When a delivery in lane 1 or 2 last spent the daily cap.
-    mapping(uint256 lane => uint256) private _spentAt;
 
     constructor(Config memory config) {
         ONE_DELIVERY_PER_BLOCK = config.oneDeliveryPerBlock;
@@ -86,7 +84,7 @@ abstract contract Inbox is Controls, IInbox, ReentrancyGuardTransient {
     function allowance() public view returns (Allowance memory left) {
         left.limits = _caps.limits;
         for (uint8 lane; lane < LANES; lane++) {
-            (uint256 daily, uint256 burst) = _room(lane);
+            (uint256 daily, uint256 burst) = _caps.room(lane);
             (left.dailyRoom[lane], left.burstRoom[lane]) = (daily.toUint64(), burst.toUint64());
         }
     }
@@ -208,7 +206,7 @@ abstract contract Inbox is Controls, IInbox, ReentrancyGuardTransient {
     /// @dev Checks the entries that follow `number`, up to `last`, and charges them to the caps until one does not fit.
     /// Returns the number of the last that was charged.
     function _charge(uint8 lane, uint256 number, uint256 last, EntryRef entry) private returns (uint256) {
-        (uint256 dailyRoom, uint256 burstRoom) = _room(lane);
+        (uint256 dailyRoom, uint256 burstRoom) = _caps.room(lane);
         (uint256 daily, uint256 burst) = (dailyRoom, burstRoom);
         (uint256 floor, uint256 ceiling) = (_laneFloor(lane), _laneLimit(lane));
         uint256 voids = _voids[lane][number >> 8];
@@ -227,21 +225,9 @@ abstract contract Inbox is Controls, IInbox, ReentrancyGuardTransient {
                 (daily, burst) = (daily - dailyCost, burst - amount);
                 _expect(entry);
             }
-            if (lane != 0 && daily != dailyRoom) _spentAt[lane] = block.timestamp;
             _caps.spend(dailyRoom - daily, burstRoom - burst);
             return number - 1;
         }
-    }
-
-    /// @dev Like `Caps.room`, but a lane that has spent nothing for a whole window may take its largest transfer from the
-    /// last tenth of the daily cap. Otherwise the other lanes' steady traffic could keep that transfer out for good.
-    function _room(uint8 lane) private view returns (uint256 daily, uint256 burst) {
-        (daily, burst) = _caps.room(lane);
-        unchecked {
-            if (block.timestamp < _spentAt[lane] + Caps.WINDOW_HOURS * 1 hours) return (daily, burst);
-        }
-        (uint256 whole,) = _caps.room(0);
-        daily = Math.max(daily, Math.min(whole, _laneLimit(lane)));
     }
 
     /// @dev Carries out a lane's admitted entries, a chunk at a time, and returns how many they were.
@@ -304,8 +290,9 @@ abstract contract Inbox is Controls, IInbox, ReentrancyGuardTransient {
 
     function _checkCaps(CapLimits memory limits) private view {
         // A transfer that could never fit would block its lane for good.
-        uint256 lower = Math.min(limits.daily, limits.burst);
-        if (Caps.shared(lower) < MAX_AMOUNT) revert CapTooLow(lower);
+        if (Caps.shared(limits.burst) < MAX_AMOUNT) revert CapTooLow(limits.burst);
+        // No order of deliveries frees the daily cap, so there it must fit even after lane 0 has spent a tenth.
+        if (limits.daily - limits.daily / 5 < MAX_AMOUNT) revert CapTooLow(limits.daily);
         if (limits.refillSeconds == 0) revert ZeroRefillTime();
     }
 

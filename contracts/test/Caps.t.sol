@@ -74,49 +74,6 @@ abstract contract CapsTest is OneEnd {
         vm.assertEq(token.balanceOf(bob), LOW);
     }
 
-    /// @dev Bug contracts-10.
-    function testTheLargestTransferPassesOneRemittanceADayAtTheLowestCap() public {
-        lowerCaps(277_778e6, BURST_CAP);
-        for (uint256 day; day < 5; day++) {
-            bytes[3] memory entries = inLane(0, toBob(1, UNIT));
-            entries[2] = toBob(1, MAX_AMOUNT);
-            submit(end, signed(entries));
-            pass(1 days);
-        }
-        assertCounts(5, 0, 3); // Each counts for 25 hours.
-    }
-
-    function testTheLargestTransferPassesWheneverTheWholeCapHasRoom(uint256 cap, uint256 others) public {
-        cap = bound(cap, 277_778, 500_000) * UNIT;
-        others = bound(others, 0, 20);
-        lowerCaps(uint64(cap), BURST_CAP);
-        submit(end, signed([toBob(1, UNIT), toBob(others, 10_000e6), toBob(1, MAX_AMOUNT)]));
-        vm.assertEq(end.cursors()[2].count, UNIT + others * 10_000e6 + MAX_AMOUNT <= cap ? 1 : 0);
-    }
-
-    function testALaneTakesOneTransferADayFromTheLastTenth() public {
-        lowerCaps(5 * LOW, BURST_CAP);
-        submit(end, signed(inLane(1, toBob(180, 25_000e6))));
-        vm.assertEq(abi.encode(end.allowance().dailyRoom), abi.encode(LOW / 2, 0, MAX_AMOUNT));
-        submit(end, signed(inLane(2, toBob(1, 30_000e6))));
-        vm.assertEq(end.allowance().dailyRoom[2], 0);
-
-        pass(25 hours - 1);
-        submit(end, signed(inLane(0, toBob(1, UNIT))));
-        pass(1);
-        submit(end, signed([bytes(""), toBob(179, 25_000e6), toBob(3, MAX_AMOUNT)]));
-        assertCounts(1, 359, 2);
-    }
-
-    function testALaneThatSpendsNothingKeepsItsTransfer() public {
-        lowerCaps(277_778e6, BURST_CAP);
-        submit(end, signed([toBob(1, UNIT), toBob(2, 25_000e6), toBob(1, MAX_AMOUNT)]));
-        pass(24 hours);
-        submit(end, signed([toBob(1, UNIT), "", toBob(1, MAX_AMOUNT)]));
-        pass(1 hours);
-        submit(end, signed(inLane(2, toBob(1, MAX_AMOUNT))));
-    }
-
     function testTheBurstRefillsEvenlyInItsRefillTime(uint256 secs, bool slow) public {
         secs = bound(secs, 0, 120);
         uint32 refill = slow ? 80 : 40;
@@ -204,14 +161,40 @@ abstract contract CapsTest is OneEnd {
     }
 
     function testNoCapIsSoLowThatTheLargestTransferNeverFits() public {
-        uint64 least = 277_777_777_777;
-        vm.expectRevert(err(IInbox.CapTooLow.selector, least - 1));
-        lowerCaps(least - 1, least);
-        vm.expectRevert(err(IInbox.CapTooLow.selector, least - 1));
-        lowerCaps(least, least - 1);
+        (uint64 daily, uint64 burst) = (312_499_999_999, 277_777_777_777);
+        vm.expectRevert(err(IInbox.CapTooLow.selector, daily - 1));
+        lowerCaps(daily - 1, burst);
+        vm.expectRevert(err(IInbox.CapTooLow.selector, burst - 1));
+        lowerCaps(daily, burst - 1);
 
-        lowerCaps(least, least);
+        lowerCaps(daily, burst);
         submit(end, signed(inLane(2, toBob(1, MAX_AMOUNT))));
+    }
+
+    /// @dev Bug contracts-10.
+    function testTheLargestTransferPassesOneRemittanceADayAtTheLowestCap() public {
+        vm.expectRevert(err(IInbox.CapTooLow.selector, 277_778e6));
+        lowerCaps(277_778e6, BURST_CAP);
+        lowerCaps(312_500e6, BURST_CAP);
+        for (uint256 day; day < 5; day++) {
+            bytes[3] memory entries = inLane(0, toBob(1, UNIT));
+            entries[2] = toBob(1, MAX_AMOUNT);
+            submit(end, signed(entries));
+            pass(1 days);
+        }
+        assertCounts(5, 0, 3); // Each counts for 25 hours.
+    }
+
+    function testTheLargestTransferPassesATenthOfRemittancesUnderAnyCapAndLeavesAnother(uint64 cap) public {
+        cap = uint64(bound(cap, 250_000e6, 340_000e6));
+        vm.prank(admin);
+        try end.lowerCaps(caps(cap, BURST_CAP)) {}
+        catch {
+            return vm.assertTrue(cap < 312_500e6, "too strict");
+        }
+        submit(end, signed([toBob(40, cap / 400), "", toBob(1, MAX_AMOUNT)]));
+        assertCounts(40, 0, 1);
+        vm.assertGe(end.allowance().dailyRoom[0], cap / 10, "the last tenth");
     }
 }
 

@@ -43,7 +43,7 @@ contract OverloadTest is Fixture {
         vm.assertGt(dollar.balanceOf(alice), 0); // The excess came back.
     }
 
-    /// @dev Smaller transfers use 80% of the cap. A deposit that never fitted once stopped its lane for good.
+    /// @dev Smaller transfers use 70% of the cap. A deposit that never fitted once stopped its lane for good.
     function testADepositThatNeverFitsIsRefunded() public {
         callAs(admin, minter, abi.encodeCall(IInbox.lowerCaps, caps(1_000_000e6, 500_000e6)));
         for (uint256 hour; hour < 25 + 3; hour++) {
@@ -52,7 +52,7 @@ contract OverloadTest is Fixture {
                 deposit(mallory, mallory, 25_001e6);
             }
             deposit(bob, bob, 25_000e6);
-            deposit(bob, bob, 7_000e6);
+            deposit(bob, bob, 3_000e6);
             pass(30 minutes);
             relay(minter);
             pass(30 minutes);

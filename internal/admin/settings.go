@@ -29,8 +29,12 @@ func Caps(contracts []*Contract, change bindings.CapLimits) Task {
 		wanted := bindings.CapLimits{
 			Daily: cmp.Or(change.Daily, has.Daily), Burst: cmp.Or(change.Burst, has.Burst), RefillSeconds: cmp.Or(change.RefillSeconds, has.RefillSeconds),
 		}
-		if least, largest := protocol.Amount(min(wanted.Daily, wanted.Burst)), r.status.Limits().Max(); least-protocol.Reserve(least) < largest {
-			return nil, fmt.Errorf("nine tenths of a cap must hold the largest transfer, %s, and %s is too low: to stop the bridge, pause it", largest, least)
+		daily, burst, largest := protocol.Amount(wanted.Daily), protocol.Amount(wanted.Burst), r.status.Limits().Max()
+		if burst-protocol.Reserve(burst) < largest {
+			return nil, fmt.Errorf("nine tenths of the burst cap must hold the largest transfer, %s, and %s is too low: to stop the bridge, pause it", largest, burst)
+		}
+		if daily-daily/5 < largest {
+			return nil, fmt.Errorf("eight tenths of the daily cap must hold the largest transfer, %s, and %s is too low: to stop the bridge, pause it", largest, daily)
 		}
 
 		lower := bindings.CapLimits{

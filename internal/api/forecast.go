@@ -34,7 +34,6 @@ func (s *server) forecast(direction protocol.Direction, tips index.Tips) forecas
 	queue := transfer.Queue{DailyCap: caps.Daily, BurstCap: caps.Burst, Refill: caps.Refill, Hourly: inbox.State.Hourly, Now: index.Clock(inbox.Time)}
 	for lane := range protocol.Lanes {
 		queue.InFlight[lane], queue.BurstRoom[lane] = status.InFlight(lane), protocol.Amount(inbox.State.Allowance.BurstRoom[lane])
-		queue.DailyRoom[lane] = protocol.Amount(inbox.State.Allowance.DailyRoom[lane])
 	}
 	return forecast{
 		DirectionStatus: status, queue: queue, conditions: s.conditions(direction), source: s.store.History(source), now: s.now(),

@@ -91,7 +91,7 @@ func TestHealth(t *testing.T) {
 			r.Send(protocol.Payouts, alice, bob, protocol.Unit)
 			r.wait(70)
 		}, "stalled token", 65},
-		"the daily cap is spent": {func(r *replica) { capped(r, 300_000); r.Relay(); r.wait(100) }, "degraded cap", 90},
+		"the daily cap is spent": {func(r *replica) { capped(r, 312_500); r.Relay(); r.wait(100) }, "degraded cap", 90},
 		"the burst cap sets the pace": {func(r *replica) {
 			capped(r, 9_000_000)
 			r.wait(70)

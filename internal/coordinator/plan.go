@@ -61,11 +61,7 @@ func (f forecast) later(by time.Duration) forecast {
 	return f
 }
 
-// spend charges a run. Its lane then has no more of the daily cap's last tenth, if it had some.
-func (f *forecast) spend(by int, daily, burst protocol.Amount) {
-	if by > 0 && daily > 0 {
-		f.daily[by] = min(f.daily[by], f.daily[0]-min(protocol.Reserve(f.caps.Daily), f.daily[0]))
-	}
+func (f *forecast) spend(daily, burst protocol.Amount) {
 	for lane := range protocol.Lanes {
 		f.daily[lane] -= min(daily, f.daily[lane])
 		f.burst[lane] -= min(burst, f.burst[lane])
@@ -90,11 +86,11 @@ func (f forecast) after(b batch) forecast {
 		case end == nil:
 		case b.part > 0 && b.from[lane] < f.cursors[lane] && f.cursors[lane] < end.count(lane):
 			// The inbox counts a part from its cursor, which a rival has moved. What the part now spends is not known.
-			f.spend(lane, min(b.daily[lane], f.daily[lane]), min(b.burst[lane], f.burst[lane]))
-			f.spend(lane, min(b.beyond, f.daily[lane]), min(b.beyond, f.burst[lane]))
+			f.spend(min(b.daily[lane], f.daily[lane]), min(b.burst[lane], f.burst[lane]))
+			f.spend(min(b.beyond, f.daily[lane]), min(b.beyond, f.burst[lane]))
 			f.cursors[lane], f.served[lane], f.isStopped[lane] = min(f.cursors[lane]+b.part, end.count(lane)), turn, true
 		case b.end(lane) > f.cursors[lane]:
-			f.spend(lane, min(b.daily[lane], f.daily[lane]), min(b.burst[lane], f.burst[lane]))
+			f.spend(min(b.daily[lane], f.daily[lane]), min(b.burst[lane], f.burst[lane]))
 			f.cursors[lane], f.served[lane] = max(f.cursors[lane], b.reach[lane]), turn
 			f.isStopped[lane] = b.reach[lane] < b.end(lane)
 		}
@@ -462,7 +458,7 @@ func (p planner) advance(f *forecast, lane int, through uint64) uint64 {
 		daily, burst = daily+cost, burst+amount
 		f.cursors[lane]++
 	}
-	f.spend(lane, daily, burst)
+	f.spend(daily, burst)
 	return f.cursors[lane]
 }
 

@@ -211,7 +211,7 @@ func (w *world) mineSigned(blocks int, amounts ...protocol.Amount) {
 // setDailyRoom mines a block that leaves lanes 1 and 2 that many dollars of the daily cap.
 func (w *world) setDailyRoom(dollars protocol.Amount) {
 	room := uint64(dollars * protocol.Unit)
-	w.destination.Status.Allowance.DailyRoom = counts{room + protocol.Reserve(w.destination.Status.Allowance.Limits.Daily), room, room}
+	w.destination.Status.Allowance.DailyRoom = counts{room + 1e12, room, room}
 	w.destination.Mine()
 }
 

@@ -45,7 +45,7 @@ func TestADepositThroughEveryStage(t *testing.T) {
 func TestTheCapAndTheTokenAreReasons(t *testing.T) {
 	each(t, func(_ *testing.T, f *fixture) {
 		f.signatures = 3
-		f.lowerCaps(protocol.Payouts, 300_000, 300_000)
+		f.lowerCaps(protocol.Payouts, 312_500, 300_000)
 		first, second := f.send(protocol.Payouts, alice, bob, 200_000), f.send(protocol.Payouts, alice, bob, 200_000)
 		f.Brindle.Pass(3)
 		f.Issue(audittest.Dollar.PackPause())

@@ -457,7 +457,7 @@ func TestWarnings(t *testing.T) {
 	w := start(t)
 	w.wantCalm()
 	caps := w.status(brindle).Caps()
-	caps.Daily = max(caps.Daily-protocol.Amount(w.status(brindle).Allowance.DailyRoom[0]), 280_000*unit)
+	caps.Daily = max(caps.Daily-protocol.Amount(w.status(brindle).Allowance.DailyRoom[0]), 312_500*unit)
 	w.asAdmin(brindle, vault.PackLowerCaps(bridge.PackCaps(caps)))
 	w.govern(brindle, admin, bridge.Governance.PackSetMonitor(pauseKey.Address(), false))
 	w.fund(ashgrove, 1)

@@ -35,7 +35,7 @@ func (w *world) relay(tx common.Hash, want transfer.Stage) transfer.Transfer {
 
 func TestEveryWaitHasItsReason(t *testing.T) {
 	s := networktest.Quick()
-	s.Caps.DailyMint = 300_000
+	s.Caps.DailyMint = 312_500
 	w := start(t, network.Options{Scenario: s, Shape: withoutCoordinator})
 
 	revive := w.net.Process("signer-3").Kill()
@@ -59,7 +59,7 @@ func TestEveryWaitHasItsReason(t *testing.T) {
 
 	// Lane 2 may spend nine tenths of the cap. The second of these would fit, but not past the first.
 	quote, err := w.Quote(w.ctx, protocol.Deposits, 100_000*dollar)
-	if err != nil || quote.Fits || quote.Room != 70_000*dollar || quote.Lane != 2 || quote.Confirmations != 4 {
+	if err != nil || quote.Fits || quote.Room != 81_250*dollar || quote.Lane != 2 || quote.Confirmations != 4 {
 		t.Fatalf("the quote is %+v, %v", quote, err)
 	}
 	if !quote.WouldExpire || quote.CapWaitSeconds < 23*3600 {

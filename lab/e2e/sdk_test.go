@@ -18,7 +18,7 @@ import (
 
 func TestSDKActions(t *testing.T) {
 	s := networktest.Quick()
-	s.Caps.DailyMint = 300_000
+	s.Caps.DailyMint = 312_500
 	w := start(t, network.Options{Scenario: s, Shape: withAPI(), Wallets: 6})
 	w.send(w.alice, client.Deposit(common.Address{1}, 100_000*dollar, "leaves no room for the largest transfer"))
 	// A reference that looks like hex is still text, in both languages.

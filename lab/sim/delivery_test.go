@@ -184,14 +184,14 @@ func TestTheLargestTransferGoesThroughUnderTheLeastBurstCap(t *testing.T) {
 	}
 }
 
-// Under the least daily cap, the largest transfer fits nine tenths only on a day without any other.
+// Under the least daily cap, the largest transfer fits beside a tenth of it for the others.
 func TestTheLargestTransferGoesThroughUnderTheLeastDailyCap(t *testing.T) {
 	t.Parallel()
 	for _, side := range []protocol.Side{protocol.Ashgrove, protocol.Brindle} {
 		t.Run(side.String(), func(t *testing.T) {
 			t.Parallel()
 			onStage(t, side, func(s protocol.Side, terms *terms) {
-				if terms.Daily = 277_778 * unit; s != side {
+				if terms.Daily = 312_500 * unit; s != side {
 					terms.blockTicks = 1
 				}
 			}, func(s *stage) {

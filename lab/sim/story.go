@@ -44,9 +44,9 @@ func (w *world) lowDailyCap(s protocol.Side) caps {
 }
 
 func (w *world) anyCaps(s protocol.Side) caps {
-	const least = 277_778 * unit // that the contracts take
+	const leastDaily, least = 312_500 * unit, 277_778 * unit // that the contracts take
 	refill := pick(w, ampleCaps[s].Refill, 30*time.Second)
-	return pick(w, ampleCaps[s], w.lowDailyCap(s), caps{Daily: least, Burst: least, Refill: refill},
+	return pick(w, ampleCaps[s], w.lowDailyCap(s), caps{Daily: leastDaily, Burst: least, Refill: refill},
 		caps{Daily: ampleCaps[s].Daily, Burst: pick(w, least, 3*least, 10*least), Refill: refill})
 }
 

@@ -185,14 +185,13 @@ async function admitAtDestination(ledger: Ledger, outbox: Status, orders: Paymen
     await Promise.all(group.map((to) => admitRecipient(ledger, direction, to)))
   }
 
-  const { limits, dailyRoom, burstRoom } = inbox.allowance
+  const { limits, burstRoom } = inbox.allowance
   const inFlight = outbox.outbox.map(({ value }, lane) => {
     const ours = totalOf(orders.filter((order) => laneOf(outbox, order) === lane))
     return Math.max(0, Number(value - (inbox.cursors[lane]?.value ?? 0n))) + Number(ours)
   })
   const caps = { dailyCap: Number(limits.daily), burstCap: Number(limits.burst), refill: limits.refillSeconds }
-  const room = { dailyRoom: dailyRoom.map(Number), burstRoom: burstRoom.map(Number) }
-  const queue = { ...caps, ...room, inFlight, hourly: hourly.map(Number), now: Number(head.timestamp) }
+  const queue = { ...caps, inFlight, burstRoom: burstRoom.map(Number), hourly: hourly.map(Number), now: Number(head.timestamp) }
   for (const order of orders) {
     const wait = capWait(queue, laneOf(outbox, order))
     if (order.direction === 'deposits' && !order.ignoreQueue && outlasts(wait, order.lifetime)) {

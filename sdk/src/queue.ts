@@ -7,7 +7,6 @@ export type Queue = {
   dailyCap: number
   burstCap: number
   refill: number
-  dailyRoom: readonly number[]
   burstRoom: readonly number[]
   /** What was spent of the daily cap in this clock hour, and in each of the 24 before it. */
   hourly: readonly number[]
@@ -24,17 +23,9 @@ const deliveryMargin = 120
 const sum = (values: readonly number[]) => values.reduce((total, value) => total + value, 0)
 
 /** The seconds until the caps have room for all that is in flight in a lane, and in the lanes that are served before it. */
-export function capWait(
-  { inFlight, dailyCap, burstCap, refill, dailyRoom, burstRoom, hourly, now }: Queue,
-  lane: number,
-): number {
+export function capWait({ inFlight, dailyCap, burstCap, refill, burstRoom, hourly, now }: Queue, lane: number): number {
   const needed = sum(inFlight.slice(0, lane + 1))
   const burstWait = ((needed - (burstRoom[lane] ?? 0)) / burstCap) * refill
-
-  // More room than the lane's share is what it may take from the reserve, after a day in which it spent nothing.
-  const [room, whole] = [dailyRoom[lane] ?? 0, dailyRoom[0] ?? 0]
-  const hasReserve = room > Math.max(0, whole - Math.floor(dailyCap / 10))
-  if (hasReserve && (inFlight[lane] ?? 0) <= room && needed <= whole) return Math.max(0, burstWait)
 
   const limit = lane === 0 ? dailyCap : dailyCap - Math.floor(dailyCap / 10)
   const windows = Math.floor(Math.max(0, needed - 1) / limit)

@@ -108,12 +108,11 @@ interface IInbox {
     ///  1. Entries already consumed are passed over. The rest must fold from the cursor's hash to the signed hash.
     ///  2. Every entry spends both caps, whatever becomes of it, and one that does not fit stops its lane.
     ///     The exceptions are a void entry, which spends neither, and an expired deposit, which spends only the
-    ///     burst cap. Lanes 1 and 2 stop at nine tenths of each cap. But one that has spent nothing for 25 hours may
-    ///     take up to its largest transfer from all that is left of the daily cap.
+    ///     burst cap.
     ///  3. A delivery that consumes nothing reverts, with `MissingEntries` if one of its runs starts after the cursor.
     ///  4. Where there is one delivery a block, a small delivery must not waste the block. If it consumes fewer than
     ///     `checkpointSize / 2` entries, it must bring every lane to every checkpoint that it presents, except a lane
-    ///     whose caps are left, short of their last tenth, without room for the lane's largest transfer.
+    ///     whose caps are left without room for the lane's largest transfer.
     ///  5. At the Minter, lanes that have been announced take turns. See `IMinter.offer`.
     function deliver(Attestation[] calldata attestations, Run[3] calldata runs) external;
 

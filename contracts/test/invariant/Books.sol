@@ -47,12 +47,6 @@ abstract contract Books is Fixture {
     uint48[] internal amounts;
     mapping(uint256 amount => Transfer) internal transfers;
     mapping(Endpoint => Spend[]) internal spends;
-    /// @dev When a lane last spent the daily cap, the block in which it did so after a window without, and what that
-    /// delivery may still take from the last tenth.
-    mapping(Endpoint => uint256[3]) private spentAt;
-    mapping(Endpoint => uint256[3]) private idleIn;
-    mapping(Endpoint => uint256[3]) private ration;
-    bool private isRationed;
     mapping(Endpoint => uint256) internal dailyCap;
     mapping(address => uint256) internal debt;
     mapping(address => uint256) internal forgedDebt;
@@ -131,24 +125,6 @@ abstract contract Books is Fixture {
         vm.assertEq(attempt(caller, to, call, gasleft()), bytes32(0), "a valid call was refused");
     }
 
-    /// @dev A lane's room under the daily cap, without what it may take from the last tenth.
-    function sharedRoom(IInbox.Allowance memory left, uint256 lane) internal pure returns (uint256) {
-        return Math.saturatingSub(left.dailyRoom[0], lane == 0 ? 0 : left.limits.daily / 10);
-    }
-
-    function plainRoom(Endpoint end, uint8 lane) internal view returns (uint256) {
-        IInbox.Allowance memory left = end.allowance();
-        return Math.min(sharedRoom(left, lane), left.burstRoom[lane]);
-    }
-
-    function isIdle(Endpoint end, uint8 lane) internal view returns (bool) {
-        return vm.getBlockTimestamp() >= spentAt[end][lane] + 25 hours;
-    }
-
-    function largestIn(uint256 lane) internal pure returns (uint256) {
-        return [1_000e6, 25_000e6, MAX_AMOUNT][lane];
-    }
-
     function spentSince(Endpoint end, uint256 since) internal view returns (uint256 sum) {
         Spend[] storage list = spends[end];
         for (uint256 i = list.length; i > 0 && list[i - 1].time >= since; i--) {
@@ -198,7 +174,7 @@ abstract contract Books is Fixture {
         }
 
         uint8 lane = Wire.laneOf(debt[to]);
-        if (amount > debt[to] || (amount < debt[to] && plainRoom(vault, lane) > 0)) {
+        if (amount > debt[to] || (amount < debt[to] && room(vault, lane) > 0)) {
             breach[2] = "P2: a creditor was paid something other than what the caps allow of its debt";
         }
         (debt[to], forgedDebt[to]) = (Math.saturatingSub(debt[to], amount), Math.saturatingSub(forgedDebt[to], amount));
@@ -246,7 +222,7 @@ abstract contract Books is Fixture {
         uncredited |= bitOf(number);
         bool expired = vm.getBlockTimestamp() > transfers[lastRefund].deadline;
         if (transfers[lastRefund].tampered) expired = reason == IMinter.SkipReason.Expired;
-        bookEntry(minter, Wire.laneOf(lastRefund), lastRefund, expired);
+        bookSpend(minter, Wire.laneOf(lastRefund), lastRefund, expired);
     }
 
     function bookMint(address to, uint256 amount) private {
@@ -256,7 +232,7 @@ abstract contract Books is Fixture {
         if (!transfer.tampered && mustSkip(transfer)) breach[1] = "P1: an expired or refused deposit was minted";
         if (transfer.forged) loot += amount;
         reached[transfer.forged ? "forged mint" : "mint"]++;
-        bookEntry(minter, Wire.laneOf(amount), amount, false);
+        bookSpend(minter, Wire.laneOf(amount), amount, false);
     }
 
     function bookPayout(address to, uint256 amount) private {
@@ -269,7 +245,7 @@ abstract contract Books is Fixture {
         }
         if (transfer.forged) loot += amount;
         reached[transfer.forged ? "forged payout" : transfer.kind == BURN ? "release" : "refund"]++;
-        bookEntry(vault, Wire.laneOf(amount), amount, false);
+        bookSpend(vault, Wire.laneOf(amount), amount, false);
     }
 
     function bookParked(address creditor, uint256 amount) private {
@@ -280,17 +256,6 @@ abstract contract Books is Fixture {
         if (transfers[amount].forged) forgedDebt[creditor] += amount;
         reached[transfers[amount].forged ? "forged debt" : "debt"]++;
         bookPayout(creditor, amount);
-    }
-
-    function bookEntry(Endpoint end, uint8 lane, uint256 amount, bool expired) private {
-        if (!expired) {
-            if (isIdle(end, lane)) (idleIn[end][lane], ration[end][lane]) = (vm.getBlockNumber(), largestIn(lane));
-            spentAt[end][lane] = vm.getBlockTimestamp();
-            isRationed = idleIn[end][lane] == vm.getBlockNumber() && amount <= ration[end][lane];
-            ration[end][lane] = isRationed ? ration[end][lane] - amount : 0;
-        }
-        bookSpend(end, lane, amount, expired);
-        isRationed = false;
     }
 
     /// @dev Checks the caps exactly, with no buckets: a best window always ends at some spend.
@@ -309,7 +274,6 @@ abstract contract Books is Fixture {
         if (expired) return;
 
         sum = spentSince(end, time - 1 days);
-        if (isRationed) tenths = 10;
         if (sum * 10 > dailyCap[end] * tenths) breach[4] = "P4: more than the daily cap moved in 24 hours";
         if (sum * 100 > dailyCap[end] * 85) reached["day nearly spent"]++;
         if (spentSince(end, time - 26 hours) > dailyCap[end]) reached["day rolled over"]++;

@@ -245,7 +245,7 @@ abstract contract Coordinators is Users {
                 continue;
             }
             if (number >= Math.max(announcedAt + 4, before[lane].blockNumber) + 16) continue;
-            if (plainRoom(minter, lane) < largestIn(lane)) continue;
+            if (room(minter, lane) < [1_000e6, 25_000e6, MAX_AMOUNT][lane]) continue;
             lowest = Math.min(lowest, lane);
             isOverdue = isOverdue || number >= before[lane].blockNumber + 8;
         }
@@ -267,10 +267,9 @@ abstract contract Coordinators is Users {
         for (uint256 i; i < 3 * batch.attestations.length; i++) {
             uint256 lane = i % 3;
             if (result.cursors[lane].count >= batch.attestations[i / 3].checkpoint[lane].count) continue;
-            uint256 largest = largestIn(lane);
+            uint256 largest = [1_000e6, 25_000e6, MAX_AMOUNT][lane];
             if (
-                sharedRoom(left, lane) < result.dailySpent + largest
-                    || left.burstRoom[lane] < result.burstSpent + largest
+                left.dailyRoom[lane] < result.dailySpent + largest || left.burstRoom[lane] < result.burstSpent + largest
             ) {
                 reached["capped lane left short"]++;
             } else if (result.consumed < SMALL_CHECKPOINT_SIZE / 2) {
@@ -294,10 +293,6 @@ abstract contract Coordinators is Users {
 
         // The room is the inbox's own word. P4 bounds it from above and from below.
         IInbox.Allowance memory left = to.allowance();
-        uint256 dailyLimit = sharedRoom(left, lane);
-        if (isIdle(to, lane)) {
-            dailyLimit = Math.max(dailyLimit, Math.min(left.dailyRoom[0], result.dailySpent + largestIn(lane)));
-        }
         for (uint256 i; i < Wire.count(run); i++) {
             if (i == result.limit) {
                 reached["part"]++;
@@ -307,7 +302,7 @@ abstract contract Coordinators is Users {
                 reached["void"]++;
             } else {
                 bool expired = !isVault(to) && vm.getBlockTimestamp() > uint40(tailAt(run, i));
-                bool fitsTheDay = result.dailySpent + amountAt(run, i) <= dailyLimit;
+                bool fitsTheDay = result.dailySpent + amountAt(run, i) <= left.dailyRoom[lane];
                 if (result.burstSpent + amountAt(run, i) > left.burstRoom[lane] || !(expired || fitsTheDay)) break;
                 if (!fitsTheDay) reached["expired past the daily cap"]++;
                 if (!expired) result.dailySpent += amountAt(run, i);

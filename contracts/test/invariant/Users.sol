@@ -177,7 +177,7 @@ abstract contract Users is Books {
     function unblockAndPay(address account) internal {
         dollar.unBlacklist(account);
         if (debt[account] == 0) return;
-        bytes4 expected = plainRoom(vault, Wire.laneOf(debt[account])) == 0 ? IVault.CapsSpent.selector : bytes4(0);
+        bytes4 expected = room(vault, Wire.laneOf(debt[account])) == 0 ? IVault.CapsSpent.selector : bytes4(0);
         bytes4 refusal = attempt(mallory, vault, abi.encodeCall(IVault.payDebt, (account)), gasleft());
         if (refusal != expected) surprise = "a debt was paid without room under the caps, or refused with room";
     }
