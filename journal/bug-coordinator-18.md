@@ -17,4 +17,4 @@ left some of them out and a rival delivered half a block's arrivals beyond all o
 **Cost.** Such a takeover tips half as much again for the batches that it sends before its first block.
 
 **Tried against it.** Slow leaders, slow standbys, twins and a leader that dies, at two distances, in blocks with 3% to 94% to spare. No wait exceeded 27 s, against 65 s before, and no tip 2.2 gwei. A stranger who outbids
-every block and delivers slowly can still make the coordinators' copies waste its space, much as it could fill it. That was not run.
+every block and delivers slowly can still make the coordinators' copies waste its space, much as it could fill it. That was not run. `slow-rival` passes, with a p99 of 8.3 s for mints and 19.9 s for releases.

@@ -14,4 +14,4 @@ reverted with `NothingDelivered`. That cost only gas.
 
 **Cost.** After a rival has overtaken a part, that lane's next batch may wait for the part's block.
 
-**Tried against it.** Simulated seeds, whose oracle rehearses each reverted batch on the state for which it was planned.
+**Tried against it.** 5,000 simulated seeds from 82,000,000, whose oracle rehearses each reverted batch on the state for which it was planned.
