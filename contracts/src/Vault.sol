@@ -182,8 +182,14 @@ contract Vault is IVault, Endpoint {
         if (due != 0) _payOrPark(lane, number, entry, due);
     }
 
+    /// @dev A token may limit the size of a transfer, so the balance moves in pieces of a size that it takes.
     function _handOverAssets(address successor) internal override {
-        IERC20(token).safeTransfer(successor, _balance());
+        uint256 piece = _balance();
+        unchecked {
+            for (uint256 left = piece; left != 0; left -= piece) {
+                piece = _payAtMost(successor, Math.min(piece, left));
+            }
+        }
     }
 
     function _takeOverDebts() internal override {

@@ -89,6 +89,36 @@ contract AwkwardTokensTest is AtVault {
     }
 
     /// @dev Entries that were only too large together once became a debt, which was itself too large to collect.
+    /// @dev Bug contracts-11.
+    function testATokenThatLimitsOneTransferLetsTheVaultBeHandedOver() public {
+        testAHandoverInPiecesMovesTheWholeBalance(PLENTY - 1 - PLENTY / 500, 0);
+    }
+
+    function testAHandoverInPiecesMovesTheWholeBalance(uint256 ceiling, uint8 odd) public {
+        awkward.mint(address(vault), odd);
+        awkward.setCeiling(PLENTY / 500 + ceiling % (PLENTY - PLENTY / 500));
+        (Vault next, bytes memory handOver) = closeForASuccessor();
+        vm.prank(admin);
+        (bool moved,) = address(vault).call{gas: 2 ** 24}(handOver);
+        vm.assertTrue(moved);
+        vm.assertEq(awkward.balanceOf(address(next)), PLENTY + odd);
+        vm.assertEq(awkward.balanceOf(address(vault)), 0);
+    }
+
+    function testASuccessorThatTheTokenRefusesIsHandedNothing() public {
+        (Vault next, bytes memory handOver) = closeForASuccessor();
+        awkward.setQuirk(address(next), AwkwardToken.Quirk.ReturnsFalse);
+        vm.expectRevert(abi.encodeWithSignature("SafeERC20FailedOperation(address)", awkward));
+        callAs(admin, vault, handOver);
+    }
+
+    function closeForASuccessor() private returns (Vault next, bytes memory handOver) {
+        (next,) = deploySuccessors();
+        on(vault);
+        govern(vault, abi.encodeCall(IEndpoint.close, address(next)));
+        handOver = abi.encodeCall(IEndpoint.handOver, signAll(vault.handoverDigest(), QUORUM));
+    }
+
     function testATokenThatLimitsOneTransferStillPaysEveryEntry() public {
         awkward.setCeiling(2 * UNIT);
         submitWithLeastGas(signed(inLane(0, toBob(5, UNIT))));
