@@ -18,3 +18,4 @@ verdict, so there was no plan. `--full` alone also stopped at such a block of tr
 payments that the Vault has made since.
 
 **Tried against it.** `TestABlockFullOfPaidDebtsDoesNotPreventARepair`, which has many creditors, passes without the search by creditor that it once needed.
+A second reading found the same stall in the index of a retired Vault: [recovery-34](bug-recovery-34.md).

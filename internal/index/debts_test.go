@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/crypto"
 
 	"trestle.example/trestle/contracts/bindings"
 	"trestle.example/trestle/internal/audit/audittest"
@@ -92,5 +93,46 @@ func TestARestorationNeedNotMirrorOneStrike(t *testing.T) {
 				f.expect(burn, transfer.Voided, "")
 			})
 		})
+	}
+}
+
+// Bug recovery-34. Anyone can have the successor park, or pay, more in one block than a reply holds.
+func TestASuccessorsFullBlockDoesNotStopARetiredVaultsIndex(t *testing.T) {
+	const mostLogs = 10
+	f, next := newFixture(t, func() string { return t.TempDir() + "/index.db" }), audittest.Deployment
+	burns := map[common.Address]common.Hash{}
+	var parked []protocol.Entry
+	for i := range byte(3 * mostLogs) {
+		creditor := common.Address{0xcc, i}
+		f.Issue(audittest.Dollar.PackBlacklist(creditor))
+		burns[creditor] = f.send(protocol.Payouts, alice, creditor, 1)
+		f.Relay()
+		parked = append(parked, protocol.Entry{Kind: protocol.Burn, Sender: alice, Recipient: creditor, Amount: protocol.Unit})
+	}
+	settings, creator := audittest.Settings(protocol.Ashgrove, [3]uint32{1, 1, 1}), common.Address{0xc0}
+	next.Ashgrove.Bridge, settings.Predecessor = crypto.CreateAddress(creator, 0), vault
+	f.Must(f.Ashgrove.Mine(evmtest.Creation(creator, settings.CreationCode(next.Route(protocol.Deposits)))))
+	f.Must(f.Execute(protocol.Payouts, bridge.Endpoint.PackClose(next.Ashgrove.Bridge)))
+	digest, err := bridge.View(t.Context(), f.Ashgrove, vault, f.Ashgrove.Tip().Hash, bridge.Endpoint.PackHandoverDigest(), bridge.Endpoint.UnpackHandoverDigest)
+	f.Must(err)
+	f.Must(f.Govern(protocol.Payouts, bridge.Endpoint.PackHandOver(evmtest.Sign(digest, audittest.Signers...))))
+	f.Brindle.Pass(3)
+	f.now()
+
+	route := next.Route(protocol.Payouts)
+	f.Must(f.Ashgrove.Mine(evmtest.Tx{From: bob, To: next.Ashgrove.Bridge, Data: evmtest.Deliver(route, 0, route.Origin(), audittest.Signers, parked...)}))
+	for creditor := range burns {
+		f.Issue(audittest.Dollar.PackUnBlacklist(creditor))
+	}
+	for creditor := range burns {
+		f.Ashgrove.Submit(evmtest.Tx{From: bob, To: next.Ashgrove.Bridge, Data: bridge.Endpoint.PackPayDebt(creditor)})
+	}
+	f.Ashgrove.Pass(3)
+	f.host(protocol.Ashgrove, new(bridgetest.Meter)).MaxLogs = mostLogs
+	for range 20 { // Each refusal narrows the queries.
+		_ = f.follow(protocol.Ashgrove)
+	}
+	for _, burn := range burns {
+		f.expect(burn, transfer.Released, "")
 	}
 }

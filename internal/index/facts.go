@@ -128,8 +128,8 @@ type State struct {
 	TokenStopped bool
 	// Heirs are the Vaults that have followed a retired one.
 	Heirs []common.Address `json:",omitempty"`
-	// HeirOwes is the debt of the last of them.
-	HeirOwes protocol.Amount `json:",omitempty"`
+	// HeirPayments is how many payments of debts they have made.
+	HeirPayments protocol.Amount `json:",omitempty"`
 	// TagLag is how many blocks the finality tag was behind this block when it was read, if there is a tag.
 	TagLag uint64 `json:",omitempty"`
 }

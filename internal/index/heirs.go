@@ -45,15 +45,14 @@ func (ix *Indexer) learnHeirs(state *State) (isNew bool) {
 	return isNew
 }
 
-// addInherited adds a change in an heir's debts to the sum owed, so that none can be hidden. It records only a payment.
+// addInherited records an heir's payment. It counts it in the sum owed, which is otherwise fixed by now, so that none can be hidden.
 func (c *collector) addInherited(log *types.Log) error {
 	debt, err := bridge.ParseDebt(log)
-	if err != nil {
+	if err != nil || !debt.Paid {
 		return fmt.Errorf("%w: block %d has a log that no successor made", ErrBadLogs, log.BlockNumber)
 	}
 	c.enter(log)
-	if c.totals.Owed += protocol.Amount(debt.Change); debt.Paid {
-		c.addFacts(bridge.Event{Log: log, Value: debt})
-	}
+	c.totals.Owed++
+	c.addFacts(bridge.Event{Log: log, Value: debt})
 	return nil
 }

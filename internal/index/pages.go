@@ -90,7 +90,7 @@ func (ix *Indexer) readPage(ctx context.Context, blocks ethereum.FilterQuery, fe
 	if first {
 		queries = append(queries, ethereum.FilterQuery{Addresses: []common.Address{ix.bridge.Bridge}, Topics: [][]common.Hash{unchunkedTopics}})
 		if len(ix.heirs) > 0 {
-			queries = append(queries, ethereum.FilterQuery{Addresses: ix.heirs, Topics: [][]common.Hash{{bridge.ParkedTopic, bridge.DebtPaidTopic, bridge.DebtVoidedTopic}}})
+			queries = append(queries, ethereum.FilterQuery{Addresses: ix.heirs, Topics: [][]common.Hash{{bridge.DebtPaidTopic}}})
 		}
 	}
 	parts := ix.split(blocks)
@@ -98,7 +98,7 @@ func (ix *Indexer) readPage(ctx context.Context, blocks ethereum.FilterQuery, fe
 		query := parts[i%len(parts)]
 		query.Addresses, query.Topics = queries[i/len(parts)].Addresses, queries[i/len(parts)].Topics
 		logs, err := ix.bridge.RPC.Logs(ctx, query)
-		if err != nil && ix.side == protocol.Ashgrove && slices.Equal(query.Topics[0], unchunkedTopics) && (query.BlockHash != nil || query.FromBlock.Cmp(query.ToBlock) == 0) {
+		if err != nil && ix.side == protocol.Ashgrove && slices.Contains(query.Topics[0], bridge.DebtPaidTopic) && (query.BlockHash != nil || query.FromBlock.Cmp(query.ToBlock) == 0) {
 			return ix.readUnchunked(ctx, query)
 		}
 		return logs, err
@@ -129,11 +129,12 @@ func (ix *Indexer) readPage(ctx context.Context, blocks ethereum.FilterQuery, fe
 }
 
 // readUnchunked reads the events without a chunk of one block, in which more debts may have been paid than a reply holds.
-func (ix *Indexer) readUnchunked(ctx context.Context, query ethereum.FilterQuery) ([]types.Log, error) {
-	query.Topics = [][]common.Hash{{bridge.RepairedTopic, bridge.DebtVoidedTopic}}
-	logs, err := ix.bridge.RPC.Logs(ctx, query)
-	if err != nil {
-		return nil, err
+func (ix *Indexer) readUnchunked(ctx context.Context, query ethereum.FilterQuery) (logs []types.Log, err error) {
+	if query.Addresses[0] == ix.bridge.Bridge { // Of heirs, only the payments are wanted.
+		query.Topics = [][]common.Hash{{bridge.RepairedTopic, bridge.DebtVoidedTopic}}
+		if logs, err = ix.bridge.RPC.Logs(ctx, query); err != nil {
+			return nil, err
+		}
 	}
 	var block ethrpc.Header
 	if query.BlockHash == nil {
@@ -147,8 +148,16 @@ func (ix *Indexer) readUnchunked(ctx context.Context, query ethereum.FilterQuery
 	} else if head.Number < block.Number {
 		return nil, fmt.Errorf("the node does not have block %d", block.Number)
 	}
-	payments, err := ix.bridge.PaymentsIn(ctx, head.Hash, block.Number)
-	return append(logs, payments...), err
+	for _, address := range query.Addresses {
+		payer := ix.bridge
+		payer.Bridge = address
+		payments, err := payer.PaymentsIn(ctx, head.Hash, block.Number)
+		if err != nil {
+			return nil, err
+		}
+		logs = append(logs, payments...)
+	}
+	return logs, nil
 }
 
 // split cuts a short range into queries of at most ix.width blocks. A longer range is left whole, because it can still shrink.

@@ -21,10 +21,7 @@ const owedBias = 1 << 62
 
 // totals returns what the contract's logs must add up to.
 func (s *State) totals() bridge.Totals {
-	if len(s.Heirs) > 0 {
-		return s.Totals(owedBias + s.HeirOwes - s.Inherited)
-	}
-	return s.Totals(owedBias + s.Owed - s.Inherited)
+	return s.Totals(owedBias + s.Owed - s.Inherited + s.HeirPayments)
 }
 
 func amountOf(value *big.Int) protocol.Amount {
@@ -86,8 +83,10 @@ func (ix *Indexer) readState(ctx context.Context, number uint64, at common.Hash)
 	if err == nil {
 		state.Heirs, err = ix.readHeirs(ctx, state.Status, at)
 	}
-	if err == nil && len(state.Heirs) > 0 {
-		err = amount(&state.HeirOwes, state.Heirs[0], bridge.Endpoint.PackTotalOwed())(ctx)
+	for i := 0; err == nil && i < len(state.Heirs); i++ {
+		var payments protocol.Amount
+		err = amount(&payments, state.Heirs[i], bridge.Endpoint.PackDebtPayments())(ctx)
+		state.HeirPayments += payments
 	}
 	if err != nil {
 		return nil, err
