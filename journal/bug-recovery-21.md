@@ -19,6 +19,6 @@ now takes back once the sum has been restored ([api-33](bug-api-33.md)).
 **Cost.** A changed format: the amounts of `repair`'s debts and of `DebtVoided` are signed. Voiding a debt costs 22,000 more gas, so a call now takes 150
 debts and 300 words of marks, down from 250 and 400.
 
-**Tried against it.** `TestDebtsThatAreVoidedAndRestoredAtRandomEndExactly`. A successor cannot restore what its predecessor voided, as it cannot
-repair its predecessor's lanes. A plan also restores nothing to a creditor whose debt the Vault inherited, since its own history cannot show that debt to be true. The
-audit names that sum, and the contract takes a call that restores it.
+**Tried against it.** `TestDebtsThatAreVoidedAndRestoredAtRandomEndExactly`. A successor cannot restore what its predecessor voided, so
+a move now waits for that repair ([recovery-32](bug-recovery-32.md)). A second reading also found [recovery-33](bug-recovery-33.md), and played 300 histories of equal burns,
+part payments and three too-deep reorgs (`TestDebtsOfEqualBurnsEndExactlyAfterRepeatedReorgs`), which all ended right.

@@ -18,3 +18,4 @@ evidence of such a loss but the logs that it hides. The report counts those bloc
 **Tried against it.** The audit's tests that hide each log in turn, move to a successor, and resume from a progress file. Given only addresses, the first version also read every block before the Vault, and
 called those unproved (`TestAReplayByAddressesWeighsNoBlockBeforeTheVault`). A file from before this change counts its
 blocks as unproved. A loss and its refill within one block show only in the logs, but leave the bridge short at no height.
+A second reading went through `weigh` for a handover, a waiting successor, a refused block and a resumed file, by reading only, and found nothing.

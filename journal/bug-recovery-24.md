@@ -20,3 +20,4 @@ makes the call revert, and it must be scheduled again.
 
 **Tried against it.** The random tests of internal/repair and the invariants, whose repairs follow one another with and without deliveries. An end cannot check
 what the basis says of the other outbox: [recovery-30](bug-recovery-30.md).
+A second reading ran these tests, and looked by reading for a way in which a stranger could cause `FalseBasis`. A paused end's outbox and cursors cannot move.

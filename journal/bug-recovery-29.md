@@ -16,3 +16,4 @@ before two wrong calls left the same record, so no guess was right for both.
 **Cost.** That of recovery-24.
 
 **Tried against it.** The five other cases of `TestARepairWithABlankBasisSwallowsNoLaterTransfer`, and the random tests of internal/repair.
+A second reading ran them again, and checked that both cases keep their assertion.

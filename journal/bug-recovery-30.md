@@ -9,12 +9,14 @@ an old or invented outbox for the other end. The next plan left due a deposit th
 **Cause.** An end cannot see the other's outbox. A false basis leaves the same record as a true one that a too-deep reorg has reached past, so no plan is right for both.
 
 **Fix.** A basis is proved once both ends have executed it, since each checks its own half. Under one that is not, the history lists as a doubt each transfer whose fate
-rests on it: one that equals an earlier stray delivery, if the stated outbox is not the source's, or the transfer lies beyond it and is older than the repair. The audit
+rests on it: one that equals an earlier stray delivery, if the stated outbox is not the source's, or the transfer lies beyond it and may be older than the repair. The audit
 names these, and `trestle admin repair` refuses with the reason. `--force` accepts the plan's assumption, and that repair ends the doubt.
 
 **Test.** Three false bases. With the doubts taken out, each gets a plan without a word.
 
-**Cost.** A repair may need `--force` after a second too-deep reorg that reaches past an earlier repair, or the other end's part of it.
+**Cost.** A repair may need `--force` after a second too-deep reorg that reaches past an earlier repair, or the other end's part of it. It also does if only
+one end was repaired, the resume was forced, and a transfer equal to a written-off one followed within 25 hours.
 
-**Tried against it.** No ending of `TestAWrittenOffDeliverySwallowsNoLaterTransfer` is refused, those that repair one end and force a resume included. One sign rests
-on the stamps: an old outbox goes unnoticed if the repair's block is stamped before a transfer that it followed, although the timelock usually lies between them.
+**Tried against it.** No ending of `TestAWrittenOffDeliverySwallowsNoLaterTransfer` is refused, those that repair one end and force a resume included. A second reading
+showed that an old outbox went unnoticed if the repair's block was backdated (`TestAnOldOutboxIsNoticedInABackdatedRepair`). The stamps now count only if they are 25 hours
+apart, which covers what Arbitrum allows. It also found [recovery-31](bug-recovery-31.md).

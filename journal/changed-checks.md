@@ -67,3 +67,5 @@
 | `testADepositThatNeverFitsIsRefunded`, and the invariants' nine tenths | The first fix of contracts-10 let a large transfer use the last tenth | Wrong, since that weakened M13. The fix was undone, and both are restored |
 | `testNoCapIsSoLowThatTheLargestTransferNeverFits`, the seeds' least caps, and seven tests with a daily cap of 280,000 or 300,000 | The contracts now refuse a daily cap under 312,500 (contracts-10), so they use that | Made by the second reading. Only the cap changed, and one quoted room that follows from it |
 | `TestASmallerCheckpointSizeFreesEntriesThatDoNotFit`, and contracts-8's expected failure | The Minter takes parts, and the honest side now calls `offer` | Right, by reading: the case of too much gas has its own test, and the rival and the assertion are the same |
+| The tests of internal/repair that executed a blank or old basis | The contracts refuse those calls | As strict: each requires the refusal, and then keeps its assertions. `TestAPlanVoidsWhatAWrongRepairLeftDue` lost an exception |
+| `TestEachBreachIsNamed`, "dollars that vanish", and the tests that read `DebtPaid` | The full audit finds the fall, and the event has a new form and place | Right, and the first is stricter |

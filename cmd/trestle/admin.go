@@ -221,7 +221,7 @@ func (c *console) repair() *cobra.Command {
 		if !check {
 			return run(command, args)
 		}
-		calls, err := admin.CheckRepair(command.Context(), c.bridge)
+		calls, err := admin.CheckRepair(command.Context(), c.bridge, force)
 		if err == nil {
 			fmt.Fprintf(command.OutOrStdout(), "The scheduled repairs are exactly the %d calls that the ledgers give.\n", calls)
 		}

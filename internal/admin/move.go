@@ -154,7 +154,24 @@ func (m Move) readDrained(ctx context.Context) (final [2]*viewBatch, err error) 
 	if !isFinal {
 		return final, fmt.Errorf("%w: both ends are closed and drained, but not yet with finality", ErrTooEarly)
 	}
-	return final, nil
+	if newest[0].status.InPhase() == bridge.Retired || newest[1].status.InPhase() == bridge.Retired {
+		return final, nil // The move must be finished, whatever the audit finds.
+	}
+	return final, m.checkInOrder(ctx)
+}
+
+// checkInOrder requires that there is nothing to repair.
+//
+// SECURITY: a drained bridge may have voided a true transfer or debt, or owe a forged one, and no successor can mend that.
+func (m Move) checkInOrder(ctx context.Context) error {
+	snapshot, err := m.From.audit(ctx)
+	if err != nil {
+		return fmt.Errorf("audit before the handover: %w", err)
+	}
+	if found := snapshot.Reconciliation; !found.InOrder() || len(found.Doubts) > 0 {
+		return errors.New("the bridge needs a repair, which cannot be made after the handover: run `trestle audit`")
+	}
+	return nil
 }
 
 // isUnchangedSinceTag reports whether the lanes, the epoch and the choice of a successor are the same as at the finality

@@ -72,6 +72,9 @@ func checkFitToResume(ctx context.Context, bridge Bridge, backedAt *ethrpc.Heade
 	if snapshot.Reconciliation.HalfRepaired {
 		return errors.New("not resuming: only one end has been repaired. Run `trestle admin repair` again to finish")
 	}
+	if doubts := snapshot.Reconciliation.Doubts; len(doubts) > 0 {
+		return fmt.Errorf("not resuming: %s. `trestle audit` lists such transfers, and `trestle admin repair --force` decides them", doubts[0])
+	}
 	// SECURITY: after a reorg the repair could fail, say for want of the backing, and the resume still succeed.
 	for _, side := range []protocol.Side{protocol.Brindle, protocol.Ashgrove} {
 		if ledger := snapshot.Ledgers[side]; ledger.Status.RepairedAt != 0 {
@@ -152,8 +155,9 @@ func repairTask(bridge Bridge, force bool) Task {
 }
 
 // CheckRepair lets anyone verify the admin's repair. It fails unless the scheduled repairs are exactly the plan.
-func CheckRepair(ctx context.Context, bridge Bridge) (matching int, err error) {
-	proposal, mismatches, err := planRepair(ctx, bridge, true)
+// Unless forced, it also fails where Repair would refuse.
+func CheckRepair(ctx context.Context, bridge Bridge, force bool) (matching int, err error) {
+	proposal, mismatches, err := planRepair(ctx, bridge, force)
 	if err != nil {
 		return 0, err
 	}
@@ -174,7 +178,7 @@ func planRepair(ctx context.Context, bridge Bridge, force bool) (proposal Propos
 	plan := repair.NewPlan(snapshot.Reconciliation)
 	for _, doubt := range plan.Doubts {
 		if !force {
-			return Proposal{}, nil, fmt.Errorf("no plan: %s. `trestle audit` lists all %d such transfers, and --force accepts them as they are listed", doubt, len(plan.Doubts))
+			return Proposal{}, nil, fmt.Errorf("no plan: %s. `trestle audit` lists such transfers, and --force accepts them as they are listed", doubt)
 		}
 		proposal.Notes = append(proposal.Notes, fmt.Sprintf("WARNING: %s.", doubt))
 	}

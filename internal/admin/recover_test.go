@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/crypto"
 
 	"trestle.example/trestle/contracts/bindings"
 	"trestle.example/trestle/internal/audit"
@@ -251,7 +252,7 @@ func TestNodesThatAreCutOffLeaveNothingDone(t *testing.T) {
 	w.Ashgrove.Wait(24 * 60 * 60)
 
 	var said strings.Builder
-	_, checked := CheckRepair(t.Context(), w.bridge)
+	_, checked := CheckRepair(t.Context(), w.bridge, false)
 	_, endorsed := w.replacement(Admin, 48*time.Hour).Statements(t.Context(), w.ends)
 	for command, err := range map[string]error{
 		"cancel":         Run(t.Context(), Cancel(w.ends, unseen.ID()), Options{Out: &said}),
@@ -353,6 +354,113 @@ func TestARepairIsNotPlannedOnABasisThatMayBeFalse(t *testing.T) {
 			if report := w.Audit(); !report.Sound || len(report.Doubts) > 0 {
 				t.Errorf("after the forced repair:\n%s", report)
 			}
+		})
+	}
+}
+
+// misstate has a thief deliver one of some equal deposits. A call made by hand then rewinds the Minter, and says that the Vault had sent nothing.
+func (w *world) misstate(equal int) {
+	w.Send(protocol.Deposits, remitter, relative, 2*remittance)
+	for range equal {
+		w.Send(protocol.Deposits, remitter, relative, remittance)
+	}
+	w.Must(w.Deliver(protocol.Deposits, protocol.Entry{Kind: protocol.Deposit, Sender: remitter, Recipient: relative, Amount: remittance, Detail: 1 << 39}))
+	w.OnBoth(endpoint.PackPause())
+	wrong := evmtest.EmptyRepair(protocol.Brindle, w.Status(protocol.Brindle))
+	wrong.Cursors[0], wrong.Values[0] = bindings.Position{Hash: audittest.Deployment.Route(protocol.Deposits).Origin()[0].Hash}, common.Big0
+	wrong.Basis[protocol.Ashgrove].Sent = wrong.Cursors
+	w.Must(w.Execute(protocol.Deposits, bindings.NewMinter().PackRepair(wrong)))
+	w.Issue(audittest.Dollar.PackMint(audittest.Deployment.Ashgrove.Bridge, big.NewInt(int64(remittance))))
+}
+
+// Bug recovery-31.
+func TestNoCommandPassesOverADoubtInSilence(t *testing.T) {
+	t.Run("resume", func(t *testing.T) {
+		w := newDeepWorld(t)
+		w.misstate(1)
+		w.finality()
+		w.refuses(Resume(w.bridge, w.ends, false), "cannot tell whether deposit 0/2")
+		w.carryOut(theAdmin, ForcedRepair(w.bridge))
+		w.send(w.planResume()...)
+	})
+	t.Run("repair --check", func(t *testing.T) {
+		w := newDeepWorld(t)
+		w.misstate(1)
+		w.finality()
+		w.schedule(theAdmin, ForcedRepair(w.bridge))
+		if _, err := CheckRepair(t.Context(), w.bridge, false); err == nil || !strings.Contains(err.Error(), "cannot tell whether deposit 0/2") {
+			t.Errorf("the guardian is told %v", err)
+		}
+		if calls, err := CheckRepair(t.Context(), w.bridge, true); calls != 2 || err != nil {
+			t.Errorf("a forced check gives %d, %v", calls, err)
+		}
+	})
+	t.Run("more than are listed", func(t *testing.T) {
+		w := newDeepWorld(t)
+		w.misstate(1003)
+		if doubts := w.Audit().Doubts; len(doubts) != 1000 || !strings.Contains(doubts[999], "3 more") {
+			t.Errorf("of 1003 doubts, it lists %d, ending with %q", len(doubts), doubts[len(doubts)-1:])
+		}
+	})
+}
+
+// Bug recovery-30. A sequencer that catches up may stamp its blocks a day early.
+func TestAnOldOutboxIsNoticedInABackdatedRepair(t *testing.T) {
+	w := newDeepWorld(t)
+	const day = 24 * 60 * 60
+	before := len(w.Ashgrove.Blocks)
+	w.misstate(1)
+	for i := range w.Ashgrove.Blocks[before:] {
+		w.Ashgrove.Blocks[before+i].Time += day // The true time, which Brindle's stamps have yet to reach.
+	}
+	w.Ashgrove.Wait(day)
+	w.Resume()
+	w.OnBoth(endpoint.PackPause())
+	w.finality()
+	w.refuses(Repair(w.bridge), "cannot tell whether deposit 0/2")
+}
+
+// Bug recovery-32. A retired end takes no repair, and a successor cannot mend what its predecessor did.
+func TestABridgeThatNeedsARepairIsNotHandedOver(t *testing.T) {
+	for name, harm := range map[string]func(*bindings.IInboxRepair) []bindings.IVaultDebt{
+		"a true debt is voided": func(*bindings.IInboxRepair) []bindings.IVaultDebt {
+			return []bindings.IVaultDebt{{Creditor: relative, Amount: big.NewInt(int64(remittance / 2))}}
+		},
+		"a true burn is voided": func(wrong *bindings.IInboxRepair) []bindings.IVaultDebt {
+			wrong.Voids = []bindings.IInboxVoidWord{{Bits: big.NewInt(1 << 2)}}
+			return nil
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newDeepWorld(t)
+			w.Issue(audittest.Dollar.PackBlacklist(relative))
+			w.Send(protocol.Payouts, remitter, relative, remittance)
+			w.Relay()
+			w.Send(protocol.Payouts, remitter, remitter, remittance)
+			w.OnBoth(endpoint.PackPause())
+			wrong := evmtest.EmptyRepair(protocol.Ashgrove, w.Status(protocol.Ashgrove))
+			debts := harm(&wrong)
+			w.Must(w.Execute(protocol.Payouts, endpoint.PackRepair(wrong, debts, common.Big0)))
+			w.Resume()
+
+			move, deployer := Move{From: w.bridge, To: audittest.Deployment}, common.Address{1}
+			move.To.Ashgrove.Bridge, move.To.Brindle.Bridge = crypto.CreateAddress(deployer, 0), crypto.CreateAddress(deployer, 0)
+			for _, side := range protocol.Sides {
+				settings := audittest.Settings(side, [3]uint32{1, 1, 1})
+				settings.Predecessor = audittest.Deployment.End(side).Bridge
+				w.Must(w.Source(side.Outbound()).Mine(evmtest.Creation(deployer, settings.CreationCode(move.To.Route(side.Outbound())))))
+				w.Must(w.Execute(side.Inbound(), endpoint.PackClose(move.To.End(side).Bridge)))
+			}
+			w.Relay()
+			w.finality()
+			w.refuses(move.Drained(), "needs a repair")
+			w.refuses(move.HandOver(w.ends, nil), "needs a repair")
+
+			w.send(w.planRepair()...)
+			w.send(w.planResume()...)
+			w.Relay()
+			w.finality()
+			w.plan(move.Drained())
 		})
 	}
 }

@@ -242,23 +242,29 @@ func (s *Snapshot) readState(l *lookups) {
 	for i := 0; l.err == nil && i <= len(s.Related); i++ {
 		deployment := s.deployments()[i]
 		deployment.readStatus(l)
-		for side, ledger := range deployment.Ledgers {
+		for _, ledger := range deployment.Ledgers {
 			if l.err != nil || ledger.inService() {
 				continue
 			}
-			related := &Snapshot{contracts: s.contracts, Ledgers: s.Ledgers}
-			related.contracts[side].Bridge = ledger.predecessor
+			end := ledger.predecessor
 			if ledger.Status.InPhase() == bridge.Retired {
-				related.contracts[side].Bridge = ledger.Status.Successor
+				end = ledger.Status.Successor
 			}
-			related.contracts[ledger.Side.Other()].Bridge = related.address(l, ledger.Side, bridge.Endpoint.PackRemote())
-			// The deployment file's blocks are not those of another deployment.
-			related.contracts[protocol.Ashgrove].DeployedAt, related.contracts[protocol.Brindle].DeployedAt = 0, 0
-			if s.find(related.contracts[protocol.Ashgrove].Bridge) == nil {
+			if related := s.relative(l, ledger.Side, end); s.find(related.contracts[protocol.Ashgrove].Bridge) == nil {
 				s.Related = append(s.Related, related)
 			}
 		}
 	}
+}
+
+// relative returns an unread snapshot, at the same blocks, of the deployment that has this end.
+func (s *Snapshot) relative(l *lookups, side protocol.Side, end common.Address) *Snapshot {
+	related := &Snapshot{contracts: s.contracts, Ledgers: s.Ledgers}
+	related.contracts[side].Bridge = end
+	related.contracts[side.Other()].Bridge = related.address(l, side, bridge.Endpoint.PackRemote())
+	// The deployment file's blocks are not those of another deployment.
+	related.contracts[protocol.Ashgrove].DeployedAt, related.contracts[protocol.Brindle].DeployedAt = 0, 0
+	return related
 }
 
 func (s *Snapshot) readStatus(l *lookups) {

@@ -287,8 +287,24 @@ func (d debtLogs) paidIn(block uint64) ([]types.Log, error) {
 	return d.vault.PaymentsIn(d.ctx, d.snapshot.Ledgers[protocol.Ashgrove].Head.Hash, block)
 }
 
-func (d debtLogs) Inherited(creditor common.Address) protocol.Amount {
-	return d.inherited(creditor).Owed
+// InheritedForgery reconciles the predecessor, since only its history shows which of its debts were true.
+func (d debtLogs) InheritedForgery(creditor common.Address) protocol.Amount {
+	owed := d.inherited(creditor).Owed
+	if owed == 0 {
+		return 0
+	}
+	earlier := d.snapshot.readPredecessor(d.lookups)
+	if d.err != nil {
+		return 0
+	}
+	forged := earlier.Debts.InheritedForgery(creditor)
+	forged -= min(forged, earlier.Reconciliation.StruckInherited[creditor])
+	for _, debt := range earlier.Reconciliation.ForgedDebts {
+		if debt.Creditor == creditor {
+			forged += protocol.Amount(debt.Amount.Uint64())
+		}
+	}
+	return min(forged, owed)
 }
 
 func (d debtLogs) inherited(creditor common.Address) (record bridge.Creditor) {

@@ -52,6 +52,7 @@ type Snapshot struct {
 	contracts Contracts
 	nodes     Contracts                    // without views, if the blocks were named
 	lanes     [2][protocol.Lanes]*laneLogs // by the source's side
+	earlier   *Snapshot                    // of the predecessor, once it has been needed
 }
 
 // LedgerState is what a Snapshot knows of one ledger.
@@ -219,6 +220,17 @@ func (s *Snapshot) reconcile(l *lookups, allIncidents bool) {
 	s.Debts = debtLogs{l, s.contracts[protocol.Ashgrove], s}
 	s.Reconciliation = history.Reconcile(&s.History, s.Ledgers[protocol.Ashgrove].Head.Number, allIncidents)
 	s.confirmDebts(l)
+}
+
+// readPredecessor reconciles the deployment that the Vault took over from, at the same blocks.
+func (s *Snapshot) readPredecessor(l *lookups) *Snapshot {
+	if s.earlier == nil {
+		s.earlier = s.relative(l, protocol.Ashgrove, s.Ledgers[protocol.Ashgrove].predecessor)
+		if s.earlier.readStatus(l); l.err == nil {
+			s.earlier.reconcile(l, true)
+		}
+	}
+	return s.earlier
 }
 
 // confirmDebts catches a node that left out the payment of a forged debt, which would make a repair void a later and true one.

@@ -13,6 +13,7 @@ import (
 	"trestle.example/trestle/internal/audit/audittest"
 	"trestle.example/trestle/internal/bridge"
 	"trestle.example/trestle/internal/evmtest"
+	"trestle.example/trestle/internal/repair"
 	"trestle.example/trestle/protocol"
 )
 
@@ -89,5 +90,64 @@ func TestTwoEndsOfDifferentBridgesGetNoVerdict(t *testing.T) {
 	w.Must(w.Brindle.Mine(evmtest.Creation(mallory, settings.CreationCode(audittest.Deployment.Route(protocol.Payouts)))))
 	if _, err := audit.ReadNewest(t.Context(), other, w.Fresh()); err == nil || !strings.Contains(err.Error(), "not one bridge") {
 		t.Errorf("got %v", err)
+	}
+}
+
+// Bug recovery-33. A call made by hand has the successor void a debt that it inherited, of which a part may be forged.
+func TestAnInheritedDebtIsRestoredAsFarAsItWasTrue(t *testing.T) {
+	for name, c := range map[string]struct{ forged, voided, later protocol.Amount }{
+		"a true debt":                           {voided: ten / 2},
+		"a forged part and a true one":          {forged: ten / 5, voided: ten / 2},
+		"only the forged part":                  {forged: ten / 5, voided: ten / 5},
+		"the forged part, beside an equal debt": {forged: ten / 5, voided: ten / 5, later: ten / 5},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w, next := audittest.New(t, alice), audittest.Deployment
+			w.Issue(audittest.Dollar.PackBlacklist(bob))
+			w.Send(protocol.Payouts, alice, bob, ten)
+			w.Relay()
+			if c.forged > 0 {
+				w.Must(w.Deliver(protocol.Payouts, protocol.Entry{Kind: protocol.Burn, Sender: mallory, Recipient: bob, Amount: c.forged}))
+			}
+			next.Ashgrove.Bridge, next.Brindle.Bridge = crypto.CreateAddress(common.Address{0x5a}, 0), crypto.CreateAddress(common.Address{0x5b}, 0)
+			successor := audit.Contracts{{RPC: w.Ashgrove, End: next.Ashgrove}, {RPC: w.Brindle, End: next.Brindle}}
+			for _, side := range protocol.Sides {
+				settings, ledger := audittest.Settings(side, [3]uint32{1, 1, 1}), w.Source(side.Outbound())
+				settings.Predecessor = w.End(side).Bridge
+				w.Must(ledger.Mine(evmtest.Creation(common.Address{0x5a + byte(side)}, settings.CreationCode(next.Route(side.Outbound())))))
+				w.Must(w.Execute(side.Inbound(), bridge.Endpoint.PackClose(successor[side].Bridge)))
+				digest, err := bridge.View(t.Context(), ledger, settings.Predecessor, ledger.Tip().Hash, bridge.Endpoint.PackHandoverDigest(), bridge.Endpoint.UnpackHandoverDigest)
+				w.Must(err)
+				w.Must(w.Govern(side.Inbound(), bridge.Endpoint.PackHandOver(evmtest.Sign(digest, audittest.Signers...))))
+			}
+			if route := next.Route(protocol.Payouts); c.later > 0 {
+				burn := bindings.IMinterBurn{Amount: big.NewInt(int64(c.later)), ChainId: common.Big1, Recipient: bob}
+				w.Must(w.Brindle.Mine(evmtest.Tx{From: alice, To: next.Brindle.Bridge, Data: bindings.NewMinter().PackBurn(burn)}))
+				entry := protocol.Entry{Kind: protocol.Burn, Sender: alice, Recipient: bob, Amount: c.later}
+				w.Must(w.Ashgrove.Mine(evmtest.Tx{From: alice, To: next.Ashgrove.Bridge, Data: evmtest.Deliver(route, 0, route.Origin(), audittest.Signers, entry)}))
+			}
+			status, err := successor[protocol.Ashgrove].Status(t.Context(), w.Ashgrove.Tip().Hash)
+			w.Must(err)
+			execute := func(call []byte) {
+				w.Must(w.Ashgrove.Mine(evmtest.Tx{From: audittest.Admin, To: status.Governance, Data: bridge.Governance.PackSchedule(next.Ashgrove.Bridge, call)}))
+				w.Must(w.Ashgrove.Mine(evmtest.Tx{From: audittest.Admin, To: next.Ashgrove.Bridge, Data: call}))
+			}
+			read := func() *audit.Snapshot {
+				s, err := audit.Read(t.Context(), successor, audit.Heights{&w.Ashgrove.Tip().Number, &w.Brindle.Tip().Number})
+				w.Must(err)
+				return s
+			}
+			w.Must(w.Ashgrove.Mine(evmtest.Tx{From: audittest.Admin, To: next.Ashgrove.Bridge, Data: bridge.Endpoint.PackPause()}))
+			debts := []bindings.IVaultDebt{{Creditor: bob, Amount: big.NewInt(int64(c.voided))}}
+			execute(bridge.Endpoint.PackRepair(evmtest.EmptyRepair(protocol.Ashgrove, status), debts, common.Big0))
+			for range 2 {
+				for _, call := range repair.NewPlan(read().Reconciliation).Calls(protocol.Ashgrove) {
+					execute(call)
+				}
+				if r := audit.Judge(read(), 0, 0); !r.Sound || r.Owed != ten+c.later || r.InFlight.Payouts != 0 {
+					t.Fatalf("%s is truly owed:\n%s", ten+c.later, r)
+				}
+			}
+		})
 	}
 }

@@ -130,6 +130,20 @@ func restore(overStruck []DebtChange, debt bindings.IVaultDebt) (_ []DebtChange,
 	return slices.DeleteFunc(overStruck, func(c DebtChange) bool { return c.Amount == 0 }), excess
 }
 
+// lessInherited takes the forged debts that the Vault took over off the sums that were voided, and returns how much that was of each.
+func (h *History) lessInherited(overStruck []DebtChange) (left []DebtChange, inherited map[common.Address]protocol.Amount) {
+	inherited = map[common.Address]protocol.Amount{}
+	for _, debt := range overStruck {
+		if part := min(debt.Amount, h.Debts.InheritedForgery(debt.Creditor)-inherited[debt.Creditor]); part > 0 {
+			debt.Amount, inherited[debt.Creditor] = debt.Amount-part, inherited[debt.Creditor]+part
+		}
+		if debt.Amount > 0 {
+			left = append(left, debt)
+		}
+	}
+	return left, inherited
+}
+
 // cancel selects parked payouts that must count as never made. After a debt was correctly voided, a reorg can give the
 // source a matching transfer, and that transfer is still due. The Vault does not record which payouts a voided sum stood
 // for, but any that add up to it leave the creditor with the right amount. Each is given the place of that repair, so that no

@@ -14,12 +14,17 @@ type Doubt struct {
 	Lane  int
 	Epoch uint64 // that the repair ended
 	IsDue bool   // what the plan assumes
+	// Unlisted counts the lane's further doubts, if this is the last that is listed.
+	Unlisted int
 }
 
 func (d Doubt) String() string {
 	assumed := "passes over it as carried out"
 	if d.IsDue {
 		assumed = "carries it out, perhaps for the second time"
+	}
+	if d.Unlisted > 0 {
+		assumed += fmt.Sprintf(". Up to %d more in this lane are not listed, and it may carry out or pass over each", d.Unlisted)
 	}
 	return fmt.Sprintf("cannot tell whether %s %d/%d of %s to %s has been carried out. An equal one was delivered before the repair that ended epoch %d, "+
 		"and the other end has not confirmed what that repair took to have been sent. The plan %s", d.Kind, d.Lane, d.After.Count, d.Amount, d.Recipient, d.Epoch, assumed)
@@ -74,17 +79,25 @@ func (m *laneMatcher) doubts(other *Channel, others []*Consumed) (doubts []Doubt
 			if isDue && !unbacked[found] || !isDue && !strays[found] {
 				continue
 			}
-			// An outbox that the basis states truly was all there, unless an entry after it is older than the repair.
-			if stated != (protocol.Position{}) && m.Stamp(sent.Block) >= applied.Time {
+			// An outbox that the basis states truly was all there, unless an entry after it may be older than the repair.
+			if stated != (protocol.Position{}) && m.Stamp(sent.Block) >= applied.Time+mostSkew {
 				break
 			}
-			if !slices.ContainsFunc(doubts, func(d Doubt) bool { return d.After == sent.After }) && len(doubts) < mostDoubts {
-				doubts = append(doubts, Doubt{sent, m.lane, uint64(epoch), isDue})
+			switch {
+			case slices.ContainsFunc(doubts, func(d Doubt) bool { return d.After == sent.After }):
+			case len(doubts) < mostDoubts:
+				doubts = append(doubts, Doubt{Sent: sent, Lane: m.lane, Epoch: uint64(epoch), IsDue: isDue})
+			default:
+				doubts[mostDoubts-1].Unlisted++
 			}
 		}
 	}
 	return doubts
 }
 
-// mostDoubts limits those that are listed for one lane.
-const mostDoubts = 1000
+const (
+	// mostDoubts limits those that are listed for one lane.
+	mostDoubts = 1000
+	// mostSkew is how far apart, in seconds, the two ledgers can stamp one moment. Arbitrum lets a stamp be a day early or an hour late.
+	mostSkew = 25 * 60 * 60
+)

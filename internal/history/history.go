@@ -73,8 +73,8 @@ type DebtLogs interface {
 	Payments(from, to uint64) iter.Seq[DebtChange]
 	// Before yields what was parked for a creditor or paid to it, newest first, from a block back to the deployment.
 	Before(creditor common.Address, block uint64) iter.Seq[DebtChange]
-	// Inherited returns what the Vault's predecessor owed a creditor.
-	Inherited(creditor common.Address) protocol.Amount
+	// InheritedForgery returns how much of the debt to a creditor that the Vault took over was forged.
+	InheritedForgery(creditor common.Address) protocol.Amount
 }
 
 // Place is where an event was logged on its ledger.

@@ -24,9 +24,10 @@ type Reconciliation struct {
 	// StruckDebts are sums that a repair took off true debts. No set of whole payouts adds up to them, so delivering
 	// payouts again cannot restore them.
 	StruckDebts []bindings.IVaultDebt
-	// RestoredDebts are those sums as the Vault's repair gives them back, which is as negative amounts. They leave out a
-	// creditor of the predecessor, whose debt this history cannot show to be true.
+	// RestoredDebts are those sums as the Vault's repair gives them back, which is as negative amounts.
 	RestoredDebts []bindings.IVaultDebt
+	// StruckInherited is what repairs have rightly voided of forged debts that the Vault took over.
+	StruckInherited map[common.Address]protocol.Amount
 	// Doubts are the transfers of which the ledgers cannot tell whether they have been carried out.
 	Doubts []Doubt
 	// NeededBacking is the supply plus everything that is due. The supply includes forged tokens, which are fungible.
@@ -135,6 +136,7 @@ func Reconcile(h *History, head uint64, all bool) *Reconciliation {
 	standing, since, overStruck := h.balanceDebts(forged, base.ends[protocol.Brindle], head)
 	// With one payout cancelled, a voided copy of it can take its place, and must be cancelled in turn.
 	for cancelled := map[payoutID]DebtChange{}; ; {
+		overStruck, r.StruckInherited = h.lessInherited(overStruck)
 		more := h.cancel(overStruck, forged)
 		if len(more) == 0 {
 			break
@@ -150,15 +152,13 @@ func Reconcile(h *History, head uint64, all bool) *Reconciliation {
 	}
 	// SECURITY: a sum may have been voided for a forgery in an older incident, or restored for an older mistake.
 	restores := func(applied Repair) bool { return slices.ContainsFunc(applied.Struck, isRestored) }
-	if first := base.ends[protocol.Brindle]; first > 0 && (len(overStruck) > 0 || slices.ContainsFunc(h.Payouts.Repairs[first:], restores)) {
+	if first := base.ends[protocol.Brindle]; first > 0 && (len(overStruck)+len(r.StruckInherited) > 0 || slices.ContainsFunc(h.Payouts.Repairs[first:], restores)) {
 		return Reconcile(h, head, true)
 	}
 	struck, trulyOwed := map[common.Address]protocol.Amount{}, h.Owed
 	for _, debt := range overStruck {
-		if struck[debt.Creditor] += debt.Amount; h.Debts.Inherited(debt.Creditor) == 0 {
-			trulyOwed += debt.Amount
-			r.RestoredDebts = append(r.RestoredDebts, bindings.IVaultDebt{Creditor: debt.Creditor, Amount: big.NewInt(-int64(debt.Amount))})
-		}
+		struck[debt.Creditor], trulyOwed = struck[debt.Creditor]+debt.Amount, trulyOwed+debt.Amount
+		r.RestoredDebts = append(r.RestoredDebts, bindings.IVaultDebt{Creditor: debt.Creditor, Amount: big.NewInt(-int64(debt.Amount))})
 	}
 	r.ForgedDebts, r.ForgedSince, r.StruckDebts = byCreditor(standing), since, byCreditor(struck)
 

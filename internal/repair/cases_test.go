@@ -621,3 +621,57 @@ func TestDebtsThatAreVoidedAndRestoredAtRandomEndExactly(t *testing.T) {
 		})
 	}
 }
+
+// Too-deep reorgs keep replacing the burns, many of them equal, whose payouts a blocked account has been owed. Each is followed by the plan's repair.
+func TestDebtsOfEqualBurnsEndExactlyAfterRepeatedReorgs(t *testing.T) {
+	for seed := range uint64(*histories / 2) {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			t.Parallel()
+			w, dice := audittest.New(t, alice), rand.New(rand.NewPCG(seed, 3))
+			w.LeastBurst(protocol.Payouts)
+			paid := func() protocol.Amount {
+				has, err := bridge.View(t.Context(), w.Ashgrove, audittest.Deployment.Ashgrove.Token, w.Ashgrove.Tip().Hash,
+					audittest.Dollar.PackBalanceOf(bob), audittest.Dollar.UnpackBalanceOf)
+				w.Must(err)
+				return protocol.Amount(has.Uint64())
+			}
+			var sent, lost protocol.Amount
+			for round := range 4 {
+				w.Brindle.Rewind(0)
+				sent, lost = 0, paid()
+				for range 1 + dice.IntN(3) {
+					amount := 100_000 * protocol.Unit * protocol.Amount(1+dice.IntN(2))
+					w.Send(protocol.Payouts, alice, bob, amount)
+					sent += amount
+				}
+				w.Issue(audittest.Dollar.PackBlacklist(bob))
+				if round > 0 {
+					w.Repair()
+					w.Resume()
+				}
+				for range 3 {
+					w.Ashgrove.Wait(60)
+					w.Relay()
+				}
+				w.Issue(audittest.Dollar.PackUnBlacklist(bob))
+				if w.Ashgrove.Wait(60); w.Audit().Owed > 0 && dice.IntN(3) == 0 {
+					w.Must(w.Govern(protocol.Payouts, bridge.Endpoint.PackPayDebt(bob)))
+				}
+			}
+			for range 2 {
+				for range 4 {
+					collectDebt(w)
+				}
+				if got := paid(); got < sent || got > sent+lost {
+					t.Fatalf("%s was burned, %s paid before the last reorg, and %s in all", sent, lost, got)
+				}
+				if r := w.FullAudit(); !r.Sound || !w.Audit().Sound || r.Owed != 0 {
+					t.Fatalf("not at rest:\n%s", r)
+				}
+				w.Repair()
+				w.Resume()
+				w.Relay()
+			}
+		})
+	}
+}
