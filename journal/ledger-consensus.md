@@ -45,7 +45,8 @@ candidate and then on the voter. Bolt syncs twice for each. The candidate gave u
 A silent leader is still noticed after 0.5 to 1.5 s, so a failover that needs one round is as quick as before. We did not lengthen the
 timeout further, because every lost round costs that much of the 5 s. For the same reason a vote request is now retried when it
 meets a pooled connection to a validator that has since restarted, which used to cost a round. A disk that needs much more than
-120 ms for an fsync will still miss the 5 s. The test and its limit are unchanged.
+120 ms for an fsync will still miss the 5 s. The test and its limit are unchanged. The timeout has since been made to grow when votes are slow
+([bug-ledgers-23](bug-ledgers-23.md)).
 
 ## A wrong clock
 

@@ -23,8 +23,7 @@ import (
 const (
 	// A silent leader is noticed after one to three of these.
 	heartbeatTimeout = 500 * time.Millisecond
-	// A candidate starts again after one to two of these. An election takes up to four synced writes, one after
-	// another, so on a disk that is too slow for this timeout no election ever ends.
+	// A candidate starts again after one to two of these, or later if the disks are slow (see patience.go).
 	electionTimeout = time.Second
 	networkTimeout  = 3 * time.Second
 )
@@ -112,7 +111,7 @@ func (v *Validator) Run(ctx context.Context, ledger StateMachine) error {
 	}
 	transport.raft.Store(r)
 	v.raft.Store(r)
-	v.watch(running, r)
+	stop(v.watch(running, r, &transport.patience))
 	if ctx.Err() == nil {
 		err = context.Cause(running)
 	}
@@ -129,11 +128,17 @@ func (v *Validator) raftConfig(logger hclog.Logger) *raft.Config {
 	return c
 }
 
-func (v *Validator) watch(ctx context.Context, r *raft.Raft) {
+func (v *Validator) watch(ctx context.Context, r *raft.Raft, p *patience) error {
+	tick := time.NewTicker(heartbeatTimeout / 10)
+	defer tick.Stop()
 	for {
 		select {
 		case <-ctx.Done():
-			return
+			return nil
+		case <-tick.C:
+			if err := p.adjust(r); err != nil {
+				return err
+			}
 		case leading := <-r.LeaderCh():
 			v.cfg.Log.Info("leadership changed", "leading", leading, "term", r.CurrentTerm())
 			select {

@@ -28,21 +28,33 @@ func TestAVoteSurvivesARestart(t *testing.T) {
 }
 
 // slowStore is a disk on which a synced write takes as long as it can on a busy machine.
-type slowStore struct{ raft.StableStore }
+type slowStore struct {
+	raft.StableStore
+	write time.Duration
+}
 
 const slowWrite = 280 * time.Millisecond
 
 func (s slowStore) Set(key, value []byte) error {
-	time.Sleep(slowWrite)
+	time.Sleep(s.write)
 	return s.StableStore.Set(key, value)
 }
 
 func (s slowStore) SetUint64(key []byte, value uint64) error {
-	time.Sleep(slowWrite)
+	time.Sleep(s.write)
 	return s.StableStore.SetUint64(key, value)
 }
 
-func TestValidatorsWithSlowDisksElectALeader(t *testing.T) {
+func TestValidatorsWithSlowDisksElectALeader(t *testing.T) { electOnSlowDisks(t, slowWrite) }
+
+// Three such writes outlast the longest wait of a candidate that does not adapt.
+func TestElectionsEndThoughTheirWritesOutlastTheTimeout(t *testing.T) {
+	t.Parallel()
+	electOnSlowDisks(t, 700*time.Millisecond)
+}
+
+func electOnSlowDisks(t *testing.T, write time.Duration) {
+	t.Helper()
 	var peers []Peer
 	var listeners []net.Listener
 	for _, id := range []string{"a", "b", "c"} {
@@ -60,7 +72,7 @@ func TestValidatorsWithSlowDisksElectALeader(t *testing.T) {
 			ID: self.ID, Dir: t.TempDir(), Listener: listeners[i], Peers: slices.Delete(slices.Clone(peers), i, i+1),
 			LogSize: 64, Log: slog.New(slog.DiscardHandler),
 		}))
-		v.disk.votes.StableStore = slowStore{v.disk.log}
+		v.disk.votes.StableStore = slowStore{v.disk.log, write}
 		validators = append(validators, v)
 		running.Go(func() {
 			defer v.Close()
