@@ -15,3 +15,4 @@ it, so every attempt ran out just as the second validator was asked.
 **Cost.** None.
 
 **Tried against it.** The lab's other uses of that limit ask control ports, and do not wait for one node after another.
+A second reading only read the change, and found [bug-lab-4](bug-lab-4.md) beside it.

@@ -116,8 +116,10 @@ func (f flooding) land(ctx context.Context, txs []*types.Transaction) (common.Ha
 		for _, tx := range slices.Backward(txs) {
 			if found, _ := ethrpc.Request[inclusion](ctx, f.nodes, "eth_getTransactionByHash", tx.Hash()); found.BlockHash != nil {
 				blocks = append(blocks, *found.BlockHash)
+			} else if err = f.nodes.Send(ctx, tx); err != nil {
+				return nil, err
 			} else {
-				err = errors.Join(errors.New("the flood is in no block yet"), f.nodes.Send(ctx, tx))
+				err = errors.New("the flood is in no block yet")
 			}
 		}
 		return slices.Compact(blocks), err
@@ -127,7 +129,7 @@ func (f flooding) land(ctx context.Context, txs []*types.Transaction) (common.Ha
 		return common.Hash{}, err
 	}
 	if len(blocks) > 1 {
-		return common.Hash{}, fmt.Errorf("%d transfers did not fit one block: lower count, or raise gas_limit", f.Count)
+		return common.Hash{}, fmt.Errorf("%d transfers did not fit one block: lower count, or raise gas_limit or block_time", f.Count)
 	}
 	return blocks[0], nil
 }
