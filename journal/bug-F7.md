@@ -27,3 +27,8 @@ holds. Making the stand-in wait after a reorg would only hide the case.
 A release waits 33 s. With those blocks on time, the same test requires P5, which holds.
 
 **Cost.** None.
+
+**Tried against it.** A second reading ran the test, which fails for its stated reason, and read the stand-in's producer and reorg and the scenario. The second
+coordinator is the hostile one of `mixed-peak`, so no change to ours keeps its batches out of the shuffle. A block that follows a reorg at once is no defect of
+the stand-in: on Ethereum, a reorg usually arrives with the new block. Whoever builds that block need include no delivery, and if the next comes
+after 30 s, no bridge can keep P5.

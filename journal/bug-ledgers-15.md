@@ -26,3 +26,7 @@ runs the slower, traced interpreter, at about 10 ns more for each instruction. A
 of CPU, `KECCAK256` 0.8 s, and cold accounts 1.3 s. The slowest were the plainest instructions, at 1.7 s. A first version counted no instructions, and
 `KECCAK256` then took 2.4 s. In a run with floods, the largest batches used at most 14,000,000 units of 200,000,000, and 10,000 single transfers
 in one transaction used 104,000,000.
+A second reading ran 21 more loops (logs, copies, creations, calls that grow memory, recursion, `SELFDESTRUCT`), each in an EIP-7702 transaction with
+an access list, under Prague and Osaka. The follower agreed with the leader on every block, and none took over 1.8 s of CPU. With the present contracts,
+floods of 10,000 singles and of 30,000 in batches all ended on both ledgers under Prague, and no transaction used over 104,000,000 units.
+By reading, a slow `eth_call` occupies a core but holds up no block.

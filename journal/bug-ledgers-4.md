@@ -18,3 +18,4 @@ known to the original's limit on the time between blocks.
 **Cost.** A scenario with a larger `flood` raises the limit to fit it, and a transaction's work with it.
 
 **Tried against it.** A second reading held the limit on gas alone to be too little, which led to ledgers-15.
+Another attacked that limit, as its file says, and did not break it.
