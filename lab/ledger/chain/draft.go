@@ -29,6 +29,13 @@ const maxBodySize = params.MaxBlockSize - 1<<20
 // A block's extra data is its salt, and one more byte if a transaction in it ran out of work.
 const saltSize = 8
 
+// The deadline does not part a sender's consecutive transactions while together they are within these limits, which
+// are well below what a single one may take. So what fits one block on Ethereum does here, however busy the leader is.
+const (
+	unpartedGas  = 60_000_000
+	unpartedWork = minWork / 4
+)
+
 var errBlockFull = errors.New("the block is full")
 
 // Draft is a block under construction. Unlike go-ethereum's miner it keeps the resulting state, so that
@@ -127,19 +134,27 @@ func (d *Draft) fail(tx *types.Transaction, message core.Message) (*types.Receip
 // in does not count: they pay nothing whatever tip they offer, and could keep all others out of every block.
 func (d *Draft) Fill(txs []*types.Transaction, deadline time.Time) {
 	defer d.chain.warm(d.parent, d.header, txs)()
-	left, behindGap := time.Until(deadline), map[common.Address]bool{}
+	left, behindGap := max(time.Until(deadline), 1), map[common.Address]bool{}
+	var (
+		last                  common.Address // the sender of the last transaction that went in
+		gasBefore, workBefore uint64         // what the block had used before that sender's run of them
+	)
 	for _, tx := range txs {
-		start := time.Now()
+		start, gas, work := time.Now(), d.gas.Used(), d.meter.spent
 		sender, _ := types.Sender(d.chain.signer, tx) // add fails if this does
 		if behindGap[sender] {
 			continue
 		}
+		late := !deadline.IsZero() && left <= 0
+		if late && (sender != last || gas-gasBefore+tx.Gas() > unpartedGas || work-workBefore > unpartedWork) {
+			return
+		}
 		if err := d.add(tx); err != nil { // it stays in the pool, or goes back there, for a later block
 			behindGap[sender] = errors.Is(err, core.ErrNonceTooHigh)
-		} else if !deadline.IsZero() {
-			if left -= time.Since(start); left <= 0 {
-				return
-			}
+			continue
+		}
+		if left -= time.Since(start); sender != last {
+			last, gasBefore, workBefore = sender, gas, work
 		}
 	}
 }

@@ -28,7 +28,8 @@ var errTooMuchWork = errors.New("the transaction has used up its work")
 // meter is the EVM's view of a draft's state. It counts a transaction's work.
 type meter struct {
 	*state.StateDB
-	left uint64
+	left  uint64
+	spent uint64 // by all of the draft's transactions
 }
 
 // run returns errTooMuchWork as soon as execute has used up its work, and the caller must then revert the state.
@@ -36,6 +37,7 @@ type meter struct {
 func (m *meter) run(work uint64, execute func() error) (err error) {
 	m.left = work
 	defer func() {
+		m.spent += work - m.left
 		m.left = math.MaxUint64
 		switch cause := recover(); cause {
 		case nil:
@@ -50,6 +52,7 @@ func (m *meter) run(work uint64, execute func() error) (err error) {
 
 func (m *meter) spend(work uint64) {
 	if work > m.left {
+		m.left = 0
 		panic(errTooMuchWork)
 	}
 	m.left -= work
