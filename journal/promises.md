@@ -16,10 +16,21 @@ Four stories and stricter checks were then added, for the bugs that were still o
 
 | Story | What broke |
 | --- | --- |
-| `deceit` | One liar of three gave false balances, quotes and statuses, and had the audit accuse an honest bridge (rpc-5). Deliveries stopped for 55 s (rpc-4). A replica denied accepted transactions (api-27) |
+| `deceit` | One liar of three gave false balances, quotes and statuses, and had the audit accuse an honest bridge (rpc-5). Deliveries stopped for 55 s, on a crowded machine (rpc-4). A replica denied accepted transactions (api-27) |
 | `partitions`, `relapse` | Through a lone node that had just been cut off, statuses and balances were old, and the audit found a robbed bridge sound (outside-5) |
 | `debts` | Both replicas and the command called a true refund `voided` between the two repairs (api-30) |
 | `hog` | The rival won all 50 blocks, and remittances waited 51 s (contracts-8) |
+
+**With the fixes**, each story was played on its own, at commits from 8abb513 to 26f3c19, on a machine with 4 to 20 runnable threads for each core.
+No run found money astray, and the last run of each story found no false answer.
+
+| Stories | Their last run |
+| --- | --- |
+| `outages`, `liars`, `obstacles`, `changes`, `upheaval`, `partitions`, `flood`, `hog`, `debts`, `move` | Every check kept |
+| `theft`, `relapse`, `rivals`, `deceit` | Every check kept but N8. A replica was some blocks behind for seconds at a time, and commands took up to 12 s. The load is the likely cause, which only a run on an idle machine can show |
+| `peak` | Other work shared its cores, so it offered only 250 transfers a second, and broke N8 and T1 (mints 33.2 s). It has yet to be played on an idle machine |
+
+Earlier runs of these stories failed on time at the worst of that load. Where the cause was the check's own proxies, they were given threads of their own.
 
 ## The stories
 
@@ -110,8 +121,8 @@ a test of one case broke many such rows. **Open** names the bugs of [the README]
 | N5 | Blocks resume within 5 s of losing a validator. With two out, nothing is accepted | ledgers.md | the gap is longer, or a reply in the outage accepts one |  | Held | Held in every story. One costly transaction, which no story sends, has a test of its own ([ledgers-4](bug-ledgers-4.md), [ledgers-15](bug-ledgers-15.md)) |
 | N6 | A bad config, disk or peer makes a process exit or abstain, with its data intact | ledgers.md, signer.md | it panics, or the data is gone |  | Not checked | Held for a folder in use and a damaged record: `debts`. Not from outside: a full disk needs a file system of its own, and a bad peer the ledger's wire format. See the packages' tests |
 | N7 | One wrong clock stops no ledger and no signer. Published blocks and a signer's record outlast a loss of power | ledgers.md, signer.md | blocks or signatures stop, or something synced is gone |  |  | Not from outside: one machine has one clock, and SIGKILL keeps the page cache. See `lab/ledger` and `internal/signer` |
-| N8 | A replica or a command fails to answer only for a cause that its manual names. One node of three that is lost or lies is none | api.md, client.md, audit.md | there is a 503, a "cannot tell", or a wait of over an Ashgrove block and 6 s, with no such cause in the last 5 s |  |  | **Broken** at e7ea31b ([outside-6](bug-outside-6.md)). Judged in every story but `move` |
-| N9 | One node of three cannot omit, invent or alter anything in an answer | SECURITY, api.md, client.md, audit.md | a status, balance, quote or verdict follows the liar, or an order is called sent | X25 |  | **Broken** at e7ea31b ([rpc-5](bug-rpc-5.md)). Held since: `deceit`, `rivals` |
+| N8 | A replica or a command fails to answer only for a cause that its manual names. One node of three that is lost or lies is none | api.md, client.md, audit.md | there is a 503, a "cannot tell", or a wait of over an Ashgrove block and 6 s, with no such cause in the last 5 s |  |  | **Broken** at e7ea31b ([outside-6](bug-outside-6.md)). Judged in every story but `move`. See [the last runs](#the-last-runs) |
+| N9 | One node of three cannot omit, invent or alter anything in an answer | SECURITY, api.md, client.md, audit.md | a status, balance, quote or verdict follows the liar, or an order is called sent | X25 |  | **Broken** at e7ea31b ([rpc-5](bug-rpc-5.md)). Held since: `deceit` |
 
 ### Signers
 

@@ -48,6 +48,7 @@ function troubles(h, ledger) {
   return [...gaps.filter(({ from, to }) => to - from > LATE_BLOCK_MS), ...reorgs, ...huge.map(({ stamp }) => ({ from: stamp, to: stamp + PAGING_MS }))]
 }
 
+const hangingSieges = (h) => (h.sieges ?? []).filter(({ what }) => what.endsWith('hangs'))
 const outagesOf = (h, name) =>
   [...h.faults, ...h.copies].filter(({ targets }) => targets.includes(name)).map(({ began, ready = Infinity }) => ({ from: began, to: ready }))
 
@@ -80,6 +81,8 @@ function incidents(h) {
 /** Returns a function that says whether a fault explains a question's silence. What has ended may take `STALE_MS` to be noticed. */
 export function explainer(h) {
   const ofLedgers = LEDGERS.flatMap((ledger) => troubles(h, ledger))
+  // A node that begins to hang is lost with requests under way, like one that is frozen.
+  const onsets = hangingSieges(h).map(({ began }) => ({ from: began, to: began }))
   const known = new Map()
   const spansOf = ({ by, through, nodes }) => {
     const lists = LEDGERS.map((ledger, i) => {
@@ -88,7 +91,7 @@ export function explainer(h) {
       if (through) return (through.includes('lying') ? validators.slice(1) : validators.slice(0, 2)).map((name) => [name])
       return [nodes ? [nodes[i]] : (h.nodesOf?.[by]?.filter((name) => name.endsWith(ledger)) ?? validators)]
     })
-    return [...ofLedgers, ...h.stalls, ...outagesOf(h, by), ...lists.flat().flatMap((names) => withoutMajority(h, names)), ...incidents(h)]
+    return [...ofLedgers, ...onsets, ...h.stalls, ...outagesOf(h, by), ...lists.flat().flatMap((names) => withoutMajority(h, names)), ...incidents(h)]
   }
   return (question) => {
     const key = `${question.by} ${question.through} ${question.nodes}`
@@ -103,7 +106,7 @@ export function answersAreGiven(h, broke) {
   const calm = all.filter((question) => !isExplained(question))
   const hangs = [
     ...h.faults.filter(({ verb, targets }) => ['freeze', 'cut'].includes(verb) && targets.some((name) => name.includes('validator'))),
-    ...(h.sieges ?? []).filter(({ what }) => what.endsWith('hangs')).map(({ began, ended }) => ({ began, undone: ended })),
+    ...hangingSieges(h).map(({ began, ended }) => ({ began, undone: ended })),
   ]
   const meetsHang = ({ through, asked, at }) => through?.includes('hanging') || hangs.some(({ began, undone }) => began <= at && asked <= undone)
   const limit = (question) => 1000 * h.ledgers.ashgrove.blockSeconds + (meetsHang(question) ? WITH_A_HANGING_NODE_MS : PATIENCE_MS)

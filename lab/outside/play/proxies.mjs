@@ -5,7 +5,7 @@ import { isMainThread, parentPort, Worker, workerData } from 'node:worker_thread
 import { toHex } from 'viem'
 import { Link, lyingNode, portOf } from './links.mjs'
 import { withNodes } from './network.mjs'
-import { byLedger, LEDGERS } from './wire.mjs'
+import { LEDGERS } from './wire.mjs'
 
 const TAG = '"finalized"'
 const wires = []
@@ -49,17 +49,27 @@ export async function startProxies(proxies) {
 
 /** The coordinators and one replica get a node that can lie, and is nearer than their two good ones. Those of the coordinators are `oneWay` ms away. */
 export async function putLiarFirst(network, record, oneWay = 20) {
-  const proxiesOf = (ledger) => {
-    const [first, ...others] = network.validators(ledger).map(({ rpc }) => rpc + network.nodePath)
-    return [['lying', first], ...[20, oneWay].flatMap((delay) => others.map((url) => ['distant', url, delay]))]
+  const urlsOf = (ledger) => network.validators(ledger).map(({ rpc }) => rpc + network.nodePath)
+  const { urls: liars, tell } = await startProxies(LEDGERS.map((ledger) => ['lying', urlsOf(ledger)[0]]))
+  // The good nodes' links have threads of their own, so that the work of lying does not slow them.
+  const lists = async (delay) => {
+    const good = await Promise.all(
+      LEDGERS.map((ledger) =>
+        startProxies(
+          urlsOf(ledger)
+            .slice(1)
+            .map((url) => ['distant', url, delay]),
+        ),
+      ),
+    )
+    return Object.fromEntries(LEDGERS.map((ledger, i) => [ledger, [liars[i], ...good[i].urls]]))
   }
-  const { urls, tell } = await startProxies(LEDGERS.flatMap(proxiesOf))
-  const lists = (places) => byLedger((ledger) => places.map((place) => urls[5 * LEDGERS.indexOf(ledger) + place]))
-  for (const member of network.matching(/^coordinator-/)) await network.reconfigure(member, withNodes(lists([0, 3, 4])))
-  await network.reconfigure(network.named('api-1'), withNodes(lists([0, 1, 2])))
+  const [near, far] = await Promise.all([20, oneWay].map(lists))
+  for (const member of network.matching(/^coordinator-/)) await network.reconfigure(member, withNodes(far))
+  await network.reconfigure(network.named('api-1'), withNodes(near))
   await network.ready(network.named('api-1'))
   const order = async (changes) => {
     record.liar = { told: await tell(changes) }
   }
-  return { nodes: lists([0, 1, 2]), order }
+  return { nodes: near, order }
 }
