@@ -172,7 +172,7 @@ func (l *endpoint) attempt(ctx context.Context, account SmartAccount, call idemp
 	if err != nil {
 		return err
 	}
-	if next.isSponsored && l.keepsFailing(ctx, sent.hashes) {
+	if next.isSponsored && l.keepsFailing(ctx, sent.hashes, outstanding) {
 		return refuse("%w", ErrFailingAuthorization)
 	}
 	next.Value = cmp.Or(next.Value, new(big.Int))
@@ -229,11 +229,13 @@ func (l *endpoint) attempt(ctx context.Context, account SmartAccount, call idemp
 	return err
 }
 
-// keepsFailing reports whether maxSponsoredFailures of the transactions have reverted in a block.
-func (l *endpoint) keepsFailing(ctx context.Context, hashes []common.Hash) bool {
+// keepsFailing reports whether maxSponsoredFailures of the transactions have reverted in a block. A receipt that cannot be read
+// counts as a revert, unless the next attempt only replaces the last.
+func (l *endpoint) keepsFailing(ctx context.Context, hashes []common.Hash, isReplacement bool) bool {
 	failures := 0
 	for i := 0; i < len(hashes) && failures+len(hashes)-i >= maxSponsoredFailures; i++ {
-		if receipt, err := l.nodes.Receipt(ctx, hashes[i]); err == nil && !receipt.Succeeded {
+		receipt, err := ethrpc.Majority(l.nodes).Receipt(ctx, hashes[i])
+		if (err == nil && !receipt.Succeeded) || (err != nil && !errors.Is(err, ethrpc.ErrNotFound) && !isReplacement && ctx.Err() == nil) {
 			failures++
 		}
 	}

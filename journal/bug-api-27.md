@@ -15,7 +15,7 @@ the wait of [api-23](bug-api-23.md), since it gets new blocks too.
 - Waiting denials share 1,024 places as streams share theirs, so they cannot fill the server's connections. When they go on, they queue for the nodes within
   the client's half of `node_rate`.
 - A list that has something does not wait, so `as_of.time` says up to when it is whole.
-- Once a block is 4 s overdue, the replica is behind and stops counting the wait, if a quorum of signers is past its nodes or no signer says otherwise.
+- Once a block is 4 s overdue, the replica is behind and stops counting the wait, if a quorum of signers is past its nodes or none is at their block.
   Signers have nodes of their own, and two that lie change nothing while an honest one is heard to agree with the nodes.
 
 **What no fix can reach.** A replica cannot know of a block before it is due, so `behind` comes 4 s after that. If its clock is slow, its nodes lag by as
@@ -31,3 +31,9 @@ A replica that hears no signer is behind whenever a block is late, and calls a h
 
 **Tried against it.** The network tests of the API, the SDK and the web app. In two minutes of `peak`, where Ashgrove's blocks came 3 s after their stamps, 44 of 45
 questions about nothing got a denial, in up to 15.9 s, or 2.9 s for a payout's ID. The other was a 503 at once, for the reason of [api-32](bug-api-32.md).
+A second reading found that a signer who only lagged counted as saying that there was no further block, so a replica that was cut off said `stalled`; that case
+of `TestHealth` failed, and a signer must now be at the nodes' block. It also found [api-34](bug-api-34.md), [sdk-23](bug-sdk-23.md) and [web-6](bug-web-6.md). A replica's process
+was frozen five times, for 7 or 15 s, and in 5,400 answers after the thaws was never over one block behind without saying so.
+
+**Why a halt can be `degraded`.** With no signer at their block, nodes that are cut off and a ledger that has halted give the same replies, and `stalled` is false of the first.
+So the replica says `stale`, which is "cannot tell". That includes a halt during which every signer was restarted, since they then have no height.

@@ -16,3 +16,4 @@ is then either indexed or replaced, so it no longer matters whether that node is
 **Cost.** As api-27.
 
 **Tried against it.** In the test of api-26, a liar that is always a block ahead still cannot keep a 404 from being given, for 78 blocks.
+A second reading ran the test again, and read the fix. It found nothing of its own.

@@ -19,3 +19,5 @@ call or two, whose answers are compared with what the contracts owe, and whose s
 A later incident can make an earlier strike undecided for as long as it lasts.
 
 **Tried against it.** 400 random histories. They found [api-31](bug-api-31.md).
+A second reading made 150 random histories of hand-made strikes and restorations, in which no debt stayed undecided and no stream was left waiting after a resume.
+By reading, events do wait for as long as Brindle's lane stays unrepaired, or Brindle stays paused as above.

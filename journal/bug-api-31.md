@@ -17,3 +17,4 @@ deposit makes one equal copy true, a minted one first and then the oldest, whate
 
 **Tried against it.** `TestARepairStrikesNoCustomersPayout` and the test of api-25 pass unchanged. In 48 more histories, of three incidents each, with too-deep reorgs,
 payments and either end repaired first, what the index called owed added up to the Vault's debt, and a rebuilt index and a replayed stream agreed with the live ones.
+A second reading ran the test again, and read the fix.

@@ -12,3 +12,6 @@ the signers' feeds did not bear out that there was none. The replica counts its 
 transaction's block arrived in the middle, which was a bug: [outside-6](bug-outside-6.md).
 
 **Cost.** At peak, streams end and denials are a 503 for a fraction of a second around a full Ashgrove block. Clients try the other replica, or try again.
+
+**Tried against it.** A second reading agrees, by reading alone: each such answer says "cannot tell" of a block that it did lack, and the manual says when `behind` must be set, not that
+it is clear otherwise.

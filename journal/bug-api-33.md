@@ -16,3 +16,5 @@ refund. A reorg that removes one settles that creditor's payouts afresh.
 **Cost.** None.
 
 **Tried against it.** The index's other tests of repairs.
+A second reading ran 150 random histories of parked burns and refunds, strikes and restorations of any sum, reorgs and payments. What was not called voided never
+exceeded what the Vault owed and had paid, and equalled it once all was restored. A rebuilt index agreed. By reading, a restoration has no event of its own, which the manual now says.

@@ -1,5 +1,5 @@
 Status: open
-Test: go test ./client -count 1 -run '^TestASlowClockDoesNotHideTheLagOfBothLedgers(WithoutSigners)?$'
+Test: go test ./client ./internal/api -count 1 -run '^TestASlowClockDoesNotHideThe(LagOfBothLedgers|NodesLag)(WithoutSigners)?$'
 
 # A slow clock hides nodes of both ledgers that lag by as much
 
@@ -17,6 +17,7 @@ which is when a status is needed most. So a denial names its blocks and their ti
 As of those blocks it is true. The Go values of a status, a balance and a quote do not carry that time.
 
 **Test.** The first test was an expected failure, and now has signers that are honest, down, slow or far off. The second has none, and is expected to fail.
+So is the API's, in which a replica gives a 404 for a deposit that is in a block.
 
 **Cost.** One request to each signer for a question, at most every 10 s. It overlaps the wait for a new block, and takes up to 2 s if feeds hang.
 

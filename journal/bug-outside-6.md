@@ -16,4 +16,4 @@ answer had a majority. By reading, "the transaction is in a block that it has ye
 
 **Cost.** Such a 503 comes 2 s later, and each look counts against `node_rate`.
 
-**Tried against it.** Nothing more.
+**Tried against it.** A second reading ran the tests again, and read the fix: the repeats end within the lookup's deadline, and none can turn a 503 into an early denial.

@@ -15,3 +15,4 @@ at that block for good, and never showed an inherited debt as paid.
 **Cost.** One call for each successor, in place of one for the last.
 
 **Tried against it.** `TestAMoveToASuccessorIsShownAndTheSuccessorCanBeIndexed`, whose node hides the payment and is still caught.
+Another reading found the same bug by itself, and its test of both floods, with a rebuilt index too, passes with this fix.

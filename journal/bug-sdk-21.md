@@ -14,7 +14,9 @@ unconfirmed outcome, and says not to submit that authorization again. Receipts a
 
 **Test.** That contract, against both clients. Without the fix, each sent 60 transactions.
 
-**Cost.** An honest order whose transactions revert three times, and which would still pass a simulation, ends the same way. It is safe to submit again.
+**Cost.** An honest order whose transactions revert three times, or whose receipts cannot be read after a lost nonce, and which would still pass a simulation, ends the same way. It is safe to submit again.
 
 **Tried against it.** By reading: a wallet or a contract account is never asked twice for the same call. An account that sends its own order pays for its own
 code, so it has no limit. A sponsor still pays for up to three transactions for each authorization that it takes, with as much gas as the estimate asks.
+A second reading had the node fail every request for a receipt, and both clients paid without limit again. Such a receipt now counts as a revert, unless the next attempt
+only replaces the last, and Go asks most of its nodes. A lone node that falsely says that there is no receipt still hides a revert. By reading, the limit cannot make a paid order look unpaid: it only ever says "not known".

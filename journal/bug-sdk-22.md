@@ -15,3 +15,4 @@ simulation that reverted, and the price of gas. `submit` said that the order was
 **Cost.** As for sdk-6.
 
 **Tried against it.** A request that is declined in the wallet is still a `RefusedError`, whatever the head's age.
+A second reading ran the test again, and read the fix.

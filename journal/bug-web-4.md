@@ -14,3 +14,4 @@ Test: make sdk && go test -C lab ./e2e -count 1 -run '^TestTheWebAppFindsTheRigh
 **Cost.** None.
 
 **Tried against it.** The quote and the list of open payments, on the same form, already show their errors.
+A second reading ran the test again, and read the fix.

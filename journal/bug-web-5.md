@@ -15,3 +15,4 @@ whose replica was behind. The manual promises "not known".
 **Cost.** None.
 
 **Tried against it.** The form stays off until a status says that the bridge is open, which is the safe side.
+A second reading ran the test again, and read the fix.

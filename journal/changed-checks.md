@@ -69,3 +69,7 @@
 | `TestASmallerCheckpointSizeFreesEntriesThatDoNotFit`, and contracts-8's expected failure | The Minter takes parts, and the honest side now calls `offer` | Right, by reading: the case of too much gas has its own test, and the rival and the assertion are the same |
 | The tests of internal/repair that executed a blank or old basis | The contracts refuse those calls | As strict: each requires the refusal, and then keeps its assertions. `TestAPlanVoidsWhatAWrongRepairLeftDue` lost an exception |
 | `TestEachBreachIsNamed`, "dollars that vanish", and the tests that read `DebtPaid` | The full audit finds the fall, and the event has a new form and place | Right, and the first is stricter |
+| `TestATrueRefundIsNotCalledVoidedBetweenTheTwoEndsRepairs`, `TestANodeIsStillWaitedForAfterTwoReorgs` | Expected failures that now pass (api-30, api-29) | As strict, by reading: the same cases, and the first also requires `Undecided` in the window and not after |
+| The API's tests that expect a 404, and now make a block while it waits | They expected a denial with no new block, which is api-27 | Right, and as strict, by reading: the same requests and answers |
+| `TestHealth`, "the chains have stopped" | The signers are now heard at the halted tips | Right, by reading: without them the case is the same as a cut, of which `stalled` is false. That case is kept too, and must not be `ok` |
+| `TestASenderCannotDrainItsSponsor` | It allows five paid transactions and not three, since a send whose reply times out can add one | Right, by reading: the clients can send once more before a receipt is there, and the same error is required |

@@ -4,6 +4,7 @@ import (
 	"context"
 	"database/sql"
 	"encoding/json"
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"strings"
@@ -19,6 +20,7 @@ import (
 	"trestle.example/trestle/internal/evmtest"
 	"trestle.example/trestle/internal/index"
 	"trestle.example/trestle/internal/index/indextest"
+	"trestle.example/trestle/internal/knownbug"
 	"trestle.example/trestle/protocol"
 	"trestle.example/trestle/transfer"
 )
@@ -365,7 +367,7 @@ func TestNodesThatWereAllJustCutOffDenyNothing(t *testing.T) {
 	tx := r.deposit(alice, bob, 5)
 	r.index()
 	for _, path := range append(firstDeposit, "/v1/transactions/"+tx) {
-		r.refuses(path, http.StatusServiceUnavailable, "no new block")
+		r.refuses(path, http.StatusServiceUnavailable, "Nothing was found so far, but this replica cannot be sure: its nodes of Ashgrove have shown no new block")
 	}
 }
 
@@ -404,6 +406,28 @@ func TestOnlyABlockThatWasMadeAfterTheRequestAllowsADenial(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The case "both" above, without signers.
+func TestASlowClockDoesNotHideTheNodesLagWithoutSigners(t *testing.T) {
+	r := startReplica(t)
+	r.listThrice(protocol.Sides[:]...)
+	r.Ashgrove.Pass(5)
+	r.deposit(alice, bob, 5)
+	blocks := r.Ashgrove.Blocks
+	r.clock.Store(int64(r.Ashgrove.Tip().Time) - 20)
+	r.Ashgrove.Blocks = blocks[:len(blocks)-3]
+	r.index()
+	var found error
+	r.whileWaiting(func() {
+		if reply := r.request(firstDeposit[1]); reply.Code != http.StatusServiceUnavailable {
+			found = fmt.Errorf("a deposit that was in a block is a %d", reply.Code)
+		}
+	}, func() {
+		r.Ashgrove.Blocks = blocks[:len(blocks)-1]
+		r.index()
+	})
+	knownbug.Expect(t, "clients-24", "is a 404", found)
 }
 
 func TestOneClientsDenialsLeaveRoomForOthers(t *testing.T) {

@@ -45,13 +45,13 @@ func TestHealth(t *testing.T) {
 		return func(r *replica) { r.deposit(alice, bob, 5); r.wait(seconds) }
 	}
 	// standStill lets time pass while the nodes get no block. The signers that can be heard are some blocks past them.
-	standStill := func(seconds int64, leads ...uint64) func(*replica) {
+	standStill := func(seconds int64, leads ...int64) func(*replica) {
 		return func(r *replica) {
 			stuck(10)(r)
 			r.clock.Add(seconds)
 			for side, tally := range r.tallies {
 				for i, lead := range leads {
-					tally.feeds[i].height, tally.feeds[i].HeardAt = r.ledgers[side].tip().Number+lead, r.now()
+					tally.feeds[i].height, tally.feeds[i].HeardAt = uint64(int64(r.ledgers[side].tip().Number)+lead), r.now()
 				}
 			}
 			r.index()
@@ -129,8 +129,14 @@ func TestHealth(t *testing.T) {
 		"it is cut off with its nodes and the signers": {standStill(7200), "degraded stale", 6},
 		"it is cut off with its nodes":                 {standStill(7200, 9, 9, 9, 0, 0), "degraded stale", 6},
 		"it has just missed a block":                   {standStill(7, 1, 1, 1, 1, 1), "degraded stale", 6},
-		"a block is only late":                         {standStill(7, 0, 0, 0, 0, 0), "ok ", 13},
-		"the index is unreadable":                      {func(r *replica) { r.store.Close(); r.clock.Add(10); r.measure(r.t.Context()) }, "degraded stale", 0},
+		"it is cut off, and hears a signer that lags":  {standStill(70, 9, 9, -5), "degraded stale", 6},
+		"it was frozen": {func(r *replica) {
+			standStill(0, 0, 0, 0, 0, 0)(r)
+			r.clock.Add(15)
+			r.measure(r.t.Context())
+		}, "degraded stale", 6},
+		"a block is only late":    {standStill(7, 0, 0, 0, 0, 0), "ok ", 13},
+		"the index is unreadable": {func(r *replica) { r.store.Close(); r.clock.Add(10); r.measure(r.t.Context()) }, "degraded stale", 0},
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := newSignedReplica(t)

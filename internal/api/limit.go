@@ -4,6 +4,7 @@ import (
 	"context"
 	"net/http"
 	"net/netip"
+	"slices"
 	"strings"
 	"sync"
 
@@ -25,6 +26,8 @@ type limiter struct {
 	Limits
 	quotas *lru.Cache[netip.Prefix, *quota]
 	nodes  *rate.Limiter
+	// patient is the part of nodes that the requests which have waited for a block may use together.
+	patient *rate.Limiter
 
 	slotsMu          sync.Mutex // also guards each quota's counts
 	streams, waiting int
@@ -42,7 +45,7 @@ type quotaKey struct{}
 
 func newLimiter(limits Limits) *limiter {
 	quotas, _ := lru.New[netip.Prefix, *quota](maxClients) // The size is positive.
-	return &limiter{Limits: limits, quotas: quotas, nodes: perSecond(limits.NodeRate)}
+	return &limiter{Limits: limits, quotas: quotas, nodes: perSecond(limits.NodeRate), patient: perSecond(max(limits.NodeRate/2, 1))}
 }
 
 func perSecond(count int) *rate.Limiter { return rate.NewLimiter(rate.Limit(count), 2*count) }
@@ -75,8 +78,12 @@ type patientKey struct{}
 
 // admitToNodes charges a request for one RPC call. One client may use at most half of the shared rate.
 func (l *limiter) admitToNodes(ctx context.Context) error {
-	for _, limit := range []*rate.Limiter{quotaOf(ctx).nodes, l.nodes} {
-		if !limit.Allow() && (ctx.Value(patientKey{}) == nil || limit.Wait(ctx) != nil) {
+	limits, isPatient := []*rate.Limiter{quotaOf(ctx).nodes, l.nodes}, ctx.Value(patientKey{}) != nil
+	if isPatient {
+		limits = slices.Insert(limits, 1, l.patient)
+	}
+	for _, limit := range limits {
+		if !limit.Allow() && (!isPatient || limit.Wait(ctx) != nil) {
 			return tryAgain(huma.Error429TooManyRequests("The answer needs a ledger's node, and too many have of late. Try again in a second."))
 		}
 	}

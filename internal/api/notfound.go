@@ -189,8 +189,10 @@ func (s *server) awaitBlocks(ctx context.Context, sides []protocol.Side, isLater
 	return nil
 }
 
+// errNoNewBlock is all that an idle ledger ever allows. The SDK knows it by its first words.
 func errNoNewBlock(name string) error {
-	return behindError(fmt.Errorf("its nodes of %s have shown no new block since the request", name))
+	return tryAgain(huma.Error503ServiceUnavailable(fmt.Sprintf("Nothing was found so far, but this replica cannot be sure: "+
+		"its nodes of %s have shown no new block since the request. Ask another, or ask again.", name)))
 }
 
 func (s *server) findOrDeny(ctx context.Context, sides []protocol.Side, look func(*index.Snapshot) (index.Page, error)) (TransferPage, error) {

@@ -205,9 +205,9 @@ func (t *signatureTally) reached(threshold uint8, now time.Time) uint64 {
 	return 0
 }
 
-// disputes reports whether a quorum of the feeds is past a block, or none of them says that it is not.
+// disputes reports whether a quorum of the feeds is past a block, or none of them is at it. One that lags knows nothing of the next.
 func (t *signatureTally) disputes(head uint64, threshold uint8, now time.Time) bool {
-	return len(t.feeds) > 0 && (t.reached(threshold, now) > head || !slices.ContainsFunc(t.heights(now), func(height uint64) bool { return height <= head }))
+	return len(t.feeds) > 0 && (t.reached(threshold, now) > head || !slices.Contains(t.heights(now), head))
 }
 
 func (s *server) signers(tips index.Tips) Signers {

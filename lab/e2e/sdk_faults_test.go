@@ -101,7 +101,10 @@ func TestTheSDKAnswersForTheOrder(t *testing.T) {
 
 func TestTheSDKCopesWithNodesAndWallets(t *testing.T) {
 	w := start(t, network.Options{Shape: withAPI()})
-	w.playScenes(sdkScenes, []string{"old refusal", "other old refusals", "never indexed", "sped up", "idle ledger", "emptied transaction", "finality tag"})
+	w.playScenes(sdkScenes, []string{
+		"old refusal", "other old refusals", "never indexed", "never indexed on an idle ledger", "slow denial", "sped up", "idle ledger",
+		"emptied transaction", "finality tag",
+	})
 }
 
 func TestTheSDKRepeatsAReadThatIsTornByMining(t *testing.T) {
@@ -170,7 +173,7 @@ func TestTheWebAppPaysOnlyWhomItShould(t *testing.T) {
 }
 
 func TestTheWebAppFindsTheRightTransfer(t *testing.T) {
-	playInBrowser(t, "shared transaction", "void cursor", "other bridge", "old balance", "old pause")
+	playInBrowser(t, "shared transaction", "void cursor", "other bridge", "old balance", "old pause", "lost payments")
 }
 
 // playInBrowser serves the app twice: with the first wallet's key, and with the third's.

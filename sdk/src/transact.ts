@@ -9,6 +9,7 @@ import {
   keccak256,
   type LocalAccount,
   TransactionNotFoundError,
+  TransactionReceiptNotFoundError,
   type TypedDataDefinition,
   UserRejectedRequestError,
 } from 'viem'
@@ -181,7 +182,7 @@ function submitWithKey(trestle: Trestle, ledger: Ledger, account: LocalAccount, 
     else if (outstanding && !(isIdle && (await nextNonce()) <= outstanding.nonce)) return
 
     const step = await call.next(head)
-    if (call.isSponsored && (await keepsFailing(ledger, sent.hashes))) throw new FailingAuthorizationError()
+    if (call.isSponsored && (await keepsFailing(ledger, sent.hashes, !!outstanding))) throw new FailingAuthorizationError()
     const refuse = ifCurrent(trestle, ledger, head)
     const [request, fees, balance] = await Promise.all([
       simulate(ledger, address, step, head),
@@ -209,13 +210,19 @@ function submitWithKey(trestle: Trestle, ledger: Ledger, account: LocalAccount, 
   }
 }
 
-/** Whether too many of the transactions have reverted in a block. One that was replaced has no receipt. */
-async function keepsFailing({ node }: Ledger, hashes: readonly Hash[]): Promise<boolean> {
+/**
+ * Whether too many of the transactions have reverted in a block. One that was replaced has no receipt. A receipt that cannot be
+ * read counts as a revert, unless the next attempt only replaces the last.
+ */
+async function keepsFailing({ node }: Ledger, hashes: readonly Hash[], isReplacement: boolean): Promise<boolean> {
   if (hashes.length < maxSponsoredFailures) return false
   let failures = 0
   for (const hash of new Set(hashes)) {
-    const receipt = await getTransactionReceipt(node, { hash }).catch(() => undefined)
-    if (receipt?.status === 'reverted') failures++
+    const hasFailed = await getTransactionReceipt(node, { hash }).then(
+      ({ status }) => status === 'reverted',
+      (error) => !(isReplacement || error instanceof TransactionReceiptNotFoundError),
+    )
+    if (hasFailed) failures++
   }
   return failures >= maxSponsoredFailures
 }

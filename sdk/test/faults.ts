@@ -24,6 +24,7 @@ import {
   sendBatch,
   submit,
   type Transfer,
+  type Trestle,
   UnconfirmedError,
   wait,
 } from '@trestle/sdk'
@@ -94,6 +95,19 @@ function through(between: (call: Call, forward: (call: Call) => Promise<unknown>
     custom({ request: (call: Call) => (call.method === 'txpool_contentFrom' ? pool() : real.request(call)) }),
   )
   return createTrestle({ ...config, ashgrove: pools.length > 0 ? fallback([first, ...others]) : first })
+}
+
+async function drainSponsor(trestle: Trestle) {
+  const order = burn({ to, amount: '1', reference: 'bait' })
+  const authorization = { order, from: contract, validBefore: 2 ** 32, batches: zeroHash, signature: '0x' } as const
+  const sponsor = wallet(3)
+  const before = await node('brindle').getTransactionCount(sponsor)
+  const ended = await submit(trestle, { account: sponsor, authorization, signal: AbortSignal.timeout(60_000) }).catch(
+    (error) => error,
+  )
+  const paid = (await node('brindle').getTransactionCount(sponsor)) - before
+  assert.ok(paid <= 5, `the sponsor paid for ${paid} transactions`)
+  assert.equal(ended.name, 'FailingAuthorizationError')
 }
 
 /** Makes the clock run a minute ahead for each half second, until the function that it returns is called. */
@@ -287,17 +301,42 @@ await play({
     for (const call of calls) await assert.rejects(call, { name: 'TrestleError', message: /is not known.*seconds old/ })
   },
 
-  async 'drained sponsor'() {
-    const order = burn({ to, amount: '1', reference: 'bait' })
-    const authorization = { order, from: contract, validBefore: 2 ** 32, batches: zeroHash, signature: '0x' } as const
-    const sponsor = wallet(3)
-    const before = await node('brindle').getTransactionCount(sponsor)
-    const ended = await submit(trestle, { account: sponsor, authorization, signal: AbortSignal.timeout(60_000) }).catch(
-      (error) => error,
+  'drained sponsor': () => drainSponsor(trestle),
+
+  'drained sponsor without receipts'() {
+    const real = config.brindle({})
+    const request = (call: Call) =>
+      call.method === 'eth_getTransactionReceipt' ? Promise.reject(new Error('indexing is in progress')) : real.request(call)
+    return drainSponsor(createTrestle({ ...config, brindle: custom({ request }, { retryCount: 0 }) }))
+  },
+
+  // A replica denies nothing while a ledger makes no blocks. Its other 503s must not end a wait.
+  async 'never indexed on an idle ledger'() {
+    const behind = 'This replica is behind, and cannot tell: no node of Ashgrove answers. Ask another, or ask again.'
+    const unsure = 'Nothing was found so far, but this replica cannot be sure: its nodes of Ashgrove have shown no new block.'
+    let [now, asked] = [Date.now(), 0]
+    mock.method(Date, 'now', () => now)
+    mock.method(globalThis, 'fetch', async () => {
+      now += 20_000
+      assert.ok(++asked < 50, 'it waits for ever')
+      return Response.json({ detail: asked <= 20 ? behind : unsure }, { status: 503 })
+    })
+    const onTrouble = (error: unknown) => assert.equal(Object(error).status, 503, String(error))
+    await assert.rejects(wait({ ...trestle, pollingInterval: 1 }, { tx: zeroHash, onTrouble }), UnconfirmedError)
+    assert.equal(asked, 30)
+  },
+
+  // A replica takes up to 25 s to deny a transfer.
+  async 'slow denial'() {
+    const timeouts = mock.method(AbortSignal, 'timeout')
+    mock.method(globalThis, 'fetch', async () => Response.json({}))
+    await answer(trestle.api.GET('/v1/status'))
+    await answer(trestle.api.GET('/v1/transfers'))
+    await answer(trestle.api.GET('/v1/transactions/{hash}', { params: { path: { hash: zeroHash } } }))
+    assert.deepEqual(
+      timeouts.mock.calls.map((call) => call.arguments[0] > 25_000),
+      [false, true, true],
     )
-    const paid = (await node('brindle').getTransactionCount(sponsor)) - before
-    assert.ok(paid <= 5, `the sponsor paid for ${paid} transactions`)
-    assert.equal(ended.name, 'FailingAuthorizationError')
   },
 
   // A replica that never saw the transaction's block, or the transaction, answers 404.

@@ -4,10 +4,22 @@ import { once } from 'node:events'
 import { readFile } from 'node:fs/promises'
 import { createServer } from 'node:http'
 import type { AddressInfo } from 'node:net'
+import { setTimeout } from 'node:timers/promises'
 import { createTrestle, deposit, pay } from '@trestle/sdk'
 import { chromium, type Page } from 'playwright-core'
 import { type Address, type Hash, toFunctionSelector } from 'viem'
-import { deployment, find, node, passBlocks, play, reorgAway, spending, transport, wallet } from '../../sdk/test/network.ts'
+import {
+  deployment,
+  find,
+  node,
+  passBlocks,
+  play,
+  reorgAway,
+  spending,
+  transport,
+  until,
+  wallet,
+} from '../../sdk/test/network.ts'
 
 const { APP = '', OTHER_ACCOUNT, CHROMIUM, CONTRACT_WALLET } = process.env
 const [visitor, friend, third] = [wallet(1).address, wallet(2).address, wallet(3).address]
@@ -112,6 +124,35 @@ await play({
     assert.equal(await page.getByText('You have $').count(), 0)
     await page.unroute('**/test-wallet/*')
     await see(page, 'You have $')
+  },
+
+  // Eight open payments have lost their transactions, and each lookup of one waits for a block. The API knows a ninth.
+  async 'lost payments'() {
+    const hashes = Array.from({ length: 9 }, (_, i) => `0x${String(i).repeat(64)}`)
+    let [held, mostHeld, found] = [0, 0, 0]
+    await context.route('**/v1/transactions/*', async (route) => {
+      if (route.request().url().includes(`${hashes[0]}`)) {
+        found++
+        return route.fulfill({ json: { transfers: [], as_of: { behind: false } } })
+      }
+      mostHeld = Math.max(mostHeld, ++held)
+      if (found > 0) return // From here on no block comes.
+      await setTimeout(100)
+      held--
+      await route.fulfill({ status: 404, json: {} })
+    })
+    const attempts = hashes.map((tx, i) => {
+      const order = deposit({ to: friend, amount: '1', reference: `lost ${i}` })
+      return { id: `${i}`, order, sender: visitor, bridge: deployment.ashgrove.bridge, startedAt: i, tx }
+    })
+    await context.addInitScript(
+      attempts.map((each) => `localStorage.setItem('trestle.attempt.${each.id}', '${JSON.stringify(each)}')`).join(';'),
+    )
+    const page = await openTab()
+    await until(() => found > 0)
+    for (const _ of [1, 2]) await page.waitForRequest(`**/v1/transactions/${hashes[0]}*`, { timeout: 25_000 })
+    assert.equal(mostHeld, 1)
+    await context.unrouteAll({ behavior: 'ignoreErrors' })
   },
 
   // The bridge is not paused. The page last heard that it was, or hears so from a replica that is behind.

@@ -50,10 +50,12 @@ export async function wait(
 ): Promise<Transfer[]> {
   const show = onChange(options.onProgress)
   let outSince: { block: number; time: number } | undefined
+  let unseenSince: number | undefined
   for (let foundAt = Date.now(); ; await pause(trestle, options)) {
     try {
       const { transfers: all, behind, asOf } = await getTransfers(trestle, { tx, signal: options.signal })
       foundAt = Date.now()
+      unseenSince = undefined
       const ours = of?.orders.map((order) => all.find((transfer) => isTransferOf(transfer, of.from, order)))
       const transfers = ours?.every((transfer) => transfer !== undefined) ? ours : all
       show(transfers)
@@ -73,6 +75,12 @@ export async function wait(
       const isEarly = Date.now() - foundAt < notFoundGrace
       if (!(error instanceof ApiError)) throw error
       if (error.status === 404 && !isEarly) throw new UnconfirmedError(`transaction ${tx} is not found, or sent no transfer.`)
+      // An API denies nothing without a new block of each ledger, which one that makes no empty blocks may never have.
+      if (error.message.startsWith('Nothing was found so far')) {
+        unseenSince ??= Date.now()
+        if (Date.now() - unseenSince >= lostAfter.milliseconds)
+          throw new UnconfirmedError(`transaction ${tx} has not been found, and the API cannot tell whether it exists.`)
+      }
       const isCursorVoid = error.status === 410 // A reorg came between two pages.
       if (!(error.isTransient || isCursorVoid || error.status === 404)) throw error
       options.onTrouble?.(error)

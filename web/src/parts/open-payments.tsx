@@ -1,5 +1,5 @@
 import { createTrestle, getTransfers, isOver, isTransferOf, type Transfer } from '@trestle/sdk'
-import { useState } from 'preact/hooks'
+import { useRef, useState } from 'preact/hooks'
 import { type Site, useLive } from '../data.ts'
 import { type Attempt, closePayment, loadOpen } from '../drafts.ts'
 import { dollars, shorten } from '../format.ts'
@@ -35,11 +35,16 @@ let lastLookup: Promise<unknown> = Promise.resolve()
 
 function Row({ site, attempt, onClosed }: { site: Site; attempt: Attempt; onClosed(): void }) {
   const { order, sender, tx } = attempt
+  const wasFound = useRef(false)
   async function load() {
     if (!tx) return undefined
-    const lookup = lastLookup.then(() => getTransfers(createTrestle({ deployment: site, api: site.api }), { tx }))
-    lastLookup = lookup.catch(() => {})
+    const look = () => getTransfers(createTrestle({ deployment: site, api: site.api }), { tx })
+    // What a row shows would grow old in the queue.
+    const lookup = wasFound.current ? look() : lastLookup.then(look)
+    if (!wasFound.current) lastLookup = lookup.catch(() => {})
+    wasFound.current = false
     const { transfers, behind } = await lookup
+    wasFound.current = true
     const ours = transfers.find((transfer) => isTransferOf(transfer, sender, order))
     if (closeIfFinal(attempt, ours, behind)) onClosed()
     return behind ? undefined : ours
