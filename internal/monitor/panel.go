@@ -250,6 +250,8 @@ func (p panel) Send(ctx context.Context, tx *types.Transaction) error {
 	}
 	agreed, all := poll(ctx, p, stragglerWait, key, func(ctx context.Context, node int) (struct{}, error) { return struct{}{}, p[node].Send(ctx, tx) })
 	switch {
+	case agreed != nil && key(agreed.answer, agreed.err) == taken:
+		return nil // The words may be the liar's.
 	case agreed != nil:
 		return agreed.err
 	case slices.ContainsFunc(all, func(got reply[struct{}]) bool { return key(got.answer, got.err) != taken && ethrpc.IsRefusal(got.err) }):

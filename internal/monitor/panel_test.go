@@ -2,6 +2,7 @@ package monitor_test
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -20,6 +21,7 @@ import (
 	"trestle.example/trestle/internal/evmtest"
 	"trestle.example/trestle/internal/monitor"
 	"trestle.example/trestle/internal/must"
+	"trestle.example/trestle/internal/txmgr"
 	"trestle.example/trestle/protocol"
 )
 
@@ -178,4 +180,30 @@ func TestAMonitorTakesOneNodeOrThree(t *testing.T) {
 			t.Errorf("it takes %q", urls)
 		}
 	}
+}
+
+// refusingNode gives one answer to every transaction.
+type refusingNode struct {
+	slowNode
+	err error
+}
+
+func (n refusingNode) Send(ctx context.Context, _ *types.Transaction) error {
+	_, err := n.Call(ctx, ethereum.CallMsg{}, common.Hash{})
+	return cmp.Or(err, n.err)
+}
+
+// The liar's reply counts as taking the pause, and is the one that completes the majority.
+func TestALiarThatTakesAPauseCannotStateAFeeCap(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		lie := bridgetest.Refusal("underpriced, and tx fee (1.00 ether) exceeds the configured cap (0.0000000001 ether)")
+		nodes := monitor.Panel(refusingNode{}, refusingNode{slowNode{after: time.Millisecond}, lie}, refusingNode{slowNode: slowNode{after: time.Second / 2}})
+		submitter, bid := txmgr.NewSubmitter(nodes, 1, pauseKey), big.NewInt(1e13)
+		for range 2 {
+			offered, err := submitter.Submit(t.Context(), ethrpc.Header{BaseFee: big.NewInt(1e9)}, types.DynamicFeeTx{GasTipCap: bid, GasFeeCap: bid, Gas: 100_000})
+			if err != nil || offered.GasTipCap().Cmp(bid) != 0 {
+				t.Fatalf("the bid was cut, or not sent: %v", err)
+			}
+		}
+	})
 }
