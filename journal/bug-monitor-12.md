@@ -16,3 +16,4 @@ several round trips more.
 **Cost.** While a search goes on, an early delivery or a small loss in the monitor's absence is found later.
 
 **Tried against it.** A search that fails does not count, so logs that a thief has made unreadable cannot stop the review.
+A second reading ran the test and read the fix, and found nothing.

@@ -138,7 +138,7 @@ a test of one case broke many such rows. **Open** names the bugs of [the README]
 
 | ID | Promise | Made in | False if | Limits | Before | Now |
 | --- | --- | --- | --- | --- | --- | --- |
-| W1 | The monitor pauses both ledgers on a forgery, a deep reorg or a shortfall, also after a wipe | the brief, monitor.md | one of them is not paused | X14 X21 | Held | Held: `theft`, `upheaval`, `relapse`. Not from outside: a shortfall, an old bridge and a thief who fills blocks. See `internal/monitor` |
+| W1 | The monitor pauses both ledgers on a forgery, a deep reorg or a shortfall, also after a wipe | the brief, monitor.md | one of them is not paused | X14 X21 | Held | Held: `theft`, `upheaval`, `relapse`. **Open** for some true entries delivered early in its absence ([monitor-15](bug-monitor-15.md)), and for a backdated pause by somebody else ([monitor-16](bug-monitor-16.md)). Not from outside: a shortfall, an old bridge and a thief who fills blocks. See `internal/monitor` |
 | W2 | It does not pause an honest bridge | monitor.md | there is a pause with no incident | X15 | Held | Held in every story, with shorter branches and catch-ups in `flood` |
 | W3 | It alerts with evidence until the alert is taken, and a resumed incident stays closed | monitor.md | a webhook's record lacks one |  | Held | Held: `theft`, `upheaval`. Only `incident` and `change_scheduled` are judged |
 | W4 | `audit` exits 0 only if the bridge is sound, accuses nobody falsely, and names each bad transfer | audit.md | its verdict differs from the record | X20 | **Broken** (C1) | Held in every story, and through stale nodes in `partitions` and `relapse`. Only the finding `unbacked` occurs |
@@ -218,7 +218,7 @@ Each is an exception that a document makes or has made. One that the brief does 
 | X2 | A payout or refund to a blocked account is `owed`, perhaps for ever | It is a third end, and unavoidable | Stands |
 | X3 | After a repair a transfer may be `voided` | Only if it was carried out | It says who got the money (A12), or `unknown` |
 | X4 | The cap is for each ledger, so there are two a day, and the admin must be honest | The brief has one cap and no admin | Stands, as a stated assumption |
-| X5 | The three signers must be current | Only where the quorum needs a signer whose node has not seen the block | Stands that far. `peak` allows a lagging node no cost beside three others |
+| X5 | The three signers must be current | Only where the quorum needs a signer whose node has not seen the block | Stands that far, and since monitor-5 for deposits also where that signer's Brindle node is over 10 s behind. `peak` allows a lagging node no cost beside three others |
 | X6 | P5 needs an honest coordinator and room under the caps | Yes, but a slow one must not idle the standby | Stands |
 | X7 | The clock stops at the first delivery, though a reorg undoes it | A reorg that removes 72 s of blocks makes their deliveries that late | Stands. `peak` reports both, and the other stories count to the delivery that survived |
 | X8 | The client believes its nodes, and half of those listed may deny a transaction | No | Removed (F1, F2), but for X20 |
@@ -227,7 +227,7 @@ Each is an exception that a document makes or has made. One that the brief does 
 | X11 | After a volume is rolled back, the operator must delete `raft/seal` | No | Removed (ledgers-2) |
 | X12 | Waiting transactions are lost if all validators go down | No | Removed (F4) |
 | X13 | A signer on an old or empty disk forgets what it signed, and any halt | With no peers it cannot get them back | Stands. It must still catch up before it signs |
-| X14 | The monitor misses early true deliveries and small losses, and wants old state after a wipe | No | Narrowed (A3, A19, monitor-5). [monitor.md](../docs/monitor.md#limits) lists what is left |
+| X14 | The monitor misses early true deliveries and small losses, and wants old state after a wipe | No | Narrowed (A3, A19, monitor-5). [monitor.md](../docs/monitor.md#limits) lists what is left, and see [monitor-15](bug-monitor-15.md) |
 | X15 | The monitor may pause after a reorg to a shorter branch | No | Removed (A5). With an empty disk it may still pause again for what the admin had accepted |
 | X16 | A batch's references are only labels, and so are those of the plain calls | No | Removed (A9, contracts-7) |
 | X17 | Just after a repair, `cap` may be said for `delivery` | No | Removed (A12) |

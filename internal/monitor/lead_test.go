@@ -1,12 +1,17 @@
 package monitor_test
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"testing"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
+
 	"trestle.example/trestle/contracts/bindings"
+	"trestle.example/trestle/internal/knownbug"
+	"trestle.example/trestle/internal/monitor"
 	"trestle.example/trestle/internal/monitor/judge"
 	"trestle.example/trestle/protocol"
 )
@@ -17,7 +22,7 @@ func (w *world) letSignersRunAhead() {
 		w.timelocked(brindle, minter.PackSetConfirmations([3]uint32{1, 1, 1}))
 		w.run(22 * time.Second)
 	}
-	if protocol.LeadApplies(w.status(ashgrove).Depth(), w.status(brindle).Depth()) {
+	if protocol.LeadApplies(w.status(ashgrove).Depth(), w.status(brindle).Depth(), w.ledgers[brindle].Tip().Number) {
 		w.Fatal("the confirmations have not changed")
 	}
 }
@@ -106,6 +111,41 @@ func TestHonestMintsInBackdatedBlocksPauseNothing(t *testing.T) {
 			if w.wantRunning(); w.monitor.Memory().Bookmarks[brindle].Reviewed+30 < l.Tip().Number {
 				t.Error("the review has not reached the mints")
 			}
+		})
+	}
+}
+
+// Signers do not wait for the ledger that these go to, so an honest delivery in a backdated block leaves the same history.
+func TestEarlyDeliveriesInTheMonitorsAbsenceArePausedWhereSignersDoNotWait(t *testing.T) {
+	for name, c := range map[string]struct {
+		inbox protocol.Side
+		begin func(*testing.T) *world
+	}{
+		"a mint, where Brindle has one confirmation": {brindle, func(t *testing.T) *world {
+			w := start(t)
+			w.letSignersRunAhead()
+			return w
+		}},
+		"a mint, where Brindle has a tag": {brindle, func(t *testing.T) *world { return startTagged(t, 30*time.Second, func(*monitor.Config) {}) }},
+		"a release":                       {ashgrove, start},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := c.begin(t)
+			w.nextBlock(ashgrove)
+			w.stop()
+			w.run(10 * time.Second)
+			w.call(brindle, user, w.ends[brindle].Bridge, minter.PackBurn(bindings.IMinterBurn{Recipient: user, Amount: wide(26_000 * unit), ChainId: common.Big1}))
+			w.run(time.Second)
+			w.relay(c.inbox, [2][3]uint32{{1, 1, 1}, {1, 16, 32}}[c.inbox])
+			w.run(7 * time.Minute)
+			w.restart()
+			w.run(time.Minute)
+			w.wantAlert(monitor.Suspicious, c.inbox)
+			var found error
+			if !w.status(c.inbox).Paused {
+				found = errors.New("the bridge is not paused")
+			}
+			knownbug.Expect(t, "monitor-15", "not paused", found)
 		})
 	}
 }

@@ -338,9 +338,9 @@ func (m *Monitor) enforceBoth(ctx context.Context, now time.Time) error {
 	for _, w := range m.watchers {
 		w.wasCurrent = w.wasCurrent || (len(m.incidents.Open) == 0 && now.Sub(w.state.Block.Time) <= w.settings.MaxHeadAge.Duration)
 		if w.outbox != nil && !w.state.Paused {
-			m.incidents.Outlasts(w.side, func(judge.Finding) time.Time { return w.state.Block.Time })
+			m.incidents.Outlasts(w.side, w.state.Block.Time)
 		} else if w.wasCurrent && !m.incidents.MustPause(w.side.Other()) && w.pauser.beganPause(ctx) {
-			m.incidents.Outlasts(w.side, func(f judge.Finding) time.Time { return f.FoundAt })
+			m.incidents.Outlasts(w.side, w.pauser.firstSentAt)
 		}
 	}
 	errs := m.eachLedger(ctx, func(ctx context.Context, w *watcher) error { return m.enforce(ctx, w, now) })

@@ -54,6 +54,9 @@ type pauser struct {
 	opening   *big.Int // the first bid's tip
 	bidding
 	nudgedAt time.Time
+	// firstSentAt is when a pause first named the resume in block firstNamed. It outlives an attempt, as that pause may.
+	firstSentAt time.Time
+	firstNamed  uint64
 
 	// These fields hold the results of the last inspect.
 	balance     *big.Int
@@ -81,7 +84,7 @@ func newPauser(follower *follower, key keys.Key, tipGwei uint64) *pauser {
 // reset forgets the current attempt to pause.
 func (p *pauser) reset() { p.bidding = bidding{} }
 
-// beganPause reports whether the ledger's present pause began with the one that is being sent, so that it was running until then.
+// beganPause reports whether the ledger's present pause began with the one that is being sent, so that it ran until firstSentAt.
 func (p *pauser) beganPause(ctx context.Context) bool {
 	if !p.sent {
 		return false
@@ -154,7 +157,9 @@ func (p *pauser) bid(ctx context.Context, head ethrpc.Header, now time.Time, bum
 			tip = new(big.Int).Mul(tip, big.NewInt(bumpFactor))
 		}
 	}
-	p.sent = true
+	if p.sent = true; p.firstSentAt.IsZero() || p.follower.state.ResumedAt > p.firstNamed {
+		p.firstSentAt, p.firstNamed = now, p.follower.state.ResumedAt
+	}
 	for refusals := 1; ; refusals++ {
 		feeCap := new(big.Int).Add(tip, new(big.Int).Lsh(head.BaseFee, 1))
 		if affordable != nil && affordable.Cmp(feeCap) < 0 {

@@ -1,6 +1,7 @@
 package monitor_test
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -11,6 +12,7 @@ import (
 
 	"trestle.example/trestle/contracts/bindings"
 	"trestle.example/trestle/internal/evmtest"
+	"trestle.example/trestle/internal/knownbug"
 	"trestle.example/trestle/internal/monitor"
 	"trestle.example/trestle/internal/monitor/judge"
 	"trestle.example/trestle/protocol"
@@ -343,4 +345,52 @@ func TestAnEarlierResumeDoesNotAnswerATheftInABackdatedBlock(t *testing.T) {
 			w.wantRunning()
 		})
 	}
+}
+
+// The monitor pauses for a first finding, and the admin resumes the Vault. Only then does the Brindle node show a second one, from
+// before that pause.
+func TestAFindingFromBeforeItsOwnPauseDoesNotUndoAResume(t *testing.T) {
+	for _, first := range protocol.Sides {
+		t.Run("the first is on "+first.String(), func(t *testing.T) {
+			w := start(t)
+			w.nodes[brindle].Lag = 3 * time.Minute
+			w.run(3 * time.Minute)
+			if first == brindle {
+				w.inflate(unit)
+				w.run(170 * time.Second)
+			}
+			w.forge(brindle, 1, w.loot(brindle, 900*unit))
+			if first == ashgrove {
+				w.drain(unit)
+			}
+			w.wantPaused(30*time.Second, judge.Unexplained)
+			w.gift(2 * unit)
+			w.nextBlock(ashgrove)
+			w.asAdmin(ashgrove, w.resumption(ashgrove))
+			if w.run(4 * time.Minute); w.status(ashgrove).Paused || !slices.Contains(w.findings(), judge.Forgery) {
+				t.Fatalf("the Vault is paused again, or the forgery was missed: %v", w.findings())
+			}
+		})
+	}
+}
+
+// A node that lags shows the same blocks at the same times, for a theft and a pause that the Vault's resume did answer.
+func TestATheftThatAnotherPausesInBackdatedBlocksPausesTheVault(t *testing.T) {
+	w := start(t)
+	w.halted[brindle] = true
+	w.asAdmin(ashgrove, vault.PackPause())
+	w.asAdmin(ashgrove, w.resumption(ashgrove))
+	w.run(30 * time.Second)
+	w.deliver(brindle, [3][]protocol.Entry{{w.loot(brindle, 900*unit)}})
+	w.ledgers[brindle].MinePending(w.ledgers[brindle].Tip().Time + 1)
+	w.call(brindle, admin, w.ends[brindle].Bridge, vault.PackPause())
+	w.catchUp(brindle, 1)
+	w.halted[brindle] = false
+	w.run(time.Minute)
+	w.wantAlert(monitor.Incident, brindle)
+	var found error
+	if !w.status(ashgrove).Paused {
+		found = errors.New("the Vault is not paused")
+	}
+	knownbug.Expect(t, "monitor-16", "not paused", found)
 }

@@ -318,7 +318,7 @@ func (r *review) predatesSigning(ctx context.Context, claim *judge.Claim, timest
 	rule := r.inbox.status.Depth()
 	// SECURITY: the rule must have applied on either side of the last change of confirmations, which is all that the state holds.
 	if r.inbox.side != protocol.Brindle || claim.MovedAt <= rule.ChangedAt ||
-		!protocol.LeadApplies(r.source.status.Depth(), rule) || min(rule.Current[protocol.Lanes-1], rule.Previous[protocol.Lanes-1]) == 1 {
+		!protocol.LeadApplies(r.source.status.Depth(), rule, claim.MovedAt) || min(rule.Current[protocol.Lanes-1], rule.Previous[protocol.Lanes-1]) == 1 {
 		return false, nil
 	}
 	own := uint64(claim.Block.Time.Unix())

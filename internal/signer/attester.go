@@ -26,6 +26,9 @@ const maxRounds = 6
 // takes 384 of Brindle's blocks, or 1,536 of a chain that makes four a second.
 const maxDelivered = 2_048
 
+// maxHeld bounds the height checkpoints that wait for the destination's time. That is over four hours of the fastest source.
+const maxHeld = 1 << 16
+
 // errUnread means that the window lacks a block that the head's checkpoint needs.
 var errUnread = errors.New("its newest blocks are still being read")
 
@@ -99,9 +102,16 @@ type epoch struct {
 	lanes   [protocol.Lanes][]protocol.SignedCheckpoint
 
 	sharedBlocks map[uint64]protocol.Checkpoint // those of protocol.SharedBlocks that have been signed
+	held         []heldHeight                   // oldest first
 
 	finders       [protocol.Lanes]laneFinder
 	recordReaders [protocol.Lanes]bridge.CheckedReader
+}
+
+// heldHeight is a height checkpoint that was final when protocol.MaxLead did not yet allow it, with its height's timestamp.
+type heldHeight struct {
+	height, time uint64
+	final        protocol.Checkpoint
 }
 
 // NewAttester returns an attester that abstains until both Settle and Step have succeeded.
@@ -181,7 +191,7 @@ func (a *Attester) settle(ctx context.Context) error {
 
 // signableUntil leaves the source's tag to signable.
 func (a *Attester) signableUntil(ctx context.Context, head ethrpc.Header, rule protocol.Confirmations) (uint64, error) {
-	if a.route.Direction != protocol.Deposits || !protocol.LeadApplies(protocol.Confirmations{}, rule) {
+	if a.route.Direction != protocol.Deposits || !protocol.LeadApplies(protocol.Confirmations{}, rule, head.Number) {
 		return math.MaxUint64, nil
 	}
 	settled := head.Number - min(head.Number, rule.Unsettled())
@@ -190,7 +200,12 @@ func (a *Attester) signableUntil(ctx context.Context, head ethrpc.Header, rule p
 		return header.Time, err
 	})
 	gap := times[0] - times[1]
-	return min(head.Time+min(gap, protocol.MaxPace)+protocol.MaxLead, rule.SignableUntil(times[0], gap)), err
+	until := rule.SignableUntil(times[0], gap)
+	// What an earlier block allowed still holds. Where blocks share a timestamp, most of them allow much less.
+	if last := a.latest.Load(); last != nil && last.signableUntil != math.MaxUint64 {
+		until = max(until, last.signableUntil)
+	}
+	return min(head.Time+min(gap, protocol.MaxPace)+protocol.MaxLead, until), err
 }
 
 // ReadLogs reads a page of the positions that each lane's next checkpoints need, for a later Step to sign. It is separate
@@ -407,11 +422,17 @@ func (a *Attester) checkAndSign(ctx context.Context) error {
 		return err
 	}
 
-	if height, final, ok = a.signable(); height < a.window.height() {
+	due := a.holdBack()
+	if height, final, ok = a.signable(due); height < a.window.height() {
 		err = fmt.Errorf("%s is stale, or its ledger has stalled: deposits wait until its blocks are as new as theirs", a.destinationName())
 	}
 	if !ok {
 		return err
+	}
+	for _, held := range due {
+		if err := a.signHeight(held.final, final); err != nil {
+			return err
+		}
 	}
 	if err := a.signHeights(height, final); err != nil {
 		return err
@@ -424,17 +445,43 @@ func (a *Attester) checkAndSign(ctx context.Context) error {
 	return err
 }
 
-// signable returns the newest recent height that protocol.MaxLead allows, and its checkpoint.
+// holdBack remembers the checkpoints that have to wait, and returns the last few that no longer do. Without them, a destination that
+// stayed further behind than the window reaches would never get a deposit.
+func (a *Attester) holdBack() (due []heldHeight) {
+	held, until := a.epoch.held, a.settlement.signableUntil
+	for height := a.window.firstRecent(); height <= a.window.height() && a.tagged == nil; height++ {
+		if b := a.window.at(height); b != nil && b.hasHeader && b.time > until {
+			if final, _, ok := a.window.final(height); ok && (len(held) == 0 || final.Total() > held[len(held)-1].final.Total()) {
+				held = append(held, heldHeight{height, b.time, final})
+			}
+		}
+	}
+	held = held[max(len(held)-maxHeld, 0):]
+	waits := slices.IndexFunc(held, func(h heldHeight) bool { return h.time > until })
+	if waits < 0 {
+		waits = len(held)
+	}
+	first := max(waits-recentHeights, 0)
+	if a.epoch.held = held[first:]; a.window.chain[0].time <= until {
+		a.epoch.held = nil
+	}
+	return held[first:waits]
+}
+
+// signable returns the newest height that protocol.MaxLead allows, and its checkpoint.
 // SECURITY: a signature that was made during the destination's stall could be delivered in a backdated block. That block would
 // look just like one in which stolen keys had minted early.
-func (a *Attester) signable() (height uint64, final protocol.Checkpoint, ok bool) {
+func (a *Attester) signable(due []heldHeight) (height uint64, final protocol.Checkpoint, ok bool) {
 	for _, b := range a.window.chain[:min(len(a.window.chain), recentHeights+1)] {
 		if b.hasHeader && (b.time <= a.settlement.signableUntil || a.tagged != nil) {
 			final, _, ok = a.window.final(b.number)
 			return b.number, final, ok
 		}
 	}
-	return 0, final, false
+	if len(due) == 0 {
+		return 0, final, false
+	}
+	return due[len(due)-1].height, due[len(due)-1].final, true
 }
 
 func (a *Attester) enterEpoch(number uint64) error {

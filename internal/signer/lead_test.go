@@ -1,9 +1,12 @@
 package signer
 
 import (
+	"context"
 	"strings"
 	"testing"
 
+	"trestle.example/trestle/internal/bridge/bridgetest"
+	"trestle.example/trestle/internal/ethrpc"
 	"trestle.example/trestle/protocol"
 )
 
@@ -37,5 +40,81 @@ func TestNoDepositIsSignedAheadOfAStalledDestination(t *testing.T) {
 	w.run()
 	if height, _ := w.newest(); height.Total() != protocol.MaxLead+5 || w.page().State != protocol.Signing {
 		t.Fatalf("after the catch-up it has signed %s, and is %s", height, w.page().State)
+	}
+}
+
+// The destination's time stays further behind than the signer's window reaches, as it does if its clock is slow, or if it makes
+// a block only when a coordinator asks for one.
+func TestADestinationThatStaysFarBehindOnlyDelaysDeposits(t *testing.T) {
+	const behind = 3 * recentHeights
+	w := newWorld(t)
+	w.resize(1)
+	w.source.Idle(20)
+	w.destination.Idle(18)
+	w.run()
+	w.destinationIsOld = true
+	for i := range 3 * behind {
+		if w.source.Mine(10); i >= behind {
+			w.destination.Mine()
+		}
+		if i%5 != 0 { // It does not see every head.
+			continue
+		}
+		w.run()
+		want := w.finalByEntry(min(uint64(w.destination.Now().Unix()-w.source.Now().Unix()+int64(21+i+1+protocol.MaxLead)), uint64(21+i))).Total()
+		if height, _ := w.newest(); height.Total() != want {
+			t.Fatalf("after %d deposits it has signed %s, want %d", i+1, height, want)
+		}
+	}
+}
+
+// The contract shows the old confirmations for good, until there is another change.
+func TestSignersStopWaitingOnceTheDestinationHasOneConfirmation(t *testing.T) {
+	w := newWorld(t)
+	w.source.Idle(20)
+	w.destination.Idle(18)
+	w.run()
+	w.destinationIsOld = true
+	rule := &w.destination.Status.Confirmations
+	rule.Current, rule.ChangedAt = [3]uint32{1, 1, 1}, w.destination.Mine().Number
+	w.source.Idle(1_000)
+	w.deposit()
+	w.destination.Mine()
+	w.expect(protocol.Abstaining) // A reorg could still undo the change.
+	w.destination.Idle(int(rule.Previous[protocol.Lanes-1]))
+	w.expect(protocol.Signing, 1)
+}
+
+// sharedSeconds makes four of a ledger's blocks share each timestamp.
+type sharedSeconds struct{ *bridgetest.FakeChain }
+
+func (c sharedSeconds) Head(ctx context.Context) (ethrpc.Header, error) {
+	head, err := c.FakeChain.Head(ctx)
+	if err != nil {
+		return head, err
+	}
+	return c.HeaderByNumber(ctx, head.Number)
+}
+
+func (c sharedSeconds) HeaderByNumber(ctx context.Context, number uint64) (ethrpc.Header, error) {
+	header, err := c.FakeChain.HeaderByNumber(ctx, number)
+	header.Time -= number - number/4
+	return header, err
+}
+
+func TestBlocksThatShareATimestampDoNotMakeASignerAbstain(t *testing.T) {
+	w := newWorld(t)
+	w.destinationIsOld = true
+	w.destination.Status.Confirmations.Current = [3]uint32{100, 100, 100}
+	w.attester = NewAttester(testRoute, w.source, sharedSeconds{w.destination}, testKey, w.disk, maxHeadAge)
+	w.source.Idle(100)
+	w.destination.Idle(398)
+	for i := range 40 {
+		if w.destination.Mine(); i%4 == 0 {
+			w.source.Mine(10)
+		}
+		if w.run(); i >= 4 && w.page().State != protocol.Signing {
+			t.Fatalf("after %d blocks it is %s: %s", i, w.page().State, w.page().Reason)
+		}
 	}
 }

@@ -80,10 +80,10 @@ func (d *Incidents) Move(side protocol.Side, to Block) {
 
 // Outlasts notes that a side was still running at a time, so that no resume of the other side until then has answered its findings.
 // Their own blocks cannot show that, because a sequencer's catch-up backdates them.
-func (d *Incidents) Outlasts(side protocol.Side, runningAt func(Finding) time.Time) {
+func (d *Incidents) Outlasts(side protocol.Side, runningAt time.Time) {
 	resumed := d.Resumed[side.Other()].Time
 	for i, f := range d.Open {
-		if f.Side == side && resumed.After(f.Since) && !runningAt(f).Before(resumed) {
+		if f.Side == side && resumed.After(f.Since) && !runningAt.Before(resumed) {
 			d.Open[i].Since = resumed
 		}
 	}
