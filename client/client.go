@@ -51,10 +51,13 @@ type endpoint struct {
 	maxFeeGwei uint64
 	maxHeadAge time.Duration
 	clock      *signersClock
+	// signersHeight returns a block that an honest signer has reached, or zero. It may be nil.
+	signersHeight func() uint64
 	// These are set only in what look returns. doubt says why the view is not known to be current.
 	view  *ethrpc.View
 	doubt error
-	// isAlone means that the view is that of one node of three or more, because most are out of reach or differ. It is good only for sending.
+	// isAlone means that the view is that of one node, because the nodes differ, or most of three or more are out of reach.
+	// It is good only for sending.
 	isAlone bool
 	// sending is held from reading an account's next nonce until a node has the transaction.
 	sending sync.Mutex
@@ -86,6 +89,7 @@ func Open(config Config) (*Client, error) {
 			Bridge: bridge.Bridge{RPC: nodes, End: end},
 			name:   config.Deployment.Name(side), contract: end.Bridge, nodes: nodes, maxFeeGwei: settings.MaxFeeGwei,
 			maxHeadAge: settings.MaxHeadAge.Duration, clock: clock,
+			signersHeight: func() uint64 { return heightOf(ctx, feeds, config.Signers, side) },
 		}
 	}
 	c.ashgrove = watch(protocol.Ashgrove, config.Deployment.Ashgrove, config.Ashgrove)

@@ -2,16 +2,18 @@ package client
 
 import (
 	"context"
+	"math"
 	"slices"
 	"sync"
 	"time"
 
 	"trestle.example/trestle/internal/feed"
+	"trestle.example/trestle/protocol"
 )
 
 const (
-	// clockWitnesses is how many signers must say that it is later, so that one of them is honest.
-	clockWitnesses = 3
+	// witnesses is how many signers must say that it is later, so that one of them is honest.
+	witnesses = 3
 	// clockKeeps is how long before a question a comparison with the signers' clocks may have been made.
 	clockKeeps = 10 * time.Second
 )
@@ -29,28 +31,41 @@ type signersClock struct {
 }
 
 func newSignersClock(feeds feed.Reader, signers []string) *signersClock {
-	signers = slices.Compact(slices.Sorted(slices.Values(signers)))
 	return &signersClock{ask: func() time.Duration {
-		ctx, cancel := context.WithTimeout(context.Background(), feedTimeout)
-		defer cancel()
-		leads := make(chan time.Duration, len(signers))
-		for _, url := range signers {
-			go func() {
-				theirs, _ := feeds.Time(ctx, url)
-				leads <- max(time.Until(theirs), 0)
-			}()
-		}
-		var ahead []time.Duration
-		for left := len(signers); left > 0 && len(ahead)+left >= clockWitnesses; left-- {
-			if lead := <-leads; lead > 0 {
-				ahead = append(ahead, lead)
-			}
-		}
-		if slices.Sort(ahead); len(ahead) < clockWitnesses {
-			return 0
-		}
-		return ahead[len(ahead)-clockWitnesses]
+		return witnessed(context.Background(), signers, func(ctx context.Context, url string) time.Duration {
+			theirs, _ := feeds.Time(ctx, url)
+			return time.Until(theirs)
+		})
 	}}
+}
+
+// heightOf returns a ledger's height by the signers' nodes. As with their clocks, that can only withhold an answer.
+func heightOf(ctx context.Context, feeds feed.Reader, signers []string, side protocol.Side) uint64 {
+	return witnessed(ctx, signers, func(ctx context.Context, url string) uint64 {
+		page, _ := feeds.Fetch(ctx, url, side.Outbound(), protocol.FeedQuery{After: math.MaxInt64}, 0)
+		return page.Height
+	})
+}
+
+// witnessed returns the most that enough signers claim at least, or zero.
+func witnessed[T time.Duration | uint64](ctx context.Context, signers []string, ask func(context.Context, string) T) T {
+	signers = slices.Compact(slices.Sorted(slices.Values(signers)))
+	ctx, cancel := context.WithTimeout(ctx, feedTimeout)
+	defer cancel()
+	claims := make(chan T, len(signers))
+	for _, url := range signers {
+		go func() { claims <- ask(ctx, url) }()
+	}
+	var made []T
+	for left := len(signers); left > 0 && len(made)+left >= witnesses; left-- {
+		if claim := <-claims; claim > 0 {
+			made = append(made, claim)
+		}
+	}
+	if slices.Sort(made); len(made) < witnesses {
+		return 0
+	}
+	return made[len(made)-witnesses]
 }
 
 // correct returns the signers' time for a moment of this clock. It reports false while they are being asked.

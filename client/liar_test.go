@@ -203,3 +203,26 @@ func TestOneNodeOfThreeIsNotBelievedWhileTheOthersAreDown(t *testing.T) {
 		t.Errorf("it is %s, and final is %t: %v", got.Stage, got.Final(), err)
 	}
 }
+
+// Of two nodes that differ, either may be the liar.
+func TestOneNodeOfTwoIsNotBelievedAgainstTheOther(t *testing.T) {
+	t.Parallel()
+	w := audittest.New(t, sender)
+	honest := cloneOf(w.Brindle)
+	honest.MinePending(honest.Tip().Time + 7)
+	w.Send(protocol.Deposits, sender, creditor, protocol.Unit)
+	w.Relay()
+	w.Brindle.Pass(4)
+	synctest.Test(t, func(t *testing.T) {
+		at := func(side protocol.Side, ledger ethrpc.Client) *endpoint {
+			return &endpoint{Bridge: bridge.Bridge{RPC: ledger, End: w.End(side).End}, contract: w.End(side).Bridge, nodes: ethrpc.Dial(1, "unused:")}
+		}
+		c := &Client{
+			deployment: audittest.Deployment, ashgrove: at(protocol.Ashgrove, w.Ashgrove),
+			brindle: at(protocol.Brindle, evmtest.Listed{Client: w.Brindle, Others: []ethrpc.Client{honest}}),
+		}
+		if got, err := c.StatusOf(t.Context(), transfer.ID{Direction: protocol.Deposits, Number: 1}); !errors.Is(err, ErrCannotTell) {
+			t.Errorf("it is %s, and final is %t: %v", got.Stage, got.Final(), err)
+		}
+	})
+}

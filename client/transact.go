@@ -212,7 +212,10 @@ func (l *endpoint) attempt(ctx context.Context, account SmartAccount, call idemp
 	if !next.isApproval && !slices.Contains(sent.hashes, tx.Hash()) {
 		sent.hashes = append(sent.hashes, tx.Hash())
 	}
-	switch err = l.offer(ctx, tx, head, sent); { // A node that merely fails is no reason to pay more.
+	if err = l.offer(ctx, tx, head, sent); err == nil && outstanding { // The node that took the last one may have kept it to itself.
+		err = ethrpc.OverFeeCapOfMost(ctx, l.nodes, tx)
+	}
+	switch { // A node that merely fails is no reason to pay more.
 	case err == nil:
 		sent.bumps = bumps
 		if last, known := l.nonces.Load(key.Address()); !known || !outstanding || last.(uint64) <= tx.Nonce() {

@@ -289,3 +289,25 @@ func TestOnlyACallThatPaysOnceIsSpedUp(t *testing.T) {
 		}
 	}
 }
+
+// The first node takes every transaction, and passes none on. The others refuse what may cost over 0.01 of a coin.
+func TestOneNodeOfThreeCannotHideTheOthersFeeCap(t *testing.T) {
+	t.Parallel()
+	var taken atomic.Bool
+	capped := stubNode(t, 0, func(tx *types.Transaction) error {
+		if tx.Cost().Cmp(big.NewInt(params.Ether/100)) > 0 {
+			return errors.New("tx fee (0.03 ether) exceeds the configured cap (0.01 ether)")
+		}
+		taken.Store(true)
+		return nil
+	})
+	l := endpointAt(t, capped, capped, stubNode(t, 0, func(*types.Transaction) error { return nil }))
+	var sent attempts
+	call := idempotentCall{next: func(ethrpc.Header) (step, error) { return step{}, nil }}
+	for block := uint64(0); block < 60 && !taken.Load(); block++ {
+		_ = l.attempt(t.Context(), accountOf(evmtest.Key(1)), call, ethrpc.Header{Number: block, BaseFee: big.NewInt(params.GWei / 2)}, &sent)
+	}
+	if !taken.Load() {
+		t.Error("after 60 blocks no good node has taken it")
+	}
+}

@@ -21,13 +21,16 @@ var anyAge = ethrpc.Freshness{MaxAge: math.MaxInt64, MaxAhead: math.MaxInt64}
 // look returns the endpoint as of its ledger's newest block. All that is read through the result is on that block's branch.
 //
 // It is what more than half of the listed nodes say. If their block is not recent, the result has a doubt, and is good only for
-// what is final. If they agree on none, it is one node's. Of three or more, that is good only for sending, which the contracts make safe.
+// what is final. If they agree on none, it is one node's. That is good only for sending, which the contracts make safe,
+// unless the only other node is out of reach.
 func (l *endpoint) look(ctx context.Context) (*endpoint, error) {
 	for deadline := time.Now().Add(headTimeout); ; {
 		view, doubt := ethrpc.Agreed(ctx, l.RPC, l.freshness())
 		isLate, isAlone := time.Now().After(deadline), view == nil && ethrpc.MayHaveLiar(l.RPC)
 		if view == nil && (isLate || !hasReason(doubt, ethrpc.Split)) { // Nodes differ for a moment in every reorg.
-			view = l.bestNode(ctx)
+			var answered int
+			view, answered = l.bestNode(ctx)
+			isAlone = isAlone || answered > 1 || hasReason(doubt, ethrpc.Split)
 		}
 		if doubt != nil {
 			doubt = fmt.Errorf("%s: %w", l.name, doubt)
@@ -35,7 +38,7 @@ func (l *endpoint) look(ctx context.Context) (*endpoint, error) {
 		if view != nil {
 			return &endpoint{
 				Bridge: bridge.Bridge{RPC: view, End: l.End}, name: l.name, contract: l.contract, nodes: l.nodes, maxHeadAge: l.maxHeadAge,
-				clock: l.clock, view: view, doubt: doubt, isAlone: isAlone,
+				clock: l.clock, signersHeight: l.signersHeight, view: view, doubt: doubt, isAlone: isAlone,
 			}, nil
 		}
 		if isLate || !sleep(ctx, pollEvery/4) {
@@ -46,11 +49,11 @@ func (l *endpoint) look(ctx context.Context) (*endpoint, error) {
 
 func (l *endpoint) freshness() ethrpc.Freshness { return ethrpc.Freshness{MaxAge: l.maxHeadAge} }
 
-// bestNode returns a view of the one node with the highest head, or nil if none answers.
-func (l *endpoint) bestNode(ctx context.Context) (best *ethrpc.View) {
+// bestNode returns a view of the one node with the highest head, or nil if none answers, and how many do.
+func (l *endpoint) bestNode(ctx context.Context) (best *ethrpc.View, answered int) {
 	group, ok := l.RPC.(ethrpc.Group)
 	if !ok || len(group.Members()) == 1 {
-		return nil
+		return nil, 0
 	}
 	ctx, cancel := context.WithTimeout(ctx, loneNodeTimeout)
 	defer cancel()
@@ -59,11 +62,14 @@ func (l *endpoint) bestNode(ctx context.Context) (best *ethrpc.View) {
 		return ethrpc.Current(ctx, members[i], anyAge)
 	})
 	for _, view := range views {
-		if view != nil && (best == nil || view.Block.Number > best.Block.Number) {
+		if view == nil {
+			continue
+		}
+		if answered++; best == nil || view.Block.Number > best.Block.Number {
 			best = view
 		}
 	}
-	return best
+	return best, answered
 }
 
 func hasReason(err error, reason ethrpc.Reason) bool {
@@ -157,15 +163,30 @@ func (a *absence) provedBy(now views, sides ...protocol.Side) (proved bool, _ er
 	return proved, nil
 }
 
-// showsCurrent is provedBy for an answer that is no denial. On a ledger that idles, only the age of the head can count.
+// showsCurrent is provedBy for an answer that is no denial. A ledger that idles may make no block, so its nodes need only have
+// those that the signers' have.
 func (a *absence) showsCurrent(now views, sides ...protocol.Side) (bool, error) {
-	var busy []protocol.Side
+	var busy, idle []protocol.Side
 	for _, side := range sides {
 		if now[side].doubt != nil || !now[side].freshness().MayIdle() {
 			busy = append(busy, side)
+		} else if now[side].signersHeight != nil {
+			idle = append(idle, side)
 		}
 	}
-	return a.provedBy(now, busy...)
+	proved, doubt := a.provedBy(now, busy...)
+	for _, side := range idle {
+		l := now[side]
+		if a.Reached[side] == nil {
+			a.Reached[side] = new(l.signersHeight())
+		}
+		if reached := *a.Reached[side]; l.view.Block.Number < reached {
+			if proved = false; doubt == nil && time.Since(a.At) > defaultMaxHeadAge {
+				doubt = fmt.Errorf("%w: the nodes have only %s, and the signers' have block %d", ErrCannotTell, l.asOf(), reached)
+			}
+		}
+	}
+	return proved, doubt
 }
 
 // readCurrent is read for an answer that a new block of some ledgers can change, which do returns too. It waits until those

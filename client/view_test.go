@@ -2,15 +2,22 @@ package client
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"trestle.example/trestle/contracts/bindings"
 	"trestle.example/trestle/internal/audit/audittest"
+	"trestle.example/trestle/internal/bridge"
 	"trestle.example/trestle/internal/ethrpc"
 	"trestle.example/trestle/internal/evmtest"
+	"trestle.example/trestle/internal/feed"
+	"trestle.example/trestle/internal/knownbug"
 	"trestle.example/trestle/internal/must"
 	"trestle.example/trestle/protocol"
 	"trestle.example/trestle/transfer"
@@ -117,4 +124,65 @@ func TestNothingButWhatIsFinalRestsOnABlockFromBeforeTheQuestion(t *testing.T) {
 			})
 		}
 	}
+}
+
+// askOnIdleLedgers asks about a minted deposit, through a node of Brindle that was cut off before the mint, or through a current
+// one. Each signer adds its lead to the true height, and one that has none is down.
+func askOnIdleLedgers(t *testing.T, isCutOff bool, leads ...int64) (got transfer.Transfer, err error) {
+	w := audittest.New(t, sender)
+	w.Send(protocol.Deposits, sender, creditor, protocol.Unit)
+	brindle := cloneOf(w.Brindle)
+	if w.Relay(); !isCutOff {
+		brindle = w.Brindle
+	}
+	var heights [len(protocol.Sides)]uint64
+	for _, side := range protocol.Sides {
+		signers := []string{"unused:1", "unused:2", "unused:3", "unused:4", "unused:5"}
+		for i, lead := range leads {
+			page := protocol.Page{Height: uint64(int64(w.Source(side.Outbound()).Tip().Number) + lead)}
+			signer := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { _ = json.NewEncoder(w).Encode(page) }))
+			t.Cleanup(signer.Close)
+			signers[i] = signer.URL
+		}
+		for range 10 { // A feed that takes 2 s counts as down.
+			if heights[side] = heightOf(t.Context(), feed.Reader{}, signers, side); heights[side] == w.Source(side.Outbound()).Tip().Number {
+				break
+			}
+		}
+	}
+	synctest.Test(t, func(t *testing.T) {
+		time.Sleep(time.Until(time.Unix(int64(w.Brindle.Tip().Time), 0).Add(10 * time.Minute)))
+		at := func(side protocol.Side, ledger ethrpc.Client) *endpoint {
+			return &endpoint{
+				Bridge: bridge.Bridge{RPC: ledger, End: w.End(side).End}, contract: w.End(side).Bridge, nodes: ethrpc.Dial(1, "unused:"),
+				maxHeadAge: time.Hour, signersHeight: func() uint64 { return heights[side] },
+			}
+		}
+		c := &Client{deployment: audittest.Deployment, ashgrove: at(protocol.Ashgrove, w.Ashgrove), brindle: at(protocol.Brindle, brindle)}
+		if got, err = c.StatusOf(t.Context(), transfer.ID{Direction: protocol.Deposits, Number: 1}); err == nil {
+			_, err = c.Balance(t.Context(), creditor)
+		}
+	})
+	return got, err
+}
+
+func TestANodeOfAnIdleLedgerThatIsCutOffDoesNotPassForCurrent(t *testing.T) {
+	t.Parallel()
+	for _, leads := range [][]int64{{0, 0, 0}, {-1, -1, 0, 0, 0}, {1 << 40, 1 << 40, 0, 0, 0}} {
+		if got, err := askOnIdleLedgers(t, true, leads...); !errors.Is(err, ErrCannotTell) {
+			t.Errorf("with the signers ahead by %v, a minted deposit is %s: %v", leads, got.Stage, err)
+		}
+		if got, err := askOnIdleLedgers(t, false, leads...); err != nil || got.Stage != transfer.Minted {
+			t.Errorf("with the signers ahead by %v, a current node says %s: %v", leads, got.Stage, err)
+		}
+	}
+}
+
+func TestANodeOfAnIdleLedgerThatIsCutOffDoesNotPassForCurrentWithoutSigners(t *testing.T) {
+	t.Parallel()
+	var found error
+	if got, err := askOnIdleLedgers(t, true); err == nil {
+		found = fmt.Errorf("a minted deposit is %s", got.Stage)
+	}
+	knownbug.Expect(t, "clients-28", "a minted deposit is signing", found)
 }

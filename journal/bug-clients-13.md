@@ -28,3 +28,5 @@ When the call times out, its error names the nonce. Another account can still `S
 transaction that cannot pay the base fee, so nothing sticks there.
 A further reading found [clients-20](bug-clients-20.md), [clients-21](bug-clients-21.md) and [clients-25](bug-clients-25.md), and by reading no way to have
 a call signed that the account had not signed before.
+A second reading checked the proof, which holds for a client that keeps no state. A mark in a transaction's fee, read back from the text of geth's overdraft error, could tell
+the two pools apart on that one kind of node. It would not show the call, which could then only be cancelled, and it was not built.

@@ -12,7 +12,7 @@ absence. `status` then called a new transaction unknown, or gave an earlier stag
 time too. Two dishonest signers cannot move it beyond an honest one's, and it can only make the client wait for a later block.
 
 **Still open** if fewer than three honest signers can be reached as well, and no fix is possible there. Take a true clock, current nodes and those signers down,
-a minute earlier: the client gets the same readings and replies, and there the answer is right. It could only refuse every answer whenever the signers are down,
+a minute earlier: the client gets the same readings and replies, and there the answer is right. That includes the date of a node's reply, if the nodes share the slow clock. It could only refuse every answer whenever the signers are down,
 which is when a status is needed most. So a denial names its blocks and their times, and so does a command that prints a status, a balance or a quote.
 As of those blocks it is true. The Go values of a status, a balance and a quote do not carry that time.
 
@@ -23,3 +23,4 @@ So is the API's, in which a replica gives a 404 for a deposit that is in a block
 
 **Tried against it.** A true clock shows the lag, and so do current nodes of the other ledger (`TestASlowClockDoesNotHideANodesLag`).
 A retry with the same reference still pays once, and what is called final is final.
+A second reading checked the proof. The dates of the nodes' replies would narrow the case without closing it, and would let a node's fast clock withhold every answer, so they are not used.

@@ -15,3 +15,4 @@ and Ashgrove's repair strikes the forgery's part. Until the client's nodes showe
 **Cost.** Until Brindle's repair, such a refund has no status, even if it is the forgery's.
 
 **Tried against it.** The client's other tests of repairs and debts.
+A second reading read the fix, ran those tests, and found nothing.

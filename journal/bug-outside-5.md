@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./client -count 1 -run '^(TestALoneNodeThatIsCutOffDoesNotPassForCurrent|TestNothingButWhatIsFinalRestsOnABlockFromBeforeTheQuestion)$'
+Test: go test ./client -count 1 -run '^(TestALoneNodeThatIsCutOffDoesNotPassForCurrent|TestNothingButWhatIsFinalRestsOnABlockFromBeforeTheQuestion|TestANodeOfAnIdleLedgerThatIsCutOffDoesNotPassForCurrent)$'
 
 # Through a node that had just been cut off, a status could be 40 s old
 
@@ -14,11 +14,13 @@ a balance, a quote, a refusal, "paid already", `audit` and `admin status`. A wai
 The admin's other commands had such a wait, but skipped it for a `max_head_age` over a minute, which `trestle init` writes for Ethereum.
 
 A ledger that makes no empty blocks cannot give that proof: its nodes send exactly what nodes that are cut off would. A `max_head_age` over five minutes
-says that the ledger is such a one, and there only the head's age counts.
+says that the ledger is such a one, and there the client asks the signers for their heights instead. Its nodes must have the third highest, which two dishonest signers
+cannot raise beyond an honest one's. Without the signers, only the head's age counts ([clients-28](bug-clients-28.md)).
 
 **Test.** The first test was an expected failure. The second asks each kind of question through nodes that stop, and through nodes that go on.
 
 **Cost.** Those answers take up to one block of the slower ledger, 12 s. A wait reports no progress until then, but ends no later. While a ledger is halted,
-they are "cannot tell" at once, and not after 40 s. Sending waits for nothing.
+they are "cannot tell" at once, and not after 40 s. Sending waits for nothing. On a ledger that idles, a question costs a request to each signer, and up to 2 s if feeds hang.
 
 **Tried against it.** The tests of `lab/e2e` that cut off, halt and delay nodes. Two of them asked about a halted ledger, and now have to say that it idles.
+A second reading found the old answer again wherever the ledger was said to idle, and added the signers' heights. The third test failed without them.

@@ -19,3 +19,4 @@ with crowded blocks, debts and repairs in that way, and compares them with their
 **Cost.** Up to two more requests when no receipt can be read. In a block that is too large, also a search of each lane, with a number of look-ups that is logarithmic in the entries since.
 
 **Tried against it.** That random history. Nodes that differ over a receipt were [rpc-6](bug-rpc-6.md).
+A second reading ran the second test on the code before the fix, where it fails, and read the search across repairs without finding a fault.

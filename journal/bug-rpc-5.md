@@ -13,7 +13,7 @@ listed nodes give, and each call, balance, log, receipt and tag is what more tha
 Mempools differ, so one node shows a transaction to be pending if it gives the signed transaction. Nonces, tips and estimates are the nodes' median.
 Without a deployment file, the chain and the token are voted on too.
 While most of three or more nodes are out of reach, a payment or a pause is still sent through the rest, but nothing is concluded from them.
-Of two nodes, more than half is both, so either alone is still believed about what is final.
+Of two nodes, more than half is both. One is still believed about what is final while the other is out of reach, but not against it ([rpc-11](bug-rpc-11.md)).
 
 **Test.** The first test was an expected failure. The second compares each kind of answer with an honest node's, while one node lags, is down,
 invents blocks, or alters, fails and hangs at random. `TestANodeThatFuzzesItsRepliesChangesNothingThatTheCommandsSay` in `lab/e2e` pays, retries and audits
@@ -29,3 +29,6 @@ With two of three nodes out of reach, not even a final transfer has a status, an
 And `cancel-all --watch` would have stopped to wait for most nodes (`TestOneNodeOfThreeIsEnoughToActAndNotToConfirm`).
 A node that has once seen a signed transaction can show it as pending after the others have dropped it.
 That is true as far as it goes, since that node can still send it.
+A second reading ran `TestOneBadNodeOfThreeNeitherChangesNorPreventsAnAnswer` and `TestOneNodeOfThreeIsNotBelievedWhileTheOthersAreDown` on the code before the fix, where both fail, and found
+[rpc-9](bug-rpc-9.md), [rpc-10](bug-rpc-10.md) and rpc-11. With all nodes 500 ms away and 2 s blocks, a status, a balance, a quote, `audit` and `admin status` each answered, in 6 to 10 s.
+That is round trips made one after another, and no time limit of the commands was reached.

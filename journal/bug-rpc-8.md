@@ -15,3 +15,4 @@ subscription, so `Watch` closes the client under whatever requests are under way
 **Cost.** A write to a peer that has stopped reading can outlast its request by up to 4 s.
 
 **Tried against it.** The package's tests of frozen and slow links.
+A second reading read the fix, ran those tests under the race detector, and found nothing.

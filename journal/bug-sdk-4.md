@@ -22,3 +22,4 @@ pays the order.
 signed. By hand, it replaced an underpriced transaction in stock geth's pool.
 A second reading found [sdk-9](bug-sdk-9.md). By reading, a node can have only a call signed again that the account has signed under that
 nonce. A program that calls `depositMany` itself with the same key cannot be told from a client.
+A further reading checked only the proof, which is that of clients-13.

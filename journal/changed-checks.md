@@ -73,3 +73,6 @@
 | The API's tests that expect a 404, and now make a block while it waits | They expected a denial with no new block, which is api-27 | Right, and as strict, by reading: the same requests and answers |
 | `TestHealth`, "the chains have stopped" | The signers are now heard at the halted tips | Right, by reading: without them the case is the same as a cut, of which `stalled` is false. That case is kept too, and must not be `ok` |
 | `TestASenderCannotDrainItsSponsor` | It allows five paid transactions and not three, since a send whose reply times out can add one | Right, by reading: the clients can send once more before a receipt is there, and the same error is required |
+| `TestOneLiarOfThreeCannotHaveTheClientCallABurnPaid`, `TestARangeThatEndsAtALaggingNodesHeadAccusesNobody` | Two good nodes of three now give the true answer, where there was none | Stricter, by reading: each demands that answer, and the lone node's case is unchanged |
+| `TestPendingFailedAndUnknownAreToldApart`, `TestFinalityByTag` | A ledger without blocks looks cut off, so their clients say that it idles | As strict, by reading: the same stages are required, and the first also requires "cannot tell" without that setting |
+| `TestADepositIsFoundWhenItsReceiptAndItsBlockAreTooLarge` | Its stub now serves state, and refuses every query that names no chunk, payment or repair | Right, by reading: the fix needs the state, and the stub refuses more logs than before |

@@ -11,6 +11,7 @@ import (
 
 	"github.com/ethereum/go-ethereum"
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/types"
 
 	"trestle.example/trestle/internal/bridge"
 	"trestle.example/trestle/internal/ethrpc"
@@ -77,13 +78,19 @@ type tip struct {
 	head   ethrpc.Header
 	// final is the newest block that no allowed reorg can replace. Nodes that are behind can only make it too low.
 	final uint64
+	// isDisputed means that the nodes are on different branches.
+	isDisputed bool
 }
 
 // isHearsay reports whether the tip is one node's word, because most are out of reach or differ.
-func (t tip) isHearsay() bool { return ethrpc.MayHaveLiar(t.branch) }
+func (t tip) isHearsay() bool { return t.isDisputed || ethrpc.MayHaveLiar(t.branch) }
 
 func (c *Contract) readTip(ctx context.Context, withFinality bool) (t tip, doubt, err error) {
-	if t.branch, t.head, doubt, err = c.latest(ctx); err != nil || !withFinality {
+	t.branch, t.head, doubt, err = c.latest(ctx)
+	if why, ok := errors.AsType[*ethrpc.CannotTellError](doubt); ok {
+		t.isDisputed = why.Reason == ethrpc.Split
+	}
+	if err != nil || !withFinality {
 		return t, doubt, err
 	}
 	r := c.readAt(ctx, t.branch, t.head, nil)
@@ -318,12 +325,25 @@ func (o Options) start(ctx context.Context, tx *pendingTx) error {
 	} else if err != nil {
 		return err
 	}
-	tx.gas, tx.sender = max(gas+gas/4, call.MinGas), txmgr.New(ethrpc.Median(contract.RPC), contract.ChainID, o.Key, o.MaxFeeGwei)
+	tx.gas, tx.sender = max(gas+gas/4, call.MinGas), txmgr.New(resender{ethrpc.Median(contract.RPC), tx}, contract.ChainID, o.Key, o.MaxFeeGwei)
 	if _, err := tx.sender.Observe(ctx, t.head); err != nil {
 		return err
 	}
 	tx.nonces++
 	return tx.submit(ctx, t.head)
+}
+
+// resender sends a call's transactions. From the second on, it does not let one node that takes them hide the others' fee cap.
+type resender struct {
+	ethrpc.Client
+	of *pendingTx
+}
+
+func (r resender) Send(ctx context.Context, tx *types.Transaction) error {
+	if err := r.Client.Send(ctx, tx); err != nil || len(r.of.sent) == 0 {
+		return err
+	}
+	return ethrpc.OverFeeCapOfMost(ctx, r.of.call.Contract.RPC, tx)
 }
 
 func (tx *pendingTx) submit(ctx context.Context, head ethrpc.Header) error {

@@ -6,6 +6,7 @@ import (
 	"io"
 	"math/big"
 	"strings"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -301,5 +302,62 @@ func TestOneNodeOfThreeIsEnoughToActAndNotToConfirm(t *testing.T) {
 				t.Errorf("after %d transactions it gave %v, and said:\n%s", node.sends, err, &said)
 			}
 		}
+	})
+}
+
+// forked is a node on a branch of its own.
+type forked struct{ dead }
+
+func (forked) Head(context.Context) (ethrpc.Header, error) {
+	return ethrpc.Header{Number: 1, Hash: common.Hash{1}}, nil
+}
+
+func (f forked) HeaderByNumber(ctx context.Context, _ uint64) (ethrpc.Header, error) {
+	return f.Head(ctx)
+}
+
+func TestOneNodeOfTwoCannotConfirmAPauseAgainstTheOther(t *testing.T) {
+	withSender(t, func(w *world, node *pooled, _ func(Task, bool) string) {
+		var said strings.Builder
+		w.ends[0].RPC = evmtest.Listed{Client: node, Others: []ethrpc.Client{forked{}}}
+		ctx, cancel := context.WithTimeout(context.Background(), 20*time.Second)
+		defer cancel()
+		err := Run(ctx, Pause(w.ends), Options{Out: &said, Key: adminKey, MaxFeeGwei: 5_000})
+		if err == nil || strings.Contains(said.String(), "done in block") || node.sends != 1 {
+			t.Errorf("after %d transactions it gave %v, and said:\n%s", node.sends, err, &said)
+		}
+	})
+}
+
+// capping is one of several nodes of a pooled ledger. It refuses a fee over a limit, or else takes any and passes nothing on.
+type capping struct {
+	*pooled
+	mu    *sync.Mutex
+	limit *big.Int
+}
+
+func (c capping) Head(ctx context.Context) (ethrpc.Header, error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.pooled.Head(ctx)
+}
+
+func (c capping) Send(ctx context.Context, tx *types.Transaction) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.limit == nil {
+		return nil
+	} else if tx.GasFeeCap().Cmp(c.limit) > 0 {
+		return errors.New("tx fee exceeds the configured cap")
+	}
+	return c.pooled.Send(ctx, tx)
+}
+
+func TestOneNodeOfThreeCannotHideTheOthersFeeCapFromAPause(t *testing.T) {
+	withSender(t, func(w *world, node *pooled, run func(Task, bool) string) {
+		var mu sync.Mutex
+		good := capping{node, &mu, new(big.Int).Lsh(node.Tip().BaseFee, 1)}
+		w.ends[0].RPC = evmtest.Listed{Client: capping{node, &mu, nil}, Others: []ethrpc.Client{good, good}}
+		run(Pause(w.ends), false)
 	})
 }

@@ -121,27 +121,71 @@ func (m median) SuggestTip(ctx context.Context) (*big.Int, error) {
 // Send takes no one node's refusal. It then offers the transaction to each, and fails only if none takes it.
 func (m median) Send(ctx context.Context, tx *types.Transaction) error {
 	refusal := m.Client.Send(ctx, tx)
-	if !isAnswer(refusal) {
+	if !isAnswer(refusal) && !isPermanent(refusal) {
 		return refusal
 	}
-	ctx, cancel := context.WithTimeout(ctx, 2*hedgeAfter)
-	defer cancel()
 	kinds := map[string]int{}
-	askAll(ctx, m.members, func(ctx context.Context, node Client) (struct{}, error) { return struct{}{}, node.Send(ctx, tx) },
-		func(got reply[struct{}]) progress {
-			if got.err == nil || IsAlreadyKnown(got.err) {
-				refusal = nil
+	offerToEach(ctx, m.members, tx, func(err error) progress {
+		if err == nil || IsAlreadyKnown(err) {
+			refusal = nil
+			return done
+		}
+		if kind := kindOfRefusal(err); isAnswer(err) {
+			if kinds[kind]++; 2*kinds[kind] > len(m.members) {
+				refusal = err
 				return done
 			}
-			if kind := kindOfRefusal(got.err); isAnswer(got.err) {
-				if kinds[kind]++; 2*kinds[kind] > len(m.members) {
-					refusal = got.err
-					return done
-				}
-			}
-			return notYet
-		})
+		}
+		return notYet
+	})
 	return refusal
+}
+
+// OverFeeCapOfMost offers a transaction to each of several nodes, and returns a refusal if more than half find it to be over
+// their fee caps. The node that took it may then have passed it on to nobody.
+func OverFeeCapOfMost(ctx context.Context, ledger Client, tx *types.Transaction) (refusal error) {
+	members, refused, others := membersOf(ledger), 0, 0
+	if len(members) == 1 {
+		return nil
+	}
+	offerToEach(ctx, members, tx, func(err error) progress {
+		if !IsOverFeeCap(err) {
+			others++
+		} else if refused++; 2*refused > len(members) {
+			refusal = err
+		}
+		if refusal != nil || 2*others >= len(members) {
+			return done
+		}
+		return notYet
+	})
+	return refusal
+}
+
+// offerToEach sends a transaction to every node, and passes on the replies that come soon.
+//
+// SECURITY: the requests outlast the wait, or a liar could call off the others' by answering first.
+func offerToEach(ctx context.Context, members []Client, tx *types.Transaction, take func(error) progress) {
+	ctx, cancel := context.WithTimeout(ctx, 2*hedgeAfter)
+	defer cancel()
+	askAll(ctx, members, func(ctx context.Context, node Client) (none struct{}, _ error) {
+		one, isConnection := node.(member)
+		if !isConnection {
+			return none, node.Send(ctx, tx)
+		}
+		outcome := make(chan error, 1)
+		lasting, release := one.nodes[0].untilAbandoned(context.WithoutCancel(ctx))
+		go func() {
+			defer release()
+			outcome <- node.Send(lasting, tx)
+		}()
+		select {
+		case err := <-outcome:
+			return none, err
+		case <-ctx.Done():
+			return none, ctx.Err()
+		}
+	}, func(got reply[struct{}]) progress { return take(got.err) })
 }
 
 // NextNonce returns the first nonce of an account that neither a block nor the mempools have used. It is the nodes' middle

@@ -186,8 +186,15 @@ func (n *Nodes) Send(ctx context.Context, tx *types.Transaction) error {
 		return node, err
 	}
 	answerer, err := hedgeWithRetry(ctx, n, send)
-	switch {
-	case err == nil || IsAlreadyKnown(err):
+	if isPermanent(err) && !IsAlreadyKnown(err) {
+		n.bench(answerer) // No other node was asked, so the next offer goes to one that may disagree.
+	}
+	if isNonceUsed(err) { // An earlier attempt whose reply was lost may have sent this same transaction.
+		if _, missing := n.Receipt(ctx, tx.Hash()); missing == nil {
+			err = nil
+		}
+	}
+	if err == nil || IsAlreadyKnown(err) {
 		// A node can accept a transaction and pass it on to nobody, so the others get it too.
 		for _, other := range n.nodes {
 			if latest, _ := n.standing(other); other != answerer && !latest.isDown() {
@@ -199,13 +206,6 @@ func (n *Nodes) Send(ctx context.Context, tx *types.Transaction) error {
 					}
 				}()
 			}
-		}
-	case isPermanent(err):
-		n.bench(answerer) // No other node was asked, so the next offer goes to one that may disagree.
-	}
-	if isNonceUsed(err) { // An earlier attempt whose reply was lost may have sent this same transaction.
-		if _, missing := n.Receipt(ctx, tx.Hash()); missing == nil {
-			return nil
 		}
 	}
 	return err

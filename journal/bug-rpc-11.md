@@ -1,0 +1,18 @@
+Status: fixed
+Test: go test ./client ./internal/admin -count 1 -run '^TestOneNodeOfTwo(IsNotBelieved|CannotConfirmAPause)AgainstTheOther$'
+
+# Of two nodes that differed, the one that claimed more blocks was believed
+
+**How it showed.** In a second reading of [rpc-5](bug-rpc-5.md). One of two listed nodes invented a branch with a mint, while the other showed the true one.
+After 5 s the client said `minted` and final. `admin pause` said "done" in the same way. So a second node was a second chance to be lied to.
+
+**Cause.** The rule that lets one of two nodes stand in for the other ([clients-14](bug-clients-14.md)) also applied when both answered.
+
+**Fix.** While two nodes are on different branches, either is good only for sending. While one is out of reach, the other is the only node that the
+client has, and is trusted about what is final as a single listed node is. It takes three to outvote a liar.
+
+**Test.** Both failed without the fix.
+
+**Cost.** While one of two nodes is stuck on a branch that was replaced, not even a final transfer has a status.
+
+**Tried against it.** The tests of `lab/e2e` that lose, cut off or delay one of two nodes.
