@@ -31,4 +31,5 @@ A node that has once seen a signed transaction can show it as pending after the 
 That is true as far as it goes, since that node can still send it.
 A second reading ran `TestOneBadNodeOfThreeNeitherChangesNorPreventsAnAnswer` and `TestOneNodeOfThreeIsNotBelievedWhileTheOthersAreDown` on the code before the fix, where both fail, and found
 [rpc-9](bug-rpc-9.md), [rpc-10](bug-rpc-10.md) and rpc-11. With all nodes 500 ms away and 2 s blocks, a status, a balance, a quote, `audit` and `admin status` each answered, in 6 to 10 s.
-That is round trips made one after another, and no time limit of the commands was reached.
+That is round trips made one after another, and no time limit of the commands was reached. At 800 ms a pause was confirmed after 13 s.
+At 1.5 s every command fails, and says so: a node has 4 s to connect and give its head, which takes four round trips, or six with TCP's and TLS's.
