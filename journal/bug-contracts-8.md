@@ -13,7 +13,7 @@ records how far each lane is signed. A coordinator uses it for 64 blocks after l
 or one that has not moved for eight blocks, and must serve a lane that has waited that long. That leaves lane 0 nine blocks in twelve, and peak needs 8.35.
 
 An announcement cannot be turned against honest batches, as the mark in [contracts-1](bug-contracts-1.md) was. It needs a quorum's signatures, binds only after four blocks, and coordinators read it and
-plan by it. It lapses if its lane does not move for 16 blocks, and ends after 64, so one that is forged or cannot be served does not last.
+plan by it. It lapses if its lane does not move for 16 blocks, and ends after 64, and idle blocks postpone it ([contracts-20](bug-contracts-20.md)).
 
 **Test.** The rival outbids the real coordinators in every block, at peak and behind a backlog of large deposits, and tries the worst delivery first, whole or in parts. The remittances' p99 is 15 to 17 s, also over 330 s.
 `Turns.t.sol` has the original case, which failed before, and each rule. The invariants forecast the rules, and notice two planted bugs. `TestAnnouncementsDoNotHoldUpHonestBatches` has a stranger announce
@@ -28,3 +28,5 @@ A lane has turns only while the caps have room for its largest transfer. A Vault
 **Tried against it.** After a fee war, a standby preferred a batch small enough for its node's fee cap, which was the rival's own, and so saw nothing wrong for a minute.
 At the Minter it now prefers at least a checkpoint. The seeds found that keeping space for the announcement could leave none for a checkpoint, so an offer names only what fits.
 A longer run had a p99 of 33 s, because the coordinators stood by while the rival worked through one announcement, and made the next too late.
+A second reading played announcements that no coordinator can serve, which broke P5 ([contracts-20](bug-contracts-20.md)), and rivals that leave blocks idle ([coordinator-30](bug-coordinator-30.md), [coordinator-31](bug-coordinator-31.md)).
+By reading, a losing offer changes nothing but the announcements, they can only refuse a delivery, and they end within 64 blocks, so none matters after a repair's timelock or at a successor.

@@ -18,3 +18,4 @@ the Minter below peak, at a third of an ether a block. If checkpoints are cut fo
 From about 75 gwei, one transaction a block under geth's cap cannot carry peak. A new deployment is needed.
 
 **Tried against it.** A stranger that announces everything at 70 gwei has no honest part refused. The seeds' attacker and dawdler now ask the Minter for parts too.
+A second reading ran announcers at 48 to 70 gwei, under which P5 held, and rivals at 48 to 59 gwei. It played the limits above, which break P5, and are open as [contracts-21](bug-contracts-21.md) and [coordinator-32](bug-coordinator-32.md).

@@ -18,6 +18,8 @@ contract Minter is IMinter, Endpoint {
     /// @dev These are in blocks. `IMinter.offer` has the rules.
     uint64 private constant NOTICE = 4;
     uint64 private constant TURN = 8;
+    uint64 private constant IDLE = 2;
+    uint64 private constant POSTPONEMENT = 12;
     uint64 private constant LAPSE = 16;
     uint64 private constant LIFETIME = 64;
     /// @dev What geth lets a transaction cost by default, and a little more than the costliest mint.
@@ -88,6 +90,7 @@ contract Minter is IMinter, Endpoint {
     /// @dev SECURITY: without turns, whoever wins every block could spend each on one lane, or on a part of one entry,
     /// and let the other deposits expire.
     function deliverPart(Attestation[] calldata attestations, Run[3] calldata runs, uint32 limit) public {
+        _postponeIfIdle();
         uint256 turns = _turns();
         uint256[3] memory from;
         for (uint256 lane; lane < LANES; lane++) {
@@ -176,6 +179,18 @@ contract Minter is IMinter, Endpoint {
             (known.count, known.until) = (count, number + LIFETIME);
         }
         return true;
+    }
+
+    /// @dev SECURITY: only its maker may hold an announcement's signatures, and lane 0 must not wait for those. Nobody can
+    /// keep the Minter idle while a coordinator is trying to serve the lane.
+    function _postponeIfIdle() private {
+        uint64 number = _blockNumber();
+        unchecked {
+            if (number <= _deliveredAt + IDLE) return;
+            for (uint8 lane = 1; lane < LANES; lane++) {
+                if (_stands(lane, number)) _announcements[lane].from = number + POSTPONEMENT;
+            }
+        }
     }
 
     /// @dev SECURITY: an announcement must end by itself, since nobody may be able to deliver what it names.

@@ -121,6 +121,32 @@ contract TurnsTest is AtMinter {
         vm.assertEq(abi.encode(minter.announcements()[0]), abi.encode(2, number() + 4, number() + 64));
     }
 
+    /// @dev Bug contracts-20.
+    function testTwoIdleBlocksPostponeTheAnnouncementOfALargerLane(bool isLane2) public {
+        moveAll();
+        announce(isLane2 ? 2 : 1, 1);
+        for (uint256 round; round < 3; round++) {
+            for (uint256 i; i < (round == 0 ? 7 : 12); i++) {
+                submit(end, only(0, 1));
+            }
+            Batch memory batch = only(0, 1);
+            for (uint256 i; i < 2; i++) {
+                skip(1);
+                vm.expectRevert(outOfTurn);
+                minter.deliver(batch.attestations, batch.runs);
+            }
+        }
+    }
+
+    function testIdleBlocksReviveNoAnnouncement() public {
+        moveAll();
+        announce(1, 1);
+        skip(19);
+        for (uint256 i; i < 14; i++) {
+            submit(end, only(0, 1));
+        }
+    }
+
     /// @dev Three stolen keys can sign a count that the lane will never reach.
     function testAnAnnouncementEndsThoughItsLaneKeepsMoving() public {
         moveAll();

@@ -34,7 +34,7 @@ type failover struct {
 	losses                        int
 	lastLoss                      uint64    // the block in which a rival last won
 	steppedDownAt, probationUntil uint64    // blocks
-	crowdedUntil                  uint64    // block
+	crowdedUntil, distrustUntil   uint64    // blocks
 	watched                       []dueWork // oldest first
 	// isUntried means that nothing has been sent since the takeover, and wasRefused that the inbox has refused
 	// an attempt. Whatever did that has probably held the rival up too.
@@ -80,7 +80,9 @@ func (f *failover) expect(cursors, planned, deliverable counts, now moment) {
 // check makes this coordinator active if the rival has missed a deadline. The slack is added to the patience.
 func (f *failover) check(head ethrpc.Header, now time.Time, slack time.Duration) {
 	if len(f.watched) > 0 && f.watched[0].since.missedBy(head, now, f.patience+slack) {
-		f.takeOver(head.Number)
+		if f.takeOver(head.Number); f.hasJustLost(head.Number) {
+			f.distrustUntil = head.Number + probation
+		}
 	}
 }
 

@@ -272,6 +272,8 @@ func (r *Relayer) applyReceipt(tx pendingTx, receipt ethrpc.Receipt, isLast bool
 				r.offerUntil = receipt.Block + offerFor
 			}
 		}
+	case r.status.OneDeliveryPerBlock && r.backlog > 0 && receipt.Block < r.failover.distrustUntil:
+		// This rival stopped when we last left it the work. A backlog has no blocks to spare for finding that out again.
 	case isLast: // A rival that won only the earlier batches has not taken over.
 		r.failover.lost(receipt.Block)
 	}

@@ -13,10 +13,15 @@ import (
 
 // These are the Minter's, in blocks but for the last. IMinter.offer has its rules.
 const (
-	turnBlocks  = 8
-	lapseBlocks = 16
-	mintGas     = 40_000
+	turnBlocks   = 8
+	idleBlocks   = 2
+	postponement = 12
+	lapseBlocks  = 16
+	mintGas      = 40_000
 )
+
+// margin is how many blocks late a batch may be, and still come before the end of a postponement.
+const margin = 1
 
 // offerFor is for how many blocks batches go as offers, after a rival has taken a block and left their work undone.
 const offerFor = 64
@@ -36,6 +41,15 @@ type turns struct {
 // waiting, which only narrows the choice.
 func (r *Relayer) nextTurns(p planner, f forecast) (t turns) {
 	block, movedAt := r.head.Number+1, forecastOf(r.status, 0).served
+	announcements := r.announcements
+	postponeIfIdle := func() {
+		for lane := 1; lane < protocol.Lanes && block > slices.Max(movedAt[:])+idleBlocks; lane++ {
+			if known := &announcements[lane]; block < max(known.From, movedAt[lane])+lapseBlocks {
+				known.From = block + postponement
+			}
+		}
+	}
+	postponeIfIdle()
 	for _, sent := range r.pending {
 		for lane := range movedAt {
 			if sent.reach[lane] > sent.from[lane] {
@@ -46,11 +60,11 @@ func (r *Relayer) nextTurns(p planner, f forecast) (t turns) {
 	}
 	isRested := func(lane int) bool { return block >= movedAt[lane]+turnBlocks }
 	isOverdue := false
-	for lane, known := range r.announcements {
+	for lane, known := range announcements {
 		t.hasTurn[lane] = !t.isContested
 		stands := block < known.Until && known.Count > f.cursors[lane] && block < max(known.From, movedAt[lane])+lapseBlocks
 		hasRoom := min(f.daily[lane], f.burst[lane]) >= p.status.Limits()[lane] || (p.last(lane) > f.cursors[lane] && p.affords(f, lane))
-		if stands && hasRoom {
+		if isPostponed := lane > 0 && known.From > block+margin; stands && hasRoom && !isPostponed {
 			t.isContested, isOverdue = true, isOverdue || isRested(lane)
 		}
 	}

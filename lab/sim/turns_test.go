@@ -8,6 +8,8 @@ import (
 
 	"github.com/ethereum/go-ethereum/params"
 
+	"trestle.example/trestle/internal/keys"
+	"trestle.example/trestle/internal/knownbug"
 	"trestle.example/trestle/protocol"
 )
 
@@ -17,10 +19,10 @@ func onMinter(t *testing.T, play func(*stage)) {
 }
 
 // hog has a stranger outbid everybody for the next block. It offers each lane's nearest checkpoint, from the highest lane
-// down, first as a part of one entry if it may, so that the Minter takes the worst that its rules allow.
-func (s *stage) hog(inParts bool) {
+// down, first in the smallest parts, so that the Minter takes the worst that its rules allow.
+func (s *stage) hog(limits ...uint32) {
 	from, tip := s.head().books.consumed, int64(5_000*gwei)
-	for _, limit := range map[bool][]uint32{false: {490}, true: {1, 490}}[inParts] {
+	for _, limit := range limits {
 		for lane := protocol.Lanes - 1; lane >= 0; lane-- {
 			var nearest *delivery
 			for _, said := range s.oracle.statements {
@@ -44,6 +46,66 @@ func (s *stage) hog(inParts bool) {
 	}
 }
 
+// announceAll has a stranger announce all that is signed, with the help of some signers that sign for it alone.
+func (s *stage) announceAll(helpers ...keys.Key) {
+	for _, goal := range slices.Backward(s.oracle.checkpoints[protocol.Ashgrove]) {
+		d, _ := s.trueDelivery(goal, goal)
+		if len(d.signatures) == 0 || len(d.signatures)+len(helpers) < threshold {
+			continue
+		}
+		for _, key := range helpers {
+			d.signatures[key.Address()] = sign(key, folio{protocol.Ashgrove, 0}, goal)
+		}
+		tx := d.to(s.ledger, 0)
+		tx.data = asOffer(tx.data)
+		s.submit(tx)
+		return
+	}
+}
+
+// honestBatch returns a coordinator's transaction from the mempool, or nil.
+func (s *stage) honestBatch() *transaction {
+	for _, tx := range s.pool {
+		if tx.from == coordinatorKeys[0].Address() || tx.from == coordinatorKeys[1].Address() {
+			return tx
+		}
+	}
+	return nil
+}
+
+// playFickleRival has a stranger take each block that a coordinator is about to use, and no other. It sends a copy of
+// that batch, or else the worst delivery that it can, beside a backlog of large deposits.
+func (s *stage) playFickleRival(copies bool) {
+	if !copies {
+		s.send(800, 250_000)
+		s.run(30, 0)
+	}
+	s.beforeBlock = func() {
+		switch honest := s.honestBatch(); {
+		case honest == nil:
+		case copies:
+			tx := s.call(attacker, s.Bridge, honest.data)
+			tx.gas, tx.tip = params.MaxTxGas, 5_000*gwei
+			s.submit(tx)
+		default:
+			s.hog(1, 490)
+		}
+	}
+	for range 180 {
+		s.send(2, 2_000)
+		s.run(1, peak)
+	}
+}
+
+// expectLateMints is for an open bug, by which remittances miss P5.
+func (s *stage) expectLateMints(bug string) {
+	var found error
+	if wait := slices.Max(s.waits[0]); wait >= p5 {
+		found = fmt.Errorf("a mint waited %d s", wait)
+	}
+	knownbug.Expect(s.t, bug, "a mint waited", found)
+}
+
 // Large deposits outrun the bucket for the whole test, so the rival has something of theirs to deliver in every block.
 func TestARivalThatWinsEveryBlockStarvesNoLaneOfTheMinter(t *testing.T) {
 	t.Parallel()
@@ -56,7 +118,7 @@ func TestARivalThatWinsEveryBlockStarvesNoLaneOfTheMinter(t *testing.T) {
 					}
 					s.send(800, 250_000)
 					s.run(30, 0)
-					s.beforeBlock = func() { s.hog(inParts) }
+					s.beforeBlock = func() { s.hog(map[bool][]uint32{false: {490}, true: {1, 490}}[inParts]...) }
 					for range 108 {
 						s.send(2, 2_000)
 						s.run(1, peak)
@@ -82,16 +144,7 @@ func TestAnnouncementsDoNotHoldUpHonestBatches(t *testing.T) {
 			onMinter(t, func(s *stage) {
 				s.baseFee = baseFee * gwei
 				s.head().state.SetBalance(coordinatorKeys[0].Address(), cost(1_000, ether), 0)
-				s.beforeBlock = func() {
-					for _, goal := range slices.Backward(s.oracle.checkpoints[protocol.Ashgrove]) {
-						if d, _ := s.trueDelivery(goal, goal); len(d.signatures) >= threshold {
-							tx := d.to(s.ledger, 0)
-							tx.data = asOffer(tx.data)
-							s.submit(tx)
-							return
-						}
-					}
-				}
+				s.beforeBlock = func() { s.announceAll() }
 				s.send(400, 250_000)
 				for range 84 {
 					s.send(2, 2_000)
@@ -129,5 +182,77 @@ func TestACheckpointIsMintedInBlocksThatCannotHoldIt(t *testing.T) {
 		if s.run(12+p5, 0); len(s.waits[0]) < 1_000 {
 			t.Error(s.coordinators[0].complaints[protocol.Ashgrove])
 		}
+	})
+}
+
+// The honest quorum needs a signer that is 15 s behind. Two dishonest ones give a stranger a quorum that much sooner.
+func TestAnAnnouncementThatNoCoordinatorCanServeDoesNotHoldUpRemittances(t *testing.T) {
+	onMinter(t, func(s *stage) {
+		s.signers[3].gone, s.signers[4].gone = true, true
+		s.signers[2].nodes[protocol.Ashgrove].lag = 15
+		s.beforeBlock = func() { s.announceAll(signerKeys[3:]...) }
+		for second := range 132 {
+			if second%36 == 0 {
+				s.send(1, 2_000)
+				s.send(1, 30_000)
+			}
+			s.run(1, peak)
+		}
+		for lane := range protocol.Lanes {
+			s.demandP5(lane, 0)
+		}
+	})
+}
+
+func TestARivalThatDeliversOnlyToBeatTheCoordinatorsDoesNotSlowTheMinter(t *testing.T) {
+	t.Parallel()
+	for _, copies := range []bool{false, true} {
+		t.Run(fmt.Sprint(copies), func(t *testing.T) {
+			onMinter(t, func(s *stage) {
+				s.playFickleRival(copies)
+				s.demandP5(0, 0)
+				s.demandP5(1, 0)
+			})
+		})
+	}
+}
+
+func TestDistantCoordinatorsKeepP5AtAContestedMinter(t *testing.T) {
+	onMinter(t, func(s *stage) {
+		for _, c := range s.coordinators {
+			c.congest(500 * time.Millisecond)
+		}
+		s.playFickleRival(false)
+		s.expectLateMints("coordinator-31")
+	})
+}
+
+func TestPeakIsMintedAtAVeryHighBaseFeeUnderGethsCap(t *testing.T) {
+	onMinter(t, func(s *stage) {
+		s.baseFee = 110 * gwei
+		s.head().state.SetBalance(coordinatorKeys[0].Address(), cost(1_000, ether), 0)
+		s.run(96, peak)
+		s.expectLateMints("coordinator-32")
+	})
+}
+
+func TestAStrangerCannotUseTheRuleForPartsToSlowTheMinter(t *testing.T) {
+	t.Parallel()
+	t.Run("small parts at a high base fee", func(t *testing.T) {
+		onMinter(t, func(s *stage) {
+			s.baseFee, s.beforeBlock = 56*gwei, func() { s.hog(1, 149, 490) }
+			for _, key := range coordinatorKeys {
+				s.head().state.SetBalance(key.Address(), cost(1_000, ether), 0)
+			}
+			s.run(84, peak)
+			s.expectLateMints("contracts-21")
+		})
+	})
+	t.Run("announcements in small blocks", func(t *testing.T) {
+		onMinter(t, func(s *stage) {
+			s.gasLimit, s.beforeBlock = 12_000_000, func() { s.announceAll() }
+			s.run(96, peak/2)
+			s.expectLateMints("contracts-21")
+		})
 	})
 }

@@ -62,7 +62,8 @@ interface IMinter {
     ///     or one below that. So each waiting lane moves about every 8 blocks, and the lowest gets the other blocks.
     ///  2. `limit` must not stop a lane, unless it is at least `checkpointSize`. At a base fee at which that many mints of
     ///     40,000 gas would cost over 1 ether, it is enough that `limit` of them would cost a third of one.
-    /// An announcement ends 64 blocks after its count last rose, and lapses if its lane does not move for 16.
+    /// An announcement ends 64 blocks after its count last rose, and lapses if its lane does not move for 16. Since nobody may
+    /// be able to serve it, a delivery that follows two blocks without any postpones those of lanes 1 and 2 for 12 blocks.
     function offer(
         IInbox.Attestation[] calldata attestations,
         IInbox.Run[3] calldata runs,

@@ -18,6 +18,7 @@ abstract contract Coordinators is Users {
     /// @param refusal The error that the batch must meet, or zero.
     /// @param limit The most entries that each lane may consume.
     struct Forecast {
+        bool[3] isPostponed;
         bytes4 refusal;
         uint32 limit;
         Tally[3] cursors;
@@ -38,6 +39,7 @@ abstract contract Coordinators is Users {
     /// @dev What `contest` has announced to the Minter, and in which block.
     uint64[3] private announced;
     uint256 private announcedAt;
+    uint256[3] private bindsFrom;
 
     function deliverHonestly(uint256 seed) public action(seed) {
         Endpoint to = anyEnd();
@@ -76,6 +78,7 @@ abstract contract Coordinators is Users {
         announcedAt = vm.getBlockNumber();
         for (uint256 lane; lane < 3; lane++) {
             announced[lane] = batch.attestations[0].checkpoint[lane].count;
+            bindsFrom[lane] = announcedAt + 4;
         }
         vm.roll(announcedAt + 2);
         for (uint256 i; i < 8; i++) {
@@ -205,6 +208,7 @@ abstract contract Coordinators is Users {
     function confirm(Endpoint to, Forecast memory expected) private {
         Tally[3] memory cursors = to.cursors();
         for (uint8 lane; lane < 3; lane++) {
+            if (expected.isPostponed[lane]) bindsFrom[lane] = vm.getBlockNumber() + 12;
             if (expected.cursors[lane].blockNumber == MOVED) {
                 expected.cursors[lane].blockNumber = uint64(vm.getBlockNumber());
             }
@@ -238,13 +242,14 @@ abstract contract Coordinators is Users {
         if (result.limit == NO_LIMIT && wastesTheBlock(minter, batch, result)) return IInbox.LaneLeftShort.selector;
         Tally[3] memory before = minter.cursors();
         uint256 number = vm.getBlockNumber() + 1;
+        uint256 last = Math.max(before[0].blockNumber, Math.max(before[1].blockNumber, before[2].blockNumber));
         uint256 lowest = 3;
         bool isOverdue;
         for (uint8 lane; lane < 3; lane++) {
-            if (number < announcedAt + 4 || number >= announcedAt + 64 || announced[lane] <= before[lane].count) {
-                continue;
-            }
-            if (number >= Math.max(announcedAt + 4, before[lane].blockNumber) + 16) continue;
+            if (number >= announcedAt + 64 || announced[lane] <= before[lane].count) continue;
+            if (number >= Math.max(bindsFrom[lane], before[lane].blockNumber) + 16) continue;
+            result.isPostponed[lane] = lane != 0 && number > last + 2;
+            if (result.isPostponed[lane] || number < bindsFrom[lane]) continue;
             if (room(minter, lane) < [1_000e6, 25_000e6, MAX_AMOUNT][lane]) continue;
             lowest = Math.min(lowest, lane);
             isOverdue = isOverdue || number >= before[lane].blockNumber + 8;
