@@ -21,13 +21,13 @@ Four stories and stricter checks were then added, for the bugs that were still o
 | `debts` | Both replicas and the command called a true refund `voided` between the two repairs (api-30) |
 | `hog` | The rival won all 50 blocks, and remittances waited 51 s (contracts-8) |
 
-**With the fixes**, each story was played on its own, at commits from 8abb513 to 26f3c19, on a machine with 4 to 20 runnable threads for each core.
+**With the fixes**, each story was played on its own, at commits from 8abb513 to 67c1f8d, on a machine with 4 to 20 runnable threads for each core.
 No run found money astray, and the last run of each story found no false answer.
 
 | Stories | Their last run |
 | --- | --- |
-| `outages`, `liars`, `obstacles`, `changes`, `upheaval`, `partitions`, `flood`, `hog`, `debts`, `move` | Every check kept |
-| `theft`, `relapse`, `rivals`, `deceit` | Every check kept but N8. A replica was some blocks behind for seconds at a time, and commands took up to 12 s. The load is the likely cause, which only a run on an idle machine can show |
+| `outages`, `liars`, `obstacles`, `changes`, `upheaval`, `partitions`, `flood`, `deceit`, `hog`, `debts`, `move` | Every check kept |
+| `theft`, `relapse`, `rivals` | Every check kept but N8. A replica was some blocks behind for seconds at a time. The load is the likely cause, which only a run on an idle machine can show |
 | `peak` | Other work shared its cores, so it offered only 250 transfers a second, and broke N8 and T1 (mints 33.2 s). It has yet to be played on an idle machine |
 
 Earlier runs of these stories failed on time at the worst of that load. Where the cause was the check's own proxies, they were given threads of their own.
