@@ -18,3 +18,4 @@ wait out a stall. The test keeps its case for a Brindle for which they do not wa
 
 **Tried against it.** Stalls of one and of eight minutes, on either ledger.
 A second reading added a catch-up that is followed by a reorg of up to seven blocks, in the monitor's absence. Nothing paused.
+After monitor-5, the stall of 60 s was played again with real signers and Brindle's default confirmations, and nothing paused. `false-alarms-short-branches.toml` passed unchanged.

@@ -16,3 +16,4 @@ and exited 0. Once the proposal lapsed, the thief's guardian could accept, and n
 **Cost.** A renewal starts the timelock again, as it does in the contract.
 
 **Tried against it.** The same command again, also after its endorsements have expired, and a renewal with two endorsements.
+A second reading ran the test and read the fix, and found nothing.

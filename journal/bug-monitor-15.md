@@ -11,7 +11,9 @@ in every lane, or had before its last change. 7c56a28 paused the mint on such a 
 no rule of the monitor alone can tell the two apart. An allowed reorg also moves an honest release further back than any burn waits.
 
 **Fix.** None. Signers would have to wait for a settled block of the destination in these cases too. For a release that is 84 s of Ashgrove, which breaks P5,
-and under Brindle's tag it is the tag's whole delay. For a Brindle with one confirmation, and under Ashgrove's tag alone, it looks possible, and is left to try.
+and under Brindle's tag it is the tag's whole delay. For a Brindle with one confirmation we tried it. The early mint was then paused, but a signer beside an
+idle Brindle abstained, and the three tests of signing beside such a ledger failed. That is a fix left to finish: signers would have to say `signing` while nothing waits,
+and each deposit would wait for a coordinator's empty transaction. Under Ashgrove's tag alone it has not been tried.
 
 **Test.** A release, and a mint on a Brindle with a tag and on one with one confirmation. Each requires the alert, and expects that nothing is paused.
 

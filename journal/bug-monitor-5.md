@@ -32,3 +32,6 @@ the coordinator sends empty transactions until the signers sign. Signers of an e
 blocks that the signers saw, and backdates their replacements: that version pauses, and this one does not. The simulation runs the real signers
 through stalls, catch-ups and shorter branches.
 5,000 seeds passed. A signer that was holding deposits back first still said `signing`, which means caught up, and now says `abstaining`.
+A second reading found no pause of an honest bridge. `TestHonestMintsAmidShorterBranchesPauseNothing` passed 100 seeds, and fails if signers run 24 s further ahead.
+Real signers and a real monitor went through A6's stall of 60 s, and one of 90 s between two shorter branches while the monitor was wiped. It did find that deposits
+could stall for good ([signer-13](bug-signer-13.md)), or wait needlessly ([signer-14](bug-signer-14.md)).

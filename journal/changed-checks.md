@@ -76,3 +76,6 @@
 | `TestOneLiarOfThreeCannotHaveTheClientCallABurnPaid`, `TestARangeThatEndsAtALaggingNodesHeadAccusesNobody` | Two good nodes of three now give the true answer, where there was none | Stricter, by reading: each demands that answer, and the lone node's case is unchanged |
 | `TestPendingFailedAndUnknownAreToldApart`, `TestFinalityByTag` | A ledger without blocks looks cut off, so their clients say that it idles | As strict, by reading: the same stages are required, and the first also requires "cannot tell" without that setting |
 | `TestADepositIsFoundWhenItsReceiptAndItsBlockAreTooLarge` | Its stub now serves state, and refuses every query that names no chunk, payment or repair | Right, by reading: the fix needs the state, and the stub refuses more logs than before |
+| `TestSequencerCatchUpPausesNothing`, `TestCatchUpAndReorgTogetherPauseNothing` | They deliver a signature from Brindle's stall, which signers now make only where it has one confirmation (monitor-5), so they use that | Right: real signers signed nothing ahead through stalls of 60 s and 90 s, and nothing paused. The second had lost its case for the default confirmations, which `TestHonestMintsAmidShorterBranchesPauseNothing` now has, with shorter branches for its reorg |
+| The signer's tests, whose destination now keeps up, and two that give it one confirmation | Signers wait for Brindle (monitor-5) | Right, but weaker, which is the fix's recorded cost: with several confirmations a signer no longer signs deposits without its destination. Keeping the destination close hid [signer-13](bug-signer-13.md), which has its own test |
+| `TestIncidentInTheMonitorsAbsenceIsFound`, and the simulation's garbled monitor | Each lost an exception | Stricter, by reading. A lone node no longer repeats a lie, which the oracle had excused, and three nodes are lied to freely |

@@ -149,3 +149,58 @@ func TestEarlyDeliveriesInTheMonitorsAbsenceArePausedWhereSignersDoNotWait(t *te
 		})
 	}
 }
+
+// Brindle's timestamps repeat, jump and fall ever further behind, and both ledgers go to shorter branches. Signers keep what any
+// earlier block allowed.
+func TestHonestMintsAmidShorterBranchesPauseNothing(t *testing.T) {
+	for seed := range uint64(4) {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			w, random := start(t), rand.New(rand.NewPCG(seed, 77))
+			if seed%2 == 0 {
+				w.stop()
+			}
+			w.idle, w.halted[brindle] = true, true
+			l, a := w.ledgers[brindle], w.ledgers[ashgrove]
+			var until uint64
+			var highest [2]uint64 // A reorg goes back from there.
+			rule := w.status(brindle).Depth()
+			for range 40 {
+				w.run(time.Duration(random.IntN(25)) * time.Second)
+				for range random.IntN(6) {
+					l.MinePending(min(uint64(w.now.Unix()), l.Tip().Time+[]uint64{0, 0, 1, 1, 1, 1, 2, 13}[random.IntN(8)]))
+				}
+				highest[brindle] = max(highest[brindle], l.Tip().Number)
+				s := l.Tip().Number - rule.Unsettled()
+				until = max(until, rule.SignableUntil(l.Blocks[s].Time, l.Blocks[s].Time-l.Blocks[s-1].Time))
+				needed := confirmations[ashgrove]
+				for i := len(a.Blocks) - 1; a.Blocks[i].Time > until; i-- {
+					for lane := range needed {
+						needed[lane]++
+					}
+				}
+				if d := uint64(random.IntN(3)); d > 0 && l.Tip().Number-d+2 >= highest[brindle] &&
+					l.Blocks[len(l.Blocks)-1].Txs == nil && l.Blocks[len(l.Blocks)-int(d)].Txs == nil {
+					l.Rewind(l.Tip().Number - d)
+				}
+				w.relay(brindle, needed)
+				for range confirmations[brindle][2] { // The review dates a mint by the block that makes it final.
+					l.MinePending(min(uint64(w.now.Unix()), l.Tip().Time+uint64(random.IntN(2))))
+				}
+				highest[ashgrove] = max(highest[ashgrove], a.Tip().Number)
+				if d := uint64(random.IntN(8)); random.IntN(6) == 0 && a.Tip().Number-d+7 >= highest[ashgrove] {
+					a.Rewind(a.Tip().Number - d)
+				}
+			}
+			w.idle, w.halted[brindle] = false, false
+			w.run(3 * time.Minute)
+			if w.monitor != nil {
+				w.wantRunning()
+			}
+			w.wipe()
+			w.run(time.Minute)
+			if w.wantRunning(); w.monitor.Memory().Bookmarks[brindle].Reviewed+30 < l.Tip().Number {
+				t.Error("the review has not reached the mints")
+			}
+		})
+	}
+}
