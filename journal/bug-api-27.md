@@ -34,6 +34,7 @@ questions about nothing got a denial, in up to 15.9 s, or 2.9 s for a payout's I
 A second reading found that a signer who only lagged counted as saying that there was no further block, so a replica that was cut off said `stalled`; that case
 of `TestHealth` failed, and a signer must now be at the nodes' block. It also found [api-34](bug-api-34.md), [sdk-23](bug-sdk-23.md) and [web-6](bug-web-6.md). A replica's process
 was frozen five times, for 7 or 15 s, and in 5,400 answers after the thaws was never over one block behind without saying so.
+A PostgreSQL database that came back old or empty while a denial waited led to the transfer being found, by ID, by transaction and in a list.
 
 **Why a halt can be `degraded`.** With no signer at their block, nodes that are cut off and a ledger that has halted give the same replies, and `stalled` is false of the first.
 So the replica says `stale`, which is "cannot tell". That includes a halt during which every signer was restarted, since they then have no height.
