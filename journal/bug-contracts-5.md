@@ -25,3 +25,4 @@ in parts across a handover and before a repair, and a debt that shrinks into a s
 A second reading of the Go client found [clients-17](bug-clients-17.md), and a refund that was paid in part, struck
 and called released ([api-11](bug-api-11.md)).
 For the index, see the random histories in [api-11](bug-api-11.md).
+A second reading compared `caps.pml` with the Vault's payments in halves and its restored debts, and found it faithful. It leaves out a change of the cap and a handover.
