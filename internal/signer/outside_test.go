@@ -1,0 +1,54 @@
+package signer
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/ethereum/go-ethereum"
+	"github.com/ethereum/go-ethereum/common"
+
+	"trestle.example/trestle/internal/ethrpc"
+	"trestle.example/trestle/internal/knownbug"
+)
+
+// mute is a node whose calls time out while it is silent.
+type mute struct {
+	ethrpc.Client
+	silent bool
+}
+
+func (m *mute) Call(ctx context.Context, call ethereum.CallMsg, at common.Hash) ([]byte, error) {
+	if m.silent {
+		return nil, context.DeadlineExceeded
+	}
+	return m.Client.Call(ctx, call, at)
+}
+
+func TestAStateThatTimedOutLeavesNoGapInTheRecentHeights(t *testing.T) {
+	servedAfterGap := func(timesOut bool) []uint64 {
+		w := newWorld(t)
+		node := &mute{Client: w.source}
+		w.attester = NewAttester(testRoute, node, w.destination, testKey, w.disk, maxHeadAge)
+		w.source.Idle(10)
+		w.run()
+
+		node.silent = timesOut
+		w.source.Mine(10)
+		w.run()
+
+		node.silent = false
+		for range 15 {
+			w.source.Mine(10)
+		}
+		w.run()
+		w.run()
+		return totalsOf(w.page().Checkpoints)
+	}
+	var found error
+	if got, want := servedAfterGap(true), servedAfterGap(false); !slices.Equal(got, want) {
+		found = fmt.Errorf("the feed has a gap: it serves %v, want %v", got, want)
+	}
+	knownbug.Expect(t, "outside-8", "the feed has a gap", found)
+}
