@@ -10,6 +10,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"trestle.example/trestle/internal/ethrpc"
+	"trestle.example/trestle/internal/knownbug"
 	"trestle.example/trestle/protocol"
 )
 
@@ -42,6 +43,27 @@ func TestTwoNodesOfThreeSufficeWhileABlockArrives(t *testing.T) {
 	if reply := r.request("/v1/transactions/" + tx.Hex()); reply.Code != http.StatusOK {
 		t.Error(reply.Body.String())
 	}
+}
+
+// hungNode is a node that stopped answering after it had given its head.
+type hungNode struct{ asked }
+
+func (hungNode) Receipt(ctx context.Context, _ common.Hash) (ethrpc.Receipt, error) {
+	<-ctx.Done()
+	return ethrpc.Receipt{}, ctx.Err()
+}
+
+func TestTwoNodesSufficeBesideAHungOneWhileABlockArrives(t *testing.T) {
+	r := startReplica(t)
+	first, tx, block := r.nodes[protocol.Ashgrove], common.Hash{7}, r.Ashgrove.Tip()
+	first.peers = []ethrpc.Client{slowerNode{asked{first}, new(atomic.Bool)}, hungNode{asked{first}}}
+	r.index()
+	first.outcomes.Store(tx, ethrpc.Receipt{Block: block.Number, BlockHash: block.Hash})
+	var found error
+	if reply := r.request("/v1/transactions/" + tx.Hex()); reply.Code != http.StatusOK {
+		found = errors.New(reply.Body.String())
+	}
+	knownbug.Expect(t, "outside-9", "give the same answer", found)
 }
 
 // aheadNode is a node that gives a receipt of a block that it has not announced, the first few times that it is asked.

@@ -1,0 +1,14 @@
+Status: open
+Test: go test ./internal/api -count 1 -run '^TestTwoNodesSufficeBesideAHungOneWhileABlockArrives$'
+
+# One hung node of three could turn a lookup into a 503
+
+**How it showed.** In the outside check's story `rivals`, 35 s after the replica's nearest node had begun to hang. A transaction was looked up 0.2 s before its block, and after 8 s
+the answer was a 503, "no more than half of its nodes of Ashgrove give the same answer". Two good nodes were up throughout (N8).
+
+**Cause.** It is [outside-6](bug-outside-6.md) with a node that hangs, where that one was down. One good node has the receipt and the other not yet, so the vote in `askNodes` waits for the third
+until the request's deadline. `pastRaces` then has no time left to look again.
+
+**Test.** It is expected to fail, with the same answer after the same 8 s.
+
+**Cost.** None.
