@@ -20,3 +20,6 @@ one end was repaired, the resume was forced, and a transfer equal to a written-o
 **Tried against it.** No ending of `TestAWrittenOffDeliverySwallowsNoLaterTransfer` is refused, those that repair one end and force a resume included. A second reading
 showed that an old outbox went unnoticed if the repair's block was backdated (`TestAnOldOutboxIsNoticedInABackdatedRepair`). The stamps now count only if they are 25 hours
 apart, which covers what Arbitrum allows. It also found [recovery-31](bug-recovery-31.md).
+A further reading asked whether those 25 hours are a new assumption. They are not: SECURITY.md has always required clocks that are roughly right, and a clock that gains a day refills
+the daily cap, while one that is a day ahead on Brindle expires every deposit. So that row now names this consequence too. By reading, a repair in the middle of a move, when only one end
+of the successor is in service, is also one of one end alone. An equal transfer of the next 25 hours is then a doubt until it is delivered, and the forced plan is right about it.

@@ -15,4 +15,4 @@ voided. The plan restores the rest.
 
 **Cost.** Such an audit also matches every incident of the predecessor.
 
-**Tried against it.** The tests of internal/audit and internal/repair. No test has two predecessors.
+**Tried against it.** The tests of internal/audit and internal/repair. A second reading added histories with two predecessors and with payments, and found [recovery-35](bug-recovery-35.md).

@@ -16,3 +16,4 @@ at that block for good, and never showed an inherited debt as paid.
 
 **Tried against it.** `TestAMoveToASuccessorIsShownAndTheSuccessorCanBeIndexed`, whose node hides the payment and is still caught.
 Another reading found the same bug by itself, and its test of both floods, with a rebuilt index too, passes with this fix.
+A further reading, of the code only, found that the count catches any payment that is left out, and that what a payment says rests on the vote of the nodes.

@@ -297,7 +297,7 @@ func (d debtLogs) InheritedForgery(creditor common.Address) protocol.Amount {
 	if d.err != nil {
 		return 0
 	}
-	forged := earlier.Debts.InheritedForgery(creditor)
+	forged := earlier.UnpaidInheritedForgery(creditor, history.Place{Block: earlier.Ledgers[protocol.Ashgrove].Head.Number, Index: ^uint(0)})
 	forged -= min(forged, earlier.Reconciliation.StruckInherited[creditor])
 	for _, debt := range earlier.Reconciliation.ForgedDebts {
 		if debt.Creditor == creditor {

@@ -151,3 +151,100 @@ func TestAnInheritedDebtIsRestoredAsFarAsItWasTrue(t *testing.T) {
 		})
 	}
 }
+
+// Bug recovery-35. Bob is owed a forged debt by the first of three Vaults, and true ones by the others. A wrong call voids a sum at the last.
+func TestAnInheritedForgeryThatWasPaidExplainsNoVoidedSum(t *testing.T) {
+	for _, c := range []struct {
+		steps string
+		owed  protocol.Amount // in units, in the end
+	}{
+		{"forge move pay park void", 10},
+		{"forge move pay park move void", 10},
+		{"forge move move pay park void", 10},
+		{"forge move park move void", 10},
+		{"forge move park void move void", 10},
+		{"forge move forge park move void void void", 10},
+		{"forge move park void pay park void", 10},
+		{"forge move park part void", 9},
+		{"forge move forge park part void", 10},
+		{"forge move forge park part move void", 10},
+	} {
+		t.Run(c.steps, func(t *testing.T) {
+			t.Parallel()
+			w, now := audittest.New(t, alice), audittest.Deployment
+			ends := func() audit.Contracts {
+				return audit.Contracts{{RPC: w.Ashgrove, End: now.Ashgrove}, {RPC: w.Brindle, End: now.Brindle}}
+			}
+			status := func(side protocol.Side) bridge.Status {
+				status, err := ends()[side].Status(t.Context(), w.Source(side.Outbound()).Tip().Hash)
+				w.Must(err)
+				return status
+			}
+			call := func(side protocol.Side, data []byte) {
+				w.Must(w.Source(side.Outbound()).Mine(evmtest.Tx{From: audittest.Admin, To: now.End(side).Bridge, Data: data}))
+			}
+			execute := func(side protocol.Side, data []byte) {
+				schedule := bridge.Governance.PackSchedule(now.End(side).Bridge, data)
+				w.Must(w.Source(side.Outbound()).Mine(evmtest.Tx{From: audittest.Admin, To: status(side).Governance, Data: schedule}))
+				call(side, data)
+			}
+			park := func(sender common.Address, amount protocol.Amount) {
+				at, entry := status(protocol.Ashgrove), protocol.Entry{Kind: protocol.Burn, Sender: sender, Recipient: bob, Amount: amount}
+				call(protocol.Ashgrove, evmtest.Deliver(now.Route(protocol.Payouts), at.Epoch, at.Consumed(), audittest.Signers, entry))
+			}
+			read := func() *audit.Snapshot {
+				s, err := audit.Read(t.Context(), ends(), audit.Heights{&w.Ashgrove.Tip().Number, &w.Brindle.Tip().Number})
+				w.Must(err)
+				return s
+			}
+			w.Issue(audittest.Dollar.PackBlacklist(bob))
+			w.Issue(audittest.Dollar.PackMint(vault.Bridge, big.NewInt(int64(ten))))
+			for i, step := range strings.Fields(c.steps) {
+				switch step {
+				case "forge":
+					park(mallory, 2*protocol.Unit)
+				case "park":
+					burn := bindings.IMinterBurn{Amount: big.NewInt(int64(ten)), ChainId: common.Big1, Recipient: bob}
+					w.Must(w.Brindle.Mine(evmtest.Tx{From: alice, To: now.Brindle.Bridge, Data: bindings.NewMinter().PackBurn(burn)}))
+					park(alice, ten)
+				case "pay", "part":
+					if step == "part" { // The token takes a quarter of the debt.
+						w.Ashgrove.LimitTransfers(vault.Token, uint64(4*protocol.Unit))
+					}
+					w.Issue(audittest.Dollar.PackUnBlacklist(bob))
+					call(protocol.Ashgrove, bridge.Endpoint.PackPayDebt(bob))
+					w.Issue(audittest.Dollar.PackBlacklist(bob))
+					w.Ashgrove.LimitTransfers(vault.Token, 1<<62)
+				case "void":
+					call(protocol.Ashgrove, bridge.Endpoint.PackPause())
+					debts := []bindings.IVaultDebt{{Creditor: bob, Amount: big.NewInt(int64(2 * protocol.Unit))}}
+					execute(protocol.Ashgrove, bridge.Endpoint.PackRepair(evmtest.EmptyRepair(protocol.Ashgrove, status(protocol.Ashgrove)), debts, common.Big0))
+					call(protocol.Ashgrove, bridge.Endpoint.PackResume(status(protocol.Ashgrove).LastPause.Id))
+				case "move":
+					next, creator := now, common.Address{0x5a, byte(i)}
+					next.Ashgrove.Bridge, next.Brindle.Bridge = crypto.CreateAddress(creator, 0), crypto.CreateAddress(creator, 0)
+					for _, side := range protocol.Sides {
+						settings, ledger := audittest.Settings(side, [3]uint32{1, 1, 1}), w.Source(side.Outbound())
+						settings.Predecessor = now.End(side).Bridge
+						w.Must(ledger.Mine(evmtest.Creation(creator, settings.CreationCode(next.Route(side.Outbound())))))
+						execute(side, bridge.Endpoint.PackClose(next.End(side).Bridge))
+						digest, err := bridge.View(t.Context(), ledger, settings.Predecessor, ledger.Tip().Hash, bridge.Endpoint.PackHandoverDigest(), bridge.Endpoint.UnpackHandoverDigest)
+						w.Must(err)
+						call(side, bridge.Endpoint.PackHandOver(evmtest.Sign(digest, audittest.Signers...)))
+					}
+					now = next
+				}
+			}
+			// What a plan leaves due comes back as a debt once it is delivered again.
+			call(protocol.Ashgrove, bridge.Endpoint.PackPause())
+			for range 2 {
+				for _, data := range repair.NewPlan(read().Reconciliation).Calls(protocol.Ashgrove) {
+					execute(protocol.Ashgrove, data)
+				}
+				if r := audit.Judge(read(), 0, 0); !r.Sound || r.Owed+r.InFlight.Payouts != c.owed*protocol.Unit {
+					t.Fatalf("%s is truly owed:\n%s", c.owed*protocol.Unit, r)
+				}
+			}
+		})
+	}
+}

@@ -1,6 +1,7 @@
 package evmtest
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
 	"math/big"
@@ -8,6 +9,8 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/state"
+	"github.com/ethereum/go-ethereum/core/vm"
+	"github.com/ethereum/go-ethereum/core/vm/program"
 	"github.com/ethereum/go-ethereum/crypto"
 
 	"trestle.example/trestle/contracts/bindings"
@@ -136,6 +139,26 @@ func (c *Chain) SetBalance(token, holder common.Address, amount uint64) {
 	supply := world.GetState(token, supplySlot).Big().Uint64() - world.GetState(token, slot).Big().Uint64() + amount
 	world.SetState(token, slot, common.BigToHash(new(big.Int).SetUint64(amount)))
 	world.SetState(token, supplySlot, common.BigToHash(new(big.Int).SetUint64(supply)))
+	c.Tip().State = world
+}
+
+// LimitTransfers makes a token's transfer revert for more than an amount, from a new block on.
+func (c *Chain) LimitTransfers(token common.Address, most uint64) {
+	original := common.BytesToAddress(crypto.Keccak256(token[:]))
+	const fail, done = 0x70, 0x78
+	code := program.New().Push(0).Op(vm.CALLDATALOAD).Push(224).Op(vm.SHR).Push(crypto.Keccak256([]byte("transfer(address,uint256)"))[:4]).Op(vm.EQ).
+		Push(most).Push(36).Op(vm.CALLDATALOAD, vm.GT, vm.AND).Push(fail).Op(vm.JUMPI).
+		Op(vm.CALLDATASIZE, vm.PUSH0, vm.PUSH0, vm.CALLDATACOPY, vm.PUSH0, vm.PUSH0, vm.CALLDATASIZE, vm.PUSH0).Push(original).Op(vm.GAS, vm.DELEGATECALL).
+		Op(vm.RETURNDATASIZE, vm.PUSH0, vm.PUSH0, vm.RETURNDATACOPY).Push(done).Op(vm.JUMPI)
+	code.Append(bytes.Repeat([]byte{byte(vm.JUMPDEST)}, fail+1-code.Size())).Op(vm.RETURNDATASIZE, vm.PUSH0, vm.REVERT)
+	code.Append(bytes.Repeat([]byte{byte(vm.JUMPDEST)}, done+1-code.Size())).Op(vm.RETURNDATASIZE, vm.PUSH0, vm.RETURN)
+
+	c.Pass(1)
+	world := c.Tip().State.Copy()
+	if world.GetCodeSize(original) == 0 {
+		world.SetCode(original, world.GetCode(token), 0)
+	}
+	world.SetCode(token, code.Bytes(), 0)
 	c.Tip().State = world
 }
 

@@ -37,11 +37,11 @@ func forgedPayouts(vault *InboxResult) map[payoutID]DebtChange {
 }
 
 // balanceDebts follows the forged payouts, and the repairs from an epoch on, up to the block head. It returns the forged
-// debts that still stand, and the sums that repairs voided beyond the forged ones and have not restored. A forged debt that has been paid counts
-// as an ordinary loss. Payments are looked up only for the blocks in which a forged debt stood.
+// debts that still stand, what repairs voided of those that the Vault took over, and the sums that they voided beyond the forged ones and have not
+// restored. A forged debt that has been paid counts as an ordinary loss. Payments are looked up only for the blocks in which a forged debt stood.
 func (h *History) balanceDebts(
 	forged map[payoutID]DebtChange, epoch, head uint64,
-) (standing map[common.Address]protocol.Amount, since map[common.Address]DebtStart, overStruck []DebtChange) {
+) (standing, inherited map[common.Address]protocol.Amount, since map[common.Address]DebtStart, overStruck []DebtChange) {
 	type step struct {
 		DebtChange
 		repair *Repair
@@ -57,6 +57,7 @@ func (h *History) balanceDebts(
 	slices.SortStableFunc(steps, func(a, b step) int { return a.Compare(b.Place) })
 
 	standing, since = map[common.Address]protocol.Amount{}, map[common.Address]DebtStart{}
+	inherited, h.paidOff = map[common.Address]protocol.Amount{}, map[Place]protocol.Amount{}
 	var (
 		previous Place
 		unread   uint64 // the first block whose payments have not been looked up
@@ -72,8 +73,10 @@ func (h *History) balanceDebts(
 			case paid.InPart && paid.Amount < standing[paid.Creditor]:
 				// SECURITY: a part goes to the forged payouts first, so that voiding the rest takes nothing from a true one.
 				standing[paid.Creditor] -= paid.Amount
+				h.paidOff[paid.Place] = paid.Amount
 				since[paid.Creditor] = DebtStart{since[paid.Creditor].Place, since[paid.Creditor].Parts + 1}
 			default:
+				h.paidOff[paid.Place] = standing[paid.Creditor]
 				delete(standing, paid.Creditor)
 			}
 		}
@@ -103,13 +106,20 @@ func (h *History) balanceDebts(
 				continue
 			}
 			delete(standing, debt.Creditor)
-			if struck > stood {
-				overStruck = append(overStruck, DebtChange{Creditor: debt.Creditor, Amount: struck - stood, Place: s.Place})
+			if struck -= stood; struck == 0 {
+				continue
+			}
+			unpaid := h.UnpaidInheritedForgery(debt.Creditor, s.Place)
+			if part := min(struck, unpaid-min(unpaid, inherited[debt.Creditor])); part > 0 {
+				struck, inherited[debt.Creditor] = struck-part, inherited[debt.Creditor]+part
+			}
+			if struck > 0 {
+				overStruck = append(overStruck, DebtChange{Creditor: debt.Creditor, Amount: struck, Place: s.Place})
 			}
 		}
 	}
 	maps.DeleteFunc(since, func(creditor common.Address, _ DebtStart) bool { return standing[creditor] == 0 })
-	return standing, since, overStruck
+	return standing, inherited, since, overStruck
 }
 
 func isRestored(debt bindings.IVaultDebt) bool { return debt.Amount.Sign() < 0 }
@@ -130,18 +140,23 @@ func restore(overStruck []DebtChange, debt bindings.IVaultDebt) (_ []DebtChange,
 	return slices.DeleteFunc(overStruck, func(c DebtChange) bool { return c.Amount == 0 }), excess
 }
 
-// lessInherited takes the forged debts that the Vault took over off the sums that were voided, and returns how much that was of each.
-func (h *History) lessInherited(overStruck []DebtChange) (left []DebtChange, inherited map[common.Address]protocol.Amount) {
-	inherited = map[common.Address]protocol.Amount{}
-	for _, debt := range overStruck {
-		if part := min(debt.Amount, h.Debts.InheritedForgery(debt.Creditor)-inherited[debt.Creditor]); part > 0 {
-			debt.Amount, inherited[debt.Creditor] = debt.Amount-part, inherited[debt.Creditor]+part
+// UnpaidInheritedForgery returns the forged debt to a creditor that the Vault took over, less what it had paid of that before a place.
+//
+// SECURITY: a forgery that has been paid must not account for a voided sum, which was then a true debt.
+func (h *History) UnpaidInheritedForgery(creditor common.Address, before Place) protocol.Amount {
+	forged := h.Debts.InheritedForgery(creditor)
+	if forged == 0 {
+		return 0
+	}
+	for change := range h.Debts.Before(creditor, before.Block) {
+		if !change.Paid || change.Compare(before) > 0 {
+			continue
 		}
-		if debt.Amount > 0 {
-			left = append(left, debt)
+		if forged -= min(forged, change.Amount-h.paidOff[change.Place]); forged == 0 || !change.InPart {
+			return 0
 		}
 	}
-	return left, inherited
+	return forged
 }
 
 // cancel selects parked payouts that must count as never made. After a debt was correctly voided, a reorg can give the

@@ -32,6 +32,8 @@ type History struct {
 	Owed              protocol.Amount
 	// Elsewhere is the value in flight in a predecessor or a successor, which has a claim on the same dollars.
 	Elsewhere protocol.Amount
+
+	paidOff map[Place]protocol.Amount // how much of each payment went to this Vault's own forged payouts
 }
 
 // Channel returns the record of one direction.

@@ -133,10 +133,9 @@ func Reconcile(h *History, head uint64, all bool) *Reconciliation {
 	}
 
 	forged := matchLanes(nil)
-	standing, since, overStruck := h.balanceDebts(forged, base.ends[protocol.Brindle], head)
+	standing, inherited, since, overStruck := h.balanceDebts(forged, base.ends[protocol.Brindle], head)
 	// With one payout cancelled, a voided copy of it can take its place, and must be cancelled in turn.
 	for cancelled := map[payoutID]DebtChange{}; ; {
-		overStruck, r.StruckInherited = h.lessInherited(overStruck)
 		more := h.cancel(overStruck, forged)
 		if len(more) == 0 {
 			break
@@ -148,11 +147,11 @@ func Reconcile(h *History, head uint64, all bool) *Reconciliation {
 			cancelled[id] = payout
 		}
 		forged = matchLanes(cancelled)
-		standing, since, overStruck = h.balanceDebts(forged, base.ends[protocol.Brindle], head)
+		standing, inherited, since, overStruck = h.balanceDebts(forged, base.ends[protocol.Brindle], head)
 	}
 	// SECURITY: a sum may have been voided for a forgery in an older incident, or restored for an older mistake.
 	restores := func(applied Repair) bool { return slices.ContainsFunc(applied.Struck, isRestored) }
-	if first := base.ends[protocol.Brindle]; first > 0 && (len(overStruck)+len(r.StruckInherited) > 0 || slices.ContainsFunc(h.Payouts.Repairs[first:], restores)) {
+	if first := base.ends[protocol.Brindle]; first > 0 && (len(overStruck)+len(inherited) > 0 || slices.ContainsFunc(h.Payouts.Repairs[first:], restores)) {
 		return Reconcile(h, head, true)
 	}
 	struck, trulyOwed := map[common.Address]protocol.Amount{}, h.Owed
@@ -160,7 +159,7 @@ func Reconcile(h *History, head uint64, all bool) *Reconciliation {
 		struck[debt.Creditor], trulyOwed = struck[debt.Creditor]+debt.Amount, trulyOwed+debt.Amount
 		r.RestoredDebts = append(r.RestoredDebts, bindings.IVaultDebt{Creditor: debt.Creditor, Amount: big.NewInt(-int64(debt.Amount))})
 	}
-	r.ForgedDebts, r.ForgedSince, r.StruckDebts = byCreditor(standing), since, byCreditor(struck)
+	r.ForgedDebts, r.ForgedSince, r.StruckDebts, r.StruckInherited = byCreditor(standing), since, byCreditor(struck), inherited
 
 	for _, amount := range standing {
 		trulyOwed -= min(amount, trulyOwed)
