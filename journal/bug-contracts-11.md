@@ -1,21 +1,23 @@
-Status: open
-Test: scripts/forge test --match-test testExpectedFailureATokenWithALowLimitLetsTheVaultBeHandedOver
+Status: fixed
+Test: scripts/forge test --match-test testATokenWithALowLimitLetsTheVaultBeHandedOver
 
-# A token with a low limit on the size of a transfer can block a handover
+# A token with a limit on the size of a transfer could block a handover
 
-**How it showed.** By reading, beside [contracts-9](bug-contracts-9.md), and then in the test. With any limit below the Vault's balance, `handOver` reverted. The closed
-bridge still delivers what is in flight and pays its debts, but takes no new transfer until the limit is lifted. No dollar that we test has such a limit.
+**How it showed.** By reading, beside [contracts-9](bug-contracts-9.md), and then in the test. With any limit below the Vault's balance, `handOver` reverted, and the closed
+bridge took no new transfer. A first fix moved the balance in pieces, which under a low limit did not fit a transaction. No dollar that we test has such a limit.
 
-**Cause.** The Vault moves its whole balance in one transaction.
+**Cause.** The Vault moved its whole balance in one transaction.
 
-**Fix.** In part. The Vault now halves the piece until the token takes it, and moves the balance in pieces of that size. With the tests' token, that works for any limit
-down to a 500th of the balance. A much lower one needs more transfers than a transaction has gas for, and a costlier token reaches that point sooner. The call then reverts
-whole. No change within one transaction can help that. A move in several was not built: it would leave the backing split between two Vaults, which `backing`, the monitor and the audit
-would all have to follow.
+**Fix.** The Vault halves the piece until the token takes it, and moves at most 100 pieces in a call. The first call retires it. Anyone can make the further ones, and the
+successor opens with the last. So while the dollars are split, neither Vault takes a deposit, a delivery or a change. A waiting successor's `backing`, which the monitors
+follow, and the audit count both balances. `trestle admin hand-over --send` goes on until the successor has opened.
 
-**Test.** With a limit of a 10,000th, the call fails within 16,777,216 gas, and succeeds with more. The first case now passes as
-`testATokenThatLimitsOneTransferLetsTheVaultBeHandedOver`.
+**Test.** With a limit of a 10,000th, and 16,777,216 gas for each call. Before, it was an expected failure.
 
-**Cost.** None. Without a limit it is still one transfer.
+**Cost.** Without a limit it is still one transaction. With one, it takes a transaction for each 50 to 100 times the limit, and debts are not paid meanwhile. If the token
+stops half-way, the move waits for it, and no other successor can be named. A deposit costs 48 more gas. `trestle deploy` refuses a predecessor that is itself still waiting.
 
-**Tried against it.** `testAHandoverInPiecesMovesTheWholeBalance`, with random limits and balances, and a successor that the token refuses, which is handed nothing.
+**Tried against it.** Random limits and balances. A pause, a gift and a token that stops half-way, with a debt that is most of the balance
+(`testNothingElseHappensWhileTheDollarsAreSplit`). `TestAHandoverInSeveralTransactionsIsFinishedAndStaysSound` runs the command's loop, also through a reorg, with a full audit of both
+deployments in every block.
+`TestAHandoverInSeveralTransactionsIsWatched` has both monitors follow it, with and without a theft half-way.

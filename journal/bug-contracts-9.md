@@ -20,6 +20,6 @@ reverts. A Vault that holds less than a debt now pays what halving finds, and no
 for constant arguments, which changed the gas of a transfer by less than 200.
 
 **Tried against it.** A paused token, a blocked Vault and an empty Vault still stop a delivery. The invariants still hold three keys to the daily cap, debts
-included. Under a very low limit a handover still waits for the issuer: [contracts-11](bug-contracts-11.md).
+included. A handover under such a limit was [contracts-11](bug-contracts-11.md).
 A second reading went through what a token's callback can reach while a debt is paid and not yet reduced, and found nothing: all that moves tokens is guarded, as
 `testNothingThatMovesTokensCanBeReentered` shows for each pair, and a repair in the callback that voided the debt would make the payment revert.

@@ -16,3 +16,4 @@ would have let the deposit in doubt be minted again. `repair --check` told a gua
 **Cost.** Under a doubt, a resume needs a repair first, or `--force`.
 
 **Tried against it.** The other tests of internal/admin, none of which is refused.
+In `TestARobbedAndRepairedBridgeIsResumedAndMoved`, a thief repeats its forgeries as true transfers after each of two repairs, and no command refuses.

@@ -17,3 +17,4 @@ bridge can still be repaired. A shortfall does not stop a move, since it can be 
 **Cost.** Each of those commands takes an audit's time.
 
 **Tried against it.** The drills of a move in lab/e2e.
+A bridge that was twice robbed and repaired, with forged debts, passes (`TestARobbedAndRepairedBridgeIsResumedAndMoved`).

@@ -17,6 +17,8 @@ abstract contract Endpoint is Outbox, Inbox, IEndpoint {
 
     address private _successor;
     uint64 private _closings;
+    /// @dev This end is retired, and its successor still waits for some of the assets.
+    bool private _isHandingOver;
     /// @dev Hashes of the cursors as the last repair left them, and as the last delivery before it did.
     bytes32 private _repairedCursors;
     bytes32 private _deliveredCursors;
@@ -33,15 +35,13 @@ abstract contract Endpoint is Outbox, Inbox, IEndpoint {
         emit Closed(newSuccessor);
     }
 
-    function handOver(bytes calldata endorsements) external onlyAdmin whenRunning nonReentrant {
-        if (phase != Phase.Closed) revert WrongPhase(phase);
-        governance.verify(handoverDigest(), endorsements);
-
-        phase = Phase.Retired;
-        emit HandedOver(_successor);
+    function handOver(bytes calldata endorsements) external nonReentrant {
+        // SECURITY: while the assets are split, neither end is in service, and the successor can no longer be changed.
+        if (!_isHandingOver) _retire(endorsements);
+        _isHandingOver = !_handOverAssets(_successor);
+        if (_isHandingOver) return;
 
         references.setEndpoint(_successor);
-        _handOverAssets(_successor);
         (, uint256 burstSpent) = _caps.spent();
         IEndpoint(_successor).takeOver(hourlySpending(), burstSpent);
     }
@@ -101,10 +101,17 @@ abstract contract Endpoint is Outbox, Inbox, IEndpoint {
         }
     }
 
-    /// @dev Gives the successor what makes this end a Vault or a Minter.
-    function _handOverAssets(address successor) internal virtual;
+    /// @dev Gives the successor what makes this end a Vault or a Minter, or as much of it as fits a call.
+    function _handOverAssets(address successor) internal virtual returns (bool isAll);
 
     function _takeOverDebts() internal virtual {}
+
+    function _retire(bytes calldata endorsements) private onlyAdmin whenRunning {
+        if (phase != Phase.Closed) revert WrongPhase(phase);
+        governance.verify(handoverDigest(), endorsements);
+        phase = Phase.Retired;
+        emit HandedOver(_successor);
+    }
 
     /// @dev Hashes the lanes as a `Position[3]`.
     function _positionsOf(Tally[3] memory lanes) private pure returns (bytes32) {

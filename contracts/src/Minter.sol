@@ -165,8 +165,9 @@ contract Minter is IMinter, Endpoint {
         return limit < msg.data.length;
     }
 
-    function _handOverAssets(address successor) internal override {
+    function _handOverAssets(address successor) internal override returns (bool) {
         BackedToken(token).setMinter(successor);
+        return true;
     }
 
     /// @dev Tells whether that was news. A higher count does not put off an announcement, or anybody could for ever.

@@ -42,6 +42,8 @@ contract Vault is IVault, Endpoint {
     /// @dev Added to every lifetime if deposits wait for a tag, which is usually 10 to 40 minutes behind the head.
     uint32 private constant TAG_ALLOWANCE = 2 hours;
     uint32 private constant MIN_PAYOUT_GAS = 50_000;
+    /// @dev How many transfers one call of `handOver` makes.
+    uint256 private constant MAX_PIECES = 100;
 
     uint256 private immutable EXTRA_LIFETIME;
 
@@ -132,9 +134,11 @@ contract Vault is IVault, Endpoint {
         _requireBacking(neededBacking);
     }
 
-    function backing() external view returns (uint256 amount) {
-        amount = Math.saturatingSub(_balance(), totalOwed);
-        if (phase == Phase.Waiting) amount += IVault(predecessor).backing();
+    function backing() external view returns (uint256) {
+        (uint256 held, uint256 debts) = (_balance(), totalOwed);
+        // The dollars that cover the predecessor's debts may be here already.
+        if (phase == Phase.Waiting) (held, debts) = (held + _balanceOf(predecessor), _inheritedDebts());
+        return Math.saturatingSub(held, debts);
     }
 
     function payoutRules() external view returns (PayoutRules memory) {
@@ -183,17 +187,20 @@ contract Vault is IVault, Endpoint {
     }
 
     /// @dev A token may limit the size of a transfer, so the balance moves in pieces of a size that it takes.
-    function _handOverAssets(address successor) internal override {
-        uint256 piece = _balance();
+    function _handOverAssets(address successor) internal override returns (bool) {
+        uint256 left = _balance();
+        uint256 piece = left;
         unchecked {
-            for (uint256 left = piece; left != 0; left -= piece) {
+            for (uint256 i; left != 0 && i < MAX_PIECES; i++) {
                 piece = _payAtMost(successor, Math.min(piece, left));
+                left -= piece;
             }
         }
+        return left == 0;
     }
 
     function _takeOverDebts() internal override {
-        totalOwed = IVault(predecessor).totalOwed();
+        totalOwed = _inheritedDebts();
     }
 
     function _payOrPark(uint8 lane, uint256 number, EntryRef entry, uint256 due) private {
@@ -345,6 +352,14 @@ contract Vault is IVault, Endpoint {
     }
 
     function _balance() private view returns (uint256) {
-        return IERC20(token).balanceOf(address(this));
+        return _balanceOf(address(this));
+    }
+
+    function _balanceOf(address holder) private view returns (uint256) {
+        return IERC20(token).balanceOf(holder);
+    }
+
+    function _inheritedDebts() private view returns (uint256) {
+        return IVault(predecessor).totalOwed();
     }
 }

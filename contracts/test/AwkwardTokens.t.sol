@@ -2,6 +2,7 @@
 pragma solidity ^0.8.30;
 
 import {ReentrancyGuardTransient} from "@openzeppelin/contracts/utils/ReentrancyGuardTransient.sol";
+import {IControls} from "../src/interfaces/IControls.sol";
 import {IEndpoint} from "../src/interfaces/IEndpoint.sol";
 import {IInbox} from "../src/interfaces/IInbox.sol";
 import {IVault} from "../src/interfaces/IVault.sol";
@@ -88,20 +89,66 @@ contract AwkwardTokensTest is AtVault {
         vm.assertEq(awkward.balanceOf(bob), 300 * UNIT);
     }
 
-    /// @dev Entries that were only too large together once became a debt, which was itself too large to collect.
     /// @dev Bug contracts-11.
     function testATokenThatLimitsOneTransferLetsTheVaultBeHandedOver() public {
-        testAHandoverInPiecesMovesTheWholeBalance(PLENTY - 1 - PLENTY / 500, 0);
+        vm.assertEq(handOverUnder(PLENTY - 1), 1);
+    }
+
+    /// @dev Bug contracts-11. The balance is worth more transfers than one transaction has gas for.
+    function testATokenWithALowLimitLetsTheVaultBeHandedOver() public {
+        vm.assertGt(handOverUnder(PLENTY / 10_000), 1);
     }
 
     function testAHandoverInPiecesMovesTheWholeBalance(uint256 ceiling, uint8 odd) public {
         awkward.mint(address(vault), odd);
-        awkward.setCeiling(PLENTY / 500 + ceiling % (PLENTY - PLENTY / 500));
+        handOverUnder(PLENTY / 500 + ceiling % (PLENTY >> odd % 10));
+    }
+
+    function testNothingElseHappensWhileTheDollarsAreSplit() public {
+        awkward.setQuirk(bob, AwkwardToken.Quirk.ReturnsFalse);
+        submitWithLeastGas(signed(inLane(0, toBob(5, UNIT))));
+        // The debt is now most of the balance, so the last calls move dollars that cover it.
+        callAs(address(vault), address(awkward), abi.encodeCall(awkward.transfer, (alice, PLENTY - 6 * UNIT)));
+        awkward.setCeiling(UNIT / 100);
         (Vault next, bytes memory handOver) = closeForASuccessor();
-        vm.prank(admin);
-        (bool moved,) = address(vault).call{gas: 2 ** 24}(handOver);
-        vm.assertTrue(moved);
-        vm.assertEq(awkward.balanceOf(address(next)), PLENTY + odd);
+        callAs(admin, vault, handOver);
+
+        bytes memory retired = abi.encodeWithSelector(IControls.WrongPhase.selector, IControls.Phase.Retired);
+        vm.expectRevert(retired);
+        vault.payDebt(bob);
+        vm.expectRevert(retired);
+        callAs(admin, vault, abi.encodeCall(IEndpoint.close, address(next)));
+        vm.expectRevert(abi.encodeWithSelector(IControls.WrongPhase.selector, IControls.Phase.Waiting));
+        next.payDebt(bob);
+
+        // A token that stops half-way, a pause and a gift only delay it.
+        awkward.setQuirk(address(next), AwkwardToken.Quirk.ReturnsFalse);
+        vm.expectRevert(abi.encodeWithSignature("SafeERC20FailedOperation(address)", awkward));
+        vault.handOver("");
+        awkward.setQuirk(address(next), AwkwardToken.Quirk(0));
+        callAs(monitor, vault, abi.encodeCall(IControls.pause, ()));
+        awkward.mint(address(vault), UNIT);
+        while (next.phase() == IControls.Phase.Waiting) {
+            vm.assertEq(next.backing(), 2 * UNIT);
+            vault.handOver("");
+        }
+        vm.assertEq(abi.encode(next.backing(), next.owed(bob)), abi.encode(2 * UNIT, 5 * UNIT));
+        vm.expectRevert(abi.encodeWithSelector(IControls.NotAdmin.selector, address(this)));
+        vault.handOver("");
+    }
+
+    /// @dev No call gets more gas than a transaction may have, and only the first is the admin's.
+    function handOverUnder(uint256 ceiling) private returns (uint256 calls) {
+        uint256 balance = awkward.balanceOf(address(vault));
+        awkward.setCeiling(ceiling);
+        (Vault next, bytes memory handOver) = closeForASuccessor();
+        for (; next.phase() == IControls.Phase.Waiting; calls++) {
+            vm.prank(calls == 0 ? admin : alice);
+            (bool moved,) = address(vault).call{gas: 2 ** 24}(handOver);
+            vm.assertTrue(moved);
+            vm.assertEq(next.backing(), balance);
+        }
+        vm.assertEq(awkward.balanceOf(address(next)), balance);
         vm.assertEq(awkward.balanceOf(address(vault)), 0);
     }
 
@@ -119,6 +166,7 @@ contract AwkwardTokensTest is AtVault {
         handOver = abi.encodeCall(IEndpoint.handOver, signAll(vault.handoverDigest(), QUORUM));
     }
 
+    /// @dev Entries that were only too large together once became a debt, which was itself too large to collect.
     function testATokenThatLimitsOneTransferStillPaysEveryEntry() public {
         awkward.setCeiling(2 * UNIT);
         submitWithLeastGas(signed(inLane(0, toBob(5, UNIT))));

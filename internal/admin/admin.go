@@ -63,6 +63,10 @@ type Proposal struct {
 	Obstacle error
 	// premises are the blocks that showed the rest of the goal to have been reached.
 	premises []premise
+	// isUnfinished, if set, tells whether the calls that were sent have left more to do.
+	isUnfinished func(context.Context) bool
+	// isStep means that the calls need not become final before the next proposal, whose premises will be awaited.
+	isStep bool
 }
 
 type premise struct {
@@ -259,6 +263,10 @@ func (o Options) printCalldata(all []Call) {
 // send sends the calls. It reports whether the task must be run again, after a timelock or a reorg.
 func (o Options) send(ctx context.Context, proposal Proposal) (again bool, err error) {
 	now, later := split(proposal.Calls)
+	if proposal.isStep {
+		_, err := o.sendInOrder(ctx, now)
+		return err == nil, err
+	}
 	if proposal.Urgent {
 		err = o.sendTogether(ctx, now)
 	} else {
@@ -267,6 +275,8 @@ func (o Options) send(ctx context.Context, proposal Proposal) (again bool, err e
 	switch {
 	case err != nil:
 		return false, err
+	case proposal.isUnfinished != nil && proposal.isUnfinished(ctx):
+		return true, nil
 	case len(later) == 0:
 		return o.awaitPremises(ctx, proposal)
 	case proposal.Obstacle != nil:

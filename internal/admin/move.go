@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -11,6 +12,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
 
+	"trestle.example/trestle/contracts/bindings"
 	"trestle.example/trestle/internal/bridge"
 	"trestle.example/trestle/internal/deploy"
 	"trestle.example/trestle/internal/ethrpc"
@@ -71,9 +73,23 @@ func (m Move) Statements(ctx context.Context, contracts []*Contract) (notes []st
 
 // HandOver gives the backing or the right to mint to the successor, on each of the contracts.
 func (m Move) HandOver(contracts []*Contract, endorsements []protocol.Signature) Task {
-	handOver := onEach(contracts, func(r *viewBatch) ([]Call, error) {
+	return func(ctx context.Context) (Proposal, error) {
+		if _, _, err := m.Statements(ctx, nil); err != nil {
+			return Proposal{}, err
+		}
+		return handOver(ctx, contracts, endorsements)
+	}
+}
+
+func handOver(ctx context.Context, contracts []*Contract, endorsements []protocol.Signature) (Proposal, error) {
+	more := endpoint.PackHandOver(nil)
+	proposal, err := onEach(contracts, func(r *viewBatch) ([]Call, error) {
 		if r.status.InPhase() == bridge.Retired {
-			return nil, nil
+			if !r.hasAssets() {
+				return nil, nil
+			}
+			return []Call{r.immediate(r.endpoint(), more, "move more of the dollars, whose token limits a transfer, to %s. "+
+				"It opens once it has them all, and any account can repeat this call", r.status.Successor)}, nil
 		}
 		if r.status.Paused {
 			return nil, errors.New("a paused end cannot hand over: find out why it was paused, and resume it")
@@ -81,13 +97,21 @@ func (m Move) HandOver(contracts []*Contract, endorsements []protocol.Signature)
 		statement := r.handoverStatement()
 		quorum, err := r.quorum(statement.Digest, endorsements)
 		return []Call{r.immediate(r.endpoint(), endpoint.PackHandOver(quorum), "%s", statement.Summary)}, err
-	})
-	return func(ctx context.Context) (Proposal, error) {
-		if _, _, err := m.Statements(ctx, nil); err != nil {
-			return Proposal{}, err
-		}
-		return handOver(ctx)
+	})(ctx)
+	proposal.isStep = len(proposal.Calls) == 1 && bytes.Equal(proposal.Calls[0].Data, more)
+	proposal.isUnfinished = func(ctx context.Context) bool {
+		return slices.ContainsFunc(proposal.Calls, func(call Call) bool {
+			r := call.Contract.read(ctx)
+			return r.hasAssets() || r.err != nil
+		})
 	}
+	return proposal, err
+}
+
+// hasAssets reports whether an end has yet to finish a handover. The references are the last thing that it gives up.
+func (r *viewBatch) hasAssets() bool {
+	references := bindings.NewReferences()
+	return view(r, r.status.References, references.PackEndpoint(), references.UnpackEndpoint) == r.endpoint()
 }
 
 // verifySuccessor checks the successor's contracts, and describes their settings, which only a person can judge.

@@ -126,11 +126,11 @@ func (s *Snapshot) examine(ctx context.Context, full *Replay) error {
 	l := &lookups{ctx: ctx}
 	vault, minter := s.contracts[protocol.Ashgrove], s.contracts[protocol.Brindle]
 	s.Supply = s.amount(l, protocol.Brindle, minter.Token, token.PackTotalSupply())
-	for _, deployment := range s.deployments() {
-		if holder := deployment.contracts[protocol.Ashgrove].Bridge; deployment.Ledgers[protocol.Ashgrove].inService() {
-			s.Balance = s.amount(l, protocol.Ashgrove, vault.Token, token.PackBalanceOf(holder))
-			s.Owed = s.amount(l, protocol.Ashgrove, holder, bridge.Endpoint.PackTotalOwed())
-		}
+	holder := s.Holder().Bridge
+	s.Balance = s.amount(l, protocol.Ashgrove, vault.Token, token.PackBalanceOf(holder))
+	s.Owed = s.amount(l, protocol.Ashgrove, holder, bridge.Endpoint.PackTotalOwed())
+	if status := s.holder().Ledgers[protocol.Ashgrove].Status; status.InPhase() == bridge.Retired {
+		s.Balance += s.amount(l, protocol.Ashgrove, vault.Token, token.PackBalanceOf(status.Successor))
 	}
 	var ownDebts int64
 	if full != nil {
@@ -158,12 +158,16 @@ func (s *Snapshot) examine(ctx context.Context, full *Replay) error {
 
 func (s *Snapshot) deployments() []*Snapshot { return append([]*Snapshot{s}, s.Related...) }
 
-// Holder returns the Vault that is in service, which holds the dollars.
+// Holder returns the Vault that is in service, which holds the dollars, or else the one that is still moving them to its successor.
 func (s *Snapshot) Holder() bridge.Bridge { return s.holder().contracts[protocol.Ashgrove] }
 
 func (s *Snapshot) holder() *Snapshot {
 	all := s.deployments()
-	return all[max(0, slices.IndexFunc(all, func(d *Snapshot) bool { return d.Ledgers[protocol.Ashgrove].inService() }))]
+	return all[max(0, slices.IndexFunc(all, func(d *Snapshot) bool {
+		vault := d.Ledgers[protocol.Ashgrove]
+		next := s.find(vault.Status.Successor)
+		return vault.inService() || vault.Status.InPhase() == bridge.Retired && next != nil && next.Ledgers[protocol.Ashgrove].Status.InPhase() == bridge.Waiting
+	}))]
 }
 
 // SurplusAsOf returns the surplus of a sound bridge, less what the Vault has been given since an earlier block of Ashgrove.

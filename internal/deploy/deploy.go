@@ -206,6 +206,9 @@ func (d *ledgerDeployer) checkPredecessor(ctx context.Context, predecessor proto
 	if status.InPhase() == bridge.Retired {
 		return fmt.Errorf("the predecessor has already handed over to %s: name that bridge's file", status.Successor)
 	}
+	if status.InPhase() == bridge.Waiting { // The new Vault's backing would leave out the dollars.
+		return errors.New("the predecessor is not yet in service: name the file of the bridge that is")
+	}
 	token, err := bridge.View(ctx, d.nodes, old.local.Bridge, head.Hash, bridge.Endpoint.PackToken(), bridge.Endpoint.UnpackToken)
 	if err == nil && token != old.local.Token {
 		err = fmt.Errorf("the predecessor's token is %s, and its file names %s", token, old.local.Token)

@@ -186,6 +186,40 @@ func TestAnnouncedMovePausesNeitherBridge(t *testing.T) {
 	}
 }
 
+// Bug contracts-11. Neither monitor takes the dollars that are on their way for a loss, and both see one that is.
+func TestAHandoverInSeveralTransactionsIsWatched(t *testing.T) {
+	for name, steal := range map[string]func(move){"honest": nil, "a drain of the old vault": func(m move) { m.old.drain(1) }, "a drain of the new vault": func(m move) { m.next.drain(1) }} {
+		t.Run(name, func(t *testing.T) {
+			m := startMove(t, true)
+			old, end := m.old, m.old.ends[ashgrove]
+			held := must.Get(bridge.View(t.Context(), old.truth(ashgrove).RPC, end.Bridge, old.ledgers[ashgrove].Tip().Hash, vault.PackBacking(), vault.UnpackBacking))
+			old.ledgers[ashgrove].LimitTransfers(end.Token, held.Uint64()/250)
+			m.submitHandover(ashgrove)
+			old.run(time.Minute)
+			if steal != nil {
+				steal(m)
+				old.run(40 * time.Second)
+				old.wantPaused(0, judge.Unexplained)
+				return
+			}
+			for range 3 { // Each call halves what is left to find its pieces, so they are smaller than the limit.
+				if m.next.status(ashgrove).InPhase() != bridge.Waiting {
+					t.Fatal("the successor has opened early")
+				}
+				old.call(ashgrove, user, end.Bridge, vault.PackHandOver(nil))
+				m.next.wipe()
+				old.run(time.Minute)
+			}
+			if m.handOver(brindle); m.next.status(ashgrove).InPhase() != bridge.Open {
+				t.Error("the successor has not opened")
+			}
+			old.run(time.Minute)
+			old.wantRunning()
+			m.next.wantCalm()
+		})
+	}
+}
+
 // The successor's lanes are empty, so its totals would set today's supply against a backing from before the last deposit.
 func TestWaitingSuccessorIsNotPausedByALaggingNode(t *testing.T) {
 	m := startMove(t, false, func(old *world) {

@@ -51,7 +51,9 @@ interface IEndpoint is IControls, IOutbox, IInbox {
     /// The successor's code and settings are not checked. The guardian and the signers must check them.
     function close(address newSuccessor) external;
 
-    /// @notice Admin only, and not while paused.
+    /// @notice Admin only, and not while paused. It retires this end. If the dollar limits the size of a transfer, one
+    /// call may not move all of the Vault's balance. Anyone can then call it again, with no endorsements and paused or
+    /// not, and the successor opens with the call that moves the last of it.
     /// @param endorsements A quorum's signatures over `handoverDigest`. This ledger cannot see the other, so the
     /// signers attest that the other end is closed, has consumed this end's whole outbox, and has queued exactly what
     /// this end has consumed. Without them, a stolen admin key could strand the transfers that are under way.

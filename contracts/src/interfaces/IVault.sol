@@ -106,8 +106,8 @@ interface IVault {
     /// bytes32 ref,uint256 validBefore,bytes32 batches)`. It does not depend on the authorization's signature.
     function depositDigest(Deposit calldata order, Authorization calldata authorization) external view returns (bytes32);
 
-    /// @notice The vault's balance, less what it owes. A waiting successor adds its predecessor's backing, because
-    /// that is what backs the token until the handover.
+    /// @notice The vault's balance, less what it owes. A waiting successor counts its predecessor's balance and debts
+    /// as its own, because that is what backs the token until the handover.
     function backing() external view returns (uint256);
 
     /// @notice It includes the debts that were taken over from the predecessor. A retired vault keeps its records for
