@@ -23,6 +23,8 @@ type Balance struct {
 	Brindle  Holding        `json:"brindle"`
 	// Owed is what the Vault holds for the address, because the token refused a payout to it. See PayDebt.
 	Owed protocol.Amount `json:"owed"`
+	// AsOf is the time of the older of the two ledgers' blocks that it describes.
+	AsOf time.Time `json:"-"`
 }
 
 // Holding is what an address has on one ledger.
@@ -42,6 +44,7 @@ func (c *Client) Balance(ctx context.Context, address common.Address) (Balance, 
 		if proved, _ := unmatched.provedBy(both, behind...); !proved && err == nil {
 			err = errBehind
 		}
+		balance.AsOf = both.time()
 		return balance, protocol.Sides[:], err
 	})
 	if err != nil {

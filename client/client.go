@@ -51,7 +51,7 @@ type endpoint struct {
 	maxFeeGwei uint64
 	maxHeadAge time.Duration
 	clock      *signersClock
-	// signersHeight returns a block that an honest signer has reached, or zero. It may be nil.
+	// signersHeight is heightOf for this ledger. It may be nil.
 	signersHeight func() uint64
 	// These are set only in what look returns. doubt says why the view is not known to be current.
 	view  *ethrpc.View

@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// witnesses is how many signers must say that it is later, so that one of them is honest.
+	// witnesses is how many signers must say that it is no later, so that one of them is honest.
 	witnesses = 3
 	// clockKeeps is how long before a question a comparison with the signers' clocks may have been made.
 	clockKeeps = 10 * time.Second
@@ -32,40 +32,59 @@ type signersClock struct {
 
 func newSignersClock(feeds feed.Reader, signers []string) *signersClock {
 	return &signersClock{ask: func() time.Duration {
-		return witnessed(context.Background(), signers, func(ctx context.Context, url string) time.Duration {
-			theirs, _ := feeds.Time(ctx, url)
-			return time.Until(theirs)
+		lead, _ := witnessed(context.Background(), signers, func(ctx context.Context, url string) (time.Duration, bool) {
+			theirs, err := feeds.Time(ctx, url)
+			return max(time.Until(theirs), 0), err == nil
 		})
+		return lead
 	}}
 }
 
-// heightOf returns a ledger's height by the signers' nodes. As with their clocks, that can only withhold an answer.
+// unknownHeight is beyond every block.
+const unknownHeight = math.MaxUint64
+
+// heightOf returns a height beyond which enough signers have no block of a ledger, or unknownHeight.
 func heightOf(ctx context.Context, feeds feed.Reader, signers []string, side protocol.Side) uint64 {
-	return witnessed(ctx, signers, func(ctx context.Context, url string) uint64 {
-		page, _ := feeds.Fetch(ctx, url, side.Outbound(), protocol.FeedQuery{After: math.MaxInt64}, 0)
-		return page.Height
+	height, isEnough := witnessed(ctx, signers, func(ctx context.Context, url string) (uint64, bool) {
+		page, err := feeds.Fetch(ctx, url, side.Outbound(), protocol.FeedQuery{After: math.MaxInt64}, 0)
+		return page.Height, err == nil && page.State != protocol.Abstaining && page.State != protocol.Halted
 	})
+	if !isEnough {
+		return unknownHeight
+	}
+	return height
 }
 
-// witnessed returns the most that enough signers claim at least, or zero.
-func witnessed[T time.Duration | uint64](ctx context.Context, signers []string, ask func(context.Context, string) T) T {
+// witnessed returns the least that enough signers claim at most, or if too few answer, the most that any claims.
+//
+// SECURITY: two signers cannot make it too low while an honest one answers, nor too high while three do.
+func witnessed[T time.Duration | uint64](ctx context.Context, signers []string, ask func(context.Context, string) (T, bool)) (_ T, isEnough bool) {
 	signers = slices.Compact(slices.Sorted(slices.Values(signers)))
 	ctx, cancel := context.WithTimeout(ctx, feedTimeout)
 	defer cancel()
-	claims := make(chan T, len(signers))
+	claims := make(chan *T, len(signers))
 	for _, url := range signers {
-		go func() { claims <- ask(ctx, url) }()
+		go func() {
+			if claim, ok := ask(ctx, url); ok {
+				claims <- &claim
+			} else {
+				claims <- nil
+			}
+		}()
 	}
 	var made []T
-	for left := len(signers); left > 0 && len(made)+left >= witnesses; left-- {
-		if claim := <-claims; claim > 0 {
-			made = append(made, claim)
+	for range signers {
+		if claim := <-claims; claim != nil {
+			made = append(made, *claim)
+		}
+		if slices.Sort(made); len(made) >= witnesses && made[0] == made[witnesses-1] {
+			break
 		}
 	}
-	if slices.Sort(made); len(made) < witnesses {
-		return 0
+	if len(made) == 0 {
+		return 0, false
 	}
-	return made[len(made)-witnesses]
+	return made[min(len(made), witnesses)-1], len(made) >= witnesses
 }
 
 // correct returns the signers' time for a moment of this clock. It reports false while they are being asked.

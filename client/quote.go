@@ -39,6 +39,9 @@ type Quote struct {
 	Minimum protocol.Amount `json:"minimum"`
 	Maximum protocol.Amount `json:"maximum"`
 	FeeWei  *big.Int        `json:"fee_wei"` // paid in the source's native token, in addition to gas; the amount arrives in full
+
+	// AsOf is the time of the older of the two ledgers' blocks that it describes.
+	AsOf time.Time `json:"-"`
 }
 
 // Quote describes a transfer before it is sent, once each ledger has made a new block.
@@ -54,6 +57,7 @@ func (c *Client) Quote(ctx context.Context, direction protocol.Direction, amount
 		}
 		if refusal = s.checkAmount(amount); refusal == nil {
 			quote, err = s.quote(ctx, amount)
+			quote.AsOf = both.time()
 		}
 		return quote, protocol.Sides[:], err
 	})

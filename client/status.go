@@ -25,6 +25,7 @@ import (
 func (c *Client) Status(ctx context.Context, tx common.Hash) ([]transfer.Transfer, error) {
 	return readCurrent(ctx, c, protocol.Sides[:], func(both views) ([]transfer.Transfer, []protocol.Side, error) {
 		transfers, err := c.statusAt(ctx, both, tx)
+		both.date(transfers)
 		return transfers, restOn(transfers...), cmp.Or(err, both.vouchFor(transfers...))
 	})
 }
@@ -220,6 +221,7 @@ func (c *Client) StatusOf(ctx context.Context, id transfer.ID) (transfer.Transfe
 	}
 	return readCurrent(ctx, c, []protocol.Side{id.Direction.Source()}, func(both views) (transfer.Transfer, []protocol.Side, error) {
 		t, err := c.statusOfAt(ctx, both, id)
+		t.AsOf = both.time()
 		return t, restOn(t), cmp.Or(err, both.vouchFor(t))
 	})
 }

@@ -11,6 +11,7 @@ import (
 	"trestle.example/trestle/internal/bridge"
 	"trestle.example/trestle/internal/ethrpc"
 	"trestle.example/trestle/protocol"
+	"trestle.example/trestle/transfer"
 )
 
 // loneNodeTimeout is how long a node has to give its head, once most of the others have failed to.
@@ -94,6 +95,17 @@ func (l *endpoint) asOf() string {
 	return fmt.Sprintf("%s block %d of %s", l.name, l.view.Block.Number, time.Unix(int64(l.view.Block.Time), 0).UTC().Format(time.RFC3339))
 }
 
+// time returns that of the older block.
+func (v views) time() time.Time {
+	return time.Unix(int64(min(v[protocol.Ashgrove].view.Block.Time, v[protocol.Brindle].view.Block.Time)), 0).UTC()
+}
+
+func (v views) date(transfers []transfer.Transfer) {
+	for i := range transfers {
+		transfers[i].AsOf = v.time()
+	}
+}
+
 // hearsay returns an error if a view is that of one node of several, which can invent anything.
 func (v views) hearsay() error {
 	for _, l := range v {
@@ -163,8 +175,8 @@ func (a *absence) provedBy(now views, sides ...protocol.Side) (proved bool, _ er
 	return proved, nil
 }
 
-// showsCurrent is provedBy for an answer that is no denial. A ledger that idles may make no block, so its nodes need only have
-// those that the signers' have.
+// showsCurrent is provedBy for an answer that is no denial. A ledger that idles may make no block, so it is enough
+// that signers have no later one.
 func (a *absence) showsCurrent(now views, sides ...protocol.Side) (bool, error) {
 	var busy, idle []protocol.Side
 	for _, side := range sides {
@@ -176,13 +188,19 @@ func (a *absence) showsCurrent(now views, sides ...protocol.Side) (bool, error) 
 	}
 	proved, doubt := a.provedBy(now, busy...)
 	for _, side := range idle {
-		l := now[side]
-		if a.Reached[side] == nil {
-			a.Reached[side] = new(l.signersHeight())
+		l, reached := now[side], a.Reached[side]
+		if isNew, _ := a.provedBy(now, side); isNew {
+			continue
 		}
-		if reached := *a.Reached[side]; l.view.Block.Number < reached {
+		if reached == nil {
+			reached = new(uint64(unknownHeight))
+		}
+		if a.Reached[side] = reached; l.view.Block.Number < *reached { // Signers come back, and a reorg can shorten the ledger.
+			*reached = min(*reached, l.signersHeight())
+		}
+		if l.view.Block.Number < *reached {
 			if proved = false; doubt == nil && time.Since(a.At) > defaultMaxHeadAge {
-				doubt = fmt.Errorf("%w: the nodes have only %s, and the signers' have block %d", ErrCannotTell, l.asOf(), reached)
+				doubt = fmt.Errorf("%w: the nodes have only %s, and fewer than %d signers confirm that it is the newest", ErrCannotTell, l.asOf(), witnesses)
 			}
 		}
 	}

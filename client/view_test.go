@@ -180,9 +180,34 @@ func TestANodeOfAnIdleLedgerThatIsCutOffDoesNotPassForCurrent(t *testing.T) {
 
 func TestANodeOfAnIdleLedgerThatIsCutOffDoesNotPassForCurrentWithoutSigners(t *testing.T) {
 	t.Parallel()
+	for _, leads := range [][]int64{{}, {0, 0}, {-1, -1}, {-1, -1, 0}, {-1, -1, 0, 0}} {
+		if got, err := askOnIdleLedgers(t, true, leads...); !errors.Is(err, ErrCannotTell) {
+			t.Errorf("with the signers ahead by %v, a minted deposit is %s: %v", leads, got.Stage, err)
+		}
+	}
+}
+
+func TestANodeOfAnIdleLedgerThatIsCutOffWithThreeSignersDoesNotPassForCurrent(t *testing.T) {
+	t.Parallel()
 	var found error
-	if got, err := askOnIdleLedgers(t, true); err == nil {
-		found = fmt.Errorf("a minted deposit is %s", got.Stage)
+	if got, err := askOnIdleLedgers(t, true, -1, -1, -1, 0, 0); err == nil {
+		if found = fmt.Errorf("a minted deposit is %s", got.Stage); got.AsOf.IsZero() {
+			t.Error("the answer is not even dated")
+		}
 	}
 	knownbug.Expect(t, "clients-28", "a minted deposit is signing", found)
+}
+
+func TestAnIdleLedgerIsShownToBeCurrentByANewBlockOrByTheSignersAskedAgain(t *testing.T) {
+	for name, c := range map[string]struct{ signers, block uint64 }{"a new block": {unknownHeight, 8}, "a shorter branch": {7, 7}} {
+		var news absence
+		for i, want := range []bool{false, true} {
+			number, theirs := []uint64{7, c.block}[i], []uint64{9, c.signers}[i]
+			head := ethrpc.Header{Number: number, Hash: [32]byte{byte(number)}, Time: uint64(time.Now().Unix())}
+			at := &endpoint{view: &ethrpc.View{Block: head}, maxHeadAge: time.Hour, signersHeight: func() uint64 { return theirs }}
+			if got, _ := news.showsCurrent(views{at, at}, protocol.Brindle); got != want {
+				t.Errorf("with %s, look %d gave %t", name, i, got)
+			}
+		}
+	}
 }

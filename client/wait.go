@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -133,14 +134,15 @@ func (w *waiter) poll(ctx context.Context) (over bool, _ error) {
 	if w.missing, w.droppedAt = (absence{}), 0; !isPending && both.hearsay() == nil {
 		w.inBlock = &transfers[0]
 	}
-	isCurrent, _ := w.news.showsCurrent(both, restOn(transfers...)...)
+	isCurrent, doubt := w.news.showsCurrent(both, restOn(transfers...)...)
 	if err := both.vouchFor(transfers...); err != nil || !isCurrent {
 		if w.Unproved != nil {
 			w.Unproved(transfers)
 		}
-		return false, err
+		return false, cmp.Or(err, doubt)
 	}
 	w.news.AsOf = "" // An earlier answer's blocks do not date this one.
+	both.date(transfers)
 	w.report(transfers)
 	if slices.ContainsFunc(transfers, func(t transfer.Transfer) bool { return !t.Ended() || (w.Final && !t.Final()) }) {
 		return false, nil
@@ -197,7 +199,8 @@ func (w *waiter) dropped(both views, denial error) (over bool, _ error) {
 }
 
 func (w *waiter) report(transfers []transfer.Transfer) {
-	if w.Progress != nil && !reflect.DeepEqual(transfers, w.last) {
+	isSame := func(a, b transfer.Transfer) bool { a.AsOf = b.AsOf; return reflect.DeepEqual(a, b) }
+	if w.Progress != nil && !slices.EqualFunc(transfers, w.last, isSame) {
 		w.Progress(transfers)
 	}
 	w.last = transfers

@@ -63,6 +63,8 @@ func TestASlowClockDoesNotHideTheLagOfBothLedgers(t *testing.T) {
 	for name, leads := range map[string][]time.Duration{
 		"honest signers":       {slow, slow, slow, slow, slow},
 		"two that are down":    {dead, slow, dead, slow, slow},
+		"four that are down":   {dead, dead, dead, dead, slow},
+		"two down, two slow":   {dead, dead, 0, -time.Hour, slow},
 		"two that are slow":    {0, -time.Hour, slow, slow, slow},
 		"two that are far off": {time.Hour, time.Hour, slow, slow, slow},
 	} {
@@ -95,7 +97,7 @@ func TestASlowClockDoesNotHideTheLagOfBothLedgers(t *testing.T) {
 	}
 }
 
-// The same, while the signers are out of reach.
+// The same, while all the signers are out of reach.
 func TestASlowClockDoesNotHideTheLagOfBothLedgersWithoutSigners(t *testing.T) {
 	const slow, lag = time.Minute, time.Minute
 	var missing absence

@@ -15,3 +15,4 @@ refused, as during a change of leader.
 **Cost.** None.
 
 **Tried against it.** The test passed ten times under `-race`.
+A second reading ran it too, and checked that a repeated attempt cannot stop for good at a transaction that is in the pool: the stand-in ledgers take one again without an error, where geth would not.

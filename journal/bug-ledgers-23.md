@@ -26,3 +26,5 @@ that second once there is a leader (`patience.go`). Requests that get no answer 
 
 **Tried against it.** The runs above, on a busy machine. By reading, a voter must still make its two writes within the 3 s after which
 any request is given up, so one that needs 1.5 s for a write counts as down.
+A second reading ran the tests under `-race`, and read the change against Raft's code: the new timeout is valid, takes effect at the next round, and resets no follower's timer.
+A validator that is frozen during a vote and answers within 3 s does lengthen the next round, which matters only if that round is lost too.

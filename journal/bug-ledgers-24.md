@@ -20,3 +20,4 @@ Without the fix it took one. The scenario is unchanged, and with the fix it pass
 
 **Tried against it.** The test's cases of much gas and much work. A split flood of over 60,000,000 gas still depends on the leader's speed,
 and the fault's message now names `block_time`.
+A second reading ran the test under `-race`, and read `Fill` for transactions that fail, have no sender or overflow the sum of gas. None gets past the limits, and a reorg's draft has no deadline.

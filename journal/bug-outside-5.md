@@ -14,8 +14,8 @@ a balance, a quote, a refusal, "paid already", `audit` and `admin status`. A wai
 The admin's other commands had such a wait, but skipped it for a `max_head_age` over a minute, which `trestle init` writes for Ethereum.
 
 A ledger that makes no empty blocks cannot give that proof: its nodes send exactly what nodes that are cut off would. A `max_head_age` over five minutes
-says that the ledger is such a one, and there the client asks the signers for their heights instead. Its nodes must have the third highest, which two dishonest signers
-cannot raise beyond an honest one's. Without the signers, only the head's age counts ([clients-28](bug-clients-28.md)).
+says that the ledger is such a one, and there the client asks the signers for their heights instead. Three must have no later block than its nodes.
+Without them it cannot tell ([clients-28](bug-clients-28.md)).
 
 **Test.** The first test was an expected failure. The second asks each kind of question through nodes that stop, and through nodes that go on.
 

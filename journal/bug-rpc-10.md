@@ -15,3 +15,4 @@ The sender kept raising its fee, so after 60 blocks no good node had it. With ge
 **Cost.** One more request to each node for a replacement, which waits up to 2 s if most of them hang. The liar can still cost three blocks.
 
 **Tried against it.** By reading: a first transaction is not held to this, so one good node with a higher cap is still enough to send through.
+A second reading had the one node pass a refused replacement on after all, and found [rpc-12](bug-rpc-12.md).

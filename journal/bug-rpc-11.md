@@ -16,3 +16,4 @@ client has, and is trusted about what is final as a single listed node is. It ta
 **Cost.** While one of two nodes is stuck on a branch that was replaced, not even a final transfer has a status.
 
 **Tried against it.** The tests of `lab/e2e` that lose, cut off or delay one of two nodes.
+A second reading only read the change, and found nothing.

@@ -33,3 +33,4 @@ A second reading ran `TestOneBadNodeOfThreeNeitherChangesNorPreventsAnAnswer` an
 [rpc-9](bug-rpc-9.md), [rpc-10](bug-rpc-10.md) and rpc-11. With all nodes 500 ms away and 2 s blocks, a status, a balance, a quote, `audit` and `admin status` each answered, in 6 to 10 s.
 That is round trips made one after another, and no time limit of the commands was reached. At 800 ms a pause was confirmed after 13 s.
 At 1.5 s every command fails, and says so: a node has 4 s to connect and give its head, which takes four round trips, or six with TCP's and TLS's.
+No promise names such a distance, and the answer is "cannot tell" and not a wrong one, so it is a limit in docs/client.md. A further reading found [rpc-13](bug-rpc-13.md).

@@ -16,3 +16,4 @@ three blocks of Ashgrove after which a transaction is sent again.
 **Cost.** A transaction that is in a block already is offered to the other nodes too.
 
 **Tried against it.** The tests of the client, the admin's commands and the fee logic, and those of `lab/e2e` with a node that keeps transactions or changes its replies.
+A second reading read `offerToEach` and the new order in `Nodes.Send`, for liars that answer first, hang or say "already known", and found nothing.

@@ -148,6 +148,8 @@ type Transfer struct {
 	// MayBeDelivered means that an equal entry was delivered under its number, although it is Confirming. Either the source
 	// is read on a lost branch and that was a twin, or a reorg to a shorter branch has taken confirmations from it since.
 	MayBeDelivered bool `json:"-"`
+	// AsOf is set by the client to the time of the older of the two ledgers' blocks that it describes.
+	AsOf time.Time `json:"-"`
 
 	Skipped SkipCause `json:"skipped,omitempty"`
 	Refund  *Transfer `json:"refund,omitempty"`

@@ -12,6 +12,7 @@ import (
 
 	"trestle.example/trestle/contracts/bindings"
 	"trestle.example/trestle/internal/admin"
+	"trestle.example/trestle/internal/ethrpc"
 	"trestle.example/trestle/internal/keys"
 	"trestle.example/trestle/protocol"
 )
@@ -132,7 +133,7 @@ func (c *console) status() *cobra.Command {
 			var current []*admin.Contract
 			failures := admin.AwaitNewBlocks(command.Context(), c.ends)
 			for i, failure := range failures {
-				if failure == nil {
+				if failure == nil || errors.Is(failure, ethrpc.ErrIdle) { // It is shown as of its block, and the command fails.
 					current = append(current, c.ends[i])
 				}
 			}

@@ -52,6 +52,8 @@ func auditCommand() *cobra.Command {
 					ctx := ethrpc.Asking(command.Context())
 					ethrpc.QuestionOf(ctx).IsAwaited = true
 					snapshot, err = readNewest(ctx, bridge.ForAudit(), bridge.Freshness())
+				} else if errors.Is(err, ethrpc.ErrIdle) {
+					err = fmt.Errorf("%w\nfor a verdict as of given blocks, use --ashgrove-blocks and --brindle-blocks", err)
 				}
 			} else {
 				snapshot, err = read(command.Context(), bridge.ForAudit(), audit.Heights{ashgrove.to, brindle.to})

@@ -75,8 +75,10 @@ type premise struct {
 }
 
 // restsOnEarlierBlocks reports whether the proposal leaves a ledger alone on the word of a block from before the command began. It
-// keeps that moment in began. The limit on a head's age ends the wait for a later block. An idle ledger may never make one.
-func (p Proposal) restsOnEarlierBlocks(began map[*Contract]uint64) (earlier bool) {
+// keeps that moment in began. The limit on a head's age ends the wait for a later block. An idle ledger may never make one,
+// and in the end counts as Unread.
+func (p *Proposal) restsOnEarlierBlocks(began map[*Contract]uint64, goesOn bool) (earlier bool) {
+	var idle error
 	for _, premise := range p.premises {
 		contract, now := premise.contract, time.Now
 		if contract.Fresh.Now != nil {
@@ -84,9 +86,18 @@ func (p Proposal) restsOnEarlierBlocks(began map[*Contract]uint64) (earlier bool
 		}
 		began[contract] = cmp.Or(began[contract], uint64(now().Unix()))
 		hasCall := slices.ContainsFunc(p.Calls, func(c Call) bool { return c.Contract == contract })
-		earlier = earlier || !hasCall && premise.block.Time < began[contract] && !contract.Fresh.MayIdle()
+		switch mayIdle := contract.Fresh.MayIdle(); {
+		case hasCall || premise.block.Time >= began[contract] || mayIdle && goesOn:
+		case mayIdle && now().Sub(time.Unix(int64(began[contract]), 0)) > ethrpc.IdleWait:
+			idle = errors.Join(idle, contract.wrap(fmt.Errorf("there is nothing to do as of block %d, but %w", premise.block.Number, ethrpc.ErrIdle)))
+		default:
+			earlier = true
+		}
 	}
-	return earlier && p.Unread == nil
+	if earlier = earlier && p.Unread == nil; !earlier {
+		p.Unread = cmp.Or(p.Unread, idle)
+	}
+	return earlier
 }
 
 // Task proposes calls, and changes nothing.
@@ -121,7 +132,7 @@ func Run(ctx context.Context, task Task, options Options) error {
 			return err
 		}
 		// SECURITY: a node that lags by seconds has not seen the change that a guardian has just been alerted of.
-		isUnsure := proposal.restsOnEarlierBlocks(began)
+		isUnsure := proposal.restsOnEarlierBlocks(began, options.goesOn)
 		if sendsFirst := proposal.Urgent && options.Key != nil && len(proposal.Calls) > 0; isUnsure && !sendsFirst {
 			if !service.Sleep(ctx, pollEvery) {
 				return fmt.Errorf("the nodes have shown no block since this command began: %w", ctx.Err())
@@ -152,6 +163,11 @@ func Run(ctx context.Context, task Task, options Options) error {
 		}
 		if again, err := options.send(ctx, proposal); err != nil || !again && !isUnsure {
 			return errors.Join(err, proposal.Unread)
+		}
+		for _, call := range proposal.Calls {
+			if call.Contract.Fresh.MayIdle() {
+				began[call.Contract] = 1 // The call's block is new, however it is stamped, and may be the last.
+			}
 		}
 	}
 }

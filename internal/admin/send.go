@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -343,7 +344,13 @@ func (r resender) Send(ctx context.Context, tx *types.Transaction) error {
 	if err := r.Client.Send(ctx, tx); err != nil || len(r.of.sent) == 0 {
 		return err
 	}
-	return ethrpc.OverFeeCapOfMost(ctx, r.of.call.Contract.RPC, tx)
+	call := r.of.call
+	refusal := ethrpc.OverFeeCapOfMost(ctx, call.Contract.RPC, tx)
+	if refusal != nil && *tx.To() == call.To && bytes.Equal(tx.Data(), call.Data) {
+		// SECURITY: the node that took it may still get it into a block. Unless that is noticed, the call is made twice.
+		r.of.sent = append(r.of.sent, txmgr.Sent{Nonce: tx.Nonce(), Hash: tx.Hash()})
+	}
+	return refusal
 }
 
 func (tx *pendingTx) submit(ctx context.Context, head ethrpc.Header) error {

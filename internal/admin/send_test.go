@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -359,5 +360,52 @@ func TestOneNodeOfThreeCannotHideTheOthersFeeCapFromAPause(t *testing.T) {
 		good := capping{node, &mu, new(big.Int).Lsh(node.Tip().BaseFee, 1)}
 		w.ends[0].RPC = evmtest.Listed{Client: capping{node, &mu, nil}, Others: []ethrpc.Client{good, good}}
 		run(Pause(w.ends), false)
+	})
+}
+
+// Ashgrove's node stands still, with a head that a limit of an hour lets pass.
+func TestNothingIsConcludedFromAnIdleLedgersOldBlockButCallsAreSent(t *testing.T) {
+	withSender(t, func(w *world, _ *pooled, _ func(Task, bool) string) {
+		ashgrove := w.bridge[protocol.Ashgrove]
+		w.schedule(adminKey.Address(), SetCheckpointSize(w.ends, 77))
+		began := time.Now()
+		for _, contract := range w.bridge {
+			contract.Fresh = ethrpc.Freshness{MaxAge: time.Hour, Now: func() time.Time {
+				return time.Unix(int64(max(w.Ashgrove.Tip().Time+5, w.Brindle.Tip().Time)), 0).Add(time.Since(began))
+			}}
+		}
+		var said strings.Builder
+		err := Run(w.t.Context(), CancelAll(w.bridge[:]), Options{Out: &said, Key: adminKey, MaxFeeGwei: 5_000})
+		if !errors.Is(err, ethrpc.ErrCannotTell) || strings.Contains(err.Error(), "brindle") || !strings.Contains(said.String(), "brindle: done") {
+			t.Errorf("a cancellation gave %v, and said:\n%s", err, &said)
+		}
+		if err := AwaitNewBlocks(w.t.Context(), []*Contract{ashgrove})[0]; !errors.Is(err, ethrpc.ErrCannotTell) {
+			t.Errorf("the wait before an audit gave %v", err)
+		}
+	})
+}
+
+// belated is a node that loses the first transaction, and passes the second on.
+type belated struct {
+	capping
+	first *common.Hash
+}
+
+func (b belated) Send(ctx context.Context, tx *types.Transaction) error {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if *b.first = cmp.Or(*b.first, tx.Hash()); *b.first == tx.Hash() || b.sends > 0 {
+		return nil
+	}
+	return b.pooled.Send(ctx, tx)
+}
+
+func TestACallIsFoundThoughMostNodesRefusedTheTransactionThatMadeIt(t *testing.T) {
+	withSender(t, func(w *world, node *pooled, run func(Task, bool) string) {
+		good := capping{node, new(sync.Mutex), big.NewInt(1)}
+		w.ends[0].RPC = evmtest.Listed{Client: belated{good, new(common.Hash)}, Others: []ethrpc.Client{good, good}}
+		if said := run(Pause(w.ends), false); !strings.Contains(said, "done in block") || node.sends != 1 {
+			t.Errorf("after %d transactions, it said:\n%s", node.sends, said)
+		}
 	})
 }

@@ -32,7 +32,7 @@ var ErrUnsettled = errors.New("an inbox disagrees with entries that are not fina
 func readNewest(ctx context.Context, contracts Contracts, fresh Freshness, full *Replay) (*Snapshot, error) {
 	for side, end := range contracts {
 		// SECURITY: if a node is ahead of the rest, either it lies or they are cut off. Their next block shows which.
-		if group, ok := end.RPC.(ethrpc.Group); ok && len(group.Members()) > 1 && !ethrpc.QuestionOf(ctx).IsAwaited {
+		if group, ok := end.RPC.(ethrpc.Group); ok && len(group.Members()) > 1 && !ethrpc.QuestionOf(ctx).IsAwaited && !fresh[side].MayIdle() {
 			if view, err := ethrpc.Agreed(ctx, group, fresh[side]); err == nil && view.IsOutrun {
 				if err := ethrpc.AwaitNewBlock(ctx, group, fresh[side]); err != nil {
 					return nil, fmt.Errorf("%s: %w", protocol.Side(side), err)

@@ -12,11 +12,17 @@ import (
 // StampSlack is how long before its arrival a block may be stamped, because timestamps are whole seconds.
 const StampSlack = 2 * time.Second
 
+// IdleWait is how long a command waits for a block of a ledger that may never make one.
+const IdleWait = 30 * time.Second
+
+// ErrIdle is the ErrCannotTell for a ledger that has made none in that time.
+var ErrIdle = cannotTell(Stale, "the nodes have shown no new block, so the ledger is idle or they are cut off; any transaction there would show which")
+
 // AwaitNewBlock returns once most nodes have a block that was made after it was called. Until then, nodes that have just been
-// cut off look current. The limit on a head's age ends the wait. An idle ledger may never make a block, and is not waited for.
+// cut off look current. The limit on a head's age ends the wait. A ledger that may idle is given IdleWait.
 func AwaitNewBlock(ctx context.Context, ledger Client, fresh Freshness) error {
 	began, first := fresh.now().Add(-StampSlack).Unix(), common.Hash{}
-	for !fresh.MayIdle() {
+	for giveUpAt := fresh.now().Add(IdleWait); ; {
 		view, err := Agreed(ctx, ledger, fresh)
 		if err == nil {
 			if first = cmp.Or(first, view.Block.Hash); view.Block.Hash != first && int64(view.Block.Time) >= began {
@@ -24,6 +30,9 @@ func AwaitNewBlock(ctx context.Context, ledger Client, fresh Freshness) error {
 			}
 		} else if first == (common.Hash{}) || view != nil || fresh.now().Unix() > began+int64(cmp.Or(fresh.MaxAge, DefaultMaxAge).Seconds()) {
 			return err // Nodes that have agreed may differ for a moment, as in every reorg.
+		}
+		if fresh.MayIdle() && fresh.now().After(giveUpAt) {
+			return cmp.Or(err, ErrIdle)
 		}
 		if !pause(ctx, pollEvery/2) {
 			return fmt.Errorf("%w: the nodes have shown no new block since the question: %w", ErrCannotTell, ctx.Err())

@@ -31,17 +31,19 @@ type median struct {
 //
 // It waits for more than half of the nodes, unless Watch has found them to be down. Without Watch, it waits only so long, since
 // a pause must get past nodes that hang.
+//
+// SECURITY: of two that differ, either may be a liar's. So the rest are then given as long as a node has to show that it is up.
 func gather(ctx context.Context, members []Client, read func(context.Context, Client) (*big.Int, error)) (numbers []*big.Int, _ error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var failure, revert error
-	var patience *time.Timer
+	var patience, tieBreak *time.Timer
 	replied := make([]bool, len(members))
 	askAll(ctx, members, read, func(got reply[*big.Int]) progress {
 		switch replied[got.member] = true; {
 		case got.err == nil:
 			numbers = append(numbers, got.answer)
-			if one, ok := members[got.member].(member); ok && patience == nil && !one.isWatched() {
+			if one, ok := members[got.member].(member); ok && patience == nil && tieBreak == nil && !one.isWatched() {
 				patience = time.AfterFunc(2*hedgeAfter, cancel)
 			}
 		case IsRevert(got.err):
@@ -54,8 +56,10 @@ func gather(ctx context.Context, members []Client, read func(context.Context, Cl
 			return notYet
 		case 2*countOf(numbers, numbers[len(numbers)-1], textOf) > len(members):
 			return done
-		case 2*len(numbers) > len(members):
-			return enough
+		case 2*len(numbers) > len(members) && tieBreak == nil:
+			if tieBreak = time.AfterFunc(probeTimeout, cancel); patience != nil {
+				patience.Stop()
+			}
 		}
 		for i, node := range members {
 			if one, ok := node.(member); !replied[i] && (!ok || !one.isDown()) {
@@ -64,8 +68,10 @@ func gather(ctx context.Context, members []Client, read func(context.Context, Cl
 		}
 		return done
 	})
-	if patience != nil {
-		patience.Stop()
+	for _, timer := range []*time.Timer{patience, tieBreak} {
+		if timer != nil {
+			timer.Stop()
+		}
 	}
 	if len(numbers) == 0 {
 		return nil, failure

@@ -1,13 +1,16 @@
 package ethrpc_test
 
 import (
+	"context"
 	"fmt"
 	"io"
+	"math/big"
 	"net/http"
 	"net/http/httptest"
 	"strings"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/ethereum/go-ethereum/core/types"
@@ -81,5 +84,44 @@ func TestOneNodeOfThreeCannotKeepATransactionFromTheOthers(t *testing.T) {
 		case <-time.After(20 * time.Second):
 			t.Errorf("a node %s, and no other node is given it", name)
 		}
+	}
+}
+
+// slowTips is a node that suggests a tip after some time.
+type slowTips struct {
+	ethrpc.Client
+	tip   int64
+	after time.Duration
+}
+
+func (s slowTips) SuggestTip(ctx context.Context) (*big.Int, error) {
+	select {
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	case <-time.After(s.after):
+		return big.NewInt(s.tip), nil
+	}
+}
+
+type tipsters struct {
+	ethrpc.Client
+	members []ethrpc.Client
+}
+
+func (g tipsters) Members() []ethrpc.Client { return g.members }
+
+func TestALiarDoesNotChooseTheTipWhileAGoodNodeIsSlow(t *testing.T) {
+	for _, c := range []struct {
+		second int64
+		after  time.Duration
+		takes  time.Duration
+	}{{500, 3 * time.Second, 3 * time.Second}, {1, 3 * time.Second, 3 * time.Second}, {2, time.Hour, 0}, {1, time.Hour, 4 * time.Second}} {
+		synctest.Test(t, func(t *testing.T) {
+			began := time.Now()
+			nodes := tipsters{members: []ethrpc.Client{slowTips{tip: 2}, slowTips{tip: c.second}, slowTips{tip: 2, after: c.after}}}
+			if tip, err := ethrpc.Median(nodes).SuggestTip(t.Context()); err != nil || tip.Int64() != 2 || time.Since(began) != c.takes {
+				t.Errorf("%+v: after %s, the tip is %v: %v", c, time.Since(began), tip, err)
+			}
+		})
 	}
 }
