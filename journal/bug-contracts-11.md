@@ -21,3 +21,4 @@ stops half-way, the move waits for it, and no other successor can be named. A de
 (`testNothingElseHappensWhileTheDollarsAreSplit`). `TestAHandoverInSeveralTransactionsIsFinishedAndStaysSound` runs the command's loop, also through a reorg, with a full audit of both
 deployments in every block.
 `TestAHandoverInSeveralTransactionsIsWatched` has both monitors follow it, with and without a theft half-way.
+The drills of a move pass. A move in several transactions has run only on the ledgers in memory.
