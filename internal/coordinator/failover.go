@@ -41,6 +41,9 @@ type failover struct {
 	isUntried, wasRefused bool
 	// wasShutOut is about the last block in which it gave way.
 	wasShutOut bool
+	// share is the work that the rival did in that block, until judge has seen it. Before the block waryUntil, it gives
+	// way to nobody.
+	share, waryUntil uint64
 	// base is how far the rival should have come by the head, and due how far by the block after it.
 	base, due counts
 }
@@ -147,8 +150,19 @@ func (f *failover) yield(block uint64) { f.crowdedUntil = block + crowding }
 
 // giveWay steps down at once, because a rival has done much of the work in a block that had no room for all of ours.
 // If that block had next to none of ours, the rival may have filled it, and then coming first would gain nothing.
-func (f *failover) giveWay(block uint64, wasShutOut bool) {
-	f.active, f.steppedDownAt, f.wasShutOut = false, block, wasShutOut
+func (f *failover) giveWay(block, share uint64, wasShutOut bool) {
+	if block >= f.waryUntil {
+		f.active, f.steppedDownAt, f.share, f.wasShutOut = false, block, share, wasShutOut
+	}
+}
+
+// judge follows a takeover by a coordinator that can keep up, with what the rival delivered in the head. One that works
+// only in the blocks in which we compete could otherwise have us give up every other block.
+func (f *failover) judge(block, delivered uint64) {
+	if delivered < f.share/4*3 {
+		f.waryUntil = block + probation
+	}
+	f.share = 0
 }
 
 // ledgerClock tells the time of the destination's blocks by our own clock, which may be set wrong.

@@ -103,8 +103,10 @@ func (r *Relayer) reconcile(included uint64, areSignaturesVoid bool, now time.Ti
 		if r.delivered > 0 && next.at.missedBy(r.clock.local(r.head), now, inclusionGrace) {
 			r.failover.yield(r.head.Number)
 			// Replacing our batches would put them ahead of the rival's, which would then do the same.
-			if hadRivals && r.failover.active {
-				r.failover.giveWay(r.head.Number, byOthers >= r.delivered/4*3)
+			// But one full block is no reason to leave the next to a rival that does not keep pace, if we can.
+			traffic := slices.Min(r.arrivals[:])
+			if hadRivals && r.failover.active && (r.delivered >= traffic || !r.hadRoom || r.flightLimit() < traffic) {
+				r.failover.giveWay(r.head.Number, min(r.delivered, traffic), byOthers >= r.delivered/4*3)
 			}
 		}
 		switch {

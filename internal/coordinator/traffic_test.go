@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -48,6 +49,8 @@ type traffic struct {
 	// space, unless zero, is how many entries the calldata of one block can hold, and carried is how many all have held.
 	space, carried uint64
 	highestTip     int64
+	// stranger, if set, comes first in each block, and returns how much of the space it has taken.
+	stranger func(block uint64) uint64
 }
 
 type arrival struct {
@@ -198,6 +201,9 @@ func (w *traffic) mineDestination() {
 	w.spent -= min(w.spent, w.caps.Burst/protocol.Amount(w.caps.Refill/time.Second)*protocol.Amount(w.blockTime/time.Second))
 	number, isTaken := must.Get(w.destination.Head(w.Context())).Number+1, false
 	space := cmp.Or(w.space, math.MaxUint64)
+	if w.stranger != nil {
+		space -= min(w.stranger(number), space)
+	}
 	slices.SortStableFunc(w.mempool, func(a, b queuedTx) int { return b.GasTipCapCmp(a.Transaction) })
 	var tips []int64
 	for {
@@ -228,6 +234,28 @@ func (w *traffic) mineDestination() {
 		}
 		w.arrivals = w.arrivals[1:]
 	}
+}
+
+// deliverFirst has a stranger deliver up to that many entries, the oldest first, and returns how many they were.
+func (w *traffic) deliverFirst(most, block uint64) (delivered uint64) {
+	move := func(lane int, to protocol.Position) {
+		if cursor := &w.destination.Status.Cursors[lane]; to.Count > cursor.Count && delivered+to.Count-cursor.Count <= most {
+			delivered += to.Count - cursor.Count
+			cursor.Count, cursor.Hash, cursor.BlockNumber = to.Count, to.Hash, block
+		}
+	}
+	for _, arrived := range w.arrivals {
+		for lane := protocol.Lanes - 1; lane >= 0; lane-- {
+			for count := (w.destination.Status.Cursors[lane].Count/w.size + 1) * w.size; count < arrived.checkpoint[lane].Count; count += w.size {
+				move(lane, w.positions[lane][count])
+			}
+			move(lane, arrived.checkpoint[lane])
+		}
+		if !arrived.checkpoint.Within(w.destination.Status.Consumed()) {
+			break
+		}
+	}
+	return delivered
 }
 
 func entriesOf(tx *types.Transaction) (entries uint64) {
@@ -506,6 +534,74 @@ func TestTheFasterCoordinatorKeepsNearlyFullBlocks(t *testing.T) {
 			}
 		})
 	}
+}
+
+// pester has a stranger outbid a lone coordinator in blocks that hold three times the traffic, for one block for each
+// letter. It delivers three fifths of a block's traffic at d and f, and at f it fills the rest of the block.
+func pester(t *testing.T, script string) *traffic {
+	w := newTraffic(t, protocol.Payouts)
+	w.perSecond, w.space = 100, 3_600
+	w.join(0, func(l *LedgerConfig) { *l = DefaultConfig().Ashgrove })
+	w.run(3*w.blockTime, nil)
+	for _, letter := range script {
+		w.stranger = func(block uint64) (taken uint64) {
+			if letter != '.' {
+				taken = w.deliverFirst(720, block)
+			}
+			if letter == 'f' {
+				taken = w.space
+			}
+			return taken
+		}
+		w.run(w.blockTime, nil)
+	}
+	return w
+}
+
+func TestAStrangerWhoFillsOneBlockDoesNotGetTheNext(t *testing.T) {
+	t.Parallel()
+	for _, turn := range []string{"f.", "fd"} {
+		must.NoError(t, pester(t, strings.Repeat(turn, 5)).lateness())
+	}
+	if w := pester(t, "ff."+strings.Repeat("f.", 5)); !w.isCurrent() {
+		t.Error("a stranger that has let the coordinator down still holds it off")
+	}
+}
+
+// Once two blocks in a row were full, the stranger looks like a twin in blocks that are too small.
+func TestAStrangerWhoHasFilledTwoBlocksCannotSetThePace(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "coordinator-27", "a signed transfer waited", pester(t, "f"+strings.Repeat("fd", 5)).lateness())
+}
+
+// Just after the short block, the backlog is small enough for the slow standby too.
+func TestASlowStandbyDoesNotOutbidAFasterLeader(t *testing.T) {
+	t.Parallel()
+	w := newTraffic(t, protocol.Payouts)
+	w.perSecond = 100
+	for _, inFlight := range []uint64{0, 700} {
+		w.join(0, func(l *LedgerConfig) { *l = DefaultConfig().Ashgrove; l.MaxEntriesInFlight = inFlight })
+	}
+	for _, w.space = range []uint64{1_800, 1_800, 1_800, 800, 1_800, 1_800, 1_800} {
+		w.run(w.blockTime, nil)
+	}
+	if w.highestTip >= 1.5e9 {
+		t.Errorf("the tip rose to %d wei", w.highestTip)
+	}
+}
+
+// Of two nodes, one lies, so each leads for 13 s in turn, as in ethrpc.Checked. Nothing is sent in the liar's turns.
+func TestMintsKeepUpWithOneGoodNodeAndOneLiar(t *testing.T) {
+	t.Parallel()
+	w := newTraffic(t, protocol.Deposits)
+	p := w.join(tick, func(l *LedgerConfig) { *l = DefaultConfig().Brindle })
+	for range 7 {
+		w.run(13*time.Second, nil)
+		p.busy = w.clock + 13*time.Second
+		w.run(13*time.Second, nil)
+		p.relayer.reset(p.relayer.options, p.relayer.metrics)
+	}
+	knownbug.Expect(t, "rpc-20", "a signed transfer waited", w.lateness())
 }
 
 // After a short block, the leader keeps pace most of a block behind. Then it is lost, and so are its batches in the mempool.
