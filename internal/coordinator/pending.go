@@ -199,9 +199,26 @@ func (r *Relayer) bumpFees(ctx context.Context, p planner, f forecast, now time.
 				return err
 			}
 			tx.Sent, tx.at, tx.needsBump = sent, moment{now, r.announced}, false
+			if rest := r.pending[i+1:]; len(rest) >= txmgr.GroupAfter {
+				r.bumpGroup(ctx, rest, now)
+			}
 		}
 	}
 	return nil
+}
+
+// bumpGroup replaces the first of some pending batches in one round trip. Any that fail still need their bump.
+func (r *Relayer) bumpGroup(ctx context.Context, txs []pendingTx, now time.Time) {
+	group := r.sender.Group()
+	for i := 0; i < len(txs) && txs[i].needsBump && !group.IsFull(); i++ {
+		if group.Replace(txs[i].Nonce, r.destination.Bridge, txs[i].data, txs[i].gas) != nil {
+			break
+		}
+	}
+	replaced, _ := group.Submit(ctx)
+	for i, sent := range replaced {
+		txs[i].Sent, txs[i].at, txs[i].needsBump = sent, moment{now, r.announced}, false
+	}
 }
 
 // arePendingSound reports whether each pending batch would still do its work. A rival may have done it since, or a reorg

@@ -435,7 +435,11 @@ func (r *Relayer) sendBatches(ctx context.Context, p planner, f forecast, now ti
 		}
 		switch err := r.send(ctx, *next, data, gas, now); {
 		case err == nil:
-			behind(*next)
+			if behind(*next); len(r.pending) >= txmgr.GroupAfter && r.maySend(now) {
+				if f, err = r.sendGroup(ctx, p, f, now); err != nil {
+					return err
+				}
+			}
 		case errors.Is(err, txmgr.ErrTooMuchGas) && gas < refused:
 			refused = gas // A smaller batch goes at once, before a standby misses it.
 		case errors.Is(err, txmgr.ErrBlocked):
@@ -446,6 +450,31 @@ func (r *Relayer) sendBatches(ctx context.Context, p planner, f forecast, now ti
 		}
 	}
 	return nil
+}
+
+// sendGroup sends the next batches to the Vault in one round trip, and returns the forecast behind them.
+func (r *Relayer) sendGroup(ctx context.Context, p planner, f forecast, now time.Time) (forecast, error) {
+	var txs []pendingTx
+	group := r.sender.Group()
+	for ahead := f; !group.IsFull() && len(r.pending)+len(txs) < maxBatchesInFlight; {
+		next, gas, _ := r.nextBatch(p, ahead, now) // The caller meets any error again.
+		if next == nil {
+			break
+		}
+		data := r.encode(p, *next)
+		if group.Send(r.destination.Bridge, data, gas) != nil {
+			break
+		}
+		txs, ahead = append(txs, pendingTx{batch: *next, data: data, gas: gas, at: moment{now, r.announced}}), ahead.after(*next)
+	}
+	sent, err := group.Submit(ctx)
+	for i, tx := range txs[:len(sent)] {
+		tx.Sent = sent[i]
+		r.pending, f = append(r.pending, tx), f.after(tx.batch)
+		r.options.Log.Debug("sent a batch", "tx", tx.Hash, "nonce", tx.Nonce, "entries", tx.size(), "reach", tx.reach)
+	}
+	r.simulateNext = r.simulateNext || ethrpc.IsGasTooLow(err)
+	return f, err
 }
 
 // isRivalExcused reports whether a takeover that has sent nothing yet should end. Either the inbox has only now begun to

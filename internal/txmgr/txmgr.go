@@ -271,12 +271,19 @@ func (s *Sender) Abandon() { s.next = s.included }
 // CancelCalls abandons every pending transaction, and tries once to replace each that has data with one that does nothing.
 func (s *Sender) CancelCalls(ctx context.Context, gas uint64) {
 	defer s.Abandon()
-	for _, nonce := range slices.Sorted(maps.Keys(s.offers)) {
-		if len(s.offers[nonce].Data()) == 0 {
+	isEmpty := func(nonce uint64) bool { return len(s.offers[nonce].Data()) == 0 }
+	for calls := slices.DeleteFunc(slices.Sorted(maps.Keys(s.offers)), isEmpty); len(calls) > 0; calls = calls[1:] {
+		if isEmpty(calls[0]) {
 			continue
 		}
-		if _, err := s.Replace(ctx, nonce, s.Address(), nil, gas); err != nil {
-			delete(s.offers, nonce)
+		if _, err := s.Replace(ctx, calls[0], s.Address(), nil, gas); err != nil {
+			delete(s.offers, calls[0])
+		} else if len(calls) > GroupAfter {
+			group := s.Group()
+			for i := 1; i < len(calls) && !group.IsFull(); i++ {
+				_ = group.Replace(calls[i], s.Address(), nil, gas) // Whatever fails here has its turn in the loop.
+			}
+			_, _ = group.Submit(ctx)
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package txmgr_test
 
 import (
+	"context"
 	"errors"
 	"math/big"
 	"strings"
@@ -12,6 +13,7 @@ import (
 
 	"trestle.example/trestle/internal/bridge/bridgetest"
 	"trestle.example/trestle/internal/keys"
+	"trestle.example/trestle/internal/must"
 	"trestle.example/trestle/internal/txmgr"
 	"trestle.example/trestle/protocol"
 )
@@ -121,5 +123,40 @@ func TestFeesFitTheNodesFeeCap(t *testing.T) {
 	mine(8)
 	if feeCap, err := send(); feeCap != 3e9 {
 		t.Errorf("a minute after the cap was lifted it offered %d wei: %v", feeCap, err)
+	}
+}
+
+// refusing fails the sends of some nonces, each as often as it has errors.
+type refusing struct {
+	*bridgetest.FakeChain
+	errors map[uint64][]error
+}
+
+func (r refusing) Send(ctx context.Context, tx *types.Transaction) error {
+	if left := r.errors[tx.Nonce()]; len(left) > 0 {
+		r.errors[tx.Nonce()] = left[1:]
+		return left[0]
+	}
+	return r.FakeChain.Send(ctx, tx)
+}
+
+func TestAGroupLeavesNoGapInTheNonces(t *testing.T) {
+	lost, capped := errors.New("timeout"), errors.New("tx fee (2.00 ether) exceeds the configured cap (1.00 ether)")
+	for name, c := range map[string]struct {
+		failures []error // of the third of five
+		sent     int
+		err      error
+	}{"none fails": {nil, 5, nil}, "one fails once": {[]error{lost}, 5, nil}, "and again": {[]error{lost, lost}, 2, lost}, "over the cap": {[]error{capped}, 2, nil}} {
+		ledger := refusing{bridgetest.New(protocol.Deposits, [3]uint32{1, 1, 1}), map[uint64][]error{2: c.failures}}
+		sender := txmgr.New(ledger, 1, keys.InMemory(crypto.ToECDSAUnsafe(crypto.Keccak256(nil))), 100)
+		must.Get(sender.Observe(t.Context(), ledger.Mine()))
+		group := sender.Group()
+		for range 5 {
+			must.NoError(t, group.Send(common.Address{}, nil, 21_000))
+		}
+		sent, err := group.Submit(t.Context())
+		if next := must.Get(sender.Send(t.Context(), common.Address{}, nil, 21_000)); len(sent) != c.sent || !errors.Is(err, c.err) || next.Nonce != uint64(c.sent) {
+			t.Errorf("%s: %d were sent, and the next has nonce %d: %v", name, len(sent), next.Nonce, err)
+		}
 	}
 }

@@ -11,7 +11,6 @@ import (
 	"github.com/ethereum/go-ethereum/core/vm"
 	"github.com/ethereum/go-ethereum/core/vm/program"
 
-	"trestle.example/trestle/internal/knownbug"
 	"trestle.example/trestle/protocol"
 )
 
@@ -258,7 +257,7 @@ func TestPeakKeepsP5AtAVeryHighBaseFeeUnderGethsCap(t *testing.T) {
 	})
 }
 
-// Each batch waits for the node's answer to the one before, so a block's time is too short to send 144.
+// A block's time is too short to send 144 batches one by one.
 func TestPeakKeepsP5AtAVeryHighBaseFeeFromAFarNode(t *testing.T) {
 	onVault(t, func(s *stage) {
 		s.coordinators[1].gone = true
@@ -267,11 +266,9 @@ func TestPeakKeepsP5AtAVeryHighBaseFeeFromAFarNode(t *testing.T) {
 		s.baseFee = 250 * gwei
 		s.run(12, 0)
 		s.run(84, peak)
-		var found error
 		if wait := slices.Max(s.waits[0]); wait >= p5 {
-			found = fmt.Errorf("a release waited %d s", wait)
+			t.Errorf("a release waited %d s", wait)
 		}
-		knownbug.Expect(t, "coordinator-25", "a release waited", found)
 	})
 }
 
