@@ -18,3 +18,5 @@ left some of them out and a rival delivered half a block's arrivals beyond all o
 
 **Tried against it.** Slow leaders, slow standbys, twins and a leader that dies, at two distances, in blocks with 3% to 94% to spare. No wait exceeded 27 s, against 65 s before, and no tip 2.2 gwei. A stranger who outbids
 every block and delivers slowly can still make the coordinators' copies waste its space, much as it could fill it. That was not run. `slow-rival` passes, with a p99 of 8.3 s for mints and 19.9 s for releases.
+A second reading ran that stranger. One that takes half of each block with deliveries holds releases up no more than before the fix, but one that fills some blocks did ([coordinator-26](bug-coordinator-26.md),
+[coordinator-27](bug-coordinator-27.md)). It also found [coordinator-28](bug-coordinator-28.md).

@@ -11,7 +11,10 @@ A rival can do the same on purpose. Where the leader's batches stayed in the mem
 **What was tried.** P5 has room for about 3 s of it. With that, the two coordinators crowd each other again: 15% were carried twice, and releases waited 34 s with no failure at all. That is worse, so the patience stays.
 
 The fix of [coordinator-18](bug-coordinator-18.md) took 3 s off, by wasting no space at the takeover. In blocks with 11% to spare the wait is now 29 s at most. A passive standby learns of the loss only from the block that
-lacks the batches, so it cannot save a release that has waited 6 s at the block before. It would have to keep copies in the mempool below the leader's tip, and cancel and renew them in every block. That was not built.
+lacks the batches, so it cannot save a release that has waited 6 s at the block before. It would have to keep copies in the mempool below the leader's tip, and cancel and renew them in every block.
+
+A second reading built that, at three quarters of the going tip. It passed this test, and changed no wait in 90 cases of two coordinators. It was not kept, because it helps only if the next block takes that lower tip.
+The model's blocks take any, but a block that others fill does not, and there it would only add a cancellation for each batch in each block.
 
 **Until then.** The standby takes over by itself, one block later than usual.
 

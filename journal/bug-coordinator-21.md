@@ -13,5 +13,5 @@ Test: go test -C lab ./sim -count 1 -run '^TestPeakKeepsP5AtAVeryHighBaseFeeUnde
 
 **Cost.** The account's balance must cover all that are in flight, at up to 1 ETH each. By its source, a geth whose whole mempool is full trims the accounts that have over 16 pending, as it could before.
 
-**Tried against it.** One and two coordinators at six base fees from 150 to 440 gwei: no release waited over 12 s, and no batch reverted. It was not run on geth. From a far node there is no time
-to send so many ([coordinator-25](bug-coordinator-25.md)).
+**Tried against it.** One and two coordinators at six base fees from 150 to 440 gwei: no release waited over 12 s, and no batch reverted. From a far node there was no time
+to send so many ([coordinator-25](bug-coordinator-25.md)). In a second reading, stock geth held 256 transactions of one account, and included them in one block.

@@ -15,3 +15,4 @@ reverted with `NothingDelivered`. That cost only gas.
 **Cost.** After a rival has overtaken a part, that lane's next batch may wait for the part's block.
 
 **Tried against it.** 5,000 simulated seeds from 82,000,000, whose oracle rehearses each reverted batch on the state for which it was planned.
+A second reading ran the test, and 3,000 more seeds, and found nothing.

@@ -16,3 +16,4 @@ limit of 4 s, so a node that took over two thirds of a second to answer always a
 **Cost.** None.
 
 **Tried against it.** The other tests of the check. `deceit` was played again on a busy machine, and no transfer waited over 10.2 s during any of its five lies.
+A second reading read the fix and ran the tests of the check, and found nothing.

@@ -22,3 +22,6 @@ a node that accepts every transaction, false tips, and a lone good node beside o
 planned on its lie may revert or overpay. A sound node whose block a reorg replaces before any other has it is doubted in the same way. A refusal takes one more round trip.
 
 **Tried against it.** The cases of the tests. With one liar and one node down, the good node leads only half of the time, which is too little for peak.
+A second reading filed that as [rpc-20](bug-rpc-20.md). It only read the verdicts under reorgs and lag, and found no false one but that named above. It ran their cost: in a model at peak, a relayer that starts afresh every 13 s
+delivers mints within 9 s and releases within 20 s.
+Run alone without the check, the case of the reverting estimate failed three times of three.

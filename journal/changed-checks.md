@@ -80,3 +80,4 @@
 | The signer's tests, whose destination now keeps up, and two that give it one confirmation | Signers wait for Brindle (monitor-5) | Right, but weaker, which is the fix's recorded cost: with several confirmations a signer no longer signs deposits without its destination. Keeping the destination close hid [signer-13](bug-signer-13.md), which has its own test |
 | `TestIncidentInTheMonitorsAbsenceIsFound`, and the simulation's garbled monitor | Each lost an exception | Stricter, by reading. A lone node no longer repeats a lie, which the oracle had excused, and three nodes are lied to freely |
 | contracts-11's expected failure | Its case, a limit just under the balance, came to pass, and a limit of a 10,000th took its place | Right: the first case was kept as a passing test. Both pass now, with the same limits and the same gas for a call. The random test makes as many calls as the move needs |
+| `TestAStandbyStepsInPromptlyAfterFullBlocks` | It loses whichever coordinator leads, since that is no longer the first | Right: losing the standby shows nothing. The times, the space and the limit are the same, and it still shows coordinator-19 |

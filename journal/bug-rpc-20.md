@@ -1,0 +1,14 @@
+Status: open
+Test: go test ./internal/coordinator -count 1 -run '^TestMintsKeepUpWithOneGoodNodeAndOneLiar$'
+
+# With one good node and one liar, mints fall behind peak
+
+**How it shows.** A coordinator lists two nodes of a ledger, or three of which one is down, and one lies. The two lead in turns of 13 s ([rpc-4](bug-rpc-4.md)). In a model of those turns with the default limits,
+mints waited 50 s after three minutes, and the wait grew. Releases waited 24 s. The test models the turns, which `TestANodeThatIsContradictedStopsLeading` shows.
+
+**Cause.** Peak needs 61% of the Minter's blocks, and the good node leads in half.
+
+**Why it is open.** No rule for choosing a leader can cure it. A liar can show a whole ledger of its own, with deliveries, so the two nodes look alike, and whatever favours one favours the liar as often.
+A fix must deliver through both at once, which needs an account for each node, or else check the ledger's consensus. Neither was built.
+
+**Until then.** List three nodes, or run a coordinator for each node, with its own key. The log warns at each turn that a node may be lying.
