@@ -14,5 +14,5 @@ planned again. Fee bumps and cancellations of so many go in groups too.
 
 **Cost.** Batches that were accepted behind a failed one must be replaced, for an eighth more, and may revert if they are not.
 
-**Tried against it.** One and two coordinators, 200 ms and 500 ms away, at 120, 250 and 400 gwei: no release waited over 21 s. Where the least tip also rose by half, the longest wait was 36 s. 3,000 simulated seeds passed,
+**Tried against it.** One and two coordinators, 200 ms and 500 ms away, at 120, 250 and 400 gwei: no release waited over 21 s. Where the least tip also rose by half, the longest wait was 36 s, against 35 s beside the node at any base fee. 3,000 simulated seeds passed,
 and so did 600 with groups from the first batch on. Stock geth took 256 transactions in groups, and their 256 replacements, over WebSocket and HTTP, and included all in one block.
