@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"math/big"
 	"slices"
 	"time"
@@ -30,6 +31,8 @@ const (
 	staleAfterBlocks = 64
 	// maxSponsoredFailures bounds what a sender can make its sponsor spend, by accepting its signature only in simulations.
 	maxSponsoredFailures = 3
+	// maxSponsoredNonces bounds that whatever the nodes say, since a revert whose receipt they deny looks like a lost nonce.
+	maxSponsoredNonces = 10
 )
 
 // idempotentCall is a contract call whose effect can happen only once, so that a needless retry costs only gas.
@@ -51,8 +54,9 @@ type step struct {
 
 // attempts are the transactions sent for one idempotentCall.
 type attempts struct {
-	hashes []common.Hash // without approvals, which move no money
-	bumps  int
+	hashes  []common.Hash            // without approvals, which move no money
+	byNonce map[uint64][]common.Hash // the same, if they are sponsored
+	bumps   int
 	// costLimit is the most that the node lets a transaction cost in gas, or nil if it has refused none for that.
 	costLimit *big.Int
 	// These describe the last attempt that a node accepted.
@@ -80,7 +84,7 @@ func (c *Client) transact(
 // that look may be one node's.
 // Unlike a coordinator's account, a user's is shared with other programs, so each nonce comes from the mempool.
 func (l *endpoint) transact(ctx context.Context, key Key, call idempotentCall) (*endpoint, attempts, error) {
-	var sent attempts
+	sent := attempts{byNonce: map[uint64][]common.Hash{}}
 	var seen common.Hash
 	var wasAlone bool
 	var lastErr error
@@ -172,8 +176,11 @@ func (l *endpoint) attempt(ctx context.Context, account SmartAccount, call idemp
 	if err != nil {
 		return err
 	}
-	if next.isSponsored && l.keepsFailing(ctx, sent.hashes, outstanding) {
+	if next.isSponsored && l.keepsFailing(ctx, sent.byNonce, included) {
 		return refuse("%w", ErrFailingAuthorization)
+	}
+	if next.isSponsored && !outstanding && len(sent.byNonce) >= maxSponsoredNonces {
+		return refuse("%s has signed it with %d nonces, and may have paid for each, so check the nodes before you submit it again", key.Address(), maxSponsoredNonces)
 	}
 	next.Value = cmp.Or(next.Value, new(big.Int))
 	if next.Call, err = account.Execute(ctx, next.Call); err != nil {
@@ -211,6 +218,9 @@ func (l *endpoint) attempt(ctx context.Context, account SmartAccount, call idemp
 	}
 	if !next.isApproval && !slices.Contains(sent.hashes, tx.Hash()) {
 		sent.hashes = append(sent.hashes, tx.Hash())
+		if next.isSponsored {
+			sent.byNonce[tx.Nonce()] = append(sent.byNonce[tx.Nonce()], tx.Hash())
+		}
 	}
 	if err = l.offer(ctx, tx, head, sent); err == nil && outstanding { // The node that took the last one may have kept it to itself.
 		err = ethrpc.OverFeeCapOfMost(ctx, l.nodes, tx)
@@ -232,13 +242,19 @@ func (l *endpoint) attempt(ctx context.Context, account SmartAccount, call idemp
 	return err
 }
 
-// keepsFailing reports whether maxSponsoredFailures of the transactions have reverted in a block. A receipt that cannot be read
-// counts as a revert, unless the next attempt only replaces the last.
-func (l *endpoint) keepsFailing(ctx context.Context, hashes []common.Hash, isReplacement bool) bool {
+// keepsFailing reports whether maxSponsoredFailures of the nonces that blocks have used went to a transaction that reverted.
+// A receipt that cannot be read counts as a revert.
+func (l *endpoint) keepsFailing(ctx context.Context, byNonce map[uint64][]common.Hash, included uint64) bool {
+	if len(byNonce) < maxSponsoredFailures {
+		return false
+	}
+	hasFailed := func(hash common.Hash) bool {
+		receipt, err := ethrpc.Majority(l.nodes).Receipt(ctx, hash)
+		return (err == nil && !receipt.Succeeded) || (err != nil && !errors.Is(err, ethrpc.ErrNotFound) && ctx.Err() == nil)
+	}
 	failures := 0
-	for i := 0; i < len(hashes) && failures+len(hashes)-i >= maxSponsoredFailures; i++ {
-		receipt, err := ethrpc.Majority(l.nodes).Receipt(ctx, hashes[i])
-		if (err == nil && !receipt.Succeeded) || (err != nil && !errors.Is(err, ethrpc.ErrNotFound) && !isReplacement && ctx.Err() == nil) {
+	for _, nonce := range slices.Sorted(maps.Keys(byNonce)) {
+		if nonce < included && slices.ContainsFunc(byNonce[nonce], hasFailed) {
 			failures++
 		}
 	}

@@ -37,4 +37,4 @@ was frozen five times, for 7 or 15 s, and in 5,400 answers after the thaws was n
 A PostgreSQL database that came back old or empty while a denial waited led to the transfer being found, by ID, by transaction and in a list.
 
 **Why a halt can be `degraded`.** With no signer at their block, nodes that are cut off and a ledger that has halted give the same replies, and `stalled` is false of the first.
-So the replica says `stale`, which is "cannot tell". That includes a halt during which every signer was restarted, since they then have no height.
+So the replica says `stale`, which is "cannot tell". That is [api-38](bug-api-38.md). A third reading also found [api-36](bug-api-36.md) and [api-37](bug-api-37.md), and most signers must now be heard.

@@ -21,3 +21,5 @@ A later incident can make an earlier strike undecided for as long as it lasts.
 **Tried against it.** 400 random histories. They found [api-31](bug-api-31.md).
 A second reading made 150 random histories of hand-made strikes and restorations, in which no debt stayed undecided and no stream was left waiting after a resume.
 By reading, events do wait for as long as Brindle's lane stays unrepaired, or Brindle stays paused as above.
+A third, by reading alone, holds that this breaks no promise. Events are promised whole and in order, with no time limit, and the reader's place stays before the repair's block,
+so none is passed over. Only the admin's repair starts the wait, and the admin's other repair or resume ends it. Lookups of other transfers answer meanwhile. A stream that has fallen 100,000 blocks back gets its 410.

@@ -15,4 +15,4 @@ everyone's lookups of pending transactions were a 429 for over 3 s.
 **Cost.** A replica denies at most 25 hashes a second by default. In a flood, a denial can be a 429 after its wait.
 
 **Tried against it.** By reading, nine clients cannot fill the places for waiting denials, since a quarter is kept for clients that have none. Two clients that
-each spend their half of `node_rate` still compete with everyone else for it, as they did before.
+each spend their half of `node_rate` starved everyone else, which a second reading fixed as [api-35](bug-api-35.md).

@@ -18,5 +18,7 @@ unconfirmed outcome, and says not to submit that authorization again. Receipts a
 
 **Tried against it.** By reading: a wallet or a contract account is never asked twice for the same call. An account that sends its own order pays for its own
 code, so it has no limit. A sponsor still pays for up to three transactions for each authorization that it takes, with as much gas as the estimate asks.
-A second reading had the node fail every request for a receipt, and both clients paid without limit again. Such a receipt now counts as a revert, unless the next attempt
-only replaces the last, and Go asks most of its nodes. A lone node that falsely says that there is no receipt still hides a revert. By reading, the limit cannot make a paid order look unpaid: it only ever says "not known".
+A second reading had the node fail every request for a receipt, and both clients paid without limit again. Such a receipt now counts as a revert once its nonce
+is used, and Go asks most of its nodes. By reading, the limit cannot make a paid order look unpaid: it only ever says "not known".
+A third had a lone node say that there was no receipt, and both clients paid for 60 transactions. That looks like a lost nonce, so a sponsored call now signs with at most ten nonces, whatever
+its nodes say, and then ends as unconfirmed. So does an honest one that loses ten nonces to other programs. The same reading found [sdk-25](bug-sdk-25.md).

@@ -15,3 +15,5 @@ The 503 also said that the replica was behind, which the web app showed.
 **Cost.** A replica that is cut off for three minutes can end the wait in the same way. The error only says to send the order again, which is safe.
 
 **Tried against it.** By reading, `pay` asks its own node whether the transaction stands, so it did not hang.
+A second reading, by reading, found that any answer that has the transaction restarts the three minutes, so slow finality cannot end a wait, and that
+the error's advice keeps the reference, which pays once. It found [sdk-24](bug-sdk-24.md).

@@ -15,3 +15,4 @@ replica on an idle ledger. A payment that was under way kept its old stage for t
 **Cost.** None. A payment's first lookup still waits its turn, and it says "Outcome not known" meanwhile.
 
 **Tried against it.** By reading, a transaction that is then lost takes one connection once, and joins the queue again.
+A second reading read the fix, and found nothing.

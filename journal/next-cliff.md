@@ -62,7 +62,7 @@ stated bounds, as do the API's pages, signature tallies and table of clients.
 | `admin/send.go` | The admin's or the guardian's key has a transaction stuck in the mempool, or a sent transaction cannot be bumped | Even `pause` first waits three blocks for that key, and without end if the ledger makes no blocks. After the first send, errors are not shown and there is no deadline, so the command can wait silently until it is interrupted |
 | `txmgr/txmgr.go` | A pending transaction's max fee has reached `max_fee_gwei`, as it does at once when the base fee is half of that | Its tip can no longer be raised. That direction waits, with an error, until the transaction is included or dropped, or the operator raises the limit |
 | `api/notfound.go` | Look-ups that find nothing | They ask both ledgers for their height, up to 100 times a second, and `node_rate` does not count that. One client can use up a hosted node's rate limit, which the indexer shares. The two requests go in turn within 2 s, so at a round trip of a second every such look-up gets 503 |
-| `api/limit.go` | Two addresses use all of `node_rate`, or 256 addresses (one IPv6 /56) hold a stream each | Others get 429 for pending transactions and for quotes with a recipient, or for streams, which have no maximum life. There is no limit on all clients' requests together, and `/v1/latency` walks up to 4,096 summaries of each ledger for every request |
+| `api/limit.go` | 25 addresses use all of `node_rate`, or 256 addresses (one IPv6 /56) hold a stream each | Others get 429 for pending transactions and for quotes with a recipient, or for streams, which have no maximum life. There is no limit on all clients' requests together, and `/v1/latency` walks up to 4,096 summaries of each ledger for every request |
 | `coordinator/relayer.go` | A backlog, with a distant or slow node | `Step` sends up to 64 batches in turn while it holds the driver's lock, so it takes in no head or signature meanwhile. With the default limits that is at most about 400 releases for each round trip, and a full backlog holds a step for 50 round trips or more |
 | `sdk/src/history.ts` | A sender of many batches gives no `created` | Every call reads all of that sender's batches again, with one log query each, and an error loses the progress. Each query returns all that the sender queued in that block |
 | `sdk/src/actions/wait.ts`, `pay.ts` | Many payments are followed at once | Each reads all of its transaction's pages twice a second. About 100 single payments from one address reach the API's default rate limit, and are then reported late |

@@ -11,6 +11,7 @@ import (
 
 	"trestle.example/trestle/internal/audit/audittest"
 	"trestle.example/trestle/internal/bridge"
+	"trestle.example/trestle/internal/knownbug"
 	"trestle.example/trestle/protocol"
 )
 
@@ -124,12 +125,15 @@ func TestHealth(t *testing.T) {
 			r.clock.Add(7200)
 			r.measure(r.t.Context())
 		}, "degraded stale", 8},
-		"the chains have stopped":                      {standStill(7200, 0, 0, 0, 0, 0), "stalled stale", 7200},
-		"they have stopped, and two signers lie":       {standStill(70, 9, 9, 0, 0, 0), "stalled delivery", 70},
-		"it is cut off with its nodes and the signers": {standStill(7200), "degraded stale", 6},
-		"it is cut off with its nodes":                 {standStill(7200, 9, 9, 9, 0, 0), "degraded stale", 6},
-		"it has just missed a block":                   {standStill(7, 1, 1, 1, 1, 1), "degraded stale", 6},
-		"it is cut off, and hears a signer that lags":  {standStill(70, 9, 9, -5), "degraded stale", 6},
+		"the chains have stopped":                                  {standStill(7200, 0, 0, 0, 0, 0), "stalled stale", 7200},
+		"they have stopped, and two signers lie":                   {standStill(70, 9, 9, 0, 0, 0), "stalled delivery", 70},
+		"it is cut off with its nodes and the signers":             {standStill(7200), "degraded stale", 6},
+		"it is cut off with its nodes":                             {standStill(7200, 9, 9, 9, 0, 0), "degraded stale", 6},
+		"it has just missed a block":                               {standStill(7, 1, 1, 1, 1, 1), "degraded stale", 6},
+		"it is cut off, and hears a signer that lags":              {standStill(70, 9, 9, -5), "degraded stale", 6},
+		"it is cut off with its nodes and one signer":              {standStill(70, 0), "degraded stale", 6},
+		"it is cut off with its nodes and two signers":             {standStill(70, 0, 0), "degraded stale", 6},
+		"they have stopped, and two signers missed the last block": {standStill(70, 0, -1, -1), "stalled delivery", 70},
 		"it was frozen": {func(r *replica) {
 			standStill(0, 0, 0, 0, 0, 0)(r)
 			r.clock.Add(15)
@@ -147,6 +151,43 @@ func TestHealth(t *testing.T) {
 			}
 		})
 	}
+}
+
+// A signer that starts beside a halted ledger processes no block, and can only say where its node is.
+func TestAHaltIsAStallThoughEverySignerHasRestarted(t *testing.T) {
+	r := newSignedReplica(t)
+	r.deposit(alice, bob, 5)
+	r.wait(10)
+	r.clock.Add(70)
+	for side, tally := range r.tallies {
+		for i, feed := range tally.feeds {
+			page := protocol.Page{Signer: feed.address, State: protocol.Abstaining, Head: r.ledgers[side].tip().Number}
+			tally.add(i, "", bridge.DirectionStatus{}, page, true, r.now())
+		}
+	}
+	r.index()
+	if got := fetch[Status](r, "/v1/status").Health; got.Health != healthStalled {
+		t.Errorf("the health is %+v", got)
+	}
+}
+
+// The replica sees the same as in TestHealth's "it is cut off with its nodes and two signers".
+func TestAHaltIsAStallThoughMostSignersAreDown(t *testing.T) {
+	r := newSignedReplica(t)
+	r.deposit(alice, bob, 5)
+	r.wait(10)
+	r.clock.Add(70)
+	for side, tally := range r.tallies {
+		for i := range 2 {
+			tally.feeds[i].height, tally.feeds[i].HeardAt = r.ledgers[side].tip().Number, r.now()
+		}
+	}
+	r.index()
+	var found error
+	if got := fetch[Status](r, "/v1/status").Health; got.Health != healthStalled {
+		found = fmt.Errorf("the health is %s %s", got.Health, got.Reason)
+	}
+	knownbug.Expect(t, "api-38", "degraded stale", found)
 }
 
 func TestNothingIsPromisedWhileTransfersAreStuck(t *testing.T) {

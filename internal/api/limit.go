@@ -4,21 +4,25 @@ import (
 	"context"
 	"net/http"
 	"net/netip"
-	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/danielgtaylor/huma/v2"
 	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/time/rate"
 
 	"trestle.example/trestle/internal/daemon"
+	"trestle.example/trestle/internal/service"
 )
 
 const (
 	maxClients = 1 << 16
 	// maxWaiting is how many denials may wait for a block. It leaves most of the server's connections to other requests.
 	maxWaiting = 1_024
+	// modestClients is how many clients can each have their modest share of the nodes.
+	modestClients  = 25
+	reserveRecheck = 50 * time.Millisecond
 )
 
 // limiter enforces the rate limits.
@@ -36,6 +40,7 @@ type limiter struct {
 // quota is what one client may still use.
 type quota struct {
 	requests, nodes  *rate.Limiter
+	modest           *rate.Limiter // the part of nodes that goes before other clients' further requests
 	streams, waiting int
 	turn             chan struct{} // held by the one stream of the client that reads the index or waits to
 }
@@ -65,6 +70,7 @@ func (l *limiter) quota(r *http.Request) *quota {
 		return known
 	}
 	fresh := &quota{requests: perSecond(l.Rate), nodes: perSecond(max(l.NodeRate/2, 1)), turn: make(chan struct{}, 1)}
+	fresh.modest = perSecond(max(l.NodeRate/modestClients, 1))
 	if known, found, _ := l.quotas.PeekOrAdd(network, fresh); found {
 		return known
 	}
@@ -76,18 +82,23 @@ func quotaOf(ctx context.Context) *quota { return ctx.Value(quotaKey{}).(*quota)
 // patientKey marks the context of a request that has waited for a block. All such requests go on at once, so they queue for the nodes.
 type patientKey struct{}
 
-// admitToNodes charges a request for one RPC call. One client may use at most half of the shared rate.
+// admitToNodes charges a request for one RPC call. One client may use at most half of the shared rate, and the last half of
+// the shared burst is kept for clients that have asked little.
 func (l *limiter) admitToNodes(ctx context.Context) error {
-	limits, isPatient := []*rate.Limiter{quotaOf(ctx).nodes, l.nodes}, ctx.Value(patientKey{}) != nil
-	if isPatient {
-		limits = slices.Insert(limits, 1, l.patient)
-	}
-	for _, limit := range limits {
-		if !limit.Allow() && (!isPatient || limit.Wait(ctx) != nil) {
-			return tryAgain(huma.Error429TooManyRequests("The answer needs a ledger's node, and too many have of late. Try again in a second."))
+	own, isPatient := quotaOf(ctx), ctx.Value(patientKey{}) != nil
+	passes := func(limit *rate.Limiter) bool { return limit.Allow() || (isPatient && limit.Wait(ctx) == nil) }
+	leavesReserve := func() bool {
+		for l.nodes.Tokens() < float64(l.NodeRate+1) {
+			if !isPatient || !service.Sleep(ctx, reserveRecheck) {
+				return false
+			}
 		}
+		return true
 	}
-	return nil
+	if passes(own.nodes) && (!isPatient || passes(l.patient)) && (own.modest.Allow() || leavesReserve()) && passes(l.nodes) {
+		return nil
+	}
+	return tryAgain(huma.Error429TooManyRequests("The answer needs a ledger's node, and too many have of late. Try again in a second."))
 }
 
 // admitStream reserves a stream slot until ctx ends.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -66,4 +67,45 @@ func TestDenialsThatGoOnTogetherLeaveTheNodesToOthers(t *testing.T) {
 			t.Errorf("%d of 100 lookups of pending transactions were refused", refused)
 		}
 	})
+}
+
+// Each of the others asks as often as it may, for what needs a node at once or after a block.
+func TestAFewClientsCannotTakeAllOfTheNodes(t *testing.T) {
+	for _, others := range []int{1, 2, 20} {
+		synctest.Test(t, func(t *testing.T) {
+			limits := DefaultConfig().Limits
+			limiter := newLimiter(limits)
+			client := func(ctx context.Context, n int) context.Context {
+				return context.WithValue(ctx, quotaKey{}, limiter.quota(&http.Request{RemoteAddr: fmt.Sprintf("192.0.2.%d:1", n)}))
+			}
+			ctx, stop := context.WithCancel(t.Context())
+			var flood sync.WaitGroup
+			var admitted atomic.Int64
+			for n := range others {
+				flood.Go(func() {
+					ctx := client(ctx, n)
+					if n%3 == 2 {
+						ctx = context.WithValue(ctx, patientKey{}, true)
+					}
+					for ; ctx.Err() == nil; time.Sleep(5 * time.Millisecond) {
+						if limiter.admitToNodes(ctx) == nil {
+							admitted.Add(1)
+						}
+					}
+				})
+			}
+			const seconds = 60
+			refused := 0
+			for range 2 * seconds {
+				if time.Sleep(501 * time.Millisecond); limiter.admitToNodes(client(ctx, 99)) != nil {
+					refused++
+				}
+			}
+			stop()
+			flood.Wait()
+			if total := int(admitted.Load()) + 2*seconds - refused; refused > 0 || total < seconds*limits.NodeRate/2 || total > (seconds+3)*limits.NodeRate {
+				t.Errorf("beside %d clients, %d of %d lookups were refused, and the nodes got %d in all", others, refused, 2*seconds, total)
+			}
+		})
+	}
 }

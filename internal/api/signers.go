@@ -45,6 +45,7 @@ type feedState struct {
 	SignerHealth
 	address common.Address
 	height  uint64
+	head    uint64                // its node's, which a signer that abstains has not processed
 	signed  []protocol.Checkpoint // oldest first
 }
 
@@ -98,7 +99,7 @@ func (t *signatureTally) add(i int, quorum string, status bridge.DirectionStatus
 	if feed.State, feed.Reason = unreachable, ""; !answered {
 		return false
 	}
-	feed.address, feed.height, feed.HeardAt = page.Signer, page.Height, now.UTC().Truncate(time.Second)
+	feed.address, feed.height, feed.head, feed.HeardAt = page.Signer, page.Height, page.Head, now.UTC().Truncate(time.Second)
 	if feed.State = invalid; valid {
 		feed.State, feed.Reason = string(page.State), fmt.Sprintf("%.*s", maxReasonRunes, page.Reason)
 	}
@@ -189,7 +190,7 @@ func (t *signatureTally) heights(now time.Time) (heights []uint64) {
 	defer t.mu.Unlock()
 	for _, feed := range t.feeds {
 		if now.Sub(feed.HeardAt) <= heardFor {
-			heights = append(heights, feed.height)
+			heights = append(heights, max(feed.height, feed.head))
 		}
 	}
 	slices.Sort(heights)
@@ -205,9 +206,12 @@ func (t *signatureTally) reached(threshold uint8, now time.Time) uint64 {
 	return 0
 }
 
-// disputes reports whether a quorum of the feeds is past a block, or none of them is at it. One that lags knows nothing of the next.
+// disputes reports whether the feeds fail to bear out that a block is the last. Most must be heard not to be past it, because
+// fewer may be cut off with the replica. One must be at it, because one that lags knows nothing of the next.
 func (t *signatureTally) disputes(head uint64, threshold uint8, now time.Time) bool {
-	return len(t.feeds) > 0 && (t.reached(threshold, now) > head || !slices.Contains(t.heights(now), head))
+	heights := t.heights(now)
+	at := slices.Index(heights, head)
+	return len(t.feeds) > 0 && (at < 0 || len(heights)-at <= len(t.feeds)/2 || t.reached(threshold, now) > head)
 }
 
 func (s *server) signers(tips index.Tips) Signers {

@@ -69,6 +69,7 @@ type Attester struct {
 	// readers outlive an epoch, because they have learned the node's limits and where entries are. Only ReadLogs uses them.
 	readers    [protocol.Lanes]bridge.CheckedReader
 	height     uint64
+	head       uint64 // the newest block that the source's node has given
 	epoch      *epoch // nil until the record has been loaded
 	moreToSign bool   // The last step left lane checkpoints that the next can sign at once.
 
@@ -256,7 +257,7 @@ func (a *Attester) Step(ctx context.Context, now time.Time) error {
 func (a *Attester) MoreToSign() bool { return a.moreToSign }
 
 func (a *Attester) publish(err error) {
-	page := protocol.Page{Signer: a.key.Address(), State: protocol.Signing, Height: a.height}
+	page := protocol.Page{Signer: a.key.Address(), State: protocol.Signing, Height: a.height, Head: a.head}
 	var lanes [protocol.Lanes][]protocol.SignedCheckpoint
 	if a.epoch != nil {
 		page.Epoch, page.Checkpoints, lanes = a.epoch.number, a.epoch.heights, a.epoch.lanes
@@ -361,6 +362,7 @@ func (a *Attester) freshHead(ctx context.Context, now time.Time) (ethrpc.Header,
 	if err != nil {
 		return head, redactedError{a.sourceName() + " is syncing, out of reach or on another chain", err}
 	}
+	a.head = head.Number
 	return head, a.checkFresh(head, now)
 }
 

@@ -102,6 +102,27 @@ func TestAStartBesideAnOldDestinationDoesNotAnswerForAnEpochLongOver(t *testing.
 	}
 }
 
+// The API needs that to tell a halt from a cut.
+func TestAStartBesideAHaltedLedgerSaysWhereItsNodeIs(t *testing.T) {
+	for _, bothHalted := range []bool{false, true} {
+		w := worldWithOneSigned(t)
+		head := w.source.Idle(0).Number
+		if !bothHalted {
+			w.destination.Idle(1_000)
+		}
+		w.restart()
+		must.NoError(t, w.attester.Settle(t.Context()))
+		now := w.destination.Now()
+		if bothHalted {
+			now = now.Add(time.Hour)
+		}
+		err := w.attester.Step(t.Context(), now)
+		if page := w.page(); err == nil || page.Height != 0 || page.Head != head {
+			t.Errorf("its node is at %d, and its page is %+v", head, page)
+		}
+	}
+}
+
 func TestAStartBesideAnIdleDestinationGoesByThatLedgersLimit(t *testing.T) {
 	w := newWorld(t)
 	w.makesNoEmptyBlocks()

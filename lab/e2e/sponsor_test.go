@@ -13,6 +13,7 @@ import (
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -40,34 +41,53 @@ func TestASenderCannotDrainItsSponsor(t *testing.T) {
 	w.pay(w.alice, client.Deposit(sender, dollar, "funds"), transfer.Minted)
 
 	proxy := httputil.NewSingleHostReverseProxy(must.Get(url.Parse("http://" + w.net.Validators(protocol.Brindle)[0].Address(network.PublicPort))))
-	noReceipts := httptest.NewServer(http.HandlerFunc(func(reply http.ResponseWriter, r *http.Request) {
-		body, _ := io.ReadAll(r.Body)
-		var call struct {
-			ID     json.RawMessage
-			Method string
-		}
-		if json.Unmarshal(body, &call) == nil && call.Method == "eth_getTransactionReceipt" {
-			fmt.Fprintf(reply, `{"jsonrpc":"2.0","id":%s,"error":{"code":-32000,"message":"the receipt is not available"}}`, call.ID)
-			return
-		}
-		r.Body = io.NopCloser(bytes.NewReader(body))
-		proxy.ServeHTTP(reply, r)
-	}))
-	t.Cleanup(noReceipts.Close)
-	config := w.clientFile().Config
-	config.Brindle.URLs = []string{noReceipts.URL}
+	// through answers every request for a receipt in one way, and refuses the first few transactions.
+	through := func(receipt string, refusals int32) *client.Client {
+		var sends atomic.Int32
+		server := httptest.NewServer(http.HandlerFunc(func(reply http.ResponseWriter, r *http.Request) {
+			body, _ := io.ReadAll(r.Body)
+			var call struct {
+				ID     json.RawMessage
+				Method string
+			}
+			switch err := json.Unmarshal(body, &call); {
+			case err == nil && call.Method == "eth_getTransactionReceipt":
+				fmt.Fprintf(reply, `{"jsonrpc":"2.0","id":%s,%s}`, call.ID, receipt)
+			case err == nil && call.Method == "eth_sendRawTransaction" && sends.Add(1) <= refusals:
+				fmt.Fprintf(reply, `{"jsonrpc":"2.0","id":%s,"error":{"code":-32000,"message":"transaction underpriced"}}`, call.ID)
+			default:
+				r.Body = io.NopCloser(bytes.NewReader(body))
+				proxy.ServeHTTP(reply, r)
+			}
+		}))
+		t.Cleanup(server.Close)
+		config := w.clientFile().Config
+		config.Brindle.URLs = []string{server.URL}
+		return w.connect(config)
+	}
+	const unreadable = `"error":{"code":-32000,"message":"the receipt is not available"}`
 
-	for name, sponsor := range map[string]*client.Client{"Go": w.Client, "Go without receipts": w.connect(config)} {
+	for name, c := range map[string]struct {
+		sponsor *client.Client
+		most    uint64
+		want    error
+	}{
+		"Go":                   {w.Client, 5, client.ErrFailingAuthorization},
+		"Go without receipts":  {through(unreadable, 0), 5, client.ErrFailingAuthorization},
+		"Go, refused at first": {through(unreadable, 3), 5, client.ErrFailingAuthorization},
+		"Go, receipts denied":  {through(`"result":null`, 0), 10, client.ErrUnconfirmed},
+	} {
 		t.Run(name, func(t *testing.T) {
 			ctx, cancel := context.WithTimeout(w.ctx, time.Minute)
 			defer cancel()
-			before := must.Get(node.NonceAt(w.ctx, w.bob.Address(), nil))
+			before := must.Get(node.PendingNonceAt(w.ctx, w.bob.Address()))
 			bait := client.Authorization{Order: client.Burn(w.alice.Address(), dollar, "bait"), From: sender, ValidBefore: math.MaxUint32}
-			_, err := sponsor.Submit(ctx, w.bob, bait)
-			if paid := must.Get(node.NonceAt(w.ctx, w.bob.Address(), nil)) - before; paid > 5 || !errors.Is(err, client.ErrFailingAuthorization) {
+			_, err := c.sponsor.Submit(ctx, w.bob, bait)
+			if paid := must.Get(node.NonceAt(w.ctx, w.bob.Address(), nil)) - before; paid == 0 || paid > c.most || ctx.Err() != nil || !errors.Is(err, c.want) {
 				t.Errorf("the sponsor paid for %d transactions: %v", paid, err)
 			}
 		})
 	}
-	w.playScenes(sdkScenes, []string{"drained sponsor", "drained sponsor without receipts"}, "CONTRACT_WALLET="+sender.Hex())
+	scenes := []string{"drained sponsor", "drained sponsor without receipts", "drained sponsor refused at first", "drained sponsor with receipts denied"}
+	w.playScenes(sdkScenes, scenes, "CONTRACT_WALLET="+sender.Hex())
 }

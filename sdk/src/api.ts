@@ -31,6 +31,8 @@ const replicaTimeout = 10_000
 const lookupTimeout = 30_000
 /** A placeholder for the URL of the replica that is tried. */
 const anyReplica = 'http://replica.invalid'
+/** Begins the refusal of a replica that has looked, and lacks only a new block to deny a transfer. */
+export const unseen = 'Nothing was found so far'
 
 /** Uses the replica that answered last, and fails over to the others when it is down, behind or rate limited. */
 export function createApi(urls: string | readonly string[]): Api {
@@ -38,6 +40,7 @@ export function createApi(urls: string | readonly string[]): Api {
   const fetchFromAny = async (request: Request): Promise<Response> => {
     const timeout = /^\/v1\/(transfers|transactions)/.test(new URL(request.url).pathname) ? lookupTimeout : replicaTimeout
     let failure: Response | undefined
+    let unsure: Response | undefined
     let stale: Response | undefined
     let cause: unknown = 'no replica is configured'
     for (const replica of [...replicas]) {
@@ -46,7 +49,8 @@ export function createApi(urls: string | readonly string[]): Api {
         const streamed = await fetch(replica + request.url.slice(anyReplica.length), { signal })
         const body = await streamed.text()
         const response = new Response(body, streamed)
-        if (response.status >= 500 || response.status === 429) failure = response
+        if (response.status === 503 && body.includes(unseen)) unsure = response
+        else if (response.status >= 500 || response.status === 429) failure = response
         else if (isBehind(body)) stale ??= response
         else return response
       } catch (error) {
@@ -54,7 +58,7 @@ export function createApi(urls: string | readonly string[]): Api {
       }
       replicas.push(...replicas.splice(replicas.indexOf(replica), 1))
     }
-    const lastResort = stale ?? failure
+    const lastResort = stale ?? unsure ?? failure
     if (lastResort) return lastResort
     throw new ApiError(0, `The API cannot be reached: ${describe(cause)}`, { cause })
   }

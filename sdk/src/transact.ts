@@ -51,6 +51,8 @@ const idleAfter = 30_000
 const walletPatience = 600_000
 /** Bounds what a sender can make its sponsor spend, by accepting its signature only in simulations. */
 const maxSponsoredFailures = 3
+/** Bounds that whatever the node says, since a revert whose receipt it denies looks like a lost nonce. */
+const maxSponsoredNonces = 10
 
 export const contested = 'another payment has used the reference, and is not final yet.'
 
@@ -158,6 +160,7 @@ function submitWithKey(trestle: Trestle, ledger: Ledger, account: LocalAccount, 
   let bumps = 0
   // After a node has refused a fee as too high, as geth does above 1 ETH, the next offer leaves less room above the base fee.
   let cuts = 0
+  const byNonce = new Map<number, Set<Hash>>()
   const nextNonce = () => getTransactionCount(ledger.node, { address, blockTag: 'pending' })
   return async (head, isIdle) => {
     const included = await getTransactionCount(ledger.node, { address, blockHash: head.hash })
@@ -182,7 +185,10 @@ function submitWithKey(trestle: Trestle, ledger: Ledger, account: LocalAccount, 
     else if (outstanding && !(isIdle && (await nextNonce()) <= outstanding.nonce)) return
 
     const step = await call.next(head)
-    if (call.isSponsored && (await keepsFailing(ledger, sent.hashes, !!outstanding))) throw new FailingAuthorizationError()
+    if (call.isSponsored && (await keepsFailing(ledger, byNonce, included))) throw new FailingAuthorizationError()
+    if (call.isSponsored && !outstanding && byNonce.size >= maxSponsoredNonces) {
+      throw new UnconfirmedError(`${address} may have paid for ${byNonce.size} transactions, so check its node first.`)
+    }
     const refuse = ifCurrent(trestle, ledger, head)
     const [request, fees, balance] = await Promise.all([
       simulate(ledger, address, step, head),
@@ -198,7 +204,11 @@ function submitWithKey(trestle: Trestle, ledger: Ledger, account: LocalAccount, 
       const nonce = Math.min(next, outstanding?.nonce ?? next)
       const serializedTransaction = await account.signTransaction({ chainId: ledger.chain_id, nonce, ...request, ...fees })
       sent.hasStarted = true
-      if (!step.isApproval) sent.hashes.push(keccak256(serializedTransaction))
+      if (!step.isApproval) {
+        const hash = keccak256(serializedTransaction)
+        sent.hashes.push(hash)
+        byNonce.set(nonce, new Set(byNonce.get(nonce)).add(hash))
+      }
       await sendRawTransaction(ledger.node, { serializedTransaction }).catch((error) => {
         if (/exceeds the configured cap|fee cap exceeded/i.test(String(error))) cuts++
         // Another process may hold the nonce. A node that merely fails is no reason to pay more.
@@ -211,18 +221,20 @@ function submitWithKey(trestle: Trestle, ledger: Ledger, account: LocalAccount, 
 }
 
 /**
- * Whether too many of the transactions have reverted in a block. One that was replaced has no receipt. A receipt that cannot be
- * read counts as a revert, unless the next attempt only replaces the last.
+ * Whether too many of the nonces that blocks have used went to a transaction that reverted. One that was replaced has no
+ * receipt. A receipt that cannot be read counts as a revert.
  */
-async function keepsFailing({ node }: Ledger, hashes: readonly Hash[], isReplacement: boolean): Promise<boolean> {
-  if (hashes.length < maxSponsoredFailures) return false
-  let failures = 0
-  for (const hash of new Set(hashes)) {
-    const hasFailed = await getTransactionReceipt(node, { hash }).then(
+async function keepsFailing({ node }: Ledger, byNonce: Map<number, Set<Hash>>, included: number): Promise<boolean> {
+  const used = [...byNonce].filter(([nonce]) => nonce < included)
+  if (used.length < maxSponsoredFailures) return false
+  const hasFailed = (hash: Hash) =>
+    getTransactionReceipt(node, { hash }).then(
       ({ status }) => status === 'reverted',
-      (error) => !(isReplacement || error instanceof TransactionReceiptNotFoundError),
+      (error) => !(error instanceof TransactionReceiptNotFoundError),
     )
-    if (hasFailed) failures++
+  let failures = 0
+  for (const [, hashes] of used) {
+    if ((await Promise.all([...hashes].map(hasFailed))).includes(true)) failures++
   }
   return failures >= maxSponsoredFailures
 }

@@ -97,17 +97,17 @@ function through(between: (call: Call, forward: (call: Call) => Promise<unknown>
   return createTrestle({ ...config, ashgrove: pools.length > 0 ? fallback([first, ...others]) : first })
 }
 
-async function drainSponsor(trestle: Trestle) {
+async function drainSponsor(trestle: Trestle, most = 5, name = 'FailingAuthorizationError') {
   const order = burn({ to, amount: '1', reference: 'bait' })
   const authorization = { order, from: contract, validBefore: 2 ** 32, batches: zeroHash, signature: '0x' } as const
   const sponsor = wallet(3)
-  const before = await node('brindle').getTransactionCount(sponsor)
+  const before = await node('brindle').getTransactionCount({ address: sponsor.address, blockTag: 'pending' })
   const ended = await submit(trestle, { account: sponsor, authorization, signal: AbortSignal.timeout(60_000) }).catch(
     (error) => error,
   )
   const paid = (await node('brindle').getTransactionCount(sponsor)) - before
-  assert.ok(paid <= 5, `the sponsor paid for ${paid} transactions`)
-  assert.equal(ended.name, 'FailingAuthorizationError')
+  assert.ok(paid > 0 && paid <= most, `the sponsor paid for ${paid} transactions`)
+  assert.equal(ended.name, name)
 }
 
 /** Makes the clock run a minute ahead for each half second, until the function that it returns is called. */
@@ -308,6 +308,42 @@ await play({
     const request = (call: Call) =>
       call.method === 'eth_getTransactionReceipt' ? Promise.reject(new Error('indexing is in progress')) : real.request(call)
     return drainSponsor(createTrestle({ ...config, brindle: custom({ request }, { retryCount: 0 }) }))
+  },
+
+  'drained sponsor refused at first'() {
+    const real = config.brindle({})
+    let sends = 0
+    const request = async (call: Call) => {
+      if (call.method === 'eth_getTransactionReceipt') throw new Error('indexing is in progress')
+      if (call.method === 'eth_sendRawTransaction' && ++sends <= 3) throw new Error('transaction underpriced')
+      return real.request(call)
+    }
+    return drainSponsor(createTrestle({ ...config, brindle: custom({ request }, { retryCount: 0 }) }))
+  },
+
+  'drained sponsor with receipts denied'() {
+    const real = config.brindle({})
+    const request = async (call: Call) => (call.method === 'eth_getTransactionReceipt' ? null : real.request(call))
+    return drainSponsor(createTrestle({ ...config, brindle: custom({ request }, { retryCount: 0 }) }), 10, 'UnconfirmedError')
+  },
+
+  async 'never indexed beside a replica that is behind'() {
+    let [now, asked] = [Date.now(), 0]
+    mock.method(Date, 'now', () => now)
+    mock.method(globalThis, 'fetch', async (url: string) => {
+      now += 10_000
+      assert.ok(++asked < 50, 'it waits for ever')
+      const detail = url.includes('current') ? 'Nothing was found so far, but it cannot be sure.' : 'This replica is behind.'
+      return Response.json({ detail }, { status: 503 })
+    })
+    const onTrouble = (error: unknown) => assert.equal(Object(error).status, 503, String(error))
+    const api = ['http://current.invalid', 'http://behind.invalid']
+    for (const _ of api) {
+      asked = 0
+      const both = { ...createTrestle({ ...config, api }), pollingInterval: 1 }
+      await assert.rejects(wait(both, { tx: zeroHash, onTrouble }), UnconfirmedError)
+      api.reverse()
+    }
   },
 
   // A replica denies nothing while a ledger makes no blocks. Its other 503s must not end a wait.

@@ -1,6 +1,6 @@
 import type { Address, Hash } from 'viem'
 import { toUnits } from '../amount.ts'
-import { ApiError, answer, type Transfer } from '../api.ts'
+import { ApiError, answer, type Transfer, unseen } from '../api.ts'
 import type { Trestle } from '../client.ts'
 import { TrestleError, UnconfirmedError } from '../errors.ts'
 import { type Order, refOf } from '../order.ts'
@@ -76,7 +76,7 @@ export async function wait(
       if (!(error instanceof ApiError)) throw error
       if (error.status === 404 && !isEarly) throw new UnconfirmedError(`transaction ${tx} is not found, or sent no transfer.`)
       // An API denies nothing without a new block of each ledger, which one that makes no empty blocks may never have.
-      if (error.message.startsWith('Nothing was found so far')) {
+      if (error.message.startsWith(unseen)) {
         unseenSince ??= Date.now()
         if (Date.now() - unseenSince >= lostAfter.milliseconds)
           throw new UnconfirmedError(`transaction ${tx} has not been found, and the API cannot tell whether it exists.`)
