@@ -1,4 +1,4 @@
-Status: open
+Status: fixed
 Test: go test ./internal/api -count 1 -run '^TestTwoNodesSufficeBesideAHungOneWhileABlockArrives$'
 
 # One hung node of three could turn a lookup into a 503
@@ -9,6 +9,10 @@ the answer was a 503, "no more than half of its nodes of Ashgrove give the same 
 **Cause.** It is [outside-6](bug-outside-6.md) with a node that hangs, where that one was down. One good node has the receipt and the other not yet, so the vote in `askNodes` waits for the third
 until the request's deadline. `pastRaces` then has no time left to look again.
 
-**Test.** It is expected to fail, with the same answer after the same 8 s.
+**Fix.** A vote on a receipt that is undecided after 2 s is held again, with twice the time. That includes the receipts of reorged transactions.
 
-**Cost.** None.
+**Test.** It was an expected failure, with the same answer after the same 8 s.
+
+**Cost.** Such a lookup takes 2 s. Nodes that need over 2 s for a receipt are asked twice, and those that need over 4 s no longer answer within a lookup's 8 s.
+
+**Tried against it.** Nothing more. The story was not played again.

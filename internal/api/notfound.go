@@ -222,6 +222,19 @@ func pastRaces(ctx context.Context, look func() (TransferPage, error)) (Transfer
 	}
 }
 
+// receipt returns the receipt that most nodes give. Two that differ while its block arrives would leave the vote to a third, which
+// may hang, so a vote that takes long is held again, with more time.
+func (l *indexedLedger) receipt(ctx context.Context, tx common.Hash) (ethrpc.Receipt, error) {
+	for patience := maxLag; ; patience *= 2 {
+		asking, cancel := context.WithTimeout(ctx, patience)
+		receipt, err := l.agreed.Receipt(asking, tx)
+		isLate := asking.Err() != nil
+		if cancel(); err == nil || errors.Is(err, ethrpc.ErrNotFound) || !isLate || ctx.Err() != nil {
+			return receipt, err
+		}
+	}
+}
+
 // askNodes asks the nodes about a transaction that findPage did not find. It may be pending or reverted.
 func (s *server) askNodes(ctx context.Context, tx common.Hash, page TransferPage) (*index.Transfer, error) {
 	if err := s.limiter.admitToNodes(ctx); err != nil {
@@ -235,7 +248,7 @@ func (s *server) askNodes(ctx context.Context, tx common.Hash, page TransferPage
 		}
 		var outcome ethrpc.Receipt
 		if err == nil {
-			outcome, err = ledger.agreed.Receipt(ctx, tx)
+			outcome, err = ledger.receipt(ctx, tx)
 		}
 		indexed, summary := page.tips[side].Number, s.store.History(ledger.side).At(outcome.Block)
 		switch {

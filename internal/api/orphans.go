@@ -75,7 +75,7 @@ func (s *server) receiptsOf(ctx context.Context, ledger *indexedLedger, tip *ind
 		}
 	}
 	found, err := ethrpc.Each(ctx, ledger.nodes, len(txs), func(ctx context.Context, i int) (ethrpc.Receipt, error) {
-		receipt, err := ledger.agreed.Receipt(ctx, txs[i])
+		receipt, err := ledger.receipt(ctx, txs[i])
 		if errors.Is(err, ethrpc.ErrNotFound) || (err == nil && receipt.Block > tip.Number) {
 			return ethrpc.Receipt{}, nil
 		}

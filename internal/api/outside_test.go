@@ -10,7 +10,6 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"trestle.example/trestle/internal/ethrpc"
-	"trestle.example/trestle/internal/knownbug"
 	"trestle.example/trestle/protocol"
 )
 
@@ -59,11 +58,9 @@ func TestTwoNodesSufficeBesideAHungOneWhileABlockArrives(t *testing.T) {
 	first.peers = []ethrpc.Client{slowerNode{asked{first}, new(atomic.Bool)}, hungNode{asked{first}}}
 	r.index()
 	first.outcomes.Store(tx, ethrpc.Receipt{Block: block.Number, BlockHash: block.Hash})
-	var found error
 	if reply := r.request("/v1/transactions/" + tx.Hex()); reply.Code != http.StatusOK {
-		found = errors.New(reply.Body.String())
+		t.Error(reply.Body.String())
 	}
-	knownbug.Expect(t, "outside-9", "give the same answer", found)
 }
 
 // aheadNode is a node that gives a receipt of a block that it has not announced, the first few times that it is asked.
