@@ -1,23 +1,29 @@
-Status: fixed
-Test: scripts/forge test --match-test testTheLargestTransferPasses
+Status: open
+Test: scripts/forge test --match-test testExpectedFailureTheLargestTransferPasses
 
-# Under a very low daily cap, remittances kept the largest transfer waiting
+# Under a low daily cap, smaller transfers can keep the largest transfer waiting
 
-**How it showed.** Under a daily cap of 277,778, the least that the contracts accepted, one remittance a day kept a transfer of 250,000
+**How it shows.** Under a daily cap of 312,500, remittances of 32,000 a day keep a transfer of 250,000 waiting for all five days of the test, although 280,500 of the cap is unspent.
+Under any cap it happens while the other transfers stay within 250,000 of nine tenths. A deposit is then refunded, and a burn waits.
+
+**How it first showed.** Under a daily cap of 277,778, the least that the contracts accepted, one remittance a day kept a transfer of 250,000
 waiting for all five days of the test. It was what was left of [contracts-3](bug-contracts-3.md).
 
 **Cause.** Lanes 1 and 2 may spend only while all of the day's spending stays within nine tenths of the cap. The contracts accepted a cap whose nine tenths
 held the largest transfer and nothing else. Under it, lane 0 could not use its tenth (M13) on a day on which the largest transfer went (M12).
 
-**Fix.** The contracts, and so `deploy`, and `trestle admin caps` refuse a daily cap under 312,500. Under any cap that they accept, the largest transfer goes after remittances have used a whole tenth, and leaves them another.
+**What narrowed it.** The contracts, and so `deploy`, and `trestle admin caps` refuse a daily cap under 312,500. Under any cap that they accept, the largest transfer goes after remittances have used a whole tenth, and leaves them another.
 
 **Test.** The original cap is refused, and the original traffic passes under the least that is accepted, at both ends. A fuzz test asks the same of every accepted cap after a tenth of remittances.
 Both fail with the old bound. `TestTheLargestTransferGoesThroughUnderTheLeastDailyCap` in `lab/sim` has the real coordinators.
 
 **Cost.** The least daily cap is an eighth higher. A new deployment is needed.
 
-**What it does not change.** Under any cap, a transfer over 1,000 waits while the day's other transfers leave it no room within nine tenths, and a deposit is then refunded. That is a spent cap, which `allowance`, quotes and
-statuses show. To let the transfer through, the inbox would have to give it the remittances' tenth, or refuse smaller transfers that fit until enough had aged out, which takes up to a day.
+**Why it is open.** The higher floor only raised the traffic that it takes, from one remittance a day to a tenth of the cap. To let the transfer through, the inbox would have to give it the remittances' tenth, which was built and broke M13 (see below),
+or refuse smaller transfers that fit until enough had aged out, which holds up remittances for up to a day.
+
+**Until then.** Keep nine tenths of the daily cap 250,000 above a day's traffic. `allowance`, quotes and statuses show the lane's room.
 
 **Tried against it.** The first fix let a lane that had been idle for 25 hours take one transfer from the last tenth. A second reading undid it: it broke M13 under every cap, under the least cap it left remittances almost nothing for a day,
 and it had turned `testADepositThatNeverFitsIsRefunded` into another case, which is restored.
+A further reading ran the case above, and reopened the bug. `deploy` needs a daily cap of twice the burst cap, so only the admin can set one under 555,556.

@@ -14,3 +14,4 @@ Test: go test -C lab ./sim -count 1 -run '^TestARivalThatDeliversOnlyToBeatTheCo
 **Cost.** In those blocks a coordinator pays for each batch that loses. Two distant honest coordinators that fall behind can distrust each other, and had up to 30% more reverts.
 
 **Tried against it.** Its author ran it from 200 to 1,200 ms away, where it is not enough. That is [coordinator-31](bug-coordinator-31.md).
+A second reading ran a rival that takes the coordinators' blocks for lane 0 alone, at three rates. With near coordinators no wait exceeded 19 s. By reading, distrust only keeps a coordinator active, and so can cost only gas.

@@ -86,7 +86,7 @@ a test of one case broke many such rows. **Open** names the bugs of [the README]
 | M9 | A coordinator or relayer alters, reorders, repeats and omits nothing | the brief, SECURITY | M1 to M6 fail while one lies |  | Held | Held: `liars`, `rivals` |
 | M10 | A stuck transfer is refunded or owed, and holds up no other | the brief, IVault, web.md | those behind it are late | X2 | Held | Held in every story |
 | M11 | The Minter takes one delivery a block, and keeps up | the brief, IMinter | a block has two, or the backlog grows |  | Held | Held in every story, and with default limits in `peak` |
-| M12 | Transfers up to 250,000 work, for 2 million users | the brief | a good order reverts or never ends |  | Held | Held, for 250,000 in `move`. Not from outside: 2 million users, since one process cannot sign for them. See `lab/scenarios/peak.toml`. |
+| M12 | Transfers up to 250,000 work, for 2 million users | the brief | a good order reverts or never ends |  | Held | Held, for 250,000 in `move`. Not from outside: 2 million users, since one process cannot sign for them. See `lab/scenarios/peak.toml`. **Open** under a daily cap that smaller transfers nearly fill ([contracts-10](bug-contracts-10.md)) |
 | M13 | The last tenth of a cap is for lane 0. A paused dollar makes no debts. Anyone may have a debt paid | SECURITY, IVault | the sums of deliveries and debts say otherwise |  | Held | Held: `obstacles`, `outages` |
 | M14 | A pause stops everything. Monitors only pause. The admin widens nothing without notice | the brief, IGoverned | a call passes that should revert |  | Held | Held: `outages`, `theft` |
 | M15 | A loss falls on all holders together | SECURITY, at 7c56a28 | early burners are paid in full |  | **Broken** (B6) | **Open** ([B6](bug-B6.md)). SECURITY.md now says who bears a loss, and no story plays one |

@@ -18,8 +18,8 @@ contract Minter is IMinter, Endpoint {
     /// @dev These are in blocks. `IMinter.offer` has the rules.
     uint64 private constant NOTICE = 4;
     uint64 private constant TURN = 8;
-    uint64 private constant IDLE = 2;
-    uint64 private constant POSTPONEMENT = 12;
+    uint64 private constant IDLE = 4;
+    uint64 private constant POSTPONEMENT = 20;
     uint64 private constant LAPSE = 16;
     uint64 private constant LIFETIME = 64;
     /// @dev What geth lets a transaction cost by default, and a little more than the costliest mint.
@@ -182,14 +182,16 @@ contract Minter is IMinter, Endpoint {
         return true;
     }
 
-    /// @dev SECURITY: only its maker may hold an announcement's signatures, and lane 0 must not wait for those. Nobody can
-    /// keep the Minter idle while a coordinator is trying to serve the lane.
+    /// @dev SECURITY: only its maker may hold an announcement's signatures, and lane 0 must not wait for those. Only blocks
+    /// in which it was binding count, or a rival could use the gaps between a distant coordinator's batches to put it off for ever.
     function _postponeIfIdle() private {
         uint64 number = _blockNumber();
         unchecked {
             if (number <= _deliveredAt + IDLE) return;
             for (uint8 lane = 1; lane < LANES; lane++) {
-                if (_stands(lane, number)) _announcements[lane].from = number + POSTPONEMENT;
+                Announcement storage known = _announcements[lane];
+                if (number < known.from + IDLE) continue;
+                if (_stands(lane, number)) known.from = number + POSTPONEMENT;
             }
         }
     }

@@ -122,15 +122,15 @@ contract TurnsTest is AtMinter {
     }
 
     /// @dev Bug contracts-20.
-    function testTwoIdleBlocksPostponeTheAnnouncementOfALargerLane(bool isLane2) public {
+    function testFourIdleBlocksPostponeTheAnnouncementOfALargerLane(bool isLane2) public {
         moveAll();
         announce(isLane2 ? 2 : 1, 1);
         for (uint256 round; round < 3; round++) {
-            for (uint256 i; i < (round == 0 ? 7 : 12); i++) {
+            for (uint256 i; i < (round == 0 ? 7 : 20); i++) {
                 submit(end, only(0, 1));
             }
             Batch memory batch = only(0, 1);
-            for (uint256 i; i < 2; i++) {
+            for (uint256 i; i < 4; i++) {
                 skip(1);
                 vm.expectRevert(outOfTurn);
                 minter.deliver(batch.attestations, batch.runs);
@@ -138,11 +138,20 @@ contract TurnsTest is AtMinter {
         }
     }
 
+    /// @dev Bug contracts-22.
+    function testIdleBlocksCountOnlyWhileTheAnnouncementBinds() public {
+        moveAll();
+        announce(1, 1);
+        skip(6);
+        submit(end, only(0, 1));
+        rejects(only(0, 1), outOfTurn);
+    }
+
     function testIdleBlocksReviveNoAnnouncement() public {
         moveAll();
         announce(1, 1);
         skip(19);
-        for (uint256 i; i < 14; i++) {
+        for (uint256 i; i < 22; i++) {
             submit(end, only(0, 1));
         }
     }

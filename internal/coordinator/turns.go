@@ -14,8 +14,8 @@ import (
 // These are the Minter's, in blocks but for the last. IMinter.offer has its rules.
 const (
 	turnBlocks   = 8
-	idleBlocks   = 2
-	postponement = 12
+	idleBlocks   = 4
+	postponement = 20
 	lapseBlocks  = 16
 	mintGas      = 40_000
 )
@@ -44,7 +44,7 @@ func (r *Relayer) nextTurns(p planner, f forecast) (t turns) {
 	announcements := r.announcements
 	postponeIfIdle := func() {
 		for lane := 1; lane < protocol.Lanes && block > slices.Max(movedAt[:])+idleBlocks; lane++ {
-			if known := &announcements[lane]; block < max(known.From, movedAt[lane])+lapseBlocks {
+			if known := &announcements[lane]; block >= known.From+idleBlocks && block < max(known.From, movedAt[lane])+lapseBlocks {
 				known.From = block + postponement
 			}
 		}

@@ -151,6 +151,11 @@ func (p Plan) Validate() error {
 		"lane_amounts must be %d rising amounts, of at most %s", protocol.Lanes, protocol.Amount(1<<48-1))
 	for _, side := range protocol.Sides {
 		p.ledger(side).validate(side, &v)
+		// The daily cap is at least twice this one, which is more than the contracts ask of it.
+		if burst := p.ledger(side).BurstCap; len(amounts) == protocol.Lanes {
+			v.require(burst-protocol.Reserve(burst) >= amounts[2],
+				"[%s] nine tenths of burst_cap must hold the largest transfer, %s, or it could never pass: the contracts would answer CapTooLow", side, amounts[2])
+		}
 	}
 	return errors.Join(append(v, p.Key.Validate())...)
 }

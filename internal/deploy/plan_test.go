@@ -44,6 +44,7 @@ func TestTheManualsPlanLoadsAndEachUnsafeChangeIsRefused(t *testing.T) {
 		{"[8, 16, 32]", "[16, 8, 32]", "smallest first"},
 		{"[8, 16, 32]", "[8, 16]", "must be 3 numbers"},
 		{`"12000000"`, `"1500000000"`, "at most half"},
+		{`"12000000"`, `"277777"`, "must hold the largest transfer"},
 		{`"12s"`, `"1500ms"`, "whole seconds"},
 		{"[ashgrove]", "[ashgrove]\ncheckpoint_size = 361", "must be 1 to 360"},
 		{`name = "Ethereum"`, "", "needs the name"},

@@ -20,10 +20,12 @@ func onMinter(t *testing.T, play func(*stage)) {
 
 // hog has a stranger outbid everybody for the next block. It offers each lane's nearest checkpoint, from the highest lane
 // down, first in the smallest parts, so that the Minter takes the worst that its rules allow.
-func (s *stage) hog(limits ...uint32) {
+func (s *stage) hog(limits ...uint32) { s.hogLanes([]int{2, 1, 0}, limits...) }
+
+func (s *stage) hogLanes(lanes []int, limits ...uint32) {
 	from, tip := s.head().books.consumed, int64(5_000*gwei)
 	for _, limit := range limits {
-		for lane := protocol.Lanes - 1; lane >= 0; lane-- {
+		for _, lane := range lanes {
 			var nearest *delivery
 			for _, said := range s.oracle.statements {
 				goal := said.Checkpoint
@@ -97,10 +99,27 @@ func (s *stage) playFickleRival(copies bool) {
 	}
 }
 
-// expectLateMints is for an open bug, by which remittances miss P5.
-func (s *stage) expectLateMints(bug string) {
+// playRivalOfLargeDeposits has a stranger take each block that a coordinator is about to use, for lane 0 if it may.
+func (s *stage) playRivalOfLargeDeposits(distance time.Duration, remittances int) {
+	for _, c := range s.coordinators {
+		c.congest(distance)
+	}
+	s.beforeBlock = func() {
+		if s.honestBatch() != nil {
+			s.hogLanes([]int{0, 1, 2}, 1, 490)
+		}
+	}
+	for range 150 {
+		s.send(1, 2_000)
+		s.send(1, 30_000)
+		s.run(1, remittances)
+	}
+}
+
+// expectLateMints is for an open bug, by which a lane misses P5.
+func (s *stage) expectLateMints(bug string, lane int) {
 	var found error
-	if wait := slices.Max(s.waits[0]); wait >= p5 {
+	if wait := slices.Max(s.waits[lane]); wait >= p5 {
 		found = fmt.Errorf("a mint waited %d s", wait)
 	}
 	knownbug.Expect(s.t, bug, "a mint waited", found)
@@ -223,8 +242,29 @@ func TestDistantCoordinatorsKeepP5AtAContestedMinter(t *testing.T) {
 			c.congest(500 * time.Millisecond)
 		}
 		s.playFickleRival(false)
-		s.expectLateMints("coordinator-31")
+		s.expectLateMints("coordinator-31", 0)
 	})
+}
+
+func TestVeryDistantCoordinatorsKeepP5ForLargeDepositsAtAContestedMinter(t *testing.T) {
+	onMinter(t, func(s *stage) {
+		s.playRivalOfLargeDeposits(time.Second, peak/2)
+		s.expectLateMints("coordinator-31", 2)
+	})
+}
+
+func TestARivalCannotUseTheGapsBetweenBatchesToPostponeLargeDeposits(t *testing.T) {
+	t.Parallel()
+	for _, remittances := range []int{20, peak / 2} {
+		t.Run(fmt.Sprint(remittances), func(t *testing.T) {
+			onMinter(t, func(s *stage) {
+				s.playRivalOfLargeDeposits(500*time.Millisecond, remittances)
+				for lane := range protocol.Lanes {
+					s.demandP5(lane, 0)
+				}
+			})
+		})
+	}
 }
 
 func TestPeakIsMintedAtAVeryHighBaseFeeUnderGethsCap(t *testing.T) {
@@ -232,7 +272,7 @@ func TestPeakIsMintedAtAVeryHighBaseFeeUnderGethsCap(t *testing.T) {
 		s.baseFee = 110 * gwei
 		s.head().state.SetBalance(coordinatorKeys[0].Address(), cost(1_000, ether), 0)
 		s.run(96, peak)
-		s.expectLateMints("coordinator-32")
+		s.expectLateMints("coordinator-32", 0)
 	})
 }
 
@@ -245,14 +285,27 @@ func TestAStrangerCannotUseTheRuleForPartsToSlowTheMinter(t *testing.T) {
 				s.head().state.SetBalance(key.Address(), cost(1_000, ether), 0)
 			}
 			s.run(84, peak)
-			s.expectLateMints("contracts-21")
+			s.expectLateMints("contracts-21", 0)
+		})
+	})
+	t.Run("announcements at a base fee that swings", func(t *testing.T) {
+		onMinter(t, func(s *stage) {
+			s.beforeBlock = func() { s.announceAll() }
+			for _, key := range coordinatorKeys {
+				s.head().state.SetBalance(key.Address(), cost(1_000, ether), 0)
+			}
+			for second := range 192 {
+				s.baseFee = [...]int64{55, 61}[second%2] * gwei
+				s.run(1, peak)
+			}
+			s.expectLateMints("contracts-21", 0)
 		})
 	})
 	t.Run("announcements in small blocks", func(t *testing.T) {
 		onMinter(t, func(s *stage) {
 			s.gasLimit, s.beforeBlock = 12_000_000, func() { s.announceAll() }
 			s.run(96, peak/2)
-			s.expectLateMints("contracts-21")
+			s.expectLateMints("contracts-21", 0)
 		})
 	})
 }

@@ -63,7 +63,8 @@ interface IMinter {
     ///  2. `limit` must not stop a lane, unless it is at least `checkpointSize`. At a base fee at which that many mints of
     ///     40,000 gas would cost over 1 ether, it is enough that `limit` of them would cost a third of one.
     /// An announcement ends 64 blocks after its count last rose, and lapses if its lane does not move for 16. Since nobody may
-    /// be able to serve it, a delivery that follows two blocks without any postpones those of lanes 1 and 2 for 12 blocks.
+    /// be able to serve it, one of lane 1 or 2 is postponed for 20 blocks by a delivery that follows four blocks without any,
+    /// if it was binding in those.
     function offer(
         IInbox.Attestation[] calldata attestations,
         IInbox.Run[3] calldata runs,

@@ -208,7 +208,7 @@ abstract contract Coordinators is Users {
     function confirm(Endpoint to, Forecast memory expected) private {
         Tally[3] memory cursors = to.cursors();
         for (uint8 lane; lane < 3; lane++) {
-            if (expected.isPostponed[lane]) bindsFrom[lane] = vm.getBlockNumber() + 12;
+            if (expected.isPostponed[lane]) bindsFrom[lane] = vm.getBlockNumber() + 20;
             if (expected.cursors[lane].blockNumber == MOVED) {
                 expected.cursors[lane].blockNumber = uint64(vm.getBlockNumber());
             }
@@ -248,7 +248,7 @@ abstract contract Coordinators is Users {
         for (uint8 lane; lane < 3; lane++) {
             if (number >= announcedAt + 64 || announced[lane] <= before[lane].count) continue;
             if (number >= Math.max(bindsFrom[lane], before[lane].blockNumber) + 16) continue;
-            result.isPostponed[lane] = lane != 0 && number > last + 2;
+            result.isPostponed[lane] = lane != 0 && number > last + 4 && number >= bindsFrom[lane] + 4;
             if (result.isPostponed[lane] || number < bindsFrom[lane]) continue;
             if (room(minter, lane) < [1_000e6, 25_000e6, MAX_AMOUNT][lane]) continue;
             lowest = Math.min(lowest, lane);
