@@ -15,3 +15,4 @@ The monitor believed the cap, which did not cover the base fee, and sent no furt
 **Cost.** None.
 
 **Tried against it.** Only by reading: of the other replies that can be a liar's, a revert and a missing block, the monitor acts on the kind and not on the words.
+A further reading ran the test, went through the liar's other replies to a pause, and found only [monitor-19](bug-monitor-19.md).

@@ -37,4 +37,4 @@ The random liar showed that one failed read of the roles raised `blind` until th
 A liar beside an honest node that is further behind is two bad nodes of three: it can make the monitor blind, which alerts.
 A second reading found that a liar's words could still set the pause's fee cap ([monitor-17](bug-monitor-17.md)). A liar whose head went back and forth by three
 blocks hid no forgery on either ledger. Beside a liar and a node 3 s behind, a forgery in each of Ashgrove's twelve seconds was paused within 22 s.
-A node that hangs was only read: it costs each step a second.
+A node that hangs could delay a pause by a block ([monitor-19](bug-monitor-19.md)).

@@ -10,6 +10,7 @@ import (
 	"math/big"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/ethereum/go-ethereum"
@@ -34,10 +35,19 @@ func Panel(nodes ...ethrpc.Client) ethrpc.Client {
 	if len(nodes) == 1 {
 		return nodes[0]
 	}
-	return panel(nodes)
+	p := make(panel, len(nodes))
+	for i, node := range nodes {
+		p[i].Client = node
+	}
+	return p
 }
 
-type panel []ethrpc.Client
+type panel []member
+
+type member struct {
+	ethrpc.Client
+	silent atomic.Bool // it was waited for in vain, and has not been heard since
+}
 
 type reply[T any] struct {
 	answer T
@@ -45,26 +55,37 @@ type reply[T any] struct {
 }
 
 // poll asks every node, until more than half have given replies with the same key. It returns one of those, or nil, and each
-// node's reply. An empty key is no vote.
+// node's reply. An empty key is no vote. It does not wait for silent nodes once more than half have given replies that will do.
 func poll[T any](
-	ctx context.Context, p panel, wait time.Duration, key func(T, error) string, ask func(ctx context.Context, node int) (T, error),
+	ctx context.Context, p panel, wait time.Duration, key func(T, error) string, willDo func(error) bool,
+	ask func(ctx context.Context, node int) (T, error),
 ) (agreed *reply[T], all []reply[T]) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
 	var mu sync.Mutex
 	var timer *time.Timer
-	votes, replied := map[string]int{}, 0
+	votes, replied, usable, awaited := map[string]int{}, 0, 0, make([]bool, len(p))
+	for node := range p {
+		awaited[node] = !p[node].silent.Load()
+	}
 	all, _ = ethrpc.Each(ctx, p, len(p), func(ctx context.Context, node int) (got reply[T], _ error) {
 		got.answer, got.err = ask(ctx, node)
 		vote := key(got.answer, got.err)
 		mu.Lock()
 		defer mu.Unlock()
-		replied++
+		if ctx.Err() == nil || errors.Is(context.Cause(ctx), errNoMajority) {
+			p[node].silent.Store(ctx.Err() != nil)
+		}
+		if replied, awaited[node] = replied+1, false; willDo != nil && willDo(got.err) {
+			usable++
+		}
 		if votes[vote]++; agreed == nil && vote != "" && 2*votes[vote] > len(p) {
 			agreed = &got
-			cancel()
+			cancel(nil)
+		} else if 2*usable > len(p) && !slices.Contains(awaited, true) {
+			cancel(nil)
 		} else if timer == nil && 2*replied > len(p) {
-			timer = time.AfterFunc(wait, cancel)
+			timer = time.AfterFunc(wait, func() { cancel(errNoMajority) })
 		}
 		return got, nil
 	})
@@ -103,7 +124,7 @@ func outvoted[T any](all []reply[T]) error {
 }
 
 func vote[T any](ctx context.Context, p panel, wait time.Duration, ask func(context.Context, ethrpc.Client) (T, error)) (none T, _ error) {
-	agreed, all := poll(ctx, p, wait, ballot, func(ctx context.Context, node int) (T, error) { return ask(ctx, p[node]) })
+	agreed, all := poll(ctx, p, wait, ballot, nil, func(ctx context.Context, node int) (T, error) { return ask(ctx, p[node].Client) })
 	if agreed == nil {
 		return none, outvoted(all)
 	}
@@ -112,7 +133,7 @@ func vote[T any](ctx context.Context, p panel, wait time.Duration, ask func(cont
 
 // shared returns the block of that number, if more than half of the nodes have it at or below the block that they named.
 func (p panel) shared(ctx context.Context, named []reply[ethrpc.Header], number uint64) (_ ethrpc.Header, found bool) {
-	agreed, _ := poll(ctx, p, stragglerWait, ballot, func(ctx context.Context, node int) (ethrpc.Header, error) {
+	agreed, _ := poll(ctx, p, stragglerWait, ballot, nil, func(ctx context.Context, node int) (ethrpc.Header, error) {
 		switch got := named[node]; {
 		case got.err != nil || got.answer.Number < number:
 			return ethrpc.Header{}, ethrpc.ErrNotFound
@@ -149,7 +170,7 @@ func (p panel) newestShared(ctx context.Context, named []reply[ethrpc.Header]) (
 // that of the slowest node, unless that node is well behind.
 func (p panel) Head(ctx context.Context) (ethrpc.Header, error) {
 	noVote := func(ethrpc.Header, error) string { return "" }
-	_, named := poll(ctx, p, stragglerWait, noVote, func(ctx context.Context, node int) (ethrpc.Header, error) { return p[node].Head(ctx) })
+	_, named := poll(ctx, p, stragglerWait, noVote, nil, func(ctx context.Context, node int) (ethrpc.Header, error) { return p[node].Head(ctx) })
 	head, lower, err := p.newestShared(ctx, named)
 	for _, slower := range lower {
 		if slower.Time+laggardSeconds < head.Time {
@@ -164,7 +185,7 @@ func (p panel) Head(ctx context.Context) (ethrpc.Header, error) {
 
 // HeaderByTag implements ethrpc.Client.
 func (p panel) HeaderByTag(ctx context.Context, tag string) (ethrpc.Header, error) {
-	agreed, named := poll(ctx, p, stragglerWait, ballot, func(ctx context.Context, node int) (ethrpc.Header, error) {
+	agreed, named := poll(ctx, p, stragglerWait, ballot, nil, func(ctx context.Context, node int) (ethrpc.Header, error) {
 		return p[node].HeaderByTag(ctx, tag)
 	})
 	if agreed != nil {
@@ -205,7 +226,14 @@ func (p panel) Call(ctx context.Context, call ethereum.CallMsg, at common.Hash) 
 
 // EstimateGas implements ethrpc.Client. Nodes of different kinds may never agree, and the pause then has FallbackPauseGas.
 func (p panel) EstimateGas(ctx context.Context, call ethereum.CallMsg, at common.Hash) (uint64, error) {
-	return vote(ctx, p, stragglerWait, func(ctx context.Context, n ethrpc.Client) (uint64, error) { return n.EstimateGas(ctx, call, at) })
+	succeeded := func(err error) bool { return err == nil }
+	agreed, all := poll(ctx, p, stragglerWait, ballot, succeeded, func(ctx context.Context, node int) (uint64, error) {
+		return p[node].EstimateGas(ctx, call, at)
+	})
+	if agreed == nil {
+		return 0, outvoted(all)
+	}
+	return agreed.answer, agreed.err
 }
 
 // Nonce implements ethrpc.Client.
@@ -248,13 +276,16 @@ func (p panel) Send(ctx context.Context, tx *types.Transaction) error {
 		}
 		return ""
 	}
-	agreed, all := poll(ctx, p, stragglerWait, key, func(ctx context.Context, node int) (struct{}, error) { return struct{}{}, p[node].Send(ctx, tx) })
+	refused := func(err error) bool { return key(struct{}{}, err) != taken && ethrpc.IsRefusal(err) }
+	agreed, all := poll(ctx, p, stragglerWait, key, refused, func(ctx context.Context, node int) (struct{}, error) {
+		return struct{}{}, p[node].Send(ctx, tx)
+	})
 	switch {
 	case agreed != nil && key(agreed.answer, agreed.err) == taken:
 		return nil // The words may be the liar's.
 	case agreed != nil:
 		return agreed.err
-	case slices.ContainsFunc(all, func(got reply[struct{}]) bool { return key(got.answer, got.err) != taken && ethrpc.IsRefusal(got.err) }):
+	case slices.ContainsFunc(all, func(got reply[struct{}]) bool { return refused(got.err) }):
 		return refusedBySome{}
 	}
 	return errNoMajority

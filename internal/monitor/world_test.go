@@ -56,6 +56,7 @@ type world struct {
 	halted    [2]bool
 	sleepy    [2]bool // the ledger makes a block only for a transaction from the monitor
 	idle      bool    // nobody delivers
+	quiet     bool    // nobody sends a transfer
 	tagLag    uint64  // if not zero, each ledger's finalized block follows so many seconds behind its head
 
 	config     monitor.Config
@@ -206,7 +207,7 @@ func (w *world) run(duration time.Duration) {
 	for range duration / time.Second {
 		w.now = w.now.Add(time.Second)
 		for _, b := range bridges {
-			if b.now = w.now; w.now.Unix()%4 == 1 {
+			if b.now = w.now; w.now.Unix()%4 == 1 && !w.quiet {
 				b.traffic(w.now.Unix() / 4)
 			}
 		}
