@@ -339,6 +339,7 @@ func (m *Monitor) enforceBoth(ctx context.Context, now time.Time) error {
 		w.wasCurrent = w.wasCurrent || (len(m.incidents.Open) == 0 && now.Sub(w.state.Block.Time) <= w.settings.MaxHeadAge.Duration)
 		if w.outbox != nil && !w.state.Paused {
 			m.incidents.Outlasts(w.side, w.state.Block.Time)
+			w.pauser.noteRunning(w.state.Block.Time)
 		} else if w.wasCurrent && !m.incidents.MustPause(w.side.Other()) && w.pauser.beganPause(ctx) {
 			m.incidents.Outlasts(w.side, w.pauser.firstSentAt)
 		}

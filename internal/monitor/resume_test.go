@@ -1,6 +1,7 @@
 package monitor_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -11,6 +12,7 @@ import (
 	"github.com/ethereum/go-ethereum/core/types"
 
 	"trestle.example/trestle/contracts/bindings"
+	"trestle.example/trestle/internal/ethrpc"
 	"trestle.example/trestle/internal/evmtest"
 	"trestle.example/trestle/internal/knownbug"
 	"trestle.example/trestle/internal/monitor"
@@ -345,6 +347,60 @@ func TestAnEarlierResumeDoesNotAnswerATheftInABackdatedBlock(t *testing.T) {
 			w.wantRunning()
 		})
 	}
+}
+
+// forgetfulNode fails the next few reads of a nonce while the bridge is paused.
+type forgetfulNode struct {
+	*evmtest.Node
+	w        *world
+	failures int
+}
+
+func (n *forgetfulNode) Nonce(ctx context.Context, account common.Address, at common.Hash) (uint64, error) {
+	if n.failures > 0 && n.w.status(brindle).Paused {
+		n.failures--
+		return 0, errors.New("the connection is lost")
+	}
+	return n.Node.Nonce(ctx, account, at)
+}
+
+// stealInABackdatedBlock pauses and resumes the Vault during Brindle's stall. The monitor's pause for the theft is backdated too.
+func (w *world) stealInABackdatedBlock() {
+	w.halted[brindle] = true
+	w.asAdmin(ashgrove, vault.PackPause())
+	w.asAdmin(ashgrove, w.resumption(ashgrove))
+	w.run(30 * time.Second)
+	w.deliver(brindle, [3][]protocol.Entry{{w.loot(brindle, 900*unit)}})
+	w.ledgers[brindle].MinePending(w.ledgers[brindle].Tip().Time + 1)
+	w.step()
+	w.catchUp(brindle, 1)
+	w.halted[brindle] = false
+}
+
+func TestAFailedReadAfterItsBackdatedPauseDoesNotLeaveTheVaultRunning(t *testing.T) {
+	w := start(t)
+	nodes := [2]ethrpc.Client{w.nodes[ashgrove], &forgetfulNode{w.nodes[brindle], w, 3}}
+	w.monitor = monitor.New(w.config, deployment, nodes, pauseKey, w.monitor.Memory())
+	w.stealInABackdatedBlock()
+	w.wantPaused(15*time.Second, forged...)
+	w.resume(ashgrove, func() {})
+	w.wantRunning()
+}
+
+// The Minter's pause for an earlier incident never arrived, so the admin had only the Vault to resume.
+func TestAPauseThatWasLostLongAgoDoesNotDateTheNext(t *testing.T) {
+	w := start(t)
+	w.nodes[brindle].Refuse = func(*types.Transaction) error { return evmtest.ErrLost }
+	w.drain(unit)
+	w.run(30 * time.Second)
+	w.gift(2 * unit)
+	w.nextBlock(ashgrove)
+	w.asAdmin(ashgrove, w.resumption(ashgrove))
+	w.nodes[brindle].Refuse = nil
+	w.run(2 * time.Minute)
+	w.wantRunning()
+	w.stealInABackdatedBlock()
+	w.wantPaused(15*time.Second, forged...)
 }
 
 // The monitor pauses for a first finding, and the admin resumes the Vault. Only then does the Brindle node show a second one, from
