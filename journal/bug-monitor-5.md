@@ -19,7 +19,7 @@ deposit was not final, as 7c56a28 did. No contract or format changes.
 An earlier, partial fix stays: a release of a later burn also dates a mint (`TestLargeDepositsMintedEarlyInTheMonitorsAbsenceArePaused`).
 
 **What still only alerts** is open, as [monitor-15](bug-monitor-15.md). An early release, as at 7c56a28: an allowed reorg moves an honest one further back than any burn waits. A mint
-where either ledger has a tag, or where Brindle has one confirmation in every lane: that is how a ledger without empty blocks is set up, and a
+where Brindle has a tag, or has one confirmation in every lane and is not known to make empty blocks ([monitor-21](bug-monitor-21.md)): that is how a ledger without empty blocks is set up, and a
 signer cannot tell its idling from a stall. There `max_backdating` gives the pause.
 
 **Test.** The first was the expected failure. The signer's test requires that neither kind of checkpoint is signed ahead, also after a restart.

@@ -16,3 +16,4 @@ several confirmations that makes a block only when a coordinator asks for one.
 **Cost.** Up to 65,536 checkpoints in memory, about 9 MB. A signer that restarts meanwhile waits for the whole difference again.
 
 **Tried against it.** The signer's tests, and the simulation's.
+A further reading found nothing in the code, and ran three signers under Ashgrove's tag beside a Brindle that stayed a minute behind: they agreed, and none signed early.

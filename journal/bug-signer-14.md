@@ -16,3 +16,4 @@ its parent, which is zero for three blocks of four.
 **Cost.** None.
 
 **Tried against it.** The first test also requires that signers still wait while a reorg could undo the change.
+A further reading checked the carried limit against the monitor's rule, also across a change of confirmations, by reading only, and found nothing.

@@ -28,6 +28,8 @@ type End struct {
 	Token   common.Address `toml:"token"    json:"token"`
 	// DeployedAt is the block that created Bridge. Nobody needs to read logs before it.
 	DeployedAt uint64 `toml:"deployed_at" json:"deployed_at"`
+	// MakesEmptyBlocks tells signers that Brindle has stalled when it is silent, and monitors that signers know. See LeadApplies.
+	MakesEmptyBlocks bool `toml:"makes_empty_blocks,omitempty" json:"makes_empty_blocks,omitempty"`
 	Labels
 }
 

@@ -9,11 +9,11 @@ const (
 	MaxPace = 12
 )
 
-// LeadApplies reports whether signers wait for Brindle at that height, given each ledger's rule. They cannot wait for a tag, or for
-// a ledger that makes no empty blocks, which has one confirmation in every lane. A change to that counts once it is final.
-func LeadApplies(ashgrove, brindle Confirmations, height uint64) bool {
-	return ashgrove.Tag == NoTag && brindle.Tag == NoTag &&
-		(brindle.Current[Lanes-1] > 1 || brindle.FinalAt(Lanes-1, brindle.ChangedAt) > height)
+// LeadApplies reports whether signers wait for Brindle at that height, given its end and its rule. They cannot wait for its
+// tag, or for a ledger that may make no empty blocks, which has one confirmation in every lane. A change to that counts once it is final.
+func LeadApplies(end End, brindle Confirmations, height uint64) bool {
+	return brindle.Tag == NoTag &&
+		(end.MakesEmptyBlocks || brindle.Current[Lanes-1] > 1 || brindle.FinalAt(Lanes-1, brindle.ChangedAt) > height)
 }
 
 // Unsettled returns how many of a ledger's newest blocks a reorg may replace.

@@ -35,7 +35,7 @@ func (r *Relayer) wakeLedger(ctx context.Context, p planner, f forecast, now tim
 		needsBlock = needsBlock || len(p.stops[lane]) > 0 || r.status.Depth().FinalBlock(lane, r.head.Number) < sent.BlockNumber
 	}
 	// Signers wait for such a ledger too, before they sign a deposit.
-	if r.options.Route.Direction == protocol.Deposits && protocol.LeadApplies(r.source.status.Depth(), r.status.Depth(), r.head.Number) {
+	if r.options.Route.Direction == protocol.Deposits && protocol.LeadApplies(r.options.Route.Destination, r.status.Depth(), r.head.Number) {
 		needsBlock = needsBlock || !r.source.status.Sent().Within(r.status.Consumed())
 	}
 	if !needsBlock || r.sender.Rebroadcast(ctx, *r.nonce, r.sender.Address()) {

@@ -82,6 +82,7 @@ func Run(ctx context.Context, plan Plan, key keys.Key, options Options) error {
 		}
 		end.TokenSymbol = deployers[i].tokenSymbol(ctx)
 	}
+	deployment.Brindle.MakesEmptyBlocks = deployers[protocol.Brindle].makesEmptyBlocks(ctx, deployment.Brindle.DeployedAt)
 	if err := VerifyPair(ctx, [2]Contract{deployers[0].Contract, deployers[1].Contract}); err != nil {
 		return err
 	}
@@ -105,6 +106,7 @@ func readOwnFile(path string, planned protocol.Deployment) (protocol.Deployment,
 		return protocol.Deployment{}, nil
 	}
 	planned.Ashgrove.DeployedAt, planned.Brindle.DeployedAt = written.Ashgrove.DeployedAt, written.Brindle.DeployedAt
+	planned.Brindle.MakesEmptyBlocks = written.Brindle.MakesEmptyBlocks
 	if err != nil || written.Identity() != planned.Identity() {
 		return written, fmt.Errorf("%s exists, and is not of this bridge: name another file with --out", path)
 	}

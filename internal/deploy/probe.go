@@ -140,6 +140,17 @@ func (c Contract) CheckBlocks(ctx context.Context, head ethrpc.Header, confirmat
 	return nil
 }
 
+// makesEmptyBlocks reports whether one of the blocks up to last is empty. In doubt it says no, so that signers do not wait for a chain
+// that is only idle.
+func (c Contract) makesEmptyBlocks(ctx context.Context, last uint64) bool {
+	for number := last; number > last-min(last, sampledBlocks); number-- {
+		if block, err := c.block(ctx, number); err == nil && block.Timestamp != 0 && len(block.Transactions) == 0 {
+			return true
+		}
+	}
+	return false
+}
+
 func secondsBetween(earlier, later uint64) time.Duration {
 	return time.Duration(later-min(earlier, later)) * time.Second
 }

@@ -22,7 +22,7 @@ func (w *world) letSignersRunAhead() {
 		w.timelocked(brindle, minter.PackSetConfirmations([3]uint32{1, 1, 1}))
 		w.run(22 * time.Second)
 	}
-	if protocol.LeadApplies(w.status(ashgrove).Depth(), w.status(brindle).Depth(), w.ledgers[brindle].Tip().Number) {
+	if protocol.LeadApplies(w.ends[brindle], w.status(brindle).Depth(), w.ledgers[brindle].Tip().Number) {
 		w.Fatal("the confirmations have not changed")
 	}
 }
@@ -83,9 +83,13 @@ func TestCatchUpAfterWhatSignersSignedPausesNothing(t *testing.T) {
 // Brindle skips slots, loses the blocks that the signers saw, and fills those slots after all. Whatever has been signed is
 // delivered in the oldest block that can take it.
 func TestHonestMintsInBackdatedBlocksPauseNothing(t *testing.T) {
-	for seed := range uint64(8) {
+	for seed := range uint64(12) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			w, random := start(t), rand.New(rand.NewPCG(seed, 5))
+			if seed >= 8 {
+				w.withOneConfirmation()
+			}
+			deepest := int(w.status(brindle).Depth().Unsettled())
 			w.stop()
 			w.idle, w.halted[brindle] = true, true
 			l := w.ledgers[brindle]
@@ -96,7 +100,7 @@ func TestHonestMintsInBackdatedBlocksPauseNothing(t *testing.T) {
 				}
 				w.run(time.Duration(1+random.IntN(40)) * time.Second)
 				signed := w.signable()
-				if depth := random.IntN(3); depth > 0 && l.Blocks[len(l.Blocks)-depth].Txs == nil {
+				if depth := random.IntN(deepest + 1); depth > 0 && l.Blocks[len(l.Blocks)-depth].Txs == nil {
 					l.Blocks = l.Blocks[: len(l.Blocks)-depth : len(l.Blocks)-depth]
 				}
 				w.relay(brindle, signed)
@@ -115,13 +119,71 @@ func TestHonestMintsInBackdatedBlocksPauseNothing(t *testing.T) {
 	}
 }
 
+func (w *world) deliverEarlyInTheMonitorsAbsence(inbox protocol.Side) {
+	w.nextBlock(ashgrove)
+	w.stop()
+	w.run(10 * time.Second)
+	w.call(brindle, user, w.ends[brindle].Bridge, minter.PackBurn(bindings.IMinterBurn{Recipient: user, Amount: wide(26_000 * unit), ChainId: common.Big1}))
+	w.run(time.Second)
+	w.relay(inbox, [2][3]uint32{{1, 1, 1}, {1, 16, 32}}[inbox])
+	w.run(7 * time.Minute)
+	w.restart()
+	w.run(time.Minute)
+}
+
+// withOneConfirmation gives a Brindle one confirmation, whose deployment says that it makes empty blocks.
+func (w *world) withOneConfirmation() {
+	w.letSignersRunAhead()
+	w.ends[brindle].MakesEmptyBlocks = true
+	w.restart()
+}
+
+func TestEarlyMintsInTheMonitorsAbsenceArePausedWithOneConfirmation(t *testing.T) {
+	w := start(t)
+	w.withOneConfirmation()
+	w.deliverEarlyInTheMonitorsAbsence(brindle)
+	w.wantPaused(0, judge.Premature)
+}
+
+func TestEarlyMintsInTheMonitorsAbsenceArePausedUnderAshgrovesTag(t *testing.T) {
+	for _, isHonest := range []bool{false, true} {
+		t.Run(fmt.Sprint("honest=", isHonest), func(t *testing.T) {
+			t.Parallel()
+			w := deployedWith(t, [2]protocol.FinalityTag{ashgrove: protocol.TagFinalized})
+			w.tagLag = 12 // The confirmations decide, which leaves an honest mint the least margin.
+			w.run(7 * time.Minute)
+			w.restart()
+			if !isHonest {
+				w.deliverEarlyInTheMonitorsAbsence(brindle)
+				w.wantPaused(0, judge.Premature)
+				return
+			}
+			w.stop()
+			w.idle = true
+			w.nextBlock(ashgrove)
+			w.run(3 * time.Second)
+			w.halted[brindle] = true
+			w.run(9 * time.Second) // Signers still sign at this block of Ashgrove.
+			w.relay(brindle, w.confirmed(ashgrove))
+			w.ledgers[ashgrove].Shorten(20)
+			w.run(time.Minute)
+			w.catchUp(brindle, 1)
+			w.halted[brindle] = false
+			w.run(7 * time.Minute)
+			w.restart()
+			w.run(time.Minute)
+			w.wantRunning()
+		})
+	}
+}
+
 // Signers do not wait for the ledger that these go to, so an honest delivery in a backdated block leaves the same history.
 func TestEarlyDeliveriesInTheMonitorsAbsenceArePausedWhereSignersDoNotWait(t *testing.T) {
 	for name, c := range map[string]struct {
 		inbox protocol.Side
 		begin func(*testing.T) *world
 	}{
-		"a mint, where Brindle has one confirmation": {brindle, func(t *testing.T) *world {
+		"a mint, where Brindle may idle": {brindle, func(t *testing.T) *world {
 			w := start(t)
 			w.letSignersRunAhead()
 			return w
@@ -131,15 +193,7 @@ func TestEarlyDeliveriesInTheMonitorsAbsenceArePausedWhereSignersDoNotWait(t *te
 	} {
 		t.Run(name, func(t *testing.T) {
 			w := c.begin(t)
-			w.nextBlock(ashgrove)
-			w.stop()
-			w.run(10 * time.Second)
-			w.call(brindle, user, w.ends[brindle].Bridge, minter.PackBurn(bindings.IMinterBurn{Recipient: user, Amount: wide(26_000 * unit), ChainId: common.Big1}))
-			w.run(time.Second)
-			w.relay(c.inbox, [2][3]uint32{{1, 1, 1}, {1, 16, 32}}[c.inbox])
-			w.run(7 * time.Minute)
-			w.restart()
-			w.run(time.Minute)
+			w.deliverEarlyInTheMonitorsAbsence(c.inbox)
 			w.wantAlert(monitor.Suspicious, c.inbox)
 			var found error
 			if !w.status(c.inbox).Paused {

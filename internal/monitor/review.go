@@ -317,8 +317,8 @@ func (r *review) judge(ctx context.Context, claim *judge.Claim, queuedAt uint64,
 func (r *review) predatesSigning(ctx context.Context, claim *judge.Claim, timestamp uint64) (bool, error) {
 	rule := r.inbox.status.Depth()
 	// SECURITY: the rule must have applied on either side of the last change of confirmations, which is all that the state holds.
-	if r.inbox.side != protocol.Brindle || claim.MovedAt <= rule.ChangedAt ||
-		!protocol.LeadApplies(r.source.status.Depth(), rule, claim.MovedAt) || min(rule.Current[protocol.Lanes-1], rule.Previous[protocol.Lanes-1]) == 1 {
+	mayIdle := !r.inbox.MakesEmptyBlocks && min(rule.Current[protocol.Lanes-1], rule.Previous[protocol.Lanes-1]) == 1
+	if r.inbox.side != protocol.Brindle || claim.MovedAt <= rule.ChangedAt || mayIdle || !protocol.LeadApplies(r.inbox.End, rule, claim.MovedAt) {
 		return false, nil
 	}
 	own := uint64(claim.Block.Time.Unix())

@@ -104,6 +104,7 @@ type epoch struct {
 
 	sharedBlocks map[uint64]protocol.Checkpoint // those of protocol.SharedBlocks that have been signed
 	held         []heldHeight                   // oldest first
+	allowed      *heldHeight                    // the newest height that the last step has signed, or nil
 
 	finders       [protocol.Lanes]laneFinder
 	recordReaders [protocol.Lanes]bridge.CheckedReader
@@ -190,9 +191,8 @@ func (a *Attester) settle(ctx context.Context) error {
 	return nil
 }
 
-// signableUntil leaves the source's tag to signable.
 func (a *Attester) signableUntil(ctx context.Context, head ethrpc.Header, rule protocol.Confirmations) (uint64, error) {
-	if a.route.Direction != protocol.Deposits || !protocol.LeadApplies(protocol.Confirmations{}, rule, head.Number) {
+	if a.route.Direction != protocol.Deposits || !protocol.LeadApplies(a.route.Destination, rule, head.Number) {
 		return math.MaxUint64, nil
 	}
 	settled := head.Number - min(head.Number, rule.Unsettled())
@@ -439,7 +439,7 @@ func (a *Attester) checkAndSign(ctx context.Context) error {
 	if err := a.signHeights(height, final); err != nil {
 		return err
 	}
-	a.height = height
+	a.height, a.epoch.allowed = height, &heldHeight{height: height, final: final}
 	v := a.window.view()
 	for lane, position := range final {
 		err = cmp.Or(err, a.signLane(lane, v, position.Count))
@@ -451,7 +451,7 @@ func (a *Attester) checkAndSign(ctx context.Context) error {
 // stayed further behind than the window reaches would never get a deposit.
 func (a *Attester) holdBack() (due []heldHeight) {
 	held, until := a.epoch.held, a.settlement.signableUntil
-	for height := a.window.firstRecent(); height <= a.window.height() && a.tagged == nil; height++ {
+	for height := a.window.firstRecent(); height <= a.window.height(); height++ {
 		if b := a.window.at(height); b != nil && b.hasHeader && b.time > until {
 			if final, _, ok := a.window.final(height); ok && (len(held) == 0 || final.Total() > held[len(held)-1].final.Total()) {
 				held = append(held, heldHeight{height, b.time, final})
@@ -475,7 +475,7 @@ func (a *Attester) holdBack() (due []heldHeight) {
 // look just like one in which stolen keys had minted early.
 func (a *Attester) signable(due []heldHeight) (height uint64, final protocol.Checkpoint, ok bool) {
 	for _, b := range a.window.chain[:min(len(a.window.chain), recentHeights+1)] {
-		if b.hasHeader && (b.time <= a.settlement.signableUntil || a.tagged != nil) {
+		if b.hasHeader && b.time <= a.settlement.signableUntil {
 			final, _, ok = a.window.final(b.number)
 			return b.number, final, ok
 		}

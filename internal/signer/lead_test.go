@@ -118,3 +118,18 @@ func TestBlocksThatShareATimestampDoNotMakeASignerAbstain(t *testing.T) {
 		}
 	}
 }
+
+func TestWithOneConfirmationSignersWaitForADestinationThatMakesEmptyBlocks(t *testing.T) {
+	w, route := newWorld(t), testRoute
+	route.Destination.MakesEmptyBlocks = true
+	w.attester = NewAttester(route, w.source, w.destination, testKey, w.disk, maxHeadAge)
+	w.makesNoEmptyBlocks() // Only its confirmations say so.
+	w.source.Idle(20)
+	w.run()
+	w.destinationIsOld = true
+	w.source.Idle(2 * protocol.MaxLead)
+	w.deposit()
+	w.expect(protocol.Abstaining)
+	w.destinationIsOld = false
+	w.expect(protocol.Signing, 1)
+}

@@ -1,6 +1,7 @@
 package signer
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -18,6 +19,8 @@ import (
 type tagFollower struct {
 	*bridge.TaggedOutbox
 	head common.Hash // the last that was recorded
+	// confirmed is the newest block that has its confirmations at that head.
+	confirmed uint64
 }
 
 // followTag is follow for a source that is final by a tag. Every lane is final at the same block, so the window is cut down
@@ -33,7 +36,7 @@ func (a *Attester) followTag(ctx context.Context, head ethrpc.Header) error {
 			return redactedError{a.sourceName() + " has not given the state of its newest block", err}
 		}
 		a.tagged.Record(head, status)
-		a.tagged.head = head.Hash
+		a.tagged.head, a.tagged.confirmed = head.Hash, status.Depth().FinalBlock(0, head.Number)
 	}
 
 	err := a.tagged.Advance(ctx)
@@ -42,41 +45,49 @@ func (a *Attester) followTag(ctx context.Context, head ethrpc.Header) error {
 	if a.moreToSign = isSearching; err != nil && (!isSearching || !found) {
 		return redactedError{a.sourceName() + " has not given the outbox at the block that its tag makes final", err}
 	}
-	a.window.pin(final)
-	if err := a.checkAndSign(ctx); err != nil {
+	// SECURITY: protocol.MaxLead goes by the head, which gives the final block its confirmations.
+	if final.Number > a.tagged.confirmed {
+		return errors.New(a.sourceName() + " went back to an earlier block while its logs were being read")
+	}
+	a.window.pin(final, head.Time)
+	a.epoch.allowed = nil
+	err = a.checkAndSign(ctx)
+	if allowed := a.epoch.allowed; allowed != nil && allowed.height < final.Number {
+		return cmp.Or(a.signSharedBlocks(ctx, allowed.height, allowed.final), err)
+	} else if err != nil {
 		return err
 	}
 	a.height = head.Number
 	a.publish(nil)
-	return a.signSharedBlocks(ctx, final)
+	return a.signSharedBlocks(ctx, final.Number, final.Sent())
 }
 
 // signSharedBlocks signs the outbox at a few blocks before the final one. Each node reports the tag at its own moment and
 // may skip values, so without these no three signers might ever sign the same block. The oldest, which most signers share,
 // come first.
-func (a *Attester) signSharedBlocks(ctx context.Context, final bridge.OutboxAt) error {
-	blocks, done := protocol.SharedBlocks(final.Number), a.epoch.sharedBlocks
+func (a *Attester) signSharedBlocks(ctx context.Context, height uint64, final protocol.Checkpoint) error {
+	blocks, done := protocol.SharedBlocks(height), a.epoch.sharedBlocks
 	maps.DeleteFunc(done, func(number uint64, _ protocol.Checkpoint) bool { return !slices.Contains(blocks, number) })
-	done[final.Number] = final.Sent()
+	done[height] = final
 	blocks = slices.DeleteFunc(blocks, func(number uint64) bool {
 		_, isDone := done[number]
 		return isDone || number < a.route.Source.DeployedAt
 	})
-	if final.Sent().Within(a.settlement.cursors) {
+	if final.Within(a.settlement.cursors) {
 		return nil // Nothing is waiting. If a reorg moves the cursors back, the blocks are signed then.
 	}
-	defer a.dropHeights(final.Sent())
+	defer a.dropHeights(final)
 	a.moreToSign = a.moreToSign || len(blocks) > maxRounds
 	for _, number := range blocks[:min(len(blocks), maxRounds)] {
 		outbox, err := a.tagged.Older(ctx, number)
-		if errors.Is(err, bridge.ErrSearching) || (err == nil && outbox.Number > final.Number) {
+		if errors.Is(err, bridge.ErrSearching) || (err == nil && outbox.Number > height) {
 			a.moreToSign = true
 			return nil
 		}
 		if err != nil {
 			return redactedError{a.sourceName() + " has not given the outbox at an older final block", err}
 		}
-		if err := a.signHeight(outbox.Sent(), final.Sent()); err != nil {
+		if err := a.signHeight(outbox.Sent(), final); err != nil {
 			return err
 		}
 		done[outbox.Number], a.moreToSign = outbox.Sent(), a.moreToSign || outbox.Number != number

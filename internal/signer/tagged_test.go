@@ -4,6 +4,7 @@ import (
 	"errors"
 	"math/big"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -28,7 +29,9 @@ type taggedWorld struct {
 
 var depositor = common.Address{0xb}
 
-func newTaggedWorld(t *testing.T) *taggedWorld {
+func newTaggedWorld(t *testing.T) *taggedWorld { return worldWithTags(t, protocol.TagFinalized) }
+
+func worldWithTags(t *testing.T, destination protocol.FinalityTag) *taggedWorld {
 	t.Parallel()
 	admin, dollar := common.Address{0xa}, bindings.NewDollarToken()
 	d := evmtest.Deployment(admin, 1, 2)
@@ -39,7 +42,7 @@ func newTaggedWorld(t *testing.T) *taggedWorld {
 	}}
 	for _, side := range protocol.Sides {
 		settings := evmtest.Settings(side, admin, evmtest.Addresses(evmtest.Key(1), evmtest.Key(2), evmtest.Key(3)))
-		settings.FinalityTag, settings.CheckpointSize = protocol.TagFinalized, 16
+		settings.FinalityTag, settings.CheckpointSize = [2]protocol.FinalityTag{protocol.TagFinalized, destination}[side], 16
 		w.chains[side] = evmtest.NewChain(d.End(side).ChainID, &w.now)
 		must.Do(w.chains[side].Deploy(d.Route(side.Outbound()), admin, admin, settings, setup[side]...))
 	}
@@ -157,4 +160,45 @@ func TestATagThatGoesBackDelaysASignerAndOneThatChangesHistoryHaltsIt(t *testing
 	chain.Rewind(40)
 	w.mine(90)
 	expect(90, protocol.Halted)
+}
+
+// The destination's time stays a minute behind, and the three signers never see the same tag.
+func TestUnderTheSourcesTagSignersWaitForTheDestinationAndStillAgree(t *testing.T) {
+	w := worldWithTags(t, protocol.NoTag)
+	source, destination := w.chains[0], w.chains[1]
+	var signers []*Attester
+	for lag := range uint64(3) {
+		signers = append(signers, w.start(lag, FileStore{Dir: t.TempDir(), Route: w.route}, new(bridgetest.Meter)))
+	}
+	const behind, tagLag = 50, 40
+	for round := range uint64(20) {
+		for range 8 {
+			order := bindings.IVaultDeposit{Recipient: depositor, Amount: big.NewInt(1e7)}
+			source.Submit(evmtest.Tx{From: depositor, To: w.route.Source.Bridge, Data: bridge.Endpoint.PackDeposit(order)})
+			source.Pass(1)
+		}
+		head := source.Tip().Number
+		source.Finalized = head - min(head, tagLag)
+		reached := max(head, behind+1) - behind
+		for range 4 {
+			destination.MinePending(max(source.At(reached).Time-protocol.MaxLead, destination.Tip().Time))
+		}
+		signed, agreed := map[protocol.Checkpoint]int{}, uint64(0)
+		for _, a := range signers {
+			page, _ := w.catchUp(a)
+			for _, c := range slices.Concat(page.Checkpoints, page.LaneCheckpoints) {
+				if c.Lanes.Total() > w.outbox(max(reached, tagLag+1)-tagLag).Total() {
+					t.Fatalf("in round %d, %s was signed ahead of the destination", round, c.Lanes)
+				}
+			}
+			for _, c := range page.Checkpoints {
+				if signed[c.Lanes]++; signed[c.Lanes] == len(signers) {
+					agreed = max(agreed, c.Lanes.Total())
+				}
+			}
+		}
+		if reached > tagLag+16 && agreed < w.outbox(reached-tagLag-16).Total() {
+			t.Fatalf("in round %d, they agree on only %d deposits", round, agreed)
+		}
+	}
 }

@@ -57,10 +57,11 @@ func (w *window) moveTo(head ethrpc.Header) {
 	w.link()
 }
 
-// pin makes a block that is final in every lane the window's only one.
-func (w *window) pin(final bridge.OutboxAt) {
+// pin makes a block that is final in every lane the window's only one, with the timestamp by which it was final.
+func (w *window) pin(final bridge.OutboxAt, finalBy uint64) {
 	w.clear()
 	b := w.add(final.Header)
+	b.time = finalBy
 	b.state = &outboxState{final.Lanes, protocol.FixedConfirmations([protocol.Lanes]uint64{1, 1, 1})}
 	w.chain = append(w.chain, b)
 }

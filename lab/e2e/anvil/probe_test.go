@@ -195,8 +195,12 @@ func TestDeployLeavesNoFileWithTheWrongBlocks(t *testing.T) {
 	}
 	refuses(1)
 	refuses(1_000)
+	w.brindle.do("anvil_mine", 1)
 	w.must(run())
 	w.must(run())
+	if file := w.read(deployer.path("deployment.toml")); strings.Count(file, "makes_empty_blocks = true") != 1 {
+		t.Errorf("the file does not say that Brindle makes empty blocks: %s", file)
+	}
 	refuses(1)
 	refuses(1_000)
 }
