@@ -220,6 +220,31 @@ func TestAHandoverInSeveralTransactionsIsWatched(t *testing.T) {
 	}
 }
 
+// Bug recovery-36. Only the first of the calls logs the handover.
+func TestTheLaterCallsOfAHandoverRaiseNoSuspicion(t *testing.T) {
+	m := startMove(t, true)
+	old, end := m.old, m.old.ends[ashgrove]
+	held := must.Get(bridge.View(t.Context(), old.truth(ashgrove).RPC, end.Bridge, old.ledgers[ashgrove].Tip().Hash, vault.PackBacking(), vault.UnpackBacking))
+	old.ledgers[ashgrove].LimitTransfers(end.Token, held.Uint64()/250)
+	m.submitHandover(ashgrove)
+	for old.run(30 * time.Second); m.next.status(ashgrove).InPhase() == bridge.Waiting; old.run(30 * time.Second) {
+		old.call(ashgrove, user, end.Bridge, vault.PackHandOver(nil))
+	}
+	old.run(7 * time.Minute)
+	old.wipe()
+	old.run(30 * time.Second)
+	if old.wantRunning(); len(old.suspicions) > 0 {
+		t.Fatalf("it suspected %+v", old.suspicions)
+	}
+
+	// A gift that leaves for anyone else changes no backing, so only the token's logs show it.
+	old.call(ashgrove, user, end.Token, dollar.PackTransfer(end.Bridge, wide(1)))
+	old.drain(1)
+	if old.run(7 * time.Minute); len(old.suspicions) == 0 {
+		t.Error("it did not see dollars leave the retired vault")
+	}
+}
+
 // The successor's lanes are empty, so its totals would set today's supply against a backing from before the last deposit.
 func TestWaitingSuccessorIsNotPausedByALaggingNode(t *testing.T) {
 	m := startMove(t, false, func(old *world) {

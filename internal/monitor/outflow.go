@@ -32,8 +32,6 @@ const (
 	confirmAttempts = 5
 )
 
-var handedOverTopic = bridge.Endpoint.GetABI().Events[bindings.VaultHandedOverEventName].ID
-
 // transferTopic is the ERC-20 event, which the dollar token emits too.
 var transferTopic = backedToken.GetABI().Events[bindings.BackedTokenTransferEventName].ID
 
@@ -60,7 +58,7 @@ func (f *follower) traceOutflows(ctx context.Context, oldest time.Time) (result 
 		func(ctx context.Context) (err error) { top, err = f.block(ctx, blocks.To); return err },
 		read(&outflows, f.outflowFilter()),
 		read(&payments, ethereum.FilterQuery{
-			Addresses: []common.Address{f.End.Bridge}, Topics: [][]common.Hash{{bridge.DeliveredTopic, bridge.DebtPaidTopic, handedOverTopic}},
+			Addresses: []common.Address{f.End.Bridge}, Topics: [][]common.Hash{{bridge.DeliveredTopic, bridge.DebtPaidTopic}},
 		}))
 	size = blocks.To + 1 - from
 	if f.replay.blocks = size / 2; err == nil && len(outflows) < outflowLogs {
@@ -149,8 +147,7 @@ func (f *follower) confirmOutflow(ctx context.Context, suspicion judge.Finding) 
 }
 
 func (f *follower) unexplainedOutflows(outflows, payments []types.Log) (suspicions []judge.Finding, _ error) {
-	successors := map[common.Hash]common.Hash{} // by the transaction of a handover
-	allowed := map[common.Hash]*big.Int{}       // by transaction
+	allowed := map[common.Hash]*big.Int{} // by transaction
 	add := func(tx common.Hash, amount *big.Int) *big.Int {
 		if allowed[tx] == nil {
 			allowed[tx] = new(big.Int)
@@ -160,10 +157,6 @@ func (f *follower) unexplainedOutflows(outflows, payments []types.Log) (suspicio
 	for _, log := range payments {
 		if paid, err := bridge.Endpoint.UnpackDebtPaidEvent(&log); err == nil {
 			add(log.TxHash, paid.Amount)
-			continue
-		}
-		if len(log.Topics) == 2 && log.Topics[0] == handedOverTopic {
-			successors[log.TxHash] = log.Topics[1]
 			continue
 		}
 		delivery, err := f.ParseRun(&log)
@@ -176,7 +169,8 @@ func (f *follower) unexplainedOutflows(outflows, payments []types.Log) (suspicio
 		}
 	}
 	for _, log := range outflows {
-		if successor, moved := successors[log.TxHash]; moved && len(log.Topics) == 3 && log.Topics[2] == successor {
+		// A handover may take many transactions. Whatever has reached the successor of a retired vault is still backing.
+		if f.state.Retired && len(log.Topics) == 3 && log.Topics[2] == common.BytesToHash(f.status.Successor[:]) {
 			continue
 		}
 		amount := new(big.Int).SetBytes(log.Data)
