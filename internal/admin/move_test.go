@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"errors"
 	"io"
 	"testing"
 	"testing/synctest"
@@ -80,6 +81,29 @@ func TestAHandoverInSeveralTransactionsIsFinishedAndStaysSound(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Bug recovery-37. A paused Minter cannot hand over, and the token may keep the Vault's move from being finished first.
+func TestAResumeCountsTheDollarsThatHaveMoved(t *testing.T) {
+	t.Parallel()
+	w := newDeepWorld(t)
+	next := closeForASuccessor(w)
+	w.Ashgrove.LimitTransfers(next.Ashgrove.Token, uint64(audittest.Opening/500))
+	digest := w.ends[protocol.Ashgrove].read(t.Context()).handoverStatement().Digest
+	w.Must(w.Govern(protocol.Payouts, endpoint.PackHandOver(evmtest.Sign(digest, audittest.Signers...))))
+	w.Must(w.Govern(protocol.Deposits, endpoint.PackPause()))
+	if calls := w.planResume(); len(calls) != 1 {
+		t.Fatalf("it proposes %+v", calls)
+	}
+
+	// A loss at the successor still counts until its refill is final.
+	w.Must(w.Ashgrove.Mine(evmtest.Tx{From: next.Ashgrove.Bridge, To: next.Ashgrove.Token, Data: audittest.Dollar.PackTransfer(relative, common.Big1)}))
+	w.finality()
+	w.Issue(audittest.Dollar.PackMint(next.Ashgrove.Bridge, common.Big1))
+	if _, err := Resume(w.bridge, w.ends, false)(t.Context()); !errors.Is(err, ErrTooEarly) {
+		t.Errorf("before the refill is final, it gives %v", err)
+	}
+	w.planResume()
 }
 
 // A thief who repeats its forgeries as true transfers raises no doubt, and leaves nothing that stops a move.

@@ -188,6 +188,9 @@ func (s *Snapshot) SurplusAsOf(ctx context.Context, block ethrpc.Header) (int64,
 		lanes.Sub(lanes, latest.Cursors[lane].Value).Add(lanes, status.Cursors[lane].Value)
 	}
 	balance := then.amount(l, protocol.Ashgrove, vault.Token, token.PackBalanceOf(vault.Bridge))
+	if status.InPhase() == bridge.Retired {
+		balance += then.amount(l, protocol.Ashgrove, vault.Token, token.PackBalanceOf(status.Successor))
+	}
 	owed := then.amount(l, protocol.Ashgrove, vault.Bridge, bridge.Endpoint.PackTotalOwed())
 	return int64(balance) - int64(owed) + lanes.Int64() - int64(s.Reconciliation.NeededBacking), l.err
 }
