@@ -187,6 +187,44 @@ func TestAMoveToASuccessorIsShownAndTheSuccessorCanBeIndexed(t *testing.T) {
 	}
 }
 
+// Bug recovery-38. The successor owes nothing until it has all of the dollars.
+func TestADebtIsNotSaidToHavePassedWhileTheDollarsMove(t *testing.T) {
+	r := startReplica(t)
+	r.Issue(audittest.Dollar.PackBlacklist(carol))
+	r.Send(protocol.Payouts, alice, carol, 3*protocol.Unit)
+	r.Brindle.Pass(1)
+	r.Relay()
+	next, settings := r.contracts, audittest.Settings(protocol.Ashgrove, [3]uint32{2, 3, 4})
+	old, creator := r.contracts.Ashgrove.Bridge, common.Address{0xc0}
+	next.Ashgrove.Bridge, next.Ashgrove.DeployedAt, settings.Predecessor = crypto.CreateAddress(creator, 0), r.Ashgrove.Tip().Number+1, old
+	r.Must(r.Ashgrove.Mine(evmtest.Creation(creator, settings.CreationCode(next.Route(protocol.Deposits)))))
+	r.Must(r.Execute(protocol.Payouts, bridge.Endpoint.PackClose(next.Ashgrove.Bridge)))
+	r.Ashgrove.LimitTransfers(next.Ashgrove.Token, uint64(audittest.Opening/200))
+	store, err := index.Open(t.Context(), t.TempDir()+"/next.db", next)
+	r.Must(err)
+	defer store.Close()
+	successor := index.NewIndexer(store, next, protocol.Ashgrove, r.Ashgrove)
+
+	call := bridge.Endpoint.PackHandOver(r.endorse(protocol.Ashgrove, old, bridge.Endpoint.PackHandoverDigest()))
+	for calls, isOpen := 1, false; !isOpen; calls++ {
+		r.Must(r.Govern(protocol.Payouts, call))
+		status, err := bridge.Bridge{RPC: r.Ashgrove, End: next.Ashgrove}.Status(t.Context(), r.Ashgrove.Tip().Hash)
+		r.Must(err)
+		if isOpen = status.InPhase() == bridge.Open; isOpen && calls == 1 {
+			t.Fatal("one call has moved everything")
+		}
+		_, err = successor.Step(t.Context(), r.Ashgrove.Tip().Header)
+		r.Must(err)
+		for _, replica := range []*replica{r, newReplica(t, r.World)} {
+			replica.index()
+			got := fetch[OneTransfer](replica, "/v1/transfers/payouts/0/1").Transfer
+			if got.Stage != transfer.Owed || !strings.Contains(got.Explanation, next.Ashgrove.Bridge.Hex()) || strings.Contains(got.Explanation, "has passed") != isOpen {
+				t.Errorf("after %d calls the successor is %s, and the debt is %s: %s", calls, status.InPhase(), got.Stage, got.Explanation)
+			}
+		}
+	}
+}
+
 func TestAnOldScheduleIsNotPassedOffAsCurrent(t *testing.T) {
 	r := startReplica(t)
 	r.index()

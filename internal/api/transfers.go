@@ -159,7 +159,11 @@ func (s *server) present(t *index.Transfer, tips index.Tips) *Transfer {
 		shown.ExpectedAt = s.forecast(leg.Direction, tips).delivery(leg)
 	}
 	if vault := tips[protocol.Ashgrove].State; leg.Stage == transfer.Owed && vault.InPhase() == bridge.Retired {
-		shown.Explanation += fmt.Sprintf(" The debt has passed to the bridge's successor, %s.", vault.Successor)
+		if len(vault.Heirs) == 0 {
+			shown.Explanation += fmt.Sprintf(" The debt will pass to the bridge's successor, %s, once all of the dollars have moved there.", vault.Successor)
+		} else {
+			shown.Explanation += fmt.Sprintf(" The debt has passed to the bridge's successor, %s.", vault.Successor)
+		}
 	}
 	if t.Back != nil {
 		shown.Refund.ExpectedAt = shown.ExpectedAt
