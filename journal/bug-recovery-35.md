@@ -16,3 +16,4 @@ is settled when its repair is reached, so that a later restoration cannot be set
 **Cost.** For a creditor with an inherited forgery and a voided sum, the audit reads that creditor's earlier payments.
 
 **Tried against it.** The tests of internal/audit, internal/repair and internal/admin.
+A second reading played 500 random histories of the same steps, with up to three moves, against a model of the true debt, and found no difference.

@@ -79,7 +79,7 @@
 | `TestSequencerCatchUpPausesNothing`, `TestCatchUpAndReorgTogetherPauseNothing` | They deliver a signature from Brindle's stall, which signers now make only where it has one confirmation (monitor-5), so they use that | Right: real signers signed nothing ahead through stalls of 60 s and 90 s, and nothing paused. The second had lost its case for the default confirmations, which `TestHonestMintsAmidShorterBranchesPauseNothing` now has, with shorter branches for its reorg |
 | The signer's tests, whose destination now keeps up, and two that give it one confirmation | Signers wait for Brindle (monitor-5) | Right, but weaker, which is the fix's recorded cost: with several confirmations a signer no longer signs deposits without its destination. Keeping the destination close hid [signer-13](bug-signer-13.md), which has its own test |
 | `TestIncidentInTheMonitorsAbsenceIsFound`, and the simulation's garbled monitor | Each lost an exception | Stricter, by reading. A lone node no longer repeats a lie, which the oracle had excused, and three nodes are lied to freely |
-| contracts-11's expected failure | Its case, a limit just under the balance, came to pass, and a limit of a 10,000th took its place | Right: the first case was kept as a passing test. Both pass now, with the same limits and the same gas for a call. The random test makes as many calls as the move needs |
+| contracts-11's expected failure | Its case, a limit just under the balance, came to pass, and a limit of a 10,000th took its place | Right: the first case was kept as a passing test. Both pass now, with the same limits and the same gas for a call. The random test makes as many calls as the move needs, and another reading found its limits no looser |
 | `TestAStandbyStepsInPromptlyAfterFullBlocks` | It loses whichever coordinator leads, since that is no longer the first | Right: losing the standby shows nothing. The times, the space and the limit are the same, and it still shows coordinator-19 |
 | The tests that moved to a daily cap of 312,500 | The contracts refuse less | Right, by a further reading: only the cap and one room that follows from it changed. But the fuzz test that the largest transfer passes whenever the whole cap has room was dropped, and a case of it is now contracts-10's expected failure |
 | `testFourIdleBlocksPostponeTheAnnouncementOfALargerLane`, and the invariants' forecast | The rule is now four idle blocks for 20 (contracts-22) | Made by the second reading. They follow the new rule, and assert the same |

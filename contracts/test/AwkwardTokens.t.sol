@@ -137,6 +137,38 @@ contract AwkwardTokensTest is AtVault {
         vault.handOver("");
     }
 
+    /// @dev Whatever a stranger passes, gives or calls from a hook, a call moves its full share or nothing.
+    function testAStrangerCanOnlyFinishAHandover(uint256 seed, bytes calldata junk) public {
+        uint256 ceiling = PLENTY / 300;
+        awkward.setCeiling(ceiling);
+        (Vault next, bytes memory handOver) = closeForASuccessor();
+        callAs(admin, vault, handOver);
+
+        uint256 total = PLENTY;
+        for (uint256 calls; next.phase() == IControls.Phase.Waiting; calls++) {
+            seed = uint256(keccak256(abi.encode(seed)));
+            uint256 gift = seed % 3 == 0 ? 1 : seed % ceiling;
+            awkward.mint(seed % 5 == 0 ? address(next) : address(vault), gift);
+            total += gift;
+            awkward.setHook(address(vault), abi.encodeCall(IEndpoint.handOver, junk));
+
+            uint256 before = awkward.balanceOf(address(vault));
+            vm.prank(alice);
+            (bool ran,) = address(vault).call{gas: calls % 2 == 0 ? (seed >> 128) % 1_500_000 : 2 ** 24}(
+                abi.encodeCall(IEndpoint.handOver, junk)
+            );
+            uint256 left = awkward.balanceOf(address(vault));
+            vm.assertTrue(ran ? left == 0 || before - left >= 50 * ceiling : left == before && calls % 2 == 0);
+            if (ran) vm.assertEq(awkward.hookError(), ReentrancyGuardTransient.ReentrancyGuardReentrantCall.selector);
+            vm.assertEq(next.backing(), total);
+            vm.assertTrue((left == 0) == (next.phase() == IControls.Phase.Open));
+        }
+
+        awkward.mint(address(vault), 1);
+        vm.expectRevert(abi.encodeWithSelector(IControls.WrongPhase.selector, IControls.Phase.Retired));
+        callAs(admin, vault, handOver);
+    }
+
     /// @dev No call gets more gas than a transaction may have, and only the first is the admin's.
     function handOverUnder(uint256 ceiling) private returns (uint256 calls) {
         uint256 balance = awkward.balanceOf(address(vault));

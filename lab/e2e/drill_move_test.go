@@ -48,6 +48,8 @@ func moveDrill(t *testing.T, first protocol.Side) {
 	d.note(d.alice, once, paid)
 
 	file := d.deploySuccessor()
+	tooEarly, unwritten := d.planSuccessorOf(file, network.WalletKey(5))
+	d.trestle("deploy", "--send", "--config", tooEarly, "--out", unwritten).Expect(1, "not yet in service")
 	next := d.startServicesOf(file)
 	stopWallets := d.background(func(ctx context.Context) { d.sendWheneverOpen(ctx, next) })
 
@@ -169,17 +171,23 @@ func (w *world) create(key string, on protocol.Side, code []byte) uint64 {
 	return receipt.BlockNumber.Uint64()
 }
 
-// deploySuccessor returns the new deployment file. The successor has other lanes than the old bridge, and charges fees.
-func (d *drill) deploySuccessor() string {
+// planSuccessorOf writes a plan, and names a file for its deployment. The successor has other lanes than the old bridge, and charges fees.
+func (d *drill) planSuccessorOf(predecessor, deployer string) (config, file string) {
 	dir := d.t.TempDir()
 	plan := fmt.Sprintf("predecessor = %q\nlane_amounts = ['500', '20000', '100000']\n[key]\nkeystore = %q\npassword_file = %q\n",
-		d.net.DeploymentFile(), d.net.Keystore(network.WalletKey(4)), d.net.PasswordFile())
+		predecessor, d.net.Keystore(deployer), d.net.PasswordFile())
 	for _, side := range protocol.Sides {
 		plan += fmt.Sprintf("[%s]\nurls = [%q]\nchain_id = %d\ndeepest_reorg = 1\nconfirmations = [2, 3, 4]\nfees_gwei = [1, 2, 3]\nfee_recipient = %q\n"+
 			"daily_cap = '1000000000'\nburst_cap = '2000000'\nburst_refill = '10s'\n", side, d.url(side), deployed.End(side).ChainID, somebody)
 	}
-	config, file := filepath.Join(dir, "plan.toml"), filepath.Join(dir, "successor.toml")
+	config, file = filepath.Join(dir, "plan.toml"), filepath.Join(dir, "successor.toml")
 	d.must(os.WriteFile(config, []byte(plan), 0o600))
+	return config, file
+}
+
+// deploySuccessor returns the new deployment file.
+func (d *drill) deploySuccessor() string {
+	config, file := d.planSuccessorOf(d.net.DeploymentFile(), network.WalletKey(4))
 	d.trestle("deploy", "--send", "--config", config, "--out", file).Expect(0, "says where the bridge is")
 	var err error
 	d.successor, err = configfile.LoadDeployment(file)
