@@ -20,7 +20,7 @@ invents blocks, or alters, fails and hangs at random. `TestANodeThatFuzzesItsRep
 beside a node that changes its replies on the wire.
 
 **Cost.** Every request goes to every listed node, so most of them must keep the logs and state that it needs. An answer is as new as the middle node, and as slow.
-In the story `deceit`, with both good nodes 500 ms away and the machine overloaded, no answer of a command was false. Many took 7 to 12 s, and some
+In the story `deceit`, with the commands' good nodes 40 ms away and the machine overloaded, no answer of a command was false. Many took 7 to 12 s, and some
 audits and a status were cut off at 12 s.
 With two of three nodes out of reach, not even a final transfer has a status, and a payment or a pause is sent but not confirmed.
 

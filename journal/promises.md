@@ -21,16 +21,31 @@ Four stories and stricter checks were then added, for the bugs that were still o
 | `debts` | Both replicas and the command called a true refund `voided` between the two repairs (api-30) |
 | `hog` | The rival won all 50 blocks, and remittances waited 51 s (contracts-8) |
 
-**With the fixes**, each story was played on its own, at commits from 8abb513 to 67c1f8d, on a machine with 4 to 20 runnable threads for each core.
-No run found money astray, and the last run of each story found no false answer.
+**With the fixes**, all fifteen were played at 1534fac, beside other work. The load average on 32 cores reached 786 during the first fourteen, and was 44 to 92 while `peak` was offered.
+No run found money astray, or a false answer. In `peak` the p99 to the first delivery was 10.1 s for mints and 21.3 s for releases. To the release that survived the reorg it was 78.6 s (X7).
 
-| Stories | Their last run |
-| --- | --- |
-| `outages`, `liars`, `obstacles`, `changes`, `upheaval`, `partitions`, `flood`, `deceit`, `hog`, `debts`, `move` | Every check kept |
-| `theft`, `relapse`, `rivals` | Every check kept but N8. A replica was some blocks behind for seconds at a time. The load is the likely cause, which only a run on an idle machine can show |
-| `peak` | Other work shared its cores, so it offered only 250 transfers a second, and broke N8 and T1 (mints 33.2 s). It has yet to be played on an idle machine |
+| Story | Transfers | Checks kept | Planted lies noticed | What broke |
+| --- | --- | --- | --- | --- |
+| `outages` | 13,550 | 34 of 34 | 82 of 82 | |
+| `liars` | 5,766 | 24 of 24 | 2 of 2 | |
+| `obstacles` | 15,581 | 27 of 27 | 8 of 8 | |
+| `changes` | 27,443 | 26 of 27 | 19 of 19 | S4: a gap in a feed ([outside-8](bug-outside-8.md)) |
+| `theft` | 9,796 | 17 of 17 | 17 of 17 | |
+| `upheaval` | 8,386 | 17 of 17 | 7 of 7 | |
+| `partitions` | 18,573 | 29 of 30 | 12 of 12 | N8: four 503s within 3 s, from a replica that was three blocks behind |
+| `rivals` | 17,763 | 22 of 23 | 4 of 4 | N8: a 503 beside a hung node ([outside-9](bug-outside-9.md)), and two from a replica that was up to three blocks behind |
+| `flood` | 12,707 | 23 of 24 | 4 of 4 | N8, by [a mistake of the judge](changed-checks.md): Brindle's newest block really was 18 s old |
+| `relapse` | 9,341 | 16 of 16 | 6 of 6 | |
+| `deceit` | 9,283 | 25 of 26 | 13 of 13 | N8: two 503s from a replica that was up to three blocks behind, and three audits of 7.1 to 8.6 s |
+| `hog` | 5,730 | 23 of 24 | 1 of 2 | The check's own rival bid for only 43 of 53 blocks, which also hid the planted lie. P5 held |
+| `debts` | 6,417 | 16 of 16 | 7 of 7 | |
+| `move` | 7,508 | 16 of 17 | 12 of 12 | A command's only node timed out, so it refused for another reason than the drill's |
+| `peak` | 152,879 | 24 of 24 | 2 of 2 | |
 
-Earlier runs of these stories failed on time at the worst of that load. Where the cause was the check's own proxies, they were given threads of their own.
+The failures that name neither a bug nor the judge are put down to a lack of CPU. Those of N8 all fell in the two minutes with a load above 600, and each of those stories' recorders
+stalled for over a second 13 times or more, `hog`'s 7 times. To test that, the seven stories were played again at 227dcbc, with a load of up to 344 and [two excuses fewer](changed-checks.md).
+No recorder stalled over 3 times (`move`'s was not counted), and six stories kept every check. `changes` had a gap in the same signer's feed again. outside-9 is a race, and did not show, though it was not yet fixed.
+The check has yet to be run on an idle machine.
 
 ## The stories
 
@@ -121,7 +136,7 @@ a test of one case broke many such rows. **Open** names the bugs of [the README]
 | N5 | Blocks resume within 5 s of losing a validator. With two out, nothing is accepted | ledgers.md | the gap is longer, or a reply in the outage accepts one |  | Held | Held in every story. One costly transaction, which no story sends, has a test of its own ([ledgers-4](bug-ledgers-4.md), [ledgers-15](bug-ledgers-15.md)) |
 | N6 | A bad config, disk or peer makes a process exit or abstain, with its data intact | ledgers.md, signer.md | it panics, or the data is gone |  | Not checked | Held for a folder in use and a damaged record: `debts`. Not from outside: a full disk needs a file system of its own, and a bad peer the ledger's wire format. See the packages' tests |
 | N7 | One wrong clock stops no ledger and no signer. Published blocks and a signer's record outlast a loss of power | ledgers.md, signer.md | blocks or signatures stop, or something synced is gone |  |  | Not from outside: one machine has one clock, and SIGKILL keeps the page cache. See `lab/ledger` and `internal/signer` |
-| N8 | A replica or a command fails to answer only for a cause that its manual names. One node of three that is lost or lies is none | api.md, client.md, audit.md | there is a 503, a "cannot tell", or a wait of over an Ashgrove block and 6 s, with no such cause in the last 5 s |  |  | **Broken** at e7ea31b ([outside-6](bug-outside-6.md)). Judged in every story but `move`. See [the last runs](#the-last-runs) |
+| N8 | A replica or a command fails to answer only for a cause that its manual names. One node of three that is lost or lies is none | api.md, client.md, audit.md | there is a 503, a "cannot tell", or a wait of over an Ashgrove block and 6 s, with no such cause in the last 5 s |  |  | **Broken** at e7ea31b ([outside-6](bug-outside-6.md)). Broken again beside a hung node, and fixed ([outside-9](bug-outside-9.md)). Judged in every story but `move`, with near nodes, and with 3 s more while one hangs. See [the last runs](#the-last-runs) |
 | N9 | One node of three cannot omit, invent or alter anything in an answer | SECURITY, api.md, client.md, audit.md | a status, balance, quote or verdict follows the liar, or an order is called sent | X25 |  | **Broken** at e7ea31b ([rpc-5](bug-rpc-5.md)). Held since: `deceit` |
 
 ### Signers
@@ -131,7 +146,7 @@ a test of one case broke many such rows. **Open** names the bugs of [the README]
 | S1 | A signer signs only what is final on its own node | the brief, signer.md | a checkpoint that it serves is false or early |  | Held | Held in the stories without an incident |
 | S2 | It halts on a too-deep reorg and only then, stays so, and takes up the repair | signer.md | its feed's state does not match the reorgs | X13 | Held | Held: `upheaval`, and no false halt in any other |
 | S3 | `signing` means caught up. After a wipe it signs the same checkpoints | the brief, signer.md | its feed's height is behind the ledger's | X5 | **Broken** (A14) | Held after each restart and wipe, and against its own node throughout. No story has a long freeze ([outside-4](bug-outside-4.md), fixed) |
-| S4 | It serves a checkpoint until that is settled. It has no peers, and its feed leaks no paths | signer.md | a feed has a gap | X24 | Held in part | Serving held, in `peak` too after [outside-2](bug-outside-2.md). A client cannot see the rest |
+| S4 | It serves a checkpoint until that is settled. It has no peers, and its feed leaks no paths | signer.md | a feed has a gap | X24 | Held in part | Serving held, in `peak` too after [outside-2](bug-outside-2.md). A client cannot see the rest. **Open** for recent heights whose state timed out ([outside-8](bug-outside-8.md)) |
 | S5 | Lane checkpoints are true and final, and none that is needed is left out | signer.md | one is false, early or missing |  |  | Held in the stories without an incident |
 
 ### Monitor, audit and recovery
@@ -327,6 +342,7 @@ These promises came with the new contracts.
 - **A replica that called a working bridge stalled**, from the small side of a partition ([outside-3](bug-outside-3.md)).
 - **Two more, by holding this list against the code**: a signer's state after a freeze ([outside-4](bug-outside-4.md)), and a status through a lone node ([outside-5](bug-outside-5.md)).
 - **A 503 with a false reason**, with one node of three down ([outside-6](bug-outside-6.md)), and **a liar that slow good nodes never contradicted** ([outside-7](bug-outside-7.md)).
+- **A gap in a signer's feed** after a timeout ([outside-8](bug-outside-8.md)), and **a 503 beside one hung node** ([outside-9](bug-outside-9.md)).
 - **Known bugs, before their fixes.** `partitions` forked a ledger (ledgers-2), `peak` lost 1,989 accepted transactions (F4), and in `relapse` the
   audit found a robbed bridge sound (recovery-6) and `pause --wait` returned too soon (recovery-8).
 - **An old list of scheduled changes.** A replica whose disk had been wiped read the list while it was catching up, and then served

@@ -9,6 +9,8 @@ import { USABLE } from './views.mjs'
 const [PATIENCE_MS, WITH_A_HANGING_NODE_MS] = [6000, 9000]
 /** A replica is behind once a block is this late. */
 const LATE_BLOCK_MS = 2000
+/** The default `max_head_age`. A ledger that catches up after a stall makes blocks at its pace or faster, and they are still too old. */
+const MAX_HEAD_AGE_MS = { ashgrove: 40_000, brindle: 8000 }
 /** A replica is allowed this long for each transfer of a new branch, which is a third of what peak gives it. */
 const INDEXING_MS = 1
 /** A provider gives at most this many logs in a reply. A block with more is shown only once it is whole, and a minute is allowed for that. */
@@ -45,20 +47,28 @@ function troubles(h, ledger) {
     .filter((reorg) => reorg.ledger === ledger)
     .map(({ asked, at, orphaned, added }) => ({ from: asked, to: at + Math.max(0, orphaned.length - added.length) * blockMs + indexing(added) }))
   const huge = h.all.filter((block) => block.ledger === ledger && block.events.length > PAGE)
-  return [...gaps.filter(({ from, to }) => to - from > LATE_BLOCK_MS), ...reorgs, ...huge.map(({ stamp }) => ({ from: stamp, to: stamp + PAGING_MS }))]
+  const tooOld = h.chain[ledger].slice(1).map(({ seen }, i) => ({ from: h.chain[ledger][i].stamp + MAX_HEAD_AGE_MS[ledger], to: seen }))
+  const halts = h.faults.filter(({ verb, targets }) => verb === 'halt' && targets.includes(ledger))
+  const wasDueInAHalt = ({ from }) => halts.some(({ began, undone }) => began <= from && from - MAX_HEAD_AGE_MS[ledger] <= undone)
+  return [
+    ...gaps.filter(({ from, to }) => to - from > LATE_BLOCK_MS),
+    ...tooOld.filter((span) => span.from < span.to && wasDueInAHalt(span)),
+    ...reorgs,
+    ...huge.map(({ stamp }) => ({ from: stamp, to: stamp + PAGING_MS })),
+  ]
 }
 
 const hangingSieges = (h) => (h.sieges ?? []).filter(({ what }) => what.endsWith('hangs'))
 const outagesOf = (h, name) =>
   [...h.faults, ...h.copies].filter(({ targets }) => targets.includes(name)).map(({ began, ready = Infinity }) => ({ from: began, to: ready }))
 
-/** The spans in which no more than half of a list of nodes were up, and each moment at which one was lost with requests under way. */
+/** The spans in which no more than half of a list of nodes were up. */
 function withoutMajority(h, names) {
   const outages = names.flatMap((name) => outagesOf(h, name))
-  return outages.map(({ from }) => {
+  return outages.flatMap(({ from }) => {
     const ends = outages.filter((each) => each.from <= from && each.to > from).map(({ to }) => to)
     const lost = ends.sort((a, b) => b - a)[Math.ceil(names.length / 2) - 1]
-    return { from, to: lost ?? from }
+    return lost ? [{ from, to: lost }] : []
   })
 }
 
@@ -81,8 +91,6 @@ function incidents(h) {
 /** Returns a function that says whether a fault explains a question's silence. What has ended may take `STALE_MS` to be noticed. */
 export function explainer(h) {
   const ofLedgers = LEDGERS.flatMap((ledger) => troubles(h, ledger))
-  // A node that begins to hang is lost with requests under way, like one that is frozen.
-  const onsets = hangingSieges(h).map(({ began }) => ({ from: began, to: began }))
   const known = new Map()
   const spansOf = ({ by, through, nodes }) => {
     const lists = LEDGERS.map((ledger, i) => {
@@ -91,7 +99,7 @@ export function explainer(h) {
       if (through) return (through.includes('lying') ? validators.slice(1) : validators.slice(0, 2)).map((name) => [name])
       return [nodes ? [nodes[i]] : (h.nodesOf?.[by]?.filter((name) => name.endsWith(ledger)) ?? validators)]
     })
-    return [...ofLedgers, ...onsets, ...h.stalls, ...outagesOf(h, by), ...lists.flat().flatMap((names) => withoutMajority(h, names)), ...incidents(h)]
+    return [...ofLedgers, ...h.stalls, ...outagesOf(h, by), ...lists.flat().flatMap((names) => withoutMajority(h, names)), ...incidents(h)]
   }
   return (question) => {
     const key = `${question.by} ${question.through} ${question.nodes}`
