@@ -1,4 +1,4 @@
-Status: open
+Status: fixed
 Test: go test ./internal/signer -count 1 -run '^TestAStateThatTimedOutLeavesNoGapInTheRecentHeights$'
 
 # A signer left a gap in its recent heights after its node had timed out
@@ -8,9 +8,11 @@ the checkpoints of the heights up to 52, and of 55. It never served those of 53 
 In a second run it left out three heights of Brindle, also after a timeout.
 A quorum needs signatures of one height, so the harm is a delay where it needs this signer and another that is behind.
 
-**Cause.** `window.readState` marks a block as tried before it asks, and a state that only earlier heights need is asked for once, in case the node has pruned it.
-A timeout counts as that one try. The signer's log has one for block 23, which is lane 2's final block at height 54.
+**Cause.** `window.readState` marked a block as tried before it asked, and a state that only earlier heights need was asked for once, in case the node has pruned it.
+A timeout counted as that one try. The signer's log has one for block 23, which is lane 2's final block at height 54.
 
-**Test.** It is expected to fail. One read times out, and fifteen blocks later three of the recent heights are missing. With a timeout not counted as a try, none is.
+**Fix.** No try counts while the head still needs the state. After that it is given up when the node refuses it, or has left three requests unanswered.
 
-**Cost.** None.
+**Test.** One read times out. Before the fix, three of the recent heights were missing fifteen blocks later. The story was not played again.
+
+**Cost.** A node that never answers for an old state is asked for it three times, and not once.

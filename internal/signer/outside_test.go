@@ -2,7 +2,6 @@ package signer
 
 import (
 	"context"
-	"fmt"
 	"slices"
 	"testing"
 
@@ -10,7 +9,6 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"trestle.example/trestle/internal/ethrpc"
-	"trestle.example/trestle/internal/knownbug"
 )
 
 // mute is a node whose calls time out while it is silent.
@@ -46,9 +44,7 @@ func TestAStateThatTimedOutLeavesNoGapInTheRecentHeights(t *testing.T) {
 		w.run()
 		return totalsOf(w.page().Checkpoints)
 	}
-	var found error
 	if got, want := servedAfterGap(true), servedAfterGap(false); !slices.Equal(got, want) {
-		found = fmt.Errorf("the feed has a gap: it serves %v, want %v", got, want)
+		t.Fatalf("the feed has a gap: it serves %v, want %v", got, want)
 	}
-	knownbug.Expect(t, "outside-8", "the feed has a gap", found)
 }

@@ -20,6 +20,8 @@ const (
 	// maxHeaders and maxStates bound the requests of one round. After a reorg only forkHeaders are read at a time,
 	// because most reorgs are shallow.
 	maxHeaders, maxStates, forkHeaders = 64, 64, 16
+	// maxTries bounds the unanswered requests for a state that only earlier heights need.
+	maxTries = 3
 )
 
 // window holds the source's newest blocks with the outbox's state at each: those that are not final in every lane, and
@@ -39,7 +41,7 @@ type block struct {
 	hash, parent common.Hash
 	hasHeader    bool // Otherwise only its child has named it, and parent and time are unknown.
 	state        *outboxState
-	tried        bool // whether the state has been asked for
+	tries        int // of reading the state since the head has stopped needing it
 }
 
 type outboxState struct {
@@ -235,20 +237,27 @@ func (w *window) missingHeaders() (numbers []uint64) {
 }
 
 // missingStates lists the next blocks whose state to read, newest first. A state that only earlier heights need is
-// asked for once, because a node may have pruned it.
+// given up once the node has refused it, because it may have been pruned.
 func (w *window) missingStates() (unread []*block) {
-	needed := w.rule.FinalBlock(protocol.Lanes-1, w.height())
 	for _, b := range w.chain {
-		if b.state == nil && (!b.tried || b.number >= min(needed, w.height())) && len(unread) < maxStates {
+		if b.state == nil && (b.tries < maxTries || w.headNeeds(b)) && len(unread) < maxStates {
 			unread = append(unread, b)
 		}
 	}
 	return unread
 }
 
+func (w *window) headNeeds(b *block) bool {
+	return b.number >= min(w.rule.FinalBlock(protocol.Lanes-1, w.height()), w.height())
+}
+
 func (w *window) readState(ctx context.Context, b *block) error {
-	b.tried = true
 	status, err := w.source.Status(ctx, b.hash)
+	if !w.headNeeds(b) {
+		if b.tries++; err == nil || ethrpc.IsRefusal(err) {
+			b.tries = maxTries
+		}
+	}
 	if err != nil {
 		return fmt.Errorf("block %d: %w", b.number, err)
 	}
