@@ -15,3 +15,4 @@ to the successor. It did not pause.
 **Cost.** None.
 
 **Tried against it.** The test also has a gift leave the retired Vault for a stranger, which must still raise the alert.
+A second reading, of the code alone, found nothing: only transfers to the successor are passed over, and its balance is counted as backing.

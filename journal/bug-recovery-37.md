@@ -15,3 +15,4 @@ Vault needed millions that it had only just been given, and went on saying so. A
 **Cost.** None.
 
 **Tried against it.** The test also takes a millionth of a dollar from the successor and refills it, and the resume must wait until the refill is final.
+A second reading, of the change alone, found nothing.

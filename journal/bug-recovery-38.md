@@ -15,3 +15,4 @@ to the successor. The successor takes the debts over with the last call.
 **Cost.** None.
 
 **Tried against it.** The tests of internal/api.
+A second reading, of the change alone, found nothing.

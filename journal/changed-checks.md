@@ -85,7 +85,7 @@
 | `testFourIdleBlocksPostponeTheAnnouncementOfALargerLane`, and the invariants' forecast | The rule is now four idle blocks for 20 (contracts-22) | Made by the second reading. They follow the new rule, and assert the same |
 | The outside check's excuses for silence (N8): the 5 s after one node of three was lost, or began to hang | Requests under way might be lost with it | Wrong: N8 says that one node is no cause, and no manual names it. Both are removed. No record of the fifteen stories needed either |
 | Its other excuses for silence | They are new, with N8 | Right for a late block, a reorg, a huge block, a lost majority, a restart and an incident, and for 3 s more beside a hung node, which follow the manuals. A stall of the recorder is no fault of the bridge, and voids the measurement: it hid 23 slow or missing answers in `deceit`, `rivals` and `theft` on an overloaded machine, and `peak` had none. The planted lies pick their moment by these same excuses, so they cannot show that one is too wide |
-| Its excuse for a ledger that catches up | In `flood` Brindle's newest block was 18 s old, and a replica said so, as api.md requires | Made by the second reading. It excuses only the time in which the newest block was older than the default `max_head_age`, and was due by the end of a halt that the story ordered: 72 more of that run's 4,658 questions |
+| Its excuse for a ledger that catches up | In `flood` Brindle's newest block was 18 s old, and a replica said so, as api.md requires | Made by the second reading. It excuses only the time in which the newest block was older than the default `max_head_age`, and was due by the end of a halt that the story ordered: 72 more of that run's 4,658 questions. A third reading, of the code alone, agrees: a story with no halt gets no such excuse |
 | The outside check's gaps in a feed, after a fault of the signer's Brindle node | Deposits now wait for that node (monitor-5) | Right, by reading: it is wider, but only as signer.md is. The last 32 heights are still required, which found [outside-8](bug-outside-8.md), and what was once served is held as before |
 | The outside check's lone nodes in `partitions` and `relapse`, its match of an end's recipient, and the planted early end | They ask from the first second of a cut, and the end is 1 ms early | Stricter, by reading |
 | The outside check's orders to a closed end, its successor's Vault, its 30 s for a lookup, and its proxies' threads | `move` closes the ends, and a denial now waits for a block | As strict, by reading: only `move` closes an end, and a lookup that timed out at 4 s was not judged at all, where now it is |
