@@ -51,8 +51,8 @@ type endpoint struct {
 	maxFeeGwei uint64
 	maxHeadAge time.Duration
 	clock      *signersClock
-	// signersHeight is heightOf for this ledger. It may be nil.
-	signersHeight func() uint64
+	// signersConfirm reports whether a block is the signers' newest. It may be nil.
+	signersConfirm func(block common.Hash) bool
 	// These are set only in what look returns. doubt says why the view is not known to be current.
 	view  *ethrpc.View
 	doubt error
@@ -89,7 +89,7 @@ func Open(config Config) (*Client, error) {
 			Bridge: bridge.Bridge{RPC: nodes, End: end},
 			name:   config.Deployment.Name(side), contract: end.Bridge, nodes: nodes, maxFeeGwei: settings.MaxFeeGwei,
 			maxHeadAge: settings.MaxHeadAge.Duration, clock: clock,
-			signersHeight: func() uint64 { return heightOf(ctx, feeds, config.Signers, side) },
+			signersConfirm: func(block common.Hash) bool { return feeds.ConfirmHead(ctx, config.Signers, side, block) },
 		}
 	}
 	c.ashgrove = watch(protocol.Ashgrove, config.Deployment.Ashgrove, config.Ashgrove)

@@ -39,7 +39,7 @@ func (l *endpoint) look(ctx context.Context) (*endpoint, error) {
 		if view != nil {
 			return &endpoint{
 				Bridge: bridge.Bridge{RPC: view, End: l.End}, name: l.name, contract: l.contract, nodes: l.nodes, maxHeadAge: l.maxHeadAge,
-				clock: l.clock, signersHeight: l.signersHeight, view: view, doubt: doubt, isAlone: isAlone,
+				clock: l.clock, signersConfirm: l.signersConfirm, view: view, doubt: doubt, isAlone: isAlone,
 			}, nil
 		}
 		if isLate || !sleep(ctx, pollEvery/4) {
@@ -176,32 +176,26 @@ func (a *absence) provedBy(now views, sides ...protocol.Side) (proved bool, _ er
 }
 
 // showsCurrent is provedBy for an answer that is no denial. A ledger that idles may make no block, so it is enough
-// that signers have no later one.
+// that it is the signers' newest too.
 func (a *absence) showsCurrent(now views, sides ...protocol.Side) (bool, error) {
 	var busy, idle []protocol.Side
 	for _, side := range sides {
 		if now[side].doubt != nil || !now[side].freshness().MayIdle() {
 			busy = append(busy, side)
-		} else if now[side].signersHeight != nil {
+		} else if now[side].signersConfirm != nil {
 			idle = append(idle, side)
 		}
 	}
 	proved, doubt := a.provedBy(now, busy...)
 	for _, side := range idle {
-		l, reached := now[side], a.Reached[side]
+		l := now[side]
 		if isNew, _ := a.provedBy(now, side); isNew {
 			continue
 		}
-		if reached == nil {
-			reached = new(uint64(unknownHeight))
-		}
-		if a.Reached[side] = reached; l.view.Block.Number < *reached { // Signers come back, and a reorg can shorten the ledger.
-			*reached = min(*reached, l.signersHeight())
-		}
-		if l.view.Block.Number < *reached {
-			if proved = false; doubt == nil && time.Since(a.At) > defaultMaxHeadAge {
-				doubt = fmt.Errorf("%w: the nodes have only %s, and fewer than %d signers confirm that it is the newest", ErrCannotTell, l.asOf(), witnesses)
-			}
+		if head := l.view.Block.Hash; a.Confirmed[side] == head || l.signersConfirm(head) {
+			a.Confirmed[side] = head
+		} else if proved = false; doubt == nil && time.Since(a.At) > defaultMaxHeadAge {
+			doubt = fmt.Errorf("%w: the nodes have only %s, and fewer than three signers confirm that it is the newest", ErrCannotTell, l.asOf())
 		}
 	}
 	return proved, doubt

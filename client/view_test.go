@@ -11,6 +11,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
+
 	"trestle.example/trestle/contracts/bindings"
 	"trestle.example/trestle/internal/audit/audittest"
 	"trestle.example/trestle/internal/bridge"
@@ -135,17 +137,27 @@ func askOnIdleLedgers(t *testing.T, isCutOff bool, leads ...int64) (got transfer
 	if w.Relay(); !isCutOff {
 		brindle = w.Brindle
 	}
-	var heights [len(protocol.Sides)]uint64
+	return askThrough(t, w, brindle, leads...)
+}
+
+func askThrough(t *testing.T, w *audittest.World, brindle *evmtest.Node, leads ...int64) (got transfer.Transfer, err error) {
+	var confirmed [len(protocol.Sides)]bool
 	for _, side := range protocol.Sides {
 		signers := []string{"unused:1", "unused:2", "unused:3", "unused:4", "unused:5"}
 		for i, lead := range leads {
-			page := protocol.Page{Height: uint64(int64(w.Source(side.Outbound()).Tip().Number) + lead)}
+			if side == protocol.Ashgrove && lead < 0 && len(leads) == len(signers) { // Only Brindle's nodes are cut off.
+				lead = 0
+			}
+			height := uint64(int64(w.Source(side.Outbound()).Tip().Number) + lead)
+			header, _ := w.Source(side.Outbound()).HeaderByNumber(t.Context(), height)
+			page := protocol.Page{Height: height, Head: height, HeadHash: header.Hash}
 			signer := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { _ = json.NewEncoder(w).Encode(page) }))
 			t.Cleanup(signer.Close)
 			signers[i] = signer.URL
 		}
 		for range 10 { // A feed that takes 2 s counts as down.
-			if heights[side] = heightOf(t.Context(), feed.Reader{}, signers, side); heights[side] == w.Source(side.Outbound()).Tip().Number {
+			head := [...]*evmtest.Node{w.Ashgrove, brindle}[side].Tip().Hash
+			if confirmed[side] = (feed.Reader{}).ConfirmHead(t.Context(), signers, side, head); confirmed[side] {
 				break
 			}
 		}
@@ -155,11 +167,11 @@ func askOnIdleLedgers(t *testing.T, isCutOff bool, leads ...int64) (got transfer
 		at := func(side protocol.Side, ledger ethrpc.Client) *endpoint {
 			return &endpoint{
 				Bridge: bridge.Bridge{RPC: ledger, End: w.End(side).End}, contract: w.End(side).Bridge, nodes: ethrpc.Dial(1, "unused:"),
-				maxHeadAge: time.Hour, signersHeight: func() uint64 { return heights[side] },
+				maxHeadAge: time.Hour, signersConfirm: func(common.Hash) bool { return confirmed[side] },
 			}
 		}
 		c := &Client{deployment: audittest.Deployment, ashgrove: at(protocol.Ashgrove, w.Ashgrove), brindle: at(protocol.Brindle, brindle)}
-		if got, err = c.StatusOf(t.Context(), transfer.ID{Direction: protocol.Deposits, Number: 1}); err == nil {
+		if got, err = c.StatusOf(t.Context(), transfer.ID{Direction: protocol.Deposits, Number: 1}); err == nil && got.Stage == transfer.Minted {
 			_, err = c.Balance(t.Context(), creditor)
 		}
 	})
@@ -199,15 +211,50 @@ func TestANodeOfAnIdleLedgerThatIsCutOffWithThreeSignersDoesNotPassForCurrent(t 
 }
 
 func TestAnIdleLedgerIsShownToBeCurrentByANewBlockOrByTheSignersAskedAgain(t *testing.T) {
-	for name, c := range map[string]struct{ signers, block uint64 }{"a new block": {unknownHeight, 8}, "a shorter branch": {7, 7}} {
+	for name, c := range map[string]struct{ signers, block uint64 }{"a new block": {0, 8}, "a shorter branch": {7, 7}} {
 		var news absence
 		for i, want := range []bool{false, true} {
 			number, theirs := []uint64{7, c.block}[i], []uint64{9, c.signers}[i]
 			head := ethrpc.Header{Number: number, Hash: [32]byte{byte(number)}, Time: uint64(time.Now().Unix())}
-			at := &endpoint{view: &ethrpc.View{Block: head}, maxHeadAge: time.Hour, signersHeight: func() uint64 { return theirs }}
+			at := &endpoint{view: &ethrpc.View{Block: head}, maxHeadAge: time.Hour, signersConfirm: func(block common.Hash) bool { return block == common.Hash{byte(theirs)} }}
 			if got, _ := news.showsCurrent(views{at, at}, protocol.Brindle); got != want {
 				t.Errorf("with %s, look %d gave %t", name, i, got)
 			}
 		}
 	}
+}
+
+func TestANodeOfAnIdleLedgerThatIsCutOffOnAReplacedBranchDoesNotPassForCurrent(t *testing.T) {
+	t.Parallel()
+	for longerBy := range 2 {
+		w := audittest.New(t, sender)
+		w.Send(protocol.Deposits, sender, creditor, protocol.Unit)
+		replaced := cloneOf(w.Brindle)
+		for w.Relay(); replaced.Tip().Number < w.Brindle.Tip().Number+uint64(longerBy); {
+			replaced.MinePending(replaced.Tip().Time + 1)
+		}
+		replaced.Reorg(1, false) // A clone would repeat the hash of the original's next block.
+		if got, err := askThrough(t, w, replaced, 0, 0, 0, 0, 0); !errors.Is(err, ErrCannotTell) {
+			t.Errorf("on a branch that is longer by %d, a minted deposit is %s: %v", longerBy, got.Stage, err)
+		}
+	}
+}
+
+func TestALiarsClockDoesNotHoldAWaitOnceTheOtherSignersAreBack(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		asked := time.Now()
+		clock := &signersClock{ask: func() time.Duration {
+			if time.Since(asked) < time.Second {
+				return 1_000 * time.Hour
+			}
+			return 0
+		}}
+		for range 2 * clockKeeps / time.Second {
+			clock.correct(asked)
+			time.Sleep(time.Second)
+		}
+		if got, isKnown := clock.correct(asked); !isKnown || !got.Equal(asked) {
+			t.Errorf("it still waits for a block of %s", got)
+		}
+	})
 }

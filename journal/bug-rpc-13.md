@@ -16,3 +16,4 @@ A liar could raise the tip to `max_fee_gwei`, or hold a payment up with a false 
 
 **Tried against it.** A liar that is low, and a third node that hangs. By reading: a liar beside a node that is down is two faults of three, and still chooses, within `max_fee_gwei`.
 So does one that answers an admin's command 2 s before both others, which a pause must take for hung.
+A further reading of `gather`, for the order of its two timers, reverts and five nodes, ran nothing new and found nothing.

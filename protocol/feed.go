@@ -50,6 +50,8 @@ type Page struct {
 	Height uint64 `json:"height"`
 	// Head is the newest source block that its node has given it, however old, and whether or not it could be processed.
 	Head uint64 `json:"head,omitempty"`
+	// HeadHash is that block's hash.
+	HeadHash common.Hash `json:"head_hash,omitzero"`
 	// Checkpoints are height checkpoints, oldest first. A signer serves only recent ones, but always the newest,
 	// which covers every entry that is final on its node.
 	Checkpoints []SignedCheckpoint `json:"checkpoints"`

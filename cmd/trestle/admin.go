@@ -97,7 +97,9 @@ func (c *console) prepare(command *cobra.Command) (err error) {
 	if key.Validate() != nil {
 		return errors.New("--send needs --keystore and --password-file, or a [key] in --config")
 	}
-	c.options.Key, err = keys.Open(key)
+	if c.options.Key, err = keys.Open(key); err == nil {
+		c.options.NudgeIdle(c.ends)
+	}
 	return err
 }
 

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"sync"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -16,6 +17,7 @@ import (
 	"trestle.example/trestle/internal/bridge"
 	"trestle.example/trestle/internal/configfile"
 	"trestle.example/trestle/internal/ethrpc"
+	"trestle.example/trestle/internal/feed"
 	"trestle.example/trestle/internal/keys"
 	"trestle.example/trestle/protocol"
 )
@@ -48,6 +50,7 @@ func (f *bridgeFlags) open(ctx context.Context) (admin.Bridge, error) {
 		f.config = os.Getenv(clientFileVariable)
 	}
 	var maxHeadAges [2]time.Duration
+	var slowBy func() time.Duration
 	if f.config != "" {
 		if byFlags {
 			return admin.Bridge{}, usageError(errors.New("--config says where the bridge and the nodes are: leave out the flags that do"))
@@ -58,6 +61,10 @@ func (f *bridgeFlags) open(ctx context.Context) (admin.Bridge, error) {
 		}
 		f.deployment, f.ashgrove, f.brindle, f.key = file.DeploymentFile, file.Ashgrove.URLs, file.Brindle.URLs, keys.Config(file.Key)
 		maxHeadAges = [2]time.Duration{file.Ashgrove.MaxHeadAge.Duration, file.Brindle.MaxHeadAge.Duration}
+		slowBy = sync.OnceValue(func() time.Duration {
+			feeds, _ := feed.NewReader(file.SignersCA) // Without that file, no signer is reached.
+			return feeds.Lead(ctx, file.Signers)
+		})
 	}
 	if err := errors.Join(ethrpc.CheckURLs("--ashgrove", f.ashgrove...), ethrpc.CheckURLs("--brindle", f.brindle...)); err != nil {
 		return admin.Bridge{}, usageError(err)
@@ -69,7 +76,7 @@ func (f *bridgeFlags) open(ctx context.Context) (admin.Bridge, error) {
 	ashgrove, brindle := ethrpc.Dial(deployment.Ashgrove.ChainID, f.ashgrove...), ethrpc.Dial(deployment.Brindle.ChainID, f.brindle...)
 	contracts := admin.NewBridge(deployment, ashgrove, brindle)
 	for side, contract := range contracts {
-		contract.Fresh.MaxAge = cmp.Or(f.maxHeadAge, maxHeadAges[side])
+		contract.Fresh.MaxAge, contract.SlowBy = cmp.Or(f.maxHeadAge, maxHeadAges[side]), slowBy
 	}
 	return contracts, nil
 }

@@ -74,30 +74,38 @@ type premise struct {
 	block    ethrpc.Header
 }
 
-// restsOnEarlierBlocks reports whether the proposal leaves a ledger alone on the word of a block from before the command began. It
+// restsOnEarlierBlocks returns the ledgers that the proposal leaves alone on the word of a block from before the command began. It
 // keeps that moment in began. The limit on a head's age ends the wait for a later block. An idle ledger may never make one,
 // and in the end counts as Unread.
-func (p *Proposal) restsOnEarlierBlocks(began map[*Contract]uint64, goesOn bool) (earlier bool) {
-	var idle error
+func (p *Proposal) restsOnEarlierBlocks(began map[*Contract]uint64, goesOn bool) (awaited []*Contract) {
+	var unread error
 	for _, premise := range p.premises {
-		contract, now := premise.contract, time.Now
-		if contract.Fresh.Now != nil {
-			now = contract.Fresh.Now
+		contract, mayIdle := premise.contract, premise.contract.Fresh.MayIdle()
+		began[contract] = cmp.Or(began[contract], uint64(contract.now().Unix()))
+		if slices.ContainsFunc(p.Calls, func(c Call) bool { return c.Contract == contract }) || mayIdle && goesOn {
+			continue
 		}
-		began[contract] = cmp.Or(began[contract], uint64(now().Unix()))
-		hasCall := slices.ContainsFunc(p.Calls, func(c Call) bool { return c.Contract == contract })
-		switch mayIdle := contract.Fresh.MayIdle(); {
-		case hasCall || premise.block.Time >= began[contract] || mayIdle && goesOn:
-		case mayIdle && now().Sub(time.Unix(int64(began[contract]), 0)) > ethrpc.IdleWait:
-			idle = errors.Join(idle, contract.wrap(fmt.Errorf("there is nothing to do as of block %d, but %w", premise.block.Number, ethrpc.ErrIdle)))
+		var slowBy time.Duration
+		if !goesOn {
+			slowBy = contract.slowBy()
+		}
+		doubt := contract.freshness(slowBy).Check(premise.block)
+		switch {
+		case premise.block.Time >= began[contract]+uint64(slowBy/time.Second):
+		case slowBy > ethrpc.StampSlack && doubt != nil:
+			unread = errors.Join(unread, contract.wrap(blameClock(doubt, slowBy)))
+		case mayIdle && contract.now().Sub(time.Unix(int64(began[contract]), 0)) > ethrpc.IdleWait:
+			doubt = fmt.Errorf("there is nothing to do as of block %d, but %w", premise.block.Number, ethrpc.ErrIdle)
+			unread = errors.Join(unread, contract.wrap(blameClock(doubt, slowBy)))
 		default:
-			earlier = true
+			awaited = append(awaited, contract)
 		}
 	}
-	if earlier = earlier && p.Unread == nil; !earlier {
-		p.Unread = cmp.Or(p.Unread, idle)
+	if len(awaited) > 0 && p.Unread == nil {
+		return awaited
 	}
-	return earlier
+	p.Unread = cmp.Or(p.Unread, unread)
+	return nil
 }
 
 // Task proposes calls, and changes nothing.
@@ -132,8 +140,12 @@ func Run(ctx context.Context, task Task, options Options) error {
 			return err
 		}
 		// SECURITY: a node that lags by seconds has not seen the change that a guardian has just been alerted of.
-		isUnsure := proposal.restsOnEarlierBlocks(began, options.goesOn)
+		awaited := proposal.restsOnEarlierBlocks(began, options.goesOn)
+		isUnsure := len(awaited) > 0
 		if sendsFirst := proposal.Urgent && options.Key != nil && len(proposal.Calls) > 0; isUnsure && !sendsFirst {
+			for _, contract := range awaited {
+				contract.nudge(ctx)
+			}
 			if !service.Sleep(ctx, pollEvery) {
 				return fmt.Errorf("the nodes have shown no block since this command began: %w", ctx.Err())
 			}
@@ -303,14 +315,14 @@ func (o Options) send(ctx context.Context, proposal Proposal) (again bool, err e
 			return false, err
 		}
 		return o.awaitPremises(ctx, proposal)
-	case !o.Wait:
+	case !o.Wait && slices.ContainsFunc(later, func(c Call) bool { return !c.timelock.ready() && !c.Contract.isOverdue(*c.timelock) }):
 		o.say("Not executed yet. Run this again when the timelock is over; `trestle admin status` says when.")
 		return false, nil
 	}
 
 	o.say("Waiting for the timelock.")
 	for _, call := range later {
-		for {
+		for began := time.Now(); ; {
 			r := call.Contract.read(ctx)
 			state := r.timelockOf(call.ID())
 			if r.err == nil && !state.pending() {
@@ -319,10 +331,21 @@ func (o Options) send(ctx context.Context, proposal Proposal) (again bool, err e
 			if r.err == nil && state.ready() {
 				break
 			}
+			if !o.Wait && time.Since(began) > ethrpc.IdleWait {
+				return false, cmp.Or(r.err, call.Contract.wrap(fmt.Errorf("the timelock is over by this clock, but %w", ethrpc.ErrIdle)))
+			}
+			if why, ok := errors.AsType[*ethrpc.CannotTellError](r.err); ok && why.Reason == ethrpc.Stale || call.Contract.isOverdue(state) {
+				call.Contract.nudge(ctx)
+			}
 			if !service.Sleep(ctx, pollEvery) {
 				return false, errors.Join(ctx.Err(), r.err)
 			}
 		}
 	}
 	return true, nil
+}
+
+// isOverdue reports whether a timelock lacks only a block. A ledger's time stands still while it idles.
+func (c *Contract) isOverdue(t timelock) bool {
+	return c.Fresh.MayIdle() && t.pending() && !t.ready() && uint64(c.now().Unix()) >= t.readyAt
 }

@@ -24,7 +24,39 @@ type Contract struct {
 	bridge.Bridge
 	// Fresh says which heads are too old to conclude anything from.
 	Fresh ethrpc.Freshness
-	nodes *ethrpc.Nodes
+	// SlowBy, if set, returns how slow the signers find this machine's clock.
+	//
+	// SECURITY: they may be the thieves. So it can withhold a report, and never a call.
+	SlowBy func() time.Duration
+	nodes  *ethrpc.Nodes
+}
+
+func (c *Contract) now() time.Time {
+	if c.Fresh.Now != nil {
+		return c.Fresh.Now()
+	}
+	return time.Now()
+}
+
+func (c *Contract) slowBy() time.Duration {
+	if c.SlowBy == nil {
+		return 0
+	}
+	return c.SlowBy()
+}
+
+// freshness returns Fresh for a clock that is slow.
+func (c *Contract) freshness(slowBy time.Duration) ethrpc.Freshness {
+	fresh := c.Fresh
+	fresh.Now = func() time.Time { return c.now().Add(slowBy) }
+	return fresh
+}
+
+func blameClock(err error, slowBy time.Duration) error {
+	if err == nil || slowBy <= ethrpc.StampSlack {
+		return err
+	}
+	return fmt.Errorf("%w; the signers say that this clock is %s slow: set it, or if it is right, take `signers` out of the file", err, slowBy.Round(time.Second))
 }
 
 // Bridge holds both contracts, indexed by protocol.Side. Every task starts with Ashgrove, whose blocks are slower,
@@ -92,7 +124,10 @@ func AwaitNewBlocks(ctx context.Context, contracts []*Contract) []error {
 	var waiting sync.WaitGroup
 	failures := make([]error, len(contracts))
 	for i, contract := range contracts {
-		waiting.Go(func() { failures[i] = contract.wrap(ethrpc.AwaitNewBlock(ctx, contract.RPC, contract.Fresh)) })
+		waiting.Go(func() {
+			slowBy := contract.slowBy()
+			failures[i] = contract.wrap(blameClock(ethrpc.AwaitNewBlock(ctx, contract.RPC, contract.freshness(slowBy)), slowBy))
+		})
 	}
 	waiting.Wait()
 	return failures

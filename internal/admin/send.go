@@ -334,6 +334,43 @@ func (o Options) start(ctx context.Context, tx *pendingTx) error {
 	return tx.submit(ctx, t.head)
 }
 
+const (
+	// nudgeEvery is the least time between two empty transactions on a ledger.
+	nudgeEvery = 5 * time.Second
+	// nudgeTimeout is how long sending one may take, beside a node that hangs.
+	nudgeTimeout = 20 * time.Second
+)
+
+// NudgeIdle lets the key send an empty transaction whenever a task needs a new block of a ledger that idles. Nothing else may
+// cause one while the bridge is paused or closed.
+func (o Options) NudgeIdle(contracts []*Contract) {
+	for _, contract := range contracts {
+		if o.Key == nil || !contract.Fresh.MayIdle() {
+			continue
+		}
+		var last time.Time
+		contract.Fresh.Nudge = func(ctx context.Context) {
+			if time.Since(last) < nudgeEvery {
+				return
+			}
+			ctx, cancel := context.WithTimeout(ctx, nudgeTimeout)
+			defer cancel()
+			if err := o.start(ctx, &pendingTx{call: Call{Contract: contract, To: o.Key.Address()}}); err != nil {
+				o.say("%s: a new block is needed, and no empty transaction could be sent: %v", contract.Side, err)
+			} else {
+				o.say("%s: sent an empty transaction, to get a new block", contract.Side)
+			}
+			last = time.Now()
+		}
+	}
+}
+
+func (c *Contract) nudge(ctx context.Context) {
+	if c.Fresh.Nudge != nil {
+		c.Fresh.Nudge(ctx)
+	}
+}
+
 // resender sends a call's transactions. From the second on, it does not let one node that takes them hide the others' fee cap.
 type resender struct {
 	ethrpc.Client

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"math"
 	"math/big"
 	"strings"
 	"sync"
@@ -408,4 +409,25 @@ func TestACallIsFoundThoughMostNodesRefusedTheTransactionThatMadeIt(t *testing.T
 			t.Errorf("after %d transactions, it said:\n%s", node.sends, said)
 		}
 	})
+}
+
+// Brindle's node keeps making blocks, which are as late as this clock. The signers' clocks are right, or absurd.
+func TestASlowClockDoesNotHideTheLagFromTheAdmin(t *testing.T) {
+	for _, slowBy := range []time.Duration{2 * time.Minute, math.MaxInt64} {
+		withSender(t, func(w *world, _ *pooled, run func(Task, bool) string) {
+			began, stamped := time.Now(), time.Unix(int64(w.Brindle.Tip().Time), 0)
+			w.ends[0].Fresh = ethrpc.Freshness{Now: func() time.Time { return stamped.Add(time.Since(began)) }}
+			w.ends[0].SlowBy = func() time.Duration { return slowBy }
+			if err := Run(w.t.Context(), CancelAll(w.ends), Options{Out: io.Discard}); !errors.Is(err, ethrpc.ErrCannotTell) {
+				t.Errorf("a cancellation gave %v", err)
+			}
+			if err := AwaitNewBlocks(w.t.Context(), w.ends)[0]; !errors.Is(err, ethrpc.ErrCannotTell) {
+				t.Errorf("the wait before an audit gave %v", err)
+			}
+			run(Pause(w.ends), false)
+			run(Resume(w.bridge, w.ends, true), false)
+			run(SetCheckpointSize(w.ends, 77), false)
+			run(CancelAll(w.ends), false)
+		})
+	}
 }

@@ -100,8 +100,17 @@ func chooseCut(ctx context.Context, contracts Contracts, fresh Freshness) (*Snap
 		case time.Now().After(deadline) || !service.Sleep(ctx, askEvery):
 			return later, fmt.Errorf(
 				"an inbox has consumed entries that its source's node does not show, and that node is not keeping up "+
-					"(ashgrove is at block %d of %s, brindle at block %d of %s): use a node that is, or name the blocks to audit",
+					"(ashgrove is at block %d of %s, brindle at block %d of %s): use a node that is, or on a ledger that idles, keep sending transactions meanwhile",
 				ashgrove.Number, clock(ashgrove.Time), brindle.Number, clock(brindle.Time))
+		}
+		needed := moment
+		if !later.isPaused() {
+			needed = max(moment, uint64(began.Add(ahead).Unix()))
+		}
+		for side, ledger := range later.Ledgers {
+			if nudge := fresh[side].Nudge; nudge != nil && ledger.Head.Time <= needed && uint64(now().Unix()) > needed {
+				nudge(ctx)
+			}
 		}
 	}
 }

@@ -49,8 +49,8 @@ type Question struct {
 	Seen  [2]common.Hash
 	// Paid is the block, if any, that holds a payment which the asker has sent since. It is new, however it is stamped.
 	Paid [2]uint64
-	// Reached is how far others have seen a ledger that idles go, or nil until they have been asked.
-	Reached [2]*uint64
+	// Confirmed is the block, if any, that others have since called the newest of a ledger that idles.
+	Confirmed [2]common.Hash
 	// IsAwaited means that the asker has already waited for a new block of both ledgers.
 	IsAwaited bool
 	// AsOf names the blocks of the last answer that was not final.

@@ -34,6 +34,8 @@ type Freshness struct {
 	MaxAge   time.Duration
 	MaxAhead time.Duration    // how far in the future a block may be stamped
 	Now      func() time.Time // time.Now if nil
+	// Nudge, if set, tries to have a ledger that idles make a block.
+	Nudge func(context.Context)
 }
 
 // MayIdle reports whether the ledger is said to make no empty blocks. No wait can then show that its nodes are current.

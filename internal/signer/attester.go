@@ -70,6 +70,7 @@ type Attester struct {
 	readers    [protocol.Lanes]bridge.CheckedReader
 	height     uint64
 	head       uint64 // the newest block that the source's node has given
+	headHash   common.Hash
 	epoch      *epoch // nil until the record has been loaded
 	moreToSign bool   // The last step left lane checkpoints that the next can sign at once.
 
@@ -257,7 +258,7 @@ func (a *Attester) Step(ctx context.Context, now time.Time) error {
 func (a *Attester) MoreToSign() bool { return a.moreToSign }
 
 func (a *Attester) publish(err error) {
-	page := protocol.Page{Signer: a.key.Address(), State: protocol.Signing, Height: a.height, Head: a.head}
+	page := protocol.Page{Signer: a.key.Address(), State: protocol.Signing, Height: a.height, Head: a.head, HeadHash: a.headHash}
 	var lanes [protocol.Lanes][]protocol.SignedCheckpoint
 	if a.epoch != nil {
 		page.Epoch, page.Checkpoints, lanes = a.epoch.number, a.epoch.heights, a.epoch.lanes
@@ -362,7 +363,7 @@ func (a *Attester) freshHead(ctx context.Context, now time.Time) (ethrpc.Header,
 	if err != nil {
 		return head, redactedError{a.sourceName() + " is syncing, out of reach or on another chain", err}
 	}
-	a.head = head.Number
+	a.head, a.headHash = head.Number, head.Hash
 	return head, a.checkFresh(head, now)
 }
 

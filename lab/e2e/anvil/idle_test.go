@@ -1,0 +1,96 @@
+//go:build anvil
+
+package anvil
+
+import (
+	"errors"
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common/hexutil"
+
+	"trestle.example/trestle/internal/keys"
+	"trestle.example/trestle/protocol"
+)
+
+// Brindle makes a block only for a transaction. No service runs, so only the admin's commands can cause one.
+func TestARecoveryAndAMoveOnAnIdleLedger(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, func(l *ledger) { startAnvilWith(l, "--slots-in-an-epoch", "0") })
+	a, b := w.ashgrove, w.brindle
+	w.makeKeys(nil)
+	w.issueDollars()
+	w.fund("deployer", "admin", "alice")
+	deployer, admin := w.parties["deployer"], w.parties["admin"]
+	const byDepth = "deepest_reorg = 2\nconfirmations = [3, 4, 5]"
+	plan := w.plan()
+	at := strings.LastIndex(plan, byDepth)
+	plan = plan[:at] + "finality_tag = 'finalized'\nconfirmations = [1, 1, 1]" + plan[at+len(byDepth):]
+	deployer.write("config.toml", plan)
+	deployer.expect(0, "", "deploy", "--send")
+	w.shareDeployment()
+	plan = regexp.MustCompile(`(?m)^(timelock|signers|monitors|dollar|token_name|token_symbol|admin|guardian) = .*\n`).ReplaceAllString(plan, "")
+	alice := w.parties["alice"]
+	alice.write("config.toml", "predecessor = 'deployment.toml'\n"+plan)
+	alice.expect(0, "", "deploy", "--send", "--out", "successor.toml")
+	successor := alice.path("successor.toml")
+	for _, name := range append(signers[:3:3], "admin") {
+		p := w.parties[name]
+		p.write("config.toml", strings.Replace(p.config(), "[brindle]\n", "[brindle]\nmax_head_age = '1h'\n", 1))
+	}
+	b.hold()
+
+	var stolen []keys.Key
+	for _, name := range signers[:3] {
+		stolen = append(stolen, keys.InMemory(w.parties[name].stealKey()))
+	}
+	slices.SortFunc(stolen, func(a, b keys.Key) int { return a.Address().Cmp(b.Address()) })
+	thief := b.newThief(protocol.Deployment{Ashgrove: a.End, Brindle: b.End}.Route(protocol.Deposits), stolen)
+	thief.step()
+	b.awaitBalance(refused, 900)
+
+	// A command without a key needs somebody's transaction, as the runbook says.
+	withBlocks := func(code int, want string, args ...string) {
+		t.Helper()
+		done, ended := make(chan struct{}), make(chan struct{})
+		defer func() { close(done); <-ended }()
+		go func() {
+			for {
+				select {
+				case <-done:
+					close(ended)
+					return
+				case <-time.After(time.Second):
+					_ = b.client.Call(nil, "eth_sendTransaction", map[string]any{"from": issuer, "to": issuer, "gas": hexutil.Uint64(21_000)})
+				}
+			}
+		}()
+		admin.expect(code, want, args...)
+	}
+	admin.expect(0, "", "admin", "pause", "--send")
+	withBlocks(1, "UNSOUND", "audit")
+	a.transact(&a.Token, erc20.PackTransfer(a.Bridge, dollars(900)))
+	admin.expect(0, "brindle: done", "admin", "repair", "--send", "--wait")
+	admin.expect(0, "brindle: done", "admin", "resume", "--send", "--wait")
+	admin.expect(0, "Nothing to do", "admin", "resume", "--send")
+
+	w.eventually(func() error { // It is run again until the timelock is over.
+		if output := admin.expect(0, "", "admin", "close", successor, "--send"); strings.Contains(output, "Not executed yet") {
+			return errors.New(output)
+		}
+		return nil
+	})
+	admin.expect(0, "", "admin", "drained", successor, "--wait")
+	handOver := []string{"admin", "hand-over", successor, "--send"}
+	for i, name := range signers[:3] {
+		file := fmt.Sprint("signer-", i, ".txt")
+		admin.write(file, w.parties[name].expect(0, "", "endorse", "hand-over", successor, "--sign"))
+		handOver = append(handOver, file)
+	}
+	admin.expect(0, "brindle: done", handOver...)
+	a.awaitBalance(a.Bridge, 0)
+}
