@@ -16,3 +16,4 @@ planned again. Fee bumps and cancellations of so many go in groups too.
 
 **Tried against it.** One and two coordinators, 200 ms and 500 ms away, at 120, 250 and 400 gwei: no release waited over 21 s. Where the least tip also rose by half, the longest wait was 36 s, against 35 s beside the node at any base fee. 3,000 simulated seeds passed,
 and so did 600 with groups from the first batch on. Stock geth took 256 transactions in groups, and their 256 replacements, over WebSocket and HTTP, and included all in one block.
+A second reading sent, bumped and cancelled groups in a model mempool, with lost requests, lost replies and a restart. 400 seeds left no gap and no wrong call, but the tips ran away ([coordinator-40](bug-coordinator-40.md)).

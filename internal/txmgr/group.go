@@ -1,6 +1,7 @@
 package txmgr
 
 import (
+	"bytes"
 	"context"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -36,6 +37,10 @@ func (g *Group) Send(to common.Address, data []byte, gas uint64) error {
 // Replace adds a call in place of the pending transaction with that nonce. Nonces must be added in order.
 func (g *Group) Replace(nonce uint64, to common.Address, data []byte, gas uint64) error {
 	s := g.sender
+	if s.isStranded(nonce, to, data, gas) {
+		s.next, g.txs = max(s.next, nonce+1), append(g.txs, s.stranded[nonce])
+		return nil
+	}
 	tip, feeCap := s.feesFor(nonce, gas)
 	tx, err := keys.SignTx(s.key, &types.DynamicFeeTx{
 		ChainID: s.submitter.chainID, Nonce: nonce, GasTipCap: bigMin(tip, feeCap), GasFeeCap: feeCap, Gas: gas, To: &to, Data: data,
@@ -45,6 +50,15 @@ func (g *Group) Replace(nonce uint64, to common.Address, data []byte, gas uint64
 	}
 	s.next, g.txs = max(s.next, nonce+1), append(g.txs, tx)
 	return nil
+}
+
+// isStranded reports whether an earlier group left that very call behind a failure, at fees that will still do. It then
+// goes again unchanged, or each failure would add an eighth to the fees of all those behind it.
+func (s *Sender) isStranded(nonce uint64, to common.Address, data []byte, gas uint64) bool {
+	tip, feeCap := s.fees()
+	old := s.stranded[nonce]
+	return old != nil && old == s.floors[nonce] && *old.To() == to && old.Gas() == gas && bytes.Equal(old.Data(), data) &&
+		old.GasTipCapIntCmp(tip) >= 0 && old.GasFeeCapIntCmp(feeCap) >= 0
 }
 
 // Submit returns the transactions that were accepted, up to the first that was not. It repeats those that fail one by one,
@@ -59,7 +73,7 @@ func (g *Group) Submit(ctx context.Context) (sent []Sent, err error) {
 	})
 	for i, tx := range g.txs {
 		if failures[i] == nil {
-			s.offers[tx.Nonce()], s.floors[tx.Nonce()] = tx, tx
+			s.offers[tx.Nonce()], s.floors[tx.Nonce()], s.stranded[tx.Nonce()] = tx, tx, tx
 		}
 	}
 	for i, tx := range g.txs {
@@ -73,6 +87,7 @@ func (g *Group) Submit(ctx context.Context) (sent []Sent, err error) {
 			break
 		}
 		sent = append(sent, one)
+		delete(s.stranded, tx.Nonce())
 	}
 	return sent, err
 }

@@ -54,6 +54,8 @@ type Sender struct {
 	offers map[uint64]*types.Transaction
 	// floors holds the last that was accepted or refused as underpriced. The next for that nonce must offer more.
 	floors map[uint64]*types.Transaction
+	// stranded holds those that a node accepted behind a failure in their group, of which the caller has not been told.
+	stranded map[uint64]*types.Transaction
 	// gasLimit is the most gas to give a transaction until the block time gasLimitEnd.
 	gasLimit, gasLimitEnd uint64
 }
@@ -73,6 +75,7 @@ func New(ledger ethrpc.Client, chainID uint64, key keys.Key, maxFeeGwei uint64) 
 		maxFee:    new(big.Int).Mul(new(big.Int).SetUint64(maxFeeGwei), big.NewInt(params.GWei)),
 		premium:   par,
 		offers:    map[uint64]*types.Transaction{},
+		stranded:  map[uint64]*types.Transaction{},
 		floors:    map[uint64]*types.Transaction{},
 	}
 }
@@ -131,6 +134,7 @@ func (s *Sender) Prepare(head ethrpc.Header) (tasks []ethrpc.Task, observe func(
 		isUsed := func(nonce uint64, _ *types.Transaction) bool { return nonce < included }
 		maps.DeleteFunc(s.offers, isUsed)
 		maps.DeleteFunc(s.floors, isUsed)
+		maps.DeleteFunc(s.stranded, isUsed)
 		return included
 	}
 }

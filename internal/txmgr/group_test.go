@@ -1,0 +1,94 @@
+package txmgr_test
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/types"
+
+	"trestle.example/trestle/internal/bridge/bridgetest"
+	"trestle.example/trestle/internal/evmtest"
+	"trestle.example/trestle/internal/must"
+	"trestle.example/trestle/internal/txmgr"
+	"trestle.example/trestle/protocol"
+)
+
+// lossyPool is a mempool with geth's rule for replacements. It loses a share of the requests, and as many replies.
+type lossyPool struct {
+	*bridgetest.FakeChain
+	random *rand.Rand
+	loss   float64
+	txs    map[uint64]*types.Transaction
+}
+
+func (p *lossyPool) Send(_ context.Context, tx *types.Transaction) (err error) {
+	if p.random.Float64() < p.loss {
+		return errors.New("timeout")
+	}
+	switch old := p.txs[tx.Nonce()]; {
+	case old != nil && old.Hash() == tx.Hash():
+		err = errors.New("already known")
+	case old != nil && (tx.GasTipCap().Int64()*10 < old.GasTipCap().Int64()*11 || tx.GasFeeCap().Int64()*10 < old.GasFeeCap().Int64()*11):
+		err = errors.New("replacement transaction underpriced")
+	default:
+		p.txs[tx.Nonce()] = tx
+	}
+	if p.random.Float64() < p.loss {
+		return errors.New("timeout")
+	}
+	return err
+}
+
+// A sender restarts part of the way through, sends every call, bumps them all, and cancels them.
+func TestGroupsSurviveLossesAndRestarts(t *testing.T) {
+	t.Parallel()
+	const calls = 70
+	for seed := range uint64(16) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		pool := &lossyPool{bridgetest.New(protocol.Deposits, [3]uint32{1, 1, 1}), random, float64(seed%4) / 10, map[uint64]*types.Transaction{}}
+		var sender *txmgr.Sender
+		for life, upTo := range []int{random.IntN(calls), calls} {
+			sender = txmgr.New(pool, 1, evmtest.Key(1), 500)
+			must.Get(sender.Observe(t.Context(), pool.Mine()))
+			var sent []txmgr.Sent
+			for len(sent) < upTo {
+				group := sender.Group()
+				for i := len(sent); i < upTo && !group.IsFull(); i++ {
+					must.NoError(t, group.Send(common.Address{}, []byte{byte(life), byte(i)}, 50_000))
+				}
+				more, _ := group.Submit(t.Context())
+				sent = append(sent, more...)
+			}
+			for bumped := 0; bumped < upTo*life; {
+				group := sender.Group()
+				for i := bumped; i < upTo && !group.IsFull(); i++ {
+					must.NoError(t, group.Replace(uint64(i), common.Address{}, []byte{byte(life), byte(i)}, 50_000))
+				}
+				more, _ := group.Submit(t.Context())
+				for _, one := range more {
+					if one == sent[bumped] {
+						t.Fatalf("seed %d: call %d was not bumped", seed, bumped)
+					}
+					sent[bumped], bumped = one, bumped+1
+				}
+			}
+			for i, one := range sent {
+				if tx := pool.txs[uint64(i)]; tx == nil || tx.Hash() != one.Hash || tx.Data()[1] != byte(i) {
+					t.Fatalf("seed %d: the mempool lacks call %d, which went with nonce %d", seed, i, one.Nonce)
+				}
+			}
+		}
+		sender.CancelCalls(t.Context(), 21_000)
+		for nonce, tx := range pool.txs {
+			if (pool.loss == 0 && len(tx.Data()) > 0) || tx.GasTipCap().Int64() > 5e9 {
+				t.Fatalf("seed %d: nonce %d is left with %d bytes, and tips %s wei", seed, nonce, len(tx.Data()), tx.GasTipCap())
+			}
+		}
+		if pool.loss = 0; must.Get(sender.Send(t.Context(), common.Address{}, nil, 21_000)).Nonce != 0 {
+			t.Fatalf("seed %d: the cancelled nonces are not used again", seed)
+		}
+	}
+}

@@ -1,0 +1,17 @@
+Status: fixed
+Test: go test ./internal/txmgr -count 1 -run '^TestGroupsSurviveLossesAndRestarts$'
+
+# Over a lossy link, groups of batches bid against themselves
+
+**How it showed.** In a second reading of [coordinator-25](bug-coordinator-25.md), a sender put 70 calls into a model mempool in groups, with a restart on the way, and cancelled them. With a tenth of the requests and of the replies lost,
+the highest tip in 100 runs was 15 gwei, where 1 gwei was the going rate. With a fifth lost it was 99 gwei, and with three tenths it was `max_fee_gwei`.
+
+**Cause.** Those that the node had accepted behind a failure were replaced by the next group, for an eighth more, and again at each failure.
+
+**Fix.** If the next group has the very same call for that nonce, and its fees are still the going ones, it goes again unchanged.
+
+**Test.** That run, with a round of fee bumps too. Without the fix it failed at the second seed.
+
+**Cost.** None.
+
+**Tried against it.** 400 seeds, in which the highest tip of the first run fell to 2.7 gwei. A batch that is planned differently the second time still costs an eighth more.
