@@ -11,4 +11,8 @@ mints waited 50 s after three minutes, and the wait grew. Releases waited 24 s. 
 **Why it is open.** No rule for choosing a leader can cure it. A liar can show a whole ledger of its own, with deliveries, so the two nodes look alike, and whatever favours one favours the liar as often.
 A fix must deliver through both at once, which needs an account for each node, or else check the ledger's consensus. Neither was built.
 
+**What was tried.** A longer turn for the node under which the coordinator's batches succeed. It was played in the model of the turns, and not built into `ethrpc.Checked`. Against a liar that reports no success, turns of 26 s and 13 s
+cure it: mints waited 22 s. But a receipt is as easy to invent as a nonce. With 26 s for both, mints waited 63 s, and releases 37 s, which now keep P5. With 39 s for both they waited 77 s and 50 s.
+Turns of 5 s for both left mints at 47 s. Asking the other node to confirm a delivery cannot help, since the liar need never confirm one.
+
 **Until then.** List three nodes, or run a coordinator for each node, with its own key. The log warns at each turn that a node may be lying.
