@@ -15,4 +15,4 @@ Test: go test ./internal/coordinator -count 1 -run '^TestTheTipStaysLevelInBlock
 
 **Tried against it.** 80 blocks that hold five sixths and eleven twelfths, at two distances. The tip stayed under 1.7 gwei, where it had reached 49 to 82, and 96% of the space or more was used. In far smaller blocks
 they still outbid each other ([coordinator-24](bug-coordinator-24.md)).
-A second reading shrank the blocks under two running coordinators, whose tips stayed at 1.7 gwei. A stranger can pass for the twin ([coordinator-27](bug-coordinator-27.md)).
+A second reading shrank the blocks under two running coordinators, whose tips stayed at 1.7 gwei. A stranger could pass for the twin ([coordinator-27](bug-coordinator-27.md)).

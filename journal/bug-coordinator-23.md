@@ -19,4 +19,4 @@ Where they arrived near a block's end, two met in one block, those behind them r
 **Tried against it.** Six distances up to 1 s, ten timings and two amounts of jitter: no wait exceeded 19 s, and at most 6 batches reverted in four minutes. `default-limits` on real processes, with both coordinators
 500 ms from their nodes, had a mint p99 of 11.4 s after the fix. It was not played before it.
 In a second reading a stranger filled every 5th to 100th block, to keep the wider gap in force. Up to 500 ms from its node, no mint waited over 23 s. At 1 s, with a tenth or a fifth of the blocks
-filled, the wait was 31 s and 34 s, and 46 s without the gap.
+filled, the wait was 31 s and 34 s, and 46 s without the gap. That misses P5, and is a case of [coordinator-31](bug-coordinator-31.md).

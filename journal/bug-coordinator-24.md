@@ -8,6 +8,6 @@ Test: go test ./internal/coordinator -count 1 -run '^TestTheTipStaysLevelInBlock
 **Cause.** A coordinator gives way only to a rival that does half of the work. It outbids one that does less, since a stranger could otherwise hold it off with a token delivery. Here its twin does less although it fills the block.
 
 **Why it is open.** A second reading had a coordinator give way to any rival that delivers 16 entries in a second full block. That passes this test, but lets a stranger who fills every other block hold releases to an eighth
-of the traffic, instead of the half that [coordinator-27](bug-coordinator-27.md) allows. Late releases are worse than wasted gas, so it was not kept. Comparing the rival with the coordinator's own last full block would let a stranger use one nearly empty block to excuse a slow pace, which would trade wasted gas for late releases.
+of the traffic, instead of the half that [coordinator-27](bug-coordinator-27.md) then allowed. Late releases are worse than wasted gas, so it was not kept. Comparing the rival with the coordinator's own last full block would let a stranger use one nearly empty block to excuse a slow pace, which would trade wasted gas for late releases.
 
 **Until then.** Stop the standby until the backlog has cleared.

@@ -15,4 +15,5 @@ in the block that brings the coordinator back, it gives way to nobody for 64 blo
 
 **Cost.** Short blocks can make two coordinators distrust each other for those 64 blocks. With twins in blocks that held 94% of the traffic on average, the longest wait rose from 36 s to 54 s.
 
-**Tried against it.** 90 cases of two coordinators at several paces, with one or four short blocks, and 3,000 simulated seeds from 83,000,000. What is left is [coordinator-27](bug-coordinator-27.md).
+**Tried against it.** 90 cases of two coordinators at several paces, with one or four short blocks, and 3,000 simulated seeds from 83,000,000. What was left is [coordinator-27](bug-coordinator-27.md).
+A further reading played nine patterns against one coordinator and two. Two full blocks in every three also held releases up, which the fix of coordinator-27 cures.

@@ -15,3 +15,4 @@ With four short blocks, releases waited up to 33 s where they now wait 24 s.
 **Cost.** Without the premium the two can tie. In one case of the sweep, with four short blocks, the longest wait rose from 24 s to 30 s.
 
 **Tried against it.** The sweep and the seeds of [coordinator-26](bug-coordinator-26.md).
+A further reading only read the rule, and found nothing.

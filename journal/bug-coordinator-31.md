@@ -6,6 +6,8 @@ Test: go test -C lab ./sim -count 1 -run '^Test(DistantCoordinatorsKeepP5|VeryDi
 **How it shows.** In the simulation, with both coordinators 500 ms from their nodes, a rival that takes only the blocks that they are about to use makes mints wait 53 s, and the backlog grows. At 200 ms the p99 was 36 s.
 At 500 ms a burst of 200 of the largest deposits is enough, with no rival: the p99 was 42 s, and 30 s at e7ea31b.
 At 1 s and half of peak, a rival that prefers lane 0 makes the largest deposits wait 76 s.
+In a model with one coordinator 1 s away and 300 ms of jitter, a stranger who fills every fifth or tenth block makes mints wait 35 s to 82 s within three minutes, by the timing.
+`TestAFarCoordinatorKeepsUpThoughSomeOfTheMintersBlocksAreFull` in `internal/coordinator` shows that.
 
 **Cause.** Peak needs eight of the Minter's twelve blocks. A distant coordinator reaches about two in three once its batches have met another's, since it then spaces them out, and simulates before it sends again.
 The larger lanes' turns take from those. From 1 s away it leaves four blocks idle, which postpones those turns ([contracts-22](bug-contracts-22.md)).
@@ -13,6 +15,7 @@ The larger lanes' turns take from those. From 1 s away it leaves four blocks idl
 **Why it is open.** The fix of [coordinator-30](bug-coordinator-30.md) took 50 s to 36 s at 200 ms, and changed nothing at 500 ms. A second attempt had the coordinator keep its batches in flight after a loss, skip the simulation,
 send behind a batch that a cap stops, and drop the spacing of [coordinator-23](bug-coordinator-23.md), in several combinations. The best took the rival's longest wait from 53 s to 43 s at 500 ms, and from 43 s to 28 s at 200 ms, with the backlog still growing.
 Without the spacing the burst's fell from 42 s to 22 s, but was 32 s over six minutes, and coordinator-23 needs that spacing. None was kept. Peak beside both larger lanes needs a batch in nearly every block.
+Against the full blocks at 1 s, spacing batches by an eighth or a half of a block, instead of a quarter, left waits of 71 s and 74 s.
 
 **Why the turns stay.** Without them, a rival keeps a lane waiting until its deposits expire, however near the coordinators are ([contracts-8](bug-contracts-8.md)). And the simulation's distant coordinators fell behind before there were turns:
 over six minutes at 500 and 600 ms, with and without the burst, the longest waits were 41 to 61 s then, and 39 to 66 s with them. Some of that is the simulation's coarse clock, as coordinator-23 says. It has not been played on real processes.

@@ -41,9 +41,9 @@ type failover struct {
 	isUntried, wasRefused bool
 	// wasShutOut is about the last block in which it gave way.
 	wasShutOut bool
-	// share is the work that the rival did in that block, until judge has seen it. Before the block waryUntil, it gives
-	// way to nobody.
-	share, waryUntil uint64
+	// share is the work that the rival did in that block, and fullGas the gas that the block used, until judge has seen
+	// them. Before the block waryUntil, it gives way to nobody.
+	share, fullGas, waryUntil uint64
 	// base is how far the rival should have come by the head, and due how far by the block after it.
 	base, due counts
 }
@@ -150,19 +150,20 @@ func (f *failover) yield(block uint64) { f.crowdedUntil = block + crowding }
 
 // giveWay steps down at once, because a rival has done much of the work in a block that had no room for all of ours.
 // If that block had next to none of ours, the rival may have filled it, and then coming first would gain nothing.
-func (f *failover) giveWay(block, share uint64, wasShutOut bool) {
-	if block >= f.waryUntil {
-		f.active, f.steppedDownAt, f.share, f.wasShutOut = false, block, share, wasShutOut
+func (f *failover) giveWay(full ethrpc.Header, share uint64, wasShutOut bool) {
+	if full.Number >= f.waryUntil {
+		f.active, f.steppedDownAt, f.share, f.fullGas, f.wasShutOut = false, full.Number, share, full.Gas, wasShutOut
 	}
 }
 
 // judge follows a takeover by a coordinator that can keep up, with what the rival delivered in the head. One that works
-// only in the blocks in which we compete could otherwise have us give up every other block.
-func (f *failover) judge(block, delivered uint64) {
-	if delivered < f.share/4*3 {
-		f.waryUntil = block + probation
+// only in the blocks in which we compete could otherwise have us give up every other block. So could one that
+// lags although the head had room. That is measured against a block that was full, since gas may not be what limits them.
+func (f *failover) judge(head ethrpc.Header, delivered, traffic uint64) {
+	if delivered < f.share/4*3 || (delivered < traffic && head.Gas < f.fullGas/8*7) {
+		f.waryUntil = head.Number + probation
 	}
-	f.share = 0
+	f.share, f.fullGas = 0, 0
 }
 
 // ledgerClock tells the time of the destination's blocks by our own clock, which may be set wrong.

@@ -24,6 +24,8 @@ const (
 	inclusionGrace = 2 * time.Second
 	// shrinkAfter is how many fee bumps in a row may fail before the batches are taken to be too large for the blocks.
 	shrinkAfter = 4
+	// lastingShortage is how many short blocks must come before a full one, for a rival that lags to be given the next.
+	lastingShortage = 2
 )
 
 // pendingTx is a batch that has been sent to the mempool.
@@ -103,10 +105,10 @@ func (r *Relayer) reconcile(included uint64, areSignaturesVoid bool, now time.Ti
 		if r.delivered > 0 && next.at.missedBy(r.clock.local(r.head), now, inclusionGrace) {
 			r.failover.yield(r.head.Number)
 			// Replacing our batches would put them ahead of the rival's, which would then do the same.
-			// But one full block is no reason to leave the next to a rival that does not keep pace, if we can.
+			// But a few full blocks are no reason to leave the next to a rival that does not keep pace, if we can.
 			traffic := slices.Min(r.arrivals[:])
-			if hadRivals && r.failover.active && (r.delivered >= traffic || !r.hadRoom || r.flightLimit() < traffic) {
-				r.failover.giveWay(r.head.Number, min(r.delivered, traffic), byOthers >= r.delivered/4*3)
+			if hadRivals && r.failover.active && (r.delivered >= traffic || r.shortBlocks >= lastingShortage || r.flightLimit() < traffic) {
+				r.failover.giveWay(r.head, min(r.delivered, traffic), byOthers >= r.delivered/4*3)
 			}
 		}
 		switch {

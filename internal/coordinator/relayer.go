@@ -66,8 +66,8 @@ type Relayer struct {
 	// isKeepingUp means that some were consumed, and that no more were left than at the head before.
 	delivered, backlog uint64
 	isKeepingUp        bool
-	// hadRoom means that no recent block was full, or that the head before consumed as many entries as arrive for a block.
-	hadRoom bool
+	// shortBlocks is how many heads in a row before this one consumed fewer entries than arrive for a block, since one was full.
+	shortBlocks int
 	// arrivals are the entries that the source queued between each of the last heads, and queued its total at the last.
 	arrivals [2]uint64
 	queued   uint64
@@ -267,7 +267,9 @@ func (r *Relayer) adopt(head ethrpc.Header, status bridge.Status, included uint6
 	}
 	consumed := sum(r.cursors())
 	backlog := sum(r.signatures.signed()) - consumed
-	r.hadRoom = r.delivered >= slices.Min(r.arrivals[:]) || head.Number >= r.failover.crowdedUntil
+	if r.shortBlocks++; r.delivered >= slices.Min(r.arrivals[:]) || head.Number >= r.failover.crowdedUntil {
+		r.shortBlocks = 0
+	}
 	r.delivered = consumed - min(before.Consumed().Total(), consumed)
 	r.backlog, r.isKeepingUp = backlog, r.delivered > 0 && backlog <= r.backlog
 	r.failover.observe(r.cursors(), r.cappedLanes())
@@ -376,7 +378,7 @@ func (r *Relayer) watchRival(ctx context.Context, p planner, f forecast, now tim
 		// Just after a block, most of what the next one must carry has yet to arrive.
 		traffic := slices.Min(r.arrivals[:])
 		if keepsPace := r.flightLimit() >= traffic && sum(planned.cursors) >= min(sum(f.cursors)+traffic, sum(deliverable)); keepsPace {
-			r.failover.judge(r.head.Number, r.delivered)
+			r.failover.judge(r.head, r.delivered, traffic)
 			r.overtake(ctx)
 		}
 	}

@@ -49,6 +49,7 @@ type traffic struct {
 	// space, unless zero, is how many entries the calldata of one block can hold, and carried is how many all have held.
 	space, carried uint64
 	highestTip     int64
+	gasUsed        map[uint64]uint64 // by block
 	// stranger, if set, comes first in each block, and returns how much of the space it has taken.
 	stranger func(block uint64) uint64
 }
@@ -84,6 +85,7 @@ func newTraffic(t *testing.T, direction protocol.Direction) *traffic {
 	w := &traffic{
 		world: newWorld(t, direction, false), random: rand.New(rand.NewPCG(1, 2)), caps: defaults.Caps, perSecond: 300,
 		blockTime: time.Duration(evmtest.BlockSeconds[direction.Destination()]) * time.Second, receipts: map[common.Hash]ethrpc.Receipt{},
+		gasUsed: map[uint64]uint64{},
 	}
 	w.source.Batched, w.size, w.destination.Status.CheckpointSize = true, uint64(defaults.CheckpointSize), defaults.CheckpointSize
 	return w
@@ -114,6 +116,7 @@ func (w *traffic) join(roundTrip time.Duration, change func(*LedgerConfig)) *pee
 func (p *peer) stamp(header ethrpc.Header, err error) (ethrpc.Header, error) {
 	age := must.Get(p.Client.Head(p.t.Context())).Number - header.Number
 	header.Time = uint64(bridgetest.Start.Add(p.t.clock.Truncate(p.t.blockTime) - time.Duration(age)*p.t.blockTime).Unix())
+	header.Gas = p.t.gasUsed[header.Number]
 	return header, err
 }
 
@@ -227,6 +230,7 @@ func (w *traffic) mineDestination() {
 		}
 		w.receipts[tx.Hash()], w.highestTip = ethrpc.Receipt{Block: number, Succeeded: succeeded}, max(w.highestTip, tx.GasTipCap().Int64())
 	}
+	w.gasUsed[number] = (cmp.Or(w.space, math.MaxUint64) - space) * 40_000
 	w.publish()
 	for len(w.arrivals) > 0 {
 		if w.worstWait = max(w.worstWait, w.clock-w.arrivals[0].at); !w.arrivals[0].checkpoint.Within(w.destination.Status.Consumed()) {
@@ -444,6 +448,22 @@ func TestMintsKeepUpWhateverTheWayToTheBlockProducer(t *testing.T) {
 	}
 }
 
+// A stranger fills every tenth block, which makes two batches meet in the next. Nine tenths would be enough for peak.
+func TestAFarCoordinatorKeepsUpThoughSomeOfTheMintersBlocksAreFull(t *testing.T) {
+	t.Parallel()
+	w := newTraffic(t, protocol.Deposits)
+	w.space, w.stranger = 10_000, func(block uint64) uint64 {
+		if block%10 == 0 {
+			return w.space
+		}
+		return 0
+	}
+	p := w.join(10*tick, func(l *LedgerConfig) { *l = DefaultConfig().Brindle })
+	p.lag, p.jitter = 7*tick, 3*tick
+	w.run(2*time.Minute, nil)
+	knownbug.Expect(t, "coordinator-31", "a signed transfer waited", w.lateness())
+}
+
 func TestAStandbyTakesOverFromARivalOfAnyPace(t *testing.T) {
 	t.Parallel()
 	for name, c := range map[string]struct {
@@ -568,10 +588,15 @@ func TestAStrangerWhoFillsOneBlockDoesNotGetTheNext(t *testing.T) {
 	}
 }
 
-// Once two blocks in a row were full, the stranger looks like a twin in blocks that are too small.
+// Once three blocks in a row were full, the stranger looks like a twin in blocks that are too small, until one has room.
 func TestAStrangerWhoHasFilledTwoBlocksCannotSetThePace(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "coordinator-27", "a signed transfer waited", pester(t, "f"+strings.Repeat("fd", 5)).lateness())
+	must.NoError(t, pester(t, "f"+strings.Repeat("fd", 5)).lateness())
+	for _, start := range []string{"ff", "fff", "ffff"} {
+		if w := pester(t, start+strings.Repeat("fd", 5)); !w.isCurrent() {
+			t.Errorf("after %q the stranger set the pace, and a signed transfer waited %s", start, w.worstWait)
+		}
+	}
 }
 
 // Just after the short block, the backlog is small enough for the slow standby too.

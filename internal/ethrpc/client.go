@@ -78,6 +78,7 @@ type Header struct {
 	Parent  common.Hash
 	Time    uint64 // Unix seconds
 	BaseFee *big.Int
+	Gas     uint64 // that the block used
 }
 
 // Receipt is a transaction receipt without its logs.

@@ -68,13 +68,14 @@ type wireHeader struct {
 	Parent  common.Hash     `json:"parentHash"`
 	Time    hexutil.Uint64  `json:"timestamp"`
 	BaseFee hexutil.Big     `json:"baseFeePerGas"`
+	GasUsed hexutil.Uint64  `json:"gasUsed"`
 }
 
 func (w wireHeader) decode() (Header, error) {
 	if w.Number == nil || w.Hash == (common.Hash{}) {
 		return Header{}, errors.New("the node sent a block without its number or hash")
 	}
-	return Header{uint64(*w.Number), w.Hash, w.Parent, uint64(w.Time), w.BaseFee.ToInt()}, nil
+	return Header{uint64(*w.Number), w.Hash, w.Parent, uint64(w.Time), w.BaseFee.ToInt(), uint64(w.GasUsed)}, nil
 }
 
 // HeaderByHash implements Client.
