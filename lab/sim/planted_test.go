@@ -86,7 +86,7 @@ var bugs = []struct {
 	},
 	{
 		"signing only the block that has the tag", "internal/signer/tagged.go",
-		"return a.signSharedBlocks(ctx, final)", "return nil", "stalled|late",
+		"return a.signSharedBlocks(ctx, final.Number, final.Sent())", "return nil", "stalled|late",
 	},
 	{
 		"going by the confirmations under a tag", "internal/bridge/tagged.go",
