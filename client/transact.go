@@ -179,9 +179,6 @@ func (l *endpoint) attempt(ctx context.Context, account SmartAccount, call idemp
 	if next.isSponsored && l.keepsFailing(ctx, sent.byNonce, included) {
 		return refuse("%w", ErrFailingAuthorization)
 	}
-	if next.isSponsored && !outstanding && len(sent.byNonce) >= maxSponsoredNonces {
-		return refuse("%s has signed it with %d nonces, and may have paid for each, so check the nodes before you submit it again", key.Address(), maxSponsoredNonces)
-	}
 	next.Value = cmp.Or(next.Value, new(big.Int))
 	if next.Call, err = account.Execute(ctx, next.Call); err != nil {
 		return fmt.Errorf("prepare the call by %s: %w", account.Account, err)
@@ -211,6 +208,9 @@ func (l *endpoint) attempt(ctx context.Context, account SmartAccount, call idemp
 	}
 	if outstanding {
 		unsigned.Nonce = min(unsigned.Nonce, sent.nonce) // Replace it, or fill a gap that a reorg left before it.
+	}
+	if next.isSponsored && sent.byNonce[unsigned.Nonce] == nil && len(sent.byNonce) >= maxSponsoredNonces {
+		return refuse("%s has signed it with %d nonces, and may have paid for each, so check the nodes before you submit it again", key.Address(), maxSponsoredNonces)
 	}
 	tx, err := keys.SignTx(key, unsigned)
 	if err != nil {

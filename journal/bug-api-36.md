@@ -15,3 +15,4 @@ height is held back, because its destination has stalled or it cannot read its t
 **Cost.** The feed has a new field. Readers that do not know it ignore it.
 
 **Tried against it.** By reading, a signer gives no head while it is halted, or if it has never read its destination. That counts as a signer that lags. What is left is [api-38](bug-api-38.md).
+A second reading, by reading only: `head` is unverified, as `height` is, and reaches a denial only as the block that a quorum is at. So one or two signers that lie can neither raise that above every honest signer's, nor lower it below.

@@ -15,4 +15,4 @@ until the request's deadline. `pastRaces` then has no time left to look again.
 
 **Cost.** Such a lookup takes 2 s. Nodes that need over 2 s for a receipt are asked twice, and those that need over 4 s no longer answer within a lookup's 8 s.
 
-**Tried against it.** Nothing more. The story was not played again.
+**Tried against it.** A second reading ran the test under the race detector, and read that an undecided vote is never taken for "not found". The story was not played again.

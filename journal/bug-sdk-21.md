@@ -22,3 +22,5 @@ A second reading had the node fail every request for a receipt, and both clients
 is used, and Go asks most of its nodes. By reading, the limit cannot make a paid order look unpaid: it only ever says "not known".
 A third had a lone node say that there was no receipt, and both clients paid for 60 transactions. That looks like a lost nonce, so a sponsored call now signs with at most ten nonces, whatever
 its nodes say, and then ends as unconfirmed. So does an honest one that loses ten nonces to other programs. The same reading found [sdk-25](bug-sdk-25.md).
+A fourth had a lone node keep the transactions for later, and name a lower nonce each time. Each then seemed to replace the last, which the limit did not count, and both clients signed with more than ten nonces.
+The limit now applies to every new nonce, and the test has that node.

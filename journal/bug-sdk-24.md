@@ -13,4 +13,4 @@ Test: make sdk && go test -C lab ./e2e -count 1 -run '^TestTheSDKCopesWithNodesA
 
 **Cost.** None.
 
-**Tried against it.** Nothing more.
+**Tried against it.** A second reading ran the test, and read that an answer from a replica that is behind still goes first.

@@ -15,3 +15,4 @@ blocks, so do not submit it again", and the sponsor had paid for none.
 **Cost.** None.
 
 **Tried against it.** By reading, three nonces that other programs took still count if no receipt can be read, since nothing then tells them from reverts.
+A second reading ran the test seven times on a busy machine, and it passed each time.

@@ -91,3 +91,4 @@
 | The outside check's orders to a closed end, its successor's Vault, its 30 s for a lookup, and its proxies' threads | `move` closes the ends, and a denial now waits for a block | As strict, by reading: only `move` closes an end, and a lookup that timed out at 4 s was not judged at all, where now it is |
 | The list of promises, against its version at e7ea31b | Rows were added, and results rewritten | All 104 rows are there, and each promise, source, test of falsehood and list of limits is the same word for word. One limit is wider: X5 now also lets deposits wait for a signer's Brindle node, which is the recorded cost of monitor-5 |
 | `TestANodeOfAnIdleLedgerThatIsCutOffDoesNotPassForCurrentWithoutSigners` | It was an expected failure (clients-28) | Stricter, by reading: the same case and four more must give "cannot tell", and what is left has its own test |
+| `TestASenderCannotDrainItsSponsor` | It counts from the pending nonce, so that one case's last transaction is not charged to the next | Right, and stricter: the old cases keep their limit of five and their error, and must now pay for one and end before the timeout |

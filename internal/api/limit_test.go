@@ -9,6 +9,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"trestle.example/trestle/internal/knownbug"
 )
 
 func TestAFewClientsCannotTakeEveryStream(t *testing.T) {
@@ -108,4 +110,25 @@ func TestAFewClientsCannotTakeAllOfTheNodes(t *testing.T) {
 			}
 		})
 	}
+}
+
+// Ten clients have asked for unknown hashes at under node_rate for a slot, and another for one. Then the block comes.
+func TestAFewClientsCannotTakeEveryDenial(t *testing.T) {
+	var found error
+	synctest.Test(t, func(t *testing.T) {
+		limiter := newLimiter(DefaultConfig().Limits)
+		ctx, cancel := context.WithTimeout(context.WithValue(t.Context(), patientKey{}, true), lookupTimeout-12*time.Second)
+		defer cancel()
+		deny := func(n int) error {
+			return limiter.admitToNodes(context.WithValue(ctx, quotaKey{}, limiter.quota(&http.Request{RemoteAddr: fmt.Sprintf("192.0.2.%d:1", n)})))
+		}
+		var others sync.WaitGroup
+		for n := range 10 * 45 {
+			others.Go(func() { _ = deny(n % 10) })
+		}
+		synctest.Wait()
+		found = deny(99)
+		others.Wait()
+	})
+	knownbug.Expect(t, "api-39", "too many have of late", found)
 }

@@ -7,17 +7,21 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"math"
 	"math/big"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/ethereum/go-ethereum/accounts/abi/bind/v2"
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/core/vm"
 	"github.com/ethereum/go-ethereum/core/vm/program"
 
@@ -88,6 +92,47 @@ func TestASenderCannotDrainItsSponsor(t *testing.T) {
 			}
 		})
 	}
-	scenes := []string{"drained sponsor", "drained sponsor without receipts", "drained sponsor refused at first", "drained sponsor with receipts denied"}
+	// The node keeps every transaction for later, and names a lower nonce each time, so that each seems to replace the last.
+	t.Run("Go, falling nonces", func(t *testing.T) {
+		var asked atomic.Uint64
+		var kept sync.Map
+		server := httptest.NewServer(http.HandlerFunc(func(reply http.ResponseWriter, r *http.Request) {
+			body, _ := io.ReadAll(r.Body)
+			var call struct {
+				ID     json.RawMessage
+				Method string
+				Params []any
+			}
+			switch err := json.Unmarshal(body, &call); {
+			case err == nil && call.Method == "eth_getTransactionCount" && call.Params[1] == "pending":
+				fmt.Fprintf(reply, `{"jsonrpc":"2.0","id":%s,"result":"%#x"}`, call.ID, 1_000-asked.Add(1))
+			case err == nil && call.Method == "eth_sendRawTransaction":
+				var tx types.Transaction
+				_ = tx.UnmarshalBinary(common.FromHex(call.Params[0].(string)))
+				answer := `"error":{"code":-32000,"message":"the node is busy"}`
+				if kept.Store(tx.Nonce(), true); asked.Load() == 1 {
+					answer = fmt.Sprintf(`"result":"%s"`, tx.Hash())
+				}
+				fmt.Fprintf(reply, `{"jsonrpc":"2.0","id":%s,%s}`, call.ID, answer)
+			default:
+				r.Body = io.NopCloser(bytes.NewReader(body))
+				proxy.ServeHTTP(reply, r)
+			}
+		}))
+		t.Cleanup(server.Close)
+		config := w.clientFile().Config
+		config.Brindle.URLs = []string{server.URL}
+		ctx, cancel := context.WithTimeout(w.ctx, time.Minute)
+		defer cancel()
+		bait := client.Authorization{Order: client.Burn(w.alice.Address(), dollar, "bait"), From: sender, ValidBefore: math.MaxUint32}
+		_, err := w.connect(config).Submit(ctx, w.bob, bait)
+		if signed := len(maps.Collect(kept.Range)); signed == 0 || signed > 10 || ctx.Err() != nil || !errors.Is(err, client.ErrUnconfirmed) {
+			t.Errorf("the sponsor signed with %d nonces: %v", signed, err)
+		}
+	})
+	scenes := []string{
+		"drained sponsor", "drained sponsor without receipts", "drained sponsor refused at first", "drained sponsor with receipts denied",
+		"drained sponsor with falling nonces",
+	}
 	w.playScenes(sdkScenes, scenes, "CONTRACT_WALLET="+sender.Hex())
 }

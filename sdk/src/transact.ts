@@ -186,9 +186,6 @@ function submitWithKey(trestle: Trestle, ledger: Ledger, account: LocalAccount, 
 
     const step = await call.next(head)
     if (call.isSponsored && (await keepsFailing(ledger, byNonce, included))) throw new FailingAuthorizationError()
-    if (call.isSponsored && !outstanding && byNonce.size >= maxSponsoredNonces) {
-      throw new UnconfirmedError(`${address} may have paid for ${byNonce.size} transactions, so check its node first.`)
-    }
     const refuse = ifCurrent(trestle, ledger, head)
     const [request, fees, balance] = await Promise.all([
       simulate(ledger, address, step, head),
@@ -202,6 +199,9 @@ function submitWithKey(trestle: Trestle, ledger: Ledger, account: LocalAccount, 
       const next = await nextNonce()
       // The lower nonce replaces the last attempt, or fills a gap that a reorg left before it.
       const nonce = Math.min(next, outstanding?.nonce ?? next)
+      if (call.isSponsored && !byNonce.has(nonce) && byNonce.size >= maxSponsoredNonces) {
+        throw new UnconfirmedError(`${address} may have paid for ${byNonce.size} transactions, so check its node first.`)
+      }
       const serializedTransaction = await account.signTransaction({ chainId: ledger.chain_id, nonce, ...request, ...fees })
       sent.hasStarted = true
       if (!step.isApproval) {

@@ -327,6 +327,25 @@ await play({
     return drainSponsor(createTrestle({ ...config, brindle: custom({ request }, { retryCount: 0 }) }), 10, 'UnconfirmedError')
   },
 
+  // The node keeps every transaction for later, and names a lower nonce each time, so that each seems to replace the last.
+  async 'drained sponsor with falling nonces'() {
+    const real = config.brindle({})
+    const kept = new Set<number | undefined>()
+    let nonce = 1_000
+    const request = async (call: Call) => {
+      const [first, second] = Object(call).params ?? []
+      if (call.method === 'eth_getTransactionCount' && second === 'pending') return toHex(--nonce)
+      if (call.method !== 'eth_sendRawTransaction') return real.request(call)
+      if (kept.add(parseTransaction(first).nonce).size > 1) throw new Error('the node is busy')
+      return zeroHash
+    }
+    const trestle = createTrestle({ ...config, brindle: custom({ request }, { retryCount: 0 }) })
+    const order = burn({ to, amount: '1', reference: 'bait' })
+    const authorization = { order, from: contract, validBefore: 2 ** 32, batches: zeroHash, signature: '0x' } as const
+    await assert.rejects(submit(trestle, { account: wallet(3), authorization }), UnconfirmedError)
+    assert.ok(kept.size > 0 && kept.size <= 10, `the sponsor signed with ${kept.size} nonces`)
+  },
+
   async 'never indexed beside a replica that is behind'() {
     let [now, asked] = [Date.now(), 0]
     mock.method(Date, 'now', () => now)
