@@ -16,3 +16,4 @@ landed up to 41 s after the forgery, against 29 s with three nodes up. Without r
 
 **Tried against it.** Ten moments of Ashgrove's slot, with nodes 20 and 500 ms away: the hung node changed no pause's block. A node that answers each request just
 within the second was not measured.
+A further reading ran the test under the race detector, read `poll` for a majority that it could cut short, and found none.

@@ -12,6 +12,7 @@ admin had resumed only the Vault. In the other, one read failed just as the moni
 
 **Test.** One for each case. Both failed before the fix.
 
-**Cost.** By reading, if such a pause lands after all, and the node lags past a further theft and the other ledger's resume, the admin has to resume once more.
+**Cost.** If such a pause lands after all, and the node lags past a further theft and the other ledger's resume, the admin has to resume once more ([monitor-23](bug-monitor-23.md)).
 
 **Tried against it.** The tests of lagging, restarted and wiped monitors around a resume.
+A further reading reproduced that cost, which is now an open bug.

@@ -16,3 +16,5 @@ A timeout counted as that one try. The signer's log has one for block 23, which 
 **Test.** One read times out. Before the fix, three of the recent heights were missing fifteen blocks later. The story was not played again.
 
 **Cost.** A node that never answers for an old state is asked for it three times, and not once.
+
+**Tried against it.** A further reading ran the test under the race detector, and otherwise only read the change. It found nothing.

@@ -82,7 +82,11 @@ func Run(ctx context.Context, plan Plan, key keys.Key, options Options) error {
 		}
 		end.TokenSymbol = deployers[i].tokenSymbol(ctx)
 	}
-	deployment.Brindle.MakesEmptyBlocks = deployers[protocol.Brindle].makesEmptyBlocks(ctx, deployment.Brindle.DeployedAt)
+	if d := deployers[protocol.Brindle]; !d.hasFile {
+		if deployment.Brindle.MakesEmptyBlocks, err = d.makesEmptyBlocks(ctx, deployment.Brindle.DeployedAt); err != nil {
+			return d.wrap(err)
+		}
+	}
 	if err := VerifyPair(ctx, [2]Contract{deployers[0].Contract, deployers[1].Contract}); err != nil {
 		return err
 	}

@@ -140,15 +140,29 @@ func (c Contract) CheckBlocks(ctx context.Context, head ethrpc.Header, confirmat
 	return nil
 }
 
-// makesEmptyBlocks reports whether one of the blocks up to last is empty. In doubt it says no, so that signers do not wait for a chain
-// that is only idle.
-func (c Contract) makesEmptyBlocks(ctx context.Context, last uint64) bool {
-	for number := last; number > last-min(last, sampledBlocks); number-- {
-		if block, err := c.block(ctx, number); err == nil && block.Timestamp != 0 && len(block.Transactions) == 0 {
-			return true
-		}
+// makesEmptyBlocks reports whether the blocks up to last came without a break, and two in a row were empty. One is no sign, since some
+// chains that idle add one after each transaction. In doubt it says no, so that signers do not wait for a chain that is only idle.
+// SECURITY: every run must give the same answer, or a monitor's file could differ from the signers'. So a failed read is an error.
+func (c Contract) makesEmptyBlocks(ctx context.Context, last uint64) (found bool, _ error) {
+	if last < sampledBlocks {
+		return false, nil
 	}
-	return false
+	var child wireBlock
+	for number := last; number > last-sampledBlocks; number-- {
+		block, err := c.block(ctx, number)
+		if err == nil && block.Timestamp == 0 {
+			err = ethrpc.ErrNotFound
+		}
+		if err != nil {
+			return false, fmt.Errorf("read block %d: %w", number, err)
+		}
+		if child.Timestamp > block.Timestamp+protocol.MaxPace {
+			return false, nil
+		}
+		found = found || (number < last && len(block.Transactions)+len(child.Transactions) == 0)
+		child = block
+	}
+	return found, nil
 }
 
 func secondsBetween(earlier, later uint64) time.Duration {

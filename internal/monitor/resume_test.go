@@ -450,3 +450,40 @@ func TestATheftThatAnotherPausesInBackdatedBlocksPausesTheVault(t *testing.T) {
 	}
 	knownbug.Expect(t, "monitor-16", "not paused", found)
 }
+
+// A pause that the monitor has given up for lost lands just after a theft. The Brindle node shows both only after the Vault's resume.
+func TestAPauseThatLandsMinutesLateDoesNotUndoAResume(t *testing.T) {
+	w := start(t)
+	node := w.nodes[brindle]
+	node.Lag = 3 * time.Minute
+	w.run(3 * time.Minute)
+	var late *types.Transaction
+	node.Refuse = func(tx *types.Transaction) error { late = tx; return evmtest.ErrLost }
+	w.drain(unit)
+	w.run(30 * time.Second)
+	w.gift(2 * unit)
+	w.nextBlock(ashgrove)
+	w.asAdmin(ashgrove, w.resumption(ashgrove))
+	w.run(5 * time.Minute)
+	node.Refuse = nil
+	w.wantRunning()
+
+	w.forge(brindle, 1, w.loot(brindle, 900*unit))
+	w.run(5 * time.Second)
+	if err := node.Send(t.Context(), late); err != nil {
+		t.Fatal(err)
+	}
+	if w.run(5 * time.Second); !w.status(brindle).Paused {
+		t.Fatal("the late pause has not landed")
+	}
+	w.asAdmin(ashgrove, vault.PackPause())
+	w.asAdmin(ashgrove, w.resumption(ashgrove))
+	if w.run(4 * time.Minute); !slices.Contains(w.findings(), judge.Forgery) {
+		t.Fatalf("the forgery was missed: %v", w.findings())
+	}
+	var found error
+	if w.status(ashgrove).Paused {
+		found = errors.New("the Vault is paused again")
+	}
+	knownbug.Expect(t, "monitor-23", "paused again", found)
+}

@@ -195,7 +195,8 @@ func TestDeployLeavesNoFileWithTheWrongBlocks(t *testing.T) {
 	}
 	refuses(1)
 	refuses(1_000)
-	w.brindle.do("anvil_mine", 1)
+	w.brindle.do("anvil_setBlockTimestampInterval", 1)
+	w.brindle.do("anvil_mine", 32)
 	w.must(run())
 	w.must(run())
 	if file := w.read(deployer.path("deployment.toml")); strings.Count(file, "makes_empty_blocks = true") != 1 {
