@@ -14,4 +14,4 @@ Test: go test ./internal/api -count 1 -run '^TestAFewClientsCannotTakeAllOfTheNo
 **Cost.** Busy clients share a burst of 50 requests, where it was 100. Someone with 25 addresses can still use up the rate, as with any limit by address.
 
 **Tried against it.** A first version let denials into the reserve, and the case of 20 clients failed.
-A second reading found that the modest share does not get a denial past the queue of denials, which is [api-39](bug-api-39.md).
+A second reading found that the modest share did not get a denial past the queue of denials, which was [api-39](bug-api-39.md).

@@ -1,16 +1,18 @@
-Status: open
-Test: go test ./internal/api -count 1 -run '^TestAFewClientsCannotTakeEveryDenial$'
+Status: fixed
+Test: go test ./internal/api -count 1 -run '^Test(AFewClientsCannotTakeEveryDenial|AModestClientGetsItsDenialsInAFlood)$'
 
-# A few clients can turn everyone's denials of a hash into a 429
+# A few clients could turn everyone's denials of a hash into a 429
 
-**How it shows.** In a second reading of [api-35](bug-api-35.md). Ten clients ask for unknown hashes, within `node_rate` in all. Another asks for one, waits for the block, and gets a 429
-where a 404 was due. In a model of six slots, two clients that asked as often as they could had 5 of a third's 40 such lookups refused. No answer is wrong.
+**How it showed.** In a second reading of [api-35](bug-api-35.md). Ten clients ask for unknown hashes, within `node_rate` in all. Another asks for one, waits for the block, and gets a 429
+where a 404 was due. Over six slots, two clients that asked as often as they could had 5 of a third's 40 such lookups refused. No answer was wrong.
 
-**Cause.** Denials queue in order for their half of `node_rate`, before a client's modest share is looked at. Those of one slot also spend that share at once, which leaves none for the client's next lookup.
+**Cause.** Denials queued in order of arrival for their half of `node_rate`. Those of one slot also spent a client's modest share at once, which left none for its next lookup.
 
-**Why it is open.** A fix is possible, and the one that was tried was not finished. It had denials poll for their turn, with the modest share first and charged to the others. Beside 2 to 20 clients it refused
-one of 6,000 lookups, but it gave up the queue's order, and had up to 1,024 requests poll twenty times a second. It needs a queue that serves clients in turn.
+**Fix.** A client has one denial at a time in that queue, so clients take turns. A denial leaves the last token of the modest share, and may use the share as it refills.
 
-**Test.** The ten clients, against the limiter, as an expected failure.
+**Test.** Both loads, against the limiter. Both failed without the fix.
 
-**Tried against it.** Nothing more.
+**Cost.** None. Beside 20 clients that flood it with denials, a client gets about one a second.
+
+**Tried against it.** Forty runs each beside 2, 6 and 20 clients that ask for denials, for other lookups, or for both, and none of the modest client's lookups was refused.
+A first version had all denials poll for their turn, and still refused one.

@@ -43,6 +43,7 @@ type quota struct {
 	modest           *rate.Limiter // the part of nodes that goes before other clients' further requests
 	streams, waiting int
 	turn             chan struct{} // held by the one stream of the client that reads the index or waits to
+	queued           chan struct{} // held by the one denial of the client that queues for the nodes
 }
 
 // quotaKey is the context key of a request's quota.
@@ -70,7 +71,7 @@ func (l *limiter) quota(r *http.Request) *quota {
 		return known
 	}
 	fresh := &quota{requests: perSecond(l.Rate), nodes: perSecond(max(l.NodeRate/2, 1)), turn: make(chan struct{}, 1)}
-	fresh.modest = perSecond(max(l.NodeRate/modestClients, 1))
+	fresh.modest, fresh.queued = perSecond(max(l.NodeRate/modestClients, 1)), make(chan struct{}, 1)
 	if known, found, _ := l.quotas.PeekOrAdd(network, fresh); found {
 		return known
 	}
@@ -87,17 +88,33 @@ type patientKey struct{}
 func (l *limiter) admitToNodes(ctx context.Context) error {
 	own, isPatient := quotaOf(ctx), ctx.Value(patientKey{}) != nil
 	passes := func(limit *rate.Limiter) bool { return limit.Allow() || (isPatient && limit.Wait(ctx) == nil) }
-	leavesReserve := func() bool {
-		for l.nodes.Tokens() < float64(l.NodeRate+1) {
-			if !isPatient || !service.Sleep(ctx, reserveRecheck) {
+	hasShare := func() bool {
+		if !isPatient {
+			return own.modest.Allow() || l.nodes.Tokens() >= float64(l.NodeRate+1)
+		}
+		// A denial leaves the last of the modest share to the client's next lookup, which cannot wait.
+		for (own.modest.Tokens() < 2 || !own.modest.Allow()) && l.nodes.Tokens() < float64(l.NodeRate+1) {
+			if !service.Sleep(ctx, reserveRecheck) {
 				return false
 			}
 		}
 		return true
 	}
-	if passes(own.nodes) && (!isPatient || passes(l.patient)) && (own.modest.Allow() || leavesReserve()) && passes(l.nodes) {
+	if isPatient { // With one denial each in the queue, clients take turns.
+		select {
+		case own.queued <- struct{}{}:
+			defer func() { <-own.queued }()
+		case <-ctx.Done():
+			return errNodesBusy()
+		}
+	}
+	if passes(own.nodes) && (!isPatient || passes(l.patient)) && hasShare() && passes(l.nodes) {
 		return nil
 	}
+	return errNodesBusy()
+}
+
+func errNodesBusy() error {
 	return tryAgain(huma.Error429TooManyRequests("The answer needs a ledger's node, and too many have of late. Try again in a second."))
 }
 

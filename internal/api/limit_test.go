@@ -9,8 +9,6 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
-
-	"trestle.example/trestle/internal/knownbug"
 )
 
 func TestAFewClientsCannotTakeEveryStream(t *testing.T) {
@@ -114,7 +112,6 @@ func TestAFewClientsCannotTakeAllOfTheNodes(t *testing.T) {
 
 // Ten clients have asked for unknown hashes at under node_rate for a slot, and another for one. Then the block comes.
 func TestAFewClientsCannotTakeEveryDenial(t *testing.T) {
-	var found error
 	synctest.Test(t, func(t *testing.T) {
 		limiter := newLimiter(DefaultConfig().Limits)
 		ctx, cancel := context.WithTimeout(context.WithValue(t.Context(), patientKey{}, true), lookupTimeout-12*time.Second)
@@ -127,8 +124,60 @@ func TestAFewClientsCannotTakeEveryDenial(t *testing.T) {
 			others.Go(func() { _ = deny(n % 10) })
 		}
 		synctest.Wait()
-		found = deny(99)
+		if err := deny(99); err != nil {
+			t.Error(err)
+		}
 		others.Wait()
 	})
-	knownbug.Expect(t, "api-39", "too many have of late", found)
+}
+
+// Each of the others asks as often as it may for unknown hashes, whose denials go on at each block, or for what needs a node at once.
+func TestAModestClientGetsItsDenialsInAFlood(t *testing.T) {
+	const slot = 12 * time.Second
+	for _, c := range []struct{ others, deniers int }{{2, 2}, {6, 3}} {
+		synctest.Test(t, func(t *testing.T) {
+			limiter, start := newLimiter(DefaultConfig().Limits), time.Now()
+			client := func(n int) context.Context {
+				return context.WithValue(t.Context(), quotaKey{}, limiter.quota(&http.Request{RemoteAddr: fmt.Sprintf("192.0.2.%d:1", n)}))
+			}
+			deny := func(ctx context.Context, delay time.Duration) error {
+				ctx, cancel := context.WithTimeout(ctx, lookupTimeout)
+				defer cancel()
+				if err := limiter.admitToNodes(ctx); err != nil {
+					return err
+				}
+				release, err := limiter.admitWait(ctx)
+				if err != nil {
+					return err
+				}
+				time.Sleep(slot - time.Since(start)%slot + delay)
+				release()
+				return limiter.admitToNodes(context.WithValue(ctx, patientKey{}, true))
+			}
+			var all sync.WaitGroup
+			for n := range c.others {
+				all.Go(func() {
+					for ctx := client(n); time.Since(start) < 6*slot; time.Sleep(time.Duration(11+n) * time.Millisecond) {
+						if n < c.deniers {
+							all.Go(func() { _ = deny(ctx, 0) })
+						} else {
+							_ = limiter.admitToNodes(ctx)
+						}
+					}
+				})
+			}
+			var refused atomic.Int64
+			for range 40 {
+				time.Sleep(1501 * time.Millisecond)
+				all.Go(func() {
+					if deny(client(99), time.Millisecond) != nil {
+						refused.Add(1)
+					}
+				})
+			}
+			if all.Wait(); refused.Load() > 0 {
+				t.Errorf("beside %+v, %d of 40 denials were refused", c, refused.Load())
+			}
+		})
+	}
 }
