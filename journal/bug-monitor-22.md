@@ -17,3 +17,4 @@ The manual now forbids editing it. Nothing detects such an edit, as nothing dete
 **Cost.** A Brindle with one confirmation that was busy or young at deployment gets no key, and so stays under [monitor-15](bug-monitor-15.md).
 
 **Tried against it.** A deployment to anvil still gets the key. A chain that starts to idle only later was not run: by reading, its deposits are late, and do not stop.
+A second reading, of the change alone, found nothing.

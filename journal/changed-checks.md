@@ -92,3 +92,4 @@
 | The list of promises, against its version at e7ea31b | Rows were added, and results rewritten | All 104 rows are there, and each promise, source, test of falsehood and list of limits is the same word for word. One limit is wider: X5 now also lets deposits wait for a signer's Brindle node, which is the recorded cost of monitor-5 |
 | `TestANodeOfAnIdleLedgerThatIsCutOffDoesNotPassForCurrentWithoutSigners` | It was an expected failure (clients-28) | Stricter, by reading: the same case and four more must give "cannot tell", and what is left has its own test |
 | `TestASenderCannotDrainItsSponsor` | It counts from the pending nonce, so that one case's last transaction is not charged to the next | Right, and stricter: the old cases keep their limit of five and their error, and must now pay for one and end before the timeout |
+| `TestDeployLeavesNoFileWithTheWrongBlocks` | One empty block no longer earns `makes_empty_blocks` (monitor-22), so it mines 32, a second apart | Right, by reading: its assertions are the same |

@@ -146,7 +146,7 @@ a test of one case broke many such rows. **Open** names the bugs of [the README]
 | S1 | A signer signs only what is final on its own node | the brief, signer.md | a checkpoint that it serves is false or early |  | Held | Held in the stories without an incident |
 | S2 | It halts on a too-deep reorg and only then, stays so, and takes up the repair | signer.md | its feed's state does not match the reorgs | X13 | Held | Held: `upheaval`, and no false halt in any other |
 | S3 | `signing` means caught up. After a wipe it signs the same checkpoints | the brief, signer.md | its feed's height is behind the ledger's | X5 | **Broken** (A14) | Held after each restart and wipe, and against its own node throughout. No story has a long freeze ([outside-4](bug-outside-4.md), fixed) |
-| S4 | It serves a checkpoint until that is settled. It has no peers, and its feed leaks no paths | signer.md | a feed has a gap | X24 | Held in part | Serving held, in `peak` too after [outside-2](bug-outside-2.md). A client cannot see the rest. **Open** for recent heights whose state timed out ([outside-8](bug-outside-8.md)) |
+| S4 | It serves a checkpoint until that is settled. It has no peers, and its feed leaks no paths | signer.md | a feed has a gap | X24 | Held in part | Serving held, in `peak` too after [outside-2](bug-outside-2.md). A client cannot see the rest. Fixed for recent heights whose state timed out ([outside-8](bug-outside-8.md)) |
 | S5 | Lane checkpoints are true and final, and none that is needed is left out | signer.md | one is false, early or missing |  |  | Held in the stories without an incident |
 
 ### Monitor, audit and recovery
