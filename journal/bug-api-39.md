@@ -16,3 +16,4 @@ where a 404 was due. Over six slots, two clients that asked as often as they cou
 
 **Tried against it.** Forty runs each beside 2, 6 and 20 clients that ask for denials, for other lookups, or for both, and none of the modest client's lookups was refused.
 A first version had all denials poll for their turn, and still refused one.
+A second reading, of the change alone, found nothing.

@@ -24,3 +24,4 @@ A third had a lone node say that there was no receipt, and both clients paid for
 its nodes say, and then ends as unconfirmed. So does an honest one that loses ten nonces to other programs. The same reading found [sdk-25](bug-sdk-25.md).
 A fourth had a lone node keep the transactions for later, and name a lower nonce each time. Each then seemed to replace the last, which the limit did not count, and both clients signed with more than ten nonces.
 The limit now applies to every new nonce, and the test has that node.
+A last reading, of the limit on every new nonce alone, found nothing.

@@ -190,6 +190,25 @@ func TestAHaltIsAStallThoughMostSignersAreDown(t *testing.T) {
 	knownbug.Expect(t, "api-38", "degraded stale", found)
 }
 
+// The replica sees the same as in TestHealth's "they have stopped, and two signers missed the last block".
+func TestACutWithOneSignerIsNoStallThoughTwoOthersLag(t *testing.T) {
+	r := newSignedReplica(t)
+	r.deposit(alice, bob, 5)
+	r.wait(10)
+	r.clock.Add(70)
+	for side, tally := range r.tallies {
+		for i, lag := range []uint64{0, 1, 1} {
+			tally.feeds[i].height, tally.feeds[i].HeardAt = r.ledgers[side].tip().Number-lag, r.now()
+		}
+	}
+	r.index()
+	var found error
+	if got := fetch[Status](r, "/v1/status").Health; got.Health != healthDegraded {
+		found = fmt.Errorf("the health is %s %s", got.Health, got.Reason)
+	}
+	knownbug.Expect(t, "api-38", "stalled delivery", found)
+}
+
 func TestNothingIsPromisedWhileTransfersAreStuck(t *testing.T) {
 	r := newSignedReplica(t)
 	path := "/v1/transactions/" + r.deposit(alice, bob, 5)
