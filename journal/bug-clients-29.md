@@ -16,3 +16,4 @@ that is over by the clock, or before it finds nothing to do. Commands without a 
 **Cost.** An empty transaction, at most every 5 s while a block is needed.
 
 **Tried against it.** Only by reading, beyond the test. The empty transaction waits for the key's pending ones as a call does, and `cancel-all --watch` sends none.
+A second reading ran the test three times, and found [clients-31](bug-clients-31.md). By reading, a command without `--send` has no key and sends none, and `pause` waits for none.

@@ -15,3 +15,4 @@ That wait then reported nothing that was not final, nor a dropped transaction, a
 **Cost.** Those requests.
 
 **Tried against it.** By reading: while fewer than three honest signers answer, a liar can still withhold what is not final, which is the cost that clients-24 records.
+A second reading, of the code alone, found nothing more. `audit` and `admin` ask once, so there a liar's time ends in an error or a bounded wait, and the command can be run again.

@@ -93,3 +93,5 @@
 | `TestANodeOfAnIdleLedgerThatIsCutOffDoesNotPassForCurrentWithoutSigners` | It was an expected failure (clients-28) | Stricter, by reading: the same case and four more must give "cannot tell", and what is left has its own test |
 | `TestASenderCannotDrainItsSponsor` | It counts from the pending nonce, so that one case's last transaction is not charged to the next | Right, and stricter: the old cases keep their limit of five and their error, and must now pay for one and end before the timeout |
 | `TestDeployLeavesNoFileWithTheWrongBlocks` | One empty block no longer earns `makes_empty_blocks` (monitor-22), so it mines 32, a second apart | Right, by reading: its assertions are the same |
+| The client's tests of an idle ledger, whose signers give a head's hash | The client compares hashes and not heights (clients-28) | As strict: the same cases and assertions. They fail if two signers are enough, or if the hash is ignored. Asking for a balance only after a right status is stricter, since its error could hide a wrong one |
+| The tests of a postponement, and the invariants' forecast, again | The rule is four idle blocks for 20 (contracts-22) | As strict, by a further reading alone: only the rule's numbers changed, both of its edges are still asserted, and the forecast has the contract's new condition |

@@ -23,6 +23,8 @@ import (
 const (
 	// bumpAfter is how many blocks a transaction may wait before its fee is bumped.
 	bumpAfter = 3
+	// idleBumpAfter is how long it may wait on a ledger that idles, where it may be all that could cause a block.
+	idleBumpAfter = 15 * time.Second
 	// maxNonces is how many nonces a call tries while other transactions of its key take them.
 	maxNonces = 8
 )
@@ -205,7 +207,7 @@ type pendingTx struct {
 	sender  *txmgr.Sender
 	sent    []txmgr.Sent
 	nonces  int
-	since   uint64 // the head at the last send, or when the nonce last looked wrong
+	since   moment // the head at the last send, or when the nonce last looked wrong
 	suspect bool   // The last look found the nonce used, or the one before it unused.
 	receipt *ethrpc.Receipt
 	// isHearsay means that one node gave the receipt alone. That is enough to stop sending, and not to report.
@@ -213,13 +215,27 @@ type pendingTx struct {
 	isFinal   bool
 }
 
+// moment is a ledger's height, and when it was seen.
+type moment struct {
+	block uint64
+	at    time.Time
+}
+
+func (c *Contract) momentOf(head ethrpc.Header) moment { return moment{head.Number, c.now()} }
+
+// hasWaited reports whether a transaction that has been pending since a moment is stuck.
+func (c *Contract) hasWaited(since moment, head ethrpc.Header) bool {
+	return head.Number >= since.block+bumpAfter || c.Fresh.MayIdle() && c.now().Sub(since.at) >= idleBumpAfter
+}
+
 func (tx *pendingTx) wrap(err error) error {
 	return fmt.Errorf("%s: %s: %w", tx.call.Contract.Side, tx.call.Summary, err)
 }
 
 // advance looks for a call's receipt on the tip's branch. Without one, it sends the call again with a higher fee whenever it has
-// waited for bumpAfter blocks.
+// waited for too long.
 func (o Options) advance(ctx context.Context, tx *pendingTx, t tip) error {
+	contract := tx.call.Contract
 	if tx.isHearsay {
 		tx.receipt, tx.isHearsay = nil, false
 	}
@@ -228,9 +244,9 @@ func (o Options) advance(ctx context.Context, tx *pendingTx, t tip) error {
 			return err
 		}
 		o.say("%s: block %d is gone, and with it the call to %s", tx.call.Contract.Side, tx.receipt.Block, tx.call.Summary)
-		tx.receipt, tx.since, tx.suspect = nil, t.head.Number, false
+		tx.receipt, tx.since, tx.suspect = nil, contract.momentOf(t.head), false
 	}
-	if err := o.findReceipt(ctx, tx, t); err != nil || tx.receipt != nil || t.head.Number < tx.since+bumpAfter {
+	if err := o.findReceipt(ctx, tx, t); err != nil || tx.receipt != nil || !contract.hasWaited(tx.since, t.head) {
 		return err
 	}
 
@@ -239,11 +255,9 @@ func (o Options) advance(ctx context.Context, tx *pendingTx, t tip) error {
 	case err != nil:
 		return err
 	case included == nonce:
-		tx.sender.Abandon()
-		tx.sender.BumpFee()
-		return tx.submit(ctx, t.head)
+		return tx.bump(ctx, t.head)
 	case !tx.suspect: // The receipt may be late, or a transaction that a reorg removed may come back.
-		tx.since, tx.suspect = t.head.Number, true
+		tx.since, tx.suspect = contract.momentOf(t.head), true
 		return nil
 	case included < nonce && tx.call.staysBehind:
 		// SECURITY: if it stayed in the mempool, it would follow whatever the key sends next.
@@ -266,7 +280,7 @@ func (o Options) advance(ctx context.Context, tx *pendingTx, t tip) error {
 //
 // SECURITY: if the call moved to the first free nonce instead, its old copy would stay in the mempool, and undo a later command.
 func (tx *pendingTx) fillGap(ctx context.Context, head ethrpc.Header, included, nonce uint64) error {
-	tx.since = head.Number
+	tx.since = tx.call.Contract.momentOf(head)
 	tx.sender.BumpFee()
 	// SECURITY: the lowest nonce comes last, since it releases whatever still waits above it, such as a resume. A pause undoes that.
 	for above := nonce; above > included; above-- {
@@ -349,20 +363,42 @@ func (o Options) NudgeIdle(contracts []*Contract) {
 			continue
 		}
 		var last time.Time
+		empty := &pendingTx{call: Call{Contract: contract, To: o.Key.Address()}}
 		contract.Fresh.Nudge = func(ctx context.Context) {
 			if time.Since(last) < nudgeEvery {
 				return
 			}
 			ctx, cancel := context.WithTimeout(ctx, nudgeTimeout)
 			defer cancel()
-			if err := o.start(ctx, &pendingTx{call: Call{Contract: contract, To: o.Key.Address()}}); err != nil {
+			if isSent, err := o.sendEmpty(ctx, empty); err != nil {
 				o.say("%s: a new block is needed, and no empty transaction could be sent: %v", contract.Side, err)
-			} else {
+			} else if isSent {
 				o.say("%s: sent an empty transaction, to get a new block", contract.Side)
 			}
 			last = time.Now()
 		}
 	}
+}
+
+// sendEmpty sends another empty transaction, unless the last is still pending. That one is bumped as a call is.
+func (o Options) sendEmpty(ctx context.Context, tx *pendingTx) (isSent bool, _ error) {
+	if contract := tx.call.Contract; len(tx.sent) > 0 {
+		t, _, err := contract.readTip(ctx, false)
+		if err != nil {
+			return false, err
+		}
+		switch included, err := tx.sender.Observe(ctx, t.head); {
+		case err != nil:
+			return false, err
+		case included != tx.sent[0].Nonce:
+		case contract.hasWaited(tx.since, t.head):
+			return true, tx.bump(ctx, t.head)
+		default:
+			return false, nil
+		}
+	}
+	*tx = pendingTx{call: tx.call}
+	return true, o.start(ctx, tx)
 }
 
 func (c *Contract) nudge(ctx context.Context) {
@@ -390,8 +426,14 @@ func (r resender) Send(ctx context.Context, tx *types.Transaction) error {
 	return refusal
 }
 
+func (tx *pendingTx) bump(ctx context.Context, head ethrpc.Header) error {
+	tx.sender.Abandon()
+	tx.sender.BumpFee()
+	return tx.submit(ctx, head)
+}
+
 func (tx *pendingTx) submit(ctx context.Context, head ethrpc.Header) error {
-	tx.since = head.Number
+	tx.since = tx.call.Contract.momentOf(head)
 	sent, err := tx.sender.Send(ctx, tx.call.To, tx.call.Data, tx.gas)
 	if err == nil {
 		tx.sent, tx.suspect = append(tx.sent, sent), false
@@ -400,11 +442,12 @@ func (tx *pendingTx) submit(ctx context.Context, head ethrpc.Header) error {
 }
 
 // awaitIdleKey lets a transaction that the account already has in the mempool be included, so that two commands with one
-// key do not replace each other's transactions for ever. One that is still there after bumpAfter blocks is stuck, and the
+// key do not replace each other's transactions for ever. One that is still there when it is due for a bump is stuck, and the
 // caller goes on to replace it. An error also ends the wait, since the caller's next request will report it.
 func (c *Contract) awaitIdleKey(ctx context.Context, account common.Address) {
 	_, first, _, err := c.latest(ctx)
-	for head := first; err == nil && head.Number < first.Number+bumpAfter; _, head, _, err = c.latest(ctx) {
+	since := c.momentOf(first)
+	for head := first; err == nil && !c.hasWaited(since, head); _, head, _, err = c.latest(ctx) {
 		included, err := ethrpc.Median(c.RPC).Nonce(ctx, account, head.Hash)
 		if err != nil || c.nodes == nil || c.Fresh.Check(head) != nil {
 			return
