@@ -17,3 +17,4 @@ could deliver it. At peak the remittances' p99 was 70 s, against 23 s without th
 **Tried against it.** Its author ran rivals that leave blocks empty, at two rates and three distances. Lane 1's p99 stayed within 13 s.
 A second reading broke the first form, two idle blocks for twelve, with a rival that serves only lane 0 ([contracts-22](bug-contracts-22.md)). By reading, a postponement changes only when an announcement binds, and never its end.
 `scripts/mutate` removed each guard of the offers, turns and parts in turn, and a test noticed every one.
+With every coordinator 100 ms or more from its node, this case still misses P5, which is part of [coordinator-31](bug-coordinator-31.md).

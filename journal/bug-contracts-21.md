@@ -19,3 +19,6 @@ The block's gas limit could excuse the second case, but not a repricing or a lim
 is worse than it was, and only while somebody pays a third of an ether a second.
 
 **Until then.** If a checkpoint does not fit a block, have the admin lower the checkpoint size. A deposit that waits past its deadline is refunded.
+
+**Tried against it.** A further reading ran eight patterns of the base fee between 50 and 62 gwei, with and without large deposits. The remittances missed P5 only at peak with a fee that crossed about 59 gwei in every block, at worst with a p99 of 47 s, and one run
+found [coordinator-33](bug-coordinator-33.md). Without the rival's parts, or without the announcements, the three cases have a p99 of 10 s or less, which `TestLateMintsNeedTheirStatedCauses` keeps. In the small blocks, the lane moves by about one checkpoint in 18 s. It built no fix.

@@ -12,7 +12,9 @@ and 44 s at 20 deposits a second. Before the fix of [contracts-20](bug-contracts
 
 **Test.** Both rates, which failed before. The larger lanes' p99 is 11 s. `Turns.t.sol` has the rule, and the invariants forecast it.
 
-**Cost.** Under announcements that no coordinator can serve, with a signer 15 s behind, the remittances' p99 is 28 s, against 25 s. A new deployment is needed.
+**Cost.** Under announcements that no coordinator can serve, with a signer 15 s behind, the remittances' p99 is 28 s, against 25 s. With every coordinator 100 ms from its node it is 34 s, against 28 s, and at 200 ms 48 s, against 30 s. A new deployment is needed.
 
 **Tried against it.** Its author ran two and three idle blocks, which were not enough, and a rival that wins every block but the four after an announcement binds, under which no wait exceeded 15 s.
 From 1 s away the gaps are still long enough, which is part of [coordinator-31](bug-coordinator-31.md).
+A second reading ran contracts-20's case with other phases, rates of large deposits and distances. Up to 50 ms the remittances' p99 stayed at 29 s or less, although a few waited 34 s. From 100 ms it breaks P5, which this fix made worse,
+and which is now a case of coordinator-31. By reading, the contract, the coordinator's forecast and the invariants have the same rule.

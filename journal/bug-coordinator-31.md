@@ -1,16 +1,19 @@
 Status: open
-Test: go test -C lab ./sim -count 1 -run '^Test(DistantCoordinatorsKeepP5|VeryDistantCoordinatorsKeepP5ForLargeDeposits)AtAContestedMinter$'
+Test: go test -C lab ./sim -count 1 -run '^Test(DistantCoordinatorsKeepP5|DistantCoordinatorsKeepP5UnderEarlyAnnouncements|VeryDistantCoordinatorsKeepP5ForLargeDeposits)AtAContestedMinter$'
 
 # Coordinators far from their Brindle nodes fall behind peak if the Minter's blocks are contested
 
 **How it shows.** In the simulation, with both coordinators 500 ms from their nodes, a rival that takes only the blocks that they are about to use makes mints wait 53 s, and the backlog grows. At 200 ms the p99 was 36 s.
 At 500 ms a burst of 200 of the largest deposits is enough, with no rival: the p99 was 42 s, and 30 s at e7ea31b.
 At 1 s and half of peak, a rival that prefers lane 0 makes the largest deposits wait 76 s.
+With a signer 15 s behind, and two dishonest ones that let a stranger announce early ([contracts-20](bug-contracts-20.md)), the remittances' p99 over five minutes is 34 s at 100 ms, and 48 s and growing at 200 ms.
+Without the stranger it is 28 s and 27 s. The fix of [contracts-22](bug-contracts-22.md) made this case worse: before it, the figures were 28 s and 30 s.
 In a model with one coordinator 1 s away and 300 ms of jitter, a stranger who fills every fifth or tenth block makes mints wait 35 s to 82 s within three minutes, by the timing.
 `TestAFarCoordinatorKeepsUpThoughSomeOfTheMintersBlocksAreFull` in `internal/coordinator` shows that.
 
 **Cause.** Peak needs eight of the Minter's twelve blocks. A distant coordinator reaches about two in three once its batches have met another's, since it then spaces them out, and simulates before it sends again.
 The larger lanes' turns take from those. From 1 s away it leaves four blocks idle, which postpones those turns ([contracts-22](bug-contracts-22.md)).
+An announcement that it cannot serve takes four blocks at a time, and it is late for some of the others.
 
 **Why it is open.** The fix of [coordinator-30](bug-coordinator-30.md) took 50 s to 36 s at 200 ms, and changed nothing at 500 ms. A second attempt had the coordinator keep its batches in flight after a loss, skip the simulation,
 send behind a batch that a cap stops, and drop the spacing of [coordinator-23](bug-coordinator-23.md), in several combinations. The best took the rival's longest wait from 53 s to 43 s at 500 ms, and from 43 s to 28 s at 200 ms, with the backlog still growing.
@@ -23,3 +26,6 @@ over six minutes at 500 and 600 ms, with and without the burst, the longest wait
 **Why the postponement stays.** Without it, the largest deposits waited 34 s at 1 s, but the remittances 53 s, and [contracts-20](bug-contracts-20.md) broke P5 with near coordinators too.
 
 **Until then.** Run one coordinator near its Brindle node. A deposit that waits past its deadline is refunded.
+
+**Tried against it.** A further reading found the case of early announcements, and built no fix for it. With one coordinator near its node, the first case has a p99 of 18 s.
+`TestLateMintsNeedTheirStatedCauses` keeps that run, and the one without the stranger. With both near, no wait in the case of the largest deposits exceeded 14 s. The expected failures demand a p99 of 30 s or more in a lane that has minted at least a tenth of its deposits.

@@ -10,3 +10,5 @@ Test: go test -C lab ./sim -count 1 -run '^TestPeakIsMintedAtAVeryHighBaseFeeUnd
 **Why it is open.** The coordinator allows about 34,000 gas for each mint, and two rises of the base fee. Less of either would move the limit a little, but no fix is possible: at some base fee, 1 ETH does not buy 300 mints.
 
 **Until then.** Raise the node's `--rpc.txfeecap`. A deposit that waits past its deadline is refunded.
+
+**Tried against it.** A further reading ran the same case without the node's cap, and the p99 was 8 s. `TestLateMintsNeedTheirStatedCauses` keeps that run, so the expected failure is the cap's doing. It built no fix.

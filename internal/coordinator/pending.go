@@ -39,6 +39,8 @@ type pendingTx struct {
 	needsBump bool
 	// isEarly means that the batch before it had not been included yet, although the inbox takes one delivery a block.
 	isEarly bool
+	// wasPricedOut means that a block's base fee was too high for it, so that its lateness says nothing about distance.
+	wasPricedOut bool
 	// isOffer means that it also succeeds if it only announces.
 	isOffer bool
 	// done records whether anyone had delivered the batch's entries by the time that its nonce was used.
@@ -101,6 +103,7 @@ func (r *Relayer) reconcile(included uint64, areSignaturesVoid bool, now time.Ti
 	r.mined = r.mined[max(0, len(r.mined)-maxBatchesInFlight):]
 	if len(r.pending) > 0 {
 		next := r.pending[0]
+		r.pending[0].wasPricedOut = next.wasPricedOut || r.sender.IsPricedOut(next.Nonce)
 		hadRivals := !r.status.OneDeliveryPerBlock && 2*byOthers >= max(slices.Min(r.arrivals[:]), next.size(), 2*smallBatch)
 		if r.delivered > 0 && next.at.missedBy(r.clock.local(r.head), now, inclusionGrace) {
 			r.failover.yield(r.head.Number)
@@ -269,8 +272,10 @@ func (r *Relayer) readReceipts(ctx context.Context) read {
 
 func (r *Relayer) applyReceipt(tx pendingTx, receipt ethrpc.Receipt, isLast bool) {
 	r.metrics.count(receipt)
-	if r.lateBatches++; receipt.Block <= tx.at.height+1 && !tx.isEarly {
+	if receipt.Block <= tx.at.height+1 && !tx.isEarly {
 		r.lateBatches = 0
+	} else if !tx.wasPricedOut {
+		r.lateBatches++
 	}
 	if tx.isEarly && receipt.Block == r.deliveredAt {
 		r.unsteadyUntil = receipt.Block + unsteadyFor

@@ -88,6 +88,7 @@ type Relayer struct {
 	unblockedAt                    common.Hash // the last head at which unblock sent a transaction
 	failedAt                       common.Hash // the last head by which a batch was included that may have left work undone
 	// lateBatches is how many in a row have missed the block after the one at which they were sent, or were sent early.
+	// One that waited for the base fee does not count.
 	lateBatches int
 	// deliveredAt is the last block in which a batch succeeded. Until the block unsteadyUntil, batches go further apart.
 	deliveredAt, unsteadyUntil uint64

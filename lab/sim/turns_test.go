@@ -116,11 +116,14 @@ func (s *stage) playRivalOfLargeDeposits(distance time.Duration, remittances int
 	}
 }
 
-// expectLateMints is for an open bug, by which a lane misses P5.
+// expectLateMints is for an open bug, by which a lane misses P5 although it keeps moving.
 func (s *stage) expectLateMints(bug string, lane int) {
 	var found error
-	if wait := slices.Max(s.waits[lane]); wait >= p5 {
-		found = fmt.Errorf("a mint waited %d s", wait)
+	waits, sent := slices.Sorted(slices.Values(s.waits[lane])), len(s.other().head().books.outbox[lane])-1
+	if 10*len(waits) < sent {
+		found = fmt.Errorf("only %d of %d deposits were minted", len(waits), sent)
+	} else if waits[len(waits)*99/100] >= p5 {
+		found = fmt.Errorf("a mint waited %d s, and the p99 is %d s", slices.Max(waits), waits[len(waits)*99/100])
 	}
 	knownbug.Expect(s.t, bug, "a mint waited", found)
 }
@@ -205,21 +208,37 @@ func TestACheckpointIsMintedInBlocksThatCannotHoldIt(t *testing.T) {
 }
 
 // The honest quorum needs a signer that is 15 s behind. Two dishonest ones give a stranger a quorum that much sooner.
+func (s *stage) playEarlyAnnouncer(isAnnouncing bool) {
+	s.signers[3].gone, s.signers[4].gone = true, true
+	s.signers[2].nodes[protocol.Ashgrove].lag = 15
+	if isAnnouncing {
+		s.beforeBlock = func() { s.announceAll(signerKeys[3:]...) }
+	}
+	for second := range 132 {
+		if second%36 == 0 {
+			s.send(1, 2_000)
+			s.send(1, 30_000)
+		}
+		s.run(1, peak)
+	}
+}
+
 func TestAnAnnouncementThatNoCoordinatorCanServeDoesNotHoldUpRemittances(t *testing.T) {
 	onMinter(t, func(s *stage) {
-		s.signers[3].gone, s.signers[4].gone = true, true
-		s.signers[2].nodes[protocol.Ashgrove].lag = 15
-		s.beforeBlock = func() { s.announceAll(signerKeys[3:]...) }
-		for second := range 132 {
-			if second%36 == 0 {
-				s.send(1, 2_000)
-				s.send(1, 30_000)
-			}
-			s.run(1, peak)
-		}
+		s.playEarlyAnnouncer(true)
 		for lane := range protocol.Lanes {
 			s.demandP5(lane, 0)
 		}
+	})
+}
+
+func TestDistantCoordinatorsKeepP5UnderEarlyAnnouncementsAtAContestedMinter(t *testing.T) {
+	onMinter(t, func(s *stage) {
+		for _, c := range s.coordinators {
+			c.congest(200 * time.Millisecond)
+		}
+		s.playEarlyAnnouncer(true)
+		s.expectLateMints("coordinator-31", 0)
 	})
 }
 
@@ -308,4 +327,68 @@ func TestAStrangerCannotUseTheRuleForPartsToSlowTheMinter(t *testing.T) {
 			s.expectLateMints("contracts-21", 0)
 		})
 	})
+}
+
+// A whole checkpoint cannot pay the higher fee, so each batch waits for a block. That is no sign of distance, and the oracle
+// lets a near coordinator lose no batch to its own.
+func TestABatchThatWaitedForTheBaseFeeDoesNotMakeTheNextGoEarly(t *testing.T) {
+	onMinter(t, func(s *stage) {
+		s.beforeBlock = func() { s.announceAll() }
+		for _, key := range coordinatorKeys {
+			s.head().state.SetBalance(key.Address(), cost(1_000, ether), 0)
+		}
+		for second := range 60 {
+			s.baseFee = [...]int64{56, 62}[second%2] * gwei
+			s.run(1, peak)
+		}
+		s.demandP5(0, 0)
+	})
+}
+
+// These are the cases of contracts-21, coordinator-31 and coordinator-32, each without one of its stated causes.
+func TestLateMintsNeedTheirStatedCauses(t *testing.T) {
+	t.Parallel()
+	for name, play := range map[string]func(*stage){
+		"a rival that sends no parts": func(s *stage) {
+			s.baseFee, s.beforeBlock = 56*gwei, func() { s.hog(490) }
+			s.run(84, peak)
+		},
+		"a base fee that swings, unannounced": func(s *stage) {
+			for second := range 192 {
+				s.baseFee = [...]int64{55, 61}[second%2] * gwei
+				s.run(1, peak)
+			}
+		},
+		"small blocks, unannounced": func(s *stage) {
+			s.gasLimit = 12_000_000
+			s.run(96, peak/2)
+		},
+		"no fee cap": func(s *stage) {
+			for _, c := range s.coordinators {
+				c.nodes[protocol.Brindle].maxCostGwei = 0
+			}
+			s.baseFee = 110 * gwei
+			s.run(96, peak)
+		},
+		"one near coordinator": func(s *stage) {
+			s.coordinators[0].congest(500 * time.Millisecond)
+			s.playFickleRival(false)
+		},
+		"a late signer, unannounced": func(s *stage) {
+			for _, c := range s.coordinators {
+				c.congest(200 * time.Millisecond)
+			}
+			s.playEarlyAnnouncer(false)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			onMinter(t, func(s *stage) {
+				for _, key := range coordinatorKeys {
+					s.head().state.SetBalance(key.Address(), cost(1_000, ether), 0)
+				}
+				play(s)
+				s.demandP5(0, 0)
+			})
+		})
+	}
 }

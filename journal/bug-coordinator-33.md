@@ -1,0 +1,18 @@
+Status: fixed
+Test: go test -C lab ./sim -count 1 -run '^TestABatchThatWaitedForTheBaseFeeDoesNotMakeTheNextGoEarly$'
+
+# A coordinator took a wait for the base fee for distance, and lost a batch to its own
+
+**How it showed.** With a stranger that only announces, and a base fee that swings between 56 and 62 gwei, a coordinator near its node had two batches in one block of the Minter. The second reverted with
+`AlreadyDeliveredInThisBlock`, which the simulation's oracle could not explain. It cost gas, and no transfer was wrong.
+
+**Cause.** Under geth's fee cap a whole checkpoint could not pay the higher fee ([contracts-21](bug-contracts-21.md)), so each batch was a block late. After four late batches the coordinator
+concluded that it was far from the block producer, and sent the next without waiting. Both were included when the fee fell.
+
+**Fix.** A batch that a block's base fee has priced out does not count as late.
+
+**Test.** That case, which failed in block 37 before the fix.
+
+**Cost.** None was measured. The backlog still grows in that case, which is contracts-21.
+
+**Tried against it.** Its author ran eight patterns of the base fee, with and without large deposits. The oracle accepted all sixteen runs, and the waits in the other fifteen were about the same as before.
