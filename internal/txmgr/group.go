@@ -55,7 +55,7 @@ func (g *Group) Replace(nonce uint64, to common.Address, data []byte, gas uint64
 // isStranded reports whether an earlier group left that very call behind a failure, at fees that will still do. It then
 // goes again unchanged, or each failure would add an eighth to the fees of all those behind it.
 func (s *Sender) isStranded(nonce uint64, to common.Address, data []byte, gas uint64) bool {
-	tip, feeCap := s.fees()
+	tip, feeCap := s.feesOver(nil, gas)
 	old := s.stranded[nonce]
 	return old != nil && old == s.floors[nonce] && *old.To() == to && old.Gas() == gas && bytes.Equal(old.Data(), data) &&
 		old.GasTipCapIntCmp(tip) >= 0 && old.GasFeeCapIntCmp(feeCap) >= 0

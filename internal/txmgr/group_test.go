@@ -3,6 +3,7 @@ package txmgr_test
 import (
 	"context"
 	"errors"
+	"math/big"
 	"math/rand/v2"
 	"testing"
 
@@ -89,6 +90,30 @@ func TestGroupsSurviveLossesAndRestarts(t *testing.T) {
 		}
 		if pool.loss = 0; must.Get(sender.Send(t.Context(), common.Address{}, nil, 21_000)).Nonce != 0 {
 			t.Fatalf("seed %d: the cancelled nonces are not used again", seed)
+		}
+	}
+}
+
+// Groups are for high base fees, at which the max fee is held below the going one to leave room for replacements.
+func TestGroupsDoNotBidAgainstThemselvesAtAHighBaseFee(t *testing.T) {
+	t.Parallel()
+	for _, baseFee := range []int64{1e9, 200e9, 300e9} {
+		pool := &lossyPool{bridgetest.New(protocol.Deposits, [3]uint32{1, 1, 1}), rand.New(rand.NewPCG(1, 0)), 0.3, map[uint64]*types.Transaction{}}
+		sender, head := txmgr.New(pool, 1, evmtest.Key(1), 500), pool.Mine()
+		head.BaseFee = big.NewInt(baseFee)
+		must.Get(sender.Observe(t.Context(), head))
+		for sent := 0; sent < 70; {
+			group := sender.Group()
+			for i := sent; i < 70 && !group.IsFull(); i++ {
+				must.NoError(t, group.Send(common.Address{}, []byte{byte(i)}, 50_000))
+			}
+			more, _ := group.Submit(t.Context())
+			sent += len(more)
+		}
+		for nonce, tx := range pool.txs {
+			if tx.GasTipCap().Int64() > 2e9 {
+				t.Fatalf("at a base fee of %d wei, nonce %d tips %s wei", baseFee, nonce, tx.GasTipCap())
+			}
 		}
 	}
 }

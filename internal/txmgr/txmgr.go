@@ -320,10 +320,15 @@ func (s *Sender) DecayFee() { s.premium = max(s.premium*15/16, par) }
 // A replacement must raise the max fee as well as the tip, so one at the ceiling would keep a low tip for good. The max
 // fee therefore stays well below the ceiling while it can, and an offer that can never be replaced has the highest tip.
 func (s *Sender) feesFor(nonce, gas uint64) (tip, feeCap *big.Int) {
+	return s.feesOver(s.floors[nonce], gas)
+}
+
+// feesOver is feesFor with the transaction to be replaced, or nil.
+func (s *Sender) feesOver(old *types.Transaction, gas uint64) (tip, feeCap *big.Int) {
 	tip, feeCap = s.fees()
 	ceiling := s.ceiling(gas)
 	feeCap = bigMin(feeCap, new(big.Int).Div(new(big.Int).Lsh(ceiling, 1), big.NewInt(3)))
-	if old := s.floors[nonce]; old != nil {
+	if old != nil {
 		tip, feeCap = bigMax(tip, outbid(old.GasTipCap())), bigMax(feeCap, outbid(old.GasFeeCap()))
 	}
 	feeCap = bigMax(feeCap, new(big.Int).Add(outbid(s.head.BaseFee), tip)) // The base fee rises by an eighth at most.
