@@ -11,3 +11,5 @@ Test: go test ./internal/coordinator -count 1 -run '^TestTheTipStaysLevelInBlock
 of the traffic, instead of the half that [coordinator-27](bug-coordinator-27.md) then allowed. Late releases are worse than wasted gas, so it was not kept. Comparing the rival with the coordinator's own last full block would let a stranger use one nearly empty block to excuse a slow pace, which would trade wasted gas for late releases.
 
 **Until then.** Stop the standby until the backlog has cleared.
+
+**Tried against it.** A further reading ran the test after the fix of [coordinator-27](bug-coordinator-27.md), and with each of the two rules that [coordinator-41](bug-coordinator-41.md) describes. The tip reached `max_fee_gwei` all three times. It built no rule aimed at this bug.

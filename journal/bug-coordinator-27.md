@@ -27,5 +27,7 @@ It also gives way to a rival that lags only at the third short block in a row, a
 | The same with 92% | 81 s, 74% | 38 s, 90% | 38 s, 90% |
 
 Undoing [coordinator-15](bug-coordinator-15.md) would bring back the last two rows, which need no attacker. The rows with three full blocks are still worse than at e7ea31b, but there the same blocks bought more if the stranger delivered nothing: 47 s and 95 s.
-A stranger that also outbids for eight ninths of each `d` block holds releases for 144 s, both now and at e7ea31b. It could now pay a low tip for that filling, since the coordinator is absent, but the base fee rises by a tenth a block either way. That was not run.
+A stranger that also outbids for eight ninths of each `d` block holds releases for 144 s, both now and at e7ea31b. It could now pay a low tip for that filling, since the coordinator is absent, but the base fee rises by a tenth a block either way.
 Giving way to no rival that lags until 16 blocks have lacked room was tried first, and left twins delivering 71%.
+A further reading ran such padding, and three full blocks followed by room. Both break the 30 s where the ledger had room to keep it, which is open as [coordinator-41](bug-coordinator-41.md). With two full blocks in three the longest wait was 21 s.
+It only read the uses of the new header field. `ethrpc.Checked` compares it, so two nodes of which only one reports `gasUsed` would contradict each other. The other votes ignore it. If no node reports it, the rule on gas never applies, and a header that an older index staged loads with zero, which nothing reads.

@@ -16,3 +16,5 @@ cure it: mints waited 22 s. But a receipt is as easy to invent as a nonce. With 
 Turns of 5 s for both left mints at 47 s. Asking the other node to confirm a delivery cannot help, since the liar need never confirm one.
 
 **Until then.** List three nodes, or run a coordinator for each node, with its own key. The log warns at each turn that a node may be lying.
+
+**Tried against it.** A further reading ran the test, in which mints waited 50 s, and read the argument above, in which it found no gap. It built nothing.

@@ -50,6 +50,8 @@ type traffic struct {
 	space, carried uint64
 	highestTip     int64
 	gasUsed        map[uint64]uint64 // by block
+	// padding is how much of the space is used at least, by transactions that tip too little to displace any other.
+	padding uint64
 	// stranger, if set, comes first in each block, and returns how much of the space it has taken.
 	stranger func(block uint64) uint64
 }
@@ -230,7 +232,7 @@ func (w *traffic) mineDestination() {
 		}
 		w.receipts[tx.Hash()], w.highestTip = ethrpc.Receipt{Block: number, Succeeded: succeeded}, max(w.highestTip, tx.GasTipCap().Int64())
 	}
-	w.gasUsed[number] = (cmp.Or(w.space, math.MaxUint64) - space) * 40_000
+	w.gasUsed[number] = max(cmp.Or(w.space, math.MaxUint64)-space, w.padding) * 40_000
 	w.publish()
 	for len(w.arrivals) > 0 {
 		if w.worstWait = max(w.worstWait, w.clock-w.arrivals[0].at); !w.arrivals[0].checkpoint.Within(w.destination.Status.Consumed()) {
@@ -557,7 +559,8 @@ func TestTheFasterCoordinatorKeepsNearlyFullBlocks(t *testing.T) {
 }
 
 // pester has a stranger outbid a lone coordinator in blocks that hold three times the traffic, for one block for each
-// letter. It delivers three fifths of a block's traffic at d and f, and at f it fills the rest of the block.
+// letter. It delivers three fifths of a block's traffic at d and f, and at f it fills the rest of the block. A p is a d
+// that it pads to seven eighths at the lowest tip.
 func pester(t *testing.T, script string) *traffic {
 	w := newTraffic(t, protocol.Payouts)
 	w.perSecond, w.space = 100, 3_600
@@ -567,6 +570,9 @@ func pester(t *testing.T, script string) *traffic {
 		w.stranger = func(block uint64) (taken uint64) {
 			if letter != '.' {
 				taken = w.deliverFirst(720, block)
+			}
+			if w.padding = 0; letter == 'p' {
+				w.padding = w.space / 8 * 7
 			}
 			if letter == 'f' {
 				taken = w.space
@@ -596,6 +602,17 @@ func TestAStrangerWhoHasFilledTwoBlocksCannotSetThePace(t *testing.T) {
 		if w := pester(t, start+strings.Repeat("fd", 5)); !w.isCurrent() {
 			t.Errorf("after %q the stranger set the pace, and a signed transfer waited %s", start, w.worstWait)
 		}
+	}
+}
+
+// A coordinator that competed for every block would keep each of these waits to 26 s.
+func TestACoordinatorUsesTheRoomAfterThreeFullBlocks(t *testing.T) {
+	t.Parallel()
+	for _, script := range []string{"fff..", "fffdfffd", "fffpfpfpfp"} {
+		t.Run(script, func(t *testing.T) {
+			t.Parallel()
+			knownbug.Expect(t, "coordinator-41", "a signed transfer waited", pester(t, script).lateness())
+		})
 	}
 }
 
