@@ -16,3 +16,4 @@ concluded that it was far from the block producer, and sent the next without wai
 **Cost.** None was measured. The backlog still grows in that case, which is contracts-21.
 
 **Tried against it.** Its author ran eight patterns of the base fee, with and without large deposits. The oracle accepted all sixteen runs, and the waits in the other fifteen were about the same as before.
+A second reading, of the change alone, found nothing.

@@ -96,3 +96,4 @@
 | The client's tests of an idle ledger, whose signers give a head's hash | The client compares hashes and not heights (clients-28) | As strict: the same cases and assertions. They fail if two signers are enough, or if the hash is ignored. Asking for a balance only after a right status is stricter, since its error could hide a wrong one |
 | The tests of a postponement, and the invariants' forecast, again | The rule is four idle blocks for 20 (contracts-22) | As strict, by a further reading alone: only the rule's numbers changed, both of its edges are still asserted, and the forecast has the contract's new condition |
 | `Turns.t.sol`'s tests of the postponement, and the invariants' forecast of it | The rule changed (contracts-22) | As strict, by reading: each block of the postponement and each idle block is still asserted, with the new numbers, and a new test has idle blocks that do not bind |
+| `expectLateMints` | The expected failures of contracts-21, coordinator-31 and coordinator-32 could have failed for one late mint, or for a lane that had stopped | Right, by reading: P5 is about the p99, and a lane that hardly moves now fails the test outright |
