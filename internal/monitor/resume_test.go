@@ -403,6 +403,40 @@ func TestAPauseThatWasLostLongAgoDoesNotDateTheNext(t *testing.T) {
 	w.wantPaused(15*time.Second, forged...)
 }
 
+// The sequencer has kept a pause that the monitor gave up for lost, and puts that one, not the new one, behind a backdated theft.
+func TestALatePauseInABackdatedBlockDoesNotLeaveTheVaultRunning(t *testing.T) {
+	w := start(t)
+	node := w.nodes[brindle]
+	var late *types.Transaction
+	node.Refuse = func(tx *types.Transaction) error { late = tx; return evmtest.ErrLost }
+	w.drain(unit)
+	w.run(30 * time.Second)
+	w.gift(2 * unit)
+	w.nextBlock(ashgrove)
+	w.asAdmin(ashgrove, w.resumption(ashgrove))
+	w.run(5 * time.Minute)
+	w.wantRunning()
+
+	w.halted[brindle] = true
+	w.asAdmin(ashgrove, vault.PackPause())
+	w.asAdmin(ashgrove, w.resumption(ashgrove))
+	w.run(30 * time.Second)
+	w.deliver(brindle, [3][]protocol.Entry{{w.loot(brindle, 900*unit)}})
+	w.ledgers[brindle].MinePending(w.ledgers[brindle].Tip().Time + 1)
+	node.Refuse = func(*types.Transaction) error { return evmtest.ErrLost }
+	w.step()
+	node.Refuse = nil
+	if err := node.Send(t.Context(), late); err != nil {
+		t.Fatal(err)
+	}
+	w.catchUp(brindle, 1)
+	w.halted[brindle] = false
+	if !w.status(brindle).Paused {
+		t.Fatal("the late pause has not landed")
+	}
+	w.wantPaused(15*time.Second, forged...)
+}
+
 // The monitor pauses for a first finding, and the admin resumes the Vault. Only then does the Brindle node show a second one, from
 // before that pause.
 func TestAFindingFromBeforeItsOwnPauseDoesNotUndoAResume(t *testing.T) {
