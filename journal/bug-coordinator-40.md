@@ -17,3 +17,4 @@ the highest tip in 100 runs was 15 gwei, where 1 gwei was the going rate. With a
 **Tried against it.** 400 seeds, in which the highest tip of the first run fell to 2.7 gwei. A batch that is planned differently the second time still costs an eighth more.
 A further reading found that the fix did nothing at the high base fees that groups are for. The max fee is then held to two thirds of its ceiling, so it never counted as the going one, and at 200 gwei the tip reached `max_fee_gwei`.
 The comparison is now with what a new transaction would offer. `TestGroupsDoNotBidAgainstThemselvesAtAHighBaseFee` failed without that.
+A last reading, of that change alone, found nothing.
