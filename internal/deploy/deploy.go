@@ -33,6 +33,8 @@ const (
 	pollEvery = 500 * time.Millisecond
 	// bumpFeeAfter is how many blocks may leave out the creation before its fee is bumped.
 	bumpFeeAfter = 3
+	// stillAfter is how long it may wait without any block. On a ledger that idles, it may be all that could cause one.
+	stillAfter = 15 * time.Second
 )
 
 // Options control what Run does with a plan.
@@ -319,11 +321,13 @@ func (d *ledgerDeployer) find(ctx context.Context, head ethrpc.Header) (block ui
 // deployAndWait submits the creation whenever the chain lacks it, and returns its block once that is final.
 func (d *ledgerDeployer) deployAndWait(ctx context.Context) (uint64, error) {
 	var seen common.Hash
+	var seenAt time.Time
 	var said string
 	for {
 		head, err := d.nodes.Head(ctx)
+		isStill := head.Hash == seen && time.Since(seenAt) >= stillAfter
 		// A tag can move without a new block.
-		if err == nil && (head.Hash != seen || (d.settings.FinalityTag != protocol.NoTag && d.submittedAt == nil)) {
+		if err == nil && (head.Hash != seen || isStill || (d.settings.FinalityTag != protocol.NoTag && d.submittedAt == nil)) {
 			var block uint64
 			var exists bool
 			depth := uint64(d.settings.Confirmations[protocol.Lanes-1])
@@ -343,9 +347,9 @@ func (d *ledgerDeployer) deployAndWait(ctx context.Context) (uint64, error) {
 				if head.Hash != seen {
 					d.logf("the %s has %d of %d confirmations", d.side.Contract(), head.Number+1-block, depth)
 				}
-				seen, d.submittedAt = head.Hash, nil
+				seen, seenAt, d.submittedAt = head.Hash, time.Now(), nil
 			case err == nil:
-				seen, err = head.Hash, d.submit(ctx, head)
+				seen, seenAt, err = head.Hash, time.Now(), d.submit(ctx, head, isStill)
 			}
 		}
 		if err != nil && err.Error() != said {
@@ -358,8 +362,8 @@ func (d *ledgerDeployer) deployAndWait(ctx context.Context) (uint64, error) {
 	}
 }
 
-func (d *ledgerDeployer) submit(ctx context.Context, head ethrpc.Header) error {
-	if d.submittedAt != nil && head.Number < *d.submittedAt+bumpFeeAfter {
+func (d *ledgerDeployer) submit(ctx context.Context, head ethrpc.Header, isStill bool) error {
+	if d.submittedAt != nil && head.Number < *d.submittedAt+bumpFeeAfter && !isStill {
 		return nil
 	}
 	if d.gas == 0 { // It existed when this run began, and a reorg has undone it.

@@ -26,10 +26,7 @@ func TestARecoveryAndAMoveOnAnIdleLedger(t *testing.T) {
 	w.issueDollars()
 	w.fund("deployer", "admin", "alice")
 	deployer, admin := w.parties["deployer"], w.parties["admin"]
-	const byDepth = "deepest_reorg = 2\nconfirmations = [3, 4, 5]"
-	plan := w.plan()
-	at := strings.LastIndex(plan, byDepth)
-	plan = plan[:at] + "finality_tag = 'finalized'\nconfirmations = [1, 1, 1]" + plan[at+len(byDepth):]
+	plan := w.planForIdleBrindle()
 	deployer.write("config.toml", plan)
 	deployer.expect(0, "", "deploy", "--send")
 	w.shareDeployment()
@@ -93,4 +90,34 @@ func TestARecoveryAndAMoveOnAnIdleLedger(t *testing.T) {
 	}
 	admin.expect(0, "brindle: done", handOver...)
 	a.awaitBalance(a.Bridge, 0)
+}
+
+func TestALostCreationIsSentAgainOnAnIdleLedger(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, func(l *ledger) { startAnvilWith(l, "--slots-in-an-epoch", "0") })
+	w.makeKeys(nil)
+	w.issueDollars()
+	w.fund("deployer")
+	deployer, b := w.parties["deployer"], w.brindle
+	deployer.write("config.toml", w.planForIdleBrindle())
+	b.do("evm_setIntervalMining", 0)
+
+	deploying := deployer.begin([]string{"deploy", "--send"})
+	w.eventually(func() error {
+		var pool struct{ Pending hexutil.Uint64 }
+		if err := b.client.Call(&pool, "txpool_status"); err != nil || pool.Pending == 0 {
+			return errors.Join(err, errors.New("the Minter's creation has not been sent"))
+		}
+		return nil
+	})
+	b.do("anvil_dropAllTransactions")
+	b.hold()
+	deploying.Expect(0, "")
+}
+
+func (w *world) planForIdleBrindle() string {
+	const byDepth = "deepest_reorg = 2\nconfirmations = [3, 4, 5]"
+	plan := w.plan()
+	at := strings.LastIndex(plan, byDepth)
+	return plan[:at] + "finality_tag = 'finalized'\nconfirmations = [1, 1, 1]" + plan[at+len(byDepth):]
 }
