@@ -454,7 +454,7 @@ func (a *Attester) holdBack() (due []heldHeight) {
 	held, until := a.epoch.held, a.settlement.signableUntil
 	for height := a.window.firstRecent(); height <= a.window.height(); height++ {
 		if b := a.window.at(height); b != nil && b.hasHeader && b.time > until {
-			if final, _, ok := a.window.final(height); ok && (len(held) == 0 || final.Total() > held[len(held)-1].final.Total()) {
+			if final, ok := a.recorded(height); ok && (len(held) == 0 || final.Total() > held[len(held)-1].final.Total()) {
 				held = append(held, heldHeight{height, b.time, final})
 			}
 		}
@@ -477,7 +477,7 @@ func (a *Attester) holdBack() (due []heldHeight) {
 func (a *Attester) signable(due []heldHeight) (height uint64, final protocol.Checkpoint, ok bool) {
 	for _, b := range a.window.chain[:min(len(a.window.chain), recentHeights+1)] {
 		if b.hasHeader && b.time <= a.settlement.signableUntil {
-			final, _, ok = a.window.final(b.number)
+			final, ok = a.recorded(b.number)
 			return b.number, final, ok
 		}
 	}
@@ -485,6 +485,13 @@ func (a *Attester) signable(due []heldHeight) (height uint64, final protocol.Che
 		return 0, final, false
 	}
 	return due[len(due)-1].height, due[len(due)-1].final, true
+}
+
+// recorded returns the checkpoint of a height, unless it is unknown or reaches beyond the record.
+// SECURITY: the record is made from the head's checkpoint. An earlier height's is within that only if the node's replies agree.
+func (a *Attester) recorded(height uint64) (protocol.Checkpoint, bool) {
+	final, _, ok := a.window.final(height)
+	return final, ok && final.Within(a.epoch.record.Signed)
 }
 
 func (a *Attester) enterEpoch(number uint64) error {

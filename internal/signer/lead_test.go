@@ -5,8 +5,13 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/ethereum/go-ethereum"
+	"github.com/ethereum/go-ethereum/common"
+
+	"trestle.example/trestle/internal/bridge"
 	"trestle.example/trestle/internal/bridge/bridgetest"
 	"trestle.example/trestle/internal/ethrpc"
+	"trestle.example/trestle/internal/must"
 	"trestle.example/trestle/protocol"
 )
 
@@ -132,4 +137,51 @@ func TestWithOneConfirmationSignersWaitForADestinationThatMakesEmptyBlocks(t *te
 	w.expect(protocol.Abstaining)
 	w.destinationIsOld = false
 	w.expect(protocol.Signing, 1)
+}
+
+// inflatingNode reports too many entries in lane 0 at one block.
+type inflatingNode struct {
+	ethrpc.Client
+	block common.Hash
+}
+
+func (n inflatingNode) Call(ctx context.Context, call ethereum.CallMsg, at common.Hash) ([]byte, error) {
+	status := must.Get(bridge.Endpoint.UnpackStatus(must.Get(n.Client.Call(ctx, call, at))))
+	if at == n.block {
+		status.Outbox[0].Count += 1_000
+	}
+	return bridge.Endpoint.GetABI().Methods["status"].Outputs.Pack(status)
+}
+
+// The record is made from the head's checkpoint. That of an earlier height comes from other replies, which may not agree with it.
+func TestAHeightThatWaitedIsSignedOnlyIfTheRecordCoversIt(t *testing.T) {
+	for name, idle := range map[string]int{"in the window": 0, "held back": 3 * recentHeights} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t)
+			w.source.Idle(20)
+			w.destination.Idle(18)
+			w.run()
+			w.destinationIsOld = true
+			w.source.Idle(protocol.MaxLead)
+			w.source.Mine(10)
+			w.attester.window.source.RPC = inflatingNode{w.source, w.source.Mine(10).Hash}
+			w.source.Mine(10)
+			w.source.Idle(4)
+			w.run()
+			w.source.Idle(idle)
+
+			var signed protocol.Checkpoint
+			for range 6 { // The destination reaches each deposit's height in turn, but not the head.
+				w.destination.Mine()
+				w.run()
+				signed, _ = w.newest()
+				if record := must.Get(w.disk.Load(0)); !signed.Within(record.Signed) {
+					t.Fatalf("it has signed %s, and its disk has only %s", signed, record.Signed)
+				}
+			}
+			if signed.Total() != 3 || w.page().State != protocol.Abstaining {
+				t.Fatalf("it is %s and has signed %s, want all 3 deposits while the head still waits", w.page().State, signed)
+			}
+		})
+	}
 }
