@@ -87,16 +87,18 @@ func (r *Relayer) reconcile(included uint64, areSignaturesVoid bool, now time.Ti
 	r.simulateNext = r.simulateNext || (r.nonce != nil && included < *r.nonce)
 	endsInAbandoned := r.nonce != nil && included > *r.nonce && !isPending(included-1)
 	r.nonce = &included
+	wasAnyRefused := false
 	for len(r.pending) > 0 && r.pending[0].Nonce < included {
 		mined := r.pending[0]
 		mined.done, mined.data, wereAnyMined = within(mined.reach, cursors), nil, true
-		if byOthers -= min(mined.size(), byOthers); !mined.done {
+		wasAnyRefused = wasAnyRefused || (!mined.isEarly && r.couldPayMore(mined.batch))
+		if byOthers -= min(mined.size(), byOthers); !mined.done || wasAnyRefused {
 			r.failedAt = r.head.Hash
 		}
 		r.simulateNext = !mined.done && (r.simulateNext || !mined.isEarly)
 		r.pending, r.mined = slices.Delete(r.pending, 0, 1), append(r.mined, mined)
 	}
-	r.simulateNext = r.simulateNext || endsInAbandoned // Successes before it prove nothing.
+	r.simulateNext = r.simulateNext || endsInAbandoned || wasAnyRefused // Other successes prove nothing.
 	if wereAnyMined {
 		r.misses = 0
 	}
@@ -132,6 +134,18 @@ func (r *Relayer) reconcile(included uint64, areSignaturesVoid bool, now time.Ti
 		}
 	}
 	r.abandon()
+}
+
+// couldPayMore reports whether the head has room for a payout that a batch carried and nobody has made. If that batch was
+// included, it has probably reverted, even if a rival took the cursors as far as it was sure to reach.
+func (r *Relayer) couldPayMore(b batch) bool {
+	f, p := forecastOf(r.status, r.head.Time), planner{windows: &r.source.windows}
+	for lane, cursor := range f.cursors {
+		if b.ends[lane] != nil && cursor < b.end(lane) && (len(p.windows[lane].entries) == 0 || p.affords(f, lane)) {
+			return r.options.Route.Direction == protocol.Payouts
+		}
+	}
+	return false
 }
 
 func (r *Relayer) abandon() {

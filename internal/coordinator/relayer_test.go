@@ -679,6 +679,23 @@ func TestSimulatesAfterAnAbandonedBatchFollowsOneThatSucceeded(t *testing.T) {
 	}
 }
 
+// A cap was going to stop the batch after one payout. A rival makes that one, the cap is raised, and the token is paused.
+func TestSimulatesAfterARevertThatARivalHides(t *testing.T) {
+	w := newWorld(t, protocol.Payouts, false)
+	w.setDailyRoom(large)
+	w.mineSigned(1, large, large)
+	w.expect("0: [0 0 2]")
+
+	consumed := w.route.Origin()
+	consumed[2] = w.relayer.source.windows[2].at(1)
+	w.destination.Consume(consumed)
+	w.destination.Revert, w.destination.AccountNonce = errors.New("execution reverted: the token is paused"), 1
+	w.setDailyRoom(large)
+	if err := w.step(); !errors.Is(err, w.destination.Revert) || len(w.destination.Sent) != 1 {
+		t.Fatalf("sent %d transactions, with error %v", len(w.destination.Sent), err)
+	}
+}
+
 // The Vault counts a part from its cursor, wherever a rival has left that.
 func TestAPartInFlightIsCountedFromARivalsDelivery(t *testing.T) {
 	w := newWorld(t, protocol.Payouts, false)
