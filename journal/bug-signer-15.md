@@ -18,3 +18,4 @@ Both also require that the true heights after the false one are signed while the
 
 **Tried against it.** The seed passes, and so do seeds 1 to 500. The comparison is of counts: a node that lies within them can still get its own signer to sign
 a false hash, as it can at the head. The quorum is what protects against that.
+A second reading, of the change alone, found nothing.
