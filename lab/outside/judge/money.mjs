@@ -179,7 +179,7 @@ export function deliveredInTime(h, broke, counts = () => true, from = undefined,
             .filter(ends)
             .map(({ block }) => block.seen),
         )
-        return delivered - (from?.(order) ?? h.finality(h.taking(order).block, order.amount).notBefore)
+        return delivered - (from?.(order, delivered) ?? h.finality(h.taking(order).block, order.amount).notBefore)
       })
       .sort((a, b) => a - b)
     const [p50, p99, max] = [0.5, 0.99, 1].map((share) => waits[Math.ceil(share * waits.length) - 1])

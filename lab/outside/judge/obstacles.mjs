@@ -4,6 +4,8 @@ import { index, KINDS, laneOf, sum } from './history.mjs'
 import { deliveredInTime } from './money.mjs'
 
 const STOPPED_BLOCKS = 10
+/** The dollar is paused for this long, plus the time that the story's questions take. */
+const PAUSE_MS = 12_000
 
 /** The blocks after which a whale that had been final for some time could not fit under the daily cap. */
 function stopped(h, ledger) {
@@ -47,7 +49,14 @@ export function remittancesPass(h, broke) {
     const blocks = stopped(h, ledger)
     if (!(blocks.at(-1)?.cursors[0].count > blocks[2]?.cursors[0].count)) broke(`lane 0 of ${ledger} stood still behind the whales`)
   }
-  return deliveredInTime(h, broke, ({ amount }) => laneOf(amount) === 0)
+  // Nothing can be released while the dollar is paused. Of that time, a release that waited through it is charged PAUSE_MS.
+  const paused = h.chain.ashgrove.filter(({ tokenPaused }) => tokenPaused)
+  const [began, ended] = [paused[0]?.seen, paused.at(-1)?.seen]
+  const from = (order, delivered) => {
+    const final = h.finality(h.taking(order).block, order.amount).notBefore
+    return order.ledger === 'brindle' && delivered > ended ? final + Math.max(0, ended - Math.max(final, began) - PAUSE_MS) : final
+  }
+  return deliveredInTime(h, broke, ({ amount }) => laneOf(amount) === 0, from)
 }
 
 export function pausedDollarStopsReleases(h, broke) {
