@@ -14,5 +14,5 @@ The coordinator takes a batch for done if the cursors are as far as it was sure 
 
 **Cost.** One estimate, after the batches in flight are included, if a cap stopped a batch and room has appeared by the head at which the coordinator sees it included.
 
-**Tried against it.** The package's tests, the simulation's tests and 500 seeds. Nobody else has read it.
+**Tried against it.** The package's tests, the simulation's tests and 500 seeds.
 A second reading, of the change alone, found nothing.

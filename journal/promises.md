@@ -9,6 +9,34 @@ and each broken one is a bug.**
 
 `make check-promises` ends with a table. Put it here with the commit, and for each check that is `BROKEN` mark its row below and open a bug.
 
+**At 1a6bc76**, all fifteen stories were played, with 319,233 transfers. They kept 345 of 346 checks, and the judge noticed all 197 planted lies. In `peak` the p99 to the
+first delivery was 13.2 s for mints and 14.4 s for releases. To the release that survived the reorg it was 79.7 s (X7). Other work shared the machine for parts of the run.
+
+| Story | Transfers | Checks kept | Planted lies noticed |
+| --- | --- | --- | --- |
+| `outages` | 20,369 | 34 of 34 | 82 of 82 |
+| `liars` | 6,729 | 24 of 24 | 2 of 2 |
+| `obstacles` | 12,485 | 26 of 27 | 8 of 8 |
+| `changes` | 25,794 | 27 of 27 | 19 of 19 |
+| `theft` | 9,678 | 17 of 17 | 17 of 17 |
+| `upheaval` | 8,222 | 17 of 17 | 7 of 7 |
+| `partitions` | 17,495 | 30 of 30 | 12 of 12 |
+| `rivals` | 17,312 | 23 of 23 | 4 of 4 |
+| `flood` | 11,812 | 24 of 24 | 4 of 4 |
+| `relapse` | 9,167 | 16 of 16 | 6 of 6 |
+| `deceit` | 8,942 | 26 of 26 | 13 of 13 |
+| `hog` | 5,585 | 24 of 24 | 2 of 2 |
+| `debts` | 6,297 | 16 of 16 | 7 of 7 |
+| `move` | 6,398 | 17 of 17 | 12 of 12 |
+| `peak` | 152,948 | 24 of 24 | 2 of 2 |
+
+The one failure was [the judge's](changed-checks.md). It charged releases for all of the dollar's pause, which had grown to 30 s because the story's questions now wait for a new block.
+The corrected check keeps the same record, with a p99 of 14.3 s, and those of two more runs.
+
+At d154c8f, 50 new chaos runs (from seed 93000) passed. Of 25,000 new seeds of the simulation (from 83,000,000), two failed, which were [signer-15](bug-signer-15.md) and
+[coordinator-42](bug-coordinator-42.md). At 1a6bc76 those pass, as does 7021712. Of 25,000 more (from 84,000,000), 84018750 and 84021869 failed. Another 26 ran out of
+time because the run was suspended for nine minutes, and pass when played through.
+
 **At e7ea31b**, the eleven stories of that time kept all 244 checks, for 290,310 transfers, and the judge noticed all 158 planted lies. In `peak`
 the p99 to the first delivery was 9.4 s for mints and 23.0 s for releases. To the release that survived the reorg it was 80.2 s (X7).
 
@@ -21,7 +49,7 @@ Four stories and stricter checks were then added, for the bugs that were still o
 | `debts` | Both replicas and the command called a true refund `voided` between the two repairs (api-30) |
 | `hog` | The rival won all 50 blocks, and remittances waited 51 s (contracts-8) |
 
-**With the fixes**, all fifteen were played at 1534fac, beside other work. The load average on 32 cores reached 786 during the first fourteen, and was 44 to 92 while `peak` was offered.
+**With most of the fixes**, all fifteen were played at 1534fac, beside other work. The load average on 32 cores reached 786 during the first fourteen, and was 44 to 92 while `peak` was offered.
 No run found money astray, or a false answer. In `peak` the p99 to the first delivery was 10.1 s for mints and 21.3 s for releases. To the release that survived the reorg it was 78.6 s (X7).
 
 | Story | Transfers | Checks kept | Planted lies noticed | What broke |
@@ -45,7 +73,6 @@ No run found money astray, or a false answer. In `peak` the p99 to the first del
 The failures that name neither a bug nor the judge are put down to a lack of CPU. Those of N8 all fell in the two minutes with a load above 600, and each of those stories' recorders
 stalled for over a second 13 times or more, `hog`'s 7 times. To test that, the seven stories were played again at 227dcbc, with a load of up to 344 and [two excuses fewer](changed-checks.md).
 No recorder stalled over 3 times (`move`'s was not counted), and six stories kept every check. `changes` had a gap in the same signer's feed again. outside-9 is a race, and did not show, though it was not yet fixed.
-The check has yet to be run on an idle machine.
 
 ## The stories
 
@@ -136,7 +163,7 @@ a test of one case broke many such rows. **Open** names the bugs of [the README]
 | N5 | Blocks resume within 5 s of losing a validator. With two out, nothing is accepted | ledgers.md | the gap is longer, or a reply in the outage accepts one |  | Held | Held in every story. One costly transaction, which no story sends, has a test of its own ([ledgers-4](bug-ledgers-4.md), [ledgers-15](bug-ledgers-15.md)) |
 | N6 | A bad config, disk or peer makes a process exit or abstain, with its data intact | ledgers.md, signer.md | it panics, or the data is gone |  | Not checked | Held for a folder in use and a damaged record: `debts`. Not from outside: a full disk needs a file system of its own, and a bad peer the ledger's wire format. See the packages' tests |
 | N7 | One wrong clock stops no ledger and no signer. Published blocks and a signer's record outlast a loss of power | ledgers.md, signer.md | blocks or signatures stop, or something synced is gone |  |  | Not from outside: one machine has one clock, and SIGKILL keeps the page cache. See `lab/ledger` and `internal/signer` |
-| N8 | A replica or a command fails to answer only for a cause that its manual names. One node of three that is lost or lies is none | api.md, client.md, audit.md | there is a 503, a "cannot tell", or a wait of over an Ashgrove block and 6 s, with no such cause in the last 5 s |  |  | **Broken** at e7ea31b ([outside-6](bug-outside-6.md)). Broken again beside a hung node, and fixed ([outside-9](bug-outside-9.md)). Judged in every story but `move`, with near nodes, and with 3 s more while one hangs. See [the last runs](#the-last-runs) |
+| N8 | A replica or a command fails to answer only for a cause that its manual names. One node of three that is lost or lies is none | api.md, client.md, audit.md | there is a 503, a "cannot tell", or a wait of over an Ashgrove block and 6 s, with no such cause in the last 5 s |  |  | **Broken** at e7ea31b ([outside-6](bug-outside-6.md)). Broken again beside a hung node, and fixed ([outside-9](bug-outside-9.md)). Held at 1a6bc76. Judged in every story but `move`, with near nodes, and with 3 s more while one hangs. See [the last runs](#the-last-runs) |
 | N9 | One node of three cannot omit, invent or alter anything in an answer | SECURITY, api.md, client.md, audit.md | a status, balance, quote or verdict follows the liar, or an order is called sent | X25 |  | **Broken** at e7ea31b ([rpc-5](bug-rpc-5.md)). Held since: `deceit` |
 
 ### Signers
