@@ -15,6 +15,6 @@ such a transaction until the head was older than `max_head_age`.
 
 **Cost.** If such a ledger is halted, or its nodes are cut off, the fee offered rises by half every 15 s, up to `--max-fee-gwei`.
 
-**Tried against it.** Only by its author: the test, and a recovery on anvil. A command that is not told that the ledger idles still counts blocks alone, by reading,
+**Tried against it.** By its author: the test, and a recovery on anvil. A command that is not told that the ledger idles still counts blocks alone, by reading,
 and there any account's transactions end the wait. `deploy` had the same fault ([clients-32](bug-clients-32.md)).
 A second reading, of the change alone, found nothing.

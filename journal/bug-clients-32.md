@@ -13,5 +13,5 @@ Test: make real-release && go test -C lab -tags anvil ./e2e/anvil -count 1 -run 
 
 **Cost.** While a ledger is halted, the fee offered for a pending creation rises by half every 15 s, up to `max_fee_gwei`. Each try has nonce 0, so nothing is created twice.
 
-**Tried against it.** Only by its author: the test three times, and anvil's other tests of `deploy`.
+**Tried against it.** By its author: the test three times, and anvil's other tests of `deploy`.
 A second reading, of the change alone, found nothing.

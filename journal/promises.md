@@ -34,7 +34,8 @@ The one failure was [the judge's](changed-checks.md). It charged releases for al
 The corrected check keeps the same record, with a p99 of 14.3 s, and those of two more runs.
 
 At d154c8f, 50 new chaos runs (from seed 93000) passed. Of 25,000 new seeds of the simulation (from 83,000,000), two failed, which were [signer-15](bug-signer-15.md) and
-[coordinator-42](bug-coordinator-42.md). At 1a6bc76 those pass, as does 7021712. Of 25,000 more (from 84,000,000), 84018750 and 84021869 failed. Another 26 ran out of
+[coordinator-42](bug-coordinator-42.md). At 1a6bc76 those pass, as does 7021712. Of 25,000 more (from 84,000,000), 84018750 and 84021869 failed, which are
+[coordinator-43](bug-coordinator-43.md) and [signer-16](bug-signer-16.md), both open. Another 26 ran out of
 time because the run was suspended for nine minutes, and pass when played through.
 
 **At e7ea31b**, the eleven stories of that time kept all 244 checks, for 290,310 transfers, and the judge noticed all 158 planted lies. In `peak`
