@@ -1,20 +1,28 @@
-Status: open
-Test: go test -C lab ./sim -count 1 -run '^TestFinalDepositsMoveWhileAShorterBranchRegrows$'
+Status: fixed
+Test: go test ./internal/signer -count 1 -run 'ShorterBranch|BelowItsRecord|HeldBackWaits' && go test -C lab ./sim -count 1 -run '^TestFinalDepositsMoveWhileAShorterBranchRegrows$'
 
-# After a reorg to a shorter branch, signers abstain until it has regrown
+# After a reorg to a shorter branch, signers abstained until it had regrown
 
-**How it shows.** Seed 84021869, a storm, ends with `stalled at tick 330`: Brindle has minted nothing for 38 s after the faults ended, with deposits due. It is a delay. The run stops there, and had found nothing wrong until then.
+**How it showed.** Seed 84021869, a storm, ended with `stalled at tick 330`: Brindle had minted nothing for 38 s after the faults ended, with three deposits due. It was a delay.
 
-**Cause.** At tick 281, just after a long outage, Ashgrove's blocks 222 to 228 give way to one. Four of the five signers have height 228 in their records. `checkRecord` in internal/signer/record.go gives no answer below the recorded height,
-because a node that resyncs also passes through orphaned branches. So from tick 288 on they report "has not reached height 228, which was signed before", and sign nothing new.
-That includes two deposits of lane 1 from block 163 or before, which the reorg did not touch. Six blocks take 72 s, and Ashgrove is at 226 when the simulation gives up.
+**Cause.** A signer gave no answer below the height in its record, because a node that resyncs also passes through orphaned branches. But the record is written before
+the signatures, and they can be missing: after a restart, or while deposits [wait for Brindle](bug-monitor-5.md). A replay that printed each signer's record and feed showed this:
 
-**Not established.** This is read from the trace and the code, and no experiment confirmed it. It was not traced why the signatures from before the reorg did not get those deposits delivered, so there may be a second cause.
-That they move at height 228 follows from the code, and was not seen.
+- The deposits became final during an outage. At ticks 281 to 283, four signers recorded them at height 228. Three of those held them back, since Brindle's time was still old. Only signer 4 signed them.
+- Ashgrove's blocks 222 to 228 gave way to one. Signer 1, whose record was old, signed at height 223. So there were two signatures, and never a quorum before the reorg. The coordinator had no part in it.
+- With the simulation's patience raised, the other three signed at ticks 348 and 349, when Ashgrove was back at 228, and the mints followed at ticks 350 to 354.
 
-**Why it is open.** No fix has been tried. The check guards against signing two histories, so a change to it needs more testing than there was time for. One to try: below the recorded height, go on signing what the record already covers,
-if the node's chain has the record's anchor.
+**Fix.** Below the recorded height, a signer signs what is final at its node's head, if all of these hold. It still shows `abstaining`, leaves its record alone, and cannot halt there.
 
-**Until then.** Wait for the source to reach the height that the signers name. Do not wipe their records.
+- The record covers that checkpoint, and the node's chain has the record's anchor. So what it signs is a prefix of what it had recorded.
+- The head is stamped no earlier than the head at which the record was made. A node that lags or resyncs fails that, so the signer signs nothing from it, as before.
+- Under a tag, it is the confirmations that have moved the final block back, and not the tag.
 
-**Test.** It replays the seed, whose story and oracle are unchanged.
+**Tests.** The seed, whose story and oracle are unchanged. In internal/signer: after a restart, after a wait for Brindle, and under a tag, which all failed without the fix.
+Others require silence beside a node that lags, an orphan of the past, a branch without the anchor, and a disk that cannot sync. Taking out the check of the time, either check of the anchor,
+or that of checkpoints that were held back makes one of them fail.
+
+**Cost.** The record has a new field, `time`. A record without it behaves as before until it is next written. A shorter branch whose head carries an old timestamp
+delays the signatures until it has a new block. Under a tag, each step reads two more headers while the branch regrows.
+
+**Tried against it.** Those tests, and seeds 1 to 400.

@@ -404,6 +404,14 @@ func (a *Attester) checkAndSign(ctx context.Context) error {
 	if !ok {
 		return errUnread
 	}
+	if height < record.Height {
+		behind := fmt.Errorf("the node is at height %d, and has not reached height %d, which was signed before", height, record.Height)
+		if !a.isRegrowing(ctx, final) {
+			return behind
+		}
+		// What the record covers may have no signature yet, after a restart or a wait for the destination.
+		return cmp.Or(a.signRecorded(final), behind)
+	}
 	agrees, err := a.checkRecord(ctx, final)
 	if err != nil {
 		return err
@@ -417,16 +425,22 @@ func (a *Attester) checkAndSign(ctx context.Context) error {
 
 	// SECURITY: the record reaches the disk before any signature that it covers exists.
 	if final.Total() > record.Signed.Total() {
-		if err := a.save(Record{Height: height, Signed: final, Anchor: anchor}); err != nil {
+		if err := a.save(Record{Height: height, Signed: final, Anchor: anchor, Time: a.window.chain[0].time}); err != nil {
 			return err
 		}
 	}
+	return a.signRecorded(final)
+}
+
+// signRecorded signs as far as the destination's time allows, and no further than the head's checkpoint, which the record must cover.
+func (a *Attester) signRecorded(atHead protocol.Checkpoint) (err error) {
 	if err := a.flush(); err != nil {
 		return err
 	}
-
-	due := a.holdBack()
-	if height, final, ok = a.signable(due); height < a.window.height() {
+	// A shorter branch can have taken its confirmations from a checkpoint that was held back.
+	due := slices.DeleteFunc(slices.Clone(a.holdBack()), func(h heldHeight) bool { return !h.final.Within(atHead) })
+	height, final, ok := a.signable(due)
+	if height < a.window.height() {
 		err = fmt.Errorf("%s is stale, or its ledger has stalled: deposits wait until its blocks are as new as theirs", a.destinationName())
 	}
 	if !ok {
@@ -487,11 +501,11 @@ func (a *Attester) signable(due []heldHeight) (height uint64, final protocol.Che
 	return due[len(due)-1].height, due[len(due)-1].final, true
 }
 
-// recorded returns the checkpoint of a height, unless it is unknown or reaches beyond the record.
+// recorded returns the checkpoint of a height, unless it is unknown or the record does not cover it.
 // SECURITY: the record is made from the head's checkpoint. An earlier height's is within that only if the node's replies agree.
 func (a *Attester) recorded(height uint64) (protocol.Checkpoint, bool) {
 	final, _, ok := a.window.final(height)
-	return final, ok && final.Within(a.epoch.record.Signed)
+	return final, ok && a.epoch.record.covers(final)
 }
 
 func (a *Attester) enterEpoch(number uint64) error {
@@ -553,7 +567,7 @@ func (a *Attester) signHeights(last uint64, newest protocol.Checkpoint) error {
 
 func (a *Attester) signHeight(checkpoint, newest protocol.Checkpoint) error {
 	epoch := a.epoch
-	if a.isNeedless(checkpoint, newest) || !checkpoint.Within(newest) ||
+	if a.isNeedless(checkpoint, newest) || !checkpoint.Within(newest) || !epoch.record.covers(checkpoint) ||
 		slices.ContainsFunc(epoch.heights, func(s protocol.SignedCheckpoint) bool { return s.Lanes == checkpoint }) {
 		return nil
 	}

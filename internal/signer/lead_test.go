@@ -185,3 +185,51 @@ func TestAHeightThatWaitedIsSignedOnlyIfTheRecordCoversIt(t *testing.T) {
 		})
 	}
 }
+
+// misquotingNode reports the true counts, and another hash for lane 0 at one block.
+type misquotingNode struct {
+	ethrpc.Client
+	block common.Hash
+}
+
+func (n misquotingNode) Call(ctx context.Context, call ethereum.CallMsg, at common.Hash) ([]byte, error) {
+	status := must.Get(bridge.Endpoint.UnpackStatus(must.Get(n.Client.Call(ctx, call, at))))
+	if at == n.block {
+		status.Outbox[0].Hash[0]++
+	}
+	return bridge.Endpoint.GetABI().Methods["status"].Outputs.Pack(status)
+}
+
+// The node's newest state agrees with the record, and that of one earlier block does not.
+func TestNoSecondHashIsSignedForARecordedCount(t *testing.T) {
+	for name, c := range map[string]struct {
+		after int // blocks
+		waits bool
+		want  protocol.SignerState
+	}{
+		"at the head":            {2, false, protocol.Halted},
+		"at an earlier height":   {4, false, protocol.Signing},
+		"at a height that waits": {4, true, protocol.Signing},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := worldWithOneSigned(t)
+			signed := must.Get(w.disk.Load(0)).Signed
+			w.destinationIsOld = c.waits
+			w.source.Idle(2 * protocol.MaxLead)
+			w.attester.window.source.RPC = misquotingNode{w.source, w.source.Mine().Hash}
+			w.source.Idle(c.after)
+			for range 3 * protocol.MaxLead {
+				w.run()
+				for _, s := range w.page().Checkpoints {
+					if s.Lanes != signed {
+						t.Fatalf("it has signed both %s and %s", signed, s.Lanes)
+					}
+				}
+				w.destination.Mine()
+			}
+			if page := w.page(); page.State != c.want {
+				t.Fatalf("it is %s: %s", page.State, page.Reason)
+			}
+		})
+	}
+}

@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
+	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
 
@@ -20,6 +20,8 @@ type Record struct {
 	Signed protocol.Checkpoint `json:"signed"`
 	// Anchor is the newest block that was final at Height. Any chain that has it has all of Signed.
 	Anchor BlockID `json:"anchor"`
+	// Time is the timestamp of the node's head when the record was made, or 0 if that is not known.
+	Time uint64 `json:"time,omitempty"`
 	// Halt says what contradicted the record. Once it is set, the signer stays halted for the rest of the epoch.
 	Halt string `json:"halt,omitempty"`
 }
@@ -35,19 +37,51 @@ func (r Record) compare(other Record) int {
 	return cmp.Or(cmp.Compare(r.Halt, other.Halt), cmp.Compare(r.Signed.Total(), other.Signed.Total()))
 }
 
-// checkRecord reports whether what has been signed is a prefix of what is final at the window's head. An error means
-// that this cannot be told yet.
+// covers reports whether the record allows a checkpoint: no lane is longer, and one that is as long has the same hash.
+func (r Record) covers(checkpoint protocol.Checkpoint) bool {
+	return checkpoint.Within(r.Signed) && !r.clashes(checkpoint)
+}
+
+func (r Record) clashes(checkpoint protocol.Checkpoint) bool {
+	for lane, signed := range r.Signed {
+		if signed.Count > 0 && checkpoint[lane].Count == signed.Count && checkpoint[lane] != signed {
+			return true
+		}
+	}
+	return false
+}
+
+// isRegrowing reports whether a node below the record's height shows a shorter branch of the record's history, on which final is
+// a prefix of the record. A no proves nothing, because a resyncing node also passes through orphaned branches.
+func (a *Attester) isRegrowing(ctx context.Context, final protocol.Checkpoint) bool {
+	record, head := a.epoch.record, a.window.chain[0]
+	// SECURITY: a node that lags or resyncs shows a head from before the record's. A branch that has replaced that one soon has a newer.
+	if record.Time == 0 || head.time < record.Time || !record.covers(final) {
+		return false
+	}
+	// SECURITY: only the anchor shows that a lane which is shorter than the record's is a prefix of it.
+	if a.tagged == nil {
+		return a.window.view().holds(record.Anchor)
+	}
+	if head.number != a.tagged.confirmed {
+		return false // The tag itself has gone back.
+	}
+	blocks := []BlockID{record.Anchor, {head.number, head.hash}}
+	shown, err := ethrpc.Each(ctx, a.window.source.RPC, len(blocks), func(ctx context.Context, i int) (BlockID, error) {
+		header, err := a.window.source.RPC.HeaderByNumber(ctx, blocks[i].Number)
+		return BlockID{header.Number, header.Hash}, err
+	})
+	return err == nil && slices.Equal(shown, blocks)
+}
+
+// checkRecord reports whether what has been signed is a prefix of what is final at the window's head, which must have reached the
+// record's height. An error means that this cannot be told yet.
 //
 // The window's states usually answer. After a gap the anchor does, with one header, however old it is and whatever
 // state the node has pruned. Logs are read only if a reorg has replaced the anchor, which may have left the entries alone.
 func (a *Attester) checkRecord(ctx context.Context, final protocol.Checkpoint) (agrees bool, err error) {
 	record := a.epoch.record
-	if height := a.window.height(); height < record.Height {
-		// This proves nothing, because a resyncing node also passes through orphaned branches.
-		return false, fmt.Errorf("the node is at height %d, and has not reached height %d, which was signed before",
-			height, record.Height)
-	}
-	if !record.Signed.Within(final) {
+	if !record.Signed.Within(final) || record.clashes(final) {
 		return false, nil
 	}
 

@@ -52,8 +52,9 @@ func (a *Attester) followTag(ctx context.Context, head ethrpc.Header) error {
 	a.window.pin(final, head.Time)
 	a.epoch.allowed = nil
 	err = a.checkAndSign(ctx)
-	if allowed := a.epoch.allowed; allowed != nil && allowed.height < final.Number {
-		return cmp.Or(a.signSharedBlocks(ctx, allowed.height, allowed.final), err)
+	if allowed := a.epoch.allowed; allowed != nil && err != nil {
+		a.publish(err)
+		return cmp.Or(a.signSharedBlocks(ctx, min(allowed.height, final.Number), allowed.final), err)
 	} else if err != nil {
 		return err
 	}

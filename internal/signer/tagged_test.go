@@ -1,6 +1,7 @@
 package signer
 
 import (
+	"context"
 	"errors"
 	"math/big"
 	"math/rand/v2"
@@ -8,11 +9,14 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ethereum/go-ethereum"
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/types"
 
 	"trestle.example/trestle/contracts/bindings"
 	"trestle.example/trestle/internal/bridge"
 	"trestle.example/trestle/internal/bridge/bridgetest"
+	"trestle.example/trestle/internal/ethrpc"
 	"trestle.example/trestle/internal/evmtest"
 	"trestle.example/trestle/internal/must"
 	"trestle.example/trestle/protocol"
@@ -200,5 +204,49 @@ func TestUnderTheSourcesTagSignersWaitForTheDestinationAndStillAgree(t *testing.
 		if reached > tagLag+16 && agreed < w.outbox(reached-tagLag-16).Total() {
 			t.Fatalf("in round %d, they agree on only %d deposits", round, agreed)
 		}
+	}
+}
+
+// logless is a node that fails every query of logs.
+type logless struct{ ethrpc.Client }
+
+func (logless) Logs(context.Context, ethereum.FilterQuery) ([]types.Log, error) {
+	return nil, errors.New("timeout")
+}
+
+// The nodes keep every state, so only lane checkpoints need their logs. No two of them report the same tag.
+func TestUnderATagMissingLogsDelayOnlyLaneCheckpoints(t *testing.T) {
+	w := newTaggedWorld(t)
+	w.mine(150)
+	w.chains[0].Finalized = 110
+	votes := map[protocol.Checkpoint]int{}
+	var signers []*Attester
+	for _, lag := range []uint64{0, 5, 10} {
+		source := logless{&evmtest.Node{Chain: w.chains[0], TagLag: lag}}
+		signers = append(signers, NewAttester(w.route, source, &evmtest.Node{Chain: w.chains[1]}, testKey, memoryStore{}, time.Hour))
+	}
+	for range 10 {
+		w.mine(20)
+		w.chains[0].Finalized += 20
+		for _, a := range signers {
+			for range 3 {
+				_, _ = w.catchUp(a)
+			}
+		}
+	}
+	agreed := uint64(0)
+	for _, a := range signers {
+		page, err := w.catchUp(a)
+		if err == nil || page.State != protocol.Abstaining {
+			t.Fatalf("without logs it is %s", page.State)
+		}
+		for _, s := range page.Checkpoints {
+			if votes[s.Lanes]++; votes[s.Lanes] == len(signers) {
+				agreed = max(agreed, s.Lanes.Total())
+			}
+		}
+	}
+	if want := w.outbox(w.chains[0].Finalized - 30).Total(); agreed < want {
+		t.Fatalf("they agree on %d deposits, want at least %d", agreed, want)
 	}
 }
