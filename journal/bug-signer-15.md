@@ -19,3 +19,7 @@ Both also require that the true heights after the false one are signed while the
 **Tried against it.** The seed passes, and so do seeds 1 to 500. The comparison is of counts: a node that lies within them can still get its own signer to sign
 a false hash, as it can at the head. The quorum is what protects against that.
 A second reading, of the change alone, found nothing.
+
+It was later attacked by running. A throwaway test played 1,500 random histories against one signer, with 2 to 40 confirmations in lane 0, Brindle up to 100 s behind, shorter branches,
+restarts, a full disk and failing requests. In a third, the node garbled counts and hashes, and in another third, some reorgs were too deep. None of 88,723 signatures was beyond the disk's counts.
+With a truthful node, none was early or of two histories. With the fix taken out, 2 of 150 histories signed beyond the record. A test aimed at the hashes found [signer-17](bug-signer-17.md).

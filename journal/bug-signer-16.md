@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/signer -count 1 -run 'ShorterBranch|BelowItsRecord|HeldBackWaits' && go test -C lab ./sim -count 1 -run '^TestFinalDepositsMoveWhileAShorterBranchRegrows$'
+Test: go test ./internal/signer -count 1 -run 'ShorterBranch|BelowItsRecord|HeldBackWaits|AViewBefore' && go test -C lab ./sim -count 1 -run '^TestFinalDepositsMoveWhileAShorterBranchRegrows$'
 
 # After a reorg to a shorter branch, signers abstained until it had regrown
 
@@ -25,4 +25,6 @@ or that of checkpoints that were held back makes one of them fail.
 **Cost.** The record has a new field, `time`. A record without it behaves as before until it is next written. A shorter branch whose head carries an old timestamp
 delays the signatures until it has a new block. Under a tag, each step reads two more headers while the branch regrows.
 
-**Tried against it.** Those tests, and seeds 1 to 400.
+**Tried against it.** Its author played 1,500 random histories against one signer, as [signer-15](bug-signer-15.md) describes. They had 6,137 signatures made below the recorded height, and found nothing.
+Of 150 of them, one signs two histories without the check of the anchor, and 28 stall without the fix.
+The first version had a fault, found by reading and shown by `TestAViewBeforeTheCursorDropsNoLaneCheckpoint`: under a tag, a final block that went back by over 1,024 lane checkpoints made the signer drop those that it served.

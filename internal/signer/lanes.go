@@ -157,7 +157,8 @@ func (f *laneFinder) read(ctx context.Context, node ethrpc.Client) (found bool, 
 // Its error does not stop the other lanes or the height checkpoints.
 func (a *Attester) signLane(lane int, v view, final uint64) error {
 	size, tip := a.settlement.checkpointSize, v.tips[lane].Count
-	cursor := min(a.settlement.cursors[lane].Count, tip) // A thief can have moved it anywhere.
+	// A thief can have moved the cursor anywhere. Under a tag, a shorter branch can move the tip back to before the record.
+	cursor := min(a.settlement.cursors[lane].Count, max(tip, a.epoch.record.Signed[lane].Count))
 	consumed, settled := cursor/size, min(a.settlement.settled[lane].Count, cursor)
 
 	signed := slices.DeleteFunc(a.epoch.lanes[lane], func(s protocol.SignedCheckpoint) bool {

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 
@@ -174,4 +175,42 @@ func TestACheckpointThatWasHeldBackWaitsForTheConfirmationsThatItHasLost(t *test
 		w.run()
 	}
 	w.expect(protocol.Abstaining, 1, 2, 3)
+}
+
+// The deepest reorg that 96 confirmations allow, beside a node that is half a second away.
+func TestADeepReorgDoesNotCostARoundTripForEachBlock(t *testing.T) {
+	w, meter := newWorld(t), new(bridgetest.Meter)
+	w.source.Status.Confirmations.Current, w.source.Status.Confirmations.Previous = [3]uint32{96, 96, 96}, [3]uint32{96, 96, 96}
+	w.attester = NewAttester(testRoute, bridgetest.Hosted(w.source, 500*time.Millisecond, meter), w.destination, testKey, w.disk, maxHeadAge)
+	w.source.Idle(100)
+	w.source.Mine(10)
+	w.source.Idle(94)
+	w.expectEventually(protocol.Signing)
+
+	w.source.Rewind(94)
+	w.source.Idle(95)
+	*meter = bridgetest.Meter{}
+	for steps := 0; len(w.page().Checkpoints) == 0 && steps < 100; steps++ {
+		w.run()
+	}
+	if t.Log(meter.Elapsed); meter.Elapsed > 15*time.Second {
+		t.Fatalf("a final deposit was signed after %s", meter.Elapsed)
+	}
+	w.expect(protocol.Signing, 1)
+}
+
+// Under a tag the view ends at the final block, which a shorter branch can move back to before the destination's cursor.
+func TestAViewBeforeTheCursorDropsNoLaneCheckpoint(t *testing.T) {
+	w := newWorld(t)
+	w.resize(1)
+	w.source.Batched = true
+	w.destination.Consume(w.source.Outbox(w.source.Mine(dollars(laneWindow, 10)...).Number))
+	w.destination.Mine()
+	w.source.Mine(10, 10)
+	w.source.Idle(2)
+	w.expectLanes(protocol.Signing, laneWindow+1, laneWindow+2)
+	w.check(w.attester.signLane(0, view{}, 0))
+	if served := totalsOf(w.attester.epoch.lanes[0]); len(served) != 2 {
+		t.Fatalf("it is left with %v", served)
+	}
 }

@@ -17,9 +17,9 @@ const (
 	// recentHeights is how many heights before the head are signed too. A quorum needs signatures of the same height,
 	// and signers do not all see every head.
 	recentHeights = protocol.RecentHeights
-	// maxHeaders and maxStates bound the requests of one round. After a reorg only forkHeaders are read at a time,
-	// because most reorgs are shallow.
-	maxHeaders, maxStates, forkHeaders = 64, 64, 16
+	// maxHeaders and maxStates bound the requests of one round. Most reorgs are shallow, so a new branch is read one header
+	// at a time as far as shallowReorg, and then forkHeaders at a time.
+	maxHeaders, maxStates, forkHeaders, shallowReorg = 64, 64, 16, 8
 	// maxTries bounds the unanswered requests for a state that only earlier heights need.
 	maxTries = 3
 )
@@ -97,7 +97,8 @@ func (w *window) link() {
 	}
 	maps.DeleteFunc(w.blocks, func(_ common.Hash, b *block) bool {
 		if linked := w.at(b.number); linked != nil {
-			return linked != b
+			// A replaced block stays until its rival's header is read, since that is how missingHeaders knows of a fork.
+			return linked != b && (linked.hasHeader || w.height()-b.number < shallowReorg)
 		}
 		return b.number < floor || b.number > w.height()+recentHeights
 	})
