@@ -16,6 +16,7 @@ abstract contract Controls is IControls {
     uint48 private immutable LANE_1_LIMIT;
     uint48 internal immutable MAX_AMOUNT;
 
+    bytes32 public resumedWith;
     Pause internal _pause;
     // These two come last, to share a slot with the outbox's fees, because every transfer reads them together.
     bool public paused;
@@ -60,12 +61,13 @@ abstract contract Controls is IControls {
         emit Paused(msg.sender, ++_pause.id);
     }
 
-    function resume(uint64 pauseId) external onlyAdmin {
+    function resume(uint64 pauseId, bytes32 otherPause) external onlyAdmin {
         if (!paused) revert BridgeNotPaused();
         if (pauseId != _pause.id) revert WrongPause(pauseId, _pause.id);
         emit Resumed(_pause);
         paused = false;
         _pause.resumedAt = _blockNumber();
+        resumedWith = otherPause;
     }
 
     function _laneOf(uint256 amount) internal view returns (uint8) {

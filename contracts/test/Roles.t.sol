@@ -26,7 +26,8 @@ abstract contract RolesTest is OneEnd {
         vm.roll(7);
         vm.expectEmit(address(end));
         emit IControls.Resumed(IControls.Pause(3, 5, 0));
-        callAs(admin, end, abi.encodeCall(IControls.resume, 3));
+        callAs(admin, end, abi.encodeCall(IControls.resume, (3, "the other pause")));
+        vm.assertEq(end.resumedWith(), "the other pause");
         vm.assertEq(abi.encode(end.status().lastPause), abi.encode(3, 5, 7));
     }
 
@@ -69,13 +70,13 @@ abstract contract RolesTest is OneEnd {
     function testResumingNeedsAPause() public {
         vm.expectRevert(err(IControls.BridgeNotPaused.selector));
         vm.prank(admin);
-        end.resume(0);
+        end.resume(0, 0);
     }
 
     /// @dev Finding B2.
     function testAResumeThatWasSignedForOnePauseCannotEndALaterOne(bool resumedMeanwhile) public {
         pause();
-        bytes memory signedEarlier = abi.encodeCall(IControls.resume, end.status().lastPause.id);
+        bytes memory signedEarlier = abi.encodeCall(IControls.resume, (end.status().lastPause.id, 0));
         if (resumedMeanwhile) resume(end);
         pause();
         vm.expectRevert(err(IControls.WrongPause.selector, 1, 2));
@@ -84,7 +85,7 @@ abstract contract RolesTest is OneEnd {
 
     function testOnlyTheAdminHasTheImmediatePowers() public {
         pause();
-        rejectsAllButAdmin(abi.encodeCall(IControls.resume, 1));
+        rejectsAllButAdmin(abi.encodeCall(IControls.resume, (1, 0)));
         rejectsAllButAdmin(abi.encodeCall(IInbox.lowerCaps, caps(DAILY_CAP, BURST_CAP)));
         rejectsAllButAdmin(abi.encodeCall(IEndpoint.handOver, ""));
         if (!isVault(end)) rejectsAllButAdmin(abi.encodeCall(IMinter.setRefused, (bob, true)));

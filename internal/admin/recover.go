@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -26,7 +27,8 @@ func Pause(contracts []*Contract) Task {
 
 // Resume resumes the contracts. Unless forced, it requires that the audit passes and that any repair and the backing are final.
 //
-// SECURITY: each call names the pause that was read before the first audit, so it cannot end one that began during a wait.
+// SECURITY: each call names the pause that was read before the first audit, so it cannot end one that began during a wait. It also
+// names the other ledger's last pause, so that a monitor takes it for no answer to a theft that leads to a later one.
 func Resume(bridge Bridge, contracts []*Contract, force bool) Task {
 	pauses := map[*Contract]uint64{}
 	resume := onEach(contracts, func(r *viewBatch) ([]Call, error) {
@@ -40,7 +42,17 @@ func Resume(bridge Bridge, contracts []*Contract, force bool) Task {
 		if pause.Id > pauses[r.contract] {
 			return nil, errors.New("it has been paused again since this command began: find out why, and then run this again")
 		}
-		call := r.immediate(r.endpoint(), endpoint.PackResume(pause.Id), "resume from pause %d, paused since block %d", pause.Id, pause.PausedAt)
+		other := bridge[r.contract.Side.Other()]
+		named, err := other.namePause(r.ctx, force)
+		if err != nil && !force {
+			return nil, err
+		}
+		call := r.immediate(r.endpoint(), endpoint.PackResume(pause.Id, named), "resume from pause %d, paused since block %d", pause.Id, pause.PausedAt)
+		if err != nil {
+			call.Summary += fmt.Sprintf(", naming no pause of %s, so a monitor with a finding there will pause again (%v)", other.Side, err)
+		} else if named.PausedAt() != 0 {
+			call.Summary += fmt.Sprintf(", naming the pause of %s in block %d", other.Side, named.PausedAt())
+		}
 		call.staysBehind = true // SECURITY: the call before it may be the one that removed the stolen keys.
 		return []Call{call}, nil
 	})
@@ -57,6 +69,25 @@ func Resume(bridge Bridge, contracts []*Contract, force bool) Task {
 		proposal.Notes = []string{"The audit finds the bridge sound."}
 		return proposal, checkFitToResume(ctx, bridge, &backedAt)
 	}
+}
+
+// namePause names this ledger's last pause. An earlier one only answers less, so an old head will do if forced.
+func (c *Contract) namePause(ctx context.Context, force bool) (protocol.NamedPause, error) {
+	var r *viewBatch
+	if force {
+		branch, head, doubt, err := c.latest(ctx)
+		if err == nil && ethrpc.MayHaveLiar(branch) {
+			err = cmp.Or(doubt, errors.New("too few nodes bear its head out"))
+		}
+		r = c.readAt(ctx, branch, head, err)
+	} else {
+		r = c.read(ctx)
+	}
+	if r.err != nil {
+		return protocol.NamedPause{}, r.err
+	}
+	named, err := r.branch.NamePause(ctx, r.status)
+	return named, c.wrap(err)
 }
 
 func checkFitToResume(ctx context.Context, bridge Bridge, backedAt *ethrpc.Header) error {

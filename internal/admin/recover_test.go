@@ -236,6 +236,39 @@ func TestAResumeThatWaitsDoesNotEndALaterPause(t *testing.T) {
 	w.refuses(resume, "paused again")
 }
 
+func TestAResumeNamesTheOtherLedgersPause(t *testing.T) {
+	for _, side := range protocol.Sides {
+		for _, force := range []bool{false, true} {
+			w := newDeepWorld(t)
+			w.OnBoth(endpoint.PackPause())
+			other := w.Source(side.Other().Outbound())
+			began := other.Tip()
+			w.finality()
+			resume := Resume(w.bridge, w.ends[side:side+1], force)
+			if force { // The other ledger has stalled.
+				w.bridge[side.Other()].Fresh.Now = func() time.Time { return time.Unix(int64(began.Time), 0).Add(24 * time.Hour) }
+			}
+			w.carryOut(theAdmin, resume)
+			end := w.End(side)
+			got, err := bridge.View(t.Context(), end.RPC, end.End.Bridge, w.Source(side.Outbound()).Tip().Hash, endpoint.PackResumedWith(), endpoint.UnpackResumedWith)
+			if want := protocol.NamePause(began.Number, 0, began.Hash); err != nil || got != want {
+				t.Errorf("the resume of %s names %x, not %x: %v", side, got, want, err)
+			}
+		}
+	}
+}
+
+func TestAForcedResumeDoesWithoutTheOtherLedger(t *testing.T) {
+	w := newDeepWorld(t)
+	w.OnBoth(endpoint.PackPause())
+	w.bridge[protocol.Brindle].RPC = &evmtest.Node{Chain: w.Brindle.Chain, Down: true}
+	resume := Resume(w.bridge, w.ends[:1], true)
+	if calls := w.plan(resume); len(calls) != 1 || !strings.Contains(calls[0].Summary, "naming no pause of brindle") {
+		t.Fatalf("the calls are %+v", calls)
+	}
+	w.carryOut(theAdmin, resume)
+}
+
 func TestNodesThatAreCutOffLeaveNothingDone(t *testing.T) {
 	w := newDeepWorld(t)
 	w.OnBoth(endpoint.PackPause())
@@ -337,7 +370,7 @@ func TestARepairIsNotPlannedOnABasisThatMayBeFalse(t *testing.T) {
 			if c.resumed {
 				w.Resume()
 			} else {
-				w.Must(w.Govern(protocol.Payouts, endpoint.PackResume(w.Status(protocol.Ashgrove).LastPause.Id)))
+				w.Must(w.Govern(protocol.Payouts, endpoint.PackResume(w.Status(protocol.Ashgrove).LastPause.Id, common.Hash{})))
 				w.Send(protocol.Deposits, remitter, relative, remittance)
 			}
 			w.OnBoth(endpoint.PackPause())

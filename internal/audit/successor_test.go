@@ -219,7 +219,7 @@ func TestAnInheritedForgeryThatWasPaidExplainsNoVoidedSum(t *testing.T) {
 					call(protocol.Ashgrove, bridge.Endpoint.PackPause())
 					debts := []bindings.IVaultDebt{{Creditor: bob, Amount: big.NewInt(int64(2 * protocol.Unit))}}
 					execute(protocol.Ashgrove, bridge.Endpoint.PackRepair(evmtest.EmptyRepair(protocol.Ashgrove, status(protocol.Ashgrove)), debts, common.Big0))
-					call(protocol.Ashgrove, bridge.Endpoint.PackResume(status(protocol.Ashgrove).LastPause.Id))
+					call(protocol.Ashgrove, bridge.Endpoint.PackResume(status(protocol.Ashgrove).LastPause.Id, common.Hash{}))
 				case "move":
 					next, creator := now, common.Address{0x5a, byte(i)}
 					next.Ashgrove.Bridge, next.Brindle.Bridge = crypto.CreateAddress(creator, 0), crypto.CreateAddress(creator, 0)

@@ -108,6 +108,17 @@ func (b Bridge) Status(ctx context.Context, at common.Hash) (Status, error) {
 	return Status(status), nil
 }
 
+// NamePause names the last pause in this end's status, for a resume of the other end.
+func (b Bridge) NamePause(ctx context.Context, status Status) (_ protocol.NamedPause, err error) {
+	var began ethrpc.Header
+	if status.LastPause.PausedAt != 0 {
+		if began, err = b.header(ctx, status.LastPause.PausedAt); err != nil {
+			return protocol.NamedPause{}, err
+		}
+	}
+	return protocol.NamePause(status.LastPause.PausedAt, status.LastPause.ResumedAt, began.Hash), nil
+}
+
 // Roles reads who holds each role, and every pending change, from the Governance that a Status names.
 func (b Bridge) Roles(ctx context.Context, governance common.Address, at common.Hash) (bindings.IGovernanceStatus, error) {
 	roles, err := View(ctx, b.RPC, governance, at, Governance.PackStatus(), Governance.UnpackStatus)

@@ -8,6 +8,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
+
 	"trestle.example/trestle/contracts/bindings"
 	"trestle.example/trestle/internal/bridge"
 	"trestle.example/trestle/internal/ethrpc"
@@ -23,6 +25,8 @@ type Bookmark struct {
 	// Seen is the newest block that was final at the last head.
 	Seen   uint64      `json:"seen"`
 	Resume judge.Block `json:"resume"`
+	// Named is the other ledger's pause that Resume names, as a protocol.NamedPause.
+	Named common.Hash `json:"named,omitzero"`
 	// Answered is the ID of the pause that Resume ended, or zero. It identifies the resume when a reorg moves it.
 	Answered uint64 `json:"answered"`
 	// Orphaned is the highest Answered of a resume that a reorg has removed along with its pause. Both can be included again.
@@ -195,14 +199,18 @@ func (f *follower) readFinal(ctx context.Context, got *headUpdate) ([]sample, er
 	}
 	if pausedAt := f.status.LastPause.PausedAt; !f.state.Paused {
 		f.pausedAt = judge.Block{}
-	} else if pausedAt != f.pausedAt.Number {
+	} else if pausedAt != f.pausedAt.Number || !got.extends {
 		date(&f.pausedAt, pausedAt)
 	}
 	resume := f.bookmark.Resume
 	if other := f.hasOtherResume(got.extends); other && f.state.ResumedAt == 0 {
-		resume = judge.Block{}
+		resume, f.bookmark.Named = judge.Block{}, common.Hash{}
 	} else if other {
 		date(&resume, f.state.ResumedAt)
+		tasks = append(tasks, func(ctx context.Context) (err error) {
+			f.bookmark.Named, err = bridge.View(ctx, f.RPC, f.End.Bridge, f.head.Hash, bridge.Endpoint.PackResumedWith(), bridge.Endpoint.UnpackResumedWith)
+			return err
+		})
 	}
 	if err := f.RPC.Parallel(ctx, tasks...); err != nil {
 		return nil, err

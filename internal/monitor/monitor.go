@@ -49,7 +49,6 @@ type watcher struct {
 	pauser   *pauser
 
 	reachable    bool
-	wasCurrent   bool      // before any finding, so no earlier process can have sent a pause that this one has yet to see
 	headSince    time.Time // when the head was first seen
 	stale        bool      // the verifier has not been run against the latest heads
 	stepErr      error
@@ -336,12 +335,10 @@ func (m *Monitor) raise(finding judge.Finding, now time.Time, recent bool) {
 
 func (m *Monitor) enforceBoth(ctx context.Context, now time.Time) error {
 	for _, w := range m.watchers {
-		w.wasCurrent = w.wasCurrent || (len(m.incidents.Open) == 0 && now.Sub(w.state.Block.Time) <= w.settings.MaxHeadAge.Duration)
 		if w.outbox != nil && !w.state.Paused {
-			m.incidents.Outlasts(w.side, w.state.Block.Time)
-			w.pauser.noteRunning(w.state.Block.Time)
-		} else if w.wasCurrent && !m.incidents.MustPause(w.side.Other()) && w.pauser.beganPause(ctx) {
-			m.incidents.Outlasts(w.side, w.pauser.firstSentAt)
+			m.incidents.NoteRunning(w.side, w.state.Block.Time)
+		} else if w.outbox != nil {
+			m.incidents.NotePause(w.side, w.state, w.pausedAt.Hash, protocol.NamedPause(m.watchers[w.side.Other()].bookmark.Named))
 		}
 	}
 	errs := m.eachLedger(ctx, func(ctx context.Context, w *watcher) error { return m.enforce(ctx, w, now) })

@@ -33,8 +33,6 @@ const (
 	maxRefusals = 10
 	// maxBackoff bounds how often the gas limit and the wait are doubled after pauses that failed on the ledger.
 	maxBackoff = 6
-	// lostAfter is how much later than a pause a block that lacks it must be stamped, for that pause to count as lost.
-	lostAfter = time.Minute
 
 	// quietFor is how long a head may stand, beyond a block time, before the ledger is taken for idle.
 	quietFor = 3 * time.Second
@@ -56,12 +54,6 @@ type pauser struct {
 	opening   *big.Int // the first bid's tip
 	bidding
 	nudgedAt time.Time
-	// firstSentAt is when a pause first named the resume in block firstNamed. It outlives an attempt, as that pause may.
-	firstSentAt time.Time
-	firstNamed  uint64
-	lastSentAt  time.Time
-	// unconfirmed is one more than the nonce of a pause that may be the ledger's present one, until that has been read.
-	unconfirmed uint64
 
 	// These fields hold the results of the last inspect.
 	balance     *big.Int
@@ -88,30 +80,6 @@ func newPauser(follower *follower, key keys.Key, tipGwei uint64) *pauser {
 
 // reset forgets the current attempt to pause.
 func (p *pauser) reset() { p.bidding = bidding{} }
-
-// beganPause reports whether the ledger's present pause began with the one that is being sent, so that it ran until firstSentAt.
-func (p *pauser) beganPause(ctx context.Context) bool {
-	if p.sent {
-		p.unconfirmed = p.nonce + 1
-	}
-	if p.unconfirmed == 0 {
-		return false
-	}
-	nonce, err := p.follower.RPC.Nonce(ctx, p.key.Address(), p.follower.pausedAt.Hash)
-	if err != nil {
-		return false
-	}
-	began := nonce >= p.unconfirmed && nonce > p.follower.bookmark.Nudged
-	p.unconfirmed = 0
-	return began
-}
-
-// noteRunning forgets a pause that is no longer being sent, once the ledger has run on without it for so long that it must be lost.
-func (p *pauser) noteRunning(at time.Time) {
-	if p.unconfirmed = 0; !p.sent && at.Sub(p.lastSentAt) > lostAfter {
-		p.firstSentAt = time.Time{}
-	}
-}
 
 // submit sends the pause, and sends it again every second, because a node may lose its mempool.
 func (p *pauser) submit(ctx context.Context, now time.Time) error {
@@ -177,9 +145,7 @@ func (p *pauser) bid(ctx context.Context, head ethrpc.Header, now time.Time, bum
 			tip = new(big.Int).Mul(tip, big.NewInt(bumpFactor))
 		}
 	}
-	if p.sent, p.lastSentAt = true, now; p.firstSentAt.IsZero() || p.follower.state.ResumedAt > p.firstNamed {
-		p.firstSentAt, p.firstNamed = now, p.follower.state.ResumedAt
-	}
+	p.sent = true
 	for refusals := 1; ; refusals++ {
 		feeCap := new(big.Int).Add(tip, new(big.Int).Lsh(head.BaseFee, 1))
 		if affordable != nil && affordable.Cmp(feeCap) < 0 {

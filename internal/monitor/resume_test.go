@@ -14,7 +14,6 @@ import (
 	"trestle.example/trestle/contracts/bindings"
 	"trestle.example/trestle/internal/ethrpc"
 	"trestle.example/trestle/internal/evmtest"
-	"trestle.example/trestle/internal/knownbug"
 	"trestle.example/trestle/internal/monitor"
 	"trestle.example/trestle/internal/monitor/judge"
 	"trestle.example/trestle/protocol"
@@ -464,7 +463,8 @@ func TestAFindingFromBeforeItsOwnPauseDoesNotUndoAResume(t *testing.T) {
 	}
 }
 
-// A node that lags shows the same blocks at the same times, for a theft and a pause that the Vault's resume did answer.
+// A node that lags shows the same blocks at the same times, for a theft and a pause that the Vault's resume did answer. Only the pause
+// that the resume names differs.
 func TestATheftThatAnotherPausesInBackdatedBlocksPausesTheVault(t *testing.T) {
 	w := start(t)
 	w.halted[brindle] = true
@@ -478,11 +478,9 @@ func TestATheftThatAnotherPausesInBackdatedBlocksPausesTheVault(t *testing.T) {
 	w.halted[brindle] = false
 	w.run(time.Minute)
 	w.wantAlert(monitor.Incident, brindle)
-	var found error
-	if !w.status(ashgrove).Paused {
-		found = errors.New("the Vault is not paused")
-	}
-	knownbug.Expect(t, "monitor-16", "not paused", found)
+	w.wantPaused(0, forged...)
+	w.resume(ashgrove, w.wipe)
+	w.wantRunning()
 }
 
 // A pause that the monitor has given up for lost lands just after a theft. The Brindle node shows both only after the Vault's resume.
@@ -515,9 +513,149 @@ func TestAPauseThatLandsMinutesLateDoesNotUndoAResume(t *testing.T) {
 	if w.run(4 * time.Minute); !slices.Contains(w.findings(), judge.Forgery) {
 		t.Fatalf("the forgery was missed: %v", w.findings())
 	}
-	var found error
 	if w.status(ashgrove).Paused {
-		found = errors.New("the Vault is paused again")
+		t.Fatal("the Vault is paused again")
 	}
-	knownbug.Expect(t, "monitor-23", "paused again", found)
+}
+
+// The counterpart of TestATheftThatAnotherPausesInBackdatedBlocksPausesTheVault: the theft and the pause really come before the resume.
+func TestATheftAndAPauseThatAHungNodeShowsLateDoNotUndoAResume(t *testing.T) {
+	for _, side := range protocol.Sides {
+		t.Run(side.String(), func(t *testing.T) {
+			w := start(t)
+			w.nodes[side].Lag = time.Hour
+			w.forge(side, 1, w.loot(side, 900*unit))
+			w.asAdmin(side, vault.PackPause())
+			w.asAdmin(side.Other(), vault.PackPause())
+			w.asAdmin(side.Other(), w.resumption(side.Other()))
+			w.run(30 * time.Second)
+			w.nodes[side].Lag = 0
+			if w.run(2 * time.Minute); w.status(side.Other()).Paused || len(w.findings()) == 0 {
+				t.Fatalf("the resume was undone, or the forgery was missed: %v", w.findings())
+			}
+		})
+	}
+}
+
+// The node shows a theft and its pause only after the admin has resumed, paused again, and named that pause in the Vault's resume.
+func TestAnEarlierPauseThanTheNamedOneDoesNotUndoAResume(t *testing.T) {
+	w := start(t)
+	w.nodes[brindle].Lag = 2 * time.Minute
+	w.inflate(unit)
+	w.gift(unit)
+	w.asAdmin(brindle, vault.PackPause())
+	w.run(40 * time.Second)
+	w.asAdmin(brindle, w.resumption(brindle))
+	w.asAdmin(brindle, vault.PackPause())
+	w.asAdmin(ashgrove, vault.PackPause())
+	w.asAdmin(ashgrove, w.resumption(ashgrove))
+	w.run(80 * time.Second)
+	w.wantAlert(monitor.Incident, brindle)
+	if w.run(time.Minute); w.status(ashgrove).Paused {
+		t.Fatal("the Vault is paused again")
+	}
+}
+
+// A multisig collects signatures while the monitor restarts and loses its disk.
+func TestResumesThatWerePreparedLongBeforeHold(t *testing.T) {
+	for _, first := range protocol.Sides {
+		t.Run(first.String(), func(t *testing.T) {
+			forEachIncident(t, func(w *world, i incident) {
+				i.commit(w)
+				w.wantPaused(30*time.Second, i.kinds...)
+				resumes := [2][]evmtest.Tx{w.signedResume(ashgrove), w.signedResume(brindle)}
+				for _, mishap := range []func(){w.restart, w.wipe} {
+					mishap()
+					w.run(15 * time.Second)
+				}
+				w.include(first, resumes[first])
+				w.run(30 * time.Second)
+				w.include(first.Other(), resumes[first.Other()])
+				w.run(30 * time.Second)
+				w.wantRunning()
+			})
+		})
+	}
+}
+
+// The resume is for a pause of that ledger alone. The other is robbed and paused before the multisig sends it.
+func TestAResumeThatWasPreparedBeforeATheftDoesNotAnswerIt(t *testing.T) {
+	for _, robbed := range protocol.Sides {
+		for name, between := range map[string]func(*world){"running": nil, "restarted": (*world).restart, "wiped": (*world).wipe} {
+			t.Run(robbed.String()+" "+name, func(t *testing.T) {
+				w := start(t)
+				w.asAdmin(robbed.Other(), vault.PackPause())
+				resume := w.signedResume(robbed.Other())
+				w.forge(robbed, 1, w.loot(robbed, 900*unit))
+				w.wantPaused(30*time.Second, forged...)
+				if w.run(15 * time.Second); between != nil {
+					w.stop()
+				}
+				if w.include(robbed.Other(), resume); between != nil {
+					between(w)
+				}
+				w.wantPaused(15*time.Second, forged...)
+				w.resume(robbed.Other(), func() {})
+				w.wantRunning()
+			})
+		}
+	}
+}
+
+// The new branch has its own pause, stamped before the Vault's resume.
+func TestAReorgThatPutsATheftAheadOfTheNamedPausePausesTheVault(t *testing.T) {
+	pause := []evmtest.Tx{{From: admin, To: deployment.Brindle.Bridge, Data: vault.PackPause()}}
+	for name, layOut := range map[string]func(theft []evmtest.Tx) [][]evmtest.Tx{
+		"at the same height":  func(theft []evmtest.Tx) [][]evmtest.Tx { return [][]evmtest.Tx{theft, nil, pause} },
+		"on a shorter branch": func(theft []evmtest.Tx) [][]evmtest.Tx { return [][]evmtest.Tx{theft, pause} },
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := start(t)
+			w.idle, w.quiet = true, true
+			w.nextBlock(brindle)
+			minter, fork := w.ledgers[brindle], w.ledgers[brindle].Tip().Number
+			theft := minter.Withhold(func() { w.inflate(unit) })
+			w.gift(unit)
+			w.run(2 * time.Second)
+			w.include(brindle, pause)
+			w.halted[brindle] = true
+			w.asAdmin(ashgrove, vault.PackPause())
+			w.asAdmin(ashgrove, w.resumption(ashgrove))
+			minter.Rewind(fork)
+			for _, txs := range layOut(theft) {
+				for _, tx := range txs {
+					minter.Submit(tx)
+				}
+				minter.MinePending(minter.Tip().Time + 1)
+			}
+			w.wantPaused(13*time.Second, judge.Unexplained)
+		})
+	}
+}
+
+func TestAReorgThatOnlyMovesTheNamedPauseDoesNotUndoAResume(t *testing.T) {
+	for _, when := range []string{"before", "after"} {
+		t.Run(when+" the resume", func(t *testing.T) {
+			w := start(t)
+			w.idle = true
+			w.nodes[ashgrove].Refuse = func(*types.Transaction) error { return evmtest.ErrLost }
+			w.drain(unit)
+			w.nextBlock(ashgrove)
+			pause := []evmtest.Tx{{From: admin, To: w.ends[ashgrove].Bridge, Data: vault.PackPause()}}
+			w.include(ashgrove, pause)
+			w.nextBlock(ashgrove)
+			w.wantPaused(0, judge.Unexplained)
+			resume := w.signedResume(brindle)
+			if when == "before" {
+				w.ledgers[ashgrove].Rebuild(nil, pause)
+				w.run(2 * time.Second)
+			}
+			if w.include(brindle, resume); when == "after" {
+				w.ledgers[ashgrove].Rebuild(nil, pause)
+			}
+			if w.run(time.Minute); w.status(brindle).Paused {
+				t.Fatal("the Minter is paused again")
+			}
+		})
+	}
 }

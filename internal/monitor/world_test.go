@@ -357,7 +357,7 @@ func (w *world) timelocked(side protocol.Side, input []byte) {
 }
 
 func (w *world) resumption(side protocol.Side) []byte {
-	return vault.PackResume(w.status(side).LastPause.Id)
+	return vault.PackResume(w.status(side).LastPause.Id, must.Get(w.truth(side.Other()).NamePause(w.Context(), w.status(side.Other()))))
 }
 
 func (w *world) gift(amount protocol.Amount) {

@@ -519,7 +519,7 @@ func TestAnUnresumedRepairWithABlankBasisSwallowsNoLaterDeposit(t *testing.T) {
 		for _, side := range protocol.Sides {
 			executeAfter(w, blank, side, plan.Calls(side)[0])
 		}
-		w.Must(w.Govern(protocol.Payouts, bridge.Endpoint.PackResume(w.Status(protocol.Ashgrove).LastPause.Id)))
+		w.Must(w.Govern(protocol.Payouts, bridge.Endpoint.PackResume(w.Status(protocol.Ashgrove).LastPause.Id, common.Hash{})))
 		w.Send(protocol.Deposits, alice, mallory, ten)
 		if due := w.Plan().Minter.InFlight(); due != ten {
 			t.Errorf("after a forged %s, a plan leaves %s of the later deposit due", forged.Kind, due)

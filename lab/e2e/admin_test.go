@@ -109,7 +109,9 @@ func TestCalldataForAMultisig(t *testing.T) {
 	w.admin("Nothing to do", change...)
 
 	w.admin("done", "pause", "--send")
-	w.admin(fmt.Sprintf("%#x", vault.PackResume(1)), "resume", "--calldata")
+	for _, side := range protocol.Sides {
+		w.admin(fmt.Sprintf("%#x", w.resumption(side)), "resume", "--calldata")
+	}
 }
 
 func TestPauseAndCancelDoNotWaitForALedgerThatIsDown(t *testing.T) {

@@ -286,7 +286,18 @@ func (w *world) resume(on protocol.Side) {
 	w.t.Helper()
 	// The pause may have been seen through another node, and the validator that is asked for its ID can be behind that.
 	w.must(w.net.Ledger(on).AwaitCurrent(w.ctx, w.net.Control(w.net.Validators(on)[0])))
-	w.adminCalls(on, bridge.Endpoint.PackResume(w.status(deployed.End(on)).LastPause.Id))
+	w.adminCalls(on, w.resumption(on))
+}
+
+func (w *world) resumption(on protocol.Side) []byte {
+	w.t.Helper()
+	other, block, done := w.newest(deployed.End(on.Other()))
+	defer done()
+	status, err := other.Status(w.ctx, block)
+	w.must(err)
+	named, err := other.NamePause(w.ctx, status)
+	w.must(err)
+	return bridge.Endpoint.PackResume(w.status(deployed.End(on)).LastPause.Id, named)
 }
 
 func (w *world) issuerCalls(data []byte) {

@@ -28,5 +28,5 @@ func TestTransactBuildsOnWhatAnotherValidatorHasShown(t *testing.T) {
 	pause := must.Get(bind.Transact(vault.Instance(current, bridge), admin, vault.PackPause()))
 	must.Get(bind.WaitMined(ctx, current, pause.Hash()))
 
-	must.NoError(t, n.Transact(ctx, network.AdminKey, protocol.Ashgrove, bridge, vault.PackResume(1)))
+	must.NoError(t, n.Transact(ctx, network.AdminKey, protocol.Ashgrove, bridge, vault.PackResume(1, [32]byte{})))
 }

@@ -96,7 +96,7 @@ func (w *world) nextOrder(l *ledger) (to common.Address, call []byte) {
 	case repairing:
 		return l.withNotice(l.Bridge, l.emptyRepair())
 	case !want.paused && status.Paused && !w.oracle.wronged:
-		return l.Bridge, vault.PackResume(status.LastPause.Id)
+		return l.Bridge, vault.PackResume(status.LastPause.Id, l.other().namePause())
 	case !slices.Equal(status.Signers, evmtest.Addresses(current...)):
 		return l.withNotice(status.Governance, governance.PackSetSigners(evmtest.Addresses(current...), threshold))
 	case status.Caps() != want.caps:
@@ -107,6 +107,15 @@ func (w *world) nextOrder(l *ledger) (to common.Address, call []byte) {
 		return l.withNotice(l.Bridge, vault.PackSetConfirmations(narrow(want.depths)))
 	}
 	return to, nil
+}
+
+// namePause names this ledger's last pause, for a resume of the other.
+func (l *ledger) namePause() protocol.NamedPause {
+	pause, began := l.status().LastPause, common.Hash{}
+	if pause.PausedAt != 0 {
+		began = l.chain()[pause.PausedAt].Hash
+	}
+	return protocol.NamePause(pause.PausedAt, pause.ResumedAt, began)
 }
 
 // withNotice returns the call if it has been scheduled, and otherwise the call that schedules it.

@@ -4,7 +4,7 @@ import { readFileSync } from 'node:fs'
 import { after, test } from 'node:test'
 import axe from 'axe-core'
 import { chromium, type Route } from 'playwright-core'
-import { type Address, createWalletClient, encodeFunctionData, erc20Abi, type Hex, http, parseAbi, publicActions } from 'viem'
+import { type Address, createWalletClient, encodeFunctionData, erc20Abi, type Hex, http, parseAbi, publicActions, zeroHash } from 'viem'
 import { privateKeyToAccount } from 'viem/accounts'
 
 const { NETWORK = '', APP = '', CHROMIUM, ADMIN_KEY } = process.env
@@ -21,7 +21,7 @@ const tokensOf = (ledger: Ledger, owner: Address) =>
 
 const abi = parseAbi([
   'function pause()',
-  'function resume(uint64)',
+  'function resume(uint64, bytes32)',
   'function setRefused(address, bool)',
   'function setConfirmations(uint32[3])',
   'function governance() view returns (address)',
@@ -302,7 +302,7 @@ scene('a pause shows on every page and holds a transfer, until the admin resumes
   await audit()
 
   await page.goto(transfer)
-  await govern(encodeFunctionData({ abi, functionName: 'resume', args: [1n] }))
+  await govern(encodeFunctionData({ abi, functionName: 'resume', args: [1n, zeroHash] }))
   await seeHeading('$5.00 Delivered')
   await banner.waitFor({ state: 'detached' })
 })

@@ -49,7 +49,12 @@ interface IControls {
 
     /// @notice Admin only. `pauseId` must be that of the latest pause, so that a resume which was signed for one
     /// incident cannot end the pause of a later one.
-    function resume(uint64 pauseId) external;
+    /// @param otherPause Names the other end's last pause, so that a monitor does not take this resume for the answer
+    /// to a later incident there. It is only stored. docs/monitor.md has the layout.
+    function resume(uint64 pauseId, bytes32 otherPause) external;
+
+    /// @notice The `otherPause` of the last resume.
+    function resumedWith() external view returns (bytes32);
 
     function governance() external view returns (IGovernance);
     function paused() external view returns (bool);

@@ -255,7 +255,7 @@ abstract contract Fixture {
     }
 
     function resume(Endpoint end) internal {
-        callAs(admin, end, abi.encodeCall(IControls.resume, end.status().lastPause.id));
+        callAs(admin, end, abi.encodeCall(IControls.resume, (end.status().lastPause.id, 0)));
     }
 
     /// @dev A repair that leaves the cursors as they are.

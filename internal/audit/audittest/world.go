@@ -247,7 +247,7 @@ func (w *World) Repair() {
 func (w *World) Resume() {
 	w.t.Helper()
 	for _, direction := range protocol.Directions {
-		w.Must(w.Govern(direction, bridge.Endpoint.PackResume(w.Status(direction.Destination()).LastPause.Id)))
+		w.Must(w.Govern(direction, bridge.Endpoint.PackResume(w.Status(direction.Destination()).LastPause.Id, common.Hash{})))
 	}
 }
 

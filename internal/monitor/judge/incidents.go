@@ -37,7 +37,10 @@ type Finding struct {
 	// Since is the last known time at which the problem occurred.
 	Since   time.Time `json:"since"`
 	FoundAt time.Time `json:"found_at"`
-	Claim   *Claim    `json:"-"`
+	// Pauses are the blocks in which Side's pause has been seen to begin, since it last ran and this was last found.
+	// There is more than one if a reorg has moved the pause.
+	Pauses []common.Hash `json:"pauses,omitempty"`
+	Claim  *Claim        `json:"-"`
 }
 
 // ID identifies the finding, and stays the same across restarts.
@@ -61,7 +64,7 @@ func (d *Incidents) Raise(finding Finding) {
 	})
 	if i < 0 {
 		d.Open = append(d.Open, finding)
-	} else if finding.Since.After(d.Open[i].Since) {
+	} else if d.Open[i].Pauses = nil; finding.Since.After(d.Open[i].Since) {
 		d.Open[i].Since = finding.Since
 	}
 }
@@ -78,19 +81,47 @@ func (d *Incidents) Move(side protocol.Side, to Block) {
 	d.Resumed[side].Number = min(d.Resumed[side].Number, to.Number)
 }
 
-// Outlasts notes that a side was still running at a time, so that no resume of the other side until then has answered its findings.
+// NoteRunning notes that a side was still running at a time, so that no resume of the other side until then has answered its findings.
 // Their own blocks cannot show that, because a sequencer's catch-up backdates them.
-func (d *Incidents) Outlasts(side protocol.Side, runningAt time.Time) {
-	resumed := d.Resumed[side.Other()].Time
-	for i, f := range d.Open {
-		if f.Side == side && resumed.After(f.Since) && !runningAt.Before(resumed) {
-			d.Open[i].Since = resumed
+func (d *Incidents) NoteRunning(side protocol.Side, at time.Time) {
+	for i := range d.Open {
+		if f := &d.Open[i]; f.Side == side {
+			if f.Pauses = nil; !at.Before(d.Resumed[side.Other()].Time) {
+				d.outlastResume(f)
+			}
 		}
 	}
 }
 
+// NotePause takes the state of a side that is paused, the block in which that began, and the pause that the other side's last
+// resume names. That resume answers only the findings which led to that pause, or to an earlier one that a lagging node shows.
+//
+// SECURITY: the pause's timestamp cannot show that, and neither can when the monitor saw it. A sequencer's catch-up looks just like
+// a node that lags.
+func (d *Incidents) NotePause(side protocol.Side, state State, began common.Hash, named protocol.NamedPause) {
+	mayBeEarlier := state.ResumedAt < named.ResumedAt() && state.Block.Number < named.PausedAt()
+	for i := range d.Open {
+		if f := &d.Open[i]; f.Side == side {
+			if !slices.Contains(f.Pauses, began) {
+				f.Pauses = append(slices.Clip(f.Pauses), began)
+			}
+			if !mayBeEarlier && !slices.ContainsFunc(f.Pauses, named.BeganIn) {
+				d.outlastResume(f)
+			}
+		}
+	}
+}
+
+// outlastResume dates a finding so that the other side's last resume does not answer it.
+func (d *Incidents) outlastResume(f *Finding) {
+	if resumed := d.Resumed[f.Side.Other()].Time; resumed.After(f.Since) {
+		f.Since = resumed
+	}
+}
+
 // MustPause reports whether a side has to be paused. Any finding pauses both, but the admin resumes them one at a time and
-// in either order. Heights on two ledgers cannot be compared, so the other side's resume is compared by timestamp.
+// in either order. Heights on two ledgers cannot be compared, so the other side's resume is compared by timestamp,
+// once NoteRunning or NotePause has corrected the finding's.
 func (d *Incidents) MustPause(side protocol.Side) bool {
 	return slices.ContainsFunc(d.Open, func(f Finding) bool {
 		return f.Side == side || !d.Resumed[side].Time.After(f.Since)

@@ -48,7 +48,7 @@ async function notices({ node, end, call }) {
     return [[call('admin', 'schedule', [end.governance, change.data], end.governance), ...meanwhile], wait, change]
   }
   const pause = [call('monitor', 'pause')]
-  const resume = (role) => call(role, 'resume', [lastPause.id + 1])
+  const resume = (role) => call(role, 'resume', [lastPause.id + 1, `0x${'00'.repeat(32)}`])
   return [
     ['a notice that has aged', 'passed', ...afterNotice(4, 5)],
     ['a notice that is a second too young', 'reverted', ...afterNotice(4, 4)],

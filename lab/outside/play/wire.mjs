@@ -38,7 +38,7 @@ export const abi = parseAbi([
   'function setRefused(address recipient, bool isRefused)',
   'function pause()',
   'function unpause()',
-  'function resume(uint64 pauseId)',
+  'function resume(uint64 pauseId, bytes32 otherPause)',
   'function transfer(address to, uint256 amount)',
   'function mint(address to, uint256 amount)',
   'function epoch() view returns (uint64)',
