@@ -19,4 +19,4 @@ since a node that lags also shows an old theft late, and must not undo a resume.
 
 **Tried against it.** The tests of lagging, restarted and wiped monitors around a resume, and a wipe between the two resumes of this case. If somebody
 else's pause comes first and is backdated too, this monitor leaves the other ledger to them, as it cannot tell that from a lagging node.
-That is open, as [monitor-16](bug-monitor-16.md). A second reading found that the fix let a lagging monitor undo a resume ([monitor-18](bug-monitor-18.md)).
+That was [monitor-16](bug-monitor-16.md), whose fix replaced the rule about the monitor's own pause. A second reading found that the fix let a lagging monitor undo a resume ([monitor-18](bug-monitor-18.md)).

@@ -1,21 +1,35 @@
-Status: open
+Status: fixed
 Test: go test ./internal/monitor -count 1 -run '^TestATheftThatAnotherPausesInBackdatedBlocksPausesTheVault$'
 
-# If somebody else pauses the robbed ledger in a backdated block, the other ledger is left running
+# If somebody else pauses the robbed ledger in a backdated block, the other ledger was left running
 
 **How it showed.** The admin pauses and resumes the Vault while Brindle's sequencer is stalled. Three keys forge a mint, and the admin pauses the Minter. Both land
-in catch-up blocks that are stamped before the Vault's resume. The monitor raises `incident`, and leaves the Vault running. This is what [monitor-14](bug-monitor-14.md) left.
+in catch-up blocks that are stamped before the Vault's resume. The monitor raised `incident`, and left the Vault running. This is what [monitor-14](bug-monitor-14.md) left.
 The same follows, by reading, if the monitor's own pause lands so and it restarts just then, or had sent an earlier one that was lost in the same stall.
 
-**Cause.** A resume of one ledger answers the other's findings if that ledger had been paused by then, and the timestamps say that it had.
+**Cause.** A resume of one ledger answers the other's findings if that ledger had been paused by then, and the timestamps said that it had. The monitor alone can do no better.
+Let the theft and the pause really come before the resume, with a Brindle node that hangs for the time of the stall. The monitor is then given the same blocks at the same
+moments, and there it must not pause the Vault again. The two differ only in what the admin knew.
 
-**Fix.** None in the monitor is possible that also keeps a resume. Let the theft and the pause really come before the resume, with a Brindle node that hangs for the time of
-the stall. The monitor is then given the same blocks at the same moments, and there it must not pause the Vault again. Pausing in both cases would
-trade this bug for that one. The two differ only in what the admin knew, so `resume` would have to name the other ledger's last pause. That changes both contracts,
-of which the Vault is at its size limit, and has not been tried.
+**Fix.** `resume` takes a word that names the other ledger's last pause, and only stores it. `trestle admin resume` reads it before its audit. Once the robbed ledger is paused,
+the monitor takes the resume for an answer only if it names that pause. This replaces the guess from the monitor's own transactions (monitor-14, -18 and -20), which caused
+[monitor-23](bug-monitor-23.md). The timestamps still have to agree, so no word can make a resume answer a theft that is stamped after it.
 
-**Test.** It requires the alert, and expects that the Vault is not paused.
+The word has the hash of the pause's block, since a reorg can put a theft ahead of a pause at the same height. It has the heights of the pause and of the last resume, so that
+an earlier pause on a lagging node is not taken for a later one. It names no head: a monitor that finds an old loss late would then undo a resume that a multisig had
+prepared meanwhile, and two cosigners would get different calldata.
 
-**Cost.** None.
+**Test.** It was an expected failure, and now passes. Those after it in `resume_test.go` cover the hung node, a lagging node that shows an earlier pause, resumes that were
+prepared long before, and reorgs of the named pause. Each condition of the fix was taken out in turn, and one of them failed each time. `TestAResumeNamesTheOtherLedgersPause`
+covers the command.
 
-**Tried against it.** A further reading checked the argument, and fixed the two cases that the monitor can tell apart ([monitor-20](bug-monitor-20.md)).
+**Cost.** `resume` has a new selector and writes one more slot, and the Vault is 49 bytes larger. The monitor reads that slot once for each resume, and again after a reorg.
+The admin has to resume once more in three cases, each with a finding open on the other ledger, which is paused:
+
+- That pause began after the resume was prepared. Before, the resume answered a theft that the admin had not seen.
+- A reorg has replaced the pause's block, and the monitor did not see the named one after the finding. That takes a resume before the pause is final, and so before any repair.
+- The resume names no pause, because it was made by hand, or forced while most of the other ledger's nodes were out of reach.
+
+**Tried against it.** The tests of monitor-14, -18, -19, -20 and -23, 2,000 seeds, and the drills. Two limits are by reading. A loss on a ledger that is already in the named pause,
+which signers' keys cannot cause, is still dated by its timestamp. And if one reorg lowers or removes a ledger's resume, replaces its next pause, and adds a backdated theft, the
+other ledger is paused only once the new branch has reached the named height.

@@ -16,3 +16,4 @@ the Vault. The node then showed a second theft from before the pause, and the mo
 
 **Tried against it.** The tests of monitor-14, and of lagging, restarted and wiped monitors around a resume.
 A further reading found that a pause which had been lost dated every later one ([monitor-20](bug-monitor-20.md)).
+The fix of [monitor-16](bug-monitor-16.md) has replaced both, and the tests remain.

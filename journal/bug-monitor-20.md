@@ -15,4 +15,4 @@ admin had resumed only the Vault. In the other, one read failed just as the moni
 **Cost.** If such a pause lands after all, and the node lags past a further theft and the other ledger's resume, the admin has to resume once more ([monitor-23](bug-monitor-23.md)).
 
 **Tried against it.** The tests of lagging, restarted and wiped monitors around a resume.
-A further reading reproduced that cost, which is now an open bug.
+A further reading reproduced that cost, as monitor-23. The fix of [monitor-16](bug-monitor-16.md) has replaced this one, and the tests remain.
