@@ -4,7 +4,17 @@ import { readFileSync } from 'node:fs'
 import { after, test } from 'node:test'
 import axe from 'axe-core'
 import { chromium, type Route } from 'playwright-core'
-import { type Address, createWalletClient, encodeFunctionData, erc20Abi, type Hex, http, parseAbi, publicActions, zeroHash } from 'viem'
+import {
+  type Address,
+  createWalletClient,
+  encodeFunctionData,
+  erc20Abi,
+  type Hex,
+  http,
+  parseAbi,
+  publicActions,
+  zeroHash,
+} from 'viem'
 import { privateKeyToAccount } from 'viem/accounts'
 
 const { NETWORK = '', APP = '', CHROMIUM, ADMIN_KEY } = process.env
