@@ -19,6 +19,8 @@ const (
 	maxLag = 2 * time.Second
 	// overdueAfter is how late a ledger's next block may be before the signers must bear out that there is none.
 	overdueAfter = 4 * time.Second
+	// maxBlockTime bounds when that block is due. A ledger that has idled for longer can make one at any moment.
+	maxBlockTime = 12 * time.Second
 	// askEvery is the least time between two rounds of asking all nodes for a head that the index already has.
 	askEvery = 250 * time.Millisecond
 	// askTimeout bounds such a round.
@@ -222,7 +224,7 @@ func (l *indexedLedger) mayBeCutOff() bool {
 		return false
 	}
 	age := l.now().Sub(index.Clock(tip.Time))
-	return age > overdueAfter && age > history.BlockTime()+overdueAfter && l.signers.disputes(tip.Number, inbox.State.Threshold, l.now())
+	return age > overdueAfter && age > min(history.BlockTime(), maxBlockTime)+overdueAfter && l.signers.disputes(tip, inbox.State.Threshold, l.now())
 }
 
 func (l *indexedLedger) status() (status LedgerStatus) {

@@ -1,7 +1,10 @@
 package api
 
 import (
+	"cmp"
 	"fmt"
+	"math"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -133,7 +136,7 @@ func TestHealth(t *testing.T) {
 		"it is cut off, and hears a signer that lags":              {standStill(70, 9, 9, -5), "degraded stale", 6},
 		"it is cut off with its nodes and one signer":              {standStill(70, 0), "degraded stale", 6},
 		"it is cut off with its nodes and two signers":             {standStill(70, 0, 0), "degraded stale", 6},
-		"they have stopped, and two signers missed the last block": {standStill(70, 0, -1, -1), "stalled delivery", 70},
+		"they have stopped, and two signers missed the last block": {standStill(70, 0, 0, 0, -1, -1), "stalled delivery", 70},
 		"it was frozen": {func(r *replica) {
 			standStill(0, 0, 0, 0, 0, 0)(r)
 			r.clock.Add(15)
@@ -190,23 +193,93 @@ func TestAHaltIsAStallThoughMostSignersAreDown(t *testing.T) {
 	knownbug.Expect(t, "api-38", "degraded stale", found)
 }
 
-// The replica sees the same as in TestHealth's "they have stopped, and two signers missed the last block".
-func TestACutWithOneSignerIsNoStallThoughTwoOthersLag(t *testing.T) {
+// standing returns the health of a replica whose nodes have had no block for 70 s, in which a final transfer has waited. Each page
+// is a signer's, and its head is a lead over those nodes.
+func standing(t *testing.T, pages ...protocol.Page) string {
 	r := newSignedReplica(t)
 	r.deposit(alice, bob, 5)
 	r.wait(10)
 	r.clock.Add(70)
 	for side, tally := range r.tallies {
-		for i, lag := range []uint64{0, 1, 1} {
-			tally.feeds[i].height, tally.feeds[i].HeardAt = r.ledgers[side].tip().Number-lag, r.now()
+		for i, page := range pages {
+			tip := r.ledgers[side].tip()
+			page.Signer, page.State, page.Head = tally.feeds[i].address, protocol.Signing, tip.Number+page.Head
+			if page.Height = page.Head; page.Head == tip.Number {
+				page.HeadHash = cmp.Or(page.HeadHash, tip.Hash)
+			}
+			tally.add(i, "", bridge.DirectionStatus{}, page, true, r.now())
 		}
 	}
 	r.index()
+	got := fetch[Status](r, "/v1/status").Health
+	return got.Health + " " + got.Reason
+}
+
+var (
+	atHead, ahead, lagging = protocol.Page{}, protocol.Page{Head: 9}, protocol.Page{Head: math.MaxUint64}
+	onOtherBranch          = protocol.Page{HeadHash: common.Hash{1}}
+)
+
+func TestOnlySignersAtTheNodesBlockBearOutAStall(t *testing.T) {
+	for name, c := range map[string]struct {
+		pages []protocol.Page
+		want  string
+	}{
+		"one is cut off with it, and two lag":      {[]protocol.Page{atHead, lagging, lagging}, "degraded stale"},
+		"the other two are heard to be ahead":      {[]protocol.Page{atHead, lagging, lagging, ahead, ahead}, "degraded stale"},
+		"two are cut off with it, and one lags":    {[]protocol.Page{atHead, atHead, lagging}, "degraded stale"},
+		"a reorg has replaced its block":           {slices.Repeat([]protocol.Page{onOtherBranch}, 5), "degraded stale"},
+		"it is a halt, and two are down":           {[]protocol.Page{atHead, atHead, atHead}, "stalled delivery"},
+		"it is a halt, and two name another block": {[]protocol.Page{atHead, atHead, atHead, onOtherBranch, onOtherBranch}, "stalled delivery"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			if got := standing(t, c.pages...); got != c.want {
+				t.Errorf("the health is %s", got)
+			}
+		})
+	}
+}
+
+// The replica sees the same as in a halt with two signers down.
+func TestACutWithThreeSignersIsNoStall(t *testing.T) {
 	var found error
-	if got := fetch[Status](r, "/v1/status").Health; got.Health != healthDegraded {
-		found = fmt.Errorf("the health is %s %s", got.Health, got.Reason)
+	if got := standing(t, atHead, atHead, atHead); got != "degraded stale" {
+		found = fmt.Errorf("the health is %s", got)
 	}
 	knownbug.Expect(t, "api-38", "stalled delivery", found)
+}
+
+// The ledgers have made a block every ten minutes, as they do if they make no empty ones. Then the nodes get no more.
+func TestACutFromALedgerThatIdlesIsNoStall(t *testing.T) {
+	for name, c := range map[string]struct {
+		leads []uint64
+		want  string
+	}{
+		"the signers have later blocks": {[]uint64{1, 1, 1, 1, 1}, "degraded stale"},
+		"no signer is heard":            {nil, "degraded stale"},
+		"there is no later block":       {[]uint64{0, 0, 0}, "stalled delivery"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newSignedReplica(t)
+			for range 16 {
+				r.Ashgrove.Wait(600)
+				r.Brindle.Wait(600)
+				r.wait(1)
+			}
+			r.deposit(alice, bob, 5)
+			r.wait(2)
+			r.clock.Add(70)
+			for side, tally := range r.tallies {
+				for i, lead := range c.leads {
+					tally.feeds[i].height, tally.feeds[i].HeardAt = r.ledgers[side].tip().Number+lead, r.now()
+				}
+			}
+			r.index()
+			if got := fetch[Status](r, "/v1/status"); got.Health.Health+" "+got.Reason != c.want || got.Behind != (got.Reason == "stale") {
+				t.Errorf("the health is %+v, and behind is %t", got.Health, got.Behind)
+			}
+		})
+	}
 }
 
 func TestNothingIsPromisedWhileTransfersAreStuck(t *testing.T) {

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -43,10 +44,11 @@ type signatureTally struct {
 // feedState is what one signer's feed has reported.
 type feedState struct {
 	SignerHealth
-	address common.Address
-	height  uint64
-	head    uint64                // its node's, which a signer that abstains has not processed
-	signed  []protocol.Checkpoint // oldest first
+	address  common.Address
+	height   uint64
+	head     uint64                // its node's, which a signer that abstains has not processed
+	headHash common.Hash           // zero if it gives none
+	signed   []protocol.Checkpoint // oldest first
 }
 
 func newSignatureTally(route protocol.Route, feeds int) *signatureTally {
@@ -99,7 +101,8 @@ func (t *signatureTally) add(i int, quorum string, status bridge.DirectionStatus
 	if feed.State, feed.Reason = unreachable, ""; !answered {
 		return false
 	}
-	feed.address, feed.height, feed.head, feed.HeardAt = page.Signer, page.Height, page.Head, now.UTC().Truncate(time.Second)
+	feed.address, feed.HeardAt = page.Signer, now.UTC().Truncate(time.Second)
+	feed.height, feed.head, feed.headHash = page.Height, page.Head, page.HeadHash
 	if feed.State = invalid; valid {
 		feed.State, feed.Reason = string(page.State), fmt.Sprintf("%.*s", maxReasonRunes, page.Reason)
 	}
@@ -206,12 +209,21 @@ func (t *signatureTally) reached(threshold uint8, now time.Time) uint64 {
 	return 0
 }
 
-// disputes reports whether the feeds fail to bear out that a block is the last. Most must be heard not to be past it, because
-// fewer may be cut off with the replica. One must be at it, because one that lags knows nothing of the next.
-func (t *signatureTally) disputes(head uint64, threshold uint8, now time.Time) bool {
-	heights := t.heights(now)
-	at := slices.Index(heights, head)
-	return len(t.feeds) > 0 && (at < 0 || len(heights)-at <= len(t.feeds)/2 || t.reached(threshold, now) > head)
+// disputes reports whether the feeds fail to bear out that a block is the last. Most must be heard to be at it, because fewer
+// may be cut off with the replica, and one that lags knows nothing of the next.
+func (t *signatureTally) disputes(tip *index.Summary, threshold uint8, now time.Time) bool {
+	if t.reached(threshold, now) > tip.Number {
+		return true
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	var at int
+	for _, feed := range t.feeds {
+		if now.Sub(feed.HeardAt) <= heardFor && max(feed.height, feed.head) == tip.Number && cmp.Or(feed.headHash, tip.Hash) == tip.Hash {
+			at++
+		}
+	}
+	return len(t.feeds) > 0 && at <= len(t.feeds)/2
 }
 
 func (s *server) signers(tips index.Tips) Signers {
