@@ -63,3 +63,28 @@ func TestAnEndIsAnnouncedWhenTheTagMovesOnAnIdleChain(t *testing.T) {
 	c.tell()
 	to.expect("sent 5", "delivered 5", "final 5")
 }
+
+// A rollup replaces its unsafe blocks in the same moment in which its tag passes them. The node has yet to announce that.
+func TestATagOfAnotherBranchMakesNothingFinal(t *testing.T) {
+	t.Parallel()
+	r, to := newReplica(t, audittest.NewTagged(t, alice)), newReceiver(t)
+	r.deposit(alice, bob, 5)
+	r.Ashgrove.Finalized = r.Ashgrove.Tip().Number
+	fork := r.Brindle.Tip().Number
+	r.Relay()
+	r.index()
+	c := r.call(to).tell()
+
+	r.Brindle.Rewind(fork)
+	r.Brindle.Pass(3)
+	r.Brindle.Finalized = r.Brindle.Tip().Number
+	_ = r.ledgers[protocol.Brindle].follow(t.Context())
+	if got := fetch[OneTransfer](r, firstDeposit[1]).Transfer; got.Final {
+		t.Errorf("a mint that the reorg undid is %s and final", got.Stage)
+	}
+	c.tell()
+	to.expect("sent 5", "delivered 5")
+	r.index()
+	c.tell()
+	to.expect("sent 5")
+}

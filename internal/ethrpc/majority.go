@@ -87,6 +87,22 @@ func (m majority) HeaderByTag(ctx context.Context, tag string) (Header, error) {
 	return tagged[len(members)/2], nil
 }
 
+// TagsOn returns a client whose tags are those of a block's branch. If the ledger is a Majority, they are voted on.
+func TagsOn(ledger Client, block Header) Client { return tagsOn{ledger, block} }
+
+type tagsOn struct {
+	Client
+	block Header
+}
+
+func (t tagsOn) HeaderByTag(ctx context.Context, tag string) (Header, error) {
+	members := []Client{t.Client}
+	if m, ok := t.Client.(majority); ok {
+		members = m.group.Members()
+	}
+	return tagOnBranch(ctx, members, tag, t.block)
+}
+
 func (m majority) Call(ctx context.Context, call ethereum.CallMsg, at common.Hash) ([]byte, error) {
 	agreed, err := most(ctx, m, func(ctx context.Context, node Client) ([]byte, error) { return node.Call(ctx, call, at) },
 		func(result []byte) string { return string(result) })

@@ -167,24 +167,50 @@ func onceItHas[T any](ctx context.Context, node Client, at common.Hash, read fun
 
 // votedTag returns the newest block that has the tag on more than half of the nodes.
 func (v *View) votedTag(ctx context.Context, tag string) (Header, error) {
+	tagged, err := tagOnBranch(ctx, v.members, tag, v.Block)
+	if err != nil {
+		return Header{}, err
+	}
+	return v.HeaderByNumber(ctx, min(tagged.Number, v.Block.Number))
+}
+
+// tagOnBranch returns the newest block that a tag has reached on more than half of the nodes, of which only the number is voted on.
+//
+// SECURITY: a node's tag counts only if it holds the given block afterwards. The tag of another branch makes nothing final on this one.
+func tagOnBranch(ctx context.Context, members []Client, tag string, on Header) (Header, error) {
+	read := func(ctx context.Context, node Client) (Header, error) {
+		tagged, err := node.HeaderByTag(ctx, tag)
+		if err != nil {
+			return tagged, err
+		}
+		if err = holds(ctx, node, on); errors.Is(err, ErrNotFound) && len(members) > 1 {
+			err = untilFound(ctx, func() error { return holds(ctx, node, on) })
+		}
+		if errors.Is(err, ErrNotFound) || errors.Is(err, errOtherBranch) {
+			err = cannotTell(Moved, "block %d is no longer on the nodes' branch", on.Number)
+		}
+		return tagged, err
+	}
 	var replies []reply[Header]
-	askAll(ctx, v.members, func(ctx context.Context, node Client) (Header, error) { return node.HeaderByTag(ctx, tag) },
-		func(got reply[Header]) progress {
-			replies = append(replies, got)
-			switch tagged := answersOf(replies); {
-			case got.err == nil && 2*countOf(tagged, got.answer, headerKey) > len(v.members):
-				return done
-			case 2*len(tagged) > len(v.members):
-				return enough
-			}
-			return notYet
-		})
+	var moved error
+	askAll(ctx, members, read, func(got reply[Header]) progress {
+		if replies = append(replies, got); errors.Is(got.err, ErrCannotTell) {
+			moved = got.err
+		}
+		switch tagged := answersOf(replies); {
+		case got.err == nil && 2*countOf(tagged, got.answer, headerKey) > len(members), 2*(len(replies)-len(tagged)) >= len(members):
+			return done
+		case 2*len(tagged) > len(members):
+			return enough
+		}
+		return notYet
+	})
 	tagged := answersOf(replies)
-	if 2*len(tagged) <= len(v.members) {
-		return Header{}, tooFew(len(tagged), len(v.members), replies)
+	if 2*len(tagged) <= len(members) {
+		return Header{}, cmp.Or(moved, tooFew(len(tagged), len(members), replies))
 	}
 	slices.SortFunc(tagged, func(a, b Header) int { return cmp.Compare(b.Number, a.Number) })
-	return v.HeaderByNumber(ctx, min(tagged[len(v.members)/2].Number, v.Block.Number))
+	return tagged[len(members)/2], nil
 }
 
 // votedReceipt is View.Receipt.

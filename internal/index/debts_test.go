@@ -1,6 +1,7 @@
 package index
 
 import (
+	"context"
 	"math/big"
 	"testing"
 
@@ -11,6 +12,7 @@ import (
 	"trestle.example/trestle/internal/audit/audittest"
 	"trestle.example/trestle/internal/bridge"
 	"trestle.example/trestle/internal/bridge/bridgetest"
+	"trestle.example/trestle/internal/ethrpc"
 	"trestle.example/trestle/internal/evmtest"
 	"trestle.example/trestle/protocol"
 	"trestle.example/trestle/transfer"
@@ -18,6 +20,23 @@ import (
 
 // Bug recovery-23.
 func TestABlockFullOfPaidDebtsIsIndexed(t *testing.T) {
+	indexPaidDebts(t, func(f *fixture, mostLogs int) { f.host(protocol.Ashgrove, new(bridgetest.Meter)).MaxLogs = mostLogs })
+}
+
+func TestOneLiarOfThreeCannotHoldTheIndexAtABlockFullOfPaidDebts(t *testing.T) {
+	indexPaidDebts(t, func(f *fixture, mostLogs int) {
+		var nodes [3]ethrpc.Client
+		for i := range nodes {
+			own := &evmtest.Node{Chain: f.Ashgrove.Clone(new(Clock(f.Ashgrove.Tip().Time)))}
+			nodes[i] = &bridgetest.Provider{Client: own, Meter: new(bridgetest.Meter), MaxLogs: mostLogs}
+		}
+		f.indexers[protocol.Ashgrove] = NewIndexer(f.store, audittest.Deployment, protocol.Ashgrove,
+			ethrpc.Majority(evmtest.Listed{Client: boaster{nodes[0]}, Others: nodes[1:]}))
+	})
+}
+
+// indexPaidDebts has one block pay more debts than a reply holds. host gives the indexer nodes with that limit.
+func indexPaidDebts(t *testing.T, host func(f *fixture, mostLogs int)) {
 	const mostLogs = 10
 	f := newFixture(t, func() string { return t.TempDir() + "/index.db" })
 	burns := map[common.Address]common.Hash{}
@@ -34,7 +53,7 @@ func TestABlockFullOfPaidDebtsIsIndexed(t *testing.T) {
 		f.Ashgrove.Submit(evmtest.Tx{From: bob, To: vault, Data: bridge.Endpoint.PackPayDebt(creditor)})
 	}
 	f.Ashgrove.Pass(3)
-	f.host(protocol.Ashgrove, new(bridgetest.Meter)).MaxLogs = mostLogs
+	host(f, mostLogs)
 	for range 20 { // Each refusal narrows the queries.
 		_ = f.follow(protocol.Ashgrove)
 	}
@@ -135,4 +154,16 @@ func TestASuccessorsFullBlockDoesNotStopARetiredVaultsIndex(t *testing.T) {
 	for _, burn := range burns {
 		f.expect(burn, transfer.Released, "")
 	}
+}
+
+// boaster has the ledger, but invents the head and misnumbers a block that is asked for by its hash.
+type boaster struct{ ethrpc.Client }
+
+func (b boaster) Head(ctx context.Context) (ethrpc.Header, error) {
+	head, err := b.Client.Head(ctx)
+	return ethrpc.Header{Number: head.Number + 1, Hash: common.Hash{1}, Parent: head.Hash, Time: head.Time}, err
+}
+
+func (boaster) HeaderByHash(_ context.Context, hash common.Hash) (ethrpc.Header, error) {
+	return ethrpc.Header{Number: 1, Hash: hash}, nil
 }

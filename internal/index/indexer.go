@@ -151,7 +151,7 @@ func (ix *Indexer) followTag(ctx context.Context, history History) error {
 	if tip.State == nil || tip.State.TagLag == 0 {
 		return nil
 	}
-	rule, err := ix.bridge.Finality(ctx, tip.State.Status, tip.Number)
+	rule, err := ix.finality(ctx, tip.State.Status, tip.Number, tip.Hash)
 	if err != nil || rule.TagLag >= tip.State.TagLag {
 		return err
 	}
@@ -267,7 +267,7 @@ func (ix *Indexer) readFirstPage(ctx context.Context, history History, head ethr
 	tasks := []ethrpc.Task{
 		func(ctx context.Context) error { return ix.readHeaders(ctx, s.Headers, numbers) },
 		func(ctx context.Context) (err error) {
-			page, err = ix.readPage(ctx, query, feedsAfter(totals), true)
+			page, err = ix.readPage(ctx, query, s.From, head, feedsAfter(totals), true)
 			return err
 		},
 	}
@@ -338,7 +338,7 @@ func (ix *Indexer) readNextPage(ctx context.Context, s span, head ethrpc.Header)
 	err := ix.bridge.RPC.Parallel(ctx,
 		func(ctx context.Context) error { return ix.readHeaders(ctx, now, []uint64{s.To}) },
 		func(ctx context.Context) error {
-			page, pageErr = ix.readPage(ctx, s.blocks(), s.Unread, false) // A reorg may be why it fails, so the header decides.
+			page, pageErr = ix.readPage(ctx, s.blocks(), s.From, head, s.Unread, false) // A reorg may be why it fails, so the header decides.
 			return nil
 		})
 	if err == nil && now[s.To].Hash != s.Headers[s.To].Hash {

@@ -68,7 +68,7 @@ func (s *span) blocks() (query ethereum.FilterQuery) {
 // readPage asks for the next chunks of each feed. A lane's entries are consecutive, so a feed can have more only if the last
 // of its chunks had a log. That rule needs no state, so it also works on blocks that a node has pruned. A span's first page
 // includes the events that have no chunk.
-func (ix *Indexer) readPage(ctx context.Context, blocks ethereum.FilterQuery, feeds []feed, first bool) (p page, err error) {
+func (ix *Indexer) readPage(ctx context.Context, blocks ethereum.FilterQuery, from uint64, head ethrpc.Header, feeds []feed, first bool) (p page, err error) {
 	if len(feeds) > queriesPerPage {
 		feeds, p.unread = feeds[:queriesPerPage], slices.Clone(feeds[queriesPerPage:])
 	}
@@ -99,7 +99,7 @@ func (ix *Indexer) readPage(ctx context.Context, blocks ethereum.FilterQuery, fe
 		query.Addresses, query.Topics = queries[i/len(parts)].Addresses, queries[i/len(parts)].Topics
 		logs, err := ix.bridge.RPC.Logs(ctx, query)
 		if err != nil && ix.side == protocol.Ashgrove && slices.Contains(query.Topics[0], bridge.DebtPaidTopic) && (query.BlockHash != nil || query.FromBlock.Cmp(query.ToBlock) == 0) {
-			return ix.readUnchunked(ctx, query)
+			return ix.readUnchunked(ctx, query, from, head)
 		}
 		return logs, err
 	})
@@ -129,29 +129,21 @@ func (ix *Indexer) readPage(ctx context.Context, blocks ethereum.FilterQuery, fe
 }
 
 // readUnchunked reads the events without a chunk of one block, in which more debts may have been paid than a reply holds.
-func (ix *Indexer) readUnchunked(ctx context.Context, query ethereum.FilterQuery) (logs []types.Log, err error) {
+// A query by hash is of the given block.
+func (ix *Indexer) readUnchunked(ctx context.Context, query ethereum.FilterQuery, block uint64, head ethrpc.Header) (logs []types.Log, err error) {
 	if query.Addresses[0] == ix.bridge.Bridge { // Of heirs, only the payments are wanted.
 		query.Topics = [][]common.Hash{{bridge.RepairedTopic, bridge.DebtVoidedTopic}}
 		if logs, err = ix.bridge.RPC.Logs(ctx, query); err != nil {
 			return nil, err
 		}
 	}
-	var block ethrpc.Header
 	if query.BlockHash == nil {
-		block.Number = query.FromBlock.Uint64()
-	} else if block, err = ix.bridge.RPC.HeaderByHash(ctx, *query.BlockHash); err != nil {
-		return nil, err
-	}
-	head, err := ix.bridge.RPC.Head(ctx)
-	if err != nil {
-		return nil, err
-	} else if head.Number < block.Number {
-		return nil, fmt.Errorf("the node does not have block %d", block.Number)
+		block = query.FromBlock.Uint64()
 	}
 	for _, address := range query.Addresses {
 		payer := ix.bridge
 		payer.Bridge = address
-		payments, err := payer.PaymentsIn(ctx, head.Hash, block.Number)
+		payments, err := payer.PaymentsIn(ctx, head.Hash, block)
 		if err != nil {
 			return nil, err
 		}

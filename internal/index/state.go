@@ -79,7 +79,7 @@ func (ix *Indexer) readState(ctx context.Context, number uint64, at common.Hash)
 	if state.InPhase() == bridge.Waiting {
 		state.Inherited = 0
 	}
-	rule, err := ix.bridge.Finality(ctx, state.Status, number)
+	rule, err := ix.finality(ctx, state.Status, number, at)
 	if err == nil {
 		state.Heirs, err = ix.readHeirs(ctx, state.Status, at)
 	}
@@ -93,4 +93,11 @@ func (ix *Indexer) readState(ctx context.Context, number uint64, at common.Hash)
 	}
 	state.TokenStopped, state.TagLag, ix.deepest = paused || blocked, rule.TagLag, state.Depth().Deepest()
 	return &state, nil
+}
+
+// finality returns the rule that makes entries final at a block.
+func (ix *Indexer) finality(ctx context.Context, status bridge.Status, number uint64, at common.Hash) (protocol.Confirmations, error) {
+	onBranch := ix.bridge
+	onBranch.RPC = ethrpc.TagsOn(ix.bridge.RPC, ethrpc.Header{Number: number, Hash: at})
+	return onBranch.Finality(ctx, status, number)
 }
