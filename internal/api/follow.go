@@ -94,6 +94,9 @@ func (l *indexedLedger) follow(ctx context.Context) error {
 				return err
 			}
 		}
+		if currentAt != nil {
+			l.indexer.CurrentAt = uint64(currentAt.Unix())
+		}
 		more, err := l.indexer.Step(ctx, head)
 		if err != nil {
 			return err

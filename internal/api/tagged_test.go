@@ -88,3 +88,33 @@ func TestATagOfAnotherBranchMakesNothingFinal(t *testing.T) {
 	c.tell()
 	to.expect("sent 5")
 }
+
+// The source makes no block while its tag moves, first to one deposit and then to the next. Nobody relays them.
+func TestAWaitBeginsWhenTheTagMovesOnAnIdleChain(t *testing.T) {
+	t.Parallel()
+	r := newReplica(t, audittest.NewTagged(t, alice))
+	r.deposit(alice, bob, 5)
+	first := r.Ashgrove.Tip().Number
+	r.deposit(alice, bob, 6)
+	pass := func(seconds uint64) {
+		r.Brindle.Wait(seconds - 1)
+		r.Brindle.Pass(1)
+		r.clock.Store(int64(r.Brindle.Tip().Time))
+		r.index()
+	}
+	expect := func(waited float64) {
+		t.Helper()
+		if got := fetch[Status](r, "/v1/status").Deposits; got.OldestWaitingSeconds != waited || (got.Health == healthStalled) != (waited > 60) {
+			t.Errorf("the health is %+v after %v s", got, waited)
+		}
+	}
+	pass(1)
+	pass(900)
+	r.Ashgrove.Finalized = first
+	pass(1)
+	expect(1)
+	pass(69)
+	r.Ashgrove.Finalized++
+	pass(1)
+	expect(71)
+}

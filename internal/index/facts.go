@@ -114,7 +114,13 @@ type Summary struct {
 	// State is nil if the block was committed together with later ones, or if the nodes had pruned it. The logs so far are
 	// then checked at a later block.
 	State *State
+
+	// tagStops are where the finality tag was before each move that it made while this was the newest block.
+	tagStops []tagStop
 }
+
+// tagStop is a block that a finality tag had not passed by some time.
+type tagStop struct{ block, until uint64 }
 
 // State is the contracts' state at a block.
 type State struct {

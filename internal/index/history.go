@@ -89,7 +89,7 @@ func (t History) TagLag() time.Duration {
 func (t History) FinalAt(rule protocol.Confirmations, lane int, block uint64, madeAt time.Time) time.Time {
 	final := rule.FinalAt(lane, block)
 	if summary := t.madeFinal(rule, lane, block); summary != nil {
-		return Clock(summary.Time)
+		return Clock(summary.finalTime(block))
 	}
 	if tip := t.Tip(); tip != nil && tip.Number < final {
 		block, madeAt = tip.Number, Clock(tip.Time)
@@ -113,6 +113,17 @@ func (t History) madeFinal(rule protocol.Confirmations, lane int, block uint64) 
 		return nil
 	}
 	return t[i]
+}
+
+// finalTime returns when a summary made a block final. On a ledger that idles, its tag can get there long after it was made.
+func (m *Summary) finalTime(block uint64) uint64 {
+	at := m.Time
+	for _, stop := range m.tagStops {
+		if stop.block < block {
+			at = max(at, stop.until)
+		}
+	}
+	return at
 }
 
 // Waits counts transfers by the seconds from their finality to their delivery.
@@ -169,7 +180,7 @@ func (t History) finalities(rule protocol.Confirmations, lane int, after, throug
 			continue
 		}
 		if final := t.madeFinal(rule, lane, t[i].Number); final != nil {
-			report(final.Time, min(count(i), through)-max(count(i-1), after))
+			report(final.finalTime(t[i].Number), min(count(i), through)-max(count(i-1), after))
 		}
 	}
 }

@@ -30,6 +30,10 @@ var errReorged = errors.New("the ledger changed while it was being read")
 
 // Indexer copies one ledger's events into the store. It has no goroutine and no clock.
 type Indexer struct {
+	// CurrentAt is the last time at which the caller knows the index to have been current, if it does. A finality tag that
+	// moves without a block is taken to have moved then.
+	CurrentAt uint64
+
 	store   *Store
 	side    protocol.Side
 	bridge  bridge.Bridge
@@ -155,6 +159,7 @@ func (ix *Indexer) followTag(ctx context.Context, history History) error {
 	if err != nil || rule.TagLag >= tip.State.TagLag {
 		return err
 	}
+	tip.tagStops = append(slices.Clip(tip.tagStops), tagStop{tip.Number - tip.State.TagLag, ix.CurrentAt})
 	tip.State = new(*tip.State)
 	tip.State.TagLag = rule.TagLag
 	ix.store.committing.Lock()
