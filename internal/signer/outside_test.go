@@ -48,3 +48,22 @@ func TestAStateThatTimedOutLeavesNoGapInTheRecentHeights(t *testing.T) {
 		t.Fatalf("the feed has a gap: it serves %v, want %v", got, want)
 	}
 }
+
+// Blocks come, and every read of state times out for several steps.
+func TestAnOutageLeavesNoGapInTheRecentHeights(t *testing.T) {
+	w := newWorld(t)
+	node := &mute{Client: w.source}
+	w.attester = NewAttester(testRoute, node, w.destination, testKey, w.disk, maxHeadAge)
+	w.source.Idle(10)
+	w.run()
+	node.silent = true
+	for range 14 {
+		w.source.Mine(10)
+		w.run()
+	}
+	node.silent = false
+	w.run()
+	if got := totalsOf(w.page().Checkpoints); !slices.Equal(got, []uint64{1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12}) {
+		t.Fatalf("the feed has a gap: it serves %v", got)
+	}
+}

@@ -209,6 +209,11 @@ func (w *window) fetch(ctx context.Context) (learned bool, err error) {
 	}
 	err = w.source.RPC.Parallel(ctx, tasks...)
 
+	for _, b := range unread {
+		if w.chain[0].state != nil && !w.headNeeds(b) { // A node that gives no state at all has not lost this one.
+			b.tries++
+		}
+	}
 	for i, header := range headers {
 		if header.Number == numbers[i] && w.blocks[header.Hash] != w.chain[0] {
 			w.add(header)
@@ -254,10 +259,8 @@ func (w *window) headNeeds(b *block) bool {
 
 func (w *window) readState(ctx context.Context, b *block) error {
 	status, err := w.source.Status(ctx, b.hash)
-	if !w.headNeeds(b) {
-		if b.tries++; err == nil || ethrpc.IsRefusal(err) {
-			b.tries = maxTries
-		}
+	if !w.headNeeds(b) && (err == nil || ethrpc.IsRefusal(err)) {
+		b.tries = maxTries
 	}
 	if err != nil {
 		return fmt.Errorf("block %d: %w", b.number, err)
