@@ -184,7 +184,9 @@ func (s *server) resume(ctx context.Context, after string) (cursor index.Cursor,
 		if err := checkPoint(ledger, cursor[side], tips[side].Number, known[side]); err != nil {
 			return cursor, err
 		}
-		if !holds[side] {
+		if tip := tips[side]; !holds[side] && cursor[side].FirstOpen() > tip.State.Finality().FinalBlock(protocol.Lanes-1, tip.Number)+1 {
+			return cursor, behindError(fmt.Errorf("the stream is on another branch of %s, which is final further than its own", ledger.name))
+		} else if !holds[side] {
 			return cursor, huma.Error410Gone(fmt.Sprintf("A reorg has replaced blocks of %s that were final, and this replica never saw them.", ledger.name) + startAnew)
 		}
 		if !known[side] {

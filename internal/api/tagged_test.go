@@ -1,6 +1,7 @@
 package api
 
 import (
+	"net/http"
 	"testing"
 
 	"trestle.example/trestle/internal/audit/audittest"
@@ -117,4 +118,28 @@ func TestAWaitBeginsWhenTheTagMovesOnAnIdleChain(t *testing.T) {
 	r.Ashgrove.Finalized++
 	pass(1)
 	expect(71)
+}
+
+// One replica has seen a reorg that the tag passed at once. The other's node is a moment behind.
+func TestAReplicaOnAnOldBranchDoesNotEndAStreamForGood(t *testing.T) {
+	t.Parallel()
+	world := audittest.NewTagged(t, alice)
+	world.Brindle.Pass(1)
+	current, late := newReplica(t, world), newReplica(t, world)
+	fork := world.Ashgrove.Tip().Number
+	world.Ashgrove.Pass(4)
+	late.see(protocol.Ashgrove)
+	late.index()
+	world.Ashgrove.Rewind(fork)
+	current.deposit(alice, bob, 5)
+	world.Ashgrove.Pass(1)
+	world.Ashgrove.Finalized = world.Ashgrove.Tip().Number
+	current.index()
+	stream := subscriber{receiver: newReceiver(t)}
+	stream.read(current, -1)
+
+	late.refuses("/v1/events?after="+stream.id, http.StatusServiceUnavailable, "another branch")
+	late.nodes[protocol.Ashgrove].Node = world.Ashgrove
+	late.index()
+	stream.read(late, -1)
 }
