@@ -19,3 +19,4 @@ it needs.
 
 **Tried against it.** `TestReceiversEndWithTheTrueEventsWhateverLagsOrIsLate` played 300 histories, with those four.
 A second reading only read it: a cursor that moves to a replica which has not reached that height gets a `reorg`, and its events again.
+A third played 200 new histories in which the stream moves between the replicas at every step, and is cut off after one to four messages. No event was missed or left standing falsely. One history got a false 410: [api-44](bug-api-44.md).

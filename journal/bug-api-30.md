@@ -23,3 +23,5 @@ A second reading made 150 random histories of hand-made strikes and restorations
 By reading, events do wait for as long as Brindle's lane stays unrepaired, or Brindle stays paused as above.
 A third, by reading alone, holds that this breaks no promise. Events are promised whole and in order, with no time limit, and the reader's place stays before the repair's block,
 so none is passed over. Only the admin's repair starts the wait, and the admin's other repair or resume ends it. Lookups of other transfers answer meanwhile. A stream that has fallen 100,000 blocks back gets its 410.
+A fourth ran 300 new histories, with Ashgrove's repair before, between or after Brindle's calls, those calls undone by a reorg and made again, and the index of Brindle lagging. From Ashgrove's repair on, no answer was false or taken back.
+Nothing stayed undecided after the resume, and the stream and the stages equalled those that were read afterwards.

@@ -18,4 +18,4 @@ It said `stalled`, and was not `behind` until `max_head_age`.
 **Tried against it.** A halt in which two signers missed the last block, or two lie, is still `stalled`. By reading, a replica that lists only three of five signers is misled if it is
 cut off with two of them, so list them all.
 A second reading, by reading only, found that one or two liars change nothing while three honest signers are heard at the ledger's head. A signer that lags counts as not past the block, so a replica
-that is cut off with one signer still says `stalled` if two others lag or lie. That is open, as a case of [api-38](bug-api-38.md).
+that is cut off with one signer still says `stalled` if two others lag or lie. That was [api-45](bug-api-45.md).

@@ -23,3 +23,5 @@ the reorg that had freed it, and took the transaction after the client was told 
 exception is gone. The code that matches the appended reason by its text (`ethrpc`, `txmgr`, the sending loops of the Go client and
 the SDK, the load) was only read: it changes a fee, or sends again, or goes on waiting.
 A third reading read `decide` and the Go callers that match `nonce too low`, ran the tests under `-race`, and found nothing.
+A fourth ran three ledgers of processes for 200 s each, under 168 random faults: kills, freezes, cuts, lag, wiped and old disks, restarts of all nodes, and reorgs, some to a shorter branch. Accounts spent around the moment
+of their funding, half of them with two rivals for one nonce. None of 15,328 refused transactions was included. Each of 60,405 accepted ones was, or else its sender's rival (533). 700 ran out of work, and every node followed.

@@ -18,3 +18,4 @@ A timeout counted as that one try. The signer's log has one for block 23, which 
 **Cost.** A node that never answers for an old state is asked for it three times, and not once.
 
 **Tried against it.** A further reading ran the test under the race detector, and otherwise only read the change. It found nothing.
+Another ran it, and found the gap again after three failed steps: [signer-20](bug-signer-20.md).

@@ -16,3 +16,4 @@ until the request's deadline. `pastRaces` then has no time left to look again.
 **Cost.** Such a lookup takes 2 s. Nodes that need over 2 s for a receipt are asked twice, and those that need over 4 s no longer answer within a lookup's 8 s.
 
 **Tried against it.** A second reading ran the test under the race detector, and read that an undecided vote is never taken for "not found". The story was not played again.
+A third ran 200 lookups in which a node of each ledger hangs from any of its first four requests on, and a second is up to 0.3 s away and gets the receipt up to 3 s late. All were answered, most in 2 or 3 s and the slowest in 7.

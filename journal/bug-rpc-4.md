@@ -25,3 +25,4 @@ planned on its lie may revert or overpay. A sound node whose block a reorg repla
 A second reading filed that as [rpc-20](bug-rpc-20.md). It only read the verdicts under reorgs and lag, and found no false one but that named above. It ran their cost: in a model at peak, a relayer that starts afresh every 13 s
 delivers mints within 9 s and releases within 20 s.
 Run alone without the check, the case of the reverting estimate failed three times of three.
+A third ran the verdicts. Three sound nodes, up to 40 s apart, served 1 s blocks for two minutes in each of 24 runs, half of them with 23 reorgs, and keeping or forgetting the replaced blocks. None was doubted.
