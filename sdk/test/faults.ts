@@ -611,6 +611,30 @@ await play({
     assert.equal(await spent(), 2)
   },
 
+  // An earlier run has left a batch that offers 20 gwei, and the base fee is now 50. Geth's cap of 1 ETH would let the batch offer 70.
+  async 'stuck batch under a fee cap'() {
+    const [order, renumber] = [deposit({ to, amount: '2', reference: 'behind a batch' }), countingTens()]
+    const nonce = await node('ashgrove').getTransactionCount({ address: from })
+    const data = encodeFunctionData({ abi: vaultAbi, functionName: 'depositMany', args: [[], zeroHash] })
+    const batch = { chainId: deployment.ashgrove.chain_id, nonce, to: deployment.ashgrove.bridge as Address, gas: 14_200_000n }
+    const signed = await account.signTransaction({ ...batch, data, maxFeePerGas: parseGwei('20'), maxPriorityFeePerGas: 1n })
+    const { r, s, yParity = 0 } = parseTransaction(signed)
+    const fees = { gas: toHex(batch.gas), maxFeePerGas: toHex(parseGwei('20')), maxPriorityFeePerGas: '0x1' }
+    const pooled = { type: '0x2', to: batch.to, input: data, value: '0x0', ...fees, r, s, yParity: toHex(yParity) }
+    const capped = through(async (call, forward) => {
+      const { method, params = [] } = call
+      if (method === 'eth_sendRawTransaction') {
+        const { gas = 0n, maxFeePerGas = 0n } = parseTransaction(params[0] as Hex)
+        if (gas * maxFeePerGas > 10n ** 18n) throw new Error('tx fee exceeds the configured cap (1.00 ether)')
+      }
+      if (method === 'txpool_contentFrom') return { pending: { [nonce]: pooled } }
+      const result = await renumber(call, forward)
+      if (method === 'eth_getTransactionCount' && params[1] === 'pending') return toHex(Math.max(Number(result), nonce + 1))
+      return method === 'eth_getBlockByNumber' ? { ...Object(result), baseFeePerGas: toHex(parseGwei('50')) } : result
+    })
+    await send(capped, { account, order, signal: AbortSignal.timeout(60_000) })
+  },
+
   async 'hidden mempool'() {
     await retryBehind('left unseen', () => assert.fail('the method txpool_contentFrom does not exist'))
   },

@@ -1,0 +1,14 @@
+Status: open
+Test: go test ./internal/signer -count 1 -run '^TestAThawedSignerDoesNotTakeAnOldHeadForThePresent$'
+
+# A signer that was frozen says `signing` for a moment, far behind its node
+
+**How it shows.** It breaks S3. In the story `blackout` at 7e2611e, all five signers were frozen for 40 s. Just after they ran again, 17 pages said `signing` at heights up to 39 blocks behind
+their own nodes. In the two feeds that were traced, that ended within 0.3 s. What is signed is not affected.
+
+**Cause.** It is what is left of [outside-4](bug-outside-4.md), whose fix abstains only until a step has ended. By reading, the first steps take the head that the subscription read last,
+while newer ones wait in its socket. That head passes for current if it is younger than `max_head_age`.
+
+**Why it is open.** No fix has been tried. One to try: after a gap of over 10 s between steps, ask the node for its head.
+
+**Test.** A node whose subscription is 40 s behind. It is expected to fail.
