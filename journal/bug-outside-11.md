@@ -1,4 +1,4 @@
-Status: open
+Status: fixed
 Test: go test ./internal/signer -count 1 -run '^TestAThawedSignerDoesNotTakeAnOldHeadForThePresent$'
 
 # A signer that was frozen says `signing` for a moment, far behind its node
@@ -9,6 +9,10 @@ their own nodes. In the two feeds that were traced, that ended within 0.3 s. Wha
 **Cause.** It is what is left of [outside-4](bug-outside-4.md), whose fix abstains only until a step has ended. By reading, the first steps take the head that the subscription read last,
 while newer ones wait in its socket. That head passes for current if it is younger than `max_head_age`.
 
-**Why it is open.** No fix has been tried. One to try: after a gap of over 10 s between steps, ask the node for its head.
+**Fix.** After over 10 s without a new step, a signer asks its node for the newest block, and shows `abstaining` until its subscription has given it that height. It signs meanwhile.
 
-**Test.** A node whose subscription is 40 s behind. It is expected to fail.
+**Test.** A node whose subscription is 40 s behind. It was the expected failure. It now also requires `abstaining` one block short of that height, and `signing` at it, although the ledger has moved on.
+
+**Cost.** One more request in each step until the signer has caught up. A freeze of under 10 s is not noticed.
+
+**Tried against it.** The signer's tests.

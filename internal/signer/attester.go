@@ -35,6 +35,8 @@ var errUnread = errors.New("its newest blocks are still being read")
 // errLateAlike is the state of a signer that signs on heads that look old. Nothing that it has can tell the two causes apart.
 var errLateAlike = errors.New(protocol.LateAlike)
 
+var errThawing = errors.New("it was frozen or slow, and has not yet caught up with its node")
+
 // ErrHalted wraps the reason why a signer has stopped attesting a direction for the rest of an epoch.
 var ErrHalted = errors.New("halted")
 
@@ -73,6 +75,8 @@ type Attester struct {
 	headHash   common.Hash
 	epoch      *epoch // nil until the record has been loaded
 	moreToSign bool   // The last step left lane checkpoints that the next can sign at once.
+	// awaited is the head to reach after a freeze: 0 once it is reached, and the greatest number until the node has named it.
+	awaited uint64
 
 	sourceAge, destinationAge headAge
 	destinationIsBehind       bool
@@ -248,6 +252,9 @@ func (a *Attester) unread() (positions int) {
 func (a *Attester) Step(ctx context.Context, now time.Time) error {
 	a.feed.setStepping(time.Now())
 	defer a.feed.setStepping(time.Time{})
+	if a.feed.isOutOfDate() {
+		a.awaited = math.MaxUint64
+	}
 	a.moreToSign = false
 	err := a.attest(ctx, now)
 	a.publish(err)
@@ -262,6 +269,9 @@ func (a *Attester) publish(err error) {
 	var lanes [protocol.Lanes][]protocol.SignedCheckpoint
 	if a.epoch != nil {
 		page.Epoch, page.Checkpoints, lanes = a.epoch.number, a.epoch.heights, a.epoch.lanes
+	}
+	if err == nil && a.awaited > 0 {
+		err = errThawing
 	}
 	if err == nil && a.clockError > 0 {
 		err = errLateAlike
@@ -364,6 +374,15 @@ func (a *Attester) freshHead(ctx context.Context, now time.Time) (ethrpc.Header,
 		return head, redactedError{a.sourceName() + " is syncing, out of reach or on another chain", err}
 	}
 	a.head, a.headHash = head.Number, head.Hash
+	if head.Number < a.awaited {
+		// Head is the last that a subscription has read. After a freeze, newer ones may still wait in its socket.
+		if latest, err := a.window.source.RPC.HeaderByTag(ctx, "latest"); err == nil {
+			a.awaited = min(a.awaited, latest.Number)
+		}
+	}
+	if head.Number >= a.awaited {
+		a.awaited = 0
+	}
 	return head, a.checkFresh(head, now)
 }
 

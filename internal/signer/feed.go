@@ -71,10 +71,22 @@ func (f *Feed) overdue() error {
 	if !f.stepping.IsZero() && time.Since(f.stepping) > maxStep {
 		return errStuck
 	}
-	if f.isLooped && !f.asOf.IsZero() && time.Since(f.asOf) > maxStep {
+	if f.hasMissedSteps() {
 		return errOutOfDate
 	}
 	return f.lag.Err()
+}
+
+// hasMissedSteps is isOutOfDate for a caller that holds mu.
+func (f *Feed) hasMissedSteps() bool {
+	return f.isLooped && !f.asOf.IsZero() && time.Since(f.asOf) > maxStep
+}
+
+// isOutOfDate reports whether what is being served comes from a step that began too long ago.
+func (f *Feed) isOutOfDate() bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.hasMissedSteps()
 }
 
 // Page returns the first checkpoints that a query selects.

@@ -2,13 +2,11 @@ package signer
 
 import (
 	"context"
-	"fmt"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"trestle.example/trestle/internal/ethrpc"
-	"trestle.example/trestle/internal/knownbug"
 	"trestle.example/trestle/internal/must"
 	"trestle.example/trestle/protocol"
 )
@@ -36,10 +34,15 @@ func TestAThawedSignerDoesNotTakeAnOldHeadForThePresent(t *testing.T) {
 		}
 		time.Sleep(w.source.Now().Sub(frozenAt))
 		w.run()
-		var found error
 		if page, head := w.page(), must.Get(w.source.Head(t.Context())); page.State == protocol.Signing && page.Height < head.Number {
-			found = fmt.Errorf("it says that it has caught up at block %d of %d", page.Height, head.Number)
+			t.Fatalf("it says that it has caught up at block %d of %d", page.Height, head.Number)
 		}
-		knownbug.Expect(t, "outside-11", "it says that it has caught up", found)
+
+		present := must.Get(w.source.Head(t.Context()))
+		node.head = must.Get(w.source.HeaderByNumber(t.Context(), present.Number-1))
+		w.expect(protocol.Abstaining, 1)
+		w.source.Idle(2) // On a fast ledger, the subscription is always a little behind.
+		node.head = present
+		w.expect(protocol.Signing, 1)
 	})
 }

@@ -320,7 +320,10 @@ func (l *FakeChain) Receipt(_ context.Context, tx common.Hash) (ethrpc.Receipt, 
 	return ethrpc.Receipt{}, ethrpc.ErrNotFound
 }
 
-// HeaderByTag implements ethrpc.Client. A scripted chain has no tags.
-func (*FakeChain) HeaderByTag(context.Context, string) (ethrpc.Header, error) {
+// HeaderByTag implements ethrpc.Client. A scripted chain has no finality tags.
+func (l *FakeChain) HeaderByTag(ctx context.Context, tag string) (ethrpc.Header, error) {
+	if tag == "latest" {
+		return l.Head(ctx)
+	}
 	return ethrpc.Header{}, ethrpc.ErrNotFound
 }
