@@ -99,6 +99,9 @@ func (l *indexedLedger) follow(ctx context.Context) error {
 		}
 		more, err := l.indexer.Step(ctx, head)
 		if err != nil {
+			if before != nil && before.Hash == head.Hash { // With no new block, nothing else would show that it is behind.
+				l.undecided.Store(new(fmt.Errorf("it cannot read the finality tag of %s", l.name)))
+			}
 			return err
 		}
 		tip := l.tip()

@@ -1,10 +1,15 @@
 package api
 
 import (
+	"context"
+	"errors"
 	"net/http"
+	"strings"
 	"testing"
 
 	"trestle.example/trestle/internal/audit/audittest"
+	"trestle.example/trestle/internal/ethrpc"
+	"trestle.example/trestle/internal/index"
 	"trestle.example/trestle/protocol"
 	"trestle.example/trestle/transfer"
 )
@@ -142,4 +147,36 @@ func TestAReplicaOnAnOldBranchDoesNotEndAStreamForGood(t *testing.T) {
 	late.nodes[protocol.Ashgrove].Node = world.Ashgrove
 	late.index()
 	stream.read(late, -1)
+}
+
+// tagless is a node that refuses to give its tag.
+type tagless struct{ ethrpc.Client }
+
+func (tagless) HeaderByTag(context.Context, string) (ethrpc.Header, error) {
+	return ethrpc.Header{}, errors.New("secret.example: rate limit")
+}
+
+// The destination idles, and nobody relays. Its nodes still give their head.
+func TestAReplicaThatCannotReadATagIsBehind(t *testing.T) {
+	t.Parallel()
+	r := newReplica(t, audittest.NewTagged(t, alice))
+	r.Brindle.Pass(2)
+	r.deposit(alice, bob, 5)
+	r.Ashgrove.Finalized = r.Ashgrove.Tip().Number
+	r.clock.Store(int64(r.Ashgrove.Tip().Time))
+	r.index()
+	ledger := r.ledgers[protocol.Brindle]
+	sound := ledger.indexer
+	ledger.indexer = index.NewIndexer(r.store, audittest.Deployment, protocol.Brindle, tagless{r.Brindle})
+	r.clock.Add(70)
+	r.try()
+	r.measure(t.Context())
+	if got := fetch[Status](r, "/v1/status"); !got.Behind || got.Reason != "stale" || strings.Contains(got.Explanation, "secret") {
+		t.Errorf("the health is %+v, and behind is %t", got.Health, got.Behind)
+	}
+	ledger.indexer = sound
+	r.index()
+	if got := fetch[Status](r, "/v1/status"); got.Behind || got.Health.Health != healthStalled {
+		t.Errorf("once it can, the health is %+v, and behind is %t", got.Health, got.Behind)
+	}
 }
