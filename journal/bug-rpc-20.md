@@ -18,3 +18,4 @@ Turns of 5 s for both left mints at 47 s. Asking the other node to confirm a del
 **Until then.** List three nodes, or run a coordinator for each node, with its own key. The log warns at each turn that a node may be lying.
 
 **Tried against it.** A further reading ran the test, in which mints waited 50 s, and read the argument above, in which it found no gap. It built nothing.
+Another, by reading alone, considered the signers' `head_hash` as a third voice. It would expose a liar that invents blocks, but not one that misstates the state of true blocks, which is the case of rpc-4.

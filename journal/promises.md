@@ -239,7 +239,7 @@ a test of one case broke many such rows. **Open** names the bugs of [the README]
 | Q9 | The status page says that all is well only if it is, and a pause shows on every page | web.md | it is green while transfers are stuck |  | **Broken** (A8) | Not from outside: no browser is run. What the page reads is Q12. See `TestInABrowser` |
 | Q10 | A forgery is `repair` and never `minted`, and signatures are verified | api.md | a displaced transfer is called paid |  | Held | Held: `theft` |
 | Q11 | Look-ups have a p99 under 50 ms, and one client cannot take all the streams | api.md | they take longer, or others are shut out |  | Not checked | The streams held: `debts`. Not from outside: the 50 ms, since the check's own load would be measured too. See `trestle-lab lookups` and `internal/api` |
-| Q12 | `health` is `paused` exactly during a pause, never `ok` once a final transfer has waited 30 s, and `stalled` after 60 s that no cap explains | api.md | it differs from the ledgers |  |  | Held in every story, in `partitions` too after [outside-3](bug-outside-3.md). Fixed for a replica that is cut off with its only node ([api-27](bug-api-27.md)). Fixed for a false `stalled` on a ledger that idles ([api-40](bug-api-40.md), [api-43](bug-api-43.md)), and beside signers that lag ([api-45](bug-api-45.md)). **Open** while the destination makes no blocks, and most signers are not heard at its last one or are cut off with the replica ([api-38](bug-api-38.md)) |
+| Q12 | `health` is `paused` exactly during a pause, never `ok` once a final transfer has waited 30 s, and `stalled` after 60 s that no cap explains | api.md | it differs from the ledgers |  |  | Held in every story, in `partitions` too after [outside-3](bug-outside-3.md). Fixed for a replica that is cut off with its only node ([api-27](bug-api-27.md)). Fixed for a false `stalled` on a ledger that idles ([api-40](bug-api-40.md), [api-43](bug-api-43.md)), beside signers that lag ([api-45](bug-api-45.md)), and for a tag that cannot be read ([api-46](bug-api-46.md)). **Open** while the destination makes no blocks, and most signers are not heard at its last one or are cut off with the replica ([api-38](bug-api-38.md)) |
 | Q13 | A receiver that follows the manual, fed by both replicas, ends with every true event and no false one | api.md | one is missing or false after reorgs, kills and wipes |  |  | Held: `outages`, `partitions` |
 | Q14 | Nothing that the API answers can change what a wallet signs | SECURITY, web.md | an altered reply redirects money |  |  | Not from outside: no browser is run. See `web/test` |
 | Q15 | A wrong request gets a 4xx that says what to do, and never a wider search | api.md | an unknown parameter is ignored |  |  | Held for an unknown parameter: `debts` |

@@ -1,10 +1,12 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -21,6 +23,8 @@ const (
 	overdueAfter = 4 * time.Second
 	// maxBlockTime bounds when that block is due. A ledger that has idled for longer can make one at any moment.
 	maxBlockTime = 12 * time.Second
+	// maxLeaps is more leaps of a finality tag than fit in stalledAfter.
+	maxLeaps = 16
 	// askEvery is the least time between two rounds of asking all nodes for a head that the index already has.
 	askEvery = 250 * time.Millisecond
 	// askTimeout bounds such a round.
@@ -59,6 +63,37 @@ type indexedLedger struct {
 type sighting struct {
 	at     time.Time
 	losses uint64 // the store's
+	tagged uint64 // the block that the finality tag had reached, if there is one
+	leaps  []tagLeap
+}
+
+// tagLeap is a move of the finality tag that the replica saw only after a gap, and that may have been made at any time in it.
+type tagLeap struct {
+	from, to      uint64
+	after, seenAt time.Time
+}
+
+// sight records that the index had the nodes' newest block.
+func (l *indexedLedger) sight(at time.Time, losses uint64, tip *index.Summary) {
+	last := cmp.Or(l.current.Load(), new(sighting))
+	next := &sighting{at: at, losses: losses, leaps: last.leaps}
+	if tip.State != nil && tip.State.Tag() != protocol.NoTag {
+		next.tagged = tip.Number - tip.State.TagLag
+	}
+	if next.tagged > last.tagged && at.Sub(last.at) > maxMeasurementAge {
+		next.leaps = append(slices.Clip(last.leaps[max(0, len(last.leaps)-maxLeaps):]), tagLeap{last.tagged, next.tagged, last.at, at})
+	}
+	l.current.Store(next)
+}
+
+// leapOver returns the leap in which the tag passed a block, or nil.
+func (l *indexedLedger) leapOver(block uint64) *tagLeap {
+	for _, leap := range cmp.Or(l.current.Load(), new(sighting)).leaps {
+		if leap.from < block && block <= leap.to {
+			return &leap
+		}
+	}
+	return nil
 }
 
 // currentAt returns the last moment at which the index is known to have had the nodes' newest block. It is nil after a start,
@@ -107,7 +142,7 @@ func (l *indexedLedger) follow(ctx context.Context) error {
 		tip := l.tip()
 		wasBehind := l.behind() != nil
 		if tip != nil && tip.Hash == head.Hash && (newest.Hash == tip.Hash || index.Clock(newest.Time).Sub(index.Clock(tip.Time)) <= maxLag) {
-			l.current.Store(&sighting{asked, losses})
+			l.sight(asked, losses, tip)
 			l.undecided.Store(nil)
 		} else if tip != nil {
 			l.undecided.Store(new(fmt.Errorf("it has indexed %s to block %d, and its nodes are at %d", l.name, tip.Number, newest.Number)))

@@ -36,7 +36,10 @@ const (
 // healthStates lists the states from best to worst.
 var healthStates = []string{healthOK, healthDegraded, healthStalled, healthPaused}
 
-var errNotMeasured = errors.New("it has not read the backlog from its index lately")
+var (
+	errNotMeasured = errors.New("it has not read the backlog from its index lately")
+	errTagUnseen   = errors.New("it did not see when a waiting transfer became final")
+)
 
 // measurement is one reading of all backlogs. Requests share it, so that reporting health needs no database query.
 type measurement struct {
@@ -49,6 +52,8 @@ type queue struct {
 	// oldest is the longest that a final transfer has waited, and unexplained is the same without the lanes that a cap holds.
 	oldest, unexplained time.Duration
 	capped, diverged    bool
+	// mayBeLonger means that a transfer may have become final long before the replica saw that, and so may be late already.
+	mayBeLonger bool
 }
 
 // measure reads the backlogs. If that fails, the previous measurement is kept and soon counts as stale.
@@ -69,6 +74,10 @@ func (s *server) measure(ctx context.Context) {
 				backlog, err := snapshot.Backlog(source, lane)
 				if err != nil {
 					return err
+				}
+				if leap := s.ledgers[source].leapOver(backlog.Block); leap != nil && until.Sub(leap.seenAt) <= stalledAfter {
+					backlog.Since = later(backlog.Since, leap.seenAt)
+					m.queues[source].mayBeLonger = m.queues[source].mayBeLonger || until.Sub(leap.after) > lateAfter
 				}
 				m.queues[source].add(backlog, snapshot.Tips.Status(source.Outbound()), lane, until, s.store.History(source.Other()))
 			}
@@ -141,6 +150,9 @@ func (s *server) conditions(direction protocol.Direction) conditions {
 	}
 	if c.stale == nil && (m == nil || s.now().Sub(m.takenAt) > maxMeasurementAge) {
 		c.stale = errNotMeasured
+	}
+	if c.stale == nil && c.mayBeLonger {
+		c.stale = errTagUnseen
 	}
 	for _, ledger := range s.ledgers {
 		if tip := ledger.tip(); tip != nil && tip.State != nil && tip.State.Paused {

@@ -180,3 +180,35 @@ func TestAReplicaThatCannotReadATagIsBehind(t *testing.T) {
 		t.Errorf("once it can, the health is %+v, and behind is %t", got.Health, got.Behind)
 	}
 }
+
+// The tag passes a deposit at some moment of 15 minutes in which the replica does not look.
+func TestAWaitOfUnknownLengthIsNeitherOKNorAStall(t *testing.T) {
+	for name, c := range map[string]struct{ isNew, hasBlock bool }{"the index is new": {true, false}, "the source idles": {}, "it makes a block": {false, true}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			r := newReplica(t, audittest.NewTagged(t, alice))
+			pass := func(seconds uint64) Health {
+				r.Brindle.Wait(seconds - 1)
+				r.Brindle.Pass(1)
+				r.clock.Store(int64(r.Brindle.Tip().Time))
+				r.index()
+				return fetch[Status](r, "/v1/status").Deposits
+			}
+			if r.deposit(alice, bob, 5); !c.isNew {
+				pass(1)
+			}
+			if r.Ashgrove.Finalized = r.Ashgrove.Tip().Number; c.hasBlock {
+				r.Ashgrove.Wait(895)
+				r.Ashgrove.Pass(1)
+			}
+			for _, seconds := range []uint64{900, 59} {
+				if got := pass(seconds); got.Health != healthDegraded || got.Reason != "stale" || got.OldestWaitingSeconds > 59 {
+					t.Errorf("the health is %+v", got)
+				}
+			}
+			if got := pass(2); got.Health != healthStalled || got.OldestWaitingSeconds < 61 {
+				t.Errorf("a minute after it saw the tag, the health is %+v", got)
+			}
+		})
+	}
+}

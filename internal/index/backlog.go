@@ -13,6 +13,8 @@ import (
 type Backlog struct {
 	// Since is when the oldest of them became final. It is zero if there are none.
 	Since time.Time
+	// Block is the one that it was sent in, or zero.
+	Block uint64
 	// First is the amount of the oldest, and Value is the amount of them all.
 	First, Value protocol.Amount
 	// Diverged means that the inbox has taken entries that the source does not have, so the lane needs a repair.
@@ -40,6 +42,7 @@ func (s *Snapshot) Backlog(source protocol.Side, lane int) (backlog Backlog, err
 		return backlog, nil
 	}
 	backlog.Since, backlog.First = history.FinalAt(rule, lane, oldest.Pos.Block(), Clock(oldest.Time)), oldest.Amount
+	backlog.Block = oldest.Pos.Block()
 	sent := cmp.Or(history.At(rule.FinalBlock(lane, tip.Number)), tip).Totals.Outbox[lane].Value
 	backlog.Value = sent - min(sent, inbox.Value)
 	return backlog, nil
