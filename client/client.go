@@ -51,8 +51,8 @@ type endpoint struct {
 	maxFeeGwei uint64
 	maxHeadAge time.Duration
 	clock      *signersClock
-	// signersConfirm reports whether a block is the signers' newest. It may be nil.
-	signersConfirm func(block common.Hash) bool
+	// signersConfirm reports whether a view's block is the signers' newest. It may be nil.
+	signersConfirm func(*ethrpc.View) bool
 	// These are set only in what look returns. doubt says why the view is not known to be current.
 	view  *ethrpc.View
 	doubt error
@@ -81,19 +81,20 @@ func Open(config Config) (*Client, error) {
 	}
 	ctx, stop := context.WithCancel(context.Background())
 	c := &Client{config: config, deployment: config.Deployment, feeds: feeds, stop: stop}
-	clock := newSignersClock(feeds, config.Signers)
 	watch := func(side protocol.Side, end protocol.End, settings NodeConfig) *endpoint {
 		nodes := ethrpc.Dial(end.ChainID, settings.URLs...)
 		c.watchers.Go(func() { nodes.Watch(ctx, func() {}) })
 		return &endpoint{
 			Bridge: bridge.Bridge{RPC: nodes, End: end},
 			name:   config.Deployment.Name(side), contract: end.Bridge, nodes: nodes, maxFeeGwei: settings.MaxFeeGwei,
-			maxHeadAge: settings.MaxHeadAge.Duration, clock: clock,
-			signersConfirm: func(block common.Hash) bool { return feeds.ConfirmHead(ctx, config.Signers, side, block) },
+			maxHeadAge:     settings.MaxHeadAge.Duration,
+			signersConfirm: func(view *ethrpc.View) bool { return feeds.ConfirmHead(ctx, config.Signers, side, view) },
 		}
 	}
 	c.ashgrove = watch(protocol.Ashgrove, config.Deployment.Ashgrove, config.Ashgrove)
 	c.brindle = watch(protocol.Brindle, config.Deployment.Brindle, config.Brindle)
+	clock := newSignersClock(feeds, config.Signers, c.ashgrove.nodes, c.brindle.nodes)
+	c.ashgrove.clock, c.brindle.clock = clock, clock
 	return c, nil
 }
 

@@ -146,7 +146,26 @@ func sinceAsked(ctx context.Context) *absence { return (*absence)(ethrpc.Questio
 
 // provedBy reports whether the ledgers on the given sides have made such a block. The error says why none can be expected.
 // The view of another side may be nil.
-func (a *absence) provedBy(now views, sides ...protocol.Side) (proved bool, _ error) {
+func (a *absence) provedBy(now views, sides ...protocol.Side) (bool, error) {
+	return a.ifWitnessed(now, sides, a.seemsProvedBy)
+}
+
+// ifWitnessed accepts a proof only once enough signers have given the time. Nothing else rules out that this clock is slow, and
+// that the nodes lag by as much.
+func (a *absence) ifWitnessed(now views, sides []protocol.Side, prove func(views, ...protocol.Side) (bool, error)) (bool, error) {
+	// It is read first, so that a lead which arrives in between is not left out of the proof.
+	isWitnessed := len(sides) == 0 || now[sides[0]].clock.isWitnessed(cmp.Or(a.At, time.Now()))
+	proved, doubt := prove(now, sides...)
+	if !isWitnessed && doubt == nil && time.Since(a.At) > witnessWait {
+		doubt = errUnwitnessed
+	}
+	return proved && isWitnessed, doubt
+}
+
+var errUnwitnessed = fmt.Errorf("%w: fewer than three signers can be reached to confirm the time, so the nodes may lag unnoticed", ErrCannotTell)
+
+// seemsProvedBy is provedBy on the word of whichever clocks can be read.
+func (a *absence) seemsProvedBy(now views, sides ...protocol.Side) (proved bool, _ error) {
 	if a.Since.IsZero() {
 		a.At, a.Since = time.Now(), time.Now()
 		for side, l := range now {
@@ -178,6 +197,11 @@ func (a *absence) provedBy(now views, sides ...protocol.Side) (proved bool, _ er
 // showsCurrent is provedBy for an answer that is no denial. A ledger that idles may make no block, so it is enough
 // that it is the signers' newest too.
 func (a *absence) showsCurrent(now views, sides ...protocol.Side) (bool, error) {
+	return a.ifWitnessed(now, sides, a.seemsCurrent)
+}
+
+// seemsCurrent is showsCurrent for the stage of a transfer, which must be told while the signers are down too.
+func (a *absence) seemsCurrent(now views, sides ...protocol.Side) (bool, error) {
 	var busy, idle []protocol.Side
 	for _, side := range sides {
 		if now[side].doubt != nil || !now[side].freshness().MayIdle() {
@@ -186,25 +210,29 @@ func (a *absence) showsCurrent(now views, sides ...protocol.Side) (bool, error) 
 			idle = append(idle, side)
 		}
 	}
-	proved, doubt := a.provedBy(now, busy...)
+	proved, doubt := a.seemsProvedBy(now, busy...)
 	for _, side := range idle {
 		l := now[side]
-		if isNew, _ := a.provedBy(now, side); isNew {
+		if isNew, _ := a.seemsProvedBy(now, side); isNew {
 			continue
 		}
-		if head := l.view.Block.Hash; a.Confirmed[side] == head || l.signersConfirm(head) {
+		if head := l.view.Block.Hash; a.Confirmed[side] == head || l.signersConfirm(l.view) {
 			a.Confirmed[side] = head
 		} else if proved = false; doubt == nil && time.Since(a.At) > defaultMaxHeadAge {
-			doubt = fmt.Errorf("%w: the nodes have only %s, and fewer than three signers confirm that it is the newest", ErrCannotTell, l.asOf())
+			doubt = fmt.Errorf("%w: the nodes have only %s, and the signers do not confirm that it is the newest", ErrCannotTell, l.asOf())
 		}
 	}
 	return proved, doubt
 }
 
 // readCurrent is read for an answer that a new block of some ledgers can change, which do returns too. It waits until those
-// have made a block since the question. An ErrUnknown rests on the sides that can deny.
+// have made a block since the question. An ErrUnknown rests on the sides that can deny, which only a status has.
 func readCurrent[T any](ctx context.Context, c *Client, canDeny []protocol.Side, do func(views) (T, []protocol.Side, error)) (none T, _ error) {
 	news, missing := sinceAsked(ctx), absence{}
+	isCurrent := news.showsCurrent
+	if len(canDeny) > 0 || ethrpc.IsForHint(ctx) {
+		isCurrent = news.seemsCurrent
+	}
 	for {
 		var now views
 		var sides []protocol.Side
@@ -227,7 +255,7 @@ func readCurrent[T any](ctx context.Context, c *Client, canDeny []protocol.Side,
 		case err != nil && !errors.Is(err, errBehind):
 			return none, err
 		default:
-			if proved, doubt := news.showsCurrent(now, sides...); doubt != nil {
+			if proved, doubt := isCurrent(now, sides...); doubt != nil {
 				return none, doubt
 			} else if (proved || ethrpc.IsForHint(ctx)) && err == nil {
 				if len(sides) > 0 && !ethrpc.IsForHint(ctx) {

@@ -156,7 +156,7 @@ func askThrough(t *testing.T, w *audittest.World, brindle *evmtest.Node, leads .
 			signers[i] = signer.URL
 		}
 		for range 10 { // A feed that takes 2 s counts as down.
-			head := [...]*evmtest.Node{w.Ashgrove, brindle}[side].Tip().Hash
+			head := must.Get(ethrpc.Current(t.Context(), [...]*evmtest.Node{w.Ashgrove, brindle}[side], anyAge))
 			if confirmed[side] = (feed.Reader{}).ConfirmHead(t.Context(), signers, side, head); confirmed[side] {
 				break
 			}
@@ -167,7 +167,7 @@ func askThrough(t *testing.T, w *audittest.World, brindle *evmtest.Node, leads .
 		at := func(side protocol.Side, ledger ethrpc.Client) *endpoint {
 			return &endpoint{
 				Bridge: bridge.Bridge{RPC: ledger, End: w.End(side).End}, contract: w.End(side).Bridge, nodes: ethrpc.Dial(1, "unused:"),
-				maxHeadAge: time.Hour, signersConfirm: func(common.Hash) bool { return confirmed[side] },
+				maxHeadAge: time.Hour, signersConfirm: func(*ethrpc.View) bool { return confirmed[side] },
 			}
 		}
 		c := &Client{deployment: audittest.Deployment, ashgrove: at(protocol.Ashgrove, w.Ashgrove), brindle: at(protocol.Brindle, brindle)}
@@ -201,8 +201,40 @@ func TestANodeOfAnIdleLedgerThatIsCutOffDoesNotPassForCurrentWithoutSigners(t *t
 
 func TestANodeOfAnIdleLedgerThatIsCutOffWithThreeSignersDoesNotPassForCurrent(t *testing.T) {
 	t.Parallel()
+	for _, leads := range [][]int64{{-1, -1, -1, 0, 0}, {-1, -1, -1, -1, 0}} {
+		if got, err := askOnIdleLedgers(t, true, leads...); !errors.Is(err, ErrCannotTell) {
+			t.Errorf("with the signers ahead by %v, a minted deposit is %s: %v", leads, got.Stage, err)
+		}
+	}
+}
+
+// The others are on a branch that is as long as the nodes', or shorter.
+func TestOneSignerOnAnotherBranchOfAnIdleLedgerHasAVeto(t *testing.T) {
+	t.Parallel()
+	w := audittest.New(t, sender)
+	w.Brindle.Pass(3)
+	view := must.Get(ethrpc.Current(t.Context(), w.Brindle, anyAge))
+	for behind := range uint64(2) {
+		var signers []string
+		for i := range 4 {
+			page := protocol.Page{Head: view.Block.Number, HeadHash: view.Block.Hash}
+			if i == 3 {
+				page = protocol.Page{Head: view.Block.Number - behind, HeadHash: common.Hash{1}}
+			}
+			signer := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { _ = json.NewEncoder(w).Encode(page) }))
+			t.Cleanup(signer.Close)
+			signers = append(signers, signer.URL)
+		}
+		if (feed.Reader{}).ConfirmHead(t.Context(), signers, protocol.Brindle, view) {
+			t.Errorf("the head is confirmed against a branch that is shorter by %d", behind)
+		}
+	}
+}
+
+func TestANodeOfAnIdleLedgerThatIsCutOffWithEverySignerDoesNotPassForCurrent(t *testing.T) {
+	t.Parallel()
 	var found error
-	if got, err := askOnIdleLedgers(t, true, -1, -1, -1, 0, 0); err == nil {
+	if got, err := askOnIdleLedgers(t, true, -1, -1, -1, -1, -1); err == nil {
 		if found = fmt.Errorf("a minted deposit is %s", got.Stage); got.AsOf.IsZero() {
 			t.Error("the answer is not even dated")
 		}
@@ -216,7 +248,7 @@ func TestAnIdleLedgerIsShownToBeCurrentByANewBlockOrByTheSignersAskedAgain(t *te
 		for i, want := range []bool{false, true} {
 			number, theirs := []uint64{7, c.block}[i], []uint64{9, c.signers}[i]
 			head := ethrpc.Header{Number: number, Hash: [32]byte{byte(number)}, Time: uint64(time.Now().Unix())}
-			at := &endpoint{view: &ethrpc.View{Block: head}, maxHeadAge: time.Hour, signersConfirm: func(block common.Hash) bool { return block == common.Hash{byte(theirs)} }}
+			at := &endpoint{view: &ethrpc.View{Block: head}, maxHeadAge: time.Hour, signersConfirm: func(v *ethrpc.View) bool { return v.Block.Hash == common.Hash{byte(theirs)} }}
 			if got, _ := news.showsCurrent(views{at, at}, protocol.Brindle); got != want {
 				t.Errorf("with %s, look %d gave %t", name, i, got)
 			}
@@ -243,11 +275,11 @@ func TestANodeOfAnIdleLedgerThatIsCutOffOnAReplacedBranchDoesNotPassForCurrent(t
 func TestALiarsClockDoesNotHoldAWaitOnceTheOtherSignersAreBack(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		asked := time.Now()
-		clock := &signersClock{ask: func() time.Duration {
+		clock := &signersClock{ask: func() feed.Lead {
 			if time.Since(asked) < time.Second {
-				return 1_000 * time.Hour
+				return feed.Lead{By: 1_000 * time.Hour, IsWitnessed: true}
 			}
-			return 0
+			return feed.Lead{IsWitnessed: true}
 		}}
 		for range 2 * clockKeeps / time.Second {
 			clock.correct(asked)

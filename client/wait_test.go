@@ -1,15 +1,21 @@
 package client
 
 import (
+	"context"
 	"errors"
+	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 
+	"trestle.example/trestle/internal/audit/audittest"
 	"trestle.example/trestle/internal/ethrpc"
+	"trestle.example/trestle/internal/evmtest"
 	"trestle.example/trestle/internal/feed"
 	"trestle.example/trestle/internal/knownbug"
 	"trestle.example/trestle/protocol"
@@ -82,7 +88,7 @@ func TestASlowClockDoesNotHideTheLagOfBothLedgers(t *testing.T) {
 		clock, asked := newSignersClock(feed.Reader{}, signers), time.Now()
 		provedBy := func(block byte, stamped time.Time) bool {
 			at := &endpoint{clock: clock, view: &ethrpc.View{Block: ethrpc.Header{Hash: common.Hash{1, block}, Time: uint64(stamped.Unix())}}}
-			proved, _ := missing.provedBy(views{at, at}, protocol.Sides[:]...)
+			proved, _ := missing.seemsProvedBy(views{at, at}, protocol.Sides[:]...)
 			return proved
 		}
 		for block, isKnown := byte(0), false; !isKnown || block < 2; block++ {
@@ -97,20 +103,107 @@ func TestASlowClockDoesNotHideTheLagOfBothLedgers(t *testing.T) {
 	}
 }
 
-// The same, while all the signers are out of reach.
+// dating returns the URLs of servers whose clocks are ahead by some leads.
+func dating(t *testing.T, leads ...time.Duration) (urls []string) {
+	for _, lead := range leads {
+		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+			w.Header().Set("Date", time.Now().Add(lead).UTC().Format(http.TimeFormat))
+		}))
+		t.Cleanup(server.Close)
+		urls = append(urls, server.URL)
+	}
+	return urls
+}
+
+// throughLaggingNodes asks nodes that keep making blocks, which are new by this clock. The signers say what lead does.
+func throughLaggingNodes(t *testing.T, lead func(time.Duration) feed.Lead, ask func(context.Context, *Client) error) (err error) {
+	w := audittest.New(t, sender)
+	w.Send(protocol.Deposits, sender, creditor, protocol.Unit)
+	before := [...]ethrpc.Header{w.Ashgrove.Tip().Header, w.Brindle.Tip().Header}
+	asked := time.Unix(int64(max(before[0].Time, before[1].Time)), 0).Add(time.Second)
+	for _, side := range protocol.Sides {
+		w.Source(side.Outbound()).MinePending(uint64(asked.Unix()) + 3)
+	}
+	synctest.Test(t, func(t *testing.T) {
+		time.Sleep(time.Until(asked))
+		clock := &signersClock{ask: func() feed.Lead { return lead(time.Since(asked)) }}
+		at := func(side protocol.Side) *endpoint {
+			end := w.End(side)
+			end.RPC = resuming{w.Source(side.Outbound()), before[side], asked.Add(3 * time.Second)}
+			return &endpoint{Bridge: end, contract: end.Bridge, nodes: ethrpc.Dial(end.ChainID, "unused:"), maxHeadAge: defaultMaxHeadAge, clock: clock}
+		}
+		err = ask(t.Context(), &Client{deployment: audittest.Deployment, ashgrove: at(protocol.Ashgrove), brindle: at(protocol.Brindle)})
+	})
+	return err
+}
+
+func unheard(time.Duration) feed.Lead { return feed.Lead{} }
+
+// The same, while too few signers are in reach for one of them to be honest.
 func TestASlowClockDoesNotHideTheLagOfBothLedgersWithoutSigners(t *testing.T) {
-	const slow, lag = time.Minute, time.Minute
-	var missing absence
-	var found error
-	clock := &signersClock{askedAt: time.Now()}
-	for block := range byte(2) {
-		stamped := time.Now().Add(slow - lag)
-		at := &endpoint{clock: clock, view: &ethrpc.View{Block: ethrpc.Header{Hash: common.Hash{1, block}, Time: uint64(stamped.Unix())}}}
-		if proved, _ := missing.provedBy(views{at, at}, protocol.Sides[:]...); proved {
-			found = errors.New("a block from before the question proved an absence")
+	t.Parallel()
+	liars := append(dating(t, 0, 0), "unused:1", "unused:2", "unused:3")
+	if lead := (feed.Reader{}).Lead(t.Context(), append(liars, liars...)); lead.IsWitnessed {
+		t.Error("two signers were enough")
+	}
+	for name, c := range map[string]struct {
+		ask  func(context.Context, *Client) error
+		want error
+	}{
+		"denial": {func(ctx context.Context, c *Client) error {
+			_, err := c.StatusOf(ctx, transfer.ID{Direction: protocol.Deposits, Number: 2})
+			return err
+		}, ErrUnknown},
+		"balance": {func(ctx context.Context, c *Client) error { _, err := c.Balance(ctx, sender); return err }, nil},
+		"quote":   {func(ctx context.Context, c *Client) error { _, err := c.Quote(ctx, protocol.Deposits, 1); return err }, nil},
+		"refusal": {func(ctx context.Context, c *Client) error {
+			_, err := c.Authorize(ctx, evmtest.Key(9), Deposit(creditor, protocol.Unit, "rent"), time.Hour)
+			return err
+		}, ErrRefused},
+	} {
+		if err := throughLaggingNodes(t, unheard, c.ask); !errors.Is(err, errUnwitnessed) || errors.Is(err, ErrUnknown) || errors.Is(err, ErrRefused) {
+			t.Errorf("without signers, a %s gave %v", name, err)
+		}
+		late := func(after time.Duration) feed.Lead { return feed.Lead{IsWitnessed: after > 5*time.Second} }
+		if err := throughLaggingNodes(t, late, c.ask); !errors.Is(err, c.want) {
+			t.Errorf("once the signers are back, a %s gave %v", name, err)
 		}
 	}
-	knownbug.Expect(t, "clients-24", "proved an absence", found)
+}
+
+func TestASlowClockDoesNotHideTheLagOfNodesThatKnowTheTime(t *testing.T) {
+	t.Parallel()
+	const slow = time.Minute
+	for _, c := range []struct {
+		leads []time.Duration
+		want  time.Duration
+	}{
+		{[]time.Duration{slow}, slow},
+		{[]time.Duration{0, slow, slow}, slow},
+		{[]time.Duration{time.Hour, slow, slow}, slow},
+		{[]time.Duration{time.Hour, 0, 0}, 0},
+		{[]time.Duration{time.Hour, 0}, 0},
+	} {
+		urls := dating(t, c.leads...)
+		urls[0] = strings.Replace(urls[0], "http", "ws", 1)
+		clock := newSignersClock(feed.Reader{}, []string{"unused:1"}, ethrpc.Dial(1, dating(t, 0)...), ethrpc.Dial(2, urls...))
+		if got := clock.ask().By; got > c.want || got < c.want-10*time.Second {
+			t.Errorf("with the nodes ahead by %v, this clock is %s slow", c.leads, got)
+		}
+	}
+}
+
+// The nodes share the slow clock, as on one machine.
+func TestASlowClockDoesNotHideTheLagFromAStatusWithoutSigners(t *testing.T) {
+	t.Parallel()
+	var found error
+	_ = throughLaggingNodes(t, unheard, func(ctx context.Context, c *Client) error {
+		if got, err := c.StatusOf(ctx, transfer.ID{Direction: protocol.Deposits, Number: 1}); err == nil {
+			found = fmt.Errorf("a block from before the question gave the stage %s", got.Stage)
+		}
+		return nil
+	})
+	knownbug.Expect(t, "clients-24", "gave the stage", found)
 }
 
 // A liar sides first with the node that has the transaction's block, and then with one that is a second behind.

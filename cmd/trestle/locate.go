@@ -50,7 +50,8 @@ func (f *bridgeFlags) open(ctx context.Context) (admin.Bridge, error) {
 		f.config = os.Getenv(clientFileVariable)
 	}
 	var maxHeadAges [2]time.Duration
-	var slowBy func() time.Duration
+	var feeds feed.Reader
+	var signers []string
 	if f.config != "" {
 		if byFlags {
 			return admin.Bridge{}, usageError(errors.New("--config says where the bridge and the nodes are: leave out the flags that do"))
@@ -61,10 +62,8 @@ func (f *bridgeFlags) open(ctx context.Context) (admin.Bridge, error) {
 		}
 		f.deployment, f.ashgrove, f.brindle, f.key = file.DeploymentFile, file.Ashgrove.URLs, file.Brindle.URLs, keys.Config(file.Key)
 		maxHeadAges = [2]time.Duration{file.Ashgrove.MaxHeadAge.Duration, file.Brindle.MaxHeadAge.Duration}
-		slowBy = sync.OnceValue(func() time.Duration {
-			feeds, _ := feed.NewReader(file.SignersCA) // Without that file, no signer is reached.
-			return feeds.Lead(ctx, file.Signers)
-		})
+		signers = file.Signers
+		feeds, _ = feed.NewReader(file.SignersCA) // Without that file, no signer is reached.
 	}
 	if err := errors.Join(ethrpc.CheckURLs("--ashgrove", f.ashgrove...), ethrpc.CheckURLs("--brindle", f.brindle...)); err != nil {
 		return admin.Bridge{}, usageError(err)
@@ -75,6 +74,7 @@ func (f *bridgeFlags) open(ctx context.Context) (admin.Bridge, error) {
 	}
 	ashgrove, brindle := ethrpc.Dial(deployment.Ashgrove.ChainID, f.ashgrove...), ethrpc.Dial(deployment.Brindle.ChainID, f.brindle...)
 	contracts := admin.NewBridge(deployment, ashgrove, brindle)
+	slowBy := sync.OnceValue(func() time.Duration { return feeds.Lead(ctx, signers, ashgrove, brindle).By })
 	for side, contract := range contracts {
 		contract.Fresh.MaxAge, contract.SlowBy = cmp.Or(f.maxHeadAge, maxHeadAges[side]), slowBy
 	}

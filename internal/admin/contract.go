@@ -24,7 +24,7 @@ type Contract struct {
 	bridge.Bridge
 	// Fresh says which heads are too old to conclude anything from.
 	Fresh ethrpc.Freshness
-	// SlowBy, if set, returns how slow the signers find this machine's clock.
+	// SlowBy, if set, returns how slow the signers or the nodes find this machine's clock.
 	//
 	// SECURITY: they may be the thieves. So it can withhold a report, and never a call.
 	SlowBy func() time.Duration
@@ -56,7 +56,8 @@ func blameClock(err error, slowBy time.Duration) error {
 	if err == nil || slowBy <= ethrpc.StampSlack {
 		return err
 	}
-	return fmt.Errorf("%w; the signers say that this clock is %s slow: set it, or if it is right, take `signers` out of the file", err, slowBy.Round(time.Second))
+	return fmt.Errorf("%w; the signers or the nodes say that this clock is %s slow: set it, or if it is right, "+
+		"use --deployment, --ashgrove and --brindle in place of --config, which asks no signer, or name other nodes", err, slowBy.Round(time.Second))
 }
 
 // Bridge holds both contracts, indexed by protocol.Side. Every task starts with Ashgrove, whose blocks are slower,

@@ -20,7 +20,6 @@ import (
 	"trestle.example/trestle/internal/evmtest"
 	"trestle.example/trestle/internal/index"
 	"trestle.example/trestle/internal/index/indextest"
-	"trestle.example/trestle/internal/knownbug"
 	"trestle.example/trestle/protocol"
 	"trestle.example/trestle/transfer"
 )
@@ -408,26 +407,60 @@ func TestOnlyABlockThatWasMadeAfterTheRequestAllowsADenial(t *testing.T) {
 	}
 }
 
-// The case "both" above, without signers.
+// The case "both" above, with signers that are down, or whose nodes lag too.
 func TestASlowClockDoesNotHideTheNodesLagWithoutSigners(t *testing.T) {
-	r := startReplica(t)
-	r.listThrice(protocol.Sides[:]...)
-	r.Ashgrove.Pass(5)
-	r.deposit(alice, bob, 5)
-	blocks := r.Ashgrove.Blocks
-	r.clock.Store(int64(r.Ashgrove.Tip().Time) - 20)
-	r.Ashgrove.Blocks = blocks[:len(blocks)-3]
-	r.index()
-	var found error
-	r.whileWaiting(func() {
-		if reply := r.request(firstDeposit[1]); reply.Code != http.StatusServiceUnavailable {
-			found = fmt.Errorf("a deposit that was in a block is a %d", reply.Code)
+	for _, heard := range []int{0, 2, 3} {
+		t.Run(fmt.Sprint(heard, " are heard"), func(t *testing.T) {
+			r := startReplica(t, signersAheadBy(t, 22*time.Second, heard))
+			r.listThrice(protocol.Sides[:]...)
+			r.Ashgrove.Pass(5)
+			r.deposit(alice, bob, 5)
+			blocks := r.Ashgrove.Blocks
+			r.clock.Store(int64(r.Ashgrove.Tip().Time) - 20)
+			r.Ashgrove.Blocks = blocks[:len(blocks)-3]
+			r.index()
+			r.readTime(t.Context())
+			r.blockWait = time.Second
+			answered := make(chan *httptest.ResponseRecorder, 1)
+			go func() { answered <- r.request(firstDeposit[1]) }()
+			for r.waiting() == 0 && len(answered) == 0 {
+				time.Sleep(time.Millisecond)
+			}
+			time.Sleep(r.blockWait / 4) // It has given up on the signers.
+			r.Ashgrove.Blocks = blocks[:len(blocks)-1]
+			r.index()
+			if reply := <-answered; reply.Code != http.StatusServiceUnavailable {
+				t.Errorf("a deposit that was in a block is %d %s", reply.Code, reply.Body)
+			}
+		})
+	}
+}
+
+// signersAheadBy lists five signers, of which some answer.
+func signersAheadBy(t *testing.T, lead time.Duration, heard int) func(*Config) {
+	return func(c *Config) {
+		c.Signers = []string{"unused:1", "unused:2", "unused:3", "unused:4", "unused:5"}
+		for i := range heard {
+			signer := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+				w.Header().Set("Date", time.Now().Add(lead).UTC().Format(http.TimeFormat))
+			}))
+			t.Cleanup(signer.Close)
+			c.Signers[i] = signer.URL
 		}
-	}, func() {
-		r.Ashgrove.Blocks = blocks[:len(blocks)-1]
-		r.index()
-	})
-	knownbug.Expect(t, "clients-24", "is a 404", found)
+	}
+}
+
+func TestASlowClockDoesNotHideThatAReplicaIsBehind(t *testing.T) {
+	for heard, isBehind := range map[int]bool{2: false, 3: true} { // Two may be lying.
+		t.Run(fmt.Sprint(heard, " are heard"), func(t *testing.T) {
+			r := startReplica(t, signersAheadBy(t, 2*time.Hour, heard))
+			r.index()
+			r.clock.Store(int64(min(r.Ashgrove.Tip().Time, r.Brindle.Tip().Time)))
+			if r.readTime(t.Context()); (r.behind() != nil) != isBehind {
+				t.Errorf("it says %v", r.behind())
+			}
+		})
+	}
 }
 
 func TestOneClientsDenialsLeaveRoomForOthers(t *testing.T) {

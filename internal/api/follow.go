@@ -49,6 +49,7 @@ type indexedLedger struct {
 	maxHeadAge time.Duration
 	changed    *broadcast
 	now        func() time.Time
+	slowBy     func() time.Duration // the least by which now is known to be slow
 
 	current atomic.Pointer[sighting]
 	// undecided is why the nodes have given no head to follow since then, or nil.
@@ -248,7 +249,7 @@ func (l *indexedLedger) behind() error {
 		return *undecided
 	case currentAt == nil || (isLate && tip.Hash != head.Hash):
 		return fmt.Errorf("it has indexed %s to block %d, and its nodes are at %d", l.name, tip.Number, head.Number)
-	case l.now().Sub(index.Clock(tip.Time)) > l.maxHeadAge:
+	case l.now().Add(l.slowBy()).Sub(index.Clock(tip.Time)) > l.maxHeadAge:
 		return fmt.Errorf("its newest block of %s dates from %s: the ledger has stopped, or its nodes lag", l.name, index.Clock(tip.Time).Format(time.RFC3339))
 	case l.mayBeCutOff():
 		return fmt.Errorf("its next block of %s is overdue, and the signers do not confirm that there is none", l.name)

@@ -136,7 +136,7 @@ func (s *server) findPage(ctx context.Context, enough func(TransferPage) bool, l
 // denyLate runs a lookup. If that denies a transfer, it waits until the index has a block of each of some ledgers that was made after
 // the request, and runs it again. Nothing else shows that the nodes have not been cut off together, and do not lag.
 func (s *server) denyLate(ctx context.Context, sides []protocol.Side, look func(context.Context) (TransferPage, error)) (TransferPage, error) {
-	asked := uint64(s.now().Unix())
+	asked := s.now()
 	denies := func(page TransferPage, err error) bool {
 		return hasStatus(err, http.StatusNotFound) || (err == nil && !isFound(page))
 	}
@@ -152,8 +152,14 @@ func (s *server) denyLate(ctx context.Context, sides []protocol.Side, look func(
 	for _, side := range sides {
 		reached[side] = s.tallies[side].reached(seen[side.Other()].State.Threshold, s.now())
 	}
+	lead, began := s.lead(), time.Now()
 	isLater := func(side protocol.Side, block *index.Summary) bool {
-		return block != nil && block.Time > max(asked, seen[side].Time) && block.Number >= reached[side]
+		if !lead.IsWitnessed { // The signers may answer while the blocks are awaited.
+			if lead = s.lead(); !lead.IsWitnessed && time.Since(began) < s.blockWait/4 {
+				return false
+			}
+		}
+		return block != nil && block.Time > max(uint64(asked.Add(lead.By).Unix()), seen[side].Time) && block.Number >= reached[side]
 	}
 	if err := s.awaitBlocks(ctx, sides, isLater); err != nil {
 		return TransferPage{}, err
@@ -162,6 +168,9 @@ func (s *server) denyLate(ctx context.Context, sides []protocol.Side, look func(
 		for _, side := range sides {
 			if !isLater(side, page.tips[side]) { // A reorg has taken it back.
 				return TransferPage{}, errNoNewBlock(s.ledgers[side].name)
+			}
+			if !lead.IsWitnessed {
+				return TransferPage{}, errUnwitnessed()
 			}
 		}
 	}

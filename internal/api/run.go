@@ -69,6 +69,7 @@ func Run(ctx context.Context, config Config) error {
 		})
 	}
 	every(measureEvery, s.measure)
+	every(readTimeEvery, s.readTime)
 	for _, side := range protocol.Sides {
 		every(readGovernanceEvery, func(ctx context.Context) { s.readGovernance(ctx, side) })
 	}

@@ -46,6 +46,7 @@ type server struct {
 	tallies     [2]*signatureTally // by source
 	measured    atomic.Pointer[measurement]
 	governed    [2]atomic.Pointer[governanceReading]
+	timed       atomic.Pointer[timeReading]
 	changed     broadcast
 	viewQueries viewQueries
 	receipts    *lru.Cache[common.Hash, orphanReceipt]
@@ -63,6 +64,7 @@ func newServer(config Config, deployment protocol.Deployment, store *index.Store
 			side: side, name: s.contracts.Name(side), nodes: ledgers[side], agreed: ethrpc.Majority(ledgers[side]), store: store,
 			claims: map[int]ethrpc.Header{}, missed: map[int]time.Time{},
 			maxHeadAge: config.ledger(side).MaxHeadAge.Duration, changed: &s.changed, now: func() time.Time { return s.now() },
+			slowBy: func() time.Duration { return s.lead().AtLeast },
 		}
 		s.ledgers[side].indexer = index.NewIndexer(store, deployment, side, s.ledgers[side].agreed)
 		s.tallies[side] = newSignatureTally(deployment.Route(side.Outbound()), len(config.Signers))

@@ -3,6 +3,7 @@ package feed
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"math"
 	"net/http"
 	"slices"
@@ -11,12 +12,14 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
+	"trestle.example/trestle/internal/ethrpc"
 	"trestle.example/trestle/protocol"
 )
 
 // Time returns the time by the clock of the signer at baseURL, which is the date of any of its replies.
 func (r Reader) Time(ctx context.Context, baseURL string) (time.Time, error) {
-	request, err := http.NewRequestWithContext(ctx, http.MethodHead, strings.TrimSuffix(baseURL, "/")+protocol.FeedPath(protocol.Deposits), nil)
+	emptyPage := fmt.Sprintf("%s%s?after=%d", strings.TrimSuffix(baseURL, "/"), protocol.FeedPath(protocol.Deposits), int64(math.MaxInt64))
+	request, err := http.NewRequestWithContext(ctx, http.MethodHead, emptyPage, nil)
 	if err != nil {
 		return time.Time{}, err
 	}
@@ -35,32 +38,66 @@ const (
 	witnessTimeout = 2 * time.Second
 )
 
-// Lead returns how far the signers' clocks are ahead of this one: the third least, or if fewer answer, the most.
-//
-// SECURITY: two signers cannot make it too low while an honest one answers, nor too high while three do.
-func (r Reader) Lead(ctx context.Context, signers []string) time.Duration {
+// Lead is how far the signers' clocks are ahead of this one.
+type Lead struct {
+	// By is the third least lead, or if fewer answer, the most.
+	//
+	// SECURITY: two signers cannot make it too low while an honest one answers, nor too high while three do.
+	By time.Duration
+	// AtLeast is the third greatest, which two signers can never make too high.
+	AtLeast time.Duration
+	// IsWitnessed means that three signers answered, or all if fewer are listed. One of them is then honest.
+	IsWitnessed bool
+}
+
+// Lead asks the signers for the time. If too few answer, the nodes of some ledgers can raise By too.
+func (r Reader) Lead(ctx context.Context, signers []string, ledgers ...*ethrpc.Nodes) (lead Lead) {
 	leads := witnessed(ctx, signers, func(ctx context.Context, url string) (time.Duration, bool) {
 		theirs, err := r.Time(ctx, url)
 		return max(time.Until(theirs), 0), err == nil
 	}, func(leads []time.Duration) bool { return len(leads) >= witnesses && leads[witnesses-1] == 0 })
-	if len(leads) == 0 {
-		return 0
+	if len(leads) > 0 {
+		lead.By, lead.IsWitnessed = leads[min(len(leads), witnesses)-1], len(leads) >= min(len(distinct(signers)), witnesses)
 	}
-	return leads[min(len(leads), witnesses)-1]
+	if len(leads) >= witnesses {
+		lead.AtLeast = leads[len(leads)-witnesses]
+	}
+	if !lead.IsWitnessed {
+		lead.By = max(lead.By, ethrpc.Lead(ctx, ledgers...))
+	}
+	return lead
 }
 
-// ConfirmHead reports whether a block is the newest of its ledger for three signers that are signing.
-func (r Reader) ConfirmHead(ctx context.Context, signers []string, side protocol.Side, block common.Hash) bool {
-	isEnough := func(heads []uint64) bool { return len(heads) >= witnesses }
-	return isEnough(witnessed(ctx, signers, func(ctx context.Context, url string) (uint64, bool) {
+// ConfirmHead reports whether a view's block is the newest of its ledger for three signers that are signing, and no signer
+// has a block that the view lacks.
+//
+// SECURITY: two of the three may lie, and the third may be cut off, so one signer has a veto. A liar's ends with the next block.
+func (r Reader) ConfirmHead(ctx context.Context, signers []string, side protocol.Side, view *ethrpc.View) bool {
+	const veto, confirmation = 0, 1
+	isVetoed := func(votes []int) bool { return slices.Contains(votes, veto) }
+	votes := witnessed(ctx, signers, func(ctx context.Context, url string) (int, bool) {
 		page, err := r.Fetch(ctx, url, side.Outbound(), protocol.FeedQuery{After: math.MaxInt64}, 0)
-		return page.Head, err == nil && page.HeadHash == block && page.State != protocol.Abstaining && page.State != protocol.Halted
-	}, isEnough))
+		switch {
+		case err != nil || page.HeadHash == common.Hash{}:
+			return 0, false
+		case page.HeadHash == view.Block.Hash:
+			return confirmation, page.State != protocol.Abstaining && page.State != protocol.Halted
+		case page.Head >= view.Block.Number:
+			return veto, true
+		}
+		ours, err := view.HeaderByNumber(ctx, page.Head)
+		return veto, err != nil || ours.Hash != page.HeadHash
+	}, isVetoed)
+	return len(votes) >= witnesses && !isVetoed(votes)
+}
+
+func distinct(signers []string) []string {
+	return slices.Compact(slices.Sorted(slices.Values(signers)))
 }
 
 // witnessed returns the signers' claims in ascending order, once they are enough or no more can be expected.
 func witnessed[T cmp.Ordered](ctx context.Context, signers []string, ask func(context.Context, string) (T, bool), isEnough func([]T) bool) (made []T) {
-	signers = slices.Compact(slices.Sorted(slices.Values(signers)))
+	signers = distinct(signers)
 	ctx, cancel := context.WithTimeout(ctx, witnessTimeout)
 	defer cancel()
 	claims := make(chan *T, len(signers))
