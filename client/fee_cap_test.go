@@ -1,7 +1,6 @@
 package client
 
 import (
-	"fmt"
 	"math/big"
 	"sync/atomic"
 	"testing"
@@ -14,7 +13,6 @@ import (
 	"trestle.example/trestle/internal/ethrpc"
 	"trestle.example/trestle/internal/evmtest"
 	"trestle.example/trestle/internal/keys"
-	"trestle.example/trestle/internal/knownbug"
 	"trestle.example/trestle/internal/must"
 )
 
@@ -36,9 +34,7 @@ func TestAStuckBatchIsSpedUpWithinTheNodesFeeCap(t *testing.T) {
 	for block := range uint64(60) {
 		_ = l.attempt(t.Context(), accountOf(key), call, ethrpc.Header{Number: block, BaseFee: baseFee}, &sent) // The cap refuses some.
 	}
-	var found error
 	if !replaced.Load() {
-		found = fmt.Errorf("after 60 blocks: %w", sent.blocked)
+		t.Errorf("after 60 blocks: %v", sent.blocked)
 	}
-	knownbug.Expect(t, "outside-10", "with nonce 0", found)
 }

@@ -47,6 +47,23 @@ func receiptWithout(t *testing.T, tooLarge ...string) (*receipt, error) {
 	return limited(t, chain.Bridge(), map[common.Hash]ethrpc.Header{logs[0].TxHash: head}, tooLarge...).receipt(t.Context(), logs[0].TxHash)
 }
 
+// A contract wallet's transaction has succeeded without its deposit. On the branch that has replaced the node's, it may have one.
+func TestATransactionIsSaidToHaveSentNothingOnlyIfThatIsFinalOrCurrent(t *testing.T) {
+	t.Parallel()
+	w, tx := audittest.NewDeep(t, [3]uint32{1, 2, 3}, sender), common.Hash{7}
+	w.Ashgrove.Pass(3)
+	blocks := map[common.Hash]ethrpc.Header{tx: w.Ashgrove.Tip().Header}
+	for _, want := range []error{ErrCannotTell, ErrUnknown} {
+		// These nodes stamp every block with zero, so none is current.
+		c := &Client{deployment: audittest.Deployment, ashgrove: limited(t, w.End(protocol.Ashgrove), blocks), brindle: limited(t, w.End(protocol.Brindle), nil)}
+		c.ashgrove.RPC, c.brindle.RPC = c.ashgrove.nodes, c.brindle.nodes
+		if _, err := c.Status(t.Context(), tx); !errors.Is(err, want) || errors.Is(err, ErrUnknown) != errors.Is(want, ErrUnknown) {
+			t.Errorf("it gives %v, and not %v", err, want)
+		}
+		w.Ashgrove.Pass(2)
+	}
+}
+
 // limited looks at a ledger through a node whose replies to some methods are too large, unless they name chunks, serial numbers or repairs.
 func limited(t *testing.T, end bridge.Bridge, blocks map[common.Hash]ethrpc.Header, tooLarge ...string) *endpoint {
 	answer := func(ctx context.Context, method string, params []json.RawMessage) (result any, err error) {
@@ -79,7 +96,15 @@ func limited(t *testing.T, end bridge.Bridge, blocks map[common.Hash]ethrpc.Head
 			}
 			return map[string]any{"number": hexutil.Uint64(head.Number), "hash": head.Hash, "parentHash": head.Parent}, err
 		case "eth_getTransactionByHash":
+			if _, ok := blocks[tx]; !ok {
+				return nil, nil
+			}
 			return map[string]any{"blockNumber": hexutil.Uint64(blocks[tx].Number), "blockHash": blocks[tx].Hash}, nil
+		case "eth_getTransactionReceipt": // It has logged nothing.
+			if block, ok := blocks[tx]; ok {
+				return map[string]any{"blockNumber": hexutil.Uint64(block.Number), "blockHash": block.Hash, "status": "0x1", "logs": []any{}}, nil
+			}
+			return nil, nil
 		case "eth_call":
 			output, err := end.RPC.Call(ctx, ethereum.CallMsg{To: &first.To, Data: first.Input}, head.Hash)
 			return hexutil.Bytes(output), err

@@ -94,7 +94,7 @@ func (c *Client) statusAt(ctx context.Context, both views, tx common.Hash) ([]tr
 
 var (
 	errNotHere     = errors.New("the transaction is not on this ledger")
-	errNoTransfers = errors.New("neither sent nor delivered a transfer")
+	errNoTransfers = errors.New("neither sent nor delivered a transfer") // in a block that is final
 )
 
 func (tr *tracer) statusOn(ctx context.Context, direction protocol.Direction, tx common.Hash) ([]transfer.Transfer, error) {
@@ -155,10 +155,14 @@ func (tr *tracer) statusOn(ctx context.Context, direction protocol.Direction, tx
 	}
 	sent = slices.DeleteFunc(sent, func(t transfer.Transfer) bool { return refunds[t.ID] })
 	transfers := slices.Concat(sent, delivered, paid)
-	if len(transfers) == 0 {
+	switch {
+	case len(transfers) > 0:
+		return transfers, nil
+	case s.sourceTx(tx, uint64(included.Block), protocol.Lanes-1).Confirmations.Reached():
 		return nil, fmt.Errorf("%w: transaction %s is on %s, but %w", ErrUnknown, tx, source.name, errNoTransfers)
 	}
-	return transfers, nil
+	// A call through a contract may do otherwise on another branch, so this denial needs proof like any other.
+	return nil, fmt.Errorf("%w: transaction %s is on %s, but %s, as of %s", ErrUnknown, tx, source.name, errNoTransfers.Error(), source.asOf())
 }
 
 // describeUnqueued describes a transaction that has put nothing in the outbox.

@@ -21,6 +21,9 @@ import (
 // abandonedAfterBlocks is long enough for a run that is still going to have raised its own fee.
 const abandonedAfterBlocks = 2 * bumpAfterBlocks
 
+// maxFeeCuts is how many fees are tried at once against a node's cap.
+const maxFeeCuts = 4
+
 // poolTimeout is how long each node has to show its mempool.
 const poolTimeout = 5 * time.Second
 
@@ -155,15 +158,37 @@ func (l *endpoint) speedUp(ctx context.Context, key Key, tx *types.Transaction, 
 	}
 	tip = raise(tip.Add(tip, big.NewInt(minTipWei)), tx.GasTipCap())
 	feeCap := raise(new(big.Int).Add(tip, new(big.Int).Lsh(head.BaseFee, 1)), tx.GasFeeCap())
-	if feeCap.Cmp(tx.GasFeeCap()) <= 0 {
-		return nil
+	// SECURITY: a node that refuses every fee can cause only a few signatures.
+	for tries := 0; tries < maxFeeCuts && feeCap.Cmp(tx.GasFeeCap()) > 0; tries++ {
+		if tip.Cmp(feeCap) > 0 {
+			tip = feeCap
+		}
+		var faster *types.Transaction
+		if faster, err = keys.SignTx(key, &types.DynamicFeeTx{
+			ChainID: tx.ChainId(), Nonce: tx.Nonce(), GasTipCap: tip, GasFeeCap: feeCap, Gas: tx.Gas(),
+			To: tx.To(), Value: tx.Value(), Data: tx.Data(), AccessList: tx.AccessList(),
+		}); err != nil {
+			return err
+		}
+		if err = ethrpc.Median(l.nodes).Send(ctx, faster); err == nil { // The node that took it may keep it to itself.
+			err = ethrpc.OverFeeCapOfMost(ctx, l.nodes, faster)
+		}
+		if !ethrpc.IsOverFeeCap(err) {
+			break
+		}
+		// An offer under the base fee would only make the next replacement dearer.
+		if feeCap = new(big.Int).Div(costUnder(err, feeCap, tx.Gas()), bigOf(tx.Gas())); feeCap.Cmp(head.BaseFee) <= 0 {
+			break
+		}
 	}
-	faster, err := keys.SignTx(key, &types.DynamicFeeTx{
-		ChainID: tx.ChainId(), Nonce: tx.Nonce(), GasTipCap: tip, GasFeeCap: feeCap, Gas: tx.Gas(),
-		To: tx.To(), Value: tx.Value(), Data: tx.Data(), AccessList: tx.AccessList(),
-	})
-	if err != nil {
-		return err
+	return err
+}
+
+// costUnder returns the most to offer for gas in all, once a node's fee cap has refused a price.
+func costUnder(refusal error, price *big.Int, gas uint64) *big.Int {
+	cost := new(big.Int).Mul(price, bigOf(gas))
+	if stated := ethrpc.StatedFeeCap(refusal); stated != nil && stated.Cmp(cost) < 0 {
+		return stated
 	}
-	return ethrpc.Median(l.nodes).Send(ctx, faster)
+	return cost.Sub(cost, new(big.Int).Rsh(cost, 2))
 }

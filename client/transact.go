@@ -232,10 +232,7 @@ func (l *endpoint) attempt(ctx context.Context, account SmartAccount, call idemp
 			l.nonces.Store(key.Address(), tx.Nonce()+1)
 		}
 	case ethrpc.IsOverFeeCap(err):
-		cost := new(big.Int).Mul(unsigned.GasFeeCap, bigOf(unsigned.Gas))
-		if sent.costLimit = ethrpc.StatedFeeCap(err); sent.costLimit == nil || sent.costLimit.Cmp(cost) >= 0 {
-			sent.costLimit = cost.Sub(cost, new(big.Int).Rsh(cost, 2))
-		}
+		sent.costLimit = costUnder(err, unsigned.GasFeeCap, unsigned.Gas)
 	case ethrpc.IsRefusal(err):
 		sent.bumps++ // Another process may hold the nonce.
 	}

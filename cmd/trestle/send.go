@@ -151,7 +151,7 @@ func (s *sending) pay(ctx context.Context, w *wallet, bridge payer, key client.K
 	}
 	if s.waits() {
 		paid, err := bridge.Pay(ctx, key, order, w.watching(s.final))
-		if errors.Is(err, client.ErrRefused) && !sent.Repeat { // Pay does not know that this run has sent something.
+		if errors.Is(err, client.ErrRefused) { // Pay does not know that this run may have sent something, even if another paid.
 			reason := strings.TrimPrefix(err.Error(), client.ErrRefused.Error()+": ")
 			err = fmt.Errorf("%w, but cannot be sent again now: %s", client.ErrUnconfirmed, reason)
 		}

@@ -42,6 +42,20 @@ func TestARunThatHasSentSaysNeitherRefusedNorDone(t *testing.T) {
 	}
 }
 
+// outrun is the same, after another process's transaction has beaten this run's.
+type outrun struct{ undone }
+
+func (outrun) Send(context.Context, client.Key, client.Order) (client.Sent, error) {
+	return client.Sent{Tx: common.Hash{1}, Repeat: true}, nil
+}
+
+func TestARunThatLostARaceIsNotRefusedOnceAReorgUndoesTheWinner(t *testing.T) {
+	s, order := sending{waitFlags: waitFlags{wait: true}}, client.Deposit(common.Address{7}, protocol.Unit, "r")
+	if _, err := s.pay(t.Context(), &wallet{aside: io.Discard}, outrun{}, evmtest.Key(1), order); err == nil || exitCode(err) != 1 {
+		t.Errorf("it gives %v", err)
+	}
+}
+
 func TestAWrongPINHasItsOwnExitCodeInEveryCommand(t *testing.T) {
 	for _, err := range []error{keys.ErrWrongPIN, fmt.Errorf("%w: %w", client.ErrRefused, keys.ErrWrongPIN), usageError(keys.ErrWrongPIN)} {
 		if code := exitCode(err); code != 4 {

@@ -107,6 +107,11 @@ func TestTheSDKCopesWithNodesAndWallets(t *testing.T) {
 	})
 }
 
+func TestTheSDKDoesNotBelieveANodeThatHasJustBeenCutOff(t *testing.T) {
+	w := start(t, network.Options{Shape: withAPI()})
+	w.playScene(t, sdkScenes, "just cut off")
+}
+
 func TestTheSDKRepeatsAReadThatIsTornByMining(t *testing.T) {
 	w := start(t, network.Options{Shape: withAPI()})
 	w.playScenes(sdkScenes, []string{"torn reads", "state of the next block"})
@@ -129,14 +134,7 @@ func TestTheSDKGetsPastTheStuckTransactionOfAnEarlierRun(t *testing.T) {
 
 func TestTheSDKSpeedsUpAStuckBatchWithinTheNodesFeeCap(t *testing.T) {
 	w := start(t, network.Options{Shape: withAPI()})
-	var output strings.Builder
-	process := networktest.TypeScript(t, sdkScenes, "stuck batch under a fee cap")
-	process.Env, process.Stdout, process.Stderr = append(process.Env, "NETWORK="+w.net.ManifestFile()), &output, &output
-	found := process.Run()
-	if found != nil {
-		found = fmt.Errorf("%w: %s", found, &output)
-	}
-	knownbug.Expect(t, "outside-10", "it waits behind the stuck transaction", found)
+	w.playScene(t, sdkScenes, "stuck batch under a fee cap")
 }
 
 func TestTheSDKRaisesOnlyTheFeesThatItShould(t *testing.T) {

@@ -9,10 +9,15 @@ import { inGroups, type Payment } from './history.ts'
 import { type Order, totalOf } from './order.ts'
 import type { PaymentLookup } from './paid.ts'
 import { capWait, outlasts } from './queue.ts'
-import type { Head } from './transact.ts'
+import { sleep } from './sleep.ts'
+import type { Abortable, Head } from './transact.ts'
 
 /** The phase of a successor to which its predecessor has not handed over yet. */
 const waiting = 0
+/** How many seconds before its arrival a block may be stamped. */
+const stampSlack = 2
+/** A `maxHeadAge` of more seconds says that a ledger may make no empty blocks. */
+const idleHeadAge = 300
 
 /** Checks the node's chain ID before each action, because a browser wallet can switch chains at any time. */
 export async function checkChain(ledger: Ledger): Promise<void> {
@@ -30,11 +35,50 @@ export function checkAge({ maxHeadAge }: Trestle, { name }: Ledger, head: Head, 
   }
 }
 
+/** The ledger and block that a refusal rests on. */
+const premises = new WeakMap<RefusedError, { ledger: Ledger; head: Head }>()
+
 /** Passes on a refusal only if its block is recent. An old block may send an order, since the contract checks that again. */
 export function ifCurrent(trestle: Trestle, ledger: Ledger, head: Head) {
   return (error: unknown): never => {
-    if (error instanceof RefusedError) checkAge(trestle, ledger, head, `${error.message} But whether that still holds`)
+    if (error instanceof RefusedError) {
+      checkAge(trestle, ledger, head, stillHolds(error))
+      premises.set(error, { ledger, head })
+    }
     throw error
+  }
+}
+
+const stillHolds = ({ message }: RefusedError) => `${message} But whether that still holds`
+
+/** A refusal may rest on a node that has just been cut off. So the action is tried again once that node has a new block. */
+export async function unlessStale<T>(trestle: Trestle, signal: AbortSignal | undefined, action: () => Promise<T>): Promise<T> {
+  const [asked, shown] = [Date.now(), new Set<Ledger>()]
+  for (;;) {
+    try {
+      return await action()
+    } catch (error) {
+      const premise = error instanceof RefusedError && premises.get(error)
+      if (!premise || shown.has(premise.ledger) || trestle.maxHeadAge > idleHeadAge) throw error
+      await newBlock(trestle, { ...premise, asked, signal }, stillHolds(error))
+      shown.add(premise.ledger)
+    }
+  }
+}
+
+type Question = Abortable & { ledger: Ledger; head: Head; asked: number }
+
+/**
+ * Returns a block that was made after a question. Until there is one, a node that lags or is cut off passes for current. The limit
+ * on a head's age ends the wait. A ledger that may idle has only that limit.
+ */
+export async function newBlock(trestle: Trestle, { ledger, head: seen, asked, signal }: Question, what: string): Promise<Head> {
+  for (let head = seen; ; head = await getBlock(ledger.node)) {
+    checkAge(trestle, ledger, head, what)
+    const isNew = head.hash !== seen.hash && Number(head.timestamp) + stampSlack >= Math.floor(asked / 1000)
+    if (isNew || trestle.maxHeadAge > idleHeadAge) return head
+    await sleep(trestle.pollingInterval, signal)
+    if (signal?.aborted) throw new TrestleError(`${what} is not known, because ${ledger.name} has shown no new block since.`)
   }
 }
 

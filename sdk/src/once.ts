@@ -3,9 +3,9 @@ import { type Address, encodeFunctionData, type Hex } from 'viem'
 import { call } from 'viem/actions'
 import type { Ledger, Trestle } from './client.ts'
 import { dollarAbi } from './generated/abi.ts'
-import { admit, allowance, ifReverted, laneOf, statusOf } from './ledger.ts'
+import { admit, allowance, ifReverted, laneOf, statusOf, unlessStale } from './ledger.ts'
 import type { PaymentLookup, Sent } from './paid.ts'
-import { type Abortable, type Head, type Signer, type Step, transact } from './transact.ts'
+import { type Abortable, type Head, type IdempotentCall, type Signer, type Step, transact } from './transact.ts'
 
 /** What a batch pays for one more Queued event. */
 const gasPerLog = 7_000n
@@ -24,7 +24,7 @@ export async function sendOnce(
 ): Promise<Sent> {
   const { source, orders } = lookup
   let isAdmitted = false
-  const sent = await transact(trestle, source, account, {
+  const payment: IdempotentCall = {
     signal,
     isSponsored,
     check: (head) => lookup.check(head),
@@ -41,8 +41,8 @@ export async function sendOnce(
       const runs = lanes.filter((lane, i) => lane !== lanes[i - 1]).length
       return { to: source.bridge, data, value, spareGas: BigInt(runs) * gasPerLog }
     },
-  })
-  return lookup.result(sent)
+  }
+  return lookup.result(await unlessStale(trestle, signal, () => transact(trestle, source, account, payment)))
 }
 
 /** Returns the next step towards letting the contract take exactly the amount needed, unless it already may. */

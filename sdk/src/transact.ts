@@ -151,6 +151,8 @@ export async function checkAtHead({ node }: Ledger, check: (head: Head) => Promi
   }
 }
 
+const isOverFeeCap = (error: unknown) => /exceeds the configured cap|fee cap exceeded/i.test(String(error))
+
 /** Other programs and earlier runs may use the same account, so each nonce comes from the node's mempool. */
 function submitWithKey(trestle: Trestle, ledger: Ledger, account: LocalAccount, call: IdempotentCall, sent: Attempts): Submit {
   const { address } = account
@@ -169,8 +171,14 @@ function submitWithKey(trestle: Trestle, ledger: Ledger, account: LocalAccount, 
     if (!outstanding) waitingSince = head.number
     const isHeldUp = outstanding && included < outstanding.nonce
     if (isHeldUp && head.number >= waitingSince + speedUpBlocks) {
-      // A node need not show its mempool, and a failure here must not stop this call's own fee bumps.
-      await speedUp(ledger, account, included, await price(ledger, head, 0, cuts), sent.hashes).catch(() => {})
+      // That transaction may be larger than this call's, and meet the node's fee cap sooner. A node need not show its mempool,
+      // and a failure here must not stop this call's own fee bumps.
+      for (let its = Math.min(cuts, maxCuts); its <= maxCuts; its++) {
+        const failure = await speedUp(ledger, account, included, await price(ledger, head, 0, its), sent.hashes).catch(
+          (error) => error,
+        )
+        if (!isOverFeeCap(failure)) break
+      }
     }
     if (isHeldUp && head.number >= front.since + heldUpBlocks) {
       throw new UnconfirmedError(`it waits behind the stuck transaction of ${address} with nonce ${included}. Replace that one.`)
@@ -210,7 +218,7 @@ function submitWithKey(trestle: Trestle, ledger: Ledger, account: LocalAccount, 
         byNonce.set(nonce, new Set(byNonce.get(nonce)).add(hash))
       }
       await sendRawTransaction(ledger.node, { serializedTransaction }).catch((error) => {
-        if (/exceeds the configured cap|fee cap exceeded/i.test(String(error))) cuts++
+        if (isOverFeeCap(error)) cuts++
         // Another process may hold the nonce. A node that merely fails is no reason to pay more.
         else if (!outstanding && /underpriced|fee too low|less than block base fee/i.test(String(error))) bumps++
         throw error

@@ -48,6 +48,7 @@ import {
   toHex,
   zeroHash,
 } from 'viem'
+import { privateKeyToAccount } from 'viem/accounts'
 import { calldata } from '../src/actions/submit.ts'
 import { vaultAbi } from '../src/generated/abi.ts'
 import { tokenBalance } from '../src/ledger.ts'
@@ -279,6 +280,34 @@ await play({
     for (const action of [send, authorize]) {
       await assert.rejects(action(trestle, { account, order }), { name: 'TrestleError', message: /is not known.*seconds old/ })
     }
+  },
+
+  // The node was cut off a moment ago, so its head is recent. It lacks the money that has arrived since.
+  async 'just cut off'() {
+    const penniless = privateKeyToAccount(keccak256('0x0c'))
+    const ledger = node('ashgrove')
+    const cutAt = toHex(await ledger.getBlockNumber())
+    const mined = async (hash: Promise<Hash>) => ledger.waitForTransactionReceipt({ hash: await hash })
+    await mined(ledger.sendTransaction({ to: penniless.address, value: 10n ** 17n, chain: null }))
+    const dollar = { address: deployment.ashgrove.token as Address, abi: erc20Abi, chain: null }
+    await mined(ledger.writeContract({ ...dollar, functionName: 'transfer', args: [penniless.address, 9_000_000n] }))
+    const cutOff = () => {
+      const backAt = Date.now() + 1500
+      return through((call, forward) => {
+        const isHidden = call.method === 'eth_getBlockByNumber' && Date.now() < backAt
+        return forward(isHidden ? { method: call.method, params: [cutAt, false] } : call)
+      })
+    }
+    const order = deposit({ to, amount: '3', reference: 'funded since' })
+    const outcomes = await Promise.allSettled([
+      balance(cutOff(), { direction: 'deposits', address: penniless.address }),
+      authorize(cutOff(), { account: penniless, order }).then(() => 'signed'),
+    ])
+    outcomes.push(...(await Promise.allSettled([send(cutOff(), { account: penniless, order }).then(({ repeat }) => repeat)])))
+    assert.deepEqual(
+      outcomes.map((each) => (each.status === 'fulfilled' ? each.value : String(each.reason))),
+      ['9', 'signed', false],
+    )
   },
 
   // The node has missed what would let each order through: the coin, the allowance, or the batch that a signature names.

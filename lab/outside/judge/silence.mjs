@@ -72,6 +72,10 @@ function withoutMajority(h, names) {
   })
 }
 
+/** A denial, a balance and a quote by the command need three signers to give the time. The stage of a transfer does not. */
+const needsSigners = ({ by, unknown, found, error }) =>
+  ['trestle balance', 'trestle deposit --quote'].includes(by) || unknown || found?.length === 0 || /confirm the time|do not show it/.test(error)
+
 /**
  * In an incident, nobody can tell what became of an entry that was delivered early until it is final, or of a payout between the
  * two ends' repairs.
@@ -92,6 +96,8 @@ function incidents(h) {
 export function explainer(h) {
   const ofLedgers = LEDGERS.flatMap((ledger) => troubles(h, ledger))
   const known = new Map()
+  const signers = [1, 2, 3, 4, 5].map((n) => `signer-${n}`)
+  const withoutSigners = withoutMajority(h, signers)
   const spansOf = ({ by, through, nodes }) => {
     const lists = LEDGERS.map((ledger, i) => {
       const validators = [1, 2, 3].map((n) => `${ledger}/validator-${n}`)
@@ -104,7 +110,8 @@ export function explainer(h) {
   return (question) => {
     const key = `${question.by} ${question.through} ${question.nodes}`
     if (!known.has(key)) known.set(key, spansOf(question))
-    return known.get(key).some(({ from, to }) => from <= question.at && question.asked <= to + STALE_MS)
+    const overlaps = ({ from, to }) => from <= question.at && question.asked <= to + STALE_MS
+    return known.get(key).some(overlaps) || (withoutSigners.some(overlaps) && needsSigners(question))
   }
 }
 

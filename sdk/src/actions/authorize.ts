@@ -4,7 +4,7 @@ import { toUnits } from '../amount.ts'
 import { type Ledger, sourceOf, type Trestle } from '../client.ts'
 import { RefusedError, UnconfirmedError } from '../errors.ts'
 import { dollarAbi } from '../generated/abi.ts'
-import { admit, allowance, checkChain, hasEip3009, ifCurrent, prefersAllowance } from '../ledger.ts'
+import { admit, allowance, checkChain, hasEip3009, ifCurrent, prefersAllowance, unlessStale } from '../ledger.ts'
 import { asBurn, asDeposit, type Order, validate } from '../order.ts'
 import { PaymentLookup } from '../paid.ts'
 import { addressOf, checkAtHead, contested, declined, type Head, isContractAccount, type Signer } from '../transact.ts'
@@ -61,7 +61,11 @@ const types = {
  * Validates and signs an order, without any gas. An order is paid once however often it is signed. If it has been paid already,
  * nothing is signed, and `submit` of the result returns the transaction that paid.
  */
-export async function authorize(trestle: Trestle, { account, order, validFor }: AuthorizeParameters): Promise<Authorization> {
+export function authorize(trestle: Trestle, parameters: AuthorizeParameters): Promise<Authorization> {
+  return unlessStale(trestle, undefined, () => authorizeAtHead(trestle, parameters))
+}
+
+async function authorizeAtHead(trestle: Trestle, { account, order, validFor }: AuthorizeParameters): Promise<Authorization> {
   validate(trestle.deployment, order)
   const [source, from] = [sourceOf(trestle, order.direction), addressOf(account)]
   await checkChain(source)
