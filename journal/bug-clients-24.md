@@ -1,32 +1,43 @@
 Status: open
-Test: go test ./client ./internal/api ./internal/admin -count 1 -run '^TestASlowClockDoesNotHideThe(LagOfBothLedgers|LagFromTheAdmin|NodesLag)(WithoutSigners)?$'
+Test: go test ./client ./internal/api ./internal/admin -count 1 -run '^TestASlowClockDoesNotHide'
 
 # A slow clock hides nodes of both ledgers that lag by as much
 
 **How it showed.** With a clock that is a minute slow, and nodes of both ledgers that keep making blocks a minute late, an old block proved an
-absence. `status` then called a new transaction unknown, or gave an earlier stage.
+absence. `status` then called a new transaction unknown, or gave an earlier stage. An API replica gave a 404 for a deposit that was in a block.
 
 **Cause.** The client judged a block's age only by its own clock and by the other ledger's ([clients-2](bug-clients-2.md)).
 
-**Fix.** The client also reads the date of a reply from each signer's feed, and takes the third earliest, or the latest if fewer answer. A block must be stamped after the question by that
-time too. Two dishonest signers cannot make it early while one honest signer answers, nor late while three do, and it can only make the client wait for a later block.
-`audit`, `admin status` and the admin's "Nothing to do" use the same time, if `--config` lists the signers. Since those may be the thieves, it holds up no call, and the error says how to do without them.
+**Fix.**
 
-**Still open** if no honest signer can be reached as well, for an API replica without its signers, and for `audit` and `admin` when flags or the file name no signers. Nothing that they can ask shows it. Take a true clock, current nodes and those signers down,
-a minute earlier: the client gets the same readings and replies, and there the answer is right. That includes the date of a node's reply, if the nodes share the slow clock. It could only refuse every answer whenever the signers are down,
-which is when a status is needed most, and for good on a retired bridge. That was not built. So a denial names its blocks and their times, and so does a command that prints a status, a balance or a quote.
-As of those blocks it is true. The Go values of a status, a balance and a quote carry that time in `AsOf`.
+- The client reads the date of a reply from each signer's feed, and takes the third earliest, or the latest if fewer answer. A block must be stamped after the question by that time too.
+  Two dishonest signers cannot make it early while one honest signer answers, nor late while three do, and it can only make the client wait for a later block.
+- **A denial, "dropped", a balance, a quote and a refusal need three signers to have answered**, so that one of them is honest. Otherwise the client cannot tell.
+- An API replica reads the same dates every second. It gives no 404 or empty list without three, and is `behind` if its block is too old by three of them.
+- Without three signers, the time is also read from the dates of the nodes' HTTP replies. It is what more than half of a ledger's listed nodes have reached, so one of three cannot raise it.
+- `audit`, `admin status` and the admin's "Nothing to do" use both, the signers' only if `--config` lists them. Since those may be the thieves, it holds up no call.
+  The error used to advise taking `signers` out of the file, which is then refused, by reading. It now names the flags.
 
-**No fix is left to try,** short of that refusal: every clock that the commands know of is now asked, but for the nodes' (see below).
+**Still open** for the stage of a transfer that the nodes show, and for `audit` and `admin`, if no honest signer is heard and the nodes give no true date, as when they run on the same machine.
+By reading, it is also open for the SDK's `balance` and refusals, which know no signers and see no dates ([sdk-26](bug-sdk-26.md)). None of these says that money has not moved. The commands name their blocks and times, and a Go value has `AsOf`.
 
-**Test.** The first test was an expected failure, and now has signers that are honest, down, slow or far off. The second has none, and is expected to fail.
-So is the API's, in which a replica gives a 404 for a deposit that is in a block.
+**No evidence from the nodes can close it.** Take a true clock, current nodes and no signers, and delay every message and every clock on the machine by a minute. The client reads the same bytes at the same readings of its
+clock, and in the first case its answer is right. So no number of new blocks, no spacing of them and no comparison of the ledgers tells the two apart. Only a block that depends on the question does, and
+that takes a transaction: a payment's own block counts so, but a question has no key. What is left is to refuse.
 
-**Cost.** One request to each signer for a question, at most every 10 s. It overlaps the wait for a new block, and takes up to 2 s if feeds hang. While fewer than three honest signers answer,
-one with a fast clock can withhold what is not final, and an audit through that file. Feeds that hang can delay an admin's call by 2 s, but not a pause.
+**Refusing was built, and undone for these.**
+
+- With three signers required for a stage, the expected failure went away, and `TestEveryWaitHasItsReason` failed. A transfer that waits for signers that are down could no longer be told so, which breaks K5's reason `quorum`.
+- With three required of `audit` and `admin`, `TestARecoveryAndAMoveOnAnIdleLedger` failed, in which no signer runs. That breaks the audit's promise to need only the ledgers, and lets thieves withhold a verdict by closing their feeds.
+
+**Test.** The cases without signers were expected failures in the client and the API, and now pass. The one for a stage is expected to fail.
+The new cases failed with their part of the fix taken out: three signers for the client and for the API, the nodes' dates, and `behind`.
+
+**Cost.** While three signers are out of reach, the client gives no denial, balance, quote or refusal, and says so after 10 s. A replica gives a 503 for a 404 or an empty list, after 5 s and a block.
+A retired bridge needs its successor's feeds in the file. Payments, stages and what is final need none.
+Each question makes a request to each signer, at most every 10 s, or every second while too few answer, and then to each node too. Each round takes up to 2 s if they hang, and can delay an admin's call by that, but not a pause.
+While fewer than three honest signers answer, one with a fast clock can withhold what is not final. So can a fast clock on most of a ledger's nodes.
 
 **Tried against it.** A true clock shows the lag, and so do current nodes of the other ledger (`TestASlowClockDoesNotHideANodesLag`).
 A retry with the same reference still pays once, and what is called final is final.
-A second reading checked the proof. The dates of the nodes' replies would narrow the case without closing it, and would let a node's fast clock withhold every answer, so they are not used.
-A further reading found that it took three honest signers where one will do. The cases with four down, and with two down and two slow, are new, and the test failed without that change.
-Another reading added `audit` and `admin`, whose test failed with the signers' time ignored, and found [clients-30](bug-clients-30.md).
+One reading found that it took three honest signers to correct the clock where one will do. Another added `audit` and `admin`, and found [clients-30](bug-clients-30.md).

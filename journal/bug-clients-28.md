@@ -1,5 +1,5 @@
 Status: open
-Test: go test ./client ./internal/admin -count 1 -run '^(TestANodeOfAnIdleLedgerThatIsCutOff.*|TestAnIdleLedgerIsShownToBeCurrent.*|TestNothingIsConcludedFromAnIdleLedgersOldBlockButCallsAreSent)$'
+Test: go test ./client ./internal/admin -count 1 -run '^(TestANodeOfAnIdleLedgerThatIsCutOff.*|TestOneSignerOnAnotherBranchOfAnIdleLedgerHasAVeto|TestAnIdleLedgerIsShownToBeCurrent.*|TestNothingIsConcludedFromAnIdleLedgersOldBlockButCallsAreSent)$'
 
 # A cut-off node of an idle ledger passes for current
 
@@ -10,24 +10,26 @@ a node that had been cut off called a minted deposit `signing`. An audit, `admin
 
 **Fix.** `audit` and `admin` wait 30 s for a new block, and then say that they cannot tell. They ask no signer, since the signers may be the thieves. The admin's calls are sent all
 the same, `admin status` shows what it has before it fails, and an audit of given blocks needs no new one.
-The client needs a new block, or three signers that are signing and have its nodes' newest block as theirs, by the `head_hash` in their feeds. Otherwise it cannot tell. Payments, and what is final, need neither.
+The client needs a new block, or three signers that are signing and have its nodes' newest block as theirs, by the `head_hash` in their feeds. **Any one signer has a veto**, if its newest block is not on
+the nodes' branch, at whatever height. Otherwise the client cannot tell. A denial always needs a new block. Payments, and what is final, need neither.
 
-**Still open** for the client, if three signers name the very block at which its nodes were cut off: they are cut off there too, or dishonest.
-Nothing that the client can ask closes that. Take a ledger on which nothing has happened
-since the cut: those nodes and signers send the same replies, the other two signers may be the liars, and there the answer is right. Only a transaction could force a block, and a question has no key.
-The client could only give no balance or quote at all on a ledger that idles. The answer is true as of its blocks, which a command names and a Go value dates in `AsOf`.
+**Still open** for a stage, a balance, a quote or a refusal, if three signers name the very block at which the client's nodes were cut off, and no honest signer that has a later one answers within 2 s.
+By reading, it is open for the SDK's `balance` and refusals with a `maxHeadAge` over 300, since it knows no signers ([sdk-26](bug-sdk-26.md)).
+The answer is true as of its blocks, which a command names and a Go value dates in `AsOf`.
 
-**No fix is left to try.** A veto for any one signer would narrow it to the case in which all that answer are cut off or dishonest. It would not close it, and one liar could
-then withhold every balance and quote for as long as the ledger idles. It was not built.
+**Nothing that the client can ask closes that.** Take a ledger on which nothing has happened since the cut. Every node and signer in reach sends the same replies, and there the answer is right.
+So a rule that ever answers on a quiet ledger answers here too. Requiring all five signers would leave the case in which all are cut off, and let one that is down withhold every answer.
 
-**Test.** The case without signers was an expected failure, and passes. It failed without the fix, as did those in which two signers understate their height, and the admin's.
-So did the cases of a replaced branch, as long as the true one and longer, with the hash ignored.
-The case with three signers that are cut off is expected to fail.
+**Requiring a new block was built, and undone.** The expected failure went away, and `TestANodeOfAnIdleLedgerThatIsCutOffDoesNotPassForCurrent` failed: with every node and signer up and current, `Balance` could not tell.
+Only a transaction makes a block, and a question has no key, so that lasts for good, with no fault at all. It breaks N8, on a kind of chain that the manuals support.
+
+**Test.** The cases without signers, and with three or four that are cut off, were expected failures or new, and pass. Each failed without its fix, as did those in which two signers understate their height, and the admin's.
+So did the cases of a replaced branch, with the hash ignored, and of one signer on another branch, without the veto. The case with all five cut off is expected to fail.
 
 **Cost.** On a ledger that idles, `audit` without ranges and `admin status` exit 1 after 30 s unless someone sends a transaction. So does a command without `--send` that finds nothing to do there,
 which also delays its calls on the other ledger by 30 s, unless they are a pause or a cancellation. The client cannot tell while three signers are down, or their nodes lag. Feeds have a new field.
+One signer that lies, or is stuck on a replaced branch, can withhold the client's answers until the next block, or until it is taken out of the file. One whose feed hangs costs 2 s for each ledger that idles.
 
 **Tried against it.** A further reading of the first fix found that it took the third highest of as few as three heights, which one liar could choose, and counted signers that abstain.
 It also kept that height for a whole wait, so a reorg to a shorter branch could hold the wait without a word. Those are fixed.
-Another reading closed the case of a replaced branch. An absurd height no longer counts for anything: two liars can withhold an answer only while a third signer is out.
-A recovery on an idle ledger found [clients-29](bug-clients-29.md).
+Another reading closed the case of a replaced branch. A recovery on an idle ledger found [clients-29](bug-clients-29.md).

@@ -18,3 +18,6 @@ such a transaction until the head was older than `max_head_age`.
 **Tried against it.** By its author: the test, and a recovery on anvil. A command that is not told that the ledger idles still counts blocks alone, by reading,
 and there any account's transactions end the wait. `deploy` had the same fault ([clients-32](bug-clients-32.md)).
 A second reading, of the change alone, found nothing.
+Someone else then ran four attacks with the release binary on anvil, once each, and all held. A pause was dropped from the pool twice. Mining stopped for 50 s with a pause pending,
+alone, behind the empty transaction of a `cancel-all`, and against a `caps` of the same key. Each call was done once, by the key's nonce, and each command with a call exited 0.
+The pause that lost its nonce to `caps` came 26 s after mining resumed. The `cancel-all` said that it could not tell.

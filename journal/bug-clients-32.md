@@ -15,3 +15,5 @@ Test: make real-release && go test -C lab -tags anvil ./e2e/anvil -count 1 -run 
 
 **Tried against it.** By its author: the test three times, and anvil's other tests of `deploy`.
 A second reading, of the change alone, found nothing.
+Someone else then ran four attacks with the release binary on anvil, once each, and all held: the creation dropped twice, dropped before one empty block, pending while mining stopped for 50 s,
+and sent by two commands at once for 40 s. Each time the deployer's nonce ended at 1, and the file was written. Of the two commands, which shared a folder, the later exited 1 because the file existed.
