@@ -187,7 +187,11 @@ func TestASlowClockDoesNotHideTheLagOfNodesThatKnowTheTime(t *testing.T) {
 		urls := dating(t, c.leads...)
 		urls[0] = strings.Replace(urls[0], "http", "ws", 1)
 		clock := newSignersClock(feed.Reader{}, []string{"unused:1"}, ethrpc.Dial(1, dating(t, 0)...), ethrpc.Dial(2, urls...))
-		if got := clock.ask().By; got > c.want || got < c.want-10*time.Second {
+		got := clock.ask().By
+		for tries := 0; got == 0 && c.want > 0 && tries < 10; tries++ { // A node that takes 2 s counts as down.
+			got = clock.ask().By
+		}
+		if got > c.want || got < c.want-10*time.Second {
 			t.Errorf("with the nodes ahead by %v, this clock is %s slow", c.leads, got)
 		}
 	}

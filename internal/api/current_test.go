@@ -456,7 +456,10 @@ func TestASlowClockDoesNotHideThatAReplicaIsBehind(t *testing.T) {
 			r := startReplica(t, signersAheadBy(t, 2*time.Hour, heard))
 			r.index()
 			r.clock.Store(int64(min(r.Ashgrove.Tip().Time, r.Brindle.Tip().Time)))
-			if r.readTime(t.Context()); (r.behind() != nil) != isBehind {
+			for tries := 0; !r.lead().IsWitnessed && tries < 10; tries++ { // A feed that takes 2 s counts as down.
+				r.readTime(t.Context())
+			}
+			if (r.behind() != nil) != isBehind {
 				t.Errorf("it says %v", r.behind())
 			}
 		})

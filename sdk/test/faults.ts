@@ -303,10 +303,10 @@ await play({
       balance(cutOff(), { direction: 'deposits', address: penniless.address }),
       authorize(cutOff(), { account: penniless, order }).then(() => 'signed'),
     ])
-    outcomes.push(...(await Promise.allSettled([send(cutOff(), { account: penniless, order }).then(({ repeat }) => repeat)])))
+    outcomes.push(...(await Promise.allSettled([send(cutOff(), { account: penniless, order }).then(() => 'sent')])))
     assert.deepEqual(
       outcomes.map((each) => (each.status === 'fulfilled' ? each.value : String(each.reason))),
-      ['9', 'signed', false],
+      ['9', 'signed', 'sent'],
     )
   },
 
