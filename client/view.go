@@ -15,7 +15,9 @@ import (
 )
 
 // loneNodeTimeout is how long a node has to give its head, once most of the others have failed to.
-const loneNodeTimeout = 2 * time.Second
+//
+// SECURITY: it is as long as any other time, or one of two would be believed alone while a slow one differs.
+const loneNodeTimeout = 4 * time.Second
 
 var anyAge = ethrpc.Freshness{MaxAge: math.MaxInt64, MaxAhead: math.MaxInt64}
 
