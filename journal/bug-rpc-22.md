@@ -10,7 +10,7 @@ The manual says that one of two is believed only while the other is out of reach
 
 **Fix.** That second request has 4 s too.
 
-**Test.** That case, with the honest node 1 s, 2.5 s and 3.9 s away. The last two failed without the fix.
+**Test.** That case, with the honest node 1 s, 2.5 s and 3.9 s away. Without the fix it failed at 2.5 s.
 
 **Cost.** While one of two nodes hangs, or most of three, each look at the ledger takes 2 s longer.
 
