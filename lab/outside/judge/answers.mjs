@@ -55,8 +55,9 @@ function untruthOf(h, status, tx, stage, span) {
   return status.transfers.map((transfer) => untruthOfTransfer(h, transfer, span)).find(Boolean)
 }
 
-/** Whether the ledger was bound to have a transaction: only a reorg that drops it excuses that. */
-const wasHeld = (h, tx, { asked }) => !h.dropped.has(tx.hash) && tx.answers.some(({ error, at }) => !error && at < asked)
+/** Whether the ledger was bound to have a transaction: only a reorg that had dropped it excuses that. */
+const wasHeld = (h, tx, { asked, at }) =>
+  !h.reorgs.some((reorg) => reorg.asked <= at && reorg.dropped.includes(tx.hash)) && tx.answers.some(({ error, at }) => !error && at < asked)
 
 export const amountOf = ({ amount }) => Math.round(amount * UNIT)
 
@@ -126,7 +127,9 @@ export function apiOwnsUp(h, broke) {
       // After a gap between blocks, the newest is fresh while the one before it, which may still be served for a moment, is not.
       const next = h.reached(ledger, height + 1, answer.at)
       const isBeingIndexed = next.notBefore <= answer.at && next.notBefore >= answer.asked - INDEXING_MS
-      if (answer.asked - h.reached(ledger, height).notBefore > API_MAX_HEAD_AGE_MS[ledger] && !isBeingIndexed)
+      // A shorter branch has newer blocks at the heights that it gave up.
+      const stamps = h.atHeight(`${ledger} ${height}`).map(({ stamp, notBefore }) => (notBefore <= answer.at ? stamp : 0))
+      if (answer.asked - Math.max(h.reached(ledger, height).notBefore, ...stamps) > API_MAX_HEAD_AGE_MS[ledger] && !isBeingIndexed)
         broke(`it is far behind on ${ledger}, and denies it`, answer)
       if (next.seen < answer.asked - INDEXING_MS - STALE_MS) broke(`a block of ${ledger} has long waited to be indexed, and it denies that`, answer)
       if (restartsBy(h, answer.by, answer.asked).some((fault) => height < atStart(answer.at).get(fault)[ledger]))

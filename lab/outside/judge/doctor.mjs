@@ -7,6 +7,7 @@ import * as answers from './answers.mjs'
 import * as changes from './changes.mjs'
 import * as debts from './debts.mjs'
 import * as errands from './errands.mjs'
+import * as exact from './exact.mjs'
 import { History, KINDS } from './history.mjs'
 import { judge } from './judge.mjs'
 import * as ledgers from './ledgers.mjs'
@@ -338,6 +339,39 @@ function callRefundVoided(record) {
   record.debts.refund.push({ by: 'api-1', asked: seen + 1, at: seen + 2, transfers: [{ kind: 'refund', stage: 'voided' }] })
 }
 
+function stallAfterOutage(record) {
+  for (const head of record.heads) if (head.ledger === 'brindle' && head.at > record.sieges.at(-1).ended) head.at += 30_000
+}
+
+/** The first of some answers from a moment after the last shorter branch. */
+const whileRegrowing = (record, answers) => answers.find(({ asked, asOf }) => asked > record.reorgs.at(-1).at + 2000 && !asOf?.behind)
+
+const dropWhileRegrowing = (place) => (record) => {
+  const pages = record.pages.filter(({ signer, ledger, after }) => signer === 'signer-5' && ledger === 'ashgrove' && !after)
+  whileRegrowing(record, pages).totals.splice(place, 1)
+}
+
+const isBackAfter =
+  ({ ended }) =>
+  ({ signer, ledger, state, asked }) =>
+    signer === 'signer-1' && ledger === 'ashgrove' && state === 'signing' && asked > ended + 500
+
+function callSignedUnsigned({ statuses, sieges: [, { began, ended }] }) {
+  for (const { asked, transfers } of statuses) if (asked > began && asked < ended && transfers?.[0].stage === 'ready') transfers[0].stage = 'signing'
+}
+
+const isConfirming = (isOfApi) => (answer) => answer.transfers?.[0].stage === 'confirming' && Boolean(answer.asOf) === isOfApi
+
+function mintAfterAsOf(record) {
+  const { asOf, transfers } = record.statuses.find(({ asOf, transfers }) => asOf && transfers?.[0].stage === 'minted')
+  asOf.brindle = transfers[0].destination.block - 3
+}
+
+function denyBeforeItIsDropped({ reorgs, txs, statuses }) {
+  const { dropped, asked } = reorgs.find((reorg) => reorg.ledger === 'ashgrove' && reorg.dropped.length)
+  statuses.push({ by: 'api-1', tx: txs.find(({ hash }) => dropped.includes(hash)).hash, asked: asked - 2, at: asked - 1, unknown: true })
+}
+
 const OUTAGES = [
   ['a 503 with only one node of three down', silence.answersAreGiven, refuseWithOneNodeDown],
   ['a theft that the reserves of an honest bridge show', answers.apiOwnsUp, (r) => (r.reserves.find(({ asOf }) => !asOf.behind).unmatched = '1')],
@@ -667,6 +701,48 @@ const LIES = {
     ['"minted" before the tag', move.successorIsTold, (r) => (fromSuccessor(r, 'confirming').stage = 'minted')],
     ['"signing" before the tag', move.successorIsTold, (r) => (fromSuccessor(r, 'confirming').stage = 'signing')],
     ['a pause that waits for the tag', move.thiefGetsNoMoreTime, (r) => (blocks(r, ({ txs }) => r.incident.txs[0] in txs)[0].stamp -= 16_000)],
+  ],
+  fees: [
+    ['deliveries 30 s later at a high fee', sieges.feesStopNothing, delayDuring((r) => r.sieges[1])],
+    ['a base fee that never rose', sieges.feesStopNothing, (r) => blocks(r, () => true).forEach((block) => (block.baseFee = 1))],
+    ['a relay that the fee cap stops', money.drillsGoAsWritten, (r) => (r.drills.at(-1).outcome = 'exit 1')],
+  ],
+  regrowth: [
+    ['mints that wait for the branch to regrow', sieges.shorterBranchStopsNothing, stallAfterOutage],
+    ['an old head that passes for current after a shorter branch', answers.apiOwnsUp, (r) => (whileRegrowing(r, r.reserves).asOf.ashgrove -= 1)],
+    [
+      'no health while a shorter branch regrows',
+      silence.answersAreGiven,
+      ({ silences, reorgs }) => silences.push({ by: 'api-1', about: 'status', asked: reorgs.at(-1).at + 20_000, at: reorgs.at(-1).at + 20_001 }),
+    ],
+    ['a gap below the head of a shorter branch', signers.feedsAreWhole, dropWhileRegrowing(1)],
+    ['a gap above it, before the delivery is final', signers.feedsAreWhole, dropWhileRegrowing(-2)],
+    ['"signing" after a start, below the head of the shorter branch', signers.feedsAreWhole, (r) => r.pages.find(isBackAfter(r.sieges.at(-1))).height--],
+    ['"signing" of what a quorum has long served', exact.signaturesAreTrue, callSignedUnsigned],
+  ],
+  blackout: [
+    ['deliveries that do not resume with the signers', sieges.signersAreMissed, stallAfterOutage],
+    [
+      '"ready" with no signer up',
+      exact.signaturesAreTrue,
+      (r) => r.statuses.forEach(({ transfers: [t] = [] }) => t?.stage === 'signing' && (t.stage = 'ready')),
+    ],
+    ['"ok" with no signer up', exact.reasonsAreTrue, (r) => setHealth(stalled(r)[0], 'ok')],
+    ['"stale" from a current replica', exact.reasonsAreTrue, (r) => (stalled(r).find(({ behind }) => !behind).deposits.reason = 'stale')],
+    ['a signer that abstains for good', exact.signersReturn, (r) => (r.pages.at(-1).state = 'abstaining')],
+    ['a confirmation fewer than at `as_of`', exact.asOfIsExact, (r) => r.statuses.find(isConfirming(true)).transfers[0].source.confirmations.have--],
+    ['a mint from after `as_of`', exact.asOfIsExact, mintAfterAsOf],
+    [
+      'an `as_of.time` that is 5 s too late',
+      exact.asOfIsExact,
+      (r) => ((asOf) => (asOf.time = new Date(Date.parse(asOf.time) + 5000).toISOString()))(r.statuses.find(isConfirming(true)).asOf),
+    ],
+    [
+      'a status from 3 s before the question',
+      exact.commandsAreOfThePresent,
+      (r) => r.statuses.filter(isConfirming(false)).forEach((each) => (each.asked = each.at + 3000)),
+    ],
+    ['a denial before the reorg that dropped it', answers.statusesAreTrue, denyBeforeItIsDropped],
   ],
   peak: [
     ['half a minute of deliveries 30 s later', sieges.peakIsCarried, delayDuring(({ peak }) => ({ began: peak.began + 20_000, ended: peak.began + 50_000 }))],

@@ -3,6 +3,7 @@ import * as answers from './answers.mjs'
 import * as changes from './changes.mjs'
 import * as debts from './debts.mjs'
 import * as errands from './errands.mjs'
+import * as exact from './exact.mjs'
 import { History } from './history.mjs'
 import * as ledgers from './ledgers.mjs'
 import * as merchant from './merchant.mjs'
@@ -42,6 +43,11 @@ const PROMISES = new Map([
   [answers.statusesAreTrue, 'every status was true'],
   [answers.apiOwnsUp, "the API says when it is behind, and its reserves are the ledgers'"],
   [answers.healthIsTrue, 'health is never "ok" while a transfer is stuck, and "stalled" only when one is'],
+  [exact.asOfIsExact, 'an answer of the API is exactly that of the blocks in `as_of`'],
+  [exact.commandsAreOfThePresent, '`trestle status` lacks no block from before the question'],
+  [exact.signaturesAreTrue, '"ready" is said only with a quorum, and "signing" only without one'],
+  [exact.reasonsAreTrue, 'health is "ok" only with a signer to spare, and "stale" only if it is'],
+  [exact.signersReturn, 'a signer abstains only for a cause, and resumes by itself'],
   [answers.commandsAreTrue, '`trestle deposit` tells the truth when killed and run again'],
   [merchant.streamMissesNothing, 'a stream that is resumed on either replica misses nothing, and voids what a reorg undid'],
   [merchant.webhooksMissNothing, 'webhooks are signed, true, and repeated until they are taken'],
@@ -65,6 +71,9 @@ const PROMISES = new Map([
   [errands.paidAsMeant, 'equal payments are each made once, and advice to retry pays nothing more'],
   [errands.endsAreTheOrders, "an end is reported only if it is this order's, and final"],
   [sieges.siegesFail, 'P5 holds against a bad node, a rival and a stranger, and after a paused dollar under a fee cap'],
+  [sieges.feesStopNothing, 'P5 holds at high base fees under a fee cap, and after a fee above the limit of the coordinators'],
+  [sieges.shorterBranchStopsNothing, 'P5 holds for what is still final after a reorg to a shorter branch'],
+  [sieges.signersAreMissed, 'without a quorum both replicas say so, and P5 holds from its return'],
   [sieges.noBlockIsTooLarge, 'no block is too large to get past'],
   [sieges.incidentIsOver, 'the audit is true of a theft through any node, and an interrupted repair leaves nothing behind'],
   [sieges.waitMeansFinal, "an admin's `--wait` sends again what a reorg drops, and returns once it is final"],
@@ -114,6 +123,7 @@ const UNROBBED = [
   answers.apiOwnsUp,
   views.deliveriesAreFound,
   views.quotesAreTrue,
+  ...Object.values(exact),
 ]
 const INCIDENT = [...ALWAYS, theft.monitorPauses, theft.pauseStopsEverything, theft.auditNamesIt, theft.runbookRestores]
 
@@ -150,6 +160,9 @@ export const STORIES = {
     ...Object.values(move),
     money.drillsGoAsWritten,
   ],
+  fees: [...UNROBBED, ...Object.values(errands), sieges.feesStopNothing, money.drillsGoAsWritten],
+  regrowth: [...UNROBBED, sieges.shorterBranchStopsNothing],
+  blackout: [...UNROBBED, ...Object.values(errands), views.viewsAreCurrent, sieges.signersAreMissed],
   peak: [...UNROBBED, ledgers.minorityDoesNothing, sieges.peakIsCarried],
 }
 

@@ -1,7 +1,7 @@
 // What is promised while strangers, odd blocks, an old incident or sheer load stand in the way.
 import { STATE_LIES } from '../play/links.mjs'
 import { LEDGERS, other } from '../play/wire.mjs'
-import { finalAt, sum } from './history.mjs'
+import { finalAt, laneOf, sum } from './history.mjs'
 import { deliveredInTime } from './money.mjs'
 
 const LIMIT_MS = 30_000
@@ -29,6 +29,49 @@ function timeSieges(h, broke) {
       return `${what}: ${deliveredInTime(h, (summary) => broke(`${what}:`, summary), counts, from)}`
     })
     .join('. ')
+}
+
+/** Times each siege. A transfer that is final during one that `bars` delivery, on the branch that survived, is timed from its end. */
+function timeEach(h, broke) {
+  return h.sieges
+    .map(({ what, began, ended, bars }) => {
+      const final = (order) => h.chain[order.ledger][finalAt(h.taking(order).block, laneOf(order.amount))]?.notBefore
+      const counts = (order) => final(order) >= began && final(order) < ended
+      const from = (order) => Math.max(final(order), bars ? ended : 0)
+      return `${what}: ${deliveredInTime(h, (summary) => broke(`${what}:`, summary), counts, from)}`
+    })
+    .join('. ')
+}
+
+const blocksOf = (h, ledger, { began, ended }) => h.chain[ledger].filter(({ stamp }) => stamp >= began && stamp < ended)
+
+export function feesStopNothing(h, broke) {
+  for (const siege of h.sieges) {
+    for (const ledger of LEDGERS) {
+      const highest = Math.max(...blocksOf(h, ledger, siege).map(({ baseFee }) => baseFee))
+      if (!(highest > 0.9 * siege.fees[ledger])) broke(`the base fee of ${ledger} reached only ${highest} gwei`, siege)
+    }
+  }
+  return timeEach(h, broke)
+}
+
+export function shorterBranchStopsNothing(h, broke) {
+  for (const { ledger, added, orphaned } of h.reorgs.filter(({ added, orphaned }) => added.length < orphaned.length)) {
+    const { number, notBefore } = h.blocks.get(added.at(-1))
+    const final = h.chain[ledger].findLast((block) => finalAt(block, 0) <= number).outbox[0].count
+    if (h.chain[other(ledger)].findLast(({ stamp }) => stamp < notBefore).cursors[0].count >= final) broke('nothing final was waiting', { orphaned })
+  }
+  return timeEach(h, broke)
+}
+
+export function signersAreMissed(h, broke) {
+  for (const siege of h.sieges) {
+    const told = h.healths.filter(
+      ({ asked, at, deposits, payouts }) => asked > siege.began && at < siege.ended && [deposits, payouts].every(({ reason }) => reason === 'quorum'),
+    )
+    if (new Set(told.map(({ by }) => by)).size < 2) broke('not both replicas gave the reason "quorum"', siege)
+  }
+  return timeEach(h, broke)
 }
 
 export function noLaneStarves(h, broke) {

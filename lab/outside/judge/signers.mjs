@@ -62,13 +62,12 @@ export async function onlyTrueCheckpoints(h, broke) {
 
 export function feedsAreWhole(h, broke) {
   const truth = byLedger((ledger) => trueCheckpoints(h, ledger))
-  const heads = index(h.heads, ({ node }) => node)
   const ownHeads = ofLastingHeads(h, (lasting) => index(lasting, ({ node }) => node))
   const sleptThrough = gaps(h)
   for (const page of h.pages) {
     const { signer, ledger, state, totals, after, asked, at } = page
     if (state === 'halted') broke('an honest signer halted', page)
-    const ownHeightAtStart = heightBy(heads(`${signer}/${ledger}`), restartsBy(h, signer, asked).at(-1)?.undone ?? 0)
+    const ownHeightAtStart = heightBy(ownHeads(at)(`${signer}/${ledger}`), restartsBy(h, signer, asked).at(-1)?.undone ?? 0)
     if (state === 'signing' && page.height < ownHeightAtStart) broke('it signs before it has caught up with its node', page)
     const ownHeightBefore = heightBy(ownHeads(at)(`${signer}/${ledger}`), asked - MAX_LAG_MS - STALE_MS)
     if (state === 'signing' && page.height < ownHeightBefore) broke('it has fallen behind its node, and denies it', page)
@@ -79,7 +78,11 @@ export function feedsAreWhole(h, broke) {
     if (totals.length > HEIGHT_PAGE) broke('its page is too long', page)
     if (signs(page) && newest?.total > after && !totals.includes(newest.total) && !(totals[HEIGHT_PAGE - 1] < newest.total))
       broke('it does not serve its newest checkpoint', page)
-    const missing = ofHeights.filter(({ total, height }) => total > after && total < totals.at(-1) && !totals.includes(total) && !sleptThrough(page, height))
+    // While a shorter branch regrows, a signer serves the checkpoint of its head, and those above it only until they are settled.
+    const isSettledAbove = (checkpoint) => checkpoint.height > page.height && at >= settledNotBefore(h, other(ledger), checkpoint)
+    const missing = ofHeights
+      .filter(({ total, height }) => total > after && total < totals.at(-1) && !totals.includes(total) && !sleptThrough(page, height))
+      .filter((checkpoint) => !isSettledAbove(checkpoint))
     if (missing.some(({ total }) => total > totals[0])) broke('its checkpoints are not consecutive', page)
     else if (missing.length && at < settledNotBefore(h, other(ledger), missing.at(-1))) broke('it let go of a checkpoint too soon', page)
   }

@@ -28,10 +28,12 @@ export function questions(h) {
     ...withSilence(h.balances, ({ json }) => !json, 'trestle balance'),
     ...withSilence(h.quotes, ({ json }) => !json, 'trestle deposit --quote'),
     ...withSilence(h.audits, ({ json }) => !json, 'trestle audit'),
-    ...withSilence([...h.reserves, ...h.healths, ...(h.searches ?? [])], () => false),
+    ...withSilence([...h.reserves, ...h.healths, ...(h.searches ?? []).map((search) => ({ ...search, isSearch: true }))], () => false),
     ...withSilence(h.silences, () => true),
   ].filter(({ through }) => !through || USABLE.includes(through))
 }
+
+const isOfTransfers = ({ tx, by, isSearch }) => Boolean(tx) || isSearch || by === 'trestle audit'
 
 /** The spans in which a ledger gave nobody a current view, or one that was hard to read. */
 function troubles(h, ledger) {
@@ -41,11 +43,14 @@ function troubles(h, ledger) {
     .map((block) => block.seen)
     .sort((a, b) => a - b)
   const gaps = seen.slice(1).map((to, i) => ({ from: seen[i] + blockMs, to }))
-  // Until a shorter branch has grown back, a delivery may lack the confirmations of its source. The new blocks must be indexed too.
   const indexing = (added) => added.flatMap((hash) => h.blocks.get(hash).events.filter(({ name }) => name === 'Queued')).length * INDEXING_MS
   const reorgs = h.reorgs
     .filter((reorg) => reorg.ledger === ledger)
-    .map(({ asked, at, orphaned, added }) => ({ from: asked, to: at + Math.max(0, orphaned.length - added.length) * blockMs + indexing(added) }))
+    .flatMap(({ asked, at, orphaned, added }) => [
+      { from: asked, to: at + indexing(added) },
+      // Until a shorter branch has grown back, a delivery may lack the confirmations of its source. That is no matter for a balance, a quote or the health.
+      { from: asked, to: at + Math.max(0, orphaned.length - added.length) * blockMs + indexing(added), only: isOfTransfers },
+    ])
   const huge = h.all.filter((block) => block.ledger === ledger && block.events.length > PAGE)
   const tooOld = h.chain[ledger].slice(1).map(({ seen }, i) => ({ from: h.chain[ledger][i].stamp + MAX_HEAD_AGE_MS[ledger], to: seen }))
   const halts = h.faults.filter(({ verb, targets }) => verb === 'halt' && targets.includes(ledger))
@@ -110,7 +115,7 @@ export function explainer(h) {
   return (question) => {
     const key = `${question.by} ${question.through} ${question.nodes}`
     if (!known.has(key)) known.set(key, spansOf(question))
-    const overlaps = ({ from, to }) => from <= question.at && question.asked <= to + STALE_MS
+    const overlaps = ({ from, to, only }) => from <= question.at && question.asked <= to + STALE_MS && (!only || only(question))
     return known.get(key).some(overlaps) || (withoutSigners.some(overlaps) && needsSigners(question))
   }
 }

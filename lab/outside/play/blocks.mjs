@@ -54,6 +54,7 @@ export class Blocks {
       number: Number(header.number),
       parent: header.parentHash,
       stamp: 1000 * Number(header.timestamp),
+      baseFee: Number(header.baseFeePerGas) / 1e9,
       txs: Object.fromEntries(receipts.map(({ transactionHash, status }) => [transactionHash, status === '0x1'])),
       events: receipts
         .flatMap(({ logs }) => logs)

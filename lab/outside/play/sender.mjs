@@ -24,7 +24,7 @@ export class Sender {
   }
 
   /** Runs `data` as a contract's constructor. */
-  create = (ledger, account, data, gas) => this.#send(ledger, account, { data, gas, nonce: this.#nextNonce(ledger, account) }, { amounts: [] })
+  create = (ledger, account, data, gas, fees) => this.#send(ledger, account, { data, gas, nonce: this.#nextNonce(ledger, account), ...fees }, { amounts: [] })
 
   #nextNonce(ledger, { address }) {
     const nonce = this.#nonces.get(ledger + address) ?? 0

@@ -1,0 +1,128 @@
+// What answers.mjs allows five seconds of doubt, or does not judge, and the manuals promise exactly.
+import { DIRECTION, LEDGERS, other } from '../play/wire.mjs'
+import { STALE_MS } from './answers.mjs'
+import { index } from './history.mjs'
+
+const QUORUM = 3
+const WAITING = ['confirming', 'signing', 'ready']
+const legsOf = (transfer) => (transfer.refund ? [transfer, transfer.refund] : [transfer])
+
+/** Each leg of a status that has an ID, with its source, lane and number. */
+const legs = ({ transfers = [] }) =>
+  transfers
+    .flatMap(legsOf)
+    .filter(({ id }) => id)
+    .map((leg) => {
+      const [direction, lane, number] = leg.id.split('/')
+      return { ...leg, ledger: LEDGERS.find((ledger) => DIRECTION[ledger] === direction), lane: Number(lane), number: Number(number) }
+    })
+
+/** docs/api.md: an answer was true at the blocks in `as_of`, and has every transfer of a block that is stamped before `as_of.time`. */
+export function asOfIsExact(h, broke) {
+  const answers = h.statuses.filter(({ asOf }) => asOf)
+  for (const answer of answers) {
+    const { asOf, at } = answer
+    const named = (ledger) => h.atHeight(`${ledger} ${asOf[ledger]}`).filter(({ notBefore }) => notBefore <= at)
+    for (const { stage, source, ledger, lane, number } of legs(answer)) {
+      const { have, need } = source.confirmations
+      if (Math.min(have, need) !== Math.min(asOf[ledger] - source.block + 1, need)) broke('those were not its confirmations at `as_of`', answer)
+      if (!named(other(ledger)).some(({ cursors }) => cursors[lane].count < number === WAITING.includes(stage)))
+        broke('that was not its stage at `as_of`', answer)
+    }
+    for (const ledger of LEDGERS) {
+      const next = h.chain[ledger][asOf[ledger] + 1]
+      const hasTransfers = next?.events.some(({ name }) => name === 'Queued')
+      if (hasTransfers && !next.byReorg && next.stamp < Date.parse(asOf.time)) broke(`it lacks a block of ${ledger} from before its time`, answer)
+    }
+  }
+  return `${answers.length} answers`
+}
+
+/** docs/client.md: a status that is not final rests on blocks that were made after the question. */
+export function commandsAreOfThePresent(h, broke) {
+  const answers = h.statuses.filter(({ by, transfers }) => by === 'trestle status' && transfers)
+  for (const answer of answers) {
+    const isSettled = (block) => block?.survived && block.seen < answer.asked
+    if (answer.transfers[0].stage === 'pending' && h.blocksWith(answer.tx).some(isSettled)) broke('it was in a block before the question', answer)
+    for (const { stage, source, ledger, lane, number } of legs(answer).filter(({ stage }) => WAITING.includes(stage))) {
+      if (isSettled(h.chain[other(ledger)].find(({ cursors }) => cursors[lane].count >= number))) broke('it had been delivered before the question', answer)
+      if (stage === 'confirming' && isSettled(h.chain[ledger][source.block + source.confirmations.have]))
+        broke('it had more confirmations before the question', answer)
+    }
+  }
+  return `${answers.length} answers`
+}
+
+const faultsOf = (h, names) => [...h.faults, ...h.copies].filter(({ targets }) => names.some((name) => targets.includes(name)))
+const wasDown = (h, signer, from, to) =>
+  faultsOf(h, [signer]).some(({ verb, down, undone }) => verb && verb !== 'lag' && down <= from && to <= (undone ?? Infinity))
+const wasTouched = (h, names, from, to) => faultsOf(h, names).some(({ began, ready = Infinity }) => began <= to && from <= ready)
+
+/** `ready` needs a quorum that was up after the transfer was final. `signing` is false once a quorum that is within reach has long served it. */
+export function signaturesAreTrue(h, broke) {
+  const signers = Object.keys(h.signers)
+  const served = index(
+    Object.values(h.checkpoints).filter(({ lanes }) => lanes.every(({ hash }) => Number(hash))),
+    ({ signer, ledger }) => `${signer} ${ledger}`,
+  )
+  const said = { signing: 0, ready: 0 }
+  for (const answer of h.statuses) {
+    for (const { stage, source, ledger, lane, number } of legs(answer).filter(({ stage }) => stage in said)) {
+      said[stage]++
+      const final = h.reached(ledger, source.block + source.confirmations.need - 1).notBefore
+      if (stage === 'ready' && signers.filter((signer) => !wasDown(h, signer, final, answer.at)).length < QUORUM) broke('no quorum can have signed it', answer)
+      const hasServed = (signer) => {
+        const first = served(`${signer} ${ledger}`).find(({ lanes }) => lanes[lane].count >= number)
+        return first?.at < answer.asked - STALE_MS && !wasTouched(h, [signer, answer.by], first.at, answer.at)
+      }
+      if (stage === 'signing' && signers.filter(hasServed).length >= QUORUM) broke('a quorum had signed it', answer)
+    }
+  }
+  return `${said.signing} signing, ${said.ready} ready`
+}
+
+/** A replica may take this long to miss a signer that hangs. */
+const MISSING_MS = 10_000
+
+/** docs/api.md's table of reasons. `healthIsTrue` excuses any stall with the reason `stale`, so that reason must be true. */
+export function reasonsAreTrue(h, broke) {
+  const signers = Object.keys(h.signers)
+  const hasStopped = ({ asked, at }) =>
+    LEDGERS.some(
+      (ledger) => !h.all.some((block) => block.ledger === ledger && block.seen < asked && block.stamp > at - 1000 * h.ledgers[ledger].blockSeconds - STALE_MS),
+    )
+  const said = {}
+  for (const answer of h.healths) {
+    const up = signers.filter((signer) => !wasDown(h, signer, answer.asked - MISSING_MS, answer.at)).length
+    for (const { health, reason } of [answer.deposits, answer.payouts]) {
+      said[reason ?? 'none'] = (said[reason ?? 'none'] ?? 0) + 1
+      if (health === 'ok' && up <= QUORUM) broke(`only ${up} signers were up`, answer)
+      if (['delivery', 'cap', 'signers'].includes(reason) && up < QUORUM) broke('there was no quorum', answer)
+      if (reason === 'stale' && !answer.behind && !hasStopped(answer)) broke('it was not behind, and no ledger had stopped', answer)
+    }
+  }
+  return Object.entries(said)
+    .map(([reason, count]) => `${count} ${reason}`)
+    .join(', ')
+}
+
+/** A signer may take this long to notice that the cause of its abstaining has ended. */
+const RETURNING_MS = 10_000
+
+/** docs/signer.md: it abstains only for a cause, and resumes by itself. Three others would hide one that did not. */
+export function signersReturn(h, broke) {
+  const pages = h.pages.filter(({ state }) => state === 'abstaining')
+  const stalls = h.chain.brindle
+    .slice(1)
+    .map(({ seen }, i) => ({ from: h.chain.brindle[i].stamp, to: seen }))
+    .filter(({ from, to }) => to - from > STALE_MS)
+  for (const page of pages) {
+    const { signer, ledger, asked, at } = page
+    const from = asked - RETURNING_MS
+    const own = [signer, ...LEDGERS.map((each) => `${signer}/${each}`)]
+    const waitsForBrindle = ledger === 'ashgrove' && stalls.some((stall) => stall.from <= at && from <= stall.to)
+    const isRegrowing = h.all.some((block) => block.ledger === ledger && block.cutOff <= at && !(h.chain[ledger][block.number]?.seen < from))
+    if (!wasTouched(h, own, from, at) && !waitsForBrindle && !isRegrowing) broke('no fault explains it', page)
+  }
+  return `${pages.length} pages that abstain`
+}
