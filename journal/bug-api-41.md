@@ -15,3 +15,4 @@ The transfer was `minted` and `final`, and a webhook's receiver got a `final` ev
 **Cost.** Under a tag, each reading of it takes one more header from each node, and one more round trip. That is once for each block, and twice a second in between.
 
 **Tried against it.** The cases of rpc-21, with three nodes. By reading, a load balancer that sends the two requests to nodes on different branches still gets past it, so list the nodes themselves.
+The outside check's story `move`, which has a tag, reorgs and a wiped replica, kept every check.

@@ -16,3 +16,4 @@ the other two were heard to be ahead. It did the same when all five were at its 
 `TestHealth` required `stalled` of three signers of whom two had missed it, and now does so of five. With fewer than three signers at its block, a replica is also behind whenever the next is 4 s late.
 
 **Tried against it.** A halt is still `stalled` with two signers down, two behind, two ahead or two on another block.
+The outside check's story `changes`, which has a stall with two signers down, kept every check.

@@ -18,4 +18,4 @@ client has, and is trusted about what is final as a single listed node is. It ta
 **Tried against it.** The tests of `lab/e2e` that lose, cut off or delay one of two nodes.
 A second reading only read the change, and found nothing.
 A third ran 32 cases: a liar that forks or extends the ledger, and fails some requests for its head, beside a sound node that takes up to 2.5 s. Up to 1.9 s the client never answered.
-At 2.5 s it believed the liar, and said `minted` and final: rpc-22.
+At 2.5 s it believed the liar, and said `minted` and final: [rpc-22](bug-rpc-22.md).
