@@ -122,6 +122,10 @@ export function signersReturn(h, broke) {
     const own = [signer, ...LEDGERS.map((each) => `${signer}/${each}`)]
     const waitsForBrindle = ledger === 'ashgrove' && stalls.some((stall) => stall.from <= at && from <= stall.to)
     const isRegrowing = h.all.some((block) => block.ledger === ledger && block.cutOff <= at && !(h.chain[ledger][block.number]?.seen < from))
+    // A distant node may take a moment to give the logs, as after a change of the checkpoint size.
+    const signsSoon = (later) =>
+      later.signer === signer && later.ledger === ledger && later.state === 'signing' && later.asked > at && later.at < at + RETURNING_MS
+    if (/wait for logs/.test(page.reason) && h.pages.some(signsSoon)) continue
     if (!wasTouched(h, own, from, at) && !waitsForBrindle && !isRegrowing) broke('no fault explains it', page)
   }
   return `${pages.length} pages that abstain`
