@@ -50,13 +50,20 @@ export function everythingCarriesOver(h, broke) {
   return `${before.held / 1e6} held, ${before.owed / 1e6} owed`
 }
 
+/** The payments that left nothing owed to the payee of a parked payout, after it was parked. */
+function debtPayments(h, amount) {
+  const parked = h.consumed.filter((entry) => entry.amount === amount && entry.block.ledger === 'ashgrove' && !entry.isCredited)
+  const ends = ({ creditor, block }) => parked.some((entry) => entry.recipient === creditor && entry.block.number <= block.number)
+  return h.events('DebtPaid').filter((payment) => payment.remaining === 0 && ends(payment))
+}
+
 export function successorIsTold(h, broke) {
   const ended = new Set()
   for (const status of h.move.statuses) {
     const span = spanOf(h, status)
     if (status.unknown && !h.dropped.has(status.tx) && h.blocksWith(status.tx).length) broke('it denies an accepted transaction', status)
     for (const transfer of status.transfers ?? []) {
-      const credits = h.credited(amountOf(transfer))
+      const credits = [...h.credited(amountOf(transfer)), ...debtPayments(h, amountOf(transfer))]
       if (['minted', 'released', 'refunded'].includes(transfer.stage)) {
         const credit = credits.find(({ block }) => stood(block, span) && (block.survived || !transfer.final))
         if (!credit) broke('it had not been paid', status)
