@@ -38,6 +38,9 @@ At d154c8f, 50 new chaos runs (from seed 93000) passed. Of 25,000 new seeds of t
 [coordinator-43](bug-coordinator-43.md) and [signer-16](bug-signer-16.md). Another 26 ran out of
 time because the run was suspended for nine minutes, and pass when played through.
 
+At 6a3b07c, one of 15,000 new seeds (from 85,000,000) failed. In 85004160, a flood, the standby leaves a backlog of mints to a rival that delivers in every second block, and it clears late.
+That seed fails alike at 560b19e.
+
 **At e7ea31b**, the eleven stories of that time kept all 244 checks, for 290,310 transfers, and the judge noticed all 158 planted lies. In `peak`
 the p99 to the first delivery was 9.4 s for mints and 23.0 s for releases. To the release that survived the reorg it was 80.2 s (X7).
 
