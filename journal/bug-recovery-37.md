@@ -15,4 +15,5 @@ Vault needed millions that it had only just been given, and went on saying so. A
 **Cost.** None.
 
 **Tried against it.** The test also takes a millionth of a dollar from the successor and refills it, and the resume must wait until the refill is final.
-A second reading, of the change alone, found nothing.
+A second reading, of the change alone, found nothing. A further one ran resumes and repairs half-way through a move, and found [recovery-53](bug-recovery-53.md) in the
+same check, once the successor has opened, and [recovery-50](bug-recovery-50.md) to [recovery-55](bug-recovery-55.md) beside it.

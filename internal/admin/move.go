@@ -243,6 +243,8 @@ func checkDrained(ends [2]bridge.Status, successor protocol.Deployment) error {
 	for _, side := range protocol.Sides {
 		for lane, sent := range ends[side].Outbox {
 			switch consumed := ends[side.Other()].Cursors[lane]; {
+			case consumed.Count < sent.Count && ends[side.Other()].InPhase() == bridge.Retired:
+				// A thief can have the Minter queue refunds after the Vault has gone. To wait for those would lock every dollar in for good.
 			case consumed.Count < sent.Count:
 				return fmt.Errorf("%w: %d entries of %s's lane %d have yet to be delivered", ErrTooEarly, sent.Count-consumed.Count, side, lane)
 			case consumed.Count > sent.Count: // A node that lags shows this too.

@@ -95,7 +95,7 @@ func checkFitToResume(ctx context.Context, bridge Bridge, backedAt *ethrpc.Heade
 	if err != nil {
 		return fmt.Errorf("audit before resuming: %w", err)
 	}
-	if report := audit.Judge(snapshot, 0, 0); !report.Sound {
+	if report := audit.Judge(snapshot.WithoutDeferredRepairs(), 0, 0); !report.Sound {
 		return fmt.Errorf("not resuming: the audit finds %d faults, such as this one. `trestle audit` lists them, and --force overrides\n  %s",
 			len(report.Faults), report.Faults[0])
 	}
@@ -245,7 +245,7 @@ func planRepair(ctx context.Context, bridge Bridge, force bool) (proposal Propos
 	}
 	proposal.Notes = append(proposal.Notes, fmt.Sprintf("backing needed: %s", plan.NeededBacking))
 	if plan.Shortfall > 0 {
-		proposal.Obstacle = fmt.Errorf("first send %s of the token %s to the Vault, %s", plan.Shortfall, bridge[protocol.Ashgrove].Token, bridge[protocol.Ashgrove].Bridge.Bridge)
+		proposal.Obstacle = fmt.Errorf("first send %s of the token %s to the Vault, %s", plan.Shortfall, bridge[protocol.Ashgrove].Token, snapshot.Payee())
 	}
 	return proposal, mismatches, nil
 }
@@ -282,6 +282,9 @@ func describe(contract *Contract, inbox *history.InboxResult) (lines []string) {
 		}
 		lines = append(lines, fmt.Sprintf("%s lane %d: move the cursor from entry %d to %d, mark %d later entries void, leave %s due",
 			contract.Side, number, lane.Found.Count, lane.Cursor.Count, lane.Voids, lane.InFlight))
+	}
+	if !inbox.Sound() && !inbox.InService && !inbox.Retired {
+		lines = append(lines, fmt.Sprintf("WARNING: the %s is waiting, and cannot be repaired yet. Leave it paused, finish the move, and run this again.", contract.Side.Contract()))
 	}
 	return lines
 }

@@ -196,6 +196,10 @@ func (j *judge) lane(inbox protocol.Side, lane int) {
 		text := fmt.Sprintf("%s was never carried out, and a repair has the inbox pass over it", transfer)
 		j.add(source, Finding{Promise: promiseOf(sent.Kind), Kind: Lost, Place: sent.Place, Transfer: transfer, Text: text}, false)
 	}
+	if result.Retired && expected.InFlight > 0 {
+		j.standing([...]string{protocol.Ashgrove: "P2", protocol.Brindle: "P1"}[inbox], Lost, inbox,
+			"the %s is retired, so transfers worth %s in lane %d will never be carried out", inbox.Contract(), expected.InFlight, lane)
+	}
 
 	switch {
 	case expected.Sound():

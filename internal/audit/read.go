@@ -142,6 +142,11 @@ func (s *Snapshot) examine(ctx context.Context, full *Replay) error {
 		if l.err == nil {
 			s.Elsewhere += related.Reconciliation.Minter.InFlight() + related.Reconciliation.Vault.InFlight()
 		}
+		if l.err == nil && related == s.holder() {
+			for _, debt := range slices.Concat(related.Reconciliation.ForgedDebts, related.Reconciliation.RestoredDebts) {
+				s.OwedInError += debt.Amount.Int64()
+			}
+		}
 	}
 	s.reconcile(l, full != nil)
 	for _, deployment := range s.deployments() {
@@ -158,8 +163,31 @@ func (s *Snapshot) examine(ctx context.Context, full *Replay) error {
 
 func (s *Snapshot) deployments() []*Snapshot { return append([]*Snapshot{s}, s.Related...) }
 
+// WithoutDeferredRepairs leaves out each related deployment whose only faults are those of an end that is waiting and paused. That
+// end can be repaired once it has opened, and not before, and it carries nothing out meanwhile.
+func (s *Snapshot) WithoutDeferredRepairs() *Snapshot {
+	rest := *s
+	rest.Related = slices.DeleteFunc(slices.Clone(s.Related), func(d *Snapshot) bool {
+		r := d.Reconciliation
+		return len(r.ForgedDebts)+len(r.RestoredDebts) == 0 && slices.ContainsFunc(d.Ledgers[:], func(end LedgerState) bool {
+			return end.Status.InPhase() == bridge.Waiting && end.Status.Paused && r.Inbox(end.Side.Other()).Sound()
+		})
+	})
+	return &rest
+}
+
 // Holder returns the Vault that is in service, which holds the dollars, or else the one that is still moving them to its successor.
 func (s *Snapshot) Holder() bridge.Bridge { return s.holder().contracts[protocol.Ashgrove] }
+
+// Payee returns the Vault into which a shortfall must be paid.
+//
+// SECURITY: anyone can finish a retired Vault's move before a payment to it lands, and nothing leaves it after that.
+func (s *Snapshot) Payee() common.Address {
+	if status := s.holder().Ledgers[protocol.Ashgrove].Status; status.InPhase() == bridge.Retired {
+		return status.Successor
+	}
+	return s.Holder().Bridge
+}
 
 func (s *Snapshot) holder() *Snapshot {
 	all := s.deployments()
@@ -191,7 +219,11 @@ func (s *Snapshot) SurplusAsOf(ctx context.Context, block ethrpc.Header) (int64,
 	if status.InPhase() == bridge.Retired {
 		balance += then.amount(l, protocol.Ashgrove, vault.Token, token.PackBalanceOf(status.Successor))
 	}
-	owed := then.amount(l, protocol.Ashgrove, vault.Bridge, bridge.Endpoint.PackTotalOwed())
+	debtor := vault.Bridge
+	if status.InPhase() == bridge.Waiting { // It had yet to take over the debts, but perhaps not the dollars that cover them.
+		debtor = now.Ledgers[protocol.Ashgrove].predecessor
+	}
+	owed := then.amount(l, protocol.Ashgrove, debtor, bridge.Endpoint.PackTotalOwed())
 	return int64(balance) - int64(owed) + lanes.Int64() - int64(s.Reconciliation.NeededBacking), l.err
 }
 
@@ -216,6 +248,7 @@ func (s *Snapshot) reconcile(l *lookups, allIncidents bool) {
 			return
 		}
 		channel.Repairs, channel.InService = repairs, s.Ledgers[destination].inService()
+		channel.Retired = s.Ledgers[destination].Status.InPhase() == bridge.Retired
 		for lane, origin := range deployment.Route(direction).Origin() {
 			s.lanes[source][lane] = newLaneLogs(l, s, direction, lane)
 			channel.Lanes[lane] = history.Lane{

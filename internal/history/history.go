@@ -32,6 +32,8 @@ type History struct {
 	Owed              protocol.Amount
 	// Elsewhere is the value in flight in a predecessor or a successor, which has a claim on the same dollars.
 	Elsewhere protocol.Amount
+	// OwedInError is by how much Owed is too high, if it is a predecessor's or a successor's and that Vault needs a repair.
+	OwedInError int64
 
 	paidOff map[Place]protocol.Amount // how much of each payment went to this Vault's own forged payouts
 }
@@ -48,6 +50,8 @@ type Channel struct {
 	Repairs []Repair
 	// InService means that the inbox is neither waiting nor retired, and so can be repaired.
 	InService bool
+	// Retired means that the inbox will never consume another entry.
+	Retired bool
 }
 
 // Lane is one lane of a Channel.

@@ -43,6 +43,7 @@ type InboxResult struct {
 	// JustRepaired means that the inbox has been repaired on this Basis, and has not been resumed since.
 	JustRepaired bool
 	InService    bool
+	Retired      bool
 }
 
 // LaneResult is the result for one lane. Found is the inbox's cursor, and Cursor is what it should be.
@@ -124,7 +125,7 @@ func Reconcile(h *History, head uint64, all bool) *Reconciliation {
 			deposits, payouts := &matchers[0], &matchers[1]
 			payouts.cancelled = cancelled
 			match(deposits, payouts, closures)
-			r.Minter.Lanes[lane], r.Vault.Lanes[lane] = deposits.result(), payouts.result()
+			r.Minter.Lanes[lane], r.Vault.Lanes[lane] = deposits.result(h.Deposits.Retired), payouts.result(h.Payouts.Retired)
 			r.Doubts = slices.Concat(r.Doubts, deposits.doubts(&h.Payouts, payouts.unbacked), payouts.doubts(&h.Deposits, nil))
 		}
 		forged = forgedPayouts(&r.Vault)
@@ -154,7 +155,7 @@ func Reconcile(h *History, head uint64, all bool) *Reconciliation {
 	if first := base.ends[protocol.Brindle]; first > 0 && (len(overStruck)+len(inherited) > 0 || slices.ContainsFunc(h.Payouts.Repairs[first:], restores)) {
 		return Reconcile(h, head, true)
 	}
-	struck, trulyOwed := map[common.Address]protocol.Amount{}, h.Owed
+	struck, trulyOwed := map[common.Address]protocol.Amount{}, protocol.Amount(max(int64(h.Owed)-h.OwedInError, 0))
 	for _, debt := range overStruck {
 		struck[debt.Creditor], trulyOwed = struck[debt.Creditor]+debt.Amount, trulyOwed+debt.Amount
 		r.RestoredDebts = append(r.RestoredDebts, bindings.IVaultDebt{Creditor: debt.Creditor, Amount: big.NewInt(-int64(debt.Amount))})
@@ -172,10 +173,10 @@ func Reconcile(h *History, head uint64, all bool) *Reconciliation {
 func newInboxResult(channel *Channel, basis Basis) InboxResult {
 	epoch := uint64(len(channel.Repairs))
 	justRepaired := epoch > 0 && channel.endOf(basis) == epoch && !channel.Repairs[epoch-1].Resumed
-	return InboxResult{Epoch: epoch, InService: channel.InService, JustRepaired: justRepaired}
+	return InboxResult{Epoch: epoch, InService: channel.InService, Retired: channel.Retired, JustRepaired: justRepaired}
 }
 
-func (m *laneMatcher) result() LaneResult {
+func (m *laneMatcher) result(isRetired bool) LaneResult {
 	var reached uint64 // where the cursor last stood on the source's history
 	for _, d := range m.epochs {
 		if d.startsTrue {
@@ -188,7 +189,7 @@ func (m *laneMatcher) result() LaneResult {
 		count = min(count, m.due[0].after)
 	}
 	marked, voids, inFlight := marksAfter(m.repairs, m.lane), between(count, m.Outbox.Count).minus(m.due), m.valueOf(m.due)
-	return LaneResult{
+	result := LaneResult{
 		Found:    m.Cursor,
 		Cursor:   bindings.Tally{Count: count, Hash: m.Prefix(count).Hash, Value: new(big.Int).Sub(m.Outbox.Value, inFlight)},
 		Reached:  reached,
@@ -198,6 +199,10 @@ func (m *laneMatcher) result() LaneResult {
 		Unbacked: m.explainUnbacked(),
 		Lost:     slices.Collect(m.sent(m.due.within(between(0, reached).plus(marked.numbers())))),
 	}
+	if isRetired && result.Cursor.Hash == result.Found.Hash { // What lies ahead of it has no effect, and so needs no marks.
+		result.Cursor, result.Words, result.Voids = result.Found, nil, 0
+	}
+	return result
 }
 
 // changedWords lists the words in which a mark beyond count differs. This includes clearing stale marks, which would

@@ -160,11 +160,18 @@ func (w *World) Deliver(direction protocol.Direction, entries ...protocol.Entry)
 }
 
 // Waiting lists what honest signers would have delivered next: nothing of a lane that has left the true history.
-func (w *World) Waiting(direction protocol.Direction) (entries []protocol.Entry) {
-	for lane, position := range w.Status(direction.Destination()).Consumed() {
+func (w *World) Waiting(direction protocol.Direction) []protocol.Entry {
+	return w.WaitingIn(w.Ledgers(), direction)
+}
+
+// WaitingIn is Waiting for any deployment on the world's ledgers.
+func (w *World) WaitingIn(ends audit.Contracts, direction protocol.Direction) (entries []protocol.Entry) {
+	status, err := ends[direction.Destination()].Status(w.t.Context(), w.Source(direction.Reverse()).Tip().Hash)
+	w.Must(err)
+	for lane, position := range status.Consumed() {
 		for _, block := range w.Source(direction).Blocks {
 			for _, log := range block.Logs {
-				run, err := w.End(direction.Source()).ParseRun(&log)
+				run, err := ends[direction.Source()].ParseRun(&log)
 				if err != nil || run.Lane != lane || run.Refs == nil || !run.Has(position.Count+1) || run.At(position.Count).Position != position {
 					continue
 				}

@@ -1,0 +1,17 @@
+Status: fixed
+Test: go test ./internal/admin -count 1 -run '^TestATransferToARetiredEndIsNotCalledSound$'
+
+# The audit said Sound while a transfer waited for an end that was retired
+
+**How it showed.** An end handed over before it was drained, which takes endorsements made by hand or a reorg that is too deep. The transfer can never end, and the audit
+of either deployment counted it as in flight and said that P1 to P3 hold.
+
+**Cause.** Only an entry that a repair had passed over counted as lost.
+
+**Fix.** What is due to a retired inbox is a `lost` fault. The money is still in the Vault, but no repair can pay it.
+
+**Test.** Both directions, with both files. All four said Sound without the fix.
+
+**Cost.** The old deployment's audit then stays UNSOUND, and a resume needs `--force` until both ledgers have moved.
+
+**Tried against it.** The test of an honest move, which is sound at every step, and `TestRandomTheftsHalfWayThroughAMove`, with 1,000 seeds. It robs both ends that are in service, follows the commands' advice, and finishes the move.
