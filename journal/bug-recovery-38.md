@@ -15,4 +15,4 @@ to the successor. The successor takes the debts over with the last call.
 **Cost.** None.
 
 **Tried against it.** The tests of internal/api.
-A second reading, of the change alone, found nothing.
+A second reading, of the change alone, found nothing. A further one had a reorg undo the opening, which is told rightly, and moved a second time, which found [recovery-56](bug-recovery-56.md).

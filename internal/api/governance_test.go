@@ -237,3 +237,45 @@ func TestAnOldScheduleIsNotPassedOffAsCurrent(t *testing.T) {
 		t.Errorf("it was read 20 s ago, at block %d, and is as of %+v", read, got)
 	}
 }
+
+// Bug recovery-56. Only the newest Vault pays, and a reorg can take back its opening.
+func TestACreditorIsSentToTheVaultThatOwesNow(t *testing.T) {
+	r := startReplica(t)
+	r.Issue(audittest.Dollar.PackBlacklist(carol))
+	r.Send(protocol.Payouts, alice, carol, 3*protocol.Unit)
+	r.Brindle.Pass(1)
+	r.Relay()
+	check := func(want string, vault common.Address) {
+		t.Helper()
+		for _, replica := range []*replica{r, newReplica(t, r.World)} {
+			replica.index()
+			if got := fetch[OneTransfer](replica, "/v1/transfers/payouts/0/1").Transfer.Explanation; !strings.Contains(got, want) || !strings.Contains(got, vault.Hex()) {
+				t.Errorf("want %q and %s in: %s", want, vault, got)
+			}
+		}
+	}
+	call := func(to common.Address, data []byte) {
+		r.Must(r.Ashgrove.Mine(evmtest.Tx{From: audittest.Admin, To: to, Data: data}))
+	}
+	r.Ashgrove.LimitTransfers(r.contracts.Ashgrove.Token, uint64(audittest.Opening/200))
+	next, settings := r.contracts, audittest.Settings(protocol.Ashgrove, [3]uint32{2, 3, 4})
+	for i := range byte(2) {
+		old, creator := next.Ashgrove.Bridge, common.Address{0xc0, i}
+		next.Ashgrove.Bridge, settings.Predecessor = crypto.CreateAddress(creator, 0), old
+		r.Must(r.Ashgrove.Mine(evmtest.Creation(creator, settings.CreationCode(next.Route(protocol.Deposits)))))
+		call(r.Status(protocol.Ashgrove).Governance, bridge.Governance.PackSchedule(old, bridge.Endpoint.PackClose(next.Ashgrove.Bridge)))
+		call(old, bridge.Endpoint.PackClose(next.Ashgrove.Bridge))
+		handOver := bridge.Endpoint.PackHandOver(r.endorse(protocol.Ashgrove, old, bridge.Endpoint.PackHandoverDigest()))
+		for r.Ashgrove.Mine(evmtest.Tx{From: audittest.Admin, To: old, Data: handOver}) == nil {
+		}
+		check("has passed", next.Ashgrove.Bridge)
+		r.Ashgrove.Reorg(1, false)
+		if r.Ashgrove.Pass(1); i == 0 {
+			check("will pass", next.Ashgrove.Bridge)
+		} else {
+			check("has passed", old)
+		}
+		call(old, handOver)
+		check("has passed", next.Ashgrove.Bridge)
+	}
+}

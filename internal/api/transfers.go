@@ -162,7 +162,7 @@ func (s *server) present(t *index.Transfer, tips index.Tips) *Transfer {
 		if len(vault.Heirs) == 0 {
 			shown.Explanation += fmt.Sprintf(" The debt will pass to the bridge's successor, %s, once all of the dollars have moved there.", vault.Successor)
 		} else {
-			shown.Explanation += fmt.Sprintf(" The debt has passed to the bridge's successor, %s.", vault.Successor)
+			shown.Explanation += fmt.Sprintf(" The debt has passed to the bridge's successor, %s.", vault.Heirs[0])
 		}
 	}
 	if t.Back != nil {

@@ -132,7 +132,7 @@ type State struct {
 	Hourly [25]protocol.Amount
 	// TokenStopped means that the dollar is paused, or has blocked the Vault.
 	TokenStopped bool
-	// Heirs are the Vaults that have followed a retired one.
+	// Heirs are the Vaults that have followed a retired one, newest first.
 	Heirs []common.Address `json:",omitempty"`
 	// HeirPayments is how many payments of debts they have made.
 	HeirPayments protocol.Amount `json:",omitempty"`
