@@ -77,6 +77,11 @@ type bound struct {
 	covers       numbers
 }
 
+// compare orders two bounds by their deliveries.
+func (b bound) compare(other bound) int {
+	return cmp.Or(cmp.Compare(b.epoch, other.epoch), cmp.Compare(b.count, other.count))
+}
+
 // bounds are in the order of the deliveries, and the last includes them all.
 type bounds []bound
 
@@ -102,22 +107,33 @@ func (b bounds) inPlace(epoch uint64) (allowed numbers) {
 
 // bounds returns what the repairs since base say about one direction's deliveries, and the entries of another direction
 // or the same. A reorg that replaces those deliveries or entries takes the bound away.
+//
+// SECURITY: equal transfers that follow such a reorg bring back the hashes of the old basis. So a later plan that both ends have
+// executed, and so checked, overrules it: no earlier one saw more deliveries, and none of them settled an entry sent since.
 func (h *History) bounds(lane int, deliveries, entries protocol.Direction, base closure) (merged bounds) {
 	all, inbox, source := bounds{{math.MaxUint64, math.MaxUint64, between(0, math.MaxUint64)}}, h.Channel(deliveries), h.Channel(entries)
 	for _, repaired := range protocol.Directions {
-		channel := h.Channel(repaired)
-		for epoch := base.ends[repaired.Source()]; epoch < uint64(len(channel.Repairs)); epoch++ {
+		channel, checked := h.Channel(repaired), all[0]
+		for epoch := uint64(len(channel.Repairs)); epoch > base.ends[repaired.Source()]; {
+			epoch--
 			basis := channel.Repairs[epoch].Basis
 			seen, sent := basis[deliveries.Source()], positionOf(basis[entries.Source()].Sent[lane])
 			if repaired == deliveries {
 				seen = inbox.consumedBy(epoch) // The ledger itself shows this, whatever the call says.
+			}
+			next := bound{seen.Epoch, seen.Consumed[lane].Count, between(0, sent.Count)}
+			if next.compare(checked) > 0 {
+				continue
+			}
+			isChecked := h.Channel(repaired.Reverse()).endOf(basis) != 0
+			if isChecked {
+				checked.epoch, checked.count = next.epoch, next.count
 			}
 			if !inbox.hasConsumed(lane, seen) {
 				continue
 			}
 			isKnown, stands := source.Lanes[lane].isTrue(sent), repaired == entries && source.stands(lane, epoch+1)
 			// A wrong call may have left too little settled, and a right one may state too old a basis.
-			next := bound{seen.Epoch, seen.Consumed[lane].Count, between(0, sent.Count)}
 			switch {
 			case isKnown && stands:
 				next.covers = next.covers.plus(source.settledBy(lane, epoch+1))
@@ -126,10 +142,13 @@ func (h *History) bounds(lane int, deliveries, entries protocol.Direction, base 
 			case !isKnown:
 				continue
 			}
+			if next.covers = next.covers.within(checked.covers); isKnown && isChecked {
+				checked.covers = next.covers
+			}
 			all = append(all, next)
 		}
 	}
-	slices.SortFunc(all, func(a, b bound) int { return cmp.Or(cmp.Compare(a.epoch, b.epoch), cmp.Compare(a.count, b.count)) })
+	slices.SortFunc(all, bound.compare)
 	for _, next := range all {
 		if last := len(merged) - 1; last >= 0 && merged[last].epoch == next.epoch && merged[last].count == next.count {
 			merged[last].covers = merged[last].covers.within(next.covers)

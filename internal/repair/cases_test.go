@@ -675,3 +675,51 @@ func TestDebtsOfEqualBurnsEndExactlyAfterRepeatedReorgs(t *testing.T) {
 		})
 	}
 }
+
+// Bug recovery-57. An equal burn gives the outbox the hash that it had at the first repair, before the reorg.
+func TestABasisThatComesTrueAgainSwallowsNoLaterBurn(t *testing.T) {
+	w := audittest.New(t, alice)
+	before := w.Brindle.Tip().Number
+	w.Send(protocol.Payouts, alice, bob, ten)
+	w.Relay()
+	w.Repair()
+	w.Resume()
+	w.Send(protocol.Payouts, alice, mallory, ten)
+	w.Relay()
+	w.Brindle.Rewind(before)
+	w.Repair()
+	w.Resume()
+	w.Send(protocol.Payouts, alice, bob, ten)
+	wantPaidAfterARepair(t, w, 2*ten)
+}
+
+// Bug recovery-58. An equal payout gives the cursor the hash that it had at a repair of the Minter, before the reorg.
+func TestABasisThatComesTrueAgainHasNoPayoutRepeated(t *testing.T) {
+	w := audittest.New(t, alice)
+	ashgrove := w.Ashgrove.Tip().Number
+	w.Repair()
+	w.Resume()
+	brindle := w.Brindle.Tip().Number
+	w.Send(protocol.Payouts, alice, bob, ten)
+	w.Relay()
+	w.Brindle.Rewind(brindle)
+	w.Repair()
+	w.Resume()
+	w.Ashgrove.Rewind(ashgrove)
+	w.Repair()
+	w.Resume()
+	w.Send(protocol.Payouts, alice, bob, ten)
+	w.Relay()
+	wantPaidAfterARepair(t, w, ten)
+}
+
+func wantPaidAfterARepair(t *testing.T, w *audittest.World, paid protocol.Amount) {
+	t.Helper()
+	for _, r := range []*audit.Report{w.Audit(), w.FullAudit()} {
+		if !r.Sound {
+			t.Errorf("an honest transfer is taken for a fault:\n%s", r)
+		}
+	}
+	finish(t, w)
+	wantBalance(t, w, protocol.Deposits, bob, paid)
+}
