@@ -17,4 +17,5 @@ The manual now forbids editing it. Nothing detects such an edit, as nothing dete
 **Cost.** A Brindle with one confirmation that was busy or young at deployment gets no key, and so stays under [monitor-15](bug-monitor-15.md).
 
 **Tried against it.** A deployment to anvil still gets the key. A chain that starts to idle only later was not run: by reading, its deposits are late, and do not stop.
-A second reading, of the change alone, found nothing.
+A second reading, of the change alone, found nothing. A further one ran 1,500 random chains against the manual's rule, each also with later blocks that idle or cannot be read,
+and 150 with a read that fails. The answer was always the rule's, or an error.

@@ -16,3 +16,5 @@ to the successor. It did not pause.
 
 **Tried against it.** The test also has a gift leave the retired Vault for a stranger, which must still raise the alert.
 A second reading, of the code alone, found nothing: only transfers to the successor are passed over, and its balance is counted as backing.
+A further one ran 60 random moves with gifts, reorgs, lag and wiped monitors. No honest one raised an alert, and each loss was noticed, but for one kind: a sum taken from the waiting successor, and
+given to the retired Vault in the same block. The backing never falls then, and no monitor reads a waiting Vault's token logs.
