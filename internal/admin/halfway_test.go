@@ -208,7 +208,7 @@ func TestAForgedRefundToAWaitingVaultDoesNotStopTheMove(t *testing.T) {
 		h.repair(h.next, func() {})
 		h.finality()
 		h.refuses(Resume(h.next, h.next[:], false), "not resuming")
-		h.call(h.next[protocol.Ashgrove], theAdmin, endpoint.PackResume(h.status(h.next[protocol.Ashgrove]).LastPause.Id))
+		h.call(h.next[protocol.Ashgrove], theAdmin, endpoint.PackResume(h.status(h.next[protocol.Ashgrove]).LastPause.Id, common.Hash{}))
 		h.refuses(resumeOld, "not resuming") // It would pay the refund as soon as it opened.
 		h.send(h.plan(Pause(h.next[:]))...)
 		h.finality()
