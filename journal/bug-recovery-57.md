@@ -8,11 +8,11 @@ off. An equal burn was then sent. The audit called the bridge unsound, and its p
 
 **Cause.** A burn has no deadline, so the new one gave the outbox the hash that the first repair had stated. A delivery was held only to the earliest basis that had seen it.
 
-**Fix.** A basis that both ends have executed also bounds all earlier deliveries. One that only one end has executed does not, since half of it is unchecked.
+**Fix.** Earlier repairs are judged by the outbox as a later basis states it, if both ends have executed that one. One end's call alone does not count, since half of it is unchecked.
 
 **Test.** That case. Without the fix the recipient got 10 of 20.
 
 **Cost.** None.
 
-**Tried against it.** 6,000 random histories of thefts, debts paid in parts, interrupted repairs and reorgs past earlier repairs, as in
-`TestACreditorIsPaidInFullWhateverCameBetween`, and 600 seeds of each random test of internal/repair.
+**Tried against it.** 6,000 random histories as in `TestACreditorIsPaidInFullWhateverCameBetween`, and the other random tests of internal/repair with `-histories 250`.
+With the first version of the fix they found [recovery-59](bug-recovery-59.md) and [recovery-60](bug-recovery-60.md), which failed without it too.

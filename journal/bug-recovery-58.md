@@ -14,5 +14,4 @@ the Vault's repairs. After one more repair an equal burn was sent and paid. The 
 
 **Cost.** None.
 
-**Tried against it.** 6,000 random histories of thefts, debts paid in parts, interrupted repairs and reorgs past earlier repairs, as in
-`TestACreditorIsPaidInFullWhateverCameBetween`, and 600 seeds of each random test of internal/repair.
+**Tried against it.** 6,000 random histories as in `TestACreditorIsPaidInFullWhateverCameBetween`, and the other random tests of internal/repair with `-histories 250`.

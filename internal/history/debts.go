@@ -17,6 +17,12 @@ type payoutID struct {
 	epoch, number uint64
 }
 
+// restoration identifies one of a repair's debts.
+type restoration struct {
+	Place
+	index int
+}
+
 // DebtStart is where the oldest payout of a forged debt was parked.
 type DebtStart struct {
 	Place
@@ -39,8 +45,9 @@ func forgedPayouts(vault *InboxResult) map[payoutID]DebtChange {
 // balanceDebts follows the forged payouts, and the repairs from an epoch on, up to the block head. It returns the forged
 // debts that still stand, what repairs voided of those that the Vault took over, and the sums that they voided beyond the forged ones and have not
 // restored. A forged debt that has been paid counts as an ordinary loss. Payments are looked up only for the blocks in which a forged debt stood.
+// Unless restoresAll is set, only the restorations in h.byHand count.
 func (h *History) balanceDebts(
-	forged map[payoutID]DebtChange, epoch, head uint64,
+	forged map[payoutID]DebtChange, epoch, head uint64, restoresAll bool,
 ) (standing, inherited map[common.Address]protocol.Amount, since map[common.Address]DebtStart, overStruck []DebtChange) {
 	type step struct {
 		DebtChange
@@ -57,7 +64,7 @@ func (h *History) balanceDebts(
 	slices.SortStableFunc(steps, func(a, b step) int { return a.Compare(b.Place) })
 
 	standing, since = map[common.Address]protocol.Amount{}, map[common.Address]DebtStart{}
-	inherited, h.paidOff = map[common.Address]protocol.Amount{}, map[Place]protocol.Amount{}
+	inherited, h.paidOff, h.excessive = map[common.Address]protocol.Amount{}, map[Place]protocol.Amount{}, nil
 	var (
 		previous Place
 		unread   uint64 // the first block whose payments have not been looked up
@@ -92,11 +99,15 @@ func (h *History) balanceDebts(
 			forge(s.Creditor, s.Amount)
 			continue
 		}
-		for _, debt := range s.repair.Struck {
-			if isRestored(debt) {
+		for i, debt := range s.repair.Struck {
+			if id := (restoration{s.Place, i}); isRestored(debt) {
+				if !restoresAll && !slices.Contains(h.byHand, id) {
+					continue
+				}
 				var excess protocol.Amount
 				if overStruck, excess = restore(overStruck, debt); excess > 0 {
 					forge(debt.Creditor, excess)
+					h.excessive = append(h.excessive, id)
 				}
 				continue
 			}

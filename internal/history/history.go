@@ -36,6 +36,8 @@ type History struct {
 	OwedInError int64
 
 	paidOff map[Place]protocol.Amount // how much of each payment went to this Vault's own forged payouts
+	// byHand are the restorations that no plan would have made, and excessive those that balanceDebts last found too large.
+	byHand, excessive []restoration
 }
 
 // Channel returns the record of one direction.

@@ -109,11 +109,11 @@ func (b bounds) inPlace(epoch uint64) (allowed numbers) {
 // or the same. A reorg that replaces those deliveries or entries takes the bound away.
 //
 // SECURITY: equal transfers that follow such a reorg bring back the hashes of the old basis. So a later plan that both ends have
-// executed, and so checked, overrules it: no earlier one saw more deliveries, and none of them settled an entry sent since.
+// executed, and so checked, overrules it: no earlier one saw more deliveries, and each is judged by the outbox as that plan saw it.
 func (h *History) bounds(lane int, deliveries, entries protocol.Direction, base closure) (merged bounds) {
-	all, inbox, source := bounds{{math.MaxUint64, math.MaxUint64, between(0, math.MaxUint64)}}, h.Channel(deliveries), h.Channel(entries)
+	all, inbox := bounds{{math.MaxUint64, math.MaxUint64, between(0, math.MaxUint64)}}, h.Channel(deliveries)
 	for _, repaired := range protocol.Directions {
-		channel, checked := h.Channel(repaired), all[0]
+		channel, source, checked := h.Channel(repaired), *h.Channel(entries), all[0]
 		for epoch := uint64(len(channel.Repairs)); epoch > base.ends[repaired.Source()]; {
 			epoch--
 			basis := channel.Repairs[epoch].Basis
@@ -127,7 +127,7 @@ func (h *History) bounds(lane int, deliveries, entries protocol.Direction, base 
 			}
 			isChecked := h.Channel(repaired.Reverse()).endOf(basis) != 0
 			if isChecked {
-				checked.epoch, checked.count = next.epoch, next.count
+				checked = next
 			}
 			if !inbox.hasConsumed(lane, seen) {
 				continue
@@ -142,8 +142,8 @@ func (h *History) bounds(lane int, deliveries, entries protocol.Direction, base 
 			case !isKnown:
 				continue
 			}
-			if next.covers = next.covers.within(checked.covers); isKnown && isChecked {
-				checked.covers = next.covers
+			if isKnown && isChecked {
+				source.Lanes[lane].Outbox = source.Lanes[lane].Prefix(sent.Count)
 			}
 			all = append(all, next)
 		}

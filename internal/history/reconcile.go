@@ -134,7 +134,7 @@ func Reconcile(h *History, head uint64, all bool) *Reconciliation {
 	}
 
 	forged := matchLanes(nil)
-	standing, inherited, since, overStruck := h.balanceDebts(forged, base.ends[protocol.Brindle], head)
+	standing, inherited, since, overStruck := h.balanceDebts(forged, base.ends[protocol.Brindle], head, false)
 	// With one payout cancelled, a voided copy of it can take its place, and must be cancelled in turn.
 	for cancelled := map[payoutID]DebtChange{}; ; {
 		more := h.cancel(overStruck, forged)
@@ -148,12 +148,23 @@ func Reconcile(h *History, head uint64, all bool) *Reconciliation {
 			cancelled[id] = payout
 		}
 		forged = matchLanes(cancelled)
-		standing, inherited, since, overStruck = h.balanceDebts(forged, base.ends[protocol.Brindle], head)
+		standing, inherited, since, overStruck = h.balanceDebts(forged, base.ends[protocol.Brindle], head, false)
 	}
 	// SECURITY: a sum may have been voided for a forgery in an older incident, or restored for an older mistake.
 	restores := func(applied Repair) bool { return slices.ContainsFunc(applied.Struck, isRestored) }
-	if first := base.ends[protocol.Brindle]; first > 0 && (len(overStruck)+len(inherited) > 0 || slices.ContainsFunc(h.Payouts.Repairs[first:], restores)) {
+	first := base.ends[protocol.Brindle]
+	hasRestored := slices.ContainsFunc(h.Payouts.Repairs[first:], restores)
+	if first > 0 && (len(overStruck)+len(inherited) > 0 || hasRestored) {
 		return Reconcile(h, head, true)
+	}
+	// SECURITY: a plan restores what the search above has left over. If that changed the search, the next plan would cancel other
+	// payouts, and take those that were delivered again for forged. So only a restoration that does not fit is put before it.
+	if hasRestored {
+		standing, inherited, since, overStruck = h.balanceDebts(forged, first, head, true)
+		if i := slices.IndexFunc(h.excessive, func(id restoration) bool { return !slices.Contains(h.byHand, id) }); i >= 0 {
+			h.byHand = append(h.byHand, h.excessive[i])
+			return Reconcile(h, head, all)
+		}
 	}
 	struck, trulyOwed := map[common.Address]protocol.Amount{}, protocol.Amount(max(int64(h.Owed)-h.OwedInError, 0))
 	for _, debt := range overStruck {

@@ -574,7 +574,18 @@ func TestAnOldCallWithABlankBasisHasNothingPaidTwice(t *testing.T) {
 
 // Every payout is true. Wrong repairs void parts of the debt and restore parts of what they voided, while it is being paid in parts.
 func TestDebtsThatAreVoidedAndRestoredAtRandomEndExactly(t *testing.T) {
+	var seeds []uint64
 	for seed := range uint64(*histories / 2) {
+		seeds = append(seeds, seed)
+	}
+	voidAndRestore(t, seeds...)
+}
+
+// Bug recovery-60. In these histories a plan restores one sum, after payouts have been cancelled for another.
+func TestARestorationUndoesNoEarlierPlan(t *testing.T) { voidAndRestore(t, 168, 257, 287) }
+
+func voidAndRestore(t *testing.T, seeds ...uint64) {
+	for _, seed := range seeds {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
 			const step = 15_000 * protocol.Unit
@@ -722,4 +733,47 @@ func wantPaidAfterARepair(t *testing.T, w *audittest.World, paid protocol.Amount
 	}
 	finish(t, w)
 	wantBalance(t, w, protocol.Deposits, bob, paid)
+}
+
+// Bug recovery-59. Any burn of the same amount fills the place that the first repair had marked void, before the reorg.
+func TestAnOvertakenRepairDoesNotComeToStandAgain(t *testing.T) {
+	w := audittest.New(t, alice)
+	before := w.Brindle.Tip().Number
+	w.Send(protocol.Payouts, alice, mallory, 2*ten)
+	w.Send(protocol.Payouts, alice, bob, ten)
+	w.Must(w.Deliver(protocol.Payouts, w.Waiting(protocol.Payouts)[1]))
+	finish(t, w)
+	w.Brindle.Rewind(before)
+	w.Send(protocol.Payouts, alice, bob, ten)
+	finish(t, w)
+	w.Send(protocol.Payouts, alice, mallory, ten)
+	wantPaidAfterARepair(t, w, ten)
+}
+
+// Bug recovery-60. Of two equal payouts that were voided, one had been paid in part, and a reorg brings one burn back.
+func TestOneRepairRestoresADebtThatWholePayoutsExplainInPart(t *testing.T) {
+	w, dollar := audittest.New(t, alice), audittest.Deployment.Ashgrove.Token
+	first := w.Brindle.Tip().Number
+	w.Send(protocol.Payouts, alice, mallory, ten)
+	second := w.Brindle.Tip().Number
+	burn := func(after uint64, amounts ...protocol.Amount) {
+		w.Brindle.Rewind(after)
+		for _, amount := range amounts {
+			w.Send(protocol.Payouts, alice, bob, amount*ten)
+		}
+	}
+	burn(second, 16, 16, 8)
+	w.Issue(audittest.Dollar.PackBlacklist(bob))
+	w.Relay()
+	w.Issue(audittest.Dollar.PackUnBlacklist(bob))
+	w.Ashgrove.LimitTransfers(dollar, uint64(5*ten))
+	w.Must(w.Govern(protocol.Payouts, bridge.Endpoint.PackPayDebt(bob)))
+	w.Ashgrove.LimitTransfers(dollar, 1<<62)
+	burn(second)
+	w.Repair()
+	w.Resume()
+	burn(first, 8, 16)
+	finish(t, w)
+	collectDebt(w)
+	wantPaidAfterARepair(t, w, (8+16)*ten)
 }
