@@ -1,18 +1,33 @@
-Status: open
+Status: not a bug
 Test: go test -C lab ./sim -count 1 -run '^TestABacklogOfMintsInSmallBatchesClearsInTime$'
 
-# A backlog of mints in small batches clears more slowly than the simulation demands
+# The simulation demanded a delivery in blocks before which it gave the coordinator no step
 
-**How it shows.** Seed 84018750 (`flood`) ends with "brindle has reached only 392 of 400 in 64 s". The standby is the only coordinator, and is near its node. Checkpoints have 8 entries, and no batch
-carries more than 13. A rival offers one entry in every block. The last batch has been sent when the time runs out. No check of safety fails up to there.
+**How it showed.** Seed 84018750 (`flood`) ended with "brindle has reached only 392 of 400 in 64 s". The standby was the only coordinator, near its node, and each batch held one checkpoint of 8 entries.
+The limit allows one block for each checkpoint, and 22 s besides. The coordinator had no transaction in 24 of the 65 blocks.
 
-**Cause.** Not established. The limit allows one block for each checkpoint, and 22 s besides. Of the 65 blocks from 31 to 95, the rival takes four (82 to 85). In 23 more the coordinator has no transaction:
-five in a row (32 to 36), which are not explained, and 18 single ones. Without the rival the seed passes, but the coordinator still leaves 18 of 68 blocks unused.
+**Cause.** The simulation's, as these runs of the seed show.
 
-The likely cause of the single ones is that a near coordinator waits to see each batch included (`maySend`), while the simulation shuffles its actors in every second. A step before one block and after the next would lose
-a block, one time in four, which fits the count. If so, that part is the simulation's coarse clock, as in [coordinator-23](bug-coordinator-23.md). No experiment has confirmed it, and the case has not been played on real processes.
-It needs neither the high base fee of [contracts-21](bug-contracts-21.md) nor the distance of [coordinator-31](bug-coordinator-31.md).
+| Run | Result |
+|---|---|
+| Note each block before which the coordinator had no step since the block before | They are exactly the unused blocks from 36 on, 20 in all. The actors are shuffled in every second, so that happens to one block in four |
+| Note restarts | The story restarts every service at tick 30. Blocks 32 to 35 are the new standby's start and its `patience` |
+| Leave out the coordinators' restart | The run of unused blocks is gone, and the others are again exactly those with no step |
+| Give it the missing steps | Only 32 to 35 are unused, and the seed passes with 21 s to spare |
 
-**Why it is open.** No fix has been tried, and it is not known whether the coordinator or the simulation is at fault. The seed, the story and the limit are unchanged.
+No coordinator could use such a block: a batch sent for it would land in the block before, which takes only one. A real one steps at every head, and ten times a second.
+At that pace it uses 60 blocks of 60 (`TestANearCoordinatorUsesEveryBlockOfTheMinter`, in `internal/coordinator`). The case was not played on real processes.
 
-**Until then.** Let a transaction on Brindle hold several checkpoints. That has not been tried on this seed. A deposit that waits past its deadline is refunded.
+**What changed.** Only the simulation's check of pace. While it measures, a near coordinator that has had no step since the last block gets one, and each of the first five such blocks comes off the time allowed.
+That alone caught a slow coordinator less often than before, so a near one may now also leave only four blocks unused straight after a delivery of its own. No more than two were seen in about 4,500 runs.
+
+| A coordinator that is made to skip | Floods that caught it before, of about 780 | Now |
+|---|---|---|
+| Every other block | 22 | 156 |
+| One in three | 9 | 90 |
+| One in four | 11 | 56 |
+| One in eight | 3 | 11 |
+
+The first is now a planted bug. The seed and the story are unchanged, but a `flood` takes another course from its first added step.
+
+**Cost.** None in the product.

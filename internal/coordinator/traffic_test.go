@@ -430,6 +430,20 @@ func TestADistantCoordinatorUsesEveryBlockOfTheMinter(t *testing.T) {
 	}
 }
 
+// With the default limits a batch is one checkpoint, so a backlog has no block to spare.
+func TestANearCoordinatorUsesEveryBlockOfTheMinter(t *testing.T) {
+	t.Parallel()
+	w := newTraffic(t, protocol.Deposits)
+	w.caps.Burst *= 10
+	active := w.join(tick, func(l *LedgerConfig) { *l = DefaultConfig().Brindle })
+	w.arrive(50_000)
+	w.run(time.Minute, func() bool { return active.nonce > 0 })
+	before := active.nonce
+	if w.run(time.Minute, nil); active.nonce-before < 60 || active.reverted > 0 {
+		t.Errorf("60 blocks had %d batches, of which %d reverted", active.nonce-before, active.reverted)
+	}
+}
+
 // With the default limits, peak needs more than every other block. The lags put the batches anywhere within a block's time.
 func TestMintsKeepUpWhateverTheWayToTheBlockProducer(t *testing.T) {
 	t.Parallel()

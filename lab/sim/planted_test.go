@@ -105,6 +105,10 @@ var bugs = []struct {
 		"areSignaturesVoid || hasGoneBack {", "areSignaturesVoid || before.Consumed() != status.Consumed() {", "late",
 	},
 	{
+		"leaving every other block of the Minter unused", "internal/coordinator/pending.go",
+		"return len(r.pending) < maxBatchesInFlight\n", "return len(r.pending) < maxBatchesInFlight && (!r.status.OneDeliveryPerBlock || r.head.Number%2 == 0)\n", "late",
+	},
+	{
 		"a monitor that does not wait for its node", "internal/monitor/judge/claim.go",
 		"timestamp.After(c.MadeBy.Add(skew))", "true", "false alarm",
 	},

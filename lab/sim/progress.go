@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"trestle.example/trestle/internal/coordinator"
+	"trestle.example/trestle/internal/evmtest"
 	"trestle.example/trestle/protocol"
 )
 
@@ -20,6 +21,14 @@ const roundTrips = 12
 
 // tagRoundTrips is what a tag adds to a cold start: up to ten shared blocks, each found in the logs in about a dozen.
 const tagRoundTrips = 120
+
+// repaidWakes is how many of the blocks that wakeCoordinators saves are taken off the time allowed. The rest of the
+// patience is for a restart, and for a standby to see through a rival twice, which together have taken 16 s.
+const repaidWakes = 5
+
+// maxPauses is how many blocks a near coordinator may leave unused in a backlog, each straight after a delivery of its
+// own. It may have to wait for the signers.
+const maxPauses = 4
 
 // patience is how many ticks an inbox may leave work undone while nothing is wrong: P5's 30 s, or less where blocks are
 // short, plus roundTrips to the farthest node.
@@ -85,10 +94,47 @@ func (w *world) demandUpTo(l *ledger, last func(lane int) *block) {
 		perBlock = min(max(int(cmp.Or(l.limits.MaxEntriesInFlight, coordinator.LeastInFlight)/uint64(l.status().CheckpointSize))/2, 1), 16)
 	}
 	allowed := l.coldStart() + l.patience() + (checkpoints+perBlock-1)/perBlock*l.blockTicks + w.ticksFor(2*checkpoints)
-	for start := w.ticks; !goal.Within(l.head().books.consumed); w.tick() {
-		if w.ticks > start+allowed {
-			w.fail(late, "%s has reached only %s of %s in %d s", l.Side, l.head().books.consumed, goal, allowed)
+	w.paced, w.wakes = l, 0
+	for start, pauses := w.ticks, 0; !goal.Within(l.head().books.consumed); w.tick() {
+		if l.hasPaused() {
+			if pauses++; pauses > maxPauses {
+				w.fail(late, "a near coordinator has left %d of %s's blocks unused in a backlog", pauses, l.Side)
+			}
 		}
+		if limit := allowed - min(w.wakes, repaidWakes); w.ticks > start+limit {
+			w.fail(late, "%s has reached only %s of %s in %d s", l.Side, l.head().books.consumed, goal, limit)
+		}
+	}
+	w.paced = nil
+}
+
+// hasPaused reports that a near coordinator delivered in the Minter's block before the head, and that the head has
+// neither a batch of its own nor a rival's delivery, although the caps have room.
+func (l *ledger) hasPaused() bool {
+	isOurs := func(r receipt) bool { return slices.Contains(evmtest.Addresses(coordinatorKeys...), r.tx.from) }
+	hasRoom := true
+	for lane := range protocol.Lanes {
+		next, fits := l.waiting(lane)
+		hasRoom = hasRoom && (next == nil || fits)
+	}
+	head := l.head()
+	return l.status().OneDeliveryPerBlock && !l.w.isSpreadOut && hasRoom && head.Number > 0 &&
+		slices.ContainsFunc(l.blocks[head.Parent].receipts, func(r receipt) bool { return isOurs(r) && r.delivered(l) }) &&
+		!slices.ContainsFunc(head.receipts, func(r receipt) bool { return isOurs(r) || r.delivered(l) })
+}
+
+// wakeCoordinators gives a step to each near coordinator that has had none since the last block, as a new head does
+// in a real one. The shuffle leaves none between a quarter of the Minter's blocks, and no coordinator could use those.
+func (w *world) wakeCoordinators(l *ledger) {
+	isAnyWoken := false
+	for _, c := range w.coordinators {
+		if l == w.paced && c.runs() && c.roundTrip() == 0 && c.steppedAt[l.other().Side] != l.head() {
+			c.step(l.other().Side)
+			isAnyWoken = true
+		}
+	}
+	if isAnyWoken {
+		w.wakes++
 	}
 }
 

@@ -222,6 +222,8 @@ type coordinatorHost struct {
 	replies  [2][]reply // on their way
 	loops    [2]thread
 	reads    [2][]*backgroundRead // that a relayer has left to run in the background
+	// steppedAt is the destination's head at each relayer's last step.
+	steppedAt [2]*block
 	// Its links to the signers.
 	loss  float64
 	delay int
@@ -272,6 +274,7 @@ func (c *coordinatorHost) step(source protocol.Side) {
 			Standby: c.index > 0, Patience: coordinator.DefaultConfig().Patience.Duration, Log: c.log(source),
 		})
 	}
+	c.steppedAt[source] = c.w.ledgers[1-source].head()
 	relayer := c.relayers[source]
 	step := func() { c.complain(source, relayer.Step(context.Background(), c.now())) }
 	c.finishReads(source)

@@ -38,6 +38,10 @@ type world struct {
 	dawdling  int        // if not zero, a rival delivers one checkpoint in every so many blocks
 	thievery  [2]float64 // and that a thief does, on either ledger
 
+	// While the pace of paced is measured, wakes counts its blocks before which a coordinator had to be woken.
+	paced *ledger
+	wakes int
+
 	// adjust, if set, changes the terms that the seed has drawn.
 	adjust func(protocol.Side, *terms)
 
@@ -65,6 +69,7 @@ func (w *world) populate(drawCaps func(*world, protocol.Side) caps) {
 		w.actors = append(w.actors,
 			func() {
 				if !l.halted && w.ticks%l.blockTicks == 0 {
+					w.wakeCoordinators(l)
 					w.dawdle(l) // at the last moment, so that it never misses a block that it wants
 					l.produce()
 				}
