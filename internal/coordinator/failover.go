@@ -4,6 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
+
 	"trestle.example/trestle/internal/ethrpc"
 	"trestle.example/trestle/protocol"
 )
@@ -41,6 +43,8 @@ type failover struct {
 	isUntried, wasRefused bool
 	// wasShutOut is about the last block in which it gave way.
 	wasShutOut bool
+	// leftToLaggard is that block, if the rival did not keep pace in it and this coordinator could.
+	leftToLaggard common.Hash
 	// share is the work that the rival did in that block, and fullGas the gas that the block used, until judge has seen
 	// them. Before the block waryUntil, it gives way to nobody.
 	share, fullGas, waryUntil uint64

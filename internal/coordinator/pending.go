@@ -43,6 +43,8 @@ type pendingTx struct {
 	wasPricedOut bool
 	// isOffer means that it also succeeds if it only announces.
 	isOffer bool
+	// isUnderbid means that it was sent after giving way, for the room that the rival might leave.
+	isUnderbid bool
 	// done records whether anyone had delivered the batch's entries by the time that its nonce was used.
 	done bool
 }
@@ -106,7 +108,9 @@ func (r *Relayer) reconcile(included uint64, areSignaturesVoid bool, now time.Ti
 	if len(r.pending) > 0 {
 		next := r.pending[0]
 		r.pending[0].wasPricedOut = next.wasPricedOut || r.sender.IsPricedOut(next.Nonce)
-		hadRivals := !r.status.OneDeliveryPerBlock && 2*byOthers >= max(slices.Min(r.arrivals[:]), next.size(), 2*smallBatch)
+		// However small a share of the traffic that is, nobody can do much better than to fill a block with deliveries.
+		wasFilled := r.head.Gas > 0 && byOthers*r.options.Limits.GasPerEntry >= r.head.Gas/4*3
+		hadRivals := !r.status.OneDeliveryPerBlock && byOthers >= smallBatch && (wasFilled || 2*byOthers >= max(slices.Min(r.arrivals[:]), next.size()))
 		if r.delivered > 0 && next.at.missedBy(r.clock.local(r.head), now, inclusionGrace) {
 			r.failover.yield(r.head.Number)
 			// Replacing our batches would put them ahead of the rival's, which would then do the same.
@@ -114,6 +118,9 @@ func (r *Relayer) reconcile(included uint64, areSignaturesVoid bool, now time.Ti
 			traffic := slices.Min(r.arrivals[:])
 			if hadRivals && r.failover.active && (r.delivered >= traffic || r.shortBlocks >= lastingShortage || r.flightLimit() < traffic) {
 				r.failover.giveWay(r.head, min(r.delivered, traffic), byOthers >= r.delivered/4*3)
+				if !r.failover.active && r.delivered < traffic && r.flightLimit() >= traffic {
+					r.failover.leftToLaggard = r.head.Hash
+				}
 			}
 		}
 		switch {
@@ -156,10 +163,25 @@ func (r *Relayer) abandon() {
 // withdraw cancels the batches that a coordinator has left in the mempool on stepping down, if blocks are full.
 // They would take the space that the rival needs for the same entries.
 func (r *Relayer) withdraw(ctx context.Context) {
-	if r.passedOver = false; r.head.Number < r.failover.crowdedUntil && !r.status.OneDeliveryPerBlock {
+	if r.passedOver = false; r.head.Number < r.failover.crowdedUntil && !r.status.OneDeliveryPerBlock && r.underbidAt != r.head.Hash {
 		r.abandon()
 		r.sender.CancelCalls(ctx, r.emptyGas())
 	}
+}
+
+// underbid follows withdraw, for the one block that is left to a rival that lags. That may be a stranger who leaves it
+// half empty, so the batches go again, at a tip too low to take a twin's space.
+func (r *Relayer) underbid(ctx context.Context, p planner, f forecast, now time.Time) (err error) {
+	percent := int64(75)
+	if r.options.Standby {
+		percent = 70 // If both have given way, one's copies must all come last.
+	}
+	r.underbidAt = r.head.Hash
+	r.sender.Underbid(percent, func() { err = r.sendBatches(ctx, p, f, now) })
+	for i := range r.pending {
+		r.pending[i].isUnderbid = true
+	}
+	return err
 }
 
 // unblock uses up the next nonce with an empty transaction, for which the node's fee cap allows a far higher price.
@@ -296,7 +318,10 @@ func (r *Relayer) applyReceipt(tx pendingTx, receipt ethrpc.Receipt, isLast bool
 	}
 	switch {
 	case receipt.Succeeded && (tx.done || !tx.isOffer):
-		r.failover.won(receipt.Block)
+		if r.failover.won(receipt.Block); tx.isUnderbid && !r.failover.active {
+			r.failover.takeOver(receipt.Block)
+			r.abandon()
+		}
 		r.deliveredAt = receipt.Block
 		r.learnGas(tx.batch, receipt.GasUsed+r.payoutGas, r.receiptsJob.ended)
 		r.sender.DecayFee()

@@ -86,6 +86,7 @@ type Relayer struct {
 	feeSettledAt                   uint64      // the last block whose receipts changed the fee
 	madeWayAt                      common.Hash // the last head at which makeWay gave batches up
 	unblockedAt                    common.Hash // the last head at which unblock sent a transaction
+	underbidAt                     common.Hash // the last head at which underbid has run
 	failedAt                       common.Hash // the last head by which a batch was included that may have left work undone
 	// lateBatches is how many in a row have missed the block after the one at which they were sent, or were sent early.
 	// One that waited for the base fee does not count.
@@ -310,11 +311,13 @@ func (r *Relayer) deliver(ctx context.Context, now time.Time) error {
 	if !r.failover.active && r.sender.CanPayBaseFee() {
 		r.watchRival(ctx, p, f, now)
 	}
+	send := r.sendBatches
 	if !r.failover.active {
-		r.sendErr = nil
+		r.sendErr, send = nil, r.underbid
 		r.withdraw(ctx)
-	} else if !now.Before(r.sendAgainAt) {
-		if r.sendErr = r.sendBatches(ctx, r.withinFlightLimit(p), f, now); r.sendErr != nil {
+	}
+	if (r.failover.active || r.failover.leftToLaggard == r.head.Hash) && !now.Before(r.sendAgainAt) {
+		if r.sendErr = send(ctx, r.withinFlightLimit(p), f, now); r.sendErr != nil {
 			r.sendAgainAt = now.Add(retryAfter)
 		} else if r.failover.active {
 			r.sendErr = r.wakeLedger(ctx, p, f, now)

@@ -575,10 +575,14 @@ func TestTheFasterCoordinatorKeepsNearlyFullBlocks(t *testing.T) {
 // pester has a stranger outbid a lone coordinator in blocks that hold three times the traffic, for one block for each
 // letter. It delivers three fifths of a block's traffic at d and f, and at f it fills the rest of the block. A p is a d
 // that it pads to seven eighths at the lowest tip.
-func pester(t *testing.T, script string) *traffic {
+func pester(t *testing.T, script string) *traffic { return pesterSome(t, 1, script) }
+
+func pesterSome(t *testing.T, coordinators int, script string) *traffic {
 	w := newTraffic(t, protocol.Payouts)
 	w.perSecond, w.space = 100, 3_600
-	w.join(0, func(l *LedgerConfig) { *l = DefaultConfig().Ashgrove })
+	for range coordinators {
+		w.join(0, func(l *LedgerConfig) { *l = DefaultConfig().Ashgrove })
+	}
 	w.run(3*w.blockTime, nil)
 	for _, letter := range script {
 		w.stranger = func(block uint64) (taken uint64) {
@@ -625,9 +629,15 @@ func TestACoordinatorUsesTheRoomAfterThreeFullBlocks(t *testing.T) {
 	for _, script := range []string{"fff..", "fffdfffd", "fffpfpfpfp"} {
 		t.Run(script, func(t *testing.T) {
 			t.Parallel()
-			knownbug.Expect(t, "coordinator-41", "a signed transfer waited", pester(t, script).lateness())
+			must.NoError(t, pester(t, script).lateness())
 		})
 	}
+}
+
+// Both give way at once, so their batches must not alternate in the block that has room.
+func TestTwoCoordinatorsUseTheRoomAfterThreeFullBlocks(t *testing.T) {
+	t.Parallel()
+	must.NoError(t, pesterSome(t, 2, strings.Repeat("fffd", 3)).lateness())
 }
 
 // Just after the short block, the backlog is small enough for the slow standby too.
@@ -738,9 +748,7 @@ func TestTheTipStaysLevelInBlocksThatAreFarTooSmall(t *testing.T) {
 	for range 2 {
 		w.join(0, func(l *LedgerConfig) { l.MaxTxGas = 1 << 24 })
 	}
-	var found error
 	if w.run(25*w.blockTime, nil); w.highestTip > 3e9 {
-		found = fmt.Errorf("the tip rose to %d wei", w.highestTip)
+		t.Errorf("the tip rose to %d wei", w.highestTip)
 	}
-	knownbug.Expect(t, "coordinator-24", "the tip rose", found)
 }

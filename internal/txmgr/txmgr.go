@@ -282,7 +282,7 @@ func (s *Sender) CancelCalls(ctx context.Context, gas uint64) {
 		}
 		if _, err := s.Replace(ctx, calls[0], s.Address(), nil, gas); err != nil {
 			delete(s.offers, calls[0])
-		} else if len(calls) > GroupAfter {
+		} else if len(calls) > 1 {
 			group := s.Group()
 			for i := 1; i < len(calls) && !group.IsFull(); i++ {
 				_ = group.Replace(calls[i], s.Address(), nil, gas) // Whatever fails here has its turn in the loop.
@@ -290,6 +290,17 @@ func (s *Sender) CancelCalls(ctx context.Context, gas uint64) {
 			_, _ = group.Submit(ctx)
 		}
 	}
+}
+
+// Underbid has send's transactions go behind all that are pending, at that percentage of the market rate. Any
+// at the market rate comes before them, and below 89 it also replaces them without a surcharge.
+func (s *Sender) Underbid(percent int64, send func()) {
+	defer func(premium int64) { s.premium = premium }(s.premium)
+	for s.offers[s.next] != nil && len(s.offers[s.next].Data()) == 0 {
+		s.next++
+	}
+	s.premium = par * percent / 100
+	send()
 }
 
 // BumpFee raises the fees of later transactions by half, which is more than any node asks for a replacement.
