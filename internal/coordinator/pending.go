@@ -45,6 +45,8 @@ type pendingTx struct {
 	isOffer bool
 	// isUnderbid means that it was sent after giving way, for the room that the rival might leave.
 	isUnderbid bool
+	// wasRisked means that it went in place of a simulation that the node had failed.
+	wasRisked bool
 	// done records whether anyone had delivered the batch's entries by the time that its nonce was used.
 	done bool
 }
@@ -97,7 +99,9 @@ func (r *Relayer) reconcile(included uint64, areSignaturesVoid bool, now time.Ti
 		if byOthers -= min(mined.size(), byOthers); !mined.done || wasAnyRefused {
 			r.failedAt = r.head.Hash
 		}
-		r.simulateNext = !mined.done && (r.simulateNext || !mined.isEarly)
+		// A rival may have done the work, so only the receipt shows that the Vault can pay again.
+		isCleared := mined.done && r.options.Route.Direction != protocol.Payouts
+		r.simulateNext = (r.simulateNext && !isCleared) || (!mined.done && !mined.isEarly)
 		r.pending, r.mined = slices.Delete(r.pending, 0, 1), append(r.mined, mined)
 	}
 	r.simulateNext = r.simulateNext || endsInAbandoned || wasAnyRefused // Other successes prove nothing.
@@ -322,6 +326,9 @@ func (r *Relayer) applyReceipt(tx pendingTx, receipt ethrpc.Receipt, isLast bool
 			r.failover.takeOver(receipt.Block)
 			r.abandon()
 		}
+		if tx.wasRisked && receipt.Block == r.head.Number && r.failedAt != r.head.Hash {
+			r.simulateNext = false
+		}
 		r.deliveredAt = receipt.Block
 		r.learnGas(tx.batch, receipt.GasUsed+r.payoutGas, r.receiptsJob.ended)
 		r.sender.DecayFee()
@@ -339,7 +346,7 @@ func (r *Relayer) applyReceipt(tx pendingTx, receipt ethrpc.Receipt, isLast bool
 		}
 	case r.status.OneDeliveryPerBlock && r.backlog > 0 && receipt.Block < r.failover.distrustUntil:
 		// This rival stopped when we last left it the work. A backlog has no blocks to spare for finding that out again.
-	case isLast: // A rival that won only the earlier batches has not taken over.
+	case isLast && !tx.isUnderbid: // A rival that won only the earlier batches has not taken over.
 		r.failover.lost(receipt.Block)
 	}
 }

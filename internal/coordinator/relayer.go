@@ -519,7 +519,9 @@ func (r *Relayer) send(ctx context.Context, b batch, data []byte, gas uint64, no
 	}
 	r.quietSince = now
 	isEarly := r.status.OneDeliveryPerBlock && len(r.pending) > 0
-	r.pending = append(r.pending, pendingTx{batch: b, Sent: sent, data: data, gas: gas, at: moment{now, r.announced}, isEarly: isEarly, isOffer: r.isOffering()})
+	r.pending = append(r.pending, pendingTx{
+		batch: b, Sent: sent, data: data, gas: gas, at: moment{now, r.announced}, isEarly: isEarly, isOffer: r.isOffering(), wasRisked: r.simulateNext,
+	})
 	r.options.Log.Debug("sent a batch", "tx", sent.Hash, "nonce", sent.Nonce, "entries", b.size(), "reach", b.reach)
 	return nil
 }

@@ -710,3 +710,18 @@ func TestAPartInFlightIsCountedFromARivalsDelivery(t *testing.T) {
 		t.Errorf("the next batch would start after entry %d, and the part ends at %d", got, 1+first.part)
 	}
 }
+
+// The node cannot simulate, so one batch is risked. A rival does its work, and the token is paused.
+func TestARivalsDeliveryDoesNotStandInForASimulation(t *testing.T) {
+	w := newWorld(t, protocol.Payouts, false)
+	w.destination.Revert = errors.New("connection refused")
+	w.mineSigned(1, small)
+	w.expect("0: [1 0 0]")
+	w.mineSigned(1, small)
+
+	w.destination.Revert = errors.New("execution reverted: the token is paused")
+	w.land(false, 1)
+	if err := w.step(); !errors.Is(err, w.destination.Revert) || len(w.destination.Sent) != 1 {
+		t.Fatalf("sent %d transactions, with error %v", len(w.destination.Sent), err)
+	}
+}
