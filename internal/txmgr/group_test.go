@@ -97,7 +97,7 @@ func TestGroupsSurviveLossesAndRestarts(t *testing.T) {
 // Groups are for high base fees, at which the max fee is held below the going one to leave room for replacements.
 func TestGroupsDoNotBidAgainstThemselvesAtAHighBaseFee(t *testing.T) {
 	t.Parallel()
-	for _, baseFee := range []int64{1e9, 200e9, 300e9} {
+	for _, baseFee := range []int64{1e9, 200e9, 300e9, 380e9} {
 		pool := &lossyPool{bridgetest.New(protocol.Deposits, [3]uint32{1, 1, 1}), rand.New(rand.NewPCG(1, 0)), 0.3, map[uint64]*types.Transaction{}}
 		sender, head := txmgr.New(pool, 1, evmtest.Key(1), 500), pool.Mine()
 		head.BaseFee = big.NewInt(baseFee)

@@ -227,9 +227,14 @@ func (s *Sender) send(ctx context.Context, nonce uint64, to *common.Address, dat
 	if !s.CanPayBaseFee() {
 		return Sent{}, fmt.Errorf("the base fee of %s wei is more than max_fee_gwei allows; waiting for it to fall", s.head.BaseFee)
 	}
+	fees := func() (tip, feeCap *big.Int) {
+		if to != nil && s.isStranded(nonce, *to, data, gas) {
+			return s.stranded[nonce].GasTipCap(), s.stranded[nonce].GasFeeCap()
+		}
+		return s.feesFor(nonce, gas)
+	}
 	for attempt := 1; ; attempt++ {
-		tx, err := s.submitter.submit(ctx, s.head, types.DynamicFeeTx{Nonce: nonce, Gas: gas, To: to, Data: data},
-			func() (*big.Int, *big.Int) { return s.feesFor(nonce, gas) })
+		tx, err := s.submitter.submit(ctx, s.head, types.DynamicFeeTx{Nonce: nonce, Gas: gas, To: to, Data: data}, fees)
 		switch {
 		case err == nil:
 			s.next, s.offers[nonce], s.floors[nonce] = max(s.next, nonce+1), tx, tx
