@@ -263,7 +263,9 @@ func (r *Relayer) adopt(head ethrpc.Header, status bridge.Status, included uint6
 
 	areSignaturesVoid := status.Epoch != before.Epoch || status.Threshold != before.Threshold || !slices.Equal(status.Signers, before.Signers)
 	hasGoneBack := !before.Consumed().Within(status.Consumed())
-	r.simulateNext = r.simulateNext || hasGoneBack // A batch that had succeeded may have reverted on the new branch.
+	if hasGoneBack { // A batch that had succeeded may have reverted on the new branch.
+		r.simulateNext, r.failedAt = true, head.Hash
+	}
 	if !r.isRunning() || !r.sender.CanPayBaseFee() || areSignaturesVoid || hasGoneBack {
 		r.failover.forget()
 	}

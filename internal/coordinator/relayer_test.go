@@ -725,3 +725,21 @@ func TestARivalsDeliveryDoesNotStandInForASimulation(t *testing.T) {
 		t.Fatalf("sent %d transactions, with error %v", len(w.destination.Sent), err)
 	}
 }
+
+// On the new branch a rival makes one payout and spends the bucket, the token is paused, and our batch reverts.
+// The next could not be simulated at that head.
+func TestARivalsDeliveryProvesNothingAfterAReorg(t *testing.T) {
+	w := newWorld(t, protocol.Payouts, false)
+	w.mineSigned(2, small)
+	w.expect("0: [2 0 0]")
+	w.land(true, 2)
+	w.expect()
+
+	w.destination.Rewind(1)
+	w.destination.Revert = errors.New("execution reverted: the token is paused")
+	w.destination.Consume(w.source.Outbox(1))
+	w.destination.Status.Cursors[0].BlockNumber, w.destination.Status.Allowance.BurstRoom = w.relayer.head.Number, counts{}
+	w.destination.Mine()
+	w.sign(0, 1, 2)
+	w.expect()
+}

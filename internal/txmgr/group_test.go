@@ -11,6 +11,7 @@ import (
 	"github.com/ethereum/go-ethereum/core/types"
 
 	"trestle.example/trestle/internal/bridge/bridgetest"
+	"trestle.example/trestle/internal/ethrpc"
 	"trestle.example/trestle/internal/evmtest"
 	"trestle.example/trestle/internal/must"
 	"trestle.example/trestle/internal/txmgr"
@@ -115,5 +116,42 @@ func TestGroupsDoNotBidAgainstThemselvesAtAHighBaseFee(t *testing.T) {
 				t.Fatalf("at a base fee of %d wei, nonce %d tips %s wei", baseFee, nonce, tx.GasTipCap())
 			}
 		}
+	}
+}
+
+// rounds counts the round trips that transactions take.
+type rounds struct {
+	*bridgetest.FakeChain
+	count int
+}
+
+func (r *rounds) Send(ctx context.Context, tx *types.Transaction) error {
+	r.count++
+	return r.FakeChain.Send(ctx, tx)
+}
+
+func (r *rounds) Parallel(ctx context.Context, tasks ...ethrpc.Task) error {
+	defer func(before int) { r.count = min(r.count, before+1) }(r.count)
+	return bridgetest.InTurn(ctx, tasks...)
+}
+
+// A distant coordinator has one block in which to cancel its batches, and to send them again for less.
+func TestCallsAreCancelledTogetherAndUnderbidBehindThat(t *testing.T) {
+	t.Parallel()
+	ledger := &rounds{FakeChain: bridgetest.New(protocol.Deposits, [3]uint32{1, 1, 1})}
+	sender := txmgr.New(ledger, 1, evmtest.Key(1), 500)
+	must.Get(sender.Observe(t.Context(), ledger.Mine()))
+	send := func() { must.Get(sender.Send(t.Context(), common.Address{}, []byte{1}, 50_000)) }
+	for range 10 {
+		send()
+	}
+	ledger.count = 0
+	if sender.CancelCalls(t.Context(), 21_000); ledger.count != 2 {
+		t.Errorf("cancelling took %d round trips", ledger.count)
+	}
+	sender.Underbid(75, send)
+	send()
+	if low, next := ledger.Sent[20], ledger.Sent[21]; low.Nonce() != 10 || low.GasTipCap().Int64() != 75e7 || next.GasTipCap().Int64() != 1e9 {
+		t.Errorf("nonce %d tipped %s wei, and the next %s", low.Nonce(), low.GasTipCap(), next.GasTipCap())
 	}
 }
