@@ -1,15 +1,20 @@
-Status: open
+Status: fixed
 Test: go test ./internal/coordinator -count 1 -run '^TestTheTipStaysLevelInBlocksThatAreFarTooSmall$'
 
-# While blocks are far too small for the traffic, two coordinators outbid each other
+# While blocks were far too small for the traffic, two coordinators outbid each other
 
-**How it shows.** In a model whose blocks hold 42% or 58% of the releases, the tip reaches `max_fee_gwei`, or over a quarter of it, within 80 blocks. It did so before the fix of [coordinator-15](bug-coordinator-15.md) too. Delivery goes on.
+**How it showed.** In a model whose blocks hold 42% or 58% of the releases, the tip reaches `max_fee_gwei`, or over a quarter of it, within 80 blocks. It did so before the fix of [coordinator-15](bug-coordinator-15.md) too. Delivery goes on.
 
 **Cause.** A coordinator gives way only to a rival that does half of the work. It outbids one that does less, since a stranger could otherwise hold it off with a token delivery. Here its twin does less although it fills the block.
 
-**Why it is open.** A second reading had a coordinator give way to any rival that delivers 16 entries in a second full block. That passes this test, but lets a stranger who fills every other block hold releases to an eighth
-of the traffic, instead of the half that [coordinator-27](bug-coordinator-27.md) then allowed. Late releases are worse than wasted gas, so it was not kept. Comparing the rival with the coordinator's own last full block would let a stranger use one nearly empty block to excuse a slow pace, which would trade wasted gas for late releases.
+**Fix.** It also gives way to a rival whose deliveries, at `gas_per_entry`, come to three quarters of the gas that the block used. A stranger who fills a block with anything else does not qualify.
 
-**Until then.** Stop the standby until the backlog has cleared.
+**Test.** It was an expected failure, and passes.
 
-**Tried against it.** A further reading ran the test after the fix of [coordinator-27](bug-coordinator-27.md), and with each of the two rules that [coordinator-41](bug-coordinator-41.md) describes. The tip reached `max_fee_gwei` all three times. It built no rule aimed at this bug.
+**Cost.** None was measured. By reading, where payouts cost far less than `gas_per_entry`, a rival qualifies with a smaller part of the block, and is then matched instead of outbid.
+
+**Tried against it.** Twins and slow rivals in blocks that hold 35% to 58% of the traffic, at three distances, for 20 or 40 blocks. The tip stayed under 4.7 gwei, where it had reached 500, and they delivered as much or more.
+Four runs of 100 blocks ended under 2.5 gwei. For these the model sent a group in one round trip. If each transaction takes its own, twins 500 ms away fall behind the blocks, and their tips still rose to 83 gwei, against 500.
+A stranger who fills blocks while delivering a third of the traffic is outbid just as before.
+
+An earlier rule was dropped: giving way to any rival that delivers 16 entries in a second full block let a stranger hold releases to an eighth of the traffic.

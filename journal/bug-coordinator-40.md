@@ -18,3 +18,6 @@ the highest tip in 100 runs was 15 gwei, where 1 gwei was the going rate. With a
 A further reading found that the fix did nothing at the high base fees that groups are for. The max fee is then held to two thirds of its ceiling, so it never counted as the going one, and at 200 gwei the tip reached `max_fee_gwei`.
 The comparison is now with what a new transaction would offer. `TestGroupsDoNotBidAgainstThemselvesAtAHighBaseFee` failed without that.
 A last reading, of that change alone, found nothing.
+A later attack sent 100 calls as a coordinator does, one alone and then a group, with up to three tenths lost, five base fees, drift, and a node that forgets. Every call that was reported as sent was in the mempool.
+It found that a stranded call was still replaced when it went alone. At 380 gwei of a `max_fee_gwei` of 500, one replacement takes the tip to that limit. Such a call now goes unchanged too, and the test's case of 380 gwei failed without that.
+If the base fee also moves, from 330 gwei, replacements are needed and the tip still reaches the limit, as it is meant to where an offer cannot be replaced again. At 250 gwei or less no tip exceeded 2.2 gwei.

@@ -1,9 +1,9 @@
-Status: open
-Test: go test ./internal/coordinator -count 1 -run '^TestACoordinatorUsesTheRoomAfterThreeFullBlocks$'
+Status: fixed
+Test: go test ./internal/coordinator -count 1 -run '^Test(ACoordinatorUses|TwoCoordinatorsUse)TheRoomAfterThreeFullBlocks$'
 
-# After three full blocks, a coordinator leaves room unused for a stranger that lags
+# After three full blocks, a coordinator left room unused for a stranger that lags
 
-**How it shows.** In a model, a stranger outbids a lone coordinator and fills three Ashgrove blocks in a row, delivering three fifths of the traffic in each. A coordinator that competed for every block would keep each wait below to 26 s.
+**How it showed.** In a model, a stranger outbids a lone coordinator and fills three Ashgrove blocks in a row, delivering three fifths of the traffic in each. A coordinator that competed for every block would keep each wait below to 26 s.
 
 | What the stranger does next | Longest wait |
 |---|---|
@@ -14,9 +14,19 @@ Test: go test ./internal/coordinator -count 1 -run '^TestACoordinatorUsesTheRoom
 **Cause.** At the third short block the coordinator takes the stranger for its twin in blocks that are too small, and sits the next one out ([coordinator-15](bug-coordinator-15.md)). It stops doing so if that block had gas to spare
 ([coordinator-27](bug-coordinator-27.md)). But by then the block is lost, and gas used does not tell whether the coordinator's batches would have displaced what used it.
 
-**Why it is open.** Two rules were built: to give way to no rival that lags, and to give way to one only if the block also had a quarter of its deliveries from us. The first kept all three cases to 26 s, and so did the second for the first two. It was not run with the third.
-With either, twins in blocks that are too small outbid each other again: `TestTheTipStaysLevelInBlocksThatAreTooSmall` failed with a tip of 6.6 gwei. That needs no attacker, so neither was kept. Judging a block by its tips as well as its gas might cure the third case, and was not built.
+**Fix.** It still gives way, and cancels its batches. But if the rival lags, it sends them again behind the cancellations, at three quarters of the going tip, for that one block. A twin that fills the block comes first,
+and any room that is left goes to them. If one succeeds, it takes over. The next attempt replaces them at the going tip, so nothing creeps up. A standby offers 70%, because two that had both given way
+alternated in the block, and releases waited 35 s. All cancellations but the first now go in one round trip: one by one, they made the wait 34 s from 500 ms away.
 
-**Until then.** Releases catch up when the stranger stops paying for full blocks.
+**Test.** The three cases were expected failures, and pass. A fourth has two coordinators.
 
-**Tried against it.** Only the runs above. Nobody else has read them.
+**Cost.** Gas for those batches if they revert or are cancelled. With two coordinators, short runs of the stranger carried up to 8% more entries for the same deliveries. Twins 500 ms away, in blocks that hold five sixths of the traffic,
+delivered 5% less in 40 blocks and 11% more in 100.
+
+**Tried against it.** Twelve patterns of the stranger, with one coordinator and two, at three distances. The three cases now wait 26 to 28 s, and no pattern waits longer than before.
+Those that still pass 30 s have four full blocks in a row, or a stranger who fills blocks while delivering a third of the traffic, to which nobody gives way. In 96 runs of twins and slow rivals, no wait crossed 30 s that had not.
+For these runs the model sent a group in one round trip. By reading, a stranger who pads at more than three quarters of the going tip still gets that block, for nearly what it costs to outbid the coordinator.
+Nothing was played on real processes.
+
+Two earlier rules were dropped: to give way to no rival that lags, or only if the block also had a quarter of its deliveries from us. With either, twins outbid each other again.
+Judging a block by its tips was not built, since it comes a block too late for the first two cases.

@@ -16,3 +16,5 @@ The coordinator takes a batch for done if the cursors are as far as it was sure 
 
 **Tried against it.** The package's tests, the simulation's tests and 500 seeds.
 A second reading, of the change alone, found nothing.
+A later attack ran about 1,500 simulated backlogs under small burst caps, with rivals, reorgs, failing nodes, and a token that is paused every few seconds. It found two more ways to hide a revert, which are
+[coordinator-44](bug-coordinator-44.md) and [coordinator-45](bug-coordinator-45.md), and no stall.
