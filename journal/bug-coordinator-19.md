@@ -1,21 +1,23 @@
-Status: open
+Status: fixed
 Test: go test ./internal/coordinator -count 1 -run '^TestAStandbyStepsInPromptlyAfterFullBlocks$'
 
-# After full blocks, a standby steps in a block late
+# After full blocks, a standby stepped in a block late
 
-**How it shows.** In a model at peak, a short block leaves the leader most of a block behind, and it keeps pace from there. It is then lost together with its batches in the mempool, and the oldest releases wait 31 s.
+**How it showed.** In a model at peak, a short block leaves the leader most of a block behind, and it keeps pace from there. It is then lost together with its batches in the mempool, and the oldest releases wait 31 s.
 A rival can do the same on purpose. Where the leader's batches stayed in the mempool, the wait was 22 s.
 
 **Cause.** The fix of [coordinator-9](bug-coordinator-9.md) lets such a rival stay a block behind, for 16 blocks after one that had no room for the standby's batches. Without that patience, this test keeps P5.
 
-**What was tried.** P5 has room for about 3 s of it. With that, the two coordinators crowd each other again: 15% were carried twice, and releases waited 34 s with no failure at all. That is worse, so the patience stays.
+**Fix.** A passive standby learns of the loss only from the block that lacks the batches, which is too late for a release that had waited 6 s at the block before. So during that patience, if the backlog at a head
+is three eighths of a block's traffic or more, the standby sends it once, at the lower tip of [coordinator-41](bug-coordinator-41.md). A leader that fills the block comes first, and the copies are cancelled at the next head. If one succeeds, the standby takes over.
 
-The fix of [coordinator-18](bug-coordinator-18.md) took 3 s off, by wasting no space at the takeover. In blocks with 11% to spare the wait is now 29 s at most. A passive standby learns of the loss only from the block that
-lacks the batches, so it cannot save a release that has waited 6 s at the block before. It would have to keep copies in the mempool below the leader's tip, and cancel and renew them in every block.
+**Test.** It was an expected failure, and passes.
 
-A second reading built that, at three quarters of the going tip. It passed this test, and changed no wait in 90 cases of two coordinators. It was not kept, because it helps only if the next block takes that lower tip.
-The model's blocks take any, but a block that others fill does not, and there it would only add a cancellation for each batch in each block.
+**Cost.** While the leader is that far behind, each block has an empty transaction for each copy, or its revert. A review once rejected such copies for that cost, when they were of all the work.
 
-**Until then.** The standby takes over by itself, one block later than usual.
+**What is left.** By reading, the copies help only if the block takes their tip, 70% or 75% of the going one. If others fill it at a tip between that and the going one, the old wait returns. The model has no such market.
 
-**Tried against it.** A second reading lost the leader at five moments, from 26 s to 110 s after the short block. Each time the longest wait was 34 s, before that fix, and the standby had caught up a minute later. It tried no other fix.
+**Tried against it.** The leader was lost at four moments, after two kinds of short block, with 3% and 12% to spare, at two distances. The longest wait fell from 32 s to 27 s, and none rose. Of 52 other runs, of strangers,
+twins and slow rivals, one changed: twins in blocks that are too small delivered 2% less, at a lower tip. For these runs the model sent a group in one round trip. Nothing was played on real processes.
+
+Two other fixes failed. With only 3 s of patience, 15% were carried twice, and releases waited 34 s with no failure at all. With copies of all the work in all 16 blocks, up to 42% were carried twice.

@@ -688,7 +688,7 @@ func TestAStandbyStepsInPromptlyAfterFullBlocks(t *testing.T) {
 	w.mempool = slices.DeleteFunc(w.mempool, func(tx queuedTx) bool { return tx.from == w.peers[leader] })
 	w.peers, w.space = slices.Delete(w.peers, leader, leader+1), 0
 	w.run(time.Minute, nil)
-	knownbug.Expect(t, "coordinator-19", "a signed transfer waited", w.lateness())
+	must.NoError(t, w.lateness())
 }
 
 func TestScaleTenPeaksNeedNoSetting(t *testing.T) {
