@@ -31,3 +31,5 @@ That alone caught a slow coordinator less often than before, so a near one may n
 The first is now a planted bug. The seed and the story are unchanged, but a `flood` takes another course from its first added step.
 
 **Cost.** None in the product.
+
+**Tried against it.** Seed 85004160 had failed in the same way, with a rival in every other block, and passes. There the standby leaves that rival half the pace for about 20 blocks before it takes over for good.
