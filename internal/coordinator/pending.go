@@ -138,6 +138,9 @@ func (r *Relayer) reconcile(included uint64, areSignaturesVoid bool, now time.Ti
 			r.passedOver, r.hadOurs = true, wereAnyMined
 			isOutrun := r.isKeepingUp && !wereAnyMined
 			r.hadRivals = isOutrun || hadRivals
+			if byOthers == 0 { // Otherwise it may be a twin's, which would match us in turn.
+				r.sender.DisownMedian()
+			}
 			if isOutrun {
 				r.failover.lost(r.head.Number)
 			}

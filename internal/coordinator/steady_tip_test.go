@@ -9,7 +9,7 @@ import (
 	"github.com/ethereum/go-ethereum/params"
 
 	"trestle.example/trestle/internal/ethrpc"
-	"trestle.example/trestle/internal/knownbug"
+	"trestle.example/trestle/internal/must"
 	"trestle.example/trestle/protocol"
 )
 
@@ -48,5 +48,5 @@ func TestACoordinatorKeepsUpBehindASteadyTip(t *testing.T) {
 			w.run(72*time.Second, func() bool { w.destination.MarketTip = tip; return false })
 		}
 	}
-	knownbug.Expect(t, "outside-13", "a signed transfer waited", w.lateness())
+	must.NoError(t, w.lateness())
 }

@@ -49,6 +49,7 @@ type Sender struct {
 	tipTime  uint64
 	premium  int64
 	paidTip  *big.Int // the highest of our transactions that were included since the head before
+	paidGas  uint64   // and the sum of their gas limits
 
 	// offers holds the last transaction that a node accepted for each nonce that has not been included.
 	offers map[uint64]*types.Transaction
@@ -125,10 +126,10 @@ func (s *Sender) Prepare(head ethrpc.Header) (tasks []ethrpc.Task, observe func(
 			s.next = included
 		}
 		s.head, s.included = head, included
-		s.paidTip = common.Big0
+		s.paidTip, s.paidGas = common.Big0, 0
 		for nonce, tx := range s.offers {
 			if nonce < included {
-				s.paidTip = bigMax(s.paidTip, tx.GasTipCap())
+				s.paidTip, s.paidGas = bigMax(s.paidTip, tx.GasTipCap()), s.paidGas+tx.Gas()
 			}
 		}
 		isUsed := func(nonce uint64, _ *types.Transaction) bool { return nonce < included }
@@ -325,6 +326,13 @@ func (s *Sender) RaiseToMedian(ctx context.Context) bool {
 	}
 	s.tip, s.tipTime, s.premium = paid, s.head.Time, par
 	return true
+}
+
+// DisownMedian tells RaiseToMedian that the head's median tip is not ours, if we had under half of its gas.
+func (s *Sender) DisownMedian() {
+	if s.paidGas < s.head.Gas/2 {
+		s.paidTip = common.Big0
+	}
 }
 
 // DecayFee lowers the fees a step toward the market rate. Call it when a transaction succeeded in time.
