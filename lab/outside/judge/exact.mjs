@@ -83,6 +83,7 @@ export function signaturesAreTrue(h, broke) {
 
 /** A replica may take this long to miss a signer that hangs. */
 const MISSING_MS = 10_000
+const MEASURING_MS = 1000
 
 /** docs/api.md's table of reasons. `healthIsTrue` excuses any stall with the reason `stale`, so that reason must be true. */
 export function reasonsAreTrue(h, broke) {
@@ -98,7 +99,9 @@ export function reasonsAreTrue(h, broke) {
       said[reason ?? 'none'] = (said[reason ?? 'none'] ?? 0) + 1
       if (health === 'ok' && up <= QUORUM) broke(`only ${up} signers were up`, answer)
       if (['delivery', 'cap', 'signers'].includes(reason) && up < QUORUM) broke('there was no quorum', answer)
-      if (reason === 'stale' && !answer.behind && !hasStopped(answer)) broke('it was not behind, and no ledger had stopped', answer)
+      // Just after a start, a replica has caught up and has yet to measure the backlog.
+      const isBack = wasTouched(h, [answer.by], answer.asked - MEASURING_MS, answer.at)
+      if (reason === 'stale' && !answer.behind && !hasStopped(answer) && !isBack) broke('it was not behind, and no ledger had stopped', answer)
     }
   }
   return Object.entries(said)
@@ -115,7 +118,7 @@ export function signersReturn(h, broke) {
   const stalls = h.chain.brindle
     .slice(1)
     .map(({ seen }, i) => ({ from: h.chain.brindle[i].stamp, to: seen }))
-    .filter(({ from, to }) => to - from > STALE_MS)
+    .filter(({ from, to }) => to - from > STALE_MS && to <= h.pages.at(-1).at) // Later blocks were seen only when the record was closed.
   for (const page of pages) {
     const { signer, ledger, asked, at } = page
     const from = asked - RETURNING_MS
