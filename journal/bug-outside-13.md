@@ -3,8 +3,8 @@ Test: go test ./internal/coordinator -count 1 -run '^TestACoordinatorKeepsUpBehi
 
 # In full blocks with a steady tip, releases stay a block behind and then miss the 30 s
 
-**How it showed.** It breaks T1 and T9, and needs no attacker. At 7e2611e, with 12 s blocks of 60,000,000 gas, geth's fee cap and 100 burns a second, other traffic filled every block for 14 blocks, at a tip of 20 gwei and then 5.
-The coordinators offered exactly that tip, and were a block behind in 12 of them. Twice they fell two behind, once before any coordinator was killed. The p99 was 34.5 s. Nothing was lost.
+**How it showed.** It breaks T1 and T9, and needs no attacker. At 7e2611e, with 12 s blocks of 60,000,000 gas, geth's fee cap and 100 burns a second, other traffic filled 16 blocks in a row, at a tip of 20 gwei and then 5.
+The coordinators mostly paid exactly that tip, and were behind after 12 of them. Twice they fell two blocks behind, once before any coordinator was killed. The p99 was 34.5 s. Nothing was lost.
 
 **Cause.** This is from the model and by reading, and the real run has the same pattern. If a block takes any of its batches, the coordinator bumps the rest only if the median tip is above the most that it *paid* in that block
 (`RaiseToMedian`, `paidTip`). One old batch with a high tip thus hides that the pending ones offer no more than the median, which loses to older transactions, or even less, once the node's suggestion has replaced the tip.

@@ -9,6 +9,53 @@ and each broken one is a bug.**
 
 `make check-promises` ends with a table. Put it here with the commit, and for each check that is `BROKEN` mark its row below and open a bug.
 
+**From 7e2611e to 81c5b03**, eighteen stories were played, up to five at a time on 12 cores, beside other work. The table gives each record's verdicts after the corrections of the judge below.
+It has 390,312 transfers, 486 of 486 checks kept, and 217 of 217 planted lies noticed. No run found money astray. In `peak` the p99 to the first delivery was 10.4 s for mints
+and 22.6 s for releases. To the release that survived the reorg it was 81.1 s (X7).
+
+| Story | Commit | Transfers | Checks kept | Planted lies noticed |
+| --- | --- | --- | --- | --- |
+| `outages` | 59d6a8a | 19,839 | 39 of 39 | 82 of 82 |
+| `liars` | 59d6a8a | 6,533 | 29 of 29 | 2 of 2 |
+| `obstacles` | 7e2611e | 11,676 | 32 of 32 | 8 of 8 |
+| `changes` | 7e2611e | 26,294 | 32 of 32 | 19 of 19 |
+| `theft` | 7e2611e | 10,159 | 17 of 17 | 17 of 17 |
+| `upheaval` | 7e2611e | 8,439 | 17 of 17 | 7 of 7 |
+| `partitions` | 7e2611e | 17,818 | 35 of 35 | 12 of 12 |
+| `rivals` | 7e2611e | 18,722 | 28 of 28 | 4 of 4 |
+| `flood` | 7e2611e | 11,936 | 29 of 29 | 4 of 4 |
+| `relapse` | 7e2611e | 9,225 | 16 of 16 | 6 of 6 |
+| `deceit` | 7e2611e | 9,013 | 31 of 31 | 13 of 13 |
+| `hog` | 7e2611e | 5,761 | 29 of 29 | 2 of 2 |
+| `debts` | 7e2611e | 6,314 | 16 of 16 | 7 of 7 |
+| `move` | 7e2611e | 6,295 | 17 of 17 | 12 of 12 |
+| `fees` | 7e2611e | 44,447 | 31 of 31 | 3 of 3 |
+| `regrowth` | 7e2611e | 11,524 | 28 of 28 | 7 of 7 |
+| `blackout` | 59d6a8a | 12,946 | 31 of 31 | 10 of 10 |
+| `peak` | 81c5b03 | 153,371 | 29 of 29 | 2 of 2 |
+
+Other runs at 7e2611e broke promises:
+
+| Run | What broke |
+| --- | --- |
+| `blackout` | S3: thawed signers said `signing` 39 blocks behind their nodes ([outside-11](bug-outside-11.md)) |
+| A script in which the base fee outgrows a batch | K12: the account's next payment waited behind it ([outside-10](bug-outside-10.md)) |
+| A script with full blocks of 12 s and a rising tip | T1: a p99 of 72 s for releases ([outside-12](bug-outside-12.md)) |
+| The same with a steady tip | T1: a p99 of 34.5 s ([outside-13](bug-outside-13.md)) |
+
+The scripts are not in the repository. In the last, the check's own batches kept naming a history that a reorg had dropped, so an eighth of its deposits reverted.
+
+These failures were the check's own. Each was traced, and its record judged again.
+
+- The judge did not know shorter branches well enough. It dated a new head by the orphan of that height, held a restarted signer to a height that had been given up, and took settled checkpoints above the head for a gap.
+  That failed `regrowth`, and the last also `flood`. Each correction has a planted lie.
+- The first `blackout` charged one outage for the next.
+- Two of the new rules were too tight, for a distant signer that waits for logs and for a replica in its first second. A third missed its planted lie in a record's last seconds.
+- At 7e2611e, `outages` had the contracts of one commit and the check of a later one, and `liars` did not start. Both were played again.
+
+The judge is also stricter. It allowed every answer 5 s, any stall with the reason `stale`, a signer to abstain for ever, a denial before the reorg that dropped the transaction, and any silence while a branch regrew.
+K15, K16, Q16, Q17 and S6 are now judged. It still times no refund or debt, and no transfer in `partitions` or `flood`. Timed apart, no entry of `partitions` waited 30 s, and in `flood` only deposits in and behind the 48,000 did, for up to 99 s.
+
 **At 1a6bc76**, all fifteen stories were played, with 319,233 transfers. They kept 345 of 346 checks, and the judge noticed all 197 planted lies. In `peak` the p99 to the
 first delivery was 13.2 s for mints and 14.4 s for releases. To the release that survived the reorg it was 79.7 s (X7). Other work shared the machine for parts of the run.
 
@@ -109,6 +156,9 @@ Unless their plots say otherwise, the others have 1 s blocks and 20 + 20 transfe
 | `hog` | Brindle's burst cap holds back 500 large deposits. For 50 s a rival outbids the coordinators in every block, with that lane's checkpoint alone |
 | `debts` | Three keys deliver a true deposit under another number, and its refund is parked beside a forged payout. Everyone is asked about it before, between and after the two ends' repairs. A signer is rotated while two are out, and another's record is damaged. A debt is paid in parts. A stolen admin is replaced, against a counter-proposal |
 | `move` | The bridge moves under traffic to a successor with fees and a finality tag, which a proxy gives each node. `deploy` is given bad plans, and is killed. The successor's services are killed and wiped, the tag stops, and Ashgrove is reorganised 34 blocks deep. At the end three keys rob the successor |
+| `fees` | With 2 s blocks, 60 + 60 transfers a second and geth's fee cap, strangers drive the base fees to 400 and 120 gwei, and then to 650. A payment that the fee has outgrown is retried, the SDK sends batches of 500, and `relay` delivers with no coordinator |
+| `regrowth` | With 9 s blocks, Ashgrove goes three times to a branch that is five blocks shorter, while final deposits wait for the coordinators or the signers. Once, three signers restart on it |
+| `blackout` | With 2 s blocks, all five signers are killed for 75 s and frozen for 40 s, and three are wiped. Users pay and ask meanwhile, also through a hanging and a lagging node, and a replica is wiped |
 | `peak` | 300 + 300 transfers a second for four minutes, a third of them single, with 12 s blocks on Ashgrove. One signer is dead, and another's nodes are 40 s behind through a reorg of six blocks. Leaders, coordinators, replicas and the monitor fail in turn. Then all validators are killed |
 
 ## The list
@@ -142,19 +192,23 @@ a test of one case broke many such rows. **Open** names the bugs of [the README]
 | M19 | Each lane's fee is exact and goes to the fee recipient. The payout rules can follow a costlier token | IOutbox, IVault | a wrong fee passes, or the Vault locks |  |  | The fees held: `move`. Not from outside: the lab's token has one cost. See `contracts/test` |
 | M20 | A debt is paid within the caps, in parts if need be, and its payouts are `owed` until the last | SECURITY, IVault, client.md | a part exceeds a cap, the parts do not add up, or a payout is called paid sooner |  |  | Held: `debts`, `obstacles` |
 | M21 | No cap can be set so low that the largest transfer never fits | the brief, IInbox | such a cap is accepted |  |  | Held: `debts` |
+| M22 | A deposit has an hour, or the lifetime that it names, of at least 15 minutes. After that it is refunded and never minted | the brief, client.md, IMinter | one is minted late, or refunded as expired sooner | X9 |  | Expiry held with the clock moved: `outages`. No story lasts 15 minutes. See `contracts/test` |
+| M23 | Neither the signers nor the admin can take, mint or freeze a holder's tokens at once, and a relayer never gets a refund | SECURITY | such a call passes, or a refund goes to another than the owner |  |  | Held: the calls in `outages`, and the refunds of gasless orders in every story |
 
 ### Time
 
 | ID | Promise | Made in | False if | Limits | Before | Now |
 | --- | --- | --- | --- | --- | --- | --- |
-| T1 | With three honest signers up, the p99 from finality is under 30 s at peak | the brief, README P5 | it is not, in a stretch with three up | X5 X6 X7 | **Broken** (C1, C2, C7, F7) | Held in `peak`, to the first delivery. With short blocks it held to the surviving one: `outages`, `liars`, `changes`, `rivals`. **Open** with one good node against one liar ([rpc-20](bug-rpc-20.md)). **Open** after a reorg if blocks are also late ([F7](bug-F7.md)). **Open** for mints at a high base fee on Brindle, or from afar ([coordinator-32](bug-coordinator-32.md), [coordinator-31](bug-coordinator-31.md)) |
+| T1 | With three honest signers up, the p99 from finality is under 30 s at peak | the brief, README P5 | it is not, in a stretch with three up | X5 X6 X7 | **Broken** (C1, C2, C7, F7) | Held in `peak`, to the first delivery. With short blocks it held to the surviving one: `outages`, `liars`, `changes`, `rivals`, and at a fifth of peak under high base fees in `fees`. **Open** with one good node against one liar ([rpc-20](bug-rpc-20.md)). **Open** after a reorg if blocks are also late ([F7](bug-F7.md)). **Open** for mints at a high base fee on Brindle, or from afar ([coordinator-32](bug-coordinator-32.md), [coordinator-31](bug-coordinator-31.md)). **Broken** at 7e2611e in full blocks with a steady tip ([outside-13](bug-outside-13.md)). **Open** behind a tip that keeps rising ([outside-12](bug-outside-12.md)) |
 | T2 | One lagging node, or a lying, hung or dead signer, costs no wait | the brief, coordinator.md | T1 fails in that stretch | X5 | Held | Held: `liars`, `peak`. A coordinator's node that misstates its state costs up to 15 s, and T1 held in `deceit` ([rpc-4](bug-rpc-4.md)) |
 | T3 | A standby steps in when the other does less than it would | coordinator.md | T1 fails with a slow or dead first coordinator |  | **Broken** (C7) | Held: `rivals`, `outages` |
 | T4 | Otherwise the bridge is late or paused, never wrong, and resumes by itself | the brief, README | M1 to M6 fail in an outage, or it does not drain afterwards |  | **Broken** (C1) | Held in every story. For a move under a token that limits a transfer's size, see the tests of [contracts-11](bug-contracts-11.md). In the simulation, one seed did not resume in time after a reorg to a shorter branch: [signer-16](bug-signer-16.md), fixed |
-| T5 | With no coordinator, `relay` delivers | SECURITY, client.md | the transfer does not end |  | Held | Held: `obstacles` |
-| T6 | Nobody without a key can stop or starve the bridge | SECURITY, signer.md, coordinator.md | T1 fails under a rival, a bad node or a stranger's connections |  |  | Held: `rivals`, `deceit`, and `hog` for a rival behind a backlog. A full mempool and a greedy client of the API rest on their packages' tests. **Open** for the Minter at a high base fee, in small blocks or from afar ([contracts-21](bug-contracts-21.md), [coordinator-31](bug-coordinator-31.md)) |
+| T5 | With no coordinator, `relay` delivers | SECURITY, client.md | the transfer does not end |  | Held | Held: `obstacles`, and under a fee cap at 250 and 65 gwei in `fees` |
+| T6 | Nobody without a key can stop or starve the bridge | SECURITY, signer.md, coordinator.md | T1 fails under a rival, a bad node or a stranger's connections |  |  | Held: `rivals`, `deceit`, and `hog` for a rival behind a backlog. A full mempool and a greedy client of the API rest on their packages' tests. **Open** for the Minter at a high base fee, in small blocks or from afar ([contracts-21](bug-contracts-21.md), [coordinator-31](bug-coordinator-31.md)), and for the Vault behind a rising tip ([outside-12](bug-outside-12.md)) |
 | T7 | Each step has a bounded cost: no block, backlog, age or provider's limit stops a service | the manuals, [step-costs.md](step-costs.md) | a service does not get past one |  |  | Held for one block and a provider's limits: `flood`, `relapse`. Not from outside: a year of history. See the `TestScale…` tests |
-| T8 | A coordinator learns gas and fees, fits a node's fee cap, and splits what does not fit | coordinator.md, chains.md | delivery does not resume after a repricing, a fee spike or a token's pause | X22 |  | Held for a paused token under a fee cap: `rivals`. Not from outside: the stand-in ledgers cannot be repriced. See `TestRealChains` |
+| T8 | A coordinator learns gas and fees, fits a node's fee cap, and splits what does not fit | coordinator.md, chains.md | delivery does not resume after a repricing, a fee spike or a token's pause | X22 |  | Held for a paused token under a fee cap: `rivals`. Held for base fees of up to 400 and 120 gwei, and after a spike: `fees`. Not from outside: the stand-in ledgers cannot be repriced. See `TestRealChains` |
+| T9 | A coordinator outbids whatever fills the blocks, up to `max_fee_gwei`. Above that it waits, and resumes when the fee falls | coordinator.md, chains.md | T1 fails behind a tip that it could beat, or after a spike |  |  | Held for a spike to 650 gwei: `fees`. **Broken** at 7e2611e in full blocks with a steady tip ([outside-13](bug-outside-13.md)). **Open** behind a tip that keeps rising ([outside-12](bug-outside-12.md)). No story in the repository fills 12 s blocks |
+| T10 | What is still final after a reorg to a shorter branch is delivered in time | README P5, signer.md | T1 fails while the branch regrows | X1 |  | Held: `regrowth`, after [signer-16](bug-signer-16.md) |
 
 ### Failing nodes
 
@@ -167,8 +221,9 @@ a test of one case broke many such rows. **Open** names the bugs of [the README]
 | N5 | Blocks resume within 5 s of losing a validator. With two out, nothing is accepted | ledgers.md | the gap is longer, or a reply in the outage accepts one |  | Held | Held in every story. One costly transaction, which no story sends, has a test of its own ([ledgers-4](bug-ledgers-4.md), [ledgers-15](bug-ledgers-15.md)) |
 | N6 | A bad config, disk or peer makes a process exit or abstain, with its data intact | ledgers.md, signer.md | it panics, or the data is gone |  | Not checked | Held for a folder in use and a damaged record: `debts`. Not from outside: a full disk needs a file system of its own, and a bad peer the ledger's wire format. See the packages' tests |
 | N7 | One wrong clock stops no ledger and no signer. Published blocks and a signer's record outlast a loss of power | ledgers.md, signer.md | blocks or signatures stop, or something synced is gone |  |  | Not from outside: one machine has one clock, and SIGKILL keeps the page cache. See `lab/ledger` and `internal/signer` |
-| N8 | A replica or a command fails to answer only for a cause that its manual names. One node of three that is lost or lies is none | api.md, client.md, audit.md | there is a 503, a "cannot tell", or a wait of over an Ashgrove block and 6 s, with no such cause in the last 5 s |  |  | **Broken** at e7ea31b ([outside-6](bug-outside-6.md)). Broken again beside a hung node, and fixed ([outside-9](bug-outside-9.md)). Held at 1a6bc76. Judged in every story but `move`, with near nodes, and with 3 s more while one hangs. See [the last runs](#the-last-runs) |
+| N8 | A replica or a command fails to answer only for a cause that its manual names. One node of three that is lost or lies is none | api.md, client.md, audit.md | there is a 503, a "cannot tell", or a wait of over an Ashgrove block and 6 s, with no such cause in the last 5 s |  |  | **Broken** at e7ea31b ([outside-6](bug-outside-6.md)). Broken again beside a hung node, and fixed ([outside-9](bug-outside-9.md)). Held in [the last runs](#the-last-runs), within X26. Judged in every story but `move`, with near nodes, and with 3 s more while one hangs |
 | N9 | One node of three cannot omit, invent or alter anything in an answer | SECURITY, api.md, client.md, audit.md | a status, balance, quote or verdict follows the liar, or an order is called sent | X25 |  | **Broken** at e7ea31b ([rpc-5](bug-rpc-5.md)). Held since: `deceit` |
+| N10 | A transaction that a ledger refuses is never included, and one that a reorg dropped never returns | ledgers.md | it is in a block |  |  | Held for dropped ones in every story. The wallets offer a refused one again, so for those see `lab/ledger` |
 
 ### Signers
 
@@ -176,9 +231,11 @@ a test of one case broke many such rows. **Open** names the bugs of [the README]
 | --- | --- | --- | --- | --- | --- | --- |
 | S1 | A signer signs only what is final on its own node | the brief, signer.md | a checkpoint that it serves is false or early |  | Held | Held in the stories without an incident |
 | S2 | It halts on a too-deep reorg and only then, stays so, and takes up the repair | signer.md | its feed's state does not match the reorgs | X13 | Held | Held: `upheaval`, and no false halt in any other |
-| S3 | `signing` means caught up. After a wipe it signs the same checkpoints | the brief, signer.md | its feed's height is behind the ledger's | X5 | **Broken** (A14) | Held after each restart and wipe, and against its own node throughout. No story has a long freeze ([outside-4](bug-outside-4.md), fixed) |
+| S3 | `signing` means caught up. After a wipe it signs the same checkpoints | the brief, signer.md | its feed's height is behind the ledger's | X5 | **Broken** (A14) | Held after each restart and wipe. **Broken** at 7e2611e after a freeze of 40 s, and fixed ([outside-4](bug-outside-4.md), [outside-11](bug-outside-11.md)). Held since: `blackout` |
 | S4 | It serves a checkpoint until that is settled. It has no peers, and its feed leaks no paths | signer.md | a feed has a gap | X24 | Held in part | Serving held, in `peak` too after [outside-2](bug-outside-2.md). A client cannot see the rest. Fixed for recent heights whose state timed out ([outside-8](bug-outside-8.md)) |
 | S5 | Lane checkpoints are true and final, and none that is needed is left out | signer.md | one is false, early or missing |  |  | Held in the stories without an incident |
+| S6 | It abstains only for a cause that its manual names, and resumes by itself | signer.md | a feed abstains 10 s after the last such cause |  |  | Held in every story without an incident |
+| S7 | It signs a deposit only once its Brindle node is within about 10 s of the block that made the deposit final | signer.md | a feed has one sooner |  |  | Not judged from outside. See `internal/signer` |
 
 ### Monitor, audit and recovery
 
@@ -195,6 +252,9 @@ a test of one case broke many such rows. **Open** names the bugs of [the README]
 | W9 | `audit --full` finds each past loss, and goes on from its saved place. A range is judged as of its last blocks | audit.md | a repaired theft is missing from the history, or a verdict is of other blocks |  |  | The history held: `debts`. Not from outside: the stories' ledgers are too short to interrupt a replay. See `internal/audit` |
 | W10 | The pause outbids a thief, fits a node's fee cap, and is sent again until it is final. A blind, late or dismissed monitor alerts | the brief, monitor.md | a ledger runs on after a finding, or no alert comes | X21 |  | Held under a fee cap: `relapse`. The rest has no story yet. See `internal/monitor` and `make test-timed` |
 | W11 | An admin's files for a Safe do what the command would. A key in a hardware module stays there, and a wrong PIN is offered once | admin.md, operating.md | a file does something else, or a token is locked |  |  | Not from outside: the lab's admin is one key, and it has no module. See `make test-real` |
+| W12 | One of a monitor's three nodes can neither cause a pause nor prevent one | monitor.md, SECURITY | it does either |  |  | No story yet: the lab's monitor has one node of each ledger. See `internal/monitor` |
+| W13 | An admin's command concludes nothing from nodes that are not current, but sends a pause all the same. `resume` refuses a fault or a doubt, and `endorse` what its manual does not allow | admin.md | one reports an old state, holds back a pause, resumes or signs |  |  | The refusals held: `theft`, `upheaval`, `relapse`, `move`. For stale nodes see `lab/e2e` |
+| W14 | A service that cannot do its work says why on `/readyz`, and an alert rule fires. A renewed certificate is served within a minute, and `keys new` replaces no key | operating.md, alerts.md, coordinator.md | one is ready while stuck, or a key is lost |  |  | Not from outside: no Prometheus is run. See `make test-real` and the packages' tests |
 
 ### Governance and moving
 
@@ -207,6 +267,7 @@ a test of one case broke many such rows. **Open** names the bugs of [the README]
 | G5 | New confirmations apply to later blocks only, and services take up new settings with no restart | admin.md, signer.md, monitor.md | a signature, credit or status follows another block's rule |  |  | Held: `changes` |
 | G6 | A move to a successor needs both ends drained, and keeps the token, backing, debts, references and spent caps | upgrade.md, IEndpoint | one of them is lost, or the monitor or the audit misses a loss |  |  | Held: `move`. For a loss in the handover itself see `Handover.t.sol` and `internal/monitor` |
 | G7 | Under a finality tag, nothing is delivered before its block has the tag, and a thief gets no more time | deploying.md, SECURITY | a credit precedes the tag, or a theft is paused later | X1 X21 |  | Held: `move`, where a proxy supplies the tag, and all nodes show the same one. For tags that differ see `internal/signer` and the simulation |
+| G8 | A scheduled change waits out the timelock and lapses 14 days later. At most 64 are pending, and one call cancels them all | SECURITY, admin.md | one is made early or late, or survives `cancelAll` |  |  | Held with the clock moved, and for `cancelAll`: `outages`, `changes`. For the 64 see `contracts/test` |
 
 ### Clients: the command line, Go and the SDK
 
@@ -216,16 +277,19 @@ a test of one case broke many such rows. **Open** names the bugs of [the README]
 | K2 | Trying again is always safe | the web app | the same, by any route | X16 | **Broken** (A9) | Held for the command and the SDK: `changes`. Not from outside: no browser is run. See `lab/e2e` |
 | K3 | A batch is sent once, and a retry names its transaction | client.md, sdk.md | there are two debits, or a paid batch is called unsent |  | **Broken** (A10) | Held: `changes`. |
 | K4 | Exit code 0 with `--wait` means that the recipient has it, 2 that nothing was sent, and 1 "run it again". `--final` holds | client.md | the code differs from the ledgers |  | Held | Held: `outages`, and for equal payments in `partitions` and `relapse` |
-| K5 | A stage says where the money is, and a reason what it waits for | client.md | it was not so at any time during the call | X8 X17 X20 | **Broken** (F1) | Held in every story, in `flood` too after [outside-1](bug-outside-1.md). Whether `signing` or `ready` was the right word is not judged. **Open** for a slow clock that the nodes share, while the signers are out of reach ([clients-24](bug-clients-24.md)), and for an idle ledger's nodes that are cut off with those of every signer in reach ([clients-28](bug-clients-28.md)) |
+| K5 | A stage says where the money is, and a reason what it waits for | client.md | it was not so at any time during the call | X8 X17 X20 | **Broken** (F1) | Held in every story, in `flood` too after [outside-1](bug-outside-1.md). For `signing` and `ready` see K16. **Open** for a slow clock that the nodes share, while the signers are out of reach ([clients-24](bug-clients-24.md)), and for an idle ledger's nodes that are cut off with those of every signer in reach ([clients-28](bug-clients-28.md)) |
 | K6 | "Has moved no money" is said only if it is true | client.md | it is said of a transfer that is in a block | X8 | **Broken** (F2) | Held in the stories without an incident, and through stale nodes in `partitions`. Fixed for a slow clock with nodes that lag by as much ([clients-24](bug-clients-24.md)), and for a transaction that sent nothing on a replaced branch ([clients-34](bug-clients-34.md)) |
 | K7 | `balance` and quotes are of the newest blocks, and a refused order sends nothing | client.md | they differ from the ledgers | X8 X20 | **Broken** (F1) | Held: `partitions` and `deceit`, and `debts` for refusals. Fixed for the SDK beside a node that has just been cut off ([sdk-26](bug-sdk-26.md)). **Open** for the SDK with a slow clock, and on a ledger that idles ([clients-24](bug-clients-24.md), [clients-28](bug-clients-28.md)) |
 | K8 | A reference pays once across paths: single, batched and gasless, from Go or TypeScript, at the same time, and after a move | client.md, sdk.md, IReferences | there are two debits, or a client names another payment | X16 |  | Held: `changes`, `outages`. After a move: `move` |
 | K9 | A `voided` transfer says who got the money, and in which delivery | client.md | the token's events say otherwise | X3 |  | Held: `theft`. Only the outcome `paid` occurs |
 | K10 | Smart accounts and a dollar without EIP-3009 can use every way of sending. A deposit that would expire in the queue is refused | client.md, sdk.md | one of them fails, or locks money only to refund it |  |  | Not from outside: it has only plain keys and one token. See `lab/e2e` and `make test-real` |
 | K11 | The Go client registers no HTTP handler. `trestle` links none of the lab, and has no switch to misbehave | README, client.md | the binary has one |  |  | Not from outside: it is about the code. See `TestLinksNothingFromTheLab` |
-| K12 | A retry pays if no earlier run has, whatever the fees have done since | client.md, sdk.md | it waits behind an earlier run's transaction |  |  | Not from outside: the stand-in ledgers' base fee rises only once a block has used a billion gas. See `lab/e2e/anvil`. **Open** on a node that hides its pool ([clients-13](bug-clients-13.md), [sdk-4](bug-sdk-4.md)) |
+| K12 | A retry pays if no earlier run has, whatever the fees have done since | client.md, sdk.md | it waits behind an earlier run's transaction |  |  | Held for a single payment: `fees`. **Broken** at 7e2611e behind a batch under a fee cap, and fixed ([outside-10](bug-outside-10.md)). **Open** on a node that hides its pool ([clients-13](bug-clients-13.md), [sdk-4](bug-sdk-4.md)) |
 | K13 | An amount is never rounded, and a mistake in the command line does nothing | client.md, sdk.md | another amount is sent, or the exit code is not 2 or 64 |  |  | Held for the command: `debts` |
 | K14 | The SDK takes no end from a replica that is behind, and waits only for its caller's transfers. The web app keeps each open order through a crash | sdk.md, web.md | it reports an old or another's end, or a retry gets a new reference |  |  | Not from outside: the SDK is run only to send, and no browser is. See `sdk/test` and `TestInABrowser` |
+| K15 | An answer that is not final rests on blocks that were made after the question | client.md | a status lacks a block that a node had shown before it was asked |  |  | Held for `status` in every story without an incident. Balances, quotes and audits are still allowed 5 s |
+| K16 | `ready` means that a quorum has signed, and `signing` that the feeds within reach show none | client.md, api.md | it is `ready` with no quorum up since its finality, or `signing` 5 s after three feeds served it |  |  | Held in every story without an incident, and with no signer up in `blackout` |
+| K17 | A client offers no more than `max_fee_gwei`, and fits a node's fee cap. A sponsor loses at most three reverts and ten nonces in a call | client.md, sdk.md | it pays more, or a payment that could pay the base fee is not sent |  |  | Payments, a batch of 500 and `relay` fitted the cap: `fees`. The limits themselves rest on `client` and `lab/e2e` |
 
 ### The API and the web app
 
@@ -246,6 +310,9 @@ a test of one case broke many such rows. **Open** names the bugs of [the README]
 | Q13 | A receiver that follows the manual, fed by both replicas, ends with every true event and no false one | api.md | one is missing or false after reorgs, kills and wipes |  |  | Held: `outages`, `partitions` |
 | Q14 | Nothing that the API answers can change what a wallet signs | SECURITY, web.md | an altered reply redirects money |  |  | Not from outside: no browser is run. See `web/test` |
 | Q15 | A wrong request gets a 4xx that says what to do, and never a wider search | api.md | an unknown parameter is ignored |  |  | Held for an unknown parameter: `debts` |
+| Q16 | An answer is exactly that of the blocks in `as_of`, and lacks no transfer of a block stamped before `as_of.time` | api.md | a stage or a count of confirmations is of another block |  |  | Held for look-ups of a transaction or an ID in every story without an incident |
+| Q17 | The `reason` of the health is the first that applies. It is never `ok` without a signer to spare | api.md | it is `ok` with two signers out, or `stale` of a current replica and running ledgers |  |  | Held in every story without an incident, and `quorum` in `blackout`. `stale` is allowed for a second after a replica starts. The order of the other reasons is not judged |
+| Q18 | A replica's crash loses nothing, and an index that is old or empty is rebuilt | api.md | an answer or an event is missing afterwards |  |  | Held for SQLite: `outages`. For PostgreSQL see `internal/index` |
 
 ### The project
 
@@ -253,6 +320,7 @@ a test of one case broke many such rows. **Open** names the bugs of [the README]
 | --- | --- | --- | --- | --- | --- | --- |
 | R1 | `make demo` and `make test` work from a fresh clone, and each known issue has a test that is expected to fail | README | one of them fails, or an issue has no test |  |  | Not from outside: it is about the repository. See `.ci/run` |
 | R2 | The measured figures can be repeated | README, performance.md | a scenario gives much worse ones |  |  | Not from outside: they need an idle machine and the lab's own load. `peak` gives an upper bound on the main one |
+| R3 | What chains.md and operating.md call tested is run by CI, and the source builds to the code that `deploy` sends | chains.md, operating.md, deploying.md | the test is missing, or the code differs |  |  | Not from outside: it is about the repository. See `make test-real` and `make check-bindings` |
 
 ### Limits
 
@@ -285,6 +353,7 @@ Each is an exception that a document makes or has made. One that the brief does 
 | X23 | `deploy` does not detect a token that rebases, or an idle chain that is busy when it is probed | It cannot see either | Stands |
 | X24 | A signer keeps only the newest 256 height checkpoints that have not been delivered | Not in words, but the newest and the lane checkpoints cover every entry of the others | Stands. The judge does not excuse it, and no story has such a backlog |
 | X25 | One node can show any hash as `pending` | An honest node may be the only one whose pool has a transaction, and `pending` says that no money has moved | Stands |
+| X26 | While three signers are out of reach, nothing is denied, and the client gives no balance, quote or refusal | Yes: it costs time, and no right answer | New with the fix of [clients-24](bug-clients-24.md). At 7e2611e those were given |
 
 ## An earlier run in detail
 
