@@ -28,7 +28,7 @@ func Pause(contracts []*Contract) Task {
 // Resume resumes the contracts. Unless forced, it requires that the audit passes and that any repair and the backing are final.
 //
 // SECURITY: each call names the pause that was read before the first audit, so it cannot end one that began during a wait. It also
-// names the other ledger's last pause, so that a monitor takes it for no answer to a theft that leads to a later one.
+// names the other ledger's pause of that time, so that a monitor takes it for no answer to a theft that leads to a later one.
 func Resume(bridge Bridge, contracts []*Contract, force bool) Task {
 	pauses := map[*Contract]uint64{}
 	resume := onEach(contracts, func(r *viewBatch) ([]Call, error) {
@@ -43,9 +43,14 @@ func Resume(bridge Bridge, contracts []*Contract, force bool) Task {
 			return nil, errors.New("it has been paused again since this command began: find out why, and then run this again")
 		}
 		other := bridge[r.contract.Side.Other()]
-		named, err := other.namePause(r.ctx, force)
+		named, id, err := other.namePause(r.ctx, force)
 		if err != nil && !force {
 			return nil, err
+		}
+		if first, seen := pauses[other]; err == nil && !seen {
+			pauses[other] = id
+		} else if err == nil && id > first {
+			return nil, fmt.Errorf("%s has been paused again since this command began: find out why, and then run this again", other.Side)
 		}
 		call := r.immediate(r.endpoint(), endpoint.PackResume(pause.Id, named), "resume from pause %d, paused since block %d", pause.Id, pause.PausedAt)
 		if err != nil {
@@ -71,8 +76,8 @@ func Resume(bridge Bridge, contracts []*Contract, force bool) Task {
 	}
 }
 
-// namePause names this ledger's last pause. An earlier one only answers less, so an old head will do if forced.
-func (c *Contract) namePause(ctx context.Context, force bool) (protocol.NamedPause, error) {
+// namePause names this ledger's last pause, and returns its ID. An earlier one only answers less, so an old head will do if forced.
+func (c *Contract) namePause(ctx context.Context, force bool) (_ protocol.NamedPause, id uint64, _ error) {
 	var r *viewBatch
 	if force {
 		branch, head, doubt, err := c.latest(ctx)
@@ -84,10 +89,10 @@ func (c *Contract) namePause(ctx context.Context, force bool) (protocol.NamedPau
 		r = c.read(ctx)
 	}
 	if r.err != nil {
-		return protocol.NamedPause{}, r.err
+		return protocol.NamedPause{}, 0, r.err
 	}
 	named, err := r.branch.NamePause(ctx, r.status)
-	return named, c.wrap(err)
+	return named, r.status.LastPause.Id, c.wrap(err)
 }
 
 func checkFitToResume(ctx context.Context, bridge Bridge, backedAt *ethrpc.Header) error {

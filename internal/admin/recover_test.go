@@ -269,6 +269,28 @@ func TestAForcedResumeDoesWithoutTheOtherLedger(t *testing.T) {
 	w.carryOut(theAdmin, resume)
 }
 
+func TestAForcedResumeNamesNothingOnALiarsWord(t *testing.T) {
+	w := newDeepWorld(t)
+	w.OnBoth(endpoint.PackPause())
+	began, minter := w.Brindle.Tip(), w.bridge[protocol.Brindle]
+	w.finality()
+	truth := protocol.NamePause(began.Number, 0, began.Hash)
+	honest, down := &evmtest.Node{Chain: w.Brindle.Chain}, &evmtest.Node{Chain: w.Brindle.Chain, Down: true}
+	for seed := range uint64(50) {
+		for _, third := range []*evmtest.Node{honest, down} {
+			minter.RPC = evmtest.Listed{Client: evmtest.NewLiar(honest, seed), Others: []ethrpc.Client{honest, third}}
+			ctx, cancel := context.WithCancel(t.Context())
+			if third == down { // The liar may hang.
+				time.AfterFunc(20*time.Millisecond, cancel)
+			}
+			named, _, err := minter.namePause(ctx, true)
+			if cancel(); named != truth && (third == honest || named != protocol.NamedPause{}) {
+				t.Errorf("seed %d names %x, not %x: %v", seed, named, truth, err)
+			}
+		}
+	}
+}
+
 func TestNodesThatAreCutOffLeaveNothingDone(t *testing.T) {
 	w := newDeepWorld(t)
 	w.OnBoth(endpoint.PackPause())
@@ -496,4 +518,20 @@ func TestABridgeThatNeedsARepairIsNotHandedOver(t *testing.T) {
 			w.plan(move.Drained())
 		})
 	}
+}
+
+// The audit does not show every reason to pause: a reorg may have removed the forgery, and the keys are stolen all the same.
+func TestAResumeThatWaitsDoesNotNameALaterPause(t *testing.T) {
+	vault, million := audittest.Deployment.Ashgrove, big.NewInt(int64(1_000_000*protocol.Unit))
+	w := newDeepWorld(t)
+	w.Must(w.Ashgrove.Mine(evmtest.Tx{From: vault.Bridge, To: vault.Token, Data: audittest.Dollar.PackTransfer(relative, million)}))
+	w.Must(w.mine(theAdmin, w.plan(Pause(w.ends[:1]))...))
+	w.finality()
+	w.Issue(audittest.Dollar.PackMint(vault.Bridge, million))
+	resume := Resume(w.bridge, w.ends[:1], false)
+	w.refuses(resume, "too early")
+	w.Must(w.mine(theAdmin, w.plan(Pause(w.ends[1:]))...))
+	w.finality()
+	w.refuses(resume, "brindle has been paused again")
+	w.carryOut(theAdmin, Resume(w.bridge, w.ends[:1], false))
 }
