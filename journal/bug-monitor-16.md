@@ -27,9 +27,16 @@ covers the command.
 The admin has to resume once more in three cases, each with a finding open on the other ledger, which is paused:
 
 - That pause began after the resume was prepared. Before, the resume answered a theft that the admin had not seen.
-- A reorg has replaced the pause's block, and the monitor did not see the named one after the finding. That takes a resume before the pause is final, and so before any repair.
+- A reorg has replaced the pause's block, and the monitor did not see the named one after the finding. Or a lagging node shows an orphaned pause before the named one.
 - The resume names no pause, because it was made by hand, or forced while most of the other ledger's nodes were out of reach.
 
-**Tried against it.** The tests of monitor-14, -18, -19, -20 and -23, 2,000 seeds, and the drills. Two limits are by reading. A loss on a ledger that is already in the named pause,
-which signers' keys cannot cause, is still dated by its timestamp. And if one reorg lowers or removes a ledger's resume, replaces its next pause, and adds a backdated theft, the
-other ledger is paused only once the new branch has reached the named height.
+**Tried against it.** The tests of monitor-14, -18, -19, -20 and -23, 2,000 seeds, and the drills.
+
+A second reading took out the comparison with the named pause, and this test failed. It wrote `TestRandomTheftsAndResumes`, with forgeries, losses, resumes that are prepared early, stalls with backdated
+blocks, nodes that lag or go back, restarts and wipes, but no reorgs or repairs. In 1,000 seeds no theft was left unpaused. `TestAForcedResumeNamesNothingOnALiarsWord` has one liar of three nodes, who never
+changed the name. If another node is down too, it can make the command name an earlier pause or none, which only answers less. A move to a successor was only read. It found:
+
+- Fixed: a node that goes back to an earlier pause ([monitor-30](bug-monitor-30.md)), a command that names a pause from its wait ([monitor-31](bug-monitor-31.md)), a second stall
+  ([monitor-32](bug-monitor-32.md)), and a loss in a paused Vault during an absence ([monitor-33](bug-monitor-33.md)).
+- Open, and caused by this fix: a needless pause ([monitor-35](bug-monitor-35.md)) and a late one ([monitor-36](bug-monitor-36.md)) after a reorg.
+- Open, and not cured by it: a loss on a ledger that is already paused ([monitor-34](bug-monitor-34.md)), and a loss that a hung node shows late ([monitor-37](bug-monitor-37.md)).

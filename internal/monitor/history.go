@@ -78,6 +78,7 @@ func (f *follower) replayBacking(ctx context.Context, oldest time.Time) (result 
 		}
 		b.Unreplayed, f.replay.failures = b.Unreplayed.below(after.Block.Number), 0
 		if finding, found := new(judge.NewBaseline(f.side, before)).Check(f.side, after); found && before.HasSlack() {
+			finding.Since = after.Block.Time // The loss is in this very block, even if the ledger was paused.
 			result.Findings = append(result.Findings, finding)
 		}
 	}

@@ -335,10 +335,11 @@ func (m *Monitor) raise(finding judge.Finding, now time.Time, recent bool) {
 
 func (m *Monitor) enforceBoth(ctx context.Context, now time.Time) error {
 	for _, w := range m.watchers {
+		named := protocol.NamedPause(m.watchers[w.side.Other()].bookmark.Named)
 		if w.outbox != nil && !w.state.Paused {
-			m.incidents.NoteRunning(w.side, w.state.Block.Time)
+			m.incidents.NoteRunning(w.side, w.state, named)
 		} else if w.outbox != nil {
-			m.incidents.NotePause(w.side, w.state, w.pausedAt.Hash, protocol.NamedPause(m.watchers[w.side.Other()].bookmark.Named))
+			m.incidents.NotePause(w.side, w.state, w.pausedAt.Hash, named)
 		}
 	}
 	errs := m.eachLedger(ctx, func(ctx context.Context, w *watcher) error { return m.enforce(ctx, w, now) })

@@ -142,7 +142,7 @@ func (f *follower) confirmOutflow(ctx context.Context, suspicion judge.Finding) 
 			loss.Add(loss, new(big.Int).SetBytes(log.Data))
 		}
 	}
-	return judge.Finding{Kind: judge.Unexplained, Side: f.side, Block: after.Block, Tx: suspicion.Tx, Summary: fmt.Sprintf(
+	return judge.Finding{Kind: judge.Unexplained, Side: f.side, Block: after.Block, Since: after.Block.Time, Tx: suspicion.Tx, Summary: fmt.Sprintf(
 		"%s left the vault in %s, and no transfer accounts for it.", judge.Dollars(loss), after.Block)}, loss.Sign() > 0, nil
 }
 

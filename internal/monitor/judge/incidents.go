@@ -81,12 +81,14 @@ func (d *Incidents) Move(side protocol.Side, to Block) {
 	d.Resumed[side].Number = min(d.Resumed[side].Number, to.Number)
 }
 
-// NoteRunning notes that a side was still running at a time, so that no resume of the other side until then has answered its findings.
-// Their own blocks cannot show that, because a sequencer's catch-up backdates them.
-func (d *Incidents) NoteRunning(side protocol.Side, at time.Time) {
+// NoteRunning takes the state of a side that is running, and the pause that the other side's last resume names. That resume has not
+// answered the side's findings if it is no later than the state, or if its pause is over. Their own blocks cannot show that, because
+// a sequencer's catch-up backdates them.
+func (d *Incidents) NoteRunning(side protocol.Side, state State, named protocol.NamedPause) {
+	unanswered := state.ResumedAt >= named.PausedAt() || !state.Block.Time.Before(d.Resumed[side.Other()].Time)
 	for i := range d.Open {
 		if f := &d.Open[i]; f.Side == side {
-			if f.Pauses = nil; !at.Before(d.Resumed[side.Other()].Time) {
+			if f.Pauses = nil; unanswered {
 				d.outlastResume(f)
 			}
 		}
@@ -102,10 +104,11 @@ func (d *Incidents) NotePause(side protocol.Side, state State, began common.Hash
 	mayBeEarlier := state.ResumedAt < named.ResumedAt() && state.Block.Number < named.PausedAt()
 	for i := range d.Open {
 		if f := &d.Open[i]; f.Side == side {
-			if !slices.Contains(f.Pauses, began) {
+			// SECURITY: a node that has gone back to before the last resume shows the pause of an earlier incident.
+			if state.ResumedAt >= d.Resumed[side].Number && !slices.Contains(f.Pauses, began) {
 				f.Pauses = append(slices.Clip(f.Pauses), began)
 			}
-			if !mayBeEarlier && !slices.ContainsFunc(f.Pauses, named.BeganIn) {
+			if !mayBeEarlier && !named.BeganIn(began) && !slices.ContainsFunc(f.Pauses, named.BeganIn) {
 				d.outlastResume(f)
 			}
 		}

@@ -1,0 +1,203 @@
+package monitor_test
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/ethereum/go-ethereum/core/types"
+
+	"trestle.example/trestle/internal/evmtest"
+	"trestle.example/trestle/internal/knownbug"
+	"trestle.example/trestle/internal/monitor"
+	"trestle.example/trestle/internal/monitor/judge"
+	"trestle.example/trestle/protocol"
+)
+
+// The resume names the pause of an earlier incident. After the theft, the node goes back to that pause for a moment.
+func TestAnEarlierPauseThatANodeGoesBackToAnswersNoTheft(t *testing.T) {
+	for _, robbed := range protocol.Sides {
+		t.Run(robbed.String(), func(t *testing.T) {
+			w := start(t)
+			if robbed == brindle {
+				w.gift(unit)
+			}
+			w.asAdmin(robbed, vault.PackPause())
+			during := w.now
+			w.asAdmin(robbed.Other(), vault.PackPause())
+			w.asAdmin(robbed, w.resumption(robbed))
+			resume := w.signedResume(robbed.Other())
+			[]func(protocol.Amount){w.drain, w.inflate}[robbed](unit)
+			w.wantPaused(30*time.Second, judge.Unexplained)
+			w.nodes[robbed].SetLag(w.now.Sub(during))
+			w.step()
+			w.nodes[robbed].SetLag(0)
+			w.include(robbed.Other(), resume)
+			w.wantPaused(15*time.Second, judge.Unexplained)
+			w.resume(robbed.Other(), func() {})
+			w.wantRunning()
+		})
+	}
+}
+
+// The sequencer makes one backdated block, with the theft, and stalls again.
+func TestATheftInTheLastBlockBeforeAStallPausesTheVault(t *testing.T) {
+	w := start(t)
+	w.halted[brindle] = true
+	w.asAdmin(ashgrove, vault.PackPause())
+	w.asAdmin(ashgrove, w.resumption(ashgrove))
+	w.run(30 * time.Second)
+	w.deliver(brindle, [3][]protocol.Entry{{w.loot(brindle, 900*unit)}})
+	w.ledgers[brindle].MinePending(w.ledgers[brindle].Tip().Time + 1)
+	if w.run(30 * time.Second); !w.status(ashgrove).Paused {
+		t.Fatalf("the Vault runs, and the findings are %v", w.findings())
+	}
+}
+
+func TestALossInAPausedVaultDuringAnAbsencePausesTheResumedMinter(t *testing.T) {
+	for name, comeBack := range map[string]func(*world){"restarted": (*world).restart, "wiped": (*world).wipe} {
+		t.Run(name, func(t *testing.T) {
+			w := start(t)
+			w.idle, w.quiet = true, true
+			w.asAdmin(brindle, vault.PackPause())
+			w.asAdmin(ashgrove, vault.PackPause())
+			w.asAdmin(brindle, w.resumption(brindle))
+			w.stop()
+			w.drain(100_000 * unit)
+			w.nextBlock(ashgrove)
+			comeBack(w)
+			w.wantPaused(8*time.Minute, judge.Unexplained)
+			w.resume(brindle, func() { w.wipe(); w.run(time.Minute) })
+			w.wantRunning()
+		})
+	}
+}
+
+func TestAResumeDoesNotAnswerALaterLossOnAPausedLedger(t *testing.T) {
+	for name, happen := range map[string]func(w *world, lose, resume func()){
+		"that a multisig sends after the loss": func(w *world, lose, resume func()) {
+			lose()
+			w.run(5 * time.Second)
+			resume()
+		},
+		"from before a loss in the monitor's absence": func(w *world, lose, resume func()) {
+			resume()
+			w.stop()
+			lose()
+			w.restart()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := start(t)
+			w.asAdmin(brindle, vault.PackPause())
+			w.asAdmin(ashgrove, vault.PackPause())
+			resume := w.signedResume(brindle)
+			happen(w, func() { w.drain(100_000 * unit); w.nextBlock(ashgrove) }, func() { w.include(brindle, resume) })
+			var found error
+			if w.run(30 * time.Second); !w.status(brindle).Paused {
+				found = errors.New("the Minter runs")
+			}
+			w.wantAlert(monitor.Incident, ashgrove)
+			knownbug.Expect(t, "monitor-34", "the Minter runs", found)
+		})
+	}
+}
+
+func TestAReorgThatMovesTheNamedPauseUnseenDoesNotUndoAResume(t *testing.T) {
+	for name, happen := range map[string]func(w *world, pause, reorg, resume func()){
+		"after the resume, while the monitor is down": func(w *world, pause, reorg, resume func()) {
+			w.stop()
+			pause()
+			resume()
+			reorg()
+			w.restart()
+		},
+		"before the resume, on a node that lags": func(w *world, pause, reorg, resume func()) {
+			w.nodes[ashgrove].Lag = time.Minute
+			pause()
+			reorg()
+			resume()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := start(t)
+			w.idle = true
+			w.nodes[ashgrove].Refuse = func(*types.Transaction) error { return evmtest.ErrLost }
+			w.drain(unit)
+			w.nextBlock(ashgrove)
+			w.run(2 * time.Second)
+			pause := []evmtest.Tx{{From: admin, To: w.ends[ashgrove].Bridge, Data: vault.PackPause()}}
+			happen(w, func() { w.include(ashgrove, pause); w.nextBlock(ashgrove) }, func() { w.ledgers[ashgrove].Rebuild(nil, pause) },
+				func() { w.asAdmin(brindle, w.resumption(brindle)) })
+			var found error
+			if w.run(70 * time.Second); w.status(brindle).Paused {
+				found = errors.New("the Minter is paused again")
+			}
+			knownbug.Expect(t, "monitor-35", "paused again", found)
+		})
+	}
+}
+
+// The Vault's resume names the Minter's second pause. The new branch is shorter, and has a theft and one pause.
+func TestAReorgThatRemovesTheNamedPauseAndTheResumeBeforeItPausesTheVault(t *testing.T) {
+	w := start(t)
+	w.idle, w.quiet = true, true
+	w.gift(unit)
+	w.nextBlock(ashgrove)
+	minter, fork := w.ledgers[brindle], w.ledgers[brindle].Tip().Number
+	w.asAdmin(brindle, vault.PackPause())
+	w.asAdmin(brindle, w.resumption(brindle))
+	w.asAdmin(brindle, vault.PackPause())
+	w.halted[brindle] = true
+	w.asAdmin(ashgrove, vault.PackPause())
+	w.asAdmin(ashgrove, w.resumption(ashgrove))
+	minter.Rewind(fork)
+	minter.MinePending(minter.Tip().Time + 1)
+	w.inflate(unit)
+	w.call(brindle, admin, w.ends[brindle].Bridge, vault.PackPause())
+	minter.MinePending(minter.Tip().Time + 1)
+	var found error
+	if w.run(30 * time.Second); !w.status(ashgrove).Paused {
+		found = errors.New("the Vault runs")
+	}
+	w.wantAlert(monitor.Incident, brindle)
+	minter.MinePending(minter.Tip().Time + 1)
+	w.wantPaused(13*time.Second, judge.Unexplained)
+	knownbug.Expect(t, "monitor-36", "the Vault runs", found)
+}
+
+// TestATheftAndAPauseThatAHungNodeShowsLateDoNotUndoAResume, for a loss.
+func TestALossAndAPauseThatAHungNodeShowsLateDoNotUndoAResume(t *testing.T) {
+	w := start(t)
+	w.nodes[ashgrove].Lag = time.Hour
+	w.drain(unit)
+	w.asAdmin(ashgrove, vault.PackPause())
+	w.asAdmin(brindle, vault.PackPause())
+	w.asAdmin(brindle, w.resumption(brindle))
+	w.run(30 * time.Second)
+	w.nodes[ashgrove].Lag = 0
+	var found error
+	if w.run(30 * time.Second); w.status(brindle).Paused {
+		found = errors.New("the Minter is paused again")
+	}
+	knownbug.Expect(t, "monitor-37", "paused again", found)
+}
+
+// The node shows, late, a branch on which the Vault still runs at the height of the named pause.
+func TestAnOrphanedBranchWithoutTheNamedPauseDoesNotUndoAResume(t *testing.T) {
+	w := start(t)
+	w.idle = true
+	w.nodes[ashgrove].Lag = time.Minute
+	w.nodes[ashgrove].Refuse = func(*types.Transaction) error { return evmtest.ErrLost }
+	w.drain(unit)
+	for range 3 {
+		w.nextBlock(ashgrove)
+	}
+	w.run(2 * time.Second)
+	w.ledgers[ashgrove].Rebuild([]evmtest.Tx{{From: admin, To: w.ends[ashgrove].Bridge, Data: vault.PackPause()}}, nil)
+	w.asAdmin(brindle, vault.PackPause())
+	w.asAdmin(brindle, w.resumption(brindle))
+	if w.run(90 * time.Second); w.status(brindle).Paused || len(w.findings()) == 0 {
+		t.Fatalf("the resume was undone, or the loss was missed: %v", w.findings())
+	}
+}
