@@ -16,3 +16,4 @@ while newer ones wait in its socket. That head passes for current if it is young
 **Cost.** One more request in each step until the signer has caught up. A freeze of under 10 s is not noticed.
 
 **Tried against it.** Five real signers were frozen for 40 s at height 9, and their deposit feeds were polled every 10 ms. Each first said `signing` again at height 49 or 50, within a second of the thaw.
+A second reading saw its test fail with the fix undone. By reading, a freeze in mid-step is noticed too, and a false answer to the request holds the signer back only until a true one.

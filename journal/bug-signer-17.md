@@ -16,3 +16,4 @@ The signer served two checkpoints with one entry in lane 0 and different hashes,
 
 **Tried against it.** The simulation's garbling nodes. The record has one hash for each lane, so a false hash for any other count still cannot be told.
 SECURITY.md counts a signer whose node lies as dishonest.
+A second reading saw its test fail with the fix undone, and by reading found no halt beside a sound node.

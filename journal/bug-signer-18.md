@@ -15,3 +15,4 @@ The manual says that this delays only lane checkpoints. But the signers agreed o
 **Cost.** None. A shared block whose state the signer has not seen, and the node has pruned, still needs the logs.
 
 **Tried against it.** The other tests under a tag, and the simulation.
+A second reading saw its test fail with the fix undone, and found that the fix caused [signer-31](bug-signer-31.md).

@@ -15,3 +15,4 @@ half a second away, a final deposit waited 55 s for its signature. It was a dela
 **Cost.** Up to 15 needless requests for headers after a deep reorg.
 
 **Tried against it.** The random histories of [signer-15](bug-signer-15.md), with reorgs of up to 58 blocks.
+A second reading saw its test fail with the fix undone.

@@ -14,3 +14,4 @@ Test: go test ./internal/signer -count 1 -run '^TestAnOutageLeavesNoGapInTheRece
 **Cost.** While a node gives no state at all, the older ones are asked for at each step.
 
 **Tried against it.** 240 outages of up to twelve steps, with and without new blocks, and with half of the requests failing. 65 left a gap before the fix, and none after it.
+A second reading saw its test fail with the fix undone.

@@ -168,7 +168,7 @@ func (a *Attester) settle(ctx context.Context) error {
 	}
 	next := &settlement{head: head.Hash, headTime: head.Time, cursors: newest.Consumed(), checkpointSize: uint64(newest.CheckpointSize)}
 	if next.signableUntil = math.MaxUint64; newest.Tag() != protocol.NoTag {
-		return a.settleByTag(ctx, next, newest, head.Number)
+		return a.settleByTag(ctx, next, newest, head)
 	}
 	var final ethrpc.Header
 	err = a.destination.RPC.Parallel(ctx, func(ctx context.Context) (err error) {

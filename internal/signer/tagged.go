@@ -78,7 +78,6 @@ func (a *Attester) signSharedBlocks(ctx context.Context, height uint64, final pr
 		return nil // Nothing is waiting. If a reorg moves the cursors back, the blocks are signed then.
 	}
 	defer a.dropHeights(final)
-	a.moreToSign = a.moreToSign || len(blocks) > maxRounds
 	for _, number := range blocks[:min(len(blocks), maxRounds)] {
 		outbox, err := a.tagged.Older(ctx, number)
 		if errors.Is(err, bridge.ErrSearching) || (err == nil && outbox.Number > height) {
@@ -93,18 +92,22 @@ func (a *Attester) signSharedBlocks(ctx context.Context, height uint64, final pr
 		}
 		done[outbox.Number], a.moreToSign = outbox.Sent(), a.moreToSign || outbox.Number != number
 	}
+	a.moreToSign = a.moreToSign || len(blocks) > maxRounds // Not after an error, which the next step would only repeat.
 	return nil
 }
 
 // settleByTag is the end of settle for a destination that is final by a tag, where the node has no state. The head says
 // when the last repair was, which gives the epoch. No delivery counts as settled, which only means that more is served.
-func (a *Attester) settleByTag(ctx context.Context, next *settlement, status bridge.Status, height uint64) error {
+func (a *Attester) settleByTag(ctx context.Context, next *settlement, status bridge.Status, head ethrpc.Header) error {
 	if status.Epoch > 0 {
-		rule, err := a.destination.Finality(ctx, status, height)
+		// SECURITY: the tag of another branch makes no repair final, and a new epoch ends a halt.
+		onBranch := a.destination
+		onBranch.RPC = ethrpc.TagsOn(onBranch.RPC, head)
+		rule, err := onBranch.Finality(ctx, status, head.Number)
 		if err != nil {
 			return err
 		}
-		if status.RepairedAt > rule.FinalBlock(0, height) {
+		if status.RepairedAt > rule.FinalBlock(0, head.Number) {
 			return fmt.Errorf("the repair in block %d is not final yet", status.RepairedAt)
 		}
 	}

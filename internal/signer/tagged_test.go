@@ -250,3 +250,59 @@ func TestUnderATagMissingLogsDelayOnlyLaneCheckpoints(t *testing.T) {
 		t.Fatalf("they agree on %d deposits, want at least %d", agreed, want)
 	}
 }
+
+// finalizing is a scripted ledger whose tag is at a given height.
+type finalizing struct {
+	ethrpc.Client
+	tag uint64
+}
+
+func (f *finalizing) HeaderByTag(ctx context.Context, _ string) (ethrpc.Header, error) {
+	return f.HeaderByNumber(ctx, f.tag)
+}
+
+// A reorg removes a repair, and the tag passes its height before the node has announced the new head.
+func TestATagOfAnotherBranchMakesNoRepairFinal(t *testing.T) {
+	w := newWorld(t)
+	w.destination.Status.FinalityTag = uint8(protocol.TagFinalized)
+	tagged := &finalizing{Client: w.destination}
+	node := &subscribed{tagged, w.destination.Idle(1)}
+	w.attester = NewAttester(testRoute, w.source, node, testKey, w.disk, maxHeadAge)
+	w.deposit()
+	w.expect(protocol.Signing, 1)
+	w.source.Rewind(3)
+	w.source.Mine(20)
+	w.source.Idle(3)
+	w.expect(protocol.Halted)
+
+	repair := func() {
+		w.destination.Status.Epoch, w.destination.Status.RepairedAt = 1, w.destination.Idle(0).Number+1
+		node.head = w.destination.Idle(10)
+	}
+	repair()
+	w.expect(protocol.Halted)
+	w.destination.Rewind(10)
+	w.destination.Status.Epoch, w.destination.Status.RepairedAt = 0, 0
+	tagged.tag = w.destination.Idle(11).Number
+	w.expect(protocol.Halted)
+
+	repair()
+	tagged.tag = node.head.Number
+	w.expect(protocol.Signing, 1)
+}
+
+// The node keeps 128 states and fails every query of logs, so it cannot give the older shared blocks.
+func TestSharedBlocksThatCannotBeReadAreNotAskedForInABusyLoop(t *testing.T) {
+	w := newTaggedWorld(t)
+	w.mine(700)
+	w.chains[0].Finalized = 660
+	a := NewAttester(w.route, logless{&evmtest.Node{Chain: w.chains[0], KeepsStates: 128}}, &evmtest.Node{Chain: w.chains[1]}, testKey, memoryStore{}, time.Hour)
+	var err error
+	for range 50 {
+		_, _ = a.Settle(w.Context()), a.ReadLogs(w.Context())
+		err = a.Step(w.Context(), w.now)
+	}
+	if err == nil || a.MoreToSign() {
+		t.Fatalf("after 50 steps that end with %v, it asks for another at once", err)
+	}
+}
