@@ -1,5 +1,5 @@
 Status: open
-Test: go test ./internal/api -count 1 -run '^(TestAHaltIsAStallThoughMostSignersAreDown|TestACutWithThreeSignersIsNoStall)$'
+Test: go test ./internal/api -count 1 -run '^(TestAHaltIsAStallThoughMostSignersAreDown|TestAHaltIsAStallThoughTwoSignersAreDownAndTwoLag|TestACutWithThreeSignersIsNoStall)$'
 
 # A stall is `degraded` if the destination makes no blocks and most signers cannot be heard
 
@@ -16,7 +16,7 @@ Every node and feed then gives the same replies as in the stall. Seeing no deliv
 A cut with three signers gives the same replies as a halt with two down, which is within what P5 allows. Asking for all five would lose that stall, and still be wrong in a cut with all five.
 Only a block of the destination that is stamped after the 60 s is proof. A halt has none, so to wait for one would never report a halt, and `BridgeStalled` would not fire.
 
-**Test.** That stall and that cut, as expected failures. `TestHealth` and `TestOnlySignersAtTheNodesBlockBearOutAStall` give the replica the same replies as each, and require the other answer.
+**Test.** That stall, with signers that are down and with two that lag, and that cut, as expected failures. `TestHealth` and `TestOnlySignersAtTheNodesBlockBearOutAStall` give the replica the same replies as each, and require the other answer.
 
 **Tried against it.** Believing a single signer, which was api-37. Signers that had only restarted are now heard ([api-36](bug-api-36.md)).
 A further reading removed the false `stalled` wherever fewer than three signers name the nodes' block ([api-45](bug-api-45.md)), and on a ledger that idles ([api-40](bug-api-40.md)).

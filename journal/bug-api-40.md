@@ -15,3 +15,4 @@ though all five signers had a later block. It did the same when it heard no sign
 **Cost.** On any ledger, a replica that does not hear most signers at its block is behind once that is 16 s old.
 
 **Tried against it.** Only the test.
+A second reading saw its test fail with the fix undone.

@@ -16,3 +16,4 @@ The transfer was `minted` and `final`, and a webhook's receiver got a `final` ev
 
 **Tried against it.** The cases of rpc-21, with three nodes. By reading, a load balancer that sends the two requests to nodes on different branches still gets past it, so list the nodes themselves.
 The outside check's story `move`, which has a tag, reorgs and a wiped replica, kept every check.
+A second reading saw its test fail with the fix undone. It showed the load balancer's case ([api-52](bug-api-52.md)), and the same bug in the signer ([signer-30](bug-signer-30.md)).

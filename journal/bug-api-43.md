@@ -16,3 +16,4 @@ No node says when its tag moved. So if the replica sees a move only after a star
 **Cost.** Under a tag, a replica that starts during a stall calls it `degraded` for its first minute. One that starts while transfers are being delivered is `degraded` until they have been.
 
 **Tried against it.** The first version had only the notes, and still said `stalled` after a start or a gap. By reading, `oldest_waiting_s` of a transfer that became final unseen is an estimate, which can be off by the length of the gap, or by the tag's lag.
+A second reading saw its test fail with the fix undone, and found the old bug after a loss of the database ([api-51](bug-api-51.md)).

@@ -15,3 +15,4 @@ It got a 410, "A reorg has replaced blocks of Ashgrove that were final", which w
 **Cost.** After a reorg that is too deep, the 410 comes only once the new branch is final there.
 
 **Tried against it.** The test of that 410 passes unchanged.
+A second reading saw its test fail with the fix undone.

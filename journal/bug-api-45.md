@@ -17,3 +17,4 @@ the other two were heard to be ahead. It did the same when all five were at its 
 
 **Tried against it.** A halt is still `stalled` with two signers down, two behind, two ahead or two on another block.
 The outside check's story `changes`, which has a stall with two signers down, kept every check.
+A second reading saw its test fail with the fix undone, and found that the fix caused [api-50](bug-api-50.md). The halt that `TestHealth` lost is now an expected failure of api-38.

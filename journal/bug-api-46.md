@@ -15,3 +15,4 @@ By reading, the health is then `ok` if the signers are up.
 **Cost.** Such a replica ends its streams, and denies nothing.
 
 **Tried against it.** The test also checks that the node's error is not shown.
+A second reading saw its test fail with the fix undone.

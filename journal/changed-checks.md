@@ -99,3 +99,5 @@
 | `expectLateMints` | The expected failures of contracts-21, coordinator-31 and coordinator-32 could have failed for one late mint, or for a lane that had stopped | Right, by reading: P5 is about the p99, and a lane that hardly moves now fails the test outright |
 | The outside check's `remittancesPass` | It charged releases for the dollar's whole pause, which grew from about 12 s to 30 s when `trestle status` began to wait for a new block, and failed at a p99 of 30.4 s. It now charges 12 s of the pause | Right, and as strict as it was with the shortest pause. All 54 releases that took 30 s became final within 2 s of the pause's start, with room under the caps. They and the other 528 that waited went in the second block after the last paused one. No other took over 13.3 s. With delivery times edited, it fails if those that waited come 16 s later (14 s passes), or if a few seconds' releases come 30 s later, whether before the pause, into it or after it. It assumes one pause, as the story has |
 | The tests that call `resume`, and `TestCalldataForAMultisig` | It has a second argument (monitor-16) | As strict, by reading: no limit, timing or seed changed. The monitor's tests, the simulation and `lab/e2e` name the true pause. The calldata is now checked for each ledger. `Roles.t.sol` reads the stored word back, and `scripts/mutate` finds that it is guarded |
+| `TestHealth`, "they have stopped, and two signers missed the last block" | It hears five signers and not three (api-45) | Weaker, and right: the old replies are also those of a cut, of which `stalled` is false, so "cannot tell" is the only answer that is true of both. But the old case no longer ran as a halt. It does again, as api-38's expected failure `TestAHaltIsAStallThoughTwoSignersAreDownAndTwoLag` |
+| `TestACutWithOneSignerIsNoStallThoughTwoOthersLag`, `TestAThawedSignerDoesNotTakeAnOldHeadForThePresent` | Expected failures that now pass (api-45, outside-11). The scripted chain answers `latest` for the second | As strict: the first is a case of `TestOnlySignersAtTheNodesBlockBearOutAStall` with the same heights, and the second has gained two checks. Each fails with its fix undone |

@@ -66,6 +66,8 @@ type sighting struct {
 	losses uint64 // the store's
 	tagged uint64 // the block that the finality tag had reached, if there is one
 	leaps  []tagLeap
+	head   uint64    // that block
+	rose   time.Time // when it replaced a lower one, or zero
 }
 
 // tagLeap is a move of the finality tag that the replica saw only after a gap, and that may have been made at any time in it.
@@ -76,8 +78,14 @@ type tagLeap struct {
 
 // sight records that the index had the nodes' newest block.
 func (l *indexedLedger) sight(at time.Time, losses uint64, tip *index.Summary) {
-	last := cmp.Or(l.current.Load(), new(sighting))
-	next := &sighting{at: at, losses: losses, leaps: last.leaps}
+	last := l.current.Load()
+	if last == nil || last.losses != losses { // An index that has gone back has lost its notes of when the tag moved.
+		last = new(sighting)
+	}
+	next := &sighting{at: at, losses: losses, leaps: last.leaps, head: tip.Number, rose: last.rose}
+	if 0 < last.head && last.head < next.head {
+		next.rose = at
+	}
 	if tip.State != nil && tip.State.Tag() != protocol.NoTag {
 		next.tagged = tip.Number - tip.State.TagLag
 	}
@@ -266,7 +274,17 @@ func (l *indexedLedger) mayBeCutOff() bool {
 		return false
 	}
 	age := l.now().Sub(index.Clock(tip.Time))
-	return age > overdueAfter && age > min(history.BlockTime(), maxBlockTime)+overdueAfter && l.signers.disputes(tip, inbox.State.Threshold, l.now())
+	if age <= overdueAfter || age <= min(history.BlockTime(), maxBlockTime)+overdueAfter {
+		return false
+	}
+	newest := history[len(history)-1:]
+	// A block can be overdue as it comes. The feeds have then not been read since, and name one that is a little older.
+	if last := l.current.Load(); last != nil && (last.head < tip.Number || l.now().Sub(last.rose) <= heardFor) {
+		for len(newest) < len(history) && index.Clock(tip.Time).Sub(index.Clock(newest[0].Time)) <= heardFor {
+			newest = history[len(history)-len(newest)-1:]
+		}
+	}
+	return l.signers.disputes(newest, inbox.State.Threshold, l.now())
 }
 
 func (l *indexedLedger) status() (status LedgerStatus) {

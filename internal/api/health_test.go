@@ -333,3 +333,42 @@ func TestASignerWithAFastClockKeepsUpIfItsHeightDoes(t *testing.T) {
 		t.Fatalf("%d signers keep up", count)
 	}
 }
+
+// Each block is 8 s old when it comes, as it is to a replica whose clock is fast. The feeds were last read just before it.
+func TestABlockThatTheFeedsHaveYetToNameLeavesNoReplicaBehind(t *testing.T) {
+	r := newSignedReplica(t)
+	hear := func(numbers [2]uint64) {
+		for side, tally := range r.tallies {
+			for i := range tally.feeds {
+				tally.feeds[i].height, tally.feeds[i].HeardAt = numbers[side], r.now()
+			}
+		}
+	}
+	var before [2]uint64
+	for range 3 {
+		before = [2]uint64{r.Ashgrove.Tip().Number, r.Brindle.Tip().Number}
+		r.Ashgrove.Pass(1)
+		r.Brindle.Pass(1)
+		r.clock.Store(int64(r.Brindle.Tip().Time) + 8)
+		hear(before)
+		r.index()
+		if got := fetch[Status](r, "/v1/status"); got.Behind {
+			t.Fatalf("the health is %+v", got.Health)
+		}
+	}
+	r.clock.Add(4)
+	hear(before)
+	r.index()
+	if got := fetch[Status](r, "/v1/status"); !got.Behind {
+		t.Errorf("with no signer at its block after 4 s, the health is %+v", got.Health)
+	}
+}
+
+// The replica sees the same as in TestOnlySignersAtTheNodesBlockBearOutAStall's "one is cut off with it, and two lag".
+func TestAHaltIsAStallThoughTwoSignersAreDownAndTwoLag(t *testing.T) {
+	var found error
+	if got := standing(t, atHead, lagging, lagging); got != "stalled delivery" {
+		found = fmt.Errorf("the health is %s", got)
+	}
+	knownbug.Expect(t, "api-38", "degraded stale", found)
+}

@@ -209,17 +209,18 @@ func (t *signatureTally) reached(threshold uint8, now time.Time) uint64 {
 	return 0
 }
 
-// disputes reports whether the feeds fail to bear out that a block is the last. Most must be heard to be at it, because fewer
+// disputes reports whether the feeds fail to bear out that the newest blocks are the last. Most must be heard to be at one, because fewer
 // may be cut off with the replica, and one that lags knows nothing of the next.
-func (t *signatureTally) disputes(tip *index.Summary, threshold uint8, now time.Time) bool {
-	if t.reached(threshold, now) > tip.Number {
+func (t *signatureTally) disputes(newest index.History, threshold uint8, now time.Time) bool {
+	if t.reached(threshold, now) > newest.Tip().Number {
 		return true
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	var at int
 	for _, feed := range t.feeds {
-		if now.Sub(feed.HeardAt) <= heardFor && max(feed.height, feed.head) == tip.Number && cmp.Or(feed.headHash, tip.Hash) == tip.Hash {
+		block := newest.At(max(feed.height, feed.head))
+		if now.Sub(feed.HeardAt) <= heardFor && block != nil && cmp.Or(feed.headHash, block.Hash) == block.Hash {
 			at++
 		}
 	}

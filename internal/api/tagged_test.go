@@ -2,7 +2,9 @@ package api
 
 import (
 	"context"
+	"database/sql"
 	"errors"
+	"fmt"
 	"net/http"
 	"strings"
 	"testing"
@@ -10,6 +12,8 @@ import (
 	"trestle.example/trestle/internal/audit/audittest"
 	"trestle.example/trestle/internal/ethrpc"
 	"trestle.example/trestle/internal/index"
+	"trestle.example/trestle/internal/index/indextest"
+	"trestle.example/trestle/internal/knownbug"
 	"trestle.example/trestle/protocol"
 	"trestle.example/trestle/transfer"
 )
@@ -211,4 +215,77 @@ func TestAWaitOfUnknownLengthIsNeitherOKNorAStall(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The tag reaches a deposit 15 minutes after the source's last block, and then the database comes back empty.
+func TestARebuiltIndexCallsNoShortWaitAStall(t *testing.T) {
+	t.Parallel()
+	location := indextest.Postgres(t)
+	r := newReplica(t, audittest.NewTagged(t, alice), func(c *Config) { c.Database = location })
+	pass := func(seconds uint64) {
+		r.Brindle.Wait(seconds - 1)
+		r.Brindle.Pass(1)
+		r.clock.Store(int64(r.Brindle.Tip().Time))
+		r.try()
+	}
+	r.deposit(alice, bob, 5)
+	pass(1)
+	pass(900)
+	r.Ashgrove.Finalized = r.Ashgrove.Tip().Number
+	pass(1)
+
+	name, _, _ := strings.Cut(location[strings.Index(location, "@/")+2:], "?")
+	admin, err := sql.Open("pgx", strings.Replace(location, name, "postgres", 1))
+	r.Must(err)
+	defer admin.Close()
+	for _, text := range []string{"DROP DATABASE " + name + " WITH (FORCE)", "CREATE DATABASE " + name} {
+		_, err := admin.ExecContext(t.Context(), text)
+		r.Must(err)
+	}
+	for range 20 { // The first steps use up the connections that broke.
+		pass(1)
+		r.measure(t.Context())
+	}
+	if got := fetch[Status](r, "/v1/status").Deposits; r.store.Losses() == 0 || got.Health == healthStalled {
+		t.Errorf("21 s after it became final, and after %d losses, the health is %+v", r.store.Losses(), got)
+	}
+	pass(61)
+	r.index()
+	if got := fetch[Status](r, "/v1/status").Deposits; got.Health != healthStalled {
+		t.Errorf("a minute later, the health is %+v", got)
+	}
+}
+
+// balanced is a load balancer that sends requests for a tag to one node, and all others to another.
+type balanced struct {
+	ethrpc.Client
+	tags ethrpc.Client
+}
+
+func (b balanced) HeaderByTag(ctx context.Context, tag string) (ethrpc.Header, error) {
+	return b.tags.HeaderByTag(ctx, tag)
+}
+
+// This is TestATagOfAnotherBranchMakesNothingFinal behind a load balancer, one of whose nodes has yet to see the reorg.
+func TestATagOfAnotherBranchMakesNothingFinalBehindALoadBalancer(t *testing.T) {
+	t.Parallel()
+	r := newReplica(t, audittest.NewTagged(t, alice))
+	r.deposit(alice, bob, 5)
+	r.Ashgrove.Finalized = r.Ashgrove.Tip().Number
+	fork := r.Brindle.Tip().Number
+	r.Relay()
+	r.index()
+	r.see(protocol.Brindle)
+	ledger := r.ledgers[protocol.Brindle]
+	ledger.indexer = index.NewIndexer(r.store, audittest.Deployment, protocol.Brindle, balanced{r.nodes[protocol.Brindle].Node, r.Brindle})
+
+	r.Brindle.Rewind(fork)
+	r.Brindle.Pass(3)
+	r.Brindle.Finalized = r.Brindle.Tip().Number
+	_ = ledger.follow(t.Context())
+	var found error
+	if got := fetch[OneTransfer](r, firstDeposit[1]).Transfer; got.Final {
+		found = fmt.Errorf("a mint that the reorg undid is %s and final", got.Stage)
+	}
+	knownbug.Expect(t, "api-52", "minted and final", found)
 }
