@@ -14,3 +14,4 @@ Test: go test ./internal/index -count 1 -run '^TestOneLiarOfThreeCannotHoldTheIn
 **Cost.** None.
 
 **Tried against it.** By reading, the indexer makes no other request that one node decides.
+A second reading saw its test fail with the head taken from one node again.

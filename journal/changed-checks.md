@@ -101,3 +101,5 @@
 | The tests that call `resume`, and `TestCalldataForAMultisig` | It has a second argument (monitor-16) | As strict, by reading: no limit, timing or seed changed. The monitor's tests, the simulation and `lab/e2e` name the true pause. The calldata is now checked for each ledger. `Roles.t.sol` reads the stored word back, and `scripts/mutate` finds that it is guarded |
 | `TestHealth`, "they have stopped, and two signers missed the last block" | It hears five signers and not three (api-45) | Weaker, and right: the old replies are also those of a cut, of which `stalled` is false, so "cannot tell" is the only answer that is true of both. But the old case no longer ran as a halt. It does again, as api-38's expected failure `TestAHaltIsAStallThoughTwoSignersAreDownAndTwoLag` |
 | `TestACutWithOneSignerIsNoStallThoughTwoOthersLag`, `TestAThawedSignerDoesNotTakeAnOldHeadForThePresent` | Expected failures that now pass (api-45, outside-11). The scripted chain answers `latest` for the second | As strict: the first is a case of `TestOnlySignersAtTheNodesBlockBearOutAStall` with the same heights, and the second has gained two checks. Each fails with its fix undone |
+| The API's `TestASlowClockDoesNotHideTheNodesLagWithoutSigners` | It was an expected failure (clients-24), has two more cases, and waits 1 s for a block | As strict: two cases fail if the signers need not be heard, and the third if their time is ignored. By reading, a machine that stalls for that second lets it pass without testing anything |
+| `TestABlockFullOfPaidDebtsIsIndexed` | Its body moved into a helper (api-42) | As strict, by reading: the same limit, steps and checks |
