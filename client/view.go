@@ -158,7 +158,10 @@ func (a *absence) ifWitnessed(now views, sides []protocol.Side, prove func(views
 	// It is read first, so that a lead which arrives in between is not left out of the proof.
 	isWitnessed := len(sides) == 0 || now[sides[0]].clock.isWitnessed(cmp.Or(a.At, time.Now()))
 	proved, doubt := prove(now, sides...)
-	if !isWitnessed && doubt == nil && time.Since(a.At) > witnessWait {
+	if !isWitnessed && a.Unwitnessed.IsZero() { // A payment may be long under way before it needs them.
+		a.Unwitnessed = time.Now()
+	}
+	if !isWitnessed && doubt == nil && time.Since(a.Unwitnessed) > witnessWait {
 		doubt = errUnwitnessed
 	}
 	return proved && isWitnessed, doubt

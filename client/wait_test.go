@@ -228,3 +228,31 @@ func TestAViewThatStepsBackIsNoReorg(t *testing.T) {
 		}
 	}
 }
+
+// A payment has been under way for a minute when it is refused. The signers were out of reach only as it began.
+func TestALateRefusalWaitsForTheSignersToBeAskedAgain(t *testing.T) {
+	t.Parallel()
+	for _, areBack := range []bool{true, false} {
+		synctest.Test(t, func(t *testing.T) {
+			var news absence
+			began := time.Now()
+			clock := &signersClock{ask: func() feed.Lead { return feed.Lead{IsWitnessed: areBack && time.Since(began) > time.Second} }}
+			now := func() views {
+				stamp := time.Now().Unix()
+				at := &endpoint{clock: clock, view: &ethrpc.View{Block: ethrpc.Header{Hash: common.Hash{1, byte(stamp)}, Time: uint64(stamp)}}}
+				return views{at, at}
+			}
+			_, _ = news.provedBy(now())
+			time.Sleep(time.Minute)
+			var proved bool
+			var doubt error
+			for !proved && doubt == nil && time.Since(began) < time.Minute+2*witnessWait {
+				proved, doubt = news.showsCurrent(now(), protocol.Sides[:]...)
+				time.Sleep(recheckEvery)
+			}
+			if proved != areBack || errors.Is(doubt, errUnwitnessed) == areBack {
+				t.Errorf("the signers are back: %t, and the refusal is proved: %t, %v", areBack, proved, doubt)
+			}
+		})
+	}
+}

@@ -51,6 +51,8 @@ type Question struct {
 	Paid [2]uint64
 	// Confirmed is the block, if any, that others have since called the newest of a ledger that idles.
 	Confirmed [2]common.Hash
+	// Unwitnessed is when the asker first needed others to confirm the time, and found that too few had.
+	Unwitnessed time.Time
 	// IsAwaited means that the asker has already waited for a new block of both ledgers.
 	IsAwaited bool
 	// AsOf names the blocks of the last answer that was not final.

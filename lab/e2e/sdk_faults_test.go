@@ -112,6 +112,28 @@ func TestTheSDKDoesNotBelieveANodeThatHasJustBeenCutOff(t *testing.T) {
 	w.playScene(t, sdkScenes, "just cut off")
 }
 
+func TestTheSDKWaitsForANewBlockOfTheRightChainAndNotForGood(t *testing.T) {
+	w := start(t, network.Options{Shape: withAPI()})
+	w.playScenes(sdkScenes, []string{"switched chain", "stopped node and slow clock"})
+}
+
+func TestTheSDKGivesNoOldBalanceWithASlowClockOrOnAnIdleLedger(t *testing.T) {
+	w := start(t, network.Options{Shape: withAPI()})
+	knownbug.Expect(t, "clients-24", "it gave the balance 0", w.failureOf(t, "lagging node and slow clock"))
+	knownbug.Expect(t, "clients-28", "it gave the balance 0", w.failureOf(t, "cut off from an idle ledger"))
+}
+
+// failureOf plays a scene of the SDK, and returns its output if it fails.
+func (w *world) failureOf(t *testing.T, scene string) error {
+	var output strings.Builder
+	process := networktest.TypeScript(t, sdkScenes, scene)
+	process.Env, process.Stdout, process.Stderr = append(process.Env, "NETWORK="+w.net.ManifestFile()), &output, &output
+	if err := process.Run(); err != nil {
+		return fmt.Errorf("%w: %s", err, &output)
+	}
+	return nil
+}
+
 func TestTheSDKRepeatsAReadThatIsTornByMining(t *testing.T) {
 	w := start(t, network.Options{Shape: withAPI()})
 	w.playScenes(sdkScenes, []string{"torn reads", "state of the next block"})

@@ -70,15 +70,18 @@ type Question = Abortable & { ledger: Ledger; head: Head; asked: number }
 
 /**
  * Returns a block that was made after a question. Until there is one, a node that lags or is cut off passes for current. The limit
- * on a head's age ends the wait. A ledger that may idle has only that limit.
+ * on a head's age ends the wait, and bounds its length. A ledger that may idle has only that limit.
  */
 export async function newBlock(trestle: Trestle, { ledger, head: seen, asked, signal }: Question, what: string): Promise<Head> {
+  const giveUpAt = performance.now() + 1000 * trestle.maxHeadAge // By a slow clock, a head does not grow too old.
   for (let head = seen; ; head = await getBlock(ledger.node)) {
     checkAge(trestle, ledger, head, what)
     const isNew = head.hash !== seen.hash && Number(head.timestamp) + stampSlack >= Math.floor(asked / 1000)
     if (isNew || trestle.maxHeadAge > idleHeadAge) return head
     await sleep(trestle.pollingInterval, signal)
-    if (signal?.aborted) throw new TrestleError(`${what} is not known, because ${ledger.name} has shown no new block since.`)
+    if (signal?.aborted || performance.now() > giveUpAt) {
+      throw new TrestleError(`${what} is not known, because ${ledger.name} has shown no new block since.`)
+    }
   }
 }
 

@@ -98,6 +98,32 @@ function through(between: (call: Call, forward: (call: Call) => Promise<unknown>
   return createTrestle({ ...config, ashgrove: pools.length > 0 ? fallback([first, ...others]) : first })
 }
 
+/** Pays 9 dollars to a new account. Returns the question for its balance, and the last two blocks from before that. */
+async function fundedSince(seed: Hex) {
+  const [ledger, { address }] = [node('ashgrove'), privateKeyToAccount(keccak256(seed))]
+  await passBlocks(1n)
+  const last = await ledger.getBlock()
+  const dollar = { address: deployment.ashgrove.token as Address, abi: erc20Abi, chain: null }
+  const hash = await ledger.writeContract({ ...dollar, functionName: 'transfer', args: [address, 9_000_000n] })
+  await ledger.waitForTransactionReceipt({ hash })
+  const before = await ledger.getBlock({ blockHash: last.parentHash })
+  return { asked: { direction: 'deposits', address } as const, before, last }
+}
+
+/** A client whose node gives each of some blocks as its newest in turn, and stays at the last. */
+function showing(...blocks: { number: bigint }[]) {
+  const heights = blocks.map(({ number }) => toHex(number))
+  return through((call, forward) => {
+    if (call.method !== 'eth_getBlockByNumber') return forward(call)
+    return forward({ method: call.method, params: [heights.length > 1 ? heights.shift() : heights[0], false] })
+  })
+}
+
+function slowClock(ms: number): void {
+  const now = Date.now
+  mock.method(Date, 'now', () => now() - ms)
+}
+
 async function drainSponsor(trestle: Trestle, most = 5, name = 'FailingAuthorizationError') {
   const order = burn({ to, amount: '1', reference: 'bait' })
   const authorization = { order, from: contract, validBefore: 2 ** 32, batches: zeroHash, signature: '0x' } as const
@@ -308,6 +334,43 @@ await play({
       outcomes.map((each) => (each.status === 'fulfilled' ? each.value : String(each.reason))),
       ['9', 'signed', 'sent'],
     )
+  },
+
+  // The wallet moves to Brindle while a new block is awaited. The token has one address on both chains.
+  async 'switched chain'() {
+    const other = config.brindle({})
+    let isSwitched = false
+    const switching = through(async (call, forward) => {
+      if (isSwitched) return other.request(JSON.parse(JSON.stringify(call).replaceAll(ours, theirs)))
+      isSwitched = call.method === 'eth_getBlockByNumber'
+      return forward(call)
+    })
+    const [ours, theirs] = [switching.deployment.ashgrove.token, switching.deployment.brindle.token]
+    const answer = await balance(switching, { direction: 'deposits', address: from }).catch(String)
+    assert.match(answer, /is on chain/)
+  },
+
+  // By this clock, the node's last block will not be too old for an hour.
+  async 'stopped node and slow clock'() {
+    const stopped = { ...showing(await node('ashgrove').getBlock()), maxHeadAge: 2 }
+    slowClock(3_600_000)
+    const patience = once(AbortSignal.timeout(20_000), 'abort').then(() => assert.fail('it is still waiting'))
+    const answer = await Promise.race([balance(stopped, { direction: 'deposits', address: from }).catch(String), patience])
+    assert.match(answer, /The balance is not known/)
+  },
+
+  // The node keeps getting blocks, which are less late than the clock is slow.
+  async 'lagging node and slow clock'() {
+    const { asked, before, last } = await fundedSince('0x0d')
+    slowClock(Date.now() - 1000 * Number(before.timestamp) + 30_000)
+    const answer = await balance(showing(before, last), asked).catch(String)
+    assert.match(answer, /^9$|is not known/, `it gave the balance ${answer}`)
+  },
+
+  async 'cut off from an idle ledger'() {
+    const { asked, last } = await fundedSince('0x0e')
+    const answer = await balance({ ...showing(last), maxHeadAge: 3600 }, asked).catch(String)
+    assert.match(answer, /^9$|is not known/, `it gave the balance ${answer}`)
   },
 
   // The node has missed what would let each order through: the coin, the allowance, or the batch that a signature names.
