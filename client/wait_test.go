@@ -7,6 +7,8 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -254,5 +256,31 @@ func TestALateRefusalWaitsForTheSignersToBeAskedAgain(t *testing.T) {
 				t.Errorf("the signers are back: %t, and the refusal is proved: %t, %v", areBack, proved, doubt)
 			}
 		})
+	}
+}
+
+// The feeds are reached through a proxy. Its error pages have this machine's slow time, and what it has cached is old.
+func TestAProxyDoesNotConfirmASlowClockInTheSignersPlace(t *testing.T) {
+	t.Parallel()
+	const slow = time.Minute
+	for _, areUp := range []bool{false, true} {
+		var cached sync.Map
+		var isWarm atomic.Bool
+		proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if _, isHit := cached.LoadOrStore(r.URL.String(), true); !areUp {
+				w.WriteHeader(http.StatusBadGateway)
+			} else if !isHit && isWarm.Load() {
+				w.Header().Set("Date", time.Now().Add(slow).UTC().Format(http.TimeFormat))
+			}
+		}))
+		t.Cleanup(proxy.Close)
+		signers := []string{proxy.URL + "/1", proxy.URL + "/2", proxy.URL + "/3"}
+		for _, signer := range signers { // This was a minute ago, when the signers' clocks read as this one does now.
+			_, _ = feed.Reader{}.Time(t.Context(), signer)
+		}
+		isWarm.Store(true)
+		if lead := (feed.Reader{}).Lead(t.Context(), signers); lead.IsWitnessed && lead.By < slow/2 {
+			t.Errorf("the signers are up: %t, and seem to confirm that this clock is %s slow", areUp, lead.By)
+		}
 	}
 }

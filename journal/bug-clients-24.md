@@ -1,5 +1,5 @@
 Status: open
-Test: go test ./client ./internal/api ./internal/admin -count 1 -run '^TestASlowClockDoesNotHide'
+Test: go test ./client ./internal/api ./internal/admin -count 1 -run '^TestASlowClockDoesNotHide' && make sdk && go test -C lab ./e2e -count 1 -run '^TestTheSDKGivesNoOldBalanceWithASlowClockOrOnAnIdleLedger$'
 
 # A slow clock hides nodes of both ledgers that lag by as much
 
@@ -19,7 +19,7 @@ absence. `status` then called a new transaction unknown, or gave an earlier stag
   The error used to advise taking `signers` out of the file, which is then refused, by reading. It now names the flags.
 
 **Still open** for the stage of a transfer that the nodes show, and for `audit` and `admin`, if no honest signer is heard and the nodes give no true date, as when they run on the same machine.
-By reading, it is also open for the SDK's `balance` and refusals, which know no signers and see no dates ([sdk-26](bug-sdk-26.md)). None of these says that money has not moved. The commands name their blocks and times, and a Go value has `AsOf`.
+It is also open for the SDK's `balance`, which has an expected failure of its own, and by reading for its refusals, which know no signers and see no dates ([sdk-26](bug-sdk-26.md)). None of these says that money has not moved. The commands name their blocks and times, and a Go value has `AsOf`.
 
 **No evidence from the nodes can close it.** Take a true clock, current nodes and no signers, and delay every message and every clock on the machine by a minute. The client reads the same bytes at the same readings of its
 clock, and in the first case its answer is right. So no number of new blocks, no spacing of them and no comparison of the ledgers tells the two apart. Only a block that depends on the question does, and
@@ -41,3 +41,6 @@ While fewer than three honest signers answer, one with a fast clock can withhold
 **Tried against it.** A true clock shows the lag, and so do current nodes of the other ledger (`TestASlowClockDoesNotHideANodesLag`).
 A retry with the same reference still pays once, and what is called final is final.
 One reading found that it took three honest signers to correct the clock where one will do. Another added `audit` and `admin`, and found [clients-30](bug-clients-30.md).
+A third took out the need for three signers, in the client and the API, and the API's use of their lead: a test failed each time. It found [clients-40](bug-clients-40.md) and [clients-41](bug-clients-41.md).
+It also ran the demo's network. With one or two feeds listed, a balance, a quote, a denial and a refusal (exit 2) were given. With dead or hanging feeds those exited 1, while a deposit, a burn with `--wait` and a final status went through.
+A replica gave a 404 with two signers frozen, a 503 with three, and a 404 again on their return. The request for a node's date took its password only to that node, followed no redirect, and put no secret in any output.

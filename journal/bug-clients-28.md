@@ -1,5 +1,5 @@
 Status: open
-Test: go test ./client ./internal/admin -count 1 -run '^(TestANodeOfAnIdleLedgerThatIsCutOff.*|TestOneSignerOnAnotherBranchOfAnIdleLedgerHasAVeto|TestAnIdleLedgerIsShownToBeCurrent.*|TestNothingIsConcludedFromAnIdleLedgersOldBlockButCallsAreSent)$'
+Test: go test ./client ./internal/admin -count 1 -run '^(TestANodeOfAnIdleLedgerThatIsCutOff.*|TestOneSignerOnAnotherBranchOfAnIdleLedgerHasAVeto|TestAnIdleLedgerIsShownToBeCurrent.*|TestNothingIsConcludedFromAnIdleLedgersOldBlockButCallsAreSent)$' && make sdk && go test -C lab ./e2e -count 1 -run '^TestTheSDKGivesNoOldBalanceWithASlowClockOrOnAnIdleLedger$'
 
 # A cut-off node of an idle ledger passes for current
 
@@ -14,7 +14,7 @@ The client needs a new block, or three signers that are signing and have its nod
 the nodes' branch, at whatever height. Otherwise the client cannot tell. A denial always needs a new block. Payments, and what is final, need neither.
 
 **Still open** for a stage, a balance, a quote or a refusal, if three signers name the very block at which the client's nodes were cut off, and no honest signer that has a later one answers within 2 s.
-By reading, it is open for the SDK's `balance` and refusals with a `maxHeadAge` over 300, since it knows no signers ([sdk-26](bug-sdk-26.md)).
+It is open for the SDK's `balance`, which has an expected failure of its own, and by reading for its refusals, with a `maxHeadAge` over 300, since it knows no signers ([sdk-26](bug-sdk-26.md)).
 The answer is true as of its blocks, which a command names and a Go value dates in `AsOf`.
 
 **Nothing that the client can ask closes that.** Take a ledger on which nothing has happened since the cut. Every node and signer in reach sends the same replies, and there the answer is right.
@@ -33,3 +33,4 @@ One signer that lies, or is stuck on a replaced branch, can withhold the client'
 **Tried against it.** A further reading of the first fix found that it took the third highest of as few as three heights, which one liar could choose, and counted signers that abstain.
 It also kept that height for a whole wait, so a reorg to a shorter branch could hold the wait without a word. Those are fixed.
 Another reading closed the case of a replaced branch. A recovery on an idle ledger found [clients-29](bug-clients-29.md).
+A further one took the veto out in two ways, and tests failed. It found that a cache could answer for the signers ([clients-41](bug-clients-41.md)).

@@ -15,3 +15,4 @@ The loser exited 2, though its own transaction was public and could still pay.
 **Cost.** A run that did send nothing also exits 1 in that case.
 
 **Tried against it.** By reading, `Pay` and the SDK's `pay` already reword every refusal after the first.
+A second reading undid the fix, and the test failed. By reading, it found no other way to exit 2 after a payment was sent.

@@ -15,3 +15,4 @@ A smart account's transaction can succeed while its call fails, and carry its de
 **Cost.** Until its block is final, that answer waits for a new block of each ledger, and needs three signers ([clients-24](bug-clients-24.md)).
 
 **Tried against it.** By reading, the API's 404 for the same transaction already waits for new blocks.
+A second reading undid the fix, and the test failed. By reading, on a ledger that idles that answer is "cannot tell" until other transactions make blocks.

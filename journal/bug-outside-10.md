@@ -16,3 +16,4 @@ By reading, the SDK gets through if its own transaction was capped too, as when 
 **Cost.** A few more signatures for each replacement. A batch for which the cap does not cover the base fee still waits, since no node would take it. The SDK needs an eighth more than the base fee.
 
 **Tried against it.** By its author: the other tests of stuck transactions, in which a stranger's call, a cancelled one and an invented one are still left alone.
+A second reading allowed one offer only, in Go and in the SDK, and both tests failed. By reading, every offer has the old nonce, recipient, value and data, so none can pay twice or cancel anything.

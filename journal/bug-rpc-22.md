@@ -15,3 +15,4 @@ The manual says that one of two is believed only while the other is out of reach
 **Cost.** While one of two nodes hangs, or most of three, each look at the ledger takes 2 s longer.
 
 **Tried against it.** A liar is still believed about a final transfer while the other of two is down, as the manual says. List three.
+A second reading undid the fix, and the test failed. With real processes and one of two nodes hanging, a final status took 8 s, and a balance could not tell after 8 s.

@@ -17,3 +17,5 @@ If the head grows older than `maxHeadAge` first, the answer is not known.
 A `maxHeadAge` over 300 turns the wait off ([clients-28](bug-clients-28.md)), and a slow clock hides as much lag ([clients-24](bug-clients-24.md)).
 
 **Tried against it.** By its author: the SDK's other scenes, and the web app's. An order that has been sent is never refused, so none is tried again by this.
+A second reading turned the wait off, and the test failed. It found [sdk-30](bug-sdk-30.md) and [sdk-31](bug-sdk-31.md). The web app's scenes pass, in a browser too.
+By reading, a retry keeps the token's signature and sees an approval that is in a block, so a wallet is asked for neither again.

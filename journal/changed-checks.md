@@ -103,3 +103,10 @@
 | `TestACutWithOneSignerIsNoStallThoughTwoOthersLag`, `TestAThawedSignerDoesNotTakeAnOldHeadForThePresent` | Expected failures that now pass (api-45, outside-11). The scripted chain answers `latest` for the second | As strict: the first is a case of `TestOnlySignersAtTheNodesBlockBearOutAStall` with the same heights, and the second has gained two checks. Each fails with its fix undone |
 | The API's `TestASlowClockDoesNotHideTheNodesLagWithoutSigners` | It was an expected failure (clients-24), has two more cases, and waits 1 s for a block | As strict: two cases fail if the signers need not be heard, and the third if their time is ignored. By reading, a machine that stalls for that second lets it pass without testing anything |
 | `TestABlockFullOfPaidDebtsIsIndexed` | Its body moved into a helper (api-42) | As strict, by reading: the same limit, steps and checks |
+| `TestASlowClockDoesNotHideTheLagOfBothLedgers`, the tests of an idle ledger, and the stub node of `huge_receipt_test.go` | Functions were renamed or take a view, and the stub serves receipts (clients-24, -28, -34) | As strict, by reading: the same cases and assertions. The case of three signers that are cut off now has to pass |
+| The two tests of a slow clock without signers, and the two of outside-10 | They were expected failures | Stricter: each fails with its fix taken out. The API's waits 1 s for a block and not 20, and accepts any 503, but still failed both without the need for three signers and without their lead |
+| The outside check's excuse for silence while three signers are out | It is the recorded cost of clients-24 | Weaker, by reading, and as wide as the manuals now are: it covers a denial, an empty list, a balance and a quote, and no stage. It takes any fault of a signer for an outage of its feed, and no planted lie shows that a stage is not excused |
+| The outside check's age of an `as_of` block | A shorter branch has newer blocks at old heights | Right, by reading: `as_of` names only heights. A replica that stays on the old branch is still caught once the next block has long waited |
+| Its heights and gaps of a feed after a shorter branch | The old heights were given up, and signer-16 signs before the branch has regrown | Right, by reading: a gap is allowed only above the page's height and once the delivery is final, which is as long as signer.md promises. Three planted lies cover the edges |
+| Its `successorIsTold` | A parked payout that was paid later was called unpaid | Right, by reading: only a payment in full to that payee, after the parking, counts, and `owed` after it is now a breach |
+| The list of promises, against its version at 560b19e | Results were rewritten | All 117 rows are there, and each promise, source, test of falsehood and limit is the same word for word. N8 allows whatever cause the manuals name, and they name one more (clients-24), which its row now says |

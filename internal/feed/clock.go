@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"math/rand/v2"
 	"net/http"
 	"slices"
 	"strings"
@@ -16,9 +17,12 @@ import (
 	"trestle.example/trestle/protocol"
 )
 
-// Time returns the time by the clock of the signer at baseURL, which is the date of any of its replies.
+// pastAll returns a total beyond any checkpoint's. It differs each time, so that no cache can answer for a signer.
+func pastAll() uint64 { return math.MaxInt64 - uint64(rand.Uint32()) }
+
+// Time returns the time by the clock of the signer at baseURL, which is the date of a page of its feed.
 func (r Reader) Time(ctx context.Context, baseURL string) (time.Time, error) {
-	emptyPage := fmt.Sprintf("%s%s?after=%d", strings.TrimSuffix(baseURL, "/"), protocol.FeedPath(protocol.Deposits), int64(math.MaxInt64))
+	emptyPage := fmt.Sprintf("%s%s?after=%d", strings.TrimSuffix(baseURL, "/"), protocol.FeedPath(protocol.Deposits), pastAll())
 	request, err := http.NewRequestWithContext(ctx, http.MethodHead, emptyPage, nil)
 	if err != nil {
 		return time.Time{}, err
@@ -28,6 +32,9 @@ func (r Reader) Time(ctx context.Context, baseURL string) (time.Time, error) {
 		return time.Time{}, truncatedError{err}
 	}
 	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK { // It may be a proxy's, on this very machine.
+		return time.Time{}, fmt.Errorf("the feed answered %d", response.StatusCode)
+	}
 	return http.ParseTime(response.Header.Get("Date"))
 }
 
@@ -76,7 +83,7 @@ func (r Reader) ConfirmHead(ctx context.Context, signers []string, side protocol
 	const veto, confirmation = 0, 1
 	isVetoed := func(votes []int) bool { return slices.Contains(votes, veto) }
 	votes := witnessed(ctx, signers, func(ctx context.Context, url string) (int, bool) {
-		page, err := r.Fetch(ctx, url, side.Outbound(), protocol.FeedQuery{After: math.MaxInt64}, 0)
+		page, err := r.Fetch(ctx, url, side.Outbound(), protocol.FeedQuery{After: pastAll()}, 0)
 		switch {
 		case err != nil || page.HeadHash == common.Hash{}:
 			return 0, false
