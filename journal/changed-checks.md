@@ -109,4 +109,4 @@
 | The outside check's age of an `as_of` block | A shorter branch has newer blocks at old heights | Right, by reading: `as_of` names only heights. A replica that stays on the old branch is still caught once the next block has long waited |
 | Its heights and gaps of a feed after a shorter branch | The old heights were given up, and signer-16 signs before the branch has regrown | Right, by reading: a gap is allowed only above the page's height and once the delivery is final, which is as long as signer.md promises. Three planted lies cover the edges |
 | Its `successorIsTold` | A parked payout that was paid later was called unpaid | Right, by reading: only a payment in full to that payee, after the parking, counts, and `owed` after it is now a breach |
-| The list of promises, against its version at 560b19e | Results were rewritten | All 117 rows are there, and each promise, source, test of falsehood and limit is the same word for word. N8 allows whatever cause the manuals name, and they name one more (clients-24), which its row now says |
+| The list of promises, against its version at 560b19e | Results were rewritten | All 117 rows are there, and each promise, source, test of falsehood and limit is the same word for word. N8 allows whatever cause the manuals name, and they name one more (clients-24), which is the new limit X26 |
