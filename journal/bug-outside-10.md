@@ -17,3 +17,4 @@ By reading, the SDK gets through if its own transaction was capped too, as when 
 
 **Tried against it.** By its author: the other tests of stuck transactions, in which a stranger's call, a cancelled one and an invented one are still left alone.
 A second reading allowed one offer only, in Go and in the SDK, and both tests failed. By reading, every offer has the old nonce, recipient, value and data, so none can pay twice or cancel anything.
+On real processes, the command and the SDK were still waiting after 80 s and 50 s at 7e2611e, and got through within 14 s at 1edb587.

@@ -16,4 +16,4 @@ The coordinators mostly paid exactly that tip, and were behind after 12 of them.
 **Cost.** More fee bumps in blocks that others fill.
 
 **Tried against it.** The package's tests, the simulation's tests and 2,000 seeds. Without the exception for a rival, twins in blocks that are too small raised their tips to 4.9 gwei.
-**The run on real processes was not repeated.** By reading, an offer that equals the median is still not bumped while each block takes some of its batches, and nor is a low one while a rival delivers too.
+**The run on real processes was repeated, and still misses the 30 s around a failover: see [outside-14](bug-outside-14.md).** By reading, an offer that equals the median is still not bumped while each block takes some of its batches, and nor is a low one while a rival delivers too.
