@@ -4,7 +4,6 @@ import (
 	"context"
 	"database/sql"
 	"errors"
-	"fmt"
 	"net/http"
 	"strings"
 	"testing"
@@ -13,7 +12,6 @@ import (
 	"trestle.example/trestle/internal/ethrpc"
 	"trestle.example/trestle/internal/index"
 	"trestle.example/trestle/internal/index/indextest"
-	"trestle.example/trestle/internal/knownbug"
 	"trestle.example/trestle/protocol"
 	"trestle.example/trestle/transfer"
 )
@@ -283,9 +281,7 @@ func TestATagOfAnotherBranchMakesNothingFinalBehindALoadBalancer(t *testing.T) {
 	r.Brindle.Pass(3)
 	r.Brindle.Finalized = r.Brindle.Tip().Number
 	_ = ledger.follow(t.Context())
-	var found error
 	if got := fetch[OneTransfer](r, firstDeposit[1]).Transfer; got.Final {
-		found = fmt.Errorf("a mint that the reorg undid is %s and final", got.Stage)
+		t.Errorf("a mint that the reorg undid is %s and final", got.Stage)
 	}
-	knownbug.Expect(t, "api-52", "minted and final", found)
 }

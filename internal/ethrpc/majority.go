@@ -88,11 +88,25 @@ func (m majority) HeaderByTag(ctx context.Context, tag string) (Header, error) {
 }
 
 // TagsOn returns a client whose tags are those of a block's branch. If the ledger is a Majority, they are voted on.
-func TagsOn(ledger Client, block Header) Client { return tagsOn{ledger, block} }
+// A tag before block since makes nothing final that the caller cares for, and is not linked to the block.
+//
+// SECURITY: a load balancer can send two requests to nodes on different branches, so only parent hashes show whose tag it is.
+func (a *Ancestry) TagsOn(ledger Client, block Header, since uint64) Client {
+	return tagsOn{ledger, block, func(ctx context.Context, index int, node Client, tagged Header) error {
+		if tagged.Number < since {
+			return nil
+		}
+		return a.link(ctx, index, node, tagged, block)
+	}}
+}
+
+// tagCheck is a further check of one node's tag.
+type tagCheck func(ctx context.Context, index int, node Client, tagged Header) error
 
 type tagsOn struct {
 	Client
 	block Header
+	check tagCheck
 }
 
 func (t tagsOn) HeaderByTag(ctx context.Context, tag string) (Header, error) {
@@ -100,7 +114,7 @@ func (t tagsOn) HeaderByTag(ctx context.Context, tag string) (Header, error) {
 	if m, ok := t.Client.(majority); ok {
 		members = m.group.Members()
 	}
-	return tagOnBranch(ctx, members, tag, t.block)
+	return tagOnBranch(ctx, members, tag, t.block, t.check)
 }
 
 func (m majority) Call(ctx context.Context, call ethereum.CallMsg, at common.Hash) ([]byte, error) {

@@ -167,7 +167,7 @@ func onceItHas[T any](ctx context.Context, node Client, at common.Hash, read fun
 
 // votedTag returns the newest block that has the tag on more than half of the nodes.
 func (v *View) votedTag(ctx context.Context, tag string) (Header, error) {
-	tagged, err := tagOnBranch(ctx, v.members, tag, v.Block)
+	tagged, err := tagOnBranch(ctx, v.members, tag, v.Block, nil)
 	if err != nil {
 		return Header{}, err
 	}
@@ -177,14 +177,18 @@ func (v *View) votedTag(ctx context.Context, tag string) (Header, error) {
 // tagOnBranch returns the newest block that a tag has reached on more than half of the nodes, of which only the number is voted on.
 //
 // SECURITY: a node's tag counts only if it holds the given block afterwards. The tag of another branch makes nothing final on this one.
-func tagOnBranch(ctx context.Context, members []Client, tag string, on Header) (Header, error) {
-	read := func(ctx context.Context, node Client) (Header, error) {
+func tagOnBranch(ctx context.Context, members []Client, tag string, on Header, check tagCheck) (Header, error) {
+	read := func(ctx context.Context, index int) (Header, error) {
+		node := members[index]
 		tagged, err := node.HeaderByTag(ctx, tag)
 		if err != nil {
 			return tagged, err
 		}
 		if err = holds(ctx, node, on); errors.Is(err, ErrNotFound) && len(members) > 1 {
 			err = untilFound(ctx, func() error { return holds(ctx, node, on) })
+		}
+		if err == nil && check != nil {
+			err = check(ctx, index, node, tagged)
 		}
 		if errors.Is(err, ErrNotFound) || errors.Is(err, errOtherBranch) {
 			err = cannotTell(Moved, "block %d is no longer on the nodes' branch", on.Number)
@@ -193,7 +197,7 @@ func tagOnBranch(ctx context.Context, members []Client, tag string, on Header) (
 	}
 	var replies []reply[Header]
 	var moved error
-	askAll(ctx, members, read, func(got reply[Header]) progress {
+	askEach(ctx, members, read, func(got reply[Header]) progress {
 		if replies = append(replies, got); errors.Is(got.err, ErrCannotTell) {
 			moved = got.err
 		}

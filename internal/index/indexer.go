@@ -38,6 +38,8 @@ type Indexer struct {
 	side    protocol.Side
 	bridge  bridge.Bridge
 	opening bridge.Totals
+	// ancestry shows that a finality tag is on the index's branch.
+	ancestry *ethrpc.Ancestry
 	// predecessor is the contract that this one replaces, if any.
 	predecessor common.Address
 	heirs       []common.Address
@@ -65,6 +67,11 @@ func NewIndexer(store *Store, deployment protocol.Deployment, side protocol.Side
 	return &Indexer{
 		store: store, side: side, bridge: bridge.Bridge{RPC: ledger, End: deployment.End(side)},
 		opening: opening, blocks: maxBlocks, chunks: maxChunks, width: minBlocks,
+		ancestry: &ethrpc.Ancestry{Known: func(number uint64, hash common.Hash) (common.Hash, bool) {
+			history := store.History(side)
+			parent := history.At(number - 1)
+			return parent.hash(), parent != nil && history.Has(number, hash)
+		}},
 	}
 }
 

@@ -98,6 +98,6 @@ func (ix *Indexer) readState(ctx context.Context, number uint64, at common.Hash)
 // finality returns the rule that makes entries final at a block.
 func (ix *Indexer) finality(ctx context.Context, status bridge.Status, number uint64, at common.Hash) (protocol.Confirmations, error) {
 	onBranch := ix.bridge
-	onBranch.RPC = ethrpc.TagsOn(ix.bridge.RPC, ethrpc.Header{Number: number, Hash: at})
+	onBranch.RPC = ix.ancestry.TagsOn(ix.bridge.RPC, ethrpc.Header{Number: number, Hash: at}, ix.bridge.DeployedAt)
 	return onBranch.Finality(ctx, status, number)
 }

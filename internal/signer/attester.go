@@ -64,6 +64,7 @@ type Attester struct {
 	latest    atomic.Pointer[settlement]                 // from Settle
 	settleErr atomic.Pointer[error]                      // why Settle last failed
 	finders   atomic.Pointer[[protocol.Lanes]laneFinder] // the epoch's, for ReadLogs
+	ancestry  ethrpc.Ancestry                            // of the destination, for Settle
 
 	settlement *settlement // the one in force
 	window     *window

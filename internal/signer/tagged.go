@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -101,8 +102,11 @@ func (a *Attester) signSharedBlocks(ctx context.Context, height uint64, final pr
 func (a *Attester) settleByTag(ctx context.Context, next *settlement, status bridge.Status, head ethrpc.Header) error {
 	if status.Epoch > 0 {
 		// SECURITY: the tag of another branch makes no repair final, and a new epoch ends a halt.
-		onBranch := a.destination
-		onBranch.RPC = ethrpc.TagsOn(onBranch.RPC, head)
+		onBranch, since := a.destination, status.RepairedAt
+		if latest := a.latest.Load(); latest != nil && latest.epoch == status.Epoch {
+			since = math.MaxUint64 // It has been shown to be final.
+		}
+		onBranch.RPC = a.ancestry.TagsOn(onBranch.RPC, head, since)
 		rule, err := onBranch.Finality(ctx, status, head.Number)
 		if err != nil {
 			return err

@@ -291,6 +291,38 @@ func TestATagOfAnotherBranchMakesNoRepairFinal(t *testing.T) {
 	w.expect(protocol.Signing, 1)
 }
 
+// balanced is a load balancer that sends requests for a tag to one node, and all others to another.
+type balanced struct {
+	ethrpc.Client
+	tagged ethrpc.Header
+}
+
+func (b *balanced) HeaderByTag(context.Context, string) (ethrpc.Header, error) { return b.tagged, nil }
+
+// The tag is past the repair's height, on a branch that only one of the nodes behind the URL has seen.
+func TestATagOfAnotherBranchMakesNoRepairFinalBehindALoadBalancer(t *testing.T) {
+	w := newWorld(t)
+	w.destination.Status.FinalityTag = uint8(protocol.TagFinalized)
+	node := &balanced{w.destination, w.destination.Idle(1)}
+	w.attester = NewAttester(testRoute, w.source, node, testKey, w.disk, maxHeadAge)
+	w.deposit()
+	w.expect(protocol.Signing, 1)
+	w.source.Rewind(3)
+	w.source.Mine(20)
+	w.source.Idle(3)
+	w.expect(protocol.Halted)
+
+	node.tagged = w.destination.Idle(5)
+	w.destination.Rewind(5)
+	w.destination.Status.Epoch, w.destination.Status.RepairedAt = 1, w.destination.Idle(0).Number+1
+	own := w.destination.Idle(5)
+	w.destination.Idle(5)
+	w.expect(protocol.Halted)
+
+	node.tagged = own
+	w.expect(protocol.Signing, 1)
+}
+
 // The node keeps 128 states and fails every query of logs, so it cannot give the older shared blocks.
 func TestSharedBlocksThatCannotBeReadAreNotAskedForInABusyLoop(t *testing.T) {
 	w := newTaggedWorld(t)

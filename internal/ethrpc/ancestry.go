@@ -1,0 +1,127 @@
+package ethrpc
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"sync"
+
+	"github.com/ethereum/go-ethereum/common"
+)
+
+const (
+	// maxTagAhead is the furthest that a tag is followed back to an older block.
+	maxTagAhead = 1024
+	// maxParents bounds what is remembered of one node. It is six days of blocks of 250 ms.
+	maxParents = 1 << 21
+)
+
+// Ancestry links a tagged block to another by parent hashes. It remembers each node's headers, so that a link costs one header
+// for each block that is new, and one that fails half way goes on from there. The zero value is ready for use.
+type Ancestry struct {
+	// Known, if set, gives the parent of a block that the caller has linked already.
+	Known func(number uint64, hash common.Hash) (parent common.Hash, found bool)
+
+	nodes sync.Map // of *parents, by the node's place in the list
+}
+
+// parents holds what one node has said of its blocks, by their hashes. No reorg can make that wrong.
+type parents struct {
+	mu sync.Mutex
+	of map[common.Hash]parent
+}
+
+type parent struct {
+	child uint64
+	hash  common.Hash
+}
+
+// link returns errOtherBranch unless one of two blocks descends from the other.
+func (a *Ancestry) link(ctx context.Context, index int, node Client, tagged, block Header) error {
+	from, to := block, tagged
+	if tagged.Number > block.Number {
+		if from, to = tagged, block; from.Number-to.Number > maxTagAhead {
+			return fmt.Errorf("the tag is too far ahead of block %d to be linked to it", block.Number)
+		}
+	}
+	entry, _ := a.nodes.LoadOrStore(index, new(parents))
+	p := entry.(*parents)
+	number, hash := from.Number, from.Hash
+	var child common.Hash
+	for width := uint64(1); number > to.Number; number-- {
+		next, found := p.find(number, hash)
+		if !found && a.Known != nil {
+			next, found = a.Known(number, hash)
+		}
+		if !found {
+			var err error
+			if next, err = p.read(ctx, node, number, hash, min(width, number-to.Number)); err != nil {
+				if errors.Is(err, ErrNotFound) || errors.Is(err, errOtherBranch) {
+					p.forget(child) // It may have named a parent that does not exist.
+				}
+				return err
+			}
+			width = min(2*width, MaxParallel)
+		}
+		child, hash = hash, next
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if hash != to.Hash {
+		p.of = nil // One false header would otherwise keep the blocks apart for good.
+		return errOtherBranch
+	}
+	if uint64(len(p.of)) > 2*(from.Number-to.Number)+maxTagAhead {
+		maps.DeleteFunc(p.of, func(_ common.Hash, p parent) bool { return p.child <= to.Number || p.child > from.Number+maxTagAhead })
+	}
+	return nil
+}
+
+// read returns a block's parent. It asks for so many headers by number at once, and by hash if they are of another branch.
+func (p *parents) read(ctx context.Context, node Client, number uint64, hash common.Hash, count uint64) (common.Hash, error) {
+	_, err := Each(ctx, node, int(count), func(ctx context.Context, i int) (Header, error) {
+		header, err := node.HeaderByNumber(ctx, number-uint64(i))
+		if err == nil {
+			p.add(header)
+		}
+		return header, err
+	})
+	if err != nil && !errors.Is(err, ErrNotFound) {
+		return common.Hash{}, err
+	}
+	if next, found := p.find(number, hash); found {
+		return next, nil
+	}
+	header, err := node.HeaderByHash(ctx, hash)
+	if err != nil {
+		return common.Hash{}, err
+	}
+	if header.Hash != hash || header.Number != number {
+		return common.Hash{}, errOtherBranch
+	}
+	p.add(header)
+	return header.Parent, nil
+}
+
+func (p *parents) find(number uint64, hash common.Hash) (common.Hash, bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	known, found := p.of[hash]
+	return known.hash, found && known.child == number
+}
+
+func (p *parents) add(header Header) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.of == nil || len(p.of) >= maxParents {
+		p.of = map[common.Hash]parent{}
+	}
+	p.of[header.Hash] = parent{header.Number, header.Parent}
+}
+
+func (p *parents) forget(hash common.Hash) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	delete(p.of, hash)
+}
