@@ -1,13 +1,17 @@
 package ethrpc
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"maps"
+	"math/big"
 	"sync"
 
+	"github.com/ethereum/go-ethereum"
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/params"
 )
 
 const (
@@ -37,22 +41,40 @@ type parent struct {
 	hash  common.Hash
 }
 
-// link returns errOtherBranch unless one of two blocks descends from the other.
-func (a *Ancestry) link(ctx context.Context, index int, node Client, tagged, block Header) error {
+// linkTag is link for a view, which has seen few blocks. It first asks EIP-2935's contract, which gives the hashes of the 8,191
+// blocks before the one that it is called at. Most chains have it, and any answer but a match leaves it to the parent hashes.
+func (v *View) linkTag(ctx context.Context, _ int, node Client, tagged Header) error {
+	if tagged.Number == 0 { // No branch replaces it.
+		return nil
+	}
+	if tagged.Number+1 < v.Block.Number {
+		number := common.BigToHash(new(big.Int).SetUint64(tagged.Number))
+		hash, err := node.Call(ctx, ethereum.CallMsg{To: &params.HistoryStorageAddress, Data: number[:]}, v.Block.Hash)
+		if err == nil && bytes.Equal(hash, tagged.Hash[:]) {
+			return nil
+		}
+	}
+	known := new(parents)
+	if one, ok := node.(member); ok {
+		known = &one.nodes[0].parents
+	}
+	return known.link(ctx, node, tagged, v.Block, nil)
+}
+
+// link returns errOtherBranch unless one of two blocks descends from the other. See Ancestry.Known for known.
+func (p *parents) link(ctx context.Context, node Client, tagged, block Header, known func(uint64, common.Hash) (common.Hash, bool)) error {
 	from, to := block, tagged
 	if tagged.Number > block.Number {
 		if from, to = tagged, block; from.Number-to.Number > maxTagAhead {
 			return fmt.Errorf("the tag is too far ahead of block %d to be linked to it", block.Number)
 		}
 	}
-	entry, _ := a.nodes.LoadOrStore(index, new(parents))
-	p := entry.(*parents)
 	number, hash := from.Number, from.Hash
 	var child common.Hash
 	for width := uint64(1); number > to.Number; number-- {
 		next, found := p.find(number, hash)
-		if !found && a.Known != nil {
-			next, found = a.Known(number, hash)
+		if !found && known != nil {
+			next, found = known(number, hash)
 		}
 		if !found {
 			var err error

@@ -3,10 +3,15 @@ package ethrpc_test
 import (
 	"context"
 	"errors"
+	"math/big"
 	"sync/atomic"
 	"testing"
+	"time"
 
+	"github.com/ethereum/go-ethereum"
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/vm/runtime"
+	"github.com/ethereum/go-ethereum/params"
 
 	"trestle.example/trestle/internal/bridge/bridgetest"
 	"trestle.example/trestle/internal/ethrpc"
@@ -31,6 +36,8 @@ type mixer struct {
 	tagged   ethrpc.Header
 	tamper   func(*ethrpc.Header) error // with a reply by number
 	requests atomic.Int64
+	// hasHistory means that the chain has the contract of EIP-2935.
+	hasHistory bool
 }
 
 func (m *mixer) Head(context.Context) (ethrpc.Header, error) { return blockOn(0, m.head), nil }
@@ -116,5 +123,46 @@ func TestOneNodesTagOfAnotherBranchChangesNothing(t *testing.T) {
 	nodes := ethrpc.Majority(evmtest.Listed{Client: node(1, 60), Others: []ethrpc.Client{node(0, 50), node(0, 70)}})
 	if got, err := new(ethrpc.Ancestry).TagsOn(nodes, blockOn(0, 90), 0).HeaderByTag(t.Context(), "safe"); err != nil || got.Number != 50 {
 		t.Errorf("the tag is at block %d: %v", got.Number, err)
+	}
+}
+
+// Call runs the contract of EIP-2935 at the head, with the tagged block's height in its storage.
+func (m *mixer) Call(_ context.Context, call ethereum.CallMsg, at common.Hash) ([]byte, error) {
+	if m.requests.Add(1); !m.hasHistory || *call.To != params.HistoryStorageAddress || at != blockOn(0, m.head).Hash {
+		return nil, nil
+	}
+	config := &runtime.Config{BlockNumber: new(big.Int).SetUint64(m.head)}
+	_, state, _ := runtime.Execute(params.HistoryStorageCode, nil, config)
+	contract := common.BytesToAddress([]byte("contract"))
+	state.SetState(contract, common.BigToHash(new(big.Int).SetUint64(m.tagged.Number%8191)), blockOn(0, m.tagged.Number).Hash)
+	result, _, err := runtime.Call(contract, call.Data, config)
+	return result, err
+}
+
+func TestAViewTakesNoTagOfAnotherBranchBehindALoadBalancer(t *testing.T) {
+	t.Parallel()
+	const head = 9000
+	for _, number := range []uint64{30, 41, 1000, head - 1, head, head + 100} {
+		for i := range 8 {
+			branch, hasHistory, isVoted := byte(i&1), i&2 > 0, i&4 > 0
+			node := func() *mixer { return &mixer{head: head, tagged: blockOn(branch, number), hasHistory: hasHistory} }
+			first := node()
+			listed := evmtest.Listed{Client: first}
+			if isVoted {
+				listed.Others = []ethrpc.Client{node(), node()}
+			}
+			view, err := ethrpc.Agreed(t.Context(), listed, ethrpc.Freshness{Now: func() time.Time { return time.Unix(1, 0) }})
+			if err != nil {
+				t.Fatal(err)
+			}
+			got, err := view.HeaderByTag(t.Context(), "safe")
+			isOwn := branch == 0 || number <= 40
+			if isOwn != (err == nil && got.Number == min(number, head)) || isOwn == errors.Is(err, ethrpc.ErrCannotTell) {
+				t.Errorf("case %d: a tag at block %d of branch %d gives block %d: %v", i, number, branch, got.Number, err)
+			}
+			if isOwn && hasHistory && number == 1000 && first.requests.Load() > 5 {
+				t.Errorf("case %d took %d requests", i, first.requests.Load())
+			}
+		}
 	}
 }

@@ -96,7 +96,8 @@ func (a *Ancestry) TagsOn(ledger Client, block Header, since uint64) Client {
 		if tagged.Number < since {
 			return nil
 		}
-		return a.link(ctx, index, node, tagged, block)
+		known, _ := a.nodes.LoadOrStore(index, new(parents))
+		return known.(*parents).link(ctx, node, tagged, block, a.Known)
 	}}
 }
 

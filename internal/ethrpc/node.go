@@ -60,6 +60,8 @@ type node struct {
 	// aside is a second connection to the node, for receipts until asideUntil.
 	aside      *node
 	asideUntil time.Time
+
+	parents parents // for views
 }
 
 func newNode(address string, chainID uint64) *node {

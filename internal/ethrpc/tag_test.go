@@ -6,8 +6,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ethereum/go-ethereum"
 	"github.com/ethereum/go-ethereum/common"
 
+	"trestle.example/trestle/internal/bridge/bridgetest"
 	"trestle.example/trestle/internal/ethrpc"
 	"trestle.example/trestle/internal/evmtest"
 )
@@ -20,11 +22,15 @@ type onFork struct {
 }
 
 func (n *onFork) HeaderByNumber(_ context.Context, number uint64) (ethrpc.Header, error) {
-	header := ethrpc.Header{Number: number, Hash: common.Hash{byte(number)}, Time: 1}
-	if number > 40 {
-		header.Hash[1] = n.branch
-	}
-	return header, nil
+	return blockOn(n.branch, number), nil
+}
+
+func (n *onFork) Call(context.Context, ethereum.CallMsg, common.Hash) ([]byte, error) {
+	return nil, nil
+}
+
+func (n *onFork) Parallel(ctx context.Context, tasks ...ethrpc.Task) error {
+	return bridgetest.InTurn(ctx, tasks...)
 }
 
 func (n *onFork) Head(ctx context.Context) (ethrpc.Header, error) { return n.HeaderByNumber(ctx, 50) }

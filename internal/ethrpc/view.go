@@ -250,7 +250,16 @@ func (v *View) HeaderByTag(ctx context.Context, tag string) (Header, error) {
 	if v.isVoted() {
 		return v.votedTag(ctx, tag)
 	}
-	header, err := onBranch(ctx, v, func(node Client) (Header, error) { return node.HeaderByTag(ctx, tag) })
+	header, err := onBranch(ctx, v, func(node Client) (Header, error) {
+		tagged, err := node.HeaderByTag(ctx, tag)
+		if err != nil {
+			return tagged, err
+		}
+		if err = v.linkTag(ctx, 0, node, tagged); errors.Is(err, ErrNotFound) || errors.Is(err, errOtherBranch) {
+			err = cannotTell(Moved, "the %s block is not on the branch of block %d", tag, v.Block.Number)
+		}
+		return tagged, err
+	})
 	if err == nil && header.Number > v.Block.Number {
 		return v.Block, nil
 	}

@@ -167,7 +167,7 @@ func onceItHas[T any](ctx context.Context, node Client, at common.Hash, read fun
 
 // votedTag returns the newest block that has the tag on more than half of the nodes.
 func (v *View) votedTag(ctx context.Context, tag string) (Header, error) {
-	tagged, err := tagOnBranch(ctx, v.members, tag, v.Block, nil)
+	tagged, err := tagOnBranch(ctx, v.members, tag, v.Block, v.linkTag)
 	if err != nil {
 		return Header{}, err
 	}
@@ -176,7 +176,7 @@ func (v *View) votedTag(ctx context.Context, tag string) (Header, error) {
 
 // tagOnBranch returns the newest block that a tag has reached on more than half of the nodes, of which only the number is voted on.
 //
-// SECURITY: a node's tag counts only if it holds the given block afterwards. The tag of another branch makes nothing final on this one.
+// SECURITY: a node's tag counts only if it holds the given block afterwards, and passes the check. The tag of another branch makes nothing final on this one.
 func tagOnBranch(ctx context.Context, members []Client, tag string, on Header, check tagCheck) (Header, error) {
 	read := func(ctx context.Context, index int) (Header, error) {
 		node := members[index]
@@ -187,7 +187,7 @@ func tagOnBranch(ctx context.Context, members []Client, tag string, on Header, c
 		if err = holds(ctx, node, on); errors.Is(err, ErrNotFound) && len(members) > 1 {
 			err = untilFound(ctx, func() error { return holds(ctx, node, on) })
 		}
-		if err == nil && check != nil {
+		if err == nil {
 			err = check(ctx, index, node, tagged)
 		}
 		if errors.Is(err, ErrNotFound) || errors.Is(err, errOtherBranch) {

@@ -103,7 +103,7 @@ func TestTheSDKCopesWithNodesAndWallets(t *testing.T) {
 	w := start(t, network.Options{Shape: withAPI()})
 	w.playScenes(sdkScenes, []string{
 		"old refusal", "other old refusals", "never indexed", "never indexed on an idle ledger", "slow denial", "sped up", "idle ledger",
-		"never indexed beside a replica that is behind", "emptied transaction", "finality tag",
+		"never indexed beside a replica that is behind", "emptied transaction", "finality tag", "tag of another branch",
 	})
 }
 

@@ -1,6 +1,15 @@
 // Contract reads that the actions share. The Vault and the Minter have the same outbox, so the Vault's ABI reads both.
-import { type Address, BaseError, ContractFunctionZeroDataError, type Hash, isAddressEqual, zeroAddress, zeroHash } from 'viem'
-import { getBlock, getChainId, getCode, readContract } from 'viem/actions'
+import {
+  type Address,
+  BaseError,
+  ContractFunctionZeroDataError,
+  type Hash,
+  isAddressEqual,
+  toHex,
+  zeroAddress,
+  zeroHash,
+} from 'viem'
+import { call, getBlock, getChainId, getCode, readContract } from 'viem/actions'
 import { fromUnits, toUnits } from './amount.ts'
 import type { Direction, Ledger, Trestle } from './client.ts'
 import { RefusedError, TrestleError } from './errors.ts'
@@ -18,6 +27,8 @@ const waiting = 0
 const stampSlack = 2
 /** A `maxHeadAge` of more seconds says that a ledger may make no empty blocks. */
 const idleHeadAge = 300
+/** The contract of EIP-2935, which most chains have. It gives the hashes of the 8,191 blocks before the one that it is called at. */
+const historyContract = '0x0000F90827F1C53a10cb7A02335B175320002935'
 
 /** Checks the node's chain ID before each action, because a browser wallet can switch chains at any time. */
 export async function checkChain(ledger: Ledger): Promise<void> {
@@ -96,11 +107,25 @@ export async function areFinal(ledger: Ledger, payments: readonly Payment[], hea
   const { confirmations, finalityTag } = await statusOf(ledger, head.hash)
   const { current, previous, changedAt } = confirmations
   const tagged = finalityTag === 0 ? head : await taggedBlock(ledger, finalityTag)
-  return payments.every(({ lane, block }) => {
+  const arePassed = payments.every(({ lane, block }) => {
     const depth = (depths: readonly number[]) => BigInt(depths[finalityTag === 0 ? lane : 2] ?? Math.max(...depths))
     const isDeep = head.number + 1n >= block + depth(current) && head.number + 1n >= changedAt + depth(previous)
     return isDeep && block <= tagged.number
   })
+  return arePassed && (await areLinked(ledger, head, tagged))
+}
+
+/** Whether one block descends from the other. A tag can be of another branch than the head, after a reorg or behind a load balancer. */
+async function areLinked({ node }: Ledger, a: Head, b: Head): Promise<boolean> {
+  const [older, newer] = a.number < b.number ? [a, b] : [b, a]
+  if (older.number + 1n < newer.number) {
+    const asked = { to: historyContract, data: toHex(older.number, { size: 32 }), blockHash: newer.hash } as const
+    const { data } = await call(node, asked).catch(() => ({ data: undefined }))
+    if (data === older.hash) return true
+  }
+  let { hash } = newer
+  for (let number = newer.number; number > older.number; number--) hash = (await getBlock(node, { blockHash: hash })).parentHash
+  return hash === older.hash
 }
 
 function taggedBlock({ node }: Ledger, finalityTag: number) {

@@ -567,6 +567,28 @@ await play({
     await assert.rejects(authorize(tagged, { account, order: second }), { name: 'RefusedError', message: /already paid 1 / })
   },
 
+  // The tag has passed the other payment's height, but on a branch that the head is not on.
+  async 'tag of another branch'() {
+    const [first, second] = [to, from].map((to) => deposit({ to, amount: '1', reference: 'forked' })) as [Order, Order]
+    const { source } = await pay(trestle, { account, order: first, final: true })
+    const status = { abi: vaultAbi, functionName: 'status' } as const
+    const forked = through(async (call, forward) => {
+      const [subject] = call.params ?? []
+      if (subject === 'finalized') {
+        return {
+          ...Object(await forward({ ...call, params: [toHex(Number(source.block)), false] })),
+          hash: toHex(1, { size: 32 }),
+        }
+      }
+      const data = (await forward(call)) as Hex
+      if (Object(subject).data !== encodeFunctionData(status)) return data
+      const confirmations = { current: [1, 1, 1], previous: [1, 1, 1], changedAt: 0n } as const
+      const result = { ...decodeFunctionResult({ ...status, data }), confirmations, finalityTag: 2 }
+      return encodeFunctionResult({ ...status, result })
+    })
+    await assert.rejects(authorize(forked, { account, order: second }), UnconfirmedError)
+  },
+
   async 'dropped proposal'() {
     await fundContract()
     const now = Date.now
