@@ -15,4 +15,4 @@ So did a view of which one node had seen the reorg, and another lied. The client
 **Cost.** One more header from each node, and one more round trip, for each reading of a tag.
 
 **Tried against it.** The tests of the client, the audit and the admin's commands.
-A second reading saw its test fail with the fix undone. By reading, [api-52](bug-api-52.md) applies here too.
+A second reading saw its test fail with the fix undone. A load balancer got past it, until [rpc-35](bug-rpc-35.md) was fixed.

@@ -8,11 +8,11 @@ A halted signer left its epoch, and signed the history that it had halted on, fo
 
 **Cause.** It took only the number of the tagged block, and applied it to the head that it held.
 
-**Fix.** The tag counts only if the node holds that head afterwards (`ethrpc.TagsOn`).
+**Fix.** The tag counts only if the node holds that head afterwards (`Ancestry.TagsOn`).
 
 **Test.** That case, which failed without the fix. A repair that is final on its own branch still ends the halt.
 
 **Cost.** After a first repair, one more header for each block of a destination that has a tag.
 
-**Tried against it.** By reading, two requests that reach nodes on different branches still get past it ([api-52](bug-api-52.md)).
+**Tried against it.** By reading, two requests that reach nodes on different branches got past it, until [api-52](bug-api-52.md) was fixed.
 By reading, the monitor, the coordinator and a signer's source do not have this bug: they read the outbox by the hash of a block on the tag's branch.

@@ -298,7 +298,7 @@ a test of one case broke many such rows. **Open** names the bugs of [the README]
 
 | ID | Promise | Made in | False if | Limits | Before | Now |
 | --- | --- | --- | --- | --- | --- | --- |
-| Q1 | An answer was true at `as_of`, and `final` is never early | api.md | the ledgers at those blocks say otherwise | X18 | **Broken** (F8) | Held in the stories without an incident. What one lying node could misreport, and a true refund during and after a repair, are fixed ([api-24](bug-api-24.md), [api-25](bug-api-25.md), [api-30](bug-api-30.md), [api-31](bug-api-31.md)). **Open** under a tag, behind a load balancer whose nodes are on different branches ([api-52](bug-api-52.md)) |
+| Q1 | An answer was true at `as_of`, and `final` is never early | api.md | the ledgers at those blocks say otherwise | X18 | **Broken** (F8) | Held in the stories without an incident. What one lying node could misreport, and a true refund during and after a repair, are fixed ([api-24](bug-api-24.md), [api-25](bug-api-25.md), [api-30](bug-api-30.md), [api-31](bug-api-31.md)). So is a tag of another branch behind a load balancer ([api-52](bug-api-52.md)) |
 | Q2 | A 404 or an empty list is never lag | api.md | one is given for a transfer that is in a block | X10 | **Broken** (F3) | Held: `outages`, and on the small side of a partition in `partitions`. Fixed for a replica that is cut off with all its nodes ([api-27](bug-api-27.md)), and after two reorgs ([api-29](bug-api-29.md)) |
 | Q3 | A replica says `behind` when it is, and 503 after a start until it has caught up | the brief, api.md | `as_of` is older than that allows | X10 | Held | Held in the stories without an incident. Fixed for a replica that is cut off with its only node ([api-27](bug-api-27.md)) |
 | Q4 | A transfer is found by its transaction or its delivery's. Lists are whole and in order | api.md, web.md | a hash or a page misses it | X18 | **Broken** (A13, F6) | Held in the stories without an incident. A lie about a hash or a reference is now outvoted ([api-24](bug-api-24.md)) |
