@@ -17,4 +17,4 @@ A view that finds no link says that the ledger has moved. The SDK takes the paym
 A Go process reads those once, up to 64 at a time, so each command of the CLI pays for them. The SDK reads them one by one, and only before it refuses an order because of another payment.
 A view cannot tell if the tag is over 1,024 blocks past its block.
 
-**Tried against it.** The tests of the client, the audit and the admin's commands. No rollup's own version of the contract was tried.
+**Tried against it.** The tests of the client, the audit and the admin's commands. No rollup's own version of the contract was tried. A read of an older block by number can still be misrouted ([rpc-36](bug-rpc-36.md)).

@@ -16,6 +16,7 @@ import (
 	"trestle.example/trestle/internal/bridge/bridgetest"
 	"trestle.example/trestle/internal/ethrpc"
 	"trestle.example/trestle/internal/evmtest"
+	"trestle.example/trestle/internal/knownbug"
 )
 
 // blockOn returns a block of one of several branches that part after block 40.
@@ -165,4 +166,24 @@ func TestAViewTakesNoTagOfAnotherBranchBehindALoadBalancer(t *testing.T) {
 			}
 		}
 	}
+}
+
+// The head and the tag are on one branch. The request for an older block goes to a node that is still on the one that they replaced.
+func TestAViewGivesNoBlockOfAnotherBranchBehindALoadBalancer(t *testing.T) {
+	t.Parallel()
+	node := &mixer{head: 90, tagged: blockOn(0, 80), hasHistory: true, tamper: func(h *ethrpc.Header) error {
+		if h.Number == 45 {
+			*h = blockOn(1, 45)
+		}
+		return nil
+	}}
+	view, err := ethrpc.Agreed(t.Context(), node, ethrpc.Freshness{Now: func() time.Time { return time.Unix(1, 0) }})
+	if err != nil {
+		t.Fatal(err)
+	}
+	var found error
+	if got, err := view.HeaderByNumber(t.Context(), 45); err == nil && got.Hash != blockOn(0, 45).Hash {
+		found = errors.New("the view gives a block that a reorg has replaced")
+	}
+	knownbug.Expect(t, "rpc-36", "has replaced", found)
 }
