@@ -48,8 +48,8 @@ type failover struct {
 	// share is the work that the rival did in that block, and fullGas the gas that the block used, until judge has seen
 	// them. Before the block waryUntil, it gives way to nobody.
 	share, fullGas, waryUntil uint64
-	// base is how far the rival should have come by the head, and due how far by the block after it.
-	base, due counts
+	// base is how far the rival should have come by the head, and due how far by the block after it. pace is that block's share.
+	base, due, pace counts
 }
 
 // dueWork records how far the rival should advance the cursors, and when that became possible.
@@ -77,7 +77,7 @@ func (f *failover) expect(cursors, planned, deliverable counts, now moment) {
 		if planned[lane] < deliverable[lane] {
 			share -= share / 8
 		}
-		f.due[lane] = min(max(f.base[lane], cursor)+share, deliverable[lane])
+		f.due[lane], f.pace[lane] = min(max(f.base[lane], cursor)+share, deliverable[lane]), share
 	}
 	if !within(f.due, cursors) && (len(f.watched) == 0 || !within(f.due, f.watched[len(f.watched)-1].reach)) {
 		f.watched = append(f.watched, dueWork{f.due, now})
@@ -110,7 +110,7 @@ func (f *failover) hasJustLost(block uint64) bool {
 func (f *failover) observe(cursors counts, capped [protocol.Lanes]bool) {
 	for lane, isCapped := range capped {
 		if isCapped {
-			f.due[lane] = 0
+			f.due[lane], f.pace[lane] = 0, 0
 			for i := range f.watched {
 				f.watched[i].reach[lane] = 0
 			}
@@ -120,8 +120,16 @@ func (f *failover) observe(cursors counts, capped [protocol.Lanes]bool) {
 	f.watched = slices.DeleteFunc(f.watched, func(w dueWork) bool { return within(w.reach, cursors) })
 }
 
+// skip adds the share of blocks that this standby never saw as the head, since the rival could still use them.
+// More than two are rather a ledger that is catching up.
+func (f *failover) skip(blocks uint64) {
+	for lane, share := range f.pace {
+		f.due[lane] += min(blocks, 2) * share
+	}
+}
+
 // forget drops all deadlines. A pause, a reorg or a change of the signers makes the rival start again too.
-func (f *failover) forget() { f.watched, f.base, f.due = nil, counts{}, counts{} }
+func (f *failover) forget() { f.watched, f.base, f.due, f.pace = nil, counts{}, counts{}, counts{} }
 
 // won records that one of our batches succeeded.
 func (f *failover) won(block uint64) {

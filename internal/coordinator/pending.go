@@ -113,7 +113,7 @@ func (r *Relayer) reconcile(included uint64, areSignaturesVoid bool, now time.Ti
 		next := r.pending[0]
 		r.pending[0].wasPricedOut = next.wasPricedOut || r.sender.IsPricedOut(next.Nonce)
 		// However small a share of the traffic that is, nobody can do much better than to fill a block with deliveries.
-		wasFilled := r.head.Gas > 0 && byOthers*r.options.Limits.GasPerEntry >= r.head.Gas/4*3
+		wasFilled := r.head.Gas > 0 && byOthers*r.usedPerEntry >= r.head.Gas/4*3
 		hadRivals := !r.status.OneDeliveryPerBlock && byOthers >= smallBatch && (wasFilled || 2*byOthers >= max(slices.Min(r.arrivals[:]), next.size()))
 		if r.delivered > 0 && next.at.missedBy(r.clock.local(r.head), now, inclusionGrace) {
 			r.failover.yield(r.head.Number)
@@ -217,7 +217,7 @@ func (r *Relayer) bumpFees(ctx context.Context, p planner, f forecast, now time.
 		if first := r.pending[0]; r.sender.IsPricedOut(first.Nonce) {
 			r.options.Log.Info("the base fee has outgrown a batch; pricing it again", "tx", first.Hash)
 		} else if isOutbid := r.sender.RaiseToMedian(ctx); !isOutbid && (r.hadOurs || r.hadRivals) {
-			// The block was full, and offering more helps only if others paid more than we did.
+			// The block was full, and offering more helps only if others outbid us.
 			if !r.hadOurs && (r.simulateNext || !r.arePendingSound(p, f)) {
 				r.abandon()
 			}
@@ -227,7 +227,9 @@ func (r *Relayer) bumpFees(ctx context.Context, p planner, f forecast, now time.
 			return nil
 		} else if !r.hadRivals { // A rival that is doing the work may be our twin, so we only match what it pays.
 			r.options.Log.Info("a batch was passed over; bumping its fee", "tx", first.Hash)
-			r.sender.BumpFee()
+			if r.sender.BumpFee(); r.options.Standby && !r.status.OneDeliveryPerBlock {
+				r.sender.BreakTie() // At equal tips, two coordinators' copies would alternate and take half of the block.
+			}
 			if r.misses++; r.misses >= shrinkAfter && first.size() >= smallBatch {
 				r.sender.Shrink(first.gas)
 				r.abandon()
@@ -338,6 +340,9 @@ func (r *Relayer) applyReceipt(tx pendingTx, receipt ethrpc.Receipt, isLast bool
 		}
 		if tx.wasRisked && receipt.Block == r.head.Number && r.failedAt != r.head.Hash {
 			r.simulateNext = false
+		}
+		if tx.done && tx.size() >= smallBatch {
+			r.usedPerEntry = receipt.GasUsed / tx.size()
 		}
 		r.deliveredAt = receipt.Block
 		r.learnGas(tx.batch, receipt.GasUsed+r.payoutGas, r.receiptsJob.ended)

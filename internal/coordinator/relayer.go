@@ -96,6 +96,7 @@ type Relayer struct {
 	// simulateNext is set at the start and after a batch fails, so that the next is estimated before it is sent.
 	simulateNext bool
 	gas          gasModel
+	usedPerEntry uint64  // the gas of each entry in the last sizable batch that succeeded, or zero
 	estimableGas uint64  // lowered while batches are too large for the node to estimate
 	unestimated  *counts // where the last batch started that was sent although it was too large to estimate
 	// sendErr is why the last attempt to send failed. The next attempt waits for a new head, or until sendAgainAt.
@@ -240,6 +241,9 @@ func (r *Relayer) roundTrip() time.Duration { return slices.Min(r.roundTrips[:])
 
 // adopt moves the relayer to a new head of the destination.
 func (r *Relayer) adopt(head ethrpc.Header, status bridge.Status, included uint64, now time.Time) {
+	if status.OneDeliveryPerBlock && head.Number > r.head.Number {
+		r.failover.skip(head.Number - r.head.Number - 1)
+	}
 	before := r.status
 	r.head, r.status, r.sendAgainAt = head, status, time.Time{}
 	r.quietSince = now

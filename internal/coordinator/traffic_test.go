@@ -52,6 +52,10 @@ type traffic struct {
 	gasUsed        map[uint64]uint64 // by block
 	// padding is how much of the space is used at least, by transactions that tip too little to displace any other.
 	padding uint64
+	// crowdTip, unless zero, is offered by enough other traffic to fill every block. It comes before any equal offer.
+	crowdTip int64
+	// gasPerEntry is what a payout really costs.
+	gasPerEntry uint64
 	// stranger, if set, comes first in each block, and returns how much of the space it has taken.
 	stranger func(block uint64) uint64
 }
@@ -87,7 +91,7 @@ func newTraffic(t *testing.T, direction protocol.Direction) *traffic {
 	w := &traffic{
 		world: newWorld(t, direction, false), random: rand.New(rand.NewPCG(1, 2)), caps: defaults.Caps, perSecond: 300,
 		blockTime: time.Duration(evmtest.BlockSeconds[direction.Destination()]) * time.Second, receipts: map[common.Hash]ethrpc.Receipt{},
-		gasUsed: map[uint64]uint64{},
+		gasUsed: map[uint64]uint64{}, gasPerEntry: 40_000,
 	}
 	w.source.Batched, w.size, w.destination.Status.CheckpointSize = true, uint64(defaults.CheckpointSize), defaults.CheckpointSize
 	return w
@@ -206,14 +210,15 @@ func (w *traffic) mineDestination() {
 	w.spent -= min(w.spent, w.caps.Burst/protocol.Amount(w.caps.Refill/time.Second)*protocol.Amount(w.blockTime/time.Second))
 	number, isTaken := must.Get(w.destination.Head(w.Context())).Number+1, false
 	space := cmp.Or(w.space, math.MaxUint64)
-	if w.stranger != nil {
+	if before := w.destination.Status.Consumed(); w.stranger != nil {
 		space -= min(w.stranger(number), space)
+		isTaken = w.destination.Status.Consumed() != before
 	}
 	slices.SortStableFunc(w.mempool, func(a, b queuedTx) int { return b.GasTipCapCmp(a.Transaction) })
 	var tips []int64
 	for {
 		i := slices.IndexFunc(w.mempool, func(tx queuedTx) bool {
-			return tx.Nonce() == tx.from.nonce && tx.arrives < w.clock && entriesOf(tx.Transaction) <= space
+			return tx.Nonce() == tx.from.nonce && tx.arrives < w.clock && entriesOf(tx.Transaction) <= space && tx.GasTipCap().Int64() > w.crowdTip
 		})
 		if i < 0 {
 			break
@@ -230,9 +235,16 @@ func (w *traffic) mineDestination() {
 		if isTaken = isTaken || succeeded; !succeeded {
 			tx.from.reverted++
 		}
-		w.receipts[tx.Hash()], w.highestTip = ethrpc.Receipt{Block: number, Succeeded: succeeded}, max(w.highestTip, tx.GasTipCap().Int64())
+		gas := entriesOf(tx.Transaction) * min(w.gasPerEntry, tx.from.relayer.options.Limits.GasPerEntry) // More would shrink its batches.
+		w.receipts[tx.Hash()], w.highestTip = ethrpc.Receipt{Block: number, Succeeded: succeeded, GasUsed: gas}, max(w.highestTip, tx.GasTipCap().Int64())
 	}
-	w.gasUsed[number] = max(cmp.Or(w.space, math.MaxUint64)-space, w.padding) * 40_000
+	if w.crowdTip > 0 {
+		if space > w.space/2 {
+			w.destination.MarketTip = w.crowdTip
+		}
+		space = 0
+	}
+	w.gasUsed[number] = max(cmp.Or(w.space, math.MaxUint64)-space, w.padding) * w.gasPerEntry
 	w.publish()
 	for len(w.arrivals) > 0 {
 		if w.worstWait = max(w.worstWait, w.clock-w.arrivals[0].at); !w.arrivals[0].checkpoint.Within(w.destination.Status.Consumed()) {
@@ -578,16 +590,25 @@ func TestTheFasterCoordinatorKeepsNearlyFullBlocks(t *testing.T) {
 func pester(t *testing.T, script string) *traffic { return pesterSome(t, 1, script) }
 
 func pesterSome(t *testing.T, coordinators int, script string) *traffic {
+	return roomy(t, coordinators).pester(720, script)
+}
+
+// roomy has run for three blocks, which hold three times the traffic.
+func roomy(t *testing.T, coordinators int) *traffic {
 	w := newTraffic(t, protocol.Payouts)
 	w.perSecond, w.space = 100, 3_600
 	for range coordinators {
 		w.join(0, func(l *LedgerConfig) { *l = DefaultConfig().Ashgrove })
 	}
 	w.run(3*w.blockTime, nil)
+	return w
+}
+
+func (w *traffic) pester(entries uint64, script string) *traffic {
 	for _, letter := range script {
 		w.stranger = func(block uint64) (taken uint64) {
 			if letter != '.' {
-				taken = w.deliverFirst(720, block)
+				taken = w.deliverFirst(entries, block)
 			}
 			if w.padding = 0; letter == 'p' {
 				w.padding = w.space / 8 * 7
@@ -673,6 +694,12 @@ func TestMintsKeepUpWithOneGoodNodeAndOneLiar(t *testing.T) {
 // After a short block, the leader keeps pace most of a block behind. Then it is lost, and so are its batches in the mempool.
 func TestAStandbyStepsInPromptlyAfterFullBlocks(t *testing.T) {
 	t.Parallel()
+	w := loseALateLeader(t)
+	w.run(time.Minute, nil)
+	must.NoError(t, w.lateness())
+}
+
+func loseALateLeader(t *testing.T) *traffic {
 	w := newTraffic(t, protocol.Payouts)
 	for range 2 {
 		w.join(0, func(l *LedgerConfig) { *l = DefaultConfig().Ashgrove })
@@ -687,8 +714,7 @@ func TestAStandbyStepsInPromptlyAfterFullBlocks(t *testing.T) {
 	leader := slices.IndexFunc(w.peers, func(p *peer) bool { return p.relayer.failover.active })
 	w.mempool = slices.DeleteFunc(w.mempool, func(tx queuedTx) bool { return tx.from == w.peers[leader] })
 	w.peers, w.space = slices.Delete(w.peers, leader, leader+1), 0
-	w.run(time.Minute, nil)
-	must.NoError(t, w.lateness())
+	return w
 }
 
 func TestScaleTenPeaksNeedNoSetting(t *testing.T) {

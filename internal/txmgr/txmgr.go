@@ -51,6 +51,8 @@ type Sender struct {
 	paidTip  *big.Int // the highest of our transactions that were included since the head before
 	paidGas  uint64   // and the sum of their gas limits
 
+	isDisowned bool // some were included, but too few to set the head's median tip
+
 	// offers holds the last transaction that a node accepted for each nonce that has not been included.
 	offers map[uint64]*types.Transaction
 	// floors holds the last that was accepted or refused as underpriced. The next for that nonce must offer more.
@@ -126,7 +128,7 @@ func (s *Sender) Prepare(head ethrpc.Header) (tasks []ethrpc.Task, observe func(
 			s.next = included
 		}
 		s.head, s.included = head, included
-		s.paidTip, s.paidGas = common.Big0, 0
+		s.paidTip, s.paidGas, s.isDisowned = common.Big0, 0, false
 		for nonce, tx := range s.offers {
 			if nonce < included {
 				s.paidTip, s.paidGas = bigMax(s.paidTip, tx.GasTipCap()), s.paidGas+tx.Gas()
@@ -316,12 +318,19 @@ func (s *Sender) BumpFee() {
 	}
 }
 
-// RaiseToMedian raises the tip to the head block's median, and reports whether that was higher. Call it after that block
+// BreakTie raises the fees by the least step.
+func (s *Sender) BreakTie() { s.premium++ }
+
+// RaiseToMedian raises the tip to the head block's median, and reports whether that had outbid us. Call it after that block
 // left out a transaction, because nodes suggest a tip from each block's cheapest transactions, which may be our own.
 func (s *Sender) RaiseToMedian(ctx context.Context) bool {
 	offered, _ := s.fees()
 	paid, err := s.ledger.MedianTip(ctx, s.head.Number)
-	if err != nil || paid.Cmp(bigMax(offered, s.paidTip)) <= 0 { // We may have filled that block ourselves.
+	if err != nil {
+		return false
+	}
+	// We may have filled that block ourselves. If others did, their equal tips are older and come first.
+	if order := paid.Cmp(bigMax(offered, s.paidTip)); order < 0 || (order == 0 && !s.isDisowned) {
 		return false
 	}
 	s.tip, s.tipTime, s.premium = paid, s.head.Time, par
@@ -331,7 +340,7 @@ func (s *Sender) RaiseToMedian(ctx context.Context) bool {
 // DisownMedian tells RaiseToMedian that the head's median tip is not ours, if we had under half of its gas.
 func (s *Sender) DisownMedian() {
 	if s.paidGas < s.head.Gas/2 {
-		s.paidTip = common.Big0
+		s.paidTip, s.isDisowned = common.Big0, s.paidGas > 0
 	}
 }
 
