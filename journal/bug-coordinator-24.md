@@ -18,3 +18,5 @@ Four runs of 100 blocks ended under 2.5 gwei. For these the model sent a group i
 A stranger who fills blocks while delivering a third of the traffic is outbid just as before.
 
 An earlier rule was dropped: giving way to any rival that delivers 16 entries in a second full block let a stranger hold releases to an eighth of the traffic.
+
+In a second reading the test failed without the fix. But the fix had caused [coordinator-50](bug-coordinator-50.md), so deliveries are now priced at their measured gas. Distant twins are open as [coordinator-54](bug-coordinator-54.md).

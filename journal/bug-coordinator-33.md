@@ -20,3 +20,4 @@ A second reading, of the change alone, found nothing.
 A later attack ran six patterns each of the base fee, of a least tip, and of full blocks, at peak, with and without announcements. The oracle accepted all twelve runs of the base fee.
 A coordinator still takes the other two for distance if they make four batches in a row late, as in every other block, and then loses a batch to its own. It cannot tell a full block from a long way to the producer, so that stays.
 Six such runs were repeated with that inference removed. The waits were the same, and 110 batches reverted instead of 142.
+Those reverts cost only the coordinator's gas and break no row of [the promises](promises.md), so they have no entry of their own.

@@ -21,3 +21,4 @@ A last reading, of that change alone, found nothing.
 A later attack sent 100 calls as a coordinator does, one alone and then a group, with up to three tenths lost, five base fees, drift, and a node that forgets. Every call that was reported as sent was in the mempool.
 It found that a stranded call was still replaced when it went alone. At 380 gwei of a `max_fee_gwei` of 500, one replacement takes the tip to that limit. Such a call now goes unchanged too, and the test's case of 380 gwei failed without that.
 If the base fee also moves, from 330 gwei, replacements are needed and the tip still reaches the limit, as it is meant to where an offer cannot be replaced again. At 250 gwei or less no tip exceeded 2.2 gwei.
+In a second reading of the call that goes alone, the test failed without that change. The package passed under `-race`, and the outside check's `fees` story on real processes, at base fees up to 650 gwei.

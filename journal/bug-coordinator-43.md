@@ -3,6 +3,8 @@ Test: go test -C lab ./sim -count 1 -run '^TestABacklogOfMintsInSmallBatchesClea
 
 # The simulation demanded a delivery in blocks before which it gave the coordinator no step
 
+**This was a fault of the test, and no bug in the product.** Nothing in the coordinator was changed for it.
+
 **How it showed.** Seed 84018750 (`flood`) ended with "brindle has reached only 392 of 400 in 64 s". The standby was the only coordinator, near its node, and each batch held one checkpoint of 8 entries.
 The limit allows one block for each checkpoint, and 22 s besides. The coordinator had no transaction in 24 of the 65 blocks.
 
@@ -32,4 +34,6 @@ The first is now a planted bug. The seed and the story are unchanged, but a `flo
 
 **Cost.** None in the product.
 
-**Tried against it.** Seed 85004160 had failed in the same way, with a rival in every other block, and passes. There the standby leaves that rival half the pace for about 20 blocks before it takes over for good.
+**Tried against it.** A second reading logged each block with the added steps switched off, and agrees: but for the restart's four, every block without a delivery had had no step before it. With the steps, every block after the restart has one of the coordinator's.
+
+Seed 85004160 had been late too, and passed after this change. **That one was a real stall, which the change hid**: [coordinator-52](bug-coordinator-52.md). The simulation no longer has a near coordinator miss heads while it measures the pace, so a test of the model does.

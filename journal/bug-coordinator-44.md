@@ -14,3 +14,4 @@ Test: go test ./internal/coordinator -count 1 -run '^TestARivalsDeliveryDoesNotS
 **Cost.** While its node cannot simulate, the batches behind a risked one also wait for its receipt.
 
 **Tried against it.** The same attack, the simulation's tests and 2,000 seeds.
+In a second reading the test failed without the fix, and nothing was found by reading. The package passed under `-race`, and the outside check's `fees` story on real processes.

@@ -14,3 +14,4 @@ Test: go test ./internal/coordinator -count 1 -run '^TestARivalsDeliveryProvesNo
 **Cost.** By reading, one block after such a reorg, if the caps have no room at its head for any entry.
 
 **Tried against it.** The same attack, the simulation's tests and 2,000 seeds.
+In a second reading the test failed without the fix, and nothing was found by reading. The package passed under `-race`, and the outside check's `fees` story, which has reorgs, on real processes.

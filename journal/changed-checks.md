@@ -110,3 +110,5 @@
 | Its heights and gaps of a feed after a shorter branch | The old heights were given up, and signer-16 signs before the branch has regrown | Right, by reading: a gap is allowed only above the page's height and once the delivery is final, which is as long as signer.md promises. Three planted lies cover the edges |
 | Its `successorIsTold` | A parked payout that was paid later was called unpaid | Right, by reading: only a payment in full to that payee, after the parking, counts, and `owed` after it is now a breach |
 | The list of promises, against its version at 560b19e | Results were rewritten | All 117 rows are there, and each promise, source, test of falsehood and limit is the same word for word. N8 allows whatever cause the manuals name, and they name one more (clients-24), which is the new limit X26 |
+| The simulation's pace in a backlog (coordinator-43) | It demanded a delivery in blocks before which the coordinator had no step | Right: with the added steps off, seed 84018750 leaves no other block unused but a restart's four. The seed and the story are the same, and the limit is up to 5 s shorter. **But it lost something**: a near standby no longer misses heads, which hid [coordinator-52](bug-coordinator-52.md). `TestAStandbyThatMissesHeadsSeesThroughASlowRival` now covers that |
+| The expected failures of coordinator-19, -24 and -41 and outside-13 | They came to pass | As strict: the same cases and limits, and each fails without its fix. They were too narrow for -19, -41 and outside-13, which have new cases |
