@@ -8,7 +8,9 @@ Releases were still a block or more behind after 11 of 15 blocks. They fell furt
 
 **Cause.** Not established. By reading, an offer that equals the median is not bumped while each block takes some of its batches. That leaves releases a block behind, with none to spare for a failover.
 
-**Why it is open.** No fix has been tried.
+**Why it is open.** An equal offer is now bumped ([outside-13](bug-outside-13.md)), and the same script on real processes then had a p99 of 23.3 s, in one run.
+But the model still waits 41 s, now when the leader is lost after 54 s and no longer after 78 s. So the moment matters, and that run may have had a good one.
+By reading, a standby's first offer only equals the others' tip, and loses one more block. A higher one after a full block has not been tried.
 
 **Until then.** Releases catch up by themselves.
 
