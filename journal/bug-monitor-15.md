@@ -22,8 +22,44 @@ So any rule that pauses for the thief pauses for these too ([A6](bug-A6.md)), as
 Brindle's tag the tag's whole delay. Beside an idle Brindle they would wait until somebody makes a block, which a coordinator does after 30 s. We tried that, and the three tests of signing
 beside such a ledger failed. Where a ledger does not backdate, `max_backdating` gives the pause for a mint.
 
-One fix is left, and has not been tried. A checkpoint could carry the time at which it became final, and the inbox refuse it in an older block. That changes what is
-signed, both contracts, of which the Vault is at its size limit, and every program that delivers.
+**An attempt that was not kept.** We built a fix that changes the contracts. Each signature carries a time, and the inbox refuses it in an older block.
+
+- A signer signs the EIP-712 message `Attestation(bytes32 checkpoint,uint64 notBefore)` over the checkpoint's digest, and appends the time, which makes 73 bytes. The time is that of
+  the source block at which it found the checkpoint final, less a lead of 9 s for deposits and 2 s for payouts. Each gives its own, since that block may be replaced and they could not agree.
+  If the source's time goes back by over 10 s, it signs again.
+- The inbox calls a new `Governance.verifyTimed`, which reverts with `BlockTooOld` if the block is older than any signature's time. That leaves the Vault's size alone, and costs about 3,300 gas.
+  A simulation has the head's timestamp, so it comes from the zero address, for which the check is skipped.
+- A coordinator counts only signatures that are good at the head's timestamp plus the usual block time, the second shortest of the last eight. It goes on collecting for the other
+  checkpoints, since a liar can name any time. If a block is overdue and only its timestamp is lacking, it sends an empty transaction.
+- A quorum holds an honest signer. So the review pauses for a delivery whose block is more than the lead older than both the last block at which the entry was not final, and the earliest
+  at which any branch can have made it final. That replaces `predatesSigning`.
+
+This entry's test then passed, as did 3,000 seeds. For those the oracle had to accept `BlockTooOld`, and a `Premature` finding after too deep a reorg. A delivery within the lead was still
+not paused, which includes every true burn of lane 0.
+
+It was not kept because it breaks P5 for releases with every signer honest and up. These are waits from finality in the simulation's `stage`, at 300 burns a second for three to four minutes:
+
+| Case | p99 now | p99 with the attempt |
+| --- | --- | --- |
+| No fault | 12 s | 12 s |
+| Ashgrove misses one slot | 24 s | 24 s |
+| It misses one, makes a block, and misses the next | 24 s | **32 s** |
+| It misses one, and its timestamps are 8 s behind Brindle's | 24 s | **30 s** |
+| It misses two as above, and is 8 s behind | 24 s | **40 s** |
+| No slot is missed, and it is 20, 24 or 30 s behind | 12 s | 29 s, **33 s**, **39 s** |
+| A 6-block reorg that drops nothing, and spreads the same transactions over the new blocks at random; 16 runs | 12 s | 12 to 26 s |
+
+That reorg undoes no release now. With the attempt, it undid 9,900 to 17,100 in 6 of the 16 runs: a batch that moves into an older block reverts, and so does every batch after it.
+The table counts those releases to their first delivery. At 20 transfers a second, mints waited just as long with the attempt as without, under skew of up to 30 s either way, a catch-up
+of Brindle, and a 6-block reorg of Ashgrove. Releases to an idle Ashgrove took up to 24 s in place of 12 s.
+
+`lagging-reorg` is not the reason. It failed once on a crowded machine, with a p99 of 100 s for releases. On 12 cores of its own it passed, with 44.5 s for mints and 13.4 s for releases,
+or 81 s to the delivery that survived.
+
+**What is left to try.** A coordinator could expect, for releases only, the head's timestamp plus the time since it saw the head. In a trial, that brought the three rows with missed slots
+that break P5 to 24 s, 29 s and 29 s. But its batches then revert when Ashgrove catches up with old timestamps, which the oracle refuses, and it was tested no further. It changes neither
+of the last two rows. By reading, no coordinator can: they come from the inbox's rule. A longer lead buys a second of skew for each second of early delivery that goes unpaused, and a burn waits 12 s at most.
+So this fix needs P5 to assume that Ashgrove's timestamps are within a few seconds of Brindle's. Neither `make mutate`, the planted bugs nor `-race` were run on the attempt, and the model was not extended.
 
 **Test.** A release, and a mint on a Brindle with a tag and on one that may idle. Each requires the alert, and expects that nothing is paused.
 
