@@ -47,14 +47,14 @@ It was not kept because it breaks P5 for releases with every signer honest and u
 | It misses one, and its timestamps are 8 s behind Brindle's | 24 s | **30 s** |
 | It misses two as above, and is 8 s behind | 24 s | **40 s** |
 | No slot is missed, and it is 20, 24 or 30 s behind | 12 s | 29 s, **33 s**, **39 s** |
-| A 6-block reorg that drops nothing, and spreads the same transactions over the new blocks at random; 16 runs | 12 s | 12 to 26 s |
+| A 6-block reorg that drops nothing, and spreads the same transactions over the new blocks at random; 8 shuffles at 2 moments | 12 s | 12 to 26 s |
 
 That reorg undoes no release now. With the attempt, it undid 9,900 to 17,100 in 6 of the 16 runs: a batch that moves into an older block reverts, and so does every batch after it.
 The table counts those releases to their first delivery. At 20 transfers a second, mints waited just as long with the attempt as without, under skew of up to 30 s either way, a catch-up
 of Brindle, and a 6-block reorg of Ashgrove. Releases to an idle Ashgrove took up to 24 s in place of 12 s.
 
 `lagging-reorg` is not the reason. It failed once on a crowded machine, with a p99 of 100 s for releases. On 12 cores of its own it passed, with 44.5 s for mints and 13.4 s for releases,
-or 81 s to the delivery that survived.
+or 81 s to the delivery that survived. The [recorded run](../docs/results/lagging-reorg.json) without the attempt has 81 s too.
 
 **What is left to try.** A coordinator could expect, for releases only, the head's timestamp plus the time since it saw the head. In a trial, that brought the three rows with missed slots
 that break P5 to 24 s, 29 s and 29 s. But its batches then revert when Ashgrove catches up with old timestamps, which the oracle refuses, and it was tested no further. It changes neither
