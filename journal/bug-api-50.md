@@ -15,3 +15,4 @@ By reading, that lasts until the feeds are next read, up to 500 ms for each bloc
 **Cost.** A replica that is cut off as it gets a late block may notice 3 s later.
 
 **Tried against it.** The cuts of api-40 and api-45 pass unchanged. Three signers that are heard to be ahead still make it behind at once, by reading.
+A second reading saw the test fail with the fix undone, and found nothing more by reading.

@@ -15,3 +15,4 @@ After 21 s the health was `stalled`, with a wait of 922 s.
 **Cost.** Under a tag, a true stall is `degraded` for a minute after the loss.
 
 **Tried against it.** Only the test.
+A second reading saw the test fail with the fix undone, and found nothing more by reading.

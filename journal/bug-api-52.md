@@ -24,3 +24,5 @@ The index also uses its summaries. A signer links a tag only until it has taken 
 - While a URL mixes branches, it has no vote on the tag. A replica that has too few votes says that it is behind.
 
 **Tried against it.** In `ethrpc`: tags under, at and past the block on both branches, an error, a header of another branch and two false parents in the middle of a link of 4,900 blocks, and one node of three with another branch's tag.
+A second reading saw both tests fail without the link. It found two ways in which headers were read again and again ([api-60](bug-api-60.md), [api-61](bug-api-61.md)), and no wrong answer.
+By reading, a link has no bound on its requests but the caller's deadline, and keeps its progress only in memory.

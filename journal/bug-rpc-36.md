@@ -11,6 +11,10 @@ Also by reading, `trestle admin` has no view while one of two listed nodes is ou
 
 **Cause.** A view reads by number, and then checks that the node holds the view's block. The two replies are taken to be one node's.
 
-**Why it is open.** No fix has been tried. The link of rpc-35 would do for recent blocks, at the cost of more requests on ledgers without a tag too. Nothing bounded links a block that is over 8,191 back.
+**Why it is open.** Two fixes were tried, both with the link of rpc-35 for blocks up to 8,191 back. Nothing bounded links an older one, so neither is whole.
+
+- Linking every block that a view reads by number broke the bound of `TestAYearOldBridgeIsRepairedAndResumedInAFewRequests`, with 330 requests.
+- Linking only in `Contains`, in a voted receipt and in the admin's `tip.holds` passed the tests of the client, the admin and the audit. It was not run against a load balancer, and leaves this test's case as it is.
+  By reading, on a chain without EIP-2935 it costs each command up to 8,191 headers from each node for one receipt, with or without a tag. It is the one to go on from.
 
 **Test.** That case, as an expected failure.

@@ -15,3 +15,4 @@ By reading, that uses up a provider's rate limit, which may be why the queries f
 **Cost.** After a failure, the remaining shared blocks wait for the next head, or 500 ms.
 
 **Tried against it.** The other tests under a tag.
+A second reading saw the test fail with the fix undone, and found nothing more by reading.

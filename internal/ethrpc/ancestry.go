@@ -8,6 +8,7 @@ import (
 	"maps"
 	"math/big"
 	"sync"
+	"sync/atomic"
 
 	"github.com/ethereum/go-ethereum"
 	"github.com/ethereum/go-ethereum/common"
@@ -34,6 +35,8 @@ type Ancestry struct {
 type parents struct {
 	mu sync.Mutex
 	of map[common.Hash]parent
+	// linked is the node's last tag that linkNewest has linked.
+	linked atomic.Pointer[Header]
 }
 
 type parent struct {
@@ -59,6 +62,21 @@ func (v *View) linkTag(ctx context.Context, _ int, node Client, tagged Header) e
 		known = &one.nodes[0].parents
 	}
 	return known.link(ctx, node, tagged, v.Block, nil)
+}
+
+// linkNewest is link for a caller that uses only the tag's number. A load balancer can give the tag of a node that stopped long
+// ago. That makes nothing final which the newer tag had not, so it is enough that the block descends from that one.
+func (p *parents) linkNewest(ctx context.Context, node Client, tagged, block Header, known func(uint64, common.Hash) (common.Hash, bool)) error {
+	if newer := p.linked.Load(); newer != nil && tagged.Number < newer.Number && newer.Number <= block.Number {
+		if err := p.link(ctx, node, *newer, block, known); !errors.Is(err, errOtherBranch) {
+			return err
+		}
+	}
+	err := p.link(ctx, node, tagged, block, known)
+	if err == nil {
+		p.linked.Store(&tagged)
+	}
+	return err
 }
 
 // link returns errOtherBranch unless one of two blocks descends from the other. See Ancestry.Known for known.
@@ -95,7 +113,7 @@ func (p *parents) link(ctx context.Context, node Client, tagged, block Header, k
 		return errOtherBranch
 	}
 	if uint64(len(p.of)) > 2*(from.Number-to.Number)+maxTagAhead {
-		maps.DeleteFunc(p.of, func(_ common.Hash, p parent) bool { return p.child <= to.Number || p.child > from.Number+maxTagAhead })
+		maps.DeleteFunc(p.of, func(_ common.Hash, p parent) bool { return p.child <= to.Number })
 	}
 	return nil
 }
@@ -104,7 +122,7 @@ func (p *parents) link(ctx context.Context, node Client, tagged, block Header, k
 func (p *parents) read(ctx context.Context, node Client, number uint64, hash common.Hash, count uint64) (common.Hash, error) {
 	_, err := Each(ctx, node, int(count), func(ctx context.Context, i int) (Header, error) {
 		header, err := node.HeaderByNumber(ctx, number-uint64(i))
-		if err == nil {
+		if err == nil && header.Number == number-uint64(i) {
 			p.add(header)
 		}
 		return header, err

@@ -187,3 +187,51 @@ func TestAViewGivesNoBlockOfAnotherBranchBehindALoadBalancer(t *testing.T) {
 	}
 	knownbug.Expect(t, "rpc-36", "has replaced", found)
 }
+
+// A node behind the balancer stopped long ago, and answers every second request for the tag.
+func TestAnOldTagFromAStoppedNodeIsNotLinkedAgainAndAgain(t *testing.T) {
+	t.Parallel()
+	var ancestry ethrpc.Ancestry
+	node := &mixer{head: 30_000}
+	read := func(block, tagged ethrpc.Header) error {
+		node.tagged = tagged
+		_, err := ancestry.TagsOn(node, block, 0).HeaderByTag(t.Context(), "safe")
+		return err
+	}
+	for i := range 10 {
+		node.head++
+		if err := read(blockOn(0, node.head), blockOn(0, []uint64{29_900, 100}[i%2])); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if got := node.requests.Load(); got > 200 {
+		t.Errorf("ten blocks took %d requests", got)
+	}
+
+	// A reorg replaces the block that was tagged, which then vouches for no older tag.
+	node.tamper = func(h *ethrpc.Header) error { *h = blockOn(1, h.Number); return nil }
+	if err := read(blockOn(1, node.head), blockOn(0, 29_800)); !errors.Is(err, ethrpc.ErrCannotTell) {
+		t.Errorf("a tag of the old branch gives %v", err)
+	}
+	if err := read(blockOn(1, node.head), blockOn(1, 29_800)); err != nil {
+		t.Errorf("a tag of the new branch gives %v", err)
+	}
+}
+
+// An index that catches up reads the state at the head every 64 blocks, and at the end of each span between.
+func TestALinkToAnOlderBlockKeepsTheHeadersUpToTheHead(t *testing.T) {
+	t.Parallel()
+	var ancestry ethrpc.Ancestry
+	node := &mixer{head: 8200, tagged: blockOn(0, 1000)}
+	for span := range uint64(10) {
+		node.head += 65
+		for _, number := range []uint64{node.head, 1100 + span} {
+			if _, err := ancestry.TagsOn(node, blockOn(0, number), 0).HeaderByTag(t.Context(), "safe"); err != nil {
+				t.Fatal(err)
+			}
+		}
+	}
+	if got := node.requests.Load(); got > 9000 {
+		t.Errorf("7,850 blocks took %d requests", got)
+	}
+}

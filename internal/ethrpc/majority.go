@@ -97,7 +97,7 @@ func (a *Ancestry) TagsOn(ledger Client, block Header, since uint64) Client {
 			return nil
 		}
 		known, _ := a.nodes.LoadOrStore(index, new(parents))
-		return known.(*parents).link(ctx, node, tagged, block, a.Known)
+		return known.(*parents).linkNewest(ctx, node, tagged, block, a.Known)
 	}}
 }
 
