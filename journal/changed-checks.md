@@ -112,3 +112,4 @@
 | The list of promises, against its version at 560b19e | Results were rewritten | All 117 rows are there, and each promise, source, test of falsehood and limit is the same word for word. N8 allows whatever cause the manuals name, and they name one more (clients-24), which is the new limit X26 |
 | The simulation's pace in a backlog (coordinator-43) | It demanded a delivery in blocks before which the coordinator had no step | Right: with the added steps off, seed 84018750 leaves no other block unused but a restart's four. The seed and the story are the same, and the limit is up to 5 s shorter. **But it lost something**: a near standby no longer misses heads, which hid [coordinator-52](bug-coordinator-52.md). `TestAStandbyThatMissesHeadsSeesThroughASlowRival` now covers that |
 | The expected failures of coordinator-19, -24 and -41 and outside-13 | They came to pass | As strict: the same cases and limits, and each fails without its fix. They were too narrow for -19, -41 and outside-13, which have new cases |
+| The fake node `onFork` of `TestANodesTagCountsOnlyOnItsOwnBranch` | It gives parent hashes, an empty call and `Parallel` (rpc-35) | As strict: the same fork point, cases and expectations. Two cases fail if a tag is neither checked against the node's branch nor linked |
