@@ -15,3 +15,4 @@ the Vault's repairs. After one more repair an equal burn was sent and paid. The 
 **Cost.** None.
 
 **Tried against it.** 6,000 random histories as in `TestACreditorIsPaidInFullWhateverCameBetween`, and the other random tests of internal/repair with `-histories 250`.
+A second reading found [recovery-64](bug-recovery-64.md).

@@ -15,3 +15,4 @@ burn of the same amount took the number that had been marked. The audit accused 
 **Cost.** None.
 
 **Tried against it.** 6,000 random histories as in `TestACreditorIsPaidInFullWhateverCameBetween`, and the other random tests of internal/repair with `-histories 250`.
+A second reading is described in [recovery-57](bug-recovery-57.md).

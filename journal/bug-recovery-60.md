@@ -16,3 +16,4 @@ cancelled other payouts or none. Those that had been delivered again then looked
 **Cost.** The audit matches every incident once more for each restoration that was made by hand.
 
 **Tried against it.** 6,000 random histories as in `TestACreditorIsPaidInFullWhateverCameBetween`, and the other random tests of internal/repair with `-histories 250`. Also 400 seeds of each test of debts.
+A second reading found that the fix had caused [recovery-63](bug-recovery-63.md), and had left [recovery-61](bug-recovery-61.md), [-62](bug-recovery-62.md) and [-66](bug-recovery-66.md).

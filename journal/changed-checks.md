@@ -113,3 +113,4 @@
 | The simulation's pace in a backlog (coordinator-43) | It demanded a delivery in blocks before which the coordinator had no step | Right: with the added steps off, seed 84018750 leaves no other block unused but a restart's four. The seed and the story are the same, and the limit is up to 5 s shorter. **But it lost something**: a near standby no longer misses heads, which hid [coordinator-52](bug-coordinator-52.md). `TestAStandbyThatMissesHeadsSeesThroughASlowRival` now covers that |
 | The expected failures of coordinator-19, -24 and -41 and outside-13 | They came to pass | As strict: the same cases and limits, and each fails without its fix. They were too narrow for -19, -41 and outside-13, which have new cases |
 | The fake node `onFork` of `TestANodesTagCountsOnlyOnItsOwnBranch` | It gives parent hashes, an empty call and `Parallel` (rpc-35) | As strict: the same fork point, cases and expectations. Two cases fail if a tag is neither checked against the node's branch nor linked |
+| `TestDebtsThatAreVoidedAndRestoredAtRandomEndExactly`, and `audittest.World.Waiting` | The body moved into `voidAndRestore`, so that recovery-60 can name three more seeds, and `Waiting` calls `WaitingIn` | As strict, by reading: no line of the test was removed, its seeds are the same, and `Waiting` reads the same contracts at the same tips |

@@ -69,6 +69,7 @@ func (h *History) balanceDebts(
 		previous Place
 		unread   uint64 // the first block whose payments have not been looked up
 		payments []DebtChange
+		setAside = map[common.Address]protocol.Amount{} // of the sums in overStruck, what plans have made good
 	)
 	for _, s := range steps {
 		if len(standing) > 0 && unread <= s.Block {
@@ -101,12 +102,15 @@ func (h *History) balanceDebts(
 		}
 		for i, debt := range s.repair.Struck {
 			if id := (restoration{s.Place, i}); isRestored(debt) {
+				amount := protocol.Amount(-debt.Amount.Int64())
 				if !restoresAll && !slices.Contains(h.byHand, id) {
+					setAside[debt.Creditor] += amount
 					continue
 				}
-				var excess protocol.Amount
-				if overStruck, excess = restore(overStruck, debt); excess > 0 {
-					forge(debt.Creditor, excess)
+				open := owedTo(debt.Creditor, overStruck)
+				fits := min(amount, open-min(open, setAside[debt.Creditor]))
+				if overStruck = restore(overStruck, debt.Creditor, fits); fits < amount {
+					forge(debt.Creditor, amount-fits)
 					h.excessive = append(h.excessive, id)
 				}
 				continue
@@ -128,27 +132,51 @@ func (h *History) balanceDebts(
 				overStruck = append(overStruck, DebtChange{Creditor: debt.Creditor, Amount: struck, Place: s.Place})
 			}
 		}
+		// SECURITY: a plan that moves a cursor back has cancelled payouts for these sums, which may be delivered again at any time.
+		if !restoresAll && s.repair.rewinds() {
+			for _, debt := range overStruck {
+				setAside[debt.Creditor] = max(setAside[debt.Creditor], owedTo(debt.Creditor, overStruck))
+			}
+		}
 	}
 	maps.DeleteFunc(since, func(creditor common.Address, _ DebtStart) bool { return standing[creditor] == 0 })
 	return standing, inherited, since, overStruck
+}
+
+// rewinds reports whether a repair took back a delivery or a void mark.
+func (r *Repair) rewinds() bool {
+	for lane, cursor := range r.Cursors {
+		if was := r.Previous[lane]; cursor.Count < was.Count || was.Value != nil && r.Values[lane].Cmp(was.Value) < 0 {
+			return true
+		}
+	}
+	return false
 }
 
 func isRestored(debt bindings.IVaultDebt) bool { return debt.Amount.Sign() < 0 }
 
 // restore takes a restored sum off those that were wrongly voided, and returns what is left of each. A plan restores one
 // whole sum at a time, so that the others keep the payouts that were cancelled for them.
-func restore(overStruck []DebtChange, debt bindings.IVaultDebt) (_ []DebtChange, excess protocol.Amount) {
-	excess = protocol.Amount(-debt.Amount.Int64())
-	if i := slices.IndexFunc(overStruck, func(c DebtChange) bool { return c.Creditor == debt.Creditor && c.Amount == excess }); i >= 0 {
-		return slices.Delete(overStruck, i, i+1), 0
+func restore(overStruck []DebtChange, creditor common.Address, amount protocol.Amount) []DebtChange {
+	if i := slices.IndexFunc(overStruck, func(c DebtChange) bool { return c.Creditor == creditor && c.Amount == amount }); i >= 0 {
+		return slices.Delete(overStruck, i, i+1)
 	}
 	for i := range slices.Backward(overStruck) {
-		if overStruck[i].Creditor == debt.Creditor {
-			part := min(excess, overStruck[i].Amount)
-			overStruck[i].Amount, excess = overStruck[i].Amount-part, excess-part
+		if overStruck[i].Creditor == creditor {
+			part := min(amount, overStruck[i].Amount)
+			overStruck[i].Amount, amount = overStruck[i].Amount-part, amount-part
 		}
 	}
-	return slices.DeleteFunc(overStruck, func(c DebtChange) bool { return c.Amount == 0 }), excess
+	return slices.DeleteFunc(overStruck, func(c DebtChange) bool { return c.Amount == 0 })
+}
+
+func owedTo(creditor common.Address, debts []DebtChange) (sum protocol.Amount) {
+	for _, debt := range debts {
+		if debt.Creditor == creditor {
+			sum += debt.Amount
+		}
+	}
+	return sum
 }
 
 // UnpaidInheritedForgery returns the forged debt to a creditor that the Vault took over, less what it had paid of that before a place.
@@ -202,6 +230,9 @@ func (h *History) cancel(overStruck []DebtChange, forged map[payoutID]DebtChange
 		}
 		for _, payout := range chosen {
 			cancelled[payout.id] = DebtChange{Creditor: missing.Creditor, Amount: payout.amount, Place: missing.Place}
+		}
+		if len(cancelled) > 0 && len(h.byHand) > 0 { // That can make a restoration too large, and so change the later sums.
+			break
 		}
 	}
 	return cancelled

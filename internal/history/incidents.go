@@ -108,12 +108,14 @@ func (b bounds) inPlace(epoch uint64) (allowed numbers) {
 // bounds returns what the repairs since base say about one direction's deliveries, and the entries of another direction
 // or the same. A reorg that replaces those deliveries or entries takes the bound away.
 //
-// SECURITY: equal transfers that follow such a reorg bring back the hashes of the old basis. So a later plan that both ends have
-// executed, and so checked, overrules it: no earlier one saw more deliveries, and each is judged by the outbox as that plan saw it.
+// SECURITY: equal transfers that follow such a reorg bring back the hashes of the old basis. So a later repair overrules it: no earlier
+// one saw more deliveries, and each is judged by the outbox as the later one saw it. A call that only one end has executed may state
+// too few deliveries, and is ignored if it states fewer than an earlier plan that both have executed, and so checked.
 func (h *History) bounds(lane int, deliveries, entries protocol.Direction, base closure) (merged bounds) {
 	all, inbox := bounds{{math.MaxUint64, math.MaxUint64, between(0, math.MaxUint64)}}, h.Channel(deliveries)
 	for _, repaired := range protocol.Directions {
-		channel, source, checked := h.Channel(repaired), *h.Channel(entries), all[0]
+		channel, source, checked, later := h.Channel(repaired), *h.Channel(entries), all[0], all[0]
+		var found bounds
 		for epoch := uint64(len(channel.Repairs)); epoch > base.ends[repaired.Source()]; {
 			epoch--
 			basis := channel.Repairs[epoch].Basis
@@ -122,14 +124,14 @@ func (h *History) bounds(lane int, deliveries, entries protocol.Direction, base 
 				seen = inbox.consumedBy(epoch) // The ledger itself shows this, whatever the call says.
 			}
 			next := bound{seen.Epoch, seen.Consumed[lane].Count, between(0, sent.Count)}
-			if next.compare(checked) > 0 {
+			isChecked := h.Channel(repaired.Reverse()).endOf(basis) != 0
+			if next.compare(checked) > 0 || !isChecked && next.compare(later) > 0 {
 				continue
 			}
-			isChecked := h.Channel(repaired.Reverse()).endOf(basis) != 0
 			if isChecked {
-				checked = next
+				checked, found = next, slices.DeleteFunc(found, func(b bound) bool { return b.compare(next) < 0 })
 			}
-			if !inbox.hasConsumed(lane, seen) {
+			if later = next; !inbox.hasConsumed(lane, seen) {
 				continue
 			}
 			isKnown, stands := source.Lanes[lane].isTrue(sent), repaired == entries && source.stands(lane, epoch+1)
@@ -142,11 +144,16 @@ func (h *History) bounds(lane int, deliveries, entries protocol.Direction, base 
 			case !isKnown:
 				continue
 			}
-			if isKnown && isChecked {
+			// Only the source's own call checks what was sent. Without it, the outbox is as long as the entries that were left settled show.
+			if isKnown && (isChecked || repaired != entries) {
 				source.Lanes[lane].Outbox = source.Lanes[lane].Prefix(sent.Count)
+			} else if isKnown && source.agrees(lane, epoch+1) {
+				settled := source.settledBy(lane, epoch+1).within(source.Lanes[lane].all())
+				source.Lanes[lane].Outbox = source.Lanes[lane].Prefix(max(sent.Count, settled.highest()))
 			}
-			all = append(all, next)
+			found = append(found, next)
 		}
+		all = append(all, found...)
 	}
 	slices.SortFunc(all, bound.compare)
 	for _, next := range all {
@@ -167,10 +174,13 @@ func (c *Channel) settledBy(lane int, epoch uint64) numbers {
 
 // stands reports whether the repair that began an epoch has been followed by a resume, and agrees with the source.
 func (c *Channel) stands(lane int, epoch uint64) bool {
+	return c.Repairs[epoch-1].Resumed && c.agrees(lane, epoch)
+}
+
+func (c *Channel) agrees(lane int, epoch uint64) bool {
 	record := &c.Lanes[lane]
 	start, _ := c.Epoch(lane, epoch)
-	return c.Repairs[epoch-1].Resumed && record.isTrue(position(start)) &&
-		record.valueOf(c.settledBy(lane, epoch).within(record.all())).Cmp(start.Value) == 0
+	return record.isTrue(position(start)) && record.valueOf(c.settledBy(lane, epoch).within(record.all())).Cmp(start.Value) == 0
 }
 
 // closes reports whether the repair that began an epoch stands, and had the last word on the deliveries before it.

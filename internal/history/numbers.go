@@ -53,6 +53,14 @@ func (n numbers) has(number uint64) bool {
 	return i < len(n) && n[i].after < number
 }
 
+// highest returns zero for the empty set.
+func (n numbers) highest() uint64 {
+	if len(n) == 0 {
+		return 0
+	}
+	return n[len(n)-1].last
+}
+
 func (n numbers) size() (size uint64) {
 	for _, s := range n {
 		size += s.last - s.after

@@ -135,27 +135,23 @@ func Reconcile(h *History, head uint64, all bool) *Reconciliation {
 
 	forged := matchLanes(nil)
 	standing, inherited, since, overStruck := h.balanceDebts(forged, base.ends[protocol.Brindle], head, false)
+	// SECURITY: a sum may have been voided for a forgery in an older incident, or restored for an older mistake. The search below
+	// would take it for a true payout.
+	restores := func(applied Repair) bool { return slices.ContainsFunc(applied.Struck, isRestored) }
+	first := base.ends[protocol.Brindle]
+	hasRestored := slices.ContainsFunc(h.Payouts.Repairs, restores)
+	if first > 0 && (len(overStruck)+len(inherited) > 0 || hasRestored) {
+		return Reconcile(h, head, true)
+	}
 	// With one payout cancelled, a voided copy of it can take its place, and must be cancelled in turn.
 	for cancelled := map[payoutID]DebtChange{}; ; {
 		more := h.cancel(overStruck, forged)
 		if len(more) == 0 {
 			break
 		}
-		for id, payout := range more {
-			if id.epoch < base.ends[protocol.Brindle] { // A debt can be older than the incidents that have been matched.
-				return Reconcile(h, head, true)
-			}
-			cancelled[id] = payout
-		}
+		maps.Copy(cancelled, more)
 		forged = matchLanes(cancelled)
 		standing, inherited, since, overStruck = h.balanceDebts(forged, base.ends[protocol.Brindle], head, false)
-	}
-	// SECURITY: a sum may have been voided for a forgery in an older incident, or restored for an older mistake.
-	restores := func(applied Repair) bool { return slices.ContainsFunc(applied.Struck, isRestored) }
-	first := base.ends[protocol.Brindle]
-	hasRestored := slices.ContainsFunc(h.Payouts.Repairs[first:], restores)
-	if first > 0 && (len(overStruck)+len(inherited) > 0 || hasRestored) {
-		return Reconcile(h, head, true)
 	}
 	// SECURITY: a plan restores what the search above has left over. If that changed the search, the next plan would cancel other
 	// payouts, and take those that were delivered again for forged. So only a restoration that does not fit is put before it.

@@ -777,3 +777,183 @@ func TestOneRepairRestoresADebtThatWholePayoutsExplainInPart(t *testing.T) {
 	collectDebt(w)
 	wantPaidAfterARepair(t, w, (8+16)*ten)
 }
+
+// Bug recovery-61. A wrong call restores a sum that was rightly voided, and the next repair voids it again. A true payout equals it.
+func TestVoidingAWrongRestorationCancelsNoTruePayout(t *testing.T) {
+	w := audittest.New(t, alice)
+	parkForBob(w, ten)
+	w.Brindle.Rewind(0)
+	w.Repair()
+	changeDebtByHand(w, -10)
+	parkForBob(w, ten)
+	finish(t, w)
+	collectDebt(w)
+	wantPaidAfterARepair(t, w, ten)
+}
+
+// changeDebtByHand makes a call that voids some of the debt to Bob, or restores it if negative.
+func changeDebtByHand(w *audittest.World, by int64) {
+	w.OnBoth(bridge.Endpoint.PackPause())
+	debts := []bindings.IVaultDebt{{Creditor: bob, Amount: big.NewInt(by * int64(protocol.Unit))}}
+	w.Must(w.Execute(protocol.Payouts, bridge.Endpoint.PackRepair(unchanged(w, protocol.Ashgrove), debts, common.Big0)))
+	w.Resume()
+}
+
+func parkForBob(w *audittest.World, amount protocol.Amount) {
+	w.Issue(audittest.Dollar.PackBlacklist(bob))
+	w.Send(protocol.Payouts, alice, bob, amount)
+	w.Relay()
+	w.Issue(audittest.Dollar.PackUnBlacklist(bob))
+}
+
+// Bug recovery-62. A plan has a voided payout delivered again, and a wrong call restores its debt as well.
+func TestARestorationInAnOlderIncidentHasNoBurnPaidTwice(t *testing.T) {
+	w := audittest.New(t, alice)
+	parkForBob(w, ten)
+	changeDebtByHand(w, 10)
+	w.Repair()
+	changeDebtByHand(w, -10)
+	w.Relay()
+	w.Send(protocol.Payouts, alice, bob, ten)
+	finish(t, w)
+	collectDebt(w)
+	wantPaidAfterARepair(t, w, 2*ten)
+}
+
+// Bug recovery-63. The plan has restored both sums that were wrongly voided, so the call after it restores too much.
+func TestASumIsNotSetAgainstTwoRestorations(t *testing.T) {
+	w := audittest.New(t, alice)
+	parkForBob(w, ten)
+	before := w.Brindle.Tip().Number
+	parkForBob(w, 2*ten)
+	w.Brindle.Rewind(before)
+	finish(t, w)
+	changeDebtByHand(w, 5)
+	changeDebtByHand(w, 5)
+	finish(t, w)
+	changeDebtByHand(w, -10)
+	finish(t, w)
+	collectDebt(w)
+	wantPaidAfterARepair(t, w, ten)
+}
+
+// Bug recovery-63. The second restoration is too large, and the last call voids its excess together with a part of a true payout.
+func TestAnExcessThatWasVoidedAgainIsNotStillOwed(t *testing.T) {
+	w := audittest.New(t, alice)
+	parkForBob(w, ten)
+	w.Ashgrove.LimitTransfers(audittest.Deployment.Ashgrove.Token, uint64(ten/2))
+	w.Must(w.Govern(protocol.Payouts, bridge.Endpoint.PackPayDebt(bob)))
+	w.Ashgrove.LimitTransfers(audittest.Deployment.Ashgrove.Token, 1<<62)
+	parkForBob(w, 2*ten)
+	for _, voided := range []int64{10, 5} {
+		changeDebtByHand(w, voided)
+		w.Repair()
+	}
+	for _, change := range []int64{10, -15, 20} {
+		changeDebtByHand(w, change)
+	}
+	finish(t, w)
+	collectDebt(w)
+	wantPaidAfterARepair(t, w, 3*ten)
+}
+
+// Bug recovery-64. This is recovery-57, where a second reorg has undone the Minter's later repair too.
+func TestARepairOfTheVaultAloneOverrulesABasisThatComesTrueAgain(t *testing.T) {
+	for _, isResumed := range []bool{false, true} {
+		w := audittest.New(t, alice)
+		w.Send(protocol.Payouts, alice, bob, ten)
+		w.Relay()
+		finish(t, w)
+		w.Send(protocol.Payouts, alice, mallory, ten)
+		w.Relay()
+		w.Brindle.Rewind(0)
+		if w.Repair(); isResumed {
+			w.Resume()
+		}
+		w.Brindle.Rewind(0)
+		w.Send(protocol.Payouts, alice, bob, ten)
+		if doubts := w.Plan().Doubts; len(doubts) != 1 || !doubts[0].IsDue {
+			t.Errorf("the new burn rests on the Vault's word, and the doubts are %v", doubts)
+		}
+		finish(t, w)
+		wantPaidAfterARepair(t, w, 2*ten)
+	}
+}
+
+// Bug recovery-64. This is recovery-58, where a second reorg has undone the Vault's later repair too.
+func TestARepairOfTheMinterAloneOverrulesABasisThatComesTrueAgain(t *testing.T) {
+	w := audittest.New(t, alice)
+	before := w.Ashgrove.Tip().Number
+	w.Send(protocol.Payouts, alice, bob, ten)
+	w.Relay()
+	w.Brindle.Rewind(0)
+	for range 2 {
+		finish(t, w)
+		w.Ashgrove.Rewind(before)
+	}
+	w.Send(protocol.Payouts, alice, bob, ten)
+	w.Relay()
+	wantPaidAfterARepair(t, w, ten)
+}
+
+// callWithBasis makes a call that changes no cursor, and takes the half that its end cannot check from an older basis.
+func callWithBasis(w *audittest.World, side protocol.Side, old history.Basis) {
+	w.OnBoth(bridge.Endpoint.PackPause())
+	call := unchanged(w, side)
+	call.Basis[side.Other()].Sent = old[side.Other()].Sent
+	call.Basis[side].Consumed, call.Basis[side].Epoch = old[side].Consumed, old[side].Epoch
+	data := bindings.NewMinter().PackRepair(call)
+	if side == protocol.Ashgrove {
+		data = bridge.Endpoint.PackRepair(call, nil, common.Big0)
+	}
+	w.Must(w.Execute(side.Inbound(), data))
+	w.Resume()
+}
+
+// The fix of recovery-64 must not let a false basis overrule the repairs that both ends have executed, or those before them.
+func TestTooOldABasisOverrulesNoRepair(t *testing.T) {
+	for _, side := range protocol.Sides {
+		w := audittest.New(t, alice)
+		blank := w.Plan().Basis
+		w.Must(w.Deliver(protocol.Deposits, protocol.Entry{Kind: protocol.Deposit, Sender: alice, Recipient: bob, Amount: ten, Detail: 1 << 39}))
+		forged := w.Brindle.Tip().Number
+		finish(t, w)
+		w.Send(protocol.Deposits, alice, bob, ten)
+		w.Brindle.Rewind(forged)
+		finish(t, w)
+		w.Send(protocol.Payouts, alice, bob, ten)
+		w.Relay()
+		callWithBasis(w, side, blank)
+		callWithBasis(w, side, blank)
+		if r := w.FullAudit(); !r.Sound {
+			t.Errorf("after the calls on %s:\n%s", side, r)
+		}
+	}
+}
+
+// Bug recovery-66. The payout has been made again, so the next repair should void the restored debt.
+func TestADebtThatIsRestoredAfterItsPayoutWasRepeatedIsVoided(t *testing.T) {
+	w := audittest.New(t, alice)
+	parkForBob(w, ten)
+	changeDebtByHand(w, 10)
+	finish(t, w)
+	changeDebtByHand(w, -10)
+	finish(t, w)
+	collectDebt(w)
+	wantPaidAfterARepair(t, w, ten)
+}
+
+// Bug recovery-67. A call made by hand says that the Vault has paid only the first of two burns that were written off.
+func TestACallThatStatesTooFewDeliveriesSwallowsNoBurn(t *testing.T) {
+	w := audittest.New(t, alice)
+	w.Send(protocol.Payouts, alice, bob, ten)
+	w.Relay()
+	old := w.Plan().Basis
+	w.Send(protocol.Payouts, alice, mallory, ten)
+	w.Relay()
+	w.Brindle.Rewind(0)
+	finish(t, w)
+	w.Send(protocol.Payouts, alice, bob, ten)
+	callWithBasis(w, protocol.Brindle, old)
+	wantPaidAfterARepair(t, w, 2*ten)
+}
