@@ -18,3 +18,4 @@ audit says so ([recovery-52](bug-recovery-52.md)).
 paused the Minter again too, and a second resume ended that. Both moves finished, and the successor's monitor stayed calm.
 
 **Tried against it.** `TestRandomTheftsHalfWayThroughAMove`, with 1,000 seeds. It robs both ends that are in service, follows the commands' advice, and finishes the move.
+A second reading found [recovery-65](bug-recovery-65.md), and fixed the monitor's false shortfall as [monitor-51](bug-monitor-51.md).

@@ -15,3 +15,4 @@ of either deployment counted it as in flight and said that P1 to P3 hold.
 **Cost.** The old deployment's audit then stays UNSOUND, and a resume needs `--force` until both ledgers have moved.
 
 **Tried against it.** The test of an honest move, which is sound at every step, and `TestRandomTheftsHalfWayThroughAMove`, with 1,000 seeds. It robs both ends that are in service, follows the commands' advice, and finishes the move.
+A second reading paused, audited, repaired and resumed both deployments at each step of an honest move with a debt and several calls, in both orders. Nothing was accused or refused.

@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"regexp"
 	"slices"
+	"strings"
 	"testing"
 	"testing/synctest"
 
@@ -312,5 +313,54 @@ func TestRandomTheftsHalfWayThroughAMove(t *testing.T) {
 				t.Errorf("%s was sent and %s received:\n%s", sent, got, r)
 			}
 		})
+	}
+}
+
+// Bug recovery-65. No repair can put a retired inbox back on its source's history.
+func TestAReorgBehindARetiredInboxDoesNotStopTheMove(t *testing.T) {
+	for _, first := range protocol.Sides {
+		inBubble(t, first.String(), func(t *testing.T) {
+			w := newDeepWorld(t)
+			source := w.Source(first.Inbound())
+			before := source.Tip().Number
+			w.Send(first.Inbound(), remitter, relative, remittance)
+			w.Relay()
+			h := closed(w)
+			h.handOver(first)
+			for _, tx := range source.Rewind(before)[1:] {
+				h.Must(source.Mine(tx))
+			}
+			h.repair(h.bridge, func() {})
+			h.send(h.plan(Resume(h.bridge, h.ends, true))...)
+			h.finality()
+			h.wantWarningOfDrained()
+			h.handOver(first.Other())
+			if r := h.audit(h.next); !r.Sound || r.Backing != r.Supply {
+				t.Errorf("not backed exactly:\n%s", r)
+			}
+		})
+	}
+}
+
+// Bug recovery-65. The move has to be finished, but a true transfer is left behind.
+func TestABridgeThatStrandsATransferIsNotCalledDrained(t *testing.T) {
+	for _, first := range protocol.Sides {
+		inBubble(t, first.String(), func(t *testing.T) {
+			w := newDeepWorld(t)
+			w.Send(first.Inbound(), remitter, relative, remittance)
+			h := closed(w)
+			h.handOver(first)
+			h.finality()
+			h.wantWarningOfDrained()
+		})
+	}
+}
+
+func (h *halfway) wantWarningOfDrained() {
+	h.t.Helper()
+	proposal, err := h.move.Drained()(h.t.Context())
+	h.Must(err)
+	if said := strings.Join(proposal.Notes, "\n"); !strings.Contains(said, "WARNING") || strings.Contains(said, "closed and drained") {
+		h.t.Errorf("it says: %s", said)
 	}
 }

@@ -49,9 +49,28 @@ func (m Move) Close() Task {
 // Drained is a task with no calls, which fails until the bridge can be handed over.
 func (m Move) Drained() Task {
 	return func(ctx context.Context) (Proposal, error) {
-		_, err := m.readDrained(ctx)
-		return Proposal{Notes: []string{"Both ends are closed and drained, with finality. The signers can endorse the handover."}}, err
+		final, err := m.readDrained(ctx)
+		if err != nil {
+			return Proposal{}, err
+		}
+		if warnings := leftBehind(final); len(warnings) > 0 {
+			return Proposal{Notes: append(warnings, "Nothing more can be delivered. The signers can endorse the handover.")}, nil
+		}
+		return Proposal{Notes: []string{"Both ends are closed and drained, with finality. The signers can endorse the handover."}}, nil
 	}
+}
+
+// leftBehind warns of each lane in which a retired inbox is not at the end of its source's outbox.
+func leftBehind(ends [2]*viewBatch) (warnings []string) {
+	for _, side := range protocol.Sides {
+		for lane, sent := range ends[side].status.Outbox {
+			if consumed := ends[side.Other()].status.Cursors[lane]; consumed.Hash != sent.Hash {
+				warnings = append(warnings, fmt.Sprintf("WARNING: the %s is retired, and the %d entries that it consumed in lane %d are not the %d that %s queued. "+
+					"`trestle audit` says whether a true transfer is lost.", side.Other().Contract(), consumed.Count, lane, sent.Count, side))
+			}
+		}
+	}
+	return warnings
 }
 
 // Statements verifies the move, and returns what a signer signs for each of the contracts that has yet to hand over.
@@ -68,7 +87,7 @@ func (m Move) Statements(ctx context.Context, contracts []*Contract) (notes []st
 			statements = append(statements, r.handoverStatement())
 		}
 	}
-	return notes, statements, nil
+	return append(notes, leftBehind(final)...), statements, nil
 }
 
 // HandOver gives the backing or the right to mint to the successor, on each of the contracts.
@@ -243,8 +262,8 @@ func checkDrained(ends [2]bridge.Status, successor protocol.Deployment) error {
 	for _, side := range protocol.Sides {
 		for lane, sent := range ends[side].Outbox {
 			switch consumed := ends[side.Other()].Cursors[lane]; {
-			case consumed.Count < sent.Count && ends[side.Other()].InPhase() == bridge.Retired:
-				// A thief can have the Minter queue refunds after the Vault has gone. To wait for those would lock every dollar in for good.
+			case ends[side.Other()].InPhase() == bridge.Retired:
+				// A thief or a too-deep reorg can change an outbox after its inbox has gone. To wait for that inbox would lock every dollar in for good.
 			case consumed.Count < sent.Count:
 				return fmt.Errorf("%w: %d entries of %s's lane %d have yet to be delivered", ErrTooEarly, sent.Count-consumed.Count, side, lane)
 			case consumed.Count > sent.Count: // A node that lags shows this too.
