@@ -18,3 +18,4 @@ to the successor. It did not pause.
 A second reading, of the code alone, found nothing: only transfers to the successor are passed over, and its balance is counted as backing.
 A further one ran 60 random moves with gifts, reorgs, lag and wiped monitors. No honest one raised an alert, and each loss was noticed, but for one kind: a sum taken from the waiting successor, and
 given to the retired Vault in the same block. The backing never falls then, and no monitor reads a waiting Vault's token logs.
+That is fixed as [monitor-50](bug-monitor-50.md).

@@ -254,8 +254,8 @@ func (f *follower) finalHeight() uint64 { return f.finalBlock(protocol.Lanes - 1
 func (f *follower) noteMissed() {
 	b, final := &f.bookmark, f.finalHeight()
 	b.Unreplayed, b.Untraced = b.Unreplayed.below(final+1), b.Untraced.below(final+1) // The node's head may have moved back.
-	if seen := max(b.Seen, f.DeployedAt); f.side == protocol.Ashgrove && final > seen && !f.final.waiting {
-		if b.Untraced = b.Untraced.with(seen+1, final); final > seen+1 {
+	if seen := max(b.Seen, f.DeployedAt); f.side == protocol.Ashgrove && final > seen {
+		if b.Untraced = b.Untraced.with(seen+1, final); final > seen+1 && !f.final.waiting {
 			b.Unreplayed = b.Unreplayed.with(seen+1, final)
 		}
 	}

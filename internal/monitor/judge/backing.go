@@ -150,7 +150,15 @@ func (s *Solvency) comparable(states [2]State, resumedBy [2]time.Time) bool {
 	return !lagging && !midRepair
 }
 
-// TotalSlack returns the backing minus the supply and everything in flight.
+// TotalSlack returns the backing minus the supply and everything in flight. What lies ahead of a retired vault is not in flight,
+// because that will never pay it, and no repair can void it. Handover reports it.
 func TotalSlack(states [2]State) *big.Int {
-	return new(big.Int).Add(states[protocol.Ashgrove].Slack(protocol.Ashgrove), states[protocol.Brindle].Slack(protocol.Brindle))
+	vault, minter := states[protocol.Ashgrove], states[protocol.Brindle]
+	total := new(big.Int).Add(vault.Slack(protocol.Ashgrove), minter.Slack(protocol.Brindle))
+	for lane, sent := range minter.Outbox {
+		if consumed := vault.Cursors[lane]; vault.Retired && sent.Value.Cmp(consumed.Value) > 0 {
+			total.Add(total, sent.Value).Sub(total, consumed.Value)
+		}
+	}
+	return total
 }
