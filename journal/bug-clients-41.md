@@ -15,3 +15,5 @@ By reading, that let lagging nodes deny a transfer, and a cached page could conf
 **Cost.** A signer that is down no longer gives the time through its own proxy.
 
 **Tried against it.** By its author, by reading: a feed answers 200 in every state. A proxy on the same machine that rewrites the date of a true page still hides a slow clock, as does a cache that ignores the query.
+
+A second reading saw the test fail with either half of the fix undone.

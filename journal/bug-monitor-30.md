@@ -16,3 +16,5 @@ A forgery was not affected, since it is found again when the node returns, which
 **Cost.** None known. By reading, a resume that lands while the node still shows the named pause holds until the node returns.
 
 **Tried against it.** The monitor's tests, and 1,000 seeds of `TestRandomTheftsAndResumes`, whose nodes go back.
+
+A second reading saw the test fail without the fix, and found nothing against it. The list of pauses has another fault ([monitor-61](bug-monitor-61.md)).

@@ -16,3 +16,5 @@ entries were true and early. The Vault would run with the stolen keys.
 **Cost.** The admin has to run the command again after any new pause of the other ledger, also a second one of a ledger that is paused already.
 
 **Tried against it.** The admin's tests. The second run in the test resumes.
+
+A second reading saw the test fail without the fix. It was otherwise only read.

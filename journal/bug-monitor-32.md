@@ -17,3 +17,6 @@ It is not enough that the ledger runs at the named height, since a lagging node 
 **Cost.** By reading, a resume that names no pause is undone as soon as a lagging node shows a finding on the other ledger. Before, that happened when it showed the pause.
 
 **Tried against it.** The monitor's tests, and 1,000 seeds of `TestRandomTheftsAndResumes`.
+
+A second reading saw the test fail without the fix. The old bug remained if a reorg had removed the named pause ([monitor-60](bug-monitor-60.md), [monitor-36](bug-monitor-36.md)).
+By reading, the new condition undoes a resume that names a pause needlessly only if a lagging node shows an orphaned branch with a later resume, much as in [monitor-35](bug-monitor-35.md).

@@ -11,5 +11,13 @@ If the resume comes first, and the loss falls in the monitor's absence, the Mint
 
 **Cause.** The resume names the Vault's pause ([monitor-16](bug-monitor-16.md)), which is the same before and after the loss. Only the timestamps are left to compare.
 
-**Why it is open.** No fix was built. In the first case the ledgers are the same, byte for byte, as when the admin saw the loss and forced the resume, which has to hold. So the resume would have to name
-the other ledger's slack too, and its word is full. The second case needs the state at the pause's block, which a pruned node lacks.
+**Why it is open.** In the first case the ledgers are the same, byte for byte, as when the admin saw the loss and forced the resume, which has to hold. So the resume has to say more.
+
+One fix was tried, in the monitor and its tests alone. The word gave up nine bytes of its hash for the other ledger's epoch and slack. The resume answered nothing if a state from after it had that epoch and
+less slack. That needs no old state and no change to the contracts. Both cases of the test were then paused in time, and the random stories and the tests that a resume is not undone gave the same results.
+It was dropped for two new faults, both seen in tests, since anybody can change the slack with a gift of one millionth of a dollar:
+
+- The gift changes the resume's calldata. So a stranger can keep cosigners from ever getting the same, which [admin.md](../docs/admin.md) promises.
+- If a reorg drops the gift, the monitor undoes the resume.
+
+Not tried, for lack of time: name the shortfall that the admin accepts, which is zero unless the resume is forced, so that no gift changes it. That would miss only a loss that the surplus covers.

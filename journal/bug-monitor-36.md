@@ -10,3 +10,7 @@ both stamped before the Vault's resume. The Vault runs until that branch reaches
 
 **Why it is open.** No fix was built. The state is just what a lagging node shows in `TestAnEarlierPauseThanTheNamedOneDoesNotUndoAResume`, where the resume has to hold. Only a monitor that saw the
 orphaned resume could tell the two apart.
+
+**A second way.** A reorg removes the named pause, adds a theft in a backdated block, and the ledger stalls unpaused. The other ledger runs until the stall ends, if the theft is below the named height or the monitor
+never saw the pause (`TestATheftThatReplacesTheNamedPauseUnseenOrBelowItPausesTheVault`, an expected failure). Otherwise it is paused ([monitor-60](bug-monitor-60.md)). By reading, the first looks like a node that has gone back,
+and the second like `TestAnOrphanedBranchWithoutTheNamedPauseDoesNotUndoAResume`.

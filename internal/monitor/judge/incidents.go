@@ -52,6 +52,8 @@ func (f Finding) ID() string {
 type Incidents struct {
 	Open    []Finding `json:"open"`
 	Resumed [2]Block  `json:"resumed"`
+	// LastPause is the block in which the pause that each side last showed began.
+	LastPause [2]common.Hash `json:"last_pause,omitzero"`
 }
 
 // Raise adds a finding, unless it predates its side's last resume or repeats one that is open.
@@ -82,10 +84,11 @@ func (d *Incidents) Move(side protocol.Side, to Block) {
 }
 
 // NoteRunning takes the state of a side that is running, and the pause that the other side's last resume names. That resume has not
-// answered the side's findings if it is no later than the state, or if its pause is over. Their own blocks cannot show that, because
-// a sequencer's catch-up backdates them.
+// answered the side's findings if it is no later than the state, or if its pause is over or was seen to be removed. Their own blocks
+// cannot show that, because a sequencer's catch-up backdates them.
 func (d *Incidents) NoteRunning(side protocol.Side, state State, named protocol.NamedPause) {
-	unanswered := state.ResumedAt >= named.PausedAt() || !state.Block.Time.Before(d.Resumed[side.Other()].Time)
+	removed := named.BeganIn(d.LastPause[side]) && state.Block.Number >= named.PausedAt()
+	unanswered := removed || state.ResumedAt >= named.PausedAt() || !state.Block.Time.Before(d.Resumed[side.Other()].Time)
 	for i := range d.Open {
 		if f := &d.Open[i]; f.Side == side {
 			if f.Pauses = nil; unanswered {
@@ -101,6 +104,7 @@ func (d *Incidents) NoteRunning(side protocol.Side, state State, named protocol.
 // SECURITY: the pause's timestamp cannot show that, and neither can when the monitor saw it. A sequencer's catch-up looks just like
 // a node that lags.
 func (d *Incidents) NotePause(side protocol.Side, state State, began common.Hash, named protocol.NamedPause) {
+	d.LastPause[side] = began
 	mayBeEarlier := state.ResumedAt < named.ResumedAt() && state.Block.Number < named.PausedAt()
 	for i := range d.Open {
 		if f := &d.Open[i]; f.Side == side {
