@@ -20,4 +20,4 @@ It was dropped for two new faults, both seen in tests, since anybody can change 
 - The gift changes the resume's calldata. So a stranger can keep cosigners from ever getting the same, which [admin.md](../docs/admin.md) promises.
 - If a reorg drops the gift, the monitor undoes the resume.
 
-Not tried, for lack of time: name the shortfall that the admin accepts, which is zero unless the resume is forced, so that no gift changes it. That would miss only a loss that the surplus covers.
+Not tried, for lack of time: name the shortfall that the admin accepts, which is zero unless the resume is forced, so that no gift changes it. By reading, that would miss a loss that the surplus covers.

@@ -14,3 +14,5 @@ Test: make sdk && go test -C lab ./e2e -count 1 -run '^TestTheSDKWaitsForANewBlo
 **Cost.** One more request.
 
 **Tried against it.** By its author, by reading: an action that is tried again after a refusal checks the chain again.
+
+A second reading saw the test fail without the fix. It was otherwise only read.

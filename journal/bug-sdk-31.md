@@ -14,3 +14,5 @@ Test: make sdk && go test -C lab ./e2e -count 1 -run '^TestTheSDKWaitsForANewBlo
 **Cost.** None.
 
 **Tried against it.** By its author: the SDK's other scenes with old heads, and the web app's.
+
+A second reading saw the test fail without the fix. It was otherwise only read.
