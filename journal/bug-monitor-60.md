@@ -15,4 +15,4 @@ and Brindle stalls. The monitor raised `incident`, and the Vault was still runni
 **Cost.** The monitor's saved state has a new field, `last_pause`. By reading, a resume is also undone if a reorg only moves the named pause, and the monitor sees the ledger run in between.
 That happened already if such a block was stamped after the resume.
 
-**Tried against it.** By its author only: the monitor's tests, and the simulation's. The Vault still runs if the theft is below the named height, or the monitor never saw the pause ([monitor-36](bug-monitor-36.md)).
+**Tried against it.** By its author only: the monitor's tests, the simulation's, and 200 seeds of `TestRandomTheftsAndResumes`. The Vault still runs if the theft is below the named height, or the monitor never saw the pause ([monitor-36](bug-monitor-36.md)).
