@@ -15,4 +15,4 @@ A lone coordinator never outbid it. Releases waited 67 s after eight blocks, and
 **Cost.** By reading, in blocks that are far too small, a coordinator outbids its twin until one of its batches has succeeded, and again if payouts get much dearer.
 
 **Tried against it.** Payouts of 5,000, 10,000 and 40,000 gas, three shares of the work, and one coordinator or two. Each waits as it did before coordinator-24's fix, and the twins' tips are unchanged. A larger share is [coordinator-53](bug-coordinator-53.md).
-The fix has had no second reading.
+In a second reading the test failed without the fix. Twins whose payouts went from 12,000 gas to 40,000, or back, or who started in small blocks, tipped 2.5 gwei at most. But if payouts get cheaper, the stranger passes again: [coordinator-61](bug-coordinator-61.md).

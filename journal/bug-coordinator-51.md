@@ -14,4 +14,5 @@ Test: go test ./internal/coordinator -count 1 -run '^TestTwoCoordinatorsThatBump
 **Cost.** That hundredth. By reading, two that are both configured as standbys, or both as leaders, still tie.
 
 **Tried against it.** Shares of a quarter to five twelfths, at three distances. Two coordinators now wait within a second of one. With a quarter, from 200 ms or more away, that is 30 or 31 s:
-this stranger takes its two blocks whatever the coordinators offer, as in [outside-12](bug-outside-12.md). Twins in blocks that are too small tip up to 3% more. The fix has had no second reading.
+this stranger takes its two blocks whatever the coordinators offer, as in [outside-12](bug-outside-12.md). Twins in blocks that are too small tip up to 3% more. That wait is open as [coordinator-62](bug-coordinator-62.md).
+In a second reading the test failed without the fix. Where others fill the blocks, twins tipped up to half as much again as without it, and at most 2.6 times the others' tip. In blocks that are too small, they then waited up to 6 s longer than before the commit, in 122.

@@ -16,4 +16,4 @@ With the simulation as it was before coordinator-43's change, the seed fails wit
 **Cost.** By reading, a standby that misses heads takes over from a distant leader as readily as one that does not.
 
 **Tried against it.** Three paces of the rival, with every second or fourth head missed, and at four distances. No wait rose. From 1.5 s away mints are late either way ([coordinator-31](bug-coordinator-31.md)).
-The fix has had no second reading.
+In a second reading the test failed without the fix. In 15 cases, a leader up to 900 ms away had a standby that stalled in every third block, at peak or behind a backlog. Waits and reverts were those of 560b19e.

@@ -13,4 +13,4 @@ The model gives every transaction a round trip of its own, where a real coordina
 
 **Until then.** `max_fee_gwei` bounds the cost. While blocks are that small, run one coordinator.
 
-**Test.** The first case, with coordinator-24's limit of 3 gwei, which is expected to fail.
+**Test.** The first case, with coordinator-24's limit of 3 gwei, passes since [coordinator-60](bug-coordinator-60.md), at 1.7 gwei. In blocks that hold 25% the tip still reaches 48 gwei (368 at 560b19e), which is expected to fail.

@@ -12,7 +12,7 @@ Test: go test ./internal/coordinator -count 1 -run '^TestTwoCoordinatorsDoNotCro
 **Test.** A model of blocks with 11% to 50% to spare, after a short one. Under 3% are carried twice, no wait exceeds 21 s, and the tip does not rise. It fails without the cancelling and the
 patience. The run on twelve machines was not repeated.
 
-**Cost.** Each cancellation is an empty transaction. If the rival died while it was a block behind, the oldest releases waited a third block, up to 38 s ([coordinator-19](bug-coordinator-19.md)). When blocks stay too small for the traffic,
+**Cost.** Each cancellation is an empty transaction. If the rival dies while it is a block behind, the oldest releases wait a third block, up to 38 s ([coordinator-19](bug-coordinator-19.md)). When blocks stay too small for the traffic,
 P5 cannot hold, and [the tips crept up](bug-coordinator-15.md).
 
 **Tried against it.** A second reading tried other short blocks, lost either coordinator at five moments, and added slow rivals. Two healthy coordinators kept every wait under 24 s, but carried up to 13% twice after a block with no room at all.

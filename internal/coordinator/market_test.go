@@ -113,17 +113,70 @@ func TestAStandbyStepsInPromptlyAboveACrowd(t *testing.T) {
 	knownbug.Expect(t, "coordinator-19", "a signed transfer waited", w.lateness())
 }
 
-// Blocks hold 35% of the traffic.
+// Blocks hold 35% of the traffic, and then 25%.
 func TestTheTipOfDistantTwinsStaysLevelInBlocksThatAreFarTooSmall(t *testing.T) {
 	t.Parallel()
+	rise := func(space uint64) error {
+		w := newTraffic(t, protocol.Payouts)
+		w.perSecond, w.space = 100, space
+		for range 2 {
+			w.join(5*tick, onAshgrove)
+		}
+		if w.run(40*w.blockTime, nil); w.highestTip > 3e9 {
+			return fmt.Errorf("the tip rose to %d wei", w.highestTip)
+		}
+		return nil
+	}
+	must.NoError(t, rise(420))
+	knownbug.Expect(t, "coordinator-54", "the tip rose", rise(300))
+}
+
+// crowdOut runs that many coordinators for three roomy blocks. Then blocks shrink to that space, and others fill them at the going tip.
+func crowdOut(t *testing.T, coordinators int, space uint64, blocks int) *traffic {
+	w := roomyFrom(t, coordinators, tick)
+	w.space, w.crowdTip = space, params.GWei
+	w.run(time.Duration(blocks)*w.blockTime, nil)
+	return w
+}
+
+func roomyFrom(t *testing.T, coordinators int, roundTrip time.Duration) *traffic {
 	w := newTraffic(t, protocol.Payouts)
-	w.perSecond, w.space = 100, 420
-	for range 2 {
-		w.join(5*tick, onAshgrove)
+	w.perSecond, w.space = 100, 3_600
+	for range coordinators {
+		w.join(roundTrip, onAshgrove)
 	}
-	var found error
-	if w.run(40*w.blockTime, nil); w.highestTip > 3e9 {
-		found = fmt.Errorf("the tip rose to %d wei", w.highestTip)
+	w.run(3*w.blockTime, nil)
+	return w
+}
+
+// Blocks have a twelfth to spare. The first is lost to the crowd, which makes releases late (coordinator-63), but they must get no later.
+func TestTwinsKeepPaceInNearlyFullBlocksAboveACrowd(t *testing.T) {
+	t.Parallel()
+	if w := crowdOut(t, 2, 1_300, 32); w.worstWait > 40*time.Second {
+		t.Errorf("a signed transfer waited %s", w.worstWait)
 	}
-	knownbug.Expect(t, "coordinator-54", "the tip rose", found)
+}
+
+// The coordinator's last payouts cost 40,000 gas each, and the stranger's cost 12,000.
+func TestPayoutsThatGetCheaperDoNotMakeAStrangerATwin(t *testing.T) {
+	t.Parallel()
+	w := newTraffic(t, protocol.Payouts)
+	w.space = 5_000
+	w.join(0, onAshgrove)
+	w.run(3*w.blockTime, nil)
+	w.gasPerEntry = 12_000
+	knownbug.Expect(t, "coordinator-61", "a signed transfer waited", w.besiege(1_200).lateness())
+}
+
+// The stranger fills two blocks in three, whatever the coordinators offer, and delivers a quarter of the traffic in each of the three.
+func TestDistantCoordinatorsKeepUpWithOneBlockInThree(t *testing.T) {
+	t.Parallel()
+	w := roomyFrom(t, 2, 2*tick).pester(300, strings.Repeat("ffd", 4))
+	knownbug.Expect(t, "coordinator-62", "a signed transfer waited", w.lateness())
+}
+
+// Blocks hold one and a half times the traffic.
+func TestACoordinatorMakesUpForTheFirstBlockOfACrowd(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "coordinator-63", "a signed transfer waited", crowdOut(t, 1, 1_800, 8).lateness())
 }

@@ -43,7 +43,7 @@ type pendingTx struct {
 	wasPricedOut bool
 	// isOffer means that it also succeeds if it only announces.
 	isOffer bool
-	// isUnderbid means that a standby sent it, for the room that the rival might leave in one block.
+	// isUnderbid means that it was sent after giving way, for the room that the rival might leave in one block.
 	isUnderbid bool
 	// wasRisked means that it went in place of a simulation that the node had failed.
 	wasRisked bool
@@ -176,15 +176,8 @@ func (r *Relayer) withdraw(ctx context.Context) {
 	}
 }
 
-// shouldUnderbid reports whether P5 needs the next block although it is left to a rival. One that lags may be a stranger
-// who leaves it half empty. One that full blocks have put some seconds behind may be lost, which a standby learns too
-// late for the oldest releases, so those go once at each head.
-func (r *Relayer) shouldUnderbid() bool {
-	isBehind := r.head.Number < r.failover.crowdedUntil && r.backlog >= max(slices.Min(r.arrivals[:])/8*3, smallBatch)
-	return r.failover.leftToLaggard == r.head.Hash || (isBehind && !r.status.OneDeliveryPerBlock && r.underbidAt != r.head.Hash)
-}
-
-// underbid follows withdraw, and sends the batches again at a tip too low to take a twin's space.
+// underbid follows withdraw, for the one block that is left to a rival that lags. That may be a stranger who leaves it
+// half empty, so the batches go again, at a tip too low to take a twin's space.
 func (r *Relayer) underbid(ctx context.Context, p planner, f forecast, now time.Time) (err error) {
 	percent := int64(75)
 	if r.options.Standby {

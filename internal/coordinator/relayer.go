@@ -322,7 +322,7 @@ func (r *Relayer) deliver(ctx context.Context, now time.Time) error {
 		r.sendErr, send = nil, r.underbid
 		r.withdraw(ctx)
 	}
-	if (r.failover.active || r.shouldUnderbid()) && !now.Before(r.sendAgainAt) {
+	if (r.failover.active || r.failover.leftToLaggard == r.head.Hash) && !now.Before(r.sendAgainAt) {
 		if r.sendErr = send(ctx, r.withinFlightLimit(p), f, now); r.sendErr != nil {
 			r.sendAgainAt = now.Add(retryAfter)
 		} else if r.failover.active {
