@@ -15,3 +15,4 @@ monitor.md says that such a loss is missed only if the token does not log it.
 **Cost.** The monitor of a waiting successor makes the queries for outflows that it would make once open.
 
 **Tried against it.** The other tests of a move, which require that the successor's monitor stays calm.
+A second reading undid the fixes of monitor-50 and -51 together, and the test failed. It ran no new case.

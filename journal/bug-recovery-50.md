@@ -15,3 +15,4 @@ Vault, from which nothing ever leaves again, and after that payment asked for th
 **Cost.** None.
 
 **Tried against it.** `TestRandomTheftsHalfWayThroughAMove`, with 1,000 seeds. It robs both ends that are in service, follows the commands' advice, and finishes the move.
+With the fixes of recovery-50 to -56 undone together, the test failed.

@@ -19,3 +19,4 @@ paused the Minter again too, and a second resume ended that. Both moves finished
 
 **Tried against it.** `TestRandomTheftsHalfWayThroughAMove`, with 1,000 seeds. It robs both ends that are in service, follows the commands' advice, and finishes the move.
 A second reading found [recovery-65](bug-recovery-65.md), and fixed the monitor's false shortfall as [monitor-51](bug-monitor-51.md).
+With the fixes of recovery-50 to -56 undone together, the test failed.

@@ -16,3 +16,4 @@ of either deployment counted it as in flight and said that P1 to P3 hold.
 
 **Tried against it.** The test of an honest move, which is sound at every step, and `TestRandomTheftsHalfWayThroughAMove`, with 1,000 seeds. It robs both ends that are in service, follows the commands' advice, and finishes the move.
 A second reading paused, audited, repaired and resumed both deployments at each step of an honest move with a debt and several calls, in both orders. Nothing was accused or refused.
+With the fixes of recovery-50 to -56 undone together, the test failed.

@@ -15,3 +15,4 @@ ahead at once, though a reorg could still drop the refill.
 **Cost.** The dollars that the predecessor still held are not counted, so a resume can wait until the opening is final. It already did if there were no debts.
 
 **Tried against it.** `TestRandomTheftsHalfWayThroughAMove`, with 1,000 seeds. It robs both ends that are in service, follows the commands' advice, and finishes the move.
+With the fixes of recovery-50 to -56 undone together, the test failed.

@@ -17,3 +17,4 @@ refused until it has opened and been repaired, and `repair` says so.
 
 **Tried against it.** `TestRandomTheftsHalfWayThroughAMove`, with 1,000 seeds. It robs both ends that are in service, follows the commands' advice, and finishes the move. It also has the mirror case, a forged refund that ends a deposit to a waiting Minter.
 A second reading found no way past the refusals, by reading. It saw that a repair of the successor's open end alone can leave a doubt after the move, which the runbook now says.
+With the fixes of recovery-50 to -56 undone together, the test failed.

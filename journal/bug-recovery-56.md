@@ -14,3 +14,4 @@ Test: go test ./internal/api -count 1 -run '^TestACreditorIsSentToTheVaultThatOw
 **Cost.** None.
 
 **Tried against it.** Nothing beyond that test.
+With the fixes of recovery-50 to -56 undone together, the test failed.

@@ -15,3 +15,4 @@ was parked, and the next repair voided the restored sum. After the resume the de
 **Cost.** The audit matches all incidents while the last one has such a sum.
 
 **Tried against it.** Random histories of 30 steps, with equal transfers, forgeries, reorgs past repairs, repairs of one end, false bases, and debts voided and restored by hand. See [recovery-57](bug-recovery-57.md).
+A second reading undid the fixes of recovery-61 to -67 together, and the test failed. With them, the drills and the simulation passed.

@@ -17,3 +17,4 @@ source, and is taken to include all that it left settled. A transfer that rests 
 
 **Tried against it.** Random histories of 30 steps, with equal transfers, forgeries, reorgs past repairs, repairs of one end, false bases, and debts voided and restored by hand. See [recovery-57](bug-recovery-57.md).
 The first versions of the fix let a false basis overrule too much, which `TestTooOldABasisOverrulesNoRepair` now guards against.
+A second reading undid the fixes of recovery-61 to -67 together, and the test failed. With them, the drills and the simulation passed.

@@ -15,3 +15,4 @@ for good, as by reading do `endorse hand-over` and `hand-over`, so no dollar cou
 **Cost.** After such a reorg the old deployment's audit stays UNSOUND, so its resume needs `--force`. The runbook says so.
 
 **Tried against it.** The first test finishes the move, and requires that the successor is backed exactly. Signers that have halted were not tried.
+A second reading undid the fixes of recovery-61 to -67 together, and the test failed. With them, the drills and the simulation passed.

@@ -135,7 +135,9 @@ func (h *History) balanceDebts(
 		// SECURITY: a plan that moves a cursor back has cancelled payouts for these sums, which may be delivered again at any time.
 		if !restoresAll && s.repair.rewinds() {
 			for _, debt := range overStruck {
-				setAside[debt.Creditor] = max(setAside[debt.Creditor], owedTo(debt.Creditor, overStruck))
+				if h.mayRepeat(s.repair, debt) {
+					setAside[debt.Creditor] = max(setAside[debt.Creditor], owedTo(debt.Creditor, overStruck))
+				}
 			}
 		}
 	}
@@ -147,6 +149,36 @@ func (h *History) balanceDebts(
 func (r *Repair) rewinds() bool {
 	for lane, cursor := range r.Cursors {
 		if was := r.Previous[lane]; cursor.Count < was.Count || was.Value != nil && r.Values[lane].Cmp(was.Value) < 0 {
+			return true
+		}
+	}
+	return false
+}
+
+// mayRepeat reports whether a repair can have made one of the payouts behind a voided sum due again.
+//
+// SECURITY: a repair that takes back a forgery, or somebody else's payout, does not make the sum good. Its restoration is a true debt.
+func (h *History) mayRepeat(r *Repair, voided DebtChange) bool {
+	before := uint64(slices.IndexFunc(h.Payouts.Repairs, func(other Repair) bool { return other.Place == r.Place }))
+	var reopens [protocol.Lanes]bool
+	for lane := range reopens {
+		was, is := h.Payouts.settledBy(lane, before), h.Payouts.settledBy(lane, before+1)
+		reopens[lane] = len(was.minus(is)) > 0
+		if record := &h.Payouts.Lanes[lane]; record.isTrue(position(r.Previous[lane])) {
+			for sent := range record.sent(was.plus(between(0, r.Previous[lane].Count)).minus(is).within(record.all())) {
+				if sent.Recipient == voided.Creditor {
+					return true
+				}
+			}
+		}
+	}
+	// Where the cursor had left the source's history, the entries do not show what was taken back.
+	for change := range h.Debts.Before(voided.Creditor, voided.Block) {
+		switch lane := change.Lane; {
+		case change.Compare(voided.Place) > 0:
+		case change.Paid && !change.InPart:
+			return false
+		case !change.Paid && (reopens[lane] || change.Number > r.Cursors[lane].Count) && !h.Payouts.Lanes[lane].isTrue(position(r.Previous[lane])):
 			return true
 		}
 	}

@@ -20,6 +20,7 @@ import (
 	"trestle.example/trestle/internal/bridge"
 	"trestle.example/trestle/internal/evmtest"
 	"trestle.example/trestle/internal/history"
+	"trestle.example/trestle/internal/knownbug"
 	"trestle.example/trestle/protocol"
 )
 
@@ -956,4 +957,78 @@ func TestACallThatStatesTooFewDeliveriesSwallowsNoBurn(t *testing.T) {
 	w.Send(protocol.Payouts, alice, bob, ten)
 	callWithBasis(w, protocol.Brindle, old)
 	wantPaidAfterARepair(t, w, 2*ten)
+}
+
+// Bug recovery-70. A call made by hand takes back a forged payout. It, or the call before it, voids a true debt, which is then restored and paid.
+func TestTakingBackAForgeryMakesNoVoidedDebtGood(t *testing.T) {
+	for _, isOneCall := range []bool{true, false} {
+		w := audittest.New(t, alice)
+		parkForBob(w, ten)
+		debts := []bindings.IVaultDebt{{Creditor: bob, Amount: big.NewInt(int64(ten))}}
+		if !isOneCall {
+			changeDebtByHand(w, 10)
+			debts = nil
+		}
+		right := unchanged(w, protocol.Ashgrove)
+		w.Must(w.Deliver(protocol.Payouts, protocol.Entry{Kind: protocol.Burn, Sender: mallory, Recipient: mallory, Amount: 3 * ten}))
+		w.OnBoth(bridge.Endpoint.PackPause())
+		call := unchanged(w, protocol.Ashgrove)
+		call.Cursors, call.Values = right.Cursors, right.Values
+		w.Must(w.Execute(protocol.Payouts, bridge.Endpoint.PackRepair(call, debts, common.Big0)))
+		w.Resume()
+		changeDebtByHand(w, -10)
+		collectDebt(w)
+		finish(t, w)
+		wantPaidAfterARepair(t, w, ten)
+	}
+}
+
+// restoreAfterAPlanThatVoids executes the plan's call of the Vault with a void of Bob's debt added, restores that, and has it paid.
+func restoreAfterAPlanThatVoids(t *testing.T, w *audittest.World) {
+	t.Helper()
+	w.OnBoth(bridge.Endpoint.PackPause())
+	call := unchanged(w, protocol.Ashgrove)
+	for lane, planned := range w.Plan().Vault.Lanes {
+		call.Cursors[lane], call.Values[lane] = bindings.Position{Count: planned.Cursor.Count, Hash: planned.Cursor.Hash}, planned.Cursor.Value
+		call.Voids = append(call.Voids, planned.Words...)
+	}
+	debts := []bindings.IVaultDebt{{Creditor: bob, Amount: big.NewInt(int64(ten))}}
+	w.Must(w.Execute(protocol.Payouts, bridge.Endpoint.PackRepair(call, debts, common.Big0)))
+	w.Resume()
+	changeDebtByHand(w, -10)
+	w.Must(w.Govern(protocol.Payouts, bridge.Endpoint.PackPayDebt(bob)))
+	finish(t, w)
+	collectDebt(w)
+}
+
+// Bug recovery-70. The call has another creditor's payout delivered again.
+func TestRepeatingAnotherCreditorsPayoutMakesNoVoidedDebtGood(t *testing.T) {
+	w := audittest.New(t, alice)
+	w.Issue(audittest.Dollar.PackBlacklist(mallory))
+	w.Send(protocol.Payouts, alice, mallory, ten)
+	parkForBob(w, ten)
+	w.Issue(audittest.Dollar.PackUnBlacklist(mallory))
+	w.OnBoth(bridge.Endpoint.PackPause())
+	debts := []bindings.IVaultDebt{{Creditor: mallory, Amount: big.NewInt(int64(ten))}}
+	w.Must(w.Execute(protocol.Payouts, bridge.Endpoint.PackRepair(unchanged(w, protocol.Ashgrove), debts, common.Big0)))
+	w.Resume()
+	restoreAfterAPlanThatVoids(t, w)
+	wantPaidAfterARepair(t, w, ten)
+	wantBalance(t, w, protocol.Deposits, mallory, ten)
+}
+
+// Bug recovery-71. The call has one of Bob's payouts delivered again, and voids the debt for the other.
+func TestRepeatingOnePayoutMakesNoOtherVoidedDebtGood(t *testing.T) {
+	w := audittest.New(t, alice)
+	parkForBob(w, ten)
+	changeDebtByHand(w, 10)
+	parkForBob(w, ten)
+	restoreAfterAPlanThatVoids(t, w)
+	got, found := bridge.View(t.Context(), w.Ashgrove, audittest.Deployment.Ashgrove.Token, w.Ashgrove.Tip().Hash,
+		audittest.Dollar.PackBalanceOf(bob), audittest.Dollar.UnpackBalanceOf)
+	w.Must(found)
+	if paid := protocol.Amount(got.Uint64()); paid != 2*ten {
+		found = fmt.Errorf("the recipient got %s for burns of 20", paid)
+	}
+	knownbug.Expect(t, "recovery-71", "got 30 for", found)
 }
