@@ -115,5 +115,5 @@
 | The fake node `onFork` of `TestANodesTagCountsOnlyOnItsOwnBranch` | It gives parent hashes, an empty call and `Parallel` (rpc-35) | As strict: the same fork point, cases and expectations. Two cases fail if a tag is neither checked against the node's branch nor linked |
 | `TestDebtsThatAreVoidedAndRestoredAtRandomEndExactly`, and `audittest.World.Waiting` | The body moved into `voidAndRestore`, so that recovery-60 can name three more seeds, and `Waiting` calls `WaitingIn` | As strict, by reading: no line of the test was removed, its seeds are the same, and `Waiting` reads the same contracts at the same tips |
 | The coordinator's traffic model: a crowd, the gas of a payout, gas in receipts, and a stranger's use of the Minter's slot | coordinator-50 to -54 | As strict, by reading: the crowd is off and a payout costs 40,000 gas unless a test says otherwise, and the two helpers keep their cases and limits. Losing the slot to a stranger is stricter. One gap: a receipt charges for every entry carried, so none shows the low gas of a batch that a rival has partly done |
-| `TestAStandbyStepsInPromptlyAfterFullBlocks` | It is an expected failure again, since its fix is undone ([coordinator-60](bug-coordinator-60.md)) | The same case and limit. This change has had no second reading |
-| `TestTheTipOfDistantTwinsStaysLevelInBlocksThatAreFarTooSmall` | Its case came to pass with coordinator-60 | That case must now pass, with the same limit. Smaller blocks are the expected failure of coordinator-54 |
+| `TestAStandbyStepsInPromptlyAfterFullBlocks` | It is an expected failure again, since its fix is undone ([coordinator-60](bug-coordinator-60.md)) | As strict, by a second reading: the same case and limit |
+| `TestTheTipOfDistantTwinsStaysLevelInBlocksThatAreFarTooSmall` | Its case came to pass with coordinator-60 | That case must now pass, with the same limit. Smaller blocks are the expected failure of coordinator-54. A second reading agrees |
