@@ -1,0 +1,186 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/ethereum/go-ethereum"
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/types"
+
+	"trestle.example/trestle/internal/audit/audittest"
+	"trestle.example/trestle/internal/ethrpc"
+	"trestle.example/trestle/internal/knownbug"
+	"trestle.example/trestle/internal/service"
+	"trestle.example/trestle/protocol"
+)
+
+// manner is how a node differs from one that is prompt and honest.
+type manner struct {
+	before, after time.Duration // how long a request waits before it is served, and its answer afterwards
+	lag           time.Duration // how long a block takes to reach the node
+	jitter        time.Duration // how much longer every second block takes
+	from          time.Duration // when it begins to be late
+	hasOldState   bool
+}
+
+// pacedNode reveals blocks that are already made, one a second.
+type pacedNode struct {
+	ethrpc.Client
+	manner
+	blocks []ethrpc.Header
+	start  time.Time
+}
+
+func (n pacedNode) head() ethrpc.Header {
+	age := max(0, time.Since(n.start)-n.lag)
+	height := int(age / time.Second)
+	if height%2 == 1 && age%time.Second < n.jitter {
+		height--
+	}
+	return n.blocks[min(height, len(n.blocks)-1)]
+}
+
+// announced is the last head that the replica has heard of from the node.
+func (n pacedNode) announced() ethrpc.Header {
+	if time.Since(n.start) >= n.from {
+		n.lag += n.before + n.after
+	}
+	return n.head()
+}
+
+func paced[T any](ctx context.Context, n pacedNode, serve func() (T, error)) (none T, _ error) {
+	if time.Since(n.start) < n.from {
+		return serve()
+	}
+	if n.before > 0 && !service.Sleep(ctx, n.before) {
+		return none, ctx.Err()
+	}
+	answer, err := serve()
+	if n.after > 0 && !service.Sleep(ctx, n.after) {
+		return none, ctx.Err()
+	}
+	return answer, err
+}
+
+func (n pacedNode) Head(ctx context.Context) (ethrpc.Header, error) {
+	return paced(ctx, n, func() (ethrpc.Header, error) { return n.head(), nil })
+}
+
+func (n pacedNode) HeaderByNumber(ctx context.Context, number uint64) (ethrpc.Header, error) {
+	return paced(ctx, n, func() (ethrpc.Header, error) {
+		if number > n.head().Number {
+			return ethrpc.Header{}, ethrpc.ErrNotFound
+		}
+		return n.Client.HeaderByNumber(ctx, number)
+	})
+}
+
+func (n pacedNode) Logs(ctx context.Context, query ethereum.FilterQuery) ([]types.Log, error) {
+	return paced(ctx, n, func() ([]types.Log, error) { return n.Client.Logs(ctx, query) })
+}
+
+func (n pacedNode) Call(ctx context.Context, call ethereum.CallMsg, at common.Hash) ([]byte, error) {
+	if n.hasOldState {
+		at = n.blocks[0].Hash
+	}
+	return paced(ctx, n, func() ([]byte, error) { return n.Client.Call(ctx, call, at) })
+}
+
+// pacedGroup has the newest head of its nodes in memory, as one that watches them does.
+type pacedGroup struct {
+	ethrpc.Client
+	odd, sound pacedNode
+}
+
+func (g pacedGroup) Members() []ethrpc.Client { return []ethrpc.Client{g.odd, g.sound, g.sound} }
+
+func (pacedGroup) Parallel(ctx context.Context, tasks ...ethrpc.Task) error {
+	return new(ethrpc.Nodes).Parallel(ctx, tasks...)
+}
+
+func (g pacedGroup) Head(context.Context) (ethrpc.Header, error) {
+	return slices.MaxFunc([]ethrpc.Header{g.odd.announced(), g.sound.announced()}, func(a, b ethrpc.Header) int { return cmp.Compare(a.Number, b.Number) }), nil
+}
+
+// behindBeside has a replica follow Brindle for 20 s of simulated time, through one odd node and two sound ones. Each block has
+// a burn. It returns the first reason that the replica gave for being behind.
+func behindBeside(t *testing.T, odd, sound manner) (found error) {
+	world := newWorld(t)
+	world.Send(protocol.Deposits, alice, bob, 100*protocol.Unit)
+	world.Ashgrove.Pass(4)
+	world.Relay()
+	blocks := []ethrpc.Header{world.Brindle.Tip().Header}
+	r := newReplica(t, world)
+	r.index()
+	for range 20 {
+		world.Send(protocol.Payouts, bob, alice, protocol.Unit)
+		blocks = append(blocks, world.Brindle.Tip().Header)
+	}
+	if span := blocks[20].Time - blocks[0].Time; span != 20 {
+		t.Fatalf("20 blocks took %d s", span)
+	}
+	synctest.Test(t, func(t *testing.T) {
+		start := time.Now()
+		group := pacedGroup{world.Brindle, pacedNode{world.Brindle, odd, blocks, start}, pacedNode{world.Brindle, sound, blocks, start}}
+		s := newServer(r.config, audittest.Deployment, r.store, [2]nodeClient{r.nodes[0], group}, r.log)
+		s.now = func() time.Time { return time.Unix(int64(blocks[0].Time), 0).Add(time.Since(start)) }
+		ledger := s.ledgers[protocol.Brindle]
+		ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+		defer cancel()
+		var follower sync.WaitGroup
+		defer follower.Wait()
+		wake := service.NewWake()
+		follower.Go(func() { service.Loop(ctx, r.log, wake, retryEvery, ledger.follow) })
+		follower.Go(func() {
+			time.Sleep(time.Microsecond) // This keeps it from falling on the same instant as anything else.
+			for last := [2]common.Hash{}; service.Sleep(ctx, 10*time.Millisecond); {
+				if heads := [2]common.Hash{group.odd.announced().Hash, group.sound.announced().Hash}; heads != last {
+					last = heads
+					wake.Poke()
+				}
+			}
+		})
+		time.Sleep(6*time.Second + 2*time.Microsecond) // A replica starts out behind.
+		for found == nil && service.Sleep(ctx, 10*time.Millisecond) {
+			if err := ledger.behind(); err != nil {
+				found = fmt.Errorf("after %s: %w", time.Since(start).Round(time.Millisecond), err)
+			}
+		}
+	})
+	return found
+}
+
+func TestOneNodeThatGivesOldStateOrIsLateLeavesAReplicaCurrentWhileBlocksAreEven(t *testing.T) {
+	t.Parallel()
+	sound := manner{before: 20 * time.Millisecond, after: 20 * time.Millisecond}
+	for _, delay := range []time.Duration{0, 300 * time.Millisecond, 850 * time.Millisecond, 3 * time.Second} {
+		for _, odd := range []manner{{before: delay, hasOldState: true}, {after: delay}} {
+			if err := behindBeside(t, odd, sound); err != nil {
+				t.Errorf("beside %+v: %v", odd, err)
+			}
+		}
+	}
+}
+
+// The late node gives its head when it has two blocks more than the others had, and is then asked to link theirs to its own.
+func TestOneLateNodeLeavesAReplicaCurrentWhileBlocksAreUneven(t *testing.T) {
+	t.Parallel()
+	sound := manner{jitter: 300 * time.Millisecond}
+	if err := behindBeside(t, sound, sound); err != nil {
+		t.Fatalf("with three prompt nodes: %v", err)
+	}
+	var found error
+	for _, delay := range []time.Duration{750 * time.Millisecond, 850 * time.Millisecond, 950 * time.Millisecond} {
+		for _, from := range []time.Duration{6 * time.Second, 7 * time.Second} {
+			found = cmp.Or(found, behindBeside(t, manner{before: delay, from: from, jitter: sound.jitter}, sound))
+		}
+	}
+	knownbug.Expect(t, "outside-15", "it has indexed Brindle to block", found)
+}

@@ -1,0 +1,33 @@
+Status: open
+Test: go test ./internal/api -count 1 -run '^TestOneLateNodeLeavesAReplicaCurrentWhileBlocksAreUneven$'
+
+# One late node of three can put a replica behind
+
+**How it shows.** It breaks N8. In a model, two nodes of Brindle are prompt and honest, and the third serves each request 0.75 to 0.95 s late. Every second block comes 300 ms late.
+The replica then says "it has indexed Brindle to block 8, and its nodes are at 10", which makes look-ups a 503. It costs availability, and no wrong answer was seen.
+
+**Cause.** `ethrpc.Current` already has a view from the two prompt nodes, and waits up to 1 s more for the third. If that one's head is by then two blocks past theirs,
+`isAncestor` asks the late node itself to link them, with up to four requests in turn. Only `askTimeout`, 3 s, ends that, and a replica is behind after 2 s. That path is by reading.
+With those requests cut off after 100 ms, as an experiment, none of the 480 cases below failed. By reading, a liar can do it at will, by claiming a head two blocks ahead and then stalling.
+
+**What was tried.** 480 cases of 20 s in simulated time, with the real indexer and contracts. The third node was 0 to 3 s late in heads, headers, calls and logs, from one of four moments, with or without old state.
+
+- Six failed, all with uneven blocks and a delay of 0.75 to 0.95 s before the request was served. Old state made no difference to any case.
+- None failed with even blocks, with old state alone, or with a delay of up to 0.6 s or of 1.5 s or more.
+- In further cases the two sound nodes were 250 ms away each way. A third that was 0.6 s late or more then always put the replica behind, and one that was 0.3 s late never did.
+  By reading, the wait for it and the round trips add up to over 2 s. No test keeps these cases.
+
+**The run that led here is not explained by it.** At ee10c79, in the story `deceit`, api-1 gave two 503s within 0.2 s: "it has indexed Brindle to block 63, and its nodes are at 64", and then 65.
+Those blocks were 1.4 and 0.5 s old. One of its nodes gave old state. [The run at 1534fac](promises.md) had the same symptom, and was not traced.
+
+- The load average was in the hundreds. Just before, the recorder's requests to both replicas took 850 ms, which is under the 1 s at which it notes a stall. Its requests for two validators' heads took over 550 ms.
+- All three of api-1's nodes are reached through threads of the recorder's process, so the other two are not known to have been prompt. api-2 does not use the liar, and was itself still at block 64 over 0.6 s after 65 was made, though it gave no 503.
+- api-1 next indexed block 64 alone. The cause above needs a node two blocks ahead of the others within a second, which fits that poorly.
+- So a lack of CPU is the likelier cause, but that is not shown. The record has no times of the replica's own requests, and its log has nothing for that minute.
+
+**Why it is open.** It was found too late for a fix to be tested. The experiment is not one: it would refuse the head of any honest node that is far away. One to try is to bound those requests by the grace period once there is a view.
+
+**Until then.** Ask the other replica, and replace a node that is slow.
+
+**Test.** The model with uneven blocks is expected to fail, and first checks that three prompt nodes pass. `TestOneNodeThatGivesOldStateOrIsLateLeavesAReplicaCurrentWhileBlocksAreEven` keeps eight cases that pass.
+Neither uses real connections, and the bug has not been shown on real processes.
