@@ -209,7 +209,7 @@ a test of one case broke many such rows. **Open** names the bugs of [the README]
 | T5 | With no coordinator, `relay` delivers | SECURITY, client.md | the transfer does not end |  | Held | Held: `obstacles`, and under a fee cap at 250 and 65 gwei in `fees` |
 | T6 | Nobody without a key can stop or starve the bridge | SECURITY, signer.md, coordinator.md | T1 fails under a rival, a bad node or a stranger's connections |  |  | Held: `rivals`, `deceit`, and `hog` for a rival behind a backlog. A full mempool and a greedy client of the API rest on their packages' tests. **Open** for the Minter at a high base fee, in small blocks or from afar ([contracts-21](bug-contracts-21.md), [coordinator-31](bug-coordinator-31.md)), and for the Vault behind a rising tip ([outside-12](bug-outside-12.md)). **Open** in a model, for releases in full blocks beside a rival that lags ([coordinator-53](bug-coordinator-53.md), [coordinator-41](bug-coordinator-41.md)). **Open** in a model, in other full blocks ([coordinator-61](bug-coordinator-61.md), [coordinator-62](bug-coordinator-62.md)) |
 | T7 | Each step has a bounded cost: no block, backlog, age or provider's limit stops a service | the manuals, [step-costs.md](step-costs.md) | a service does not get past one |  |  | Held for one block and a provider's limits: `flood`, `relapse`. Not from outside: a year of history. See the `TestScale…` tests |
-| T8 | A coordinator learns gas and fees, fits a node's fee cap, and splits what does not fit | coordinator.md, chains.md | delivery does not resume after a repricing, a fee spike or a token's pause | X22 |  | Held for a paused token under a fee cap: `rivals`. Held for base fees of up to 400 and 120 gwei, and after a spike: `fees`. Not from outside: the stand-in ledgers cannot be repriced. See `TestRealChains`. **Open** in a model: two coordinators on slow links outbid each other in blocks that are far too small ([coordinator-54](bug-coordinator-54.md)) |
+| T8 | A coordinator learns gas and fees, fits a node's fee cap, and splits what does not fit | coordinator.md, chains.md | delivery does not resume after a repricing, a fee spike or a token's pause | X22 |  | Held for a paused token under a fee cap: `rivals`. Held for base fees of up to 400 and 120 gwei, and after a spike: `fees`. Not from outside: the stand-in ledgers cannot be repriced. See `TestRealChains`. **Open** in a model: two coordinators on slow links outbid each other in blocks that are far too small ([coordinator-54](bug-coordinator-54.md)). **Open** in the simulation: a lost request leaves the rest of a group of batches behind a gap in the nonces, though delivery goes on ([coordinator-70](bug-coordinator-70.md)) |
 | T9 | A coordinator outbids whatever fills the blocks, up to `max_fee_gwei`. Above that it waits, and resumes when the fee falls | coordinator.md, chains.md | T1 fails behind a tip that it could beat, or after a spike |  |  | Held for a spike to 650 gwei: `fees`. **Broken** at 7e2611e in full blocks with a steady tip ([outside-13](bug-outside-13.md)), and still **Open** there through a failover ([outside-14](bug-outside-14.md)). **Open** behind a tip that keeps rising ([outside-12](bug-outside-12.md)). No story in the repository fills 12 s blocks. **Open** in a model, for releases in full blocks beside a rival that lags ([coordinator-53](bug-coordinator-53.md), [coordinator-41](bug-coordinator-41.md)). **Open** in a model, in other full blocks ([coordinator-61](bug-coordinator-61.md), [coordinator-63](bug-coordinator-63.md)) |
 | T10 | What is still final after a reorg to a shorter branch is delivered in time | README P5, signer.md | T1 fails while the branch regrows | X1 |  | Held: `regrowth`, after [signer-16](bug-signer-16.md) |
 
