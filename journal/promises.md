@@ -202,7 +202,7 @@ a test of one case broke many such rows. **Open** names the bugs of [the README]
 
 | ID | Promise | Made in | False if | Limits | Before | Now |
 | --- | --- | --- | --- | --- | --- | --- |
-| T1 | With three honest signers up, the p99 from finality is under 30 s at peak | the brief, README P5 | it is not, in a stretch with three up | X5 X6 X7 | **Broken** (C1, C2, C7, F7) | Held in `peak`, to the first delivery. With short blocks it held to the surviving one: `outages`, `liars`, `changes`, `rivals`, and at a fifth of peak under high base fees in `fees`. **Open** with one good node against one liar ([rpc-20](bug-rpc-20.md)). **Open** after a reorg if blocks are also late ([F7](bug-F7.md)). **Open** for mints at a high base fee on Brindle, or from afar ([coordinator-32](bug-coordinator-32.md), [coordinator-31](bug-coordinator-31.md)). **Broken** at 7e2611e in full blocks with a steady tip ([outside-13](bug-outside-13.md)), and still **Open** there through a failover ([outside-14](bug-outside-14.md)). **Open** behind a tip that keeps rising ([outside-12](bug-outside-12.md)). **Open** in a model, for releases in full blocks beside a rival that lags ([coordinator-53](bug-coordinator-53.md), [coordinator-41](bug-coordinator-41.md), [coordinator-19](bug-coordinator-19.md)). **Open** in a model, in other full blocks ([coordinator-61](bug-coordinator-61.md), [coordinator-62](bug-coordinator-62.md), [coordinator-63](bug-coordinator-63.md)) |
+| T1 | With three honest signers up, the p99 from finality is under 30 s at peak | the brief, README P5 | it is not, in a stretch with three up | X5 X6 X7 | **Broken** (C1, C2, C7, F7) | Held in `peak`, to the first delivery. With short blocks it held to the surviving one: `outages`, `liars`, `changes`, `rivals`, and at a fifth of peak under high base fees in `fees`. **Open** with one good node against one liar ([rpc-20](bug-rpc-20.md)). **Open** after a reorg if blocks are also late ([F7](bug-F7.md)). **Open** for mints at a high base fee on Brindle, or from afar ([coordinator-32](bug-coordinator-32.md), [coordinator-31](bug-coordinator-31.md)). **Broken** at 7e2611e in full blocks with a steady tip ([outside-13](bug-outside-13.md)), and still **Open** there through a failover ([outside-14](bug-outside-14.md)). **Open** behind a tip that keeps rising ([outside-12](bug-outside-12.md)). **Open** in a model, for releases in full blocks beside a rival that lags ([coordinator-53](bug-coordinator-53.md), [coordinator-41](bug-coordinator-41.md), [coordinator-19](bug-coordinator-19.md)). **Open** in a model, in other full blocks ([coordinator-61](bug-coordinator-61.md), [coordinator-62](bug-coordinator-62.md), [coordinator-63](bug-coordinator-63.md)). **Open** in the simulation, when a signer is late for a new epoch and the leader is down ([signer-71](bug-signer-71.md)) |
 | T2 | One lagging node, or a lying, hung or dead signer, costs no wait | the brief, coordinator.md | T1 fails in that stretch | X5 | Held | Held: `liars`, `peak`. A coordinator's node that misstates its state costs up to 15 s, and T1 held in `deceit` ([rpc-4](bug-rpc-4.md)) |
 | T3 | A standby steps in when the other does less than it would | coordinator.md | T1 fails with a slow or dead first coordinator |  | **Broken** (C7) | Held: `rivals`, `outages`. **Open** in full blocks with a steady tip ([outside-14](bug-outside-14.md)). **Open** after full blocks on Ashgrove ([coordinator-19](bug-coordinator-19.md)) |
 | T4 | Otherwise the bridge is late or paused, never wrong, and resumes by itself | the brief, README | M1 to M6 fail in an outage, or it does not drain afterwards |  | **Broken** (C1) | Held in every story. For a move under a token that limits a transfer's size, see the tests of [contracts-11](bug-contracts-11.md). In the simulation, one seed did not resume in time after a reorg to a shorter branch: [signer-16](bug-signer-16.md), fixed |
