@@ -20,4 +20,5 @@ The coordinators mostly paid exactly that tip, and were behind after 12 of them.
 A second reading repeated the run on real processes, and **the first fix, 1edb587, had not helped: the p99 was 35.3 s**. An offer that equalled the median was still not bumped while each block took some of its batches.
 With the rule for an equal median, the same script gave a p99 of 23.3 s and a longest wait of 24.3 s, in one run. In a second reading its test failed without it, and in a model with a crowd at the going tip it made no wait longer. A failover in such blocks is still open as [outside-14](bug-outside-14.md).
 The run failed two other checks. The strangers kept some deposits out, as in the first run. And both API replicas said for a few seconds that they had yet to index a new block of 7,108 events, on a machine with three times more work than cores. That was not traced.
+That run had the first fix of coordinator-19, which was later undone. At ee10c79, without it, the script kept every check, with a p99 of 23.1 s.
 In 24 cases of the model, with one coordinator or two, three delays, two suggestions and a rival's token deliveries, the longest wait fell from 35 s to 28 s, at no more than about one and a half times the others' tip.

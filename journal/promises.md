@@ -9,6 +9,36 @@ and each broken one is a bug.**
 
 `make check-promises` ends with a table. Put it here with the commit, and for each check that is `BROKEN` mark its row below and open a bug.
 
+**At ee10c79**, the last change to the product, all eighteen stories were played, with 393,089 transfers. They kept 485 of 486 checks, and the judge noticed 217 of 217 planted lies.
+In `peak` the p99 to the first delivery was 13.1 s for mints and 14.2 s for releases. To the release that survived the reorg it was 79.7 s (X7).
+
+| Story | Transfers | Checks kept | Planted lies noticed |
+| --- | --- | --- | --- |
+| `outages` | 21,479 | 39 of 39 | 82 of 82 |
+| `liars` | 6,517 | 29 of 29 | 2 of 2 |
+| `obstacles` | 12,552 | 32 of 32 | 8 of 8 |
+| `changes` | 25,717 | 32 of 32 | 19 of 19 |
+| `theft` | 9,938 | 17 of 17 | 17 of 17 |
+| `upheaval` | 8,158 | 17 of 17 | 7 of 7 |
+| `partitions` | 17,582 | 35 of 35 | 12 of 12 |
+| `rivals` | 17,186 | 28 of 28 | 4 of 4 |
+| `flood` | 11,914 | 29 of 29 | 4 of 4 |
+| `relapse` | 9,285 | 16 of 16 | 6 of 6 |
+| `deceit` | 8,915 | 30 of 31 | 13 of 13 |
+| `hog` | 5,559 | 29 of 29 | 2 of 2 |
+| `debts` | 6,053 | 16 of 16 | 7 of 7 |
+| `move` | 6,724 | 17 of 17 | 12 of 12 |
+| `fees` | 47,608 | 31 of 31 | 3 of 3 |
+| `regrowth` | 11,498 | 28 of 28 | 7 of 7 |
+| `blackout` | 12,952 | 31 of 31 | 10 of 10 |
+| `peak` | 153,452 | 29 of 29 | 2 of 2 |
+
+`deceit` broke N8, so the command exited 2. A replica with one lying node of three gave two 503s within 0.2 s, while the seventeen networks had several times more work than cores.
+The cause is not established. The search for it found [outside-15](bug-outside-15.md), which is open. The script with full blocks and a steady tip kept every check, with a p99 of 23.1 s for releases.
+
+On the same code, 50 new chaos runs (from seed 94000) passed, as did seed 7021712. Of 25,000 new seeds (from 86,000,000), 86015813 and 86022363 failed, which are
+[coordinator-70](bug-coordinator-70.md) and [signer-71](bug-signer-71.md), both open. The contracts' tests noticed the removal of each of 494 guards at 6a3b07c, and the contracts have not changed since.
+
 **From 7e2611e to 81c5b03**, eighteen stories were played, up to five at a time on 12 cores, beside other work. The table gives each record's verdicts after the corrections of the judge below.
 It has 390,312 transfers, 486 of 486 checks kept, and 217 of 217 planted lies noticed. No run found money astray. In `peak` the p99 to the first delivery was 10.4 s for mints
 and 22.6 s for releases. To the release that survived the reorg it was 81.1 s (X7).
@@ -89,7 +119,7 @@ At d154c8f, 50 new chaos runs (from seed 93000) passed. Of 25,000 new seeds of t
 time because the run was suspended for nine minutes, and pass when played through.
 
 At 6a3b07c, one of 15,000 new seeds (from 85,000,000) failed. In 85004160, a flood, the standby leaves a backlog of mints to a rival that delivers in every second block, and it clears late.
-That seed fails alike at 560b19e.
+That seed fails alike at 560b19e, and was [coordinator-52](bug-coordinator-52.md).
 
 **At e7ea31b**, the eleven stories of that time kept all 244 checks, for 290,310 transfers, and the judge noticed all 158 planted lies. In `peak`
 the p99 to the first delivery was 9.4 s for mints and 23.0 s for releases. To the release that survived the reorg it was 80.2 s (X7).
