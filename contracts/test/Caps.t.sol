@@ -198,6 +198,21 @@ abstract contract CapsTest is OneEnd {
         assertCounts(160, 0, 0);
     }
 
+    /// @dev Remittances take two fifths of the cap, and from the second day larger transfers take all that they may.
+    /// This is what the last tenth is for. It fails if lane 0's spending counts against that tenth (bug contracts-10).
+    function testABacklogOfLargerTransfersHoldsUpNoSteadyRemittances() public {
+        lowerCaps(LOW, BURST_CAP);
+        for (uint256 hour; hour < 75; hour++) {
+            while (hour >= 25 && room(end, 1) >= 16_000e6) {
+                submit(end, signed(inLane(1, toBob(1, 16_000e6))));
+            }
+            if (room(end, 0) >= 1_000e6) submit(end, signed(inLane(0, toBob(16, 1_000e6))));
+            pass(1 hours);
+        }
+        vm.assertEq(end.cursors()[0].count, 75 * 16, "remittances");
+        vm.assertGe(end.cursors()[1].count, 50, "larger transfers");
+    }
+
     function testTheLargestTransferPassesATenthOfRemittancesUnderAnyCapAndLeavesAnother(uint64 cap) public {
         cap = uint64(bound(cap, 250_000e6, 340_000e6));
         vm.prank(admin);
