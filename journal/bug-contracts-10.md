@@ -19,11 +19,18 @@ Both fail with the old bound. `TestTheLargestTransferGoesThroughUnderTheLeastDai
 
 **Cost.** The least daily cap is an eighth higher. A new deployment is needed.
 
-**Why it is open.** The higher floor only raised the traffic that it takes, from one remittance a day to a tenth of the cap. To let the transfer through, the inbox would have to give it the remittances' tenth, which was built and broke M13 (see below),
-or refuse smaller transfers that fit until enough had aged out, which holds up remittances for up to a day.
+**Why it is open: the promises contradict each other.** Let the cap be C, the day's spending S, and the transfer x. Take any S above 0.9 C - x and at most C - x. Every cap has such an S, so no floor helps.
+The cap has room, so M12 wants the transfer delivered. It would leave lane 0 less than a tenth, so M13 forbids that. Steady remittances keep S there for ever, unless the inbox refuses some.
+It would have to refuse them with the last tenth unspent, against M13 and P5, for up to 25 hours, and for anybody who sends 250,000. Paying in parts does not help once S is 0.9 C, which still leaves room under a cap of 2,500,000.
+
+So one promise must yield. M13 is kept, because the other choices let a few large transfers stop all the remittances. The largest transfer goes whenever nine tenths of the cap have room for it.
 
 **Until then.** Keep nine tenths of the daily cap 250,000 above a day's traffic. `allowance`, quotes and statuses show the lane's room.
 
 **Tried against it.** The first fix let a lane that had been idle for 25 hours take one transfer from the last tenth. A second reading undid it: it broke M13 under every cap, under the least cap it left remittances almost nothing for a day,
 and it had turned `testADepositThatNeverFitsIsRefunded` into another case, which is restored.
 A further reading ran the case above, and reopened the bug. `deploy` needs a daily cap of twice the burst cap, so only the admin can set one under 555,556.
+
+A third rule was built: lane 0's spending counted against its own tenth first, so that lanes 1 and 2 had nine tenths to themselves, within the whole cap. The largest transfer then went through in this entry's test.
+But a backlog of larger transfers took all the room as it aged out, and left lane 0 a tenth a day. With remittances at two fifths of the cap, 608 of 1,200 were delivered in 75 hours, against all of them now.
+It was not kept. No test of the caps had noticed that, and `testABacklogOfLargerTransfersHoldsUpNoSteadyRemittances` now does, at both ends.

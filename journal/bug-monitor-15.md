@@ -56,10 +56,33 @@ of Brindle, and a 6-block reorg of Ashgrove. Releases to an idle Ashgrove took u
 `lagging-reorg` is not the reason. It failed once on a crowded machine, with a p99 of 100 s for releases. On 12 cores of its own it passed, with 44.5 s for mints and 13.4 s for releases,
 or 81 s to the delivery that survived. The [recorded run](../docs/results/lagging-reorg.json) without the attempt has 81 s too.
 
-**What is left to try.** A coordinator could expect, for releases only, the head's timestamp plus the time since it saw the head. In a trial, that brought the three rows with missed slots
-that break P5 to 24 s, 29 s and 29 s. But its batches then revert when Ashgrove catches up with old timestamps, which the oracle refuses, and it was tested no further. It changes neither
-of the last two rows. By reading, no coordinator can: they come from the inbox's rule. A longer lead buys a second of skew for each second of early delivery that goes unpaused, and a burn waits 12 s at most.
-So this fix needs P5 to assume that Ashgrove's timestamps are within a few seconds of Brindle's. Neither `make mutate`, the planted bugs nor `-race` were run on the attempt, and the model was not extended.
+**Its last variant failed too.** For releases only, a coordinator expected the head's timestamp plus the time since it saw the head.
+
+| Case | p99 now | p99 with the variant |
+| --- | --- | --- |
+| The three rows above with missed slots that break P5 | 24 s | 24 s, 29 s, 29 s |
+| No slot is missed, and Ashgrove is 20, 24 or 30 s behind | 12 s | 29 s, **33 s**, **39 s** |
+| One block takes 28 s, and Ashgrove is 4 or 8 s behind | 28 s | 29 s, **33 s** |
+
+The reorg still undid 13,500 to 17,100 releases, in 4 of 8 runs. When Ashgrove caught up with old timestamps, honest batches reverted with `BlockTooOld`, and that failed 26 of 500 seeds
+from 87,000,000. The skew and the reorg come from the inbox's rule, so no coordinator can cure them. A longer lead buys a second of skew for each second of early delivery that goes unpaused, and
+a burn waits 12 s at most. So times in signatures need P5 to assume that the two ledgers' timestamps are within a few seconds. Neither `make mutate`, the planted bugs nor `-race` were run
+on the attempt, and the model was not extended.
+
+**Other evidence, by reading.**
+
+- *Signers' records* cannot decide it. Against three thieves, two honest signers say that the delivery came early, and three say that it did not. Two dishonest signers can say the same of
+  an honest delivery that a reorg moved, while the three honest ones deny it. The monitor hears the same in both.
+- *The monitor's own node* has no standard way to say when it first saw a block, or which blocks it dropped. It may have been down with the monitor, and a catch-up drops no block.
+- *A second monitor* that was up does pause. That is the README's advice.
+
+**What is left to try.** We know of no fix for the whole bug. One narrowing has not been built. Each signature would name a source block, by height and hash: the newest that no allowed
+reorg replaces, which is the one that has lane 0's confirmations. The inbox would log these and refuse nothing, so it needs no clock, and should cost P5 nothing. A thief cannot know the hash of a
+block that does not exist yet, if the ledger is busy. So the review could pause for a delivery whose signatures all name too old a block, or one that the source lacks.
+
+With the default confirmations, that convicts a release of lane 1 or 2 that had fewer than 4 or 10, and a mint that had fewer than 9 or 25. It would pass this entry's case of a release, and neither of
+its mints, which are in lane 0. There the named block is the transfer's own, unless signers wait for more: 2 s for burns, and 84 s for deposits, which P5 forbids. It does nothing under the source's tag.
+It changes the contracts and the signatures, as the attempt did, and the review would have to prove that it had read every such log.
 
 **Test.** A release, and a mint on a Brindle with a tag and on one that may idle. Each requires the alert, and expects that nothing is paused.
 
