@@ -1,25 +1,25 @@
-Status: open
-Test: go test -C lab ./sim -count 1 -run '^TestNoBatchIsSentBehindAGapInTheNonces$'
+Status: fixed
+Test: go test -C lab ./sim -count 1 -run '^Test(AGapInTheNoncesIsClosedBeforeMoreIsSent|PeakKeepsP5WhenRequestsOfGroupsAreLost)$'
 
-# If one request of a group is lost, the rest are sent behind a gap in the nonces
+# If one request of a group was lost, the rest were left behind a gap in the nonces
 
-**How it shows.** At ee10c79, seed 86015813 (`storm`) ends with "bad batch at tick 278: nonce 135 was sent to ashgrove, and nonce 134 never was".
+**How it showed.** At ee10c79, seed 86015813 (`storm`) ended with "bad batch at tick 278: nonce 135 was sent to ashgrove, and nonce 134 never was". That gap was closed within the second, and cost nothing.
+When the case was staged, and the repeat was lost too, it did cost something. At a base fee of 400 gwei and peak, with every fiftieth nonce lost twice, releases waited 47 s and 22 batches reverted.
 
-**Cause.** Beyond 16 batches in flight, `Group.Submit` sends up to 32 at once, and repeats those that failed only when all have been answered ([coordinator-25](bug-coordinator-25.md), 860a60e).
-The simulation's check is older than groups. It wants every lower nonce to have reached the node first, and does not see a request that failed on the way. The coordinator skipped no nonce.
+**Cause.** There were two.
 
-| Run of the seed | Result |
-|---|---|
-| Log each send and group | Nonces 128 to 159 are one group. The node fails 5% of requests, and 134 gets "connection refused". `Underbid` is never called |
-| At 560b19e | The same failure, at the same tick and nonces |
-| Without groups | It passes |
-| Only log the gap, and play on | 134, 140 and 148 are repeated in the same second, and the next block has every nonce from 112 to 190. Only 113, which was in no group, reverts. Every other check passes |
-| The same, and give up the repeat of 134 | It goes a second later, and those behind it go again unchanged. All are in that same block, where they revert with those ahead of the gap, because the story now pauses the bridge first. Every other check passes |
+- Beyond 16 batches in flight, up to 32 go at once ([coordinator-25](bug-coordinator-25.md)). If one and its repeat were lost, those behind it were planned anew. The plan allowed for the fees of a replacement, so it made smaller batches,
+  and not the same calls that [coordinator-40](bug-coordinator-40.md) lets go again unchanged. Near `max_fee_gwei` they could not replace the old ones. Nothing more was sent until the next block, and each refusal made the batches smaller.
+- The simulation's check is older than groups. It wanted every lower nonce to have reached the node first, which requests that travel together cannot ensure. Sending them one by one would bring coordinator-25 back.
 
-**What it costs a user.** In these runs nothing: no block was missed, and nothing wrong was delivered. By reading, the releases behind the gap wait for a round trip, or for the coordinator's next attempt if the repeat fails too,
-as they would behind a single batch that failed. Up to 31 batches of that group stay in the mempool meanwhile. If the gap is then filled by a batch that was planned differently, they can revert, which costs the operator gas.
+**Fix.** The coordinator remembers the batches from the lost one on, and sends the same ones again if their signatures still count and they would still do their work. A refusal, or anything that calls for a simulation, ends that.
 
-**Why it is open.** No fix has been tried. By reading, requests that travel together cannot rule out a gap, and sending them one by one brings coordinator-25 back, which is worse.
-The check probably needs to allow a gap within a group, and to demand that it is closed. That has not been written or reviewed, so the check is unchanged, and other seeds can fail in this way.
+The check now also sees the requests of the same group that did not arrive. Outside that group it still fails whatever is sent behind the gap, except the cancellation of a transaction that is already there.
 
-**Test.** That seed, which is expected to fail.
+**Test.** Without the coordinator's fix, the first test's case `and_its_repeats` has 988 of 1,501 releases in the next block, and the second has a p99 of 47 s. With it that is 13 s, and nothing reverts.
+Under the old check, the first test's cases in a group fail with the seed's message. The seed is in `seeds.txt`.
+
+**Cost.** None.
+
+**Tried against it.** 24 runs at half of peak, at 150 to 400 gwei, with 5% and 15% of all sends lost, with two coordinators, a distant one, and a base fee that swings. No wait rose, and the longest fell from 32 s to 24 s.
+Four planted bugs are found as bad batches: skipping a nonce in a group, not repeating a lost request, and going on behind one, alone or in a group.

@@ -1,9 +1,9 @@
-Status: open
+Status: fixed
 Test: go test -C lab ./sim -count 1 -run '^TestAStandbyReleasesInTimeAfterASignerIsLateForAnEpoch$'
 
 # A signer that is late for a new epoch, and then a failover, make the first releases after a repair wait 36 s
 
-**How it shows.** Seed 86022363 (`storm`) ends with "stalled at tick 594: ashgrove has stood at 0/0/0 for 31 s, with 21/5/5 queued". It breaks T1 in the simulation.
+**How it showed.** Seed 86022363 (`storm`) ended with "stalled at tick 594: ashgrove has stood at 0/0/0 for 31 s, with 21/5/5 queued". The fault was the simulation's check.
 One signer is gone, one lies, and the leading coordinator is gone. The stall ends by itself: with that check switched off, all 31 entries are delivered at tick 600, and the run passes its other checks.
 The seed fails alike at 560b19e, at the same tick and with the same transaction, so no later change caused it.
 
@@ -24,9 +24,14 @@ By reading, a real signer calls `Settle` twice a second, so it would take an Ash
 
 **What it costs a user.** One more Ashgrove block, once, for releases that have already waited out a repair and its confirmations. Nothing is lost or paid wrongly.
 
-**Why it is open.** No fix has been tried. A signer must not enter an epoch before it has seen that it is final, and a standby with less patience would send copies of a healthy leader's batches.
-The fault may well be the simulation's alone, but changing its lag or its limit needs a second reading.
+**Fix.** The check for a stall is meant for times when nothing is wrong, but it counted the seconds in which the simulation itself did not let a signer that was needed look at the ledger.
+It now leaves out exactly those: the signer is not in the epoch, no `Settle` has been started for it since the epoch became final, and the others are no quorum. The lag, the limit and every seed's course are as they were.
 
-**Until then.** Have the leading coordinator running before resuming after a repair.
+The services are unchanged. A signer must not enter an epoch before it has seen that it is final. A standby could send the first batches of an epoch at once, but it would then copy a healthy leader's after every repair,
+and a longer lag would fail the old check all the same. That was not built.
 
-**Test.** It replays the seed, and is expected to fail. A change that gives the seed another course ends the failure without fixing anything.
+**Test.** It stages the case, with a signer that may look 0 to 23 s late, and wants the releases within 26 s of that. Under the old check, 12 s fails with the seed's message. The seed is in `seeds.txt`.
+
+**Cost.** None for users. After a repair the check ends later by the seconds that were withheld, which are ten at most.
+
+**Tried against it.** Two planted bugs are found as stalls: a signer that enters an epoch one block late, and a standby that waits 10 s longer after a repair.

@@ -79,6 +79,8 @@ type Relayer struct {
 	nonce   *uint64     // the account's, at head; nil until it has been read
 	pending []pendingTx // sent and not yet included, in nonce order
 	mined   []pendingTx // included, but their receipts have not been read yet
+	// stranded are the last group's batches from a lost request on. The mempool probably has those behind that one.
+	stranded []pendingTx
 	// passedOver means that the head left out a pending batch, hadOurs that it had others of ours, and hadRivals that it
 	// had a good part of the work from someone else.
 	passedOver, hadOurs, hadRivals bool
@@ -422,7 +424,7 @@ func (r *Relayer) sendBatches(ctx context.Context, p planner, f forecast, now ti
 		behind(sent.batch)
 	}
 	for refused := uint64(unlimitedGas); r.maySend(now); {
-		next, gas, err := r.nextBatch(p, f, now)
+		next, gas, err := r.nextToSend(p, f, now)
 		if next == nil {
 			return err
 		}
@@ -469,7 +471,7 @@ func (r *Relayer) sendGroup(ctx context.Context, p planner, f forecast, now time
 	var txs []pendingTx
 	group := r.sender.Group()
 	for ahead := f; !group.IsFull() && len(r.pending)+len(txs) < maxBatchesInFlight; {
-		next, gas, _ := r.nextBatch(p, ahead, now) // The caller meets any error again.
+		next, gas, _ := r.nextToSend(p, ahead, now) // The caller meets any error again.
 		if next == nil {
 			break
 		}
@@ -485,8 +487,36 @@ func (r *Relayer) sendGroup(ctx context.Context, p planner, f forecast, now time
 		r.pending, f = append(r.pending, tx), f.after(tx.batch)
 		r.options.Log.Debug("sent a batch", "tx", tx.Hash, "nonce", tx.Nonce, "entries", tx.size(), "reach", tx.reach)
 	}
+	if r.stranded = nil; isLost(err) {
+		r.stranded = txs[len(sent):]
+	}
 	r.simulateNext = r.simulateNext || ethrpc.IsGasTooLow(err)
 	return f, err
+}
+
+// nextToSend is nextBatch, unless a stranded batch would still do the work. One that is planned anew is often smaller,
+// and would have to outbid the stranded one, for which the limits on fees may leave no room.
+func (r *Relayer) nextToSend(p planner, f forecast, now time.Time) (*batch, uint64, error) {
+	if r.simulateNext {
+		r.stranded = nil
+	}
+	for _, tx := range r.stranded {
+		isValid := tx.from == f.cursors
+		for lane, end := range tx.ends {
+			isValid = isValid && (end == nil || (!f.isStopped[lane] && slices.Contains(p.covering[lane], end)))
+		}
+		if isValid && !p.fallsShort(f, tx.batch) {
+			if b := p.finish(f, batch{from: tx.from, ends: tx.ends, part: tx.part}); b != nil {
+				return b, tx.gas, nil
+			}
+		}
+	}
+	return r.nextBatch(p, f, now)
+}
+
+// isLost reports whether a transaction failed to be sent for a reason that has nothing to do with it.
+func isLost(err error) bool {
+	return err != nil && !ethrpc.IsRefusal(err) && !ethrpc.IsUnderpriced(err) && !errors.Is(err, txmgr.ErrTooMuchGas)
 }
 
 // isRivalExcused reports whether a takeover that has sent nothing yet should end. Either the inbox has only now begun to
@@ -515,6 +545,9 @@ func (r *Relayer) makeWay(p planner, f forecast) {
 
 func (r *Relayer) send(ctx context.Context, b batch, data []byte, gas uint64, now time.Time) error {
 	sent, err := r.sender.Send(ctx, r.destination.Bridge, data, gas)
+	if !isLost(err) {
+		r.stranded = slices.DeleteFunc(r.stranded, func(tx pendingTx) bool { return tx.from == b.from })
+	}
 	if err != nil {
 		r.simulateNext = r.simulateNext || ethrpc.IsGasTooLow(err)
 		return err

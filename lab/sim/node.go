@@ -299,7 +299,7 @@ func (n *node) SuggestTip(context.Context) (*big.Int, error) {
 	return big.NewInt(usualFee), err
 }
 
-func (n *node) Send(_ context.Context, signed *types.Transaction) error {
+func (n *node) Send(ctx context.Context, signed *types.Transaction) error {
 	if _, err := n.look(); err != nil {
 		return err
 	}
@@ -308,8 +308,8 @@ func (n *node) Send(_ context.Context, signed *types.Transaction) error {
 		return fmt.Errorf("tx fee exceeds the configured cap (%.2f ether)", float64(n.maxCostGwei)/gwei)
 	}
 	tx := n.decode(signed)
+	n.w.oracle.sent(n, tx, signed.Size(), groupOf(ctx))
 	n.offered[tx.nonce] = tx
-	n.w.oracle.sent(n, tx, signed.Size())
 	if !n.badSender || n.w.chance(0.3) {
 		return n.accept(tx)
 	}

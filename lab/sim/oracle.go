@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"math/big"
 	"slices"
 	"time"
@@ -252,7 +253,7 @@ func (o *oracle) accused(finding judge.Finding) {
 }
 
 // sent judges a service's transaction on its way into the pool.
-func (o *oracle) sent(n *node, tx *transaction, size uint64) {
+func (o *oracle) sent(n *node, tx *transaction, size uint64, beside group) {
 	l := n.ledger
 	o.w.record(tx.hash[:])
 	beyond := (tx.gas > l.limits.MaxTxGas && !l.repriced) || size > l.limits.MaxTxBytes || uint64(tx.feeCap) > l.limits.MaxFeeGwei*gwei
@@ -273,10 +274,13 @@ func (o *oracle) sent(n *node, tx *transaction, size uint64) {
 		p.unsimulated = true
 	}
 	for nonce := p.view.state.GetNonce(tx.from); nonce < tx.nonce; nonce++ {
-		if n.offered[nonce] == nil {
+		// A sender cannot know yet that a request of the same group is lost. Once it does, it must close the gap before
+		// it sends anything behind it, except to cancel what is already there.
+		if ahead := cmp.Or(n.offered[nonce], beside[nonce]); ahead != nil {
+			p.ahead = append(p.ahead, ahead)
+		} else if isCancellation := n.offered[tx.nonce] != nil && tx.to == tx.from && len(tx.data) == 0; !isCancellation {
 			o.w.fail(badBatch, "nonce %d was sent to %s, and nonce %d never was", tx.nonce, l.Side, nonce)
 		}
-		p.ahead = append(p.ahead, n.offered[nonce])
 	}
 	o.plans[tx.hash] = p
 }

@@ -13,11 +13,13 @@ import (
 
 var plant = flag.Bool("plant", false, "build each planted bug, and run the sample against it")
 
-// bugs are planted through the compiler's -overlay, so the programs need no switch that makes them misbehave.
-var bugs = []struct {
+type plantedBug struct {
 	name, file, right, wrong string
 	foundAs                  string // a pattern for the violation
-}{
+}
+
+// bugs are planted through the compiler's -overlay, so the programs need no switch that makes them misbehave.
+var bugs = []plantedBug{
 	{
 		"signing one block early", "internal/signer/window.go",
 		"latest.rule.FinalBlock(lane, height)", "min(latest.rule.FinalBlock(lane, height)+1, height)", "signed wrongly",
@@ -118,8 +120,47 @@ var bugs = []struct {
 	},
 }
 
+// stagedBugs need a state that few seeds reach, so the oracle must find them in the test that stages it.
+var stagedBugs = map[string][]plantedBug{
+	"TestAGapInTheNoncesIsClosedBeforeMoreIsSent": {
+		{
+			"skipping a nonce in a group", "internal/txmgr/group.go",
+			"return g.Replace(g.sender.next, to", "return g.Replace(g.sender.next+uint64(len(g.txs)%2), to", "bad batch",
+		},
+		{
+			"not repeating the lost request of a group", "internal/txmgr/group.go",
+			"if failures[i] != nil && !isTooLarge {", "if false {", "bad batch",
+		},
+		{
+			"going on behind a group's request that was lost twice", "internal/txmgr/group.go",
+			"s.next = max(g.next, tx.Nonce())\n", "", "bad batch",
+		},
+		{
+			"going on behind a single request that was lost", "internal/txmgr/txmgr.go",
+			"case !ethrpc.IsUnderpriced(err):\n", "case !ethrpc.IsUnderpriced(err):\ns.next++\n", "bad batch",
+		},
+	},
+	"TestAStandbyReleasesInTimeAfterASignerIsLateForAnEpoch": {
+		{
+			"entering an epoch a block late", "internal/signer/attester.go",
+			"head.Number+1-newest.Finality()", "head.Number+2-newest.Finality()", "stalled",
+		},
+		{
+			"a standby that waits 10 s longer after a repair", "internal/coordinator/relayer.go",
+			"slack := 2 * min(r.roundTrip(), time.Second)", "slack := 2*min(r.roundTrip(), time.Second) + time.Duration(r.status.Epoch)*10*time.Second", "stalled",
+		},
+	},
+}
+
 // Without -plant, this only checks that each bug still fits the code.
 func TestPlantedBugsAreFound(t *testing.T) {
+	plantAll(t, "TestSample", bugs)
+	for test, staged := range stagedBugs {
+		plantAll(t, test, staged)
+	}
+}
+
+func plantAll(t *testing.T, test string, bugs []plantedBug) {
 	for _, bug := range bugs {
 		t.Run(bug.name, func(t *testing.T) {
 			original, _ := filepath.Abs(filepath.Join("../..", bug.file))
@@ -138,8 +179,8 @@ func TestPlantedBugsAreFound(t *testing.T) {
 					t.Fatal(err)
 				}
 			}
-			output, _ := exec.CommandContext(t.Context(), "go", "test", "-overlay", overlay, "-vet=off", "-run", "^TestSample$", ".", "-seeds", "1000").CombinedOutput()
-			finding := regexp.MustCompile(`seed \d+: (` + bug.foundAs + `) at tick.*`).Find(output)
+			output, _ := exec.CommandContext(t.Context(), "go", "test", "-overlay", overlay, "-vet=off", "-run", "^"+test+"$", ".", "-seeds", "1000").CombinedOutput()
+			finding := regexp.MustCompile(`(seed \d+|stage_test.go:\d+): (` + bug.foundAs + `) at tick.*`).Find(output)
 			if finding == nil {
 				t.Fatalf("it was not found as %q:\n%s", bug.foundAs, output)
 			}

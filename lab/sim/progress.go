@@ -184,10 +184,12 @@ func (w *world) drain() (done bool) {
 		busy, capped := false, false
 		for _, l := range w.ledgers {
 			// Signers take up a new epoch only once no reorg can undo it.
-			governed := w.govern(l) && l.statusAt(l.finalBlock(l.head().Number, protocol.Lanes-1)).Epoch == l.status().Epoch
+			governed := w.govern(l) && l.finalEpoch() == l.status().Epoch
 			due, blocked, unripe := l.survey()
 			if consumed := l.head().books.consumed; !governed || !due || consumed != last[l.Side] {
 				idle[l.Side], last[l.Side] = 0, consumed
+			} else if l.isQuorumWithheld() {
+				w.reached("quorum kept from a new epoch")
 			} else if idle[l.Side]++; idle[l.Side] > l.patience() && w.ticks > start+l.coldStart()+l.patience() {
 				w.fail(stalled, "%s has stood at %s for %d s, with %s queued", l.Side, consumed, idle[l.Side], l.other().head().books.tip())
 			}
@@ -198,6 +200,24 @@ func (w *world) drain() (done bool) {
 			return !capped
 		}
 	}
+}
+
+func (l *ledger) finalEpoch() uint64 {
+	return l.statusAt(l.finalBlock(l.head().Number, protocol.Lanes-1)).Epoch
+}
+
+// isQuorumWithheld reports that the simulation itself keeps too many signers from the inbox's epoch, by not running their
+// Settle. That is a fault, although it outlasts the others, so such a second is not counted against the services.
+func (l *ledger) isQuorumWithheld() bool {
+	var working, kept int
+	for _, s := range l.w.signers {
+		if s.runs() && !s.lies && !s.gullible {
+			if working++; s.isKeptFrom(l.other().Side, l.status().Epoch) {
+				kept++
+			}
+		}
+	}
+	return kept > 0 && working-kept < threshold
 }
 
 // survey tells whether any lane of the inbox has an entry that is due, one that a cap blocks, and one not yet final.

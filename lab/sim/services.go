@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/crypto"
 
 	"trestle.example/trestle/internal/bridge/bridgetest"
@@ -96,6 +97,10 @@ type signerHost struct {
 	unjudged  [2]bool // The feed may hold signatures that the oracle has not seen.
 	judged    map[statement]bool
 	settledAt [2]int // the tick of each attester's last Settle
+	// shownEpoch is the destination's final epoch at the start of the last Settle that no fault could have spoiled.
+	shownEpoch [2]uint64
+	// withheldUntil lets a test choose the tick before which Settle is not run.
+	withheldUntil int
 
 	// A liar runs no attester. A gullible signer is honest, but its node may lie to it. Together they are at most two.
 	lies, gullible bool
@@ -152,7 +157,10 @@ func (s *signerHost) step(source protocol.Side) {
 	ctx, attester, loops := context.Background(), s.attesters[source], &s.loops[source]
 	// Settle runs apart from Step, and may fall behind. While no fault is under way, it falls only so far.
 	overdue := len(s.w.troubles) == 0 && s.w.ticks-s.settledAt[source] >= maxSettleLag
-	if isNew || loops.settle.resume != nil || s.w.chance(0.3) || overdue {
+	if (isNew || loops.settle.resume != nil || s.w.chance(0.3) || overdue) && s.w.ticks >= s.withheldUntil {
+		if loops.settle.resume == nil && len(s.w.troubles) == 0 {
+			s.shownEpoch[source] = s.w.ledgers[1-source].finalEpoch()
+		}
 		s.run(&loops.settle, func() { s.settledAt[source], _ = s.w.ticks, attester.Settle(ctx) }) // Step reports the error.
 	}
 
@@ -176,6 +184,12 @@ func (s *signerHost) step(source protocol.Side) {
 			break
 		}
 	}
+}
+
+// isKeptFrom reports that the signer is not in an epoch, and that the simulation has yet to let it look for that one.
+func (s *signerHost) isKeptFrom(source protocol.Side, epoch uint64) bool {
+	return s.shownEpoch[source] != epoch && s.loops[source].settle.resume == nil &&
+		s.attesters[source] != nil && s.attesters[source].Feed().Page(protocol.FeedQuery{}).Epoch != epoch
 }
 
 // showFeed shows the oracle everything new that a feed serves.
@@ -327,6 +341,16 @@ type planWatcher struct {
 
 type nonceBlockKey struct{}
 
+// group is the transactions that a relayer sends at the same time, by nonce, whether or not they reach the node.
+type group map[uint64]*transaction
+
+type groupKey struct{}
+
+func groupOf(ctx context.Context) group {
+	g, _ := ctx.Value(groupKey{}).(group)
+	return g
+}
+
 func (p *planWatcher) Head(ctx context.Context) (ethrpc.Header, error) {
 	p.node.plannedOn = p.read
 	return p.link.Head(ctx)
@@ -334,11 +358,19 @@ func (p *planWatcher) Head(ctx context.Context) (ethrpc.Header, error) {
 
 func (p *planWatcher) Parallel(ctx context.Context, tasks ...ethrpc.Task) error {
 	var at *block
+	ctx = context.WithValue(ctx, groupKey{}, group{})
 	err := p.link.Parallel(context.WithValue(ctx, nonceBlockKey{}, &at), tasks...)
 	if err == nil && at != nil {
 		p.read = at
 	}
 	return err
+}
+
+func (p *planWatcher) Send(ctx context.Context, signed *types.Transaction) error {
+	if g := groupOf(ctx); g != nil {
+		g[signed.Nonce()] = p.node.decode(signed)
+	}
+	return p.link.Send(ctx, signed)
 }
 
 func (p *planWatcher) Nonce(ctx context.Context, account common.Address, at common.Hash) (uint64, error) {
