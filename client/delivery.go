@@ -23,6 +23,7 @@ func (s *snapshot) addDelivery(ctx context.Context, f *transfer.Facts) (refund u
 			return 0, fmt.Errorf("%s has consumed %s, but the delivery was not found: %w", s.destination.name, f.ID, err)
 		}
 	}
+	s.unlinked = append(s.unlinked, namedBlock{run.Block, run.BlockHash})
 	f.Delivery = &transfer.Delivery{Entry: run.Entry(number), Tx: s.destinationTx(run.Tx, run.Block, lane)}
 	if f.Delivery.Entry != f.Entry {
 		return 0, nil
@@ -118,6 +119,7 @@ func (s *snapshot) addDebt(ctx context.Context, f *transfer.Facts, delivery brid
 		f.Delivery.DebtVoided, f.Repair = true, last
 	} else if payment != nil {
 		f.Delivery.DebtPayment = new(s.destinationTx(payment.TxHash, payment.BlockNumber, f.ID.Lane))
+		s.unlinked = append(s.unlinked, namedBlock{payment.BlockNumber, payment.BlockHash})
 	}
 	return nil
 }
@@ -200,7 +202,7 @@ func (s *snapshot) refundsForgery(ctx context.Context, f *transfer.Facts) (bool,
 // wasDisplaced reports whether an entry that Brindle skipped in a transaction was a copy of a true deposit, which a repair has
 // voided since. Equal deposits have the same copies, so there must be a deposit for each. The snapshot is one of payouts.
 func (s *snapshot) wasDisplaced(ctx context.Context, deposits *laneLog, skipped protocol.Entry, in transfer.Tx) (bool, error) {
-	brindle := &snapshot{destination: s.source, inbox: s.outbox, inboxLogs: map[laneEpoch]*laneLog{}, rewinds: map[voidWord][]rewound{}}
+	brindle := &snapshot{destination: s.source, inbox: s.outbox, rule: s.sourceRule, inboxLogs: map[laneEpoch]*laneLog{}, rewinds: map[voidWord][]rewound{}}
 	originals := map[uint64]bool{}
 	for epoch, at := s.outbox.Epoch, s.outbox.RepairedAt; epoch > 0 && at >= in.Block; epoch-- {
 		r, err := brindle.repairOf(ctx, epoch-1)

@@ -50,7 +50,31 @@ func (p *paymentLookup) paidAt(ctx context.Context, at *endpoint) (bool, error) 
 	p.source, p.wasAlone = at.Bridge, at.isAlone
 	p.news = cmp.Or(p.news, sinceAsked(ctx))
 	_, _ = p.news.provedBy(p.sourceOnly(at))
-	return p.anyPaid(ctx, at.view.Block)
+	paid, err := p.anyPaid(ctx, at.view.Block)
+	if paid && err == nil {
+		err = p.link(ctx, at)
+	}
+	return paid && err == nil, err
+}
+
+// link returns an error unless the payments are on a look's branch. On another, the same block can have paid somebody else.
+func (p *paymentLookup) link(ctx context.Context, at *endpoint) error {
+	rule, err := at.rule(ctx)
+	for _, paid := range p.payments {
+		if err == nil {
+			err = at.link(ctx, paid.Block, paid.BlockHash, rule)
+		}
+	}
+	return err
+}
+
+// rule returns what is final at a look's block.
+func (l *endpoint) rule(ctx context.Context) (protocol.Confirmations, error) {
+	status, err := l.Status(ctx, l.view.Block.Hash)
+	if err != nil {
+		return protocol.Confirmations{}, err
+	}
+	return l.Finality(ctx, status, l.view.Block.Number)
 }
 
 func (p *paymentLookup) sourceOnly(at *endpoint) (only views) {
@@ -217,11 +241,7 @@ func (p *paymentLookup) settle(ctx context.Context, at *endpoint) (_ Sent, settl
 		return Sent{}, true, fmt.Errorf("only one node says that the reference has been paid: %w", at.doubt)
 	}
 	head := at.view.Block
-	status, err := at.Status(ctx, head.Hash)
-	if err != nil {
-		return Sent{}, true, err
-	}
-	rule, err := at.Finality(ctx, status, head.Number)
+	rule, err := at.rule(ctx)
 	if err != nil {
 		return Sent{}, true, err
 	}

@@ -40,6 +40,13 @@ type snapshot struct {
 	marks           map[voidWord]*big.Int
 	voids           [protocol.Lanes]map[uint64]protocol.Amount
 	rewinds         map[voidWord][]rewound
+	// unlinked has the destination's blocks that addDelivery has relied on, until facts links them.
+	unlinked []namedBlock
+}
+
+type namedBlock struct {
+	number uint64
+	hash   common.Hash
 }
 
 type laneEpoch struct {
@@ -133,8 +140,14 @@ func (s *snapshot) facts(ctx context.Context, entry bridge.Queued) (f transfer.F
 		Entry: entry.Entry, Ref: entry.Ref, Threshold: uint64(s.inbox.Threshold), Paused: s.inbox.Paused,
 		Source: s.sourceTx(entry.Tx, entry.Block, entry.Lane),
 	}
+	if err = s.source.link(ctx, entry.Block, entry.BlockHash, s.sourceRule); err != nil {
+		return f, 0, err
+	}
 	if entry.Number() <= s.inbox.Cursors[entry.Lane].Count {
 		refund, err = s.addDelivery(ctx, &f)
+		for ; err == nil && len(s.unlinked) > 0; s.unlinked = s.unlinked[1:] {
+			err = s.destination.link(ctx, s.unlinked[0].number, s.unlinked[0].hash, s.rule)
+		}
 		return f, refund, err
 	}
 	f.MarkedVoid, err = s.isVoid(ctx, f.ID)

@@ -115,6 +115,9 @@ func (tr *tracer) statusOn(ctx context.Context, direction protocol.Direction, tx
 	if err != nil {
 		return nil, err
 	}
+	if err := source.link(ctx, uint64(included.Block), included.BlockHash, s.sourceRule); err != nil {
+		return nil, err
+	}
 	if included.Status != 1 { // Its amount is not known, so it is held to the deepest lane.
 		return describeUnqueued(transfer.Reverted, direction, s.sourceTx(tx, uint64(included.Block), protocol.Lanes-1)), nil
 	}

@@ -8,6 +8,8 @@ import (
 	"math"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
+
 	"trestle.example/trestle/internal/bridge"
 	"trestle.example/trestle/internal/ethrpc"
 	"trestle.example/trestle/protocol"
@@ -48,6 +50,14 @@ func (l *endpoint) look(ctx context.Context) (*endpoint, error) {
 			return nil, errors.Join(fmt.Errorf("a ledger is out of reach: %w", doubt), ctx.Err())
 		}
 	}
+}
+
+// link returns an error unless a block that a receipt or a log names is on the view's branch.
+func (l *endpoint) link(ctx context.Context, block uint64, hash common.Hash, rule protocol.Confirmations) error {
+	if err := l.view.Link(ctx, block, hash, rule.Deepest()); err != nil {
+		return fmt.Errorf("%s: %w", l.name, err)
+	}
+	return nil
 }
 
 func (l *endpoint) freshness() ethrpc.Freshness { return ethrpc.Freshness{MaxAge: l.maxHeadAge} }

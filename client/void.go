@@ -202,6 +202,9 @@ func (s *snapshot) rewoundIn(ctx context.Context, r repair, lane int) (entries [
 		if err != nil {
 			return nil, err
 		}
+		if err := s.destination.link(ctx, run.Block, run.BlockHash, s.rule); err != nil {
+			return nil, err
+		}
 		for ; number <= last; number++ {
 			entries = append(entries, rewound{run.Entry(number), transfer.Copy{Tx: run.Tx, Outcome: run.Results[number-run.First()].Outcome}})
 		}

@@ -17,6 +17,6 @@ A view that finds no link says that the ledger has moved. The SDK takes the paym
 A Go process reads those once, up to 64 at a time, so each command of the CLI pays for them. The SDK reads them one by one, and only before it refuses an order because of another payment.
 A view cannot tell if the tag is over 1,024 blocks past its block.
 
-**Tried against it.** The tests of the client, the audit and the admin's commands. No rollup's own version of the contract was tried. A read of an older block by number can still be misrouted ([rpc-36](bug-rpc-36.md)).
+**Tried against it.** The tests of the client, the audit and the admin's commands. No rollup's own version of the contract was tried. A read of an older block by number could still be misrouted ([rpc-36](bug-rpc-36.md)).
 A second reading saw the test of views fail without the link, and did not run the SDK's. By reading, other code at the contract's address matters only if it returns the very hash of the tag,
 and a command that a provider's rate limit stops in a long link starts from nothing the next time.

@@ -1,20 +1,27 @@
-Status: open
-Test: go test ./internal/ethrpc -count 1 -run '^TestAViewGivesNoBlockOfAnotherBranchBehindALoadBalancer$'
+Status: fixed
+Test: go test ./internal/ethrpc ./client ./internal/admin -count 1 -run 'TestAViewGivesNoBlockOfAnotherBranch|Removed.*BehindALoadBalancer|TestALoadBalancerThatChooses|OnlyAStoppedNodeHas|WhileOneOfTwoNodesIsOutOfReach'
 
-# Behind a load balancer, a view can give an older block of another branch
+# Behind a load balancer, a transaction that a reorg had removed looked final
 
-**How it shows.** In a further reading of [rpc-35](bug-rpc-35.md). One URL gives the head and the tag of one branch, and sends the request for an older block to a node that is still on the branch that it replaced.
-The view gives that block as its own. With several URLs, more than half must do so or lie. It needs no tag, but that node must stay on its branch until the height is final.
+**How it showed.** In a further reading of [rpc-35](bug-rpc-35.md). One URL gives the head of one branch, and sends the requests for a receipt, logs or an older block to a node that is still on the branch that it replaced.
+Through a real proxy, the client called a removed release final, also 9,000 blocks later, and took an order for paid although its reference had paid somebody else. The admin's wait for a pause ended with the Minter running.
+With one of two nodes out of reach, the admin also took the tag of another branch.
 
-By reading, `trestle admin` checks receipts and the blocks of a proposal in that way, so it can call one final that a reorg has removed, and so can whatever else trusts a view's receipt.
-Also by reading, `trestle admin` has no view while one of two listed nodes is out of reach, and then does not link the tag to the head at all.
+**Cause.** A view reads by number, and then checks that the node holds the view's block. The two replies were taken to be one node's.
 
-**Cause.** A view reads by number, and then checks that the node holds the view's block. The two replies are taken to be one node's.
+**Fix.** `View.Link` ties a block to the view by hashes. It asks the contract of EIP-2935 at the view's block. Without an answer it follows parent hashes, but from no higher than the block that makes this one final:
+a node that has so many blocks on top of it is on no branch that an allowed reorg can replace. So the cost does not grow with age, which is what two earlier attempts lacked.
 
-**Why it is open.** Two fixes were tried, both with the link of rpc-35 for blocks up to 8,191 back. Nothing bounded links an older one, so neither is whole.
+- The client links the block of a receipt, an entry, a delivery, a copy, a debt's payment and a paid reference. If one fails, it looks again, and after 5 s cannot tell.
+- The admin links receipts, the blocks of a proposal, those whose backing it reads, and the pause that a resume names. It has a view while one of two nodes is out of reach.
+- A view links any block that it reads by number up to 256 back. Older ones give the audit only times and old state.
 
-- Linking every block that a view reads by number broke the bound of `TestAYearOldBridgeIsRepairedAndResumedInAFewRequests`, with 330 requests.
-- Linking only in `Contains`, in a voted receipt and in the admin's `tip.holds` passed the tests of the client, the admin and the audit. It was not run against a load balancer, and leaves this test's case as it is.
-  By reading, on a chain without EIP-2935 it costs each command up to 8,191 headers from each node for one receipt, with or without a tag. It is the one to go on from.
+Contract state alone cannot decide it: that has a lane's running hash and its last block, and neither the transaction nor the block of an older entry.
 
-**Test.** That case, as an expected failure.
+**Test.** The view's case, and the client's lookups and the admin's wait through an HTTP proxy in front of two nodes, one of which has stopped. All failed without the fix. They call the commands' functions, and not the binary.
+
+**Cost.** Two requests to each node for each block that an answer names, and one more reading of the status once a reference is found paid. For a block over 8,191 back, or without EIP-2935, also up to one header
+for each confirmation of the deepest lane, or for each block that the tag is behind. While a balancer sends a request to the stopped node, there is no answer.
+
+**Tried against it.** A proxy that chooses at random, 200 times. Links of either branch at seven ages, also with a history contract that keeps other hashes.
+One case is left, under a tag ([rpc-37](bug-rpc-37.md)). By reading, the block of a repair is not linked, so a node with another repair at the very same height could still be believed.

@@ -143,7 +143,7 @@ func checkBackingFinal(ctx context.Context, snapshot *audit.Snapshot, backedAt *
 			return fmt.Errorf("read the backing since block %d, the last that is final: %w", final.Number, err)
 		}
 	}
-	if now, err := vault.RPC.HeaderByNumber(ctx, backedAt.Number); err != nil || now.Hash != backedAt.Hash {
+	if now, err := ethrpc.LinkedHeader(ctx, vault.RPC, backedAt.Number, ledger.Finality.Deepest()); err != nil || now.Hash != backedAt.Hash {
 		*backedAt = ledger.Head
 	}
 	if backedAt.Number > final.Number {
@@ -160,7 +160,7 @@ const mostOpenBlocks = 256
 func leastSurplus(ctx context.Context, snapshot *audit.Snapshot, final uint64) (int64, error) {
 	nodes, head := snapshot.Holder().RPC, snapshot.Ledgers[protocol.Ashgrove].Head.Number
 	surpluses, err := ethrpc.Each(ctx, nodes, int(head-min(final, head)), func(ctx context.Context, i int) (int64, error) {
-		block, err := nodes.HeaderByNumber(ctx, final+uint64(i))
+		block, err := ethrpc.LinkedHeader(ctx, nodes, final+uint64(i), head-final)
 		if err != nil {
 			return 0, err
 		}

@@ -79,6 +79,8 @@ func (w *lockedWriter) Write(text []byte) (int, error) {
 type tip struct {
 	branch ethrpc.Client
 	head   ethrpc.Header
+	// view links blocks and the tag to head, even if branch does not. Only for hearsay is it no ethrpc.View.
+	view ethrpc.Client
 	// final is the newest block that no allowed reorg can replace. Nodes that are behind can only make it too low.
 	final uint64
 	// isDisputed means that the nodes are on different branches.
@@ -93,10 +95,14 @@ func (c *Contract) readTip(ctx context.Context, withFinality bool) (t tip, doubt
 	if why, ok := errors.AsType[*ethrpc.CannotTellError](doubt); ok {
 		t.isDisputed = why.Reason == ethrpc.Split
 	}
+	t.view = t.branch
+	if _, isView := t.view.(*ethrpc.View); !isView && !t.isHearsay() { // One of two nodes is out of reach.
+		t.view = ethrpc.Unchecked(t.branch, t.head)
+	}
 	if err != nil || !withFinality {
 		return t, doubt, err
 	}
-	r := c.readAt(ctx, t.branch, t.head, nil)
+	r := c.readAt(ctx, t.view, t.head, nil)
 	if r.err != nil {
 		return t, doubt, r.err
 	}
@@ -110,7 +116,7 @@ func (t tip) holds(ctx context.Context, number uint64, hash common.Hash) (bool, 
 	if number > t.head.Number {
 		return false, nil
 	}
-	header, err := t.branch.HeaderByNumber(ctx, number)
+	header, err := ethrpc.LinkedHeader(ctx, t.view, number, t.head.Number-number)
 	return err == nil && header.Hash == hash, err
 }
 

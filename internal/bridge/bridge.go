@@ -2,6 +2,7 @@
 package bridge
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math"
@@ -50,15 +51,25 @@ func View[T any](
 
 // Final returns the newest block that has depth confirmations under head, or the bridge's first block.
 func (b Bridge) Final(ctx context.Context, head ethrpc.Header, depth uint64) (ethrpc.Header, error) {
-	return b.header(ctx, max(head.Number+1-min(depth, head.Number+1), b.DeployedAt))
+	return b.linkedHeader(ctx, max(head.Number+1-min(depth, head.Number+1), b.DeployedAt), depth)
 }
 
 func (b Bridge) header(ctx context.Context, number uint64) (ethrpc.Header, error) {
 	header, err := b.RPC.HeaderByNumber(ctx, number)
-	if err == nil && header.Number != number {
-		err = fmt.Errorf("asked for block %d, the node sent block %d", number, header.Number)
+	return header, cmp.Or(err, checkNumber(header, number))
+}
+
+// linkedHeader is header for a block whose hash must be of a view's branch. See ethrpc.View.Link for depth.
+func (b Bridge) linkedHeader(ctx context.Context, number, depth uint64) (ethrpc.Header, error) {
+	header, err := ethrpc.LinkedHeader(ctx, b.RPC, number, depth)
+	return header, cmp.Or(err, checkNumber(header, number))
+}
+
+func checkNumber(header ethrpc.Header, asked uint64) error {
+	if header.Number != asked {
+		return fmt.Errorf("asked for block %d, the node sent block %d", asked, header.Number)
 	}
-	return header, err
+	return nil
 }
 
 // Phase is where an end is in its life. IControls.sol describes each.
@@ -112,7 +123,7 @@ func (b Bridge) Status(ctx context.Context, at common.Hash) (Status, error) {
 func (b Bridge) NamePause(ctx context.Context, status Status) (_ protocol.NamedPause, err error) {
 	var began ethrpc.Header
 	if status.LastPause.PausedAt != 0 {
-		if began, err = b.header(ctx, status.LastPause.PausedAt); err != nil {
+		if began, err = b.linkedHeader(ctx, status.LastPause.PausedAt, status.Depth().Deepest()); err != nil {
 			return protocol.NamedPause{}, err
 		}
 	}

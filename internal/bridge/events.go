@@ -86,7 +86,7 @@ func (r Run) At(count uint64) Tally {
 func (r Run) Queued() []Queued {
 	entries, position := make([]Queued, len(r.Refs)), r.Before.Position
 	for i, ref := range r.Refs {
-		entries[i] = Queued{r.Entries[i], r.Lane, position, ref, r.Block, r.Tx}
+		entries[i] = Queued{r.Entries[i], r.Lane, position, ref, r.Block, r.BlockHash, r.Tx}
 		position = position.Extend(r.Entries[i])
 	}
 	return entries
@@ -97,10 +97,11 @@ type Queued struct {
 	protocol.Entry
 	Lane int
 	// Before is the end of the lane before this entry was appended.
-	Before protocol.Position
-	Ref    common.Hash
-	Block  uint64
-	Tx     common.Hash
+	Before    protocol.Position
+	Ref       common.Hash
+	Block     uint64
+	BlockHash common.Hash
+	Tx        common.Hash
 }
 
 // Number is the entry's number in its lane, counting from 1.

@@ -1,7 +1,6 @@
 package ethrpc
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -18,6 +17,8 @@ import (
 const (
 	// maxTagAhead is the furthest that a tag is followed back to an older block.
 	maxTagAhead = 1024
+	// linkedWithin is how far back a view links every block that it reads by number.
+	linkedWithin = 256
 	// maxParents bounds what is remembered of one node. It is six days of blocks of 250 ms.
 	maxParents = 1 << 21
 )
@@ -44,24 +45,84 @@ type parent struct {
 	hash  common.Hash
 }
 
-// linkTag is link for a view, which has seen few blocks. It first asks EIP-2935's contract, which gives the hashes of the 8,191
-// blocks before the one that it is called at. Most chains have it, and any answer but a match leaves it to the parent hashes.
+// linkTag is link for a view, which has seen few blocks. Any answer of recall but a match leaves it to the parent hashes.
 func (v *View) linkTag(ctx context.Context, _ int, node Client, tagged Header) error {
 	if tagged.Number == 0 { // No branch replaces it.
 		return nil
 	}
 	if tagged.Number+1 < v.Block.Number {
-		number := common.BigToHash(new(big.Int).SetUint64(tagged.Number))
-		hash, err := node.Call(ctx, ethereum.CallMsg{To: &params.HistoryStorageAddress, Data: number[:]}, v.Block.Hash)
-		if err == nil && bytes.Equal(hash, tagged.Hash[:]) {
+		if hash, found := v.recall(ctx, node, tagged.Number); found && hash == tagged.Hash {
 			return nil
 		}
 	}
-	known := new(parents)
-	if one, ok := node.(member); ok {
-		known = &one.nodes[0].parents
+	return walksOf(node).toTag.link(ctx, node, tagged, v.Block, nil)
+}
+
+// recall reads a block's hash from the state at the view's block. EIP-2935's contract has those of the 8,191 blocks before, on most chains.
+func (v *View) recall(ctx context.Context, node Client, number uint64) (_ common.Hash, found bool) {
+	input := common.BigToHash(new(big.Int).SetUint64(number))
+	output, err := node.Call(ctx, ethereum.CallMsg{To: &params.HistoryStorageAddress, Data: input[:]}, v.Block.Hash)
+	hash := common.BytesToHash(output)
+	return hash, err == nil && len(output) == common.HashLength && hash != common.Hash{}
+}
+
+// Link returns nil if hashes show that a block is on the view's branch, and otherwise says that the ledger has moved. Depth is
+// how many confirmations make a block final. Every branch has a block that so many others descend from, so age adds no cost.
+//
+// SECURITY: a load balancer can send any request to a node that is still on a replaced branch. Link every block that is named
+// by a receipt or a log, before an answer rests on it.
+func (v *View) Link(ctx context.Context, number uint64, hash common.Hash, depth uint64) (err error) {
+	block := Header{Number: number, Hash: hash}
+	moved := cannotTell(Moved, "block %d, as the nodes gave it, is not on the branch of block %d", number, v.Block.Number)
+	switch _, isLinked := v.linked.Load(block); {
+	case isLinked, number == 0, number == v.Block.Number && hash == v.Block.Hash, number+1 == v.Block.Number && hash == v.Block.Parent:
+		return nil
+	case number >= v.Block.Number, number+1 == v.Block.Number:
+		return moved
 	}
-	return known.link(ctx, node, tagged, v.Block, nil)
+	link := func(ctx context.Context, node Client) (none bool, err error) {
+		if recalled, found := v.recall(ctx, node, number); found && recalled == hash {
+			return none, nil
+		} else if found { // A rollup may keep other hashes there.
+			if parent, _ := v.recall(ctx, node, v.Block.Number-1); parent == v.Block.Parent {
+				return none, moved
+			}
+		}
+		top, walks := v.Block, walksOf(node)
+		if depth < top.Number-number {
+			top, err = node.HeaderByNumber(ctx, number+depth)
+			top.Number = number + depth
+		}
+		if err == nil {
+			err = walks.toBlocks.link(ctx, node, block, top, walks.toTag.find)
+		}
+		if errors.Is(err, ErrNotFound) || errors.Is(err, errOtherBranch) {
+			err = moved
+		}
+		return none, err
+	}
+	if v.isVoted() {
+		_, err = voteOnBranch(ctx, v, textOf, link)
+	} else {
+		_, err = onBranch(ctx, v, func(node Client) (bool, error) { return link(ctx, node) })
+	}
+	if err == nil {
+		v.linked.Store(block, true)
+	}
+	return err
+}
+
+// walks holds the headers that views have read from one source. A short link would prune those that lead to the tag, so they are apart.
+type walks struct{ toTag, toBlocks parents }
+
+func walksOf(node Client) *walks {
+	switch source := node.(type) {
+	case member:
+		return &source.nodes[0].walks
+	case *Nodes:
+		return &source.walks
+	}
+	return new(walks)
 }
 
 // linkNewest is link for a caller that uses only the tag's number. A load balancer can give the tag of a node that stopped long

@@ -181,11 +181,67 @@ func TestAViewGivesNoBlockOfAnotherBranchBehindALoadBalancer(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	var found error
 	if got, err := view.HeaderByNumber(t.Context(), 45); err == nil && got.Hash != blockOn(0, 45).Hash {
-		found = errors.New("the view gives a block that a reorg has replaced")
+		t.Error("the view gives a block that a reorg has replaced")
 	}
-	knownbug.Expect(t, "rpc-36", "has replaced", found)
+}
+
+// recalling has the contract of EIP-2935 for every block in its reach, or one that keeps other hashes.
+type recalling struct {
+	*mixer
+	branch byte
+}
+
+func (r recalling) Call(_ context.Context, call ethereum.CallMsg, _ common.Hash) ([]byte, error) {
+	number := new(big.Int).SetBytes(call.Data).Uint64()
+	if r.requests.Add(1); number >= r.head || r.head-number > 8191 {
+		return nil, errors.New("execution reverted")
+	}
+	return blockOn(r.branch, number).Hash.Bytes(), nil
+}
+
+// linkBesideStopped links block 45 of a branch, at a depth of 64. A node that stopped on branch 1 gives all the blocks that it has.
+func linkBesideStopped(t *testing.T, head, stoppedAt uint64, branch, recalled byte) (requests int64, _ error) {
+	node := &mixer{head: head, tamper: func(h *ethrpc.Header) error {
+		if h.Number <= stoppedAt {
+			*h = blockOn(1, h.Number)
+		}
+		return nil
+	}}
+	err := ethrpc.Unchecked(recalling{node, recalled}, blockOn(0, head)).Link(t.Context(), 45, blockOn(branch, 45).Hash, 64)
+	return node.requests.Load(), err
+}
+
+func TestABlockIsLinkedAtABoundedCostWhateverItsAge(t *testing.T) {
+	t.Parallel()
+	for _, head := range []uint64{45, 46, 47, 109, 110, 8000, 60_000} {
+		for _, stoppedAt := range []uint64{0, 45, 100} {
+			for i := range byte(4) {
+				branch, recalled := i&1, i&2
+				if stoppedAt >= head {
+					continue
+				}
+				requests, err := linkBesideStopped(t, head, stoppedAt, branch, recalled)
+				isCheap := recalled == 0 && head <= 8000
+				if (branch == 0) != (err == nil) || err != nil && !errors.Is(err, ethrpc.ErrCannotTell) || isCheap && requests > 2 || stoppedAt == 0 && requests > 70 {
+					t.Errorf("case %d at block %d, beside a node at %d, took %d requests: %v", i, head, stoppedAt, requests, err)
+				}
+			}
+		}
+	}
+}
+
+// While the tag stood still, a reorg replaced 160 blocks. It is now 64 behind the head again.
+func TestABlockOfALongReplacedBranchIsNotLinked(t *testing.T) {
+	t.Parallel()
+	if _, err := linkBesideStopped(t, 8000, 200, 1, 0); err == nil {
+		t.Fatal("it is linked within the reach of EIP-2935")
+	}
+	var found error
+	if _, err := linkBesideStopped(t, 9000, 200, 1, 0); err == nil {
+		found = errors.New("a block that a reorg has replaced is linked")
+	}
+	knownbug.Expect(t, "rpc-37", "has replaced", found)
 }
 
 // A node behind the balancer stopped long ago, and answers every second request for the tag.

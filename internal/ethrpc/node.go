@@ -61,7 +61,7 @@ type node struct {
 	aside      *node
 	asideUntil time.Time
 
-	parents parents // for views
+	walks walks // for views
 }
 
 func newNode(address string, chainID uint64) *node {

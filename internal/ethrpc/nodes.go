@@ -35,6 +35,7 @@ type Nodes struct {
 	nodes []*node
 	// answered counts the requests that have succeeded.
 	answered atomic.Uint64
+	walks    walks // for a view that takes them for one node
 
 	mu    sync.Mutex
 	views map[*node]view // nil unless Watch is running

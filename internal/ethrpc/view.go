@@ -113,6 +113,12 @@ type View struct {
 	first   atomic.Int64 // the member to ask first
 	shared  reply[Header]
 	holders []atomic.Bool // nil unless reads are voted on: the members that held Block when last asked
+	linked  sync.Map      // the blocks that Link has passed
+}
+
+// Unchecked returns the view at a block that nothing shows to be current, through a client that counts as one node.
+func Unchecked(ledger Client, block Header) *View {
+	return &View{Client: ledger, Block: block, members: []Client{ledger}, shared: reply[Header]{answer: block}}
 }
 
 // Shared returns the view at the newest block that more than half of the listed nodes have. One node may have invented
@@ -232,8 +238,30 @@ func tooFew[T any](answered, listed int, replies []reply[T]) error {
 // Head returns the view's block, however long ago the view was taken.
 func (v *View) Head(context.Context) (Header, error) { return v.Block, nil }
 
-// HeaderByNumber returns a block of the view's branch, or ErrNotFound for one after the view's.
+// HeaderByNumber returns a block of the view's branch, or ErrNotFound for one after the view's. Behind a load balancer, the hash
+// of one that is over linkedWithin blocks back needs Link.
 func (v *View) HeaderByNumber(ctx context.Context, number uint64) (Header, error) {
+	if v.Block.Number-number > linkedWithin {
+		return v.unlinked(ctx, number)
+	}
+	return LinkedHeader(ctx, v, number, linkedWithin)
+}
+
+// LinkedHeader is HeaderByNumber, and then Link if the ledger is a view.
+func LinkedHeader(ctx context.Context, ledger Client, number, depth uint64) (Header, error) {
+	v, isView := ledger.(*View)
+	if !isView {
+		return ledger.HeaderByNumber(ctx, number)
+	}
+	header, err := v.unlinked(ctx, number)
+	if err == nil {
+		err = v.Link(ctx, number, header.Hash, depth)
+	}
+	return header, err
+}
+
+// unlinked returns the block that the nodes give for a number, while they hold the view's.
+func (v *View) unlinked(ctx context.Context, number uint64) (Header, error) {
 	switch {
 	case number > v.Block.Number:
 		return Header{}, ErrNotFound
@@ -283,7 +311,7 @@ func (v *View) Logs(ctx context.Context, query ethereum.FilterQuery) ([]types.Lo
 	return onBranch(ctx, v, func(node Client) ([]types.Log, error) { return node.Logs(ctx, query) })
 }
 
-// Contains reports whether a block is the view's, or one of its ancestors.
+// Contains reports whether a block is the view's, or one of its ancestors. Behind a load balancer, that needs Link.
 func (v *View) Contains(ctx context.Context, number uint64, hash common.Hash) (bool, error) {
 	switch {
 	case number > v.Block.Number:
@@ -291,7 +319,7 @@ func (v *View) Contains(ctx context.Context, number uint64, hash common.Hash) (b
 	case number+1 == v.Block.Number:
 		return hash == v.Block.Parent, nil
 	}
-	header, err := v.HeaderByNumber(ctx, number)
+	header, err := v.unlinked(ctx, number)
 	return err == nil && header.Hash == hash, err
 }
 
@@ -325,7 +353,7 @@ func onBranch[T any](ctx context.Context, v *View, read func(Client) (T, error))
 }
 
 // Receipt returns a transaction's receipt if it is in the view's block or an ancestor. The error is ErrNotFound only if
-// more than half of the listed nodes hold the view's block and know of no such receipt.
+// more than half of the listed nodes hold the view's block and know of no such receipt. Behind a load balancer, its block needs Link.
 func (v *View) Receipt(ctx context.Context, tx common.Hash) (Receipt, error) {
 	if v.isVoted() {
 		return v.votedReceipt(ctx, tx)

@@ -9,8 +9,10 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/ethereum/go-ethereum"
 	"github.com/ethereum/go-ethereum/common"
 
+	"trestle.example/trestle/internal/bridge/bridgetest"
 	"trestle.example/trestle/internal/ethrpc"
 )
 
@@ -56,6 +58,15 @@ func (n *branchNode) Receipt(context.Context, common.Hash) (ethrpc.Receipt, erro
 
 func (n *branchNode) HasTransaction(context.Context, common.Hash) (bool, error) {
 	return n.receipt != 0, nil
+}
+
+// Call finds no contract of EIP-2935.
+func (*branchNode) Call(context.Context, ethereum.CallMsg, common.Hash) ([]byte, error) {
+	return nil, nil
+}
+
+func (*branchNode) Parallel(ctx context.Context, tasks ...ethrpc.Task) error {
+	return bridgetest.InTurn(ctx, tasks...)
 }
 
 type group struct {

@@ -1,0 +1,149 @@
+package client
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"trestle.example/trestle/contracts/bindings"
+	"trestle.example/trestle/internal/audit/audittest"
+	"trestle.example/trestle/internal/bridge"
+	"trestle.example/trestle/internal/ethrpc"
+	"trestle.example/trestle/internal/evmtest"
+	"trestle.example/trestle/internal/must"
+	"trestle.example/trestle/protocol"
+	"trestle.example/trestle/transfer"
+)
+
+// served puts a copy of a node as it is now on HTTP.
+func served(t *testing.T, node *evmtest.Node) string {
+	clone := cloneOf(node)
+	return clone.Serve(t, clone)
+}
+
+// dialed returns a client that reads Ashgrove through some URLs.
+func dialed(t *testing.T, w *audittest.World, ashgrove ...string) *Client {
+	at := func(side protocol.Side, urls ...string) *endpoint {
+		end := w.End(side).End
+		nodes := ethrpc.Dial(end.ChainID, urls...)
+		t.Cleanup(nodes.Close)
+		return &endpoint{Bridge: bridge.Bridge{RPC: nodes, End: end}, contract: end.Bridge, nodes: nodes}
+	}
+	return &Client{deployment: audittest.Deployment, ashgrove: at(protocol.Ashgrove, ashgrove...), brindle: at(protocol.Brindle, served(t, w.Brindle))}
+}
+
+// mixing is a load balancer that sends what concerns one block, and all logs and receipts, to a node that has stopped there.
+func mixing(t *testing.T, stopped, current string, block uint64) string {
+	return evmtest.Balance(t, func(r evmtest.Request) string {
+		if r.IsFor(block) || r.Method == "eth_getLogs" || r.Method == "eth_getTransactionReceipt" {
+			return stopped
+		}
+		return current
+	})
+}
+
+// undoRelease has a reorg remove a release, which is made again so many blocks later. It returns a node that stopped before that.
+func undoRelease(t *testing.T, w *audittest.World, later int) (stopped string, removed evmtest.Block) {
+	w.Send(protocol.Payouts, sender, creditor, protocol.Unit)
+	w.Brindle.Pass(4)
+	w.Relay()
+	stopped, removed = served(t, w.Ashgrove), *w.Ashgrove.Tip()
+	w.Ashgrove.Reorg(1, false)
+	w.Ashgrove.Pass(later)
+	for range 2 { // With more entries after it, the search for the first begins at the oldest blocks.
+		w.Send(protocol.Payouts, sender, creditor, protocol.Unit)
+	}
+	w.Brindle.Pass(4)
+	w.Relay()
+	return stopped, removed
+}
+
+func TestAReleaseThatAReorgRemovedIsNotFinalBehindALoadBalancer(t *testing.T) {
+	t.Parallel()
+	for _, age := range []int{5, 300, 9_000} {
+		w := audittest.NewDeep(t, [3]uint32{3, 3, 3}, sender)
+		stopped, removed := undoRelease(t, w, age)
+		current := served(t, w.Ashgrove)
+		mixed := mixing(t, stopped, current, removed.Number)
+		for name, urls := range map[string][]string{"one URL": {mixed}, "two of three": {mixed, mixed, current}} {
+			c := dialed(t, w, urls...)
+			both := must.Get(c.look(t.Context()))
+			if got, err := c.statusAt(t.Context(), both, removed.Logs[0].TxHash); !hasReason(err, ethrpc.Moved) {
+				t.Errorf("%d blocks later, through %s, the transaction gives %+v: %v", age, name, got, err)
+			}
+			if got, err := c.statusOfAt(t.Context(), both, transfer.ID{Direction: protocol.Payouts, Number: 1}); err == nil && got.Final() {
+				t.Errorf("%d blocks later, through %s, the ID is final in block %d", age, name, got.Destination.Block)
+			}
+		}
+	}
+}
+
+// Each request goes to either node. An answer may fail, and must otherwise be that of the current node.
+func TestALoadBalancerThatChoosesAtRandomChangesNoTransfer(t *testing.T) {
+	t.Parallel()
+	w := audittest.NewDeep(t, [3]uint32{3, 3, 3}, sender)
+	stopped, _ := undoRelease(t, w, 8)
+	w.Ashgrove.Pass(1)
+	current, id := served(t, w.Ashgrove), transfer.ID{Direction: protocol.Payouts, Number: 1}
+	var choosing sync.Mutex
+	random := rand.New(rand.NewPCG(1, 2))
+	c := dialed(t, w, evmtest.Balance(t, func(r evmtest.Request) string {
+		choosing.Lock()
+		defer choosing.Unlock()
+		if random.IntN(3) == 0 && (len(r.Params) == 0 || string(r.Params[0]) != `"latest"`) {
+			return stopped
+		}
+		return current
+	}))
+	answers := 0
+	for range 200 {
+		if got, err := c.statusOfAt(t.Context(), must.Get(c.look(t.Context())), id); err == nil {
+			if answers++; got.Final() || got.Destination.Block != w.Ashgrove.Tip().Number-1 {
+				t.Fatalf("it is %s in block %d, and final is %t", got.Stage, got.Destination.Block, got.Final())
+			}
+		}
+	}
+	if answers == 0 {
+		t.Error("it never answered")
+	}
+}
+
+// Two programs used one reference for different recipients, and a reorg put the second order in the place of the first.
+func TestAnOrderIsNotPaidByARemovedBlockBehindALoadBalancer(t *testing.T) {
+	t.Parallel()
+	w := audittest.NewDeep(t, [3]uint32{3, 3, 3}, sender)
+	paying := func(order Order) evmtest.Tx {
+		data := vault.PackDepositMany([]bindings.IVaultDeposit{order.asDeposit()}, new(paymentLookup).sequence())
+		return evmtest.Tx{From: sender, To: audittest.Deployment.Ashgrove.Bridge, Data: data}
+	}
+	order := Deposit(creditor, protocol.Unit, "rent")
+	w.Must(w.Ashgrove.Mine(paying(order)))
+	stopped, block := served(t, w.Ashgrove), w.Ashgrove.Tip().Number
+	w.Ashgrove.Rebuild([]evmtest.Tx{paying(Deposit(admin, protocol.Unit, "rent"))})
+	w.Ashgrove.Pass(10)
+	c := dialed(t, w, mixing(t, stopped, served(t, w.Ashgrove), block))
+	lookup := c.lookUp(sender, order)
+	if paid, err := lookup.paidAt(t.Context(), must.Get(c.ashgrove.look(t.Context()))); paid || !hasReason(err, ethrpc.Moved) {
+		t.Errorf("paid is %t, and as ordered is %t: %v", paid, lookup.whole != nil, err)
+	}
+}
+
+func TestLinkingATransfersBlocksCostsNoMoreWithAge(t *testing.T) {
+	t.Parallel()
+	w := audittest.NewDeep(t, [3]uint32{3, 3, 3}, sender)
+	undoRelease(t, w, 1)
+	tx := w.Ashgrove.Tip().Logs[0].TxHash
+	cost := func(blocks int) string {
+		w.Ashgrove.Pass(blocks)
+		var requests atomic.Int64
+		current := served(t, w.Ashgrove)
+		c := dialed(t, w, evmtest.Balance(t, func(evmtest.Request) string { requests.Add(1); return current }))
+		got := must.Get(read(t.Context(), c, func(both views) ([]transfer.Transfer, error) { return c.statusAt(t.Context(), both, tx) }))
+		return fmt.Sprintf("%d requests, and final is %t", requests.Load(), got[0].Final())
+	}
+	if young, old := cost(10), cost(9_000); young != old {
+		t.Errorf("%s at first; %s later", young, old)
+	}
+}

@@ -1,0 +1,172 @@
+package evmtest
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/ethereum/go-ethereum"
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/ethereum/go-ethereum/core/types"
+
+	"trestle.example/trestle/internal/ethrpc"
+)
+
+// Request is a JSON-RPC request.
+type Request struct {
+	Method string
+	Params []json.RawMessage
+}
+
+// IsFor reports whether the request is for the block of that number.
+func (r Request) IsFor(block uint64) bool {
+	return r.Method == "eth_getBlockByNumber" && param[string](r, 0) == hexutil.EncodeUint64(block)
+}
+
+func param[T any](r Request, index int) (value T) {
+	if index < len(r.Params) {
+		_ = json.Unmarshal(r.Params[index], &value)
+	}
+	return value
+}
+
+// Balance starts a proxy that sends each request to the URL that choose returns, or refuses it with status 429 if that is
+// empty. It returns its own URL.
+func Balance(t testing.TB, choose func(Request) string) string {
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		var request Request
+		body, _ := io.ReadAll(r.Body)
+		_ = json.Unmarshal(body, &request)
+		r.Body = io.NopCloser(bytes.NewReader(body))
+		target, err := url.Parse(choose(request))
+		if err != nil || target.Host == "" {
+			http.Error(w, "too many requests", http.StatusTooManyRequests)
+			return
+		}
+		proxy := httputil.NewSingleHostReverseProxy(target)
+		proxy.ErrorHandler = func(w http.ResponseWriter, _ *http.Request, _ error) { w.WriteHeader(http.StatusBadGateway) }
+		proxy.ServeHTTP(w, r)
+	}))
+	t.Cleanup(server.Close)
+	return server.URL
+}
+
+// Serve puts a node on HTTP, and returns its URL. It answers one request at a time. Ledger is the node, or a wrapper of it.
+func (n *Node) Serve(t testing.TB, ledger ethrpc.Client) string {
+	var serving sync.Mutex
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		serving.Lock()
+		defer serving.Unlock()
+		var request Request
+		_ = json.NewDecoder(r.Body).Decode(&request)
+		result, err := n.answer(r.Context(), ledger, request)
+		reply := map[string]any{"result": result}
+		if errors.Is(err, ethrpc.ErrNotFound) {
+			reply["result"] = nil
+		} else if err != nil {
+			reply = map[string]any{"error": map[string]any{"code": -32000, "message": err.Error()}}
+		}
+		_ = json.NewEncoder(w).Encode(reply) //nolint:errchkjson // The client reports a broken reply.
+	}))
+	t.Cleanup(server.Close)
+	return server.URL
+}
+
+// Receipt implements ethrpc.Client, for a transaction that has logged something.
+func (n *Node) Receipt(_ context.Context, tx common.Hash) (ethrpc.Receipt, error) {
+	if logs := n.logsOf(tx); len(logs) > 0 {
+		return ethrpc.Receipt{Block: logs[0].BlockNumber, BlockHash: logs[0].BlockHash, Succeeded: true}, nil
+	}
+	return ethrpc.Receipt{}, ethrpc.ErrNotFound
+}
+
+func (n *Node) logsOf(tx common.Hash) []types.Log {
+	logs := []types.Log{}
+	for _, block := range n.view() {
+		for _, log := range block.Logs {
+			if log.TxHash == tx {
+				logs = append(logs, log)
+			}
+		}
+	}
+	return logs
+}
+
+func (n *Node) answer(ctx context.Context, ledger ethrpc.Client, r Request) (any, error) {
+	message := param[struct {
+		From, To           common.Address
+		Input              hexutil.Bytes
+		Address            []common.Address
+		Topics             [][]common.Hash
+		FromBlock, ToBlock hexutil.Big
+	}](r, 0)
+	call, at := ethereum.CallMsg{From: message.From, To: &message.To, Data: message.Input}, param[struct{ BlockHash common.Hash }](r, 1).BlockHash
+	switch r.Method {
+	case "eth_chainId":
+		return (*hexutil.Big)(n.Rules.ChainID), nil
+	case "eth_syncing":
+		return false, nil
+	case "eth_blockNumber":
+		head, err := ledger.Head(ctx)
+		return hexutil.Uint64(head.Number), err
+	case "eth_getBlockByHash":
+		return onWire(ledger.HeaderByHash(ctx, param[common.Hash](r, 0)))
+	case "eth_getBlockByNumber":
+		switch name := param[string](r, 0); {
+		case name == "latest":
+			return onWire(ledger.Head(ctx))
+		case !strings.HasPrefix(name, "0x"):
+			return onWire(ledger.HeaderByTag(ctx, name))
+		}
+		return onWire(ledger.HeaderByNumber(ctx, uint64(param[hexutil.Uint64](r, 0))))
+	case "eth_call":
+		output, err := ledger.Call(ctx, call, at)
+		return hexutil.Bytes(output), err
+	case "eth_estimateGas":
+		gas, err := ledger.EstimateGas(ctx, call, at)
+		return hexutil.Uint64(gas), err
+	case "eth_getTransactionCount":
+		nonce, err := ledger.Nonce(ctx, param[common.Address](r, 0), at)
+		return hexutil.Uint64(nonce), err
+	case "eth_getBalance":
+		balance, err := ledger.Balance(ctx, param[common.Address](r, 0), at)
+		return (*hexutil.Big)(balance), err
+	case "eth_maxPriorityFeePerGas":
+		return "0x1", nil
+	case "eth_getLogs":
+		logs, err := ledger.Logs(ctx, ethereum.FilterQuery{
+			Addresses: message.Address, Topics: message.Topics, FromBlock: message.FromBlock.ToInt(), ToBlock: message.ToBlock.ToInt(),
+		})
+		return append([]types.Log{}, logs...), err
+	case "eth_getTransactionReceipt", "eth_getTransactionByHash": // Both name their block in the same way.
+		receipt, err := ledger.Receipt(ctx, param[common.Hash](r, 0))
+		return map[string]any{
+			"blockNumber": hexutil.Uint64(receipt.Block), "blockHash": receipt.BlockHash, "logs": n.logsOf(param[common.Hash](r, 0)),
+			"status": map[bool]string{false: "0x0", true: "0x1"}[receipt.Succeeded],
+		}, err
+	case "eth_sendRawTransaction":
+		var tx types.Transaction
+		if err := tx.UnmarshalBinary(param[hexutil.Bytes](r, 0)); err != nil {
+			return nil, err
+		}
+		return tx.Hash(), ledger.Send(ctx, &tx)
+	}
+	return nil, errors.New("the method does not exist")
+}
+
+func onWire(header ethrpc.Header, err error) (any, error) {
+	return map[string]any{
+		"number": hexutil.Uint64(header.Number), "hash": header.Hash, "parentHash": header.Parent,
+		"timestamp": hexutil.Uint64(header.Time), "baseFeePerGas": (*hexutil.Big)(header.BaseFee),
+	}, err
+}
