@@ -31,7 +31,7 @@ var (
 	token      = bindings.NewDollarToken() // The backed token shares its ERC-20 methods.
 )
 
-// Client is a connection to both ledgers. It holds no state that a restart would lose, and is safe for concurrent use.
+// Client is a connection to both ledgers. It holds no state that has to survive a restart, and is safe for concurrent use.
 type Client struct {
 	config            Config
 	deployment        protocol.Deployment
@@ -64,6 +64,9 @@ type endpoint struct {
 	turns   sync.Map // a semaphore for each account that has sent through this client
 	nonces  sync.Map // for each of those, the nonce after the last that a node took
 	pools   sync.Map // a poolWatch for each that has been held up
+	// pending has the pendingHashes of each account, which are also kept in sentDir unless that is empty.
+	pending sync.Map
+	sentDir string
 }
 
 // Open returns a client, which follows the ledgers' heads until it is closed. Open does not wait for the nodes to answer.
@@ -88,6 +91,7 @@ func Open(config Config) (*Client, error) {
 			Bridge: bridge.Bridge{RPC: nodes, End: end},
 			name:   config.Deployment.Name(side), contract: end.Bridge, nodes: nodes, maxFeeGwei: settings.MaxFeeGwei,
 			maxHeadAge:     settings.MaxHeadAge.Duration,
+			sentDir:        config.SentDir,
 			signersConfirm: func(view *ethrpc.View) bool { return feeds.ConfirmHead(ctx, config.Signers, side, view) },
 		}
 	}

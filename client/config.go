@@ -23,6 +23,9 @@ type Config struct {
 	SignersCA string     `toml:"signers_ca,omitempty"`
 	Ashgrove  NodeConfig `toml:"ashgrove"`
 	Brindle   NodeConfig `toml:"brindle"`
+	// SentDir, if set, is a folder for the hashes of pending transactions. With it, a later process can speed up a stuck one
+	// on nodes that hide their mempools. It holds no secret, and losing it never makes anything be paid twice.
+	SentDir string `toml:"-"`
 }
 
 // NodeConfig says how to reach one ledger.

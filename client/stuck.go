@@ -40,7 +40,8 @@ type poolWatch struct {
 // speedUpEarlier raises the fees of the calls to the bridge that earlier runs have left in the mempool, between two nonces.
 // It changes nothing else about them, and they must be included before a later nonce can be, so it cancels nothing.
 //
-// No standard call shows the mempool. If this fails, the payment waits, and its error names the nonce.
+// No standard call shows the mempool, except by a hash that the client remembers. If this fails, the payment waits, and
+// its error names the nonce.
 func (l *endpoint) speedUpEarlier(ctx context.Context, account SmartAccount, head ethrpc.Header, from, before uint64) {
 	key := account.Key
 	stored, _ := l.pools.LoadOrStore(key.Address(), new(poolWatch))
@@ -70,14 +71,15 @@ func (l *endpoint) pooled(ctx context.Context, account common.Address, front uin
 	ctx, cancel := context.WithTimeout(ctx, poolTimeout)
 	defer cancel()
 	best := map[uint64]*types.Transaction{}
-	var atFront []json.RawMessage
+	var atFront, remembered []json.RawMessage
 	var asking sync.WaitGroup
 	asking.Go(func() {
 		atFront = ethrpc.RequestAll[json.RawMessage](ctx, l.nodes, byNonceMethod, account, hexutil.Uint64(front))
 	})
+	asking.Go(func() { remembered = l.stillPooled(ctx, account, front) })
 	pools := ethrpc.RequestAll[map[string]map[uint64]json.RawMessage](ctx, l.nodes, "txpool_contentFrom", account)
 	asking.Wait()
-	for _, text := range atFront {
+	for _, text := range append(atFront, remembered...) {
 		if bytes.HasPrefix(text, []byte("{")) { // Some give only a hash.
 			pools = append(pools, map[string]map[uint64]json.RawMessage{"pending": {front: text}})
 		}
@@ -96,6 +98,32 @@ func (l *endpoint) pooled(ctx context.Context, account common.Address, front uin
 		}
 	}
 	return best
+}
+
+// stillPooled asks by hash for what this client has signed with a nonce, and returns what every node that answers still has.
+//
+// SECURITY: a node that lacks it may hold a wallet's replacement, which cannot be seen.
+func (l *endpoint) stillPooled(ctx context.Context, account common.Address, nonce uint64) (held []json.RawMessage) {
+	hashes := l.pendingOf(account).prune(nonce)
+	if len(hashes) == 0 {
+		return nil
+	}
+	var answering int
+	shown := make([][]json.RawMessage, len(hashes))
+	var asking sync.WaitGroup
+	asking.Go(func() {
+		answering = len(ethrpc.RequestAll[hexutil.Uint64](ctx, l.nodes, "eth_getTransactionCount", account, "pending"))
+	})
+	for i, hash := range hashes {
+		asking.Go(func() { shown[i] = ethrpc.RequestAll[json.RawMessage](ctx, l.nodes, "eth_getTransactionByHash", hash) })
+	}
+	asking.Wait()
+	for _, copies := range shown {
+		if answering > 0 && len(copies) >= answering {
+			held = append(held, copies...)
+		}
+	}
+	return held
 }
 
 func isSameCall(a, b *types.Transaction) bool {
@@ -170,8 +198,12 @@ func (l *endpoint) speedUp(ctx context.Context, key Key, tx *types.Transaction, 
 		}); err != nil {
 			return err
 		}
+		hashes := l.pendingOf(key.Address())
+		hashes.add(faster)
 		if err = ethrpc.Median(l.nodes).Send(ctx, faster); err == nil { // The node that took it may keep it to itself.
 			err = ethrpc.OverFeeCapOfMost(ctx, l.nodes, faster)
+		} else if ethrpc.IsRefusal(err) && !ethrpc.IsAlreadyKnown(err) {
+			hashes.remove(faster)
 		}
 		if !ethrpc.IsOverFeeCap(err) {
 			break

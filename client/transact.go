@@ -222,7 +222,12 @@ func (l *endpoint) attempt(ctx context.Context, account SmartAccount, call idemp
 			sent.byNonce[tx.Nonce()] = append(sent.byNonce[tx.Nonce()], tx.Hash())
 		}
 	}
-	if err = l.offer(ctx, tx, head, sent); err == nil && outstanding { // The node that took the last one may have kept it to itself.
+	hashes := l.pendingOf(key.Address())
+	hashes.prune(included)
+	hashes.add(tx)
+	if err = l.offer(ctx, tx, head, sent); ethrpc.IsRefusal(err) {
+		hashes.remove(tx)
+	} else if err == nil && outstanding { // The node that took the last one may have kept it to itself.
 		err = ethrpc.OverFeeCapOfMost(ctx, l.nodes, tx)
 	}
 	switch { // A node that merely fails is no reason to pay more.

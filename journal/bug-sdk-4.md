@@ -1,5 +1,5 @@
 Status: open
-Test: make sdk && go test -C lab ./e2e -count 1 -run '^TestTheSDKGetsPastTheStuckTransactionOfAnEarlierRun$'
+Test: make sdk && go test -C lab ./e2e -count 1 -run '^TestTheSDK(GetsPastTheStuckTransactionOfAnEarlierRun|FindsItsOwnStuckTransactionInAHiddenMempool)$'
 
 # A retry waits behind the stuck transaction of an earlier run
 
@@ -10,10 +10,12 @@ retry takes the next nonce, and raises its own fee to no effect. Nothing is paid
 
 **Fix.** In part. After ten blocks, the SDK asks the node for that transaction with `txpool_contentFrom` and `eth_getTransactionBySenderAndNonce`. If it is a payment or an
 approval such as the clients send, and bears the account's signature, the SDK sends the same call again at the present fees.
-Another program's transaction is left alone, since that program might pay again once its hash had vanished. **On a node that does
-not serve either, the payment still waits,** and [no safe fix is possible](bug-clients-13.md). After 50 blocks the call ends with an `UnconfirmedError` that names the nonce.
+Another program's transaction is left alone, since that program might pay again once its hash had vanished. A `Trestle` also remembers the hashes that it has sent,
+and asks for those with `eth_getTransactionByHash`. One counts only if no node denies it. **On a node that serves neither method, a program that has restarted still waits.**
+Without the hash [no safe fix is possible](bug-clients-13.md), and the SDK has nowhere to keep it: that would take a new setting. After 50 blocks the call ends with an `UnconfirmedError` that names the nonce.
 
-**Test.** `stuck_payment` fails without the fix, and `stuck_payment_by_nonce` has a node with only the second method. `hidden_mempool` is expected to fail.
+**Test.** `stuck_payment` fails without the fix, and `stuck_payment_by_nonce` has a node with only the second method. `remembered_payment` fails without the lookup by hash. In `remembered_and_cancelled`,
+one of two nodes holds a replacement, and nothing is signed again. `hidden_mempool` retries with a new `Trestle`, and is expected to fail.
 
 **Cost.** Two requests for each block that a call is held up beyond ten. The retry's own transaction reverts if the earlier one
 pays the order.

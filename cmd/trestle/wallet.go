@@ -9,6 +9,7 @@ import (
 	"io"
 	"io/fs"
 	"os"
+	"path/filepath"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -59,6 +60,9 @@ func walletCommand(command *cobra.Command, run func(context.Context, *wallet, []
 		}
 		if err != nil {
 			return usageError(err)
+		}
+		if cache, err := os.UserCacheDir(); err == nil {
+			w.file.SentDir = filepath.Join(cache, "trestle", "sent")
 		}
 		if w.Client, err = client.Open(w.file.Config); err != nil {
 			return usageError(err)

@@ -154,6 +154,11 @@ func TestTheSDKGetsPastTheStuckTransactionOfAnEarlierRun(t *testing.T) {
 	})
 }
 
+func TestTheSDKFindsItsOwnStuckTransactionInAHiddenMempool(t *testing.T) {
+	w := start(t, network.Options{Shape: withAPI()})
+	w.playScenes(sdkScenes, []string{"remembered payment", "remembered and cancelled"})
+}
+
 func TestTheSDKSpeedsUpAStuckBatchWithinTheNodesFeeCap(t *testing.T) {
 	w := start(t, network.Options{Shape: withAPI()})
 	w.playScene(t, sdkScenes, "stuck batch under a fee cap")

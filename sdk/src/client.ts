@@ -1,4 +1,4 @@
-import { type Address, type Chain, type Client, createClient, defineChain, type Transport } from 'viem'
+import { type Address, type Chain, type Client, createClient, defineChain, type Hash, type Transport } from 'viem'
 import { type Api, createApi } from './api.ts'
 import { RefusedError } from './errors.ts'
 import { repeatingTornReads } from './torn.ts'
@@ -30,6 +30,8 @@ export type Ledger = End & {
   name: string
   node: Client<Transport, Chain, undefined>
   maxFee: bigint
+  /** The hashes of the transactions that may still be pending, with their nonces. A node that hides its mempool still gives those. */
+  signed: Map<Address, Map<Hash, number>>
   /** Runs tasks one at a time, so that two payments never choose the same nonce. */
   inTurn<T>(task: () => Promise<T>): Promise<T>
 }
@@ -74,6 +76,7 @@ function openLedger(defaultName: string, end: End, transport: Transport, maxFee:
     ...end,
     name,
     maxFee,
+    signed: new Map(),
     node: createClient({ chain, transport: repeatingTornReads(transport, end.chain_id), ccipRead: false, cacheTime: 0 }),
     inTurn(task) {
       const result = last.then(task, task)

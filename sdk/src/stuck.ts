@@ -7,6 +7,7 @@ import {
   keccak256,
   type LocalAccount,
   pad,
+  parseTransaction,
   type RpcTransaction,
   recoverAddress,
   serializeTransaction,
@@ -31,6 +32,9 @@ const poolTimeout = 5000
 export const offersEnough = (offer: Fees, market: Fees): boolean =>
   offer.maxFeePerGas >= market.maxFeePerGas && offer.maxPriorityFeePerGas >= market.maxPriorityFeePerGas
 
+export const isOverFeeCap = (error: unknown) => /exceeds the configured cap|fee cap exceeded/i.test(String(error))
+export const isUnderpriced = (error: unknown) => /underpriced|fee too low|less than block base fee/i.test(String(error))
+
 type Node = Pick<ReturnType<Transport>, 'request'>
 
 /** The nodes that a `fallback` transport lists, or else the transport's one. */
@@ -39,12 +43,41 @@ function nodesOf(node: Node, value?: Record<string, unknown>): Node[] {
   return listed?.flatMap((each) => nodesOf(each, each.value)) ?? [node]
 }
 
+/** Sends a transaction, and remembers its hash unless its fees are refused. The nonces below `included` are forgotten. */
+export async function broadcast(ledger: Ledger, account: Address, included: number, serializedTransaction: Hex): Promise<void> {
+  const [signed, hash] = [ledger.signed.get(account) ?? new Map<Hash, number>(), keccak256(serializedTransaction)]
+  for (const [old, nonce] of signed) if (nonce < included) signed.delete(old)
+  ledger.signed.set(account, signed.set(hash, parseTransaction(serializedTransaction).nonce ?? 0))
+  await sendRawTransaction(ledger.node, { serializedTransaction }).catch((error) => {
+    if (isOverFeeCap(error) || isUnderpriced(error)) signed.delete(hash)
+    throw error
+  })
+}
+
+/**
+ * Asks by hash for what this client has signed with a nonce, and returns what every node that answers still has.
+ *
+ * SECURITY: a node that lacks it may hold a wallet's replacement, which cannot be seen.
+ */
+async function stillPooled({ node, signed }: Ledger, account: Address, nonce: number): Promise<RpcTransaction[]> {
+  const hashes = [...(signed.get(account) ?? [])].flatMap(([hash, its]) => (its === nonce ? [hash] : []))
+  const askAll = async (hash: Hash) => {
+    const ask = ({ request }: Node) => request({ method: 'eth_getTransactionByHash', params: [hash] })
+    const answers = await Promise.all(
+      nodesOf(node, node.transport).map((each) => withTimeout(() => ask(each), { timeout: poolTimeout }).catch(() => [])),
+    )
+    return answers.includes(null) ? [] : (answers.flat() as RpcTransaction[])
+  }
+  return (await Promise.all(hashes.map(askAll))).flat()
+}
+
 /**
  * Returns the best offer that the nodes hold for a nonce, or nothing if they hold different calls.
  *
  * SECURITY: a node may still hold a call that the account has cancelled. A higher fee for it would replace what took its place.
  */
-async function pooledAt({ node }: Ledger, account: Address, nonce: number): Promise<RpcTransaction | undefined> {
+async function pooledAt(ledger: Ledger, account: Address, nonce: number): Promise<RpcTransaction | undefined> {
+  const { node } = ledger
   const read = async ({ request }: Node) => {
     const { pending, queued } = await request<{ Method: string; Parameters: [Address]; ReturnType: Content }>({
       method: 'txpool_contentFrom',
@@ -63,7 +96,7 @@ async function pooledAt({ node }: Ledger, account: Address, nonce: number): Prom
   const answers = nodesOf(node, node.transport).flatMap((each) =>
     [read, readByNonce].map((ask) => withTimeout(() => ask(each), { timeout: poolTimeout }).catch(() => [])),
   )
-  const held = (await Promise.all(answers)).flat()
+  const held = (await Promise.all([...answers, stillPooled(ledger, account, nonce)])).flat()
   if (new Set(held.map(({ to, value, input }) => `${to} ${value} ${input}`.toLowerCase())).size > 1) return undefined
   return held.sort((a, b) => Number(b.maxFeePerGas) - Number(a.maxFeePerGas))[0]
 }
@@ -81,7 +114,8 @@ function isIdempotent({ bridge, token }: Ledger, to: Address, input: Hex): boole
 }
 
 /**
- * Sends the call that holds a nonce again, at the fees that the ledger now asks. It needs a node that shows its mempool.
+ * Sends the call that holds a nonce again, at the fees that the ledger now asks. It needs a node that shows its mempool, or
+ * a transaction that this client has signed.
  * Another program's transaction is left alone: that program would see its hash vanish, and might pay again.
  * If the transaction is one of `own`, its replacement is added to them.
  */
@@ -110,5 +144,5 @@ export async function speedUp(ledger: Ledger, account: LocalAccount, nonce: numb
   if (fees.maxFeePerGas > ledger.maxFee) return
   const serializedTransaction = await account.signTransaction({ ...call, ...fees })
   if (own.includes(keccak256(serializeTransaction(old, signature)))) own.push(keccak256(serializedTransaction))
-  await sendRawTransaction(ledger.node, { serializedTransaction })
+  await broadcast(ledger, account.address, nonce, serializedTransaction)
 }

@@ -21,7 +21,6 @@ import {
   getTransaction,
   getTransactionCount,
   getTransactionReceipt,
-  sendRawTransaction,
   sendTransaction,
 } from 'viem/actions'
 import { parseAccount } from 'viem/utils'
@@ -30,7 +29,7 @@ import { FailingAuthorizationError, RefusedError, UnconfirmedError } from './err
 import { dollarAbi, minterAbi, referencesAbi, vaultAbi } from './generated/abi.ts'
 import { checkChain, ifCurrent, kindOf } from './ledger.ts'
 import { sleep } from './sleep.ts'
-import { type Fees, offersEnough, speedUp } from './stuck.ts'
+import { broadcast, type Fees, isOverFeeCap, isUnderpriced, offersEnough, speedUp } from './stuck.ts'
 
 /** A transaction that is still pending after this many blocks gets a fee bump. */
 const feeBumpBlocks = 3n
@@ -151,8 +150,6 @@ export async function checkAtHead({ node }: Ledger, check: (head: Head) => Promi
   }
 }
 
-const isOverFeeCap = (error: unknown) => /exceeds the configured cap|fee cap exceeded/i.test(String(error))
-
 /** Other programs and earlier runs may use the same account, so each nonce comes from the node's mempool. */
 function submitWithKey(trestle: Trestle, ledger: Ledger, account: LocalAccount, call: IdempotentCall, sent: Attempts): Submit {
   const { address } = account
@@ -217,10 +214,10 @@ function submitWithKey(trestle: Trestle, ledger: Ledger, account: LocalAccount, 
         sent.hashes.push(hash)
         byNonce.set(nonce, new Set(byNonce.get(nonce)).add(hash))
       }
-      await sendRawTransaction(ledger.node, { serializedTransaction }).catch((error) => {
+      await broadcast(ledger, address, included, serializedTransaction).catch((error) => {
         if (isOverFeeCap(error)) cuts++
         // Another process may hold the nonce. A node that merely fails is no reason to pay more.
-        else if (!outstanding && /underpriced|fee too low|less than block base fee/i.test(String(error))) bumps++
+        else if (!outstanding && isUnderpriced(error)) bumps++
         throw error
       })
       last = { nonce, block: head.number, fees }

@@ -192,6 +192,41 @@ async function retryBehind(reference: string, show: () => { signed?: Hex; shown?
   return send(stuck, { account, order, signal: AbortSignal.timeout(60_000) })
 }
 
+/**
+ * Leaves a payment in a mempool that shows a transaction only by its hash, raises the base fee a hundredfold, and sends the order
+ * again. `meanwhile` may change the two nodes' mempools, and returns the client for the retry: the first, or a new one.
+ */
+async function retryInHiding(reference: string, meanwhile: (first: Trestle, open: () => Trestle, pools: Hex[]) => Trestle) {
+  const [order, killed, renumber] = [deposit({ to, amount: '2', reference }), new AbortController(), countingTens()]
+  const real = config.ashgrove({})
+  const nonce = await node('ashgrove').getTransactionCount({ address: from })
+  const pools: Hex[] = []
+  const serve = (index: number) => async (call: Call) => {
+    const [{ method, params = [] }, held] = [call, pools[index]]
+    if (method === 'txpool_contentFrom' || method === 'eth_getTransactionBySenderAndNonce') assert.fail('no such method')
+    if (method === 'eth_sendRawTransaction') {
+      if (held && parseTransaction(params[0] as Hex).nonce === nonce) return real.request(call)
+      if (!held) pools.push(params[0] as Hex, params[0] as Hex)
+      killed.abort()
+      return zeroHash
+    }
+    if (method === 'eth_getTransactionByHash' && held && params[0] === keccak256(held)) {
+      const { to, data, gas = 0n, maxFeePerGas = 0n, maxPriorityFeePerGas = 0n, r, s, yParity = 0 } = parseTransaction(held)
+      const fees = { gas: toHex(gas), maxFeePerGas: toHex(maxFeePerGas), maxPriorityFeePerGas: toHex(maxPriorityFeePerGas) }
+      return { type: '0x2', to, input: data, value: '0x0', ...fees, r, s, yParity: toHex(yParity) }
+    }
+    if (method === 'eth_getTransactionCount' && params[1] === 'pending' && held) return toHex(nonce + 1)
+    const result = await renumber(call, (call) => real.request(call))
+    if (method !== 'eth_getBlockByNumber') return result
+    return { ...Object(result), baseFeePerGas: toHex(parseGwei(held ? '100' : '1')) }
+  }
+  const nodes = [0, 1].map((index) => custom({ request: serve(index) }, { retryCount: 0 }))
+  const open = () => createTrestle({ ...config, ashgrove: fallback(nodes, { retryCount: 0 }) })
+  const first = open()
+  await assert.rejects(send(first, { account, order, signal: killed.signal }), UnconfirmedError)
+  return send(meanwhile(first, open, pools), { account, order, signal: AbortSignal.timeout(60_000) })
+}
+
 /** A smart account whose library takes every call, and never carries one out. */
 function idleAccount(onCall: () => void): ContractAccount {
   const sendTransaction = async () => {
@@ -750,7 +785,24 @@ await play({
   },
 
   async 'hidden mempool'() {
-    await retryBehind('left unseen', () => assert.fail('the method txpool_contentFrom does not exist'))
+    await retryInHiding('left unseen', (_, open) => open())
+  },
+
+  async 'remembered payment'() {
+    const spent = await spending(from)
+    await retryInHiding('remembered', (first) => first)
+    assert.equal(await spent(), 2)
+  },
+
+  // A wallet has replaced the payment, which the first node still holds.
+  async 'remembered and cancelled'() {
+    const nonce = await node('ashgrove').getTransactionCount({ address: from })
+    const retry = retryInHiding('remembered and cancelled', (first, _, pools) => {
+      pools[1] = '0x02'
+      return first
+    })
+    await assert.rejects(retry, /behind the stuck transaction/)
+    assert.equal(await node('ashgrove').getTransactionCount({ address: from }), nonce)
   },
 
   async 'own address'() {
