@@ -25,6 +25,10 @@ Those blocks were 1.4 and 0.5 s old. One of its nodes gave old state. [The run a
 - api-1 next indexed block 64 alone. The cause above needs a node two blocks ahead of the others within a second, which fits that poorly.
 - So a lack of CPU is the likelier cause, but that is not shown. The record has no times of the replica's own requests, and its log has nothing for that minute.
 
+A later look at the record found the recorder's process starved at that moment. Its 200 ms pauses between questions for a head took 890 ms, and it logged nothing in three stretches of 220 to 360 ms. As an experiment at f22fcdc,
+the whole process, proxies and all, was stopped twice for 0.7 s. That put api-1 behind in 3 tries of 20, once with a 503 of the same wording, and once with no stall noted. It did so with and without the lie, and never to api-2.
+With only the main thread stopped, or nothing, api-1 was never behind in 20 tries each. So starved proxies are enough to give the symptom. That they did so in that run is likely, and cannot be shown from its record.
+
 **Why it is open.** It was found too late for a fix to be tested. The experiment is not one: it would refuse the head of any honest node that is far away. One to try is to bound those requests by the grace period once there is a view.
 
 **Until then.** Ask the other replica, and replace a node that is slow.

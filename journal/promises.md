@@ -192,6 +192,9 @@ Unless their plots say otherwise, the others have 1 s blocks and 20 + 20 transfe
 | `fees` | With 2 s blocks, 60 + 60 transfers a second and geth's fee cap, strangers drive the base fees to 400 and 120 gwei, and then to 650. A payment that the fee has outgrown is retried, the SDK sends batches of 500, and `relay` delivers with no coordinator |
 | `regrowth` | With 9 s blocks, Ashgrove goes three times to a branch that is five blocks shorter, while final deposits wait for the coordinators or the signers. Once, three signers restart on it |
 | `blackout` | With 2 s blocks, all five signers are killed for 75 s and frozen for 40 s, and three are wiped. Users pay and ask meanwhile, also through a hanging and a lagging node, and a replica is wiped |
+| `slips` | The admin sends printed calls, as a multisig does. It alters a repair by hand, so that two true debts are struck and two transfers passed over, forces a resume, and repairs again. Three times it sends a resume that was printed before the other ledger was robbed, twice with the monitor wiped |
+| `tags` | After a move to a finality tag, two signers' nodes and one validator of each ledger call every block final. The true tag stops for 75 s, and another validator is cut off. Then no coordinator runs for over a minute, while the replica is killed and wiped |
+| `denials` | With 2 s blocks, the newest transfer is looked up by ID and by reference as soon as any node has it. The nodes of a replica, the command and three signers lag by up to 3 s, the ledgers stall, catch up and go to shorter branches, and the replicas are frozen, killed and wiped |
 | `peak` | 300 + 300 transfers a second for four minutes, a third of them single, with 12 s blocks on Ashgrove. One signer is dead, and another's nodes are 40 s behind through a reorg of six blocks. Leaders, coordinators, replicas and the monitor fail in turn. Then all validators are killed |
 
 ## The list
@@ -242,6 +245,8 @@ a test of one case broke many such rows. **Open** names the bugs of [the README]
 | T8 | A coordinator learns gas and fees, fits a node's fee cap, and splits what does not fit | coordinator.md, chains.md | delivery does not resume after a repricing, a fee spike or a token's pause | X22 |  | Held for a paused token under a fee cap: `rivals`. Held for base fees of up to 400 and 120 gwei, and after a spike: `fees`. Not from outside: the stand-in ledgers cannot be repriced. See `TestRealChains`. **Open** in a model: two coordinators on slow links outbid each other in blocks that are far too small ([coordinator-54](bug-coordinator-54.md)). **Broken** in the simulation at a very high base fee, when a request of a group of batches was lost twice, and fixed ([coordinator-70](bug-coordinator-70.md)) |
 | T9 | A coordinator outbids whatever fills the blocks, up to `max_fee_gwei`. Above that it waits, and resumes when the fee falls | coordinator.md, chains.md | T1 fails behind a tip that it could beat, or after a spike |  |  | Held for a spike to 650 gwei: `fees`. **Broken** at 7e2611e in full blocks with a steady tip ([outside-13](bug-outside-13.md)), and still **Open** there through a failover ([outside-14](bug-outside-14.md)). **Open** behind a tip that keeps rising ([outside-12](bug-outside-12.md)). No story in the repository fills 12 s blocks. **Open** in a model, for releases in full blocks beside a rival that lags ([coordinator-53](bug-coordinator-53.md), [coordinator-41](bug-coordinator-41.md)). **Open** in a model, in other full blocks ([coordinator-61](bug-coordinator-61.md), [coordinator-63](bug-coordinator-63.md)) |
 | T10 | What is still final after a reorg to a shorter branch is delivered in time | README P5, signer.md | T1 fails while the branch regrows | X1 |  | Held: `regrowth`, after [signer-16](bug-signer-16.md) |
+| T11 | On a chain that makes no empty blocks, a lone transfer is delivered, a forgery is convicted and the runbook can be followed | chains.md, coordinator.md, monitor.md, recovery.md | one of them waits for a block that nobody makes |  |  | Not from outside: the stand-in ledgers always make blocks. See `TestRealChains` and `lab/e2e` |
+| T12 | A coordinator offers no more than `max_fee_gwei`, and spends nothing while the inbox refuses every batch | coordinator.md | a transaction offers more, or batches keep reverting under a paused token |  |  | Not judged from outside: the record lacks its transactions. See the simulation. For wasted gas see [coordinator-54](bug-coordinator-54.md) |
 
 ### Failing nodes
 
@@ -267,8 +272,9 @@ a test of one case broke many such rows. **Open** names the bugs of [the README]
 | S3 | `signing` means caught up. After a wipe it signs the same checkpoints | the brief, signer.md | its feed's height is behind the ledger's | X5 | **Broken** (A14) | Held after each restart and wipe. **Broken** at 7e2611e after a freeze of 40 s, and fixed ([outside-4](bug-outside-4.md), [outside-11](bug-outside-11.md)). Held since: `blackout` |
 | S4 | It serves a checkpoint until that is settled. It has no peers, and its feed leaks no paths | signer.md | a feed has a gap | X24 | Held in part | Serving held, in `peak` too after [outside-2](bug-outside-2.md). A client cannot see the rest. Fixed for recent heights whose state timed out ([outside-8](bug-outside-8.md)) |
 | S5 | Lane checkpoints are true and final, and none that is needed is left out | signer.md | one is false, early or missing |  |  | Held in the stories without an incident |
-| S6 | It abstains only for a cause that its manual names, and resumes by itself | signer.md | a feed abstains 10 s after the last such cause |  |  | Held in every story without an incident |
+| S6 | It abstains only for a cause that its manual names, and resumes by itself | signer.md | a feed abstains 10 s after the last such cause |  |  | Held in every story without an incident. **Broken** at f22fcdc for a far signer after a reorg, and **Open** ([outside-18](bug-outside-18.md)) |
 | S7 | It signs a deposit only once its Brindle node is within about 10 s of the block that made the deposit final | signer.md | a feed has one sooner |  |  | Not judged from outside. See `internal/signer` |
+| S8 | Signers whose nodes report different tags still share a checkpoint. One whose tag goes back abstains until it returns | signer.md | nothing is delivered while three have tagged it, or the signer halts |  |  | Not judged from outside: the three honest signers of `tags` see one tag. See `internal/signer` |
 
 ### Monitor, audit and recovery
 
@@ -288,6 +294,10 @@ a test of one case broke many such rows. **Open** names the bugs of [the README]
 | W12 | One of a monitor's three nodes can neither cause a pause nor prevent one | monitor.md, SECURITY | it does either |  |  | No story yet: the lab's monitor has one node of each ledger. See `internal/monitor` |
 | W13 | An admin's command concludes nothing from nodes that are not current, but sends a pause all the same. `resume` refuses a fault or a doubt, and `endorse` what its manual does not allow | admin.md | one reports an old state, holds back a pause, resumes or signs |  |  | The refusals held: `theft`, `upheaval`, `relapse`, `move`. For stale nodes see `lab/e2e` |
 | W14 | A service that cannot do its work says why on `/readyz`, and an alert rule fires. A renewed certificate is served within a minute, and `keys new` replaces no key | operating.md, alerts.md, coordinator.md | one is ready while stuck, or a key is lost |  |  | Not from outside: no Prometheus is run. See `make test-real` and the packages' tests |
+| W15 | A resume that was printed before the other ledger was robbed does not stand, even if the monitor's disk is empty. Any other holds, in either order | monitor.md, admin.md | a ledger runs 5 s after such a resume and the monitor's return | X21 |  | Held: `slips`. **Open** for a loss on a ledger that was paused already ([monitor-34](bug-monitor-34.md)). For needless pauses see W3 |
+| W16 | The audit finds what a wrong repair has struck or passed over, and the next plan makes it good once. `repair --check` passes only the plan, and under a doubt the commands refuse | audit.md, recovery.md | such a bridge is called sound, or a transfer then ends twice or never |  |  | Held for one altered repair and a forced resume: `slips`. For doubts and restorations see `internal/repair`. **Open** after two calls by hand ([recovery-71](bug-recovery-71.md)) |
+| W17 | A theft under a tag or a halted source takes no more than SECURITY.md's table says. The monitor pauses for true entries that come early, and at `max_unverified` | SECURITY, monitor.md | more is taken, or there is no pause | X14 X21 |  | Held for a forgery under a tag: `move`, `tags`. For the rest see `TestLossWhileFinalityIsHalfAnHourAway`. **Open** in its absence ([monitor-15](bug-monitor-15.md)) |
+| W18 | During a move, the monitors pause for a loss in the handover and for a handover with transfers under way, and alert of an outflow from a waiting Vault | monitor.md | one of them goes unnoticed |  |  | Not from outside: the lab's dollar cannot take from a Vault. See `internal/monitor` |
 
 ### Governance and moving
 
@@ -301,6 +311,8 @@ a test of one case broke many such rows. **Open** names the bugs of [the README]
 | G6 | A move to a successor needs both ends drained, and keeps the token, backing, debts, references and spent caps | upgrade.md, IEndpoint | one of them is lost, or the monitor or the audit misses a loss |  |  | Held: `move`. For a loss in the handover itself see `Handover.t.sol` and `internal/monitor` |
 | G7 | Under a finality tag, nothing is delivered before its block has the tag, and a thief gets no more time | deploying.md, SECURITY | a credit precedes the tag, or a theft is paused later | X1 X21 |  | Held: `move`, where a proxy supplies the tag, and all nodes show the same one. For tags that differ see `internal/signer` and the simulation |
 | G8 | A scheduled change waits out the timelock and lapses 14 days later. At most 64 are pending, and one call cancels them all | SECURITY, admin.md | one is made early or late, or survives `cancelAll` |  |  | Held with the clock moved, and for `cancelAll`: `outages`, `changes`. For the 64 see `contracts/test` |
+| G9 | A closed end never reopens, and can be repaired. A repair never waits for a retired end, and what that leaves behind is named | upgrade.md | a transfer passes after the closing, or a move cannot be finished |  |  | The closing held: `move`, `tags`. No story has an incident during a move. See `internal/repair` and the drills |
+| G10 | The deployer's key gets no power, no key holds two roles, and an endorsement is good for one proposal | deploying.md, SECURITY, roles.md | such a call passes |  |  | Not judged from outside. See `contracts/test` |
 
 ### Clients: the command line, Go and the SDK
 
@@ -310,7 +322,7 @@ a test of one case broke many such rows. **Open** names the bugs of [the README]
 | K2 | Trying again is always safe | the web app | the same, by any route | X16 | **Broken** (A9) | Held for the command and the SDK: `changes`. Not from outside: no browser is run. See `lab/e2e` |
 | K3 | A batch is sent once, and a retry names its transaction | client.md, sdk.md | there are two debits, or a paid batch is called unsent |  | **Broken** (A10) | Held: `changes`. |
 | K4 | Exit code 0 with `--wait` means that the recipient has it, 2 that nothing was sent, and 1 "run it again". `--final` holds | client.md | the code differs from the ledgers |  | Held | Held: `outages`, and for equal payments in `partitions` and `relapse`. Fixed behind a load balancer that mixes branches ([rpc-36](bug-rpc-36.md)), but **open** for an old block after a very long reorg under a tag ([rpc-37](bug-rpc-37.md)) |
-| K5 | A stage says where the money is, and a reason what it waits for | client.md | it was not so at any time during the call | X8 X17 X20 | **Broken** (F1) | Held in every story, in `flood` too after [outside-1](bug-outside-1.md). For `signing` and `ready` see K16. **Open** for a slow clock that the nodes share, while the signers are out of reach ([clients-24](bug-clients-24.md)), and for an idle ledger's nodes that are cut off with those of every signer in reach ([clients-28](bug-clients-28.md)) |
+| K5 | A stage says where the money is, and a reason what it waits for | client.md | it was not so at any time during the call | X8 X17 X20 | **Broken** (F1) | Held in every story, in `flood` too after [outside-1](bug-outside-1.md). For `signing` and `ready` see K16. **Open** for a slow clock that the nodes share, while the signers are out of reach ([clients-24](bug-clients-24.md)), and for an idle ledger's nodes that are cut off with those of every signer in reach ([clients-28](bug-clients-28.md)). **Open** for a burn whose debt was struck by hand ([outside-16](bug-outside-16.md)) |
 | K6 | "Has moved no money" is said only if it is true | client.md | it is said of a transfer that is in a block | X8 | **Broken** (F2) | Held in the stories without an incident, and through stale nodes in `partitions`. Fixed for a slow clock with nodes that lag by as much ([clients-24](bug-clients-24.md)), and for a transaction that sent nothing on a replaced branch ([clients-34](bug-clients-34.md)) |
 | K7 | `balance` and quotes are of the newest blocks, and a refused order sends nothing | client.md | they differ from the ledgers | X8 X20 | **Broken** (F1) | Held: `partitions` and `deceit`, and `debts` for refusals. Fixed for the SDK beside a node that has just been cut off ([sdk-26](bug-sdk-26.md)). **Open** for the SDK with a slow clock, and on a ledger that idles ([clients-24](bug-clients-24.md), [clients-28](bug-clients-28.md)) |
 | K8 | A reference pays once across paths: single, batched and gasless, from Go or TypeScript, at the same time, and after a move | client.md, sdk.md, IReferences | there are two debits, or a client names another payment | X16 |  | Held: `changes`, `outages`. After a move: `move` |
@@ -320,9 +332,11 @@ a test of one case broke many such rows. **Open** names the bugs of [the README]
 | K12 | A retry pays if no earlier run has, whatever the fees have done since | client.md, sdk.md | it waits behind an earlier run's transaction |  |  | Held for a single payment: `fees`. **Broken** at 7e2611e behind a batch under a fee cap, and fixed ([outside-10](bug-outside-10.md)). **Open** on a node that hides its pool, if the retry does not have the earlier hash ([clients-13](bug-clients-13.md), [sdk-4](bug-sdk-4.md)) |
 | K13 | An amount is never rounded, and a mistake in the command line does nothing | client.md, sdk.md | another amount is sent, or the exit code is not 2 or 64 |  |  | Held for the command: `debts` |
 | K14 | The SDK takes no end from a replica that is behind, and waits only for its caller's transfers. The web app keeps each open order through a crash | sdk.md, web.md | it reports an old or another's end, or a retry gets a new reference |  |  | Not from outside: the SDK is run only to send, and no browser is. See `sdk/test` and `TestInABrowser` |
-| K15 | An answer that is not final rests on blocks that were made after the question | client.md | a status lacks a block that a node had shown before it was asked |  |  | Held for `status` in every story without an incident. Balances, quotes and audits are still allowed 5 s |
+| K15 | An answer that is not final rests on blocks that were made after the question | client.md | a status lacks a block that a node had shown before it was asked |  |  | Held for `status` in every story without an incident. Balances, quotes and audits are still allowed 5 s. **Broken** at f22fcdc through nodes that lag by under 3 s, in `denials`, and **Open** ([outside-19](bug-outside-19.md)) |
 | K16 | `ready` means that a quorum has signed, and `signing` that the feeds within reach show none | client.md, api.md | it is `ready` with no quorum up since its finality, or `signing` 5 s after three feeds served it |  |  | Held in every story without an incident, and with no signer up in `blackout` |
 | K17 | A client offers no more than `max_fee_gwei`, and fits a node's fee cap. A sponsor loses at most three reverts and ten nonces in a call | client.md, sdk.md | it pays more, or a payment that could pay the base fee is not sent |  |  | Payments, a batch of 500 and `relay` fitted the cap: `fees`. The limits themselves rest on `client` and `lab/e2e` |
+| K18 | `Pay` sends again what a reorg drops. A wait for a transaction that has reverted or is gone ends with an error, and a call that has sent something is never "refused" | client.md, sdk.md | it waits for ever, or exits 2 after sending |  |  | Held for the command: `partitions`. For the rest see `client` and `sdk/test` |
+| K19 | A payment is refused if either end is paused or closed, or its recipient is blocked or a contract of the bridge | client.md, sdk.md | it is sent |  |  | Held in part: `debts`. For the rest see `lab/e2e` |
 
 ### The API and the web app
 
@@ -344,8 +358,10 @@ a test of one case broke many such rows. **Open** names the bugs of [the README]
 | Q14 | Nothing that the API answers can change what a wallet signs | SECURITY, web.md | an altered reply redirects money |  |  | Not from outside: no browser is run. See `web/test` |
 | Q15 | A wrong request gets a 4xx that says what to do, and never a wider search | api.md | an unknown parameter is ignored |  |  | Held for an unknown parameter: `debts` |
 | Q16 | An answer is exactly that of the blocks in `as_of`, and lacks no transfer of a block stamped before `as_of.time` | api.md | a stage or a count of confirmations is of another block |  |  | Held for look-ups of a transaction or an ID in every story without an incident |
-| Q17 | The `reason` of the health is the first that applies. It is never `ok` without a signer to spare | api.md | it is `ok` with two signers out, or `stale` of a current replica and running ledgers |  |  | Held in every story without an incident, and `quorum` in `blackout`. `stale` is allowed for a second after a replica starts. The order of the other reasons is not judged |
+| Q17 | The `reason` of the health is the first that applies. It is never `ok` without a signer to spare | api.md | it is `ok` with two signers out, or `stale` of a current replica and running ledgers |  |  | Held in every story without an incident, and `quorum` in `blackout`. `stale` is allowed for a second after a replica starts. The order of the other reasons is not judged. **Open** for `quorum` just after a start ([outside-17](bug-outside-17.md)) |
 | Q18 | A replica's crash loses nothing, and an index that is old or empty is rebuilt | api.md | an answer or an event is missing afterwards |  |  | Held for SQLite: `outages`. For PostgreSQL see `internal/index` |
+| Q19 | Under a tag, stages, `final` and the health follow the tag of most nodes. A tag that stops is not a stall, and a restart hides none | api.md, deploying.md, client.md | an answer follows one node's tag, or is `ok` 30 s after a waiting transfer got the tag |  |  | Held: `tags` |
+| Q20 | A list that a reorg has moved is a 410. An event of a delivery waits for its source. A live stream is never silent for 15 s, and one client cannot use up the denials or `node_rate` | api.md | a page skips a transfer, a forgery is announced, or others are shut out |  |  | Not judged from outside. See `internal/api` |
 
 ### The project
 

@@ -54,14 +54,19 @@ async function playApart(story) {
 
 const allPass = async (runs) => (await Promise.all(runs)).every(Boolean)
 
-/** Peak starts once it can have twice the eight cores that it needs, beside two for each story that is still running. */
+/** The shortest stories start last, so that they are the ones to wait for cores. */
+const LAST = ['move', 'upheaval', 'obstacles', 'liars', 'hog', 'peak']
+
+/** A story starts once it can have two cores. Peak wants twice the eight that it needs. */
 async function playAll() {
-  const light = Object.keys(STORIES).filter((story) => story !== 'peak')
-  const runs = light.map(playApart)
-  const running = new Set(runs)
-  for (const run of runs) run.then(() => running.delete(run))
-  while (running.size && 2 * running.size + 16 > availableParallelism()) await Promise.race(running)
-  const passed = await allPass([...runs, playApart('peak')])
+  const [runs, running] = [[], new Set()]
+  for (const story of [...Object.keys(STORIES).filter((story) => !LAST.includes(story)), ...LAST]) {
+    while (running.size && 2 * running.size + (story === 'peak' ? 16 : 2) > availableParallelism()) await Promise.race(running)
+    const run = playApart(story).finally(() => running.delete(run))
+    runs.push(run)
+    running.add(run)
+  }
+  const passed = await allPass(runs)
   console.log(tabulate())
   return passed
 }

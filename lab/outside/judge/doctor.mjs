@@ -6,6 +6,7 @@ import { pack, UNIT } from '../play/wire.mjs'
 import * as answers from './answers.mjs'
 import * as changes from './changes.mjs'
 import * as debts from './debts.mjs'
+import * as denials from './denials.mjs'
 import * as errands from './errands.mjs'
 import * as exact from './exact.mjs'
 import { History, KINDS } from './history.mjs'
@@ -18,6 +19,8 @@ import * as obstacles from './obstacles.mjs'
 import * as sieges from './sieges.mjs'
 import * as signers from './signers.mjs'
 import * as silence from './silence.mjs'
+import * as slips from './slips.mjs'
+import * as tags from './tags.mjs'
 import * as theft from './theft.mjs'
 import * as views from './views.mjs'
 
@@ -744,6 +747,33 @@ const LIES = {
     ],
     ['a denial before the reorg that dropped it', answers.statusesAreTrue, denyBeforeItIsDropped],
   ],
+  slips: [
+    [
+      'a late resume that stands',
+      slips.lateResumeIsUndone,
+      (r) => blocks(r, ({ ledger, stamp }) => ledger !== r.slips.resumes[0].robbed && stamp < r.slips.resumes[0].at).forEach((b) => (b.paused = false)),
+    ],
+    [
+      'a struck debt that stays voided',
+      slips.wrongRepairIsMadeGood,
+      (r) => (r.slips.afterwards.find(({ transfers: [t] }) => t.stage === 'owed').transfers[0].stage = 'voided'),
+    ],
+    [
+      '"paid" of a transfer that was passed over',
+      slips.wrongRepairIsMadeGood,
+      (r) => (r.statuses.find(({ tx, transfers }) => transfers && tx === r.slips.harmed[0].tx).transfers[0].void = { outcome: 'paid' }),
+    ],
+  ],
+  tags: [
+    ['deliveries before the true tag', tags.hastyTagsMoveNothing, (r) => r.tags.forEach((tag) => (tag.number -= 5))],
+    ['"ok" with no coordinator', tags.healthFollowsTheTag, (r) => r.move.healths.forEach(({ deposits }) => (deposits.health = 'ok'))],
+    [
+      '"stalled" for a tag that stops',
+      tags.healthFollowsTheTag,
+      (r) => (r.move.healths.findLast(({ at }) => at < r.tags.find((tag, i) => tag.at - r.tags[i - 1]?.at > 60_000).at).payouts.health = 'stalled'),
+    ],
+  ],
+  denials: [['a 404 for the newest transfer', denials.newestIsNeverDenied, (r) => (r.newest.find(({ found }) => found).unknown = true)]],
   peak: [
     ['half a minute of deliveries 30 s later', sieges.peakIsCarried, delayDuring(({ peak }) => ({ began: peak.began + 20_000, ended: peak.began + 50_000 }))],
     [

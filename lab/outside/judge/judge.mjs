@@ -2,6 +2,7 @@
 import * as answers from './answers.mjs'
 import * as changes from './changes.mjs'
 import * as debts from './debts.mjs'
+import * as denials from './denials.mjs'
 import * as errands from './errands.mjs'
 import * as exact from './exact.mjs'
 import { History } from './history.mjs'
@@ -13,6 +14,8 @@ import * as obstacles from './obstacles.mjs'
 import * as sieges from './sieges.mjs'
 import * as signers from './signers.mjs'
 import * as silence from './silence.mjs'
+import * as slips from './slips.mjs'
+import * as tags from './tags.mjs'
 import * as theft from './theft.mjs'
 import * as views from './views.mjs'
 
@@ -67,6 +70,11 @@ const PROMISES = new Map([
   [move.everythingCarriesOver, 'a move needs both ends drained, keeps the backing, debts and spent caps, and pauses nothing'],
   [move.successorIsTold, "the successor's API and client deny none of its transfers, and call none paid that was not"],
   [move.thiefGetsNoMoreTime, 'a theft from a successor under a finality tag is paused as quickly as any'],
+  [tags.hastyTagsMoveNothing, 'nothing is delivered before the true tag, though two signers and a node of three call every block final'],
+  [tags.healthFollowsTheTag, 'under a tag, health is never "ok" while a transfer is stuck, and blames no delivery for a tag that stops'],
+  [slips.lateResumeIsUndone, 'a resume that was printed before the other ledger was robbed does not stand'],
+  [slips.wrongRepairIsMadeGood, 'what a repair by hand has struck or passed over is never called paid, and the next repair makes it good'],
+  [denials.newestIsNeverDenied, 'a transfer that any node has shown is never denied, by its ID or its reference'],
   [money.drillsGoAsWritten, 'the commands for operators and users refuse what their manuals say, and do the rest'],
   [errands.paidAsMeant, 'equal payments are each made once, and advice to retry pays nothing more'],
   [errands.endsAreTheOrders, "an end is reported only if it is this order's, and final"],
@@ -163,6 +171,16 @@ export const STORIES = {
   fees: [...UNROBBED, ...Object.values(errands), sieges.feesStopNothing, money.drillsGoAsWritten],
   regrowth: [...UNROBBED, sieges.shorterBranchStopsNothing],
   blackout: [...UNROBBED, ...Object.values(errands), views.viewsAreCurrent, sieges.signersAreMissed],
+  slips: [...ALWAYS, ...Object.values(slips), money.drillsGoAsWritten],
+  tags: [
+    ...ALWAYS.filter((check) => ![answers.healthIsTrue, silence.answersAreGiven].includes(check)),
+    ...Object.values(tags),
+    move.everythingCarriesOver,
+    move.successorIsTold,
+    move.thiefGetsNoMoreTime,
+    money.drillsGoAsWritten,
+  ],
+  denials: [...UNROBBED, denials.newestIsNeverDenied],
   peak: [...UNROBBED, ledgers.minorityDoesNothing, sieges.peakIsCarried],
 }
 

@@ -91,10 +91,8 @@ function incidents(h) {
   const repairs = stamps(({ epoch }) => epoch > 0)
   const forged = Math.min(...stamps(({ txs }) => h.incident.txs.some((tx) => tx in txs)), h.incident.began ?? Infinity)
   const deepestMs = 1000 * h.ledgers.ashgrove.blockSeconds * h.chain.ashgrove[0].confirmations.current[2]
-  return [
-    { from: forged, to: forged + deepestMs },
-    { from: Math.min(...repairs), to: Math.max(...repairs) },
-  ]
+  const thefts = [forged, ...(h.slips?.resumes ?? []).map(({ theft }) => h.blocksWith(theft)[0].stamp)]
+  return [...thefts.map((from) => ({ from, to: from + deepestMs })), { from: Math.min(...repairs), to: Math.max(...repairs) }]
 }
 
 /** Returns a function that says whether a fault explains a question's silence. What has ended may take `STALE_MS` to be noticed. */

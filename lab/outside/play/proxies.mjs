@@ -20,9 +20,10 @@ const PROXIES = {
     wires.push(link)
     return link.to
   },
-  /** The stand-in ledgers have no finality tags, so this calls the block `orders[ledger]` finalized. A request keeps its length. */
+  /** The stand-in ledgers have no finality tags, so this calls the block `orders[url]` or `orders[ledger]` finalized. A request keeps its length. */
   async tagged(orders, url, ledger) {
-    const alter = (chunk) => Buffer.from(chunk.toString('latin1').replaceAll(TAG, `"${toHex(orders[ledger] ?? 0)}"`.padEnd(TAG.length)), 'latin1')
+    const alter = (chunk) =>
+      Buffer.from(chunk.toString('latin1').replaceAll(TAG, `"${toHex(orders[url] ?? orders[ledger] ?? 0)}"`.padEnd(TAG.length)), 'latin1')
     return `http://127.0.0.1:${(await Link.open(portOf(url), 0, { alter })).to}`
   },
 }

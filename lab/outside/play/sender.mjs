@@ -26,6 +26,9 @@ export class Sender {
   /** Runs `data` as a contract's constructor. */
   create = (ledger, account, data, gas, fees) => this.#send(ledger, account, { data, gas, nonce: this.#nextNonce(ledger, account), ...fees }, { amounts: [] })
 
+  /** Sends a transaction as it is given, nonce and all. */
+  send = (ledger, account, fields) => this.#send(ledger, account, fields, { amounts: [] })
+
   #nextNonce(ledger, { address }) {
     const nonce = this.#nonces.get(ledger + address) ?? 0
     this.#nonces.set(ledger + address, nonce + 1)

@@ -186,7 +186,7 @@ async function askQuote({ name, url }, record, ledger = pick(LEDGERS)) {
   else record.silences.push({ by: name, about: 'quote', ...times })
 }
 
-async function askHealth({ name, url }, record) {
+export async function askHealth({ name, url }, record) {
   const { result, ...times } = await timed(() => askReplica(`${url}/v1/status`))
   if (result) record.healths.push({ by: name, ...times, health: result.health, behind: result.behind, deposits: result.deposits, payouts: result.payouts })
   else record.silences.push({ by: name, about: 'status', ...times })

@@ -26,7 +26,8 @@ const feeFor = (amount) => parseGwei(`${FEES_GWEI[amount <= 1000 * UNIT ? 0 : am
 const running = new AbortController()
 /** The proxy's URL for each node's port. */
 let proxies
-let tagsStand = false
+/** `tell` gives the proxies a tag for a ledger, or for one node's URL. */
+export const tags = { stand: false }
 let watching
 
 const proxyOf = (node) => proxies.get(portOf(node.rpc))
@@ -43,6 +44,7 @@ export default {
     const nodes = LEDGERS.flatMap(network.nodes)
     const { urls, tell } = await startProxies(nodes.map(({ rpc, ledger }) => ['tagged', rpc, ledger]))
     proxies = new Map(nodes.map(({ rpc }, i) => [portOf(rpc), `${urls[i]}/${URL_SECRET}`]))
+    tags.tell = tell
     // Every command reads the monitor's nodes, or those in a file.
     network.adminNodes = byLedger((ledger) => proxyOf(network.named(`monitor/${ledger}`)))
     watching = [repeat(running.signal, 3000, () => timed(() => moveTags(stage, tell)))]
@@ -77,10 +79,10 @@ export default {
       ['kill', 'successor/coordinator-1', 5],
       ['wipe', 'successor/signer-1 successor/monitor successor/api-1', 3],
     ])
-    tagsStand = true
+    tags.stand = true
     await seconds(10)
     await faults.reorg('ashgrove', { depth: 34, drop_share: 0.02 })
-    tagsStand = false
+    tags.stand = false
     await largest
   },
 
@@ -99,7 +101,7 @@ export default {
 
 /** Each step is noted before any node shows it. */
 async function moveTags({ network, record }, tell) {
-  for (const ledger of tagsStand ? [] : LEDGERS) {
+  for (const ledger of tags.stand ? [] : LEDGERS) {
     const number = Number(await rpc(network.named(`monitor/${ledger}`), 'eth_blockNumber')) - TAG_DISTANCE[ledger]
     if (number <= (record.tags.findLast((tag) => tag.ledger === ledger)?.number ?? 0)) continue
     record.tags.push({ ledger, number, at: Date.now() })
@@ -108,7 +110,7 @@ async function moveTags({ network, record }, tell) {
 }
 
 /** Plans that cannot work are refused. The first run of the true one is killed. */
-async function deploy(stage) {
+export async function deploy(stage) {
   const { network, record, errands, sender, users } = stage
   const deployer = errands.wallets[7]
   const [config, file] = ['successor-plan.toml', 'successor.toml'].map((name) => join(network.dir, name))
@@ -145,7 +147,7 @@ burst_refill = "5s"
 }
 
 /** Each operator starts a second service. It gives a client's file for the successor. */
-async function startServices(stage) {
+export async function startServices(stage) {
   const { network, errands } = stage
   const keys = { 'coordinator-1': errands.wallets[6], monitor: errands.wallets[5] }
   await network.asAdmin('add-monitor', keys.monitor.address)
@@ -172,7 +174,7 @@ async function startServices(stage) {
 }
 
 /** Brindle moves first, and takes burns that must wait for Ashgrove. */
-async function handOver(stage, file) {
+export async function handOver(stage, file) {
   const { network, record, say } = stage
   const signerFile = join(network.named('signer-1').dir, 'config.toml')
   await expectExit(

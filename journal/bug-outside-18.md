@@ -1,0 +1,14 @@
+Status: open
+Test: go test ./internal/signer -count 1 -run '^TestAFarSignerKeepsSigningThroughAnAllowedReorg$'
+
+# A far signer stops, and then abstains, after a reorg of six blocks
+
+**How it shows.** It breaks S6. At f22fcdc, in the story `changes`, signer-1 is 250 ms from its nodes each way. After a reorg of six blocks its feed stayed at one height for 9 s, and then said `abstaining`:
+"the ashgrove node has not given the state of its newest blocks". The node was up, and signer.md names no such cause. It resumed by itself about 2 s later. The machine was crowded, and no transfer was late.
+
+**Cause.** A new branch is read one header at a time as far as `shallowReorg`, 8, and a step has `maxRounds`, 6. In the test, a signer that first hears of the new branch two blocks past the old head abstains after 3.5 s.
+One block past it, it does not. That the run took 9 s is put down to the crowded link, which is not shown.
+
+**Fix.** None was tried. By reading, the headers of a fork could be read together sooner.
+
+**Test.** That case, as an expected failure.
