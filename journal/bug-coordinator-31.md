@@ -20,6 +20,22 @@ send behind a batch that a cap stops, and drop the spacing of [coordinator-23](b
 Without the spacing the burst's fell from 42 s to 22 s, but was 32 s over six minutes, and coordinator-23 needs that spacing. None was kept. Peak beside both larger lanes needs a batch in nearly every block.
 Against the full blocks at 1 s, spacing batches by an eighth or a half of a block, instead of a quarter, left waits of 71 s and 74 s.
 
+A third attempt had two parts: not to simulate after a batch fails while the Minter is taking deliveries, and not to step down while over 2,000 entries wait, so that each coordinator covers the blocks that the other misses.
+These are the longest waits in runs of four to five minutes, for remittances unless it says otherwise.
+
+| Case | As it is | No simulation | And no stepping down |
+|---|---|---|---|
+| The rival, at 200 ms | 45 s | 39 s | 22 s |
+| The rival, at 500 ms | 78 s | 103 s | 43 s |
+| Early announcements, at 200 ms | 51 s | 51 s | 38 s |
+| The rival at 1 s and half of peak | 67 s | 26 s | 38 s |
+| The same, for the largest deposits | 80 s | 12 s | 12 s |
+| The burst, at 500 ms | 71 s | 77 s | 49 s |
+
+It was not kept. Only the first case then keeps P5 in every lane, 14% to 49% more batches revert, and by reading two honest coordinators would go on copying each other for as long as a cap holds a backlog.
+A standby that also takes over in any large backlog, and sending early in one, each helped some cases and hurt others. The model's full blocks stayed at 56 s or more, or at 47 s without the spacing, which brought coordinator-23 back.
+One idea is untried: each batch could carry the entries of those ahead of it and ask for a part, so that it survives their loss. By reading, a whole checkpoint of new holders then has too little gas left, and an announcement forbids a smaller part.
+
 **Why the turns stay.** Without them, a rival keeps a lane waiting until its deposits expire, however near the coordinators are ([contracts-8](bug-contracts-8.md)). And the simulation's distant coordinators fell behind before there were turns:
 over six minutes at 500 and 600 ms, with and without the burst, the longest waits were 41 to 61 s then, and 39 to 66 s with them. Some of that is the simulation's coarse clock, as coordinator-23 says. It has not been played on real processes.
 
