@@ -34,7 +34,7 @@ In `peak` the p99 to the first delivery was 13.1 s for mints and 14.2 s for rele
 | `peak` | 153,452 | 29 of 29 | 2 of 2 |
 
 `deceit` broke N8, so the command exited 2. A replica with one lying node of three gave two 503s within 0.2 s, while the seventeen networks had several times more work than cores.
-The cause is not established. The search for it found [outside-15](bug-outside-15.md), which is open. The script with full blocks and a steady tip kept every check, with a p99 of 23.1 s for releases.
+The cause is not established. The search for it found [outside-15](bug-outside-15.md), which has been fixed since. The script with full blocks and a steady tip kept every check, with a p99 of 23.1 s for releases.
 
 On the same code, 50 new chaos runs (from seed 94000) passed, as did seed 7021712. Of 25,000 new seeds (from 86,000,000), 86015813 and 86022363 failed, which are
 [coordinator-70](bug-coordinator-70.md) and [signer-71](bug-signer-71.md), both since fixed. The contracts' tests noticed the removal of each of 494 guards at 6a3b07c, and the contracts have not changed since.
@@ -259,7 +259,7 @@ a test of one case broke many such rows. **Open** names the bugs of [the README]
 | N5 | Blocks resume within 5 s of losing a validator. With two out, nothing is accepted | ledgers.md | the gap is longer, or a reply in the outage accepts one |  | Held | Held in every story. One costly transaction, which no story sends, has a test of its own ([ledgers-4](bug-ledgers-4.md), [ledgers-15](bug-ledgers-15.md)) |
 | N6 | A bad config, disk or peer makes a process exit or abstain, with its data intact | ledgers.md, signer.md | it panics, or the data is gone |  | Not checked | Held for a folder in use and a damaged record: `debts`. Not from outside: a full disk needs a file system of its own, and a bad peer the ledger's wire format. See the packages' tests |
 | N7 | One wrong clock stops no ledger and no signer. Published blocks and a signer's record outlast a loss of power | ledgers.md, signer.md | blocks or signatures stop, or something synced is gone |  |  | Not from outside: one machine has one clock, and SIGKILL keeps the page cache. See `lab/ledger` and `internal/signer` |
-| N8 | A replica or a command fails to answer only for a cause that its manual names. One node of three that is lost or lies is none | api.md, client.md, audit.md | there is a 503, a "cannot tell", or a wait of over an Ashgrove block and 6 s, with no such cause in the last 5 s |  |  | **Broken** at e7ea31b ([outside-6](bug-outside-6.md)). Broken again beside a hung node, and fixed ([outside-9](bug-outside-9.md)). Held in [the last runs](#the-last-runs), within X26. Judged in every story but `move`, with near nodes, and with 3 s more while one hangs. **Open** beside one late node ([outside-15](bug-outside-15.md)) |
+| N8 | A replica or a command fails to answer only for a cause that its manual names. One node of three that is lost or lies is none | api.md, client.md, audit.md | there is a 503, a "cannot tell", or a wait of over an Ashgrove block and 6 s, with no such cause in the last 5 s |  |  | **Broken** at e7ea31b ([outside-6](bug-outside-6.md)). Broken again beside a hung node, and fixed ([outside-9](bug-outside-9.md)). Held in [the last runs](#the-last-runs), within X26. Judged in every story but `move`, with near nodes, and with 3 s more while one hangs. Fixed beside one late node ([outside-15](bug-outside-15.md)) |
 | N9 | One node of three cannot omit, invent or alter anything in an answer | SECURITY, api.md, client.md, audit.md | a status, balance, quote or verdict follows the liar, or an order is called sent | X25 |  | **Broken** at e7ea31b ([rpc-5](bug-rpc-5.md)). Held since: `deceit` |
 | N10 | A transaction that a ledger refuses is never included, and one that a reorg dropped never returns | ledgers.md | it is in a block |  |  | Held for dropped ones in every story. The wallets offer a refused one again, so for those see `lab/ledger` |
 

@@ -126,20 +126,27 @@ func (l *indexedLedger) follow(ctx context.Context) error {
 		if err == nil && len(l.nodes.Members()) > 1 && currentAt != nil && before != nil && announced.Hash == before.Hash && l.now().Sub(*currentAt) < askEvery {
 			return nil
 		}
-		head, newest, err := l.elect(ctx)
+		if currentAt != nil {
+			l.indexer.CurrentAt = uint64(currentAt.Unix())
+		}
+		var waitEnds time.Time
+		head, newest, err := l.elect(ctx, func(early *ethrpc.View) {
+			waitEnds = l.now().Add(maxLag / 2)
+			l.indexEarly(ctx, early.Shared().Block.Number)
+		})
 		if err != nil {
 			l.undecided.Store(new(l.explain(err)))
 			return err
 		}
 		asked := l.now()
-		if before != nil && head.Number < before.Number {
+		if !waitEnds.IsZero() && waitEnds.Before(asked) { // Indexing can take long, and makes the heads no newer.
+			asked = waitEnds
+		}
+		if tip := l.tip(); tip != nil && head.Number < tip.Number {
 			// SECURITY: only a head that is current may take blocks back. An old one is just a node that lags.
 			if err := l.freshness(l.maxHeadAge).Check(head); err != nil {
 				return err
 			}
-		}
-		if currentAt != nil {
-			l.indexer.CurrentAt = uint64(currentAt.Unix())
 		}
 		more, err := l.indexer.Step(ctx, head)
 		if err != nil {
@@ -165,16 +172,32 @@ func (l *indexedLedger) follow(ctx context.Context) error {
 	}
 }
 
+// indexEarly indexes up to a new block that most nodes have, while a late one is awaited. It leaves a failure to the step that follows.
+func (l *indexedLedger) indexEarly(ctx context.Context, number uint64) {
+	before := l.tip()
+	if before == nil || number <= before.Number {
+		return
+	}
+	asking, cancel := context.WithTimeout(ctx, askTimeout)
+	defer cancel()
+	if head, err := l.agreed.HeaderByNumber(asking, number); err == nil {
+		_, _ = l.indexer.Step(ctx, head)
+	}
+	if l.tip() != before {
+		l.changed.notify()
+	}
+}
+
 // elect returns the head to follow, however old it is. It also returns the newest block that a trusted node has, which may be an
-// invention.
-func (l *indexedLedger) elect(ctx context.Context) (head, newest ethrpc.Header, err error) {
+// invention. See ethrpc.CurrentMeanwhile for meanwhile.
+func (l *indexedLedger) elect(ctx context.Context, meanwhile func(*ethrpc.View)) (head, newest ethrpc.Header, err error) {
 	voters, isAlone := ethrpc.Client(l.nodes), len(l.nodes.Members()) == 1
 	if isAlone {
 		voters = l.agreed // This hides the members, so a lone node's announcement counts and costs no request.
 	}
 	asking, cancel := context.WithTimeout(ctx, askTimeout)
 	defer cancel()
-	view, err := ethrpc.Current(asking, voters, l.freshness(math.MaxInt64))
+	view, err := ethrpc.CurrentMeanwhile(asking, voters, l.freshness(math.MaxInt64), meanwhile)
 	if err != nil {
 		return head, newest, err
 	}

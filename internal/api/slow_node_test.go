@@ -16,7 +16,6 @@ import (
 
 	"trestle.example/trestle/internal/audit/audittest"
 	"trestle.example/trestle/internal/ethrpc"
-	"trestle.example/trestle/internal/knownbug"
 	"trestle.example/trestle/internal/service"
 	"trestle.example/trestle/protocol"
 )
@@ -28,6 +27,7 @@ type manner struct {
 	jitter        time.Duration // how much longer every second block takes
 	from          time.Duration // when it begins to be late
 	hasOldState   bool
+	hangs         bool // when it is asked for a block by number
 }
 
 // pacedNode reveals blocks that are already made, one a second.
@@ -74,6 +74,10 @@ func (n pacedNode) Head(ctx context.Context) (ethrpc.Header, error) {
 }
 
 func (n pacedNode) HeaderByNumber(ctx context.Context, number uint64) (ethrpc.Header, error) {
+	if n.hangs && time.Since(n.start) > 6*time.Second {
+		<-ctx.Done()
+		return ethrpc.Header{}, ctx.Err()
+	}
 	return paced(ctx, n, func() (ethrpc.Header, error) {
 		if number > n.head().Number {
 			return ethrpc.Header{}, ethrpc.ErrNotFound
@@ -176,11 +180,30 @@ func TestOneLateNodeLeavesAReplicaCurrentWhileBlocksAreUneven(t *testing.T) {
 	if err := behindBeside(t, sound, sound); err != nil {
 		t.Fatalf("with three prompt nodes: %v", err)
 	}
-	var found error
 	for _, delay := range []time.Duration{750 * time.Millisecond, 850 * time.Millisecond, 950 * time.Millisecond} {
 		for _, from := range []time.Duration{6 * time.Second, 7 * time.Second} {
-			found = cmp.Or(found, behindBeside(t, manner{before: delay, from: from, jitter: sound.jitter}, sound))
+			if err := behindBeside(t, manner{before: delay, from: from, jitter: sound.jitter}, sound); err != nil {
+				t.Errorf("beside a node that is %s late from %s on: %v", delay, from, err)
+			}
 		}
 	}
-	knownbug.Expect(t, "outside-15", "it has indexed Brindle to block", found)
+}
+
+func TestOneLateNodeLeavesAReplicaCurrentWhileTheOthersAreFar(t *testing.T) {
+	t.Parallel()
+	sound := manner{before: 250 * time.Millisecond, after: 250 * time.Millisecond}
+	for _, delay := range []time.Duration{0, 600 * time.Millisecond, 1200 * time.Millisecond, 3 * time.Second} {
+		if err := behindBeside(t, manner{before: sound.before + delay, after: sound.after}, sound); err != nil {
+			t.Errorf("beside a node that is %s late: %v", delay, err)
+		}
+	}
+}
+
+// The node gives its head first, two blocks ahead of the others', and nothing else.
+func TestANodeThatIsAheadAndThenHangsLeavesAReplicaCurrent(t *testing.T) {
+	t.Parallel()
+	sound := manner{before: 20 * time.Millisecond, after: 20 * time.Millisecond}
+	if err := behindBeside(t, manner{lag: -2 * time.Second, hangs: true}, sound); err != nil {
+		t.Error(err)
+	}
 }
