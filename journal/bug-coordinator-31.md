@@ -32,7 +32,7 @@ These are the longest waits in runs of four to five minutes, for remittances unl
 | The same, for the largest deposits | 80 s | 12 s | 12 s |
 | The burst, at 500 ms | 71 s | 77 s | 49 s |
 
-It was not kept. Only the first case then keeps P5 in every lane, 14% to 49% more batches revert, and by reading two honest coordinators would go on copying each other for as long as a cap holds a backlog.
+It was not kept. Only in the first case do the remittances then keep P5, 14% to 49% more batches revert, and by reading two honest coordinators would go on copying each other for as long as a cap holds a backlog.
 A standby that also takes over in any large backlog, and sending early in one, each helped some cases and hurt others. The model's full blocks stayed at 56 s or more, or at 47 s without the spacing, which brought coordinator-23 back.
 One idea is untried: each batch could carry the entries of those ahead of it and ask for a part, so that it survives their loss. By reading, a whole checkpoint of new holders then has too little gas left, and an announcement forbids a smaller part.
 
