@@ -130,7 +130,8 @@ func (v views) hearsay() error {
 
 // read calls do with a look at both ledgers, and again if a reorg replaced what it was reading.
 func read[T any](ctx context.Context, c *Client, do func(views) (T, error)) (answer T, _ error) {
-	for deadline := time.Now().Add(headTimeout); ; {
+	const maxWalks = 4
+	for deadline, walks := time.Now().Add(headTimeout), 0; ; {
 		both, err := c.look(ctx)
 		if err == nil {
 			err = both.hearsay()
@@ -138,8 +139,15 @@ func read[T any](ctx context.Context, c *Client, do func(views) (T, error)) (ans
 		if err != nil {
 			return answer, err
 		}
+		began := time.Now()
 		if answer, err = do(both); err != nil && ctx.Err() != nil && !errors.Is(err, ErrUnknown) {
 			return answer, fmt.Errorf("%w in the time allowed: %w", ErrCannotTell, err)
+		}
+		// The nodes may have dropped the state of their block during a long link, which a new look need not repeat.
+		hasWalked := ethrpc.WalkedSince(c.ashgrove.RPC, began) || ethrpc.WalkedSince(c.brindle.RPC, began)
+		if err != nil && hasWalked && walks < maxWalks && !errors.Is(err, ErrUnknown) {
+			walks, deadline = walks+1, time.Now().Add(headTimeout)
+			continue
 		}
 		if !hasReason(err, ethrpc.Moved) || time.Now().After(deadline) || !sleep(ctx, pollEvery) {
 			return answer, err

@@ -6,8 +6,10 @@ import (
 	"fmt"
 	"maps"
 	"math/big"
+	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/ethereum/go-ethereum"
 	"github.com/ethereum/go-ethereum/common"
@@ -38,6 +40,8 @@ type parents struct {
 	of map[common.Hash]parent
 	// linked is the node's last tag that linkNewest has linked.
 	linked atomic.Pointer[Header]
+	// walkedAt is when a long link last made progress.
+	walkedAt atomic.Pointer[time.Time]
 }
 
 type parent struct {
@@ -115,6 +119,16 @@ func (v *View) Link(ctx context.Context, number uint64, hash common.Hash, depth 
 // walks holds the headers that views have read from one source. A short link would prune those that lead to the tag, so they are apart.
 type walks struct{ toTag, toBlocks parents }
 
+// WalkedSince reports whether a view has read a long run of a ledger's headers since some time. The next need not read them again.
+func WalkedSince(ledger Client, since time.Time) bool {
+	nodes, _ := ledger.(*Nodes)
+	return nodes != nil && (nodes.walks.wentOnAfter(since) || slices.ContainsFunc(nodes.nodes, func(n *node) bool { return n.walks.wentOnAfter(since) }))
+}
+
+func (w *walks) wentOnAfter(since time.Time) bool {
+	return slices.ContainsFunc([]*time.Time{w.toTag.walkedAt.Load(), w.toBlocks.walkedAt.Load()}, func(at *time.Time) bool { return at != nil && at.After(since) })
+}
+
 func walksOf(node Client) *walks {
 	switch source := node.(type) {
 	case member:
@@ -163,7 +177,9 @@ func (p *parents) link(ctx context.Context, node Client, tagged, block Header, k
 				}
 				return err
 			}
-			width = min(2*width, MaxParallel)
+			if width = min(2*width, MaxParallel); width == MaxParallel {
+				p.walkedAt.Store(new(time.Now()))
+			}
 		}
 		child, hash = hash, next
 	}

@@ -303,7 +303,8 @@ func (n *Nodes) newestHead(ctx context.Context) (Header, error) {
 // hedgeWithRetry repeats a hedged request for as long as it fails with a transient error.
 //
 // Parallel requests compete for a provider's rate limit, so one of them can lose every retry while the provider works well.
-// It therefore starts again if others have been answered meanwhile.
+// It therefore starts again if others have been answered meanwhile. It also waits for a quota that a view's long link may
+// have used up, since a command that gave up would lose those headers, and the next would stop at the same place.
 func hedgeWithRetry[T any](ctx context.Context, n *Nodes, request func(context.Context, *node) (T, error)) (T, error) {
 	for series := 1; ; series++ {
 		before := n.answered.Load()
@@ -311,7 +312,10 @@ func hedgeWithRetry[T any](ctx context.Context, n *Nodes, request func(context.C
 		if err == nil {
 			n.answered.Add(1)
 		}
-		if !isRateLimit(err) || n.answered.Load() == before || series == maxSeries || ctx.Err() != nil {
+		if !isRateLimit(err) || ctx.Err() != nil {
+			return answer, err
+		}
+		if (n.answered.Load() == before || series >= maxSeries) && !WalkedSince(n, time.Now().Add(-quotaWait)) {
 			return answer, err
 		}
 	}

@@ -12,6 +12,8 @@ const (
 	firstRetry = 100 * time.Millisecond
 	// maxSeries bounds the wait for a rate limit to about a minute.
 	maxSeries = 12
+	// quotaWait outlasts a limit on requests a minute.
+	quotaWait = 90 * time.Second
 )
 
 // retry repeats an attempt with exponential backoff while it fails with a transient error. Without retries, a job of
