@@ -14,6 +14,8 @@ A fix must deliver through both at once, which needs an account for each node, o
 **What was tried.** A longer turn for the node under which the coordinator's batches succeed. It was played in the model of the turns, and not built into `ethrpc.Checked`. Against a liar that reports no success, turns of 26 s and 13 s
 cure it: mints waited 22 s. But a receipt is as easy to invent as a nonce. With 26 s for both, mints waited 63 s, and releases 37 s, which now keep P5. With 39 s for both they waited 77 s and 50 s.
 Turns of 5 s for both left mints at 47 s. Asking the other node to confirm a delivery cannot help, since the liar need never confirm one.
+Nor can the good node's turn leave batches queued for the liar's, since the Minter takes one delivery a block. In the model, no batch was left to use: with 8,000 or 20,000 entries allowed in flight,
+and with the mempool kept or emptied at each turn, mints waited the same 50 s after three minutes, and 90 s after six.
 
 **Until then.** List three nodes, or run a coordinator for each node, with its own key. The log warns at each turn that a node may be lying.
 
