@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test -C lab ./sim -count 1 -run '^TestABatchThatWaitedForTheBaseFeeDoesNotMakeTheNextGoEarly$'
+Test: go test -C lab ./sim -count 1 -run '^TestABatchThatWaitedForTheBaseFee(UnderALowerCap)?DoesNotMakeTheNextGoEarly$'
 
 # A coordinator took a wait for the base fee for distance, and lost a batch to its own
 
@@ -11,9 +11,9 @@ concluded that it was far from the block producer, and sent the next without wai
 
 **Fix.** A batch that a block's base fee has priced out does not count as late.
 
-**Test.** That case, which failed in block 37 before the fix.
+**Test.** That case, which failed in block 37 before the fix. Since [contracts-24](bug-contracts-24.md) no batch waits in it. So a second test has a fee cap of 0.75 ETH, and 42 and 47 gwei. It fails in block 25 without the fix.
 
-**Cost.** None was measured. The backlog still grows in that case, which is contracts-21.
+**Cost.** None was measured. The backlog still grows under the lower cap, which is contracts-21.
 
 **Tried against it.** Its author ran eight patterns of the base fee, with and without large deposits. The oracle accepted all sixteen runs, and the waits in the other fifteen were about the same as before.
 A second reading, of the change alone, found nothing.

@@ -22,11 +22,14 @@ contract Minter is IMinter, Endpoint {
     uint64 private constant POSTPONEMENT = 20;
     uint64 private constant LAPSE = 16;
     uint64 private constant LIFETIME = 64;
+    uint64 private constant COSTLY = 4;
     /// @dev What geth lets a transaction cost by default, and a little more than the costliest mint.
     uint256 private constant FEE_CAP = 1 ether;
     uint256 private constant MINT_GAS = 40_000;
 
     Announcement[3] private _announcements;
+    /// @dev Parts are excused before this block. It outlasts a high base fee, which a sender cannot see coming down.
+    uint64 private _costlyUntil;
 
     /// @dev A new bridge's token is this contract's first creation, so its address is known before either end exists.
     /// A successor keeps its predecessor's token, and ignores `name` and `symbol`.
@@ -97,6 +100,7 @@ contract Minter is IMinter, Endpoint {
             from[lane] = _cursors[lane].count;
         }
         _deliver(attestations, runs, limit);
+        if (block.basefee * MINT_GAS * _checkpointSize > FEE_CAP) _costlyUntil = _blockNumber() + COSTLY;
         if (turns == 0) return;
 
         uint256 moved;
@@ -222,11 +226,11 @@ contract Minter is IMinter, Endpoint {
         }
     }
 
-    /// @dev A part will do if it is as large as a checkpoint, or if that would cost too much and it costs a third of that.
+    /// @dev A part will do if it is as large as a checkpoint, or if that has lately cost too much and it costs a third of that.
     function _isLargeEnough(uint256 limit) private view returns (bool) {
         unchecked {
-            uint256 each = block.basefee * MINT_GAS;
-            return limit >= _checkpointSize || (each * _checkpointSize > FEE_CAP && each * limit * 3 >= FEE_CAP);
+            bool isCostly = _blockNumber() < _costlyUntil;
+            return limit >= _checkpointSize || (isCostly && block.basefee * MINT_GAS * limit * 3 >= FEE_CAP);
         }
     }
 

@@ -206,6 +206,28 @@ contract TurnsTest is AtMinter {
         part(batch, 17);
     }
 
+    /// @dev Bug contracts-24. A part that is excused in this way does not prolong the excuse.
+    function testAPartIsExcusedForThreeBlocksAfterADeliveryAtAHighBaseFee() public {
+        Batch memory batch = contested();
+        vm.fee(251 gwei);
+        part(batch, 34);
+        vm.fee(250 gwei);
+        vm.expectRevert(tooSmall);
+        part(batch, 33);
+        part(batch, 34);
+        part(batch, 34);
+        vm.expectRevert(tooSmall);
+        part(batch, 34);
+    }
+
+    function testADeliveryAtAHighBaseFeeExcusesPartsEvenIfNoLaneWasWaiting() public {
+        vm.fee(251 gwei);
+        Batch memory batch = contested();
+        minter.deliverPart(batch.attestations, batch.runs, 1);
+        vm.fee(250 gwei);
+        part(batch, 34);
+    }
+
     /// @dev Leaves lane 0 waiting from the next block on, and returns its batch.
     function contested() private returns (Batch memory) {
         moveAll();

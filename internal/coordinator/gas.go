@@ -90,7 +90,11 @@ func (r *Relayer) nextBatch(p planner, f forecast, now time.Time) (*batch, uint6
 		t, hard := r.nextTurns(p, f), p.limits
 		hard.maxGas = min(most, r.sender.MostGas(), r.estimableGas)
 		whole := hard.fixedGas + uint64(r.status.CheckpointSize)*hard.gasPerEntry
-		mayCut := whole-spareSignatures > hard.maxGas && (!t.isContested || r.takesPart(hard.entries()/4*3))
+		if whole-spareSignatures > hard.maxGas {
+			// Cutting goes on for a while. Otherwise a swinging fee would spend every other block on the rest of a checkpoint.
+			r.cutUntil = r.head.Number + costlyBlocks
+		}
+		mayCut := r.head.Number < r.cutUntil && (!t.isContested || r.takesPart(hard.entries()/4*3))
 		plan, preferred = func() (*batch, error) { return p.inTurn(f, t, mayCut) }, max(preferred, min(whole, most))
 		if mayCut {
 			preferred = hard.maxGas

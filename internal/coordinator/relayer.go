@@ -55,7 +55,9 @@ type Relayer struct {
 	// announcements are the Minter's at head. Batches go as offers until the block offerUntil.
 	announcements [protocol.Lanes]bindings.IMinterAnnouncement
 	offerUntil    uint64
-	announced     uint64 // the height of the destination's newest block, read or not
+	// Before these blocks the Minter excuses parts, and checkpoints are cut although a whole one may fit again.
+	costlyUntil, cutUntil uint64
+	announced             uint64 // the height of the destination's newest block, read or not
 	// These are the last measurements of each. The smallest is used, so that a few missed slots or one slow reply change
 	// nothing. Too long a block time would plan for room that the caps will not have.
 	blockTimes   [8]time.Duration
@@ -249,6 +251,7 @@ func (r *Relayer) adopt(head ethrpc.Header, status bridge.Status, included uint6
 	before := r.status
 	r.head, r.status, r.sendAgainAt = head, status, time.Time{}
 	r.quietSince = now
+	r.noteCost()
 	// A reorg can shorten the chain by hundreds of blocks, and no deadline may wait for it to grow back.
 	for i := range r.pending {
 		r.pending[i].at.height = min(r.pending[i].at.height, r.announced)

@@ -17,6 +17,7 @@ const (
 	idleBlocks   = 4
 	postponement = 20
 	lapseBlocks  = 16
+	costlyBlocks = 4
 	mintGas      = 40_000
 )
 
@@ -76,11 +77,25 @@ func (r *Relayer) nextTurns(p planner, f forecast) (t turns) {
 
 // takesPart reports whether the Minter takes a part of that many entries while a lane is waiting, even if the base fee falls.
 func (r *Relayer) takesPart(entries uint64) bool {
-	each := new(big.Int).Mul(r.head.BaseFee, big.NewInt(mintGas/8*7))
-	costsEther := func(mints uint64) bool {
-		return new(big.Int).Mul(each, new(big.Int).SetUint64(mints)).Cmp(big.NewInt(params.Ether)) > 0
+	const atLowerFee = mintGas / 8 * 7
+	isExcused := r.head.Number+1+uint64(len(r.pending)) < r.costlyUntil
+	return (isExcused || r.costsEther(uint64(r.status.CheckpointSize)*atLowerFee)) && r.costsEther(3*entries*atLowerFee)
+}
+
+// noteCost follows the Minter, which excuses parts for a while after a delivery at a high base fee.
+func (r *Relayer) noteCost() {
+	if r.costlyUntil > r.head.Number+costlyBlocks {
+		r.costlyUntil = 0 // A reorg has dropped that delivery.
 	}
-	return costsEther(uint64(r.status.CheckpointSize)) && costsEther(3*entries)
+	r.cutUntil = min(r.cutUntil, r.head.Number+costlyBlocks)
+	movedAt := forecastOf(r.status, 0).served
+	if slices.Max(movedAt[:]) == r.head.Number && r.costsEther(uint64(r.status.CheckpointSize)*mintGas) {
+		r.costlyUntil = r.head.Number + costlyBlocks
+	}
+}
+
+func (r *Relayer) costsEther(gas uint64) bool {
+	return new(big.Int).Mul(r.head.BaseFee, new(big.Int).SetUint64(gas)).Cmp(big.NewInt(params.Ether)) > 0
 }
 
 // inTurn is next for the Minter. It gives the block to one lane if the usual batch would be out of turn, or if

@@ -307,19 +307,6 @@ func TestAStrangerCannotUseTheRuleForPartsToSlowTheMinter(t *testing.T) {
 			s.expectLateMints("contracts-21", 0)
 		})
 	})
-	t.Run("announcements at a base fee that swings", func(t *testing.T) {
-		onMinter(t, func(s *stage) {
-			s.beforeBlock = func() { s.announceAll() }
-			for _, key := range coordinatorKeys {
-				s.head().state.SetBalance(key.Address(), cost(1_000, ether), 0)
-			}
-			for second := range 192 {
-				s.baseFee = [...]int64{55, 61}[second%2] * gwei
-				s.run(1, peak)
-			}
-			s.expectLateMints("contracts-21", 0)
-		})
-	})
 	t.Run("announcements in small blocks", func(t *testing.T) {
 		onMinter(t, func(s *stage) {
 			s.gasLimit, s.beforeBlock = 12_000_000, func() { s.announceAll() }
@@ -329,8 +316,39 @@ func TestAStrangerCannotUseTheRuleForPartsToSlowTheMinter(t *testing.T) {
 	})
 }
 
-// A whole checkpoint cannot pay the higher fee, so each batch waits for a block. That is no sign of distance, and the oracle
-// lets a near coordinator lose no batch to its own.
+// playSwings runs peak while the base fee alternates between two values, in gwei.
+func (s *stage) playSwings(seconds int, fees ...int64) {
+	for _, key := range coordinatorKeys {
+		s.head().state.SetBalance(key.Address(), cost(1_000, ether), 0)
+	}
+	for second := range seconds {
+		s.baseFee = fees[second%2] * gwei
+		s.run(1, peak)
+	}
+	s.demandP5(0, 0)
+}
+
+// Bug contracts-23. A whole checkpoint fits geth's fee cap with the usual margin at the lower fee only.
+func TestPeakIsMintedWhileTheBaseFeeSwingsAroundTheNeedToCut(t *testing.T) {
+	onMinter(t, func(s *stage) { s.playSwings(432, 46, 51) })
+}
+
+// Bug contracts-24. The second pair crosses the fee from which the Minter excuses parts.
+func TestAnnouncementsDoNotSlowTheMinterWhileTheBaseFeeSwings(t *testing.T) {
+	t.Parallel()
+	for _, fees := range [][]int64{{55, 61}, {49, 55}} {
+		t.Run(fmt.Sprint(fees), func(t *testing.T) {
+			onMinter(t, func(s *stage) {
+				s.beforeBlock = func() { s.announceAll() }
+				if s.playSwings(192, fees...); slices.Max(s.waits[0]) > 20 {
+					t.Error("the remittances would fall behind in a longer run")
+				}
+			})
+		})
+	}
+}
+
+// This is how coordinator-33 showed. Since contracts-24 no batch waits here, so the next test is the one that shows it.
 func TestABatchThatWaitedForTheBaseFeeDoesNotMakeTheNextGoEarly(t *testing.T) {
 	onMinter(t, func(s *stage) {
 		s.beforeBlock = func() { s.announceAll() }
@@ -339,6 +357,25 @@ func TestABatchThatWaitedForTheBaseFeeDoesNotMakeTheNextGoEarly(t *testing.T) {
 		}
 		for second := range 60 {
 			s.baseFee = [...]int64{56, 62}[second%2] * gwei
+			s.run(1, peak)
+		}
+		s.demandP5(0, 0)
+	})
+}
+
+// A whole checkpoint cannot pay the higher fee, so each batch waits for a block. That is no sign of distance, and the oracle
+// lets a near coordinator lose no batch to its own.
+func TestABatchThatWaitedForTheBaseFeeUnderALowerCapDoesNotMakeTheNextGoEarly(t *testing.T) {
+	onMinter(t, func(s *stage) {
+		s.beforeBlock = func() { s.announceAll() }
+		for _, key := range coordinatorKeys {
+			s.head().state.SetBalance(key.Address(), cost(1_000, ether), 0)
+		}
+		for _, c := range s.coordinators {
+			c.nodes[protocol.Brindle].maxCostGwei = 750_000_000
+		}
+		for second := range 60 {
+			s.baseFee = [...]int64{42, 47}[second%2] * gwei
 			s.run(1, peak)
 		}
 		s.demandP5(0, 0)

@@ -61,7 +61,8 @@ interface IMinter {
     ///  1. A delivery must move a rested lane. If no waiting lane is rested, it may instead move the lowest waiting lane,
     ///     or one below that. So each waiting lane moves about every 8 blocks, and the lowest gets the other blocks.
     ///  2. `limit` must not stop a lane, unless it is at least `checkpointSize`. At a base fee at which that many mints of
-    ///     40,000 gas would cost over 1 ether, it is enough that `limit` of them would cost a third of one.
+    ///     40,000 gas would cost over 1 ether, it is enough that `limit` of them would cost a third of one. That also
+    ///     holds in the 3 blocks after a delivery at such a fee.
     /// An announcement ends 64 blocks after its count last rose, and lapses if its lane does not move for 16. Since nobody may
     /// be able to serve it, one of lane 1 or 2 is postponed for 20 blocks by a delivery that follows four blocks without any,
     /// if it was binding in those.

@@ -40,6 +40,8 @@ abstract contract Coordinators is Users {
     uint64[3] private announced;
     uint256 private announcedAt;
     uint256[3] private bindsFrom;
+    /// @dev The last block in which the Minter had a delivery while a checkpoint cost over an ether.
+    uint256 private costlyAt;
 
     function deliverHonestly(uint256 seed) public action(seed) {
         Endpoint to = anyEnd();
@@ -66,8 +68,16 @@ abstract contract Coordinators is Users {
 
     /// @dev Loses a block of the Minter to a rival, announces all that is signed, and lets the rival try on.
     function contest(uint256 seed) public action(seed) {
-        for (uint256 i; i < 6; i++) {
-            uint48 amount = open(DEPOSIT, user(0), user(0), i < 4 ? 0 : 1);
+        playContest(false);
+    }
+
+    function contestAtAHighBaseFee(uint256 seed) internal action(seed) {
+        playContest(true);
+    }
+
+    function playContest(bool isCostly) private {
+        for (uint256 i; i < (isCostly ? 20 : 6); i++) {
+            uint48 amount = open(DEPOSIT, user(0), user(0), i < 4 || i >= 6 ? 0 : 1);
             transfers[amount].deadline = uint40(vm.getBlockTimestamp() + 1 hours);
             must(user(0), vault, abi.encodeCall(IVault.deposit, IVault.Deposit(user(0), amount, 0, 0)));
             signOutboxes();
@@ -83,10 +93,14 @@ abstract contract Coordinators is Users {
         vm.roll(announcedAt + 2);
         for (uint256 i; i < 8; i++) {
             vm.roll(vm.getBlockNumber() + (oneIn(5) ? draw(1, 9) : 0));
+            // A checkpoint costs just an ether, or now and then a little more. Three mints cost over a third of one.
+            if (isCostly) vm.fee(1 ether / (40_000 * uint256(SMALL_CHECKPOINT_SIZE)) + (i % 5 == 0 ? 1 : 0));
             batch = latestBatch(minter);
-            batch.runs[draw(0, 1)].entries = "";
-            oneIn(3) ? checkCrooked(minter) : check(minter, batch, uint32(draw(1, 2)));
+            batch.runs[isCostly ? 1 : draw(0, 1)].entries = "";
+            if (isCostly) check(minter, batch, oneIn(4) ? 2 : 3);
+            else oneIn(3) ? checkCrooked(minter) : check(minter, batch, uint32(draw(1, 2)));
         }
+        vm.fee(0);
         vm.roll(vm.getBlockNumber() + 64);
     }
 
@@ -206,6 +220,7 @@ abstract contract Coordinators is Users {
     }
 
     function confirm(Endpoint to, Forecast memory expected) private {
+        if (!isVault(to) && costOf(SMALL_CHECKPOINT_SIZE) > 1 ether) costlyAt = vm.getBlockNumber();
         Tally[3] memory cursors = to.cursors();
         for (uint8 lane; lane < 3; lane++) {
             if (expected.isPostponed[lane]) bindsFrom[lane] = vm.getBlockNumber() + 20;
@@ -237,7 +252,15 @@ abstract contract Coordinators is Users {
         else if (!isVault(to)) result.refusal = forecastTurn(batch, result);
     }
 
-    /// @dev The base fee is zero here, and every limit is less than a checkpoint.
+    function costOf(uint256 mints) private view returns (uint256) {
+        return mints * 40_000 * block.basefee;
+    }
+
+    function isExcused(uint256 limit, uint256 number) private view returns (bool) {
+        return 3 * costOf(limit) >= 1 ether && (costOf(SMALL_CHECKPOINT_SIZE) > 1 ether || number <= costlyAt + 3);
+    }
+
+    /// @dev Every limit is less than a checkpoint here.
     function forecastTurn(Batch memory batch, Forecast memory result) private returns (bytes4) {
         if (result.limit == NO_LIMIT && wastesTheBlock(minter, batch, result)) return IInbox.LaneLeftShort.selector;
         Tally[3] memory before = minter.cursors();
@@ -260,7 +283,9 @@ abstract contract Coordinators is Users {
         for (uint8 lane; lane < 3; lane++) {
             uint256 count = result.cursors[lane].count;
             bool isShort = count < batch.attestations[batch.runs[lane].attestation].checkpoint[lane].count;
-            if (isShort && count - before[lane].count == result.limit) return IMinter.PartTooSmall.selector;
+            bool isCut = isShort && count - before[lane].count == result.limit;
+            if (isCut && !isExcused(result.limit, number)) return IMinter.PartTooSmall.selector;
+            if (isCut && costOf(SMALL_CHECKPOINT_SIZE) <= 1 ether) reached["part excused by an earlier fee"]++;
             bool hasTurn = number >= before[lane].blockNumber + 8 || (!isOverdue && lane <= lowest);
             isInTurn = isInTurn || (hasTurn && count > before[lane].count);
         }

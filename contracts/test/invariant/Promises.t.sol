@@ -116,6 +116,18 @@ abstract contract Promises is Thief {
         assertAllPromises();
     }
 
+    /// @dev The random runs have no base fee.
+    function testContestsAtAHighBaseFeeKeepThePromises() public {
+        for (uint256 seed; seed < 8; seed++) {
+            contestAtAHighBaseFee(seed);
+            assertAllPromises();
+            invariantRulesOfDeliveryAreFollowed();
+            drain();
+        }
+        vm.assertTrue(reached["part excused by an earlier fee"] > 0, "never reached: an excused part");
+        vm.assertTrue(reached["part too small"] > 0, "never reached: a part that is too small");
+    }
+
     /// @dev Guards against runs that hold only because nothing happens in them.
     function testRunsReachTheHardCases() public {
         bytes4[] memory all = actions();
