@@ -13,7 +13,7 @@ Test: go test -C lab ./sim -count 1 -run '^TestAnnouncementsDoNotSlowTheMinterWh
 The model has no turns or fees.
 
 **Cost.** A rival that wins every block can use small parts in those three blocks too. With 49 and 55 gwei it made the p99 95 s in place of 51 s, as at a steady 55 gwei, and it pays as much as there.
-At a steady 56 gwei, announced, coordinators 100 ms from their node had 20 reverts in place of 3, and a p99 of 13 s in place of 11 s. A delivery above 51 gwei writes one more slot. A new deployment is needed.
+At a steady 56 gwei, announced, coordinators 100 ms from their node had 20 reverts in place of 3, and a p99 of 13 s in place of 11 s. A mint costs up to 2 gas more, and a delivery above 51 gwei writes one more slot. A new deployment is needed.
 
 **Tried against it.** A first version let the coordinator cut only right after such a delivery. Mints then fell behind with 49 and 55 gwei, which the test keeps. That led to [contracts-23](bug-contracts-23.md).
 Ninety random cycles of the fee between 32 and 68 gwei ran for 192 s at peak, with and without announcements, large deposits, and 100 ms to the node. Before the two fixes nine had a p99 of 30 s or more, at worst 105 s.
