@@ -1,4 +1,4 @@
-Status: open
+Status: fixed
 Test: go test ./internal/signer -count 1 -run '^TestAFarSignerKeepsSigningThroughAnAllowedReorg$'
 
 # A far signer stops, and then abstains, after a reorg of six blocks
@@ -9,6 +9,10 @@ Test: go test ./internal/signer -count 1 -run '^TestAFarSignerKeepsSigningThroug
 **Cause.** A new branch is read one header at a time as far as `shallowReorg`, 8, and a step has `maxRounds`, 6. In the test, a signer that first hears of the new branch two blocks past the old head abstains after 3.5 s.
 One block past it, it does not. That the run took 9 s is put down to the crowded link, which is not shown.
 
-**Fix.** None was tried. By reading, the headers of a fork could be read together sooner.
+**Fix.** `shallowReorg` is 3, so the single headers, a batch and the states fit in one step.
 
-**Test.** That case, as an expected failure.
+**Test.** Reorgs of 1 to 7 blocks, first heard of 0 to 20 blocks on. Five of the 49 cases failed before the fix.
+
+**Cost.** A reorg that reaches three blocks below the new head is read 16 headers at a time, where that began at eight.
+
+**Tried against it.** The signer's other tests, with their limits on requests, and the simulation.

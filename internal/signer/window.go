@@ -18,8 +18,9 @@ const (
 	// and signers do not all see every head.
 	recentHeights = protocol.RecentHeights
 	// maxHeaders and maxStates bound the requests of one round. Most reorgs are shallow, so a new branch is read one header
-	// at a time as far as shallowReorg, and then forkHeaders at a time.
-	maxHeaders, maxStates, forkHeaders, shallowReorg = 64, 64, 16, 8
+	// at a time as far as shallowReorg, and then forkHeaders at a time. Those rounds, one for a gap and one for the states must
+	// fit in maxRounds.
+	maxHeaders, maxStates, forkHeaders, shallowReorg = 64, 64, 16, 3
 	// maxTries bounds the unanswered requests for a state that only earlier heights need.
 	maxTries = 3
 )
