@@ -1,4 +1,4 @@
-Status: open
+Status: fixed
 Test: go test ./internal/api -count 1 -run '^TestAReplicaThatHasAskedNoSignerReportsNoLostQuorum$'
 
 # Just after a start, a replica says that no signer is signing
@@ -8,6 +8,10 @@ All five were up. Its next answer, 0.3 s later, was `ok`.
 
 **Cause.** By reading: each feed counts as unreachable until its first reply, and the health does not wait for that.
 
-**Fix.** None was tried. The reason could be `stale` until each feed has been asked once.
+**Fix.** While a feed has neither answered nor failed, and those that have leave no signer to spare, the reason is `stale` and the status is `behind`.
 
-**Test.** A current index with feeds that have not been asked, as an expected failure.
+**Test.** A current index with none, some or all of its feeds tried. Its first case was the expected failure.
+
+**Cost.** If two feeds hang as a replica starts, it says `stale` until those requests time out.
+
+**Tried against it.** Feeds that fail still give `signers` and `quorum`. By reading, `/v1/signers` still lists a feed as `unreachable`, with no `heard_at`, until its first reply.

@@ -272,7 +272,7 @@ a test of one case broke many such rows. **Open** names the bugs of [the README]
 | S3 | `signing` means caught up. After a wipe it signs the same checkpoints | the brief, signer.md | its feed's height is behind the ledger's | X5 | **Broken** (A14) | Held after each restart and wipe. **Broken** at 7e2611e after a freeze of 40 s, and fixed ([outside-4](bug-outside-4.md), [outside-11](bug-outside-11.md)). Held since: `blackout` |
 | S4 | It serves a checkpoint until that is settled. It has no peers, and its feed leaks no paths | signer.md | a feed has a gap | X24 | Held in part | Serving held, in `peak` too after [outside-2](bug-outside-2.md). A client cannot see the rest. Fixed for recent heights whose state timed out ([outside-8](bug-outside-8.md)) |
 | S5 | Lane checkpoints are true and final, and none that is needed is left out | signer.md | one is false, early or missing |  |  | Held in the stories without an incident |
-| S6 | It abstains only for a cause that its manual names, and resumes by itself | signer.md | a feed abstains 10 s after the last such cause |  |  | Held in every story without an incident. **Broken** at f22fcdc for a far signer after a reorg, and **Open** ([outside-18](bug-outside-18.md)) |
+| S6 | It abstains only for a cause that its manual names, and resumes by itself | signer.md | a feed abstains 10 s after the last such cause |  |  | Held in every story without an incident. **Broken** at f22fcdc for a far signer after a reorg, and fixed ([outside-18](bug-outside-18.md)) |
 | S7 | It signs a deposit only once its Brindle node is within about 10 s of the block that made the deposit final | signer.md | a feed has one sooner |  |  | Not judged from outside. See `internal/signer` |
 | S8 | Signers whose nodes report different tags still share a checkpoint. One whose tag goes back abstains until it returns | signer.md | nothing is delivered while three have tagged it, or the signer halts |  |  | Not judged from outside: the three honest signers of `tags` see one tag. See `internal/signer` |
 
@@ -358,7 +358,7 @@ a test of one case broke many such rows. **Open** names the bugs of [the README]
 | Q14 | Nothing that the API answers can change what a wallet signs | SECURITY, web.md | an altered reply redirects money |  |  | Not from outside: no browser is run. See `web/test` |
 | Q15 | A wrong request gets a 4xx that says what to do, and never a wider search | api.md | an unknown parameter is ignored |  |  | Held for an unknown parameter: `debts` |
 | Q16 | An answer is exactly that of the blocks in `as_of`, and lacks no transfer of a block stamped before `as_of.time` | api.md | a stage or a count of confirmations is of another block |  |  | Held for look-ups of a transaction or an ID in every story without an incident |
-| Q17 | The `reason` of the health is the first that applies. It is never `ok` without a signer to spare | api.md | it is `ok` with two signers out, or `stale` of a current replica and running ledgers |  |  | Held in every story without an incident, and `quorum` in `blackout`. `stale` is allowed for a second after a replica starts. The order of the other reasons is not judged. **Open** for `quorum` just after a start ([outside-17](bug-outside-17.md)) |
+| Q17 | The `reason` of the health is the first that applies. It is never `ok` without a signer to spare | api.md | it is `ok` with two signers out, or `stale` of a current replica and running ledgers |  |  | Held in every story without an incident, and `quorum` in `blackout`. `stale` is allowed for a second after a replica starts. The order of the other reasons is not judged. **Broken** by `quorum` just after a start, and fixed ([outside-17](bug-outside-17.md)) |
 | Q18 | A replica's crash loses nothing, and an index that is old or empty is rebuilt | api.md | an answer or an event is missing afterwards |  |  | Held for SQLite: `outages`. For PostgreSQL see `internal/index` |
 | Q19 | Under a tag, stages, `final` and the health follow the tag of most nodes. A tag that stops is not a stall, and a restart hides none | api.md, deploying.md, client.md | an answer follows one node's tag, or is `ok` 30 s after a waiting transfer got the tag |  |  | Held: `tags` |
 | Q20 | A list that a reorg has moved is a 410. An event of a delivery waits for its source. A live stream is never silent for 15 s, and one client cannot use up the denials or `node_rate` | api.md | a page skips a transfer, a forgery is announced, or others are shut out |  |  | Not judged from outside. See `internal/api` |

@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"math"
@@ -82,10 +83,12 @@ func (s *server) refuses(ctx context.Context, side protocol.Side, tip *index.Sum
 
 func (s *server) status(context.Context, *struct{}) (Status, error) {
 	ashgrove, brindle := s.ledgers[protocol.Ashgrove].status(), s.ledgers[protocol.Brindle].status()
-	deposits, payouts := s.conditions(protocol.Deposits).health(), s.conditions(protocol.Payouts).health()
+	in, out := s.conditions(protocol.Deposits), s.conditions(protocol.Payouts)
+	deposits, payouts := in.health(), out.health()
+	isBehind := ashgrove.Behind != "" || brindle.Behind != "" || errors.Is(in.stale, errUnheard) || errors.Is(out.stale, errUnheard)
 	return Status{
 		Health: worse(deposits, payouts), Deposits: deposits, Payouts: payouts,
-		Paused: ashgrove.Paused || brindle.Paused, Behind: ashgrove.Behind != "" || brindle.Behind != "", Ashgrove: ashgrove, Brindle: brindle,
+		Paused: ashgrove.Paused || brindle.Paused, Behind: isBehind, Ashgrove: ashgrove, Brindle: brindle,
 	}, nil
 }
 

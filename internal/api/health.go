@@ -39,6 +39,7 @@ var healthStates = []string{healthOK, healthDegraded, healthStalled, healthPause
 var (
 	errNotMeasured = errors.New("it has not read the backlog from its index lately")
 	errTagUnseen   = errors.New("it did not see when a waiting transfer became final")
+	errUnheard     = errors.New("it has just started, and has yet to hear from the signers")
 )
 
 // measurement is one reading of all backlogs. Requests share it, so that reporting health needs no database query.
@@ -165,7 +166,11 @@ func (s *server) conditions(direction protocol.Direction) conditions {
 		phase := tips[source].State.InPhase()
 		c.closed, c.retired, c.unopened = phase != bridge.Open, phase == bridge.Retired, inbox.InPhase() == bridge.Waiting
 		c.tagLag = s.store.History(source).TagLag()
+		hasPending := s.tallies[source].hasPending() // It is read first, so that the count is no older.
 		c.signing = s.tallies[source].keepingUp(inbox.Signers, tips[source].Number, s.store.History(source).BlockTime())
+		if c.stale == nil && hasPending && c.signing <= c.threshold {
+			c.stale = errUnheard
+		}
 	}
 	return c
 }

@@ -49,12 +49,14 @@ type feedState struct {
 	head     uint64                // its node's, which a signer that abstains has not processed
 	headHash common.Hash           // zero if it gives none
 	signed   []protocol.Checkpoint // oldest first
+	// isPending means that the first request to it has not ended.
+	isPending bool
 }
 
 func newSignatureTally(route protocol.Route, feeds int) *signatureTally {
 	t := &signatureTally{route: route, feeds: make([]feedState, feeds)}
 	for i := range t.feeds {
-		t.feeds[i].State = unreachable
+		t.feeds[i].State, t.feeds[i].isPending = unreachable, true
 	}
 	return t
 }
@@ -98,6 +100,7 @@ func (t *signatureTally) add(i int, quorum string, status bridge.DirectionStatus
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	feed := &t.feeds[i]
+	feed.isPending = false
 	if feed.State, feed.Reason = unreachable, ""; !answered {
 		return false
 	}
@@ -185,6 +188,13 @@ func (t *signatureTally) keepingUp(members []common.Address, head uint64, blockT
 		}
 	}
 	return count
+}
+
+// hasPending reports whether some feed has yet to answer or fail for the first time.
+func (t *signatureTally) hasPending() bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return slices.ContainsFunc(t.feeds, func(v feedState) bool { return v.isPending })
 }
 
 // heights returns the blocks that the feeds have lately said they are at, highest first.

@@ -1,21 +1,37 @@
 package api
 
 import (
-	"fmt"
 	"testing"
 
-	"trestle.example/trestle/internal/knownbug"
+	"trestle.example/trestle/internal/bridge"
+	"trestle.example/trestle/protocol"
 )
 
-// Bug outside-17. The index is current, and the first request to each feed has yet to be made.
+// Bug outside-17. The index is current, and the first request to each feed has yet to end.
 func TestAReplicaThatHasAskedNoSignerReportsNoLostQuorum(t *testing.T) {
-	r := newSignedReplica(t)
-	for side, tally := range r.tallies {
-		r.tallies[side] = newSignatureTally(tally.route, len(tally.feeds))
+	for name, c := range map[string]struct {
+		signing, failed int
+		reason          string
+	}{
+		"none has answered":              {0, 0, "stale"},
+		"a bare quorum has answered":     {3, 1, "stale"},
+		"the last one is not needed":     {4, 0, ""},
+		"two have failed":                {3, 2, "signers"},
+		"all have failed, so it is true": {0, 5, "quorum"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newSignedReplica(t)
+			for side, heard := range r.tallies {
+				tally := newSignatureTally(heard.route, 5)
+				for i, feed := range heard.feeds[:c.signing+c.failed] {
+					page := protocol.Page{Signer: feed.address, State: protocol.Signing, Height: feed.height}
+					tally.add(i, "", bridge.DirectionStatus{}, page, i < c.signing, r.now())
+				}
+				r.tallies[side] = tally
+			}
+			if got := fetch[Status](r, "/v1/status"); got.Reason != c.reason || got.Behind != (c.reason == "stale") {
+				t.Errorf("it says %+v, and behind is %t", got.Health, got.Behind)
+			}
+		})
 	}
-	var found error
-	if got := fetch[Status](r, "/v1/status").Health; got.Reason == "quorum" {
-		found = fmt.Errorf("it says: %s", got.Explanation)
-	}
-	knownbug.Expect(t, "outside-17", "Only 0 signers", found)
 }
