@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -98,7 +99,11 @@ func (s *snapshot) addDebt(ctx context.Context, f *transfer.Facts, delivery brid
 	}
 	var struck int64
 	var last transfer.Tx
+	until := payment // After it, only a restoration can still change what became of this payout.
 	for _, r := range strikes {
+		if payment != nil && r.amount < 0 && isAfter(r.block, r.index, payment.BlockNumber, payment.Index) {
+			until = nil
+		}
 		if isAfter(r.block, r.index, delivery.Block, delivery.Index) && (payment == nil || isAfter(payment.BlockNumber, payment.Index, r.block, r.index)) {
 			if struck += r.amount; r.amount > 0 && r.block > last.Block {
 				last = s.destinationTx(r.tx, r.block, protocol.Lanes-1)
@@ -109,10 +114,24 @@ func (s *snapshot) addDebt(ctx context.Context, f *transfer.Facts, delivery brid
 	if voided && struck <= 0 {
 		return fmt.Errorf("%s was parked, but is neither owed nor paid: the ledger changed while it was being read; ask again", f.ID)
 	}
-	// Of the payouts that stay delivered, a repair strikes only the refunds of forgeries, less any part that has been paid.
-	if !voided && struck > 0 && protocol.Amount(struck)+parts >= f.Entry.Amount && f.Entry.Kind == protocol.Refund {
-		if voided, err = s.refundsForgery(ctx, f); err != nil {
+	// Of the payouts that stay delivered, a sound repair strikes only the refunds of forgeries, less any part that has been paid.
+	isForged, mayBeRestored := false, until != payment
+	if (!voided || mayBeRestored) && struck > 0 && f.Entry.Kind == protocol.Refund {
+		if isForged, err = s.refundsForgery(ctx, f); err != nil {
 			return err
+		}
+	}
+	if isForged {
+		voided = true
+	} else if (!voided || mayBeRestored) && last.Block > 0 {
+		end, err := s.fateOf(ctx, f, until)
+		if err != nil {
+			return err
+		}
+		if voided, payment = end != nil && end.isRepair, nil; voided {
+			last = s.destinationTx(end.log.TxHash, end.log.BlockNumber, protocol.Lanes-1)
+		} else if end != nil {
+			payment = &end.log
 		}
 	}
 	if voided {
@@ -165,6 +184,8 @@ func (s *snapshot) strikesSince(ctx context.Context, creditor common.Address, fr
 	return strikes, nil
 }
 
+var errUnrepaired = errors.New("has been repaired too")
+
 // refundsForgery reports whether a refund is that of a deposit which the Vault's outbox does not have.
 func (s *snapshot) refundsForgery(ctx context.Context, f *transfer.Facts) (bool, error) {
 	lane, query := f.ID.Lane, filter(s.source.contract)
@@ -192,7 +213,7 @@ func (s *snapshot) refundsForgery(ctx context.Context, f *transfer.Facts) (bool,
 		}
 		displaced, err := s.wasDisplaced(ctx, deposits, skip.Entry(number), f.Source)
 		if err == nil && !displaced && s.outbox.RepairedAt < f.Source.Block { // Only Brindle's repair marks a displaced deposit.
-			err = fmt.Errorf("%w whether a repair has voided %s, until %s has been repaired too", ErrCannotTell, f.ID, s.source.name)
+			err = fmt.Errorf("%w whether a repair has voided %s, until %s %w", ErrCannotTell, f.ID, s.source.name, errUnrepaired)
 		}
 		return !displaced, err
 	}

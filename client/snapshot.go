@@ -36,6 +36,7 @@ type snapshot struct {
 	signatureCounts [protocol.Lanes]signatureCount
 	laneObstacles   [protocol.Lanes]*transfer.Reason
 	debts           map[debtKey]debtHistory
+	debtSteps       map[debtSpan][]*debtStep
 	repairs         []repair // newest first
 	marks           map[voidWord]*big.Int
 	voids           [protocol.Lanes]map[uint64]protocol.Amount
@@ -70,6 +71,7 @@ func (c *Client) takeSnapshot(ctx context.Context, direction protocol.Direction,
 		route: c.deployment.Route(direction), signers: c.config.Signers, feeds: c.feeds,
 		source: source, destination: destination, sourceHead: source.view.Block, head: destination.view.Block,
 		inboxLogs: map[laneEpoch]*laneLog{}, debts: map[debtKey]debtHistory{}, marks: map[voidWord]*big.Int{}, rewinds: map[voidWord][]rewound{},
+		debtSteps: map[debtSpan][]*debtStep{},
 	}
 	read := func(l *endpoint, at ethrpc.Header, status *bridge.Status, rule *protocol.Confirmations) ethrpc.Task {
 		return func(ctx context.Context) (err error) {

@@ -3,16 +3,44 @@ package client
 import (
 	"fmt"
 	"math/big"
+	"math/rand/v2"
 	"testing"
+
+	"github.com/ethereum/go-ethereum/common"
 
 	"trestle.example/trestle/contracts/bindings"
 	"trestle.example/trestle/internal/audit/audittest"
 	"trestle.example/trestle/internal/bridge"
 	"trestle.example/trestle/internal/evmtest"
-	"trestle.example/trestle/internal/knownbug"
+	"trestle.example/trestle/internal/must"
 	"trestle.example/trestle/protocol"
 	"trestle.example/trestle/transfer"
 )
+
+// strikeByHand takes a sum off the creditor's debt, or restores it if it is negative.
+func strikeByHand(w *audittest.World, amount int64) {
+	w.OnBoth(bridge.Endpoint.PackPause())
+	plan := evmtest.EmptyRepair(protocol.Ashgrove, w.Status(protocol.Ashgrove))
+	plan.Basis = w.Plan().Basis
+	debts := []bindings.IVaultDebt{{Creditor: creditor, Amount: big.NewInt(amount)}}
+	w.Must(w.Execute(protocol.Payouts, bridge.Endpoint.PackRepair(plan, debts, new(big.Int))))
+	w.Resume()
+}
+
+func payCreditor(w *audittest.World) {
+	w.Issue(token.PackUnBlacklist(creditor))
+	w.Must(w.Govern(protocol.Payouts, vault.PackPayDebt(creditor)))
+	w.Issue(token.PackBlacklist(creditor))
+}
+
+func expectPayouts(t *testing.T, w *audittest.World, stages ...transfer.Stage) {
+	t.Helper()
+	for i, want := range stages {
+		if got := statusOf(t, w, protocol.Payouts, uint64(i+1)); got.Stage != want {
+			t.Errorf("payout %d is %s, and should be %s", i+1, got.Stage, want)
+		}
+	}
+}
 
 // Bug outside-16. The creditor is owed burns of 10 and 20. A repair call that is made by hand strikes 10, and the rest is paid.
 func TestABurnWhoseDebtWasStruckByHandIsNotCalledReleased(t *testing.T) {
@@ -21,26 +49,68 @@ func TestABurnWhoseDebtWasStruckByHandIsNotCalledReleased(t *testing.T) {
 	w.Send(protocol.Payouts, sender, creditor, 10*protocol.Unit)
 	w.Send(protocol.Payouts, sender, creditor, 20*protocol.Unit)
 	w.Relay()
-	w.OnBoth(bridge.Endpoint.PackPause())
-	plan := evmtest.EmptyRepair(protocol.Ashgrove, w.Status(protocol.Ashgrove))
-	plan.Basis = w.Plan().Basis
-	debts := []bindings.IVaultDebt{{Creditor: creditor, Amount: big.NewInt(int64(10 * protocol.Unit))}}
-	w.Must(w.Execute(protocol.Payouts, bridge.Endpoint.PackRepair(plan, debts, new(big.Int))))
-	w.Resume()
-	w.Issue(token.PackUnBlacklist(creditor))
-	w.Must(w.Govern(protocol.Payouts, vault.PackPayDebt(creditor)))
+	strikeByHand(w, int64(10*protocol.Unit))
+	expectPayouts(t, w, transfer.Voided, transfer.Owed)
+	payCreditor(w)
+	expectPayouts(t, w, transfer.Voided, transfer.Released)
+	strikeByHand(w, -int64(10*protocol.Unit))
+	expectPayouts(t, w, transfer.Owed, transfer.Released)
+	payCreditor(w)
+	expectPayouts(t, w, transfer.Released, transfer.Released)
+}
 
-	var released protocol.Amount
-	for number := range uint64(2) {
-		// An error says that it cannot tell, which is not false.
-		got, err := tracerOf(t, w).byID(t.Context(), transfer.ID{Direction: protocol.Payouts, Number: number + 1})
-		if err == nil && got.Stage == transfer.Released {
-			released += got.Amount
-		}
+// A sound repair strikes a forgery, which must neither void a true burn nor excuse a later strike by hand.
+func TestAForgeryAccountsForOneStrikeOnly(t *testing.T) {
+	w := audittest.New(t, sender)
+	w.Issue(token.PackBlacklist(creditor))
+	w.Send(protocol.Payouts, sender, creditor, 20*protocol.Unit)
+	w.Relay()
+	w.Must(w.Deliver(protocol.Payouts, protocol.Entry{Kind: protocol.Burn, Sender: common.Address{9}, Recipient: creditor, Amount: 10 * protocol.Unit}))
+	w.Repair()
+	w.Resume()
+	expectPayouts(t, w, transfer.Owed)
+	w.Send(protocol.Payouts, sender, creditor, 10*protocol.Unit)
+	w.Relay()
+	strikeByHand(w, int64(10*protocol.Unit))
+	expectPayouts(t, w, transfer.Owed, transfer.Voided)
+}
+
+func TestNoStrikeByHandShowsMoreThanWasPaidOrIsOwed(t *testing.T) {
+	for seed := range uint64(6) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			random, w := rand.New(rand.NewPCG(seed, 0)), audittest.New(t, sender)
+			w.Issue(token.PackBlacklist(creditor))
+			var burns uint64
+			var owed, paid, struck protocol.Amount
+			for range 14 {
+				amount := protocol.Amount(1+random.IntN(3)) * 10 * protocol.Unit
+				switch move := random.IntN(7); {
+				case move < 2 && owed > 0:
+					amount = min(amount, owed)
+					strikeByHand(w, int64(amount))
+					owed, struck = owed-amount, struck+amount
+				case move == 2 && struck > 0:
+					amount = min(amount, struck)
+					strikeByHand(w, -int64(amount))
+					owed, struck = owed+amount, struck-amount
+				case move == 3 && owed > 0:
+					payCreditor(w)
+					owed, paid = 0, paid+owed
+				default:
+					w.Send(protocol.Payouts, sender, creditor, amount)
+					w.Relay()
+					owed, burns = owed+amount, burns+1
+				}
+				w.Ashgrove.Pass(random.IntN(2) * 30)
+				called, tracer := map[transfer.Stage]protocol.Amount{}, tracerOf(t, w)
+				for number := range burns {
+					got := must.Get(tracer.byID(t.Context(), transfer.ID{Direction: protocol.Payouts, Number: number + 1}))
+					called[got.Stage] += got.Amount
+				}
+				if called[transfer.Released] > paid || called[transfer.Released]+called[transfer.Owed] > paid+owed || struck == 0 && called[transfer.Voided] > 0 {
+					t.Fatalf("%s was paid, %s is owed and %s struck, but the statuses say %v", paid, owed, struck, called)
+				}
+			}
+		})
 	}
-	var found error
-	if released > 20*protocol.Unit {
-		found = fmt.Errorf("%s is called released, and 20 was paid", released)
-	}
-	knownbug.Expect(t, "outside-16", "30 is called released", found)
 }

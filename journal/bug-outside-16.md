@@ -1,5 +1,5 @@
-Status: open
-Test: go test ./client -count 1 -run '^TestABurnWhoseDebtWasStruckByHandIsNotCalledReleased$'
+Status: fixed
+Test: go test ./client -count 1 -run '^(TestABurnWhoseDebtWasStruckByHandIsNotCalledReleased|TestAForgeryAccountsForOneStrikeOnly|TestNoStrikeByHandShowsMoreThanWasPaidOrIsOwed)$'
 
 # The client calls a burn released whose debt a repair by hand has struck
 
@@ -8,6 +8,14 @@ In the test, a creditor is owed 10 and 20, a call made by hand strikes 10, and t
 
 **Cause.** By reading: `addDebt` takes a burn for struck only if less than its own amount was left. The other debts of the creditor hide the strike.
 
-**Fix.** None was tried. The index strikes the newest payouts until they cover the sum, with the outcome `unknown` ([api-11](bug-api-11.md)). The client could also say that it cannot tell.
+**Fix.** If a repair has struck the creditor's debt since a payout was parked, the client replays that debt from when it was last zero. The logs must add up to it.
+What rewound payouts and refunds of forgeries do not cover is taken off the true payouts as the index does it ([api-11](bug-api-11.md)), and a restoration reopens them.
+They are `voided` with the outcome `unknown`. The SDK and the web app have their stages from the API.
 
-**Test.** That case, as an expected failure. It accepts any answer that calls no more released than was paid.
+**Test.** That case, which was the expected failure, and then its restoration and payment. A forgery that a sound repair has struck does not excuse a later strike. Random histories.
+
+**Cost.** Only for a creditor whose debt was struck: log queries over the life of the debt, or of the Vault if a sum was restored. By reading, the client cannot tell
+where the answer depends on a payout that another version of the bridge parked, even after a sound repair.
+
+**Tried against it.** 150 random histories of burns, strikes, restorations and payments never showed more than was paid or owed, nor a voided burn once all was restored.
+They had no forgeries, part payments or handover, and were not compared with the index.
