@@ -1,17 +1,22 @@
 package client
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
+
+	"github.com/ethereum/go-ethereum/common"
 
 	"trestle.example/trestle/contracts/bindings"
 	"trestle.example/trestle/internal/audit/audittest"
 	"trestle.example/trestle/internal/bridge"
 	"trestle.example/trestle/internal/ethrpc"
 	"trestle.example/trestle/internal/evmtest"
+	"trestle.example/trestle/internal/knownbug"
 	"trestle.example/trestle/internal/must"
 	"trestle.example/trestle/protocol"
 	"trestle.example/trestle/transfer"
@@ -146,4 +151,41 @@ func TestLinkingATransfersBlocksCostsNoMoreWithAge(t *testing.T) {
 	if young, old := cost(10), cost(9_000); young != old {
 		t.Errorf("%s at first; %s later", young, old)
 	}
+}
+
+// denialBeside asks about a deposit through a balancer that sends the requests for a transaction to a node that stopped before it.
+func denialBeside(t *testing.T, front func(url string) string) error {
+	w := audittest.New(t, sender)
+	stopped := served(t, w.Ashgrove)
+	w.Send(protocol.Deposits, sender, creditor, protocol.Unit)
+	tx := w.Ashgrove.Tip().Logs[0].TxHash
+	w.Ashgrove.Pass(5)
+	current := served(t, w.Ashgrove)
+	ask := func(url string, tx common.Hash) error {
+		c := dialed(t, w, front(url))
+		_, err := c.statusAt(t.Context(), must.Get(c.look(t.Context())), tx)
+		return err
+	}
+	must.NoError(t, ask(current, tx))
+	if err := ask(current, common.Hash{7}); !errors.Is(err, ErrUnknown) {
+		t.Fatalf("a hash that is not there gives %v", err)
+	}
+	return ask(evmtest.Balance(t, func(r evmtest.Request) string {
+		if strings.HasPrefix(r.Method, "eth_getTransaction") {
+			return stopped
+		}
+		return current
+	}), tx)
+}
+
+func TestAStoppedNodeBehindALoadBalancerDeniesNoDeposit(t *testing.T) {
+	t.Parallel()
+	if err := denialBeside(t, func(url string) string { return url }); errors.Is(err, ErrUnknown) || !errors.Is(err, ErrCannotTell) {
+		t.Errorf("it gives %v", err)
+	}
+}
+
+func TestAStoppedNodeDeniesNoDepositWhereBatchesAreSplit(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "rpc-40", "neither ledger has", denialBeside(t, func(url string) string { return evmtest.Split(t, url) }))
 }

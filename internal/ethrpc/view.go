@@ -273,7 +273,7 @@ func (v *View) Receipt(ctx context.Context, tx common.Hash) (Receipt, error) {
 	if v.isVoted() {
 		return v.votedReceipt(ctx, tx)
 	}
-	return lookUp(ctx, v, func(ctx context.Context, node Client) (Receipt, error) {
+	return lookUp(ctx, v, nil, func(ctx context.Context, node Client) (Receipt, error) {
 		receipt, err := node.Receipt(ctx, tx)
 		if err != nil {
 			return Receipt{}, err
@@ -295,7 +295,7 @@ func (v *View) HasTransaction(ctx context.Context, tx common.Hash) (bool, error)
 	if v.isVoted() {
 		return v.votedTransaction(ctx, tx)
 	}
-	has, err := lookUp(ctx, v, func(ctx context.Context, node Client) (bool, error) {
+	has, err := lookUp(ctx, v, &tx, func(ctx context.Context, node Client) (bool, error) {
 		pool, ok := node.(interface {
 			HasTransaction(context.Context, common.Hash) (bool, error)
 		})
@@ -315,15 +315,19 @@ func (v *View) HasTransaction(ctx context.Context, tx common.Hash) (bool, error)
 }
 
 // lookUp is findOnAny, in which a node's ErrNotFound counts only if it held the view's block before it was asked.
-func lookUp[T any](ctx context.Context, v *View, find func(context.Context, Client) (T, error)) (T, error) {
+// If that denies a transaction outright, it must also pass checkDenial.
+func lookUp[T any](ctx context.Context, v *View, tx *common.Hash, find func(context.Context, Client) (T, error)) (T, error) {
 	return findOnAny(ctx, v.members, func(ctx context.Context, node Client) (T, error) {
 		for deadline := time.Now().Add(catchUpFor); ; {
 			missing := holds(ctx, node, v.Block)
 			answer, err := find(ctx, node)
+			if missing == nil && tx != nil && errors.Is(err, ErrNotFound) {
+				missing = v.checkDenial(ctx, node, *tx)
+			}
 			if missing == nil || !errors.Is(err, ErrNotFound) {
 				return answer, err
 			}
-			if len(v.members) == 1 || time.Now().After(deadline) || !pause(ctx, catchUpFor/10) {
+			if len(v.members) == 1 && !errors.Is(missing, errUnconfirmed) || time.Now().After(deadline) || !pause(ctx, catchUpFor/10) {
 				return answer, fmt.Errorf("a node does not show block %d (%s)", v.Block.Number, missing.Error())
 			}
 		}

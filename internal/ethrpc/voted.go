@@ -244,7 +244,7 @@ func (v *View) votedReceipt(ctx context.Context, tx common.Hash) (Receipt, error
 // it cannot invent. Any other claim counts only if most nodes make it.
 func (v *View) votedTransaction(ctx context.Context, tx common.Hash) (bool, error) {
 	var claims atomic.Int64
-	_, err := lookUp(ctx, v, func(ctx context.Context, node Client) (bool, error) {
+	_, err := lookUp(ctx, v, &tx, func(ctx context.Context, node Client) (bool, error) {
 		one, ok := node.(member)
 		if !ok {
 			return false, errors.New("the node has no mempool to search")

@@ -24,6 +24,7 @@ import (
 
 // Request is a JSON-RPC request.
 type Request struct {
+	ID     json.RawMessage
 	Method string
 	Params []json.RawMessage
 }
@@ -41,14 +42,13 @@ func param[T any](r Request, index int) (value T) {
 }
 
 // Balance starts a proxy that sends each request to the URL that choose returns, or refuses it with status 429 if that is
-// empty. It returns its own URL.
+// empty. A batch goes where its last call would. It returns its own URL.
 func Balance(t testing.TB, choose func(Request) string) string {
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		var request Request
 		body, _ := io.ReadAll(r.Body)
-		_ = json.Unmarshal(body, &request)
 		r.Body = io.NopCloser(bytes.NewReader(body))
-		target, err := url.Parse(choose(request))
+		requests, _ := requestsOf(body)
+		target, err := url.Parse(choose(requests[len(requests)-1]))
 		if err != nil || target.Host == "" {
 			http.Error(w, "too many requests", http.StatusTooManyRequests)
 			return
@@ -61,25 +61,61 @@ func Balance(t testing.TB, choose func(Request) string) string {
 	return server.URL
 }
 
+// Split starts a proxy that passes on each call of a batch as a request of its own, as some providers do. It returns its URL.
+func Split(t testing.TB, target string) string {
+	return serve(t, func(ctx context.Context, request Request) any {
+		var reply json.RawMessage
+		body, _ := json.Marshal(request) //nolint:errchkjson // It was decoded from JSON.
+		single, _ := http.NewRequestWithContext(ctx, http.MethodPost, target, bytes.NewReader(body))
+		if response, err := http.DefaultClient.Do(single); err == nil {
+			defer response.Body.Close()
+			_ = json.NewDecoder(response.Body).Decode(&reply)
+		}
+		return reply
+	})
+}
+
 // Serve puts a node on HTTP, and returns its URL. It answers one request at a time. Ledger is the node, or a wrapper of it.
 func (n *Node) Serve(t testing.TB, ledger ethrpc.Client) string {
 	var serving sync.Mutex
-	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+	return serve(t, func(ctx context.Context, request Request) any {
 		serving.Lock()
 		defer serving.Unlock()
-		var request Request
-		_ = json.NewDecoder(r.Body).Decode(&request)
-		result, err := n.answer(r.Context(), ledger, request)
-		reply := map[string]any{"result": result}
+		result, err := n.answer(ctx, ledger, request)
 		if errors.Is(err, ethrpc.ErrNotFound) {
-			reply["result"] = nil
+			result = nil
 		} else if err != nil {
-			reply = map[string]any{"error": map[string]any{"code": -32000, "message": err.Error()}}
+			return map[string]any{"id": request.ID, "error": map[string]any{"code": -32000, "message": err.Error()}}
+		}
+		return map[string]any{"id": request.ID, "result": result}
+	})
+}
+
+func serve(t testing.TB, answer func(context.Context, Request) any) string {
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		body, _ := io.ReadAll(r.Body)
+		requests, isBatch := requestsOf(body)
+		var replies []any
+		for _, request := range requests {
+			replies = append(replies, answer(r.Context(), request))
+		}
+		reply := replies[0]
+		if isBatch {
+			reply = replies
 		}
 		_ = json.NewEncoder(w).Encode(reply) //nolint:errchkjson // The client reports a broken reply.
 	}))
 	t.Cleanup(server.Close)
 	return server.URL
+}
+
+func requestsOf(body []byte) (requests []Request, isBatch bool) {
+	if json.Unmarshal(body, &requests) == nil && len(requests) > 0 {
+		return requests, true
+	}
+	requests = make([]Request, 1)
+	_ = json.Unmarshal(body, &requests[0])
+	return requests, false
 }
 
 // Receipt implements ethrpc.Client, for a transaction that has logged something.
