@@ -46,13 +46,18 @@ func (c *Client) Authorize(ctx context.Context, key Key, order Order, validFor t
 	}
 	source, lookup, account := c.source(order.Direction), c.lookUp(key.Address(), order), accountOf(key)
 	var at *endpoint
+	var a Authorization
 	for {
 		var paid bool
-		if err := unlessStale(ctx, c, protocol.Sides[:], func() (err error) {
+		if err := unlessStale(ctx, c, protocol.Sides[:], func(ctx context.Context) (err error) {
 			if at, paid, err = source.checkAtHead(ctx, func(at *endpoint) (bool, error) { return lookup.paidAt(ctx, at) }); err != nil || paid {
 				return err
 			}
-			return doubted(c.preflight(ctx, at, account.Account, order), at.doubt)
+			a = newAuthorization(lookup, at.view.Block, validFor)
+			if err = c.preflight(ctx, at, account.Account, order); err == nil && order.Direction == protocol.Deposits {
+				a.TokenSignature, err = c.tokenSignatureIfNeeded(ctx, at, account, a)
+			}
+			return doubted(err, at.doubt)
 		}); err != nil {
 			return Authorization{}, err
 		}
@@ -65,12 +70,6 @@ func (c *Client) Authorize(ctx context.Context, key Key, order Order, validFor t
 	}
 
 	var err error
-	a := newAuthorization(lookup, at.view.Block, validFor)
-	if order.Direction == protocol.Deposits {
-		if a.TokenSignature, err = c.tokenSignatureIfNeeded(ctx, at, account, a); err != nil {
-			return Authorization{}, doubted(err, at.doubt)
-		}
-	}
 	if a.Signature, err = account.sign(c.digest(a)); err != nil {
 		return Authorization{}, fmt.Errorf("sign the order: %w", err)
 	}

@@ -51,8 +51,6 @@ type endpoint struct {
 	maxFeeGwei uint64
 	maxHeadAge time.Duration
 	clock      *signersClock
-	// signersConfirm reports whether a view's block is the signers' newest. It may be nil.
-	signersConfirm func(*ethrpc.View) bool
 	// These are set only in what look returns. doubt says why the view is not known to be current.
 	view  *ethrpc.View
 	doubt error
@@ -90,9 +88,8 @@ func Open(config Config) (*Client, error) {
 		return &endpoint{
 			Bridge: bridge.Bridge{RPC: nodes, End: end},
 			name:   config.Deployment.Name(side), contract: end.Bridge, nodes: nodes, maxFeeGwei: settings.MaxFeeGwei,
-			maxHeadAge:     settings.MaxHeadAge.Duration,
-			sentDir:        config.SentDir,
-			signersConfirm: func(view *ethrpc.View) bool { return feeds.ConfirmHead(ctx, config.Signers, side, view) },
+			maxHeadAge: settings.MaxHeadAge.Duration,
+			sentDir:    config.SentDir,
 		}
 	}
 	c.ashgrove = watch(protocol.Ashgrove, config.Deployment.Ashgrove, config.Ashgrove)

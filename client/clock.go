@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// clockKeeps is how long before a question a comparison with the signers' clocks may have been made.
+	// clockKeeps is how long a lead holds up a question before the signers are asked again.
 	clockKeeps = 10 * time.Second
 	// witnessWait is how long a question waits for enough signers to give the time.
 	witnessWait = 10 * time.Second
@@ -22,13 +22,26 @@ const (
 type signersClock struct {
 	ask func() feed.Lead
 
-	mu       sync.Mutex
-	askedAt  time.Time
-	slowBy   time.Duration
-	isAsking bool
-	// These are of the last answer that was witnessed.
-	witnessedAt time.Time
-	witnessedBy time.Duration
+	mu              sync.Mutex
+	last, witnessed clockReading
+	isAsking        bool
+}
+
+// clockReading is one comparison with the signers' clocks.
+//
+// SECURITY: it counts only for a moment before it began. This machine may have been suspended since, with all of its clocks.
+type clockReading struct {
+	began, ended time.Time
+	slowBy       time.Duration
+}
+
+func (r clockReading) standsFor(moment time.Time) bool {
+	return !r.began.IsZero() && !r.began.Before(moment)
+}
+
+// correct goes back from the reading by the monotonic clock, since the wall clock may have been set right in between.
+func (r clockReading) correct(moment time.Time) time.Time {
+	return r.ended.Round(0).Add(moment.Sub(r.ended)).Add(r.slowBy)
 }
 
 // newSignersClock returns a clock that asks some ledgers' nodes too, while too few signers answer.
@@ -43,15 +56,19 @@ func (s *signersClock) correct(moment time.Time) (_ time.Time, isKnown bool) {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	isKnown = standsFor(s.askedAt, moment)
+	if !s.last.standsFor(moment) {
+		s.askAgain()
+		return moment, false
+	}
 	// A lead may be a liar's, who was heard while the others were not. It must not hold a long wait once they are back.
-	if mayBeFalse := s.slowBy > ethrpc.StampSlack && time.Since(s.askedAt) > clockKeeps; !isKnown || mayBeFalse {
+	if s.last.slowBy > ethrpc.StampSlack && time.Since(s.last.ended) > clockKeeps {
 		s.askAgain()
 	}
-	if standsFor(s.witnessedAt, moment) {
-		return moment.Add(max(s.slowBy, s.witnessedBy)), isKnown
+	corrected := s.last.correct(moment)
+	if s.witnessed.standsFor(moment) && s.witnessed.correct(moment).After(corrected) {
+		corrected = s.witnessed.correct(moment)
 	}
-	return moment.Add(s.slowBy), isKnown
+	return corrected, true
 }
 
 // isWitnessed reports whether an honest signer is known to be among those that have corrected a moment. Until then it keeps asking.
@@ -61,31 +78,31 @@ func (s *signersClock) isWitnessed(moment time.Time) bool {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if standsFor(s.witnessedAt, moment) {
+	if s.witnessed.standsFor(moment) {
 		return true
 	}
-	if time.Since(s.askedAt).Abs() >= recheckEvery {
+	if time.Since(s.last.ended) >= recheckEvery {
 		s.askAgain()
 	}
 	return false
 }
 
-func standsFor(askedAt, moment time.Time) bool {
-	return moment.Round(0).Sub(askedAt) <= clockKeeps && !time.Now().Before(askedAt)
-}
-
+// askAgain asks at most once in pollEvery, however many questions there are.
 func (s *signersClock) askAgain() {
 	if s.isAsking {
 		return
 	}
 	s.isAsking = true
+	rest := pollEvery - time.Since(s.last.began)
 	go func() {
+		time.Sleep(rest)
+		began := time.Now()
 		lead := s.ask()
 		s.mu.Lock()
 		defer s.mu.Unlock()
-		s.askedAt, s.slowBy, s.isAsking = time.Now().Round(0), lead.By, false // By the wall clock, which may be set back.
+		s.last, s.isAsking = clockReading{began, time.Now(), lead.By}, false
 		if lead.IsWitnessed {
-			s.witnessedAt, s.witnessedBy = s.askedAt, lead.By
+			s.witnessed = s.last
 		}
 	}()
 }

@@ -138,7 +138,8 @@ func TestOneBadNodeOfThreeNeitherChangesNorPreventsAnAnswer(t *testing.T) {
 				contracts[side] = bridge.Bridge{RPC: ledger(side), End: w.End(side).End}
 				return &endpoint{Bridge: contracts[side], contract: contracts[side].Bridge, nodes: ethrpc.Dial(1, "unused:"), maxHeadAge: time.Hour}
 			}
-			c, ctx := &Client{deployment: audittest.Deployment, ashgrove: at(protocol.Ashgrove), brindle: at(protocol.Brindle)}, t.Context()
+			c, ctx := &Client{deployment: audittest.Deployment, ashgrove: at(protocol.Ashgrove), brindle: at(protocol.Brindle)}, ethrpc.Asking(t.Context())
+			ethrpc.QuestionOf(ctx).Paid = [2]uint64{1, 1} // The ledgers stand still, so their blocks are given as new.
 			note := func(answer any, err error) {
 				if err != nil {
 					t.Errorf("answer %d: %v", len(all), err)

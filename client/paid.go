@@ -233,7 +233,7 @@ func (p *paymentLookup) result(ours []common.Hash) (Sent, error) {
 // payments that are final. Until they are, settle pauses and returns false, and the caller must look again.
 func (p *paymentLookup) settle(ctx context.Context, at *endpoint) (_ Sent, settled bool, _ error) {
 	sent, refusal := p.result(nil)
-	isCurrent, _ := p.news.seemsCurrent(p.sourceOnly(at), p.orders[0].Direction.Source())
+	isCurrent, _ := p.news.showsCurrent(p.sourceOnly(at), p.orders[0].Direction.Source())
 	if refusal == nil && (isCurrent || p.willWait && sent.Traceable() == nil) {
 		return sent, true, nil
 	}

@@ -123,6 +123,7 @@ func (c *Client) send(ctx context.Context, key Key, order Order, willWait bool) 
 // them unpaid, and returns an approval or the calldata of the payment. If the sender's history changes before the payment
 // is included, the contract refuses it, and the next round checks the new history.
 func (c *Client) sendOnce(ctx context.Context, payer Key, lookup *paymentLookup, next func(*endpoint) (step, error)) (Sent, error) {
+	ctx, _ = keepingShown(ctx) // The preflight looks at the destination with it.
 	source, admitted := c.source(lookup.orders[0].Direction), false
 	var checked *endpoint
 	call := idempotentCall{

@@ -73,7 +73,7 @@ type attempts struct {
 func (c *Client) transact(
 	ctx context.Context, l *endpoint, key Key, sides []protocol.Side, call idempotentCall,
 ) (at *endpoint, sent attempts, _ error) {
-	err := unlessStale(ctx, c, sides, func() (err error) {
+	err := unlessStale(ctx, c, sides, func(ctx context.Context) (err error) {
 		at, sent, err = l.transact(ctx, key, call)
 		return err
 	})

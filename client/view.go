@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -37,13 +38,19 @@ func (l *endpoint) look(ctx context.Context) (*endpoint, error) {
 			view, answered = l.bestNode(ctx)
 			isAlone = isAlone || answered > 1 || hasReason(doubt, ethrpc.Split)
 		}
+		if doubt == nil && view != nil && l.hasShownLater(ctx, view) {
+			if !isLate && sleep(ctx, pollEvery) {
+				continue
+			}
+			doubt = fmt.Errorf("%w: the nodes have gone back to block %d, so one of them lags", ErrCannotTell, view.Block.Number)
+		}
 		if doubt != nil {
 			doubt = fmt.Errorf("%s: %w", l.name, doubt)
 		}
 		if view != nil {
 			return &endpoint{
 				Bridge: bridge.Bridge{RPC: view, End: l.End}, name: l.name, contract: l.contract, nodes: l.nodes, maxHeadAge: l.maxHeadAge,
-				clock: l.clock, signersConfirm: l.signersConfirm, view: view, doubt: doubt, isAlone: isAlone,
+				clock: l.clock, view: view, doubt: doubt, isAlone: isAlone,
 			}, nil
 		}
 		if isLate || !sleep(ctx, pollEvery/4) {
@@ -58,6 +65,23 @@ func (l *endpoint) link(ctx context.Context, block uint64, hash common.Hash, rul
 		return fmt.Errorf("%s: %w", l.name, err)
 	}
 	return nil
+}
+
+type shownKey struct{}
+
+// keepingShown returns a context with a place for the views that were shown to be current before a refusal was tried again.
+func keepingShown(ctx context.Context) (context.Context, *views) {
+	if shown, ok := ctx.Value(shownKey{}).(*views); ok {
+		return ctx, shown
+	}
+	shown := new(views)
+	return context.WithValue(ctx, shownKey{}, shown), shown
+}
+
+// hasShownLater reports whether one of those has a later block. A URL may stand for several nodes, of which one is cut off.
+func (l *endpoint) hasShownLater(ctx context.Context, view *ethrpc.View) bool {
+	_, shown := keepingShown(ctx)
+	return slices.ContainsFunc(shown[:], func(s *endpoint) bool { return s != nil && s.nodes == l.nodes && s.view.Block.Time > view.Block.Time })
 }
 
 func (l *endpoint) freshness() ethrpc.Freshness { return ethrpc.Freshness{MaxAge: l.maxHeadAge} }
@@ -104,7 +128,11 @@ func (v views) doubt() error { return cmp.Or(v[protocol.Ashgrove].doubt, v[proto
 
 // asOf names a view's block and its time. If this clock and the signers' are all slow, only its reader can see that it is old.
 func (l *endpoint) asOf() string {
-	return fmt.Sprintf("%s block %d of %s", l.name, l.view.Block.Number, time.Unix(int64(l.view.Block.Time), 0).UTC().Format(time.RFC3339))
+	return fmt.Sprintf("%s block %d of %s", l.name, l.view.Block.Number, l.stamped().UTC().Format(time.RFC3339))
+}
+
+func (v views) asOf() string {
+	return v[protocol.Ashgrove].asOf() + " and " + v[protocol.Brindle].asOf()
 }
 
 // time returns that of the older block.
@@ -166,24 +194,43 @@ func sinceAsked(ctx context.Context) *absence { return (*absence)(ethrpc.Questio
 
 // provedBy reports whether the ledgers on the given sides have made such a block. The error says why none can be expected.
 // The view of another side may be nil.
+//
+// It accepts a proof only once enough signers have given the time. Nothing else rules out that this clock is slow, and that the
+// nodes lag by as much.
 func (a *absence) provedBy(now views, sides ...protocol.Side) (bool, error) {
-	return a.ifWitnessed(now, sides, a.seemsProvedBy)
-}
-
-// ifWitnessed accepts a proof only once enough signers have given the time. Nothing else rules out that this clock is slow, and
-// that the nodes lag by as much.
-func (a *absence) ifWitnessed(now views, sides []protocol.Side, prove func(views, ...protocol.Side) (bool, error)) (bool, error) {
+	_, _ = a.seemsProvedBy(now) // The first look notes the moment.
 	// It is read first, so that a lead which arrives in between is not left out of the proof.
-	isWitnessed := len(sides) == 0 || now[sides[0]].clock.isWitnessed(cmp.Or(a.At, time.Now()))
-	proved, doubt := prove(now, sides...)
-	if !isWitnessed && a.Unwitnessed.IsZero() { // A payment may be long under way before it needs them.
+	isWitnessed := len(sides) == 0 || now[sides[0]].clock.isWitnessed(a.At)
+	proved, doubt := a.seemsProvedBy(now, sides...)
+	if isWitnessed || doubt != nil {
+		return proved, doubt
+	}
+	if paid, isPaid := a.paidAt(now); isPaid {
+		isOlder := func(side protocol.Side) bool {
+			return a.Paid[side] == 0 && now[side].stamped().Add(ethrpc.StampSlack).Before(paid)
+		}
+		return proved && !slices.ContainsFunc(sides, isOlder), nil
+	}
+	if a.Unwitnessed.IsZero() { // A payment may be long under way before it needs them.
 		a.Unwitnessed = time.Now()
 	}
-	if !isWitnessed && doubt == nil && time.Since(a.Unwitnessed) > witnessWait {
+	if time.Since(a.Unwitnessed) > witnessWait {
 		doubt = errUnwitnessed
 	}
-	return proved && isWitnessed, doubt
+	return false, doubt
 }
+
+// paidAt returns the stamp of the first head that was seen with the asker's own payment. No clock can make that one old.
+func (a *absence) paidAt(now views) (time.Time, bool) {
+	for side, l := range now {
+		if a.PaidAt.IsZero() && a.Paid[side] > 0 && l != nil && l.doubt == nil && l.view.Block.Number >= a.Paid[side] {
+			a.PaidAt = l.stamped()
+		}
+	}
+	return a.PaidAt, !a.PaidAt.IsZero()
+}
+
+func (l *endpoint) stamped() time.Time { return time.Unix(int64(l.view.Block.Time), 0) }
 
 var errUnwitnessed = fmt.Errorf("%w: fewer than three signers can be reached to confirm the time, so the nodes may lag unnoticed", ErrCannotTell)
 
@@ -197,7 +244,7 @@ func (a *absence) seemsProvedBy(now views, sides ...protocol.Side) (proved bool,
 			}
 			a.Seen[side] = l.view.Block.Hash
 			l.clock.correct(a.At) // The signers answer while the block is awaited.
-			if stamped := time.Unix(int64(l.view.Block.Time), 0); l.doubt == nil && stamped.After(a.Since) {
+			if stamped := l.stamped(); l.doubt == nil && stamped.After(a.Since) {
 				a.Since = stamped // If this clock is slow, the other ledger's shows that it is later.
 			}
 		}
@@ -217,35 +264,20 @@ func (a *absence) seemsProvedBy(now views, sides ...protocol.Side) (proved bool,
 	return proved, nil
 }
 
-// showsCurrent is provedBy for an answer that is no denial. A ledger that idles may make no block, so it is enough
-// that it is the signers' newest too.
+// showsCurrent is provedBy for an answer that is no denial. It gives up on a ledger that idles, whose head does not grow too old.
+//
+// SECURITY: nobody's word replaces that block, since whoever is in reach may be cut off with the nodes.
 func (a *absence) showsCurrent(now views, sides ...protocol.Side) (bool, error) {
-	return a.ifWitnessed(now, sides, a.seemsCurrent)
-}
-
-// seemsCurrent is showsCurrent for the stage of a transfer, which must be told while the signers are down too.
-func (a *absence) seemsCurrent(now views, sides ...protocol.Side) (bool, error) {
-	var busy, idle []protocol.Side
+	proved, doubt := a.provedBy(now, sides...)
+	if proved || doubt != nil || time.Since(a.At) <= defaultMaxHeadAge {
+		return proved, doubt
+	}
 	for _, side := range sides {
-		if now[side].doubt != nil || !now[side].freshness().MayIdle() {
-			busy = append(busy, side)
-		} else if now[side].signersConfirm != nil {
-			idle = append(idle, side)
+		if isNew, _ := a.seemsProvedBy(now, side); !isNew && now[side].freshness().MayIdle() {
+			return false, fmt.Errorf("%s: %w", now[side].name, ethrpc.ErrIdle)
 		}
 	}
-	proved, doubt := a.seemsProvedBy(now, busy...)
-	for _, side := range idle {
-		l := now[side]
-		if isNew, _ := a.seemsProvedBy(now, side); isNew {
-			continue
-		}
-		if head := l.view.Block.Hash; a.Confirmed[side] == head || l.signersConfirm(l.view) {
-			a.Confirmed[side] = head
-		} else if proved = false; doubt == nil && time.Since(a.At) > defaultMaxHeadAge {
-			doubt = fmt.Errorf("%w: the nodes have only %s, and the signers do not confirm that it is the newest", ErrCannotTell, l.asOf())
-		}
-	}
-	return proved, doubt
+	return false, nil
 }
 
 // readCurrent is read for an answer that a new block of some ledgers can change, which do returns too. It waits until those
@@ -253,10 +285,10 @@ func (a *absence) seemsCurrent(now views, sides ...protocol.Side) (bool, error) 
 func readCurrent[T any](ctx context.Context, c *Client, canDeny []protocol.Side, do func(views) (T, []protocol.Side, error)) (none T, _ error) {
 	news, missing := sinceAsked(ctx), absence{}
 	isCurrent := news.showsCurrent
-	if len(canDeny) > 0 || ethrpc.IsForHint(ctx) {
-		isCurrent = news.seemsCurrent
+	if ethrpc.IsForHint(ctx) {
+		isCurrent = news.seemsProvedBy
 	}
-	for {
+	for shown := ""; ; {
 		var now views
 		var sides []protocol.Side
 		heads := c.heads(ctx)
@@ -266,7 +298,8 @@ func readCurrent[T any](ctx context.Context, c *Client, canDeny []protocol.Side,
 			answer, sides, err = do(both)
 			return answer, err
 		})
-		unproved := "the nodes have had no new block since the question, and may be cut off"
+		unproved, before := "the nodes have had no new block since the question, and may be cut off", shown
+		shown = ""
 		switch {
 		case errors.Is(err, ErrUnknown) && !errors.Is(err, errNoTransfers):
 			if proved, doubt := missing.provedBy(now, canDeny...); proved {
@@ -275,22 +308,45 @@ func readCurrent[T any](ctx context.Context, c *Client, canDeny []protocol.Side,
 				return none, fmt.Errorf("the nodes do not show it, but it may exist: %w", doubt)
 			}
 			unproved = "the nodes do not show it, but have had no new block since"
+		case errors.Is(err, ErrCannotTell) && ctx.Err() != nil:
+			return none, fmt.Errorf("%w%s", err, before)
 		case err != nil && !errors.Is(err, errBehind):
 			return none, err
 		default:
+			if err == nil {
+				shown = fmt.Sprintf("\nAs far as the nodes show, as of %s: %s", now.asOf(), c.outline(answer))
+			}
 			if proved, doubt := isCurrent(now, sides...); doubt != nil {
-				return none, doubt
+				return none, fmt.Errorf("%w%s", doubt, shown)
 			} else if (proved || ethrpc.IsForHint(ctx)) && err == nil {
 				if len(sides) > 0 && !ethrpc.IsForHint(ctx) {
-					news.AsOf = now[protocol.Ashgrove].asOf() + " and " + now[protocol.Brindle].asOf()
+					news.AsOf = now.asOf()
 				}
 				return answer, nil
 			}
 		}
 		if !c.awaitBlock(ctx, heads) {
-			return none, fmt.Errorf("%w: %s: %w", ErrCannotTell, unproved, ctx.Err())
+			return none, fmt.Errorf("%w: %s: %w%s", ErrCannotTell, unproved, ctx.Err(), shown)
 		}
 	}
+}
+
+// outline describes an answer that may be out of date, for the error that is given in its place.
+func (c *Client) outline(answer any) string {
+	switch answer := answer.(type) {
+	case []transfer.Transfer:
+		if len(answer) > 1 {
+			return fmt.Sprintf("%d transfers, the first of which is %s", len(answer), c.outline(answer[0]))
+		}
+		return c.outline(answer[0])
+	case transfer.Transfer:
+		return fmt.Sprintf("%s, from transaction %s. %s", answer.Stage, answer.Source.Hash, answer.Explain(c.deployment))
+	case Balance:
+		return fmt.Sprintf("%s dollars, %s backed tokens, and %s owed", answer.Ashgrove.Tokens, answer.Brindle.Tokens, answer.Owed)
+	case Quote:
+		return fmt.Sprintf("room for %s under the caps, with %s ahead", answer.Room, answer.Ahead)
+	}
+	return ""
 }
 
 // errBehind has readCurrent wait for another block.
@@ -298,8 +354,9 @@ var errBehind = errors.New("the nodes are behind")
 
 // unlessStale returns what try does, but for a refusal. That may rest on nodes which have just been cut off, so it waits until
 // some ledgers have made a block, and tries once more.
-func unlessStale(ctx context.Context, c *Client, sides []protocol.Side, try func() error) error {
-	news, refusal := sinceAsked(ctx), try()
+func unlessStale(ctx context.Context, c *Client, sides []protocol.Side, try func(context.Context) error) error {
+	ctx, shown := keepingShown(ctx)
+	news, refusal := sinceAsked(ctx), try(ctx)
 	if !errors.Is(refusal, ErrRefused) {
 		return refusal
 	}
@@ -315,7 +372,8 @@ func unlessStale(ctx context.Context, c *Client, sides []protocol.Side, try func
 		if proved, doubt := news.showsCurrent(now, sides...); doubt != nil {
 			return doubted(refusal, doubt)
 		} else if proved {
-			return try()
+			*shown = now
+			return try(ctx)
 		}
 		if !c.awaitBlock(ctx, heads) {
 			return doubted(refusal, fmt.Errorf("%w: the nodes have had no new block since: %w", ErrCannotTell, ctx.Err()))

@@ -2,16 +2,12 @@ package client
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
-	"fmt"
-	"net/http"
-	"net/http/httptest"
+	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
-
-	"github.com/ethereum/go-ethereum/common"
 
 	"trestle.example/trestle/contracts/bindings"
 	"trestle.example/trestle/internal/audit/audittest"
@@ -19,7 +15,6 @@ import (
 	"trestle.example/trestle/internal/ethrpc"
 	"trestle.example/trestle/internal/evmtest"
 	"trestle.example/trestle/internal/feed"
-	"trestle.example/trestle/internal/knownbug"
 	"trestle.example/trestle/internal/must"
 	"trestle.example/trestle/protocol"
 	"trestle.example/trestle/transfer"
@@ -128,130 +123,68 @@ func TestNothingButWhatIsFinalRestsOnABlockFromBeforeTheQuestion(t *testing.T) {
 	}
 }
 
-// askOnIdleLedgers asks about a minted deposit, through a node of Brindle that was cut off before the mint, or through a current
-// one. Each signer adds its lead to the true height, and one that has none is down.
-func askOnIdleLedgers(t *testing.T, isCutOff bool, leads ...int64) (got transfer.Transfer, err error) {
-	w := audittest.New(t, sender)
-	w.Send(protocol.Deposits, sender, creditor, protocol.Unit)
-	brindle := cloneOf(w.Brindle)
-	if w.Relay(); !isCutOff {
-		brindle = w.Brindle
-	}
-	return askThrough(t, w, brindle, leads...)
-}
-
-func askThrough(t *testing.T, w *audittest.World, brindle *evmtest.Node, leads ...int64) (got transfer.Transfer, err error) {
-	var confirmed [len(protocol.Sides)]bool
+// askOnIdleLedgers asks about a minted deposit and a balance through a node of Brindle, ten minutes after the last block. If the
+// ledgers go on, each makes a block 20 s later.
+func askOnIdleLedgers(t *testing.T, w *audittest.World, brindle *evmtest.Node, goesOn bool) (got transfer.Transfer, status, balance error) {
+	asked := time.Unix(int64(w.Brindle.Tip().Time), 0).Add(10 * time.Minute)
+	nodes := [...]resuming{{w.Ashgrove, w.Ashgrove.Tip().Header, asked.Add(20 * time.Second)}, {brindle, brindle.Tip().Header, asked.Add(20 * time.Second)}}
 	for _, side := range protocol.Sides {
-		signers := []string{"unused:1", "unused:2", "unused:3", "unused:4", "unused:5"}
-		for i, lead := range leads {
-			if side == protocol.Ashgrove && lead < 0 && len(leads) == len(signers) { // Only Brindle's nodes are cut off.
-				lead = 0
-			}
-			height := uint64(int64(w.Source(side.Outbound()).Tip().Number) + lead)
-			header, _ := w.Source(side.Outbound()).HeaderByNumber(t.Context(), height)
-			page := protocol.Page{Height: height, Head: height, HeadHash: header.Hash}
-			signer := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { _ = json.NewEncoder(w).Encode(page) }))
-			t.Cleanup(signer.Close)
-			signers[i] = signer.URL
-		}
-		for range 10 { // A feed that takes 2 s counts as down.
-			head := must.Get(ethrpc.Current(t.Context(), [...]*evmtest.Node{w.Ashgrove, brindle}[side], anyAge))
-			if confirmed[side] = (feed.Reader{}).ConfirmHead(t.Context(), signers, side, head); confirmed[side] {
-				break
-			}
+		if goesOn {
+			w.Source(side.Outbound()).MinePending(uint64(asked.Unix()) + 20)
 		}
 	}
-	synctest.Test(t, func(t *testing.T) {
-		time.Sleep(time.Until(time.Unix(int64(w.Brindle.Tip().Time), 0).Add(10 * time.Minute)))
-		at := func(side protocol.Side, ledger ethrpc.Client) *endpoint {
-			return &endpoint{
-				Bridge: bridge.Bridge{RPC: ledger, End: w.End(side).End}, contract: w.End(side).Bridge, nodes: ethrpc.Dial(1, "unused:"),
-				maxHeadAge: time.Hour, signersConfirm: func(*ethrpc.View) bool { return confirmed[side] },
+	ask := func(question func(*Client)) {
+		synctest.Test(t, func(*testing.T) {
+			time.Sleep(time.Until(asked))
+			at := func(side protocol.Side) *endpoint {
+				return &endpoint{
+					Bridge: bridge.Bridge{RPC: nodes[side], End: w.End(side).End}, contract: w.End(side).Bridge, nodes: ethrpc.Dial(1, "unused:"),
+					maxHeadAge: time.Hour,
+				}
 			}
-		}
-		c := &Client{deployment: audittest.Deployment, ashgrove: at(protocol.Ashgrove, w.Ashgrove), brindle: at(protocol.Brindle, brindle)}
-		if got, err = c.StatusOf(t.Context(), transfer.ID{Direction: protocol.Deposits, Number: 1}); err == nil && got.Stage == transfer.Minted {
-			_, err = c.Balance(t.Context(), creditor)
-		}
+			question(&Client{deployment: audittest.Deployment, ashgrove: at(protocol.Ashgrove), brindle: at(protocol.Brindle)})
+			if took := time.Since(asked); took > time.Minute {
+				t.Errorf("the answer took %s", took)
+			}
+		})
+	}
+	ask(func(c *Client) {
+		got, status = c.StatusOf(context.Background(), transfer.ID{Direction: protocol.Deposits, Number: 1})
 	})
-	return got, err
+	ask(func(c *Client) { _, balance = c.Balance(context.Background(), creditor) })
+	return got, status, balance
 }
 
+// The signers are not asked for their blocks, so this holds however many are cut off too, or lie.
 func TestANodeOfAnIdleLedgerThatIsCutOffDoesNotPassForCurrent(t *testing.T) {
 	t.Parallel()
-	for _, leads := range [][]int64{{0, 0, 0}, {-1, -1, 0, 0, 0}, {1 << 40, 1 << 40, 0, 0, 0}} {
-		if got, err := askOnIdleLedgers(t, true, leads...); !errors.Is(err, ErrCannotTell) {
-			t.Errorf("with the signers ahead by %v, a minted deposit is %s: %v", leads, got.Stage, err)
+	for _, goesOn := range []bool{false, true} {
+		w := audittest.New(t, sender)
+		w.Send(protocol.Deposits, sender, creditor, protocol.Unit)
+		cutOff := cloneOf(w.Brindle)
+		w.Relay()
+		got, status, balance := askOnIdleLedgers(t, w, cutOff, goesOn)
+		if !errors.Is(status, ErrCannotTell) || !errors.Is(balance, ErrCannotTell) {
+			t.Fatalf("a minted deposit is %s: %v. The balance gave %v", got.Stage, status, balance)
 		}
-		if got, err := askOnIdleLedgers(t, false, leads...); err != nil || got.Stage != transfer.Minted {
-			t.Errorf("with the signers ahead by %v, a current node says %s: %v", leads, got.Stage, err)
+		if !strings.Contains(status.Error(), ": signing, from") || !strings.Contains(balance.Error(), ", 0 backed tokens") {
+			t.Errorf("the errors do not say what the nodes show: %v, and %v", status, balance)
 		}
 	}
 }
 
-func TestANodeOfAnIdleLedgerThatIsCutOffDoesNotPassForCurrentWithoutSigners(t *testing.T) {
+func TestAnIdleLedgerIsShownToBeCurrentByANewBlock(t *testing.T) {
 	t.Parallel()
-	for _, leads := range [][]int64{{}, {0, 0}, {-1, -1}, {-1, -1, 0}, {-1, -1, 0, 0}} {
-		if got, err := askOnIdleLedgers(t, true, leads...); !errors.Is(err, ErrCannotTell) {
-			t.Errorf("with the signers ahead by %v, a minted deposit is %s: %v", leads, got.Stage, err)
+	for _, goesOn := range []bool{false, true} {
+		w := audittest.New(t, sender)
+		w.Send(protocol.Deposits, sender, creditor, protocol.Unit)
+		w.Relay()
+		got, status, balance := askOnIdleLedgers(t, w, w.Brindle, goesOn)
+		if status != nil || got.Stage != transfer.Minted { // It is final.
+			t.Errorf("a current node says %s: %v", got.Stage, status)
 		}
-	}
-}
-
-func TestANodeOfAnIdleLedgerThatIsCutOffWithThreeSignersDoesNotPassForCurrent(t *testing.T) {
-	t.Parallel()
-	for _, leads := range [][]int64{{-1, -1, -1, 0, 0}, {-1, -1, -1, -1, 0}} {
-		if got, err := askOnIdleLedgers(t, true, leads...); !errors.Is(err, ErrCannotTell) {
-			t.Errorf("with the signers ahead by %v, a minted deposit is %s: %v", leads, got.Stage, err)
-		}
-	}
-}
-
-// The others are on a branch that is as long as the nodes', or shorter.
-func TestOneSignerOnAnotherBranchOfAnIdleLedgerHasAVeto(t *testing.T) {
-	t.Parallel()
-	w := audittest.New(t, sender)
-	w.Brindle.Pass(3)
-	view := must.Get(ethrpc.Current(t.Context(), w.Brindle, anyAge))
-	for behind := range uint64(2) {
-		var signers []string
-		for i := range 4 {
-			page := protocol.Page{Head: view.Block.Number, HeadHash: view.Block.Hash}
-			if i == 3 {
-				page = protocol.Page{Head: view.Block.Number - behind, HeadHash: common.Hash{1}}
-			}
-			signer := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { _ = json.NewEncoder(w).Encode(page) }))
-			t.Cleanup(signer.Close)
-			signers = append(signers, signer.URL)
-		}
-		if (feed.Reader{}).ConfirmHead(t.Context(), signers, protocol.Brindle, view) {
-			t.Errorf("the head is confirmed against a branch that is shorter by %d", behind)
-		}
-	}
-}
-
-func TestANodeOfAnIdleLedgerThatIsCutOffWithEverySignerDoesNotPassForCurrent(t *testing.T) {
-	t.Parallel()
-	var found error
-	if got, err := askOnIdleLedgers(t, true, -1, -1, -1, -1, -1); err == nil {
-		if found = fmt.Errorf("a minted deposit is %s", got.Stage); got.AsOf.IsZero() {
-			t.Error("the answer is not even dated")
-		}
-	}
-	knownbug.Expect(t, "clients-28", "a minted deposit is signing", found)
-}
-
-func TestAnIdleLedgerIsShownToBeCurrentByANewBlockOrByTheSignersAskedAgain(t *testing.T) {
-	for name, c := range map[string]struct{ signers, block uint64 }{"a new block": {0, 8}, "a shorter branch": {7, 7}} {
-		var news absence
-		for i, want := range []bool{false, true} {
-			number, theirs := []uint64{7, c.block}[i], []uint64{9, c.signers}[i]
-			head := ethrpc.Header{Number: number, Hash: [32]byte{byte(number)}, Time: uint64(time.Now().Unix())}
-			at := &endpoint{view: &ethrpc.View{Block: head}, maxHeadAge: time.Hour, signersConfirm: func(v *ethrpc.View) bool { return v.Block.Hash == common.Hash{byte(theirs)} }}
-			if got, _ := news.showsCurrent(views{at, at}, protocol.Brindle); got != want {
-				t.Errorf("with %s, look %d gave %t", name, i, got)
-			}
+		if goesOn && balance != nil || !goesOn && !errors.Is(balance, ErrCannotTell) {
+			t.Errorf("there is a new block: %t, and the balance gave %v", goesOn, balance)
 		}
 	}
 }
@@ -266,7 +199,7 @@ func TestANodeOfAnIdleLedgerThatIsCutOffOnAReplacedBranchDoesNotPassForCurrent(t
 			replaced.MinePending(replaced.Tip().Time + 1)
 		}
 		replaced.Reorg(1, false) // A clone would repeat the hash of the original's next block.
-		if got, err := askThrough(t, w, replaced, 0, 0, 0, 0, 0); !errors.Is(err, ErrCannotTell) {
+		if got, err, _ := askOnIdleLedgers(t, w, replaced, false); !errors.Is(err, ErrCannotTell) {
 			t.Errorf("on a branch that is longer by %d, a minted deposit is %s: %v", longerBy, got.Stage, err)
 		}
 	}
@@ -289,4 +222,52 @@ func TestALiarsClockDoesNotHoldAWaitOnceTheOtherSignersAreBack(t *testing.T) {
 			t.Errorf("it still waits for a block of %s", got)
 		}
 	})
+}
+
+// balancing is a URL with two nodes. One has stopped at an old block, and answers whenever lags says so.
+type balancing struct {
+	*evmtest.Node
+	old  ethrpc.Header
+	lags func() bool
+}
+
+func (b balancing) Head(ctx context.Context) (ethrpc.Header, error) {
+	if b.lags() {
+		return b.old, nil
+	}
+	return b.Node.Head(ctx)
+}
+
+// The node that has stopped lacks the sender's money. The other answers only the wait for a new block, and then for good.
+func TestARefusalIsNotRepeatedOnTheWordOfTheNodeThatLags(t *testing.T) {
+	t.Parallel()
+	w, key := audittest.New(t, sender), evmtest.Key(9)
+	before := [...]ethrpc.Header{w.Ashgrove.Tip().Header, w.Brindle.Tip().Header}
+	w.Send(protocol.Deposits, sender, key.Address(), protocol.Unit)
+	w.Relay()
+	asked := time.Unix(int64(max(w.Ashgrove.Tip().Time, w.Brindle.Tip().Time)), 0).Add(5 * time.Second)
+	for _, side := range protocol.Sides {
+		w.Source(side.Outbound()).MinePending(uint64(asked.Unix()) + 1)
+	}
+	for _, lagsFor := range []time.Duration{3 * time.Second, time.Hour} {
+		synctest.Test(t, func(t *testing.T) {
+			time.Sleep(time.Until(asked))
+			var wasCurrent atomic.Bool
+			lags := func() bool {
+				return time.Since(asked) < lagsFor && (time.Since(asked) < time.Second || wasCurrent.Swap(true))
+			}
+			at := func(side protocol.Side, node ethrpc.Client) *endpoint {
+				end := bridge.Bridge{RPC: node, End: w.End(side).End}
+				return &endpoint{Bridge: end, contract: end.Bridge, nodes: ethrpc.Dial(end.ChainID, "unused:"), maxHeadAge: defaultMaxHeadAge}
+			}
+			c := &Client{
+				deployment: audittest.Deployment, ashgrove: at(protocol.Ashgrove, resuming{w.Ashgrove, before[0], asked.Add(time.Second)}),
+				brindle: at(protocol.Brindle, balancing{w.Brindle, before[1], lags}),
+			}
+			_, err := c.Authorize(t.Context(), key, Burn(creditor, protocol.Unit, "rent"), time.Hour)
+			if errors.Is(err, ErrRefused) || (err != nil) != (lagsFor == time.Hour) {
+				t.Errorf("with a node that answers for %s: %v", lagsFor, err)
+			}
+		})
+	}
 }

@@ -134,7 +134,7 @@ func (w *waiter) poll(ctx context.Context) (over bool, _ error) {
 	if w.missing, w.droppedAt = (absence{}), 0; !isPending && both.hearsay() == nil {
 		w.inBlock = &transfers[0]
 	}
-	isCurrent, doubt := w.news.seemsCurrent(both, restOn(transfers...)...)
+	isCurrent, doubt := w.news.showsCurrent(both, restOn(transfers...)...)
 	if err := both.vouchFor(transfers...); err != nil || !isCurrent {
 		if w.Unproved != nil {
 			w.Unproved(transfers)

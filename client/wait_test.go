@@ -3,7 +3,6 @@ package client
 import (
 	"context"
 	"errors"
-	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"strings"
@@ -19,7 +18,6 @@ import (
 	"trestle.example/trestle/internal/ethrpc"
 	"trestle.example/trestle/internal/evmtest"
 	"trestle.example/trestle/internal/feed"
-	"trestle.example/trestle/internal/knownbug"
 	"trestle.example/trestle/protocol"
 	"trestle.example/trestle/transfer"
 )
@@ -202,14 +200,66 @@ func TestASlowClockDoesNotHideTheLagOfNodesThatKnowTheTime(t *testing.T) {
 // The nodes share the slow clock, as on one machine.
 func TestASlowClockDoesNotHideTheLagFromAStatusWithoutSigners(t *testing.T) {
 	t.Parallel()
-	var found error
-	_ = throughLaggingNodes(t, unheard, func(ctx context.Context, c *Client) error {
-		if got, err := c.StatusOf(ctx, transfer.ID{Direction: protocol.Deposits, Number: 1}); err == nil {
-			found = fmt.Errorf("a block from before the question gave the stage %s", got.Stage)
+	status := func(ctx context.Context, c *Client) error {
+		_, err := c.StatusOf(ctx, transfer.ID{Direction: protocol.Deposits, Number: 1})
+		return err
+	}
+	if err := throughLaggingNodes(t, unheard, status); !errors.Is(err, errUnwitnessed) || !strings.Contains(err.Error(), "0 of") {
+		t.Errorf("blocks from before the question gave a stage, or did not say what they show: %v", err)
+	}
+	late := func(after time.Duration) feed.Lead { return feed.Lead{IsWitnessed: after > 5*time.Second} }
+	if err := throughLaggingNodes(t, late, status); err != nil {
+		t.Errorf("once the signers are back: %v", err)
+	}
+}
+
+// No signer is heard, and the clock is a minute slow. Brindle's node lags by as much, and Ashgrove's has the payment's block.
+func TestAPaymentsOwnBlockGivesTheTimeWithoutSigners(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var news absence
+		clock := &signersClock{ask: func() feed.Lead { return feed.Lead{} }}
+		at := func(number uint64, ahead time.Duration) *endpoint {
+			head := ethrpc.Header{Number: number, Hash: common.Hash{1, byte(number)}, Time: uint64(time.Now().Add(ahead).Unix())}
+			return &endpoint{clock: clock, view: &ethrpc.View{Block: head}}
 		}
-		return nil
+		_, _ = news.provedBy(views{at(1, 0), at(1, 0)})
+		news.Paid[protocol.Ashgrove] = 2
+		for second := range uint64(70) {
+			time.Sleep(time.Second)
+			now := views{at(2+second, time.Minute), at(2+second, 0)}
+			if proved, doubt := news.showsCurrent(now, protocol.Ashgrove); !proved || doubt != nil {
+				t.Fatalf("its own block proves nothing: %v", doubt)
+			}
+			if proved, doubt := news.showsCurrent(now, protocol.Sides[:]...); doubt != nil || proved && second < 55 || !proved && second > 60 {
+				t.Fatalf("after %d s, Brindle is shown to be current: %t, %v", second, proved, doubt)
+			}
+		}
 	})
-	knownbug.Expect(t, "clients-24", "gave the stage", found)
+}
+
+// The machine, with its clocks and its nodes, is suspended for a minute just after the signers have confirmed the time.
+func TestTheTimeIsConfirmedAgainForEachQuestion(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var slowBy atomic.Int64
+		clock := &signersClock{ask: func() feed.Lead { return feed.Lead{By: time.Duration(slowBy.Load()), IsWitnessed: true} }}
+		wait := func() time.Duration {
+			var missing absence
+			for began := time.Now(); ; time.Sleep(time.Second) {
+				stamp := time.Now().Unix()
+				at := &endpoint{clock: clock, view: &ethrpc.View{Block: ethrpc.Header{Hash: common.Hash{1, byte(stamp)}, Time: uint64(stamp)}}}
+				if proved, doubt := missing.provedBy(views{at, at}, protocol.Sides[:]...); proved || doubt != nil {
+					return time.Since(began)
+				}
+			}
+		}
+		if took := wait(); took > time.Second {
+			t.Errorf("with a true clock, the proof took %s", took)
+		}
+		slowBy.Store(int64(time.Minute))
+		if took := wait(); took < time.Minute-ethrpc.StampSlack || took > time.Minute {
+			t.Errorf("a block that was made %s before the question proved an absence", time.Minute-took)
+		}
+	})
 }
 
 // A liar sides first with the node that has the transaction's block, and then with one that is a second behind.
@@ -281,6 +331,23 @@ func TestAProxyDoesNotConfirmASlowClockInTheSignersPlace(t *testing.T) {
 		isWarm.Store(true)
 		if lead := (feed.Reader{}).Lead(t.Context(), signers); lead.IsWitnessed && lead.By < slow/2 {
 			t.Errorf("the signers are up: %t, and seem to confirm that this clock is %s slow", areUp, lead.By)
+		}
+	}
+}
+
+// The proxy sends every request to its own page, which has this machine's slow time.
+func TestAProxysOwnPageDoesNotConfirmTheTime(t *testing.T) {
+	t.Parallel()
+	for _, redirects := range []bool{true, false} {
+		proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if redirects && r.URL.Path != "/login" {
+				http.Redirect(w, r, "/login", http.StatusFound)
+			}
+			w.Header().Set("Content-Type", "text/html")
+		}))
+		t.Cleanup(proxy.Close)
+		if lead := (feed.Reader{}).Lead(t.Context(), []string{proxy.URL + "/1", proxy.URL + "/2", proxy.URL + "/3"}); lead.IsWitnessed {
+			t.Errorf("it redirects: %t, and passed for three signers", redirects)
 		}
 	}
 }

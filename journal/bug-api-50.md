@@ -16,3 +16,4 @@ By reading, that lasts until the feeds are next read, up to 500 ms for each bloc
 
 **Tried against it.** The cuts of api-40 and api-45 pass unchanged. Three signers that are heard to be ahead still make it behind at once, by reading.
 A second reading saw the test fail with the fix undone, and found nothing more by reading.
+Another ran blocks that were 70 s late, with two or three signers that lagged by one or five blocks, or were ahead. It found [api-64](bug-api-64.md).

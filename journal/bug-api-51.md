@@ -16,3 +16,4 @@ After 21 s the health was `stalled`, with a wait of 922 s.
 
 **Tried against it.** Only the test.
 A second reading saw the test fail with the fix undone, and found nothing more by reading.
+Another dropped the database twice, 40 s apart, during a true stall. The health was never `ok`, and was `stalled` again 63 s after the second loss.

@@ -14,4 +14,6 @@ Ten blocks took 149,120 requests. By reading, the API indexes nothing during eac
 
 **Cost.** None. If the first tag after a start is the old one, it is still linked. A view, which uses the tagged block's hash, links every tag as before.
 
-**Tried against it.** The tests of the index, the API and the signer. It has had no second reading.
+**Tried against it.** The tests of the index, the API and the signer.
+A second reading saw the test fail with the fix undone. In 300 random histories of tags and blocks on three branches, with failed and mixed replies, nothing became final that no tag of the block's branch had reached,
+and no true tag was refused. It found [api-63](bug-api-63.md).

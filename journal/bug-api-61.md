@@ -14,4 +14,5 @@ Ten rounds took 65,452 requests for 7,850 blocks. By reading, a provider that ne
 
 **Cost.** Those headers stay in memory, within the same bound.
 
-**Tried against it.** The tests of the index, the API and the signer. It has had no second reading.
+**Tried against it.** The tests of the index, the API and the signer.
+A second reading saw the test fail with the fix undone. The random histories of api-60, whose blocks come in any order, found nothing.

@@ -17,3 +17,4 @@ although they were up. The command would exit 1 and not 2, and an order that a n
 **Tried against it.** By its author, with real processes: with dead or hanging feeds, a balance, a quote, a denial and a refusal each gave up after 11 or 12 s.
 
 A second reading saw the test fail without the fix, and by reading found no answer that it lets through unconfirmed.
+Another changed the clock between two questions, and found [clients-46](bug-clients-46.md).

@@ -10,10 +10,11 @@ By reading, that let lagging nodes deny a transfer, and a cached page could conf
 
 **Fix.** Only a 200 counts. Each request for the time or the head has a URL of its own.
 
-**Test.** A proxy that fails, and one that caches. Both passed for the signers without the fix. The request for the head has no test of this.
+**Test.** A proxy that fails, and one that caches. Both passed for the signers without the fix. The head is no longer asked for.
 
 **Cost.** A signer that is down no longer gives the time through its own proxy.
 
 **Tried against it.** By its author, by reading: a feed answers 200 in every state. A proxy on the same machine that rewrites the date of a true page still hides a slow clock, as does a cache that ignores the query.
 
 A second reading saw the test fail with either half of the fix undone.
+Another ran a proxy that redirects, and one that answers with its own page, which found [clients-49](bug-clients-49.md).

@@ -14,7 +14,7 @@ If the head grows older than `maxHeadAge` first, the answer is not known.
 **Test.** The node stands still for 1.5 s, before the money arrived. Without the fix, all three answers were wrong.
 
 **Cost.** A balance or a refusal takes up to a block, in the web app too. On a chain that makes no empty blocks, the web app shows no balance until somebody's transaction makes one.
-A `maxHeadAge` over 300 turns the wait off ([clients-28](bug-clients-28.md)), and a slow clock hides as much lag ([clients-24](bug-clients-24.md)).
+A `maxHeadAge` over 300 turned the wait off ([clients-28](bug-clients-28.md)), and a slow clock hid as much lag ([clients-24](bug-clients-24.md)), until those were fixed.
 
 **Tried against it.** By its author: the SDK's other scenes, and the web app's. An order that has been sent is never refused, so none is tried again by this.
 A second reading turned the wait off, and the test failed. It found [sdk-30](bug-sdk-30.md) and [sdk-31](bug-sdk-31.md). The web app's scenes pass, in a browser too.

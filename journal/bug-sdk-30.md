@@ -16,3 +16,4 @@ Test: make sdk && go test -C lab ./e2e -count 1 -run '^TestTheSDKWaitsForANewBlo
 **Tried against it.** By its author, by reading: an action that is tried again after a refusal checks the chain again.
 
 A second reading saw the test fail without the fix. It was otherwise only read.
+Another switched the chain and back, and put two nodes behind one transport. It found [sdk-36](bug-sdk-36.md) and [sdk-37](bug-sdk-37.md). The chain is now checked in the wait itself.

@@ -16,3 +16,4 @@ Test: make sdk && go test -C lab ./e2e -count 1 -run '^TestTheSDKWaitsForANewBlo
 **Tried against it.** By its author: the SDK's other scenes with old heads, and the web app's.
 
 A second reading saw the test fail without the fix. It was otherwise only read.
+Another ran a node that had stopped with a `maxHeadAge` of an hour, where there is now a wait too ([clients-28](bug-clients-28.md)), and an API that gives no time. Each wait ended.

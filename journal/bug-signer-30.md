@@ -17,3 +17,4 @@ A halted signer left its epoch, and signed the history that it had halted on, fo
 **Tried against it.** By reading, two requests that reach nodes on different branches got past it, until [api-52](bug-api-52.md) was fixed.
 By reading, the monitor, the coordinator and a signer's source do not have this bug: they read the outbox by the hash of a block on the tag's branch.
 A second reading saw the test fail with the fix undone, and found nothing more by reading.
+Another ran 300 random histories against the link that it now uses ([api-60](bug-api-60.md)), without a signer, and found no wrong answer.

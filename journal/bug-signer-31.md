@@ -16,3 +16,4 @@ By reading, that uses up a provider's rate limit, which may be why the queries f
 
 **Tried against it.** The other tests under a tag.
 A second reading saw the test fail with the fix undone, and found nothing more by reading.
+Another ran six lasting faults of the logs, with the tag inside and outside the node's states (`TestNoLastingFaultOfTheLogsMakesABusyLoopUnderATag`). None kept it busy.

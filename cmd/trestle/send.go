@@ -110,7 +110,11 @@ func (s *sending) run(ctx context.Context, w *wallet, args []string) (err error)
 	case err != nil:
 		return fmt.Errorf("%w\nRun the same command with %s to carry on. It will not pay twice", err, refFlag(order.Reference))
 	}
-	if err := w.result(payment{order.Reference, transfer}, describe(w.file.Deployment, transfer)); err != nil {
+	text := fmt.Sprintf("It is in transaction %s. Its stage is not known.\n", transfer.Source.Hash)
+	if transfer.Stage != "" {
+		text = describe(w.file.Deployment, transfer)
+	}
+	if err := w.result(payment{order.Reference, transfer}, text); err != nil {
 		return err
 	}
 	return s.verdict(transfer)
@@ -158,6 +162,12 @@ func (s *sending) pay(ctx context.Context, w *wallet, bridge payer, key client.K
 		return paid, err
 	}
 	transfers, err := bridge.Status(ctx, sent.Tx)
+	if errors.Is(err, client.ErrCannotTell) && ctx.Err() == nil { // The payment stands, and only its stage is not known.
+		w.say("its stage: %v", err)
+		return transfer.Transfer{
+			Direction: order.Direction, Sender: key.Address(), Recipient: order.To, Amount: order.Amount, Ref: order.Ref(), Source: transfer.Tx{Hash: sent.Tx},
+		}, nil
+	}
 	if err != nil {
 		return transfer.Transfer{}, err
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/spf13/cobra"
 
+	"trestle.example/trestle/client"
 	"trestle.example/trestle/protocol"
 	"trestle.example/trestle/transfer"
 )
@@ -25,7 +26,8 @@ Name it by the transaction that sent or delivered it, on either ledger, or by it
 	}, func(ctx context.Context, w *wallet, args []string) error {
 		tx, transfers, err := w.lookUp(ctx, args[0])
 		named := transfers
-		if err == nil && waiting.waits() {
+		mayTellLater := errors.Is(err, client.ErrCannotTell) && tx != common.Hash{} && ctx.Err() == nil
+		if (err == nil || mayTellLater) && waiting.waits() {
 			transfers, err = w.Wait(ctx, tx, w.watching(waiting.final))
 		}
 		if err != nil {

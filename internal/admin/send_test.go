@@ -22,6 +22,8 @@ import (
 	"trestle.example/trestle/internal/audit/audittest"
 	"trestle.example/trestle/internal/ethrpc"
 	"trestle.example/trestle/internal/evmtest"
+	"trestle.example/trestle/internal/feed"
+	"trestle.example/trestle/internal/knownbug"
 	"trestle.example/trestle/protocol"
 )
 
@@ -409,6 +411,20 @@ func TestACallIsFoundThoughMostNodesRefusedTheTransactionThatMadeIt(t *testing.T
 			t.Errorf("after %d transactions, it said:\n%s", node.sends, said)
 		}
 	})
+}
+
+// The same node and clock as below, but no signer is heard, and the node shares the clock.
+func TestASlowClockDoesNotHideTheLagFromTheAdminWithoutSigners(t *testing.T) {
+	var found error
+	withSender(t, func(w *world, _ *pooled, _ func(Task, bool) string) {
+		began, stamped := time.Now(), time.Unix(int64(w.Brindle.Tip().Time), 0)
+		w.ends[0].Fresh = ethrpc.Freshness{Now: func() time.Time { return stamped.Add(time.Since(began)) }}
+		w.ends[0].SlowBy = func() time.Duration { return (feed.Reader{}).Lead(w.t.Context(), nil).By }
+		if AwaitNewBlocks(w.t.Context(), w.ends)[0] == nil {
+			found = errors.New("a block that may be from before the question passed for new")
+		}
+	})
+	knownbug.Expect(t, "clients-24", "passed for new", found)
 }
 
 // Brindle's node keeps making blocks, which are as late as this clock. The signers' clocks are right, or absurd.

@@ -89,6 +89,7 @@ func (s *server) status(context.Context, *struct{}) (Status, error) {
 	return Status{
 		Health: worse(deposits, payouts), Deposits: deposits, Payouts: payouts,
 		Paused: ashgrove.Paused || brindle.Paused, Behind: isBehind, Ashgrove: ashgrove, Brindle: brindle,
+		Time: s.witnessedTime(),
 	}, nil
 }
 

@@ -19,12 +19,25 @@ const (
 type timeReading struct {
 	feed.Lead
 	at time.Time
+	// began is by the real clock.
+	began time.Time
 }
 
 func (s *server) readTime(ctx context.Context) {
+	began := time.Now()
 	if lead := s.feeds.Lead(ctx, s.config.Signers); lead.IsWitnessed {
-		s.timed.Store(&timeReading{lead, s.now().Round(0)}) // By the wall clock, which may be set back.
+		s.timed.Store(&timeReading{lead, s.now().Round(0), began}) // By the wall clock, which may be set back.
+		s.retimed.notify()
 	}
+}
+
+// leadSince is lead for a denial. A comparison from before the request is no witness, because this machine may have been suspended
+// since, with all of its clocks.
+func (s *server) leadSince(request time.Time) feed.Lead {
+	last := s.timed.Load() // It is read first, so that the lead is no older.
+	lead := s.lead()
+	lead.IsWitnessed = lead.IsWitnessed && (len(s.config.Signers) == 0 || last != nil && !last.began.Before(request))
+	return lead
 }
 
 // lead returns how slow this machine's clock is. Nodes that lag by as much would pass for current.
@@ -33,6 +46,14 @@ func (s *server) lead() feed.Lead {
 		return last.Lead
 	}
 	return feed.Lead{IsWitnessed: len(s.config.Signers) == 0}
+}
+
+// witnessedTime returns the present, or zero if this clock may be slow unnoticed.
+func (s *server) witnessedTime() time.Time {
+	if lead := s.lead(); lead.IsWitnessed {
+		return s.now().Add(lead.By).UTC().Truncate(time.Second)
+	}
+	return time.Time{}
 }
 
 // errUnwitnessed begins as errNoNewBlock does.

@@ -18,6 +18,7 @@ import (
 
 	"trestle.example/trestle/internal/ethrpc"
 	"trestle.example/trestle/internal/evmtest"
+	"trestle.example/trestle/internal/feed"
 	"trestle.example/trestle/internal/index"
 	"trestle.example/trestle/internal/index/indextest"
 	"trestle.example/trestle/protocol"
@@ -426,11 +427,53 @@ func TestASlowClockDoesNotHideTheNodesLagWithoutSigners(t *testing.T) {
 			for r.waiting() == 0 && len(answered) == 0 {
 				time.Sleep(time.Millisecond)
 			}
+			r.readTime(t.Context())
 			time.Sleep(r.blockWait / 4) // It has given up on the signers.
 			r.Ashgrove.Blocks = blocks[:len(blocks)-1]
 			r.index()
 			if reply := <-answered; reply.Code != http.StatusServiceUnavailable {
 				t.Errorf("a deposit that was in a block is %d %s", reply.Code, reply.Body)
+			}
+		})
+	}
+}
+
+// The machine, with its clocks and its nodes, is suspended for 22 s just after the signers have confirmed the time.
+func TestADenialNeedsTheTimeToBeConfirmedAfterTheRequest(t *testing.T) {
+	r := startReplica(t, signersAheadBy(t, 22*time.Second, 3))
+	r.listThrice(protocol.Sides[:]...)
+	r.Ashgrove.Pass(5)
+	r.deposit(alice, bob, 5)
+	blocks := r.Ashgrove.Blocks
+	r.clock.Store(int64(r.Ashgrove.Tip().Time) - 20)
+	r.Ashgrove.Blocks = blocks[:len(blocks)-3]
+	r.index()
+	r.timed.Store(&timeReading{Lead: feed.Lead{IsWitnessed: true}, at: r.now()})
+	r.whileWaiting(func() {
+		if reply := r.request(firstDeposit[1]); reply.Code == http.StatusNotFound {
+			t.Errorf("a deposit that was in a block is %d %s", reply.Code, reply.Body)
+		}
+	}, func() {
+		r.Ashgrove.Blocks = blocks[:len(blocks)-1]
+		r.index()
+		time.Sleep(100 * time.Millisecond) // A wrong answer needs a moment.
+		r.readTime(t.Context())
+		r.Ashgrove.Blocks = blocks
+		r.Ashgrove.Pass(1)
+		r.index()
+	})
+}
+
+func TestTheStatusHasTheTimeOnlyFromThreeSigners(t *testing.T) {
+	for heard, want := range map[int]bool{2: false, 3: true} {
+		t.Run(fmt.Sprint(heard, " are heard"), func(t *testing.T) {
+			r := startReplica(t, signersAheadBy(t, time.Minute, heard))
+			r.index()
+			for tries := 0; !r.lead().IsWitnessed && tries < 10; tries++ { // A feed that takes 2 s counts as down.
+				r.readTime(t.Context())
+			}
+			if got := fetch[Status](r, "/v1/status").Time; got.IsZero() == want || want && got.Sub(r.now()) < 50*time.Second {
+				t.Errorf("at %s by its clock, it gives %s", r.now(), got)
 			}
 		})
 	}

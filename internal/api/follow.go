@@ -282,7 +282,7 @@ func (l *indexedLedger) behind() error {
 		return fmt.Errorf("it has indexed %s to block %d, and its nodes are at %d", l.name, tip.Number, head.Number)
 	case l.now().Add(l.slowBy()).Sub(index.Clock(tip.Time)) > l.maxHeadAge:
 		return fmt.Errorf("its newest block of %s dates from %s: the ledger has stopped, or its nodes lag", l.name, index.Clock(tip.Time).Format(time.RFC3339))
-	case l.mayBeCutOff():
+	case l.mayBeCutOff(true):
 		return fmt.Errorf("its next block of %s is overdue, and the signers do not confirm that there is none", l.name)
 	}
 	return nil
@@ -290,7 +290,8 @@ func (l *indexedLedger) behind() error {
 
 // mayBeCutOff reports whether the ledger may have gone on without the nodes. Nodes that are cut off together answer as those of a
 // ledger that is idle or halted do, so only the signers, who have nodes of their own, can tell these apart.
-func (l *indexedLedger) mayBeCutOff() bool {
+// With grace, they may name a block just before one that has only now come.
+func (l *indexedLedger) mayBeCutOff(hasGrace bool) bool {
 	history, inbox := l.store.History(l.side), l.store.History(l.side.Other()).Tip()
 	tip := history.Tip()
 	if tip == nil || inbox == nil || inbox.State == nil {
@@ -302,7 +303,7 @@ func (l *indexedLedger) mayBeCutOff() bool {
 	}
 	newest := history[len(history)-1:]
 	// A block can be overdue as it comes. The feeds have then not been read since, and name one that is a little older.
-	if last := l.current.Load(); last != nil && (last.head < tip.Number || l.now().Sub(last.rose) <= heardFor) {
+	if last := l.current.Load(); hasGrace && last != nil && (last.head < tip.Number || l.now().Sub(last.rose) <= heardFor) {
 		for len(newest) < len(history) && index.Clock(tip.Time).Sub(index.Clock(newest[0].Time)) <= heardFor {
 			newest = history[len(history)-len(newest)-1:]
 		}

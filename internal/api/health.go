@@ -40,6 +40,7 @@ var (
 	errNotMeasured = errors.New("it has not read the backlog from its index lately")
 	errTagUnseen   = errors.New("it did not see when a waiting transfer became final")
 	errUnheard     = errors.New("it has just started, and has yet to hear from the signers")
+	errWaitUnseen  = errors.New("its blocks come late, so it cannot see whether a transfer is still waiting")
 )
 
 // measurement is one reading of all backlogs. Requests share it, so that reporting health needs no database query.
@@ -55,6 +56,8 @@ type queue struct {
 	capped, diverged    bool
 	// mayBeLonger means that a transfer may have become final long before the replica saw that, and so may be late already.
 	mayBeLonger bool
+	// isUnseen means that a transfer is late by the clock, and not by the last block that is known to have been the newest.
+	isUnseen bool
 }
 
 // measure reads the backlogs. If that fails, the previous measurement is kept and soon counts as stale.
@@ -63,7 +66,7 @@ func (s *server) measure(ctx context.Context) {
 	// know that a transfer is still waiting, while one that sees a ledger make no new blocks can.
 	var seen [2]time.Time
 	for side, ledger := range s.ledgers {
-		if at := ledger.currentAt(); at != nil && !ledger.mayBeCutOff() {
+		if at := ledger.currentAt(); at != nil && !ledger.mayBeCutOff(false) {
 			seen[side] = *at
 		}
 	}
@@ -79,6 +82,9 @@ func (s *server) measure(ctx context.Context) {
 				if leap := s.ledgers[source].leapOver(backlog.Block); leap != nil && until.Sub(leap.seenAt) <= stalledAfter {
 					backlog.Since = later(backlog.Since, leap.seenAt)
 					m.queues[source].mayBeLonger = m.queues[source].mayBeLonger || until.Sub(leap.after) > lateAfter
+				}
+				if !backlog.Since.IsZero() && seen[source.Other()].IsZero() && until.Sub(backlog.Since) < lateAfter+time.Second {
+					m.queues[source].isUnseen = m.queues[source].isUnseen || m.takenAt.Sub(backlog.Since) > lateAfter
 				}
 				m.queues[source].add(backlog, snapshot.Tips.Status(source.Outbound()), lane, until, s.store.History(source.Other()))
 			}
@@ -154,6 +160,9 @@ func (s *server) conditions(direction protocol.Direction) conditions {
 	}
 	if c.stale == nil && c.mayBeLonger {
 		c.stale = errTagUnseen
+	}
+	if c.stale == nil && c.isUnseen {
+		c.stale = errWaitUnseen
 	}
 	for _, ledger := range s.ledgers {
 		if tip := ledger.tip(); tip != nil && tip.State != nil && tip.State.Paused {

@@ -372,3 +372,38 @@ func TestAHaltIsAStallThoughTwoSignersAreDownAndTwoLag(t *testing.T) {
 	}
 	knownbug.Expect(t, "api-38", "degraded stale", found)
 }
+
+// The nodes keep getting blocks, which are late. Three signers lag by a block more, and the ledger may have delivered the transfer.
+func TestSignersThatAreABlockBehindLateBlocksBearOutNoWait(t *testing.T) {
+	for name, c := range map[string]struct {
+		waited uint64
+		late   int64
+		want   string
+	}{
+		"it is on time by the clock":     {10, 8, "ok "},
+		"it is late only by the clock":   {10, 25, "degraded stale"},
+		"it is stuck only by the clock":  {10, 70, "degraded stale"},
+		"the blocks show that it's late": {40, 25, "degraded delivery"},
+		"the blocks show a stall":        {70, 8, "stalled delivery"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newSignedReplica(t)
+			r.deposit(alice, bob, 5)
+			r.wait(c.waited)
+			for range 3 {
+				r.Ashgrove.Pass(1)
+				r.Brindle.Pass(1)
+				r.clock.Store(int64(r.Brindle.Tip().Time) + c.late)
+				for side, tally := range r.tallies {
+					for i := range 3 {
+						tally.feeds[i].height, tally.feeds[i].HeardAt = r.ledgers[side].tip().Number, r.now()
+					}
+				}
+				r.index()
+				if got := fetch[Status](r, "/v1/status"); got.Health.Health+" "+got.Reason != c.want || got.Behind {
+					t.Fatalf("the health is %+v, and behind is %t", got.Health, got.Behind)
+				}
+			}
+		})
+	}
+}

@@ -136,7 +136,7 @@ func (s *server) findPage(ctx context.Context, enough func(TransferPage) bool, l
 // denyLate runs a lookup. If that denies a transfer, it waits until the index has a block of each of some ledgers that was made after
 // the request, and runs it again. Nothing else shows that the nodes have not been cut off together, and do not lag.
 func (s *server) denyLate(ctx context.Context, sides []protocol.Side, look func(context.Context) (TransferPage, error)) (TransferPage, error) {
-	asked := s.now()
+	asked, arrived := s.now(), time.Now()
 	denies := func(page TransferPage, err error) bool {
 		return hasStatus(err, http.StatusNotFound) || (err == nil && !isFound(page))
 	}
@@ -152,10 +152,10 @@ func (s *server) denyLate(ctx context.Context, sides []protocol.Side, look func(
 	for _, side := range sides {
 		reached[side] = s.tallies[side].reached(seen[side.Other()].State.Threshold, s.now())
 	}
-	lead, began := s.lead(), time.Now()
+	lead, began := s.leadSince(arrived), time.Now()
 	isLater := func(side protocol.Side, block *index.Summary) bool {
 		if !lead.IsWitnessed { // The signers may answer while the blocks are awaited.
-			if lead = s.lead(); !lead.IsWitnessed && time.Since(began) < s.blockWait/4 {
+			if lead = s.leadSince(arrived); !lead.IsWitnessed && time.Since(began) < s.blockWait/4 {
 				return false
 			}
 		}
@@ -187,9 +187,14 @@ func (s *server) awaitBlocks(ctx context.Context, sides []protocol.Side, isLater
 	defer cancel()
 	for _, side := range sides {
 		ledger := s.ledgers[side]
-		for changed := s.changed.next(); !isLater(side, ledger.tip()); changed = s.changed.next() {
+		for {
+			changed, retimed := s.changed.next(), s.retimed.next()
+			if isLater(side, ledger.tip()) {
+				break
+			}
 			select {
 			case <-changed:
+			case <-retimed:
 			case <-ctx.Done():
 				return errNoNewBlock(ledger.name)
 			}

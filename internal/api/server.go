@@ -47,6 +47,7 @@ type server struct {
 	measured    atomic.Pointer[measurement]
 	governed    [2]atomic.Pointer[governanceReading]
 	timed       atomic.Pointer[timeReading]
+	retimed     broadcast // wakes the denials that wait for that
 	changed     broadcast
 	viewQueries viewQueries
 	receipts    *lru.Cache[common.Hash, orphanReceipt]

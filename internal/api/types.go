@@ -125,6 +125,7 @@ type Status struct {
 	Behind   bool         `json:"behind"`
 	Ashgrove LedgerStatus `json:"ashgrove"`
 	Brindle  LedgerStatus `json:"brindle"`
+	Time     time.Time    `json:"time,omitzero" doc:"The present, by this replica's clock or by the signers' if that is later. Absent unless three signers have just given theirs."`
 }
 
 // LedgerStatus describes one ledger, and how far this replica has indexed it.

@@ -140,9 +140,9 @@ func walksOf(node Client) *walks {
 }
 
 // linkNewest is link for a caller that uses only the tag's number. A load balancer can give the tag of a node that stopped long
-// ago. That makes nothing final which the newer tag had not, so it is enough that the block descends from that one.
+// ago. That makes nothing final which the newer tag had not, so it is enough that the block is on that one's branch.
 func (p *parents) linkNewest(ctx context.Context, node Client, tagged, block Header, known func(uint64, common.Hash) (common.Hash, bool)) error {
-	if newer := p.linked.Load(); newer != nil && tagged.Number < newer.Number && newer.Number <= block.Number {
+	if newer := p.linked.Load(); newer != nil && tagged.Number < newer.Number && newer.Number <= block.Number+maxTagAhead {
 		if err := p.link(ctx, node, *newer, block, known); !errors.Is(err, errOtherBranch) {
 			return err
 		}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math/big"
+	"math/rand/v2"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -289,5 +290,58 @@ func TestALinkToAnOlderBlockKeepsTheHeadersUpToTheHead(t *testing.T) {
 	}
 	if got := node.requests.Load(); got > 9000 {
 		t.Errorf("7,850 blocks took %d requests", got)
+	}
+}
+
+// The tag follows the head closely, so a node that is a moment ahead has it past the block. Another node stopped long ago.
+func TestAnOldTagIsNotLinkedAgainWhileTheNewTagIsAheadOfTheBlock(t *testing.T) {
+	t.Parallel()
+	var ancestry ethrpc.Ancestry
+	node := &mixer{head: 30_000}
+	for i := range 10 {
+		node.head += uint64(1 - i%2)
+		node.tagged = blockOn(0, []uint64{node.head, 100}[i%2])
+		if _, err := ancestry.TagsOn(node, blockOn(0, node.head-1), 0).HeaderByTag(t.Context(), "safe"); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if got := node.requests.Load(); got > 200 {
+		t.Errorf("five blocks took %d requests", got)
+	}
+}
+
+// Blocks and tags are of three branches, in any order. Some replies by number are of another branch, or fail.
+func TestNoHistoryOfTagsMakesMoreFinalThanOneOnTheBlocksBranchHas(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(300) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		var ancestry ethrpc.Ancestry
+		var reached [3]uint64 // by the tags of each branch
+		node := &mixer{head: 200}
+		for step := range 40 {
+			branch, other, isFaulty := byte(random.IntN(3)), byte(random.IntN(3)), random.IntN(4) == 0
+			block := blockOn(branch, 1+random.Uint64N(200))
+			node.tagged = blockOn(other, 1+random.Uint64N(200))
+			for each := range reached {
+				if reached[each] = max(reached[each], min(node.tagged.Number, 40)); each == int(other) {
+					reached[each] = max(reached[each], node.tagged.Number)
+				}
+			}
+			node.tamper = func(h *ethrpc.Header) error {
+				if *h = blockOn(branch, h.Number); isFaulty && random.IntN(20) == 0 {
+					return errors.New("rate limit")
+				} else if h.Number != block.Number && random.IntN(10) == 0 {
+					*h = blockOn(other, h.Number)
+				}
+				return nil
+			}
+			got, err := ancestry.TagsOn(node, block, 0).HeaderByTag(t.Context(), "safe")
+			if err == nil && min(got.Number, block.Number) > reached[branch] {
+				t.Fatalf("seed %d, step %d: block %d is final, and its branch's tag has reached %d", seed, step, got.Number, reached[branch])
+			}
+			if isLinked := branch == other || min(block.Number, node.tagged.Number) <= 40; err != nil && isLinked && !isFaulty {
+				t.Fatalf("seed %d, step %d: a tag of the block's branch gives %v", seed, step, err)
+			}
+		}
 	}
 }

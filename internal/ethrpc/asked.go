@@ -49,8 +49,8 @@ type Question struct {
 	Seen  [2]common.Hash
 	// Paid is the block, if any, that holds a payment which the asker has sent since. It is new, however it is stamped.
 	Paid [2]uint64
-	// Confirmed is the block, if any, that others have since called the newest of a ledger that idles.
-	Confirmed [2]common.Hash
+	// PaidAt is the stamp of the first head that was seen with that payment.
+	PaidAt time.Time
 	// Unwitnessed is when the asker first needed others to confirm the time, and found that too few had.
 	Unwitnessed time.Time
 	// IsAwaited means that the asker has already waited for a new block of both ledgers.

@@ -3,6 +3,7 @@ package feed
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -10,8 +11,6 @@ import (
 	"slices"
 	"strings"
 	"time"
-
-	"github.com/ethereum/go-ethereum/common"
 
 	"trestle.example/trestle/internal/ethrpc"
 	"trestle.example/trestle/protocol"
@@ -34,6 +33,9 @@ func (r Reader) Time(ctx context.Context, baseURL string) (time.Time, error) {
 	defer response.Body.Close()
 	if response.StatusCode != http.StatusOK { // It may be a proxy's, on this very machine.
 		return time.Time{}, fmt.Errorf("the feed answered %d", response.StatusCode)
+	}
+	if strings.HasPrefix(response.Header.Get("Content-Type"), "text/html") { // So may that.
+		return time.Time{}, errors.New("the feed answered with a web page")
 	}
 	return http.ParseTime(response.Header.Get("Date"))
 }
@@ -73,29 +75,6 @@ func (r Reader) Lead(ctx context.Context, signers []string, ledgers ...*ethrpc.N
 		lead.By = max(lead.By, ethrpc.Lead(ctx, ledgers...))
 	}
 	return lead
-}
-
-// ConfirmHead reports whether a view's block is the newest of its ledger for three signers that are signing, and no signer
-// has a block that the view lacks.
-//
-// SECURITY: two of the three may lie, and the third may be cut off, so one signer has a veto. A liar's ends with the next block.
-func (r Reader) ConfirmHead(ctx context.Context, signers []string, side protocol.Side, view *ethrpc.View) bool {
-	const veto, confirmation = 0, 1
-	isVetoed := func(votes []int) bool { return slices.Contains(votes, veto) }
-	votes := witnessed(ctx, signers, func(ctx context.Context, url string) (int, bool) {
-		page, err := r.Fetch(ctx, url, side.Outbound(), protocol.FeedQuery{After: pastAll()}, 0)
-		switch {
-		case err != nil || page.HeadHash == common.Hash{}:
-			return 0, false
-		case page.HeadHash == view.Block.Hash:
-			return confirmation, page.State != protocol.Abstaining && page.State != protocol.Halted
-		case page.Head >= view.Block.Number:
-			return veto, true
-		}
-		ours, err := view.HeaderByNumber(ctx, page.Head)
-		return veto, err != nil || ours.Hash != page.HeadHash
-	}, isVetoed)
-	return len(votes) >= witnesses && !isVetoed(votes)
 }
 
 func distinct(signers []string) []string {

@@ -16,6 +16,7 @@ import (
 	"trestle.example/trestle/client"
 	"trestle.example/trestle/client/relay"
 	"trestle.example/trestle/contracts/bindings"
+	"trestle.example/trestle/internal/ethrpc"
 	"trestle.example/trestle/internal/evmtest"
 	"trestle.example/trestle/internal/keys"
 	"trestle.example/trestle/lab/network"
@@ -40,12 +41,22 @@ func TestEveryWaitHasItsReason(t *testing.T) {
 
 	revive := w.net.Process("signer-3").Kill()
 	tx := w.send(w.alice, client.Deposit(w.bob.Address(), 200_000*dollar, "first"))
+	living := w.clientFile() // The signers that are listed must give the time.
+	living.Signers = living.Signers[:2]
+	ofTheLiving := w.connect(living.Config)
 	networktest.Eventually(t, func() error {
-		if got := w.reaches(tx, transfer.Signing, transfer.ForQuorum); got.Signatures != (transfer.Progress{Have: 2, Need: 3}) {
-			return errors.New(got.Explain(deployed))
+		got, err := ofTheLiving.Status(w.ctx, tx)
+		if errors.Is(err, client.ErrUnknown) {
+			t.Fatalf("a transfer under way was called unknown: %v", err)
 		}
-		return nil
+		if err == nil && (got[0].Stage != transfer.Signing || got[0].Reason != transfer.ForQuorum || got[0].Signatures != transfer.Progress{Have: 2, Need: 3}) {
+			return errors.New(got[0].Explain(deployed))
+		}
+		return err
 	})
+	if got, err := w.Status(w.ctx, tx); !errors.Is(err, client.ErrCannotTell) || !strings.Contains(err.Error(), "2 of 3") {
+		t.Fatalf("with two of its three signers, it gave %+v, %v", got, err)
+	}
 	w.must(revive())
 	w.reaches(tx, transfer.Ready, transfer.ForDelivery)
 	w.adminCalls(protocol.Brindle, minter.PackPause())
@@ -135,7 +146,18 @@ func TestPendingFailedAndUnknownAreToldApart(t *testing.T) {
 	}
 	idle := w.clientFile()
 	idle.Ashgrove.MaxHeadAge.Duration = time.Hour
-	if got, err := w.connect(idle.Config).Status(w.ctx, unapproved.Hash()); err != nil || got[0].Stage != transfer.Pending || got[0].Reason != transfer.ForBlock {
+	onIdle := w.connect(idle.Config)
+	networktest.Eventually(t, func() error {
+		got, err := onIdle.Status(w.forAtMost(time.Second), unapproved.Hash())
+		if !errors.Is(err, client.ErrCannotTell) {
+			t.Fatalf("so does one that may idle, and yet it gave %+v, %v", got, err)
+		}
+		if !strings.Contains(err.Error(), ": pending, from") {
+			return err
+		}
+		return nil
+	})
+	if got, err := onIdle.Status(ethrpc.ForHint(w.ctx), unapproved.Hash()); err != nil || got[0].Stage != transfer.Pending || got[0].Reason != transfer.ForBlock {
 		t.Fatalf("got %+v, %v", got, err)
 	}
 	w.halt(protocol.Ashgrove, false)
@@ -164,7 +186,10 @@ func TestEchoesAndSilenceMakeNoQuorum(t *testing.T) {
 	file.Signers = []string{silent.URL, file.Signers[0], file.Signers[0], file.Signers[0]}
 	misled := w.connect(file.Config)
 	defer misled.Close()
-	if got, err := misled.Status(w.ctx, tx); err != nil || got[0].Stage != transfer.Signing || got[0].Signatures.Have > 1 {
+	if got, err := misled.Status(w.ctx, tx); !errors.Is(err, client.ErrCannotTell) {
+		t.Fatalf("one signer was enough to give the time: %+v, %v", got, err)
+	}
+	if got, err := misled.Status(ethrpc.ForHint(w.ctx), tx); err != nil || got[0].Stage != transfer.Signing || got[0].Signatures.Have > 1 {
 		t.Fatalf("got %+v, %v", got, err)
 	}
 }

@@ -119,19 +119,13 @@ func TestTheSDKWaitsForANewBlockOfTheRightChainAndNotForGood(t *testing.T) {
 
 func TestTheSDKGivesNoOldBalanceWithASlowClockOrOnAnIdleLedger(t *testing.T) {
 	w := start(t, network.Options{Shape: withAPI()})
-	knownbug.Expect(t, "clients-24", "it gave the balance 0", w.failureOf(t, "lagging node and slow clock"))
-	knownbug.Expect(t, "clients-28", "it gave the balance 0", w.failureOf(t, "cut off from an idle ledger"))
+	w.playScenes(sdkScenes, []string{"lagging node and slow clock", "cut off from an idle ledger", "nobody confirms the time"})
 }
 
-// failureOf plays a scene of the SDK, and returns its output if it fails.
-func (w *world) failureOf(t *testing.T, scene string) error {
-	var output strings.Builder
-	process := networktest.TypeScript(t, sdkScenes, scene)
-	process.Env, process.Stdout, process.Stderr = append(process.Env, "NETWORK="+w.net.ManifestFile()), &output, &output
-	if err := process.Run(); err != nil {
-		return fmt.Errorf("%w: %s", err, &output)
-	}
-	return nil
+func TestTheSDKRestsNoRefusalOnAnOldBlock(t *testing.T) {
+	w := start(t, network.Options{Shape: withAPI()})
+	w.playScenes(sdkScenes, []string{"node that lags answers again", "switched chain and back", "contract deployed since"},
+		"CONTRACT_WALLET="+w.deployContractWallet().Hex())
 }
 
 func TestTheSDKRepeatsAReadThatIsTornByMining(t *testing.T) {

@@ -51,7 +51,7 @@ export function createApi(urls: string | readonly string[]): Api {
         const response = new Response(body, streamed)
         if (response.status === 503 && body.includes(unseen)) unsure = response
         else if (response.status >= 500 || response.status === 429) failure = response
-        else if (isBehind(body)) stale ??= response
+        else if (isBehind(body) || (request.url.endsWith('/v1/status') && !hasTime(body))) stale ??= response
         else return response
       } catch (error) {
         cause = error
@@ -72,6 +72,9 @@ function isBehind(body: string): boolean {
     return false // Not every reply has `as_of`.
   }
 }
+
+/** A status lacks the time if its replica does not hear three signers. */
+const hasTime = (status: string) => status.includes('"time":')
 
 /** Returns the body of a response, or throws an {@link ApiError}. */
 export async function answer<Body>(request: Promise<{ data?: Body; error?: unknown; response: Response }>): Promise<Body> {

@@ -13,7 +13,7 @@ export type Deployment = { ashgrove: End; brindle: End }
 export type Config = {
   /** The deployment decides where money goes, so keep your own copy and do not fetch it from an API. */
   deployment: Deployment
-  /** The API's replicas, for quotes and for following transfers. Sending needs none. */
+  /** The API's replicas, for quotes, for following transfers, and for the time that a balance or a refusal needs. Sending needs none. */
   api?: string | readonly string[]
   /** Nodes that you trust, or a browser wallet. Sending needs the source's, and checks the destination if it has that too. */
   ashgrove?: Transport

@@ -11,8 +11,9 @@ import {
 } from 'viem'
 import { call, getBlock, getChainId, getCode, readContract } from 'viem/actions'
 import { fromUnits, toUnits } from './amount.ts'
+import { answer } from './api.ts'
 import type { Direction, Ledger, Trestle } from './client.ts'
-import { RefusedError, TrestleError } from './errors.ts'
+import { describe, RefusedError, TrestleError } from './errors.ts'
 import { dollarAbi, minterAbi, vaultAbi } from './generated/abi.ts'
 import { inGroups, type Payment } from './history.ts'
 import { type Order, totalOf } from './order.ts'
@@ -27,6 +28,12 @@ const waiting = 0
 const stampSlack = 2
 /** A `maxHeadAge` of more seconds says that a ledger may make no empty blocks. */
 const idleHeadAge = 300
+/** The seconds for which a block of such a ledger is awaited. */
+const idleWait = 30
+/** The seconds for which the signers' time is awaited. */
+const witnessWait = 10
+/** How often an action is refused on an old block, after a new one has been seen, before it gives up. */
+const maxStaleTries = 5
 /** The contract of EIP-2935, which most chains have. It gives the hashes of the 8,191 blocks before the one that it is called at. */
 const historyContract = '0x0000F90827F1C53a10cb7A02335B175320002935'
 
@@ -64,15 +71,20 @@ const stillHolds = ({ message }: RefusedError) => `${message} But whether that s
 
 /** A refusal may rest on a node that has just been cut off. So the action is tried again once that node has a new block. */
 export async function unlessStale<T>(trestle: Trestle, signal: AbortSignal | undefined, action: () => Promise<T>): Promise<T> {
-  const [asked, shown] = [Date.now(), new Set<Ledger>()]
-  for (;;) {
+  const [asked, shown] = [Date.now(), new Map<Ledger, Head>()]
+  for (let stale = 0; ; ) {
     try {
       return await action()
     } catch (error) {
       const premise = error instanceof RefusedError && premises.get(error)
-      if (!premise || shown.has(premise.ledger) || trestle.maxHeadAge > idleHeadAge) throw error
-      await newBlock(trestle, { ...premise, asked, signal }, stillHolds(error))
-      shown.add(premise.ledger)
+      if (!premise) throw error
+      const { ledger, head } = premise
+      const current = shown.get(ledger)
+      if (!current) shown.set(ledger, await newBlock(trestle, { ...premise, asked, signal }, stillHolds(error)))
+      else if (head.timestamp >= current.timestamp) throw error
+      // The transport has more than one node, and the one that lags has answered again.
+      else if (++stale < maxStaleTries) await sleep(trestle.pollingInterval, signal)
+      else throw new TrestleError(`${stillHolds(error)} is not known, because a node of ${ledger.name} lags behind another.`)
     }
   }
 }
@@ -81,17 +93,40 @@ type Question = Abortable & { ledger: Ledger; head: Head; asked: number }
 
 /**
  * Returns a block that was made after a question. Until there is one, a node that lags or is cut off passes for current. The limit
- * on a head's age ends the wait, and bounds its length. A ledger that may idle has only that limit.
+ * on a head's age ends the wait, and bounds its length. A ledger that may idle is given `idleWait`.
  */
 export async function newBlock(trestle: Trestle, { ledger, head: seen, asked, signal }: Question, what: string): Promise<Head> {
-  const giveUpAt = performance.now() + 1000 * trestle.maxHeadAge // By a slow clock, a head does not grow too old.
-  for (let head = seen; ; head = await getBlock(ledger.node)) {
+  // By a slow clock, a head does not grow too old.
+  const giveUpAt = performance.now() + 1000 * (trestle.maxHeadAge > idleHeadAge ? idleWait : trestle.maxHeadAge)
+  checkAge(trestle, ledger, seen, what)
+  const since = Math.max(Math.floor(asked / 1000) - stampSlack, (await signersTime(trestle, signal, what)) / 1000 + 1)
+  for (;;) {
+    const head = await getBlock(ledger.node)
     checkAge(trestle, ledger, head, what)
-    const isNew = head.hash !== seen.hash && Number(head.timestamp) + stampSlack >= Math.floor(asked / 1000)
-    if (isNew || trestle.maxHeadAge > idleHeadAge) return head
+    if (head.hash !== seen.hash && Number(head.timestamp) >= since) {
+      await checkChain(ledger) // The block may be that of a chain to which the wallet has switched.
+      return head
+    }
     await sleep(trestle.pollingInterval, signal)
     if (signal?.aborted || performance.now() > giveUpAt) {
       throw new TrestleError(`${what} is not known, because ${ledger.name} has shown no new block since.`)
+    }
+  }
+}
+
+/** The present, as an API replica has it from three signers. This clock may be slow, and the node may lag by as much. */
+async function signersTime(trestle: Trestle, signal: AbortSignal | undefined, what: string): Promise<number> {
+  const giveUpAt = performance.now() + 1000 * witnessWait
+  for (; ; await sleep(trestle.pollingInterval, signal)) {
+    let reason = 'The API does not hear three signers.'
+    try {
+      const time = Date.parse((await answer(trestle.api.GET('/v1/status', { signal }))).time ?? '')
+      if (!Number.isNaN(time)) return time
+    } catch (error) {
+      reason = describe(error)
+    }
+    if (signal?.aborted || performance.now() > giveUpAt) {
+      throw new TrestleError(`${what} is not known, because nobody confirms the time, so the node may lag unnoticed. ${reason}`)
     }
   }
 }
@@ -185,12 +220,14 @@ export async function admit(trestle: Trestle, lookup: PaymentLookup, head: Head)
   const { source, from, orders } = lookup
   const status = await admitAtSource(lookup, head).catch(ifCurrent(trestle, source, head))
   const destination = trestle.ledgers[orders[0].direction === 'deposits' ? 'payouts' : 'deposits']
+  const isToSelf = orders.some(({ to }) => isAddressEqual(to, from))
   if (destination) {
     const [there] = await Promise.all([getBlock(destination.node), checkChain(destination)])
     await admitAtDestination(destination, status, orders, there).catch(ifCurrent(trestle, destination, there))
-  }
-  if (orders.some(({ to }) => isAddressEqual(to, from))) await admitOwnAddress(source, destination, from)
-  if (orders[0].direction === 'deposits') await admitUnderTag(source, status, orders, head)
+    if (isToSelf) await admitOwnAddress(source, destination, from).catch(ifCurrent(trestle, destination, there))
+  } else if (isToSelf) await admitOwnAddress(source, destination, from)
+  if (orders[0].direction === 'deposits')
+    await admitUnderTag(source, status, orders, head).catch(ifCurrent(trestle, source, head))
 }
 
 async function admitAtSource({ source, from, orders }: PaymentLookup, head: Head): Promise<Status> {

@@ -124,6 +124,12 @@ function slowClock(ms: number): void {
   mock.method(Date, 'now', () => now() - ms)
 }
 
+/** Makes the SDK's waits run out twenty times as fast. */
+function hurryWaits(): void {
+  const now = performance.now.bind(performance)
+  mock.method(performance, 'now', () => 20 * now())
+}
+
 async function drainSponsor(trestle: Trestle, most = 5, name = 'FailingAuthorizationError') {
   const order = burn({ to, amount: '1', reference: 'bait' })
   const authorization = { order, from: contract, validBefore: 2 ** 32, batches: zeroHash, signature: '0x' } as const
@@ -398,14 +404,82 @@ await play({
   async 'lagging node and slow clock'() {
     const { asked, before, last } = await fundedSince('0x0d')
     slowClock(Date.now() - 1000 * Number(before.timestamp) + 30_000)
+    hurryWaits()
     const answer = await balance(showing(before, last), asked).catch(String)
     assert.match(answer, /^9$|is not known/, `it gave the balance ${answer}`)
   },
 
   async 'cut off from an idle ledger'() {
     const { asked, last } = await fundedSince('0x0e')
-    const answer = await balance({ ...showing(last), maxHeadAge: 3600 }, asked).catch(String)
+    const order = deposit({ to, amount: '3', reference: 'funded on an idle ledger' })
+    const idle = { ...showing(last), maxHeadAge: 3600 }
+    assert.equal(await balance({ ...trestle, maxHeadAge: 3600 }, asked), '9')
+    hurryWaits()
+    const answer = await balance(idle, asked).catch(String)
     assert.match(answer, /^9$|is not known/, `it gave the balance ${answer}`)
+    await assert.rejects(authorize(idle, { account: privateKeyToAccount(keccak256('0x0e')), order }), /still holds is not known/)
+  },
+
+  // The replica that is listed first does not hear three signers. A payment needs no replica.
+  async 'nobody confirms the time'() {
+    const server = createServer(async (request, response) => {
+      response.end(JSON.stringify({ ...(await (await fetch(config.api + request.url)).json()), time: undefined }))
+    })
+    await once(server.listen(0, '127.0.0.1').unref(), 'listening')
+    const deaf = `http://127.0.0.1:${(server.address() as AddressInfo).port}`
+    const asked = { direction: 'deposits', address: from } as const
+    await balance(createTrestle({ ...config, api: [deaf, config.api] }), asked)
+    await send(createTrestle({ ...config, api: [] }), { account, order: deposit({ to, amount: '2', reference: 'no API' }) })
+    hurryWaits()
+    for (const api of [[deaf], []]) {
+      const client = createTrestle({ ...config, api })
+      await assert.rejects(balance(client, asked), /nobody confirms the time/)
+      const refused = send(client, { account, order: burn({ to, amount: '250000', reference: 'more than it has' }) })
+      await assert.rejects(refused, { name: 'TrestleError', message: /and needs 250000.*nobody confirms the time/ })
+    }
+  },
+
+  // One of two nodes behind a URL was cut off before the money came. The other answers only the wait for a new block.
+  async 'node that lags answers again'() {
+    const { last } = await fundedSince('0x0f')
+    const penniless = privateKeyToAccount(keccak256('0x0f'))
+    const order = deposit({ to, amount: '3', reference: 'funded behind a balancer' })
+    for (const [lagsFor, want] of [
+      [2, /^signed$/],
+      [Infinity, /still holds is not known/],
+    ] as const) {
+      let [tries, previous] = [0, '']
+      const balanced = through((call, forward) => {
+        const isOfAction = call.method === 'eth_getBlockByNumber' && previous === 'eth_chainId'
+        previous = call.method
+        return forward(isOfAction && ++tries <= lagsFor ? { ...call, params: [toHex(last.number), false] } : call)
+      })
+      assert.match(await authorize(balanced, { account: penniless, order }).then(() => 'signed', String), want)
+    }
+  },
+
+  // The node is cut off. The wallet is on Brindle while a new block is awaited, and back as soon as it has given one.
+  async 'switched chain and back'() {
+    const { last } = await fundedSince('0x10')
+    const order = deposit({ to, amount: '3', reference: 'there and back' })
+    let heads = 0
+    const switching = through((call, forward) => {
+      if (call.method !== 'eth_getBlockByNumber') return forward(call)
+      return ++heads === 2 ? config.brindle({}).request(call) : forward({ ...call, params: [toHex(last.number), false] })
+    })
+    const signing = authorize({ ...switching, maxHeadAge: 30 }, { account: privateKeyToAccount(keccak256('0x10')), order })
+    await assert.rejects(signing, /is not known/)
+  },
+
+  // The account has just been deployed on Ashgrove too, and that node has yet to show it.
+  async 'contract deployed since'() {
+    await fundContract()
+    await passBlocks(1n)
+    let codes = 0
+    const lagging = through(async (call, forward) => (call.method === 'eth_getCode' && ++codes > 1 ? '0x00' : forward(call)))
+    const order = burn({ to: contract, amount: '500', reference: 'to itself' })
+    const asked = send(lagging, { account: idleAccount(() => assert.fail('the wallet was asked')), order })
+    await assert.rejects(asked, /the wallet was asked/)
   },
 
   // The node has missed what would let each order through: the coin, the allowance, or the batch that a signature names.

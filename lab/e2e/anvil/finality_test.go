@@ -68,7 +68,7 @@ func TestFinalityByTag(t *testing.T) {
 	shows(lost, `"have":500`)
 	shows(kept, `"reason":"depth"`)
 	alice.write("config.toml", strings.Replace(alice.config(), "[ashgrove]\n", "[ashgrove]\nmax_head_age = '1h'\n", 1)) // It is held, so it idles.
-	if output, _ := alice.try("status", kept.TxHash.Hex()); !strings.Contains(output, "501 of 521") {
+	if output, _ := alice.try("status", kept.TxHash.Hex(), "--timeout", "10s"); !strings.Contains(output, "501 of 521") {
 		t.Errorf("the client does not count toward the tag:\n%s", output)
 	}
 	alice.write("config.toml", alice.config())

@@ -77,9 +77,12 @@ function withoutMajority(h, names) {
   })
 }
 
-/** A denial, a balance and a quote by the command need three signers to give the time. The stage of a transfer does not. */
+/** A denial, and a status, a balance or a quote by the command, need three signers to give the time. A replica's stages do not. */
 const needsSigners = ({ by, unknown, found, error }) =>
-  ['trestle balance', 'trestle deposit --quote'].includes(by) || unknown || found?.length === 0 || /confirm the time|do not show it/.test(error)
+  ['trestle status', 'trestle balance', 'trestle deposit --quote'].includes(by) ||
+  unknown ||
+  found?.length === 0 ||
+  /confirm the time|do not show it/.test(error)
 
 /**
  * In an incident, nobody can tell what became of an entry that was delivered early until it is final, or of a payout between the

@@ -13,6 +13,5 @@ export async function balance(
   await checkChain(source)
   const question = { ledger: source, asked: Date.now(), head: await getBlock(source.node) }
   const head = await newBlock(trestle, question, 'The balance')
-  await checkChain(source) // The new block may be that of a chain to which the wallet has switched.
   return fromUnits(await tokenBalance(source, address, head.hash))
 }

@@ -712,6 +712,11 @@ export interface components {
              * @enum {string}
              */
             reason?: "pause" | "stale" | "closed" | "handover" | "repair" | "token" | "quorum" | "delivery" | "finality" | "cap" | "signers";
+            /**
+             * Format: date-time
+             * @description The present, by this replica's clock or by the signers' if that is later. Absent unless three signers have just given theirs.
+             */
+            time?: string;
         };
         Transfer: {
             amount?: string;
