@@ -24,3 +24,6 @@ The case of 80% is the expected failure. `TestAStandbyStepsInPromptlyAfterFullBl
 twins and slow rivals, one changed: twins in blocks that are too small delivered 2% less, at a lower tip. For these runs the model sent a group in one round trip. Nothing was played on real processes.
 
 Two other fixes failed. With only 3 s of patience, 15% were carried twice, and releases waited 34 s with no failure at all. With copies of all the work in all 16 blocks, up to 42% were carried twice.
+
+The rules of [coordinator-63](bug-coordinator-63.md) keep a leader from falling behind a crowd, so this is rarer: none of 108 losses of the leader in full blocks was late. They do not change these two cases, in which blocks have no room
+to catch up at any tip. The releases are then already too old to lose a block, and a standby can learn of the loss only from that block.

@@ -1,9 +1,9 @@
-Status: open
+Status: fixed
 Test: go test ./internal/coordinator -count 1 -run '^TestACoordinatorUsesTheRoomAboveACrowd$'
 
 # After three full blocks, a coordinator left room unused for a stranger that lags
 
-**It is open again**, since the fix below helps only if a block takes three quarters of the going tip. See the last section.
+The first fix helped only if a block takes three quarters of the going tip. The second is in the last section.
 
 **How it showed.** In a model, a stranger outbids a lone coordinator and fills three Ashgrove blocks in a row, delivering three fifths of the traffic in each. A coordinator that competed for every block would keep each wait below to 26 s.
 
@@ -33,7 +33,10 @@ Nothing was played on real processes.
 Two earlier rules were dropped: to give way to no rival that lags, or only if the block also had a quarter of its deliveries from us. With either, twins outbid each other again.
 Judging a block by its tips was not built, since it comes a block too late for the first two cases.
 
-**Why it is open.** In a second reading, the tests failed without the fix. But where others fill the rest of each block at 80% or 95% of the going tip, a lone coordinator's waits are exactly the old ones: 38 s, 46 s and 56 s.
-At 60% they are 26 s, and so they are with two coordinators. The first case at 80% is the expected failure. A higher share of the tip would only narrow the gap, and the other fix that was tried is in [coordinator-53](bug-coordinator-53.md).
+**What that left.** In a second reading, the tests failed without the fix. But where others fill the rest of each block at 80% or 95% of the going tip, a lone coordinator's waits are exactly the old ones: 38 s, 46 s and 56 s.
+At 60% they are 26 s, and so they are with two coordinators. A higher share of the tip would only narrow the gap.
 The fix stays, since no case was worse for it. With a fifth of the cancellations or their replies lost, twins' tips stayed under 6 gwei in 40 blocks.
 By reading, a reorg that puts its own transactions back in the mempool makes it replace those at above the going tip, for those nonces and one block. That was not run.
+
+**The second fix** is that of [coordinator-53](bug-coordinator-53.md): a coordinator gives way to a rival that lags in a full block only once it has come first itself and not kept pace. The first case at 80% was an expected failure, and passes.
+At 95% the three cases now wait 26 s, where they waited 38 to 61 s. The first fix still serves where blocks are too small.

@@ -1,4 +1,4 @@
-Status: open
+Status: fixed
 Test: go test ./internal/coordinator -count 1 -run '^TestPayoutsThatGetCheaperDoNotMakeAStrangerATwin$'
 
 # If payouts get cheaper, a stranger who does a third of the work passes for a twin
@@ -8,8 +8,8 @@ A lone coordinator never outbids it, and releases wait 67 s after eight blocks. 
 
 **Cause.** A rival's deliveries are priced by the coordinator's own last batch, and it gets no new one in while it is shut out. By reading, a stranger can make that batch dear by burning to new addresses.
 
-**Why it is open.** No fix has been tried. The rule is [coordinator-24](bug-coordinator-24.md)'s, and stays: at 560b19e, twins in blocks that hold 35% of the traffic raised their tips to 200 gwei or more with no attacker.
+**Fix.** That of [coordinator-53](bug-coordinator-53.md). The price of a rival's deliveries no longer excuses it until the coordinator has itself come first and not kept pace.
 
-**Until then.** Run two coordinators. The stranger pays for every block in full.
+**Test.** That case, which was an expected failure. The wei that wins a tie ([coordinator-63](bug-coordinator-63.md)) is also enough to pass it, so coordinator-53's second test is the stricter one.
 
-**Test.** That case, which is expected to fail.
+**Cost** and what was tried are in coordinator-53.

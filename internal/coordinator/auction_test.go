@@ -37,5 +37,8 @@ func TestACoordinatorOutbidsATipThatKeepsRising(t *testing.T) {
 	if err := lateness(1); err != nil {
 		t.Errorf("behind a steady tip: %v", err)
 	}
-	knownbug.Expect(t, "outside-12", "a signed transfer waited", lateness(2))
+	if err := lateness(2); err != nil {
+		t.Errorf("behind a tip that doubles: %v", err)
+	}
+	knownbug.Expect(t, "outside-12", "a signed transfer waited", lateness(3))
 }

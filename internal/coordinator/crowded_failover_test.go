@@ -9,7 +9,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/params"
 
-	"trestle.example/trestle/internal/knownbug"
+	"trestle.example/trestle/internal/must"
 	"trestle.example/trestle/protocol"
 )
 
@@ -52,5 +52,5 @@ func TestAFailoverKeepsUpBehindASteadyTip(t *testing.T) {
 			found = errors.Join(found, fmt.Errorf("lost after %s: %w", lostAt, err))
 		}
 	}
-	knownbug.Expect(t, "outside-14", "a signed transfer waited", found)
+	must.NoError(t, found)
 }

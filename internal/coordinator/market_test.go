@@ -94,7 +94,7 @@ func TestAStandbyThatMissesHeadsSeesThroughASlowRival(t *testing.T) {
 // The stranger delivers three fifths of the traffic, and never raises its tip.
 func TestACoordinatorOutbidsAStrangerWhoDeliversMostOfTheTraffic(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "coordinator-53", "a signed transfer waited", roomy(t, 1).besiege(720).lateness())
+	must.NoError(t, roomy(t, 1).besiege(720).lateness())
 }
 
 // Others fill whatever is left of each block, at four fifths of the going tip.
@@ -102,7 +102,7 @@ func TestACoordinatorUsesTheRoomAboveACrowd(t *testing.T) {
 	t.Parallel()
 	w := roomy(t, 1)
 	w.crowdTip = params.GWei / 5 * 4
-	knownbug.Expect(t, "coordinator-41", "a signed transfer waited", w.pester(720, "fff..").lateness())
+	must.NoError(t, w.pester(720, "fff..").lateness())
 }
 
 func TestAStandbyStepsInPromptlyAboveACrowd(t *testing.T) {
@@ -149,7 +149,7 @@ func roomyFrom(t *testing.T, coordinators int, roundTrip time.Duration) *traffic
 	return w
 }
 
-// Blocks have a twelfth to spare. The first is lost to the crowd, which makes releases late (coordinator-63), but they must get no later.
+// Blocks have a twelfth to spare. The first is lost to the crowd, and releases must get no later from there.
 func TestTwinsKeepPaceInNearlyFullBlocksAboveACrowd(t *testing.T) {
 	t.Parallel()
 	if w := crowdOut(t, 2, 1_300, 32); w.worstWait > 40*time.Second {
@@ -165,7 +165,7 @@ func TestPayoutsThatGetCheaperDoNotMakeAStrangerATwin(t *testing.T) {
 	w.join(0, onAshgrove)
 	w.run(3*w.blockTime, nil)
 	w.gasPerEntry = 12_000
-	knownbug.Expect(t, "coordinator-61", "a signed transfer waited", w.besiege(1_200).lateness())
+	must.NoError(t, w.besiege(1_200).lateness())
 }
 
 // The stranger fills two blocks in three, whatever the coordinators offer, and delivers a quarter of the traffic in each of the three.
@@ -178,5 +178,5 @@ func TestDistantCoordinatorsKeepUpWithOneBlockInThree(t *testing.T) {
 // Blocks hold one and a half times the traffic.
 func TestACoordinatorMakesUpForTheFirstBlockOfACrowd(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "coordinator-63", "a signed transfer waited", crowdOut(t, 1, 1_800, 8).lateness())
+	must.NoError(t, crowdOut(t, 1, 1_800, 8).lateness())
 }

@@ -91,10 +91,11 @@ func (r *Relayer) reconcile(included uint64, areSignaturesVoid bool, now time.Ti
 	r.simulateNext = r.simulateNext || (r.nonce != nil && included < *r.nonce)
 	endsInAbandoned := r.nonce != nil && included > *r.nonce && !isPending(included-1)
 	r.nonce = &included
-	wasAnyRefused := false
+	wasAnyRefused, carried := false, uint64(0)
 	for len(r.pending) > 0 && r.pending[0].Nonce < included {
 		mined := r.pending[0]
 		mined.done, mined.data, wereAnyMined = within(mined.reach, cursors), nil, true
+		carried += mined.size()
 		wasAnyRefused = wasAnyRefused || (!mined.isEarly && r.couldPayMore(mined.batch))
 		if byOthers -= min(mined.size(), byOthers); !mined.done || wasAnyRefused {
 			r.failedAt = r.head.Hash
@@ -117,10 +118,21 @@ func (r *Relayer) reconcile(included uint64, areSignaturesVoid bool, now time.Ti
 		hadRivals := !r.status.OneDeliveryPerBlock && byOthers >= smallBatch && (wasFilled || 2*byOthers >= max(slices.Min(r.arrivals[:]), next.size()))
 		if r.delivered > 0 && next.at.missedBy(r.clock.local(r.head), now, inclusionGrace) {
 			r.failover.yield(r.head.Number)
+			if r.crowd.median != nil && r.sender.CameFirst(r.crowd.median) && carried <= r.delivered { // Copies would hide the room.
+				r.crowd.measure(r.head, r.delivered, r.areBlocksTooSmall())
+			}
+			// Nothing in a block tells a stranger who wastes its space from a twin who has too little. So a rival that lags
+			// in a full block is outbid, until we have come first and not kept pace either.
+			traffic := slices.Min(r.arrivals[:])
+			mayDoBetter := r.crowd.median != nil && r.delivered < traffic && r.flightLimit() >= traffic && !r.areBlocksTooSmall()
+			if mayDoBetter {
+				hadRivals = hadRivals && r.sender.Tip(next.Nonce).Cmp(r.crowd.median) > 0
+			} else if byOthers > 0 && r.isOutbiddingFutile() {
+				hadRivals = true
+			}
 			// Replacing our batches would put them ahead of the rival's, which would then do the same.
 			// But a few full blocks are no reason to leave the next to a rival that does not keep pace, if we can.
-			traffic := slices.Min(r.arrivals[:])
-			if hadRivals && r.failover.active && (r.delivered >= traffic || r.shortBlocks >= lastingShortage || r.flightLimit() < traffic) {
+			if hadRivals && !mayDoBetter && r.failover.active && (r.delivered >= traffic || r.shortBlocks >= lastingShortage || r.flightLimit() < traffic) {
 				r.failover.giveWay(r.head, min(r.delivered, traffic), byOthers >= r.delivered/4*3)
 				if !r.failover.active && r.delivered < traffic && r.flightLimit() >= traffic {
 					r.failover.leftToLaggard = r.head.Hash
@@ -220,6 +232,10 @@ func (r *Relayer) bumpFees(ctx context.Context, p planner, f forecast, now time.
 			return nil
 		} else if !r.hadRivals { // A rival that is doing the work may be our twin, so we only match what it pays.
 			r.options.Log.Info("a batch was passed over; bumping its fee", "tx", first.Hash)
+			r.stayAboveCrowd()
+			for i := 0; isOutbid && !r.hadOurs && i < r.extraBumps(); i++ {
+				r.sender.BumpFee()
+			}
 			if r.sender.BumpFee(); r.options.Standby && !r.status.OneDeliveryPerBlock {
 				r.sender.BreakTie() // At equal tips, two coordinators' copies would alternate and take half of the block.
 			}

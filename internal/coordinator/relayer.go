@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"math/big"
 	"slices"
 	"time"
 
@@ -47,6 +48,7 @@ type Relayer struct {
 	metrics     *metrics
 	signatures  signaturePool
 	failover    failover
+	crowd       crowd
 
 	// head is the newest block of the destination that has been read, and status and payoutGas are its state.
 	head      ethrpc.Header
@@ -189,6 +191,7 @@ func (r *Relayer) readDestination(ctx context.Context, head ethrpc.Header) read 
 		status           bridge.Status
 		payouts          bindings.IVaultPayoutRules
 		announcements    [protocol.Lanes]bindings.IMinterAnnouncement
+		median           *big.Int
 	)
 	tasks, observe := r.sender.Prepare(head)
 	tasks = append(tasks, func(ctx context.Context) (err error) {
@@ -200,6 +203,14 @@ func (r *Relayer) readDestination(ctx context.Context, head ethrpc.Header) read 
 			payouts, err = bridge.View(ctx, contract.RPC, contract.Bridge, head.Hash, bridge.Endpoint.PackPayoutRules(), bridge.Endpoint.UnpackPayoutRules)
 			return err
 		})
+		if isFull(head) {
+			tasks = append(tasks, func(ctx context.Context) error {
+				if tip, err := contract.RPC.MedianTip(ctx, head.Number); err == nil { // Without it, the block counts as one with room.
+					median = tip
+				}
+				return nil
+			})
+		}
 	} else {
 		tasks = append(tasks, func(ctx context.Context) (err error) {
 			announcements, err = bridge.View(ctx, contract.RPC, contract.Bridge, head.Hash, minter.PackAnnouncements(), minter.UnpackAnnouncements)
@@ -225,7 +236,7 @@ func (r *Relayer) readDestination(ctx context.Context, head ethrpc.Header) read 
 			pushSample(r.roundTrips[:], r.destinationJob.took, false)
 			r.clock.observe(head, r.destinationJob.started)
 			r.payoutGas, r.announcements = uint64(payouts.Gas), announcements
-			r.adopt(head, status, observe(), r.destinationJob.ended)
+			r.adopt(head, status, observe(), median, r.destinationJob.ended)
 			return nil
 		}
 	}
@@ -243,8 +254,8 @@ func pushSample(samples []time.Duration, sample time.Duration, isFirst bool) {
 func (r *Relayer) blockTime() time.Duration { return slices.Min(r.blockTimes[:]) }
 func (r *Relayer) roundTrip() time.Duration { return slices.Min(r.roundTrips[:]) }
 
-// adopt moves the relayer to a new head of the destination.
-func (r *Relayer) adopt(head ethrpc.Header, status bridge.Status, included uint64, now time.Time) {
+// adopt moves the relayer to a new head of the destination. The median tip is nil unless that is a full block of the Vault's.
+func (r *Relayer) adopt(head ethrpc.Header, status bridge.Status, included uint64, median *big.Int, now time.Time) {
 	if status.OneDeliveryPerBlock && head.Number > r.head.Number {
 		r.failover.skip(head.Number - r.head.Number - 1)
 	}
@@ -285,6 +296,8 @@ func (r *Relayer) adopt(head ethrpc.Header, status bridge.Status, included uint6
 	}
 	r.delivered = consumed - min(before.Consumed().Total(), consumed)
 	r.backlog, r.isKeepingUp = backlog, r.delivered > 0 && backlog <= r.backlog
+	r.crowd.observe(head, median, r.delivered)
+	r.sender.StayAbove(r.crowd.leastTip())
 	r.failover.observe(r.cursors(), r.cappedLanes())
 	r.reconcile(included, areSignaturesVoid, now)
 }
@@ -401,8 +414,12 @@ func (r *Relayer) watchRival(ctx context.Context, p planner, f forecast, now tim
 
 // overtake prices a takeover's batches to come before those of a rival that is still delivering to the Vault. Behind
 // them, they would fill the block with copies. The rival then gives way, so the premium is paid once.
+// If the rival has stopped, its work has already lost a block, and must not lose the next to other traffic.
 func (r *Relayer) overtake(ctx context.Context) {
-	if r.status.OneDeliveryPerBlock || r.delivered == 0 {
+	if r.delivered == 0 {
+		r.stayAboveCrowd()
+	}
+	if r.status.OneDeliveryPerBlock || r.delivered == 0 || (r.crowd.isConfirmed && r.isOutbiddingFutile()) {
 		return
 	}
 	if r.sender.RaiseToMedian(ctx); !r.failover.wasShutOut || r.head.Number >= r.failover.crowdedUntil {

@@ -50,6 +50,7 @@ type traffic struct {
 	space, carried uint64
 	highestTip     int64
 	gasUsed        map[uint64]uint64 // by block
+	gasLimits      map[uint64]uint64
 	// padding is how much of the space is used at least, by transactions that tip too little to displace any other.
 	padding uint64
 	// crowdTip, unless zero, is offered by enough other traffic to fill every block. It comes before any equal offer.
@@ -91,7 +92,7 @@ func newTraffic(t *testing.T, direction protocol.Direction) *traffic {
 	w := &traffic{
 		world: newWorld(t, direction, false), random: rand.New(rand.NewPCG(1, 2)), caps: defaults.Caps, perSecond: 300,
 		blockTime: time.Duration(evmtest.BlockSeconds[direction.Destination()]) * time.Second, receipts: map[common.Hash]ethrpc.Receipt{},
-		gasUsed: map[uint64]uint64{}, gasPerEntry: 40_000,
+		gasUsed: map[uint64]uint64{}, gasLimits: map[uint64]uint64{}, gasPerEntry: 40_000,
 	}
 	w.source.Batched, w.size, w.destination.Status.CheckpointSize = true, uint64(defaults.CheckpointSize), defaults.CheckpointSize
 	return w
@@ -122,7 +123,7 @@ func (w *traffic) join(roundTrip time.Duration, change func(*LedgerConfig)) *pee
 func (p *peer) stamp(header ethrpc.Header, err error) (ethrpc.Header, error) {
 	age := must.Get(p.Client.Head(p.t.Context())).Number - header.Number
 	header.Time = uint64(bridgetest.Start.Add(p.t.clock.Truncate(p.t.blockTime) - time.Duration(age)*p.t.blockTime).Unix())
-	header.Gas = p.t.gasUsed[header.Number]
+	header.Gas, header.MaxGas = p.t.gasUsed[header.Number], p.t.gasLimits[header.Number]
 	return header, err
 }
 
@@ -245,6 +246,7 @@ func (w *traffic) mineDestination() {
 		space = 0
 	}
 	w.gasUsed[number] = max(cmp.Or(w.space, math.MaxUint64)-space, w.padding) * w.gasPerEntry
+	w.gasLimits[number] = max(cmp.Or(w.space, 1<<30), w.padding) * w.gasPerEntry
 	w.publish()
 	for len(w.arrivals) > 0 {
 		if w.worstWait = max(w.worstWait, w.clock-w.arrivals[0].at); !w.arrivals[0].checkpoint.Within(w.destination.Status.Consumed()) {

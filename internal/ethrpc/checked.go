@@ -86,7 +86,7 @@ func (c *Checked) Head(ctx context.Context) (Header, error) {
 }
 
 func sameHeader(a, b Header) bool {
-	return a.Number == b.Number && a.Hash == b.Hash && a.Parent == b.Parent && a.Time == b.Time && a.Gas == b.Gas &&
+	return a.Number == b.Number && a.Hash == b.Hash && a.Parent == b.Parent && a.Time == b.Time && a.Gas == b.Gas && a.MaxGas == b.MaxGas &&
 		cmp.Or(a.BaseFee, common.Big0).Cmp(cmp.Or(b.BaseFee, common.Big0)) == 0
 }
 

@@ -79,6 +79,7 @@ type Header struct {
 	Time    uint64 // Unix seconds
 	BaseFee *big.Int
 	Gas     uint64 // that the block used
+	MaxGas  uint64 // the block's gas limit
 }
 
 // Receipt is a transaction receipt without its logs.

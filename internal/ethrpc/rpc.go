@@ -69,13 +69,14 @@ type wireHeader struct {
 	Time    hexutil.Uint64  `json:"timestamp"`
 	BaseFee hexutil.Big     `json:"baseFeePerGas"`
 	GasUsed hexutil.Uint64  `json:"gasUsed"`
+	MaxGas  hexutil.Uint64  `json:"gasLimit"`
 }
 
 func (w wireHeader) decode() (Header, error) {
 	if w.Number == nil || w.Hash == (common.Hash{}) {
 		return Header{}, errors.New("the node sent a block without its number or hash")
 	}
-	return Header{uint64(*w.Number), w.Hash, w.Parent, uint64(w.Time), w.BaseFee.ToInt(), uint64(w.GasUsed)}, nil
+	return Header{uint64(*w.Number), w.Hash, w.Parent, uint64(w.Time), w.BaseFee.ToInt(), uint64(w.GasUsed), uint64(w.MaxGas)}, nil
 }
 
 // HeaderByHash implements Client.

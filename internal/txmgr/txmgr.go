@@ -51,6 +51,9 @@ type Sender struct {
 	paidTip  *big.Int // the highest of our transactions that were included since the head before
 	paidGas  uint64   // and the sum of their gas limits
 
+	// leastTip is offered at least, and keeps transactions above a crowd. It is nil while blocks have room.
+	leastTip *big.Int
+
 	isDisowned bool // some were included, but too few to set the head's median tip
 
 	// offers holds the last transaction that a node accepted for each nonce that has not been included.
@@ -344,6 +347,24 @@ func (s *Sender) DisownMedian() {
 	}
 }
 
+// Tip returns what the pending transaction with that nonce offers, or zero if there is none.
+func (s *Sender) Tip(nonce uint64) *big.Int {
+	if tx := s.offers[nonce]; tx != nil {
+		return tx.GasTipCap()
+	}
+	return new(big.Int)
+}
+
+// CameFirst reports whether the head had transactions of ours in its first half, given its median tip.
+func (s *Sender) CameFirst(median *big.Int) bool {
+	order := s.paidTip.Cmp(median)
+	return order > 0 || (order == 0 && s.paidGas >= s.head.Gas/2)
+}
+
+// StayAbove makes later transactions tip at least that much, and a wei over the market rate, which wins a tie with older
+// ones. Nil ends that.
+func (s *Sender) StayAbove(tip *big.Int) { s.leastTip = tip }
+
 // DecayFee lowers the fees a step toward the market rate. Call it when a transaction succeeded in time.
 func (s *Sender) DecayFee() { s.premium = max(s.premium*15/16, par) }
 
@@ -391,7 +412,12 @@ func (s *Sender) fees() (tip, feeCap *big.Int) {
 		return bigMin(price.Div(price, big.NewInt(par)), s.maxFee)
 	}
 	// A max fee of twice the base fee stays valid through six full blocks.
-	return raise(s.tip), raise(new(big.Int).Add(s.tip, new(big.Int).Lsh(s.head.BaseFee, 1)))
+	tip, feeCap = raise(s.tip), raise(new(big.Int).Add(s.tip, new(big.Int).Lsh(s.head.BaseFee, 1)))
+	if s.leastTip == nil || s.premium < par {
+		return tip, feeCap
+	}
+	more := new(big.Int).Sub(bigMax(s.leastTip, new(big.Int).Add(tip, common.Big1)), tip)
+	return bigMin(new(big.Int).Add(tip, more), s.maxFee), bigMin(more.Add(more, feeCap), s.maxFee)
 }
 
 func bigMin(a, b *big.Int) *big.Int {
