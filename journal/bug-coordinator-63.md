@@ -22,8 +22,11 @@ That floor follows the median down but never up, so it cannot chase its own tip 
 |---|---|---|---|
 | A crowd at 0 to 5 times the going tip, in blocks that hold 1.08 to 3 times the traffic | 96 | 35 | 0 |
 | The leader is lost for a minute in such blocks | 108 | 41 | 0 |
-| A slow twin, and one short block | 36 | 18 | 2, at 31 s, where they had 35 s and 50 s |
+| A slow twin, and one short block | 36 | 18 | 1, at 31 s |
 | A stranger who delivers some, and whose tip is steady or grows up to threefold a block | 120 | 71 | 49 |
 | A stranger who takes some blocks at any tip | 112 | 52 | 44 |
 
-In these, no wait of 30 s or more grew by over a second, and one went from 29 s to 30 s. The other 100 had blocks too small for the traffic, and some of those got worse: see [coordinator-54](bug-coordinator-54.md). Nothing was played on real processes.
+In these, no wait of 30 s or more grew by over a second, and one went from 29 s to 30 s. The other 100 had blocks too small for the traffic, and some of those got worse: see [coordinator-54](bug-coordinator-54.md).
+
+Of 240 random histories of crowds, strangers, short blocks and pauses, 128 were late before and 38 after, and none that is late grew by over 1.5 s. They found one fault in the first version: the added wei hid that older batches only tied, so those were not bumped
+(`TestBatchesFromBeforeACrowdAreBumpedThoughNewOnesWouldWin`). The simulation's blocks state no gas, so its seeds were run with three in four marked as full. Nothing was played on real processes.

@@ -69,3 +69,16 @@ func TestOneBlockOfCopiesDoesNotLeaveTheWorkToASlowLeader(t *testing.T) {
 	w.run(2*time.Minute, nil)
 	must.NoError(t, w.lateness())
 }
+
+// A stranger takes one block, and the next has room. Then a crowd at the going tip lets in only the one batch that had been replaced.
+func TestBatchesFromBeforeACrowdAreBumpedThoughNewOnesWouldWin(t *testing.T) {
+	t.Parallel()
+	w := roomyFrom(t, 1, 2*tick)
+	w.crowdTip = params.GWei
+	w.run(w.blockTime, nil)
+	w.crowdTip = 0
+	w.run(w.blockTime, nil)
+	w.crowdTip = params.GWei
+	w.run(4*w.blockTime, nil)
+	must.NoError(t, w.lateness())
+}

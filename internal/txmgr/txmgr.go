@@ -328,6 +328,9 @@ func (s *Sender) BreakTie() { s.premium++ }
 // left out a transaction, because nodes suggest a tip from each block's cheapest transactions, which may be our own.
 func (s *Sender) RaiseToMedian(ctx context.Context) bool {
 	offered, _ := s.fees()
+	if s.leastTip != nil && s.included < s.next {
+		offered = bigMin(offered, s.Tip(s.included)) // It may have been sent before the blocks were full.
+	}
 	paid, err := s.ledger.MedianTip(ctx, s.head.Number)
 	if err != nil {
 		return false
