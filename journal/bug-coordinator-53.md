@@ -10,7 +10,8 @@ With one coordinator, releases wait 46 s after eight blocks and 66 s after twelv
 
 **Fix.** No one block tells the two apart, so the coordinator finds out. It outbids a rival that lags in a full block, and does not give way to it. Only when its own batches have come first in a block, without copies, and still not kept pace,
 does it take blocks to be too small. For the next 64, or until one delivers the traffic or uses a third more gas, a rival is a twin by the old rules, or if blocks deliver half of what that one did.
-A standby that has seen this twice does not outbid at a takeover either.
+A standby that has seen this twice does not outbid at a takeover either. It gives way to such a rival even if that has let it down before, since two wary twins
+replaced each other's batches without end (`TestWaryTwinsDoNotOutbidEachOtherInBlocksThatAreTooSmall`).
 
 **Test.** The case of eight blocks was an expected failure, and now waits 26 s. `TestACoordinatorOutbidsARivalThatLagsAndCreepsUp` has a stranger that winning a tie does not beat.
 

@@ -10,8 +10,9 @@ That entry saw 83 gwei. Two near ones reached `max_fee_gwei` when a fifth of the
 And a lost transaction looks like one that was outbid. The model overstates the first, since a real node refuses a transaction that is larger than a block. It also gives every transaction a round trip of its own, where a real coordinator sends groups.
 
 **Why it is open.** Since [coordinator-53](bug-coordinator-53.md), a coordinator that has come first and not kept pace stops outbidding. That helps on the whole, but not in every case. In 60 runs of twins, in blocks that hold 25% to 96% of the traffic,
-the geometric mean of the highest tip fell from 6.4 gwei to 4.2, and they delivered 3% more. But 17 runs delivered 5% to 20% less, and in 8 the tip rose over 1.6 times as high, to 100 gwei at most where the worst had been 240. Small changes to the rules move single runs that much either way.
-Two more rules were tried and dropped, for gaining little and making other runs worse: not to match the median either, and to give way even to a rival that has let the coordinator down.
+the geometric mean of the highest tip fell from 6.4 gwei to 3.9, the worst from 240 to 80, and they delivered 4% more. But 12 runs delivered 5% to 17% less, and in 5 the tip rose over 1.6 times as high. Small changes to the rules move single runs that much either way.
+In 20 runs of 100 blocks, near twins tipped 11 gwei at most, where four had passed 200. Those without a crowd delivered up to 11% less, and most tipped more: 11 gwei against 1.9 at worst.
+Not matching the median either was tried, and gained little.
 
 **Until then.** `max_fee_gwei` bounds the cost. While blocks are that small, run one coordinator.
 

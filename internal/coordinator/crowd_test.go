@@ -82,3 +82,13 @@ func TestBatchesFromBeforeACrowdAreBumpedThoughNewOnesWouldWin(t *testing.T) {
 	w.run(4*w.blockTime, nil)
 	must.NoError(t, w.lateness())
 }
+
+// Blocks hold five sixths of the traffic. Each twin delivers less after a takeover, which makes the other wary of giving way.
+func TestWaryTwinsDoNotOutbidEachOtherInBlocksThatAreTooSmall(t *testing.T) {
+	t.Parallel()
+	w := roomy(t, 2)
+	w.space = 1_000
+	if w.run(32*w.blockTime, nil); w.highestTip > 3e9 {
+		t.Errorf("the tip rose to %d wei", w.highestTip)
+	}
+}

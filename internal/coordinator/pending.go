@@ -128,7 +128,7 @@ func (r *Relayer) reconcile(included uint64, areSignaturesVoid bool, now time.Ti
 			if mayDoBetter {
 				hadRivals = hadRivals && r.sender.Tip(next.Nonce).Cmp(r.crowd.median) > 0
 			} else if byOthers > 0 && r.isOutbiddingFutile() {
-				hadRivals = true
+				hadRivals, r.failover.waryUntil = true, 0 // Two that are both wary would replace each other's batches without end.
 			}
 			// Replacing our batches would put them ahead of the rival's, which would then do the same.
 			// But a few full blocks are no reason to leave the next to a rival that does not keep pace, if we can.
