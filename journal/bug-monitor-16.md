@@ -38,5 +38,5 @@ changed the name. If another node is down too, it can make the command name an e
 
 - Fixed: a node that goes back to an earlier pause ([monitor-30](bug-monitor-30.md)), a command that names a pause from its wait ([monitor-31](bug-monitor-31.md)), a second stall
   ([monitor-32](bug-monitor-32.md)), and a loss in a paused Vault during an absence ([monitor-33](bug-monitor-33.md)).
-- Open, and caused by this fix: a needless pause ([monitor-35](bug-monitor-35.md)) and a late one ([monitor-36](bug-monitor-36.md)) after a reorg.
-- Open, and not cured by it: a loss on a ledger that is already paused ([monitor-34](bug-monitor-34.md)), and a loss that a hung node shows late ([monitor-37](bug-monitor-37.md)).
+- Caused by this fix, and fixed since: a needless pause ([monitor-35](bug-monitor-35.md)) and a late one ([monitor-36](bug-monitor-36.md)) after a reorg.
+- Not cured by it, and fixed since: a loss on a ledger that is already paused ([monitor-34](bug-monitor-34.md)), and a loss that a hung node shows late ([monitor-37](bug-monitor-37.md)).

@@ -17,4 +17,4 @@ A forgery was not affected, since it is found again when the node returns, which
 
 **Tried against it.** The monitor's tests, and 1,000 seeds of `TestRandomTheftsAndResumes`, whose nodes go back.
 
-A second reading saw the test fail without the fix, and found nothing against it. The list of pauses has another fault ([monitor-61](bug-monitor-61.md)).
+A second reading saw the test fail without the fix, and found nothing against it. The list of pauses had another fault ([monitor-61](bug-monitor-61.md)).

@@ -18,3 +18,4 @@ entries were true and early. The Vault would run with the stolen keys.
 **Tried against it.** The admin's tests. The second run in the test resumes.
 
 A second reading saw the test fail without the fix. It was otherwise only read.
+A later one had a reorg replace the pause during the wait, and found [monitor-65](bug-monitor-65.md).

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/monitor -count 1 -run '^TestATheftInTheLastBlockBeforeAStallPausesTheVault$'
+Test: go test ./internal/monitor -count 1 -run '^(TestATheftInTheLastBlockBeforeAStallPausesTheVault|TestACoveredLossInTheLastBlockBeforeAStallPausesTheVault)$'
 
 # A theft in a backdated block left the Vault running while Brindle stalled again
 
@@ -20,3 +20,5 @@ It is not enough that the ledger runs at the named height, since a lagging node 
 
 A second reading saw the test fail without the fix. The old bug remained if a reorg had removed the named pause ([monitor-60](bug-monitor-60.md), [monitor-36](bug-monitor-36.md)).
 By reading, the new condition undoes a resume that names a pause needlessly only if a lagging node shows an orphaned branch with a later resume, much as in [monitor-35](bug-monitor-35.md).
+
+The fix of monitor-36 now pauses for this forgery too, so it is `TestACoveredLossInTheLastBlockBeforeAStallPausesTheVault` that fails without this one.

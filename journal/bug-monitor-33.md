@@ -13,7 +13,7 @@ of the token's logs, which know the very block of the loss.
 
 **Test.** It failed in both cases without the fix. It also wipes the monitor after the Minter's next resume, which has to hold.
 
-**Cost.** None known. Both read only final blocks, so the pause comes up to 32 blocks after the loss. That delay is part of [monitor-34](bug-monitor-34.md).
+**Cost.** None known. Both read only final blocks, so the pause comes up to 32 blocks after the loss. Since [monitor-34](bug-monitor-34.md), a shortfall does not wait for that.
 
 **Tried against it.** The monitor's tests.
 

@@ -1,4 +1,4 @@
-Status: open
+Status: fixed
 Test: go test ./internal/monitor -count 1 -run '^TestAResumeDoesNotAnswerALaterLossOnAPausedLedger$'
 
 # A loss on a ledger that is already paused can leave the other running
@@ -11,13 +11,19 @@ If the resume comes first, and the loss falls in the monitor's absence, the Mint
 
 **Cause.** The resume names the Vault's pause ([monitor-16](bug-monitor-16.md)), which is the same before and after the loss. Only the timestamps are left to compare.
 
-**Why it is open.** In the first case the ledgers are the same, byte for byte, as when the admin saw the loss and forced the resume, which has to hold. So the resume has to say more.
+**Fix.** In the first case the ledgers are the same as when the admin saw the loss and forced the resume, so the resume has to say more. Its word now also names the damage that the admin accepts:
+the shortfall, the other ledger's epoch and cursors, and whether the audit passed. The resume answers nothing while the shortfall is greater than it names. That needs no old state, and no change to the contracts.
 
-One fix was tried, in the monitor and its tests alone. The word gave up nine bytes of its hash for the other ledger's epoch and slack. The resume answered nothing if a state from after it had that epoch and
-less slack. That needs no old state and no change to the contracts. Both cases of the test were then paused in time, and the random stories and the tests that a resume is not undone gave the same results.
-It was dropped for two new faults, both seen in tests, since anybody can change the slack with a gift of one millionth of a dollar:
+Only a state of Ashgrove that is as new as the resume counts, since a lagging node may lack the refill. So the Minter is paused at Ashgrove's next block.
 
-- The gift changes the resume's calldata. So a stranger can keep cosigners from ever getting the same, which [admin.md](../docs/admin.md) promises.
-- If a reorg drops the gift, the monitor undoes the resume.
+An earlier attempt named the slack, which anybody can change with a gift of dust. That changed the calldata between cosigners, and a reorg of the gift undid the resume. The shortfall of a sound bridge is zero
+whatever is given, and any other is rounded up by less than 1%.
 
-Not tried, for lack of time: name the shortfall that the admin accepts, which is zero unless the resume is forced, so that no gift changes it. By reading, that would miss a loss that the surplus covers.
+**Test.** It was an expected failure. `damage_test.go` has the other cases, and `TestAResumeNamesTheShortfallAndAGiftDoesNotChangeIt` covers the command. The main conditions were taken out in turn, and a test failed each time.
+
+**Cost.** The word has a [new layout](../docs/monitor.md#resuming), in which the pause's hash has 8 bytes and not 16. An old word is read as before, but an old monitor misreads a new one, so upgrade the monitors first.
+The command also reads the backing and the supply. A forced resume accepts up to 1% more than the admin saw, and a gift of that size changes its calldata, as does a repair of the other ledger.
+
+**Tried against it.** By its author only: 400 seeds each of `TestRandomTheftsAndResumes` and the new `TestRandomLossesInAPausedVault`, and 3,000 seeds of the simulation.
+Also 900 random cases of one theft, pause and resume, with reorgs, stalls, restarts, wipes and nodes that lag or hang, on the old code and the new. None got worse. Missed or late pauses fell from 73 to 43,
+and needless ones from 238 to 31. All that are left are of a loss that the surplus covers ([monitor-63](bug-monitor-63.md)).

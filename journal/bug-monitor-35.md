@@ -1,4 +1,4 @@
-Status: open
+Status: fixed
 Test: go test ./internal/monitor -count 1 -run '^TestAReorgThatMovesTheNamedPauseUnseenDoesNotUndoAResume$'
 
 # A reorg of the named pause can make the monitor undo a resume
@@ -8,8 +8,11 @@ down while the named block stood, or if its lagging node shows the orphaned paus
 
 **Cause.** The fix of [monitor-16](bug-monitor-16.md), which compares the hash of the pause's block.
 
-**Why it is open.** No fix was built. The monitor sees a finding, and then a pause in a block that the resume does not name. It sees the same when a reorg has put a theft ahead of the pause, where it must pause
-(`TestAReorgThatPutsATheftAheadOfTheNamedPausePausesTheVault`). Leaving that ledger running is worse, so the fix of monitor-16 stays.
+**Fix.** A resume now names the damage that the admin accepts ([monitor-34](bug-monitor-34.md)). It answers a loss if it names a shortfall that is no less than the present one, and, if forced, a forgery that is in
+the cursors which it names. It does not matter then which block has the pause, or how that is stamped. A theft that a reorg puts ahead of the pause changes the one or the other.
 
-`trestle admin resume` could wait until the named pause is final. By reading, that cures only the first case, since in the second the admin names the block that stays. It would also hold up
-every resume after a short or mistaken pause, which `TestResumeWaitsUntilTheBackingIsFinal` forbids.
+**Test.** It was an expected failure. `TestAReorgThatDelaysTheNamedPauseDoesNotUndoAForcedResume` adds a forgery, and `TestAForcedResumeDoesNotAnswerAForgeryThatAReorgHasRemoved` guards the other side.
+
+**Cost.** That of monitor-34. A finding that leaves no such damage still goes by the pause's block ([monitor-63](bug-monitor-63.md)).
+
+**Tried against it.** See monitor-34.

@@ -1,4 +1,4 @@
-Status: open
+Status: fixed
 Test: go test ./internal/monitor -count 1 -run '^TestAReorgThatRemovesTheNamedPauseAndTheResumeBeforeItPausesTheVault$'
 
 # After a reorg removes a resume and the named pause, the other ledger is paused late
@@ -8,9 +8,17 @@ both stamped before the Vault's resume. The Vault runs until that branch reaches
 
 **Cause.** The fix of [monitor-16](bug-monitor-16.md) takes a pause below the named height, with an earlier last resume, for one that a lagging node shows. By reading, the monitor paused at once before, if the pause was its own.
 
-**Why it is open.** No fix was built. The state is just what a lagging node shows in `TestAnEarlierPauseThanTheNamedOneDoesNotUndoAResume`, where the resume has to hold. Only a monitor that saw the
-orphaned resume could tell the two apart.
+**A second way.** A reorg removes the named pause, adds a theft in a backdated block, and the ledger stalls unpaused. The other ledger ran until the stall ended, if the theft was below the named height or the monitor
+never saw the pause.
 
-**A second way.** A reorg removes the named pause, adds a theft in a backdated block, and the ledger stalls unpaused. The other ledger runs until the stall ends, if the theft is below the named height or the monitor
-never saw the pause (`TestATheftThatReplacesTheNamedPauseUnseenOrBelowItPausesTheVault`, an expected failure). Otherwise it is paused ([monitor-60](bug-monitor-60.md)). By reading, the first looks like a node that has gone back,
-and the second like `TestAnOrphanedBranchWithoutTheNamedPauseDoesNotUndoAResume`.
+**Fix.** A state is no longer taken for one on a lagging node if it cannot be an ancestor of what the admin saw:
+
+- It has reached the height of the named resume, and lacks it.
+- It has a forgery, and the resume says that the audit passed in that epoch ([monitor-34](bug-monitor-34.md)).
+- It runs at the named pause's height, and has a finding that is neither a loss nor a forgery that the resume accepts. A loss goes by the shortfall.
+
+**Test.** It and `TestATheftThatReplacesTheNamedPauseUnseenOrBelowItPausesTheVault` were expected failures. Each condition was taken out in turn, and one of them failed.
+
+**Cost.** By reading, a resume is now undone if a lagging node shows an orphaned branch with a bad delivery that the admin has not accepted, or with other cursors than it saw.
+
+**Tried against it.** See monitor-34. What is left is [monitor-64](bug-monitor-64.md).

@@ -16,3 +16,4 @@ monitor.md says that such a loss is missed only if the token does not log it.
 
 **Tried against it.** The other tests of a move, which require that the successor's monitor stays calm.
 A second reading undid the fixes of monitor-50 and -51 together, and the test failed. It ran no new case.
+A later one had the successor's monitor restart, lose its disk, lag, or read a pruned node, and let the move finish in its absence. The alert came each time, and never for a gift or a transfer of nothing.

@@ -17,3 +17,4 @@ The supply was fully backed, so that broke W2 and W3.
 **Tried against it.** Both orders of the resumes, with the disk kept, and wiped before and after them. Wiped after them, the monitor pauses once more for the `bad_handover`, which is
 [a stated limit](../docs/monitor.md#limits) (X15).
 A second reading undid the fixes of monitor-50 and -51 together, and the test failed. It ran no new case.
+A later one followed the repair with a loss at the successor that is smaller than the forged refund, also while paused and across a wipe, with a change of the supply, and with a second forged refund. Each was paused within 30 s.

@@ -8,8 +8,11 @@ import (
 	"slices"
 
 	"trestle.example/trestle/internal/audit"
+	"trestle.example/trestle/internal/bridge"
 	"trestle.example/trestle/internal/ethrpc"
 	"trestle.example/trestle/internal/history"
+	"trestle.example/trestle/internal/monitor"
+	"trestle.example/trestle/internal/monitor/judge"
 	"trestle.example/trestle/internal/repair"
 	"trestle.example/trestle/protocol"
 )
@@ -31,6 +34,7 @@ func Pause(contracts []*Contract) Task {
 // names the other ledger's pause of that time, so that a monitor takes it for no answer to a theft that leads to a later one.
 func Resume(bridge Bridge, contracts []*Contract, force bool) Task {
 	pauses := map[*Contract]uint64{}
+	firstNamed := map[*Contract]protocol.NamedPause{} // A reorg can put another pause under the same ID.
 	resume := onEach(contracts, func(r *viewBatch) ([]Call, error) {
 		pause := r.status.LastPause
 		if _, seen := pauses[r.contract]; !seen {
@@ -43,20 +47,26 @@ func Resume(bridge Bridge, contracts []*Contract, force bool) Task {
 			return nil, errors.New("it has been paused again since this command began: find out why, and then run this again")
 		}
 		other := bridge[r.contract.Side.Other()]
-		named, id, err := other.namePause(r.ctx, force)
+		named, id, err := other.namePause(r, force)
 		if err != nil && !force {
 			return nil, err
 		}
 		if first, seen := pauses[other]; err == nil && !seen {
 			pauses[other] = id
-		} else if err == nil && id > first {
+		} else if err == nil && (id > first || !named.SamePause(cmp.Or(firstNamed[other], named))) {
 			return nil, fmt.Errorf("%s has been paused again since this command began: find out why, and then run this again", other.Side)
+		}
+		if named.PausedAt() != 0 {
+			firstNamed[other] = named
 		}
 		call := r.immediate(r.endpoint(), endpoint.PackResume(pause.Id, named), "resume from pause %d, paused since block %d", pause.Id, pause.PausedAt)
 		if err != nil {
 			call.Summary += fmt.Sprintf(", naming no pause of %s, so a monitor with a finding there will pause again (%v)", other.Side, err)
 		} else if named.PausedAt() != 0 {
 			call.Summary += fmt.Sprintf(", naming the pause of %s in block %d", other.Side, named.PausedAt())
+		}
+		if short := named.Shortfall(); short != nil && short.Sign() > 0 {
+			call.Summary += fmt.Sprintf(", accepting a shortfall of up to %s", judge.Dollars(short))
 		}
 		call.staysBehind = true // SECURITY: the call before it may be the one that removed the stolen keys.
 		return []Call{call}, nil
@@ -76,9 +86,11 @@ func Resume(bridge Bridge, contracts []*Contract, force bool) Task {
 	}
 }
 
-// namePause names this ledger's last pause, and returns its ID. An earlier one only answers less, so an old head will do if forced.
-func (c *Contract) namePause(ctx context.Context, force bool) (_ protocol.NamedPause, id uint64, _ error) {
+// namePause names this ledger's last pause and the damage, for a resume of the other, and returns the pause's ID. An earlier one only
+// answers less, so an old head will do if forced.
+func (c *Contract) namePause(resumed *viewBatch, force bool) (_ protocol.NamedPause, id uint64, _ error) {
 	var r *viewBatch
+	ctx := resumed.ctx
 	if force {
 		branch, head, doubt, err := c.latest(ctx)
 		if err == nil && ethrpc.MayHaveLiar(branch) {
@@ -92,7 +104,20 @@ func (c *Contract) namePause(ctx context.Context, force bool) (_ protocol.NamedP
 		return protocol.NamedPause{}, 0, r.err
 	}
 	named, err := r.branch.NamePause(ctx, r.status)
-	return named, r.status.LastPause.Id, c.wrap(err)
+	if err != nil {
+		return protocol.NamedPause{}, 0, c.wrap(err)
+	}
+	var ends [2]bridge.Bridge
+	var heads [2]ethrpc.Header
+	for _, each := range []*viewBatch{r, resumed} {
+		ends[each.contract.Side], heads[each.contract.Side] = each.branch, each.head
+	}
+	short, err := monitor.Shortfall(ctx, ends, heads)
+	if err != nil {
+		return protocol.NamedPause{}, 0, err
+	}
+	damage := protocol.Damage{Shortfall: short, Audited: !force, Paused: r.status.Paused, Epoch: r.status.Epoch, Cursors: r.status.Consumed()}
+	return named.Accepting(damage), r.status.LastPause.Id, nil
 }
 
 func checkFitToResume(ctx context.Context, bridge Bridge, backedAt *ethrpc.Header) error {

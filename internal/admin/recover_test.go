@@ -251,7 +251,8 @@ func TestAResumeNamesTheOtherLedgersPause(t *testing.T) {
 			w.carryOut(theAdmin, resume)
 			end := w.End(side)
 			got, err := bridge.View(t.Context(), end.RPC, end.End.Bridge, w.Source(side.Outbound()).Tip().Hash, endpoint.PackResumedWith(), endpoint.UnpackResumedWith)
-			if want := protocol.NamePause(began.Number, 0, began.Hash); err != nil || got != want {
+			damage := protocol.Damage{Shortfall: common.Big0, Audited: !force, Paused: true, Cursors: w.Status(side.Other()).Consumed()}
+			if want := protocol.NamePause(began.Number, 0, began.Hash).Accepting(damage); err != nil || got != want {
 				t.Errorf("the resume of %s names %x, not %x: %v", side, got, want, err)
 			}
 		}
@@ -274,7 +275,9 @@ func TestAForcedResumeNamesNothingOnALiarsWord(t *testing.T) {
 	w.OnBoth(endpoint.PackPause())
 	began, minter := w.Brindle.Tip(), w.bridge[protocol.Brindle]
 	w.finality()
-	truth := protocol.NamePause(began.Number, 0, began.Hash)
+	damage := protocol.Damage{Shortfall: common.Big0, Paused: true, Cursors: w.Status(protocol.Brindle).Consumed()}
+	truth := protocol.NamePause(began.Number, 0, began.Hash).Accepting(damage)
+	beforeThePause := protocol.NamedPause{}.Accepting(protocol.Damage{Shortfall: common.Big0})
 	honest, down := &evmtest.Node{Chain: w.Brindle.Chain}, &evmtest.Node{Chain: w.Brindle.Chain, Down: true}
 	for seed := range uint64(50) {
 		for _, third := range []*evmtest.Node{honest, down} {
@@ -283,8 +286,8 @@ func TestAForcedResumeNamesNothingOnALiarsWord(t *testing.T) {
 			if third == down { // The liar may hang.
 				time.AfterFunc(20*time.Millisecond, cancel)
 			}
-			named, _, err := minter.namePause(ctx, true)
-			if cancel(); named != truth && (third == honest || named != protocol.NamedPause{}) {
+			named, _, err := minter.namePause(w.bridge[protocol.Ashgrove].read(ctx), true)
+			if cancel(); named != truth && (third == honest || named != protocol.NamedPause{} && named != beforeThePause) {
 				t.Errorf("seed %d names %x, not %x: %v", seed, named, truth, err)
 			}
 		}
@@ -534,4 +537,39 @@ func TestAResumeThatWaitsDoesNotNameALaterPause(t *testing.T) {
 	w.finality()
 	w.refuses(resume, "brindle has been paused again")
 	w.carryOut(theAdmin, Resume(w.bridge, w.ends[:1], false))
+}
+
+// Both pauses have the same ID. The second may be a monitor's, for a theft that the audit cannot see.
+func TestAResumeThatWaitsDoesNotNameAPauseThatReplacesTheFirst(t *testing.T) {
+	vault, million := audittest.Deployment.Ashgrove, big.NewInt(int64(1_000_000*protocol.Unit))
+	w := newDeepWorld(t)
+	w.Must(w.Ashgrove.Mine(evmtest.Tx{From: vault.Bridge, To: vault.Token, Data: audittest.Dollar.PackTransfer(relative, million)}))
+	w.Must(w.mine(theAdmin, w.plan(Pause(w.ends[:1]))...))
+	w.finality()
+	w.Issue(audittest.Dollar.PackMint(vault.Bridge, million))
+	fork := w.Brindle.Tip().Number
+	w.Must(w.mine(theAdmin, w.plan(Pause(w.ends[1:]))...))
+	resume := Resume(w.bridge, w.ends[:1], false)
+	w.refuses(resume, "too early")
+	w.Brindle.Rewind(fork)
+	w.Must(w.mine(theAdmin, w.plan(Pause(w.ends[1:]))...))
+	w.finality()
+	w.refuses(resume, "brindle has been paused again")
+	w.carryOut(theAdmin, Resume(w.bridge, w.ends[:1], false))
+}
+
+func TestAResumeNamesTheShortfallAndAGiftDoesNotChangeIt(t *testing.T) {
+	vault := audittest.Deployment.Ashgrove
+	for lost, want := range map[protocol.Amount]string{0: "", 1_000 * protocol.Unit: "accepting a shortfall of up to 1002.438656"} {
+		w := newDeepWorld(t)
+		w.OnBoth(endpoint.PackPause())
+		w.Must(w.Ashgrove.Mine(evmtest.Tx{From: vault.Bridge, To: vault.Token, Data: audittest.Dollar.PackTransfer(relative, big.NewInt(int64(lost)))}))
+		first := w.plan(Resume(w.bridge, w.ends, lost > 0))
+		w.Issue(audittest.Dollar.PackMint(vault.Bridge, common.Big1))
+		for i, call := range w.plan(Resume(w.bridge, w.ends, lost > 0)) {
+			if !slices.Equal(call.Data, first[i].Data) || !strings.HasSuffix(call.Summary, want) || strings.Contains(call.Summary, "shortfall") != (lost > 0) {
+				t.Errorf("the call is %+v, and was %+v", call, first[i])
+			}
+		}
+	}
 }

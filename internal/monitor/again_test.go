@@ -1,7 +1,6 @@
 package monitor_test
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -10,7 +9,6 @@ import (
 	"github.com/ethereum/go-ethereum/core/types"
 
 	"trestle.example/trestle/internal/evmtest"
-	"trestle.example/trestle/internal/knownbug"
 	"trestle.example/trestle/internal/monitor"
 	"trestle.example/trestle/internal/monitor/judge"
 	"trestle.example/trestle/protocol"
@@ -70,14 +68,8 @@ func TestALossThatIsReadAgainDoesNotUndoAResume(t *testing.T) {
 			if w.run(time.Minute); w.status(brindle).Paused {
 				t.Fatal("the Minter is paused before the loss is final")
 			}
-			var found error
 			if w.run(7 * time.Minute); w.status(brindle).Paused {
-				found = errors.New("the Minter is paused again")
-			}
-			if moved {
-				knownbug.Expect(t, "monitor-61", "paused again", found)
-			} else if found != nil {
-				t.Fatal(found)
+				t.Fatal("the Minter is paused again")
 			}
 		})
 	}
@@ -124,13 +116,11 @@ func TestATheftThatReplacesTheNamedPauseUnseenOrBelowItPausesTheVault(t *testing
 	} {
 		t.Run(name, func(t *testing.T) {
 			w := start(t)
-			var found error
 			if happen(w); !w.status(ashgrove).Paused {
-				found = errors.New("the Vault runs")
+				t.Fatal("the Vault runs")
 			}
 			w.halted[brindle] = false
 			w.wantPaused(30*time.Second, forged...)
-			knownbug.Expect(t, "monitor-36", "the Vault runs", found)
 		})
 	}
 }
@@ -138,7 +128,7 @@ func TestATheftThatReplacesTheNamedPauseUnseenOrBelowItPausesTheVault(t *testing
 // The replay alone has to date the loss, as it does if the issuer takes without a log.
 func TestALossInAPausedVaultIsDatedWithoutTheTokensLogs(t *testing.T) {
 	w := start(t)
-	w.idle, w.quiet = true, true
+	w.idle, w.quiet, w.byHand = true, true, true
 	w.asAdmin(brindle, vault.PackPause())
 	w.asAdmin(ashgrove, vault.PackPause())
 	w.asAdmin(brindle, w.resumption(brindle))

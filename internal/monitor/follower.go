@@ -80,6 +80,9 @@ type headUpdate struct {
 	resumed bool        // there is a resume that had not been seen before
 	moved   bool        // that resume is the last one again, which a reorg has put into another block
 	first   bool        // this is the first head read, so its contents may be old
+	skipped bool        // there are blocks between the last head and this one
+	// lostBeforePause means that the slack has changed in those blocks, but not since the pause began.
+	lostBeforePause bool
 }
 
 // advance moves the follower to a new head. It changes nothing if it fails. The usual cost is one round trip, or two if
@@ -98,12 +101,27 @@ func (f *follower) advance(ctx context.Context, head ethrpc.Header) (headUpdate,
 	if err := next.updateBaseline(ctx, &got); err != nil {
 		return headUpdate{}, err
 	}
+	got.lostBeforePause = got.skipped && next.lostBeforePause(ctx, got.before)
 	next.noteMissed()
 	next.noteBlockTime(slices.Concat(finals, got.blocks))
 	next.cache.add(slices.Concat(finals, got.blocks)...) // This comes last, because next shares the cache's memory with f.
 	*f = next
 	f.recordHead()
 	return got, nil
+}
+
+// lostBeforePause reports whether the head shows a loss since an earlier state, all of which the block of its pause had shown.
+// That block's state may be pruned, and the loss is then taken for a new one.
+func (f *follower) lostBeforePause(ctx context.Context, earlier judge.State) bool {
+	lostSince := func(state judge.State) bool {
+		_, found := new(judge.NewBaseline(f.side, state)).Check(f.side, f.state)
+		return found
+	}
+	if f.pausedAt.Number <= earlier.Block.Number || !lostSince(earlier) {
+		return false
+	}
+	paused, _, err := f.reader.state(ctx, f.pausedAt)
+	return err == nil && paused.Epoch == f.state.Epoch && !lostSince(paused)
 }
 
 // noteBlockTime compares the head's timestamp with those of its ancestors.
@@ -151,6 +169,7 @@ func (f *follower) readHead(ctx context.Context, last ethrpc.Header) (got headUp
 		return got, err
 	}
 	got.blocks = append([]sample{sampleOf(f.head, f.status)}, gap...)
+	got.skipped = !got.first && f.head.Number > last.Number+1
 	got.extends = !got.first && got.blocks[len(gap)].Parent == last.Hash
 	return got, nil
 }

@@ -202,22 +202,27 @@ func (m *Monitor) observe(updates [2]headUpdate, now time.Time) {
 		if got.resumed {
 			w.verifier.DropBefore(m.incidents.Resumed[w.side])
 		}
+		if got.resumed && w.side == protocol.Ashgrove {
+			m.solvency.Resume(protocol.NamedPause(w.bookmark.Named).Shortfall())
+		}
 		if !got.extends {
 			other.lookup.forget()
+			m.incidents.NoteFork(w.side)
 		}
 		if !got.first {
 			w.review.noteLive(got.blocks)
 		}
 		w.verifier.Observe(w.state, w.bookmark.Accepted)
+		w.verifier.Outlast(m.incidents.Resumed[w.side], w.bookmark.Accepted)
 		if baseline := w.bookmark.Baseline; baseline != nil {
 			if finding, found := baseline.Check(w.side, w.state); found {
-				m.raise(finding, now, !got.first)
+				m.raise(finding, now, !got.first && !m.lossMayBeOld(w, got))
 			}
 		}
 		// The baseline leaves out the donations that are not final, so only the last head shows a loss that they cover.
 		if got.extends && got.before.HasSlack() && got.before.Block.Number >= w.bookmark.Resume.Number {
 			if finding, found := new(judge.NewBaseline(w.side, got.before)).Check(w.side, w.state); found {
-				m.raise(finding, now, true)
+				m.raise(finding, now, !m.lossMayBeOld(w, got))
 			}
 		}
 	}
@@ -230,9 +235,15 @@ func (m *Monitor) observe(updates [2]headUpdate, now time.Time) {
 			if vault := m.watchers[protocol.Ashgrove]; updates[protocol.Ashgrove].moved || vault.state.ResumedAt < vault.bookmark.Resume.Number {
 				finding.Since = m.latest(now)
 			}
-			m.raise(finding, now, !first)
+			m.raise(finding, now, !first && !m.lossMayBeOld(m.watchers[protocol.Ashgrove], updates[protocol.Ashgrove]))
 		}
 	}
+}
+
+// lossMayBeOld reports whether a loss that a new head shows came before the ledger's pause, or may be one that the other's resume names.
+func (m *Monitor) lossMayBeOld(w *watcher, got headUpdate) bool {
+	other := m.watchers[w.side.Other()].bookmark.Resume
+	return got.lostBeforePause || (got.skipped && got.before.Block.Time.Before(other.Time) && m.evidence(w).Accepts(&judge.Finding{Kind: judge.Unexplained}))
 }
 
 // checkHandover runs before the heads are read, because the clock must be read after the states that it dates.
@@ -251,7 +262,15 @@ func (m *Monitor) acceptedSlack() *big.Int {
 	if ashgrove.Opening == nil || brindle.Opening == nil || (ashgrove.Resume.Number == 0 && brindle.Resume.Number == 0) {
 		return nil
 	}
-	return judge.TotalSlack([2]judge.State{*ashgrove.Opening, *brindle.Opening})
+	states, named := [2]judge.State{*ashgrove.Opening, *brindle.Opening}, protocol.NamedPause(ashgrove.Named).Shortfall()
+	if named == nil {
+		return judge.TotalSlack(states)
+	}
+	// The Vault's resume accepts the shortfall that it names, also if that is on a Minter which has yet to be resumed. Any change of
+	// the supply is a finding of its own.
+	// SECURITY: it accepts no more, since it may have been signed before a loss.
+	states[protocol.Brindle] = m.watchers[protocol.Brindle].state
+	return slices.MaxFunc([]*big.Int{judge.TotalSlack(states), named.Neg(named)}, (*big.Int).Cmp)
 }
 
 // verify checks a watcher's inbox against what has been read of the other ledger. It makes no request.
@@ -325,21 +344,33 @@ func (w *watcher) unverified() *big.Int { return w.verifier.Unverified(w.lookup.
 // raise records a finding. If its side is paused and it is not known to be recent, it is assumed to have caused that pause.
 // Otherwise a monitor that had lost its disk would pause the other side again after the admin had resumed it.
 func (m *Monitor) raise(finding judge.Finding, now time.Time, recent bool) {
-	since := finding.Block.Time
-	if paused := m.watchers[finding.Side].pausedAt; paused.Number != 0 && !recent && paused.Time.Before(since) {
-		since = paused.Time
+	w, since := m.watchers[finding.Side], finding.Block.Time
+	if w.pausedAt.Number != 0 && !recent {
+		if w.pausedAt.Time.Before(since) {
+			since = w.pausedAt.Time
+		}
+		// A reorg may have moved the pause to after a resume that names this very damage.
+		if resumed := m.watchers[w.side.Other()].bookmark.Resume.Time; !resumed.After(since) && m.evidence(w).Accepts(&finding) {
+			since = resumed.Add(-time.Second)
+		}
 	}
 	finding.FoundAt, finding.Since = now.UTC(), cmp.Or(finding.Since, since)
 	m.incidents.Raise(finding)
 }
 
+func (m *Monitor) evidence(w *watcher) judge.Evidence {
+	return judge.Evidence{
+		State: w.state, Named: protocol.NamedPause(m.watchers[w.side.Other()].bookmark.Named), Cleared: w.verifier.Cleared(),
+		Short: m.solvency.Short, ShortAt: m.solvency.ShortAt,
+	}
+}
+
 func (m *Monitor) enforceBoth(ctx context.Context, now time.Time) error {
 	for _, w := range m.watchers {
-		named := protocol.NamedPause(m.watchers[w.side.Other()].bookmark.Named)
 		if w.outbox != nil && !w.state.Paused {
-			m.incidents.NoteRunning(w.side, w.state, named)
+			m.incidents.NoteRunning(w.side, m.evidence(w))
 		} else if w.outbox != nil {
-			m.incidents.NotePause(w.side, w.state, w.pausedAt.Hash, named)
+			m.incidents.NotePause(w.side, w.pausedAt.Hash, m.evidence(w))
 		}
 	}
 	errs := m.eachLedger(ctx, func(ctx context.Context, w *watcher) error { return m.enforce(ctx, w, now) })

@@ -1,14 +1,12 @@
 package monitor_test
 
 import (
-	"errors"
 	"testing"
 	"time"
 
 	"github.com/ethereum/go-ethereum/core/types"
 
 	"trestle.example/trestle/internal/evmtest"
-	"trestle.example/trestle/internal/knownbug"
 	"trestle.example/trestle/internal/monitor"
 	"trestle.example/trestle/internal/monitor/judge"
 	"trestle.example/trestle/protocol"
@@ -19,7 +17,7 @@ func TestAnEarlierPauseThatANodeGoesBackToAnswersNoTheft(t *testing.T) {
 	for _, robbed := range protocol.Sides {
 		t.Run(robbed.String(), func(t *testing.T) {
 			w := start(t)
-			if robbed == brindle {
+			if w.byHand = true; robbed == brindle {
 				w.gift(unit)
 			}
 			w.asAdmin(robbed, vault.PackPause())
@@ -58,7 +56,7 @@ func TestALossInAPausedVaultDuringAnAbsencePausesTheResumedMinter(t *testing.T) 
 	for name, comeBack := range map[string]func(*world){"restarted": (*world).restart, "wiped": (*world).wipe} {
 		t.Run(name, func(t *testing.T) {
 			w := start(t)
-			w.idle, w.quiet = true, true
+			w.idle, w.quiet, w.byHand = true, true, true
 			w.asAdmin(brindle, vault.PackPause())
 			w.asAdmin(ashgrove, vault.PackPause())
 			w.asAdmin(brindle, w.resumption(brindle))
@@ -93,12 +91,13 @@ func TestAResumeDoesNotAnswerALaterLossOnAPausedLedger(t *testing.T) {
 			w.asAdmin(ashgrove, vault.PackPause())
 			resume := w.signedResume(brindle)
 			happen(w, func() { w.drain(100_000 * unit); w.nextBlock(ashgrove) }, func() { w.include(brindle, resume) })
-			var found error
 			if w.run(30 * time.Second); !w.status(brindle).Paused {
-				found = errors.New("the Minter runs")
+				t.Fatal("the Minter runs")
 			}
 			w.wantAlert(monitor.Incident, ashgrove)
-			knownbug.Expect(t, "monitor-34", "the Minter runs", found)
+			w.run(7 * time.Minute)
+			w.resume(brindle, w.wipe)
+			w.wantRunning()
 		})
 	}
 }
@@ -129,11 +128,9 @@ func TestAReorgThatMovesTheNamedPauseUnseenDoesNotUndoAResume(t *testing.T) {
 			pause := []evmtest.Tx{{From: admin, To: w.ends[ashgrove].Bridge, Data: vault.PackPause()}}
 			happen(w, func() { w.include(ashgrove, pause); w.nextBlock(ashgrove) }, func() { w.ledgers[ashgrove].Rebuild(nil, pause) },
 				func() { w.asAdmin(brindle, w.resumption(brindle)) })
-			var found error
 			if w.run(70 * time.Second); w.status(brindle).Paused {
-				found = errors.New("the Minter is paused again")
+				t.Fatal("the Minter is paused again")
 			}
-			knownbug.Expect(t, "monitor-35", "paused again", found)
 		})
 	}
 }
@@ -156,14 +153,12 @@ func TestAReorgThatRemovesTheNamedPauseAndTheResumeBeforeItPausesTheVault(t *tes
 	w.inflate(unit)
 	w.call(brindle, admin, w.ends[brindle].Bridge, vault.PackPause())
 	minter.MinePending(minter.Tip().Time + 1)
-	var found error
 	if w.run(30 * time.Second); !w.status(ashgrove).Paused {
-		found = errors.New("the Vault runs")
+		t.Fatal("the Vault runs")
 	}
 	w.wantAlert(monitor.Incident, brindle)
 	minter.MinePending(minter.Tip().Time + 1)
 	w.wantPaused(13*time.Second, judge.Unexplained)
-	knownbug.Expect(t, "monitor-36", "the Vault runs", found)
 }
 
 // TestATheftAndAPauseThatAHungNodeShowsLateDoNotUndoAResume, for a loss.
@@ -176,11 +171,9 @@ func TestALossAndAPauseThatAHungNodeShowsLateDoNotUndoAResume(t *testing.T) {
 	w.asAdmin(brindle, w.resumption(brindle))
 	w.run(30 * time.Second)
 	w.nodes[ashgrove].Lag = 0
-	var found error
 	if w.run(30 * time.Second); w.status(brindle).Paused {
-		found = errors.New("the Minter is paused again")
+		t.Fatal("the Minter is paused again")
 	}
-	knownbug.Expect(t, "monitor-37", "paused again", found)
 }
 
 // The node shows, late, a branch on which the Vault still runs at the height of the named pause.

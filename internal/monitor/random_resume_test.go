@@ -16,11 +16,17 @@ import (
 var resumeSeeds = flag.Int("resume-seeds", 8, "how many random stories of thefts and resumes to run")
 
 // The oracle goes by what the admin could see when it prepared each resume.
-func TestRandomTheftsAndResumes(t *testing.T) {
+func TestRandomTheftsAndResumes(t *testing.T) { tellStories(t, false) }
+
+func TestRandomLossesInAPausedVault(t *testing.T) { tellStories(t, true) }
+
+func tellStories(t *testing.T, whilePaused bool) {
 	for seed := range uint64(*resumeSeeds) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			s := &story{world: start(t), random: rand.New(rand.NewPCG(seed, 16)), loss: protocol.Sides[seed%2]}
-			s.idle, s.quiet = true, true
+			if s.idle, s.quiet, s.whilePaused = true, true, whilePaused; whilePaused {
+				s.loss = ashgrove
+			}
 			if s.loss == brindle {
 				// A shortfall would be a finding on the other ledger, so no node may go back to before this gift.
 				s.gift(1_000 * unit)
@@ -44,6 +50,8 @@ type story struct {
 	random *rand.Rand
 	loss   protocol.Side // the ledger that can be robbed without a forgery
 	told   []string
+	// whilePaused lets the Vault have a loss during a pause too.
+	whilePaused bool
 
 	thefts            []theft
 	prepared, resumed [2]resume
@@ -56,16 +64,21 @@ type theft struct {
 	// latest is the latest time that the monitor may give it.
 	latest uint64
 	isLoss bool
+	paused bool // the ledger was paused already
 }
 
 type resume struct {
 	txs []evmtest.Tx
 	// knew is the height on each ledger up to which a pause had stopped the thefts, when the resume was prepared.
 	knew [2]uint64
+	// saw is Ashgrove's height then.
+	saw  uint64
 	time uint64
 }
 
-func (r resume) answers(t theft) bool { return t.block <= r.knew[t.side] }
+func (r resume) answers(t theft) bool {
+	return t.block <= r.knew[t.side] || t.paused && t.block <= r.saw
+}
 
 func (s *story) tell(format string, args ...any) {
 	s.told = append(s.told, fmt.Sprintf("at %d, blocks %d and %d: ", s.now.Unix()%10_000, s.ledgers[ashgrove].Tip().Number,
@@ -161,7 +174,7 @@ func (s *story) endStall() {
 func (s *story) prepare(side protocol.Side) {
 	if s.status(side).Paused {
 		s.tell("prepare a resume of %s", side)
-		s.prepared[side] = resume{txs: s.signedResume(side)}
+		s.prepared[side] = resume{txs: s.signedResume(side), saw: s.ledgers[ashgrove].Tip().Number}
 		for _, each := range protocol.Sides {
 			s.prepared[side].knew[each] = s.status(each).LastPause.PausedAt
 		}
@@ -181,13 +194,12 @@ func (s *story) sendResume(side protocol.Side) {
 	}
 }
 
-// steal leaves a paused ledger alone, because of monitor-34.
 func (s *story) steal(side protocol.Side) {
 	ledger, before := s.ledgers[side], s.status(side)
-	if before.Paused {
+	if before.Paused && (!s.whilePaused || side != ashgrove) {
 		return
 	}
-	isLoss := side == s.loss && s.random.IntN(2) == 0
+	isLoss := side == s.loss && (s.random.IntN(2) == 0 || before.Paused)
 	s.land(side, ledger.Withhold(func() {
 		if isLoss {
 			[]func(protocol.Amount){s.drain, s.inflate}[side](unit)
@@ -197,7 +209,7 @@ func (s *story) steal(side protocol.Side) {
 	}))
 	if isLoss || s.status(side).Consumed() != before.Consumed() {
 		s.tell("%s is robbed (without a forgery: %t)", side, isLoss)
-		s.thefts = append(s.thefts, theft{side, ledger.Tip().Number, ledger.Tip().Time, isLoss})
+		s.thefts = append(s.thefts, theft{side, ledger.Tip().Number, ledger.Tip().Time, isLoss, before.Paused})
 	}
 }
 
@@ -214,7 +226,8 @@ func (s *story) checkPause(side protocol.Side) {
 	s.tell("the monitor has paused %s", side)
 	r := s.resumed[side]
 	if s.paused[side] = true; !slices.ContainsFunc(s.thefts, func(t theft) bool {
-		return !r.answers(t) || t.side != side && r.time <= max(t.latest, s.ledgers[t.side].Blocks[r.knew[t.side]].Time)
+		// The Vault's own resume accepts a loss from its pause only once that is final.
+		return !r.answers(t) || t.paused && s.resumed[ashgrove].time >= s.ledgers[ashgrove].Blocks[t.block].Time || t.side != side && r.time <= max(t.latest, s.ledgers[t.side].Blocks[r.knew[t.side]].Time)
 	}) {
 		s.fail("%s was paused for nothing", side)
 	}

@@ -96,6 +96,21 @@ func (r reader) state(ctx context.Context, at judge.Block) (state judge.State, s
 	return state, status, nil
 }
 
+// Shortfall returns by how much a monitor finds the backing short at one block of each ledger, or zero.
+func Shortfall(ctx context.Context, ends [2]bridge.Bridge, at [2]ethrpc.Header) (_ *big.Int, err error) {
+	var states [2]judge.State
+	for _, side := range protocol.Sides {
+		if states[side], _, err = (reader{Bridge: ends[side], side: side}).state(ctx, blockOf(at[side])); err != nil {
+			return nil, fmt.Errorf("read %s: %w", side, err)
+		}
+	}
+	vault, minter, total := states[protocol.Ashgrove], states[protocol.Brindle], judge.TotalSlack(states)
+	if total.Sign() > 0 || vault.Superseded || minter.Superseded || (vault.Waiting && minter.Waiting) {
+		return new(big.Int), nil
+	}
+	return total.Neg(total), nil
+}
+
 // followHandover replaces a retired end's reserve with what its successor received.
 // SECURITY: the reserve is expected at the announced successor and nowhere else, so a drain that hides behind the handover
 // still changes the slack. A successor that has been repaired, has moved on, or has another ABI is left to its own monitor.

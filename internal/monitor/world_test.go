@@ -57,6 +57,8 @@ type world struct {
 	sleepy    [2]bool // the ledger makes a block only for a transaction from the monitor
 	idle      bool    // nobody delivers
 	quiet     bool    // nobody sends a transfer
+	forced    bool    // the admin resumes without an audit
+	byHand    bool    // a resume names the pause, and no damage
 	tagLag    uint64  // if not zero, each ledger's finalized block follows so many seconds behind its head
 
 	config     monitor.Config
@@ -292,17 +294,24 @@ func (w *world) confirmed(source protocol.Side) (confirmations [3]uint32) {
 
 // relay delivers true entries, in the lanes whose cursors are true.
 func (w *world) relay(inbox protocol.Side, confirmations [3]uint32) {
-	entries, cursors := w.undelivered(inbox, confirmations), w.status(inbox).Consumed()
-	all, tip := w.undelivered(inbox, [3]uint32{}), w.status(inbox.Other()).Outbox
-	for lane, position := range cursors {
-		for _, entry := range all[lane] {
-			position = position.Extend(entry)
-		}
-		if position.Hash != tip[lane].Hash {
+	entries := w.undelivered(inbox, confirmations)
+	for lane, isTrue := range w.trueLanes(inbox) {
+		if !isTrue {
 			entries[lane] = nil
 		}
 	}
 	w.deliver(inbox, entries)
+}
+
+func (w *world) trueLanes(inbox protocol.Side) (lanes [3]bool) {
+	all, tip := w.undelivered(inbox, [3]uint32{}), w.status(inbox.Other()).Outbox
+	for lane, position := range w.status(inbox).Consumed() {
+		for _, entry := range all[lane] {
+			position = position.Extend(entry)
+		}
+		lanes[lane] = position.Hash == tip[lane].Hash
+	}
+	return lanes
 }
 
 // deliver has the quorum sign whatever it is given.
@@ -356,8 +365,17 @@ func (w *world) timelocked(side protocol.Side, input []byte) {
 	w.asAdmin(side, input)
 }
 
+// resumption is what trestle admin resume prints, which is forced if the audit would find a fault.
 func (w *world) resumption(side protocol.Side) []byte {
-	return vault.PackResume(w.status(side).LastPause.Id, must.Get(w.truth(side.Other()).NamePause(w.Context(), w.status(side.Other()))))
+	other, heads := w.status(side.Other()), [2]ethrpc.Header{w.ledgers[ashgrove].Tip().Header, w.ledgers[brindle].Tip().Header}
+	named := must.Get(w.truth(side.Other()).NamePause(w.Context(), other))
+	if w.byHand {
+		return vault.PackResume(w.status(side).LastPause.Id, named)
+	}
+	damage := protocol.Damage{Paused: other.Paused, Epoch: other.Epoch, Cursors: other.Consumed()}
+	damage.Shortfall = must.Get(monitor.Shortfall(w.Context(), [2]bridge.Bridge{w.truth(ashgrove), w.truth(brindle)}, heads))
+	damage.Audited = !w.forced && damage.Shortfall.Sign() == 0 && w.trueLanes(ashgrove) == [3]bool{true, true, true} && w.trueLanes(brindle) == [3]bool{true, true, true}
+	return vault.PackResume(w.status(side).LastPause.Id, named.Accepting(damage))
 }
 
 func (w *world) gift(amount protocol.Amount) {

@@ -110,7 +110,7 @@ func TestCalldataForAMultisig(t *testing.T) {
 
 	w.admin("done", "pause", "--send")
 	for _, side := range protocol.Sides {
-		w.admin(fmt.Sprintf("%#x", w.resumption(side)), "resume", "--calldata")
+		w.admin(fmt.Sprintf("%#x", w.resumption(side, true)), "resume", "--calldata")
 	}
 }
 

@@ -286,10 +286,11 @@ func (w *world) resume(on protocol.Side) {
 	w.t.Helper()
 	// The pause may have been seen through another node, and the validator that is asked for its ID can be behind that.
 	w.must(w.net.Ledger(on).AwaitCurrent(w.ctx, w.net.Control(w.net.Validators(on)[0])))
-	w.adminCalls(on, w.resumption(on))
+	w.adminCalls(on, w.resumption(on, false))
 }
 
-func (w *world) resumption(on protocol.Side) []byte {
+// resumption names only the other pause, unless it is that of a bridge which the audit has found sound.
+func (w *world) resumption(on protocol.Side, audited bool) []byte {
 	w.t.Helper()
 	other, block, done := w.newest(deployed.End(on.Other()))
 	defer done()
@@ -297,6 +298,9 @@ func (w *world) resumption(on protocol.Side) []byte {
 	w.must(err)
 	named, err := other.NamePause(w.ctx, status)
 	w.must(err)
+	if audited {
+		named = named.Accepting(protocol.Damage{Shortfall: common.Big0, Audited: true, Paused: status.Paused, Epoch: status.Epoch, Cursors: status.Consumed()})
+	}
 	return bridge.Endpoint.PackResume(w.status(deployed.End(on)).LastPause.Id, named)
 }
 

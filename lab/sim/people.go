@@ -111,11 +111,13 @@ func (w *world) nextOrder(l *ledger) (to common.Address, call []byte) {
 
 // namePause names this ledger's last pause, for a resume of the other.
 func (l *ledger) namePause() protocol.NamedPause {
-	pause, began := l.status().LastPause, common.Hash{}
+	status := l.status()
+	pause, began := status.LastPause, common.Hash{}
 	if pause.PausedAt != 0 {
 		began = l.chain()[pause.PausedAt].Hash
 	}
-	return protocol.NamePause(pause.PausedAt, pause.ResumedAt, began)
+	damage := protocol.Damage{Shortfall: common.Big0, Audited: true, Paused: status.Paused, Epoch: status.Epoch, Cursors: status.Consumed()}
+	return protocol.NamePause(pause.PausedAt, pause.ResumedAt, began).Accepting(damage)
 }
 
 // withNotice returns the call if it has been scheduled, and otherwise the call that schedules it.

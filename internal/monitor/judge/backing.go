@@ -100,6 +100,7 @@ func (b *Baseline) Check(side protocol.Side, state State) (finding Finding, foun
 type Solvency struct {
 	// Short is by how much the backing fell short at the last check, whether or not the admin had accepted that, or nil.
 	Short    *big.Int
+	ShortAt  time.Time // the timestamp of Ashgrove's state in Short
 	reported *big.Int
 	epochs   [2]uint64
 	seenAt   [2]time.Time // the first block in which each epoch was seen
@@ -113,7 +114,7 @@ func (s *Solvency) Check(states [2]State, resumedBy [2]time.Time, accepted *big.
 	}
 	total := TotalSlack(states)
 	if total.Sign() < 0 {
-		s.Short = new(big.Int).Neg(total)
+		s.Short, s.ShortAt = new(big.Int).Neg(total), states[protocol.Ashgrove].Block.Time
 	}
 	if total.Sign() >= 0 || (accepted != nil && total.Cmp(accepted) >= 0) {
 		s.reported = nil
@@ -127,6 +128,13 @@ func (s *Solvency) Check(states [2]State, resumedBy [2]time.Time, accepted *big.
 		"The backing of %s at ashgrove %s is %s short of the supply of %s at brindle %s and what is in flight.",
 		Dollars(states[protocol.Ashgrove].Reserve), states[protocol.Ashgrove].Block, Dollars(new(big.Int).Neg(total)),
 		Dollars(states[protocol.Brindle].Reserve), states[protocol.Brindle].Block)}, true
+}
+
+// Resume takes the shortfall that a resume of the Vault names, or nil. A greater one is reported again, since the admin has not seen it.
+func (s *Solvency) Resume(named *big.Int) {
+	if named != nil && s.reported != nil && s.reported.CmpAbs(named) > 0 {
+		s.reported = nil
+	}
 }
 
 // comparable reports whether the two slacks may be added. A repair moves slack from one side to the other, so a node

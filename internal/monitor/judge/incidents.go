@@ -2,6 +2,7 @@ package judge
 
 import (
 	"fmt"
+	"math/big"
 	"slices"
 	"time"
 
@@ -40,8 +41,14 @@ type Finding struct {
 	// Pauses are the blocks in which Side's pause has been seen to begin, since it last ran and this was last found.
 	// There is more than one if a reorg has moved the pause.
 	Pauses []common.Hash `json:"pauses,omitempty"`
-	Claim  *Claim        `json:"-"`
+	// LedTo is the one of those that was seen to descend from the Block of a loss. It stands when that loss is read again.
+	LedTo common.Hash `json:"led_to,omitzero"`
+	Claim *Claim      `json:"-"`
+
+	onBranch bool // Block is known to be an ancestor of the head
 }
+
+func (f Finding) isLoss() bool { return f.Kind == Unexplained || f.Kind == Shortfall }
 
 // ID identifies the finding, and stays the same across restarts.
 func (f Finding) ID() string {
@@ -65,9 +72,16 @@ func (d *Incidents) Raise(finding Finding) {
 		return open.Side == finding.Side && open.Kind == finding.Kind && open.Lane == finding.Lane
 	})
 	if i < 0 {
+		finding.onBranch = finding.Kind == Unexplained
 		d.Open = append(d.Open, finding)
-	} else if d.Open[i].Pauses = nil; finding.Since.After(d.Open[i].Since) {
-		d.Open[i].Since = finding.Since
+		return
+	}
+	open := &d.Open[i]
+	if open.Pauses = nil; finding.Block.Hash != open.Block.Hash {
+		open.LedTo = common.Hash{}
+	}
+	if finding.Since.After(open.Since) {
+		open.Since = finding.Since
 	}
 }
 
@@ -83,39 +97,89 @@ func (d *Incidents) Move(side protocol.Side, to Block) {
 	d.Resumed[side].Number = min(d.Resumed[side].Number, to.Number)
 }
 
-// NoteRunning takes the state of a side that is running, and the pause that the other side's last resume names. That resume has not
-// answered the side's findings if it is no later than the state, or if its pause is over or was seen to be removed. Their own blocks
+// Evidence is what the monitor's nodes show of one side, and the word of the other side's last resume.
+type Evidence struct {
+	State State
+	Named protocol.NamedPause
+	// Cleared are the lanes whose cursors are known to be true.
+	Cleared [protocol.Lanes]bool
+	// Short is the shortfall, or nil if there is none. ShortAt is the timestamp of Ashgrove's state in it.
+	Short   *big.Int
+	ShortAt time.Time
+}
+
+// Accepts reports whether the resume names the very damage of a finding, so that it does not matter which block has the pause.
+func (e Evidence) Accepts(f *Finding) bool {
+	accepted := e.Named.Shortfall()
+	if accepted == nil || e.Named.PausedAt() <= e.Named.ResumedAt() || e.State.ResumedAt != e.Named.ResumedAt() {
+		return false
+	}
+	if f.isLoss() {
+		return accepted.Sign() > 0 && (e.Short == nil || e.Short.Cmp(accepted) <= 0)
+	}
+	// SECURITY: a forgery that a reorg has removed is not in the cursors that the admin saw.
+	return f.Kind == Forgery && !e.Cleared[f.Lane] && !e.Named.AuditedIn(e.State.Epoch) && e.Named.StoppedAt(e.State.Consumed())
+}
+
+// exceeds reports whether the shortfall is more than a resume at that time accepts. An older state of Ashgrove may just lack the refill.
+func (e Evidence) exceeds(resumed time.Time) bool {
+	accepted := e.Named.Shortfall()
+	return accepted != nil && e.Short != nil && e.Short.Cmp(accepted) > 0 && !e.ShortAt.Before(resumed)
+}
+
+// mayPrecede reports whether a state with that finding may be an ancestor of the one that the resume names, as a lagging node shows.
+func (e Evidence) mayPrecede(f *Finding) bool {
+	overlooked := f.Kind == Forgery && e.Named.AuditedIn(e.State.Epoch) && f.Block.Number > e.State.RepairedAt
+	lacksResume := e.State.ResumedAt < e.Named.ResumedAt() && e.State.Block.Number >= e.Named.ResumedAt()
+	return e.State.Block.Number < e.Named.PausedAt() && !overlooked && !lacksResume
+}
+
+// NoteRunning takes the evidence of a side that is running. The other side's last resume has not answered its findings if it is no
+// later than the state, if the pause that it names is over or has been removed, or if the shortfall has grown. Their own blocks
 // cannot show that, because a sequencer's catch-up backdates them.
-func (d *Incidents) NoteRunning(side protocol.Side, state State, named protocol.NamedPause) {
-	removed := named.BeganIn(d.LastPause[side]) && state.Block.Number >= named.PausedAt()
-	unanswered := removed || state.ResumedAt >= named.PausedAt() || !state.Block.Time.Before(d.Resumed[side.Other()].Time)
+func (d *Incidents) NoteRunning(side protocol.Side, e Evidence) {
+	resumed := d.Resumed[side.Other()].Time
+	unanswered := e.State.ResumedAt >= e.Named.PausedAt() || !e.State.Block.Time.Before(resumed) || e.exceeds(resumed)
 	for i := range d.Open {
 		if f := &d.Open[i]; f.Side == side {
-			if f.Pauses = nil; unanswered {
+			// A lagging node may be showing an orphaned branch. If a loss there is more than was accepted, that is a shortfall.
+			removed := !e.mayPrecede(f) && !e.Accepts(f) && (!f.isLoss() || e.Named.BeganIn(d.LastPause[side]))
+			if f.Pauses, f.LedTo = nil, (common.Hash{}); unanswered || removed {
 				d.outlastResume(f)
 			}
 		}
 	}
 }
 
-// NotePause takes the state of a side that is paused, the block in which that began, and the pause that the other side's last
-// resume names. That resume answers only the findings which led to that pause, or to an earlier one that a lagging node shows.
+// NotePause takes the evidence of a side that is paused, and the block in which that began. The other side's last resume answers only the
+// findings whose damage it names, or which led to the pause that it names, or to an earlier one that a lagging node shows. It answers
+// none if the shortfall has grown.
 //
 // SECURITY: the pause's timestamp cannot show that, and neither can when the monitor saw it. A sequencer's catch-up looks just like
 // a node that lags.
-func (d *Incidents) NotePause(side protocol.Side, state State, began common.Hash, named protocol.NamedPause) {
+func (d *Incidents) NotePause(side protocol.Side, began common.Hash, e Evidence) {
 	d.LastPause[side] = began
-	mayBeEarlier := state.ResumedAt < named.ResumedAt() && state.Block.Number < named.PausedAt()
 	for i := range d.Open {
 		if f := &d.Open[i]; f.Side == side {
 			// SECURITY: a node that has gone back to before the last resume shows the pause of an earlier incident.
-			if state.ResumedAt >= d.Resumed[side].Number && !slices.Contains(f.Pauses, began) {
-				f.Pauses = append(slices.Clip(f.Pauses), began)
+			if e.State.ResumedAt >= d.Resumed[side].Number && !slices.Contains(f.Pauses, began) {
+				if f.Pauses = append(slices.Clip(f.Pauses), began); f.onBranch {
+					f.LedTo = began
+				}
 			}
-			if !mayBeEarlier && !named.BeganIn(began) && !slices.ContainsFunc(f.Pauses, named.BeganIn) {
+			named := e.Named.BeganIn(began) || slices.ContainsFunc(f.Pauses, e.Named.BeganIn) || (f.LedTo != common.Hash{} && e.Named.BeganIn(f.LedTo))
+			mayBeEarlier := e.State.ResumedAt < e.Named.ResumedAt() && e.mayPrecede(f)
+			if e.exceeds(d.Resumed[side.Other()].Time) || (!named && !mayBeEarlier && !e.Accepts(f)) {
 				d.outlastResume(f)
 			}
 		}
+	}
+}
+
+// NoteFork notes that a side's head is not known to descend from the one before.
+func (d *Incidents) NoteFork(side protocol.Side) {
+	for i := range d.Open {
+		d.Open[i].onBranch = d.Open[i].onBranch && d.Open[i].Side != side
 	}
 }
 

@@ -58,6 +58,14 @@ type State struct {
 	Superseded bool `json:"superseded,omitempty"`
 }
 
+// Consumed returns the cursors' positions.
+func (s State) Consumed() (positions [protocol.Lanes]protocol.Position) {
+	for lane, cursor := range s.Cursors {
+		positions[lane] = cursor.Position
+	}
+	return positions
+}
+
 // Dollars formats an amount in base units, of any size and sign, as a decimal.
 func Dollars(amount *big.Int) string {
 	text := new(big.Rat).SetFrac(amount, big.NewInt(int64(protocol.Unit))).FloatString(6)

@@ -79,6 +79,21 @@ func (v *DeliveryVerifier) Observe(state State, accepted *[protocol.Lanes]protoc
 	}
 }
 
+// Outlast dates by the head each cursor that was first seen below a resume, once the head shows that a reorg has removed that resume.
+// SECURITY: a finding from below the last resume is discarded, and the new branch may have a forgery there.
+func (v *DeliveryVerifier) Outlast(resume Block, accepted *[protocol.Lanes]protocol.Position) {
+	if v.latest.ResumedAt >= resume.Number || v.latest.Block.Number < resume.Number {
+		return
+	}
+	for lane, claim := range v.cursors {
+		if claim.Block.Number < resume.Number && !claim.accepted && (accepted == nil || accepted[lane] != claim.End) {
+			if claim.Block = v.latest.Block; claim.refuted && !slices.Contains(v.pending, claim) {
+				v.pending = append(v.pending, claim)
+			}
+		}
+	}
+}
+
 // Straddling returns a claim that went from before the source's last final entry of a lane to beyond it, or nil. The inbox's
 // hash at that entry can convict such a claim at once, so the caller should read it and pass it to Add.
 func (v *DeliveryVerifier) Straddling(lane int, source Source) *Claim {
@@ -177,6 +192,14 @@ func (v *DeliveryVerifier) Unrepaired() (lanes []int) {
 		if claim != nil && claim.accepted && claim.refuted {
 			lanes = append(lanes, lane)
 		}
+	}
+	return lanes
+}
+
+// Cleared reports, for each lane, whether the source has borne its cursor out.
+func (v *DeliveryVerifier) Cleared() (lanes [protocol.Lanes]bool) {
+	for lane, claim := range v.cursors {
+		lanes[lane] = claim != nil && claim.cleared
 	}
 	return lanes
 }
