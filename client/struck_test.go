@@ -114,3 +114,21 @@ func TestNoStrikeByHandShowsMoreThanWasPaidOrIsOwed(t *testing.T) {
 		})
 	}
 }
+
+// A wrong repair voids a debt, and a smaller one is parked and paid before the plan restores the first.
+func TestARestoredDebtIsOwedAgainThoughALaterOneWasPaidBetween(t *testing.T) {
+	w := audittest.New(t, sender)
+	w.Issue(token.PackBlacklist(creditor))
+	w.Send(protocol.Payouts, sender, creditor, 30*protocol.Unit)
+	w.Relay()
+	strikeByHand(w, int64(30*protocol.Unit))
+	w.Send(protocol.Payouts, sender, creditor, 20*protocol.Unit)
+	w.Relay()
+	payCreditor(w)
+	expectPayouts(t, w, transfer.Voided, transfer.Released)
+	w.Repair()
+	w.Resume()
+	expectPayouts(t, w, transfer.Owed, transfer.Released)
+	payCreditor(w)
+	expectPayouts(t, w, transfer.Released, transfer.Released)
+}

@@ -17,3 +17,4 @@ cancelled other payouts or none. Those that had been delivered again then looked
 
 **Tried against it.** 6,000 random histories as in `TestACreditorIsPaidInFullWhateverCameBetween`, and the other random tests of internal/repair with `-histories 250`. Also 400 seeds of each test of debts.
 A second reading found that the fix had caused [recovery-63](bug-recovery-63.md), and had left [recovery-61](bug-recovery-61.md), [-62](bug-recovery-62.md) and [-66](bug-recovery-66.md).
+The fix of [recovery-71](bug-recovery-71.md) has replaced the search for payouts that this rested on.

@@ -17,3 +17,4 @@ so the test fails only without both. This one stays, so that both audits always 
 
 **Tried against it.** Random histories of 30 steps, with equal transfers, forgeries, reorgs past repairs, repairs of one end, false bases, and debts voided and restored by hand. See [recovery-57](bug-recovery-57.md).
 A second reading undid the fixes of recovery-61 to -67 together, and the test failed. With them, the drills and the simulation passed.
+The fix of [recovery-71](bug-recovery-71.md) has replaced the search for payouts that this rested on.

@@ -16,3 +16,4 @@ audit accused the bridge. In another history it found a forged debt that was not
 
 **Tried against it.** Random histories of 30 steps, with equal transfers, forgeries, reorgs past repairs, repairs of one end, false bases, and debts voided and restored by hand. See [recovery-57](bug-recovery-57.md).
 A second reading undid the fixes of recovery-61 to -67 together, and the test failed. With them, the drills and the simulation passed.
+The fix of [recovery-71](bug-recovery-71.md) has replaced the search for payouts that this rested on.

@@ -18,3 +18,5 @@ source, and is taken to include all that it left settled. A transfer that rests 
 **Tried against it.** Random histories of 30 steps, with equal transfers, forgeries, reorgs past repairs, repairs of one end, false bases, and debts voided and restored by hand. See [recovery-57](bug-recovery-57.md).
 The first versions of the fix let a false basis overrule too much, which `TestTooOldABasisOverrulesNoRepair` now guards against.
 A second reading undid the fixes of recovery-61 to -67 together, and the test failed. With them, the drills and the simulation passed.
+A further reading undid the fixes of recovery-64 and -67, and their tests failed. It played over 500 random histories of equal transfers, reorgs of both ledgers, repairs of one end and old bases. Nobody ended short,
+and each transfer after a plan of both ends was carried out once, with both audits sound. It found nothing.

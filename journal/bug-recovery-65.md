@@ -16,3 +16,5 @@ for good, as by reading do `endorse hand-over` and `hand-over`, so no dollar cou
 
 **Tried against it.** The first test finishes the move, and requires that the successor is backed exactly. Signers that have halted were not tried.
 A second reading undid the fixes of recovery-61 to -67 together, and the test failed. With them, the drills and the simulation passed.
+A further reading undid this fix alone, and all four cases failed. In 300 random moves, a reorg behind a retired end dropped, reordered and added transfers. Each move finished with the successor backed,
+and `drained` warned whenever a transfer was lost. Halted signers were again not tried.

@@ -16,3 +16,4 @@ The next plan kept the debt, and asked for it as a shortfall.
 
 **Tried against it.** Random histories of 30 steps, with equal transfers, forgeries, reorgs past repairs, repairs of one end, false bases, and debts voided and restored by hand. See [recovery-57](bug-recovery-57.md).
 A second reading found that this fix caused [recovery-70](bug-recovery-70.md), which narrows it, and [recovery-71](bug-recovery-71.md).
+The fix of [recovery-71](bug-recovery-71.md) has replaced the search for payouts that this rested on.

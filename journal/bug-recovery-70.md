@@ -17,3 +17,4 @@ something that was settled in that lane.
 
 **Tried against it.** By its author only: 2,700 random histories with two creditors, amounts of 10 to 200,000, forgeries, and debts voided, restored and paid, but no reorgs. One failed, which is
 [recovery-71](bug-recovery-71.md). By reading, the rule for a cursor that has left the source's history can still count too much.
+A second reading played random calls by hand against an independent count of the money, and 46 of 200 histories failed with this fix in place. The fix of recovery-71 has replaced it.

@@ -117,3 +117,7 @@
 | The coordinator's traffic model: a crowd, the gas of a payout, gas in receipts, and a stranger's use of the Minter's slot | coordinator-50 to -54 | As strict, by reading: the crowd is off and a payout costs 40,000 gas unless a test says otherwise, and the two helpers keep their cases and limits. Losing the slot to a stranger is stricter. One gap: a receipt charges for every entry carried, so none shows the low gas of a batch that a rival has partly done |
 | `TestAStandbyStepsInPromptlyAfterFullBlocks` | It is an expected failure again, since its fix is undone ([coordinator-60](bug-coordinator-60.md)) | As strict, by a second reading: the same case and limit |
 | `TestTheTipOfDistantTwinsStaysLevelInBlocksThatAreFarTooSmall` | Its case came to pass with coordinator-60 | That case must now pass, with the same limit. Smaller blocks are the expected failure of coordinator-54. A second reading agrees |
+| `TestAPlanRestoresATrueDebtThatWasVoided`, `TestATrueDebtFromBeforeEarlierRepairsIsRestored` and `TestABlockFullOfOneCreditorsDebtsDoesNotPreventARepair` | A plan restores a voided sum, and no longer delivers it again ([recovery-71](bug-recovery-71.md)). The first two collect the debt before the same check, and the third expects the restoration | Awaits a second reading |
+| `TestAVoidedDebtSettlesNothing`, and the voided debt of `TestAMissingLogChangesNeitherTheVerdictNorThePlan` | The deposit ends with its restored refund, and no longer with a second mint (recovery-71). The first checks both parties' balances | Awaits a second reading |
+| The tests of recovery-62, -66, -70 (another creditor) and -71, and `TestAnExcessThatWasVoidedAgainIsNotStillOwed` | No plan repeats a payout now, so `repeatByHand` makes that call. The sums that they expect are the same | Awaits a second reading |
+| The tests of recovery-64, -65, -67 and -70 | Their commits only added tests | No line of an existing test was removed |

@@ -208,7 +208,7 @@ a test of one case broke many such rows. **Open** names the bugs of [the README]
 | ID | Promise | Made in | False if | Limits | Before | Now |
 | --- | --- | --- | --- | --- | --- | --- |
 | M1 | A final deposit ends in one mint, or in one refund to its sender | the brief, README P1 | after the drain it has no end, two, or both | X1 X2 X3 X9 | **Broken** (C1) | Held in every story |
-| M2 | A burn is released at most once, to the ledger and address that it named, and never expires | the brief, README P2 | it has two payouts, another payee, or none | X1 X2 | Held | Held in every story. **Open** after a repair call and a restoration that were both made by hand ([recovery-71](bug-recovery-71.md)) |
+| M2 | A burn is released at most once, to the ledger and address that it named, and never expires | the brief, README P2 | it has two payouts, another payee, or none | X1 X2 | Held | Held in every story. Fixed for repair calls that were made by hand ([recovery-71](bug-recovery-71.md)) |
 | M3 | Transfers are one for one, and a refund returns it all | the brief | a balance differs from the orders |  | Held | Held in every story |
 | M4 | The supply never exceeds the backing, and the ledgers' state alone shows it | the brief, README P3 | at some pair of heads, the supply is above the Vault's balance less its debts | X1 | Held | Held at every cut of the stories without an incident |
 | M5 | Nothing is delivered before its depth, which grows with the amount | the brief, IOutbox | a credit precedes that block, or its source is an orphan | X1 | Held | Held in every story |

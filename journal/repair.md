@@ -43,7 +43,7 @@ replays, reorgs that renumber and drop, and reorgs that overtake a repair. It fo
 | Seed | Mistake | Guard |
 | --- | --- | --- |
 | 2 | A burn has no deadline. So when a dropped burn was sent again, the lane got the very hash under which the orphan had been paid, and the written-off payout looked regular. | `TestAWrittenOffPayoutDoesNotSettleALaterOne` |
-| 432 | A parked refund was rightly voided, a reorg then undid the mint that it duplicated, and the voided debt was taken to have settled the deposit. | `TestAVoidedDebtSettlesNothing` |
+| 432 | A parked refund was rightly voided, a reorg then undid the mint that it duplicated, and the voided debt was taken to have settled the deposit. The plan now restores it. | `TestAVoidedDebtSettlesNothing` |
 
 After both fixes 1,500 histories pass (`go test ./internal/repair -run Random -histories 1500`). Hiding each log in turn
 showed a third: the last delivery before a repair could be missing unnoticed, until the replay checked the repair's `found`.

@@ -573,3 +573,31 @@ func TestAResumeNamesTheShortfallAndAGiftDoesNotChangeIt(t *testing.T) {
 		}
 	}
 }
+
+// Bug recovery-72. A call made by hand voids a true debt. Calls on both ends follow it, which are made by hand too, and change nothing.
+func TestAPlanTakesNoOlderRepairOnTrust(t *testing.T) {
+	w := newDeepWorld(t)
+	w.Issue(audittest.Dollar.PackBlacklist(relative))
+	w.Send(protocol.Payouts, remitter, relative, remittance)
+	w.Relay()
+	for _, debts := range [][]bindings.IVaultDebt{{{Creditor: relative, Amount: big.NewInt(int64(remittance))}}, nil} {
+		w.OnBoth(endpoint.PackPause())
+		calls := [2]bindings.IInboxRepair{}
+		for _, side := range protocol.Sides {
+			calls[side] = evmtest.EmptyRepair(side, w.Status(side))
+			calls[side].Basis = w.Plan().Basis
+		}
+		w.Must(w.Execute(protocol.Payouts, endpoint.PackRepair(calls[protocol.Ashgrove], debts, common.Big0)))
+		w.Must(w.Execute(protocol.Deposits, bindings.NewMinter().PackRepair(calls[protocol.Brindle])))
+		w.Resume()
+		w.Send(protocol.Deposits, remitter, remitter, remittance)
+		w.Relay()
+	}
+	w.OnBoth(endpoint.PackPause())
+	w.finality()
+	w.carryOut(theAdmin, Repair(w.bridge))
+	w.send(w.planResume()...)
+	if r := w.FullAudit(); !r.Sound || !w.Audit().Sound || r.Owed != remittance {
+		t.Errorf("the debt was not restored:\n%s", r)
+	}
+}

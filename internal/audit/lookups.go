@@ -287,6 +287,12 @@ func (d debtLogs) paidIn(block uint64) ([]types.Log, error) {
 	return d.vault.PaymentsIn(d.ctx, d.snapshot.Ledgers[protocol.Ashgrove].Head.Hash, block)
 }
 
+func (d debtLogs) Owed(creditor common.Address) protocol.Amount {
+	record, err := d.vault.Creditor(d.ctx, d.snapshot.Ledgers[protocol.Ashgrove].Head.Hash, creditor)
+	d.ok(protocol.Ashgrove, err)
+	return record.Owed
+}
+
 // InheritedForgery reconciles the predecessor, since only its history shows which of its debts were true.
 func (d debtLogs) InheritedForgery(creditor common.Address) protocol.Amount {
 	owed := d.inherited(creditor).Owed

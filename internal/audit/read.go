@@ -74,19 +74,26 @@ func (l *LedgerState) inService() bool {
 
 // Read audits the state at two blocks, and the last incident that had been repaired by then.
 func Read(ctx context.Context, contracts Contracts, upTo Heights) (*Snapshot, error) {
-	return read(ctx, contracts, nil, func() (*Snapshot, error) { return readNamed(ctx, contracts, upTo) })
+	return read(ctx, contracts, nil, false, func() (*Snapshot, error) { return readNamed(ctx, contracts, upTo) })
 }
 
 // ReadNewest is Read for the present. Its error matches ethrpc.ErrCannotTell if the nodes are not shown to be current.
 func ReadNewest(ctx context.Context, contracts Contracts, fresh Freshness) (*Snapshot, error) {
-	return readNewest(ctx, contracts, fresh, nil)
+	return readNewest(ctx, contracts, fresh, nil, false)
 }
 
-func read(ctx context.Context, contracts Contracts, full *Replay, cut func() (*Snapshot, error)) (s *Snapshot, err error) {
+// ReadAllIncidents is ReadNewest, but takes no past repair on trust.
+//
+// SECURITY: Read takes a repair for right once another has followed it, but both may have been made by hand.
+func ReadAllIncidents(ctx context.Context, contracts Contracts, fresh Freshness) (*Snapshot, error) {
+	return readNewest(ctx, contracts, fresh, nil, true)
+}
+
+func read(ctx context.Context, contracts Contracts, full *Replay, allIncidents bool, cut func() (*Snapshot, error)) (s *Snapshot, err error) {
 	const attempts = 5
 	for range attempts {
 		if s, err = cut(); err == nil {
-			err = s.examine(ctx, full)
+			err = s.examine(ctx, full, allIncidents)
 		}
 		// Logs are requested by block number, so without a view they belong to the heads' chains only if those are still canonical.
 		if err != nil || !s.isNewest {
@@ -121,7 +128,7 @@ func (s *Snapshot) checkCanonical(ctx context.Context, contracts Contracts) erro
 	return nil
 }
 
-func (s *Snapshot) examine(ctx context.Context, full *Replay) error {
+func (s *Snapshot) examine(ctx context.Context, full *Replay, allIncidents bool) error {
 	// The state comes first, because a node that is not an archive node may prune it while the logs are being read.
 	l := &lookups{ctx: ctx}
 	vault, minter := s.contracts[protocol.Ashgrove], s.contracts[protocol.Brindle]
@@ -148,7 +155,7 @@ func (s *Snapshot) examine(ctx context.Context, full *Replay) error {
 			}
 		}
 	}
-	s.reconcile(l, full != nil)
+	s.reconcile(l, allIncidents)
 	for _, deployment := range s.deployments() {
 		if l.err == nil && s.isNewest {
 			unsettled := deployment.checkSettled()

@@ -3,6 +3,7 @@ package audit_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math/big"
 	"reflect"
 	"slices"
@@ -200,8 +201,8 @@ func TestAMissingLogChangesNeitherTheVerdictNorThePlan(t *testing.T) {
 		for _, amount := range []protocol.Amount{3 * ten, 2 * ten} {
 			w.Send(protocol.Payouts, alice, alice, 200*amount)
 		}
-		if r := w.Audit(); r.InFlight.Deposits != ten {
-			t.Fatalf("with every log, the deposit should be due:\n%s", r)
+		if r := w.Audit(); r.InFlight.Deposits != 0 || fmt.Sprint(w.Plan().StruckDebts) != fmt.Sprint([]bindings.IVaultDebt{{Creditor: alice, Amount: big.NewInt(int64(ten))}}) {
+			t.Fatalf("with every log, the refund should be restored:\n%s", r)
 		}
 		hideEachLog(t, w)
 
@@ -240,7 +241,7 @@ func TestAMissingLogChangesNeitherTheVerdictNorThePlan(t *testing.T) {
 	})
 }
 
-// A wrong repair has voided a true debt, so the plan has to find the payout that it stood for.
+// A wrong repair has voided a true debt, so the audit has to check the creditor's record.
 func TestABlockFullOfOneCreditorsDebtsDoesNotPreventARepair(t *testing.T) {
 	const mostLogs = 100
 	w := audittest.New(t, alice)
@@ -264,8 +265,8 @@ func TestABlockFullOfOneCreditorsDebtsDoesNotPreventARepair(t *testing.T) {
 	contracts[protocol.Ashgrove].RPC = &bridgetest.Provider{Client: w.Ashgrove, Meter: new(bridgetest.Meter), MaxLogs: mostLogs}
 	s, err := audit.Read(t.Context(), contracts, audit.Heights{&w.Ashgrove.Tip().Number, &w.Brindle.Tip().Number})
 	w.Must(err)
-	if r := audit.Judge(s, 0, 0); r.String() != w.Audit().String() || r.InFlight.Payouts != ten {
-		t.Errorf("the voided payout should be due again:\n%s", r)
+	if r := audit.Judge(s, 0, 0); r.String() != w.Audit().String() || r.InFlight.Payouts != 0 || fmt.Sprint(s.Reconciliation.StruckDebts) != fmt.Sprint([]bindings.IVaultDebt{struck}) {
+		t.Errorf("the voided sum should be restored:\n%s", r)
 	}
 }
 

@@ -11,204 +11,194 @@ import (
 	"trestle.example/trestle/protocol"
 )
 
-// payoutID identifies a delivery to the Vault. A repair lets a number be used again, so the epoch is part of it.
-type payoutID struct {
-	lane          int
-	epoch, number uint64
-}
-
-// restoration identifies one of a repair's debts.
-type restoration struct {
-	Place
-	index int
-}
-
 // DebtStart is where the oldest payout of a forged debt was parked.
 type DebtStart struct {
 	Place
 	Parts int // how many parts of the debt have been paid since
 }
 
-// forgedPayouts returns the parked payouts that were due to nobody.
-func forgedPayouts(vault *InboxResult) map[payoutID]DebtChange {
-	forged := map[payoutID]DebtChange{}
-	for lane, result := range vault.Lanes {
-		for _, payout := range result.Unbacked {
-			if payout.Outcome == protocol.Parked {
-				forged[payoutID{lane, payout.Epoch, payout.After.Count}] = DebtChange{Creditor: payout.Recipient, Amount: payout.Amount, Place: payout.Place}
+// debtErrors is by how much the Vault's debts are wrong. Each creditor has one balance, so it is in standing or in missing, and never in both.
+//
+// SECURITY: a missing sum is only ever restored. To deliver payouts again for it would be a second way to make it good, and
+// the ledger does not record which payouts a sum stood for.
+type debtErrors struct {
+	standing, missing map[common.Address]protocol.Amount // owed but not due, and due but voided
+	// repeated is the part of standing that is a second copy of true transfers, and no forgery.
+	repeated  map[common.Address]protocol.Amount
+	parts     map[common.Address]protocol.Amount // what has been paid of the forged debts that still stand
+	inherited map[common.Address]protocol.Amount // what repairs voided of the forged debts that the Vault took over
+	since     map[common.Address]DebtStart
+	// wasMissing means that a repair voided more than was forged, even if that has been made good.
+	wasMissing bool
+}
+
+// raise notes a sum that a creditor was given and was not due. It first makes good what is missing.
+func (e *debtErrors) raise(creditor common.Address, amount protocol.Amount, at Place, isRepeat bool) {
+	if amount -= reduce(e.missing, creditor, amount); amount == 0 {
+		return
+	}
+	if e.standing[creditor] == 0 {
+		e.since[creditor], e.parts[creditor] = DebtStart{Place: at}, 0
+	}
+	if e.standing[creditor] += amount; isRepeat {
+		e.repeated[creditor] += amount
+	}
+}
+
+// lower takes up to an amount off a standing debt, forgeries first, and returns how much it took.
+func (e *debtErrors) lower(creditor common.Address, amount protocol.Amount) protocol.Amount {
+	amount = reduce(e.standing, creditor, amount)
+	e.repeated[creditor] = min(e.repeated[creditor], e.standing[creditor])
+	return amount
+}
+
+// limit lowers a standing debt to what is owed in all. The rest has left the Vault, and is a loss.
+func (e *debtErrors) limit(creditor common.Address, owed protocol.Amount) protocol.Amount {
+	return e.lower(creditor, max(e.standing[creditor], owed)-owed)
+}
+
+func reduce(sums map[common.Address]protocol.Amount, creditor common.Address, most protocol.Amount) protocol.Amount {
+	taken := min(most, sums[creditor])
+	if sums[creditor] -= taken; sums[creditor] == 0 {
+		delete(sums, creditor)
+	}
+	return taken
+}
+
+// balanceDebts follows the payouts that were due to nobody, and the repairs from an epoch on, up to the block head. A forged debt that
+// has been paid counts as an ordinary loss. Payments are looked up only for the blocks in which a forged debt stood.
+func (h *History) balanceDebts(payouts *[protocol.Lanes]laneMatcher, epoch, head uint64) *debtErrors {
+	type step struct {
+		Place
+		payout   *Consumed
+		isRepeat bool
+		struck   []bindings.IVaultDebt
+	}
+	steps := []step{{Place: Place{Block: head, Index: ^uint(0)}}}
+	for _, lane := range payouts {
+		for _, payout := range lane.unbacked {
+			if isRepeat := lane.repeats[payout]; isRepeat || payout.Outcome == protocol.Parked {
+				steps = append(steps, step{Place: payout.Place, payout: payout, isRepeat: isRepeat})
 			}
 		}
 	}
-	return forged
-}
-
-// balanceDebts follows the forged payouts, and the repairs from an epoch on, up to the block head. It returns the forged
-// debts that still stand, what repairs voided of those that the Vault took over, and the sums that they voided beyond the forged ones and have not
-// restored. A forged debt that has been paid counts as an ordinary loss. Payments are looked up only for the blocks in which a forged debt stood.
-// Unless restoresAll is set, only the restorations in h.byHand count.
-func (h *History) balanceDebts(
-	forged map[payoutID]DebtChange, epoch, head uint64, restoresAll bool,
-) (standing, inherited map[common.Address]protocol.Amount, since map[common.Address]DebtStart, overStruck []DebtChange) {
-	type step struct {
-		DebtChange
-		repair *Repair
-	}
-	steps := []step{{DebtChange: DebtChange{Place: Place{Block: head, Index: ^uint(0)}}, repair: &Repair{}}}
-	for _, payout := range forged {
-		steps = append(steps, step{DebtChange: payout})
-	}
 	for _, applied := range h.Payouts.Repairs[epoch:] {
-		steps = append(steps, step{DebtChange{Place: applied.Place}, &applied})
+		steps = append(steps, step{Place: applied.Place, struck: applied.Struck})
 	}
-	// A cancelled payout has the place of the repair that voided it, and must come first.
 	slices.SortStableFunc(steps, func(a, b step) int { return a.Compare(b.Place) })
 
-	standing, since = map[common.Address]protocol.Amount{}, map[common.Address]DebtStart{}
-	inherited, h.paidOff, h.excessive = map[common.Address]protocol.Amount{}, map[Place]protocol.Amount{}, nil
+	type sums = map[common.Address]protocol.Amount
+	e := &debtErrors{standing: sums{}, missing: sums{}, repeated: sums{}, parts: sums{}, inherited: sums{}, since: map[common.Address]DebtStart{}}
+	h.paidOff = map[Place]protocol.Amount{}
 	var (
 		previous Place
 		unread   uint64 // the first block whose payments have not been looked up
 		payments []DebtChange
-		setAside = map[common.Address]protocol.Amount{} // of the sums in overStruck, what plans have made good
+		records  = map[common.Address]debtRecord{}
 	)
 	for _, s := range steps {
-		if len(standing) > 0 && unread <= s.Block {
+		if len(e.standing) > 0 && unread <= s.Block {
 			payments, unread = slices.AppendSeq(payments, h.Debts.Payments(max(unread, previous.Block), s.Block)), s.Block+1
 		}
 		for ; len(payments) > 0 && payments[0].Compare(s.Place) < 0; payments = payments[1:] {
-			switch paid := payments[0]; {
-			case paid.Compare(previous) <= 0:
-			case paid.InPart && paid.Amount < standing[paid.Creditor]:
-				// SECURITY: a part goes to the forged payouts first, so that voiding the rest takes nothing from a true one.
-				standing[paid.Creditor] -= paid.Amount
-				h.paidOff[paid.Place] = paid.Amount
-				since[paid.Creditor] = DebtStart{since[paid.Creditor].Place, since[paid.Creditor].Parts + 1}
-			default:
-				h.paidOff[paid.Place] = standing[paid.Creditor]
-				delete(standing, paid.Creditor)
+			if paid, creditor := payments[0], payments[0].Creditor; paid.Compare(previous) > 0 && e.standing[creditor] > 0 {
+				// SECURITY: a part goes to the forged payouts first, so that voiding the rest takes nothing from a true one. It goes to copies last.
+				forged := e.lower(creditor, min(paid.Amount, e.standing[creditor]-e.repeated[creditor]))
+				h.paidOff[paid.Place] = forged + e.limit(creditor, paid.Remaining)
+				e.since[creditor], e.parts[creditor] = DebtStart{e.since[creditor].Place, e.since[creditor].Parts + 1}, e.parts[creditor]+forged
 			}
 		}
 		previous = s.Place
 
-		forge := func(creditor common.Address, amount protocol.Amount) {
-			if standing[creditor] == 0 {
-				since[creditor] = DebtStart{Place: s.Place}
-			}
-			standing[creditor] += amount
-		}
-		if s.repair == nil {
-			forge(s.Creditor, s.Amount)
-			continue
-		}
-		for i, debt := range s.repair.Struck {
-			if id := (restoration{s.Place, i}); isRestored(debt) {
-				amount := protocol.Amount(-debt.Amount.Int64())
-				if !restoresAll && !slices.Contains(h.byHand, id) {
-					setAside[debt.Creditor] += amount
-					continue
+		if payout := s.payout; payout != nil {
+			creditor := payout.Recipient
+			// A repeat that was paid outright has paid what was truly owed at the time.
+			if e.raise(creditor, payout.Amount, s.Place, s.isRepeat); payout.Outcome != protocol.Parked && e.standing[creditor] > 0 {
+				if _, isRead := records[creditor]; !isRead {
+					records[creditor] = h.debtSince(creditor, s.Place, head)
 				}
-				open := owedTo(debt.Creditor, overStruck)
-				fits := min(amount, open-min(open, setAside[debt.Creditor]))
-				if overStruck = restore(overStruck, debt.Creditor, fits); fits < amount {
-					forge(debt.Creditor, amount-fits)
-					h.excessive = append(h.excessive, id)
-				}
-				continue
-			}
-			struck, stood := protocol.Amount(debt.Amount.Uint64()), standing[debt.Creditor]
-			if struck < stood {
-				standing[debt.Creditor] -= struck
-				continue
-			}
-			delete(standing, debt.Creditor)
-			if struck -= stood; struck == 0 {
-				continue
-			}
-			unpaid := h.UnpaidInheritedForgery(debt.Creditor, s.Place)
-			if part := min(struck, unpaid-min(unpaid, inherited[debt.Creditor])); part > 0 {
-				struck, inherited[debt.Creditor] = struck-part, inherited[debt.Creditor]+part
-			}
-			if struck > 0 {
-				overStruck = append(overStruck, DebtChange{Creditor: debt.Creditor, Amount: struck, Place: s.Place})
+				e.limit(creditor, records[creditor].at(s.Place))
 			}
 		}
-		// SECURITY: a plan that moves a cursor back has cancelled payouts for these sums, which may be delivered again at any time.
-		if !restoresAll && s.repair.rewinds() {
-			for _, debt := range overStruck {
-				if h.mayRepeat(s.repair, debt) {
-					setAside[debt.Creditor] = max(setAside[debt.Creditor], owedTo(debt.Creditor, overStruck))
-				}
-			}
+		for _, debt := range s.struck {
+			h.strike(e, debt, s.Place)
 		}
 	}
-	maps.DeleteFunc(since, func(creditor common.Address, _ DebtStart) bool { return standing[creditor] == 0 })
-	return standing, inherited, since, overStruck
+	maps.DeleteFunc(e.since, func(creditor common.Address, _ DebtStart) bool { return e.standing[creditor] == 0 })
+	return e
 }
 
-// rewinds reports whether a repair took back a delivery or a void mark.
-func (r *Repair) rewinds() bool {
-	for lane, cursor := range r.Cursors {
-		if was := r.Previous[lane]; cursor.Count < was.Count || was.Value != nil && r.Values[lane].Cmp(was.Value) < 0 {
-			return true
-		}
+// strike follows one of a repair's debts.
+func (h *History) strike(e *debtErrors, debt bindings.IVaultDebt, at Place) {
+	if isRestored(debt) {
+		e.raise(debt.Creditor, protocol.Amount(-debt.Amount.Int64()), at, true)
+		return
 	}
-	return false
-}
-
-// mayRepeat reports whether a repair can have made one of the payouts behind a voided sum due again.
-//
-// SECURITY: a repair that takes back a forgery, or somebody else's payout, does not make the sum good. Its restoration is a true debt.
-func (h *History) mayRepeat(r *Repair, voided DebtChange) bool {
-	before := uint64(slices.IndexFunc(h.Payouts.Repairs, func(other Repair) bool { return other.Place == r.Place }))
-	var reopens [protocol.Lanes]bool
-	for lane := range reopens {
-		was, is := h.Payouts.settledBy(lane, before), h.Payouts.settledBy(lane, before+1)
-		reopens[lane] = len(was.minus(is)) > 0
-		if record := &h.Payouts.Lanes[lane]; record.isTrue(position(r.Previous[lane])) {
-			for sent := range record.sent(was.plus(between(0, r.Previous[lane].Count)).minus(is).within(record.all())) {
-				if sent.Recipient == voided.Creditor {
-					return true
-				}
-			}
-		}
+	struck, stood := protocol.Amount(debt.Amount.Uint64()), e.standing[debt.Creditor] > 0
+	if struck -= e.lower(debt.Creditor, struck); struck == 0 {
+		return
 	}
-	// Where the cursor had left the source's history, the entries do not show what was taken back.
-	for change := range h.Debts.Before(voided.Creditor, voided.Block) {
-		switch lane := change.Lane; {
-		case change.Compare(voided.Place) > 0:
-		case change.Paid && !change.InPart:
-			return false
-		case !change.Paid && (reopens[lane] || change.Number > r.Cursors[lane].Count) && !h.Payouts.Lanes[lane].isTrue(position(r.Previous[lane])):
-			return true
-		}
+	unpaid := h.UnpaidInheritedForgery(debt.Creditor, at)
+	if part := min(struck, unpaid-min(unpaid, e.inherited[debt.Creditor])); part > 0 {
+		struck, e.inherited[debt.Creditor] = struck-part, e.inherited[debt.Creditor]+part
 	}
-	return false
+	if struck == 0 {
+		return
+	}
+	h.Debts.Before(debt.Creditor, at.Block) // This checks the logs that the sum rests on against the creditor's record.
+	// The true payouts have gone with the forged ones, so the parts that were paid of that debt count for them.
+	if e.wasMissing = true; stood {
+		struck -= min(struck, e.parts[debt.Creditor])
+	}
+	if struck > 0 {
+		e.missing[debt.Creditor] += struck
+	}
 }
 
 func isRestored(debt bindings.IVaultDebt) bool { return debt.Amount.Sign() < 0 }
 
-// restore takes a restored sum off those that were wrongly voided, and returns what is left of each. A plan restores one
-// whole sum at a time, so that the others keep the payouts that were cancelled for them.
-func restore(overStruck []DebtChange, creditor common.Address, amount protocol.Amount) []DebtChange {
-	if i := slices.IndexFunc(overStruck, func(c DebtChange) bool { return c.Creditor == creditor && c.Amount == amount }); i >= 0 {
-		return slices.Delete(overStruck, i, i+1)
-	}
-	for i := range slices.Backward(overStruck) {
-		if overStruck[i].Creditor == creditor {
-			part := min(amount, overStruck[i].Amount)
-			overStruck[i].Amount, amount = overStruck[i].Amount-part, amount-part
-		}
-	}
-	return slices.DeleteFunc(overStruck, func(c DebtChange) bool { return c.Amount == 0 })
+// debtRecord is what a creditor is owed now, and the changes that led there. Paid marks all that lowered the debt.
+type debtRecord struct {
+	owed    protocol.Amount
+	changes []DebtChange
 }
 
-func owedTo(creditor common.Address, debts []DebtChange) (sum protocol.Amount) {
-	for _, debt := range debts {
-		if debt.Creditor == creditor {
-			sum += debt.Amount
+// debtSince reads a creditor's record back to a place. It is blank if whatever was owed then has been paid, and so cannot be put right.
+func (h *History) debtSince(creditor common.Address, from Place, head uint64) debtRecord {
+	record := debtRecord{owed: h.Debts.Owed(creditor)}
+	for _, applied := range h.Payouts.Repairs {
+		for _, debt := range applied.Struck {
+			if debt.Creditor == creditor && applied.Compare(from) > 0 {
+				size := protocol.Amount(new(big.Int).Abs(debt.Amount).Uint64())
+				record.changes = append(record.changes, DebtChange{Amount: size, Paid: !isRestored(debt), Place: applied.Place})
+			}
 		}
 	}
-	return sum
+	if record.owed == 0 && len(record.changes) == 0 {
+		return record
+	}
+	for change := range h.Debts.Before(creditor, head) {
+		if change.Compare(from) < 0 {
+			break
+		}
+		record.changes = append(record.changes, change)
+	}
+	return record
+}
+
+// at returns what was owed just after a place.
+func (r debtRecord) at(place Place) protocol.Amount {
+	owed := int64(r.owed)
+	for _, change := range r.changes {
+		switch {
+		case change.Compare(place) <= 0:
+		case change.Paid:
+			owed += int64(change.Amount)
+		default:
+			owed -= int64(change.Amount)
+		}
+	}
+	return protocol.Amount(max(owed, 0))
 }
 
 // UnpaidInheritedForgery returns the forged debt to a creditor that the Vault took over, less what it had paid of that before a place.
@@ -228,73 +218,6 @@ func (h *History) UnpaidInheritedForgery(creditor common.Address, before Place) 
 		}
 	}
 	return forged
-}
-
-// cancel selects parked payouts that must count as never made. After a debt was correctly voided, a reorg can give the
-// source a matching transfer, and that transfer is still due. The Vault does not record which payouts a voided sum stood
-// for, but any that add up to it leave the creditor with the right amount. Each is given the place of that repair, so that no
-// earlier payment is counted against it. If none add up to it, the plan restores the sum itself.
-func (h *History) cancel(overStruck []DebtChange, forged map[payoutID]DebtChange) map[payoutID]DebtChange {
-	cancelled := map[payoutID]DebtChange{}
-	for _, missing := range overStruck {
-		var newest, chosen []parkedPayout
-		left := missing.Amount
-		for change := range h.Debts.Before(missing.Creditor, missing.Block) {
-			if change.Compare(missing.Place) > 0 {
-				continue
-			}
-			epoch, _ := slices.BinarySearchFunc(h.Payouts.Repairs, change.Place, func(r Repair, p Place) int { return r.Compare(p) })
-			id := payoutID{change.Lane, uint64(epoch), change.Number}
-			if payout := (parkedPayout{id, change.Amount}); !change.Paid && change.Amount <= missing.Amount && forged[id].Amount == 0 && cancelled[id].Amount == 0 {
-				if len(newest) < mostPayouts {
-					newest = append(newest, payout)
-				}
-				if change.Amount <= left {
-					chosen, left = append(chosen, payout), left-change.Amount
-				}
-			}
-			if change.Paid && !change.InPart || left == 0 {
-				break
-			}
-		}
-		if left > 0 {
-			chosen = addingUpTo(missing.Amount, newest)
-		}
-		for _, payout := range chosen {
-			cancelled[payout.id] = DebtChange{Creditor: missing.Creditor, Amount: payout.amount, Place: missing.Place}
-		}
-		if len(cancelled) > 0 && len(h.byHand) > 0 { // That can make a restoration too large, and so change the later sums.
-			break
-		}
-	}
-	return cancelled
-}
-
-type parkedPayout struct {
-	id     payoutID
-	amount protocol.Amount
-}
-
-// These limit the search for payouts that add up to a sum, which is exhaustive among sixteen.
-const (
-	mostPayouts = 1 << 10
-	mostSums    = 1 << 16
-)
-
-// addingUpTo returns some of the payouts that are worth exactly a total, or nil.
-func addingUpTo(total protocol.Amount, payouts []parkedPayout) (chosen []parkedPayout) {
-	sums, reachedBy := []protocol.Amount{0}, map[protocol.Amount]parkedPayout{}
-	for _, payout := range payouts {
-		for _, earlier := range sums {
-			if sum := earlier + payout.amount; reachedBy[sum].amount == 0 && (sum == total || sum < total && len(sums) < mostSums) {
-				sums, reachedBy[sum] = append(sums, sum), payout
-			}
-		}
-	}
-	for left := total; reachedBy[left].amount > 0; left -= reachedBy[left].amount {
-		chosen = append(chosen, reachedBy[left])
-	}
-	return chosen
 }
 
 func byCreditor(amounts map[common.Address]protocol.Amount) (debts []bindings.IVaultDebt) {

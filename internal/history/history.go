@@ -36,8 +36,6 @@ type History struct {
 	OwedInError int64
 
 	paidOff map[Place]protocol.Amount // how much of each payment went to this Vault's own forged payouts
-	// byHand are the restorations that no plan would have made, and excessive those that balanceDebts last found too large.
-	byHand, excessive []restoration
 }
 
 // Channel returns the record of one direction.
@@ -79,8 +77,10 @@ type LaneLogs interface {
 type DebtLogs interface {
 	// Payments yields the payments of debts in a range of blocks, oldest first.
 	Payments(from, to uint64) iter.Seq[DebtChange]
-	// Before yields what was parked for a creditor or paid to it, newest first, from a block back to the deployment.
+	// Before yields what was parked for a creditor or paid to it, newest first, from a block back to the deployment. It first checks those logs against the state.
 	Before(creditor common.Address, block uint64) iter.Seq[DebtChange]
+	// Owed returns the present debt to a creditor.
+	Owed(creditor common.Address) protocol.Amount
 	// InheritedForgery returns how much of the debt to a creditor that the Vault took over was forged.
 	InheritedForgery(creditor common.Address) protocol.Amount
 }

@@ -37,8 +37,8 @@ type laneMatcher struct {
 	epochs  []deliveries
 	// own bounds the entries that this direction's deliveries can have settled, and refunds those that the Vault's can.
 	own, refunds bounds
-	// cancelled are parked payouts whose debt was voided, though they look due.
-	cancelled map[payoutID]DebtChange
+	// repeats are the deliveries of true entries that had been settled, which a repair had made due again.
+	repeats map[*Consumed]bool
 
 	// base are the entries that earlier incidents settled, and due those that nothing has settled so far.
 	base, due numbers
@@ -52,7 +52,7 @@ type laneMatcher struct {
 	closedEpochs uint64
 }
 
-// newLaneMatcher returns a matcher for all that came after a closure. A copy of it can match the lane again.
+// newLaneMatcher returns a matcher for all that came after a closure.
 func newLaneMatcher(h *History, direction protocol.Direction, lane int, base closure) laneMatcher {
 	channel, first := h.Channel(direction), base.ends[direction.Source()]
 	record := &channel.Lanes[lane]
@@ -61,7 +61,7 @@ func newLaneMatcher(h *History, direction protocol.Direction, lane int, base clo
 		m.refunds = h.bounds(lane, protocol.Payouts, direction, base)
 	}
 	m.base = channel.settledBy(lane, first).within(record.all())
-	m.due = record.all().minus(m.base)
+	m.due, m.repeats = record.all().minus(m.base), map[*Consumed]bool{}
 	for epoch := first; epoch <= uint64(len(channel.Repairs)); epoch++ {
 		m.epochs = append(m.epochs, channel.deliveriesIn(lane, epoch))
 		if epoch > first && channel.stands(lane, epoch) {
@@ -103,30 +103,19 @@ func matchIncident(deposits, payouts *laneMatcher, ends [2]uint64) {
 func (m *laneMatcher) byNumber(end uint64) (unmatched []*Consumed) {
 	for ; m.read < len(m.epochs) && m.epochs[m.read].epoch < end; m.read++ {
 		d := m.epochs[m.read]
-		var spans []span
-		for id := range m.cancelled {
-			if id.lane == m.lane && id.epoch == d.epoch {
-				spans = append(spans, only(id.number))
-			}
-		}
-		cancelled := join(spans, 0)
-		regular := d.regular.minus(cancelled)
-		settled := regular.within(m.own.inPlace(d.epoch)).within(m.due)
+		inPlace := d.regular.within(m.own.inPlace(d.epoch))
+		settled := inPlace.within(m.due)
 		m.due = m.due.minus(settled)
 
-		notDue := regular.minus(settled)
+		notDue := d.regular.minus(settled)
 		for _, s := range join(notDue, readThrough) {
 			for consumed := range m.Consumed(d.epoch, s.after, s.last) {
-				if notDue.has(consumed.After.Count) {
-					unmatched = append(unmatched, &consumed)
+				if number := consumed.After.Count; notDue.has(number) {
+					unmatched, m.repeats[&consumed] = append(unmatched, &consumed), inPlace.has(number) && !m.forgedRefunds.has(number)
 				}
 			}
 		}
-		for _, stray := range d.strays {
-			if !cancelled.has(stray.After.Count) {
-				unmatched = append(unmatched, stray)
-			}
-		}
+		unmatched = append(unmatched, d.strays...)
 	}
 	// Of two copies of one transfer, a credited one counts as the true one, because the refund or debt that the other
 	// left behind can still be cancelled. Credited is the only outcome that is zero.

@@ -21,8 +21,7 @@ type Reconciliation struct {
 	ForgedDebts []bindings.IVaultDebt
 	// ForgedSince is where the oldest payout of each forged debt was parked.
 	ForgedSince map[common.Address]DebtStart
-	// StruckDebts are sums that a repair took off true debts. No set of whole payouts adds up to them, so delivering
-	// payouts again cannot restore them.
+	// StruckDebts are sums that a repair took off true debts, and that nothing has made good.
 	StruckDebts []bindings.IVaultDebt
 	// RestoredDebts are those sums as the Vault's repair gives them back, which is as negative amounts.
 	RestoredDebts []bindings.IVaultDebt
@@ -115,61 +114,31 @@ func Reconcile(h *History, head uint64, all bool) *Reconciliation {
 		r.HalfRepaired = r.HalfRepaired || r.Inbox(direction.Destination()).JustRepaired && other.InService && other.endOf(basis) == 0
 	}
 	base, closures := h.closures(all)
-	var unmatched [protocol.Lanes][2]laneMatcher
+	var payouts [protocol.Lanes]laneMatcher
 	for lane := range protocol.Lanes {
-		unmatched[lane] = [2]laneMatcher{newLaneMatcher(h, protocol.Deposits, lane, base), newLaneMatcher(h, protocol.Payouts, lane, base)}
-	}
-	matchLanes := func(cancelled map[payoutID]DebtChange) (forged map[payoutID]DebtChange) {
-		r.Doubts = nil
-		for lane, matchers := range unmatched {
-			deposits, payouts := &matchers[0], &matchers[1]
-			payouts.cancelled = cancelled
-			match(deposits, payouts, closures)
-			r.Minter.Lanes[lane], r.Vault.Lanes[lane] = deposits.result(h.Deposits.Retired), payouts.result(h.Payouts.Retired)
-			r.Doubts = slices.Concat(r.Doubts, deposits.doubts(&h.Payouts, payouts.unbacked), payouts.doubts(&h.Deposits, nil))
-		}
-		forged = forgedPayouts(&r.Vault)
-		maps.Copy(forged, cancelled)
-		return forged
+		deposits := newLaneMatcher(h, protocol.Deposits, lane, base)
+		payouts[lane] = newLaneMatcher(h, protocol.Payouts, lane, base)
+		match(&deposits, &payouts[lane], closures)
+		r.Minter.Lanes[lane], r.Vault.Lanes[lane] = deposits.result(h.Deposits.Retired), payouts[lane].result(h.Payouts.Retired)
+		r.Doubts = slices.Concat(r.Doubts, deposits.doubts(&h.Payouts, payouts[lane].unbacked), payouts[lane].doubts(&h.Deposits, nil))
 	}
 
-	forged := matchLanes(nil)
-	standing, inherited, since, overStruck := h.balanceDebts(forged, base.ends[protocol.Brindle], head, false)
-	// SECURITY: a sum may have been voided for a forgery in an older incident, or restored for an older mistake. The search below
-	// would take it for a true payout.
-	restores := func(applied Repair) bool { return slices.ContainsFunc(applied.Struck, isRestored) }
 	first := base.ends[protocol.Brindle]
-	hasRestored := slices.ContainsFunc(h.Payouts.Repairs, restores)
-	if first > 0 && (len(overStruck)+len(inherited) > 0 || hasRestored) {
+	debts := h.balanceDebts(&payouts, first, head)
+	// SECURITY: a sum may have been voided for a forgery in an older incident, or restored for an older mistake. An entry that
+	// looks lost may have been settled by a delivery that such a mistake repeated.
+	hasLost := slices.ContainsFunc(slices.Concat(r.Minter.Lanes[:], r.Vault.Lanes[:]), func(lane LaneResult) bool { return len(lane.Lost) > 0 })
+	restores := func(applied Repair) bool { return slices.ContainsFunc(applied.Struck, isRestored) }
+	if first > 0 && (hasLost || debts.wasMissing || len(debts.inherited) > 0 || slices.ContainsFunc(h.Payouts.Repairs, restores)) {
 		return Reconcile(h, head, true)
 	}
-	// With one payout cancelled, a voided copy of it can take its place, and must be cancelled in turn.
-	for cancelled := map[payoutID]DebtChange{}; ; {
-		more := h.cancel(overStruck, forged)
-		if len(more) == 0 {
-			break
-		}
-		maps.Copy(cancelled, more)
-		forged = matchLanes(cancelled)
-		standing, inherited, since, overStruck = h.balanceDebts(forged, base.ends[protocol.Brindle], head, false)
+	r.ForgedDebts, r.ForgedSince, r.StruckDebts, r.StruckInherited = byCreditor(debts.standing), debts.since, byCreditor(debts.missing), debts.inherited
+	trulyOwed := protocol.Amount(max(int64(h.Owed)-h.OwedInError, 0))
+	for _, debt := range r.StruckDebts {
+		trulyOwed += debts.missing[debt.Creditor]
+		r.RestoredDebts = append(r.RestoredDebts, bindings.IVaultDebt{Creditor: debt.Creditor, Amount: new(big.Int).Neg(debt.Amount)})
 	}
-	// SECURITY: a plan restores what the search above has left over. If that changed the search, the next plan would cancel other
-	// payouts, and take those that were delivered again for forged. So only a restoration that does not fit is put before it.
-	if hasRestored {
-		standing, inherited, since, overStruck = h.balanceDebts(forged, first, head, true)
-		if i := slices.IndexFunc(h.excessive, func(id restoration) bool { return !slices.Contains(h.byHand, id) }); i >= 0 {
-			h.byHand = append(h.byHand, h.excessive[i])
-			return Reconcile(h, head, all)
-		}
-	}
-	struck, trulyOwed := map[common.Address]protocol.Amount{}, protocol.Amount(max(int64(h.Owed)-h.OwedInError, 0))
-	for _, debt := range overStruck {
-		struck[debt.Creditor], trulyOwed = struck[debt.Creditor]+debt.Amount, trulyOwed+debt.Amount
-		r.RestoredDebts = append(r.RestoredDebts, bindings.IVaultDebt{Creditor: debt.Creditor, Amount: big.NewInt(-int64(debt.Amount))})
-	}
-	r.ForgedDebts, r.ForgedSince, r.StruckDebts, r.StruckInherited = byCreditor(standing), since, byCreditor(struck), inherited
-
-	for _, amount := range standing {
+	for _, amount := range debts.standing {
 		trulyOwed -= min(amount, trulyOwed)
 	}
 	r.NeededBacking = h.Supply + h.Elsewhere + r.Minter.InFlight() + r.Vault.InFlight()

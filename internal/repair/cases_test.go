@@ -20,7 +20,6 @@ import (
 	"trestle.example/trestle/internal/bridge"
 	"trestle.example/trestle/internal/evmtest"
 	"trestle.example/trestle/internal/history"
-	"trestle.example/trestle/internal/knownbug"
 	"trestle.example/trestle/protocol"
 )
 
@@ -145,6 +144,7 @@ func TestAPartOfADebtThatWasPaidIsNotVoidedAgain(t *testing.T) {
 }
 
 // A refund is parked, and voided as a second copy of a deposit that was minted. Then a reorg undoes the mint.
+// The refund ends the deposit only because its debt is restored.
 func TestAVoidedDebtSettlesNothing(t *testing.T) {
 	w := audittest.New(t, alice)
 	w.Send(protocol.Deposits, alice, bob, ten)
@@ -155,7 +155,11 @@ func TestAVoidedDebtSettlesNothing(t *testing.T) {
 	w.Brindle.Rewind(0)
 
 	finish(t, w)
-	wantBalance(t, w, protocol.Payouts, bob, ten)
+	w.Issue(audittest.Dollar.PackUnBlacklist(alice))
+	w.Must(w.Govern(protocol.Payouts, bridge.Endpoint.PackPayDebt(alice)))
+	finish(t, w)
+	wantBalance(t, w, protocol.Deposits, alice, audittest.Opening)
+	wantBalance(t, w, protocol.Payouts, bob, 0)
 }
 
 func TestTheVaultIsNotRepairedUntilItIsBacked(t *testing.T) {
@@ -241,6 +245,7 @@ func TestAPlanRestoresATrueDebtThatWasVoided(t *testing.T) {
 	w.Issue(audittest.Dollar.PackUnBlacklist(bob))
 	finish(t, w)
 	finish(t, w)
+	collectDebt(w)
 	wantBalance(t, w, protocol.Deposits, bob, ten)
 }
 
@@ -435,6 +440,7 @@ func TestATrueDebtFromBeforeEarlierRepairsIsRestored(t *testing.T) {
 	w.Issue(audittest.Dollar.PackUnBlacklist(bob))
 	for range 4 {
 		finish(t, w)
+		collectDebt(w)
 		wantBalance(t, w, protocol.Deposits, bob, ten)
 		w.Send(protocol.Deposits, alice, alice, ten)
 	}
@@ -800,6 +806,20 @@ func changeDebtByHand(w *audittest.World, by int64) {
 	w.Resume()
 }
 
+// repeatByHand makes a call that has the Vault deliver one payout of the first lane again, and changes the debt to Bob as well.
+func repeatByHand(w *audittest.World, number uint64, by int64) {
+	w.OnBoth(bridge.Endpoint.PackPause())
+	call, lane := unchanged(w, protocol.Ashgrove), w.Read().Payouts.Lanes[0]
+	before := lane.Prefix(number - 1)
+	call.Voids = []bindings.IInboxVoidWord{{Bits: big.NewInt(2<<lane.Cursor.Count - 2<<number)}}
+	call.Cursors[0] = bindings.Position{Count: before.Count, Hash: before.Hash}
+	call.Values[0] = big.NewInt(lane.Cursor.Value.Int64() - lane.Prefix(number).Value.Int64() + before.Value.Int64())
+	debts := []bindings.IVaultDebt{{Creditor: bob, Amount: big.NewInt(by * int64(protocol.Unit))}}
+	w.Must(w.Execute(protocol.Payouts, bridge.Endpoint.PackRepair(call, debts, common.Big0)))
+	w.Must(w.Execute(protocol.Deposits, bindings.NewMinter().PackRepair(unchanged(w, protocol.Brindle))))
+	w.Resume()
+}
+
 func parkForBob(w *audittest.World, amount protocol.Amount) {
 	w.Issue(audittest.Dollar.PackBlacklist(bob))
 	w.Send(protocol.Payouts, alice, bob, amount)
@@ -807,12 +827,12 @@ func parkForBob(w *audittest.World, amount protocol.Amount) {
 	w.Issue(audittest.Dollar.PackUnBlacklist(bob))
 }
 
-// Bug recovery-62. A plan has a voided payout delivered again, and a wrong call restores its debt as well.
+// Bug recovery-62. One call has a voided payout delivered again, and a wrong call restores its debt as well.
 func TestARestorationInAnOlderIncidentHasNoBurnPaidTwice(t *testing.T) {
 	w := audittest.New(t, alice)
 	parkForBob(w, ten)
 	changeDebtByHand(w, 10)
-	w.Repair()
+	repeatByHand(w, 1, 0)
 	changeDebtByHand(w, -10)
 	w.Relay()
 	w.Send(protocol.Payouts, alice, bob, ten)
@@ -846,11 +866,8 @@ func TestAnExcessThatWasVoidedAgainIsNotStillOwed(t *testing.T) {
 	w.Must(w.Govern(protocol.Payouts, bridge.Endpoint.PackPayDebt(bob)))
 	w.Ashgrove.LimitTransfers(audittest.Deployment.Ashgrove.Token, 1<<62)
 	parkForBob(w, 2*ten)
-	for _, voided := range []int64{10, 5} {
-		changeDebtByHand(w, voided)
-		w.Repair()
-	}
-	for _, change := range []int64{10, -15, 20} {
+	repeatByHand(w, 1, 10)
+	for _, change := range []int64{5, -5, 10, -15, 20} {
 		changeDebtByHand(w, change)
 	}
 	finish(t, w)
@@ -937,7 +954,8 @@ func TestADebtThatIsRestoredAfterItsPayoutWasRepeatedIsVoided(t *testing.T) {
 	w := audittest.New(t, alice)
 	parkForBob(w, ten)
 	changeDebtByHand(w, 10)
-	finish(t, w)
+	repeatByHand(w, 1, 0)
+	w.Relay()
 	changeDebtByHand(w, -10)
 	finish(t, w)
 	collectDebt(w)
@@ -983,18 +1001,9 @@ func TestTakingBackAForgeryMakesNoVoidedDebtGood(t *testing.T) {
 	}
 }
 
-// restoreAfterAPlanThatVoids executes the plan's call of the Vault with a void of Bob's debt added, restores that, and has it paid.
-func restoreAfterAPlanThatVoids(t *testing.T, w *audittest.World) {
+// restoreAndPay restores a debt to Bob by hand, and has it paid before the next plan.
+func restoreAndPay(t *testing.T, w *audittest.World) {
 	t.Helper()
-	w.OnBoth(bridge.Endpoint.PackPause())
-	call := unchanged(w, protocol.Ashgrove)
-	for lane, planned := range w.Plan().Vault.Lanes {
-		call.Cursors[lane], call.Values[lane] = bindings.Position{Count: planned.Cursor.Count, Hash: planned.Cursor.Hash}, planned.Cursor.Value
-		call.Voids = append(call.Voids, planned.Words...)
-	}
-	debts := []bindings.IVaultDebt{{Creditor: bob, Amount: big.NewInt(int64(ten))}}
-	w.Must(w.Execute(protocol.Payouts, bridge.Endpoint.PackRepair(call, debts, common.Big0)))
-	w.Resume()
 	changeDebtByHand(w, -10)
 	w.Must(w.Govern(protocol.Payouts, bridge.Endpoint.PackPayDebt(bob)))
 	finish(t, w)
@@ -1004,15 +1013,18 @@ func restoreAfterAPlanThatVoids(t *testing.T, w *audittest.World) {
 // Bug recovery-70. The call has another creditor's payout delivered again.
 func TestRepeatingAnotherCreditorsPayoutMakesNoVoidedDebtGood(t *testing.T) {
 	w := audittest.New(t, alice)
+	parkForBob(w, ten)
 	w.Issue(audittest.Dollar.PackBlacklist(mallory))
 	w.Send(protocol.Payouts, alice, mallory, ten)
-	parkForBob(w, ten)
+	w.Relay()
 	w.Issue(audittest.Dollar.PackUnBlacklist(mallory))
 	w.OnBoth(bridge.Endpoint.PackPause())
 	debts := []bindings.IVaultDebt{{Creditor: mallory, Amount: big.NewInt(int64(ten))}}
 	w.Must(w.Execute(protocol.Payouts, bridge.Endpoint.PackRepair(unchanged(w, protocol.Ashgrove), debts, common.Big0)))
 	w.Resume()
-	restoreAfterAPlanThatVoids(t, w)
+	repeatByHand(w, 2, 10)
+	w.Relay()
+	restoreAndPay(t, w)
 	wantPaidAfterARepair(t, w, ten)
 	wantBalance(t, w, protocol.Deposits, mallory, ten)
 }
@@ -1023,12 +1035,7 @@ func TestRepeatingOnePayoutMakesNoOtherVoidedDebtGood(t *testing.T) {
 	parkForBob(w, ten)
 	changeDebtByHand(w, 10)
 	parkForBob(w, ten)
-	restoreAfterAPlanThatVoids(t, w)
-	got, found := bridge.View(t.Context(), w.Ashgrove, audittest.Deployment.Ashgrove.Token, w.Ashgrove.Tip().Hash,
-		audittest.Dollar.PackBalanceOf(bob), audittest.Dollar.UnpackBalanceOf)
-	w.Must(found)
-	if paid := protocol.Amount(got.Uint64()); paid != 2*ten {
-		found = fmt.Errorf("the recipient got %s for burns of 20", paid)
-	}
-	knownbug.Expect(t, "recovery-71", "got 30 for", found)
+	repeatByHand(w, 2, 10)
+	restoreAndPay(t, w)
+	wantPaidAfterARepair(t, w, 2*ten)
 }
