@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -340,7 +341,11 @@ func (c *Client) outline(answer any) string {
 		}
 		return c.outline(answer[0])
 	case transfer.Transfer:
-		return fmt.Sprintf("%s, from transaction %s. %s", answer.Stage, answer.Source.Hash, answer.Explain(c.deployment))
+		stage, explanation := fmt.Sprintf("%s, from transaction %s.", answer.Stage, answer.Source.Hash), answer.Explain(c.deployment)
+		if strings.Contains(explanation, "moved no money") { // SECURITY: that is never said without proof.
+			return stage
+		}
+		return stage + " " + explanation
 	case Balance:
 		return fmt.Sprintf("%s dollars, %s backed tokens, and %s owed", answer.Ashgrove.Tokens, answer.Brindle.Tokens, answer.Owed)
 	case Quote:

@@ -271,3 +271,12 @@ func TestARefusalIsNotRepeatedOnTheWordOfTheNodeThatLags(t *testing.T) {
 		})
 	}
 }
+
+func TestWhatCannotBeToldIsNotSaidToHaveMovedNoMoney(t *testing.T) {
+	for _, stage := range []transfer.Stage{transfer.Failed, transfer.Reorged, transfer.Pending} {
+		said := (&Client{deployment: audittest.Deployment}).outline(transfer.Transfer{Direction: protocol.Deposits, Stage: stage})
+		if strings.Contains(said, "no money") {
+			t.Error(said)
+		}
+	}
+}

@@ -52,3 +52,4 @@ It also ran the demo's network. With one or two feeds listed, a balance, a quote
 A replica gave a 404 with two signers frozen, a 503 with three, and a 404 again on their return. The request for a node's date took its password only to that node, followed no redirect, and put no secret in any output.
 The parts for a stage and for the SDK came later, and have had no second reading. `TestARetryGetsAStuckPaymentThrough`, in which no signer runs, found that a repeated `deposit` then exited 1.
 It now exits 0, and gives no stage.
+The story `blackout` then broke one check: seven of those errors said that a transaction had "moved no money". They no longer say so (`TestWhatCannotBeToldIsNotSaidToHaveMovedNoMoney`). The story was not played again.
