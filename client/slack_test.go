@@ -1,7 +1,7 @@
 package client
 
 import (
-	"fmt"
+	"context"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -9,14 +9,12 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"trestle.example/trestle/internal/ethrpc"
-	"trestle.example/trestle/internal/knownbug"
 	"trestle.example/trestle/protocol"
 )
 
 // Bug outside-19. Brindle makes a block at each whole second, and its nodes get each 2.7 s later. The transfer is in the block
 // that was made 0.3 s before the question.
 func TestNodesThatLagALittleProveNoAbsence(t *testing.T) {
-	var found error
 	synctest.Test(t, func(t *testing.T) {
 		const lag = 2700 * time.Millisecond
 		sent := time.Now().Unix()
@@ -27,7 +25,7 @@ func TestNodesThatLagALittleProveNoAbsence(t *testing.T) {
 			at := &endpoint{view: &ethrpc.View{Block: ethrpc.Header{Hash: common.Hash{1, byte(stamp)}, Time: uint64(stamp)}}}
 			if proved, _ := missing.provedBy(views{at, at}, protocol.Brindle); proved {
 				if stamp < sent {
-					found = fmt.Errorf("a block from %d s before the transfer's proved it absent", sent-stamp)
+					t.Errorf("a block from %d s before the transfer's proved it absent", sent-stamp)
 				}
 				return
 			}
@@ -35,5 +33,27 @@ func TestNodesThatLagALittleProveNoAbsence(t *testing.T) {
 		}
 		t.Error("no block proved anything")
 	})
-	knownbug.Expect(t, "outside-19", "proved it absent", found)
+}
+
+// lagging is a node of a ledger that makes a block at each whole second.
+type lagging struct {
+	ethrpc.Client
+	by time.Duration
+}
+
+func (l lagging) Head(context.Context) (ethrpc.Header, error) {
+	stamp := uint64(time.Now().Add(-l.by).Unix())
+	return ethrpc.Header{Number: stamp, Hash: common.Hash{1, byte(stamp)}, Time: stamp}, nil
+}
+
+// The same for the wait of the audit and the admin.
+func TestNodesThatLagALittleShowNoNewBlock(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		time.Sleep(300 * time.Millisecond)
+		node, asked := lagging{by: 2700 * time.Millisecond}, time.Now()
+		err := ethrpc.AwaitNewBlock(t.Context(), node, ethrpc.Freshness{})
+		if head, _ := node.Head(t.Context()); err != nil || int64(head.Time) <= asked.Unix() {
+			t.Errorf("the wait ended at a block from %d s before the question: %v", asked.Unix()-int64(head.Time), err)
+		}
+	})
 }

@@ -260,7 +260,7 @@ func (a *absence) seemsProvedBy(now views, sides ...protocol.Side) (proved bool,
 			continue
 		}
 		asked, isKnown := now[side].clock.correct(a.At)
-		proved = proved && isKnown && head.Hash != a.Seen[side] && time.Unix(int64(head.Time), 0).Add(ethrpc.StampSlack).Unix() >= max(a.Since.Unix(), asked.Unix())
+		proved = proved && isKnown && head.Hash != a.Seen[side] && int64(head.Time) > asked.Unix() && int64(head.Time) >= a.Since.Unix()
 	}
 	return proved, nil
 }

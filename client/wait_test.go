@@ -256,7 +256,7 @@ func TestTheTimeIsConfirmedAgainForEachQuestion(t *testing.T) {
 			t.Errorf("with a true clock, the proof took %s", took)
 		}
 		slowBy.Store(int64(time.Minute))
-		if took := wait(); took < time.Minute-ethrpc.StampSlack || took > time.Minute {
+		if took := wait(); took <= time.Minute || took > time.Minute+time.Second {
 			t.Errorf("a block that was made %s before the question proved an absence", time.Minute-took)
 		}
 	})

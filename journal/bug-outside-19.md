@@ -1,5 +1,5 @@
-Status: open
-Test: go test ./client -count 1 -run '^TestNodesThatLagALittleProveNoAbsence$'
+Status: fixed
+Test: go test ./client -count 1 -run '^(TestNodesThatLagALittleProveNoAbsence|TestNodesThatLagALittleShowNoNewBlock)$'
 
 # Through nodes that lag by under 3 s, the client denies a transfer that is in a block
 
@@ -9,6 +9,13 @@ Twice it answered within 0.7 s: "no such transfer: that lane has 4040 as of Ashg
 **Cause.** The fix of [outside-5](bug-outside-5.md) takes a block for newer than the question if it arrives afterwards and is stamped at most `StampSlack`, 2 s, before the question's whole second. client.md promises a block that was made after it.
 By reading, `AwaitNewBlock`, which the audit and the admin use, has the same rule. The SDK now needs a later second than an API replica's time ([clients-24](bug-clients-24.md)). It matters only where blocks are under 3 s apart.
 
-**Fix.** None was tried. The API asks for a stamp after the request. Here that would cost up to a block more on Brindle, and at times a whole block on Ashgrove.
+**Fix.** The client, `AwaitNewBlock` and the SDK, which the web app uses, want a stamp after the second of the question, as the API does.
 
-**Test.** The client's rule on a simulated clock, as an expected failure. `denials` can show it on real processes, but not in every run.
+**Test.** The client's rule, which was the expected failure, and the same for `AwaitNewBlock`. Both failed before the fix. The SDK's change has no test of its own:
+by reading, it matters only if the API's time is behind, since the SDK already wanted a stamp after that ([clients-24](bug-clients-24.md)).
+
+**Cost.** By reading, an answer that is not final takes up to a second more on Brindle. On Ashgrove it takes a block more if the question comes between a block's stamp and its arrival.
+A clock that is fast by up to 2 s now adds that much. On a ledger that idles, a block from the very second of the question does not count.
+
+**Tried against it.** The tests of `lab/e2e` for the client, the commands, the admin and the SDK, and those on an idle anvil. `TestAReferencePaysOnceAcrossACrash` failed once, ten tests at a time on three crowded cores:
+one payment of 49 never reached a halted ledger's pool. The cause was not traced, and it passed with less beside it. By reading, a ledger that stamps its blocks in the future could still hide that much lag.

@@ -9,7 +9,7 @@ less than `max_head_age` ago, `status` called a minted deposit `signing`. A bala
 
 **Cause.** Until its head is too old, a node that is cut off answers as a current one does.
 
-**Fix.** Whatever is not final waits until each ledger that could change it has a new block, stamped no more than 2 s before the question. That holds for a status,
+**Fix.** Whatever is not final waits until each ledger that could change it has a new block, stamped after the question (2 s before it was allowed until [outside-19](bug-outside-19.md)). That holds for a status,
 a balance, a quote, a refusal, "paid already", `audit` and `admin status`. A wait, a payment or a command needs that block once, and a payment's own block counts.
 The admin's other commands had such a wait, but skipped it for a `max_head_age` over a minute, which `trestle init` writes for Ethereum.
 

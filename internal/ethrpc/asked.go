@@ -10,6 +10,8 @@ import (
 )
 
 // StampSlack is how long before its arrival a block may be stamped, because timestamps are whole seconds.
+//
+// SECURITY: it does not apply to a block that must be newer than a question, since nodes can lag by as little.
 const StampSlack = 2 * time.Second
 
 // IdleWait is how long a command waits for a block of a ledger that may never make one.
@@ -21,11 +23,11 @@ var ErrIdle = cannotTell(Stale, "the nodes have shown no new block, so the ledge
 // AwaitNewBlock returns once most nodes have a block that was made after it was called. Until then, nodes that have just been
 // cut off look current. The limit on a head's age ends the wait. A ledger that may idle is given IdleWait.
 func AwaitNewBlock(ctx context.Context, ledger Client, fresh Freshness) error {
-	began, first := fresh.now().Add(-StampSlack).Unix(), common.Hash{}
+	began, first := fresh.now().Unix(), common.Hash{}
 	for giveUpAt := fresh.now().Add(IdleWait); ; {
 		view, err := Agreed(ctx, ledger, fresh)
 		if err == nil {
-			if first = cmp.Or(first, view.Block.Hash); view.Block.Hash != first && int64(view.Block.Time) >= began {
+			if first = cmp.Or(first, view.Block.Hash); view.Block.Hash != first && int64(view.Block.Time) > began {
 				break
 			}
 		} else if first == (common.Hash{}) || view != nil || fresh.now().Unix() > began+int64(cmp.Or(fresh.MaxAge, DefaultMaxAge).Seconds()) {

@@ -24,8 +24,6 @@ import type { Abortable, Head } from './transact.ts'
 
 /** The phase of a successor to which its predecessor has not handed over yet. */
 const waiting = 0
-/** How many seconds before its arrival a block may be stamped. */
-const stampSlack = 2
 /** A `maxHeadAge` of more seconds says that a ledger may make no empty blocks. */
 const idleHeadAge = 300
 /** The seconds for which a block of such a ledger is awaited. */
@@ -99,7 +97,7 @@ export async function newBlock(trestle: Trestle, { ledger, head: seen, asked, si
   // By a slow clock, a head does not grow too old.
   const giveUpAt = performance.now() + 1000 * (trestle.maxHeadAge > idleHeadAge ? idleWait : trestle.maxHeadAge)
   checkAge(trestle, ledger, seen, what)
-  const since = Math.max(Math.floor(asked / 1000) - stampSlack, (await signersTime(trestle, signal, what)) / 1000 + 1)
+  const since = Math.floor(Math.max(asked, await signersTime(trestle, signal, what)) / 1000) + 1
   for (;;) {
     const head = await getBlock(ledger.node)
     checkAge(trestle, ledger, head, what)
