@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"math/big"
 	"net/http"
 	"net/http/httptest"
@@ -13,6 +14,7 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"testing"
 
@@ -22,6 +24,7 @@ import (
 
 	"trestle.example/trestle/internal/ethrpc"
 	"trestle.example/trestle/internal/evmtest"
+	"trestle.example/trestle/internal/keys"
 	"trestle.example/trestle/internal/must"
 )
 
@@ -29,6 +32,11 @@ import (
 type hiddenPool struct {
 	mu  sync.Mutex
 	txs map[uint64]*types.Transaction
+	// replaced are still given by their hashes if it isIndexed, as a provider's index may do.
+	replaced  []*types.Transaction
+	isIndexed bool
+	// hidesCount means that a request for the pending nonce meets a rate limit.
+	hidesCount bool
 }
 
 func (p *hiddenPool) at(nonce uint64) *types.Transaction {
@@ -42,6 +50,9 @@ func (p *hiddenPool) accept(tx *types.Transaction) error {
 	defer p.mu.Unlock()
 	if old := p.txs[tx.Nonce()]; old != nil && old.Hash() != tx.Hash() && tx.GasFeeCapCmp(old) <= 0 {
 		return errors.New("replacement transaction underpriced")
+	}
+	if old := p.txs[tx.Nonce()]; old != nil && p.isIndexed {
+		p.replaced = append(p.replaced, old)
 	}
 	p.txs[tx.Nonce()] = tx
 	return nil
@@ -57,7 +68,7 @@ func (p *hiddenPool) answer(method string, args []any) []byte {
 	case method != "eth_getTransactionByHash":
 		return nil
 	}
-	for _, tx := range p.txs {
+	for _, tx := range slices.AppendSeq(slices.Clone(p.replaced), maps.Values(p.txs)) {
 		if tx.Hash().Hex() == args[0] {
 			return must.Get(tx.MarshalJSON())
 		}
@@ -77,6 +88,13 @@ func serveHiddenPool(t *testing.T) (*hiddenPool, string) {
 		}
 		body, _ := io.ReadAll(r.Body)
 		_ = json.Unmarshal(body, &request)
+		p.mu.Lock()
+		isRefused := p.hidesCount && slices.Contains(request.Params, any("pending"))
+		p.mu.Unlock()
+		if isRefused {
+			http.Error(w, "too many requests", http.StatusTooManyRequests)
+			return
+		}
 		if result := p.answer(request.Method, request.Params); result != nil {
 			fmt.Fprintf(w, `{"jsonrpc":"2.0","id":%s,"result":%s}`, request.ID, result)
 			return
@@ -132,6 +150,51 @@ func TestARetryFindsItsOwnStuckTransactionInAHiddenPool(t *testing.T) {
 					t.Fatal("it replaced the wallet's transaction")
 				case c.cancelled == 0 && (!isSameCall(spread(one, two), first) || one.at(0).GasFeeCapIntCmp(big.NewInt(baseFeeGwei*params.GWei)) < 0):
 					t.Fatalf("at %d gwei, nonce 0 is held by %s", baseFeeGwei, must.Get(now.MarshalJSON()))
+				}
+			}
+		})
+	}
+}
+
+// Bug clients-55. The payment is stuck at the last node, and a wallet has replaced it at the first.
+func TestARememberedHashDoesNotBringBackWhatWasReplaced(t *testing.T) {
+	contract, key := common.Address{0xb}, evmtest.Key(1)
+	for name, c := range map[string]struct {
+		nodes                             int
+		isIndexed, hidesCount, isReplaced bool
+	}{
+		"a lone provider that still gives it": {nodes: 1, isIndexed: true, isReplaced: true},
+		"two that still give it":              {nodes: 2, isIndexed: true, isReplaced: true},
+		"a denial beside a rate limit":        {nodes: 2, hidesCount: true, isReplaced: true},
+		"not replaced":                        {nodes: 2, isIndexed: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			payment := must.Get(keys.SignTx(key, &types.DynamicFeeTx{
+				ChainID: common.Big1, GasTipCap: common.Big1, GasFeeCap: big.NewInt(params.GWei), Gas: 100_000, To: &contract, Data: aPayment,
+			}))
+			pools, urls := make([]*hiddenPool, c.nodes), make([]string, c.nodes)
+			for i := range pools {
+				pools[i], urls[i] = serveHiddenPool(t)
+				pools[i].isIndexed, pools[i].hidesCount = c.isIndexed, c.hidesCount && i == 0
+				must.NoError(t, pools[i].accept(payment))
+			}
+			wallets := pooledCall(0, creditor, big.NewInt(3*params.GWei))
+			if c.isReplaced {
+				must.NoError(t, pools[0].accept(wallets))
+			}
+			l := endpointAt(t, urls...)
+			l.contract = contract
+			l.pendingOf(key.Address()).add(payment)
+			for i, baseFeeGwei := range []int64{10, 10, 100, 100} {
+				head := ethrpc.Header{Number: uint64(i) * abandonedAfterBlocks, BaseFee: big.NewInt(baseFeeGwei * params.GWei)}
+				l.speedUpEarlier(t.Context(), accountOf(key), head, 0, 1)
+				if !c.isReplaced {
+					spread(pools[0], pools[1])
+				}
+			}
+			for _, p := range pools {
+				if now := p.at(0); isSameCall(now, payment) && now.GasFeeCapIntCmp(big.NewInt(100*params.GWei)) > 0 == c.isReplaced {
+					t.Errorf("nonce 0 is held by %s", must.Get(now.MarshalJSON()))
 				}
 			}
 		})

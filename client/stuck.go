@@ -68,18 +68,19 @@ func (l *endpoint) speedUpEarlier(ctx context.Context, account SmartAccount, hea
 //
 // SECURITY: a node may still hold a call that the account has cancelled. A higher fee for it would replace what took its place.
 func (l *endpoint) pooled(ctx context.Context, account common.Address, front uint64) map[uint64]*types.Transaction {
-	ctx, cancel := context.WithTimeout(ctx, poolTimeout)
+	reading, cancel := context.WithTimeout(ctx, poolTimeout)
 	defer cancel()
 	best := map[uint64]*types.Transaction{}
-	var atFront, remembered []json.RawMessage
+	var atFront []json.RawMessage
+	var remembered *types.Transaction
 	var asking sync.WaitGroup
 	asking.Go(func() {
-		atFront = ethrpc.RequestAll[json.RawMessage](ctx, l.nodes, byNonceMethod, account, hexutil.Uint64(front))
+		atFront = ethrpc.RequestAll[json.RawMessage](reading, l.nodes, byNonceMethod, account, hexutil.Uint64(front))
 	})
-	asking.Go(func() { remembered = l.stillPooled(ctx, account, front) })
-	pools := ethrpc.RequestAll[map[string]map[uint64]json.RawMessage](ctx, l.nodes, "txpool_contentFrom", account)
+	asking.Go(func() { remembered = l.remembered(reading, account, front) })
+	pools := ethrpc.RequestAll[map[string]map[uint64]json.RawMessage](reading, l.nodes, "txpool_contentFrom", account)
 	asking.Wait()
-	for _, text := range append(atFront, remembered...) {
+	for _, text := range atFront {
 		if bytes.HasPrefix(text, []byte("{")) { // Some give only a hash.
 			pools = append(pools, map[string]map[uint64]json.RawMessage{"pending": {front: text}})
 		}
@@ -97,33 +98,34 @@ func (l *endpoint) pooled(ctx context.Context, account common.Address, front uin
 			}
 		}
 	}
+	if _, isShown := best[front]; !isShown && remembered != nil {
+		// SECURITY: a provider may give a transaction by its hash after it was replaced. Its mempool then refuses to take it back.
+		offering, cancel := context.WithTimeout(ctx, poolTimeout)
+		defer cancel()
+		if l.nodes.Unrefused(offering, remembered) {
+			best[front] = remembered
+		}
+	}
 	return best
 }
 
-// stillPooled asks by hash for what this client has signed with a nonce, and returns what every node that answers still has.
+// remembered asks by hash for what this client has signed with a nonce, and returns the best offer that no node denies.
 //
 // SECURITY: a node that lacks it may hold a wallet's replacement, which cannot be seen.
-func (l *endpoint) stillPooled(ctx context.Context, account common.Address, nonce uint64) (held []json.RawMessage) {
+func (l *endpoint) remembered(ctx context.Context, account common.Address, nonce uint64) (best *types.Transaction) {
 	hashes := l.pendingOf(account).prune(nonce)
-	if len(hashes) == 0 {
-		return nil
-	}
-	var answering int
-	shown := make([][]json.RawMessage, len(hashes))
+	shown := make([]*types.Transaction, len(hashes))
 	var asking sync.WaitGroup
-	asking.Go(func() {
-		answering = len(ethrpc.RequestAll[hexutil.Uint64](ctx, l.nodes, "eth_getTransactionCount", account, "pending"))
-	})
 	for i, hash := range hashes {
-		asking.Go(func() { shown[i] = ethrpc.RequestAll[json.RawMessage](ctx, l.nodes, "eth_getTransactionByHash", hash) })
+		asking.Go(func() { shown[i] = l.nodes.Undenied(ctx, hash) })
 	}
 	asking.Wait()
-	for _, copies := range shown {
-		if answering > 0 && len(copies) >= answering {
-			held = append(held, copies...)
+	for _, tx := range shown {
+		if tx != nil && tx.Nonce() == nonce && (best == nil || tx.GasFeeCapCmp(best) > 0) {
+			best = tx
 		}
 	}
-	return held
+	return best
 }
 
 func isSameCall(a, b *types.Transaction) bool {

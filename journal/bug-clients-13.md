@@ -38,3 +38,4 @@ A second reading checked the proof, which holds for a client that keeps no state
 the two pools apart on that one kind of node. It would not show the call, which could then only be cancelled, and it was not built.
 Two ways without any state were weighed, and not built. Gas, fees and expiry could be rounded so that a retry can guess the hash, but that takes hundreds of signatures and requests, and finds only the same order.
 The first offer could be `max_fee_gwei`, which no base fee outgrows, but the balance would have to cover that for every pending payment, and its tip could never be raised.
+A second reading of the remembered hashes found [clients-55](bug-clients-55.md). By reading, a folder that is missing, read-only or shared can only make a payment wait, since it holds no more than hashes, and its files go once their nonces are used.

@@ -48,6 +48,39 @@ func requestOne[T any](ctx context.Context, node *node, method string, args ...a
 	return *result, nil
 }
 
+// Undenied returns a transaction that some node gives by its hash, or nil if any says that it has none before ctx ends.
+func (n *Nodes) Undenied(ctx context.Context, hash common.Hash) (found *types.Transaction) {
+	askAll(ctx, n.Members(), func(ctx context.Context, one Client) (*types.Transaction, error) {
+		return requestOne[*types.Transaction](ctx, one.(member).nodes[0], "eth_getTransactionByHash", hash)
+	}, func(got reply[*types.Transaction]) progress {
+		if errors.Is(got.err, ErrNotFound) {
+			found = nil
+			return done
+		}
+		if got.err == nil && got.answer.Hash() == hash {
+			found = got.answer
+		}
+		return notYet
+	})
+	return found
+}
+
+// Unrefused offers a transaction to every node. It reports whether some node has it now, and none refused it before ctx ended.
+func (n *Nodes) Unrefused(ctx context.Context, tx *types.Transaction) (isHeld bool) {
+	askAll(ctx, n.Members(), func(ctx context.Context, one Client) (none struct{}, _ error) {
+		return none, one.Send(ctx, tx)
+	}, func(got reply[struct{}]) progress {
+		if got.err == nil || IsAlreadyKnown(got.err) {
+			isHeld = true
+		} else if IsRefusal(got.err) {
+			isHeld = false
+			return done
+		}
+		return notYet
+	})
+	return isHeld
+}
+
 // HasTransaction reports whether any node has a transaction in a block or in its mempool. Mempools differ between
 // nodes, so the answer is false only if more than half of the nodes say so. They may be out of date: a denial that is
 // passed on must come from View.HasTransaction.

@@ -150,7 +150,7 @@ func TestTheSDKGetsPastTheStuckTransactionOfAnEarlierRun(t *testing.T) {
 
 func TestTheSDKFindsItsOwnStuckTransactionInAHiddenMempool(t *testing.T) {
 	w := start(t, network.Options{Shape: withAPI()})
-	w.playScenes(sdkScenes, []string{"remembered payment", "remembered and cancelled"})
+	w.playScenes(sdkScenes, []string{"remembered payment", "remembered and cancelled", "remembered and still given"})
 }
 
 func TestTheSDKSpeedsUpAStuckBatchWithinTheNodesFeeCap(t *testing.T) {

@@ -24,6 +24,9 @@ export type Fees = { maxFeePerGas: bigint; maxPriorityFeePerGas: bigint }
 
 type Content = Partial<Record<'pending' | 'queued', Record<number, RpcTransaction>>>
 
+/** `isByHash` means that no node showed it in its mempool. */
+type Pooled = RpcTransaction & { isByHash: boolean }
+
 const paysOnce = ['depositFor', 'depositMany', 'burnFor', 'burnMany']
 
 /** The milliseconds that each node has to show its mempool. */
@@ -34,6 +37,7 @@ export const offersEnough = (offer: Fees, market: Fees): boolean =>
 
 export const isOverFeeCap = (error: unknown) => /exceeds the configured cap|fee cap exceeded/i.test(String(error))
 export const isUnderpriced = (error: unknown) => /underpriced|fee too low|less than block base fee/i.test(String(error))
+const isKnown = (error: unknown) => /already known|already imported|known transaction/i.test(String(error))
 
 type Node = Pick<ReturnType<Transport>, 'request'>
 
@@ -72,11 +76,25 @@ async function stillPooled({ node, signed }: Ledger, account: Address, nonce: nu
 }
 
 /**
+ * Offers a transaction to every node again. Tells whether some node has it now, and none refused it.
+ *
+ * SECURITY: a provider may give a transaction by its hash after it was replaced. Its mempool then refuses to take it back.
+ */
+async function isUnrefused({ node }: Ledger, signed: Hex): Promise<boolean> {
+  const offer = ({ request }: Node) => request({ method: 'eth_sendRawTransaction', params: [signed] }, { retryCount: 0 })
+  const answers = await Promise.allSettled(
+    nodesOf(node, node.transport).map((each) => withTimeout(() => offer(each), { timeout: poolTimeout })),
+  )
+  const errors = answers.flatMap((answer) => (answer.status === 'rejected' && !isKnown(answer.reason) ? [answer.reason] : []))
+  return errors.length < answers.length && !errors.some(isUnderpriced)
+}
+
+/**
  * Returns the best offer that the nodes hold for a nonce, or nothing if they hold different calls.
  *
  * SECURITY: a node may still hold a call that the account has cancelled. A higher fee for it would replace what took its place.
  */
-async function pooledAt(ledger: Ledger, account: Address, nonce: number): Promise<RpcTransaction | undefined> {
+async function pooledAt(ledger: Ledger, account: Address, nonce: number): Promise<Pooled | undefined> {
   const { node } = ledger
   const read = async ({ request }: Node) => {
     const { pending, queued } = await request<{ Method: string; Parameters: [Address]; ReturnType: Content }>({
@@ -96,9 +114,12 @@ async function pooledAt(ledger: Ledger, account: Address, nonce: number): Promis
   const answers = nodesOf(node, node.transport).flatMap((each) =>
     [read, readByNonce].map((ask) => withTimeout(() => ask(each), { timeout: poolTimeout }).catch(() => [])),
   )
-  const held = (await Promise.all([...answers, stillPooled(ledger, account, nonce)])).flat()
+  const [shown, remembered] = await Promise.all([Promise.all(answers), stillPooled(ledger, account, nonce)])
+  const isByHash = shown.flat().length === 0
+  const held = isByHash ? remembered : shown.flat()
   if (new Set(held.map(({ to, value, input }) => `${to} ${value} ${input}`.toLowerCase())).size > 1) return undefined
-  return held.sort((a, b) => Number(b.maxFeePerGas) - Number(a.maxFeePerGas))[0]
+  const [best] = held.sort((a, b) => Number(b.maxFeePerGas) - Number(a.maxFeePerGas))
+  return best && { ...best, isByHash }
 }
 
 /** Whether a call is one that the clients send. Whoever sent it looks for its effect, and not for its hash. */
@@ -142,6 +163,7 @@ export async function speedUp(ledger: Ledger, account: LocalAccount, nonce: numb
   const outbid = (bid: bigint, asked: bigint) => (asked > bid + bid / 8n ? asked : bid + bid / 8n + 1n)
   const fees = { maxFeePerGas: outbid(cap, market.maxFeePerGas), maxPriorityFeePerGas: outbid(tip, market.maxPriorityFeePerGas) }
   if (fees.maxFeePerGas > ledger.maxFee) return
+  if (pooled.isByHash && !(await isUnrefused(ledger, serializeTransaction(old, signature)))) return
   const serializedTransaction = await account.signTransaction({ ...call, ...fees })
   if (own.includes(keccak256(serializeTransaction(old, signature)))) own.push(keccak256(serializedTransaction))
   await broadcast(ledger, account.address, nonce, serializedTransaction)

@@ -202,15 +202,21 @@ async function retryBehind(reference: string, show: () => { signed?: Hex; shown?
  * Leaves a payment in a mempool that shows a transaction only by its hash, raises the base fee a hundredfold, and sends the order
  * again. `meanwhile` may change the two nodes' mempools, and returns the client for the retry: the first, or a new one.
  */
-async function retryInHiding(reference: string, meanwhile: (first: Trestle, open: () => Trestle, pools: Hex[]) => Trestle) {
+async function retryInHiding(
+  reference: string,
+  meanwhile: (first: Trestle, open: () => Trestle, pools: Hex[], replaced: Set<Hex>) => Trestle,
+) {
   const [order, killed, renumber] = [deposit({ to, amount: '2', reference }), new AbortController(), countingTens()]
   const real = config.ashgrove({})
   const nonce = await node('ashgrove').getTransactionCount({ address: from })
   const pools: Hex[] = []
+  const replaced = new Set<Hex>() // These are still given by their hashes, as a provider's index may do.
   const serve = (index: number) => async (call: Call) => {
     const [{ method, params = [] }, held] = [call, pools[index]]
     if (method === 'txpool_contentFrom' || method === 'eth_getTransactionBySenderAndNonce') assert.fail('no such method')
     if (method === 'eth_sendRawTransaction') {
+      if (held && params[0] === held)
+        throw new Error(replaced.has(held) ? 'replacement transaction underpriced' : 'already known')
       if (held && parseTransaction(params[0] as Hex).nonce === nonce) return real.request(call)
       if (!held) pools.push(params[0] as Hex, params[0] as Hex)
       killed.abort()
@@ -230,7 +236,7 @@ async function retryInHiding(reference: string, meanwhile: (first: Trestle, open
   const open = () => createTrestle({ ...config, ashgrove: fallback(nodes, { retryCount: 0 }) })
   const first = open()
   await assert.rejects(send(first, { account, order, signal: killed.signal }), UnconfirmedError)
-  return send(meanwhile(first, open, pools), { account, order, signal: AbortSignal.timeout(60_000) })
+  return send(meanwhile(first, open, pools, replaced), { account, order, signal: AbortSignal.timeout(60_000) })
 }
 
 /** A smart account whose library takes every call, and never carries one out. */
@@ -873,6 +879,17 @@ await play({
     const nonce = await node('ashgrove').getTransactionCount({ address: from })
     const retry = retryInHiding('remembered and cancelled', (first, _, pools) => {
       pools[1] = '0x02'
+      return first
+    })
+    await assert.rejects(retry, /behind the stuck transaction/)
+    assert.equal(await node('ashgrove').getTransactionCount({ address: from }), nonce)
+  },
+
+  // Bug sdk-40.
+  async 'remembered and still given'() {
+    const nonce = await node('ashgrove').getTransactionCount({ address: from })
+    const retry = retryInHiding('remembered and still given', (first, _, pools, replaced) => {
+      replaced.add(pools[0] as Hex)
       return first
     })
     await assert.rejects(retry, /behind the stuck transaction/)
