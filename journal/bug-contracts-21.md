@@ -6,7 +6,7 @@ Test: go test -C lab ./sim -count 1 -run '^TestAStrangerCannotUseTheRuleForParts
 **How it shows.** At a base fee of 56 gwei, a rival that wins every block with parts of 149 entries makes mints wait 54 s. It pays about a third of an ether a block. This is possible above 51 gwei, and was not before the Minter took parts
 ([coordinator-11](bug-coordinator-11.md)), although above 59 gwei a default geth then sent no full checkpoint at all. And in blocks of 12,000,000 gas, which cannot hold a checkpoint, a stranger that only announces makes mints wait 61 s at half of peak.
 There no full checkpoint moved before. A third case, a base fee that swings around 59 gwei, is fixed for geth's default fee cap ([contracts-24](bug-contracts-24.md)).
-It remains where every coordinator's node has a lower cap: with 0.75 ETH, the backlog grows while the fee swings between 42 and 47 gwei.
+It remains where every coordinator's node has a lower cap: with 0.75 ETH, the backlog grows while the fee swings between 42 and 47 gwei. It also remains for coordinators that are 300 ms or more from their nodes ([coordinator-86](bug-coordinator-86.md)).
 
 **Cause.** The Minter cannot tell whether a part is small because its sender's node or chain allows no more. It goes by the base fee, and so allows a rival's part in the first case, and refuses an honest one in the second.
 In the third, the Minter excuses no part at those fees, and a whole checkpoint cannot pay the higher one.

@@ -14,4 +14,4 @@ Each checkpoint took two blocks, which is 245 mints a second.
 
 **Cost.** None was measured but that of [contracts-24](bug-contracts-24.md), with which it was tested.
 
-**Tried against it.** See contracts-24.
+**Tried against it.** See contracts-24. It slowed distant coordinators ([coordinator-86](bug-coordinator-86.md)).

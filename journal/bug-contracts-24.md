@@ -18,3 +18,5 @@ At a steady 56 gwei, announced, coordinators 100 ms from their node had 20 rever
 **Tried against it.** A first version let the coordinator cut only right after such a delivery. Mints then fell behind with 49 and 55 gwei, which the test keeps. That led to [contracts-23](bug-contracts-23.md).
 Ninety random cycles of the fee between 32 and 68 gwei ran for 192 s at peak, with and without announcements, large deposits, and 100 ms to the node. Before the two fixes nine had a p99 of 30 s or more, at worst 105 s.
 After them three had, at 30 to 35 s, where they had had 29, 32 and 67 s. All three had large deposits, 100 ms, and fees of 55 to 63 gwei. One had a steady 62 gwei and no stranger, which is [coordinator-32](bug-coordinator-32.md).
+A second reading compared six patterns of the fee before and after the fixes. With a reorg at every seventh block, or a node that was down one second in nine, no p99 was over 14 s.
+It found that distant coordinators were slowed ([coordinator-86](bug-coordinator-86.md)), and that a paying rival now breaks P5 at fees at which it could not ([contracts-30](bug-contracts-30.md)).

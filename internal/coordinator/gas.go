@@ -93,6 +93,8 @@ func (r *Relayer) nextBatch(p planner, f forecast, now time.Time) (*batch, uint6
 		if whole-spareSignatures > hard.maxGas {
 			// Cutting goes on for a while. Otherwise a swinging fee would spend every other block on the rest of a checkpoint.
 			r.cutUntil = r.head.Number + costlyBlocks
+		} else if r.isFar() {
+			r.cutUntil = 0
 		}
 		mayCut := r.head.Number < r.cutUntil && (!t.isContested || r.takesPart(hard.entries()/4*3))
 		plan, preferred = func() (*batch, error) { return p.inTurn(f, t, mayCut) }, max(preferred, min(whole, most))

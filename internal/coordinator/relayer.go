@@ -59,6 +59,7 @@ type Relayer struct {
 	offerUntil    uint64
 	// Before these blocks the Minter excuses parts, and checkpoints are cut although a whole one may fit again.
 	costlyUntil, cutUntil uint64
+	farUntil              uint64
 	announced             uint64 // the height of the destination's newest block, read or not
 	// These are the last measurements of each. The smallest is used, so that a few missed slots or one slow reply change
 	// nothing. Too long a block time would plan for room that the caps will not have.
@@ -578,6 +579,9 @@ func (r *Relayer) send(ctx context.Context, b batch, data []byte, gas uint64, no
 	}
 	r.quietSince = now
 	isEarly := r.status.OneDeliveryPerBlock && len(r.pending) > 0
+	if isEarly {
+		r.farUntil = r.head.Number + farFor
+	}
 	r.pending = append(r.pending, pendingTx{
 		batch: b, Sent: sent, data: data, gas: gas, at: moment{now, r.announced}, isEarly: isEarly, isOffer: r.isOffering(), wasRisked: r.simulateNext,
 	})

@@ -27,6 +27,9 @@ const margin = 1
 // offerFor is for how many blocks batches go as offers, after a rival has taken a block and left their work undone.
 const offerFor = 64
 
+// farFor is for how many blocks isFar holds.
+const farFor = 32
+
 // transactionBytes bounds a transaction's own fields.
 const transactionBytes = 200
 
@@ -78,9 +81,13 @@ func (r *Relayer) nextTurns(p planner, f forecast) (t turns) {
 // takesPart reports whether the Minter takes a part of that many entries while a lane is waiting, even if the base fee falls.
 func (r *Relayer) takesPart(entries uint64) bool {
 	const atLowerFee = mintGas / 8 * 7
-	isExcused := r.head.Number+1+uint64(len(r.pending)) < r.costlyUntil
+	isExcused := r.head.Number+1+uint64(len(r.pending)) < r.costlyUntil && !r.isFar()
 	return (isExcused || r.costsEther(uint64(r.status.CheckpointSize)*atLowerFee)) && r.costsEther(3*entries*atLowerFee)
 }
+
+// isFar reports that a batch has lately had to be sent early. Many blocks then go unused, so peak needs whole checkpoints
+// in the others, even if some have to wait for the base fee.
+func (r *Relayer) isFar() bool { return r.head.Number < r.farUntil }
 
 // noteCost follows the Minter, which excuses parts for a while after a delivery at a high base fee.
 func (r *Relayer) noteCost() {
@@ -88,6 +95,7 @@ func (r *Relayer) noteCost() {
 		r.costlyUntil = 0 // A reorg has dropped that delivery.
 	}
 	r.cutUntil = min(r.cutUntil, r.head.Number+costlyBlocks)
+	r.farUntil = min(r.farUntil, r.head.Number+farFor)
 	movedAt := forecastOf(r.status, 0).served
 	if slices.Max(movedAt[:]) == r.head.Number && r.costsEther(uint64(r.status.CheckpointSize)*mintGas) {
 		r.costlyUntil = r.head.Number + costlyBlocks

@@ -316,6 +316,20 @@ func TestAStrangerCannotUseTheRuleForPartsToSlowTheMinter(t *testing.T) {
 	})
 }
 
+func TestARivalCannotUseTheExcuseOfOneCostlyBlockToSlowTheMinter(t *testing.T) {
+	onMinter(t, func(s *stage) {
+		s.beforeBlock = func() { s.hog(1, 165, 180, 490) }
+		for _, key := range coordinatorKeys {
+			s.head().state.SetBalance(key.Address(), cost(1_000, ether), 0)
+		}
+		for second := range 96 {
+			s.baseFee = [...]int64{47, 47, 47, 52}[second%4] * gwei
+			s.run(1, peak)
+		}
+		s.expectLateMints("contracts-30", 0)
+	})
+}
+
 // playSwings runs peak while the base fee alternates between two values, in gwei.
 func (s *stage) playSwings(seconds int, fees ...int64) {
 	for _, key := range coordinatorKeys {
@@ -343,6 +357,27 @@ func TestAnnouncementsDoNotSlowTheMinterWhileTheBaseFeeSwings(t *testing.T) {
 				if s.playSwings(192, fees...); slices.Max(s.waits[0]) > 20 {
 					t.Error("the remittances would fall behind in a longer run")
 				}
+			})
+		})
+	}
+}
+
+// Bug coordinator-86. From that far, many blocks go unused, so peak needs whole checkpoints in the others.
+func TestDistantCoordinatorsCutNoCheckpointThatFitsWhole(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		isAnnounced bool
+		fees        []int64
+	}{"swinging": {false, []int64{49, 55}}, "swinging and announced": {true, []int64{49, 55}}, "announced": {true, []int64{55, 55}}} {
+		t.Run(name, func(t *testing.T) {
+			onMinter(t, func(s *stage) {
+				for _, host := range s.coordinators {
+					host.congest(400 * time.Millisecond)
+				}
+				if c.isAnnounced {
+					s.beforeBlock = func() { s.announceAll() }
+				}
+				s.playSwings(144, c.fees...)
 			})
 		})
 	}
