@@ -23,3 +23,5 @@ Under the old check, the first test's cases in a group fail with the seed's mess
 
 **Tried against it.** 24 runs at half of peak, at 150 to 400 gwei, with 5% and 15% of all sends lost, with two coordinators, a distant one, and a base fee that swings. No wait rose, and the longest fell from 32 s to 24 s.
 Four planted bugs are found as bad batches: skipping a nonce in a group, not repeating a lost request, and going on behind one, alone or in a group.
+A second reading lost requests of groups up to 26 times running, in 30 runs at 250 to 480 gwei, with reorgs, large transfers, a second coordinator, a rival or a rising fee. The oracle accepted all.
+The longest wait was shorter than without the fix in 18 of the 29 that could be compared, by up to 60 s. It was longer in four, by up to 18 s. In three of those more requests were lost. Under such losses it still reached 70 s.

@@ -35,3 +35,4 @@ and a longer lag would fail the old check all the same. That was not built.
 **Cost.** None for users. After a repair the check ends later by the seconds that were withheld, which are ten at most.
 
 **Tried against it.** Two planted bugs are found as stalls: a signer that enters an epoch one block late, and a standby that waits 10 s longer after a repair.
+By a second reading, the allowance ends when a signer's next `Settle` starts, whatever that does, so no fault of a service can prolong it.

@@ -121,3 +121,7 @@
 | `TestAVoidedDebtSettlesNothing`, and the voided debt of `TestAMissingLogChangesNeitherTheVerdictNorThePlan` | The deposit ends with its restored refund, and no longer with a second mint (recovery-71). The first checks both parties' balances | Awaits a second reading |
 | The tests of recovery-62, -66, -70 (another creditor) and -71, and `TestAnExcessThatWasVoidedAgainIsNotStillOwed` | No plan repeats a payout now, so `repeatByHand` makes that call. The sums that they expect are the same | Awaits a second reading |
 | The tests of recovery-64, -65, -67 and -70 | Their commits only added tests | No line of an existing test was removed |
+| The simulation's check for a gap in the nonces | It accepts a lower nonce that was lost in the same group, and the cancellation of what is already behind the gap (coordinator-70) | Weaker in those two cases, and right: no sender can know of the first, and the second carries no batch. A repeat is outside the group, so any batch behind a known gap still fails. The four planted bugs are found. The old seed is kept |
+| The simulation's check for a stall | It leaves out the seconds in which the simulation keeps a needed signer from a new epoch (signer-71) | Weaker by at most 10 s after a repair, and right, by reading: the allowance ends when `Settle` starts, even if that fails or hangs, and it does not reset the count. The staged test's limit is 26 s and not 30. Both planted bugs are found |
+| The SDK's `hidden mempool`, and `TestARetryGetsAStuckPaymentThrough` | Its nodes now give a transaction by its hash, and the retry has a new `Trestle` (sdk-4) | As strict, by reading: it expects the same error, from a node that tells more. Its nodes now also say "already known" (sdk-40), which no second reading has checked |
+| The expected failure of announcements at a base fee that swings, and the invariants' `contest` | The first now passes (contracts-24) | Stricter, by reading: the same fees, length and load, and a limit of 20 s. `contest` makes the same draws. The test of coordinator-33 is unchanged, and its new twin has a batch that waits |
