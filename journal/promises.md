@@ -9,7 +9,40 @@ and each broken one is a bug.**
 
 `make check-promises` ends with a table. Put it here with the commit, and for each check that is `BROKEN` mark its row below and open a bug.
 
-**At ee10c79**, the last change to the product, all eighteen stories were played, with 393,089 transfers. They kept 485 of 486 checks, and the judge noticed 217 of 217 planted lies.
+**From f22fcdc to 8d16714**, all twenty-one stories were played, four to seven at a time on 10 cores, and `peak` alone. They had 418,420 transfers and kept 543 of 545 checks, and the judge noticed 224 of 224 planted lies.
+No money went astray. In `peak` the p99 to the first delivery was 11.2 s for mints and 15.3 s for releases. To the release that survived the reorg it was 79.1 s (X7).
+
+| Story | Commit | Transfers | Checks kept | Planted lies noticed |
+| --- | --- | --- | --- | --- |
+| `outages` | f22fcdc | 16,615 | 39 of 39 | 82 of 82 |
+| `liars` | f22fcdc | 6,848 | 29 of 29 | 2 of 2 |
+| `obstacles` | f22fcdc | 12,481 | 32 of 32 | 8 of 8 |
+| `changes` | f22fcdc | 25,634 | 31 of 32 | 19 of 19 |
+| `theft` | f22fcdc | 13,369 | 17 of 17 | 17 of 17 |
+| `upheaval` | f22fcdc | 8,037 | 17 of 17 | 7 of 7 |
+| `partitions` | f22fcdc | 17,825 | 35 of 35 | 12 of 12 |
+| `rivals` | f22fcdc | 17,878 | 28 of 28 | 4 of 4 |
+| `flood` | f22fcdc | 11,637 | 29 of 29 | 4 of 4 |
+| `relapse` | f22fcdc | 9,315 | 16 of 16 | 6 of 6 |
+| `deceit` | f22fcdc | 9,200 | 31 of 31 | 13 of 13 |
+| `hog` | f22fcdc | 5,763 | 29 of 29 | 2 of 2 |
+| `debts` | f22fcdc | 6,422 | 16 of 16 | 7 of 7 |
+| `move` | f22fcdc | 6,532 | 17 of 17 | 12 of 12 |
+| `fees` | f22fcdc | 49,986 | 31 of 31 | 3 of 3 |
+| `regrowth` | f22fcdc | 11,575 | 28 of 28 | 7 of 7 |
+| `blackout` | f22fcdc | 12,892 | 31 of 31 | 10 of 10 |
+| `slips` | 73d0565 | 6,499 | 15 of 15 | 3 of 3 |
+| `tags` | f22fcdc | 9,871 | 16 of 16 | 3 of 3 |
+| `denials` | f22fcdc | 5,997 | 27 of 28 | 1 of 1 |
+| `peak` | 8d16714 | 154,044 | 29 of 29 | 2 of 2 |
+
+`changes` broke S6 ([outside-18](bug-outside-18.md)). `denials` broke K15 ([outside-19](bug-outside-19.md)), and did so again at 73d0565 and 3661181. Reading the records of `slips` and `tags` found
+[outside-16](bug-outside-16.md) and [outside-17](bug-outside-17.md), which no rule of the judge looks for.
+The first run of `slips`, at f22fcdc, had an audit of 7.4 s against a limit of 7 s, 10 s after its third theft. The judge allowed for a story's first theft only, and now allows each of that story's the same time.
+
+At 3661181, `changes`, `deceit` and `tags` kept every check, with the background faults at random times. So did the script with full 12 s blocks and a steady tip, with a p99 of 23.5 s for releases.
+
+**At ee10c79**, all eighteen stories were played, with 393,089 transfers. They kept 485 of 486 checks, and the judge noticed 217 of 217 planted lies.
 In `peak` the p99 to the first delivery was 13.1 s for mints and 14.2 s for releases. To the release that survived the reorg it was 79.7 s (X7).
 
 | Story | Transfers | Checks kept | Planted lies noticed |
