@@ -31,6 +31,9 @@ export default {
     record.slips = { harmed: [], afterwards: [], resumes: [] }
     await users.sendWhales()
     await faults.background([['kill', 'coordinator-1', 6]])
+    // The repair needs a debt of each creditor to strike.
+    await Promise.all(users.refused.ashgrove.map((creditor) => users.pay('brindle', users.wallets[4], 5, creditor)))
+    await seconds(10)
     await repairByHand(stage)
     const first = pick(LEDGERS)
     await resumeLate(stage, first, 'up')
