@@ -43,7 +43,7 @@ The first run of `slips`, at f22fcdc, had an audit of 7.4 s against a limit of 7
 At 3661181, `changes`, `deceit` and `tags` kept every check, with the background faults at random times. So did the script with full 12 s blocks and a steady tip, with a p99 of 23.5 s for releases.
 
 At 2409ce4, `debts`, `upheaval` and `move` kept every check. `blackout` broke K6's check: "cannot tell" went on to say of reverted transactions that they "moved no money", which the recorder takes for a denial. e70dc1b drops
-those words ([clients-24](bug-clients-24.md)). `slips` broke off by its own fault, since the random traffic had left it no debt to strike. It now makes one.
+those words ([clients-24](bug-clients-24.md)). `slips` broke off by its own fault, since the random traffic had left it no debt to strike. It now makes one. After the fix of outside-19, at 7e29fe8, `denials` kept every check.
 
 **At ee10c79**, all eighteen stories were played, with 393,089 transfers. They kept 485 of 486 checks, and the judge noticed 217 of 217 planted lies.
 In `peak` the p99 to the first delivery was 13.1 s for mints and 14.2 s for releases. To the release that survived the reorg it was 79.7 s (X7).
@@ -330,8 +330,8 @@ a test of one case broke many such rows. **Open** names the bugs of [the README]
 | W12 | One of a monitor's three nodes can neither cause a pause nor prevent one | monitor.md, SECURITY | it does either |  |  | No story yet: the lab's monitor has one node of each ledger. See `internal/monitor` |
 | W13 | An admin's command concludes nothing from nodes that are not current, but sends a pause all the same. `resume` refuses a fault or a doubt, and `endorse` what its manual does not allow | admin.md | one reports an old state, holds back a pause, resumes or signs |  |  | The refusals held: `theft`, `upheaval`, `relapse`, `move`. For stale nodes see `lab/e2e` |
 | W14 | A service that cannot do its work says why on `/readyz`, and an alert rule fires. A renewed certificate is served within a minute, and `keys new` replaces no key | operating.md, alerts.md, coordinator.md | one is ready while stuck, or a key is lost |  |  | Not from outside: no Prometheus is run. See `make test-real` and the packages' tests |
-| W15 | A resume that was printed before the other ledger was robbed does not stand, even if the monitor's disk is empty. Any other holds, in either order | monitor.md, admin.md | a ledger runs 5 s after such a resume and the monitor's return | X21 |  | Held: `slips`. **Open** for a loss on a ledger that was paused already ([monitor-34](bug-monitor-34.md)). For needless pauses see W3 |
-| W16 | The audit finds what a wrong repair has struck or passed over, and the next plan makes it good once. `repair --check` passes only the plan, and under a doubt the commands refuse | audit.md, recovery.md | such a bridge is called sound, or a transfer then ends twice or never |  |  | Held for one altered repair and a forced resume: `slips`. For doubts and restorations see `internal/repair`. **Open** after two calls by hand ([recovery-71](bug-recovery-71.md)) |
+| W15 | A resume that was printed before the other ledger was robbed does not stand, even if the monitor's disk is empty. Any other holds, in either order | monitor.md, admin.md | a ledger runs 5 s after such a resume and the monitor's return | X21 |  | Held: `slips`. Fixed for a loss on a ledger that was paused already ([monitor-34](bug-monitor-34.md)). For needless pauses see W3 |
+| W16 | The audit finds what a wrong repair has struck or passed over, and the next plan makes it good once. `repair --check` passes only the plan, and under a doubt the commands refuse | audit.md, recovery.md | such a bridge is called sound, or a transfer then ends twice or never |  |  | Held for one altered repair and a forced resume: `slips`. For doubts and restorations see `internal/repair`, and [recovery-71](bug-recovery-71.md), which is fixed |
 | W17 | A theft under a tag or a halted source takes no more than SECURITY.md's table says. The monitor pauses for true entries that come early, and at `max_unverified` | SECURITY, monitor.md | more is taken, or there is no pause | X14 X21 |  | Held for a forgery under a tag: `move`, `tags`. For the rest see `TestLossWhileFinalityIsHalfAnHourAway`. **Open** in its absence ([monitor-15](bug-monitor-15.md)) |
 | W18 | During a move, the monitors pause for a loss in the handover and for a handover with transfers under way, and alert of an outflow from a waiting Vault | monitor.md | one of them goes unnoticed |  |  | Not from outside: the lab's dollar cannot take from a Vault. See `internal/monitor` |
 | W19 | A resume accepts only the damage that it names: no greater shortfall, and no forgery unless it was forced | monitor.md, admin.md | a ledger runs on with more |  |  | Not from outside: the lab's dollar cannot take from a Vault. See `internal/monitor`. For a forgery see W15 |
