@@ -17,4 +17,4 @@ and reads only the headers that are new.
 **Cost.** Such a command takes as long as the quota needs, or until its `--timeout`. If the quota is gone for good, it fails after 90 s and not 6 s. Services make no such link through a view.
 
 **Tried against it.** By reading, a quota that is lower than the chain's rate of blocks, or that is renewed less often than every 90 s, still gives no answer. Requests for the head do not wait.
-`trestle audit` and the admin's plans wait for the quota too, but take no new view if the state is gone by then. None of these was run.
+`trestle audit` and the admin's plans wait for the quota too, but take no new view if the state is gone by then. The last was then shown and fixed ([rpc-48](bug-rpc-48.md)). The others were not run.

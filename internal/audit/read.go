@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"math/big"
 	"slices"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
@@ -92,12 +93,17 @@ func ReadAllIncidents(ctx context.Context, contracts Contracts, fresh Freshness)
 func read(ctx context.Context, contracts Contracts, full *Replay, allIncidents bool, cut func() (*Snapshot, error)) (s *Snapshot, err error) {
 	const attempts = 5
 	for range attempts {
+		began := time.Now()
 		if s, err = cut(); err == nil {
 			err = s.examine(ctx, full, allIncidents)
 		}
 		// Logs are requested by block number, so without a view they belong to the heads' chains only if those are still canonical.
 		if err != nil || !s.isNewest {
 			err = errors.Join(err, s.checkCanonical(ctx, contracts))
+		}
+		// The nodes may have dropped the state of their block during a long link, which a new view need not repeat.
+		if err != nil && ctx.Err() == nil && slices.ContainsFunc(contracts[:], func(end bridge.Bridge) bool { return ethrpc.WalkedSince(end.RPC, began) }) {
+			continue
 		}
 		if moved, ok := errors.AsType[*ethrpc.CannotTellError](err); !errors.Is(err, errReorged) && (!ok || moved.Reason != ethrpc.Moved) {
 			break
