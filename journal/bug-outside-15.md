@@ -38,3 +38,6 @@ it can put the replica behind, so that near nodes which lag do not outvote a far
 
 **Tried against it.** 3,000 random sets of three to five nodes, with forks and delays: more than half always had the shared block. Two near nodes that lag, beside a far one.
 A third node from 0 to 3 s late, with the others up to 225 ms away each way, never put the replica behind. At 260 ms three sound nodes do, since four round trips then take over 2 s, and at 240 ms a late one can tip it.
+
+A second reading played 36 liars for 150 s each, which invent heads 2 to 1,000 blocks ahead, and link them or hang. None had a block indexed. Each put the replica behind until it was distrusted, for 3 to 44 s, and never again.
+Two liars that use true blocks were never distrusted ([api-75](bug-api-75.md)). By reading, `indexEarly` indexes only a header that most nodes give, and takes no blocks back for a lower one. It was not run during a reorg.

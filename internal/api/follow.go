@@ -32,6 +32,8 @@ const (
 	// distrustFor is how long nobody waits for a node's blocks after two of them, no further apart than this, have turned out
 	// not to be on the ledger. One may just have been replaced by a reorg.
 	distrustFor = 10 * time.Minute
+	// maxClaims is how many of one node's blocks are watched at a time. If it were one, a true block would cover for false ones.
+	maxClaims = 256
 )
 
 // nodeClient is the RPC client for one ledger's nodes. Its Head answers from memory, and its members' make a request.
@@ -55,9 +57,9 @@ type indexedLedger struct {
 	// undecided is why the nodes have given no head to follow since then, or nil.
 	undecided atomic.Pointer[error]
 
-	claims  map[int]ethrpc.Header // by node, the oldest block that it gave ahead of the index
-	missed  map[int]time.Time     // by node, when such a block last turned out not to be on the ledger
-	refuted sync.Map              // by node, when that last happened within distrustFor of the time before
+	claims  map[int][]ethrpc.Header // by node, the blocks that it gave ahead of the index
+	missed  map[int]time.Time       // by node, when such a block last turned out not to be on the ledger
+	refuted sync.Map                // by node, when that last happened within distrustFor of the time before
 }
 
 // sighting is a moment at which the index had the nodes' newest block.
@@ -215,7 +217,7 @@ func (l *indexedLedger) elect(ctx context.Context, meanwhile func(*ethrpc.View))
 	return head, l.trusted(view).Block, nil
 }
 
-// checkClaims remembers a block that one node has ahead of the rest, and notes the nodes whose blocks the ledger has passed by.
+// checkClaims remembers the blocks that one node has ahead of the rest, and notes the nodes whose blocks the ledger has passed by.
 // Until then, a node that invents a block looks like the only one that is current.
 func (l *indexedLedger) checkClaims(view *ethrpc.View) {
 	history := l.store.History(l.side)
@@ -223,20 +225,32 @@ func (l *indexedLedger) checkClaims(view *ethrpc.View) {
 	if tip == nil {
 		return
 	}
-	for node, claim := range l.claims {
-		if tip.Number < claim.Number && tip.Time <= claim.Time {
-			continue
+	isOpen := func(claim ethrpc.Header) bool { return tip.Number < claim.Number && tip.Time <= claim.Time }
+	isMissed := func(claim ethrpc.Header) bool {
+		i := slices.IndexFunc(history, func(summary *index.Summary) bool { return summary.Number >= claim.Number })
+		if i < 0 {
+			return !isOpen(claim)
 		}
-		if summary := history.At(claim.Number); tip.Number < claim.Number || (summary != nil && summary.Hash != claim.Hash) {
+		if history[i].Number > claim.Number {
+			return history[i].Time < claim.Time
+		}
+		return history[i].Hash != claim.Hash || history[i].Time != claim.Time
+	}
+	for node, claims := range l.claims {
+		if slices.ContainsFunc(claims, isMissed) {
 			if last, ok := l.missed[node]; ok && l.now().Sub(last) < distrustFor {
 				l.refuted.Store(node, l.now())
 			}
-			l.missed[node] = l.now()
+			l.missed[node], claims = l.now(), nil // One reorg can replace them all.
 		}
-		delete(l.claims, node)
+		l.claims[node] = slices.DeleteFunc(claims, func(claim ethrpc.Header) bool { return !isOpen(claim) })
 	}
-	if _, isOpen := l.claims[view.Leader]; !isOpen && view.Block.Number > view.Shared().Block.Number {
-		l.claims[view.Leader] = view.Block
+	claims := l.claims[view.Leader]
+	isKnown := slices.ContainsFunc(claims, func(claim ethrpc.Header) bool {
+		return claim.Hash == view.Block.Hash && claim.Number == view.Block.Number && claim.Time == view.Block.Time
+	})
+	if !isKnown && len(claims) < maxClaims && view.Block.Number > view.Shared().Block.Number {
+		l.claims[view.Leader] = append(claims, view.Block)
 	}
 }
 

@@ -63,7 +63,7 @@ func newServer(config Config, deployment protocol.Deployment, store *index.Store
 	for _, side := range protocol.Sides {
 		s.ledgers[side] = &indexedLedger{
 			side: side, name: s.contracts.Name(side), nodes: ledgers[side], agreed: ethrpc.Majority(ledgers[side]), store: store,
-			claims: map[int]ethrpc.Header{}, missed: map[int]time.Time{},
+			claims: map[int][]ethrpc.Header{}, missed: map[int]time.Time{},
 			maxHeadAge: config.ledger(side).MaxHeadAge.Duration, changed: &s.changed, now: func() time.Time { return s.now() },
 			slowBy: func() time.Duration { return s.lead().AtLeast },
 		}
