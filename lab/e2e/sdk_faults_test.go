@@ -104,6 +104,7 @@ func TestTheSDKCopesWithNodesAndWallets(t *testing.T) {
 	w.playScenes(sdkScenes, []string{
 		"old refusal", "other old refusals", "never indexed", "never indexed on an idle ledger", "slow denial", "sped up", "idle ledger",
 		"never indexed beside a replica that is behind", "emptied transaction", "finality tag", "tag of another branch",
+		"payment of another branch",
 	})
 }
 

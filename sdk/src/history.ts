@@ -29,6 +29,7 @@ export type Payment = {
   lane: number
   tx: Hash
   block: bigint
+  blockHash: Hash
   logIndex: number
   endpoint: Address
 }
@@ -64,13 +65,13 @@ export async function sentIn({ node }: Ledger, endpoint: Address, sender: Addres
 export function paymentsIn(logs: Log<bigint, number, false>[], endpoint: Address, sender: Address): Payment[] {
   const payments: Payment[] = []
   for (const log of parseEventLogs({ abi: [queued], logs, args: { sender } })) {
-    const { address, args, transactionHash: tx, blockNumber: block, logIndex } = log
+    const { address, args, transactionHash: tx, blockNumber: block, blockHash, logIndex } = log
     if (!isAddressEqual(address, endpoint)) continue
     for (let start = 0; start < size(args.records); start += recordSize) {
       const field = (from: number, to: number) => slice(args.records, start + from, start + to)
       if (field(0, 1) === refundKind) continue // A refund names the deposit's recipient as its sender.
       const [recipient, amount, ref] = [getAddress(field(21, 41)), BigInt(field(41, 47)), field(52, recordSize)]
-      payments.push({ ref, recipient, amount, lane: args.lane, tx, block, logIndex, endpoint })
+      payments.push({ ref, recipient, amount, lane: args.lane, tx, block, blockHash, logIndex, endpoint })
     }
   }
   return payments

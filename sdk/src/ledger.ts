@@ -34,6 +34,9 @@ const witnessWait = 10
 const maxStaleTries = 5
 /** The contract of EIP-2935, which most chains have. It gives the hashes of the 8,191 blocks before the one that it is called at. */
 const historyContract = '0x0000F90827F1C53a10cb7A02335B175320002935'
+const recalledWithin = 8191n
+/** How many more headers than the deepest lane's confirmations are read, one by one, to check a payment. */
+const spareHeaders = 2000n
 
 /** Checks the node's chain ID before each action, because a browser wallet can switch chains at any time. */
 export async function checkChain(ledger: Ledger): Promise<void> {
@@ -148,16 +151,55 @@ export async function areFinal(ledger: Ledger, payments: readonly Payment[], hea
   return arePassed && (await areLinked(ledger, head, tagged))
 }
 
-/** Whether one block descends from the other. A tag can be of another branch than the head, after a reorg or behind a load balancer. */
-async function areLinked({ node }: Ledger, a: Head, b: Head): Promise<boolean> {
-  const [older, newer] = a.number < b.number ? [a, b] : [b, a]
-  if (older.number + 1n < newer.number) {
-    const asked = { to: historyContract, data: toHex(older.number, { size: 32 }), blockHash: newer.hash } as const
-    const { data } = await call(node, asked).catch(() => ({ data: undefined }))
-    if (data === older.hash) return true
+/**
+ * Throws unless some payments are on a head's branch. The rule is that of `link` in the Go package `client`.
+ *
+ * SECURITY: a load balancer can ask a node that is still on a replaced branch for logs. There the reference may have paid otherwise.
+ */
+export async function checkOnBranch(ledger: Ledger, payments: readonly Payment[], head: Head): Promise<void> {
+  const { node, name } = ledger
+  for (const [hash, number] of new Map(payments.map(({ blockHash, block }) => [blockHash, block]))) {
+    if (hash === head.hash || hash === head.parentHash || (await recall(ledger, head, number)) === hash) continue
+    const { confirmations, finalityTag } = await statusOf(ledger, head.hash)
+    const { current, previous, changedAt } = confirmations
+    const depth = BigInt(Math.max(...current, ...previous))
+    const isBounded = node.transport.type === 'webSocket' || (finalityTag === 0 && number > changedAt)
+    const top = isBounded && number + depth < head.number ? await getBlock(node, { blockNumber: number + depth }) : head
+    if (number > head.number || !(await areLinked(ledger, top, { number, hash }, depth + spareHeaders))) {
+      throw new Error(
+        `The node of ${name} shows a payment in block ${number} of another branch than its newest block's. Try again.`,
+      )
+    }
   }
-  let { hash } = newer
-  for (let number = newer.number; number > older.number; number--) hash = (await getBlock(node, { blockHash: hash })).parentHash
+}
+
+type Named = Pick<Head, 'number' | 'hash'>
+
+/** The hash of an earlier block, if the node has the state at a later one and that keeps it. */
+async function recall({ node }: Ledger, { hash: blockHash }: Named, number: bigint): Promise<Hash | undefined> {
+  const asked = { to: historyContract, data: toHex(number, { size: 32 }), blockHash } as const
+  const { data } = await call(node, asked).catch(() => ({ data: undefined }))
+  return data === zeroHash ? undefined : data
+}
+
+/** Whether one block descends from the other. A tag can be of another branch than the head, after a reorg or behind a load balancer. */
+async function areLinked(ledger: Ledger, a: Head, b: Named, mostHeaders?: bigint): Promise<boolean> {
+  const [older, newer] = a.number < b.number ? [a, b] : [b, a]
+  let { number, hash } = newer
+  if (number - older.number > recalledWithin && (await recall(ledger, a, a.number - 1n)) === a.parentHash) {
+    for (; number - older.number > recalledWithin; number -= recalledWithin) {
+      const earlier = await recall(ledger, { number, hash }, number - recalledWithin)
+      if (!earlier) break
+      hash = earlier
+    }
+  }
+  if (older.number + 1n < number && (await recall(ledger, { number, hash }, older.number)) === older.hash) return true
+  if (mostHeaders && number - older.number > mostHeaders) {
+    throw new Error(
+      `Block ${older.number} of ${ledger.name} is too old to check through this node. Use a WebSocket or an archive node.`,
+    )
+  }
+  for (; number > older.number; number--) hash = (await getBlock(ledger.node, { blockHash: hash })).parentHash
   return hash === older.hash
 }
 

@@ -7,7 +7,7 @@ import type { Ledger } from './client.ts'
 import { RefusedError, UnconfirmedError } from './errors.ts'
 import { referencesAbi, vaultAbi } from './generated/abi.ts'
 import { batchesOf, type History, inGroups, missingLog, type Payment, sentIn } from './history.ts'
-import { areFinal } from './ledger.ts'
+import { areFinal, checkOnBranch } from './ledger.ts'
 import { type Order, refOf } from './order.ts'
 import type { Attempts, Head, Progress } from './transact.ts'
 
@@ -63,6 +63,7 @@ export class PaymentLookup {
       this.history = history
       return 'undone'
     }
+    await checkOnBranch(this.source, [...this.#payments.values()], head)
     return this.#whole || (await areFinal(this.source, [...this.#payments.values()], head)) ? 'done' : 'contested'
   }
 

@@ -94,7 +94,7 @@ export type IdempotentCall = Abortable & {
 /** The call that has the effect, or an approval that must come before it. `spareGas` is added to its estimate. */
 export type Step = { to: Address; data: Hex; value: bigint; spareGas: bigint; isApproval?: boolean }
 
-export type Head = { hash: Hash; number: bigint; timestamp: bigint; baseFeePerGas: bigint | null }
+export type Head = { hash: Hash; parentHash: Hash; number: bigint; timestamp: bigint; baseFeePerGas: bigint | null }
 
 /** What has been sent for one call. */
 export type Attempts = {

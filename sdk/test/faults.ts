@@ -704,6 +704,24 @@ await play({
     await assert.rejects(authorize(forked, { account, order: second }), UnconfirmedError)
   },
 
+  // The logs come from a node on a replaced branch, where the same block paid the reference to the order's recipient.
+  async 'payment of another branch'() {
+    const [paid, removed] = [to, wallet(3).address].map((to) => deposit({ to, amount: '1', reference: 'mixed' })) as [
+      Order,
+      Order,
+    ]
+    await pay(trestle, { account, order: paid, final: true })
+    const [paidTo, removedTo] = [paid, removed].map((order) => order.to.slice(2).toLowerCase()) as [string, string]
+    const mixed = through(async (call, forward) => {
+      const result = await forward(call)
+      if (call.method !== 'eth_getLogs') return result
+      const replaced = (log: { data: Hex }) => ({ data: log.data.replace(paidTo, removedTo), blockHash: toHex(1, { size: 32 }) })
+      return (result as { data: Hex }[]).map((log) => ({ ...log, ...replaced(log) }))
+    })
+    await assert.rejects(send(mixed, { account, order: removed, signal: AbortSignal.timeout(3000) }), /another branch/)
+    assert.equal((await send(trestle, { account, order: paid })).repeat, true)
+  },
+
   async 'dropped proposal'() {
     await fundContract()
     const now = Date.now
