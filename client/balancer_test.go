@@ -1,9 +1,15 @@
 package client
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
+	"io"
 	"math/rand/v2"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -187,5 +193,155 @@ func TestAStoppedNodeBehindALoadBalancerDeniesNoDeposit(t *testing.T) {
 
 func TestAStoppedNodeDeniesNoDepositWhereBatchesAreSplit(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "rpc-40", "neither ledger has", denialBeside(t, func(url string) string { return evmtest.Split(t, url) }))
+	if err := denialBeside(t, func(url string) string { return evmtest.Split(t, url) }); errors.Is(err, ErrUnknown) || !errors.Is(err, ErrCannotTell) {
+		t.Errorf("it gives %v", err)
+	}
+}
+
+// withoutBatches starts a proxy that refuses batches.
+func withoutBatches(t *testing.T, target string) string {
+	proxy := httputil.NewSingleHostReverseProxy(must.Get(url.Parse(target)))
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		body, _ := io.ReadAll(r.Body)
+		if r.Body = io.NopCloser(bytes.NewReader(body)); bytes.HasPrefix(body, []byte("[")) {
+			_, _ = io.WriteString(w, `{"jsonrpc": "2.0", "id": null, "error": {"code": -32600, "message": "no batches"}}`)
+			return
+		}
+		proxy.ServeHTTP(w, r)
+	}))
+	t.Cleanup(server.Close)
+	return server.URL
+}
+
+func TestAStoppedNodeDeniesNoDepositWhereBatchesAreRefused(t *testing.T) {
+	t.Parallel()
+	if err := denialBeside(t, func(url string) string { return withoutBatches(t, url) }); errors.Is(err, ErrUnknown) || !errors.Is(err, ErrCannotTell) {
+		t.Errorf("it gives %v", err)
+	}
+}
+
+// Other deposits follow the one that is asked about. Only the requests that choose picks go to the node that stopped before it.
+func TestALoadBalancerNeitherDeniesADepositNorCallsItPending(t *testing.T) {
+	t.Parallel()
+	w := audittest.New(t, sender)
+	stopped := served(t, w.Ashgrove)
+	w.Send(protocol.Deposits, sender, creditor, protocol.Unit)
+	tx := w.Ashgrove.Tip().Logs[0].TxHash
+	w.Send(protocol.Deposits, sender, creditor, protocol.Unit)
+	w.Ashgrove.Pass(70)
+	current := served(t, w.Ashgrove)
+	for name, choose := range map[string]func(method string, turn int64) bool{
+		"receipts":       func(method string, _ int64) bool { return method == "eth_getTransactionReceipt" },
+		"all of them":    func(string, int64) bool { return true },
+		"the first five": func(_ string, turn int64) bool { return turn <= 5 },
+		"four in five":   func(_ string, turn int64) bool { return turn%5 != 0 },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			var turns atomic.Int64
+			c := dialed(t, w, evmtest.Split(t, evmtest.Balance(t, func(r evmtest.Request) string {
+				if strings.HasPrefix(r.Method, "eth_getTransaction") && choose(r.Method, turns.Add(1)) {
+					return stopped
+				}
+				return current
+			})))
+			if got, err := c.statusAt(t.Context(), must.Get(c.look(t.Context())), tx); errors.Is(err, ErrUnknown) || !errors.Is(err, ErrCannotTell) {
+				t.Errorf("it gives %+v: %v", got, err)
+			}
+		})
+	}
+}
+
+func TestADenialOverHTTPIsGivenAgainAndOnlyNearATransaction(t *testing.T) {
+	t.Parallel()
+	w := audittest.New(t, sender)
+	var node atomic.Pointer[string]
+	url := evmtest.Balance(t, func(evmtest.Request) string { return *node.Load() })
+	ask := func(c *Client) error {
+		node.Store(new(served(t, w.Ashgrove)))
+		_, err := c.statusAt(t.Context(), must.Get(c.look(t.Context())), common.Hash{7})
+		return err
+	}
+	c := dialed(t, w, url)
+	for range 3 {
+		if w.Ashgrove.Pass(500); !errors.Is(ask(c), ErrUnknown) {
+			t.Fatalf("at block %d it gives %v", w.Ashgrove.Tip().Number, ask(c))
+		}
+	}
+	if err := ask(dialed(t, w, url)); !errors.Is(err, ErrCannotTell) {
+		t.Errorf("a new client gives %v", err)
+	}
+}
+
+func TestALoadBalancerThatChoosesByTheHashDeniesNoDeposit(t *testing.T) {
+	t.Parallel()
+	w := audittest.New(t, sender)
+	stopped := served(t, w.Ashgrove)
+	w.Send(protocol.Deposits, sender, creditor, protocol.Unit)
+	tx := w.Ashgrove.Tip().Logs[0].TxHash
+	w.Send(protocol.Deposits, sender, creditor, protocol.Unit)
+	current := served(t, w.Ashgrove)
+	c := dialed(t, w, evmtest.Split(t, evmtest.Balance(t, func(r evmtest.Request) string {
+		if len(r.Params) > 0 && bytes.Contains(r.Params[0], []byte(tx.Hex())) {
+			return stopped
+		}
+		return current
+	})))
+	_, err := c.statusAt(t.Context(), must.Get(c.look(t.Context())), tx)
+	if errors.Is(err, ErrCannotTell) {
+		err = nil
+	}
+	knownbug.Expect(t, "rpc-45", "neither ledger has", err)
+}
+
+// While the tag stood still, a reorg replaced 30 blocks, of which the first had a release. It is now at the head again.
+func TestAReleaseOnALongReplacedBranchIsNotFinalBehindALoadBalancer(t *testing.T) {
+	t.Parallel()
+	w := audittest.NewTagged(t, sender)
+	w.Send(protocol.Payouts, sender, creditor, protocol.Unit)
+	w.Brindle.Finalized = w.Brindle.Tip().Number
+	w.Relay()
+	removed := *w.Ashgrove.Tip()
+	w.Ashgrove.Pass(29)
+	stopped, stoppedAt := served(t, w.Ashgrove), w.Ashgrove.Tip().Number
+	w.Ashgrove.Reorg(30, false)
+	w.Ashgrove.Pass(40)
+	w.Send(protocol.Payouts, sender, creditor, protocol.Unit)
+	w.Brindle.Finalized = w.Brindle.Tip().Number
+	w.Relay()
+	w.Ashgrove.Finalized = w.Ashgrove.Tip().Number
+	current := served(t, w.Ashgrove)
+	c := dialed(t, w, evmtest.Balance(t, func(r evmtest.Request) string {
+		for block := range stoppedAt + 1 {
+			if r.IsFor(block) || r.Method == "eth_getLogs" || r.Method == "eth_getTransactionReceipt" {
+				return stopped
+			}
+		}
+		return current
+	}))
+	if got, err := c.statusAt(t.Context(), must.Get(c.look(t.Context())), removed.Logs[0].TxHash); !hasReason(err, ethrpc.Moved) {
+		t.Errorf("it gives %+v: %v", got, err)
+	}
+}
+
+// A reorg puts another transaction with the same repair at the same height.
+func TestARemovedRepairIsNotNamedBehindALoadBalancer(t *testing.T) {
+	t.Parallel()
+	w := audittest.NewDeep(t, [3]uint32{2, 3, 4}, sender)
+	w.Send(protocol.Payouts, sender, creditor, protocol.Unit)
+	w.Brindle.Pass(4)
+	w.Must(w.Deliver(protocol.Payouts, protocol.Entry{Kind: protocol.Burn, Recipient: sender, Amount: 5}, w.Waiting(protocol.Payouts)[0]))
+	w.Repair()
+	stopped, removed := served(t, w.Ashgrove), *w.Ashgrove.Tip()
+	w.Ashgrove.Rebuild(removed.Txs)
+	w.Ashgrove.Pass(10)
+	current, id := served(t, w.Ashgrove), transfer.ID{Direction: protocol.Payouts, Number: 1}
+	c := dialed(t, w, current)
+	if got := must.Get(c.statusOfAt(t.Context(), must.Get(c.look(t.Context())), id)); got.Stage != transfer.Voided {
+		t.Fatalf("it is %s", got.Stage)
+	}
+	c = dialed(t, w, mixing(t, stopped, current, removed.Number))
+	if got, err := c.statusOfAt(t.Context(), must.Get(c.look(t.Context())), id); !hasReason(err, ethrpc.Moved) {
+		t.Errorf("it gives %+v: %v", got, err)
+	}
 }

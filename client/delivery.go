@@ -170,6 +170,9 @@ func (s *snapshot) strikesSince(ctx context.Context, creditor common.Address, fr
 		}
 		for epoch, block := of.inbox.Epoch, of.inbox.RepairedAt; epoch > 0 && block >= from; epoch-- {
 			r, err := of.repairOf(ctx, epoch-1)
+			if err == nil {
+				err = s.destination.link(ctx, r.block, r.blockHash, s.rule)
+			}
 			if err != nil {
 				return nil, err
 			}

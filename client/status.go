@@ -84,6 +84,11 @@ func (c *Client) statusAt(ctx context.Context, both views, tx common.Hash) ([]tr
 			lastErr = errors.Join(lastErr, err)
 		}
 	}
+	if lastErr == nil {
+		_, lastErr = ethrpc.Each(ctx, c.ashgrove.RPC, len(both), func(ctx context.Context, side int) (bool, error) {
+			return true, both[side].view.ConfirmAbsent(ctx, tx)
+		})
+	}
 	if lastErr != nil {
 		return nil, fmt.Errorf("cannot tell what became of %s: %w", tx, lastErr)
 	}
@@ -104,6 +109,8 @@ func (tr *tracer) statusOn(ctx context.Context, direction protocol.Direction, tx
 		waiting, err := source.view.HasTransaction(ctx, tx)
 		if err == nil && !waiting {
 			return nil, errNotHere
+		} else if err == nil {
+			err = source.view.ConfirmWaiting(ctx, tx)
 		}
 		return describeUnqueued(transfer.InMempool, direction, transfer.Tx{Hash: tx}), err
 	}

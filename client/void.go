@@ -23,9 +23,10 @@ const (
 // repair is a Repaired event.
 type repair struct {
 	bridge.Repair
-	tx    common.Hash
-	block uint64
-	index uint // of the log
+	tx        common.Hash
+	block     uint64
+	blockHash common.Hash
+	index     uint // of the log
 }
 
 // repairOf returns the repair that ended an epoch. Each names the block of the one before, so it costs a request for
@@ -42,7 +43,7 @@ func (s *snapshot) repairOf(ctx context.Context, epoch uint64) (repair, error) {
 		}
 		for _, log := range slices.Backward(logs) {
 			if found, err := bridge.ParseRepair(&log); err == nil && found.Epoch+uint64(len(s.repairs))+1 == s.inbox.Epoch {
-				s.repairs = append(s.repairs, repair{found, log.TxHash, block, log.Index})
+				s.repairs = append(s.repairs, repair{found, log.TxHash, block, log.BlockHash, log.Index})
 			}
 		}
 		if len(s.repairs) == known {
@@ -141,6 +142,9 @@ func (s *snapshot) voidedBy(ctx context.Context, id transfer.ID, block uint64) (
 		for _, word := range slices.Backward(r.Voids) {
 			if r.block > block || !isWord(word) {
 				continue
+			}
+			if err := s.destination.link(ctx, r.block, r.blockHash, s.rule); err != nil {
+				return transfer.Tx{}, err
 			}
 			if word.Bits.Bit(int(id.Number%marksPerWord)) == 0 {
 				return first, nil

@@ -24,4 +24,4 @@ Contract state alone cannot decide it: that has a lane's running hash and its la
 for each confirmation of the deepest lane, or for each block that the tag is behind. While a balancer sends a request to the stopped node, there is no answer.
 
 **Tried against it.** A proxy that chooses at random, 200 times. Links of either branch at seven ages, also with a history contract that keeps other hashes.
-One case is left, under a tag ([rpc-37](bug-rpc-37.md)). By reading, the block of a repair is not linked, so a node with another repair at the very same height could still be believed.
+It left a case under a tag ([rpc-37](bug-rpc-37.md)). A second reading found the same bug in the SDK ([rpc-46](bug-rpc-46.md)), and for the block of a repair ([rpc-47](bug-rpc-47.md)).

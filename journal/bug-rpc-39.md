@@ -15,3 +15,4 @@ The client's lookup said of a deposit with six confirmations that neither ledger
 **Cost.** One more round trip and two calls to each HTTP node, for each ledger that lacks the transaction. That includes the other ledger of any status by hash. If the batch meets a rate limit for 1 s, that node does not count.
 
 **Tried against it.** A proxy that splits batches gets past it ([rpc-40](bug-rpc-40.md)). It was not run against a hosted provider.
+A second reading ran it against stock geth, and a proxy that refuses batches. By reading, the batch's own errors are never shown, so they cannot quote an API key.

@@ -1,16 +1,23 @@
-Status: open
-Test: go test ./client -count 1 -run '^TestAStoppedNodeDeniesNoDepositWhereBatchesAreSplit$'
+Status: fixed
+Test: go test ./client -count 1 -run '^TestAStoppedNodeDeniesNoDepositWhereBatches|^TestALoadBalancerNeitherDenies'
 
-# Behind a load balancer that splits or refuses batches, a node that lags can deny a transaction
+# Behind a load balancer that splits or refuses batches, a node that lags could deny a transaction
 
-**How it shows.** It is what the fix of [rpc-39](bug-rpc-39.md) leaves. If each request for a transaction goes to a node that lacks it, and those for blocks go to a current one, the client says that neither ledger has it.
-With several URLs, more than half must do so or lie. By reading, a batch that fails in any way but a rate limit has the same effect.
-Also by reading, behind any balancer a transaction is called pending if only the request for its receipt goes to such a node. Neither pays anything twice, if an order is retried with its reference.
+**How it showed.** It is what the fix of [rpc-39](bug-rpc-39.md) left. If each request for a transaction went to a node that lacks it, and those for blocks to a current one, the client said that neither ledger has it.
+If only the request for its receipt did, the client called it pending.
 
 **Cause.** The reply "no such transaction" names no block, and nothing else in JSON-RPC ties it to one.
 
-**Why it is open.** A batch was tried, and cures only balancers that pass it on whole. The contracts' state has no transaction hashes, and logs cannot be filtered by one, so the only proof left is to read every block.
+**Fix.** If a ledger has an HTTP URL, the client and the API check before they give either answer.
 
-**Until then.** List the nodes themselves, or have the balancer drop a node that lags.
+- Before a denial, they ask each node for the transaction ten more times, shuffled with ten requests for transactions of the newest block that has any. A node that lags lacks those too.
+  The node counts only if it denies all of the former, and places all of the latter in that block. No batch is needed.
+- A transaction is pending if its sender's nonce, at the view's block by hash, has not passed it. If that does not show it, the same check decides.
 
-**Test.** That case, as an expected failure.
+**Test.** Proxies that split and refuse batches, and four ways of choosing the node. All failed without the fix. The API's use has no test of its own.
+
+**Cost.** A denial takes 20 more requests to each node, and one for each block back to the last transaction. If there is none within 1,024 blocks, it cannot tell, unless the same process has seen one.
+A pending transaction takes two more. Nothing changes where all URLs are WebSockets.
+
+**Tried against it.** Stock geth over HTTP, with a pending transaction and just after each block. A balancer that does not look at the hash passes the check by chance, at worst once in 184,756 times, and a status needs two lookups. One that does is [rpc-45](bug-rpc-45.md).
+The SDK, by reading, gives no answer that rests on such a denial: it goes by the contracts' state at a block's hash.

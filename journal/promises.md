@@ -295,7 +295,7 @@ a test of one case broke many such rows. **Open** names the bugs of [the README]
 | N5 | Blocks resume within 5 s of losing a validator. With two out, nothing is accepted | ledgers.md | the gap is longer, or a reply in the outage accepts one |  | Held | Held in every story. One costly transaction, which no story sends, has a test of its own ([ledgers-4](bug-ledgers-4.md), [ledgers-15](bug-ledgers-15.md)) |
 | N6 | A bad config, disk or peer makes a process exit or abstain, with its data intact | ledgers.md, signer.md | it panics, or the data is gone |  | Not checked | Held for a folder in use and a damaged record: `debts`. Not from outside: a full disk needs a file system of its own, and a bad peer the ledger's wire format. See the packages' tests |
 | N7 | One wrong clock stops no ledger and no signer. Published blocks and a signer's record outlast a loss of power | ledgers.md, signer.md | blocks or signatures stop, or something synced is gone |  |  | Not from outside: one machine has one clock, and SIGKILL keeps the page cache. See `lab/ledger` and `internal/signer` |
-| N8 | A replica or a command fails to answer only for a cause that its manual names. One node of three that is lost or lies is none | api.md, client.md, audit.md | there is a 503, a "cannot tell", or a wait of over an Ashgrove block and 6 s, with no such cause in the last 5 s |  |  | **Broken** at e7ea31b ([outside-6](bug-outside-6.md)). Broken again beside a hung node, and fixed ([outside-9](bug-outside-9.md)). Held in [the last runs](#the-last-runs), within X26. Judged in every story but `move`, with near nodes, and with 3 s more while one hangs. Fixed beside one late node ([outside-15](bug-outside-15.md)) |
+| N8 | A replica or a command fails to answer only for a cause that its manual names. One node of three that is lost or lies is none | api.md, client.md, audit.md | there is a 503, a "cannot tell", or a wait of over an Ashgrove block and 6 s, with no such cause in the last 5 s |  |  | **Broken** at e7ea31b ([outside-6](bug-outside-6.md)). Broken again beside a hung node, and fixed ([outside-9](bug-outside-9.md)). Held in [the last runs](#the-last-runs), within X26. Judged in every story but `move`, with near nodes, and with 3 s more while one hangs. Fixed beside one late node ([outside-15](bug-outside-15.md)), and beside one that lies with true blocks ([api-75](bug-api-75.md)) |
 | N9 | One node of three cannot omit, invent or alter anything in an answer | SECURITY, api.md, client.md, audit.md | a status, balance, quote or verdict follows the liar, or an order is called sent | X25 |  | **Broken** at e7ea31b ([rpc-5](bug-rpc-5.md)). Held since: `deceit` |
 | N10 | A transaction that a ledger refuses is never included, and one that a reorg dropped never returns | ledgers.md | it is in a block |  |  | Held for dropped ones in every story. The wallets offer a refused one again, so for those see `lab/ledger` |
 
@@ -358,9 +358,9 @@ a test of one case broke many such rows. **Open** names the bugs of [the README]
 | K1 | One reference pays once, whatever is killed or repeated | client.md, sdk.md | there are two debits under one reference | X16 | Held | Held: `outages`, `theft`, and the advice to retry in `partitions` |
 | K2 | Trying again is always safe | the web app | the same, by any route | X16 | **Broken** (A9) | Held for the command and the SDK: `changes`. Not from outside: no browser is run. See `lab/e2e` |
 | K3 | A batch is sent once, and a retry names its transaction | client.md, sdk.md | there are two debits, or a paid batch is called unsent |  | **Broken** (A10) | Held: `changes`. |
-| K4 | Exit code 0 with `--wait` means that the recipient has it, 2 that nothing was sent, and 1 "run it again". `--final` holds | client.md | the code differs from the ledgers |  | Held | Held: `outages`, and for equal payments in `partitions` and `relapse`. Fixed behind a load balancer that mixes branches ([rpc-36](bug-rpc-36.md)), but **open** for an old block after a very long reorg under a tag ([rpc-37](bug-rpc-37.md)) |
+| K4 | Exit code 0 with `--wait` means that the recipient has it, 2 that nothing was sent, and 1 "run it again". `--final` holds | client.md | the code differs from the ledgers |  | Held | Held: `outages`, and for equal payments in `partitions` and `relapse`. Fixed behind a load balancer that mixes branches ([rpc-36](bug-rpc-36.md)), also after a very long reorg under a tag ([rpc-37](bug-rpc-37.md)), and in the SDK ([rpc-46](bug-rpc-46.md)) |
 | K5 | A stage says where the money is, and a reason what it waits for | client.md | it was not so at any time during the call | X8 X17 X20 | **Broken** (F1) | Held in every story, in `flood` too after [outside-1](bug-outside-1.md). For `signing` and `ready` see K16. Fixed for a slow clock that the nodes share, while the signers are out of reach ([clients-24](bug-clients-24.md)), and for an idle ledger's nodes that are cut off ([clients-28](bug-clients-28.md)). Both now say that they cannot tell. **Broken** for a burn whose debt was struck by hand, and fixed ([outside-16](bug-outside-16.md)) |
-| K6 | "Has moved no money" is said only if it is true | client.md | it is said of a transfer that is in a block | X8 | **Broken** (F2) | Held in the stories without an incident, and through stale nodes in `partitions`. Fixed for a slow clock with nodes that lag by as much ([clients-24](bug-clients-24.md)), and for a transaction that sent nothing on a replaced branch ([clients-34](bug-clients-34.md)) |
+| K6 | "Has moved no money" is said only if it is true | client.md | it is said of a transfer that is in a block | X8 | **Broken** (F2) | Held in the stories without an incident, and through stale nodes in `partitions`. Fixed for a slow clock with nodes that lag by as much ([clients-24](bug-clients-24.md)), and for a transaction that sent nothing on a replaced branch ([clients-34](bug-clients-34.md)). Fixed behind most load balancers ([rpc-40](bug-rpc-40.md)), but **open** for one that chooses by the hash ([rpc-45](bug-rpc-45.md)) |
 | K7 | `balance` and quotes are of the newest blocks, and a refused order sends nothing | client.md | they differ from the ledgers | X8 X20 | **Broken** (F1) | Held: `partitions` and `deceit`, and `debts` for refusals. Fixed for the SDK beside a node that has just been cut off ([sdk-26](bug-sdk-26.md)). Fixed for the SDK with a slow clock, and on a ledger that idles ([clients-24](bug-clients-24.md), [clients-28](bug-clients-28.md)) |
 | K8 | A reference pays once across paths: single, batched and gasless, from Go or TypeScript, at the same time, and after a move | client.md, sdk.md, IReferences | there are two debits, or a client names another payment | X16 |  | Held: `changes`, `outages`. After a move: `move` |
 | K9 | A `voided` transfer says who got the money, and in which delivery | client.md | the token's events say otherwise | X3 |  | Held: `theft`. Only the outcome `paid` occurs |

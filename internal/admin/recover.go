@@ -168,7 +168,7 @@ func checkBackingFinal(ctx context.Context, snapshot *audit.Snapshot, backedAt *
 			return fmt.Errorf("read the backing since block %d, the last that is final: %w", final.Number, err)
 		}
 	}
-	if now, err := ethrpc.LinkedHeader(ctx, vault.RPC, backedAt.Number, ledger.Finality.Deepest()); err != nil || now.Hash != backedAt.Hash {
+	if now, err := ethrpc.LinkedHeader(ctx, vault.RPC, backedAt.Number, ledger.Head.Number); err != nil || now.Hash != backedAt.Hash {
 		*backedAt = ledger.Head
 	}
 	if backedAt.Number > final.Number {

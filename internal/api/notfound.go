@@ -267,7 +267,9 @@ func (s *server) askNodes(ctx context.Context, tx common.Hash, page TransferPage
 		indexed, summary := page.tips[side].Number, s.store.History(ledger.side).At(outcome.Block)
 		switch {
 		case errors.Is(err, ethrpc.ErrNotFound):
-			facts.Inclusion = transfer.InMempool
+			if facts.Inclusion = transfer.InMempool; page.views[side].ConfirmWaiting(ctx, tx) != nil {
+				return nil, errNodesDiffer(ledger.name)
+			}
 		case err != nil:
 			return nil, errNodesDiffer(ledger.name)
 		case outcome.Block > indexed || (summary != nil && summary.Hash != outcome.BlockHash) || s.indexedSince(ctx, tx):
@@ -278,6 +280,11 @@ func (s *server) askNodes(ctx context.Context, tx common.Hash, page TransferPage
 			facts.Inclusion, facts.Source = transfer.Reverted, failedAt(tx, outcome.Block, page.tips[side])
 		}
 		return &index.Transfer{Transfer: transfer.Describe(facts)}, nil
+	}
+	for side, ledger := range s.ledgers {
+		if page.views[side].ConfirmAbsent(ctx, tx) != nil {
+			return nil, errNodesDiffer(ledger.name)
+		}
 	}
 	return nil, huma.Error404NotFound(fmt.Sprintf("Neither ledger has transaction %s, in a block or waiting for one. "+
 		"Either the hash is wrong, or it was replaced or dropped and has moved no money.", tx))

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"math/big"
 	"slices"
 	"sync"
@@ -21,6 +22,8 @@ const (
 	maxTagAhead = 1024
 	// linkedWithin is how far back a view links every block that it reads by number.
 	linkedWithin = 256
+	// recalledWithin is how far back the contract of EIP-2935 reaches.
+	recalledWithin = 8191
 	// maxParents bounds what is remembered of one node. It is six days of blocks of 250 ms.
 	maxParents = 1 << 21
 )
@@ -55,17 +58,17 @@ func (v *View) linkTag(ctx context.Context, _ int, node Client, tagged Header) e
 		return nil
 	}
 	if tagged.Number+1 < v.Block.Number {
-		if hash, found := v.recall(ctx, node, tagged.Number); found && hash == tagged.Hash {
+		if hash, found := recall(ctx, node, v.Block, tagged.Number); found && hash == tagged.Hash {
 			return nil
 		}
 	}
 	return walksOf(node).toTag.link(ctx, node, tagged, v.Block, nil)
 }
 
-// recall reads a block's hash from the state at the view's block. EIP-2935's contract has those of the 8,191 blocks before, on most chains.
-func (v *View) recall(ctx context.Context, node Client, number uint64) (_ common.Hash, found bool) {
+// recall reads a block's hash from the state at a later block. Most chains have EIP-2935's contract for that.
+func recall(ctx context.Context, node Client, at Header, number uint64) (_ common.Hash, found bool) {
 	input := common.BigToHash(new(big.Int).SetUint64(number))
-	output, err := node.Call(ctx, ethereum.CallMsg{To: &params.HistoryStorageAddress, Data: input[:]}, v.Block.Hash)
+	output, err := node.Call(ctx, ethereum.CallMsg{To: &params.HistoryStorageAddress, Data: input[:]}, at.Hash)
 	hash := common.BytesToHash(output)
 	return hash, err == nil && len(output) == common.HashLength && hash != common.Hash{}
 }
@@ -75,8 +78,23 @@ func (v *View) recall(ctx context.Context, node Client, number uint64) (_ common
 //
 // SECURITY: a load balancer can send any request to a node that is still on a replaced branch. Link every block that is named
 // by a receipt or a log, before an answer rests on it.
-func (v *View) Link(ctx context.Context, number uint64, hash common.Hash, depth uint64) (err error) {
-	block := Header{Number: number, Hash: hash}
+func (v *View) Link(ctx context.Context, number uint64, hash common.Hash, depth uint64) error {
+	return v.link(ctx, Header{Number: number, Hash: hash}, func(Client) uint64 { return depth })
+}
+
+// LinkWholly is Link for a block that a reorg of any length may have replaced. Depth then holds only for a WebSocket, which
+// reaches one node. Of any other, an old block costs a header for each block since, unless the node keeps old states.
+func (v *View) LinkWholly(ctx context.Context, number uint64, hash common.Hash, depth uint64) error {
+	return v.link(ctx, Header{Number: number, Hash: hash}, func(node Client) uint64 {
+		if one, ok := node.(member); ok && one.nodes[0].subscribes() {
+			return depth
+		}
+		return math.MaxUint64
+	})
+}
+
+func (v *View) link(ctx context.Context, block Header, depthOf func(Client) uint64) (err error) {
+	number, hash := block.Number, block.Hash
 	moved := cannotTell(Moved, "block %d, as the nodes gave it, is not on the branch of block %d", number, v.Block.Number)
 	switch _, isLinked := v.linked.Load(block); {
 	case isLinked, number == 0, number == v.Block.Number && hash == v.Block.Hash, number+1 == v.Block.Number && hash == v.Block.Parent:
@@ -85,17 +103,17 @@ func (v *View) Link(ctx context.Context, number uint64, hash common.Hash, depth 
 		return moved
 	}
 	link := func(ctx context.Context, node Client) (none bool, err error) {
-		if recalled, found := v.recall(ctx, node, number); found && recalled == hash {
+		if recalled, found := recall(ctx, node, v.Block, number); found && recalled == hash {
 			return none, nil
-		} else if found { // A rollup may keep other hashes there.
-			if parent, _ := v.recall(ctx, node, v.Block.Number-1); parent == v.Block.Parent {
-				return none, moved
-			}
+		} else if found && v.isRecalledBy(ctx, node) {
+			return none, moved
 		}
 		top, walks := v.Block, walksOf(node)
-		if depth < top.Number-number {
+		if depth := depthOf(node); depth < top.Number-number {
 			top, err = node.HeaderByNumber(ctx, number+depth)
 			top.Number = number + depth
+		} else if top.Number-number > recalledWithin && v.isRecalledBy(ctx, node) {
+			top = leapBack(ctx, node, top, number)
 		}
 		if err == nil {
 			err = walks.toBlocks.link(ctx, node, block, top, walks.toTag.find)
@@ -114,6 +132,25 @@ func (v *View) Link(ctx context.Context, number uint64, hash common.Hash, depth 
 		v.linked.Store(block, true)
 	}
 	return err
+}
+
+// isRecalledBy reports whether recall gives the hashes of this ledger's blocks. A rollup may keep others there.
+func (v *View) isRecalledBy(ctx context.Context, node Client) bool {
+	parent, _ := recall(ctx, node, v.Block, v.Block.Number-1)
+	return parent == v.Block.Parent
+}
+
+// leapBack returns a block's ancestor at some height, or the nearest to it that the node has the states to recall.
+func leapBack(ctx context.Context, node Client, from Header, to uint64) Header {
+	for from.Number > to {
+		number := from.Number - min(from.Number-to, recalledWithin)
+		hash, found := recall(ctx, node, from, number)
+		if !found {
+			break
+		}
+		from = Header{Number: number, Hash: hash}
+	}
+	return from
 }
 
 // walks holds the headers that views have read from one source. A short link would prune those that lead to the tag, so they are apart.

@@ -17,7 +17,6 @@ import (
 	"trestle.example/trestle/internal/bridge/bridgetest"
 	"trestle.example/trestle/internal/ethrpc"
 	"trestle.example/trestle/internal/evmtest"
-	"trestle.example/trestle/internal/knownbug"
 )
 
 // blockOn returns a block of one of several branches that part after block 40.
@@ -232,17 +231,55 @@ func TestABlockIsLinkedAtABoundedCostWhateverItsAge(t *testing.T) {
 	}
 }
 
+// archive has the contract of EIP-2935 at every block of branch 0.
+type archive struct{ *mixer }
+
+func (a archive) Call(_ context.Context, call ethereum.CallMsg, at common.Hash) ([]byte, error) {
+	number, height := new(big.Int).SetBytes(call.Data).Uint64(), uint64(at[1])+uint64(at[2])<<8
+	if a.requests.Add(1); at != blockOn(0, height).Hash || number >= height || height-number > 8191 {
+		return nil, errors.New("execution reverted")
+	}
+	return blockOn(0, number).Hash.Bytes(), nil
+}
+
+// pruned keeps only the state of its head.
+type pruned struct{ recalling }
+
+func (p pruned) Call(ctx context.Context, call ethereum.CallMsg, at common.Hash) ([]byte, error) {
+	if at != blockOn(0, p.head).Hash {
+		return nil, errors.New("missing trie node")
+	}
+	return p.recalling.Call(ctx, call, at)
+}
+
 // While the tag stood still, a reorg replaced 160 blocks. It is now 64 behind the head again.
 func TestABlockOfALongReplacedBranchIsNotLinked(t *testing.T) {
 	t.Parallel()
-	if _, err := linkBesideStopped(t, 8000, 200, 1, 0); err == nil {
-		t.Fatal("it is linked within the reach of EIP-2935")
+	for _, head := range []uint64{300, 8000, 8236, 8237, 9000, 20_000} {
+		node := &mixer{head: head, tamper: func(h *ethrpc.Header) error {
+			if h.Number <= 200 {
+				*h = blockOn(1, h.Number)
+			}
+			return nil
+		}}
+		for name, c := range map[string]struct {
+			ethrpc.Client
+			most uint64
+		}{
+			"with old states":   {archive{node}, 6},
+			"without":           {pruned{recalling{node, 0}}, head - min(head, 8191) + 5000},
+			"with other hashes": {pruned{recalling{node, 2}}, head + 5000},
+			"without EIP-2935":  {node, head + 5000},
+		} {
+			for branch := range byte(2) {
+				node.requests.Store(0)
+				err := ethrpc.Unchecked(c.Client, blockOn(0, head)).LinkWholly(t.Context(), 45, blockOn(branch, 45).Hash, 64)
+				if requests := uint64(node.requests.Load()); (branch == 0) != (err == nil) || (branch == 1) != errors.Is(err, ethrpc.ErrCannotTell) || requests > c.most {
+					t.Errorf("%s, at block %d, a block of branch %d took %d requests: %v", name, head, branch, requests, err)
+				}
+			}
+		}
 	}
-	var found error
-	if _, err := linkBesideStopped(t, 9000, 200, 1, 0); err == nil {
-		found = errors.New("a block that a reorg has replaced is linked")
-	}
-	knownbug.Expect(t, "rpc-37", "has replaced", found)
 }
 
 // A node behind the balancer stopped long ago, and answers every second request for the tag.

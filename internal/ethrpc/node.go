@@ -61,7 +61,9 @@ type node struct {
 	aside      *node
 	asideUntil time.Time
 
-	walks walks // for views
+	// These are for views.
+	walks      walks
+	lastListed atomic.Pointer[newestListed]
 }
 
 func newNode(address string, chainID uint64) *node {

@@ -10,6 +10,7 @@ import (
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -156,15 +157,15 @@ func (n *Node) answer(ctx context.Context, ledger ethrpc.Client, r Request) (any
 		head, err := ledger.Head(ctx)
 		return hexutil.Uint64(head.Number), err
 	case "eth_getBlockByHash":
-		return onWire(ledger.HeaderByHash(ctx, param[common.Hash](r, 0)))
+		return n.onWire(ledger.HeaderByHash(ctx, param[common.Hash](r, 0)))
 	case "eth_getBlockByNumber":
 		switch name := param[string](r, 0); {
 		case name == "latest":
-			return onWire(ledger.Head(ctx))
+			return n.onWire(ledger.Head(ctx))
 		case !strings.HasPrefix(name, "0x"):
-			return onWire(ledger.HeaderByTag(ctx, name))
+			return n.onWire(ledger.HeaderByTag(ctx, name))
 		}
-		return onWire(ledger.HeaderByNumber(ctx, uint64(param[hexutil.Uint64](r, 0))))
+		return n.onWire(ledger.HeaderByNumber(ctx, uint64(param[hexutil.Uint64](r, 0))))
 	case "eth_call":
 		output, err := ledger.Call(ctx, call, at)
 		return hexutil.Bytes(output), err
@@ -200,9 +201,17 @@ func (n *Node) answer(ctx context.Context, ledger ethrpc.Client, r Request) (any
 	return nil, errors.New("the method does not exist")
 }
 
-func onWire(header ethrpc.Header, err error) (any, error) {
+// onWire lists a block's transactions that have logged something.
+func (n *Node) onWire(header ethrpc.Header, err error) (any, error) {
+	transactions := []common.Hash{}
+	if blocks := n.view(); header.Number < uint64(len(blocks)) && blocks[header.Number].Hash == header.Hash {
+		for _, log := range blocks[header.Number].Logs {
+			transactions = append(transactions, log.TxHash)
+		}
+	}
 	return map[string]any{
-		"number": hexutil.Uint64(header.Number), "hash": header.Hash, "parentHash": header.Parent,
+		"transactions": slices.Compact(transactions),
+		"number":       hexutil.Uint64(header.Number), "hash": header.Hash, "parentHash": header.Parent,
 		"timestamp": hexutil.Uint64(header.Time), "baseFeePerGas": (*hexutil.Big)(header.BaseFee),
 	}, err
 }
