@@ -26,12 +26,10 @@ equal, and a few near an unbacked delivery to explain it. The value of a span is
 of [repair](repair.md) are unchanged.
 
 ## Which incidents are matched again
-The default audit matches everything after the last repair but one, and takes older incidents as their repairs left them.
-So each repair is checked until another has been planned with it in view. A repair is trusted only if it still agrees with
-the source, and if no later repair made one of its entries due again: without that second rule, the transfer that a
-correction brings back looks like a repeat. `--full` trusts none, and nor does a plan ([recovery-72](bug-recovery-72.md)). The random histories compare the two at every incident.
+All of them. At first the default audit took a repair on trust once another had followed it, and the measurements below are of that version. But both may have been made by hand
+([recovery-72](bug-recovery-72.md), [recovery-74](bug-recovery-74.md)).
 
-Checking the last repair for ever has a trap. A `LaneReader` searches back from the present, so the same incident took 98
+Checking a repair for ever has a trap. A `LaneReader` searches back from the present, so the same incident took 98
 requests after 100,000 more blocks, and 146 after 200,000. The audit now finds the block from the time of the lane's last
 delivery before the repair, and takes 38 requests at both ages.
 

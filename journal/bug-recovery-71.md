@@ -19,6 +19,11 @@ part payments, for one to three creditors. Nobody may end short, or with more th
 **Cost.** The creditor must collect a restored debt, where a payout that was delivered again was paid unasked. If a voided refund is all that is left of a deposit after a too-deep reorg, its debt is restored, where the deposit
 used to be delivered again. A payout that was repeated and paid costs the audit a call, and a search of the creditor's logs if it has a debt. Tests that expected the other way were changed ([changed-checks](changed-checks.md)).
 
-**Tried against it.** By its author only. 1,200 of those histories, and 700 with forgeries, reorgs past repairs and debts changed by hand, in which the creditor must not end short and each plan must leave
+**Tried against it.** By its author: 1,200 of those histories, and 700 with forgeries, reorgs past repairs and debts changed by hand, in which the creditor must not end short and each plan must leave
 both audits sound. About 400 and 330 were played again after the last change. No history checks an upper limit on the money after a forgery or a reorg together with calls by hand, and none has a move.
 They found [recovery-72](bug-recovery-72.md). Three versions kept the second way for voided refunds alone. Each left a few of those histories unsound after a plan, so it was dropped.
+
+A second reading found [recovery-75](bug-recovery-75.md). It then played 1,400 histories of calls made by hand with forgeries, reorgs past repairs, part payments and a token that limits transfers, 500 of them with refunds
+(`TestPlansPayExactlyAfterCallsByHandForgeriesAndReorgs`), and 150 with two moves and inherited debts. In half of them nothing is paid before the last plan, and each creditor ended exactly. In the others none ended short, but the
+upper limit is loose. Amounts are unique under reorgs. In 60 histories each of voids, plans and payments, the client and the index ended with every burn `released`.
+By reading, a true burn stays `voided`, with the outcome `unknown`, if its voided sum is made good by a forged debt, a repeat or a part payment, and not by a restoration.

@@ -12,6 +12,6 @@ copy of a payout owed. Only `audit --full` said so.
 
 **Test.** A true debt that stayed voided without the fix. Seeds 784 and 1064 of `TestPlansPayExactlyAfterAnyCallsMadeByHand` are those two histories.
 
-**Cost.** Those commands read the logs of every past incident. The default audit is as cheap as before, and still misses such a mistake until a plan has corrected it.
+**Cost.** Those commands read the logs of every past incident. The default audit still missed such a mistake ([recovery-74](bug-recovery-74.md)).
 
-**Tried against it.** By its author only, with the histories of recovery-71.
+**Tried against it.** The histories of recovery-71. A second reading found [recovery-74](bug-recovery-74.md), [-76](bug-recovery-76.md), [-77](bug-recovery-77.md) and [-78](bug-recovery-78.md).

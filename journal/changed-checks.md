@@ -117,9 +117,9 @@
 | The coordinator's traffic model: a crowd, the gas of a payout, gas in receipts, and a stranger's use of the Minter's slot | coordinator-50 to -54 | As strict, by reading: the crowd is off and a payout costs 40,000 gas unless a test says otherwise, and the two helpers keep their cases and limits. Losing the slot to a stranger is stricter. One gap: a receipt charges for every entry carried, so none shows the low gas of a batch that a rival has partly done |
 | `TestAStandbyStepsInPromptlyAfterFullBlocks` | It is an expected failure again, since its fix is undone ([coordinator-60](bug-coordinator-60.md)) | As strict, by a second reading: the same case and limit |
 | `TestTheTipOfDistantTwinsStaysLevelInBlocksThatAreFarTooSmall` | Its case came to pass with coordinator-60 | That case must now pass, with the same limit. Smaller blocks are the expected failure of coordinator-54. A second reading agrees |
-| `TestAPlanRestoresATrueDebtThatWasVoided`, `TestATrueDebtFromBeforeEarlierRepairsIsRestored` and `TestABlockFullOfOneCreditorsDebtsDoesNotPreventARepair` | A plan restores a voided sum, and no longer delivers it again ([recovery-71](bug-recovery-71.md)). The first two collect the debt before the same check, and the third expects the restoration | Awaits a second reading |
-| `TestAVoidedDebtSettlesNothing`, and the voided debt of `TestAMissingLogChangesNeitherTheVerdictNorThePlan` | The deposit ends with its restored refund, and no longer with a second mint (recovery-71). The first checks both parties' balances | Awaits a second reading |
-| The tests of recovery-62, -66, -70 (another creditor) and -71, and `TestAnExcessThatWasVoidedAgainIsNotStillOwed` | No plan repeats a payout now, so `repeatByHand` makes that call. The sums that they expect are the same | Awaits a second reading |
+| `TestAPlanRestoresATrueDebtThatWasVoided`, `TestATrueDebtFromBeforeEarlierRepairsIsRestored` and `TestABlockFullOfOneCreditorsDebtsDoesNotPreventARepair` | A plan restores a voided sum, and no longer delivers it again ([recovery-71](bug-recovery-71.md)). The first two collect the debt before the same check, and the third expects the restoration | As strict, by a second reading: the creditor must end with the same exact balance, `finish` is unchanged, and the third now also checks the creditor and the sum |
+| `TestAVoidedDebtSettlesNothing`, and the voided debt of `TestAMissingLogChangesNeitherTheVerdictNorThePlan` | The deposit ends with its restored refund, and no longer with a second mint (recovery-71). The first checks both parties' balances | Right, by a second reading, and as strict: M1 allows one mint or one refund, and both balances are exact, so neither, or both, fails. The outcome is worse for the user: the recipient gets nothing, the sender waits for a debt, and the client calls the deposit `voided` with the outcome `unknown`. Every log is still hidden in turn |
+| The tests of recovery-62, -66, -70 (another creditor) and -71, and `TestAnExcessThatWasVoidedAgainIsNotStillOwed` | No plan repeats a payout now, so `repeatByHand` makes that call. The sums that they expect are the same | As strict for the money, by a second reading: each expects the same exact sums, and recovery-71 must now pass. They are other histories, since the old ones need a plan that repeats a payout |
 | The tests of recovery-64, -65, -67 and -70 | Their commits only added tests | No line of an existing test was removed |
 | The simulation's check for a gap in the nonces | It accepts a lower nonce that was lost in the same group, and the cancellation of what is already behind the gap (coordinator-70) | Weaker in those two cases, and right: no sender can know of the first, and the second carries no batch. A repeat is outside the group, so any batch behind a known gap still fails. The four planted bugs are found. The old seed is kept |
 | The simulation's check for a stall | It leaves out the seconds in which the simulation keeps a needed signer from a new epoch (signer-71) | Weaker by at most 10 s after a repair, and right, by reading: the allowance ends when `Settle` starts, even if that fails or hangs, and it does not reset the count. The staged test's limit is 26 s and not 30. Both planted bugs are found |
@@ -127,3 +127,4 @@
 | The expected failure of announcements at a base fee that swings, and the invariants' `contest` | The first now passes (contracts-24) | Stricter, by reading: the same fees, length and load, and a limit of 20 s. `contest` makes the same draws. The test of coordinator-33 is unchanged, and its new twin has a batch that waits |
 | `TestOneLateNodeLeavesAReplicaCurrentWhileBlocksAreUneven` | It came to pass (outside-15) | As strict, by a second reading: the same six cases, each of which must now pass |
 | The fake node `branchNode` | It gives an empty call and `Parallel` (rpc-36) | As strict, by a second reading: no case or expectation changed |
+| `TestScaleEarlierIncidentsCostAFewRequestsEach` | Looser: 12 requests for each earlier incident, where it allowed 8, and it wants every incident listed. It demanded that older incidents go unread, which was [recovery-74](bug-recovery-74.md). The workload and the limit of a minute are the same | Awaits a second reading |

@@ -49,7 +49,7 @@ These are commands, so a row is a whole run. [audit-at-any-age](audit-at-any-age
 | An honest bridge | About 25 | One chunk for each lane with entries in flight | Constant | A lookup adds a round for every 32,000 busy blocks that the cursor is behind |
 | After a divergence, and a repair's plan | One for every 4,096 deliveries since, and about ten more | 5 MB a reply at worst | The deliveries since the divergence | The incident |
 | The same, with an invented delivery | One more for every 4,096 entries waiting in that lane | The same | The same | That lane's backlog, which is read and not kept |
-| After earlier repairs | Those of the last incident, and two for each repair and each resume | A plan for each repair call, 55 KB at most | The plans | The number of repairs, and not the time since |
+| After earlier repairs | Those of every incident, and two for each repair and each resume | A plan for each repair call, 55 KB at most | The plans, and the deliveries of each incident | The number of repairs, and not the time since |
 | `--full` | One for every page of a lane or of the token's logs | 5 MB a reply for the bridge's logs | One page of each lane | It saves its place every 5 s |
 
 ## Admin, endorse, deploy and doctor

@@ -92,7 +92,7 @@ func (b Bridge) Freshness() audit.Freshness {
 }
 
 func (b Bridge) audit(ctx context.Context) (*audit.Snapshot, error) {
-	snapshot, err := audit.ReadAllIncidents(ctx, b.ForAudit(), b.Freshness())
+	snapshot, err := audit.ReadNewest(ctx, b.ForAudit(), b.Freshness())
 	if errors.Is(err, audit.ErrUnsettled) {
 		err = fmt.Errorf("%w: %w", ErrTooEarly, err)
 	}

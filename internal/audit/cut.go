@@ -29,7 +29,7 @@ var ErrUnsettled = errors.New("an inbox disagrees with entries that are not fina
 //
 // SECURITY: a node that lags during a reorg shows as many entries as the inbox has consumed, but in another order. So only
 // an entry that is final on that node can accuse anyone.
-func readNewest(ctx context.Context, contracts Contracts, fresh Freshness, full *Replay, allIncidents bool) (*Snapshot, error) {
+func readNewest(ctx context.Context, contracts Contracts, fresh Freshness, full *Replay) (*Snapshot, error) {
 	for side, end := range contracts {
 		// SECURITY: if a node is ahead of the rest, either it lies or they are cut off. Their next block shows which.
 		if group, ok := end.RPC.(ethrpc.Group); ok && len(group.Members()) > 1 && !ethrpc.QuestionOf(ctx).IsAwaited && !fresh[side].MayIdle() {
@@ -42,7 +42,7 @@ func readNewest(ctx context.Context, contracts Contracts, fresh Freshness, full 
 	}
 	for deadline := time.Now().Add(catchUpWithin); ; {
 		began := time.Now()
-		s, err := read(ctx, contracts, full, allIncidents, func() (*Snapshot, error) { return chooseCut(ctx, contracts, fresh) })
+		s, err := read(ctx, contracts, full, func() (*Snapshot, error) { return chooseCut(ctx, contracts, fresh) })
 		if err == nil {
 			return s, nil
 		}
@@ -175,7 +175,7 @@ func (s *Snapshot) ConfirmFaults(ctx context.Context, fresh Freshness) error {
 	if s.isNewest || !slices.ContainsFunc(s.deployments(), func(d *Snapshot) bool { return !d.Reconciliation.InOrder() }) {
 		return nil
 	}
-	present, err := readNewest(ctx, s.nodes, fresh, nil, false)
+	present, err := readNewest(ctx, s.nodes, fresh, nil)
 	if err != nil {
 		return err
 	}

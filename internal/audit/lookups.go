@@ -274,8 +274,22 @@ func blockSoonAfter(ctx context.Context, end bridge.Bridge, head ethrpc.Header, 
 // debtLogs implements history.DebtLogs.
 type debtLogs struct {
 	*lookups
-	vault    bridge.Bridge
-	snapshot *Snapshot
+	vault        bridge.Bridge
+	snapshot     *Snapshot
+	records      map[[2]common.Address]bridge.Creditor // by Vault and creditor
+	paymentCount func() (*big.Int, error)              // It asks once.
+}
+
+// recordIn returns a creditor's record in this Vault or its predecessor, at the audited block.
+func (d debtLogs) recordIn(address, creditor common.Address) bridge.Creditor {
+	key, vault := [2]common.Address{address, creditor}, d.vault
+	if _, isRead := d.records[key]; !isRead && d.err == nil {
+		vault.Bridge = address
+		record, err := vault.Creditor(d.ctx, d.snapshot.Ledgers[protocol.Ashgrove].Head.Hash, creditor)
+		d.ok(protocol.Ashgrove, err)
+		d.records[key] = record
+	}
+	return d.records[key]
 }
 
 // Payments reads a block in pages if it must, since anyone can have more debts paid in it than one reply holds.
@@ -284,13 +298,16 @@ func (d debtLogs) Payments(from, to uint64) iter.Seq[history.DebtChange] {
 }
 
 func (d debtLogs) paidIn(block uint64) ([]types.Log, error) {
-	return d.vault.PaymentsIn(d.ctx, d.snapshot.Ledgers[protocol.Ashgrove].Head.Hash, block)
+	count, err := d.paymentCount()
+	if err != nil {
+		return nil, err
+	}
+	return d.vault.PaymentsUpTo(d.ctx, count.Uint64(), block)
 }
 
 func (d debtLogs) Owed(creditor common.Address) protocol.Amount {
-	record, err := d.vault.Creditor(d.ctx, d.snapshot.Ledgers[protocol.Ashgrove].Head.Hash, creditor)
-	d.ok(protocol.Ashgrove, err)
-	return record.Owed
+	d.inherited(creditor)
+	return d.recordIn(d.vault.Bridge, creditor).Owed
 }
 
 // InheritedForgery reconciles the predecessor, since only its history shows which of its debts were true.
@@ -314,16 +331,15 @@ func (d debtLogs) InheritedForgery(creditor common.Address) protocol.Amount {
 }
 
 func (d debtLogs) inherited(creditor common.Address) (record bridge.Creditor) {
-	if ledger, predecessor := d.snapshot.Ledgers[protocol.Ashgrove], d.vault; ledger.predecessor != (common.Address{}) {
-		var err error
-		predecessor.Bridge = ledger.predecessor
-		record, err = predecessor.Creditor(d.ctx, ledger.Head.Hash, creditor)
-		d.ok(protocol.Ashgrove, err)
+	if predecessor := d.snapshot.Ledgers[protocol.Ashgrove].predecessor; predecessor != (common.Address{}) {
+		record = d.recordIn(predecessor, creditor)
 	}
 	return record
 }
 
 func (d debtLogs) Before(creditor common.Address, block uint64) iter.Seq[history.DebtChange] {
+	_, err := d.paymentCount() // The state may be gone after the search.
+	d.ok(protocol.Ashgrove, err)
 	d.confirm(creditor, block)
 	return d.backward(creditor, block)
 }
@@ -333,9 +349,8 @@ func (d debtLogs) Before(creditor common.Address, block uint64) iter.Seq[history
 // SECURITY: no hash covers these logs. Without a Parked, a plan would take a payout whose debt was voided for carried out.
 func (d debtLogs) confirm(creditor common.Address, block uint64) {
 	ledger, repairs := d.snapshot.Ledgers[protocol.Ashgrove], d.snapshot.Payouts.Repairs
-	record, err := d.vault.Creditor(d.ctx, ledger.Head.Hash, creditor)
-	inherited := d.inherited(creditor)
-	if !d.ok(protocol.Ashgrove, err) {
+	record, inherited := d.recordIn(d.vault.Bridge, creditor), d.inherited(creditor)
+	if d.err != nil {
 		return
 	}
 	owed, payments, paidAt := int64(record.Owed), record.Payments, record.PaidAt // paidAt is of the latest payment not yet seen

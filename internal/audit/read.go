@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"math/big"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -73,29 +74,22 @@ func (l *LedgerState) inService() bool {
 	return l.Status.InPhase() == bridge.Open || l.Status.InPhase() == bridge.Closed
 }
 
-// Read audits the state at two blocks, and the last incident that had been repaired by then.
+// Read audits the state at two blocks, and every incident that had been repaired by then.
 func Read(ctx context.Context, contracts Contracts, upTo Heights) (*Snapshot, error) {
-	return read(ctx, contracts, nil, false, func() (*Snapshot, error) { return readNamed(ctx, contracts, upTo) })
+	return read(ctx, contracts, nil, func() (*Snapshot, error) { return readNamed(ctx, contracts, upTo) })
 }
 
 // ReadNewest is Read for the present. Its error matches ethrpc.ErrCannotTell if the nodes are not shown to be current.
 func ReadNewest(ctx context.Context, contracts Contracts, fresh Freshness) (*Snapshot, error) {
-	return readNewest(ctx, contracts, fresh, nil, false)
+	return readNewest(ctx, contracts, fresh, nil)
 }
 
-// ReadAllIncidents is ReadNewest, but takes no past repair on trust.
-//
-// SECURITY: Read takes a repair for right once another has followed it, but both may have been made by hand.
-func ReadAllIncidents(ctx context.Context, contracts Contracts, fresh Freshness) (*Snapshot, error) {
-	return readNewest(ctx, contracts, fresh, nil, true)
-}
-
-func read(ctx context.Context, contracts Contracts, full *Replay, allIncidents bool, cut func() (*Snapshot, error)) (s *Snapshot, err error) {
+func read(ctx context.Context, contracts Contracts, full *Replay, cut func() (*Snapshot, error)) (s *Snapshot, err error) {
 	const attempts = 5
 	for range attempts {
 		began := time.Now()
 		if s, err = cut(); err == nil {
-			err = s.examine(ctx, full, allIncidents)
+			err = s.examine(ctx, full)
 		}
 		// Logs are requested by block number, so without a view they belong to the heads' chains only if those are still canonical.
 		if err != nil || !s.isNewest {
@@ -134,7 +128,7 @@ func (s *Snapshot) checkCanonical(ctx context.Context, contracts Contracts) erro
 	return nil
 }
 
-func (s *Snapshot) examine(ctx context.Context, full *Replay, allIncidents bool) error {
+func (s *Snapshot) examine(ctx context.Context, full *Replay) error {
 	// The state comes first, because a node that is not an archive node may prune it while the logs are being read.
 	l := &lookups{ctx: ctx}
 	vault, minter := s.contracts[protocol.Ashgrove], s.contracts[protocol.Brindle]
@@ -151,7 +145,7 @@ func (s *Snapshot) examine(ctx context.Context, full *Replay, allIncidents bool)
 	}
 
 	for _, related := range s.Related {
-		related.reconcile(l, false)
+		related.reconcile(l)
 		if l.err == nil {
 			s.Elsewhere += related.Reconciliation.Minter.InFlight() + related.Reconciliation.Vault.InFlight()
 		}
@@ -161,7 +155,7 @@ func (s *Snapshot) examine(ctx context.Context, full *Replay, allIncidents bool)
 			}
 		}
 	}
-	s.reconcile(l, allIncidents)
+	s.reconcile(l)
 	for _, deployment := range s.deployments() {
 		if l.err == nil && s.isNewest {
 			unsettled := deployment.checkSettled()
@@ -252,7 +246,7 @@ func (s *Snapshot) amount(l *lookups, side protocol.Side, contract common.Addres
 	return protocol.Amount(value.Uint64())
 }
 
-func (s *Snapshot) reconcile(l *lookups, allIncidents bool) {
+func (s *Snapshot) reconcile(l *lookups) {
 	deployment := protocol.Deployment{Ashgrove: s.contracts[protocol.Ashgrove].End, Brindle: s.contracts[protocol.Brindle].End}
 	for _, direction := range protocol.Directions {
 		source, destination, channel := direction.Source(), direction.Destination(), s.Channel(direction)
@@ -270,9 +264,13 @@ func (s *Snapshot) reconcile(l *lookups, allIncidents bool) {
 			}
 		}
 	}
-	s.Debts = debtLogs{l, s.contracts[protocol.Ashgrove], s}
-	s.Reconciliation = history.Reconcile(&s.History, s.Ledgers[protocol.Ashgrove].Head.Number, allIncidents)
-	s.confirmDebts(l)
+	debts := debtLogs{lookups: l, vault: s.contracts[protocol.Ashgrove], snapshot: s, records: map[[2]common.Address]bridge.Creditor{}}
+	debts.paymentCount = sync.OnceValues(func() (*big.Int, error) {
+		return debts.vault.DebtPayments(l.ctx, s.Ledgers[protocol.Ashgrove].Head.Hash)
+	})
+	s.Debts = debts
+	s.Reconciliation = history.Reconcile(&s.History, s.Ledgers[protocol.Ashgrove].Head.Number)
+	s.confirmDebts(debts)
 }
 
 // readPredecessor reconciles the deployment that the Vault took over from, at the same blocks.
@@ -280,18 +278,19 @@ func (s *Snapshot) readPredecessor(l *lookups) *Snapshot {
 	if s.earlier == nil {
 		s.earlier = s.relative(l, protocol.Ashgrove, s.Ledgers[protocol.Ashgrove].predecessor)
 		if s.earlier.readStatus(l); l.err == nil {
-			s.earlier.reconcile(l, true)
+			s.earlier.reconcile(l)
 		}
 	}
 	return s.earlier
 }
 
 // confirmDebts catches a node that left out the payment of a forged debt, which would make a repair void a later and true one.
-func (s *Snapshot) confirmDebts(l *lookups) {
+func (s *Snapshot) confirmDebts(l debtLogs) {
 	vault := s.contracts[protocol.Ashgrove]
 	for _, debt := range s.Reconciliation.ForgedDebts {
 		since := s.Reconciliation.ForgedSince[debt.Creditor]
-		creditor, err := vault.Creditor(l.ctx, s.Ledgers[protocol.Ashgrove].Head.Hash, debt.Creditor)
+		creditor := l.recordIn(vault.Bridge, debt.Creditor)
+		err := l.err
 		for part := 0; part < since.Parts && err == nil; part++ {
 			var log types.Log
 			log, err = vault.LastPayment(l.ctx, creditor)

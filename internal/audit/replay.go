@@ -69,13 +69,13 @@ type Replayed struct {
 // Read audits the bridge as the function Read does, and then replays it.
 func (r *Replay) Read(ctx context.Context, contracts Contracts, upTo Heights) (*Snapshot, error) {
 	return r.withFile(func() (*Snapshot, error) {
-		return read(ctx, contracts, r, true, func() (*Snapshot, error) { return readNamed(ctx, contracts, upTo) })
+		return read(ctx, contracts, r, func() (*Snapshot, error) { return readNamed(ctx, contracts, upTo) })
 	})
 }
 
 // ReadNewest audits the bridge as the function ReadNewest does, and then replays it.
 func (r *Replay) ReadNewest(ctx context.Context, contracts Contracts, fresh Freshness) (*Snapshot, error) {
-	return r.withFile(func() (*Snapshot, error) { return readNewest(ctx, contracts, fresh, r, true) })
+	return r.withFile(func() (*Snapshot, error) { return readNewest(ctx, contracts, fresh, r) })
 }
 
 func (r *Replay) withFile(audit func() (*Snapshot, error)) (*Snapshot, error) {

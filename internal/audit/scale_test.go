@@ -9,10 +9,13 @@ import (
 	"runtime"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
+	"github.com/ethereum/go-ethereum"
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/types"
 
 	"trestle.example/trestle/contracts/bindings"
 	"trestle.example/trestle/internal/audit"
@@ -122,7 +125,9 @@ func TestScaleOneHugeBlockIsAuditedRepairedAndReplayed(t *testing.T) {
 func TestScaleEarlierIncidentsCostAFewRequestsEach(t *testing.T) {
 	t.Parallel()
 	w := audittest.New(t, alice)
+	forged := 0
 	after := func(incidents int) *bridgetest.Meter {
+		forged += 200 * incidents
 		for range incidents {
 			w.Send(protocol.Deposits, alice, bob, ten)
 			w.Must(w.Deliver(protocol.Deposits, slices.Concat(slices.Repeat([]protocol.Entry{forgedMint}, 200), w.Waiting(protocol.Deposits))...))
@@ -131,14 +136,14 @@ func TestScaleEarlierIncidentsCostAFewRequestsEach(t *testing.T) {
 			w.Relay()
 		}
 		r, meter := measure(t, w, "after more incidents")
-		if !r.Sound || len(r.History) != 200 {
-			t.Fatalf("the last incident alone should be listed:\n%s", r)
+		if !r.Sound || len(r.History) != forged {
+			t.Fatalf("every incident should be listed:\n%s", r)
 		}
 		return meter
 	}
 	// Each has a repair and a resume on both ledgers, and each of those takes a log and a header.
-	// The other lookups vary by a few requests with where the blocks fall.
-	if few, many := after(3), after(10); many.Requests > few.Requests+10*8+5 {
+	// Its 200 forgeries take four more (recovery-74). The other lookups vary by a few requests with where the blocks fall.
+	if few, many := after(3), after(10); many.Requests > few.Requests+10*12+5 {
 		t.Errorf("%d requests after 3 incidents, and %d after 13", few.Requests, many.Requests)
 	}
 	if r := w.FullAudit(); !r.Sound || len(r.History) != 13*200 {
@@ -213,5 +218,120 @@ func TestScaleTheReplayResumesAndHoldsNoHistory(t *testing.T) {
 	t.Logf("%d transfers: %d KB of heap, %d KB of logs, and %d KB when resumed", 500*blocks, most>>10, whole.LogBytes>>10, resumed.LogBytes>>10)
 	if r := audit.Judge(s, 0, 0); !r.Sound || most > 3<<20 || resumed.LogBytes > whole.LogBytes*2/3 {
 		t.Errorf("wrong or costly replay:\n%s", r)
+	}
+}
+
+// misrepair has a call made by hand void a debt of ten to each creditor, or repeat a payout of ten beside that debt. A plan then puts it right.
+func misrepair(w *audittest.World, repeats bool, creditors ...common.Address) {
+	var debts []bindings.IVaultDebt
+	for _, creditor := range creditors {
+		w.Issue(audittest.Dollar.PackBlacklist(creditor))
+		w.Send(protocol.Payouts, alice, creditor, ten)
+		debts = append(debts, bindings.IVaultDebt{Creditor: creditor, Amount: big.NewInt(int64(ten))})
+	}
+	before := w.Status(protocol.Ashgrove).Cursors[0]
+	w.Relay()
+	w.OnBoth(bridge.Endpoint.PackPause())
+	call := evmtest.EmptyRepair(protocol.Ashgrove, w.Status(protocol.Ashgrove))
+	if call.Basis = w.Plan().Basis; repeats {
+		call.Cursors[0], call.Values[0], debts = bindings.Position{Count: before.Count, Hash: before.Hash}, before.Value, nil
+	}
+	w.Must(w.Execute(protocol.Payouts, bridge.Endpoint.PackRepair(call, debts, common.Big0)))
+	w.Resume()
+	for _, creditor := range creditors {
+		w.Issue(audittest.Dollar.PackUnBlacklist(creditor))
+	}
+	w.Relay()
+	w.Repair()
+	w.Resume()
+}
+
+// Bug recovery-76.
+func TestScaleAWrongVoidThatWasPutRightCostsNoMoreAsItAges(t *testing.T) {
+	t.Parallel()
+	w := audittest.New(t, alice)
+	misrepair(w, false, bob, mallory)
+	var requests []int
+	for range 2 {
+		w.Ashgrove.Pass(20_000)
+		w.Brindle.Pass(1)
+		r, meter := measure(t, w, "days later")
+		if requests = append(requests, meter.Requests); !r.Sound || r.Owed != 2*ten {
+			t.Fatalf("wrong report:\n%s", r)
+		}
+	}
+	if requests[1] > requests[0]+5 {
+		t.Errorf("the audit took %d requests, and twice as long after the incident it took %d", requests[0], requests[1])
+	}
+}
+
+// overtaken is a node whose ledgers move on by more blocks than it keeps states for, during the first search of a creditor's logs.
+// Every block has too many payments for one reply.
+type overtaken struct {
+	*evmtest.Node
+	moveOn func()
+}
+
+func (o overtaken) Logs(ctx context.Context, query ethereum.FilterQuery) ([]types.Log, error) {
+	if len(query.Topics) == 4 && query.Topics[0][0] == bridge.ParkedTopic && len(query.Topics[3]) > 0 {
+		o.moveOn()
+	}
+	if len(query.Topics) == 1 && query.Topics[0][0] == bridge.DebtPaidTopic {
+		return nil, errors.New("query returned more than 10000 results")
+	}
+	return o.Node.Logs(ctx, query)
+}
+
+// Bug recovery-77. On an old bridge, such a search takes minutes for each creditor.
+func TestAPrunedNodeOutlastsTheSearchOfCreditorsLogs(t *testing.T) {
+	w := audittest.New(t, alice)
+	misrepair(w, true, bob, mallory)
+	w.Issue(audittest.Dollar.PackBlacklist(bob))
+	w.Send(protocol.Payouts, alice, alice, ten)
+	w.Must(w.Deliver(protocol.Payouts, protocol.Entry{Kind: protocol.Burn, Recipient: bob, Amount: ten}))
+	w.Ashgrove.Pass(10)
+	w.Brindle.Pass(10)
+	want, contracts := w.Audit(), w.Ledgers()
+	w.Ashgrove.KeepsStates, w.Brindle.KeepsStates = 128, 128
+	contracts[protocol.Ashgrove].RPC = overtaken{w.Ashgrove, sync.OnceFunc(func() {
+		w.Ashgrove.Pass(200)
+		w.Brindle.Pass(200)
+	})}
+	s, err := audit.ReadNewest(t.Context(), contracts, w.Fresh())
+	w.Must(err)
+	if r := audit.Judge(s, 0, 0); r.String() != want.String() || w.Ashgrove.Tip().Number < r.Ashgrove.To+200 {
+		t.Errorf("got\n%s\nwant\n%s", r, want)
+	}
+}
+
+// Each incident is matched for ever, so none may cost more as it ages.
+func TestScaleSeveralIncidentsCostNoMoreAsTheyAge(t *testing.T) {
+	t.Parallel()
+	w := audittest.NewOld(t, alice)
+	traffic := func(transfers, gap int) {
+		for range transfers {
+			w.Send(protocol.Payouts, alice, bob, ten)
+			w.Brindle.Pass(gap)
+		}
+		w.Relay()
+	}
+	for range 3 {
+		traffic(100, 100)
+		w.Must(w.Deliver(protocol.Payouts, protocol.Entry{Kind: protocol.Burn, Recipient: mallory, Amount: ten}))
+		w.Repair()
+		w.Resume()
+	}
+	traffic(200, 0)
+
+	var requests []int
+	for range 2 {
+		traffic(200, 500)
+		r, meter := measure(t, w, "days after three incidents")
+		if requests = append(requests, meter.Requests); !r.Sound || len(r.History) != 3 {
+			t.Fatalf("wrong report:\n%s", r)
+		}
+	}
+	if requests[1] > requests[0]+5 {
+		t.Errorf("the audit took %d requests, and twice as long after the incidents it took %d", requests[0], requests[1])
 	}
 }

@@ -3,6 +3,7 @@ package audit_test
 import (
 	"math/big"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -13,6 +14,7 @@ import (
 	"trestle.example/trestle/internal/audit/audittest"
 	"trestle.example/trestle/internal/bridge"
 	"trestle.example/trestle/internal/evmtest"
+	"trestle.example/trestle/internal/knownbug"
 	"trestle.example/trestle/internal/repair"
 	"trestle.example/trestle/protocol"
 )
@@ -247,4 +249,29 @@ func TestAnInheritedForgeryThatWasPaidExplainsNoVoidedSum(t *testing.T) {
 			}
 		})
 	}
+}
+
+// Bug recovery-78. The old Vault once repeated a payout, and the new one parks a forgery between the two handovers.
+func TestAPrunedNodeOutlastsTheSearchOfAPredecessorsLogs(t *testing.T) {
+	w, next := audittest.New(t, alice), audittest.Deployment
+	misrepair(w, true, bob)
+	next.Ashgrove.Bridge, next.Brindle.Bridge = crypto.CreateAddress(common.Address{0x5a}, 0), crypto.CreateAddress(common.Address{0x5b}, 0)
+	for _, side := range protocol.Sides {
+		settings := audittest.Settings(side, [3]uint32{1, 1, 1})
+		settings.Predecessor = w.End(side).Bridge
+		w.Must(w.Source(side.Outbound()).Mine(evmtest.Creation(common.Address{0x5a + byte(side)}, settings.CreationCode(next.Route(side.Outbound())))))
+		w.Must(w.Execute(side.Inbound(), bridge.Endpoint.PackClose(next.End(side).Bridge)))
+	}
+	digest, err := bridge.View(t.Context(), w.Ashgrove, vault.Bridge, w.Ashgrove.Tip().Hash, bridge.Endpoint.PackHandoverDigest(), bridge.Endpoint.UnpackHandoverDigest)
+	w.Must(err)
+	w.Must(w.Govern(protocol.Payouts, bridge.Endpoint.PackHandOver(evmtest.Sign(digest, audittest.Signers...))))
+	w.Issue(audittest.Dollar.PackBlacklist(mallory))
+	route, forged := next.Route(protocol.Payouts), protocol.Entry{Kind: protocol.Burn, Recipient: mallory, Amount: ten}
+	w.Must(w.Ashgrove.Mine(evmtest.Tx{From: mallory, To: next.Ashgrove.Bridge, Data: evmtest.Deliver(route, 0, route.Origin(), audittest.Signers, forged)}))
+
+	w.Ashgrove.KeepsStates = 128
+	node := overtaken{w.Ashgrove, sync.OnceFunc(func() { w.Ashgrove.Pass(200) })}
+	successor := audit.Contracts{{RPC: node, End: next.Ashgrove}, {RPC: w.Brindle, End: next.Brindle}}
+	_, err = audit.Read(t.Context(), successor, audit.Heights{new(w.Ashgrove.Tip().Number), new(w.Brindle.Tip().Number)})
+	knownbug.Expect(t, "recovery-78", "missing trie node", err)
 }

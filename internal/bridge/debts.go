@@ -53,14 +53,24 @@ func numberTopic(number uint64) common.Hash { return common.BigToHash(new(big.In
 
 // PaymentsIn reads the DebtPaid logs of a block that has more of them than one reply holds, oldest first. It pages by their
 // serial numbers, back from the Vault's count at a later block.
-func (b Bridge) PaymentsIn(ctx context.Context, at common.Hash, block uint64) (payments []types.Log, _ error) {
-	const mostTopics = 1000 // that geth takes
-	count, err := View(ctx, b.RPC, b.Bridge, at, Endpoint.PackDebtPayments(), Endpoint.UnpackDebtPayments)
+func (b Bridge) PaymentsIn(ctx context.Context, at common.Hash, block uint64) ([]types.Log, error) {
+	count, err := b.DebtPayments(ctx, at)
 	if err != nil {
 		return nil, err
 	}
+	return b.PaymentsUpTo(ctx, count.Uint64(), block)
+}
+
+// DebtPayments returns how many payments of debts the Vault had made by a block.
+func (b Bridge) DebtPayments(ctx context.Context, at common.Hash) (*big.Int, error) {
+	return View(ctx, b.RPC, b.Bridge, at, Endpoint.PackDebtPayments(), Endpoint.UnpackDebtPayments)
+}
+
+// PaymentsUpTo is PaymentsIn for a caller that has read that count.
+func (b Bridge) PaymentsUpTo(ctx context.Context, count, block uint64) (payments []types.Log, _ error) {
+	const mostTopics = 1000 // that geth takes
 	number := new(big.Int).SetUint64(block)
-	for last, size := count.Uint64(), uint64(mostTopics); last > 0; {
+	for last, size := count, uint64(mostTopics); last > 0; {
 		serials := make([]common.Hash, min(size, last))
 		for i := range serials {
 			serials[i] = numberTopic(last - uint64(i))

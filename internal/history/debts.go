@@ -1,9 +1,12 @@
 package history
 
 import (
+	"cmp"
+	"iter"
 	"maps"
 	"math/big"
 	"slices"
+	"sync"
 
 	"github.com/ethereum/go-ethereum/common"
 
@@ -28,8 +31,8 @@ type debtErrors struct {
 	parts     map[common.Address]protocol.Amount // what has been paid of the forged debts that still stand
 	inherited map[common.Address]protocol.Amount // what repairs voided of the forged debts that the Vault took over
 	since     map[common.Address]DebtStart
-	// wasMissing means that a repair voided more than was forged, even if that has been made good.
-	wasMissing bool
+	// overVoided is the block of the first repair that voided more than was forged, even if that has been made good.
+	overVoided map[common.Address]uint64
 }
 
 // raise notes a sum that a creditor was given and was not due. It first makes good what is missing.
@@ -65,9 +68,9 @@ func reduce(sums map[common.Address]protocol.Amount, creditor common.Address, mo
 	return taken
 }
 
-// balanceDebts follows the payouts that were due to nobody, and the repairs from an epoch on, up to the block head. A forged debt that
+// balanceDebts follows the payouts that were due to nobody, and the repairs, up to the block head. A forged debt that
 // has been paid counts as an ordinary loss. Payments are looked up only for the blocks in which a forged debt stood.
-func (h *History) balanceDebts(payouts *[protocol.Lanes]laneMatcher, epoch, head uint64) *debtErrors {
+func (h *History) balanceDebts(payouts *[protocol.Lanes]laneMatcher, head uint64) *debtErrors {
 	type step struct {
 		Place
 		payout   *Consumed
@@ -82,13 +85,30 @@ func (h *History) balanceDebts(payouts *[protocol.Lanes]laneMatcher, epoch, head
 			}
 		}
 	}
-	for _, applied := range h.Payouts.Repairs[epoch:] {
+	for _, applied := range h.Payouts.Repairs {
 		steps = append(steps, step{Place: applied.Place, struck: applied.Struck})
 	}
-	slices.SortStableFunc(steps, func(a, b step) int { return a.Compare(b.Place) })
+	// SECURITY: what a delivery has parked is in the debt that limits what it has paid, so it must be in the balance first.
+	paysOut := func(s step) int {
+		if s.payout != nil && s.payout.Outcome != protocol.Parked {
+			return 1
+		}
+		return 0
+	}
+	slices.SortStableFunc(steps, func(a, b step) int { return cmp.Or(a.Compare(b.Place), paysOut(a)-paysOut(b)) })
+	h.readDebts = sync.OnceFunc(func() {
+		for _, s := range steps {
+			if s.payout != nil {
+				h.Debts.Owed(s.payout.Recipient)
+			}
+			for _, debt := range s.struck {
+				h.Debts.Owed(debt.Creditor)
+			}
+		}
+	})
 
 	type sums = map[common.Address]protocol.Amount
-	e := &debtErrors{standing: sums{}, missing: sums{}, repeated: sums{}, parts: sums{}, inherited: sums{}, since: map[common.Address]DebtStart{}}
+	e := &debtErrors{standing: sums{}, missing: sums{}, repeated: sums{}, parts: sums{}, inherited: sums{}, since: map[common.Address]DebtStart{}, overVoided: map[common.Address]uint64{}}
 	h.paidOff = map[Place]protocol.Amount{}
 	var (
 		previous Place
@@ -125,7 +145,18 @@ func (h *History) balanceDebts(payouts *[protocol.Lanes]laneMatcher, epoch, head
 		}
 	}
 	maps.DeleteFunc(e.since, func(creditor common.Address, _ DebtStart) bool { return e.standing[creditor] == 0 })
+	for _, creditor := range slices.SortedFunc(maps.Keys(e.overVoided), common.Address.Cmp) {
+		if e.missing[creditor]+e.standing[creditor] > 0 {
+			h.debtsBefore(creditor, e.overVoided[creditor]) // This checks the logs that the sum rests on against the creditor's record.
+		}
+	}
 	return e
+}
+
+// debtsBefore searches a creditor's logs. On an old bridge that can take longer than a node keeps a state, so every debt is read first.
+func (h *History) debtsBefore(creditor common.Address, block uint64) iter.Seq[DebtChange] {
+	h.readDebts()
+	return h.Debts.Before(creditor, block)
 }
 
 // strike follows one of a repair's debts.
@@ -145,9 +176,9 @@ func (h *History) strike(e *debtErrors, debt bindings.IVaultDebt, at Place) {
 	if struck == 0 {
 		return
 	}
-	h.Debts.Before(debt.Creditor, at.Block) // This checks the logs that the sum rests on against the creditor's record.
+	e.overVoided[debt.Creditor] = cmp.Or(e.overVoided[debt.Creditor], at.Block)
 	// The true payouts have gone with the forged ones, so the parts that were paid of that debt count for them.
-	if e.wasMissing = true; stood {
+	if stood {
 		struck -= min(struck, e.parts[debt.Creditor])
 	}
 	if struck > 0 {
@@ -177,7 +208,7 @@ func (h *History) debtSince(creditor common.Address, from Place, head uint64) de
 	if record.owed == 0 && len(record.changes) == 0 {
 		return record
 	}
-	for change := range h.Debts.Before(creditor, head) {
+	for change := range h.debtsBefore(creditor, head) {
 		if change.Compare(from) < 0 {
 			break
 		}
@@ -209,7 +240,7 @@ func (h *History) UnpaidInheritedForgery(creditor common.Address, before Place) 
 	if forged == 0 {
 		return 0
 	}
-	for change := range h.Debts.Before(creditor, before.Block) {
+	for change := range h.debtsBefore(creditor, before.Block) {
 		if !change.Paid || change.Compare(before) > 0 {
 			continue
 		}

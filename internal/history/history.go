@@ -35,7 +35,8 @@ type History struct {
 	// OwedInError is by how much Owed is too high, if it is a predecessor's or a successor's and that Vault needs a repair.
 	OwedInError int64
 
-	paidOff map[Place]protocol.Amount // how much of each payment went to this Vault's own forged payouts
+	paidOff   map[Place]protocol.Amount // how much of each payment went to this Vault's own forged payouts
+	readDebts func()                    // reads what is owed to each creditor that the reconciliation may ask about
 }
 
 // Channel returns the record of one direction.
@@ -79,7 +80,7 @@ type DebtLogs interface {
 	Payments(from, to uint64) iter.Seq[DebtChange]
 	// Before yields what was parked for a creditor or paid to it, newest first, from a block back to the deployment. It first checks those logs against the state.
 	Before(creditor common.Address, block uint64) iter.Seq[DebtChange]
-	// Owed returns the present debt to a creditor.
+	// Owed returns the present debt to a creditor. After that, nothing about this creditor takes the Vault's state.
 	Owed(creditor common.Address) protocol.Amount
 	// InheritedForgery returns how much of the debt to a creditor that the Vault took over was forged.
 	InheritedForgery(creditor common.Address) protocol.Amount

@@ -105,18 +105,18 @@ func (b bounds) inPlace(epoch uint64) (allowed numbers) {
 	return allowed
 }
 
-// bounds returns what the repairs since base say about one direction's deliveries, and the entries of another direction
+// bounds returns what the repairs say about one direction's deliveries, and the entries of another direction
 // or the same. A reorg that replaces those deliveries or entries takes the bound away.
 //
 // SECURITY: equal transfers that follow such a reorg bring back the hashes of the old basis. So a later repair overrules it: no earlier
 // one saw more deliveries, and each is judged by the outbox as the later one saw it. A call that only one end has executed may state
 // too few deliveries, and is ignored if it states fewer than an earlier plan that both have executed, and so checked.
-func (h *History) bounds(lane int, deliveries, entries protocol.Direction, base closure) (merged bounds) {
+func (h *History) bounds(lane int, deliveries, entries protocol.Direction) (merged bounds) {
 	all, inbox := bounds{{math.MaxUint64, math.MaxUint64, between(0, math.MaxUint64)}}, h.Channel(deliveries)
 	for _, repaired := range protocol.Directions {
 		channel, source, checked, later := h.Channel(repaired), *h.Channel(entries), all[0], all[0]
 		var found bounds
-		for epoch := uint64(len(channel.Repairs)); epoch > base.ends[repaired.Source()]; {
+		for epoch := uint64(len(channel.Repairs)); epoch > 0; {
 			epoch--
 			basis := channel.Repairs[epoch].Basis
 			seen, sent := basis[deliveries.Source()], positionOf(basis[entries.Source()].Sent[lane])
@@ -206,33 +206,26 @@ type closure struct {
 	holds [protocol.Lanes]bool
 }
 
-// closures returns the closures whose incidents must be matched, oldest first, and the one before them, up to which
-// everything is taken as settled. Unless all are wanted, it stops after the newest that stands: each repair is then checked
-// until a later one has been planned with it in view, and the cost does not grow with the number of past incidents.
-func (h *History) closures(all bool) (base closure, later []closure) {
-	checked := false
-	for i, minter := range slices.Backward(h.Deposits.Repairs) {
+// closures returns the closures, oldest first.
+//
+// SECURITY: no incident is taken as its repair left it. That repair, and all that followed it, may have been made by hand.
+func (h *History) closures() (all []closure) {
+	for i, minter := range h.Deposits.Repairs {
 		c := closure{ends: [2]uint64{h.Deposits.endOf(minter.Basis), h.Payouts.endOf(minter.Basis)}}
 		if c.ends[protocol.Ashgrove] != uint64(i+1) || c.ends[protocol.Brindle] == 0 {
 			continue
 		}
-		stands, stillSettled := true, true
 		for lane := range protocol.Lanes {
 			c.holds[lane] = true
 			for _, direction := range protocol.Directions {
 				channel, epoch := h.Channel(direction), c.ends[direction.Source()]
 				sent := positionOf(minter.Basis[direction.Source()].Sent[lane])
-				holds := channel.closes(lane, epoch) || channel.Lanes[lane].isTrue(sent)
-				c.holds[lane], stands = c.holds[lane] && holds, stands && holds && channel.stands(lane, epoch)
-				stillSettled = stillSettled && channel.stillSettled(lane, epoch, sent.Count)
+				c.holds[lane] = c.holds[lane] && (channel.closes(lane, epoch) || channel.Lanes[lane].isTrue(sent))
 			}
 		}
-		if stands && checked && !all && stillSettled {
-			return c, later
-		}
-		later, checked = slices.Insert(later, 0, c), checked || stands
+		all = append(all, c)
 	}
-	return closure{}, later
+	return all
 }
 
 // endOf returns the epoch that the last repair with this basis began, or zero.
@@ -243,19 +236,6 @@ func (c *Channel) endOf(basis Basis) uint64 {
 		}
 	}
 	return 0
-}
-
-// stillSettled reports whether no later repair has made an entry due again, or voided one of the first sent that this one left
-// due. One that has may have been correcting a mistake.
-func (c *Channel) stillSettled(lane int, since, sent uint64) bool {
-	settled := c.settledBy(lane, since).within(c.Lanes[lane].all())
-	for epoch := since + 1; epoch <= uint64(len(c.Repairs)); epoch++ {
-		voided := marksAfter(c.Repairs[:epoch], lane).numbers().within(between(0, sent))
-		if len(settled.minus(c.settledBy(lane, epoch))) > 0 || len(voided.minus(settled)) > 0 {
-			return false
-		}
-	}
-	return true
 }
 
 // deliveries is what an inbox consumed of one lane in one epoch.

@@ -40,8 +40,8 @@ type laneMatcher struct {
 	// repeats are the deliveries of true entries that had been settled, which a repair had made due again.
 	repeats map[*Consumed]bool
 
-	// base are the entries that earlier incidents settled, and due those that nothing has settled so far.
-	base, due numbers
+	// due are the entries that nothing has settled so far.
+	due numbers
 	// forgedRefunds are the refunds of deposits that were never made, which are due to nobody.
 	forgedRefunds numbers
 	// settledByStrays are the entries that were carried out under another number.
@@ -52,19 +52,17 @@ type laneMatcher struct {
 	closedEpochs uint64
 }
 
-// newLaneMatcher returns a matcher for all that came after a closure.
-func newLaneMatcher(h *History, direction protocol.Direction, lane int, base closure) laneMatcher {
-	channel, first := h.Channel(direction), base.ends[direction.Source()]
+func newLaneMatcher(h *History, direction protocol.Direction, lane int) laneMatcher {
+	channel := h.Channel(direction)
 	record := &channel.Lanes[lane]
-	m := laneMatcher{Lane: record, source: direction.Source(), lane: lane, repairs: channel.Repairs, closedEpochs: first, own: h.bounds(lane, direction, direction, base)}
+	m := laneMatcher{Lane: record, source: direction.Source(), lane: lane, repairs: channel.Repairs, own: h.bounds(lane, direction, direction)}
 	if direction == protocol.Deposits {
-		m.refunds = h.bounds(lane, protocol.Payouts, direction, base)
+		m.refunds = h.bounds(lane, protocol.Payouts, direction)
 	}
-	m.base = channel.settledBy(lane, first).within(record.all())
-	m.due, m.repeats = record.all().minus(m.base), map[*Consumed]bool{}
-	for epoch := first; epoch <= uint64(len(channel.Repairs)); epoch++ {
+	m.due, m.repeats = record.all(), map[*Consumed]bool{}
+	for epoch := range uint64(len(channel.Repairs)) + 1 {
 		m.epochs = append(m.epochs, channel.deliveriesIn(lane, epoch))
-		if epoch > first && channel.stands(lane, epoch) {
+		if epoch > 0 && channel.stands(lane, epoch) {
 			m.closedEpochs = epoch
 		}
 	}

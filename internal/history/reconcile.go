@@ -105,33 +105,25 @@ func (r *Reconciliation) InOrder() bool {
 func (r *Reconciliation) Sound() bool { return r.InOrder() && r.Shortfall == 0 }
 
 // Reconcile matches every delivery with its source entry, and derives the state that the contracts should have. head is
-// Ashgrove's block. Unless all is set, the incidents before the last repaired one are taken as their repairs left them.
-func Reconcile(h *History, head uint64, all bool) *Reconciliation {
+// Ashgrove's block.
+func Reconcile(h *History, head uint64) *Reconciliation {
 	basis := h.basis()
 	r := &Reconciliation{Minter: newInboxResult(&h.Deposits, basis), Vault: newInboxResult(&h.Payouts, basis), Basis: basis}
 	for _, direction := range protocol.Directions {
 		other := h.Channel(direction.Reverse())
 		r.HalfRepaired = r.HalfRepaired || r.Inbox(direction.Destination()).JustRepaired && other.InService && other.endOf(basis) == 0
 	}
-	base, closures := h.closures(all)
+	closures := h.closures()
 	var payouts [protocol.Lanes]laneMatcher
 	for lane := range protocol.Lanes {
-		deposits := newLaneMatcher(h, protocol.Deposits, lane, base)
-		payouts[lane] = newLaneMatcher(h, protocol.Payouts, lane, base)
+		deposits := newLaneMatcher(h, protocol.Deposits, lane)
+		payouts[lane] = newLaneMatcher(h, protocol.Payouts, lane)
 		match(&deposits, &payouts[lane], closures)
 		r.Minter.Lanes[lane], r.Vault.Lanes[lane] = deposits.result(h.Deposits.Retired), payouts[lane].result(h.Payouts.Retired)
 		r.Doubts = slices.Concat(r.Doubts, deposits.doubts(&h.Payouts, payouts[lane].unbacked), payouts[lane].doubts(&h.Deposits, nil))
 	}
 
-	first := base.ends[protocol.Brindle]
-	debts := h.balanceDebts(&payouts, first, head)
-	// SECURITY: a sum may have been voided for a forgery in an older incident, or restored for an older mistake. An entry that
-	// looks lost may have been settled by a delivery that such a mistake repeated.
-	hasLost := slices.ContainsFunc(slices.Concat(r.Minter.Lanes[:], r.Vault.Lanes[:]), func(lane LaneResult) bool { return len(lane.Lost) > 0 })
-	restores := func(applied Repair) bool { return slices.ContainsFunc(applied.Struck, isRestored) }
-	if first > 0 && (hasLost || debts.wasMissing || len(debts.inherited) > 0 || slices.ContainsFunc(h.Payouts.Repairs, restores)) {
-		return Reconcile(h, head, true)
-	}
+	debts := h.balanceDebts(&payouts, head)
 	r.ForgedDebts, r.ForgedSince, r.StruckDebts, r.StruckInherited = byCreditor(debts.standing), debts.since, byCreditor(debts.missing), debts.inherited
 	trulyOwed := protocol.Amount(max(int64(h.Owed)-h.OwedInError, 0))
 	for _, debt := range r.StruckDebts {
@@ -208,9 +200,7 @@ func (m *laneMatcher) explainUnbacked() (explained []Unbacked) {
 		nearby = append(nearby, span{number - min(number, protocol.ChunkSize), number + protocol.ChunkSize})
 	}
 	for sent := range m.sent(join(nearby, 0).within(m.all()).minus(m.due)) {
-		// An earlier incident's refund may have been paid or may have been forged, and that is not known here.
-		isUnknown := sent.Kind == protocol.Refund && m.base.has(sent.After.Count)
-		if _, wanted := copies[contentOf(sent.Entry)]; wanted && !isUnknown {
+		if _, wanted := copies[contentOf(sent.Entry)]; wanted {
 			copies[contentOf(sent.Entry)] = sent.After.Count
 		}
 	}

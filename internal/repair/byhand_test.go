@@ -37,7 +37,7 @@ type handPlay struct {
 
 // Bugs recovery-61 to -63, -66, -70 and -71. Plans leave nobody short, and add nothing to what calls made by hand have lost.
 func TestPlansPayExactlyAfterAnyCallsMadeByHand(t *testing.T) {
-	seeds := []uint64{784, 1064} // The default audit must go back for an entry that looks lost (recovery-72).
+	seeds := []uint64{784, 1064} // An entry looks lost unless the older incidents are matched (recovery-72).
 	for seed := range uint64(*histories) {
 		seeds = append(seeds, seed)
 	}

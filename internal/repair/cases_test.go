@@ -1039,3 +1039,61 @@ func TestRepeatingOnePayoutMakesNoOtherVoidedDebtGood(t *testing.T) {
 	restoreAndPay(t, w)
 	wantPaidAfterARepair(t, w, 2*ten)
 }
+
+// Bug recovery-74. A call made by hand voids a true debt, or passes over a burn. Calls of both ends follow it, and change nothing.
+func TestTheDefaultAuditTakesNoOlderRepairOnTrust(t *testing.T) {
+	for _, fault := range []audit.Kind{audit.BadDebt, audit.Lost} {
+		t.Run(string(fault), func(t *testing.T) {
+			w := audittest.New(t, alice)
+			parkForBob(w, ten)
+			w.Send(protocol.Payouts, alice, bob, ten)
+			for round := range 2 {
+				w.OnBoth(bridge.Endpoint.PackPause())
+				vault, minter := unchanged(w, protocol.Ashgrove), unchanged(w, protocol.Brindle)
+				var debts []bindings.IVaultDebt
+				if end := w.Status(protocol.Brindle).Outbox[0]; round == 0 && fault == audit.Lost {
+					vault.Cursors[0], vault.Values[0] = bindings.Position{Count: end.Count, Hash: end.Hash}, end.Value
+				} else if round == 0 {
+					debts = []bindings.IVaultDebt{{Creditor: bob, Amount: big.NewInt(int64(ten))}}
+				}
+				w.Must(w.Execute(protocol.Payouts, bridge.Endpoint.PackRepair(vault, debts, common.Big0)))
+				w.Must(w.Execute(protocol.Deposits, bindings.NewMinter().PackRepair(minter)))
+				w.Resume()
+				w.Send(protocol.Deposits, alice, alice, ten)
+				w.Relay()
+			}
+			if r := w.Audit(); !slices.ContainsFunc(r.Faults, func(f audit.Finding) bool { return f.Kind == fault }) {
+				t.Fatalf("Bob is 10 short, and the audit says:\n%s", r)
+			}
+			finish(t, w)
+			collectDebt(w)
+			wantBalance(t, w, protocol.Deposits, bob, 2*ten)
+		})
+	}
+}
+
+// Bug recovery-75. A call made by hand has two payouts repeated. One delivery pays the first, and parks the second, which is too large for the token.
+func TestARepeatThatIsPaidBesideOneThatIsParkedIsVoidedOnce(t *testing.T) {
+	for _, later := range []protocol.Amount{0, 5 * ten} {
+		t.Run(fmt.Sprint("with a later debt of ", later), func(t *testing.T) {
+			w := audittest.New(t, alice)
+			w.Send(protocol.Payouts, alice, bob, ten)
+			w.Send(protocol.Payouts, alice, bob, 3*ten)
+			w.Relay()
+			w.OnBoth(bridge.Endpoint.PackPause())
+			call, start := unchanged(w, protocol.Ashgrove), w.Read().Payouts.Lanes[0].Prefix(0)
+			call.Cursors[0], call.Values[0] = bindings.Position{Hash: start.Hash}, start.Value
+			w.Must(w.Execute(protocol.Payouts, bridge.Endpoint.PackRepair(call, nil, common.Big0)))
+			w.Resume()
+			w.Ashgrove.LimitTransfers(audittest.Deployment.Ashgrove.Token, uint64(2*ten))
+			w.Relay()
+			w.Ashgrove.LimitTransfers(audittest.Deployment.Ashgrove.Token, 1<<62)
+			if later > 0 {
+				parkForBob(w, later)
+			}
+			finish(t, w)
+			collectDebt(w)
+			wantBalance(t, w, protocol.Deposits, bob, 5*ten+later)
+		})
+	}
+}

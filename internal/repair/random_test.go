@@ -138,7 +138,7 @@ func (p *play) incident() {
 	}
 }
 
-// compareAudits checks that leaving out the older incidents changes no fault. It can only shorten an explanation.
+// compareAudits checks that the replay changes no fault.
 func (p *play) compareAudits() {
 	short, full := p.Audit(), p.FullAudit()
 	same := func(a, b audit.Finding) bool {
