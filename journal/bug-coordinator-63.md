@@ -14,7 +14,7 @@ That floor follows the median down but never up, so it cannot chase its own tip 
 
 **Test.** The first case was an expected failure, and now waits 23 s. `TestACoordinatorStaysAboveACrowdOnlyWhileItLasts` has a crowd at five times the node's suggestion, and checks that the tip returns to that.
 
-**Cost.** One `eth_feeHistory` for each full block, and an eighth more tip than the crowd. By reading, where releases take over half of blocks that stay full, one dear block sets their tip for 16, and not for 30 s.
+**Cost.** One `eth_feeHistory` for each full block, and an eighth more tip than the crowd. Where releases take over half of blocks that stay full, one dear block sets their tip for 16, and not for 30 s ([coordinator-72](bug-coordinator-72.md)).
 
 **Tried against it.** 572 cases of the model, before and after this fix together with those of [outside-14](bug-outside-14.md), [coordinator-53](bug-coordinator-53.md) and [outside-12](bug-outside-12.md). They had one coordinator or two, 0 to 500 ms from their nodes.
 
@@ -30,3 +30,8 @@ In these, no wait of 30 s or more grew by over a second, and one went from 29 s 
 
 Of 240 random histories of crowds, strangers, short blocks and pauses, 128 were late before and 38 after, and none that is late grew by over 1.5 s. They found one fault in the first version: the added wei hid that older batches only tied, so those were not bumped
 (`TestBatchesFromBeforeACrowdAreBumpedThoughNewOnesWouldWin`). The simulation's blocks state no gas, so its seeds were run with three in four marked as full. Nothing was played on real processes.
+
+In a second reading, the tests of this entry, coordinator-41, -53 and -61 failed without the fix. It found [coordinator-71](bug-coordinator-71.md) to [-75](bug-coordinator-75.md), and played [outside-14](bug-outside-14.md)'s script on real processes.
+In the model, a node that lacks `eth_feeHistory` or answers zero gave the same waits and tips as before the fix, and so did full blocks on Brindle. In 60 blocks of a size and a crowd that changed at random,
+a lone coordinator tipped at most 4.5 gwei against a crowd of up to 2, where it tipped 3. Twins in blocks that are often too small bid each other up before and after, at worst to 90 and 189 gwei ([coordinator-54](bug-coordinator-54.md)).
+By reading, a false `gasUsed` or gas limit is contradicted like any false header, and the coordinator then forgets what it had learned.

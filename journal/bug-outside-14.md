@@ -14,4 +14,8 @@ Releases were still a block or more behind after 11 of 15 blocks. They fell furt
 
 **Cost.** That eighth, while blocks stay full.
 
-**Tried against it.** 108 more losses of the leader, with other room, tips, distances and moments. 41 were late, by up to 48 s. Now the longest wait is 25 s. The run on real processes was not repeated.
+**Tried against it.** 108 more losses of the leader, with other room, tips, distances and moments. 41 were late, by up to 48 s. Now the longest wait is 25 s.
+
+A second reading repeated the script on real processes, with the fixes of coordinator-71, -73 and -74 as well. **The p99 for releases was 16.7 s, and the longest wait 17.7 s**, in one run of 50,990 transfers. The test fails without the fix.
+The run kept 27 of 28 checks. Eight of 12,810 questions went unanswered with no fault to explain it. The three that were read are 503s from a replica that had yet to index a block, as in [outside-13](bug-outside-13.md).
+The machine had several times more work than cores. That was not traced.

@@ -128,3 +128,5 @@
 | `TestOneLateNodeLeavesAReplicaCurrentWhileBlocksAreUneven` | It came to pass (outside-15) | As strict, by a second reading: the same six cases, each of which must now pass |
 | The fake node `branchNode` | It gives an empty call and `Parallel` (rpc-36) | As strict, by a second reading: no case or expectation changed |
 | `TestScaleEarlierIncidentsCostAFewRequestsEach` | Looser: 12 requests for each earlier incident, where it allowed 8, and it wants every incident listed. It demanded that older incidents go unread, which was [recovery-74](bug-recovery-74.md). The workload and the limit of a minute are the same | Awaits a second reading |
+| The traffic model's gas limits, and the expected failures of coordinator-41, -53, -61, -63 and outside-14 | Headers state a limit, and the five came to pass | As strict: the same cases and limits, and each fails without the fix. The model has no fee cap, which hid [coordinator-75](bug-coordinator-75.md) |
+| `TestACoordinatorOutbidsATipThatKeepsRising` | A doubling tip came to pass, and a tripling one became outside-12's expected failure | As strict: the old case must pass with the same limit, and the entry said what is left. But the test has no fee cap, and the real case still fails. Its tips under that cap are now an expected failure too |

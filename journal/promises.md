@@ -110,7 +110,8 @@ Other runs at 7e2611e broke promises:
 | The same with a steady tip | T1: a p99 of 34.5 s ([outside-13](bug-outside-13.md)) |
 
 At 1edb587, `fees` and `regrowth` kept every check again, and the payments behind an outgrown batch went through within 14 s. The script with a steady tip still failed,
-with a p99 of 33.2 s ([outside-14](bug-outside-14.md)). The one with a rising tip was not played again.
+with a p99 of 33.2 s ([outside-14](bug-outside-14.md)). The one with a rising tip was not played again then.
+After the fixes of coordinator-63 and -71, the steady tip gave a p99 of 16.7 s. The rising one gave 33.0 s, so outside-12 stays open. In both, a replica that was behind broke N8, on an overloaded machine.
 
 The scripts are not in the repository. In both runs with a steady tip, an eighth of the check's own deposits were not carried out. By reading, its batches kept naming a history that a reorg had dropped.
 
@@ -271,15 +272,15 @@ a test of one case broke many such rows. **Open** names the bugs of [the README]
 
 | ID | Promise | Made in | False if | Limits | Before | Now |
 | --- | --- | --- | --- | --- | --- | --- |
-| T1 | With three honest signers up, the p99 from finality is under 30 s at peak | the brief, README P5 | it is not, in a stretch with three up | X5 X6 X7 | **Broken** (C1, C2, C7, F7) | Held in `peak`, to the first delivery. With short blocks it held to the surviving one: `outages`, `liars`, `changes`, `rivals`, and at a fifth of peak under high base fees in `fees`. **Open** with one good node against one liar ([rpc-20](bug-rpc-20.md)). **Open** after a reorg if blocks are also late ([F7](bug-F7.md)). **Open** for mints at a high base fee on Brindle, or from afar ([coordinator-32](bug-coordinator-32.md), [coordinator-31](bug-coordinator-31.md)). **Broken** at 7e2611e in full blocks with a steady tip ([outside-13](bug-outside-13.md)), and then through a failover, which is fixed in a model ([outside-14](bug-outside-14.md)). **Open** behind a tip that keeps rising ([outside-12](bug-outside-12.md)). **Open** in a model, for releases when a late leader is lost ([coordinator-19](bug-coordinator-19.md)). **Open** in a model, when a stranger takes two blocks in three ([coordinator-62](bug-coordinator-62.md)) |
+| T1 | With three honest signers up, the p99 from finality is under 30 s at peak | the brief, README P5 | it is not, in a stretch with three up | X5 X6 X7 | **Broken** (C1, C2, C7, F7) | Held in `peak`, to the first delivery. With short blocks it held to the surviving one: `outages`, `liars`, `changes`, `rivals`, and at a fifth of peak under high base fees in `fees`. **Open** with one good node against one liar ([rpc-20](bug-rpc-20.md)). **Open** after a reorg if blocks are also late ([F7](bug-F7.md)). **Open** for mints at a high base fee on Brindle, or from afar ([coordinator-32](bug-coordinator-32.md), [coordinator-31](bug-coordinator-31.md)). **Broken** at 7e2611e in full blocks with a steady tip ([outside-13](bug-outside-13.md)), and then through a failover, which is fixed ([outside-14](bug-outside-14.md)). **Open** behind a tip that keeps rising ([outside-12](bug-outside-12.md)). **Open** in a model, for releases when a late leader is lost ([coordinator-19](bug-coordinator-19.md)). **Open** in a model, when a stranger takes two blocks in three ([coordinator-62](bug-coordinator-62.md)) |
 | T2 | One lagging node, or a lying, hung or dead signer, costs no wait | the brief, coordinator.md | T1 fails in that stretch | X5 | Held | Held: `liars`, `peak`. A coordinator's node that misstates its state costs up to 15 s, and T1 held in `deceit` ([rpc-4](bug-rpc-4.md)) |
-| T3 | A standby steps in when the other does less than it would | coordinator.md | T1 fails with a slow or dead first coordinator |  | **Broken** (C7) | Held: `rivals`, `outages`. Fixed in a model for full blocks with a steady tip ([outside-14](bug-outside-14.md)). **Open** after full blocks on Ashgrove ([coordinator-19](bug-coordinator-19.md)) |
+| T3 | A standby steps in when the other does less than it would | coordinator.md | T1 fails with a slow or dead first coordinator |  | **Broken** (C7) | Held: `rivals`, `outages`. Fixed for full blocks with a steady tip ([outside-14](bug-outside-14.md)). **Open** after full blocks on Ashgrove ([coordinator-19](bug-coordinator-19.md)) |
 | T4 | Otherwise the bridge is late or paused, never wrong, and resumes by itself | the brief, README | M1 to M6 fail in an outage, or it does not drain afterwards |  | **Broken** (C1) | Held in every story. For a move under a token that limits a transfer's size, see the tests of [contracts-11](bug-contracts-11.md). In the simulation, one seed did not resume in time after a reorg to a shorter branch: [signer-16](bug-signer-16.md), fixed |
 | T5 | With no coordinator, `relay` delivers | SECURITY, client.md | the transfer does not end |  | Held | Held: `obstacles`, and under a fee cap at 250 and 65 gwei in `fees` |
 | T6 | Nobody without a key can stop or starve the bridge | SECURITY, signer.md, coordinator.md | T1 fails under a rival, a bad node or a stranger's connections |  |  | Held: `rivals`, `deceit`, and `hog` for a rival behind a backlog. A full mempool and a greedy client of the API rest on their packages' tests. **Open** for the Minter at a high base fee, in small blocks or from afar ([contracts-21](bug-contracts-21.md), [contracts-30](bug-contracts-30.md), [coordinator-31](bug-coordinator-31.md)), and for the Vault behind a rising tip ([outside-12](bug-outside-12.md)). **Open** in a model, when a stranger takes two blocks in three ([coordinator-62](bug-coordinator-62.md)) |
 | T7 | Each step has a bounded cost: no block, backlog, age or provider's limit stops a service | the manuals, [step-costs.md](step-costs.md) | a service does not get past one |  |  | Held for one block and a provider's limits: `flood`, `relapse`. Not from outside: a year of history. See the `TestScale…` tests |
 | T8 | A coordinator learns gas and fees, fits a node's fee cap, and splits what does not fit | coordinator.md, chains.md | delivery does not resume after a repricing, a fee spike or a token's pause | X22 |  | Held for a paused token under a fee cap: `rivals`. Held for base fees of up to 400 and 120 gwei, and after a spike: `fees`. Not from outside: the stand-in ledgers cannot be repriced. See `TestRealChains`. **Open** in a model: two coordinators on slow links outbid each other in blocks that are far too small ([coordinator-54](bug-coordinator-54.md)). **Broken** in the simulation at a very high base fee, when a request of a group of batches was lost twice, and fixed ([coordinator-70](bug-coordinator-70.md)) |
-| T9 | A coordinator outbids whatever fills the blocks, up to `max_fee_gwei`. Above that it waits, and resumes when the fee falls | coordinator.md, chains.md | T1 fails behind a tip that it could beat, or after a spike |  |  | Held for a spike to 650 gwei: `fees`. **Broken** at 7e2611e in full blocks with a steady tip ([outside-13](bug-outside-13.md)), and then through a failover, which is fixed in a model ([outside-14](bug-outside-14.md)). **Open** behind a tip that keeps rising ([outside-12](bug-outside-12.md)). No story in the repository fills 12 s blocks |
+| T9 | A coordinator outbids whatever fills the blocks, up to `max_fee_gwei`. Above that it waits, and resumes when the fee falls | coordinator.md, chains.md | T1 fails behind a tip that it could beat, or after a spike |  |  | Held for a spike to 650 gwei: `fees`. **Broken** at 7e2611e in full blocks with a steady tip ([outside-13](bug-outside-13.md)), and then through a failover, which is fixed ([outside-14](bug-outside-14.md)). **Open** behind a tip that keeps rising ([outside-12](bug-outside-12.md)). No story in the repository fills 12 s blocks |
 | T10 | What is still final after a reorg to a shorter branch is delivered in time | README P5, signer.md | T1 fails while the branch regrows | X1 |  | Held: `regrowth`, after [signer-16](bug-signer-16.md) |
 | T11 | On a chain that makes no empty blocks, a lone transfer is delivered, a forgery is convicted and the runbook can be followed | chains.md, coordinator.md, monitor.md, recovery.md | one of them waits for a block that nobody makes |  |  | Not from outside: the stand-in ledgers always make blocks. See `TestRealChains` and `lab/e2e` |
 | T12 | A coordinator offers no more than `max_fee_gwei`, and spends nothing while the inbox refuses every batch | coordinator.md | a transaction offers more, or batches keep reverting under a paused token |  |  | Not judged from outside: the record lacks its transactions. See the simulation. For wasted gas see [coordinator-54](bug-coordinator-54.md) |

@@ -28,14 +28,15 @@ type crowd struct {
 }
 
 // observe takes a new head. The tip can only fall here, because a median as high as it may be our own or a twin's. Such
-// blocks hide what the crowd offers, so after some of them the node's suggestion must do.
-func (c *crowd) observe(head ethrpc.Header, median *big.Int, delivered uint64) {
+// blocks hide what the crowd offers, so after some of them the node's suggestion must do. So do those whose median mayBeOurs
+// although it is lower, as when the limits on fees keep us below the tip.
+func (c *crowd) observe(head ethrpc.Header, median *big.Int, mayBeOurs bool, delivered uint64) {
 	if head.Gas/4*3 > c.capacityGas {
 		c.capacityUntil = 0
 	}
 	c.median, c.capacity, c.delivered = median, max(c.capacity, delivered), [2]uint64{c.delivered[1], delivered}
 	switch {
-	case median != nil && c.tip != nil && median.Cmp(c.tip) < 0:
+	case median != nil && c.tip != nil && median.Cmp(c.tip) < 0 && !mayBeOurs:
 		if c.tipUntil = head.Number + crowding; above(median).Cmp(c.tip) < 0 {
 			c.tip = above(median)
 		}
@@ -88,4 +89,9 @@ func (r *Relayer) extraBumps() int {
 		return r.misses + 1
 	}
 	return r.misses
+}
+
+// isHeldBelowCrowd reports whether the node's fee cap keeps a batch from paying more than a full head's median tip. Smaller ones can.
+func (r *Relayer) isHeldBelowCrowd(tx pendingTx) bool {
+	return r.crowd.median != nil && tx.gas > r.sender.MaxGas() && r.sender.IsCappedAt(r.crowd.median, tx.gas)
 }

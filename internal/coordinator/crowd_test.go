@@ -8,6 +8,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/params"
 
+	"trestle.example/trestle/internal/knownbug"
 	"trestle.example/trestle/internal/must"
 	"trestle.example/trestle/protocol"
 )
@@ -91,4 +92,38 @@ func TestWaryTwinsDoNotOutbidEachOtherInBlocksThatAreTooSmall(t *testing.T) {
 	if w.run(32*w.blockTime, nil); w.highestTip > 3e9 {
 		t.Errorf("the tip rose to %d wei", w.highestTip)
 	}
+}
+
+// tipAfterADearBlock has others take one block at that tip, and then fill the rest of each at half a gwei. Releases take four
+// fifths of a block, so they set its median. It returns their tip that many blocks later.
+func tipAfterADearBlock(t *testing.T, coordinators int, tip int64, blocks int) int64 {
+	w := roomyFrom(t, coordinators, tick)
+	w.space, w.crowdTip = 1_500, tip
+	w.run(w.blockTime, nil)
+	w.crowdTip = params.GWei / 2
+	w.run(time.Duration(blocks)*w.blockTime, nil)
+	w.highestTip = 0
+	w.run(w.blockTime, nil)
+	must.NoError(t, w.lateness())
+	return w.highestTip
+}
+
+// An eighth above that block is more than max_fee_gwei allows.
+func TestATipAtTheLimitDoesNotSustainItself(t *testing.T) {
+	t.Parallel()
+	for coordinators := 1; coordinators <= 2; coordinators++ {
+		if tip := tipAfterADearBlock(t, coordinators, 480*params.GWei, crowding+1); tip > 2*params.GWei {
+			t.Errorf("with %d coordinators, the tip is still %d wei", coordinators, tip)
+		}
+	}
+}
+
+// A bump alone has worn off by the fifth block.
+func TestOneDearBlockDoesNotSetTheTipForLong(t *testing.T) {
+	t.Parallel()
+	var err error
+	if tip := tipAfterADearBlock(t, 1, 50*params.GWei, 6); tip > 2*params.GWei {
+		err = fmt.Errorf("the tip is still %d wei", tip)
+	}
+	knownbug.Expect(t, "coordinator-72", "the tip is still", err)
 }

@@ -265,6 +265,10 @@ func (r *Relayer) bumpFees(ctx context.Context, p planner, f forecast, now time.
 				return err
 			}
 			tx.Sent, tx.at, tx.needsBump = sent, moment{now, r.announced}, false
+			if r.isHeldBelowCrowd(*tx) {
+				r.abandon()
+				return nil
+			}
 			if rest := r.pending[i+1:]; len(rest) >= txmgr.GroupAfter {
 				r.bumpGroup(ctx, rest, now)
 			}

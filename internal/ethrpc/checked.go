@@ -24,6 +24,8 @@ const (
 	contradictFor, recheckAfter = 2 * time.Second, time.Second
 	// hearWithin bounds each of those requests.
 	hearWithin = 5 * time.Second
+	// tipWithin bounds the wait for a block's median tip, which the caller can do without.
+	tipWithin = 3 * time.Second
 	// doubtFor is how long a node that the others have contradicted is asked last.
 	doubtFor = 10 * time.Minute
 )
@@ -244,9 +246,26 @@ func (c *Checked) SuggestTip(ctx context.Context) (*big.Int, error) {
 	return c.median(ctx, func(ctx context.Context, node Client) (*big.Int, error) { return node.SuggestTip(ctx) })
 }
 
-// MedianTip implements Client.
+// MedianTip implements Client. A node that claims a block first must not have the only say, so where there are three, one that
+// still lacks the block after a moment answers for the block before.
 func (c *Checked) MedianTip(ctx context.Context, block uint64) (*big.Int, error) {
-	return c.median(ctx, func(ctx context.Context, node Client) (*big.Int, error) { return node.MedianTip(ctx, block) })
+	ctx, cancel := context.WithTimeout(ctx, tipWithin)
+	defer cancel()
+	due := time.Now().Add(hedgeAfter / 2)
+	return c.median(ctx, func(ctx context.Context, node Client) (*big.Int, error) {
+		tip, err := node.MedianTip(ctx, block)
+		if len(c.nodes) < 3 || !isAnswer(err) {
+			return tip, err
+		}
+		for {
+			if latest, _ := c.standing(node.(member).nodes[0]); latest.head.Number >= block {
+				return node.MedianTip(ctx, block)
+			}
+			if time.Now().After(due) || !pause(ctx, hedgeAfter/50) {
+				return node.MedianTip(ctx, block-1)
+			}
+		}
+	})
 }
 
 // median returns the lower of two prices, because one that is too low is bumped, and one that is too high is paid.

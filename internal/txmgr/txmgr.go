@@ -50,6 +50,8 @@ type Sender struct {
 	premium  int64
 	paidTip  *big.Int // the highest of our transactions that were included since the head before
 	paidGas  uint64   // and the sum of their gas limits
+	// realTips are what each of them paid, which is less than it offered if its max fee left no room for that.
+	realTips []*big.Int
 
 	// leastTip is offered at least, and keeps transactions above a crowd. It is nil while blocks have room.
 	leastTip *big.Int
@@ -131,10 +133,11 @@ func (s *Sender) Prepare(head ethrpc.Header) (tasks []ethrpc.Task, observe func(
 			s.next = included
 		}
 		s.head, s.included = head, included
-		s.paidTip, s.paidGas, s.isDisowned = common.Big0, 0, false
+		s.paidTip, s.paidGas, s.realTips, s.isDisowned = common.Big0, 0, nil, false
 		for nonce, tx := range s.offers {
 			if nonce < included {
 				s.paidTip, s.paidGas = bigMax(s.paidTip, tx.GasTipCap()), s.paidGas+tx.Gas()
+				s.realTips = append(s.realTips, bigMin(tx.GasTipCap(), new(big.Int).Sub(tx.GasFeeCap(), head.BaseFee)))
 			}
 		}
 		isUsed := func(nonce uint64, _ *types.Transaction) bool { return nonce < included }
@@ -364,9 +367,26 @@ func (s *Sender) CameFirst(median *big.Int) bool {
 	return order > 0 || (order == 0 && s.paidGas >= s.head.Gas/2)
 }
 
+// MayHaveSet reports whether the head's median tip may be ours, or that of a twin who pays all that we would.
+func (s *Sender) MayHaveSet(median *big.Int) bool {
+	return new(big.Int).Add(median, s.head.BaseFee).Cmp(s.maxFee) >= 0 || slices.ContainsFunc(s.realTips, func(tip *big.Int) bool { return tip.Cmp(median) == 0 })
+}
+
+// IsCappedAt reports whether the node's fee cap, and not max_fee_gwei, keeps a transaction with that much gas from tipping more than that.
+func (s *Sender) IsCappedAt(tip *big.Int, gas uint64) bool {
+	fee := new(big.Int).Add(tip, outbid(s.head.BaseFee))
+	return s.ceiling(gas).Cmp(fee) <= 0 && s.maxFee.Cmp(fee) > 0
+}
+
 // StayAbove makes later transactions tip at least that much, and a wei over the market rate, which wins a tie with older
 // ones. Nil ends that.
-func (s *Sender) StayAbove(tip *big.Int) { s.leastTip = tip }
+//
+// While that gets transactions in, the node's fee cap is not tried again. The one that tried it would go below the crowd, and hold up the rest.
+func (s *Sender) StayAbove(tip *big.Int) {
+	if s.leastTip = tip; tip != nil && tip.Sign() > 0 && s.paidGas > 0 {
+		s.submitter.learnedAt = s.head.Time
+	}
+}
 
 // DecayFee lowers the fees a step toward the market rate. Call it when a transaction succeeded in time.
 func (s *Sender) DecayFee() { s.premium = max(s.premium*15/16, par) }
