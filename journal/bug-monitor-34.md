@@ -27,3 +27,7 @@ The command also reads the backing and the supply. A forced resume accepts up to
 **Tried against it.** By its author only: 400 seeds each of `TestRandomTheftsAndResumes` and the new `TestRandomLossesInAPausedVault`, and 3,000 seeds of the simulation.
 Also 900 random cases of one theft, pause and resume, with reorgs, stalls, restarts, wipes and nodes that lag or hang, on the old code and the new. None got worse. Missed or late pauses fell from 73 to 43,
 and needless ones from 238 to 31. All that are left are of a loss that the surplus covers ([monitor-63](bug-monitor-63.md)).
+
+A second reading saw the tests of monitor-34 to -37, -61, -62 and -66 fail on the code before, and found [monitor-76](bug-monitor-76.md), [monitor-77](bug-monitor-77.md) and [monitor-78](bug-monitor-78.md).
+By reading, two things remain. Even dust changes a forced resume's calldata if the shortfall is just above a step of the rounding, though each further change costs the stranger a whole step.
+And a forced resume that reads an old head can name a shortfall that has since been refilled. The command prints it.

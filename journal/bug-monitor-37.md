@@ -17,4 +17,4 @@ shortfall that covers the present one ([monitor-34](bug-monitor-34.md)). Any oth
 **Cost.** One more round trip before the other ledger's pause, if one jump of the head shows both a loss and a new pause.
 
 **Tried against it.** See monitor-34. Dating every loss in skipped blocks by the pause was tried first, and dropped, since 3 of the 900 cases then had a late or missed pause.
-The resume in a backdated block is not cured, and is now part of [monitor-63](bug-monitor-63.md).
+The resume in a backdated block is cured only in part, in [monitor-63](bug-monitor-63.md).

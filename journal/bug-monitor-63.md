@@ -5,14 +5,23 @@ Test: go test ./internal/monitor -count 1 -run '^TestAResumeDoesNotAnswerALaterL
 
 **How it shows.** The Vault has been given more than is then lost, so the supply stays fully backed. `incident` fires, and the robbed ledger is paused. For the other ledger, the monitor can err either way:
 
-- It leaves it running if the loss came after the resume was prepared, on a ledger that was paused already, as in [monitor-34](bug-monitor-34.md). It also does so while Brindle stalls,
+- It leaves it running if the Vault's loss came after the resume was prepared, while it was paused already, as in [monitor-34](bug-monitor-34.md). It also does so while Brindle stalls,
   if a reorg has put the loss in the place of the named pause, unseen or below it. It pauses once the backing is short.
 - It undoes the resume if a reorg has moved the named pause unseen, as in [monitor-35](bug-monitor-35.md) (`TestAReorgThatMovesThePauseForACoveredLossUnseenDoesNotUndoAResume`, an expected failure).
   By reading, the same goes for an early delivery, and for a forgery that a reorg has removed.
+- It undoes the resume minutes later if the gift was not final at the loss, since the baseline then rises and the head shows the loss again
+  (`TestAGiftThatBecomesFinalAfterTheLossThatItCoversDoesNotUndoAResume`, an expected failure).
 
-A resume that lands in a block which is stamped before the theft, or before the pause, can also still be undone ([monitor-37](bug-monitor-37.md)). The oracle of the random stories excuses that.
+By reading, a resume in a block that is stamped before the theft or the pause can also still be undone if the monitor's node lags, or the Vault has had a loss since its pause ([monitor-37](bug-monitor-37.md)).
+The oracle of the random stories excuses that.
 
 **Cause.** The resume names the shortfall, which is zero with and without such a loss.
 
-**Why it is open.** Naming the Vault's slack was tried, and let a stranger's gift change the calldata and undo a resume (monitor-34). No other fix is known for the Vault. Not tried: naming the Minter's slack, which no gift changes,
-and letting a resume that names the pause's block answer it whatever their timestamps.
+**Two parts are fixed.** Each test failed without its fix.
+
+- The Vault's resume names the paused Minter's slack, which no gift changes, so it answers no later change of the supply (`TestAResumeDoesNotAnswerALaterChangeOfThePausedMintersSupply`).
+  The word differs from before only if that slack is not zero.
+- The Minter's resume counts as later than the Vault's pause that it names, if the monitor shows that pause when it first sees the resume (`TestAResumeInABackdatedBlockAnswersOnlyThePauseThatItNames`).
+  In 8 of 500 stories with reorgs, that spared the Minter a pause or put one off. In one of them a reorg then removed the Vault's pause, and the Minter was paused at Ashgrove's next block, 7 s later than before.
+
+**Why it is open.** Naming the Vault's slack was tried, and let a stranger's gift change the calldata and undo a resume (monitor-34). No other fix is known for the first two cases. None was tried for the third.

@@ -14,4 +14,4 @@ monitor's, for a theft that the audit does not show, and the resume would answer
 
 **Cost.** The admin has to run the command again if a reorg only moves that pause during the wait.
 
-**Tried against it.** The admin's tests, by its author only.
+**Tried against it.** The admin's tests, and a second reading of the code, which found nothing.

@@ -12,6 +12,6 @@ By reading, that lasted until the monitor restarted or the Minter was resumed.
 
 **Test.** It failed without the fix. `TestAShorterBranchWithoutAResumeBringsBackNoForgeryThatItAccepted` guards the other side.
 
-**Cost.** By reading, an accepted forgery is reported again after such a reorg if the state at the resume was pruned. The pause waits for that height ([monitor-64](bug-monitor-64.md)).
+**Cost.** By reading, an accepted forgery is reported again after such a reorg if the state at the resume was pruned. The pause waited for that height ([monitor-64](bug-monitor-64.md)).
 
-**Tried against it.** By its author only. See [monitor-34](bug-monitor-34.md).
+**Tried against it.** See [monitor-34](bug-monitor-34.md).

@@ -130,3 +130,5 @@
 | `TestScaleEarlierIncidentsCostAFewRequestsEach` | Looser: 12 requests for each earlier incident, where it allowed 8, and it wants every incident listed. It demanded that older incidents go unread, which was [recovery-74](bug-recovery-74.md). The workload and the limit of a minute are the same | Awaits a second reading |
 | The traffic model's gas limits, and the expected failures of coordinator-41, -53, -61, -63 and outside-14 | Headers state a limit, and the five came to pass | As strict: the same cases and limits, and each fails without the fix. The model has no fee cap, which hid [coordinator-75](bug-coordinator-75.md) |
 | `TestACoordinatorOutbidsATipThatKeepsRising` | A doubling tip came to pass, and a tripling one became outside-12's expected failure | As strict: the old case must pass with the same limit, and the entry said what is left. But the test has no fee cap, and the real case still fails. Its tips under that cap are now an expected failure too |
+| The monitor's `resumption`, and three of its tests that now resume `byHand` | A resume names the damage (monitor-34) | As strict: the three send the word that they sent before, with the same steps and limits. The expected failures of monitor-34 to -37 and -61 kept their cases, and fail on the old code. By reading, `TestRandomTheftsAndResumes` has the same draws and oracle |
+| `TestAResumeNamesTheOtherLedgersPause`, `TestAForcedResumeNamesNothingOnALiarsWord`, `TestCalldataForAMultisig` and the simulation's admin | They expect or send the new word (monitor-34) | As strict, by reading: each still compares the whole word. The one more that a liar may cause is that of a true earlier state, which used to be zero, and it accepts no shortfall |

@@ -317,7 +317,7 @@ a test of one case broke many such rows. **Open** names the bugs of [the README]
 
 | ID | Promise | Made in | False if | Limits | Before | Now |
 | --- | --- | --- | --- | --- | --- | --- |
-| W1 | The monitor pauses both ledgers on a forgery, a deep reorg or a shortfall, also after a wipe | the brief, monitor.md | one of them is not paused | X14 X21 | Held | Held: `theft`, `upheaval`, `relapse`. **Open** for some true entries delivered early in its absence ([monitor-15](bug-monitor-15.md)). **Open** for the second ledger in two cases around its resume ([monitor-63](bug-monitor-63.md), [monitor-64](bug-monitor-64.md)). Not from outside: a shortfall, an old bridge and a thief who fills blocks. See `internal/monitor` |
+| W1 | The monitor pauses both ledgers on a forgery, a deep reorg or a shortfall, also after a wipe | the brief, monitor.md | one of them is not paused | X14 X21 | Held | Held: `theft`, `upheaval`, `relapse`. **Open** for some true entries delivered early in its absence ([monitor-15](bug-monitor-15.md)). **Open** for the second ledger in two cases around its resume ([monitor-63](bug-monitor-63.md), [monitor-75](bug-monitor-75.md)). Not from outside: a shortfall, an old bridge and a thief who fills blocks. See `internal/monitor` |
 | W2 | It does not pause an honest bridge | monitor.md | there is a pause with no incident | X15 | Held | Held in every story, with shorter branches and catch-ups in `flood` |
 | W3 | It alerts with evidence until the alert is taken, and a resumed incident stays closed | monitor.md | a webhook's record lacks one |  | Held | Held: `theft`, `upheaval`. Only `incident` and `change_scheduled` are judged. **Open**: the monitor can undo the first of the two resumes ([monitor-63](bug-monitor-63.md)). |
 | W4 | `audit` exits 0 only if the bridge is sound, accuses nobody falsely, and names each bad transfer | audit.md | its verdict differs from the record | X20 | **Broken** (C1) | Held in every story, and through stale nodes in `partitions` and `relapse`. Only the finding `unbacked` occurs |

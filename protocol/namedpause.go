@@ -17,7 +17,7 @@ import (
 //	bytes 8-10   the epoch
 //	bytes 11-15  ResumedAt
 //	bytes 16-23  the start of the hash of block PausedAt
-//	bytes 24-31  the start of the hash of the cursors' hashes, or zero if the ledger was running
+//	bytes 24-31  the start of the hash of the cursors' hashes and of the Slack, or zero if the ledger was running
 type NamedPause common.Hash
 
 const (
@@ -35,6 +35,8 @@ type Damage struct {
 	Paused  bool
 	Epoch   uint64
 	Cursors [Lanes]Position
+	// Slack is the Minter's, which no gift changes. It is nil for the Vault.
+	Slack *big.Int
 }
 
 // NamePause takes the heights of a contract's lastPause, and the hash of the block in which that began, or zero if there was none.
@@ -60,7 +62,7 @@ func (n NamedPause) Accepting(damage Damage) NamedPause {
 		n[1], n[2] = byte(mantissa), byte(exponent)
 	}
 	if copy(n[8:11], lowBytes(damage.Epoch, 3)); damage.Paused {
-		copy(n[24:], hashCursors(damage.Cursors))
+		copy(n[24:], hashState(damage.Cursors, damage.Slack))
 	}
 	return n
 }
@@ -69,10 +71,13 @@ func lowBytes(value uint64, count int) []byte {
 	return binary.BigEndian.AppendUint64(nil, value)[8-count:]
 }
 
-func hashCursors(cursors [Lanes]Position) []byte {
+func hashState(cursors [Lanes]Position, slack *big.Int) []byte {
 	var hashes []byte
 	for _, cursor := range cursors {
 		hashes = append(hashes, cursor.Hash[:]...)
+	}
+	if slack != nil && slack.Sign() != 0 {
+		hashes = slack.Append(hashes, 10)
 	}
 	return crypto.Keccak256(hashes)
 }
@@ -99,10 +104,17 @@ func (n NamedPause) Shortfall() *big.Int {
 
 // AuditedIn reports whether the audit found no fault while the other ledger was in that epoch.
 func (n NamedPause) AuditedIn(epoch uint64) bool {
-	return n[0]&namesAudit != 0 && [3]byte(n[8:]) == [3]byte(lowBytes(epoch, 3))
+	return n[0]&namesAudit != 0 && n.isIn(epoch)
 }
 
-// StoppedAt reports whether the other ledger was paused, and had those cursors.
-func (n NamedPause) StoppedAt(cursors [Lanes]Position) bool {
-	return [8]byte(n[24:]) == [8]byte(hashCursors(cursors))
+// StoppedIn reports whether the word names the state of a ledger that was paused, and in that epoch.
+func (n NamedPause) StoppedIn(epoch uint64) bool {
+	return n[0]&namesDamage != 0 && [8]byte(n[24:]) != [8]byte{} && n.isIn(epoch)
+}
+
+func (n NamedPause) isIn(epoch uint64) bool { return [3]byte(n[8:]) == [3]byte(lowBytes(epoch, 3)) }
+
+// StoppedAt reports whether the other ledger was paused, and had those cursors and that Damage.Slack.
+func (n NamedPause) StoppedAt(cursors [Lanes]Position, slack *big.Int) bool {
+	return [8]byte(n[24:]) == [8]byte(hashState(cursors, slack))
 }

@@ -87,7 +87,7 @@ func Resume(bridge Bridge, contracts []*Contract, force bool) Task {
 }
 
 // namePause names this ledger's last pause and the damage, for a resume of the other, and returns the pause's ID. An earlier one only
-// answers less, so an old head will do if forced.
+// answers less, and the admin is shown the shortfall, so an old head will do if forced.
 func (c *Contract) namePause(resumed *viewBatch, force bool) (_ protocol.NamedPause, id uint64, _ error) {
 	var r *viewBatch
 	ctx := resumed.ctx
@@ -112,11 +112,11 @@ func (c *Contract) namePause(resumed *viewBatch, force bool) (_ protocol.NamedPa
 	for _, each := range []*viewBatch{r, resumed} {
 		ends[each.contract.Side], heads[each.contract.Side] = each.branch, each.head
 	}
-	short, err := monitor.Shortfall(ctx, ends, heads)
+	damage, err := monitor.Damage(ctx, ends, heads, resumed.contract.Side)
 	if err != nil {
 		return protocol.NamedPause{}, 0, err
 	}
-	damage := protocol.Damage{Shortfall: short, Audited: !force, Paused: r.status.Paused, Epoch: r.status.Epoch, Cursors: r.status.Consumed()}
+	damage.Audited = !force
 	return named.Accepting(damage), r.status.LastPause.Id, nil
 }
 

@@ -316,13 +316,22 @@ func TestATheftThatReplacesThePauseWhichAForcedResumeNamesPausesTheVault(t *test
 	t.Run("below", func(t *testing.T) {
 		w := start(t)
 		w.forced = true
-		var found error
 		if w.replaceTheNamedPause(func() { w.nextBlock(brindle) }, func() {}); !w.status(ashgrove).Paused {
-			found = errors.New("the Vault runs")
+			t.Fatal("the Vault runs")
 		}
 		w.halted[brindle] = false
 		w.wantPaused(30*time.Second, forged...)
-		knownbug.Expect(t, "monitor-64", "the Vault runs", found)
+	})
+	t.Run("below, after a restart", func(t *testing.T) {
+		w := start(t)
+		w.forced = true
+		if w.replaceTheNamedPause(func() { w.nextBlock(brindle) }, w.restart); !w.status(ashgrove).Paused {
+			t.Fatal("the Vault runs")
+		}
+		w.halted[brindle] = false
+		w.wantPaused(30*time.Second, forged...)
+		w.resume(ashgrove, w.restart)
+		w.wantRunning()
 	})
 }
 
@@ -330,11 +339,9 @@ func TestAForgeryBelowAnOrphanedResumeBeforeAStallPausesTheVault(t *testing.T) {
 	w := start(t)
 	w.forgeAheadOfAnOrphanedResume(brindle)
 	w.halted[brindle] = true
-	var found error
 	if w.run(30 * time.Second); !w.status(ashgrove).Paused {
-		found = errors.New("the Vault runs")
+		t.Fatal("the Vault runs")
 	}
 	w.halted[brindle] = false
 	w.wantPaused(15*time.Second, forged...)
-	knownbug.Expect(t, "monitor-64", "the Vault runs", found)
 }

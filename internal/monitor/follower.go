@@ -327,6 +327,8 @@ func (f *follower) openBaseline(ctx context.Context, got *headUpdate) error {
 			return err
 		} else if err == nil && states[0].HasSlack() && states[0].Slack(f.side).Cmp(accepted.Slack(f.side)) > 0 {
 			baseline.Slack, accepted = states[0].Slack(f.side), &states[0]
+		} else if err == nil && states[0].HasSlack() && f.isDust(states[0], *accepted) {
+			baseline.Slack, accepted = slices.MinFunc([]*big.Int{baseline.Slack, states[0].Slack(f.side)}, (*big.Int).Cmp), &states[0]
 		}
 	}
 	b.Baseline, b.Opening, b.Answered = &baseline, accepted, around[0].Answered
@@ -340,6 +342,13 @@ func (f *follower) openBaseline(ctx context.Context, got *headUpdate) error {
 		b.acceptNoMoreThan(earlier, f.side, final)
 	}
 	return nil
+}
+
+// isDust reports whether the Vault was given something between two states, but under 1% of the shortfall that its resume names. A reorg
+// that drops so little must not undo the resume.
+func (f *follower) isDust(before, after judge.State) bool {
+	gift, named := new(big.Int).Sub(after.Slack(f.side), before.Slack(f.side)), protocol.NamedPause(f.bookmark.Named).Shortfall()
+	return f.side == protocol.Ashgrove && named != nil && gift.Sign() > 0 && gift.Cmp(named.Rsh(named, 7)) <= 0
 }
 
 // acceptNoMoreThan holds a resume that a reorg has moved to what it accepted at first, or, if it was gone for a while, to

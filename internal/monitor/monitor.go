@@ -19,9 +19,10 @@ import (
 // Memory is what a monitor keeps across a restart. It saves rereading the ledgers, and preserves a finding whose block was
 // orphaned. A monitor starts for the first time with the zero Memory.
 type Memory struct {
-	Bookmarks   [2]Bookmark     `json:"bookmarks"`
-	Incidents   judge.Incidents `json:"docket"`
-	BadHandover bool            `json:"bad_handover,omitempty"` // one has been reported
+	Bookmarks   [2]Bookmark                     `json:"bookmarks"`
+	Incidents   judge.Incidents                 `json:"docket"`
+	TrueAt      [2][protocol.Lanes]judge.Height `json:"true_at,omitzero"`       // of each side's verifier
+	BadHandover bool                            `json:"bad_handover,omitempty"` // one has been reported
 }
 
 // Monitor watches both ledgers. It is not safe for concurrent use.
@@ -83,6 +84,7 @@ func New(config Config, deployment protocol.Deployment, ledgers [2]ethrpc.Client
 			},
 			pauser: newPauser(own, key, settings[side].PauseTipGwei),
 		}
+		m.watchers[side].verifier.TrueAt = memory.TrueAt[side]
 	}
 	return m
 }
@@ -92,6 +94,7 @@ func (m *Monitor) Memory() Memory {
 	memory := Memory{Incidents: m.incidents, BadHandover: m.handover.Reported}
 	memory.Incidents.Open = slices.Clone(m.incidents.Open)
 	for side, w := range m.watchers {
+		memory.TrueAt[side] = w.verifier.TrueAt
 		if memory.Bookmarks[side] = w.bookmark; w.bookmark.Baseline != nil {
 			memory.Bookmarks[side].Baseline = new(*w.bookmark.Baseline)
 		}
@@ -226,13 +229,18 @@ func (m *Monitor) observe(updates [2]headUpdate, now time.Time) {
 			}
 		}
 	}
+	// A sequencer's catch-up can backdate a resume to before the pause that it names.
+	vault, named := m.watchers[protocol.Ashgrove], protocol.NamedPause(m.watchers[protocol.Brindle].bookmark.Named)
+	if got := updates[protocol.Brindle]; got.resumed && !got.moved && vault.state.Paused && named.BeganIn(vault.pausedAt.Hash) {
+		m.incidents.Postdate(protocol.Brindle, vault.pausedAt.Time)
+	}
 	// A shortfall is reported once, and would be discarded at a height before the last resume.
-	current := m.watchers[protocol.Ashgrove].head.Number >= m.incidents.Resumed[protocol.Ashgrove].Number
+	current := vault.head.Number >= m.incidents.Resumed[protocol.Ashgrove].Number
 	if states, known := m.states(); moved && known && current && m.handover.Comparable(states) {
 		resumed := [2]time.Time{m.watchers[protocol.Ashgrove].bookmark.Resume.Time, m.watchers[protocol.Brindle].bookmark.Resume.Time}
 		if finding, found := m.solvency.Check(states, resumed, m.acceptedSlack()); found {
 			// If a reorg has undone what the admin resumed with, the other ledger's resume is no answer to that.
-			if vault := m.watchers[protocol.Ashgrove]; updates[protocol.Ashgrove].moved || vault.state.ResumedAt < vault.bookmark.Resume.Number {
+			if updates[protocol.Ashgrove].moved || vault.state.ResumedAt < vault.bookmark.Resume.Number {
 				finding.Since = m.latest(now)
 			}
 			m.raise(finding, now, !first && !m.lossMayBeOld(m.watchers[protocol.Ashgrove], updates[protocol.Ashgrove]))
@@ -243,7 +251,7 @@ func (m *Monitor) observe(updates [2]headUpdate, now time.Time) {
 // lossMayBeOld reports whether a loss that a new head shows came before the ledger's pause, or may be one that the other's resume names.
 func (m *Monitor) lossMayBeOld(w *watcher, got headUpdate) bool {
 	other := m.watchers[w.side.Other()].bookmark.Resume
-	return got.lostBeforePause || (got.skipped && got.before.Block.Time.Before(other.Time) && m.evidence(w).Accepts(&judge.Finding{Kind: judge.Unexplained}))
+	return got.lostBeforePause || (got.skipped && got.before.Block.Time.Before(other.Time) && m.evidence(w).Accepts(&judge.Finding{Kind: judge.Unexplained, Side: w.side}))
 }
 
 // checkHandover runs before the heads are read, because the clock must be read after the states that it dates.
@@ -269,7 +277,9 @@ func (m *Monitor) acceptedSlack() *big.Int {
 	// The Vault's resume accepts the shortfall that it names, also if that is on a Minter which has yet to be resumed. Any change of
 	// the supply is a finding of its own.
 	// SECURITY: it accepts no more, since it may have been signed before a loss.
-	states[protocol.Brindle] = m.watchers[protocol.Brindle].state
+	if now := m.watchers[protocol.Brindle].state; now.Slack(protocol.Brindle).Cmp(brindle.Opening.Slack(protocol.Brindle)) < 0 {
+		states[protocol.Brindle] = now // A repair may also have raised its slack, at the Vault's expense.
+	}
 	return slices.MaxFunc([]*big.Int{judge.TotalSlack(states), named.Neg(named)}, (*big.Int).Cmp)
 }
 

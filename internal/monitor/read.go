@@ -96,19 +96,22 @@ func (r reader) state(ctx context.Context, at judge.Block) (state judge.State, s
 	return state, status, nil
 }
 
-// Shortfall returns by how much a monitor finds the backing short at one block of each ledger, or zero.
-func Shortfall(ctx context.Context, ends [2]bridge.Bridge, at [2]ethrpc.Header) (_ *big.Int, err error) {
+// Damage returns what a monitor finds at one block of each ledger, for a resume of one of them to accept.
+func Damage(ctx context.Context, ends [2]bridge.Bridge, at [2]ethrpc.Header, resumed protocol.Side) (_ protocol.Damage, err error) {
 	var states [2]judge.State
 	for _, side := range protocol.Sides {
 		if states[side], _, err = (reader{Bridge: ends[side], side: side}).state(ctx, blockOf(at[side])); err != nil {
-			return nil, fmt.Errorf("read %s: %w", side, err)
+			return protocol.Damage{}, fmt.Errorf("read %s: %w", side, err)
 		}
 	}
 	vault, minter, total := states[protocol.Ashgrove], states[protocol.Brindle], judge.TotalSlack(states)
 	if total.Sign() > 0 || vault.Superseded || minter.Superseded || (vault.Waiting && minter.Waiting) {
-		return new(big.Int), nil
+		total = new(big.Int)
 	}
-	return total.Neg(total), nil
+	other := states[resumed.Other()]
+	return protocol.Damage{
+		Shortfall: total.Neg(total), Paused: other.Paused, Epoch: other.Epoch, Cursors: other.Consumed(), Slack: other.NamedSlack(resumed.Other()),
+	}, nil
 }
 
 // followHandover replaces a retired end's reserve with what its successor received.

@@ -372,8 +372,7 @@ func (w *world) resumption(side protocol.Side) []byte {
 	if w.byHand {
 		return vault.PackResume(w.status(side).LastPause.Id, named)
 	}
-	damage := protocol.Damage{Paused: other.Paused, Epoch: other.Epoch, Cursors: other.Consumed()}
-	damage.Shortfall = must.Get(monitor.Shortfall(w.Context(), [2]bridge.Bridge{w.truth(ashgrove), w.truth(brindle)}, heads))
+	damage := must.Get(monitor.Damage(w.Context(), [2]bridge.Bridge{w.truth(ashgrove), w.truth(brindle)}, heads, side))
 	damage.Audited = !w.forced && damage.Shortfall.Sign() == 0 && w.trueLanes(ashgrove) == [3]bool{true, true, true} && w.trueLanes(brindle) == [3]bool{true, true, true}
 	return vault.PackResume(w.status(side).LastPause.Id, named.Accepting(damage))
 }

@@ -29,6 +29,14 @@ func (s State) Slack(side protocol.Side) *big.Int {
 // HasSlack is false while the Reserve follows the transfers of another deployment, whose own monitor checks it.
 func (s State) HasSlack() bool { return !s.Waiting && !s.Superseded }
 
+// NamedSlack is the slack that a resume of the other side names, or nil. Anybody can change the Vault's with a gift.
+func (s State) NamedSlack(side protocol.Side) *big.Int {
+	if side == protocol.Ashgrove || s.Waiting || s.Retired {
+		return nil
+	}
+	return s.Slack(side)
+}
+
 // Baseline is one side's expected slack. Only a donation, which is a direct transfer to the vault, may change it.
 type Baseline struct {
 	Block uint64   `json:"block"`

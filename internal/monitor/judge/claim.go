@@ -26,6 +26,8 @@ type Claim struct {
 	// value is the cursor's sum at End, and epoch is the inbox's epoch. The value is nil if no state showed it.
 	value *big.Int
 	epoch uint64
+	// heldAt is the highest block that has shown End as the cursor.
+	heldAt uint64
 	// exact means that value must equal the source's sum at End. See DeliveryVerifier.exactFrom.
 	exact bool
 

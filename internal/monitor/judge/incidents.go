@@ -43,7 +43,9 @@ type Finding struct {
 	Pauses []common.Hash `json:"pauses,omitempty"`
 	// LedTo is the one of those that was seen to descend from the Block of a loss. It stands when that loss is read again.
 	LedTo common.Hash `json:"led_to,omitzero"`
-	Claim *Claim      `json:"-"`
+	// AbsentAt is the height of a block, on another branch and no lower than Block, that is known to lack this delivery, or zero.
+	AbsentAt uint64 `json:"absent_at,omitempty"`
+	Claim    *Claim `json:"-"`
 
 	onBranch bool // Block is known to be an ancestor of the head
 }
@@ -65,7 +67,7 @@ type Incidents struct {
 
 // Raise adds a finding, unless it predates its side's last resume or repeats one that is open.
 func (d *Incidents) Raise(finding Finding) {
-	if finding.Block.Number < d.Resumed[finding.Side].Number {
+	if max(finding.Block.Number, finding.AbsentAt) < d.Resumed[finding.Side].Number {
 		return
 	}
 	i := slices.IndexFunc(d.Open, func(open Finding) bool {
@@ -77,6 +79,7 @@ func (d *Incidents) Raise(finding Finding) {
 		return
 	}
 	open := &d.Open[i]
+	open.AbsentAt = max(open.AbsentAt, finding.AbsentAt)
 	if open.Pauses = nil; finding.Block.Hash != open.Block.Hash {
 		open.LedTo = common.Hash{}
 	}
@@ -97,6 +100,13 @@ func (d *Incidents) Move(side protocol.Side, to Block) {
 	d.Resumed[side].Number = min(d.Resumed[side].Number, to.Number)
 }
 
+// Postdate notes that a side's last resume was made after a block with that timestamp.
+func (d *Incidents) Postdate(side protocol.Side, after time.Time) {
+	if !d.Resumed[side].Time.After(after) {
+		d.Resumed[side].Time = after.Add(time.Second)
+	}
+}
+
 // Evidence is what the monitor's nodes show of one side, and the word of the other side's last resume.
 type Evidence struct {
 	State State
@@ -115,10 +125,20 @@ func (e Evidence) Accepts(f *Finding) bool {
 		return false
 	}
 	if f.isLoss() {
-		return accepted.Sign() > 0 && (e.Short == nil || e.Short.Cmp(accepted) <= 0)
+		// SECURITY: a small change of the supply would fit into a shortfall that was the Vault's.
+		return accepted.Sign() > 0 && (e.Short == nil || e.Short.Cmp(accepted) <= 0) && (f.Side == protocol.Ashgrove || e.isNamed(f.Side))
 	}
 	// SECURITY: a forgery that a reorg has removed is not in the cursors that the admin saw.
-	return f.Kind == Forgery && !e.Cleared[f.Lane] && !e.Named.AuditedIn(e.State.Epoch) && e.Named.StoppedAt(e.State.Consumed())
+	return f.Kind == Forgery && !e.Cleared[f.Lane] && !e.Named.AuditedIn(e.State.Epoch) && e.isNamed(f.Side)
+}
+
+func (e Evidence) isNamed(side protocol.Side) bool {
+	return e.Named.StoppedAt(e.State.Consumed(), e.State.NamedSlack(side))
+}
+
+// movedOn reports whether the supply of a paused Minter is not what a resume at that time names. An older state may lack what the admin saw.
+func (e Evidence) movedOn(f *Finding, resumed time.Time) bool {
+	return f.Side == protocol.Brindle && f.isLoss() && e.Named.StoppedIn(e.State.Epoch) && !e.isNamed(f.Side) && !e.State.Block.Time.Before(resumed)
 }
 
 // exceeds reports whether the shortfall is more than a resume at that time accepts. An older state of Ashgrove may just lack the refill.
@@ -131,7 +151,7 @@ func (e Evidence) exceeds(resumed time.Time) bool {
 func (e Evidence) mayPrecede(f *Finding) bool {
 	overlooked := f.Kind == Forgery && e.Named.AuditedIn(e.State.Epoch) && f.Block.Number > e.State.RepairedAt
 	lacksResume := e.State.ResumedAt < e.Named.ResumedAt() && e.State.Block.Number >= e.Named.ResumedAt()
-	return e.State.Block.Number < e.Named.PausedAt() && !overlooked && !lacksResume
+	return max(e.State.Block.Number, f.AbsentAt) < e.Named.PausedAt() && !overlooked && !lacksResume
 }
 
 // NoteRunning takes the evidence of a side that is running. The other side's last resume has not answered its findings if it is no
@@ -153,7 +173,7 @@ func (d *Incidents) NoteRunning(side protocol.Side, e Evidence) {
 
 // NotePause takes the evidence of a side that is paused, and the block in which that began. The other side's last resume answers only the
 // findings whose damage it names, or which led to the pause that it names, or to an earlier one that a lagging node shows. It answers
-// none if the shortfall has grown.
+// none if the shortfall has grown, and no change of the supply that it does not name.
 //
 // SECURITY: the pause's timestamp cannot show that, and neither can when the monitor saw it. A sequencer's catch-up looks just like
 // a node that lags.
@@ -169,8 +189,11 @@ func (d *Incidents) NotePause(side protocol.Side, began common.Hash, e Evidence)
 			}
 			named := e.Named.BeganIn(began) || slices.ContainsFunc(f.Pauses, e.Named.BeganIn) || (f.LedTo != common.Hash{} && e.Named.BeganIn(f.LedTo))
 			mayBeEarlier := e.State.ResumedAt < e.Named.ResumedAt() && e.mayPrecede(f)
-			if e.exceeds(d.Resumed[side.Other()].Time) || (!named && !mayBeEarlier && !e.Accepts(f)) {
+			if resumed := d.Resumed[side.Other()].Time; e.exceeds(resumed) || e.movedOn(f, resumed) || (!named && !mayBeEarlier && !e.Accepts(f)) {
 				d.outlastResume(f)
+			}
+			if e.State.ResumedAt >= d.Resumed[side].Number && !e.Cleared[f.Lane] {
+				f.AbsentAt = 0 // The next resume may name this pause, which has the delivery.
 			}
 		}
 	}

@@ -30,6 +30,15 @@ type DeliveryVerifier struct {
 	// exactFrom is the point from which each cursor's value is the sum of exactly the entries up to its count. That holds
 	// from the start, but a repair can add entries further on that were already paid, until the cursor has passed them.
 	exactFrom [protocol.Lanes]struct{ epoch, count uint64 }
+
+	// TrueAt is the highest block in which each cursor is known to have been true. The caller keeps it across a restart.
+	TrueAt [protocol.Lanes]Height
+}
+
+// Height is a block's number, and the inbox's epoch in it.
+type Height struct {
+	Block uint64 `json:"block"`
+	Epoch uint64 `json:"epoch"`
 }
 
 // Result is the outcome of a check.
@@ -67,6 +76,7 @@ func (v *DeliveryVerifier) Observe(state State, accepted *[protocol.Lanes]protoc
 			v.cursors[lane], v.pending = claim, append(v.pending, claim)
 		}
 		v.cursors[lane].value, v.cursors[lane].epoch = cursor.Value, state.Epoch
+		v.cursors[lane].heldAt = max(v.cursors[lane].heldAt, state.Block.Number)
 		if v.trusted[lane] == nil {
 			v.trusted[lane] = cursor.Value
 		}
@@ -162,16 +172,33 @@ func (v *DeliveryVerifier) Verify(source Source, lookup EntryLookup) (result Res
 			}
 			return false
 		case sound:
+			if claim.heldAt > v.TrueAt[claim.Lane].Block {
+				v.TrueAt[claim.Lane] = Height{claim.heldAt, claim.epoch}
+			}
 		default:
 			if claim.cleared || !claim.accepted {
-				result.Findings = append(result.Findings, claim.findingFor(v.inbox, verdict, source))
+				result.Findings = append(result.Findings, v.convict(claim, verdict, source))
 				claim.accepted = false
 			}
 		}
 		claim.cleared, claim.refuted = verdict == sound, verdict != sound
 		return true
 	})
+	for lane, claim := range v.cursors {
+		if claim != nil && claim.refuted && (claim.accepted || v.latest.Paused) {
+			v.TrueAt[lane] = Height{} // The admin's resumes go by this branch from now on.
+		}
+	}
 	return result, errors.Join(failures[:]...)
+}
+
+// convict returns the finding for a claim. Within an epoch a cursor covers all before it, so none that was true descends from the claim.
+func (v *DeliveryVerifier) convict(claim *Claim, why verdict, source Source) Finding {
+	finding := claim.findingFor(v.inbox, why, source)
+	if known := v.TrueAt[claim.Lane]; !claim.cleared && claim.value != nil && claim.epoch == known.Epoch && known.Block >= claim.Block.Number {
+		finding.AbsentAt = known.Block
+	}
+	return finding
 }
 
 // checkExact works out whether a claim's value can be compared with the source's.

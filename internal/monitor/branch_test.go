@@ -1,0 +1,222 @@
+package monitor_test
+
+import (
+	"errors"
+	"fmt"
+	"math/big"
+	"testing"
+	"time"
+
+	"trestle.example/trestle/internal/knownbug"
+	"trestle.example/trestle/internal/monitor/judge"
+	"trestle.example/trestle/protocol"
+)
+
+// The Vault's resume names all that the reorg removes. The new branch has one backdated block.
+func TestABadMintBelowTheNamedPauseBeforeAStallPausesTheVault(t *testing.T) {
+	for _, c := range []struct{ early, resumed, paused bool }{{early: true}, {resumed: true}, {resumed: true, paused: true}, {true, true, true}} {
+		t.Run(fmt.Sprintf("%+v", c), func(t *testing.T) {
+			w := start(t)
+			w.idle, w.forced = true, true
+			w.nextBlock(ashgrove)
+			w.nextBlock(brindle)
+			minter, fork := w.ledgers[brindle], w.ledgers[brindle].Tip().Number
+			w.nextBlock(brindle)
+			if w.asAdmin(brindle, vault.PackPause()); c.resumed {
+				w.asAdmin(brindle, w.resumption(brindle))
+			}
+			w.halted[brindle] = true
+			w.asAdmin(ashgrove, vault.PackPause())
+			w.asAdmin(ashgrove, w.resumption(ashgrove))
+			if minter.Rewind(fork); c.early {
+				w.relay(brindle, [3]uint32{1, 1, 1})
+			} else {
+				w.deliver(brindle, [3][]protocol.Entry{{w.loot(brindle, 900*unit)}})
+			}
+			if c.paused {
+				minter.Submit(w.signedPause(brindle)[0])
+			}
+			minter.MinePending(minter.Tip().Time + 1)
+			if w.run(30 * time.Second); !w.status(ashgrove).Paused {
+				t.Fatalf("the Vault runs, and the findings are %v", w.findings())
+			}
+		})
+	}
+}
+
+// The cursor was true at a greater height, but the admin has accepted the shorter branch.
+func TestAnAcceptedForgeryOnAShorterBranchDoesNotComeBack(t *testing.T) {
+	w := start(t)
+	w.idle, w.quiet = true, true
+	w.nextBlock(ashgrove)
+	for range 6 {
+		w.nextBlock(ashgrove)
+	}
+	w.ledgers[ashgrove].Rewind(w.ledgers[ashgrove].Tip().Number - 6)
+	w.forge(ashgrove, 1, w.loot(ashgrove, 900*unit))
+	robbed := w.now
+	w.wantPaused(30*time.Second, forged...)
+	w.resume(ashgrove, w.restart)
+	w.nodes[ashgrove].SetLag(w.now.Sub(robbed))
+	w.run(5 * time.Second)
+	w.nodes[ashgrove].SetLag(0)
+	w.run(30 * time.Second)
+	w.wantRunning()
+}
+
+func TestAForgeryBelowAnUnseenPauseThatAForcedResumeNamesPausesTheVault(t *testing.T) {
+	w := start(t)
+	w.forced = true
+	var found error
+	if w.replaceTheNamedPause(func() { w.stop(); w.nextBlock(brindle) }, w.restart); !w.status(ashgrove).Paused {
+		found = errors.New("the Vault runs")
+	}
+	w.halted[brindle] = false
+	w.wantPaused(30*time.Second, forged...)
+	knownbug.Expect(t, "monitor-75", "the Vault runs", found)
+}
+
+// The resume accepts the Vault's loss. The reorg shows that the Minter is broken too.
+func TestANamedShortfallDoesNotAnswerAChangeOfTheSupplyThatAReorgAdds(t *testing.T) {
+	w := start(t)
+	w.idle, w.quiet = true, true
+	w.stop()
+	w.lose(ashgrove, 100_000*unit)
+	w.asAdmin(ashgrove, vault.PackPause())
+	minter, fork := w.ledgers[brindle], w.ledgers[brindle].Tip().Number
+	w.asAdmin(brindle, vault.PackPause())
+	w.halted[brindle] = true
+	w.restart()
+	w.asAdmin(ashgrove, w.resumption(ashgrove))
+	w.run(15 * time.Second)
+	w.stop()
+	minter.Rewind(fork)
+	w.inflate(unit)
+	minter.Submit(w.signedPause(brindle)[0])
+	minter.MinePending(minter.Tip().Time + 1)
+	w.halted[brindle] = false
+	w.restart()
+	w.wantPaused(30*time.Second, judge.Unexplained)
+}
+
+func TestAResumeDoesNotAnswerALaterChangeOfThePausedMintersSupply(t *testing.T) {
+	for _, seen := range []bool{false, true} {
+		t.Run(fmt.Sprint("seen=", seen), func(t *testing.T) {
+			w := startStill(t, 1_000*unit)
+			w.nodes[ashgrove].Refuse = nil
+			w.asAdmin(brindle, vault.PackPause())
+			w.asAdmin(ashgrove, vault.PackPause())
+			resume := w.signedResume(ashgrove)
+			if w.lose(brindle, unit); seen {
+				resume = w.signedResume(ashgrove)
+			}
+			w.include(ashgrove, resume)
+			w.restart()
+			if w.run(30 * time.Second); w.status(ashgrove).Paused == seen {
+				t.Fatalf("the Vault is paused: %t", seen)
+			}
+		})
+	}
+}
+
+// A stranger's millionth is in the block before the resume, and a reorg drops it.
+func TestDustThatAReorgDropsDoesNotUndoAForcedResume(t *testing.T) {
+	for name, wait := range map[string]time.Duration{"a recent loss": 0, "a final loss": 7 * time.Minute} {
+		t.Run(name, func(t *testing.T) {
+			w := start(t)
+			w.drain(100_000 * unit)
+			w.wantPaused(30*time.Second, judge.Unexplained)
+			w.run(wait)
+			w.asAdmin(brindle, w.resumption(brindle))
+			resume := w.signedResume(ashgrove)
+			w.gift(1)
+			w.nextBlock(ashgrove)
+			w.include(ashgrove, resume)
+			w.ledgers[ashgrove].Rebuild(nil, resume)
+			w.run(time.Minute)
+			w.wantRunning()
+			w.drain(1)
+			w.wantPaused(30*time.Second, judge.Unexplained)
+		})
+	}
+}
+
+// The repairs leave the total as it was.
+func TestRepairsThatMoveSlackDoNotBringBackAnAcceptedShortfall(t *testing.T) {
+	w := start(t)
+	w.idle, w.quiet = true, true
+	w.drain(100_000 * unit)
+	w.wantPaused(30*time.Second, judge.Unexplained)
+	w.resume(ashgrove, func() {})
+	w.asAdmin(brindle, vault.PackPause())
+	w.asAdmin(ashgrove, vault.PackPause())
+	for side, change := range [2]int64{ashgrove: -900, brindle: 900} {
+		cursors := w.status(protocol.Side(side)).Cursors
+		cursors[0].Value = new(big.Int).Add(cursors[0].Value, big.NewInt(change*int64(unit)))
+		w.repair(protocol.Side(side), cursors)
+	}
+	if w.run(30 * time.Second); len(w.findings()) > 0 {
+		t.Fatalf("the findings are %v", w.findings())
+	}
+}
+
+// The resume names the pause's block, so it was made later, whatever its own block says.
+func TestAResumeInABackdatedBlockAnswersOnlyThePauseThatItNames(t *testing.T) {
+	for name, lostAgain := range map[string]bool{"nothing else": false, "a later loss": true} {
+		t.Run(name, func(t *testing.T) {
+			w := startStill(t, 1_000*unit)
+			w.nodes[ashgrove].Refuse = nil
+			w.asAdmin(brindle, vault.PackPause())
+			w.halted[brindle] = true
+			w.nextBlock(ashgrove)
+			w.lose(ashgrove, unit)
+			w.wantPaused(30*time.Second, judge.Unexplained)
+			if w.ledgers[brindle].Submit(w.signedResume(brindle)[0]); lostAgain {
+				w.lose(ashgrove, unit)
+			}
+			w.catchUp(brindle, 1)
+			w.halted[brindle] = false
+			w.run(30 * time.Second)
+			w.restart()
+			if w.run(8 * time.Minute); w.status(brindle).Paused != lostAgain {
+				t.Fatalf("the Minter is paused: %t", !lostAgain)
+			}
+		})
+	}
+}
+
+// Once the gift is final it raises the baseline, and the head shows the loss again.
+func TestAGiftThatBecomesFinalAfterTheLossThatItCoversDoesNotUndoAResume(t *testing.T) {
+	w := start(t)
+	w.idle, w.quiet = true, true
+	w.gift(1_000 * unit)
+	w.nextBlock(ashgrove)
+	w.lose(ashgrove, unit)
+	w.wantPaused(30*time.Second, judge.Unexplained)
+	w.asAdmin(brindle, w.resumption(brindle))
+	var found error
+	if w.run(8 * time.Minute); w.status(brindle).Paused {
+		found = errors.New("the Minter is paused again")
+	}
+	knownbug.Expect(t, "monitor-63", "paused again", found)
+}
+
+// The cursor was true above the named pause, on the old branch. The node then goes back to just before the forgery.
+func TestAForgeryOnAShorterBranchThatWasSeenPausedDoesNotUndoAResume(t *testing.T) {
+	w := start(t)
+	w.idle, w.quiet = true, true
+	for range 7 {
+		w.nextBlock(ashgrove)
+	}
+	w.ledgers[ashgrove].Rewind(w.ledgers[ashgrove].Tip().Number - 6)
+	w.nextBlock(ashgrove)
+	before := w.now
+	w.forge(ashgrove, 1, w.loot(ashgrove, 900*unit))
+	w.wantPaused(30*time.Second, forged...)
+	w.asAdmin(brindle, w.resumption(brindle))
+	w.restart()
+	w.nodes[ashgrove].SetLag(w.now.Sub(before))
+	if w.run(30 * time.Second); w.status(brindle).Paused {
+		t.Fatal("the Minter is paused again")
+	}
+}

@@ -1,0 +1,17 @@
+Status: fixed
+Test: go test ./internal/monitor -count 1 -run '^TestDustThatAReorgDropsDoesNotUndoAForcedResume$'
+
+# A stranger's dust and a reorg undid a forced resume of the Vault
+
+**How it showed.** In a second reading of [monitor-34](bug-monitor-34.md), though it is older than that fix. The Vault is short, and is given a millionth just before its forced resume. A reorg drops the gift,
+and the monitor paused again. No money is at risk.
+
+**Cause.** The resume accepted the state before its block, with the gift.
+
+**Fix.** If less than 1% of the named shortfall has been given since the pause, or since the last final block, the resume accepts the state without it.
+
+**Test.** It failed without the fix, for a recent loss and for a final one. It also checks that the next loss of a millionth pauses.
+
+**Cost.** By reading, a loss in the resume's own block that such a gift covers is found only once it is final. A larger gift that a reorg drops still undoes the resume.
+
+**Tried against it.** The monitor's tests, by its author only.
