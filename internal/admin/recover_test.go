@@ -252,6 +252,9 @@ func TestAResumeNamesTheOtherLedgersPause(t *testing.T) {
 			end := w.End(side)
 			got, err := bridge.View(t.Context(), end.RPC, end.End.Bridge, w.Source(side.Outbound()).Tip().Hash, endpoint.PackResumedWith(), endpoint.UnpackResumedWith)
 			damage := protocol.Damage{Shortfall: common.Big0, Audited: !force, Paused: true, Cursors: w.Status(side.Other()).Consumed()}
+			if side == protocol.Ashgrove {
+				damage.Slack = big.NewInt(-int64(audittest.Opening))
+			}
 			if want := protocol.NamePause(began.Number, 0, began.Hash).Accepting(damage); err != nil || got != want {
 				t.Errorf("the resume of %s names %x, not %x: %v", side, got, want, err)
 			}
@@ -275,7 +278,7 @@ func TestAForcedResumeNamesNothingOnALiarsWord(t *testing.T) {
 	w.OnBoth(endpoint.PackPause())
 	began, minter := w.Brindle.Tip(), w.bridge[protocol.Brindle]
 	w.finality()
-	damage := protocol.Damage{Shortfall: common.Big0, Paused: true, Cursors: w.Status(protocol.Brindle).Consumed()}
+	damage := protocol.Damage{Shortfall: common.Big0, Paused: true, Cursors: w.Status(protocol.Brindle).Consumed(), Slack: big.NewInt(-int64(audittest.Opening))}
 	truth := protocol.NamePause(began.Number, 0, began.Hash).Accepting(damage)
 	beforeThePause := protocol.NamedPause{}.Accepting(protocol.Damage{Shortfall: common.Big0})
 	honest, down := &evmtest.Node{Chain: w.Brindle.Chain}, &evmtest.Node{Chain: w.Brindle.Chain, Down: true}

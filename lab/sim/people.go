@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"math/big"
 	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -117,6 +118,12 @@ func (l *ledger) namePause() protocol.NamedPause {
 		began = l.chain()[pause.PausedAt].Hash
 	}
 	damage := protocol.Damage{Shortfall: common.Big0, Audited: true, Paused: status.Paused, Epoch: status.Epoch, Cursors: status.Consumed()}
+	if l.Side == protocol.Brindle {
+		damage.Slack = new(big.Int).Neg(read(l, l.Token, dollar.PackTotalSupply(), dollar.UnpackTotalSupply))
+		for lane, cursor := range status.Cursors {
+			damage.Slack.Add(damage.Slack, cursor.Value).Sub(damage.Slack, status.Outbox[lane].Value)
+		}
+	}
 	return protocol.NamePause(pause.PausedAt, pause.ResumedAt, began).Accepting(damage)
 }
 
