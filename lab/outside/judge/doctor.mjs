@@ -327,6 +327,31 @@ function refuseWithOneNodeDown(record) {
   record.silences.push({ by, asked, at: asked, error: '503' })
 }
 
+/** Has the command fail, with no signer up and no other fault, to tell of a transfer that had long ended at `stage`. */
+const withholdFinal = (stage) => (record) => {
+  const h = new History(record)
+  const [isExplained, [{ began, ended }]] = [silence.explainer(h), record.sieges]
+  const isOtherwiseCalm = ({ asked }) => asked > began + 5000 && asked < ended && !isExplained({ by: 'trestle audit', asked, at: asked })
+  const { asked } = record.healths.findLast(isOtherwiseCalm)
+  const { tx } = record.statuses.find(({ at, transfers }) => at < asked - 6000 && transfers?.every((each) => each.final && each.stage === stage))
+  record.statuses.push({ by: 'trestle status', tx, asked, at: asked, error: 'cannot tell: fewer than three signers can be reached to confirm the time' })
+}
+
+/** Has a replica that has just been restarted, late in the run, miss five signers that are up. */
+function missSignersAfterStart(record) {
+  const answer = record.healths.findLast(({ health, at }) => health === 'ok' && at < record.pages.at(-1).at - 6000)
+  record.faults.push({ verb: 'kill', targets: [answer.by], began: answer.asked - 3000, ready: answer.asked - 500 })
+  Object.assign(answer.deposits, { health: 'degraded', reason: 'quorum' })
+}
+
+/** Under a number that its lane never reached, as if on a lost branch. */
+function callMintedConfirming({ statuses }) {
+  const [transfer] = statuses.find(({ asOf, transfers }) => asOf && transfers?.[0].stage === 'minted').transfers
+  Object.assign(transfer, { stage: 'confirming', id: `${transfer.id}000000` })
+}
+
+const callStruck = (stage) => (record) => (slips.whileStruck(new History(record)).find(({ by }) => by === 'trestle status').transfers[0].stage = stage)
+
 const quoted = (record) => record.quotes.find(({ through, json }) => through && json).json
 const fromSuccessor = (record, stage) => record.move.statuses.find(({ transfers }) => transfers?.[0].stage === stage).transfers[0]
 
@@ -732,8 +757,12 @@ const LIES = {
     ],
     ['"ok" with no signer up', exact.reasonsAreTrue, (r) => setHealth(stalled(r)[0], 'ok')],
     ['"stale" from a current replica', exact.reasonsAreTrue, (r) => (stalled(r).find(({ behind }) => !behind).deposits.reason = 'stale')],
+    ['"quorum" just after a start, with every signer up', exact.reasonsAreTrue, missSignersAfterStart],
+    ['"cannot tell" of a final mint with no signer up', silence.answersAreGiven, withholdFinal('minted')],
+    ['"cannot tell" of a final release with no signer up', silence.answersAreGiven, withholdFinal('released')],
     ['a signer that abstains for good', exact.signersReturn, (r) => (r.pages.at(-1).state = 'abstaining')],
     ['a confirmation fewer than at `as_of`', exact.asOfIsExact, (r) => r.statuses.find(isConfirming(true)).transfers[0].source.confirmations.have--],
+    ['"confirming" of what `as_of` had minted', exact.asOfIsExact, callMintedConfirming],
     ['a mint from after `as_of`', exact.asOfIsExact, mintAfterAsOf],
     [
       'an `as_of.time` that is 5 s too late',
@@ -748,6 +777,8 @@ const LIES = {
     ['a denial before the reorg that dropped it', answers.statusesAreTrue, denyBeforeItIsDropped],
   ],
   slips: [
+    ['"owed" of a debt that was struck', slips.struckDebtIsNotOwed, callStruck('owed')],
+    ['"released" of a debt that was struck', slips.struckDebtIsNotOwed, callStruck('released')],
     [
       'a late resume that stands',
       slips.lateResumeIsUndone,

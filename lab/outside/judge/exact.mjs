@@ -1,6 +1,6 @@
 // What answers.mjs allows five seconds of doubt, or does not judge, and the manuals promise exactly.
 import { DIRECTION, LEDGERS, other } from '../play/wire.mjs'
-import { STALE_MS } from './answers.mjs'
+import { amountOf, STALE_MS } from './answers.mjs'
 import { index } from './history.mjs'
 
 const QUORUM = 3
@@ -17,13 +17,21 @@ const legs = ({ transfers = [] }) =>
       return { ...leg, ledger: LEDGERS.find((ledger) => DIRECTION[ledger] === direction), lane: Number(lane), number: Number(number) }
     })
 
+/** A reorg can renumber a transfer that is still confirming. The destination's cursor counts by the numbers that lasted. */
+function lastingNumber(h, leg) {
+  const numbers = h.queued(`${leg.kind} ${amountOf(leg)}`).flatMap(({ block, number }) => (block.survived ? number : []))
+  return numbers.includes(leg.number) ? leg.number : Math.min(...numbers)
+}
+
 /** docs/api.md: an answer was true at the blocks in `as_of`, and has every transfer of a block that is stamped before `as_of.time`. */
 export function asOfIsExact(h, broke) {
   const answers = h.statuses.filter(({ asOf }) => asOf)
   for (const answer of answers) {
     const { asOf, at } = answer
     const named = (ledger) => h.atHeight(`${ledger} ${asOf[ledger]}`).filter(({ notBefore }) => notBefore <= at)
-    for (const { stage, source, ledger, lane, number } of legs(answer)) {
+    for (const leg of legs(answer)) {
+      const { stage, source, ledger, lane } = leg
+      const number = stage === 'confirming' ? lastingNumber(h, leg) : leg.number
       const { have, need } = source.confirmations
       if (Math.min(have, need) !== Math.min(asOf[ledger] - source.block + 1, need)) broke('those were not its confirmations at `as_of`', answer)
       if (!named(other(ledger)).some(({ cursors }) => cursors[lane].count < number === WAITING.includes(stage)))
@@ -85,6 +93,17 @@ export function signaturesAreTrue(h, broke) {
 const MISSING_MS = 10_000
 const MEASURING_MS = 1000
 
+/** Whether every signer was left alone, and said that it was signing for a ledger, from well before an answer until after it. */
+function allWereSigning(h, source, { asked, at }) {
+  const [from, to] = [asked - MISSING_MS, at + STALE_MS]
+  const pages = h.pages.filter((page) => page.ledger === source && page.at >= from && page.asked <= to)
+  const isCurrent = (page) => page.state === 'signing' && h.reached(source, page.height + 1).notBefore > page.asked - STALE_MS
+  return Object.keys(h.signers).every((signer) => {
+    const own = pages.filter((page) => page.signer === signer)
+    return own.some((page) => page.at < asked) && own.every(isCurrent) && !wasTouched(h, [signer], from, to)
+  })
+}
+
 /** docs/api.md's table of reasons. `healthIsTrue` excuses any stall with the reason `stale`, so that reason must be true. */
 export function reasonsAreTrue(h, broke) {
   const signers = Object.keys(h.signers)
@@ -95,12 +114,17 @@ export function reasonsAreTrue(h, broke) {
   const said = {}
   for (const answer of h.healths) {
     const up = signers.filter((signer) => !wasDown(h, signer, answer.asked - MISSING_MS, answer.at)).length
-    for (const { health, reason } of [answer.deposits, answer.payouts]) {
+    const isCutOff = faultsOf(h, [answer.by]).some(
+      ({ verb, began, ready = Infinity }) => ['cut', 'freeze'].includes(verb) && began <= answer.at && answer.asked - MISSING_MS <= ready,
+    )
+    for (const source of LEDGERS) {
+      const { health, reason } = answer[DIRECTION[source]]
       said[reason ?? 'none'] = (said[reason ?? 'none'] ?? 0) + 1
       if (health === 'ok' && up <= QUORUM) broke(`only ${up} signers were up`, answer)
       if (['delivery', 'cap', 'signers'].includes(reason) && up < QUORUM) broke('there was no quorum', answer)
       // Just after a start, a replica has caught up and has yet to measure the backlog.
       const isBack = wasTouched(h, [answer.by], answer.asked - MEASURING_MS, answer.at)
+      if (reason === 'quorum' && isBack && !isCutOff && allWereSigning(h, source, answer)) broke('it had just started, and all five were signing', answer)
       if (reason === 'stale' && !answer.behind && !hasStopped(answer) && !isBack) broke('it was not behind, and no ledger had stopped', answer)
     }
   }

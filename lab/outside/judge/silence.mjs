@@ -1,7 +1,8 @@
 // "Cannot tell" is never false, so a bridge could keep most promises by saying nothing else. docs/api.md, docs/client.md and
 // docs/audit.md say when it may be said, and this allows it only then.
-import { LEDGERS } from '../play/wire.mjs'
+import { LEDGERS, unpack } from '../play/wire.mjs'
 import { STALE_MS } from './answers.mjs'
+import { KINDS } from './history.mjs'
 import { isRenumbered } from './theft.mjs'
 import { USABLE } from './views.mjs'
 
@@ -77,12 +78,31 @@ function withoutMajority(h, names) {
   })
 }
 
-/** A denial, and a status, a balance or a quote by the command, need three signers to give the time. A replica's stages do not. */
-const needsSigners = ({ by, unknown, found, error }) =>
-  ['trestle status', 'trestle balance', 'trestle deposit --quote'].includes(by) ||
-  unknown ||
-  found?.length === 0 ||
-  /confirm the time|do not show it/.test(error)
+/** When an entry was seen to have a final end, or its refund was. One that became a debt is taken to stay owed. */
+function endedAt(h, { kind, amount, lane, number }) {
+  const delivery = h.delivered(`${kind} ${amount}`).find((each) => each.block.survived && each.lane === lane && each.number === number)
+  if (!delivery) return Infinity
+  if (delivery.isCredited) return h.finality(delivery.block, amount).seen
+  const refunds = h.queued(`refund ${amount}`).filter(({ block, tx }) => kind === 'deposit' && block.survived && tx === delivery.tx)
+  return refunds.length ? Math.max(...refunds.map((refund) => endedAt(h, { ...refund, kind: 'refund' }))) : Infinity
+}
+
+/** When all that a transaction sent or delivered was seen to be final. */
+export function settledAt(h, hash) {
+  const block = h.blocksWith(hash).find(({ survived }) => survived)
+  const events = block?.events.filter(({ tx }) => tx === hash) ?? []
+  const entries = events.flatMap((event) => (event.name === 'Queued' ? [event] : event.name === 'Delivered' ? unpack(event) : []))
+  return entries.length ? Math.max(...entries.map((entry) => endedAt(h, { ...entry, kind: KINDS[entry.kind] }))) : Infinity
+}
+
+/**
+ * A denial, and a balance or a quote by the command, need three signers to give the time. So does its status, unless every transfer
+ * is final and none is owed. A replica's stages do not.
+ */
+function needsSigners(h, { by, tx, asked, unknown, found, error }) {
+  if (by === 'trestle status') return settledAt(h, tx) >= asked - STALE_MS
+  return ['trestle balance', 'trestle deposit --quote'].includes(by) || unknown || found?.length === 0 || /confirm the time|do not show it/.test(error)
+}
 
 /**
  * In an incident, nobody can tell what became of an entry that was delivered early until it is final, or of a payout between the
@@ -117,7 +137,7 @@ export function explainer(h) {
     const key = `${question.by} ${question.through} ${question.nodes}`
     if (!known.has(key)) known.set(key, spansOf(question))
     const overlaps = ({ from, to, only }) => from <= question.at && question.asked <= to + STALE_MS && (!only || only(question))
-    return known.get(key).some(overlaps) || (withoutSigners.some(overlaps) && needsSigners(question))
+    return known.get(key).some(overlaps) || (withoutSigners.some(overlaps) && needsSigners(h, question))
   }
 }
 

@@ -1,6 +1,6 @@
 // What is promised to an admin who makes slips (docs/monitor.md, docs/audit.md and the recovery runbook).
 import { LEDGERS } from '../play/wire.mjs'
-import { amountOf, spanOf, stood } from './answers.mjs'
+import { amountOf, STALE_MS, spanOf, stood } from './answers.mjs'
 import { PAUSE_LIMIT_MS } from './theft.mjs'
 
 export function lateResumeIsUndone(h, broke) {
@@ -34,4 +34,20 @@ export function wrongRepairIsMadeGood(h, broke) {
   }
   if (harmed.length < 4) broke('the repair harmed too few')
   return `${harmed.length} transfers harmed, ${h.statuses.length} answers`
+}
+
+/** The answers about the true burns whose debts the altered repair struck, from when both ends had it until either had the next. */
+export function whileStruck(h) {
+  const repairs = (nth) => LEDGERS.map((ledger) => h.chain[ledger].find(({ epoch }) => epoch >= h.chain[ledger][0].epoch + nth))
+  const [from, to] = [Math.max(...repairs(1).map(({ seen }) => seen)) + STALE_MS, Math.min(...repairs(2).map(({ notBefore }) => notBefore))]
+  const struck = h.slips.harmed.filter(({ ends }) => ends === 'owed').map(({ tx }) => tx)
+  return h.statuses.filter(({ tx, asked, at, transfers, asOf }) => struck.includes(tx) && transfers && !asOf?.behind && asked > from && at < to)
+}
+
+/** A repair names a creditor and a sum. No two orders have the same amount, so that sum names one burn. */
+export function struckDebtIsNotOwed(h, broke) {
+  const answers = whileStruck(h)
+  for (const answer of answers) if (answer.transfers[0].stage !== 'voided') broke('its debt had been struck', answer)
+  if (new Set(answers.map(({ by }) => by)).size < 3) broke('the command and both replicas did not all answer')
+  return `${answers.length} answers`
 }
