@@ -132,3 +132,7 @@
 | `TestACoordinatorOutbidsATipThatKeepsRising` | A doubling tip came to pass, and a tripling one became outside-12's expected failure | As strict: the old case must pass with the same limit, and the entry said what is left. But the test has no fee cap, and the real case still fails. Its tips under that cap are now an expected failure too |
 | The monitor's `resumption`, and three of its tests that now resume `byHand` | A resume names the damage (monitor-34) | As strict: the three send the word that they sent before, with the same steps and limits. The expected failures of monitor-34 to -37 and -61 kept their cases, and fail on the old code. By reading, `TestRandomTheftsAndResumes` has the same draws and oracle |
 | `TestAResumeNamesTheOtherLedgersPause`, `TestAForcedResumeNamesNothingOnALiarsWord`, `TestCalldataForAMultisig` and the simulation's admin | They expect or send the new word (monitor-34) | As strict, by reading: each still compares the whole word. The one more that a liar may cause is that of a true earlier state, which used to be zero, and it accepts no shortfall |
+| The outside check's excuse for `trestle status` while three signers are out | It is a recorded cost of clients-24, and c9dc23d excused every silence of the command | **Too wide, and narrowed.** client.md still promises an answer for a transfer that is final and not owed. The excuse now ends 5 s after every transfer of the transaction was seen to be final, refunds included. It stays for a debt, even once paid, and after a repair. In `blackout` 34 such questions were asked without signers, and all were answered. Two planted lies cover it |
+| The outside check's order of stories | Each waits until it can have two cores | As strict, by a second reading: every story is still played once, with the same limits, and `peak` waits as before. Less crowding is less of a fault that no story ordered. The exports of `move` change nothing |
+| Its excuse for silence after the later thefts of `slips` | It was added after an audit took 7.4 s against a limit of 7 s, 10 s after the third theft | **Right for the audit, and too wide for the rest.** audit.md has the audit wait after any theft: until the displaced entry is final, which is up to 20 s there, or for up to 30 s while an end runs. The span is the first theft's, and was not fitted to 7.4 s. That run's record was not at hand, so its wait is put down to this by reading. The excuse also covered statuses, quotes and the health, for no cause that a manual names. It now covers the audit alone. A run at 216cfba needed no excuse there |
+| Its rule for a stage at `as_of` | It went by the transfer's number, so it accused a true `confirming` from a lost branch, where that number had gone to another transfer. It now goes by the number that lasted | Of two breaches in a run of `outages`, one was that mistake. The other still fails, and is [outside-21](bug-outside-21.md). It is stricter where the lasting number is the lower, and a planted lie covers that. Awaits a second reading |

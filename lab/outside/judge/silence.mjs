@@ -88,7 +88,7 @@ function endedAt(h, { kind, amount, lane, number }) {
 }
 
 /** When all that a transaction sent or delivered was seen to be final. */
-export function settledAt(h, hash) {
+function settledAt(h, hash) {
   const block = h.blocksWith(hash).find(({ survived }) => survived)
   const events = block?.events.filter(({ tx }) => tx === hash) ?? []
   const entries = events.flatMap((event) => (event.name === 'Queued' ? [event] : event.name === 'Delivered' ? unpack(event) : []))
@@ -97,10 +97,10 @@ export function settledAt(h, hash) {
 
 /**
  * A denial, and a balance or a quote by the command, need three signers to give the time. So does its status, unless every transfer
- * is final and none is owed. A replica's stages do not.
+ * is final and none is owed. A repair can make one unsettled again. A replica's stages need none.
  */
-function needsSigners(h, { by, tx, asked, unknown, found, error }) {
-  if (by === 'trestle status') return settledAt(h, tx) >= asked - STALE_MS
+function needsSigners(h, { by, tx, asked, at, unknown, found, error }) {
+  if (by === 'trestle status') return settledAt(h, tx) >= asked - STALE_MS || h.all.some(({ epoch, stamp }) => epoch > 0 && stamp <= at)
   return ['trestle balance', 'trestle deposit --quote'].includes(by) || unknown || found?.length === 0 || /confirm the time|do not show it/.test(error)
 }
 
@@ -114,8 +114,13 @@ function incidents(h) {
   const repairs = stamps(({ epoch }) => epoch > 0)
   const forged = Math.min(...stamps(({ txs }) => h.incident.txs.some((tx) => tx in txs)), h.incident.began ?? Infinity)
   const deepestMs = 1000 * h.ledgers.ashgrove.blockSeconds * h.chain.ashgrove[0].confirmations.current[2]
-  const thefts = [forged, ...(h.slips?.resumes ?? []).map(({ theft }) => h.blocksWith(theft)[0].stamp)]
-  return [...thefts.map((from) => ({ from, to: from + deepestMs })), { from: Math.min(...repairs), to: Math.max(...repairs) }]
+  // docs/audit.md has the audit wait after each theft. Nothing else is excused after the later ones.
+  const later = (h.slips?.resumes ?? []).map(({ theft }) => h.blocksWith(theft)[0].stamp)
+  return [
+    { from: forged, to: forged + deepestMs },
+    ...later.map((from) => ({ from, to: from + deepestMs, only: ({ by }) => by === 'trestle audit' })),
+    { from: Math.min(...repairs), to: Math.max(...repairs) },
+  ]
 }
 
 /** Returns a function that says whether a fault explains a question's silence. What has ended may take `STALE_MS` to be noticed. */
