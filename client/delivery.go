@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -98,13 +99,16 @@ func (s *snapshot) addDebt(ctx context.Context, f *transfer.Facts, delivery brid
 		return err
 	}
 	var struck int64
-	var last transfer.Tx
-	until := payment // After it, only a restoration can still change what became of this payout.
+	var last, lastChange transfer.Tx // the last strike, and the last strike or restoration
+	until := payment                 // After it, only a restoration can still change what became of this payout.
 	for _, r := range strikes {
 		if payment != nil && r.amount < 0 && isAfter(r.block, r.index, payment.BlockNumber, payment.Index) {
 			until = nil
 		}
 		if isAfter(r.block, r.index, delivery.Block, delivery.Index) && (payment == nil || isAfter(payment.BlockNumber, payment.Index, r.block, r.index)) {
+			if r.block > lastChange.Block {
+				lastChange = s.destinationTx(r.tx, r.block, protocol.Lanes-1)
+			}
 			if struck += r.amount; r.amount > 0 && r.block > last.Block {
 				last = s.destinationTx(r.tx, r.block, protocol.Lanes-1)
 			}
@@ -115,14 +119,15 @@ func (s *snapshot) addDebt(ctx context.Context, f *transfer.Facts, delivery brid
 		return fmt.Errorf("%s was parked, but is neither owed nor paid: the ledger changed while it was being read; ask again", f.ID)
 	}
 	// Of the payouts that stay delivered, a sound repair strikes only the refunds of forgeries, less any part that has been paid.
+	// It may set them off against a sum that it restores.
 	isForged, mayBeRestored := false, until != payment
-	if (!voided || mayBeRestored) && struck > 0 && f.Entry.Kind == protocol.Refund {
+	if (!voided || mayBeRestored) && lastChange.Block > 0 && f.Entry.Kind == protocol.Refund {
 		if isForged, err = s.refundsForgery(ctx, f); err != nil {
 			return err
 		}
 	}
 	if isForged {
-		voided = true
+		voided, last = true, cmp.Or(last, lastChange)
 	} else if (!voided || mayBeRestored) && last.Block > 0 {
 		end, err := s.fateOf(ctx, f, until)
 		if err != nil {

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"fmt"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"trestle.example/trestle/internal/ethrpc"
+	"trestle.example/trestle/internal/knownbug"
 	"trestle.example/trestle/protocol"
 )
 
@@ -56,4 +58,27 @@ func TestNodesThatLagALittleShowNoNewBlock(t *testing.T) {
 			t.Errorf("the wait ended at a block from %d s before the question: %v", asked.Unix()-int64(head.Time), err)
 		}
 	})
+}
+
+// Bug clients-72. As in outside-19, but Brindle stamps each block 2 s ahead.
+func TestALedgerThatStampsAheadHidesNoLag(t *testing.T) {
+	var found error
+	synctest.Test(t, func(t *testing.T) {
+		const lag, ahead = 2700 * time.Millisecond, 2
+		sent := time.Now().Unix()
+		time.Sleep(300 * time.Millisecond)
+		var missing absence
+		for range 50 {
+			made := time.Now().Add(-lag).Unix()
+			at := &endpoint{view: &ethrpc.View{Block: ethrpc.Header{Hash: common.Hash{1, byte(made)}, Time: uint64(made + ahead)}}}
+			if proved, _ := missing.provedBy(views{at, at}, protocol.Brindle); proved {
+				if made < sent {
+					found = fmt.Errorf("a block from %d s before the transfer's proved it absent", sent-made)
+				}
+				return
+			}
+			time.Sleep(100 * time.Millisecond)
+		}
+	})
+	knownbug.Expect(t, "clients-72", "proved it absent", found)
 }

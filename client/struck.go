@@ -16,7 +16,7 @@ import (
 )
 
 // A repair names a creditor and a sum. If that is more than the forgeries among the creditor's payouts, the repair was wrong and has
-// struck true ones. This file picks them as the index does.
+// struck true ones. This file picks them much as the index does.
 
 // standing is what is known of a parked payout.
 type standing int
@@ -24,7 +24,8 @@ type standing int
 const (
 	unexamined standing = iota
 	genuine
-	suspect // It was rewound, or it refunds a forgery.
+	suspect // It was rewound.
+	forged  // It refunds a forgery. It stands until a repair changes the debt.
 )
 
 // debtStep is one change to a creditor's debt. A repair's has only the place and the transaction in its log.
@@ -80,13 +81,19 @@ func (s *snapshot) fateOf(ctx context.Context, f *transfer.Facts, until *types.L
 
 // replayDebt returns what ended each payout, taking the unexamined ones as given.
 //
-// SECURITY: the genuine payouts that stand add up to no more than was paid or is owed.
+// SECURITY: the payouts that stand add up to no more than was paid or is owed.
 func replayDebt(steps []*debtStep, given standing) (ends map[*debtStep]*debtStep, struckAny bool) {
 	ends = map[*debtStep]*debtStep{}
 	var open, suspects, struck []*debtStep // Those that are open are newest first.
 	var spare, paidSpare int64             // what no genuine payout accounts for, since the last full payment and before it
+	var unstruck int64                     // the forged refunds that still stand
 	for _, step := range steps {
+		if step.isRepair {
+			spare, unstruck = spare+unstruck, 0
+		}
 		switch {
+		case step.standing == forged:
+			suspects, unstruck = append(suspects, step), unstruck+step.Change
 		case step.isParked() && cmp.Or(step.standing, given) == suspect:
 			suspects, spare = append(suspects, step), spare+step.Change
 		case step.isParked():
@@ -98,7 +105,7 @@ func replayDebt(steps []*debtStep, given standing) (ends map[*debtStep]*debtStep
 			if len(struck) > 0 {
 				paidSpare += spare
 			}
-			open, suspects, spare = nil, nil, 0
+			open, suspects, spare, unstruck = nil, nil, 0, 0
 		case step.Paid:
 		case step.Change < 0:
 			for spare += step.Change; spare < 0 && len(open) > 0; struckAny = true {
@@ -240,9 +247,9 @@ func (s *snapshot) examine(ctx context.Context, parked *debtStep) (standing, err
 	if f.Entry.Kind != protocol.Refund {
 		return genuine, nil
 	}
-	forged, err := s.refundsForgery(ctx, &f)
-	if forged && (err == nil || errors.Is(err, errUnrepaired)) {
-		return suspect, nil
+	isForged, err := s.refundsForgery(ctx, &f)
+	if isForged && (err == nil || errors.Is(err, errUnrepaired)) {
+		return forged, nil
 	}
 	return genuine, err
 }

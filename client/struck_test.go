@@ -12,6 +12,7 @@ import (
 	"trestle.example/trestle/internal/audit/audittest"
 	"trestle.example/trestle/internal/bridge"
 	"trestle.example/trestle/internal/evmtest"
+	"trestle.example/trestle/internal/knownbug"
 	"trestle.example/trestle/internal/must"
 	"trestle.example/trestle/protocol"
 	"trestle.example/trestle/transfer"
@@ -131,4 +132,52 @@ func TestARestoredDebtIsOwedAgainThoughALaterOneWasPaidBetween(t *testing.T) {
 	expectPayouts(t, w, transfer.Owed, transfer.Released)
 	payCreditor(w)
 	expectPayouts(t, w, transfer.Released, transfer.Released)
+}
+
+// forgeRefund has the Vault park the refund of a deposit that the creditor never made.
+func forgeRefund(w *audittest.World, amount protocol.Amount) {
+	refused := common.Address{8}
+	w.Must(w.Govern(protocol.Deposits, minter.PackSetRefused(refused, true)))
+	w.Must(w.Deliver(protocol.Deposits, protocol.Entry{Kind: protocol.Deposit, Sender: creditor, Recipient: refused, Amount: amount, Detail: 1 << 39}))
+	w.Relay()
+}
+
+// Bug clients-70. A burn of 30 is struck by hand, and a forged refund of 10 is parked. The repairs after it restore 20 in all.
+func TestAForgedRefundThatIsSetOffAgainstARestorationIsNotCalledReleased(t *testing.T) {
+	for name, restoredByHand := range map[string]protocol.Amount{"by the plan": 0, "by hand first": 30 * protocol.Unit} {
+		t.Run(name, func(t *testing.T) {
+			w := audittest.New(t, sender)
+			w.Issue(token.PackBlacklist(creditor))
+			w.Send(protocol.Payouts, sender, creditor, 30*protocol.Unit)
+			w.Relay()
+			strikeByHand(w, int64(30*protocol.Unit))
+			forgeRefund(w, 10*protocol.Unit)
+			if restoredByHand > 0 {
+				strikeByHand(w, -int64(restoredByHand))
+			}
+			w.Repair()
+			w.Resume()
+			expectPayouts(t, w, transfer.Owed, transfer.Voided)
+			payCreditor(w)
+			expectPayouts(t, w, transfer.Released, transfer.Voided)
+		})
+	}
+}
+
+// Bug clients-71. A burn of 20 is struck by hand, and a forged payout of 20 is parked. The plan finds the debt right, and leaves it.
+func TestABurnThatAForgeryHasMadeGoodIsNotCalledVoided(t *testing.T) {
+	w := audittest.New(t, sender)
+	w.Issue(token.PackBlacklist(creditor))
+	w.Send(protocol.Payouts, sender, creditor, 20*protocol.Unit)
+	w.Relay()
+	strikeByHand(w, int64(20*protocol.Unit))
+	w.Must(w.Deliver(protocol.Payouts, protocol.Entry{Kind: protocol.Burn, Sender: common.Address{9}, Recipient: creditor, Amount: 20 * protocol.Unit}))
+	w.Repair()
+	w.Resume()
+	owed := must.Get(w.End(protocol.Ashgrove).Creditor(t.Context(), w.Ashgrove.Tip().Hash, creditor)).Owed
+	var found error
+	if got := statusOf(t, w, protocol.Payouts, 1); got.Stage != transfer.Owed {
+		found = fmt.Errorf("%s is owed, and the burn is %s", owed, got.Stage)
+	}
+	knownbug.Expect(t, "clients-71", "20 is owed, and the burn is voided", found)
 }

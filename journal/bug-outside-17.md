@@ -14,4 +14,4 @@ All five were up. Its next answer, 0.3 s later, was `ok`.
 
 **Cost.** If two feeds hang as a replica starts, it says `stale` until those requests time out.
 
-**Tried against it.** Feeds that fail still give `signers` and `quorum`. By reading, `/v1/signers` still lists a feed as `unreachable`, with no `heard_at`, until its first reply.
+**Tried against it.** Feeds that fail still give `signers` and `quorum`. A second reading saw the test fail without the fix, and fixed the same in `/v1/signers` ([api-86](bug-api-86.md)).

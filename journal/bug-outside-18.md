@@ -16,3 +16,5 @@ One block past it, it does not. That the run took 9 s is put down to the crowded
 **Cost.** A reorg that reaches three blocks below the new head is read 16 headers at a time, where that began at eight.
 
 **Tried against it.** The signer's other tests, with their limits on requests, and the simulation.
+A second reading saw those five cases fail without the fix. It played 678 reorgs, up to 31 deep under four sets of confirmations, to shorter and longer branches, and half of them with a second reorg a step later.
+No step left the signer abstaining, where 257 cases did without the fix. The story was not run again for this.

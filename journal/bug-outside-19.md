@@ -11,11 +11,12 @@ By reading, `AwaitNewBlock`, which the audit and the admin use, has the same rul
 
 **Fix.** The client, `AwaitNewBlock` and the SDK, which the web app uses, want a stamp after the second of the question, as the API does.
 
-**Test.** The client's rule, which was the expected failure, and the same for `AwaitNewBlock`. Both failed before the fix. The SDK's change has no test of its own:
-by reading, it matters only if the API's time is behind, since the SDK already wanted a stamp after that ([clients-24](bug-clients-24.md)).
+**Test.** The client's rule, which was the expected failure, and the same for `AwaitNewBlock`. Both failed before the fix. So did `TestTheSDKDoesNotBelieveANodeThatLagsALittle` in `lab/e2e`.
+The SDK's change matters only if the API's time is behind, since the SDK already wanted a stamp after that ([clients-24](bug-clients-24.md)).
 
 **Cost.** By reading, an answer that is not final takes up to a second more on Brindle. On Ashgrove it takes a block more if the question comes between a block's stamp and its arrival.
 A clock that is fast by up to 2 s now adds that much. On a ledger that idles, a block from the very second of the question does not count.
 
 **Tried against it.** The tests of `lab/e2e` for the client, the commands, the admin and the SDK, and those on an idle anvil. `TestAReferencePaysOnceAcrossACrash` failed once, ten tests at a time on three crowded cores:
-one payment of 49 never reached a halted ledger's pool. The cause was not traced, and it passed with less beside it. By reading, a ledger that stamps its blocks in the future could still hide that much lag.
+one payment of 49 never reached a halted ledger's pool. The cause was not traced, and it passed with less beside it. A ledger that stamps its blocks in the future still hides that much lag ([clients-72](bug-clients-72.md)).
+A second reading saw the tests fail without the fix. On an idle ledger whose only new block came in the question's second, `AwaitNewBlock` could not tell after 30 s. With a block in the next second it ended at once.

@@ -136,3 +136,6 @@
 | The outside check's order of stories | Each waits until it can have two cores | As strict, by a second reading: every story is still played once, with the same limits, and `peak` waits as before. Less crowding is less of a fault that no story ordered. The exports of `move` change nothing |
 | Its excuse for silence after the later thefts of `slips` | It was added after an audit took 7.4 s against a limit of 7 s, 10 s after the third theft | **Right for the audit, and too wide for the rest.** audit.md has the audit wait after any theft: until the displaced entry is final, which is up to 20 s there, or for up to 30 s while an end runs. The span is the first theft's, and was not fitted to 7.4 s. That run's record was not at hand, so its wait is put down to this by reading. The excuse also covered statuses, quotes and the health, for no cause that a manual names. It now covers the audit alone. A run at 216cfba needed no excuse there |
 | Its rule for a stage at `as_of` | It went by the transfer's number, so it accused a true `confirming` from a lost branch, where that number had gone to another transfer. It now goes by the number that lasted | Of two breaches in a run of `outages`, one was that mistake. The other still fails, and is [outside-21](bug-outside-21.md). It is stricter where the lasting number is the lower, and a planted lie covers that. Awaits a second reading |
+| `TestTheTimeIsConfirmedAgainForEachQuestion` | It allowed a proof after 58 to 60 s with a clock 60 s slow, and now wants over 60 and at most 61 s (outside-19) | Stricter: the old range was blocks from before the question, and 61 s is the first after it. The clock and the steps are the same |
+| The expected failures of outside-16 to -19 | They now pass | As strict, and each fails without its fix. The first wants each burn's stage, and no longer excuses an error. That of outside-18 checks every step, and its case is among the 49 |
+| `TestOnlyDistinctSignersOnOneCheckpointCount` | It polls the feeds of payouts too, before it asks for the list (api-86) | As strict, by a second reading: no expectation changed |

@@ -74,7 +74,7 @@ func (s *server) register(mux *http.ServeMux) huma.API {
 	get(api, "getReserves", "/v1/reserves", "Backing against supply, now and lately", fromTips(s, s.reserves))
 	get(api, "getLatency", "/v1/latency", "The time from finality to delivery, minute by minute", fromTips(s, s.latency))
 	get(api, "getCaps", "/v1/caps", "What is left under the caps", fromTips(s, s.caps))
-	get(api, "getSigners", "/v1/signers", "Each signer's state and lag", fromTips(s, s.signers))
+	get(api, "getSigners", "/v1/signers", "Each signer's state and lag", s.signers)
 	get(api, "getGovernance", "/v1/governance", "Who holds each role, and every change that is waiting for the timelock", s.governance)
 	get(api, "getDeployment", "/v1/deployment", "Where the contracts are", fromTips(s, s.deployment))
 

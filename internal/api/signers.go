@@ -237,7 +237,14 @@ func (t *signatureTally) disputes(newest index.History, threshold uint8, now tim
 	return len(t.feeds) > 0 && at <= len(t.feeds)/2
 }
 
-func (s *server) signers(tips index.Tips) Signers {
+func (s *server) signers(context.Context, *struct{}) (Signers, error) {
+	tips, err := s.tips()
+	if err != nil {
+		return Signers{}, err
+	}
+	if s.tallies[protocol.Ashgrove].hasPending() || s.tallies[protocol.Brindle].hasPending() {
+		return Signers{}, behindError(errUnheard)
+	}
 	all := Signers{Threshold: tips[protocol.Brindle].State.Threshold, AsOf: s.asOf(tips)}
 	for i := range s.config.Signers {
 		signer := Signer{Name: fmt.Sprint("signer-", i+1)}
@@ -245,7 +252,7 @@ func (s *server) signers(tips index.Tips) Signers {
 		signer.Deposits, signer.Address = s.signerHealth(protocol.Ashgrove, i, tips)
 		all.Signers = append(all.Signers, signer)
 	}
-	return all
+	return all, nil
 }
 
 func (s *server) signerHealth(source protocol.Side, i int, tips index.Tips) (SignerHealth, common.Address) {

@@ -59,6 +59,9 @@ func TestOnlyDistinctSignersOnOneCheckpointCount(t *testing.T) {
 
 	pages[1] = nil
 	r.pollFeed(t.Context(), protocol.Deposits, 1)
+	for i := range r.config.Signers {
+		r.pollFeed(t.Context(), protocol.Payouts, i)
+	}
 	all := fetch[Signers](r, "/v1/signers").Signers
 	if good, stranger := all[0].Deposits, all[3].Deposits; good.State != "signing" || good.Unsigned != 0 || good.LagBlocks != r.Ashgrove.Tip().Number-1 ||
 		stranger.State != invalid || stranger.Unsigned != 1 || all[1].Deposits.State != unreachable {

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"net/http"
 	"testing"
 
 	"trestle.example/trestle/internal/bridge"
@@ -33,5 +34,18 @@ func TestAReplicaThatHasAskedNoSignerReportsNoLostQuorum(t *testing.T) {
 				t.Errorf("it says %+v, and behind is %t", got.Health, got.Behind)
 			}
 		})
+	}
+}
+
+// Bug api-86.
+func TestASignerThatHasNotBeenTriedIsNotCalledUnreachable(t *testing.T) {
+	r := startReplica(t, func(c *Config) { c.Signers = []string{"http://127.0.0.1:9"} })
+	r.index()
+	for _, direction := range protocol.Directions {
+		r.refuses("/v1/signers", http.StatusServiceUnavailable, "has yet to hear from the signers")
+		r.pollFeed(t.Context(), direction, 0)
+	}
+	if got := fetch[Signers](r, "/v1/signers").Signers[0]; got.Deposits.State != unreachable || got.Payouts.State != unreachable {
+		t.Errorf("once it has failed, it is %+v", got)
 	}
 }

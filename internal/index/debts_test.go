@@ -2,6 +2,7 @@ package index
 
 import (
 	"context"
+	"fmt"
 	"math/big"
 	"testing"
 
@@ -14,6 +15,7 @@ import (
 	"trestle.example/trestle/internal/bridge/bridgetest"
 	"trestle.example/trestle/internal/ethrpc"
 	"trestle.example/trestle/internal/evmtest"
+	"trestle.example/trestle/internal/knownbug"
 	"trestle.example/trestle/protocol"
 	"trestle.example/trestle/transfer"
 )
@@ -154,6 +156,49 @@ func TestASuccessorsFullBlockDoesNotStopARetiredVaultsIndex(t *testing.T) {
 	for _, burn := range burns {
 		f.expect(burn, transfer.Released, "")
 	}
+}
+
+// Bug api-85. A repair of the successor, made by hand, strikes 10 of an inherited debt of 30. The rest is paid.
+func TestADebtThatASuccessorHasStruckIsNotCalledReleased(t *testing.T) {
+	f, creator := newFixture(t, func() string { return t.TempDir() + "/index.db" }), common.Address{0xc0}
+	f.Issue(audittest.Dollar.PackBlacklist(carol))
+	burns := []common.Hash{f.send(protocol.Payouts, alice, carol, 10), f.send(protocol.Payouts, alice, carol, 20)}
+	f.Relay()
+	next, heir, settings := audittest.Deployment, f.End(protocol.Ashgrove), audittest.Settings(protocol.Ashgrove, [3]uint32{1, 1, 1})
+	heir.Bridge = crypto.CreateAddress(creator, 0)
+	next.Ashgrove.Bridge, settings.Predecessor = heir.Bridge, vault
+	f.Must(f.Ashgrove.Mine(evmtest.Creation(creator, settings.CreationCode(next.Route(protocol.Deposits)))))
+	f.Must(f.Execute(protocol.Payouts, bridge.Endpoint.PackClose(heir.Bridge)))
+	digest, err := bridge.View(t.Context(), f.Ashgrove, vault, f.Ashgrove.Tip().Hash, bridge.Endpoint.PackHandoverDigest(), bridge.Endpoint.UnpackHandoverDigest)
+	f.Must(err)
+	f.Must(f.Govern(protocol.Payouts, bridge.Endpoint.PackHandOver(evmtest.Sign(digest, audittest.Signers...))))
+
+	call := func(to common.Address, data []byte) bridge.Status {
+		f.Must(f.Ashgrove.Mine(evmtest.Tx{From: audittest.Admin, To: to, Data: data}))
+		status, err := heir.Status(t.Context(), f.Ashgrove.Tip().Hash)
+		f.Must(err)
+		return status
+	}
+	paused := call(heir.Bridge, bridge.Endpoint.PackPause())
+	part := []bindings.IVaultDebt{{Creditor: carol, Amount: big.NewInt(int64(10 * protocol.Unit))}}
+	wrong := bridge.Endpoint.PackRepair(evmtest.EmptyRepair(protocol.Ashgrove, paused), part, common.Big0)
+	call(paused.Governance, bridge.Governance.PackSchedule(heir.Bridge, wrong))
+	call(heir.Bridge, bridge.Endpoint.PackResume(call(heir.Bridge, wrong).LastPause.Id, common.Hash{}))
+	f.Issue(audittest.Dollar.PackUnBlacklist(carol))
+	call(heir.Bridge, bridge.Endpoint.PackPayDebt(carol))
+	f.Brindle.Pass(3)
+
+	var released protocol.Amount
+	for _, burn := range burns {
+		if got := f.transfer(burn); got.Stage == transfer.Released {
+			released += got.Amount
+		}
+	}
+	var found error
+	if released != 20*protocol.Unit {
+		found = fmt.Errorf("%s is called released, and 20 was paid", released)
+	}
+	knownbug.Expect(t, "api-85", "30 is called released", found)
 }
 
 // boaster has the ledger, but invents the head and misnumbers a block that is asked for by its hash.

@@ -113,6 +113,12 @@ func TestTheSDKDoesNotBelieveANodeThatHasJustBeenCutOff(t *testing.T) {
 	w.playScene(t, sdkScenes, "just cut off")
 }
 
+// Bug outside-19.
+func TestTheSDKDoesNotBelieveANodeThatLagsALittle(t *testing.T) {
+	w := start(t, network.Options{Shape: withAPI()})
+	w.playScene(t, sdkScenes, "node that lags a little")
+}
+
 func TestTheSDKWaitsForANewBlockOfTheRightChainAndNotForGood(t *testing.T) {
 	w := start(t, network.Options{Shape: withAPI()})
 	w.playScenes(sdkScenes, []string{"switched chain", "stopped node and slow clock"})

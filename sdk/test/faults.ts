@@ -415,6 +415,22 @@ await play({
     assert.match(answer, /^9$|is not known/, `it gave the balance ${answer}`)
   },
 
+  // The node shows two blocks from before the money came, stamped no later than the question. The API's time is behind.
+  async 'node that lags a little'() {
+    const { asked, before, last } = await fundedSince('0x13')
+    const second = Math.floor(Date.now() / 1000)
+    const server = createServer((_, response) => response.end(JSON.stringify({ time: new Date(1000 * (second - 10)) })))
+    await once(server.listen(0, '127.0.0.1').unref(), 'listening')
+    const { api } = createTrestle({ ...config, api: `http://127.0.0.1:${(server.address() as AddressInfo).port}` })
+    const heights = [before.number, last.number]
+    const lagging = through(async (call, forward) => {
+      const height = call.method === 'eth_getBlockByNumber' ? heights.shift() : undefined
+      if (height === undefined) return forward(call)
+      return { ...Object(await forward({ ...call, params: [toHex(height), false] })), timestamp: toHex(second - heights.length) }
+    })
+    assert.equal(await balance({ ...lagging, api }, asked), '9')
+  },
+
   async 'cut off from an idle ledger'() {
     const { asked, last } = await fundedSince('0x0e')
     const order = deposit({ to, amount: '3', reference: 'funded on an idle ledger' })
