@@ -14,4 +14,5 @@ Test: go test ./internal/repair -count 1 -run '^TestTheDefaultAuditTakesNoOlderR
 **Cost.** An earlier incident of 200 forgeries takes 12 requests, where it took 4: 165 requests and 6.7 s after 13 of them, where it was 76 and 2.6 s. Memory grows with the forgeries of all incidents.
 The report lists them all as history. One test's limit was raised for this ([changed-checks](changed-checks.md)).
 
-**Tried against it.** By its author only: the random histories of [recovery-71](bug-recovery-71.md), and three incidents on a year-old bridge, which took 119 requests at both of two ages.
+**Tried against it.** By its author: the random histories of [recovery-71](bug-recovery-71.md), and three incidents on a year-old bridge, which took 119 requests at both of two ages.
+A second reading found [recovery-84](bug-recovery-84.md).

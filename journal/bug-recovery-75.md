@@ -14,4 +14,4 @@ If the creditor was later owed a true 50, the plan voided 40 and not 30.
 
 **Cost.** None.
 
-**Tried against it.** By its author only: the later histories of recovery-71, which have such a token.
+**Tried against it.** The later histories of recovery-71, which have such a token.

@@ -11,6 +11,6 @@ Test: go test ./internal/audit -count 1 -run '^TestScaleAWrongVoidThatWasPutRigh
 
 **Test.** That case.
 
-**Cost.** None was seen. The deliveries that a balance rests on are still checked against the state, but a payment that a node leaves out is not looked for once the balance is zero.
+**Cost.** A payment that a node left out was no longer looked for once the balance was zero, which widened [recovery-83](bug-recovery-83.md).
 
-**Tried against it.** By its author only: the tests that hide each log in turn still pass.
+**Tried against it.** The tests that hide each log in turn still pass. A second reading found recovery-83.

@@ -14,4 +14,4 @@ At the rate of [recovery-76](bug-recovery-76.md), such searches outlast 128 bloc
 
 **Cost.** If there is a search at all, a call for each creditor that an incident names. The search itself still grows with the age of the repeat.
 
-**Tried against it.** By its author only, who found [recovery-78](bug-recovery-78.md).
+**Tried against it.** Its author found [recovery-78](bug-recovery-78.md), and a second reading [recovery-84](bug-recovery-84.md).

@@ -127,7 +127,7 @@
 | The expected failure of announcements at a base fee that swings, and the invariants' `contest` | The first now passes (contracts-24) | Stricter, by reading: the same fees, length and load, and a limit of 20 s. `contest` makes the same draws. The test of coordinator-33 is unchanged, and its new twin has a batch that waits |
 | `TestOneLateNodeLeavesAReplicaCurrentWhileBlocksAreUneven` | It came to pass (outside-15) | As strict, by a second reading: the same six cases, each of which must now pass |
 | The fake node `branchNode` | It gives an empty call and `Parallel` (rpc-36) | As strict, by a second reading: no case or expectation changed |
-| `TestScaleEarlierIncidentsCostAFewRequestsEach` | Looser: 12 requests for each earlier incident, where it allowed 8, and it wants every incident listed. It demanded that older incidents go unread, which was [recovery-74](bug-recovery-74.md). The workload and the limit of a minute are the same | Awaits a second reading |
+| `TestScaleEarlierIncidentsCostAFewRequestsEach` | Looser: 12 requests for each earlier incident, where it allowed 8, and it wants every incident listed. It demanded that older incidents go unread, which was [recovery-74](bug-recovery-74.md). The workload and the limit of a minute are the same | Looser, and right, by a second reading: it is the recorded cost of a fix, and no audit can check an incident without reading it. Ten incidents take 119 requests of the 125 allowed, so one more for each fails, where the old limit left four spare. The check of the history is stricter. It has only forged mints, so it does not bound the cost of debts |
 | The traffic model's gas limits, and the expected failures of coordinator-41, -53, -61, -63 and outside-14 | Headers state a limit, and the five came to pass | As strict: the same cases and limits, and each fails without the fix. The model has no fee cap, which hid [coordinator-75](bug-coordinator-75.md) |
 | `TestACoordinatorOutbidsATipThatKeepsRising` | A doubling tip came to pass, and a tripling one became outside-12's expected failure | As strict: the old case must pass with the same limit, and the entry said what is left. But the test has no fee cap, and the real case still fails. Its tips under that cap are now an expected failure too |
 | The monitor's `resumption`, and three of its tests that now resume `byHand` | A resume names the damage (monitor-34) | As strict: the three send the word that they sent before, with the same steps and limits. The expected failures of monitor-34 to -37 and -61 kept their cases, and fail on the old code. By reading, `TestRandomTheftsAndResumes` has the same draws and oracle |
@@ -139,3 +139,4 @@
 | `TestTheTimeIsConfirmedAgainForEachQuestion` | It allowed a proof after 58 to 60 s with a clock 60 s slow, and now wants over 60 and at most 61 s (outside-19) | Stricter: the old range was blocks from before the question, and 61 s is the first after it. The clock and the steps are the same |
 | The expected failures of outside-16 to -19 | They now pass | As strict, and each fails without its fix. The first wants each burn's stage, and no longer excuses an error. That of outside-18 checks every step, and its case is among the 49 |
 | `TestOnlyDistinctSignersOnOneCheckpointCount` | It polls the feeds of payouts too, before it asks for the list (api-86) | As strict, by a second reading: no expectation changed |
+| `TestAnInheritedForgeryThatWasPaidExplainsNoVoidedSum` | One more audit before the plans, through nodes that drop their state ([recovery-78](bug-recovery-78.md)) | Only added to. The ledgers are up to 200 blocks further on when the plans are made |

@@ -24,6 +24,8 @@ import (
 type lookups struct {
 	ctx context.Context //nolint:containedctx // It lives for one call of Read, and package history takes no context.
 	err error
+	// readAhead reads every deployment's debts, once. It comes before any search of a creditor's logs, which can take longer than a node keeps a state.
+	readAhead func()
 }
 
 // ok records an error of a ledger's node, and reports whether all is still well.
@@ -306,7 +308,6 @@ func (d debtLogs) paidIn(block uint64) ([]types.Log, error) {
 }
 
 func (d debtLogs) Owed(creditor common.Address) protocol.Amount {
-	d.inherited(creditor)
 	return d.recordIn(d.vault.Bridge, creditor).Owed
 }
 
@@ -316,8 +317,8 @@ func (d debtLogs) InheritedForgery(creditor common.Address) protocol.Amount {
 	if owed == 0 {
 		return 0
 	}
-	earlier := d.snapshot.readPredecessor(d.lookups)
-	if d.err != nil {
+	earlier := d.snapshot.matchPredecessor(d.lookups)
+	if earlier.reconcile(d.lookups); d.err != nil {
 		return 0
 	}
 	forged := earlier.UnpaidInheritedForgery(creditor, history.Place{Block: earlier.Ledgers[protocol.Ashgrove].Head.Number, Index: ^uint(0)})
@@ -338,10 +339,26 @@ func (d debtLogs) inherited(creditor common.Address) (record bridge.Creditor) {
 }
 
 func (d debtLogs) Before(creditor common.Address, block uint64) iter.Seq[history.DebtChange] {
-	_, err := d.paymentCount() // The state may be gone after the search.
-	d.ok(protocol.Ashgrove, err)
+	d.readAhead()
 	d.confirm(creditor, block)
 	return d.backward(creditor, block)
+}
+
+func (d debtLogs) CheckPayments(creditor common.Address, from uint64, isAccountedFor func(history.Place) bool) {
+	if count, err := d.paymentCount(); !d.ok(protocol.Ashgrove, err) || count.Sign() == 0 {
+		return
+	}
+	d.readAhead()
+	for record := d.recordIn(d.vault.Bridge, creditor); d.err == nil && record.PaidAt >= from && record.Payments > d.inherited(creditor).Payments; {
+		log, err := d.vault.LastPayment(d.ctx, record)
+		if err == nil && !isAccountedFor(placeOf(log)) {
+			err = fmt.Errorf("%w: they lack a payment to %s", bridge.ErrBadLogs, creditor)
+		}
+		if d.ok(protocol.Ashgrove, err) {
+			paid, _ := bridge.ParseDebt(&log) // LastPayment has parsed it.
+			record.Payments, record.PaidAt = record.Payments-1, paid.PreviousPaidAt
+		}
+	}
 }
 
 // confirm works a creditor's record back from the state, until the debt that stood in a block began.

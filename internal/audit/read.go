@@ -54,7 +54,8 @@ type Snapshot struct {
 	contracts Contracts
 	nodes     Contracts                    // without views, if the blocks were named
 	lanes     [2][protocol.Lanes]*laneLogs // by the source's side
-	earlier   *Snapshot                    // of the predecessor, once it has been needed
+	debts     debtLogs
+	earlier   *Snapshot // of the predecessor, once it has been needed
 }
 
 // LedgerState is what a Snapshot knows of one ledger.
@@ -144,6 +145,20 @@ func (s *Snapshot) examine(ctx context.Context, full *Replay) error {
 		ownDebts = s.ownDebts(l)
 	}
 
+	for _, deployment := range s.deployments() {
+		if deployment.Ledgers[protocol.Ashgrove].Status.Epoch > 0 { // Only a repair can have voided an inherited debt.
+			deployment.readPredecessors(l)
+		}
+	}
+
+	for _, deployment := range s.deployments() {
+		deployment.matchLanes(l)
+	}
+	l.readAhead = sync.OnceFunc(func() {
+		for _, deployment := range s.deployments() {
+			deployment.readDebts(l, nil)
+		}
+	})
 	for _, related := range s.Related {
 		related.reconcile(l)
 		if l.err == nil {
@@ -246,7 +261,7 @@ func (s *Snapshot) amount(l *lookups, side protocol.Side, contract common.Addres
 	return protocol.Amount(value.Uint64())
 }
 
-func (s *Snapshot) reconcile(l *lookups) {
+func (s *Snapshot) matchLanes(l *lookups) {
 	deployment := protocol.Deployment{Ashgrove: s.contracts[protocol.Ashgrove].End, Brindle: s.contracts[protocol.Brindle].End}
 	for _, direction := range protocol.Directions {
 		source, destination, channel := direction.Source(), direction.Destination(), s.Channel(direction)
@@ -264,22 +279,53 @@ func (s *Snapshot) reconcile(l *lookups) {
 			}
 		}
 	}
-	debts := debtLogs{lookups: l, vault: s.contracts[protocol.Ashgrove], snapshot: s, records: map[[2]common.Address]bridge.Creditor{}}
-	debts.paymentCount = sync.OnceValues(func() (*big.Int, error) {
-		return debts.vault.DebtPayments(l.ctx, s.Ledgers[protocol.Ashgrove].Head.Hash)
+	s.debts = debtLogs{lookups: l, vault: s.contracts[protocol.Ashgrove], snapshot: s, records: map[[2]common.Address]bridge.Creditor{}}
+	s.debts.paymentCount = sync.OnceValues(func() (*big.Int, error) {
+		return s.debts.vault.DebtPayments(l.ctx, s.Ledgers[protocol.Ashgrove].Head.Hash)
 	})
-	s.Debts = debts
-	s.Reconciliation = history.Reconcile(&s.History, s.Ledgers[protocol.Ashgrove].Head.Number)
-	s.confirmDebts(debts)
+	s.Debts = s.debts
+	history.MatchLanes(&s.History, s.Ledgers[protocol.Ashgrove].Head.Number)
 }
 
-// readPredecessor reconciles the deployment that the Vault took over from, at the same blocks.
-func (s *Snapshot) readPredecessor(l *lookups) *Snapshot {
-	if s.earlier == nil {
-		s.earlier = s.relative(l, protocol.Ashgrove, s.Ledgers[protocol.Ashgrove].predecessor)
-		if s.earlier.readStatus(l); l.err == nil {
-			s.earlier.reconcile(l)
+// reconcile follows matchLanes.
+func (s *Snapshot) reconcile(l *lookups) {
+	if l.err == nil && s.Reconciliation == nil {
+		s.Reconciliation = history.Reconcile(&s.History, s.Ledgers[protocol.Ashgrove].Head.Number)
+		s.confirmDebts(s.debts)
+	}
+}
+
+// readDebts reads all the state that reconcile may need, and that a successor may need about some more creditors.
+func (s *Snapshot) readDebts(l *lookups, more []common.Address) {
+	if l.err != nil {
+		return
+	}
+	_, err := s.debts.paymentCount()
+	l.ok(protocol.Ashgrove, err)
+	var heirs []common.Address
+	for _, creditor := range append(s.Creditors(), more...) {
+		if s.debts.Owed(creditor); s.debts.inherited(creditor).Owed > 0 {
+			heirs = append(heirs, creditor)
 		}
+	}
+	if len(heirs) > 0 {
+		s.matchPredecessor(l).readDebts(l, heirs)
+	}
+}
+
+// readPredecessors reads the status of each deployment whose debts the Vault took over, at the same blocks.
+func (s *Snapshot) readPredecessors(l *lookups) {
+	if vault := s.Ledgers[protocol.Ashgrove].predecessor; s.earlier == nil && vault != (common.Address{}) && l.err == nil {
+		s.earlier = s.relative(l, protocol.Ashgrove, vault)
+		s.earlier.readStatus(l)
+		s.earlier.readPredecessors(l)
+	}
+}
+
+// matchPredecessor matches the lanes of the deployment that the Vault took over from. After an error it may return nil.
+func (s *Snapshot) matchPredecessor(l *lookups) *Snapshot {
+	if s.readPredecessors(l); l.err == nil && s.earlier.Debts == nil {
+		s.earlier.matchLanes(l)
 	}
 	return s.earlier
 }

@@ -141,8 +141,8 @@ func TestScaleEarlierIncidentsCostAFewRequestsEach(t *testing.T) {
 		}
 		return meter
 	}
-	// Each has a repair and a resume on both ledgers, and each of those takes a log and a header.
-	// Its 200 forgeries take four more (recovery-74). The other lookups vary by a few requests with where the blocks fall.
+	// Each has a repair on both ledgers, and each of those takes a log and a header.
+	// Its 200 forgeries take eight more (recovery-74). The other lookups vary by a few requests with where the blocks fall.
 	if few, many := after(3), after(10); many.Requests > few.Requests+10*12+5 {
 		t.Errorf("%d requests after 3 incidents, and %d after 13", few.Requests, many.Requests)
 	}

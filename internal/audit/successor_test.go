@@ -1,12 +1,15 @@
 package audit_test
 
 import (
+	"context"
 	"math/big"
 	"strings"
 	"sync"
 	"testing"
 
+	"github.com/ethereum/go-ethereum"
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/crypto"
 
 	"trestle.example/trestle/contracts/bindings"
@@ -14,7 +17,6 @@ import (
 	"trestle.example/trestle/internal/audit/audittest"
 	"trestle.example/trestle/internal/bridge"
 	"trestle.example/trestle/internal/evmtest"
-	"trestle.example/trestle/internal/knownbug"
 	"trestle.example/trestle/internal/repair"
 	"trestle.example/trestle/protocol"
 )
@@ -237,6 +239,19 @@ func TestAnInheritedForgeryThatWasPaidExplainsNoVoidedSum(t *testing.T) {
 					now = next
 				}
 			}
+			// Bugs recovery-78 and -84. Ashgrove's node drops the audited state during the first search of Bob's logs, and Brindle's
+			// as soon as any log is read.
+			want, pruned := audit.Judge(read(), 0, 0), ends()
+			w.Ashgrove.KeepsStates, w.Brindle.KeepsStates = 128, 128
+			pruned[protocol.Ashgrove].RPC = slowLogs{
+				overtaken{w.Ashgrove, sync.OnceFunc(func() { w.Ashgrove.Pass(200) })}, sync.OnceFunc(func() { w.Brindle.Pass(200) }),
+			}
+			s, err := audit.Read(t.Context(), pruned, audit.Heights{new(w.Ashgrove.Tip().Number), new(w.Brindle.Tip().Number)})
+			w.Must(err)
+			if r := audit.Judge(s, 0, 0); r.String() != want.String() {
+				t.Errorf("got\n%s\nwant\n%s", r, want)
+			}
+
 			// What a plan leaves due comes back as a debt once it is delivered again.
 			call(protocol.Ashgrove, bridge.Endpoint.PackPause())
 			for range 2 {
@@ -249,6 +264,17 @@ func TestAnInheritedForgeryThatWasPaidExplainsNoVoidedSum(t *testing.T) {
 			}
 		})
 	}
+}
+
+// slowLogs lets time pass whenever it is asked for logs.
+type slowLogs struct {
+	overtaken
+	pass func()
+}
+
+func (s slowLogs) Logs(ctx context.Context, query ethereum.FilterQuery) ([]types.Log, error) {
+	s.pass()
+	return s.overtaken.Logs(ctx, query)
 }
 
 // Bug recovery-78. The old Vault once repeated a payout, and the new one parks a forgery between the two handovers.
@@ -273,5 +299,5 @@ func TestAPrunedNodeOutlastsTheSearchOfAPredecessorsLogs(t *testing.T) {
 	node := overtaken{w.Ashgrove, sync.OnceFunc(func() { w.Ashgrove.Pass(200) })}
 	successor := audit.Contracts{{RPC: node, End: next.Ashgrove}, {RPC: w.Brindle, End: next.Brindle}}
 	_, err = audit.Read(t.Context(), successor, audit.Heights{new(w.Ashgrove.Tip().Number), new(w.Brindle.Tip().Number)})
-	knownbug.Expect(t, "recovery-78", "missing trie node", err)
+	w.Must(err)
 }

@@ -501,3 +501,64 @@ func TestAReplayByAddressesWeighsNoBlockBeforeTheVault(t *testing.T) {
 		t.Errorf("after %d calls about earlier blocks:\n%s", *node.early, r)
 	}
 }
+
+// Bug recovery-83. A forged debt of ten is paid, in whole or in part, and a true one of twenty follows. Calls made by hand then
+// void and restore sums, so that the debt would be right if the payment had not been made.
+func TestAMissingPaymentDoesNotMakeAWrongVoidLookRight(t *testing.T) {
+	for name, c := range map[string]struct {
+		paid protocol.Amount
+		sums []int64
+	}{
+		"as much is voided as was forged":         {ten, []int64{int64(ten)}},
+		"more is voided":                          {ten, []int64{int64(2 * ten)}},
+		"a part is paid, and too little restored": {ten / 2, []int64{int64(ten / 2), int64(ten), -int64(ten / 2)}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := audittest.New(t, alice)
+			w.Issue(audittest.Dollar.PackMint(vault.Bridge, big.NewInt(int64(audittest.Opening))))
+			w.Issue(audittest.Dollar.PackBlacklist(bob))
+			w.Must(w.Deliver(protocol.Payouts, protocol.Entry{Kind: protocol.Burn, Sender: mallory, Recipient: bob, Amount: ten}))
+			w.Issue(audittest.Dollar.PackUnBlacklist(bob))
+			w.Ashgrove.LimitTransfers(vault.Token, uint64(c.paid))
+			w.Must(w.Govern(protocol.Payouts, bridge.Endpoint.PackPayDebt(bob)))
+			w.Issue(audittest.Dollar.PackBlacklist(bob))
+			w.Send(protocol.Payouts, alice, bob, 2*ten)
+			w.Must(w.Deliver(protocol.Payouts, protocol.Entry{Kind: protocol.Burn, Sender: alice, Recipient: bob, Amount: 2 * ten}))
+			for _, sum := range c.sums {
+				w.OnBoth(bridge.Endpoint.PackPause())
+				planned, err := bridge.Endpoint.GetABI().Methods["repair"].Inputs.Unpack(w.Plan().Calls(protocol.Ashgrove)[0][4:])
+				w.Must(err)
+				call := *abi.ConvertType(planned[0], new(bindings.IInboxRepair)).(*bindings.IInboxRepair)
+				w.Must(w.Execute(protocol.Payouts, bridge.Endpoint.PackRepair(call, []bindings.IVaultDebt{{Creditor: bob, Amount: big.NewInt(sum)}}, common.Big0)))
+				w.Resume()
+			}
+			want := w.Audit()
+			if want.Sound {
+				t.Fatalf("a true debt is voided, and the audit says:\n%s", want)
+			}
+
+			// The payment is hidden from every query, and then only from those that name no creditor.
+			w.Ashgrove.Hide = func(log types.Log) bool { return log.Topics[0] == bridge.DebtPaidTopic }
+			for _, node := range []ethrpc.Client{w.Ashgrove, noPaymentsByBlock{w.Ashgrove}} {
+				contracts := w.Ledgers()
+				contracts[protocol.Ashgrove].RPC = node
+				s, err := audit.Read(t.Context(), contracts, audit.Heights{&w.Ashgrove.Tip().Number, &w.Brindle.Tip().Number})
+				if err == nil {
+					t.Errorf("there should be no verdict:\n%s\nThe true one is:\n%s", audit.Judge(s, 0, 0), want)
+				} else if !errors.Is(err, bridge.ErrBadLogs) {
+					t.Error(err)
+				}
+				w.Ashgrove.Hide = nil
+			}
+		})
+	}
+}
+
+type noPaymentsByBlock struct{ ethrpc.Client }
+
+func (n noPaymentsByBlock) Logs(ctx context.Context, query ethereum.FilterQuery) ([]types.Log, error) {
+	if len(query.Topics) == 1 && query.Topics[0][0] == bridge.DebtPaidTopic {
+		return nil, nil
+	}
+	return n.Client.Logs(ctx, query)
+}

@@ -2,11 +2,9 @@ package history
 
 import (
 	"cmp"
-	"iter"
 	"maps"
 	"math/big"
 	"slices"
-	"sync"
 
 	"github.com/ethereum/go-ethereum/common"
 
@@ -33,6 +31,8 @@ type debtErrors struct {
 	since     map[common.Address]DebtStart
 	// overVoided is the block of the first repair that voided more than was forged, even if that has been made good.
 	overVoided map[common.Address]uint64
+	// voided is from where to where each standing debt had stood when a repair voided some of it.
+	voided map[common.Address][][2]Place
 }
 
 // raise notes a sum that a creditor was given and was not due. It first makes good what is missing.
@@ -68,47 +68,59 @@ func reduce(sums map[common.Address]protocol.Amount, creditor common.Address, mo
 	return taken
 }
 
-// balanceDebts follows the payouts that were due to nobody, and the repairs, up to the block head. A forged debt that
-// has been paid counts as an ordinary loss. Payments are looked up only for the blocks in which a forged debt stood.
-func (h *History) balanceDebts(payouts *[protocol.Lanes]laneMatcher, head uint64) *debtErrors {
-	type step struct {
-		Place
-		payout   *Consumed
-		isRepeat bool
-		struck   []bindings.IVaultDebt
-	}
-	steps := []step{{Place: Place{Block: head, Index: ^uint(0)}}}
+// debtStep is a payout that was due to nobody, or a repair.
+type debtStep struct {
+	Place
+	payout   *Consumed
+	isRepeat bool
+	struck   []bindings.IVaultDebt
+}
+
+// debtSteps returns them in order, up to the block head.
+func (h *History) debtSteps(payouts *[protocol.Lanes]laneMatcher, head uint64) []debtStep {
+	steps := []debtStep{{Place: Place{Block: head, Index: ^uint(0)}}}
 	for _, lane := range payouts {
 		for _, payout := range lane.unbacked {
 			if isRepeat := lane.repeats[payout]; isRepeat || payout.Outcome == protocol.Parked {
-				steps = append(steps, step{Place: payout.Place, payout: payout, isRepeat: isRepeat})
+				steps = append(steps, debtStep{Place: payout.Place, payout: payout, isRepeat: isRepeat})
 			}
 		}
 	}
 	for _, applied := range h.Payouts.Repairs {
-		steps = append(steps, step{Place: applied.Place, struck: applied.Struck})
+		steps = append(steps, debtStep{Place: applied.Place, struck: applied.Struck})
 	}
 	// SECURITY: what a delivery has parked is in the debt that limits what it has paid, so it must be in the balance first.
-	paysOut := func(s step) int {
+	paysOut := func(s debtStep) int {
 		if s.payout != nil && s.payout.Outcome != protocol.Parked {
 			return 1
 		}
 		return 0
 	}
-	slices.SortStableFunc(steps, func(a, b step) int { return cmp.Or(a.Compare(b.Place), paysOut(a)-paysOut(b)) })
-	h.readDebts = sync.OnceFunc(func() {
-		for _, s := range steps {
-			if s.payout != nil {
-				h.Debts.Owed(s.payout.Recipient)
-			}
-			for _, debt := range s.struck {
-				h.Debts.Owed(debt.Creditor)
-			}
-		}
-	})
+	slices.SortStableFunc(steps, func(a, b debtStep) int { return cmp.Or(a.Compare(b.Place), paysOut(a)-paysOut(b)) })
+	return steps
+}
 
+// Creditors lists those whose debts Reconcile may ask about, some more than once. MatchLanes must have been called.
+func (h *History) Creditors() (creditors []common.Address) {
+	for _, s := range h.steps {
+		if s.payout != nil {
+			creditors = append(creditors, s.payout.Recipient)
+		}
+		for _, debt := range s.struck {
+			creditors = append(creditors, debt.Creditor)
+		}
+	}
+	return creditors
+}
+
+// balanceDebts follows the steps. A forged debt that has been paid counts as an ordinary loss. Payments are looked up only for the
+// blocks in which a forged debt stood.
+func (h *History) balanceDebts(head uint64) *debtErrors {
 	type sums = map[common.Address]protocol.Amount
-	e := &debtErrors{standing: sums{}, missing: sums{}, repeated: sums{}, parts: sums{}, inherited: sums{}, since: map[common.Address]DebtStart{}, overVoided: map[common.Address]uint64{}}
+	e := &debtErrors{
+		standing: sums{}, missing: sums{}, repeated: sums{}, parts: sums{}, inherited: sums{},
+		since: map[common.Address]DebtStart{}, overVoided: map[common.Address]uint64{}, voided: map[common.Address][][2]Place{},
+	}
 	h.paidOff = map[Place]protocol.Amount{}
 	var (
 		previous Place
@@ -116,7 +128,7 @@ func (h *History) balanceDebts(payouts *[protocol.Lanes]laneMatcher, head uint64
 		payments []DebtChange
 		records  = map[common.Address]debtRecord{}
 	)
-	for _, s := range steps {
+	for _, s := range h.steps {
 		if len(e.standing) > 0 && unread <= s.Block {
 			payments, unread = slices.AppendSeq(payments, h.Debts.Payments(max(unread, previous.Block), s.Block)), s.Block+1
 		}
@@ -145,18 +157,25 @@ func (h *History) balanceDebts(payouts *[protocol.Lanes]laneMatcher, head uint64
 		}
 	}
 	maps.DeleteFunc(e.since, func(creditor common.Address, _ DebtStart) bool { return e.standing[creditor] == 0 })
+	for _, creditor := range slices.SortedFunc(maps.Keys(e.voided), common.Address.Cmp) {
+		h.checkPayments(creditor, e.voided[creditor])
+	}
 	for _, creditor := range slices.SortedFunc(maps.Keys(e.overVoided), common.Address.Cmp) {
 		if e.missing[creditor]+e.standing[creditor] > 0 {
-			h.debtsBefore(creditor, e.overVoided[creditor]) // This checks the logs that the sum rests on against the creditor's record.
+			h.Debts.Before(creditor, e.overVoided[creditor]) // This checks the logs that the sum rests on against the creditor's record.
 		}
 	}
 	return e
 }
 
-// debtsBefore searches a creditor's logs. On an old bridge that can take longer than a node keeps a state, so every debt is read first.
-func (h *History) debtsBefore(creditor common.Address, block uint64) iter.Seq[DebtChange] {
-	h.readDebts()
-	return h.Debts.Before(creditor, block)
+// checkPayments makes sure that no payment was left out while a debt stood that a repair then voided.
+//
+// SECURITY: no hash covers these logs. Without one, a true debt that was voided would pass for the forged one, which had been paid.
+func (h *History) checkPayments(creditor common.Address, stood [][2]Place) {
+	h.Debts.CheckPayments(creditor, stood[0][0].Block, func(paid Place) bool {
+		_, isKnown := h.paidOff[paid]
+		return isKnown || !slices.ContainsFunc(stood, func(s [2]Place) bool { return s[0].Compare(paid) < 0 && paid.Compare(s[1]) < 0 })
+	})
 }
 
 // strike follows one of a repair's debts.
@@ -166,6 +185,9 @@ func (h *History) strike(e *debtErrors, debt bindings.IVaultDebt, at Place) {
 		return
 	}
 	struck, stood := protocol.Amount(debt.Amount.Uint64()), e.standing[debt.Creditor] > 0
+	if stood {
+		e.voided[debt.Creditor] = append(e.voided[debt.Creditor], [2]Place{e.since[debt.Creditor].Place, at})
+	}
 	if struck -= e.lower(debt.Creditor, struck); struck == 0 {
 		return
 	}
@@ -208,7 +230,7 @@ func (h *History) debtSince(creditor common.Address, from Place, head uint64) de
 	if record.owed == 0 && len(record.changes) == 0 {
 		return record
 	}
-	for change := range h.debtsBefore(creditor, head) {
+	for change := range h.Debts.Before(creditor, head) {
 		if change.Compare(from) < 0 {
 			break
 		}
@@ -240,7 +262,7 @@ func (h *History) UnpaidInheritedForgery(creditor common.Address, before Place) 
 	if forged == 0 {
 		return 0
 	}
-	for change := range h.debtsBefore(creditor, before.Block) {
+	for change := range h.Debts.Before(creditor, before.Block) {
 		if !change.Paid || change.Compare(before) > 0 {
 			continue
 		}

@@ -35,8 +35,9 @@ type History struct {
 	// OwedInError is by how much Owed is too high, if it is a predecessor's or a successor's and that Vault needs a repair.
 	OwedInError int64
 
-	paidOff   map[Place]protocol.Amount // how much of each payment went to this Vault's own forged payouts
-	readDebts func()                    // reads what is owed to each creditor that the reconciliation may ask about
+	paidOff map[Place]protocol.Amount // how much of each payment went to this Vault's own forged payouts
+	matched *Reconciliation           // as MatchLanes left it
+	steps   []debtStep
 }
 
 // Channel returns the record of one direction.
@@ -80,7 +81,9 @@ type DebtLogs interface {
 	Payments(from, to uint64) iter.Seq[DebtChange]
 	// Before yields what was parked for a creditor or paid to it, newest first, from a block back to the deployment. It first checks those logs against the state.
 	Before(creditor common.Address, block uint64) iter.Seq[DebtChange]
-	// Owed returns the present debt to a creditor. After that, nothing about this creditor takes the Vault's state.
+	// CheckPayments fails the lookups unless each payment to a creditor since a block is accounted for. It follows their links, so it misses none.
+	CheckPayments(creditor common.Address, from uint64, isAccountedFor func(Place) bool)
+	// Owed returns the present debt to a creditor.
 	Owed(creditor common.Address) protocol.Amount
 	// InheritedForgery returns how much of the debt to a creditor that the Vault took over was forged.
 	InheritedForgery(creditor common.Address) protocol.Amount

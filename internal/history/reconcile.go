@@ -104,9 +104,8 @@ func (r *Reconciliation) InOrder() bool {
 // Sound reports whether there is nothing to repair and nothing to pay in.
 func (r *Reconciliation) Sound() bool { return r.InOrder() && r.Shortfall == 0 }
 
-// Reconcile matches every delivery with its source entry, and derives the state that the contracts should have. head is
-// Ashgrove's block.
-func Reconcile(h *History, head uint64) *Reconciliation {
+// MatchLanes matches every delivery with its source entry, and looks up no debt. head is Ashgrove's block.
+func MatchLanes(h *History, head uint64) {
 	basis := h.basis()
 	r := &Reconciliation{Minter: newInboxResult(&h.Deposits, basis), Vault: newInboxResult(&h.Payouts, basis), Basis: basis}
 	for _, direction := range protocol.Directions {
@@ -122,8 +121,12 @@ func Reconcile(h *History, head uint64) *Reconciliation {
 		r.Minter.Lanes[lane], r.Vault.Lanes[lane] = deposits.result(h.Deposits.Retired), payouts[lane].result(h.Payouts.Retired)
 		r.Doubts = slices.Concat(r.Doubts, deposits.doubts(&h.Payouts, payouts[lane].unbacked), payouts[lane].doubts(&h.Deposits, nil))
 	}
+	h.matched, h.steps = r, h.debtSteps(&payouts, head)
+}
 
-	debts := h.balanceDebts(&payouts, head)
+// Reconcile follows MatchLanes. It balances the debts, and derives the state that the contracts should have.
+func Reconcile(h *History, head uint64) *Reconciliation {
+	r, debts := h.matched, h.balanceDebts(head)
 	r.ForgedDebts, r.ForgedSince, r.StruckDebts, r.StruckInherited = byCreditor(debts.standing), debts.since, byCreditor(debts.missing), debts.inherited
 	trulyOwed := protocol.Amount(max(int64(h.Owed)-h.OwedInError, 0))
 	for _, debt := range r.StruckDebts {

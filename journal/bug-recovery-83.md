@@ -1,0 +1,19 @@
+Status: fixed
+Test: go test ./internal/audit -count 1 -run '^TestAMissingPaymentDoesNotMakeAWrongVoidLookRight$'
+
+# A node that left out a payment made a wrong void look right
+
+**How it showed.** A forged debt of 10 was paid, and a call made by hand voided 10 of a later, true debt to the same creditor. Through a node that left out the `DebtPaid`, the audit said "Sound".
+If 20 was voided, it gave a verdict too.
+
+**Cause.** Payments were checked against the state only while a forged debt still stood, or back to the start of a debt that was voided too far. The second check stopped short of a payment that had cleared an earlier debt.
+Since [recovery-76](bug-recovery-76.md) it was also left out once the balance was zero, which lost a case that it had caught: a part is paid, and too little is restored.
+
+**Fix.** For each creditor whose forged debt a repair has voided, the audit follows the links between its payments from the state back to the forgery. If one was made while that debt stood, and was not counted, there is no verdict.
+
+**Test.** Those three cases, with the payment hidden from all queries, and only from those by block. Each failed without the fix.
+
+**Cost.** After such a void, one call for the count of payments. If that is not zero, a call for each creditor that an incident names, and a request for each payment to such a creditor since the forgery.
+That does not grow with age, but the creditor can add to it, by having more of its payouts parked and paid.
+
+**Tried against it.** Only that test.
