@@ -37,6 +37,8 @@ type hiddenPool struct {
 	isIndexed bool
 	// hidesCount means that a request for the pending nonce meets a rate limit.
 	hidesCount bool
+	// known, if set, is its error for a transaction that it already has.
+	known string
 }
 
 func (p *hiddenPool) at(nonce uint64) *types.Transaction {
@@ -48,6 +50,9 @@ func (p *hiddenPool) at(nonce uint64) *types.Transaction {
 func (p *hiddenPool) accept(tx *types.Transaction) error {
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	if old := p.txs[tx.Nonce()]; old != nil && old.Hash() == tx.Hash() && p.known != "" {
+		return errors.New(p.known)
+	}
 	if old := p.txs[tx.Nonce()]; old != nil && old.Hash() != tx.Hash() && tx.GasFeeCapCmp(old) <= 0 {
 		return errors.New("replacement transaction underpriced")
 	}
@@ -198,6 +203,51 @@ func TestARememberedHashDoesNotBringBackWhatWasReplaced(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+// lookFourTimes has a client that remembers a payment wait behind it, at a base fee of 10 gwei.
+func lookFourTimes(t *testing.T, payment *types.Transaction, urls ...string) {
+	l, key := endpointAt(t, urls...), evmtest.Key(1)
+	l.contract = *payment.To()
+	l.pendingOf(key.Address()).add(payment)
+	for i := range uint64(4) {
+		l.speedUpEarlier(t.Context(), accountOf(key), ethrpc.Header{Number: i * abandonedAfterBlocks, BaseFee: big.NewInt(10 * params.GWei)}, 0, 1)
+	}
+}
+
+func cheapPayment() *types.Transaction {
+	return must.Get(keys.SignTx(evmtest.Key(1), &types.DynamicFeeTx{
+		ChainID: common.Big1, GasTipCap: common.Big1, GasFeeCap: big.NewInt(params.GWei), Gas: 100_000, To: &common.Address{0xb}, Data: aPayment,
+	}))
+}
+
+// Bug clients-56.
+func TestARememberedPaymentIsSpedUpInEveryNodesWords(t *testing.T) {
+	for node, known := range map[string]string{
+		"geth": "already known", "anvil": "transaction already imported", "Besu": "Known transaction",
+		"Nethermind": "AlreadyKnown", "Erigon": "INTERNAL_ERROR: existing tx with same hash",
+	} {
+		t.Run(node, func(t *testing.T) {
+			pool, url := serveHiddenPool(t)
+			pool.known = known
+			must.NoError(t, pool.accept(cheapPayment()))
+			if lookFourTimes(t, cheapPayment(), url); pool.at(0).GasFeeCapIntCmp(big.NewInt(10*params.GWei)) < 0 {
+				t.Error("the payment is still stuck")
+			}
+		})
+	}
+}
+
+// Bug clients-57. Both providers still give the payment. One holds a wallet's replacement, and the other's mempool is empty.
+func TestAReplacedPaymentIsNotOfferedToANodeThatHasDroppedIt(t *testing.T) {
+	holder, holderURL := serveHiddenPool(t)
+	empty, emptyURL := serveHiddenPool(t)
+	holder.isIndexed, empty.replaced = true, []*types.Transaction{cheapPayment()}
+	must.NoError(t, holder.accept(cheapPayment()))
+	must.NoError(t, holder.accept(pooledCall(0, creditor, big.NewInt(3*params.GWei))))
+	if lookFourTimes(t, cheapPayment(), emptyURL, holderURL); empty.at(0) != nil {
+		t.Error("the payment that the wallet replaced is in a mempool again")
 	}
 }
 

@@ -98,15 +98,25 @@ func (l *endpoint) pooled(ctx context.Context, account common.Address, front uin
 			}
 		}
 	}
-	if _, isShown := best[front]; !isShown && remembered != nil {
-		// SECURITY: a provider may give a transaction by its hash after it was replaced. Its mempool then refuses to take it back.
-		offering, cancel := context.WithTimeout(ctx, poolTimeout)
-		defer cancel()
-		if l.nodes.Unrefused(offering, remembered) {
-			best[front] = remembered
-		}
+	if _, isShown := best[front]; !isShown && remembered != nil && l.isUnrefused(ctx, account, remembered) {
+		best[front] = remembered
 	}
 	return best
+}
+
+// isUnrefused offers a transaction again, and reports whether some node has it now, and none refused it.
+//
+// SECURITY: a provider may give a transaction by its hash after it was replaced. Its mempool then refuses to take it back.
+// An empty mempool would take it, so the others are asked first.
+func (l *endpoint) isUnrefused(ctx context.Context, account common.Address, tx *types.Transaction) bool {
+	first, cancel := context.WithTimeout(ctx, poolTimeout)
+	defer cancel()
+	if l.nodes.IsDisplaced(first, account, tx) {
+		return false
+	}
+	second, cancel := context.WithTimeout(ctx, poolTimeout)
+	defer cancel()
+	return l.nodes.Unrefused(second, tx)
 }
 
 // remembered asks by hash for what this client has signed with a nonce, and returns the best offer that no node denies.

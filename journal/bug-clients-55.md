@@ -15,3 +15,4 @@ That took stub nodes that hide their mempools, and either one that still gave th
 **Cost.** One more request to each node in every six blocks, while a payment is held up behind a remembered one. A node that hangs costs five more seconds then.
 
 **Tried against it.** By reading, a replacement still cannot be known of if its node is down, or hides the refusal too, as in [clients-21](bug-clients-21.md). The SDK had the same bug ([sdk-40](bug-sdk-40.md)).
+A second reading found [clients-56](bug-clients-56.md) and [clients-57](bug-clients-57.md).

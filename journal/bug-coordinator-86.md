@@ -16,3 +16,4 @@ Before the fixes of [contracts-23](bug-contracts-23.md) and [contracts-24](bug-c
 With no stranger, at 400 ms, it went from 24 to 39 s, and with 46 and 51 gwei from 18 to 27 s. They had been 39 and 29 s. That is part of coordinator-31.
 
 **Tried against it.** Eight patterns of the fee between 46 and 61 gwei, at 200, 300 and 400 ms, for 144 s. None that had kept P5 before those fixes breaks it now. Going by the measured round trip instead was worse at 200 ms.
+A second reading found that a stranger could bring this on a near coordinator ([coordinator-87](bug-coordinator-87.md)). One push of 16 or 30 s, or a few slow seconds on the link, did no lasting harm.

@@ -14,3 +14,4 @@ Test: make sdk && go test -C lab ./e2e -count 1 -run '^TestTheSDKFindsItsOwnStuc
 **Cost.** One more request to each node before such a fee bump.
 
 **Tried against it.** `remembered_payment`, whose nodes say "already known", is still sped up. By reading, a node that hides the refusal too cannot be seen through.
+A second reading found [sdk-41](bug-sdk-41.md) and [sdk-42](bug-sdk-42.md).

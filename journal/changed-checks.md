@@ -123,7 +123,7 @@
 | The tests of recovery-64, -65, -67 and -70 | Their commits only added tests | No line of an existing test was removed |
 | The simulation's check for a gap in the nonces | It accepts a lower nonce that was lost in the same group, and the cancellation of what is already behind the gap (coordinator-70) | Weaker in those two cases, and right: no sender can know of the first, and the second carries no batch. A repeat is outside the group, so any batch behind a known gap still fails. The four planted bugs are found. The old seed is kept |
 | The simulation's check for a stall | It leaves out the seconds in which the simulation keeps a needed signer from a new epoch (signer-71) | Weaker by at most 10 s after a repair, and right, by reading: the allowance ends when `Settle` starts, even if that fails or hangs, and it does not reset the count. The staged test's limit is 26 s and not 30. Both planted bugs are found |
-| The SDK's `hidden mempool`, and `TestARetryGetsAStuckPaymentThrough` | Its nodes now give a transaction by its hash, and the retry has a new `Trestle` (sdk-4) | As strict, by reading: it expects the same error, from a node that tells more. Its nodes now also say "already known" (sdk-40), which no second reading has checked |
+| The SDK's `hidden mempool`, and `TestARetryGetsAStuckPaymentThrough` | Its nodes now give a transaction by its hash, and the retry has a new `Trestle` (sdk-4) | As strict, by reading: it expects the same error, from a node that tells more. Its nodes now also say "already known" (sdk-40). A second reading finds that as strict: no assertion or limit changed, only the very same bytes get that answer, as on geth and anvil, and a higher fee still reaches the real node |
 | The expected failure of announcements at a base fee that swings, and the invariants' `contest` | The first now passes (contracts-24) | Stricter, by reading: the same fees, length and load, and a limit of 20 s. `contest` makes the same draws. The test of coordinator-33 is unchanged, and its new twin has a batch that waits |
 | `TestOneLateNodeLeavesAReplicaCurrentWhileBlocksAreUneven` | It came to pass (outside-15) | As strict, by a second reading: the same six cases, each of which must now pass |
 | The fake node `branchNode` | It gives an empty call and `Parallel` (rpc-36) | As strict, by a second reading: no case or expectation changed |

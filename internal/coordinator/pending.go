@@ -67,7 +67,7 @@ func (r *Relayer) maySend(now time.Time) bool {
 	}
 	last, blockTime := r.pending[len(r.pending)-1], r.blockTime()
 	isLate := r.lateBatches >= maxBlocksAhead && r.backlog > 2*last.size()
-	isDistant, gap := blockTime > 0 && (r.roundTrip() >= blockTime/5 || isLate), blockTime
+	isDistant, gap := blockTime > 0 && (r.isFarFromNode() || isLate), blockTime
 	if r.head.Number < r.unsteadyUntil {
 		gap += blockTime / 4
 	}

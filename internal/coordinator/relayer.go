@@ -254,6 +254,7 @@ func pushSample(samples []time.Duration, sample time.Duration, isFirst bool) {
 
 func (r *Relayer) blockTime() time.Duration { return slices.Min(r.blockTimes[:]) }
 func (r *Relayer) roundTrip() time.Duration { return slices.Min(r.roundTrips[:]) }
+func (r *Relayer) isFarFromNode() bool      { return r.roundTrip() >= r.blockTime()/5 }
 
 // adopt moves the relayer to a new head of the destination. The median tip is nil unless that is a full block of the Vault's.
 func (r *Relayer) adopt(head ethrpc.Header, status bridge.Status, included uint64, median *big.Int, now time.Time) {
@@ -579,8 +580,10 @@ func (r *Relayer) send(ctx context.Context, b batch, data []byte, gas uint64, no
 	}
 	r.quietSince = now
 	isEarly := r.status.OneDeliveryPerBlock && len(r.pending) > 0
-	if isEarly {
+	if isEarly && r.isFarFromNode() {
 		r.farUntil = r.head.Number + farFor
+	} else if isEarly { // A stranger can make batches late by filling a few blocks.
+		r.farUntil = max(r.farUntil, r.head.Number+maxBlocksAhead)
 	}
 	r.pending = append(r.pending, pendingTx{
 		batch: b, Sent: sent, data: data, gas: gas, at: moment{now, r.announced}, isEarly: isEarly, isOffer: r.isOffering(), wasRisked: r.simulateNext,

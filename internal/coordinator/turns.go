@@ -27,7 +27,7 @@ const margin = 1
 // offerFor is for how many blocks batches go as offers, after a rival has taken a block and left their work undone.
 const offerFor = 64
 
-// farFor is for how many blocks isFar holds.
+// farFor is for how many blocks isFar holds, for a coordinator that is far from its node.
 const farFor = 32
 
 // transactionBytes bounds a transaction's own fields.

@@ -19,12 +19,12 @@ import (
 
 // IsUnderpriced reports whether a transaction's fee was too low to enter the mempool or to replace another.
 func IsUnderpriced(err error) bool {
-	return mentions(err, "underpriced", "fee too low", "less than block base fee")
+	return mentions(err, "underpriced", "fee too low", "less than block base fee", "could not replace existing", "replacementnotallowed")
 }
 
 // IsAlreadyKnown reports whether the node already has the same transaction in its mempool.
 func IsAlreadyKnown(err error) bool {
-	return mentions(err, "already known", "already imported", "known transaction")
+	return mentions(err, "already known", "already imported", "known transaction", "alreadyknown", "existing tx with same hash")
 }
 
 // IsUnaffordable reports whether the sender's balance is below the transaction's maximum cost.

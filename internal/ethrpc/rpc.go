@@ -81,6 +81,24 @@ func (n *Nodes) Unrefused(ctx context.Context, tx *types.Transaction) (isHeld bo
 	return isHeld
 }
 
+// IsDisplaced offers a transaction only to the nodes that count its nonce as taken, so that it enters no mempool that lacks it.
+// It reports whether one of them refused it before ctx ended.
+func (n *Nodes) IsDisplaced(ctx context.Context, sender common.Address, tx *types.Transaction) (isRefused bool) {
+	askAll(ctx, n.Members(), func(ctx context.Context, one Client) (none struct{}, _ error) {
+		next, err := requestOne[hexutil.Uint64](ctx, one.(member).nodes[0], "eth_getTransactionCount", sender, "pending")
+		if err != nil || uint64(next) <= tx.Nonce() {
+			return none, nil
+		}
+		return none, one.Send(ctx, tx)
+	}, func(got reply[struct{}]) progress {
+		if isRefused = IsRefusal(got.err) && !IsAlreadyKnown(got.err); isRefused {
+			return done
+		}
+		return notYet
+	})
+	return isRefused
+}
+
 // HasTransaction reports whether any node has a transaction in a block or in its mempool. Mempools differ between
 // nodes, so the answer is false only if more than half of the nodes say so. They may be out of date: a denial that is
 // passed on must come from View.HasTransaction.

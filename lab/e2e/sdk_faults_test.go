@@ -160,6 +160,11 @@ func TestTheSDKFindsItsOwnStuckTransactionInAHiddenMempool(t *testing.T) {
 	w.playScenes(sdkScenes, []string{"remembered payment", "remembered and cancelled", "remembered and still given"})
 }
 
+func TestTheSDKOffersARememberedPaymentAgainWithCare(t *testing.T) {
+	w := start(t, network.Options{Shape: withAPI()})
+	w.playScenes(sdkScenes, []string{"remembered in other words", "remembered and dropped"})
+}
+
 func TestTheSDKSpeedsUpAStuckBatchWithinTheNodesFeeCap(t *testing.T) {
 	w := start(t, network.Options{Shape: withAPI()})
 	w.playScene(t, sdkScenes, "stuck batch under a fee cap")

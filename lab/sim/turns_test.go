@@ -383,6 +383,26 @@ func TestDistantCoordinatorsCutNoCheckpointThatFitsWhole(t *testing.T) {
 	}
 }
 
+// Bug coordinator-87. The stranger also takes four blocks in 32, which makes a near coordinator send early.
+func TestAStrangerCannotMakeANearCoordinatorStopCutting(t *testing.T) {
+	onMinter(t, func(s *stage) {
+		for _, host := range s.coordinators {
+			host.congest(20 * time.Millisecond) // With no delay at all, the oracle lets no early batch revert.
+		}
+		block := 0
+		s.beforeBlock = func() {
+			if s.minTip = 0; block%32 >= 24 && block%2 == 0 {
+				s.minTip = 5_000 * gwei
+			}
+			block++
+			s.announceAll()
+		}
+		if s.playSwings(288, 55, 61); slices.Max(s.waits[0]) > 20 {
+			t.Errorf("a remittance waited %d s, and they would fall behind in a longer run", slices.Max(s.waits[0]))
+		}
+	})
+}
+
 // This is how coordinator-33 showed. Since contracts-24 no batch waits here, so the next test is the one that shows it.
 func TestABatchThatWaitedForTheBaseFeeDoesNotMakeTheNextGoEarly(t *testing.T) {
 	onMinter(t, func(s *stage) {

@@ -36,8 +36,10 @@ export const offersEnough = (offer: Fees, market: Fees): boolean =>
   offer.maxFeePerGas >= market.maxFeePerGas && offer.maxPriorityFeePerGas >= market.maxPriorityFeePerGas
 
 export const isOverFeeCap = (error: unknown) => /exceeds the configured cap|fee cap exceeded/i.test(String(error))
-export const isUnderpriced = (error: unknown) => /underpriced|fee too low|less than block base fee/i.test(String(error))
-const isKnown = (error: unknown) => /already known|already imported|known transaction/i.test(String(error))
+export const isUnderpriced = (error: unknown) =>
+  /underpriced|fee too low|less than block base fee|could not replace existing|ReplacementNotAllowed/i.test(String(error))
+const isKnown = (error: unknown) =>
+  /already ?known|already imported|known transaction|existing tx with same hash/i.test(String(error))
 
 type Node = Pick<ReturnType<Transport>, 'request'>
 
@@ -79,12 +81,16 @@ async function stillPooled({ node, signed }: Ledger, account: Address, nonce: nu
  * Offers a transaction to every node again. Tells whether some node has it now, and none refused it.
  *
  * SECURITY: a provider may give a transaction by its hash after it was replaced. Its mempool then refuses to take it back.
+ * An empty mempool would take it, so the nodes that count its nonce as taken are asked first.
  */
-async function isUnrefused({ node }: Ledger, signed: Hex): Promise<boolean> {
+async function isUnrefused({ node }: Ledger, account: Address, nonce: number, signed: Hex): Promise<boolean> {
   const offer = ({ request }: Node) => request({ method: 'eth_sendRawTransaction', params: [signed] }, { retryCount: 0 })
-  const answers = await Promise.allSettled(
-    nodesOf(node, node.transport).map((each) => withTimeout(() => offer(each), { timeout: poolTimeout })),
-  )
+  const offerIfTaken = async (each: Node) =>
+    Number(await each.request({ method: 'eth_getTransactionCount', params: [account, 'pending'] })) > nonce && offer(each)
+  const askAll = (ask: (each: Node) => Promise<unknown>) =>
+    Promise.allSettled(nodesOf(node, node.transport).map((each) => withTimeout(() => ask(each), { timeout: poolTimeout })))
+  if ((await askAll(offerIfTaken)).some((answer) => answer.status === 'rejected' && isUnderpriced(answer.reason))) return false
+  const answers = await askAll(offer)
   const errors = answers.flatMap((answer) => (answer.status === 'rejected' && !isKnown(answer.reason) ? [answer.reason] : []))
   return errors.length < answers.length && !errors.some(isUnderpriced)
 }
@@ -163,7 +169,7 @@ export async function speedUp(ledger: Ledger, account: LocalAccount, nonce: numb
   const outbid = (bid: bigint, asked: bigint) => (asked > bid + bid / 8n ? asked : bid + bid / 8n + 1n)
   const fees = { maxFeePerGas: outbid(cap, market.maxFeePerGas), maxPriorityFeePerGas: outbid(tip, market.maxPriorityFeePerGas) }
   if (fees.maxFeePerGas > ledger.maxFee) return
-  if (pooled.isByHash && !(await isUnrefused(ledger, serializeTransaction(old, signature)))) return
+  if (pooled.isByHash && !(await isUnrefused(ledger, account.address, nonce, serializeTransaction(old, signature)))) return
   const serializedTransaction = await account.signTransaction({ ...call, ...fees })
   if (own.includes(keccak256(serializeTransaction(old, signature)))) own.push(keccak256(serializedTransaction))
   await broadcast(ledger, account.address, nonce, serializedTransaction)

@@ -205,6 +205,7 @@ async function retryBehind(reference: string, show: () => { signed?: Hex; shown?
 async function retryInHiding(
   reference: string,
   meanwhile: (first: Trestle, open: () => Trestle, pools: Hex[], replaced: Set<Hex>) => Trestle,
+  { resent, emptied }: { resent?: (index: number) => string; emptied?: number } = {},
 ) {
   const [order, killed, renumber] = [deposit({ to, amount: '2', reference }), new AbortController(), countingTens()]
   const real = config.ashgrove({})
@@ -215,6 +216,7 @@ async function retryInHiding(
     const [{ method, params = [] }, held] = [call, pools[index]]
     if (method === 'txpool_contentFrom' || method === 'eth_getTransactionBySenderAndNonce') assert.fail('no such method')
     if (method === 'eth_sendRawTransaction') {
+      if (held && params[0] === held && resent) throw new Error(resent(index))
       if (held && params[0] === held)
         throw new Error(replaced.has(held) ? 'replacement transaction underpriced' : 'already known')
       if (held && parseTransaction(params[0] as Hex).nonce === nonce) return real.request(call)
@@ -227,7 +229,8 @@ async function retryInHiding(
       const fees = { gas: toHex(gas), maxFeePerGas: toHex(maxFeePerGas), maxPriorityFeePerGas: toHex(maxPriorityFeePerGas) }
       return { type: '0x2', to, input: data, value: '0x0', ...fees, r, s, yParity: toHex(yParity) }
     }
-    if (method === 'eth_getTransactionCount' && params[1] === 'pending' && held) return toHex(nonce + 1)
+    if (method === 'eth_getTransactionCount' && params[1] === 'pending' && held)
+      return toHex(index === emptied ? nonce : nonce + 1)
     const result = await renumber(call, (call) => real.request(call))
     if (method !== 'eth_getBlockByNumber') return result
     return { ...Object(result), baseFeePerGas: toHex(parseGwei(held ? '100' : '1')) }
@@ -928,6 +931,31 @@ await play({
     })
     await assert.rejects(retry, /behind the stuck transaction/)
     assert.equal(await node('ashgrove').getTransactionCount({ address: from }), nonce)
+  },
+
+  // Bug sdk-41.
+  async 'remembered in other words'() {
+    const nonce = await node('ashgrove').getTransactionCount({ address: from })
+    for (const refusal of ['ReplacementNotAllowed', 'INTERNAL_ERROR: could not replace existing tx']) {
+      const retry = retryInHiding(refusal, (first) => first, { resent: (index) => (index ? refusal : 'already known') })
+      await assert.rejects(retry, /behind the stuck transaction/)
+      assert.equal(await node('ashgrove').getTransactionCount({ address: from }), nonce)
+    }
+    for (const known of ['AlreadyKnown', 'INTERNAL_ERROR: existing tx with same hash']) {
+      await retryInHiding(known, (first) => first, { resent: () => known })
+    }
+  },
+
+  // Bug sdk-42. The first node holds a wallet's replacement, and the second's mempool is empty.
+  async 'remembered and dropped'() {
+    const offeredTo = new Set<number>()
+    const resent = (index: number) => {
+      offeredTo.add(index)
+      return 'replacement transaction underpriced'
+    }
+    const retry = retryInHiding('remembered and dropped', (first) => first, { resent, emptied: 1 })
+    await assert.rejects(retry, /behind the stuck transaction/)
+    assert.deepEqual([...offeredTo], [0])
   },
 
   async 'own address'() {
