@@ -15,3 +15,5 @@ They still tipped 500 gwei 40 blocks later, and had paid 984 ether, against 98 t
 **Cost.** None known. The floor still lasts 16 blocks: see [coordinator-72](bug-coordinator-72.md).
 
 **Tried against it.** The 240 random histories of coordinator-63, and the simulation's tests. By reading, a standby whose `max_fee_gwei` is above the leader's keeps its floor, but pays it only after a takeover.
+
+In a second reading the test failed without the fix. For the waits under a fee cap, see [coordinator-75](bug-coordinator-75.md).

@@ -15,3 +15,5 @@ By reading, it need only announce a block first, or invent one that leaves the b
 **Cost.** Up to half a second, if most nodes lag. If they lag by more, the tip is a block old, and a sudden crowd can cost another block.
 
 **Tried against it.** Only the package's tests. By reading, a liar is still believed if it is one of two nodes and alone has the block, or if no other answers within a second of it.
+
+A second reading found that the cost breaks P5 with honest nodes: [coordinator-76](bug-coordinator-76.md) and [coordinator-77](bug-coordinator-77.md). By reading, a coordinator with two nodes does not wait or take the block before.

@@ -17,3 +17,7 @@ And a cap is forgotten after a minute, so the batch that found it again went bel
 
 **Tried against it.** Steady crowds of 40 to 280 gwei, with one coordinator and two. Up to 220 gwei no release waited 30 s. At 280 they waited 32 to 62 s, against 59 s, and at 400 up to 95 s, against 117 s.
 The model pays a part of a checkpoint as if it were whole, so it cannot be trusted where batches are that small. What is left belongs to [outside-12](bug-outside-12.md).
+
+A second reading saw both tests fail without the fix, and compared 40 cases under the cap with and without it and coordinator-71's: one block or six, at 100 to 450 gwei. Near its node, no wait grew.
+From 500 ms away five of 20 did, one from 24 s to 39 s. But the model charges a round trip for each batch of a group, which really go at once. With one for the group, two waits grew, from 24 s to 26 s,
+and the late cases fell from six to two, both behind a steady 450 gwei.

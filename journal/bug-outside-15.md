@@ -41,3 +41,9 @@ A third node from 0 to 3 s late, with the others up to 225 ms away each way, nev
 
 A second reading played 36 liars for 150 s each, which invent heads 2 to 1,000 blocks ahead, and link them or hang. None had a block indexed. Each put the replica behind until it was distrusted, for 3 to 44 s, and never again.
 Two liars that use true blocks were never distrusted ([api-75](bug-api-75.md)). By reading, `indexEarly` indexes only a header that most nodes give, and takes no blocks back for a lower one. It was not run during a reorg.
+
+**A large block.** In two later runs with full blocks on Ashgrove, 8 and 12 questions got a 503 while a replica indexed a block of about 6,000 events, on an overloaded machine ([outside-14](bug-outside-14.md), [outside-12](bug-outside-12.md)).
+Neither this fix nor api-75's makes that likelier in a model. It had 100 cases: a block that takes 0.5 to 4 s to read, one node 0 to 4 s late, and nodes that get the block up to 0.6 s apart.
+The replica was never behind for longer than at f22fcdc, beyond one step of 10 ms. With prompt nodes the times were the same, and beside a late one up to 0.85 s shorter.
+A replica that is merely slow is behind by the manual's rule, that a block has waited 2 s. It counts from its last look at the nodes, which can be half a second before the block, so 1.7 s was enough in some cases.
+`TestALargeBlockPutsAReplicaBehindOnlyIfItIsSlowToIndex` keeps six of them. The model has no cost of CPU, and those runs were not traced, so how long their blocks took is not known.

@@ -1,11 +1,16 @@
 package coordinator
 
 import (
+	"context"
 	"math/big"
 	"slices"
+	"time"
 
 	"trestle.example/trestle/internal/ethrpc"
 )
+
+// These cover most of a block of Ashgrove. See rereadMedian.
+const medianRereads, medianEvery = 4, 2 * time.Second
 
 // isFull reports whether a block may have had too little gas left for a large batch.
 func isFull(block ethrpc.Header) bool { return block.MaxGas > 0 && block.Gas >= block.MaxGas/4*3 }
@@ -14,6 +19,9 @@ func isFull(block ethrpc.Header) bool { return block.MaxGas > 0 && block.Gas >= 
 type crowd struct {
 	// median is the head's median tip, or nil if the head had room.
 	median *big.Int
+	// rereads is how many more times that is to be read, and rereadAt when next.
+	rereads  int
+	rereadAt time.Time
 	// tip, unless nil, comes before the traffic that last kept releases out. A bump wears off with one block's batches, so
 	// without it every other block would be lost. It lasts while blocks stay full, but not beyond the block tipUntil.
 	tip      *big.Int
@@ -34,6 +42,7 @@ func (c *crowd) observe(head ethrpc.Header, median *big.Int, mayBeOurs bool, del
 	if head.Gas/4*3 > c.capacityGas {
 		c.capacityUntil = 0
 	}
+	c.rereads = 0
 	c.median, c.capacity, c.delivered = median, max(c.capacity, delivered), [2]uint64{c.delivered[1], delivered}
 	switch {
 	case median != nil && c.tip != nil && median.Cmp(c.tip) < 0 && !mayBeOurs:
@@ -65,6 +74,29 @@ func (r *Relayer) stayAboveCrowd() {
 	if r.crowd.median != nil {
 		r.crowd.tip, r.crowd.tipUntil = above(r.crowd.median), r.head.Number+crowding
 		r.sender.StayAbove(r.crowd.tip)
+	}
+}
+
+// rereadMedian follows a full head that left batches out. Until most nodes have that block, its median tip is the one of the
+// block before. If it turns out higher, and would keep the batches out again, they are bumped once more.
+func (r *Relayer) rereadMedian(ctx context.Context, now time.Time) read {
+	if r.crowd.median == nil || r.crowd.rereads == 0 || now.Before(r.crowd.rereadAt) {
+		return nil
+	}
+	r.crowd.rereads, r.crowd.rereadAt = r.crowd.rereads-1, now.Add(medianEvery)
+	head, ledger := r.head, r.destination.RPC
+	return func() func() error {
+		median, err := ledger.MedianTip(ctx, head.Number)
+		return func() error {
+			if err != nil || r.head.Hash != head.Hash || r.crowd.median == nil || median.Cmp(r.crowd.median) <= 0 {
+				return nil
+			}
+			r.crowd.median = median
+			if len(r.pending) > 0 && !r.pending[0].isUnderbid && r.sender.Tip(r.pending[0].Nonce).Cmp(median) <= 0 {
+				r.passedOver, r.misses = true, max(0, r.misses-1) // It is still the same block.
+			}
+			return nil
+		}
 	}
 }
 

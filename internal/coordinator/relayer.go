@@ -79,7 +79,7 @@ type Relayer struct {
 
 	quietSince time.Time // when there was last a new head, or a transaction was sent
 
-	destinationJob, receiptsJob job
+	destinationJob, receiptsJob, medianJob job
 
 	nonce   *uint64     // the account's, at head; nil until it has been read
 	pending []pendingTx // sent and not yet included, in nonce order
@@ -160,6 +160,7 @@ func (r *Relayer) Step(ctx context.Context, now time.Time) error {
 	}
 	r.announced = head.Number
 	r.destinationJob.step(now, r.options.Background, func() read { return r.readDestination(ctx, head) })
+	r.medianJob.step(now, r.options.Background, func() read { return r.rereadMedian(ctx, now) })
 	// Entries that were read earlier can be delivered even while the source is unreachable.
 	sourceErr := r.observeSource(ctx, now)
 	r.receiptsJob.step(now, r.options.Background, func() read { return r.readReceipts(ctx) })
