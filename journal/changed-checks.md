@@ -135,7 +135,8 @@
 | The outside check's excuse for `trestle status` while three signers are out | It is a recorded cost of clients-24, and c9dc23d excused every silence of the command | **Too wide, and narrowed.** client.md still promises an answer for a transfer that is final and not owed. The excuse now ends 5 s after every transfer of the transaction was seen to be final, refunds included. It stays for a debt, even once paid, and after a repair. In `blackout` 34 such questions were asked without signers, and all were answered. Two planted lies cover it |
 | The outside check's order of stories | Each waits until it can have two cores | As strict, by a second reading: every story is still played once, with the same limits, and `peak` waits as before. Less crowding is less of a fault that no story ordered. The exports of `move` change nothing |
 | Its excuse for silence after the later thefts of `slips` | It was added after an audit took 7.4 s against a limit of 7 s, 10 s after the third theft | **Right for the audit, and too wide for the rest.** audit.md has the audit wait after any theft: until the displaced entry is final, which is up to 20 s there, or for up to 30 s while an end runs. The span is the first theft's, and was not fitted to 7.4 s. That run's record was not at hand, so its wait is put down to this by reading. The excuse also covered statuses, quotes and the health, for no cause that a manual names. It now covers the audit alone. A run at 216cfba needed no excuse there |
-| Its rule for a stage at `as_of` | It went by the transfer's number, so it accused a true `confirming` from a lost branch, where that number had gone to another transfer. It now goes by the number that lasted | Of two breaches in a run of `outages`, one was that mistake. The other still fails, and is [outside-21](bug-outside-21.md). It is stricter where the lasting number is the lower, and a planted lie covers that. Awaits a second reading |
+| Its rule for a stage at `as_of` | It went by the transfer's number, so it accused a true `confirming` from a lost branch, where that number had gone to another transfer. It now goes by the number that lasted | Of two breaches in a run of `outages`, one was that mistake. The other still fails, and is [outside-21](bug-outside-21.md). It is stricter where the lasting number is the lower, and a planted lie covers that. As strict, by a second reading: only `confirming` is affected, and the check of statuses still holds its ID to a block that stood. A transfer that no surviving block has may be `confirming` at any cursor, which is true, since it was never delivered |
+| Its excuses as narrowed in 2620f0a and 3ee843f, and its rules for a struck debt and for `quorum` after a start | They came with the three rows above | Stricter, by a reader who wrote neither commit. Each excuse is a subset of the one before, `slips` keeps its old checks, and the two rules only add ways to fail. The one for `quorum` says nothing unless all five signers were left alone for 10 s |
 | `TestTheTimeIsConfirmedAgainForEachQuestion` | It allowed a proof after 58 to 60 s with a clock 60 s slow, and now wants over 60 and at most 61 s (outside-19) | Stricter: the old range was blocks from before the question, and 61 s is the first after it. The clock and the steps are the same |
 | The expected failures of outside-16 to -19 | They now pass | As strict, and each fails without its fix. The first wants each burn's stage, and no longer excuses an error. That of outside-18 checks every step, and its case is among the 49 |
 | `TestOnlyDistinctSignersOnOneCheckpointCount` | It polls the feeds of payouts too, before it asks for the list (api-86) | As strict, by a second reading: no expectation changed |
