@@ -1,13 +1,18 @@
-Status: open
+Status: fixed
 Test: go test ./internal/index -count 1 -run '^TestADebtThatASuccessorHasStruckIsNotCalledReleased$'
 
-# A retired bridge's API calls a burn released whose debt its successor has struck
+# A retired bridge's API called a burn released whose debt its successor had struck
 
 **How it shows.** In random histories, in a second reading of [outside-16](bug-outside-16.md). A creditor is owed 10 and 20 at a handover. A repair of the successor, made by hand, strikes 10, and the other 20 is paid.
 The old index calls both `released`. In those histories the client never showed more than was paid.
 
 **Cause.** Of a successor's logs the index reads only `DebtPaid`, so that a full block cannot stop it ([recovery-34](bug-recovery-34.md)).
 
-**Fix.** None was tried. By reading, `DebtVoided` is not enough: a sound repair that strikes the successor's own forgeries would void the old payouts. It needs that creditor's `Parked` logs and the rewinds too.
+**Fix.** If a successor's payment leaves nothing owed, and its payments fall short of what this Vault parked, the index strikes the difference just before it. Those payouts are `voided` with the outcome `unknown`.
+It reads nothing more. What this leaves is [api-87](bug-api-87.md).
 
-**Test.** That case, as an expected failure.
+**Test.** That case, on both databases and in a rebuilt index, which failed without the fix. Then a reorg of it, and a strike that is restored before the payment.
+
+**Cost.** The index's schema is version 9. By reading, a payout whose debt the successor restores only after that payment stays `voided`.
+
+**Tried against it.** By its author only. A successor that strikes its own forgery voids nothing, and its full blocks still do not stop the index.

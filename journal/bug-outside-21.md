@@ -1,5 +1,5 @@
-Status: open
-Test: go test ./internal/api -count 1 -run '^TestAMintedDepositIsNotCalledConfirmingFromALostBranch$'
+Status: fixed
+Test: go test ./internal/api -count 1 -run '^TestAMintedDepositIsNotCalled'
 
 # A replica on a lost branch calls a deposit confirming, as of a block that has minted it
 
@@ -9,6 +9,11 @@ The answer was marked `behind`, was not final, and was true at `as_of.time`, 17 
 
 **Cause.** By reading: the replica answers 503 only if an equal entry was delivered under the transfer's own number (`MayBeDelivered`). Here that number went to another entry, and the two blocks in `as_of` are of no one history.
 
-**Fix.** None was tried. By reading, a replica that is behind could answer 503 for a transfer that is confirming in a lane whose inbox has left the outbox that it has indexed.
+**Fix.** If a lane's inbox has taken entries that the indexed outbox does not have, a page with one of that lane's unconfirmed or reorged transfers is a 503.
+That ends when the source is current and indexed 90 s past the last delivery, since it was then a forgery.
 
-**Test.** An expected failure: a reorg swaps two deposits, both are minted, and the replica follows only Brindle.
+**Test.** A reorg swaps two deposits, which was the expected failure, drops the first, or adds a third. `TestAMintedDepositIsNotCalledReorged` has a replica that missed a transaction's return. All failed without the fix.
+
+**Cost.** Those pages, lists too, are also 503s for about 90 s after a forged delivery. A read of an unconfirmed transfer takes one more query for each lane.
+
+**Tried against it.** By its author only. After a forgery, `confirming` comes back once the source is past it. By reading, a transfer that has all its confirmations on the lost branch is still called `signing` or `ready`, which takes a reorg deeper than those.

@@ -141,3 +141,4 @@
 | The expected failures of outside-16 to -19 | They now pass | As strict, and each fails without its fix. The first wants each burn's stage, and no longer excuses an error. That of outside-18 checks every step, and its case is among the 49 |
 | `TestOnlyDistinctSignersOnOneCheckpointCount` | It polls the feeds of payouts too, before it asks for the list (api-86) | As strict, by a second reading: no expectation changed |
 | `TestAnInheritedForgeryThatWasPaidExplainsNoVoidedSum` | One more audit before the plans, through nodes that drop their state ([recovery-78](bug-recovery-78.md)) | Only added to. The ledgers are up to 200 blocks further on when the plans are made |
+| The expected failures of outside-21 and api-85 | They now pass. The first wants a 503, and has two more cases. The second wants each burn's stage, on both databases | Awaits a second reading |

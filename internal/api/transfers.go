@@ -143,6 +143,11 @@ func (s *server) readPage(ctx context.Context, look func(*index.Snapshot) (index
 				"This replica cannot tell whether a repair cancelled the debt for %s, until the repair on %s is complete too. Ask again.",
 				t.ID, s.contracts.Name(protocol.Brindle))))
 		}
+		if leg := cmp.Or(t.Back, t); leg.MayHaveMoved {
+			page.doubt = tryAgain(huma.Error503ServiceUnavailable(fmt.Sprintf(
+				"This replica cannot tell whether transaction %s was delivered, since %s has taken transfers that it has not seen on %s. Ask again.",
+				leg.Source.Hash, s.contracts.Name(leg.Direction.Destination()), s.contracts.Name(leg.Direction.Source()))))
+		}
 		if leg := t.Leg(); leg.MayBeDelivered {
 			page.doubt = tryAgain(huma.Error503ServiceUnavailable(fmt.Sprintf(
 				"This replica cannot tell whether %s or an equal transfer was delivered, until it is confirmed on %s. Ask again.",

@@ -84,6 +84,22 @@ func (s *Snapshot) divergence(source protocol.Side, lane int) (diverged bool, di
 	return true, sent, nil
 }
 
+// isOutrun reports whether an inbox has taken entries that the source, as indexed, does not have but may yet turn out to.
+func (s *Snapshot) isOutrun(source protocol.Side, lane int) (bool, error) {
+	if known := s.outrun[source][lane]; known != nil {
+		return *known, nil
+	}
+	count := s.Tips[source.Other()].Totals.Inbox[lane].Count
+	outrun, _, err := s.divergence(source, lane)
+	if err == nil && (outrun || count > s.Tips[source].Totals.Outbox[lane].Count) {
+		var last *Consumed
+		last, err = s.consumed(source.Other(), lane, count)
+		outrun = last != nil && !s.IsPast(source, last.Time)
+	}
+	s.outrun[source][lane] = &outrun
+	return outrun, err
+}
+
 // nextDue returns the first number after a cursor that no repair has voided.
 func (s *Snapshot) nextDue(inbox protocol.Side, lane int, cursor uint64) (uint64, error) {
 	for number := cursor + 1; ; number++ {

@@ -185,6 +185,9 @@ func (t *session) addFacts(side protocol.Side, facts Facts) error {
 // settle ends the payouts that some changes of debts paid or voided.
 func (t *session) settle(debts []Debt) (err error) {
 	for _, debt := range debts {
+		if err == nil && debt.ByHeir {
+			err = t.strikeUnpaid(debt)
+		}
 		switch {
 		case err == nil && debt.Change > 0 && debt.InPart:
 			err = t.restore(debt)

@@ -158,47 +158,99 @@ func TestASuccessorsFullBlockDoesNotStopARetiredVaultsIndex(t *testing.T) {
 	}
 }
 
-// Bug api-85. A repair of the successor, made by hand, strikes 10 of an inherited debt of 30. The rest is paid.
-func TestADebtThatASuccessorHasStruckIsNotCalledReleased(t *testing.T) {
-	f, creator := newFixture(t, func() string { return t.TempDir() + "/index.db" }), common.Address{0xc0}
+// inheritance is a successor that has taken over debts to carol for burns of 10 and 20.
+type inheritance struct {
+	*fixture
+	next  protocol.Deployment
+	burns [2]common.Hash
+}
+
+func handOverDebts(f *fixture) *inheritance {
+	h, creator := &inheritance{fixture: f, next: audittest.Deployment}, common.Address{0xc0}
 	f.Issue(audittest.Dollar.PackBlacklist(carol))
-	burns := []common.Hash{f.send(protocol.Payouts, alice, carol, 10), f.send(protocol.Payouts, alice, carol, 20)}
+	h.burns = [2]common.Hash{f.send(protocol.Payouts, alice, carol, 10), f.send(protocol.Payouts, alice, carol, 20)}
 	f.Relay()
-	next, heir, settings := audittest.Deployment, f.End(protocol.Ashgrove), audittest.Settings(protocol.Ashgrove, [3]uint32{1, 1, 1})
-	heir.Bridge = crypto.CreateAddress(creator, 0)
-	next.Ashgrove.Bridge, settings.Predecessor = heir.Bridge, vault
-	f.Must(f.Ashgrove.Mine(evmtest.Creation(creator, settings.CreationCode(next.Route(protocol.Deposits)))))
-	f.Must(f.Execute(protocol.Payouts, bridge.Endpoint.PackClose(heir.Bridge)))
-	digest, err := bridge.View(t.Context(), f.Ashgrove, vault, f.Ashgrove.Tip().Hash, bridge.Endpoint.PackHandoverDigest(), bridge.Endpoint.UnpackHandoverDigest)
+	settings := audittest.Settings(protocol.Ashgrove, [3]uint32{1, 1, 1})
+	h.next.Ashgrove.Bridge, settings.Predecessor = crypto.CreateAddress(creator, 0), vault
+	f.Must(f.Ashgrove.Mine(evmtest.Creation(creator, settings.CreationCode(h.next.Route(protocol.Deposits)))))
+	f.Must(f.Execute(protocol.Payouts, bridge.Endpoint.PackClose(h.next.Ashgrove.Bridge)))
+	digest, err := bridge.View(f.t.Context(), f.Ashgrove, vault, f.Ashgrove.Tip().Hash, bridge.Endpoint.PackHandoverDigest(), bridge.Endpoint.UnpackHandoverDigest)
 	f.Must(err)
 	f.Must(f.Govern(protocol.Payouts, bridge.Endpoint.PackHandOver(evmtest.Sign(digest, audittest.Signers...))))
-
-	call := func(to common.Address, data []byte) bridge.Status {
-		f.Must(f.Ashgrove.Mine(evmtest.Tx{From: audittest.Admin, To: to, Data: data}))
-		status, err := heir.Status(t.Context(), f.Ashgrove.Tip().Hash)
-		f.Must(err)
-		return status
-	}
-	paused := call(heir.Bridge, bridge.Endpoint.PackPause())
-	part := []bindings.IVaultDebt{{Creditor: carol, Amount: big.NewInt(int64(10 * protocol.Unit))}}
-	wrong := bridge.Endpoint.PackRepair(evmtest.EmptyRepair(protocol.Ashgrove, paused), part, common.Big0)
-	call(paused.Governance, bridge.Governance.PackSchedule(heir.Bridge, wrong))
-	call(heir.Bridge, bridge.Endpoint.PackResume(call(heir.Bridge, wrong).LastPause.Id, common.Hash{}))
-	f.Issue(audittest.Dollar.PackUnBlacklist(carol))
-	call(heir.Bridge, bridge.Endpoint.PackPayDebt(carol))
 	f.Brindle.Pass(3)
+	return h
+}
 
-	var released protocol.Amount
-	for _, burn := range burns {
-		if got := f.transfer(burn); got.Stage == transfer.Released {
-			released += got.Amount
-		}
+func (h *inheritance) call(to common.Address, data []byte) bridge.Status {
+	h.Must(h.Ashgrove.Mine(evmtest.Tx{From: audittest.Admin, To: to, Data: data}))
+	status, err := bridge.Bridge{RPC: h.Ashgrove, End: h.next.Ashgrove}.Status(h.t.Context(), h.Ashgrove.Tip().Hash)
+	h.Must(err)
+	return status
+}
+
+// strike has a repair of the successor take dollars off the debt, or restore them if they are negative.
+func (h *inheritance) strike(dollars int64) {
+	heir := h.next.Ashgrove.Bridge
+	paused := h.call(heir, bridge.Endpoint.PackPause())
+	part := []bindings.IVaultDebt{{Creditor: carol, Amount: big.NewInt(dollars * int64(protocol.Unit))}}
+	repair := bridge.Endpoint.PackRepair(evmtest.EmptyRepair(protocol.Ashgrove, paused), part, common.Big0)
+	h.call(paused.Governance, bridge.Governance.PackSchedule(heir, repair))
+	h.call(heir, bridge.Endpoint.PackResume(h.call(heir, repair).LastPause.Id, common.Hash{}))
+}
+
+func (h *inheritance) pay() {
+	h.Issue(audittest.Dollar.PackUnBlacklist(carol))
+	h.call(h.next.Ashgrove.Bridge, bridge.Endpoint.PackPayDebt(carol))
+}
+
+func (h *inheritance) expectBurns(ten, twenty transfer.Stage) {
+	h.t.Helper()
+	for _, f := range []*fixture{h.fixture, h.replica()} {
+		f.expect(h.burns[0], ten, "")
+		f.expect(h.burns[1], twenty, "")
 	}
+}
+
+// Bug api-85. A repair of the successor, made by hand, strikes 10 of the inherited debt. The rest is paid.
+func TestADebtThatASuccessorHasStruckIsNotCalledReleased(t *testing.T) {
+	each(t, func(_ *testing.T, f *fixture) {
+		h := handOverDebts(f)
+		h.Ashgrove.Pass(3)
+		fork, cursor := h.Ashgrove.Tip().Number, h.now()
+		h.strike(10)
+		h.pay()
+		h.expectBurns(transfer.Voided, transfer.Released)
+		h.expectChanges(&cursor, "delivered 10", "delivered 20")
+
+		h.Ashgrove.Rewind(fork)
+		h.Ashgrove.Pass(10)
+		h.expectBurns(transfer.Owed, transfer.Owed)
+		h.strike(10)
+		h.strike(-10)
+		h.pay()
+		h.expectBurns(transfer.Released, transfer.Released)
+	})
+}
+
+func TestASuccessorThatStrikesItsOwnForgeryVoidsNoInheritedDebt(t *testing.T) {
+	h := handOverDebts(newFixture(t, func() string { return t.TempDir() + "/index.db" }))
+	route, forged := h.next.Route(protocol.Payouts), protocol.Entry{Kind: protocol.Burn, Sender: alice, Recipient: carol, Amount: 10 * protocol.Unit}
+	h.call(h.next.Ashgrove.Bridge, evmtest.Deliver(route, 0, route.Origin(), audittest.Signers, forged))
+	h.strike(10)
+	h.expectBurns(transfer.Owed, transfer.Owed)
+	h.pay()
+	h.expectBurns(transfer.Released, transfer.Released)
+}
+
+// Bug api-87. As in api-85, but the rest has not been paid.
+func TestADebtThatASuccessorHasStruckIsNotCalledOwed(t *testing.T) {
+	h := handOverDebts(newFixture(t, func() string { return t.TempDir() + "/index.db" }))
+	h.strike(10)
 	var found error
-	if released != 20*protocol.Unit {
-		found = fmt.Errorf("%s is called released, and 20 was paid", released)
+	if got := h.transfer(h.burns[0]); got.Stage != transfer.Voided {
+		found = fmt.Errorf("the burn of 10 is called %s", got.Stage)
 	}
-	knownbug.Expect(t, "api-85", "30 is called released", found)
+	knownbug.Expect(t, "api-87", "is called owed", found)
 }
 
 // boaster has the ledger, but invents the head and misnumbers a block that is asked for by its hash.

@@ -20,6 +20,8 @@ type Transfer struct {
 	Back *Transfer
 	// Undecided means that it became a debt, and that the index cannot tell yet whether a repair struck it. It must not be shown.
 	Undecided bool
+	// MayHaveMoved means that the source may be read on a lost branch, and the inbox may have taken it under another number.
+	MayHaveMoved bool
 }
 
 var (
@@ -42,7 +44,8 @@ func (s *Snapshot) describe(row found) (t *Transfer, err error) {
 	if row.orphaned {
 		f.Inclusion, f.Source.Hash = transfer.Orphaned, row.Tx
 		t.Transfer = transfer.Describe(f)
-		return t, nil
+		t.MayHaveMoved, err = s.isOutrun(source, row.Lane)
+		return t, err
 	}
 	inbox := s.Tips[source.Other()].State
 	f.Threshold, f.Paused = uint64(inbox.Threshold), inbox.Paused
@@ -59,6 +62,9 @@ func (s *Snapshot) describe(row found) (t *Transfer, err error) {
 		err = s.addDelivery(&f, t, *consumed)
 	} else {
 		err = s.addWait(&f, row.Sent)
+	}
+	if err == nil && !f.Confirmed() {
+		t.MayHaveMoved, err = s.isOutrun(source, row.Lane)
 	}
 	if err != nil {
 		return nil, err

@@ -75,6 +75,8 @@ type Debt struct {
 	Change   int64
 	Paid     bool // A decrease that is not a payment comes from a repair.
 	InPart   bool // A payment left some of the debt unpaid, and so ends no payout. An increase with this set is a repair's.
+	// ByHeir marks a successor's payment that left nothing. The key before it is free for a strike. It is not stored.
+	ByHeir bool
 }
 
 // Voids is one 256-bit word that a repair wrote to the bitmap of void entries.

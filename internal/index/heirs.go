@@ -53,6 +53,25 @@ func (c *collector) addInherited(log *types.Log) error {
 	}
 	c.enter(log)
 	c.totals.Owed++
-	c.addFacts(bridge.Event{Log: log, Value: debt})
+	c.next()
+	c.facts.Debts = append(c.facts.Debts, Debt{c.next(), debt.Creditor, debt.Change, true, debt.Remaining > 0, debt.Remaining == 0})
 	return nil
+}
+
+// selectUnpaid adds up a creditor's debt from the full payment before a key, through that key.
+var selectUnpaid = prepare(`SELECT CAST(SUM(change) AS BIGINT) FROM debts WHERE creditor = $1 AND pos <= $2 AND pos > COALESCE((
+	SELECT l.pos FROM debts l WHERE l.creditor = $1 AND l.pos < $2 AND l.paid AND NOT l.in_part ORDER BY l.pos DESC LIMIT 1), 0)`)
+
+// strikeUnpaid voids what an heir's last payment left of this Vault's debt. The heir's repairs, which are not read, must have struck it.
+func (t *session) strikeUnpaid(payment Debt) error {
+	var unpaid int64
+	if _, err := t.scan(selectUnpaid, []any{payment.Creditor[:], payment.Pos}, &unpaid); err != nil || unpaid <= 0 {
+		return err
+	}
+	strike := Debt{Place: payment.Place, Creditor: payment.Creditor, Change: -unpaid}
+	strike.Pos--
+	if err := t.exec(insertDebt.one, strike.values()...); err != nil {
+		return err
+	}
+	return t.strike(strike)
 }

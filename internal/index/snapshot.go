@@ -58,6 +58,7 @@ type Snapshot struct {
 	histories  [2]History
 	signatures Signatures
 	fronts     [2][protocol.Lanes]*Sent
+	outrun     [2][protocol.Lanes]*bool
 	voidsAhead [2][protocol.Lanes][]Sent
 	voids      map[voidWord]common.Hash
 	undecided  map[Pos]bool // by strike
