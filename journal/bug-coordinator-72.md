@@ -9,7 +9,10 @@ By reading, a block's producer can cause it cheaply, since it gets its own tips 
 
 **Cause.** The floor follows the median tip down. If releases take over half of a block, that is their own, and hides that the crowd has gone.
 
-**Why it is open.** No fix was tried. By reading, a shorter floor loses a block each time that it ends under a crowd that has stayed, which was coordinator-63, and made releases late. A low percentile of the block's tips would show what the crowd offers now.
+**Why it is open.** By reading, a shorter floor loses a block each time that it ends under a crowd that has stayed, which was coordinator-63, and made releases late.
+
+One fix was tried in the model: the floor followed the tenth percentile of a block's tips down, instead of the median. This test then passed, as did the package's others, and in 60 random histories the tips fell by a quarter.
+It was not kept. One of those went from 23 s to 29 s, and 24 cases of a dear block that keeps returning paid 8% more. It also needs a second percentile from every client of a node, with the checks of [coordinator-73](bug-coordinator-73.md).
 
 **Until then.** `max_fee_gwei` bounds the cost. A restart forgets the floor.
 

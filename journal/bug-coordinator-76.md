@@ -16,3 +16,4 @@ Releases waited 35 or 36 s, against 23 or 24 with the true one. By reading, `eth
 
 **Tried against it.** A second reading saw the test fail without the fix. It ran steady crowds of 1.5 to 100 gwei, with one coordinator and two, 0 or 500 ms from their nodes, in blocks that hold 1.25 to 4 times the traffic.
 With a lag of 1.5 or 7 s, 52 cases of 60 were late before and 8 after, all in blocks with little to spare. With no lag, no wait changed.
+It found that takeovers and the floor were left out ([coordinator-78](bug-coordinator-78.md)), and that a few waits grew from 500 ms away ([coordinator-79](bug-coordinator-79.md)).

@@ -22,6 +22,8 @@ type crowd struct {
 	// rereads is how many more times that is to be read, and rereadAt when next.
 	rereads  int
 	rereadAt time.Time
+	// setsTip means that tip was put above that median, and must follow if it turns out higher.
+	setsTip bool
 	// tip, unless nil, comes before the traffic that last kept releases out. A bump wears off with one block's batches, so
 	// without it every other block would be lost. It lasts while blocks stay full, but not beyond the block tipUntil.
 	tip      *big.Int
@@ -42,7 +44,7 @@ func (c *crowd) observe(head ethrpc.Header, median *big.Int, mayBeOurs bool, del
 	if head.Gas/4*3 > c.capacityGas {
 		c.capacityUntil = 0
 	}
-	c.rereads = 0
+	c.rereads, c.setsTip = 0, false
 	c.median, c.capacity, c.delivered = median, max(c.capacity, delivered), [2]uint64{c.delivered[1], delivered}
 	switch {
 	case median != nil && c.tip != nil && median.Cmp(c.tip) < 0 && !mayBeOurs:
@@ -59,6 +61,9 @@ func (c *crowd) measure(head ethrpc.Header, delivered uint64, wasTooSmall bool) 
 	c.capacity, c.capacityGas, c.capacityUntil, c.isConfirmed = delivered, head.Gas, head.Number+probation, wasTooSmall
 }
 
+// doubt has the head's median tip read again, because batches have just been priced by it.
+func (c *crowd) doubt(now time.Time) { c.rereads, c.rereadAt = medianRereads, now.Add(medianEvery) }
+
 // leastTip returns what a batch must offer, or nil if the head had room.
 func (c *crowd) leastTip() *big.Int {
 	if c.median != nil && c.tip == nil {
@@ -72,7 +77,7 @@ func above(tip *big.Int) *big.Int { return new(big.Int).Add(tip, new(big.Int).Rs
 // stayAboveCrowd follows a head that left releases waiting. If it was full, later batches offer more than its median tip.
 func (r *Relayer) stayAboveCrowd() {
 	if r.crowd.median != nil {
-		r.crowd.tip, r.crowd.tipUntil = above(r.crowd.median), r.head.Number+crowding
+		r.crowd.tip, r.crowd.tipUntil, r.crowd.setsTip = above(r.crowd.median), r.head.Number+crowding, true
 		r.sender.StayAbove(r.crowd.tip)
 	}
 }
@@ -91,7 +96,9 @@ func (r *Relayer) rereadMedian(ctx context.Context, now time.Time) read {
 			if err != nil || r.head.Hash != head.Hash || r.crowd.median == nil || median.Cmp(r.crowd.median) <= 0 {
 				return nil
 			}
-			r.crowd.median = median
+			if r.crowd.median = median; r.crowd.setsTip {
+				r.stayAboveCrowd()
+			}
 			if len(r.pending) > 0 && !r.pending[0].isUnderbid && r.sender.Tip(r.pending[0].Nonce).Cmp(median) <= 0 {
 				r.passedOver, r.misses = true, max(0, r.misses-1) // It is still the same block.
 			}

@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"context"
+	"fmt"
 	"math/big"
 	"testing"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"github.com/ethereum/go-ethereum/params"
 
 	"trestle.example/trestle/internal/knownbug"
+	"trestle.example/trestle/internal/must"
 )
 
 // lateMedian is three nodes of which two get each block late. Until then, ethrpc.Checked gives the tip of the block before.
@@ -51,6 +53,60 @@ func TestACrowdIsOutbidAlthoughMostNodesGetItsBlockLate(t *testing.T) {
 			t.Errorf("with a lag of %s: %v", lag, err)
 		}
 	}
+}
+
+// tightBesideLateNodes has blocks that hold a quarter more than the traffic. The crowd has yet to come.
+func tightBesideLateNodes(t *testing.T, coordinators int, roundTrip time.Duration) *traffic {
+	w := roomyFrom(t, coordinators, roundTrip)
+	for _, p := range w.peers {
+		options := p.relayer.options
+		options.Destination = &lateMedian{p, 1500 * time.Millisecond, map[uint64]*big.Int{}}
+		p.relayer.reset(options, p.relayer.metrics)
+	}
+	w.run(3*w.blockTime, nil)
+	w.space = 1_500
+	return w
+}
+
+// The first bump is enough for this crowd, but it wears off.
+func TestTheTipStaysAboveACrowdThatMostNodesShowLate(t *testing.T) {
+	t.Parallel()
+	w := tightBesideLateNodes(t, 1, 0)
+	w.crowdTip = params.GWei * 3 / 2
+	w.run(7*w.blockTime, nil)
+	must.NoError(t, w.lateness())
+}
+
+func TestATakeoverOutbidsACrowdThatMostNodesShowLate(t *testing.T) {
+	t.Parallel()
+	w := tightBesideLateNodes(t, 2, 0)
+	w.crowdTip, w.peers[0].busy = 20*params.GWei, w.clock+time.Hour
+	w.run(4*w.blockTime, nil)
+	must.NoError(t, w.lateness())
+}
+
+// With no lag, the tip is an eighth above the crowd's from the fourth block on.
+func TestACoordinatorDoesNotOutbidItsOwnTipOfTheBlockBefore(t *testing.T) {
+	t.Parallel()
+	w := tightBesideLateNodes(t, 1, 0)
+	w.crowdTip = 20 * params.GWei
+	w.run(3*w.blockTime, nil)
+	w.highestTip = 0
+	var err error
+	if w.run(4*w.blockTime, nil); w.highestTip > 2*w.crowdTip {
+		err = fmt.Errorf("the tip rose to %d wei", w.highestTip)
+	}
+	knownbug.Expect(t, "coordinator-79", "the tip rose", err)
+}
+
+// With no lag, the longest wait is 28 s.
+func TestADistantCoordinatorKeepsUpWithCrowdsThatMostNodesShowLate(t *testing.T) {
+	t.Parallel()
+	w := tightBesideLateNodes(t, 1, 5*tick)
+	for _, w.crowdTip = range []int64{5e8, 5e8, 2e9, 0, 5e8, 5e8, 20e9, 5e8, 5e9, 5e9} {
+		w.run(w.blockTime, nil)
+	}
+	knownbug.Expect(t, "coordinator-79", "a signed transfer waited", w.lateness())
 }
 
 func TestACrowdIsOutbidAlthoughMostNodesAreABlockBehind(t *testing.T) {

@@ -219,7 +219,7 @@ func (r *Relayer) unblock(ctx context.Context) {
 func (r *Relayer) bumpFees(ctx context.Context, p planner, f forecast, now time.Time) error {
 	if r.passedOver {
 		r.passedOver = false
-		r.crowd.rereads, r.crowd.rereadAt = medianRereads, now.Add(medianEvery)
+		r.crowd.doubt(now)
 		if first := r.pending[0]; r.sender.IsPricedOut(first.Nonce) {
 			r.options.Log.Info("the base fee has outgrown a batch; pricing it again", "tx", first.Hash)
 		} else if isOutbid := r.sender.RaiseToMedian(ctx); !isOutbid && (r.hadOurs || r.hadRivals) {

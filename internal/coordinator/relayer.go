@@ -410,7 +410,7 @@ func (r *Relayer) watchRival(ctx context.Context, p planner, f forecast, now tim
 		traffic := slices.Min(r.arrivals[:])
 		if keepsPace := r.flightLimit() >= traffic && sum(planned.cursors) >= min(sum(f.cursors)+traffic, sum(deliverable)); keepsPace {
 			r.failover.judge(r.head, r.delivered, traffic)
-			r.overtake(ctx)
+			r.overtake(ctx, now)
 		}
 	}
 }
@@ -418,9 +418,11 @@ func (r *Relayer) watchRival(ctx context.Context, p planner, f forecast, now tim
 // overtake prices a takeover's batches to come before those of a rival that is still delivering to the Vault. Behind
 // them, they would fill the block with copies. The rival then gives way, so the premium is paid once.
 // If the rival has stopped, its work has already lost a block, and must not lose the next to other traffic.
-func (r *Relayer) overtake(ctx context.Context) {
+func (r *Relayer) overtake(ctx context.Context, now time.Time) {
 	if r.delivered == 0 {
 		r.stayAboveCrowd()
+		r.crowd.doubt(now)
+		r.hadOurs, r.hadRivals = false, false // They are from when it was last active.
 	}
 	if r.status.OneDeliveryPerBlock || r.delivered == 0 || (r.crowd.isConfirmed && r.isOutbiddingFutile()) {
 		return
