@@ -310,7 +310,7 @@ func readCurrent[T any](ctx context.Context, c *Client, canDeny []protocol.Side,
 			if proved, doubt := missing.provedBy(now, canDeny...); proved {
 				return none, err
 			} else if doubt != nil {
-				return none, fmt.Errorf("the nodes do not show it, but it may exist: %w", doubt)
+				return none, fmt.Errorf("%w, but it may exist: %w", ethrpc.ErrNotShown, doubt)
 			}
 			unproved = "the nodes do not show it, but have had no new block since"
 		case errors.Is(err, ErrCannotTell) && ctx.Err() != nil:

@@ -26,4 +26,4 @@ text has what the nodes show. A wait for an end that is not final lasts until th
 which also delays its calls on the other ledger by 30 s, unless they are a pause or a cancellation.
 
 **Tried against it.** A node on a replaced branch, as long as the true one or longer, and one that stays cut off while the ledgers go on. A recovery on an idle ledger found [clients-29](bug-clients-29.md).
-The last part has had no second reading.
+A second reading of the last part, which ran no client on an idle ledger, found [clients-60](bug-clients-60.md).

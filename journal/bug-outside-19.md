@@ -18,5 +18,5 @@ The SDK's change matters only if the API's time is behind, since the SDK already
 A clock that is fast by up to 2 s now adds that much. On a ledger that idles, a block from the very second of the question does not count.
 
 **Tried against it.** The tests of `lab/e2e` for the client, the commands, the admin and the SDK, and those on an idle anvil. `TestAReferencePaysOnceAcrossACrash` failed once, ten tests at a time on three crowded cores:
-one payment of 49 never reached a halted ledger's pool. The cause was not traced, and it passed with less beside it. A ledger that stamps its blocks in the future still hides that much lag ([clients-72](bug-clients-72.md)).
+one payment of 49 never reached a halted ledger's pool. The test starved its own node, as [changed-checks.md](changed-checks.md) says. A ledger that stamps its blocks in the future still hides that much lag ([clients-72](bug-clients-72.md)).
 A second reading saw the tests fail without the fix. On an idle ledger whose only new block came in the question's second, `AwaitNewBlock` could not tell after 30 s. With a block in the next second it ended at once.

@@ -74,9 +74,11 @@ func (f *bridgeFlags) open(ctx context.Context) (admin.Bridge, error) {
 	}
 	ashgrove, brindle := ethrpc.Dial(deployment.Ashgrove.ChainID, f.ashgrove...), ethrpc.Dial(deployment.Brindle.ChainID, f.brindle...)
 	contracts := admin.NewBridge(deployment, ashgrove, brindle)
-	slowBy := sync.OnceValue(func() time.Duration { return feeds.Lead(ctx, signers, ashgrove, brindle).By })
+	lead := sync.OnceValue(func() feed.Lead { return feeds.Lead(ctx, signers, ashgrove, brindle) })
 	for side, contract := range contracts {
-		contract.Fresh.MaxAge, contract.SlowBy = cmp.Or(f.maxHeadAge, maxHeadAges[side]), slowBy
+		contract.Fresh.MaxAge = cmp.Or(f.maxHeadAge, maxHeadAges[side])
+		contract.SlowBy = func() time.Duration { return lead().By }
+		contract.IsUnwitnessed = func() bool { return !lead().IsWitnessed }
 	}
 	return contracts, nil
 }

@@ -162,7 +162,8 @@ func (s *sending) pay(ctx context.Context, w *wallet, bridge payer, key client.K
 		return paid, err
 	}
 	transfers, err := bridge.Status(ctx, sent.Tx)
-	if errors.Is(err, client.ErrCannotTell) && ctx.Err() == nil { // The payment stands, and only its stage is not known.
+	// Unless the nodes have lost it since, the payment stands, and only its stage is not known.
+	if errors.Is(err, client.ErrCannotTell) && !errors.Is(err, ethrpc.ErrNotShown) && ctx.Err() == nil {
 		w.say("its stage: %v", err)
 		return transfer.Transfer{
 			Direction: order.Direction, Sender: key.Address(), Recipient: order.To, Amount: order.Amount, Ref: order.Ref(), Source: transfer.Tx{Hash: sent.Tx},

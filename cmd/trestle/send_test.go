@@ -10,6 +10,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"trestle.example/trestle/client"
+	"trestle.example/trestle/internal/ethrpc"
 	"trestle.example/trestle/internal/evmtest"
 	"trestle.example/trestle/internal/keys"
 	"trestle.example/trestle/protocol"
@@ -38,6 +39,23 @@ func TestARunThatHasSentSaysNeitherRefusedNorDone(t *testing.T) {
 		s := sending{waitFlags: waitFlags{wait: wait}}
 		if got, err := s.pay(t.Context(), &wallet{aside: io.Discard}, bridge, evmtest.Key(1), order); err == nil || exitCode(err) != 1 {
 			t.Errorf("with --wait=%t it gives %+v, %v", wait, got, err)
+		}
+	}
+}
+
+// untold is the same, with a client that cannot tell.
+type untold struct {
+	undone
+	why error
+}
+
+func (u untold) Status(context.Context, common.Hash) ([]transfer.Transfer, error) { return nil, u.why }
+
+func TestAPaymentThatTheNodesNoLongerShowIsNotSaidToStand(t *testing.T) {
+	order, gone := client.Deposit(common.Address{7}, protocol.Unit, "r"), fmt.Errorf("%w: %w", ethrpc.ErrNotShown, client.ErrCannotTell)
+	for why, stands := range map[error]bool{client.ErrCannotTell: true, gone: false} {
+		if got, err := new(sending).pay(t.Context(), &wallet{aside: io.Discard}, untold{why: why}, evmtest.Key(1), order); (err == nil) != stands {
+			t.Errorf("after %q it gives %+v, %v", why, got, err)
 		}
 	}
 }

@@ -6,11 +6,13 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/spf13/cobra"
 
 	"trestle.example/trestle/client"
+	"trestle.example/trestle/internal/service"
 	"trestle.example/trestle/protocol"
 	"trestle.example/trestle/transfer"
 )
@@ -25,6 +27,13 @@ Name it by the transaction that sent or delivered it, on either ledger, or by it
 		Args: cobra.ExactArgs(1),
 	}, func(ctx context.Context, w *wallet, args []string) error {
 		tx, transfers, err := w.lookUp(ctx, args[0])
+		// An ID gives no transaction to wait for until the client can tell what it stands for.
+		for said := false; waiting.waits() && errors.Is(err, client.ErrCannotTell) && tx == (common.Hash{}) && service.Sleep(ctx, time.Second); said = true {
+			if !said {
+				w.say("still trying: %v", err)
+			}
+			tx, transfers, err = w.lookUp(ctx, args[0])
+		}
 		named := transfers
 		mayTellLater := errors.Is(err, client.ErrCannotTell) && tx != common.Hash{} && ctx.Err() == nil
 		if (err == nil || mayTellLater) && waiting.waits() {

@@ -13,6 +13,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -108,6 +109,18 @@ func (p *Proposal) restsOnEarlierBlocks(began map[*Contract]uint64, goesOn bool)
 	return nil
 }
 
+// asOf names the premises. If this clock is slow and nobody corrects it, only their reader can see that they are old.
+func (p *Proposal) asOf() string {
+	var blocks []string
+	for _, premise := range p.premises {
+		blocks = append(blocks, fmt.Sprintf("%s block %d of %s", premise.contract.Side, premise.block.Number, formatTime(premise.block.Time)))
+	}
+	if len(blocks) == 0 {
+		return ""
+	}
+	return ", as of " + strings.Join(blocks, " and ")
+}
+
 // Task proposes calls, and changes nothing.
 type Task func(context.Context) (Proposal, error)
 
@@ -134,17 +147,21 @@ type Options struct {
 
 // Run takes a task as far as the options and the ledgers allow.
 func Run(ctx context.Context, task Task, options Options) error {
-	for began := map[*Contract]uint64{}; ; {
+	for began, proved := map[*Contract]uint64{}, make(proofs); ; {
 		proposal, err := options.propose(ctx, task)
 		if err != nil {
 			return err
 		}
 		// SECURITY: a node that lags by seconds has not seen the change that a guardian has just been alerted of.
 		awaited := proposal.restsOnEarlierBlocks(began, options.goesOn)
-		isUnsure := len(awaited) > 0
+		unproved := proved.lacking(&proposal, options)
+		isUnsure := len(awaited)+len(unproved) > 0
 		if sendsFirst := proposal.Urgent && options.Key != nil && len(proposal.Calls) > 0; isUnsure && !sendsFirst {
 			for _, contract := range awaited {
 				contract.nudge(ctx)
+			}
+			if len(awaited) == 0 {
+				proved.get(ctx, unproved, options)
 			}
 			if !service.Sleep(ctx, pollEvery) {
 				return fmt.Errorf("the nodes have shown no block since this command began: %w", ctx.Err())
@@ -162,7 +179,7 @@ func Run(ctx context.Context, task Task, options Options) error {
 			} else if again {
 				continue
 			}
-			options.say("Nothing to do.")
+			options.say("Nothing to do%s.", proposal.asOf())
 			return nil
 		case options.Calldata:
 			options.printCalldata(proposal.Calls)
@@ -175,6 +192,11 @@ func Run(ctx context.Context, task Task, options Options) error {
 		}
 		if again, err := options.send(ctx, proposal); err != nil || !again && !isUnsure {
 			return errors.Join(err, proposal.Unread)
+		}
+		proved.get(ctx, unproved, options) // A thief can see to it that urgent calls always come first.
+		sent, _ := split(proposal.Calls)
+		for _, call := range sent {
+			proved[call.Contract] = proof{} // The nodes have shown that call's block.
 		}
 		for _, call := range proposal.Calls {
 			if call.Contract.Fresh.MayIdle() {

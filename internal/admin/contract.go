@@ -28,7 +28,9 @@ type Contract struct {
 	//
 	// SECURITY: they may be the thieves. So it can withhold a report, and never a call.
 	SlowBy func() time.Duration
-	nodes  *ethrpc.Nodes
+	// IsUnwitnessed, if set, reports whether too few signers have given the time. Nodes may then lag by as much as this clock is slow.
+	IsUnwitnessed func() bool
+	nodes         *ethrpc.Nodes
 }
 
 func (c *Contract) now() time.Time {

@@ -33,7 +33,12 @@ const (
 func (o Options) sendInOrder(ctx context.Context, calls []Call) (txs []*pendingTx, _ error) {
 	for _, call := range calls {
 		tx := &pendingTx{call: call}
-		if err := o.start(ctx, tx); err != nil {
+		err := o.start(ctx, tx)
+		// Another command with this key may have got a transaction into a block since the nonce was read.
+		for ethrpc.IsNonceUsed(err) && tx.nonces < maxNonces && service.Sleep(ctx, pollEvery) {
+			err = o.start(ctx, tx)
+		}
+		if err != nil {
 			return nil, tx.wrap(err)
 		}
 		txs = append(txs, tx)
@@ -420,13 +425,14 @@ type resender struct {
 }
 
 func (r resender) Send(ctx context.Context, tx *types.Transaction) error {
-	if err := r.Client.Send(ctx, tx); err != nil || len(r.of.sent) == 0 {
-		return err
+	call, refusal := r.of.call, r.Client.Send(ctx, tx)
+	if refusal == nil && len(r.of.sent) > 0 {
+		refusal = ethrpc.OverFeeCapOfMost(ctx, call.Contract.RPC, tx)
+	} else if !ethrpc.IsNonceUsed(refusal) {
+		return refusal
 	}
-	call := r.of.call
-	refusal := ethrpc.OverFeeCapOfMost(ctx, call.Contract.RPC, tx)
 	if refusal != nil && *tx.To() == call.To && bytes.Equal(tx.Data(), call.Data) {
-		// SECURITY: the node that took it may still get it into a block. Unless that is noticed, the call is made twice.
+		// SECURITY: a node may have taken it, and may get it into a block. Unless that is noticed, the call is made twice.
 		r.of.sent = append(r.of.sent, txmgr.Sent{Nonce: tx.Nonce(), Hash: tx.Hash()})
 	}
 	return refusal

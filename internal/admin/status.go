@@ -24,7 +24,8 @@ func Status(ctx context.Context, contracts []*Contract, out io.Writer) error {
 		if r.err == nil {
 			lines := append(r.describeSettings(), r.describeRoles()...)
 			if r.err == nil {
-				fmt.Fprintf(out, "%s: %s, epoch %d, at block %d\n%s\n", contract.Side, r.describeState(), r.status.Epoch, r.head.Number, strings.Join(lines, "\n"))
+				fmt.Fprintf(out, "%s: %s, epoch %d, at block %d of %s\n%s\n",
+					contract.Side, r.describeState(), r.status.Epoch, r.head.Number, formatTime(r.head.Time), strings.Join(lines, "\n"))
 			}
 		}
 		failures = append(failures, r.err)

@@ -3,6 +3,7 @@ package ethrpc
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -19,6 +20,9 @@ const IdleWait = 30 * time.Second
 
 // ErrIdle is the ErrCannotTell for a ledger that has made none in that time.
 var ErrIdle = cannotTell(Stale, "the nodes have shown no new block, so the ledger is idle or they are cut off; any transaction there would show which")
+
+// ErrNotShown goes with an ErrCannotTell for something that the nodes lack, and cannot deny.
+var ErrNotShown = errors.New("the nodes do not show it")
 
 // AwaitNewBlock returns once most nodes have a block that was made after it was called. Until then, nodes that have just been
 // cut off look current. The limit on a head's age ends the wait. A ledger that may idle is given IdleWait.

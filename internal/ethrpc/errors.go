@@ -75,7 +75,7 @@ func StatedFeeCap(err error) *big.Int {
 func IsRefusal(err error) bool {
 	_, byRPC := errors.AsType[rpc.Error](err)
 	_, byHTTP := errors.AsType[rpc.HTTPError](err)
-	return (byRPC || byHTTP) && !isTransient(err) && !isNonceUsed(err)
+	return (byRPC || byHTTP) && !isTransient(err) && !IsNonceUsed(err)
 }
 
 // isOverLimit reports whether a node refused a transaction for its fees or its gas.
@@ -119,7 +119,7 @@ func mayBeTornRead(err error) bool {
 
 // isPermanent reports whether every other node would return the same error, so that failover is pointless.
 func isPermanent(err error) bool {
-	return IsRevert(err) || IsUnderpriced(err) || IsAlreadyKnown(err) || IsUnaffordable(err) || isNonceUsed(err)
+	return IsRevert(err) || IsUnderpriced(err) || IsAlreadyKnown(err) || IsUnaffordable(err) || IsNonceUsed(err)
 }
 
 // isAnswer reports whether an error is a node's reply, and not a failure to get one.
@@ -133,7 +133,8 @@ func isTimeout(err error) bool {
 	return errors.Is(err, context.DeadlineExceeded) || errors.Is(err, os.ErrDeadlineExceeded)
 }
 
-func isNonceUsed(err error) bool { return mentions(err, "nonce too low") }
+// IsNonceUsed reports that a block has a transaction with that nonce, which may be the same one.
+func IsNonceUsed(err error) bool { return mentions(err, "nonce too low") }
 
 // errDropped marks a request whose connection closed before the reply arrived.
 var errDropped = errors.New("the reply was cut off")

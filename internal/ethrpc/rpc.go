@@ -242,7 +242,7 @@ func (n *Nodes) Send(ctx context.Context, tx *types.Transaction) error {
 	if isPermanent(err) && !IsAlreadyKnown(err) {
 		n.bench(answerer) // No other node was asked, so the next offer goes to one that may disagree.
 	}
-	if isNonceUsed(err) { // An earlier attempt whose reply was lost may have sent this same transaction.
+	if IsNonceUsed(err) { // An earlier attempt whose reply was lost may have sent this same transaction.
 		if _, missing := n.Receipt(ctx, tx.Hash()); missing == nil {
 			err = nil
 		}

@@ -170,9 +170,15 @@ func (w *world) newest(end protocol.End) (contract bridge.Bridge, block common.H
 	if end.ChainID == deployed.Ashgrove.ChainID {
 		side = protocol.Ashgrove
 	}
-	nodes := ethrpc.Dial(end.ChainID, w.url(side))
-	head, err := nodes.Head(w.t.Context())
-	w.must(err)
+	var nodes *ethrpc.Nodes
+	var head ethrpc.Header
+	networktest.Eventually(w.t, func() (err error) { // A new connection's probe gives a busy node only a few seconds.
+		nodes = ethrpc.Dial(end.ChainID, w.url(side))
+		if head, err = nodes.Head(w.t.Context()); err != nil {
+			nodes.Close()
+		}
+		return err
+	})
 	return bridge.Bridge{RPC: nodes, End: end}, head.Hash, nodes.Close
 }
 

@@ -113,3 +113,15 @@ type payment struct {
 	Reference string `json:"reference"`
 	transfer.Transfer
 }
+
+func TestAWaitByIDOutlastsTheSignersAbsence(t *testing.T) {
+	w := start(t, network.Options{})
+	revive := w.net.Process("signer-3").Kill()
+	w.trestle("deposit", "5").Expect(0)
+	waiting := w.trestle("status", "deposits/0/1", "--wait")
+	for range 2 { // Each takes as long as the client waits for the signers' time.
+		w.trestle("status", "deposits/0/1").Expect(1, "confirm the time")
+	}
+	w.must(revive())
+	waiting.Expect(0, "5 was minted")
+}

@@ -30,7 +30,8 @@ const maxScheduled = 64
 
 func TestDrillOfAStolenAdmin(t *testing.T) {
 	// The guardian races the timelock, which is therefore long enough for a busy machine.
-	d := startDrillWithTimelock(t, 20)
+	const timelock = 20
+	d := startDrillWithTimelock(t, timelock)
 	accounts, heir := d.net.Accounts, network.WalletKey(1)
 	monitor, before := accounts["monitor"].Hex(), d.status(deployed.Brindle)
 	as := func(key string, args ...string) []string {
@@ -40,8 +41,10 @@ func TestDrillOfAStolenAdmin(t *testing.T) {
 	d.admin("brindle: done", "remove-monitor", monitor, "--send")
 	var rounds [2]atomic.Int64
 	var thieves []func()
+	// The race begins with the guardian's command. What the test does before that may take any time.
+	var mayExecute atomic.Bool
 	for _, side := range protocol.Sides {
-		thieves = append(thieves, d.misuseAdminKey(side, &rounds[side]))
+		thieves = append(thieves, d.misuseAdminKey(side, &rounds[side], &mayExecute))
 	}
 	networktest.Eventually(t, func() error {
 		if status := d.admin("monitors      []", "status"); strings.Count(status, "  change ") != 2*maxScheduled {
@@ -52,6 +55,7 @@ func TestDrillOfAStolenAdmin(t *testing.T) {
 	d.admin("setGuardian newGuardian="+accounts[network.AttackerKey].Hex(), "status")
 
 	d.startAdmin(as(network.GuardianKey, "cancel-all", "--watch"))
+	time.AfterFunc(timelock*time.Second, func() { mayExecute.Store(true) })
 	until := "--valid-before=" + time.Now().Add(time.Hour).UTC().Format(time.RFC3339)
 	endorsements := d.endorse("replace", "admin", accounts[heir].Hex(), until)
 	// The endorsements are public, and of no use to the thief.
@@ -83,8 +87,8 @@ func TestDrillOfAStolenAdmin(t *testing.T) {
 }
 
 // misuseAdminKey tries again and again to execute each way of taking the bridge, and keeps the schedule full of those
-// and of decoys.
-func (d *drill) misuseAdminKey(side protocol.Side, rounds *atomic.Int64) (stop func()) {
+// and of decoys. Until it may execute, it tries that only in its first round.
+func (d *drill) misuseAdminKey(side protocol.Side, rounds *atomic.Int64, mayExecute *atomic.Bool) (stop func()) {
 	type call struct {
 		to   common.Address
 		data []byte
@@ -113,6 +117,10 @@ func (d *drill) misuseAdminKey(side protocol.Side, rounds *atomic.Int64) (stop f
 			nonce, err := node.NonceAt(ctx, d.net.Accounts[network.AdminKey], nil)
 			if err != nil || nonce < next {
 				continue
+			}
+			calls := calls
+			if rounds.Load() > 0 && !mayExecute.Load() {
+				calls = calls[len(attacks):]
 			}
 			for next = nonce; err == nil && next < nonce+uint64(len(calls)); {
 				c := calls[next-nonce]

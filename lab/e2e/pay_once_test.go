@@ -72,6 +72,8 @@ func TestAReferencePaysOnceInAnyMix(t *testing.T) {
 
 // The first attempt dies with its transaction in the mempool, and so does a second in any way, before any block.
 func TestAReferencePaysOnceAcrossACrash(t *testing.T) {
+	// With all of them at once, a busy machine leaves their one node no time, and a client gives up on it after 4 s.
+	const payersAtOnce = 7
 	var firsts, seconds []way
 	for _, first := range ways {
 		for _, second := range ways {
@@ -82,22 +84,30 @@ func TestAReferencePaysOnceAcrossACrash(t *testing.T) {
 	secondOf := func(p *payer) way { return seconds[slices.Index(payers, p)] }
 	for _, direction := range protocol.Directions {
 		source := direction.Source()
-		each(payers, func(p *payer) { p.choose(direction); p.approve() })
+		inTurns(payersAtOnce, payers, func(p *payer) { p.choose(direction); p.approve() })
 		w.halt(source, true)
-		for life, wayOf := range []func(*payer) way{func(p *payer) way { return p.first }, secondOf} {
-			ctx, crash := context.WithCancel(t.Context())
-			var running sync.WaitGroup
-			for _, p := range payers {
-				running.Go(func() { _, _ = p.attempt(ctx, wayOf(p), networktest.Patience) })
+		pooled := 0
+		for _, wayOf := range []func(*payer) way{func(p *payer) way { return p.first }, secondOf} {
+			for some := range slices.Chunk(payers, payersAtOnce) {
+				ctx, crash := context.WithCancel(t.Context())
+				var running sync.WaitGroup
+				for _, p := range some {
+					running.Go(func() {
+						if _, err := p.attempt(ctx, wayOf(p), networktest.Patience); ctx.Err() == nil {
+							t.Errorf("%v ended before the crash, with %v", wayOf(p), err)
+						}
+					})
+				}
+				pooled += len(some)
+				networktest.AwaitPooled(t, w.net, source, pooled)
+				crash()
+				running.Wait()
 			}
-			networktest.AwaitPooled(t, w.net, source, (life+1)*len(payers))
-			crash()
-			running.Wait()
 		}
 		w.halt(source, false)
 		w.awaitEmptyPool(source)
 
-		each(payers, func(p *payer) {
+		inTurns(payersAtOnce, payers, func(p *payer) {
 			first := p.first
 			if (first.path == "gasless") != (secondOf(p).path == "gasless") {
 				p.findWinner(first, secondOf(p)) // Only the transactions of one account are included in the order sent.
@@ -227,18 +237,26 @@ func newPayers(t *testing.T, firsts []way) (w *world, payers []*payer) {
 	w = start(t, network.Options{Wallets: 2*len(firsts) + 1})
 	file := w.clientFile()
 	file.Ashgrove.URLs, file.Brindle.URLs = []string{w.url(protocol.Ashgrove)}, []string{w.url(protocol.Brindle)}
+	onlooker := w.connect(file.Config)
 	for i, first := range firsts {
 		wallet, sponsor := network.WalletKey(2*i+2), network.WalletKey(2*i+3)
 		file.Key.Keystore = w.net.Keystore(wallet)
-		payers = append(payers, &payer{world: w, wallet: wallet, sponsor: sponsor, key: w.key(wallet), file: file, bridge: w.connect(file.Config), first: first})
+		payers = append(payers, &payer{world: w, wallet: wallet, sponsor: sponsor, key: w.key(wallet), file: file, bridge: onlooker, first: first})
 	}
 	return w, payers
 }
 
-func each(payers []*payer, do func(*payer)) {
+func each(payers []*payer, do func(*payer)) { inTurns(len(payers), payers, do) }
+
+func inTurns(atOnce int, payers []*payer, do func(*payer)) {
 	var running sync.WaitGroup
+	turns := make(chan struct{}, atOnce)
 	for _, p := range payers {
-		running.Go(func() { do(p) })
+		turns <- struct{}{}
+		running.Go(func() {
+			defer func() { <-turns }()
+			do(p)
+		})
 	}
 	running.Wait()
 	if t := payers[0].t; t.Failed() {
@@ -274,6 +292,7 @@ func (p *payer) approve() {
 // findWinner expects the payment to have been made in one of some ways, and takes that for the payer's first way.
 func (p *payer) findWinner(among ...way) {
 	fresh := p.connect(p.file.Config)
+	defer fresh.Close()
 	sent, err := fresh.Send(p.t.Context(), p.key, p.orders[0])
 	p.check(err)
 	transfers, err := fresh.Status(p.t.Context(), sent.Tx)

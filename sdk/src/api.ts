@@ -31,6 +31,8 @@ const replicaTimeout = 10_000
 const lookupTimeout = 30_000
 /** A placeholder for the URL of the replica that is tried. */
 const anyReplica = 'http://replica.invalid'
+/** Marks a request for which a status without the time is no answer. It is not sent. */
+export const needsTime = 'x-needs-time'
 /** Begins the refusal of a replica that has looked, and lacks only a new block to deny a transfer. */
 export const unseen = 'Nothing was found so far'
 
@@ -51,7 +53,7 @@ export function createApi(urls: string | readonly string[]): Api {
         const response = new Response(body, streamed)
         if (response.status === 503 && body.includes(unseen)) unsure = response
         else if (response.status >= 500 || response.status === 429) failure = response
-        else if (isBehind(body) || (request.url.endsWith('/v1/status') && !hasTime(body))) stale ??= response
+        else if (isBehind(body) || (request.headers.has(needsTime) && !hasTime(body))) stale ??= response
         else return response
       } catch (error) {
         cause = error

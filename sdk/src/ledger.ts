@@ -11,7 +11,7 @@ import {
 } from 'viem'
 import { call, getBlock, getChainId, getCode, readContract } from 'viem/actions'
 import { fromUnits, toUnits } from './amount.ts'
-import { answer } from './api.ts'
+import { answer, needsTime } from './api.ts'
 import type { Direction, Ledger, Trestle } from './client.ts'
 import { describe, RefusedError, TrestleError } from './errors.ts'
 import { dollarAbi, minterAbi, vaultAbi } from './generated/abi.ts'
@@ -121,7 +121,8 @@ async function signersTime(trestle: Trestle, signal: AbortSignal | undefined, wh
   for (; ; await sleep(trestle.pollingInterval, signal)) {
     let reason = 'The API does not hear three signers.'
     try {
-      const time = Date.parse((await answer(trestle.api.GET('/v1/status', { signal }))).time ?? '')
+      const status = await answer(trestle.api.GET('/v1/status', { signal, headers: { [needsTime]: 'yes' } }))
+      const time = Date.parse(status.time ?? '')
       if (!Number.isNaN(time)) return time
     } catch (error) {
       reason = describe(error)

@@ -47,6 +47,14 @@ test('it predicts a wait for the caps as the Go client does', () => {
   }
 })
 
+test('a status without the time is not held up by the other replicas', async (t) => {
+  const fetching = t.mock.method(globalThis, 'fetch', async () => Response.json({ health: 'degraded', reason: 'quorum' }))
+  const { data } = await createTrestle({ ...config, api: ['http://first.invalid', 'http://hanging.invalid'] }).api.GET(
+    '/v1/status',
+  )
+  assert.deepEqual([data?.reason, fetching.mock.callCount()], ['quorum', 1])
+})
+
 test('the SDK', { concurrency: true }, async (t) => {
   await Promise.all([
     t.test('knows a reference that the Go client has paid, and refuses to pay it otherwise', async () => {
