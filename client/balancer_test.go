@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -16,6 +17,7 @@ import (
 	"testing"
 
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
 
 	"trestle.example/trestle/contracts/bindings"
 	"trestle.example/trestle/internal/audit/audittest"
@@ -252,7 +254,7 @@ func TestALoadBalancerNeitherDeniesADepositNorCallsItPending(t *testing.T) {
 	}
 }
 
-func TestADenialOverHTTPIsGivenAgainAndOnlyNearATransaction(t *testing.T) {
+func TestADenialOverHTTPIsGivenOnAQuietLedger(t *testing.T) {
 	t.Parallel()
 	w := audittest.New(t, sender)
 	var node atomic.Pointer[string]
@@ -268,9 +270,92 @@ func TestADenialOverHTTPIsGivenAgainAndOnlyNearATransaction(t *testing.T) {
 			t.Fatalf("at block %d it gives %v", w.Ashgrove.Tip().Number, ask(c))
 		}
 	}
-	if err := ask(dialed(t, w, url)); !errors.Is(err, ErrCannotTell) {
+	if err := ask(dialed(t, w, url)); !errors.Is(err, ErrUnknown) {
 		t.Errorf("a new client gives %v", err)
 	}
+	w.Send(protocol.Deposits, sender, creditor, protocol.Unit)
+	w.Ashgrove.Pass(1100)
+	if err := ask(dialed(t, w, url)); !errors.Is(err, ErrUnknown) {
+		t.Errorf("after a deposit, a new client gives %v", err)
+	}
+}
+
+func TestAStoppedNodeDeniesNoDepositOnAQuietLedger(t *testing.T) {
+	t.Parallel()
+	w := audittest.New(t, sender)
+	w.Send(protocol.Deposits, sender, creditor, protocol.Unit)
+	stopped := served(t, w.Ashgrove)
+	w.Send(protocol.Deposits, sender, creditor, protocol.Unit)
+	tx := w.Ashgrove.Tip().Logs[0].TxHash
+	w.Send(protocol.Deposits, sender, creditor, protocol.Unit)
+	w.Ashgrove.Pass(1100)
+	c := dialed(t, w, stoppedForTransactions(t, stopped, served(t, w.Ashgrove)))
+	if _, err := c.statusAt(t.Context(), must.Get(c.look(t.Context())), tx); errors.Is(err, ErrUnknown) || !errors.Is(err, ErrCannotTell) {
+		t.Errorf("it gives %v", err)
+	}
+}
+
+// stoppedForTransactions is a load balancer that splits batches, and sends the requests for any transaction to a stopped node.
+func stoppedForTransactions(t *testing.T, stopped, current string) string {
+	return evmtest.Split(t, evmtest.Balance(t, func(r evmtest.Request) string {
+		if strings.HasPrefix(r.Method, "eth_getTransaction") {
+			return stopped
+		}
+		return current
+	}))
+}
+
+// The node stopped after the bridge's last delivery.
+func TestAStoppedNodeDeniesNoLaterTransactionOnAQuietLedger(t *testing.T) {
+	t.Parallel()
+	w := audittest.New(t, sender)
+	w.Issue(token.PackBlacklist(creditor))
+	w.Send(protocol.Payouts, sender, creditor, protocol.Unit)
+	w.Relay()
+	stopped := served(t, w.Ashgrove)
+	ask := func(through func(current string) string, tx common.Hash) error {
+		c := dialed(t, w, through(served(t, w.Ashgrove)))
+		_, err := c.statusAt(t.Context(), must.Get(c.look(t.Context())), tx)
+		return err
+	}
+	mixed := func(current string) string { return stoppedForTransactions(t, stopped, current) }
+
+	w.Issue(token.PackUnBlacklist(creditor))
+	other := w.Ashgrove.Tip().Logs[0].TxHash
+	w.Ashgrove.Pass(1100)
+	if err := ask(mixed, other); !errors.Is(err, ErrUnknown) || strings.Contains(err.Error(), "neither ledger has") || strings.Contains(err.Error(), "no money") {
+		t.Errorf("a transaction of the token gives %v", err)
+	}
+
+	w.Must(w.Govern(protocol.Payouts, vault.PackPayDebt(creditor)))
+	payment := w.Ashgrove.Tip().Logs[0].TxHash
+	w.Ashgrove.Pass(1100)
+	if err := ask(mixed, payment); errors.Is(err, ErrUnknown) || !errors.Is(err, ErrCannotTell) {
+		t.Errorf("the payment of a debt gives %v", err)
+	}
+	if err := ask(func(current string) string { return current }, common.Hash{7}); !errors.Is(err, ErrUnknown) {
+		t.Errorf("a sound node gives %v", err)
+	}
+}
+
+func TestAnOldTransferUnderATagHasABoundedCostOverHTTP(t *testing.T) {
+	t.Parallel()
+	w := audittest.NewTagged(t, sender)
+	w.Send(protocol.Deposits, sender, creditor, protocol.Unit)
+	tx := w.Ashgrove.Tip().Logs[0].TxHash
+	w.Ashgrove.Pass(21_000)
+	w.Ashgrove.Finalized = w.Ashgrove.Tip().Number - 64
+	node := served(t, w.Ashgrove)
+	var requests atomic.Int64
+	c := dialed(t, w, evmtest.Balance(t, func(evmtest.Request) string {
+		requests.Add(1)
+		return node
+	}))
+	_, err := c.statusAt(t.Context(), must.Get(c.look(t.Context())), tx)
+	if requests.Load() > 1300 {
+		t.Errorf("it took %d requests: %v", requests.Load(), err)
+	}
+	knownbug.Expect(t, "rpc-53", "too far back", err)
 }
 
 func TestALoadBalancerThatChoosesByTheHashDeniesNoDeposit(t *testing.T) {
@@ -294,32 +379,48 @@ func TestALoadBalancerThatChoosesByTheHashDeniesNoDeposit(t *testing.T) {
 	knownbug.Expect(t, "rpc-45", "neither ledger has", err)
 }
 
-// While the tag stood still, a reorg replaced 30 blocks, of which the first had a release. It is now at the head again.
-func TestAReleaseOnALongReplacedBranchIsNotFinalBehindALoadBalancer(t *testing.T) {
-	t.Parallel()
+// afterLongReorg asks for a release through a load balancer. While the tag stood still, a reorg replaced so many blocks, of
+// which the first had it. The tag is now at the head again.
+func afterLongReorg(t *testing.T, blocks int, through func(url string) string) ([]transfer.Transfer, error) {
 	w := audittest.NewTagged(t, sender)
 	w.Send(protocol.Payouts, sender, creditor, protocol.Unit)
 	w.Brindle.Finalized = w.Brindle.Tip().Number
 	w.Relay()
 	removed := *w.Ashgrove.Tip()
-	w.Ashgrove.Pass(29)
+	w.Ashgrove.Pass(blocks - 1)
 	stopped, stoppedAt := served(t, w.Ashgrove), w.Ashgrove.Tip().Number
-	w.Ashgrove.Reorg(30, false)
-	w.Ashgrove.Pass(40)
+	w.Ashgrove.Reorg(blocks, false)
+	w.Ashgrove.Pass(blocks + 10)
 	w.Send(protocol.Payouts, sender, creditor, protocol.Unit)
 	w.Brindle.Finalized = w.Brindle.Tip().Number
 	w.Relay()
 	w.Ashgrove.Finalized = w.Ashgrove.Tip().Number
 	current := served(t, w.Ashgrove)
-	c := dialed(t, w, evmtest.Balance(t, func(r evmtest.Request) string {
-		for block := range stoppedAt + 1 {
-			if r.IsFor(block) || r.Method == "eth_getLogs" || r.Method == "eth_getTransactionReceipt" {
-				return stopped
-			}
+	c := dialed(t, w, through(evmtest.Balance(t, func(r evmtest.Request) string {
+		var block hexutil.Uint64
+		isOld := r.Method == "eth_getBlockByNumber" && json.Unmarshal(r.Params[0], &block) == nil && uint64(block) <= stoppedAt
+		if isOld || r.Method == "eth_getLogs" || r.Method == "eth_getTransactionReceipt" {
+			return stopped
 		}
 		return current
-	}))
-	if got, err := c.statusAt(t.Context(), must.Get(c.look(t.Context())), removed.Logs[0].TxHash); !hasReason(err, ethrpc.Moved) {
+	})))
+	return c.statusAt(t.Context(), must.Get(c.look(t.Context())), removed.Logs[0].TxHash)
+}
+
+func TestAReleaseOnALongReplacedBranchIsNotFinalBehindALoadBalancer(t *testing.T) {
+	t.Parallel()
+	whole, split := func(url string) string { return url }, func(url string) string { return evmtest.Split(t, url) }
+	for blocks, through := range map[int]func(string) string{30: whole, 1000: split, 1100: whole} {
+		if got, err := afterLongReorg(t, blocks, through); !hasReason(err, ethrpc.Moved) {
+			t.Errorf("after %d blocks it gives %+v: %v", blocks, got, err)
+		}
+	}
+}
+
+func TestAReleaseOnAVeryLongReplacedBranchIsNotFinalWhereBatchesAreSplit(t *testing.T) {
+	t.Parallel()
+	got, err := afterLongReorg(t, 1100, func(url string) string { return evmtest.Split(t, url) })
+	if !hasReason(err, ethrpc.Moved) {
 		t.Errorf("it gives %+v: %v", got, err)
 	}
 }

@@ -84,17 +84,68 @@ func (c *Client) statusAt(ctx context.Context, both views, tx common.Hash) ([]tr
 			lastErr = errors.Join(lastErr, err)
 		}
 	}
+	var areQuiet []bool
 	if lastErr == nil {
-		_, lastErr = ethrpc.Each(ctx, c.ashgrove.RPC, len(both), func(ctx context.Context, side int) (bool, error) {
-			return true, both[side].view.ConfirmAbsent(ctx, tx)
+		areQuiet, lastErr = ethrpc.Each(ctx, c.ashgrove.RPC, len(both), func(ctx context.Context, side int) (bool, error) {
+			return both[side].view.ConfirmAbsent(ctx, tx, func(ctx context.Context) (ethrpc.LastUse, error) {
+				return both[side].lastUse(ctx, protocol.Side(side))
+			})
 		})
 	}
 	if lastErr != nil {
 		return nil, fmt.Errorf("cannot tell what became of %s: %w", tx, lastErr)
 	}
+	if slices.Contains(areQuiet, true) {
+		return nil, fmt.Errorf("%w: the nodes do not show transaction %s, and it has sent and delivered no transfer, as of %s and %s. "+
+			"Another transaction may have carried its order, so retry only with the same reference", ErrUnknown, tx, both[0].asOf(), both[1].asOf())
+	}
 	return nil, fmt.Errorf("%w: neither ledger has transaction %s, in a block or waiting for one, as of %s and %s. "+
 		"Either the hash is wrong, or it was replaced or dropped and has moved no money. Another transaction may have carried its order, "+
 		"so retry only with the same reference", ErrUnknown, tx, both[0].asOf(), both[1].asOf())
+}
+
+// lastUse returns the block of the last entry, delivery, repair or payment of a debt.
+func (l *endpoint) lastUse(ctx context.Context, side protocol.Side) (ethrpc.LastUse, error) {
+	head := l.view.Block
+	status, err := l.Status(ctx, head.Hash)
+	if err != nil {
+		return ethrpc.LastUse{}, err
+	}
+	rule, err := l.Finality(ctx, status, head.Number)
+	block := status.LastUsed()
+	if err == nil && side == protocol.Ashgrove {
+		block, err = (&snapshot{destination: l, head: head, inbox: status, rule: rule}).lastPaidAfter(ctx, block)
+	}
+	return ethrpc.LastUse{Block: block, Link: func(ctx context.Context, hash common.Hash) error { return l.link(ctx, block, hash, rule) }}, err
+}
+
+// lastPaidAfter returns the block of the last payment of a debt, or the given one if that is later.
+func (s *snapshot) lastPaidAfter(ctx context.Context, block uint64) (uint64, error) {
+	payers, err := s.debtPayers(ctx)
+	if err != nil {
+		return 0, err
+	}
+	for _, payer := range payers {
+		holder := s.destination.Bridge
+		holder.Bridge = payer
+		count, err := holder.DebtPayments(ctx, s.head.Hash)
+		if err != nil {
+			return 0, err
+		}
+		if count.Sign() == 0 {
+			continue
+		}
+		query := filter(payer, bridge.DebtPaidTopic, common.Hash{}, common.Hash{}, common.BigToHash(count))
+		log, err := s.destination.newest(ctx, query, s.head.Number, func(*types.Log) (bool, error) { return true, nil })
+		if err == nil {
+			err = s.destination.link(ctx, log.BlockNumber, log.BlockHash, s.rule)
+		}
+		if err != nil {
+			return 0, fmt.Errorf("look for the last payment of a debt: %w", err)
+		}
+		block = max(block, log.BlockNumber)
+	}
+	return block, nil
 }
 
 var (

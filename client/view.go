@@ -62,11 +62,7 @@ func (l *endpoint) look(ctx context.Context) (*endpoint, error) {
 
 // link returns an error unless a block that a receipt or a log names is on the view's branch.
 func (l *endpoint) link(ctx context.Context, block uint64, hash common.Hash, rule protocol.Confirmations) error {
-	link := l.view.Link
-	if rule.Tag != protocol.NoTag || block <= rule.ChangedAt { // Nothing records how deep a reorg was allowed to be then.
-		link = l.view.LinkWholly
-	}
-	if err := link(ctx, block, hash, rule.Deepest()); err != nil {
+	if err := bridge.Link(ctx, l.view, block, hash, rule); err != nil {
 		return fmt.Errorf("%s: %w", l.name, err)
 	}
 	return nil

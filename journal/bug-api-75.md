@@ -17,3 +17,4 @@ Test: go test ./internal/api -count 1 -run '^TestANodeThat(MixesTrueHeadsWithFal
 **Cost.** By reading, a sound node that is often ahead is a little likelier to be distrusted after two reorgs in ten minutes.
 
 **Tried against it.** The first case with the other nodes 20, 100 and 200 ms away, and the API's other tests of liars, reorgs and nodes that are cut off.
+A second reading saw both tests fail without the fix, found nothing by reading, and ran no new case.

@@ -16,8 +16,9 @@ If only the request for its receipt did, the client called it pending.
 
 **Test.** Proxies that split and refuse batches, and four ways of choosing the node. All failed without the fix. The API's use has no test of its own.
 
-**Cost.** A denial takes 20 more requests to each node, and one for each block back to the last transaction. If there is none within 1,024 blocks, it cannot tell, unless the same process has seen one.
+**Cost.** A denial takes 20 more requests to each node, and one for each block back to the last transaction. That search ends after 1,024.
 A pending transaction takes two more. Nothing changes where all URLs are WebSockets.
 
 **Tried against it.** Stock geth over HTTP, with a pending transaction and just after each block. A balancer that does not look at the hash passes the check by chance, at worst once in 184,756 times, and a status needs two lookups. One that does is [rpc-45](bug-rpc-45.md).
 The SDK, by reading, gives no answer that rests on such a denial: it goes by the contracts' state at a block's hash.
+A second reading saw the tests fail without the fix, and found that it gave no denial on a quiet ledger ([rpc-54](bug-rpc-54.md)), and that the API did not charge for it ([api-90](bug-api-90.md)).

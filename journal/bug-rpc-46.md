@@ -12,7 +12,7 @@ Test: make build sdk && go test -C lab ./e2e -count 1 -run '^TestTheSDKCopesWith
 
 **Test.** That case, with a go-between that rewrites the logs of a real node. It failed without the fix.
 
-**Cost.** One call for a payment that is older than the head's parent. Beyond the reach of EIP-2935, also a header for each confirmation of the deepest lane, one by one.
-Where the whole link is needed, and would take 2,000 more than that, the SDK throws and asks for a WebSocket or an archive node. A reorg between the head and the logs also makes it throw.
+**Cost.** One call for a payment that is older than the head's parent. Beyond the reach of EIP-2935, also a header for each confirmation of the deepest lane, and under a tag over HTTP one for each block since ([sdk-55](bug-sdk-55.md)).
+A reorg between the head and the logs makes it throw.
 
-**Tried against it.** The SDK's scenes with reorgs and tags. The links of old blocks were not run in TypeScript.
+**Tried against it.** The SDK's scenes with reorgs and tags. A second reading ran the links of old blocks, and found [sdk-55](bug-sdk-55.md).

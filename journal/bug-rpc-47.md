@@ -14,3 +14,4 @@ Test: go test ./client -count 1 -run '^TestARemovedRepairIsNotNamedBehindALoadBa
 **Cost.** As in rpc-36, for each such repair.
 
 **Tried against it.** The client's tests of repairs and struck debts. By reading, the audit still takes a repair's log, and the times of blocks over 256 back, unlinked. No wrong verdict was sought by running.
+A second reading saw the test fail without the fix, and ran no new case.

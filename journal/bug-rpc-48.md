@@ -15,3 +15,4 @@ The audit failed with "missing trie node". The headers end with the process, so 
 **Cost.** An audit that fails for another reason after such a link is tried once more.
 
 **Tried against it.** The audit's and the admin's tests. By reading, the admin's other commands still take no new view, and fail with the node's error.
+A second reading saw the test fail without the fix, and ran no new case.

@@ -150,3 +150,6 @@
 | `TestAReferencePaysOnceAcrossACrash` | Its 49 payers ran at once, 28 of them as processes, and starved their one node. A client gives up after 4 s, so attempts ended unsent, and the test waited for their transactions. It failed both runs on a crowded core. Beginning such attempts again was tried, and the later steps then failed in the same way. The payers now go seven at a time, and the test looks with one client, as do all that use `newPayers`. It passed alone on one core, and three at once on two | Awaits a second reading. The 49 pairs, the crashes before any block, the limits and the assertions are the same. An attempt that ends before its crash now fails the test |
 | `TestDrillOfAStolenAdmin` | With ten networks on one core, the drill's own `status` commands outlasted the timelock before it had started the guardian, and the thief won four runs of five. The fifth was [clients-64](bug-clients-64.md). After its first round, the thief now tries to execute only from one timelock after the guardian's start. At that load it then passed four of five. In the other the schedules did not fill in three minutes, and the validators were losing their lead | Awaits a second reading. The guardian has the same 20 s, from its own start. The flood and the assertions are the same |
 | `newest` in `lab/e2e` | It dialled for each read, and failed the test if a busy node missed the 4 s probe. It now dials again. That is the suspected cause of a failure of `TestDrillOfAMoveWithAshgroveFirst`, which three runs on a crowded core did not repeat. With ten networks on one core, that drill can outlast its own six minutes | As strict, by a second reading: it asserts nothing, and a node that stays silent still fails the test |
+| `TestABlockOfALongReplacedBranchIsNotLinked`, and the blocks of `evmtest.Serve` | The expected failure came to pass, through the link that the client uses under a tag (rpc-37). Blocks list their transactions | As strict, by a second reading: the same branches and depth, both old heads, and a client's test that fails if it takes the other link. Its limits allow a header for each block of age, which is rpc-53 |
+| `TestADenialOverHTTPIsGivenAgainAndOnlyNearATransaction`, now `…IsGivenOnAQuietLedger` | A new client must give the denial, where it had to say that it cannot tell (rpc-54) | It demanded the bug. A new test shows that a stopped node denies no deposit there. As strict, by a second reading, with the test of rpc-55: the first three rounds are the same, and the old case guarded against that bug |
+| `TestAReleaseOnALongReplacedBranchIsNotFinalBehindALoadBalancer` | Its setting moved to a helper, and it has two longer reorgs (rpc-37) | As strict, by a second reading: the first case has the same branches, routing and expectation |

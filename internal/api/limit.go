@@ -85,7 +85,10 @@ type patientKey struct{}
 
 // admitToNodes charges a request for one RPC call. One client may use at most half of the shared rate, and the last half of
 // the shared burst is kept for clients that have asked little.
-func (l *limiter) admitToNodes(ctx context.Context) error {
+func (l *limiter) admitToNodes(ctx context.Context) error { return l.chargeToNodes(ctx, 1) }
+
+// chargeToNodes is admitToNodes for so many calls.
+func (l *limiter) chargeToNodes(ctx context.Context, calls int) error {
 	own, isPatient := quotaOf(ctx), ctx.Value(patientKey{}) != nil
 	passes := func(limit *rate.Limiter) bool { return limit.Allow() || (isPatient && limit.Wait(ctx) == nil) }
 	hasShare := func() bool {
@@ -108,10 +111,12 @@ func (l *limiter) admitToNodes(ctx context.Context) error {
 			return errNodesBusy()
 		}
 	}
-	if passes(own.nodes) && (!isPatient || passes(l.patient)) && hasShare() && passes(l.nodes) {
-		return nil
+	for range calls {
+		if !passes(own.nodes) || (isPatient && !passes(l.patient)) || !hasShare() || !passes(l.nodes) {
+			return errNodesBusy()
+		}
 	}
-	return errNodesBusy()
+	return nil
 }
 
 func errNodesBusy() error {

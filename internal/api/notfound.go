@@ -5,12 +5,14 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/danielgtaylor/huma/v2"
 	"github.com/ethereum/go-ethereum/common"
 
+	"trestle.example/trestle/internal/bridge"
 	"trestle.example/trestle/internal/ethrpc"
 	"trestle.example/trestle/internal/index"
 	"trestle.example/trestle/internal/service"
@@ -29,6 +31,8 @@ const (
 	blockWait = 20 * time.Second
 	// lookupTimeout is the deadline of a request that may have to wait for that.
 	lookupTimeout = blockWait + 5*time.Second
+	// checkCharge is how many lookups ask as much of an HTTP node as the check of one denial.
+	checkCharge = 6
 )
 
 // viewQueries lets waiting requests share the next query. A request never joins a query that was sent before it arrived.
@@ -281,13 +285,36 @@ func (s *server) askNodes(ctx context.Context, tx common.Hash, page TransferPage
 		}
 		return &index.Transfer{Transfer: transfer.Describe(facts)}, nil
 	}
-	for side, ledger := range s.ledgers {
-		if page.views[side].ConfirmAbsent(ctx, tx) != nil {
-			return nil, errNodesDiffer(ledger.name)
-		}
+	if isQuiet, err := s.confirmAbsent(ctx, tx, page); err != nil {
+		return nil, err
+	} else if isQuiet {
+		return nil, huma.Error404NotFound(fmt.Sprintf("The nodes do not show transaction %s, and it has sent and delivered no transfer.", tx))
 	}
 	return nil, huma.Error404NotFound(fmt.Sprintf("Neither ledger has transaction %s, in a block or waiting for one. "+
 		"Either the hash is wrong, or it was replaced or dropped and has moved no money.", tx))
+}
+
+// confirmAbsent checks a denial that will be served, which is one that has waited for its block.
+func (s *server) confirmAbsent(ctx context.Context, tx common.Hash, page TransferPage) (anyIsQuiet bool, _ error) {
+	if ctx.Value(patientKey{}) == nil || !slices.ContainsFunc(page.views[:], (*ethrpc.View).MayBeBalanced) {
+		return false, nil
+	}
+	if err := s.limiter.chargeToNodes(ctx, checkCharge); err != nil {
+		return false, err
+	}
+	for side, ledger := range s.ledgers {
+		view, state := page.views[side], page.tips[side].State
+		isQuiet, err := view.ConfirmAbsent(ctx, tx, func(context.Context) (ethrpc.LastUse, error) { // The index has any later payment of a debt.
+			return ethrpc.LastUse{Block: state.LastUsed(), Link: func(ctx context.Context, hash common.Hash) error {
+				return bridge.Link(ctx, view, state.LastUsed(), hash, state.Finality())
+			}}, nil
+		})
+		if err != nil {
+			return false, errNodesDiffer(ledger.name)
+		}
+		anyIsQuiet = anyIsQuiet || isQuiet
+	}
+	return anyIsQuiet, nil
 }
 
 // failedAt describes a transaction that sent nothing. A reorg could still make it a transfer of any lane, so it needs the last

@@ -148,6 +148,23 @@ func (s Status) Sent() protocol.Checkpoint { return positions(s.Outbox) }
 // Consumed returns the position of the inbox's cursor in each lane.
 func (s Status) Consumed() protocol.Checkpoint { return positions(s.Cursors) }
 
+// LastUsed returns the block of the last entry, delivery or repair, or 0.
+func (s Status) LastUsed() uint64 {
+	block := s.RepairedAt
+	for lane := range protocol.Lanes {
+		block = max(block, s.Outbox[lane].BlockNumber, s.Cursors[lane].BlockNumber)
+	}
+	return block
+}
+
+// Link returns an error unless a block is on a view's branch. The rule is what is final at the view's block.
+func Link(ctx context.Context, view *ethrpc.View, block uint64, hash common.Hash, rule protocol.Confirmations) error {
+	if rule.Tag != protocol.NoTag || block <= rule.ChangedAt { // Nothing records how deep a reorg was allowed to be then.
+		return view.LinkDeeply(ctx, block, hash, rule.Deepest())
+	}
+	return view.Link(ctx, block, hash, rule.Deepest())
+}
+
 func positions(lanes [protocol.Lanes]bindings.Tally) (checkpoint protocol.Checkpoint) {
 	for lane, tally := range lanes {
 		checkpoint[lane] = TallyOf(tally).Position

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"math"
 	"math/big"
 	"slices"
 	"sync"
@@ -24,6 +23,9 @@ const (
 	linkedWithin = 256
 	// recalledWithin is how far back the contract of EIP-2935 reaches.
 	recalledWithin = 8191
+	// maxDeepWalk is the most headers that LinkDeeply reads, unless its deadline leaves deepWalkPace for each.
+	maxDeepWalk  = 20_000
+	deepWalkPace = 10 * time.Millisecond
 	// maxParents bounds what is remembered of one node. It is six days of blocks of 250 ms.
 	maxParents = 1 << 21
 )
@@ -79,21 +81,18 @@ func recall(ctx context.Context, node Client, at Header, number uint64) (_ commo
 // SECURITY: a load balancer can send any request to a node that is still on a replaced branch. Link every block that is named
 // by a receipt or a log, before an answer rests on it.
 func (v *View) Link(ctx context.Context, number uint64, hash common.Hash, depth uint64) error {
-	return v.link(ctx, Header{Number: number, Hash: hash}, func(Client) uint64 { return depth })
+	return v.link(ctx, Header{Number: number, Hash: hash}, depth, false)
 }
 
-// LinkWholly is Link for a block that a reorg of any length may have replaced. Depth then holds only for a WebSocket, which
-// reaches one node. Of any other, an old block costs a header for each block since, unless the node keeps old states.
-func (v *View) LinkWholly(ctx context.Context, number uint64, hash common.Hash, depth uint64) error {
-	return v.link(ctx, Header{Number: number, Hash: hash}, func(node Client) uint64 {
-		if one, ok := node.(member); ok && one.nodes[0].subscribes() {
-			return depth
-		}
-		return math.MaxUint64
-	})
+// LinkDeeply is Link for a block that a reorg of any length may have replaced. Depth is then enough only for a WebSocket, which
+// reaches one node. Through any other, it links all the way from the view's block, or cannot tell if that takes too many headers.
+//
+// SECURITY: a link that leaves out any blocks can miss the place where a load balancer changes from one branch to another.
+func (v *View) LinkDeeply(ctx context.Context, number uint64, hash common.Hash, depth uint64) error {
+	return v.link(ctx, Header{Number: number, Hash: hash}, depth, true)
 }
 
-func (v *View) link(ctx context.Context, block Header, depthOf func(Client) uint64) (err error) {
+func (v *View) link(ctx context.Context, block Header, depth uint64, isDeep bool) (err error) {
 	number, hash := block.Number, block.Hash
 	moved := cannotTell(Moved, "block %d, as the nodes gave it, is not on the branch of block %d", number, v.Block.Number)
 	switch _, isLinked := v.linked.Load(block); {
@@ -109,11 +108,17 @@ func (v *View) link(ctx context.Context, block Header, depthOf func(Client) uint
 			return none, moved
 		}
 		top, walks := v.Block, walksOf(node)
-		if depth := depthOf(node); depth < top.Number-number {
+		one, isMember := node.(member)
+		isWhole := isDeep && (!isMember || !one.nodes[0].subscribes())
+		if !isWhole && depth < top.Number-number {
 			top, err = node.HeaderByNumber(ctx, number+depth)
 			top.Number = number + depth
 		} else if top.Number-number > recalledWithin && v.isRecalledBy(ctx, node) {
 			top = leapBack(ctx, node, top, number)
+		}
+		if headers := top.Number - number; isWhole && headers > max(depth, mostHeaders(ctx)) {
+			return none, cannotTell(Stale, "block %d is too far back to check through this node, which takes %d requests: "+
+				"use a WebSocket or an archive node, or set a timeout of %d minutes or more", number, headers, headers/uint64(time.Minute/deepWalkPace)*2+2)
 		}
 		if err == nil {
 			err = walks.toBlocks.link(ctx, node, block, top, walks.toTag.find)
@@ -132,6 +137,13 @@ func (v *View) link(ctx context.Context, block Header, depthOf func(Client) uint
 		v.linked.Store(block, true)
 	}
 	return err
+}
+
+func mostHeaders(ctx context.Context) uint64 {
+	if deadline, ok := ctx.Deadline(); ok {
+		return uint64(max(maxDeepWalk, time.Until(deadline)/deepWalkPace))
+	}
+	return maxDeepWalk
 }
 
 // isRecalledBy reports whether recall gives the hashes of this ledger's blocks. A rollup may keep others there.
@@ -201,14 +213,18 @@ func (p *parents) link(ctx context.Context, node Client, tagged, block Header, k
 	}
 	number, hash := from.Number, from.Hash
 	var child common.Hash
-	for width := uint64(1); number > to.Number; number-- {
+	for width, isOffBranch := uint64(1), false; number > to.Number; number-- {
 		next, found := p.find(number, hash)
 		if !found && known != nil {
 			next, found = known(number, hash)
 		}
 		if !found {
 			var err error
-			if next, err = p.read(ctx, node, number, hash, min(width, number-to.Number)); err != nil {
+			count := min(width, number-to.Number)
+			if isOffBranch { // The last ones were of no use.
+				count = 1
+			}
+			if next, isOffBranch, err = p.read(ctx, node, number, hash, count); err != nil {
 				if errors.Is(err, ErrNotFound) || errors.Is(err, errOtherBranch) {
 					p.forget(child) // It may have named a parent that does not exist.
 				}
@@ -233,7 +249,7 @@ func (p *parents) link(ctx context.Context, node Client, tagged, block Header, k
 }
 
 // read returns a block's parent. It asks for so many headers by number at once, and by hash if they are of another branch.
-func (p *parents) read(ctx context.Context, node Client, number uint64, hash common.Hash, count uint64) (common.Hash, error) {
+func (p *parents) read(ctx context.Context, node Client, number uint64, hash common.Hash, count uint64) (_ common.Hash, byHash bool, _ error) {
 	_, err := Each(ctx, node, int(count), func(ctx context.Context, i int) (Header, error) {
 		header, err := node.HeaderByNumber(ctx, number-uint64(i))
 		if err == nil && header.Number == number-uint64(i) {
@@ -242,20 +258,20 @@ func (p *parents) read(ctx context.Context, node Client, number uint64, hash com
 		return header, err
 	})
 	if err != nil && !errors.Is(err, ErrNotFound) {
-		return common.Hash{}, err
+		return common.Hash{}, false, err
 	}
 	if next, found := p.find(number, hash); found {
-		return next, nil
+		return next, false, nil
 	}
 	header, err := node.HeaderByHash(ctx, hash)
 	if err != nil {
-		return common.Hash{}, err
+		return common.Hash{}, false, err
 	}
 	if header.Hash != hash || header.Number != number {
-		return common.Hash{}, errOtherBranch
+		return common.Hash{}, false, errOtherBranch
 	}
 	p.add(header)
-	return header.Parent, nil
+	return header.Parent, true, nil
 }
 
 func (p *parents) find(number uint64, hash common.Hash) (common.Hash, bool) {

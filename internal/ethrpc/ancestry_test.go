@@ -273,7 +273,7 @@ func TestABlockOfALongReplacedBranchIsNotLinked(t *testing.T) {
 		} {
 			for branch := range byte(2) {
 				node.requests.Store(0)
-				err := ethrpc.Unchecked(c.Client, blockOn(0, head)).LinkWholly(t.Context(), 45, blockOn(branch, 45).Hash, 64)
+				err := ethrpc.Unchecked(c.Client, blockOn(0, head)).LinkDeeply(t.Context(), 45, blockOn(branch, 45).Hash, 64)
 				if requests := uint64(node.requests.Load()); (branch == 0) != (err == nil) || (branch == 1) != errors.Is(err, ethrpc.ErrCannotTell) || requests > c.most {
 					t.Errorf("%s, at block %d, a block of branch %d took %d requests: %v", name, head, branch, requests, err)
 				}
@@ -378,6 +378,42 @@ func TestNoHistoryOfTagsMakesMoreFinalThanOneOnTheBlocksBranchHas(t *testing.T) 
 			}
 			if isLinked := branch == other || min(block.Number, node.tagged.Number) <= 40; err != nil && isLinked && !isFaulty {
 				t.Fatalf("seed %d, step %d: a tag of the block's branch gives %v", seed, step, err)
+			}
+		}
+	}
+}
+
+// The branches part after block 40. A node that stopped on the other one gives all the blocks that it has.
+func TestADeepLinkIsWholeOrNotMade(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct {
+		head, stoppedAt uint64
+		timeout         time.Duration
+		isLinked        bool
+		most            int64
+	}{
+		{28_000, 19_000, 0, true, 41_000},
+		{29_000, 20_000, 0, false, 5},
+		{60_000, 50_000, time.Minute, false, 5},
+		{60_000, 50_000, time.Hour, true, 105_000},
+	} {
+		node := &mixer{head: c.head, tamper: func(h *ethrpc.Header) error {
+			if h.Number <= c.stoppedAt {
+				*h = blockOn(1, h.Number)
+			}
+			return nil
+		}}
+		ctx := t.Context()
+		if c.timeout > 0 {
+			var cancel context.CancelFunc
+			ctx, cancel = context.WithTimeout(ctx, c.timeout)
+			t.Cleanup(cancel)
+		}
+		for branch := range byte(2) {
+			node.requests.Store(0)
+			err := ethrpc.Unchecked(pruned{recalling{node, 0}}, blockOn(0, c.head)).LinkDeeply(ctx, 45, blockOn(branch, 45).Hash, 64)
+			if want := c.isLinked && branch == 0; want != (err == nil) || !want && !errors.Is(err, ethrpc.ErrCannotTell) || node.requests.Load() > c.most {
+				t.Errorf("%+v: a block of branch %d took %d requests: %v", c, branch, node.requests.Load(), err)
 			}
 		}
 	}

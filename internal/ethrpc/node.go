@@ -63,11 +63,12 @@ type node struct {
 
 	// These are for views.
 	walks      walks
-	lastListed atomic.Pointer[newestListed]
+	lastListed newestListed
+	listing    chan struct{} // held while that is in use
 }
 
 func newNode(address string, chainID uint64) *node {
-	n := &node{url: address, name: "node", chainID: chainID, received: new(atomic.Uint64)}
+	n := &node{url: address, name: "node", chainID: chainID, received: new(atomic.Uint64), listing: make(chan struct{}, 1)}
 	if parsed, err := url.Parse(address); err == nil {
 		n.name += " " + parsed.Host
 	}

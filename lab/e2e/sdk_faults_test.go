@@ -140,6 +140,22 @@ func TestTheSDKRepeatsAReadThatIsTornByMining(t *testing.T) {
 	w.playScenes(sdkScenes, []string{"torn reads", "state of the next block"})
 }
 
+func TestTheSDKLinksAnOldPayment(t *testing.T) {
+	run := func(args ...string) error {
+		var output strings.Builder
+		process := networktest.TypeScript(t, "sdk/test/link.test.ts", args...)
+		process.Stdout, process.Stderr = &output, &output
+		if err := process.Run(); err != nil {
+			return fmt.Errorf("%w: %s", err, &output)
+		}
+		return nil
+	}
+	if err := run(); err != nil {
+		t.Fatal(err)
+	}
+	knownbug.Expect(t, "sdk-55", "too far back", run("month"))
+}
+
 func TestTheSDKGetsPastTheStuckTransactionOfAnEarlierRun(t *testing.T) {
 	w := start(t, network.Options{Shape: withAPI()})
 	w.playScenes(sdkScenes, []string{"stuck payment", "stuck payment by nonce", "stuck stranger", "lying mempool", "own stuck attempt"})

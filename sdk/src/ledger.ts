@@ -35,8 +35,8 @@ const maxStaleTries = 5
 /** The contract of EIP-2935, which most chains have. It gives the hashes of the 8,191 blocks before the one that it is called at. */
 const historyContract = '0x0000F90827F1C53a10cb7A02335B175320002935'
 const recalledWithin = 8191n
-/** How many more headers than the deepest lane's confirmations are read, one by one, to check a payment. */
-const spareHeaders = 2000n
+/** The most headers that are read to check a payment which a reorg of any length may have replaced. */
+const maxDeepWalk = 20_000n
 
 /** Checks the node's chain ID before each action, because a browser wallet can switch chains at any time. */
 export async function checkChain(ledger: Ledger): Promise<void> {
@@ -164,9 +164,17 @@ export async function checkOnBranch(ledger: Ledger, payments: readonly Payment[]
     const { confirmations, finalityTag } = await statusOf(ledger, head.hash)
     const { current, previous, changedAt } = confirmations
     const depth = BigInt(Math.max(...current, ...previous))
-    const isBounded = node.transport.type === 'webSocket' || (finalityTag === 0 && number > changedAt)
-    const top = isBounded && number + depth < head.number ? await getBlock(node, { blockNumber: number + depth }) : head
-    if (number > head.number || !(await areLinked(ledger, top, { number, hash }, depth + spareHeaders))) {
+    let top: Named = head
+    if (node.transport.type !== 'webSocket' && (finalityTag !== 0 || number <= changedAt)) {
+      top = await leapBack(ledger, head, number)
+      if (top.number - number > maxDeepWalk) {
+        throw new Error(
+          `The node of ${name} shows a payment in block ${number}, which is too far back to check through it. ` +
+            'Use a WebSocket or an archive node, and no new reference.',
+        )
+      }
+    } else if (number + depth < head.number) top = await getBlock(node, { blockNumber: number + depth })
+    if (number > head.number || !(await areLinked(ledger, top, { number, hash }))) {
       throw new Error(
         `The node of ${name} shows a payment in block ${number} of another branch than its newest block's. Try again.`,
       )
@@ -183,24 +191,31 @@ async function recall({ node }: Ledger, { hash: blockHash }: Named, number: bigi
   return data === zeroHash ? undefined : data
 }
 
+/** A head's ancestor at some height, or the nearest to it that the node has the states to recall. */
+async function leapBack(ledger: Ledger, head: Head, to: bigint): Promise<Named> {
+  if (head.number - to <= recalledWithin) return head
+  if ((await recall(ledger, head, head.number - 1n)) !== head.parentHash) return head
+  let from: Named = head
+  while (from.number > to) {
+    const number = from.number - to > recalledWithin ? from.number - recalledWithin : to
+    const hash = await recall(ledger, from, number)
+    if (!hash) break
+    from = { number, hash }
+  }
+  return from
+}
+
 /** Whether one block descends from the other. A tag can be of another branch than the head, after a reorg or behind a load balancer. */
-async function areLinked(ledger: Ledger, a: Head, b: Named, mostHeaders?: bigint): Promise<boolean> {
+async function areLinked(ledger: Ledger, a: Named, b: Named): Promise<boolean> {
   const [older, newer] = a.number < b.number ? [a, b] : [b, a]
-  let { number, hash } = newer
-  if (number - older.number > recalledWithin && (await recall(ledger, a, a.number - 1n)) === a.parentHash) {
-    for (; number - older.number > recalledWithin; number -= recalledWithin) {
-      const earlier = await recall(ledger, { number, hash }, number - recalledWithin)
-      if (!earlier) break
-      hash = earlier
-    }
+  if (older.number + 1n < newer.number && (await recall(ledger, newer, older.number)) === older.hash) return true
+  const numbers = Array.from({ length: Number(newer.number - older.number) }, (_, i) => newer.number - BigInt(i))
+  let { hash } = newer
+  for (const group of inGroups(numbers)) {
+    const blocks = await Promise.all(group.map((blockNumber) => getBlock(ledger.node, { blockNumber }).catch(() => undefined)))
+    for (const block of blocks)
+      hash = (block?.hash === hash ? block : await getBlock(ledger.node, { blockHash: hash })).parentHash
   }
-  if (older.number + 1n < number && (await recall(ledger, { number, hash }, older.number)) === older.hash) return true
-  if (mostHeaders && number - older.number > mostHeaders) {
-    throw new Error(
-      `Block ${older.number} of ${ledger.name} is too old to check through this node. Use a WebSocket or an archive node.`,
-    )
-  }
-  for (; number > older.number; number--) hash = (await getBlock(ledger.node, { blockHash: hash })).parentHash
   return hash === older.hash
 }
 
