@@ -17,3 +17,4 @@ That ends when the source is current and indexed 90 s past the last delivery, si
 **Cost.** Those pages, lists too, are also 503s for about 90 s after a forged delivery. A read of an unconfirmed transfer takes one more query for each lane.
 
 **Tried against it.** By its author only. After a forgery, `confirming` comes back once the source is past it. By reading, a transfer that has all its confirmations on the lost branch is still called `signing` or `ready`, which takes a reorg deeper than those.
+The story `outages` was played once more and kept every promise, but no two runs are alike, and it may not have met this case.
