@@ -19,5 +19,8 @@ No resume or named pause up to that height answers it. The height is forgotten o
 
 **Cost.** The saved memory has two new fields, `true_at` and `absent_at`. By reading, a resume is now undone if a node goes back to an orphaned branch with a forgery, even one that the admin knew of.
 
-**Tried against it.** By its author only: 300 seeds of each random story, and 500 stories with reorgs on the old code and the new. Two of those gained a pause after a forgery. One gained a needless pause,
+**Tried against it.** By its author: 300 seeds of each random story, and 500 stories with reorgs on the old code and the new. Two of those gained a pause after a forgery. One gained a needless pause,
 which is cured (`TestAForgeryOnAShorterBranchThatWasSeenPausedDoesNotUndoAResume`). What is left is [monitor-75](bug-monitor-75.md).
+
+A second reading saw its tests fail on the code before, and tried traffic, each lane, an Ashgrove node 15 and 40 s behind, restarts, and a resume that is sent after the forgery, on either ledger.
+It found one more case of monitor-75. The end-to-end tests of `admin resume`, also on anvil and geth, and 2,000 seeds of the simulation from 89,200,000 passed.

@@ -13,4 +13,4 @@ Test: go test ./internal/monitor -count 1 -run '^TestANamedShortfallDoesNotAnswe
 
 **Cost.** By reading, a reorg that moves the pause for an accepted change of the supply, unseen, undoes the resume if it also changes the Minter's cursors.
 
-**Tried against it.** The stories of [monitor-64](bug-monitor-64.md), by its author only.
+**Tried against it.** The stories of [monitor-64](bug-monitor-64.md), by its author. A second reading saw the test fail without the fix, and found that a stall delays the pause for a covered change (monitor-63).

@@ -14,4 +14,5 @@ The total is the same, but the monitor raised `incident` for a shortfall. No mon
 
 **Cost.** None known.
 
-**Tried against it.** The monitor's tests, by its author only.
+**Tried against it.** The monitor's tests, by its author. A second reading saw the test fail without the fix, and moved slack both ways, with either ledger resumed first, and a node that lags.
+It found [monitor-80](bug-monitor-80.md).

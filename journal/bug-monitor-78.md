@@ -12,6 +12,6 @@ and the monitor paused again. No money is at risk.
 
 **Test.** It failed without the fix, for a recent loss and for a final one. It also checks that the next loss of a millionth pauses.
 
-**Cost.** By reading, a loss in the resume's own block that such a gift covers is found only once it is final. A larger gift that a reorg drops still undoes the resume.
+**Cost.** By reading, a loss in the resume's own block, or in one that the monitor misses, that such a gift covers is found only once it is final. A larger gift that a reorg drops still undoes the resume.
 
-**Tried against it.** The monitor's tests, by its author only.
+**Tried against it.** The monitor's tests, by its author. A second reading saw the test fail without the fix, and wrote no new case.

@@ -153,3 +153,6 @@
 | `TestABlockOfALongReplacedBranchIsNotLinked`, and the blocks of `evmtest.Serve` | The expected failure came to pass, through the link that the client uses under a tag (rpc-37). Blocks list their transactions | As strict, by a second reading: the same branches and depth, both old heads, and a client's test that fails if it takes the other link. Its limits allow a header for each block of age, which is rpc-53 |
 | `TestADenialOverHTTPIsGivenAgainAndOnlyNearATransaction`, now `…IsGivenOnAQuietLedger` | A new client must give the denial, where it had to say that it cannot tell (rpc-54) | It demanded the bug. A new test shows that a stopped node denies no deposit there. As strict, by a second reading, with the test of rpc-55: the first three rounds are the same, and the old case guarded against that bug |
 | `TestAReleaseOnALongReplacedBranchIsNotFinalBehindALoadBalancer` | Its setting moved to a helper, and it has two longer reorgs (rpc-37) | As strict, by a second reading: the first case has the same branches, routing and expectation |
+| The two expected failures of monitor-64, and the monitor's `resumption` | They now pass, and the word names the Minter's slack | As strict: the same steps and limits, one more case, and each fails without the fix. `resumption` now takes the whole damage from the code under test, which the admin's tests check by themselves |
+| `TestAResumeNamesTheOtherLedgersPause`, `TestAForcedResumeNamesNothingOnALiarsWord` and the simulation's admin | They expect or send the Minter's slack (monitor-63) | As strict: the tests still compare the whole word, and all three work the slack out without the monitor's code |
+| `TestAGiftThatBecomesFinalAfterTheLossThatItCoversDoesNotUndoAResume` | The expected failure now passes, with the same steps and limit, and has three more cases (monitor-63) | Awaits a second reading |

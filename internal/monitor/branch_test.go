@@ -1,13 +1,17 @@
 package monitor_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"math/big"
 	"testing"
 	"time"
 
+	"trestle.example/trestle/internal/ethrpc"
+	"trestle.example/trestle/internal/evmtest"
 	"trestle.example/trestle/internal/knownbug"
+	"trestle.example/trestle/internal/monitor"
 	"trestle.example/trestle/internal/monitor/judge"
 	"trestle.example/trestle/protocol"
 )
@@ -144,6 +148,13 @@ func TestDustThatAReorgDropsDoesNotUndoAForcedResume(t *testing.T) {
 // The repairs leave the total as it was.
 func TestRepairsThatMoveSlackDoNotBringBackAnAcceptedShortfall(t *testing.T) {
 	w := start(t)
+	w.moveSlackUnderAnAcceptedShortfall()
+	if w.run(30 * time.Second); len(w.findings()) > 0 {
+		t.Fatalf("the findings are %v", w.findings())
+	}
+}
+
+func (w *world) moveSlackUnderAnAcceptedShortfall() {
 	w.idle, w.quiet = true, true
 	w.drain(100_000 * unit)
 	w.wantPaused(30*time.Second, judge.Unexplained)
@@ -154,9 +165,6 @@ func TestRepairsThatMoveSlackDoNotBringBackAnAcceptedShortfall(t *testing.T) {
 		cursors := w.status(protocol.Side(side)).Cursors
 		cursors[0].Value = new(big.Int).Add(cursors[0].Value, big.NewInt(change*int64(unit)))
 		w.repair(protocol.Side(side), cursors)
-	}
-	if w.run(30 * time.Second); len(w.findings()) > 0 {
-		t.Fatalf("the findings are %v", w.findings())
 	}
 }
 
@@ -185,12 +193,38 @@ func TestAResumeInABackdatedBlockAnswersOnlyThePauseThatItNames(t *testing.T) {
 	}
 }
 
-// Once the gift is final it raises the baseline, and the head shows the loss again.
+// Once the gift is final it raises the baseline, and the head shows the loss again. The second loss is after the resume was prepared.
 func TestAGiftThatBecomesFinalAfterTheLossThatItCoversDoesNotUndoAResume(t *testing.T) {
+	for _, later := range []struct{ gift, loss protocol.Amount }{{}, {gift: 1}, {loss: unit}, {10 * unit, unit}} {
+		t.Run(fmt.Sprintf("%+v", later), func(t *testing.T) {
+			w := start(t)
+			w.idle, w.quiet = true, true
+			w.gift(1_000 * unit)
+			w.nextBlock(ashgrove)
+			w.lose(ashgrove, unit)
+			w.wantPaused(30*time.Second, judge.Unexplained)
+			resume := w.signedResume(brindle)
+			if later.gift > 0 {
+				w.gift(later.gift)
+				w.nextBlock(ashgrove)
+			}
+			if later.loss > 0 {
+				w.lose(ashgrove, later.loss)
+			}
+			w.include(brindle, resume)
+			if w.run(8 * time.Minute); w.status(brindle).Paused != (later.loss > 0) {
+				t.Fatalf("the Minter is paused: %t", w.status(brindle).Paused)
+			}
+		})
+	}
+}
+
+// The admin has seen this loss, but the ledgers would be the same if it had not.
+func TestALossInAPausedVaultThatARecentGiftCoversDoesNotUndoAResume(t *testing.T) {
 	w := start(t)
 	w.idle, w.quiet = true, true
 	w.gift(1_000 * unit)
-	w.nextBlock(ashgrove)
+	w.asAdmin(ashgrove, vault.PackPause())
 	w.lose(ashgrove, unit)
 	w.wantPaused(30*time.Second, judge.Unexplained)
 	w.asAdmin(brindle, w.resumption(brindle))
@@ -199,6 +233,68 @@ func TestAGiftThatBecomesFinalAfterTheLossThatItCoversDoesNotUndoAResume(t *test
 		found = errors.New("the Minter is paused again")
 	}
 	knownbug.Expect(t, "monitor-63", "paused again", found)
+}
+
+// A node that lags shows the same for a supply that changed twice before the resume was prepared.
+func TestACoveredChangeOfThePausedMintersSupplyBeforeAStallPausesTheVault(t *testing.T) {
+	w := startStill(t, 1_000*unit)
+	w.nodes[ashgrove].Refuse = nil
+	w.asAdmin(brindle, vault.PackPause())
+	w.asAdmin(ashgrove, vault.PackPause())
+	resume := w.signedResume(ashgrove)
+	w.lose(brindle, unit)
+	w.halted[brindle] = true
+	w.include(ashgrove, resume)
+	var found error
+	if w.run(30 * time.Second); !w.status(ashgrove).Paused {
+		found = errors.New("the Vault runs")
+	}
+	w.halted[brindle] = false
+	w.wantPaused(30*time.Second, judge.Unexplained)
+	knownbug.Expect(t, "monitor-63", "the Vault runs", found)
+}
+
+// misdating is a node that stamps one block an hour late.
+type misdating struct {
+	*evmtest.Node
+	block uint64
+}
+
+func (n misdating) HeaderByNumber(ctx context.Context, number uint64) (ethrpc.Header, error) {
+	header, err := n.Node.HeaderByNumber(ctx, number)
+	if number == n.block {
+		header.Time += 3600
+	}
+	return header, err
+}
+
+// The node has been replaced with an honest one by the time of the loss.
+func TestAPauseThatANodeDatedInTheFutureMakesNoResumeAnswerALaterLoss(t *testing.T) {
+	w := start(t)
+	w.asAdmin(brindle, vault.PackPause())
+	w.stop()
+	w.asAdmin(ashgrove, vault.PackPause())
+	liar := misdating{w.nodes[ashgrove], w.ledgers[ashgrove].Tip().Number}
+	w.nextBlock(ashgrove)
+	w.monitor = monitor.New(w.config, w.deployment(), [2]ethrpc.Client{liar, w.nodes[brindle]}, pauseKey, w.memory)
+	w.asAdmin(brindle, w.resumption(brindle))
+	w.restart()
+	w.run(time.Minute)
+	w.lose(ashgrove, 100_000*unit)
+	w.wantPaused(30*time.Second, judge.Unexplained)
+}
+
+func TestRepairsThatMoveSlackDoNotUndoAForcedResumeOfTheMinter(t *testing.T) {
+	w := start(t)
+	w.moveSlackUnderAnAcceptedShortfall()
+	w.asAdmin(brindle, w.resumption(brindle))
+	var found error
+	if w.run(30 * time.Second); w.status(brindle).Paused {
+		found = errors.New("the Minter is paused again")
+	}
+	w.resume(brindle, func() {})
+	w.wantRunning()
+	knownbug.Expect(t, "monitor-80", "paused again", found)
 }
 
 // The cursor was true above the named pause, on the old branch. The node then goes back to just before the forgery.

@@ -217,6 +217,12 @@ func (m *Monitor) observe(updates [2]headUpdate, now time.Time) {
 		}
 		w.verifier.Observe(w.state, w.bookmark.Accepted)
 		w.verifier.Outlast(m.incidents.Resumed[w.side], w.bookmark.Accepted)
+		// What had been lost by the pause is not new. The head is then compared with that state, so that a later loss still is.
+		if got.atPause != nil {
+			if finding, found := w.bookmark.Baseline.Check(w.side, *got.atPause); found {
+				m.raise(finding, now, false)
+			}
+		}
 		if baseline := w.bookmark.Baseline; baseline != nil {
 			if finding, found := baseline.Check(w.side, w.state); found {
 				m.raise(finding, now, !got.first && !m.lossMayBeOld(w, got))
@@ -230,8 +236,10 @@ func (m *Monitor) observe(updates [2]headUpdate, now time.Time) {
 		}
 	}
 	// A sequencer's catch-up can backdate a resume to before the pause that it names.
+	// SECURITY: a pause that seemed to lie in the future would make the resume the answer to every later loss.
 	vault, named := m.watchers[protocol.Ashgrove], protocol.NamedPause(m.watchers[protocol.Brindle].bookmark.Named)
-	if got := updates[protocol.Brindle]; got.resumed && !got.moved && vault.state.Paused && named.BeganIn(vault.pausedAt.Hash) {
+	isNamed := vault.state.Paused && named.BeganIn(vault.pausedAt.Hash) && !vault.pausedAt.Time.After(vault.state.Block.Time)
+	if got := updates[protocol.Brindle]; got.resumed && !got.moved && isNamed {
 		m.incidents.Postdate(protocol.Brindle, vault.pausedAt.Time)
 	}
 	// A shortfall is reported once, and would be discarded at a height before the last resume.
