@@ -98,13 +98,13 @@ function settledAt(h, hash) {
 /**
  * A denial, and a balance or a quote by the command, need three signers to give the time. So does its status, unless every transfer
  * is final and none is owed. A repair can make one unsettled again. A replica's stages need none.
- * A status must also give that reason, unless it was asked through a list of bad nodes, and so was stopped before it could.
+ * A status that gives no answer must also give that reason, unless it was asked through a list of bad nodes, and so was stopped before it could.
  */
-function needsSigners(h, { by, through, tx, asked, at, unknown, found, error }) {
+function needsSigners(h, { by, through, silent, tx, asked, at, unknown, found, error }) {
   const lacksTime = unknown || found?.length === 0 || /confirm the time|do not show it/.test(error)
   if (by !== 'trestle status') return lacksTime || ['trestle balance', 'trestle deposit --quote'].includes(by)
   const isUnsettled = settledAt(h, tx) >= asked - STALE_MS || h.all.some(({ epoch, stamp }) => epoch > 0 && stamp <= at)
-  return isUnsettled && (lacksTime || Boolean(through))
+  return isUnsettled && (!silent || lacksTime || Boolean(through))
 }
 
 /**
