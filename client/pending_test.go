@@ -251,6 +251,18 @@ func TestAReplacedPaymentIsNotOfferedToANodeThatHasDroppedIt(t *testing.T) {
 	}
 }
 
+// Bug clients-58. As above, but the request for the pending nonce meets a rate limit at the node with the replacement.
+func TestARateLimitDoesNotPutAReplacedPaymentIntoAnEmptyMempool(t *testing.T) {
+	holder, holderURL := serveHiddenPool(t)
+	empty, emptyURL := serveHiddenPool(t)
+	holder.isIndexed, holder.hidesCount, empty.replaced = true, true, []*types.Transaction{cheapPayment()}
+	must.NoError(t, holder.accept(cheapPayment()))
+	must.NoError(t, holder.accept(pooledCall(0, creditor, big.NewInt(3*params.GWei))))
+	if lookFourTimes(t, cheapPayment(), emptyURL, holderURL); empty.at(0) != nil {
+		t.Error("the payment that the wallet replaced is in a mempool again")
+	}
+}
+
 // spread gives both pools the better offer for nonce 0, as gossip would, and returns it.
 func spread(one, two *hiddenPool) *types.Transaction {
 	for _, tx := range []*types.Transaction{one.at(0), two.at(0)} {

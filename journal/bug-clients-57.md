@@ -14,4 +14,4 @@ Its fee was not raised, but a block could have included it in the replacement's 
 
 **Cost.** Two more requests to each node in every six blocks, while a payment is held up behind a remembered one. A node that hangs costs five more seconds then.
 
-**Tried against it.** Only by its author. By reading, a replacement is still not seen in time if its node is down, or leaves it out of the pending nonce, as in [clients-21](bug-clients-21.md). The SDK had the same bug ([sdk-42](bug-sdk-42.md)).
+**Tried against it.** A second reading saw the test fail without the fix, and found [clients-58](bug-clients-58.md). By reading, a replacement is still not seen in time if its node is down, or leaves it out of the pending nonce, as in [clients-21](bug-clients-21.md). The SDK had the same bug ([sdk-42](bug-sdk-42.md)).

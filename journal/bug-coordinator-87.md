@@ -14,4 +14,6 @@ With 8 s in each 24 it was 60 s.
 
 **Cost.** By reading, a coordinator whose node is near, but far from the block producer, keeps the fix of coordinator-86 only while it goes on sending early. That was not measured.
 
-**Tried against it.** Only by its author. The runs of 576 s had an oracle that lets a near coordinator lose a batch to its own, as coordinator-33 describes.
+**Tried against it.** The runs of 576 s had an oracle that lets a near coordinator lose a batch to its own, as coordinator-33 describes.
+A second reading saw the test fail without the fix, and ran five patterns of full blocks, at 20 and 150 ms, with 49 and 55 gwei and with 55 and 61. At 20 ms all kept P5 but the densest at the higher fees.
+That one, and the higher fees at 150 ms, are [coordinator-88](bug-coordinator-88.md) and [coordinator-89](bug-coordinator-89.md). The simulation passed 2,000 seeds from 89,100,000.

@@ -13,4 +13,4 @@ Test: make sdk && go test -C lab ./e2e -count 1 -run '^TestTheSDKOffersARemember
 
 **Cost.** None.
 
-**Tried against it.** Only by its author. By reading, a refusal in yet other words counts as a node that is down. The Go client stops at any refusal.
+**Tried against it.** A second reading saw the test fail without the fix, and only read the rest. By reading, a refusal in yet other words counts as a node that is down. The Go client stops at any refusal.

@@ -13,4 +13,4 @@ Test: make sdk && go test -C lab ./e2e -count 1 -run '^TestTheSDKOffersARemember
 
 **Cost.** Two more requests to each node before such a fee bump. A node that hangs costs five more seconds then.
 
-**Tried against it.** Only by its author. The limits of clients-57 hold here too.
+**Tried against it.** A second reading saw the test fail without the fix, and found [sdk-43](bug-sdk-43.md). The limits of clients-57 hold here too.

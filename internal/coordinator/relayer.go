@@ -60,7 +60,9 @@ type Relayer struct {
 	// Before these blocks the Minter excuses parts, and checkpoints are cut although a whole one may fit again.
 	costlyUntil, cutUntil uint64
 	farUntil              uint64
-	announced             uint64 // the height of the destination's newest block, read or not
+	// dearAt is the last block whose base fee forces a cut. Before dearUntil, such blocks count as frequent.
+	dearAt, dearUntil uint64
+	announced         uint64 // the height of the destination's newest block, read or not
 	// These are the last measurements of each. The smallest is used, so that a few missed slots or one slow reply change
 	// nothing. Too long a block time would plan for room that the caps will not have.
 	blockTimes   [8]time.Duration

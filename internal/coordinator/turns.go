@@ -21,6 +21,9 @@ const (
 	mintGas      = 40_000
 )
 
+// atLowerFee is mintGas, discounted by the most that the base fee can fall in a block.
+const atLowerFee = mintGas / 8 * 7
+
 // margin is how many blocks late a batch may be, and still come before the end of a postponement.
 const margin = 1
 
@@ -80,14 +83,14 @@ func (r *Relayer) nextTurns(p planner, f forecast) (t turns) {
 
 // takesPart reports whether the Minter takes a part of that many entries while a lane is waiting, even if the base fee falls.
 func (r *Relayer) takesPart(entries uint64) bool {
-	const atLowerFee = mintGas / 8 * 7
 	isExcused := r.head.Number+1+uint64(len(r.pending)) < r.costlyUntil && !r.isFar()
 	return (isExcused || r.costsEther(uint64(r.status.CheckpointSize)*atLowerFee)) && r.costsEther(3*entries*atLowerFee)
 }
 
 // isFar reports that a batch has lately had to be sent early. Many blocks then go unused, so peak needs whole checkpoints
-// in the others, even if some have to wait for the base fee.
-func (r *Relayer) isFar() bool { return r.head.Number < r.farUntil }
+// in the others, even if some have to wait for the base fee. That does not hold while the fee keeps forcing a cut,
+// since the other blocks would then carry only the rest of a checkpoint.
+func (r *Relayer) isFar() bool { return r.head.Number < r.farUntil && r.head.Number >= r.dearUntil }
 
 // noteCost follows the Minter, which excuses parts for a while after a delivery at a high base fee.
 func (r *Relayer) noteCost() {
@@ -96,6 +99,13 @@ func (r *Relayer) noteCost() {
 	}
 	r.cutUntil = min(r.cutUntil, r.head.Number+costlyBlocks)
 	r.farUntil = min(r.farUntil, r.head.Number+farFor)
+	r.dearUntil = min(r.dearUntil, r.head.Number+costlyBlocks)
+	if r.costsEther(uint64(r.status.CheckpointSize) * atLowerFee) {
+		if r.head.Number > r.dearAt && r.head.Number < r.dearAt+costlyBlocks {
+			r.dearUntil = r.head.Number + costlyBlocks
+		}
+		r.dearAt = r.head.Number
+	}
 	movedAt := forecastOf(r.status, 0).served
 	if slices.Max(movedAt[:]) == r.head.Number && r.costsEther(uint64(r.status.CheckpointSize)*mintGas) {
 		r.costlyUntil = r.head.Number + costlyBlocks

@@ -81,21 +81,29 @@ func (n *Nodes) Unrefused(ctx context.Context, tx *types.Transaction) (isHeld bo
 	return isHeld
 }
 
-// IsDisplaced offers a transaction only to the nodes that count its nonce as taken, so that it enters no mempool that lacks it.
-// It reports whether one of them refused it before ctx ended.
+// IsDisplaced offers a transaction to the nodes that count its nonce as taken, and then to those that gave no count, but to
+// none that has the nonce free. It reports whether one of them refused it before ctx ended.
 func (n *Nodes) IsDisplaced(ctx context.Context, sender common.Address, tx *types.Transaction) (isRefused bool) {
-	askAll(ctx, n.Members(), func(ctx context.Context, one Client) (none struct{}, _ error) {
-		next, err := requestOne[hexutil.Uint64](ctx, one.(member).nodes[0], "eth_getTransactionCount", sender, "pending")
-		if err != nil || uint64(next) <= tx.Nonce() {
-			return none, nil
+	members, uncounted := n.Members(), []Client(nil)
+	take := func(got reply[bool]) progress {
+		if isUncounted := got.answer; isUncounted {
+			uncounted = append(uncounted, members[got.member])
 		}
-		return none, one.Send(ctx, tx)
-	}, func(got reply[struct{}]) progress {
 		if isRefused = IsRefusal(got.err) && !IsAlreadyKnown(got.err); isRefused {
 			return done
 		}
 		return notYet
-	})
+	}
+	askAll(ctx, members, func(ctx context.Context, one Client) (isUncounted bool, _ error) {
+		next, err := requestOne[hexutil.Uint64](ctx, one.(member).nodes[0], "eth_getTransactionCount", sender, "pending")
+		if err != nil || uint64(next) <= tx.Nonce() {
+			return err != nil, nil
+		}
+		return false, one.Send(ctx, tx)
+	}, take)
+	if !isRefused && len(uncounted) > 0 {
+		askAll(ctx, uncounted, func(ctx context.Context, one Client) (bool, error) { return false, one.Send(ctx, tx) }, take)
+	}
 	return isRefused
 }
 

@@ -178,7 +178,7 @@ func TestTheSDKFindsItsOwnStuckTransactionInAHiddenMempool(t *testing.T) {
 
 func TestTheSDKOffersARememberedPaymentAgainWithCare(t *testing.T) {
 	w := start(t, network.Options{Shape: withAPI()})
-	w.playScenes(sdkScenes, []string{"remembered in other words", "remembered and dropped"})
+	w.playScenes(sdkScenes, []string{"remembered in other words", "remembered and dropped", "remembered and uncounted"})
 }
 
 func TestTheSDKSpeedsUpAStuckBatchWithinTheNodesFeeCap(t *testing.T) {

@@ -403,6 +403,36 @@ func TestAStrangerCannotMakeANearCoordinatorStopCutting(t *testing.T) {
 	})
 }
 
+// Bug coordinator-88. The higher fee forces a cut, however far the coordinator is.
+func TestDistantCoordinatorsGoOnCuttingWhileTheBaseFeeKeepsForcingIt(t *testing.T) {
+	onMinter(t, func(s *stage) {
+		for _, host := range s.coordinators {
+			host.congest(200 * time.Millisecond)
+		}
+		s.beforeBlock = func() { s.announceAll() }
+		s.playSwings(288, 55, 61)
+	})
+}
+
+func TestCoordinatorsAt150msKeepP5AtAHighBaseFeeThoughSomeBlocksAreFull(t *testing.T) {
+	onMinter(t, func(s *stage) {
+		for _, host := range s.coordinators {
+			host.congest(150 * time.Millisecond)
+		}
+		for _, key := range coordinatorKeys {
+			s.head().state.SetBalance(key.Address(), cost(1_000, ether), 0)
+		}
+		s.beforeBlock = func() { s.announceAll() }
+		for second := range 288 {
+			if s.baseFee, s.minTip = 62*gwei, 0; second%32 >= 24 && second%2 == 0 {
+				s.minTip = 5_000 * gwei
+			}
+			s.run(1, peak)
+		}
+		s.expectLateMints("coordinator-89", 0)
+	})
+}
+
 // This is how coordinator-33 showed. Since contracts-24 no batch waits here, so the next test is the one that shows it.
 func TestABatchThatWaitedForTheBaseFeeDoesNotMakeTheNextGoEarly(t *testing.T) {
 	onMinter(t, func(s *stage) {

@@ -81,15 +81,19 @@ async function stillPooled({ node, signed }: Ledger, account: Address, nonce: nu
  * Offers a transaction to every node again. Tells whether some node has it now, and none refused it.
  *
  * SECURITY: a provider may give a transaction by its hash after it was replaced. Its mempool then refuses to take it back.
- * An empty mempool would take it, so the nodes that count its nonce as taken are asked first.
+ * An empty mempool would take it, so the nodes that count its nonce as taken are asked first, and then those that gave no count.
  */
 async function isUnrefused({ node }: Ledger, account: Address, nonce: number, signed: Hex): Promise<boolean> {
   const offer = ({ request }: Node) => request({ method: 'eth_sendRawTransaction', params: [signed] }, { retryCount: 0 })
-  const offerIfTaken = async (each: Node) =>
-    Number(await each.request({ method: 'eth_getTransactionCount', params: [account, 'pending'] })) > nonce && offer(each)
-  const askAll = (ask: (each: Node) => Promise<unknown>) =>
-    Promise.allSettled(nodesOf(node, node.transport).map((each) => withTimeout(() => ask(each), { timeout: poolTimeout })))
-  if ((await askAll(offerIfTaken)).some((answer) => answer.status === 'rejected' && isUnderpriced(answer.reason))) return false
+  const [nodes, uncounted] = [nodesOf(node, node.transport), [] as Node[]]
+  const offerIfTaken = async (each: Node) => {
+    const count = each.request({ method: 'eth_getTransactionCount', params: [account, 'pending'] })
+    return Number(await count.catch(() => void uncounted.push(each))) > nonce && offer(each)
+  }
+  const askAll = (ask: (each: Node) => Promise<unknown>, asked = nodes) =>
+    Promise.allSettled(asked.map((each) => withTimeout(() => ask(each), { timeout: poolTimeout })))
+  const isRefusal = (answer: PromiseSettledResult<unknown>) => answer.status === 'rejected' && isUnderpriced(answer.reason)
+  if ((await askAll(offerIfTaken)).some(isRefusal) || (await askAll(offer, uncounted)).some(isRefusal)) return false
   const answers = await askAll(offer)
   const errors = answers.flatMap((answer) => (answer.status === 'rejected' && !isKnown(answer.reason) ? [answer.reason] : []))
   return errors.length < answers.length && !errors.some(isUnderpriced)

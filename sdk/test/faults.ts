@@ -205,7 +205,7 @@ async function retryBehind(reference: string, show: () => { signed?: Hex; shown?
 async function retryInHiding(
   reference: string,
   meanwhile: (first: Trestle, open: () => Trestle, pools: Hex[], replaced: Set<Hex>) => Trestle,
-  { resent, emptied }: { resent?: (index: number) => string; emptied?: number } = {},
+  { resent, emptied, uncounted }: { resent?: (index: number) => string; emptied?: number; uncounted?: number } = {},
 ) {
   const [order, killed, renumber] = [deposit({ to, amount: '2', reference }), new AbortController(), countingTens()]
   const real = config.ashgrove({})
@@ -213,7 +213,7 @@ async function retryInHiding(
   const pools: Hex[] = []
   const replaced = new Set<Hex>() // These are still given by their hashes, as a provider's index may do.
   const serve = (index: number) => async (call: Call) => {
-    const [{ method, params = [] }, held] = [call, pools[index]]
+    const [{ method, params = [] }, held] = [call, pools[index % 2]]
     if (method === 'txpool_contentFrom' || method === 'eth_getTransactionBySenderAndNonce') assert.fail('no such method')
     if (method === 'eth_sendRawTransaction') {
       if (held && params[0] === held && resent) throw new Error(resent(index))
@@ -229,13 +229,14 @@ async function retryInHiding(
       const fees = { gas: toHex(gas), maxFeePerGas: toHex(maxFeePerGas), maxPriorityFeePerGas: toHex(maxPriorityFeePerGas) }
       return { type: '0x2', to, input: data, value: '0x0', ...fees, r, s, yParity: toHex(yParity) }
     }
+    if (method === 'eth_getTransactionCount' && params[1] === 'pending' && held && index === uncounted) assert.fail('rate limit')
     if (method === 'eth_getTransactionCount' && params[1] === 'pending' && held)
       return toHex(index === emptied ? nonce : nonce + 1)
     const result = await renumber(call, (call) => real.request(call))
     if (method !== 'eth_getBlockByNumber') return result
     return { ...Object(result), baseFeePerGas: toHex(parseGwei(held ? '100' : '1')) }
   }
-  const nodes = [0, 1].map((index) => custom({ request: serve(index) }, { retryCount: 0 }))
+  const nodes = (emptied === 2 ? [0, 1, 2] : [0, 1]).map((index) => custom({ request: serve(index) }, { retryCount: 0 }))
   const open = () => createTrestle({ ...config, ashgrove: fallback(nodes, { retryCount: 0 }) })
   const first = open()
   await assert.rejects(send(first, { account, order, signal: killed.signal }), UnconfirmedError)
@@ -956,6 +957,18 @@ await play({
     const retry = retryInHiding('remembered and dropped', (first) => first, { resent, emptied: 1 })
     await assert.rejects(retry, /behind the stuck transaction/)
     assert.deepEqual([...offeredTo], [0])
+  },
+
+  // Bug sdk-43. The second node holds the replacement and gives no pending nonce, and the third's mempool is empty.
+  async 'remembered and uncounted'() {
+    const offeredTo = new Set<number>()
+    const resent = (index: number) => {
+      offeredTo.add(index)
+      return index === 1 ? 'replacement transaction underpriced' : 'already known'
+    }
+    const retry = retryInHiding('remembered and uncounted', (first) => first, { resent, emptied: 2, uncounted: 1 })
+    await assert.rejects(retry, /behind the stuck transaction/)
+    assert.deepEqual([...offeredTo], [0, 1])
   },
 
   async 'own address'() {

@@ -1,0 +1,16 @@
+Status: fixed
+Test: make sdk && go test -C lab ./e2e -count 1 -run '^TestTheSDKOffersARememberedPaymentAgainWithCare$'
+
+# A rate limit still let a replaced payment be offered to an empty mempool
+
+**How it showed.** As in [clients-58](bug-clients-58.md), with three stub nodes.
+
+**Cause.** The fix of [sdk-42](bug-sdk-42.md) treated a node that gave no count like one that has the nonce free.
+
+**Fix.** That of clients-58.
+
+**Test.** `remembered_and_uncounted` failed before the fix.
+
+**Cost.** One more request to such a node, and five more seconds if that one hangs.
+
+**Tried against it.** Only by its author. By reading, it does not help if the empty node gives no count either, or if the request for the count hangs.
