@@ -15,4 +15,4 @@ Test: go test ./internal/repair -count 1 -run '^TestTheDefaultAuditTakesNoOlderR
 The report lists them all as history. One test's limit was raised for this ([changed-checks](changed-checks.md)).
 
 **Tried against it.** By its author: the random histories of [recovery-71](bug-recovery-71.md), and three incidents on a year-old bridge, which took 119 requests at both of two ages.
-A second reading found [recovery-84](bug-recovery-84.md).
+A second reading found [recovery-84](bug-recovery-84.md). The histories in [recovery-83](bug-recovery-83.md) found nothing more against this fix.

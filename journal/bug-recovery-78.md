@@ -10,8 +10,8 @@ logs, the audit fails with `missing trie node`. A void of an inherited debt did 
 
 **Fix.** Every deployment's lanes are matched first. Before the first search, the debts of all of them are read, and those of each predecessor that left a debt to one of their creditors.
 
-**Test.** That case, and the ten of `TestAnInheritedForgeryThatWasPaidExplainsNoVoidedSum`. It and six of those failed without the fix.
+**Test.** That case, and the ten of `TestAnInheritedForgeryThatWasPaidExplainsNoVoidedSum`. It and three of those fail without the fix.
 
 **Cost.** If there is a search at all, such a predecessor's incidents are matched even if they turn out not to matter. Ashgrove's state must still outlast the matching, by reading.
 
-**Tried against it.** By its author only: the random histories of `internal/repair`, which have no move.
+**Tried against it.** A second reading had both nodes drop their state at the first search of debts in the histories of [recovery-83](bug-recovery-83.md), which have moves. It found [recovery-88](bug-recovery-88.md).

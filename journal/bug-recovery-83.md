@@ -16,4 +16,7 @@ Since [recovery-76](bug-recovery-76.md) it was also left out once the balance wa
 **Cost.** After such a void, one call for the count of payments. If that is not zero, a call for each creditor that an incident names, and a request for each payment to such a creditor since the forgery.
 That does not grow with age, but the creditor can add to it, by having more of its payouts parked and paid.
 
-**Tried against it.** Only that test.
+**Tried against it.** A second reading played random histories of one creditor with equal amounts, forgeries, part payments, repeats, calls made by hand, plans and moves. Each parked payout and payment was hidden, alone and with
+those after it, from all queries or from some. That found [recovery-85](bug-recovery-85.md), [-86](bug-recovery-86.md) and [-89](bug-recovery-89.md), and reading found [-87](bug-recovery-87.md).
+After those fixes, no report or plan changed in 2,400 histories, in which many steps share a block. Nobody ended short, unless a wrong void came before a move, which was not judged.
+Before the last fix, 400 histories of `TestPlansPayExactlyAfterCallsByHandForgeriesAndReorgs` with equal amounts under reorgs, and each such log hidden in turn, found nothing. Logs that a node alters were not tried.

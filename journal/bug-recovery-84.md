@@ -14,4 +14,4 @@ By reading, 128 states last two minutes there, which large incidents can take, a
 
 **Cost.** About ten calls for each predecessor of a Vault that has been repaired.
 
-**Tried against it.** Only that test.
+**Tried against it.** A second reading saw the test fail without the fix, and had Brindle's node drop its state at the first search of debts in the histories of [recovery-83](bug-recovery-83.md). It found nothing.

@@ -24,7 +24,7 @@ import (
 type lookups struct {
 	ctx context.Context //nolint:containedctx // It lives for one call of Read, and package history takes no context.
 	err error
-	// readAhead reads every deployment's debts, once. It comes before any search of a creditor's logs, which can take longer than a node keeps a state.
+	// readAhead reads every deployment's debts, once. It comes before any search of their logs, which can take longer than a node keeps a state.
 	readAhead func()
 }
 
@@ -296,7 +296,17 @@ func (d debtLogs) recordIn(address, creditor common.Address) bridge.Creditor {
 
 // Payments reads a block in pages if it must, since anyone can have more debts paid in it than one reply holds.
 func (d debtLogs) Payments(from, to uint64) iter.Seq[history.DebtChange] {
+	if !d.hasPaid() {
+		return func(func(history.DebtChange) bool) {}
+	}
+	d.readAhead()
 	return d.changes(pagesOr(d.ctx, d.vault, filter(d.vault, []common.Hash{bridge.DebtPaidTopic}), from, to, d.paidIn))
+}
+
+// hasPaid reports whether the Vault has ever paid a debt.
+func (d debtLogs) hasPaid() bool {
+	count, err := d.paymentCount()
+	return d.ok(protocol.Ashgrove, err) && count.Sign() > 0
 }
 
 func (d debtLogs) paidIn(block uint64) ([]types.Log, error) {
@@ -338,37 +348,41 @@ func (d debtLogs) inherited(creditor common.Address) (record bridge.Creditor) {
 	return record
 }
 
-func (d debtLogs) Before(creditor common.Address, block uint64) iter.Seq[history.DebtChange] {
-	d.readAhead()
-	d.confirm(creditor, block)
-	return d.backward(creditor, block)
-}
-
-func (d debtLogs) CheckPayments(creditor common.Address, from uint64, isAccountedFor func(history.Place) bool) {
-	if count, err := d.paymentCount(); !d.ok(protocol.Ashgrove, err) || count.Sign() == 0 {
-		return
-	}
-	d.readAhead()
-	for record := d.recordIn(d.vault.Bridge, creditor); d.err == nil && record.PaidAt >= from && record.Payments > d.inherited(creditor).Payments; {
-		log, err := d.vault.LastPayment(d.ctx, record)
-		if err == nil && !isAccountedFor(placeOf(log)) {
-			err = fmt.Errorf("%w: they lack a payment to %s", bridge.ErrBadLogs, creditor)
+func (d debtLogs) PaymentsTo(creditor common.Address, block uint64) iter.Seq[history.DebtChange] {
+	return d.changes(func(yield func(ethrpc.Page, error) bool) {
+		if !d.hasPaid() {
+			return
 		}
-		if d.ok(protocol.Ashgrove, err) {
+		d.readAhead()
+		for record := d.recordIn(d.vault.Bridge, creditor); d.paidSince(record, block); {
+			log, err := d.vault.LastPayment(d.ctx, record)
+			if !yield(ethrpc.Page{Logs: []types.Log{log}}, err) {
+				return
+			}
 			paid, _ := bridge.ParseDebt(&log) // LastPayment has parsed it.
 			record.Payments, record.PaidAt = record.Payments-1, paid.PreviousPaidAt
 		}
-	}
+	})
 }
 
-// confirm works a creditor's record back from the state, until the debt that stood in a block began.
+func (d debtLogs) Missed(payment history.DebtChange) {
+	d.ok(protocol.Ashgrove, fmt.Errorf("%w: they lack a payment to %s", bridge.ErrBadLogs, payment.Creditor))
+}
+
+// paidSince reports whether a record's last payment was made by this Vault, in a block or later.
+func (d debtLogs) paidSince(record bridge.Creditor, block uint64) bool {
+	return record.PaidAt >= block && record.Payments > d.inherited(record.Address).Payments && d.err == nil
+}
+
+// Since works a creditor's record back from the state, until the debt that stood in a block began.
 //
-// SECURITY: no hash covers these logs. Without a Parked, a plan would take a payout whose debt was voided for carried out.
-func (d debtLogs) confirm(creditor common.Address, block uint64) {
+// SECURITY: no hash covers these logs. Without one, a sum that was wrongly voided could pass for a repeat's.
+func (d debtLogs) Since(creditor common.Address, block uint64) (changes []history.DebtChange) {
+	d.readAhead()
 	ledger, repairs := d.snapshot.Ledgers[protocol.Ashgrove], d.snapshot.Payouts.Repairs
 	record, inherited := d.recordIn(d.vault.Bridge, creditor), d.inherited(creditor)
 	if d.err != nil {
-		return
+		return nil
 	}
 	owed, payments, paidAt := int64(record.Owed), record.Payments, record.PaidAt // paidAt is of the latest payment not yet seen
 	unequal := fmt.Errorf("%w: they do not add up to the debt to %s", bridge.ErrBadLogs, creditor)
@@ -391,15 +405,18 @@ func (d debtLogs) confirm(creditor common.Address, block uint64) {
 		}
 		if isMissing || owed < 0 {
 			d.ok(protocol.Ashgrove, unequal)
-			return
+			return nil
 		}
-		if owed == 0 && change.Block < block {
-			return
+		if change.Block >= block {
+			changes = append(changes, change)
+		} else if owed == 0 && paidAt < change.Block { // A payment in that block may have followed, and been left out.
+			return changes
 		}
 	}
 	if undoRepairs(history.Place{}); owed != int64(inherited.Owed) || payments != inherited.Payments {
 		d.ok(protocol.Ashgrove, unequal)
 	}
+	return changes
 }
 
 // backward yields a creditor's parked payouts and payments, newest first.

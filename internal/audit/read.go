@@ -290,7 +290,7 @@ func (s *Snapshot) matchLanes(l *lookups) {
 // reconcile follows matchLanes.
 func (s *Snapshot) reconcile(l *lookups) {
 	if l.err == nil && s.Reconciliation == nil {
-		s.Reconciliation = history.Reconcile(&s.History, s.Ledgers[protocol.Ashgrove].Head.Number)
+		s.Reconciliation = history.Reconcile(&s.History)
 		s.confirmDebts(s.debts)
 	}
 }
@@ -343,8 +343,8 @@ func (s *Snapshot) confirmDebts(l debtLogs) {
 			paid, _ := bridge.ParseDebt(&log) // LastPayment has parsed it.
 			creditor.Payments, creditor.PaidAt = creditor.Payments-1, paid.PreviousPaidAt
 		}
-		payment := types.Log{BlockNumber: creditor.PaidAt}
-		if err == nil && creditor.PaidAt == since.Block {
+		var payment types.Log
+		if err == nil && l.paidSince(creditor, since.Block) {
 			payment, err = vault.LastPayment(l.ctx, creditor)
 		}
 		if err == nil && (placeOf(payment).Compare(since.Place) > 0 || int64(creditor.Owed) < debt.Amount.Int64()) {

@@ -335,3 +335,33 @@ func TestScaleSeveralIncidentsCostNoMoreAsTheyAge(t *testing.T) {
 		t.Errorf("the audit took %d requests, and twice as long after the incidents it took %d", requests[0], requests[1])
 	}
 }
+
+// slowPayments is a node whose ledger moves on by more blocks than it keeps states for, during a search for anyone's payments.
+type slowPayments struct{ *evmtest.Node }
+
+func (s slowPayments) Logs(ctx context.Context, query ethereum.FilterQuery) ([]types.Log, error) {
+	if len(query.Topics) == 1 && query.Topics[0][0] == bridge.DebtPaidTopic {
+		s.Pass(200)
+	}
+	return s.Node.Logs(ctx, query)
+}
+
+// Bug recovery-88. That search covers every block in which a forged debt has stood.
+func TestAPrunedNodeOutlastsTheSearchForPayments(t *testing.T) {
+	w := audittest.New(t, alice)
+	w.Issue(audittest.Dollar.PackBlacklist(bob))
+	forged := protocol.Entry{Kind: protocol.Burn, Recipient: bob, Amount: ten}
+	w.Must(w.Deliver(protocol.Payouts, forged))
+	for _, step := range []string{"unpaid", "paid, and forged again"} {
+		want, contracts := w.Audit().String(), w.Ledgers()
+		w.Ashgrove.KeepsStates, contracts[protocol.Ashgrove].RPC = 128, slowPayments{w.Ashgrove}
+		s, err := audit.Read(t.Context(), contracts, audit.Heights{new(w.Ashgrove.Tip().Number), new(w.Brindle.Tip().Number)})
+		if err != nil || audit.Judge(s, 0, 0).String() != want {
+			t.Errorf("%s: no verdict, or another: %v", step, err)
+		}
+		w.Issue(audittest.Dollar.PackUnBlacklist(bob))
+		w.Must(w.Govern(protocol.Payouts, bridge.Endpoint.PackPayDebt(bob)))
+		w.Issue(audittest.Dollar.PackBlacklist(bob))
+		w.Must(w.Deliver(protocol.Payouts, forged))
+	}
+}

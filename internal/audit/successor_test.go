@@ -239,6 +239,8 @@ func TestAnInheritedForgeryThatWasPaidExplainsNoVoidedSum(t *testing.T) {
 					now = next
 				}
 			}
+			hideEachDebtLog(t, w, ends()) // Bug recovery-85.
+
 			// Bugs recovery-78 and -84. Ashgrove's node drops the audited state during the first search of Bob's logs, and Brindle's
 			// as soon as any log is read.
 			want, pruned := audit.Judge(read(), 0, 0), ends()
@@ -266,14 +268,16 @@ func TestAnInheritedForgeryThatWasPaidExplainsNoVoidedSum(t *testing.T) {
 	}
 }
 
-// slowLogs lets time pass whenever it is asked for logs.
+// slowLogs lets time pass whenever it is asked for logs, and is overtaken in a search for payments too.
 type slowLogs struct {
 	overtaken
 	pass func()
 }
 
 func (s slowLogs) Logs(ctx context.Context, query ethereum.FilterQuery) ([]types.Log, error) {
-	s.pass()
+	if s.pass(); query.Topics[0][0] == bridge.DebtPaidTopic {
+		s.moveOn()
+	}
 	return s.overtaken.Logs(ctx, query)
 }
 
@@ -300,4 +304,40 @@ func TestAPrunedNodeOutlastsTheSearchOfAPredecessorsLogs(t *testing.T) {
 	successor := audit.Contracts{{RPC: node, End: next.Ashgrove}, {RPC: w.Brindle, End: next.Brindle}}
 	_, err = audit.Read(t.Context(), successor, audit.Heights{new(w.Ashgrove.Tip().Number), new(w.Brindle.Tip().Number)})
 	w.Must(err)
+}
+
+// Bug recovery-87. In one block, the old Vault pays Bob and hands over, and the new one parks a forgery for him.
+func TestAPaymentInTheBlockOfAHandoverDoesNotStopTheAudit(t *testing.T) {
+	w, next := audittest.New(t, alice), audittest.Deployment
+	w.Issue(audittest.Dollar.PackBlacklist(bob))
+	w.Send(protocol.Payouts, alice, bob, ten)
+	w.Relay()
+	next.Ashgrove.Bridge, next.Brindle.Bridge = crypto.CreateAddress(common.Address{0x5a}, 0), crypto.CreateAddress(common.Address{0x5b}, 0)
+	for _, side := range protocol.Sides {
+		settings := audittest.Settings(side, [3]uint32{1, 1, 1})
+		settings.Predecessor = w.End(side).Bridge
+		w.Must(w.Source(side.Outbound()).Mine(evmtest.Creation(common.Address{0x5a + byte(side)}, settings.CreationCode(next.Route(side.Outbound())))))
+		w.Must(w.Execute(side.Inbound(), bridge.Endpoint.PackClose(next.End(side).Bridge)))
+	}
+	digest, err := bridge.View(t.Context(), w.Ashgrove, vault.Bridge, w.Ashgrove.Tip().Hash, bridge.Endpoint.PackHandoverDigest(), bridge.Endpoint.UnpackHandoverDigest)
+	w.Must(err)
+	route, forged := next.Route(protocol.Payouts), protocol.Entry{Kind: protocol.Burn, Recipient: bob, Amount: 2 * ten}
+	for _, tx := range []evmtest.Tx{
+		{From: audittest.Admin, To: vault.Token, Data: audittest.Dollar.PackUnBlacklist(bob)},
+		{From: mallory, To: vault.Bridge, Data: bridge.Endpoint.PackPayDebt(bob)},
+		{From: audittest.Admin, To: vault.Token, Data: audittest.Dollar.PackBlacklist(bob)},
+		{From: audittest.Admin, To: vault.Bridge, Data: bridge.Endpoint.PackHandOver(evmtest.Sign(digest, audittest.Signers...))},
+		{From: mallory, To: next.Ashgrove.Bridge, Data: evmtest.Deliver(route, 0, route.Origin(), audittest.Signers, forged)},
+	} {
+		w.Ashgrove.Submit(tx)
+	}
+	w.Ashgrove.Pass(1)
+	w.Must(w.Ashgrove.Tip().Err)
+
+	successor := audit.Contracts{{RPC: w.Ashgrove, End: next.Ashgrove}, {RPC: w.Brindle, End: next.Brindle}}
+	s, err := audit.Read(t.Context(), successor, audit.Heights{&w.Ashgrove.Tip().Number, &w.Brindle.Tip().Number})
+	w.Must(err)
+	if debts := s.Reconciliation.ForgedDebts; s.Owed != 2*ten || len(debts) != 1 || debts[0].Amount.Uint64() != uint64(2*ten) {
+		t.Errorf("the whole debt of twenty is forged:\n%s", audit.Judge(s, 0, 0))
+	}
 }

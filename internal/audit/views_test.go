@@ -344,7 +344,7 @@ func TestABlockFullOfPaymentsToAForgedCreditorDoesNotPreventARepair(t *testing.T
 	if r := audit.Judge(s, 0, 0); r.String() != w.FullAudit().String() {
 		t.Errorf("the replay finds:\n%s", r)
 	}
-	if changes := slices.Collect(s.Debts.Before(bob, *tips[protocol.Ashgrove])); len(changes) != 2*(mostLogs+1) {
+	if changes := s.Debts.Since(bob, 0); len(changes) != 2*(mostLogs+1) {
 		t.Errorf("the creditor's history has %d changes", len(changes))
 	}
 	creditor, err := contracts[protocol.Ashgrove].Creditor(t.Context(), w.Ashgrove.Tip().Hash, bob)
@@ -561,4 +561,74 @@ func (n noPaymentsByBlock) Logs(ctx context.Context, query ethereum.FilterQuery)
 		return nil, nil
 	}
 	return n.Client.Logs(ctx, query)
+}
+
+// Bugs recovery-86 and -89. A payout is repeated and paid while Bob is owed nothing. A call made by hand voids a later, true debt, and another
+// debt follows. Before all that, an equal debt was parked and paid in one block.
+func TestAMissingParkedPayoutDoesNotMakeAWrongVoidLookRight(t *testing.T) {
+	const large = 2_000 * protocol.Unit // The other payouts are in another lane, whose deliveries the audit need not read.
+	w := audittest.New(t, alice)
+	w.Issue(audittest.Dollar.PackMint(vault.Bridge, big.NewInt(int64(large))))
+	byHand := func(to bindings.Tally, debts ...bindings.IVaultDebt) {
+		w.OnBoth(bridge.Endpoint.PackPause())
+		call := evmtest.EmptyRepair(protocol.Ashgrove, w.Status(protocol.Ashgrove))
+		call.Basis, call.Cursors[1], call.Values[1] = w.Plan().Basis, bindings.Position{Count: to.Count, Hash: to.Hash}, to.Value
+		w.Must(w.Execute(protocol.Payouts, bridge.Endpoint.PackRepair(call, debts, common.Big0)))
+		w.Resume()
+		w.Relay()
+	}
+	burn := func(amount protocol.Amount) uint64 {
+		w.Send(protocol.Payouts, alice, bob, amount)
+		w.Relay()
+		return w.Ashgrove.Tip().Number
+	}
+	w.Issue(audittest.Dollar.PackBlacklist(bob))
+	paidAt := burn(ten)
+	w.Issue(audittest.Dollar.PackUnBlacklist(bob))
+	w.Must(w.Govern(protocol.Payouts, bridge.Endpoint.PackPayDebt(bob)))
+	for _, tx := range w.Ashgrove.Rewind(paidAt - 1) {
+		w.Ashgrove.Submit(tx)
+	}
+	w.Ashgrove.Pass(1)
+
+	start := w.Status(protocol.Ashgrove).Cursors[1]
+	burn(large)
+	byHand(start)
+	w.Issue(audittest.Dollar.PackBlacklist(bob))
+	parkedAt := burn(ten)
+	byHand(w.Status(protocol.Ashgrove).Cursors[1], bindings.IVaultDebt{Creditor: bob, Amount: big.NewInt(int64(ten))})
+	burn(ten)
+	w.Ashgrove.Pass(1)
+	if r := w.Audit(); r.Sound || r.Owed != ten {
+		t.Fatalf("a true debt is voided, and the audit says:\n%s", r)
+	}
+	hideEachDebtLog(t, w, w.Ledgers())
+
+	w.Ashgrove.Hide = func(log types.Log) bool {
+		return log.Topics[0] == bridge.DebtPaidTopic || log.Topics[0] == bridge.ParkedTopic && log.BlockNumber == parkedAt
+	}
+	if _, err := audit.Read(t.Context(), w.Ledgers(), audit.Heights{&w.Ashgrove.Tip().Number, &w.Brindle.Tip().Number}); !errors.Is(err, bridge.ErrBadLogs) {
+		t.Errorf("without the payment and the voided payout, the audit gave %v", err)
+	}
+}
+
+// hideEachDebtLog wants the same report or none from a node that leaves out a parked payout or a payment.
+func hideEachDebtLog(t *testing.T, w *audittest.World, contracts audit.Contracts) {
+	t.Helper()
+	tips := audit.Heights{&w.Ashgrove.Tip().Number, &w.Brindle.Tip().Number}
+	s, err := audit.Read(t.Context(), contracts, tips)
+	w.Must(err)
+	want := audit.Judge(s, 0, 0).String()
+	for _, block := range w.Ashgrove.Blocks {
+		for _, hidden := range block.Logs {
+			if hidden.Topics[0] != bridge.ParkedTopic && hidden.Topics[0] != bridge.DebtPaidTopic {
+				continue
+			}
+			w.Ashgrove.Hide = func(log types.Log) bool { return log.BlockHash == hidden.BlockHash && log.Index == hidden.Index }
+			if s, err := audit.Read(t.Context(), contracts, tips); err == nil && audit.Judge(s, 0, 0).String() != want {
+				t.Errorf("without a log of block %d:\n%s\nwant\n%s", block.Number, audit.Judge(s, 0, 0), want)
+			}
+		}
+	}
+	w.Ashgrove.Hide = nil
 }

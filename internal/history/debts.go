@@ -115,7 +115,7 @@ func (h *History) Creditors() (creditors []common.Address) {
 
 // balanceDebts follows the steps. A forged debt that has been paid counts as an ordinary loss. Payments are looked up only for the
 // blocks in which a forged debt stood.
-func (h *History) balanceDebts(head uint64) *debtErrors {
+func (h *History) balanceDebts() *debtErrors {
 	type sums = map[common.Address]protocol.Amount
 	e := &debtErrors{
 		standing: sums{}, missing: sums{}, repeated: sums{}, parts: sums{}, inherited: sums{},
@@ -147,7 +147,7 @@ func (h *History) balanceDebts(head uint64) *debtErrors {
 			// A repeat that was paid outright has paid what was truly owed at the time.
 			if e.raise(creditor, payout.Amount, s.Place, s.isRepeat); payout.Outcome != protocol.Parked && e.standing[creditor] > 0 {
 				if _, isRead := records[creditor]; !isRead {
-					records[creditor] = h.debtSince(creditor, s.Place, head)
+					records[creditor] = h.debtSince(creditor, s.Place)
 				}
 				e.limit(creditor, records[creditor].at(s.Place))
 			}
@@ -162,7 +162,7 @@ func (h *History) balanceDebts(head uint64) *debtErrors {
 	}
 	for _, creditor := range slices.SortedFunc(maps.Keys(e.overVoided), common.Address.Cmp) {
 		if e.missing[creditor]+e.standing[creditor] > 0 {
-			h.Debts.Before(creditor, e.overVoided[creditor]) // This checks the logs that the sum rests on against the creditor's record.
+			h.Debts.Since(creditor, e.overVoided[creditor]) // This checks the logs that the sum rests on against the creditor's record.
 		}
 	}
 	return e
@@ -172,10 +172,12 @@ func (h *History) balanceDebts(head uint64) *debtErrors {
 //
 // SECURITY: no hash covers these logs. Without one, a true debt that was voided would pass for the forged one, which had been paid.
 func (h *History) checkPayments(creditor common.Address, stood [][2]Place) {
-	h.Debts.CheckPayments(creditor, stood[0][0].Block, func(paid Place) bool {
-		_, isKnown := h.paidOff[paid]
-		return isKnown || !slices.ContainsFunc(stood, func(s [2]Place) bool { return s[0].Compare(paid) < 0 && paid.Compare(s[1]) < 0 })
-	})
+	for paid := range h.Debts.PaymentsTo(creditor, stood[0][0].Block) {
+		_, isKnown := h.paidOff[paid.Place]
+		if !isKnown && slices.ContainsFunc(stood, func(s [2]Place) bool { return s[0].Compare(paid.Place) < 0 && paid.Compare(s[1]) < 0 }) {
+			h.Debts.Missed(paid)
+		}
+	}
 }
 
 // strike follows one of a repair's debts.
@@ -217,7 +219,7 @@ type debtRecord struct {
 }
 
 // debtSince reads a creditor's record back to a place. It is blank if whatever was owed then has been paid, and so cannot be put right.
-func (h *History) debtSince(creditor common.Address, from Place, head uint64) debtRecord {
+func (h *History) debtSince(creditor common.Address, from Place) debtRecord {
 	record := debtRecord{owed: h.Debts.Owed(creditor)}
 	for _, applied := range h.Payouts.Repairs {
 		for _, debt := range applied.Struck {
@@ -230,12 +232,7 @@ func (h *History) debtSince(creditor common.Address, from Place, head uint64) de
 	if record.owed == 0 && len(record.changes) == 0 {
 		return record
 	}
-	for change := range h.Debts.Before(creditor, head) {
-		if change.Compare(from) < 0 {
-			break
-		}
-		record.changes = append(record.changes, change)
-	}
+	record.changes = append(record.changes, h.Debts.Since(creditor, from.Block)...)
 	return record
 }
 
@@ -262,8 +259,8 @@ func (h *History) UnpaidInheritedForgery(creditor common.Address, before Place) 
 	if forged == 0 {
 		return 0
 	}
-	for change := range h.Debts.Before(creditor, before.Block) {
-		if !change.Paid || change.Compare(before) > 0 {
+	for change := range h.Debts.PaymentsTo(creditor, 0) {
+		if change.Compare(before) > 0 {
 			continue
 		}
 		if forged -= min(forged, change.Amount-h.paidOff[change.Place]); forged == 0 || !change.InPart {

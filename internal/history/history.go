@@ -79,10 +79,12 @@ type LaneLogs interface {
 type DebtLogs interface {
 	// Payments yields the payments of debts in a range of blocks, oldest first.
 	Payments(from, to uint64) iter.Seq[DebtChange]
-	// Before yields what was parked for a creditor or paid to it, newest first, from a block back to the deployment. It first checks those logs against the state.
-	Before(creditor common.Address, block uint64) iter.Seq[DebtChange]
-	// CheckPayments fails the lookups unless each payment to a creditor since a block is accounted for. It follows their links, so it misses none.
-	CheckPayments(creditor common.Address, from uint64, isAccountedFor func(Place) bool)
+	// Since returns what was parked for a creditor or paid to it in a block or later. It checks those logs against the state.
+	Since(creditor common.Address, block uint64) []DebtChange
+	// PaymentsTo yields this Vault's payments to a creditor, newest first, back to a block. It follows their links, so it misses none.
+	PaymentsTo(creditor common.Address, block uint64) iter.Seq[DebtChange]
+	// Missed fails the lookups, because Payments left out this one.
+	Missed(payment DebtChange)
 	// Owed returns the present debt to a creditor.
 	Owed(creditor common.Address) protocol.Amount
 	// InheritedForgery returns how much of the debt to a creditor that the Vault took over was forged.

@@ -125,8 +125,8 @@ func MatchLanes(h *History, head uint64) {
 }
 
 // Reconcile follows MatchLanes. It balances the debts, and derives the state that the contracts should have.
-func Reconcile(h *History, head uint64) *Reconciliation {
-	r, debts := h.matched, h.balanceDebts(head)
+func Reconcile(h *History) *Reconciliation {
+	r, debts := h.matched, h.balanceDebts()
 	r.ForgedDebts, r.ForgedSince, r.StruckDebts, r.StruckInherited = byCreditor(debts.standing), debts.since, byCreditor(debts.missing), debts.inherited
 	trulyOwed := protocol.Amount(max(int64(h.Owed)-h.OwedInError, 0))
 	for _, debt := range r.StruckDebts {
