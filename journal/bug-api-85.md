@@ -13,6 +13,10 @@ It reads nothing more. What this leaves is [api-87](bug-api-87.md).
 
 **Test.** That case, on both databases and in a rebuilt index, which failed without the fix. Then a reorg of it, and a strike that is restored before the payment.
 
-**Cost.** The index's schema is version 9. By reading, a payout whose debt the successor restores only after that payment stays `voided`.
+**Cost.** The index's schema is version 9. A payout whose debt the successor restores only after that payment stays `voided` ([api-97](bug-api-97.md)).
 
-**Tried against it.** By its author only. A successor that strikes its own forgery voids nothing, and its full blocks still do not stop the index.
+**Tried against it.** By its author: a successor that strikes its own forgery voids nothing, and its full blocks still do not stop the index.
+
+A second reading saw the test fail without the fix, and found api-97. It added part payments along a chain of three successors, on both databases (`TestADebtIsFollowedThroughPartPaymentsAndSuccessors`).
+It also ran 200 random histories on SQLite, with part payments, handovers, a successor's own debts and forgeries, wrong strikes and reorgs, but no restorations. None showed more as released than was paid,
+or voided a payout without a wrong strike, and a rebuilt index always agreed. An index marked as version 8 is refused on both databases, with the advice to delete it.

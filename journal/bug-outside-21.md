@@ -14,7 +14,12 @@ That ends when the source is current and indexed 90 s past the last delivery, si
 
 **Test.** A reorg swaps two deposits, which was the expected failure, drops the first, or adds a third. `TestAMintedDepositIsNotCalledReorged` has a replica that missed a transaction's return. All failed without the fix.
 
-**Cost.** Those pages, lists too, are also 503s for about 90 s after a forged delivery. A read of an unconfirmed transfer takes one more query for each lane.
+**Cost.** Those pages, lists too, are also 503s for about 90 s after a forged delivery, and until its repair whenever the source is `behind`. A read of an unconfirmed transfer takes one more query for each lane.
 
-**Tried against it.** By its author only. After a forgery, `confirming` comes back once the source is past it. By reading, a transfer that has all its confirmations on the lost branch is still called `signing` or `ready`, which takes a reorg deeper than those.
+**Tried against it.** By its author: after a forgery, `confirming` comes back once the source is past it.
 The story `outages` was played once more and kept every promise, but no two runs are alike, and it may not have met this case.
+
+A second reading saw each test fail without the fix. A transfer that has all its confirmations on the lost branch is still called `signing`, which is [api-96](bug-api-96.md).
+It looked for needless 503s, with either side's index up to three deliveries ahead, in two lanes and with refunds (`TestALaggingSideAddsNoDoubtOnAnHonestBridge`). Every transfer in doubt was one that `MayBeDelivered` already refused.
+By reading, that holds at any load, since an honest inbox outruns the index only once it has taken every indexed entry. The one new 503 is then for a reorged transfer, and only if the replica still lags after
+catching up with its nodes. The event feed and webhooks do not read the doubt, so they hold nothing back. No run at peak was made for this.

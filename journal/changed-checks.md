@@ -142,7 +142,7 @@
 | `TestOnlyDistinctSignersOnOneCheckpointCount` | It polls the feeds of payouts too, before it asks for the list (api-86) | As strict, by a second reading: no expectation changed |
 | `TestAnInheritedForgeryThatWasPaidExplainsNoVoidedSum` | One more audit before the plans, through nodes that drop their state ([recovery-78](bug-recovery-78.md)) | Only added to, by a second reading. The ledgers are up to 200 blocks further on when the plans are made |
 | The same test, and `TestABlockFullOfPaymentsToAForgedCreditorDoesNotPreventARepair` | The first also hides each debt log ([recovery-85](bug-recovery-85.md)), and drops the state in a search for payments too. The second calls `Since` where it called `Before`, and wants the same count | Awaits a second reading |
-| The expected failures of outside-21 and api-85 | They now pass. The first wants a 503, and has two more cases. The second wants each burn's stage, on both databases | Awaits a second reading |
+| The expected failures of outside-21 and api-85 | They now pass. The first wants a 503, and has two more cases. The second wants each burn's stage, on both databases | Stricter, by a second reading, and every case fails without its fix. The first allowed a 503 or `minted`, and now only the 503, on three routes. Its swapped deposits differ in amount alone, and it still wants `minted` once indexed. The second's stages imply the old sum of 20 |
 | The client's tests of idle ledgers, in `view_test.go` and the SDK's scenes | Where a quiet ledger and a cut look alike, the client cannot tell ([clients-28](bug-clients-28.md)) | **Looser in one respect, and rightly**: a balance on a quiet ledger was required. No rule can give that one and withhold the cut's, so the old test demanded the bug. The cut cases are stricter, and an answer is still required after a new block. The cost is limit X26 |
 | `TestOneBadNodeOfThreeNeitherChangesNorPreventsAnAnswer`, `TestASlowClockDoesNotHideTheNodesLagWithoutSigners` | They get past the wait for a block, or for the time, in another way | As strict, by reading: the same cases, seeds and assertions |
 | `TestEveryWaitHasItsReason`, `TestPendingFailedAndUnknownAreToldApart`, `TestEchoesAndSilenceMakeNoQuorum`, `TestFinalityByTag` | A stage needs the signers' time and a new block ([clients-24](bug-clients-24.md)) | As strict, by reading: each old assertion is still made, of a hint, an error's text or a shorter list of signers, and the first three also demand "cannot tell" |

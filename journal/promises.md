@@ -363,7 +363,7 @@ a test of one case broke many such rows. **Open** names the bugs of [the README]
 | K2 | Trying again is always safe | the web app | the same, by any route | X16 | **Broken** (A9) | Held for the command and the SDK: `changes`. Not from outside: no browser is run. See `lab/e2e` |
 | K3 | A batch is sent once, and a retry names its transaction | client.md, sdk.md | there are two debits, or a paid batch is called unsent |  | **Broken** (A10) | Held: `changes`. |
 | K4 | Exit code 0 with `--wait` means that the recipient has it, 2 that nothing was sent, and 1 "run it again". `--final` holds | client.md | the code differs from the ledgers |  | Held | Held: `outages`, and for equal payments in `partitions` and `relapse`. Fixed behind a load balancer that mixes branches ([rpc-36](bug-rpc-36.md)), also after a very long reorg under a tag ([rpc-37](bug-rpc-37.md)), and in the SDK ([rpc-46](bug-rpc-46.md)) |
-| K5 | A stage says where the money is, and a reason what it waits for | client.md | it was not so at any time during the call | X8 X17 X20 | **Broken** (F1) | Held in every story, in `flood` too after [outside-1](bug-outside-1.md). For `signing` and `ready` see K16. Fixed for a slow clock that the nodes share, while the signers are out of reach ([clients-24](bug-clients-24.md)), and for an idle ledger's nodes that are cut off ([clients-28](bug-clients-28.md)). Both now say that they cannot tell. **Broken** for a burn whose debt was struck by hand, and fixed ([outside-16](bug-outside-16.md), [clients-70](bug-clients-70.md)). Still **broken** if a forgery makes it good ([clients-71](bug-clients-71.md)), and in the API if a successor struck it ([api-87](bug-api-87.md)) |
+| K5 | A stage says where the money is, and a reason what it waits for | client.md | it was not so at any time during the call | X8 X17 X20 | **Broken** (F1) | Held in every story, in `flood` too after [outside-1](bug-outside-1.md). For `signing` and `ready` see K16. Fixed for a slow clock that the nodes share, while the signers are out of reach ([clients-24](bug-clients-24.md)), and for an idle ledger's nodes that are cut off ([clients-28](bug-clients-28.md)). Both now say that they cannot tell. **Broken** for a burn whose debt was struck by hand, and fixed ([outside-16](bug-outside-16.md), [clients-70](bug-clients-70.md)). Still **broken** if a forgery makes it good ([clients-71](bug-clients-71.md)), and in the API if a successor struck it ([api-87](bug-api-87.md), [api-97](bug-api-97.md)) |
 | K6 | "Has moved no money" is said only if it is true | client.md | it is said of a transfer that is in a block | X8 | **Broken** (F2) | Held in the stories without an incident, and through stale nodes in `partitions`. Fixed for a slow clock with nodes that lag by as much ([clients-24](bug-clients-24.md)), and for a transaction that sent nothing on a replaced branch ([clients-34](bug-clients-34.md)). Fixed behind most load balancers ([rpc-40](bug-rpc-40.md)), but **open** for one that chooses by the hash ([rpc-45](bug-rpc-45.md)) |
 | K7 | `balance` and quotes are of the newest blocks, and a refused order sends nothing | client.md | they differ from the ledgers | X8 X20 | **Broken** (F1) | Held: `partitions` and `deceit`, and `debts` for refusals. Fixed for the SDK beside a node that has just been cut off ([sdk-26](bug-sdk-26.md)). Fixed for the SDK with a slow clock, and on a ledger that idles ([clients-24](bug-clients-24.md), [clients-28](bug-clients-28.md)) |
 | K8 | A reference pays once across paths: single, batched and gasless, from Go or TypeScript, at the same time, and after a move | client.md, sdk.md, IReferences | there are two debits, or a client names another payment | X16 |  | Held: `changes`, `outages`. After a move: `move` |
@@ -386,7 +386,7 @@ a test of one case broke many such rows. **Open** names the bugs of [the README]
 
 | ID | Promise | Made in | False if | Limits | Before | Now |
 | --- | --- | --- | --- | --- | --- | --- |
-| Q1 | An answer was true at `as_of`, and `final` is never early | api.md | the ledgers at those blocks say otherwise | X18 | **Broken** (F8) | Held in the stories without an incident. What one lying node could misreport, and a true refund during and after a repair, are fixed ([api-24](bug-api-24.md), [api-25](bug-api-25.md), [api-30](bug-api-30.md), [api-31](bug-api-31.md)). So is a tag of another branch behind a load balancer ([api-52](bug-api-52.md)). **Broken** on a lost branch, and fixed ([outside-21](bug-outside-21.md)) |
+| Q1 | An answer was true at `as_of`, and `final` is never early | api.md | the ledgers at those blocks say otherwise | X18 | **Broken** (F8) | Held in the stories without an incident. What one lying node could misreport, and a true refund during and after a repair, are fixed ([api-24](bug-api-24.md), [api-25](bug-api-25.md), [api-30](bug-api-30.md), [api-31](bug-api-31.md)). So is a tag of another branch behind a load balancer ([api-52](bug-api-52.md)). **Broken** on a lost branch, and fixed ([outside-21](bug-outside-21.md)). Still **broken** if that reorg was deeper than the confirmations ([api-96](bug-api-96.md)) |
 | Q2 | A 404 or an empty list is never lag | api.md | one is given for a transfer that is in a block | X10 | **Broken** (F3) | Held: `outages`, and on the small side of a partition in `partitions`. Fixed for a replica that is cut off with all its nodes ([api-27](bug-api-27.md)), and after two reorgs ([api-29](bug-api-29.md)) |
 | Q3 | A replica says `behind` when it is, and 503 after a start until it has caught up | the brief, api.md | `as_of` is older than that allows | X10 | Held | Held in the stories without an incident. Fixed for a replica that is cut off with its only node ([api-27](bug-api-27.md)) |
 | Q4 | A transfer is found by its transaction or its delivery's. Lists are whole and in order | api.md, web.md | a hash or a page misses it | X18 | **Broken** (A13, F6) | Held in the stories without an incident. A lie about a hash or a reference is now outvoted ([api-24](bug-api-24.md)) |
@@ -401,7 +401,7 @@ a test of one case broke many such rows. **Open** names the bugs of [the README]
 | Q13 | A receiver that follows the manual, fed by both replicas, ends with every true event and no false one | api.md | one is missing or false after reorgs, kills and wipes |  |  | Held: `outages`, `partitions` |
 | Q14 | Nothing that the API answers can change what a wallet signs | SECURITY, web.md | an altered reply redirects money |  |  | Not from outside: no browser is run. See `web/test` |
 | Q15 | A wrong request gets a 4xx that says what to do, and never a wider search | api.md | an unknown parameter is ignored |  |  | Held for an unknown parameter: `debts` |
-| Q16 | An answer is exactly that of the blocks in `as_of`, and lacks no transfer of a block stamped before `as_of.time` | api.md | a stage or a count of confirmations is of another block |  |  | Held for look-ups of a transaction or an ID in the stories without an incident. **Broken** once in `outages`, by a replica that was behind on a lost branch, and fixed ([outside-21](bug-outside-21.md)) |
+| Q16 | An answer is exactly that of the blocks in `as_of`, and lacks no transfer of a block stamped before `as_of.time` | api.md | a stage or a count of confirmations is of another block |  |  | Held for look-ups of a transaction or an ID in the stories without an incident. **Broken** once in `outages`, by a replica that was behind on a lost branch, and fixed ([outside-21](bug-outside-21.md)). Still **broken** if that reorg was deeper than the confirmations ([api-96](bug-api-96.md)) |
 | Q17 | The `reason` of the health is the first that applies. It is never `ok` without a signer to spare | api.md | it is `ok` with two signers out, or `stale` of a current replica and running ledgers |  |  | Held in every story without an incident, and `quorum` in `blackout`. `stale` is allowed for a second after a replica starts. The order of the other reasons is not judged. **Broken** by `quorum` just after a start, and fixed ([outside-17](bug-outside-17.md)) |
 | Q18 | A replica's crash loses nothing, and an index that is old or empty is rebuilt | api.md | an answer or an event is missing afterwards |  |  | Held for SQLite: `outages`. For PostgreSQL see `internal/index` |
 | Q19 | Under a tag, stages, `final` and the health follow the tag of most nodes. A tag that stops is not a stall, and a restart hides none | api.md, deploying.md, client.md | an answer follows one node's tag, or is `ok` 30 s after a waiting transfer got the tag |  |  | Held: `tags` |

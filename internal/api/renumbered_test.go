@@ -1,9 +1,12 @@
 package api
 
 import (
+	"encoding/json"
+	"fmt"
 	"net/http"
 	"testing"
 
+	"trestle.example/trestle/internal/knownbug"
 	"trestle.example/trestle/protocol"
 	"trestle.example/trestle/transfer"
 )
@@ -83,4 +86,28 @@ func TestAForgeryHidesNewDepositsOnlyUntilTheSourceIsPastIt(t *testing.T) {
 	if got := fetch[OneTransfer](r, "/v1/transfers/deposits/0/2").Transfer; got.Stage != transfer.Confirming {
 		t.Fatalf("%+v", got)
 	}
+}
+
+// Bug api-96. As in outside-21, but the deposit had all of its confirmations on the lost branch.
+func TestAMintedDepositIsNotShownWaitingAfterADeepReorg(t *testing.T) {
+	r := startReplica(t)
+	fork := r.Ashgrove.Tip().Number
+	r.deposit(alice, bob, 5)
+	tx := r.deposit(alice, bob, 7)
+	r.Ashgrove.Pass(2)
+	r.index()
+	r.Ashgrove.Rewind(fork)
+	r.deposit(alice, bob, 7)
+	r.Ashgrove.Pass(6)
+	r.relayUnseen()
+
+	var found error
+	if reply := r.request("/v1/transactions/" + tx); reply.Code != http.StatusServiceUnavailable {
+		var got TransferPage
+		r.Must(json.Unmarshal(reply.Body.Bytes(), &got))
+		if stage := got.Transfers[0].Stage; stage != transfer.Minted && got.AsOf.Brindle == r.Brindle.Tip().Number {
+			found = fmt.Errorf("it is %s, as of the block that minted it", stage)
+		}
+	}
+	knownbug.Expect(t, "api-96", "it is signing", found)
 }
