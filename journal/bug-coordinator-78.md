@@ -24,3 +24,10 @@ In one, the leader is lost as a crowd comes. In the other, the crowd offers only
 
 2,000 seeds of the simulation from 89,300,000 passed. Its blocks state no gas, so they were run again with three in four marked as full, and passed. Its nodes give their suggested tip for the median.
 Nothing was played on real processes. For what is left see [coordinator-79](bug-coordinator-79.md).
+
+A second reading saw both tests fail without the fix. It then ran the model over the real `ethrpc.Checked` and three HTTP nodes, for 20 blocks, in some 360 cases before and after. The model's clock stood still during a reading, and the nodes were not watched.
+One node gave 1,000 gwei, zero, each in turn, or the high tip only when asked again, or it hung or refused. The crowd was steady or changed, or came as the leader was lost.
+
+- Beside two current nodes, the bad one changed no wait and no tip. A crowd that rose from 5 to 20 gwei in tight blocks made releases wait 38 s with three sound nodes too, which was not traced.
+- If one or both of the others lagged by 1.5 s, it never set the tip after the fix, and fewer cases were late. One wait grew, from 38 s to 42 s, and some cases paid about twice as much ([coordinator-79](bug-coordinator-79.md)).
+- If both others were silent for a second, it set the tip. The fix gave it four more chances after a takeover ([coordinator-90](bug-coordinator-90.md)). The rest is older ([coordinator-91](bug-coordinator-91.md)).

@@ -85,6 +85,38 @@ func TestATakeoverOutbidsACrowdThatMostNodesShowLate(t *testing.T) {
 	must.NoError(t, w.lateness())
 }
 
+// loneLiar is three nodes of which two miss one reading of the median tip, so that ethrpc.Checked gives the third's.
+type loneLiar struct {
+	*peer
+	liesIn int // readings
+}
+
+func (n *loneLiar) MedianTip(ctx context.Context, block uint64) (*big.Int, error) {
+	if n.liesIn--; n.liesIn == 0 {
+		return big.NewInt(1_000 * params.GWei), nil
+	}
+	return n.peer.MedianTip(ctx, block)
+}
+
+// The leader is lost as a crowd comes. The standby's first reading is that of the head.
+func TestOneFalseRereadingDoesNotSetTheTip(t *testing.T) {
+	t.Parallel()
+	for reread := 1; reread <= medianRereads; reread++ {
+		w := roomyFrom(t, 2, 0)
+		node := &loneLiar{peer: w.peers[1]}
+		options := node.relayer.options
+		options.Destination = node
+		node.relayer.reset(options, node.relayer.metrics)
+		w.run(3*w.blockTime, nil)
+		w.space, w.crowdTip, w.peers[0].busy, node.liesIn = 1_500, 20*params.GWei, w.clock+time.Hour, 1+reread
+		w.run(4*w.blockTime, nil)
+		must.NoError(t, w.lateness())
+		if node.liesIn > 0 || w.highestTip > 2*w.crowdTip {
+			t.Errorf("with a lie in rereading %d, of which %d are to come, the tip rose to %d wei", reread, max(0, node.liesIn), w.highestTip)
+		}
+	}
+}
+
 // With no lag, the tip is an eighth above the crowd's from the fourth block on.
 func TestACoordinatorDoesNotOutbidItsOwnTipOfTheBlockBefore(t *testing.T) {
 	t.Parallel()

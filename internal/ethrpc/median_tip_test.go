@@ -11,6 +11,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"trestle.example/trestle/internal/ethrpc"
+	"trestle.example/trestle/internal/knownbug"
 )
 
 // tipping is a node whose newest block is 50, and which gives that median tip. Only a liar has one for block 51.
@@ -36,6 +37,20 @@ func TestOneNodeDoesNotSetTheTipOfABlockThatOnlyItHas(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+// It is enough that the others take a second longer, as they do from 500 ms away if they lack the block.
+func TestOneNodeDoesNotSetTheTipWhileTheOthersAreSlow(t *testing.T) {
+	t.Parallel()
+	slow := func(http.ResponseWriter, string) { <-t.Context().Done() }
+	nodes := ethrpc.Dial(chainID, tipping(t, "0xffffffffff", true), provider(t, slow), provider(t, slow))
+	var found error
+	for attempt := 0; attempt < 3 && found == nil; attempt++ { // On a busy machine, the liar may be too slow as well.
+		if tip, err := nodes.CrossChecked().MedianTip(t.Context(), 50); err == nil {
+			found = fmt.Errorf("the liar set the tip to %d wei", tip)
+		}
+	}
+	knownbug.Expect(t, "coordinator-91", "the liar set the tip", found)
 }
 
 // A coordinator asks for it with each full block of Ashgrove, and the next comes in 12 s.
