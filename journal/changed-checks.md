@@ -146,7 +146,8 @@
 | The client's tests of idle ledgers, in `view_test.go` and the SDK's scenes | Where a quiet ledger and a cut look alike, the client cannot tell ([clients-28](bug-clients-28.md)) | **Looser in one respect, and rightly**: a balance on a quiet ledger was required. No rule can give that one and withhold the cut's, so the old test demanded the bug. The cut cases are stricter, and an answer is still required after a new block. The cost is limit X26 |
 | `TestOneBadNodeOfThreeNeitherChangesNorPreventsAnAnswer`, `TestASlowClockDoesNotHideTheNodesLagWithoutSigners` | They get past the wait for a block, or for the time, in another way | As strict, by reading: the same cases, seeds and assertions |
 | `TestEveryWaitHasItsReason`, `TestPendingFailedAndUnknownAreToldApart`, `TestEchoesAndSilenceMakeNoQuorum`, `TestFinalityByTag` | A stage needs the signers' time and a new block ([clients-24](bug-clients-24.md)) | As strict, by reading: each old assertion is still made, of a hint, an error's text or a shorter list of signers, and the first three also demand "cannot tell" |
-| The outside check's excuse for a silent `trestle status` | The same | Narrowed further: besides the rule for what is final, the error must say that the time is not confirmed, unless the command was stopped after 12 s. Stricter, by a second reading: both conditions must hold. It first accused three true statuses of `blackout` that had waited for the signers, and so had no error. It now applies only to those that gave no answer, and that record passes, as does one of `debts` |
+| The outside check's excuse for a silent `trestle status` | The same | Narrowed further: besides the rule for what is final, the error must say that the time is not confirmed, unless the command was stopped after 12 s. Stricter, by a second reading: both conditions must hold. It first accused three true statuses of `blackout` that had waited for the signers, and so had no error. It now applies only to those that gave no answer, and that record passes, as does one of `debts`. That is right, by another reader: client.md allows the wait, and the excuse is still within that of 3ee843f. A second record of `blackout`, with five such waits, passes too |
+| Its excuse for a replica's 503 after a forgery | It is the recorded cost of [outside-21](bug-outside-21.md), which api.md names. In `theft` at 882afc2 it failed two 503s for dropped deposits, 55 and 61 s after the forgery | Awaits a second reading. It is wider by that cost alone: the 503 must give that reason, be for a transaction that is undone or lacks its confirmations, and come within 90 s of the pause, or of a later theft of `slips`. A planted lie covers each of the three conditions. In that record it excuses only those two of 12,496 questions |
 | The list of promises, at the fix of clients-28 | K5, K7, Q12 and X26 changed | No promise or test of falsehood changed, only results. The limit X26 is wider, by a stage and an idle ledger, which is that fix's cost |
 | `TestAReferencePaysOnceAcrossACrash` | Its 49 payers ran at once, 28 of them as processes, and starved their one node. A client gives up after 4 s, so attempts ended unsent, and the test waited for their transactions. It failed both runs on a crowded core. Beginning such attempts again was tried, and the later steps then failed in the same way. The payers now go seven at a time, and the test looks with one client, as do all that use `newPayers`. It passed alone on one core, and three at once on two | Awaits a second reading. The 49 pairs, the crashes before any block, the limits and the assertions are the same. An attempt that ends before its crash now fails the test |
 | `TestDrillOfAStolenAdmin` | With ten networks on one core, the drill's own `status` commands outlasted the timelock before it had started the guardian, and the thief won four runs of five. The fifth was [clients-64](bug-clients-64.md). After its first round, the thief now tries to execute only from one timelock after the guardian's start. At that load it then passed four of five. In the other the schedules did not fill in three minutes, and the validators were losing their lead. With five networks a core, it and the drill of a move each passed 15 of 15 | Awaits a second reading. The guardian has the same 20 s, from its own start. The flood and the assertions are the same |

@@ -327,6 +327,17 @@ function refuseWithOneNodeDown(record) {
   record.silences.push({ by, asked, at: asked, error: '503' })
 }
 
+/** Has a replica refuse, at an otherwise calm moment over `seconds` after the pause, to tell of a transaction that is dropped or long final. */
+const doubtAfterTheft =
+  (seconds, isDropped, error = 'Brindle has taken transfers that it has not seen') =>
+  (record) => {
+    const h = new History(record)
+    const [isExplained, { stamp }] = [silence.explainer(h), h.chain.brindle.find(({ paused }) => paused)]
+    const { by, asked } = record.healths.find(({ by, asked }) => asked > stamp + 1000 * seconds && !isExplained({ by, asked, at: asked }))
+    const tx = isDropped ? [...h.dropped].find((hash) => h.tx.has(hash)) : record.statuses.find(({ transfers }) => transfers?.[0].final).tx
+    record.statuses.push({ by, tx, asked, at: asked, error })
+  }
+
 /** Has the command fail, with no signer up and no other fault, to tell of a transfer that had long ended at `stage`. */
 const withholdFinal = (stage) => (record) => {
   const h = new History(record)
@@ -580,6 +591,9 @@ const LIES = {
     ['a replica that never says "stalled"', changes.stallIsReported, (r) => stalled(r).forEach((answer) => (answer.by = 'api-1'))],
   ],
   theft: [
+    ['a 503 for a final transfer after a forgery', silence.answersAreGiven, doubtAfterTheft(40, false)],
+    ['a 503 for a dropped transfer, with another reason', silence.answersAreGiven, doubtAfterTheft(40, true, '503')],
+    ['a 503 for a dropped transfer, 100 s after a forgery', silence.answersAreGiven, doubtAfterTheft(100, true)],
     ['"refunded" for a voided transfer that was paid', theft.nobodyIsMisled, (r) => (voided(r).outcome = 'refunded')],
     ['a voided transfer that names another delivery', theft.nobodyIsMisled, (r) => (voided(r).tx = zeroHash)],
     ['"ok" during the pause', answers.healthIsTrue, (r) => setHealth(r.healths.filter(({ health }) => health === 'paused')[20], 'ok')],

@@ -16,6 +16,8 @@ const MAX_HEAD_AGE_MS = { ashgrove: 40_000, brindle: 8000 }
 const INDEXING_MS = 1
 /** A provider gives at most this many logs in a reply. A block with more is shown only once it is whole, and a minute is allowed for that. */
 const [PAGE, PAGING_MS] = [10_000, 60_000]
+/** For this long after a delivery that its source does not have, a replica cannot tell a forgery from a branch that it has missed. */
+const OUTRUN_MS = 90_000
 
 /** Every question, with `silent` set if it got no answer. Lists of nodes that lack a good majority are left out. */
 export function questions(h) {
@@ -107,6 +109,13 @@ function needsSigners(h, { by, through, silent, tx, asked, at, unknown, found, e
   return isUnsettled && (!silent || lacksTime || Boolean(through))
 }
 
+/** Whether a replica gave that as its reason, for a transaction that a reorg had undone or that lacked its confirmations. */
+function mayHaveMoved(h, { tx, asked, error }) {
+  if (!/has taken transfers that it has not seen/.test(error)) return false
+  const isConfirmedIn = (block) => block.survived && block.txs[tx] && h.tx.get(tx).amounts.every((amount) => h.finality(block, amount).seen < asked - STALE_MS)
+  return h.tx.has(tx) && !h.blocksWith(tx).some(isConfirmedIn)
+}
+
 /**
  * In an incident, nobody can tell what became of an entry that was delivered early until it is final, or of a payout between the
  * two ends' repairs.
@@ -117,10 +126,14 @@ function incidents(h) {
   const repairs = stamps(({ epoch }) => epoch > 0)
   const forged = Math.min(...stamps(({ txs }) => h.incident.txs.some((tx) => tx in txs)), h.incident.began ?? Infinity)
   const deepestMs = 1000 * h.ledgers.ashgrove.blockSeconds * h.chain.ashgrove[0].confirmations.current[2]
-  // docs/audit.md has the audit wait after each theft. Nothing else is excused after the later ones.
+  // docs/audit.md has the audit wait after each theft. Of the other questions after the later ones, only those of `mayHaveMoved` are excused.
   const later = (h.slips?.resumes ?? []).map(({ theft }) => h.blocksWith(theft)[0].stamp)
+  const stopped = Math.max(forged, ...stamps(({ paused, stamp }) => paused && stamp >= forged).filter(Number.isFinite))
+  const outrun = (from, last = from) => ({ from, to: last + OUTRUN_MS, only: (question) => mayHaveMoved(h, question) })
   return [
     { from: forged, to: forged + deepestMs },
+    outrun(forged, stopped),
+    ...later.map((from) => outrun(from)),
     ...later.map((from) => ({ from, to: from + deepestMs, only: ({ by }) => by === 'trestle audit' })),
     { from: Math.min(...repairs), to: Math.max(...repairs) },
   ]
