@@ -14,4 +14,4 @@ Test: go test ./internal/admin -count 1 -run '^TestAForgedDebtOfTheOtherDeployme
 **Cost.** None.
 
 **Tried against it.** `TestRandomTheftsHalfWayThroughAMove`, with 1,000 seeds. It robs both ends that are in service, follows the commands' advice, and finishes the move.
-With the fixes of recovery-50 to -56 undone together, the test failed.
+With the fixes of recovery-50 to -56 undone together, the test failed. A later reading found [recovery-91](bug-recovery-91.md).

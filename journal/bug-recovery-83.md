@@ -19,4 +19,8 @@ That does not grow with age, but the creditor can add to it, by having more of i
 **Tried against it.** A second reading played random histories of one creditor with equal amounts, forgeries, part payments, repeats, calls made by hand, plans and moves. Each parked payout and payment was hidden, alone and with
 those after it, from all queries or from some. That found [recovery-85](bug-recovery-85.md), [-86](bug-recovery-86.md) and [-89](bug-recovery-89.md), and reading found [-87](bug-recovery-87.md).
 After those fixes, no report or plan changed in 2,400 histories, in which many steps share a block. Nobody ended short, unless a wrong void came before a move, which was not judged.
-Before the last fix, 400 histories of `TestPlansPayExactlyAfterCallsByHandForgeriesAndReorgs` with equal amounts under reorgs, and each such log hidden in turn, found nothing. Logs that a node alters were not tried.
+Before the last fix, 400 histories of `TestPlansPayExactlyAfterCallsByHandForgeriesAndReorgs` with equal amounts under reorgs, and each such log hidden in turn, found nothing.
+
+A third reading played 1,000 histories of two or three creditors and up to three moves, with wrong voids before and after them. On honest nodes every deployment's file gave a verdict. After each plan no creditor was short,
+but for what a retired Vault had wrongly voided. None had too much, unless a forgery or repeat for it had been paid or inherited. Each parked payout and payment was hidden, alone and with one other. That changed no report, and changed nine before the fixes of recovery-85 to -89.
+Halving the amount or the remainder in a payment's log changed 72 reports, and 73 before those fixes. One of the 72 was new. That takes more than half of the nodes, which the audit also believes about the state.

@@ -13,4 +13,4 @@ Test: go test ./internal/audit -count 1 -run '^TestAnInheritedForgeryThatWasPaid
 
 **Cost.** For each void of an inherited forgery, up to a request for each payment to that creditor. The search back to the deployment is gone.
 
-**Tried against it.** By its author only: the histories in [recovery-83](bug-recovery-83.md).
+**Tried against it.** The histories in [recovery-83](bug-recovery-83.md), by its author and in a second reading, which saw the test fail without the fix and found nothing.

@@ -14,4 +14,4 @@ Through a node that left out the `Parked` of the voided debt, the audit said "So
 
 **Cost.** The search goes on to the start of the last debt before the repeat, but is made once and not twice.
 
-**Tried against it.** By its author only: the histories in [recovery-83](bug-recovery-83.md).
+**Tried against it.** The histories in [recovery-83](bug-recovery-83.md), by its author and in a second reading, which saw the test fail without the fix and found nothing.

@@ -13,4 +13,4 @@ Test: go test ./internal/audit -count 1 -run '^TestAPaymentInTheBlockOfAHandover
 
 **Cost.** After a move, a call to the predecessor for some creditors with a forged debt.
 
-**Tried against it.** Only that test.
+**Tried against it.** A second reading saw the test fail without the fix, and played the histories with several creditors in [recovery-83](bug-recovery-83.md), which have one transaction a block. It found nothing.

@@ -13,4 +13,4 @@ Test: go test ./internal/audit -count 1 -run '^TestAPrunedNodeOutlastsTheSearchF
 
 **Cost.** Once a forged debt has stood, a call for the count of payments. If that is not zero, the calls of recovery-78.
 
-**Tried against it.** By its author only: the histories in [recovery-83](bug-recovery-83.md).
+**Tried against it.** The histories in [recovery-83](bug-recovery-83.md), by its author and in a second reading, which saw the test fail without the fix. It found [recovery-90](bug-recovery-90.md).

@@ -14,4 +14,4 @@ Through a node that left out the payment and the later `Parked`, the audit said 
 
 **Cost.** In such a block, the search goes one debt further back.
 
-**Tried against it.** By its author only: the histories in [recovery-83](bug-recovery-83.md).
+**Tried against it.** The histories in [recovery-83](bug-recovery-83.md), by its author and in a second reading, which saw the test fail without the fix. Its own histories had one transaction a block, so it judged the stop by reading, and found nothing.

@@ -141,7 +141,7 @@
 | The expected failures of outside-16 to -19 | They now pass | As strict, and each fails without its fix. The first wants each burn's stage, and no longer excuses an error. That of outside-18 checks every step, and its case is among the 49 |
 | `TestOnlyDistinctSignersOnOneCheckpointCount` | It polls the feeds of payouts too, before it asks for the list (api-86) | As strict, by a second reading: no expectation changed |
 | `TestAnInheritedForgeryThatWasPaidExplainsNoVoidedSum` | One more audit before the plans, through nodes that drop their state ([recovery-78](bug-recovery-78.md)) | Only added to, by a second reading. The ledgers are up to 200 blocks further on when the plans are made |
-| The same test, and `TestABlockFullOfPaymentsToAForgedCreditorDoesNotPreventARepair` | The first also hides each debt log ([recovery-85](bug-recovery-85.md)), and drops the state in a search for payments too. The second calls `Since` where it called `Before`, and wants the same count | Awaits a second reading |
+| The same test, and `TestABlockFullOfPaymentsToAForgedCreditorDoesNotPreventARepair` | The first also hides each debt log ([recovery-85](bug-recovery-85.md)), and drops the state in a search for payments too. The second calls `Since` where it called `Before`, and wants the same count | Stricter, by a second reading. The first loses its state no later than before, and still fails without the fix of recovery-78 or -84. The second now has all those logs checked against the state too |
 | The expected failures of outside-21 and api-85 | They now pass. The first wants a 503, and has two more cases. The second wants each burn's stage, on both databases | Stricter, by a second reading, and every case fails without its fix. The first allowed a 503 or `minted`, and now only the 503, on three routes. Its swapped deposits differ in amount alone, and it still wants `minted` once indexed. The second's stages imply the old sum of 20 |
 | The client's tests of idle ledgers, in `view_test.go` and the SDK's scenes | Where a quiet ledger and a cut look alike, the client cannot tell ([clients-28](bug-clients-28.md)) | **Looser in one respect, and rightly**: a balance on a quiet ledger was required. No rule can give that one and withhold the cut's, so the old test demanded the bug. The cut cases are stricter, and an answer is still required after a new block. The cost is limit X26 |
 | `TestOneBadNodeOfThreeNeitherChangesNorPreventsAnAnswer`, `TestASlowClockDoesNotHideTheNodesLagWithoutSigners` | They get past the wait for a block, or for the time, in another way | As strict, by reading: the same cases, seeds and assertions |

@@ -164,7 +164,7 @@ func (s *Snapshot) examine(ctx context.Context, full *Replay) error {
 		if l.err == nil {
 			s.Elsewhere += related.Reconciliation.Minter.InFlight() + related.Reconciliation.Vault.InFlight()
 		}
-		if l.err == nil && related == s.holder() {
+		if l.err == nil && related == s.holder() && !related.Payouts.Retired {
 			for _, debt := range slices.Concat(related.Reconciliation.ForgedDebts, related.Reconciliation.RestoredDebts) {
 				s.OwedInError += debt.Amount.Int64()
 			}
@@ -308,7 +308,7 @@ func (s *Snapshot) readDebts(l *lookups, more []common.Address) {
 			heirs = append(heirs, creditor)
 		}
 	}
-	if len(heirs) > 0 {
+	if len(heirs) > 0 && len(more)+len(s.Payouts.Repairs) > 0 { // Otherwise nothing asks about the predecessor, and its status has not been read.
 		s.matchPredecessor(l).readDebts(l, heirs)
 	}
 }

@@ -341,3 +341,89 @@ func TestAPaymentInTheBlockOfAHandoverDoesNotStopTheAudit(t *testing.T) {
 		t.Errorf("the whole debt of twenty is forged:\n%s", audit.Judge(s, 0, 0))
 	}
 }
+
+// move deploys a successor, closes both ends, and hands over on some ledgers.
+func move(t *testing.T, w *audittest.World, sides ...protocol.Side) protocol.Deployment {
+	t.Helper()
+	next := audittest.Deployment
+	next.Ashgrove.Bridge, next.Brindle.Bridge = crypto.CreateAddress(common.Address{0x5a}, 0), crypto.CreateAddress(common.Address{0x5b}, 0)
+	for _, side := range protocol.Sides {
+		settings := audittest.Settings(side, [3]uint32{1, 1, 1})
+		settings.Predecessor = w.End(side).Bridge
+		w.Must(w.Source(side.Outbound()).Mine(evmtest.Creation(common.Address{0x5a + byte(side)}, settings.CreationCode(next.Route(side.Outbound())))))
+		w.Must(w.Execute(side.Inbound(), bridge.Endpoint.PackClose(next.End(side).Bridge)))
+	}
+	for _, side := range sides {
+		ledger := w.Source(side.Outbound())
+		digest, err := bridge.View(t.Context(), ledger, w.End(side).Bridge, ledger.Tip().Hash, bridge.Endpoint.PackHandoverDigest(), bridge.Endpoint.UnpackHandoverDigest)
+		w.Must(err)
+		w.Must(w.Govern(side.Inbound(), bridge.Endpoint.PackHandOver(evmtest.Sign(digest, audittest.Signers...))))
+	}
+	return next
+}
+
+// Bug recovery-90. The successor has paid one inherited debt, and parks a forgery for the creditor of another. It has never been repaired.
+func TestAForgeryForAnInheritedCreditorNeedsNoLateStateOfBrindle(t *testing.T) {
+	w := audittest.New(t, alice)
+	for _, creditor := range []common.Address{bob, mallory} {
+		w.Issue(audittest.Dollar.PackBlacklist(creditor))
+		w.Send(protocol.Payouts, alice, creditor, ten)
+	}
+	w.Relay()
+	next := move(t, w, protocol.Sides[:]...)
+	w.Issue(audittest.Dollar.PackUnBlacklist(bob))
+	w.Must(w.Ashgrove.Mine(evmtest.Tx{From: bob, To: next.Ashgrove.Bridge, Data: bridge.Endpoint.PackPayDebt(bob)}))
+	route, forged := next.Route(protocol.Payouts), protocol.Entry{Kind: protocol.Burn, Recipient: mallory, Amount: 2 * ten}
+	w.Must(w.Ashgrove.Mine(evmtest.Tx{From: mallory, To: next.Ashgrove.Bridge, Data: evmtest.Deliver(route, 0, route.Origin(), audittest.Signers, forged)}))
+
+	w.Brindle.KeepsStates = 128
+	node := slowLogs{overtaken{w.Ashgrove, func() {}}, sync.OnceFunc(func() { w.Brindle.Pass(200) })}
+	successor := audit.Contracts{{RPC: node, End: next.Ashgrove}, {RPC: w.Brindle, End: next.Brindle}}
+	s, err := audit.Read(t.Context(), successor, audit.Heights{new(w.Ashgrove.Tip().Number), new(w.Brindle.Tip().Number)})
+	w.Must(err)
+	if debts := s.Reconciliation.ForgedDebts; len(debts) != 1 || debts[0].Amount.Uint64() != uint64(2*ten) {
+		t.Errorf("twenty of the debt is forged:\n%s", audit.Judge(s, 0, 0))
+	}
+}
+
+// Bug recovery-91. Three stolen keys can sign a handover too, and no plan voids or restores a debt of a retired Vault.
+func TestBothFilesGiveOneShortfallForTheDebtsOfARetiredVault(t *testing.T) {
+	forge := func(w *audittest.World) {
+		w.Must(w.Deliver(protocol.Payouts, protocol.Entry{Kind: protocol.Burn, Recipient: bob, Amount: ten}))
+	}
+	for name, c := range map[string]struct {
+		before func(*audittest.World)
+		want   protocol.Amount
+	}{
+		"a forged debt": {forge, ten},
+		"a forged debt, and dollars that move in pieces": {func(w *audittest.World) {
+			forge(w)
+			w.Ashgrove.LimitTransfers(vault.Token, uint64(ten))
+		}, ten},
+		"a voided debt, and a theft": {func(w *audittest.World) {
+			w.Send(protocol.Payouts, alice, bob, ten)
+			w.Relay()
+			w.OnBoth(bridge.Endpoint.PackPause())
+			debts := []bindings.IVaultDebt{{Creditor: bob, Amount: big.NewInt(int64(ten))}}
+			w.Must(w.Execute(protocol.Payouts, bridge.Endpoint.PackRepair(evmtest.EmptyRepair(protocol.Ashgrove, w.Status(protocol.Ashgrove)), debts, common.Big0)))
+			w.Resume()
+			w.Must(w.Deliver(protocol.Payouts, protocol.Entry{Kind: protocol.Burn, Recipient: mallory, Amount: 3 * ten}))
+		}, 2 * ten},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := audittest.New(t, alice)
+			w.Issue(audittest.Dollar.PackBlacklist(bob))
+			c.before(w)
+			next := move(t, w, protocol.Ashgrove)
+			for file, ends := range map[string]audit.Contracts{
+				"old": w.Ledgers(), "new": {{RPC: w.Ashgrove, End: next.Ashgrove}, {RPC: w.Brindle, End: next.Brindle}},
+			} {
+				s, err := audit.Read(t.Context(), ends, audit.Heights{&w.Ashgrove.Tip().Number, &w.Brindle.Tip().Number})
+				w.Must(err)
+				if r := audit.Judge(s, 0, 0); r.Sound || r.Shortfall != c.want {
+					t.Errorf("the Vault is %s short, and the %s file gives:\n%s", c.want, file, r)
+				}
+			}
+		})
+	}
+}

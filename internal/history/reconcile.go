@@ -130,11 +130,15 @@ func Reconcile(h *History) *Reconciliation {
 	r.ForgedDebts, r.ForgedSince, r.StruckDebts, r.StruckInherited = byCreditor(debts.standing), debts.since, byCreditor(debts.missing), debts.inherited
 	trulyOwed := protocol.Amount(max(int64(h.Owed)-h.OwedInError, 0))
 	for _, debt := range r.StruckDebts {
-		trulyOwed += debts.missing[debt.Creditor]
 		r.RestoredDebts = append(r.RestoredDebts, bindings.IVaultDebt{Creditor: debt.Creditor, Amount: new(big.Int).Neg(debt.Amount)})
 	}
-	for _, amount := range debts.standing {
-		trulyOwed -= min(amount, trulyOwed)
+	if !h.Payouts.Retired { // A retired Vault takes no repair, and its successor owes its debts as they stand.
+		for _, amount := range debts.missing {
+			trulyOwed += amount
+		}
+		for _, amount := range debts.standing {
+			trulyOwed -= min(amount, trulyOwed)
+		}
 	}
 	r.NeededBacking = h.Supply + h.Elsewhere + r.Minter.InFlight() + r.Vault.InFlight()
 	r.Shortfall = max(r.NeededBacking+trulyOwed, h.Balance) - h.Balance
