@@ -18,6 +18,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/ethereum/go-ethereum/crypto"
 
 	"trestle.example/trestle/contracts/bindings"
 	"trestle.example/trestle/internal/audit/audittest"
@@ -444,5 +445,57 @@ func TestARemovedRepairIsNotNamedBehindALoadBalancer(t *testing.T) {
 	c = dialed(t, w, mixing(t, stopped, current, removed.Number))
 	if got, err := c.statusOfAt(t.Context(), must.Get(c.look(t.Context())), id); !hasReason(err, ethrpc.Moved) {
 		t.Errorf("it gives %+v: %v", got, err)
+	}
+}
+
+// replaceVault hands a Vault over to a new one. It returns that, as a deployment file would name it.
+func replaceVault(t *testing.T, w *audittest.World, old protocol.End, deployer common.Address) protocol.End {
+	next, settings := audittest.Deployment, audittest.Settings(protocol.Ashgrove, [3]uint32{1, 1, 1})
+	settings.Predecessor, next.Ashgrove.Bridge = old.Bridge, crypto.CreateAddress(deployer, 0)
+	w.Must(w.Ashgrove.Mine(evmtest.Creation(deployer, settings.CreationCode(next.Route(protocol.Deposits)))))
+	next.Ashgrove.DeployedAt = w.Ashgrove.Tip().Number
+	call := func(to common.Address, data []byte) {
+		w.Must(w.Ashgrove.Mine(evmtest.Tx{From: audittest.Admin, To: to, Data: data}))
+	}
+	call(w.Status(protocol.Ashgrove).Governance, bridge.Governance.PackSchedule(old.Bridge, vault.PackClose(next.Ashgrove.Bridge)))
+	call(old.Bridge, vault.PackClose(next.Ashgrove.Bridge))
+	digest := must.Get(bridge.View(t.Context(), w.Ashgrove, old.Bridge, w.Ashgrove.Tip().Hash, vault.PackHandoverDigest(), vault.UnpackHandoverDigest))
+	call(old.Bridge, vault.PackHandOver(evmtest.Sign(digest, audittest.Signers...)))
+	return next.Ashgrove
+}
+
+// The first of three Vaults pays one debt, and the last pays another. The node stopped before that.
+func TestADenialOnAQuietLedgerIsGivenForARetiredVault(t *testing.T) {
+	t.Parallel()
+	w, other := audittest.New(t, sender), common.Address{8}
+	for _, to := range []common.Address{creditor, other} {
+		w.Issue(token.PackBlacklist(to))
+		w.Send(protocol.Payouts, sender, to, protocol.Unit)
+		w.Relay()
+		w.Issue(token.PackUnBlacklist(to))
+	}
+	w.Must(w.Govern(protocol.Payouts, vault.PackPayDebt(other)))
+	vaults := []protocol.End{w.End(protocol.Ashgrove).End}
+	for i := range byte(2) {
+		vaults = append(vaults, replaceVault(t, w, vaults[i], common.Address{0x5a, i}))
+	}
+	stopped := served(t, w.Ashgrove)
+	w.Must(w.Ashgrove.Mine(evmtest.Tx{From: sender, To: vaults[2].Bridge, Data: vault.PackPayDebt(creditor)}))
+	payment := w.Ashgrove.Tip().Logs[0].TxHash
+	w.Ashgrove.Pass(1100)
+	current := served(t, w.Ashgrove)
+	for i, end := range vaults {
+		ask := func(url string, tx common.Hash) error {
+			c := dialed(t, w, url)
+			c.ashgrove.End, c.ashgrove.contract = end, end.Bridge
+			_, err := c.statusAt(t.Context(), must.Get(c.look(t.Context())), tx)
+			return err
+		}
+		if err := ask(current, common.Hash{7}); !errors.Is(err, ErrUnknown) {
+			t.Errorf("for Vault %d, a sound node gives %v", i, err)
+		}
+		if err := ask(stoppedForTransactions(t, stopped, current), payment); errors.Is(err, ErrUnknown) || !errors.Is(err, ErrCannotTell) {
+			t.Errorf("for Vault %d, the last payment gives %v", i, err)
+		}
 	}
 }

@@ -125,6 +125,9 @@ func (s *snapshot) lastPaidAfter(ctx context.Context, block uint64) (uint64, err
 	if err != nil {
 		return 0, err
 	}
+	if own := slices.Index(payers, s.destination.contract); own >= 0 { // Its predecessors paid none of its transfers.
+		payers = payers[:own+1]
+	}
 	for _, payer := range payers {
 		holder := s.destination.Bridge
 		holder.Bridge = payer

@@ -21,5 +21,6 @@ A link from 1,024 blocks higher, whose top was asked for in one batch with the v
 
 **Cost.** In those two settings, over HTTP, an old transfer costs an archive node one call for each 8,191 blocks, and any other node up to 20,000 headers. Beyond that there is no answer without a long timeout ([rpc-53](bug-rpc-53.md)).
 
-**Tried against it.** A history contract that keeps other hashes, and ages on both sides of its reach. A second reading found rpc-53 and [rpc-57](bug-rpc-57.md). Nobody but its author has attacked the limit.
+**Tried against it.** A history contract that keeps other hashes, and ages on both sides of its reach. A second reading found rpc-53 and [rpc-57](bug-rpc-57.md). A third attacked the limit, and found [rpc-58](bug-rpc-58.md).
+It looked up a reference that was paid 5,000 and 21,000 blocks ago, with and without a tag, for the same order and another. Each was found paid, or could not be told, and a new reference was not affected. The SDK's part was only read.
 By reading, a gateway that spreads one WebSocket over several nodes still gets past it ([rpc-45](bug-rpc-45.md)).

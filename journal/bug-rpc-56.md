@@ -14,4 +14,4 @@ Nor did one try through a provider whose quota was spent after 300 requests, and
 
 **Cost.** About 4,000 hashes for each node. For 90 s after a search, a request that is rate limited waits longer before it fails.
 
-**Tried against it.** The client's and the API's tests of denials. No replica was run against such a provider, and nobody but its author has attacked it.
+**Tried against it.** The client's and the API's tests of denials. No replica was run against such a provider. A second reading followed what is remembered through reorgs and views that come out of order, by reading, and found nothing.

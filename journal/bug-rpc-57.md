@@ -13,4 +13,4 @@ Test: go test ./internal/ethrpc -count 1 -run '^TestADeepLinkIsWholeOrNotMade$'
 
 **Cost.** One more round trip after such a header.
 
-**Tried against it.** The other tests of links and tags. Nobody but its author has attacked it.
+**Tried against it.** The other tests of links and tags. A second reading found nothing: each header is still checked by its hash.

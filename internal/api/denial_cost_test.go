@@ -6,8 +6,11 @@ import (
 	"math"
 	"net/http"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"golang.org/x/time/rate"
@@ -15,6 +18,7 @@ import (
 	"trestle.example/trestle/internal/ethrpc"
 	"trestle.example/trestle/internal/evmtest"
 	"trestle.example/trestle/internal/index"
+	"trestle.example/trestle/internal/knownbug"
 	"trestle.example/trestle/internal/must"
 	"trestle.example/trestle/protocol"
 )
@@ -57,4 +61,35 @@ func TestADenialOverHTTPIsChargedForWhatItAsks(t *testing.T) {
 		}
 		page.views[protocol.Ashgrove] = older // Requests do not reach the nodes in the order of their views.
 	}
+}
+
+// A client has asked for two unknown hashes a second for a slot, over HTTP nodes. Then the block comes.
+func TestAClientsDenialsLeaveTheNodesToItsOwnLookups(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		limiter := newLimiter(DefaultConfig().Limits)
+		client := func(n int) context.Context {
+			return context.WithValue(t.Context(), quotaKey{}, limiter.quota(&http.Request{RemoteAddr: fmt.Sprintf("192.0.2.%d:1", n)}))
+		}
+		var denials sync.WaitGroup
+		for range 24 {
+			denials.Go(func() {
+				ctx, cancel := context.WithTimeout(context.WithValue(client(1), patientKey{}, true), lookupTimeout-12*time.Second)
+				defer cancel()
+				if limiter.admitToNodes(ctx) != nil || limiter.chargeToNodes(ctx, checkCharge) != nil {
+					t.Error("a denial was refused after its wait")
+				}
+			})
+		}
+		var refused error
+		for range 100 {
+			if time.Sleep(101 * time.Millisecond); limiter.admitToNodes(client(2)) != nil {
+				t.Error("another client's lookup was refused")
+			}
+			if err := limiter.admitToNodes(client(1)); err != nil {
+				refused = err
+			}
+		}
+		denials.Wait()
+		knownbug.Expect(t, "api-91", "too many have of late", refused)
+	})
 }

@@ -116,7 +116,7 @@ func (v *View) link(ctx context.Context, block Header, depth uint64, isDeep bool
 		} else if top.Number-number > recalledWithin && v.isRecalledBy(ctx, node) {
 			top = leapBack(ctx, node, top, number)
 		}
-		if headers := top.Number - number; isWhole && headers > max(depth, mostHeaders(ctx)) {
+		if headers := top.Number - number; isWhole && walks.toBlocks.lacksMoreThan(max(depth, mostHeaders(ctx)), number, top.Number) {
 			return none, cannotTell(Stale, "block %d is too far back to check through this node, which takes %d requests: "+
 				"use a WebSocket or an archive node, or set a timeout of %d minutes or more", number, headers, headers/uint64(time.Minute/deepWalkPace)*2+2)
 		}
@@ -279,6 +279,21 @@ func (p *parents) find(number uint64, hash common.Hash) (common.Hash, bool) {
 	defer p.mu.Unlock()
 	known, found := p.of[hash]
 	return known.hash, found && known.child == number
+}
+
+// lacksMoreThan reports whether a link between two heights has over so many headers still to read. It counts any branch's as read.
+func (p *parents) lacksMoreThan(most, from, to uint64) bool {
+	if to-from <= most {
+		return false
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, known := range p.of {
+		if from < known.child && known.child <= to {
+			most++
+		}
+	}
+	return to-from > most
 }
 
 func (p *parents) add(header Header) {

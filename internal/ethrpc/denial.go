@@ -235,8 +235,12 @@ func (v *View) ConfirmWaiting(ctx context.Context, tx common.Hash) error {
 		}
 		return nil, ErrNotFound
 	})
-	if err == nil && signed.ChainId().Sign() > 0 {
-		if sender, err := types.Sender(types.LatestSignerForChainID(signed.ChainId()), signed); err == nil {
+	if err == nil {
+		var signer types.Signer = types.HomesteadSigner{} // for one that names no chain
+		if signed.ChainId().Sign() > 0 {
+			signer = types.LatestSignerForChainID(signed.ChainId())
+		}
+		if sender, err := types.Sender(signer, signed); err == nil {
 			if next, err := (voters{v.Client, v.members}).Nonce(ctx, sender, v.Block.Hash); err == nil && next <= signed.Nonce() {
 				return nil
 			}

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math/big"
 	"net/http"
 	"net/http/httptest"
 	"sync/atomic"
@@ -13,13 +14,15 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/crypto"
 
 	"trestle.example/trestle/internal/ethrpc"
 	"trestle.example/trestle/internal/must"
 )
 
 // quietProvider serves a ledger whose only transaction is in block 45. Admit is asked before each request, and may refuse it.
-func quietProvider(t *testing.T, head *atomic.Uint64, admit func() bool) *ethrpc.Nodes {
+func quietProvider(t *testing.T, head *atomic.Uint64, admit func() bool, pool ...*types.Transaction) *ethrpc.Nodes {
 	used := common.Hash{45}
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		var request struct {
@@ -51,6 +54,13 @@ func quietProvider(t *testing.T, head *atomic.Uint64, admit func() bool) *ethrpc
 			if request.Params[0] == used.Hex() {
 				result = map[string]any{"blockNumber": "0x2d", "blockHash": blockOn(0, 45).Hash}
 			}
+			for _, tx := range pool {
+				if request.Params[0] == tx.Hash().Hex() {
+					result = tx
+				}
+			}
+		case "eth_getTransactionCount":
+			result = "0x1"
 		}
 		_ = json.NewEncoder(w).Encode(map[string]any{"id": request.ID, "result": result}) //nolint:errchkjson // The client reports a broken reply.
 	}))
@@ -107,4 +117,78 @@ func TestTheSearchOfAQuietLedgerWaitsForAQuota(t *testing.T) {
 		return time.Since(*spentAt.Load()) > 14*time.Second
 	})
 	must.NoError(t, denyOn(t.Context(), must.Get(ethrpc.Current(t.Context(), nodes, ethrpc.Freshness{MaxAge: time.Hour}))))
+}
+
+// timeLeft is a context whose deadline never comes nearer.
+type timeLeft struct {
+	context.Context //nolint:containedctx // It is one.
+	left            time.Duration
+}
+
+func (c timeLeft) Deadline() (time.Time, bool) { return time.Now().Add(c.left), true }
+
+// A status links its blocks again at each new look, by when the first link has used up some of the timeout.
+func TestADeepLinkIsNotRefusedForHeadersThatItHasRead(t *testing.T) {
+	t.Parallel()
+	var head, requests atomic.Uint64
+	nodes := quietProvider(t, &head, func() bool { requests.Add(1); return true })
+	link := func(at uint64, branch byte, left time.Duration) error {
+		head.Store(at)
+		view := must.Get(ethrpc.Current(t.Context(), nodes, ethrpc.Freshness{MaxAge: time.Hour}))
+		requests.Store(0)
+		return view.LinkDeeply(timeLeft{t.Context(), left}, 45, blockOn(branch, 45).Hash, 1)
+	}
+	must.NoError(t, link(20_100, 0, 202*time.Second))
+	if err := link(20_110, 0, 190*time.Second); err != nil || requests.Load() > 50 {
+		t.Errorf("the second link took %d requests: %v", requests.Load(), err)
+	}
+	if err := link(41_000, 0, 190*time.Second); !errors.Is(err, ethrpc.ErrCannotTell) || requests.Load() > 50 {
+		t.Errorf("a link over 20,890 new blocks took %d requests: %v", requests.Load(), err)
+	}
+	if err := link(20_120, 1, 190*time.Second); !errors.Is(err, ethrpc.ErrCannotTell) {
+		t.Errorf("a block of another branch gives %v", err)
+	}
+}
+
+// The provider shows no signed transaction, so its nonce decides nothing.
+func TestATransactionIsNotCalledWaitingOnTheWordOfTheLastUse(t *testing.T) {
+	t.Parallel()
+	var head atomic.Uint64
+	confirm := func(at uint64, afterDenial bool) error {
+		head.Store(at)
+		view := must.Get(ethrpc.Current(t.Context(), quietProvider(t, &head, func() bool { return true }), ethrpc.Freshness{MaxAge: time.Hour}))
+		if afterDenial {
+			must.NoError(t, denyOn(t.Context(), view))
+		}
+		return view.ConfirmWaiting(t.Context(), common.Hash{7})
+	}
+	must.NoError(t, confirm(45+1023, false))
+	for _, afterDenial := range []bool{false, true} {
+		if err := confirm(45+1024, afterDenial); !errors.Is(err, ethrpc.ErrCannotTell) {
+			t.Errorf("on a quiet ledger, it gives %v. A denial came first: %t", err, afterDenial)
+		}
+	}
+}
+
+// The API charges such a lookup as one, and anyone can leave a cheap transaction waiting. Each sender has used nonce 0.
+func TestTheNonceShowsThatATransactionWaitsWithOrWithoutAChainID(t *testing.T) {
+	t.Parallel()
+	key := must.Get(crypto.GenerateKey())
+	for _, signer := range []types.Signer{types.HomesteadSigner{}, types.LatestSignerForChainID(big.NewInt(1))} {
+		var head, requests atomic.Uint64
+		used, waiting := types.MustSignNewTx(key, signer, &types.LegacyTx{}), types.MustSignNewTx(key, signer, &types.LegacyTx{Nonce: 1})
+		nodes := quietProvider(t, &head, func() bool { requests.Add(1); return true }, used, waiting)
+		var view *ethrpc.View
+		for _, at := range []uint64{45, 2000} {
+			head.Store(at)
+			view = must.Get(ethrpc.Current(t.Context(), nodes, ethrpc.Freshness{MaxAge: time.Hour}))
+			requests.Store(0)
+			if err := view.ConfirmWaiting(t.Context(), waiting.Hash()); err != nil || requests.Load() > 4 {
+				t.Errorf("with chain ID %s, at block %d, it took %d requests: %v", waiting.ChainId(), at, requests.Load(), err)
+			}
+		}
+		if err := view.ConfirmWaiting(t.Context(), used.Hash()); !errors.Is(err, ethrpc.ErrCannotTell) {
+			t.Errorf("with chain ID %s, a used nonce gives %v", used.ChainId(), err)
+		}
+	}
 }
