@@ -1,4 +1,4 @@
-Status: open
+Status: fixed
 Test: go test ./internal/api -count 1 -run '^TestAMintedDepositIsNotShownWaitingAfterADeepReorg$'
 
 # A replica that missed a deep reorg calls a deposit signing, as of a block that has minted it
@@ -6,9 +6,16 @@ Test: go test ./internal/api -count 1 -run '^TestAMintedDepositIsNotShownWaiting
 **How it shows.** In a second reading of [outside-21](bug-outside-21.md), whose fix did not cause it. It breaks Q1 and Q16. A reorg that is deeper than the lane's confirmations renumbers a deposit before any
 delivery, and it is minted. A replica that follows Brindle, but has only the lost branch of Ashgrove, calls it `signing`. That is not final, and lasts until the replica has the new branch.
 
-**Cause.** Only unconfirmed and reorged transfers are doubted when an inbox has taken what the indexed outbox does not have.
+**Cause.** Only unconfirmed and reorged transfers were doubted when an inbox had taken what the indexed outbox does not have.
 
-**Fix.** Doubting every transfer that was not delivered under its own number was tried. This case passed, but a forgery looks the same, so the answers that should show its reason `repair` become 503s for
-90 s. `TestFinalIsNeverUndone` failed on such a 503, and the change was not kept. Doubting them only while the source is `behind` was not tried.
+**Fix.** A page with a `signing` or `ready` transfer of such a lane is a 503 too, while the source is `behind` or has no block that is stamped after the last delivery.
+`behind` alone would not do: a replica whose nodes are cut off is not marked so until a block is overdue, and in this case it is not. Doubting for 90 s, as for unconfirmed transfers, was tried first,
+and hid a forgery's reason `repair` for as long, which failed `TestFinalIsNeverUndone`.
 
-**Test.** That case, as an expected failure.
+**Test.** That case, which was the expected failure, by ID, by transaction and in a list. A second test has a forgery, whose reason `repair` shows after one block of the source, and not while that is behind.
+
+**Cost.** After a forged delivery those pages are 503s until the source's next block, and until the repair whenever the source is `behind`. A source that makes no empty blocks makes one with the pause.
+A read of a waiting transfer takes one more query for each lane.
+
+**Tried against it.** By its author: `TestALaggingSideAddsNoDoubtOnAnHonestBridge` still finds no new doubt. By reading, it allows nothing for the ledgers' clocks. If most of a replica's nodes have a block of the lost branch that is
+stamped after the delivery, and it is not yet `behind`, that looks just like a forgery, and it says `signing`.

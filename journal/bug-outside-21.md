@@ -19,7 +19,7 @@ That ends when the source is current and indexed 90 s past the last delivery, si
 **Tried against it.** By its author: after a forgery, `confirming` comes back once the source is past it.
 The story `outages` was played once more and kept every promise, but no two runs are alike, and it may not have met this case.
 
-A second reading saw each test fail without the fix. A transfer that has all its confirmations on the lost branch is still called `signing`, which is [api-96](bug-api-96.md).
+A second reading saw each test fail without the fix. A transfer that has all its confirmations on the lost branch was still called `signing`, which is [api-96](bug-api-96.md).
 It looked for needless 503s, with either side's index up to three deliveries ahead, in two lanes and with refunds (`TestALaggingSideAddsNoDoubtOnAnHonestBridge`). Every transfer in doubt was one that `MayBeDelivered` already refused.
 By reading, that holds at any load, since an honest inbox outruns the index only once it has taken every indexed entry. The one new 503 is then for a reorged transfer, and only if the replica still lags after
 catching up with its nodes. The event feed and webhooks do not read the doubt, so they hold nothing back. No run at peak was made for this.

@@ -158,3 +158,4 @@
 | The two expected failures of monitor-64, and the monitor's `resumption` | They now pass, and the word names the Minter's slack | As strict: the same steps and limits, one more case, and each fails without the fix. `resumption` now takes the whole damage from the code under test, which the admin's tests check by themselves |
 | `TestAResumeNamesTheOtherLedgersPause`, `TestAForcedResumeNamesNothingOnALiarsWord` and the simulation's admin | They expect or send the Minter's slack (monitor-63) | As strict: the tests still compare the whole word, and all three work the slack out without the monitor's code |
 | `TestAGiftThatBecomesFinalAfterTheLossThatItCoversDoesNotUndoAResume` | The expected failure now passes, with the same steps and limit, and has three more cases (monitor-63) | Awaits a second reading |
+| `TestAMintedDepositIsNotShownWaitingAfterADeepReorg` | The expected failure now passes (api-96). It has the same steps, and demands a 503 on three paths, and `minted` once the replica has the new branch | Awaits a second reading |

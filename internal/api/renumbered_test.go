@@ -1,12 +1,9 @@
 package api
 
 import (
-	"encoding/json"
-	"fmt"
 	"net/http"
 	"testing"
 
-	"trestle.example/trestle/internal/knownbug"
 	"trestle.example/trestle/protocol"
 	"trestle.example/trestle/transfer"
 )
@@ -101,13 +98,30 @@ func TestAMintedDepositIsNotShownWaitingAfterADeepReorg(t *testing.T) {
 	r.Ashgrove.Pass(6)
 	r.relayUnseen()
 
-	var found error
-	if reply := r.request("/v1/transactions/" + tx); reply.Code != http.StatusServiceUnavailable {
-		var got TransferPage
-		r.Must(json.Unmarshal(reply.Body.Bytes(), &got))
-		if stage := got.Transfers[0].Stage; stage != transfer.Minted && got.AsOf.Brindle == r.Brindle.Tip().Number {
-			found = fmt.Errorf("it is %s, as of the block that minted it", stage)
-		}
+	for _, path := range []string{"/v1/transfers/deposits/0/2", "/v1/transactions/" + tx, "/v1/transfers"} {
+		r.refuses(path, http.StatusServiceUnavailable, "that it has not seen")
 	}
-	knownbug.Expect(t, "api-96", "it is signing", found)
+	r.index()
+	if got := fetch[OneTransfer](r, "/v1/transfers/deposits/0/1").Transfer; got.Amount != 7*protocol.Unit || got.Stage != transfer.Minted {
+		t.Fatalf("%+v", got)
+	}
+}
+
+func TestAForgeryHidesAConfirmedDepositOnlyForABlockOrWhileTheSourceIsBehind(t *testing.T) {
+	const path = "/v1/transfers/deposits/0/1"
+	r := startReplica(t)
+	r.deposit(alice, bob, 5)
+	r.Ashgrove.Pass(2)
+	r.Must(r.Deliver(protocol.Deposits, protocol.Entry{Kind: protocol.Deposit, Sender: bob, Recipient: carol, Amount: protocol.Unit, Detail: 1 << 39}))
+	r.index()
+	r.refuses(path, http.StatusServiceUnavailable, "that it has not seen")
+	r.Ashgrove.Pass(1)
+	r.index()
+	if got := fetch[OneTransfer](r, path).Transfer; got.Reason != transfer.ForRepair {
+		t.Fatalf("%+v", got)
+	}
+	r.Ashgrove.Pass(1)
+	r.announce()
+	r.clock.Add(3)
+	r.refuses(path, http.StatusServiceUnavailable, "is behind")
 }

@@ -85,19 +85,21 @@ func (s *Snapshot) divergence(source protocol.Side, lane int) (diverged bool, di
 }
 
 // isOutrun reports whether an inbox has taken entries that the source, as indexed, does not have but may yet turn out to.
-func (s *Snapshot) isOutrun(source protocol.Side, lane int) (bool, error) {
-	if known := s.outrun[source][lane]; known != nil {
-		return *known, nil
+// That ends once the source is current, and more than some seconds past the last delivery.
+func (s *Snapshot) isOutrun(source protocol.Side, lane int, seconds uint64) (bool, error) {
+	last, known := s.unmatched[source][lane]
+	if !known {
+		count := s.Tips[source.Other()].Totals.Inbox[lane].Count
+		diverged, _, err := s.divergence(source, lane)
+		if err == nil && (diverged || count > s.Tips[source].Totals.Outbox[lane].Count) {
+			last, err = s.consumed(source.Other(), lane, count)
+		}
+		if err != nil {
+			return false, err
+		}
+		s.unmatched[source][lane] = last
 	}
-	count := s.Tips[source.Other()].Totals.Inbox[lane].Count
-	outrun, _, err := s.divergence(source, lane)
-	if err == nil && (outrun || count > s.Tips[source].Totals.Outbox[lane].Count) {
-		var last *Consumed
-		last, err = s.consumed(source.Other(), lane, count)
-		outrun = last != nil && !s.IsPast(source, last.Time)
-	}
-	s.outrun[source][lane] = &outrun
-	return outrun, err
+	return last != nil && (s.Behind[source] || s.Tips[source].Time <= last.Time+seconds), nil
 }
 
 // nextDue returns the first number after a cursor that no repair has voided.

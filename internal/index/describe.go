@@ -44,7 +44,7 @@ func (s *Snapshot) describe(row found) (t *Transfer, err error) {
 	if row.orphaned {
 		f.Inclusion, f.Source.Hash = transfer.Orphaned, row.Tx
 		t.Transfer = transfer.Describe(f)
-		t.MayHaveMoved, err = s.isOutrun(source, row.Lane)
+		t.MayHaveMoved, err = s.isOutrun(source, row.Lane, s.Skew)
 		return t, err
 	}
 	inbox := s.Tips[source.Other()].State
@@ -63,13 +63,19 @@ func (s *Snapshot) describe(row found) (t *Transfer, err error) {
 	} else {
 		err = s.addWait(&f, row.Sent)
 	}
-	if err == nil && !f.Confirmed() {
-		t.MayHaveMoved, err = s.isOutrun(source, row.Lane)
+	if err != nil {
+		return nil, err
+	}
+	switch t.Transfer = transfer.Describe(f); {
+	case !f.Confirmed():
+		t.MayHaveMoved, err = s.isOutrun(source, row.Lane, s.Skew)
+	case t.Stage == transfer.Signing || t.Stage == transfer.Ready:
+		// A forgery is likelier than so deep a reorg, and must soon show as one, so this allows nothing for the clocks.
+		t.MayHaveMoved, err = s.isOutrun(source, row.Lane, 0)
 	}
 	if err != nil {
 		return nil, err
 	}
-	t.Transfer = transfer.Describe(f)
 	return t, nil
 }
 

@@ -58,7 +58,7 @@ type Snapshot struct {
 	histories  [2]History
 	signatures Signatures
 	fronts     [2][protocol.Lanes]*Sent
-	outrun     [2][protocol.Lanes]*bool
+	unmatched  [2]map[int]*Consumed // by lane, the last delivery if the source does not lead up to it
 	voidsAhead [2][protocol.Lanes][]Sent
 	voids      map[voidWord]common.Hash
 	undecided  map[Pos]bool // by strike
@@ -81,6 +81,7 @@ func (s *Store) Read(ctx context.Context, signatures Signatures, look func(*Snap
 			if wentBack = history.serial() < committed[side]; wentBack {
 				return ErrUnchecked
 			}
+			snapshot.unmatched[side] = map[int]*Consumed{}
 			snapshot.histories[side], snapshot.Tips[side] = history, history.Tip()
 		}
 		if err := snapshot.Tips.check(); err != nil {
