@@ -13,7 +13,7 @@ It reads nothing more. What this leaves is [api-87](bug-api-87.md).
 
 **Test.** That case, on both databases and in a rebuilt index, which failed without the fix. Then a reorg of it, and a strike that is restored before the payment.
 
-**Cost.** The index's schema is version 9. A payout whose debt the successor restores only after that payment stays `voided` ([api-97](bug-api-97.md)).
+**Cost.** The index's schema is version 9. A payout whose debt the successor restores only after that payment stayed `voided` ([api-97](bug-api-97.md)).
 
 **Tried against it.** By its author: a successor that strikes its own forgery voids nothing, and its full blocks still do not stop the index.
 

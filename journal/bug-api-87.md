@@ -1,14 +1,22 @@
-Status: open
-Test: go test ./internal/index -count 1 -run '^TestADebtThatASuccessorHasStruckIsNotCalledOwed$'
+Status: fixed
+Test: go test ./internal/api -count 1 -run '^TestADebtThatASuccessorHasStruckIsNotCalledOwed$'
 
 # A retired bridge's API calls a burn owed whose debt its successor has struck
 
 **How it shows.** It breaks K5, and is what the fix of [api-85](bug-api-85.md) leaves. A repair of the successor, made by hand, strikes 10 of an inherited debt of 30. Until the rest is paid, the old index calls all of it `owed`.
-By reading, it still says `released` if another version's payouts to that creditor make up the payment. A debt that is restored after it is [api-97](bug-api-97.md).
+A debt that is restored after it is [api-97](bug-api-97.md).
 
 **Cause.** Of a successor's logs the index reads only `DebtPaid` ([recovery-34](bug-recovery-34.md)), so it learns of a strike only from a payment that falls short.
 
-**Fix.** Reading the successor's `DebtVoided` was tried. This case passed, but a successor that struck its own forgery then voided a true payout (`TestASuccessorThatStrikesItsOwnForgeryVoidsNoInheritedDebt`).
-To tell the two apart, the index needs the successor's `Parked` logs, in pages, and its rewinds.
+**Fix.** The index notes whether any successor has had a repair. If so, a look-up of an `owed` payout asks the nodes what the newest successor owes that creditor at the indexed block.
+If that is less than the index has unpaid, the page is a 503. A sound repair strikes only the successor's own debts, and so leaves enough. What this leaves is [api-98](bug-api-98.md).
 
-**Test.** That case, as an expected failure.
+Reading the successor's `DebtVoided` was tried first, but a successor that struck its own forgery then voided a true payout (`TestASuccessorThatStrikesItsOwnForgeryVoidsNoInheritedDebt`).
+
+**Test.** That case, on both databases, which failed without the fix. Then a further handover, the payment, nodes that have lost the block, and a reorg. It replaces the index's expected failure, since the check is the API's.
+
+**Cost.** The index's schema is version 10, and a retired Vault's state takes one more call for each successor. After any repair of a successor, such a look-up takes a call for each creditor, under `node_rate`.
+After a wrong strike, all of that creditor's `owed` payouts are 503s, with the lists that hold them, until the rest is paid or the debt restored. If all of it was struck, that may be never.
+
+**Tried against it.** By its author: a successor that strikes its own forgery, undoes a wrong strike or owes more withholds nothing, through a part payment and a handover (`TestASuccessorsSoundRepairWithholdsNoInheritedDebt`).
+Events and webhooks do not make this check, so one that is replayed still has the payout as `owed`.

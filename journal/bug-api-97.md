@@ -1,5 +1,5 @@
-Status: open
-Test: go test ./internal/index -count 1 -run '^TestADebtThatASuccessorRestoredAndPaidIsNotCalledVoided$'
+Status: fixed
+Test: go test ./internal/api -count 1 -run '^TestADebtThatASuccessorRestoredAndPaidIsNotCalledVoided$'
 
 # A retired bridge's API calls a burn voided whose debt its successor has restored and paid
 
@@ -8,8 +8,11 @@ Another repair restores the 10, which is paid too. The old index leaves that bur
 
 **Cause.** The index reads only a successor's payments ([api-87](bug-api-87.md)). A payment of a restored debt looks like one of the successor's own payouts to that creditor.
 
-**Fix.** None is in. Taking the fix of api-85 out makes this case pass, but the old bug was worse: it called money paid that was not, after one wrong repair. This takes two repairs with a payment between them,
-and the answer says to check the recipient's token transfers. By reading, letting later payments reopen the payout would bring the old bug back for a creditor who is paid by the successor too.
-A whole fix needs the logs that api-87 does.
+**Fix.** A payout that a successor's payment fell short of is `voided` only while the successors owe that creditor nothing, which the nodes are asked as in api-87, and have paid it nothing since. Otherwise its page is a 503.
+Taking the fix of api-85 out would bring back a worse bug, and so would letting later payments reopen the payout.
 
-**Test.** That case, as an expected failure.
+**Test.** That case, on both databases, after the restoration and after its payment. It failed without the fix. It replaces the index's expected failure, since the check is the API's.
+
+**Cost.** That payout, and any list's page that holds it, is then a 503 for good, even if the later debt was the successor's own. It takes a wrong repair first.
+
+**Tried against it.** Only by its author. Events and webhooks still give the `voided` of the first payment, and nothing after it.

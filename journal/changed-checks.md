@@ -159,3 +159,4 @@
 | `TestAResumeNamesTheOtherLedgersPause`, `TestAForcedResumeNamesNothingOnALiarsWord` and the simulation's admin | They expect or send the Minter's slack (monitor-63) | As strict: the tests still compare the whole word, and all three work the slack out without the monitor's code |
 | `TestAGiftThatBecomesFinalAfterTheLossThatItCoversDoesNotUndoAResume` | The expected failure now passes, with the same steps and limit, and has three more cases (monitor-63) | Awaits a second reading |
 | `TestAMintedDepositIsNotShownWaitingAfterADeepReorg` | The expected failure now passes (api-96). It has the same steps, and demands a 503 on three paths, and `minted` once the replica has the new branch | Awaits a second reading |
+| `TestADebtThatASuccessorHasStruckIsNotCalledOwed` and `TestADebtThatASuccessorRestoredAndPaidIsNotCalledVoided` | These expected failures of the index are now tests of the API, with the same steps and more (api-87, api-97). They wanted `voided` and `released`, and now demand a 503, since the fix withholds the answer | Awaits a second reading |

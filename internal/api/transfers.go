@@ -154,6 +154,9 @@ func (s *server) readPage(ctx context.Context, look func(*index.Snapshot) (index
 				leg.ID, s.contracts.Name(leg.Direction.Source()))))
 		}
 	}
+	if err := s.checkBequests(ctx, &page, found.Transfers); err != nil {
+		return TransferPage{}, err
+	}
 	return page, nil
 }
 

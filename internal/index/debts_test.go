@@ -2,7 +2,6 @@ package index
 
 import (
 	"context"
-	"fmt"
 	"math/big"
 	"testing"
 
@@ -15,7 +14,6 @@ import (
 	"trestle.example/trestle/internal/bridge/bridgetest"
 	"trestle.example/trestle/internal/ethrpc"
 	"trestle.example/trestle/internal/evmtest"
-	"trestle.example/trestle/internal/knownbug"
 	"trestle.example/trestle/protocol"
 	"trestle.example/trestle/transfer"
 )
@@ -240,17 +238,6 @@ func TestASuccessorThatStrikesItsOwnForgeryVoidsNoInheritedDebt(t *testing.T) {
 	h.expectBurns(transfer.Owed, transfer.Owed)
 	h.pay()
 	h.expectBurns(transfer.Released, transfer.Released)
-}
-
-// Bug api-87. As in api-85, but the rest has not been paid.
-func TestADebtThatASuccessorHasStruckIsNotCalledOwed(t *testing.T) {
-	h := handOverDebts(newFixture(t, func() string { return t.TempDir() + "/index.db" }))
-	h.strike(10)
-	var found error
-	if got := h.transfer(h.burns[0]); got.Stage != transfer.Voided {
-		found = fmt.Errorf("the burn of 10 is called %s", got.Stage)
-	}
-	knownbug.Expect(t, "api-87", "is called owed", found)
 }
 
 // boaster has the ledger, but invents the head and misnumbers a block that is asked for by its hash.

@@ -22,6 +22,8 @@ type Transfer struct {
 	Undecided bool
 	// MayHaveMoved means that the source may be read on a lost branch, and the inbox may have taken it under another number.
 	MayHaveMoved bool
+	// Bequest is set if a successor's repair may have changed its debt. It must not be shown unless that holds.
+	Bequest *Bequest
 }
 
 var (
@@ -72,6 +74,8 @@ func (s *Snapshot) describe(row found) (t *Transfer, err error) {
 	case t.Stage == transfer.Signing || t.Stage == transfer.Ready:
 		// A forgery is likelier than so deep a reorg, and must soon show as one, so this allows nothing for the clocks.
 		t.MayHaveMoved, err = s.isOutrun(source, row.Lane, 0)
+	case consumed != nil && consumed.Outcome == protocol.Parked && t.Stage != transfer.Released:
+		t.Bequest, err = s.bequest(*consumed)
 	}
 	if err != nil {
 		return nil, err

@@ -138,6 +138,8 @@ type State struct {
 	Heirs []common.Address `json:",omitempty"`
 	// HeirPayments is how many payments of debts they have made.
 	HeirPayments protocol.Amount `json:",omitempty"`
+	// HeirRepaired means that one of them has had a repair.
+	HeirRepaired bool `json:",omitempty"`
 	// TagLag is how many blocks the finality tag was behind this block when it was read, if there is a tag.
 	TagLag uint64 `json:",omitempty"`
 }

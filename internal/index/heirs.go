@@ -2,8 +2,10 @@ package index
 
 import (
 	"context"
+	"database/sql"
 	"errors"
 	"fmt"
+	"math/big"
 	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -74,4 +76,43 @@ func (t *session) strikeUnpaid(payment Debt) error {
 		return err
 	}
 	return t.strike(strike)
+}
+
+// Bequest is what the successors must owe a creditor at the indexed block, for a payout to be as the index has it.
+type Bequest struct {
+	Creditor common.Address
+	// Unpaid is the least that they must owe, for a payout that is owed.
+	Unpaid protocol.Amount
+	// Struck marks a payout that their payment fell short of. Whatever they owe now, or have PaidSince, may be that debt restored.
+	Struck, PaidSince bool
+}
+
+// Holds reports whether the successors' debt to the creditor bears the index out.
+func (b Bequest) Holds(owed *big.Int) bool {
+	if b.Struck {
+		return !b.PaidSince && owed.Sign() == 0
+	}
+	return amountOf(owed) >= b.Unpaid
+}
+
+var selectNextDebts = prepare("SELECT pos, tx, paid FROM debts WHERE creditor = $1 AND pos >= $2 ORDER BY pos LIMIT 3")
+
+// bequest returns what to check of a parked payout that was not paid, or nil if no successor's repair can have changed it.
+func (s *Snapshot) bequest(payout Consumed) (*Bequest, error) {
+	if !s.Tips[protocol.Ashgrove].State.HeirRepaired {
+		return nil, nil
+	}
+	if payout.Settled == 0 {
+		var unpaid sql.NullInt64
+		_, err := s.scan(selectUnpaid, []any{payout.Recipient[:], endOf(protocol.Ashgrove)}, &unpaid)
+		return &Bequest{Creditor: payout.Recipient, Unpaid: protocol.Amount(max(0, unpaid.Int64))}, err
+	}
+	debts, err := selectAll(s.session, selectNextDebts, func(rows *sql.Rows) (debt Debt, err error) {
+		err = rows.Scan(&debt.Pos, &debt.Tx, &debt.Paid)
+		return debt, err
+	}, payout.Recipient[:], payout.Settled)
+	if len(debts) < 2 || !debts[1].Paid || debts[1].Tx != debts[0].Tx { // This Vault struck it, and no other can restore that.
+		return nil, err
+	}
+	return &Bequest{Creditor: payout.Recipient, Struck: true, PaidSince: len(debts) > 2}, err
 }

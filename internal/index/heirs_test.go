@@ -1,7 +1,6 @@
 package index
 
 import (
-	"fmt"
 	"testing"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -10,7 +9,6 @@ import (
 	"trestle.example/trestle/internal/audit/audittest"
 	"trestle.example/trestle/internal/bridge"
 	"trestle.example/trestle/internal/evmtest"
-	"trestle.example/trestle/internal/knownbug"
 	"trestle.example/trestle/protocol"
 	"trestle.example/trestle/transfer"
 )
@@ -58,18 +56,4 @@ func TestADebtIsFollowedThroughPartPaymentsAndSuccessors(t *testing.T) {
 			})
 		})
 	}
-}
-
-// Bug api-97. The successor's next repair restores what was struck, and that is paid too.
-func TestADebtThatASuccessorRestoredAndPaidIsNotCalledVoided(t *testing.T) {
-	h := handOverDebts(newFixture(t, func() string { return t.TempDir() + "/index.db" }))
-	h.strike(10)
-	h.pay()
-	h.strike(-10)
-	h.pay()
-	var found error
-	if got := h.transfer(h.burns[0]); got.Stage != transfer.Released {
-		found = fmt.Errorf("the burn of 10 is called %s, with the outcome %s", got.Stage, got.Void.Outcome)
-	}
-	knownbug.Expect(t, "api-97", "is called voided, with the outcome unknown", found)
 }

@@ -85,7 +85,11 @@ func (ix *Indexer) readState(ctx context.Context, number uint64, at common.Hash)
 	}
 	for i := 0; err == nil && i < len(state.Heirs); i++ {
 		var payments protocol.Amount
-		err = amount(&payments, state.Heirs[i], bridge.Endpoint.PackDebtPayments())(ctx)
+		err = ix.bridge.RPC.Parallel(ctx, amount(&payments, state.Heirs[i], bridge.Endpoint.PackDebtPayments()), func(ctx context.Context) error {
+			epoch, err := bridge.View(ctx, ix.bridge.RPC, state.Heirs[i], at, bridge.Endpoint.PackEpoch(), bridge.Endpoint.UnpackEpoch)
+			state.HeirRepaired = state.HeirRepaired || epoch > 0
+			return err
+		})
 		state.HeirPayments += payments
 	}
 	if err != nil {

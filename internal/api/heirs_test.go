@@ -1,0 +1,181 @@
+package api
+
+import (
+	"encoding/json"
+	"fmt"
+	"math/big"
+	"net/http"
+	"testing"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/crypto"
+
+	"trestle.example/trestle/contracts/bindings"
+	"trestle.example/trestle/internal/audit/audittest"
+	"trestle.example/trestle/internal/bridge"
+	"trestle.example/trestle/internal/evmtest"
+	"trestle.example/trestle/internal/index/indextest"
+	"trestle.example/trestle/internal/knownbug"
+	"trestle.example/trestle/protocol"
+	"trestle.example/trestle/transfer"
+)
+
+// inheritance is the replica of a retired bridge, whose successor has taken over debts to carol for burns of 10 and 20.
+type inheritance struct {
+	*replica
+	heir protocol.Deployment
+}
+
+const inDoubt transfer.Stage = "a 503"
+
+func handOverDebts(r *replica) *inheritance {
+	h := &inheritance{r, audittest.Deployment}
+	r.Issue(audittest.Dollar.PackBlacklist(carol))
+	r.Send(protocol.Payouts, alice, carol, 10*protocol.Unit)
+	r.Send(protocol.Payouts, alice, carol, 20*protocol.Unit)
+	r.Relay()
+	r.Brindle.Pass(3)
+	h.moveOn()
+	return h
+}
+
+// moveOn has the newest Vault hand over to a successor.
+func (h *inheritance) moveOn() {
+	next, old, settings := h.heir, h.heir.Ashgrove.Bridge, audittest.Settings(protocol.Ashgrove, [3]uint32{1, 1, 1})
+	creator := common.Address{0xc1, old[0], old[1]}
+	next.Ashgrove.Bridge, settings.Predecessor = crypto.CreateAddress(creator, 0), old
+	h.Must(h.Ashgrove.Mine(evmtest.Creation(creator, settings.CreationCode(next.Route(protocol.Deposits)))))
+	h.govern(bridge.Endpoint.PackClose(next.Ashgrove.Bridge))
+	digest, err := bridge.View(h.t.Context(), h.Ashgrove, old, h.Ashgrove.Tip().Hash, bridge.Endpoint.PackHandoverDigest(), bridge.Endpoint.UnpackHandoverDigest)
+	h.Must(err)
+	h.callHeir(bridge.Endpoint.PackHandOver(evmtest.Sign(digest, audittest.Signers...)))
+	h.heir = next
+}
+
+func (h *inheritance) heirStatus() bridge.Status {
+	status, err := bridge.Bridge{RPC: h.Ashgrove, End: h.heir.Ashgrove}.Status(h.t.Context(), h.Ashgrove.Tip().Hash)
+	h.Must(err)
+	return status
+}
+
+func (h *inheritance) callHeir(data []byte) {
+	h.Must(h.Ashgrove.Mine(evmtest.Tx{From: audittest.Admin, To: h.heir.Ashgrove.Bridge, Data: data}))
+}
+
+func (h *inheritance) govern(data []byte) {
+	h.Must(h.Ashgrove.Mine(evmtest.Tx{From: audittest.Admin, To: h.heirStatus().Governance, Data: bridge.Governance.PackSchedule(h.heir.Ashgrove.Bridge, data)}))
+	h.callHeir(data)
+}
+
+// strike has a repair of the successor take dollars off the debt, or restore them if they are negative.
+func (h *inheritance) strike(dollars int64) {
+	h.callHeir(bridge.Endpoint.PackPause())
+	part := []bindings.IVaultDebt{{Creditor: carol, Amount: big.NewInt(dollars * int64(protocol.Unit))}}
+	h.govern(bridge.Endpoint.PackRepair(evmtest.EmptyRepair(protocol.Ashgrove, h.heirStatus()), part, common.Big0))
+	h.callHeir(bridge.Endpoint.PackResume(h.heirStatus().LastPause.Id, common.Hash{}))
+}
+
+// park has the successor take its first payout, of 10 to carol.
+func (h *inheritance) park() {
+	route, entry := h.heir.Route(protocol.Payouts), protocol.Entry{Kind: protocol.Burn, Sender: alice, Recipient: carol, Amount: 10 * protocol.Unit}
+	h.callHeir(evmtest.Deliver(route, h.heirStatus().Epoch, route.Origin(), audittest.Signers, entry))
+}
+
+func (h *inheritance) pay() {
+	h.Issue(audittest.Dollar.PackUnBlacklist(carol))
+	h.callHeir(bridge.Endpoint.PackPayDebt(carol))
+}
+
+func (h *inheritance) stageOf(burn int) transfer.Stage {
+	h.t.Helper()
+	h.index()
+	path := fmt.Sprint("/v1/transfers/payouts/0/", burn)
+	if reply := h.request(path); reply.Code == http.StatusOK {
+		var got OneTransfer
+		h.Must(json.Unmarshal(reply.Body.Bytes(), &got))
+		return got.Transfer.Stage
+	}
+	h.refuses(path, http.StatusServiceUnavailable, "a repair of the bridge's successor")
+	h.refuses("/v1/transfers", http.StatusServiceUnavailable, "a repair of the bridge's successor")
+	return inDoubt
+}
+
+func (h *inheritance) expect(ten, twenty transfer.Stage) {
+	h.t.Helper()
+	if got := [2]transfer.Stage{h.stageOf(1), h.stageOf(2)}; got != [2]transfer.Stage{ten, twenty} {
+		h.t.Fatalf("the burns are %q, and should be %q and %q", got, ten, twenty)
+	}
+}
+
+func eachInheritance(t *testing.T, test func(*inheritance)) {
+	indextest.Each(t, func(t *testing.T, fresh func() string) {
+		test(handOverDebts(newReplica(t, newWorld(t), func(config *Config) { config.Database = fresh() })))
+	})
+}
+
+// Bug api-87. A repair of the successor, made by hand, strikes 10 of the inherited debt.
+func TestADebtThatASuccessorHasStruckIsNotCalledOwed(t *testing.T) {
+	eachInheritance(t, func(h *inheritance) {
+		h.expect(transfer.Owed, transfer.Owed)
+		fork := h.Ashgrove.Tip().Number
+		h.strike(10)
+		h.expect(inDoubt, inDoubt)
+		h.moveOn()
+		h.expect(inDoubt, inDoubt)
+		h.pay()
+		h.expect(transfer.Voided, transfer.Released)
+		h.Ashgrove.Rewind(fork)
+		h.refuses("/v1/transfers/payouts/0/1", http.StatusServiceUnavailable, "give the same answer") // The nodes have lost the indexed block.
+		h.Ashgrove.Pass(20)
+		h.expect(transfer.Owed, transfer.Owed)
+	})
+}
+
+// Bug api-97. The successor's next repair restores what was struck, and that is paid too.
+func TestADebtThatASuccessorRestoredAndPaidIsNotCalledVoided(t *testing.T) {
+	eachInheritance(t, func(h *inheritance) {
+		h.strike(10)
+		h.pay()
+		h.expect(transfer.Voided, transfer.Released)
+		h.strike(-10)
+		h.expect(inDoubt, transfer.Released)
+		h.pay()
+		h.expect(inDoubt, transfer.Released)
+	})
+}
+
+func TestASuccessorsSoundRepairWithholdsNoInheritedDebt(t *testing.T) {
+	for name, repair := range map[string]func(*inheritance){
+		"it strikes its own forgery": func(h *inheritance) { h.park(); h.strike(10) },
+		"it undoes a wrong strike":   func(h *inheritance) { h.strike(10); h.strike(-10) },
+		"it owes more":               func(h *inheritance) { h.strike(0); h.park() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := handOverDebts(startReplica(t))
+			repair(h)
+			h.expect(transfer.Owed, transfer.Owed)
+			h.Issue(audittest.Dollar.PackUnBlacklist(carol))
+			h.Ashgrove.SetBalance(h.heir.Ashgrove.Token, h.heir.Ashgrove.Bridge, uint64(15*protocol.Unit))
+			h.pay() // in part
+			h.expect(transfer.Owed, transfer.Owed)
+			h.Ashgrove.SetBalance(h.heir.Ashgrove.Token, h.heir.Ashgrove.Bridge, uint64(audittest.Opening))
+			h.moveOn()
+			h.expect(transfer.Owed, transfer.Owed)
+			h.pay()
+			h.expect(transfer.Released, transfer.Released)
+		})
+	}
+}
+
+// Bug api-98. The successor strikes 10 of the inherited debt, and then parks 10 of its own for the same creditor.
+func TestASuccessorsOwnPayoutDoesNotHideAStrike(t *testing.T) {
+	h := handOverDebts(startReplica(t))
+	h.strike(10)
+	h.park()
+	h.pay()
+	var found error
+	if stage := h.stageOf(1); stage != transfer.Voided && stage != inDoubt {
+		found = fmt.Errorf("the burn of 10 is called %s", stage)
+	}
+	knownbug.Expect(t, "api-98", "is called released", found)
+}
