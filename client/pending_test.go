@@ -25,6 +25,7 @@ import (
 	"trestle.example/trestle/internal/ethrpc"
 	"trestle.example/trestle/internal/evmtest"
 	"trestle.example/trestle/internal/keys"
+	"trestle.example/trestle/internal/knownbug"
 	"trestle.example/trestle/internal/must"
 )
 
@@ -39,6 +40,8 @@ type hiddenPool struct {
 	hidesCount bool
 	// known, if set, is its error for a transaction that it already has.
 	known string
+	// isReadOnly means that it refuses every transaction.
+	isReadOnly bool
 }
 
 func (p *hiddenPool) at(nonce uint64) *types.Transaction {
@@ -50,6 +53,9 @@ func (p *hiddenPool) at(nonce uint64) *types.Transaction {
 func (p *hiddenPool) accept(tx *types.Transaction) error {
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	if p.isReadOnly {
+		return errors.New("the method eth_sendRawTransaction does not exist/is not available")
+	}
 	if old := p.txs[tx.Nonce()]; old != nil && old.Hash() == tx.Hash() && p.known != "" {
 		return errors.New(p.known)
 	}
@@ -260,6 +266,31 @@ func TestARateLimitDoesNotPutAReplacedPaymentIntoAnEmptyMempool(t *testing.T) {
 	must.NoError(t, holder.accept(pooledCall(0, creditor, big.NewInt(3*params.GWei))))
 	if lookFourTimes(t, cheapPayment(), emptyURL, holderURL); empty.at(0) != nil {
 		t.Error("the payment that the wallet replaced is in a mempool again")
+	}
+}
+
+// The second node has the payment by gossip. The nodes are listed in either order.
+func TestANodeThatRefusesEveryTransactionDoesNotKeepARememberedPaymentStuck(t *testing.T) {
+	for _, isReadOnly := range []bool{false, true} {
+		for first := range 2 {
+			t.Run(fmt.Sprint(isReadOnly, first), func(t *testing.T) {
+				pool, poolURL := serveHiddenPool(t)
+				other, otherURL := serveHiddenPool(t)
+				must.NoError(t, errors.Join(pool.accept(cheapPayment()), other.accept(cheapPayment())))
+				other.isReadOnly = isReadOnly
+				urls := []string{poolURL, otherURL}
+				lookFourTimes(t, cheapPayment(), urls[first], urls[1-first])
+				var found error
+				if spread(pool, other).GasFeeCapIntCmp(big.NewInt(10*params.GWei)) < 0 {
+					found = errors.New("the payment is still stuck")
+				}
+				if isReadOnly {
+					knownbug.Expect(t, "clients-77", "still stuck", found)
+				} else {
+					must.NoError(t, found)
+				}
+			})
+		}
 	}
 }
 

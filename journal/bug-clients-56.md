@@ -14,5 +14,5 @@ Test: go test ./client -count 1 -run '^TestARememberedPaymentIsSpedUpInEveryNode
 **Cost.** None.
 
 **Tried against it.** A real anvil said `transaction already imported`, and `replacement transaction underpriced` once the transaction was replaced. The words of Nethermind and Erigon are from public source code, and neither they nor Besu nor a hosted provider were run.
-By reading, a listed node that refuses every transaction also keeps a remembered payment from being sped up. The call then waits, and its error names the nonce.
+A listed node that refuses every transaction also keeps a remembered payment from being sped up ([clients-77](bug-clients-77.md)).
 A second reading saw those two cases fail without the fix, and read the code, which showed nothing more. It did not check the words again.

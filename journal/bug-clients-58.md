@@ -13,4 +13,5 @@ Test: go test ./client -count 1 -run '^TestARateLimitDoesNotPutAReplacedPaymentI
 
 **Cost.** One more request to such a node.
 
-**Tried against it.** Only by its author. By reading, it does not help if the empty node gives no count either, or if a third node hangs and uses up the five seconds. The SDK had the same bug ([sdk-43](bug-sdk-43.md)).
+**Tried against it.** A second reading saw the test fail without the fix, and found [clients-77](bug-clients-77.md), which is older. The fix offers the payment to no node that was not offered it before.
+By reading, it does not help if the empty node gives no count either, or if a third node hangs and uses up the five seconds. The SDK had the same bug ([sdk-43](bug-sdk-43.md)).

@@ -14,4 +14,5 @@ The node is replaced with an honest one, and the paused Vault loses 100,000. `in
 
 **Cost.** None known. By reading, a node that misdates its head too can still do this. The monitor believes its node.
 
-**Tried against it.** The monitor's tests, by its author only.
+**Tried against it.** The monitor's tests, by its author. A second reading saw the test fail without the fix, and wrote no new case.
+By reading, the fix can only add pauses, and never applies to an honest node, whose head is no older than the pause.

@@ -13,4 +13,4 @@ Test: make sdk && go test -C lab ./e2e -count 1 -run '^TestTheSDKOffersARemember
 
 **Cost.** One more request to such a node, and five more seconds if that one hangs.
 
-**Tried against it.** Only by its author. By reading, it does not help if the empty node gives no count either, or if the request for the count hangs.
+**Tried against it.** A second reading only read the code, which showed nothing more. By reading, it does not help if the empty node gives no count either, or if the request for the count hangs.

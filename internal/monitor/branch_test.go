@@ -212,9 +212,61 @@ func TestAGiftThatBecomesFinalAfterTheLossThatItCoversDoesNotUndoAResume(t *test
 				w.lose(ashgrove, later.loss)
 			}
 			w.include(brindle, resume)
-			if w.run(8 * time.Minute); w.status(brindle).Paused != (later.loss > 0) {
-				t.Fatalf("the Minter is paused: %t", w.status(brindle).Paused)
+			var found error
+			if w.run(8 * time.Minute); w.status(brindle).Paused {
+				found = errors.New("the Minter is paused again")
 			}
+			if later.loss == 0 {
+				knownbug.Expect(t, "monitor-63", "paused again", found)
+			} else if found == nil {
+				t.Fatal("the Minter runs")
+			}
+		})
+	}
+}
+
+// Bug monitor-81. In each case the Minter's resume was prepared before the monitor had reported the last loss.
+func TestAGiftThatBecomesFinalPausesTheMinterForALossThatTheAdminHasNotSeen(t *testing.T) {
+	for name, happen := range map[string]func(*world){
+		"before a pause for maintenance": func(w *world) {
+			w.stop()
+			w.lose(ashgrove, 500*unit)
+			w.asAdmin(brindle, vault.PackPause())
+			w.asAdmin(ashgrove, vault.PackPause())
+			w.restart()
+			w.run(30 * time.Second)
+			w.asAdmin(brindle, w.resumption(brindle))
+		},
+		"made good afterwards": func(w *world) {
+			w.lose(ashgrove, 500*unit)
+			w.wantPaused(30*time.Second, judge.Unexplained)
+			resume := w.signedResume(brindle)
+			w.lose(ashgrove, 100*unit)
+			w.gift(100 * unit)
+			w.nextBlock(ashgrove)
+			w.include(brindle, resume)
+		},
+		"after the resume, while the monitor is down": func(w *world) {
+			w.lose(ashgrove, 500*unit)
+			w.wantPaused(30*time.Second, judge.Unexplained)
+			w.run(2 * time.Minute)
+			w.gift(400 * unit)
+			w.nextBlock(ashgrove)
+			w.asAdmin(brindle, w.resumption(brindle))
+			w.stop()
+			w.lose(ashgrove, 400*unit)
+			w.restart()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := start(t)
+			w.idle, w.quiet = true, true
+			w.gift(1_000 * unit)
+			w.nextBlock(ashgrove)
+			finalAt := w.now.Add(time.Duration(confirmations[ashgrove][2]-1) * 12 * time.Second)
+			happen(w)
+			w.run(finalAt.Sub(w.now))
+			w.wantPaused(5*time.Second, judge.Unexplained)
 		})
 	}
 }

@@ -83,8 +83,6 @@ type headUpdate struct {
 	skipped bool        // there are blocks between the last head and this one
 	// lostBeforePause means that the slack has changed in those blocks, but not since the pause began.
 	lostBeforePause bool
-	// atPause is the state in which the pause began, if the head shows a loss now that an earlier gift is final.
-	atPause *judge.State
 }
 
 // advance moves the follower to a new head. It changes nothing if it fails. The usual cost is one round trip, or two if
@@ -104,9 +102,6 @@ func (f *follower) advance(ctx context.Context, head ethrpc.Header) (headUpdate,
 		return headUpdate{}, err
 	}
 	got.lostBeforePause = got.skipped && next.lostBeforePause(ctx, got.before)
-	if was, is := f.bookmark.Baseline, next.bookmark.Baseline; was != nil && is != nil && is.Block > was.Block && !got.resumed {
-		got.atPause = next.pauseForLoss(ctx, *is)
-	}
 	next.noteMissed()
 	next.noteBlockTime(slices.Concat(finals, got.blocks))
 	next.cache.add(slices.Concat(finals, got.blocks)...) // This comes last, because next shares the cache's memory with f.
@@ -116,27 +111,17 @@ func (f *follower) advance(ctx context.Context, head ethrpc.Header) (headUpdate,
 }
 
 // lostBeforePause reports whether the head shows a loss since an earlier state, all of which the block of its pause had shown.
+// That block's state may be pruned, and the loss is then taken for a new one.
 func (f *follower) lostBeforePause(ctx context.Context, earlier judge.State) bool {
-	paused := f.pauseForLoss(ctx, judge.NewBaseline(f.side, earlier))
-	return paused != nil && !f.lostSince(judge.NewBaseline(f.side, *paused))
-}
-
-// pauseForLoss returns the state in which the pause began, if that is after a baseline since which the head shows a loss, or else nil.
-// That state may be pruned, and the loss is then taken for a new one.
-func (f *follower) pauseForLoss(ctx context.Context, earlier judge.Baseline) *judge.State {
-	if f.pausedAt.Number <= earlier.Block || !f.lostSince(earlier) {
-		return nil
+	lostSince := func(state judge.State) bool {
+		_, found := new(judge.NewBaseline(f.side, state)).Check(f.side, f.state)
+		return found
+	}
+	if f.pausedAt.Number <= earlier.Block.Number || !lostSince(earlier) {
+		return false
 	}
 	paused, _, err := f.reader.state(ctx, f.pausedAt)
-	if err != nil || paused.Epoch != f.state.Epoch {
-		return nil
-	}
-	return &paused
-}
-
-func (f *follower) lostSince(baseline judge.Baseline) bool {
-	_, found := baseline.Check(f.side, f.state)
-	return found
+	return err == nil && paused.Epoch == f.state.Epoch && !lostSince(paused)
 }
 
 // noteBlockTime compares the head's timestamp with those of its ancestors.

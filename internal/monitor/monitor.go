@@ -217,12 +217,6 @@ func (m *Monitor) observe(updates [2]headUpdate, now time.Time) {
 		}
 		w.verifier.Observe(w.state, w.bookmark.Accepted)
 		w.verifier.Outlast(m.incidents.Resumed[w.side], w.bookmark.Accepted)
-		// What had been lost by the pause is not new. The head is then compared with that state, so that a later loss still is.
-		if got.atPause != nil {
-			if finding, found := w.bookmark.Baseline.Check(w.side, *got.atPause); found {
-				m.raise(finding, now, false)
-			}
-		}
 		if baseline := w.bookmark.Baseline; baseline != nil {
 			if finding, found := baseline.Check(w.side, w.state); found {
 				m.raise(finding, now, !got.first && !m.lossMayBeOld(w, got))

@@ -414,6 +414,28 @@ func TestDistantCoordinatorsGoOnCuttingWhileTheBaseFeeKeepsForcingIt(t *testing.
 	})
 }
 
+func TestCoordinatorsAt200msKeepP5ForLongWhileTheBaseFeeSwings(t *testing.T) {
+	t.Parallel()
+	for _, fees := range [][]int64{{55, 61}, {61, 55, 61, 55, 49, 49, 49, 55}} {
+		t.Run(fmt.Sprint(fees), func(t *testing.T) {
+			onMinter(t, func(s *stage) {
+				for _, host := range s.coordinators {
+					host.congest(200 * time.Millisecond)
+				}
+				for _, key := range coordinatorKeys {
+					s.head().state.SetBalance(key.Address(), cost(1_000, ether), 0)
+				}
+				s.beforeBlock = func() { s.announceAll() }
+				for second := range 720 {
+					s.baseFee = fees[second%len(fees)] * gwei
+					s.run(1, peak)
+				}
+				s.expectLateMints("coordinator-94", 0)
+			})
+		})
+	}
+}
+
 func TestCoordinatorsAt150msKeepP5AtAHighBaseFeeThoughSomeBlocksAreFull(t *testing.T) {
 	onMinter(t, func(s *stage) {
 		for _, host := range s.coordinators {
