@@ -499,3 +499,27 @@ func TestADenialOnAQuietLedgerIsGivenForARetiredVault(t *testing.T) {
 		}
 	}
 }
+
+// A successor pays a payout that the first Vault parked. Neither one's client can follow that transaction.
+func TestThePaymentOfAnInheritedDebtIsFoundByItsHash(t *testing.T) {
+	t.Parallel()
+	w := audittest.New(t, sender)
+	w.Issue(token.PackBlacklist(creditor))
+	w.Send(protocol.Payouts, sender, creditor, protocol.Unit)
+	w.Relay()
+	w.Issue(token.PackUnBlacklist(creditor))
+	successor := replaceVault(t, w, w.End(protocol.Ashgrove).End, common.Address{0x5a})
+	w.Must(w.Ashgrove.Mine(evmtest.Tx{From: sender, To: successor.Bridge, Data: vault.PackPayDebt(creditor)}))
+	payment := w.Ashgrove.Tip().Logs[0].TxHash
+	c := dialed(t, w, served(t, w.Ashgrove))
+	both := must.Get(c.look(t.Context()))
+	if got := must.Get(c.statusOfAt(t.Context(), both, transfer.ID{Direction: protocol.Payouts, Number: 1})); got.Destination.Hash != payment {
+		t.Fatalf("by its ID, the payout is %+v", got)
+	}
+	_, err := c.statusAt(t.Context(), both, payment)
+	knownbug.Expect(t, "rpc-61", "neither sent nor delivered a transfer", err)
+
+	c.ashgrove.End, c.ashgrove.contract = successor, successor.Bridge
+	_, err = c.statusAt(t.Context(), must.Get(c.look(t.Context())), payment)
+	knownbug.Expect(t, "rpc-61", "the node lacks the log", err)
+}

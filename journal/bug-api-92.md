@@ -14,4 +14,5 @@ By reading, the API charges that lookup as one, so a client that left a cheap on
 
 **Cost.** None.
 
-**Tried against it.** The balancers of [rpc-40](bug-rpc-40.md). Nobody but its author has attacked it. By reading, the check is still not charged for a transaction of an unknown type, or one that the nodes show without a receipt after its nonce was used.
+**Tried against it.** The balancers of [rpc-40](bug-rpc-40.md). A second reading saw the test fail without the fix. On a quiet ledger, it had a node show transactions with a `v` of 0, 1, 35 and 36, with empty signatures, with a high `s`,
+with a type and chain ID 0, and with a used nonce. None was called waiting. By reading, the check is still not charged for a transaction of an unknown type, or one that the nodes show without a receipt after its nonce was used.

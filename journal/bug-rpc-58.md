@@ -8,10 +8,11 @@ By reading, a status looks again when it waits for a block, or when the node has
 
 **Cause.** The limit was compared with all the headers between the two blocks, and it shrinks with the time left.
 
-**Fix.** Headers that are remembered do not count. The link itself is the same.
+**Fix.** Headers that are remembered do not count, if a link has reached the block before. The link itself is the same.
 
 **Test.** Those two links, one with over 20,000 new headers, which is still refused, and a block of another branch. It failed without the fix.
 
 **Cost.** Headers of another branch count as read, so after a long reorg a walk can exceed the limit by their number.
 
-**Tried against it.** The tests of rpc-37. Nobody but its author has attacked it. By reading, a link to a much younger block of the same ledger makes the node's older headers be forgotten, and they then count again.
+**Tried against it.** The tests of rpc-37. A second reading saw the test fail without the fix, and found [rpc-60](bug-rpc-60.md). It read for a false link, and found none: the count only decides whether to start.
+By reading, a link to a much younger block of the same ledger makes the node's older headers be forgotten, and they then count again. If that happens during a link, it reads them again, whatever the limit.

@@ -13,4 +13,5 @@ Test: go test ./client -count 1 -run '^TestADenialOnAQuietLedgerIsGivenForARetir
 
 **Cost.** None.
 
-**Tried against it.** The test of rpc-55. Nobody but its author has attacked it.
+**Tried against it.** The test of rpc-55. A second reading saw the test fail without the fix. Of four Vaults, it let each of the first three pay the debt, stopped a node at each point before that, and asked every Vault's client for the payment.
+In those 24 cases, the stopped node denied it only to a later Vault's client, as a sound node does. It found [rpc-61](bug-rpc-61.md), which is older.

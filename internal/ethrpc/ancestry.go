@@ -281,19 +281,22 @@ func (p *parents) find(number uint64, hash common.Hash) (common.Hash, bool) {
 	return known.hash, found && known.child == number
 }
 
-// lacksMoreThan reports whether a link between two heights has over so many headers still to read. It counts any branch's as read.
+// lacksMoreThan reports whether a link between two heights has over so many headers still to read. Those of any branch count as
+// read, but only if a link has reached the lower height. Otherwise each of a series could go as far back again as the last.
 func (p *parents) lacksMoreThan(most, from, to uint64) bool {
 	if to-from <= most {
 		return false
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	isReached := false
 	for _, known := range p.of {
 		if from < known.child && known.child <= to {
 			most++
+			isReached = isReached || known.child == from+1
 		}
 	}
-	return to-from > most
+	return !isReached || to-from > most
 }
 
 func (p *parents) add(header Header) {

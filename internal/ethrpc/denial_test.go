@@ -192,3 +192,21 @@ func TestTheNonceShowsThatATransactionWaitsWithOrWithoutAChainID(t *testing.T) {
 		}
 	}
 }
+
+// The status of a debt's payment links its payouts in turn, newest first.
+func TestLinksToEverOlderBlocksDoNotAddUpPastTheLimit(t *testing.T) {
+	t.Parallel()
+	var head, requests atomic.Uint64
+	head.Store(60_000)
+	nodes := quietProvider(t, &head, func() bool { requests.Add(1); return true })
+	view := must.Get(ethrpc.Current(t.Context(), nodes, ethrpc.Freshness{MaxAge: time.Hour}))
+	link := func(number uint64) error {
+		return view.LinkDeeply(timeLeft{t.Context(), time.Minute}, number, blockOn(0, number).Hash, 1)
+	}
+	must.NoError(t, link(59_000))
+	for _, number := range []uint64{39_500, 20_000, 500} {
+		if err := link(number); !errors.Is(err, ethrpc.ErrCannotTell) || requests.Load() > 1100 {
+			t.Errorf("after %d requests, block %d gives %v", requests.Load(), number, err)
+		}
+	}
+}
