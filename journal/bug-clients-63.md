@@ -13,4 +13,5 @@ Test: go test ./internal/admin -count 1 -run '^TestACancellationEndsThoughOneLed
 
 **Cost.** A change that is scheduled meanwhile is cancelled only after that transaction's block, or two minutes. `--watch` sends no such transaction, and is not held up.
 
-**Tried against it.** It has had no second reading.
+**Tried against it.** A second reading saw the test fail without the fix. It then had the node lose the other transaction, and refuse it with `nonce too low` every time.
+In both cases the call came first and again after two minutes, and the command ended with `cannot tell`.

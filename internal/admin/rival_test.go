@@ -7,9 +7,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
 
+	"trestle.example/trestle/internal/ethrpc"
 	"trestle.example/trestle/internal/keys"
+	"trestle.example/trestle/internal/knownbug"
 	"trestle.example/trestle/internal/must"
 )
 
@@ -51,4 +54,56 @@ func TestACallIsMadeOnceThoughItsNonceWasJustUsed(t *testing.T) {
 			})
 		})
 	}
+}
+
+// unindexed is a node that gives a receipt only some blocks after its own.
+type unindexed struct {
+	*shared
+	blocks uint64
+}
+
+func (u unindexed) Receipt(ctx context.Context, tx common.Hash) (ethrpc.Receipt, error) {
+	receipt, err := u.shared.Receipt(ctx, tx)
+	if receipt.Block+u.blocks > u.Tip().Number {
+		return ethrpc.Receipt{}, ethrpc.ErrNotFound
+	}
+	return receipt, err
+}
+
+// refuseThrough refuses a recipient through such a node, and returns how many transactions of the key got into blocks.
+func refuseThrough(t *testing.T, blocks uint64, before func(*types.Transaction) *types.Transaction) (included uint64) {
+	withSender(t, func(w *world, pool *pooled, run func(Task, bool) string) {
+		nonce := func() uint64 { return pool.Tip().State.Copy().GetNonce(adminKey.Address()) }
+		first, task := nonce(), SetRefused(w.bridge, []common.Address{remitter}, true)
+		w.ends[0].RPC = unindexed{&shared{pool, before}, blocks}
+		said := run(task, false)
+		time.Sleep(3 * time.Second)
+		if len(w.plan(task)) > 0 || !strings.Contains(said, "done in block") {
+			w.t.Errorf("the call was not made, or not reported:\n%s", said)
+		}
+		included = nonce() - first
+	})
+	return included
+}
+
+// The node may have taken the transaction that it refuses, as when a gateway has sent it twice.
+func TestARefusedCallIsMadeOnceThoughItsReceiptIsLate(t *testing.T) {
+	if included := refuseThrough(t, 2, func(tx *types.Transaction) *types.Transaction { return tx }); included != 1 {
+		t.Errorf("the call was made %d times", included)
+	}
+	if included := refuseThrough(t, 2, func(tx *types.Transaction) *types.Transaction {
+		return must.Get(keys.SignTx(adminKey, &types.DynamicFeeTx{
+			ChainID: tx.ChainId(), Nonce: tx.Nonce(), To: new(adminKey.Address()), Gas: tx.Gas(), GasFeeCap: tx.GasFeeCap(), GasTipCap: tx.GasTipCap(),
+		}))
+	}); included != 2 {
+		t.Errorf("with another command's, there were %d transactions", included)
+	}
+}
+
+func TestACallIsMadeOnceThoughItsReceiptIsTenBlocksLate(t *testing.T) {
+	var found error
+	if refuseThrough(t, 10, nil) > 1 {
+		found = errors.New("the call was made again")
+	}
+	knownbug.Expect(t, "clients-66", "made again", found)
 }

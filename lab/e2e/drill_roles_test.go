@@ -87,7 +87,7 @@ func TestDrillOfAStolenAdmin(t *testing.T) {
 }
 
 // misuseAdminKey tries again and again to execute each way of taking the bridge, and keeps the schedule full of those
-// and of decoys. Until it may execute, it tries that only in its first round.
+// and of decoys. Until it may execute, or the guardian has cancelled there, it tries that only in its first round.
 func (d *drill) misuseAdminKey(side protocol.Side, rounds *atomic.Int64, mayExecute *atomic.Bool) (stop func()) {
 	type call struct {
 		to   common.Address
@@ -112,6 +112,9 @@ func (d *drill) misuseAdminKey(side protocol.Side, rounds *atomic.Int64, mayExec
 
 	node, key, signer := d.node(side), d.privateKey(network.AdminKey), types.LatestSignerForChainID(new(big.Int).SetUint64(end.ChainID))
 	price := big.NewInt(100 * params.GWei)
+	guardian := d.net.Accounts[network.GuardianKey]
+	idle, err := node.NonceAt(d.t.Context(), guardian, nil)
+	d.must(err)
 	return d.background(func(ctx context.Context) {
 		for next := uint64(0); service.Sleep(ctx, 100*time.Millisecond); {
 			nonce, err := node.NonceAt(ctx, d.net.Accounts[network.AdminKey], nil)
@@ -119,7 +122,7 @@ func (d *drill) misuseAdminKey(side protocol.Side, rounds *atomic.Int64, mayExec
 				continue
 			}
 			calls := calls
-			if rounds.Load() > 0 && !mayExecute.Load() {
+			if acted, _ := node.NonceAt(ctx, guardian, nil); rounds.Load() > 0 && !mayExecute.Load() && acted <= idle {
 				calls = calls[len(attacks):]
 			}
 			for next = nonce; err == nil && next < nonce+uint64(len(calls)); {
