@@ -9,6 +9,42 @@ and each broken one is a bug.**
 
 `make check-promises` ends with a table. Put it here with the commit, and for each check that is `BROKEN` mark its row below and open a bug.
 
+**From 3ee843f to 0656612**, all twenty-one stories were played, up to five at a time on 10 cores, beside other work. Ten were played again as their code changed. The table has each story's last run, judged as of 0656612 if it failed before.
+Those had 415,771 transfers and kept 546 of 546 checks, and the judge noticed 233 of 233 planted lies. No run found money astray.
+In `peak` the p99 to the first delivery was 11.2 s for mints and 23.0 s for releases. To the release that survived the reorg it was 81.6 s (X7).
+
+| Story | Commit | Transfers | Checks kept | Planted lies noticed |
+| --- | --- | --- | --- | --- |
+| `outages` | 930b330 | 20,052 | 39 of 39 | 82 of 82 |
+| `liars` | f846545 | 6,785 | 29 of 29 | 2 of 2 |
+| `obstacles` | f846545 | 11,888 | 32 of 32 | 8 of 8 |
+| `changes` | 0b5d45f | 25,936 | 32 of 32 | 19 of 19 |
+| `theft` | 0656612 | 9,894 | 17 of 17 | 20 of 20 |
+| `upheaval` | e31402f | 8,364 | 17 of 17 | 7 of 7 |
+| `partitions` | 0b5d45f | 17,537 | 35 of 35 | 12 of 12 |
+| `rivals` | 0b5d45f | 17,676 | 28 of 28 | 4 of 4 |
+| `flood` | f846545 | 11,884 | 29 of 29 | 4 of 4 |
+| `relapse` | 882afc2 | 9,269 | 16 of 16 | 6 of 6 |
+| `deceit` | 3ee843f | 9,225 | 31 of 31 | 13 of 13 |
+| `hog` | f846545 | 5,746 | 29 of 29 | 2 of 2 |
+| `debts` | 0656612 | 6,260 | 16 of 16 | 7 of 7 |
+| `move` | 930b330 | 6,403 | 17 of 17 | 12 of 12 |
+| `fees` | f846545 | 48,555 | 31 of 31 | 3 of 3 |
+| `regrowth` | f846545 | 11,543 | 28 of 28 | 7 of 7 |
+| `blackout` | 882afc2 | 13,296 | 31 of 31 | 14 of 14 |
+| `slips` | 0656612 | 6,653 | 16 of 16 | 5 of 5 |
+| `tags` | 882afc2 | 9,584 | 16 of 16 | 3 of 3 |
+| `denials` | 882afc2 | 5,900 | 28 of 28 | 1 of 1 |
+| `peak` | e31402f | 153,321 | 29 of 29 | 2 of 2 |
+
+Four runs failed a check each. The last three records pass [the corrected judge](changed-checks.md).
+
+| Run | What failed | Cause |
+| --- | --- | --- |
+| `outages` at 3ee843f | Q16: a replica that was behind on a lost branch of Brindle called a released burn `confirming` | [outside-21](bug-outside-21.md), fixed since. The run after the fix never met the new 503, so only its tests show that the fix works |
+| `blackout` at 882afc2 | N8: five statuses took up to 10.6 s | The judge. It had just lost its excuse for a status that waits for the signers and then answers |
+| `theft` at 882afc2, `upheaval` at e31402f | N8: 2 and 15 answers were 503s | The cost of the fix of outside-21, which api.md names and the judge did not know (X28) |
+
 **From f22fcdc to 8d16714**, all twenty-one stories were played, four to seven at a time on 10 cores, and `peak` alone. They had 418,420 transfers and kept 543 of 545 checks, and the judge noticed 224 of 224 planted lies.
 No money went astray. In `peak` the p99 to the first delivery was 11.2 s for mints and 15.3 s for releases. To the release that survived the reorg it was 79.1 s (X7).
 
@@ -277,7 +313,7 @@ a test of one case broke many such rows. **Open** names the bugs of [the README]
 | T3 | A standby steps in when the other does less than it would | coordinator.md | T1 fails with a slow or dead first coordinator |  | **Broken** (C7) | Held: `rivals`, `outages`. Fixed for full blocks with a steady tip ([outside-14](bug-outside-14.md)). **Open** after full blocks on Ashgrove ([coordinator-19](bug-coordinator-19.md)) |
 | T4 | Otherwise the bridge is late or paused, never wrong, and resumes by itself | the brief, README | M1 to M6 fail in an outage, or it does not drain afterwards |  | **Broken** (C1) | Held in every story. For a move under a token that limits a transfer's size, see the tests of [contracts-11](bug-contracts-11.md). In the simulation, one seed did not resume in time after a reorg to a shorter branch: [signer-16](bug-signer-16.md), fixed |
 | T5 | With no coordinator, `relay` delivers | SECURITY, client.md | the transfer does not end |  | Held | Held: `obstacles`, and under a fee cap at 250 and 65 gwei in `fees` |
-| T6 | Nobody without a key can stop or starve the bridge | SECURITY, signer.md, coordinator.md | T1 fails under a rival, a bad node or a stranger's connections |  |  | Held: `rivals`, `deceit`, and `hog` for a rival behind a backlog. A full mempool and a greedy client of the API rest on their packages' tests. **Open** for the Minter at a high base fee, in small blocks or from afar ([contracts-21](bug-contracts-21.md), [contracts-30](bug-contracts-30.md), [coordinator-31](bug-coordinator-31.md)), and for the Vault behind a rising tip ([outside-12](bug-outside-12.md)). **Open** in a model, when a stranger takes two blocks in three ([coordinator-62](bug-coordinator-62.md)) |
+| T6 | Nobody without a key can stop or starve the bridge | SECURITY, signer.md, coordinator.md | T1 fails under a rival, a bad node or a stranger's connections |  |  | Held: `rivals`, `deceit`, and `hog` for a rival behind a backlog. A full mempool and a greedy client of the API rest on their packages' tests. **Open** for the Minter at a high base fee, in small blocks or from afar ([contracts-21](bug-contracts-21.md), [contracts-30](bug-contracts-30.md), [coordinator-31](bug-coordinator-31.md)), and for the Vault behind a rising tip ([outside-12](bug-outside-12.md)). **Open** in a model, when a stranger takes two blocks in three ([coordinator-62](bug-coordinator-62.md)). **Open** near a base fee of 60 gwei under geth's fee cap ([coordinator-89](bug-coordinator-89.md)) |
 | T7 | Each step has a bounded cost: no block, backlog, age or provider's limit stops a service | the manuals, [step-costs.md](step-costs.md) | a service does not get past one |  |  | Held for one block and a provider's limits: `flood`, `relapse`. Not from outside: a year of history. See the `TestScale…` tests |
 | T8 | A coordinator learns gas and fees, fits a node's fee cap, and splits what does not fit | coordinator.md, chains.md | delivery does not resume after a repricing, a fee spike or a token's pause | X22 |  | Held for a paused token under a fee cap: `rivals`. Held for base fees of up to 400 and 120 gwei, and after a spike: `fees`. Not from outside: the stand-in ledgers cannot be repriced. See `TestRealChains`. **Open** in a model: two coordinators on slow links outbid each other in blocks that are far too small ([coordinator-54](bug-coordinator-54.md)). **Broken** in the simulation at a very high base fee, when a request of a group of batches was lost twice, and fixed ([coordinator-70](bug-coordinator-70.md)) |
 | T9 | A coordinator outbids whatever fills the blocks, up to `max_fee_gwei`. Above that it waits, and resumes when the fee falls | coordinator.md, chains.md | T1 fails behind a tip that it could beat, or after a spike |  |  | Held for a spike to 650 gwei: `fees`. **Broken** at 7e2611e in full blocks with a steady tip ([outside-13](bug-outside-13.md)), and then through a failover, which is fixed ([outside-14](bug-outside-14.md)). **Open** behind a tip that keeps rising ([outside-12](bug-outside-12.md)). **Open** in a model, if most nodes lag by over 7 s ([coordinator-77](bug-coordinator-77.md)), or by a second and are far away ([coordinator-79](bug-coordinator-79.md)). No story in the repository fills 12 s blocks |
@@ -297,7 +333,7 @@ a test of one case broke many such rows. **Open** names the bugs of [the README]
 | N5 | Blocks resume within 5 s of losing a validator. With two out, nothing is accepted | ledgers.md | the gap is longer, or a reply in the outage accepts one |  | Held | Held in every story. One costly transaction, which no story sends, has a test of its own ([ledgers-4](bug-ledgers-4.md), [ledgers-15](bug-ledgers-15.md)) |
 | N6 | A bad config, disk or peer makes a process exit or abstain, with its data intact | ledgers.md, signer.md | it panics, or the data is gone |  | Not checked | Held for a folder in use and a damaged record: `debts`. Not from outside: a full disk needs a file system of its own, and a bad peer the ledger's wire format. See the packages' tests |
 | N7 | One wrong clock stops no ledger and no signer. Published blocks and a signer's record outlast a loss of power | ledgers.md, signer.md | blocks or signatures stop, or something synced is gone |  |  | Not from outside: one machine has one clock, and SIGKILL keeps the page cache. See `lab/ledger` and `internal/signer` |
-| N8 | A replica or a command fails to answer only for a cause that its manual names. One node of three that is lost or lies is none | api.md, client.md, audit.md | there is a 503, a "cannot tell", or a wait of over an Ashgrove block and 6 s, with no such cause in the last 5 s |  |  | **Broken** at e7ea31b ([outside-6](bug-outside-6.md)). Broken again beside a hung node, and fixed ([outside-9](bug-outside-9.md)). Held in [the last runs](#the-last-runs), within X26. Judged in every story but `move`, with near nodes, and with 3 s more while one hangs. Fixed beside one late node ([outside-15](bug-outside-15.md)), and beside one that lies with true blocks ([api-75](bug-api-75.md)) |
+| N8 | A replica or a command fails to answer only for a cause that its manual names. One node of three that is lost or lies is none | api.md, client.md, audit.md | there is a 503, a "cannot tell", or a wait of over an Ashgrove block and 6 s, with no such cause in the last 5 s |  |  | **Broken** at e7ea31b ([outside-6](bug-outside-6.md)). Broken again beside a hung node, and fixed ([outside-9](bug-outside-9.md)). Held in [the last runs](#the-last-runs), within X26 and X28. Judged in every story but `move`, with near nodes, and with 3 s more while one hangs. Fixed beside one late node ([outside-15](bug-outside-15.md)), and beside one that lies with true blocks ([api-75](bug-api-75.md)) |
 | N9 | One node of three cannot omit, invent or alter anything in an answer | SECURITY, api.md, client.md, audit.md | a status, balance, quote or verdict follows the liar, or an order is called sent | X25 |  | **Broken** at e7ea31b ([rpc-5](bug-rpc-5.md)). Held since: `deceit` |
 | N10 | A transaction that a ledger refuses is never included, and one that a reorg dropped never returns | ledgers.md | it is in a block |  |  | Held for dropped ones in every story. The wallets offer a refused one again, so for those see `lab/ledger` |
 
@@ -337,8 +373,9 @@ a test of one case broke many such rows. **Open** names the bugs of [the README]
 | W17 | A theft under a tag or a halted source takes no more than SECURITY.md's table says. The monitor pauses for true entries that come early, and at `max_unverified` | SECURITY, monitor.md | more is taken, or there is no pause | X14 X21 |  | Held for a forgery under a tag: `move`, `tags`. For the rest see `TestLossWhileFinalityIsHalfAnHourAway`. **Open** in its absence ([monitor-15](bug-monitor-15.md)) |
 | W18 | During a move, the monitors pause for a loss in the handover and for a handover with transfers under way, and alert of an outflow from a waiting Vault | monitor.md | one of them goes unnoticed |  |  | Not from outside: the lab's dollar cannot take from a Vault. See `internal/monitor` |
 | W19 | A resume accepts only the damage that it names: no greater shortfall, and no forgery unless it was forced | monitor.md, admin.md | a ledger runs on with more |  |  | Not from outside: the lab's dollar cannot take from a Vault. See `internal/monitor`. For a forgery see W15 |
-| W20 | The default audit matches every repaired incident, so it finds a wrong repair however many have followed. A plan takes a repeated payout off a sum that it gives back | audit.md, recovery.md | such a bridge is called sound, or a creditor is paid twice |  |  | Not judged from outside: no story has a wrong repair that the next one leaves standing. See `internal/repair`, and [recovery-74](bug-recovery-74.md). **Open** for no verdict through a pruned node during a move ([recovery-78](bug-recovery-78.md)) |
+| W20 | The default audit matches every repaired incident, so it finds a wrong repair however many have followed. A plan takes a repeated payout off a sum that it gives back | audit.md, recovery.md | such a bridge is called sound, or a creditor is paid twice |  |  | Not judged from outside: no story has a wrong repair that the next one leaves standing. See `internal/repair`, and [recovery-74](bug-recovery-74.md). Fixed for no verdict through a pruned node during a move ([recovery-78](bug-recovery-78.md)) |
 | W21 | A resume's calldata is the same until either end is paused, resumed or repaired, or the shortfall changes. A forced one prints the shortfall that it names, rounded up by under 1%. `resume --wait` stops if a reorg replaces the other's pause | admin.md, monitor.md | it changes otherwise, names more, or is sent again after that reorg |  |  | Not judged from outside. See `internal/admin` and `lab/e2e` |
+| W22 | Without three signers' time, `admin --send` says that nothing is to do only once a transaction of its own is in a block | admin.md | it says so of an earlier state |  |  | Not from outside: one machine has one clock. See the tests of [clients-24](bug-clients-24.md), which is **open** without `--send` |
 
 ### Governance and moving
 
@@ -379,7 +416,7 @@ a test of one case broke many such rows. **Open** names the bugs of [the README]
 | K18 | `Pay` sends again what a reorg drops. A wait for a transaction that has reverted or is gone ends with an error, and a call that has sent something is never "refused" | client.md, sdk.md | it waits for ever, or exits 2 after sending |  |  | Held for the command: `partitions`. For the rest see `client` and `sdk/test` |
 | K19 | A payment is refused if either end is paused or closed, or its recipient is blocked or a contract of the bridge | client.md, sdk.md | it is sent |  |  | Held in part: `debts`. For the rest see `lab/e2e` |
 | K20 | A payment, and the status of a transfer that is final and not owed, need no signer. A payment whose stage cannot be told exits 0, with an empty `stage`, and `status --wait` goes on | client.md | one of them fails only because no signer is up |  |  | Held for payments and final statuses: `blackout`. For the rest see `client` and `lab/e2e` |
-| K21 | Without the time from three signers, or on an idle ledger without a new block, the client and the SDK cannot tell, and give no older answer instead | client.md, sdk.md | a balance, a refusal or a stage that is not final is given without them | X26 |  | Not judged from outside: one machine has one clock, and the stand-in ledgers always make blocks. See the tests of [clients-24](bug-clients-24.md) and [clients-28](bug-clients-28.md) |
+| K21 | Without the time from three signers, or on an idle ledger without a new block, the client and the SDK cannot tell, and give no older answer instead | client.md, sdk.md | a balance, a refusal or a stage that is not final is given without them | X26 |  | No rule of the judge looks for it, but one record of `blackout` was read and had no such answer. The stand-in ledgers never idle. See the tests of [clients-24](bug-clients-24.md) and [clients-28](bug-clients-28.md) |
 | K22 | An HTTP URL may be a load balancer, whose nodes lag or are on other branches | client.md | an answer through one is false | X27 |  | Not from outside: no story has a load balancer. See the tests of [rpc-37](bug-rpc-37.md) and [rpc-40](bug-rpc-40.md). **Open** for one that chooses by the hash ([rpc-45](bug-rpc-45.md)) |
 
 ### The API and the web app
@@ -407,6 +444,7 @@ a test of one case broke many such rows. **Open** names the bugs of [the README]
 | Q19 | Under a tag, stages, `final` and the health follow the tag of most nodes. A tag that stops is not a stall, and a restart hides none | api.md, deploying.md, client.md | an answer follows one node's tag, or is `ok` 30 s after a waiting transfer got the tag |  |  | Held: `tags` |
 | Q20 | A list that a reorg has moved is a 410. An event of a delivery waits for its source. A live stream is never silent for 15 s, and one client cannot use up the denials or `node_rate` | api.md | a page skips a transfer, a forgery is announced, or others are shut out |  |  | Not judged from outside. See `internal/api` |
 | Q21 | `time` in `/v1/status` is the present, and is absent unless three signers have given theirs in the last 10 s | api.md, openapi.json | it is of another time, or is given 10 s after the third signer was lost |  |  | Not judged from outside. See `internal/api` |
+| Q22 | A retired bridge's API sees a successor pay an inherited debt, and calls `voided` what that payment falls short by. `signers` is a 503 until each has been tried | api.md | an unpaid payout is called released, or an untried signer unreachable |  |  | Not judged from outside. See `internal/api`. **Open** after a repair by hand on the successor ([api-87](bug-api-87.md), [api-97](bug-api-97.md)) |
 
 ### The project
 
@@ -448,7 +486,8 @@ Each is an exception that a document makes or has made. One that the brief does 
 | X24 | A signer keeps only the newest 256 height checkpoints that have not been delivered | Not in words, but the newest and the lane checkpoints cover every entry of the others | Stands. The judge does not excuse it, and no story has such a backlog |
 | X25 | One node can show any hash as `pending` | An honest node may be the only one whose pool has a transaction, and `pending` says that no money has moved | Stands |
 | X26 | While three signers are out of reach, nothing is denied, and the client gives no balance, quote, refusal or stage that is not final. On a ledger that idles it gives none without a new block | Yes: it costs time, and no right answer | New with the fixes of [clients-24](bug-clients-24.md) and [clients-28](bug-clients-28.md). At 7e2611e those were given |
-| X27 | Over HTTP, no transaction is denied while a ledger's last 1,024 blocks are empty. Under a tag, or after the confirmations have changed, an old transfer may need a WebSocket or an archive node | Yes: it costs time, and no right answer | New with the fixes of [rpc-37](bug-rpc-37.md) and [rpc-40](bug-rpc-40.md) |
+| X27 | Over HTTP, no transaction is denied while a ledger's last 1,024 blocks are empty. Under a tag, or after the confirmations have changed, an old transfer may need a WebSocket or an archive node | Yes: it costs time, and no right answer | New with the fixes of [rpc-37](bug-rpc-37.md) and [rpc-40](bug-rpc-40.md). Since [rpc-54](bug-rpc-54.md), a quiet ledger gets a denial. **Open** for transfers over 28,000 blocks old ([rpc-53](bug-rpc-53.md), [sdk-55](bug-sdk-55.md)) |
+| X28 | For about 90 s after a lane has delivered what its source does not have, the API's pages with an unconfirmed or reorged transfer of that lane are 503s | Yes: it costs time, and no right answer | New with the fix of [outside-21](bug-outside-21.md) |
 
 ## An earlier run in detail
 
