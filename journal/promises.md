@@ -444,7 +444,7 @@ a test of one case broke many such rows. **Open** names the bugs of [the README]
 | Q19 | Under a tag, stages, `final` and the health follow the tag of most nodes. A tag that stops is not a stall, and a restart hides none | api.md, deploying.md, client.md | an answer follows one node's tag, or is `ok` 30 s after a waiting transfer got the tag |  |  | Held: `tags` |
 | Q20 | A list that a reorg has moved is a 410. An event of a delivery waits for its source. A live stream is never silent for 15 s, and one client cannot use up the denials or `node_rate` | api.md | a page skips a transfer, a forgery is announced, or others are shut out |  |  | Not judged from outside. See `internal/api` |
 | Q21 | `time` in `/v1/status` is the present, and is absent unless three signers have given theirs in the last 10 s | api.md, openapi.json | it is of another time, or is given 10 s after the third signer was lost |  |  | Not judged from outside. See `internal/api` |
-| Q22 | A retired bridge's API sees a successor pay an inherited debt, and calls `voided` what that payment falls short by. `signers` is a 503 until each has been tried | api.md | an unpaid payout is called released, or an untried signer unreachable |  |  | Not judged from outside. See `internal/api`. **Open** after a repair by hand on the successor ([api-87](bug-api-87.md), [api-97](bug-api-97.md)) |
+| Q22 | A retired bridge's API sees a successor pay an inherited debt, and calls `voided` what that payment falls short by. `signers` is a 503 until each has been tried | api.md | an unpaid payout is called released, or an untried signer unreachable |  |  | Not judged from outside. See `internal/api`. Fixed after a repair by hand on the successor ([api-87](bug-api-87.md), [api-97](bug-api-97.md)), but **open** if its own debts make up the sum ([api-98](bug-api-98.md)) |
 
 ### The project
 
@@ -488,6 +488,7 @@ Each is an exception that a document makes or has made. One that the brief does 
 | X26 | While three signers are out of reach, nothing is denied, and the client gives no balance, quote, refusal or stage that is not final. On a ledger that idles it gives none without a new block | Yes: it costs time, and no right answer | New with the fixes of [clients-24](bug-clients-24.md) and [clients-28](bug-clients-28.md). At 7e2611e those were given |
 | X27 | Over HTTP, no transaction is denied while a ledger's last 1,024 blocks are empty. Under a tag, or after the confirmations have changed, an old transfer may need a WebSocket or an archive node | Yes: it costs time, and no right answer | New with the fixes of [rpc-37](bug-rpc-37.md) and [rpc-40](bug-rpc-40.md). Since [rpc-54](bug-rpc-54.md), a quiet ledger gets a denial. **Open** for transfers over 28,000 blocks old ([rpc-53](bug-rpc-53.md), [sdk-55](bug-sdk-55.md)) |
 | X28 | For about 90 s after a lane has delivered what its source does not have, the API's pages with an unconfirmed or reorged transfer of that lane are 503s | Yes: it costs time, and no right answer | New with the fix of [outside-21](bug-outside-21.md) |
+| X29 | After a wrong repair of a successor, the retired bridge's pages with that creditor's payouts can be 503s for good | It costs an answer, and gives no wrong one | New with the fixes of [api-87](bug-api-87.md) and [api-97](bug-api-97.md) |
 
 ## An earlier run in detail
 
