@@ -139,6 +139,11 @@ func (s *snapshot) addDebt(ctx context.Context, f *transfer.Facts, delivery brid
 			payment = &end.log
 		}
 	}
+	if voided && !isForged {
+		if err := s.checkStillStruck(ctx, f); err != nil {
+			return err
+		}
+	}
 	if voided {
 		f.Delivery.DebtVoided, f.Repair = true, last
 	} else if payment != nil {

@@ -46,12 +46,58 @@ func (d *debtStep) isParked() bool { return !d.Paid && !d.isRepair }
 // fateOf returns the payment or the repair that ended a parked payout, or nil if it is still owed. It reads as far as a payment that
 // left nothing, or to the head if that is nil.
 func (s *snapshot) fateOf(ctx context.Context, f *transfer.Facts, until *types.Log) (*debtStep, error) {
+	steps, i, err := s.stepsAround(ctx, f, until)
+	if err != nil {
+		return nil, err
+	}
+	if ends, struckAny := replayDebt(steps, genuine); !struckAny {
+		return ends[steps[i]], nil
+	}
+	if err := s.examineAll(ctx, steps); err != nil {
+		return nil, err
+	}
+	ends, _ := replayDebt(steps, genuine)
+	if others, _ := replayDebt(steps, suspect); ends[steps[i]] != others[steps[i]] {
+		return nil, fmt.Errorf("%w whether a repair has voided %s, or a payout of another version of the bridge", ErrCannotTell, f.ID)
+	}
+	return ends[steps[i]], nil
+}
+
+// checkStillStruck returns an error if a payout that a repair has struck may have been made good.
+//
+// SECURITY: a plan restores only what the creditor still lacks. A forgery that was parked since counts towards that, and no log says so.
+func (s *snapshot) checkStillStruck(ctx context.Context, f *transfer.Facts) error {
+	if f.Entry.Kind == protocol.Refund {
+		if isForged, err := s.refundsForgery(ctx, f); err != nil && !errors.Is(err, errUnrepaired) {
+			return err
+		} else if isForged {
+			return nil
+		}
+	}
+	steps, i, err := s.stepsAround(ctx, f, nil)
+	if err != nil {
+		return err
+	}
+	struckAt := i + slices.IndexFunc(steps[i:], func(d *debtStep) bool { return d.isRepair && d.Change < 0 })
+	since := steps[struckAt+1:]
+	if err := s.examineAll(ctx, since); err != nil {
+		return err
+	}
+	if slices.ContainsFunc(since, func(d *debtStep) bool { return d.isParked() && d.standing != genuine }) {
+		return fmt.Errorf("%w whether %s is owed: a repair struck it, but a later payout to %s that may be forged can have made that good",
+			ErrCannotTell, f.ID, f.Entry.Recipient)
+	}
+	return nil
+}
+
+// stepsAround returns the changes to the debt that a parked payout is part of, and which of them it is.
+func (s *snapshot) stepsAround(ctx context.Context, f *transfer.Facts, until *types.Log) ([]*debtStep, int, error) {
 	span := debtSpan{debtKey{f.Entry.Recipient, f.Delivery.Tx.Block}, until}
 	steps, known := s.debtSteps[span]
 	if !known {
 		var err error
 		if steps, err = s.readDebtSteps(ctx, span.debtKey, until); err != nil {
-			return nil, err
+			return nil, 0, err
 		}
 		s.debtSteps[span] = steps
 	}
@@ -59,24 +105,20 @@ func (s *snapshot) fateOf(ctx context.Context, f *transfer.Facts, until *types.L
 		return d.isParked() && d.log.TxHash == f.Delivery.Tx.Hash && d.Lane == f.ID.Lane && d.Number == f.ID.Number
 	})
 	if i < 0 {
-		return nil, fmt.Errorf("%s was parked, but %w", f.ID, errNoLog)
+		return nil, 0, fmt.Errorf("%s was parked, but %w", f.ID, errNoLog)
 	}
-	if ends, struckAny := replayDebt(steps, genuine); !struckAny {
-		return ends[steps[i]], nil
-	}
+	return steps, i, nil
+}
+
+func (s *snapshot) examineAll(ctx context.Context, steps []*debtStep) (err error) {
 	for _, step := range steps {
 		if step.isParked() && step.standing == unexamined && step.log.Address == s.destination.contract {
-			var err error
 			if step.standing, err = s.examine(ctx, step); err != nil {
-				return nil, err
+				return err
 			}
 		}
 	}
-	ends, _ := replayDebt(steps, genuine)
-	if others, _ := replayDebt(steps, suspect); ends[steps[i]] != others[steps[i]] {
-		return nil, fmt.Errorf("%w whether a repair has voided %s, or a payout of another version of the bridge", ErrCannotTell, f.ID)
-	}
-	return ends[steps[i]], nil
+	return nil
 }
 
 // replayDebt returns what ended each payout, taking the unexamined ones as given.

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"errors"
 	"fmt"
 	"math/big"
 	"math/rand/v2"
@@ -12,7 +13,6 @@ import (
 	"trestle.example/trestle/internal/audit/audittest"
 	"trestle.example/trestle/internal/bridge"
 	"trestle.example/trestle/internal/evmtest"
-	"trestle.example/trestle/internal/knownbug"
 	"trestle.example/trestle/internal/must"
 	"trestle.example/trestle/protocol"
 	"trestle.example/trestle/transfer"
@@ -164,20 +164,41 @@ func TestAForgedRefundThatIsSetOffAgainstARestorationIsNotCalledReleased(t *test
 	}
 }
 
-// Bug clients-71. A burn of 20 is struck by hand, and a forged payout of 20 is parked. The plan finds the debt right, and leaves it.
+// Bug clients-71. A burn of 20 is struck by hand, and a forgery is parked. The plan leaves 20 of that standing.
 func TestABurnThatAForgeryHasMadeGoodIsNotCalledVoided(t *testing.T) {
-	w := audittest.New(t, sender)
-	w.Issue(token.PackBlacklist(creditor))
-	w.Send(protocol.Payouts, sender, creditor, 20*protocol.Unit)
-	w.Relay()
-	strikeByHand(w, int64(20*protocol.Unit))
-	w.Must(w.Deliver(protocol.Payouts, protocol.Entry{Kind: protocol.Burn, Sender: common.Address{9}, Recipient: creditor, Amount: 20 * protocol.Unit}))
-	w.Repair()
-	w.Resume()
-	owed := must.Get(w.End(protocol.Ashgrove).Creditor(t.Context(), w.Ashgrove.Tip().Hash, creditor)).Owed
-	var found error
-	if got := statusOf(t, w, protocol.Payouts, 1); got.Stage != transfer.Owed {
-		found = fmt.Errorf("%s is owed, and the burn is %s", owed, got.Stage)
+	forgePayout := func(w *audittest.World, amount protocol.Amount) {
+		w.Must(w.Deliver(protocol.Payouts, protocol.Entry{Kind: protocol.Burn, Sender: common.Address{9}, Recipient: creditor, Amount: amount}))
 	}
-	knownbug.Expect(t, "clients-71", "20 is owed, and the burn is voided", found)
+	for name, forge := range map[string]func(*audittest.World, protocol.Amount){"payout": forgePayout, "refund": forgeRefund} {
+		for _, dollars := range []protocol.Amount{20, 30} {
+			t.Run(fmt.Sprintf("a %s of %d", name, dollars), func(t *testing.T) {
+				w := audittest.New(t, sender)
+				expectDoubt := func() {
+					t.Helper()
+					if got, err := tracerOf(t, w).byID(t.Context(), transfer.ID{Direction: protocol.Payouts, Number: 1}); !errors.Is(err, ErrCannotTell) {
+						t.Errorf("the burn is %s: %v", got.Stage, err)
+					}
+				}
+				w.Issue(token.PackBlacklist(creditor))
+				w.Send(protocol.Payouts, sender, creditor, 20*protocol.Unit)
+				w.Relay()
+				strikeByHand(w, int64(20*protocol.Unit))
+				expectPayouts(t, w, transfer.Voided)
+				forge(w, dollars*protocol.Unit)
+				w.Repair()
+				w.Resume()
+				if owed := must.Get(w.End(protocol.Ashgrove).Creditor(t.Context(), w.Ashgrove.Tip().Hash, creditor)).Owed; owed != 20*protocol.Unit {
+					t.Fatalf("%s is owed", owed)
+				}
+				expectDoubt()
+				w.Send(protocol.Payouts, sender, creditor, 5*protocol.Unit)
+				w.Relay()
+				payCreditor(w)
+				expectDoubt()
+				if later := statusOf(t, w, protocol.Payouts, w.Status(protocol.Brindle).Outbox[0].Count); later.Stage != transfer.Released {
+					t.Errorf("a later burn is %s", later.Stage)
+				}
+			})
+		}
+	}
 }

@@ -15,5 +15,5 @@ The client called both `owed`, and then both `released`: 40, of 30 paid.
 **Cost.** By reading, the status of a parked refund takes a few more requests if its creditor's debt was restored.
 
 **Tried against it.** 25 of 500 histories with forged refunds showed more than was paid or owed, and none after the fix. Nor did those that added forged payouts and a handover.
-A second reading saw both cases fail without the fix. If the forged refund is paid before the plan sets it off, it stays `released`, and the burn `voided` ([clients-71](bug-clients-71.md)).
+A second reading saw both cases fail without the fix. If the forged refund is paid before the plan sets it off, it stays `released`, and the burn was `voided` ([clients-71](bug-clients-71.md)).
 After a restoration by hand, the refund has no status until Brindle is repaired. The random histories were not kept, and were not run again.

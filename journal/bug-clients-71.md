@@ -1,5 +1,5 @@
-Status: open
-Test: go test ./client -count 1 -run '^TestABurnThatAForgeryHasMadeGoodIsNotCalledVoided$'
+Status: fixed
+Test: go test ./client ./internal/index ./internal/api -count 1 -run '^TestABurnThatAForgeryHasMadeGood'
 
 # A burn stays voided after a plan has set a forgery off against its wrong strike
 
@@ -9,6 +9,14 @@ They did so too where the plan struck only a part of the forgery. The money is r
 
 **Cause.** By reading: both reopen a struck payout only at a restoration. Before the fix of outside-16 the client called this burn `owed`. That fix stays, since it ended a false `released`.
 
-**Fix.** None was tried. By reading, the repair that rewinds the forgery must count as a restoration. The client would then have to read the Vault's whole life after every sound repair, or two payouts could be made good by one sum.
+**Fix.** No log says that a plan has set a sum off, so both now say that they cannot tell. The client does so for a struck true payout if one that was parked for that creditor after the strike is forged, rewound or another version's.
+The API answers 503 if a later repair has rewound a debt to that creditor, or a later refund to it matches no deposit. A payout that was restored is `owed` as before. The SDK and the web app have their stages from the API.
 
-**Test.** That case, for the client, as an expected failure.
+**Test.** In the client, forged payouts and refunds of 20 and 30, before and after the payment. In the index, three forgeries on both databases. In the API, the 503. A later burn keeps its status in each.
+The client's and the API's cases failed without the fix.
+
+**Cost.** That payout may never have a status again, and by reading each page of the API that holds it is a 503, in the list of all transfers too. It takes a struck true debt and a forgery for the same creditor.
+The status of a struck payout takes the client more requests: the creditor's debt up to the head, and for a refund its deposit.
+
+**Tried against it.** No earlier test of the index's repairs and debts reaches the doubt. It has had no second reading, and no random histories with forgeries.
+By reading, events do not wait for this doubt, since it would stop every stream for good. They call the payout `voided`, as it was at the strike, and tell of no later payment.

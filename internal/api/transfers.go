@@ -148,6 +148,10 @@ func (s *server) readPage(ctx context.Context, look func(*index.Snapshot) (index
 				"This replica cannot tell whether transaction %s was delivered, since %s has taken transfers that it has not seen on %s. Ask again.",
 				leg.Source.Hash, s.contracts.Name(leg.Direction.Destination()), s.contracts.Name(leg.Direction.Source()))))
 		}
+		if cmp.Or(t.Back, t).MayBeMadeGood {
+			page.doubt = tryAgain(huma.Error503ServiceUnavailable(fmt.Sprintf(
+				"This replica cannot tell whether %s is owed. A repair struck it, but a later payout that may be forged can have made that good. See the creditor's balance.", t.ID)))
+		}
 		if leg := t.Leg(); leg.MayBeDelivered {
 			page.doubt = tryAgain(huma.Error503ServiceUnavailable(fmt.Sprintf(
 				"This replica cannot tell whether %s or an equal transfer was delivered, until it is confirmed on %s. Ask again.",

@@ -115,6 +115,51 @@ func TestARestorationNeedNotMirrorOneStrike(t *testing.T) {
 	}
 }
 
+// Bug clients-71. A burn of 20 is struck by hand, and the plan sets a forgery off against that.
+func TestABurnThatAForgeryHasMadeGoodIsInDoubt(t *testing.T) {
+	for name, c := range map[string]struct {
+		direction protocol.Direction
+		forged    protocol.Entry
+	}{
+		"an equal payout":  {protocol.Payouts, protocol.Entry{Kind: protocol.Burn, Sender: bob, Recipient: carol, Amount: 20 * protocol.Unit}},
+		"a smaller payout": {protocol.Payouts, protocol.Entry{Kind: protocol.Burn, Sender: bob, Recipient: carol, Amount: 10 * protocol.Unit}},
+		"a larger refund":  {protocol.Deposits, protocol.Entry{Kind: protocol.Deposit, Sender: carol, Recipient: bob, Amount: 30 * protocol.Unit, Detail: 1 << 39}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			each(t, func(t *testing.T, f *fixture) {
+				f.refuse(bob)
+				f.Issue(audittest.Dollar.PackBlacklist(carol))
+				burn := f.send(protocol.Payouts, alice, carol, 20)
+				f.Relay()
+				f.OnBoth(bridge.Endpoint.PackPause())
+				wrong := evmtest.EmptyRepair(protocol.Ashgrove, f.Status(protocol.Ashgrove))
+				wrong.Basis = f.Plan().Basis
+				all := []bindings.IVaultDebt{{Creditor: carol, Amount: big.NewInt(int64(20 * protocol.Unit))}}
+				f.Must(f.Execute(protocol.Payouts, bridge.Endpoint.PackRepair(wrong, all, common.Big0)))
+				f.Resume()
+				if f.expect(burn, transfer.Voided, "").MayBeMadeGood {
+					t.Error("the strike alone is in doubt")
+				}
+				f.Must(f.Deliver(c.direction, c.forged))
+				f.Relay()
+				f.Repair()
+				f.Resume()
+				later := f.send(protocol.Payouts, alice, carol, 5)
+				f.Relay()
+				f.Brindle.Pass(3)
+				for _, f := range []*fixture{f, f.replica()} {
+					if got := f.transfer(burn); !got.MayBeMadeGood || got.Undecided {
+						t.Errorf("the burn is called %s, or holds up the streams", got.Stage)
+					}
+					if f.expect(later, transfer.Owed, "").MayBeMadeGood {
+						t.Error("a later burn is in doubt")
+					}
+				}
+			})
+		})
+	}
+}
+
 // Bug recovery-34. Anyone can have the successor park, or pay, more in one block than a reply holds.
 func TestASuccessorsFullBlockDoesNotStopARetiredVaultsIndex(t *testing.T) {
 	const mostLogs = 10

@@ -24,6 +24,8 @@ type Transfer struct {
 	MayHaveMoved bool
 	// Bequest is set if a successor's repair may have changed its debt. It must not be shown unless that holds.
 	Bequest *Bequest
+	// MayBeMadeGood means that a repair struck its debt, but that a forgery may have taken its place. Unlike Undecided, it can last for good.
+	MayBeMadeGood bool
 }
 
 var (
@@ -91,7 +93,7 @@ func (s *Snapshot) txAt(place Place, lane int) transfer.Tx {
 	return transfer.NewTx(place.Tx, place.Pos.Block(), tip.Number, tip.State.Finality().Required(lane, place.Pos.Block()))
 }
 
-// addDelivery gathers the facts about an entry whose number the inbox has consumed. It also sets t.DeliveredAt, t.Back and t.Undecided.
+// addDelivery gathers the facts about an entry whose number the inbox has consumed. It also sets t.DeliveredAt, t.Back and the doubts.
 func (s *Snapshot) addDelivery(f *transfer.Facts, t *Transfer, consumed Consumed) (err error) {
 	f.Delivery = &transfer.Delivery{Entry: consumed.Entry, Tx: s.txAt(consumed.Place, consumed.Lane), Outcome: consumed.Outcome}
 	if consumed.Entry != f.Entry {
@@ -117,6 +119,8 @@ func (s *Snapshot) addDelivery(f *transfer.Facts, t *Transfer, consumed Consumed
 			f.Delivery.DebtPayment, t.DeliveredAt = new(s.txAt(debt.Place, consumed.Lane)), Clock(debt.Time)
 		} else {
 			f.Repair = s.txAt(debt.Place, protocol.Lanes-1)
+			t.MayBeMadeGood, err = s.mayBeMadeGood(consumed)
+			return err
 		}
 	case consumed.Outcome.Skipped():
 		if t.Back, err = s.ByID(transfer.ID{Direction: protocol.Payouts, Lane: consumed.Lane, Number: consumed.Refund}); err != nil {

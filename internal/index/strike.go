@@ -223,6 +223,34 @@ func (t *session) restore(restoration Debt) error {
 	return err
 }
 
+var (
+	selectRewoundDebt  = prepare("SELECT repair FROM rewound WHERE recipient = $1 AND outcome = 1 AND repair + 0 > $2 LIMIT 1")
+	selectRefundsSince = prepare("SELECT " + consumedColumns + " FROM consumed WHERE recipient = $1 AND pos > $2 AND outcome = 1 AND kind = 3")
+)
+
+// mayBeMadeGood reports whether a true payout was struck, and another debt to its creditor has turned out since to be suspect.
+//
+// SECURITY: a plan restores only what the creditor still lacks. A forgery counts towards that, and no log says so.
+func (t *session) mayBeMadeGood(struck Consumed) (_ bool, err error) {
+	own := []parked{{Consumed: struck}}
+	if own[0].suspicion, err = t.suspect(struck); err == nil && own[0].suspicion == forgedRefund {
+		err = t.clearDisplaced(struck.Recipient, own)
+	}
+	if err != nil || own[0].suspicion < displacedRefund {
+		return false, err
+	}
+	if found, err := t.scan(selectRewoundDebt, []any{struck.Recipient[:], struck.Settled}, new(Pos)); found || err != nil {
+		return found, err
+	}
+	refunds, err := selectAll(t, selectRefundsSince, scanConsumed, struck.Recipient[:], struck.Settled)
+	for _, refund := range refunds {
+		if suspicion, err := t.suspect(refund); suspicion != trueDebt || err != nil {
+			return true, err
+		}
+	}
+	return false, err
+}
+
 func scanAddress(rows *sql.Rows) (address common.Address, err error) {
 	err = rows.Scan(&address)
 	return address, err
