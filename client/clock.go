@@ -20,7 +20,8 @@ const (
 //
 // SECURITY: it can only make the client wait for a later block, so the signers are still not believed about any transfer.
 type signersClock struct {
-	ask func() feed.Lead
+	ask      func() feed.Lead
+	askHeads func() *feed.Heads // It may be nil.
 
 	mu              sync.Mutex
 	last, witnessed clockReading
@@ -33,6 +34,7 @@ type signersClock struct {
 type clockReading struct {
 	began, ended time.Time
 	slowBy       time.Duration
+	heads        *feed.Heads
 }
 
 func (r clockReading) standsFor(moment time.Time) bool {
@@ -46,7 +48,10 @@ func (r clockReading) correct(moment time.Time) time.Time {
 
 // newSignersClock returns a clock that asks some ledgers' nodes too, while too few signers answer.
 func newSignersClock(feeds feed.Reader, signers []string, ledgers ...*ethrpc.Nodes) *signersClock {
-	return &signersClock{ask: func() feed.Lead { return feeds.Lead(context.Background(), signers, ledgers...) }}
+	return &signersClock{
+		ask:      func() feed.Lead { return feeds.Lead(context.Background(), signers, ledgers...) },
+		askHeads: func() *feed.Heads { return feeds.Heads(signers) },
+	}
 }
 
 // correct returns the signers' time for a moment of this clock. It reports false while they are being asked.
@@ -87,6 +92,16 @@ func (s *signersClock) isWitnessed(moment time.Time) bool {
 	return false
 }
 
+// heads returns the signers' heads as of the last reading that was witnessed, or nil.
+func (s *signersClock) heads() *feed.Heads {
+	if s == nil {
+		return nil
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.witnessed.heads
+}
+
 // askAgain asks at most once in pollEvery, however many questions there are.
 func (s *signersClock) askAgain() {
 	if s.isAsking {
@@ -97,10 +112,14 @@ func (s *signersClock) askAgain() {
 	go func() {
 		time.Sleep(rest)
 		began := time.Now()
+		var heads *feed.Heads
+		if s.askHeads != nil {
+			heads = s.askHeads()
+		}
 		lead := s.ask()
 		s.mu.Lock()
 		defer s.mu.Unlock()
-		s.last, s.isAsking = clockReading{began, time.Now(), lead.By}, false
+		s.last, s.isAsking = clockReading{began, time.Now(), lead.By, heads}, false
 		if lead.IsWitnessed {
 			s.witnessed = s.last
 		}

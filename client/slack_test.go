@@ -2,7 +2,10 @@ package client
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
+	"net/http"
+	"net/http/httptest"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -10,6 +13,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"trestle.example/trestle/internal/ethrpc"
+	"trestle.example/trestle/internal/feed"
 	"trestle.example/trestle/internal/knownbug"
 	"trestle.example/trestle/protocol"
 )
@@ -60,7 +64,7 @@ func TestNodesThatLagALittleShowNoNewBlock(t *testing.T) {
 	})
 }
 
-// Bug clients-72. As in outside-19, but Brindle stamps each block 2 s ahead.
+// Bug clients-72. As in outside-19, but Brindle stamps each block 2 s ahead, and no signer is further on than these nodes.
 func TestALedgerThatStampsAheadHidesNoLag(t *testing.T) {
 	var found error
 	synctest.Test(t, func(t *testing.T) {
@@ -81,4 +85,47 @@ func TestALedgerThatStampsAheadHidesNoLag(t *testing.T) {
 		}
 	})
 	knownbug.Expect(t, "clients-72", "proved it absent", found)
+}
+
+// Bug clients-72, with signers. The transfer is in block 100, and every block is stamped ahead.
+func TestTheSignersHeadsShowALagThatTheStampsHide(t *testing.T) {
+	const hangs, far = 1, 1 << 40
+	for name, heads := range map[string][]uint64{
+		"all honest":          {100, 100, 100, 100, 100},
+		"two that understate": {0, 0, 100, 100, 100},
+		"two that overstate":  {far, far, 100, 100, 100},
+		"two that hang":       {hangs, hangs, 100, 100, 100},
+		"only one listed":     {100},
+	} {
+		t.Run(name, func(t *testing.T) {
+			var signers []string
+			for _, head := range heads {
+				signer := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+					if head == hangs {
+						<-r.Context().Done()
+						return
+					}
+					_ = json.NewEncoder(w).Encode(protocol.Page{Head: head})
+				}))
+				t.Cleanup(func() { signer.CloseClientConnections(); signer.Close() })
+				signers = append(signers, signer.URL)
+			}
+			var missing absence
+			clock, stamp := newSignersClock(feed.Reader{}, signers), uint64(time.Now().Unix())
+			provedBy := func(block uint64) bool {
+				at := &endpoint{clock: clock, view: &ethrpc.View{Block: ethrpc.Header{Number: block, Hash: common.Hash{1, byte(block)}, Time: stamp + 60*(block-98)}}}
+				proved, _ := missing.provedBy(views{at, at}, protocol.Sides[:]...)
+				return proved
+			}
+			provedBy(98)
+			for deadline := time.Now().Add(30 * time.Second); !provedBy(100); time.Sleep(20 * time.Millisecond) {
+				if time.Now().After(deadline) {
+					t.Fatal("the signers' own block proves nothing")
+				}
+			}
+			if provedBy(99) {
+				t.Error("a block from before the transfer's proved it absent")
+			}
+		})
+	}
 }

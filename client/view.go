@@ -204,7 +204,7 @@ func (a *absence) provedBy(now views, sides ...protocol.Side) (bool, error) {
 	isWitnessed := len(sides) == 0 || now[sides[0]].clock.isWitnessed(a.At)
 	proved, doubt := a.seemsProvedBy(now, sides...)
 	if isWitnessed || doubt != nil {
-		return proved, doubt
+		return doubt == nil && a.hasReachedSigners(now, sides) && proved, doubt
 	}
 	if paid, isPaid := a.paidAt(now); isPaid {
 		isOlder := func(side protocol.Side) bool {
@@ -219,6 +219,21 @@ func (a *absence) provedBy(now views, sides ...protocol.Side) (bool, error) {
 		doubt = errUnwitnessed
 	}
 	return false, doubt
+}
+
+// hasReachedSigners reports whether the views are as far on as the signers' nodes were, once the question had been witnessed.
+// It keeps to the first such reading, since nodes that lag would never catch up with the latest.
+func (a *absence) hasReachedSigners(now views, sides []protocol.Side) bool {
+	for _, side := range sides {
+		if heads := now[side].clock.heads(); a.IsFarEnough == nil && heads != nil {
+			a.IsFarEnough = func(side int, block uint64) bool { return heads.Allow(protocol.Side(side), block) }
+		}
+		block := now[side].view.Block.Number
+		if isPaid := a.Paid[side] > 0 && block >= a.Paid[side]; !isPaid && a.IsFarEnough != nil && !a.IsFarEnough(int(side), block) {
+			return false
+		}
+	}
+	return true
 }
 
 // paidAt returns the stamp of the first head that was seen with the asker's own payment. No clock can make that one old.

@@ -85,14 +85,17 @@ func TestASlowClockDoesNotHideTheLagOfBothLedgers(t *testing.T) {
 			signers = append(signers, signer.URL)
 		}
 		var missing absence
-		clock, asked := newSignersClock(feed.Reader{}, signers), time.Now()
+		clock := newSignersClock(feed.Reader{}, signers)
 		provedBy := func(block byte, stamped time.Time) bool {
 			at := &endpoint{clock: clock, view: &ethrpc.View{Block: ethrpc.Header{Hash: common.Hash{1, block}, Time: uint64(stamped.Unix())}}}
 			proved, _ := missing.seemsProvedBy(views{at, at}, protocol.Sides[:]...)
 			return proved
 		}
 		for block, isKnown := byte(0), false; !isKnown || block < 2; block++ {
-			if _, isKnown = clock.correct(asked); provedBy(block, time.Now().Add(slow-lag)) {
+			if block > 0 { // The first look notes the moment, and a reading that began before it would not count.
+				_, isKnown = clock.correct(missing.At)
+			}
+			if provedBy(block, time.Now().Add(slow-lag)) {
 				t.Fatalf("with %s, a block from before the question proved an absence", name)
 			}
 			time.Sleep(20 * time.Millisecond)

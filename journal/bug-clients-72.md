@@ -4,10 +4,21 @@ Test: go test ./client -count 1 -run '^TestALedgerThatStampsAheadHidesNoLag$'
 # A ledger that stamps its blocks ahead hides as much lag
 
 **How it shows.** It breaks K15. In a second reading of [outside-19](bug-outside-19.md), with the client's rule alone. Brindle stamps each block 2 s ahead, and the nodes get it 2.7 s late.
-A block from before a transfer then proves it absent. By reading, the SDK, the audit, the admin and the API have the same limit.
+A block from before a transfer then proves it absent. By reading, the SDK's balances and refusals, the audit and the admin have the same limit. An API replica's denial already waits for the signers' heights, as it last heard them.
 
 **Cause.** Only its stamp shows that a block was made after the question. In their headers, these nodes look like current nodes of a ledger whose clock is right.
 
-**Fix.** None was tried. A margin would delay every answer and only move the limit. A fix needs another witness, such as the signers' heights.
+**Fix, in part.** With the time, the client now asks each signer for its head of each ledger. A block proves nothing until three signers were no further on after the question, or all if fewer are listed.
+While three honest signers answer and are current, two liars can neither get an old block accepted nor a new one refused. If fewer than three give a head, the stamp alone counts, as it does for a payment without signers.
 
-**Test.** That case, as an expected failure.
+**Still open** if three signers lag as the nodes do, or lie, or one lags and two lie. It is also open for the audit, the admin and the SDK, which were not changed: the first two must work without signers, and the SDK knows none.
+
+**No witness can close it.** Take a ledger that stamps truly, with current nodes. Then take the same ledger made 2 s earlier, with the same stamps, and with every node's copy 2 s late, the signers' too.
+The client reads the same bytes at the same times, and only in the second is there a block that it has not seen. A margin would delay every answer, and only move the limit. A block that depends on the question would tell them apart, but a status has no key ([clients-24](bug-clients-24.md)).
+
+**Test.** That case, as an expected failure. `TestTheSignersHeadsShowALagThatTheStampsHide` has the part that is fixed, also with two signers that understate, overstate or hang. It failed without the fix.
+
+**Cost.** Each comparison of the time takes three requests to each signer, and not one. By reading, an answer that is not final waits until the nodes have the signers' block, which after a reorg to a shorter branch can take until that height is regained.
+While fewer than three honest signers answer, one that overstates its head can withhold such an answer, as one with a fast clock already could.
+
+**Tried against it.** The client's tests, and those of `lab/e2e` for the client and the commands. It has had no second reading, and no run on a ledger that stamps ahead.

@@ -162,3 +162,4 @@
 | `TestAMintedDepositIsNotShownWaitingAfterADeepReorg` | The expected failure now passes (api-96). It has the same steps, and demands a 503 on three paths, and `minted` once the replica has the new branch | Awaits a second reading |
 | `TestADebtThatASuccessorHasStruckIsNotCalledOwed` and `TestADebtThatASuccessorRestoredAndPaidIsNotCalledVoided` | These expected failures of the index are now tests of the API, with the same steps and more (api-87, api-97). They wanted `voided` and `released`, and now demand a 503, since the fix withholds the answer | Awaits a second reading |
 | The expected failure of clients-71 | It wanted `owed`, and now wants "cannot tell", before and after the payment. It has three more cases, and a later burn must keep its status | Awaits a second reading |
+| `TestASlowClockDoesNotHideTheLagOfBothLedgers` | It waited for a reading of the time since a moment just before its question, which may not count for the question. It failed one of 75 runs under load, and with a pause put between the two. It now waits for the question's own. The cases and assertions are the same | Awaits a second reading |

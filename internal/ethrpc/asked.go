@@ -53,6 +53,8 @@ type Question struct {
 	At    time.Time // by this machine's clock
 	Since time.Time // the same, or a ledger's time if that was later. It is zero until the first look.
 	Seen  [2]common.Hash
+	// IsFarEnough, once set, reports whether a block is as far on as other people's nodes were after the question.
+	IsFarEnough func(side int, block uint64) bool
 	// Paid is the block, if any, that holds a payment which the asker has sent since. It is new, however it is stamped.
 	Paid [2]uint64
 	// PaidAt is the stamp of the first head that was seen with that payment.

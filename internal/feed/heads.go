@@ -1,0 +1,54 @@
+package feed
+
+import (
+	"context"
+	"sync"
+
+	"trestle.example/trestle/protocol"
+)
+
+// Heads is how far the signers' nodes had got when they were asked. It fills as they answer.
+//
+// SECURITY: a ledger that stamps its blocks ahead makes nodes that lag look current. A block's number does not depend on any clock.
+type Heads struct {
+	mu      sync.Mutex
+	need    int
+	numbers [len(protocol.Sides)][]uint64
+	awaited [len(protocol.Sides)]int
+}
+
+// Heads asks the signers for their newest block of each ledger, and does not wait for the answers.
+func (r Reader) Heads(signers []string) *Heads {
+	signers = distinct(signers)
+	h := &Heads{need: min(len(signers), witnesses), awaited: [...]int{len(signers), len(signers)}}
+	for _, side := range protocol.Sides {
+		for _, url := range signers {
+			go func() {
+				ctx, cancel := context.WithTimeout(context.Background(), witnessTimeout)
+				defer cancel()
+				page, err := r.Fetch(ctx, url, side.Outbound(), protocol.FeedQuery{After: pastAll()}, 0)
+				h.mu.Lock()
+				defer h.mu.Unlock()
+				if h.awaited[side]--; err == nil {
+					h.numbers[side] = append(h.numbers[side], page.Head)
+				}
+			}()
+		}
+	}
+	return h
+}
+
+// Allow reports whether three signers had got no further than a block, or all if fewer are listed. If that many never answer, it allows any.
+//
+// SECURITY: two signers cannot get an old block allowed while the others answer and are current, nor a new one refused while three others answer.
+func (h *Heads) Allow(side protocol.Side, block uint64) bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	reached := 0
+	for _, number := range h.numbers[side] {
+		if number <= block {
+			reached++
+		}
+	}
+	return reached >= h.need || h.awaited[side] == 0 && len(h.numbers[side]) < h.need
+}
