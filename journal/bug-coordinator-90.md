@@ -16,3 +16,6 @@ In the model, over the real `ethrpc.Checked`, one node of three gave 1,000 gwei,
 
 **Tried against it.** Only by its author: 230 of the cases in coordinator-78 again. Where the others missed one of the third to eighth readings, the tips of 60 cases fell from 8,849 ether to 1,799, against 1,320 with no lie.
 The only waits that grew were those that the false tip had shortened. Nothing was played on real processes.
+
+A second reading saw the test fail without the fix. It then played 288 cases of the model before and after: one or two coordinators, near or 200 ms away, a crowd, and nodes that lag by 1.5 to 7 s.
+Where the nodes answered truly, none was late. Failed readings found [coordinator-92](bug-coordinator-92.md), and false low ones [coordinator-93](bug-coordinator-93.md). A repeat took no time in these cases.

@@ -15,3 +15,4 @@ while the first logs are read, the audit failed with `missing trie node`, so no 
 **Cost.** None.
 
 **Tried against it.** By its author only: the histories with several creditors in [recovery-83](bug-recovery-83.md). The ten histories of recovery-84 fail if a later Vault's repair is not counted.
+A second reading saw the test fail without the fix, and found by reading that only a void asks for an inherited forgery. The histories in [recovery-91](bug-recovery-91.md), on nodes that keep their state, include 60 such forgeries and their repairs. It found nothing.

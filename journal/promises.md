@@ -316,7 +316,7 @@ a test of one case broke many such rows. **Open** names the bugs of [the README]
 | T6 | Nobody without a key can stop or starve the bridge | SECURITY, signer.md, coordinator.md | T1 fails under a rival, a bad node or a stranger's connections |  |  | Held: `rivals`, `deceit`, and `hog` for a rival behind a backlog. A full mempool and a greedy client of the API rest on their packages' tests. **Open** for the Minter at a high base fee, in small blocks or from afar ([contracts-21](bug-contracts-21.md), [contracts-30](bug-contracts-30.md), [coordinator-31](bug-coordinator-31.md)), and for the Vault behind a rising tip ([outside-12](bug-outside-12.md)). **Open** in a model, when a stranger takes two blocks in three ([coordinator-62](bug-coordinator-62.md)). **Open** near a base fee of 60 gwei under geth's fee cap ([coordinator-89](bug-coordinator-89.md)) |
 | T7 | Each step has a bounded cost: no block, backlog, age or provider's limit stops a service | the manuals, [step-costs.md](step-costs.md) | a service does not get past one |  |  | Held for one block and a provider's limits: `flood`, `relapse`. Not from outside: a year of history. See the `TestScale…` tests |
 | T8 | A coordinator learns gas and fees, fits a node's fee cap, and splits what does not fit | coordinator.md, chains.md | delivery does not resume after a repricing, a fee spike or a token's pause | X22 |  | Held for a paused token under a fee cap: `rivals`. Held for base fees of up to 400 and 120 gwei, and after a spike: `fees`. Not from outside: the stand-in ledgers cannot be repriced. See `TestRealChains`. **Open** in a model: two coordinators on slow links outbid each other in blocks that are far too small ([coordinator-54](bug-coordinator-54.md)). **Broken** in the simulation at a very high base fee, when a request of a group of batches was lost twice, and fixed ([coordinator-70](bug-coordinator-70.md)) |
-| T9 | A coordinator outbids whatever fills the blocks, up to `max_fee_gwei`. Above that it waits, and resumes when the fee falls | coordinator.md, chains.md | T1 fails behind a tip that it could beat, or after a spike |  |  | Held for a spike to 650 gwei: `fees`. **Broken** at 7e2611e in full blocks with a steady tip ([outside-13](bug-outside-13.md)), and then through a failover, which is fixed ([outside-14](bug-outside-14.md)). **Open** behind a tip that keeps rising ([outside-12](bug-outside-12.md)). **Open** in a model, if most nodes lag by over 7 s ([coordinator-77](bug-coordinator-77.md)), or by a second and are far away ([coordinator-79](bug-coordinator-79.md)). No story in the repository fills 12 s blocks |
+| T9 | A coordinator outbids whatever fills the blocks, up to `max_fee_gwei`. Above that it waits, and resumes when the fee falls | coordinator.md, chains.md | T1 fails behind a tip that it could beat, or after a spike |  |  | Held for a spike to 650 gwei: `fees`. **Broken** at 7e2611e in full blocks with a steady tip ([outside-13](bug-outside-13.md)), and then through a failover, which is fixed ([outside-14](bug-outside-14.md)). **Open** behind a tip that keeps rising ([outside-12](bug-outside-12.md)). **Open** in a model, if most nodes lag by over 7 s ([coordinator-77](bug-coordinator-77.md)), or by a second and are far away ([coordinator-79](bug-coordinator-79.md)), or by 5 s beside a liar ([coordinator-93](bug-coordinator-93.md)). No story in the repository fills 12 s blocks |
 | T10 | What is still final after a reorg to a shorter branch is delivered in time | README P5, signer.md | T1 fails while the branch regrows | X1 |  | Held: `regrowth`, after [signer-16](bug-signer-16.md) |
 | T11 | On a chain that makes no empty blocks, a lone transfer is delivered, a forgery is convicted and the runbook can be followed | chains.md, coordinator.md, monitor.md, recovery.md | one of them waits for a block that nobody makes |  |  | Not from outside: the stand-in ledgers always make blocks. See `TestRealChains` and `lab/e2e` |
 | T12 | A coordinator offers no more than `max_fee_gwei`, and spends nothing while the inbox refuses every batch | coordinator.md | a transaction offers more, or batches keep reverting under a paused token |  |  | Not judged from outside: the record lacks its transactions. See the simulation. For wasted gas see [coordinator-54](bug-coordinator-54.md) |

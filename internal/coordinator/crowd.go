@@ -83,7 +83,7 @@ func (r *Relayer) stayAboveCrowd() {
 }
 
 // rereadMedian follows a full head that left batches out. Until most nodes have that block, its median tip is the one of the
-// block before. If it turns out higher twice running, and would keep the batches out again, they are bumped once more.
+// block before. If it turns out higher, and would keep the batches out again, they are bumped once more.
 func (r *Relayer) rereadMedian(ctx context.Context, now time.Time) read {
 	if r.crowd.median == nil || r.crowd.rereads == 0 || now.Before(r.crowd.rereadAt) {
 		return nil
@@ -92,9 +92,10 @@ func (r *Relayer) rereadMedian(ctx context.Context, now time.Time) read {
 	head, known, ledger := r.head, r.crowd.median, r.destination.RPC
 	return func() func() error {
 		median, err := ledger.MedianTip(ctx, head.Number)
-		if first := median; err == nil && first.Cmp(known) > 0 { // One node has the only say in a reading that the others miss.
-			if median, err = ledger.MedianTip(ctx, head.Number); err == nil && first.Cmp(median) < 0 {
-				median = first
+		if err == nil && median.Cmp(known) > 0 { // One node has the only say in a reading that the others miss.
+			// If no node answers again, a liar could as well have lied twice.
+			if again, err := ledger.MedianTip(ctx, head.Number); err == nil && again.Cmp(median) < 0 {
+				median = again
 			}
 		}
 		return func() error {

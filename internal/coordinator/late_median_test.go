@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/big"
 	"testing"
@@ -115,6 +116,46 @@ func TestOneFalseRereadingDoesNotSetTheTip(t *testing.T) {
 			t.Errorf("with a lie in rereading %d, of which %d are to come, the tip rose to %d wei", reread, max(0, node.liesIn), w.highestTip)
 		}
 	}
+}
+
+// badRepeat is a lateMedian with another answer to a reading that follows one at once.
+type badRepeat struct {
+	lateMedian
+	readAt time.Duration
+	tip    *big.Int
+	err    error
+}
+
+func (n *badRepeat) MedianTip(ctx context.Context, block uint64) (*big.Int, error) {
+	if n.readAt == n.t.clock {
+		return n.tip, n.err
+	}
+	n.readAt = n.t.clock
+	return n.lateMedian.MedianTip(ctx, block)
+}
+
+// crowdBesideBadRepeats has a lag that leaves only the last rereading to show the crowd.
+func crowdBesideBadRepeats(t *testing.T, tip *big.Int, err error) *traffic {
+	w := roomyFrom(t, 1, 0)
+	p := w.peers[0]
+	options := p.relayer.options
+	options.Destination = &badRepeat{lateMedian{p, 7 * time.Second, map[uint64]*big.Int{}}, 0, tip, err}
+	p.relayer.reset(options, p.relayer.metrics)
+	w.space = 5_000
+	w.run(3*w.blockTime, nil)
+	w.crowdTip = 20 * params.GWei
+	w.run(4*w.blockTime, nil)
+	return w
+}
+
+func TestALateTipCountsIfItsRepeatFails(t *testing.T) {
+	t.Parallel()
+	must.NoError(t, crowdBesideBadRepeats(t, nil, errors.New("too many requests")).lateness())
+}
+
+func TestALateTipCountsIfALiarAloneAnswersItsRepeat(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "coordinator-93", "a signed transfer waited", crowdBesideBadRepeats(t, new(big.Int), nil).lateness())
 }
 
 // With no lag, the tip is an eighth above the crowd's from the fourth block on.
