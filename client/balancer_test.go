@@ -500,26 +500,58 @@ func TestADenialOnAQuietLedgerIsGivenForARetiredVault(t *testing.T) {
 	}
 }
 
-// A successor pays a payout that the first Vault parked. Neither one's client can follow that transaction.
-func TestThePaymentOfAnInheritedDebtIsFoundByItsHash(t *testing.T) {
+// The first of three Vaults parks two payouts and pays one. The second pays the other.
+func TestThePaymentOfAnInheritedDebtIsNotDenied(t *testing.T) {
 	t.Parallel()
-	w := audittest.New(t, sender)
-	w.Issue(token.PackBlacklist(creditor))
-	w.Send(protocol.Payouts, sender, creditor, protocol.Unit)
-	w.Relay()
-	w.Issue(token.PackUnBlacklist(creditor))
-	successor := replaceVault(t, w, w.End(protocol.Ashgrove).End, common.Address{0x5a})
-	w.Must(w.Ashgrove.Mine(evmtest.Tx{From: sender, To: successor.Bridge, Data: vault.PackPayDebt(creditor)}))
-	payment := w.Ashgrove.Tip().Logs[0].TxHash
-	c := dialed(t, w, served(t, w.Ashgrove))
-	both := must.Get(c.look(t.Context()))
-	if got := must.Get(c.statusOfAt(t.Context(), both, transfer.ID{Direction: protocol.Payouts, Number: 1})); got.Destination.Hash != payment {
-		t.Fatalf("by its ID, the payout is %+v", got)
+	w, other := audittest.New(t, sender), common.Address{8}
+	for _, to := range []common.Address{creditor, other} {
+		w.Issue(token.PackBlacklist(to))
+		w.Send(protocol.Payouts, sender, to, protocol.Unit)
+		w.Relay()
+		w.Issue(token.PackUnBlacklist(to))
 	}
-	_, err := c.statusAt(t.Context(), both, payment)
-	knownbug.Expect(t, "rpc-61", "neither sent nor delivered a transfer", err)
-
-	c.ashgrove.End, c.ashgrove.contract = successor, successor.Bridge
-	_, err = c.statusAt(t.Context(), must.Get(c.look(t.Context())), payment)
-	knownbug.Expect(t, "rpc-61", "the node lacks the log", err)
+	unrelated, vaults := w.Ashgrove.Tip().Logs[0].TxHash, []protocol.End{w.End(protocol.Ashgrove).End}
+	var payments []common.Hash
+	for i, to := range []common.Address{other, creditor} {
+		w.Must(w.Ashgrove.Mine(evmtest.Tx{From: sender, To: vaults[i].Bridge, Data: vault.PackPayDebt(to)}))
+		payments = append(payments, w.Ashgrove.Tip().Logs[0].TxHash)
+		vaults = append(vaults, replaceVault(t, w, vaults[i], common.Address{0x5a, byte(i)}))
+	}
+	sound := served(t, w.Ashgrove)
+	refusing := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		_, _ = io.WriteString(w, `{"id":1,"error":{"code":-32000,"message":"response too large"}}`)
+	}))
+	t.Cleanup(refusing.Close)
+	withoutReceipts := evmtest.Balance(t, func(r evmtest.Request) string {
+		if r.Method == "eth_getTransactionReceipt" {
+			return refusing.URL
+		}
+		return sound
+	})
+	ask := func(url string, vault int, tx common.Hash) ([]transfer.Transfer, error) {
+		c := dialed(t, w, url)
+		c.ashgrove.End, c.ashgrove.contract = vaults[vault], vaults[vault].Bridge
+		return c.statusAt(t.Context(), must.Get(c.look(t.Context())), tx)
+	}
+	for _, url := range []string{sound, withoutReceipts} {
+		for vault := range 2 {
+			_, err := ask(url, vault, payments[1])
+			if !errors.Is(err, ErrCannotTell) || errors.Is(err, ErrUnknown) || !strings.Contains(err.Error(), "by its ID or its burn") {
+				t.Errorf("for Vault %d, the inherited debt's payment gives %v", vault, err)
+			}
+		}
+		if got, err := ask(url, 0, payments[0]); err != nil || len(got) != 1 || got[0].Stage != transfer.Released {
+			t.Errorf("the first Vault's own payment gives %+v: %v", got, err)
+		}
+	}
+	for vault, tx := range []common.Hash{unrelated, payments[0], payments[1]} {
+		if _, err := ask(sound, vault, tx); !errors.Is(err, ErrUnknown) {
+			t.Errorf("for Vault %d, a transaction that paid none of its payouts gives %v", vault, err)
+		}
+	}
+	c := dialed(t, w, sound)
+	got := must.Get(c.statusOfAt(t.Context(), must.Get(c.look(t.Context())), transfer.ID{Direction: protocol.Payouts, Number: 1}))
+	if got.Destination.Hash != payments[1] {
+		t.Errorf("by its ID, the payout is %+v", got)
+	}
 }

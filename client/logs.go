@@ -126,6 +126,9 @@ type receipt struct {
 	Logs      []types.Log    `json:"logs"`
 
 	events []bridge.Event
+	// payers are the contracts that logged the payment of a debt, or a lookalike. They are not known if isPartial is set.
+	payers    []common.Address
+	isPartial bool
 }
 
 // receipt returns a transaction's receipt, if its block is on the view's branch. A node that lags may still hold one from
@@ -142,6 +145,11 @@ func (l *endpoint) receipt(ctx context.Context, tx common.Hash) (*receipt, error
 		return nil, &ethrpc.CannotTellError{Reason: ethrpc.Moved, Detail: "the nodes have the transaction in different blocks"}
 	} else if err != nil {
 		return l.receiptFromLogs(ctx, tx, err)
+	}
+	for _, log := range found.Logs {
+		if len(log.Topics) > 0 && log.Topics[0] == bridge.DebtPaidTopic {
+			found.payers = append(found.payers, log.Address)
+		}
 	}
 	// SECURITY: any other contract in the transaction can log a lookalike of the bridge's events.
 	found.events, err = l.Decode(slices.DeleteFunc(found.Logs, func(log types.Log) bool { return log.Address != l.contract }))
@@ -176,6 +184,6 @@ func (l *endpoint) receiptFromLogs(ctx context.Context, tx common.Hash, refusal 
 	if err != nil || len(logs) == 0 && !ethrpc.IsTooLarge(refusal) {
 		return nil, errors.Join(refusal, err)
 	}
-	found.Status = 1
+	found.Status, found.isPartial = 1, true
 	return &found, nil
 }

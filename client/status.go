@@ -218,15 +218,34 @@ func (tr *tracer) statusOn(ctx context.Context, direction protocol.Direction, tx
 		}
 	}
 	sent = slices.DeleteFunc(sent, func(t transfer.Transfer) bool { return refunds[t.ID] })
-	transfers := slices.Concat(sent, delivered, paid)
-	switch {
-	case len(transfers) > 0:
+	if transfers := slices.Concat(sent, delivered, paid); len(transfers) > 0 {
 		return transfers, nil
-	case s.sourceTx(tx, uint64(included.Block), protocol.Lanes-1).Confirmations.Reached():
+	}
+	if direction.Source() == protocol.Ashgrove && s.outbox.InPhase() == bridge.Retired {
+		if err := source.ruleOutSuccessors(ctx, s.outbox, included); err != nil {
+			return nil, err
+		}
+	}
+	if s.sourceTx(tx, uint64(included.Block), protocol.Lanes-1).Confirmations.Reached() {
 		return nil, fmt.Errorf("%w: transaction %s is on %s, but %w", ErrUnknown, tx, source.name, errNoTransfers)
 	}
 	// A call through a contract may do otherwise on another branch, so this denial needs proof like any other.
 	return nil, fmt.Errorf("%w: transaction %s is on %s, but %s, as of %s", ErrUnknown, tx, source.name, errNoTransfers.Error(), source.asOf())
+}
+
+// ruleOutSuccessors returns an error if a transaction may have paid a retired Vault's debt through a later Vault.
+func (l *endpoint) ruleOutSuccessors(ctx context.Context, status bridge.Status, included *receipt) error {
+	vaults, err := endpointsOf(ctx, l.RPC, status.References, l.view.Block)
+	if err != nil {
+		return err
+	}
+	for _, later := range vaults[:max(slices.Index(vaults, l.contract), 0)] {
+		if included.isPartial || slices.Contains(included.payers, later) {
+			return fmt.Errorf("%w whether it paid one of this bridge's payouts, since a later Vault pays its debts: "+
+				"ask for the payout by its ID or its burn", ErrCannotTell)
+		}
+	}
+	return nil
 }
 
 // describeUnqueued describes a transaction that has put nothing in the outbox.
@@ -347,10 +366,24 @@ func (tr *tracer) traceDebtPayment(ctx context.Context, debt bridge.Debt, paid *
 		}
 		return left <= 0, nil
 	})
+	if errors.Is(err, errNoLog) && tr.mayHaveInherited(ctx) {
+		return nil, fmt.Errorf("%w which payouts it ended by paying a debt to %s. If an earlier Vault parked one, ask that bridge for it "+
+			"by its ID or its burn. Otherwise %w", ErrCannotTell, debt.Creditor, err)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("it paid a debt to %s, whose transfers were not all found: %w", debt.Creditor, err)
 	}
 	return transfers, nil
+}
+
+// mayHaveInherited reports false if the Vault is known to have no predecessor.
+func (tr *tracer) mayHaveInherited(ctx context.Context) bool {
+	s, err := tr.snapshot(ctx, protocol.Payouts)
+	if err != nil {
+		return true
+	}
+	vaults, err := endpointsOf(ctx, s.destination.RPC, s.inbox.References, s.head)
+	return err != nil || slices.Index(vaults, s.destination.contract) != len(vaults)-1
 }
 
 // tracer follows transfers for one request. It takes a snapshot of each direction when that is first needed.

@@ -1,15 +1,18 @@
-Status: open
-Test: go test ./client -count 1 -run '^TestThePaymentOfAnInheritedDebtIsFoundByItsHash$'
+Status: fixed
+Test: go test ./client -count 1 -run '^TestThePaymentOfAnInheritedDebtIsNotDenied$'
 
-# The client cannot follow the payment of an inherited debt by its hash
+# The client denied the payment of an inherited debt
 
-**How it shows.** In a second reading of [rpc-59](bug-rpc-59.md), whose fix did not cause it, with no fault. A successor pays a payout that the retired Vault parked. By the payout's ID, the retired bridge's client names that payment.
-By the payment's hash, it gives `ErrUnknown`: the transaction "neither sent nor delivered a transfer". The successor's client says that the node lacks a log, which no node has.
+**How it showed.** In a second reading of [rpc-59](bug-rpc-59.md), whose fix did not cause it, with no fault. A successor pays a payout that the retired Vault parked. By the payout's ID, the retired bridge's client names that payment.
+By the payment's hash, it gave `ErrUnknown`: the transaction "neither sent nor delivered a transfer". The successor's client said that the node lacks a log, which no node has.
 
 **Cause.** A status reads only its own contract's events in a receipt, and looks for the parked payouts only in its own Vault.
 
-**Why it is open.** No money is at risk, and the payout's own status is right. A fix must accept a successor's events and match them to the retired Vault's payouts. It was not tried.
+**Fix.** Both clients return `ErrCannotTell`, and say to ask the retired bridge for the payout, by its ID or its burn. The retired one does so in place of a denial if a later Vault logged a payment in the receipt,
+or if the receipt could not be read whole. The successor's does so if it has a predecessor and its own parked payouts do not add up to the payment. It still names a missing log as the other possible cause.
 
-**Until then.** Ask the retired bridge for the payout, by its ID or its burn.
+**Test.** That payment through both clients, with receipts and without. All four cases failed without the fix. The first Vault's own payment is still followed, and a Vault still denies an unrelated transaction and a predecessor's payment.
 
-**Test.** The payout by its ID, and the payment through both clients, as an expected failure.
+**Cost.** By reading, the retired bridge also cannot tell for a later Vault's payment of a debt of its own, and `Wait` retries these errors until its deadline. Its denial of a transaction in a block takes one more call for each Vault, and one besides.
+
+**Tried against it.** The client's tests. Nobody but its author has attacked it.

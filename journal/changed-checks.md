@@ -158,7 +158,8 @@
 | The two expected failures of monitor-64, and the monitor's `resumption` | They now pass, and the word names the Minter's slack | As strict: the same steps and limits, one more case, and each fails without the fix. `resumption` now takes the whole damage from the code under test, which the admin's tests check by themselves |
 | `TestAResumeNamesTheOtherLedgersPause`, `TestAForcedResumeNamesNothingOnALiarsWord` and the simulation's admin | They expect or send the Minter's slack (monitor-63) | As strict: the tests still compare the whole word, and all three work the slack out without the monitor's code |
 | `TestAGiftThatBecomesFinalAfterTheLossThatItCoversDoesNotUndoAResume` | The expected failure now passes, with the same steps and limit, and has three more cases (monitor-63) | As strict, by a second reading: the first case is the old one, and the two without a second loss fail without the fix. The other two pass either way, and missed monitor-81 |
-| The same test | That fix is undone (monitor-81), so the two cases without a second loss are expected failures again. The other two are unchanged | Awaits a second reading |
+| The same test | That fix is undone (monitor-81), so the two cases without a second loss are expected failures again. The other two are unchanged | As strict as at 9eb0e1f, by a second reading: the first case has the same steps, limit and symptom, and the other three are added. The undo is complete: the monitor's code differs from 9eb0e1f only by the fix of monitor-79, whose test passes, and fails without it. With the undone fix put back, both expected failures and all three cases of monitor-81 fail |
+| `TestThePaymentOfAnInheritedDebtIsFoundByItsHash`, now `…IsNotDenied` | The expected failure now passes (rpc-61). It demands "cannot tell" and the advice from both clients, still finds the payout by its ID, and has more cases | Awaits a second reading |
 | `TestAMintedDepositIsNotShownWaitingAfterADeepReorg` | The expected failure now passes (api-96). It has the same steps, and demands a 503 on three paths, and `minted` once the replica has the new branch | Awaits a second reading |
 | `TestADebtThatASuccessorHasStruckIsNotCalledOwed` and `TestADebtThatASuccessorRestoredAndPaidIsNotCalledVoided` | These expected failures of the index are now tests of the API, with the same steps and more (api-87, api-97). They wanted `voided` and `released`, and now demand a 503, since the fix withholds the answer | Awaits a second reading |
 | The expected failure of clients-71 | It wanted `owed`, and now wants "cannot tell", before and after the payment. It has three more cases, and a later burn must keep its status | Awaits a second reading |
