@@ -7,10 +7,10 @@ Test: go test ./internal/admin -count 1 -run '^TestACallIsMadeOnceThoughItsNonce
 
 **Cause.** The two commands share a key. A nonce that was taken after the call had been sent was dealt with, but not one that was taken between reading it and sending.
 
-**Fix.** The command starts again, with up to eight nonces in all. Since [clients-65](bug-clients-65.md), only a pause does so at once. It first looks for the refused transaction's receipt, since the nonce may have gone to that very one.
+**Fix.** The command starts again, with up to eight nonces in all. Since [clients-65](bug-clients-65.md), only a pause, a cancellation or a transaction that does nothing does so at once. It first looks for the refused transaction's receipt, since the nonce may have gone to that very one.
 
 **Test.** A node answers `nonce too low` after a block with another transaction, or with the command's own. The call must be made exactly once. Both cases failed without the fix.
 
-**Cost.** A node that always says so delays that error of a pause by about 2 s. For other calls, see clients-65.
+**Cost.** A node that always says so delays that error of those calls by about 2 s. For other calls, see clients-65.
 
 **Tried against it.** The drill, as [changed-checks.md](changed-checks.md) records. A second reading tried nodes that lie so, late receipts and reorgs. It found that the fix could make a call twice ([clients-65](bug-clients-65.md)), and the older [clients-66](bug-clients-66.md).

@@ -40,6 +40,8 @@ type Call struct {
 	MinGas uint64
 	// overtakes is set for a call that replaces the key's pending transaction instead of waiting for it.
 	overtakes bool
+	// mayRepeat is set for a call that had better be made twice than late.
+	mayRepeat bool
 	// staysBehind is set for a call that must not take the place of an earlier command's, if a reorg drops that.
 	staysBehind bool
 	// timelock is nil for a call that takes effect at once.

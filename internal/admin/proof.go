@@ -68,7 +68,7 @@ func (p proofs) get(ctx context.Context, contracts []*Contract, o Options) {
 		got := proof{giveUpAt: time.Now().Add(proofTimeout)}
 		soon, cancel := context.WithDeadline(ctx, got.giveUpAt)
 		// SECURITY: without the random data, it could be the very transaction that an earlier command sent.
-		txs, err := quiet.sendInOrder(soon, []Call{{Contract: contract, To: o.Key.Address(), Summary: "do nothing", Data: []byte(rand.Text())}})
+		txs, err := quiet.sendInOrder(soon, []Call{{Contract: contract, To: o.Key.Address(), Summary: "do nothing", Data: []byte(rand.Text()), mayRepeat: true}})
 		cancel()
 		if got.err = err; err == nil {
 			got.block = txs[0].receipt.Block

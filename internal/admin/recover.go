@@ -22,7 +22,7 @@ func Pause(contracts []*Contract) Task {
 	return func(context.Context) (Proposal, error) {
 		proposal := Proposal{Urgent: true}
 		for _, contract := range contracts {
-			proposal.Calls = append(proposal.Calls, Call{Contract: contract, To: contract.End.Bridge, Summary: "pause", Data: endpoint.PackPause(), overtakes: true})
+			proposal.Calls = append(proposal.Calls, Call{Contract: contract, To: contract.End.Bridge, Summary: "pause", Data: endpoint.PackPause(), overtakes: true, mayRepeat: true})
 		}
 		return proposal, nil
 	}

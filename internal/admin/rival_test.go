@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"strings"
@@ -106,4 +107,58 @@ func TestACallIsMadeOnceThoughItsReceiptIsTenBlocksLate(t *testing.T) {
 		found = errors.New("the call was made again")
 	}
 	knownbug.Expect(t, "clients-66", "made again", found)
+}
+
+// contested is a node at which an empty transaction of the key takes the nonce of each of the first calls. It says so if
+// their element of isRefused is set, and otherwise accepts them.
+type contested struct {
+	*pooled
+	isRefused []bool
+	refusedAt time.Time
+	waited    time.Duration // from the last refusal to the next transaction
+}
+
+func (c *contested) Send(ctx context.Context, tx *types.Transaction) error {
+	if len(c.isRefused) == 0 {
+		c.waited = cmp.Or(c.waited, time.Since(c.refusedAt))
+		return c.pooled.Send(ctx, tx)
+	}
+	err := (&shared{c.pooled, func(tx *types.Transaction) *types.Transaction {
+		return must.Get(keys.SignTx(adminKey, &types.DynamicFeeTx{
+			ChainID: tx.ChainId(), Nonce: tx.Nonce(), To: new(adminKey.Address()), Gas: tx.Gas(), GasFeeCap: tx.GasFeeCap(), GasTipCap: tx.GasTipCap(),
+		}))
+	}}).Send(ctx, tx)
+	if !c.isRefused[0] {
+		err = nil
+	}
+	c.isRefused, c.refusedAt = c.isRefused[1:], time.Now()
+	return err
+}
+
+func TestAnUrgentCallDoesNotWaitForTheReceiptOfARefusedOne(t *testing.T) {
+	for name, task := range map[string]func(*world, common.Hash) Task{
+		"pause":      func(w *world, _ common.Hash) Task { return Pause(w.ends) },
+		"cancel":     func(w *world, id common.Hash) Task { return Cancel(w.ends, id) },
+		"cancel-all": func(w *world, _ common.Hash) Task { return CancelAll(w.ends) },
+	} {
+		for which, race := range map[string]struct {
+			isRefused []bool
+			limit     time.Duration
+		}{
+			"first":  {[]bool{true}, pollEvery},
+			"second": {[]bool{false, true}, bumpAfter * time.Second},
+		} {
+			t.Run(name+", refused with its "+which+" nonce", func(t *testing.T) {
+				withSender(t, func(w *world, pool *pooled, run func(Task, bool) string) {
+					change := SetCheckpointSize(w.ends, 77)
+					run(change, false)
+					task, node := task(w, w.plan(change)[0].ID()), &contested{pooled: pool, isRefused: race.isRefused}
+					w.ends[0].RPC = node
+					if said := run(task, false); !strings.Contains(said, "done in block") || node.waited > race.limit {
+						w.t.Errorf("it was sent again after %s, and said:\n%s", node.waited, said)
+					}
+				})
+			})
+		}
+	}
 }

@@ -155,7 +155,9 @@ func Cancel(contracts []*Contract, id common.Hash) Task {
 		if r.timelockOf(id).readyAt == 0 {
 			return nil, nil
 		}
-		return []Call{r.immediate(r.status.Governance, governance.PackCancel(id), "cancel change %s", id)}, nil
+		call := r.immediate(r.status.Governance, governance.PackCancel(id), "cancel change %s", id)
+		call.mayRepeat = true
+		return []Call{call}, nil
 	})
 }
 
@@ -167,7 +169,7 @@ func CancelAll(contracts []*Contract) Task {
 			return nil, nil
 		}
 		call := r.immediate(r.status.Governance, governance.PackCancelAll(), "cancel all %d scheduled changes, and any nomination", len(roles.Scheduled))
-		call.MinGas = clearScheduleGas
+		call.MinGas, call.mayRepeat = clearScheduleGas, true
 		return []Call{call}, nil
 	})
 }

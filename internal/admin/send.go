@@ -35,12 +35,11 @@ func (o Options) sendInOrder(ctx context.Context, calls []Call) (txs []*pendingT
 		tx := &pendingTx{call: call}
 		err := o.start(ctx, tx)
 		// Another command with this key may have got a transaction into a block since the nonce was read.
-		// A pause cannot wait, and a second one does no harm.
-		for call.overtakes && ethrpc.IsNonceUsed(err) && tx.nonces < maxNonces && service.Sleep(ctx, pollEvery) {
+		for call.mayRepeat && ethrpc.IsNonceUsed(err) && tx.nonces < maxNonces && service.Sleep(ctx, pollEvery) {
 			err = o.start(ctx, tx)
 		}
 		// SECURITY: the nonce may have gone to this very call, and its receipt may be late. So it is followed as if it had been accepted.
-		mayBeSent := ethrpc.IsNonceUsed(err) && len(tx.sent) > 0 && !call.overtakes && !o.goesOn
+		mayBeSent := ethrpc.IsNonceUsed(err) && len(tx.sent) > 0 && !call.mayRepeat
 		if err != nil && !mayBeSent {
 			return nil, tx.wrap(err)
 		}
@@ -436,7 +435,7 @@ func (r resender) Send(ctx context.Context, tx *types.Transaction) error {
 	}
 	if refusal != nil && *tx.To() == call.To && bytes.Equal(tx.Data(), call.Data) {
 		// SECURITY: a node may have taken it, and may get it into a block. Unless that is noticed, the call is made twice.
-		r.of.sent, r.of.suspect = append(r.of.sent, txmgr.Sent{Nonce: tx.Nonce(), Hash: tx.Hash()}), false
+		r.of.sent, r.of.suspect = append(r.of.sent, txmgr.Sent{Nonce: tx.Nonce(), Hash: tx.Hash()}), r.of.suspect && call.mayRepeat
 	}
 	return refusal
 }
