@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// clockKeeps is how long a lead holds up a question before the signers are asked again.
+	// clockKeeps is how long a lead or a head holds up a question before the signers are asked again.
 	clockKeeps = 10 * time.Second
 	// witnessWait is how long a question waits for enough signers to give the time.
 	witnessWait = 10 * time.Second
@@ -100,6 +100,18 @@ func (s *signersClock) heads() *feed.Heads {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.witnessed.heads
+}
+
+// renew asks the signers again, if they were last asked clockKeeps ago.
+func (s *signersClock) renew() {
+	if s == nil {
+		return
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if time.Since(s.last.ended) > clockKeeps {
+		s.askAgain()
+	}
 }
 
 // askAgain asks at most once in pollEvery, however many questions there are.

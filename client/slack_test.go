@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -125,6 +126,58 @@ func TestTheSignersHeadsShowALagThatTheStampsHide(t *testing.T) {
 			}
 			if provedBy(99) {
 				t.Error("a block from before the transfer's proved it absent")
+			}
+		})
+	}
+}
+
+// Bug clients-73. No block reaches the heads that the signers first gave. Then three honest ones are at block 95.
+func TestTheSignersHeadsAreAskedForAgain(t *testing.T) {
+	const down, far = 1, 1 << 40
+	for name, c := range map[string]struct{ first, then []uint64 }{
+		"a liar while two were down":  {[]uint64{far, 95, 95, down, down}, []uint64{far, 95, 95, 95, down}},
+		"a reorg to a shorter branch": {[]uint64{100, 100, 100, 100, 100}, []uint64{95, 95, 95, 95, 95}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			var signers []string
+			var heads atomic.Pointer[[]uint64]
+			heads.Store(&c.first)
+			for i := range c.first {
+				signer := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+					if head := (*heads.Load())[i]; head == down {
+						w.WriteHeader(http.StatusBadGateway)
+					} else {
+						_ = json.NewEncoder(w).Encode(protocol.Page{Head: head})
+					}
+				}))
+				t.Cleanup(signer.Close)
+				signers = append(signers, signer.URL)
+			}
+			var news absence
+			clock, stamp := newSignersClock(feed.Reader{}, signers), uint64(time.Now().Unix())
+			provedBy := func(block uint64) bool {
+				at := &endpoint{clock: clock, view: &ethrpc.View{Block: ethrpc.Header{Number: block, Hash: common.BigToHash(bigOf(block)), Time: stamp + 60*(block-93)}}}
+				proved, _ := news.provedBy(views{at, at}, protocol.Sides[:]...)
+				return proved
+			}
+			await := func(block uint64) {
+				t.Helper()
+				for deadline := time.Now().Add(30 * time.Second); !provedBy(block); time.Sleep(20 * time.Millisecond) {
+					if time.Now().After(deadline) {
+						t.Fatalf("block %d proves nothing", block)
+					}
+				}
+			}
+			provedBy(93)
+			await(far)
+			if provedBy(95) {
+				t.Fatal("a block below the signers' heads is a proof")
+			}
+			heads.Store(&c.then)
+			await(95)
+			if provedBy(94) {
+				t.Error("a block below the signers' new heads is a proof")
 			}
 		})
 	}

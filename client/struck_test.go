@@ -13,6 +13,7 @@ import (
 	"trestle.example/trestle/internal/audit/audittest"
 	"trestle.example/trestle/internal/bridge"
 	"trestle.example/trestle/internal/evmtest"
+	"trestle.example/trestle/internal/knownbug"
 	"trestle.example/trestle/internal/must"
 	"trestle.example/trestle/protocol"
 	"trestle.example/trestle/transfer"
@@ -201,4 +202,24 @@ func TestABurnThatAForgeryHasMadeGoodIsNotCalledVoided(t *testing.T) {
 			})
 		}
 	}
+}
+
+// Bug clients-74. Two copies of one deposit of 20 are forged and refunded. The plan lets one refund stand for the deposit.
+func TestOneRefundOfTwoCopiesOfADepositIsNotCalledVoided(t *testing.T) {
+	w := audittest.New(t, creditor)
+	w.Issue(token.PackBlacklist(creditor))
+	forgeRefund(w, 20*protocol.Unit)
+	w.Issue(token.PackUnBlacklist(creditor))
+	w.Send(protocol.Deposits, creditor, common.Address{8}, 20*protocol.Unit)
+	w.Issue(token.PackBlacklist(creditor))
+	forgeRefund(w, 20*protocol.Unit)
+	w.Repair()
+	w.Resume()
+	w.Relay()
+	owed := must.Get(w.End(protocol.Ashgrove).Creditor(t.Context(), w.Ashgrove.Tip().Hash, creditor)).Owed
+	var found error
+	if statusOf(t, w, protocol.Payouts, 1).Stage == transfer.Voided && statusOf(t, w, protocol.Payouts, 2).Stage == transfer.Voided {
+		found = fmt.Errorf("%s is owed, and both refunds are voided", owed)
+	}
+	knownbug.Expect(t, "clients-74", "20 is owed, and both refunds are voided", found)
 }

@@ -223,14 +223,24 @@ func (a *absence) provedBy(now views, sides ...protocol.Side) (bool, error) {
 
 // hasReachedSigners reports whether the views are as far on as the signers' nodes were, once the question had been witnessed.
 // It keeps to the first such reading, since nodes that lag would never catch up with the latest.
+// A later one can only add to what that allows. The first may be a liar's, or be of a branch that a shorter one has replaced.
 func (a *absence) hasReachedSigners(now views, sides []protocol.Side) bool {
 	for _, side := range sides {
 		if heads := now[side].clock.heads(); a.IsFarEnough == nil && heads != nil {
 			a.IsFarEnough = func(side int, block uint64) bool { return heads.Allow(protocol.Side(side), block) }
 		}
 		block := now[side].view.Block.Number
-		if isPaid := a.Paid[side] > 0 && block >= a.Paid[side]; !isPaid && a.IsFarEnough != nil && !a.IsFarEnough(int(side), block) {
+		earlier := a.IsFarEnough
+		if isPaid := a.Paid[side] > 0 && block >= a.Paid[side]; isPaid || earlier == nil || earlier(int(side), block) {
+			continue
+		}
+		later := now[side].clock.heads()
+		if later == nil || !later.AreReached(side, block) {
+			now[side].clock.renew()
 			return false
+		}
+		a.IsFarEnough = func(side int, block uint64) bool {
+			return later.AreReached(protocol.Side(side), block) || earlier(side, block)
 		}
 	}
 	return true

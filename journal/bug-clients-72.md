@@ -18,7 +18,8 @@ The client reads the same bytes at the same times, and only in the second is the
 
 **Test.** That case, as an expected failure. `TestTheSignersHeadsShowALagThatTheStampsHide` has the part that is fixed, also with two signers that understate, overstate or hang. It failed without the fix.
 
-**Cost.** Each comparison of the time takes three requests to each signer, and not one. By reading, an answer that is not final waits until the nodes have the signers' block, which after a reorg to a shorter branch can take until that height is regained.
+**Cost.** Each comparison of the time takes three requests to each signer, and not one. By reading, an answer that is not final waits until the nodes have the signers' block. After a reorg to a shorter branch it waits about 10 s more ([clients-73](bug-clients-73.md)).
 While fewer than three honest signers answer, one that overstates its head can withhold such an answer, as one with a fast clock already could.
 
-**Tried against it.** The client's tests, and those of `lab/e2e` for the client and the commands. It has had no second reading, and no run on a ledger that stamps ahead.
+**Tried against it.** The client's tests, and those of `lab/e2e` for the client and the commands. A second reading found [clients-73](bug-clients-73.md). Before that was fixed, it ran the SDK's tests in `lab/e2e` and `TestARecoveryAndAMoveOnAnIdleLedger`, which passed.
+It has had no run on a real ledger that stamps ahead.

@@ -147,7 +147,7 @@
 | `TestOneBadNodeOfThreeNeitherChangesNorPreventsAnAnswer`, `TestASlowClockDoesNotHideTheNodesLagWithoutSigners` | They get past the wait for a block, or for the time, in another way | As strict, by reading: the same cases, seeds and assertions |
 | `TestEveryWaitHasItsReason`, `TestPendingFailedAndUnknownAreToldApart`, `TestEchoesAndSilenceMakeNoQuorum`, `TestFinalityByTag` | A stage needs the signers' time and a new block ([clients-24](bug-clients-24.md)) | As strict, by reading: each old assertion is still made, of a hint, an error's text or a shorter list of signers, and the first three also demand "cannot tell" |
 | The outside check's excuse for a silent `trestle status` | The same | Narrowed further: besides the rule for what is final, the error must say that the time is not confirmed, unless the command was stopped after 12 s. Stricter, by a second reading: both conditions must hold. It first accused three true statuses of `blackout` that had waited for the signers, and so had no error. It now applies only to those that gave no answer, and that record passes, as does one of `debts`. That is right, by a further reading of the rule alone: client.md has such a status wait for the signers. It is excused only for its wait, only while three are out, and never for what is settled, so the rule excuses nothing that it did not before the error was required. That is right, by another reader: client.md allows the wait, and the excuse is still within that of 3ee843f. A second record of `blackout`, with five such waits, passes too |
-| Its excuse for a replica's 503 after a forgery | It is the recorded cost of [outside-21](bug-outside-21.md), which api.md names. In `theft` at 882afc2 it failed two 503s for dropped deposits, 55 and 61 s after the forgery | Awaits a second reading. It is wider by that cost alone: the 503 must give that reason, be for a transaction that is undone or lacks its confirmations, and come within 90 s of the pause, or of a later theft of `slips`. A planted lie covers each of the three conditions. In that record it excuses only those two of 12,496 questions |
+| Its excuse for a replica's 503 after a forgery | It is the recorded cost of [outside-21](bug-outside-21.md), which api.md names. In `theft` at 882afc2 it failed two 503s for dropped deposits, 55 and 61 s after the forgery | Right, by a second reading of the rule alone. It excuses only a refusal, and never an answer. It is a little wider than api.md, since it counts from the later ledger's pause, not from the last forgery, and does not compare lanes. Otherwise it is wider by that cost alone: the 503 must give that reason, be for a transaction that is undone or lacks its confirmations, and come within 90 s of the pause, or of a later theft of `slips`. A planted lie covers each of the three conditions. In that record it excuses only those two of 12,496 questions |
 | The list of promises, at the fix of clients-28 | K5, K7, Q12 and X26 changed | No promise or test of falsehood changed, only results. The limit X26 is wider, by a stage and an idle ledger, which is that fix's cost |
 | `TestAReferencePaysOnceAcrossACrash` | Its 49 payers ran at once, 28 of them as processes, and starved their one node. A client gives up after 4 s, so attempts ended unsent, and the test waited for their transactions. It failed both runs on a crowded core. Beginning such attempts again was tried, and the later steps then failed in the same way. The payers now go seven at a time, and the test looks with one client, as do all that use `newPayers`. It passed alone on one core, and three at once on two | The old test was wrong, and this one is as strict, by a second reading. On one crowded core the old one failed again: two attempts ended unsent with `the node has stopped answering`, which is true, and is the 4 s of client.md. It waited for their transactions all the same. The new one passed on another such core. The payers share no account, and all 98 transactions still meet in the mempool before any block. With the contract's check of a used reference taken out, both tests found the same 25 payers paying twice, and without that of a batch's history the same 14. An attempt that ends before its crash now fails the test. It no longer puts 49 clients on one node at once, for which it had no assertion of its own, and it is slower: 127 s on six shared cores |
 | `TestDrillOfAStolenAdmin` | With ten networks on one core, the drill's own `status` commands outlasted the timelock before it had started the guardian, and the thief won four runs of five. The fifth was [clients-64](bug-clients-64.md). After its first round, the thief now tries to execute only from one timelock after the guardian's start. At that load it then passed four of five. In the other the schedules did not fill in three minutes, and the validators were losing their lead. With five networks a core, it and the drill of a move each passed 15 of 15 | The old test was wrong, by a second reading: it counted its own commands against a guardian that had not started. **The replacement was looser than it needed to be, and is narrowed.** The thief held back for nearly all of the drill, and now does so on a ledger only until the guardian's first transaction is in a block there, or for those 20 s. The first cancellation alone has more time than before. The old, the looser and the narrowed test each failed with a guardian that cancels only once, and with a contract that ignores the timelock. The narrowed one passed five of five under load. Another reading found the narrowing right, and the test as strict as at f22fcdc but for that first cancellation, which has the whole timelock and no longer what the test's own commands left of it. The flood, the limits and the assertions are the same, and the thief tries to execute for at least the timelock of the replacement. A guardian that cancels only once failed it again. It passed 12 of 12 with two networks a core, and 10 of 10 with five. The drill has no reorg that could drop the cancellation which releases the thief. It is still a race in real time: a guardian that is starved for 20 s loses, as at f22fcdc |
@@ -162,5 +162,5 @@
 | `TestThePaymentOfAnInheritedDebtIsFoundByItsHash`, now `…IsNotDenied` | The expected failure now passes (rpc-61). It demands "cannot tell" and the advice from both clients, still finds the payout by its ID, and has more cases | Awaits a second reading |
 | `TestAMintedDepositIsNotShownWaitingAfterADeepReorg` | The expected failure now passes (api-96). It has the same steps, and demands a 503 on three paths, and `minted` once the replica has the new branch | Awaits a second reading |
 | `TestADebtThatASuccessorHasStruckIsNotCalledOwed` and `TestADebtThatASuccessorRestoredAndPaidIsNotCalledVoided` | These expected failures of the index are now tests of the API, with the same steps and more (api-87, api-97). They wanted `voided` and `released`, and now demand a 503, since the fix withholds the answer | Awaits a second reading |
-| The expected failure of clients-71 | It wanted `owed`, and now wants "cannot tell", before and after the payment. It has three more cases, and a later burn must keep its status | Awaits a second reading |
-| `TestASlowClockDoesNotHideTheLagOfBothLedgers` | It waited for a reading of the time since a moment just before its question, which may not count for the question. It failed one of 75 runs under load, and with a pause put between the two. It now waits for the question's own. The cases and assertions are the same | Awaits a second reading |
+| The expected failure of clients-71 | It wanted `owed`, and now wants "cannot tell", before and after the payment. It has three more cases, and a later burn must keep its status | As strict against a wrong answer, by a second reading: the first case has the old steps, and it fails without the fix. It gives up the answer `owed`, which is the recorded cost |
+| `TestASlowClockDoesNotHideTheLagOfBothLedgers` | It waited for a reading of the time since a moment just before its question, which may not count for the question. It failed one of 75 runs under load, and with a pause put between the two. It now waits for the question's own. The cases and assertions are the same | As strict, by a second reading, and the race was the test's. With a pause of 5 ms before the first look, the old test failed with the words that CI saw, and the new one passed ten of ten. It passed 300 runs with the race detector on two crowded cores. Its first assertion is as weak as before: a client that ignores the signers' lead passed it, since that shows only if a second ends during the loop |

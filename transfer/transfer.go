@@ -257,7 +257,7 @@ func (t Transfer) explainVoid() string {
 	case VoidOwed:
 		return fmt.Sprintf(because+"the Vault had already recorded %s as a debt to %s.", t.Amount, t.Recipient)
 	default:
-		return because + "it had already been paid or refunded, or it refunded a forgery. " +
+		return "A repair of the bridge voided it. It may have been paid or refunded already, or have refunded a forgery, or the repair was wrong. " +
 			"Check the recipient's token transfers before treating it as paid."
 	}
 }

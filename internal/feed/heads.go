@@ -44,11 +44,22 @@ func (r Reader) Heads(signers []string) *Heads {
 func (h *Heads) Allow(side protocol.Side, block uint64) bool {
 	h.mu.Lock()
 	defer h.mu.Unlock()
+	return h.areReached(side, block) || h.awaited[side] == 0 && len(h.numbers[side]) < h.need
+}
+
+// AreReached is Allow, but allows nothing if too few answer.
+func (h *Heads) AreReached(side protocol.Side, block uint64) bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.areReached(side, block)
+}
+
+func (h *Heads) areReached(side protocol.Side, block uint64) bool {
 	reached := 0
 	for _, number := range h.numbers[side] {
 		if number <= block {
 			reached++
 		}
 	}
-	return reached >= h.need || h.awaited[side] == 0 && len(h.numbers[side]) < h.need
+	return reached >= h.need
 }

@@ -2,6 +2,7 @@ package index
 
 import (
 	"context"
+	"fmt"
 	"math/big"
 	"testing"
 
@@ -14,6 +15,7 @@ import (
 	"trestle.example/trestle/internal/bridge/bridgetest"
 	"trestle.example/trestle/internal/ethrpc"
 	"trestle.example/trestle/internal/evmtest"
+	"trestle.example/trestle/internal/knownbug"
 	"trestle.example/trestle/protocol"
 	"trestle.example/trestle/transfer"
 )
@@ -295,4 +297,37 @@ func (b boaster) Head(ctx context.Context) (ethrpc.Header, error) {
 
 func (boaster) HeaderByHash(_ context.Context, hash common.Hash) (ethrpc.Header, error) {
 	return ethrpc.Header{Number: 1, Hash: hash}, nil
+}
+
+// Bug api-88. A burn of 10 is struck by hand, and a forgery that is paid makes it good. Then a burn of 20 is struck, and restored.
+func TestARestorationDoesNotGoToABurnThatAForgeryHasMadeGood(t *testing.T) {
+	f := newFixture(t, func() string { return t.TempDir() + "/index.db" })
+	sendAndStrike := func(dollars protocol.Amount) common.Hash {
+		f.Issue(audittest.Dollar.PackBlacklist(carol))
+		burn := f.send(protocol.Payouts, alice, carol, dollars)
+		f.Relay()
+		f.OnBoth(bridge.Endpoint.PackPause())
+		wrong := evmtest.EmptyRepair(protocol.Ashgrove, f.Status(protocol.Ashgrove))
+		wrong.Basis = f.Plan().Basis
+		all := []bindings.IVaultDebt{{Creditor: carol, Amount: big.NewInt(int64(dollars * protocol.Unit))}}
+		f.Must(f.Execute(protocol.Payouts, bridge.Endpoint.PackRepair(wrong, all, common.Big0)))
+		f.Resume()
+		return burn
+	}
+	sendAndStrike(10)
+	f.Must(f.Deliver(protocol.Payouts, protocol.Entry{Kind: protocol.Burn, Sender: bob, Recipient: carol, Amount: 10 * protocol.Unit}))
+	f.payDebt(carol)
+	f.Repair()
+	f.Resume()
+	burn := sendAndStrike(20)
+	f.Repair()
+	f.Resume()
+	f.Brindle.Pass(3)
+	creditor, err := f.End(protocol.Ashgrove).Creditor(t.Context(), f.Ashgrove.Tip().Hash, carol)
+	f.Must(err)
+	var found error
+	if got := f.transfer(burn); got.Stage != transfer.Owed && !got.MayBeMadeGood {
+		found = fmt.Errorf("%s is owed, and the second burn is %s", creditor.Owed, got.Stage)
+	}
+	knownbug.Expect(t, "api-88", "20 is owed, and the second burn is voided", found)
 }
