@@ -18,4 +18,9 @@ and hid a forgery's reason `repair` for as long, which failed `TestFinalIsNeverU
 A read of a waiting transfer takes one more query for each lane.
 
 **Tried against it.** By its author: `TestALaggingSideAddsNoDoubtOnAnHonestBridge` still finds no new doubt. By reading, it allows nothing for the ledgers' clocks. If most of a replica's nodes have a block of the lost branch that is
-stamped after the delivery, and it is not yet `behind`, that looks just like a forgery, and it says `signing`.
+stamped after the delivery, and it is not yet `behind`, that looks just like a forgery, and it says `signing`. That is [api-100](bug-api-100.md).
+
+A second reading saw both tests fail without the fix. It looked for 503s after a sound repair of three kinds of forgery, before and after the resume and with the source `behind`, and found none
+(`TestASoundRepairLeavesNoWaitingTransferInDoubt`). By reading, a page in doubt costs the nodes only the query of their heads that all waiting requests share.
+The stories `theft` and `upheaval` were played once with the fix, and kept every promise. Of their 108 statuses with this 503, one was of a confirmed transfer, 2 s before the pause, when the judge excuses any silence.
+It has no excuse for such a 503 after a later theft, or from a replica whose source is `behind` later in an incident.

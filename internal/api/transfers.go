@@ -55,13 +55,14 @@ func (s *server) findTransaction(ctx context.Context, request *transactionReques
 
 func (s *server) transfer(ctx context.Context, request *transferRequest) (OneTransfer, error) {
 	id := transfer.ID{Direction: request.Direction, Lane: request.Lane, Number: uint64(request.Number)}
-	page, err := s.findOrDeny(ctx, []protocol.Side{id.Direction.Source()}, func(snapshot *index.Snapshot) (page index.Page, err error) {
+	look := func(snapshot *index.Snapshot) (page index.Page, err error) {
 		t, err := snapshot.ByID(id)
 		if t != nil {
 			page.Transfers = []*index.Transfer{t}
 		}
 		return page, err
-	})
+	}
+	page, err := pastRaces(ctx, func() (TransferPage, error) { return s.findOrDeny(ctx, []protocol.Side{id.Direction.Source()}, look) })
 	switch {
 	case err != nil:
 		return OneTransfer{}, err

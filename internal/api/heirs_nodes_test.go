@@ -1,0 +1,63 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/ethereum/go-ethereum"
+	"github.com/ethereum/go-ethereum/common"
+
+	"trestle.example/trestle/internal/ethrpc"
+	"trestle.example/trestle/protocol"
+)
+
+// lacking is a node that counts its calls, and fails the first few of them.
+type lacking struct {
+	ethrpc.Client
+	fails int64
+	calls atomic.Int64
+}
+
+func (n *lacking) Call(ctx context.Context, call ethereum.CallMsg, at common.Hash) ([]byte, error) {
+	if n.calls.Add(1) <= n.fails {
+		return nil, errors.New("header not found")
+	}
+	return n.Client.Call(ctx, call, at)
+}
+
+// Bug api-101. After a sound repair, one node of three will not say what is owed, and another gets the indexed block a moment late.
+func TestAnInheritedDebtIsShownBesideABadNodeAndALateOne(t *testing.T) {
+	h := handOverDebts(startReplica(t))
+	h.park()
+	h.strike(10)
+	h.index()
+	own := h.nodes[protocol.Ashgrove]
+	tx := fetch[OneTransfer](h.replica, "/v1/transfers/payouts/0/1").Transfer.Source.Hash
+	for _, path := range []string{"/v1/transfers", "/v1/transactions/" + tx.Hex(), "/v1/transfers/payouts/0/1"} {
+		own.peers = []ethrpc.Client{&lacking{Client: asked{own}, fails: 1 << 30}, &lacking{Client: asked{own}, fails: 1}}
+		if reply := h.request(path); reply.Code != http.StatusOK {
+			t.Errorf("%s gives %d %s", path, reply.Code, reply.Body)
+		}
+	}
+}
+
+func TestLookUpsOfAnInheritedDebtStayWithinTheNodeRate(t *testing.T) {
+	h := handOverDebts(startReplica(t, func(config *Config) { config.Limits.NodeRate = 4 }))
+	h.strike(10)
+	h.index()
+	own := h.nodes[protocol.Ashgrove]
+	peer := &lacking{Client: asked{own}}
+	own.peers = []ethrpc.Client{peer}
+	began := time.Now()
+	for range 50 {
+		h.request("/v1/transfers/payouts/0/1")
+		h.request("/v1/transfers")
+	}
+	if calls, most := float64(peer.calls.Load()), 4*(3+time.Since(began).Seconds()); calls == 0 || calls > most {
+		t.Fatalf("a node got %.0f calls, and should get some, but no more than %.0f", calls, most)
+	}
+}
