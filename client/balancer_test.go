@@ -6,11 +6,13 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/big"
 	"math/rand/v2"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -18,6 +20,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/ethereum/go-ethereum/core/state"
 	"github.com/ethereum/go-ethereum/crypto"
 
 	"trestle.example/trestle/contracts/bindings"
@@ -450,6 +453,13 @@ func TestARemovedRepairIsNotNamedBehindALoadBalancer(t *testing.T) {
 
 // replaceVault hands a Vault over to a new one. It returns that, as a deployment file would name it.
 func replaceVault(t *testing.T, w *audittest.World, old protocol.End, deployer common.Address) protocol.End {
+	next, handOver := closeVault(t, w, old, deployer)
+	w.Must(w.Ashgrove.Mine(evmtest.Tx{From: audittest.Admin, To: old.Bridge, Data: handOver}))
+	return next
+}
+
+// closeVault returns a successor, and the call that hands over to it.
+func closeVault(t *testing.T, w *audittest.World, old protocol.End, deployer common.Address) (protocol.End, []byte) {
 	next, settings := audittest.Deployment, audittest.Settings(protocol.Ashgrove, [3]uint32{1, 1, 1})
 	settings.Predecessor, next.Ashgrove.Bridge = old.Bridge, crypto.CreateAddress(deployer, 0)
 	w.Must(w.Ashgrove.Mine(evmtest.Creation(deployer, settings.CreationCode(next.Route(protocol.Deposits)))))
@@ -460,8 +470,7 @@ func replaceVault(t *testing.T, w *audittest.World, old protocol.End, deployer c
 	call(w.Status(protocol.Ashgrove).Governance, bridge.Governance.PackSchedule(old.Bridge, vault.PackClose(next.Ashgrove.Bridge)))
 	call(old.Bridge, vault.PackClose(next.Ashgrove.Bridge))
 	digest := must.Get(bridge.View(t.Context(), w.Ashgrove, old.Bridge, w.Ashgrove.Tip().Hash, vault.PackHandoverDigest(), vault.UnpackHandoverDigest))
-	call(old.Bridge, vault.PackHandOver(evmtest.Sign(digest, audittest.Signers...)))
-	return next.Ashgrove
+	return next.Ashgrove, vault.PackHandOver(evmtest.Sign(digest, audittest.Signers...))
 }
 
 // The first of three Vaults pays one debt, and the last pays another. The node stopped before that.
@@ -554,4 +563,41 @@ func TestThePaymentOfAnInheritedDebtIsNotDenied(t *testing.T) {
 	if got.Destination.Hash != payments[1] {
 		t.Errorf("by its ID, the payout is %+v", got)
 	}
+}
+
+// In one transaction, the admin has a Vault pay one debt and hand over, and its successor pay another.
+func TestAHandoverBetweenTwoPaymentsShowsBoth(t *testing.T) {
+	t.Parallel()
+	w, other := audittest.New(t, sender), common.Address{8}
+	for _, to := range []common.Address{creditor, other} {
+		w.Issue(token.PackBlacklist(to))
+		w.Send(protocol.Payouts, sender, to, protocol.Unit)
+		w.Relay()
+		w.Issue(token.PackUnBlacklist(to))
+	}
+	old := w.End(protocol.Ashgrove).End
+	next, handOver := closeVault(t, w, old, common.Address{0x5a})
+	// This code makes each call in its input: a word for the address, a word for the length, and the data.
+	batcher := common.FromHex("60005b8060200135808260400160003760006000826000600086355af1500160400180361160025700")
+	call := func(to common.Address, data []byte) []byte {
+		return slices.Concat(addressTopic(to).Bytes(), common.BigToHash(big.NewInt(int64(len(data)))).Bytes(), data)
+	}
+	calls := slices.Concat(call(old.Bridge, vault.PackPayDebt(other)), call(old.Bridge, handOver), call(next.Bridge, vault.PackPayDebt(creditor)))
+	w.Must(w.Ashgrove.Mine(evmtest.Tx{Effect: func(world *state.StateDB) { world.SetCode(audittest.Admin, batcher, 0) }}))
+	w.Must(w.Ashgrove.Mine(evmtest.Tx{From: sender, To: audittest.Admin, Data: calls}))
+	tx, c := w.Ashgrove.Tip().Logs[0].TxHash, dialed(t, w, served(t, w.Ashgrove))
+	both := must.Get(c.look(t.Context()))
+	for number := range uint64(2) {
+		got := must.Get(c.statusOfAt(t.Context(), both, transfer.ID{Direction: protocol.Payouts, Number: 1 + number}))
+		if got.Stage != transfer.Released || got.Destination.Hash != tx {
+			t.Fatalf("by its ID, a payout is %+v", got)
+		}
+	}
+	got, err := c.statusAt(t.Context(), both, tx)
+	if errors.Is(err, ErrCannotTell) {
+		err = nil
+	} else if err == nil && len(got) != 2 {
+		err = fmt.Errorf("the status lists %d of the 2 payouts", len(got))
+	}
+	knownbug.Expect(t, "rpc-62", "lists 1 of the 2", err)
 }

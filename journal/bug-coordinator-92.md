@@ -15,3 +15,8 @@ Releases waited up to 36 s and were late in all 72 cases, against none before th
 **Cost.** One false rereading sets the tip again if the repeat gets no answer at all.
 
 **Tried against it.** By its author only: the same cases, of which none and 2 are late, as before coordinator-90. The test of that bug still passes.
+
+A second reading saw the test fail without the fix, and played 84 cases of the model: one or two coordinators, near or 200 ms away, a crowd, and lags of 0, 1.5 and 7 s. None was late.
+Where every repeat failed, with or without a value beside the error, or gave 1,000 gwei, the highest tip was 45 gwei, as with no fault.
+A false rereading whose repeat failed raised it to 500 gwei in 11 of 12 cases, as did one that was repeated ([coordinator-91](bug-coordinator-91.md)). That is the stated cost.
+By reading, a liar cannot make the repeat fail: each reading has its own 3 s, and fails only if no node answers. Nothing was played on real processes.

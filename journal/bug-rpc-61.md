@@ -15,4 +15,11 @@ or if the receipt could not be read whole. The successor's does so if it has a p
 
 **Cost.** By reading, the retired bridge also cannot tell for a later Vault's payment of a debt of its own, and `Wait` retries these errors until its deadline. Its denial of a transaction in a block takes one more call for each Vault, and one besides.
 
-**Tried against it.** The client's tests. Nobody but its author has attacked it.
+**Tried against it.** The client's tests. A second reading saw the four cases fail without the fix, and found nothing that it made worse beyond that cost. On the contracts in memory:
+
+- Both clients could not tell for a payment that a reorg had moved, or for one to a creditor who had payouts parked in both Vaults.
+- For a part payment, which ends no payout, the retired bridge's client could not tell. The successor's client and the retired bridge's API denied it.
+- The retired bridge's API listed the payouts by the payment's hash, also after two handovers. The successor's API denies it ([rpc-63](bug-rpc-63.md)).
+- A transaction in which both Vaults pay is listed in part ([rpc-62](bug-rpc-62.md)).
+
+Lying and pruned nodes were not tried.

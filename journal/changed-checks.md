@@ -159,7 +159,7 @@
 | `TestAResumeNamesTheOtherLedgersPause`, `TestAForcedResumeNamesNothingOnALiarsWord` and the simulation's admin | They expect or send the Minter's slack (monitor-63) | As strict: the tests still compare the whole word, and all three work the slack out without the monitor's code |
 | `TestAGiftThatBecomesFinalAfterTheLossThatItCoversDoesNotUndoAResume` | The expected failure now passes, with the same steps and limit, and has three more cases (monitor-63) | As strict, by a second reading: the first case is the old one, and the two without a second loss fail without the fix. The other two pass either way, and missed monitor-81 |
 | The same test | That fix is undone (monitor-81), so the two cases without a second loss are expected failures again. The other two are unchanged | As strict as at 9eb0e1f, by a second reading: the first case has the same steps, limit and symptom, and the other three are added. The undo is complete: the monitor's code differs from 9eb0e1f only by the fix of monitor-79, whose test passes, and fails without it. With the undone fix put back, both expected failures and all three cases of monitor-81 fail |
-| `TestThePaymentOfAnInheritedDebtIsFoundByItsHash`, now `…IsNotDenied` | The expected failure now passes (rpc-61). It demands "cannot tell" and the advice from both clients, still finds the payout by its ID, and has more cases | Awaits a second reading |
+| `TestThePaymentOfAnInheritedDebtIsFoundByItsHash`, now `…IsNotDenied` | The expected failure now passes (rpc-61). It demands "cannot tell" and the advice from both clients, still finds the payout by its ID, and has more cases | As strict, by a second reading: it rejects both old symptoms, with receipts and without, and all four cases fail without the fix. It also rejects a client that never denies. It does not demand the payout by that hash, as the old name did but no old assertion. It missed rpc-62 |
 | `TestAMintedDepositIsNotShownWaitingAfterADeepReorg` | The expected failure now passes (api-96). It has the same steps, and demands a 503 on three paths, and `minted` once the replica has the new branch | Stricter: the old one took a 503, `minted` or an older block, on one path. It fails without the fix |
 | `TestADebtThatASuccessorHasStruckIsNotCalledOwed` and `TestADebtThatASuccessorRestoredAndPaidIsNotCalledVoided` | These expected failures of the index are now tests of the API, with the same steps and more (api-87, api-97). They wanted `voided` and `released`, and now demand a 503, since the fix withholds the answer | As strict against the wrong answer, and each fails without the fix on both databases. They ask for less, since a 503 is not the stage, and no test now wants the index or its events to have that stage. X29 and api-98 say so |
 | The expected failure of clients-71 | It wanted `owed`, and now wants "cannot tell", before and after the payment. It has three more cases, and a later burn must keep its status | As strict against a wrong answer, by a second reading: the first case has the old steps, and it fails without the fix. It gives up the answer `owed`, which is the recorded cost |

@@ -444,7 +444,7 @@ a test of one case broke many such rows. **Open** names the bugs of [the README]
 | Q19 | Under a tag, stages, `final` and the health follow the tag of most nodes. A tag that stops is not a stall, and a restart hides none | api.md, deploying.md, client.md | an answer follows one node's tag, or is `ok` 30 s after a waiting transfer got the tag |  |  | Held: `tags` |
 | Q20 | A list that a reorg has moved is a 410. An event of a delivery waits for its source. A live stream is never silent for 15 s, and one client cannot use up the denials or `node_rate` | api.md | a page skips a transfer, a forgery is announced, or others are shut out |  |  | Not judged from outside. See `internal/api` |
 | Q21 | `time` in `/v1/status` is the present, and is absent unless three signers have given theirs in the last 10 s | api.md, openapi.json | it is of another time, or is given 10 s after the third signer was lost |  |  | Not judged from outside. See `internal/api` |
-| Q22 | A retired bridge's API sees a successor pay an inherited debt, and calls `voided` what that payment falls short by. `signers` is a 503 until each has been tried | api.md | an unpaid payout is called released, or an untried signer unreachable |  |  | Not judged from outside. See `internal/api`. Fixed after a repair by hand on the successor ([api-87](bug-api-87.md), [api-97](bug-api-97.md)), but **open** if its own debts make up the sum ([api-98](bug-api-98.md)) |
+| Q22 | A retired bridge's API sees a successor pay an inherited debt, and calls `voided` what that payment falls short by. `signers` is a 503 until each has been tried | api.md | an unpaid payout is called released, or an untried signer unreachable |  |  | Not judged from outside. See `internal/api`. Fixed after a repair by hand on the successor ([api-87](bug-api-87.md), [api-97](bug-api-97.md)), but **open** if its own debts make up the sum ([api-98](bug-api-98.md)). The successor's API denies that payment ([rpc-63](bug-rpc-63.md)) |
 
 ### The project
 

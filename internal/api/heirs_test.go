@@ -3,17 +3,21 @@ package api
 import (
 	"encoding/json"
 	"fmt"
+	"log/slog"
 	"math/big"
 	"net/http"
 	"testing"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/crypto"
+	"github.com/prometheus/client_golang/prometheus"
 
 	"trestle.example/trestle/contracts/bindings"
 	"trestle.example/trestle/internal/audit/audittest"
 	"trestle.example/trestle/internal/bridge"
+	"trestle.example/trestle/internal/ethrpc"
 	"trestle.example/trestle/internal/evmtest"
+	"trestle.example/trestle/internal/index"
 	"trestle.example/trestle/internal/index/indextest"
 	"trestle.example/trestle/internal/knownbug"
 	"trestle.example/trestle/protocol"
@@ -178,4 +182,39 @@ func TestASuccessorsOwnPayoutDoesNotHideAStrike(t *testing.T) {
 		found = fmt.Errorf("the burn of 10 is called %s", stage)
 	}
 	knownbug.Expect(t, "api-98", "is called released", found)
+}
+
+// Bug rpc-63. The retired bridge's replica lists both payouts by the payment's hash. Then the successor's is asked.
+func TestASuccessorsReplicaDoesNotDenyThePaymentOfAnInheritedDebt(t *testing.T) {
+	h := handOverDebts(startReplica(t))
+	settings, creator := audittest.Settings(protocol.Brindle, [3]uint32{1, 1, 1}), common.Address{0xc9}
+	settings.Predecessor, h.heir.Brindle.Bridge = h.heir.Brindle.Bridge, crypto.CreateAddress(creator, 0)
+	h.heir.Ashgrove.DeployedAt, h.heir.Brindle.DeployedAt = h.Ashgrove.Tip().Number+1, h.Brindle.Tip().Number+1
+	h.moveOn()
+	h.Must(h.Brindle.Mine(evmtest.Creation(creator, settings.CreationCode(h.heir.Route(protocol.Payouts)))))
+	h.pay()
+	block := h.Ashgrove.Tip()
+	payment := block.Logs[0].TxHash
+	h.nodes[protocol.Ashgrove].outcomes.Store(payment, ethrpc.Receipt{Block: block.Number, BlockHash: block.Hash, Succeeded: true})
+	h.Ashgrove.Pass(5)
+	h.index()
+	path := "/v1/transactions/" + payment.Hex()
+	if got := fetch[TransferPage](h.replica, path).Transfers; len(got) != 2 {
+		t.Fatalf("the retired bridge lists %+v", got)
+	}
+
+	store, err := index.Open(t.Context(), t.TempDir()+"/heir.db", h.heir)
+	h.Must(err)
+	t.Cleanup(store.Close)
+	now := h.now
+	h.server = newServer(h.config, h.heir, store, [2]nodeClient{h.nodes[0], h.nodes[1]}, slog.New(slog.DiscardHandler))
+	h.now, h.handler = now, h.server.handler(prometheus.NewRegistry())
+	h.index()
+	var found error
+	h.asBlocksCome(func() {
+		if reply := h.request(path); reply.Code == http.StatusNotFound {
+			found = fmt.Errorf("it is denied: %s", reply.Body)
+		}
+	})
+	knownbug.Expect(t, "rpc-63", "delivered no transfer", found)
 }
