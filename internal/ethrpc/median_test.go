@@ -15,6 +15,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/core/types"
 
+	"trestle.example/trestle/internal/bridge/bridgetest"
 	"trestle.example/trestle/internal/ethrpc"
 )
 
@@ -98,7 +99,7 @@ func (s slowTips) SuggestTip(ctx context.Context) (*big.Int, error) {
 	select {
 	case <-ctx.Done():
 		return nil, ctx.Err()
-	case <-time.After(s.after):
+	case <-bridgetest.After(s.after):
 		return big.NewInt(s.tip), nil
 	}
 }

@@ -34,7 +34,7 @@ func (n *branchNode) HeaderByNumber(ctx context.Context, number uint64) (ethrpc.
 	select {
 	case <-ctx.Done():
 		return ethrpc.Header{}, ctx.Err()
-	case <-time.After(n.delay):
+	case <-bridgetest.After(n.delay):
 	}
 	switch {
 	case n.branch == "":

@@ -138,7 +138,7 @@ func (slowNode) Parallel(ctx context.Context, tasks ...ethrpc.Task) error {
 
 func (n slowNode) Call(ctx context.Context, _ ethereum.CallMsg, _ common.Hash) ([]byte, error) {
 	select {
-	case <-time.After(n.after):
+	case <-bridgetest.After(n.after):
 		return []byte{n.answer}, nil
 	case <-ctx.Done():
 		return nil, ctx.Err()
