@@ -566,7 +566,7 @@ func TestThePaymentOfAnInheritedDebtIsNotDenied(t *testing.T) {
 }
 
 // In one transaction, the admin has a Vault pay one debt and hand over, and its successor pay another.
-func TestAHandoverBetweenTwoPaymentsShowsBoth(t *testing.T) {
+func TestAHandoverBetweenTwoPaymentsIsNotListedInPart(t *testing.T) {
 	t.Parallel()
 	w, other := audittest.New(t, sender), common.Address{8}
 	for _, to := range []common.Address{creditor, other} {
@@ -593,11 +593,22 @@ func TestAHandoverBetweenTwoPaymentsShowsBoth(t *testing.T) {
 			t.Fatalf("by its ID, a payout is %+v", got)
 		}
 	}
-	got, err := c.statusAt(t.Context(), both, tx)
-	if errors.Is(err, ErrCannotTell) {
-		err = nil
-	} else if err == nil && len(got) != 2 {
-		err = fmt.Errorf("the status lists %d of the 2 payouts", len(got))
+	sound := served(t, w.Ashgrove)
+	refusing := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		_, _ = io.WriteString(w, `{"id":1,"error":{"code":-32000,"message":"response too large"}}`)
+	}))
+	t.Cleanup(refusing.Close)
+	withoutReceipts := evmtest.Balance(t, func(r evmtest.Request) string {
+		if r.Method == "eth_getTransactionReceipt" {
+			return refusing.URL
+		}
+		return sound
+	})
+	for i, url := range []string{sound, withoutReceipts} {
+		c := dialed(t, w, url)
+		got, err := c.statusAt(t.Context(), must.Get(c.look(t.Context())), tx)
+		if !errors.Is(err, ErrCannotTell) || !strings.Contains(err.Error(), "through a later Vault") {
+			t.Errorf("with node %d, the status lists %d of the 2 payouts: %v", i, len(got), err)
+		}
 	}
-	knownbug.Expect(t, "rpc-62", "lists 1 of the 2", err)
 }

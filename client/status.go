@@ -218,13 +218,14 @@ func (tr *tracer) statusOn(ctx context.Context, direction protocol.Direction, tx
 		}
 	}
 	sent = slices.DeleteFunc(sent, func(t transfer.Transfer) bool { return refunds[t.ID] })
-	if transfers := slices.Concat(sent, delivered, paid); len(transfers) > 0 {
-		return transfers, nil
-	}
+	transfers := slices.Concat(sent, delivered, paid)
 	if direction.Source() == protocol.Ashgrove && s.outbox.InPhase() == bridge.Retired {
-		if err := source.ruleOutSuccessors(ctx, s.outbox, included); err != nil {
+		if err := source.ruleOutSuccessors(ctx, s.outbox, tx, included, len(transfers) > 0); err != nil {
 			return nil, err
 		}
+	}
+	if len(transfers) > 0 {
+		return transfers, nil
 	}
 	if s.sourceTx(tx, uint64(included.Block), protocol.Lanes-1).Confirmations.Reached() {
 		return nil, fmt.Errorf("%w: transaction %s is on %s, but %w", ErrUnknown, tx, source.name, errNoTransfers)
@@ -234,14 +235,23 @@ func (tr *tracer) statusOn(ctx context.Context, direction protocol.Direction, tx
 }
 
 // ruleOutSuccessors returns an error if a transaction may have paid a retired Vault's debt through a later Vault.
-func (l *endpoint) ruleOutSuccessors(ctx context.Context, status bridge.Status, included *receipt) error {
+// One that has transfers of this Vault can have done so too, if it made the handover.
+func (l *endpoint) ruleOutSuccessors(ctx context.Context, status bridge.Status, tx common.Hash, included *receipt, hasTransfers bool) error {
+	if !included.isPartial && !slices.ContainsFunc(included.payers, func(payer common.Address) bool { return payer != l.contract }) {
+		return nil
+	}
 	vaults, err := endpointsOf(ctx, l.RPC, status.References, l.view.Block)
 	if err != nil {
 		return err
 	}
 	for _, later := range vaults[:max(slices.Index(vaults, l.contract), 0)] {
-		if included.isPartial || slices.Contains(included.payers, later) {
-			return fmt.Errorf("%w whether it paid one of this bridge's payouts, since a later Vault pays its debts: "+
+		mayHavePaid := included.isPartial || slices.Contains(included.payers, later)
+		if included.isPartial && hasTransfers { // Its payments are read as this Vault's own logs were.
+			logs, err := l.RPC.Logs(ctx, between(filter(later, bridge.DebtPaidTopic), uint64(included.Block), uint64(included.Block)))
+			mayHavePaid = err != nil || slices.ContainsFunc(logs, func(log types.Log) bool { return log.TxHash == tx })
+		}
+		if mayHavePaid {
+			return fmt.Errorf("%w whether it paid one of this bridge's payouts through a later Vault, which pays its debts: "+
 				"ask for the payout by its ID or its burn", ErrCannotTell)
 		}
 	}

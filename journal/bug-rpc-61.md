@@ -19,7 +19,7 @@ or if the receipt could not be read whole. The successor's does so if it has a p
 
 - Both clients could not tell for a payment that a reorg had moved, or for one to a creditor who had payouts parked in both Vaults.
 - For a part payment, which ends no payout, the retired bridge's client could not tell. The successor's client and the retired bridge's API denied it.
-- The retired bridge's API listed the payouts by the payment's hash, also after two handovers. The successor's API denies it ([rpc-63](bug-rpc-63.md)).
-- A transaction in which both Vaults pay is listed in part ([rpc-62](bug-rpc-62.md)).
+- The retired bridge's API listed the payouts by the payment's hash, also after two handovers. The successor's API denied it ([rpc-63](bug-rpc-63.md)).
+- A transaction in which both Vaults pay was listed in part ([rpc-62](bug-rpc-62.md)).
 
 Lying and pruned nodes were not tried.

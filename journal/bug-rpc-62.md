@@ -1,16 +1,19 @@
-Status: open
-Test: go test ./client -count 1 -run '^TestAHandoverBetweenTwoPaymentsShowsBoth$'
+Status: fixed
+Test: go test ./client -count 1 -run '^TestAHandoverBetweenTwoPaymentsIsNotListedInPart$'
 
-# The status of a handover that also pays debts leaves out what the successor paid
+# The status of a handover that also pays debts left out what the successor paid
 
-**How it shows.** In a second reading of [rpc-61](bug-rpc-61.md), whose fix did not cause it, with no fault. In one transaction, the admin has a Vault pay one debt and hand over, and the successor pay another.
-By their IDs, both payouts are `released` by that transaction. By its hash, the retired bridge's client lists only the first, and gives no error.
+**How it showed.** In a second reading of [rpc-61](bug-rpc-61.md), whose fix did not cause it, with no fault. In one transaction, the admin has a Vault pay one debt and hand over, and the successor pay another.
+By their IDs, both payouts are `released` by that transaction. By its hash, the retired bridge's client listed only the first, and gave no error.
 
-**Cause.** The client looks for a successor's payments only if it has found no transfer.
+**Cause.** The client looked for a successor's payments only if it had found no transfer.
 
-**Why it is open.** No money is at risk, and each payout's own status is right. By reading, only the admin can make such a transaction, once for each Vault, since a retired Vault logs nothing about transfers.
-A fix must still follow a Vault's own payment without a receipt. It was not tried.
+**Fix.** A retired bridge's client looks for them in any transaction, and returns `ErrCannotTell` if a later Vault logged a payment in it. Without a whole receipt, it reads the later Vaults' payments in that block,
+so a Vault's own transfers are still followed. If the nodes refuse those logs, it cannot tell.
 
-**Until then.** Ask for the payout by its ID or its burn.
+**Test.** That transaction, with receipts and without. Both cases fail without the fix. The test of rpc-61 still follows a retired Vault's own payment without a receipt.
 
-**Test.** That transaction, as an expected failure.
+**Cost.** That transaction has no status by its hash. Without a whole receipt, a retired bridge's status takes one more call for each Vault, one besides, and a log query for each later Vault.
+With one, it takes no more, unless another contract logged the payment of a debt in it.
+
+**Tried against it.** Only the client's tests. Nobody else has read it. Without a receipt, nodes that leave out the successor's log would still get the partial list: it is not checked against the Vault's count of payments.

@@ -1,15 +1,20 @@
-Status: open
+Status: fixed
 Test: go test ./internal/api -count 1 -run '^TestASuccessorsReplicaDoesNotDenyThePaymentOfAnInheritedDebt$'
 
-# A successor's API denies its payment of an inherited debt
+# A successor's API denied its payment of an inherited debt
 
-**How it shows.** In a second reading of [rpc-61](bug-rpc-61.md), whose fix did not cause it, with no fault. A successor pays payouts that the retired Vault parked. By the payment's hash, the retired bridge's API lists them.
-The successor's API gives a 404: the transaction "sent nothing across the bridge and delivered no transfer". Its client says that it cannot tell, and where to ask.
+**How it showed.** In a second reading of [rpc-61](bug-rpc-61.md), whose fix did not cause it, with no fault. A successor pays payouts that the retired Vault parked. By the payment's hash, the retired bridge's API lists them.
+The successor's API gave a 404: the transaction "sent nothing across the bridge and delivered no transfer". Its client says that it cannot tell, and where to ask.
 
-**Cause.** A replica indexes only the payouts of its own deployment, and denies any successful transaction for which it finds none.
+**Cause.** A replica indexes only the payouts of its own deployment, and denied any successful transaction for which it found none.
 
-**Why it is open.** No money is at risk, and the answer is true of the successor's own transfers. A fix was not tried.
+**Fix.** If its Vault took over any debt, the index adds up the Vault's own events for each debt that a transaction paid in full. If they fall short of the payment, the rest was inherited.
+The API then answers 503, and says where to ask. It does so too if the transaction has transfers of the successor's own, since their list would leave out the inherited payouts.
 
-**Until then.** Ask the retired bridge's API.
+**Test.** That payment through both replicas, on both databases: alone, with a payout of the successor's own, and after a repair. All six cases fail without the fix. An unrelated transaction is still denied.
+`TestASuccessorsOwnPaymentIsNotTakenForAnInheritedOne` shows that the index does not withhold the next payment to the same creditor.
 
-**Test.** That payment through both replicas, the successor's as an expected failure.
+**Cost.** That 503 lasts for good, so the successor's own transfers in such a transaction must be asked for by ID, account or reference. On a bridge that took over debts, a look-up by hash takes one more query of the index,
+and one for each debt that it ended. By reading, it is also a 503 if the successor struck all of an inherited debt and then paid that creditor its own, or, once it is retired too, if a later Vault paid more than this one parked.
+
+**Tried against it.** Only those tests. Nobody else has read it. A part payment ends no payout, and is still denied. The first Vault's API lists only its own payouts of a payment that also ended the successor's.

@@ -184,37 +184,83 @@ func TestASuccessorsOwnPayoutDoesNotHideAStrike(t *testing.T) {
 	knownbug.Expect(t, "api-98", "is called released", found)
 }
 
-// Bug rpc-63. The retired bridge's replica lists both payouts by the payment's hash. Then the successor's is asked.
-func TestASuccessorsReplicaDoesNotDenyThePaymentOfAnInheritedDebt(t *testing.T) {
-	h := handOverDebts(startReplica(t))
+// succeed hands over to a Vault that has a Minter, and so can have a replica.
+func (h *inheritance) succeed() {
 	settings, creator := audittest.Settings(protocol.Brindle, [3]uint32{1, 1, 1}), common.Address{0xc9}
 	settings.Predecessor, h.heir.Brindle.Bridge = h.heir.Brindle.Bridge, crypto.CreateAddress(creator, 0)
 	h.heir.Ashgrove.DeployedAt, h.heir.Brindle.DeployedAt = h.Ashgrove.Tip().Number+1, h.Brindle.Tip().Number+1
 	h.moveOn()
 	h.Must(h.Brindle.Mine(evmtest.Creation(creator, settings.CreationCode(h.heir.Route(protocol.Payouts)))))
-	h.pay()
+}
+
+// lastTx returns the path of the newest transaction, and gives the node its receipt.
+func (h *inheritance) lastTx() string {
 	block := h.Ashgrove.Tip()
-	payment := block.Logs[0].TxHash
-	h.nodes[protocol.Ashgrove].outcomes.Store(payment, ethrpc.Receipt{Block: block.Number, BlockHash: block.Hash, Succeeded: true})
-	h.Ashgrove.Pass(5)
-	h.index()
-	path := "/v1/transactions/" + payment.Hex()
-	if got := fetch[TransferPage](h.replica, path).Transfers; len(got) != 2 {
-		t.Fatalf("the retired bridge lists %+v", got)
+	h.nodes[protocol.Ashgrove].outcomes.Store(block.Logs[0].TxHash, ethrpc.Receipt{Block: block.Number, BlockHash: block.Hash, Succeeded: true})
+	return "/v1/transactions/" + block.Logs[0].TxHash.Hex()
+}
+
+// Bug rpc-63. The retired bridge's replica lists both payouts by the payment's hash. Then the successor's is asked.
+func TestASuccessorsReplicaDoesNotDenyThePaymentOfAnInheritedDebt(t *testing.T) {
+	for name, before := range map[string]func(*inheritance){
+		"alone":                    func(*inheritance) {},
+		"with a payout of its own": (*inheritance).park,
+		"after a repair":           func(h *inheritance) { h.park(); h.strike(10) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			indextest.Each(t, func(t *testing.T, fresh func() string) {
+				h := handOverDebts(newReplica(t, newWorld(t)))
+				h.succeed()
+				before(h)
+				h.pay()
+				payment := h.lastTx()
+				h.Issue(audittest.Dollar.PackBlacklist(carol))
+				unrelated := h.lastTx()
+				h.Ashgrove.Pass(5)
+				h.index()
+				if got := fetch[TransferPage](h.replica, payment).Transfers; len(got) != 2 {
+					t.Fatalf("the retired bridge lists %+v", got)
+				}
+
+				store, err := index.Open(t.Context(), fresh(), h.heir)
+				h.Must(err)
+				t.Cleanup(store.Close)
+				now := h.now
+				h.server = newServer(h.config, h.heir, store, [2]nodeClient{h.nodes[0], h.nodes[1]}, slog.New(slog.DiscardHandler))
+				h.now, h.handler = now, h.server.handler(prometheus.NewRegistry())
+				h.index()
+				h.asBlocksCome(func() { h.refuses(payment, http.StatusServiceUnavailable, "Ask the retired bridge's API") })
+				h.denies(unrelated, "delivered no transfer")
+			})
+		})
 	}
+}
+
+// The successor pays the inherited debt, and then a payout of its own to the same creditor.
+func TestASuccessorsOwnPaymentIsNotTakenForAnInheritedOne(t *testing.T) {
+	h := handOverDebts(startReplica(t))
+	h.succeed()
+	h.pay()
+	inherited := h.Ashgrove.Tip().Logs[0].TxHash
+	h.Issue(audittest.Dollar.PackBlacklist(carol))
+	h.park()
+	h.pay()
+	own := h.Ashgrove.Tip().Logs[0].TxHash
 
 	store, err := index.Open(t.Context(), t.TempDir()+"/heir.db", h.heir)
 	h.Must(err)
 	t.Cleanup(store.Close)
 	now := h.now
 	h.server = newServer(h.config, h.heir, store, [2]nodeClient{h.nodes[0], h.nodes[1]}, slog.New(slog.DiscardHandler))
-	h.now, h.handler = now, h.server.handler(prometheus.NewRegistry())
+	h.now = now
 	h.index()
-	var found error
-	h.asBlocksCome(func() {
-		if reply := h.request(path); reply.Code == http.StatusNotFound {
-			found = fmt.Errorf("it is denied: %s", reply.Body)
-		}
-	})
-	knownbug.Expect(t, "rpc-63", "delivered no transfer", found)
+	for _, tx := range []common.Hash{inherited, own} {
+		h.Must(h.read(t.Context(), func(s *index.Snapshot) error {
+			page, err := s.ByTx(tx, index.Bookmark{}, 10)
+			if page.MayBeInherited != (tx == inherited) {
+				t.Errorf("the inherited payment is %s, and %s gives %+v", inherited, tx, page)
+			}
+			return err
+		}))
+	}
 }

@@ -327,7 +327,7 @@ func failedAt(tx common.Hash, block uint64, tip *index.Summary) transfer.Tx {
 // block.
 func (s *server) indexedSince(ctx context.Context, tx common.Hash) bool {
 	page, err := s.readPage(ctx, func(snapshot *index.Snapshot) (index.Page, error) { return snapshot.ByTx(tx, index.Bookmark{}, 1) })
-	return err != nil || isQueued(page)
+	return err != nil || isQueued(page) || page.doubt != nil
 }
 
 // isQueued reports whether a transaction's transfers are in an outbox now.

@@ -137,6 +137,10 @@ func (s *server) readPage(ctx context.Context, look func(*index.Snapshot) (index
 	}
 	next, _ := found.Next.MarshalText()
 	page := TransferPage{Transfers: make([]Transfer, len(found.Transfers)), Next: string(next), AsOf: s.asOf(tips), tips: tips}
+	if found.MayBeInherited {
+		page.doubt = tryAgain(huma.Error503ServiceUnavailable("This replica cannot tell which payouts the transaction ended, since it paid a debt " +
+			"that an earlier Vault may have parked. Ask the retired bridge's API, or ask for a payout by its ID or its burn."))
+	}
 	for i, t := range found.Transfers {
 		page.Transfers[i] = *s.present(t, tips)
 		if t.Undecided {

@@ -116,3 +116,26 @@ func (s *Snapshot) bequest(payout Consumed) (*Bequest, error) {
 	}
 	return &Bequest{Creditor: payout.Recipient, Struck: true, PaidSince: len(debts) > 2}, err
 }
+
+var selectFullPayments = prepare("SELECT pos, creditor FROM debts WHERE tx = $1 AND paid AND NOT in_part ORDER BY pos")
+
+// mayHavePaidInherited reports whether a transaction ended a debt that was larger than this Vault's own logs account for.
+func (s *Snapshot) mayHavePaidInherited(tx common.Hash) (bool, error) {
+	if tip := s.Tips[protocol.Ashgrove]; tip == nil || tip.State == nil || tip.State.Inherited == 0 {
+		return false, nil
+	}
+	payments, err := selectAll(s.session, selectFullPayments, func(rows *sql.Rows) (debt Debt, err error) {
+		err = rows.Scan(&debt.Pos, &debt.Creditor)
+		return debt, err
+	}, tx[:])
+	if err != nil {
+		return false, err
+	}
+	for _, payment := range payments {
+		var unpaid int64
+		if _, err := s.scan(selectUnpaid, []any{payment.Creditor[:], payment.Pos}, &unpaid); err != nil || unpaid < 0 {
+			return err == nil, err
+		}
+	}
+	return false, nil
+}

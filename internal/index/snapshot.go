@@ -237,6 +237,8 @@ func (s *Snapshot) turn(after Bookmark, salt Pos, read func() (Page, error)) (Pa
 type Page struct {
 	Transfers []*Transfer
 	Next      Bookmark
+	// MayBeInherited means that the page was left empty, since its transaction may have paid payouts that only a predecessor's index has.
+	MayBeInherited bool
 }
 
 func (s *Snapshot) page(rows []found, limit int) (page Page, err error) {
@@ -255,6 +257,9 @@ func (s *Snapshot) page(rows []found, limit int) (page Page, err error) {
 
 // ByTx returns the transfers that a transaction sent, delivered or paid the debt of, in its order.
 func (s *Snapshot) ByTx(tx common.Hash, after Bookmark, limit int) (Page, error) {
+	if paid, err := s.mayHavePaidInherited(tx); paid || err != nil {
+		return Page{MayBeInherited: paid}, err
+	}
 	page, err := s.byTx(tx, after, limit)
 	if err != nil || (after == Bookmark{} && page.Next == Bookmark{}) {
 		return page, err
