@@ -197,7 +197,10 @@ func (s *snapshot) strikesSince(ctx context.Context, creditor common.Address, fr
 	return strikes, nil
 }
 
-var errUnrepaired = errors.New("has been repaired too")
+var (
+	errUnrepaired = errors.New("has been repaired too")
+	errSurplus    = errors.New("it refunds one of several copies of a deposit, and not all of them stand")
+)
 
 // refundsForgery reports whether a refund is that of a deposit which the Vault's outbox does not have.
 func (s *snapshot) refundsForgery(ctx context.Context, f *transfer.Facts) (bool, error) {
@@ -224,7 +227,7 @@ func (s *snapshot) refundsForgery(ctx context.Context, f *transfer.Facts) (bool,
 				return false, err
 			}
 		}
-		displaced, err := s.wasDisplaced(ctx, deposits, skip.Entry(number), f.Source)
+		displaced, err := s.wasDisplaced(ctx, deposits, skip.Entry(number), f)
 		if err == nil && !displaced && s.outbox.RepairedAt < f.Source.Block { // Only Brindle's repair marks a displaced deposit.
 			err = fmt.Errorf("%w whether a repair has voided %s, until %s %w", ErrCannotTell, f.ID, s.source.name, errUnrepaired)
 		}
@@ -233,11 +236,15 @@ func (s *snapshot) refundsForgery(ctx context.Context, f *transfer.Facts) (bool,
 	return false, fmt.Errorf("block %d has the delivery that sent %s: %w", f.Source.Block, f.ID, errNoLog)
 }
 
-// wasDisplaced reports whether an entry that Brindle skipped in a transaction was a copy of a true deposit, which a repair has
+// wasDisplaced reports whether an entry that Brindle skipped with a refund was a copy of a true deposit, which a repair has
 // voided since. Equal deposits have the same copies, so there must be a deposit for each. The snapshot is one of payouts.
-func (s *snapshot) wasDisplaced(ctx context.Context, deposits *laneLog, skipped protocol.Entry, in transfer.Tx) (bool, error) {
+//
+// With too few deposits, each still makes one copy true: a minted one, or else the oldest. If that is this one, the error is errSurplus,
+// since no log says which copies the plan has let stand.
+func (s *snapshot) wasDisplaced(ctx context.Context, deposits *laneLog, skipped protocol.Entry, refund *transfer.Facts) (bool, error) {
 	brindle := &snapshot{destination: s.source, inbox: s.outbox, rule: s.sourceRule, inboxLogs: map[laneEpoch]*laneLog{}, rewinds: map[voidWord][]rewound{}}
-	originals := map[uint64]bool{}
+	originals, in := map[uint64]bool{}, refund.Source
+	var doubt error
 	for epoch, at := s.outbox.Epoch, s.outbox.RepairedAt; epoch > 0 && at >= in.Block; epoch-- {
 		r, err := brindle.repairOf(ctx, epoch-1)
 		if err != nil {
@@ -264,12 +271,25 @@ func (s *snapshot) wasDisplaced(ctx context.Context, deposits *laneLog, skipped 
 					if originals[number] = true; len(originals) >= len(void.Copies) {
 						return true, nil
 					}
+					if len(originals) > copiesAhead(brindle.rewinds[voidWord{deposits.lane, word.Index, void.Repair.Block}], skipped, refund.ID.Number) {
+						doubt = fmt.Errorf("%w whether a repair has voided %s: %w", ErrCannotTell, refund.ID, errSurplus)
+					}
 				}
 			}
 		}
 		at = r.PreviousRepairAt
 	}
-	return false, nil
+	return false, doubt
+}
+
+// copiesAhead counts the copies of a deposit that were minted, or refunded before a given refund.
+func copiesAhead(candidates []rewound, deposit protocol.Entry, refund uint64) (count int) {
+	for _, c := range candidates {
+		if c.Detail = deposit.Detail; c.Entry == deposit && (c.Outcome == protocol.Credited || c.Outcome.Skipped() && c.refund < refund) {
+			count++
+		}
+	}
+	return count
 }
 
 // debtSince reads what a creditor is owed, and its payments from a block on. A debt that has not been paid costs no log

@@ -50,14 +50,19 @@ func (s *snapshot) fateOf(ctx context.Context, f *transfer.Facts, until *types.L
 	if err != nil {
 		return nil, err
 	}
-	if ends, struckAny := replayDebt(steps, genuine); !struckAny {
+	if ends, _, struckAny := replayDebt(steps, genuine); !struckAny {
 		return ends[steps[i]], nil
 	}
 	if err := s.examineAll(ctx, steps); err != nil {
 		return nil, err
 	}
-	ends, _ := replayDebt(steps, genuine)
-	if others, _ := replayDebt(steps, suspect); ends[steps[i]] != others[steps[i]] {
+	ends, madeGood, _ := replayDebt(steps, genuine)
+	others, othersMadeGood, _ := replayDebt(steps, suspect)
+	if slices.Contains(madeGood, steps[i]) || slices.Contains(othersMadeGood, steps[i]) {
+		return nil, fmt.Errorf("%w whether %s was restored: a payout to %s that may be forged was paid, and can have made it good before",
+			ErrCannotTell, f.ID, f.Entry.Recipient)
+	}
+	if ends[steps[i]] != others[steps[i]] {
 		return nil, fmt.Errorf("%w whether a repair has voided %s, or a payout of another version of the bridge", ErrCannotTell, f.ID)
 	}
 	return ends[steps[i]], nil
@@ -68,9 +73,11 @@ func (s *snapshot) fateOf(ctx context.Context, f *transfer.Facts, until *types.L
 // SECURITY: a plan restores only what the creditor still lacks. A forgery that was parked since counts towards that, and no log says so.
 func (s *snapshot) checkStillStruck(ctx context.Context, f *transfer.Facts) error {
 	if f.Entry.Kind == protocol.Refund {
-		if isForged, err := s.refundsForgery(ctx, f); err != nil && !errors.Is(err, errUnrepaired) {
+		switch isForged, err := s.refundsForgery(ctx, f); {
+		case errors.Is(err, errSurplus): // It may be true.
+		case err != nil && !errors.Is(err, errUnrepaired):
 			return err
-		} else if isForged {
+		case isForged:
 			return nil
 		}
 	}
@@ -121,14 +128,16 @@ func (s *snapshot) examineAll(ctx context.Context, steps []*debtStep) (err error
 	return nil
 }
 
-// replayDebt returns what ended each payout, taking the unexamined ones as given.
+// replayDebt returns what ended each payout, taking the unexamined ones as given. Those in madeGood were struck, and a forgery that
+// was paid may have covered them in full.
 //
 // SECURITY: the payouts that stand add up to no more than was paid or is owed.
-func replayDebt(steps []*debtStep, given standing) (ends map[*debtStep]*debtStep, struckAny bool) {
+func replayDebt(steps []*debtStep, given standing) (ends map[*debtStep]*debtStep, madeGood []*debtStep, struckAny bool) {
 	ends = map[*debtStep]*debtStep{}
 	var open, suspects, struck []*debtStep // Those that are open are newest first.
 	var spare, paidSpare int64             // what no genuine payout accounts for, since the last full payment and before it
 	var unstruck int64                     // the forged refunds that still stand
+	var paidSuspect bool                   // Some of paidSpare may be a forgery.
 	for _, step := range steps {
 		if step.isRepair {
 			spare, unstruck = spare+unstruck, 0
@@ -145,7 +154,7 @@ func replayDebt(steps []*debtStep, given standing) (ends map[*debtStep]*debtStep
 				ends[payout] = step
 			}
 			if len(struck) > 0 {
-				paidSpare += spare
+				paidSpare, paidSuspect = paidSpare+spare, paidSuspect || len(suspects) > 0
 			}
 			open, suspects, spare, unstruck = nil, nil, 0, 0
 		case step.Paid:
@@ -163,6 +172,9 @@ func replayDebt(steps []*debtStep, given standing) (ends map[*debtStep]*debtStep
 					return false
 				}
 				paid := min(payout.Change, paidSpare)
+				if paidSuspect && paid == payout.Change {
+					madeGood = append(madeGood, payout)
+				}
 				open, spare, paidSpare = append(open, payout), spare-payout.Change+paid, paidSpare-paid
 				delete(ends, payout)
 				return true
@@ -170,7 +182,7 @@ func replayDebt(steps []*debtStep, given standing) (ends map[*debtStep]*debtStep
 			slices.SortFunc(open, func(a, b *debtStep) int { return inLedgerOrder(b, a) })
 		}
 	}
-	return ends, struckAny
+	return ends, madeGood, struckAny
 }
 
 func inLedgerOrder(a, b *debtStep) int {
@@ -290,7 +302,7 @@ func (s *snapshot) examine(ctx context.Context, parked *debtStep) (standing, err
 		return genuine, nil
 	}
 	isForged, err := s.refundsForgery(ctx, &f)
-	if isForged && (err == nil || errors.Is(err, errUnrepaired)) {
+	if isForged && (err == nil || errors.Is(err, errUnrepaired) || errors.Is(err, errSurplus)) {
 		return forged, nil
 	}
 	return genuine, err

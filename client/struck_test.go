@@ -13,7 +13,6 @@ import (
 	"trestle.example/trestle/internal/audit/audittest"
 	"trestle.example/trestle/internal/bridge"
 	"trestle.example/trestle/internal/evmtest"
-	"trestle.example/trestle/internal/knownbug"
 	"trestle.example/trestle/internal/must"
 	"trestle.example/trestle/protocol"
 	"trestle.example/trestle/transfer"
@@ -204,22 +203,91 @@ func TestABurnThatAForgeryHasMadeGoodIsNotCalledVoided(t *testing.T) {
 	}
 }
 
-// Bug clients-74. Two copies of one deposit of 20 are forged and refunded. The plan lets one refund stand for the deposit.
+// inDoubt stands for ErrCannotTell among stages.
+const inDoubt transfer.Stage = "in doubt"
+
+func expectPayoutsOrDoubt(t *testing.T, w *audittest.World, stages ...transfer.Stage) {
+	t.Helper()
+	for i, want := range stages {
+		got, err := tracerOf(t, w).byID(t.Context(), transfer.ID{Direction: protocol.Payouts, Number: uint64(i + 1)})
+		if errors.Is(err, ErrCannotTell) {
+			got.Stage = inDoubt
+		}
+		if got.Stage != want {
+			t.Errorf("payout %d is %s, and should be %s: %v", i+1, got.Stage, want, err)
+		}
+	}
+}
+
+// Bug clients-74. More copies of a deposit of 20 are forged than were made. The plan lets one stand for each deposit.
 func TestOneRefundOfTwoCopiesOfADepositIsNotCalledVoided(t *testing.T) {
-	w := audittest.New(t, creditor)
+	const owed, voided, released = transfer.Owed, transfer.Voided, transfer.Released
+	for name, c := range map[string]struct {
+		moves        string // d: a deposit; b: a burn; a copy that is minted (m), or whose refund is parked (r) or paid (p)
+		dollars      protocol.Amount
+		before, paid []transfer.Stage
+	}{
+		"two copies":         {"rdr", 20, []transfer.Stage{inDoubt, voided}, []transfer.Stage{inDoubt, voided}},
+		"among true burns":   {"brdrb", 60, []transfer.Stage{owed, inDoubt, voided, owed}, []transfer.Stage{released, inDoubt, voided, released}},
+		"three for two":      {"rddrr", 40, []transfer.Stage{inDoubt, inDoubt, voided}, []transfer.Stage{inDoubt, inDoubt, voided}},
+		"one is minted":      {"rdmb", 20, []transfer.Stage{voided, owed}, []transfer.Stage{voided, released}},
+		"the first is paid":  {"pdrb", 20, []transfer.Stage{released, voided, owed}, []transfer.Stage{released, voided, released}},
+		"the second is paid": {"rdp", 20, []transfer.Stage{owed, released}, []transfer.Stage{released, released}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			const amount = 20 * protocol.Unit
+			w, refused := audittest.New(t, sender, creditor), common.Address{8}
+			w.Issue(token.PackMint(audittest.Deployment.Ashgrove.Bridge, bigOf(uint64(amount))))
+			for _, move := range c.moves {
+				w.Issue(token.PackBlacklist(creditor))
+				switch move {
+				case 'd':
+					w.Issue(token.PackUnBlacklist(creditor))
+					w.Send(protocol.Deposits, creditor, refused, amount)
+				case 'b':
+					w.Send(protocol.Payouts, sender, creditor, amount)
+					w.Relay()
+				case 'm':
+					w.Must(w.Govern(protocol.Deposits, minter.PackSetRefused(refused, false)))
+					w.Must(w.Deliver(protocol.Deposits, protocol.Entry{Kind: protocol.Deposit, Sender: creditor, Recipient: refused, Amount: amount, Detail: 1 << 39}))
+				case 'p':
+					w.Issue(token.PackUnBlacklist(creditor))
+					fallthrough
+				default:
+					forgeRefund(w, amount)
+				}
+			}
+			w.Repair()
+			w.Resume()
+			w.Relay()
+			if debt := must.Get(w.End(protocol.Ashgrove).Creditor(t.Context(), w.Ashgrove.Tip().Hash, creditor)).Owed; debt != c.dollars*protocol.Unit {
+				t.Fatalf("%s is owed", debt)
+			}
+			expectPayoutsOrDoubt(t, w, c.before...)
+			payCreditor(w)
+			expectPayoutsOrDoubt(t, w, c.paid...)
+		})
+	}
+}
+
+// Bug api-88. A burn of 10 is struck by hand, and a forgery that is paid makes it good. Then a burn of 20 is struck, and restored.
+func TestARestorationDoesNotGoToABurnThatAForgeryHasMadeGood(t *testing.T) {
+	w := audittest.New(t, sender)
 	w.Issue(token.PackBlacklist(creditor))
-	forgeRefund(w, 20*protocol.Unit)
-	w.Issue(token.PackUnBlacklist(creditor))
-	w.Send(protocol.Deposits, creditor, common.Address{8}, 20*protocol.Unit)
-	w.Issue(token.PackBlacklist(creditor))
-	forgeRefund(w, 20*protocol.Unit)
+	sendAndStrike := func(amount protocol.Amount) {
+		w.Send(protocol.Payouts, sender, creditor, amount)
+		w.Relay()
+		strikeByHand(w, int64(amount))
+	}
+	sendAndStrike(10 * protocol.Unit)
+	w.Must(w.Deliver(protocol.Payouts, protocol.Entry{Kind: protocol.Burn, Sender: common.Address{9}, Recipient: creditor, Amount: 10 * protocol.Unit}))
+	payCreditor(w)
 	w.Repair()
 	w.Resume()
-	w.Relay()
-	owed := must.Get(w.End(protocol.Ashgrove).Creditor(t.Context(), w.Ashgrove.Tip().Hash, creditor)).Owed
-	var found error
-	if statusOf(t, w, protocol.Payouts, 1).Stage == transfer.Voided && statusOf(t, w, protocol.Payouts, 2).Stage == transfer.Voided {
-		found = fmt.Errorf("%s is owed, and both refunds are voided", owed)
-	}
-	knownbug.Expect(t, "clients-74", "20 is owed, and both refunds are voided", found)
+	sendAndStrike(20 * protocol.Unit)
+	w.Repair()
+	w.Resume()
+	expectPayoutsOrDoubt(t, w, inDoubt, transfer.Owed)
+	payCreditor(w)
+	expectPayoutsOrDoubt(t, w, inDoubt, transfer.Released)
 }

@@ -127,6 +127,7 @@ type voidWord struct {
 type rewound struct {
 	protocol.Entry
 	transfer.Copy
+	refund uint64 // its number, if the entry was skipped
 }
 
 // voidedBy returns the repair since which an entry has been void, as of a block. A later one may have marked it again.
@@ -210,7 +211,8 @@ func (s *snapshot) rewoundIn(ctx context.Context, r repair, lane int) (entries [
 			return nil, err
 		}
 		for ; number <= last; number++ {
-			entries = append(entries, rewound{run.Entry(number), transfer.Copy{Tx: run.Tx, Outcome: run.Results[number-run.First()].Outcome}})
+			result := run.Results[number-run.First()]
+			entries = append(entries, rewound{run.Entry(number), transfer.Copy{Tx: run.Tx, Outcome: result.Outcome}, result.Refund})
 		}
 	}
 	return entries, nil

@@ -400,7 +400,7 @@ a test of one case broke many such rows. **Open** names the bugs of [the README]
 | K2 | Trying again is always safe | the web app | the same, by any route | X16 | **Broken** (A9) | Held for the command and the SDK: `changes`. Not from outside: no browser is run. See `lab/e2e` |
 | K3 | A batch is sent once, and a retry names its transaction | client.md, sdk.md | there are two debits, or a paid batch is called unsent |  | **Broken** (A10) | Held: `changes`. |
 | K4 | Exit code 0 with `--wait` means that the recipient has it, 2 that nothing was sent, and 1 "run it again". `--final` holds | client.md | the code differs from the ledgers |  | Held | Held: `outages`, and for equal payments in `partitions` and `relapse`. Fixed behind a load balancer that mixes branches ([rpc-36](bug-rpc-36.md)), also after a very long reorg under a tag ([rpc-37](bug-rpc-37.md)), and in the SDK ([rpc-46](bug-rpc-46.md)) |
-| K5 | A stage says where the money is, and a reason what it waits for | client.md | it was not so at any time during the call | X8 X17 X20 | **Broken** (F1) | Held in every story, in `flood` too after [outside-1](bug-outside-1.md). For `signing` and `ready` see K16. Fixed for a slow clock that the nodes share, while the signers are out of reach ([clients-24](bug-clients-24.md)), and for an idle ledger's nodes that are cut off ([clients-28](bug-clients-28.md)). Both now say that they cannot tell. **Broken** for a burn whose debt was struck by hand, and fixed ([outside-16](bug-outside-16.md), [clients-70](bug-clients-70.md)). If a forgery may have made it good, neither the client nor the API tells ([clients-71](bug-clients-71.md)). Still **broken** in the API if a successor struck it and owes that creditor as much of its own ([api-98](bug-api-98.md)). Otherwise the API now says that it cannot tell ([api-87](bug-api-87.md), [api-97](bug-api-97.md)). Also **broken** for the refunds of surplus copies ([clients-74](bug-clients-74.md)), and after two strikes by hand and a forgery ([api-88](bug-api-88.md)) |
+| K5 | A stage says where the money is, and a reason what it waits for | client.md | it was not so at any time during the call | X8 X17 X20 | **Broken** (F1) | Held in every story, in `flood` too after [outside-1](bug-outside-1.md). For `signing` and `ready` see K16. Fixed for a slow clock that the nodes share, while the signers are out of reach ([clients-24](bug-clients-24.md)), and for an idle ledger's nodes that are cut off ([clients-28](bug-clients-28.md)). Both now say that they cannot tell. **Broken** for a burn whose debt was struck by hand, and fixed ([outside-16](bug-outside-16.md), [clients-70](bug-clients-70.md)). If a forgery may have made it good, neither the client nor the API tells ([clients-71](bug-clients-71.md)). Still **broken** in the API if a successor struck it and owes that creditor as much of its own ([api-98](bug-api-98.md)). Otherwise the API now says that it cannot tell ([api-87](bug-api-87.md), [api-97](bug-api-97.md)). Also **broken** for the refunds of surplus copies ([clients-74](bug-clients-74.md)), and after two strikes by hand and a forgery ([api-88](bug-api-88.md)). Both are fixed by withholding the answer |
 | K6 | "Has moved no money" is said only if it is true | client.md | it is said of a transfer that is in a block | X8 | **Broken** (F2) | Held in the stories without an incident, and through stale nodes in `partitions`. Fixed for a slow clock with nodes that lag by as much ([clients-24](bug-clients-24.md)), and for a transaction that sent nothing on a replaced branch ([clients-34](bug-clients-34.md)). Fixed behind most load balancers ([rpc-40](bug-rpc-40.md)), but **open** for one that chooses by the hash ([rpc-45](bug-rpc-45.md)) |
 | K7 | `balance` and quotes are of the newest blocks, and a refused order sends nothing | client.md | they differ from the ledgers | X8 X20 | **Broken** (F1) | Held: `partitions` and `deceit`, and `debts` for refusals. Fixed for the SDK beside a node that has just been cut off ([sdk-26](bug-sdk-26.md)). Fixed for the SDK with a slow clock, and on a ledger that idles ([clients-24](bug-clients-24.md), [clients-28](bug-clients-28.md)) |
 | K8 | A reference pays once across paths: single, batched and gasless, from Go or TypeScript, at the same time, and after a move | client.md, sdk.md, IReferences | there are two debits, or a client names another payment | X16 |  | Held: `changes`, `outages`. After a move: `move` |

@@ -155,7 +155,7 @@ func (s *server) readPage(ctx context.Context, look func(*index.Snapshot) (index
 		}
 		if cmp.Or(t.Back, t).MayBeMadeGood {
 			page.doubt = tryAgain(huma.Error503ServiceUnavailable(fmt.Sprintf(
-				"This replica cannot tell whether %s is owed. A repair struck it, but a later payout that may be forged can have made that good. See the creditor's balance.", t.ID)))
+				"This replica cannot tell whether %s is owed. A repair struck a debt to its recipient, but a payout that may be forged can have made that good. See the creditor's balance.", t.ID)))
 		}
 		if leg := t.Leg(); leg.MayBeDelivered {
 			page.doubt = tryAgain(huma.Error503ServiceUnavailable(fmt.Sprintf(

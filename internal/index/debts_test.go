@@ -2,7 +2,6 @@ package index
 
 import (
 	"context"
-	"fmt"
 	"math/big"
 	"testing"
 
@@ -15,7 +14,6 @@ import (
 	"trestle.example/trestle/internal/bridge/bridgetest"
 	"trestle.example/trestle/internal/ethrpc"
 	"trestle.example/trestle/internal/evmtest"
-	"trestle.example/trestle/internal/knownbug"
 	"trestle.example/trestle/protocol"
 	"trestle.example/trestle/transfer"
 )
@@ -77,7 +75,9 @@ func TestAPayoutWhoseDebtWasRestoredIsOwedAgain(t *testing.T) {
 		f.now()
 		f.Repair()
 		f.Resume()
-		f.expect(burn, transfer.Owed, "")
+		if f.expect(burn, transfer.Owed, "").MayBeMadeGood {
+			t.Error("the restoration alone is in doubt")
+		}
 		f.payDebt(carol)
 		f.expect(burn, transfer.Released, "")
 		f.replica().expect(burn, transfer.Released, "")
@@ -301,33 +301,70 @@ func (boaster) HeaderByHash(_ context.Context, hash common.Hash) (ethrpc.Header,
 
 // Bug api-88. A burn of 10 is struck by hand, and a forgery that is paid makes it good. Then a burn of 20 is struck, and restored.
 func TestARestorationDoesNotGoToABurnThatAForgeryHasMadeGood(t *testing.T) {
-	f := newFixture(t, func() string { return t.TempDir() + "/index.db" })
-	sendAndStrike := func(dollars protocol.Amount) common.Hash {
-		f.Issue(audittest.Dollar.PackBlacklist(carol))
-		burn := f.send(protocol.Payouts, alice, carol, dollars)
-		f.Relay()
-		f.OnBoth(bridge.Endpoint.PackPause())
-		wrong := evmtest.EmptyRepair(protocol.Ashgrove, f.Status(protocol.Ashgrove))
-		wrong.Basis = f.Plan().Basis
-		all := []bindings.IVaultDebt{{Creditor: carol, Amount: big.NewInt(int64(dollars * protocol.Unit))}}
-		f.Must(f.Execute(protocol.Payouts, bridge.Endpoint.PackRepair(wrong, all, common.Big0)))
-		f.Resume()
-		return burn
-	}
-	sendAndStrike(10)
+	each(t, restoreAfterAForgery)
+}
+
+func restoreAfterAForgery(t *testing.T, f *fixture) {
+	first := f.sendAndStrike(10)
 	f.Must(f.Deliver(protocol.Payouts, protocol.Entry{Kind: protocol.Burn, Sender: bob, Recipient: carol, Amount: 10 * protocol.Unit}))
 	f.payDebt(carol)
 	f.Repair()
 	f.Resume()
-	burn := sendAndStrike(20)
+	burn := f.sendAndStrike(20)
 	f.Repair()
 	f.Resume()
-	f.Brindle.Pass(3)
-	creditor, err := f.End(protocol.Ashgrove).Creditor(t.Context(), f.Ashgrove.Tip().Hash, carol)
-	f.Must(err)
-	var found error
-	if got := f.transfer(burn); got.Stage != transfer.Owed && !got.MayBeMadeGood {
-		found = fmt.Errorf("%s is owed, and the second burn is %s", creditor.Owed, got.Stage)
+	later := f.send(protocol.Payouts, alice, carol, 5)
+	f.Relay()
+	expect := func(stage transfer.Stage) {
+		t.Helper()
+		f.Brindle.Pass(3)
+		for _, f := range []*fixture{f, f.replica()} {
+			for _, burn := range []common.Hash{first, burn} {
+				if got := f.transfer(burn); !got.MayBeMadeGood || got.Undecided {
+					t.Errorf("the burn of %s is called %s, or holds up the streams", got.Amount, got.Stage)
+				}
+			}
+			if f.expect(later, stage, "").MayBeMadeGood {
+				t.Error("a later burn is in doubt")
+			}
+		}
 	}
-	knownbug.Expect(t, "api-88", "20 is owed, and the second burn is voided", found)
+	expect(transfer.Owed)
+	f.payDebt(carol)
+	expect(transfer.Released)
+}
+
+// sendAndStrike has a burn parked for carol, and struck by a call made by hand.
+func (f *fixture) sendAndStrike(dollars protocol.Amount) common.Hash {
+	f.Issue(audittest.Dollar.PackBlacklist(carol))
+	burn := f.send(protocol.Payouts, alice, carol, dollars)
+	f.Relay()
+	f.OnBoth(bridge.Endpoint.PackPause())
+	wrong := evmtest.EmptyRepair(protocol.Ashgrove, f.Status(protocol.Ashgrove))
+	wrong.Basis = f.Plan().Basis
+	all := []bindings.IVaultDebt{{Creditor: carol, Amount: big.NewInt(int64(dollars * protocol.Unit))}}
+	f.Must(f.Execute(protocol.Payouts, bridge.Endpoint.PackRepair(wrong, all, common.Big0)))
+	f.Resume()
+	return burn
+}
+
+// Bug api-88. A burn of 10 is struck by hand, and the plan leaves 10 of a parked forgery of 20 standing for it. That is paid.
+func TestARestorationDoesNotGoToABurnThatAForgeryHasMadeGoodAndThatWasPaid(t *testing.T) {
+	each(t, func(t *testing.T, f *fixture) {
+		first := f.sendAndStrike(10)
+		f.Must(f.Deliver(protocol.Payouts, protocol.Entry{Kind: protocol.Burn, Sender: bob, Recipient: carol, Amount: 20 * protocol.Unit}))
+		f.Repair()
+		f.Resume()
+		f.payDebt(carol)
+		second := f.sendAndStrike(20)
+		f.Repair()
+		f.Resume()
+		f.Brindle.Pass(3)
+		if got := f.transfer(first); !got.MayBeMadeGood {
+			t.Errorf("the first burn is called %s", got.Stage)
+		}
+		if f.expect(second, transfer.Owed, "").MayBeMadeGood {
+			t.Error("the second burn is in doubt")
+		}
+	})
 }

@@ -24,7 +24,8 @@ type Transfer struct {
 	MayHaveMoved bool
 	// Bequest is set if a successor's repair may have changed its debt. It must not be shown unless that holds.
 	Bequest *Bequest
-	// MayBeMadeGood means that a repair struck its debt, but that a forgery may have taken its place. Unlike Undecided, it can last for good.
+	// MayBeMadeGood means that a repair struck its debt, or may have, but that a forgery may have taken its place or that of another
+	// that was struck. Unlike Undecided, it can last for good.
 	MayBeMadeGood bool
 }
 
@@ -105,6 +106,11 @@ func (s *Snapshot) addDelivery(f *transfer.Facts, t *Transfer, consumed Consumed
 		if t.Undecided || err != nil {
 			return err
 		}
+		if s.Tips[protocol.Ashgrove].Totals.Epoch > 0 {
+			if t.MayBeMadeGood, err = s.mayBeRestoredAmiss(consumed); err != nil {
+				return err
+			}
+		}
 	}
 	switch {
 	case consumed.Outcome == protocol.Voided:
@@ -119,7 +125,9 @@ func (s *Snapshot) addDelivery(f *transfer.Facts, t *Transfer, consumed Consumed
 			f.Delivery.DebtPayment, t.DeliveredAt = new(s.txAt(debt.Place, consumed.Lane)), Clock(debt.Time)
 		} else {
 			f.Repair = s.txAt(debt.Place, protocol.Lanes-1)
-			t.MayBeMadeGood, err = s.mayBeMadeGood(consumed)
+			if !t.MayBeMadeGood {
+				t.MayBeMadeGood, err = s.mayBeMadeGood(consumed, consumed.Settled)
+			}
 			return err
 		}
 	case consumed.Outcome.Skipped():

@@ -228,10 +228,10 @@ var (
 	selectRefundsSince = prepare("SELECT " + consumedColumns + " FROM consumed WHERE recipient = $1 AND pos > $2 AND outcome = 1 AND kind = 3")
 )
 
-// mayBeMadeGood reports whether a true payout was struck, and another debt to its creditor has turned out since to be suspect.
+// mayBeMadeGood reports whether a true payout was struck, and another debt to its creditor has turned out since a key to be suspect.
 //
 // SECURITY: a plan restores only what the creditor still lacks. A forgery counts towards that, and no log says so.
-func (t *session) mayBeMadeGood(struck Consumed) (_ bool, err error) {
+func (t *session) mayBeMadeGood(struck Consumed, since Pos) (_ bool, err error) {
 	own := []parked{{Consumed: struck}}
 	if own[0].suspicion, err = t.suspect(struck); err == nil && own[0].suspicion == forgedRefund {
 		err = t.clearDisplaced(struck.Recipient, own)
@@ -239,16 +239,63 @@ func (t *session) mayBeMadeGood(struck Consumed) (_ bool, err error) {
 	if err != nil || own[0].suspicion < displacedRefund {
 		return false, err
 	}
-	if found, err := t.scan(selectRewoundDebt, []any{struck.Recipient[:], struck.Settled}, new(Pos)); found || err != nil {
+	if found, err := t.scan(selectRewoundDebt, []any{struck.Recipient[:], since}, new(Pos)); found || err != nil {
 		return found, err
 	}
-	refunds, err := selectAll(t, selectRefundsSince, scanConsumed, struck.Recipient[:], struck.Settled)
+	refunds, err := selectAll(t, selectRefundsSince, scanConsumed, struck.Recipient[:], since)
 	for _, refund := range refunds {
 		if suspicion, err := t.suspect(refund); suspicion != trueDebt || err != nil {
 			return true, err
 		}
 	}
 	return false, err
+}
+
+var selectNextStrike = prepare("SELECT pos FROM debts WHERE creditor = $1 AND pos > $2 AND change < 0 AND NOT paid ORDER BY pos LIMIT 1")
+
+// mayBeRestoredAmiss reports whether a restoration may have reopened a parked payout in place of another, or another in place of it.
+//
+// SECURITY: restore does not know which payouts a forgery has made good. That matters if the debt was paid in between,
+// or if it has left a true one struck.
+func (t *session) mayBeRestoredAmiss(payout Consumed) (bool, error) {
+	var strike Pos
+	if found, err := t.scan(selectNextStrike, []any{payout.Recipient[:], payout.Pos}, &strike); !found || err != nil {
+		return false, err
+	}
+	debts, err := t.debtsOf(payout.Recipient)
+	if err != nil {
+		return false, err
+	}
+	var restoration Pos // the last that the payout was not paid before
+	for _, debt := range debts {
+		if debt.Paid && debt.Pos == payout.Settled {
+			break
+		}
+		if debt.Change > 0 {
+			restoration = debt.Pos
+		}
+	}
+	if restoration < strike {
+		return false, nil
+	}
+	if slices.ContainsFunc(debts, func(debt Debt) bool { return debt.Paid && !debt.InPart && strike < debt.Pos && debt.Pos < restoration }) {
+		if doubt, err := t.mayBeMadeGood(payout, strike); doubt || err != nil {
+			return doubt, err
+		}
+	}
+	strikes := slices.DeleteFunc(debts, func(debt Debt) bool { return debt.Paid || debt.Change > 0 })
+	for _, debt := range strikes {
+		struck, err := selectAll(t, selectSettledBy, scanConsumed, debt.Pos)
+		if err != nil {
+			return false, err
+		}
+		for _, other := range struck {
+			if doubt, err := t.mayBeMadeGood(other, strikes[0].Pos); doubt || err != nil {
+				return doubt, err
+			}
+		}
+	}
+	return false, nil
 }
 
 func scanAddress(rows *sql.Rows) (address common.Address, err error) {
