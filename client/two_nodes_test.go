@@ -24,7 +24,7 @@ type fitful struct {
 }
 
 func (f fitful) Head(ctx context.Context) (ethrpc.Header, error) {
-	if f.asked != nil && f.asked.Add(1)%2 == 1 || !sleep(ctx, f.delay) {
+	if f.asked != nil && f.asked.Add(1)%2 == 1 || f.delay > 0 && !sleep(ctx, f.delay) {
 		return ethrpc.Header{}, errors.New("it gave no head")
 	}
 	return f.Client.Head(ctx)

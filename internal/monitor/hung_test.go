@@ -33,7 +33,7 @@ func afar[T any](ctx context.Context, n distantNode, ask func() (T, error)) (non
 	select {
 	case <-ctx.Done():
 		return none, ctx.Err()
-	case <-bridgetest.After(n.roundTrip / 2):
+	case <-time.After(n.roundTrip / 2):
 	}
 	n.turn.Lock()
 	answer, err := ask()
