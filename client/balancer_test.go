@@ -611,4 +611,28 @@ func TestAHandoverBetweenTwoPaymentsIsNotListedInPart(t *testing.T) {
 			t.Errorf("with node %d, the status lists %d of the 2 payouts: %v", i, len(got), err)
 		}
 	}
+
+	t.Run("with the successor's logs from a node that lags", func(t *testing.T) {
+		lagging := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+			_, _ = io.WriteString(w, `{"id":1,"result":[]}`)
+		}))
+		t.Cleanup(lagging.Close)
+		c := dialed(t, w, evmtest.Balance(t, func(r evmtest.Request) string {
+			// The search for the other debt's payments, which names its creditor, goes to the sound node.
+			names := func(a common.Address) bool {
+				return strings.Contains(strings.ToLower(string(r.Params[0])), common.Bytes2Hex(a[:]))
+			}
+			if r.Method == "eth_getLogs" && names(next.Bridge) && !names(other) {
+				return lagging.URL
+			}
+			return withoutReceipts
+		}))
+		got, err := c.statusAt(t.Context(), must.Get(c.look(t.Context())), tx)
+		if errors.Is(err, ErrCannotTell) {
+			err = nil
+		} else if err == nil && len(got) != 2 {
+			err = fmt.Errorf("the status lists %d of the 2 payouts", len(got))
+		}
+		knownbug.Expect(t, "rpc-64", "lists 1 of the 2", err)
+	})
 }

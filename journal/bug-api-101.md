@@ -14,4 +14,5 @@ A list and a look-up by transaction answer, but one by ID is a 503.
 
 **Cost.** Where the nodes go on differing, that 503 comes as late as a list's. Each try counts against `node_rate`.
 
-**Tried against it.** Only by its author.
+**Tried against it.** In a second reading, the test failed with the fix taken out. Beside a node that hangs and one that is late, the look-up answered after 8 s.
+Beside two that refuse, it asked six times and gave a 503 after 2 s. Beside two that hang, the 503 came at the request's deadline of 25 s, where one try takes 8 s. Nothing wrong was found.

@@ -16,4 +16,7 @@ Six blocks are 72 s on Ashgrove.
 **Cost.** If a node takes such a call, answers `nonce too low`, and is late with the receipt, the call is tried again at once. `pause` and `cancel-all` are then made twice,
 and `cancel` exits 1 with `NotScheduled` although it went through. That is part of [clients-66](bug-clients-66.md).
 
-**Tried against it.** Those three cases, and the drill of a stolen admin. It has had no second reading.
+**Tried against it.** Those three cases, and the drill of a stolen admin.
+In a second reading, five cases failed with the fix taken out. Each of the three commands then lost from one to five nonces, in every order of refused and accepted, and seven that were all refused.
+Each was also refused for a nonce that it had taken itself. In all 192 cases the call was made once and reported. In 72 that took longer than the tests' usual wait, and in as many with the sender from before clients-65.
+Nothing new was found. By reading, `withdraw` and the lowering of `caps` still wait the six blocks.

@@ -14,4 +14,6 @@ No block then proved anything to that question, so by reading `status --wait` ne
 
 **Cost.** Such an answer waits about 10 s, and meanwhile the signers are asked every 10 s.
 
-**Tried against it.** The test passed 40 runs with the race detector on two crowded cores. The fix has had no second reading.
+**Tried against it.** The test passed 40 runs with the race detector on two crowded cores.
+In a second reading, both cases failed with the fix taken out. By reading, the later heads are always from after the question, and two readings' signers are never added together.
+It found that a question does not keep to the later reading ([clients-68](bug-clients-68.md)), and that signers which restart can free one ([clients-69](bug-clients-69.md)).

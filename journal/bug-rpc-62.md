@@ -16,4 +16,4 @@ so a Vault's own transfers are still followed. If the nodes refuse those logs, i
 **Cost.** That transaction has no status by its hash. Without a whole receipt, a retired bridge's status takes one more call for each Vault, one besides, and a log query for each later Vault.
 With one, it takes no more, unless another contract logged the payment of a debt in it.
 
-**Tried against it.** Only the client's tests. Nobody else has read it. Without a receipt, nodes that leave out the successor's log would still get the partial list: it is not checked against the Vault's count of payments.
+**Tried against it.** The client's tests. In a second reading, both cases failed with the fix taken out. Without a receipt, a node that leaves out the successor's log still gets the partial list ([rpc-64](bug-rpc-64.md)).

@@ -17,4 +17,7 @@ The API then answers 503, and says where to ask. It does so too if the transacti
 **Cost.** That 503 lasts for good, so the successor's own transfers in such a transaction must be asked for by ID, account or reference. On a bridge that took over debts, a look-up by hash takes one more query of the index,
 and one for each debt that it ended. By reading, it is also a 503 if the successor struck all of an inherited debt and then paid that creditor its own, or, once it is retired too, if a later Vault paid more than this one parked.
 
-**Tried against it.** Only those tests. Nobody else has read it. A part payment ends no payout, and is still denied. The first Vault's API lists only its own payouts of a payment that also ended the successor's.
+**Tried against it.** In a second reading, all six cases failed with the fix taken out. These also gave the 503, with a limit of one and for the transaction's events too:
+a third Vault that pays the first one's debt, a debt struck in part, one struck and partly restored, and a payment that a reorg replaced with a larger one.
+So did the successor's own payment after it had struck all that it inherited, which is the cost above. Nothing new was found.
+A part payment ends no payout, and is still denied. The first Vault's API lists only its own payouts of a payment that also ended the successor's.
