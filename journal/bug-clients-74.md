@@ -17,4 +17,5 @@ The surplus refunds stay `voided`, and the creditor's other payouts keep their s
 
 **Tried against it.** All 1,320 histories of five moves with a deposit and a parked refund, out of deposits, burns, and copies that are minted, refunded or parked, each followed by a sound repair.
 In 181 the old client's `owed` payouts did not add up to the debt. The new one is in doubt in just those, and adds up in the rest. The histories had one amount, one repair, no reorgs and no handover, and were not kept.
-It has had no second reading.
+A second reading saw those three fail without the fix. It played 300 random histories of three rounds, each with deposits, burns and parked refunds of two amounts and a sound repair. A third of the rounds were undone by a reorg, and some debts were paid.
+The `owed` payouts never exceeded the debt, and added up to it wherever none was in doubt. 151 histories reached a doubt. They had no handover, and were not kept.

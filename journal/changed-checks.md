@@ -163,7 +163,7 @@
 | `TestAMintedDepositIsNotShownWaitingAfterADeepReorg` | The expected failure now passes (api-96). It has the same steps, and demands a 503 on three paths, and `minted` once the replica has the new branch | Stricter: the old one took a 503, `minted` or an older block, on one path. It fails without the fix |
 | `TestADebtThatASuccessorHasStruckIsNotCalledOwed` and `TestADebtThatASuccessorRestoredAndPaidIsNotCalledVoided` | These expected failures of the index are now tests of the API, with the same steps and more (api-87, api-97). They wanted `voided` and `released`, and now demand a 503, since the fix withholds the answer | As strict against the wrong answer, and each fails without the fix on both databases. They ask for less, since a 503 is not the stage, and no test now wants the index or its events to have that stage. X29 and api-98 say so |
 | The expected failure of clients-71 | It wanted `owed`, and now wants "cannot tell", before and after the payment. It has three more cases, and a later burn must keep its status | As strict against a wrong answer, by a second reading: the first case has the old steps, and it fails without the fix. It gives up the answer `owed`, which is the recorded cost |
-| The expected failures of clients-74 and api-88 | Both now pass, with the same steps and more cases. The first accepted any stage but `voided` for one refund, and now demands "cannot tell" for the first and `voided` for the second. The other accepted `owed` or the doubt, and now demands the doubt for both burns. `TestAPayoutWhoseDebtWasRestoredIsOwedAgain` also demands no doubt | Awaits a second reading |
+| The expected failures of clients-74 and api-88 | Both now pass, with the same steps and more cases. The first accepted any stage but `voided` for one refund, and now demands "cannot tell" for the first and `voided` for the second. The other accepted `owed` or the doubt, and now demands the doubt for both burns. `TestAPayoutWhoseDebtWasRestoredIsOwedAgain` also demands no doubt | As strict against the wrong answers, by a second reading. Both fail without the fix, the index's on both databases. They give up the answer `owed`, which is the recorded cost. The first now begins with a gift to the Vault, and the second no longer reads the debt, which does not affect what they catch. The third is stricter |
 | `TestASlowClockDoesNotHideTheLagOfBothLedgers` | It waited for a reading of the time since a moment just before its question, which may not count for the question. It failed one of 75 runs under load, and with a pause put between the two. It now waits for the question's own. The cases and assertions are the same | As strict, by a second reading, and the race was the test's. With a pause of 5 ms before the first look, the old test failed with the words that CI saw, and the new one passed ten of ten. It passed 300 runs with the race detector on two crowded cores. Its first assertion is as weak as before: a client that ignores the signers' lead passed it, since that shows only if a second ends during the loop |
 | `TestASuccessorsReplicaDoesNotDenyThePaymentOfAnInheritedDebt` | The expected failure now passes (rpc-63). It rejected a 404, and now demands a 503 with the advice, in three cases on both databases | Stricter, by a second reading: the first case has the old steps, an unrelated transaction must still be denied, and all six fail without the fix |
 | `TestAHandoverBetweenTwoPaymentsShowsBoth`, now `…IsNotListedInPart` | The expected failure now passes (rpc-62). It took both payouts or "cannot tell", and now demands the latter, with receipts and without | Stricter, by a second reading: the steps are the same, it demands the reason too, and both cases fail without the fix. That reading added the expected failure of rpc-64 to it |

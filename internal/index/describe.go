@@ -106,7 +106,7 @@ func (s *Snapshot) addDelivery(f *transfer.Facts, t *Transfer, consumed Consumed
 		if t.Undecided || err != nil {
 			return err
 		}
-		if s.Tips[protocol.Ashgrove].Totals.Epoch > 0 {
+		if s.Tips[protocol.Ashgrove].Totals.Epoch > 0 && !s.forEvents {
 			if t.MayBeMadeGood, err = s.mayBeRestoredAmiss(consumed); err != nil {
 				return err
 			}

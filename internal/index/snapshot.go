@@ -62,6 +62,7 @@ type Snapshot struct {
 	voidsAhead [2][protocol.Lanes][]Sent
 	voids      map[voidWord]common.Hash
 	undecided  map[Pos]bool // by strike
+	forEvents  bool         // Changes is reading, and so nobody heeds MayBeMadeGood.
 }
 
 // Read calls look with a snapshot that is valid until look returns. The error is ErrUnchecked if the index is not verified yet.
