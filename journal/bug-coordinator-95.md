@@ -1,0 +1,18 @@
+Status: open
+Test: go test -C lab ./sim -count 1 -run '^TestMakingWayLeavesNoBatchToRevert$'
+
+# Making way for a large release leaves the coordinator's later batches to revert
+
+**How it shows.** Seed 90006240, one of two that failed among 25,000 at 2fe2203. A lone coordinator's batch reverts with `MissingEntries(1, 1)` on a quiet ledger.
+It is no regression: f22fcdc gives the same fingerprint. With that one check switched off, the run passes: the next block has no release, and then they go on.
+
+**Cause.** Nonces 1 and 2 carry entries 2 and 3 of lane 1. Then a burn of 250,000 is signed, which fits the burst cap of 277,778 only at the start of a block.
+`makeWay` abandons both batches, and the burn's replaces nonce 1. It leaves no room for another, so nothing replaces nonce 2, which stays in the mempool and runs without
+the entry before it. The oracle is right: nothing but the coordinator caused that.
+
+**Why it is open.** It costs gas and a block, and needs a burst cap that one transfer nearly fills. No fix was built. Cancelling the batches first, as `withdraw` does, would make
+the large transfer wait for those requests and outbid a cancellation. Better would be to cancel only the nonces that are left over after sending, which `txmgr` cannot do yet.
+
+**Until then.** Keep the Vault's burst cap well above the largest transfer.
+
+**Test.** That seed, which is expected to fail.
