@@ -1,14 +1,20 @@
-Status: open
+Status: fixed
 Test: go test ./internal/index -count 1 -run '^TestARestorationDoesNotMakeEachLookUpReadEveryStruckPayout$'
 
 # After a restoration, a page of a creditor with many struck payouts times out
 
-**How it shows.** In a second reading of [api-88](bug-api-88.md), whose fix caused it. A creditor has 2,000 parked burns and 1,000 struck payouts, and a repair restores one, which follows only a wrong strike.
+**How it showed.** In a second reading of [api-88](bug-api-88.md), whose fix caused it. A creditor has 2,000 parked burns and 1,000 struck payouts, and a repair restores one, which follows only a wrong strike.
 On a busy machine a page of 100 took the index from 4 s to over 10 s, on either database, and the API allows 8 s. One payout took 0.03 to 0.2 s, or up to 1.3 s if the struck ones were equal forgeries.
 By reading, anyone can then tie up database connections by asking for such pages. Indexing takes as long as before.
 
 **Cause.** `mayBeRestoredAmiss` examines all of the creditor's struck payouts again for each payout on the page. For each, `suspect` reads every equal entry that was rewound.
 
-**Fix.** None was tried. The answer depends only on the creditor, so a snapshot could keep it, as it does for `isUndecided`. The fix of api-88 stays, since it ended a wrong answer.
+**Fix.** That part of the answer depends only on the creditor, so a snapshot keeps it, as it does for `isUndecided`. A page now examines the struck payouts once for each creditor.
+A single look-up costs what it did, and each payout on a page still reads its creditor's payments and repairs.
 
-**Test.** It counts the allocations of 40 look-ups before and after a restoration, as an expected failure. They grow 23 times.
+**Test.** It counts the allocations of 40 look-ups before and after a restoration. Without the fix they grow 22 times, and with it less than twice.
+`TestASnapshotKeepsEachCreditorsDoubtApartFromOthersAndFromEvents` reads two creditors in one snapshot, in both orders and on both databases. It fails if they share an answer.
+
+**Cost.** None.
+
+**Tried against it.** Only those tests. The history of 2,000 burns was not kept, and was not timed again. It has had no second reading.

@@ -24,4 +24,4 @@ The histories had no refunds, reorgs or handover, and were not kept. As in clien
 A second reading saw the tests fail without the fix. In 60 random histories of 12 moves on SQLite, with a third of the moves undone by a reorg, the index always had the stages and doubts of a new one. Twelve reached a doubt.
 Both cases, and a plain restoration, kept their answers in the API through a handover, the successor's payment, a reorg of that and a second handover. The client was not tried across a handover.
 The new query uses `debts_struck` on both databases, and the indexer does not run it. With 2,000 parked burns for one creditor and a sound repair, a page of 100 took under 0.2 s.
-What follows that query is slow after a restoration among many struck payouts ([api-103](bug-api-103.md), [api-104](bug-api-104.md)).
+What follows that query was slow after a restoration among many struck payouts ([api-103](bug-api-103.md), [api-104](bug-api-104.md)).

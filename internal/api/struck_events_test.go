@@ -97,6 +97,32 @@ func TestAnEventDoesNotNameAnEndThatALookUpWithholds(t *testing.T) {
 		r.payCarol()
 		expect(r, 1, 1, transfer.Voided)
 	})
+	t.Run("a receiver listens all along", func(t *testing.T) {
+		r := startReplica(t)
+		hook := newReceiver(t)
+		caller := r.call(hook)
+		listen := func() {
+			r.Ashgrove.Pass(5)
+			r.Brindle.Pass(5)
+			r.index()
+			caller.tell()
+		}
+		r.sendAndStrike(10 * protocol.Unit)
+		listen()
+		r.Must(r.Deliver(protocol.Payouts, forgery))
+		repair(r)
+		r.payCarol()
+		listen()
+		var found error
+		for _, event := range hook.standing() {
+			if event.Type == string(index.BecameFinal) && event.Transfer.ID == "payouts/0/1" {
+				if found = nil; event.Transfer.Stage != transfer.Released {
+					found = fmt.Errorf("the paid burn ends as %s", event.Transfer.Stage)
+				}
+			}
+		}
+		knownbug.Expect(t, "api-102", "ends as voided", found)
+	})
 	t.Run("a later burn is restored, and paid", func(t *testing.T) {
 		r := startReplica(t)
 		r.sendAndStrike(10 * protocol.Unit)

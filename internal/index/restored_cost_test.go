@@ -1,7 +1,6 @@
 package index
 
 import (
-	"fmt"
 	"math/big"
 	"testing"
 
@@ -11,7 +10,6 @@ import (
 	"trestle.example/trestle/internal/audit/audittest"
 	"trestle.example/trestle/internal/bridge"
 	"trestle.example/trestle/internal/evmtest"
-	"trestle.example/trestle/internal/knownbug"
 	"trestle.example/trestle/protocol"
 	"trestle.example/trestle/transfer"
 )
@@ -27,12 +25,7 @@ func growthAtRestoration(t *testing.T, read func(s *Snapshot, start Cursor) erro
 	}
 	f.Relay()
 	workAfterStrike := func(dollars int64) float64 {
-		f.OnBoth(bridge.Endpoint.PackPause())
-		wrong := evmtest.EmptyRepair(protocol.Ashgrove, f.Status(protocol.Ashgrove))
-		wrong.Basis = f.Plan().Basis
-		debts := []bindings.IVaultDebt{{Creditor: carol, Amount: big.NewInt(dollars * int64(protocol.Unit))}}
-		f.Must(f.Execute(protocol.Payouts, bridge.Endpoint.PackRepair(wrong, debts, common.Big0)))
-		f.Resume()
+		f.strikeByHand(carol, dollars)
 		f.Brindle.Pass(3)
 		f.now()
 		return testing.AllocsPerRun(1, func() { f.peek(func(s *Snapshot) error { return read(s, start) }) })
@@ -63,9 +56,48 @@ func TestARestorationDoesNotMakeEachLookUpReadEveryStruckPayout(t *testing.T) {
 		}
 		return err
 	})
-	var found error
 	if growth > 2 {
-		found = fmt.Errorf("look-ups take %.1f times the work", growth)
+		t.Errorf("look-ups take %.1f times the work", growth)
 	}
-	knownbug.Expect(t, "api-104", "times the work", found)
+}
+
+// Bugs api-103 and api-104. Bob's restoration is plain, and carol's may have gone amiss.
+func TestASnapshotKeepsEachCreditorsDoubtApartFromOthersAndFromEvents(t *testing.T) {
+	each(t, func(t *testing.T, f *fixture) {
+		start := f.now()
+		f.Issue(audittest.Dollar.PackBlacklist(bob))
+		f.send(protocol.Payouts, alice, bob, 7)
+		f.Relay()
+		f.strikeByHand(bob, 7)
+		f.Repair()
+		f.Resume()
+		restoreAfterAForgery(t, f)
+		f.Brindle.Pass(3)
+		for _, order := range [][]uint64{{1, 2, 3, 4}, {4, 3, 2, 1}} {
+			f.look(func(s *Snapshot) error {
+				for _, number := range order {
+					if changes, _, err := s.Changes(start, nil, 250); err != nil || len(changes) == 0 {
+						t.Errorf("there are %d changes, and the error is %v", len(changes), err)
+					}
+					got, err := s.ByID(transfer.ID{Direction: protocol.Payouts, Number: number})
+					if err != nil {
+						return err
+					}
+					if got.MayBeMadeGood != (number == 2 || number == 3) {
+						t.Errorf("in the order %d, the doubt of burn %d is %t", order, number, got.MayBeMadeGood)
+					}
+				}
+				return nil
+			})
+		}
+	})
+}
+
+func (f *fixture) strikeByHand(creditor common.Address, dollars int64) {
+	f.OnBoth(bridge.Endpoint.PackPause())
+	wrong := evmtest.EmptyRepair(protocol.Ashgrove, f.Status(protocol.Ashgrove))
+	wrong.Basis = f.Plan().Basis
+	debts := []bindings.IVaultDebt{{Creditor: creditor, Amount: big.NewInt(dollars * int64(protocol.Unit))}}
+	f.Must(f.Execute(protocol.Payouts, bridge.Endpoint.PackRepair(wrong, debts, common.Big0)))
+	f.Resume()
 }

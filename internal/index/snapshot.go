@@ -61,8 +61,9 @@ type Snapshot struct {
 	unmatched  [2]map[int]*Consumed // by lane, the last delivery if the source does not lead up to it
 	voidsAhead [2][protocol.Lanes][]Sent
 	voids      map[voidWord]common.Hash
-	undecided  map[Pos]bool // by strike
-	forEvents  bool         // Changes is reading, and so nobody heeds MayBeMadeGood.
+	undecided  map[Pos]bool            // by strike
+	madeGood   map[common.Address]bool // by creditor, the answer of mayAnyBeMadeGood
+	forEvents  bool                    // Changes is reading, and so nobody heeds MayBeMadeGood.
 }
 
 // Read calls look with a snapshot that is valid until look returns. The error is ErrUnchecked if the index is not verified yet.
@@ -70,6 +71,7 @@ func (s *Store) Read(ctx context.Context, signatures Signatures, look func(*Snap
 	committed, wentBack := [2]uint64{s.History(protocol.Ashgrove).serial(), s.History(protocol.Brindle).serial()}, false
 	err := s.read(ctx, func(t *session) error {
 		snapshot := &Snapshot{session: t, first: s.first, signatures: signatures, voids: map[voidWord]common.Hash{}, undecided: map[Pos]bool{}}
+		snapshot.madeGood = map[common.Address]bool{}
 		for _, side := range protocol.Sides {
 			hash, err := t.tipHash(side)
 			history := s.History(side)

@@ -257,12 +257,12 @@ var selectNextStrike = prepare("SELECT pos FROM debts WHERE creditor = $1 AND po
 //
 // SECURITY: restore does not know which payouts a forgery has made good. That matters if the debt was paid in between,
 // or if it has left a true one struck.
-func (t *session) mayBeRestoredAmiss(payout Consumed) (bool, error) {
+func (s *Snapshot) mayBeRestoredAmiss(payout Consumed) (bool, error) {
 	var strike Pos
-	if found, err := t.scan(selectNextStrike, []any{payout.Recipient[:], payout.Pos}, &strike); !found || err != nil {
+	if found, err := s.scan(selectNextStrike, []any{payout.Recipient[:], payout.Pos}, &strike); !found || err != nil {
 		return false, err
 	}
-	debts, err := t.debtsOf(payout.Recipient)
+	debts, err := s.debtsOf(payout.Recipient)
 	if err != nil {
 		return false, err
 	}
@@ -279,10 +279,21 @@ func (t *session) mayBeRestoredAmiss(payout Consumed) (bool, error) {
 		return false, nil
 	}
 	if slices.ContainsFunc(debts, func(debt Debt) bool { return debt.Paid && !debt.InPart && strike < debt.Pos && debt.Pos < restoration }) {
-		if doubt, err := t.mayBeMadeGood(payout, strike); doubt || err != nil {
+		if doubt, err := s.mayBeMadeGood(payout, strike); doubt || err != nil {
 			return doubt, err
 		}
 	}
+	doubt, known := s.madeGood[payout.Recipient]
+	if !known {
+		if doubt, err = s.mayAnyBeMadeGood(debts); err == nil {
+			s.madeGood[payout.Recipient] = doubt
+		}
+	}
+	return doubt, err
+}
+
+// mayAnyBeMadeGood reports whether a forgery may have made good any payout that a creditor's debts leave struck.
+func (t *session) mayAnyBeMadeGood(debts []Debt) (bool, error) {
 	strikes := slices.DeleteFunc(debts, func(debt Debt) bool { return debt.Paid || debt.Change > 0 })
 	for _, debt := range strikes {
 		struck, err := selectAll(t, selectSettledBy, scanConsumed, debt.Pos)
