@@ -13,4 +13,5 @@ Test: go test ./internal/api -count 1 -run '^TestADenialNeedsTheTimeToBeConfirme
 
 **Cost.** A denial can take a second more, while it waits for its blocks anyway. There are no more requests.
 
-**Tried against it.** The API's other tests, and the end-to-end ones. It has had no second reading.
+**Tried against it.** The API's other tests, and the end-to-end ones.
+In a second reading the test failed, with the 404, once an earlier comparison counted again. It then set the clock right during the request. That gave a 503 while both ledgers' nodes lagged, and [api-106](bug-api-106.md) when only Ashgrove's did.

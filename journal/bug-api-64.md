@@ -13,4 +13,6 @@ Test: go test ./internal/api -count 1 -run '^TestSignersThatAreABlockBehindLateB
 
 **Cost.** With late blocks or a fast clock, and until the feeds are next read, a wait is shorter by the delay. Near 30 s it is `stale` for that moment.
 
-**Tried against it.** The other tests of the health. It has had no second reading.
+**Tried against it.** The other tests of the health.
+In a second reading three cases failed with the grace put back, and two without the reason `stale`. It tried 75 more: waits of 1 to 58 s, blocks 4 to 80 s late, and no signer, three, or all at the block before.
+From 15 s late, none was `stalled`, or `ok` after 30 s by the clock. A block that is 4 s late is not overdue, so there the wait is still counted to the present.

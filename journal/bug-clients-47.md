@@ -13,4 +13,5 @@ Test: go test ./client -count 1 -run '^TestARefusalIsNotRepeatedOnTheWordOfTheNo
 
 **Cost.** Just after a reorg to a shorter branch, a refusal can be "cannot tell".
 
-**Tried against it.** The client's other tests, and the end-to-end ones. It has had no second reading.
+**Tried against it.** The client's other tests, and the end-to-end ones.
+In a second reading the test failed, with the refusal, once the block that was shown was forgotten. In 200 more cases each request for a head went at random to the node that lags, one to nine times in ten. Every order was signed, and none refused.

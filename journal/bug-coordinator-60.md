@@ -14,4 +14,6 @@ With two coordinators 100 ms from their nodes, the longest wait was 50 s after 2
 
 **Cost.** coordinator-19 is again open in every market. The real run that cleared [outside-13](bug-outside-13.md) had the copies, and was not repeated.
 
-**Tried against it.** Blocks with a twelfth and a sixth to spare, at two distances, for 40 blocks. No wait passed 37 s, where 560b19e has up to 48 s. In 17 more cases of twins, no wait was over 5 s longer than at 560b19e. Above a crowd the highest tip was 4.3 gwei, against 1.7 in that case then. The undoing has had no second reading.
+**Tried against it.** Blocks with a twelfth and a sixth to spare, at two distances, for 40 blocks. No wait passed 37 s, where 560b19e has up to 48 s. In 17 more cases of twins, no wait was over 5 s longer than at 560b19e. Above a crowd the highest tip was 4.3 gwei, against 1.7 in that case then.
+A second reading put the copies back at b957878, and the test failed with 56 s. **It passes if they are put back in the present code**, which has since changed its tips ([coordinator-63](bug-coordinator-63.md)), so it now guards the pace, and not the undoing.
+Five more markets ran for 48 blocks: less and more room, three coordinators, up to 300 ms from their nodes, and crowds at 5 and 20 gwei. No wait passed 25 s, with the copies or without.

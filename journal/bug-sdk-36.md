@@ -14,4 +14,6 @@ So it did when a wallet gave another chain's block as the new one, and switched 
 
 **Cost.** One more request for each refusal.
 
-**Tried against it.** By reading, a call that has sent a payment is never refused, so none is tried again. It has had no second reading.
+**Tried against it.** By reading, a call that has sent a payment is never refused, so none is tried again.
+In a second reading the first scene failed without the fix, but **the second passed**, since Brindle's block is now stamped too early to count as new. The scene "switched chain for a new block" stamps it later, and fails without the comparison of the stamps
+(`TestTheSDKRestsNoRefusalOnAnOldTagOrAnotherChain`). That reading also sent other requests than those for a head to the node that lags, and found [sdk-58](bug-sdk-58.md).

@@ -10,8 +10,9 @@ By reading, so was a deposit for a finality tag that had since caught up.
 
 **Fix.** They wait for a new block too, and are then tried again.
 
-**Test.** The first case, which failed without the fix. The tag's has no test.
+**Test.** The first case, which failed without the fix. So does the tag's, in `TestTheSDKRestsNoRefusalOnAnOldTagOrAnotherChain`, whose tag is a fake.
 
 **Cost.** Those refusals take up to a block.
 
-**Tried against it.** The SDK's other scenes. It has had no second reading.
+**Tried against it.** The SDK's other scenes.
+A second reading saw the first test fail without the fix, and added the tag's. A tag that stays a day behind is still refused. By reading, neither check reads at the block that it waits for, which is [sdk-58](bug-sdk-58.md).

@@ -120,7 +120,7 @@
 | `TestAPlanRestoresATrueDebtThatWasVoided`, `TestATrueDebtFromBeforeEarlierRepairsIsRestored` and `TestABlockFullOfOneCreditorsDebtsDoesNotPreventARepair` | A plan restores a voided sum, and no longer delivers it again ([recovery-71](bug-recovery-71.md)). The first two collect the debt before the same check, and the third expects the restoration | As strict, by a second reading: the creditor must end with the same exact balance, `finish` is unchanged, and the third now also checks the creditor and the sum |
 | `TestAVoidedDebtSettlesNothing`, and the voided debt of `TestAMissingLogChangesNeitherTheVerdictNorThePlan` | The deposit ends with its restored refund, and no longer with a second mint (recovery-71). The first checks both parties' balances | Right, by a second reading, and as strict: M1 allows one mint or one refund, and both balances are exact, so neither, or both, fails. The outcome is worse for the user: the recipient gets nothing, the sender waits for a debt, and the client calls the deposit `voided` with the outcome `unknown`. Every log is still hidden in turn |
 | The tests of recovery-62, -66, -70 (another creditor) and -71, and `TestAnExcessThatWasVoidedAgainIsNotStillOwed` | No plan repeats a payout now, so `repeatByHand` makes that call. The sums that they expect are the same | As strict for the money, by a second reading: each expects the same exact sums, and recovery-71 must now pass. They are other histories, since the old ones need a plan that repeats a payout |
-| The tests of recovery-64, -65, -67 and -70 | Their commits only added tests | No line of an existing test was removed |
+| The tests of recovery-64, -65, -67 and -70 | Their commits only added tests | No line of an existing test was removed. Another reader counted the lines of the three commits that recorded them, and agrees |
 | The simulation's check for a gap in the nonces | It accepts a lower nonce that was lost in the same group, and the cancellation of what is already behind the gap (coordinator-70) | Weaker in those two cases, and right: no sender can know of the first, and the second carries no batch. A repeat is outside the group, so any batch behind a known gap still fails. The four planted bugs are found. The old seed is kept |
 | The simulation's check for a stall | It leaves out the seconds in which the simulation keeps a needed signer from a new epoch (signer-71) | Weaker by at most 10 s after a repair, and right, by reading: the allowance ends when `Settle` starts, even if that fails or hangs, and it does not reset the count. The staged test's limit is 26 s and not 30. Both planted bugs are found |
 | The SDK's `hidden mempool`, and `TestARetryGetsAStuckPaymentThrough` | Its nodes now give a transaction by its hash, and the retry has a new `Trestle` (sdk-4) | As strict, by reading: it expects the same error, from a node that tells more. Its nodes now also say "already known" (sdk-40). A second reading finds that as strict: no assertion or limit changed, only the very same bytes get that answer, as on geth and anvil, and a higher fee still reaches the real node |
@@ -151,9 +151,9 @@
 | The list of promises, at the fix of clients-28 | K5, K7, Q12 and X26 changed | No promise or test of falsehood changed, only results. The limit X26 is wider, by a stage and an idle ledger, which is that fix's cost |
 | `TestAReferencePaysOnceAcrossACrash` | Its 49 payers ran at once, 28 of them as processes, and starved their one node. A client gives up after 4 s, so attempts ended unsent, and the test waited for their transactions. It failed both runs on a crowded core. Beginning such attempts again was tried, and the later steps then failed in the same way. The payers now go seven at a time, and the test looks with one client, as do all that use `newPayers`. It passed alone on one core, and three at once on two | The old test was wrong, and this one is as strict, by a second reading. On one crowded core the old one failed again: two attempts ended unsent with `the node has stopped answering`, which is true, and is the 4 s of client.md. It waited for their transactions all the same. The new one passed on another such core. The payers share no account, and all 98 transactions still meet in the mempool before any block. With the contract's check of a used reference taken out, both tests found the same 25 payers paying twice, and without that of a batch's history the same 14. An attempt that ends before its crash now fails the test. It no longer puts 49 clients on one node at once, for which it had no assertion of its own, and it is slower: 127 s on six shared cores |
 | `TestDrillOfAStolenAdmin` | With ten networks on one core, the drill's own `status` commands outlasted the timelock before it had started the guardian, and the thief won four runs of five. The fifth was [clients-64](bug-clients-64.md). After its first round, the thief now tries to execute only from one timelock after the guardian's start. At that load it then passed four of five. In the other the schedules did not fill in three minutes, and the validators were losing their lead. With five networks a core, it and the drill of a move each passed 15 of 15 | The old test was wrong, by a second reading: it counted its own commands against a guardian that had not started. **The replacement was looser than it needed to be, and is narrowed.** The thief held back for nearly all of the drill, and now does so on a ledger only until the guardian's first transaction is in a block there, or for those 20 s. The first cancellation alone has more time than before. The old, the looser and the narrowed test each failed with a guardian that cancels only once, and with a contract that ignores the timelock. The narrowed one passed five of five under load. Another reading found the narrowing right, and the test as strict as at f22fcdc but for that first cancellation, which has the whole timelock and no longer what the test's own commands left of it. The flood, the limits and the assertions are the same, and the thief tries to execute for at least the timelock of the replacement. A guardian that cancels only once failed it again. It passed 12 of 12 with two networks a core, and 10 of 10 with five. The drill has no reorg that could drop the cancellation which releases the thief. It is still a race in real time: a guardian that is starved for 20 s loses, as at f22fcdc |
-| `newest` in `lab/e2e` | It dialled for each read, and failed the test if a busy node missed the 4 s probe. It now dials again. That is the suspected cause of a failure of `TestDrillOfAMoveWithAshgroveFirst`, which three runs on a crowded core did not repeat. With ten networks on one core, that drill can outlast its own six minutes | As strict, by a second reading: it asserts nothing, and a node that stays silent still fails the test |
+| `newest` in `lab/e2e` | It dialled for each read, and failed the test if a busy node missed the 4 s probe. It now dials again. That is the suspected cause of a failure of `TestDrillOfAMoveWithAshgroveFirst`, which three runs on a crowded core did not repeat. With ten networks on one core, that drill can outlast its own six minutes | As strict, by a second reading: it asserts nothing, and a node that stays silent still fails the test. Another reader, of the diff alone, agrees |
 | `TestABlockOfALongReplacedBranchIsNotLinked`, and the blocks of `evmtest.Serve` | The expected failure came to pass, through the link that the client uses under a tag (rpc-37). Blocks list their transactions | As strict, by a second reading: the same branches and depth, both old heads, and a client's test that fails if it takes the other link. Its limits allow a header for each block of age, which is rpc-53 |
-| `TestADenialOverHTTPIsGivenAgainAndOnlyNearATransaction`, now `…IsGivenOnAQuietLedger` | A new client must give the denial, where it had to say that it cannot tell (rpc-54) | It demanded the bug. A new test shows that a stopped node denies no deposit there. As strict, by a second reading, with the test of rpc-55: the first three rounds are the same, and the old case guarded against that bug |
+| `TestADenialOverHTTPIsGivenAgainAndOnlyNearATransaction`, now `…IsGivenOnAQuietLedger` | A new client must give the denial, where it had to say that it cannot tell (rpc-54) | It demanded the bug. A new test shows that a stopped node denies no deposit there. As strict, by a second reading, with the test of rpc-55: the first three rounds are the same, and the old case guarded against that bug. Another reader, of the diff alone, agrees: one expectation changed, and it is still exact |
 | `TestAReleaseOnALongReplacedBranchIsNotFinalBehindALoadBalancer` | Its setting moved to a helper, and it has two longer reorgs (rpc-37) | As strict, by a second reading: the first case has the same branches, routing and expectation |
 | The two expected failures of monitor-64, and the monitor's `resumption` | They now pass, and the word names the Minter's slack | As strict: the same steps and limits, one more case, and each fails without the fix. `resumption` now takes the whole damage from the code under test, which the admin's tests check by themselves |
 | `TestAResumeNamesTheOtherLedgersPause`, `TestAForcedResumeNamesNothingOnALiarsWord` and the simulation's admin | They expect or send the Minter's slack (monitor-63) | As strict: the tests still compare the whole word, and all three work the slack out without the monitor's code |

@@ -21,6 +21,7 @@ import (
 	"trestle.example/trestle/internal/feed"
 	"trestle.example/trestle/internal/index"
 	"trestle.example/trestle/internal/index/indextest"
+	"trestle.example/trestle/internal/knownbug"
 	"trestle.example/trestle/protocol"
 	"trestle.example/trestle/transfer"
 )
@@ -462,6 +463,34 @@ func TestADenialNeedsTheTimeToBeConfirmedAfterTheRequest(t *testing.T) {
 		r.Ashgrove.Pass(1)
 		r.index()
 	})
+}
+
+// The clock is 22 s slow at the request, and is set right before the signers are next asked. Ashgrove's nodes are catching up.
+func TestAClockThatIsSetDuringARequestHidesNoLag(t *testing.T) {
+	r := startReplica(t, signersAheadBy(t, 0, 3))
+	r.listThrice(protocol.Sides[:]...)
+	r.Ashgrove.Pass(5)
+	r.deposit(alice, bob, 5)
+	blocks := r.Ashgrove.Blocks
+	r.clock.Store(int64(r.Ashgrove.Tip().Time) - 20)
+	r.Ashgrove.Blocks = blocks[:len(blocks)-3]
+	r.index()
+	var found error
+	r.whileWaiting(func() {
+		if reply := r.request(firstDeposit[1]); reply.Code == http.StatusNotFound {
+			found = fmt.Errorf("a deposit that was in a block is %d %s", reply.Code, reply.Body)
+		}
+	}, func() {
+		r.clock.Add(22)
+		r.Brindle.MinePending(uint64(r.now().Unix()))
+		r.index()
+		for tries := 0; !r.lead().IsWitnessed && tries < 10; tries++ { // A feed that takes 2 s counts as down.
+			r.readTime(t.Context())
+		}
+		r.Ashgrove.Blocks = blocks[:len(blocks)-1]
+		r.index()
+	})
+	knownbug.Expect(t, "api-106", "a deposit that was in a block is 404", found)
 }
 
 func TestTheStatusHasTheTimeOnlyFromThreeSigners(t *testing.T) {

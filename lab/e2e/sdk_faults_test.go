@@ -135,6 +135,24 @@ func TestTheSDKRestsNoRefusalOnAnOldBlock(t *testing.T) {
 		"CONTRACT_WALLET="+w.deployContractWallet().Hex())
 }
 
+func TestTheSDKRestsNoRefusalOnAnOldTagOrAnotherChain(t *testing.T) {
+	w := start(t, network.Options{Shape: withAPI()})
+	w.playScenes(sdkScenes, []string{"tag caught up since", "switched chain for a new block"})
+}
+
+func TestTheSDKJudgesARecipientAtTheNewBlock(t *testing.T) {
+	w := start(t, network.Options{Shape: withAPI()})
+	var output strings.Builder
+	process := networktest.TypeScript(t, sdkScenes, "recipient unblocked since")
+	process.Env = append(process.Env, "NETWORK="+w.net.ManifestFile(), "CONTRACT_WALLET="+w.deployContractWallet().Hex())
+	process.Stdout, process.Stderr = &output, &output
+	found := process.Run()
+	if found != nil {
+		found = fmt.Errorf("%w: %s", found, &output)
+	}
+	knownbug.Expect(t, "sdk-58", "it gave RefusedError: The dollar's issuer blocks", found)
+}
+
 func TestTheSDKRepeatsAReadThatIsTornByMining(t *testing.T) {
 	w := start(t, network.Options{Shape: withAPI()})
 	w.playScenes(sdkScenes, []string{"torn reads", "state of the next block"})

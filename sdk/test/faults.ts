@@ -497,6 +497,21 @@ await play({
     await assert.rejects(signing, /is not known/)
   },
 
+  // The same, but Brindle's block is stamped late enough to pass for the new one.
+  async 'switched chain for a new block'() {
+    const { last } = await fundedSince('0x11')
+    const order = deposit({ to, amount: '3', reference: 'there for a block' })
+    let heads = 0
+    const switching = through(async (call, forward) => {
+      if (call.method !== 'eth_getBlockByNumber') return forward(call)
+      if (++heads !== 2) return forward({ ...call, params: [toHex(last.number), false] })
+      const block = (await config.brindle({}).request(call)) as object
+      return { ...block, timestamp: toHex(Math.floor(Date.now() / 1000) + 2) }
+    })
+    const signing = authorize({ ...switching, maxHeadAge: 120 }, { account: privateKeyToAccount(keccak256('0x11')), order })
+    await assert.rejects(signing, /is not known, because a node of Ashgrove lags behind another/)
+  },
+
   // The account has just been deployed on Ashgrove too, and that node has yet to show it.
   async 'contract deployed since'() {
     await fundContract()
@@ -506,6 +521,44 @@ await play({
     const order = burn({ to: contract, amount: '500', reference: 'to itself' })
     const asked = send(lagging, { account: idleAccount(() => assert.fail('the wallet was asked')), order })
     await assert.rejects(asked, /the wallet was asked/)
+  },
+
+  // One of two nodes behind a URL gives the heads. The other answers what names no block, from before the recipient was unblocked.
+  async 'recipient unblocked since'() {
+    const isBlacklisted = toFunctionSelector('isBlacklisted(address)')
+    const balanced = through(async (call, forward) => {
+      const [request, block] = (call.params ?? []) as [{ data?: Hex }?, unknown?]
+      const lags = call.method === 'eth_call' && block === 'latest' && request?.data?.startsWith(isBlacklisted)
+      return lags ? toHex(1, { size: 32 }) : forward(call)
+    })
+    await fundContract()
+    const order = burn({ to, amount: '500', reference: 'unblocked' })
+    const answer = await send(balanced, { account: idleAccount(() => assert.fail('the wallet was asked')), order }).catch(String)
+    assert.match(String(answer), /the wallet was asked|is not known/, `it gave ${answer}`)
+  },
+
+  // The Vault is made to name a tag, which is a day behind at first, or for good.
+  async 'tag caught up since'() {
+    const status = { abi: vaultAbi, functionName: 'status' } as const
+    for (const [lagsFor, want] of [
+      [1, /^signed$/],
+      [Infinity, /RefusedError: Finality on/],
+    ] as const) {
+      let tags = 0
+      const tagged = through(async (call, forward) => {
+        const [first] = call.params ?? []
+        if (first === 'finalized') {
+          const block = (await forward({ ...call, params: ['latest', false] })) as { timestamp: Hex }
+          return { ...block, timestamp: toHex(Number(block.timestamp) - (++tags <= lagsFor ? 86_400 : 0)) }
+        }
+        const data = await forward(call)
+        if (call.method !== 'eth_call' || (first as { data: Hex }).data !== encodeFunctionData(status)) return data
+        const result = { ...decodeFunctionResult({ ...status, data: data as Hex }), finalityTag: 2 }
+        return encodeFunctionResult({ ...status, result })
+      })
+      const order = deposit({ to, amount: '3', reference: 'under a tag' })
+      assert.match(await authorize(tagged, { account, order }).then(() => 'signed', String), want)
+    }
   },
 
   // The node has missed what would let each order through: the coin, the allowance, or the batch that a signature names.
