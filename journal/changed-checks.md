@@ -167,4 +167,4 @@
 | `TestASlowClockDoesNotHideTheLagOfBothLedgers` | It waited for a reading of the time since a moment just before its question, which may not count for the question. It failed one of 75 runs under load, and with a pause put between the two. It now waits for the question's own. The cases and assertions are the same | As strict, by a second reading, and the race was the test's. With a pause of 5 ms before the first look, the old test failed with the words that CI saw, and the new one passed ten of ten. It passed 300 runs with the race detector on two crowded cores. Its first assertion is as weak as before: a client that ignores the signers' lead passed it, since that shows only if a second ends during the loop |
 | `TestASuccessorsReplicaDoesNotDenyThePaymentOfAnInheritedDebt` | The expected failure now passes (rpc-63). It rejected a 404, and now demands a 503 with the advice, in three cases on both databases | Stricter, by a second reading: the first case has the old steps, an unrelated transaction must still be denied, and all six fail without the fix |
 | `TestAHandoverBetweenTwoPaymentsShowsBoth`, now `…IsNotListedInPart` | The expected failure now passes (rpc-62). It took both payouts or "cannot tell", and now demands the latter, with receipts and without | Stricter, by a second reading: the steps are the same, it demands the reason too, and both cases fail without the fix. That reading added the expected failure of rpc-64 to it |
-| `TestARestorationDoesNotMakeEachLookUpReadEveryStruckPayout` | The expected failure now passes (api-104), with the same steps and the same limit. Its strike moved into a helper. The expected failure of api-102 has a fifth case | Awaits a second reading |
+| `TestARestorationDoesNotMakeEachLookUpReadEveryStruckPayout` | The expected failure now passes (api-104), with the same steps and the same limit. Its strike moved into a helper. The expected failure of api-102 has a fifth case | As strict, by a second reading: the helper makes the same calls, the limit is still twice the work, and it fails without the fix. The four old cases of api-102 are unchanged |
