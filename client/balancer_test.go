@@ -628,11 +628,24 @@ func TestAHandoverBetweenTwoPaymentsIsNotListedInPart(t *testing.T) {
 			return withoutReceipts
 		}))
 		got, err := c.statusAt(t.Context(), must.Get(c.look(t.Context())), tx)
-		if errors.Is(err, ErrCannotTell) {
-			err = nil
-		} else if err == nil && len(got) != 2 {
-			err = fmt.Errorf("the status lists %d of the 2 payouts", len(got))
+		if !errors.Is(err, ErrCannotTell) || !strings.Contains(err.Error(), "through a later Vault") {
+			t.Errorf("the status lists %d of the 2 payouts: %v", len(got), err)
 		}
-		knownbug.Expect(t, "rpc-64", "lists 1 of the 2", err)
+	})
+
+	t.Run("without the state of its block", func(t *testing.T) {
+		block := w.Ashgrove.Tip().Logs[0].BlockHash.Hex()
+		w.Ashgrove.Pass(1)
+		sound := served(t, w.Ashgrove)
+		c := dialed(t, w, evmtest.Balance(t, func(r evmtest.Request) string {
+			if r.Method == "eth_getTransactionReceipt" || r.Method == "eth_call" && strings.Contains(string(r.Params[1]), block) {
+				return refusing.URL
+			}
+			return sound
+		}))
+		got, err := c.statusAt(t.Context(), must.Get(c.look(t.Context())), tx)
+		if !errors.Is(err, ErrCannotTell) || !strings.Contains(err.Error(), "through a later Vault") {
+			t.Errorf("the status lists %d of the 2 payouts: %v", len(got), err)
+		}
 	})
 }

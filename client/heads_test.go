@@ -81,7 +81,7 @@ func TestAQuestionKeepsToASecondReadingOfTheHeads(t *testing.T) {
 	knownbug.Expect(t, "clients-68", "the first still waits", found)
 }
 
-// Bug clients-69. The signers are at block 100. They restart, and give 0 for their head until they have read a block.
+// The signers are at block 100. They restart, and give 0 for their head until they have read a block.
 func TestASignerWithoutAHeadVouchesForNoBlock(t *testing.T) {
 	t.Parallel()
 	s := newHeadSigners(t)
@@ -90,13 +90,22 @@ func TestASignerWithoutAHeadVouchesForNoBlock(t *testing.T) {
 		t.Fatal("a block below the signers' heads is a proof")
 	}
 	s.head.Store(0)
-	var other absence
-	s.proves(90, &other)
-	var found error
-	for deadline := time.Now().Add(30 * time.Second); found == nil && time.Now().Before(deadline); time.Sleep(20 * time.Millisecond) {
-		if s.proves(95, held) {
-			found = errors.New("block 95 is a proof")
+	var fresh absence
+	s.proves(90, &fresh)
+	for deadline := time.Now().Add(30 * time.Second); fresh.IsFarEnough == nil; time.Sleep(20 * time.Millisecond) {
+		if s.proves(90, &fresh); time.Now().After(deadline) {
+			t.Fatal("the signers are not asked again")
 		}
 	}
-	knownbug.Expect(t, "clients-69", "block 95 is a proof", found)
+	for deadline := time.Now().Add(time.Second); time.Now().Before(deadline); time.Sleep(20 * time.Millisecond) {
+		if toHeld, toFresh := s.proves(95, held), s.proves(95, &fresh); toHeld || toFresh {
+			t.Fatalf("block 95 is a proof to a question that was waiting: %t, and to a new one: %t", toHeld, toFresh)
+		}
+	}
+	s.ask(101)
+	for deadline := time.Now().Add(30 * time.Second); !s.proves(101, &fresh); time.Sleep(20 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatal("the new question does not go by the heads that the signers have since read")
+		}
+	}
 }

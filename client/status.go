@@ -220,7 +220,7 @@ func (tr *tracer) statusOn(ctx context.Context, direction protocol.Direction, tx
 	sent = slices.DeleteFunc(sent, func(t transfer.Transfer) bool { return refunds[t.ID] })
 	transfers := slices.Concat(sent, delivered, paid)
 	if direction.Source() == protocol.Ashgrove && s.outbox.InPhase() == bridge.Retired {
-		if err := source.ruleOutSuccessors(ctx, s.outbox, tx, included, len(transfers) > 0); err != nil {
+		if err := source.ruleOutSuccessors(ctx, s.outbox, included, len(transfers) > 0); err != nil {
 			return nil, err
 		}
 	}
@@ -236,21 +236,22 @@ func (tr *tracer) statusOn(ctx context.Context, direction protocol.Direction, tx
 
 // ruleOutSuccessors returns an error if a transaction may have paid a retired Vault's debt through a later Vault.
 // One that has transfers of this Vault can have done so too, if it made the handover.
-func (l *endpoint) ruleOutSuccessors(ctx context.Context, status bridge.Status, tx common.Hash, included *receipt, hasTransfers bool) error {
+func (l *endpoint) ruleOutSuccessors(ctx context.Context, status bridge.Status, included *receipt, hasTransfers bool) error {
 	if !included.isPartial && !slices.ContainsFunc(included.payers, func(payer common.Address) bool { return payer != l.contract }) {
 		return nil
+	}
+	// SECURITY: a node that lags returns none of a successor's logs, so only the state shows that the block is from before the handover.
+	if included.isPartial && hasTransfers {
+		if then, err := l.Status(ctx, included.BlockHash); err == nil && then.InPhase() != bridge.Retired {
+			return nil
+		}
 	}
 	vaults, err := endpointsOf(ctx, l.RPC, status.References, l.view.Block)
 	if err != nil {
 		return err
 	}
 	for _, later := range vaults[:max(slices.Index(vaults, l.contract), 0)] {
-		mayHavePaid := included.isPartial || slices.Contains(included.payers, later)
-		if included.isPartial && hasTransfers { // Its payments are read as this Vault's own logs were.
-			logs, err := l.RPC.Logs(ctx, between(filter(later, bridge.DebtPaidTopic), uint64(included.Block), uint64(included.Block)))
-			mayHavePaid = err != nil || slices.ContainsFunc(logs, func(log types.Log) bool { return log.TxHash == tx })
-		}
-		if mayHavePaid {
+		if included.isPartial || slices.Contains(included.payers, later) {
 			return fmt.Errorf("%w whether it paid one of this bridge's payouts through a later Vault, which pays its debts: "+
 				"ask for the payout by its ID or its burn", ErrCannotTell)
 		}

@@ -1,4 +1,4 @@
-Status: open
+Status: fixed
 Test: go test ./client -count 1 -run '^TestASignerWithoutAHeadVouchesForNoBlock$'
 
 # A signer that has yet to read a block counts as no further on than any
@@ -10,6 +10,12 @@ By reading, a signer gives 0 from its start until its node has answered, and one
 **Cause.** The client takes a head of 0 for a block's number. A question that is asked at that moment has done so since the heads were first compared.
 Since clients-73, so does one that was already waiting. Neither is worse than before clients-72, when the stamp alone counted.
 
-**Not fixed.** A head of 0 should count as no answer. That would hold up a question that was waiting, and one beside two liars while the other two answer. A new question that hears fewer than three heads would still go by the stamp. It was not tried.
+**Fix.** A signer that gives 0 vouches for no block, but counts as having answered. As no answer, it would leave fewer than three heads, and a new question would go by the stamp.
+A signer that has halted is left as it was. It reads no heads until the repair, restarted or not, so it is one that lags, and stays under clients-72.
 
-**Test.** It is expected to fail.
+**Test.** That case, for a question that was waiting and for a new one, which must be answered once the signers have heads again. It fails without the fix. `TestOnlyAHaltedSignerCountsWithoutAHead` has the halt.
+
+**Cost.** While three signers answer and fewer than three have a head, an answer that is not final waits, and for up to about 10 s after they have one.
+By reading, a signer that starts reads no head of either ledger until its nodes of both have answered.
+
+**Tried against it.** The client's tests. It has had no second reading.

@@ -11,7 +11,7 @@ A block from before a transfer then proves it absent. By reading, the SDK's bala
 **Fix, in part.** With the time, the client now asks each signer for its head of each ledger. A block proves nothing until three signers were no further on after the question, or all if fewer are listed.
 While three honest signers answer and are current, two liars can neither get an old block accepted nor a new one refused. If fewer than three give a head, the stamp alone counts, as it does for a payment without signers.
 
-**Still open** if three signers lag as the nodes do, or lie, or one lags and two lie. It is also open for the audit, the admin and the SDK, which were not changed: the first two must work without signers, and the SDK knows none.
+**Still open** if three signers lag as the nodes do, or lie, or one lags and two lie. By reading, a signer that has halted reads no more heads, and so lags. It is also open for the audit, the admin and the SDK, which were not changed: the first two must work without signers, and the SDK knows none.
 
 **No witness can close it.** Take a ledger that stamps truly, with current nodes. Then take the same ledger made 2 s earlier, with the same stamps, and with every node's copy 2 s late, the signers' too.
 The client reads the same bytes at the same times, and only in the second is there a block that it has not seen. A margin would delay every answer, and only move the limit. A block that depends on the question would tell them apart, but a status has no key ([clients-24](bug-clients-24.md)).

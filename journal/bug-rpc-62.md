@@ -11,9 +11,11 @@ By their IDs, both payouts are `released` by that transaction. By its hash, the 
 **Fix.** A retired bridge's client looks for them in any transaction, and returns `ErrCannotTell` if a later Vault logged a payment in it. Without a whole receipt, it reads the later Vaults' payments in that block,
 so a Vault's own transfers are still followed. If the nodes refuse those logs, it cannot tell.
 
+Since [rpc-64](bug-rpc-64.md), it reads the Vault's state at that block in place of those logs.
+
 **Test.** That transaction, with receipts and without. Both cases fail without the fix. The test of rpc-61 still follows a retired Vault's own payment without a receipt.
 
 **Cost.** That transaction has no status by its hash. Without a whole receipt, a retired bridge's status takes one more call for each Vault, one besides, and a log query for each later Vault.
 With one, it takes no more, unless another contract logged the payment of a debt in it.
 
-**Tried against it.** The client's tests. In a second reading, both cases failed with the fix taken out. Without a receipt, a node that leaves out the successor's log still gets the partial list ([rpc-64](bug-rpc-64.md)).
+**Tried against it.** The client's tests. In a second reading, both cases failed with the fix taken out. Without a receipt, a node that leaves out the successor's log still got the partial list ([rpc-64](bug-rpc-64.md)).

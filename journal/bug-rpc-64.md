@@ -1,4 +1,4 @@
-Status: open
+Status: fixed
 Test: go test ./client -count 1 -run '^TestAHandoverBetweenTwoPaymentsIsNotListedInPart$/lags'
 
 # Without a receipt, a node that lags can hide what a successor paid in the handover
@@ -9,6 +9,10 @@ When every query for the successor's logs got none, it gave an error.
 
 **Cause.** That query names the block by number, and its answer is not checked against the successor's count of payments.
 
-**Not fixed.** The client could check that count, or say that it cannot tell for any transaction without a receipt from the handover's block on. Neither was tried.
+**Fix.** That query is gone. Without a whole receipt, a retired bridge's client lists a transaction's transfers only if the Vault's state, read by the hash of that block, is not yet retired. Otherwise it cannot tell.
 
-**Test.** That case is expected to fail.
+**Test.** That case, which fails without the fix, and one in which the nodes refuse that state. The test of rpc-61 still follows a Vault's own payment from before the handover.
+
+**Cost.** Without a whole receipt, a retired bridge's client cannot tell by hash for a transaction on Ashgrove from the handover's block on, nor for an earlier one whose state the nodes have pruned. A transfer can still be asked for by its ID.
+
+**Tried against it.** The client's tests. It has had no second reading.

@@ -168,3 +168,4 @@
 | `TestASuccessorsReplicaDoesNotDenyThePaymentOfAnInheritedDebt` | The expected failure now passes (rpc-63). It rejected a 404, and now demands a 503 with the advice, in three cases on both databases | Stricter, by a second reading: the first case has the old steps, an unrelated transaction must still be denied, and all six fail without the fix |
 | `TestAHandoverBetweenTwoPaymentsShowsBoth`, now `…IsNotListedInPart` | The expected failure now passes (rpc-62). It took both payouts or "cannot tell", and now demands the latter, with receipts and without | Stricter, by a second reading: the steps are the same, it demands the reason too, and both cases fail without the fix. That reading added the expected failure of rpc-64 to it |
 | `TestARestorationDoesNotMakeEachLookUpReadEveryStruckPayout` | The expected failure now passes (api-104), with the same steps and the same limit. Its strike moved into a helper. The expected failure of api-102 has a fifth case | As strict, by a second reading: the helper makes the same calls, the limit is still twice the work, and it fails without the fix. The four old cases of api-102 are unchanged |
+| The expected failures of clients-69 and rpc-64 | Both now pass. The first watched a waiting question for 30 s. It now waits until the heads of 0 have been asked for, watches that question and a new one for 1 s, and demands an answer once the heads are back. The second took both payouts or "cannot tell", and now demands the latter with its reason | Awaits a second reading |

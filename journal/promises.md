@@ -410,7 +410,7 @@ a test of one case broke many such rows. **Open** names the bugs of [the README]
 | K12 | A retry pays if no earlier run has, whatever the fees have done since | client.md, sdk.md | it waits behind an earlier run's transaction |  |  | Held for a single payment: `fees`. **Broken** at 7e2611e behind a batch under a fee cap, and fixed ([outside-10](bug-outside-10.md)). **Open** on a node that hides its pool, if the retry does not have the earlier hash ([clients-13](bug-clients-13.md), [sdk-4](bug-sdk-4.md)), or if a listed node refuses every transaction ([clients-77](bug-clients-77.md)) |
 | K13 | An amount is never rounded, and a mistake in the command line does nothing | client.md, sdk.md | another amount is sent, or the exit code is not 2 or 64 |  |  | Held for the command: `debts` |
 | K14 | The SDK takes no end from a replica that is behind, and waits only for its caller's transfers. The web app keeps each open order through a crash | sdk.md, web.md | it reports an old or another's end, or a retry gets a new reference |  |  | Not from outside: the SDK is run only to send, and no browser is. See `sdk/test` and `TestInABrowser` |
-| K15 | An answer that is not final rests on blocks that were made after the question | client.md | a status lacks a block that a node had shown before it was asked |  |  | Held for `status` in every story without an incident. Balances, quotes and audits are still allowed 5 s. **Broken** at f22fcdc through nodes that lag by under 3 s, in `denials`, and fixed ([outside-19](bug-outside-19.md)). Still **broken** on a ledger that stamps ahead, if the signers' nodes lag too ([clients-72](bug-clients-72.md)), or the signers restart ([clients-69](bug-clients-69.md)) |
+| K15 | An answer that is not final rests on blocks that were made after the question | client.md | a status lacks a block that a node had shown before it was asked |  |  | Held for `status` in every story without an incident. Balances, quotes and audits are still allowed 5 s. **Broken** at f22fcdc through nodes that lag by under 3 s, in `denials`, and fixed ([outside-19](bug-outside-19.md)). Still **broken** on a ledger that stamps ahead, if the signers' nodes lag too ([clients-72](bug-clients-72.md)). Signers that restart broke it too, which is fixed ([clients-69](bug-clients-69.md)) |
 | K16 | `ready` means that a quorum has signed, and `signing` that the feeds within reach show none | client.md, api.md | it is `ready` with no quorum up since its finality, or `signing` 5 s after three feeds served it |  |  | Held in every story without an incident, and with no signer up in `blackout` |
 | K17 | A client offers no more than `max_fee_gwei`, and fits a node's fee cap. A sponsor loses at most three reverts and ten nonces in a call | client.md, sdk.md | it pays more, or a payment that could pay the base fee is not sent |  |  | Payments, a batch of 500 and `relay` fitted the cap: `fees`. The limits themselves rest on `client` and `lab/e2e` |
 | K18 | `Pay` sends again what a reorg drops. A wait for a transaction that has reverted or is gone ends with an error, and a call that has sent something is never "refused" | client.md, sdk.md | it waits for ever, or exits 2 after sending |  |  | Held for the command: `partitions`. For the rest see `client` and `sdk/test` |

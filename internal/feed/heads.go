@@ -2,6 +2,7 @@ package feed
 
 import (
 	"context"
+	"math"
 	"sync"
 
 	"trestle.example/trestle/protocol"
@@ -30,12 +31,22 @@ func (r Reader) Heads(signers []string) *Heads {
 				h.mu.Lock()
 				defer h.mu.Unlock()
 				if h.awaited[side]--; err == nil {
-					h.numbers[side] = append(h.numbers[side], page.Head)
+					h.numbers[side] = append(h.numbers[side], headOf(page))
 				}
 			}()
 		}
 	}
 	return h
+}
+
+// headOf returns the first block that a signer vouches for. One that has halted reads no more, and counts as one that lags.
+//
+// SECURITY: any other gives 0 until it has read a block, and vouches for none. It must still count as an answer, since too few allow any block.
+func headOf(page protocol.Page) uint64 {
+	if page.Head == 0 && page.State != protocol.Halted {
+		return math.MaxUint64
+	}
+	return page.Head
 }
 
 // Allow reports whether three signers had got no further than a block, or all if fewer are listed. If that many never answer, it allows any.
