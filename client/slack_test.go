@@ -93,7 +93,8 @@ func TestTheSignersHeadsShowALagThatTheStampsHide(t *testing.T) {
 	const hangs, far = 1, 1 << 40
 	for name, heads := range map[string][]uint64{
 		"all honest":          {100, 100, 100, 100, 100},
-		"two that understate": {0, 0, 100, 100, 100},
+		"two that understate": {2, 2, 100, 100, 100},
+		"two without a head":  {0, 0, 100, 100, 100},
 		"two that overstate":  {far, far, 100, 100, 100},
 		"two that hang":       {hangs, hangs, 100, 100, 100},
 		"only one listed":     {100},

@@ -21,3 +21,4 @@ The test that crashed, alone under `-race` on four cores, crashed in 3 of 30 run
 **Tried against it.** By its author: the ten packages that use synctest ran with a copy of `runtime/time.go` (`go test -overlay`) that prints the callers whenever a bubble's goroutine runs a due timer,
 in `maybeRunChan` or in `modify`, which does so for `AfterFunc`. It printed 10,833 times before the fix, all from those four places, and never after it. That was one run each, without `-race`,
 and another order of goroutines could find a timer that fell due while nobody waited for it. The defect in Go remains.
+In a second reading, the test failed when `After` made a timer for zero. The crash and that search were not repeated.

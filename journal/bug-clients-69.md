@@ -18,4 +18,6 @@ A signer that has halted is left as it was. It reads no heads until the repair, 
 **Cost.** While three signers answer and fewer than three have a head, an answer that is not final waits, and for up to about 10 s after they have one.
 By reading, a signer that starts reads no head of either ledger until its nodes of both have answered.
 
-**Tried against it.** The client's tests. It has had no second reading.
+**Tried against it.** The client's tests. In a second reading, the test failed with the fix taken out, and with a head of 0 taken for no answer. By reading, the fix can only make a block count later than before.
+That reading found that the wait has no limit, and holds up a payment's stage too ([clients-79](bug-clients-79.md)). The test of clients-72 had used 0 for signers that understate, and so no longer tried any. They now give 2.
+The lab's lying signers give 0 too, so they now count as overstating. No real signer was restarted.

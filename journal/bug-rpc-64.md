@@ -15,4 +15,6 @@ When every query for the successor's logs got none, it gave an error.
 
 **Cost.** Without a whole receipt, a retired bridge's client cannot tell by hash for a transaction on Ashgrove from the handover's block on, nor for an earlier one whose state the nodes have pruned. A transfer can still be asked for by its ID.
 
-**Tried against it.** The client's tests. It has had no second reading.
+**Tried against it.** The client's tests. In a second reading, the first case failed with the fix taken out, and the second if an error counted as "not retired".
+Without receipts, the client could not tell for the handover when its block's state was empty, or came from a node that had stopped before it. Nor could it when one node gave an older state for that hash,
+beside two sound nodes, two pruned ones or one pruned one. A lone node that does so is believed, as in all else. An earlier payment was listed with one of three nodes pruned, and withheld by a lone pruned one.

@@ -168,4 +168,6 @@
 | `TestASuccessorsReplicaDoesNotDenyThePaymentOfAnInheritedDebt` | The expected failure now passes (rpc-63). It rejected a 404, and now demands a 503 with the advice, in three cases on both databases | Stricter, by a second reading: the first case has the old steps, an unrelated transaction must still be denied, and all six fail without the fix |
 | `TestAHandoverBetweenTwoPaymentsShowsBoth`, now `…IsNotListedInPart` | The expected failure now passes (rpc-62). It took both payouts or "cannot tell", and now demands the latter, with receipts and without | Stricter, by a second reading: the steps are the same, it demands the reason too, and both cases fail without the fix. That reading added the expected failure of rpc-64 to it |
 | `TestARestorationDoesNotMakeEachLookUpReadEveryStruckPayout` | The expected failure now passes (api-104), with the same steps and the same limit. Its strike moved into a helper. The expected failure of api-102 has a fifth case | As strict, by a second reading: the helper makes the same calls, the limit is still twice the work, and it fails without the fix. The four old cases of api-102 are unchanged |
-| The expected failures of clients-69 and rpc-64 | Both now pass. The first watched a waiting question for 30 s. It now waits until the heads of 0 have been asked for, watches that question and a new one for 1 s, and demands an answer once the heads are back. The second took both payouts or "cannot tell", and now demands the latter with its reason | Awaits a second reading |
+| The expected failures of clients-69 and rpc-64 | Both now pass. The first watched a waiting question for 30 s. It now waits until the heads of 0 have been asked for, watches that question and a new one for 1 s, and demands an answer once the heads are back. The second took both payouts or "cannot tell", and now demands the latter with its reason | Stricter, by a second reading, and both fail without the fix. The 1 s is enough, since it begins once the heads of 0 have been asked for: without the fix, both questions were answered at once. It also fails if 0 counts as no answer. The second has the same steps, and one more case |
+| `fitful` in the client's tests, and the scripted nodes of `internal/ethrpc` and `internal/monitor` | They make no timer for a delay of zero ([checks-1](bug-checks-1.md)) | As strict, by a second reading: no delay or assertion changed. Without a delay, `fitful` now always gives its head to a call that is cancelled, where it did so by chance. `distantNode` is as it was, and its delays are 250 ms or more |
+| `TestTheSignersHeadsShowALagThatTheStampsHide` | Its two signers that understate gave 0, which since clients-69 counts as the highest head. The test then passed with a client that takes one signer's word. They now give 2, and the old case stays under another name | Only added to. It now fails with that client. Awaits a second reading |
