@@ -15,4 +15,4 @@ Test: go test ./client -count 1 -run '^TestTheTimeIsConfirmedAgainForEachQuestio
 
 **Tried against it.** The client's other tests, and the end-to-end ones.
 In a second reading the test failed once a comparison counted for 10 s again. In 24 more cases the clock became slow during a comparison or just after it, with signers that took up to 1.9 s, or were gone from then on. No old block proved an absence.
-Setting the wall clock is still covered by reading alone. The API lacks that part ([api-106](bug-api-106.md)).
+Setting the wall clock is still covered by reading alone. The API lacked that part ([api-106](bug-api-106.md)).

@@ -19,24 +19,28 @@ const (
 type timeReading struct {
 	feed.Lead
 	at time.Time
-	// began is by the real clock.
-	began time.Time
+	// began and ended are by the real clock.
+	began, ended time.Time
 }
 
 func (s *server) readTime(ctx context.Context) {
 	began := time.Now()
 	if lead := s.feeds.Lead(ctx, s.config.Signers); lead.IsWitnessed {
-		s.timed.Store(&timeReading{lead, s.now().Round(0), began}) // By the wall clock, which may be set back.
+		ended := time.Now()
+		s.timed.Store(&timeReading{lead, s.now().Round(0), began, ended}) // By the wall clock, which may be set back.
 		s.retimed.notify()
 	}
 }
 
 // leadSince is lead for a denial. A comparison from before the request is no witness, because this machine may have been suspended
-// since, with all of its clocks.
-func (s *server) leadSince(request time.Time) feed.Lead {
+// since, with all of its clocks. The request is by the real clock, and asked is what the wall clock showed then.
+func (s *server) leadSince(request, asked time.Time) feed.Lead {
 	last := s.timed.Load() // It is read first, so that the lead is no older.
 	lead := s.lead()
 	lead.IsWitnessed = lead.IsWitnessed && (len(s.config.Signers) == 0 || last != nil && !last.began.Before(request))
+	if lead.IsWitnessed && last != nil { // The wall clock may have been set since the request, so count back by the monotonic one.
+		lead.By = max(lead.By, last.at.Add(last.By-last.ended.Sub(request)).Sub(asked))
+	}
 	return lead
 }
 

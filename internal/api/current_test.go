@@ -21,7 +21,6 @@ import (
 	"trestle.example/trestle/internal/feed"
 	"trestle.example/trestle/internal/index"
 	"trestle.example/trestle/internal/index/indextest"
-	"trestle.example/trestle/internal/knownbug"
 	"trestle.example/trestle/protocol"
 	"trestle.example/trestle/transfer"
 )
@@ -475,10 +474,9 @@ func TestAClockThatIsSetDuringARequestHidesNoLag(t *testing.T) {
 	r.clock.Store(int64(r.Ashgrove.Tip().Time) - 20)
 	r.Ashgrove.Blocks = blocks[:len(blocks)-3]
 	r.index()
-	var found error
 	r.whileWaiting(func() {
-		if reply := r.request(firstDeposit[1]); reply.Code == http.StatusNotFound {
-			found = fmt.Errorf("a deposit that was in a block is %d %s", reply.Code, reply.Body)
+		if reply := r.request(firstDeposit[1]); reply.Code != http.StatusOK {
+			t.Errorf("a deposit that was in a block is %d %s", reply.Code, reply.Body)
 		}
 	}, func() {
 		r.clock.Add(22)
@@ -489,8 +487,12 @@ func TestAClockThatIsSetDuringARequestHidesNoLag(t *testing.T) {
 		}
 		r.Ashgrove.Blocks = blocks[:len(blocks)-1]
 		r.index()
+		time.Sleep(200 * time.Millisecond) // A wrong answer needs a moment.
+		r.Ashgrove.Blocks = blocks
+		r.Ashgrove.Pass(3) // The last is from after the request.
+		r.Brindle.MinePending(r.Ashgrove.Tip().Time)
+		r.index()
 	})
-	knownbug.Expect(t, "api-106", "a deposit that was in a block is 404", found)
 }
 
 func TestTheStatusHasTheTimeOnlyFromThreeSigners(t *testing.T) {

@@ -156,10 +156,10 @@ func (s *server) denyLate(ctx context.Context, sides []protocol.Side, look func(
 	for _, side := range sides {
 		reached[side] = s.tallies[side].reached(seen[side.Other()].State.Threshold, s.now())
 	}
-	lead, began := s.leadSince(arrived), time.Now()
+	lead, began := s.leadSince(arrived, asked), time.Now()
 	isLater := func(side protocol.Side, block *index.Summary) bool {
 		if !lead.IsWitnessed { // The signers may answer while the blocks are awaited.
-			if lead = s.leadSince(arrived); !lead.IsWitnessed && time.Since(began) < s.blockWait/4 {
+			if lead = s.leadSince(arrived, asked); !lead.IsWitnessed && time.Since(began) < s.blockWait/4 {
 				return false
 			}
 		}

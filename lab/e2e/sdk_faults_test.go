@@ -142,15 +142,21 @@ func TestTheSDKRestsNoRefusalOnAnOldTagOrAnotherChain(t *testing.T) {
 
 func TestTheSDKJudgesARecipientAtTheNewBlock(t *testing.T) {
 	w := start(t, network.Options{Shape: withAPI()})
+	w.playScenes(sdkScenes, []string{"recipient unblocked since", "contract that one node lacks"},
+		"CONTRACT_WALLET="+w.deployContractWallet().Hex())
+}
+
+func TestTheSDKRestsNoRefusalOnTheTagOfANodeThatLags(t *testing.T) {
+	w := start(t, network.Options{Shape: withAPI()})
 	var output strings.Builder
-	process := networktest.TypeScript(t, sdkScenes, "recipient unblocked since")
-	process.Env = append(process.Env, "NETWORK="+w.net.ManifestFile(), "CONTRACT_WALLET="+w.deployContractWallet().Hex())
+	process := networktest.TypeScript(t, sdkScenes, "tag of a node that lags")
+	process.Env = append(process.Env, "NETWORK="+w.net.ManifestFile())
 	process.Stdout, process.Stderr = &output, &output
 	found := process.Run()
 	if found != nil {
 		found = fmt.Errorf("%w: %s", found, &output)
 	}
-	knownbug.Expect(t, "sdk-58", "it gave RefusedError: The dollar's issuer blocks", found)
+	knownbug.Expect(t, "sdk-59", "it gave RefusedError: Finality on", found)
 }
 
 func TestTheSDKRepeatsAReadThatIsTornByMining(t *testing.T) {

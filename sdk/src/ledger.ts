@@ -262,8 +262,8 @@ export async function prefersAllowance(ledger: Ledger, owner: Address): Promise<
 }
 
 /** Whether an account is a contract, or has delegated to one by EIP-7702. */
-export async function kindOf({ node }: Ledger, address: Address): Promise<'plain' | 'delegated' | 'contract'> {
-  const code = await getCode(node, { address })
+export async function kindOf({ node }: Ledger, address: Address, blockHash?: Hash): Promise<'plain' | 'delegated' | 'contract'> {
+  const code = await getCode(node, blockHash ? { address, blockHash } : { address })
   if (!code) return 'plain'
   return code.startsWith('0xef0100') ? 'delegated' : 'contract'
 }
@@ -280,8 +280,8 @@ export async function admit(trestle: Trestle, lookup: PaymentLookup, head: Head)
   if (destination) {
     const [there] = await Promise.all([getBlock(destination.node), checkChain(destination)])
     await admitAtDestination(destination, status, orders, there).catch(ifCurrent(trestle, destination, there))
-    if (isToSelf) await admitOwnAddress(source, destination, from).catch(ifCurrent(trestle, destination, there))
-  } else if (isToSelf) await admitOwnAddress(source, destination, from)
+    if (isToSelf) await admitOwnAddress(lookup, head, { destination, there }).catch(ifCurrent(trestle, destination, there))
+  } else if (isToSelf) await admitOwnAddress(lookup, head)
   if (orders[0].direction === 'deposits')
     await admitUnderTag(source, status, orders, head).catch(ifCurrent(trestle, source, head))
 }
@@ -323,14 +323,19 @@ async function admitUnderTag(ledger: Ledger, { finalityTag }: Status, orders: re
 }
 
 /** No key controls a contract's address, so on a ledger without that contract nobody can spend what it holds. */
-async function admitOwnAddress(source: Ledger, destination: Ledger | undefined, from: Address): Promise<void> {
-  if ((await kindOf(source, from)) !== 'contract') return
-  if (!destination) {
+async function admitOwnAddress(
+  { source, from }: PaymentLookup,
+  head: Head,
+  other?: { destination: Ledger; there: Head },
+): Promise<void> {
+  if ((await kindOf(source, from, head.hash)) !== 'contract') return
+  if (!other) {
     throw new RefusedError(
       `${from} is a contract, which may not exist on the other ledger. Name another recipient, or add that ledger's transport.`,
     )
   }
-  if ((await kindOf(destination, from)) === 'plain') {
+  const { destination, there } = other
+  if ((await kindOf(destination, from, there.hash)) === 'plain') {
     throw new RefusedError(`${from} is a contract on ${source.name} and not on ${destination.name}. Name another recipient.`)
   }
 }
@@ -347,7 +352,7 @@ async function admitAtDestination(ledger: Ledger, outbox: Status, orders: Paymen
   ])
   refuseIfPaused(ledger, inbox)
   for (const group of inGroups([...new Set(orders.map(({ to }) => to))])) {
-    await Promise.all(group.map((to) => admitRecipient(ledger, direction, to)))
+    await Promise.all(group.map((to) => admitRecipient(ledger, direction, to, head.hash)))
   }
 
   const { limits, burstRoom } = inbox.allowance
@@ -368,13 +373,18 @@ async function admitAtDestination(ledger: Ledger, outbox: Status, orders: Paymen
   }
 }
 
-async function admitRecipient({ name, node, bridge, token }: Ledger, direction: Direction, to: Address): Promise<void> {
+async function admitRecipient(
+  { name, node, bridge, token }: Ledger,
+  direction: Direction,
+  to: Address,
+  blockHash: Hash,
+): Promise<void> {
   if (direction === 'deposits') {
-    if (await readContract(node, { address: bridge, abi: minterAbi, functionName: 'refused', args: [to] })) {
+    if (await readContract(node, { address: bridge, abi: minterAbi, functionName: 'refused', args: [to], blockHash })) {
       throw new RefusedError(`${name} refuses to credit ${to}, so the deposit would only be refunded.`)
     }
   } else if (
-    await readContract(node, { address: token, abi: dollarAbi, functionName: 'isBlacklisted', args: [to] }).catch(
+    await readContract(node, { address: token, abi: dollarAbi, functionName: 'isBlacklisted', args: [to], blockHash }).catch(
       ifReverted(false),
     )
   ) {

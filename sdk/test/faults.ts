@@ -537,6 +537,18 @@ await play({
     assert.match(String(answer), /the wallet was asked|is not known/, `it gave ${answer}`)
   },
 
+  // The same, from before a contract that pays itself was deployed on Ashgrove.
+  async 'contract that one node lacks'() {
+    const balanced = through(async (call, forward) => {
+      if (call.method !== 'eth_getCode') return forward(call)
+      return call.params?.[1] === 'latest' ? '0x' : '0x00'
+    })
+    await fundContract()
+    const order = burn({ to: contract, amount: '500', reference: 'to itself' })
+    const asked = send(balanced, { account: idleAccount(() => assert.fail('the wallet was asked')), order })
+    await assert.rejects(asked, /the wallet was asked/)
+  },
+
   // The Vault is made to name a tag, which is a day behind at first, or for good.
   async 'tag caught up since'() {
     const status = { abi: vaultAbi, functionName: 'status' } as const
@@ -559,6 +571,26 @@ await play({
       const order = deposit({ to, amount: '3', reference: 'under a tag' })
       assert.match(await authorize(tagged, { account, order }).then(() => 'signed', String), want)
     }
+  },
+
+  // As above, but the node that lags is asked for the tag twice.
+  async 'tag of a node that lags'() {
+    const status = { abi: vaultAbi, functionName: 'status' } as const
+    let tags = 0
+    const balanced = through(async (call, forward) => {
+      const [first] = call.params ?? []
+      if (first === 'finalized') {
+        const block = (await forward({ ...call, params: ['latest', false] })) as { timestamp: Hex }
+        return { ...block, timestamp: toHex(Number(block.timestamp) - (++tags <= 2 ? 86_400 : 0)) }
+      }
+      const data = await forward(call)
+      if (call.method !== 'eth_call' || (first as { data: Hex }).data !== encodeFunctionData(status)) return data
+      const result = { ...decodeFunctionResult({ ...status, data: data as Hex }), finalityTag: 2 }
+      return encodeFunctionResult({ ...status, result })
+    })
+    const order = deposit({ to, amount: '3', reference: 'under an old tag' })
+    const answer = await authorize(balanced, { account, order }).then(() => 'signed', String)
+    assert.match(answer, /^signed$|is not known/, `it gave ${answer}`)
   },
 
   // The node has missed what would let each order through: the coin, the allowance, or the batch that a signature names.
