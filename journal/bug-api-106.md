@@ -17,4 +17,5 @@ and gives a 503: it did when Brindle's nodes lagged too. So the block that it la
 
 **Cost.** If the clock jumps ahead during a request, a denial may wait longer or become a 503.
 
-**Tried against it.** The API's other tests. It has had no second reading.
+**Tried against it.** The API's other tests. In a second reading, the test failed with the fix taken out, and passed 40 runs with the race detector on crowded cores.
+By reading alone, a clock that is set back, or set during the comparison, and a suspension after the request, can only make a denial wait longer.

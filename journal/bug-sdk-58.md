@@ -15,4 +15,5 @@ By reading, the same goes for a recipient that Brindle refused, for a contract's
 
 **Cost.** A node that lacks the head fails these reads, as it does the others.
 
-**Tried against it.** The end-to-end tests of the SDK and the web app. It has had no second reading.
+**Tried against it.** The end-to-end tests of the SDK and the web app. In a second reading, both scenes failed with the fix taken out.
+Reading the source's code at the head moves a gap that lets a new contract pay its own address: one case that was refused is now sent ([clients-80](bug-clients-80.md)). No real wallet was tried.

@@ -159,6 +159,19 @@ func TestTheSDKRestsNoRefusalOnTheTagOfANodeThatLags(t *testing.T) {
 	knownbug.Expect(t, "sdk-59", "it gave RefusedError: Finality on", found)
 }
 
+func TestTheSDKStopsANewContractFromPayingItsOwnAddress(t *testing.T) {
+	w := start(t, network.Options{Shape: withAPI()})
+	var output strings.Builder
+	process := networktest.TypeScript(t, sdkScenes, "contract deployed after the head")
+	process.Env = append(process.Env, "NETWORK="+w.net.ManifestFile(), "CONTRACT_WALLET="+w.deployContractWallet().Hex())
+	process.Stdout, process.Stderr = &output, &output
+	found := process.Run()
+	if found != nil {
+		found = fmt.Errorf("%w: %s", found, &output)
+	}
+	knownbug.Expect(t, "clients-80", "the wallet was asked", found)
+}
+
 func TestTheSDKRepeatsAReadThatIsTornByMining(t *testing.T) {
 	w := start(t, network.Options{Shape: withAPI()})
 	w.playScenes(sdkScenes, []string{"torn reads", "state of the next block"})

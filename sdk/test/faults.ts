@@ -549,6 +549,18 @@ await play({
     await assert.rejects(asked, /the wallet was asked/)
   },
 
+  // The contract is on Brindle alone. It was paid before it was deployed, and the head that the SDK reads is from in between.
+  async 'contract deployed after the head'() {
+    const real = config.brindle({})
+    const request = async (call: Call) =>
+      call.method === 'eth_getCode' && call.params?.[1] !== 'latest' ? '0x' : real.request(call)
+    const balanced = createTrestle({ ...config, brindle: custom({ request }, { retryCount: 0 }) })
+    await fundContract()
+    const order = burn({ to: contract, amount: '500', reference: 'to itself' })
+    const answer = await send(balanced, { account: idleAccount(() => assert.fail('the wallet was asked')), order }).catch(String)
+    assert.match(String(answer), /is a contract on|is not known/, `it gave ${answer}`)
+  },
+
   // The Vault is made to name a tag, which is a day behind at first, or for good.
   async 'tag caught up since'() {
     const status = { abi: vaultAbi, functionName: 'status' } as const

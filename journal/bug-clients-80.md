@@ -1,0 +1,15 @@
+Status: open
+Test: make sdk && go test -C lab ./e2e -count 1 -run '^TestTheSDKStopsANewContractFromPayingItsOwnAddress$'
+
+# The SDK can let a contract that was just deployed pay its own address on a ledger that lacks it
+
+**How it shows.** In a second reading of [sdk-58](bug-sdk-58.md). A contract wallet is on Brindle alone, and burns to its own address. The head that the SDK reads shows its tokens, but not yet its code.
+The SDK asks the wallet to send the order, which sdk.md says that it refuses. Nobody can spend the payout unless the same contract can be deployed at that address on Ashgrove.
+By reading, the address must have been paid before it was deployed, and the head must be from in between, as that of a node which lags can be.
+
+**Cause.** `admitOwnAddress` takes an address without code on the source for a key's. Only a refusal waits for a new block.
+Before the fix of sdk-58 it read the code at `latest`, and refused in this case. By reading, it then had the same gap whenever a node that lags answered that call, and not the one for the head.
+
+**Not fixed.** Left to try: treat the sender as a contract if its account says so, or if either the head or `latest` shows code.
+
+**Test.** That case, as an expected failure. The old head is a fake, which shows no code for a call that names a block.
