@@ -172,3 +172,4 @@
 | `fitful` in the client's tests, and the scripted nodes of `internal/ethrpc` and `internal/monitor` | They make no timer for a delay of zero ([checks-1](bug-checks-1.md)) | As strict, by a second reading: no delay or assertion changed. Without a delay, `fitful` now always gives its head to a call that is cancelled, where it did so by chance. `distantNode` is as it was, and its delays are 250 ms or more |
 | `TestTheSignersHeadsShowALagThatTheStampsHide` | Its two signers that understate gave 0, which since clients-69 counts as the highest head. The test then passed with a client that takes one signer's word. They now give 2, and the old case stays under another name | Only added to. It now fails with that client. Awaits a second reading |
 | `TestAClockThatIsSetDuringARequestHidesNoLag`, `TestTheSDKJudgesARecipientAtTheNewBlock` | The expected failures now pass (api-106, sdk-58). The first rejected a 404. After the same steps it now gets the deposit's block, and demands a 200. The second has the same scene, and one more | Stricter, by a second reading: the old steps are all there, and the test and both scenes fail without their fixes. No scene has a source whose head lacks the contract, which is clients-80 |
+| `TestTheSDKStopsANewContractFromPayingItsOwnAddress` | The expected failure now passes ([clients-80](bug-clients-80.md)). Its scene moved to a function that clients-81's test shares | Awaits a second reading |

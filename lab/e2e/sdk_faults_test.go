@@ -160,16 +160,26 @@ func TestTheSDKRestsNoRefusalOnTheTagOfANodeThatLags(t *testing.T) {
 }
 
 func TestTheSDKStopsANewContractFromPayingItsOwnAddress(t *testing.T) {
+	if err := playWithContractWallet(t, "contract deployed after the head"); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestTheSDKStopsAContractThatItsNodeLacksFromPayingItsOwnAddress(t *testing.T) {
+	knownbug.Expect(t, "clients-81", "the wallet was asked", playWithContractWallet(t, "contract deployed after all that the node has"))
+}
+
+func playWithContractWallet(t *testing.T, scene string) error {
+	t.Helper()
 	w := start(t, network.Options{Shape: withAPI()})
 	var output strings.Builder
-	process := networktest.TypeScript(t, sdkScenes, "contract deployed after the head")
+	process := networktest.TypeScript(t, sdkScenes, scene)
 	process.Env = append(process.Env, "NETWORK="+w.net.ManifestFile(), "CONTRACT_WALLET="+w.deployContractWallet().Hex())
 	process.Stdout, process.Stderr = &output, &output
-	found := process.Run()
-	if found != nil {
-		found = fmt.Errorf("%w: %s", found, &output)
+	if err := process.Run(); err != nil {
+		return fmt.Errorf("%w: %s", err, &output)
 	}
-	knownbug.Expect(t, "clients-80", "the wallet was asked", found)
+	return nil
 }
 
 func TestTheSDKRepeatsAReadThatIsTornByMining(t *testing.T) {

@@ -328,7 +328,8 @@ async function admitOwnAddress(
   head: Head,
   other?: { destination: Ledger; there: Head },
 ): Promise<void> {
-  if ((await kindOf(source, from, head.hash)) !== 'contract') return
+  // SECURITY: a node that lags may have given the head, or may answer for the latest block, so code at either counts.
+  if (!(await Promise.all([kindOf(source, from, head.hash), kindOf(source, from)])).includes('contract')) return
   if (!other) {
     throw new RefusedError(
       `${from} is a contract, which may not exist on the other ledger. Name another recipient, or add that ledger's transport.`,

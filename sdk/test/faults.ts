@@ -253,6 +253,16 @@ function idleAccount(onCall: () => void): ContractAccount {
 }
 const fundContract = () => pay(trestle, { account, order: deposit({ to: contract, amount: '500', reference: 'funds' }) })
 
+async function payOwnAddressWithoutCodeAt(isTooOld: (block: unknown) => boolean) {
+  const real = config.brindle({})
+  const request = async (call: Call) => (call.method === 'eth_getCode' && isTooOld(call.params?.[1]) ? '0x' : real.request(call))
+  const balanced = createTrestle({ ...config, brindle: custom({ request }, { retryCount: 0 }) })
+  await fundContract()
+  const order = burn({ to: contract, amount: '500', reference: 'to itself' })
+  const answer = await send(balanced, { account: idleAccount(() => assert.fail('the wallet was asked')), order }).catch(String)
+  assert.match(String(answer), /is a contract on|is not known/, `it gave ${answer}`)
+}
+
 await play({
   async 'one reference'() {
     const inBatch = (order: Order) => sendBatch(trestle, { account, orders: [order] })
@@ -551,14 +561,12 @@ await play({
 
   // The contract is on Brindle alone. It was paid before it was deployed, and the head that the SDK reads is from in between.
   async 'contract deployed after the head'() {
-    const real = config.brindle({})
-    const request = async (call: Call) =>
-      call.method === 'eth_getCode' && call.params?.[1] !== 'latest' ? '0x' : real.request(call)
-    const balanced = createTrestle({ ...config, brindle: custom({ request }, { retryCount: 0 }) })
-    await fundContract()
-    const order = burn({ to: contract, amount: '500', reference: 'to itself' })
-    const answer = await send(balanced, { account: idleAccount(() => assert.fail('the wallet was asked')), order }).catch(String)
-    assert.match(String(answer), /is a contract on|is not known/, `it gave ${answer}`)
+    await payOwnAddressWithoutCodeAt((block) => block !== 'latest')
+  },
+
+  // The same, but every request goes to a node that is still in between.
+  async 'contract deployed after all that the node has'() {
+    await payOwnAddressWithoutCodeAt(() => true)
   },
 
   // The Vault is made to name a tag, which is a day behind at first, or for good.
