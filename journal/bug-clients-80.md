@@ -15,3 +15,6 @@ Before the fix of sdk-58 it read the code at `latest`, and refused in this case.
 **Test.** That case. The old head is a fake, which shows no code for a call that names a block. Without the fix, the wallet is asked.
 
 **Cost.** One more request for an order that pays the sender's own address.
+
+**Tried against it.** In a second reading, the test failed with the fix taken out. It passed with the fake reversed, so that only `latest` lacks the code, which no saved test does.
+The scene `own address` and both scenes of sdk-58 pass. By reading, the fix only adds refusals, for an address with a contract's code at `latest`, and one request that can fail before anything is sent.

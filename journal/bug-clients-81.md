@@ -8,6 +8,10 @@ Every request goes to a node that has the payment, but not the deployment. The S
 
 **Cause.** `admitOwnAddress` takes an address without code for a key's, and only a refusal waits for a new block.
 
-**Not fixed.** Left to try: take the account's word if it says that it is a contract, and wait for a new block if the address has neither code nor a nonce. The Go client was not checked for this case.
+**Not fixed.** Left to try: take the account's word if it says that it is a contract, and wait for a new block if the address has neither code nor a nonce.
 
-**Test.** That case, as an expected failure. The node is a fake, which shows no code.
+**The Go client.** By reading, it has a wider gap: it has no such check, so it lets a `SmartAccount` pay its own address on a ledger that lacks it even when every node is current.
+Neither `validate` nor `preflight` in `client/order.go` reads any code, or compares the recipient with the sender. The fix of [clients-11a](bug-clients-11a.md) was for the SDK and the web app alone, and client.md promises no such refusal.
+A program has to name that recipient itself: only the command line defaults to the sender, and it takes no `SmartAccount`. This was not run, and no test shows it.
+
+**Test.** That case, as an expected failure. The node is a fake, which shows no code. In a second reading, it failed because the wallet was asked.

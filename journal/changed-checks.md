@@ -170,6 +170,6 @@
 | `TestARestorationDoesNotMakeEachLookUpReadEveryStruckPayout` | The expected failure now passes (api-104), with the same steps and the same limit. Its strike moved into a helper. The expected failure of api-102 has a fifth case | As strict, by a second reading: the helper makes the same calls, the limit is still twice the work, and it fails without the fix. The four old cases of api-102 are unchanged |
 | The expected failures of clients-69 and rpc-64 | Both now pass. The first watched a waiting question for 30 s. It now waits until the heads of 0 have been asked for, watches that question and a new one for 1 s, and demands an answer once the heads are back. The second took both payouts or "cannot tell", and now demands the latter with its reason | Stricter, by a second reading, and both fail without the fix. The 1 s is enough, since it begins once the heads of 0 have been asked for: without the fix, both questions were answered at once. It also fails if 0 counts as no answer. The second has the same steps, and one more case |
 | `fitful` in the client's tests, and the scripted nodes of `internal/ethrpc` and `internal/monitor` | They make no timer for a delay of zero ([checks-1](bug-checks-1.md)) | As strict, by a second reading: no delay or assertion changed. Without a delay, `fitful` now always gives its head to a call that is cancelled, where it did so by chance. `distantNode` is as it was, and its delays are 250 ms or more |
-| `TestTheSignersHeadsShowALagThatTheStampsHide` | Its two signers that understate gave 0, which since clients-69 counts as the highest head. The test then passed with a client that takes one signer's word. They now give 2, and the old case stays under another name | Only added to. It now fails with that client. Awaits a second reading |
+| `TestTheSignersHeadsShowALagThatTheStampsHide` | Its two signers that understate gave 0, which since clients-69 counts as the highest head. The test then passed with a client that takes one signer's word. They now give 2, and the old case stays under another name | Stricter, by a second reading: the old case is unchanged but for its name. With a client that takes one signer's word, the new case failed, and the other five passed |
 | `TestAClockThatIsSetDuringARequestHidesNoLag`, `TestTheSDKJudgesARecipientAtTheNewBlock` | The expected failures now pass (api-106, sdk-58). The first rejected a 404. After the same steps it now gets the deposit's block, and demands a 200. The second has the same scene, and one more | Stricter, by a second reading: the old steps are all there, and the test and both scenes fail without their fixes. No scene has a source whose head lacks the contract, which is clients-80 |
-| `TestTheSDKStopsANewContractFromPayingItsOwnAddress` | The expected failure now passes ([clients-80](bug-clients-80.md)). Its scene moved to a function that clients-81's test shares | Awaits a second reading |
+| `TestTheSDKStopsANewContractFromPayingItsOwnAddress` | The expected failure now passes ([clients-80](bug-clients-80.md)). Its scene moved to a function that clients-81's test shares | As strict, by a second reading: the fake, the steps and the assertion are the same, and it fails without the fix. No scene has code at the head and none at `latest` |
