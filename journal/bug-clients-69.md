@@ -21,3 +21,12 @@ By reading, a signer that starts reads no head of either ledger until its nodes 
 **Tried against it.** The client's tests. In a second reading, the test failed with the fix taken out, and with a head of 0 taken for no answer. By reading, the fix can only make a block count later than before.
 That reading found that the wait has no limit, and holds up a payment's stage too ([clients-79](bug-clients-79.md)). The test of clients-72 had used 0 for signers that understate, and so no longer tried any. They now give 2.
 The lab's lying signers give 0 too, so they now count as overstating. No real signer was restarted.
+
+**Seen from outside.** At 8511a00, the judge called N8 broken by five slow statuses. Each was waiting when signers restarted with new keys, and fewer than three were up. Both ledgers made a block about every second.
+
+- In `theft`, signers 1 to 3 started 2.7 to 2.9 s after three questions, and two of them were seen to give a head of 0. All three had heads by 4.5 s. The answers came at 14.0 to 14.8 s. A fourth, asked with them, came at 4.8 s.
+- In `debts`, signer 3 started 1.7 and 1.1 s after two questions, while signers 4 and 5 were down. They took 9.1 and 10.4 s, and by then their transfers were final. That story records no signer's pages.
+
+The times fit this cost, but the heads that each command heard are not recorded. The stories restart those signers through `reconfigure`, which records no fault, so the judge knew of no cause.
+With the restarts added to a copy of each record, its unchanged rule excused all five, and the slowest other answer took 2.7 s. That rule excuses a wait of any length that meets such a fault.
+The stories still do not record them, so this can recur. docs/performance.md gives the 10 s, and client.md only the need for three signers.
