@@ -16,6 +16,7 @@ import (
 
 	"trestle.example/trestle/internal/audit/audittest"
 	"trestle.example/trestle/internal/ethrpc"
+	"trestle.example/trestle/internal/knownbug"
 	"trestle.example/trestle/internal/service"
 	"trestle.example/trestle/protocol"
 )
@@ -27,7 +28,8 @@ type manner struct {
 	jitter        time.Duration // how much longer every second block takes
 	from          time.Duration // when it begins to be late
 	hasOldState   bool
-	hangs         bool // when it is asked for a block by number
+	hangs         bool   // when it is asked for a block by number
+	overstates    uint64 // what it adds to the number of its head
 }
 
 // pacedNode reveals blocks that are already made, one a second.
@@ -70,7 +72,11 @@ func paced[T any](ctx context.Context, n pacedNode, serve func() (T, error)) (no
 }
 
 func (n pacedNode) Head(ctx context.Context) (ethrpc.Header, error) {
-	return paced(ctx, n, func() (ethrpc.Header, error) { return n.head(), nil })
+	return paced(ctx, n, func() (ethrpc.Header, error) {
+		head := n.head()
+		head.Number += n.overstates
+		return head, nil
+	})
 }
 
 func (n pacedNode) HeaderByNumber(ctx context.Context, number uint64) (ethrpc.Header, error) {
@@ -115,7 +121,12 @@ func (g pacedGroup) Head(context.Context) (ethrpc.Header, error) {
 
 // behindBeside has a replica follow Brindle for 20 s of simulated time, through one odd node and two sound ones. Each block has
 // a burn. It returns the first reason that the replica gave for being behind.
-func behindBeside(t *testing.T, odd, sound manner) (found error) {
+func behindBeside(t *testing.T, odd, sound manner) error {
+	return askBeside(t, odd, sound, func(_ context.Context, s *server) error { return s.ledgers[protocol.Brindle].behind() })
+}
+
+// askBeside is behindBeside with any question. It asks again and again, and returns the first error.
+func askBeside(t *testing.T, odd, sound manner, ask func(context.Context, *server) error) (found error) {
 	world := newWorld(t)
 	world.Send(protocol.Deposits, alice, bob, 100*protocol.Unit)
 	world.Ashgrove.Pass(4)
@@ -153,7 +164,7 @@ func behindBeside(t *testing.T, odd, sound manner) (found error) {
 		})
 		time.Sleep(6*time.Second + 2*time.Microsecond) // A replica starts out behind.
 		for found == nil && service.Sleep(ctx, 10*time.Millisecond) {
-			if err := ledger.behind(); err != nil {
+			if err := ask(ctx, s); err != nil {
 				found = fmt.Errorf("after %s: %w", time.Since(start).Round(time.Millisecond), err)
 			}
 		}
@@ -206,4 +217,25 @@ func TestANodeThatIsAheadAndThenHangsLeavesAReplicaCurrent(t *testing.T) {
 	if err := behindBeside(t, manner{lag: -2 * time.Second, hangs: true}, sound); err != nil {
 		t.Error(err)
 	}
+}
+
+// While the node answers, it cannot link its head, which is then ignored. So it is not distrusted by the time that it hangs.
+func TestALookupIsAnsweredBesideANodeThatOverstatesItsHeadAndThenHangs(t *testing.T) {
+	t.Parallel()
+	sound := manner{before: 20 * time.Millisecond, after: 20 * time.Millisecond}
+	catchUp := func(ctx context.Context, s *server) error {
+		if err := s.ledgers[protocol.Ashgrove].follow(ctx); err != nil {
+			return err
+		}
+		_, err := s.catchUp(context.WithoutCancel(ctx))
+		time.Sleep(2 * viewQueryGap) // The query's goroutine must end before simulated time does.
+		if ctx.Err() != nil {
+			return nil // The replica has stopped following.
+		}
+		return err
+	}
+	if err := askBeside(t, manner{overstates: 1000}, sound, catchUp); err != nil {
+		t.Fatalf("beside one that does not hang: %v", err)
+	}
+	knownbug.Expect(t, "outside-24", "has yet to index block 10", askBeside(t, manner{overstates: 1000, hangs: true}, sound, catchUp))
 }
