@@ -9,6 +9,48 @@ and each broken one is a bug.**
 
 `make check-promises` ends with a table. Put it here with the commit, and for each check that is `BROKEN` mark its row below and open a bug.
 
+**At 8511a00**, the last change to the product, all twenty-one stories were played in one run, up to sixteen at a time on 32 cores. They had 414,319 transfers and kept 540 of 546 checks, so the command exited 2.
+The judge noticed 233 of 233 planted lies. No money went astray, and no answer was found false.
+In `peak` the p99 to the first delivery was 10.1 s for mints and 14.3 s for releases. To the release that survived the reorg it was 79.1 s (X7).
+
+| Story | Transfers | Checks kept | Planted lies noticed |
+| --- | --- | --- | --- |
+| `outages` | 20,145 | 39 of 39 | 82 of 82 |
+| `liars` | 6,789 | 29 of 29 | 2 of 2 |
+| `obstacles` | 11,879 | 32 of 32 | 8 of 8 |
+| `changes` | 26,336 | 32 of 32 | 19 of 19 |
+| `theft` | 9,608 | 16 of 17 | 20 of 20 |
+| `upheaval` | 8,542 | 17 of 17 | 7 of 7 |
+| `partitions` | 17,508 | 35 of 35 | 12 of 12 |
+| `rivals` | 17,671 | 26 of 28 | 4 of 4 |
+| `flood` | 12,143 | 29 of 29 | 4 of 4 |
+| `relapse` | 9,162 | 16 of 16 | 6 of 6 |
+| `deceit` | 9,232 | 31 of 31 | 13 of 13 |
+| `hog` | 5,755 | 29 of 29 | 2 of 2 |
+| `debts` | 6,347 | 15 of 16 | 7 of 7 |
+| `move` | 6,572 | 17 of 17 | 12 of 12 |
+| `fees` | 47,062 | 30 of 31 | 3 of 3 |
+| `regrowth` | 11,534 | 28 of 28 | 7 of 7 |
+| `blackout` | 13,279 | 31 of 31 | 14 of 14 |
+| `slips` | 6,639 | 16 of 16 | 5 of 5 |
+| `tags` | 9,539 | 16 of 16 | 3 of 3 |
+| `denials` | 5,980 | 28 of 28 | 1 of 1 |
+| `peak` | 152,597 | 28 of 29 | 2 of 2 |
+
+No story was played again, and the judge has not been changed since. Its three mistakes below can therefore recur.
+
+| Story | What failed | Cause |
+| --- | --- | --- |
+| `rivals` | N8: one 503, as one of a replica's three nodes went from overstating its head to hanging | [outside-24](bug-outside-24.md), which is open |
+| `peak` | N8: two 503s as Ashgrove's second block came | [outside-25](bug-outside-25.md), which is open |
+| `debts`, `theft` | N8: five statuses took 9 to 15 s | Signers were restarting with new keys, which `useNewKey` does not record as a fault. The waits fit the cost of [clients-69](bug-clients-69.md), by their timing. They outlasted the restarts by 7 to 12 s, and N8 allows 5 s if it is read strictly |
+| `rivals` | Signer 3 abstained for a second without a known cause | The story restarts it to give it TLS, and does not record that |
+| `fees` | P5: a p99 of 33.3 s for mints in one phase | A block made 120 deposits final 0.17 s before the story killed both coordinators on purpose. `timeEach` counted them in the phase before |
+
+Of 25,000 new seeds (from 90,000,000), 90006240 and 90006724 failed, which are [coordinator-95](bug-coordinator-95.md) and [coordinator-96](bug-coordinator-96.md). Seed 7021712 passed. Those ran at 2fe2203, and the
+services that the simulation plays have not changed since. 50 new chaos runs (from seed 96000) passed at 6db2243, after which only the SDK and the web app changed.
+The contracts' tests noticed the removal of each of 496 guards, and all 40 planted bugs, at 9eb0e1f. The contracts have not changed since.
+
 **From 3ee843f to 0656612**, all twenty-one stories were played, up to five at a time on 10 cores, beside other work. Ten were played again as their code changed. The table has each story's last run, judged as of 0656612 if it failed before.
 Those had 415,771 transfers and kept 546 of 546 checks, and the judge noticed 233 of 233 planted lies. No run found money astray.
 In `peak` the p99 to the first delivery was 11.2 s for mints and 23.0 s for releases. To the release that survived the reorg it was 81.6 s (X7).
@@ -333,7 +375,7 @@ a test of one case broke many such rows. **Open** names the bugs of [the README]
 | N5 | Blocks resume within 5 s of losing a validator. With two out, nothing is accepted | ledgers.md | the gap is longer, or a reply in the outage accepts one |  | Held | Held in every story. One costly transaction, which no story sends, has a test of its own ([ledgers-4](bug-ledgers-4.md), [ledgers-15](bug-ledgers-15.md)) |
 | N6 | A bad config, disk or peer makes a process exit or abstain, with its data intact | ledgers.md, signer.md | it panics, or the data is gone |  | Not checked | Held for a folder in use and a damaged record: `debts`. Not from outside: a full disk needs a file system of its own, and a bad peer the ledger's wire format. See the packages' tests |
 | N7 | One wrong clock stops no ledger and no signer. Published blocks and a signer's record outlast a loss of power | ledgers.md, signer.md | blocks or signatures stop, or something synced is gone |  |  | Not from outside: one machine has one clock, and SIGKILL keeps the page cache. See `lab/ledger` and `internal/signer` |
-| N8 | A replica or a command fails to answer only for a cause that its manual names. One node of three that is lost or lies is none | api.md, client.md, audit.md | there is a 503, a "cannot tell", or a wait of over an Ashgrove block and 6 s, with no such cause in the last 5 s |  |  | **Broken** at e7ea31b ([outside-6](bug-outside-6.md)). Broken again beside a hung node, and fixed ([outside-9](bug-outside-9.md)). Held in [the last runs](#the-last-runs), within X26 and X28. Judged in every story but `move`, with near nodes, and with 3 s more while one hangs. Fixed beside one late node ([outside-15](bug-outside-15.md)), and beside one that lies with true blocks ([api-75](bug-api-75.md)) |
+| N8 | A replica or a command fails to answer only for a cause that its manual names. One node of three that is lost or lies is none | api.md, client.md, audit.md | there is a 503, a "cannot tell", or a wait of over an Ashgrove block and 6 s, with no such cause in the last 5 s |  |  | **Broken** at e7ea31b ([outside-6](bug-outside-6.md)). Broken again beside a hung node, and fixed ([outside-9](bug-outside-9.md)). Held from 3ee843f to 0656612, within X26 and X28. **Broken** at 8511a00 in [the last run](#the-last-runs), and **open** ([outside-24](bug-outside-24.md), [outside-25](bug-outside-25.md), and the wait of [clients-79](bug-clients-79.md)). Judged in every story but `move`, with near nodes, and with 3 s more while one hangs. Fixed beside one late node ([outside-15](bug-outside-15.md)), and beside one that lies with true blocks ([api-75](bug-api-75.md)) |
 | N9 | One node of three cannot omit, invent or alter anything in an answer | SECURITY, api.md, client.md, audit.md | a status, balance, quote or verdict follows the liar, or an order is called sent | X25 |  | **Broken** at e7ea31b ([rpc-5](bug-rpc-5.md)). Held since: `deceit` |
 | N10 | A transaction that a ledger refuses is never included, and one that a reorg dropped never returns | ledgers.md | it is in a block |  |  | Held for dropped ones in every story. The wallets offer a refused one again, so for those see `lab/ledger` |
 
@@ -414,7 +456,7 @@ a test of one case broke many such rows. **Open** names the bugs of [the README]
 | K16 | `ready` means that a quorum has signed, and `signing` that the feeds within reach show none | client.md, api.md | it is `ready` with no quorum up since its finality, or `signing` 5 s after three feeds served it |  |  | Held in every story without an incident, and with no signer up in `blackout` |
 | K17 | A client offers no more than `max_fee_gwei`, and fits a node's fee cap. A sponsor loses at most three reverts and ten nonces in a call | client.md, sdk.md | it pays more, or a payment that could pay the base fee is not sent |  |  | Payments, a batch of 500 and `relay` fitted the cap: `fees`. The limits themselves rest on `client` and `lab/e2e` |
 | K18 | `Pay` sends again what a reorg drops. A wait for a transaction that has reverted or is gone ends with an error, and a call that has sent something is never "refused" | client.md, sdk.md | it waits for ever, or exits 2 after sending |  |  | Held for the command: `partitions`. For the rest see `client` and `sdk/test` |
-| K19 | A payment is refused if either end is paused or closed, or its recipient is blocked or a contract of the bridge | client.md, sdk.md | it is sent |  |  | Held in part: `debts`. For the rest see `lab/e2e` |
+| K19 | A payment is refused if either end is paused or closed, or its recipient is blocked or a contract of the bridge | client.md, sdk.md | it is sent |  |  | Held in part: `debts`. For the rest see `lab/e2e`. **Open** for the SDK's refusal of a contract that pays its own address, through a node that lags ([clients-81](bug-clients-81.md)) |
 | K20 | A payment, and the status of a transfer that is final and not owed, need no signer. A payment whose stage cannot be told exits 0, with an empty `stage`, and `status --wait` goes on | client.md | one of them fails only because no signer is up |  |  | Held for payments and final statuses: `blackout`. For the rest see `client` and `lab/e2e` |
 | K21 | Without the time from three signers, or on an idle ledger without a new block, the client and the SDK cannot tell, and give no older answer instead | client.md, sdk.md | a balance, a refusal or a stage that is not final is given without them | X26 |  | No rule of the judge looks for it, but one record of `blackout` was read and had no such answer. The stand-in ledgers never idle. See the tests of [clients-24](bug-clients-24.md) and [clients-28](bug-clients-28.md) |
 | K22 | An HTTP URL may be a load balancer, whose nodes lag or are on other branches | client.md | an answer through one is false | X27 |  | Not from outside: no story has a load balancer. See the tests of [rpc-37](bug-rpc-37.md) and [rpc-40](bug-rpc-40.md). **Open** for one that chooses by the hash ([rpc-45](bug-rpc-45.md)) |
