@@ -7,6 +7,7 @@ import (
 
 	"trestle.example/trestle/internal/ethrpc"
 	"trestle.example/trestle/internal/feed"
+	"trestle.example/trestle/protocol"
 )
 
 const (
@@ -102,14 +103,15 @@ func (s *signersClock) heads() *feed.Heads {
 	return s.witnessed.heads
 }
 
-// renew asks the signers again, if they were last asked clockKeeps ago.
-func (s *signersClock) renew() {
+// renew asks the signers again, if they were last asked clockKeeps ago. It asks sooner if too few had a head, as after a restart.
+func (s *signersClock) renew(side protocol.Side) {
 	if s == nil {
 		return
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if time.Since(s.last.ended) > clockKeeps {
+	age, heads := time.Since(s.last.ended), s.witnessed.heads
+	if age > clockKeeps || age >= recheckEvery && heads != nil && heads.AreTooFew(side) {
 		s.askAgain()
 	}
 }

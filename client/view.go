@@ -236,7 +236,7 @@ func (a *absence) hasReachedSigners(now views, sides []protocol.Side) bool {
 		}
 		later := now[side].clock.heads()
 		if later == nil || !later.AreReached(side, block) {
-			now[side].clock.renew()
+			now[side].clock.renew(side)
 			return false
 		}
 		a.IsFarEnough = func(side int, block uint64) bool {

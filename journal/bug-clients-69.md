@@ -29,4 +29,4 @@ The lab's lying signers give 0 too, so they now count as overstating. No real si
 
 The times fit this cost, but the heads that each command heard are not recorded. The stories restart those signers through `reconfigure`, which records no fault, so the judge knew of no cause.
 With the restarts added to a copy of each record, its unchanged rule excused all five, and the slowest other answer took 2.7 s. That rule excuses a wait of any length that meets such a fault.
-The stories still do not record them, so this can recur. docs/performance.md gives the 10 s, and client.md only the need for three signers.
+The 10 s did break N8, and are now about one ([outside-26](bug-outside-26.md)). The stories record those restarts, and the rule is narrower ([checks-2](bug-checks-2.md)).

@@ -65,6 +65,13 @@ func (h *Heads) AreReached(side protocol.Side, block uint64) bool {
 	return h.areReached(side, block)
 }
 
+// AreTooFew reports whether no block can ever reach them, since too few signers had a head.
+func (h *Heads) AreTooFew(side protocol.Side) bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.awaited[side] == 0 && !h.areReached(side, math.MaxUint64-1)
+}
+
 func (h *Heads) areReached(side protocol.Side, block uint64) bool {
 	reached := 0
 	for _, number := range h.numbers[side] {
