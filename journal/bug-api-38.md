@@ -32,3 +32,4 @@ signers lie or are cut off, so that new transfers are stalled anyway. It was jud
 A further reading removed the false `stalled` wherever fewer than three signers name the nodes' block ([api-45](bug-api-45.md)), and on a ledger that idles ([api-40](bug-api-40.md)).
 It also considered a transfer that three feeds show to be unsigned, which nobody can have delivered. By reading, two of them may have signed in secret. Nor does it prove a halt of Ashgrove, during which burns are still signed, or one
 with no new transfers. It was not built.
+A last reading checked the table against `measure` and `disputes`. It found no reply that differs within a pair, and so no case in which "cannot tell" would not break Q12 in the halt.

@@ -1,4 +1,4 @@
-Status: open
+Status: fixed
 Test: go test ./internal/api -count 1 -run '^TestAClientsDenialsLeaveTheNodesToItsOwnLookups$'
 
 # Over HTTP, a client that asks for a few unknown hashes has its other lookups refused
@@ -8,8 +8,11 @@ Test: go test ./internal/api -count 1 -run '^TestAClientsDenialsLeaveTheNodesToI
 
 **Cause.** A slot's denials go on together when its block comes. At seven requests each, eight of them spend the client's burst, and the rest take its rate as it comes.
 
-**Why it is open.** It is a delay, and only for that client. Without the charge, one client can spend the provider's quota for all, which is worse. A fix needs another reserve in the limiter, and was not tried.
+**Fix.** A denial that has waited for its block leaves a quarter of the client's burst to its other lookups, and waits for the rest.
 
-**Until then.** List the replica's nodes by WebSocket, or raise `node_rate`. Ask again after a 429.
+**Test.** One slot's denials at two a second, beside lookups by that client and another, which was the expected failure. None of them is refused.
 
-**Test.** One slot's denials at two a second, beside lookups by that client and another, as an expected failure.
+**Cost.** A slot's denials end about half a second later. By reading, a client that keeps asking for more than its share, half of `node_rate`, now has its denials refused first.
+Ten lookups and two unknown hashes in every second are just over that share by default.
+
+**Tried against it.** The limiter's other tests. No flood was run over HTTP.

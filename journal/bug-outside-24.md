@@ -1,4 +1,4 @@
-Status: open
+Status: fixed
 Test: go test ./internal/api -count 1 -run '^TestALookupIsAnsweredBesideANodeThatOverstatesItsHeadAndThenHangs$'
 
 # One node of three that overstates its head and then hangs makes a look-up a 503
@@ -9,8 +9,16 @@ A look-up that was made 0.8 s before that change ended after 3.8 s with "it has 
 **Cause.** By reading: while the node answers, it fails to link its head, which is ignored, so the node is never distrusted. Once it hangs, `withUnlinked` takes that head for its claim after 1 s,
 and `catchUp` waits 2 s for the block. That fits the 3.8 s, but the record has none of the replica's own requests. The rule came with the fix of [outside-15](bug-outside-15.md), whose second reading met such liars.
 
-**Why it is open.** No fix was tried. The rule keeps near nodes that lag from outvoting a far one, so it cannot simply go. The manual says that a replica is behind while one node is over 2 s ahead of the rest.
+**Fix.** `ethrpc.Current` reports the fresh heads that it has ignored, and the replica watches them as it does the others. Once the ledger has passed two of them by, the node is distrusted, and its head no longer counts when it hangs.
+A head that the ledger has already passed by is not watched, or a sound node that is late for one reorg would miss twice with the same block.
 
-**Until then.** Ask again, or ask the other replica, and take that node off the list.
+**Test.** In simulated time, such a node of Brindle, which was the expected failure. `TestANodeThatStaysOnALostBlockIsNotDistrusted` has that sound node.
 
-**Test.** In simulated time, such a node of Brindle gives the same error, which is the expected failure. If it does not hang, there is none.
+**Cost.** By reading, a sound node that is alone on a longer branch, which loses twice in ten minutes, is now distrusted too.
+
+**Tried against it.** The API's tests of liars, reorgs and nodes that are cut off. By reading, a liar that hangs before the ledger has passed two of its heads by, or whose heads were too old to be watched, still causes 503s until then.
+It looks like a far node beside near ones that lag ([outside-15](bug-outside-15.md)), and the manual names that cause.
+
+`rivals` was played once with the fix, on two cores of a machine whose load average was over 100. No question failed while the node overstated its head or hung, but the run as a whole failed.
+The stranger was too slow to stall a feed, so that siege was not laid. And before any lie, a replica gave one 503, "it has indexed Ashgrove to block 45, and its nodes are at 48", while the recorder's own requests for heads took up to 1.4 s.
+That fits the starved proxies of outside-15, and was not traced further.

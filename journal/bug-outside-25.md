@@ -1,4 +1,4 @@
-Status: open
+Status: fixed
 Test: go test ./internal/api -count 1 -run '^TestALedgersSecondBlockIsNotOverdueOnTime$'
 
 # On a new ledger, a replica takes the second block for overdue, and answers 503 as it comes
@@ -7,6 +7,10 @@ Test: go test ./internal/api -count 1 -run '^TestALedgersSecondBlockIsNotOverdue
 
 **Cause.** `History.BlockTime` is zero until there are two blocks after block 0. `mayBeCutOff` then takes the next for overdue after 4 s, and the replica is behind from when the signers name it until it has indexed it.
 
-**Not fixed.** Left to try: take an unknown pace for the longest, 12 s.
+**Fix.** Before block 2, the pace is taken to be the longest, 12 s. A `BlockTime` of zero alone would not do, since a ledger with several blocks a second has that too.
 
-**Test.** A ledger at block 1, as an expected failure. The same steps at block 6 find nothing wrong.
+**Test.** A ledger at block 1, which was the expected failure, and one at block 6. At both, a block that is 5 s late is still overdue.
+
+**Cost.** A replica that is cut off before a fast ledger's second block notices it after 16 s, and not 4.
+
+**Tried against it.** Only the test. The story `peak` was not played again.

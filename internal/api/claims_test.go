@@ -60,6 +60,24 @@ func TestANodeIsStillWaitedForAfterTwoReorgs(t *testing.T) {
 	}
 }
 
+// A reorg to a shorter branch leaves one node with a higher head, which it gives again and again.
+func TestANodeThatStaysOnALostBlockIsNotDistrusted(t *testing.T) {
+	r := startReplica(t)
+	r.index()
+	ledger, lost := r.ledgers[protocol.Ashgrove], r.Ashgrove.Tip().Header
+	lost.Number += 5
+	for range 3 {
+		view := ethrpc.Unchecked(r.Ashgrove, r.Ashgrove.Tip().Header)
+		view.Ignored = map[int]ethrpc.Header{1: lost}
+		ledger.checkClaims(view)
+		r.Ashgrove.Pass(1)
+		r.index()
+	}
+	if _, isRefuted := ledger.refuted.Load(1); isRefuted || ledger.missed[1].IsZero() {
+		t.Error("its block should count as one miss")
+	}
+}
+
 // leaping is a node that announces several blocks just after it is first asked.
 type leaping struct {
 	*node

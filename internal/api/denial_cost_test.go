@@ -18,7 +18,6 @@ import (
 	"trestle.example/trestle/internal/ethrpc"
 	"trestle.example/trestle/internal/evmtest"
 	"trestle.example/trestle/internal/index"
-	"trestle.example/trestle/internal/knownbug"
 	"trestle.example/trestle/internal/must"
 	"trestle.example/trestle/protocol"
 )
@@ -90,6 +89,8 @@ func TestAClientsDenialsLeaveTheNodesToItsOwnLookups(t *testing.T) {
 			}
 		}
 		denials.Wait()
-		knownbug.Expect(t, "api-91", "too many have of late", refused)
+		if refused != nil {
+			t.Errorf("the client's own lookup was refused: %v", refused)
+		}
 	})
 }

@@ -245,12 +245,23 @@ func (l *indexedLedger) checkClaims(view *ethrpc.View) {
 		}
 		l.claims[node] = slices.DeleteFunc(claims, func(claim ethrpc.Header) bool { return !isOpen(claim) })
 	}
-	claims := l.claims[view.Leader]
+	if view.Block.Number > view.Shared().Block.Number {
+		l.watch(view.Leader, view.Block)
+	}
+	for node, head := range view.Ignored { // Such a head would count if its node began to hang.
+		if isOpen(head) { // Or else a node that is late for one reorg would miss twice with the same block.
+			l.watch(node, head)
+		}
+	}
+}
+
+func (l *indexedLedger) watch(node int, block ethrpc.Header) {
+	claims := l.claims[node]
 	isKnown := slices.ContainsFunc(claims, func(claim ethrpc.Header) bool {
-		return claim.Hash == view.Block.Hash && claim.Number == view.Block.Number && claim.Time == view.Block.Time
+		return claim.Hash == block.Hash && claim.Number == block.Number && claim.Time == block.Time
 	})
-	if !isKnown && len(claims) < maxClaims && view.Block.Number > view.Shared().Block.Number {
-		l.claims[view.Leader] = append(claims, view.Block)
+	if !isKnown && len(claims) < maxClaims {
+		l.claims[node] = append(claims, block)
 	}
 }
 
@@ -311,8 +322,11 @@ func (l *indexedLedger) mayBeCutOff(hasGrace bool) bool {
 	if tip == nil || inbox == nil || inbox.State == nil {
 		return false
 	}
-	age := l.now().Sub(index.Clock(tip.Time))
-	if age <= overdueAfter || age <= min(history.BlockTime(), maxBlockTime)+overdueAfter {
+	pace := min(history.BlockTime(), maxBlockTime)
+	if tip.Number < 2 { // It is not known yet.
+		pace = maxBlockTime
+	}
+	if l.now().Sub(index.Clock(tip.Time)) <= pace+overdueAfter {
 		return false
 	}
 	newest := history[len(history)-1:]

@@ -112,6 +112,12 @@ func (l *limiter) chargeToNodes(ctx context.Context, calls int) error {
 		}
 	}
 	for range calls {
+		// Denials leave a quarter of the client's burst to its lookups, which cannot wait.
+		for isPatient && own.nodes.Tokens() < float64(own.nodes.Burst()/4) {
+			if !service.Sleep(ctx, reserveRecheck) {
+				return errNodesBusy()
+			}
+		}
 		if !passes(own.nodes) || (isPatient && !passes(l.patient)) || !hasShare() || !passes(l.nodes) {
 			return errNodesBusy()
 		}

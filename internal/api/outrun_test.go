@@ -4,36 +4,107 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/http"
+	"net/http/httptest"
+	"sync/atomic"
 	"testing"
 
+	"trestle.example/trestle/internal/ethrpc"
 	"trestle.example/trestle/internal/knownbug"
 	"trestle.example/trestle/protocol"
 	"trestle.example/trestle/transfer"
 )
 
+// startWitnessed gives a replica five feeds. The function has it read one page from each of the first few, about Ashgrove.
+func startWitnessed(t *testing.T) (*replica, func(...protocol.Page)) {
+	var served atomic.Pointer[protocol.Page]
+	feed := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { _ = json.NewEncoder(w).Encode(served.Load()) }))
+	t.Cleanup(feed.Close)
+	r := startReplica(t, func(c *Config) { c.Signers = []string{feed.URL, feed.URL, feed.URL, feed.URL, feed.URL} })
+	return r, func(pages ...protocol.Page) {
+		for i := range pages {
+			served.Store(&pages[i])
+			r.pollFeed(t.Context(), protocol.Deposits, i)
+		}
+	}
+}
+
+func pageAt(head ethrpc.Header) protocol.Page {
+	return protocol.Page{State: protocol.Signing, Height: head.Number, Head: head.Number, HeadHash: head.Hash}
+}
+
 // Bug api-100. As in api-96, but the lost branch has a block that is stamped after the delivery.
 func TestALateBlockOfALostBranchDoesNotShowAMintedDepositWaiting(t *testing.T) {
-	r := startReplica(t)
-	fork := r.Ashgrove.Tip().Number
+	r, hear := startWitnessed(t)
+	fork := pageAt(r.Ashgrove.Tip().Header)
 	r.deposit(alice, bob, 5)
 	tx := r.deposit(alice, bob, 7)
 	r.Ashgrove.Pass(1)
 	r.Ashgrove.MinePending(r.Ashgrove.Tip().Time + 12) // A slot later, which is after all that follows.
 	r.index()
-	r.Ashgrove.Rewind(fork)
+	lost := pageAt(r.Ashgrove.Tip().Header)
+	hear(lost, lost, lost, lost, lost)
+	r.Ashgrove.Rewind(fork.Head)
 	r.deposit(alice, bob, 7)
-	r.Ashgrove.Pass(6)
+	r.Ashgrove.Pass(2)
+	rival := pageAt(r.Ashgrove.Tip().Header)
+	r.Ashgrove.Pass(4)
 	r.relayUnseen()
 
-	var found error
-	if reply := r.request("/v1/transactions/" + tx); reply.Code != http.StatusServiceUnavailable {
-		var got TransferPage
-		r.Must(json.Unmarshal(reply.Body.Bytes(), &got))
-		if stage := got.Transfers[0].Stage; stage != transfer.Minted && got.AsOf.Brindle == r.Brindle.Tip().Number {
-			found = fmt.Errorf("it is %s, as of the block that minted it", stage)
-		}
+	won, halted := pageAt(r.Ashgrove.Tip().Header), protocol.Page{State: protocol.Halted}
+	for _, pages := range [][]protocol.Page{
+		nil, // They have not been heard since.
+		{won, won, won, won, won},
+		{won, won, won, lost, lost},
+		{won, won, won, halted, halted},
+		{fork, rival, won, lost, lost},
+	} {
+		hear(pages...)
+		r.refuses("/v1/transactions/"+tx, http.StatusServiceUnavailable, "that it has not seen")
 	}
-	knownbug.Expect(t, "api-100", "it is signing", found)
+	t.Run("beside a signer that lies", func(t *testing.T) {
+		hear(won, won, lost, halted, halted)
+		var found error
+		if reply := r.request("/v1/transactions/" + tx); reply.Code != http.StatusServiceUnavailable {
+			var got TransferPage
+			r.Must(json.Unmarshal(reply.Body.Bytes(), &got))
+			found = fmt.Errorf("it is %s, as of the block that minted it", got.Transfers[0].Stage)
+		}
+		knownbug.Expect(t, "api-115", "it is signing", found)
+	})
+	r.index()
+	if got := fetch[OneTransfer](r, "/v1/transfers/deposits/0/1").Transfer; got.Amount != 7*protocol.Unit || got.Stage != transfer.Minted {
+		t.Fatalf("%+v", got)
+	}
+}
+
+func TestAForgeryShowsOnceMostSignersAreOnTheReplicasBranchOrHalted(t *testing.T) {
+	for name, isHalted := range map[string]bool{"on its branch": false, "halted": true} {
+		t.Run(name, func(t *testing.T) {
+			const path = "/v1/transfers/deposits/0/1"
+			r, hear := startWitnessed(t)
+			r.deposit(alice, bob, 5)
+			r.Ashgrove.Pass(2)
+			r.index()
+			fetch[OneTransfer](r, path) // Without a forgery, nobody need be heard.
+			r.Must(r.Deliver(protocol.Deposits, protocol.Entry{Kind: protocol.Deposit, Sender: bob, Recipient: carol, Amount: protocol.Unit, Detail: 1 << 39}))
+			r.Ashgrove.Pass(1)
+			r.index()
+			page := pageAt(r.Ashgrove.Tip().Header)
+			if isHalted {
+				page = protocol.Page{State: protocol.Halted}
+			}
+			hear(page, page)
+			r.refuses(path, http.StatusServiceUnavailable, "that it has not seen")
+			for range 2 { // The second time, they are a block ahead of the index.
+				hear(page, page, page)
+				if got := fetch[OneTransfer](r, path).Transfer; got.Reason != transfer.ForRepair {
+					t.Fatalf("%+v", got)
+				}
+				r.Ashgrove.Pass(1)
+				page = pageAt(r.Ashgrove.Tip().Header)
+			}
+		})
+	}
 }
 
 func TestASoundRepairLeavesNoWaitingTransferInDoubt(t *testing.T) {

@@ -184,6 +184,9 @@ func (s *server) read(ctx context.Context, look func(*index.Snapshot) error) err
 			return index.ErrUnchecked
 		}
 		snapshot.Behind, snapshot.Skew = behind, maxSkew
+		for side, tally := range s.tallies {
+			snapshot.Witnesses[side] = tally.testimonies()
+		}
 		return look(snapshot)
 	})
 	switch {

@@ -23,6 +23,8 @@ const (
 	maxReasonRunes = 200
 	// heardFor is how long what a feed says of its height counts.
 	heardFor = 3 * time.Second
+	// keptHeads is how many of a feed's heads are kept, since the index may not have the newest yet.
+	keptHeads = 16
 
 	unreachable = "unreachable"
 	invalid     = "invalid"
@@ -49,6 +51,7 @@ type feedState struct {
 	head     uint64                // its node's, which a signer that abstains has not processed
 	headHash common.Hash           // zero if it gives none
 	signed   []protocol.Checkpoint // oldest first
+	said     []index.Testimony     // oldest first, and never changed in place
 	// isPending means that the first request to it has not ended.
 	isPending bool
 }
@@ -70,9 +73,31 @@ func (s *server) pollFeed(ctx context.Context, direction protocol.Direction, i i
 	after, quorum := t.prepare(i, status.Destination)
 	asked := s.now() // The reply is as old as this, however long the process is frozen before it reads it.
 	page, err := s.feeds.Fetch(ctx, s.config.Signers[i], direction, protocol.FeedQuery{After: after}, 0)
+	if err == nil {
+		t.note(i, page, tips[direction.Destination()])
+	}
 	if t.add(i, quorum, status, page, err == nil, asked) {
 		s.changed.notify()
 	}
+}
+
+// note records the head that a feed named, when it was asked after a block of the destination.
+func (t *signatureTally) note(i int, page protocol.Page, after *index.Summary) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	next := index.Testimony{Head: page.Head, HeadHash: page.HeadHash, IsHalted: page.State == protocol.Halted, After: after.Number, AfterHash: after.Hash}
+	said := slices.DeleteFunc(slices.Clone(t.feeds[i].said), func(old index.Testimony) bool { return old.HeadHash == next.HeadHash })
+	t.feeds[i].said = append(said[max(0, len(said)+1-keptHeads):], next)
+}
+
+func (t *signatureTally) testimonies() [][]index.Testimony {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	all := make([][]index.Testimony, len(t.feeds))
+	for i := range t.feeds {
+		all[i] = t.feeds[i].said
+	}
+	return all
 }
 
 // prepare discards the votes that are delivered or belong to an old quorum, and returns where to resume reading feed i.

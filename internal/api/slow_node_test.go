@@ -16,7 +16,6 @@ import (
 
 	"trestle.example/trestle/internal/audit/audittest"
 	"trestle.example/trestle/internal/ethrpc"
-	"trestle.example/trestle/internal/knownbug"
 	"trestle.example/trestle/internal/service"
 	"trestle.example/trestle/protocol"
 )
@@ -219,7 +218,7 @@ func TestANodeThatIsAheadAndThenHangsLeavesAReplicaCurrent(t *testing.T) {
 	}
 }
 
-// While the node answers, it cannot link its head, which is then ignored. So it is not distrusted by the time that it hangs.
+// While the node answers, it cannot link its head, which is then ignored. It must be distrusted by the time that it hangs.
 func TestALookupIsAnsweredBesideANodeThatOverstatesItsHeadAndThenHangs(t *testing.T) {
 	t.Parallel()
 	sound := manner{before: 20 * time.Millisecond, after: 20 * time.Millisecond}
@@ -237,5 +236,7 @@ func TestALookupIsAnsweredBesideANodeThatOverstatesItsHeadAndThenHangs(t *testin
 	if err := askBeside(t, manner{overstates: 1000}, sound, catchUp); err != nil {
 		t.Fatalf("beside one that does not hang: %v", err)
 	}
-	knownbug.Expect(t, "outside-24", "has yet to index block 10", askBeside(t, manner{overstates: 1000, hangs: true}, sound, catchUp))
+	if err := askBeside(t, manner{overstates: 1000, hangs: true}, sound, catchUp); err != nil {
+		t.Error(err)
+	}
 }

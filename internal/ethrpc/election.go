@@ -56,10 +56,10 @@ func CurrentMeanwhile(ctx context.Context, ledger Client, fresh Freshness, meanw
 				late = time.After(promptWithin)
 			}
 		case !time.Now().Before(graceEnds):
-			return e.withUnlinked(ctx, view), nil
+			return e.withIgnored(e.withUnlinked(ctx, view)), nil
 		}
 	}
-	return view, err
+	return e.withIgnored(view), err
 }
 
 // election gathers the nodes' heads, and the links between them. No request waits for another, so no one node holds up the rest.
@@ -169,6 +169,20 @@ func (e *election) withUnlinked(ctx context.Context, view *View) *View {
 		}
 		if is, isKnown := e.isAncestor(ctx, view.shared, got); is || !isKnown {
 			view = e.viewAt(got, view.shared)
+		}
+	}
+	return view
+}
+
+// withIgnored sets Ignored, if there is a view.
+func (e *election) withIgnored(view *View) *View {
+	if view == nil {
+		return nil
+	}
+	view.Ignored = map[int]Header{}
+	for _, got := range e.replies {
+		if got.err == nil && got.answer.Number > view.Block.Number && e.fresh.Check(got.answer) == nil {
+			view.Ignored[got.member] = got.answer
 		}
 	}
 	return view

@@ -108,6 +108,8 @@ type View struct {
 	Leader int
 	// IsOutrun means that Agreed has passed over a later block, which too few nodes have.
 	IsOutrun bool
+	// Ignored has, by listed node, the fresh heads after Block that Current did not take.
+	Ignored map[int]Header
 
 	members []Client
 	first   atomic.Int64 // the member to ask first

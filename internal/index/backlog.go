@@ -2,6 +2,7 @@ package index
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -85,7 +86,7 @@ func (s *Snapshot) divergence(source protocol.Side, lane int) (diverged bool, di
 }
 
 // isOutrun reports whether an inbox has taken entries that the source, as indexed, does not have but may yet turn out to.
-// That ends once the source is current, and more than some seconds past the last delivery.
+// That ends once the source is current, more than some seconds past the last delivery, and on the signers' branch.
 func (s *Snapshot) isOutrun(source protocol.Side, lane int, seconds uint64) (bool, error) {
 	last, known := s.unmatched[source][lane]
 	if !known {
@@ -99,7 +100,34 @@ func (s *Snapshot) isOutrun(source protocol.Side, lane int, seconds uint64) (boo
 		}
 		s.unmatched[source][lane] = last
 	}
-	return last != nil && (s.Behind[source] || s.Tips[source].Time <= last.Time+seconds), nil
+	return last != nil && (s.Behind[source] || s.Tips[source].Time <= last.Time+seconds || !s.isBorneOut(source, last)), nil
+}
+
+// Testimony is what a signer said of a source's head.
+type Testimony struct {
+	Head     uint64
+	HeadHash common.Hash
+	IsHalted bool
+	// After is a block of the other ledger that was indexed before the signer was asked.
+	After     uint64
+	AfterHash common.Hash
+}
+
+// isBorneOut reports whether most signers have been on the source's indexed branch since a delivery. Had they signed it on another
+// branch, they would be on that. One that has halted no longer follows the head, but has seen what it signed replaced.
+func (s *Snapshot) isBorneOut(source protocol.Side, delivery *Consumed) bool {
+	bearsOut := func(said Testimony) bool {
+		head := s.histories[source].At(said.Head)
+		return said.After >= delivery.Pos.Block() && s.histories[source.Other()].Has(said.After, said.AfterHash) &&
+			(said.IsHalted || (head != nil && head.Hash == said.HeadHash && head.Time > delivery.Time))
+	}
+	var count int
+	for _, witness := range s.Witnesses[source] {
+		if slices.ContainsFunc(witness, bearsOut) {
+			count++
+		}
+	}
+	return len(s.Witnesses[source]) == 0 || count > len(s.Witnesses[source])/2
 }
 
 // nextDue returns the first number after a cursor that no repair has voided.

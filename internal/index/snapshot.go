@@ -51,6 +51,8 @@ type Snapshot struct {
 	// The caller sets them.
 	Behind [2]bool
 	Skew   uint64
+	// Witnesses has, for each source, what each signer has lately said of it. The caller may set it.
+	Witnesses [2][][]Testimony
 
 	*session
 	first      [2]uint64
