@@ -54,7 +54,10 @@ func (c *Client) Authorize(ctx context.Context, key Key, order Order, validFor t
 				return err
 			}
 			a = newAuthorization(lookup, at.view.Block, validFor)
-			if err = c.preflight(ctx, at, account.Account, order); err == nil && order.Direction == protocol.Deposits {
+			if err = c.preflight(ctx, at, account.Account, order); err == nil {
+				_, err = c.checkOwnAddress(ctx, at, account, lookup)
+			}
+			if err == nil && order.Direction == protocol.Deposits {
 				a.TokenSignature, err = c.tokenSignatureIfNeeded(ctx, at, account, a)
 			}
 			return doubted(err, at.doubt)

@@ -124,7 +124,7 @@ func (c *Client) send(ctx context.Context, key Key, order Order, willWait bool) 
 // is included, the contract refuses it, and the next round checks the new history.
 func (c *Client) sendOnce(ctx context.Context, payer Key, lookup *paymentLookup, next func(*endpoint) (step, error)) (Sent, error) {
 	ctx, _ = keepingShown(ctx) // The preflight looks at the destination with it.
-	source, admitted := c.source(lookup.orders[0].Direction), false
+	source, admitted, isSpendable := c.source(lookup.orders[0].Direction), false, false
 	var checked *endpoint
 	call := idempotentCall{
 		done: func(at *endpoint) (bool, error) { checked = at; return lookup.paidAt(ctx, at) },
@@ -134,6 +134,12 @@ func (c *Client) sendOnce(ctx context.Context, payer Key, lookup *paymentLookup,
 					return step{}, err
 				}
 				admitted = true
+			}
+			if !isSpendable {
+				var err error
+				if isSpendable, err = c.checkOwnAddress(ctx, checked, accountOf(payer), lookup); err != nil {
+					return step{}, err
+				}
 			}
 			payment, err := next(checked)
 			if err != nil || payment.isApproval {

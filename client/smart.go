@@ -3,8 +3,10 @@ package client
 import (
 	"context"
 	"math/big"
+	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/types"
 
 	"trestle.example/trestle/protocol"
 )
@@ -41,6 +43,39 @@ func accountOf(key Key) SmartAccount {
 		return smart.smartAccount()
 	}
 	return SmartAccount{Account: key.Address(), Key: key, Execute: func(_ context.Context, call Call) (Call, error) { return call, nil }}
+}
+
+// isKey reports whether the account's address is that of its Key.
+func (a SmartAccount) isKey() bool { return a.Key != nil && a.Key.Address() == a.Account }
+
+// checkOwnAddress refuses a contract's payment to its own address, unless that has code on the destination. No key controls
+// it, so nobody could spend the money. The caller is the sender or its sponsor. If the result is not settled, a later block can change it.
+func (c *Client) checkOwnAddress(ctx context.Context, source *endpoint, caller SmartAccount, lookup *paymentLookup) (settled bool, _ error) {
+	from := lookup.from
+	isSender := caller.Account == from
+	if isSender && caller.isKey() || !slices.ContainsFunc(lookup.orders, func(o Order) bool { return o.To == from }) {
+		return true, nil
+	}
+	code, err := source.view.Code(ctx, from)
+	if err != nil {
+		return false, err
+	}
+	// SECURITY: a node that lags shows no code, so a SmartAccount is taken at its word. A sponsor's simulation fails at such a block.
+	if _, isDelegated := types.ParseDelegation(code); isDelegated && !(isSender && source.isAlone) || len(code) == 0 && !isSender {
+		return isDelegated, nil
+	}
+	destination, err := c.destination(lookup.orders[0].Direction).look(ctx)
+	if err != nil {
+		return false, err
+	}
+	if destination.isAlone { // No contract checks this again.
+		return false, destination.doubt
+	}
+	if code, err = destination.view.Code(ctx, from); err != nil || len(code) > 0 {
+		return err == nil, err
+	}
+	refusal := refuse("%s is a contract, and has no code on %s, so nobody may be able to spend what it got; name another recipient", from, destination.name)
+	return false, doubted(refusal, destination.doubt)
 }
 
 func (a SmartAccount) sign(digest common.Hash) ([]byte, error) {

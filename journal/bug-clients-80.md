@@ -10,7 +10,7 @@ By reading, the address must have been paid before it was deployed, and the head
 **Cause.** `admitOwnAddress` takes an address without code on the source for a key's. Only a refusal waits for a new block.
 Before the fix of sdk-58 it read the code at `latest`, and refused in this case. By reading, it then had the same gap whenever a node that lags answered that call, and not the one for the head.
 
-**Fix.** The sender counts as a contract if either the head or `latest` shows code. If both are too old, the gap remains ([clients-81](bug-clients-81.md)).
+**Fix.** The sender counts as a contract if either the head or `latest` shows code. If both are too old, the gap remained ([clients-81](bug-clients-81.md)).
 
 **Test.** That case. The old head is a fake, which shows no code for a call that names a block. Without the fix, the wallet is asked.
 

@@ -1,17 +1,27 @@
-Status: open
+Status: fixed
 Test: make sdk && go test -C lab ./e2e -count 1 -run '^TestTheSDKStopsAContractThatItsNodeLacksFromPayingItsOwnAddress$'
 
 # Through a node that lacks a contract's deployment, the SDK lets it pay its own address on a ledger that lacks it
 
-**How it shows.** It is what the fix of [clients-80](bug-clients-80.md) leaves, and is older than that bug. A contract wallet on Brindle was paid before it was deployed, and burns to its own address.
+**How it showed.** It is what the fix of [clients-80](bug-clients-80.md) leaves, and is older than that bug. A contract wallet on Brindle was paid before it was deployed, and burns to its own address.
 Every request goes to a node that has the payment, but not the deployment. The SDK asks the wallet to send the order. Nobody can spend the payout unless the same contract can be deployed at that address on Ashgrove.
 
 **Cause.** `admitOwnAddress` takes an address without code for a key's, and only a refusal waits for a new block.
 
-**Not fixed.** Left to try: take the account's word if it says that it is a contract, and wait for a new block if the address has neither code nor a nonce.
+**Fix.** An address without code is no longer taken for a key's on the node's word alone.
 
-**The Go client.** By reading, it has a wider gap: it has no such check, so it lets a `SmartAccount` pay its own address on a ledger that lacks it even when every node is current.
-Neither `validate` nor `preflight` in `client/order.go` reads any code, or compares the recipient with the sender. The fix of [clients-11a](bug-clients-11a.md) was for the SDK and the web app alone, and client.md promises no such refusal.
-A program has to name that recipient itself: only the command line defaults to the sender, and it takes no `SmartAccount`. This was not run, and no test shows it.
+- A `ContractAccount`, or a smart account of viem's, is taken at its word, unless it has an EIP-7702 delegation. A local account is a key.
+- A wallet's address is a key's if it has a nonce and no code at the same block. Otherwise the wallet is asked for a signature that authorizes nothing, which must be by that address's key. The web app sends this way.
+- `authorize` learns the same from the order's own signature.
+- `submit` fails its simulation at a block that lacks the contract. An order is now checked again after any refusal, where it used to be sent once the node had caught up.
 
-**Test.** That case, as an expected failure. The node is a fake, which shows no code. In a second reading, it failed because the wallet was asked.
+A wait for a new block was not built. It would need the API, stall a new key on an idle ledger, and pass a wallet whose contract is deployed by its first transaction.
+The Go client had no check at all, which is [clients-82](bug-clients-82.md).
+
+**Test.** That case, and a wallet's `send`, `sendBatch` and `authorize`, and a sponsor's `submit`. All fail without the fix. The node is a fake, which shows no code.
+In the third scene a new key pays itself with no API and a head that never changes, and its signatures are counted. `first redemption to itself` does so in a browser, on a running ledger.
+
+**Cost.** A wallet that pays its own address signs once more if it has never sent a transaction on that ledger, as for a first redemption in the web app. If its owner takes so long that the node drops the head's state, the call fails with nothing sent.
+A contract's wallet may be asked twice before `authorize` refuses. An EIP-7702 account that is passed as a `ContractAccount` before its delegation is in a block is refused.
+
+**Tried against it.** The end-to-end tests of the SDK and the web app. No real wallet was tried. Any code on the destination passes, even that of a contract with other owners.

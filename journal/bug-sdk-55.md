@@ -9,6 +9,7 @@ By reading, it also does after a change of the confirmations, and from 20,000 bl
 **What was fixed.** It threw from about 10,200 blocks on. It now has the client's limit, and reads the headers 16 at a time.
 
 **Why it is open.** For the reason of [rpc-53](bug-rpc-53.md). The shorter link was tried here too, and taken out.
+By reading, the record of references does not help: it names the block that used a reference, but neither its hash nor what was paid.
 
 **Until then.** Repeat such an order through a WebSocket or an archive node, and never with a new reference.
 

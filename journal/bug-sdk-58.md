@@ -9,7 +9,7 @@ By reading, the same goes for a recipient that Brindle refused, for a contract's
 
 **Cause.** The refusal is taken to rest on the head that was read before it. But `admitRecipient` and `kindOf` read at `latest`, and `admitUnderTag` asks for the tag by name, so another node can answer from an older block.
 
-**Fix.** `admitRecipient` and `admitOwnAddress` read at the head's hash, as the checks of a pause, a balance and the caps do. A tag cannot be read so, and stays open as [sdk-59](bug-sdk-59.md).
+**Fix.** `admitRecipient` and `admitOwnAddress` read at the head's hash, as the checks of a pause, a balance and the caps do. A tag cannot be read so, which is [sdk-59](bug-sdk-59.md).
 
 **Test.** The first case, and the contract's. The node that lags is a fake, which answers only a call that names no block. No test has a recipient that Brindle refused.
 

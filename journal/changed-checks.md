@@ -174,3 +174,4 @@
 | `TestAClockThatIsSetDuringARequestHidesNoLag`, `TestTheSDKJudgesARecipientAtTheNewBlock` | The expected failures now pass (api-106, sdk-58). The first rejected a 404. After the same steps it now gets the deposit's block, and demands a 200. The second has the same scene, and one more | Stricter, by a second reading: the old steps are all there, and the test and both scenes fail without their fixes. No scene has a source whose head lacks the contract, which is clients-80 |
 | `TestTheSDKStopsANewContractFromPayingItsOwnAddress` | The expected failure now passes ([clients-80](bug-clients-80.md)). Its scene moved to a function that clients-81's test shares | As strict, by a second reading: the fake, the steps and the assertion are the same, and it fails without the fix. No scene has code at the head and none at `latest` |
 | The expected failures of outside-24, outside-25, api-91 and api-100 | All now pass. The first three have the same steps, and outside-25's also demands that a late block is overdue. That of api-100 now has five feeds, as a real replica must, and demands a 503 for five sets of replies, and `minted` at the end | Not yet read by anyone else |
+| The expected failures of clients-81 and sdk-59, and the scene `tag caught up since` | The first two now pass, with the same scenes, and clients-81's has two more. The third demanded a `RefusedError` for a tag that stays behind, which no client can tell from sdk-59's case. It now demands that through a WebSocket, and "not known" with the same reason otherwise | Not yet read by anyone else |

@@ -444,7 +444,7 @@ a test of one case broke many such rows. **Open** names the bugs of [the README]
 | K4 | Exit code 0 with `--wait` means that the recipient has it, 2 that nothing was sent, and 1 "run it again". `--final` holds | client.md | the code differs from the ledgers |  | Held | Held: `outages`, and for equal payments in `partitions` and `relapse`. Fixed behind a load balancer that mixes branches ([rpc-36](bug-rpc-36.md)), also after a very long reorg under a tag ([rpc-37](bug-rpc-37.md)), and in the SDK ([rpc-46](bug-rpc-46.md)) |
 | K5 | A stage says where the money is, and a reason what it waits for | client.md | it was not so at any time during the call | X8 X17 X20 | **Broken** (F1) | Held in every story, in `flood` too after [outside-1](bug-outside-1.md). For `signing` and `ready` see K16. Fixed for a slow clock that the nodes share, while the signers are out of reach ([clients-24](bug-clients-24.md)), and for an idle ledger's nodes that are cut off ([clients-28](bug-clients-28.md)). Both now say that they cannot tell. **Broken** for a burn whose debt was struck by hand, and fixed ([outside-16](bug-outside-16.md), [clients-70](bug-clients-70.md)). If a forgery may have made it good, neither the client nor the API tells ([clients-71](bug-clients-71.md)). Still **broken** in the API if a successor struck it and owes that creditor as much of its own ([api-98](bug-api-98.md)). Otherwise the API now says that it cannot tell ([api-87](bug-api-87.md), [api-97](bug-api-97.md)). Also **broken** for the refunds of surplus copies ([clients-74](bug-clients-74.md)), and after two strikes by hand and a forgery ([api-88](bug-api-88.md)). Both are fixed by withholding the answer. Events withhold none of these, which is **open** ([api-102](bug-api-102.md)) |
 | K6 | "Has moved no money" is said only if it is true | client.md | it is said of a transfer that is in a block | X8 | **Broken** (F2) | Held in the stories without an incident, and through stale nodes in `partitions`. Fixed for a slow clock with nodes that lag by as much ([clients-24](bug-clients-24.md)), and for a transaction that sent nothing on a replaced branch ([clients-34](bug-clients-34.md)). Fixed behind most load balancers ([rpc-40](bug-rpc-40.md)), but **open** for one that chooses by the hash ([rpc-45](bug-rpc-45.md)) |
-| K7 | `balance` and quotes are of the newest blocks, and a refused order sends nothing | client.md | they differ from the ledgers | X8 X20 | **Broken** (F1) | Held: `partitions` and `deceit`, and `debts` for refusals. Fixed for the SDK beside a node that has just been cut off ([sdk-26](bug-sdk-26.md)). Fixed for the SDK with a slow clock, and on a ledger that idles ([clients-24](bug-clients-24.md), [clients-28](bug-clients-28.md)). Fixed for the SDK's refusal of a recipient behind a load balancer ([sdk-58](bug-sdk-58.md)). **Open** there for a finality tag ([sdk-59](bug-sdk-59.md)) |
+| K7 | `balance` and quotes are of the newest blocks, and a refused order sends nothing | client.md | they differ from the ledgers | X8 X20 | **Broken** (F1) | Held: `partitions` and `deceit`, and `debts` for refusals. Fixed for the SDK beside a node that has just been cut off ([sdk-26](bug-sdk-26.md)). Fixed for the SDK with a slow clock, and on a ledger that idles ([clients-24](bug-clients-24.md), [clients-28](bug-clients-28.md)). Fixed for the SDK's refusal of a recipient behind a load balancer ([sdk-58](bug-sdk-58.md)). Fixed there for a finality tag ([sdk-59](bug-sdk-59.md)) |
 | K8 | A reference pays once across paths: single, batched and gasless, from Go or TypeScript, at the same time, and after a move | client.md, sdk.md, IReferences | there are two debits, or a client names another payment | X16 |  | Held: `changes`, `outages`. After a move: `move` |
 | K9 | A `voided` transfer says who got the money, and in which delivery | client.md | the token's events say otherwise | X3 |  | Held: `theft`. Only the outcome `paid` occurs |
 | K10 | Smart accounts and a dollar without EIP-3009 can use every way of sending. A deposit that would expire in the queue is refused | client.md, sdk.md | one of them fails, or locks money only to refund it |  |  | Not from outside: it has only plain keys and one token. See `lab/e2e` and `make test-real` |
@@ -456,7 +456,7 @@ a test of one case broke many such rows. **Open** names the bugs of [the README]
 | K16 | `ready` means that a quorum has signed, and `signing` that the feeds within reach show none | client.md, api.md | it is `ready` with no quorum up since its finality, or `signing` 5 s after three feeds served it |  |  | Held in every story without an incident, and with no signer up in `blackout` |
 | K17 | A client offers no more than `max_fee_gwei`, and fits a node's fee cap. A sponsor loses at most three reverts and ten nonces in a call | client.md, sdk.md | it pays more, or a payment that could pay the base fee is not sent |  |  | Payments, a batch of 500 and `relay` fitted the cap: `fees`. The limits themselves rest on `client` and `lab/e2e` |
 | K18 | `Pay` sends again what a reorg drops. A wait for a transaction that has reverted or is gone ends with an error, and a call that has sent something is never "refused" | client.md, sdk.md | it waits for ever, or exits 2 after sending |  |  | Held for the command: `partitions`. For the rest see `client` and `sdk/test` |
-| K19 | A payment is refused if either end is paused or closed, or its recipient is blocked or a contract of the bridge | client.md, sdk.md | it is sent |  |  | Held in part: `debts`. For the rest see `lab/e2e`. **Open** for the SDK's refusal of a contract that pays its own address, through a node that lags ([clients-81](bug-clients-81.md)) |
+| K19 | A payment is refused if either end is paused or closed, or its recipient is blocked or a contract of the bridge | client.md, sdk.md | it is sent |  |  | Held in part: `debts`. For the rest see `lab/e2e`. Fixed for a contract that pays its own address, in the SDK through a node that lags ([clients-81](bug-clients-81.md)) and in the Go client ([clients-82](bug-clients-82.md)) |
 | K20 | A payment, and the status of a transfer that is final and not owed, need no signer. A payment whose stage cannot be told exits 0, with an empty `stage`, and `status --wait` goes on | client.md | one of them fails only because no signer is up |  |  | Held for payments and final statuses: `blackout`. For the rest see `client` and `lab/e2e` |
 | K21 | Without the time from three signers, or on an idle ledger without a new block, the client and the SDK cannot tell, and give no older answer instead | client.md, sdk.md | a balance, a refusal or a stage that is not final is given without them | X26 |  | No rule of the judge looks for it, but one record of `blackout` was read and had no such answer. The stand-in ledgers never idle. See the tests of [clients-24](bug-clients-24.md) and [clients-28](bug-clients-28.md) |
 | K22 | An HTTP URL may be a load balancer, whose nodes lag or are on other branches | client.md | an answer through one is false | X27 |  | Not from outside: no story has a load balancer. See the tests of [rpc-37](bug-rpc-37.md) and [rpc-40](bug-rpc-40.md). **Open** for one that chooses by the hash ([rpc-45](bug-rpc-45.md)) |

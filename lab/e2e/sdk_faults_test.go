@@ -148,15 +148,7 @@ func TestTheSDKJudgesARecipientAtTheNewBlock(t *testing.T) {
 
 func TestTheSDKRestsNoRefusalOnTheTagOfANodeThatLags(t *testing.T) {
 	w := start(t, network.Options{Shape: withAPI()})
-	var output strings.Builder
-	process := networktest.TypeScript(t, sdkScenes, "tag of a node that lags")
-	process.Env = append(process.Env, "NETWORK="+w.net.ManifestFile())
-	process.Stdout, process.Stderr = &output, &output
-	found := process.Run()
-	if found != nil {
-		found = fmt.Errorf("%w: %s", found, &output)
-	}
-	knownbug.Expect(t, "sdk-59", "it gave RefusedError: Finality on", found)
+	w.playScene(t, sdkScenes, "tag of a node that lags")
 }
 
 func TestTheSDKStopsANewContractFromPayingItsOwnAddress(t *testing.T) {
@@ -166,7 +158,10 @@ func TestTheSDKStopsANewContractFromPayingItsOwnAddress(t *testing.T) {
 }
 
 func TestTheSDKStopsAContractThatItsNodeLacksFromPayingItsOwnAddress(t *testing.T) {
-	knownbug.Expect(t, "clients-81", "the wallet was asked", playWithContractWallet(t, "contract deployed after all that the node has"))
+	w := start(t, network.Options{Shape: withAPI()})
+	w.playScenes(sdkScenes, []string{
+		"contract deployed after all that the node has", "wallet that the node has no code for", "key that pays itself on an idle ledger",
+	}, "CONTRACT_WALLET="+w.deployContractWallet().Hex())
 }
 
 func playWithContractWallet(t *testing.T, scene string) error {
@@ -275,7 +270,7 @@ func TestTheWebAppPaysOnce(t *testing.T) {
 }
 
 func TestTheWebAppPaysOnlyWhomItShould(t *testing.T) {
-	playInBrowser(t, "lying API", "hosted apart", "contract wallet")
+	playInBrowser(t, "lying API", "hosted apart", "first redemption to itself", "contract wallet")
 }
 
 func TestTheWebAppFindsTheRightTransfer(t *testing.T) {

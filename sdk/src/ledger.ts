@@ -57,6 +57,9 @@ export function checkAge({ maxHeadAge }: Trestle, { name }: Ledger, head: Head, 
 /** The ledger and block that a refusal rests on. */
 const premises = new WeakMap<RefusedError, { ledger: Ledger; head: Head }>()
 
+/** The refusals that also rest on an answer which names no block, so that a node which lags may have given it. */
+const unpinned = new WeakSet<RefusedError>()
+
 /** Passes on a refusal only if its block is recent. An old block may send an order, since the contract checks that again. */
 export function ifCurrent(trestle: Trestle, ledger: Ledger, head: Head) {
   return (error: unknown): never => {
@@ -70,6 +73,11 @@ export function ifCurrent(trestle: Trestle, ledger: Ledger, head: Head) {
 
 const stillHolds = ({ message }: RefusedError) => `${message} But whether that still holds`
 
+const mayLag = ({ name }: Ledger, refusal: RefusedError) =>
+  new TrestleError(
+    `${stillHolds(refusal)} is not known, because a node of ${name} that lags may have answered. Nothing was sent.`,
+  )
+
 /** A refusal may rest on a node that has just been cut off. So the action is tried again once that node has a new block. */
 export async function unlessStale<T>(trestle: Trestle, signal: AbortSignal | undefined, action: () => Promise<T>): Promise<T> {
   const [asked, shown] = [Date.now(), new Map<Ledger, Head>()]
@@ -82,7 +90,7 @@ export async function unlessStale<T>(trestle: Trestle, signal: AbortSignal | und
       const { ledger, head } = premise
       const current = shown.get(ledger)
       if (!current) shown.set(ledger, await newBlock(trestle, { ...premise, asked, signal }, stillHolds(error)))
-      else if (head.timestamp >= current.timestamp) throw error
+      else if (head.timestamp >= current.timestamp) throw unpinned.has(error) ? mayLag(ledger, error) : error
       // The transport has more than one node, and the one that lags has answered again.
       else if (++stale < maxStaleTries) await sleep(trestle.pollingInterval, signal)
       else throw new TrestleError(`${stillHolds(error)} is not known, because a node of ${ledger.name} lags behind another.`)
@@ -272,18 +280,17 @@ export async function kindOf({ node }: Ledger, address: Address, blockHash?: Has
  * Refuses orders that would revert now, or that would end in a refund or a debt. It reads the source at the block where they
  * were found unpaid, so that the success of an earlier attempt cannot cause a refusal.
  */
-export async function admit(trestle: Trestle, lookup: PaymentLookup, head: Head): Promise<void> {
-  const { source, from, orders } = lookup
+export async function admit(trestle: Trestle, lookup: PaymentLookup, head: Head, isContract: ContractCheck): Promise<void> {
+  const { source, orders } = lookup
   const status = await admitAtSource(lookup, head).catch(ifCurrent(trestle, source, head))
   const destination = trestle.ledgers[orders[0].direction === 'deposits' ? 'payouts' : 'deposits']
-  const isToSelf = orders.some(({ to }) => isAddressEqual(to, from))
   if (destination) {
     const [there] = await Promise.all([getBlock(destination.node), checkChain(destination)])
     await admitAtDestination(destination, status, orders, there).catch(ifCurrent(trestle, destination, there))
-    if (isToSelf) await admitOwnAddress(lookup, head, { destination, there }).catch(ifCurrent(trestle, destination, there))
-  } else if (isToSelf) await admitOwnAddress(lookup, head)
+  }
   if (orders[0].direction === 'deposits')
     await admitUnderTag(source, status, orders, head).catch(ifCurrent(trestle, source, head))
+  await admitOwnAddress(trestle, lookup, head, isContract) // It comes last, since it may ask a wallet for a signature.
 }
 
 async function admitAtSource({ source, from, orders }: PaymentLookup, head: Head): Promise<Status> {
@@ -315,29 +322,40 @@ async function admitUnderTag(ledger: Ledger, { finalityTag }: Status, orders: re
   const tagged = await taggedBlock(ledger, finalityTag)
   const lag = Number(head.timestamp - tagged.timestamp)
   if (orders.some((order) => !order.ignoreQueue && outlasts(lag - 2 * 3600, order.lifetime))) {
-    throw new RefusedError(
+    const refusal = new RefusedError(
       `Finality on ${ledger.name} is ${Math.round(lag / 60)} minutes behind, so the deposit would be refunded and not minted. ` +
         'Try again later, give it a longer lifetime, or set ignoreQueue.',
     )
+    // No call asks for the tag as of a block, and only a WebSocket keeps to the node that gave the head.
+    if (ledger.node.transport.type !== 'webSocket') unpinned.add(refusal)
+    throw refusal
   }
 }
 
+/** Whether a sender is a contract, although the node shows no code for it at a head. */
+export type ContractCheck = (head: Head) => Promise<boolean>
+
 /** No key controls a contract's address, so on a ledger without that contract nobody can spend what it holds. */
-async function admitOwnAddress(
-  { source, from }: PaymentLookup,
+export async function admitOwnAddress(
+  trestle: Trestle,
+  { source, from, orders }: PaymentLookup,
   head: Head,
-  other?: { destination: Ledger; there: Head },
+  isContract: ContractCheck,
 ): Promise<void> {
-  // SECURITY: a node that lags may have given the head, or may answer for the latest block, so code at either counts.
-  if (!(await Promise.all([kindOf(source, from, head.hash), kindOf(source, from)])).includes('contract')) return
-  if (!other) {
+  if (!orders.some(({ to }) => isAddressEqual(to, from))) return
+  // SECURITY: a node that lags may have given the head, or may answer for the latest block, or both. So no code proves no key.
+  const kinds = await Promise.all([kindOf(source, from, head.hash), kindOf(source, from)])
+  if (!kinds.includes('contract') && (kinds.includes('delegated') || !(await isContract(head)))) return
+  const destination = trestle.ledgers[orders[0].direction === 'deposits' ? 'payouts' : 'deposits']
+  if (!destination) {
     throw new RefusedError(
       `${from} is a contract, which may not exist on the other ledger. Name another recipient, or add that ledger's transport.`,
     )
   }
-  const { destination, there } = other
+  const [there] = await Promise.all([getBlock(destination.node), checkChain(destination)])
   if ((await kindOf(destination, from, there.hash)) === 'plain') {
-    throw new RefusedError(`${from} is a contract on ${source.name} and not on ${destination.name}. Name another recipient.`)
+    const reason = `${from} is a contract on ${source.name} and not on ${destination.name}. Name another recipient.`
+    ifCurrent(trestle, destination, there)(new RefusedError(reason))
   }
 }
 

@@ -5,6 +5,7 @@ import type { Ledger, Trestle } from './client.ts'
 import { dollarAbi } from './generated/abi.ts'
 import { admit, allowance, ifReverted, laneOf, statusOf, unlessStale } from './ledger.ts'
 import type { PaymentLookup, Sent } from './paid.ts'
+import { contractCheck } from './signer.ts'
 import { type Abortable, type Head, type IdempotentCall, type Signer, type Step, transact } from './transact.ts'
 
 /** What a batch pays for one more Queued event. */
@@ -23,13 +24,14 @@ export async function sendOnce(
   next: (head: Head) => Promise<Step | Hex>,
 ): Promise<Sent> {
   const { source, orders } = lookup
+  const isContract = contractCheck(source, account, lookup.from)
   let isAdmitted = false
   const payment: IdempotentCall = {
     signal,
     isSponsored,
     check: (head) => lookup.check(head),
     async next(head) {
-      if (!isAdmitted) await admit(trestle, lookup, head)
+      if (!isAdmitted) await admit(trestle, lookup, head, isContract)
       isAdmitted = true
       const [data, status] = await Promise.all([next(head), statusOf(source, head.hash)])
       if (typeof data !== 'string') return data
@@ -42,7 +44,11 @@ export async function sendOnce(
       return { to: source.bridge, data, value, spareGas: BigInt(runs) * gasPerLog }
     },
   }
-  return lookup.result(await unlessStale(trestle, signal, () => transact(trestle, source, account, payment)))
+  const attempt = () => {
+    isAdmitted = false // SECURITY: the block of a refusal may have lacked the sender's code.
+    return transact(trestle, source, account, payment)
+  }
+  return lookup.result(await unlessStale(trestle, signal, attempt))
 }
 
 /** Returns the next step towards letting the contract take exactly the amount needed, unless it already may. */

@@ -569,12 +569,76 @@ await play({
     await payOwnAddressWithoutCodeAt(() => true)
   },
 
-  // The Vault is made to name a tag, which is a day behind at first, or for good.
+  // As above, but the account is a wallet's, which does not say what it is. Or it is submitted by a sponsor.
+  async 'wallet that the node has no code for'() {
+    await fundContract()
+    const order = burn({ to: contract, amount: '500', reference: 'to itself' })
+    const real = config.brindle({})
+    let hasCaughtUp = false
+    const request = async (call: Call) => {
+      if (call.method === 'eth_sendTransaction' || call.method === 'eth_sendRawTransaction') assert.fail('it was sent')
+      if (call.method === 'eth_signTypedData_v4') return `${await account.sign({ hash: zeroHash })}00`
+      if (call.method === 'eth_estimateGas' && hasCaughtUp) return toHex(300_000)
+      if (call.method === 'eth_estimateGas' && Object(call.params?.[0]).from === from) {
+        hasCaughtUp = true
+        throw Object.assign(new Error('execution reverted'), { code: 3, data: '0x12345678' })
+      }
+      if (hasCaughtUp || call.params?.[0] !== contract) return real.request(call)
+      return call.method === 'eth_getCode' ? '0x' : '0x0'
+    }
+    const brindle = custom({ request }, { retryCount: 0 })
+    const [lagging, alone] = [createTrestle({ ...config, brindle }), createTrestle({ deployment, brindle })]
+    const authorization = { order, from: contract, validBefore: 2 ** 32, batches: zeroHash, signature: '0x' } as const
+    const calls = {
+      send: () => send(lagging, { account: contract, order }),
+      'send with one ledger': () => send(alone, { account: contract, order }),
+      sendBatch: () => sendBatch(lagging, { account: contract, orders: [order] }),
+      authorize: () => authorize(lagging, { account: contract, order }),
+      submit: () => submit(lagging, { account, authorization, signal: AbortSignal.timeout(20_000) }),
+    }
+    const wrong = []
+    for (const [name, call] of Object.entries(calls)) {
+      const answer = await call().then(() => 'done', String)
+      if (!/^RefusedError: .* is a contract/.test(answer)) wrong.push(`${name} gave ${answer.slice(0, 300)}`)
+    }
+    assert.deepEqual(wrong, [])
+  },
+
+  // A key's first payment to itself needs no API and no new block, and a wallet proves its key only until it has a nonce.
+  async 'key that pays itself on an idle ledger'() {
+    await pay(trestle, { account, order: deposit({ to, amount: '5', reference: 'for a key' }) })
+    const [real, key] = [config.brindle({}), wallet(2)]
+    const head = await real.request({ method: 'eth_getBlockByNumber', params: ['latest', false] })
+    let [signatures, nonce] = [0, '0x0']
+    const request = async (call: Call) => {
+      if (call.method === 'eth_sendTransaction') assert.fail('the wallet was asked')
+      if (call.method === 'eth_getBlockByNumber') return head
+      if (call.method === 'eth_getTransactionCount') return nonce
+      if (call.method !== 'eth_signTypedData_v4') return real.request(call)
+      signatures++
+      return key.signTypedData(
+        JSON.parse(String(call.params?.[1]), (name, value) => (name === 'chainId' ? Number(value) : value)),
+      )
+    }
+    const idle = createTrestle({ deployment, brindle: custom({ request }, { retryCount: 0 }) })
+    const order = burn({ to, amount: '5', reference: 'to itself' })
+    await authorize(idle, { account: key, order })
+    await authorize(idle, { account: to, order })
+    assert.equal(signatures, 1)
+    for (nonce of ['0x0', '0x1']) {
+      await assert.rejects(send(idle, { account: to, order }), ({ cause }) => /the wallet was asked/.test(String(cause)))
+      assert.equal(signatures, 2)
+    }
+  },
+
+  // The Vault is made to name a tag, which is a day behind at first, or for good. Only a WebSocket is taken for one node.
   async 'tag caught up since'() {
     const status = { abi: vaultAbi, functionName: 'status' } as const
-    for (const [lagsFor, want] of [
-      [1, /^signed$/],
-      [Infinity, /RefusedError: Finality on/],
+    for (const [lagsFor, type, want] of [
+      [1, 'custom', /^signed$/],
+      [1, 'webSocket', /^signed$/],
+      [Infinity, 'webSocket', /^RefusedError: Finality on/],
+      [Infinity, 'custom', /^TrestleError: Finality on .* is not known/],
     ] as const) {
       let tags = 0
       const tagged = through(async (call, forward) => {
@@ -588,6 +652,7 @@ await play({
         const result = { ...decodeFunctionResult({ ...status, data: data as Hex }), finalityTag: 2 }
         return encodeFunctionResult({ ...status, result })
       })
+      Object.assign(tagged.ledgers.deposits?.node.transport ?? {}, { type })
       const order = deposit({ to, amount: '3', reference: 'under a tag' })
       assert.match(await authorize(tagged, { account, order }).then(() => 'signed', String), want)
     }

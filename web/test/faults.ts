@@ -325,6 +325,19 @@ await play({
     await context.unrouteAll({ behavior: 'ignoreErrors' })
   },
 
+  async 'first redemption to itself'() {
+    const trestle = createTrestle({ deployment, api, ashgrove: transport('ashgrove') })
+    await pay(trestle, { account: wallet(3), order: deposit({ to: visitor, amount: '6', reference: 'for a key' }) })
+    const page = await openTab('#/redeem')
+    let signatures = 0
+    page.on('request', (request) => (signatures += Number(request.postData()?.includes('OwnAddress') ?? false)))
+    await click(page, 'Connect test wallet')
+    await click(page, 'Switch wallet to Brindle')
+    await send(page, '6', '')
+    await see(page, '$6.00 has arrived')
+    assert.equal(signatures, 1)
+  },
+
   async 'contract wallet'() {
     const address = CONTRACT_WALLET as Address
     const trestle = createTrestle({ deployment, api, ashgrove: transport('ashgrove') })

@@ -1,13 +1,14 @@
 import { type Address, domainSeparator, type Hash, type Hex, hashTypedData, type TypedDataDefinition } from 'viem'
-import { readContract, signTypedData } from 'viem/actions'
+import { readContract } from 'viem/actions'
 import { toUnits } from '../amount.ts'
 import { type Ledger, sourceOf, type Trestle } from '../client.ts'
 import { RefusedError, UnconfirmedError } from '../errors.ts'
 import { dollarAbi } from '../generated/abi.ts'
-import { admit, allowance, checkChain, hasEip3009, ifCurrent, prefersAllowance, unlessStale } from '../ledger.ts'
+import { admit, admitOwnAddress, allowance, checkChain, hasEip3009, ifCurrent, prefersAllowance, unlessStale } from '../ledger.ts'
 import { asBurn, asDeposit, type Order, validate } from '../order.ts'
 import { PaymentLookup } from '../paid.ts'
-import { addressOf, checkAtHead, contested, declined, type Head, isContractAccount, type Signer } from '../transact.ts'
+import { isByKey, saysContract, sign } from '../signer.ts'
+import { addressOf, checkAtHead, contested, type Head, type Signer } from '../transact.ts'
 
 /** An order signed by its sender, as plain JSON. Anyone may submit it and pay its gas, and nobody can alter it. */
 export type Authorization = {
@@ -77,7 +78,7 @@ async function authorizeAtHead(trestle: Trestle, { account, order, validFor }: A
     lookup.result() // It throws if the reference has paid something else.
     return { ...authorization, validBefore: 0 }
   }
-  await admit(trestle, lookup, head)
+  await admit(trestle, lookup, head, async () => saysContract(account))
 
   const needsTokenSignature =
     order.direction === 'deposits' &&
@@ -89,7 +90,12 @@ async function authorizeAtHead(trestle: Trestle, { account, order, validFor }: A
     )
     ifCurrent(trestle, source, head)(refusal)
   }
-  authorization.signature = await sign(source, account, typedOrder(trestle, authorization))
+  const typed = typedOrder(trestle, authorization)
+  authorization.signature = await sign(source, account, typed)
+  // A wallet does not say that its account is a contract, but its signature does.
+  if (!saysContract(account) && !(await isByKey(from, typed, authorization.signature))) {
+    await admitOwnAddress(trestle, lookup, head, async () => true)
+  }
   if (needsTokenSignature) authorization.tokenSignature = await signForToken(trestle, account, authorization)
   return authorization
 }
@@ -125,14 +131,6 @@ export async function signForToken(trestle: Trestle, account: Signer, authorizat
     primaryType: 'ReceiveWithAuthorization',
     message: { from, to: source.bridge, value: toUnits(order.amount), validAfter: 0n, validBefore: BigInt(validBefore), nonce },
   })
-}
-
-async function sign({ node }: Ledger, account: Signer, typed: TypedDataDefinition): Promise<Hex> {
-  try {
-    return await (isContractAccount(account) ? account.signTypedData(typed) : signTypedData(node, { account, ...typed }))
-  } catch (error) {
-    throw declined(error) ?? error
-  }
 }
 
 /** Finds the token's EIP-712 version. Tokens expose it in different ways, but all expose the domain separator. */
