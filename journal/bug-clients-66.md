@@ -1,4 +1,4 @@
-Status: open
+Status: fixed
 Test: go test ./internal/admin -count 1 -run '^TestACallIsMadeOnceThoughItsReceiptIsTenBlocksLate$'
 
 # An admin's call is made again if the nodes withhold its receipt
@@ -8,7 +8,7 @@ Test: go test ./internal/admin -count 1 -run '^TestACallIsMadeOnceThoughItsRecei
 **Cause.** A nonce that is used, with no receipt after six blocks, is taken for another command's. The call is then sent with the next one, up to eight times.
 A pause or a cancellation does not wait those blocks if the node answered `nonce too low` ([clients-67](bug-clients-67.md)).
 
-**What it can do.** The second call has the same data as the first. **It cannot end a monitor's pause, and it moves money only as any account could.**
+**What it could do.** The second call has the same data as the first. **It cannot end a monitor's pause, and it moves money only as any account could.**
 Where the contract refuses it, the command exits 1 although the first went through. The table is from reading the contracts. `resume`, scheduling, `pause` and the cancellations were also run.
 
 | Command | The second call | Moves money | Ends a pause |
@@ -25,6 +25,14 @@ Where the contract refuses it, the command exits 1 although the first went throu
 | `cancel`, `cancel-all`, `withdraw` | Also removes what was scheduled, nominated or proposed in between. `cancel` is otherwise refused | No | No |
 | `replace`, `accept` | Is refused: the endorsements, or the nomination or proposal, are used up | No | No |
 
-**Not fixed.** The command would have to read the state again instead of repeating the call, which changes how every task is sent. That was not tried.
+**Fix.** Before it takes another nonce, the command reads each block's list of transactions, by hash, from the head back to where its nonce was still free. Of three nodes or more, most must give the same list.
+If one of its own is there, it says so and waits for the receipt. If it cannot read them, it says that it cannot tell, and tries the search again.
+A pause or a cancellation gives the search 1 s, and is then sent again ([clients-88](bug-clients-88.md)).
 
-**Test.** It is expected to fail.
+**Test.** That case, and these, which all failed with the search taken out: `pause`, `cancel` and `cancel-all` with late receipts, accepted or refused; a node that hangs on blocks; one of three that lists them as empty;
+and a reorg that puts the call below the head at which it was signed.
+
+**Cost.** A call that loses its nonce takes a request to each node for each block since it was first sent. While the nodes withhold its receipt, or those blocks, the command waits until it is stopped.
+A pause or a cancellation that loses its nonce can come 1 s later.
+
+**Tried against it.** The test of clients-67 passes with its limits unchanged. The blocks that are searched need not be final, which is [clients-87](bug-clients-87.md).

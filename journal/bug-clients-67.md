@@ -14,7 +14,7 @@ Six blocks are 72 s on Ashgrove.
 **Test.** Each of the three commands is refused with its first nonce, or with its second. Five of the six cases failed without the fix. All pass with the sender from before clients-65.
 
 **Cost.** If a node takes such a call, answers `nonce too low`, and is late with the receipt, the call is tried again at once. `pause` and `cancel-all` are then made twice,
-and `cancel` exits 1 with `NotScheduled` although it went through. That is part of [clients-66](bug-clients-66.md).
+and `cancel` exits 1 with `NotScheduled` although it went through. Since the fix of [clients-66](bug-clients-66.md), the node must withhold the block too ([clients-88](bug-clients-88.md)).
 
 **Tried against it.** Those three cases, and the drill of a stolen admin.
 In a second reading, five cases failed with the fix taken out. Each of the three commands then lost from one to five nonces, in every order of refused and accepted, and seven that were all refused.

@@ -13,7 +13,6 @@ import (
 
 	"trestle.example/trestle/internal/ethrpc"
 	"trestle.example/trestle/internal/keys"
-	"trestle.example/trestle/internal/knownbug"
 	"trestle.example/trestle/internal/must"
 )
 
@@ -102,11 +101,9 @@ func TestARefusedCallIsMadeOnceThoughItsReceiptIsLate(t *testing.T) {
 }
 
 func TestACallIsMadeOnceThoughItsReceiptIsTenBlocksLate(t *testing.T) {
-	var found error
 	if refuseThrough(t, 10, nil) > 1 {
-		found = errors.New("the call was made again")
+		t.Error("the call was made again")
 	}
-	knownbug.Expect(t, "clients-66", "made again", found)
 }
 
 // contested is a node at which an empty transaction of the key takes the nonce of each of the first calls. It says so if

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"sync"
 	"time"
 
@@ -27,6 +28,8 @@ const (
 	idleBumpAfter = 15 * time.Second
 	// maxNonces is how many nonces a call tries while other transactions of its key take them.
 	maxNonces = 8
+	// searchWithin is the most that the search of blocks for a pause or a cancellation can delay its next transaction.
+	searchWithin = time.Second
 )
 
 // sendInOrder returns once every call has succeeded in a block. If a reorg drops one, it is sent again before those after it.
@@ -39,7 +42,7 @@ func (o Options) sendInOrder(ctx context.Context, calls []Call) (txs []*pendingT
 			err = o.start(ctx, tx)
 		}
 		// SECURITY: the nonce may have gone to this very call, and its receipt may be late. So it is followed as if it had been accepted.
-		mayBeSent := ethrpc.IsNonceUsed(err) && len(tx.sent) > 0 && !call.mayRepeat
+		mayBeSent := ethrpc.IsNonceUsed(err) && len(tx.sent) > 0 && !call.mayRepeat || errors.Is(err, errNoReceipt)
 		if err != nil && !mayBeSent {
 			return nil, tx.wrap(err)
 		}
@@ -215,14 +218,16 @@ func (e fatalError) Unwrap() error { return e.error }
 
 // pendingTx is one call, with every transaction that has been sent for it.
 type pendingTx struct {
-	call    Call
-	gas     uint64
-	sender  *txmgr.Sender
-	sent    []txmgr.Sent
-	nonces  int
-	since   moment // the head at the last send, or when the nonce last looked wrong
-	suspect bool   // The last look found the nonce used, or the one before it unused.
-	receipt *ethrpc.Receipt
+	call   Call
+	gas    uint64
+	sender *txmgr.Sender
+	sent   []txmgr.Sent
+	nonces int
+	// began is the head at which the first nonce was read, and foundIn the last block that was seen to list one of sent.
+	began, foundIn ethrpc.Header
+	since          moment // the head at the last send, or when the nonce last looked wrong
+	suspect        bool   // The last look found the nonce used, or the one before it unused.
+	receipt        *ethrpc.Receipt
 	// isHearsay means that one node gave the receipt alone. That is enough to stop sending, and not to report.
 	isHearsay bool
 	isFinal   bool
@@ -283,7 +288,7 @@ func (o Options) advance(ctx context.Context, tx *pendingTx, t tip) error {
 	case included < nonce:
 		return tx.fillGap(ctx, t.head, included, nonce)
 	case tx.nonces >= maxNonces:
-		return fatalError{errors.New("other transactions of this key keep taking its nonce")}
+		return cmp.Or(o.checkUnmade(ctx, tx, t), error(fatalError{errors.New("other transactions of this key keep taking its nonce")}))
 	}
 	// Two commands may share a key, as `cancel-all --watch` and `replace` do while a stolen admin is removed.
 	return o.start(ctx, tx)
@@ -333,6 +338,58 @@ func (o Options) findReceipt(ctx context.Context, tx *pendingTx, t tip) error {
 	return cmp.Or(failure, reverted)
 }
 
+var errNoReceipt = errors.New("the nodes give no receipt for it")
+
+// checkUnmade returns nil if the tip's branch has none of a call's transactions. A call that may be repeated also gets nil if
+// that is not known soon.
+//
+// SECURITY: a nonce that is used, with no receipt, may have gone to this very call. Only the blocks show that it has not.
+func (o Options) checkUnmade(ctx context.Context, tx *pendingTx, t tip) error {
+	if len(tx.sent) == 0 || tx.call.mayRepeat && (o.goesOn || t.isHearsay()) {
+		return nil
+	}
+	if tx.call.mayRepeat {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, searchWithin)
+		defer cancel()
+	}
+	switch isFound, err := tx.searchBlocks(ctx, t); {
+	case isFound:
+		return fmt.Errorf("the call to %s is in block %d, but %w", tx.call.Summary, tx.foundIn.Number, errNoReceipt)
+	case err != nil && !tx.call.mayRepeat:
+		return fmt.Errorf("%w whether the call to %s was made, so it is not sent again: %w", ethrpc.ErrCannotTell, tx.call.Summary, err)
+	}
+	return nil
+}
+
+// searchBlocks looks for the call's transactions from the tip back, until a block in which their nonces were still free.
+func (tx *pendingTx) searchBlocks(ctx context.Context, t tip) (isFound bool, _ error) {
+	if tx.foundIn.Number > 0 {
+		if holds, _ := t.holds(ctx, tx.foundIn.Number, tx.foundIn.Hash); holds {
+			return true, nil
+		}
+	}
+	ledger := tx.call.Contract.RPC
+	lowest := slices.MinFunc(tx.sent, func(a, b txmgr.Sent) int { return cmp.Compare(a.Nonce, b.Nonce) }).Nonce
+	for block := t.head; block.Hash != tx.began.Hash && block.Number > 0; {
+		if block.Number <= tx.began.Number { // A reorg has replaced that head, or the nodes have gone back.
+			if next, err := ethrpc.Median(ledger).Nonce(ctx, tx.sender.Address(), block.Hash); err != nil || next <= lowest {
+				return false, err
+			}
+		}
+		contents, err := ethrpc.ContentsOf(ctx, ledger, block.Hash)
+		if err != nil {
+			return false, fmt.Errorf("read block %d: %w", block.Number, err)
+		}
+		if slices.ContainsFunc(tx.sent, func(sent txmgr.Sent) bool { return slices.Contains(contents.Transactions, sent.Hash) }) {
+			tx.foundIn = block
+			return true, nil
+		}
+		block = ethrpc.Header{Number: block.Number - 1, Hash: contents.Parent}
+	}
+	return false, nil
+}
+
 // start sends a call with the key's next nonce.
 func (o Options) start(ctx context.Context, tx *pendingTx) error {
 	call, contract := tx.call, tx.call.Contract
@@ -345,6 +402,12 @@ func (o Options) start(ctx context.Context, tx *pendingTx) error {
 	}
 	if err := o.findReceipt(ctx, tx, t); err != nil || tx.receipt != nil {
 		return err
+	}
+	if err := o.checkUnmade(ctx, tx, t); err != nil {
+		return err
+	}
+	if len(tx.sent) == 0 {
+		tx.began = t.head
 	}
 	// The estimate also simulates the call, so a call that would revert is never sent.
 	gas, err := ethrpc.Median(contract.RPC).EstimateGas(ctx, ethereum.CallMsg{From: o.Key.Address(), To: &call.To, Data: call.Data}, t.head.Hash)

@@ -76,6 +76,17 @@ func (p *pooled) Receipt(_ context.Context, tx common.Hash) (ethrpc.Receipt, err
 	return ethrpc.Receipt{}, ethrpc.ErrNotFound
 }
 
+func (p *pooled) Contents(ctx context.Context, block common.Hash) (ethrpc.Contents, error) {
+	header, err := p.HeaderByHash(ctx, block)
+	contents := ethrpc.Contents{Parent: header.Parent}
+	for tx, receipt := range p.receipts {
+		if receipt.BlockHash == block {
+			contents.Transactions = append(contents.Transactions, tx)
+		}
+	}
+	return contents, err
+}
+
 func (*pooled) SuggestTip(context.Context) (*big.Int, error) { return big.NewInt(1), nil }
 
 // dropAt replaces Brindle's last blocks with empty ones, once it has made so many more.
