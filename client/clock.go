@@ -15,6 +15,8 @@ const (
 	clockKeeps = 10 * time.Second
 	// witnessWait is how long a question waits for enough signers to give the time.
 	witnessWait = 10 * time.Second
+	// headlessWait is how long it waits for enough of them to have a head.
+	headlessWait = 30 * time.Second
 )
 
 // signersClock tells how slow this machine's clock is. Nodes that lag by as much would pass for current.

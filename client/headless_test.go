@@ -2,7 +2,6 @@ package client
 
 import (
 	"encoding/json"
-	"errors"
 	"math"
 	"math/big"
 	"net/http"
@@ -15,7 +14,6 @@ import (
 
 	"trestle.example/trestle/internal/ethrpc"
 	"trestle.example/trestle/internal/feed"
-	"trestle.example/trestle/internal/knownbug"
 	"trestle.example/trestle/protocol"
 )
 
@@ -65,11 +63,9 @@ func TestASignerWithoutAHeadHoldsUpNoMoreThanOneThatIsDown(t *testing.T) {
 			if !ends(t, false, question) {
 				t.Fatal("it does not end while the third signer is down")
 			}
-			var found error
 			if !ends(t, true, question) {
-				found = errors.New("it still waits after ten minutes")
+				t.Error("it still waits after ten minutes")
 			}
-			knownbug.Expect(t, "clients-79", "still waits", found)
 		})
 	}
 }

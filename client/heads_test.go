@@ -2,7 +2,6 @@ package client
 
 import (
 	"encoding/json"
-	"errors"
 	"math/big"
 	"net/http"
 	"net/http/httptest"
@@ -14,7 +13,6 @@ import (
 
 	"trestle.example/trestle/internal/ethrpc"
 	"trestle.example/trestle/internal/feed"
-	"trestle.example/trestle/internal/knownbug"
 	"trestle.example/trestle/protocol"
 )
 
@@ -74,11 +72,9 @@ func TestAQuestionKeepsToASecondReadingOfTheHeads(t *testing.T) {
 		}
 		other = next
 	}
-	var found error
 	if !isProved {
-		found = errors.New("three later questions are answered, and the first still waits")
+		t.Error("three later questions are answered, and the first still waits")
 	}
-	knownbug.Expect(t, "clients-68", "the first still waits", found)
 }
 
 // The signers are at block 100. They restart, and give 0 for their head until they have read a block.

@@ -25,7 +25,6 @@ import (
 	"trestle.example/trestle/internal/ethrpc"
 	"trestle.example/trestle/internal/evmtest"
 	"trestle.example/trestle/internal/keys"
-	"trestle.example/trestle/internal/knownbug"
 	"trestle.example/trestle/internal/must"
 )
 
@@ -284,11 +283,7 @@ func TestANodeThatRefusesEveryTransactionDoesNotKeepARememberedPaymentStuck(t *t
 				if spread(pool, other).GasFeeCapIntCmp(big.NewInt(10*params.GWei)) < 0 {
 					found = errors.New("the payment is still stuck")
 				}
-				if isReadOnly {
-					knownbug.Expect(t, "clients-77", "still stuck", found)
-				} else {
-					must.NoError(t, found)
-				}
+				must.NoError(t, found)
 			})
 		}
 	}

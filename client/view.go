@@ -14,6 +14,7 @@ import (
 
 	"trestle.example/trestle/internal/bridge"
 	"trestle.example/trestle/internal/ethrpc"
+	"trestle.example/trestle/internal/feed"
 	"trestle.example/trestle/protocol"
 	"trestle.example/trestle/transfer"
 )
@@ -203,8 +204,12 @@ func (a *absence) provedBy(now views, sides ...protocol.Side) (bool, error) {
 	// It is read first, so that a lead which arrives in between is not left out of the proof.
 	isWitnessed := len(sides) == 0 || now[sides[0]].clock.isWitnessed(a.At)
 	proved, doubt := a.seemsProvedBy(now, sides...)
-	if isWitnessed || doubt != nil {
-		return doubt == nil && a.hasReachedSigners(now, sides) && proved, doubt
+	if doubt != nil {
+		return false, doubt
+	}
+	if isWitnessed {
+		hasReached, doubt := a.hasReachedSigners(now, sides)
+		return hasReached && proved, doubt
 	}
 	if paid, isPaid := a.paidAt(now); isPaid {
 		isOlder := func(side protocol.Side) bool {
@@ -224,10 +229,11 @@ func (a *absence) provedBy(now views, sides ...protocol.Side) (bool, error) {
 // hasReachedSigners reports whether the views are as far on as the signers' nodes were, once the question had been witnessed.
 // It keeps to the first such reading, since nodes that lag would never catch up with the latest.
 // A later one can only add to what that allows. The first may be a liar's, or be of a branch that a shorter one has replaced.
-func (a *absence) hasReachedSigners(now views, sides []protocol.Side) bool {
+// So it also keeps one of those in every clockKeeps.
+func (a *absence) hasReachedSigners(now views, sides []protocol.Side) (bool, error) {
 	for _, side := range sides {
 		if heads := now[side].clock.heads(); a.IsFarEnough == nil && heads != nil {
-			a.IsFarEnough = func(side int, block uint64) bool { return heads.Allow(protocol.Side(side), block) }
+			a.IsFarEnough, a.Kept = func(side int, block uint64) bool { return heads.Allow(protocol.Side(side), block) }, heads
 		}
 		block := now[side].view.Block.Number
 		earlier := a.IsFarEnough
@@ -235,15 +241,35 @@ func (a *absence) hasReachedSigners(now views, sides []protocol.Side) bool {
 			continue
 		}
 		later := now[side].clock.heads()
-		if later == nil || !later.AreReached(side, block) {
-			now[side].clock.renew(side)
-			return false
+		isReached := later != nil && later.AreReached(side, block)
+		if isReached || later != nil && a.Kept != later && time.Since(a.KeptAt) > clockKeeps {
+			a.Kept, a.KeptAt = later, time.Now()
+			a.IsFarEnough = func(side int, block uint64) bool {
+				return later.AreReached(protocol.Side(side), block) || earlier(side, block)
+			}
 		}
-		a.IsFarEnough = func(side int, block uint64) bool {
-			return later.AreReached(protocol.Side(side), block) || earlier(side, block)
+		if !isReached {
+			now[side].clock.renew(side)
+			return false, a.checkHeadless(later, side)
 		}
 	}
-	return true
+	a.Headless = time.Time{}
+	return true, nil
+}
+
+var errHeadless = fmt.Errorf("%w: fewer than three signers have read a block, so the nodes may lag unnoticed", ErrCannotTell)
+
+// checkHeadless returns an error once too few signers have had a head for headlessWait.
+func (a *absence) checkHeadless(heads *feed.Heads, side protocol.Side) error {
+	switch {
+	case heads == nil || heads.AreReached(side, math.MaxUint64-1):
+		a.Headless = time.Time{}
+	case a.Headless.IsZero():
+		a.Headless = time.Now()
+	case time.Since(a.Headless) > headlessWait:
+		return errHeadless
+	}
+	return nil
 }
 
 // paidAt returns the stamp of the first head that was seen with the asker's own payment. No clock can make that one old.

@@ -1,4 +1,4 @@
-Status: open
+Status: fixed
 Test: go test ./client -count 1 -run '^TestAQuestionKeepsToASecondReadingOfTheHeads$'
 
 # A busy client's question chases the signers' latest heads
@@ -8,6 +8,10 @@ Other questions of the same client keep asking the signers, and the nodes are a 
 
 **Cause.** A question keeps to its first reading, but compares with whichever later one is the newest. It keeps that only once a block has reached it.
 
-**Not fixed.** It would have to keep a later reading for 10 s before it takes the next. That was not tried. A new question is not held up.
+**Fix.** A question that is held up also keeps a later reading that no block has reached yet, at most one in 10 s. Each came after the question, and needs three signers of its own.
 
-**Test.** It is expected to fail.
+**Test.** That case, which was an expected failure.
+
+**Cost.** None.
+
+**Tried against it.** The tests of clients-69, clients-72 and clients-73, in which a block below the signers' heads must still prove nothing.

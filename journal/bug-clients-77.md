@@ -1,4 +1,4 @@
-Status: open
+Status: fixed
 Test: go test ./client -count 1 -run '^TestANodeThatRefusesEveryTransactionDoesNotKeepARememberedPaymentStuck$'
 
 # A node that refuses every transaction keeps a remembered payment from being sped up
@@ -8,8 +8,11 @@ The Go client never raises the fee, whichever node is listed first. With two ord
 
 **Cause.** The fix of [clients-55](bug-clients-55.md) offers the payment again, and takes any refusal for a sign that a wallet has replaced it. The test shows the same without the fix of [clients-58](bug-clients-58.md).
 
-**Why it is open.** No fix was built. The SDK stops only at the known words for "underpriced" ([sdk-41](bug-sdk-41.md)). That would cure this, but on a node with other words it would replace a wallet's transaction, which is worse than a wait.
+**Fix.** A node that says it does not serve the method has not asked its mempool, and counts as one that is down. That takes geth's words or the standard's, "method not found". Any other refusal still stops the client,
+since it may be a mempool's, and replacing a wallet's transaction is worse than a wait. So a gateway that forbids the method in other words still has to be taken off the list.
 
-**Until then.** List only nodes that take transactions, or speed up or cancel the nonce that the error names.
+**Test.** The two cases with such a node, which were expected failures.
 
-**Test.** The two cases with such a node are expected to fail.
+**Cost.** By reading, a wallet's replacement that only such a node holds, and that it hides, is no longer protected by that accident. That is as for a node that is down ([clients-55](bug-clients-55.md)).
+
+**Tried against it.** The cases of clients-55 to clients-58. No hosted provider was run.

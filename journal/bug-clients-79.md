@@ -1,4 +1,4 @@
-Status: open
+Status: fixed
 Test: go test ./client -count 1 -run '^TestASignerWithoutAHeadHoldsUpNoMoreThanOneThatIsDown$'
 
 # A signer without a head holds up an answer for longer than one that is down
@@ -11,6 +11,11 @@ No answer is wrong. If all five signers are listed, it takes three that are not 
 
 **Cause.** That signer gives the time, so the question counts as witnessed. The wait for three heads has no limit of its own, and a payment's block spares it only on the source.
 
-**Not fixed.** Fewer than three heads could count as fewer than three witnesses of the time. It was not tried. The fix of clients-69 stays, since it ended a wrong answer.
+**Fix.** Once a question has been held up for 30 s by readings with fewer than three heads, it ends in "cannot tell", and names the signers.
+A payment's stage ends so too, and is not given as it is when the signer is down. That would take the stamp for proof again, as before clients-69.
 
-**Test.** Both cases, as expected failures, in simulated time. Neither shows with that fix taken out.
+**Test.** Both cases, in simulated time, which were expected failures.
+
+**Cost.** A question that would have been answered after more than 30 s without three heads now has to be asked again.
+
+**Tried against it.** The client's tests. By reading, it only adds an error, and accepts no block sooner. No real signer was restarted.

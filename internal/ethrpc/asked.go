@@ -55,6 +55,11 @@ type Question struct {
 	Seen  [2]common.Hash
 	// IsFarEnough, once set, reports whether a block is as far on as other people's nodes were after the question.
 	IsFarEnough func(side int, block uint64) bool
+	// Kept is the last reading of their heads that IsFarEnough allows for. KeptAt is when it was added, unless it is the first.
+	Kept   any
+	KeptAt time.Time
+	// Headless is when too few of them were first found to have a head, or zero if they have since.
+	Headless time.Time
 	// Paid is the block, if any, that holds a payment which the asker has sent since. It is new, however it is stamped.
 	Paid [2]uint64
 	// PaidAt is the stamp of the first head that was seen with that payment.

@@ -78,6 +78,11 @@ func IsRefusal(err error) bool {
 	return (byRPC || byHTTP) && !isTransient(err) && !IsNonceUsed(err)
 }
 
+// isRefusedByPool is IsRefusal, but not for a node that says it does not serve the method. That says nothing of its mempool.
+func isRefusedByPool(err error) bool {
+	return IsRefusal(err) && !mentions(err, "method eth_sendrawtransaction does not exist", "method not found")
+}
+
 // isOverLimit reports whether a node refused a transaction for its fees or its gas.
 func isOverLimit(err error) bool {
 	return IsUnderpriced(err) || IsUnaffordable(err) || IsGasTooLow(err) || IsGasTooHigh(err) || IsOverFeeCap(err)

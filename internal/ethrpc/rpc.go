@@ -72,7 +72,7 @@ func (n *Nodes) Unrefused(ctx context.Context, tx *types.Transaction) (isHeld bo
 	}, func(got reply[struct{}]) progress {
 		if got.err == nil || IsAlreadyKnown(got.err) {
 			isHeld = true
-		} else if IsRefusal(got.err) {
+		} else if isRefusedByPool(got.err) {
 			isHeld = false
 			return done
 		}
@@ -89,7 +89,7 @@ func (n *Nodes) IsDisplaced(ctx context.Context, sender common.Address, tx *type
 		if isUncounted := got.answer; isUncounted {
 			uncounted = append(uncounted, members[got.member])
 		}
-		if isRefused = IsRefusal(got.err) && !IsAlreadyKnown(got.err); isRefused {
+		if isRefused = isRefusedByPool(got.err) && !IsAlreadyKnown(got.err); isRefused {
 			return done
 		}
 		return notYet
