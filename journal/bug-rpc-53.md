@@ -17,6 +17,8 @@ It then either answers both, and is wrong for one, or neither. A delay is allowe
 - A link of a fixed length with a batch was tried, and gave the wrong answer (rpc-37).
 - By reading, one query for logs from the block to `finalized` would tie the two, but providers limit its range, and gateways split it or replace the tag by a number.
 - The contracts' state has a lane's running hash, which takes every entry since to check, and names no transaction.
+- By reading, no other standard call gives the hashes of two distant blocks in one reply. `eth_feeHistory` gives none, and `BLOCKHASH` reaches 256 back. An `eth_call` at the head sees only the state, in which the contracts keep no hash of a block.
+- A sample of the headers, as for a denial, meets one seam only as often as the share of them that it reads. The signers or an API could vouch for the block, but the client believes neither about a transfer.
 
 **Until then.** List a WebSocket or an archive node, ask an API replica, or set that timeout.
 

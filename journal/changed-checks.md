@@ -175,3 +175,5 @@
 | `TestTheSDKStopsANewContractFromPayingItsOwnAddress` | The expected failure now passes ([clients-80](bug-clients-80.md)). Its scene moved to a function that clients-81's test shares | As strict, by a second reading: the fake, the steps and the assertion are the same, and it fails without the fix. No scene has code at the head and none at `latest` |
 | The expected failures of outside-24, outside-25, api-91 and api-100 | All now pass. The first three have the same steps, and outside-25's also demands that a late block is overdue. That of api-100 now has five feeds, as a real replica must, and demands a 503 for five sets of replies, and `minted` at the end | Not yet read by anyone else |
 | The expected failures of clients-81 and sdk-59, and the scene `tag caught up since` | The first two now pass, with the same scenes, and clients-81's has two more. The third demanded a `RefusedError` for a tag that stays behind, which no client can tell from sdk-59's case. It now demands that through a WebSocket, and "not known" with the same reason otherwise | Not yet read by anyone else |
+| The expected failures of clients-66, clients-68, clients-77 and clients-79, and `pooled` in the admin's tests | All four now pass, with the same steps. That stub node also lists a block's transactions, from its receipts | Not yet read by anyone else |
+| The SDK's scene `switched chain for a new block` | Its block of the other chain must pass for new. Since [clients-72](bug-clients-72.md) the stamp is not enough, so the SDK passed it over, and said "not known" for another reason after 120 s. The block now has a higher number too, and the assertion is the same | Not yet read by anyone else |

@@ -74,11 +74,18 @@ func (f *bridgeFlags) open(ctx context.Context) (admin.Bridge, error) {
 	}
 	ashgrove, brindle := ethrpc.Dial(deployment.Ashgrove.ChainID, f.ashgrove...), ethrpc.Dial(deployment.Brindle.ChainID, f.brindle...)
 	contracts := admin.NewBridge(deployment, ashgrove, brindle)
-	lead := sync.OnceValue(func() feed.Lead { return feeds.Lead(ctx, signers, ashgrove, brindle) })
+	heads := sync.OnceValue(func() *feed.Heads { return feeds.Heads(signers) })
+	lead := sync.OnceValue(func() feed.Lead {
+		heads() // They come in meanwhile.
+		return feeds.Lead(ctx, signers, ashgrove, brindle)
+	})
 	for side, contract := range contracts {
 		contract.Fresh.MaxAge = cmp.Or(f.maxHeadAge, maxHeadAges[side])
 		contract.SlowBy = func() time.Duration { return lead().By }
 		contract.IsUnwitnessed = func() bool { return !lead().IsWitnessed }
+		if len(signers) > 0 {
+			contract.IsFarEnough = func(block uint64) bool { return heads().Allow(contract.Side, block) }
+		}
 	}
 	return contracts, nil
 }

@@ -95,6 +95,9 @@ func (p *Proposal) restsOnEarlierBlocks(began map[*Contract]uint64, goesOn bool)
 		doubt := contract.freshness(slowBy).Check(premise.block)
 		switch {
 		case premise.block.Time >= began[contract]+uint64(slowBy/time.Second):
+			if !goesOn && contract.mayLag(premise.block, time.Unix(int64(began[contract]), 0), slowBy) {
+				awaited = append(awaited, contract)
+			}
 		case slowBy > ethrpc.StampSlack && doubt != nil:
 			unread = errors.Join(unread, contract.wrap(blameClock(doubt, slowBy)))
 		case mayIdle && contract.now().Sub(time.Unix(int64(began[contract]), 0)) > ethrpc.IdleWait:

@@ -15,6 +15,7 @@ import (
 	"trestle.example/trestle/internal/audit"
 	"trestle.example/trestle/internal/bridge"
 	"trestle.example/trestle/internal/ethrpc"
+	"trestle.example/trestle/internal/service"
 	"trestle.example/trestle/protocol"
 )
 
@@ -30,7 +31,9 @@ type Contract struct {
 	SlowBy func() time.Duration
 	// IsUnwitnessed, if set, reports whether too few signers have given the time. Nodes may then lag by as much as this clock is slow.
 	IsUnwitnessed func() bool
-	nodes         *ethrpc.Nodes
+	// IsFarEnough, if set, reports whether a block is as far on as the signers' nodes were after the command began.
+	IsFarEnough func(block uint64) bool
+	nodes       *ethrpc.Nodes
 }
 
 func (c *Contract) now() time.Time {
@@ -45,6 +48,33 @@ func (c *Contract) slowBy() time.Duration {
 		return 0
 	}
 	return c.SlowBy()
+}
+
+// mayLag reports whether a block that is stamped after a moment may still be from before it, on a ledger that stamps ahead.
+//
+// SECURITY: the signers may be the thieves. So they hold up no block that is stamped later than that explains, and none for
+// longer than IdleWait on a ledger that idles.
+func (c *Contract) mayLag(block ethrpc.Header, since time.Time, slowBy time.Duration) bool {
+	if c.IsFarEnough == nil || c.Fresh.MayIdle() && c.now().Sub(since) > ethrpc.IdleWait {
+		return false
+	}
+	return int64(block.Time) <= since.Add(slowBy).Add(cmp.Or(c.Fresh.MaxAhead, ethrpc.DefaultMaxAhead)).Unix() && !c.IsFarEnough(block.Number)
+}
+
+// awaitSigners returns once the nodes' block cannot be from before a moment, as far as the signers can show.
+func (c *Contract) awaitSigners(ctx context.Context, since time.Time, slowBy time.Duration) error {
+	for c.IsFarEnough != nil {
+		view, err := ethrpc.Agreed(ctx, c.RPC, c.freshness(slowBy))
+		switch {
+		case err == nil && !c.mayLag(view.Block, since, slowBy):
+			return nil
+		case err != nil && (view != nil || c.now().Sub(since) > ethrpc.DefaultMaxAge): // Nodes may differ for a moment.
+			return err
+		case !service.Sleep(ctx, pollEvery):
+			return fmt.Errorf("%w: the nodes have not reached the signers' block: %w", ethrpc.ErrCannotTell, ctx.Err())
+		}
+	}
+	return nil
 }
 
 // freshness returns Fresh for a clock that is slow.
@@ -122,14 +152,19 @@ func (c *Contract) read(ctx context.Context) *viewBatch {
 	return c.readAt(ctx, current, current.Block, nil)
 }
 
-// AwaitNewBlocks is ethrpc.AwaitNewBlock on several ledgers at once. It returns the error of each.
+// AwaitNewBlocks is ethrpc.AwaitNewBlock on several ledgers at once, and then waits for the signers' heads. It returns the error of each.
 func AwaitNewBlocks(ctx context.Context, contracts []*Contract) []error {
 	var waiting sync.WaitGroup
 	failures := make([]error, len(contracts))
 	for i, contract := range contracts {
 		waiting.Go(func() {
 			slowBy := contract.slowBy()
-			failures[i] = contract.wrap(blameClock(ethrpc.AwaitNewBlock(ctx, contract.RPC, contract.freshness(slowBy)), slowBy))
+			began := contract.now()
+			err := ethrpc.AwaitNewBlock(ctx, contract.RPC, contract.freshness(slowBy))
+			if err == nil {
+				err = contract.awaitSigners(ctx, began, slowBy)
+			}
+			failures[i] = contract.wrap(blameClock(err, slowBy))
 		})
 	}
 	waiting.Wait()

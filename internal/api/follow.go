@@ -346,6 +346,7 @@ func (l *indexedLedger) status() (status LedgerStatus) {
 	head, _ := l.nodes.Head(context.Background()) // The Behind field reports a failure.
 	history := l.store.History(l.side)
 	status.Head, status.BlockSeconds = head.Number, history.BlockTime().Seconds()
+	status.SignersHead = l.signers.thirdLowest(l.now())
 	if tip := history.Tip(); tip != nil {
 		status.Indexed, status.IndexedTime, status.Epoch = tip.Number, index.Clock(tip.Time), tip.Totals.Epoch
 		if state := tip.State; state != nil {

@@ -52,6 +52,9 @@ type feedState struct {
 	headHash common.Hash           // zero if it gives none
 	signed   []protocol.Checkpoint // oldest first
 	said     []index.Testimony     // oldest first, and never changed in place
+	// askedAt is when it was asked for that head, and hasHead whether it vouches for any block.
+	askedAt time.Time
+	hasHead bool
 	// isPending means that the first request to it has not ended.
 	isPending bool
 }
@@ -131,6 +134,7 @@ func (t *signatureTally) add(i int, quorum string, status bridge.DirectionStatus
 	}
 	feed.address, feed.HeardAt = page.Signer, now.UTC().Truncate(time.Second)
 	feed.height, feed.head, feed.headHash = page.Height, page.Head, page.HeadHash
+	feed.askedAt, feed.hasHead = now, page.Head > 0 || page.State == protocol.Halted
 	if feed.State = invalid; valid {
 		feed.State, feed.Reason = string(page.State), fmt.Sprintf("%.*s", maxReasonRunes, page.Reason)
 	}
@@ -242,6 +246,28 @@ func (t *signatureTally) reached(threshold uint8, now time.Time) uint64 {
 		return heights[threshold-1]
 	}
 	return 0
+}
+
+// thirdLowest returns a block that three signers had not passed, or all if fewer are listed. It is nil unless so many have lately given a head.
+//
+// SECURITY: two signers cannot make it too low while the others are current, nor too high while three others answer.
+func (t *signatureTally) thirdLowest(now time.Time) *SignersHead {
+	const witnesses = 3
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	var heads []uint64
+	var oldest time.Duration
+	for _, feed := range t.feeds {
+		if age := now.Sub(feed.askedAt); feed.hasHead && feed.State != unreachable && age <= heardFor {
+			heads, oldest = append(heads, feed.head), max(oldest, age)
+		}
+	}
+	need := min(len(t.feeds), witnesses)
+	if need == 0 || len(heads) < need {
+		return nil
+	}
+	slices.Sort(heads)
+	return &SignersHead{Block: heads[need-1], AgeSeconds: oldest.Seconds()}
 }
 
 // disputes reports whether the feeds fail to bear out that the newest blocks are the last. Most must be heard to be at one, because fewer

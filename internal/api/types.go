@@ -139,6 +139,13 @@ type LedgerStatus struct {
 	IndexedTime  time.Time      `json:"indexed_time,omitzero" doc:"That block's timestamp."`
 	BlockSeconds float64        `json:"block_s" doc:"The recent mean gap between blocks."`
 	Behind       string         `json:"behind,omitempty" doc:"Why this replica is behind on this ledger. Absent if it is not."`
+	SignersHead  *SignersHead   `json:"signers_head,omitempty" doc:"How far the signers' nodes have got. Absent unless three have just said."`
+}
+
+// SignersHead shows a lag that a ledger's timestamps hide.
+type SignersHead struct {
+	Block      uint64  `json:"block" doc:"The third lowest of their heads. A node that has not reached it lags, however its blocks are stamped."`
+	AgeSeconds float64 `json:"age_s" doc:"They were asked at most so long ago."`
 }
 
 // Reserves compares the backing with what it must cover.

@@ -182,6 +182,15 @@ func TestTheSDKRepeatsAReadThatIsTornByMining(t *testing.T) {
 	w.playScenes(sdkScenes, []string{"torn reads", "state of the next block"})
 }
 
+func TestTheSDKWaitsForTheSignersHead(t *testing.T) {
+	var output strings.Builder
+	process := networktest.TypeScript(t, "sdk/test/heads.test.ts")
+	process.Stdout, process.Stderr = &output, &output
+	if err := process.Run(); err != nil {
+		t.Fatalf("%v: %s", err, &output)
+	}
+}
+
 func TestTheSDKLinksAnOldPayment(t *testing.T) {
 	run := func(args ...string) error {
 		var output strings.Builder

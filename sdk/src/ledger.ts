@@ -30,6 +30,8 @@ const idleHeadAge = 300
 const idleWait = 30
 /** The seconds for which the signers' time is awaited. */
 const witnessWait = 10
+/** The most seconds by which a ledger is taken to stamp its blocks ahead. */
+const maxAhead = 30
 /** How often an action is refused on an old block, after a new one has been seen, before it gives up. */
 const maxStaleTries = 5
 /** The contract of EIP-2935, which most chains have. It gives the hashes of the 8,191 blocks before the one that it is called at. */
@@ -106,15 +108,20 @@ type Question = Abortable & { ledger: Ledger; head: Head; asked: number }
  */
 export async function newBlock(trestle: Trestle, { ledger, head: seen, asked, signal }: Question, what: string): Promise<Head> {
   // By a slow clock, a head does not grow too old.
-  const giveUpAt = performance.now() + 1000 * (trestle.maxHeadAge > idleHeadAge ? idleWait : trestle.maxHeadAge)
+  const began = performance.now()
+  const giveUpAt = began + 1000 * (trestle.maxHeadAge > idleHeadAge ? idleWait : trestle.maxHeadAge)
   checkAge(trestle, ledger, seen, what)
-  const since = Math.floor(Math.max(asked, await signersTime(trestle, signal, what)) / 1000) + 1
-  for (;;) {
+  const since = Math.floor(Math.max(asked, (await witnessed(trestle, signal, what)).time) / 1000) + 1
+  for (let least: number | undefined; ; ) {
     const head = await getBlock(ledger.node)
     checkAge(trestle, ledger, head, what)
     if (head.hash !== seen.hash && Number(head.timestamp) >= since) {
-      await checkChain(ledger) // The block may be that of a chain to which the wallet has switched.
-      return head
+      // SECURITY: a ledger that stamps its blocks ahead makes a node that lags look current. A block's number depends on no clock.
+      least ??= await signersHead(trestle, { ledger, signal, began }, what)
+      if (head.number >= least || Number(head.timestamp) >= since + maxAhead) {
+        await checkChain(ledger) // The block may be that of a chain to which the wallet has switched.
+        return head
+      }
     }
     await sleep(trestle.pollingInterval, signal)
     if (signal?.aborted || performance.now() > giveUpAt) {
@@ -123,15 +130,32 @@ export async function newBlock(trestle: Trestle, { ledger, head: seen, asked, si
   }
 }
 
+/** The block that the signers had reached after a moment, or 0 if the API has none. */
+async function signersHead(
+  trestle: Trestle,
+  { ledger, signal, began }: Abortable & { ledger: Ledger; began: number },
+  what: string,
+): Promise<number> {
+  for (; ; await sleep(trestle.pollingInterval, signal)) {
+    const elapsed = (performance.now() - began) / 1000
+    const { status } = await witnessed(trestle, signal, what)
+    const heard = status[ledger === trestle.ledgers.deposits ? 'ashgrove' : 'brindle']?.signers_head
+    if (!heard || heard.age_s <= elapsed) return heard?.block ?? 0
+    if (signal?.aborted || elapsed > witnessWait) {
+      throw new TrestleError(`${what} is not known, because the API has not heard the signers since.`)
+    }
+  }
+}
+
 /** The present, as an API replica has it from three signers. This clock may be slow, and the node may lag by as much. */
-async function signersTime(trestle: Trestle, signal: AbortSignal | undefined, what: string): Promise<number> {
+async function witnessed(trestle: Trestle, signal: AbortSignal | undefined, what: string) {
   const giveUpAt = performance.now() + 1000 * witnessWait
   for (; ; await sleep(trestle.pollingInterval, signal)) {
     let reason = 'The API does not hear three signers.'
     try {
       const status = await answer(trestle.api.GET('/v1/status', { signal, headers: { [needsTime]: 'yes' } }))
       const time = Date.parse(status.time ?? '')
-      if (!Number.isNaN(time)) return time
+      if (!Number.isNaN(time)) return { time, status }
     } catch (error) {
       reason = describe(error)
     }

@@ -518,6 +518,8 @@ export interface components {
              * @enum {string}
              */
             phase?: "waiting" | "open" | "closed" | "retired";
+            /** @description How far the signers' nodes have got. Absent unless three have just said. */
+            signers_head?: components["schemas"]["SignersHead"];
             /** @description The contract that replaces a closed or retired end. */
             successor?: Hex;
         };
@@ -686,6 +688,18 @@ export interface components {
             signers: components["schemas"]["Signer"][];
             /** Format: int32 */
             threshold: number;
+        };
+        SignersHead: {
+            /**
+             * Format: double
+             * @description They were asked at most so long ago.
+             */
+            age_s: number;
+            /**
+             * Format: int64
+             * @description The third lowest of their heads. A node that has not reached it lags, however its blocks are stamped.
+             */
+            block: number;
         };
         Status: {
             ashgrove: components["schemas"]["LedgerStatus"];
