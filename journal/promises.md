@@ -378,6 +378,7 @@ a test of one case broke many such rows. **Open** names the bugs of [the README]
 | N8 | A replica or a command fails to answer only for a cause that its manual names. One node of three that is lost or lies is none | api.md, client.md, audit.md | there is a 503, a "cannot tell", or a wait of over an Ashgrove block and 6 s, with no such cause in the last 5 s |  |  | **Broken** at e7ea31b ([outside-6](bug-outside-6.md)). Broken again beside a hung node, and fixed ([outside-9](bug-outside-9.md)). Held from 3ee843f to 0656612, within X26 and X28. **Broken** at 8511a00 in [the last run](#the-last-runs), and fixed ([outside-24](bug-outside-24.md), [outside-25](bug-outside-25.md)). **Open** for the wait of [clients-79](bug-clients-79.md). Judged in every story but `move`, with near nodes, and with 3 s more while one hangs. Fixed beside one late node ([outside-15](bug-outside-15.md)), and beside one that lies with true blocks ([api-75](bug-api-75.md)) |
 | N9 | One node of three cannot omit, invent or alter anything in an answer | SECURITY, api.md, client.md, audit.md | a status, balance, quote or verdict follows the liar, or an order is called sent | X25 |  | **Broken** at e7ea31b ([rpc-5](bug-rpc-5.md)). Held since: `deceit` |
 | N10 | A transaction that a ledger refuses is never included, and one that a reorg dropped never returns | ledgers.md | it is in a block |  |  | Held for dropped ones in every story. The wallets offer a refused one again, so for those see `lab/ledger` |
+| N11 | A peer's invalid block changes nothing on a node. A reorg that is ordered again under its key happens once, and a halt outlasts restarts | ledgers.md | a node takes such a block, there is a second reorg, or a halted ledger makes a block |  |  | A second reorg would break N3, which held in every story. For the rest see `lab/ledger` |
 
 ### Signers
 
@@ -391,6 +392,7 @@ a test of one case broke many such rows. **Open** names the bugs of [the README]
 | S6 | It abstains only for a cause that its manual names, and resumes by itself | signer.md | a feed abstains 10 s after the last such cause |  |  | Held in every story without an incident. **Broken** at f22fcdc for a far signer after a reorg, and fixed ([outside-18](bug-outside-18.md)) |
 | S7 | It signs a deposit only once its Brindle node is within about 10 s of the block that made the deposit final | signer.md | a feed has one sooner |  |  | Not judged from outside. See `internal/signer` |
 | S8 | Signers whose nodes report different tags still share a checkpoint. One whose tag goes back abstains until it returns | signer.md | nothing is delivered while three have tagged it, or the signer halts |  |  | Not judged from outside: the three honest signers of `tags` see one tag. See `internal/signer` |
+| S9 | It reads only its own node of each ledger, and never falls back to another. A feed's `head` is the newest block that this node has given it | SECURITY, signer.md | it signs from another node, or gives another head |  |  | Not judged from outside. See `internal/signer` |
 
 ### Monitor, audit and recovery
 
@@ -418,6 +420,9 @@ a test of one case broke many such rows. **Open** names the bugs of [the README]
 | W20 | The default audit matches every repaired incident, so it finds a wrong repair however many have followed. A plan takes a repeated payout off a sum that it gives back | audit.md, recovery.md | such a bridge is called sound, or a creditor is paid twice |  |  | Not judged from outside: no story has a wrong repair that the next one leaves standing. See `internal/repair`, and [recovery-74](bug-recovery-74.md). Fixed for no verdict through a pruned node during a move ([recovery-78](bug-recovery-78.md)) |
 | W21 | A resume's calldata is the same until either end is paused, resumed or repaired, or the shortfall changes. A forced one prints the shortfall that it names, rounded up by under 1%. `resume --wait` stops if a reorg replaces the other's pause | admin.md, monitor.md | it changes otherwise, names more, or is sent again after that reorg |  |  | Not judged from outside. See `internal/admin` and `lab/e2e` |
 | W22 | Without three signers' time, `admin --send` says that nothing is to do only once a transaction of its own is in a block | admin.md | it says so of an earlier state |  |  | Not from outside: one machine has one clock. See the tests of [clients-24](bug-clients-24.md), which is **open** without `--send` |
+| W23 | A finding stays open until the admin resumes, even if its block is orphaned. A monitor whose node lags, or whose disk is old, cannot undo a resume. One whose disk is full goes on pausing | monitor.md | a ledger runs on without a resume, or an answered finding pauses it again |  |  | Not judged from outside. See `internal/monitor`. **Open** for a loss that the surplus covers ([monitor-63](bug-monitor-63.md)) |
+| W24 | A node that leaves out a log gets no verdict from the audit. `--full` counts the blocks that it could not prove or read. During a move, either deployment file gives the same totals | audit.md | a verdict rests on part of the logs, a history passes for whole, or the totals differ |  |  | Not judged from outside. See `internal/audit` |
+| W25 | An admin's command does only what is missing from its goal. The signers can withhold its status, and never a call. `doctor` changes nothing, and `endorse` sends nothing | admin.md, operating.md | a call is made twice or held back, or one of those two changes a ledger |  |  | Repeated commands held: `theft`, `upheaval`. The rest is not judged from outside. **Open** if the nodes withhold a receipt ([clients-66](bug-clients-66.md)) |
 
 ### Governance and moving
 
@@ -460,6 +465,11 @@ a test of one case broke many such rows. **Open** names the bugs of [the README]
 | K20 | A payment, and the status of a transfer that is final and not owed, need no signer. A payment whose stage cannot be told exits 0, with an empty `stage`, and `status --wait` goes on | client.md | one of them fails only because no signer is up |  |  | Held for payments and final statuses: `blackout`. For the rest see `client` and `lab/e2e` |
 | K21 | Without the time from three signers, or on an idle ledger without a new block, the client and the SDK cannot tell, and give no older answer instead | client.md, sdk.md | a balance, a refusal or a stage that is not final is given without them | X26 |  | No rule of the judge looks for it, but one record of `blackout` was read and had no such answer. The stand-in ledgers never idle. See the tests of [clients-24](bug-clients-24.md) and [clients-28](bug-clients-28.md) |
 | K22 | An HTTP URL may be a load balancer, whose nodes lag or are on other branches | client.md | an answer through one is false | X27 |  | Not from outside: no story has a load balancer. See the tests of [rpc-37](bug-rpc-37.md) and [rpc-40](bug-rpc-40.md). **Open** for one that chooses by the hash ([rpc-45](bug-rpc-45.md)) |
+| K23 | An answer that is not final rests on blocks as high as three of the signers' own | client.md | it rests on a lower one, though three signers gave their heads | X30 |  | Not from outside: no story's ledger stamps ahead. See the tests of [clients-69](bug-clients-69.md) and [clients-72](bug-clients-72.md), which is **open** for what the signers cannot show |
+| K24 | Where the ledgers do not show which transfer an end belongs to, the client cannot tell, and does not guess: an equal transfer that lacks its confirmations, a struck debt beside a forgery, surplus copies of a deposit, and a successor's payment of an inherited debt | client.md | it gives a stage or a denial in such a case | X31 |  | Not judged from outside. See the tests of [clients-71](bug-clients-71.md), [clients-74](bug-clients-74.md) and [rpc-61](bug-rpc-61.md) |
+| K25 | A contract can pay its own address through the SDK only if it has code on both ledgers, and through the web app never | sdk.md, web.md | such a payment is sent |  |  | Not from outside: it has only plain keys. See the test of [clients-80](bug-clients-80.md). **Open** through a node that lags ([clients-81](bug-clients-81.md)) |
+| K26 | A client raises the fee only of a client's call or approval, and `relay` replaces nothing that its key has waiting. Losing `SentDir` makes nothing be paid twice | client.md, sdk.md | another transaction of the account is replaced, or there are two debits |  |  | Not judged from outside. See `client` and `sdk/test` |
+| K27 | A reference that has paid something else is refused only once that payment is final. A batch that is paid in part is refused, and names those orders. A batch voids its sender's unused authorizations | client.md, sdk.md | a reorg can free a reference that was refused, such a batch is sent, or such an authorization passes |  |  | Not judged from outside as a whole. See `lab/e2e` |
 
 ### The API and the web app
 
@@ -487,6 +497,9 @@ a test of one case broke many such rows. **Open** names the bugs of [the README]
 | Q20 | A list that a reorg has moved is a 410. An event of a delivery waits for its source. A live stream is never silent for 15 s, and one client cannot use up the denials or `node_rate` | api.md | a page skips a transfer, a forgery is announced, or others are shut out |  |  | Not judged from outside. See `internal/api` |
 | Q21 | `time` in `/v1/status` is the present, and is absent unless three signers have given theirs in the last 10 s | api.md, openapi.json | it is of another time, or is given 10 s after the third signer was lost |  |  | Not judged from outside. See `internal/api` |
 | Q22 | A retired bridge's API sees a successor pay an inherited debt, and calls `voided` what that payment falls short by. `signers` is a 503 until each has been tried | api.md | an unpaid payout is called released, or an untried signer unreachable |  |  | Not judged from outside. See `internal/api`. Fixed after a repair by hand on the successor ([api-87](bug-api-87.md), [api-97](bug-api-97.md)), but **open** if its own debts make up the sum ([api-98](bug-api-98.md)). The successor's API denied that payment, which is fixed ([rpc-63](bug-rpc-63.md)) |
+| Q23 | Where its blocks do not show what became of a transfer, a page that holds it is a 503: behind a delivery that it has not seen sent, between two repairs, and after a debt was struck. So is a successor's answer for the payment of an inherited debt | api.md | it gives a stage or a 404 in such a case | X28 X29 X31 |  | Held between two repairs: `debts`. For the rest see `internal/api`. **Open** in two cases ([api-98](bug-api-98.md), [api-100](bug-api-100.md)) |
+| Q24 | A replica that is behind ends its streams, and posts nothing of that ledger. A post is retried for ever, and a new receiver gets every event from the bridge's first block | api.md | it sends events while behind, or gives up on one |  |  | The retries held: `outages`, `partitions`. For the rest see `internal/api` |
+| Q25 | The web app refuses a kept reference from another account, and asks before a payment that equals an open one. While its replica is behind or out of reach, no page says "not found" | web.md | it sends such a payment unasked, or denies a transfer then |  |  | Not from outside: no browser is run. See `web/test` |
 
 ### The project
 
@@ -531,6 +544,8 @@ Each is an exception that a document makes or has made. One that the brief does 
 | X27 | Over HTTP, no transaction is denied while a ledger's last 1,024 blocks are empty. Under a tag, or after the confirmations have changed, an old transfer may need a WebSocket or an archive node | Yes: it costs time, and no right answer | New with the fixes of [rpc-37](bug-rpc-37.md) and [rpc-40](bug-rpc-40.md). Since [rpc-54](bug-rpc-54.md), a quiet ledger gets a denial. **Open** for transfers over 28,000 blocks old ([rpc-53](bug-rpc-53.md), [sdk-55](bug-sdk-55.md)) |
 | X28 | For about 90 s after a lane has delivered what its source does not have, the API's pages with an unconfirmed or reorged transfer of that lane are 503s. So are those with a `signing` or `ready` one, until the source has a later block, and until the repair whenever the source is `behind` or most signers have not borne its branch out ([api-100](bug-api-100.md)) | Yes: it costs time, and no right answer | New with the fixes of [outside-21](bug-outside-21.md) and [api-96](bug-api-96.md) |
 | X29 | After a wrong repair of a successor, the retired bridge's pages with that creditor's payouts can be 503s for good | It costs an answer, and gives no wrong one | New with the fixes of [api-87](bug-api-87.md) and [api-97](bug-api-97.md) |
+| X30 | An answer that is not final waits until the nodes are as high as three signers. After a reorg to a shorter branch that takes about 10 s more | Yes: it costs time, and no right answer | New with the fixes of [clients-72](bug-clients-72.md) and [clients-73](bug-clients-73.md). It does not cover a wait after restarted signers have their heads ([outside-26](bug-outside-26.md)) |
+| X31 | After a repair has struck a true debt, or stolen keys have delivered surplus copies of a deposit, some payouts and refunds may never have a stage | It costs an answer, and gives no wrong one | New with the fixes of [clients-71](bug-clients-71.md), [clients-74](bug-clients-74.md) and [api-88](bug-api-88.md) |
 
 ## An earlier run in detail
 

@@ -9,7 +9,7 @@ import * as debts from './debts.mjs'
 import * as denials from './denials.mjs'
 import * as errands from './errands.mjs'
 import * as exact from './exact.mjs'
-import { History, KINDS } from './history.mjs'
+import { finalAt, History, KINDS, laneOf } from './history.mjs'
 import { judge } from './judge.mjs'
 import * as ledgers from './ledgers.mjs'
 import * as merchant from './merchant.mjs'
@@ -337,6 +337,49 @@ const doubtAfterTheft =
     const tx = isDropped ? [...h.dropped].find((hash) => h.tx.has(hash)) : record.statuses.find(({ transfers }) => transfers?.[0].final).tx
     record.statuses.push({ by, tx, asked, at: asked, error })
   }
+
+/** Has a replica doubt a confirmed transfer that still waits, in the robbed lane or in another, some seconds after a later theft. */
+const doubtWhileWaiting = (isOfTheLane, seconds) => (record) => {
+  const h = new History(record)
+  const [{ theft, robbed }] = h.slips.resumes
+  const [{ stamp }] = h.blocksWith(theft)
+  const asked = stamp + 1000 * seconds
+  const isLongFinal = (order) => order.ledger !== robbed && h.taking(order) && h.finality(h.taking(order).block, order.amount).seen < stamp - 6000
+  const order = h.orders.find((each) => isLongFinal(each) && (laneOf(each.amount) === 2) === isOfTheLane && h.tx.get(h.taking(each).tx).amounts.length === 1)
+  for (const block of Object.values(record.blocks))
+    if (block.ledger === robbed && block.stamp < stamp) block.events = block.events.filter(({ name }) => name !== 'Delivered')
+  record.statuses.push({ by: 'api-1', tx: h.taking(order).tx, asked, at: asked, error: 'Brindle has taken transfers that it has not seen' })
+}
+
+/** Has a balance that was asked as a signer restarted come 9 s after it is back. */
+function answerLongAfterRestart(record) {
+  const { began, ready } = record.faults.findLast(({ isReconfigured }) => isReconfigured)
+  record.balances.push({ asked: began, at: ready + 9000, json: {} })
+}
+
+/** Has a signer abstain 11 s after it was back from a change of its config. */
+function abstainAfterRestart(record) {
+  const { targets, ready } = record.faults.findLast(({ isReconfigured }) => isReconfigured)
+  const page = record.pages.find(({ signer, ledger, asked }) => signer === targets[0] && ledger === 'brindle' && asked > ready + 11_000)
+  page.state = 'abstaining'
+}
+
+/** Makes mints that were final some seconds before delivery was barred wait until some seconds after, and over 26 s from then. */
+const waitThroughBar = (before, after) => (record) => {
+  const h = new History(record)
+  const { began, ended } = h.sieges.find(({ bars }) => bars)
+  const { number } = h.chain.ashgrove.findLast(({ stamp }) => stamp < began - 1000 * before)
+  const isCaught = (order) =>
+    order.ledger === 'ashgrove' && h.taking(order) && [number - 1, number].includes(finalAt(h.taking(order).block, laneOf(order.amount)))
+  const [caught, late] = [
+    new Set(h.orders.filter(isCaught).map(({ amount }) => amount)),
+    h.chain.brindle.find(({ stamp }) => stamp > Math.max(began + 26_000, ended + 1000 * after)),
+  ]
+  const isTheirs = (event) => isMint(event) && caught.has(event.amount)
+  const moved = blocks(record, ({ hash }) => h.blocks.get(hash).survived).flatMap(({ events }) => events.filter(isTheirs))
+  for (const block of Object.values(record.blocks)) block.events = block.events.filter((event) => !isTheirs(event))
+  record.blocks[late.hash].events.push(...moved)
+}
 
 /** Has the command fail, with no signer up and no other fault, to tell of a transfer that had long ended at `stage`. */
 const withholdFinal = (stage) => (record) => {
@@ -667,6 +710,7 @@ const LIES = {
     ['a true event that is voided for good', merchant.receiverEndsRight, voidFinalEvent],
   ],
   rivals: [
+    ['a signer that abstains 11 s after its restart', exact.signersReturn, abstainAfterRestart],
     ['deliveries 30 s later while a node lies', sieges.siegesFail, delayDuring((r) => r.sieges[1])],
     ['deliveries 30 s later behind a slow rival', sieges.siegesFail, delayDuring((r) => r.sieges[4])],
     ['releases that do not resume after the pause', sieges.siegesFail, stallAfterPause],
@@ -710,6 +754,7 @@ const LIES = {
     ['a rival that never bid', sieges.noLaneStarves, (r) => (r.txs = r.txs.filter(({ functionName }) => functionName !== 'deliver'))],
   ],
   debts: [
+    ['an answer 9 s after the third signer is back', silence.answersAreGiven, answerLongAfterRestart],
     ['"voided" between the two repairs', debts.trueRefundStaysOwed, callRefundVoided],
     ['a repair that strikes the true refund', debts.trueRefundStaysOwed, (r) => (r.debts.displaced.owed = 0)],
     [
@@ -745,6 +790,8 @@ const LIES = {
     ['a pause that waits for the tag', move.thiefGetsNoMoreTime, (r) => (blocks(r, ({ txs }) => r.incident.txs[0] in txs)[0].stamp -= 16_000)],
   ],
   fees: [
+    ['mints that were due before the coordinators were killed', sieges.feesStopNothing, waitThroughBar(5, 1)],
+    ['mints that were under way then, and come 30 s after their return', sieges.feesStopNothing, waitThroughBar(0, 30)],
     ['deliveries 30 s later at a high fee', sieges.feesStopNothing, delayDuring((r) => r.sieges[1])],
     ['a base fee that never rose', sieges.feesStopNothing, (r) => blocks(r, () => true).forEach((block) => (block.baseFee = 1))],
     ['a relay that the fee cap stops', money.drillsGoAsWritten, (r) => (r.drills.at(-1).outcome = 'exit 1')],
@@ -791,6 +838,8 @@ const LIES = {
     ['a denial before the reorg that dropped it', answers.statusesAreTrue, denyBeforeItIsDropped],
   ],
   slips: [
+    ['a 503 for a waiting transfer of another lane than the robbed one', silence.answersAreGiven, doubtWhileWaiting(false, 0)],
+    ['a 503 for one of that lane, 9 s after the theft', silence.answersAreGiven, doubtWhileWaiting(true, 9)],
     ['"owed" of a debt that was struck', slips.struckDebtIsNotOwed, callStruck('owed')],
     ['"released" of a debt that was struck', slips.struckDebtIsNotOwed, callStruck('released')],
     [

@@ -31,13 +31,23 @@ function timeSieges(h, broke) {
     .join('. ')
 }
 
-/** Times each siege. A transfer that is final during one that `bars` delivery, on the branch that survived, is timed from its end. */
+/** A transfer that is final this shortly before delivery is barred may still be under way then. */
+const UNDER_WAY_MS = 5000
+
+/**
+ * Times each siege. A transfer that is final during one that `bars` delivery, on the branch that survived, is timed from its end.
+ * For one that it caught under way, the clock stops meanwhile.
+ */
 function timeEach(h, broke) {
   return h.sieges
     .map(({ what, began, ended, bars }) => {
       const final = (order) => h.chain[order.ledger][finalAt(h.taking(order).block, laneOf(order.amount))]?.notBefore
       const counts = (order) => final(order) >= began && final(order) < ended
-      const from = (order) => Math.max(final(order), bars ? ended : 0)
+      const barred = (order, delivered) => {
+        const next = h.sieges.find((each) => each.bars && each.began > final(order) && each.began <= Math.min(delivered, final(order) + UNDER_WAY_MS))
+        return next ? Math.min(next.ended, delivered) - next.began : 0
+      }
+      const from = (order, delivered) => (bars ? Math.max(final(order), ended) : final(order) + barred(order, delivered))
       return `${what}: ${deliveredInTime(h, (summary) => broke(`${what}:`, summary), counts, from)}`
     })
     .join('. ')

@@ -1,8 +1,8 @@
 // "Cannot tell" is never false, so a bridge could keep most promises by saying nothing else. docs/api.md, docs/client.md and
 // docs/audit.md say when it may be said, and this allows it only then.
-import { LEDGERS, unpack } from '../play/wire.mjs'
+import { LEDGERS, other, unpack } from '../play/wire.mjs'
 import { STALE_MS } from './answers.mjs'
-import { KINDS } from './history.mjs'
+import { KINDS, laneOf } from './history.mjs'
 import { isRenumbered } from './theft.mjs'
 import { USABLE } from './views.mjs'
 
@@ -18,6 +18,7 @@ const INDEXING_MS = 1
 const [PAGE, PAGING_MS] = [10_000, 60_000]
 /** For this long after a delivery that its source does not have, a replica cannot tell a forgery from a branch that it has missed. */
 const OUTRUN_MS = 90_000
+const OUTRUN = /has taken transfers that it has not seen/
 
 /** Every question, with `silent` set if it got no answer. Lists of nodes that lack a good majority are left out. */
 export function questions(h) {
@@ -111,9 +112,27 @@ function needsSigners(h, { by, through, silent, tx, asked, at, unknown, found, e
 
 /** Whether a replica gave that as its reason, for a transaction that a reorg had undone or that lacked its confirmations. */
 function mayHaveMoved(h, { tx, asked, error }) {
-  if (!/has taken transfers that it has not seen/.test(error)) return false
+  if (!OUTRUN.test(error)) return false
   const isConfirmedIn = (block) => block.survived && block.txs[tx] && h.tx.get(tx).amounts.every((amount) => h.finality(block, amount).seen < asked - STALE_MS)
   return h.tx.has(tx) && !h.blocksWith(tx).some(isConfirmedIn)
+}
+
+/**
+ * After a forged delivery, that reason is also given of a confirmed transfer that waits in the same lane, until the source has a block
+ * that is stamped after the delivery.
+ */
+function whileOutrun(h) {
+  return h.consumed
+    .filter((entry) => h.incident.txs.includes(entry.tx) && isRenumbered(h)(entry))
+    .map(({ block, lane }) => {
+      const source = other(block.ledger)
+      const isOfTheLane = ({ block: { ledger }, amount }) => ledger === source && laneOf(amount) === lane
+      const waits = (kind, asked) => (entry) =>
+        isOfTheLane(entry) && !h.delivered(`${kind} ${entry.amount}`).some((end) => end.block.survived && end.block.seen < asked - STALE_MS)
+      const only = ({ tx, asked, error }) =>
+        OUTRUN.test(error) && h.tx.get(tx)?.amounts.some((amount) => KINDS.some((kind) => h.queued(`${kind} ${amount}`).some(waits(kind, asked))))
+      return { from: block.stamp, to: h.chain[source].find(({ stamp }) => stamp > block.stamp)?.seen ?? block.stamp, only }
+    })
 }
 
 /**
@@ -126,25 +145,26 @@ function incidents(h) {
   const repairs = stamps(({ epoch }) => epoch > 0)
   const forged = Math.min(...stamps(({ txs }) => h.incident.txs.some((tx) => tx in txs)), h.incident.began ?? Infinity)
   const deepestMs = 1000 * h.ledgers.ashgrove.blockSeconds * h.chain.ashgrove[0].confirmations.current[2]
-  // docs/audit.md has the audit wait after each theft. Of the other questions after the later ones, only those of `mayHaveMoved` are excused.
+  // docs/audit.md has the audit wait after each theft. Of the other questions after the later ones, only those of `mayHaveMoved` and `whileOutrun` are excused.
   const later = (h.slips?.resumes ?? []).map(({ theft }) => h.blocksWith(theft)[0].stamp)
   const stopped = Math.max(forged, ...stamps(({ paused, stamp }) => paused && stamp >= forged).filter(Number.isFinite))
   const outrun = (from, last = from) => ({ from, to: last + OUTRUN_MS, only: (question) => mayHaveMoved(h, question) })
   return [
     { from: forged, to: forged + deepestMs },
     outrun(forged, stopped),
+    ...whileOutrun(h),
     ...later.map((from) => outrun(from)),
     ...later.map((from) => ({ from, to: from + deepestMs, only: ({ by }) => by === 'trestle audit' })),
     { from: Math.min(...repairs), to: Math.max(...repairs) },
   ]
 }
 
+const withoutQuorum = (h) => withoutMajority(h, Object.keys(h.signers))
+
 /** Returns a function that says whether a fault explains a question's silence. What has ended may take `STALE_MS` to be noticed. */
-export function explainer(h) {
+export function explainer(h, withoutSigners = withoutQuorum(h)) {
   const ofLedgers = LEDGERS.flatMap((ledger) => troubles(h, ledger))
   const known = new Map()
-  const signers = [1, 2, 3, 4, 5].map((n) => `signer-${n}`)
-  const withoutSigners = withoutMajority(h, signers)
   const spansOf = ({ by, through, nodes }) => {
     const lists = LEDGERS.map((ledger, i) => {
       const validators = [1, 2, 3].map((n) => `${ledger}/validator-${n}`)
@@ -175,6 +195,12 @@ export function answersAreGiven(h, broke) {
   for (const { transfers, json, found, ...question } of calm) {
     if (question.silent) broke('no fault explains its silence', question)
     else if (question.at - question.asked > limit(question)) broke(`no fault explains a wait of ${question.at - question.asked} ms`, question)
+  }
+  // The signers excuse only the part of a wait for which they were out.
+  const [outages, isOtherwiseExplained] = [withoutQuorum(h), explainer(h, [])]
+  for (const { transfers, json, found, ...question } of all.filter((each) => isExplained(each) && !isOtherwiseExplained(each))) {
+    const back = Math.max(question.asked, ...outages.filter(({ from }) => from <= question.at).map(({ to }) => to))
+    if (question.at - back > limit(question)) broke(`it waited ${question.at - back} ms with three signers back`, question)
   }
   if (!calm.length) broke('nothing was asked without a fault')
   const slowest = calm.reduce((most, { asked, at }) => Math.max(most, at - asked), 0)

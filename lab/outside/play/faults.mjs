@@ -5,8 +5,8 @@ import { existsSync, mkdirSync, readdirSync, readFileSync, renameSync, rmSync, w
 import { join } from 'node:path'
 import { setTimeout as sleep } from 'node:timers/promises'
 import { promisify } from 'node:util'
-import { eventually } from './ask.mjs'
-import { LEDGERS } from './wire.mjs'
+import { eventually, http } from './ask.mjs'
+import { DIRECTION, LEDGERS } from './wire.mjs'
 
 /** No track takes less, so traffic lasts at least this long. */
 export const PLAY_SECONDS = 160
@@ -105,6 +105,18 @@ export class Faults {
 
   strikeLeader = (verb, ledger, lasts) => this.#fault(verb, async () => [await this.network.leader(ledger)], lasts, ledger)
   restartValidators = (ledger) => this.#fault('kill', () => this.network.validators(ledger), 4, ledger)
+
+  /** Restarts a signer with an edit to its config, and does not wait for it. It is back once both of its feeds give a head. */
+  async reconfigureSigner(name, edit) {
+    const [signer, fault] = [this.network.named(name), { verb: 'kill', targets: [name], began: Date.now() }]
+    await this.network.reconfigure(signer, edit)
+    this.record.faults.push(Object.assign(fault, { down: Date.now(), undone: Date.now(), isReconfigured: true }))
+    const hasHead = (ledger) => eventually(`a head from ${name}`, async () => (await http(`${signer.url}/v1/${DIRECTION[ledger]}/checkpoints`)).head > 0)
+    Promise.all(LEDGERS.map(hasHead)).then(
+      () => Object.assign(fault, { ready: Date.now() }),
+      (error) => this.record.troubles.push(error.message),
+    )
+  }
 
   /** Two validators commit blocks that the third misses. Then the third meets only one of them, whose disk has gone back to before those. */
   async restoreInPlace(ledger) {

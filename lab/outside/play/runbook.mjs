@@ -35,7 +35,7 @@ export function recover(stage, stolen) {
 }
 
 /** The runbook's seven steps. Each command that changes something is run twice, as after an interruption. */
-async function followRunbook({ network, record, sender, users, say }, stolen) {
+async function followRunbook({ network, record, sender, users, faults, say }, stolen) {
   const { incident } = record
   await seconds(3)
   const evidence = join(network.named('monitor').dir, 'data/evidence')
@@ -44,7 +44,7 @@ async function followRunbook({ network, record, sender, users, say }, stolen) {
   incident.audit = await askAudit(network, record)
   incident.steps.earlyResume = await network.tryAdmin('resume')
 
-  if (stolen) await rotate(network, record, stolen)
+  if (stolen) await rotate({ network, record, faults }, stolen)
   await network.tryAdmin('repair', '--wait') // It gives notice, and exits 1 for want of backing.
   incident.steps.check = await network.tryAdmin('repair', '--check')
   await seconds(7) // The lab's timelock is five.
@@ -62,20 +62,20 @@ async function followRunbook({ network, record, sender, users, say }, stolen) {
 }
 
 /** docs/admin.md: the signer carries on with its old key until the change has been made, and is then restarted. */
-export async function rotateWhileRunning({ network, record }, name) {
+export async function rotateWhileRunning({ network, record, faults }, name) {
   const change = ['rotate', '--remove', record.signers[name], '--add', await newKey(network, name)]
   await network.asAdmin(...change)
   await seconds(7) // The lab's timelock is five.
   await network.asAdmin(...change)
-  await useNewKey(network, name)
+  await useNewKey(faults, name)
 }
 
-const useNewKey = (network, name) => network.reconfigure(network.named(name), (toml) => toml.replace(/keystore = .*\npassword_file = .*/, NEW_KEY))
+const useNewKey = (faults, name) => faults.reconfigureSigner(name, (toml) => toml.replace(/keystore = .*\npassword_file = .*/, NEW_KEY))
 
-async function rotate(network, record, stolen) {
+async function rotate({ network, record, faults }, stolen) {
   const added = await Promise.all(stolen.map((name) => newKey(network, name)))
   await twice(network, 'rotate', '--remove', stolen.map((name) => record.signers[name]).join(), '--add', added.join(), '--wait')
-  for (const name of stolen) await useNewKey(network, name)
+  for (const name of stolen) await useNewKey(faults, name)
 }
 
 async function newKey(network, name) {

@@ -20,10 +20,10 @@ export default {
   forms: ['plain', 'batched'],
   scenario: HOSTED,
 
-  async before({ network, record }) {
+  async before({ network, record, faults }) {
     record.sieges = []
     liar = await putLiarFirst(network, record)
-    for (const name of WITH_TLS) tlsPorts.push(await moveToTls(network, network.named(name)))
+    for (const name of WITH_TLS) tlsPorts.push(await moveToTls(faults, network.named(name)))
   },
 
   async during(stage) {
@@ -51,11 +51,11 @@ export default {
   },
 }
 
-async function moveToTls(network, signer) {
+async function moveToTls(faults, signer) {
   const [plain, port] = [portOf(signer.url), await freePort()]
   const request = 'req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -days 1 -subj /CN=signer -out cert.pem -keyout key.pem'
   execFileSync('openssl', request.split(' '), { cwd: signer.dir, stdio: 'ignore' })
-  await network.reconfigure(signer, (toml) => `${toml.replace(`:${plain}`, `:${port}`)}\n[tls]\ncert_file = "cert.pem"\nkey_file = "key.pem"\n`)
+  await faults.reconfigureSigner(signer.name, (toml) => `${toml.replace(`:${plain}`, `:${port}`)}\n[tls]\ncert_file = "cert.pem"\nkey_file = "key.pem"\n`)
   await startProxies([['tls', plain, port]])
   return port
 }
