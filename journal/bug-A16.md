@@ -18,3 +18,5 @@ client's allowance of streams shrinks as the places fill.
 
 **Tried against it.** Floods from one address, from many, and through the honest client's own proxy. It takes over 90 addresses to
 fill the places. A second reading only ran its test.
+A further reading opened 4,600 connections to a running replica in six ways: idle or with half a request, from one address or from 4,600, idle from an honest client's own, and as streams from eight.
+Neither of two honest streams was cut, and a newcomer got one each time.

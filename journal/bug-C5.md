@@ -15,3 +15,4 @@ Test: go test ./internal/index -count 1 -run '^TestALookUpCostsNoMoreDuringACapp
 
 **Tried against it.** Void entries in the backlog cost by the size of the repair, and not of the backlog. A second reading read the
 fix and ran its test, and tried nothing else.
+A further reading ran the test with a backlog of 21,000, and looked up its front, middle and end. The limit held.

@@ -15,3 +15,4 @@ change was not undone to see this test fail, and no Arbitrum node was run.
 **Cost.** A new deployment is needed.
 
 **Tried against it.** A second reading ran the test and read the coordinator's part. It did not undo the contracts' change either.
+A further reading did, with new bindings, and the test failed with `AlreadyDeliveredInThisBlock`.

@@ -17,3 +17,4 @@ a network: the replica had all 72,000 deposits 13 s after their block.
 
 **Tried against it.** The test restarts the indexer after every page. `TestAHalfReadBlockMayBeReplacedOrLackALog` replaces the block
 meanwhile. A second reading read the fix and ran its test, and tried nothing else.
+A further reading ran the test with 2,049 deposits and a node that gives 300 logs at most, on both databases. It passed.

@@ -17,3 +17,4 @@ sending anything is `failed` too.
 
 **Tried against it.** A receipt of a later block, or of another branch, is not used. A second reading read the fix and ran its test,
 and tried nothing else.
+A further reading replaced the block of the failure with another at the same height. Both lists and the hash went from `failed`, not final, back to `reorged`. If the node went on giving the orphan's receipt, the list was a 503.

@@ -20,3 +20,4 @@ A single look-up costs what it did, and each payout on a page still reads its cr
 **Tried against it.** A second reading found nothing wrong, and saw the test fail without the fix. In 25 random histories of burns, strikes by hand, forgeries and repairs for two creditors, each payout read the same
 in a snapshot of its own as in a shared one, in any order. Of 161 answers that were kept, 17 were doubts. With 2,000 parked burns, 1,000 struck and one restored, 100 look-ups in one snapshot took 0.11 s.
 All that was on SQLite, without refunds or reorgs. By reading, a snapshot is one transaction, so its answer cannot go out of date, and an error is not kept.
+A further reading, which ran no new case, found that the kept answer depends on nothing but the creditor's debts, and that events never ask for it.

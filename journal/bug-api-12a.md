@@ -15,3 +15,4 @@ Test: go test ./internal/api -count 1 -run '^TestAReferenceThatLooksLikeAHashIsF
 
 **Tried against it.** With and without `sender`, and by the hashed form. A second reading read the fix and ran its test, and tried
 nothing else.
+A further reading paid two such references that differ only in case, on a network. Each found its own transfer alone, and a third spelling found none.

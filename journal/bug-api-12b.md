@@ -16,3 +16,4 @@ the caller starts again. That covers lists too.
 
 **Tried against it.** New blocks leave a cursor good. A replica catches up before it refuses one, since it may be from the other. A
 second reading read the fix and ran its test, and tried nothing else.
+A further reading replaced the batch in a block of the same height, with as many orders, one more or one fewer, and with another deposit in a block ahead of it. Each old cursor got a 410.

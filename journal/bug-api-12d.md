@@ -15,3 +15,4 @@ Test: go test ./internal/api -count 1 -run '^TestADatabaseThatCameBackEmptyIsReb
 
 **Tried against it.** A database that comes back old is api-3. A second reading read the fix and ran its test, and tried nothing
 else.
+A further reading made a deposit while the database was empty, and two reorgs during the rebuild. The first deposit was never denied, and the list ended with both.

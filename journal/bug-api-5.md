@@ -17,3 +17,4 @@ The original load was rerun for two minutes at peak: the log was never seen over
 **Cost.** When that happens, requests wait for the reads under way and for the checkpoint.
 
 **Tried against it.** A second reading read the fix and ran its test, and tried nothing else.
+A further reading ran the test with readers that last up to 1.4 s. The log kept its limit.

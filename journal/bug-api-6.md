@@ -18,3 +18,4 @@ The original load was rerun at peak, with deliveries that wait for their confirm
 
 **Tried against it.** Someone with many addresses still gets a share for each. Honest streams are then ended, and not left to lag. A
 second reading read the fix and ran its test, and tried nothing else.
+A further reading opened the 32 streams from as many IPv6 addresses of one network. The honest client still had the second turn.

@@ -15,3 +15,4 @@ Test: go test ./internal/index -count 1 -run '^TestARebuildEndsOnAPrunedNode$'
 
 **Tried against it.** `TestWhatCouldNotBeCheckedIsNotServedAndIsReadAgain` hides a log in such a range. A second reading read the
 fix and ran its test, and tried nothing else.
+A further reading ran the test with a node that keeps 64 states, allows 500 blocks a query, and fails every 97th. The rebuild ended.

@@ -18,3 +18,4 @@ Before the fix of sdk-58 it read the code at `latest`, and refused in this case.
 
 **Tried against it.** In a second reading, the test failed with the fix taken out. It passed with the fake reversed, so that only `latest` lacks the code, which no saved test does.
 The scene `own address` and both scenes of sdk-58 pass. By reading, the fix only adds refusals, for an address with a contract's code at `latest`, and one request that can fail before anything is sent.
+A further reading repeated the reversed fake, and read every caller: single, batched and gasless orders all pass through `admit`, and any order of a batch counts. It found nothing.

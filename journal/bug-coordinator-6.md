@@ -15,3 +15,4 @@ pages, and then has a new relayer deliver. The second makes the count time out, 
 **Cost.** None.
 
 **Tried against it.** A second reading ran the test and read the fix in `client/relay`, and found nothing. It ran no variation.
+A further reading ran the first test with the large burn at the start of an outage of five pages. It passed.

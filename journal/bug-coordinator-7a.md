@@ -14,3 +14,4 @@ Test: go test ./internal/coordinator -count 1 -run '^TestAFullCheckpointFitsWith
 **Cost.** None. Above a threshold of 62, the Minter needs a smaller checkpoint size or a larger `max_tx_gas`, and the coordinator says so.
 
 **Tried against it.** A second reading ran the test and read the fix, and found nothing. It ran no variation.
+A further reading ran thresholds of 3, 7, 9, 12, 20, 21, 40 and 64, which passed.

@@ -15,3 +15,4 @@ a block was seen would not do: a large block arrives seconds late, and would see
 **Cost.** A clock that is ahead still costs up to 3 s. If every block arrives over 5 s late, a standby may step in needlessly.
 
 **Tried against it.** A second reading ran the test and read the fix, and found nothing. It ran no variation.
+A further reading ran clocks that are 1 s, 2.9 s, 3.1 s and 25 hours ahead, and 2 s and 13 s behind, which passed.

@@ -18,3 +18,4 @@ out.
 
 **Tried against it.** The original case, with 90,010 real blocks, now passes.
 A second reading only ran the test.
+A further reading ran it with 65 orphans on three branches, most of them beyond the frozen blocks. All could be read.

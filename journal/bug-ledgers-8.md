@@ -15,3 +15,4 @@ message must be one JSON value of at most 16 MiB.
 **Cost.** The node no longer pings its WebSockets. TCP's keep-alive finds dead ones.
 
 **Tried against it.** A second reading only ran the test.
+A further reading sent a running node 14 other requests of 12 to 15 MB. Batches that were padded, unclosed, nested or malformed kept it under 230 MiB. One call's arguments did not: [checks-10](bug-checks-10.md).

@@ -14,3 +14,4 @@ Test: make sdk && go test -C lab ./e2e -count 1 -run '^TestTheSDKOffersARemember
 **Cost.** One more request to such a node, and five more seconds if that one hangs.
 
 **Tried against it.** A second reading only read the code, which showed nothing more. By reading, it does not help if the empty node gives no count either, or if the request for the count hangs.
+A further reading saw the test fail without the fix, and pass when the rate limit took 3 s to answer. It ran both of those cases, which are [checks-11](bug-checks-11.md).

@@ -24,3 +24,6 @@ The wrong answers that were noted beside them are [A9](bug-A9.md), [A13](bug-A13
 **Test.** No test reads the documents. These two pin what the caps are charged for an expired deposit, and that round trips can use them up.
 
 **Cost.** None.
+
+**Tried against it.** A second reading found each corrected sentence in its file, and compared those about the caps and the lifetime with the contracts. It corrected one more: the README said that
+the bridge stops after a theft, which needs a monitor.

@@ -38,7 +38,7 @@ Baseline and 1ff76ef in turn, on one otherwise idle 32-core virtual machine, wit
 | 9102 | 3.94 s | 2.51 s | 3, 18 |
 | 9103 | 3.48 s | 3.33 s | 1, 9 |
 
-The medians differ by 0.15 s, which is less than the baseline's own range. **So this round did not show the p99 to improve.**
+The medians differ by 0.15 s, which is less than the baseline's own range. **So this work did not show the p99 to improve.**
 One block in eighteen on the upper step is enough to put it there. What did move is how often the race is won: 4 blocks of
 54, then 34. The run that won every time is also the one whose processors waited least for their host (21 s in all, against
 146 and 365 s).

@@ -232,6 +232,10 @@ func TestTheSDKOffersARememberedPaymentAgainWithCare(t *testing.T) {
 	w.playScenes(sdkScenes, []string{"remembered in other words", "remembered and dropped", "remembered and uncounted"})
 }
 
+func TestTheSDKOffersNoReplacedPaymentWhileTwoNodesGiveNoNonce(t *testing.T) {
+	knownbug.Expect(t, "checks-11", "the empty mempool was offered the payment", playWithContractWallet(t, "remembered and uncounted twice"))
+}
+
 func TestTheSDKSpeedsUpAStuckBatchWithinTheNodesFeeCap(t *testing.T) {
 	w := start(t, network.Options{Shape: withAPI()})
 	w.playScene(t, sdkScenes, "stuck batch under a fee cap")

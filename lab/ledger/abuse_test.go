@@ -99,3 +99,33 @@ func TestBatchOfMillionsOfCallsCostsANodeLittle(t *testing.T) {
 		t.Errorf("it peaked at %d MiB", peak)
 	}
 }
+
+// Arguments are decoded whole before they are counted, and each of these takes 400 bytes.
+func TestCallWithMillionsOfArgumentsCostsANodeLittle(t *testing.T) {
+	t.Parallel()
+	node := startCluster(t, ledgertest.Options{}).members[0]
+	simulate := func(calls int) string {
+		return `{"jsonrpc":"2.0","id":1,"method":"eth_simulateV1","params":[{"blockStateCalls":[{"calls":[` +
+			strings.Repeat("{},", calls-1) + `{}]}]},"latest"]}`
+	}
+	for _, path := range []string{"", ledger.ProviderPath} {
+		for calls, want := range map[int]string{100_000: "too many calls", 5_000_000: "too many values"} {
+			response, err := http.Post(node.HTTP+path, "application/json", strings.NewReader(simulate(calls)))
+			must.NoError(t, err)
+			reply := string(must.Get(io.ReadAll(response.Body)))
+			if must.Do(response.Body.Close()); !strings.Contains(reply, want) {
+				t.Errorf("%q answered %d calls with %.200s", path, calls, reply)
+			}
+		}
+		socket, response, err := websocket.DefaultDialer.Dial(node.WS+path, nil)
+		must.NoError(t, err)
+		must.NoError(t, socket.WriteMessage(websocket.TextMessage, []byte(simulate(5_000_000))))
+		if _, reply, err := socket.ReadMessage(); err == nil && !strings.Contains(string(reply), "parse error") {
+			t.Errorf("the socket of %q answered %.200s", path, reply)
+		}
+		_, _ = socket.Close(), response.Body.Close()
+	}
+	if peak := node.process.Usage().PeakRSSBytes >> 20; peak > 2<<10 {
+		t.Errorf("it peaked at %d MiB", peak)
+	}
+}

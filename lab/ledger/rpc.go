@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"strconv"
@@ -20,6 +21,7 @@ import (
 const (
 	maxRequestSize  = 16 << 20
 	maxBatchCalls   = 1000
+	maxValues       = 200_000
 	maxResponseSize = 512 << 20
 
 	codeUnavailable = -32002 // EIP-1474's "resource unavailable"
@@ -83,7 +85,18 @@ func (n *Node) serveCalls(server http.Handler) http.HandlerFunc {
 
 func readRequest(w http.ResponseWriter, r *http.Request) ([]byte, error) {
 	body, err := io.ReadAll(http.MaxBytesReader(w, r.Body, maxRequestSize))
-	return cutBatch(body), err
+	if err != nil {
+		return nil, err
+	}
+	return boundRequest(body)
+}
+
+// boundRequest keeps a request from costing gigabytes to decode. A call's arguments are counted only after that.
+func boundRequest(request []byte) ([]byte, error) {
+	if request = cutBatch(request); bytes.Count(request, []byte(",")) >= maxValues {
+		return nil, fmt.Errorf("too many values: a request may have %d", maxValues)
+	}
+	return request, nil
 }
 
 // cutBatch leaves a batch that is too long just enough calls to be refused for that. Everything that reads a batch

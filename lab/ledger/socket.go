@@ -31,10 +31,13 @@ type socket struct {
 func (s *socket) Read(into []byte) (int, error) {
 	for s.unread.Len() == 0 {
 		_, request, err := s.ReadMessage()
+		if err == nil {
+			request, err = boundRequest(request)
+		}
 		if err != nil {
 			return 0, err
 		}
-		if request = cutBatch(request); !json.Valid(request) { // or one request could go on through any number of messages
+		if !json.Valid(request) { // or one request could go on through any number of messages
 			return 0, errors.New("a message must be one JSON value")
 		}
 		if s.limits != nil {

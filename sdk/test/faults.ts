@@ -205,7 +205,7 @@ async function retryBehind(reference: string, show: () => { signed?: Hex; shown?
 async function retryInHiding(
   reference: string,
   meanwhile: (first: Trestle, open: () => Trestle, pools: Hex[], replaced: Set<Hex>) => Trestle,
-  { resent, emptied, uncounted }: { resent?: (index: number) => string; emptied?: number; uncounted?: number } = {},
+  { resent, emptied, uncounted }: { resent?: (index: number) => string; emptied?: number; uncounted?: number[] } = {},
 ) {
   const [order, killed, renumber] = [deposit({ to, amount: '2', reference }), new AbortController(), countingTens()]
   const real = config.ashgrove({})
@@ -229,7 +229,8 @@ async function retryInHiding(
       const fees = { gas: toHex(gas), maxFeePerGas: toHex(maxFeePerGas), maxPriorityFeePerGas: toHex(maxPriorityFeePerGas) }
       return { type: '0x2', to, input: data, value: '0x0', ...fees, r, s, yParity: toHex(yParity) }
     }
-    if (method === 'eth_getTransactionCount' && params[1] === 'pending' && held && index === uncounted) assert.fail('rate limit')
+    if (method === 'eth_getTransactionCount' && params[1] === 'pending' && held && uncounted?.includes(index))
+      assert.fail('rate limit')
     if (method === 'eth_getTransactionCount' && params[1] === 'pending' && held)
       return toHex(index === emptied ? nonce : nonce + 1)
     const result = await renumber(call, (call) => real.request(call))
@@ -1136,9 +1137,21 @@ await play({
       offeredTo.add(index)
       return index === 1 ? 'replacement transaction underpriced' : 'already known'
     }
-    const retry = retryInHiding('remembered and uncounted', (first) => first, { resent, emptied: 2, uncounted: 1 })
+    const retry = retryInHiding('remembered and uncounted', (first) => first, { resent, emptied: 2, uncounted: [1] })
     await assert.rejects(retry, /behind the stuck transaction/)
     assert.deepEqual([...offeredTo], [0, 1])
+  },
+
+  // Bug checks-11. The same, but the third node gives no pending nonce either.
+  async 'remembered and uncounted twice'() {
+    const offeredTo = new Set<number>()
+    const resent = (index: number) => {
+      offeredTo.add(index)
+      return index === 1 ? 'replacement transaction underpriced' : 'already known'
+    }
+    const retry = retryInHiding('uncounted twice', (first) => first, { resent, emptied: 2, uncounted: [1, 2] })
+    await assert.rejects(retry, /behind the stuck transaction/)
+    assert.ok(!offeredTo.has(2), 'the empty mempool was offered the payment')
   },
 
   async 'own address'() {

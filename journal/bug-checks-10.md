@@ -1,0 +1,17 @@
+Status: fixed
+Test: go test -C lab ./ledger -count 1 -run '^TestCallWithMillionsOfArgumentsCostsANodeLittle$'
+
+# One call took 2.5 GB from a node
+
+**How it showed.** In a further reading of [ledgers-8](bug-ledgers-8.md), on the demo's network. An `eth_simulateV1` of 15 MB, with 4,900,000 empty calls, took a node from 615 MiB to 2,578 MiB, and 13 s to refuse.
+Millions of parameters or topics had taken it from 228 MiB to those 615.
+
+**Cause.** That fix bounds the calls of a batch. The arguments of one call are also decoded whole before they are counted.
+
+**Fix.** A request with 200,000 commas or more, after its batch is cut, gets a 413. A WebSocket that sends one is closed.
+
+**Test.** That request, over HTTP and a WebSocket, and behind `/provider`. One with 100,000 calls must still reach go-ethereum. It failed without the fix.
+
+**Cost.** Commas in strings count too.
+
+**Tried against it.** The package's other tests, by its author. Nobody else has read it.
