@@ -11,7 +11,7 @@ import (
 // NamedPause is the other ledger's last pause, and the damage, as the admin saw them when it prepared a resume. The contract only stores
 // it. A monitor takes the resume for no answer to what led to any later pause there, or to more damage. The zero value names none.
 //
-//	byte 0       1 if it names the Damage, and 3 if that was also audited
+//	byte 0       1 if it names the Damage, and 3 if the cursors were also found true
 //	bytes 1-2    the shortfall is byte 1 times 2 to the power of byte 2
 //	bytes 3-7    PausedAt
 //	bytes 8-10   the epoch
@@ -29,7 +29,7 @@ const (
 type Damage struct {
 	// Shortfall is by how much the backing falls short of the supply and all that is in flight, or zero.
 	Shortfall *big.Int
-	// Audited means that the audit found no fault.
+	// Audited means that the other ledger's cursors were found true, by the audit or by a check of them alone.
 	Audited bool
 	// The rest is the other ledger's state.
 	Paused  bool
@@ -102,10 +102,11 @@ func (n NamedPause) Shortfall() *big.Int {
 	return new(big.Int).Lsh(big.NewInt(int64(n[1])), uint(n[2]))
 }
 
-// AuditedIn reports whether the audit found no fault while the other ledger was in that epoch.
-func (n NamedPause) AuditedIn(epoch uint64) bool {
-	return n[0]&namesAudit != 0 && n.isIn(epoch)
-}
+// Audited reports whether the other ledger's cursors were found true.
+func (n NamedPause) Audited() bool { return n[0]&namesAudit != 0 }
+
+// AuditedIn reports whether they were, while that ledger was in that epoch.
+func (n NamedPause) AuditedIn(epoch uint64) bool { return n.Audited() && n.isIn(epoch) }
 
 // StoppedIn reports whether the word names the state of a ledger that was paused, and in that epoch.
 func (n NamedPause) StoppedIn(epoch uint64) bool {

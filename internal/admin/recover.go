@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"trestle.example/trestle/internal/audit"
 	"trestle.example/trestle/internal/bridge"
@@ -68,6 +69,9 @@ func Resume(bridge Bridge, contracts []*Contract, force bool) Task {
 		if short := named.Shortfall(); short != nil && short.Sign() > 0 {
 			call.Summary += fmt.Sprintf(", accepting a shortfall of up to %s", judge.Dollars(short))
 		}
+		if err == nil && !named.Audited() {
+			call.Summary += fmt.Sprintf(", accepting deliveries on %s that it could not show to be true", other.Side)
+		}
 		call.staysBehind = true // SECURITY: the call before it may be the one that removed the stolen keys.
 		return []Call{call}, nil
 	})
@@ -85,6 +89,9 @@ func Resume(bridge Bridge, contracts []*Contract, force bool) Task {
 		return proposal, checkFitToResume(ctx, bridge, &backedAt)
 	}
 }
+
+// checkCursorsWithin is the most that a forced resume waits for the logs that show the other ledger's cursors to be true.
+const checkCursorsWithin = 10 * time.Second
 
 // namePause names this ledger's last pause and the damage, for a resume of the other, and returns the pause's ID. An earlier one only
 // answers less, and the admin is shown the shortfall, so an old head will do if forced.
@@ -116,7 +123,11 @@ func (c *Contract) namePause(resumed *viewBatch, force bool) (_ protocol.NamedPa
 	if err != nil {
 		return protocol.NamedPause{}, 0, err
 	}
-	damage.Audited = !force
+	if damage.Audited = !force; force {
+		soon, cancel := context.WithTimeout(ctx, checkCursorsWithin)
+		defer cancel()
+		damage.Audited, _ = monitor.CursorsAreTrue(soon, r.status, resumed.branch, resumed.status) // Unreadable logs must not stop it.
+	}
 	return named.Accepting(damage), r.status.LastPause.Id, nil
 }
 

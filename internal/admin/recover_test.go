@@ -251,7 +251,7 @@ func TestAResumeNamesTheOtherLedgersPause(t *testing.T) {
 			w.carryOut(theAdmin, resume)
 			end := w.End(side)
 			got, err := bridge.View(t.Context(), end.RPC, end.End.Bridge, w.Source(side.Outbound()).Tip().Hash, endpoint.PackResumedWith(), endpoint.UnpackResumedWith)
-			damage := protocol.Damage{Shortfall: common.Big0, Audited: !force, Paused: true, Cursors: w.Status(side.Other()).Consumed()}
+			damage := protocol.Damage{Shortfall: common.Big0, Audited: true, Paused: true, Cursors: w.Status(side.Other()).Consumed()}
 			if side == protocol.Ashgrove {
 				damage.Slack = big.NewInt(-int64(audittest.Opening))
 			}
@@ -259,6 +259,46 @@ func TestAResumeNamesTheOtherLedgersPause(t *testing.T) {
 				t.Errorf("the resume of %s names %x, not %x: %v", side, got, want, err)
 			}
 		}
+	}
+}
+
+// Bug monitor-75. Two deposits are waiting unless a case delivers them, so the cursor's hash is only in the logs.
+func TestAForcedResumeSaysWhetherTheOtherLedgersCursorsAreTrue(t *testing.T) {
+	forge := func(count int) func(*world) {
+		return func(w *world) {
+			loot := w.Waiting(protocol.Deposits)[0]
+			loot.Amount++
+			w.Must(w.Deliver(protocol.Deposits, slices.Repeat([]protocol.Entry{loot}, count)...))
+		}
+	}
+	for name, c := range map[string]struct {
+		happen func(*world)
+		want   bool
+	}{
+		"behind the outbox":  {func(*world) {}, true},
+		"level with it":      {(*world).Relay, true},
+		"forged behind it":   {forge(1), false},
+		"forged level":       {forge(2), false},
+		"forged ahead of it": {forge(3), false},
+		"unreadable": {func(w *world) {
+			w.bridge[protocol.Ashgrove].RPC = &evmtest.Node{Chain: w.Ashgrove.Chain, Unreadable: func(uint64, common.Hash) bool { return true }}
+		}, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newDeepWorld(t)
+			for i := range 3 {
+				if w.Send(protocol.Deposits, remitter, relative, remittance); i == 0 {
+					w.Relay()
+				}
+			}
+			c.happen(w)
+			w.OnBoth(endpoint.PackPause())
+			call := w.plan(Resume(w.bridge, w.ends[:1], true))[0]
+			named := protocol.NamedPause(call.Data[len(call.Data)-common.HashLength:])
+			if named.PausedAt() == 0 || named.AuditedIn(0) != c.want || strings.Contains(call.Summary, "could not show to be true") == c.want {
+				t.Fatalf("the word is %x, and the summary %q", named, call.Summary)
+			}
+		})
 	}
 }
 
@@ -278,9 +318,9 @@ func TestAForcedResumeNamesNothingOnALiarsWord(t *testing.T) {
 	w.OnBoth(endpoint.PackPause())
 	began, minter := w.Brindle.Tip(), w.bridge[protocol.Brindle]
 	w.finality()
-	damage := protocol.Damage{Shortfall: common.Big0, Paused: true, Cursors: w.Status(protocol.Brindle).Consumed(), Slack: big.NewInt(-int64(audittest.Opening))}
+	damage := protocol.Damage{Shortfall: common.Big0, Audited: true, Paused: true, Cursors: w.Status(protocol.Brindle).Consumed(), Slack: big.NewInt(-int64(audittest.Opening))}
 	truth := protocol.NamePause(began.Number, 0, began.Hash).Accepting(damage)
-	beforeThePause := protocol.NamedPause{}.Accepting(protocol.Damage{Shortfall: common.Big0})
+	beforeThePause := protocol.NamedPause{}.Accepting(protocol.Damage{Shortfall: common.Big0, Audited: true})
 	honest, down := &evmtest.Node{Chain: w.Brindle.Chain}, &evmtest.Node{Chain: w.Brindle.Chain, Down: true}
 	for seed := range uint64(50) {
 		for _, third := range []*evmtest.Node{honest, down} {

@@ -68,6 +68,7 @@ func TestAnAcceptedForgeryOnAShorterBranchDoesNotComeBack(t *testing.T) {
 	w.wantRunning()
 }
 
+// The command could not show that the cursors were true.
 func TestAForgeryBelowAnUnseenPauseThatAForcedResumeNamesPausesTheVault(t *testing.T) {
 	w := start(t)
 	w.forced = true
@@ -77,6 +78,44 @@ func TestAForgeryBelowAnUnseenPauseThatAForcedResumeNamesPausesTheVault(t *testi
 	}
 	w.halted[brindle] = false
 	w.wantPaused(30*time.Second, forged...)
+	knownbug.Expect(t, "monitor-75", "the Vault runs", found)
+}
+
+// The resume is forced for the shortfall, and says that the Minter's cursors were true.
+func TestAForgeryBelowAnUnseenPauseWhoseCursorsWereTruePausesTheVault(t *testing.T) {
+	w := start(t)
+	w.drain(100_000 * unit)
+	w.wantPaused(30*time.Second, judge.Unexplained)
+	w.resume(ashgrove, func() {})
+	if w.replaceTheNamedPause(func() { w.stop(); w.nextBlock(brindle) }, w.restart); !w.status(ashgrove).Paused {
+		t.Fatal("the Vault runs")
+	}
+}
+
+// The cursors are true on both branches, so the word cannot rule this mint out.
+func TestAnEarlyMintBelowAnUnseenPauseThatAResumeNamesPausesTheVault(t *testing.T) {
+	w := start(t)
+	w.idle = true
+	w.nextBlock(ashgrove)
+	w.nextBlock(brindle)
+	minter, fork := w.ledgers[brindle], w.ledgers[brindle].Tip().Number
+	w.stop()
+	w.nextBlock(brindle)
+	w.asAdmin(brindle, vault.PackPause())
+	w.halted[brindle] = true
+	w.asAdmin(ashgrove, vault.PackPause())
+	w.asAdmin(ashgrove, w.resumption(ashgrove))
+	minter.Rewind(fork)
+	w.relay(brindle, [3]uint32{1, 1, 1})
+	minter.MinePending(minter.Tip().Time + 1)
+	w.restart()
+	var found error
+	if w.run(30 * time.Second); !w.status(ashgrove).Paused {
+		found = errors.New("the Vault runs")
+	}
+	w.wantAlert(monitor.Incident, brindle)
+	w.halted[brindle] = false
+	w.wantPaused(30*time.Second, judge.Premature)
 	knownbug.Expect(t, "monitor-75", "the Vault runs", found)
 }
 
@@ -212,15 +251,34 @@ func TestAGiftThatBecomesFinalAfterTheLossThatItCoversDoesNotUndoAResume(t *test
 				w.lose(ashgrove, later.loss)
 			}
 			w.include(brindle, resume)
-			var found error
-			if w.run(8 * time.Minute); w.status(brindle).Paused {
-				found = errors.New("the Minter is paused again")
+			if w.run(8 * time.Minute); w.status(brindle).Paused != (later.loss > 0) {
+				t.Fatalf("the Minter is paused: %t", later.loss == 0)
 			}
-			if later.loss == 0 {
-				knownbug.Expect(t, "monitor-63", "paused again", found)
-			} else if found == nil {
-				t.Fatal("the Minter runs")
-			}
+		})
+	}
+}
+
+// The first loss was reported, and the resume answers it. No two heads in a row show the second, which the gift covers too.
+func TestAGiftThatBecomesFinalShowsASecondLossThatTheHeadsHid(t *testing.T) {
+	for name, hide := range map[string]func(*world){
+		"a reorg": func(w *world) {
+			w.nextBlock(ashgrove)
+			w.ledgers[ashgrove].Rebuild(w.ledgers[ashgrove].Withhold(func() { w.drain(unit) }))
+		},
+		"a restart": func(w *world) { w.stop(); w.lose(ashgrove, unit); w.restart() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := start(t)
+			w.idle, w.quiet = true, true
+			w.gift(1_000 * unit)
+			w.nextBlock(ashgrove)
+			finalAt := w.now.Add(time.Duration(confirmations[ashgrove][2]-1) * 12 * time.Second)
+			w.lose(ashgrove, unit)
+			w.wantPaused(30*time.Second, judge.Unexplained)
+			w.asAdmin(brindle, w.resumption(brindle))
+			hide(w)
+			w.run(finalAt.Sub(w.now))
+			w.wantPaused(5*time.Second, judge.Unexplained)
 		})
 	}
 }
@@ -337,16 +395,59 @@ func TestAPauseThatANodeDatedInTheFutureMakesNoResumeAnswerALaterLoss(t *testing
 }
 
 func TestRepairsThatMoveSlackDoNotUndoAForcedResumeOfTheMinter(t *testing.T) {
+	for name, then := range map[string]func(*world){
+		"nothing else": func(*world) {},
+		"a restart":    (*world).restart,
+		"dust that a reorg drops": func(w *world) {
+			w.nextBlock(ashgrove)
+			w.gift(1)
+			w.nextBlock(ashgrove)
+			w.ledgers[ashgrove].Rebuild(nil)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := start(t)
+			w.moveSlackUnderAnAcceptedShortfall()
+			w.asAdmin(brindle, w.resumption(brindle))
+			then(w)
+			if w.run(30 * time.Second); w.status(brindle).Paused || len(w.findings()) > 0 {
+				t.Fatalf("the Minter is paused again, or the findings are %v", w.findings())
+			}
+			w.asAdmin(ashgrove, w.resumption(ashgrove))
+			w.run(time.Minute)
+			w.wantRunning()
+		})
+	}
+}
+
+// The monitor cannot add the two slacks between the repairs and the resume.
+func TestAShortfallThatIsFirstSeenAfterRepairsUndoesOnlyAResumeThatNamesLess(t *testing.T) {
+	for _, lost := range []protocol.Amount{0, 2_000 * unit} {
+		t.Run(fmt.Sprint(lost), func(t *testing.T) {
+			w := start(t)
+			w.moveSlackUnderAnAcceptedShortfall()
+			resume := w.signedResume(brindle)
+			w.stop()
+			w.lose(ashgrove, lost)
+			w.ledgers[brindle].Submit(resume[0])
+			w.nextBlock(brindle)
+			w.wipe()
+			if w.run(30 * time.Second); w.status(brindle).Paused != (lost > 0) {
+				t.Fatalf("the Minter is paused: %t", lost == 0)
+			}
+		})
+	}
+}
+
+// The resume names up to 1% more than the shortfall. After a reorg only the solvency check shows the loss.
+func TestAMinterThatWasResumedAfterRepairsIsPausedForTheLeastLoss(t *testing.T) {
 	w := start(t)
 	w.moveSlackUnderAnAcceptedShortfall()
 	w.asAdmin(brindle, w.resumption(brindle))
-	var found error
-	if w.run(30 * time.Second); w.status(brindle).Paused {
-		found = errors.New("the Minter is paused again")
-	}
-	w.resume(brindle, func() {})
-	w.wantRunning()
-	knownbug.Expect(t, "monitor-80", "paused again", found)
+	w.nextBlock(ashgrove)
+	w.nextBlock(ashgrove)
+	w.ledgers[ashgrove].Rebuild(w.ledgers[ashgrove].Withhold(func() { w.drain(1) }))
+	w.wantPaused(15*time.Second, judge.Shortfall)
 }
 
 // The cursor was true above the named pause, on the old branch. The node then goes back to just before the forgery.

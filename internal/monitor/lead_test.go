@@ -10,6 +10,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"trestle.example/trestle/contracts/bindings"
+	"trestle.example/trestle/internal/bridge"
 	"trestle.example/trestle/internal/knownbug"
 	"trestle.example/trestle/internal/monitor"
 	"trestle.example/trestle/internal/monitor/judge"
@@ -257,4 +258,31 @@ func TestHonestMintsAmidShorterBranchesPauseNothing(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The same release, split to fit lane 0. When that lane is final, the newest block that no reorg replaces is the burns' own, so
+// a signature that named it would prove nothing.
+func TestEarlySmallReleasesInTheMonitorsAbsenceArePaused(t *testing.T) {
+	w := start(t)
+	w.idle, w.quiet = true, true
+	w.nextBlock(ashgrove)
+	w.stop()
+	w.run(10 * time.Second)
+	for range 26 {
+		w.call(brindle, user, w.ends[brindle].Bridge, minter.PackBurn(bindings.IMinterBurn{Recipient: user, Amount: wide(1_000 * unit), ChainId: common.Big1}))
+	}
+	w.run(time.Second)
+	burns, known := bridge.TallyOf(w.status(brindle).Outbox[0]), w.ledgers[brindle].Tip().Number
+	w.relay(ashgrove, [3]uint32{1, 16, 32})
+	w.nextBlock(ashgrove)
+	if burns.Block != known || w.status(ashgrove).Cursors[0].Count != burns.Count {
+		t.Fatalf("the burns %+v were not all released on the strength of block %d", burns, known)
+	}
+	w.run(7 * time.Minute)
+	w.restart()
+	var found error
+	if w.run(time.Minute); !w.status(ashgrove).Paused {
+		found = errors.New("the bridge is not paused")
+	}
+	knownbug.Expect(t, "monitor-15", "not paused", found)
 }

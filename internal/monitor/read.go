@@ -114,6 +114,25 @@ func Damage(ctx context.Context, ends [2]bridge.Bridge, at [2]ethrpc.Header, res
 	}, nil
 }
 
+// CursorsAreTrue reports whether an inbox has consumed only what the other ledger's outbox holds. It searches until ctx ends.
+func CursorsAreTrue(ctx context.Context, inbox bridge.Status, source bridge.Bridge, outbox bridge.Status) (bool, error) {
+	for lane, cursor := range inbox.Consumed() {
+		tip, finder := bridge.TallyOf(outbox.Outbox[lane]), source.CheckedOutboxLane(lane)
+		held := tip.Position
+		if cursor.Count > 0 && cursor.Count < tip.Count {
+			runs, err := bridge.Await(ctx, func() ([]bridge.Run, error) { return finder.Find(ctx, tip, cursor.Count) })
+			if err != nil || len(runs) == 0 {
+				return false, cmp.Or(err, bridge.ErrBadLogs)
+			}
+			held = runs[0].At(cursor.Count).Position
+		}
+		if cursor.Count > 0 && cursor != held {
+			return false, nil
+		}
+	}
+	return true, nil
+}
+
 // followHandover replaces a retired end's reserve with what its successor received.
 // SECURITY: the reserve is expected at the announced successor and nowhere else, so a drain that hides behind the handover
 // still changes the slack. A successor that has been repaired, has moved on, or has another ABI is left to its own monitor.

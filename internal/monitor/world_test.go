@@ -57,7 +57,7 @@ type world struct {
 	sleepy    [2]bool // the ledger makes a block only for a transaction from the monitor
 	idle      bool    // nobody delivers
 	quiet     bool    // nobody sends a transfer
-	forced    bool    // the admin resumes without an audit
+	forced    bool    // the admin resumes without an audit, and cannot read the logs that show the cursors to be true
 	byHand    bool    // a resume names the pause, and no damage
 	tagLag    uint64  // if not zero, each ledger's finalized block follows so many seconds behind its head
 
@@ -373,7 +373,7 @@ func (w *world) resumption(side protocol.Side) []byte {
 		return vault.PackResume(w.status(side).LastPause.Id, named)
 	}
 	damage := must.Get(monitor.Damage(w.Context(), [2]bridge.Bridge{w.truth(ashgrove), w.truth(brindle)}, heads, side))
-	damage.Audited = !w.forced && damage.Shortfall.Sign() == 0 && w.trueLanes(ashgrove) == [3]bool{true, true, true} && w.trueLanes(brindle) == [3]bool{true, true, true}
+	damage.Audited = !w.forced && must.Get(monitor.CursorsAreTrue(w.Context(), other, w.truth(side), w.status(side)))
 	return vault.PackResume(w.status(side).LastPause.Id, named.Accepting(damage))
 }
 
