@@ -76,14 +76,22 @@ on the attempt, and the model was not extended.
 - *The monitor's own node* has no standard way to say when it first saw a block, or which blocks it dropped. It may have been down with the monitor, and a catch-up drops no block.
 - *A second monitor* that was up does pause. That is the README's advice.
 
-**What is left to try.** We know of no fix for the whole bug. One narrowing has not been built. Each signature would name a source block, by height and hash: the newest that no allowed
-reorg replaces, which is the one that has lane 0's confirmations. The inbox would log these and refuse nothing, so it needs no clock, and should cost P5 nothing. A thief cannot know the hash of a
-block that does not exist yet, if the ledger is busy. So the review could pause for a delivery whose signatures all name too old a block, or one that the source lacks.
+**A narrowing that three keys get round.** Each signature would name a source block, by height and hash: the newest that no allowed reorg replaces, which is the one that has lane 0's confirmations.
+The inbox would log these and refuse nothing, so it needs no clock. The review would pause for a delivery whose signatures all name too old a block, or one that the source lacks.
+With the default confirmations, that convicts a release of lane 1 or 2 that had fewer than 4 or 10, and a mint that had fewer than 9 or 25. It was not built, for these reasons:
 
-With the default confirmations, that convicts a release of lane 1 or 2 that had fewer than 4 or 10, and a mint that had fewer than 9 or 25. It would pass this entry's case of a release, and neither of
-its mints, which are in lane 0. There the named block is the transfer's own, unless signers wait for more: 2 s for burns, and 84 s for deposits, which P5 forbids. It does nothing under the source's tag.
-It changes the contracts and the signatures, as the attempt did, and the review would have to prove that it had read every such log.
+- *The thief chooses the lane.* In lane 0 an honest signer may name the transfer's own block, which the thief knows at one confirmation. The signatures are then the same, byte for byte, so the three honest histories above
+  still stand. Any amount can be split to fit that lane, which may use all of each cap, where the others get nine tenths. `TestEarlySmallReleasesInTheMonitorsAbsenceArePaused` does it on the real contracts: this entry's
+  26,000 as 26 burns, all released on the strength of their own block. This entry's mints are in lane 0 already. So the rule would lower no loss, and convict only a thief who does not split.
+- *Naming a later block in lane 0* means waiting for more confirmations. To convict a mint that a reorg can still drop, that is 84 s more, which P5 forbids. For burns it is 2 s, at every honest release.
+- *By reading, prediction.* An empty block of a sequencer follows from its parent and its timestamp, so on a quiet Brindle the thief can name blocks that do not exist yet. That also defeats the 2 s, unless others are transacting.
+- *By reading, hiding.* A height that the source has not reached looks like a node that lags, and the review skips a log that stays unreadable for five minutes. Under the source's tag the rule does nothing.
 
-**Test.** A release, and a mint on a Brindle with a tag and on one that may idle. Each requires the alert, and expects that nothing is paused.
+By reading, it would not convict an honest signer who lags, or signs an old checkpoint late, since that signer names a newer block. It would after a reorg as deep as lane 0's confirmations, even one that dropped no transfer.
+What survives is a rule for releases alone, on a busy Brindle, at 2 s more for each, and with new contracts and signatures. That was not built either: it would only reveal a thief whose burn
+has survived, since one that a reorg drops is paused as a forgery already, and it leaves this entry's mints.
+
+**Test.** A release, and a mint on a Brindle with a tag and on one that may idle. Each requires the alert, and expects that nothing is paused. The split release is a second expected failure. It is
+only a second early, so it raises no alert either.
 
 **Cost.** None.

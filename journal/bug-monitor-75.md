@@ -15,4 +15,16 @@ It was also seen in a monitor that had seen the pause, but restarted before its 
   and `TestRandomTheftsAndResumes` failed.
 - Saving the last true cursors, and comparing their hash with the word, cures it too. But one honest mint between the monitor's stop and the pause brought it back, so it helps only on a quiet bridge.
 
-The word could say that the cursors were true, but finding that out takes the audit which `--force` skips.
+**Narrowed.** `trestle admin resume --force` now compares the other ledger's three cursors with the outbox, which needs no audit, and says in the word if they are true. The monitor already took that bit
+to mean that the admin saw no forgery, so it pauses at once. It uses the bit only to pause. `TestAForcedResumeSaysWhetherTheOtherLedgersCursorsAreTrue` in `internal/admin` failed without the change,
+and `TestAForgeryBelowAnUnseenPauseWhoseCursorsWereTruePausesTheVault` shows the pause.
+
+**What is left.** The word cannot rule the delivery out, and the monitor sees the same as from a node that lags:
+
+- The command could not read the logs, as in this entry's test, or found a forged cursor that the admin accepts. It says so.
+- The delivery is true but early (`TestAnEarlyMintBelowAnUnseenPauseThatAResumeNamesPausesTheVault`, an expected failure). The audit does not look for those either.
+
+**Cost of the narrowing.** A forced resume reads a few logs, and waits up to 10 s on each ledger for them. A cosigner who cannot read them gets other calldata. As with an audited resume, it is undone if the monitor's node
+lags on an orphaned branch with a forgery.
+
+**Tried against it.** By its author: cursors behind the outbox, level with it and ahead of it, true and forged, and unreadable logs. The monitor's tests and random stories now resume with this word.

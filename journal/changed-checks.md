@@ -180,3 +180,5 @@
 | The outside check's record of signers that restart with a new config, and N8's rule for a wait | The restarts in `debts`, `theft` and `rivals` were not recorded ([checks-2](bug-checks-2.md), [checks-3](bug-checks-3.md)). They now excuse what any kill does, but an outage of the signers no longer excuses the part of a wait that comes after it | Not yet read by another |
 | Its `timeEach` | The clock stops during a barred phase for a transfer that was final in the 5 s before ([checks-4](bug-checks-4.md)) | Not yet read by another |
 | Its `whileOutrun` | It excuses the 503 of api-96 after a later theft, for that lane, until the source's next block ([checks-5](bug-checks-5.md)) | Not yet read by another |
+| The expected failures of monitor-80, and of monitor-63 for a gift that becomes final | Both now pass, with the same steps. The first also demands no finding, and has two more cases | Not yet read by anyone else |
+| `resumption` in the monitor's tests, `TestAResumeNamesTheOtherLedgersPause` and `TestAForcedResumeNamesNothingOnALiarsWord` | A forced resume now says if the other ledger's cursors are true ([monitor-75](bug-monitor-75.md)). The helper uses the command's check, and the two tests want that bit. Tests that set `forced` still get a word without it | Not yet read by anyone else |
