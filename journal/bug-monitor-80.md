@@ -21,3 +21,4 @@ A shortfall at its first look at a repaired Vault is reported, but dated by the 
 **Tried against it.** By its author, on the old code and the new: 128 stories, of four pairs of repairs, with downtime, wipes, lag or uneven epochs, and a loss of one dollar at three moments or none.
 Of the 32 without a loss, 20 undid the resume before, and none does now. Every loss after the resume paused the Minter, as soon as where the bug had not shown: at once, at the node's lag, or, in the monitor's absence,
 once final. A loss before the resume was included did not, also as there, since a forced resume accepts up to 1% more ([monitor-34](bug-monitor-34.md)).
+With this and the narrowings of [monitor-63](bug-monitor-63.md) and [monitor-75](bug-monitor-75.md), 2,999 of 3,000 seeds from 92,000,000 passed. The other fails without them too (see [coordinator-31](bug-coordinator-31.md)).
