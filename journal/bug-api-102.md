@@ -1,9 +1,9 @@
-Status: open
-Test: go test ./internal/api -count 1 -run '^TestAnEventDoesNotNameAnEndThatALookUpWithholds$'
+Status: fixed
+Test: go test ./internal/api -count 1 -run '^(TestAnEventDoesNotNameAnEndThatALookUpWithholds|TestAStrikeIsAnnouncedIfItsRestorationIsReorged)$'
 
 # Events and webhooks name the wrong end of a debt that a repair has struck by hand
 
-**How it shows.** It breaks K5 and Q13, and is what the fixes of [clients-71](bug-clients-71.md), [api-88](bug-api-88.md), [api-87](bug-api-87.md) and [api-97](bug-api-97.md) leave.
+**How it showed.** It breaks K5 and Q13, and is what the fixes of [clients-71](bug-clients-71.md), [api-88](bug-api-88.md), [api-87](bug-api-87.md) and [api-97](bug-api-97.md) leave.
 In each case a look-up is a 503, and the last `final` that a new webhook or a replayed stream has for the burn is wrong. The money is right.
 
 | After a strike by hand | The last `final` says |
@@ -28,8 +28,19 @@ A receiver that makes up for a `voided` payout would pay twice.
 Each swaps a false end for another, or for none, and an event that is passed over never comes again. Each also loses a true event, and so fails `TestADebtThatASuccessorHasStruckIsNotCalledReleased`.
 The cause is that a doubt can begin after the last event was sent, and no event takes a stage back.
 
-**Left to try.** A new kind of event that withdraws a stage. It needs a phase of its own, and so a new form of cursor, and a new rule for receivers. Its ID must be the same in every index, so it has to be tied
-to the block in which the doubt began. For a successor it needs the logs that [api-98](bug-api-98.md) needs. It must not bring back [api-103](bug-api-103.md).
+**Fix.** Every such doubt follows the strike of a true payout, so the event for that strike no longer names an end. It has the stage `unknown`, as has any event whose payout has `MayBeMadeGood`.
+No event is left out, and IDs and cursors are as they were. A payout that is plainly restored and paid gets a later `final`, and the manual now says that the latest block's counts.
+A successor's strike has an event in its own block ([api-98](bug-api-98.md)). A restoration hides the strike that it undoes, so a reader waits at the strike until the restoration is final.
 
-**Test.** The four cases, as expected failures, through a webhook and the stream's reader, and the first again with a webhook that listens all along.
-The four name only today's wrong end, so a fix must also be checked for a stale or missing one.
+An event that withdraws a stage was weighed, and not built. It would come after the receiver had made up for the `voided`, and a doubt can begin in a block of either ledger.
+
+**Test.** The four cases, a plain restoration and a successor's sound repair. Each demands the exact ends from a receiver that listens all along, one that two replicas feed, and a replay from an empty disk, by webhook and stream.
+No event may call a true burn `voided`. Another test reorgs a restoration away, and fails without the wait. Without the fix, all but the sound repair fail.
+
+**Cost.** Events have a new stage, which look-ups never give. A true debt that stays struck ends as `unknown` in events, though a look-up calls it `voided`. One that was restored is `unknown` until it is paid, for a receiver that heard of the strike.
+A reader that has yet to pass a creditor's strike or payment waits for the last lane's confirmations of a later restoration, and Ashgrove's other events wait with it.
+Events ask `mayBeRestoredAmiss` again, which is cheap since [api-104](bug-api-104.md). The test of [api-103](bug-api-103.md) passes unchanged.
+
+**Tried against it.** By its author only. Besides the histories of api-98, 80 random ones of ten moves had burns, strikes by hand, forged payouts, plans and payments, for the same three receivers.
+No end was `unknown` without a strike by hand. Every other end was the look-up's, except in one history: two burns that were paid and announced as `released` later became 503s, and `unknown` in a replay.
+Those histories had no refunds or reorgs, and were not kept.

@@ -12,7 +12,7 @@ One read of 250 events was cut off after 10 s, on both databases. Before that fi
 
 **Test.** It counts the allocations of a read before and after a restoration. Without the fix they grew 15 times.
 
-**Cost.** None.
+**Cost.** None. The fix of api-102 has since taken this one out, as that of api-104 is enough.
 
 **Tried against it.** A second reading found nothing wrong. Streams and webhooks both read through `Changes`, and only `readPage` uses the doubt, so no event's content depends on the flag.
 A look-up after `Changes` in the same snapshot still has its doubt. `TestASnapshotKeepsEachCreditorsDoubtApartFromOthersAndFromEvents` shows that, and fails if the flag stays set.

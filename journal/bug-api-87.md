@@ -19,7 +19,7 @@ Reading the successor's `DebtVoided` was tried first, but a successor that struc
 After a wrong strike, all of that creditor's `owed` payouts are 503s, with the lists that hold them, until the rest is paid or the debt restored. If all of it was struck, that may be never.
 
 **Tried against it.** By its author: a successor that strikes its own forgery, undoes a wrong strike or owes more withholds nothing, through a part payment and a handover (`TestASuccessorsSoundRepairWithholdsNoInheritedDebt`).
-Events and webhooks do not make this check, so one that is replayed still has the payout as `owed` ([api-102](bug-api-102.md)).
+Events and webhooks did not make this check ([api-102](bug-api-102.md)). Since the fix of api-98 the index reads the strike, and the payouts that it spares stay `owed`.
 
 A second reading saw the test fail without the fix, on both databases. A flood of look-ups and lists stays within `node_rate`, and the rest get 429 (`TestLookUpsOfAnInheritedDebtStayWithinTheNodeRate`).
 Beside a bad node and a late one, a look-up by ID was a 503 after a sound repair, which is [api-101](bug-api-101.md). By reading, any repair of a successor makes those pages 503s while most of Ashgrove's nodes are down

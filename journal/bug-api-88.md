@@ -19,7 +19,7 @@ Once Ashgrove has had a repair, each parked payout costs the index one more quer
 
 **Tried against it.** 300 random histories of seven moves through each, with burns, strikes by hand, forged payouts, payments and plans. The 75 without a strike by hand never reached the doubt, and no true burn was `voided` after the last plan.
 They found the second case, which a first version missed. The index's `owed` payouts now never exceed the debt in them. The client's do in 13, each with a paid forgery: by reading, that covers a part of a burn, which is then `owed` whole.
-The histories had no refunds, reorgs or handover, and were not kept. As in clients-71, events do not wait for this doubt, and can still name the wrong burn ([api-102](bug-api-102.md)).
+The histories had no refunds, reorgs or handover, and were not kept. As in clients-71, events do not wait for this doubt, and named the wrong burn until they said `unknown` ([api-102](bug-api-102.md)).
 
 A second reading saw the tests fail without the fix. In 60 random histories of 12 moves on SQLite, with a third of the moves undone by a reorg, the index always had the stages and doubts of a new one. Twelve reached a doubt.
 Both cases, and a plain restoration, kept their answers in the API through a handover, the successor's payment, a reorg of that and a second handover. The client was not tried across a handover.

@@ -15,4 +15,5 @@ Taking the fix of api-85 out would bring back a worse bug, and so would letting 
 
 **Cost.** That payout, and any list's page that holds it, is then a 503 for good, even if the later debt was the successor's own. It takes a wrong repair first.
 
-**Tried against it.** A second reading saw the test fail without the fix, on both databases. What it tried of the shared check is in api-87. Events and webhooks still give the `voided` of the first payment, and nothing after it.
+**Tried against it.** A second reading saw the test fail without the fix, on both databases. What it tried of the shared check is in api-87. Events and webhooks still gave `voided` ([api-102](bug-api-102.md)).
+Since the fix of [api-98](bug-api-98.md) the index reads the restoration, and this burn is `owed` and then `released`.

@@ -22,4 +22,4 @@ The status of a struck payout takes the client more requests: the creditor's deb
 A second reading played 240 random histories of 18 moves through the client, and as many through the index, with true and forged burns and refunds, copies, payments and sound repairs. The 120 without a strike by hand never reached the doubt in either, so no way was found for a thief or a stranger to cause the 503 alone.
 After a strike by hand, one forgery does. The histories found [clients-74](bug-clients-74.md) and [api-88](bug-api-88.md), which by reading are older than this fix. In six more of the client's and three of the index's, the `owed` payouts added up to more than the debt. Each had a strike by hand and a payment, and by reading a payout that is paid in part is `owed` whole. They were not traced further.
 The histories had no reorgs and no handover, and were not kept. The explanation of the outcome `unknown` now allows for a wrong repair.
-Events do not wait for this doubt, since it would stop every stream for good. They call the payout `voided`, as it was at the strike, and tell of no later payment ([api-102](bug-api-102.md)).
+Events do not wait for this doubt, since it would stop every stream for good. They called the payout `voided`, and now say `unknown` ([api-102](bug-api-102.md)).

@@ -316,7 +316,7 @@ contract Vault is IVault, Endpoint {
             _reduceDebt(creditor, size);
             _voided[creditor] += size;
         }
-        emit DebtVoided(creditor, amount);
+        emit DebtVoided(creditor, amount, _owed[creditor].amount);
     }
 
     function _raiseDebt(address creditor, uint256 amount) private {

@@ -269,7 +269,11 @@ contract ReleaseTest is AtVault {
     function testARepairRestoresNoMoreThanRepairsHaveVoided() public {
         oweBob(5);
         pause();
-        govern(vault, voidCall(bob, 3e6));
+        bytes memory strike = voidCall(bob, 3e6);
+        giveNotice(vault, strike);
+        vm.expectEmit(address(vault));
+        emit IVault.DebtVoided(bob, 3e6, 2e6);
+        callAs(admin, vault, strike);
         govern(vault, voidCall(bob, -2e6));
         vm.assertEq(vault.owed(bob), 4 * UNIT);
         vm.assertEq(vault.totalOwed(), 4 * UNIT);
@@ -283,7 +287,7 @@ contract ReleaseTest is AtVault {
         bytes memory rest = voidCall(bob, -1e6);
         giveNotice(vault, rest);
         vm.expectEmit(address(vault));
-        emit IVault.DebtVoided(bob, -1e6);
+        emit IVault.DebtVoided(bob, -1e6, 5e6);
         callAs(admin, vault, rest);
 
         resume(vault);

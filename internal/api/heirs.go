@@ -16,7 +16,7 @@ import (
 	"trestle.example/trestle/protocol"
 )
 
-// A successor's repair can strike or restore a debt that it inherited. The index does not read that, so only the nodes know of it.
+// A successor's own payouts can make good an inherited debt that it struck. The index does not read those, so only the nodes know of them.
 
 // checkBequests puts a page in doubt unless the successors' debts bear out its transfers. Its error is an HTTP response.
 func (s *server) checkBequests(ctx context.Context, page *TransferPage, transfers []*index.Transfer) error {

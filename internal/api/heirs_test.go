@@ -19,7 +19,6 @@ import (
 	"trestle.example/trestle/internal/evmtest"
 	"trestle.example/trestle/internal/index"
 	"trestle.example/trestle/internal/index/indextest"
-	"trestle.example/trestle/internal/knownbug"
 	"trestle.example/trestle/protocol"
 	"trestle.example/trestle/transfer"
 )
@@ -79,10 +78,12 @@ func (h *inheritance) strike(dollars int64) {
 	h.callHeir(bridge.Endpoint.PackResume(h.heirStatus().LastPause.Id, common.Hash{}))
 }
 
-// park has the successor take its first payout, of 10 to carol.
+// park has the successor take a payout of 10 to carol.
 func (h *inheritance) park() {
 	route, entry := h.heir.Route(protocol.Payouts), protocol.Entry{Kind: protocol.Burn, Sender: alice, Recipient: carol, Amount: 10 * protocol.Unit}
-	h.callHeir(evmtest.Deliver(route, h.heirStatus().Epoch, route.Origin(), audittest.Signers, entry))
+	status, from := h.heirStatus(), route.Origin()
+	from[0] = protocol.Position{Count: status.Cursors[0].Count, Hash: status.Cursors[0].Hash}
+	h.callHeir(evmtest.Deliver(route, status.Epoch, from, audittest.Signers, entry))
 }
 
 func (h *inheritance) pay() {
@@ -123,9 +124,9 @@ func TestADebtThatASuccessorHasStruckIsNotCalledOwed(t *testing.T) {
 		h.expect(transfer.Owed, transfer.Owed)
 		fork := h.Ashgrove.Tip().Number
 		h.strike(10)
-		h.expect(inDoubt, inDoubt)
+		h.expect(inDoubt, transfer.Owed)
 		h.moveOn()
-		h.expect(inDoubt, inDoubt)
+		h.expect(inDoubt, transfer.Owed)
 		h.pay()
 		h.expect(transfer.Voided, transfer.Released)
 		h.Ashgrove.Rewind(fork)
@@ -142,9 +143,9 @@ func TestADebtThatASuccessorRestoredAndPaidIsNotCalledVoided(t *testing.T) {
 		h.pay()
 		h.expect(transfer.Voided, transfer.Released)
 		h.strike(-10)
-		h.expect(inDoubt, transfer.Released)
+		h.expect(transfer.Owed, transfer.Released)
 		h.pay()
-		h.expect(inDoubt, transfer.Released)
+		h.expect(transfer.Released, transfer.Released)
 	})
 }
 
@@ -173,15 +174,44 @@ func TestASuccessorsSoundRepairWithholdsNoInheritedDebt(t *testing.T) {
 
 // Bug api-98. The successor strikes 10 of the inherited debt, and then parks 10 of its own for the same creditor.
 func TestASuccessorsOwnPayoutDoesNotHideAStrike(t *testing.T) {
-	h := handOverDebts(startReplica(t))
+	eachInheritance(t, func(h *inheritance) {
+		h.strike(10)
+		h.park()
+		h.expect(inDoubt, transfer.Owed)
+		h.pay()
+		h.expect(inDoubt, transfer.Released)
+	})
+}
+
+// The successor strikes 10 of the inherited debt, and later 10 of its own. Either may be what it restores.
+func TestARestorationThatMayBeOfASuccessorsOwnPayoutReopensNothing(t *testing.T) {
+	eachInheritance(t, func(h *inheritance) {
+		h.strike(10)
+		h.park()
+		h.strike(10)
+		h.strike(-10)
+		h.expect(inDoubt, transfer.Owed)
+		h.pay()
+		h.expect(inDoubt, transfer.Released)
+	})
+}
+
+// Bug api-107. Two forgeries of 5 are parked just before the handover, and the successor rightly strikes them.
+func TestAStrikeOfAnInheritedForgeryVoidsNoTrueBurn(t *testing.T) {
+	r := startReplica(t)
+	r.Issue(audittest.Dollar.PackBlacklist(carol))
+	r.Send(protocol.Payouts, alice, carol, 10*protocol.Unit)
+	r.Send(protocol.Payouts, alice, carol, 20*protocol.Unit)
+	r.Relay()
+	forged := protocol.Entry{Kind: protocol.Burn, Sender: bob, Recipient: carol, Amount: 5 * protocol.Unit}
+	r.Must(r.Deliver(protocol.Payouts, forged, forged))
+	r.Brindle.Pass(3)
+	h := &inheritance{r, audittest.Deployment}
+	h.moveOn()
 	h.strike(10)
-	h.park()
+	h.expect(inDoubt, transfer.Owed)
 	h.pay()
-	var found error
-	if stage := h.stageOf(1); stage != transfer.Voided && stage != inDoubt {
-		found = fmt.Errorf("the burn of 10 is called %s", stage)
-	}
-	knownbug.Expect(t, "api-98", "is called released", found)
+	h.expect(inDoubt, transfer.Released)
 }
 
 // succeed hands over to a Vault that has a Minter, and so can have a replica.

@@ -18,6 +18,7 @@ import (
 	"trestle.example/trestle/internal/index"
 	"trestle.example/trestle/internal/service"
 	"trestle.example/trestle/protocol"
+	"trestle.example/trestle/transfer"
 )
 
 const (
@@ -63,11 +64,29 @@ func (s *server) readEvents(ctx context.Context, from index.Cursor, account *com
 func (s *server) event(c index.Change, tips index.Tips) Event {
 	event := Event{ID: c.ID, Type: string(c.Kind), Ledger: c.Side.String(), Block: c.Block, BlockHash: c.BlockHash}
 	if c.Transfer != nil {
+		// SECURITY: no event can take a stage back, and a forgery or a restoration may yet make a wrong strike good.
 		event.Transfer = s.present(c.Transfer, tips)
+		if leg := cmp.Or(c.Transfer.Back, c.Transfer); leg.StruckAmiss || leg.MayBeMadeGood {
+			event.Transfer.withhold()
+		}
 	} else {
 		event.Through, event.Hashes, event.FinalBlocks = &c.Through, c.Hashes, c.Final[:]
 	}
 	return event
+}
+
+// unknown is the stage, only in events, of a payout that a wrong repair has left open.
+const unknown transfer.Stage = "unknown"
+
+// withhold takes out what says how a transfer's debt ended.
+func (t *Transfer) withhold() {
+	t.Stage, t.Final, t.Void = unknown, false, transfer.Void{}
+	t.Explanation = "A repair struck a true debt to its creditor, so this may be unpaid, owed again or paid. Look it up, and do not make up for it."
+	if t.Refund != nil {
+		t.Refund.withhold()
+	} else {
+		t.Destination = nil
+	}
 }
 
 func (s *server) events(ctx context.Context, request *streamRequest) (*huma.StreamResponse, error) {

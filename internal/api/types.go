@@ -32,7 +32,7 @@ type Tx struct {
 
 // Transfer is all that is known of one transfer.
 type Transfer struct {
-	Stage       transfer.Stage  `json:"stage" enum:"pending,reorged,confirming,signing,ready,refunding,minted,released,refunded,owed,voided,failed"`
+	Stage       transfer.Stage  `json:"stage" enum:"pending,reorged,confirming,signing,ready,refunding,minted,released,refunded,owed,voided,failed,unknown" doc:"Only an event has unknown, after a wrong repair has struck a true debt to the creditor. Look the transfer up."`
 	Reason      transfer.Reason `json:"reason,omitempty" enum:"block,depth,quorum,delivery,cap,pause,token,repair" doc:"What it waits for. Absent once it has ended."`
 	Explanation string          `json:"explanation" doc:"Where the money is and what comes next, in words for a customer."`
 	Final       bool            `json:"final" doc:"It has ended, so deep that no reorg is expected to undo that."`
@@ -82,7 +82,7 @@ type Event struct {
 	Through     *uint64       `json:"through,omitempty" doc:"For reorg and blocks, the last block that hashes covers."`
 	Hashes      []common.Hash `json:"hashes,omitzero" required:"false" nullable:"false" doc:"For reorg and blocks. Of this ledger's events in these blocks, those whose block_hash is listed stand, and the others are void."`
 	FinalBlocks []uint64      `json:"final_blocks,omitzero" required:"false" nullable:"false" doc:"With hashes, each lane's newest final block. A final event of a later block is not voided."`
-	Transfer    *Transfer     `json:"transfer,omitempty" doc:"The transfer as it is now, which may be past this event, except that the first final of a debt shows it owed. Absent for reorg and blocks."`
+	Transfer    *Transfer     `json:"transfer,omitempty" doc:"The transfer as it is now, which may be past this event, except that the first final of a debt shows it owed. Of a debt's finals, that of the latest block counts. Absent for reorg and blocks."`
 }
 
 // Quote gives the conditions that would apply to a transfer if it were sent now.

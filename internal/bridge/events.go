@@ -190,6 +190,8 @@ type Debt struct {
 	Paid, Restored bool
 	// Remaining is what a payment left unpaid. Only a payment that leaves nothing ends the creditor's parked payouts.
 	Remaining protocol.Amount
+	// AfterRepair is what the creditor was owed once a repair had voided or restored this sum.
+	AfterRepair protocol.Amount
 	// Payment is the number of a payment to this creditor, and PreviousPaidAt is the block of the one before it.
 	Payment, PreviousPaidAt uint64
 	// Lane and Number identify the payout that was parked.
@@ -214,7 +216,7 @@ func ParseDebt(log *types.Log) (Debt, error) {
 		}
 	default:
 		if e, err := Endpoint.UnpackDebtVoidedEvent(log); err == nil {
-			return Debt{Creditor: e.Creditor, Change: -e.Amount.Int64(), Restored: e.Amount.Sign() < 0}, nil
+			return Debt{Creditor: e.Creditor, Change: -e.Amount.Int64(), Restored: e.Amount.Sign() < 0, AfterRepair: protocol.Amount(e.Remaining.Uint64())}, nil
 		}
 	}
 	return Debt{}, errors.New("the node sent a debt event that the contract cannot have logged")

@@ -263,8 +263,6 @@ const blocksPerRead = 8
 // about limit facts of each side, and none of a side that is Behind, whose branch may be a replaced one. If it returns the
 // cursor that it was given, there is nothing more for now.
 func (s *Snapshot) Changes(cursor Cursor, account *common.Address, limit int) ([]Change, Cursor, error) {
-	s.forEvents = true
-	defer func() { s.forEvents = false }()
 	r := &changeReader{Snapshot: s, cursor: cursor, hashes: map[Pos]common.Hash{}, anchors: map[Pos]uint64{}}
 	if account != nil {
 		r.account = account[:]

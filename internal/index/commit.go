@@ -28,7 +28,7 @@ var errMoved = errors.New("the database is not as this process left it; give eac
 var (
 	insertSent      = prepareInsertion("sent", sentColumns, "")
 	insertConsumed  = prepareInsertion("consumed", consumedColumns, "")
-	insertDebt      = prepareInsertion("debts", "pos, tx, time, creditor, change, paid, in_part", "")
+	insertDebt      = prepareInsertion("debts", "pos, tx, time, creditor, change, paid, in_part, by_heir", "")
 	insertVoids     = prepareInsertion("voids", "pos, side, lane, word, bits", "")
 	insertSummary   = prepare("INSERT INTO marks VALUES ($1, $2, $3)")
 	deleteSummaries = prepare("DELETE FROM marks WHERE pos >= $1 AND pos < $2")
@@ -171,6 +171,11 @@ func (t *session) addFacts(side protocol.Side, facts Facts) error {
 	if err := t.settle(facts.Debts); err != nil {
 		return err
 	}
+	for _, debt := range facts.Inherited {
+		if err := t.inherit(debt); err != nil {
+			return err
+		}
+	}
 	if side == protocol.Brindle {
 		if err := t.strikeAgain(facts.Voids); err != nil {
 			return err
@@ -185,9 +190,6 @@ func (t *session) addFacts(side protocol.Side, facts Facts) error {
 // settle ends the payouts that some changes of debts paid or voided.
 func (t *session) settle(debts []Debt) (err error) {
 	for _, debt := range debts {
-		if err == nil && debt.ByHeir {
-			err = t.strikeUnpaid(debt)
-		}
 		switch {
 		case err == nil && debt.Change > 0 && debt.InPart:
 			err = t.restore(debt)

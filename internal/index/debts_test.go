@@ -265,7 +265,7 @@ func TestADebtThatASuccessorHasStruckIsNotCalledReleased(t *testing.T) {
 		h.strike(10)
 		h.pay()
 		h.expectBurns(transfer.Voided, transfer.Released)
-		h.expectChanges(&cursor, "delivered 10", "delivered 20")
+		h.expectChanges(&cursor, "delivered 10", "final 10", "delivered 20")
 
 		h.Ashgrove.Rewind(fork)
 		h.Ashgrove.Pass(10)

@@ -27,6 +27,8 @@ type Transfer struct {
 	// MayBeMadeGood means that a repair struck its debt, or may have, but that a forgery may have taken its place or that of another
 	// that was struck. Unlike Undecided, it can last for good.
 	MayBeMadeGood bool
+	// StruckAmiss means that it is a true payout, and that a repair has struck its debt. It is voided for now, but not for good.
+	StruckAmiss bool
 }
 
 var (
@@ -106,7 +108,7 @@ func (s *Snapshot) addDelivery(f *transfer.Facts, t *Transfer, consumed Consumed
 		if t.Undecided || err != nil {
 			return err
 		}
-		if s.Tips[protocol.Ashgrove].Totals.Epoch > 0 && !s.forEvents {
+		if s.Tips[protocol.Ashgrove].Totals.Epoch > 0 {
 			if t.MayBeMadeGood, err = s.mayBeRestoredAmiss(consumed); err != nil {
 				return err
 			}
@@ -125,7 +127,7 @@ func (s *Snapshot) addDelivery(f *transfer.Facts, t *Transfer, consumed Consumed
 			f.Delivery.DebtPayment, t.DeliveredAt = new(s.txAt(debt.Place, consumed.Lane)), Clock(debt.Time)
 		} else {
 			f.Repair = s.txAt(debt.Place, protocol.Lanes-1)
-			if !t.MayBeMadeGood {
+			if t.StruckAmiss, err = s.isTrue(consumed); t.StruckAmiss && !t.MayBeMadeGood {
 				t.MayBeMadeGood, err = s.mayBeMadeGood(consumed, consumed.Settled)
 			}
 			return err

@@ -75,8 +75,15 @@ type Debt struct {
 	Change   int64
 	Paid     bool // A decrease that is not a payment comes from a repair.
 	InPart   bool // A payment left some of the debt unpaid, and so ends no payout. An increase with this set is a repair's.
-	// ByHeir marks a successor's payment that left nothing. The key before it is free for a strike. It is not stored.
+	// ByHeir marks what a successor's repair did to this Vault's debt. A Change of zero is a strike of the successor's own debt,
+	// made while some of this Vault's was struck.
 	ByHeir bool
+}
+
+// Inherited is a successor's payment or repair of a creditor's whole debt, which may include its own payouts. The key before it is free.
+type Inherited struct {
+	Debt
+	AfterRepair protocol.Amount
 }
 
 // Voids is one 256-bit word that a repair wrote to the bitmap of void entries.
@@ -101,6 +108,8 @@ type Facts struct {
 	Debts    []Debt
 	Voids    []Voids
 	Rewinds  []Rewind
+	// Inherited comes after all of Debts.
+	Inherited []Inherited
 	// Blocks has the hash of each block that logged any of them.
 	Blocks map[uint64]common.Hash
 }

@@ -16,7 +16,7 @@ import (
 	"trestle.example/trestle/protocol"
 )
 
-// A retired Vault's debts pass to its successors, so their payments end this index's payouts.
+// A retired Vault's debts pass to its successors, so their payments and repairs end this index's payouts.
 
 var (
 	references = bindings.NewReferences()
@@ -47,35 +47,70 @@ func (ix *Indexer) learnHeirs(state *State) (isNew bool) {
 	return isNew
 }
 
-// addInherited records an heir's payment. It counts it in the sum owed, which is otherwise fixed by now, so that none can be hidden.
+// addInherited records an heir's payment or repair. It counts a payment in the sum owed, which is otherwise fixed by now, so that
+// none can be hidden.
 func (c *collector) addInherited(log *types.Log) error {
 	debt, err := bridge.ParseDebt(log)
-	if err != nil || !debt.Paid {
+	if err != nil || log.Topics[0] == bridge.ParkedTopic {
 		return fmt.Errorf("%w: block %d has a log that no successor made", ErrBadLogs, log.BlockNumber)
 	}
-	c.enter(log)
-	c.totals.Owed++
+	if c.enter(log); debt.Paid {
+		c.totals.Owed++
+	}
 	c.next()
-	c.facts.Debts = append(c.facts.Debts, Debt{c.next(), debt.Creditor, debt.Change, true, debt.Remaining > 0, debt.Remaining == 0})
+	change := Debt{c.next(), debt.Creditor, debt.Change, debt.Paid, debt.Remaining > 0 || debt.Restored, !debt.Paid}
+	c.facts.Inherited = append(c.facts.Inherited, Inherited{change, debt.AfterRepair})
 	return nil
 }
 
 // selectUnpaid adds up a creditor's debt from the full payment before a key, through that key.
-var selectUnpaid = prepare(`SELECT CAST(SUM(change) AS BIGINT) FROM debts WHERE creditor = $1 AND pos <= $2 AND pos > COALESCE((
+var selectUnpaid = prepare(`SELECT CAST(COALESCE(SUM(change), 0) AS BIGINT) FROM debts WHERE creditor = $1 AND pos <= $2 AND pos > COALESCE((
 	SELECT l.pos FROM debts l WHERE l.creditor = $1 AND l.pos < $2 AND l.paid AND NOT l.in_part ORDER BY l.pos DESC LIMIT 1), 0)`)
 
-// strikeUnpaid voids what an heir's last payment left of this Vault's debt. The heir's repairs, which are not read, must have struck it.
-func (t *session) strikeUnpaid(payment Debt) error {
-	var unpaid int64
-	if _, err := t.scan(selectUnpaid, []any{payment.Creditor[:], payment.Pos}, &unpaid); err != nil || unpaid <= 0 {
+// selectStruckByHeirs gives what heirs have struck of this Vault's debt and not restored, and how many strikes of their own came meanwhile.
+var selectStruckByHeirs = prepare(`SELECT CAST(COALESCE(-SUM(change), 0) AS BIGINT), COUNT(CASE WHEN change = 0 THEN 1 END)
+	FROM debts WHERE creditor = $1 AND by_heir`)
+
+// inherit stores this Vault's share of what an heir did to a debt. A strike takes the heir's own payouts first, as a sound repair
+// does, and a restoration goes to this Vault's first.
+//
+// SECURITY: this Vault's unpaid debt must never exceed what the heir owes, or a later payout of the heir's would pass for it.
+func (t *session) inherit(log Inherited) error {
+	var unpaid, struck, ownStrikes int64
+	if _, err := t.scan(selectUnpaid, []any{log.Creditor[:], log.Pos}, &unpaid); err != nil {
 		return err
 	}
-	strike := Debt{Place: payment.Place, Creditor: payment.Creditor, Change: -unpaid}
-	strike.Pos--
-	if err := t.exec(insertDebt.one, strike.values()...); err != nil {
+	if !log.Paid {
+		if _, err := t.scan(selectStruckByHeirs, []any{log.Creditor[:]}, &struck, &ownStrikes); err != nil {
+			return err
+		}
+	}
+	before := Debt{Place: log.Place, Creditor: log.Creditor, ByHeir: true}
+	before.Pos--
+	var debts []Debt
+	switch share := log.Debt; {
+	case log.Paid:
+		// No count covers a repair's logs, so a node may have left one out.
+		if before.Change = -(unpaid + log.Change); !log.InPart && before.Change < 0 {
+			debts = append(debts, before)
+		}
+		debts = append(debts, share)
+	case log.Change < 0:
+		if share.Change = min(0, int64(log.AfterRepair)-unpaid); share.Change > log.Change && struck > 0 {
+			debts = append(debts, before)
+		}
+		if share.Change < 0 {
+			debts = append(debts, share)
+		}
+	case ownStrikes == 0: // Otherwise it may be for those, and the look-up's Bequest will not hold.
+		if share.Change = min(log.Change, struck); share.Change > 0 {
+			debts = append(debts, share)
+		}
+	}
+	if err := insertAll(t, insertDebt, debts, (*Debt).values); err != nil {
 		return err
 	}
-	return t.strike(strike)
+	return t.settle(debts)
 }
 
 // Bequest is what the successors must owe a creditor at the indexed block, for a payout to be as the index has it.
@@ -83,38 +118,50 @@ type Bequest struct {
 	Creditor common.Address
 	// Unpaid is the least that they must owe, for a payout that is owed.
 	Unpaid protocol.Amount
-	// Struck marks a payout that their payment fell short of. Whatever they owe now, or have PaidSince, may be that debt restored.
+	// Struck marks a payout that they struck. Whatever they owe now, or have PaidSince beyond this Vault's debt, may stand in for it.
 	Struck, PaidSince bool
+	// Astray means that this bridge was handed over with a forgery unrepaired, so they may have struck that instead.
+	Astray bool
 }
 
 // Holds reports whether the successors' debt to the creditor bears the index out.
 func (b Bequest) Holds(owed *big.Int) bool {
 	if b.Struck {
-		return !b.PaidSince && owed.Sign() == 0
+		return !b.PaidSince && !b.Astray && owed.Sign() == 0
 	}
 	return amountOf(owed) >= b.Unpaid
 }
 
-var selectNextDebts = prepare("SELECT pos, tx, paid FROM debts WHERE creditor = $1 AND pos >= $2 ORDER BY pos LIMIT 3")
+var (
+	selectIsByHeir = prepare("SELECT pos FROM debts WHERE pos = $1 AND by_heir")
+	selectSince    = prepare("SELECT CAST(COALESCE(SUM(change), 0) AS BIGINT) FROM debts WHERE creditor = $1 AND pos > $2")
+)
 
 // bequest returns what to check of a parked payout that was not paid, or nil if no successor's repair can have changed it.
 func (s *Snapshot) bequest(payout Consumed) (*Bequest, error) {
 	if !s.Tips[protocol.Ashgrove].State.HeirRepaired {
 		return nil, nil
 	}
+	var unpaid, since int64
+	creditor := payout.Recipient[:]
 	if payout.Settled == 0 {
-		var unpaid sql.NullInt64
-		_, err := s.scan(selectUnpaid, []any{payout.Recipient[:], endOf(protocol.Ashgrove)}, &unpaid)
-		return &Bequest{Creditor: payout.Recipient, Unpaid: protocol.Amount(max(0, unpaid.Int64))}, err
+		_, err := s.scan(selectUnpaid, []any{creditor, endOf(protocol.Ashgrove)}, &unpaid)
+		return &Bequest{Creditor: payout.Recipient, Unpaid: protocol.Amount(max(0, unpaid))}, err
 	}
-	debts, err := selectAll(s.session, selectNextDebts, func(rows *sql.Rows) (debt Debt, err error) {
-		err = rows.Scan(&debt.Pos, &debt.Tx, &debt.Paid)
-		return debt, err
-	}, payout.Recipient[:], payout.Settled)
-	if len(debts) < 2 || !debts[1].Paid || debts[1].Tx != debts[0].Tx { // This Vault struck it, and no other can restore that.
+	if byHeir, err := s.scan(selectIsByHeir, []any{payout.Settled}, new(Pos)); !byHeir { // No other Vault can restore what this one struck.
 		return nil, err
 	}
-	return &Bequest{Creditor: payout.Recipient, Struck: true, PaidSince: len(debts) > 2}, err
+	_, err := s.scan(selectUnpaid, []any{creditor, payout.Settled}, &unpaid)
+	if err == nil {
+		_, err = s.scan(selectSince, []any{creditor, payout.Settled}, &since)
+	}
+	bequest := &Bequest{Creditor: payout.Recipient, Struck: true, PaidSince: unpaid+since < 0}
+	for _, source := range protocol.Sides {
+		for lane := 0; err == nil && !bequest.Astray && lane < protocol.Lanes; lane++ {
+			bequest.Astray, err = s.isAstray(source, lane)
+		}
+	}
+	return bequest, err
 }
 
 var selectFullPayments = prepare("SELECT pos, creditor FROM debts WHERE tx = $1 AND paid AND NOT in_part ORDER BY pos")

@@ -90,7 +90,7 @@ func (ix *Indexer) readPage(ctx context.Context, blocks ethereum.FilterQuery, fr
 	if first {
 		queries = append(queries, ethereum.FilterQuery{Addresses: []common.Address{ix.bridge.Bridge}, Topics: [][]common.Hash{unchunkedTopics}})
 		if len(ix.heirs) > 0 {
-			queries = append(queries, ethereum.FilterQuery{Addresses: ix.heirs, Topics: [][]common.Hash{{bridge.DebtPaidTopic}}})
+			queries = append(queries, ethereum.FilterQuery{Addresses: ix.heirs, Topics: [][]common.Hash{{bridge.DebtPaidTopic, bridge.DebtVoidedTopic}}})
 		}
 	}
 	parts := ix.split(blocks)
@@ -131,11 +131,9 @@ func (ix *Indexer) readPage(ctx context.Context, blocks ethereum.FilterQuery, fr
 // readUnchunked reads the events without a chunk of one block, in which more debts may have been paid than a reply holds.
 // A query by hash is of the given block.
 func (ix *Indexer) readUnchunked(ctx context.Context, query ethereum.FilterQuery, block uint64, head ethrpc.Header) (logs []types.Log, err error) {
-	if query.Addresses[0] == ix.bridge.Bridge { // Of heirs, only the payments are wanted.
-		query.Topics = [][]common.Hash{{bridge.RepairedTopic, bridge.DebtVoidedTopic}}
-		if logs, err = ix.bridge.RPC.Logs(ctx, query); err != nil {
-			return nil, err
-		}
+	query.Topics = [][]common.Hash{slices.DeleteFunc(slices.Clone(query.Topics[0]), func(topic common.Hash) bool { return topic == bridge.DebtPaidTopic })}
+	if logs, err = ix.bridge.RPC.Logs(ctx, query); err != nil {
+		return nil, err
 	}
 	if query.BlockHash == nil {
 		block = query.FromBlock.Uint64()

@@ -65,7 +65,6 @@ type Snapshot struct {
 	voids      map[voidWord]common.Hash
 	undecided  map[Pos]bool            // by strike
 	madeGood   map[common.Address]bool // by creditor, the answer of mayAnyBeMadeGood
-	forEvents  bool                    // Changes is reading, and so nobody heeds MayBeMadeGood.
 }
 
 // Read calls look with a snapshot that is valid until look returns. The error is ErrUnchecked if the index is not verified yet.

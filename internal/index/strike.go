@@ -39,7 +39,7 @@ var (
 	// The "+ 0" keeps the planner from walking all deposits.
 	selectNearVoids = prepare("SELECT " + sentColumns + ` FROM sent s WHERE sender = $1 AND kind <> 3 AND side + 0 = 0
 		AND EXISTS (SELECT 1 FROM voids v WHERE v.side = 1 AND v.lane = s.lane AND v.word = s.number / 256)`)
-	selectDebtsOf   = prepare("SELECT pos, change, paid, in_part FROM debts WHERE creditor = $1 AND (change < 0 OR in_part) ORDER BY pos")
+	selectDebtsOf   = prepare("SELECT pos, change, paid, in_part, by_heir FROM debts WHERE creditor = $1 AND (change < 0 OR in_part) ORDER BY pos")
 	selectRestored  = prepare("SELECT DISTINCT creditor FROM debts WHERE pos >= $1 AND pos < $2 AND change + 0 > 0 AND in_part")
 	selectSettledBy = prepare("SELECT " + consumedColumns + " FROM consumed WHERE settled > 0 AND settled = $1")
 	unsettle        = prepare("UPDATE consumed SET settled = 0 WHERE settled > 0 AND settled = $1")
@@ -185,7 +185,7 @@ func (t *session) settleAgain(creditor common.Address) error {
 func (t *session) debtsOf(creditor common.Address) ([]Debt, error) {
 	return selectAll(t, selectDebtsOf, func(rows *sql.Rows) (Debt, error) {
 		debt := Debt{Creditor: creditor}
-		err := rows.Scan(&debt.Pos, &debt.Change, &debt.Paid, &debt.InPart)
+		err := rows.Scan(&debt.Pos, &debt.Change, &debt.Paid, &debt.InPart, &debt.ByHeir)
 		return debt, err
 	}, creditor[:])
 }
@@ -196,7 +196,7 @@ func (t *session) restore(restoration Debt) error {
 	var struck []parked
 	var spare int64
 	for _, debt := range debts {
-		if debt.Paid || debt.Pos > restoration.Pos {
+		if debt.Paid || debt.Pos > restoration.Pos || debt.ByHeir != restoration.ByHeir {
 			continue
 		}
 		spare += debt.Change
@@ -228,15 +228,20 @@ var (
 	selectRefundsSince = prepare("SELECT " + consumedColumns + " FROM consumed WHERE recipient = $1 AND pos > $2 AND outcome = 1 AND kind = 3")
 )
 
+// isTrue reports whether a parked payout is one that only a wrong repair strikes.
+func (t *session) isTrue(payout Consumed) (_ bool, err error) {
+	own := []parked{{Consumed: payout}}
+	if own[0].suspicion, err = t.suspect(payout); err == nil && own[0].suspicion == forgedRefund {
+		err = t.clearDisplaced(payout.Recipient, own)
+	}
+	return err == nil && own[0].suspicion >= displacedRefund, err
+}
+
 // mayBeMadeGood reports whether a true payout was struck, and another debt to its creditor has turned out since a key to be suspect.
 //
 // SECURITY: a plan restores only what the creditor still lacks. A forgery counts towards that, and no log says so.
-func (t *session) mayBeMadeGood(struck Consumed, since Pos) (_ bool, err error) {
-	own := []parked{{Consumed: struck}}
-	if own[0].suspicion, err = t.suspect(struck); err == nil && own[0].suspicion == forgedRefund {
-		err = t.clearDisplaced(struck.Recipient, own)
-	}
-	if err != nil || own[0].suspicion < displacedRefund {
+func (t *session) mayBeMadeGood(struck Consumed, since Pos) (bool, error) {
+	if isTrue, err := t.isTrue(struck); !isTrue {
 		return false, err
 	}
 	if found, err := t.scan(selectRewoundDebt, []any{struck.Recipient[:], since}, new(Pos)); found || err != nil {
@@ -345,11 +350,10 @@ func (s *Snapshot) awaitsBrindle(creditor common.Address, strike Place) (bool, e
 	var astray [protocol.Lanes]bool
 	brindle := s.Tips[protocol.Brindle]
 	for lane := range astray {
-		diverged, _, err := s.divergence(protocol.Ashgrove, lane)
-		if err != nil {
+		var err error
+		if astray[lane], err = s.isAstray(protocol.Ashgrove, lane); err != nil {
 			return false, err
 		}
-		astray[lane] = diverged || brindle.Totals.Inbox[lane].Count > s.Tips[protocol.Ashgrove].Totals.Outbox[lane].Count
 	}
 	marksMayCome, err := s.mayYetBeVoided(creditor, strike)
 	if err != nil || (!marksMayCome && !slices.Contains(astray[:], true) && brindle.Time > strike.Time+s.Skew) {
@@ -364,6 +368,12 @@ func (s *Snapshot) awaitsBrindle(creditor common.Address, strike Place) (bool, e
 		}
 	}
 	return false, err
+}
+
+// isAstray reports whether an inbox has taken entries that its source does not show.
+func (s *Snapshot) isAstray(source protocol.Side, lane int) (bool, error) {
+	diverged, _, err := s.divergence(source, lane)
+	return diverged || s.Tips[source.Other()].Totals.Inbox[lane].Count > s.Tips[source].Totals.Outbox[lane].Count, err
 }
 
 // mayYetBeVoided reports whether a further call of Brindle's repair could mark a deposit that an account sent before a strike.
@@ -393,15 +403,22 @@ func (s *Snapshot) mayYetBeVoided(sender common.Address, strike Place) (bool, er
 	return false, nil
 }
 
+var selectRestorationAfter = prepare("SELECT pos FROM debts WHERE creditor = $1 AND pos > $2 AND change > 0 AND in_part LIMIT 1")
+
 // hasUndecided reports whether the payouts that a block of Ashgrove settled may yet turn out to be others.
 func (s *Snapshot) hasUndecided(block uint64) (undecided bool, err error) {
-	if s.Tips[protocol.Ashgrove].Totals.Epoch == 0 {
+	tip := s.Tips[protocol.Ashgrove]
+	if tip.Totals.Epoch == 0 && !tip.State.HeirRepaired {
 		return false, nil
 	}
+	final := PosOf(protocol.Ashgrove, max(block, tip.State.Finality().FinalBlock(protocol.Lanes-1, tip.Number))+1)
 	end := PosOf(protocol.Ashgrove, block+1)
 	creditors, err := selectAll(s.session, selectCreditors, scanAddress, PosOf(protocol.Ashgrove, block), end)
 	for i := 0; err == nil && !undecided && i < len(creditors); i++ {
-		undecided, err = s.isUndecided(creditors[i], 0, end)
+		// A restoration hides the strike that it undoes, and a reorg of it would bring that back behind the reader.
+		if undecided, err = s.isUndecided(creditors[i], 0, end); err == nil && !undecided {
+			undecided, err = s.scan(selectRestorationAfter, []any{creditors[i][:], final}, new(Pos))
+		}
 	}
 	return undecided, err
 }

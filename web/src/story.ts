@@ -25,6 +25,7 @@ const stages: Record<Transfer['stage'], [string, Tone]> = {
   owed: ['Held for the payee', 'warn'],
   voided: ['Voided', 'bad'],
   failed: ['Failed', 'bad'],
+  unknown: ['Unknown', 'warn'],
 }
 
 const holds: Partial<Record<NonNullable<Transfer['reason']>, string>> = {

@@ -55,7 +55,8 @@ interface IVault {
         uint256 indexed serial
     );
     /// @param amount As in `Debt`, so it is negative if a repair restored what an earlier one had voided.
-    event DebtVoided(address indexed creditor, int256 amount);
+    /// @param remaining What the creditor is owed after it. A retired vault's index tells by this whether its debts were struck.
+    event DebtVoided(address indexed creditor, int256 amount, uint128 remaining);
     event PayoutRulesSet(PayoutRules rules);
 
     error LifetimeTooShort(uint32 lifetime, uint32 minimum);

@@ -406,7 +406,7 @@ export interface components {
              * @description For reorg and blocks, the last block that hashes covers.
              */
             through?: number;
-            /** @description The transfer as it is now, which may be past this event, except that the first final of a debt shows it owed. Absent for reorg and blocks. */
+            /** @description The transfer as it is now, which may be past this event, except that the first final of a debt shows it owed. Of a debt's finals, that of the latest block counts. Absent for reorg and blocks. */
             transfer?: components["schemas"]["Transfer"];
             /**
              * @description sent: in a block of its source. delivered: consumed by its destination, or its debt settled. final: its end is deep enough to act on. reorged: its transaction left the source, which holds while no sent event of that transaction stands. reorg: the ledger's blocks from this one on were replaced. blocks: only in webhooks, the ledger's hashes at some heights.
@@ -777,8 +777,11 @@ export interface components {
              */
             skipped?: "refused" | "expired";
             source: components["schemas"]["Tx"];
-            /** @enum {string} */
-            stage: "pending" | "reorged" | "confirming" | "signing" | "ready" | "refunding" | "minted" | "released" | "refunded" | "owed" | "voided" | "failed";
+            /**
+             * @description Only an event has unknown, after a wrong repair has struck a true debt to the creditor. Look the transfer up.
+             * @enum {string}
+             */
+            stage: "pending" | "reorged" | "confirming" | "signing" | "ready" | "refunding" | "minted" | "released" | "refunded" | "owed" | "voided" | "failed" | "unknown";
             /** @description If it is voided, what became of its money before the repair. */
             void?: components["schemas"]["Void"];
         };
