@@ -497,7 +497,7 @@ a test of one case broke many such rows. **Open** names the bugs of [the README]
 | Q20 | A list that a reorg has moved is a 410. An event of a delivery waits for its source. A live stream is never silent for 15 s, and one client cannot use up the denials or `node_rate` | api.md | a page skips a transfer, a forgery is announced, or others are shut out |  |  | Not judged from outside. See `internal/api` |
 | Q21 | `time` in `/v1/status` is the present, and is absent unless three signers have given theirs in the last 10 s | api.md, openapi.json | it is of another time, or is given 10 s after the third signer was lost |  |  | Not judged from outside. See `internal/api` |
 | Q22 | A retired bridge's API sees a successor pay an inherited debt, and calls `voided` what that payment falls short by. `signers` is a 503 until each has been tried | api.md | an unpaid payout is called released, or an untried signer unreachable |  |  | Not judged from outside. See `internal/api`. Fixed after a repair by hand on the successor ([api-87](bug-api-87.md), [api-97](bug-api-97.md)), also if its own debts make up the sum ([api-98](bug-api-98.md)). The successor's API denied that payment, which is fixed ([rpc-63](bug-rpc-63.md)) |
-| Q23 | Where its blocks do not show what became of a transfer, a page that holds it is a 503: behind a delivery that it has not seen sent, between two repairs, and after a debt was struck. So is a successor's answer for the payment of an inherited debt | api.md | it gives a stage or a 404 in such a case | X28 X29 X31 |  | Held between two repairs: `debts`. For the rest see `internal/api`. **Open** in two cases ([api-98](bug-api-98.md), [api-100](bug-api-100.md)) |
+| Q23 | Where its blocks do not show what became of a transfer, a page that holds it is a 503: behind a delivery that it has not seen sent, between two repairs, and after a debt was struck. So is a successor's answer for the payment of an inherited debt | api.md | it gives a stage or a 404 in such a case | X28 X29 X31 |  | Held between two repairs: `debts`. For the rest see `internal/api`. Fixed in two cases ([api-98](bug-api-98.md), [api-100](bug-api-100.md)) |
 | Q24 | A replica that is behind ends its streams, and posts nothing of that ledger. A post is retried for ever, and a new receiver gets every event from the bridge's first block | api.md | it sends events while behind, or gives up on one |  |  | The retries held: `outages`, `partitions`. For the rest see `internal/api` |
 | Q25 | The web app refuses a kept reference from another account, and asks before a payment that equals an open one. While its replica is behind or out of reach, no page says "not found" | web.md | it sends such a payment unasked, or denies a transfer then |  |  | Not from outside: no browser is run. See `web/test` |
 
