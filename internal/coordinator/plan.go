@@ -187,14 +187,20 @@ func (p planner) next(f forecast) (*batch, error) {
 	if b := p.opening(f); b != nil {
 		return b, nil
 	}
+	// A batch that some delay would spoil goes only if there is no other, because to wait costs more than that risk.
+	var risky *batch
+	isSure := func(b *batch) bool {
+		risky = cmp.Or(risky, b)
+		return b != nil && p.survivesDelays(f, *b)
+	}
 	shared := p.share(f)
-	if b := p.finish(f, shared); b != nil {
+	if b := p.finish(f, shared); isSure(b) {
 		return b, nil
 	}
 	// What is left is a small delivery that would leave a lane short. Filling the lanes in the inbox's own order leaves
 	// one short only for lack of space, and in that case some of the lanes make a delivery that is large enough.
 	for _, lanes := range [][]int{{0, 1, 2}, {0, 1}, {0, 2}, {1, 2}, {0}, {1}, {2}} {
-		if b := p.finish(f, p.fill(f, lanes)); b != nil {
+		if b := p.finish(f, p.fill(f, lanes)); isSure(b) {
 			return b, nil
 		}
 	}
@@ -203,10 +209,13 @@ func (p planner) next(f forecast) (*batch, error) {
 		if first := slices.IndexFunc(stops, func(a *attestation) bool { return a.isOfLane }); first >= 0 {
 			alone := p
 			alone.stops[lane] = stops[first : first+1]
-			if b := p.finish(f, alone.fill(f, []int{lane})); b != nil {
+			if b := p.finish(f, alone.fill(f, []int{lane})); isSure(b) {
 				return b, nil
 			}
 		}
+	}
+	if risky != nil {
+		return risky, nil
 	}
 	if shared.size() > 0 {
 		return nil, nil // Another lane's entries or signatures have not arrived yet.
@@ -407,6 +416,17 @@ func (p planner) finish(f forecast, b batch) *batch {
 		}
 	}
 	return &b
+}
+
+// survivesDelays tries the times between the two that finish does. The room that a batch leaves grows with the delay,
+// but drops whenever another of its entries fits.
+func (p planner) survivesDelays(f forecast, b batch) bool {
+	for delay := time.Second; delay < maxDelay && p.status.OneDeliveryPerBlock; delay += time.Second {
+		if p.leavesALaneShort(b, p.execute(f.later(delay), b)) {
+			return false
+		}
+	}
+	return true
 }
 
 // leavesALaneShort is the inbox's rule against wasting a block's one delivery, given the state after the batch.

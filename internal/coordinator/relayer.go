@@ -349,6 +349,10 @@ func (r *Relayer) deliver(ctx context.Context, now time.Time) error {
 		if r.sendErr = send(ctx, r.withinFlightLimit(p), f, now); r.sendErr != nil {
 			r.sendAgainAt = now.Add(retryAfter)
 		} else if r.failover.active {
+			// Once the first batch that made way has been replaced, any that are left would run without the entries before them.
+			if r.madeWayAt == r.head.Hash && len(r.pending) > 0 {
+				r.sender.CancelAbandoned(ctx, r.emptyGas())
+			}
 			r.sendErr = r.wakeLedger(ctx, p, f, now)
 		}
 	}

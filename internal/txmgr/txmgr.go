@@ -288,10 +288,17 @@ func (s *Sender) Abandon() { s.next = s.included }
 
 // CancelCalls abandons every pending transaction, and tries once to replace each that has data with one that does nothing.
 func (s *Sender) CancelCalls(ctx context.Context, gas uint64) {
-	defer s.Abandon()
-	isEmpty := func(nonce uint64) bool { return len(s.offers[nonce].Data()) == 0 }
-	for calls := slices.DeleteFunc(slices.Sorted(maps.Keys(s.offers)), isEmpty); len(calls) > 0; calls = calls[1:] {
-		if isEmpty(calls[0]) {
+	s.Abandon()
+	s.CancelAbandoned(ctx, gas)
+}
+
+// CancelAbandoned is CancelCalls for only those that were abandoned, and that nothing has replaced since.
+func (s *Sender) CancelAbandoned(ctx context.Context, gas uint64) {
+	next := s.next
+	defer func() { s.next = next }()
+	isSpared := func(nonce uint64) bool { return nonce < next || len(s.offers[nonce].Data()) == 0 }
+	for calls := slices.DeleteFunc(slices.Sorted(maps.Keys(s.offers)), isSpared); len(calls) > 0; calls = calls[1:] {
+		if isSpared(calls[0]) {
 			continue
 		}
 		if _, err := s.Replace(ctx, calls[0], s.Address(), nil, gas); err != nil {

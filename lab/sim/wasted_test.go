@@ -3,25 +3,21 @@ package sim_test
 import (
 	"testing"
 
-	"trestle.example/trestle/internal/knownbug"
 	"trestle.example/trestle/lab/sim"
 )
 
 // Two batches are in flight to the Vault when a large transfer must open the block. It replaces only the first.
 func TestMakingWayLeavesNoBatchToRevert(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "coordinator-95", "MissingEntries(1, 1), and nothing since", violationOf(90006240))
+	if violation := sim.Run(90006240, nil).Violation; violation != nil {
+		t.Fatal(violation)
+	}
 }
 
 // A small batch would pass the Minter's rule on time and 30 s late, but not two seconds late.
 func TestASmallBatchSurvivesAShortDelay(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "coordinator-96", "LaneLeftShort(1, 5, 8), and nothing since", violationOf(90006724))
-}
-
-func violationOf(seed uint64) error {
-	if violation := sim.Run(seed, nil).Violation; violation != nil {
-		return violation
+	if violation := sim.Run(90006724, nil).Violation; violation != nil {
+		t.Fatal(violation)
 	}
-	return nil
 }
