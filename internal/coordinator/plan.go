@@ -259,6 +259,9 @@ func (p planner) opening(f forecast) *batch {
 				break
 			}
 			if found := p.finish(f, b); found != nil {
+				if !p.limits.isVault && !p.survivesDelays(f, *found) {
+					found.part = carried // The same run as a part may leave the other lanes short.
+				}
 				return found
 			}
 		}
