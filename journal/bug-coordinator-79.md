@@ -12,6 +12,9 @@ The waits were not fully traced. By reading, a distant coordinator spends most o
 
 **Why it is open.** A fix would have `ethrpc.Checked` say that a tip is old, and the coordinator put off all that depends on it. That is too large for a delay and some gas, and was not tried.
 
+A smaller one was built: `RaiseToMedian` ignored a median equal to a tip that the coordinator had paid in the block before. In 20 random histories, near and from 500 ms away, the highest tip fell from 101 gwei to 45 or 67,
+behind crowds of up to 20. But from 500 ms, seven histories were late in place of four, and one went from 28 s to 40 s. It was not kept.
+
 **Until then.** Releases catch up by themselves, and `max_fee_gwei` bounds the cost. Replace nodes that lag.
 
 **Test.** One case of each, which are expected to fail.

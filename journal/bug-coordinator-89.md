@@ -9,7 +9,10 @@ No transfer is wrong.
 
 **Cause.** By reading, it is [coordinator-31](bug-coordinator-31.md) and [coordinator-32](bug-coordinator-32.md) together. Parts that fit geth's fee cap need most of the Minter's blocks, and each lost block costs a coordinator more than that one.
 
-**Why it is open.** It needs a fix for one of those two. None was tried for this case.
+**Why it is open.** It needs a fix for one of those two. Three changes were built for this case. Without the spacing of [coordinator-23](bug-coordinator-23.md) the p99 was 46 s, and without the simulation after a lost block 48 s.
+
+The third had `MostGas` allow for one rise of the base fee in place of two. The test's case then kept P5, but the bug only moved up by an eighth: the p99 was 36 s at 66 gwei, and 48 s at 70, against 58 and 74.
+It was not kept, for the reasons in [coordinator-94](bug-coordinator-94.md).
 
 **Until then.** Raise the node's `--rpc.txfeecap`, so that whole checkpoints fit, and run a coordinator near its node.
 

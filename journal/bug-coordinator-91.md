@@ -9,7 +9,11 @@ With near nodes that both missed only the first reading, the tips were nine time
 
 **Cause.** The median is taken of the answers that come within a second of the first, however few.
 
-**Why it is open.** By reading, refusing a lone answer leaves a coordinator with one working node unable to see a crowd, and waiting longer for a second delays each of its bumps. Either could make releases late, and this loses only gas. Neither was tried.
+**Why it is open.** Two fixes were played in the coordinator's model, and not built into `ethrpc.Checked`. Each had one honest node that answers, and 20 random histories of crowds, near and from 500 ms away.
+
+- Refusing a lone answer hides the crowd. Releases were late in 38 of the 40, by waits of up to 81 s, against 5 and 42 s. That is worse than this bug, which loses only gas.
+- Waiting 3 s for a second answer, in place of 1 s, changed nothing near. From 500 ms, two histories became late and two no longer were. It would only narrow the bug, since the test's liar is still alone after 3 s.
+  By reading, it also lets a liar hold up each reading for that long while another node is down.
 
 **Until then.** `max_fee_gwei` bounds the price. List nodes that answer well within half a second, and remove one that lies. A restart forgets the tip.
 

@@ -8,7 +8,7 @@ With lags of 5 and 7 s, releases were late in 8 of 48 cases and waited up to 36 
 
 **Cause.** The lower of two readings counts, so the liar has two chances to spoil a rereading, and a long lag leaves only one or two that show the crowd.
 
-**Why it is open.** To undo coordinator-90 lets the same liar, with one such reading and no lag, make a coordinator pay `max_fee_gwei` for many blocks. This costs one block. A fix of coordinator-91 would end both.
+**Why it is open.** To undo coordinator-90 lets the same liar, with one such reading and no lag, make a coordinator pay `max_fee_gwei` for many blocks. This costs one block. A fix of coordinator-91 would end both, but the two that were tried there failed.
 
 **Until then.** Replace nodes that lag or lie.
 

@@ -20,6 +20,21 @@ So that fix only slows the backlog in its own case, and it brought on the fourth
 
 **Why it is open.** The fix stays, since the old bug was worse: it broke P5 in five of these, and by more. Narrowing it to three high fees was built and dropped, because it only trades the fourth case for the third.
 
+Allowing for one rise of the base fee in `MostGas`, in place of two, was built too. Both cases of the test then kept P5, and no other test in `turns_test.go` failed. But by reading, that is because 61 gwei no longer forces a cut,
+so the tests of cutting at that fee would stop testing it. These are the p99s at higher fees, over 360 s:
+
+| Base fees in turn, in gwei | As it is | With one rise |
+| --- | --- | --- |
+| 64 | 36 | 15 |
+| 62, 69 | 60 | 21 |
+| 69, 62, 69, 62, 55, 55, 55, 62 | 29 | 16 |
+| 44, 49, 55, 62, 69, 62, 55, 49 | 70 | 57 |
+| 55, 61, 68, 76, 68, 61 | 68 | 53 |
+| 60, 67, 75, 84, 74, 66 | 72 | 83 |
+
+From 20 ms, all were between 11 and 16 s either way. So it helps in most cases, makes one worse, and closes neither this bug nor [coordinator-89](bug-coordinator-89.md). It was not kept.
+It is the most promising start for another attempt, which must also move `noteCost`'s threshold and the fees of those tests.
+
 **Until then.** Raise the node's `--rpc.txfeecap`, so that whole checkpoints fit, or run a coordinator near its node.
 
 **Test.** The first and the fourth case, which are expected to fail.

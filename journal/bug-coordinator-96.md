@@ -1,9 +1,9 @@
-Status: open
+Status: fixed
 Test: go test -C lab ./sim -count 1 -run '^TestASmallBatchSurvivesAShortDelay$'
 
 # A small batch that is right on time and 30 s late can revert in between
 
-**How it shows.** Seed 90006724, one of two that failed among 25,000 at 2fe2203. A distant coordinator's batch lands 2 s late and reverts with `LaneLeftShort(1, 5, 8)`.
+**How it showed.** Seed 90006724, one of two that failed among 25,000 at 2fe2203. A distant coordinator's batch lands 2 s late and reverts with `LaneLeftShort(1, 5, 8)`.
 It is no regression: f22fcdc gives the same fingerprint. With that one check switched off, the run passes, and the next batch succeeds two blocks later.
 
 **Cause.** `planner.finish` tries the Minter's rule for small deliveries at two times, now and after `maxDelay`, and takes that for all between. But the room that a batch leaves does not
@@ -17,9 +17,13 @@ only grow with the delay: it drops when the next large entry fits. This batch to
 
 The oracle is right: `maxDelay` says that a batch is sure to pass for 30 s.
 
-**Why it is open.** It costs gas and a block or two of Brindle, and needs a burst cap that a few transfers fill. No fix was built. `finish` could try every second up to `maxDelay`, but it
-would then refuse more plans, and `fill`, the fallback, also looks only at 30 s. Where every plan is refused, mints would wait for the refill, which can cost more than the revert.
+**Fix.** The planner tries each second up to `maxDelay`, and prefers a plan that passes at all of them. If there is none, it sends the one that it sent before, so no mint waits for the refill.
+A batch that opens a block for a large transfer has no such choice, and had the same fault. If a delay could spoil it, the same run goes as a part, which the rule exempts.
 
-**Until then.** Keep the Minter's burst cap well above the largest transfer.
+**Test.** That seed, and `TestABatchThatOpensABlockSurvivesAShortDelay` in `internal/coordinator`. Each fails without its half of the fix.
 
-**Test.** That seed, which is expected to fail.
+**Cost.** Planning a batch of mints walks its entries 29 more times.
+
+**Tried against it.** Only by its author. The planner alone played 3,000 random histories under burst caps that a few transfers fill. Of 511,538 batches, 33 would have reverted at some delay, of which 26 opened a block.
+With the fix none would, the same value was minted, and no lane's longest wait grew by over a second. That model had no limit on bytes, no daily cap and no announcements.
+It also passed the tests and seeds of [coordinator-95](bug-coordinator-95.md).

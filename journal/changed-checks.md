@@ -184,3 +184,4 @@
 | `resumption` in the monitor's tests, `TestAResumeNamesTheOtherLedgersPause` and `TestAForcedResumeNamesNothingOnALiarsWord` | A forced resume now says if the other ledger's cursors are true ([monitor-75](bug-monitor-75.md)). The helper uses the command's check, and the two tests want that bit. Tests that set `forced` still get a word without it | Not yet read by anyone else |
 | The expected failures of api-102 and api-98 | Both now pass, with the same steps. Each of api-102's cases rejected one wrong end, and now demands the exact ends from three receivers, so the one that listened all along is part of the first. Its two look-ups on a successor demanded a 503, and the first now demands `voided`. That of api-98 took `voided` or a 503, and now demands the latter on both databases | Not yet read by anyone else |
 | `TestADebtThatASuccessorHasStruckIsNotCalledOwed`, `…IsNotCalledReleased` and `TestADebtThatASuccessorRestoredAndPaidIsNotCalledVoided` | The index now reads a successor's repairs (api-98). The first demands `owed` for the burn that the strike spared, and the third `owed` and then `released` for the restored one, where they demanded a 503. The second has one more event, since the strike is final before the payment | Not yet read by anyone else |
+| `TestMakingWayLeavesNoBatchToRevert`, `TestASmallBatchSurvivesAShortDelay` | The expected failures now pass (coordinator-95, -96). Each plays the same seed, and accepts no violation | Not yet checked by a second reading |
