@@ -51,6 +51,7 @@ func TestASignerWithoutAHeadHoldsUpNoMoreThanOneThatIsDown(t *testing.T) {
 			for block := uint64(100); block < 700 && !ended; block++ {
 				header := ethrpc.Header{Number: block, Hash: common.BigToHash(new(big.Int).SetUint64(block)), Time: uint64(time.Now().Unix())}
 				at := &endpoint{clock: clock, view: &ethrpc.View{Block: header}}
+				_, _ = question.provedBy(views{at, at}) // Bug clients-89: a status and a wait begin each look so.
 				proved, doubt := question.showsCurrent(views{at, at}, protocol.Sides[:]...)
 				ended = proved || doubt != nil
 				time.Sleep(time.Second)

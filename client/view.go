@@ -253,7 +253,9 @@ func (a *absence) hasReachedSigners(now views, sides []protocol.Side) (bool, err
 			return false, a.checkHeadless(later, side)
 		}
 	}
-	a.Headless = time.Time{}
+	if len(sides) > 0 { // Each look begins with a call that names no side.
+		a.Headless = time.Time{}
+	}
 	return true, nil
 }
 

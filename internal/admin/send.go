@@ -225,8 +225,9 @@ type pendingTx struct {
 	nonces int
 	// began is the head at which the first nonce was read, and foundIn the last block that was seen to list one of sent.
 	began, foundIn ethrpc.Header
-	since          moment // the head at the last send, or when the nonce last looked wrong
-	suspect        bool   // The last look found the nonce used, or the one before it unused.
+	searched       map[common.Hash]common.Hash // the parent of each block that lists none of sent
+	since          moment                      // the head at the last send, or when the nonce last looked wrong
+	suspect        bool                        // The last look found the nonce used, or the one before it unused.
 	receipt        *ethrpc.Receipt
 	// isHearsay means that one node gave the receipt alone. That is enough to stop sending, and not to report.
 	isHearsay bool
@@ -328,6 +329,7 @@ func (o Options) findReceipt(ctx context.Context, tx *pendingTx, t tip) error {
 		case holds && receipt.Succeeded:
 			tx.receipt = &receipt
 			o.say("%s: done in block %d, transaction %s: %s", tx.call.Contract.Side, receipt.Block, sent.Hash, tx.call.Summary)
+			o.withdrawCopy(ctx, tx, sent.Nonce, t.head)
 			return nil
 		case holds:
 			reverted = fatalError{fmt.Errorf("transaction %s reverted in block %d: run this again to see why", sent.Hash, receipt.Block)}
@@ -336,6 +338,24 @@ func (o Options) findReceipt(ctx context.Context, tx *pendingTx, t tip) error {
 		}
 	}
 	return cmp.Or(failure, reverted)
+}
+
+// withdrawCopy replaces a call's last transaction with an empty one, if a reorg has given the call an earlier nonce after all, and has
+// left a free one in between. Without such a gap the key's next command uses that nonce, and it may be a pause.
+//
+// SECURITY: if the copy stayed in the mempool, it would follow whatever the key sends next.
+func (o Options) withdrawCopy(ctx context.Context, tx *pendingTx, made uint64, head ethrpc.Header) {
+	last := tx.sent[len(tx.sent)-1]
+	if last.Nonce <= made+1 || tx.call.mayRepeat {
+		return
+	}
+	included, err := tx.sender.Observe(ctx, head)
+	if err == nil && included < last.Nonce {
+		_, err = tx.sender.Replace(ctx, last.Nonce, o.Key.Address(), nil, tx.gas)
+	}
+	if err != nil {
+		o.say("%s: transaction %s could not be withdrawn, and may make that call again after this key's next: %v", tx.call.Contract.Side, last.Hash, err)
+	}
 }
 
 var errNoReceipt = errors.New("the nodes give no receipt for it")
@@ -363,6 +383,7 @@ func (o Options) checkUnmade(ctx context.Context, tx *pendingTx, t tip) error {
 }
 
 // searchBlocks looks for the call's transactions from the tip back, until a block in which their nonces were still free.
+// It reads no block twice. Otherwise each search that failed, or that outlasted its tip's state, would make the next one longer.
 func (tx *pendingTx) searchBlocks(ctx context.Context, t tip) (isFound bool, _ error) {
 	if tx.foundIn.Number > 0 {
 		if holds, _ := t.holds(ctx, tx.foundIn.Number, tx.foundIn.Hash); holds {
@@ -372,6 +393,10 @@ func (tx *pendingTx) searchBlocks(ctx context.Context, t tip) (isFound bool, _ e
 	ledger := tx.call.Contract.RPC
 	lowest := slices.MinFunc(tx.sent, func(a, b txmgr.Sent) int { return cmp.Compare(a.Nonce, b.Nonce) }).Nonce
 	for block := t.head; block.Hash != tx.began.Hash && block.Number > 0; {
+		if parent, isSearched := tx.searched[block.Hash]; isSearched {
+			block = ethrpc.Header{Number: block.Number - 1, Hash: parent}
+			continue
+		}
 		if block.Number <= tx.began.Number { // A reorg has replaced that head, or the nodes have gone back.
 			if next, err := ethrpc.Median(ledger).Nonce(ctx, tx.sender.Address(), block.Hash); err != nil || next <= lowest {
 				return false, err
@@ -385,6 +410,7 @@ func (tx *pendingTx) searchBlocks(ctx context.Context, t tip) (isFound bool, _ e
 			tx.foundIn = block
 			return true, nil
 		}
+		tx.searched[block.Hash] = contents.Parent
 		block = ethrpc.Header{Number: block.Number - 1, Hash: contents.Parent}
 	}
 	return false, nil
@@ -407,7 +433,7 @@ func (o Options) start(ctx context.Context, tx *pendingTx) error {
 		return err
 	}
 	if len(tx.sent) == 0 {
-		tx.began = t.head
+		tx.began, tx.searched = t.head, map[common.Hash]common.Hash{}
 	}
 	// The estimate also simulates the call, so a call that would revert is never sent.
 	gas, err := ethrpc.Median(contract.RPC).EstimateGas(ctx, ethereum.CallMsg{From: o.Key.Address(), To: &call.To, Data: call.Data}, t.head.Hash)

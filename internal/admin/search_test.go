@@ -1,0 +1,138 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/ethereum/go-ethereum"
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/types"
+
+	"trestle.example/trestle/internal/ethrpc"
+	"trestle.example/trestle/internal/knownbug"
+	"trestle.example/trestle/internal/must"
+)
+
+// returning is a node that is out of reach for a minute after the first transaction, whose nonce another command takes.
+type returning struct {
+	*pooled
+	// keeps is how many blocks' states it has, and failsEvery how often it fails to list a block. Either may be zero.
+	keeps, failsEvery uint64
+	// reorg is how many blocks are replaced as it goes out of reach.
+	reorg  int
+	backAt time.Time
+	lists  uint64
+}
+
+func (r *returning) Send(ctx context.Context, tx *types.Transaction) error {
+	if r.backAt.IsZero() {
+		r.backAt, tx = time.Now().Add(time.Minute), rivalOf(tx)
+		if r.reorg > 0 {
+			r.Reorg(r.reorg, false)
+		}
+	}
+	return r.pooled.Send(ctx, tx)
+}
+
+func (r *returning) Head(ctx context.Context) (ethrpc.Header, error) {
+	if time.Now().Before(r.backAt) {
+		return ethrpc.Header{}, errDead
+	}
+	return r.pooled.Head(ctx)
+}
+
+func (r *returning) Contents(ctx context.Context, block common.Hash) (ethrpc.Contents, error) {
+	time.Sleep(500 * time.Millisecond)
+	if r.lists++; r.failsEvery > 0 && r.lists%r.failsEvery == 0 {
+		return ethrpc.Contents{}, errDead
+	}
+	return r.pooled.Contents(ctx, block)
+}
+
+func (r *returning) checkState(ctx context.Context, at common.Hash) error {
+	head := must.Get(r.pooled.Head(ctx))
+	if block, err := r.HeaderByHash(ctx, at); err == nil && r.keeps > 0 && block.Number+r.keeps < head.Number {
+		return errors.New("missing trie node")
+	}
+	return nil
+}
+
+func (r *returning) EstimateGas(ctx context.Context, call ethereum.CallMsg, at common.Hash) (uint64, error) {
+	if err := r.checkState(ctx, at); err != nil {
+		return 0, err
+	}
+	return r.pooled.EstimateGas(ctx, call, at)
+}
+
+func (r *returning) Nonce(ctx context.Context, account common.Address, at common.Hash) (uint64, error) {
+	if err := r.checkState(ctx, at); err != nil {
+		return 0, err
+	}
+	return r.pooled.Nonce(ctx, account, at)
+}
+
+// refuseAfterOutage returns why a recipient was not refused through such a node, with one call and within five minutes.
+func refuseAfterOutage(t *testing.T, node returning) (failure error) {
+	withSender(t, func(w *world, pool *pooled, _ func(Task, bool) string) {
+		first := pool.nonce()
+		node.pooled, w.ends[0].RPC = pool, &node
+		ctx, cancel := context.WithTimeout(w.t.Context(), 5*time.Minute)
+		defer cancel()
+		var said strings.Builder
+		if Run(ctx, SetRefused(w.bridge, []common.Address{remitter}, true), Options{Out: &said, Key: adminKey, MaxFeeGwei: 5_000}) != nil {
+			failure = errors.New("it has not been made, and the command said:\n" + said.String())
+		} else if pool.nonce() != first+2 {
+			w.t.Errorf("with the other command's, there were %d transactions", pool.nonce()-first)
+		}
+	})
+	return failure
+}
+
+// Bug clients-90.
+func TestASearchOfManyBlocksEnds(t *testing.T) {
+	for name, node := range map[string]returning{"the node prunes": {keeps: 16}, "one request in 40 fails": {failsEvery: 40}} {
+		t.Run(name, func(t *testing.T) { must.NoError(t, refuseAfterOutage(t, node)) })
+	}
+}
+
+// Bug clients-92.
+func TestASearchEndsThoughItsFirstBlockIsReplacedAndPruned(t *testing.T) {
+	must.NoError(t, refuseAfterOutage(t, returning{reorg: 1}))
+	knownbug.Expect(t, "clients-92", "cannot tell whether", refuseAfterOutage(t, returning{reorg: 1, keeps: 16}))
+}
+
+// Bug clients-91. Another command takes the call's nonce and the next. A reorg drops its transactions, and gives the first nonce to
+// the call after all. The second copy is then behind a free nonce, which the opposite command takes.
+func TestACallThatGetsItsNonceBackLeavesNoCopyToUndoALaterCommand(t *testing.T) {
+	withSender(t, func(w *world, pool *pooled, run func(Task, bool) string) {
+		var lost *types.Transaction
+		at, first := pool.Tip().Number, pool.nonce()
+		w.ends[0].RPC = &shared{pool, func(tx *types.Transaction) *types.Transaction {
+			lost = tx
+			pool.pool[first+1] = rivalOf(types.NewTx(&types.DynamicFeeTx{
+				ChainID: tx.ChainId(), Nonce: first + 1, Gas: tx.Gas(), GasFeeCap: tx.GasFeeCap(), GasTipCap: tx.GasTipCap(),
+			}))
+			return rivalOf(tx)
+		}}
+		pool.onBlock = func() {
+			if pool.nonce() == first+3 {
+				again := pool.Included[len(pool.Included)-1]
+				pool.Reorg(int(pool.Tip().Number-at), false)
+				pool.pool[first], pool.pool[again.Nonce()], pool.onBlock = lost, again, nil
+			}
+		}
+		if run(SetRefused(w.bridge, []common.Address{remitter}, true), false); pool.nonce() != first+1 {
+			w.t.Fatalf("the key has used %d nonces", pool.nonce()-first)
+		}
+
+		admit := SetRefused(w.bridge, []common.Address{remitter}, false)
+		run(admit, false)
+		time.Sleep(5 * time.Second)
+		if left := w.plan(admit); len(left) > 0 {
+			w.t.Errorf("an old transaction has undone the call to %s", left[0].Summary)
+		}
+	})
+}
