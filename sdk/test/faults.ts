@@ -508,7 +508,7 @@ await play({
     await assert.rejects(signing, /is not known/)
   },
 
-  // The same, but Brindle's block is late and high enough to pass for the new one.
+  // The same, but Brindle's block is stamped late enough to pass for the new one, though it is below the signers' head.
   async 'switched chain for a new block'() {
     const { last } = await fundedSince('0x11')
     const order = deposit({ to, amount: '3', reference: 'there for a block' })
@@ -517,7 +517,7 @@ await play({
       if (call.method !== 'eth_getBlockByNumber') return forward(call)
       if (++heads !== 2) return forward({ ...call, params: [toHex(last.number), false] })
       const block = (await config.brindle({}).request(call)) as object
-      return { ...block, number: toHex(last.number + 1000n), timestamp: toHex(Math.floor(Date.now() / 1000) + 2) }
+      return { ...block, number: toHex(last.number - 1n), timestamp: toHex(Math.floor(Date.now() / 1000) + 60) }
     })
     const signing = authorize({ ...switching, maxHeadAge: 120 }, { account: privateKeyToAccount(keccak256('0x11')), order })
     await assert.rejects(signing, /is not known, because a node of Ashgrove lags behind another/)
