@@ -36,3 +36,5 @@ and a reorg that puts the call below the head at which it was signed.
 A pause or a cancellation that loses its nonce can come 1 s later.
 
 **Tried against it.** The test of clients-67 passes with its limits unchanged. The blocks that are searched need not be final, which is [clients-87](bug-clients-87.md).
+In a second reading, five tests failed with the search taken out. Outages found [clients-90](bug-clients-90.md) and [clients-92](bug-clients-92.md).
+By reading, strangers cannot start a search, which takes a lost nonce, and a block's list would need about a million transactions to pass the limit on a reply. Full blocks slow it, and none was run.

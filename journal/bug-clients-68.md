@@ -15,3 +15,4 @@ Other questions of the same client keep asking the signers, and the nodes are a 
 **Cost.** None.
 
 **Tried against it.** The tests of clients-69, clients-72 and clients-73, in which a block below the signers' heads must still prove nothing.
+In a second reading the test failed with the fix taken out. By reading, each kept reading is from after the question and needs three signers, so no older block is accepted. Nothing was found.

@@ -32,3 +32,6 @@ The first two make two more requests to each signer. The SDK makes one or more t
 
 **Tried against it.** The client's tests, and those of `lab/e2e` for the client and the commands. A second reading found [clients-73](bug-clients-73.md). Before that was fixed, it ran the SDK's tests in `lab/e2e` and `TestARecoveryAndAMoveOnAnIdleLedger`, which passed.
 It has had no run on a real ledger that stamps ahead.
+In a second reading of the audit's, the admin's and the SDK's part, their tests failed with it taken out, and `TestTheAuditAndTheAdminGetTheSignersHeadOfEachLedger` was added for the commands' wiring.
+With a fake node and API, the SDK answered at once without `signers_head`, after 3 s with a slow signer, and after 31 s with an overstated head. With that and a `maxHeadAge` over 300 it said "not known" after 30 s, even on a busy ledger.
+By reading, an overstated head takes three signers that lie or give none, or the API, which can withhold the time anyway. Only a balance and a refusal wait, so no payment is held up that the first look allows.

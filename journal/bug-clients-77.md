@@ -16,3 +16,4 @@ since it may be a mempool's, and replacing a wallet's transaction is worse than 
 **Cost.** By reading, a wallet's replacement that only such a node holds, and that it hides, is no longer protected by that accident. That is as for a node that is down ([clients-55](bug-clients-55.md)).
 
 **Tried against it.** The cases of clients-55 to clients-58. No hosted provider was run.
+In a second reading the test failed with the fix taken out. By reading, the client still needs another node to hold the payment, and a node that lies gains nothing by these words that it could not by silence. Nothing was found.

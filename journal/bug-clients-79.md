@@ -19,3 +19,4 @@ A payment's stage ends so too, and is not given as it is when the signer is down
 **Cost.** A question that would have been answered after more than 30 s without three heads now has to be asked again.
 
 **Tried against it.** The client's tests. By reading, it only adds an error, and accepts no block sooner. No real signer was restarted.
+A second reading found that the limit did not work as the client calls the rule ([clients-89](bug-clients-89.md)).

@@ -375,7 +375,7 @@ a test of one case broke many such rows. **Open** names the bugs of [the README]
 | N5 | Blocks resume within 5 s of losing a validator. With two out, nothing is accepted | ledgers.md | the gap is longer, or a reply in the outage accepts one |  | Held | Held in every story. One costly transaction, which no story sends, has a test of its own ([ledgers-4](bug-ledgers-4.md), [ledgers-15](bug-ledgers-15.md)) |
 | N6 | A bad config, disk or peer makes a process exit or abstain, with its data intact | ledgers.md, signer.md | it panics, or the data is gone |  | Not checked | Held for a folder in use and a damaged record: `debts`. Not from outside: a full disk needs a file system of its own, and a bad peer the ledger's wire format. See the packages' tests |
 | N7 | One wrong clock stops no ledger and no signer. Published blocks and a signer's record outlast a loss of power | ledgers.md, signer.md | blocks or signatures stop, or something synced is gone |  |  | Not from outside: one machine has one clock, and SIGKILL keeps the page cache. See `lab/ledger` and `internal/signer` |
-| N8 | A replica or a command fails to answer only for a cause that its manual names. One node of three that is lost or lies is none | api.md, client.md, audit.md | there is a 503, a "cannot tell", or a wait of over an Ashgrove block and 6 s, with no such cause in the last 5 s |  |  | **Broken** at e7ea31b ([outside-6](bug-outside-6.md)). Broken again beside a hung node, and fixed ([outside-9](bug-outside-9.md)). Held from 3ee843f to 0656612, within X26 and X28. **Broken** at 8511a00 in [the last run](#the-last-runs), and fixed ([outside-24](bug-outside-24.md), [outside-25](bug-outside-25.md)). **Open** for the wait of [clients-79](bug-clients-79.md). Judged in every story but `move`, with near nodes, and with 3 s more while one hangs. Fixed beside one late node ([outside-15](bug-outside-15.md)), and beside one that lies with true blocks ([api-75](bug-api-75.md)) |
+| N8 | A replica or a command fails to answer only for a cause that its manual names. One node of three that is lost or lies is none | api.md, client.md, audit.md | there is a 503, a "cannot tell", or a wait of over an Ashgrove block and 6 s, with no such cause in the last 5 s |  |  | **Broken** at e7ea31b ([outside-6](bug-outside-6.md)). Broken again beside a hung node, and fixed ([outside-9](bug-outside-9.md)). Held from 3ee843f to 0656612, within X26 and X28. **Broken** at 8511a00 in [the last run](#the-last-runs), and fixed ([outside-24](bug-outside-24.md), [outside-25](bug-outside-25.md)). The wait of [clients-79](bug-clients-79.md) is fixed ([clients-89](bug-clients-89.md)). Judged in every story but `move`, with near nodes, and with 3 s more while one hangs. Fixed beside one late node ([outside-15](bug-outside-15.md)), and beside one that lies with true blocks ([api-75](bug-api-75.md)) |
 | N9 | One node of three cannot omit, invent or alter anything in an answer | SECURITY, api.md, client.md, audit.md | a status, balance, quote or verdict follows the liar, or an order is called sent | X25 |  | **Broken** at e7ea31b ([rpc-5](bug-rpc-5.md)). Held since: `deceit` |
 | N10 | A transaction that a ledger refuses is never included, and one that a reorg dropped never returns | ledgers.md | it is in a block |  |  | Held for dropped ones in every story. The wallets offer a refused one again, so for those see `lab/ledger` |
 | N11 | A peer's invalid block changes nothing on a node. A reorg that is ordered again under its key happens once, and a halt outlasts restarts | ledgers.md | a node takes such a block, there is a second reorg, or a halted ledger makes a block |  |  | A second reorg would break N3, which held in every story. For the rest see `lab/ledger` |
@@ -422,7 +422,7 @@ a test of one case broke many such rows. **Open** names the bugs of [the README]
 | W22 | Without three signers' time, `admin --send` says that nothing is to do only once a transaction of its own is in a block | admin.md | it says so of an earlier state |  |  | Not from outside: one machine has one clock. See the tests of [clients-24](bug-clients-24.md), which is **open** without `--send` |
 | W23 | A finding stays open until the admin resumes, even if its block is orphaned. A monitor whose node lags, or whose disk is old, cannot undo a resume. One whose disk is full goes on pausing | monitor.md | a ledger runs on without a resume, or an answered finding pauses it again |  |  | Not judged from outside. See `internal/monitor`. **Open** for a loss that the surplus covers ([monitor-63](bug-monitor-63.md)) |
 | W24 | A node that leaves out a log gets no verdict from the audit. `--full` counts the blocks that it could not prove or read. During a move, either deployment file gives the same totals | audit.md | a verdict rests on part of the logs, a history passes for whole, or the totals differ |  |  | Not judged from outside. See `internal/audit` |
-| W25 | An admin's command does only what is missing from its goal. The signers can withhold its status, and never a call. `doctor` changes nothing, and `endorse` sends nothing | admin.md, operating.md | a call is made twice or held back, or one of those two changes a ledger |  |  | Repeated commands held: `theft`, `upheaval`. The rest is not judged from outside. **Open** if the nodes withhold a receipt ([clients-66](bug-clients-66.md)) |
+| W25 | An admin's command does only what is missing from its goal. The signers can withhold its status, and never a call. `doctor` changes nothing, and `endorse` sends nothing | admin.md, operating.md | a call is made twice or held back, or one of those two changes a ledger |  |  | Repeated commands held: `theft`, `upheaval`. The rest is not judged from outside. **Open** for a call that loses its nonce ([clients-87](bug-clients-87.md), [clients-92](bug-clients-92.md)), and for a pause whose block the nodes withhold ([clients-88](bug-clients-88.md)) |
 
 ### Governance and moving
 
