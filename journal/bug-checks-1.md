@@ -22,3 +22,4 @@ The test that crashed, alone under `-race` on four cores, crashed in 3 of 30 run
 in `maybeRunChan` or in `modify`, which does so for `AfterFunc`. It printed 10,833 times before the fix, all from those four places, and never after it. That was one run each, without `-race`,
 and another order of goroutines could find a timer that fell due while nobody waited for it. The defect in Go remains.
 In a second reading, the test failed when `After` made a timer for zero. The crash and that search were not repeated.
+A further reading ran the test that crashed under `-race` on three crowded cores: 37 times with the fix, and 29 with `After` making the timer. It never crashed, so that shows nothing either way.
