@@ -10,7 +10,7 @@ Every request goes to a node that has the payment, but not the deployment. The S
 
 **Fix.** An address without code is no longer taken for a key's on the node's word alone.
 
-- A `ContractAccount`, or a smart account of viem's, is taken at its word, unless it has an EIP-7702 delegation. A local account is a key.
+- A `ContractAccount`, or a smart account of viem's, is taken at its word, unless it has an EIP-7702 delegation or authorization. A local account is a key.
 - A wallet's address is a key's if it has a nonce and no code at the same block. Otherwise the wallet is asked for a signature that authorizes nothing, which must be by that address's key. The web app sends this way.
 - `authorize` learns the same from the order's own signature.
 - `submit` fails its simulation at a block that lacks the contract. An order is now checked again after any refusal, where it used to be sent once the node had caught up.
@@ -21,7 +21,11 @@ The Go client had no check at all, which is [clients-82](bug-clients-82.md).
 **Test.** That case, and a wallet's `send`, `sendBatch` and `authorize`, and a sponsor's `submit`. All fail without the fix. The node is a fake, which shows no code.
 In the third scene a new key pays itself with no API and a head that never changes, and its signatures are counted. `first redemption to itself` does so in a browser, on a running ledger.
 
-**Cost.** A wallet that pays its own address signs once more if it has never sent a transaction on that ledger, as for a first redemption in the web app. If its owner takes so long that the node drops the head's state, the call fails with nothing sent.
+**Cost.** A wallet that pays its own address signs once more if it has never sent a transaction on that ledger, as for a first redemption in the web app. One that cannot sign messages is refused until it has a nonce.
 A contract's wallet may be asked twice before `authorize` refuses. An EIP-7702 account that is passed as a `ContractAccount` before its delegation is in a block is refused.
 
 **Tried against it.** The end-to-end tests of the SDK and the web app. No real wallet was tried. Any code on the destination passes, even that of a contract with other owners.
+
+A second reading found three faults for honest wallets, all fixed: [sdk-62](bug-sdk-62.md), [sdk-63](bug-sdk-63.md) and [sdk-64](bug-sdk-64.md). It found no way to send to a contract that the destination lacks.
+By reading, the extra signature cannot be replayed: no contract takes its type, and it never leaves the client. A gasless sender and a local key are not asked for it, and a batch is asked once.
+A check that follows a refusal cannot disown a payment, since a refusal after a payment was sent becomes an `UnconfirmedError` first.

@@ -17,4 +17,5 @@ A `SmartAccount` is taken for a contract even if the source shows no code, unles
 
 **Cost.** A contract must be deployed on the destination before it can pay its own address. That check reads its code on both ledgers, and a sponsor reads it on the source for any order to its sender. A key that sends or signs makes no more requests.
 
-**Tried against it.** Only those tests. None has the lone node, or a sponsor whose node catches up between two attempts. Any code on the destination passes, even that of a contract with other owners.
+**Tried against it.** A second reading added two cases to the test: a lone node of the destination that invents the code, and a sponsor whose node catches up between two attempts. Both hold, and each fails without its line of the fix.
+`TestTheRelease` passes with USDC and a Safe. Any code on the destination passes, even that of a contract with other owners.

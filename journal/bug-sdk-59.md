@@ -16,3 +16,4 @@ that it is not known whether that still holds. A batch was not used: viem's tran
 **Cost.** Over HTTP or through a wallet, a deposit under a tag that really is hours behind ends with that error and not with a refusal. Nothing is sent either way, but the web app keeps the attempt as an open payment.
 
 **Tried against it.** The end-to-end tests of the SDK. By reading, a gateway that spreads one WebSocket over several nodes can still cause the refusal, as in rpc-45.
+A second reading found nothing more. The web app keeps an open payment after every other "not known" too, and that can only cost a question before an equal payment.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math/big"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -57,6 +58,36 @@ func TestTheClientStopsAContractFromPayingItsOwnAddress(t *testing.T) {
 		if err := try(); !errors.Is(err, client.ErrRefused) || !strings.Contains(err.Error(), "name another recipient") {
 			t.Errorf("%s gave %v", name, err)
 		}
+	}
+
+	// A sponsor's node shows no code until the simulation has failed. Then it catches up, and the simulation would pass.
+	var hasCaughtUp atomic.Bool
+	lagging := &nodeFront{answer: func(r nodeRequest) (any, bool) {
+		switch {
+		case r.Method == "eth_estimateGas" && !hasCaughtUp.Swap(true):
+			return errors.New("execution reverted"), true
+		case r.Method == "eth_estimateGas":
+			return "0x50000", true
+		case r.Method == "eth_sendRawTransaction":
+			t.Error("the sponsor sent it")
+		}
+		return "0x", r.Method == "eth_getCode" && !hasCaughtUp.Load()
+	}}
+	lagging.sick.Store(true)
+	config := w.clientFile().Config
+	config.Brindle.URLs = []string{lagging.serve(t, w.net.Validators(protocol.Brindle)[0])}
+	_, err := w.connect(config).Submit(w.ctx, w.bob, client.Authorization{Order: toItself(deployedHere, "7"), From: deployedHere.Account})
+	if !errors.Is(err, client.ErrRefused) || !strings.Contains(err.Error(), "name another recipient") || !hasCaughtUp.Load() {
+		t.Errorf("a sponsor whose node catches up got %v", err)
+	}
+
+	// Of three nodes of the destination, only one answers, and it invents the code.
+	liar := &nodeFront{answer: func(r nodeRequest) (any, bool) { return "0x00", r.Method == "eth_getCode" }}
+	liar.sick.Store(true)
+	config = w.clientFile().Config
+	config.Ashgrove.URLs = []string{liar.serve(t, w.net.Validators(protocol.Ashgrove)[0]), "ws://127.0.0.1:1", "ws://127.0.0.1:2"}
+	if _, err := w.connect(config).Authorize(w.ctx, deployedHere, toItself(deployedHere, "8"), time.Hour); !errors.Is(err, client.ErrCannotTell) {
+		t.Errorf("beside a lone node, it gave %v", err)
 	}
 
 	// Another program has paid such an order, so a retry must say so.

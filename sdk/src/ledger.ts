@@ -360,16 +360,23 @@ async function admitUnderTag(ledger: Ledger, { finalityTag }: Status, orders: re
 export type ContractCheck = (head: Head) => Promise<boolean>
 
 /** No key controls a contract's address, so on a ledger without that contract nobody can spend what it holds. */
-export async function admitOwnAddress(
-  trestle: Trestle,
-  { source, from, orders }: PaymentLookup,
-  head: Head,
-  isContract: ContractCheck,
-): Promise<void> {
-  if (!orders.some(({ to }) => isAddressEqual(to, from))) return
+async function admitOwnAddress(trestle: Trestle, lookup: PaymentLookup, head: Head, isContract: ContractCheck): Promise<void> {
+  const { source, from } = lookup
+  if (!paysItself(lookup)) return
   // SECURITY: a node that lags may have given the head, or may answer for the latest block, or both. So no code proves no key.
   const kinds = await Promise.all([kindOf(source, from, head.hash), kindOf(source, from)])
-  if (!kinds.includes('contract') && (kinds.includes('delegated') || !(await isContract(head)))) return
+  if (kinds.includes('contract') || (!kinds.includes('delegated') && (await isContract(head))))
+    await admitContract(trestle, lookup)
+}
+
+/** The same for a sender whose signature is not by its key. It reads nothing at the head, whose state may be gone by now. */
+export async function admitKeyless(trestle: Trestle, lookup: PaymentLookup): Promise<void> {
+  if (paysItself(lookup) && (await kindOf(lookup.source, lookup.from)) !== 'delegated') await admitContract(trestle, lookup)
+}
+
+const paysItself = ({ from, orders }: PaymentLookup) => orders.some(({ to }) => isAddressEqual(to, from))
+
+async function admitContract(trestle: Trestle, { source, from, orders }: PaymentLookup): Promise<void> {
   const destination = trestle.ledgers[orders[0].direction === 'deposits' ? 'payouts' : 'deposits']
   if (!destination) {
     throw new RefusedError(

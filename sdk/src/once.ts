@@ -5,8 +5,8 @@ import type { Ledger, Trestle } from './client.ts'
 import { dollarAbi } from './generated/abi.ts'
 import { admit, allowance, ifReverted, laneOf, statusOf, unlessStale } from './ledger.ts'
 import type { PaymentLookup, Sent } from './paid.ts'
-import { contractCheck } from './signer.ts'
-import { type Abortable, type Head, type IdempotentCall, type Signer, type Step, transact } from './transact.ts'
+import { contractCheck, HasSigned } from './signer.ts'
+import { type Abortable, type Attempts, type Head, type IdempotentCall, type Signer, type Step, transact } from './transact.ts'
 
 /** What a batch pays for one more Queued event. */
 const gasPerLog = 7_000n
@@ -44,9 +44,11 @@ export async function sendOnce(
       return { to: source.bridge, data, value, spareGas: BigInt(runs) * gasPerLog }
     },
   }
-  const attempt = () => {
+  const attempt = (): Promise<Attempts> => {
     isAdmitted = false // SECURITY: the block of a refusal may have lacked the sender's code.
-    return transact(trestle, source, account, payment)
+    return transact(trestle, source, account, payment).catch((error) =>
+      error instanceof HasSigned ? attempt() : Promise.reject(error),
+    )
   }
   return lookup.result(await unlessStale(trestle, signal, attempt))
 }

@@ -3,6 +3,7 @@ import { type Address, type Hex, isAddressEqual, recoverTypedDataAddress, type T
 import { getTransactionCount, signTypedData } from 'viem/actions'
 import { parseAccount } from 'viem/utils'
 import type { Ledger } from './client.ts'
+import { describe, RefusedError } from './errors.ts'
 import type { ContractCheck } from './ledger.ts'
 import { addressOf, declined, isContractAccount, type Signer } from './transact.ts'
 
@@ -24,7 +25,12 @@ export function isByKey(address: Address, typed: TypedDataDefinition, signature:
 
 const typeOf = (account: Signer) => (isContractAccount(account) ? account : parseAccount(account)).type
 
-export const saysContract = (account: Signer): boolean => ['contract', 'smart'].includes(typeOf(account))
+/** A smart account of viem's that has an EIP-7702 `authorization` is a key's, even before that is in a block. */
+export const saysContract = (account: Signer): boolean =>
+  typeOf(account) === 'contract' || (typeOf(account) === 'smart' && !Object(account).authorization)
+
+/** Says that an attempt must start again at a new head. The node may have dropped the last one's state while a wallet's owner signed. */
+export class HasSigned extends Error {}
 
 /**
  * The check for an account that sends orders. A wallet does not say what its account is. An address with a nonce and no code is
@@ -44,7 +50,13 @@ export function contractCheck(source: Ledger, account: Signer, from: Address): C
         primaryType: 'OwnAddress',
         message: { statement: 'My key controls this address on both ledgers. This signature moves no money.' },
       }
-      hasKey = await isByKey(from, typed, await sign(source, account, typed))
+      const signature = await sign(source, account, typed).catch((cause) => {
+        if (cause instanceof RefusedError) throw cause
+        const advice = `Try again, send any transaction on ${source.name} first, or name another recipient.`
+        throw new RefusedError(`The wallet did not sign to show that ${from} is a key's. ${describe(cause)} ${advice}`, { cause })
+      })
+      hasKey = await isByKey(from, typed, signature)
+      throw new HasSigned()
     }
     return !hasKey
   }

@@ -48,6 +48,7 @@ import {
   toHex,
   zeroHash,
 } from 'viem'
+import { toSimple7702SmartAccount } from 'viem/account-abstraction'
 import { privateKeyToAccount } from 'viem/accounts'
 import { calldata } from '../src/actions/submit.ts'
 import { vaultAbi } from '../src/generated/abi.ts'
@@ -253,6 +254,9 @@ function idleAccount(onCall: () => void): ContractAccount {
   return { type: 'contract', address: contract, sendTransaction, signTypedData: async () => '0x' }
 }
 const fundContract = () => pay(trestle, { account, order: deposit({ to: contract, amount: '500', reference: 'funds' }) })
+
+const typedOf = ({ params }: Call) =>
+  JSON.parse(String(params?.[1]), (name, value) => (name === 'chainId' ? Number(value) : value))
 
 async function payOwnAddressWithoutCodeAt(isTooOld: (block: unknown) => boolean) {
   const real = config.brindle({})
@@ -617,9 +621,7 @@ await play({
       if (call.method === 'eth_getTransactionCount') return nonce
       if (call.method !== 'eth_signTypedData_v4') return real.request(call)
       signatures++
-      return key.signTypedData(
-        JSON.parse(String(call.params?.[1]), (name, value) => (name === 'chainId' ? Number(value) : value)),
-      )
+      return key.signTypedData(typedOf(call))
     }
     const idle = createTrestle({ deployment, brindle: custom({ request }, { retryCount: 0 }) })
     const order = burn({ to, amount: '5', reference: 'to itself' })
@@ -630,6 +632,63 @@ await play({
       await assert.rejects(send(idle, { account: to, order }), ({ cause }) => /the wallet was asked/.test(String(cause)))
       assert.equal(signatures, 2)
     }
+  },
+
+  // The node drops the state of every block that it has shown, while the wallet's owner signs.
+  async 'wallet that signs slowly'() {
+    await fundContract()
+    await pay(trestle, { account, order: deposit({ to, amount: '5', reference: 'for a key' }) })
+    const [real, there] = [config.brindle({}), config.ashgrove({})]
+    const newest = async () => Object(await real.request({ method: 'eth_getBlockByNumber', params: ['latest', false] })).hash
+    const shown: Hash[] = []
+    let [dropped, signatures] = [[] as Hash[], 0]
+    const request = async (call: Call) => {
+      if (call.method === 'eth_sendTransaction') assert.fail('the wallet was asked')
+      if (call.method === 'eth_signTypedData_v4') {
+        signatures++
+        while (shown.includes(await newest())) await new Promise((resolve) => setTimeout(resolve, 50))
+        dropped = [...shown]
+        return call.params?.[0] === contract ? '0x1271' : wallet(2).signTypedData(typedOf(call))
+      }
+      const readsState = ['eth_call', 'eth_getCode', 'eth_getTransactionCount'].includes(call.method)
+      if (readsState && dropped.some((hash) => JSON.stringify(call.params?.[1]).includes(hash))) assert.fail('missing trie node')
+      const result = await real.request(call)
+      if (call.method === 'eth_getBlockByNumber') shown.push(Object(result).hash)
+      return result
+    }
+    const slow = createTrestle({
+      ...config,
+      brindle: custom({ request }, { retryCount: 0 }),
+      ashgrove: custom({ request: async (call: Call) => (call.method === 'eth_getCode' ? '0x00' : there.request(call)) }),
+    })
+    const toItself = (account: Address) => ({ account, order: burn({ to: account, amount: '5', reference: 'to itself' }) })
+    const ofKey = await send(slow, toItself(to)).catch(({ cause, details }) => cause?.details ?? details)
+    const ofContract = await authorize(slow, toItself(contract)).then(
+      ({ signature }) => signature,
+      ({ details }) => details,
+    )
+    assert.deepEqual({ ofKey, ofContract, signatures }, { ofKey: 'the wallet was asked', ofContract: '0x1271', signatures: 2 })
+  },
+
+  async 'wallet that signs no messages'() {
+    await pay(trestle, { account, order: deposit({ to, amount: '5', reference: 'for a key' }) })
+    const real = config.brindle({})
+    const request = async (call: Call) => {
+      if (call.method === 'eth_sendTransaction') assert.fail('the wallet was asked')
+      if (call.method === 'eth_signTypedData_v4') throw Object.assign(new Error('Not supported on this device'), { code: -32603 })
+      return real.request(call)
+    }
+    const plain = createTrestle({ ...config, brindle: custom({ request }, { retryCount: 0 }) })
+    const order = burn({ to, amount: '5', reference: 'to itself' })
+    await assert.rejects(send(plain, { account: to, order }), /^RefusedError: .* name another recipient/)
+  },
+
+  // An EIP-7702 account of viem's has no code until its first user operation.
+  async 'key that has yet to delegate'() {
+    await pay(trestle, { account, order: deposit({ to, amount: '5', reference: 'for a key' }) })
+    const smart = await toSimple7702SmartAccount({ client: node('brindle'), owner: wallet(2) })
+    const order = burn({ to, amount: '5', reference: 'before its delegation' })
+    await submit(trestle, { account, authorization: await authorize(trestle, { account: smart, order }) })
   },
 
   // The Vault is made to name a tag, which is a day behind at first, or for good. Only a WebSocket is taken for one node.

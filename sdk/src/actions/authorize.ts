@@ -4,7 +4,7 @@ import { toUnits } from '../amount.ts'
 import { type Ledger, sourceOf, type Trestle } from '../client.ts'
 import { RefusedError, UnconfirmedError } from '../errors.ts'
 import { dollarAbi } from '../generated/abi.ts'
-import { admit, admitOwnAddress, allowance, checkChain, hasEip3009, ifCurrent, prefersAllowance, unlessStale } from '../ledger.ts'
+import { admit, admitKeyless, allowance, checkChain, hasEip3009, ifCurrent, prefersAllowance, unlessStale } from '../ledger.ts'
 import { asBurn, asDeposit, type Order, validate } from '../order.ts'
 import { PaymentLookup } from '../paid.ts'
 import { isByKey, saysContract, sign } from '../signer.ts'
@@ -94,7 +94,7 @@ async function authorizeAtHead(trestle: Trestle, { account, order, validFor }: A
   authorization.signature = await sign(source, account, typed)
   // A wallet does not say that its account is a contract, but its signature does.
   if (!saysContract(account) && !(await isByKey(from, typed, authorization.signature))) {
-    await admitOwnAddress(trestle, lookup, head, async () => true)
+    await admitKeyless(trestle, lookup)
   }
   if (needsTokenSignature) authorization.tokenSignature = await signForToken(trestle, account, authorization)
   return authorization
