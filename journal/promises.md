@@ -400,7 +400,7 @@ a test of one case broke many such rows. **Open** names the bugs of [the README]
 | --- | --- | --- | --- | --- | --- | --- |
 | W1 | The monitor pauses both ledgers on a forgery, a deep reorg or a shortfall, also after a wipe | the brief, monitor.md | one of them is not paused | X14 X21 | Held | Held: `theft`, `upheaval`, `relapse`. **Open** for some true entries delivered early in its absence ([monitor-15](bug-monitor-15.md)). **Open** for the second ledger in two cases around its resume ([monitor-63](bug-monitor-63.md), [monitor-75](bug-monitor-75.md)). Not from outside: a shortfall, an old bridge and a thief who fills blocks. See `internal/monitor` |
 | W2 | It does not pause an honest bridge | monitor.md | there is a pause with no incident | X15 | Held | Held in every story, with shorter branches and catch-ups in `flood` |
-| W3 | It alerts with evidence until the alert is taken, and a resumed incident stays closed | monitor.md | a webhook's record lacks one |  | Held | Held: `theft`, `upheaval`. Only `incident` and `change_scheduled` are judged. **Open**: the monitor can undo the first of the two resumes ([monitor-63](bug-monitor-63.md)). |
+| W3 | It alerts with evidence until the alert is taken, and a resumed incident stays closed | monitor.md | a webhook's record lacks one |  | Held | Held: `theft`, `upheaval`. Only `incident` and `change_scheduled` are judged. **Open**: the monitor can undo the first of the two resumes ([monitor-63](bug-monitor-63.md), [monitor-80](bug-monitor-80.md)). |
 | W4 | `audit` exits 0 only if the bridge is sound, accuses nobody falsely, and names each bad transfer | audit.md | its verdict differs from the record | X20 | **Broken** (C1) | Held in every story, and through stale nodes in `partitions` and `relapse`. Only the finding `unbacked` occurs |
 | W5 | After the runbook each honest transfer has ended once, and commands can be repeated | recovery.md, admin.md | a balance is wrong after a recovery |  | Held | Held: `theft`, `upheaval`, and an interrupted repair in `relapse` |
 | W6 | A rotation and an upgrade strand nothing. `deploy` survives a crash. `doctor` names each fault. No secret is logged | admin.md, upgrade.md, deploying.md, operating.md | T1 fails during one, or a command's output is wrong |  | Not checked | A rotation held during a pause in `theft`, and under traffic in `debts`. A crash of `deploy`, a node of the wrong chain for `doctor`, and the logs held: `move`, `debts`. Not from outside: an upgrade needs two releases, and most of `doctor`'s faults real chains. See `make test-real` |

@@ -23,7 +23,6 @@ type Memory struct {
 	Incidents   judge.Incidents                 `json:"docket"`
 	TrueAt      [2][protocol.Lanes]judge.Height `json:"true_at,omitzero"`       // of each side's verifier
 	BadHandover bool                            `json:"bad_handover,omitempty"` // one has been reported
-	Tolerated   *big.Int                        `json:"tolerated,omitempty"`    // as in Monitor
 }
 
 // Monitor watches both ledgers. It is not safe for concurrent use.
@@ -33,8 +32,6 @@ type Monitor struct {
 	solvency  judge.Solvency
 	handover  judge.Handover
 	incidents judge.Incidents
-	// tolerated is the last total slack that was negative and accepted, or nil. It stands still while only one end has a new repair.
-	tolerated *big.Int
 
 	steppedAt time.Time
 	slowStep  warning
@@ -51,8 +48,6 @@ type watcher struct {
 	lookup   outboxLookup // of the other ledger's outbox
 	review   review
 	pauser   *pauser
-	// lostAt is the block of a loss that was reported while the ledger ran, if every block since has been seen and has had none.
-	lostAt uint64
 
 	reachable    bool
 	headSince    time.Time // when the head was first seen
@@ -69,7 +64,7 @@ type watcher struct {
 
 // New returns a monitor that has read nothing yet. It reads ledgers[side], and ignores the files and URLs in config.
 func New(config Config, deployment protocol.Deployment, ledgers [2]ethrpc.Client, key keys.Key, memory Memory) *Monitor {
-	m := &Monitor{config: config, incidents: memory.Incidents, handover: judge.Handover{Reported: memory.BadHandover}, tolerated: memory.Tolerated}
+	m := &Monitor{config: config, incidents: memory.Incidents, handover: judge.Handover{Reported: memory.BadHandover}}
 	var followers [2]*follower
 	for _, side := range protocol.Sides {
 		contract := bridge.Bridge{RPC: askingTwice{ledgers[side]}, End: deployment.End(side)}
@@ -96,7 +91,7 @@ func New(config Config, deployment protocol.Deployment, ledgers [2]ethrpc.Client
 
 // Memory returns a copy of the state to save.
 func (m *Monitor) Memory() Memory {
-	memory := Memory{Incidents: m.incidents, BadHandover: m.handover.Reported, Tolerated: m.tolerated}
+	memory := Memory{Incidents: m.incidents, BadHandover: m.handover.Reported}
 	memory.Incidents.Open = slices.Clone(m.incidents.Open)
 	for side, w := range m.watchers {
 		memory.TrueAt[side] = w.verifier.TrueAt
@@ -222,23 +217,15 @@ func (m *Monitor) observe(updates [2]headUpdate, now time.Time) {
 		}
 		w.verifier.Observe(w.state, w.bookmark.Accepted)
 		w.verifier.Outlast(m.incidents.Resumed[w.side], w.bookmark.Accepted)
-		if !got.extends || got.skipped || got.resumed || !got.before.HasSlack() || w.state.Slack(w.side).Cmp(got.before.Slack(w.side)) < 0 {
-			w.lostAt = 0
-		}
 		if baseline := w.bookmark.Baseline; baseline != nil {
-			// A donation that becomes final raises the baseline, and the head then shows again a loss that it had covered.
-			repeats := baseline.Block < w.lostAt
-			if finding, found := baseline.Check(w.side, w.state); found && !repeats {
+			if finding, found := baseline.Check(w.side, w.state); found {
 				m.raise(finding, now, !got.first && !m.lossMayBeOld(w, got))
 			}
 		}
 		// The baseline leaves out the donations that are not final, so only the last head shows a loss that they cover.
 		if got.extends && got.before.HasSlack() && got.before.Block.Number >= w.bookmark.Resume.Number {
 			if finding, found := new(judge.NewBaseline(w.side, got.before)).Check(w.side, w.state); found {
-				// SECURITY: a resume that names the pause may have been prepared before a loss in the paused Vault.
-				if m.raise(finding, now, !m.lossMayBeOld(w, got)); w.side == protocol.Ashgrove && !got.before.Paused && !got.skipped {
-					w.lostAt = w.state.Block.Number
-				}
+				m.raise(finding, now, !m.lossMayBeOld(w, got))
 			}
 		}
 	}
@@ -253,15 +240,11 @@ func (m *Monitor) observe(updates [2]headUpdate, now time.Time) {
 	current := vault.head.Number >= m.incidents.Resumed[protocol.Ashgrove].Number
 	if states, known := m.states(); moved && known && current && m.handover.Comparable(states) {
 		resumed := [2]time.Time{m.watchers[protocol.Ashgrove].bookmark.Resume.Time, m.watchers[protocol.Brindle].bookmark.Resume.Time}
-		accepted := m.acceptedAfterRepairs(m.acceptedSlack())
-		finding, found := m.solvency.Check(states, resumed, accepted)
-		if m.noteTolerated(judge.TotalSlack(states), accepted); found {
+		if finding, found := m.solvency.Check(states, resumed, m.acceptedSlack()); found {
 			// If a reorg has undone what the admin resumed with, the other ledger's resume is no answer to that.
 			if updates[protocol.Ashgrove].moved || vault.state.ResumedAt < vault.bookmark.Resume.Number {
 				finding.Since = m.latest(now)
 			}
-			// The first look at a repaired Vault may have to wait until after the Minter's resume.
-			first = first || (m.solvency.Looks == 1 && vault.state.RepairedAt > vault.state.ResumedAt)
 			m.raise(finding, now, !first && !m.lossMayBeOld(m.watchers[protocol.Ashgrove], updates[protocol.Ashgrove]))
 		}
 	}
@@ -301,32 +284,6 @@ func (m *Monitor) acceptedSlack() *big.Int {
 	}
 	return slices.MaxFunc([]*big.Int{judge.TotalSlack(states), named.Neg(named)}, (*big.Int).Cmp)
 }
-
-// acceptedAfterRepairs lowers the accepted slack while the Minter has been resumed after repairs, and the Vault has not. The Minter's
-// opening then counts what they moved to it, and the Vault's still does too.
-// SECURITY: it accepts no more than was accepted before that resume, and no more than the resume names.
-func (m *Monitor) acceptedAfterRepairs(accepted *big.Int) *big.Int {
-	vault, minter := m.watchers[protocol.Ashgrove], m.watchers[protocol.Brindle]
-	named := protocol.NamedPause(minter.bookmark.Named)
-	if accepted == nil || m.tolerated == nil || !vault.isRepaired() || minter.isRepaired() || !named.StoppedIn(vault.state.Epoch) {
-		return accepted
-	}
-	least := slices.MaxFunc([]*big.Int{m.tolerated, new(big.Int).Neg(named.Shortfall())}, (*big.Int).Cmp)
-	return slices.MinFunc([]*big.Int{accepted, least}, (*big.Int).Cmp)
-}
-
-// noteTolerated follows a solvency check. Its Short is nil if the slacks could not be added.
-func (m *Monitor) noteTolerated(total, accepted *big.Int) {
-	vault, minter := m.watchers[protocol.Ashgrove], m.watchers[protocol.Brindle]
-	if total.Sign() >= 0 {
-		m.tolerated = nil
-	} else if m.solvency.Short != nil && accepted != nil && total.Cmp(accepted) >= 0 && vault.isRepaired() == minter.isRepaired() {
-		m.tolerated = total
-	}
-}
-
-// isRepaired reports whether the ledger has been repaired since its opening, which must be known.
-func (w *watcher) isRepaired() bool { return w.state.Epoch > w.bookmark.Opening.Epoch }
 
 // verify checks a watcher's inbox against what has been read of the other ledger. It makes no request.
 func (m *Monitor) verify(w *watcher, now time.Time) {

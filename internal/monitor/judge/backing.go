@@ -107,10 +107,8 @@ func (b *Baseline) Check(side protocol.Side, state State) (finding Finding, foun
 // Solvency checks both sides together. It needs no history, so it works even if a baseline was taken after a loss.
 type Solvency struct {
 	// Short is by how much the backing fell short at the last check, whether or not the admin had accepted that, or nil.
-	Short   *big.Int
-	ShortAt time.Time // the timestamp of Ashgrove's state in Short
-	// Looks counts the checks that could add the slacks, since the last repair or the start.
-	Looks    int
+	Short    *big.Int
+	ShortAt  time.Time // the timestamp of Ashgrove's state in Short
 	reported *big.Int
 	epochs   [2]uint64
 	seenAt   [2]time.Time // the first block in which each epoch was seen
@@ -123,7 +121,7 @@ func (s *Solvency) Check(states [2]State, resumedBy [2]time.Time, accepted *big.
 		return Finding{}, false
 	}
 	total := TotalSlack(states)
-	if s.Looks++; total.Sign() < 0 {
+	if total.Sign() < 0 {
 		s.Short, s.ShortAt = new(big.Int).Neg(total), states[protocol.Ashgrove].Block.Time
 	}
 	if total.Sign() >= 0 || (accepted != nil && total.Cmp(accepted) >= 0) {
@@ -155,7 +153,7 @@ func (s *Solvency) comparable(states [2]State, resumedBy [2]time.Time) bool {
 	for _, side := range protocol.Sides {
 		state := states[side]
 		if state.Epoch != s.epochs[side] {
-			s.epochs[side], s.seenAt[side], s.Looks = state.Epoch, state.Block.Time, 0
+			s.epochs[side], s.seenAt[side] = state.Epoch, state.Block.Time
 		}
 		repairedBy := resumedBy[side] // Only a paused ledger can be repaired.
 		if state.Paused {
