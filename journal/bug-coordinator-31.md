@@ -46,4 +46,4 @@ over six minutes at 500 and 600 ms, with and without the burst, the longest wait
 **Tried against it.** A further reading found the case of early announcements, and built no fix for it. With one coordinator near its node, the first case has a p99 of 18 s.
 `TestLateMintsNeedTheirStatedCauses` keeps that run, and the one without the stranger. With both near, no wait in the case of the largest deposits exceeded 14 s. The expected failures demand a p99 of 30 s or more in a lane that has minted at least a tenth of its deposits.
 
-Seed 92001426 of the simulation fails in what looks like this way. Both coordinators are 1.2 s from their nodes, and a rival delivers two deposits in every block. The first batch of mints was sent 62 s after the rival began. It was not traced further.
+Seed 92001426 of the simulation looks like this bug, but its cause is [coordinator-107](bug-coordinator-107.md).

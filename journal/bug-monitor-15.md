@@ -94,4 +94,8 @@ has survived, since one that a reorg drops is paused as a forgery already, and i
 **Test.** A release, and a mint on a Brindle with a tag and on one that may idle. Each requires the alert, and expects that nothing is paused. The split release is a second expected failure. It is
 only a second early, so it raises no alert either.
 
+**A second reading of that argument** found it sound. The source picks the lane by the amount, lane 0 has the whole of each cap, and a thief gains only from transfers that it sends, and so can split.
+What the rule leaves unchanged is the most that a thief can take: splitting does cost it a fee and gas for each piece, and the rule would still convict an early delivery of somebody else's large transfer.
+The split release is not paused by a monitor that is up either, which is a stated limit of [the monitor](../docs/monitor.md). So its test shows that the thief can split, and nothing about the monitor's absence.
+
 **Cost.** None.

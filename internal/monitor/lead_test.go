@@ -261,7 +261,7 @@ func TestHonestMintsAmidShorterBranchesPauseNothing(t *testing.T) {
 }
 
 // The same release, split to fit lane 0. When that lane is final, the newest block that no reorg replaces is the burns' own, so
-// a signature that named it would prove nothing.
+// a signature that named it would prove nothing. The release is only one block early, which a monitor that is up lets pass too.
 func TestEarlySmallReleasesInTheMonitorsAbsenceArePaused(t *testing.T) {
 	w := start(t)
 	w.idle, w.quiet = true, true
