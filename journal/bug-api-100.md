@@ -21,3 +21,6 @@ Doubting for 90 s had been tried first. It hid every forgery for as long, failed
 **Tried against it.** Signers that named the lost branch before the delivery, one that is back at the fork, and one at the same height on the new branch. A signer that lies gets past it, which is [api-115](bug-api-115.md).
 The story `theft` was played once with the fix, and the judge found no 503 without a cause. It failed on four slow answers of `trestle status`, as it had [before](promises.md).
 `upheaval`, which has a reorg that is too deep, and `deceit` were each played once, and kept every promise.
+
+A second reading saw the test fail without the fix, and found that a halted signer counted for a branch that it had left ([api-116](bug-api-116.md)). Since that and api-115, every signer must name a block of the replica's branch,
+and the second test is `TestAForgeryShowsOnceEverySignerHasBeenOnTheReplicasBranch`.

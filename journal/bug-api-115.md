@@ -1,15 +1,21 @@
-Status: open
-Test: go test ./internal/api -count 1 -run '^TestALateBlockOfALostBranchDoesNotShowAMintedDepositWaiting$/^beside_a_signer_that_lies$'
+Status: fixed
+Test: go test ./internal/api -count 1 -run '^TestOneSignerKeepsALostBranchInDoubt$|^TestALateBlockOfALostBranchDoesNotShowAMintedDepositWaiting$'
 
 # If three signers bear out a lost branch, a replica calls a minted deposit signing
 
-**How it shows.** It is what the fix of [api-100](bug-api-100.md) leaves, and takes all that that bug took: a reorg beyond the limit X1, and a replica that has only the lost branch, with a block that is stamped after the delivery.
-Besides, two signers have halted or are on that branch, and one of the three that signed the new one lies about its head. The replica says `signing` until it has the new branch. That is not final.
-By reading, two liars need only one other such signer, and a second deep reorg that halts a signer can stand in for a liar.
+**How it showed.** It is what the fix of [api-100](bug-api-100.md) left, and takes all that that bug took: a reorg beyond the limit X1, and a replica that has only the lost branch, with a block that is stamped after the delivery.
+Besides, two signers have halted or are on that branch, and one of the three that signed the new one lies about its head. The replica said `signing` until it had the new branch.
 
-**Cause.** Three feeds bear the branch out, and two name blocks that the replica lacks. A forgery gives the same replies if two signers lie. If the two are not heard, so does a forgery while they are down.
+**Cause.** Most signers' word ended the doubt, but only one of the three that signed the delivery need be honest.
 
-**Why it is open.** The one honest signer of the new branch may be the one that is not heard, so only asking all five to bear the branch out would do. Then after any forgery, one signer that is down or stolen would make every page
-with a waiting transfer of that lane a 503 until the repair. A forgery means that three keys are stolen. That was judged worse than this bug, and was not built.
+**Fix.** Every listed signer must bear the branch out. It would not do to keep the doubt only while one names another branch, since the honest one may be down, or behind. A replica that lists fewer than all may leave that one out.
 
-**Test.** The first case, as an expected failure.
+**Test.** The first case, which was the expected failure, and four feeds on the lost branch beside one that is on the new one or is not heard. All fail with a majority.
+`TestARepairEndsTheDoubtThoughNoSignerIsHeard` shows that the cost ends with the repair.
+
+**Cost.** After a forgery, or a reorg that replaces what was delivered, one signer that is not heard on the replica's branch makes the pages with a waiting transfer of that lane 503s, at most until the repair.
+Once heard, it may go down, until the replica restarts or either ledger has made 4,096 blocks more. A thief gains little, since its three signers could withhold those pages before. `/v1/status` and the client still give the reason.
+
+**Tried against it.** By reading, a sound bridge gets no new 503: there the inbox is ahead only of an index that lags, and three signers then failed to bear that out already.
+`theft` and `upheaval` were each played once with the fix, and kept every promise with the judge unchanged. Both kill a signer during the incident, and both had answers with the reason `repair`.
+The judge has no excuse for these 503s once an incident is old, so a story in which a signer stays down then would need one.

@@ -16,3 +16,4 @@ Test: go test ./internal/api -count 1 -run '^TestAClientsDenialsLeaveTheNodesToI
 Ten lookups and two unknown hashes in every second are just over that share by default.
 
 **Tried against it.** The limiter's other tests. No flood was run over HTTP.
+A second reading saw the test fail without the fix. By reading, a denial that waits holds only its own client's place in the queue, and the smallest `node_rate` reserves nothing, so no denial waits for ever.

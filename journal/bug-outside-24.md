@@ -14,7 +14,7 @@ A head that the ledger has already passed by is not watched, or a sound node tha
 
 **Test.** In simulated time, such a node of Brindle, which was the expected failure. `TestANodeThatStaysOnALostBlockIsNotDistrusted` has that sound node.
 
-**Cost.** By reading, a sound node that is alone on a longer branch, which loses twice in ten minutes, is now distrusted too.
+**Cost.** A sound node that is alone on a longer branch is now distrusted too, once the ledger has passed two of its heads by. One reorg is enough, if that branch keeps growing.
 
 **Tried against it.** The API's tests of liars, reorgs and nodes that are cut off. By reading, a liar that hangs before the ledger has passed two of its heads by, or whose heads were too old to be watched, still causes 503s until then.
 It looks like a far node beside near ones that lag ([outside-15](bug-outside-15.md)), and the manual names that cause.
@@ -22,3 +22,6 @@ It looks like a far node beside near ones that lag ([outside-15](bug-outside-15.
 `rivals` was played once with the fix, on two cores of a machine whose load average was over 100. No question failed while the node overstated its head or hung, but the run as a whole failed.
 The stranger was too slow to stall a feed, so that siege was not laid. And before any lie, a replica gave one 503, "it has indexed Ashgrove to block 45, and its nodes are at 48", while the recorder's own requests for heads took up to 1.4 s.
 That fits the starved proxies of outside-15, and was not traced further.
+
+A second reading saw the test fail without the fix, and saw one losing branch make a sound node distrusted. With that node distrusted and alone with a deposit, beside two that lag, the replica gave a 503 and no denial,
+since a denial waits for a later block ([api-27](bug-api-27.md)). Only the API reads `Ignored`, and the election's result is as it was.

@@ -14,3 +14,4 @@ Test: go test ./internal/api -count 1 -run '^TestALedgersSecondBlockIsNotOverdue
 **Cost.** A replica that is cut off before a fast ledger's second block notices it after 16 s, and not 4.
 
 **Tried against it.** Only the test. The story `peak` was not played again.
+A second reading saw the test fail without the fix, and tried block 3 as well. At block 2 the pace is the one gap so far, so a ledger whose first blocks come faster than its later ones can still be overdue once.

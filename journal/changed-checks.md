@@ -173,7 +173,8 @@
 | `TestTheSignersHeadsShowALagThatTheStampsHide` | Its two signers that understate gave 0, which since clients-69 counts as the highest head. The test then passed with a client that takes one signer's word. They now give 2, and the old case stays under another name | Stricter, by a second reading: the old case is unchanged but for its name. With a client that takes one signer's word, the new case failed, and the other five passed |
 | `TestAClockThatIsSetDuringARequestHidesNoLag`, `TestTheSDKJudgesARecipientAtTheNewBlock` | The expected failures now pass (api-106, sdk-58). The first rejected a 404. After the same steps it now gets the deposit's block, and demands a 200. The second has the same scene, and one more | Stricter, by a second reading: the old steps are all there, and the test and both scenes fail without their fixes. No scene has a source whose head lacks the contract, which is clients-80 |
 | `TestTheSDKStopsANewContractFromPayingItsOwnAddress` | The expected failure now passes ([clients-80](bug-clients-80.md)). Its scene moved to a function that clients-81's test shares | As strict, by a second reading: the fake, the steps and the assertion are the same, and it fails without the fix. No scene has code at the head and none at `latest` |
-| The expected failures of outside-24, outside-25, api-91 and api-100 | All now pass. The first three have the same steps, and outside-25's also demands that a late block is overdue. That of api-100 now has five feeds, as a real replica must, and demands a 503 for five sets of replies, and `minted` at the end | Not yet read by anyone else |
+| The expected failures of outside-24, outside-25, api-91 and api-100 | All now pass. The first three have the same steps, and outside-25's also demands that a late block is overdue. That of api-100 now has five feeds, as a real replica must, and demands a 503 for five sets of replies, and `minted` at the end | As strict or stricter, by a second reading: no step or limit of the first three changed, and each of the four fails without its fix. That of api-100 no longer has a replica without signers, which the config refuses. It missed api-116 |
+| The expected failure of api-115, and `TestAForgeryShowsOnceMostSigners…`, now `…OnceEverySigner…` | The first now demands a 503 for the same replies. The second demanded `repair` on the word of three signers, or of halted ones that name no head, which is api-115 and api-116. It now demands a 503 with four, and `repair` with five that name a block of the branch | Not yet read by anyone else |
 | The expected failures of clients-81 and sdk-59, and the scene `tag caught up since` | The first two now pass, with the same scenes, and clients-81's has two more. The third demanded a `RefusedError` for a tag that stays behind, which no client can tell from sdk-59's case. It now demands that through a WebSocket, and "not known" with the same reason otherwise | As strict, by a second reading. The first two keep their fakes and assertions, and fail without the fixes. The third still demands the refusal where it can be true, and otherwise the same reason, the exact class and no signature. Its WebSocket is a relabelled fake |
 | The expected failures of clients-66, clients-68, clients-77 and clients-79, and `pooled` in the admin's tests | All four now pass, with the same steps. That stub node also lists a block's transactions, from its receipts | As strict, by a second reading: the steps are the same, and each fails with its fix taken out. That of clients-79 left out a call that the client makes, and so missed [clients-89](bug-clients-89.md). It now makes it |
 | The SDK's scene `switched chain for a new block` | Its block of the other chain must pass for new. Since [clients-72](bug-clients-72.md) the stamp is not enough, so the SDK passed it over, and said "not known" for another reason after 120 s. The block now has a higher number too, and the assertion is the same | Less strict, by a second reading: with the higher number it also passed an SDK that compares numbers and not stamps. The block is now below the node's, and stamped 60 s ahead. That fails such an SDK, and one that compares nothing |

@@ -475,7 +475,7 @@ a test of one case broke many such rows. **Open** names the bugs of [the README]
 
 | ID | Promise | Made in | False if | Limits | Before | Now |
 | --- | --- | --- | --- | --- | --- | --- |
-| Q1 | An answer was true at `as_of`, and `final` is never early | api.md | the ledgers at those blocks say otherwise | X18 | **Broken** (F8) | Held in the stories without an incident. What one lying node could misreport, and a true refund during and after a repair, are fixed ([api-24](bug-api-24.md), [api-25](bug-api-25.md), [api-30](bug-api-30.md), [api-31](bug-api-31.md)). So is a tag of another branch behind a load balancer ([api-52](bug-api-52.md)). **Broken** on a lost branch, and fixed ([outside-21](bug-outside-21.md)). Also fixed for a reorg that is deeper than the confirmations ([api-96](bug-api-96.md)), and if the lost branch has a block that is stamped after the delivery ([api-100](bug-api-100.md)), but **open** if a signer then lies ([api-115](bug-api-115.md)) |
+| Q1 | An answer was true at `as_of`, and `final` is never early | api.md | the ledgers at those blocks say otherwise | X18 | **Broken** (F8) | Held in the stories without an incident. What one lying node could misreport, and a true refund during and after a repair, are fixed ([api-24](bug-api-24.md), [api-25](bug-api-25.md), [api-30](bug-api-30.md), [api-31](bug-api-31.md)). So is a tag of another branch behind a load balancer ([api-52](bug-api-52.md)). **Broken** on a lost branch, and fixed ([outside-21](bug-outside-21.md)). Also fixed for a reorg that is deeper than the confirmations ([api-96](bug-api-96.md)), and if the lost branch has a block that is stamped after the delivery ([api-100](bug-api-100.md)), even if signers then lie or halt ([api-115](bug-api-115.md), [api-116](bug-api-116.md)) |
 | Q2 | A 404 or an empty list is never lag | api.md | one is given for a transfer that is in a block | X10 | **Broken** (F3) | Held: `outages`, and on the small side of a partition in `partitions`. Fixed for a replica that is cut off with all its nodes ([api-27](bug-api-27.md)), and after two reorgs ([api-29](bug-api-29.md)). Fixed for a clock that is set during the request ([api-106](bug-api-106.md)) |
 | Q3 | A replica says `behind` when it is, and 503 after a start until it has caught up | the brief, api.md | `as_of` is older than that allows | X10 | Held | Held in the stories without an incident. Fixed for a replica that is cut off with its only node ([api-27](bug-api-27.md)) |
 | Q4 | A transfer is found by its transaction or its delivery's. Lists are whole and in order | api.md, web.md | a hash or a page misses it | X18 | **Broken** (A13, F6) | Held in the stories without an incident. A lie about a hash or a reference is now outvoted ([api-24](bug-api-24.md)) |
@@ -490,7 +490,7 @@ a test of one case broke many such rows. **Open** names the bugs of [the README]
 | Q13 | A receiver that follows the manual, fed by both replicas, ends with every true event and no false one | api.md | one is missing or false after reorgs, kills and wipes |  |  | Held: `outages`, `partitions`. Fixed for a debt that was struck by hand ([api-102](bug-api-102.md)) |
 | Q14 | Nothing that the API answers can change what a wallet signs | SECURITY, web.md | an altered reply redirects money |  |  | Not from outside: no browser is run. See `web/test` |
 | Q15 | A wrong request gets a 4xx that says what to do, and never a wider search | api.md | an unknown parameter is ignored |  |  | Held for an unknown parameter: `debts` |
-| Q16 | An answer is exactly that of the blocks in `as_of`, and lacks no transfer of a block stamped before `as_of.time` | api.md | a stage or a count of confirmations is of another block |  |  | Held for look-ups of a transaction or an ID in the stories without an incident. **Broken** once in `outages`, by a replica that was behind on a lost branch, and fixed ([outside-21](bug-outside-21.md)). Also fixed for a reorg that is deeper than the confirmations ([api-96](bug-api-96.md)), and if the lost branch has a block that is stamped after the delivery ([api-100](bug-api-100.md)), but **open** if a signer then lies ([api-115](bug-api-115.md)) |
+| Q16 | An answer is exactly that of the blocks in `as_of`, and lacks no transfer of a block stamped before `as_of.time` | api.md | a stage or a count of confirmations is of another block |  |  | Held for look-ups of a transaction or an ID in the stories without an incident. **Broken** once in `outages`, by a replica that was behind on a lost branch, and fixed ([outside-21](bug-outside-21.md)). Also fixed for a reorg that is deeper than the confirmations ([api-96](bug-api-96.md)), and if the lost branch has a block that is stamped after the delivery ([api-100](bug-api-100.md)), even if signers then lie or halt ([api-115](bug-api-115.md), [api-116](bug-api-116.md)) |
 | Q17 | The `reason` of the health is the first that applies. It is never `ok` without a signer to spare | api.md | it is `ok` with two signers out, or `stale` of a current replica and running ledgers |  |  | Held in every story without an incident, and `quorum` in `blackout`. `stale` is allowed for a second after a replica starts. The order of the other reasons is not judged. **Broken** by `quorum` just after a start, and fixed ([outside-17](bug-outside-17.md)) |
 | Q18 | A replica's crash loses nothing, and an index that is old or empty is rebuilt | api.md | an answer or an event is missing afterwards |  |  | Held for SQLite: `outages`. For PostgreSQL see `internal/index` |
 | Q19 | Under a tag, stages, `final` and the health follow the tag of most nodes. A tag that stops is not a stall, and a restart hides none | api.md, deploying.md, client.md | an answer follows one node's tag, or is `ok` 30 s after a waiting transfer got the tag |  |  | Held: `tags` |
@@ -542,7 +542,7 @@ Each is an exception that a document makes or has made. One that the brief does 
 | X25 | One node can show any hash as `pending` | An honest node may be the only one whose pool has a transaction, and `pending` says that no money has moved | Stands |
 | X26 | While three signers are out of reach, nothing is denied, and the client gives no balance, quote, refusal or stage that is not final. On a ledger that idles it gives none without a new block | Yes: it costs time, and no right answer | New with the fixes of [clients-24](bug-clients-24.md) and [clients-28](bug-clients-28.md). At 7e2611e those were given |
 | X27 | Over HTTP, no transaction is denied while a ledger's last 1,024 blocks are empty. Under a tag, or after the confirmations have changed, an old transfer may need a WebSocket or an archive node | Yes: it costs time, and no right answer | New with the fixes of [rpc-37](bug-rpc-37.md) and [rpc-40](bug-rpc-40.md). Since [rpc-54](bug-rpc-54.md), a quiet ledger gets a denial. **Open** for transfers over 28,000 blocks old ([rpc-53](bug-rpc-53.md), [sdk-55](bug-sdk-55.md)) |
-| X28 | For about 90 s after a lane has delivered what its source does not have, the API's pages with an unconfirmed or reorged transfer of that lane are 503s. So are those with a `signing` or `ready` one, until the source has a later block, and until the repair whenever the source is `behind` or most signers have not borne its branch out ([api-100](bug-api-100.md)) | Yes: it costs time, and no right answer | New with the fixes of [outside-21](bug-outside-21.md) and [api-96](bug-api-96.md) |
+| X28 | For about 90 s after a lane has delivered what its source does not have, the API's pages with an unconfirmed or reorged transfer of that lane are 503s. So are those with a `signing` or `ready` one, until the source has a later block, and until the repair whenever the source is `behind` or any signer has not borne its branch out ([api-115](bug-api-115.md)) | Yes: it costs time, and no right answer | New with the fixes of [outside-21](bug-outside-21.md) and [api-96](bug-api-96.md) |
 | X29 | After a wrong repair of a successor, the retired bridge's pages with that creditor's payouts can be 503s for good | It costs an answer, and gives no wrong one | New with the fixes of [api-87](bug-api-87.md) and [api-97](bug-api-97.md) |
 | X30 | An answer that is not final waits until the nodes are as high as three signers. After a reorg to a shorter branch that takes about 10 s more | Yes: it costs time, and no right answer | New with the fixes of [clients-72](bug-clients-72.md) and [clients-73](bug-clients-73.md). It does not cover a wait after restarted signers have their heads ([outside-26](bug-outside-26.md)) |
 | X31 | After a repair has struck a true debt, or stolen keys have delivered surplus copies of a deposit, some payouts and refunds may never have a stage | It costs an answer, and gives no wrong one | New with the fixes of [clients-71](bug-clients-71.md), [clients-74](bug-clients-74.md) and [api-88](bug-api-88.md) |

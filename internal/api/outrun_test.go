@@ -2,14 +2,12 @@ package api
 
 import (
 	"encoding/json"
-	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"sync/atomic"
 	"testing"
 
 	"trestle.example/trestle/internal/ethrpc"
-	"trestle.example/trestle/internal/knownbug"
 	"trestle.example/trestle/protocol"
 	"trestle.example/trestle/transfer"
 )
@@ -30,6 +28,10 @@ func startWitnessed(t *testing.T) (*replica, func(...protocol.Page)) {
 
 func pageAt(head ethrpc.Header) protocol.Page {
 	return protocol.Page{State: protocol.Signing, Height: head.Number, Head: head.Number, HeadHash: head.Hash}
+}
+
+func haltedAt(head ethrpc.Header) protocol.Page {
+	return protocol.Page{State: protocol.Halted, Head: head.Number, HeadHash: head.Hash}
 }
 
 // Bug api-100. As in api-96, but the lost branch has a block that is stamped after the delivery.
@@ -57,28 +59,53 @@ func TestALateBlockOfALostBranchDoesNotShowAMintedDepositWaiting(t *testing.T) {
 		{won, won, won, lost, lost},
 		{won, won, won, halted, halted},
 		{fork, rival, won, lost, lost},
+		{won, won, lost, halted, halted}, // One lies, which was api-115.
 	} {
 		hear(pages...)
 		r.refuses("/v1/transactions/"+tx, http.StatusServiceUnavailable, "that it has not seen")
 	}
-	t.Run("beside a signer that lies", func(t *testing.T) {
-		hear(won, won, lost, halted, halted)
-		var found error
-		if reply := r.request("/v1/transactions/" + tx); reply.Code != http.StatusServiceUnavailable {
-			var got TransferPage
-			r.Must(json.Unmarshal(reply.Body.Bytes(), &got))
-			found = fmt.Errorf("it is %s, as of the block that minted it", got.Transfers[0].Stage)
-		}
-		knownbug.Expect(t, "api-115", "it is signing", found)
-	})
 	r.index()
 	if got := fetch[OneTransfer](r, "/v1/transfers/deposits/0/1").Transfer; got.Amount != 7*protocol.Unit || got.Stage != transfer.Minted {
 		t.Fatalf("%+v", got)
 	}
 }
 
-func TestAForgeryShowsOnceMostSignersAreOnTheReplicasBranchOrHalted(t *testing.T) {
-	for name, isHalted := range map[string]bool{"on its branch": false, "halted": true} {
+// Bugs api-115 and api-116. The same reorg, and the last signer is the one honest one that signed the new branch.
+func TestOneSignerKeepsALostBranchInDoubt(t *testing.T) {
+	for _, name := range []string{"on the new branch", "not heard", "halted by a second reorg", "halted and restarted"} {
+		t.Run(name, func(t *testing.T) {
+			r, hear := startWitnessed(t)
+			fork := r.Ashgrove.Tip().Number
+			r.deposit(alice, bob, 5)
+			tx := r.deposit(alice, bob, 7)
+			r.Ashgrove.Pass(1)
+			r.Ashgrove.MinePending(r.Ashgrove.Tip().Time + 12)
+			r.index()
+			lost := pageAt(r.Ashgrove.Tip().Header)
+			hear(lost, lost, lost, lost, lost)
+			r.Ashgrove.Rewind(fork)
+			r.deposit(alice, bob, 7)
+			r.Ashgrove.Pass(6)
+			r.relayUnseen()
+
+			pages := []protocol.Page{lost, lost, lost, lost}
+			switch name {
+			case "on the new branch":
+				pages = append(pages, pageAt(r.Ashgrove.Tip().Header))
+			case "halted by a second reorg":
+				r.Ashgrove.Reorg(3, false)
+				pages = append(pages, haltedAt(r.Ashgrove.Tip().Header))
+			case "halted and restarted":
+				pages = append(pages, protocol.Page{State: protocol.Halted})
+			}
+			hear(pages...)
+			r.refuses("/v1/transactions/"+tx, http.StatusServiceUnavailable, "that it has not seen")
+		})
+	}
+}
+
+func TestAForgeryShowsOnceEverySignerHasBeenOnTheReplicasBranch(t *testing.T) {
+	for name, isHalted := range map[string]bool{"signing": false, "halted": true} {
 		t.Run(name, func(t *testing.T) {
 			const path = "/v1/transfers/deposits/0/1"
 			r, hear := startWitnessed(t)
@@ -86,17 +113,18 @@ func TestAForgeryShowsOnceMostSignersAreOnTheReplicasBranchOrHalted(t *testing.T
 			r.Ashgrove.Pass(2)
 			r.index()
 			fetch[OneTransfer](r, path) // Without a forgery, nobody need be heard.
+			before := r.Ashgrove.Tip().Header
 			r.Must(r.Deliver(protocol.Deposits, protocol.Entry{Kind: protocol.Deposit, Sender: bob, Recipient: carol, Amount: protocol.Unit, Detail: 1 << 39}))
 			r.Ashgrove.Pass(1)
 			r.index()
 			page := pageAt(r.Ashgrove.Tip().Header)
 			if isHalted {
-				page = protocol.Page{State: protocol.Halted}
+				page = haltedAt(before)
 			}
-			hear(page, page)
+			hear(page, page, page, page)
 			r.refuses(path, http.StatusServiceUnavailable, "that it has not seen")
 			for range 2 { // The second time, they are a block ahead of the index.
-				hear(page, page, page)
+				hear(page, page, page, page, page)
 				if got := fetch[OneTransfer](r, path).Transfer; got.Reason != transfer.ForRepair {
 					t.Fatalf("%+v", got)
 				}
@@ -104,6 +132,23 @@ func TestAForgeryShowsOnceMostSignersAreOnTheReplicasBranchOrHalted(t *testing.T
 				page = pageAt(r.Ashgrove.Tip().Header)
 			}
 		})
+	}
+}
+
+// Signers that are not heard cost answers only until the repair.
+func TestARepairEndsTheDoubtThoughNoSignerIsHeard(t *testing.T) {
+	r, _ := startWitnessed(t)
+	r.deposit(alice, bob, 5)
+	r.deposit(alice, bob, 7)
+	r.Ashgrove.Pass(2)
+	r.Must(r.Deliver(protocol.Deposits, protocol.Entry{Kind: protocol.Deposit, Sender: bob, Recipient: carol, Amount: protocol.Unit, Detail: 1 << 39}))
+	r.Ashgrove.Pass(1)
+	r.index()
+	r.refuses("/v1/transfers", http.StatusServiceUnavailable, "that it has not seen")
+	for _, step := range []func(){r.Repair, r.Resume} {
+		step()
+		r.index()
+		fetch[TransferPage](r, "/v1/transfers")
 	}
 }
 

@@ -113,21 +113,22 @@ type Testimony struct {
 	AfterHash common.Hash
 }
 
-// isBorneOut reports whether most signers have been on the source's indexed branch since a delivery. Had they signed it on another
-// branch, they would be on that. One that has halted no longer follows the head, but has seen what it signed replaced.
+// isBorneOut reports whether every signer has been on the source's indexed branch since a delivery. Had they signed it on another
+// branch, they would be on that. One that has halted keeps naming the head at which it did, which may be older than the delivery.
+//
+// SECURITY: most would not do, since only one of those that signed need be honest.
 func (s *Snapshot) isBorneOut(source protocol.Side, delivery *Consumed) bool {
 	bearsOut := func(said Testimony) bool {
 		head := s.histories[source].At(said.Head)
 		return said.After >= delivery.Pos.Block() && s.histories[source.Other()].Has(said.After, said.AfterHash) &&
-			(said.IsHalted || (head != nil && head.Hash == said.HeadHash && head.Time > delivery.Time))
+			head != nil && head.Hash == said.HeadHash && (said.IsHalted || head.Time > delivery.Time)
 	}
-	var count int
 	for _, witness := range s.Witnesses[source] {
-		if slices.ContainsFunc(witness, bearsOut) {
-			count++
+		if !slices.ContainsFunc(witness, bearsOut) {
+			return false
 		}
 	}
-	return len(s.Witnesses[source]) == 0 || count > len(s.Witnesses[source])/2
+	return true
 }
 
 // nextDue returns the first number after a cursor that no repair has voided.
