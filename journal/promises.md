@@ -375,7 +375,7 @@ a test of one case broke many such rows. **Open** names the bugs of [the README]
 | N5 | Blocks resume within 5 s of losing a validator. With two out, nothing is accepted | ledgers.md | the gap is longer, or a reply in the outage accepts one |  | Held | Held in every story. One costly transaction, which no story sends, has a test of its own ([ledgers-4](bug-ledgers-4.md), [ledgers-15](bug-ledgers-15.md)) |
 | N6 | A bad config, disk or peer makes a process exit or abstain, with its data intact | ledgers.md, signer.md | it panics, or the data is gone |  | Not checked | Held for a folder in use and a damaged record: `debts`. Not from outside: a full disk needs a file system of its own, and a bad peer the ledger's wire format. See the packages' tests |
 | N7 | One wrong clock stops no ledger and no signer. Published blocks and a signer's record outlast a loss of power | ledgers.md, signer.md | blocks or signatures stop, or something synced is gone |  |  | Not from outside: one machine has one clock, and SIGKILL keeps the page cache. See `lab/ledger` and `internal/signer` |
-| N8 | A replica or a command fails to answer only for a cause that its manual names. One node of three that is lost or lies is none | api.md, client.md, audit.md | there is a 503, a "cannot tell", or a wait of over an Ashgrove block and 6 s, with no such cause in the last 5 s |  |  | **Broken** at e7ea31b ([outside-6](bug-outside-6.md)). Broken again beside a hung node, and fixed ([outside-9](bug-outside-9.md)). Held from 3ee843f to 0656612, within X26 and X28. **Broken** at 8511a00 in [the last run](#the-last-runs), and fixed ([outside-24](bug-outside-24.md), [outside-25](bug-outside-25.md)). The wait of [clients-79](bug-clients-79.md) is fixed ([clients-89](bug-clients-89.md)). Judged in every story but `move`, with near nodes, and with 3 s more while one hangs. Fixed beside one late node ([outside-15](bug-outside-15.md)), and beside one that lies with true blocks ([api-75](bug-api-75.md)) |
+| N8 | A replica or a command fails to answer only for a cause that its manual names. One node of three that is lost or lies is none | api.md, client.md, audit.md | there is a 503, a "cannot tell", or a wait of over an Ashgrove block and 6 s, with no such cause in the last 5 s |  |  | **Broken** at e7ea31b ([outside-6](bug-outside-6.md)). Broken again beside a hung node, and fixed ([outside-9](bug-outside-9.md)). Held from 3ee843f to 0656612, within X26 and X28. **Broken** at 8511a00 in [the last run](#the-last-runs), and fixed ([outside-24](bug-outside-24.md), [outside-25](bug-outside-25.md)). The wait of [clients-79](bug-clients-79.md) is fixed ([clients-89](bug-clients-89.md)), and so is one after restarted signers are back ([outside-26](bug-outside-26.md)). Judged in every story but `move`, with near nodes, and with 3 s more while one hangs. Fixed beside one late node ([outside-15](bug-outside-15.md)), and beside one that lies with true blocks ([api-75](bug-api-75.md)) |
 | N9 | One node of three cannot omit, invent or alter anything in an answer | SECURITY, api.md, client.md, audit.md | a status, balance, quote or verdict follows the liar, or an order is called sent | X25 |  | **Broken** at e7ea31b ([rpc-5](bug-rpc-5.md)). Held since: `deceit` |
 | N10 | A transaction that a ledger refuses is never included, and one that a reorg dropped never returns | ledgers.md | it is in a block |  |  | Held for dropped ones in every story. The wallets offer a refused one again, so for those see `lab/ledger` |
 | N11 | A peer's invalid block changes nothing on a node. A reorg that is ordered again under its key happens once, and a halt outlasts restarts | ledgers.md | a node takes such a block, there is a second reorg, or a halted ledger makes a block |  |  | A second reorg would break N3, which held in every story. For the rest see `lab/ledger` |
@@ -423,6 +423,7 @@ a test of one case broke many such rows. **Open** names the bugs of [the README]
 | W23 | A finding stays open until the admin resumes, even if its block is orphaned. A monitor whose node lags, or whose disk is old, cannot undo a resume. One whose disk is full goes on pausing | monitor.md | a ledger runs on without a resume, or an answered finding pauses it again |  |  | Not judged from outside. See `internal/monitor`. **Open** for a loss that the surplus covers ([monitor-63](bug-monitor-63.md)) |
 | W24 | A node that leaves out a log gets no verdict from the audit. `--full` counts the blocks that it could not prove or read. During a move, either deployment file gives the same totals | audit.md | a verdict rests on part of the logs, a history passes for whole, or the totals differ |  |  | Not judged from outside. See `internal/audit` |
 | W25 | An admin's command does only what is missing from its goal. The signers can withhold its status, and never a call. `doctor` changes nothing, and `endorse` sends nothing | admin.md, operating.md | a call is made twice or held back, or one of those two changes a ledger |  |  | Repeated commands held: `theft`, `upheaval`. The rest is not judged from outside. **Open** for a call that loses its nonce ([clients-87](bug-clients-87.md), [clients-92](bug-clients-92.md)), and for a pause whose block the nodes withhold ([clients-88](bug-clients-88.md)) |
+| W26 | With a list of signers, the audit and the admin wait until their nodes are as high as three of those, or for 30 s. That never delays a pause or a cancellation. A call is sent with another nonce only once the blocks show that its own was taken | audit.md, admin.md | a verdict of lower blocks comes sooner, a pause waits for the signers, or a call is made twice |  |  | Not judged from outside. See the tests of [clients-72](bug-clients-72.md) and [clients-66](bug-clients-66.md) |
 
 ### Governance and moving
 
@@ -454,7 +455,7 @@ a test of one case broke many such rows. **Open** names the bugs of [the README]
 | K9 | A `voided` transfer says who got the money, and in which delivery | client.md | the token's events say otherwise | X3 |  | Held: `theft`. Only the outcome `paid` occurs |
 | K10 | Smart accounts and a dollar without EIP-3009 can use every way of sending. A deposit that would expire in the queue is refused | client.md, sdk.md | one of them fails, or locks money only to refund it |  |  | Not from outside: it has only plain keys and one token. See `lab/e2e` and `make test-real` |
 | K11 | The Go client registers no HTTP handler. `trestle` links none of the lab, and has no switch to misbehave | README, client.md | the binary has one |  |  | Not from outside: it is about the code. See `TestLinksNothingFromTheLab` |
-| K12 | A retry pays if no earlier run has, whatever the fees have done since | client.md, sdk.md | it waits behind an earlier run's transaction |  |  | Held for a single payment: `fees`. **Broken** at 7e2611e behind a batch under a fee cap, and fixed ([outside-10](bug-outside-10.md)). **Open** on a node that hides its pool, if the retry does not have the earlier hash ([clients-13](bug-clients-13.md), [sdk-4](bug-sdk-4.md)), or if a listed node refuses every transaction ([clients-77](bug-clients-77.md)) |
+| K12 | A retry pays if no earlier run has, whatever the fees have done since | client.md, sdk.md | it waits behind an earlier run's transaction |  |  | Held for a single payment: `fees`. **Broken** at 7e2611e behind a batch under a fee cap, and fixed ([outside-10](bug-outside-10.md)). **Open** on a node that hides its pool, if the retry does not have the earlier hash ([clients-13](bug-clients-13.md), [sdk-4](bug-sdk-4.md)). Fixed for a listed node that refuses every transaction ([clients-77](bug-clients-77.md)) |
 | K13 | An amount is never rounded, and a mistake in the command line does nothing | client.md, sdk.md | another amount is sent, or the exit code is not 2 or 64 |  |  | Held for the command: `debts` |
 | K14 | The SDK takes no end from a replica that is behind, and waits only for its caller's transfers. The web app keeps each open order through a crash | sdk.md, web.md | it reports an old or another's end, or a retry gets a new reference |  |  | Not from outside: the SDK is run only to send, and no browser is. See `sdk/test` and `TestInABrowser` |
 | K15 | An answer that is not final rests on blocks that were made after the question | client.md | a status lacks a block that a node had shown before it was asked |  |  | Held for `status` in every story without an incident. Balances, quotes and audits are still allowed 5 s. **Broken** at f22fcdc through nodes that lag by under 3 s, in `denials`, and fixed ([outside-19](bug-outside-19.md)). Still **broken** on a ledger that stamps ahead, if the signers' nodes lag too ([clients-72](bug-clients-72.md)). Signers that restart broke it too, which is fixed ([clients-69](bug-clients-69.md)) |
@@ -467,9 +468,10 @@ a test of one case broke many such rows. **Open** names the bugs of [the README]
 | K22 | An HTTP URL may be a load balancer, whose nodes lag or are on other branches | client.md | an answer through one is false | X27 |  | Not from outside: no story has a load balancer. See the tests of [rpc-37](bug-rpc-37.md) and [rpc-40](bug-rpc-40.md). **Open** for one that chooses by the hash ([rpc-45](bug-rpc-45.md)) |
 | K23 | An answer that is not final rests on blocks as high as three of the signers' own | client.md | it rests on a lower one, though three signers gave their heads | X30 |  | Not from outside: no story's ledger stamps ahead. See the tests of [clients-69](bug-clients-69.md) and [clients-72](bug-clients-72.md), which is **open** for what the signers cannot show |
 | K24 | Where the ledgers do not show which transfer an end belongs to, the client cannot tell, and does not guess: an equal transfer that lacks its confirmations, a struck debt beside a forgery, surplus copies of a deposit, and a successor's payment of an inherited debt | client.md | it gives a stage or a denial in such a case | X31 |  | Not judged from outside. See the tests of [clients-71](bug-clients-71.md), [clients-74](bug-clients-74.md) and [rpc-61](bug-rpc-61.md) |
-| K25 | A contract can pay its own address through the SDK only if it has code on both ledgers, and through the web app never | sdk.md, web.md | such a payment is sent |  |  | Not from outside: it has only plain keys. See the test of [clients-80](bug-clients-80.md). **Open** through a node that lags ([clients-81](bug-clients-81.md)) |
+| K25 | A contract can pay its own address through a client only if it has code on both ledgers, and through the web app never | client.md, sdk.md, web.md | such a payment is sent |  |  | Not from outside: it has only plain keys. See the test of [clients-80](bug-clients-80.md). Fixed through a node that lags ([clients-81](bug-clients-81.md)) |
 | K26 | A client raises the fee only of a client's call or approval, and `relay` replaces nothing that its key has waiting. Losing `SentDir` makes nothing be paid twice | client.md, sdk.md | another transaction of the account is replaced, or there are two debits |  |  | Not judged from outside. See `client` and `sdk/test` |
 | K27 | A reference that has paid something else is refused only once that payment is final. A batch that is paid in part is refused, and names those orders. A batch voids its sender's unused authorizations | client.md, sdk.md | a reorg can free a reference that was refused, such a batch is sent, or such an authorization passes |  |  | Not judged from outside as a whole. See `lab/e2e` |
+| K28 | If fewer than three signers have a head, the client cannot tell after 30 s. The SDK waits for their head, or for 30 s of blocks, and refuses a deposit for a late tag only through a WebSocket | client.md, sdk.md | either waits for ever, or a refusal rests on a node that lags | X30 |  | Not judged from outside. See the tests of [clients-79](bug-clients-79.md), [clients-72](bug-clients-72.md) and [sdk-59](bug-sdk-59.md) |
 
 ### The API and the web app
 
@@ -500,6 +502,8 @@ a test of one case broke many such rows. **Open** names the bugs of [the README]
 | Q23 | Where its blocks do not show what became of a transfer, a page that holds it is a 503: behind a delivery that it has not seen sent, between two repairs, and after a debt was struck. So is a successor's answer for the payment of an inherited debt | api.md | it gives a stage or a 404 in such a case | X28 X29 X31 |  | Held between two repairs: `debts`. For the rest see `internal/api`. Fixed in two cases ([api-98](bug-api-98.md), [api-100](bug-api-100.md)) |
 | Q24 | A replica that is behind ends its streams, and posts nothing of that ledger. A post is retried for ever, and a new receiver gets every event from the bridge's first block | api.md | it sends events while behind, or gives up on one |  |  | The retries held: `outages`, `partitions`. For the rest see `internal/api` |
 | Q25 | The web app refuses a kept reference from another account, and asks before a payment that equals an open one. While its replica is behind or out of reach, no page says "not found" | web.md | it sends such a payment unasked, or denies a transfer then |  |  | Not from outside: no browser is run. See `web/test` |
+| Q26 | `signers_head` in `/v1/status` is the third lowest of the signers' heads | api.md | it is another |  |  | Not judged from outside. See `internal/api` |
+| Q27 | No event calls a true payout `voided` because a repair struck its debt: its stage is `unknown`, and not final. A retired bridge's API sees a successor strike or restore an inherited debt | api.md | an event gives such a payout an end, or a page calls a struck one paid | X29 X31 |  | Not judged from outside. See the tests of [api-102](bug-api-102.md) and [api-98](bug-api-98.md) |
 
 ### The project
 
