@@ -17,3 +17,4 @@ It had been put down to a restart that the story did not record ([checks-2](bug-
 **Tried against it.** By its author: the client's tests, and the new one 20 times with the race detector on crowded cores. A reading is replaced early only once every signer has answered or timed out, so a slow one is still heard.
 By reading, the wait is still 10 s if the third head is a liar's that overstates, and up to 3 s if another signer hangs.
 A second reading saw the test fail without the fix, and found no fault by reading. A question keeps its first reading, a later one counts only if three heads are reached, and the early asking stops once three signers have heads.
+Afterwards, `debts` and `theft` kept N8 under the narrower rule of checks-2. The statuses that met the restarts came at most 1.6 s after the signers were back.

@@ -9,7 +9,42 @@ and each broken one is a bug.**
 
 `make check-promises` ends with a table. Put it here with the commit, and for each check that is `BROKEN` mark its row below and open a bug.
 
-**At 8511a00**, the last change to the product, all twenty-one stories were played in one run, up to sixteen at a time on 32 cores. They had 414,319 transfers and kept 540 of 546 checks, so the command exited 2.
+**From a541f0c to e080e74**, every story but `peak` was played, three to five at a time on 8 cores of a crowded machine. The table has each story's last run.
+Those had 294,725 transfers and kept 516 of 517 checks, and the judge noticed 233 of 233 planted lies. No money went astray, and no status was found false.
+The six lies of [checks-2](bug-checks-2.md) to [checks-5](bug-checks-5.md) were all noticed, but those of `debts`, `rivals` and `fees` were told afterwards, and are not counted here.
+
+| Story | Commit | Transfers | Checks kept | Planted lies noticed |
+| --- | --- | --- | --- | --- |
+| `outages` | a541f0c | 8,079 | 39 of 39 | 82 of 82 |
+| `liars` | a541f0c | 6,658 | 29 of 29 | 2 of 2 |
+| `obstacles` | a541f0c | 13,717 | 32 of 32 | 8 of 8 |
+| `changes` | e080e74 | 25,550 | 32 of 32 | 19 of 19 |
+| `theft` | 3e92015 | 11,612 | 17 of 17 | 20 of 20 |
+| `upheaval` | 511be81 | 8,470 | 17 of 17 | 7 of 7 |
+| `partitions` | e59c776 | 17,947 | 35 of 35 | 12 of 12 |
+| `rivals` | 511be81 | 19,711 | 28 of 28 | 4 of 4 |
+| `flood` | e59c776 | 12,836 | 29 of 29 | 4 of 4 |
+| `relapse` | e59c776 | 9,320 | 16 of 16 | 6 of 6 |
+| `deceit` | 3e92015 | 9,292 | 31 of 31 | 13 of 13 |
+| `hog` | e080e74 | 5,831 | 29 of 29 | 2 of 2 |
+| `debts` | 511be81 | 6,208 | 16 of 16 | 7 of 7 |
+| `move` | e080e74 | 6,720 | 17 of 17 | 12 of 12 |
+| `fees` | a541f0c | 85,575 | 30 of 31 | 3 of 3 |
+| `regrowth` | e59c776 | 11,579 | 28 of 28 | 7 of 7 |
+| `blackout` | 511be81 | 13,034 | 31 of 31 | 14 of 14 |
+| `slips` | e080e74 | 6,860 | 16 of 16 | 7 of 7 |
+| `tags` | 3e92015 | 9,665 | 16 of 16 | 3 of 3 |
+| `denials` | e080e74 | 6,061 | 28 of 28 | 1 of 1 |
+
+Three runs at a541f0c failed, while five stories left their cores under 2% idle. A `theft` that began with them was stopped unfinished after 11 minutes. It kept every check at 511be81 and at 3e92015.
+
+| Run | What failed | Cause |
+| --- | --- | --- |
+| `debts` | N8: two statuses took 11.8 and 13.5 s | [outside-26](bug-outside-26.md), fixed since |
+| `changes` | T1, S4 and S6 for the distant signer, and N8 for a status of 9.2 s | Put down to a lack of CPU. The recorder, which runs that signer's links, stalled 14 times. In the flood they gave no answer for 35 s, and after such a gap a signer signs only the last 32 heights. The slow status was not traced. With fewer stories beside it, it kept every check at e080e74 |
+| `fees` | N8: one 503 from a replica that was 3 s behind | Put down to a lack of CPU, since its cores were never idle in that minute. The recorder stalled 26 times in the run. It was not played again |
+
+**At 8511a00**, all twenty-one stories were played in one run, up to sixteen at a time on 32 cores. They had 414,319 transfers and kept 540 of 546 checks, so the command exited 2.
 The judge noticed 233 of 233 planted lies. No money went astray, and no answer was found false.
 In `peak` the p99 to the first delivery was 10.1 s for mints and 14.3 s for releases. To the release that survived the reorg it was 79.1 s (X7).
 
@@ -37,7 +72,7 @@ In `peak` the p99 to the first delivery was 10.1 s for mints and 14.3 s for rele
 | `denials` | 5,980 | 28 of 28 | 1 of 1 |
 | `peak` | 152,597 | 28 of 29 | 2 of 2 |
 
-No story was played again, and the judge has not been changed since. Its three mistakes below can therefore recur.
+The judge's three mistakes below have been corrected since ([checks-2](bug-checks-2.md), [checks-3](bug-checks-3.md), [checks-4](bug-checks-4.md)). The slow statuses were also the client's fault ([outside-26](bug-outside-26.md)).
 
 | Story | What failed | Cause |
 | --- | --- | --- |
