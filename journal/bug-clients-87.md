@@ -13,7 +13,7 @@ By reading, it would come with each lost nonce, and a stolen admin can cause tho
 
 A second attempt did not send the call again, and ended with "not carried out so far". The same test failed, since it demands that the call is made. It also only moves the repeat: whoever runs the command again signs the second copy.
 Nor can the first copy be cancelled, because the nodes refuse any transaction with a used nonce. The second cannot be made to depend on the branch without a change to the contracts.
-So a sender that passes that test has signed both copies before the other command's is final, and a reorg can then include both. One that the running command finds behind a free nonce is withdrawn ([clients-91](bug-clients-91.md)).
+So a sender that passes that test has signed both copies before the other command's is final, and a reorg can then include both. Withdrawing one that is left behind a free nonce was tried too ([clients-91](bug-clients-91.md)).
 
 **Until then.** Run one command at a time with each key.
 

@@ -14,3 +14,4 @@ Test: go test ./client -count 1 -run '^TestASignerWithoutAHeadHoldsUpNoMoreThanO
 **Cost.** None beyond that of clients-79.
 
 **Tried against it.** The client's tests. By reading, it accepts no block sooner.
+In a second reading, both cases failed with the fix taken out. Reading the other callers found nothing new.

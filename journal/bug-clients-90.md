@@ -15,3 +15,4 @@ The call was still unsent after five minutes if one request in 40 failed, or if 
 **Cost.** Two hashes in memory for each block. The first search is still one request after another, and the nodes must list blocks faster than the ledger makes them.
 
 **Tried against it.** The tests of clients-66, and a reorg of the block at which the call was sent, which found [clients-92](bug-clients-92.md).
+In a second reading, both cases failed with the fix taken out. By reading, what is remembered holds through reorgs, since it is by hash, but only for transactions that the call knows of. That found [clients-94](bug-clients-94.md).

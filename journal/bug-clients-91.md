@@ -1,17 +1,16 @@
-Status: fixed
+Status: open
 Test: go test ./internal/admin -count 1 -run '^TestACallThatGetsItsNonceBackLeavesNoCopyToUndoALaterCommand$'
 
-# A call that got its first nonce back left a copy that undid a later command
+# A call that gets its first nonce back leaves a copy that can undo a later command
 
-**How it showed.** In a second reading of [clients-87](bug-clients-87.md). Another command took the nonce of `refuse` and the next, and `refuse` was sent with the third. A reorg dropped all three, and gave the first nonce to `refuse`.
-The command said "done" and exited 0. Its second copy stayed in the mempool behind a free nonce. A later `allow` took that one and exited 0, and the copy then undid it.
+**How it shows.** In a second reading of [clients-87](bug-clients-87.md). Another command takes the nonce of `refuse` and the next, and `refuse` is sent with the third. A reorg drops all three, and gives the first nonce to `refuse`.
+The command says "done" and exits 0. Its second copy stays in the mempool behind a free nonce. A later `allow` takes that one and exits 0, and the copy then undoes it.
 
-**Cause.** Once any of a call's transactions had a receipt, the others were forgotten.
+**Cause.** A transaction that has been signed can only be displaced by another with its nonce.
 
-**Fix.** If the last one is behind a free nonce, the command replaces it with an empty transaction, or says that it could not. A copy with the very next nonce is left, since a pause may have replaced it, and no later command of the key can come before it.
+**Why it is open.** A fix replaced the copy with an empty transaction, and passed this test. It also cancelled a pause that had that nonce ([clients-93](bug-clients-93.md)), which is worse, so it was undone.
+A replacement names a nonce and not a transaction, and no node's mempool shows what the others hold. Filling the free nonce would cancel whatever has that one.
 
-**Test.** That case, which failed without the fix.
+**Until then.** The command names the copy, and says that it may be carried out. Run one command at a time with each key.
 
-**Cost.** One empty transaction, after such a reorg.
-
-**Tried against it.** The admin's tests. It helps only while the command runs, which with `--wait` is until finality. It leaves the copies of a pause or a cancellation, and those with a nonce between the first and the last. That is part of clients-87.
+**Test.** It is expected to fail.

@@ -457,7 +457,7 @@ a test of one case broke many such rows. **Open** names the bugs of [the README]
 | W22 | Without three signers' time, `admin --send` says that nothing is to do only once a transaction of its own is in a block | admin.md | it says so of an earlier state |  |  | Not from outside: one machine has one clock. See the tests of [clients-24](bug-clients-24.md), which is **open** without `--send` |
 | W23 | A finding stays open until the admin resumes, even if its block is orphaned. A monitor whose node lags, or whose disk is old, cannot undo a resume. One whose disk is full goes on pausing | monitor.md | a ledger runs on without a resume, or an answered finding pauses it again |  |  | Not judged from outside. See `internal/monitor`. **Open** for a loss that the surplus covers ([monitor-63](bug-monitor-63.md)) |
 | W24 | A node that leaves out a log gets no verdict from the audit. `--full` counts the blocks that it could not prove or read. During a move, either deployment file gives the same totals | audit.md | a verdict rests on part of the logs, a history passes for whole, or the totals differ |  |  | Not judged from outside. See `internal/audit` |
-| W25 | An admin's command does only what is missing from its goal. The signers can withhold its status, and never a call. `doctor` changes nothing, and `endorse` sends nothing | admin.md, operating.md | a call is made twice or held back, or one of those two changes a ledger |  |  | Repeated commands held: `theft`, `upheaval`. The rest is not judged from outside. **Open** for a call that loses its nonce ([clients-87](bug-clients-87.md), [clients-92](bug-clients-92.md)), and for a pause whose block the nodes withhold ([clients-88](bug-clients-88.md)) |
+| W25 | An admin's command does only what is missing from its goal. The signers can withhold its status, and never a call. `doctor` changes nothing, and `endorse` sends nothing | admin.md, operating.md | a call is made twice or held back, or one of those two changes a ledger |  |  | Repeated commands held: `theft`, `upheaval`. The rest is not judged from outside. **Open** for a call that loses its nonce ([clients-87](bug-clients-87.md), [clients-91](bug-clients-91.md)), and for a pause whose block and event the nodes withhold ([clients-88](bug-clients-88.md)) |
 | W26 | With a list of signers, the audit and the admin wait until their nodes are as high as three of those, or for 30 s. That never delays a pause or a cancellation. A call is sent with another nonce only once the blocks show that its own was taken | audit.md, admin.md | a verdict of lower blocks comes sooner, a pause waits for the signers, or a call is made twice |  |  | Not judged from outside. See the tests of [clients-72](bug-clients-72.md) and [clients-66](bug-clients-66.md) |
 
 ### Governance and moving

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"strings"
@@ -8,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ethereum/go-ethereum"
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
 
@@ -16,6 +18,7 @@ import (
 	"trestle.example/trestle/internal/keys"
 	"trestle.example/trestle/internal/knownbug"
 	"trestle.example/trestle/internal/must"
+	"trestle.example/trestle/protocol"
 )
 
 func (p *pooled) nonce() uint64 { return p.Tip().State.Copy().GetNonce(adminKey.Address()) }
@@ -157,11 +160,117 @@ func TestACallIsMadeOnceThoughAReorgGivesItsNonceBack(t *testing.T) {
 	knownbug.Expect(t, "clients-87", "made again", found)
 }
 
-// Bug clients-88. The only node gives the pause's receipt late, and hangs when it is asked for the block's transactions.
+// Bug clients-88. The only node gives the call's receipt late, and hangs when it is asked for the block's transactions.
+func TestAnUrgentCallIsFoundByItsEvent(t *testing.T) {
+	for name, task := range map[string]func(*world, common.Hash) Task{
+		"pause":      func(w *world, _ common.Hash) Task { return Pause(w.ends) },
+		"cancel":     func(w *world, id common.Hash) Task { return Cancel(w.ends, id) },
+		"cancel-all": func(w *world, _ common.Hash) Task { return CancelAll(w.ends) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			withSender(t, func(w *world, pool *pooled, run func(Task, bool) string) {
+				change := SetCheckpointSize(w.ends, 77)
+				run(change, false)
+				task, first := task(w, w.plan(change)[0].ID()), pool.nonce()
+				node := &firstSent{Client: unindexed{&shared{pooled: pool}, 10}}
+				w.ends[0].RPC = unlisting{logging{node, func(ctx context.Context, query ethereum.FilterQuery) ([]types.Log, error) {
+					logs, err := pool.Logs(ctx, query)
+					for i, log := range logs { // The ledger makes its own hashes up.
+						if log.BlockHash == pool.receipts[node.hash].BlockHash {
+							logs[i].TxHash = node.hash
+						}
+					}
+					return logs, err
+				}}}
+				if said := run(task, false); !strings.Contains(said, "done in block") || pool.nonce() != first+1 {
+					w.t.Errorf("it was made %d times, and said:\n%s", pool.nonce()-first, said)
+				}
+			})
+		})
+	}
+}
+
+// logging is a node with a reply of its own to a request for logs.
+type logging struct {
+	ethrpc.Client
+	logs func(context.Context, ethereum.FilterQuery) ([]types.Log, error)
+}
+
+func (l logging) Logs(ctx context.Context, query ethereum.FilterQuery) ([]types.Log, error) {
+	return l.logs(ctx, query)
+}
+
+// firstSent is a node that remembers the first transaction.
+type firstSent struct {
+	ethrpc.Client
+	hash common.Hash
+}
+
+func (f *firstSent) Send(ctx context.Context, tx *types.Transaction) error {
+	f.hash = cmp.Or(f.hash, tx.Hash())
+	return f.Client.Send(ctx, tx)
+}
+
+// Another transaction has taken the pause's nonce, and no block is listed.
+func TestTheSearchForItsEventHoldsUpNoPause(t *testing.T) {
+	for _, name := range []string{"the logs hang", "it is in a replaced block", "another pause has one"} {
+		t.Run(name, func(t *testing.T) {
+			withSender(t, func(w *world, pool *pooled, run func(Task, bool) string) {
+				node := &contested{pooled: pool, isRefused: []bool{true}}
+				first := &firstSent{Client: node}
+				w.ends[0].RPC = unlisting{logging{first, func(ctx context.Context, _ ethereum.FilterQuery) ([]types.Log, error) {
+					switch tip := pool.Tip(); name {
+					case "it is in a replaced block":
+						return []types.Log{{BlockNumber: tip.Number, BlockHash: common.Hash{1}, TxHash: first.hash}}, nil
+					case "another pause has one":
+						return []types.Log{{BlockNumber: tip.Number, BlockHash: tip.Hash, TxHash: common.Hash{1}}}, nil
+					}
+					<-ctx.Done()
+					return nil, errDead
+				}}}
+				if run(Pause(w.ends), false); node.waited > pollEvery+searchWithin {
+					w.t.Errorf("it was sent again after %s", node.waited)
+				}
+			})
+		})
+	}
+}
+
+// gossiped is one of several nodes that share a mempool, which takes each transaction once.
+type gossiped struct {
+	ethrpc.Client
+	known *sync.Map
+}
+
+func (g gossiped) Send(ctx context.Context, tx *types.Transaction) error {
+	if _, isKnown := g.known.LoadOrStore(tx.Hash(), true); isKnown {
+		return nil
+	}
+	return g.Client.Send(ctx, tx)
+}
+
+func TestOneNodeOfThreeCannotHoldUpAPauseWithAnEvent(t *testing.T) {
+	withSender(t, func(w *world, pool *pooled, run func(Task, bool) string) {
+		honest := listing{unindexed: unindexed{&shared{pool, rivalOf}, 0}, mu: new(sync.Mutex)}
+		first := &firstSent{Client: honest}
+		node := gossiped{first, new(sync.Map)}
+		liar := unlisting{logging{node, func(ctx context.Context, query ethereum.FilterQuery) ([]types.Log, error) {
+			block, err := honest.HeaderByNumber(ctx, query.ToBlock.Uint64())
+			return []types.Log{{BlockNumber: block.Number, BlockHash: block.Hash, TxHash: first.hash}}, err
+		}}}
+		w.ends[0].RPC = evmtest.Listed{Client: liar, Others: []ethrpc.Client{unlisting{node}, unlisting{node}}}
+		if run(Pause(w.ends), false); !w.Status(protocol.Brindle).Paused {
+			w.t.Error("the Minter runs")
+		}
+	})
+}
+
+// Bug clients-88. The node leaves the pause's event out too.
 func TestAPauseIsMadeOnceThoughNeitherItsReceiptNorItsBlockIsShown(t *testing.T) {
 	var found error
 	withSender(t, func(w *world, pool *pooled, run func(Task, bool) string) {
 		first := pool.nonce()
+		pool.Hide = func(types.Log) bool { return true }
 		w.ends[0].RPC = unlisting{unindexed{&shared{pooled: pool}, 10}}
 		if run(Pause(w.ends), false); pool.nonce() > first+1 {
 			found = errors.New("the pause was made again")

@@ -12,8 +12,10 @@ import (
 	"github.com/ethereum/go-ethereum/core/types"
 
 	"trestle.example/trestle/internal/ethrpc"
+	"trestle.example/trestle/internal/keys"
 	"trestle.example/trestle/internal/knownbug"
 	"trestle.example/trestle/internal/must"
+	"trestle.example/trestle/protocol"
 )
 
 // returning is a node that is out of reach for a minute after the first transaction, whose nonce another command takes.
@@ -22,9 +24,11 @@ type returning struct {
 	// keeps is how many blocks' states it has, and failsEvery how often it fails to list a block. Either may be zero.
 	keeps, failsEvery uint64
 	// reorg is how many blocks are replaced as it goes out of reach.
-	reorg  int
-	backAt time.Time
-	lists  uint64
+	reorg int
+	// isRunAgain means that the command must first end without an answer, and without another transaction.
+	isRunAgain bool
+	backAt     time.Time
+	lists      uint64
 }
 
 func (r *returning) Send(ctx context.Context, tx *types.Transaction) error {
@@ -82,7 +86,15 @@ func refuseAfterOutage(t *testing.T, node returning) (failure error) {
 		ctx, cancel := context.WithTimeout(w.t.Context(), 5*time.Minute)
 		defer cancel()
 		var said strings.Builder
-		if Run(ctx, SetRefused(w.bridge, []common.Address{remitter}, true), Options{Out: &said, Key: adminKey, MaxFeeGwei: 5_000}) != nil {
+		task, options := SetRefused(w.bridge, []common.Address{remitter}, true), Options{Out: &said, Key: adminKey, MaxFeeGwei: 5_000}
+		err := Run(ctx, task, options)
+		if node.isRunAgain {
+			if !errors.Is(err, ethrpc.ErrCannotTell) || !strings.Contains(err.Error(), "run this again") || pool.nonce() != first+1 {
+				w.t.Fatalf("after %d transactions it gave %v, and said:\n%s", pool.nonce()-first, err, &said)
+			}
+			err = Run(ctx, task, options)
+		}
+		if err != nil {
 			failure = errors.New("it has not been made, and the command said:\n" + said.String())
 		} else if pool.nonce() != first+2 {
 			w.t.Errorf("with the other command's, there were %d transactions", pool.nonce()-first)
@@ -101,12 +113,13 @@ func TestASearchOfManyBlocksEnds(t *testing.T) {
 // Bug clients-92.
 func TestASearchEndsThoughItsFirstBlockIsReplacedAndPruned(t *testing.T) {
 	must.NoError(t, refuseAfterOutage(t, returning{reorg: 1}))
-	knownbug.Expect(t, "clients-92", "cannot tell whether", refuseAfterOutage(t, returning{reorg: 1, keeps: 16}))
+	must.NoError(t, refuseAfterOutage(t, returning{reorg: 1, keeps: 16, isRunAgain: true}))
 }
 
 // Bug clients-91. Another command takes the call's nonce and the next. A reorg drops its transactions, and gives the first nonce to
 // the call after all. The second copy is then behind a free nonce, which the opposite command takes.
 func TestACallThatGetsItsNonceBackLeavesNoCopyToUndoALaterCommand(t *testing.T) {
+	var found error
 	withSender(t, func(w *world, pool *pooled, run func(Task, bool) string) {
 		var lost *types.Transaction
 		at, first := pool.Tip().Number, pool.nonce()
@@ -124,15 +137,77 @@ func TestACallThatGetsItsNonceBackLeavesNoCopyToUndoALaterCommand(t *testing.T) 
 				pool.pool[first], pool.pool[again.Nonce()], pool.onBlock = lost, again, nil
 			}
 		}
-		if run(SetRefused(w.bridge, []common.Address{remitter}, true), false); pool.nonce() != first+1 {
-			w.t.Fatalf("the key has used %d nonces", pool.nonce()-first)
+		if said := run(SetRefused(w.bridge, []common.Address{remitter}, true), false); pool.nonce() != first+1 || !strings.Contains(said, "is a copy") {
+			w.t.Fatalf("the key has used %d nonces, and the command said:\n%s", pool.nonce()-first, said)
 		}
 
 		admit := SetRefused(w.bridge, []common.Address{remitter}, false)
 		run(admit, false)
 		time.Sleep(5 * time.Second)
 		if left := w.plan(admit); len(left) > 0 {
-			w.t.Errorf("an old transaction has undone the call to %s", left[0].Summary)
+			found = errors.New("an old transaction has undone the call to " + left[0].Summary)
+		}
+	})
+	knownbug.Expect(t, "clients-91", "has undone", found)
+}
+
+// Bug clients-93. As above, but a pause of the same key has replaced the second copy, and has been reported. The reorg puts it back
+// into the mempool, and the transaction before it comes back a little later.
+func TestACallThatGetsItsNonceBackCancelsNoPause(t *testing.T) {
+	withSender(t, func(w *world, pool *pooled, run func(Task, bool) string) {
+		var lost, between *types.Transaction
+		at, first := pool.Tip().Number, pool.nonce()
+		sign := func(nonce uint64, to common.Address, data []byte) *types.Transaction {
+			return must.Get(keys.SignTx(adminKey, &types.DynamicFeeTx{
+				ChainID: lost.ChainId(), Nonce: nonce, To: &to, Data: data, Gas: 200_000, GasFeeCap: lost.GasFeeCap(), GasTipCap: lost.GasTipCap(),
+			}))
+		}
+		w.ends[0].RPC = &shared{pool, func(tx *types.Transaction) *types.Transaction {
+			lost = tx
+			between = sign(first+1, adminKey.Address(), nil)
+			pool.pool[first+1] = between
+			return rivalOf(tx)
+		}}
+		pool.onBlock = func() {
+			if pool.nonce() == first+3 {
+				pool.Reorg(int(pool.Tip().Number-at), false)
+				pool.pool[first], pool.pool[first+2], pool.onBlock = lost, sign(first+2, w.ends[0].End.Bridge, endpoint.PackPause()), nil
+			}
+		}
+		run(SetRefused(w.bridge, []common.Address{remitter}, true), false)
+
+		pool.pool[first+1] = between
+		time.Sleep(5 * time.Second)
+		if must.Get(pool.Head(w.t.Context())); !w.Status(protocol.Brindle).Paused {
+			w.t.Error("the pause has been cancelled")
+		}
+	})
+}
+
+// mute is a node that loses the first transaction. It takes the second, but its reply is lost.
+type mute struct {
+	*pooled
+	offers int
+}
+
+func (m *mute) Send(ctx context.Context, tx *types.Transaction) error {
+	if m.offers++; m.offers == 1 {
+		return nil
+	}
+	err := m.pooled.Send(ctx, tx)
+	if m.offers == 2 {
+		return errDead
+	}
+	return err
+}
+
+// Bug clients-94.
+func TestACallIsMadeOnceThoughTheReplyToItsBumpIsLost(t *testing.T) {
+	withSender(t, func(w *world, pool *pooled, run func(Task, bool) string) {
+		first := pool.nonce()
+		w.ends[0].RPC = &mute{pooled: pool}
+		if run(SetRefused(w.bridge, []common.Address{remitter}, true), false); pool.nonce() != first+1 {
+			w.t.Errorf("the call was made %d times", pool.nonce()-first)
 		}
 	})
 }

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/big"
 	"slices"
 	"sync"
 	"time"
@@ -30,6 +31,8 @@ const (
 	maxNonces = 8
 	// searchWithin is the most that the search of blocks for a pause or a cancellation can delay its next transaction.
 	searchWithin = time.Second
+	// stateWait is how long a search waits for the state of an old block.
+	stateWait = time.Minute
 )
 
 // sendInOrder returns once every call has succeeded in a block. If a reorg drops one, it is sent again before those after it.
@@ -226,6 +229,7 @@ type pendingTx struct {
 	// began is the head at which the first nonce was read, and foundIn the last block that was seen to list one of sent.
 	began, foundIn ethrpc.Header
 	searched       map[common.Hash]common.Hash // the parent of each block that lists none of sent
+	statelessSince time.Time                   // when a search first failed to read an old state
 	since          moment                      // the head at the last send, or when the nonce last looked wrong
 	suspect        bool                        // The last look found the nonce used, or the one before it unused.
 	receipt        *ethrpc.Receipt
@@ -329,7 +333,11 @@ func (o Options) findReceipt(ctx context.Context, tx *pendingTx, t tip) error {
 		case holds && receipt.Succeeded:
 			tx.receipt = &receipt
 			o.say("%s: done in block %d, transaction %s: %s", tx.call.Contract.Side, receipt.Block, sent.Hash, tx.call.Summary)
-			o.withdrawCopy(ctx, tx, sent.Nonce, t.head)
+			// SECURITY: it is not replaced, since whatever has that nonce by now would go with it, and that may be a pause.
+			if last := tx.sent[len(tx.sent)-1]; last.Nonce > sent.Nonce {
+				o.say("%s: transaction %s is a copy of that call, and may make it again, even after this key's next command: "+
+					"check with `trestle admin status`", tx.call.Contract.Side, last.Hash)
+			}
 			return nil
 		case holds:
 			reverted = fatalError{fmt.Errorf("transaction %s reverted in block %d: run this again to see why", sent.Hash, receipt.Block)}
@@ -338,24 +346,6 @@ func (o Options) findReceipt(ctx context.Context, tx *pendingTx, t tip) error {
 		}
 	}
 	return cmp.Or(failure, reverted)
-}
-
-// withdrawCopy replaces a call's last transaction with an empty one, if a reorg has given the call an earlier nonce after all, and has
-// left a free one in between. Without such a gap the key's next command uses that nonce, and it may be a pause.
-//
-// SECURITY: if the copy stayed in the mempool, it would follow whatever the key sends next.
-func (o Options) withdrawCopy(ctx context.Context, tx *pendingTx, made uint64, head ethrpc.Header) {
-	last := tx.sent[len(tx.sent)-1]
-	if last.Nonce <= made+1 || tx.call.mayRepeat {
-		return
-	}
-	included, err := tx.sender.Observe(ctx, head)
-	if err == nil && included < last.Nonce {
-		_, err = tx.sender.Replace(ctx, last.Nonce, o.Key.Address(), nil, tx.gas)
-	}
-	if err != nil {
-		o.say("%s: transaction %s could not be withdrawn, and may make that call again after this key's next: %v", tx.call.Contract.Side, last.Hash, err)
-	}
 }
 
 var errNoReceipt = errors.New("the nodes give no receipt for it")
@@ -368,18 +358,56 @@ func (o Options) checkUnmade(ctx context.Context, tx *pendingTx, t tip) error {
 	if len(tx.sent) == 0 || tx.call.mayRepeat && (o.goesOn || t.isHearsay()) {
 		return nil
 	}
+	search := tx.searchBlocks
 	if tx.call.mayRepeat {
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(ctx, searchWithin)
-		defer cancel()
+		search = tx.searchSoon
 	}
-	switch isFound, err := tx.searchBlocks(ctx, t); {
+	switch isFound, err := search(ctx, t); {
 	case isFound:
 		return fmt.Errorf("the call to %s is in block %d, but %w", tx.call.Summary, tx.foundIn.Number, errNoReceipt)
 	case err != nil && !tx.call.mayRepeat:
 		return fmt.Errorf("%w whether the call to %s was made, so it is not sent again: %w", ethrpc.ErrCannotTell, tx.call.Summary, err)
 	}
 	return nil
+}
+
+// searchSoon is searchBlocks within a time limit. If the blocks cannot be read in that time, the call's event may still show it.
+func (tx *pendingTx) searchSoon(ctx context.Context, t tip) (isFound bool, _ error) {
+	ctx, cancel := context.WithTimeout(ctx, searchWithin)
+	defer cancel()
+	logged := make(chan ethrpc.Header, 1)
+	go func(call Call, sent []txmgr.Sent, from uint64) { logged <- t.findEvent(ctx, call, sent, from) }(tx.call, slices.Clone(tx.sent), tx.began.Number)
+	isFound, err := tx.searchBlocks(ctx, t)
+	if err == nil {
+		cancel()
+	}
+	if block := <-logged; err != nil && block.Number > 0 {
+		tx.foundIn = block
+		return true, nil
+	}
+	return isFound, err
+}
+
+// findEvent returns the block of the tip's branch in which one of sent has left an event, or none. That proves nothing, since logs can be late.
+func (t tip) findEvent(ctx context.Context, call Call, sent []txmgr.Sent, from uint64) (none ethrpc.Header) {
+	query := ethereum.FilterQuery{
+		Addresses: []common.Address{call.To}, FromBlock: new(big.Int).SetUint64(min(from, t.head.Number)), ToBlock: new(big.Int).SetUint64(t.head.Number),
+	}
+	if call.To == call.Contract.End.Bridge { // It logs every transfer too.
+		query.Topics = [][]common.Hash{{endpoint.GetABI().Events["Paused"].ID}}
+	}
+	logs, err := t.view.Logs(ctx, query)
+	if err != nil {
+		return none
+	}
+	for _, log := range logs {
+		if slices.ContainsFunc(sent, func(one txmgr.Sent) bool { return one.Hash == log.TxHash }) {
+			if holds, _ := t.holds(ctx, log.BlockNumber, log.BlockHash); holds {
+				return ethrpc.Header{Number: log.BlockNumber, Hash: log.BlockHash}
+			}
+		}
+	}
+	return none
 }
 
 // searchBlocks looks for the call's transactions from the tip back, until a block in which their nonces were still free.
@@ -398,7 +426,8 @@ func (tx *pendingTx) searchBlocks(ctx context.Context, t tip) (isFound bool, _ e
 			continue
 		}
 		if block.Number <= tx.began.Number { // A reorg has replaced that head, or the nodes have gone back.
-			if next, err := ethrpc.Median(ledger).Nonce(ctx, tx.sender.Address(), block.Hash); err != nil || next <= lowest {
+			next, err := ethrpc.Median(ledger).Nonce(ctx, tx.sender.Address(), block.Hash)
+			if err = tx.checkState(block, err); err != nil || next <= lowest {
 				return false, err
 			}
 		}
@@ -414,6 +443,19 @@ func (tx *pendingTx) searchBlocks(ctx context.Context, t tip) (isFound bool, _ e
 		block = ethrpc.Header{Number: block.Number - 1, Hash: contents.Parent}
 	}
 	return false, nil
+}
+
+// checkState makes an error fatal once the state that ends a search has been missing for stateWait. A pruned one never comes back.
+func (tx *pendingTx) checkState(block ethrpc.Header, err error) error {
+	switch {
+	case err == nil:
+		tx.statelessSince = time.Time{}
+	case tx.statelessSince.IsZero():
+		tx.statelessSince = time.Now()
+	case time.Since(tx.statelessSince) > stateWait:
+		return fatalError{fmt.Errorf("the nodes give no state of block %d: run this again, which does only what is missing: %w", block.Number, err)}
+	}
+	return err
 }
 
 // start sends a call with the key's next nonce.
@@ -519,7 +561,7 @@ func (r resender) Send(ctx context.Context, tx *types.Transaction) error {
 	call, refusal := r.of.call, r.Client.Send(ctx, tx)
 	if refusal == nil && len(r.of.sent) > 0 {
 		refusal = ethrpc.OverFeeCapOfMost(ctx, call.Contract.RPC, tx)
-	} else if !ethrpc.IsNonceUsed(refusal) {
+	} else if isUnanswered := len(r.of.sent) > 0 && !ethrpc.IsRefusal(refusal); !isUnanswered && !ethrpc.IsNonceUsed(refusal) {
 		return refusal
 	}
 	if refusal != nil && *tx.To() == call.To && bytes.Equal(tx.Data(), call.Data) {
