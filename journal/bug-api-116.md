@@ -15,4 +15,5 @@ so the replica called the minted deposit `signing`. That needs no liar, and aski
 **Cost.** After a reorg that replaces what was delivered, the pages with a waiting transfer of that lane are 503s until the repair if a signer's last head is not among the replica's last 4,096 blocks.
 That is so after 14 hours of Ashgrove or one of Brindle, or if that head was itself replaced. A restart of a halted signer has that effect too, once the replica restarts or 4,096 blocks of the other ledger pass.
 
-**Tried against it.** Only the tests, and the stories in api-115.
+**Tried against it.** The tests, and the stories in api-115. A second reading saw both cases fail with only this fix taken out. The timelock is a day or more, so the cost is to be expected in any incident in which signers halt,
+and the manuals now say so. By reading, a signer whose own node goes back to the replica's branch halts there and bears it out, as it must when that branch has won after all.

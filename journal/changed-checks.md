@@ -174,7 +174,7 @@
 | `TestAClockThatIsSetDuringARequestHidesNoLag`, `TestTheSDKJudgesARecipientAtTheNewBlock` | The expected failures now pass (api-106, sdk-58). The first rejected a 404. After the same steps it now gets the deposit's block, and demands a 200. The second has the same scene, and one more | Stricter, by a second reading: the old steps are all there, and the test and both scenes fail without their fixes. No scene has a source whose head lacks the contract, which is clients-80 |
 | `TestTheSDKStopsANewContractFromPayingItsOwnAddress` | The expected failure now passes ([clients-80](bug-clients-80.md)). Its scene moved to a function that clients-81's test shares | As strict, by a second reading: the fake, the steps and the assertion are the same, and it fails without the fix. No scene has code at the head and none at `latest` |
 | The expected failures of outside-24, outside-25, api-91 and api-100 | All now pass. The first three have the same steps, and outside-25's also demands that a late block is overdue. That of api-100 now has five feeds, as a real replica must, and demands a 503 for five sets of replies, and `minted` at the end | As strict or stricter, by a second reading: no step or limit of the first three changed, and each of the four fails without its fix. That of api-100 no longer has a replica without signers, which the config refuses. It missed api-116 |
-| The expected failure of api-115, and `TestAForgeryShowsOnceMostSigners…`, now `…OnceEverySigner…` | The first now demands a 503 for the same replies. The second demanded `repair` on the word of three signers, or of halted ones that name no head, which is api-115 and api-116. It now demands a 503 with four, and `repair` with five that name a block of the branch | Not yet read by anyone else |
+| The expected failure of api-115, and `TestAForgeryShowsOnceMostSigners…`, now `…OnceEverySigner…` | The first now demands a 503 for the same replies. The second demanded `repair` on the word of three signers, or of halted ones that name no head, which is api-115 and api-116. It now demands a 503 with four, and `repair` with five that name a block of the branch | By a second reading, the first is stricter: its steps are the same, and it fails without the fix. The second is as strict about wrong answers, and also fails without it. It rightly no longer demands an answer with two signers unheard, which is the fix's recorded cost. Neither had a replica that lists too few ([api-117](bug-api-117.md)) |
 | The expected failures of clients-81 and sdk-59, and the scene `tag caught up since` | The first two now pass, with the same scenes, and clients-81's has two more. The third demanded a `RefusedError` for a tag that stays behind, which no client can tell from sdk-59's case. It now demands that through a WebSocket, and "not known" with the same reason otherwise | As strict, by a second reading. The first two keep their fakes and assertions, and fail without the fixes. The third still demands the refusal where it can be true, and otherwise the same reason, the exact class and no signature. Its WebSocket is a relabelled fake |
 | The expected failures of clients-66, clients-68, clients-77 and clients-79, and `pooled` in the admin's tests | All four now pass, with the same steps. That stub node also lists a block's transactions, from its receipts | As strict, by a second reading: the steps are the same, and each fails with its fix taken out. That of clients-79 left out a call that the client makes, and so missed [clients-89](bug-clients-89.md). It now makes it. A third reading found that stricter: the assertions are the same, and both cases fail without that fix |
 | The expected failures of clients-88 and clients-92, and the test of clients-91 | The first now hides the pause's event too, and its old case passes in `TestAnUrgentCallIsFoundByItsEvent`. The second now demands an end with "cannot tell" and no second transaction, and the call from a second run, where it wanted the call from the first. The third is an expected failure, since its fix was undone ([clients-93](bug-clients-93.md)), and also demands that the copy is named | Not yet read by anyone else |

@@ -512,7 +512,7 @@ a test of one case broke many such rows. **Open** names the bugs of [the README]
 
 | ID | Promise | Made in | False if | Limits | Before | Now |
 | --- | --- | --- | --- | --- | --- | --- |
-| Q1 | An answer was true at `as_of`, and `final` is never early | api.md | the ledgers at those blocks say otherwise | X18 | **Broken** (F8) | Held in the stories without an incident. What one lying node could misreport, and a true refund during and after a repair, are fixed ([api-24](bug-api-24.md), [api-25](bug-api-25.md), [api-30](bug-api-30.md), [api-31](bug-api-31.md)). So is a tag of another branch behind a load balancer ([api-52](bug-api-52.md)). **Broken** on a lost branch, and fixed ([outside-21](bug-outside-21.md)). Also fixed for a reorg that is deeper than the confirmations ([api-96](bug-api-96.md)), and if the lost branch has a block that is stamped after the delivery ([api-100](bug-api-100.md)), even if signers then lie or halt ([api-115](bug-api-115.md), [api-116](bug-api-116.md)) |
+| Q1 | An answer was true at `as_of`, and `final` is never early | api.md | the ledgers at those blocks say otherwise | X18 | **Broken** (F8) | Held in the stories without an incident. What one lying node could misreport, and a true refund during and after a repair, are fixed ([api-24](bug-api-24.md), [api-25](bug-api-25.md), [api-30](bug-api-30.md), [api-31](bug-api-31.md)). So is a tag of another branch behind a load balancer ([api-52](bug-api-52.md)). **Broken** on a lost branch, and fixed ([outside-21](bug-outside-21.md)). Also fixed for a reorg that is deeper than the confirmations ([api-96](bug-api-96.md)), and if the lost branch has a block that is stamped after the delivery ([api-100](bug-api-100.md)), even if signers then lie or halt, or are not listed ([api-115](bug-api-115.md), [api-116](bug-api-116.md), [api-117](bug-api-117.md)) |
 | Q2 | A 404 or an empty list is never lag | api.md | one is given for a transfer that is in a block | X10 | **Broken** (F3) | Held: `outages`, and on the small side of a partition in `partitions`. Fixed for a replica that is cut off with all its nodes ([api-27](bug-api-27.md)), and after two reorgs ([api-29](bug-api-29.md)). Fixed for a clock that is set during the request ([api-106](bug-api-106.md)) |
 | Q3 | A replica says `behind` when it is, and 503 after a start until it has caught up | the brief, api.md | `as_of` is older than that allows | X10 | Held | Held in the stories without an incident. Fixed for a replica that is cut off with its only node ([api-27](bug-api-27.md)) |
 | Q4 | A transfer is found by its transaction or its delivery's. Lists are whole and in order | api.md, web.md | a hash or a page misses it | X18 | **Broken** (A13, F6) | Held in the stories without an incident. A lie about a hash or a reference is now outvoted ([api-24](bug-api-24.md)) |
@@ -527,7 +527,7 @@ a test of one case broke many such rows. **Open** names the bugs of [the README]
 | Q13 | A receiver that follows the manual, fed by both replicas, ends with every true event and no false one | api.md | one is missing or false after reorgs, kills and wipes |  |  | Held: `outages`, `partitions`. Fixed for a debt that was struck by hand ([api-102](bug-api-102.md)) |
 | Q14 | Nothing that the API answers can change what a wallet signs | SECURITY, web.md | an altered reply redirects money |  |  | Not from outside: no browser is run. See `web/test` |
 | Q15 | A wrong request gets a 4xx that says what to do, and never a wider search | api.md | an unknown parameter is ignored |  |  | Held for an unknown parameter: `debts` |
-| Q16 | An answer is exactly that of the blocks in `as_of`, and lacks no transfer of a block stamped before `as_of.time` | api.md | a stage or a count of confirmations is of another block |  |  | Held for look-ups of a transaction or an ID in the stories without an incident. **Broken** once in `outages`, by a replica that was behind on a lost branch, and fixed ([outside-21](bug-outside-21.md)). Also fixed for a reorg that is deeper than the confirmations ([api-96](bug-api-96.md)), and if the lost branch has a block that is stamped after the delivery ([api-100](bug-api-100.md)), even if signers then lie or halt ([api-115](bug-api-115.md), [api-116](bug-api-116.md)) |
+| Q16 | An answer is exactly that of the blocks in `as_of`, and lacks no transfer of a block stamped before `as_of.time` | api.md | a stage or a count of confirmations is of another block |  |  | Held for look-ups of a transaction or an ID in the stories without an incident. **Broken** once in `outages`, by a replica that was behind on a lost branch, and fixed ([outside-21](bug-outside-21.md)). Also fixed for a reorg that is deeper than the confirmations ([api-96](bug-api-96.md)), and if the lost branch has a block that is stamped after the delivery ([api-100](bug-api-100.md)), even if signers then lie or halt, or are not listed ([api-115](bug-api-115.md), [api-116](bug-api-116.md), [api-117](bug-api-117.md)) |
 | Q17 | The `reason` of the health is the first that applies. It is never `ok` without a signer to spare | api.md | it is `ok` with two signers out, or `stale` of a current replica and running ledgers |  |  | Held in every story without an incident, and `quorum` in `blackout`. `stale` is allowed for a second after a replica starts. The order of the other reasons is not judged. **Broken** by `quorum` just after a start, and fixed ([outside-17](bug-outside-17.md)) |
 | Q18 | A replica's crash loses nothing, and an index that is old or empty is rebuilt | api.md | an answer or an event is missing afterwards |  |  | Held for SQLite: `outages`. For PostgreSQL see `internal/index` |
 | Q19 | Under a tag, stages, `final` and the health follow the tag of most nodes. A tag that stops is not a stall, and a restart hides none | api.md, deploying.md, client.md | an answer follows one node's tag, or is `ok` 30 s after a waiting transfer got the tag |  |  | Held: `tags` |

@@ -4,20 +4,24 @@ import (
 	"encoding/json"
 	"net/http"
 	"net/http/httptest"
+	"slices"
+	"strconv"
 	"sync/atomic"
 	"testing"
 
+	"trestle.example/trestle/internal/audit/audittest"
 	"trestle.example/trestle/internal/ethrpc"
 	"trestle.example/trestle/protocol"
 	"trestle.example/trestle/transfer"
 )
 
 // startWitnessed gives a replica five feeds. The function has it read one page from each of the first few, about Ashgrove.
-func startWitnessed(t *testing.T) (*replica, func(...protocol.Page)) {
+func startWitnessed(t *testing.T, adjust ...func(*Config)) (*replica, func(...protocol.Page)) {
 	var served atomic.Pointer[protocol.Page]
 	feed := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { _ = json.NewEncoder(w).Encode(served.Load()) }))
 	t.Cleanup(feed.Close)
-	r := startReplica(t, func(c *Config) { c.Signers = []string{feed.URL, feed.URL, feed.URL, feed.URL, feed.URL} })
+	listAll := func(c *Config) { c.Signers = []string{feed.URL, feed.URL, feed.URL, feed.URL, feed.URL} }
+	r := startReplica(t, append([]func(*Config){listAll}, adjust...)...)
 	return r, func(pages ...protocol.Page) {
 		for i := range pages {
 			served.Store(&pages[i])
@@ -176,5 +180,78 @@ func TestASoundRepairLeavesNoWaitingTransferInDoubt(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+// Bug api-117. As in api-115, but the replica does not list the one honest signer of the new branch.
+func TestASignerThatIsNotListedKeepsALostBranchInDoubt(t *testing.T) {
+	r, hear := startWitnessed(t, func(c *Config) { c.Signers = c.Signers[:len(audittest.Signers)-1] })
+	fork := r.Ashgrove.Tip().Number
+	r.deposit(alice, bob, 5)
+	tx := r.deposit(alice, bob, 7)
+	r.Ashgrove.Pass(1)
+	r.Ashgrove.MinePending(r.Ashgrove.Tip().Time + 12)
+	r.index()
+	lost := pageAt(r.Ashgrove.Tip().Header)
+	r.Ashgrove.Rewind(fork)
+	r.deposit(alice, bob, 7)
+	r.Ashgrove.Pass(6)
+	r.relayUnseen()
+	hear(lost, lost) // One lies.
+	r.refuses("/v1/transactions/"+tx, http.StatusServiceUnavailable, "that it has not seen")
+}
+
+func TestASoundBridgeNeedsNoSignerOnceTheSourceIsIndexed(t *testing.T) {
+	for _, depth := range []int{0, 1} { // of a reorg that the replica misses meanwhile
+		t.Run(strconv.Itoa(depth), func(t *testing.T) {
+			r, _ := startWitnessed(t)
+			for i := range protocol.Amount(3) {
+				r.deposit(alice, bob, 1+i)
+				r.index()
+				r.Ashgrove.Rewind(r.Ashgrove.Tip().Number - uint64(depth))
+				r.deposit(alice, bob, 11+i)
+				r.Ashgrove.Pass(4)
+				r.relayUnseen()
+				r.refuses("/v1/transfers", http.StatusServiceUnavailable, "cannot tell")
+				r.deposit(alice, bob, 21+i)
+				r.Ashgrove.Pass(2)
+				r.deposit(alice, bob, 31+i)
+				r.index()
+				if got := fetch[TransferPage](r, "/v1/transfers").Transfers; got[0].Stage != transfer.Confirming || got[1].Stage != transfer.Signing {
+					t.Fatalf("%+v", got)
+				}
+			}
+		})
+	}
+}
+
+func TestSignersThatAreNotHeardWithholdOnlyALanesWaitingTransfers(t *testing.T) {
+	r := startReplica(t, func(c *Config) { c.Signers = slices.Repeat([]string{"http://127.0.0.1:9"}, 5) })
+	minted := r.deposit(alice, carol, 3)
+	r.Ashgrove.Pass(4)
+	r.Relay()
+	r.index()
+	events := listen(t, r.url+"/v1/events", "")
+	r.deposit(alice, bob, 5)
+	r.deposit(alice, bob, 7)
+	otherLane := r.deposit(alice, bob, 2000)
+	r.Ashgrove.Pass(4)
+	r.Must(r.Deliver(protocol.Deposits, protocol.Entry{Kind: protocol.Deposit, Sender: bob, Recipient: bob, Amount: protocol.Unit, Detail: 1 << 39}))
+	r.Ashgrove.Pass(1)
+	r.index()
+	for i := range r.config.Signers {
+		r.pollFeed(t.Context(), protocol.Deposits, i)
+	}
+	r.refuses("/v1/transfers/deposits/0/3", http.StatusServiceUnavailable, "that it has not seen")
+	if got := fetch[Status](r, "/v1/status").Deposits; got.Reason != "repair" {
+		t.Errorf("%+v", got)
+	}
+	if got := fetch[TransferPage](r, "/v1/transactions/"+minted).Transfers[0]; got.Stage != transfer.Minted {
+		t.Errorf("%+v", got)
+	}
+	for _, path := range []string{"reserves", "caps", "latency", "transfers?address=" + carol.Hex(), "transactions/" + otherLane} {
+		fetch[any](r, "/v1/"+path)
+	}
+	for next[Event](events).Transfer.Amount != 7*protocol.Unit {
 	}
 }

@@ -116,7 +116,7 @@ type Testimony struct {
 // isBorneOut reports whether every signer has been on the source's indexed branch since a delivery. Had they signed it on another
 // branch, they would be on that. One that has halted keeps naming the head at which it did, which may be older than the delivery.
 //
-// SECURITY: most would not do, since only one of those that signed need be honest.
+// SECURITY: most would not do, since only one of those that signed need be honest. Nor would all of a list that leaves one out.
 func (s *Snapshot) isBorneOut(source protocol.Side, delivery *Consumed) bool {
 	bearsOut := func(said Testimony) bool {
 		head := s.histories[source].At(said.Head)
@@ -128,7 +128,8 @@ func (s *Snapshot) isBorneOut(source protocol.Side, delivery *Consumed) bool {
 			return false
 		}
 	}
-	return true
+	listed := len(s.Witnesses[source])
+	return listed == 0 || listed >= len(s.Tips[source.Other()].State.Signers)
 }
 
 // nextDue returns the first number after a cursor that no repair has voided.
