@@ -149,6 +149,8 @@ func (s *snapshot) addDebt(ctx context.Context, f *transfer.Facts, delivery brid
 	} else if payment != nil {
 		f.Delivery.DebtPayment = new(s.destinationTx(payment.TxHash, payment.BlockNumber, f.ID.Lane))
 		s.unlinked = append(s.unlinked, namedBlock{payment.BlockNumber, payment.BlockHash})
+	} else if debt.owed == 0 {
+		return fmt.Errorf("%w whether %s was paid: its recipient was paid a part of its debt, and a repair struck the rest", ErrCannotTell, f.ID)
 	}
 	return nil
 }

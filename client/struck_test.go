@@ -291,3 +291,21 @@ func TestARestorationDoesNotGoToABurnThatAForgeryHasMadeGood(t *testing.T) {
 	payCreditor(w)
 	expectPayoutsOrDoubt(t, w, inDoubt, transfer.Released)
 }
+
+// Bug api-109. Of burns of 10 and 20, half is paid, and a call that is made by hand strikes the rest.
+func TestABurnIsNotCalledOwedOnceAStrikeHasLeftNothing(t *testing.T) {
+	w := audittest.New(t, sender)
+	w.Issue(token.PackBlacklist(creditor))
+	w.Send(protocol.Payouts, sender, creditor, 10*protocol.Unit)
+	w.Send(protocol.Payouts, sender, creditor, 20*protocol.Unit)
+	w.Relay()
+	end := audittest.Deployment.Ashgrove
+	w.Ashgrove.SetBalance(end.Token, end.Bridge, uint64(15*protocol.Unit))
+	payCreditor(w)
+	w.Ashgrove.SetBalance(end.Token, end.Bridge, uint64(audittest.Opening))
+	expectPayouts(t, w, transfer.Owed, transfer.Owed)
+	strikeByHand(w, int64(15*protocol.Unit))
+	if got, err := tracerOf(t, w).byID(t.Context(), transfer.ID{Direction: protocol.Payouts, Number: 1}); !errors.Is(err, ErrCannotTell) {
+		t.Errorf("the burn of 10 is %s: %v", got.Stage, err)
+	}
+}

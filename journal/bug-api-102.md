@@ -44,3 +44,6 @@ Events ask `mayBeRestoredAmiss` again, which is cheap since [api-104](bug-api-10
 **Tried against it.** By its author only. Besides the histories of api-98, 80 random ones of ten moves had burns, strikes by hand, forged payouts, plans and payments, for the same three receivers.
 No end was `unknown` without a strike by hand. Every other end was the look-up's, except in one history: two burns that were paid and announced as `released` later became 503s, and `unknown` in a replay.
 Those histories had no refunds or reorgs, and were not kept.
+A second reading saw the tests fail without the fix. It played 300 histories with burns, refunds, forged payouts and deposits, copies, payments and only a plan's repairs, the last 100 with part payments. They had no reorgs.
+For all three receivers, every last `final` was the look-up's on two replicas. Struck refunds were in the histories of api-98. An `owed` can outlast a strike, which is [api-108](bug-api-108.md).
+By reading, no code of the SDK, the Go client or the web app reads events, and the outside check does not judge the stage of a struck debt's.

@@ -16,9 +16,11 @@ No count covers that log. If most of the nodes leave it out, the checks of [api-
 
 **Test.** That case, and a restoration that may be of the successor's own payout, on both databases. Both fail without the fix. `Release.t.sol` checks the new field at a strike and at a restoration.
 
-**Cost.** `DebtVoided` has a new signature, and the Vault has 24,399 bytes of the 24,576 allowed. No rule of the contracts has changed. The index's schema is version 11.
+**Cost.** `DebtVoided` has a new signature, and the Vault has 24,399 bytes of the 24,576 allowed. A repair costs 440 gas more for each debt. No rule of the contracts has changed. The index's schema is version 11.
 A successor must log the same form for a retired bridge's API to follow it.
 
 **Tried against it.** By its author only. 150 random histories of eight moves had a successor park, strike, restore and pay, with a quarter of the moves reorged (`TestEventsKeepToASuccessorsAccount` keeps two).
 No look-up or last event claimed more than the creditor got or is owed of the inherited debt, and each event's end was the look-up's or `unknown`. A burn that was paid in part is `owed` whole, as before.
 They had one successor, and no part payments. Reading the fix again found [api-107](bug-api-107.md).
+A second reading saw the tests fail without the fix, and found [api-108](bug-api-108.md), in 300 histories of seven moves with part payments, further successors and reorgs. Half had an inherited refund.
+Nothing else was wrong in them. With every `DebtVoided` hidden, no struck burn is called `released` (`TestAHiddenStrikeOfASuccessorReleasesNoBurn`). Every reader of that log takes it from the bindings. The SDK and the outside check do not read it.

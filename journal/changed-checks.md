@@ -184,6 +184,7 @@
 | Its `whileOutrun` | It excuses the 503 of api-96 after a later theft, for that lane, until the source's next block ([checks-5](bug-checks-5.md)) | Not yet read by another |
 | The expected failures of monitor-80, and of monitor-63 for a gift that becomes final | Both now pass, with the same steps. The first also demands no finding, and has two more cases | As strict, but both fixes missed pauses and are undone ([monitor-82](bug-monitor-82.md), [monitor-83](bug-monitor-83.md)). The two tests are again what they were, word for word. Two other tests of the first fix went with it, and `TestALossAfterRepairsPausesTheResumedMinter` has losses at the same moments |
 | `resumption` in the monitor's tests, `TestAResumeNamesTheOtherLedgersPause` and `TestAForcedResumeNamesNothingOnALiarsWord` | A forced resume now says if the other ledger's cursors are true ([monitor-75](bug-monitor-75.md)). The helper uses the command's check, and the two tests want that bit. Tests that set `forced` still get a word without it | A second reading: as strict. The two tests still demand the exact word. The bit can only add a pause, so the helper could hide a missed one, but with the old helper every older test still passes |
-| The expected failures of api-102 and api-98 | Both now pass, with the same steps. Each of api-102's cases rejected one wrong end, and now demands the exact ends from three receivers, so the one that listened all along is part of the first. Its two look-ups on a successor demanded a 503, and the first now demands `voided`. That of api-98 took `voided` or a 503, and now demands the latter on both databases | Not yet read by anyone else |
-| `TestADebtThatASuccessorHasStruckIsNotCalledOwed`, `…IsNotCalledReleased` and `TestADebtThatASuccessorRestoredAndPaidIsNotCalledVoided` | The index now reads a successor's repairs (api-98). The first demands `owed` for the burn that the strike spared, and the third `owed` and then `released` for the restored one, where they demanded a 503. The second has one more event, since the strike is final before the payment | Not yet read by anyone else |
+| The expected failures of api-102 and api-98 | Both now pass, with the same steps. Each of api-102's cases rejected one wrong end, and now demands the exact ends from three receivers, so the one that listened all along is part of the first. Its two look-ups on a successor demanded a 503, and the first now demands `voided`. That of api-98 took `voided` or a 503, and now demands the latter on both databases | As strict, by a second reading, and they fail without the fixes. Each end is now exact. One demand is lower: the live receiver's case wanted `released` for the paid burn, and now wants `unknown`, where the look-up is a 503. The two look-ups that are no longer 503s give true answers |
+| `TestADebtThatASuccessorHasStruckIsNotCalledOwed`, `…IsNotCalledReleased` and `TestADebtThatASuccessorRestoredAndPaidIsNotCalledVoided` | The index now reads a successor's repairs (api-98). The first demands `owed` for the burn that the strike spared, and the third `owed` and then `released` for the restored one, where they demanded a 503. The second has one more event, since the strike is final before the payment | As strict, by a second reading: each 503 became the one true stage. But they no longer reached the check of a payment that falls short, which `TestAHiddenStrikeOfASuccessorReleasesNoBurn` now does |
+| `testARepairRestoresNoMoreThanRepairsHaveVoided` | It also expects the log of its strike, and the new field in both logs ([api-98](bug-api-98.md)) | Stricter, by a second reading. It makes the same calls |
 | `TestMakingWayLeavesNoBatchToRevert`, `TestASmallBatchSurvivesAShortDelay` | The expected failures now pass (coordinator-95, -96). Each plays the same seed, and accepts no violation | Not yet checked by a second reading |

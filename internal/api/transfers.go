@@ -157,6 +157,10 @@ func (s *server) readPage(ctx context.Context, look func(*index.Snapshot) (index
 			page.doubt = tryAgain(huma.Error503ServiceUnavailable(fmt.Sprintf(
 				"This replica cannot tell whether %s is owed. A repair struck a debt to its recipient, but a payout that may be forged can have made that good. See the creditor's balance.", t.ID)))
 		}
+		if cmp.Or(t.Back, t).MayBeSpared {
+			page.doubt = tryAgain(huma.Error503ServiceUnavailable(fmt.Sprintf(
+				"This replica cannot tell whether %s was paid. A repair struck a part of its recipient's debt, and other payouts may account for that. Check that account's token transfers.", t.ID)))
+		}
 		if leg := t.Leg(); leg.MayBeDelivered {
 			page.doubt = tryAgain(huma.Error503ServiceUnavailable(fmt.Sprintf(
 				"This replica cannot tell whether %s or an equal transfer was delivered, until it is confirmed on %s. Ask again.",

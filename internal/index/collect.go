@@ -84,7 +84,7 @@ func (c *collector) addFacts(event bridge.Event) {
 			c.facts.Consumed = append(c.facts.Consumed, Consumed{Item: item, Outcome: result.Outcome, Refund: result.Refund})
 		}
 	case bridge.Debt:
-		c.facts.Debts = append(c.facts.Debts, Debt{c.next(), e.Creditor, e.Change, e.Paid, e.Remaining > 0 || e.Restored, false})
+		c.facts.Debts = append(c.facts.Debts, Debt{c.next(), e.Creditor, e.Change, e.Paid, e.Remaining > 0 || e.Restored, false, clears(e)})
 	case bridge.Repair:
 		for lane, cursor := range e.Cursors {
 			if from := c.totals.Inbox[lane].Count; cursor.Count < from {

@@ -28,7 +28,7 @@ var errMoved = errors.New("the database is not as this process left it; give eac
 var (
 	insertSent      = prepareInsertion("sent", sentColumns, "")
 	insertConsumed  = prepareInsertion("consumed", consumedColumns, "")
-	insertDebt      = prepareInsertion("debts", "pos, tx, time, creditor, change, paid, in_part, by_heir", "")
+	insertDebt      = prepareInsertion("debts", "pos, tx, time, creditor, change, paid, in_part, by_heir, clears", "")
 	insertVoids     = prepareInsertion("voids", "pos, side, lane, word, bits", "")
 	insertSummary   = prepare("INSERT INTO marks VALUES ($1, $2, $3)")
 	deleteSummaries = prepare("DELETE FROM marks WHERE pos >= $1 AND pos < $2")
@@ -193,6 +193,8 @@ func (t *session) settle(debts []Debt) (err error) {
 		switch {
 		case err == nil && debt.Change > 0 && debt.InPart:
 			err = t.restore(debt)
+		case err == nil && debt.Clears:
+			err = t.strike(debt)
 		case err != nil || debt.Change >= 0 || debt.InPart:
 		case debt.Paid:
 			err = t.exec(settleParked, debt.Creditor[:], debt.Pos)

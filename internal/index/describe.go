@@ -29,6 +29,8 @@ type Transfer struct {
 	MayBeMadeGood bool
 	// StruckAmiss means that it is a true payout, and that a repair has struck its debt. It is voided for now, but not for good.
 	StruckAmiss bool
+	// MayBeSpared means that it is StruckAmiss, but that the creditor may have been paid, or be owed, all of it.
+	MayBeSpared bool
 }
 
 var (
@@ -129,6 +131,9 @@ func (s *Snapshot) addDelivery(f *transfer.Facts, t *Transfer, consumed Consumed
 			f.Repair = s.txAt(debt.Place, protocol.Lanes-1)
 			if t.StruckAmiss, err = s.isTrue(consumed); t.StruckAmiss && !t.MayBeMadeGood {
 				t.MayBeMadeGood, err = s.mayBeMadeGood(consumed, consumed.Settled)
+			}
+			if err == nil && t.StruckAmiss {
+				t.MayBeSpared, err = s.mayBeSpared(consumed)
 			}
 			return err
 		}

@@ -76,8 +76,10 @@ type Debt struct {
 	Paid     bool // A decrease that is not a payment comes from a repair.
 	InPart   bool // A payment left some of the debt unpaid, and so ends no payout. An increase with this set is a repair's.
 	// ByHeir marks what a successor's repair did to this Vault's debt. A Change of zero is a strike of the successor's own debt,
-	// made while some of this Vault's was struck.
+	// made while some of this Vault's was struck, or one that Clears.
 	ByHeir bool
+	// Clears marks a strike that left the creditor owed nothing.
+	Clears bool
 }
 
 // Inherited is a successor's payment or repair of a creditor's whole debt, which may include its own payouts. The key before it is free.

@@ -58,7 +58,7 @@ func (c *collector) addInherited(log *types.Log) error {
 		c.totals.Owed++
 	}
 	c.next()
-	change := Debt{c.next(), debt.Creditor, debt.Change, debt.Paid, debt.Remaining > 0 || debt.Restored, !debt.Paid}
+	change := Debt{c.next(), debt.Creditor, debt.Change, debt.Paid, debt.Remaining > 0 || debt.Restored, !debt.Paid, clears(debt)}
 	c.facts.Inherited = append(c.facts.Inherited, Inherited{change, debt.AfterRepair})
 	return nil
 }
@@ -99,7 +99,7 @@ func (t *session) inherit(log Inherited) error {
 		if share.Change = min(0, int64(log.AfterRepair)-unpaid); share.Change > log.Change && struck > 0 {
 			debts = append(debts, before)
 		}
-		if share.Change < 0 {
+		if share.Change < 0 || share.Clears {
 			debts = append(debts, share)
 		}
 	case ownStrikes == 0: // Otherwise it may be for those, and the look-up's Bequest will not hold.

@@ -6,7 +6,7 @@ import (
 )
 
 // schemaVersion rises with any change to what is stored. There are no migrations: the index is rebuilt.
-const schemaVersion = 11
+const schemaVersion = 12
 
 // schema is written for PostgreSQL. A dialect adapts it.
 var schema = sentTable("sent") + sentTable("orphaned") + `
@@ -21,7 +21,7 @@ CREATE INDEX consumed_by_settlement ON consumed (settled, pos) WHERE settled > 0
 
 CREATE TABLE debts (
 	pos BIGINT PRIMARY KEY, tx BYTEA NOT NULL, time BIGINT NOT NULL, creditor BYTEA NOT NULL, change BIGINT NOT NULL, paid BOOLEAN NOT NULL,
-	in_part BOOLEAN NOT NULL, by_heir BOOLEAN NOT NULL);
+	in_part BOOLEAN NOT NULL, by_heir BOOLEAN NOT NULL, clears BOOLEAN NOT NULL);
 CREATE INDEX debts_by_tx ON debts (tx, pos);
 CREATE INDEX debts_by_creditor ON debts (creditor, pos);
 CREATE INDEX debts_struck ON debts (creditor, pos) WHERE change < 0 AND NOT paid;

@@ -125,7 +125,7 @@ func scanConsumed(rows *sql.Rows) (c Consumed, err error) {
 }
 
 func (d *Debt) values() []any {
-	return []any{int64(d.Pos), d.Tx[:], int64(d.Time), d.Creditor[:], d.Change, d.Paid, d.InPart, d.ByHeir}
+	return []any{int64(d.Pos), d.Tx[:], int64(d.Time), d.Creditor[:], d.Change, d.Paid, d.InPart, d.ByHeir, d.Clears}
 }
 
 func (v *Voids) values() []any {

@@ -65,6 +65,7 @@ type Snapshot struct {
 	voids      map[voidWord]common.Hash
 	undecided  map[Pos]bool            // by strike
 	madeGood   map[common.Address]bool // by creditor, the answer of mayAnyBeMadeGood
+	slack      map[common.Address]slack
 }
 
 // Read calls look with a snapshot that is valid until look returns. The error is ErrUnchecked if the index is not verified yet.
@@ -72,7 +73,7 @@ func (s *Store) Read(ctx context.Context, signatures Signatures, look func(*Snap
 	committed, wentBack := [2]uint64{s.History(protocol.Ashgrove).serial(), s.History(protocol.Brindle).serial()}, false
 	err := s.read(ctx, func(t *session) error {
 		snapshot := &Snapshot{session: t, first: s.first, signatures: signatures, voids: map[voidWord]common.Hash{}, undecided: map[Pos]bool{}}
-		snapshot.madeGood = map[common.Address]bool{}
+		snapshot.madeGood, snapshot.slack = map[common.Address]bool{}, map[common.Address]slack{}
 		for _, side := range protocol.Sides {
 			hash, err := t.tipHash(side)
 			history := s.History(side)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
+	"trestle.example/trestle/internal/bridge"
 	"trestle.example/trestle/protocol"
 )
 
@@ -39,11 +40,13 @@ var (
 	// The "+ 0" keeps the planner from walking all deposits.
 	selectNearVoids = prepare("SELECT " + sentColumns + ` FROM sent s WHERE sender = $1 AND kind <> 3 AND side + 0 = 0
 		AND EXISTS (SELECT 1 FROM voids v WHERE v.side = 1 AND v.lane = s.lane AND v.word = s.number / 256)`)
-	selectDebtsOf   = prepare("SELECT pos, change, paid, in_part, by_heir FROM debts WHERE creditor = $1 AND (change < 0 OR in_part) ORDER BY pos")
+	selectDebtsOf   = prepare("SELECT pos, change, paid, in_part, by_heir, clears FROM debts WHERE creditor = $1 AND (change < 0 OR in_part OR clears) ORDER BY pos")
 	selectRestored  = prepare("SELECT DISTINCT creditor FROM debts WHERE pos >= $1 AND pos < $2 AND change + 0 > 0 AND in_part")
 	selectSettledBy = prepare("SELECT " + consumedColumns + " FROM consumed WHERE settled > 0 AND settled = $1")
 	unsettle        = prepare("UPDATE consumed SET settled = 0 WHERE settled > 0 AND settled = $1")
 )
+
+func clears(debt bridge.Debt) bool { return debt.Change < 0 && !debt.Paid && debt.AfterRepair == 0 }
 
 // strike marks as void enough of a creditor's payouts to cover what a repair took off the debt.
 // SECURITY: the payouts that remain must add up to no more than the debt, or its payment would show money as paid that was not.
@@ -64,6 +67,11 @@ func (t *session) strike(debt Debt) error {
 		err, left = t.exec(settleOne, payouts[i].Pos, debt.Pos), left-min(left, payouts[i].Amount)
 		payouts[i] = payouts[0]
 		payouts = payouts[1:]
+	}
+	for _, payout := range payouts { // Payments in part have covered these, and no payment in full need ever come to end them.
+		if err == nil && debt.Clears && payout.suspicion >= displacedRefund {
+			err = t.exec(settleOne, payout.Pos, debt.Pos)
+		}
 	}
 	return err
 }
@@ -185,7 +193,7 @@ func (t *session) settleAgain(creditor common.Address) error {
 func (t *session) debtsOf(creditor common.Address) ([]Debt, error) {
 	return selectAll(t, selectDebtsOf, func(rows *sql.Rows) (Debt, error) {
 		debt := Debt{Creditor: creditor}
-		err := rows.Scan(&debt.Pos, &debt.Change, &debt.Paid, &debt.InPart, &debt.ByHeir)
+		err := rows.Scan(&debt.Pos, &debt.Change, &debt.Paid, &debt.InPart, &debt.ByHeir, &debt.Clears)
 		return debt, err
 	}, creditor[:])
 }
@@ -254,6 +262,35 @@ func (t *session) mayBeMadeGood(struck Consumed, since Pos) (bool, error) {
 		}
 	}
 	return false, err
+}
+
+var selectSlack = prepare(`SELECT d.pos, CAST(d.change + COALESCE((SELECT SUM(amount) FROM consumed WHERE settled > 0 AND settled = d.pos), 0) AS BIGINT)
+	FROM debts d WHERE d.creditor = $1 AND NOT d.paid AND (d.change < 0 OR d.in_part OR d.clears)`)
+
+// slack is by how much a creditor's struck payouts exceed the sums that were struck.
+type slack struct {
+	byStrike map[Pos]int64
+	total    int64
+}
+
+// mayBeSpared reports whether the other struck payouts account for what was struck, so that this one may be paid or owed in full.
+func (s *Snapshot) mayBeSpared(struck Consumed) (bool, error) {
+	left, known := s.slack[struck.Recipient]
+	if !known {
+		left.byStrike = map[Pos]int64{}
+		_, err := selectAll(s.session, selectSlack, func(rows *sql.Rows) (strike Pos, err error) {
+			var sum int64
+			err = rows.Scan(&strike, &sum)
+			left.byStrike[strike], left.total = sum, left.total+sum
+			return strike, err
+		}, struck.Recipient[:])
+		if err != nil {
+			return false, err
+		}
+		s.slack[struck.Recipient] = left
+	}
+	// The strike of an inherited debt has no payouts here, and so lowers the total.
+	return max(left.total, left.byStrike[struck.Settled]) >= int64(struck.Amount), nil
 }
 
 var selectNextStrike = prepare("SELECT pos FROM debts WHERE creditor = $1 AND pos > $2 AND change < 0 AND NOT paid ORDER BY pos LIMIT 1")
