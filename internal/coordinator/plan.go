@@ -187,11 +187,11 @@ func (p planner) next(f forecast) (*batch, error) {
 	if b := p.opening(f); b != nil {
 		return b, nil
 	}
-	// A batch that some delay would spoil goes only if there is no other, because to wait costs more than that risk.
+	// A batch that some delay would spoil goes if no other takes lane 0 as far, because to wait costs more than that risk.
 	var risky *batch
 	isSure := func(b *batch) bool {
 		risky = cmp.Or(risky, b)
-		return b != nil && p.survivesDelays(f, *b)
+		return b != nil && b.reach[0] >= risky.reach[0] && p.survivesDelays(f, *b)
 	}
 	shared := p.share(f)
 	if b := p.finish(f, shared); isSure(b) {

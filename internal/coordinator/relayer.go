@@ -349,10 +349,6 @@ func (r *Relayer) deliver(ctx context.Context, now time.Time) error {
 		if r.sendErr = send(ctx, r.withinFlightLimit(p), f, now); r.sendErr != nil {
 			r.sendAgainAt = now.Add(retryAfter)
 		} else if r.failover.active {
-			// Once the first batch that made way has been replaced, any that are left would run without the entries before them.
-			if r.madeWayAt == r.head.Hash && len(r.pending) > 0 {
-				r.sender.CancelAbandoned(ctx, r.emptyGas())
-			}
 			r.sendErr = r.wakeLedger(ctx, p, f, now)
 		}
 	}
@@ -561,6 +557,9 @@ func (r *Relayer) isRivalExcused(next batch, wasTooLarge bool) bool {
 func (r *Relayer) makeWay(p planner, f forecast) {
 	if r.status.OneDeliveryPerBlock || len(r.pending) == 0 || r.madeWayAt == r.head.Hash {
 		return
+	}
+	if r.sender.IsAtMaxFee(r.pending[0].Nonce) {
+		return // They would run all the same, and the simulation that follows would keep the transfer out of the next block too.
 	}
 	opening, behind := p.opening(f), f
 	for _, sent := range r.pending {

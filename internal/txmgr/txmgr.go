@@ -218,6 +218,9 @@ func (s *Sender) IsPricedOut(nonce uint64) bool {
 	return tx != nil && tx.GasFeeCapIntCmp(s.head.BaseFee) <= 0
 }
 
+// IsAtMaxFee reports whether the pending transaction with that nonce tips all that the sender may, so that nothing can replace it.
+func (s *Sender) IsAtMaxFee(nonce uint64) bool { return s.Tip(nonce).Cmp(s.maxFee) >= 0 }
+
 // Rebroadcast sends the pending transaction with that nonce again, unchanged, in case the node has lost it. It does
 // nothing, and returns false, unless there is one to that address.
 func (s *Sender) Rebroadcast(ctx context.Context, nonce uint64, to common.Address) bool {
@@ -288,17 +291,10 @@ func (s *Sender) Abandon() { s.next = s.included }
 
 // CancelCalls abandons every pending transaction, and tries once to replace each that has data with one that does nothing.
 func (s *Sender) CancelCalls(ctx context.Context, gas uint64) {
-	s.Abandon()
-	s.CancelAbandoned(ctx, gas)
-}
-
-// CancelAbandoned is CancelCalls for only those that were abandoned, and that nothing has replaced since.
-func (s *Sender) CancelAbandoned(ctx context.Context, gas uint64) {
-	next := s.next
-	defer func() { s.next = next }()
-	isSpared := func(nonce uint64) bool { return nonce < next || len(s.offers[nonce].Data()) == 0 }
-	for calls := slices.DeleteFunc(slices.Sorted(maps.Keys(s.offers)), isSpared); len(calls) > 0; calls = calls[1:] {
-		if isSpared(calls[0]) {
+	defer s.Abandon()
+	isEmpty := func(nonce uint64) bool { return len(s.offers[nonce].Data()) == 0 }
+	for calls := slices.DeleteFunc(slices.Sorted(maps.Keys(s.offers)), isEmpty); len(calls) > 0; calls = calls[1:] {
+		if isEmpty(calls[0]) {
 			continue
 		}
 		if _, err := s.Replace(ctx, calls[0], s.Address(), nil, gas); err != nil {

@@ -160,25 +160,3 @@ func TestAGroupLeavesNoGapInTheNonces(t *testing.T) {
 		}
 	}
 }
-
-func TestOnlyAbandonedCallsAreCancelled(t *testing.T) {
-	ledger, sender, _ := start(t, 100)
-	send := func() uint64 { return must.Get(sender.Send(t.Context(), common.Address{}, []byte{1}, 50_000)).Nonce }
-	for range 4 {
-		send()
-	}
-	sender.Abandon()
-	send()
-	for range 2 { // The second time, nothing is left.
-		sender.CancelAbandoned(t.Context(), 21_000)
-	}
-	cancels := ledger.Sent[5:]
-	if next := send(); len(cancels) != 3 || next != 8 {
-		t.Fatalf("%d were cancelled, and the next nonce is %d", len(cancels), next)
-	}
-	for _, tx := range cancels {
-		if tx.Nonce() < 8 || len(tx.Data()) > 0 {
-			t.Errorf("nonce %d was replaced with %d bytes", tx.Nonce(), len(tx.Data()))
-		}
-	}
-}

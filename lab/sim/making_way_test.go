@@ -1,0 +1,98 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"trestle.example/trestle/internal/knownbug"
+	"trestle.example/trestle/protocol"
+)
+
+// onTightVault has the least burst cap, and a base fee at that percentage of max_fee_gwei.
+func onTightVault(t *testing.T, percent int64, play func(*stage)) {
+	t.Parallel()
+	onStage(t, protocol.Ashgrove, func(_ protocol.Side, terms *terms) { terms.Burst = 277_778 * unit }, func(s *stage) {
+		s.baseFee = int64(s.limits.MaxFeeGwei) * gwei * percent / 100
+		play(s)
+	})
+}
+
+// runBesideALargeBurn has steady traffic in the lower lanes, and a burn that fits only at the start of a block.
+func (s *stage) runBesideALargeBurn(sentAt, seconds int) {
+	for s.ticks < seconds {
+		if s.send(1, 2_000); s.ticks == sentAt {
+			s.send(1, 250_000)
+		}
+		s.run(1, 1)
+	}
+}
+
+// At this fee, a nonce can be replaced only once.
+func TestMakingWayHoldsUpNoSmallReleaseNearTheMaxFee(t *testing.T) {
+	onTightVault(t, 76, func(s *stage) {
+		s.coordinators[1].gone = true
+		s.runBesideALargeBurn(28, 85)
+		if longest := slices.Max(s.waits[0][24:]); longest > s.blockTicks || len(s.waits[2]) != 1 {
+			t.Errorf("a small release waited %d s, and the large one %v", longest, s.waits[2])
+		}
+	})
+}
+
+// A rival spends the room of the large burn. The batches that made way for it, and that nothing replaced, still do their work.
+func TestBatchesThatMadeWayDeliverIfARivalSpoilsTheBlock(t *testing.T) {
+	onTightVault(t, 1, func(s *stage) {
+		s.coordinators[1].gone = true
+		s.beforeBlock = func() {
+			if s.ticks == 48 {
+				s.rivalDelivers(5, 3_000*gwei)
+			}
+		}
+		s.runBesideALargeBurn(34, 49)
+		// The rival takes lane 1 to 35.
+		if consumed := s.head().books.consumed; consumed[2].Count > 0 || consumed[1].Count < 40 {
+			t.Errorf("the inbox is at %s", consumed)
+		}
+	})
+}
+
+// longestLargeWait has lower lanes whose traffic comes and goes, and three large burns. One that is undelivered counts too.
+func (s *stage) longestLargeWait() int {
+	for s.ticks < 200 {
+		if s.ticks%3 == 0 {
+			s.send(1, 2_000)
+		}
+		if s.ticks%53 == 30 && s.ticks < 150 {
+			s.send(1, 250_000)
+		}
+		s.run(1, 1)
+	}
+	longest := slices.Max(append(s.waits[2], 0))
+	if burns := s.other().head().books.outbox[2][1:]; len(s.waits[2]) < len(burns) {
+		longest = max(longest, s.ticks-burns[len(s.waits[2])].finalAt)
+	}
+	return longest
+}
+
+// At this fee, no batch can be replaced.
+func TestALargeReleaseGoesThroughAtTheMaxFee(t *testing.T) {
+	onTightVault(t, 85, func(s *stage) {
+		if waited := s.longestLargeWait(); waited >= p5 {
+			t.Errorf("a large release waited %d s", waited)
+		}
+	})
+}
+
+func TestALargeReleaseGoesThroughAtTheMaxFeeFromAfar(t *testing.T) {
+	onTightVault(t, 85, func(s *stage) {
+		for _, c := range s.coordinators {
+			c.congest(500 * time.Millisecond)
+		}
+		var err error
+		if waited := s.longestLargeWait(); waited >= p5 {
+			err = fmt.Errorf("a large release waited %d s", waited)
+		}
+		knownbug.Expect(t, "coordinator-100", "a large release waited", err)
+	})
+}
