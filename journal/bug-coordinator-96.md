@@ -17,13 +17,16 @@ only grow with the delay: it drops when the next large entry fits. This batch to
 
 The oracle is right: `maxDelay` says that a batch is sure to pass for 30 s.
 
-**Fix.** The planner tries each second up to `maxDelay`, and prefers a plan that passes at all of them. If there is none, it sends the one that it sent before, so no mint waits for the refill.
+**Fix.** The planner tries each second up to `maxDelay`, and prefers a plan that passes at all of them and takes lane 0 as far ([coordinator-101](bug-coordinator-101.md)). If there is none, it sends the one that it sent before, so no mint waits for the refill.
 A batch that opens a block for a large transfer has no such choice, and had the same fault. If a delay could spoil it, the same run goes as a part, which the rule exempts.
 
 **Test.** That seed, and `TestABatchThatOpensABlockSurvivesAShortDelay` in `internal/coordinator`. Each fails without its half of the fix.
 
-**Cost.** Planning a batch of mints walks its entries 29 more times.
+**Cost.** Planning a batch of mints walks its entries 29 more times. A plan of 1,500 entries took 0.23 ms in place of 0.05 ms, on a busy machine.
 
-**Tried against it.** Only by its author. The planner alone played 3,000 random histories under burst caps that a few transfers fill. Of 511,538 batches, 33 would have reverted at some delay, of which 26 opened a block.
+**Tried against it.** By its author, the planner alone played 3,000 random histories under burst caps that a few transfers fill. Of 511,538 batches, 33 would have reverted at some delay, of which 26 opened a block.
 With the fix none would, the same value was minted, and no lane's longest wait grew by over a second. That model had no limit on bytes, no daily cap and no announcements.
-It also passed the tests and seeds of [coordinator-95](bug-coordinator-95.md).
+It also passed 4,000 new seeds from 93,000,000.
+
+A second reading added limits on bytes and gas, daily caps and lane checkpoints, and found coordinator-101. In the simulation, 48 histories under tight caps, with announcements, a rival, distance or a high base fee,
+had the same longest and mean waits and reverts as at a541f0c. So did they when every batch that opens a block was made to go as a part, which happened 346 times under announcements.

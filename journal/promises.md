@@ -83,7 +83,7 @@ The judge's three mistakes below have been corrected since ([checks-2](bug-check
 | `fees` | P5: a p99 of 33.3 s for mints in one phase | A block made 120 deposits final 0.17 s before the story killed both coordinators on purpose. `timeEach` counted them in the phase before |
 
 Of 25,000 new seeds (from 90,000,000), 90006240 and 90006724 failed, which are [coordinator-95](bug-coordinator-95.md) and [coordinator-96](bug-coordinator-96.md). Seed 7021712 passed. Those ran at 2fe2203.
-With those two fixed, they and 4,000 more (from 93,000,000) passed. 50 new chaos runs (from seed 96000) passed at 6db2243, which is before those fixes.
+With those two fixed, they and 4,000 more (from 93,000,000) passed. The fix of coordinator-95 was then undone, and 1,200 from 94,000,000 passed, most of them changed to tight burst caps. 50 new chaos runs (from seed 96000) passed at 6db2243, which is before those fixes.
 The contracts' tests noticed the removal of each of 496 guards, and all 40 planted bugs, at 9eb0e1f. The contracts have not changed since.
 
 **From 3ee843f to 0656612**, all twenty-one stories were played, up to five at a time on 10 cores, beside other work. Ten were played again as their code changed. The table has each story's last run, judged as of 0656612 if it failed before.
