@@ -15,3 +15,4 @@ No retry could work, and the web app kept the attempt as an open payment.
 **Cost.** The fix has none. What clients-81 costs stays: such a wallet must first send any transaction on that ledger, or name another recipient. Without a nonce or a signature, it looks just like a contract that has yet to be deployed.
 
 **Tried against it.** Only that test. No real wallet was tried.
+A second reading saw the test fail without the fix. By reading, the refusal comes before the order is sent, and `pay` turns one that follows a lost transaction into an `UnconfirmedError`.

@@ -15,3 +15,4 @@ Test: make build sdk && go test -C lab ./e2e -count 1 -run '^TestTheSDKLetsAnHon
 **Cost.** None.
 
 **Tried against it.** Only that test, and those of clients-81. An account that its caller declares a `ContractAccount` is still taken at its word.
+A second reading saw the test fail without the fix. By reading, a contract gains nothing by naming an `authorization`: `authorize` checks its signature, and viem sends no transaction for a smart account.

@@ -164,11 +164,12 @@ func TestTheSDKStopsAContractThatItsNodeLacksFromPayingItsOwnAddress(t *testing.
 	}, "CONTRACT_WALLET="+w.deployContractWallet().Hex())
 }
 
-// Bugs sdk-62, sdk-63 and sdk-64.
+// Bugs sdk-62 to sdk-65.
 func TestTheSDKLetsAnHonestWalletPayItsOwnAddress(t *testing.T) {
 	w := start(t, network.Options{Shape: withAPI()})
-	w.playScenes(sdkScenes, []string{"wallet that signs slowly", "wallet that signs no messages", "key that has yet to delegate"},
-		"CONTRACT_WALLET="+w.deployContractWallet().Hex())
+	w.playScenes(sdkScenes, []string{
+		"wallet that signs slowly", "wallet that signs no messages", "key that has yet to delegate", "key that has just delegated",
+	}, "CONTRACT_WALLET="+w.deployContractWallet().Hex())
 }
 
 func playWithContractWallet(t *testing.T, scene string) error {

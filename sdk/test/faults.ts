@@ -691,6 +691,19 @@ await play({
     await submit(trestle, { account, authorization: await authorize(trestle, { account: smart, order }) })
   },
 
+  // The head has an EIP-7702 delegation, and the node that answers for the latest block has not. The delegate takes a passkey.
+  async 'key that has just delegated'() {
+    await pay(trestle, { account, order: deposit({ to, amount: '5', reference: 'for a delegate' }) })
+    const real = config.brindle({})
+    const request = async (call: Call) => {
+      if (call.method === 'eth_signTypedData_v4') return '0x1271'
+      if (call.method === 'eth_getCode') return call.params?.[1] === 'latest' ? '0x' : `0xef0100${contract.slice(2)}`
+      return real.request(call)
+    }
+    const balanced = createTrestle({ ...config, brindle: custom({ request }, { retryCount: 0 }) })
+    await authorize(balanced, { account: to, order: burn({ to, amount: '5', reference: 'after its delegation' }) })
+  },
+
   // The Vault is made to name a tag, which is a day behind at first, or for good. Only a WebSocket is taken for one node.
   async 'tag caught up since'() {
     const status = { abi: vaultAbi, functionName: 'status' } as const

@@ -78,7 +78,11 @@ async function authorizeAtHead(trestle: Trestle, { account, order, validFor }: A
     lookup.result() // It throws if the reference has paid something else.
     return { ...authorization, validBefore: 0 }
   }
-  await admit(trestle, lookup, head, async () => saysContract(account))
+  let isTakenForKey = false // That is, for want of any code.
+  await admit(trestle, lookup, head, async () => {
+    isTakenForKey = !saysContract(account)
+    return !isTakenForKey
+  })
 
   const needsTokenSignature =
     order.direction === 'deposits' &&
@@ -93,7 +97,7 @@ async function authorizeAtHead(trestle: Trestle, { account, order, validFor }: A
   const typed = typedOrder(trestle, authorization)
   authorization.signature = await sign(source, account, typed)
   // A wallet does not say that its account is a contract, but its signature does.
-  if (!saysContract(account) && !(await isByKey(from, typed, authorization.signature))) {
+  if (isTakenForKey && !(await isByKey(from, typed, authorization.signature))) {
     await admitKeyless(trestle, lookup)
   }
   if (needsTokenSignature) authorization.tokenSignature = await signForToken(trestle, account, authorization)
