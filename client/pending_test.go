@@ -268,6 +268,26 @@ func TestARateLimitDoesNotPutAReplacedPaymentIntoAnEmptyMempool(t *testing.T) {
 	}
 }
 
+// Bug checks-11. As above, but the empty node gives no count either.
+func TestTwoRateLimitsDoNotPutAReplacedPaymentIntoAnEmptyMempool(t *testing.T) {
+	holder, holderURL := serveHiddenPool(t)
+	empty, emptyURL := serveHiddenPool(t)
+	holder.isIndexed, holder.hidesCount, empty.hidesCount, empty.replaced = true, true, true, []*types.Transaction{cheapPayment()}
+	must.NoError(t, holder.accept(cheapPayment()))
+	must.NoError(t, holder.accept(pooledCall(0, creditor, big.NewInt(3*params.GWei))))
+	if lookFourTimes(t, cheapPayment(), emptyURL, holderURL); empty.at(0) != nil {
+		t.Error("the payment that the wallet replaced is in a mempool again")
+	}
+}
+
+func TestTwoDeadNodesDoNotKeepARememberedPaymentStuck(t *testing.T) {
+	pool, url := serveHiddenPool(t)
+	must.NoError(t, pool.accept(cheapPayment()))
+	if lookFourTimes(t, cheapPayment(), url, "http://127.0.0.1:1", "http://127.0.0.1:2"); pool.at(0).GasFeeCapIntCmp(big.NewInt(10*params.GWei)) < 0 {
+		t.Error("the payment is still stuck")
+	}
+}
+
 // The second node has the payment by gossip. The nodes are listed in either order.
 func TestANodeThatRefusesEveryTransactionDoesNotKeepARememberedPaymentStuck(t *testing.T) {
 	for _, isReadOnly := range []bool{false, true} {

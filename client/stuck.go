@@ -109,14 +109,12 @@ func (l *endpoint) pooled(ctx context.Context, account common.Address, front uin
 // SECURITY: a provider may give a transaction by its hash after it was replaced. Its mempool then refuses to take it back.
 // An empty mempool would take it, so the others are asked first.
 func (l *endpoint) isUnrefused(ctx context.Context, account common.Address, tx *types.Transaction) bool {
-	first, cancel := context.WithTimeout(ctx, poolTimeout)
-	defer cancel()
-	if l.nodes.IsDisplaced(first, account, tx) {
+	if l.nodes.MayBeDisplaced(ctx, poolTimeout, account, tx) {
 		return false
 	}
-	second, cancel := context.WithTimeout(ctx, poolTimeout)
+	ctx, cancel := context.WithTimeout(ctx, poolTimeout)
 	defer cancel()
-	return l.nodes.Unrefused(second, tx)
+	return l.nodes.Unrefused(ctx, tx)
 }
 
 // remembered asks by hash for what this client has signed with a nonce, and returns the best offer that no node denies.

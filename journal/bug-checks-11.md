@@ -1,19 +1,19 @@
-Status: open
-Test: make sdk && go test -C lab ./e2e -count 1 -run '^TestTheSDKOffersNoReplacedPaymentWhileTwoNodesGiveNoNonce$'
+Status: fixed
+Test: make sdk && go test -C lab ./e2e -count 1 -run '^TestTheSDKOffersNoReplacedPaymentWhileTwoNodesGiveNoNonce$' && go test ./client -count 1 -run '^TestTwo(RateLimitsDoNotPut|DeadNodesDoNotKeep)'
 
-# A replaced payment is offered to an empty mempool if two nodes give no nonce
+# A replaced payment was offered to an empty mempool if two nodes gave no nonce
 
-**How it shows.** In a further reading of [sdk-43](bug-sdk-43.md), with its three stub nodes. None shows its mempool, and all still give a payment by its hash that a wallet has replaced. One holds the replacement, and
-another's mempool is empty. If both fail to give the pending nonce, the empty one is offered the payment. So it is if only the first is asked in vain, and hangs for five seconds.
-The fee is not raised, but a block could include the payment in the replacement's place. Nothing is paid twice. By reading, the Go client does the same ([clients-58](bug-clients-58.md)).
+**How it showed.** In a further reading of [sdk-43](bug-sdk-43.md), with its three stub nodes. None shows its mempool, and all still give a payment by its hash that a wallet has replaced. One holds the replacement, and
+another's mempool is empty. If both failed to give the pending nonce, the empty one was offered the payment. So it was if only the first was asked in vain, and hung for five seconds.
+The fee was not raised, but a block could have included the payment in the replacement's place. Nothing would be paid twice. The Go client did the same ([clients-58](bug-clients-58.md)).
 
-**Cause.** Only the count tells the two nodes apart, and only an offer shows the replacement.
+**Cause.** Only the count tells the two nodes apart, and only an offer shows the replacement. A node whose count hung was not taken for one that gave none.
 
-**Fix.** None was built. Offering nothing while two nodes give no count would pass the test, but two dead nodes on the list would then keep every such payment stuck. A node that hangs could be
-asked before the rest, for five more seconds, which helps only if it then answers.
+**Fix.** In both clients, if two or more nodes give no count, they are asked for the payment by its hash. If any answers, the payment is offered no further until the next attempt.
+If none does, they are down, and keep nothing stuck. A node that hangs now counts as one that gave no count.
 
-**Test.** The first case. It is marked as expected to fail.
+**Test.** The first case, in both clients. Each failed before the fix. `remembered_beside_dead_nodes` and its twin in Go require the fee to be raised beside two dead nodes. No saved test has the count that hangs.
 
-**Cost.** None.
+**Cost.** Such a payment stays stuck while two nodes give no count and one of them is up. A node that hangs costs five more seconds, and two cost ten.
 
-**Tried against it.** Nothing.
+**Tried against it.** By its author only. By reading, the limit of [clients-57](bug-clients-57.md) stands: a replacement is not seen while its node is down, or refuses the offer for its rate limit too.

@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"math/big"
+	"slices"
+	"time"
 
 	"github.com/ethereum/go-ethereum"
 	"github.com/ethereum/go-ethereum/common"
@@ -81,30 +83,46 @@ func (n *Nodes) Unrefused(ctx context.Context, tx *types.Transaction) (isHeld bo
 	return isHeld
 }
 
-// IsDisplaced offers a transaction to the nodes that count its nonce as taken, and then to those that gave no count, but to
-// none that has the nonce free. It reports whether one of them refused it before ctx ended.
-func (n *Nodes) IsDisplaced(ctx context.Context, sender common.Address, tx *types.Transaction) (isRefused bool) {
-	members, uncounted := n.Members(), []Client(nil)
-	take := func(got reply[bool]) progress {
-		if isUncounted := got.answer; isUncounted {
-			uncounted = append(uncounted, members[got.member])
-		}
-		if isRefused = isRefusedByPool(got.err) && !IsAlreadyKnown(got.err); isRefused {
-			return done
-		}
-		return notYet
+// MayBeDisplaced offers a transaction to the nodes that count its nonce as taken, and then to those that gave no count, but to
+// none that has the nonce free. It reports whether one of them refused it. Each round of requests may take patience.
+//
+// SECURITY: among several nodes that gave no count, an empty mempool cannot be told from the others. So it reports true and
+// offers them nothing, unless they all are down.
+func (n *Nodes) MayBeDisplaced(ctx context.Context, patience time.Duration, sender common.Address, tx *types.Transaction) (mayBe bool) {
+	members := n.Members()
+	uncounted := slices.Clone(members)
+	round := func(asked []Client, ask func(context.Context, Client) (bool, error), tells func(reply[bool]) bool) bool {
+		ctx, cancel := context.WithTimeout(ctx, patience)
+		defer cancel()
+		askAll(ctx, asked, ask, func(got reply[bool]) progress {
+			if mayBe = tells(got); mayBe {
+				return done
+			}
+			return notYet
+		})
+		return mayBe
 	}
-	askAll(ctx, members, func(ctx context.Context, one Client) (isUncounted bool, _ error) {
+	isRefusal := func(got reply[bool]) bool { return isRefusedByPool(got.err) && !IsAlreadyKnown(got.err) }
+	round(members, func(ctx context.Context, one Client) (isCounted bool, _ error) {
 		next, err := requestOne[hexutil.Uint64](ctx, one.(member).nodes[0], "eth_getTransactionCount", sender, "pending")
 		if err != nil || uint64(next) <= tx.Nonce() {
-			return err != nil, nil
+			return err == nil, nil
 		}
-		return false, one.Send(ctx, tx)
-	}, take)
-	if !isRefused && len(uncounted) > 0 {
-		askAll(ctx, uncounted, func(ctx context.Context, one Client) (bool, error) { return false, one.Send(ctx, tx) }, take)
+		return true, one.Send(ctx, tx)
+	}, func(got reply[bool]) bool {
+		if isCounted := got.answer; isCounted {
+			uncounted[got.member] = nil
+		}
+		return isRefusal(got)
+	})
+	uncounted = slices.DeleteFunc(uncounted, func(one Client) bool { return one == nil })
+	isUp := func(ctx context.Context, one Client) (bool, error) {
+		_, err := requestOne[json.RawMessage](ctx, one.(member).nodes[0], "eth_getTransactionByHash", tx.Hash())
+		return err == nil || errors.Is(err, ErrNotFound), nil
 	}
-	return isRefused
+	offer := func(ctx context.Context, one Client) (bool, error) { return false, one.Send(ctx, tx) }
+	return mayBe || len(uncounted) > 1 && round(uncounted, isUp, func(got reply[bool]) bool { return got.answer }) ||
+		len(uncounted) > 0 && round(uncounted, offer, isRefusal)
 }
 
 // HasTransaction reports whether any node has a transaction in a block or in its mempool. Mempools differ between

@@ -241,7 +241,8 @@ func TestTheSDKOffersARememberedPaymentAgainWithCare(t *testing.T) {
 }
 
 func TestTheSDKOffersNoReplacedPaymentWhileTwoNodesGiveNoNonce(t *testing.T) {
-	knownbug.Expect(t, "checks-11", "the empty mempool was offered the payment", playWithContractWallet(t, "remembered and uncounted twice"))
+	w := start(t, network.Options{Shape: withAPI()})
+	w.playScenes(sdkScenes, []string{"remembered and uncounted twice", "remembered beside dead nodes"})
 }
 
 func TestTheSDKSpeedsUpAStuckBatchWithinTheNodesFeeCap(t *testing.T) {

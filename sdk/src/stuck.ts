@@ -82,18 +82,25 @@ async function stillPooled({ node, signed }: Ledger, account: Address, nonce: nu
  *
  * SECURITY: a provider may give a transaction by its hash after it was replaced. Its mempool then refuses to take it back.
  * An empty mempool would take it, so the nodes that count its nonce as taken are asked first, and then those that gave no count.
+ * Among several of those, the empty one cannot be told from the others. So it goes no further, unless they all are down.
  */
 async function isUnrefused({ node }: Ledger, account: Address, nonce: number, signed: Hex): Promise<boolean> {
   const offer = ({ request }: Node) => request({ method: 'eth_sendRawTransaction', params: [signed] }, { retryCount: 0 })
-  const [nodes, uncounted] = [nodesOf(node, node.transport), [] as Node[]]
+  const lookUp = ({ request }: Node) =>
+    request({ method: 'eth_getTransactionByHash', params: [keccak256(signed)] }, { retryCount: 0 })
+  const [nodes, counted] = [nodesOf(node, node.transport), new Set<Node>()]
   const offerIfTaken = async (each: Node) => {
-    const count = each.request({ method: 'eth_getTransactionCount', params: [account, 'pending'] })
-    return Number(await count.catch(() => void uncounted.push(each))) > nonce && offer(each)
+    const count = await each.request({ method: 'eth_getTransactionCount', params: [account, 'pending'] })
+    counted.add(each)
+    return Number(count) > nonce && offer(each)
   }
   const askAll = (ask: (each: Node) => Promise<unknown>, asked = nodes) =>
     Promise.allSettled(asked.map((each) => withTimeout(() => ask(each), { timeout: poolTimeout })))
   const isRefusal = (answer: PromiseSettledResult<unknown>) => answer.status === 'rejected' && isUnderpriced(answer.reason)
-  if ((await askAll(offerIfTaken)).some(isRefusal) || (await askAll(offer, uncounted)).some(isRefusal)) return false
+  if ((await askAll(offerIfTaken)).some(isRefusal)) return false
+  const uncounted = nodes.filter((each) => !counted.has(each))
+  if (uncounted.length > 1 && (await askAll(lookUp, uncounted)).some(({ status }) => status === 'fulfilled')) return false
+  if ((await askAll(offer, uncounted)).some(isRefusal)) return false
   const answers = await askAll(offer)
   const errors = answers.flatMap((answer) => (answer.status === 'rejected' && !isKnown(answer.reason) ? [answer.reason] : []))
   return errors.length < answers.length && !errors.some(isUnderpriced)

@@ -206,7 +206,12 @@ async function retryBehind(reference: string, show: () => { signed?: Hex; shown?
 async function retryInHiding(
   reference: string,
   meanwhile: (first: Trestle, open: () => Trestle, pools: Hex[], replaced: Set<Hex>) => Trestle,
-  { resent, emptied, uncounted }: { resent?: (index: number) => string; emptied?: number; uncounted?: number[] } = {},
+  {
+    resent,
+    emptied,
+    uncounted,
+    dead,
+  }: { resent?: (index: number) => string; emptied?: number; uncounted?: number[]; dead?: number[] } = {},
 ) {
   const [order, killed, renumber] = [deposit({ to, amount: '2', reference }), new AbortController(), countingTens()]
   const real = config.ashgrove({})
@@ -215,6 +220,7 @@ async function retryInHiding(
   const replaced = new Set<Hex>() // These are still given by their hashes, as a provider's index may do.
   const serve = (index: number) => async (call: Call) => {
     const [{ method, params = [] }, held] = [call, pools[index % 2]]
+    if (dead?.includes(index)) assert.fail('connection refused')
     if (method === 'txpool_contentFrom' || method === 'eth_getTransactionBySenderAndNonce') assert.fail('no such method')
     if (method === 'eth_sendRawTransaction') {
       if (held && params[0] === held && resent) throw new Error(resent(index))
@@ -238,7 +244,7 @@ async function retryInHiding(
     if (method !== 'eth_getBlockByNumber') return result
     return { ...Object(result), baseFeePerGas: toHex(parseGwei(held ? '100' : '1')) }
   }
-  const nodes = (emptied === 2 ? [0, 1, 2] : [0, 1]).map((index) => custom({ request: serve(index) }, { retryCount: 0 }))
+  const nodes = (emptied === 2 || dead ? [0, 1, 2] : [0, 1]).map((index) => custom({ request: serve(index) }, { retryCount: 0 }))
   const open = () => createTrestle({ ...config, ashgrove: fallback(nodes, { retryCount: 0 }) })
   const first = open()
   await assert.rejects(send(first, { account, order, signal: killed.signal }), UnconfirmedError)
@@ -1224,6 +1230,12 @@ await play({
     const retry = retryInHiding('uncounted twice', (first) => first, { resent, emptied: 2, uncounted: [1, 2] })
     await assert.rejects(retry, /behind the stuck transaction/)
     assert.ok(!offeredTo.has(2), 'the empty mempool was offered the payment')
+  },
+
+  async 'remembered beside dead nodes'() {
+    const spent = await spending(from)
+    await retryInHiding('beside dead nodes', (first) => first, { dead: [1, 2] })
+    assert.equal(await spent(), 2)
   },
 
   async 'own address'() {
