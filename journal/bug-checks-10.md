@@ -14,4 +14,6 @@ Millions of parameters or topics had taken it from 228 MiB to those 615.
 
 **Cost.** Commas in strings count too.
 
-**Tried against it.** The package's other tests, by its author. Nobody else has read it.
+**Tried against it.** The package's other tests, by its author. A second reading found that nested values escaped the count: [checks-12](bug-checks-12.md).
+It found no honest caller near the limit. By reading, the largest requests are the load's batches of 250 transactions and a query for 1,000 topics, with about 1,000 commas each, and the SDK sends no batches.
+A batch of 1,000 transactions in 15 MB, a query for 4,000 topics and a batch of 1,000 queries for 64 topics each all reached go-ethereum. So did 199,000 simulated calls, for which the node peaked at 394 MiB.

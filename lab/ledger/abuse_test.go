@@ -100,6 +100,22 @@ func TestBatchOfMillionsOfCallsCostsANodeLittle(t *testing.T) {
 	}
 }
 
+// Bug checks-12. Values that are nested need no commas.
+func TestCallWithMillionsOfNestedValuesIsRefused(t *testing.T) {
+	t.Parallel()
+	node := ledgertest.Start(t, ledgertest.Options{}).Nodes[0]
+	for open, closing := range map[string]string{`{"":`: "}", "[": "]"} {
+		nested := strings.Repeat(open, 5_000) + "0" + strings.Repeat(closing, 5_000)
+		body := `{"jsonrpc":"2.0","id":1,"method":"eth_getLogs","params":[{"topics":[` + strings.Repeat(nested+",", 600) + `0]}]}`
+		response, err := http.Post(node.HTTP, "application/json", strings.NewReader(body))
+		must.NoError(t, err)
+		reply := string(must.Get(io.ReadAll(response.Body)))
+		if must.Do(response.Body.Close()); !strings.Contains(reply, "too many values") {
+			t.Errorf("values nested in %s got %.200s", open, reply)
+		}
+	}
+}
+
 // Arguments are decoded whole before they are counted, and each of these takes 400 bytes.
 func TestCallWithMillionsOfArgumentsCostsANodeLittle(t *testing.T) {
 	t.Parallel()

@@ -93,7 +93,10 @@ func readRequest(w http.ResponseWriter, r *http.Request) ([]byte, error) {
 
 // boundRequest keeps a request from costing gigabytes to decode. A call's arguments are counted only after that.
 func boundRequest(request []byte) ([]byte, error) {
-	if request = cutBatch(request); bytes.Count(request, []byte(",")) >= maxValues {
+	request = cutBatch(request)
+	count := func(text string) int { return bytes.Count(request, []byte(text)) }
+	// A value follows a comma, or is the first of an array or object.
+	if count(",")+count("[")-count("[]")+count("{")-count("{}") >= maxValues {
 		return nil, fmt.Errorf("too many values: a request may have %d", maxValues)
 	}
 	return request, nil
