@@ -37,6 +37,8 @@ type hiddenPool struct {
 	isIndexed bool
 	// hidesCount means that a request for the pending nonce meets a rate limit.
 	hidesCount bool
+	// hidesLookUp means the same for a request for a transaction by its hash.
+	hidesLookUp bool
 	// known, if set, is its error for a transaction that it already has.
 	known string
 	// isReadOnly means that it refuses every transaction.
@@ -99,7 +101,8 @@ func serveHiddenPool(t *testing.T) (*hiddenPool, string) {
 		body, _ := io.ReadAll(r.Body)
 		_ = json.Unmarshal(body, &request)
 		p.mu.Lock()
-		isRefused := p.hidesCount && slices.Contains(request.Params, any("pending"))
+		isRefused := p.hidesCount && slices.Contains(request.Params, any("pending")) ||
+			p.hidesLookUp && request.Method == "eth_getTransactionByHash"
 		p.mu.Unlock()
 		if isRefused {
 			http.Error(w, "too many requests", http.StatusTooManyRequests)
@@ -276,6 +279,19 @@ func TestTwoRateLimitsDoNotPutAReplacedPaymentIntoAnEmptyMempool(t *testing.T) {
 	must.NoError(t, holder.accept(cheapPayment()))
 	must.NoError(t, holder.accept(pooledCall(0, creditor, big.NewInt(3*params.GWei))))
 	if lookFourTimes(t, cheapPayment(), emptyURL, holderURL); empty.at(0) != nil {
+		t.Error("the payment that the wallet replaced is in a mempool again")
+	}
+}
+
+// Bug sdk-67. As above, but the look-up meets the rate limits too. A third still gives the payment by its hash.
+func TestTwoNodesThatRefuseReadsAreNotOfferedAReplacedPayment(t *testing.T) {
+	holder, holderURL := serveHiddenPool(t)
+	empty, emptyURL := serveHiddenPool(t)
+	index, indexURL := serveHiddenPool(t)
+	holder.hidesCount, holder.hidesLookUp, empty.hidesCount, empty.hidesLookUp = true, true, true, true
+	index.replaced = []*types.Transaction{cheapPayment()}
+	must.NoError(t, holder.accept(pooledCall(0, creditor, big.NewInt(3*params.GWei))))
+	if lookFourTimes(t, cheapPayment(), indexURL, emptyURL, holderURL); empty.at(0) != nil {
 		t.Error("the payment that the wallet replaced is in a mempool again")
 	}
 }

@@ -12,6 +12,7 @@ Its payment to itself was signed twice and then refused: the address "is a contr
 
 **Test.** That case, with a fake node. It fails without the fix, and passes on the code from before sdk-62.
 
-**Cost.** None. What clients-81 costs stays: by reading, such an account is refused in the same words while no node shows its delegation, since it then looks just like a contract that has yet to be deployed.
+**Cost.** None. What clients-81 costs stays: such an account is refused while no node shows its delegation, since it then looks just like a contract that has yet to be deployed.
 
 **Tried against it.** By its author: the tests of clients-80, clients-81 and sdk-62 to sdk-64.
+A second reading saw the test fail without the fix, and found that the remaining refusal also said "is a contract" ([sdk-66](bug-sdk-66.md)). By reading, the fix lets no contract through: the signature is passed over only if a node showed a delegation, or the destination has been checked.

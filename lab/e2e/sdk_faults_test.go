@@ -164,11 +164,12 @@ func TestTheSDKStopsAContractThatItsNodeLacksFromPayingItsOwnAddress(t *testing.
 	}, "CONTRACT_WALLET="+w.deployContractWallet().Hex())
 }
 
-// Bugs sdk-62 to sdk-65.
+// Bugs sdk-62 to sdk-66.
 func TestTheSDKLetsAnHonestWalletPayItsOwnAddress(t *testing.T) {
 	w := start(t, network.Options{Shape: withAPI()})
 	w.playScenes(sdkScenes, []string{
 		"wallet that signs slowly", "wallet that signs no messages", "key that has yet to delegate", "key that has just delegated",
+		"key whose delegation no node shows",
 	}, "CONTRACT_WALLET="+w.deployContractWallet().Hex())
 }
 
@@ -242,7 +243,7 @@ func TestTheSDKOffersARememberedPaymentAgainWithCare(t *testing.T) {
 
 func TestTheSDKOffersNoReplacedPaymentWhileTwoNodesGiveNoNonce(t *testing.T) {
 	w := start(t, network.Options{Shape: withAPI()})
-	w.playScenes(sdkScenes, []string{"remembered and uncounted twice", "remembered beside dead nodes"})
+	w.playScenes(sdkScenes, []string{"remembered and uncounted twice", "remembered and limited twice", "remembered beside dead nodes"})
 }
 
 func TestTheSDKSpeedsUpAStuckBatchWithinTheNodesFeeCap(t *testing.T) {

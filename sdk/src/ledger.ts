@@ -365,28 +365,36 @@ async function admitOwnAddress(trestle: Trestle, lookup: PaymentLookup, head: He
   if (!paysItself(lookup)) return
   // SECURITY: a node that lags may have given the head, or may answer for the latest block, or both. So no code proves no key.
   const kinds = await Promise.all([kindOf(source, from, head.hash), kindOf(source, from)])
-  if (kinds.includes('contract') || (!kinds.includes('delegated') && (await isContract(head))))
-    await admitContract(trestle, lookup)
+  const hasCode = kinds.includes('contract')
+  if (hasCode || (!kinds.includes('delegated') && (await isContract(head)))) await admitContract(trestle, lookup, hasCode)
 }
 
 /** The same for a sender whose signature is not by its key. It reads nothing at the head, whose state may be gone by now. */
 export async function admitKeyless(trestle: Trestle, lookup: PaymentLookup): Promise<void> {
-  if (paysItself(lookup) && (await kindOf(lookup.source, lookup.from)) !== 'delegated') await admitContract(trestle, lookup)
+  if (!paysItself(lookup)) return
+  const kind = await kindOf(lookup.source, lookup.from)
+  if (kind !== 'delegated') await admitContract(trestle, lookup, kind === 'contract')
 }
 
 const paysItself = ({ from, orders }: PaymentLookup) => orders.some(({ to }) => isAddressEqual(to, from))
 
-async function admitContract(trestle: Trestle, { source, from, orders }: PaymentLookup): Promise<void> {
+/** A sender without code may also be a key whose EIP-7702 delegation no node shows yet. */
+async function admitContract(trestle: Trestle, { source, from, orders }: PaymentLookup, hasCode: boolean): Promise<void> {
+  const unproven =
+    `The account has not shown that a key controls ${from}. If it is a contract on ${source.name}, nobody may be able to spend ` +
+    'what it gets on the other ledger. Name another recipient, or, for an EIP-7702 account, try again once its delegation shows.'
   const destination = trestle.ledgers[orders[0].direction === 'deposits' ? 'payouts' : 'deposits']
   if (!destination) {
     throw new RefusedError(
-      `${from} is a contract, which may not exist on the other ledger. Name another recipient, or add that ledger's transport.`,
+      hasCode
+        ? `${from} is a contract, which may not exist on the other ledger. Name another recipient, or add that ledger's transport.`
+        : `${unproven} For a contract that is on both ledgers, add the other's transport.`,
     )
   }
   const [there] = await Promise.all([getBlock(destination.node), checkChain(destination)])
   if ((await kindOf(destination, from, there.hash)) === 'plain') {
     const reason = `${from} is a contract on ${source.name} and not on ${destination.name}. Name another recipient.`
-    ifCurrent(trestle, destination, there)(new RefusedError(reason))
+    ifCurrent(trestle, destination, there)(new RefusedError(hasCode ? reason : unproven))
   }
 }
 

@@ -40,6 +40,8 @@ export const isUnderpriced = (error: unknown) =>
   /underpriced|fee too low|less than block base fee|could not replace existing|ReplacementNotAllowed/i.test(String(error))
 const isKnown = (error: unknown) =>
   /already ?known|already imported|known transaction|existing tx with same hash/i.test(String(error))
+const isRateLimit = (error: unknown) =>
+  /Status: 429|rate limit|rate exceeded|request limit|too many requests/i.test(String(error))
 
 type Node = Pick<ReturnType<Transport>, 'request'>
 
@@ -99,7 +101,8 @@ async function isUnrefused({ node }: Ledger, account: Address, nonce: number, si
   const isRefusal = (answer: PromiseSettledResult<unknown>) => answer.status === 'rejected' && isUnderpriced(answer.reason)
   if ((await askAll(offerIfTaken)).some(isRefusal)) return false
   const uncounted = nodes.filter((each) => !counted.has(each))
-  if (uncounted.length > 1 && (await askAll(lookUp, uncounted)).some(({ status }) => status === 'fulfilled')) return false
+  const isUp = (answer: PromiseSettledResult<unknown>) => answer.status === 'fulfilled' || isRateLimit(answer.reason)
+  if (uncounted.length > 1 && (await askAll(lookUp, uncounted)).some(isUp)) return false
   if ((await askAll(offer, uncounted)).some(isRefusal)) return false
   const answers = await askAll(offer)
   const errors = answers.flatMap((answer) => (answer.status === 'rejected' && !isKnown(answer.reason) ? [answer.reason] : []))

@@ -211,7 +211,8 @@ async function retryInHiding(
     emptied,
     uncounted,
     dead,
-  }: { resent?: (index: number) => string; emptied?: number; uncounted?: number[]; dead?: number[] } = {},
+    limited,
+  }: { resent?: (index: number) => string; emptied?: number; uncounted?: number[]; dead?: number[]; limited?: number[] } = {},
 ) {
   const [order, killed, renumber] = [deposit({ to, amount: '2', reference }), new AbortController(), countingTens()]
   const real = config.ashgrove({})
@@ -232,6 +233,7 @@ async function retryInHiding(
       return zeroHash
     }
     if (method === 'eth_getTransactionByHash' && held && params[0] === keccak256(held)) {
+      if (limited?.includes(index)) assert.fail('rate limit')
       const { to, data, gas = 0n, maxFeePerGas = 0n, maxPriorityFeePerGas = 0n, r, s, yParity = 0 } = parseTransaction(held)
       const fees = { gas: toHex(gas), maxFeePerGas: toHex(maxFeePerGas), maxPriorityFeePerGas: toHex(maxPriorityFeePerGas) }
       return { type: '0x2', to, input: data, value: '0x0', ...fees, r, s, yParity: toHex(yParity) }
@@ -708,6 +710,24 @@ await play({
     }
     const balanced = createTrestle({ ...config, brindle: custom({ request }, { retryCount: 0 }) })
     await authorize(balanced, { account: to, order: burn({ to, amount: '5', reference: 'after its delegation' }) })
+  },
+
+  // The same, but no node shows the delegation. So the account looks like a contract that has yet to be deployed.
+  async 'key whose delegation no node shows'() {
+    await pay(trestle, { account, order: deposit({ to, amount: '5', reference: 'for a delegate' }) })
+    const real = config.brindle({})
+    const request = async (call: Call) => {
+      if (call.method === 'eth_sendTransaction') assert.fail('it was sent')
+      if (call.method === 'eth_signTypedData_v4') return '0x1271'
+      return call.method === 'eth_getTransactionCount' ? '0x0' : real.request(call)
+    }
+    const brindle = custom({ request }, { retryCount: 0 })
+    const order = burn({ to, amount: '5', reference: 'before its delegation shows' })
+    for (const lagging of [createTrestle({ ...config, brindle }), createTrestle({ deployment, brindle })]) {
+      for (const action of [authorize, send]) {
+        await assert.rejects(action(lagging, { account: to, order }), /^RefusedError: .* If it is a contract .* EIP-7702/)
+      }
+    }
   },
 
   // The Vault is made to name a tag, which is a day behind at first, or for good. Only a WebSocket is taken for one node.
@@ -1228,6 +1248,18 @@ await play({
       return index === 1 ? 'replacement transaction underpriced' : 'already known'
     }
     const retry = retryInHiding('uncounted twice', (first) => first, { resent, emptied: 2, uncounted: [1, 2] })
+    await assert.rejects(retry, /behind the stuck transaction/)
+    assert.ok(!offeredTo.has(2), 'the empty mempool was offered the payment')
+  },
+
+  // As above, but the look-up meets the rate limits too.
+  async 'remembered and limited twice'() {
+    const offeredTo = new Set<number>()
+    const resent = (index: number) => {
+      offeredTo.add(index)
+      return index === 1 ? 'replacement transaction underpriced' : 'already known'
+    }
+    const retry = retryInHiding('limited twice', (first) => first, { resent, emptied: 2, uncounted: [1, 2], limited: [1, 2] })
     await assert.rejects(retry, /behind the stuck transaction/)
     assert.ok(!offeredTo.has(2), 'the empty mempool was offered the payment')
   },
