@@ -20,4 +20,7 @@ A command that waits in the first case also waits in the second, in which nothin
 
 **Cost.** One request for logs to each node in each such search. Where the blocks fail at once and the logs hang, the call now takes the whole second.
 
-**Tried against it.** Logs that hang, an event in a replaced block, and another transaction's: the pause was sent again within the same limit. One node of three that invents the event did not stop it. It has not been run on a real node.
+**Tried against it.** Logs that hang, an event in a replaced block, and another transaction's: the pause was sent again within the same limit. One node of three that invents the event did not stop it.
+A second reading ran `pause` on geth and on anvil, behind a proxy that withheld receipts and blocks' transactions. It was found by its event and made once, and was sent again where another transaction had its nonce, or anvil replaced its block.
+"Done" came only with a receipt. That run is not among the tests, since a busy machine could miss the one second. The tests failed without the search, and without either check of the event.
+By reading, a provider that refuses the range of blocks withholds the event too. A false "done" with another cause is [clients-97](bug-clients-97.md).

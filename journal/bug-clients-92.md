@@ -15,4 +15,4 @@ Ending the search at that height would miss a call that the reorg put lower, as 
 
 **Cost.** The operator has to run the command again, even if the state would have come back later.
 
-**Tried against it.** The admin's tests. The same steps need no second run on a node that keeps its states.
+**Tried against it.** The admin's tests. The same steps need no second run on a node that keeps its states. A second reading saw the test fail without the limit, and found nothing more.

@@ -14,4 +14,4 @@ Test: go test ./internal/admin -count 1 -run '^TestACallThatGetsItsNonceBackCanc
 
 **Cost.** Clients-91 is open again.
 
-**Tried against it.** The admin's tests. By reading, a command whose call is in no block still replaces what a reorg has dropped below it, as docs/admin.md says. Only `pause --wait` sends such a pause again.
+**Tried against it.** The admin's tests. A second reading saw the test fail on the code before. A command whose call is in no block still replaces a pause that a reorg has dropped below it ([clients-96](bug-clients-96.md)).

@@ -14,4 +14,5 @@ The call was sent with the next nonce, and carried out twice. What a second call
 
 **Cost.** One more request for a receipt in each look, for each send that got no answer.
 
-**Tried against it.** The admin's tests. By reading, a transaction is still forgotten if one node takes it without a reply, and the error that is reported is another's refusal. That was not run.
+**Tried against it.** The admin's tests. A second reading saw the test fail on the code before. A transaction was still forgotten if one node took it without a reply, and the others refused it ([clients-95](bug-clients-95.md)).
+That fix passes this test by itself. This one also needs no blocks.

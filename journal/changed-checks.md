@@ -177,7 +177,7 @@
 | The expected failure of api-115, and `TestAForgeryShowsOnceMostSigners…`, now `…OnceEverySigner…` | The first now demands a 503 for the same replies. The second demanded `repair` on the word of three signers, or of halted ones that name no head, which is api-115 and api-116. It now demands a 503 with four, and `repair` with five that name a block of the branch | By a second reading, the first is stricter: its steps are the same, and it fails without the fix. The second is as strict about wrong answers, and also fails without it. It rightly no longer demands an answer with two signers unheard, which is the fix's recorded cost. Neither had a replica that lists too few ([api-117](bug-api-117.md)) |
 | The expected failures of clients-81 and sdk-59, and the scene `tag caught up since` | The first two now pass, with the same scenes, and clients-81's has two more. The third demanded a `RefusedError` for a tag that stays behind, which no client can tell from sdk-59's case. It now demands that through a WebSocket, and "not known" with the same reason otherwise | As strict, by a second reading. The first two keep their fakes and assertions, and fail without the fixes. The third still demands the refusal where it can be true, and otherwise the same reason, the exact class and no signature. Its WebSocket is a relabelled fake |
 | The expected failures of clients-66, clients-68, clients-77 and clients-79, and `pooled` in the admin's tests | All four now pass, with the same steps. That stub node also lists a block's transactions, from its receipts | As strict, by a second reading: the steps are the same, and each fails with its fix taken out. That of clients-79 left out a call that the client makes, and so missed [clients-89](bug-clients-89.md). It now makes it. A third reading found that stricter: the assertions are the same, and both cases fail without that fix |
-| The expected failures of clients-88 and clients-92, and the test of clients-91 | The first now hides the pause's event too, and its old case passes in `TestAnUrgentCallIsFoundByItsEvent`. The second now demands an end with "cannot tell" and no second transaction, and the call from a second run, where it wanted the call from the first. The third is an expected failure, since its fix was undone ([clients-93](bug-clients-93.md)), and also demands that the copy is named | Not yet read by anyone else |
+| The expected failures of clients-88 and clients-92, and the test of clients-91 | The first now hides the pause's event too, and its old case passes in `TestAnUrgentCallIsFoundByItsEvent`. The second now demands an end with "cannot tell" and no second transaction, and the call from a second run, where it wanted the call from the first. The third is an expected failure, since its fix was undone ([clients-93](bug-clients-93.md)), and also demands that the copy is named | By a second reading, the first is as strict: its old case now has to pass. The second asks for less, since a second run may make the call, but also for an end, and for no transaction before it. The third has the same steps, and is rightly an open bug. The old case of the first, and the second, fail without their fixes |
 | The SDK's scene `switched chain for a new block` | Its block of the other chain must pass for new. Since [clients-72](bug-clients-72.md) the stamp is not enough, so the SDK passed it over, and said "not known" for another reason after 120 s. The block now has a higher number too, and the assertion is the same | Less strict, by a second reading: with the higher number it also passed an SDK that compares numbers and not stamps. The block is now below the node's, and stamped 60 s ahead. That fails such an SDK, and one that compares nothing. As strict again, by a third reading: it passes, and failed an SDK that compares numbers |
 | The outside check's record of signers that restart with a new config, and N8's rule for a wait | The restarts in `debts`, `theft` and `rivals` were not recorded ([checks-2](bug-checks-2.md), [checks-3](bug-checks-3.md)). They now excuse what any kill does, but an outage of the signers no longer excuses the part of a wait that comes after it | Not yet read by another |
 | Its `timeEach` | The clock stops during a barred phase for a transfer that was final in the 5 s before ([checks-4](bug-checks-4.md)) | Not yet read by another |

@@ -3,15 +3,21 @@ package admin
 import (
 	"context"
 	"errors"
+	"fmt"
+	"net/http"
+	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/ethereum/go-ethereum"
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/rpc"
 
 	"trestle.example/trestle/internal/ethrpc"
+	"trestle.example/trestle/internal/evmtest"
 	"trestle.example/trestle/internal/keys"
 	"trestle.example/trestle/internal/knownbug"
 	"trestle.example/trestle/internal/must"
@@ -210,4 +216,126 @@ func TestACallIsMadeOnceThoughTheReplyToItsBumpIsLost(t *testing.T) {
 			w.t.Errorf("the call was made %d times", pool.nonce()-first)
 		}
 	})
+}
+
+// screening is one of three nodes. Unless it is the silent one, it refuses the call's nth transaction. That one takes it, and gives no
+// reply. All accept any other that has the same nonce, and lose it.
+type screening struct {
+	listing
+	offers   *[]common.Hash
+	nth      int
+	nonce    uint64
+	isSilent bool
+}
+
+func (s screening) Send(ctx context.Context, tx *types.Transaction) error {
+	if !s.isSilent {
+		time.Sleep(time.Millisecond)
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !slices.Contains(*s.offers, tx.Hash()) {
+		*s.offers = append(*s.offers, tx.Hash())
+	}
+	switch isNth := slices.Index(*s.offers, tx.Hash())+1 == s.nth; {
+	case isNth && s.isSilent:
+		return errors.Join(s.pooled.Send(ctx, tx), errDead)
+	case isNth:
+		return rpc.HTTPError{StatusCode: http.StatusBadRequest, Body: []byte("transaction underpriced")}
+	case tx.Nonce() == s.nonce:
+		return nil
+	}
+	return s.pooled.Send(ctx, tx)
+}
+
+// Bug clients-95.
+func TestACallIsMadeOnceThoughOneNodeTookWhatTheOthersRefused(t *testing.T) {
+	for name, task := range map[string]func(*world) Task{
+		"refuse": func(w *world) Task { return SetRefused(w.bridge, []common.Address{remitter}, true) },
+		"pause":  func(w *world) Task { return Pause(w.ends) },
+	} {
+		for nth := 1; nth <= 2; nth++ {
+			t.Run(fmt.Sprint(name, nth), func(t *testing.T) {
+				withSender(t, func(w *world, pool *pooled, run func(Task, bool) string) {
+					node := screening{listing{unindexed: unindexed{&shared{pooled: pool}, 0}, mu: new(sync.Mutex)}, new([]common.Hash), nth, pool.nonce(), false}
+					silent := node
+					silent.isSilent = true
+					w.ends[0].RPC = evmtest.Listed{Client: node, Others: []ethrpc.Client{silent, node}}
+					if said := run(task(w), false); !strings.Contains(said, "done in block") || pool.nonce() != node.nonce+1 {
+						w.t.Errorf("it was made %d times, and said:\n%s", pool.nonce()-node.nonce, said)
+					}
+				})
+			})
+		}
+	}
+}
+
+// Bug clients-96. A reorg drops a call and the pause after it, and only the pause returns to the mempool.
+func TestFillingAGapCancelsNoPauseThatWaitsBehindIt(t *testing.T) {
+	var found error
+	withSender(t, func(w *world, node *pooled, run func(Task, bool) string) {
+		start := w.Brindle.Tip().Number
+		run(SetRefused(w.bridge, []common.Address{remitter}, true), false)
+		run(Pause(w.ends), false)
+		pause := node.Included[len(node.Included)-1]
+
+		node.dropEarlierAtNextSend(start)
+		node.onBlock = func() {
+			if node.sends >= node.dropAfterSend {
+				node.pool[pause.Nonce()], node.onBlock = pause, nil
+			}
+		}
+		ctx, cancel := context.WithTimeout(w.t.Context(), 20*time.Second)
+		defer cancel()
+		var said strings.Builder
+		err := Run(ctx, SetRefused(w.bridge, []common.Address{relative}, true), Options{Out: &said, Key: adminKey, MaxFeeGwei: 5_000})
+		if !w.Status(protocol.Brindle).Paused && node.nonce() > pause.Nonce() {
+			found = errors.New("the pause has been cancelled")
+			if !strings.Contains(said.String(), "may be a pause") {
+				w.t.Errorf("it gave %v, and did not warn:\n%s", err, &said)
+			}
+		}
+	})
+	knownbug.Expect(t, "clients-96", "has been cancelled", found)
+}
+
+// Bug clients-97. The only node is some seconds behind. It has yet to see the same call of an earlier command, and the opposite one.
+func TestAnEarlierCommandsTransactionDoesNotPassForThisOnes(t *testing.T) {
+	for name, tasks := range map[string]func(*world) (Task, Task){
+		"pause": func(w *world) (Task, Task) { return Pause(w.ends), Resume(w.bridge, w.ends, true) },
+		"refuse": func(w *world) (Task, Task) {
+			return SetRefused(w.bridge, []common.Address{remitter}, true), SetRefused(w.bridge, []common.Address{remitter}, false)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			withSender(t, func(w *world, pool *pooled, run func(Task, bool) string) {
+				task, opposite := tasks(w)
+				run(task, false)
+				run(opposite, false)
+				pool.SetLag(3 * time.Second)
+				w.ends[0].RPC = relaying{pool}
+				said := run(task, false)
+				pool.SetLag(0)
+				if _, opposite := tasks(w); len(w.plan(opposite)) == 0 {
+					w.t.Errorf("it has not been made, and the command said:\n%s", said)
+				}
+			})
+		})
+	}
+}
+
+// relaying is a node that lags. So it accepts a transaction whose nonce is used, and gives no receipt from a block that it lacks.
+type relaying struct{ *pooled }
+
+func (r relaying) Send(ctx context.Context, tx *types.Transaction) error {
+	_ = r.pooled.Send(ctx, tx)
+	return nil
+}
+
+func (r relaying) Receipt(ctx context.Context, tx common.Hash) (ethrpc.Receipt, error) {
+	receipt, err := r.pooled.Receipt(ctx, tx)
+	if head, _ := r.Node.Head(ctx); receipt.Block > head.Number {
+		return ethrpc.Receipt{}, ethrpc.ErrNotFound
+	}
+	return receipt, err
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
@@ -38,7 +39,14 @@ const (
 // sendInOrder returns once every call has succeeded in a block. If a reorg drops one, it is sent again before those after it.
 func (o Options) sendInOrder(ctx context.Context, calls []Call) (txs []*pendingTx, _ error) {
 	for _, call := range calls {
+		// SECURITY: through nodes that lag, this could be the very transaction that an earlier command sent, and get its receipt.
+		// The contracts ignore what follows an urgent call's arguments. Some others hash their data, so those differ in their gas.
 		tx := &pendingTx{call: call}
+		if call.mayRepeat {
+			tx.call.Data = append(slices.Clip(call.Data), rand.Text()[:8]...)
+		} else {
+			tx.spareGas = uint64(time.Now().Unix()) % 4096
+		}
 		err := o.start(ctx, tx)
 		// Another command with this key may have got a transaction into a block since the nonce was read.
 		for call.mayRepeat && ethrpc.IsNonceUsed(err) && tx.nonces < maxNonces && service.Sleep(ctx, pollEvery) {
@@ -226,6 +234,10 @@ type pendingTx struct {
 	sender *txmgr.Sender
 	sent   []txmgr.Sent
 	nonces int
+	// spareGas sets the transactions apart from those of every other command in an hour.
+	spareGas uint64
+	// refused are those whose send failed. A node that gave no reply may have taken one, so blocks are searched for them too.
+	refused []txmgr.Sent
 	// began is the head at which the first nonce was read, and foundIn the last block that was seen to list one of sent.
 	began, foundIn ethrpc.Header
 	searched       map[common.Hash]common.Hash // the parent of each block that lists none of sent
@@ -291,6 +303,8 @@ func (o Options) advance(ctx context.Context, tx *pendingTx, t tip) error {
 		return fatalError{errors.Join(errors.New("a reorg has dropped an earlier transaction of this key, and this one was behind it: "+
 			"see in `trestle admin status` what is missing, run that command again, and then this one"), err)}
 	case included < nonce:
+		o.say("%s: a reorg has dropped an earlier transaction of this key. All that wait before this call are being replaced, and one may be a pause: "+
+			"see in `trestle admin status` what is missing, and run that command again", contract.Side)
 		return tx.fillGap(ctx, t.head, included, nonce)
 	case tx.nonces >= maxNonces:
 		return cmp.Or(o.checkUnmade(ctx, tx, t), error(fatalError{errors.New("other transactions of this key keep taking its nonce")}))
@@ -435,7 +449,11 @@ func (tx *pendingTx) searchBlocks(ctx context.Context, t tip) (isFound bool, _ e
 		if err != nil {
 			return false, fmt.Errorf("read block %d: %w", block.Number, err)
 		}
-		if slices.ContainsFunc(tx.sent, func(sent txmgr.Sent) bool { return slices.Contains(contents.Transactions, sent.Hash) }) {
+		isListed := func(sent txmgr.Sent) bool { return slices.Contains(contents.Transactions, sent.Hash) }
+		if i := slices.IndexFunc(tx.refused, isListed); i >= 0 && !slices.Contains(tx.sent, tx.refused[i]) {
+			tx.sent = slices.Insert(tx.sent, 0, tx.refused[i]) // The last has the nonce that is being tried.
+		}
+		if slices.ContainsFunc(tx.sent, isListed) {
 			tx.foundIn = block
 			return true, nil
 		}
@@ -484,7 +502,7 @@ func (o Options) start(ctx context.Context, tx *pendingTx) error {
 	} else if err != nil {
 		return err
 	}
-	tx.gas, tx.sender = max(gas+gas/4, call.MinGas), txmgr.New(resender{ethrpc.Median(contract.RPC), tx}, contract.ChainID, o.Key, o.MaxFeeGwei)
+	tx.gas, tx.sender = max(gas+gas/4, call.MinGas)+tx.spareGas, txmgr.New(resender{ethrpc.Median(contract.RPC), tx}, contract.ChainID, o.Key, o.MaxFeeGwei)
 	if _, err := tx.sender.Observe(ctx, t.head); err != nil {
 		return err
 	}
@@ -559,14 +577,18 @@ type resender struct {
 
 func (r resender) Send(ctx context.Context, tx *types.Transaction) error {
 	call, refusal := r.of.call, r.Client.Send(ctx, tx)
+	sent, isCall := txmgr.Sent{Nonce: tx.Nonce(), Hash: tx.Hash()}, *tx.To() == call.To && bytes.Equal(tx.Data(), call.Data)
+	if refusal != nil && isCall {
+		r.of.refused = append(r.of.refused, sent)
+	}
 	if refusal == nil && len(r.of.sent) > 0 {
 		refusal = ethrpc.OverFeeCapOfMost(ctx, call.Contract.RPC, tx)
 	} else if isUnanswered := len(r.of.sent) > 0 && !ethrpc.IsRefusal(refusal); !isUnanswered && !ethrpc.IsNonceUsed(refusal) {
 		return refusal
 	}
-	if refusal != nil && *tx.To() == call.To && bytes.Equal(tx.Data(), call.Data) {
+	if refusal != nil && isCall {
 		// SECURITY: a node may have taken it, and may get it into a block. Unless that is noticed, the call is made twice.
-		r.of.sent, r.of.suspect = append(r.of.sent, txmgr.Sent{Nonce: tx.Nonce(), Hash: tx.Hash()}), r.of.suspect && call.mayRepeat
+		r.of.sent, r.of.suspect = append(r.of.sent, sent), r.of.suspect && call.mayRepeat
 	}
 	return refusal
 }
