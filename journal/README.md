@@ -57,4 +57,5 @@ Each bug has a file of its own, `bug-ID.md`, which starts with its status and th
 | [real-parts](real-parts.md) | What did Circle's USDC, a Safe and geth show? |
 | [promises](promises.md) | Which promises were checked from outside? |
 | [next-cliff](next-cliff.md) | Which costs still grow, and what can a limited or lagging node cause? |
+| [original-cases](original-cases.md) | Was the case that first showed each bug run again? |
 | [bugs](bugs.md) | What has been wrong, and which test guards it now? |
