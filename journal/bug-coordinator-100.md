@@ -6,9 +6,22 @@ Test: go test -C lab ./sim -count 1 -run '^TestALargeReleaseGoesThroughAtTheMaxF
 **How it shows.** This is what is left of [coordinator-99](bug-coordinator-99.md). Under the least burst cap, with the base fee at 85% of `max_fee_gwei`, a burn of 250,000 waits 42 s if the coordinators are 500 ms from their nodes.
 Other histories gave 73 s from there, and 109 s with frequent restarts. No transfer is wrong.
 
-**Cause.** Not traced. By reading, the release needs the whole bucket, and a batch that is sent before the coordinator has read the new head, or while it must simulate, comes first and cannot be replaced.
+**Cause.** The release needs the whole bucket, so it must be the first batch of a block. A far coordinator goes on sending small batches between a block's making and its own read of that head.
+They are first in the next block, and at the max fee nothing can replace them. Under steady traffic that can happen at every block, so the wait has no bound.
+With two active coordinators, either one's late batch can be enough. In the test's trace, one sent the release first after block 5, but the other had a batch pending, and its small ones took the room in block 6.
+The simulation after a revert is not the cause: skipping it changed no longest wait in 81 histories. The case with restarts was not traced by itself.
 
-**Why it is open.** Nothing was tried beyond the fix of coordinator-99, which took the test's wait from 90 s to 42 s. Holding smaller releases back for the large one would delay them instead.
+**Why it is open.** The fix of coordinator-99 took the test's wait from 90 s to 42 s. Two more were built, and played in the 66 histories of its second reading.
+Each holds back new batches while those in flight are at the max fee and keep a large release out.
+
+| Held back | Histories in which a large release waited 30 s or more | A smaller one did | Reverts |
+| --- | --- | --- | --- |
+| Never, as now | 24 | 9 | 2,969 |
+| For the rest of the block | 2 | 66 | 6,127 |
+| From 2 s before the next block is due | 1 | 6 | 6,494 |
+
+The first breaks P5 for smaller releases. The second passes this test and coordinator-102's, and is the one to go on with. It was left out because it doubles the reverts, where gas is dearest.
+Near coordinators without faults had 130 to 145 in place of 21, and one history with restarts went from 23 s to 59 s. Only pairs of coordinators had reverts, so the standby probably takes the pause for a failure.
 
 **Until then.** Keep `max_fee_gwei` well above the base fee, or the Vault's burst cap well above the largest transfer.
 

@@ -15,4 +15,5 @@ Asking that of every lane brings back coordinator-96's seed.
 
 **Cost.** In such a state a late batch can revert, as it could before.
 
-**Tried against it.** Only by its author.
+**Tried against it.** A second reading saw the test fail without the condition, and had the planner play 4,000 histories of its own, with tight caps, bursts, gas limits and lane checkpoints.
+Each lane's longest wait was the same as when the first plan is always taken. Without the condition, lane 0's grew in 408, by up to 84 s. No batch was late in them.

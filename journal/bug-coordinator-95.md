@@ -11,7 +11,7 @@ It is no regression: f22fcdc gives the same fingerprint. With that one check swi
 the entry before it. The oracle is right: nothing but the coordinator caused that.
 
 **Why it is open.** It costs gas and a block, and needs a burst cap that one transfer nearly fills. A fix was built (58b95a4), which cancelled the nonces that were left over after sending.
-It ended these reverts, but a second reading found that it made releases later, near `max_fee_gwei` ([coordinator-97](bug-coordinator-97.md)) and beside a rival ([coordinator-98](bug-coordinator-98.md)). So it was undone.
+It ended these reverts, but a second reading found that it made releases later, near `max_fee_gwei` ([coordinator-97](bug-coordinator-97.md)) and beside a rival ([coordinator-98](bug-coordinator-98.md)). So it was undone, and a further reading found nothing of it left in the code.
 A leftover batch is of use if a rival comes first, which a coordinator cannot know when it must choose. By reading, cancelling before sending has both faults too.
 
 **Until then.** Keep the Vault's burst cap well above the largest transfer.

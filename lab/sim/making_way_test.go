@@ -58,12 +58,12 @@ func TestBatchesThatMadeWayDeliverIfARivalSpoilsTheBlock(t *testing.T) {
 }
 
 // longestLargeWait has lower lanes whose traffic comes and goes, and three large burns. One that is undelivered counts too.
-func (s *stage) longestLargeWait() int {
+func (s *stage) longestLargeWait(firstAt int) int {
 	for s.ticks < 200 {
 		if s.ticks%3 == 0 {
 			s.send(1, 2_000)
 		}
-		if s.ticks%53 == 30 && s.ticks < 150 {
+		if s.ticks%53 == firstAt && s.ticks < 150 {
 			s.send(1, 250_000)
 		}
 		s.run(1, 1)
@@ -78,21 +78,30 @@ func (s *stage) longestLargeWait() int {
 // At this fee, no batch can be replaced.
 func TestALargeReleaseGoesThroughAtTheMaxFee(t *testing.T) {
 	onTightVault(t, 85, func(s *stage) {
-		if waited := s.longestLargeWait(); waited >= p5 {
+		if waited := s.longestLargeWait(30); waited >= p5 {
 			t.Errorf("a large release waited %d s", waited)
 		}
 	})
 }
 
 func TestALargeReleaseGoesThroughAtTheMaxFeeFromAfar(t *testing.T) {
+	expectALateLargeRelease(t, "coordinator-100", 30)
+}
+
+// At each new head, a batch that was sent on the last one is still pending.
+func TestALateBatchKeepsNoLargeReleaseOutAtTheMaxFee(t *testing.T) {
+	expectALateLargeRelease(t, "coordinator-102", 39)
+}
+
+func expectALateLargeRelease(t *testing.T, bug string, firstAt int) {
 	onTightVault(t, 85, func(s *stage) {
 		for _, c := range s.coordinators {
 			c.congest(500 * time.Millisecond)
 		}
 		var err error
-		if waited := s.longestLargeWait(); waited >= p5 {
+		if waited := s.longestLargeWait(firstAt); waited >= p5 {
 			err = fmt.Errorf("a large release waited %d s", waited)
 		}
-		knownbug.Expect(t, "coordinator-100", "a large release waited", err)
+		knownbug.Expect(t, bug, "a large release waited", err)
 	})
 }
