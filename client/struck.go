@@ -34,6 +34,7 @@ type debtStep struct {
 	log      types.Log
 	isRepair bool
 	standing standing
+	isSpared bool // The other payouts that were struck with it cover the sum.
 }
 
 type debtSpan struct {
@@ -64,6 +65,9 @@ func (s *snapshot) fateOf(ctx context.Context, f *transfer.Facts, until *types.L
 	}
 	if ends[steps[i]] != others[steps[i]] {
 		return nil, fmt.Errorf("%w whether a repair has voided %s, or a payout of another version of the bridge", ErrCannotTell, f.ID)
+	}
+	if end := ends[steps[i]]; end != nil && end.isRepair && steps[i].isSpared {
+		return nil, fmt.Errorf("%w whether %s was paid: a repair struck a part of its recipient's debt, and other payouts may account for that", ErrCannotTell, f.ID)
 	}
 	return ends[steps[i]], nil
 }
@@ -163,6 +167,11 @@ func replayDebt(steps []*debtStep, given standing) (ends map[*debtStep]*debtStep
 				i := max(0, slices.IndexFunc(open, func(d *debtStep) bool { return d.Change == -spare }))
 				ends[open[i]], struck, spare = step, append(struck, open[i]), spare+open[i].Change
 				open = slices.Delete(open, i, i+1)
+			}
+			for _, payout := range struck {
+				if ends[payout] == step {
+					payout.isSpared = payout.Change <= spare
+				}
 			}
 		default:
 			spare += step.Change

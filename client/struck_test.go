@@ -309,3 +309,21 @@ func TestABurnIsNotCalledOwedOnceAStrikeHasLeftNothing(t *testing.T) {
 		t.Errorf("the burn of 10 is %s: %v", got.Stage, err)
 	}
 }
+
+// Bug clients-103. Of burns of 30 and 10, a call that is made by hand strikes 15, and the other 25 is paid.
+func TestABurnThatMayHaveBeenPaidInFullIsNotCalledVoided(t *testing.T) {
+	w := audittest.New(t, sender)
+	w.Issue(token.PackBlacklist(creditor))
+	w.Send(protocol.Payouts, sender, creditor, 30*protocol.Unit)
+	w.Send(protocol.Payouts, sender, creditor, 10*protocol.Unit)
+	w.Relay()
+	strikeByHand(w, int64(15*protocol.Unit))
+	payCreditor(w)
+	expectPayouts(t, w, transfer.Voided)
+	if got, err := tracerOf(t, w).byID(t.Context(), transfer.ID{Direction: protocol.Payouts, Number: 2}); !errors.Is(err, ErrCannotTell) {
+		t.Errorf("the burn of 10 is %s: %v", got.Stage, err)
+	}
+	strikeByHand(w, -int64(15*protocol.Unit))
+	payCreditor(w)
+	expectPayouts(t, w, transfer.Released, transfer.Released)
+}

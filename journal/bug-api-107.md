@@ -14,4 +14,4 @@ The creditor is paid 30, and the old API calls the burn of 10 `voided`. The mone
 
 **Cost.** That payout, and any page that holds it, is a 503 for good, though the repair was sound. It takes a handover with a forgery unrepaired, which `trestle admin` refuses.
 
-**Tried against it.** A second reading saw the test fail without the fix, and read it without result. It ran no new case with an inherited forgery.
+**Tried against it.** A second reading saw the test fail without the fix, and read it without result. A third ran six new cases: forged refunds, part payments, a strike that leaves nothing, a second successor, and a repair of only the Minter or of only the Vault's cursors. None gave a wrong answer.

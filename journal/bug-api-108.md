@@ -21,3 +21,6 @@ Test: go test ./internal/api -count 1 -run '^(TestABurnIsNotCalledOwedOnceAStrik
 A payout of which only a part was struck is still `voided`, with the outcome `unknown`.
 
 **Tried against it.** By its author only: 130 of the histories of api-98's second reading, of which 4 in 300 had failed, and 100 of those of [api-102](bug-api-102.md), with part payments. None failed, and no plan led to `unknown`.
+
+A second reading found [api-110](bug-api-110.md) and [api-111](bug-api-111.md), both after planned repairs. Otherwise plans gave definite answers in 160 histories with forged burns and refunds, part payments and a stop between the ledgers,
+and in a plan of two calls that was stopped after the first. In 240 more, with reorgs past repairs, the API and the client were each asked 7,295 times. The only doubt was that of [clients-71](bug-clients-71.md), for one payout in each. It was not traced.

@@ -13,4 +13,4 @@ Test: go test ./internal/api ./client -count 1 -run '^(TestABurnIsNotCalledOwedO
 
 **Cost.** That of api-108.
 
-**Tried against it.** The histories of api-108, which did not ask the client.
+**Tried against it.** The histories of api-108, which did not ask the client. Those of its second reading did. That reading also found [clients-103](bug-clients-103.md).

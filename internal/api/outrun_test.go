@@ -2,6 +2,7 @@ package api
 
 import (
 	"encoding/json"
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"slices"
@@ -9,8 +10,13 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/ethereum/go-ethereum/common"
+
 	"trestle.example/trestle/internal/audit/audittest"
+	"trestle.example/trestle/internal/bridge"
 	"trestle.example/trestle/internal/ethrpc"
+	"trestle.example/trestle/internal/evmtest"
+	"trestle.example/trestle/internal/knownbug"
 	"trestle.example/trestle/protocol"
 	"trestle.example/trestle/transfer"
 )
@@ -199,6 +205,41 @@ func TestASignerThatIsNotListedKeepsALostBranchInDoubt(t *testing.T) {
 	r.relayUnseen()
 	hear(lost, lost) // One lies.
 	r.refuses("/v1/transactions/"+tx, http.StatusServiceUnavailable, "that it has not seen")
+}
+
+// Bug api-112. As in api-117, with four of five listed. Then a rotation removes the fifth.
+func TestASignerThatIsRemovedKeepsALostBranchInDoubt(t *testing.T) {
+	r, hear := startWitnessed(t, func(c *Config) { c.Signers = c.Signers[:4] })
+	rotate := func(keys ...int) {
+		var members []common.Address
+		for _, key := range keys {
+			members = append(members, evmtest.Key(key).Address())
+		}
+		slices.SortFunc(members, common.Address.Cmp)
+		r.amend(protocol.Brindle, bridge.Governance.PackSetSigners(members, 3))
+	}
+	rotate(0, 1, 2, 3, 4)
+	fork := r.Ashgrove.Tip().Number
+	r.deposit(alice, bob, 5)
+	path := "/v1/transactions/" + r.deposit(alice, bob, 7)
+	r.Ashgrove.Pass(1)
+	r.Ashgrove.MinePending(r.Ashgrove.Tip().Time + 12)
+	r.index()
+	lost := pageAt(r.Ashgrove.Tip().Header)
+	r.Ashgrove.Rewind(fork)
+	r.deposit(alice, bob, 7)
+	r.Ashgrove.Pass(6)
+	r.relayUnseen()
+	hear(lost, lost, lost, lost) // Two lie.
+	r.refuses(path, http.StatusServiceUnavailable, "that it has not seen")
+	rotate(1, 2, 3, 4)
+	r.nodes[protocol.Brindle].announce()
+	r.Must(r.ledgers[protocol.Brindle].follow(t.Context()))
+	var found error
+	if reply := r.request(path); reply.Code != http.StatusServiceUnavailable {
+		found = fmt.Errorf("the minted deposit is %s", fetch[TransferPage](r, path).Transfers[0].Stage)
+	}
+	knownbug.Expect(t, "api-112", "is signing", found)
 }
 
 func TestASoundBridgeNeedsNoSignerOnceTheSourceIsIndexed(t *testing.T) {

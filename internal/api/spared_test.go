@@ -5,10 +5,13 @@ import (
 	"net/http"
 	"testing"
 
+	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
 
+	"trestle.example/trestle/contracts/bindings"
 	"trestle.example/trestle/internal/audit/audittest"
 	"trestle.example/trestle/internal/bridge"
+	"trestle.example/trestle/internal/knownbug"
 	"trestle.example/trestle/protocol"
 	"trestle.example/trestle/transfer"
 )
@@ -98,4 +101,52 @@ func TestAHiddenStrikeOfASuccessorReleasesNoBurn(t *testing.T) {
 	h.pay()
 	a.expect(unknown, transfer.Released)
 	h.expect(inDoubt, transfer.Released)
+}
+
+// parkForgedRefund has Brindle skip a forged deposit of carol's, and the Vault park its refund.
+func (r *replica) parkForgedRefund(dollars protocol.Amount) {
+	refused := common.Address{0xc}
+	r.Issue(audittest.Dollar.PackBlacklist(carol))
+	r.Must(r.Govern(protocol.Deposits, bindings.NewMinter().PackSetRefused(refused, true)))
+	r.Must(r.Deliver(protocol.Deposits, protocol.Entry{Kind: protocol.Deposit, Sender: carol, Recipient: refused, Amount: dollars * protocol.Unit}))
+	r.Brindle.Pass(4)
+	r.Relay()
+}
+
+// Bug api-110. Of two forged refunds of 10, half is paid, and the plan strikes the rest.
+func TestAForgedRefundIsNotCalledOwedOnceAPlanHasLeftNothing(t *testing.T) {
+	h := &inheritance{startReplica(t), audittest.Deployment}
+	a := h.listen()
+	h.parkForgedRefund(10)
+	h.parkForgedRefund(10)
+	h.payPart(10)
+	a.mend()
+	h.expect(transfer.Voided, transfer.Voided)
+	if ends := endsOf(a.live.standing(), 2); ends[0] != transfer.Voided || ends[1] != transfer.Voided {
+		t.Errorf("the ends are %q", ends)
+	}
+}
+
+// Bug api-111. A burn is parked under another number, and voided. A reorg then renumbers it, so it is parked again.
+// Half of the debt is paid, and the plan strikes the rest.
+func TestAPlanThatStrikesASecondCopyLeavesTheBurnAnEnd(t *testing.T) {
+	h := &inheritance{startReplica(t), audittest.Deployment}
+	h.Issue(audittest.Dollar.PackBlacklist(carol))
+	fork := h.Brindle.Tip().Number
+	h.Send(protocol.Payouts, alice, bob, 7*protocol.Unit)
+	h.Send(protocol.Payouts, alice, carol, 10*protocol.Unit)
+	h.Must(h.Deliver(protocol.Payouts, h.Waiting(protocol.Payouts)[1]))
+	h.Repair()
+	h.Resume()
+	h.Brindle.Rewind(fork)
+	h.Send(protocol.Payouts, alice, carol, 10*protocol.Unit)
+	h.Brindle.Pass(4)
+	h.Relay()
+	h.payPart(10)
+	h.listen().mend()
+	var found error
+	if reply := h.request("/v1/transfers/payouts/0/1"); reply.Code != http.StatusOK {
+		found = fmt.Errorf("%d %s", reply.Code, reply.Body)
+	}
+	knownbug.Expect(t, "api-111", "other payouts may account for that", found)
 }

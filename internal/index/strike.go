@@ -69,7 +69,7 @@ func (t *session) strike(debt Debt) error {
 		payouts = payouts[1:]
 	}
 	for _, payout := range payouts { // Payments in part have covered these, and no payment in full need ever come to end them.
-		if err == nil && debt.Clears && payout.suspicion >= displacedRefund {
+		if err == nil && debt.Clears && payout.suspicion != rewoundEntry {
 			err = t.exec(settleOne, payout.Pos, debt.Pos)
 		}
 	}
