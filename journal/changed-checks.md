@@ -179,9 +179,9 @@
 | The expected failures of clients-66, clients-68, clients-77 and clients-79, and `pooled` in the admin's tests | All four now pass, with the same steps. That stub node also lists a block's transactions, from its receipts | As strict, by a second reading: the steps are the same, and each fails with its fix taken out. That of clients-79 left out a call that the client makes, and so missed [clients-89](bug-clients-89.md). It now makes it. A third reading found that stricter: the assertions are the same, and both cases fail without that fix |
 | The expected failures of clients-88 and clients-92, and the test of clients-91 | The first now hides the pause's event too, and its old case passes in `TestAnUrgentCallIsFoundByItsEvent`. The second now demands an end with "cannot tell" and no second transaction, and the call from a second run, where it wanted the call from the first. The third is an expected failure, since its fix was undone ([clients-93](bug-clients-93.md)), and also demands that the copy is named | By a second reading, the first is as strict: its old case now has to pass. The second asks for less, since a second run may make the call, but also for an end, and for no transaction before it. The third has the same steps, and is rightly an open bug. The old case of the first, and the second, fail without their fixes |
 | The SDK's scene `switched chain for a new block` | Its block of the other chain must pass for new. Since [clients-72](bug-clients-72.md) the stamp is not enough, so the SDK passed it over, and said "not known" for another reason after 120 s. The block now has a higher number too, and the assertion is the same | Less strict, by a second reading: with the higher number it also passed an SDK that compares numbers and not stamps. The block is now below the node's, and stamped 60 s ahead. That fails such an SDK, and one that compares nothing. As strict again, by a third reading: it passes, and failed an SDK that compares numbers |
-| The outside check's record of signers that restart with a new config, and N8's rule for a wait | The restarts in `debts`, `theft` and `rivals` were not recorded ([checks-2](bug-checks-2.md), [checks-3](bug-checks-3.md)). They now excuse what any kill does, but an outage of the signers no longer excuses the part of a wait that comes after it | Not yet read by another |
-| Its `timeEach` | The clock stops during a barred phase for a transfer that was final in the 5 s before ([checks-4](bug-checks-4.md)) | Not yet read by another |
-| Its `whileOutrun` | It excuses the 503 of api-96 after a later theft, for that lane, until the source's next block ([checks-5](bug-checks-5.md)) | Not yet read by another |
+| The outside check's record of signers that restart with a new config, and N8's rule for a wait | The restarts in `debts`, `theft` and `rivals` were not recorded ([checks-2](bug-checks-2.md), [checks-3](bug-checks-3.md)). They now excuse what any kill does, but an outage of the signers no longer excuses the part of a wait that comes after it | Less strict in one way, by a second reading: a restart excused a signer until it gave a head, for up to 90 s. That may now take 10 s ([checks-6](bug-checks-6.md)). The rule for a wait is stricter than before |
+| Its `timeEach` | The clock stops during a barred phase for a transfer that was final in the 5 s before ([checks-4](bug-checks-4.md)) | Less strict, by a second reading: in `fees` the clock stopped when the phase began, which was once 38 s before the coordinators were killed. It now stops only once that destination is barred ([checks-7](bug-checks-7.md)). In `regrowth` and `blackout` the phase begins with the fault |
+| Its `whileOutrun` | It excuses the 503 of api-96 after a later theft, for that lane, until the source's next block ([checks-5](bug-checks-5.md)) | As strict but for the cause that api.md names, by a second reading. In a record of `slips` it excused that reason for a waiting transfer of that lane 6 s after the theft, and not 8 s after or 1 s before. It never excused another reason, lane or direction, or a delivered transfer. It does not excuse the longer 503s of api-115 |
 | The expected failures of monitor-80, and of monitor-63 for a gift that becomes final | Both now pass, with the same steps. The first also demands no finding, and has two more cases | As strict, but both fixes missed pauses and are undone ([monitor-82](bug-monitor-82.md), [monitor-83](bug-monitor-83.md)). The two tests are again what they were, word for word. Two other tests of the first fix went with it, and `TestALossAfterRepairsPausesTheResumedMinter` has losses at the same moments |
 | `resumption` in the monitor's tests, `TestAResumeNamesTheOtherLedgersPause` and `TestAForcedResumeNamesNothingOnALiarsWord` | A forced resume now says if the other ledger's cursors are true ([monitor-75](bug-monitor-75.md)). The helper uses the command's check, and the two tests want that bit. Tests that set `forced` still get a word without it | A second reading: as strict. The two tests still demand the exact word. The bit can only add a pause, so the helper could hide a missed one, but with the old helper every older test still passes |
 | The expected failures of api-102 and api-98 | Both now pass, with the same steps. Each of api-102's cases rejected one wrong end, and now demands the exact ends from three receivers, so the one that listened all along is part of the first. Its two look-ups on a successor demanded a 503, and the first now demands `voided`. That of api-98 took `voided` or a 503, and now demands the latter on both databases | As strict, by a second reading, and they fail without the fixes. Each end is now exact. One demand is lower: the live receiver's case wanted `released` for the paid burn, and now wants `unknown`, where the look-up is a 503. The two look-ups that are no longer 503s give true answers |

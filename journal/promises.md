@@ -9,6 +9,21 @@ and each broken one is a bug.**
 
 `make check-promises` ends with a table. Put it here with the commit, and for each check that is `BROKEN` mark its row below and open a bug.
 
+**From d659c1e on**, these stories were played two at a time on 8 cores. No run failed, and the recorder never stalled. The judge had [checks-6](bug-checks-6.md) and [checks-7](bug-checks-7.md) from the third on,
+and the first two keep those checks when judged again.
+
+| Story | Commit | Transfers | Checks kept | Planted lies noticed |
+| --- | --- | --- | --- | --- |
+| `fees` | d659c1e | 46,356 | 31 of 31 | 5 of 5 |
+| `rivals` | d659c1e | 17,698 | 28 of 28 | 5 of 5 |
+| `changes` | d501440 | 25,994 | 32 of 32 | 19 of 19 |
+| `debts` | d501440 | 6,293 | 16 of 16 | 9 of 9 |
+| `slips` | d501440 | 6,710 | 16 of 16 | 7 of 7 |
+| `theft` | d501440 | 10,197 | 17 of 17 | 20 of 20 |
+
+The 503 of `fees` at a541f0c, below, is traced to a lack of CPU. It was asked 1 s after a block of Brindle with 294 transactions, while the cores were 0.1% idle, and the other replica took as long to answer.
+At d659c1e the same step made a block with 235, and no replica then took over 1.1 s. The 503 of `rivals` in [outside-24](bug-outside-24.md) did not recur, and remains untraced.
+
 **From a541f0c to e080e74**, every story but `peak` was played, three to five at a time on 8 cores of a crowded machine. The table has each story's last run.
 Those had 294,725 transfers and kept 516 of 517 checks, and the judge noticed 233 of 233 planted lies. No money went astray, and no status was found false.
 The six lies of [checks-2](bug-checks-2.md) to [checks-5](bug-checks-5.md) were all noticed, but those of `debts`, `rivals` and `fees` were told afterwards, and are not counted here.
@@ -385,7 +400,7 @@ a test of one case broke many such rows. **Open** names the bugs of [the README]
 
 | ID | Promise | Made in | False if | Limits | Before | Now |
 | --- | --- | --- | --- | --- | --- | --- |
-| T1 | With three honest signers up, the p99 from finality is under 30 s at peak | the brief, README P5 | it is not, in a stretch with three up | X5 X6 X7 | **Broken** (C1, C2, C7, F7) | Held in `peak`, to the first delivery. With short blocks it held to the surviving one: `outages`, `liars`, `changes`, `rivals`, and at a fifth of peak under high base fees in `fees`. **Open** with one good node against one liar ([rpc-20](bug-rpc-20.md)). **Open** after a reorg if blocks are also late ([F7](bug-F7.md)). **Open** for mints at a high base fee on Brindle, or from afar ([coordinator-32](bug-coordinator-32.md), [coordinator-31](bug-coordinator-31.md), [coordinator-94](bug-coordinator-94.md)). **Broken** at 7e2611e in full blocks with a steady tip ([outside-13](bug-outside-13.md)), and then through a failover, which is fixed ([outside-14](bug-outside-14.md)). **Open** behind a tip that keeps rising ([outside-12](bug-outside-12.md)). **Open** in a model, for releases when a late leader is lost ([coordinator-19](bug-coordinator-19.md)). **Open** in a model, when a stranger takes two blocks in three ([coordinator-62](bug-coordinator-62.md)) |
+| T1 | With three honest signers up, the p99 from finality is under 30 s at peak | the brief, README P5 | it is not, in a stretch with three up | X5 X6 X7 | **Broken** (C1, C2, C7, F7) | Held in `peak`, to the first delivery. With short blocks it held to the surviving one: `outages`, `liars`, `changes`, `rivals`, and at a fifth of peak under high base fees in `fees`. **Open** with one good node against one liar ([rpc-20](bug-rpc-20.md)). **Open** after a reorg if blocks are also late ([F7](bug-F7.md)). **Open** for mints at a high base fee on Brindle, or from afar ([coordinator-32](bug-coordinator-32.md), [coordinator-31](bug-coordinator-31.md), [coordinator-94](bug-coordinator-94.md)). **Broken** at 7e2611e in full blocks with a steady tip ([outside-13](bug-outside-13.md)), and then through a failover, which is fixed ([outside-14](bug-outside-14.md)). **Open** behind a tip that keeps rising ([outside-12](bug-outside-12.md)). **Open** in a model, for releases when a late leader is lost ([coordinator-19](bug-coordinator-19.md)). **Open** in a model, when a stranger takes two blocks in three ([coordinator-62](bug-coordinator-62.md)). **Open** after an outage, far from a node that serves few blocks of logs ([coordinator-107](bug-coordinator-107.md)) |
 | T2 | One lagging node, or a lying, hung or dead signer, costs no wait | the brief, coordinator.md | T1 fails in that stretch | X5 | Held | Held: `liars`, `peak`. A coordinator's node that misstates its state costs up to 15 s, and T1 held in `deceit` ([rpc-4](bug-rpc-4.md)) |
 | T3 | A standby steps in when the other does less than it would | coordinator.md | T1 fails with a slow or dead first coordinator |  | **Broken** (C7) | Held: `rivals`, `outages`. Fixed for full blocks with a steady tip ([outside-14](bug-outside-14.md)). **Open** after full blocks on Ashgrove ([coordinator-19](bug-coordinator-19.md)) |
 | T4 | Otherwise the bridge is late or paused, never wrong, and resumes by itself | the brief, README | M1 to M6 fail in an outage, or it does not drain afterwards |  | **Broken** (C1) | Held in every story. For a move under a token that limits a transfer's size, see the tests of [contracts-11](bug-contracts-11.md). In the simulation, one seed did not resume in time after a reorg to a shorter branch: [signer-16](bug-signer-16.md), fixed |
@@ -398,6 +413,7 @@ a test of one case broke many such rows. **Open** names the bugs of [the README]
 | T11 | On a chain that makes no empty blocks, a lone transfer is delivered, a forgery is convicted and the runbook can be followed | chains.md, coordinator.md, monitor.md, recovery.md | one of them waits for a block that nobody makes |  |  | Not from outside: the stand-in ledgers always make blocks. See `TestRealChains` and `lab/e2e` |
 | T12 | A coordinator offers no more than `max_fee_gwei`, and spends nothing while the inbox refuses every batch | coordinator.md | a transaction offers more, or batches keep reverting under a paused token |  |  | Not judged from outside: the record lacks its transactions. See the simulation. For wasted gas see [coordinator-54](bug-coordinator-54.md) |
 | T13 | A tip that full blocks have raised follows the median down, and ends at a block with room or after 16. One node of three does not set it, and a rival that delivers less than the traffic is outbid | coordinator.md | the tip outlasts that or follows one node, or releases fall behind such a rival |  |  | Not from outside: no story fills Ashgrove's blocks. See `internal/coordinator`. For the 16 blocks see [coordinator-72](bug-coordinator-72.md). **Open** if the other nodes answer a second after a liar ([coordinator-91](bug-coordinator-91.md)) |
+| T14 | Under a burst cap that a few transfers fill, a coordinator that makes way for a large release cancels the batches that it leaves over, and it avoids small batches of mints that a short delay would revert. Batches at `max_fee_gwei` do not keep a large release out block after block | CHANGELOG, coordinator.md | such a batch reverts, or that release waits |  |  | Not judged from outside: the record lacks its transactions. See the test of [coordinator-96](bug-coordinator-96.md). **Open** for the batches that are left over, since that fix was undone ([coordinator-95](bug-coordinator-95.md)), and near `max_fee_gwei` ([coordinator-100](bug-coordinator-100.md)) |
 
 ### Failing nodes
 
@@ -459,6 +475,8 @@ a test of one case broke many such rows. **Open** names the bugs of [the README]
 | W24 | A node that leaves out a log gets no verdict from the audit. `--full` counts the blocks that it could not prove or read. During a move, either deployment file gives the same totals | audit.md | a verdict rests on part of the logs, a history passes for whole, or the totals differ |  |  | Not judged from outside. See `internal/audit` |
 | W25 | An admin's command does only what is missing from its goal. The signers can withhold its status, and never a call. `doctor` changes nothing, and `endorse` sends nothing | admin.md, operating.md | a call is made twice or held back, or one of those two changes a ledger |  |  | Repeated commands held: `theft`, `upheaval`. The rest is not judged from outside. **Open** for a call that loses its nonce ([clients-87](bug-clients-87.md), [clients-91](bug-clients-91.md)), and for a pause whose block and event the nodes withhold ([clients-88](bug-clients-88.md)) |
 | W26 | With a list of signers, the audit and the admin wait until their nodes are as high as three of those, or for 30 s. That never delays a pause or a cancellation. A call is sent with another nonce only once the blocks show that its own was taken | audit.md, admin.md | a verdict of lower blocks comes sooner, a pause waits for the signers, or a call is made twice |  |  | Not judged from outside. See the tests of [clients-72](bug-clients-72.md) and [clients-66](bug-clients-66.md) |
+| W27 | A lost reply to a fee bump makes no call twice. A pause or a cancellation is found by its own event too, and waits only 1 s for that. The command names a copy that may still be carried out, and ends if a state that its search needs is missing for a minute | admin.md, performance.md, CHANGELOG | a call is made twice after such a reply or event, a running command does not name a copy, or it waits for ever |  |  | Not judged from outside. See the tests of [clients-92](bug-clients-92.md) and [clients-94](bug-clients-94.md). **Open** as W25 is |
+| W28 | `resume --force` checks for up to 10 s that the other ledger has consumed only true entries, and says if it could not show that. If it could, the monitor does not take that resume to answer a later forgery | admin.md, monitor.md | it calls false cursors true, hides that it could not tell, or the ledger runs on after such a forgery | X32 |  | Not judged from outside. **Open** for a monitor that never saw the pause ([monitor-75](bug-monitor-75.md)) |
 
 ### Governance and moving
 
@@ -507,6 +525,8 @@ a test of one case broke many such rows. **Open** names the bugs of [the README]
 | K26 | A client raises the fee only of a client's call or approval, and `relay` replaces nothing that its key has waiting. Losing `SentDir` makes nothing be paid twice | client.md, sdk.md | another transaction of the account is replaced, or there are two debits |  |  | Not judged from outside. See `client` and `sdk/test` |
 | K27 | A reference that has paid something else is refused only once that payment is final. A batch that is paid in part is refused, and names those orders. A batch voids its sender's unused authorizations | client.md, sdk.md | a reorg can free a reference that was refused, such a batch is sent, or such an authorization passes |  |  | Not judged from outside as a whole. See `lab/e2e` |
 | K28 | If fewer than three signers have a head, the client cannot tell after 30 s. The SDK waits for their head, or for 30 s of blocks, and refuses a deposit for a late tag only through a WebSocket | client.md, sdk.md | either waits for ever, or a refusal rests on a node that lags | X30 |  | Not judged from outside. See the tests of [clients-79](bug-clients-79.md), [clients-72](bug-clients-72.md) and [sdk-59](bug-sdk-59.md) |
+| K29 | A key can pay its own address through the SDK and the web app. If it has never sent a transaction on that ledger, it first signs one message that moves no money, and may take its time. One that cannot sign is told to send any transaction first. An EIP-7702 account of viem's counts as a key before its delegation, and so does any whose delegation one node shows | sdk.md, web.md, CHANGELOG | such a key is refused or not told what to do, or that signature can move money |  |  | Not judged from outside. See the tests of [sdk-62](bug-sdk-62.md), [sdk-63](bug-sdk-63.md), [sdk-64](bug-sdk-64.md) and [sdk-65](bug-sdk-65.md) |
+| K30 | Before a client offers again a payment that it knows only by its hash, it checks that no node holds a replacement. It waits while two nodes give no pending nonce, unless both are down | CHANGELOG, performance.md | a payment that a wallet has replaced is put back then |  |  | Not judged from outside. See the test of [checks-11](bug-checks-11.md) |
 
 ### The API and the web app
 
@@ -539,6 +559,9 @@ a test of one case broke many such rows. **Open** names the bugs of [the README]
 | Q25 | The web app refuses a kept reference from another account, and asks before a payment that equals an open one. While its replica is behind or out of reach, no page says "not found" | web.md | it sends such a payment unasked, or denies a transfer then |  |  | Not from outside: no browser is run. See `web/test` |
 | Q26 | `signers_head` in `/v1/status` is the third lowest of the signers' heads | api.md | it is another |  |  | Not judged from outside. See `internal/api` |
 | Q27 | No event calls a true payout `voided` because a repair struck its debt: its stage is `unknown`, and not final. A retired bridge's API sees a successor strike or restore an inherited debt | api.md | an event gives such a payout an end, or a page calls a struck one paid | X29 X31 |  | Not judged from outside. See the tests of [api-102](bug-api-102.md) and [api-98](bug-api-98.md) |
+| Q28 | Behind a delivery that it has not seen sent, a replica gives a waiting transfer of that lane a stage only once every signer is listed and has named a later block of its branch, or has halted on it. The repair ends those 503s too. `status`, events, the other lanes and finished transfers still answer | api.md, recovery.md | it gives one on the word of fewer, the 503s outlast the repair, or those others fail | X28 |  | That they end is judged under N8: `theft`, `debts`, `slips`. For the rest see the tests of [api-115](bug-api-115.md) and [api-116](bug-api-116.md) |
+| Q29 | Of a debt's `final` events, that of the latest `block` counts. A reader that has yet to pass a debt's strike or payment waits there until its later restorations are final. Only events have the stage `unknown` | api.md | the latest names a wrong end, or a page has that stage | X31 |  | Not judged from outside. See the test of [api-102](bug-api-102.md) |
+| Q30 | After a strike by hand, neither the API nor the client calls a payout `owed` whose creditor is owed nothing. The API does not call one `voided` that may have been paid in full | api.md, CHANGELOG | either is said | X31 |  | Not judged from outside. See the tests of [api-108](bug-api-108.md) and [api-109](bug-api-109.md) |
 
 ### The project
 
@@ -585,6 +608,7 @@ Each is an exception that a document makes or has made. One that the brief does 
 | X29 | After a wrong repair of a successor, the retired bridge's pages with that creditor's payouts can be 503s for good | It costs an answer, and gives no wrong one | New with the fixes of [api-87](bug-api-87.md) and [api-97](bug-api-97.md) |
 | X30 | An answer that is not final waits until the nodes are as high as three signers. After a reorg to a shorter branch that takes about 10 s more | Yes: it costs time, and no right answer | New with the fixes of [clients-72](bug-clients-72.md) and [clients-73](bug-clients-73.md). It does not cover a wait after restarted signers have their heads ([outside-26](bug-outside-26.md)) |
 | X31 | After a repair has struck a true debt, or stolen keys have delivered surplus copies of a deposit, some payouts and refunds may never have a stage | It costs an answer, and gives no wrong one | New with the fixes of [clients-71](bug-clients-71.md), [clients-74](bug-clients-74.md) and [api-88](bug-api-88.md) |
+| X32 | A forced resume's calldata differs between a cosigner whose check of the cursors passed and one whose check did not | It departs from W21, and costs time | New with the narrowing of [monitor-75](bug-monitor-75.md) |
 
 ## An earlier run in detail
 

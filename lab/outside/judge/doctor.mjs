@@ -381,6 +381,13 @@ const waitThroughBar = (before, after) => (record) => {
   record.blocks[late.hash].events.push(...moved)
 }
 
+/** Has mints that were under way as the siege without coordinators began wait through it, though those were killed only 10 s later. */
+function waitBeforeTheKill(record) {
+  const { began } = record.sieges.find(({ bars }) => bars)
+  record.faults.findLast(({ targets }) => targets.length === 2).began = began + 10_000
+  waitThroughBar(0, 1)(record)
+}
+
 /** Has the command fail, with no signer up and no other fault, to tell of a transfer that had long ended at `stage`. */
 const withholdFinal = (stage) => (record) => {
   const h = new History(record)
@@ -755,6 +762,11 @@ const LIES = {
   ],
   debts: [
     ['an answer 9 s after the third signer is back', silence.answersAreGiven, answerLongAfterRestart],
+    [
+      'a restarted signer that has no head for 11 s more',
+      silence.answersAreGiven,
+      (r) => (r.faults.findLast(({ isReconfigured }) => isReconfigured).ready += 11_000),
+    ],
     ['"voided" between the two repairs', debts.trueRefundStaysOwed, callRefundVoided],
     ['a repair that strikes the true refund', debts.trueRefundStaysOwed, (r) => (r.debts.displaced.owed = 0)],
     [
@@ -792,6 +804,7 @@ const LIES = {
   fees: [
     ['mints that were due before the coordinators were killed', sieges.feesStopNothing, waitThroughBar(5, 1)],
     ['mints that were under way then, and come 30 s after their return', sieges.feesStopNothing, waitThroughBar(0, 30)],
+    ['mints that wait beside coordinators that have yet to be killed', sieges.feesStopNothing, waitBeforeTheKill],
     ['deliveries 30 s later at a high fee', sieges.feesStopNothing, delayDuring((r) => r.sieges[1])],
     ['a base fee that never rose', sieges.feesStopNothing, (r) => blocks(r, () => true).forEach((block) => (block.baseFee = 1))],
     ['a relay that the fee cap stops', money.drillsGoAsWritten, (r) => (r.drills.at(-1).outcome = 'exit 1')],

@@ -1,6 +1,6 @@
 // What is promised while strangers, odd blocks, an old incident or sheer load stand in the way.
 import { STATE_LIES } from '../play/links.mjs'
-import { LEDGERS, other } from '../play/wire.mjs'
+import { byLedger, LEDGERS, other } from '../play/wire.mjs'
 import { finalAt, laneOf, sum } from './history.mjs'
 import { deliveredInTime } from './money.mjs'
 
@@ -36,15 +36,16 @@ const UNDER_WAY_MS = 5000
 
 /**
  * Times each siege. A transfer that is final during one that `bars` delivery, on the branch that survived, is timed from its end.
- * For one that it caught under way, the clock stops meanwhile.
+ * For one that it caught under way, the clock stops from the moment when delivery was in fact barred.
  */
-function timeEach(h, broke) {
+function timeEach(h, broke, barredAt = ({ began }) => began) {
+  const barriers = byLedger((source) => h.sieges.filter(({ bars }) => bars).map((siege) => ({ began: barredAt(siege, other(source)), ended: siege.ended })))
   return h.sieges
     .map(({ what, began, ended, bars }) => {
       const final = (order) => h.chain[order.ledger][finalAt(h.taking(order).block, laneOf(order.amount))]?.notBefore
       const counts = (order) => final(order) >= began && final(order) < ended
       const barred = (order, delivered) => {
-        const next = h.sieges.find((each) => each.bars && each.began > final(order) && each.began <= Math.min(delivered, final(order) + UNDER_WAY_MS))
+        const next = barriers[order.ledger].find((each) => each.began > final(order) && each.began <= Math.min(delivered, final(order) + UNDER_WAY_MS))
         return next ? Math.min(next.ended, delivered) - next.began : 0
       }
       const from = (order, delivered) => (bars ? Math.max(final(order), ended) : final(order) + barred(order, delivered))
@@ -55,6 +56,16 @@ function timeEach(h, broke) {
 
 const blocksOf = (h, ledger, { began, ended }) => h.chain[ledger].filter(({ stamp }) => stamp >= began && stamp < ended)
 
+/** The default `max_fee_gwei`. */
+const MAX_FEE = 500
+
+/** A siege of `fees` begins by moving the fees. It bars nothing until both coordinators are killed, or the next block will be too dear. */
+function stoppedAt(h, siege, destination) {
+  const kills = h.faults.filter(({ targets, began }) => targets.join() === 'coordinator-1,coordinator-2' && began >= siege.began && began < siege.ended)
+  const dear = blocksOf(h, destination, siege).filter(({ number }) => h.chain[destination][number + 1]?.baseFee > MAX_FEE)
+  return Math.min(...kills.map(({ began }) => began), ...dear.map(({ stamp }) => stamp))
+}
+
 export function feesStopNothing(h, broke) {
   for (const siege of h.sieges) {
     for (const ledger of LEDGERS) {
@@ -62,7 +73,7 @@ export function feesStopNothing(h, broke) {
       if (!(highest > 0.9 * siege.fees[ledger])) broke(`the base fee of ${ledger} reached only ${highest} gwei`, siege)
     }
   }
-  return timeEach(h, broke)
+  return timeEach(h, broke, (siege, destination) => stoppedAt(h, siege, destination))
 }
 
 export function shorterBranchStopsNothing(h, broke) {

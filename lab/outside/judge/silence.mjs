@@ -12,6 +12,8 @@ const [PATIENCE_MS, WITH_A_HANGING_NODE_MS] = [6000, 9000]
 const LATE_BLOCK_MS = 2000
 /** The default `max_head_age`. A ledger that catches up after a stall makes blocks at its pace or faster, and they are still too old. */
 const MAX_HEAD_AGE_MS = { ashgrove: 40_000, brindle: 8000 }
+/** A signer that is restarted with a new config, and has its data and its nodes, gives heads again within this time. */
+const RESTARTING_MS = 10_000
 /** A replica is allowed this long for each transfer of a new branch, which is a third of what peak gives it. */
 const INDEXING_MS = 1
 /** A provider gives at most this many logs in a reply. A block with more is shown only once it is whole, and a minute is allowed for that. */
@@ -202,6 +204,8 @@ export function answersAreGiven(h, broke) {
     const back = Math.max(question.asked, ...outages.filter(({ from }) => from <= question.at).map(({ to }) => to))
     if (question.at - back > limit(question)) broke(`it waited ${question.at - back} ms with three signers back`, question)
   }
+  for (const fault of h.faults.filter(({ isReconfigured }) => isReconfigured))
+    if (!(fault.ready - fault.undone <= RESTARTING_MS)) broke('a restart does not explain so long a time without a head', fault)
   if (!calm.length) broke('nothing was asked without a fault')
   const slowest = calm.reduce((most, { asked, at }) => Math.max(most, at - asked), 0)
   return `${all.filter(({ silent }) => silent).length} of ${all.length} questions unanswered; ${calm.length} were asked with no such fault, and took up to ${(slowest / 1000).toFixed(1)} s; the recorder stalled ${h.stalls.length} times`
