@@ -25,6 +25,7 @@ import (
 	"trestle.example/trestle/internal/ethrpc"
 	"trestle.example/trestle/internal/evmtest"
 	"trestle.example/trestle/internal/keys"
+	"trestle.example/trestle/internal/knownbug"
 	"trestle.example/trestle/internal/must"
 )
 
@@ -39,6 +40,8 @@ type hiddenPool struct {
 	hidesCount bool
 	// hidesLookUp means the same for a request for a transaction by its hash.
 	hidesLookUp bool
+	// failure, if set, answers those requests in place of the rate limit.
+	failure func(w http.ResponseWriter, id json.RawMessage)
 	// known, if set, is its error for a transaction that it already has.
 	known string
 	// isReadOnly means that it refuses every transaction.
@@ -103,7 +106,12 @@ func serveHiddenPool(t *testing.T) (*hiddenPool, string) {
 		p.mu.Lock()
 		isRefused := p.hidesCount && slices.Contains(request.Params, any("pending")) ||
 			p.hidesLookUp && request.Method == "eth_getTransactionByHash"
+		failure := p.failure
 		p.mu.Unlock()
+		if isRefused && failure != nil {
+			failure(w, request.ID)
+			return
+		}
 		if isRefused {
 			http.Error(w, "too many requests", http.StatusTooManyRequests)
 			return
@@ -294,6 +302,50 @@ func TestTwoNodesThatRefuseReadsAreNotOfferedAReplacedPayment(t *testing.T) {
 	if lookFourTimes(t, cheapPayment(), indexURL, emptyURL, holderURL); empty.at(0) != nil {
 		t.Error("the payment that the wallet replaced is in a mempool again")
 	}
+}
+
+// Bug sdk-68. As above, but the reads fail in other ways.
+func TestTwoNodesThatFailReadsAreNotOfferedAReplacedPayment(t *testing.T) {
+	for name, failure := range map[string]func(http.ResponseWriter, json.RawMessage){
+		"503": func(w http.ResponseWriter, _ json.RawMessage) { w.WriteHeader(http.StatusServiceUnavailable) },
+		"internal error": func(w http.ResponseWriter, id json.RawMessage) {
+			fmt.Fprintf(w, `{"jsonrpc":"2.0","id":%s,"error":{"code":-32603,"message":"internal error"}}`, id)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			holder, holderURL := serveHiddenPool(t)
+			empty, emptyURL := serveHiddenPool(t)
+			index, indexURL := serveHiddenPool(t)
+			for _, p := range []*hiddenPool{holder, empty} {
+				p.hidesCount, p.hidesLookUp, p.failure = true, true, failure
+			}
+			index.replaced = []*types.Transaction{cheapPayment()}
+			must.NoError(t, holder.accept(pooledCall(0, creditor, big.NewInt(3*params.GWei))))
+			if lookFourTimes(t, cheapPayment(), indexURL, emptyURL, holderURL); empty.at(0) != nil || index.at(0) != nil {
+				t.Error("the payment that the wallet replaced is in a mempool again")
+			}
+		})
+	}
+}
+
+// Bug sdk-69. As above, but the reads get no answer at all.
+func TestTwoNodesThatDropReadsAreNotOfferedAReplacedPayment(t *testing.T) {
+	holder, holderURL := serveHiddenPool(t)
+	empty, emptyURL := serveHiddenPool(t)
+	index, indexURL := serveHiddenPool(t)
+	for _, p := range []*hiddenPool{holder, empty} {
+		p.hidesCount, p.hidesLookUp, p.failure = true, true, func(http.ResponseWriter, json.RawMessage) { panic(http.ErrAbortHandler) }
+	}
+	index.replaced = []*types.Transaction{cheapPayment()}
+	must.NoError(t, holder.accept(pooledCall(0, creditor, big.NewInt(3*params.GWei))))
+	var found error
+	if lookFourTimes(t, cheapPayment(), indexURL, emptyURL, holderURL); empty.at(0) != nil || index.at(0) != nil {
+		found = errors.New("the payment that the wallet replaced is in a mempool again")
+	}
+	if !isSameCall(holder.at(0), pooledCall(0, creditor, common.Big1)) {
+		t.Error("the wallet's replacement was replaced")
+	}
+	knownbug.Expect(t, "sdk-69", "in a mempool again", found)
 }
 
 func TestTwoDeadNodesDoNotKeepARememberedPaymentStuck(t *testing.T) {

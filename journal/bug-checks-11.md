@@ -17,4 +17,4 @@ If none does, they are down, and keep nothing stuck. A node that hangs now count
 **Cost.** Such a payment stays stuck while two nodes give no count and one of them is up. A node that hangs costs five more seconds, and two cost ten.
 
 **Tried against it.** By its author. By reading, the limit of [clients-57](bug-clients-57.md) stands: a replacement is not seen while its node is down, or refuses the offer for its rate limit too.
-A second reading saw the Go test fail without the fix, and found [sdk-67](bug-sdk-67.md).
+A second reading saw the Go test fail without the fix, and found [sdk-67](bug-sdk-67.md). A third saw the SDK's test fail without it too. Only the client calls the function that changed in `internal/ethrpc`, so no other code is affected.

@@ -14,4 +14,5 @@ The manual says that a request may have 200,000 values.
 
 **Cost.** Brackets in strings count too.
 
-**Tried against it.** By its author only. Four nested requests of 15 MB got a 413. One just under the limit took the node to 188 MiB, and the large honest requests of checks-10 still pass.
+**Tried against it.** By its author: four nested requests of 15 MB got a 413. One just under the limit took the node to 188 MiB, and the large honest requests of checks-10 still pass.
+A second reading saw the test fail without the fix. By reading, brackets in a string cannot lower the count, and HTTP, the provider's path and the WebSocket all apply it.

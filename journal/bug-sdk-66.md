@@ -16,3 +16,4 @@ The same calls are refused as before.
 **Cost.** None. The refusal stays, as a cost of [clients-81](bug-clients-81.md): such an account looks just like a contract that has yet to be deployed.
 
 **Tried against it.** By its author: the tests of clients-80, clients-81 and sdk-62 to sdk-65, unchanged.
+A second reading saw the test fail without the fix. By reading, only the words changed: the same calls are refused.

@@ -15,3 +15,4 @@ One of the two nodes holds a wallet's replacement. The other's empty mempool was
 **Cost.** Such a payment stays stuck while two nodes give no count and one of them is at its rate limit, even if that is a spent quota.
 
 **Tried against it.** By its author: the tests beside two dead nodes still pass. By reading, two nodes that fail both reads in another way, and then take the offer, still pass for dead.
+A second reading saw both tests fail without the fix, and showed that case: [sdk-68](bug-sdk-68.md) and [sdk-69](bug-sdk-69.md).

@@ -118,7 +118,7 @@ func (n *Nodes) MayBeDisplaced(ctx context.Context, patience time.Duration, send
 	uncounted = slices.DeleteFunc(uncounted, func(one Client) bool { return one == nil })
 	isUp := func(ctx context.Context, one Client) (bool, error) {
 		_, err := requestOne[json.RawMessage](ctx, one.(member).nodes[0], "eth_getTransactionByHash", tx.Hash())
-		return err == nil || errors.Is(err, ErrNotFound) || isRateLimit(err), nil
+		return err == nil || isAnswer(err), nil
 	}
 	offer := func(ctx context.Context, one Client) (bool, error) { return false, one.Send(ctx, tx) }
 	return mayBe || len(uncounted) > 1 && round(uncounted, isUp, func(got reply[bool]) bool { return got.answer }) ||

@@ -243,7 +243,9 @@ func TestTheSDKOffersARememberedPaymentAgainWithCare(t *testing.T) {
 
 func TestTheSDKOffersNoReplacedPaymentWhileTwoNodesGiveNoNonce(t *testing.T) {
 	w := start(t, network.Options{Shape: withAPI()})
-	w.playScenes(sdkScenes, []string{"remembered and uncounted twice", "remembered and limited twice", "remembered beside dead nodes"})
+	w.playScenes(sdkScenes, []string{
+		"remembered and uncounted twice", "remembered and limited twice", "remembered and failed twice", "remembered beside dead nodes",
+	})
 }
 
 func TestTheSDKSpeedsUpAStuckBatchWithinTheNodesFeeCap(t *testing.T) {

@@ -42,6 +42,8 @@ const isKnown = (error: unknown) =>
   /already ?known|already imported|known transaction|existing tx with same hash/i.test(String(error))
 const isRateLimit = (error: unknown) =>
   /Status: 429|rate limit|rate exceeded|request limit|too many requests/i.test(String(error))
+/** An HTTP status or a JSON-RPC error, as against a node that cannot be reached. */
+const isAnswer = (error: unknown) => Object(error).status > 0 || Object(error).code <= -32000 || isRateLimit(error)
 
 type Node = Pick<ReturnType<Transport>, 'request'>
 
@@ -101,7 +103,7 @@ async function isUnrefused({ node }: Ledger, account: Address, nonce: number, si
   const isRefusal = (answer: PromiseSettledResult<unknown>) => answer.status === 'rejected' && isUnderpriced(answer.reason)
   if ((await askAll(offerIfTaken)).some(isRefusal)) return false
   const uncounted = nodes.filter((each) => !counted.has(each))
-  const isUp = (answer: PromiseSettledResult<unknown>) => answer.status === 'fulfilled' || isRateLimit(answer.reason)
+  const isUp = (answer: PromiseSettledResult<unknown>) => answer.status === 'fulfilled' || isAnswer(answer.reason)
   if (uncounted.length > 1 && (await askAll(lookUp, uncounted)).some(isUp)) return false
   if ((await askAll(offer, uncounted)).some(isRefusal)) return false
   const answers = await askAll(offer)

@@ -38,11 +38,13 @@ import {
   fallback,
   type Hash,
   type Hex,
+  HttpRequestError,
   http,
   keccak256,
   parseAbi,
   parseGwei,
   parseTransaction,
+  RpcRequestError,
   type TransactionSerializable,
   toFunctionSelector,
   toHex,
@@ -212,7 +214,15 @@ async function retryInHiding(
     uncounted,
     dead,
     limited,
-  }: { resent?: (index: number) => string; emptied?: number; uncounted?: number[]; dead?: number[]; limited?: number[] } = {},
+    failure = new Error('rate limit'),
+  }: {
+    resent?: (index: number) => string
+    emptied?: number
+    uncounted?: number[]
+    dead?: number[]
+    limited?: number[]
+    failure?: Error
+  } = {},
 ) {
   const [order, killed, renumber] = [deposit({ to, amount: '2', reference }), new AbortController(), countingTens()]
   const real = config.ashgrove({})
@@ -233,13 +243,12 @@ async function retryInHiding(
       return zeroHash
     }
     if (method === 'eth_getTransactionByHash' && held && params[0] === keccak256(held)) {
-      if (limited?.includes(index)) assert.fail('rate limit')
+      if (limited?.includes(index)) throw failure
       const { to, data, gas = 0n, maxFeePerGas = 0n, maxPriorityFeePerGas = 0n, r, s, yParity = 0 } = parseTransaction(held)
       const fees = { gas: toHex(gas), maxFeePerGas: toHex(maxFeePerGas), maxPriorityFeePerGas: toHex(maxPriorityFeePerGas) }
       return { type: '0x2', to, input: data, value: '0x0', ...fees, r, s, yParity: toHex(yParity) }
     }
-    if (method === 'eth_getTransactionCount' && params[1] === 'pending' && held && uncounted?.includes(index))
-      assert.fail('rate limit')
+    if (method === 'eth_getTransactionCount' && params[1] === 'pending' && held && uncounted?.includes(index)) throw failure
     if (method === 'eth_getTransactionCount' && params[1] === 'pending' && held)
       return toHex(index === emptied ? nonce : nonce + 1)
     const result = await renumber(call, (call) => real.request(call))
@@ -1262,6 +1271,25 @@ await play({
     const retry = retryInHiding('limited twice', (first) => first, { resent, emptied: 2, uncounted: [1, 2], limited: [1, 2] })
     await assert.rejects(retry, /behind the stuck transaction/)
     assert.ok(!offeredTo.has(2), 'the empty mempool was offered the payment')
+  },
+
+  // Bug sdk-68. As above, but the reads fail in other ways.
+  async 'remembered and failed twice'() {
+    const url = 'http://127.0.0.1'
+    const internal = new RpcRequestError({ url, body: {}, error: { code: -32603, message: 'internal error' } })
+    for (const failure of [new HttpRequestError({ url, status: 503 }), internal]) {
+      const offeredTo = new Set<number>()
+      const resent = (index: number) => {
+        offeredTo.add(index)
+        return index === 1 ? 'replacement transaction underpriced' : 'already known'
+      }
+      const faults = { resent, emptied: 2, uncounted: [1, 2], limited: [1, 2], failure }
+      await assert.rejects(
+        retryInHiding(failure.name, (first) => first, faults),
+        /behind the stuck transaction/,
+      )
+      assert.ok(!offeredTo.has(2), `after an ${failure.name}, the empty mempool was offered the payment`)
+    }
   },
 
   async 'remembered beside dead nodes'() {
