@@ -20,8 +20,31 @@ Each holds back new batches while those in flight are at the max fee and keep a 
 | For the rest of the block | 2 | 66 | 6,127 |
 | From 2 s before the next block is due | 1 | 6 | 6,494 |
 
-The first breaks P5 for smaller releases. The second passes this test and coordinator-102's, and is the one to go on with. It was left out because it doubles the reverts, where gas is dearest.
+The first breaks P5 for smaller releases. The second passes this test and coordinator-102's. It was left out because it doubles the reverts, where gas is dearest.
 Near coordinators without faults had 130 to 145 in place of 21, and one history with restarts went from 23 s to 59 s. Only pairs of coordinators had reverts, so the standby probably takes the pause for a failure.
+
+**A third attempt** held back from 1 s before the block is due, which is less than the standby's patience, until a third of a block time after it.
+It passes this test and coordinator-102's, and no longer doubles the reverts. It was played in 200 histories at 85%: one or two coordinators, 0 to 1,000 ms from their nodes,
+with no fault, a restart every 17 s or 29 s, a missed slot each minute, or clocks 2 s and 5 s wrong.
+
+| Histories with 30 s or more for | Without | With | Only without | Only with |
+| --- | --- | --- | --- | --- |
+| A large release's longest wait | 149 | 67 | 84 | 2 |
+| A smaller one's longest wait | 59 | 44 | 21 | 6 |
+| The smaller ones' p99 | 38 | 19 | 22 | 3 |
+
+A large release's longest wait fell from 158 s to 57 s. The 67 that are left all have restarts or missed slots. Reverts rose from 4,582 to 5,006, and with wrong clocks alone from 704 to 1,183.
+In 18 more histories, in which 70% of sends or their replies were lost, releases of each size were late with it and without, some sooner and some later.
+
+It is left out because smaller releases break P5 in some histories where they did not, although they do in fewer overall. In three, their p99 went from 27 s to 30 s. In six others, their longest wait went
+from 24 to 29 s to 30 or 33 s. All nine have far coordinators that restart. From the waits in three of them, a restart costs lane 1 one block, and the large release takes the next.
+In `sendBatches`, after `makeWay`, it returned if all of these held:
+
+```go
+!r.status.OneDeliveryPerBlock && len(r.pending) > 0 && r.sender.IsAtMaxFee(r.pending[0].Nonce)
+overdue >= -time.Second && overdue < r.blockTime()/3 // overdue is now, less r.clock.local(r.head).Time and r.blockTime()
+r.arePendingInTheWay(p, f)                           // the condition on which makeWay abandons them
+```
 
 **Until then.** Keep `max_fee_gwei` well above the base fee, or the Vault's burst cap well above the largest transfer.
 

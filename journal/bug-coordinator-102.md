@@ -10,7 +10,7 @@ With coordinators 500 ms from their nodes, one went from 23 s to 93 s. With near
 By reading, a coordinator that had made way in vain used to send nothing more in that block, so it had no such batch.
 
 **Why it is open.** The old bug was worse, so the fix stays. Without it, a large release waited 30 s or more in 54 of those histories, against 24, and a smaller one in 64, against 9.
-coordinator-100 has the two fixes that were tried.
+coordinator-100 has the three fixes that were tried.
 
 **Until then.** Keep `max_fee_gwei` well above the base fee, or the Vault's burst cap well above the largest transfer.
 
