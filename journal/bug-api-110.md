@@ -12,6 +12,7 @@ The look-up and the last event of the first said `owed`, with nothing left to pa
 
 **Test.** That case, by look-up and by event. It fails without the fix.
 
-**Cost.** By reading, what was paid of such refunds now counts as slack for that creditor, as it does for a single one. After a later strike by hand, a true payout that is no larger is then a 503, and a restoration of part of it reopens it.
+**Cost.** By reading, what was paid of such refunds now counts as slack for that creditor, as it does for a single one. After a later strike by hand, a true payout that is no larger is then a 503.
 
 **Tried against it.** By its author only, with the planned histories of [api-108](bug-api-108.md).
+A second reading saw that 503, and found that a restoration of a part reopened the payout, as it did after a single refund ([api-113](bug-api-113.md)).

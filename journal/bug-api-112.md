@@ -1,4 +1,4 @@
-Status: open
+Status: fixed
 Test: go test ./internal/api -count 1 -run '^TestASignerThatIsRemovedKeepsALostBranchInDoubt$'
 
 # A rotation that removes a signer can end the doubt about a lost branch
@@ -10,7 +10,11 @@ It takes a reorg that is deeper than the confirmations, two signers that lie, an
 
 **Cause.** The feeds are counted against the present signers, and not against those of the delivery.
 
-**Fix.** None was built. The contract's status does not say when the signers changed, and the index reads no log of Governance. A count kept in memory would not outlast the restart that changes the list.
-A replica that lists all five, and keeps the removed one's feed, stays in doubt.
+**Fix.** Each state that the index stores says since which block it has read the same signers. The feeds end the doubt only about a later delivery.
 
-**Test.** That case, as an expected failure.
+**Test.** That case, which was the expected failure. In `TestOnlyARotationAfterAForgeryKeepsItInDoubt`, a rotation before the delivery costs nothing, nor does one that a reorg has undone.
+
+**Cost.** After a forgery, or a reorg that replaces what was delivered, the pages with a waiting transfer of that lane are 503s until the repair if the signers change, or if the index read no state with these signers before that delivery.
+That is usually so for an index that is built afterwards. By reading, a sound bridge gets no new 503. The index's schema is version 13.
+
+**Tried against it.** By its author only. By reading, it misses a rotation that is made and undone between two states that it reads, as while the replica is down. It still counts feeds, so a list must be brought up to date after a rotation.

@@ -188,3 +188,4 @@
 | `TestADebtThatASuccessorHasStruckIsNotCalledOwed`, `…IsNotCalledReleased` and `TestADebtThatASuccessorRestoredAndPaidIsNotCalledVoided` | The index now reads a successor's repairs (api-98). The first demands `owed` for the burn that the strike spared, and the third `owed` and then `released` for the restored one, where they demanded a 503. The second has one more event, since the strike is final before the payment | As strict, by a second reading: each 503 became the one true stage. But they no longer reached the check of a payment that falls short, which `TestAHiddenStrikeOfASuccessorReleasesNoBurn` now does |
 | `testARepairRestoresNoMoreThanRepairsHaveVoided` | It also expects the log of its strike, and the new field in both logs ([api-98](bug-api-98.md)) | Stricter, by a second reading. It makes the same calls |
 | `TestMakingWayLeavesNoBatchToRevert`, `TestASmallBatchSurvivesAShortDelay` | The expected failures now pass (coordinator-95, -96). Each plays the same seed, and accepts no violation | As strict, by a second reading: the same seeds, and both showed their violation at a541f0c. The first is an expected failure again, as it was, since that fix is undone ([coordinator-98](bug-coordinator-98.md)). `TestOnlyAbandonedCallsAreCancelled` went with it |
+| The expected failure of api-112 | It now demands the 503 after the same steps, and its rotation is a helper | Not yet read by another |

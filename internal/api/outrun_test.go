@@ -2,7 +2,6 @@ package api
 
 import (
 	"encoding/json"
-	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"slices"
@@ -16,7 +15,6 @@ import (
 	"trestle.example/trestle/internal/bridge"
 	"trestle.example/trestle/internal/ethrpc"
 	"trestle.example/trestle/internal/evmtest"
-	"trestle.example/trestle/internal/knownbug"
 	"trestle.example/trestle/protocol"
 	"trestle.example/trestle/transfer"
 )
@@ -207,18 +205,20 @@ func TestASignerThatIsNotListedKeepsALostBranchInDoubt(t *testing.T) {
 	r.refuses("/v1/transactions/"+tx, http.StatusServiceUnavailable, "that it has not seen")
 }
 
+// rotate makes these keys Brindle's signers.
+func (r *replica) rotate(keys ...int) {
+	var members []common.Address
+	for _, key := range keys {
+		members = append(members, evmtest.Key(key).Address())
+	}
+	slices.SortFunc(members, common.Address.Cmp)
+	r.amend(protocol.Brindle, bridge.Governance.PackSetSigners(members, 3))
+}
+
 // Bug api-112. As in api-117, with four of five listed. Then a rotation removes the fifth.
 func TestASignerThatIsRemovedKeepsALostBranchInDoubt(t *testing.T) {
 	r, hear := startWitnessed(t, func(c *Config) { c.Signers = c.Signers[:4] })
-	rotate := func(keys ...int) {
-		var members []common.Address
-		for _, key := range keys {
-			members = append(members, evmtest.Key(key).Address())
-		}
-		slices.SortFunc(members, common.Address.Cmp)
-		r.amend(protocol.Brindle, bridge.Governance.PackSetSigners(members, 3))
-	}
-	rotate(0, 1, 2, 3, 4)
+	r.rotate(0, 1, 2, 3, 4)
 	fork := r.Ashgrove.Tip().Number
 	r.deposit(alice, bob, 5)
 	path := "/v1/transactions/" + r.deposit(alice, bob, 7)
@@ -232,14 +232,37 @@ func TestASignerThatIsRemovedKeepsALostBranchInDoubt(t *testing.T) {
 	r.relayUnseen()
 	hear(lost, lost, lost, lost) // Two lie.
 	r.refuses(path, http.StatusServiceUnavailable, "that it has not seen")
-	rotate(1, 2, 3, 4)
+	r.rotate(1, 2, 3, 4)
 	r.nodes[protocol.Brindle].announce()
 	r.Must(r.ledgers[protocol.Brindle].follow(t.Context()))
-	var found error
-	if reply := r.request(path); reply.Code != http.StatusServiceUnavailable {
-		found = fmt.Errorf("the minted deposit is %s", fetch[TransferPage](r, path).Transfers[0].Stage)
+	r.refuses(path, http.StatusServiceUnavailable, "that it has not seen")
+}
+
+func TestOnlyARotationAfterAForgeryKeepsItInDoubt(t *testing.T) {
+	const path = "/v1/transfers/deposits/0/1"
+	r, hear := startWitnessed(t)
+	hearAll := func() {
+		r.Ashgrove.Pass(1)
+		r.index()
+		hear(slices.Repeat([]protocol.Page{pageAt(r.Ashgrove.Tip().Header)}, 5)...)
 	}
-	knownbug.Expect(t, "api-112", "is signing", found)
+	r.rotate(0, 1, 2, 3, 4)
+	r.deposit(alice, bob, 5)
+	r.Ashgrove.Pass(2)
+	r.index()
+	r.Must(r.Deliver(protocol.Deposits, protocol.Entry{Kind: protocol.Deposit, Sender: bob, Recipient: carol, Amount: protocol.Unit, Detail: 1 << 39}))
+	hearAll()
+	if got := fetch[OneTransfer](r, path).Transfer; got.Reason != transfer.ForRepair {
+		t.Fatalf("%+v", got)
+	}
+	fork := r.Brindle.Tip().Number
+	r.rotate(0, 1, 2, 3, 5)
+	hearAll()
+	r.refuses(path, http.StatusServiceUnavailable, "that it has not seen")
+	r.Brindle.Rewind(fork)
+	r.Brindle.Pass(4)
+	hearAll()
+	fetch[OneTransfer](r, path)
 }
 
 func TestASoundBridgeNeedsNoSignerOnceTheSourceIsIndexed(t *testing.T) {

@@ -150,3 +150,36 @@ func TestAPlanThatStrikesASecondCopyLeavesTheBurnAnEnd(t *testing.T) {
 	}
 	knownbug.Expect(t, "api-111", "other payouts may account for that", found)
 }
+
+// Bug api-113. Of a debt of 40, half is paid and the rest is struck. A later burn of 10 is struck too, and 1 is restored and paid.
+func TestWhatWasPaidOfAnEndedDebtReopensNoLaterBurn(t *testing.T) {
+	for name, endDebt := range map[string]func(*inheritance, *audience){
+		"a forged refund": func(h *inheritance, a *audience) { h.parkForgedRefund(40); h.payPart(20); a.mend() },
+		"a burn":          func(h *inheritance, _ *audience) { h.parkBurn(40); h.payPart(20); h.strike(20) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := &inheritance{startReplica(t), audittest.Deployment}
+			a := h.listen()
+			endDebt(h, a)
+			h.parkBurn(10)
+			h.strike(10)
+			h.strike(-1)
+			h.pay()
+			a.settle()
+			h.cannotTellIfPaid(2)
+			h.strike(-9)
+			h.pay()
+			a.settle()
+			if got := h.stageOf(2); got != transfer.Released {
+				t.Errorf("the burn is %s once all of it is restored and paid", got)
+			}
+		})
+	}
+}
+
+func (r *replica) parkBurn(dollars protocol.Amount) {
+	r.Issue(audittest.Dollar.PackBlacklist(carol))
+	r.Send(protocol.Payouts, alice, carol, dollars*protocol.Unit)
+	r.Brindle.Pass(4)
+	r.Relay()
+}

@@ -116,7 +116,8 @@ type Testimony struct {
 // isBorneOut reports whether every signer has been on the source's indexed branch since a delivery. Had they signed it on another
 // branch, they would be on that. One that has halted keeps naming the head at which it did, which may be older than the delivery.
 //
-// SECURITY: most would not do, since only one of those that signed need be honest. Nor would all of a list that leaves one out.
+// SECURITY: most would not do, since only one of those that signed need be honest. Nor would all of a list that leaves one out,
+// as any may once the signers have changed.
 func (s *Snapshot) isBorneOut(source protocol.Side, delivery *Consumed) bool {
 	bearsOut := func(said Testimony) bool {
 		head := s.histories[source].At(said.Head)
@@ -128,8 +129,8 @@ func (s *Snapshot) isBorneOut(source protocol.Side, delivery *Consumed) bool {
 			return false
 		}
 	}
-	listed := len(s.Witnesses[source])
-	return listed == 0 || listed >= len(s.Tips[source.Other()].State.Signers)
+	listed, inbox := len(s.Witnesses[source]), s.Tips[source.Other()].State
+	return listed == 0 || listed >= len(inbox.Signers) && inbox.SignersSince < delivery.Pos.Block()
 }
 
 // nextDue returns the first number after a cursor that no repair has voided.

@@ -399,7 +399,12 @@ func (ix *Indexer) commit(ctx context.Context, history History, s *span, logs []
 			break
 		}
 	}
-	batch.Summaries[0].State = s.State
+	if batch.Summaries[0].State = s.State; s.State != nil {
+		s.State.SignersSince = s.To
+		if old := history.stateBefore(s.From); old != nil && slices.Equal(old.Signers, s.State.Signers) {
+			s.State.SignersSince = old.SignersSince
+		}
+	}
 	slices.Reverse(batch.Summaries)
 	c.unfinished = batch.Summaries
 

@@ -6,7 +6,7 @@ import (
 )
 
 // schemaVersion rises with any change to what is stored. There are no migrations: the index is rebuilt.
-const schemaVersion = 12
+const schemaVersion = 13
 
 // schema is written for PostgreSQL. A dialect adapts it.
 var schema = sentTable("sent") + sentTable("orphaned") + `

@@ -203,10 +203,12 @@ func (t *session) restore(restoration Debt) error {
 	debts, err := t.debtsOf(restoration.Creditor)
 	var struck []parked
 	var spare int64
+	spent := map[Pos]int64{} // by strike that left nothing owed, what had been paid of its payouts
 	for _, debt := range debts {
 		if debt.Paid || debt.Pos > restoration.Pos || debt.ByHeir != restoration.ByHeir {
 			continue
 		}
+		before := spare
 		spare += debt.Change
 		payouts, err := selectAll(t, selectSettledBy, scanConsumed, debt.Pos)
 		for i := 0; err == nil && i < len(payouts); i++ {
@@ -217,15 +219,25 @@ func (t *session) restore(restoration Debt) error {
 		if err != nil {
 			return err
 		}
+		if debt.Clears {
+			spent[debt.Pos] = spare - before
+		}
 	}
 	if err == nil {
 		err = t.clearDisplaced(restoration.Creditor, struck)
 	}
 	slices.SortFunc(struck, func(a, b parked) int { return cmp.Or(cmp.Compare(b.suspicion, a.suspicion), cmp.Compare(a.Pos, b.Pos)) })
 	for _, payout := range struck {
+		left := spare
+		for strike, paid := range spent {
+			if strike < payout.Pos { // That was paid before this payout was parked.
+				left -= max(0, paid)
+			}
+		}
 		// The slack in a forgery that was paid in part must not reopen another.
-		if err == nil && int64(payout.Amount) <= spare && payout.suspicion != forgedRefund {
+		if err == nil && int64(payout.Amount) <= left && payout.suspicion != forgedRefund {
 			err, spare = t.exec(settleOne, payout.Pos, 0), spare-int64(payout.Amount)
+			spent[payout.Settled] -= int64(payout.Amount)
 		}
 	}
 	return err
