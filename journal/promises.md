@@ -20,6 +20,8 @@ and the first two keep those checks when judged again.
 | `debts` | d501440 | 6,293 | 16 of 16 | 9 of 9 |
 | `slips` | d501440 | 6,710 | 16 of 16 | 7 of 7 |
 | `theft` | d501440 | 10,197 | 17 of 17 | 20 of 20 |
+| `fees` | a53425f | 48,875 | 31 of 31 | 6 of 6 |
+| `debts` | a53425f | 6,264 | 16 of 16 | 9 of 9 |
 
 The 503 of `fees` at a541f0c, below, is traced to a lack of CPU. It was asked 1 s after a block of Brindle with 294 transactions, while the cores were 0.1% idle, and the other replica took as long to answer.
 At d659c1e the same step made a block with 235, and no replica then took over 1.1 s. The 503 of `rivals` in [outside-24](bug-outside-24.md) did not recur, and remains untraced.
@@ -477,6 +479,7 @@ a test of one case broke many such rows. **Open** names the bugs of [the README]
 | W26 | With a list of signers, the audit and the admin wait until their nodes are as high as three of those, or for 30 s. That never delays a pause or a cancellation. A call is sent with another nonce only once the blocks show that its own was taken | audit.md, admin.md | a verdict of lower blocks comes sooner, a pause waits for the signers, or a call is made twice |  |  | Not judged from outside. See the tests of [clients-72](bug-clients-72.md) and [clients-66](bug-clients-66.md) |
 | W27 | A lost reply to a fee bump makes no call twice. A pause or a cancellation is found by its own event too, and waits only 1 s for that. The command names a copy that may still be carried out, and ends if a state that its search needs is missing for a minute | admin.md, performance.md, CHANGELOG | a call is made twice after such a reply or event, a running command does not name a copy, or it waits for ever |  |  | Not judged from outside. See the tests of [clients-92](bug-clients-92.md) and [clients-94](bug-clients-94.md). **Open** as W25 is |
 | W28 | `resume --force` checks for up to 10 s that the other ledger has consumed only true entries, and says if it could not show that. If it could, the monitor does not take that resume to answer a later forgery | admin.md, monitor.md | it calls false cursors true, hides that it could not tell, or the ledger runs on after such a forgery | X32 |  | Not judged from outside. **Open** for a monitor that never saw the pause ([monitor-75](bug-monitor-75.md)) |
+| W29 | No earlier command's receipt passes for a call's, and a transaction that only one node took makes no call twice. A command says when it replaces another's transaction with an empty one | admin.md, CHANGELOG | it says "done" on such a receipt, makes that call twice, or replaces one in silence |  |  | Not judged from outside. See the tests of [clients-95](bug-clients-95.md) and [clients-97](bug-clients-97.md). What it replaces can be a pause, which is **open** ([clients-96](bug-clients-96.md)) |
 
 ### Governance and moving
 
@@ -525,8 +528,8 @@ a test of one case broke many such rows. **Open** names the bugs of [the README]
 | K26 | A client raises the fee only of a client's call or approval, and `relay` replaces nothing that its key has waiting. Losing `SentDir` makes nothing be paid twice | client.md, sdk.md | another transaction of the account is replaced, or there are two debits |  |  | Not judged from outside. See `client` and `sdk/test` |
 | K27 | A reference that has paid something else is refused only once that payment is final. A batch that is paid in part is refused, and names those orders. A batch voids its sender's unused authorizations | client.md, sdk.md | a reorg can free a reference that was refused, such a batch is sent, or such an authorization passes |  |  | Not judged from outside as a whole. See `lab/e2e` |
 | K28 | If fewer than three signers have a head, the client cannot tell after 30 s. The SDK waits for their head, or for 30 s of blocks, and refuses a deposit for a late tag only through a WebSocket | client.md, sdk.md | either waits for ever, or a refusal rests on a node that lags | X30 |  | Not judged from outside. See the tests of [clients-79](bug-clients-79.md), [clients-72](bug-clients-72.md) and [sdk-59](bug-sdk-59.md) |
-| K29 | A key can pay its own address through the SDK and the web app. If it has never sent a transaction on that ledger, it first signs one message that moves no money, and may take its time. One that cannot sign is told to send any transaction first. An EIP-7702 account of viem's counts as a key before its delegation, and so does any whose delegation one node shows | sdk.md, web.md, CHANGELOG | such a key is refused or not told what to do, or that signature can move money |  |  | Not judged from outside. See the tests of [sdk-62](bug-sdk-62.md), [sdk-63](bug-sdk-63.md), [sdk-64](bug-sdk-64.md) and [sdk-65](bug-sdk-65.md) |
-| K30 | Before a client offers again a payment that it knows only by its hash, it checks that no node holds a replacement. It waits while two nodes give no pending nonce, unless both are down | CHANGELOG, performance.md | a payment that a wallet has replaced is put back then |  |  | Not judged from outside. See the test of [checks-11](bug-checks-11.md) |
+| K29 | A key can pay its own address through the SDK and the web app. If it has never sent a transaction on that ledger, it first signs one message that moves no money, and may take its time. One that cannot sign is told to send any transaction first. An EIP-7702 account of viem's counts as a key before its delegation, and so does any whose delegation one node shows. No wallet is called a contract unless its code was seen | sdk.md, web.md, CHANGELOG | such a key is refused or not told what to do, or that signature can move money |  |  | Not judged from outside. See the tests of [sdk-62](bug-sdk-62.md), [sdk-63](bug-sdk-63.md), [sdk-64](bug-sdk-64.md), [sdk-65](bug-sdk-65.md) and [sdk-66](bug-sdk-66.md) |
+| K30 | Before a client offers again a payment that it knows only by its hash, it checks that no node holds a replacement. It waits while two nodes give no pending nonce, unless both are down, which a node at its rate limit is not | CHANGELOG, performance.md | a payment that a wallet has replaced is put back then |  |  | Not judged from outside. See the test of [checks-11](bug-checks-11.md) |
 
 ### The API and the web app
 
@@ -559,9 +562,9 @@ a test of one case broke many such rows. **Open** names the bugs of [the README]
 | Q25 | The web app refuses a kept reference from another account, and asks before a payment that equals an open one. While its replica is behind or out of reach, no page says "not found" | web.md | it sends such a payment unasked, or denies a transfer then |  |  | Not from outside: no browser is run. See `web/test` |
 | Q26 | `signers_head` in `/v1/status` is the third lowest of the signers' heads | api.md | it is another |  |  | Not judged from outside. See `internal/api` |
 | Q27 | No event calls a true payout `voided` because a repair struck its debt: its stage is `unknown`, and not final. A retired bridge's API sees a successor strike or restore an inherited debt | api.md | an event gives such a payout an end, or a page calls a struck one paid | X29 X31 |  | Not judged from outside. See the tests of [api-102](bug-api-102.md) and [api-98](bug-api-98.md) |
-| Q28 | Behind a delivery that it has not seen sent, a replica gives a waiting transfer of that lane a stage only once every signer is listed and has named a later block of its branch, or has halted on it. The repair ends those 503s too. `status`, events, the other lanes and finished transfers still answer | api.md, recovery.md | it gives one on the word of fewer, the 503s outlast the repair, or those others fail | X28 |  | That they end is judged under N8: `theft`, `debts`, `slips`. For the rest see the tests of [api-115](bug-api-115.md) and [api-116](bug-api-116.md) |
+| Q28 | Behind a delivery that it has not seen sent, a replica gives a waiting transfer of that lane a stage only once every signer is listed and has named a later block of its branch, or has halted on it. The repair ends those 503s too. `status`, events, the other lanes and finished transfers still answer | api.md, recovery.md | it gives one on the word of fewer, the 503s outlast the repair, or those others fail | X28 |  | That they end is judged under N8: `theft`, `debts`, `slips`. For the rest see the tests of [api-115](bug-api-115.md) and [api-116](bug-api-116.md). **Open** after a rotation removes a signer that is not listed ([api-112](bug-api-112.md)) |
 | Q29 | Of a debt's `final` events, that of the latest `block` counts. A reader that has yet to pass a debt's strike or payment waits there until its later restorations are final. Only events have the stage `unknown` | api.md | the latest names a wrong end, or a page has that stage | X31 |  | Not judged from outside. See the test of [api-102](bug-api-102.md) |
-| Q30 | After a strike by hand, neither the API nor the client calls a payout `owed` whose creditor is owed nothing. The API does not call one `voided` that may have been paid in full | api.md, CHANGELOG | either is said | X31 |  | Not judged from outside. See the tests of [api-108](bug-api-108.md) and [api-109](bug-api-109.md) |
+| Q30 | After a strike, neither the API nor the client calls a payout `owed` whose creditor is owed nothing, or `voided` if it may have been paid in full | api.md, client.md, CHANGELOG | either is said | X31 |  | Not judged from outside. See the tests of [api-108](bug-api-108.md), [api-109](bug-api-109.md) and [clients-103](bug-clients-103.md) |
 
 ### The project
 
