@@ -15,3 +15,4 @@ The command sent the call with the next nonce, so `refuse` and `pause` were carr
 **Cost.** None.
 
 **Tried against it.** The admin's tests. By reading, the search for a pause's event leaves those transactions out, so without blocks it is still sent again ([clients-88](bug-clients-88.md)).
+In a second reading, all four cases failed with the fix taken out, and reading found nothing more.

@@ -339,3 +339,50 @@ func (r relaying) Receipt(ctx context.Context, tx common.Hash) (ethrpc.Receipt, 
 	}
 	return receipt, err
 }
+
+// repeatAfter runs a task and its opposite, and then the first again through a node that has seen neither, where that lag is allowed.
+func repeatAfter(w *world, pool *pooled, run func(Task, bool) string, lag time.Duration, task, opposite Task) error {
+	first := time.Now()
+	run(task, false)
+	run(opposite, false)
+	time.Sleep(lag - time.Since(first))
+	must.Get(pool.Head(w.t.Context()))
+	pool.SetLag(lag + time.Second)
+	w.ends[0].RPC, w.ends[0].Fresh.MaxAge = relaying{pool}, 24*time.Hour
+	ctx, cancel := context.WithTimeout(w.t.Context(), 20*time.Second)
+	defer cancel()
+	var said strings.Builder
+	err := Run(ctx, task, Options{Out: &said, Key: adminKey, MaxFeeGwei: 5_000})
+	if pool.SetLag(0); err == nil && len(w.plan(task)) > 0 {
+		return fmt.Errorf("it has not been made, and the command said:\n%s", &said)
+	}
+	return nil
+}
+
+// Bug clients-98.
+func TestAnEarlierCommandsTransactionDoesNotPassWhateverTheClockSays(t *testing.T) {
+	withSender(t, func(w *world, pool *pooled, run func(Task, bool) string) {
+		refused := []common.Address{remitter}
+		if err := repeatAfter(w, pool, run, 4096*time.Second, SetRefused(w.bridge, refused, true), SetRefused(w.bridge, refused, false)); err != nil {
+			w.t.Error(err)
+		}
+	})
+}
+
+// Bug clients-99. At any other second, the extra gas sets the two apart.
+func TestAnEarlierExecutionOfATimelockedCallDoesNotPassForThisOne(t *testing.T) {
+	repeat := func(lag time.Duration) (found error) {
+		withSender(t, func(w *world, pool *pooled, run func(Task, bool) string) {
+			task, opposite := SetGuardian(w.ends, remitter), SetGuardian(w.ends, relative)
+			run(task, false)
+			run(opposite, false)
+			time.Sleep(10 * time.Second)
+			found = repeatAfter(w, pool, run, lag, task, opposite)
+		})
+		return found
+	}
+	if err := repeat(4095 * time.Second); err != nil {
+		t.Error(err)
+	}
+	knownbug.Expect(t, "clients-99", "has not been made", repeat(4096*time.Second))
+}

@@ -40,9 +40,9 @@ const (
 func (o Options) sendInOrder(ctx context.Context, calls []Call) (txs []*pendingTx, _ error) {
 	for _, call := range calls {
 		// SECURITY: through nodes that lag, this could be the very transaction that an earlier command sent, and get its receipt.
-		// The contracts ignore what follows an urgent call's arguments. Some others hash their data, so those differ in their gas.
+		// The contracts ignore what follows a call's arguments, but hash all of a timelocked call's data. So those differ in their gas.
 		tx := &pendingTx{call: call}
-		if call.mayRepeat {
+		if call.timelock == nil {
 			tx.call.Data = append(slices.Clip(call.Data), rand.Text()[:8]...)
 		} else {
 			tx.spareGas = uint64(time.Now().Unix()) % 4096
@@ -234,7 +234,7 @@ type pendingTx struct {
 	sender *txmgr.Sender
 	sent   []txmgr.Sent
 	nonces int
-	// spareGas sets the transactions apart from those of every other command in an hour.
+	// spareGas sets a timelocked call's transactions apart from those of every other command in an hour.
 	spareGas uint64
 	// refused are those whose send failed. A node that gave no reply may have taken one, so blocks are searched for them too.
 	refused []txmgr.Sent
