@@ -101,7 +101,7 @@ The judge's three mistakes below have been corrected since ([checks-2](bug-check
 
 Of 25,000 new seeds (from 90,000,000), 90006240 and 90006724 failed, which are [coordinator-95](bug-coordinator-95.md) and [coordinator-96](bug-coordinator-96.md). Seed 7021712 passed. Those ran at 2fe2203.
 With those two fixed, they and 4,000 more (from 93,000,000) passed. The fix of coordinator-95 was then undone, and 1,200 from 94,000,000 passed, most of them changed to tight burst caps. 50 new chaos runs (from seed 96000) passed at 6db2243, which is before those fixes.
-The contracts' tests noticed the removal of each of 496 guards, and all 40 planted bugs, at 9eb0e1f. The contracts have not changed since.
+The contracts' tests noticed the removal of each of 496 guards, and all 40 planted bugs, at 9eb0e1f, and again at 2cd2dbe. The contracts have not changed since then.
 
 **From 3ee843f to 0656612**, all twenty-one stories were played, up to five at a time on 10 cores, beside other work. Ten were played again as their code changed. The table has each story's last run, judged as of 0656612 if it failed before.
 Those had 415,771 transfers and kept 546 of 546 checks, and the judge noticed 233 of 233 planted lies. No run found money astray.
@@ -471,7 +471,7 @@ a test of one case broke many such rows. **Open** names the bugs of [the README]
 | W18 | During a move, the monitors pause for a loss in the handover and for a handover with transfers under way, and alert of an outflow from a waiting Vault | monitor.md | one of them goes unnoticed |  |  | Not from outside: the lab's dollar cannot take from a Vault. See `internal/monitor` |
 | W19 | A resume accepts only the damage that it names: no greater shortfall, and no forgery unless it was forced | monitor.md, admin.md | a ledger runs on with more |  |  | Not from outside: the lab's dollar cannot take from a Vault. See `internal/monitor`. For a forgery see W15 |
 | W20 | The default audit matches every repaired incident, so it finds a wrong repair however many have followed. A plan takes a repeated payout off a sum that it gives back | audit.md, recovery.md | such a bridge is called sound, or a creditor is paid twice |  |  | Not judged from outside: no story has a wrong repair that the next one leaves standing. See `internal/repair`, and [recovery-74](bug-recovery-74.md). Fixed for no verdict through a pruned node during a move ([recovery-78](bug-recovery-78.md)) |
-| W21 | A resume's calldata is the same until either end is paused, resumed or repaired, or the shortfall changes. A forced one prints the shortfall that it names, rounded up by under 1%. `resume --wait` stops if a reorg replaces the other's pause | admin.md, monitor.md | it changes otherwise, names more, or is sent again after that reorg |  |  | Not judged from outside. See `internal/admin` and `lab/e2e` |
+| W21 | A resume's calldata is the same until either end is paused, resumed or repaired, or the shortfall changes. A forced one prints the shortfall that it names, rounded up by under 1%. `resume --wait` stops if a reorg replaces the other's pause | admin.md, monitor.md | it changes otherwise, names more, or is sent again after that reorg |  |  | **Open**: [monitor-84](bug-monitor-84.md). Not judged from outside. See `internal/admin` and `lab/e2e` |
 | W22 | Without three signers' time, `admin --send` says that nothing is to do only once a transaction of its own is in a block | admin.md | it says so of an earlier state |  |  | Not from outside: one machine has one clock. See the tests of [clients-24](bug-clients-24.md), which is **open** without `--send` |
 | W23 | A finding stays open until the admin resumes, even if its block is orphaned. A monitor whose node lags, or whose disk is old, cannot undo a resume. One whose disk is full goes on pausing | monitor.md | a ledger runs on without a resume, or an answered finding pauses it again |  |  | Not judged from outside. See `internal/monitor`. **Open** for a loss that the surplus covers ([monitor-63](bug-monitor-63.md)) |
 | W24 | A node that leaves out a log gets no verdict from the audit. `--full` counts the blocks that it could not prove or read. During a move, either deployment file gives the same totals | audit.md | a verdict rests on part of the logs, a history passes for whole, or the totals differ |  |  | Not judged from outside. See `internal/audit` |
@@ -611,7 +611,7 @@ Each is an exception that a document makes or has made. One that the brief does 
 | X29 | After a wrong repair of a successor, the retired bridge's pages with that creditor's payouts can be 503s for good | It costs an answer, and gives no wrong one | New with the fixes of [api-87](bug-api-87.md) and [api-97](bug-api-97.md) |
 | X30 | An answer that is not final waits until the nodes are as high as three signers. After a reorg to a shorter branch that takes about 10 s more | Yes: it costs time, and no right answer | New with the fixes of [clients-72](bug-clients-72.md) and [clients-73](bug-clients-73.md). It does not cover a wait after restarted signers have their heads ([outside-26](bug-outside-26.md)) |
 | X31 | After a repair has struck a true debt, or stolen keys have delivered surplus copies of a deposit, some payouts and refunds may never have a stage | It costs an answer, and gives no wrong one | New with the fixes of [clients-71](bug-clients-71.md), [clients-74](bug-clients-74.md) and [api-88](bug-api-88.md) |
-| X32 | A forced resume's calldata differs between a cosigner whose check of the cursors passed and one whose check did not | It departs from W21, and costs time | New with the narrowing of [monitor-75](bug-monitor-75.md) |
+| X32 | A forced resume's calldata differs between a cosigner whose check of the cursors passed and one whose check did not | It departs from W21, and costs time | New with the narrowing of [monitor-75](bug-monitor-75.md). Open as [monitor-84](bug-monitor-84.md) |
 
 ## An earlier run in detail
 

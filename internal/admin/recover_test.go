@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"io"
@@ -20,6 +21,7 @@ import (
 	"trestle.example/trestle/internal/bridge/bridgetest"
 	"trestle.example/trestle/internal/ethrpc"
 	"trestle.example/trestle/internal/evmtest"
+	"trestle.example/trestle/internal/knownbug"
 	"trestle.example/trestle/protocol"
 )
 
@@ -643,4 +645,22 @@ func TestAPlanTakesNoOlderRepairOnTrust(t *testing.T) {
 	if r := w.FullAudit(); !r.Sound || !w.Audit().Sound || r.Owed != remittance {
 		t.Errorf("the debt was not restored:\n%s", r)
 	}
+}
+
+func TestCosignersOfAForcedResumeGetTheSameCalldata(t *testing.T) {
+	w := newDeepWorld(t)
+	for i := range 3 {
+		if w.Send(protocol.Deposits, remitter, relative, remittance); i == 0 {
+			w.Relay()
+		}
+	}
+	w.OnBoth(endpoint.PackPause())
+	first := w.plan(Resume(w.bridge, w.ends[:1], true))[0]
+	w.bridge[protocol.Ashgrove].RPC = &evmtest.Node{Chain: w.Ashgrove.Chain, Unreadable: func(uint64, common.Hash) bool { return true }}
+	second := w.plan(Resume(w.bridge, w.ends[:1], true))[0]
+	var found error
+	if !bytes.Equal(first.Data, second.Data) {
+		found = errors.New("a cosigner who cannot read the logs gets other calldata")
+	}
+	knownbug.Expect(t, "monitor-84", "other calldata", found)
 }
