@@ -1,4 +1,4 @@
-Status: open
+Status: fixed
 Test: go test -C lab ./sim -count 1 -run '^TestALateBatchKeepsNoLargeReleaseOutAtTheMaxFee$'
 
 # Making no way at the max fee leaves some large releases later than before
@@ -9,9 +9,6 @@ With coordinators 500 ms from their nodes, one went from 23 s to 93 s. With near
 **Cause.** That of [coordinator-100](bug-coordinator-100.md): at each new head, a small batch that cannot be replaced is already pending. A retry after a lost request can be such a batch too.
 By reading, a coordinator that had made way in vain used to send nothing more in that block, so it had no such batch.
 
-**Why it is open.** The old bug was worse, so the fix stays. Without it, a large release waited 30 s or more in 54 of those histories, against 24, and a smaller one in 64, against 9.
-coordinator-100 has the three fixes that were tried.
+**Fix.** That of coordinator-100, which has its cost and what is left. It did not help where most sends are lost, and the history that loses every seventh was not played again.
 
-**Until then.** Keep `max_fee_gwei` well above the base fee, or the Vault's burst cap well above the largest transfer.
-
-**Test.** The first of those cases, which is expected to fail. It does not fail without the fix of coordinator-99.
+**Test.** The first of those cases. Its longest wait was 93 s, and is now 23 s.

@@ -438,7 +438,9 @@ func (r *Relayer) sendBatches(ctx context.Context, p planner, f forecast, now ti
 	if err := r.bumpFees(ctx, p, f, now); err != nil {
 		return err
 	}
-	r.makeWay(p, f)
+	if r.makeWay(p, f); r.holdsBack(p, f, now) {
+		return nil
+	}
 	if r.status.OneDeliveryPerBlock && len(r.pending) > 0 && p.fallsShort(f, r.pending[0].batch) {
 		return nil // A rival has spent the room that it counted on, so the next batch would start in the wrong place.
 	}
@@ -561,16 +563,35 @@ func (r *Relayer) makeWay(p planner, f forecast) {
 	if r.sender.IsAtMaxFee(r.pending[0].Nonce) {
 		return // They would run all the same, and the simulation that follows would keep the transfer out of the next block too.
 	}
+	if r.arePendingInTheWay(p, f) {
+		r.madeWayAt = r.head.Hash
+		r.abandon()
+	}
+}
+
+// holdsBack reports whether new batches must wait for the block that is due, because makeWay cannot replace them.
+// One that just missed that block would open the next, and keep the large transfer out again.
+// The wait starts a second early, which is less than a standby's default patience, and ends even if no block comes.
+func (r *Relayer) holdsBack(p planner, f forecast, now time.Time) bool {
+	if r.status.OneDeliveryPerBlock || len(r.pending) == 0 || !r.sender.IsAtMaxFee(r.pending[0].Nonce) {
+		return false
+	}
+	overdue := now.Sub(time.Unix(int64(r.clock.local(r.head).Time), 0)) - r.blockTime()
+	return overdue >= -time.Second && overdue < r.blockTime()/3 && r.arePendingInTheWay(p, f)
+}
+
+// arePendingInTheWay reports whether the batches in flight take the room of a transfer that must open a block.
+func (r *Relayer) arePendingInTheWay(p planner, f forecast) bool {
 	opening, behind := p.opening(f), f
 	for _, sent := range r.pending {
 		behind = behind.after(sent.batch)
 	}
 	for lane := range protocol.Lanes {
 		if opening != nil && opening.ends[lane] != nil && behind.cursors[lane] == f.cursors[lane] && !p.affords(behind, lane) {
-			r.madeWayAt = r.head.Hash
-			r.abandon()
+			return true
 		}
 	}
+	return false
 }
 
 func (r *Relayer) send(ctx context.Context, b batch, data []byte, gas uint64, now time.Time) error {

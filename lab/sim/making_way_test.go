@@ -1,12 +1,10 @@
 package sim
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
 
-	"trestle.example/trestle/internal/knownbug"
 	"trestle.example/trestle/protocol"
 )
 
@@ -85,23 +83,36 @@ func TestALargeReleaseGoesThroughAtTheMaxFee(t *testing.T) {
 }
 
 func TestALargeReleaseGoesThroughAtTheMaxFeeFromAfar(t *testing.T) {
-	expectALateLargeRelease(t, "coordinator-100", 30)
+	demandALargeReleaseFromAfar(t, 30)
 }
 
 // At each new head, a batch that was sent on the last one is still pending.
 func TestALateBatchKeepsNoLargeReleaseOutAtTheMaxFee(t *testing.T) {
-	expectALateLargeRelease(t, "coordinator-102", 39)
+	demandALargeReleaseFromAfar(t, 39)
 }
 
-func expectALateLargeRelease(t *testing.T, bug string, firstAt int) {
+func demandALargeReleaseFromAfar(t *testing.T, firstAt int) {
 	onTightVault(t, 85, func(s *stage) {
 		for _, c := range s.coordinators {
 			c.congest(500 * time.Millisecond)
 		}
-		var err error
 		if waited := s.longestLargeWait(firstAt); waited >= p5 {
-			err = fmt.Errorf("a large release waited %d s", waited)
+			t.Errorf("a large release waited %d s", waited)
 		}
-		knownbug.Expect(t, bug, "a large release waited", err)
+		s.demandP5(0, 0)
+		s.demandP5(1, 0)
+	})
+}
+
+// Batches are held back for the block at 48 s, which never comes. They must not wait for the next one to be seen.
+func TestAMissedSlotEndsTheWaitForALargeRelease(t *testing.T) {
+	onTightVault(t, 85, func(s *stage) {
+		s.coordinators[1].gone = true
+		s.runBesideALargeBurn(28, 47)
+		s.blockTicks = 60
+		s.runBesideALargeBurn(28, 60)
+		if delivered := len(s.waits[0]); delivered < 50 || len(s.waits[2]) > 0 {
+			t.Errorf("%d small releases were delivered, and the large one waited %v", delivered, s.waits[2])
+		}
 	})
 }
