@@ -15,7 +15,7 @@ A small batch goes first in its place, and it all happens again.
 **Cost.** In some histories a large release is later than it was ([coordinator-102](bug-coordinator-102.md)). Reverts rose in four of the ten histories below, at worst from 49 to 188.
 
 **Tried against it.** In its author's ten histories at that fee, near, far, with lost requests, restarts or a rival, the large releases' longest wait fell in each, and no other lane's grew by over a second.
-Ten at 76% were unchanged. What is left is [coordinator-100](bug-coordinator-100.md).
+Ten at 76% were unchanged. What was left is [coordinator-100](bug-coordinator-100.md), and now [coordinator-103](bug-coordinator-103.md).
 
 A second reading saw the test fail without the fix, and played 66 histories at 85%: one or two coordinators, near or far, with restarts, lost requests, a rival or a swinging base fee.
 The large releases' longest wait fell by over 2 s in 48, and grew in 13. A smaller lane's grew by over a second in three, all far and with restarts, by up to 12 s. That was not traced.

@@ -187,6 +187,6 @@
 | The expected failures of api-102 and api-98 | Both now pass, with the same steps. Each of api-102's cases rejected one wrong end, and now demands the exact ends from three receivers, so the one that listened all along is part of the first. Its two look-ups on a successor demanded a 503, and the first now demands `voided`. That of api-98 took `voided` or a 503, and now demands the latter on both databases | As strict, by a second reading, and they fail without the fixes. Each end is now exact. One demand is lower: the live receiver's case wanted `released` for the paid burn, and now wants `unknown`, where the look-up is a 503. The two look-ups that are no longer 503s give true answers |
 | `TestADebtThatASuccessorHasStruckIsNotCalledOwed`, `…IsNotCalledReleased` and `TestADebtThatASuccessorRestoredAndPaidIsNotCalledVoided` | The index now reads a successor's repairs (api-98). The first demands `owed` for the burn that the strike spared, and the third `owed` and then `released` for the restored one, where they demanded a 503. The second has one more event, since the strike is final before the payment | As strict, by a second reading: each 503 became the one true stage. But they no longer reached the check of a payment that falls short, which `TestAHiddenStrikeOfASuccessorReleasesNoBurn` now does |
 | `testARepairRestoresNoMoreThanRepairsHaveVoided` | It also expects the log of its strike, and the new field in both logs ([api-98](bug-api-98.md)) | Stricter, by a second reading. It makes the same calls |
-| The expected failures of coordinator-100 and -102 | Both now pass, with the same steps and limit. They also demand P5 of the lower lanes | Not yet read by another |
+| The expected failures of coordinator-100 and -102 | Both now pass, with the same steps and limit. They also demand P5 of the lower lanes | Stricter, by a second reading. Without the fix they fail, at 42 s and 93 s. The demand of the lower lanes is met without the fix too, and only guards against its cost. They have no restarts, which coordinator-100 also named: [coordinator-103](bug-coordinator-103.md) has that case |
 | `TestMakingWayLeavesNoBatchToRevert`, `TestASmallBatchSurvivesAShortDelay` | The expected failures now pass (coordinator-95, -96). Each plays the same seed, and accepts no violation | As strict, by a second reading: the same seeds, and both showed their violation at a541f0c. The first is an expected failure again, as it was, since that fix is undone ([coordinator-98](bug-coordinator-98.md)). `TestOnlyAbandonedCallsAreCancelled` went with it |
 | The expected failure of api-112 | It now demands the 503 after the same steps, and its rotation is a helper | Not yet read by another |

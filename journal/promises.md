@@ -415,7 +415,7 @@ a test of one case broke many such rows. **Open** names the bugs of [the README]
 | T11 | On a chain that makes no empty blocks, a lone transfer is delivered, a forgery is convicted and the runbook can be followed | chains.md, coordinator.md, monitor.md, recovery.md | one of them waits for a block that nobody makes |  |  | Not from outside: the stand-in ledgers always make blocks. See `TestRealChains` and `lab/e2e` |
 | T12 | A coordinator offers no more than `max_fee_gwei`, and spends nothing while the inbox refuses every batch | coordinator.md | a transaction offers more, or batches keep reverting under a paused token |  |  | Not judged from outside: the record lacks its transactions. See the simulation. For wasted gas see [coordinator-54](bug-coordinator-54.md) |
 | T13 | A tip that full blocks have raised follows the median down, and ends at a block with room or after 16. One node of three does not set it, and a rival that delivers less than the traffic is outbid | coordinator.md | the tip outlasts that or follows one node, or releases fall behind such a rival |  |  | Not from outside: no story fills Ashgrove's blocks. See `internal/coordinator`. For the 16 blocks see [coordinator-72](bug-coordinator-72.md). **Open** if the other nodes answer a second after a liar ([coordinator-91](bug-coordinator-91.md)) |
-| T14 | Under a burst cap that a few transfers fill, a coordinator that makes way for a large release cancels the batches that it leaves over, and it avoids small batches of mints that a short delay would revert. Batches at `max_fee_gwei` do not keep a large release out block after block | CHANGELOG, coordinator.md | such a batch reverts, or that release waits |  |  | Not judged from outside: the record lacks its transactions. See the test of [coordinator-96](bug-coordinator-96.md). **Open** for the batches that are left over, since that fix was undone ([coordinator-95](bug-coordinator-95.md)), and near `max_fee_gwei` ([coordinator-100](bug-coordinator-100.md)) |
+| T14 | Under a burst cap that a few transfers fill, a coordinator that makes way for a large release cancels the batches that it leaves over, and it avoids small batches of mints that a short delay would revert. Batches at `max_fee_gwei` do not keep a large release out block after block | CHANGELOG, coordinator.md | such a batch reverts, or that release waits |  |  | Not judged from outside: the record lacks its transactions. See the test of [coordinator-96](bug-coordinator-96.md). **Open** for the batches that are left over, since that fix was undone ([coordinator-95](bug-coordinator-95.md)), and near `max_fee_gwei` with restarts, missed slots or lost sends ([coordinator-103](bug-coordinator-103.md), [coordinator-104](bug-coordinator-104.md)) |
 
 ### Failing nodes
 

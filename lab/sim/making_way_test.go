@@ -1,10 +1,12 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
+	"trestle.example/trestle/internal/knownbug"
 	"trestle.example/trestle/protocol"
 )
 
@@ -114,5 +116,43 @@ func TestAMissedSlotEndsTheWaitForALargeRelease(t *testing.T) {
 		if delivered := len(s.waits[0]); delivered < 50 || len(s.waits[2]) > 0 {
 			t.Errorf("%d small releases were delivered, and the large one waited %v", delivered, s.waits[2])
 		}
+	})
+}
+
+// restartFarCoordinator leaves one coordinator, 500 ms from its nodes, and restarts it at that interval.
+func (s *stage) restartFarCoordinator(seconds int) {
+	c := s.coordinators[0]
+	c.congest(500 * time.Millisecond)
+	s.coordinators[1].gone = true
+	s.actors = []func(){func() {
+		if s.ticks%seconds == 0 {
+			c.crash()
+			c.clockError = 0
+		}
+		s.second()
+	}}
+}
+
+func TestALargeReleaseGoesThroughAtTheMaxFeeDespiteRestarts(t *testing.T) {
+	onTightVault(t, 85, func(s *stage) {
+		s.restartFarCoordinator(17)
+		var err error
+		if waited := s.longestLargeWait(30); waited >= p5 {
+			err = fmt.Errorf("a large release waited %d s", waited)
+		}
+		knownbug.Expect(t, "coordinator-103", "a large release waited", err)
+	})
+}
+
+func TestHoldingBackMakesNoSmallReleaseLateDespiteRestarts(t *testing.T) {
+	onTightVault(t, 85, func(s *stage) {
+		s.restartFarCoordinator(29)
+		s.longestLargeWait(47)
+		waits := slices.Sorted(slices.Values(slices.Concat(s.waits[0], s.waits[1])))
+		var err error
+		if p99 := waits[len(waits)*99/100]; p99 >= p5 {
+			err = fmt.Errorf("the smaller releases' p99 is %d s", p99)
+		}
+		knownbug.Expect(t, "coordinator-104", "the smaller releases' p99", err)
 	})
 }
