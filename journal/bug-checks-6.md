@@ -13,4 +13,4 @@ Test: make check-promises STORIES=debts
 
 **Cost.** None.
 
-**Tried against it.** Those two stories keep N8. Nobody else has read it.
+**Tried against it.** Those two stories keep N8. A further reading found that it only adds to what the judge demands, and ran no new case.

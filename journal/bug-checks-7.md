@@ -14,4 +14,4 @@ With that record altered so that mints waited 88.9 s, from before the phase unti
 
 **Cost.** None. A transfer that becomes final during the phase is still timed from its end, as before checks-4.
 
-**Tried against it.** Both records keep P5 unaltered, and the two lies of checks-4 are still noticed. Nobody else has read it.
+**Tried against it.** Both records keep P5 unaltered, and the two lies of checks-4 are still noticed. A further reading found that it only adds to what the judge demands, and ran no new case.
