@@ -19,7 +19,7 @@ By reading, one that is repeated while the first still waits at the highest fee 
 **Tried against it.** The admin's tests, and the drills of a stolen admin, a rogue guardian and a move. By reading, two calls that are not urgent can still be the same if their commands' clocks give the same second, or differ by a multiple of 4,096 s.
 That takes two machines whose clocks differ, or a node that lags by over an hour and passes for current.
 
-In a second reading, each case failed with its half of the fix taken out. The same second did give a wrong answer: [clients-98](bug-clients-98.md) and [clients-99](bug-clients-99.md). Since then only timelocked calls get the extra gas.
+In a second reading, each case failed with its half of the fix taken out. The same second did give a wrong answer: [clients-98](bug-clients-98.md) and [clients-99](bug-clients-99.md). Random bytes and a random access list have since replaced the extra gas.
 The largest call of `TestALargePlanIsSplit` takes 12.65 million gas, which with the sender's margin leaves 0.96 million under a transaction's limit.
 `resume` was interrupted and run again in 48 cases, with lags of 0 to 8 s and with or without a new pause. No run through a node that lagged ended the new pause. Where the first had gone through, the second could exit 1 with `BridgeNotPaused`.
 By reading, no service and no check of the lab decodes an admin's transaction. The monitor's pause and the payment clients go by the ledger's state and not by a receipt, so they lack this flaw.

@@ -463,7 +463,7 @@ a test of one case broke many such rows. **Open** names the bugs of [the README]
 | W10 | The pause outbids a thief, fits a node's fee cap, and is sent again until it is final. A blind, late or dismissed monitor alerts | the brief, monitor.md | a ledger runs on after a finding, or no alert comes | X21 |  | Held under a fee cap: `relapse`. The rest has no story yet. See `internal/monitor` and `make test-timed` |
 | W11 | An admin's files for a Safe do what the command would. A key in a hardware module stays there, and a wrong PIN is offered once | admin.md, operating.md | a file does something else, or a token is locked |  |  | Not from outside: the lab's admin is one key, and it has no module. See `make test-real` |
 | W12 | One of a monitor's three nodes can neither cause a pause nor prevent one | monitor.md, SECURITY | it does either |  |  | No story yet: the lab's monitor has one node of each ledger. See `internal/monitor` |
-| W13 | An admin's command concludes nothing from nodes that are not current, but sends a pause all the same. `resume` refuses a fault or a doubt, and `endorse` what its manual does not allow | admin.md | one reports an old state, holds back a pause, resumes or signs |  |  | The refusals held: `theft`, `upheaval`, `relapse`, `move`. For stale nodes see `lab/e2e`. Fixed for a false "done" through one ([clients-97](bug-clients-97.md), [clients-98](bug-clients-98.md)). **Open** for a rare one of a timelocked change ([clients-99](bug-clients-99.md)), and for a dropped pause that a later command replaces ([clients-96](bug-clients-96.md)) |
+| W13 | An admin's command concludes nothing from nodes that are not current, but sends a pause all the same. `resume` refuses a fault or a doubt, and `endorse` what its manual does not allow | admin.md | one reports an old state, holds back a pause, resumes or signs |  |  | The refusals held: `theft`, `upheaval`, `relapse`, `move`. For stale nodes see `lab/e2e`. Fixed for a false "done" through one ([clients-97](bug-clients-97.md), [clients-98](bug-clients-98.md), [clients-99](bug-clients-99.md)). **Open** for a dropped pause that a later command replaces ([clients-96](bug-clients-96.md)) |
 | W14 | A service that cannot do its work says why on `/readyz`, and an alert rule fires. A renewed certificate is served within a minute, and `keys new` replaces no key | operating.md, alerts.md, coordinator.md | one is ready while stuck, or a key is lost |  |  | Not from outside: no Prometheus is run. See `make test-real` and the packages' tests |
 | W15 | A resume that was printed before the other ledger was robbed does not stand, even if the monitor's disk is empty. Any other holds, in either order | monitor.md, admin.md | a ledger runs 5 s after such a resume and the monitor's return | X21 |  | Held: `slips`. Fixed for a loss on a ledger that was paused already ([monitor-34](bug-monitor-34.md)). For needless pauses see W3 |
 | W16 | The audit finds what a wrong repair has struck or passed over, and the next plan makes it good once. `repair --check` passes only the plan, and under a doubt the commands refuse | audit.md, recovery.md | such a bridge is called sound, or a transfer then ends twice or never |  |  | Held for one altered repair and a forced resume: `slips`. For doubts and restorations see `internal/repair`, and [recovery-71](bug-recovery-71.md), which is fixed |

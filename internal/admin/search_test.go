@@ -369,7 +369,7 @@ func TestAnEarlierCommandsTransactionDoesNotPassWhateverTheClockSays(t *testing.
 	})
 }
 
-// Bug clients-99. At any other second, the extra gas sets the two apart.
+// Bug clients-99.
 func TestAnEarlierExecutionOfATimelockedCallDoesNotPassForThisOne(t *testing.T) {
 	repeat := func(lag time.Duration) (found error) {
 		withSender(t, func(w *world, pool *pooled, run func(Task, bool) string) {
@@ -384,5 +384,7 @@ func TestAnEarlierExecutionOfATimelockedCallDoesNotPassForThisOne(t *testing.T) 
 	if err := repeat(4095 * time.Second); err != nil {
 		t.Error(err)
 	}
-	knownbug.Expect(t, "clients-99", "has not been made", repeat(4096*time.Second))
+	if err := repeat(4096 * time.Second); err != nil {
+		t.Error(err)
+	}
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/ethereum/go-ethereum"
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/params"
 
 	"trestle.example/trestle/internal/bridge"
 	"trestle.example/trestle/internal/ethrpc"
@@ -40,12 +41,12 @@ const (
 func (o Options) sendInOrder(ctx context.Context, calls []Call) (txs []*pendingTx, _ error) {
 	for _, call := range calls {
 		// SECURITY: through nodes that lag, this could be the very transaction that an earlier command sent, and get its receipt.
-		// The contracts ignore what follows a call's arguments, but hash all of a timelocked call's data. So those differ in their gas.
+		// The contracts ignore what follows a call's arguments, but hash all of a timelocked call's data. So those differ in their access list.
 		tx := &pendingTx{call: call}
 		if call.timelock == nil {
 			tx.call.Data = append(slices.Clip(call.Data), rand.Text()[:8]...)
 		} else {
-			tx.spareGas = uint64(time.Now().Unix()) % 4096
+			tx.mark = types.AccessList{{Address: common.BytesToAddress([]byte(rand.Text()))}}
 		}
 		err := o.start(ctx, tx)
 		// Another command with this key may have got a transaction into a block since the nonce was read.
@@ -234,8 +235,8 @@ type pendingTx struct {
 	sender *txmgr.Sender
 	sent   []txmgr.Sent
 	nonces int
-	// spareGas sets a timelocked call's transactions apart from those of every other command in an hour.
-	spareGas uint64
+	// mark is a random address, which sets a timelocked call's transactions apart from those of every other command.
+	mark types.AccessList
 	// refused are those whose send failed. A node that gave no reply may have taken one, so blocks are searched for them too.
 	refused []txmgr.Sent
 	// began is the head at which the first nonce was read, and foundIn the last block that was seen to list one of sent.
@@ -502,7 +503,9 @@ func (o Options) start(ctx context.Context, tx *pendingTx) error {
 	} else if err != nil {
 		return err
 	}
-	tx.gas, tx.sender = max(gas+gas/4, call.MinGas)+tx.spareGas, txmgr.New(resender{ethrpc.Median(contract.RPC), tx}, contract.ChainID, o.Key, o.MaxFeeGwei)
+	gas += uint64(len(tx.mark)) * params.TxAccessListAddressGas
+	tx.gas, tx.sender = max(gas+gas/4, call.MinGas), txmgr.New(resender{ethrpc.Median(contract.RPC), tx}, contract.ChainID, o.Key, o.MaxFeeGwei)
+	tx.sender.AccessList = tx.mark
 	if _, err := tx.sender.Observe(ctx, t.head); err != nil {
 		return err
 	}

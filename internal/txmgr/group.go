@@ -44,6 +44,7 @@ func (g *Group) Replace(nonce uint64, to common.Address, data []byte, gas uint64
 	tip, feeCap := s.feesFor(nonce, gas)
 	tx, err := keys.SignTx(s.key, &types.DynamicFeeTx{
 		ChainID: s.submitter.chainID, Nonce: nonce, GasTipCap: bigMin(tip, feeCap), GasFeeCap: feeCap, Gas: gas, To: &to, Data: data,
+		AccessList: s.AccessList,
 	})
 	if err != nil {
 		return err

@@ -37,6 +37,9 @@ var ErrBlocked = errors.New("an earlier transaction is in the way")
 
 // Sender sends one account's transactions. Nobody else may use the account. It is not safe for concurrent use.
 type Sender struct {
+	// AccessList, if set, goes into every transaction. The caller must allow for its gas.
+	AccessList types.AccessList
+
 	ledger    ethrpc.Client
 	key       keys.Key
 	submitter *Submitter
@@ -246,7 +249,7 @@ func (s *Sender) send(ctx context.Context, nonce uint64, to *common.Address, dat
 		return s.feesFor(nonce, gas)
 	}
 	for attempt := 1; ; attempt++ {
-		tx, err := s.submitter.submit(ctx, s.head, types.DynamicFeeTx{Nonce: nonce, Gas: gas, To: to, Data: data}, fees)
+		tx, err := s.submitter.submit(ctx, s.head, types.DynamicFeeTx{Nonce: nonce, Gas: gas, To: to, Data: data, AccessList: s.AccessList}, fees)
 		switch {
 		case err == nil:
 			s.next, s.offers[nonce], s.floors[nonce] = max(s.next, nonce+1), tx, tx
