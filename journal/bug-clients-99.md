@@ -17,4 +17,5 @@ The random bytes of [clients-98](bug-clients-98.md) would not do: the contracts 
 **Cost.** 2,400 gas for each execution. It is added to the estimate, and the estimate's margin of a quarter must cover a ledger that asks more.
 
 **Tried against it.** The tests of `admin` and `txmgr`, and this one 20 times with `-race`. Their ledger charges nothing for the list, so also these, once each: the test of caps and four drills in `lab/e2e`,
-and a repair and a move on anvil (`TestARecoveryAndAMoveOnAnIdleLedger`). It has had no second reading.
+and a repair and a move on anvil (`TestARecoveryAndAMoveOnAnIdleLedger`).
+A second reading ran no new case. The test fails without the list. By reading, the empty transactions that fill a gap carry the list too, and have the gas for it.
