@@ -327,3 +327,42 @@ func TestABurnThatMayHaveBeenPaidInFullIsNotCalledVoided(t *testing.T) {
 	payCreditor(w)
 	expectPayouts(t, w, transfer.Released, transfer.Released)
 }
+
+// The histories of api-119. Half of a burn of 40 is paid. All of a later burn of 10 is struck by hand, and 1 is restored and paid.
+func TestWhatWasPaidOfAnEarlierDebtReleasesNoLaterBurn(t *testing.T) {
+	const unit = int64(protocol.Unit)
+	end := audittest.Deployment.Ashgrove
+	park := func(w *audittest.World, dollars protocol.Amount) {
+		w.Issue(token.PackBlacklist(creditor))
+		w.Send(protocol.Payouts, sender, creditor, dollars*protocol.Unit)
+		w.Relay()
+	}
+	payHalf := func(w *audittest.World) {
+		w.Ashgrove.SetBalance(end.Token, end.Bridge, uint64(20*unit))
+		payCreditor(w)
+		w.Ashgrove.SetBalance(end.Token, end.Bridge, uint64(audittest.Opening))
+	}
+	for name, strikeBoth := range map[string]func(*audittest.World){
+		"paid before its strike": func(w *audittest.World) { payHalf(w); strikeByHand(w, 19*unit); park(w, 10); strikeByHand(w, 11*unit) },
+		"paid after its strike": func(w *audittest.World) {
+			strikeByHand(w, 20*unit)
+			payCreditor(w)
+			park(w, 10)
+			strikeByHand(w, 10*unit)
+		},
+		"one strike": func(w *audittest.World) { payHalf(w); park(w, 10); strikeByHand(w, 30*unit) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := audittest.New(t, sender)
+			park(w, 40)
+			strikeBoth(w)
+			for _, step := range []func(){func() {}, func() { strikeByHand(w, -unit) }, func() { payCreditor(w) }} {
+				step()
+				got, err := tracerOf(t, w).byID(t.Context(), transfer.ID{Direction: protocol.Payouts, Number: 2})
+				if !errors.Is(err, ErrCannotTell) && got.Stage != transfer.Voided {
+					t.Errorf("the burn of 10 is %s: %v", got.Stage, err)
+				}
+			}
+		})
+	}
+}

@@ -16,3 +16,4 @@ The look-up and the last event of the first said `owed`, with nothing left to pa
 
 **Tried against it.** By its author only, with the planned histories of [api-108](bug-api-108.md).
 A second reading saw that 503, and found that a restoration of a part reopened the payout, as it did after a single refund ([api-113](bug-api-113.md)).
+A third saw the test fail without the fix.

@@ -16,3 +16,4 @@ The first debt can be one forged refund, two, or a true burn, so the fault does 
 **Cost.** Such a burn is a 503 until the rest is restored ([api-108](bug-api-108.md)).
 
 **Tried against it.** By its author only. By reading, a restoration of all that was struck still reopens every true payout. The excess of a strike that left something owed still counts, since it may be owed.
+A second reading saw both cases fail without the fix, and showed that such an excess gave a wrong answer too ([api-119](bug-api-119.md)).

@@ -14,4 +14,4 @@ The manual's example listed three feeds.
 
 **Cost.** After a forgery, or a reorg that replaces what was delivered, such a replica's pages with a waiting transfer of that lane are 503s until the repair, or until it lists them all.
 
-**Tried against it.** A second reading found [api-112](bug-api-112.md). By reading, a rotation that adds a signer only brings the cost above. It counts feeds, so it does not notice one that is listed twice, or that is no signer's. Matching their addresses would prove nothing, since a page's is not signed.
+**Tried against it.** A second reading found [api-112](bug-api-112.md). By reading, a rotation that adds a signer only brings the cost above. It counts feeds, so it does not notice one that is listed twice, or that is no signer's. Since [api-118](bug-api-118.md) it matches their addresses.

@@ -15,3 +15,4 @@ Test: go test ./client -count 1 -run '^TestABurnThatMayHaveBeenPaidInFullIsNotCa
 
 **Tried against it.** By its author only, with the planned histories of [api-108](bug-api-108.md).
 A second reading played the histories of [api-113](bug-api-113.md) through the client, with one forged refund, two, and a burn. It called the later burn `voided` throughout, which is right.
+A third saw the test fail without the fix.

@@ -189,5 +189,6 @@
 | `testARepairRestoresNoMoreThanRepairsHaveVoided` | It also expects the log of its strike, and the new field in both logs ([api-98](bug-api-98.md)) | Stricter, by a second reading. It makes the same calls |
 | The expected failures of coordinator-100 and -102 | Both now pass, with the same steps and limit. They also demand P5 of the lower lanes | Stricter, by a second reading. Without the fix they fail, at 42 s and 93 s. The demand of the lower lanes is met without the fix too, and only guards against its cost. They have no restarts, which coordinator-100 also named: [coordinator-103](bug-coordinator-103.md) has that case |
 | `TestMakingWayLeavesNoBatchToRevert`, `TestASmallBatchSurvivesAShortDelay` | The expected failures now pass (coordinator-95, -96). Each plays the same seed, and accepts no violation | As strict, by a second reading: the same seeds, and both showed their violation at a541f0c. The first is an expected failure again, as it was, since that fix is undone ([coordinator-98](bug-coordinator-98.md)). `TestOnlyAbandonedCallsAreCancelled` went with it |
-| The expected failure of api-112 | It now demands the 503 after the same steps, and its rotation is a helper | Not yet read by another |
 | The expected failure of clients-99 | It now passes, with the same steps, and demands no false "done" at 4,096 s as at 4,095 s | Mechanical |
+| The expected failure of api-112 | It now demands the 503 after the same steps, and its rotation is a helper | Stricter, by a second reading: the steps are the same, it demands the 503's reason too, and it fails without the fix |
+| `startWitnessed` in the API's tests | Each feed now names its signer ([api-118](bug-api-118.md)). No step or assertion changed | Mechanical, and not read by another. The test of api-112 still fails without its fix |

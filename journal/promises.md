@@ -504,7 +504,7 @@ a test of one case broke many such rows. **Open** names the bugs of [the README]
 | K2 | Trying again is always safe | the web app | the same, by any route | X16 | **Broken** (A9) | Held for the command and the SDK: `changes`. Not from outside: no browser is run. See `lab/e2e` |
 | K3 | A batch is sent once, and a retry names its transaction | client.md, sdk.md | there are two debits, or a paid batch is called unsent |  | **Broken** (A10) | Held: `changes`. |
 | K4 | Exit code 0 with `--wait` means that the recipient has it, 2 that nothing was sent, and 1 "run it again". `--final` holds | client.md | the code differs from the ledgers |  | Held | Held: `outages`, and for equal payments in `partitions` and `relapse`. Fixed behind a load balancer that mixes branches ([rpc-36](bug-rpc-36.md)), also after a very long reorg under a tag ([rpc-37](bug-rpc-37.md)), and in the SDK ([rpc-46](bug-rpc-46.md)) |
-| K5 | A stage says where the money is, and a reason what it waits for | client.md | it was not so at any time during the call | X8 X17 X20 | **Broken** (F1) | Held in every story, in `flood` too after [outside-1](bug-outside-1.md). For `signing` and `ready` see K16. Fixed for a slow clock that the nodes share, while the signers are out of reach ([clients-24](bug-clients-24.md)), and for an idle ledger's nodes that are cut off ([clients-28](bug-clients-28.md)). Both now say that they cannot tell. **Broken** for a burn whose debt was struck by hand, and fixed ([outside-16](bug-outside-16.md), [clients-70](bug-clients-70.md)). If a forgery may have made it good, neither the client nor the API tells ([clients-71](bug-clients-71.md)). Fixed in the API if a successor struck it, or an inherited forgery beside it ([api-98](bug-api-98.md), [api-107](bug-api-107.md)). The API now follows that, or says that it cannot tell ([api-87](bug-api-87.md), [api-97](bug-api-97.md)). Also **broken** for the refunds of surplus copies ([clients-74](bug-clients-74.md)), and after two strikes by hand and a forgery ([api-88](bug-api-88.md)). Both are fixed by withholding the answer. Events now say `unknown` ([api-102](bug-api-102.md)). Fixed for a debt that was paid or struck in part ([api-108](bug-api-108.md), [api-110](bug-api-110.md), [clients-103](bug-clients-103.md)). Fixed in the API for a burn of which a part was restored ([api-113](bug-api-113.md)). **Open:** [api-111](bug-api-111.md) |
+| K5 | A stage says where the money is, and a reason what it waits for | client.md | it was not so at any time during the call | X8 X17 X20 | **Broken** (F1) | Held in every story, in `flood` too after [outside-1](bug-outside-1.md). For `signing` and `ready` see K16. Fixed for a slow clock that the nodes share, while the signers are out of reach ([clients-24](bug-clients-24.md)), and for an idle ledger's nodes that are cut off ([clients-28](bug-clients-28.md)). Both now say that they cannot tell. **Broken** for a burn whose debt was struck by hand, and fixed ([outside-16](bug-outside-16.md), [clients-70](bug-clients-70.md)). If a forgery may have made it good, neither the client nor the API tells ([clients-71](bug-clients-71.md)). Fixed in the API if a successor struck it, or an inherited forgery beside it ([api-98](bug-api-98.md), [api-107](bug-api-107.md)). The API now follows that, or says that it cannot tell ([api-87](bug-api-87.md), [api-97](bug-api-97.md)). Also **broken** for the refunds of surplus copies ([clients-74](bug-clients-74.md)), and after two strikes by hand and a forgery ([api-88](bug-api-88.md)). Both are fixed by withholding the answer. Events now say `unknown` ([api-102](bug-api-102.md)). Fixed for a debt that was paid or struck in part ([api-108](bug-api-108.md), [api-110](bug-api-110.md), [clients-103](bug-clients-103.md)). Fixed in the API for a burn of which a part was restored ([api-113](bug-api-113.md), [api-119](bug-api-119.md)). **Open:** [api-111](bug-api-111.md) |
 | K6 | "Has moved no money" is said only if it is true | client.md | it is said of a transfer that is in a block | X8 | **Broken** (F2) | Held in the stories without an incident, and through stale nodes in `partitions`. Fixed for a slow clock with nodes that lag by as much ([clients-24](bug-clients-24.md)), and for a transaction that sent nothing on a replaced branch ([clients-34](bug-clients-34.md)). Fixed behind most load balancers ([rpc-40](bug-rpc-40.md)), but **open** for one that chooses by the hash ([rpc-45](bug-rpc-45.md)) |
 | K7 | `balance` and quotes are of the newest blocks, and a refused order sends nothing | client.md | they differ from the ledgers | X8 X20 | **Broken** (F1) | Held: `partitions` and `deceit`, and `debts` for refusals. Fixed for the SDK beside a node that has just been cut off ([sdk-26](bug-sdk-26.md)). Fixed for the SDK with a slow clock, and on a ledger that idles ([clients-24](bug-clients-24.md), [clients-28](bug-clients-28.md)). Fixed for the SDK's refusal of a recipient behind a load balancer ([sdk-58](bug-sdk-58.md)). Fixed there for a finality tag ([sdk-59](bug-sdk-59.md)) |
 | K8 | A reference pays once across paths: single, batched and gasless, from Go or TypeScript, at the same time, and after a move | client.md, sdk.md, IReferences | there are two debits, or a client names another payment | X16 |  | Held: `changes`, `outages`. After a move: `move` |
@@ -535,7 +535,7 @@ a test of one case broke many such rows. **Open** names the bugs of [the README]
 
 | ID | Promise | Made in | False if | Limits | Before | Now |
 | --- | --- | --- | --- | --- | --- | --- |
-| Q1 | An answer was true at `as_of`, and `final` is never early | api.md | the ledgers at those blocks say otherwise | X18 | **Broken** (F8) | Held in the stories without an incident. What one lying node could misreport, and a true refund during and after a repair, are fixed ([api-24](bug-api-24.md), [api-25](bug-api-25.md), [api-30](bug-api-30.md), [api-31](bug-api-31.md)). So is a tag of another branch behind a load balancer ([api-52](bug-api-52.md)). **Broken** on a lost branch, and fixed ([outside-21](bug-outside-21.md)). Also fixed for a reorg that is deeper than the confirmations ([api-96](bug-api-96.md)), and if the lost branch has a block that is stamped after the delivery ([api-100](bug-api-100.md)), even if signers then lie or halt, or are not listed ([api-115](bug-api-115.md), [api-116](bug-api-116.md), [api-117](bug-api-117.md)), or are rotated out ([api-112](bug-api-112.md)) |
+| Q1 | An answer was true at `as_of`, and `final` is never early | api.md | the ledgers at those blocks say otherwise | X18 | **Broken** (F8) | Held in the stories without an incident. What one lying node could misreport, and a true refund during and after a repair, are fixed ([api-24](bug-api-24.md), [api-25](bug-api-25.md), [api-30](bug-api-30.md), [api-31](bug-api-31.md)). So is a tag of another branch behind a load balancer ([api-52](bug-api-52.md)). **Broken** on a lost branch, and fixed ([outside-21](bug-outside-21.md)). Also fixed for a reorg that is deeper than the confirmations ([api-96](bug-api-96.md)), and if the lost branch has a block that is stamped after the delivery ([api-100](bug-api-100.md)), even if signers then lie or halt, or are not listed ([api-115](bug-api-115.md), [api-116](bug-api-116.md), [api-117](bug-api-117.md)), or are rotated out or in ([api-112](bug-api-112.md), [api-118](bug-api-118.md)). **Open:** [api-114](bug-api-114.md) |
 | Q2 | A 404 or an empty list is never lag | api.md | one is given for a transfer that is in a block | X10 | **Broken** (F3) | Held: `outages`, and on the small side of a partition in `partitions`. Fixed for a replica that is cut off with all its nodes ([api-27](bug-api-27.md)), and after two reorgs ([api-29](bug-api-29.md)). Fixed for a clock that is set during the request ([api-106](bug-api-106.md)) |
 | Q3 | A replica says `behind` when it is, and 503 after a start until it has caught up | the brief, api.md | `as_of` is older than that allows | X10 | Held | Held in the stories without an incident. Fixed for a replica that is cut off with its only node ([api-27](bug-api-27.md)) |
 | Q4 | A transfer is found by its transaction or its delivery's. Lists are whole and in order | api.md, web.md | a hash or a page misses it | X18 | **Broken** (A13, F6) | Held in the stories without an incident. A lie about a hash or a reference is now outvoted ([api-24](bug-api-24.md)) |
@@ -562,7 +562,7 @@ a test of one case broke many such rows. **Open** names the bugs of [the README]
 | Q25 | The web app refuses a kept reference from another account, and asks before a payment that equals an open one. While its replica is behind or out of reach, no page says "not found" | web.md | it sends such a payment unasked, or denies a transfer then |  |  | Not from outside: no browser is run. See `web/test` |
 | Q26 | `signers_head` in `/v1/status` is the third lowest of the signers' heads | api.md | it is another |  |  | Not judged from outside. See `internal/api` |
 | Q27 | No event calls a true payout `voided` because a repair struck its debt: its stage is `unknown`, and not final. A retired bridge's API sees a successor strike or restore an inherited debt | api.md | an event gives such a payout an end, or a page calls a struck one paid | X29 X31 |  | Not judged from outside. See the tests of [api-102](bug-api-102.md) and [api-98](bug-api-98.md) |
-| Q28 | Behind a delivery that it has not seen sent, a replica gives a waiting transfer of that lane a stage only once every signer is listed and has named a later block of its branch, or has halted on it. The repair ends those 503s too. `status`, events, the other lanes and finished transfers still answer | api.md, recovery.md | it gives one on the word of fewer, the 503s outlast the repair, or those others fail | X28 |  | That they end is judged under N8: `theft`, `debts`, `slips`. For the rest see the tests of [api-115](bug-api-115.md) and [api-116](bug-api-116.md). **Open** after a rotation removes a signer that is not listed ([api-112](bug-api-112.md)) |
+| Q28 | Behind a delivery that it has not seen sent, a replica gives a waiting transfer of that lane a stage only once every signer is listed and has named a later block of its branch, or has halted on it. The repair ends those 503s too. `status`, events, the other lanes and finished transfers still answer | api.md, recovery.md | it gives one on the word of fewer, the 503s outlast the repair, or those others fail | X28 |  | That they end is judged under N8: `theft`, `debts`, `slips`. For the rest see the tests of [api-115](bug-api-115.md) and [api-116](bug-api-116.md). Fixed after a rotation ([api-112](bug-api-112.md), [api-118](bug-api-118.md)), but **open** for one that is undone unseen ([api-114](bug-api-114.md)) |
 | Q29 | Of a debt's `final` events, that of the latest `block` counts. A reader that has yet to pass a debt's strike or payment waits there until its later restorations are final. Only events have the stage `unknown` | api.md | the latest names a wrong end, or a page has that stage | X31 |  | Not judged from outside. See the test of [api-102](bug-api-102.md) |
 | Q30 | After a strike, neither the API nor the client calls a payout `owed` whose creditor is owed nothing, or `voided` if it may have been paid in full | api.md, client.md, CHANGELOG | either is said | X31 |  | Not judged from outside. See the tests of [api-108](bug-api-108.md), [api-109](bug-api-109.md) and [clients-103](bug-clients-103.md) |
 

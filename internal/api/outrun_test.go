@@ -2,6 +2,7 @@ package api
 
 import (
 	"encoding/json"
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"slices"
@@ -15,11 +16,12 @@ import (
 	"trestle.example/trestle/internal/bridge"
 	"trestle.example/trestle/internal/ethrpc"
 	"trestle.example/trestle/internal/evmtest"
+	"trestle.example/trestle/internal/knownbug"
 	"trestle.example/trestle/protocol"
 	"trestle.example/trestle/transfer"
 )
 
-// startWitnessed gives a replica five feeds. The function has it read one page from each of the first few, about Ashgrove.
+// startWitnessed gives a replica five feeds, of the keys 1 to 4 and 0. The function has it read one page from each of the first few, about Ashgrove.
 func startWitnessed(t *testing.T, adjust ...func(*Config)) (*replica, func(...protocol.Page)) {
 	var served atomic.Pointer[protocol.Page]
 	feed := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { _ = json.NewEncoder(w).Encode(served.Load()) }))
@@ -28,6 +30,7 @@ func startWitnessed(t *testing.T, adjust ...func(*Config)) (*replica, func(...pr
 	r := startReplica(t, append([]func(*Config){listAll}, adjust...)...)
 	return r, func(pages ...protocol.Page) {
 		for i := range pages {
+			pages[i].Signer = evmtest.Key((i + 1) % 5).Address()
 			served.Store(&pages[i])
 			r.pollFeed(t.Context(), protocol.Deposits, i)
 		}
@@ -317,5 +320,61 @@ func TestSignersThatAreNotHeardWithholdOnlyALanesWaitingTransfers(t *testing.T) 
 		fetch[any](r, "/v1/"+path)
 	}
 	for next[Event](events).Transfer.Amount != 7*protocol.Unit {
+	}
+}
+
+// Bugs api-114 and api-118. As in api-115, but the one honest signer of the new branch has replaced one that is still listed.
+func TestASignerThatIsRotatedInKeepsALostBranchInDoubt(t *testing.T) {
+	for name, isUndone := range map[string]bool{"and out again": true, "for good": false} {
+		t.Run(name, func(t *testing.T) {
+			r, hear := startWitnessed(t)
+			r.rotate(0, 1, 2, 3, 4)
+			if !isUndone {
+				r.rotate(0, 1, 2, 3, 5)
+			}
+			fork := r.Ashgrove.Tip().Number
+			r.deposit(alice, bob, 5)
+			path := "/v1/transactions/" + r.deposit(alice, bob, 7)
+			r.Ashgrove.Pass(1)
+			r.Ashgrove.MinePending(r.Ashgrove.Tip().Time + 12)
+			r.index()
+			lost := pageAt(r.Ashgrove.Tip().Header)
+			r.Ashgrove.Rewind(fork)
+			r.deposit(alice, bob, 7)
+			r.Ashgrove.Pass(6)
+			if isUndone {
+				r.rotate(0, 1, 2, 3, 5)
+				r.Relay()
+				r.rotate(0, 1, 2, 3, 4)
+			}
+			r.relayUnseen()
+			hear(lost, lost, lost, lost, lost) // Two lie.
+			if !isUndone {
+				r.refuses(path, http.StatusServiceUnavailable, "that it has not seen")
+				return
+			}
+			var found error
+			if reply := r.request(path); reply.Code != http.StatusServiceUnavailable {
+				found = fmt.Errorf("the minted deposit is %s", fetch[TransferPage](r, path).Transfers[0].Stage)
+			}
+			knownbug.Expect(t, "api-114", "is signing", found)
+		})
+	}
+}
+
+func TestASoundBridgeNeedsNoSignerAfterARotationOrARebuild(t *testing.T) {
+	r, _ := startWitnessed(t)
+	r.deposit(alice, bob, 5)
+	r.Ashgrove.Pass(4)
+	r.Relay()
+	r.rotate(0, 1, 2, 3, 5)
+	r.deposit(alice, bob, 7)
+	r.Ashgrove.Pass(2)
+	rebuilt := newReplica(t, r.World, func(c *Config) { c.Signers = r.config.Signers })
+	for _, r := range []*replica{r, rebuilt} {
+		r.index()
+		if got := fetch[TransferPage](r, "/v1/transfers").Transfers; got[0].Stage != transfer.Signing || got[1].Stage != transfer.Minted {
+			t.Fatalf("%+v", got)
+		}
 	}
 }

@@ -88,7 +88,10 @@ func (s *server) pollFeed(ctx context.Context, direction protocol.Direction, i i
 func (t *signatureTally) note(i int, page protocol.Page, after *index.Summary) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	next := index.Testimony{Head: page.Head, HeadHash: page.HeadHash, IsHalted: page.State == protocol.Halted, After: after.Number, AfterHash: after.Hash}
+	next := index.Testimony{
+		Signer: page.Signer, Head: page.Head, HeadHash: page.HeadHash, IsHalted: page.State == protocol.Halted,
+		After: after.Number, AfterHash: after.Hash,
+	}
 	said := slices.DeleteFunc(slices.Clone(t.feeds[i].said), func(old index.Testimony) bool { return old.HeadHash == next.HeadHash })
 	t.feeds[i].said = append(said[max(0, len(said)+1-keptHeads):], next)
 }

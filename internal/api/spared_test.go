@@ -183,3 +183,42 @@ func (r *replica) parkBurn(dollars protocol.Amount) {
 	r.Brindle.Pass(4)
 	r.Relay()
 }
+
+// Bug api-119. As in api-113, but the strike of the first debt leaves something owed, or takes the later burn too.
+func TestWhatWasPaidOfAnyEarlierDebtReopensNoLaterBurn(t *testing.T) {
+	for name, strikeBoth := range map[string]func(*inheritance){
+		"paid before its strike": func(h *inheritance) { h.payPart(20); h.strike(19); h.parkBurn(10); h.strike(10) },
+		"paid after its strike":  func(h *inheritance) { h.strike(20); h.pay(); h.parkBurn(10); h.strike(10) },
+		"one strike":             func(h *inheritance) { h.payPart(20); h.parkBurn(10); h.strike(30) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := &inheritance{startReplica(t), audittest.Deployment}
+			a := h.listen()
+			h.parkBurn(40)
+			strikeBoth(h)
+			h.strike(-1)
+			h.pay()
+			a.settle()
+			h.cannotTellIfPaid(2)
+			h.strike(-9)
+			h.pay()
+			a.settle()
+			if got := h.stageOf(2); got != transfer.Released {
+				t.Errorf("the burn is %s once all of it is restored and paid", got)
+			}
+		})
+	}
+}
+
+func TestRestoringAllThatWasStruckReopensBurnsThatWerePaidInPart(t *testing.T) {
+	h := &inheritance{startReplica(t), audittest.Deployment}
+	a := h.listen()
+	h.parkBurn(40)
+	h.payPart(20)
+	h.parkBurn(10)
+	h.strike(30)
+	h.strike(-30)
+	h.pay()
+	a.expect(transfer.Released, transfer.Released)
+	h.expect(transfer.Released, transfer.Released)
+}

@@ -105,6 +105,7 @@ func (s *Snapshot) isOutrun(source protocol.Side, lane int, seconds uint64) (boo
 
 // Testimony is what a signer said of a source's head.
 type Testimony struct {
+	Signer   common.Address // as the feed says
 	Head     uint64
 	HeadHash common.Hash
 	IsHalted bool
@@ -124,13 +125,17 @@ func (s *Snapshot) isBorneOut(source protocol.Side, delivery *Consumed) bool {
 		return said.After >= delivery.Pos.Block() && s.histories[source.Other()].Has(said.After, said.AfterHash) &&
 			head != nil && head.Hash == said.HeadHash && (said.IsHalted || head.Time > delivery.Time)
 	}
+	var heard []common.Address // one for each feed, so that a liar who takes another's name leaves out its own
 	for _, witness := range s.Witnesses[source] {
-		if !slices.ContainsFunc(witness, bearsOut) {
+		i := slices.IndexFunc(witness, bearsOut)
+		if i < 0 {
 			return false
 		}
+		heard = append(heard, witness[i].Signer)
 	}
-	listed, inbox := len(s.Witnesses[source]), s.Tips[source.Other()].State
-	return listed == 0 || listed >= len(inbox.Signers) && inbox.SignersSince < delivery.Pos.Block()
+	inbox := s.Tips[source.Other()].State
+	isAnyLeftOut := slices.ContainsFunc(inbox.Signers, func(signer common.Address) bool { return !slices.Contains(heard, signer) })
+	return len(heard) == 0 || !isAnyLeftOut && inbox.SignersSince < delivery.Pos.Block()
 }
 
 // nextDue returns the first number after a cursor that no repair has voided.

@@ -203,7 +203,7 @@ func (t *session) restore(restoration Debt) error {
 	debts, err := t.debtsOf(restoration.Creditor)
 	var struck []parked
 	var spare int64
-	spent := map[Pos]int64{} // by strike that left nothing owed, what had been paid of its payouts
+	excess := map[Pos]int64{} // what each repair adds to spare
 	for _, debt := range debts {
 		if debt.Paid || debt.Pos > restoration.Pos || debt.ByHeir != restoration.ByHeir {
 			continue
@@ -219,28 +219,47 @@ func (t *session) restore(restoration Debt) error {
 		if err != nil {
 			return err
 		}
-		if debt.Clears {
-			spent[debt.Pos] = spare - before
-		}
+		excess[debt.Pos] = spare - before
 	}
 	if err == nil {
 		err = t.clearDisplaced(restoration.Creditor, struck)
 	}
 	slices.SortFunc(struck, func(a, b parked) int { return cmp.Or(cmp.Compare(b.suspicion, a.suspicion), cmp.Compare(a.Pos, b.Pos)) })
-	for _, payout := range struck {
-		left := spare
-		for strike, paid := range spent {
-			if strike < payout.Pos { // That was paid before this payout was parked.
-				left -= max(0, paid)
+	for i, payout := range struck {
+		var older, spent int64 // what is of debts from before this payout was parked, and of those that a strike ended
+		for _, debt := range debts {
+			if debt.Pos < payout.Pos {
+				older += excess[debt.Pos]
+				if debt.Clears {
+					spent += max(0, excess[debt.Pos])
+				}
 			}
 		}
+		left := spare - max(older, spent, paidBefore(payout.Pos, struck, debts))
 		// The slack in a forgery that was paid in part must not reopen another.
 		if err == nil && int64(payout.Amount) <= left && payout.suspicion != forgedRefund {
 			err, spare = t.exec(settleOne, payout.Pos, 0), spare-int64(payout.Amount)
-			spent[payout.Settled] -= int64(payout.Amount)
+			excess[payout.Settled] -= int64(payout.Amount)
+			struck[i].Settled = 0
 		}
 	}
 	return err
+}
+
+// paidBefore returns how much part payments before a key may have paid of the payouts that were struck after it, and still are.
+func paidBefore(key Pos, payouts []parked, debts []Debt) int64 {
+	var paid, sum int64
+	for _, debt := range debts {
+		if debt.Paid && debt.Pos < key && slices.ContainsFunc(payouts, func(p parked) bool { return p.Pos < debt.Pos && key < p.Settled }) {
+			paid -= debt.Change
+		}
+	}
+	for _, payout := range payouts {
+		if payout.Pos < key && key < payout.Settled {
+			sum += int64(payout.Amount)
+		}
+	}
+	return min(paid, sum)
 }
 
 var (
