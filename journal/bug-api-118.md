@@ -14,4 +14,4 @@ The new one is the one honest signer of the new branch. The replica called the m
 
 **Cost.** That of [api-117](bug-api-117.md), for a list that is out of date.
 
-**Tried against it.** By its author only. By reading, the name can be made up by a further listed feed that lies, such as a removed signer's, or a liar's that is listed twice. That is a third lying feed.
+**Tried against it.** A second reading ran no new case, and found no fault. By reading, the name can be made up by a further listed feed that lies, such as a removed signer's, or a liar's that is listed twice. That is a third lying feed.

@@ -15,4 +15,4 @@ Leaving out each strike's excess singly was tried first, and failed `TestARestor
 
 **Cost.** Such a burn is a 503 until the rest is restored ([api-108](bug-api-108.md)).
 
-**Tried against it.** By its author only. `TestRestoringAllThatWasStruckReopensBurnsThatWerePaidInPart` restores all of the third case.
+**Tried against it.** A second reading ran no new case, and found no fault. `TestRestoringAllThatWasStruckReopensBurnsThatWerePaidInPart` restores all of the third case.

@@ -42,11 +42,30 @@ func start(t *testing.T, handler http.HandlerFunc, ready func() error) (public, 
 	return public, ops, func() error { cancel(); return <-stopped }
 }
 
+// freeAddress leaves a closed connection on the port. For the minute that it lingers, the kernel gives the port to nobody who does not name it.
 func freeAddress(t *testing.T) string {
 	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
 	must.NoError(t, err)
 	defer listener.Close()
+	caller, err := new(net.Dialer).DialContext(t.Context(), "tcp", listener.Addr().String())
+	must.NoError(t, err)
+	defer caller.Close()
+	accepted, err := listener.Accept()
+	must.NoError(t, err)
+	must.NoError(t, accepted.Close()) // The end that closes first is the one that lingers.
 	return listener.Addr().String()
+}
+
+// Bug checks-13.
+func TestAFreeAddressIsNotGivenOutAgain(t *testing.T) {
+	given := map[string]bool{}
+	for range 400 {
+		address := freeAddress(t)
+		if given[address] {
+			t.Fatalf("%s was given out twice", address)
+		}
+		given[address] = true
+	}
 }
 
 // get returns the status and the body, or the error.
