@@ -15,7 +15,7 @@ It takes a reorg that is deeper than the confirmations, two signers that lie, an
 **Test.** That case, which was the expected failure. In `TestOnlyARotationAfterAForgeryKeepsItInDoubt`, a rotation before the delivery costs nothing, nor does one that a reorg has undone.
 
 **Cost.** After a forgery, or a reorg that replaces what was delivered, the pages with a waiting transfer of that lane are 503s until the repair if the signers change, or if the index read no state with these signers before that delivery.
-That is usually so for an index that is built afterwards. By reading, a sound bridge gets no new 503. The index's schema is version 13.
+That is usually so for an index that is built afterwards. The runbook rotates stolen keys before the repair, so it follows every theft of keys ([checks-14](bug-checks-14.md)). By reading, a sound bridge gets no new 503. The index's schema is version 13.
 
 **Tried against it.** By its author only. By reading, it misses a rotation that is made and undone between two states that it reads, as while the replica is down. It still counts feeds, so a list must be brought up to date after a rotation.
 A second reading saw the test fail without the fix, and showed both: [api-114](bug-api-114.md) and [api-118](bug-api-118.md). A sound bridge got no 503 after a rotation, or with a rebuilt index.

@@ -351,6 +351,18 @@ const doubtWhileWaiting = (isOfTheLane, seconds) => (record) => {
   record.statuses.push({ by: 'api-1', tx: h.taking(order).tx, asked, at: asked, error: 'Brindle has taken transfers that it has not seen' })
 }
 
+/** Has a replica doubt a small deposit that waits through the incident, at a time that `when` picks by the span from the rotation to the repair. */
+const doubtAroundRotation =
+  (when, error = 'Brindle has taken transfers that it has not seen') =>
+  (record) => {
+    const h = new History(record)
+    const paused = h.chain.brindle.find(({ paused }) => paused)
+    const asked = when(silence.rotatedAfter(h, paused))
+    const isLate = (order) => h.taking(order)?.block.stamp >= paused.stamp - 3000
+    const order = h.orders.find((each) => each.ledger === 'ashgrove' && laneOf(each.amount) === 0 && isLate(each))
+    record.statuses.push({ by: 'api-1', tx: h.taking(order).tx, asked, at: asked, error })
+  }
+
 /** Has a balance that was asked as a signer restarted come 9 s after it is back. */
 function answerLongAfterRestart(record) {
   const { began, ready } = record.faults.findLast(({ isReconfigured }) => isReconfigured)
@@ -644,6 +656,10 @@ const LIES = {
     ['a 503 for a final transfer after a forgery', silence.answersAreGiven, doubtAfterTheft(40, false)],
     ['a 503 for a dropped transfer, with another reason', silence.answersAreGiven, doubtAfterTheft(40, true, '503')],
     ['a 503 for a dropped transfer, 100 s after a forgery', silence.answersAreGiven, doubtAfterTheft(100, true)],
+    ['a 503 for a final transfer after the rotation', silence.answersAreGiven, doubtAfterTheft(100, false)],
+    ['a 503 for a waiting transfer just before the rotation', silence.answersAreGiven, doubtAroundRotation(({ from }) => from - 1000)],
+    ['one after it, with another reason', silence.answersAreGiven, doubtAroundRotation(({ from }) => from + 20_000, '503')],
+    ['one 10 s after the repair', silence.answersAreGiven, doubtAroundRotation(({ to }) => to + 10_000)],
     ['"refunded" for a voided transfer that was paid', theft.nobodyIsMisled, (r) => (voided(r).outcome = 'refunded')],
     ['a voided transfer that names another delivery', theft.nobodyIsMisled, (r) => (voided(r).tx = zeroHash)],
     ['"ok" during the pause', answers.healthIsTrue, (r) => setHealth(r.healths.filter(({ health }) => health === 'paused')[20], 'ok')],

@@ -1,5 +1,6 @@
 // "Cannot tell" is never false, so a bridge could keep most promises by saying nothing else. docs/api.md, docs/client.md and
 // docs/audit.md say when it may be said, and this allows it only then.
+import { toFunctionSelector } from 'viem'
 import { LEDGERS, other, unpack } from '../play/wire.mjs'
 import { STALE_MS } from './answers.mjs'
 import { KINDS, laneOf } from './history.mjs'
@@ -119,21 +120,33 @@ function mayHaveMoved(h, { tx, asked, error }) {
   return h.tx.has(tx) && !h.blocksWith(tx).some(isConfirmedIn)
 }
 
+/** The time from a change of a ledger's signers that follows a block, and comes before the next repair, to that repair. */
+export function rotatedAfter(h, { ledger, number, epoch }) {
+  const isRotation = ({ call }) => call.startsWith(toFunctionSelector('setSigners(address[],uint8)'))
+  const rotations = h.events('Scheduled').filter(isRotation)
+  const rotates = ({ events }) => events.some(({ name, id }) => name === 'Executed' && rotations.some((each) => each.id === id))
+  const rotated = h.chain[ledger].find((block) => block.number > number && block.epoch === epoch && rotates(block))
+  return rotated && { from: rotated.stamp, to: h.chain[ledger].find((block) => block.epoch > epoch)?.stamp ?? Infinity }
+}
+
 /**
  * After a forged delivery, that reason is also given of a confirmed transfer that waits in the same lane, until the source has a block
- * that is stamped after the delivery.
+ * that is stamped after the delivery. It is given again from a change of the signers to the repair.
  */
 function whileOutrun(h) {
   return h.consumed
     .filter((entry) => h.incident.txs.includes(entry.tx) && isRenumbered(h)(entry))
-    .map(({ block, lane }) => {
+    .flatMap(({ block, lane }) => {
       const source = other(block.ledger)
       const isOfTheLane = ({ block: { ledger }, amount }) => ledger === source && laneOf(amount) === lane
       const waits = (kind, asked) => (entry) =>
         isOfTheLane(entry) && !h.delivered(`${kind} ${entry.amount}`).some((end) => end.block.survived && end.block.seen < asked - STALE_MS)
       const only = ({ tx, asked, error }) =>
         OUTRUN.test(error) && h.tx.get(tx)?.amounts.some((amount) => KINDS.some((kind) => h.queued(`${kind} ${amount}`).some(waits(kind, asked))))
-      return { from: block.stamp, to: h.chain[source].find(({ stamp }) => stamp > block.stamp)?.seen ?? block.stamp, only }
+      const unseen = { from: block.stamp, to: h.chain[source].find(({ stamp }) => stamp > block.stamp)?.seen ?? block.stamp, only }
+      const rotated = rotatedAfter(h, block)
+      const ifSurvived = (question) => only(question) && h.blocksWith(question.tx).some(({ survived }) => survived)
+      return rotated ? [unseen, { ...rotated, only: ifSurvived }] : [unseen]
     })
 }
 

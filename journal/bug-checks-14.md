@@ -1,0 +1,16 @@
+Status: fixed
+Test: make check-promises STORIES=theft
+
+# The outside check does not know of the 503s that follow a rotation in an incident
+
+**How it showed.** At 45899b9, N8 broke in `theft`: both replicas gave 238 503s for 23 transactions that waited in the robbed lanes. They began a second after the stolen keys were rotated out, and ended with the repair, 114 s later.
+
+**Cause.** That is the cost of [api-112](bug-api-112.md), which api.md names and the judge did not. In a second run with a trace, all five signers were heard, and the doubt returned at the block of the rotation.
+**It is larger than that fix's entry suggested.** The runbook rotates stolen keys before the repair, so it follows every theft of keys, for at least the repair's timelock. No answer is wrong, so the fix stays.
+
+**Fix.** The judge excuses that one reason, for a transfer of a robbed lane that is on the surviving branch and still waits, from a later change of that ledger's signers to its repair.
+api.md also allows it for a dropped transfer, and for an index that was built afterwards. The judge does not, so those would still be reported.
+
+**Test.** Four planted lies: that 503 for a final transfer, for a waiting one a second before the rotation and 10 s after the repair, and with another reason.
+
+**Cost.** None.
