@@ -13,6 +13,12 @@ func TestMakingWayLeavesNoBatchToRevert(t *testing.T) {
 	knownbug.Expect(t, "coordinator-95", "MissingEntries(1, 1), and nothing since", violationOf(90006240))
 }
 
+// A rival delivers the part of a batch in flight that had the Minter's turn. The next batch still counts on the rest.
+func TestNoBatchFollowsOneThatHasLostItsTurn(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "coordinator-108", "MissingEntries(1, 65), and nothing since", violationOf(96007965))
+}
+
 // A small batch would pass the Minter's rule on time and 30 s late, but not two seconds late.
 func TestASmallBatchSurvivesAShortDelay(t *testing.T) {
 	t.Parallel()
