@@ -13,4 +13,5 @@ Test: go test ./internal/daemon -count 1 -run '^TestAFreeAddressIsNotGivenOutAga
 
 **Cost.** None.
 
-**Tried against it.** By its author only: the test that failed passed 200 times with `-race` on a busy machine, and the package 3 times.
+**Tried against it.** By its author: the test that failed passed 200 times with `-race` on a busy machine, and the package 3 times.
+A second reading found no test's steps or demands changed. The new test failed 5 runs of 5 without the fix. With it, that test and the one that failed passed 10 times with `-race` on a busy machine, and the package once.

@@ -14,3 +14,8 @@ api.md also allows it for a dropped transfer, and for an index that was built af
 **Test.** Four planted lies: that 503 for a final transfer, for a waiting one a second before the rotation and 10 s after the repair, and with another reason.
 
 **Cost.** None.
+
+**Tried against it.** A second reading judged the record that failed again: 17 of 17 checks were kept, and 24 of 24 lies noticed. It also asked the judge about a 503 at each second of the incident.
+For the lies' waiting deposit, the new excuse runs from the rotation to 5 s after the repair, and only with that reason. It covers neither a waiting transfer of the lane that was not robbed, nor a final one of a robbed lane.
+The lie about a final transfer is of a robbed lane, 50 s into the span. So each new lie is noticed for the reason that it names.
+The excuse does not ask that the transaction was in a block yet, or that the reason names the right ledger, and nor did the older one. All 238 503s were for transactions that were in a block.

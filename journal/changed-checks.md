@@ -192,4 +192,5 @@
 | The expected failure of clients-99 | It now passes, with the same steps, and demands no false "done" at 4,096 s as at 4,095 s | Mechanical |
 | The expected failure of api-112 | It now demands the 503 after the same steps, and its rotation is a helper | Stricter, by a second reading: the steps are the same, it demands the 503's reason too, and it fails without the fix |
 | `startWitnessed` in the API's tests | Each feed now names its signer ([api-118](bug-api-118.md)). No step or assertion changed | Mechanical, and not read by another. The test of api-112 still fails without its fix |
-| The outside check's `whileOutrun` | It also excuses that 503 from a rotation in an incident to the repair, which is the cost of api-112 ([checks-14](bug-checks-14.md)). No planted lie was changed, and four were added | Not yet read by another |
+| The outside check's `whileOutrun` | It also excuses that 503 from a rotation in an incident to the repair, which is the cost of api-112 ([checks-14](bug-checks-14.md)). No planted lie was changed, and four were added | By a second reading, as strict as before apart from that cause, which api.md names. The record that failed keeps 17 of 17 checks, and 24 of 24 lies are noticed, the new ones for the right reason |
+| `freeAddress` in the daemon's tests | It leaves a closed connection on the port ([checks-13](bug-checks-13.md)) | As strict, by a second reading: no step or assertion changed, and the new test fails without it |
