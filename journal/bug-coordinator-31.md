@@ -47,3 +47,6 @@ over six minutes at 500 and 600 ms, with and without the burst, the longest wait
 `TestLateMintsNeedTheirStatedCauses` keeps that run, and the one without the stranger. With both near, no wait in the case of the largest deposits exceeded 14 s. The expected failures demand a p99 of 30 s or more in a lane that has minted at least a tenth of its deposits.
 
 Seed 92001426 of the simulation looks like this bug, but its cause is [coordinator-107](bug-coordinator-107.md).
+
+Seed 96021626 appears to be this bug, and a541f0c gives the same fingerprint. The coordinator that delivers the end of a backlog is 500 ms from its nodes, and a rival spoils some of its blocks with one entry each.
+Mints keep moving, and the last eight are in flight when the oracle's 126 s end. Only the end of the trace was read, and the seed was not rerun without the distance or the rival.
