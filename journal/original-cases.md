@@ -6,12 +6,12 @@ unless its row says otherwise. The Solidity tests and the reruns ran at 72f3463 
 | Result | Rows | Meaning |
 | --- | --- | --- |
 | ported | 55 | The test has the original's steps, but for what the last column says, and demands at least as much |
-| rerun | 26 | The original was also run again, adapted to today's code, and the bug did not show. Those copies are not kept |
+| rerun | 27 | The original was also run again, adapted to today's code, and the bug did not show. Those copies are not kept |
 | rerun earlier | 10 | The test is smaller than the original. The bug's entry records a rerun of the original, which was not repeated at these commits |
 | changed | 12 | The test has other steps or another demand, and the original was not run again |
 | no script | 12 | The bug was seen by hand or by reading, and left no test to compare. Only the test here was run |
 | open | 2 | The bug is still there, and its Go test is expected to fail |
-| not run | 4 | The original was not run again for this table |
+| not run | 3 | The original was not run again for this table |
 
 | Bug | Original case | Test | Result | Difference from the original |
 | --- | --- | --- | --- | --- |
@@ -129,7 +129,7 @@ unless its row says otherwise. The Solidity tests and the reruns ran at 72f3463 
 | [coordinator-7b](bug-coordinator-7b.md) | A standby's clock up to an hour ahead | `TestAStandbyStepsInWhateverItsClock` | ported | |
 | [F7](bug-F7.md) | `mixed-peak` on 12 saturated cores | `TestReleasesKeepP5AfterAReorgThatCostsABlock` | open | The entry has two later runs of that window |
 | [C5](bug-C5.md) | A look-up's time behind 52,000 deposits | `TestALookUpCostsNoMoreDuringACappedBacklog` | changed | The original only measured. The test counts allocations, behind 2,000 |
-| [judge](bug-judge.md) | `make check-promises` | | not run | The entry records a pass of `upheaval` and `outages` at e44edd5 |
+| [judge](bug-judge.md) | `make check-promises` | | rerun | `upheaval` and `outages` passed at 45899b9. The command exited 2, for [checks-14](bug-checks-14.md) |
 | [A17](bug-A17.md) | Six guards, each removed in turn | `TestARecordSurvivesAPowerCutDuringAndAfterASave` and 6 more | rerun earlier | The tests were run with the guards in place |
 | [A18](bug-A18.md) | A reading of the simulation and the judge | | not run | The entry records the lies and planted bugs that they now catch |
 | [sim](bug-sim.md) | A reading of the simulation | `TestSample` | no script | It passed at 72f3463 with the fix of checks-11, and was not run at a53425f |

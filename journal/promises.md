@@ -9,6 +9,39 @@ and each broken one is a bug.**
 
 `make check-promises` ends with a table. Put it here with the commit, and for each check that is `BROKEN` mark its row below and open a bug.
 
+**At 45899b9**, which has the last change to the product, all twenty-one stories were played in one run on 32 cores. They had 415,153 transfers and kept 545 of 546 checks, so the command exited 2.
+The judge noticed 241 of 241 planted lies. No money went astray, and no answer was found false.
+In `peak` the p99 to the first delivery was 12.1 s for mints and 14.5 s for releases. To the release that survived the reorg it was 80.4 s (X7).
+
+| Story | Transfers | Checks kept | Planted lies noticed |
+| --- | --- | --- | --- |
+| `outages` | 17,958 | 39 of 39 | 82 of 82 |
+| `liars` | 6,763 | 29 of 29 | 2 of 2 |
+| `obstacles` | 12,015 | 32 of 32 | 8 of 8 |
+| `changes` | 26,259 | 32 of 32 | 19 of 19 |
+| `theft` | 10,323 | 16 of 17 | 20 of 20 |
+| `upheaval` | 8,166 | 17 of 17 | 7 of 7 |
+| `partitions` | 17,850 | 35 of 35 | 12 of 12 |
+| `rivals` | 18,091 | 28 of 28 | 5 of 5 |
+| `flood` | 12,111 | 29 of 29 | 4 of 4 |
+| `relapse` | 9,251 | 16 of 16 | 6 of 6 |
+| `deceit` | 9,134 | 31 of 31 | 13 of 13 |
+| `hog` | 5,765 | 29 of 29 | 2 of 2 |
+| `debts` | 6,277 | 16 of 16 | 9 of 9 |
+| `move` | 6,600 | 17 of 17 | 12 of 12 |
+| `fees` | 47,384 | 31 of 31 | 6 of 6 |
+| `regrowth` | 11,585 | 28 of 28 | 7 of 7 |
+| `blackout` | 13,502 | 31 of 31 | 14 of 14 |
+| `slips` | 6,687 | 16 of 16 | 7 of 7 |
+| `tags` | 9,868 | 16 of 16 | 3 of 3 |
+| `denials` | 5,781 | 28 of 28 | 1 of 1 |
+| `peak` | 153,783 | 29 of 29 | 2 of 2 |
+
+The broken check was N8 in `theft`: 238 503s between the rotation of the stolen keys and the repair. They are the cost of [api-112](bug-api-112.md), which api.md names and the judge did not know ([checks-14](bug-checks-14.md)).
+@@THEFT
+
+@@SEEDS
+
 **From d659c1e on**, these stories were played two at a time on 8 cores. No run failed, and the recorder never stalled. The judge had [checks-6](bug-checks-6.md) and [checks-7](bug-checks-7.md) from the third on,
 and the first two keep those checks when judged again.
 
@@ -428,7 +461,7 @@ a test of one case broke many such rows. **Open** names the bugs of [the README]
 | N5 | Blocks resume within 5 s of losing a validator. With two out, nothing is accepted | ledgers.md | the gap is longer, or a reply in the outage accepts one |  | Held | Held in every story. One costly transaction, which no story sends, has a test of its own ([ledgers-4](bug-ledgers-4.md), [ledgers-15](bug-ledgers-15.md)) |
 | N6 | A bad config, disk or peer makes a process exit or abstain, with its data intact | ledgers.md, signer.md | it panics, or the data is gone |  | Not checked | Held for a folder in use and a damaged record: `debts`. Not from outside: a full disk needs a file system of its own, and a bad peer the ledger's wire format. See the packages' tests |
 | N7 | One wrong clock stops no ledger and no signer. Published blocks and a signer's record outlast a loss of power | ledgers.md, signer.md | blocks or signatures stop, or something synced is gone |  |  | Not from outside: one machine has one clock, and SIGKILL keeps the page cache. See `lab/ledger` and `internal/signer` |
-| N8 | A replica or a command fails to answer only for a cause that its manual names. One node of three that is lost or lies is none | api.md, client.md, audit.md | there is a 503, a "cannot tell", or a wait of over an Ashgrove block and 6 s, with no such cause in the last 5 s |  |  | **Broken** at e7ea31b ([outside-6](bug-outside-6.md)). Broken again beside a hung node, and fixed ([outside-9](bug-outside-9.md)). Held from 3ee843f to 0656612, within X26 and X28. **Broken** at 8511a00 in [the last run](#the-last-runs), and fixed ([outside-24](bug-outside-24.md), [outside-25](bug-outside-25.md)). The wait of [clients-79](bug-clients-79.md) is fixed ([clients-89](bug-clients-89.md)), and so is one after restarted signers are back ([outside-26](bug-outside-26.md)). Judged in every story but `move`, with near nodes, and with 3 s more while one hangs. Fixed beside one late node ([outside-15](bug-outside-15.md)), and beside one that lies with true blocks ([api-75](bug-api-75.md)) |
+| N8 | A replica or a command fails to answer only for a cause that its manual names. One node of three that is lost or lies is none | api.md, client.md, audit.md | there is a 503, a "cannot tell", or a wait of over an Ashgrove block and 6 s, with no such cause in the last 5 s |  |  | **Broken** at e7ea31b ([outside-6](bug-outside-6.md)). Broken again beside a hung node, and fixed ([outside-9](bug-outside-9.md)). Held from 3ee843f to 0656612, within X26 and X28. **Broken** at 8511a00 in [the last run](#the-last-runs), and fixed ([outside-24](bug-outside-24.md), [outside-25](bug-outside-25.md)). The wait of [clients-79](bug-clients-79.md) is fixed ([clients-89](bug-clients-89.md)), and so is one after restarted signers are back ([outside-26](bug-outside-26.md)). At 45899b9 it held but for a cause that the judge did not know ([checks-14](bug-checks-14.md)). Judged in every story but `move`, with near nodes, and with 3 s more while one hangs. Fixed beside one late node ([outside-15](bug-outside-15.md)), and beside one that lies with true blocks ([api-75](bug-api-75.md)) |
 | N9 | One node of three cannot omit, invent or alter anything in an answer | SECURITY, api.md, client.md, audit.md | a status, balance, quote or verdict follows the liar, or an order is called sent | X25 |  | **Broken** at e7ea31b ([rpc-5](bug-rpc-5.md)). Held since: `deceit` |
 | N10 | A transaction that a ledger refuses is never included, and one that a reorg dropped never returns | ledgers.md | it is in a block |  |  | Held for dropped ones in every story. The wallets offer a refused one again, so for those see `lab/ledger` |
 | N11 | A peer's invalid block changes nothing on a node. A reorg that is ordered again under its key happens once, and a halt outlasts restarts | ledgers.md | a node takes such a block, there is a second reorg, or a halted ledger makes a block |  |  | A second reorg would break N3, which held in every story. For the rest see `lab/ledger` |
@@ -529,7 +562,7 @@ a test of one case broke many such rows. **Open** names the bugs of [the README]
 | K27 | A reference that has paid something else is refused only once that payment is final. A batch that is paid in part is refused, and names those orders. A batch voids its sender's unused authorizations | client.md, sdk.md | a reorg can free a reference that was refused, such a batch is sent, or such an authorization passes |  |  | Not judged from outside as a whole. See `lab/e2e` |
 | K28 | If fewer than three signers have a head, the client cannot tell after 30 s. The SDK waits for their head, or for 30 s of blocks, and refuses a deposit for a late tag only through a WebSocket | client.md, sdk.md | either waits for ever, or a refusal rests on a node that lags | X30 |  | Not judged from outside. See the tests of [clients-79](bug-clients-79.md), [clients-72](bug-clients-72.md) and [sdk-59](bug-sdk-59.md) |
 | K29 | A key can pay its own address through the SDK and the web app. If it has never sent a transaction on that ledger, it first signs one message that moves no money, and may take its time. One that cannot sign is told to send any transaction first. An EIP-7702 account of viem's counts as a key before its delegation, and so does any whose delegation one node shows. No wallet is called a contract unless its code was seen | sdk.md, web.md, CHANGELOG | such a key is refused or not told what to do, or that signature can move money |  |  | Not judged from outside. See the tests of [sdk-62](bug-sdk-62.md), [sdk-63](bug-sdk-63.md), [sdk-64](bug-sdk-64.md), [sdk-65](bug-sdk-65.md) and [sdk-66](bug-sdk-66.md) |
-| K30 | Before a client offers again a payment that it knows only by its hash, it checks that no node holds a replacement. It waits while two nodes give no pending nonce, unless both are down, which a node at its rate limit is not | CHANGELOG, performance.md | a payment that a wallet has replaced is put back then |  |  | Not judged from outside. See the test of [checks-11](bug-checks-11.md) |
+| K30 | Before a client offers again a payment that it knows only by its hash, it checks that no node holds a replacement. It waits while two nodes give no pending nonce, unless both are down, which a node at its rate limit is not | CHANGELOG, performance.md | a payment that a wallet has replaced is put back then |  |  | Not judged from outside. See the test of [checks-11](bug-checks-11.md). **Open** if two nodes drop the reads and then take the offer ([sdk-69](bug-sdk-69.md)) |
 
 ### The API and the web app
 
