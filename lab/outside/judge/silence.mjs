@@ -140,7 +140,8 @@ function whileOutrun(h) {
       const source = other(block.ledger)
       const isOfTheLane = ({ block: { ledger }, amount }) => ledger === source && laneOf(amount) === lane
       const waits = (kind, asked) => (entry) =>
-        isOfTheLane(entry) && !h.delivered(`${kind} ${entry.amount}`).some((end) => end.block.survived && end.block.seen < asked - STALE_MS)
+        isOfTheLane(entry) &&
+        !h.delivered(`${kind} ${entry.amount}`).some((end) => end.block.survived && end.block.seen < asked - STALE_MS && !isRenumbered(h)(end))
       const only = ({ tx, asked, error }) =>
         OUTRUN.test(error) && h.tx.get(tx)?.amounts.some((amount) => KINDS.some((kind) => h.queued(`${kind} ${amount}`).some(waits(kind, asked))))
       const unseen = { from: block.stamp, to: h.chain[source].find(({ stamp }) => stamp > block.stamp)?.seen ?? block.stamp, only }
