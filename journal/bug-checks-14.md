@@ -11,6 +11,8 @@ Test: make check-promises STORIES=theft
 **Fix.** The judge excuses that one reason, for a transfer of a robbed lane that is on the surviving branch and still waits, from a later change of that ledger's signers to its repair.
 api.md also allows it for a dropped transfer, and for an index that was built afterwards. The judge does not, so those would still be reported.
 
+The next run of `theft` failed on two more, for a deposit whose equal the thief had delivered under another number. Its own number waited until after the repair, so the judge now counts it as waiting.
+
 **Test.** Four planted lies: that 503 for a final transfer, for a waiting one a second before the rotation and 10 s after the repair, and with another reason.
 
 **Cost.** None.

@@ -6,6 +6,8 @@ Test: go test -C lab ./sim -count 1 -run '^TestMakingWayLeavesNoBatchToRevert$'
 **How it shows.** Seed 90006240, one of two that failed among 25,000 at 2fe2203. A lone coordinator's batch reverts with `MissingEntries(1, 1)` on a quiet ledger.
 It is no regression: f22fcdc gives the same fingerprint. With that one check switched off, the run passes: the next block has no release, and then they go on.
 
+Seed 96023040 shows it too, with the same steps.
+
 **Cause.** Nonces 1 and 2 carry entries 2 and 3 of lane 1. Then a burn of 250,000 is signed, which fits the burst cap of 277,778 only at the start of a block.
 `makeWay` abandons both batches, and the burn's replaces nonce 1. It leaves no room for another, so nothing replaces nonce 2, which stays in the mempool and runs without
 the entry before it. The oracle is right: nothing but the coordinator caused that.

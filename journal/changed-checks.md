@@ -194,3 +194,4 @@
 | `startWitnessed` in the API's tests | Each feed now names its signer ([api-118](bug-api-118.md)). No step or assertion changed | Mechanical, and not read by another. The test of api-112 still fails without its fix |
 | The outside check's `whileOutrun` | It also excuses that 503 from a rotation in an incident to the repair, which is the cost of api-112 ([checks-14](bug-checks-14.md)). No planted lie was changed, and four were added | By a second reading, as strict as before apart from that cause, which api.md names. The record that failed keeps 17 of 17 checks, and 24 of 24 lies are noticed, the new ones for the right reason |
 | `freeAddress` in the daemon's tests | It leaves a closed connection on the port ([checks-13](bug-checks-13.md)) | As strict, by a second reading: no step or assertion changed, and the new test fails without it |
+| Its `waits` | A transfer still waits if its equal was delivered under another number ([checks-14](bug-checks-14.md)) | Sound, by a second reading: it adds only causes that api.md names. All 8 such deliveries in the record were the thief's, before the repair. No new lie was planted for it |

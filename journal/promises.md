@@ -38,9 +38,11 @@ In `peak` the p99 to the first delivery was 12.1 s for mints and 14.5 s for rele
 | `peak` | 153,783 | 29 of 29 | 2 of 2 |
 
 The broken check was N8 in `theft`: 238 503s between the rotation of the stolen keys and the repair. They are the cost of [api-112](bug-api-112.md), which api.md names and the judge did not know ([checks-14](bug-checks-14.md)).
-@@THEFT
+`theft` was then played once more, at 61f87c7, and broke N8 with two such 503s, for a deposit whose equal the thief had delivered under another number. The judge took that one for delivered, and was corrected again.
+Judged again, both records keep every check, and all 24 lies are noticed in each. No story has been played with that last judge, and the whole command has not been run again.
 
-@@SEEDS
+On the same product, 50 new chaos runs (from seed 97000) and seed 7021712 passed. Of 25,000 new seeds (from 96,000,000), three failed, and a541f0c fails each too.
+96007965 is [coordinator-108](bug-coordinator-108.md), and 96023040 is [coordinator-95](bug-coordinator-95.md): each wastes a batch. In 96021626 mints are late. That is probably [coordinator-31](bug-coordinator-31.md), but its cause is not confirmed.
 
 **From d659c1e on**, these stories were played two at a time on 8 cores. No run failed, and the recorder never stalled. The judge had [checks-6](bug-checks-6.md) and [checks-7](bug-checks-7.md) from the third on,
 and the first two keep those checks when judged again.
