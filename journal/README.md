@@ -5,7 +5,7 @@ of its decision, and [the manuals](../docs/README.md) the present. An option tha
 at the commit that its entry names. The work between 7c56a28 and f64462f was joined into that one commit, so a hash that git does not know,
 here or in the manuals, names a step within it.
 
-Each bug has a file of its own, `bug-ID.md`, which starts with its status and the command that runs its test. [bugs](bugs.md) lists earlier ones.
+Each bug has a file of its own, `bugs/ID.md`, which starts with its status and the command that runs its test. [bugs](bugs.md) lists earlier ones.
 
 | | Question |
 | --- | --- |

@@ -27,7 +27,7 @@ of [repair](repair.md) are unchanged.
 
 ## Which incidents are matched again
 All of them. At first the default audit took a repair on trust once another had followed it, and the measurements below are of that version. But both may have been made by hand
-([recovery-72](bug-recovery-72.md), [recovery-74](bug-recovery-74.md)).
+([recovery-72](bugs/recovery-72.md), [recovery-74](bugs/recovery-74.md)).
 
 Checking a repair for ever has a trap. A `LaneReader` searches back from the present, so the same incident took 98
 requests after 100,000 more blocks, and 146 after 200,000. The audit now finds the block from the time of the lane's last

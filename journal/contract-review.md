@@ -55,10 +55,10 @@ The contracts cannot check a plan, so its maker has duties:
 - Hiding forged entries in the overlap of a batch: they are neither settled nor logged.
 
 ## What the second version changed
-Two rows were bugs. Paying a debt now spends the caps too ([contracts-5](bug-contracts-5.md)), and a plain transfer uses up its reference
-([contracts-7](bug-contracts-7.md)).
+Two rows were bugs. Paying a debt now spends the caps too ([contracts-5](bugs/contracts-5.md)), and a plain transfer uses up its reference
+([contracts-7](bugs/contracts-7.md)).
 The rows above about a lane that is "behind" describe the first version. That mark is gone ([height-and-lane-checkpoints](height-and-lane-checkpoints.md)), and with it the
-batch that a rival could void and the lane that three keys could mark. A hog can still spend the Minter's blocks on a checkpoint that a cap is holding back, until a lane is announced ([contracts-8](bug-contracts-8.md)). The timelock now
+batch that a rival could void and the lane that three keys could mark. A hog can still spend the Minter's blocks on a checkpoint that a cap is holding back, until a lane is announced ([contracts-8](bugs/contracts-8.md)). The timelock now
 has a guardian ([guardian-and-successor](guardian-and-successor.md)). [overload-and-fees](overload-and-fees.md) says why using up the caps is priced and not prevented.
 
 ## A second reading of the second version

@@ -25,7 +25,7 @@ would then return the gas for a single entry. So the caller states a limit inste
 
 Only the Vault has it. At the Minter, whoever wins every block could deliver exactly 245 entries of one lane each second. That is below
 the peak of 300, so the backlog would never end, and the other lanes would never get a block. It has since gained parts, together with turns that prevent this
-([contracts-8](bug-contracts-8.md), [coordinator-11](bug-coordinator-11.md)).
+([contracts-8](bugs/contracts-8.md), [coordinator-11](bugs/coordinator-11.md)).
 
 ## Fees
 A replacement used to be refused as underpriced, which raised the premium on all later batches by half. The sender now remembers its offer for

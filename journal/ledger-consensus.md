@@ -46,7 +46,7 @@ A silent leader is still noticed after 0.5 to 1.5 s, so a failover that needs on
 timeout further, because every lost round costs that much of the 5 s. For the same reason a vote request is now retried when it
 meets a pooled connection to a validator that has since restarted, which used to cost a round. A disk that needs much more than
 120 ms for an fsync will still miss the 5 s. The test and its limit are unchanged. The timeout has since been made to grow when votes are slow
-([bug-ledgers-23](bug-ledgers-23.md)).
+([ledgers-23](bugs/ledgers-23.md)).
 
 ## A wrong clock
 
@@ -90,7 +90,7 @@ taken out, `TestValidatorThatLostBlocksElectsNobodyWhoLacksThem` forks the ledge
 | After every start, ask both others, and support no candidate behind either | Safe in every case. But with one validator dead, an ordinary restart of a second stops the ledger until the first returns. |
 | **The same, but only on a disk that is empty or a copy** | It must recognise a copy. |
 
-The last was built first, and then replaced by the third: a restore in place keeps the seal ([bug-ledgers-2](bug-ledgers-2.md)).
+The last was built first, and then replaced by the third: a restore in place keeps the seal ([ledgers-2](bugs/ledgers-2.md)).
 By its contents, an old copy is exactly the disk of a validator that was down for a while. But no copy of a file keeps its
 inode and change time, so the Raft database records those of an empty file, `seal`, once the log has caught up. A false
 alarm costs only the asking. What escapes is a rollback below the file system, such as a volume snapshot; the manual says

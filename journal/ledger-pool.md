@@ -26,7 +26,7 @@ but a reorg puts orphans into it whatever they pay, and from there they spoiled 
 | Put transactions through Raft | never; but each is synced to disk twice, waits behind blocks, and stalls during elections |
 | **Answer once two of three validators hold it in memory** | both of those and the first node lose their memory before the third validator hears |
 
-Since then the two also sync it to their disks ([bug-F4](bug-F4.md)), and a refusal needs all three ([bug-ledgers-6](bug-ledgers-6.md)).
+Since then the two also sync it to their disks ([F4](bugs/F4.md)), and a refusal needs all three ([ledgers-6](bugs/ledgers-6.md)).
 
 Nodes send to all three, so none needs to know who leads. Validators pass on what is new to them, and every node offers
 its whole pool to a validator that restarted or was out of reach, and offers again what one refused. That last part was

@@ -32,7 +32,7 @@ All are in simulated time, on real bytecode, with pruned nodes behind a provider
 | A cursor 3,000,000 entries behind | The worst step takes 0.6 s and reads 0.6 MB. The monitor holds under 1 MB, and a diverted entry is paused in 2 s |
 | A cursor inside a block of 200,000 entries | The worst step takes 0.5 s and reads 139 KB, exactly as in a block of 40,000. A diverted entry is paused in 2 s |
 | A thief who takes all that the default caps allow, from each second of Ashgrove's block | At most 15,750,000 from the Minter and 21,500,000 from the Vault |
-| The same with `count_on_next_slot`, since [removed](bug-monitor-4.md) | At most 5,750,000 from the Minter. The Vault loses 10,500,000 in 10 of the 12 phases |
+| The same with `count_on_next_slot`, since [removed](bugs/monitor-4.md) | At most 5,750,000 from the Minter. The Vault loses 10,500,000 in 10 of the 12 phases |
 
 The test ledger puts the pause last in its block, so the Vault's second bucket is lost there even though the pause pays more.
 

@@ -34,7 +34,7 @@ The default has a price. A true lane 0 deposit that is minted more than about 6 
 blocks early that moves no money, used to pause the bridge and now raises `suspicious`. With `min_block_time = "12s"` both
 pause as before, and `TestShorterBranchPausesNothing` passes with either value.
 
-That price was too high, and Ashgrove's default is now 12 s: see [monitor-2](bug-monitor-2.md).
+That price was too high, and Ashgrove's default is now 12 s: see [monitor-2](bugs/monitor-2.md).
 
 ## The past cannot be dated
 The review of past deliveries has only the destination's timestamps to go by. After a stall of 84 s, a sequencer's first
@@ -43,7 +43,7 @@ that needs no clock: a release on Ashgrove shows that Brindle's earlier blocks e
 seven blocks back, which is all of lane 0's wait. So the review only alerts, unless the operator states a bound in
 `max_backdating`. Forgeries are unaffected, since the cursor's hash keeps them for good.
 
-Signers now wait out a stall of Brindle, which dates a mint after all: see [monitor-5](bug-monitor-5.md).
+Signers now wait out a stall of Brindle, which dates a mint after all: see [monitor-5](bugs/monitor-5.md).
 
 ## Without logs
 A step now judges the states that it has read and sends any pause, and only then looks anything up. Removing the early return

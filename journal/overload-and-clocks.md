@@ -34,7 +34,7 @@ said that the node was stale.
 The price is that a signer which starts with a fast clock abstains for the first two minutes, and needs both nodes. A
 signer whose two nodes are delayed by the same amount looks the same, and signs late what the others signed earlier.
 Finality is counted in blocks, so that costs time and not safety. The warning names both causes, and the state stays
-`abstaining` ([signer-12](bug-signer-12.md)).
+`abstaining` ([signer-12](bugs/signer-12.md)).
 
 ## Too many connections and streams
 

@@ -31,7 +31,7 @@ These are the costs on a year-old bridge whose provider allows 2,000 blocks in a
 
 The client reads a batch's transfers from its own block, and not from the range in which it found the batch. Reading the range
 would take fewer requests, but its reply would grow with the sender's single payments too. A creation time in the order once bounded the
-search, but [a wrong one paid twice](bug-clients-12.md).
+search, but [a wrong one paid twice](bugs/clients-12.md).
 
 The price of this design is contention. A batch makes its sender's unused authorizations void, and of two overlapping payments
 from one account, one reverts if the other is a batch. The Go client makes its own calls take turns for that reason.

@@ -37,14 +37,14 @@ In `peak` the p99 to the first delivery was 12.1 s for mints and 14.5 s for rele
 | `denials` | 5,781 | 28 of 28 | 1 of 1 |
 | `peak` | 153,783 | 29 of 29 | 2 of 2 |
 
-The broken check was N8 in `theft`: 238 503s between the rotation of the stolen keys and the repair. They are the cost of [api-112](bug-api-112.md), which api.md names and the judge did not know ([checks-14](bug-checks-14.md)).
+The broken check was N8 in `theft`: 238 503s between the rotation of the stolen keys and the repair. They are the cost of [api-112](bugs/api-112.md), which api.md names and the judge did not know ([checks-14](bugs/checks-14.md)).
 `theft` was then played once more, at 61f87c7, and broke N8 with two such 503s, for a deposit whose equal the thief had delivered under another number. The judge took that one for delivered, and was corrected again.
 Judged again, both records keep every check, and all 24 lies are noticed in each. No story has been played with that last judge, and the whole command has not been run again.
 
 On the same product, 50 new chaos runs (from seed 97000) and seed 7021712 passed. Of 25,000 new seeds (from 96,000,000), three failed, and a541f0c fails each too.
-96007965 is [coordinator-108](bug-coordinator-108.md), and 96023040 is [coordinator-95](bug-coordinator-95.md): each wastes a batch. In 96021626 mints are late. That is probably [coordinator-31](bug-coordinator-31.md), but its cause is not confirmed.
+96007965 is [coordinator-108](bugs/coordinator-108.md), and 96023040 is [coordinator-95](bugs/coordinator-95.md): each wastes a batch. In 96021626 mints are late. That is probably [coordinator-31](bugs/coordinator-31.md), but its cause is not confirmed.
 
-**From d659c1e on**, these stories were played two at a time on 8 cores. No run failed, and the recorder never stalled. The judge had [checks-6](bug-checks-6.md) and [checks-7](bug-checks-7.md) from the third on,
+**From d659c1e on**, these stories were played two at a time on 8 cores. No run failed, and the recorder never stalled. The judge had [checks-6](bugs/checks-6.md) and [checks-7](bugs/checks-7.md) from the third on,
 and the first two keep those checks when judged again.
 
 | Story | Commit | Transfers | Checks kept | Planted lies noticed |
@@ -59,11 +59,11 @@ and the first two keep those checks when judged again.
 | `debts` | a53425f | 6,264 | 16 of 16 | 9 of 9 |
 
 The 503 of `fees` at a541f0c, below, is traced to a lack of CPU. It was asked 1 s after a block of Brindle with 294 transactions, while the cores were 0.1% idle, and the other replica took as long to answer.
-At d659c1e the same step made a block with 235, and no replica then took over 1.1 s. The 503 of `rivals` in [outside-24](bug-outside-24.md) did not recur, and remains untraced.
+At d659c1e the same step made a block with 235, and no replica then took over 1.1 s. The 503 of `rivals` in [outside-24](bugs/outside-24.md) did not recur, and remains untraced.
 
 **From a541f0c to e080e74**, every story but `peak` was played, three to five at a time on 8 cores of a crowded machine. The table has each story's last run.
 Those had 294,725 transfers and kept 516 of 517 checks, and the judge noticed 233 of 233 planted lies. No money went astray, and no status was found false.
-The six lies of [checks-2](bug-checks-2.md) to [checks-5](bug-checks-5.md) were all noticed, but those of `debts`, `rivals` and `fees` were told afterwards, and are not counted here.
+The six lies of [checks-2](bugs/checks-2.md) to [checks-5](bugs/checks-5.md) were all noticed, but those of `debts`, `rivals` and `fees` were told afterwards, and are not counted here.
 
 | Story | Commit | Transfers | Checks kept | Planted lies noticed |
 | --- | --- | --- | --- | --- |
@@ -92,7 +92,7 @@ Three runs at a541f0c failed, while five stories left their cores under 2% idle.
 
 | Run | What failed | Cause |
 | --- | --- | --- |
-| `debts` | N8: two statuses took 11.8 and 13.5 s | [outside-26](bug-outside-26.md), fixed since |
+| `debts` | N8: two statuses took 11.8 and 13.5 s | [outside-26](bugs/outside-26.md), fixed since |
 | `changes` | T1, S4 and S6 for the distant signer, and N8 for a status of 9.2 s | Put down to a lack of CPU. The recorder, which runs that signer's links, stalled 14 times. In the flood they gave no answer for 35 s, and after such a gap a signer signs only the last 32 heights. The slow status was not traced. With fewer stories beside it, it kept every check at e080e74 |
 | `fees` | N8: one 503 from a replica that was 3 s behind | Put down to a lack of CPU, since its cores were never idle in that minute. The recorder stalled 26 times in the run. It was not played again |
 
@@ -124,17 +124,17 @@ In `peak` the p99 to the first delivery was 10.1 s for mints and 14.3 s for rele
 | `denials` | 5,980 | 28 of 28 | 1 of 1 |
 | `peak` | 152,597 | 28 of 29 | 2 of 2 |
 
-The judge's three mistakes below have been corrected since ([checks-2](bug-checks-2.md), [checks-3](bug-checks-3.md), [checks-4](bug-checks-4.md)). The slow statuses were also the client's fault ([outside-26](bug-outside-26.md)).
+The judge's three mistakes below have been corrected since ([checks-2](bugs/checks-2.md), [checks-3](bugs/checks-3.md), [checks-4](bugs/checks-4.md)). The slow statuses were also the client's fault ([outside-26](bugs/outside-26.md)).
 
 | Story | What failed | Cause |
 | --- | --- | --- |
-| `rivals` | N8: one 503, as one of a replica's three nodes went from overstating its head to hanging | [outside-24](bug-outside-24.md), since fixed |
-| `peak` | N8: two 503s as Ashgrove's second block came | [outside-25](bug-outside-25.md), since fixed |
-| `debts`, `theft` | N8: five statuses took 9 to 15 s | Signers were restarting with new keys, which `useNewKey` does not record as a fault. The waits fit the cost of [clients-69](bug-clients-69.md), by their timing. They outlasted the restarts by 7 to 12 s, and N8 allows 5 s if it is read strictly |
+| `rivals` | N8: one 503, as one of a replica's three nodes went from overstating its head to hanging | [outside-24](bugs/outside-24.md), since fixed |
+| `peak` | N8: two 503s as Ashgrove's second block came | [outside-25](bugs/outside-25.md), since fixed |
+| `debts`, `theft` | N8: five statuses took 9 to 15 s | Signers were restarting with new keys, which `useNewKey` does not record as a fault. The waits fit the cost of [clients-69](bugs/clients-69.md), by their timing. They outlasted the restarts by 7 to 12 s, and N8 allows 5 s if it is read strictly |
 | `rivals` | Signer 3 abstained for a second without a known cause | The story restarts it to give it TLS, and does not record that |
 | `fees` | P5: a p99 of 33.3 s for mints in one phase | A block made 120 deposits final 0.17 s before the story killed both coordinators on purpose. `timeEach` counted them in the phase before |
 
-Of 25,000 new seeds (from 90,000,000), 90006240 and 90006724 failed, which are [coordinator-95](bug-coordinator-95.md) and [coordinator-96](bug-coordinator-96.md). Seed 7021712 passed. Those ran at 2fe2203.
+Of 25,000 new seeds (from 90,000,000), 90006240 and 90006724 failed, which are [coordinator-95](bugs/coordinator-95.md) and [coordinator-96](bugs/coordinator-96.md). Seed 7021712 passed. Those ran at 2fe2203.
 With those two fixed, they and 4,000 more (from 93,000,000) passed. The fix of coordinator-95 was then undone, and 1,200 from 94,000,000 passed, most of them changed to tight burst caps. 50 new chaos runs (from seed 96000) passed at 6db2243, which is before those fixes.
 The contracts' tests noticed the removal of each of 496 guards, and all 40 planted bugs, at 9eb0e1f, and again at 2cd2dbe. The contracts have not changed since then.
 
@@ -170,7 +170,7 @@ Four runs failed a check each. The last three records pass [the corrected judge]
 
 | Run | What failed | Cause |
 | --- | --- | --- |
-| `outages` at 3ee843f | Q16: a replica that was behind on a lost branch of Brindle called a released burn `confirming` | [outside-21](bug-outside-21.md), fixed since. The run after the fix never met the new 503, so only its tests show that the fix works |
+| `outages` at 3ee843f | Q16: a replica that was behind on a lost branch of Brindle called a released burn `confirming` | [outside-21](bugs/outside-21.md), fixed since. The run after the fix never met the new 503, so only its tests show that the fix works |
 | `blackout` at 882afc2 | N8: five statuses took up to 10.6 s | The judge. It had just lost its excuse for a status that waits for the signers and then answers |
 | `theft` at 882afc2, `upheaval` at e31402f | N8: 2 and 15 answers were 503s | The cost of the fix of outside-21, which api.md names and the judge did not know (X28) |
 
@@ -201,14 +201,14 @@ No money went astray. In `peak` the p99 to the first delivery was 11.2 s for min
 | `denials` | f22fcdc | 5,997 | 27 of 28 | 1 of 1 |
 | `peak` | 8d16714 | 154,044 | 29 of 29 | 2 of 2 |
 
-`changes` broke S6 ([outside-18](bug-outside-18.md)). `denials` broke K15 ([outside-19](bug-outside-19.md)), and did so again at 73d0565 and 3661181. Reading the records of `slips` and `tags` found
-[outside-16](bug-outside-16.md) and [outside-17](bug-outside-17.md), which no rule of the judge looks for.
+`changes` broke S6 ([outside-18](bugs/outside-18.md)). `denials` broke K15 ([outside-19](bugs/outside-19.md)), and did so again at 73d0565 and 3661181. Reading the records of `slips` and `tags` found
+[outside-16](bugs/outside-16.md) and [outside-17](bugs/outside-17.md), which no rule of the judge looks for.
 The first run of `slips`, at f22fcdc, had an audit of 7.4 s against a limit of 7 s, 10 s after its third theft. The judge allowed for a story's first theft only, and now allows each of that story's the same time.
 
 At 3661181, `changes`, `deceit` and `tags` kept every check, with the background faults at random times. So did the script with full 12 s blocks and a steady tip, with a p99 of 23.5 s for releases.
 
 At 2409ce4, `debts`, `upheaval` and `move` kept every check. `blackout` broke K6's check: "cannot tell" went on to say of reverted transactions that they "moved no money", which the recorder takes for a denial. e70dc1b drops
-those words ([clients-24](bug-clients-24.md)). `slips` broke off by its own fault, since the random traffic had left it no debt to strike. It now makes one. After the fix of outside-19, at 7e29fe8, `denials` kept every check.
+those words ([clients-24](bugs/clients-24.md)). `slips` broke off by its own fault, since the random traffic had left it no debt to strike. It now makes one. After the fix of outside-19, at 7e29fe8, `denials` kept every check.
 
 **At ee10c79**, all eighteen stories were played, with 393,089 transfers. They kept 485 of 486 checks, and the judge noticed 217 of 217 planted lies.
 In `peak` the p99 to the first delivery was 13.1 s for mints and 14.2 s for releases. To the release that survived the reorg it was 79.7 s (X7).
@@ -235,10 +235,10 @@ In `peak` the p99 to the first delivery was 13.1 s for mints and 14.2 s for rele
 | `peak` | 153,452 | 29 of 29 | 2 of 2 |
 
 `deceit` broke N8, so the command exited 2. A replica with one lying node of three gave two 503s within 0.2 s, while the seventeen networks had several times more work than cores.
-The cause is not established. The search for it found [outside-15](bug-outside-15.md), which has been fixed since. The script with full blocks and a steady tip kept every check, with a p99 of 23.1 s for releases.
+The cause is not established. The search for it found [outside-15](bugs/outside-15.md), which has been fixed since. The script with full blocks and a steady tip kept every check, with a p99 of 23.1 s for releases.
 
 On the same code, 50 new chaos runs (from seed 94000) passed, as did seed 7021712. Of 25,000 new seeds (from 86,000,000), 86015813 and 86022363 failed, which are
-[coordinator-70](bug-coordinator-70.md) and [signer-71](bug-signer-71.md), both since fixed. The contracts' tests noticed the removal of each of 494 guards at 6a3b07c, and the contracts have not changed since.
+[coordinator-70](bugs/coordinator-70.md) and [signer-71](bugs/signer-71.md), both since fixed. The contracts' tests noticed the removal of each of 494 guards at 6a3b07c, and the contracts have not changed since.
 
 **From 7e2611e to 81c5b03**, eighteen stories were played, up to five at a time on 12 cores, beside other work. The table gives each record's verdicts after the corrections of the judge below.
 It has 390,312 transfers, 486 of 486 checks kept, and 217 of 217 planted lies noticed. No run found money astray. In `peak` the p99 to the first delivery was 10.4 s for mints
@@ -269,13 +269,13 @@ Other runs at 7e2611e broke promises:
 
 | Run | What broke |
 | --- | --- |
-| `blackout` | S3: thawed signers said `signing` 39 blocks behind their nodes ([outside-11](bug-outside-11.md)) |
-| A script in which the base fee outgrows a batch | K12: the account's next payment waited behind it ([outside-10](bug-outside-10.md)) |
-| A script with full blocks of 12 s and a rising tip | T1: a p99 of 72 s for releases ([outside-12](bug-outside-12.md)) |
-| The same with a steady tip | T1: a p99 of 34.5 s ([outside-13](bug-outside-13.md)) |
+| `blackout` | S3: thawed signers said `signing` 39 blocks behind their nodes ([outside-11](bugs/outside-11.md)) |
+| A script in which the base fee outgrows a batch | K12: the account's next payment waited behind it ([outside-10](bugs/outside-10.md)) |
+| A script with full blocks of 12 s and a rising tip | T1: a p99 of 72 s for releases ([outside-12](bugs/outside-12.md)) |
+| The same with a steady tip | T1: a p99 of 34.5 s ([outside-13](bugs/outside-13.md)) |
 
 At 1edb587, `fees` and `regrowth` kept every check again, and the payments behind an outgrown batch went through within 14 s. The script with a steady tip still failed,
-with a p99 of 33.2 s ([outside-14](bug-outside-14.md)). The one with a rising tip was not played again then.
+with a p99 of 33.2 s ([outside-14](bugs/outside-14.md)). The one with a rising tip was not played again then.
 After the fixes of coordinator-63 and -71, the steady tip gave a p99 of 16.7 s. The rising one gave 33.0 s, so outside-12 stays open. In both, a replica that was behind broke N8, on an overloaded machine.
 
 The scripts are not in the repository. In both runs with a steady tip, an eighth of the check's own deposits were not carried out. By reading, its batches kept naming a history that a reorg had dropped.
@@ -315,13 +315,13 @@ first delivery was 13.2 s for mints and 14.4 s for releases. To the release that
 The one failure was [the judge's](changed-checks.md). It charged releases for all of the dollar's pause, which had grown to 30 s because the story's questions now wait for a new block.
 The corrected check keeps the same record, with a p99 of 14.3 s, and those of two more runs.
 
-At d154c8f, 50 new chaos runs (from seed 93000) passed. Of 25,000 new seeds of the simulation (from 83,000,000), two failed, which were [signer-15](bug-signer-15.md) and
-[coordinator-42](bug-coordinator-42.md). At 1a6bc76 those pass, as does 7021712. Of 25,000 more (from 84,000,000), 84018750 and 84021869 failed, which are
-[coordinator-43](bug-coordinator-43.md), a fault of the simulation, and [signer-16](bug-signer-16.md). Another 26 ran out of
+At d154c8f, 50 new chaos runs (from seed 93000) passed. Of 25,000 new seeds of the simulation (from 83,000,000), two failed, which were [signer-15](bugs/signer-15.md) and
+[coordinator-42](bugs/coordinator-42.md). At 1a6bc76 those pass, as does 7021712. Of 25,000 more (from 84,000,000), 84018750 and 84021869 failed, which are
+[coordinator-43](bugs/coordinator-43.md), a fault of the simulation, and [signer-16](bugs/signer-16.md). Another 26 ran out of
 time because the run was suspended for nine minutes, and pass when played through.
 
 At 6a3b07c, one of 15,000 new seeds (from 85,000,000) failed. In 85004160, a flood, the standby leaves a backlog of mints to a rival that delivers in every second block, and it clears late.
-That seed fails alike at 560b19e, and was [coordinator-52](bug-coordinator-52.md).
+That seed fails alike at 560b19e, and was [coordinator-52](bugs/coordinator-52.md).
 
 **At e7ea31b**, the eleven stories of that time kept all 244 checks, for 290,310 transfers, and the judge noticed all 158 planted lies. In `peak`
 the p99 to the first delivery was 9.4 s for mints and 23.0 s for releases. To the release that survived the reorg it was 80.2 s (X7).
@@ -343,11 +343,11 @@ No run found money astray, or a false answer. In `peak` the p99 to the first del
 | `outages` | 13,550 | 34 of 34 | 82 of 82 | |
 | `liars` | 5,766 | 24 of 24 | 2 of 2 | |
 | `obstacles` | 15,581 | 27 of 27 | 8 of 8 | |
-| `changes` | 27,443 | 26 of 27 | 19 of 19 | S4: a gap in a feed ([outside-8](bug-outside-8.md)) |
+| `changes` | 27,443 | 26 of 27 | 19 of 19 | S4: a gap in a feed ([outside-8](bugs/outside-8.md)) |
 | `theft` | 9,796 | 17 of 17 | 17 of 17 | |
 | `upheaval` | 8,386 | 17 of 17 | 7 of 7 | |
 | `partitions` | 18,573 | 29 of 30 | 12 of 12 | N8: four 503s within 3 s, from a replica that was three blocks behind |
-| `rivals` | 17,763 | 22 of 23 | 4 of 4 | N8: a 503 beside a hung node ([outside-9](bug-outside-9.md)), and two from a replica that was up to three blocks behind |
+| `rivals` | 17,763 | 22 of 23 | 4 of 4 | N8: a 503 beside a hung node ([outside-9](bugs/outside-9.md)), and two from a replica that was up to three blocks behind |
 | `flood` | 12,707 | 23 of 24 | 4 of 4 | N8, by [a mistake of the judge](changed-checks.md): Brindle's newest block really was 18 s old |
 | `relapse` | 9,341 | 16 of 16 | 6 of 6 | |
 | `deceit` | 9,283 | 25 of 26 | 13 of 13 | N8: two 503s from a replica that was up to three blocks behind, and three audits of 7.1 to 8.6 s |
@@ -402,7 +402,7 @@ Unless their plots say otherwise, the others have 1 s blocks and 20 + 20 transfe
 ## The list
 
 "The brief" is the product's first description, from which the README's promises come. X1 and so on are [limits](#limits) that a document puts on a row.
-"Before" is the result at 7c56a28, where a row is that old, and names the bugs, which are in `bug-ID.md`. "Now" is of [the last runs](#the-last-runs). "Held" means only that it held in them:
+"Before" is the result at 7c56a28, where a row is that old, and names the bugs, which are in `bugs/ID.md`. "Now" is of [the last runs](#the-last-runs). "Held" means only that it held in them:
 a test of one case broke many such rows. **Open** names the bugs of [the README](../README.md#known-issues) that break a row all the same.
 
 ### Money
@@ -410,7 +410,7 @@ a test of one case broke many such rows. **Open** names the bugs of [the README]
 | ID | Promise | Made in | False if | Limits | Before | Now |
 | --- | --- | --- | --- | --- | --- | --- |
 | M1 | A final deposit ends in one mint, or in one refund to its sender | the brief, README P1 | after the drain it has no end, two, or both | X1 X2 X3 X9 | **Broken** (C1) | Held in every story |
-| M2 | A burn is released at most once, to the ledger and address that it named, and never expires | the brief, README P2 | it has two payouts, another payee, or none | X1 X2 | Held | Held in every story. Fixed for repair calls that were made by hand ([recovery-71](bug-recovery-71.md)) |
+| M2 | A burn is released at most once, to the ledger and address that it named, and never expires | the brief, README P2 | it has two payouts, another payee, or none | X1 X2 | Held | Held in every story. Fixed for repair calls that were made by hand ([recovery-71](bugs/recovery-71.md)) |
 | M3 | Transfers are one for one, and a refund returns it all | the brief | a balance differs from the orders |  | Held | Held in every story |
 | M4 | The supply never exceeds the backing, and the ledgers' state alone shows it | the brief, README P3 | at some pair of heads, the supply is above the Vault's balance less its debts | X1 | Held | Held at every cut of the stories without an incident |
 | M5 | Nothing is delivered before its depth, which grows with the amount | the brief, IOutbox | a credit precedes that block, or its source is an orphan | X1 | Held | Held in every story |
@@ -420,10 +420,10 @@ a test of one case broke many such rows. **Open** names the bugs of [the README]
 | M9 | A coordinator or relayer alters, reorders, repeats and omits nothing | the brief, SECURITY | M1 to M6 fail while one lies |  | Held | Held: `liars`, `rivals` |
 | M10 | A stuck transfer is refunded or owed, and holds up no other | the brief, IVault, web.md | those behind it are late | X2 | Held | Held in every story |
 | M11 | The Minter takes one delivery a block, and keeps up | the brief, IMinter | a block has two, or the backlog grows |  | Held | Held in every story, and with default limits in `peak` |
-| M12 | Transfers up to 250,000 work, for 2 million users | the brief | a good order reverts or never ends |  | Held | Held, for 250,000 in `move`. Not from outside: 2 million users, since one process cannot sign for them. See `lab/scenarios/peak.toml`. **Open** under a daily cap that smaller transfers nearly fill ([contracts-10](bug-contracts-10.md)) |
+| M12 | Transfers up to 250,000 work, for 2 million users | the brief | a good order reverts or never ends |  | Held | Held, for 250,000 in `move`. Not from outside: 2 million users, since one process cannot sign for them. See `lab/scenarios/peak.toml`. **Open** under a daily cap that smaller transfers nearly fill ([contracts-10](bugs/contracts-10.md)) |
 | M13 | The last tenth of a cap is for lane 0. A paused dollar makes no debts. Anyone may have a debt paid | SECURITY, IVault | the sums of deliveries and debts say otherwise |  | Held | Held: `obstacles`, `outages` |
 | M14 | A pause stops everything. Monitors only pause. The admin widens nothing without notice | the brief, IGoverned | a call passes that should revert |  | Held | Held: `outages`, `theft` |
-| M15 | A loss falls on all holders together | SECURITY, at 7c56a28 | early burners are paid in full |  | **Broken** (B6) | **Open** ([B6](bug-B6.md)). SECURITY.md now says who bears a loss, and no story plays one |
+| M15 | A loss falls on all holders together | SECURITY, at 7c56a28 | early burners are paid in full |  | **Broken** (B6) | **Open** ([B6](bugs/B6.md)). SECURITY.md now says who bears a loss, and no story plays one |
 | M16 | The Vault pays a recipient exactly the sum of its entries. Logs say what the tokens did, and none can be hidden | IVault, IInbox | a log and the token differ, or a mark is wrong |  |  | Held in every story |
 | M17 | Short entries and parts cannot change what was signed | IInbox, IVault | a false part or entry passes |  |  | Held: `outages` |
 | M18 | An expired deposit spends only the burst cap, so an overloaded bridge mints at the cap's rate | SECURITY | mints stop with room under the daily cap |  |  | Held in a simulated raid, in `outages`. Days of overload rest on `contracts/test` |
@@ -437,34 +437,34 @@ a test of one case broke many such rows. **Open** names the bugs of [the README]
 
 | ID | Promise | Made in | False if | Limits | Before | Now |
 | --- | --- | --- | --- | --- | --- | --- |
-| T1 | With three honest signers up, the p99 from finality is under 30 s at peak | the brief, README P5 | it is not, in a stretch with three up | X5 X6 X7 | **Broken** (C1, C2, C7, F7) | Held in `peak`, to the first delivery. With short blocks it held to the surviving one: `outages`, `liars`, `changes`, `rivals`, and at a fifth of peak under high base fees in `fees`. **Open** with one good node against one liar ([rpc-20](bug-rpc-20.md)). **Open** after a reorg if blocks are also late ([F7](bug-F7.md)). **Open** for mints at a high base fee on Brindle, or from afar ([coordinator-32](bug-coordinator-32.md), [coordinator-31](bug-coordinator-31.md), [coordinator-94](bug-coordinator-94.md)). **Broken** at 7e2611e in full blocks with a steady tip ([outside-13](bug-outside-13.md)), and then through a failover, which is fixed ([outside-14](bug-outside-14.md)). **Open** behind a tip that keeps rising ([outside-12](bug-outside-12.md)). **Open** in a model, for releases when a late leader is lost ([coordinator-19](bug-coordinator-19.md)). **Open** in a model, when a stranger takes two blocks in three ([coordinator-62](bug-coordinator-62.md)). **Open** after an outage, far from a node that serves few blocks of logs ([coordinator-107](bug-coordinator-107.md)) |
-| T2 | One lagging node, or a lying, hung or dead signer, costs no wait | the brief, coordinator.md | T1 fails in that stretch | X5 | Held | Held: `liars`, `peak`. A coordinator's node that misstates its state costs up to 15 s, and T1 held in `deceit` ([rpc-4](bug-rpc-4.md)) |
-| T3 | A standby steps in when the other does less than it would | coordinator.md | T1 fails with a slow or dead first coordinator |  | **Broken** (C7) | Held: `rivals`, `outages`. Fixed for full blocks with a steady tip ([outside-14](bug-outside-14.md)). **Open** after full blocks on Ashgrove ([coordinator-19](bug-coordinator-19.md)) |
-| T4 | Otherwise the bridge is late or paused, never wrong, and resumes by itself | the brief, README | M1 to M6 fail in an outage, or it does not drain afterwards |  | **Broken** (C1) | Held in every story. For a move under a token that limits a transfer's size, see the tests of [contracts-11](bug-contracts-11.md). In the simulation, one seed did not resume in time after a reorg to a shorter branch: [signer-16](bug-signer-16.md), fixed |
+| T1 | With three honest signers up, the p99 from finality is under 30 s at peak | the brief, README P5 | it is not, in a stretch with three up | X5 X6 X7 | **Broken** (C1, C2, C7, F7) | Held in `peak`, to the first delivery. With short blocks it held to the surviving one: `outages`, `liars`, `changes`, `rivals`, and at a fifth of peak under high base fees in `fees`. **Open** with one good node against one liar ([rpc-20](bugs/rpc-20.md)). **Open** after a reorg if blocks are also late ([F7](bugs/F7.md)). **Open** for mints at a high base fee on Brindle, or from afar ([coordinator-32](bugs/coordinator-32.md), [coordinator-31](bugs/coordinator-31.md), [coordinator-94](bugs/coordinator-94.md)). **Broken** at 7e2611e in full blocks with a steady tip ([outside-13](bugs/outside-13.md)), and then through a failover, which is fixed ([outside-14](bugs/outside-14.md)). **Open** behind a tip that keeps rising ([outside-12](bugs/outside-12.md)). **Open** in a model, for releases when a late leader is lost ([coordinator-19](bugs/coordinator-19.md)). **Open** in a model, when a stranger takes two blocks in three ([coordinator-62](bugs/coordinator-62.md)). **Open** after an outage, far from a node that serves few blocks of logs ([coordinator-107](bugs/coordinator-107.md)) |
+| T2 | One lagging node, or a lying, hung or dead signer, costs no wait | the brief, coordinator.md | T1 fails in that stretch | X5 | Held | Held: `liars`, `peak`. A coordinator's node that misstates its state costs up to 15 s, and T1 held in `deceit` ([rpc-4](bugs/rpc-4.md)) |
+| T3 | A standby steps in when the other does less than it would | coordinator.md | T1 fails with a slow or dead first coordinator |  | **Broken** (C7) | Held: `rivals`, `outages`. Fixed for full blocks with a steady tip ([outside-14](bugs/outside-14.md)). **Open** after full blocks on Ashgrove ([coordinator-19](bugs/coordinator-19.md)) |
+| T4 | Otherwise the bridge is late or paused, never wrong, and resumes by itself | the brief, README | M1 to M6 fail in an outage, or it does not drain afterwards |  | **Broken** (C1) | Held in every story. For a move under a token that limits a transfer's size, see the tests of [contracts-11](bugs/contracts-11.md). In the simulation, one seed did not resume in time after a reorg to a shorter branch: [signer-16](bugs/signer-16.md), fixed |
 | T5 | With no coordinator, `relay` delivers | SECURITY, client.md | the transfer does not end |  | Held | Held: `obstacles`, and under a fee cap at 250 and 65 gwei in `fees` |
-| T6 | Nobody without a key can stop or starve the bridge | SECURITY, signer.md, coordinator.md | T1 fails under a rival, a bad node or a stranger's connections |  |  | Held: `rivals`, `deceit`, and `hog` for a rival behind a backlog. A full mempool and a greedy client of the API rest on their packages' tests. **Open** for the Minter at a high base fee, in small blocks or from afar ([contracts-21](bug-contracts-21.md), [contracts-30](bug-contracts-30.md), [coordinator-31](bug-coordinator-31.md)), and for the Vault behind a rising tip ([outside-12](bug-outside-12.md)). **Open** in a model, when a stranger takes two blocks in three ([coordinator-62](bug-coordinator-62.md)). **Open** near a base fee of 60 gwei under geth's fee cap ([coordinator-89](bug-coordinator-89.md)) |
+| T6 | Nobody without a key can stop or starve the bridge | SECURITY, signer.md, coordinator.md | T1 fails under a rival, a bad node or a stranger's connections |  |  | Held: `rivals`, `deceit`, and `hog` for a rival behind a backlog. A full mempool and a greedy client of the API rest on their packages' tests. **Open** for the Minter at a high base fee, in small blocks or from afar ([contracts-21](bugs/contracts-21.md), [contracts-30](bugs/contracts-30.md), [coordinator-31](bugs/coordinator-31.md)), and for the Vault behind a rising tip ([outside-12](bugs/outside-12.md)). **Open** in a model, when a stranger takes two blocks in three ([coordinator-62](bugs/coordinator-62.md)). **Open** near a base fee of 60 gwei under geth's fee cap ([coordinator-89](bugs/coordinator-89.md)) |
 | T7 | Each step has a bounded cost: no block, backlog, age or provider's limit stops a service | the manuals, [step-costs.md](step-costs.md) | a service does not get past one |  |  | Held for one block and a provider's limits: `flood`, `relapse`. Not from outside: a year of history. See the `TestScale…` tests |
-| T8 | A coordinator learns gas and fees, fits a node's fee cap, and splits what does not fit | coordinator.md, chains.md | delivery does not resume after a repricing, a fee spike or a token's pause | X22 |  | Held for a paused token under a fee cap: `rivals`. Held for base fees of up to 400 and 120 gwei, and after a spike: `fees`. Not from outside: the stand-in ledgers cannot be repriced. See `TestRealChains`. **Open** in a model: two coordinators on slow links outbid each other in blocks that are far too small ([coordinator-54](bug-coordinator-54.md)). **Broken** in the simulation at a very high base fee, when a request of a group of batches was lost twice, and fixed ([coordinator-70](bug-coordinator-70.md)) |
-| T9 | A coordinator outbids whatever fills the blocks, up to `max_fee_gwei`. Above that it waits, and resumes when the fee falls | coordinator.md, chains.md | T1 fails behind a tip that it could beat, or after a spike |  |  | Held for a spike to 650 gwei: `fees`. **Broken** at 7e2611e in full blocks with a steady tip ([outside-13](bug-outside-13.md)), and then through a failover, which is fixed ([outside-14](bug-outside-14.md)). **Open** behind a tip that keeps rising ([outside-12](bug-outside-12.md)). **Open** in a model, if most nodes lag by over 7 s ([coordinator-77](bug-coordinator-77.md)), or by a second and are far away ([coordinator-79](bug-coordinator-79.md)), or by 5 s beside a liar ([coordinator-93](bug-coordinator-93.md)). No story in the repository fills 12 s blocks |
-| T10 | What is still final after a reorg to a shorter branch is delivered in time | README P5, signer.md | T1 fails while the branch regrows | X1 |  | Held: `regrowth`, after [signer-16](bug-signer-16.md) |
+| T8 | A coordinator learns gas and fees, fits a node's fee cap, and splits what does not fit | coordinator.md, chains.md | delivery does not resume after a repricing, a fee spike or a token's pause | X22 |  | Held for a paused token under a fee cap: `rivals`. Held for base fees of up to 400 and 120 gwei, and after a spike: `fees`. Not from outside: the stand-in ledgers cannot be repriced. See `TestRealChains`. **Open** in a model: two coordinators on slow links outbid each other in blocks that are far too small ([coordinator-54](bugs/coordinator-54.md)). **Broken** in the simulation at a very high base fee, when a request of a group of batches was lost twice, and fixed ([coordinator-70](bugs/coordinator-70.md)) |
+| T9 | A coordinator outbids whatever fills the blocks, up to `max_fee_gwei`. Above that it waits, and resumes when the fee falls | coordinator.md, chains.md | T1 fails behind a tip that it could beat, or after a spike |  |  | Held for a spike to 650 gwei: `fees`. **Broken** at 7e2611e in full blocks with a steady tip ([outside-13](bugs/outside-13.md)), and then through a failover, which is fixed ([outside-14](bugs/outside-14.md)). **Open** behind a tip that keeps rising ([outside-12](bugs/outside-12.md)). **Open** in a model, if most nodes lag by over 7 s ([coordinator-77](bugs/coordinator-77.md)), or by a second and are far away ([coordinator-79](bugs/coordinator-79.md)), or by 5 s beside a liar ([coordinator-93](bugs/coordinator-93.md)). No story in the repository fills 12 s blocks |
+| T10 | What is still final after a reorg to a shorter branch is delivered in time | README P5, signer.md | T1 fails while the branch regrows | X1 |  | Held: `regrowth`, after [signer-16](bugs/signer-16.md) |
 | T11 | On a chain that makes no empty blocks, a lone transfer is delivered, a forgery is convicted and the runbook can be followed | chains.md, coordinator.md, monitor.md, recovery.md | one of them waits for a block that nobody makes |  |  | Not from outside: the stand-in ledgers always make blocks. See `TestRealChains` and `lab/e2e` |
-| T12 | A coordinator offers no more than `max_fee_gwei`, and spends nothing while the inbox refuses every batch | coordinator.md | a transaction offers more, or batches keep reverting under a paused token |  |  | Not judged from outside: the record lacks its transactions. See the simulation. For wasted gas see [coordinator-54](bug-coordinator-54.md) |
-| T13 | A tip that full blocks have raised follows the median down, and ends at a block with room or after 16. One node of three does not set it, and a rival that delivers less than the traffic is outbid | coordinator.md | the tip outlasts that or follows one node, or releases fall behind such a rival |  |  | Not from outside: no story fills Ashgrove's blocks. See `internal/coordinator`. For the 16 blocks see [coordinator-72](bug-coordinator-72.md). **Open** if the other nodes answer a second after a liar ([coordinator-91](bug-coordinator-91.md)) |
-| T14 | Under a burst cap that a few transfers fill, a coordinator that makes way for a large release cancels the batches that it leaves over, and it avoids small batches of mints that a short delay would revert. Batches at `max_fee_gwei` do not keep a large release out block after block | CHANGELOG, coordinator.md | such a batch reverts, or that release waits |  |  | Not judged from outside: the record lacks its transactions. See the test of [coordinator-96](bug-coordinator-96.md). **Open** for the batches that are left over, since that fix was undone ([coordinator-95](bug-coordinator-95.md)), and near `max_fee_gwei` with restarts, missed slots or lost sends ([coordinator-103](bug-coordinator-103.md), [coordinator-104](bug-coordinator-104.md)) |
+| T12 | A coordinator offers no more than `max_fee_gwei`, and spends nothing while the inbox refuses every batch | coordinator.md | a transaction offers more, or batches keep reverting under a paused token |  |  | Not judged from outside: the record lacks its transactions. See the simulation. For wasted gas see [coordinator-54](bugs/coordinator-54.md) |
+| T13 | A tip that full blocks have raised follows the median down, and ends at a block with room or after 16. One node of three does not set it, and a rival that delivers less than the traffic is outbid | coordinator.md | the tip outlasts that or follows one node, or releases fall behind such a rival |  |  | Not from outside: no story fills Ashgrove's blocks. See `internal/coordinator`. For the 16 blocks see [coordinator-72](bugs/coordinator-72.md). **Open** if the other nodes answer a second after a liar ([coordinator-91](bugs/coordinator-91.md)) |
+| T14 | Under a burst cap that a few transfers fill, a coordinator that makes way for a large release cancels the batches that it leaves over, and it avoids small batches of mints that a short delay would revert. Batches at `max_fee_gwei` do not keep a large release out block after block | CHANGELOG, coordinator.md | such a batch reverts, or that release waits |  |  | Not judged from outside: the record lacks its transactions. See the test of [coordinator-96](bugs/coordinator-96.md). **Open** for the batches that are left over, since that fix was undone ([coordinator-95](bugs/coordinator-95.md)), and near `max_fee_gwei` with restarts, missed slots or lost sends ([coordinator-103](bugs/coordinator-103.md), [coordinator-104](bugs/coordinator-104.md)) |
 
 ### Failing nodes
 
 | ID | Promise | Made in | False if | Limits | Before | Now |
 | --- | --- | --- | --- | --- | --- | --- |
-| N1 | A kill, pause, cut or restart costs time, and never a right answer | the brief | any reply during a fault is false | X8 X10 X20 | **Broken** (F1, F2, F3) | Held in every story. Fixed for a lone node that has just been cut off ([outside-5](bug-outside-5.md), [api-27](bug-api-27.md)) |
+| N1 | A kill, pause, cut or restart costs time, and never a right answer | the brief | any reply during a fault is false | X8 X10 X20 | **Broken** (F1, F2, F3) | Held in every story. Fixed for a lone node that has just been cut off ([outside-5](bugs/outside-5.md), [api-27](bugs/api-27.md)) |
 | N2 | A node on an old or empty disk catches up before it answers or votes | the brief, ledgers.md | its first height is below what had been published | X11 | Held | Held: `outages`, and `partitions` for a folder restored in place |
 | N3 | No published block is lost, and nodes agree | the brief, ledgers.md | a block is gone with no reorg ordered |  | Held | Held in every story |
 | N4 | No accepted transaction is lost | the brief, ledgers.md | one that was sent once and accepted is in no block | X12 | **Broken** (F4) | Held in every story, with all validators killed in `outages`, `partitions` and `peak` |
-| N5 | Blocks resume within 5 s of losing a validator. With two out, nothing is accepted | ledgers.md | the gap is longer, or a reply in the outage accepts one |  | Held | Held in every story. One costly transaction, which no story sends, has a test of its own ([ledgers-4](bug-ledgers-4.md), [ledgers-15](bug-ledgers-15.md)) |
+| N5 | Blocks resume within 5 s of losing a validator. With two out, nothing is accepted | ledgers.md | the gap is longer, or a reply in the outage accepts one |  | Held | Held in every story. One costly transaction, which no story sends, has a test of its own ([ledgers-4](bugs/ledgers-4.md), [ledgers-15](bugs/ledgers-15.md)) |
 | N6 | A bad config, disk or peer makes a process exit or abstain, with its data intact | ledgers.md, signer.md | it panics, or the data is gone |  | Not checked | Held for a folder in use and a damaged record: `debts`. Not from outside: a full disk needs a file system of its own, and a bad peer the ledger's wire format. See the packages' tests |
 | N7 | One wrong clock stops no ledger and no signer. Published blocks and a signer's record outlast a loss of power | ledgers.md, signer.md | blocks or signatures stop, or something synced is gone |  |  | Not from outside: one machine has one clock, and SIGKILL keeps the page cache. See `lab/ledger` and `internal/signer` |
-| N8 | A replica or a command fails to answer only for a cause that its manual names. One node of three that is lost or lies is none | api.md, client.md, audit.md | there is a 503, a "cannot tell", or a wait of over an Ashgrove block and 6 s, with no such cause in the last 5 s |  |  | **Broken** at e7ea31b ([outside-6](bug-outside-6.md)). Broken again beside a hung node, and fixed ([outside-9](bug-outside-9.md)). Held from 3ee843f to 0656612, within X26 and X28. **Broken** at 8511a00 in [the last run](#the-last-runs), and fixed ([outside-24](bug-outside-24.md), [outside-25](bug-outside-25.md)). The wait of [clients-79](bug-clients-79.md) is fixed ([clients-89](bug-clients-89.md)), and so is one after restarted signers are back ([outside-26](bug-outside-26.md)). At 45899b9 it held but for a cause that the judge did not know ([checks-14](bug-checks-14.md)). Judged in every story but `move`, with near nodes, and with 3 s more while one hangs. Fixed beside one late node ([outside-15](bug-outside-15.md)), and beside one that lies with true blocks ([api-75](bug-api-75.md)) |
-| N9 | One node of three cannot omit, invent or alter anything in an answer | SECURITY, api.md, client.md, audit.md | a status, balance, quote or verdict follows the liar, or an order is called sent | X25 |  | **Broken** at e7ea31b ([rpc-5](bug-rpc-5.md)). Held since: `deceit` |
+| N8 | A replica or a command fails to answer only for a cause that its manual names. One node of three that is lost or lies is none | api.md, client.md, audit.md | there is a 503, a "cannot tell", or a wait of over an Ashgrove block and 6 s, with no such cause in the last 5 s |  |  | **Broken** at e7ea31b ([outside-6](bugs/outside-6.md)). Broken again beside a hung node, and fixed ([outside-9](bugs/outside-9.md)). Held from 3ee843f to 0656612, within X26 and X28. **Broken** at 8511a00 in [the last run](#the-last-runs), and fixed ([outside-24](bugs/outside-24.md), [outside-25](bugs/outside-25.md)). The wait of [clients-79](bugs/clients-79.md) is fixed ([clients-89](bugs/clients-89.md)), and so is one after restarted signers are back ([outside-26](bugs/outside-26.md)). At 45899b9 it held but for a cause that the judge did not know ([checks-14](bugs/checks-14.md)). Judged in every story but `move`, with near nodes, and with 3 s more while one hangs. Fixed beside one late node ([outside-15](bugs/outside-15.md)), and beside one that lies with true blocks ([api-75](bugs/api-75.md)) |
+| N9 | One node of three cannot omit, invent or alter anything in an answer | SECURITY, api.md, client.md, audit.md | a status, balance, quote or verdict follows the liar, or an order is called sent | X25 |  | **Broken** at e7ea31b ([rpc-5](bugs/rpc-5.md)). Held since: `deceit` |
 | N10 | A transaction that a ledger refuses is never included, and one that a reorg dropped never returns | ledgers.md | it is in a block |  |  | Held for dropped ones in every story. The wallets offer a refused one again, so for those see `lab/ledger` |
 | N11 | A peer's invalid block changes nothing on a node. A reorg that is ordered again under its key happens once, and a halt outlasts restarts | ledgers.md | a node takes such a block, there is a second reorg, or a halted ledger makes a block |  |  | A second reorg would break N3, which held in every story. For the rest see `lab/ledger` |
 
@@ -474,10 +474,10 @@ a test of one case broke many such rows. **Open** names the bugs of [the README]
 | --- | --- | --- | --- | --- | --- | --- |
 | S1 | A signer signs only what is final on its own node | the brief, signer.md | a checkpoint that it serves is false or early |  | Held | Held in the stories without an incident |
 | S2 | It halts on a too-deep reorg and only then, stays so, and takes up the repair | signer.md | its feed's state does not match the reorgs | X13 | Held | Held: `upheaval`, and no false halt in any other |
-| S3 | `signing` means caught up. After a wipe it signs the same checkpoints | the brief, signer.md | its feed's height is behind the ledger's | X5 | **Broken** (A14) | Held after each restart and wipe. **Broken** at 7e2611e after a freeze of 40 s, and fixed ([outside-4](bug-outside-4.md), [outside-11](bug-outside-11.md)). Held since: `blackout` |
-| S4 | It serves a checkpoint until that is settled. It has no peers, and its feed leaks no paths | signer.md | a feed has a gap | X24 | Held in part | Serving held, in `peak` too after [outside-2](bug-outside-2.md). A client cannot see the rest. Fixed for recent heights whose state timed out ([outside-8](bug-outside-8.md)) |
+| S3 | `signing` means caught up. After a wipe it signs the same checkpoints | the brief, signer.md | its feed's height is behind the ledger's | X5 | **Broken** (A14) | Held after each restart and wipe. **Broken** at 7e2611e after a freeze of 40 s, and fixed ([outside-4](bugs/outside-4.md), [outside-11](bugs/outside-11.md)). Held since: `blackout` |
+| S4 | It serves a checkpoint until that is settled. It has no peers, and its feed leaks no paths | signer.md | a feed has a gap | X24 | Held in part | Serving held, in `peak` too after [outside-2](bugs/outside-2.md). A client cannot see the rest. Fixed for recent heights whose state timed out ([outside-8](bugs/outside-8.md)) |
 | S5 | Lane checkpoints are true and final, and none that is needed is left out | signer.md | one is false, early or missing |  |  | Held in the stories without an incident |
-| S6 | It abstains only for a cause that its manual names, and resumes by itself | signer.md | a feed abstains 10 s after the last such cause |  |  | Held in every story without an incident. **Broken** at f22fcdc for a far signer after a reorg, and fixed ([outside-18](bug-outside-18.md)) |
+| S6 | It abstains only for a cause that its manual names, and resumes by itself | signer.md | a feed abstains 10 s after the last such cause |  |  | Held in every story without an incident. **Broken** at f22fcdc for a far signer after a reorg, and fixed ([outside-18](bugs/outside-18.md)) |
 | S7 | It signs a deposit only once its Brindle node is within about 10 s of the block that made the deposit final | signer.md | a feed has one sooner |  |  | Not judged from outside. See `internal/signer` |
 | S8 | Signers whose nodes report different tags still share a checkpoint. One whose tag goes back abstains until it returns | signer.md | nothing is delivered while three have tagged it, or the signer halts |  |  | Not judged from outside: the three honest signers of `tags` see one tag. See `internal/signer` |
 | S9 | It reads only its own node of each ledger, and never falls back to another. A feed's `head` is the newest block that this node has given it | SECURITY, signer.md | it signs from another node, or gives another head |  |  | Not judged from outside. See `internal/signer` |
@@ -486,35 +486,35 @@ a test of one case broke many such rows. **Open** names the bugs of [the README]
 
 | ID | Promise | Made in | False if | Limits | Before | Now |
 | --- | --- | --- | --- | --- | --- | --- |
-| W1 | The monitor pauses both ledgers on a forgery, a deep reorg or a shortfall, also after a wipe | the brief, monitor.md | one of them is not paused | X14 X21 | Held | Held: `theft`, `upheaval`, `relapse`. **Open** for some true entries delivered early in its absence ([monitor-15](bug-monitor-15.md)). **Open** for the second ledger in two cases around its resume ([monitor-63](bug-monitor-63.md), [monitor-75](bug-monitor-75.md)). Not from outside: a shortfall, an old bridge and a thief who fills blocks. See `internal/monitor` |
+| W1 | The monitor pauses both ledgers on a forgery, a deep reorg or a shortfall, also after a wipe | the brief, monitor.md | one of them is not paused | X14 X21 | Held | Held: `theft`, `upheaval`, `relapse`. **Open** for some true entries delivered early in its absence ([monitor-15](bugs/monitor-15.md)). **Open** for the second ledger in two cases around its resume ([monitor-63](bugs/monitor-63.md), [monitor-75](bugs/monitor-75.md)). Not from outside: a shortfall, an old bridge and a thief who fills blocks. See `internal/monitor` |
 | W2 | It does not pause an honest bridge | monitor.md | there is a pause with no incident | X15 | Held | Held in every story, with shorter branches and catch-ups in `flood` |
-| W3 | It alerts with evidence until the alert is taken, and a resumed incident stays closed | monitor.md | a webhook's record lacks one |  | Held | Held: `theft`, `upheaval`. Only `incident` and `change_scheduled` are judged. **Open**: the monitor can undo the first of the two resumes ([monitor-63](bug-monitor-63.md), [monitor-80](bug-monitor-80.md)). |
+| W3 | It alerts with evidence until the alert is taken, and a resumed incident stays closed | monitor.md | a webhook's record lacks one |  | Held | Held: `theft`, `upheaval`. Only `incident` and `change_scheduled` are judged. **Open**: the monitor can undo the first of the two resumes ([monitor-63](bugs/monitor-63.md), [monitor-80](bugs/monitor-80.md)). |
 | W4 | `audit` exits 0 only if the bridge is sound, accuses nobody falsely, and names each bad transfer | audit.md | its verdict differs from the record | X20 | **Broken** (C1) | Held in every story, and through stale nodes in `partitions` and `relapse`. Only the finding `unbacked` occurs |
 | W5 | After the runbook each honest transfer has ended once, and commands can be repeated | recovery.md, admin.md | a balance is wrong after a recovery |  | Held | Held: `theft`, `upheaval`, and an interrupted repair in `relapse` |
 | W6 | A rotation and an upgrade strand nothing. `deploy` survives a crash. `doctor` names each fault. No secret is logged | admin.md, upgrade.md, deploying.md, operating.md | T1 fails during one, or a command's output is wrong |  | Not checked | A rotation held during a pause in `theft`, and under traffic in `debts`. A crash of `deploy`, a node of the wrong chain for `doctor`, and the logs held: `move`, `debts`. Not from outside: an upgrade needs two releases, and most of `doctor`'s faults real chains. See `make test-real` |
-| W7 | An admin's `--wait` returns only once the call is final, and a dropped call is sent again | admin.md | a reorg undoes a command that has exited 0, or the command hangs |  |  | Held: `relapse`. Fixed behind a load balancer that mixes branches ([rpc-36](bug-rpc-36.md)) |
+| W7 | An admin's `--wait` returns only once the call is final, and a dropped call is sent again | admin.md | a reorg undoes a command that has exited 0, or the command hangs |  |  | Held: `relapse`. Fixed behind a load balancer that mixes branches ([rpc-36](bugs/rpc-36.md)) |
 | W8 | `deploy` refuses a chain, node or token that cannot work, before it sends anything | deploying.md, chains.md | it deploys a bridge that cannot deliver | X23 |  | Held for a node of the wrong chain, or with no tag: `move`. Not from outside: the lab has one kind of chain and token. See `make test-real` |
 | W9 | `audit --full` finds each past loss, and goes on from its saved place. A range is judged as of its last blocks | audit.md | a repaired theft is missing from the history, or a verdict is of other blocks |  |  | The history held: `debts`. Not from outside: the stories' ledgers are too short to interrupt a replay. See `internal/audit` |
 | W10 | The pause outbids a thief, fits a node's fee cap, and is sent again until it is final. A blind, late or dismissed monitor alerts | the brief, monitor.md | a ledger runs on after a finding, or no alert comes | X21 |  | Held under a fee cap: `relapse`. The rest has no story yet. See `internal/monitor` and `make test-timed` |
 | W11 | An admin's files for a Safe do what the command would. A key in a hardware module stays there, and a wrong PIN is offered once | admin.md, operating.md | a file does something else, or a token is locked |  |  | Not from outside: the lab's admin is one key, and it has no module. See `make test-real` |
 | W12 | One of a monitor's three nodes can neither cause a pause nor prevent one | monitor.md, SECURITY | it does either |  |  | No story yet: the lab's monitor has one node of each ledger. See `internal/monitor` |
-| W13 | An admin's command concludes nothing from nodes that are not current, but sends a pause all the same. `resume` refuses a fault or a doubt, and `endorse` what its manual does not allow | admin.md | one reports an old state, holds back a pause, resumes or signs |  |  | The refusals held: `theft`, `upheaval`, `relapse`, `move`. For stale nodes see `lab/e2e`. Fixed for a false "done" through one ([clients-97](bug-clients-97.md), [clients-98](bug-clients-98.md), [clients-99](bug-clients-99.md)). **Open** for a dropped pause that a later command replaces ([clients-96](bug-clients-96.md)) |
+| W13 | An admin's command concludes nothing from nodes that are not current, but sends a pause all the same. `resume` refuses a fault or a doubt, and `endorse` what its manual does not allow | admin.md | one reports an old state, holds back a pause, resumes or signs |  |  | The refusals held: `theft`, `upheaval`, `relapse`, `move`. For stale nodes see `lab/e2e`. Fixed for a false "done" through one ([clients-97](bugs/clients-97.md), [clients-98](bugs/clients-98.md), [clients-99](bugs/clients-99.md)). **Open** for a dropped pause that a later command replaces ([clients-96](bugs/clients-96.md)) |
 | W14 | A service that cannot do its work says why on `/readyz`, and an alert rule fires. A renewed certificate is served within a minute, and `keys new` replaces no key | operating.md, alerts.md, coordinator.md | one is ready while stuck, or a key is lost |  |  | Not from outside: no Prometheus is run. See `make test-real` and the packages' tests |
-| W15 | A resume that was printed before the other ledger was robbed does not stand, even if the monitor's disk is empty. Any other holds, in either order | monitor.md, admin.md | a ledger runs 5 s after such a resume and the monitor's return | X21 |  | Held: `slips`. Fixed for a loss on a ledger that was paused already ([monitor-34](bug-monitor-34.md)). For needless pauses see W3 |
-| W16 | The audit finds what a wrong repair has struck or passed over, and the next plan makes it good once. `repair --check` passes only the plan, and under a doubt the commands refuse | audit.md, recovery.md | such a bridge is called sound, or a transfer then ends twice or never |  |  | Held for one altered repair and a forced resume: `slips`. For doubts and restorations see `internal/repair`, and [recovery-71](bug-recovery-71.md), which is fixed |
-| W17 | A theft under a tag or a halted source takes no more than SECURITY.md's table says. The monitor pauses for true entries that come early, and at `max_unverified` | SECURITY, monitor.md | more is taken, or there is no pause | X14 X21 |  | Held for a forgery under a tag: `move`, `tags`. For the rest see `TestLossWhileFinalityIsHalfAnHourAway`. **Open** in its absence ([monitor-15](bug-monitor-15.md)) |
+| W15 | A resume that was printed before the other ledger was robbed does not stand, even if the monitor's disk is empty. Any other holds, in either order | monitor.md, admin.md | a ledger runs 5 s after such a resume and the monitor's return | X21 |  | Held: `slips`. Fixed for a loss on a ledger that was paused already ([monitor-34](bugs/monitor-34.md)). For needless pauses see W3 |
+| W16 | The audit finds what a wrong repair has struck or passed over, and the next plan makes it good once. `repair --check` passes only the plan, and under a doubt the commands refuse | audit.md, recovery.md | such a bridge is called sound, or a transfer then ends twice or never |  |  | Held for one altered repair and a forced resume: `slips`. For doubts and restorations see `internal/repair`, and [recovery-71](bugs/recovery-71.md), which is fixed |
+| W17 | A theft under a tag or a halted source takes no more than SECURITY.md's table says. The monitor pauses for true entries that come early, and at `max_unverified` | SECURITY, monitor.md | more is taken, or there is no pause | X14 X21 |  | Held for a forgery under a tag: `move`, `tags`. For the rest see `TestLossWhileFinalityIsHalfAnHourAway`. **Open** in its absence ([monitor-15](bugs/monitor-15.md)) |
 | W18 | During a move, the monitors pause for a loss in the handover and for a handover with transfers under way, and alert of an outflow from a waiting Vault | monitor.md | one of them goes unnoticed |  |  | Not from outside: the lab's dollar cannot take from a Vault. See `internal/monitor` |
 | W19 | A resume accepts only the damage that it names: no greater shortfall, and no forgery unless it was forced | monitor.md, admin.md | a ledger runs on with more |  |  | Not from outside: the lab's dollar cannot take from a Vault. See `internal/monitor`. For a forgery see W15 |
-| W20 | The default audit matches every repaired incident, so it finds a wrong repair however many have followed. A plan takes a repeated payout off a sum that it gives back | audit.md, recovery.md | such a bridge is called sound, or a creditor is paid twice |  |  | Not judged from outside: no story has a wrong repair that the next one leaves standing. See `internal/repair`, and [recovery-74](bug-recovery-74.md). Fixed for no verdict through a pruned node during a move ([recovery-78](bug-recovery-78.md)) |
-| W21 | A resume's calldata is the same until either end is paused, resumed or repaired, or the shortfall changes. A forced one prints the shortfall that it names, rounded up by under 1%. `resume --wait` stops if a reorg replaces the other's pause | admin.md, monitor.md | it changes otherwise, names more, or is sent again after that reorg |  |  | **Open**: [monitor-84](bug-monitor-84.md). Not judged from outside. See `internal/admin` and `lab/e2e` |
-| W22 | Without three signers' time, `admin --send` says that nothing is to do only once a transaction of its own is in a block | admin.md | it says so of an earlier state |  |  | Not from outside: one machine has one clock. See the tests of [clients-24](bug-clients-24.md), which is **open** without `--send` |
-| W23 | A finding stays open until the admin resumes, even if its block is orphaned. A monitor whose node lags, or whose disk is old, cannot undo a resume. One whose disk is full goes on pausing | monitor.md | a ledger runs on without a resume, or an answered finding pauses it again |  |  | Not judged from outside. See `internal/monitor`. **Open** for a loss that the surplus covers ([monitor-63](bug-monitor-63.md)) |
+| W20 | The default audit matches every repaired incident, so it finds a wrong repair however many have followed. A plan takes a repeated payout off a sum that it gives back | audit.md, recovery.md | such a bridge is called sound, or a creditor is paid twice |  |  | Not judged from outside: no story has a wrong repair that the next one leaves standing. See `internal/repair`, and [recovery-74](bugs/recovery-74.md). Fixed for no verdict through a pruned node during a move ([recovery-78](bugs/recovery-78.md)) |
+| W21 | A resume's calldata is the same until either end is paused, resumed or repaired, or the shortfall changes. A forced one prints the shortfall that it names, rounded up by under 1%. `resume --wait` stops if a reorg replaces the other's pause | admin.md, monitor.md | it changes otherwise, names more, or is sent again after that reorg |  |  | **Open**: [monitor-84](bugs/monitor-84.md). Not judged from outside. See `internal/admin` and `lab/e2e` |
+| W22 | Without three signers' time, `admin --send` says that nothing is to do only once a transaction of its own is in a block | admin.md | it says so of an earlier state |  |  | Not from outside: one machine has one clock. See the tests of [clients-24](bugs/clients-24.md), which is **open** without `--send` |
+| W23 | A finding stays open until the admin resumes, even if its block is orphaned. A monitor whose node lags, or whose disk is old, cannot undo a resume. One whose disk is full goes on pausing | monitor.md | a ledger runs on without a resume, or an answered finding pauses it again |  |  | Not judged from outside. See `internal/monitor`. **Open** for a loss that the surplus covers ([monitor-63](bugs/monitor-63.md)) |
 | W24 | A node that leaves out a log gets no verdict from the audit. `--full` counts the blocks that it could not prove or read. During a move, either deployment file gives the same totals | audit.md | a verdict rests on part of the logs, a history passes for whole, or the totals differ |  |  | Not judged from outside. See `internal/audit` |
-| W25 | An admin's command does only what is missing from its goal. The signers can withhold its status, and never a call. `doctor` changes nothing, and `endorse` sends nothing | admin.md, operating.md | a call is made twice or held back, or one of those two changes a ledger |  |  | Repeated commands held: `theft`, `upheaval`. The rest is not judged from outside. **Open** for a call that loses its nonce ([clients-87](bug-clients-87.md), [clients-91](bug-clients-91.md)), and for a pause whose block and event the nodes withhold ([clients-88](bug-clients-88.md)) |
-| W26 | With a list of signers, the audit and the admin wait until their nodes are as high as three of those, or for 30 s. That never delays a pause or a cancellation. A call is sent with another nonce only once the blocks show that its own was taken | audit.md, admin.md | a verdict of lower blocks comes sooner, a pause waits for the signers, or a call is made twice |  |  | Not judged from outside. See the tests of [clients-72](bug-clients-72.md) and [clients-66](bug-clients-66.md) |
-| W27 | A lost reply to a fee bump makes no call twice. A pause or a cancellation is found by its own event too, and waits only 1 s for that. The command names a copy that may still be carried out, and ends if a state that its search needs is missing for a minute | admin.md, performance.md, CHANGELOG | a call is made twice after such a reply or event, a running command does not name a copy, or it waits for ever |  |  | Not judged from outside. See the tests of [clients-92](bug-clients-92.md) and [clients-94](bug-clients-94.md). **Open** as W25 is |
-| W28 | `resume --force` checks for up to 10 s that the other ledger has consumed only true entries, and says if it could not show that. If it could, the monitor does not take that resume to answer a later forgery | admin.md, monitor.md | it calls false cursors true, hides that it could not tell, or the ledger runs on after such a forgery | X32 |  | Not judged from outside. **Open** for a monitor that never saw the pause ([monitor-75](bug-monitor-75.md)) |
-| W29 | No earlier command's receipt passes for a call's, and a transaction that only one node took makes no call twice. A command says when it replaces another's transaction with an empty one | admin.md, CHANGELOG | it says "done" on such a receipt, makes that call twice, or replaces one in silence |  |  | Not judged from outside. See the tests of [clients-95](bug-clients-95.md) and [clients-97](bug-clients-97.md). What it replaces can be a pause, which is **open** ([clients-96](bug-clients-96.md)) |
+| W25 | An admin's command does only what is missing from its goal. The signers can withhold its status, and never a call. `doctor` changes nothing, and `endorse` sends nothing | admin.md, operating.md | a call is made twice or held back, or one of those two changes a ledger |  |  | Repeated commands held: `theft`, `upheaval`. The rest is not judged from outside. **Open** for a call that loses its nonce ([clients-87](bugs/clients-87.md), [clients-91](bugs/clients-91.md)), and for a pause whose block and event the nodes withhold ([clients-88](bugs/clients-88.md)) |
+| W26 | With a list of signers, the audit and the admin wait until their nodes are as high as three of those, or for 30 s. That never delays a pause or a cancellation. A call is sent with another nonce only once the blocks show that its own was taken | audit.md, admin.md | a verdict of lower blocks comes sooner, a pause waits for the signers, or a call is made twice |  |  | Not judged from outside. See the tests of [clients-72](bugs/clients-72.md) and [clients-66](bugs/clients-66.md) |
+| W27 | A lost reply to a fee bump makes no call twice. A pause or a cancellation is found by its own event too, and waits only 1 s for that. The command names a copy that may still be carried out, and ends if a state that its search needs is missing for a minute | admin.md, performance.md, CHANGELOG | a call is made twice after such a reply or event, a running command does not name a copy, or it waits for ever |  |  | Not judged from outside. See the tests of [clients-92](bugs/clients-92.md) and [clients-94](bugs/clients-94.md). **Open** as W25 is |
+| W28 | `resume --force` checks for up to 10 s that the other ledger has consumed only true entries, and says if it could not show that. If it could, the monitor does not take that resume to answer a later forgery | admin.md, monitor.md | it calls false cursors true, hides that it could not tell, or the ledger runs on after such a forgery | X32 |  | Not judged from outside. **Open** for a monitor that never saw the pause ([monitor-75](bugs/monitor-75.md)) |
+| W29 | No earlier command's receipt passes for a call's, and a transaction that only one node took makes no call twice. A command says when it replaces another's transaction with an empty one | admin.md, CHANGELOG | it says "done" on such a receipt, makes that call twice, or replaces one in silence |  |  | Not judged from outside. See the tests of [clients-95](bugs/clients-95.md) and [clients-97](bugs/clients-97.md). What it replaces can be a pause, which is **open** ([clients-96](bugs/clients-96.md)) |
 
 ### Governance and moving
 
@@ -538,68 +538,68 @@ a test of one case broke many such rows. **Open** names the bugs of [the README]
 | K1 | One reference pays once, whatever is killed or repeated | client.md, sdk.md | there are two debits under one reference | X16 | Held | Held: `outages`, `theft`, and the advice to retry in `partitions` |
 | K2 | Trying again is always safe | the web app | the same, by any route | X16 | **Broken** (A9) | Held for the command and the SDK: `changes`. Not from outside: no browser is run. See `lab/e2e` |
 | K3 | A batch is sent once, and a retry names its transaction | client.md, sdk.md | there are two debits, or a paid batch is called unsent |  | **Broken** (A10) | Held: `changes`. |
-| K4 | Exit code 0 with `--wait` means that the recipient has it, 2 that nothing was sent, and 1 "run it again". `--final` holds | client.md | the code differs from the ledgers |  | Held | Held: `outages`, and for equal payments in `partitions` and `relapse`. Fixed behind a load balancer that mixes branches ([rpc-36](bug-rpc-36.md)), also after a very long reorg under a tag ([rpc-37](bug-rpc-37.md)), and in the SDK ([rpc-46](bug-rpc-46.md)) |
-| K5 | A stage says where the money is, and a reason what it waits for | client.md | it was not so at any time during the call | X8 X17 X20 | **Broken** (F1) | Held in every story, in `flood` too after [outside-1](bug-outside-1.md). For `signing` and `ready` see K16. Fixed for a slow clock that the nodes share, while the signers are out of reach ([clients-24](bug-clients-24.md)), and for an idle ledger's nodes that are cut off ([clients-28](bug-clients-28.md)). Both now say that they cannot tell. **Broken** for a burn whose debt was struck by hand, and fixed ([outside-16](bug-outside-16.md), [clients-70](bug-clients-70.md)). If a forgery may have made it good, neither the client nor the API tells ([clients-71](bug-clients-71.md)). Fixed in the API if a successor struck it, or an inherited forgery beside it ([api-98](bug-api-98.md), [api-107](bug-api-107.md)). The API now follows that, or says that it cannot tell ([api-87](bug-api-87.md), [api-97](bug-api-97.md)). Also **broken** for the refunds of surplus copies ([clients-74](bug-clients-74.md)), and after two strikes by hand and a forgery ([api-88](bug-api-88.md)). Both are fixed by withholding the answer. Events now say `unknown` ([api-102](bug-api-102.md)). Fixed for a debt that was paid or struck in part ([api-108](bug-api-108.md), [api-110](bug-api-110.md), [clients-103](bug-clients-103.md)). Fixed in the API for a burn of which a part was restored ([api-113](bug-api-113.md), [api-119](bug-api-119.md)). **Open:** [api-111](bug-api-111.md) |
-| K6 | "Has moved no money" is said only if it is true | client.md | it is said of a transfer that is in a block | X8 | **Broken** (F2) | Held in the stories without an incident, and through stale nodes in `partitions`. Fixed for a slow clock with nodes that lag by as much ([clients-24](bug-clients-24.md)), and for a transaction that sent nothing on a replaced branch ([clients-34](bug-clients-34.md)). Fixed behind most load balancers ([rpc-40](bug-rpc-40.md)), but **open** for one that chooses by the hash ([rpc-45](bug-rpc-45.md)) |
-| K7 | `balance` and quotes are of the newest blocks, and a refused order sends nothing | client.md | they differ from the ledgers | X8 X20 | **Broken** (F1) | Held: `partitions` and `deceit`, and `debts` for refusals. Fixed for the SDK beside a node that has just been cut off ([sdk-26](bug-sdk-26.md)). Fixed for the SDK with a slow clock, and on a ledger that idles ([clients-24](bug-clients-24.md), [clients-28](bug-clients-28.md)). Fixed for the SDK's refusal of a recipient behind a load balancer ([sdk-58](bug-sdk-58.md)). Fixed there for a finality tag ([sdk-59](bug-sdk-59.md)) |
+| K4 | Exit code 0 with `--wait` means that the recipient has it, 2 that nothing was sent, and 1 "run it again". `--final` holds | client.md | the code differs from the ledgers |  | Held | Held: `outages`, and for equal payments in `partitions` and `relapse`. Fixed behind a load balancer that mixes branches ([rpc-36](bugs/rpc-36.md)), also after a very long reorg under a tag ([rpc-37](bugs/rpc-37.md)), and in the SDK ([rpc-46](bugs/rpc-46.md)) |
+| K5 | A stage says where the money is, and a reason what it waits for | client.md | it was not so at any time during the call | X8 X17 X20 | **Broken** (F1) | Held in every story, in `flood` too after [outside-1](bugs/outside-1.md). For `signing` and `ready` see K16. Fixed for a slow clock that the nodes share, while the signers are out of reach ([clients-24](bugs/clients-24.md)), and for an idle ledger's nodes that are cut off ([clients-28](bugs/clients-28.md)). Both now say that they cannot tell. **Broken** for a burn whose debt was struck by hand, and fixed ([outside-16](bugs/outside-16.md), [clients-70](bugs/clients-70.md)). If a forgery may have made it good, neither the client nor the API tells ([clients-71](bugs/clients-71.md)). Fixed in the API if a successor struck it, or an inherited forgery beside it ([api-98](bugs/api-98.md), [api-107](bugs/api-107.md)). The API now follows that, or says that it cannot tell ([api-87](bugs/api-87.md), [api-97](bugs/api-97.md)). Also **broken** for the refunds of surplus copies ([clients-74](bugs/clients-74.md)), and after two strikes by hand and a forgery ([api-88](bugs/api-88.md)). Both are fixed by withholding the answer. Events now say `unknown` ([api-102](bugs/api-102.md)). Fixed for a debt that was paid or struck in part ([api-108](bugs/api-108.md), [api-110](bugs/api-110.md), [clients-103](bugs/clients-103.md)). Fixed in the API for a burn of which a part was restored ([api-113](bugs/api-113.md), [api-119](bugs/api-119.md)). **Open:** [api-111](bugs/api-111.md) |
+| K6 | "Has moved no money" is said only if it is true | client.md | it is said of a transfer that is in a block | X8 | **Broken** (F2) | Held in the stories without an incident, and through stale nodes in `partitions`. Fixed for a slow clock with nodes that lag by as much ([clients-24](bugs/clients-24.md)), and for a transaction that sent nothing on a replaced branch ([clients-34](bugs/clients-34.md)). Fixed behind most load balancers ([rpc-40](bugs/rpc-40.md)), but **open** for one that chooses by the hash ([rpc-45](bugs/rpc-45.md)) |
+| K7 | `balance` and quotes are of the newest blocks, and a refused order sends nothing | client.md | they differ from the ledgers | X8 X20 | **Broken** (F1) | Held: `partitions` and `deceit`, and `debts` for refusals. Fixed for the SDK beside a node that has just been cut off ([sdk-26](bugs/sdk-26.md)). Fixed for the SDK with a slow clock, and on a ledger that idles ([clients-24](bugs/clients-24.md), [clients-28](bugs/clients-28.md)). Fixed for the SDK's refusal of a recipient behind a load balancer ([sdk-58](bugs/sdk-58.md)). Fixed there for a finality tag ([sdk-59](bugs/sdk-59.md)) |
 | K8 | A reference pays once across paths: single, batched and gasless, from Go or TypeScript, at the same time, and after a move | client.md, sdk.md, IReferences | there are two debits, or a client names another payment | X16 |  | Held: `changes`, `outages`. After a move: `move` |
 | K9 | A `voided` transfer says who got the money, and in which delivery | client.md | the token's events say otherwise | X3 |  | Held: `theft`. Only the outcome `paid` occurs |
 | K10 | Smart accounts and a dollar without EIP-3009 can use every way of sending. A deposit that would expire in the queue is refused | client.md, sdk.md | one of them fails, or locks money only to refund it |  |  | Not from outside: it has only plain keys and one token. See `lab/e2e` and `make test-real` |
 | K11 | The Go client registers no HTTP handler. `trestle` links none of the lab, and has no switch to misbehave | README, client.md | the binary has one |  |  | Not from outside: it is about the code. See `TestLinksNothingFromTheLab` |
-| K12 | A retry pays if no earlier run has, whatever the fees have done since | client.md, sdk.md | it waits behind an earlier run's transaction |  |  | Held for a single payment: `fees`. **Broken** at 7e2611e behind a batch under a fee cap, and fixed ([outside-10](bug-outside-10.md)). **Open** on a node that hides its pool, if the retry does not have the earlier hash ([clients-13](bug-clients-13.md), [sdk-4](bug-sdk-4.md)). Fixed for a listed node that refuses every transaction ([clients-77](bug-clients-77.md)) |
+| K12 | A retry pays if no earlier run has, whatever the fees have done since | client.md, sdk.md | it waits behind an earlier run's transaction |  |  | Held for a single payment: `fees`. **Broken** at 7e2611e behind a batch under a fee cap, and fixed ([outside-10](bugs/outside-10.md)). **Open** on a node that hides its pool, if the retry does not have the earlier hash ([clients-13](bugs/clients-13.md), [sdk-4](bugs/sdk-4.md)). Fixed for a listed node that refuses every transaction ([clients-77](bugs/clients-77.md)) |
 | K13 | An amount is never rounded, and a mistake in the command line does nothing | client.md, sdk.md | another amount is sent, or the exit code is not 2 or 64 |  |  | Held for the command: `debts` |
 | K14 | The SDK takes no end from a replica that is behind, and waits only for its caller's transfers. The web app keeps each open order through a crash | sdk.md, web.md | it reports an old or another's end, or a retry gets a new reference |  |  | Not from outside: the SDK is run only to send, and no browser is. See `sdk/test` and `TestInABrowser` |
-| K15 | An answer that is not final rests on blocks that were made after the question | client.md | a status lacks a block that a node had shown before it was asked |  |  | Held for `status` in every story without an incident. Balances, quotes and audits are still allowed 5 s. **Broken** at f22fcdc through nodes that lag by under 3 s, in `denials`, and fixed ([outside-19](bug-outside-19.md)). Still **broken** on a ledger that stamps ahead, if the signers' nodes lag too ([clients-72](bug-clients-72.md)). Signers that restart broke it too, which is fixed ([clients-69](bug-clients-69.md)) |
+| K15 | An answer that is not final rests on blocks that were made after the question | client.md | a status lacks a block that a node had shown before it was asked |  |  | Held for `status` in every story without an incident. Balances, quotes and audits are still allowed 5 s. **Broken** at f22fcdc through nodes that lag by under 3 s, in `denials`, and fixed ([outside-19](bugs/outside-19.md)). Still **broken** on a ledger that stamps ahead, if the signers' nodes lag too ([clients-72](bugs/clients-72.md)). Signers that restart broke it too, which is fixed ([clients-69](bugs/clients-69.md)) |
 | K16 | `ready` means that a quorum has signed, and `signing` that the feeds within reach show none | client.md, api.md | it is `ready` with no quorum up since its finality, or `signing` 5 s after three feeds served it |  |  | Held in every story without an incident, and with no signer up in `blackout` |
 | K17 | A client offers no more than `max_fee_gwei`, and fits a node's fee cap. A sponsor loses at most three reverts and ten nonces in a call | client.md, sdk.md | it pays more, or a payment that could pay the base fee is not sent |  |  | Payments, a batch of 500 and `relay` fitted the cap: `fees`. The limits themselves rest on `client` and `lab/e2e` |
 | K18 | `Pay` sends again what a reorg drops. A wait for a transaction that has reverted or is gone ends with an error, and a call that has sent something is never "refused" | client.md, sdk.md | it waits for ever, or exits 2 after sending |  |  | Held for the command: `partitions`. For the rest see `client` and `sdk/test` |
-| K19 | A payment is refused if either end is paused or closed, or its recipient is blocked or a contract of the bridge | client.md, sdk.md | it is sent |  |  | Held in part: `debts`. For the rest see `lab/e2e`. Fixed for a contract that pays its own address, in the SDK through a node that lags ([clients-81](bug-clients-81.md)) and in the Go client ([clients-82](bug-clients-82.md)) |
+| K19 | A payment is refused if either end is paused or closed, or its recipient is blocked or a contract of the bridge | client.md, sdk.md | it is sent |  |  | Held in part: `debts`. For the rest see `lab/e2e`. Fixed for a contract that pays its own address, in the SDK through a node that lags ([clients-81](bugs/clients-81.md)) and in the Go client ([clients-82](bugs/clients-82.md)) |
 | K20 | A payment, and the status of a transfer that is final and not owed, need no signer. A payment whose stage cannot be told exits 0, with an empty `stage`, and `status --wait` goes on | client.md | one of them fails only because no signer is up |  |  | Held for payments and final statuses: `blackout`. For the rest see `client` and `lab/e2e` |
-| K21 | Without the time from three signers, or on an idle ledger without a new block, the client and the SDK cannot tell, and give no older answer instead | client.md, sdk.md | a balance, a refusal or a stage that is not final is given without them | X26 |  | No rule of the judge looks for it, but one record of `blackout` was read and had no such answer. The stand-in ledgers never idle. See the tests of [clients-24](bug-clients-24.md) and [clients-28](bug-clients-28.md) |
-| K22 | An HTTP URL may be a load balancer, whose nodes lag or are on other branches | client.md | an answer through one is false | X27 |  | Not from outside: no story has a load balancer. See the tests of [rpc-37](bug-rpc-37.md) and [rpc-40](bug-rpc-40.md). **Open** for one that chooses by the hash ([rpc-45](bug-rpc-45.md)) |
-| K23 | An answer that is not final rests on blocks as high as three of the signers' own | client.md | it rests on a lower one, though three signers gave their heads | X30 |  | Not from outside: no story's ledger stamps ahead. See the tests of [clients-69](bug-clients-69.md) and [clients-72](bug-clients-72.md), which is **open** for what the signers cannot show |
-| K24 | Where the ledgers do not show which transfer an end belongs to, the client cannot tell, and does not guess: an equal transfer that lacks its confirmations, a struck debt beside a forgery, surplus copies of a deposit, and a successor's payment of an inherited debt | client.md | it gives a stage or a denial in such a case | X31 |  | Not judged from outside. See the tests of [clients-71](bug-clients-71.md), [clients-74](bug-clients-74.md) and [rpc-61](bug-rpc-61.md) |
-| K25 | A contract can pay its own address through a client only if it has code on both ledgers, and through the web app never | client.md, sdk.md, web.md | such a payment is sent |  |  | Not from outside: it has only plain keys. See the test of [clients-80](bug-clients-80.md). Fixed through a node that lags ([clients-81](bug-clients-81.md)) |
+| K21 | Without the time from three signers, or on an idle ledger without a new block, the client and the SDK cannot tell, and give no older answer instead | client.md, sdk.md | a balance, a refusal or a stage that is not final is given without them | X26 |  | No rule of the judge looks for it, but one record of `blackout` was read and had no such answer. The stand-in ledgers never idle. See the tests of [clients-24](bugs/clients-24.md) and [clients-28](bugs/clients-28.md) |
+| K22 | An HTTP URL may be a load balancer, whose nodes lag or are on other branches | client.md | an answer through one is false | X27 |  | Not from outside: no story has a load balancer. See the tests of [rpc-37](bugs/rpc-37.md) and [rpc-40](bugs/rpc-40.md). **Open** for one that chooses by the hash ([rpc-45](bugs/rpc-45.md)) |
+| K23 | An answer that is not final rests on blocks as high as three of the signers' own | client.md | it rests on a lower one, though three signers gave their heads | X30 |  | Not from outside: no story's ledger stamps ahead. See the tests of [clients-69](bugs/clients-69.md) and [clients-72](bugs/clients-72.md), which is **open** for what the signers cannot show |
+| K24 | Where the ledgers do not show which transfer an end belongs to, the client cannot tell, and does not guess: an equal transfer that lacks its confirmations, a struck debt beside a forgery, surplus copies of a deposit, and a successor's payment of an inherited debt | client.md | it gives a stage or a denial in such a case | X31 |  | Not judged from outside. See the tests of [clients-71](bugs/clients-71.md), [clients-74](bugs/clients-74.md) and [rpc-61](bugs/rpc-61.md) |
+| K25 | A contract can pay its own address through a client only if it has code on both ledgers, and through the web app never | client.md, sdk.md, web.md | such a payment is sent |  |  | Not from outside: it has only plain keys. See the test of [clients-80](bugs/clients-80.md). Fixed through a node that lags ([clients-81](bugs/clients-81.md)) |
 | K26 | A client raises the fee only of a client's call or approval, and `relay` replaces nothing that its key has waiting. Losing `SentDir` makes nothing be paid twice | client.md, sdk.md | another transaction of the account is replaced, or there are two debits |  |  | Not judged from outside. See `client` and `sdk/test` |
 | K27 | A reference that has paid something else is refused only once that payment is final. A batch that is paid in part is refused, and names those orders. A batch voids its sender's unused authorizations | client.md, sdk.md | a reorg can free a reference that was refused, such a batch is sent, or such an authorization passes |  |  | Not judged from outside as a whole. See `lab/e2e` |
-| K28 | If fewer than three signers have a head, the client cannot tell after 30 s. The SDK waits for their head, or for 30 s of blocks, and refuses a deposit for a late tag only through a WebSocket | client.md, sdk.md | either waits for ever, or a refusal rests on a node that lags | X30 |  | Not judged from outside. See the tests of [clients-79](bug-clients-79.md), [clients-72](bug-clients-72.md) and [sdk-59](bug-sdk-59.md) |
-| K29 | A key can pay its own address through the SDK and the web app. If it has never sent a transaction on that ledger, it first signs one message that moves no money, and may take its time. One that cannot sign is told to send any transaction first. An EIP-7702 account of viem's counts as a key before its delegation, and so does any whose delegation one node shows. No wallet is called a contract unless its code was seen | sdk.md, web.md, CHANGELOG | such a key is refused or not told what to do, or that signature can move money |  |  | Not judged from outside. See the tests of [sdk-62](bug-sdk-62.md), [sdk-63](bug-sdk-63.md), [sdk-64](bug-sdk-64.md), [sdk-65](bug-sdk-65.md) and [sdk-66](bug-sdk-66.md) |
-| K30 | Before a client offers again a payment that it knows only by its hash, it checks that no node holds a replacement. It waits while two nodes give no pending nonce, unless both are down, which a node at its rate limit is not | CHANGELOG, performance.md | a payment that a wallet has replaced is put back then |  |  | Not judged from outside. See the test of [checks-11](bug-checks-11.md). **Open** if two nodes drop the reads and then take the offer ([sdk-69](bug-sdk-69.md)) |
+| K28 | If fewer than three signers have a head, the client cannot tell after 30 s. The SDK waits for their head, or for 30 s of blocks, and refuses a deposit for a late tag only through a WebSocket | client.md, sdk.md | either waits for ever, or a refusal rests on a node that lags | X30 |  | Not judged from outside. See the tests of [clients-79](bugs/clients-79.md), [clients-72](bugs/clients-72.md) and [sdk-59](bugs/sdk-59.md) |
+| K29 | A key can pay its own address through the SDK and the web app. If it has never sent a transaction on that ledger, it first signs one message that moves no money, and may take its time. One that cannot sign is told to send any transaction first. An EIP-7702 account of viem's counts as a key before its delegation, and so does any whose delegation one node shows. No wallet is called a contract unless its code was seen | sdk.md, web.md, CHANGELOG | such a key is refused or not told what to do, or that signature can move money |  |  | Not judged from outside. See the tests of [sdk-62](bugs/sdk-62.md), [sdk-63](bugs/sdk-63.md), [sdk-64](bugs/sdk-64.md), [sdk-65](bugs/sdk-65.md) and [sdk-66](bugs/sdk-66.md) |
+| K30 | Before a client offers again a payment that it knows only by its hash, it checks that no node holds a replacement. It waits while two nodes give no pending nonce, unless both are down, which a node at its rate limit is not | CHANGELOG, performance.md | a payment that a wallet has replaced is put back then |  |  | Not judged from outside. See the test of [checks-11](bugs/checks-11.md). **Open** if two nodes drop the reads and then take the offer ([sdk-69](bugs/sdk-69.md)) |
 
 ### The API and the web app
 
 | ID | Promise | Made in | False if | Limits | Before | Now |
 | --- | --- | --- | --- | --- | --- | --- |
-| Q1 | An answer was true at `as_of`, and `final` is never early | api.md | the ledgers at those blocks say otherwise | X18 | **Broken** (F8) | Held in the stories without an incident. What one lying node could misreport, and a true refund during and after a repair, are fixed ([api-24](bug-api-24.md), [api-25](bug-api-25.md), [api-30](bug-api-30.md), [api-31](bug-api-31.md)). So is a tag of another branch behind a load balancer ([api-52](bug-api-52.md)). **Broken** on a lost branch, and fixed ([outside-21](bug-outside-21.md)). Also fixed for a reorg that is deeper than the confirmations ([api-96](bug-api-96.md)), and if the lost branch has a block that is stamped after the delivery ([api-100](bug-api-100.md)), even if signers then lie or halt, or are not listed ([api-115](bug-api-115.md), [api-116](bug-api-116.md), [api-117](bug-api-117.md)), or are rotated out or in ([api-112](bug-api-112.md), [api-118](bug-api-118.md)). **Open:** [api-114](bug-api-114.md) |
-| Q2 | A 404 or an empty list is never lag | api.md | one is given for a transfer that is in a block | X10 | **Broken** (F3) | Held: `outages`, and on the small side of a partition in `partitions`. Fixed for a replica that is cut off with all its nodes ([api-27](bug-api-27.md)), and after two reorgs ([api-29](bug-api-29.md)). Fixed for a clock that is set during the request ([api-106](bug-api-106.md)) |
-| Q3 | A replica says `behind` when it is, and 503 after a start until it has caught up | the brief, api.md | `as_of` is older than that allows | X10 | Held | Held in the stories without an incident. Fixed for a replica that is cut off with its only node ([api-27](bug-api-27.md)) |
-| Q4 | A transfer is found by its transaction or its delivery's. Lists are whole and in order | api.md, web.md | a hash or a page misses it | X18 | **Broken** (A13, F6) | Held in the stories without an incident. A lie about a hash or a reference is now outvoted ([api-24](bug-api-24.md)) |
+| Q1 | An answer was true at `as_of`, and `final` is never early | api.md | the ledgers at those blocks say otherwise | X18 | **Broken** (F8) | Held in the stories without an incident. What one lying node could misreport, and a true refund during and after a repair, are fixed ([api-24](bugs/api-24.md), [api-25](bugs/api-25.md), [api-30](bugs/api-30.md), [api-31](bugs/api-31.md)). So is a tag of another branch behind a load balancer ([api-52](bugs/api-52.md)). **Broken** on a lost branch, and fixed ([outside-21](bugs/outside-21.md)). Also fixed for a reorg that is deeper than the confirmations ([api-96](bugs/api-96.md)), and if the lost branch has a block that is stamped after the delivery ([api-100](bugs/api-100.md)), even if signers then lie or halt, or are not listed ([api-115](bugs/api-115.md), [api-116](bugs/api-116.md), [api-117](bugs/api-117.md)), or are rotated out or in ([api-112](bugs/api-112.md), [api-118](bugs/api-118.md)). **Open:** [api-114](bugs/api-114.md) |
+| Q2 | A 404 or an empty list is never lag | api.md | one is given for a transfer that is in a block | X10 | **Broken** (F3) | Held: `outages`, and on the small side of a partition in `partitions`. Fixed for a replica that is cut off with all its nodes ([api-27](bugs/api-27.md)), and after two reorgs ([api-29](bugs/api-29.md)). Fixed for a clock that is set during the request ([api-106](bugs/api-106.md)) |
+| Q3 | A replica says `behind` when it is, and 503 after a start until it has caught up | the brief, api.md | `as_of` is older than that allows | X10 | Held | Held in the stories without an incident. Fixed for a replica that is cut off with its only node ([api-27](bugs/api-27.md)) |
+| Q4 | A transfer is found by its transaction or its delivery's. Lists are whole and in order | api.md, web.md | a hash or a page misses it | X18 | **Broken** (A13, F6) | Held in the stories without an incident. A lie about a hash or a reference is now outvoted ([api-24](bugs/api-24.md)) |
 | Q5 | A resumed stream misses nothing and voids what a reorg undid, and a repeat keeps its `id` | api.md | a transfer cannot be rebuilt from the events | X19 | **Broken** (A11, F5) | Held: `outages`, `partitions` |
 | Q6 | Webhooks are signed, in order, and sent at least once | api.md | a receiver's record says otherwise |  | Held | Held: `outages`, `partitions` |
 | Q7 | `expected_at` and `wait_s` are absent when they cannot be foreseen | api.md | they slide while nothing moves |  | **Broken** (A8) | Held for a stall: `changes` |
-| Q8 | The reserves are the ledgers', and `unmatched` without `behind` is a forgery | openapi.json | they differ from the blocks |  | Held | The totals held in the stories without an incident. So did `unmatched`, which was zero unless `behind`. A lie about them is now outvoted ([api-24](bug-api-24.md)) |
+| Q8 | The reserves are the ledgers', and `unmatched` without `behind` is a forgery | openapi.json | they differ from the blocks |  | Held | The totals held in the stories without an incident. So did `unmatched`, which was zero unless `behind`. A lie about them is now outvoted ([api-24](bugs/api-24.md)) |
 | Q9 | The status page says that all is well only if it is, and a pause shows on every page | web.md | it is green while transfers are stuck |  | **Broken** (A8) | Not from outside: no browser is run. What the page reads is Q12. See `TestInABrowser` |
 | Q10 | A forgery is `repair` and never `minted`, and signatures are verified | api.md | a displaced transfer is called paid |  | Held | Held: `theft` |
 | Q11 | Look-ups have a p99 under 50 ms, and one client cannot take all the streams | api.md | they take longer, or others are shut out |  | Not checked | The streams held: `debts`. Not from outside: the 50 ms, since the check's own load would be measured too. See `trestle-lab lookups` and `internal/api` |
-| Q12 | `health` is `paused` exactly during a pause, never `ok` once a final transfer has waited 30 s, and `stalled` after 60 s that no cap explains | api.md | it differs from the ledgers |  |  | Held in every story, in `partitions` too after [outside-3](bug-outside-3.md). Fixed for a replica that is cut off with its only node ([api-27](bug-api-27.md)). Fixed for a false `stalled` on a ledger that idles ([api-40](bug-api-40.md), [api-43](bug-api-43.md)), beside signers that lag ([api-45](bug-api-45.md), [api-64](bug-api-64.md)), and for a tag that cannot be read ([api-46](bug-api-46.md)). **Open** while the destination makes no blocks, and most signers are not heard at its last one or are cut off with the replica ([api-38](bug-api-38.md)) |
-| Q13 | A receiver that follows the manual, fed by both replicas, ends with every true event and no false one | api.md | one is missing or false after reorgs, kills and wipes |  |  | Held: `outages`, `partitions`. Fixed for a debt that was struck by hand ([api-102](bug-api-102.md)) |
+| Q12 | `health` is `paused` exactly during a pause, never `ok` once a final transfer has waited 30 s, and `stalled` after 60 s that no cap explains | api.md | it differs from the ledgers |  |  | Held in every story, in `partitions` too after [outside-3](bugs/outside-3.md). Fixed for a replica that is cut off with its only node ([api-27](bugs/api-27.md)). Fixed for a false `stalled` on a ledger that idles ([api-40](bugs/api-40.md), [api-43](bugs/api-43.md)), beside signers that lag ([api-45](bugs/api-45.md), [api-64](bugs/api-64.md)), and for a tag that cannot be read ([api-46](bugs/api-46.md)). **Open** while the destination makes no blocks, and most signers are not heard at its last one or are cut off with the replica ([api-38](bugs/api-38.md)) |
+| Q13 | A receiver that follows the manual, fed by both replicas, ends with every true event and no false one | api.md | one is missing or false after reorgs, kills and wipes |  |  | Held: `outages`, `partitions`. Fixed for a debt that was struck by hand ([api-102](bugs/api-102.md)) |
 | Q14 | Nothing that the API answers can change what a wallet signs | SECURITY, web.md | an altered reply redirects money |  |  | Not from outside: no browser is run. See `web/test` |
 | Q15 | A wrong request gets a 4xx that says what to do, and never a wider search | api.md | an unknown parameter is ignored |  |  | Held for an unknown parameter: `debts` |
-| Q16 | An answer is exactly that of the blocks in `as_of`, and lacks no transfer of a block stamped before `as_of.time` | api.md | a stage or a count of confirmations is of another block |  |  | Held for look-ups of a transaction or an ID in the stories without an incident. **Broken** once in `outages`, by a replica that was behind on a lost branch, and fixed ([outside-21](bug-outside-21.md)). Also fixed for a reorg that is deeper than the confirmations ([api-96](bug-api-96.md)), and if the lost branch has a block that is stamped after the delivery ([api-100](bug-api-100.md)), even if signers then lie or halt, or are not listed ([api-115](bug-api-115.md), [api-116](bug-api-116.md), [api-117](bug-api-117.md)) |
-| Q17 | The `reason` of the health is the first that applies. It is never `ok` without a signer to spare | api.md | it is `ok` with two signers out, or `stale` of a current replica and running ledgers |  |  | Held in every story without an incident, and `quorum` in `blackout`. `stale` is allowed for a second after a replica starts. The order of the other reasons is not judged. **Broken** by `quorum` just after a start, and fixed ([outside-17](bug-outside-17.md)) |
+| Q16 | An answer is exactly that of the blocks in `as_of`, and lacks no transfer of a block stamped before `as_of.time` | api.md | a stage or a count of confirmations is of another block |  |  | Held for look-ups of a transaction or an ID in the stories without an incident. **Broken** once in `outages`, by a replica that was behind on a lost branch, and fixed ([outside-21](bugs/outside-21.md)). Also fixed for a reorg that is deeper than the confirmations ([api-96](bugs/api-96.md)), and if the lost branch has a block that is stamped after the delivery ([api-100](bugs/api-100.md)), even if signers then lie or halt, or are not listed ([api-115](bugs/api-115.md), [api-116](bugs/api-116.md), [api-117](bugs/api-117.md)) |
+| Q17 | The `reason` of the health is the first that applies. It is never `ok` without a signer to spare | api.md | it is `ok` with two signers out, or `stale` of a current replica and running ledgers |  |  | Held in every story without an incident, and `quorum` in `blackout`. `stale` is allowed for a second after a replica starts. The order of the other reasons is not judged. **Broken** by `quorum` just after a start, and fixed ([outside-17](bugs/outside-17.md)) |
 | Q18 | A replica's crash loses nothing, and an index that is old or empty is rebuilt | api.md | an answer or an event is missing afterwards |  |  | Held for SQLite: `outages`. For PostgreSQL see `internal/index` |
 | Q19 | Under a tag, stages, `final` and the health follow the tag of most nodes. A tag that stops is not a stall, and a restart hides none | api.md, deploying.md, client.md | an answer follows one node's tag, or is `ok` 30 s after a waiting transfer got the tag |  |  | Held: `tags` |
 | Q20 | A list that a reorg has moved is a 410. An event of a delivery waits for its source. A live stream is never silent for 15 s, and one client cannot use up the denials or `node_rate` | api.md | a page skips a transfer, a forgery is announced, or others are shut out |  |  | Not judged from outside. See `internal/api` |
 | Q21 | `time` in `/v1/status` is the present, and is absent unless three signers have given theirs in the last 10 s | api.md, openapi.json | it is of another time, or is given 10 s after the third signer was lost |  |  | Not judged from outside. See `internal/api` |
-| Q22 | A retired bridge's API sees a successor pay an inherited debt, and calls `voided` what that payment falls short by. `signers` is a 503 until each has been tried | api.md | an unpaid payout is called released, or an untried signer unreachable |  |  | Not judged from outside. See `internal/api`. Fixed after a repair by hand on the successor ([api-87](bug-api-87.md), [api-97](bug-api-97.md)), also if its own debts make up the sum ([api-98](bug-api-98.md)). The successor's API denied that payment, which is fixed ([rpc-63](bug-rpc-63.md)) |
-| Q23 | Where its blocks do not show what became of a transfer, a page that holds it is a 503: behind a delivery that it has not seen sent, between two repairs, and after a debt was struck. So is a successor's answer for the payment of an inherited debt | api.md | it gives a stage or a 404 in such a case | X28 X29 X31 |  | Held between two repairs: `debts`. For the rest see `internal/api`. Fixed in two cases ([api-98](bug-api-98.md), [api-100](bug-api-100.md)) |
+| Q22 | A retired bridge's API sees a successor pay an inherited debt, and calls `voided` what that payment falls short by. `signers` is a 503 until each has been tried | api.md | an unpaid payout is called released, or an untried signer unreachable |  |  | Not judged from outside. See `internal/api`. Fixed after a repair by hand on the successor ([api-87](bugs/api-87.md), [api-97](bugs/api-97.md)), also if its own debts make up the sum ([api-98](bugs/api-98.md)). The successor's API denied that payment, which is fixed ([rpc-63](bugs/rpc-63.md)) |
+| Q23 | Where its blocks do not show what became of a transfer, a page that holds it is a 503: behind a delivery that it has not seen sent, between two repairs, and after a debt was struck. So is a successor's answer for the payment of an inherited debt | api.md | it gives a stage or a 404 in such a case | X28 X29 X31 |  | Held between two repairs: `debts`. For the rest see `internal/api`. Fixed in two cases ([api-98](bugs/api-98.md), [api-100](bugs/api-100.md)) |
 | Q24 | A replica that is behind ends its streams, and posts nothing of that ledger. A post is retried for ever, and a new receiver gets every event from the bridge's first block | api.md | it sends events while behind, or gives up on one |  |  | The retries held: `outages`, `partitions`. For the rest see `internal/api` |
 | Q25 | The web app refuses a kept reference from another account, and asks before a payment that equals an open one. While its replica is behind or out of reach, no page says "not found" | web.md | it sends such a payment unasked, or denies a transfer then |  |  | Not from outside: no browser is run. See `web/test` |
 | Q26 | `signers_head` in `/v1/status` is the third lowest of the signers' heads | api.md | it is another |  |  | Not judged from outside. See `internal/api` |
-| Q27 | No event calls a true payout `voided` because a repair struck its debt: its stage is `unknown`, and not final. A retired bridge's API sees a successor strike or restore an inherited debt | api.md | an event gives such a payout an end, or a page calls a struck one paid | X29 X31 |  | Not judged from outside. See the tests of [api-102](bug-api-102.md) and [api-98](bug-api-98.md) |
-| Q28 | Behind a delivery that it has not seen sent, a replica gives a waiting transfer of that lane a stage only once every signer is listed and has named a later block of its branch, or has halted on it. The repair ends those 503s too. `status`, events, the other lanes and finished transfers still answer | api.md, recovery.md | it gives one on the word of fewer, the 503s outlast the repair, or those others fail | X28 |  | That they end is judged under N8: `theft`, `debts`, `slips`. For the rest see the tests of [api-115](bug-api-115.md) and [api-116](bug-api-116.md). Fixed after a rotation ([api-112](bug-api-112.md), [api-118](bug-api-118.md)), but **open** for one that is undone unseen ([api-114](bug-api-114.md)) |
-| Q29 | Of a debt's `final` events, that of the latest `block` counts. A reader that has yet to pass a debt's strike or payment waits there until its later restorations are final. Only events have the stage `unknown` | api.md | the latest names a wrong end, or a page has that stage | X31 |  | Not judged from outside. See the test of [api-102](bug-api-102.md) |
-| Q30 | After a strike, neither the API nor the client calls a payout `owed` whose creditor is owed nothing, or `voided` if it may have been paid in full | api.md, client.md, CHANGELOG | either is said | X31 |  | Not judged from outside. See the tests of [api-108](bug-api-108.md), [api-109](bug-api-109.md) and [clients-103](bug-clients-103.md) |
+| Q27 | No event calls a true payout `voided` because a repair struck its debt: its stage is `unknown`, and not final. A retired bridge's API sees a successor strike or restore an inherited debt | api.md | an event gives such a payout an end, or a page calls a struck one paid | X29 X31 |  | Not judged from outside. See the tests of [api-102](bugs/api-102.md) and [api-98](bugs/api-98.md) |
+| Q28 | Behind a delivery that it has not seen sent, a replica gives a waiting transfer of that lane a stage only once every signer is listed and has named a later block of its branch, or has halted on it. The repair ends those 503s too. `status`, events, the other lanes and finished transfers still answer | api.md, recovery.md | it gives one on the word of fewer, the 503s outlast the repair, or those others fail | X28 |  | That they end is judged under N8: `theft`, `debts`, `slips`. For the rest see the tests of [api-115](bugs/api-115.md) and [api-116](bugs/api-116.md). Fixed after a rotation ([api-112](bugs/api-112.md), [api-118](bugs/api-118.md)), but **open** for one that is undone unseen ([api-114](bugs/api-114.md)) |
+| Q29 | Of a debt's `final` events, that of the latest `block` counts. A reader that has yet to pass a debt's strike or payment waits there until its later restorations are final. Only events have the stage `unknown` | api.md | the latest names a wrong end, or a page has that stage | X31 |  | Not judged from outside. See the test of [api-102](bugs/api-102.md) |
+| Q30 | After a strike, neither the API nor the client calls a payout `owed` whose creditor is owed nothing, or `voided` if it may have been paid in full | api.md, client.md, CHANGELOG | either is said | X31 |  | Not judged from outside. See the tests of [api-108](bugs/api-108.md), [api-109](bugs/api-109.md) and [clients-103](bugs/clients-103.md) |
 
 ### The project
 
@@ -628,25 +628,25 @@ Each is an exception that a document makes or has made. One that the brief does 
 | X11 | After a volume is rolled back, the operator must delete `raft/seal` | No | Removed (ledgers-2) |
 | X12 | Waiting transactions are lost if all validators go down | No | Removed (F4) |
 | X13 | A signer on an old or empty disk forgets what it signed, and any halt | With no peers it cannot get them back | Stands. It must still catch up before it signs |
-| X14 | The monitor misses early true deliveries and small losses, and wants old state after a wipe | No | Narrowed (A3, A19, monitor-5). [monitor.md](../docs/monitor.md#limits) lists what is left, and see [monitor-15](bug-monitor-15.md) |
+| X14 | The monitor misses early true deliveries and small losses, and wants old state after a wipe | No | Narrowed (A3, A19, monitor-5). [monitor.md](../docs/monitor.md#limits) lists what is left, and see [monitor-15](bugs/monitor-15.md) |
 | X15 | The monitor may pause after a reorg to a shorter branch | No | Removed (A5). With an empty disk it may still pause again for what the admin had accepted |
 | X16 | A batch's references are only labels, and so are those of the plain calls | No | Removed (A9, contracts-7) |
 | X17 | Just after a repair, `cap` may be said for `delivery` | No | Removed (A12) |
 | X18 | Lists show a transaction that returned and reverted as `reorged` for ever | No | Removed (F8) |
 | X19 | A stream answers 410 for a place on a branch that the replica never saw | Yes: it is an honest refusal | Stands only for final blocks |
-| X20 | With one listed node, only the age of its head shows that it is cut off | No: waiting for a new block would show it | Fixed for the client and the audit ([outside-5](bug-outside-5.md)), and for the API ([api-27](bug-api-27.md)) |
+| X20 | With one listed node, only the age of its head shows that it is cut off | No: waiting for a new block would show it | Fixed for the client and the audit ([outside-5](bugs/outside-5.md)), and for the API ([api-27](bugs/api-27.md)) |
 | X21 | The monitor believes its own nodes, and by default does not pause while a source is halted | The caps bound the loss | Stands |
-| X22 | A full checkpoint of mints waits while the node's fee cap or the chain's blocks cannot take it | No: it is a stall | Fixed ([coordinator-11](bug-coordinator-11.md)) |
+| X22 | A full checkpoint of mints waits while the node's fee cap or the chain's blocks cannot take it | No: it is a stall | Fixed ([coordinator-11](bugs/coordinator-11.md)) |
 | X23 | `deploy` does not detect a token that rebases, or an idle chain that is busy when it is probed | It cannot see either | Stands |
 | X24 | A signer keeps only the newest 256 height checkpoints that have not been delivered | Not in words, but the newest and the lane checkpoints cover every entry of the others | Stands. The judge does not excuse it, and no story has such a backlog |
 | X25 | One node can show any hash as `pending` | An honest node may be the only one whose pool has a transaction, and `pending` says that no money has moved | Stands |
-| X26 | While three signers are out of reach, nothing is denied, and the client gives no balance, quote, refusal or stage that is not final. On a ledger that idles it gives none without a new block | Yes: it costs time, and no right answer | New with the fixes of [clients-24](bug-clients-24.md) and [clients-28](bug-clients-28.md). At 7e2611e those were given |
-| X27 | Over HTTP, no transaction is denied while a ledger's last 1,024 blocks are empty. Under a tag, or after the confirmations have changed, an old transfer may need a WebSocket or an archive node | Yes: it costs time, and no right answer | New with the fixes of [rpc-37](bug-rpc-37.md) and [rpc-40](bug-rpc-40.md). Since [rpc-54](bug-rpc-54.md), a quiet ledger gets a denial. **Open** for transfers over 28,000 blocks old ([rpc-53](bug-rpc-53.md), [sdk-55](bug-sdk-55.md)) |
-| X28 | For about 90 s after a lane has delivered what its source does not have, the API's pages with an unconfirmed or reorged transfer of that lane are 503s. So are those with a `signing` or `ready` one, until the source has a later block, and until the repair whenever the source is `behind` or any signer has not borne its branch out ([api-115](bug-api-115.md)) | Yes: it costs time, and no right answer | New with the fixes of [outside-21](bug-outside-21.md) and [api-96](bug-api-96.md) |
-| X29 | After a wrong repair of a successor, the retired bridge's pages with that creditor's payouts can be 503s for good | It costs an answer, and gives no wrong one | New with the fixes of [api-87](bug-api-87.md) and [api-97](bug-api-97.md) |
-| X30 | An answer that is not final waits until the nodes are as high as three signers. After a reorg to a shorter branch that takes about 10 s more | Yes: it costs time, and no right answer | New with the fixes of [clients-72](bug-clients-72.md) and [clients-73](bug-clients-73.md). It does not cover a wait after restarted signers have their heads ([outside-26](bug-outside-26.md)) |
-| X31 | After a repair has struck a true debt, or stolen keys have delivered surplus copies of a deposit, some payouts and refunds may never have a stage | It costs an answer, and gives no wrong one | New with the fixes of [clients-71](bug-clients-71.md), [clients-74](bug-clients-74.md) and [api-88](bug-api-88.md) |
-| X32 | A forced resume's calldata differs between a cosigner whose check of the cursors passed and one whose check did not | It departs from W21, and costs time | New with the narrowing of [monitor-75](bug-monitor-75.md). Open as [monitor-84](bug-monitor-84.md) |
+| X26 | While three signers are out of reach, nothing is denied, and the client gives no balance, quote, refusal or stage that is not final. On a ledger that idles it gives none without a new block | Yes: it costs time, and no right answer | New with the fixes of [clients-24](bugs/clients-24.md) and [clients-28](bugs/clients-28.md). At 7e2611e those were given |
+| X27 | Over HTTP, no transaction is denied while a ledger's last 1,024 blocks are empty. Under a tag, or after the confirmations have changed, an old transfer may need a WebSocket or an archive node | Yes: it costs time, and no right answer | New with the fixes of [rpc-37](bugs/rpc-37.md) and [rpc-40](bugs/rpc-40.md). Since [rpc-54](bugs/rpc-54.md), a quiet ledger gets a denial. **Open** for transfers over 28,000 blocks old ([rpc-53](bugs/rpc-53.md), [sdk-55](bugs/sdk-55.md)) |
+| X28 | For about 90 s after a lane has delivered what its source does not have, the API's pages with an unconfirmed or reorged transfer of that lane are 503s. So are those with a `signing` or `ready` one, until the source has a later block, and until the repair whenever the source is `behind` or any signer has not borne its branch out ([api-115](bugs/api-115.md)) | Yes: it costs time, and no right answer | New with the fixes of [outside-21](bugs/outside-21.md) and [api-96](bugs/api-96.md) |
+| X29 | After a wrong repair of a successor, the retired bridge's pages with that creditor's payouts can be 503s for good | It costs an answer, and gives no wrong one | New with the fixes of [api-87](bugs/api-87.md) and [api-97](bugs/api-97.md) |
+| X30 | An answer that is not final waits until the nodes are as high as three signers. After a reorg to a shorter branch that takes about 10 s more | Yes: it costs time, and no right answer | New with the fixes of [clients-72](bugs/clients-72.md) and [clients-73](bugs/clients-73.md). It does not cover a wait after restarted signers have their heads ([outside-26](bugs/outside-26.md)) |
+| X31 | After a repair has struck a true debt, or stolen keys have delivered surplus copies of a deposit, some payouts and refunds may never have a stage | It costs an answer, and gives no wrong one | New with the fixes of [clients-71](bugs/clients-71.md), [clients-74](bugs/clients-74.md) and [api-88](bugs/api-88.md) |
+| X32 | A forced resume's calldata differs between a cosigner whose check of the cursors passed and one whose check did not | It departs from W21, and costs time | New with the narrowing of [monitor-75](bugs/monitor-75.md). Open as [monitor-84](bugs/monitor-84.md) |
 
 ## An earlier run in detail
 
@@ -730,12 +730,12 @@ These promises came with the new contracts.
 
 ## What it found
 
-- **A minted deposit that was said to be in the Vault**, after a reorg to a shorter branch ([outside-1](bug-outside-1.md)).
-- **A signer that let go of a checkpoint too soon**, which took real block times to show ([outside-2](bug-outside-2.md)).
-- **A replica that called a working bridge stalled**, from the small side of a partition ([outside-3](bug-outside-3.md)).
-- **Two more, by holding this list against the code**: a signer's state after a freeze ([outside-4](bug-outside-4.md)), and a status through a lone node ([outside-5](bug-outside-5.md)).
-- **A 503 with a false reason**, with one node of three down ([outside-6](bug-outside-6.md)), and **a liar that slow good nodes never contradicted** ([outside-7](bug-outside-7.md)).
-- **A gap in a signer's feed** after a timeout ([outside-8](bug-outside-8.md)), and **a 503 beside one hung node** ([outside-9](bug-outside-9.md)).
+- **A minted deposit that was said to be in the Vault**, after a reorg to a shorter branch ([outside-1](bugs/outside-1.md)).
+- **A signer that let go of a checkpoint too soon**, which took real block times to show ([outside-2](bugs/outside-2.md)).
+- **A replica that called a working bridge stalled**, from the small side of a partition ([outside-3](bugs/outside-3.md)).
+- **Two more, by holding this list against the code**: a signer's state after a freeze ([outside-4](bugs/outside-4.md)), and a status through a lone node ([outside-5](bugs/outside-5.md)).
+- **A 503 with a false reason**, with one node of three down ([outside-6](bugs/outside-6.md)), and **a liar that slow good nodes never contradicted** ([outside-7](bugs/outside-7.md)).
+- **A gap in a signer's feed** after a timeout ([outside-8](bugs/outside-8.md)), and **a 503 beside one hung node** ([outside-9](bugs/outside-9.md)).
 - **Known bugs, before their fixes.** `partitions` forked a ledger (ledgers-2), `peak` lost 1,989 accepted transactions (F4), and in `relapse` the
   audit found a robbed bridge sound (recovery-6) and `pause --wait` returned too soon (recovery-8).
 - **An old list of scheduled changes.** A replica whose disk had been wiped read the list while it was catching up, and then served

@@ -34,7 +34,7 @@ Matching the whole history as one multiset is wrong. Remittances repeat: the sam
 that a repair wrote off would match next month's deposit, and the next repair would void it. So each repair call carries its
 *basis*: both outboxes and both inboxes, as the plan found them. Nothing that had been consumed by then is matched with an entry
 that was sent afterwards. One executed call says so for both directions, and needs no partner, resume or clock
-([recovery-1](bug-recovery-1.md)). After a resume, an incident is matched only against what its repair counted as settled.
+([recovery-1](bugs/recovery-1.md)). After a resume, an incident is matched only against what its repair counted as settled.
 
 ## What the random histories found
 `TestRandomHistories` plays three incidents in a row on the shipped bytecode: mixed batches, forged skips and debts,

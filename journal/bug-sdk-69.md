@@ -1,15 +1,0 @@
-Status: open
-Test: go test ./client -count 1 -run '^TestTwoNodesThatDropReads'
-
-# A replaced payment can be offered again while the node with its replacement does not answer
-
-**How it showed.** As in [sdk-68](bug-sdk-68.md), but the two nodes drop the connection on both reads, and then take the offer. The empty mempool took the payment at its old fee, so a block could have included it
-in the replacement's place. Nothing would be paid twice. The test is of the Go client. By reading, the SDK does the same, and so do both if the reads hang.
-If the only node with the replacement stays down, the fee is raised too: that is the limit of [clients-21](bug-clients-21.md) and [clients-57](bug-clients-57.md).
-
-**Cause.** Such a node cannot be told from a dead one until it is offered the payment, and the offer does the harm.
-
-**What was tried.** Two fixes were built in the Go client, and neither was kept.
-
-- Offer the payment only to nodes that gave a count. Then nobody refuses it, so its fee is raised, and it replaces the wallet's transaction on the node that held it. This test showed that, and it is worse.
-- Go no further whenever two nodes give no count. This bug goes, but a payment stays stuck beside two dead nodes: `TestTwoDeadNodesDoNotKeepARememberedPaymentStuck` fails. That is the commoner fault.
