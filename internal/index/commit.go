@@ -1,6 +1,7 @@
 package index
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -77,7 +78,7 @@ func (s *Store) Commit(ctx context.Context, batch Batch) error {
 	s.committing.Lock()
 	defer s.committing.Unlock()
 	history := s.History(batch.Side)
-	kept := slices.Index(history, batch.Base) + 1
+	kept := slices.IndexFunc(history, func(summary *Summary) bool { return summary.Hash == batch.Base.hash() }) + 1
 	for _, summary := range batch.Summaries {
 		summary.Serial = history.serial() + 1
 	}
@@ -86,7 +87,7 @@ func (s *Store) Commit(ctx context.Context, batch Batch) error {
 
 	err := s.write(ctx, func(t *session) error {
 		if tip, err := t.tipHash(batch.Side); err != nil || tip != history.Tip().hash() || (kept == 0 && batch.Base != nil) {
-			return errors.Join(err, errMoved)
+			return cmp.Or(err, errMoved)
 		}
 		if err := t.replace(batch, history[kept:]); err != nil {
 			return err

@@ -1,6 +1,7 @@
 package index
 
 import (
+	"cmp"
 	"context"
 	"database/sql"
 	"errors"
@@ -10,12 +11,14 @@ import (
 	"trestle.example/trestle/protocol"
 )
 
-// session is one database transaction.
+// session is one database transaction. Once a statement has failed it runs no other, and does not commit: SQLite ends a
+// transaction by itself when the disk is full, and would commit each later statement alone.
 type session struct {
-	ctx   context.Context
-	tx    *sql.Tx
-	pool  *pool
-	bound map[statement]*sql.Stmt
+	ctx    context.Context
+	tx     *sql.Tx
+	pool   *pool
+	bound  map[statement]*sql.Stmt
+	failed error
 }
 
 func (s *Store) read(ctx context.Context, work func(*session) error) error {
@@ -35,47 +38,64 @@ func (p *pool) transact(ctx context.Context, options *sql.TxOptions, work func(*
 		return err
 	}
 	defer func() { _ = tx.Rollback() }() // Rollback does nothing after a commit.
-	if err := work(&session{ctx, tx, p, map[statement]*sql.Stmt{}}); err != nil {
-		return err
+	t := &session{ctx: ctx, tx: tx, pool: p, bound: map[statement]*sql.Stmt{}}
+	if err := work(t); err != nil || t.failed != nil {
+		return cmp.Or(t.failed, err)
 	}
 	return tx.Commit()
 }
 
-func (t *session) bind(s statement) *sql.Stmt {
+// run is the only way to a prepared statement.
+func (t *session) run(s statement, use func(*sql.Stmt) error) error {
+	if t.failed != nil {
+		return t.failed
+	}
 	if t.bound[s] == nil {
 		t.bound[s] = t.tx.StmtContext(t.ctx, t.pool.prepared[s])
 	}
-	return t.bound[s]
+	t.failed = use(t.bound[s])
+	return t.failed
 }
 
 func (t *session) exec(s statement, args ...any) error {
-	_, err := t.bind(s).ExecContext(t.ctx, args...)
-	return err
+	return t.run(s, func(prepared *sql.Stmt) error {
+		_, err := prepared.ExecContext(t.ctx, args...)
+		return err
+	})
 }
 
 // scan reads a query's first row, if it has one.
 func (t *session) scan(s statement, args []any, into ...any) (found bool, err error) {
-	err = t.bind(s).QueryRowContext(t.ctx, args...).Scan(into...)
-	if errors.Is(err, sql.ErrNoRows) {
-		return false, nil
-	}
-	return err == nil, err
+	err = t.run(s, func(prepared *sql.Stmt) error {
+		err := prepared.QueryRowContext(t.ctx, args...).Scan(into...)
+		if found = err == nil; errors.Is(err, sql.ErrNoRows) {
+			return nil
+		}
+		return err
+	})
+	return found, err
 }
 
 func selectAll[T any](t *session, s statement, scan func(*sql.Rows) (T, error), args ...any) (all []T, err error) {
-	rows, err := t.bind(s).QueryContext(t.ctx, args...)
+	err = t.run(s, func(prepared *sql.Stmt) error {
+		rows, err := prepared.QueryContext(t.ctx, args...)
+		if err != nil {
+			return err
+		}
+		defer rows.Close()
+		for rows.Next() {
+			row, err := scan(rows)
+			if err != nil {
+				return err
+			}
+			all = append(all, row)
+		}
+		return rows.Err()
+	})
 	if err != nil {
 		return nil, err
 	}
-	defer rows.Close()
-	for rows.Next() {
-		row, err := scan(rows)
-		if err != nil {
-			return nil, err
-		}
-		all = append(all, row)
-	}
-	return all, rows.Err()
+	return all, nil
 }
 
 // selectOne returns a query's first row, or nil.
