@@ -7,11 +7,14 @@ import (
 	"errors"
 	"fmt"
 	"math/big"
+	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/core/state"
 	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/core/vm"
+	"github.com/ethereum/go-ethereum/core/vm/program"
 	"github.com/ethereum/go-ethereum/core/vm/runtime"
 	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/ethereum/go-ethereum/params"
@@ -53,28 +56,60 @@ func IsContract(code []byte) bool {
 	return len(code) > 0 && !delegated
 }
 
-// VerifyCode compares the code on the ledger, byte for byte, with what our constructor leaves at that address, and at
-// those of the Governance, the References and Brindle's token.
+// VerifyCode compares the code on the ledger, byte for byte, with what our constructor leaves. For a new bridge, that includes
+// the Governance, the References and Brindle's token. A successor inherits those from whichever release created them, so it
+// must hold its predecessor's addresses for them, and their code is left to VerifyInherited.
 //
 // SECURITY: masking the immutables instead would miss a contract that shows one timelock and obeys another, since
 // each use of an immutable is a copy of its own.
 func (c Contract) VerifyCode(ctx context.Context, at common.Hash) error {
-	end := c.local
 	claimed, err := c.readImmutables(ctx, at)
-	if ethrpc.IsRevert(err) {
-		return fmt.Errorf("%s %w", end.Bridge, ErrNotOurs)
-	} else if err != nil {
+	if err != nil {
 		return err
 	}
-	built, err := c.build(claimed)
+	if claimed.predecessor == (common.Address{}) {
+		return c.compare(ctx, at, claimed, c.local.Bridge, nil, append(c.shared(claimed), c.local.Bridge))
+	}
+	inherited := map[common.Hash]common.Address{}
+	for _, getter := range [][]byte{bridge.Endpoint.PackGovernance(), bridge.Endpoint.PackReferences(), bridge.Endpoint.PackToken()} {
+		if inherited[slotOf(getter)], err = bridge.View(ctx, c.nodes, claimed.predecessor, at, getter, bridge.Endpoint.UnpackToken); err != nil {
+			return fmt.Errorf("the predecessor: %w", err)
+		}
+	}
+	if token := inherited[slotOf(bridge.Endpoint.PackToken())]; token != c.local.Token {
+		return fmt.Errorf("%s %w: its predecessor's token is %s, and the deployment file names %s", c.local.Bridge, ErrNotOurs, token, c.local.Token)
+	}
+	return c.compare(ctx, at, claimed, c.local.Bridge, inherited, []common.Address{c.local.Bridge})
+}
+
+// VerifyInherited compares the contracts that a successor shares with its predecessors with this build's. Its error matches
+// ErrNotOurs if they differ, as they do when another release created them. They are then only as trustworthy as the predecessor.
+func (c Contract) VerifyInherited(ctx context.Context, at common.Hash) error {
+	claimed, err := c.readImmutables(ctx, at)
 	if err != nil {
-		return fmt.Errorf("%s %w: its settings are refused: %w", end.Bridge, ErrNotOurs, err)
+		return err
 	}
-	created := []common.Address{end.Bridge, claimed.status.Governance, claimed.status.References}
+	return c.compare(ctx, at, claimed, claimed.first, nil, c.shared(claimed))
+}
+
+// shared returns the contracts that a bridge's first end creates.
+func (c Contract) shared(claimed immutables) []common.Address {
+	shared := []common.Address{claimed.status.Governance, claimed.status.References}
 	if c.side == protocol.Brindle {
-		created = append(created, end.Token)
+		shared = append(shared, c.local.Token)
 	}
-	for _, address := range created {
+	return shared
+}
+
+// compare builds an end in memory, and requires the ledger to have the same code at each of the addresses.
+func (c Contract) compare(
+	ctx context.Context, at common.Hash, claimed immutables, end common.Address, inherited map[common.Hash]common.Address, addresses []common.Address,
+) error {
+	built, err := c.build(claimed, end, inherited)
+	if err != nil {
+		return fmt.Errorf("%s %w: its settings are refused: %w", end, ErrNotOurs, err)
+	}
+	for _, address := range slices.Backward(addresses) {
 		found, err := c.nodes.Code(ctx, address, at)
 		if err != nil {
 			return err
@@ -100,6 +135,11 @@ type immutables struct {
 }
 
 func (c Contract) readImmutables(ctx context.Context, at common.Hash) (claimed immutables, err error) {
+	defer func() {
+		if ethrpc.IsRevert(err) {
+			err = fmt.Errorf("%s %w", c.local.Bridge, ErrNotOurs)
+		}
+	}()
 	if claimed.status, err = c.bridge().Status(ctx, at); err != nil {
 		return claimed, err
 	}
@@ -137,8 +177,16 @@ func (c Contract) Predecessor(ctx context.Context, at common.Hash) (common.Addre
 	return c.predecessorOf(ctx, c.local.Bridge, at)
 }
 
-// build runs the constructors in memory. The settings that end up in storage, and not in the code, are made up.
-func (c Contract) build(claimed immutables) (*state.StateDB, error) {
+// standIn is the code of a predecessor in memory. It answers each call from the storage slot that slotOf names.
+var standIn = program.New().Push0().Op(vm.CALLDATALOAD, vm.SLOAD).Push0().Op(vm.MSTORE).Return(0, common.HashLength).Bytes()
+
+func slotOf(getter []byte) common.Hash {
+	return common.Hash(common.RightPadBytes(getter, common.HashLength))
+}
+
+// build runs the constructor of an end in memory. The end is a successor if it inherits anything. The settings that end up in
+// storage, and not in the code, are made up.
+func (c Contract) build(claimed immutables, end common.Address, inherited map[common.Hash]common.Address) (*state.StateDB, error) {
 	world, err := state.New(types.EmptyRootHash, state.NewDatabaseForTesting())
 	if err != nil {
 		return nil, err
@@ -156,24 +204,19 @@ func (c Contract) build(claimed immutables) (*state.StateDB, error) {
 	settings.Signers, settings.Threshold = []common.Address{{1}, {2}, {3}}, minThreshold
 	settings.Admin, settings.Guardian, settings.FeeRecipient = common.Address{4}, common.Address{5}, common.Address{6}
 
+	for slot, address := range inherited {
+		settings.Predecessor = claimed.predecessor
+		world.SetCode(claimed.predecessor, standIn, 0)
+		world.SetState(claimed.predecessor, slot, common.BytesToHash(address[:]))
+	}
+
 	rules := *params.AllDevChainProtocolChanges
 	rules.ChainID = new(big.Int).SetUint64(c.local.ChainID)
 	// The creation code is called as if it were the contract, so it runs at that address and returns the runtime code.
-	create := func(address common.Address) ([]byte, error) {
-		world.SetNonce(address, 1, 0)
-		world.SetCode(address, c.creationCode(settings), 0)
-		code, _, err := runtime.Call(address, nil, &runtime.Config{ChainConfig: &rules, State: world})
-		world.SetCode(address, code, 0)
-		return code, err
-	}
-	code, err := create(claimed.first)
-	if err != nil || claimed.first == c.local.Bridge {
-		return world, err
-	}
-	// The predecessor may be of an older version. Our own code stands in for it, to name the shared contracts.
-	settings.Predecessor = claimed.predecessor
-	world.SetCode(claimed.predecessor, code, 0)
-	_, err = create(c.local.Bridge)
+	world.SetNonce(end, 1, 0)
+	world.SetCode(end, c.creationCode(settings), 0)
+	code, _, err := runtime.Call(end, nil, &runtime.Config{ChainConfig: &rules, State: world})
+	world.SetCode(end, code, 0)
 	return world, err
 }
 

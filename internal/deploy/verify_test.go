@@ -1,0 +1,105 @@
+package deploy
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"testing"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/state"
+	"github.com/ethereum/go-ethereum/crypto"
+
+	"trestle.example/trestle/internal/audit/audittest"
+	"trestle.example/trestle/internal/bridge"
+	"trestle.example/trestle/internal/ethrpc"
+	"trestle.example/trestle/internal/evmtest"
+	"trestle.example/trestle/protocol"
+)
+
+// serveWithCode puts a ledger on HTTP, with the code of its newest block.
+func serveWithCode(t *testing.T, ledger *evmtest.Node) *ethrpc.Nodes {
+	code := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		var request evmtest.Request
+		var account common.Address
+		if json.NewDecoder(r.Body).Decode(&request) == nil && json.Unmarshal(request.Params[0], &account) == nil {
+			fmt.Fprintf(w, `{"id":%s,"result":"0x%x"}`, request.ID, ledger.Tip().State.Copy().GetCode(account))
+		}
+	}))
+	t.Cleanup(code.Close)
+	rest := ledger.Serve(t, ledger)
+	nodes := ethrpc.Dial(ledger.Rules.ChainID.Uint64(), evmtest.Balance(t, func(r evmtest.Request) string {
+		if r.Method == "eth_getCode" {
+			return code.URL
+		}
+		return rest
+	}))
+	t.Cleanup(nodes.Close)
+	return nodes
+}
+
+// recompile gives contracts other bytes and the same behaviour, as other compiler settings do.
+func recompile(w *audittest.World, side protocol.Side, contracts ...common.Address) {
+	w.Must(w.Source(side.Outbound()).Mine(evmtest.Tx{Effect: func(world *state.StateDB) {
+		for _, address := range contracts {
+			world.SetCode(address, append(slices.Clone(world.GetCode(address)), 0), 0)
+		}
+	}}))
+}
+
+func TestASuccessorMayInheritAnotherReleasesContracts(t *testing.T) {
+	for _, side := range protocol.Sides {
+		t.Run(side.String(), func(t *testing.T) {
+			w, deployer, next := audittest.New(t), common.Address{0xaa}, audittest.Deployment
+			ledger, old := w.Source(side.Outbound()), w.End(side)
+			next.Ashgrove.Bridge, next.Brindle.Bridge = crypto.CreateAddress(deployer, 0), crypto.CreateAddress(deployer, 0)
+			settings := audittest.Settings(side, [3]uint32{1, 1, 1})
+			settings.Predecessor = old.Bridge
+			w.Must(ledger.Mine(evmtest.Creation(deployer, settings.CreationCode(next.Route(side.Outbound())))))
+			nodes := serveWithCode(t, ledger)
+			successor := At(nodes, next, side)
+			w.Must(errors.Join(successor.VerifyCode(t.Context(), ledger.Tip().Hash), successor.VerifyInherited(t.Context(), ledger.Tip().Hash)))
+
+			recompile(w, side, old.Bridge, old.Token, w.Status(side).Governance, w.Status(side).References)
+			if err := successor.VerifyCode(t.Context(), ledger.Tip().Hash); err != nil {
+				t.Errorf("a genuine successor is refused: %v", err)
+			}
+			if err := successor.VerifyInherited(t.Context(), ledger.Tip().Hash); !errors.Is(err, ErrNotOurs) {
+				t.Errorf("what it inherits passes for this build's: %v", err)
+			}
+
+			misnamed := successor
+			misnamed.local.Token = deployer
+			if err := misnamed.VerifyCode(t.Context(), ledger.Tip().Hash); err == nil {
+				t.Error("a file that names another token is accepted")
+			}
+
+			// The successor is given a Governance of its own, which is a copy of the true one.
+			governance, copied := w.Status(side).Governance, common.Address{0xc0, 0xff, 0xee}
+			w.Must(ledger.Mine(evmtest.Tx{Effect: func(world *state.StateDB) {
+				world.SetCode(copied, world.GetCode(governance), 0)
+				world.SetCode(successor.local.Bridge, bytes.ReplaceAll(world.GetCode(successor.local.Bridge), governance[:], copied[:]), 0)
+			}}))
+			if status, err := (bridge.Bridge{RPC: ledger, End: successor.local}).Status(t.Context(), ledger.Tip().Hash); err != nil || status.Governance != copied {
+				t.Fatalf("the successor obeys %s: %v", status.Governance, err)
+			}
+			if err := successor.VerifyCode(t.Context(), ledger.Tip().Hash); !errors.Is(err, ErrNotOurs) {
+				t.Errorf("a successor with another Governance gives %v", err)
+			}
+		})
+	}
+}
+
+func TestANewBridgeMustHaveThisBuildsSharedContracts(t *testing.T) {
+	w := audittest.New(t)
+	minter := At(serveWithCode(t, w.Brindle), audittest.Deployment, protocol.Brindle)
+	w.Must(minter.VerifyCode(t.Context(), w.Brindle.Tip().Hash))
+	recompile(w, protocol.Brindle, w.Status(protocol.Brindle).Governance)
+	if err := minter.VerifyCode(t.Context(), w.Brindle.Tip().Hash); !errors.Is(err, ErrNotOurs) {
+		t.Errorf("another Governance gives %v", err)
+	}
+}
