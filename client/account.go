@@ -14,6 +14,7 @@ import (
 	"trestle.example/trestle/internal/bridge"
 	"trestle.example/trestle/internal/ethrpc"
 	"trestle.example/trestle/protocol"
+	"trestle.example/trestle/transfer"
 )
 
 // Balance is what one address holds on both ledgers, as of their newest blocks.
@@ -23,8 +24,8 @@ type Balance struct {
 	Brindle  Holding        `json:"brindle"`
 	// Owed is what the Vault holds for the address, because the token refused a payout to it. See PayDebt.
 	Owed protocol.Amount `json:"owed"`
-	// AsOf is the time of the older of the two ledgers' blocks that it describes.
-	AsOf time.Time `json:"-"`
+	// AsOf names the blocks of which this is true.
+	AsOf transfer.AsOf `json:"as_of"`
 }
 
 // Holding is what an address has on one ledger.

@@ -40,8 +40,8 @@ type Quote struct {
 	Maximum protocol.Amount `json:"maximum"`
 	FeeWei  *big.Int        `json:"fee_wei"` // paid in the source's native token, in addition to gas; the amount arrives in full
 
-	// AsOf is the time of the older of the two ledgers' blocks that it describes.
-	AsOf time.Time `json:"-"`
+	// AsOf names the blocks of which this is true.
+	AsOf transfer.AsOf `json:"as_of"`
 }
 
 // Quote describes a transfer before it is sent, once each ledger has made a new block.

@@ -137,9 +137,10 @@ func (v views) asOf() string {
 	return v[protocol.Ashgrove].asOf() + " and " + v[protocol.Brindle].asOf()
 }
 
-// time returns that of the older block.
-func (v views) time() time.Time {
-	return time.Unix(int64(min(v[protocol.Ashgrove].view.Block.Time, v[protocol.Brindle].view.Block.Time)), 0).UTC()
+// time names both blocks.
+func (v views) time() transfer.AsOf {
+	a, b := v[protocol.Ashgrove].view.Block, v[protocol.Brindle].view.Block
+	return transfer.NewAsOf(transfer.Block{Number: a.Number, Hash: a.Hash, Time: a.Time}, transfer.Block{Number: b.Number, Hash: b.Hash, Time: b.Time})
 }
 
 func (v views) date(transfers []transfer.Transfer) {

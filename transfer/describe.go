@@ -30,6 +30,11 @@ type Facts struct {
 	Source    Tx
 	Threshold uint64 // the number of signatures that the destination requires
 	Paused    bool   // the destination is paused
+	// Diverged means that the lane's cursor in the inbox, by count and hash, is not a prefix of the lane in the outbox.
+	// A forgery and a deep reorg look alike here. It is needed unless a confirmed transfer has been delivered or voided.
+	Diverged bool
+	// PaidBy is another transaction that paid the sender's reference. It is needed only if this one Reverted or was Orphaned.
+	PaidBy common.Hash
 
 	// Delivery is nil until the inbox has consumed the transfer's number.
 	Delivery *Delivery
@@ -41,9 +46,10 @@ type Facts struct {
 	// confirmations.
 	Repair Tx
 
-	// Signatures counts the signers who agree on a checkpoint that covers the transfer. It is needed once Confirmed.
+	// Signatures counts the signers who agree on a checkpoint that covers the transfer. It is needed once Confirmed,
+	// unless the lane has Diverged.
 	Signatures uint64
-	// Obstacle is ForRepair, ForToken or ForCap if that blocks the delivery, and otherwise empty. It is needed once Signed.
+	// Obstacle is ForToken or ForCap if that blocks the delivery, and otherwise empty. It is needed once Signed.
 	Obstacle Reason
 }
 
@@ -87,21 +93,22 @@ func Describe(f Facts) Transfer {
 	case f.Inclusion == InMempool:
 		t.Stage, t.Reason = Pending, ForBlock
 	case f.Inclusion == Orphaned:
-		t.Stage, t.Reason = Reorged, ForBlock
+		t.Stage, t.Reason, t.PaidBy = Reorged, ForBlock, f.PaidBy
 	case f.Inclusion == Reverted:
-		t.Stage = Failed
+		t.Stage, t.PaidBy = Failed, f.PaidBy
 	case f.Delivery == nil && f.MarkedVoid && f.Confirmed():
 		t.Stage, t.Void, t.Repair = Voided, voidOf(f.Copies), f.Repair
+	// SECURITY: a consumed number does not prove a payment. After a forgery or a deep reorg, the inbox may have used
+	// the number for a different entry. And an entry holds no reference, so until the transfer is confirmed, an equal entry may
+	// be its twin from another branch.
+	case f.Delivery != nil && f.Delivery.Entry == f.Entry && f.Confirmed():
+		t.setDelivered(f)
+	case f.Diverged:
+		t.Stage, t.Reason = Held, ForRepair
 	case f.Delivery == nil:
 		t.setWaiting(f)
-	// SECURITY: an entry holds no reference, so equal entries need not be one transfer. Until the transfer is confirmed,
-	// the source may be read on a branch that a reorg has replaced, and the inbox may have consumed its twin.
 	case !f.Confirmed():
 		t.Stage, t.Reason, t.MayBeDelivered = Confirming, ForDepth, f.Delivery.Entry == f.Entry
-	// SECURITY: a consumed number does not prove a payment. After a forgery or a deep reorg, the inbox may have used
-	// the number for a different entry.
-	case f.Delivery.Entry == f.Entry:
-		t.setDelivered(f)
 	default:
 		t.Stage, t.Reason = Signing, ForRepair
 	}

@@ -2,6 +2,7 @@ package transfer
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -42,10 +43,14 @@ func TestDescribe(t *testing.T) {
 		"signed by all":     {Facts{Source: deep, Signatures: 5}, result{stage: Ready, reason: ForDelivery, signatures: 3}},
 		"over the cap":      {Facts{Source: deep, Signatures: 3, Obstacle: ForCap}, result{stage: Ready, reason: ForCap, signatures: 3}},
 		"paused":            {Facts{Source: shallow, Paused: true}, result{stage: Confirming, reason: ForPause}},
-		"paused for repair": {Facts{Source: deep, Signatures: 3, Paused: true, Obstacle: ForRepair}, result{stage: Ready, reason: ForRepair, signatures: 3}},
 
-		"number taken":             {Facts{Entry: burn, Source: deep, Delivery: &Delivery{}}, result{stage: Signing, reason: ForRepair}},
-		"number taken, old branch": {Facts{Entry: burn, Source: shallow, Delivery: &Delivery{}}, result{stage: Confirming, reason: ForDepth}},
+		"diverged":                   {Facts{Source: deep, Signatures: 3, Paused: true, Diverged: true}, result{stage: Held, reason: ForRepair}},
+		"diverged, unconfirmed":      {Facts{Source: shallow, Diverged: true}, result{stage: Held, reason: ForRepair}},
+		"diverged, twin delivered":   {Facts{Entry: burn, Source: shallow, Diverged: true, Delivery: &Delivery{Entry: burn}}, result{stage: Held, reason: ForRepair}},
+		"diverged after its release": {Facts{Entry: burn, Source: deep, Diverged: true, Delivery: &Delivery{Entry: burn}}, result{stage: Released, signatures: 3}},
+
+		"number taken":             {Facts{Entry: burn, Source: deep, Diverged: true, Delivery: &Delivery{}}, result{stage: Held, reason: ForRepair}},
+		"number taken, old branch": {Facts{Entry: burn, Source: shallow, Diverged: true, Delivery: &Delivery{}}, result{stage: Held, reason: ForRepair}},
 		"twin delivered":           {Facts{Entry: burn, Source: shallow, Delivery: &Delivery{Entry: burn}}, result{stage: Confirming, reason: ForDepth}},
 		"twin voided":              {Facts{Entry: burn, Source: shallow, MarkedVoid: true}, result{stage: Confirming, reason: ForDepth}},
 		"minted":                   {delivered(deposit, Delivery{}), result{Minted, "", 3, a, "", Void{}}},
@@ -96,6 +101,21 @@ func TestAnEndIsFinalOnlyWhenAllThatItRestsOnIsDeep(t *testing.T) {
 	} {
 		if got := Describe(c.facts); got.Final() != c.final {
 			t.Errorf("%s: %s, and final is %t", name, got.Stage, got.Final())
+		}
+	}
+}
+
+func TestATransactionThatPaidNothingNeverSaysThatItsOrderIsUnpaid(t *testing.T) {
+	payer := common.Hash{7}
+	for _, inclusion := range []Inclusion{Orphaned, Reverted} {
+		facts := Facts{Inclusion: inclusion, ID: ID{Direction: protocol.Deposits}}
+		if text := Describe(facts).Explain(protocol.Deployment{}); !strings.HasSuffix(text, "retry only with the same reference.") {
+			t.Errorf("with no payment known: %s", text)
+		}
+		facts.PaidBy = payer
+		got := Describe(facts)
+		if text := got.Explain(protocol.Deployment{}); got.PaidBy != payer || !strings.Contains(text, "was paid by transaction "+payer.Hex()) {
+			t.Errorf("paid by %s: %s", got.PaidBy, text)
 		}
 	}
 }

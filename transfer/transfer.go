@@ -24,6 +24,7 @@ const (
 	Confirming Stage = "confirming" // it does not yet have the confirmations that its lane requires
 	Signing    Stage = "signing"    // it is confirmed, but has too few signatures
 	Ready      Stage = "ready"      // it is signed, and waiting to be relayed
+	Held       Stage = "held"       // the two ledgers disagree about its lane, so it waits for a repair
 	Refunding  Stage = "refunding"  // Brindle skipped the deposit; Transfer.Refund shows the refund's progress
 )
 
@@ -34,7 +35,7 @@ const (
 	Refunded Stage = "refunded"
 	Owed     Stage = "owed"   // the token refused the recipient, so the Vault keeps the money as a debt
 	Voided   Stage = "voided" // a repair cancelled it; Transfer.Void says who got the money, which need not be the recipient
-	Failed   Stage = "failed" // its transaction reverted, and moved nothing
+	Failed   Stage = "failed" // its transaction reverted; Transfer.PaidBy says if another paid its reference
 )
 
 // Reason is what a transfer is waiting for.
@@ -145,17 +146,20 @@ type Transfer struct {
 	// Destination is the transaction that delivered it, whatever the outcome. For a debt that was paid later, it is the payment.
 	Destination *Tx `json:"destination,omitempty"`
 
-	// MayBeDelivered means that an equal entry was delivered under its number, although it is Confirming. Either the source
-	// is read on a lost branch and that was a twin, or a reorg to a shorter branch has taken confirmations from it since.
+	// PaidBy is another transaction that paid the same sender's reference. Only a Reorged or Failed transfer has one.
+	PaidBy common.Hash `json:"paid_by,omitzero"`
+
+	// MayBeDelivered means that an equal entry was delivered under its number, although it is Confirming.
 	MayBeDelivered bool `json:"-"`
-	// AsOf is set by the client to the time of the older of the two ledgers' blocks that it describes.
-	AsOf time.Time `json:"-"`
 
 	Skipped SkipCause `json:"skipped,omitempty"`
 	Refund  *Transfer `json:"refund,omitempty"`
 	Void    Void      `json:"void,omitzero"` // set if it is Voided
 	// Repair is the transaction that voided it.
 	Repair Tx `json:"repair,omitzero"`
+
+	// AsOf names the blocks of which all this is true. Describe leaves it to the reader, and a Refund shares its deposit's.
+	AsOf AsOf `json:"as_of,omitzero"`
 }
 
 // VoidOutcome is what became of a voided transfer's money.
@@ -199,6 +203,9 @@ func (t Transfer) Leg() Transfer {
 	return t
 }
 
+// retryAdvice stands where a reader might expect to be told that the order is unpaid, which no block can show.
+const retryAdvice = "Another transaction may carry the same order, so retry only with the same reference."
+
 // Explain says in a sentence or two where the money is, and what comes next. The deployment names the ledgers.
 func (t Transfer) Explain(d protocol.Deployment) string {
 	source, destination := d.Name(t.Direction.Source()), d.Name(t.Direction.Destination())
@@ -207,14 +214,18 @@ func (t Transfer) Explain(d protocol.Deployment) string {
 		return "Its deadline passed, so the deposit goes back to its sender. " + t.Refund.Explain(d)
 	case t.Refund != nil:
 		return destination + " refused the recipient, so the deposit goes back to its sender. " + t.Refund.Explain(d)
+	case t.PaidBy != (common.Hash{}) && t.Stage == Reorged:
+		return fmt.Sprintf("A reorg took the transaction off %s. Its reference was paid by transaction %s, so follow that one.", source, t.PaidBy)
+	case t.PaidBy != (common.Hash{}):
+		return fmt.Sprintf("The transaction reverted on %s. Its reference was paid by transaction %s, so follow that one.", source, t.PaidBy)
 	}
 	switch t.Stage {
 	case Pending:
-		return fmt.Sprintf("Waiting for a block on %s. No money has moved yet.", source)
+		return fmt.Sprintf("The transaction is waiting for a block on %s.", source)
 	case Reorged:
-		return fmt.Sprintf("A reorg took the transaction off %s. The money is the sender's unless it returns.", source)
+		return fmt.Sprintf("A reorg took the transaction off %s, and it may return. "+retryAdvice, source)
 	case Failed:
-		return fmt.Sprintf("The transaction reverted on %s, and moved no money. Another may have carried the same order, so retry only with its reference.", source)
+		return fmt.Sprintf("The transaction reverted on %s. "+retryAdvice, source)
 	case Minted:
 		return fmt.Sprintf("%s was minted to %s on %s.", t.Amount, t.Recipient, destination)
 	case Released:
@@ -241,7 +252,8 @@ func (t Transfer) Explain(d protocol.Deployment) string {
 	case ForToken:
 		return "The dollar's issuer has stopped the Vault from paying. It goes on once the issuer allows."
 	case ForRepair:
-		return fmt.Sprintf("%s has taken transfers that %s does not show. It waits for the admin to repair the bridge.", destination, source)
+		return fmt.Sprintf("%s has taken transfers that %s does not show, and this one may be among them. "+
+			"It is held until the ledgers agree or the admin repairs the bridge.", destination, source)
 	default:
 		return fmt.Sprintf("It has %s signatures, and awaits delivery to %s, which anyone may do.", t.Signatures, destination)
 	}
