@@ -37,6 +37,10 @@ var errLateAlike = errors.New(protocol.LateAlike)
 
 var errThawing = errors.New("it was frozen or slow, and has not yet caught up with its node")
 
+// errNotASigner is the state of a signer whose signatures count for nothing. It still makes them, so that they count from
+// the block in which a rotation adds its key.
+var errNotASigner = errors.New("its key is not in the destination's signer set; use the right key, or have the admin rotate this one in")
+
 // ErrHalted wraps the reason why a signer has stopped attesting a direction for the rest of an epoch.
 var ErrHalted = errors.New("halted")
 
@@ -88,6 +92,7 @@ type Attester struct {
 type settlement struct {
 	head     common.Hash
 	headTime uint64
+	isSigner bool // at the head
 	// signableUntil is the latest timestamp of a source block whose height checkpoint may be signed. See protocol.MaxLead.
 	signableUntil uint64
 	// cursors and checkpointSize are those at the head. They only choose which true checkpoints are signed.
@@ -168,6 +173,7 @@ func (a *Attester) settle(ctx context.Context) error {
 		return err
 	}
 	next := &settlement{head: head.Hash, headTime: head.Time, cursors: newest.Consumed(), checkpointSize: uint64(newest.CheckpointSize)}
+	next.isSigner = slices.Contains(newest.Signers, a.key.Address())
 	if next.signableUntil = math.MaxUint64; newest.Tag() != protocol.NoTag {
 		return a.settleByTag(ctx, next, newest, head)
 	}
@@ -270,6 +276,9 @@ func (a *Attester) publish(err error) {
 	var lanes [protocol.Lanes][]protocol.SignedCheckpoint
 	if a.epoch != nil {
 		page.Epoch, page.Checkpoints, lanes = a.epoch.number, a.epoch.heights, a.epoch.lanes
+	}
+	if err == nil && !a.settlement.isSigner {
+		err = errNotASigner
 	}
 	if err == nil && a.awaited > 0 {
 		err = errThawing

@@ -9,6 +9,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/crypto"
 
 	"trestle.example/trestle/internal/bridge/bridgetest"
@@ -59,6 +60,7 @@ func newWorld(t *testing.T) *world {
 		destination: bridgetest.New(protocol.Payouts, testConfirmations),
 		disk:        &flakyStore{FileStore: FileStore{Dir: t.TempDir(), Route: testRoute}},
 	}
+	w.destination.Status.Signers = []common.Address{testKey.Address()}
 	w.resize(4)
 	w.restart()
 	return w

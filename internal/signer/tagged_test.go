@@ -45,7 +45,7 @@ func worldWithTags(t *testing.T, destination protocol.FinalityTag) *taggedWorld 
 		{From: depositor, To: d.Ashgrove.Token, Data: dollar.PackApprove(d.Ashgrove.Bridge, big.NewInt(1e18))},
 	}}
 	for _, side := range protocol.Sides {
-		settings := evmtest.Settings(side, admin, evmtest.Addresses(evmtest.Key(1), evmtest.Key(2), evmtest.Key(3)))
+		settings := evmtest.Settings(side, admin, evmtest.Addresses(testKey, evmtest.Key(2), evmtest.Key(3)))
 		settings.FinalityTag, settings.CheckpointSize = [2]protocol.FinalityTag{protocol.TagFinalized, destination}[side], 16
 		w.chains[side] = evmtest.NewChain(d.End(side).ChainID, &w.now)
 		must.Do(w.chains[side].Deploy(d.Route(side.Outbound()), admin, admin, settings, setup[side]...))
