@@ -169,7 +169,7 @@ func (r *Relayer) Step(ctx context.Context, now time.Time) error {
 	if err = r.destinationJob.err; err == nil && r.status.CheckpointSize != 0 {
 		err = r.deliver(ctx, now)
 	}
-	return errors.Join(err, sourceErr, r.receiptsJob.err)
+	return errors.Join(cmp.Or(err, r.sender.OutOfCoin()), sourceErr, r.receiptsJob.err)
 }
 
 // forgetLies starts afresh after a false answer, which may have taught it any price, limit or deadline.

@@ -69,6 +69,8 @@ type Sender struct {
 	stranded map[uint64]*types.Transaction
 	// gasLimit is the most gas to give a transaction until the block time gasLimitEnd.
 	gasLimit, gasLimitEnd uint64
+	// unpaidGas is the gas of the last transaction that the account could not pay for, or zero if it can again.
+	unpaidGas uint64
 }
 
 // Sent identifies a transaction that a node has accepted.
@@ -115,6 +117,13 @@ func (s *Sender) Prepare(head ethrpc.Header) (tasks []ethrpc.Task, observe func(
 		}
 		return nil
 	})
+	var balance *big.Int
+	if s.unpaidGas > 0 {
+		tasks = append(tasks, func(ctx context.Context) error {
+			balance, _ = s.ledger.Balance(ctx, s.key.Address(), head.Hash) // Without it, the next block shows a top-up.
+			return nil
+		})
+	}
 	hasTip := s.tip != nil
 	needsTip := !hasTip || head.Time >= s.tipTime+tipMaxAgeSecs
 	if needsTip {
@@ -136,6 +145,7 @@ func (s *Sender) Prepare(head ethrpc.Header) (tasks []ethrpc.Task, observe func(
 			s.next = included
 		}
 		s.head, s.included = head, included
+		s.noteBalance(balance)
 		s.paidTip, s.paidGas, s.realTips, s.isDisowned = common.Big0, 0, nil, false
 		for nonce, tx := range s.offers {
 			if nonce < included {
@@ -176,10 +186,7 @@ func (s *Sender) Cost(gas uint64) *big.Int {
 // MaxGas is the most gas that the next transaction should have. With more, the node's fee cap would force its fees down,
 // or it would be about as large as one that was recently refused.
 func (s *Sender) MaxGas() uint64 {
-	most := uint64(math.MaxUint64)
-	if s.head.Time < s.gasLimitEnd {
-		most = s.gasLimit
-	}
+	most := s.unrefusedGas()
 	if limit := s.submitter.costLimit; limit != nil {
 		_, feeCap := s.fees()
 		if old := s.floors[s.next]; old != nil {
@@ -194,14 +201,23 @@ func (s *Sender) MaxGas() uint64 {
 
 // MostGas is like MaxGas, but leaves only enough under the node's fee cap to pay the market rate for two more blocks.
 func (s *Sender) MostGas() uint64 {
-	most := uint64(math.MaxUint64)
-	if s.head.Time < s.gasLimitEnd {
-		most = s.gasLimit
-	}
+	most := s.unrefusedGas()
 	if limit := s.submitter.costLimit; limit != nil {
 		if gas := new(big.Int).Div(limit, new(big.Int).Add(outbid(outbid(s.head.BaseFee)), s.tip)); gas.IsUint64() {
 			most = min(most, gas.Uint64())
 		}
+	}
+	return most
+}
+
+// unrefusedGas is the most gas that the latest refusals leave a transaction.
+func (s *Sender) unrefusedGas() uint64 {
+	most := uint64(math.MaxUint64)
+	if s.head.Time < s.gasLimitEnd {
+		most = s.gasLimit
+	}
+	if s.unpaidGas > 0 {
+		most = min(most, s.unpaidGas/4*3)
 	}
 	return most
 }
@@ -259,8 +275,11 @@ func (s *Sender) send(ctx context.Context, nonce uint64, to *common.Address, dat
 			// good.
 			s.premium, s.floors[nonce] = max(s.premium*2/3, par), s.offers[nonce]
 			return Sent{}, fmt.Errorf("send from %s: %w", s.key.Address(), err)
-		case ethrpc.IsUnaffordable(err) || ethrpc.IsGasTooHigh(err):
+		case ethrpc.IsUnaffordable(err):
 			// The balance may also have to cover a fee for the data, as on an OP chain, which no field shows.
+			s.unpaidGas, s.floors[nonce] = gas, s.offers[nonce]
+			return Sent{}, fmt.Errorf("%w: %w", s.OutOfCoin(), err)
+		case ethrpc.IsGasTooHigh(err):
 			s.Shrink(gas)
 			s.floors[nonce] = s.offers[nonce]
 			return Sent{}, fmt.Errorf("send from %s: %w: %w", s.key.Address(), ErrTooMuchGas, err)

@@ -59,11 +59,12 @@ groups:
           summary: "Two or more signers give no {{ $labels.direction }}."
           runbook: docs/runbooks/alerts.md#quorumatrisk
       - alert: CoordinatorLowOnCoin
-        expr: predict_linear(trestle_coordinator_fee_balance[1h], 24 * 3600) <= 0
+        # A key that has run dry spends nothing, so the trend alone would call it healthy.
+        expr: predict_linear(trestle_coordinator_fee_balance[1h], 24 * 3600) <= 0 or trestle_coordinator_fee_balance < 0.01
         for: 15m
         labels: { severity: ticket }
         annotations:
-          summary: "At this rate {{ $labels.instance }} cannot pay for {{ $labels.direction }} in a day."
+          summary: "{{ $labels.instance }} is out of coin for {{ $labels.direction }}, or will be in a day."
           runbook: docs/runbooks/alerts.md#coordinatorlowoncoin
       - alert: BatchesReverting
         expr: >-

@@ -114,6 +114,17 @@ tests:
           - { labels: '{alertname="APIErrors"}', value: 1 }
           - { labels: '{alertname="WebhookFailing"}', value: 1 }
 
+  - name: a coordinator that has run dry stays low on coin until it is topped up
+    interval: 1m
+    input_series:
+      - { series: trestle_coordinator_fee_balance, values: "12.001-0.4x29 0.001x300 50x90" }
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 5h
+        exp_samples:
+          - { labels: '{alertname="CoordinatorLowOnCoin"}', value: 1 }
+      - { expr: *firing, eval_time: 5h35m, exp_samples: [] }
+
   - name: a too-deep reorg pages at once, and the rest follow
     interval: 30s
     input_series:
