@@ -28,6 +28,8 @@ import (
 var (
 	// ErrNotOurs means that a contract is not what this build would have deployed.
 	ErrNotOurs = errors.New("is not the contract that this build of trestle deploys")
+	// ErrNotAPair means that the two contracts do not belong together.
+	ErrNotAPair = errors.New("the two ends do not match")
 	// ErrNoCreation means that the block named as deployed_at has no transaction that creates the contract.
 	ErrNoCreation = errors.New("no transaction creates it")
 )
@@ -242,10 +244,10 @@ func VerifyPair(ctx context.Context, pair [2]Contract) error {
 		lanes[side] = status.Limits()
 	}
 	if lanes[0] != lanes[1] {
-		return fmt.Errorf("the Vault's lanes are %v and the Minter's %v, so a transfer could stop its lane for good", lanes[0], lanes[1])
+		return fmt.Errorf("%w: the Vault's lanes are %v and the Minter's %v, so a transfer could stop its lane for good", ErrNotAPair, lanes[0], lanes[1])
 	}
 	if predecessors[0] != remotes[1] || predecessors[1] != remotes[0] {
-		return fmt.Errorf("the Vault succeeds %s and the Minter %s, which are not the two ends of one bridge", predecessors[0], predecessors[1])
+		return fmt.Errorf("%w: the Vault succeeds %s and the Minter %s, which are not the two ends of one bridge", ErrNotAPair, predecessors[0], predecessors[1])
 	}
 	return nil
 }

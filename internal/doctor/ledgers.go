@@ -74,16 +74,32 @@ func (r *Report) checkHead(ctx context.Context, e *ledgerView, subject string) b
 	return true
 }
 
+// fixFor advises against serving the bridge only if err is a verdict on its contracts. Any other error is a failed request.
+func fixFor(err error) string {
+	switch {
+	case errors.Is(err, deploy.ErrNotOurs), errors.Is(err, deploy.ErrNotAPair):
+		return "compare the deployment file and `trestle --version` with the deployer's; if both agree, do not serve this bridge"
+	case errors.Is(err, deploy.ErrNoCreation):
+		return "correct deployed_at; if it is right, something other than `trestle deploy` made the contract: do not serve it"
+	}
+	return "the node did not answer, so the contracts were not checked; run this again"
+}
+
 func (r *Report) checkCode(ctx context.Context, e *ledgerView, subject string) bool {
-	const distrust = "compare the deployment file and `trestle --version` with the deployer's; if both agree, do not serve this bridge"
-	if r.fault(subject, e.contract.VerifyCode(ctx, e.head.Hash), distrust) {
+	if err := e.contract.VerifyCode(ctx, e.head.Hash); r.fault(subject, err, fixFor(err)) {
 		return false
 	}
-	switch err := e.contract.VerifyCreation(ctx); {
-	case errors.Is(err, deploy.ErrNotOurs):
-		return !r.fault(subject, err, distrust)
-	case errors.Is(err, deploy.ErrNoCreation) && !e.inGenesis(ctx):
-		return !r.fault(subject, err, "correct deployed_at; if it is right, something other than `trestle deploy` made the contract: do not serve it")
+	err, isInGenesis := e.contract.VerifyCreation(ctx), false
+	if errors.Is(err, deploy.ErrNoCreation) {
+		var readErr error
+		if isInGenesis, readErr = e.inGenesis(ctx); readErr != nil {
+			return !r.fault(subject, fmt.Errorf("%s, and the genesis block cannot be read: %w", err.Error(), readErr),
+				"check deployed_at, and run this again; if the bridge is in the genesis block, use a node that has that block's state")
+		}
+	}
+	switch {
+	case errors.Is(err, deploy.ErrNotOurs), errors.Is(err, deploy.ErrNoCreation) && !isInGenesis:
+		return !r.fault(subject, err, fixFor(err))
 	case err != nil:
 		r.add(Warning, subject, "before you trust it, check once with a node that has the creation's block; only a bridge in a genesis block has none",
 			"the %s's code is this build's, but its creation cannot be checked: %v", e.side.Contract(), err)
@@ -94,13 +110,13 @@ func (r *Report) checkCode(ctx context.Context, e *ledgerView, subject string) b
 }
 
 // inGenesis asks the node instead of trusting deployed_at = 0, which could hide a tampered constructor.
-func (e *ledgerView) inGenesis(ctx context.Context) bool {
+func (e *ledgerView) inGenesis(ctx context.Context) (bool, error) {
 	genesis, err := e.nodes.HeaderByNumber(ctx, 0)
 	if err != nil {
-		return false
+		return false, err
 	}
 	code, err := e.nodes.Code(ctx, e.Bridge.Bridge, genesis.Hash)
-	return err == nil && len(code) > 0
+	return len(code) > 0, err
 }
 
 // checkHistory requests the oldest state that a service reads, and logs both by range and by block hash.
@@ -214,7 +230,7 @@ func (r *Report) checkPhase(ctx context.Context, e *ledgerView) {
 func (r *Report) checkPair(ctx context.Context, views []*ledgerView) {
 	const subject = "both ends"
 	vault, minter := views[protocol.Ashgrove], views[protocol.Brindle]
-	if r.fault(subject, deploy.VerifyPair(ctx, [2]deploy.Contract{vault.contract, minter.contract}), "if both nodes work, do not serve this bridge") {
+	if err := deploy.VerifyPair(ctx, [2]deploy.Contract{vault.contract, minter.contract}); r.fault(subject, err, fixFor(err)) {
 		return
 	}
 	if !slices.Equal(vault.status.Signers, minter.status.Signers) || vault.status.Threshold != minter.status.Threshold {

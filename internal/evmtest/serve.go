@@ -178,6 +178,12 @@ func (n *Node) answer(ctx context.Context, ledger ethrpc.Client, r Request) (any
 	case "eth_getBalance":
 		balance, err := ledger.Balance(ctx, param[common.Address](r, 0), at)
 		return (*hexutil.Big)(balance), err
+	case "eth_getCode":
+		block, err := n.stateAt(at)
+		if err != nil {
+			return nil, err
+		}
+		return hexutil.Bytes(block.State.GetCode(param[common.Address](r, 0))), nil
 	case "eth_maxPriorityFeePerGas":
 		return "0x1", nil
 	case "eth_getLogs":
