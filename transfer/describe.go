@@ -63,6 +63,8 @@ type Delivery struct {
 	// DebtPayment is the transaction that paid a parked entry later. DebtVoided means that a repair cancelled the debt.
 	DebtPayment *Tx
 	DebtVoided  bool
+	// DebtUnknown means that the ledger does not show which of those holds for a parked entry.
+	DebtUnknown bool
 }
 
 // Copy is a delivery that carried out a transfer under another number, before a repair.
@@ -143,7 +145,9 @@ func (t *Transfer) setDelivered(f Facts) {
 		t.setRefund(RecipientRefused, d.Refund)
 	case d.Outcome == protocol.Expired:
 		t.setRefund(DeadlinePassed, d.Refund)
-	case d.DebtPayment != nil: // Only Parked remains.
+	case d.DebtUnknown: // Only Parked remains.
+		t.Stage, t.Destination = Unknown, nil
+	case d.DebtPayment != nil:
 		t.Stage, t.Destination = Released, d.DebtPayment
 	case d.DebtVoided:
 		t.Stage, t.Void, t.Repair = Voided, Void{Outcome: VoidUnknown}, f.Repair

@@ -58,10 +58,12 @@ func TestDescribe(t *testing.T) {
 		"parked":                   {delivered(burn, Delivery{Outcome: protocol.Parked}), result{Owed, "", 3, a, "", Void{}}},
 		"debt paid":                {delivered(burn, Delivery{Outcome: protocol.Parked, DebtPayment: &Tx{Hash: b}}), result{Released, "", 3, b, "", Void{}}},
 		"debt voided":              {delivered(burn, Delivery{Outcome: protocol.Parked, DebtVoided: true}), result{Voided, "", 3, a, "", Void{VoidUnknown, none}}},
+		"debt unknown":             {delivered(burn, Delivery{Outcome: protocol.Parked, DebtUnknown: true}), result{stage: Unknown, signatures: 3}},
 		"passed over":              {delivered(burn, Delivery{Outcome: protocol.Voided}), result{Voided, "", 3, a, "", Void{VoidUnknown, none}}},
 
 		"expired":        {delivered(deposit, Delivery{Outcome: protocol.Expired, Refund: &Transfer{Stage: Released}}), result{Refunded, "", 3, a, DeadlinePassed, Void{}}},
 		"refund waiting": {skipped(Transfer{Stage: Ready, Reason: ForToken}), result{Refunding, ForToken, 3, a, RecipientRefused, Void{}}},
+		"refund unknown": {skipped(Transfer{Stage: Unknown}), result{Unknown, "", 3, a, RecipientRefused, Void{}}},
 		"refund owed":    {skipped(Transfer{Stage: Owed}), result{Owed, "", 3, a, RecipientRefused, Void{}}},
 		"refund voided":  {skipped(Transfer{Stage: Voided, Void: Void{VoidPaid, b}}), result{Voided, "", 3, a, RecipientRefused, Void{VoidRefunded, b}}},
 
@@ -91,6 +93,7 @@ func TestAnEndIsFinalOnlyWhenAllThatItRestsOnIsDeep(t *testing.T) {
 		"just released":                 {Facts{Source: deep, Delivery: &Delivery{Tx: shallow}}, false},
 		"its twin was released":         {Facts{Source: shallow, Delivery: &Delivery{Tx: deep}}, false},
 		"failed":                        {Facts{Inclusion: Reverted, Source: deep}, true},
+		"a debt of unknown fate":        {Facts{Source: deep, Delivery: &Delivery{Tx: deep, Outcome: protocol.Parked, DebtUnknown: true}}, false},
 		"just failed":                   {Facts{Inclusion: Reverted, Source: shallow}, false},
 		"voided":                        {Facts{Source: deep, MarkedVoid: true, Repair: deep}, true},
 		"just voided":                   {Facts{Source: deep, MarkedVoid: true, Repair: shallow}, false},

@@ -38,6 +38,10 @@ const (
 	Failed   Stage = "failed" // its transaction reverted; Transfer.PaidBy says if another paid its reference
 )
 
+// Unknown is the stage of a parked payout whose debt a repair may have struck or made good. The Vault keeps one sum for
+// each creditor, so the ledger does not say. It is never final.
+const Unknown Stage = "unknown"
+
 // Reason is what a transfer is waiting for.
 type Reason string
 
@@ -187,7 +191,7 @@ func (t Transfer) Ended() bool { return t.Reason == "" }
 func (t Transfer) Final() bool {
 	last := t.Leg()
 	switch {
-	case !t.Ended() || !t.Source.Confirmations.Reached() || !last.Source.Confirmations.Reached():
+	case !t.Ended() || t.Stage == Unknown || !t.Source.Confirmations.Reached() || !last.Source.Confirmations.Reached():
 		return false
 	case last.Stage == Voided: // The repair decides, and not the delivery that later passes over the entry.
 		return last.Repair.Confirmations.Reached()
@@ -235,6 +239,9 @@ func (t Transfer) Explain(d protocol.Deployment) string {
 			"Once the issuer lifts its block, anyone can have the debt paid.", t.Recipient, t.Amount)
 	case Voided:
 		return t.explainVoid()
+	case Unknown:
+		return fmt.Sprintf("It became a debt to %s, which a repair has since changed. The ledger does not say whether this payout "+
+			"was paid, is owed or was struck. That account's balance shows what it is owed.", t.Recipient)
 	}
 	switch t.Reason {
 	case ForDepth:
