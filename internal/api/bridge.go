@@ -81,15 +81,19 @@ func (s *server) refuses(ctx context.Context, side protocol.Side, tip *index.Sum
 	return &refused, nil
 }
 
-func (s *server) status(context.Context, *struct{}) (Status, error) {
+func (s *server) status(context.Context, *Since) (Status, error) {
 	ashgrove, brindle := s.ledgers[protocol.Ashgrove].status(), s.ledgers[protocol.Brindle].status()
 	in, out := s.conditions(protocol.Deposits), s.conditions(protocol.Payouts)
 	deposits, payouts := in.health(), out.health()
 	isBehind := ashgrove.Behind != "" || brindle.Behind != "" || errors.Is(in.stale, errUnheard) || errors.Is(out.stale, errUnheard)
+	var asOf *AsOf
+	if tips, err := s.tips(); err == nil {
+		asOf = new(s.asOf(tips))
+	}
 	return Status{
 		Health: worse(deposits, payouts), Deposits: deposits, Payouts: payouts,
 		Paused: ashgrove.Paused || brindle.Paused, Behind: isBehind, Ashgrove: ashgrove, Brindle: brindle,
-		Time: s.witnessedTime(),
+		AsOf: asOf,
 	}, nil
 }
 
@@ -201,5 +205,5 @@ func (s *server) deployment(tips index.Tips) Deployment {
 		return shown
 	}
 	limits := tips[protocol.Ashgrove].State.Limits()
-	return Deployment{endOf(protocol.Ashgrove), endOf(protocol.Brindle), protocol.Decimals, limits[:]}
+	return Deployment{endOf(protocol.Ashgrove), endOf(protocol.Brindle), protocol.Decimals, limits[:], s.asOf(tips)}
 }

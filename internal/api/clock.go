@@ -52,14 +52,6 @@ func (s *server) lead() feed.Lead {
 	return feed.Lead{IsWitnessed: len(s.config.Signers) == 0}
 }
 
-// witnessedTime returns the present, or zero if this clock may be slow unnoticed.
-func (s *server) witnessedTime() time.Time {
-	if lead := s.lead(); lead.IsWitnessed {
-		return s.now().Add(lead.By).UTC().Truncate(time.Second)
-	}
-	return time.Time{}
-}
-
 // errUnwitnessed begins as errNoNewBlock does.
 func errUnwitnessed() error {
 	return tryAgain(huma.Error503ServiceUnavailable("Nothing was found so far, but this replica cannot be sure: " +

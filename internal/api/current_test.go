@@ -153,7 +153,7 @@ func TestAReplicaBesideACutOffNodeDeniesNothing(t *testing.T) {
 			}
 			r.listThrice(protocol.Brindle)
 			r.index()
-			r.whileWaiting(func() { r.refuses(firstDeposit[1], http.StatusNotFound, "No transfer has") }, func() {
+			r.whileWaiting(func() { r.refuses(firstDeposit[1], http.StatusNotFound, "There is no transfer") }, func() {
 				r.Ashgrove.Pass(1)
 				for _, other := range others {
 					other.Blocks = r.Ashgrove.Blocks
@@ -495,21 +495,6 @@ func TestAClockThatIsSetDuringARequestHidesNoLag(t *testing.T) {
 	})
 }
 
-func TestTheStatusHasTheTimeOnlyFromThreeSigners(t *testing.T) {
-	for heard, want := range map[int]bool{2: false, 3: true} {
-		t.Run(fmt.Sprint(heard, " are heard"), func(t *testing.T) {
-			r := startReplica(t, signersAheadBy(t, time.Minute, heard))
-			r.index()
-			for tries := 0; !r.lead().IsWitnessed && tries < 10; tries++ { // A feed that takes 2 s counts as down.
-				r.readTime(t.Context())
-			}
-			if got := fetch[Status](r, "/v1/status").Time; got.IsZero() == want || want && got.Sub(r.now()) < 50*time.Second {
-				t.Errorf("at %s by its clock, it gives %s", r.now(), got)
-			}
-		})
-	}
-}
-
 // signersAheadBy lists five signers, of which some answer.
 func signersAheadBy(t *testing.T, lead time.Duration, heard int) func(*Config) {
 	return func(c *Config) {
@@ -620,7 +605,7 @@ func TestOneLiarOfThreeCannotKeepAReplicaBehind(t *testing.T) {
 				if block <= 2 {
 					mine()
 				} else {
-					r.whileWaiting(func() { r.refuses(firstDeposit[1], http.StatusNotFound, "No transfer has") }, mine)
+					r.whileWaiting(func() { r.refuses(firstDeposit[1], http.StatusNotFound, "There is no transfer") }, mine)
 				}
 			}
 		})

@@ -346,9 +346,9 @@ func (l *indexedLedger) status() (status LedgerStatus) {
 	head, _ := l.nodes.Head(context.Background()) // The Behind field reports a failure.
 	history := l.store.History(l.side)
 	status.Head, status.BlockSeconds = head.Number, history.BlockTime().Seconds()
-	status.SignersHead = l.signers.thirdLowest(l.now())
 	if tip := history.Tip(); tip != nil {
 		status.Indexed, status.IndexedTime, status.Epoch = tip.Number, index.Clock(tip.Time), tip.Totals.Epoch
+		status.AgeSeconds = max(0, l.now().Sub(status.IndexedTime).Truncate(time.Second).Seconds())
 		if state := tip.State; state != nil {
 			status.Paused, status.Phase, status.Successor = state.Paused, state.InPhase().String(), state.Successor
 		}

@@ -113,7 +113,7 @@ func (g *governanceReading) addChanges(ctx context.Context, contract bridge.Brid
 	slices.SortStableFunc(g.Scheduled, func(a, b ScheduledChange) int { return a.ReadyAt.Compare(b.ReadyAt) })
 }
 
-func (s *server) governance(context.Context, *struct{}) (Governance, error) {
+func (s *server) governance(context.Context, *Since) (Governance, error) {
 	tips, err := s.tips()
 	if err != nil {
 		return Governance{}, err

@@ -260,7 +260,7 @@ func TestASuccessorsReplicaDoesNotDenyThePaymentOfAnInheritedDebt(t *testing.T) 
 				h.now, h.handler = now, h.server.handler(prometheus.NewRegistry())
 				h.index()
 				h.asBlocksCome(func() { h.refuses(payment, http.StatusServiceUnavailable, "Ask the retired bridge's API") })
-				h.denies(unrelated, "delivered no transfer")
+				h.denies(unrelated, "There is no transfer")
 			})
 		})
 	}

@@ -279,7 +279,7 @@ func (s *server) askNodes(ctx context.Context, tx common.Hash, page TransferPage
 		case outcome.Block > indexed || (summary != nil && summary.Hash != outcome.BlockHash) || s.indexedSince(ctx, tx):
 			return nil, errNotIndexedYet
 		case outcome.Succeeded:
-			return nil, huma.Error404NotFound(fmt.Sprintf("Transaction %s is on %s, but sent nothing across the bridge and delivered no transfer.", tx, ledger.name))
+			return nil, s.notFound(page.AsOf, "transfer under transaction "+tx.Hex())
 		default:
 			facts.Inclusion, facts.Source = transfer.Reverted, failedAt(tx, outcome.Block, page.tips[side])
 		}
@@ -288,10 +288,9 @@ func (s *server) askNodes(ctx context.Context, tx common.Hash, page TransferPage
 	if isQuiet, err := s.confirmAbsent(ctx, tx, page); err != nil {
 		return nil, err
 	} else if isQuiet {
-		return nil, huma.Error404NotFound(fmt.Sprintf("The nodes do not show transaction %s, and it has sent and delivered no transfer.", tx))
+		return nil, s.notFound(page.AsOf, "transfer under transaction "+tx.Hex())
 	}
-	return nil, huma.Error404NotFound(fmt.Sprintf("Neither ledger has transaction %s, in a block or waiting for one. "+
-		"Either the hash is wrong, or it was replaced or dropped and has moved no money.", tx))
+	return nil, s.notFound(page.AsOf, "transfer under transaction "+tx.Hex())
 }
 
 // confirmAbsent checks a denial that will be served, which is one that has waited for its block.

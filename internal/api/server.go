@@ -22,6 +22,7 @@ import (
 	"trestle.example/trestle/internal/feed"
 	"trestle.example/trestle/internal/index"
 	"trestle.example/trestle/protocol"
+	"trestle.example/trestle/transfer"
 	"trestle.example/trestle/web"
 )
 
@@ -143,7 +144,7 @@ func writeProblem(w http.ResponseWriter, problem huma.StatusError) {
 	if problem.GetStatus() == http.StatusTooManyRequests {
 		w.Header().Set("Retry-After", "1")
 	}
-	w.Header().Set("Content-Type", "application/problem+json")
+	w.Header().Set("Content-Type", problemJSON)
 	w.WriteHeader(problem.GetStatus())
 	_ = json.NewEncoder(w).Encode(problem) // This fails only if the client has disconnected.
 }
@@ -165,8 +166,35 @@ func (s *server) behind() error {
 }
 
 func (s *server) asOf(tips index.Tips) AsOf {
-	ashgrove, brindle := tips[protocol.Ashgrove], tips[protocol.Brindle]
-	return AsOf{Behind: s.behind() != nil, Ashgrove: ashgrove.Number, Brindle: brindle.Number, Time: index.Clock(min(ashgrove.Time, brindle.Time))}
+	block := func(tip *index.Summary) transfer.Block {
+		return transfer.Block{Number: tip.Number, Hash: tip.Hash, Time: tip.Time}
+	}
+	return AsOf{transfer.NewAsOf(block(tips[protocol.Ashgrove]), block(tips[protocol.Brindle])), s.behind() != nil}
+}
+
+// notFound is the answer that there is no such transfer up to some blocks.
+func (s *server) notFound(asOf AsOf, what string) error {
+	detail := fmt.Sprintf("There is no %s up to %s.", what, asOf.Blocks(s.contracts))
+	return &NotFound{huma.ErrorModel{Title: http.StatusText(http.StatusNotFound), Status: http.StatusNotFound, Detail: detail}, asOf}
+}
+
+// reach waits briefly for the index to have the blocks that a request asks for. Its error is an HTTP response.
+func (s *server) reach(ctx context.Context, since Since) error {
+	least, err := transfer.ParseMinBlock(since.MinBlock)
+	if err != nil {
+		return huma.Error422UnprocessableEntity(err.Error() + ".")
+	}
+	ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
+	defer cancel()
+	for changed := s.changed.next(); least != (transfer.MinBlock{}); changed = s.changed.next() {
+		if tips, err := s.tips(); err == nil && s.asOf(tips).Reaches(least) {
+			break
+		}
+		if !await(ctx, changed) {
+			return behindError(fmt.Errorf("it has not reached %s", least))
+		}
+	}
+	return nil
 }
 
 // read calls look with a snapshot of the index. Its error is an HTTP response.

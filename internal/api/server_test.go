@@ -66,8 +66,8 @@ func TestTheNodesAccountForWhatIsInNoOutbox(t *testing.T) {
 	r := startReplica(t)
 	r.listThrice(protocol.Sides[:]...)
 	r.index()
-	r.denies(unknownTx, "Neither ledger has")
-	r.denies("/v1/transfers/payouts/2/1", "No transfer has")
+	r.denies(unknownTx, "There is no transfer")
+	r.denies("/v1/transfers/payouts/2/1", "There is no transfer")
 
 	tip, outcomes := r.Brindle.Tip(), &r.nodes[protocol.Brindle].outcomes
 	for stage, outcome := range map[transfer.Stage]any{transfer.Pending: nil, transfer.Failed: ethrpc.Receipt{Block: tip.Number, BlockHash: tip.Hash}} {
@@ -77,7 +77,7 @@ func TestTheNodesAccountForWhatIsInNoOutbox(t *testing.T) {
 		}
 	}
 	outcomes.Store(common.Hash{9}, ethrpc.Receipt{Block: tip.Number, BlockHash: tip.Hash, Succeeded: true})
-	r.denies(unknownTx, "sent nothing")
+	r.denies(unknownTx, "There is no transfer")
 	outcomes.Store(common.Hash{9}, ethrpc.Receipt{Block: tip.Number, BlockHash: common.Hash{1}, Succeeded: true})
 	r.refuses(unknownTx, http.StatusServiceUnavailable, "yet to index")
 }

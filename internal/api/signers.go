@@ -251,28 +251,6 @@ func (t *signatureTally) reached(threshold uint8, now time.Time) uint64 {
 	return 0
 }
 
-// thirdLowest returns a block that three signers had not passed, or all if fewer are listed. It is nil unless so many have lately given a head.
-//
-// SECURITY: two signers cannot make it too low while the others are current, nor too high while three others answer.
-func (t *signatureTally) thirdLowest(now time.Time) *SignersHead {
-	const witnesses = 3
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	var heads []uint64
-	var oldest time.Duration
-	for _, feed := range t.feeds {
-		if age := now.Sub(feed.askedAt); feed.hasHead && feed.State != unreachable && age <= heardFor {
-			heads, oldest = append(heads, feed.head), max(oldest, age)
-		}
-	}
-	need := min(len(t.feeds), witnesses)
-	if need == 0 || len(heads) < need {
-		return nil
-	}
-	slices.Sort(heads)
-	return &SignersHead{Block: heads[need-1], AgeSeconds: oldest.Seconds()}
-}
-
 // disputes reports whether the feeds fail to bear out that the newest blocks are the last. Most must be heard to be at one, because fewer
 // may be cut off with the replica, and one that lags knows nothing of the next.
 func (t *signatureTally) disputes(newest index.History, threshold uint8, now time.Time) bool {
@@ -291,7 +269,7 @@ func (t *signatureTally) disputes(newest index.History, threshold uint8, now tim
 	return len(t.feeds) > 0 && at <= len(t.feeds)/2
 }
 
-func (s *server) signers(context.Context, *struct{}) (Signers, error) {
+func (s *server) signers(context.Context, *Since) (Signers, error) {
 	tips, err := s.tips()
 	if err != nil {
 		return Signers{}, err

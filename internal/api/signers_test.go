@@ -68,29 +68,3 @@ func TestOnlyDistinctSignersOnOneCheckpointCount(t *testing.T) {
 		t.Errorf("the signers are %+v", all)
 	}
 }
-
-func TestTheStatusHasTheThirdLowestOfTheSignersHeads(t *testing.T) {
-	var heads [5]uint64
-	r := startReplica(t, func(c *Config) {
-		for i := range heads {
-			feed := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
-				_ = json.NewEncoder(w).Encode(protocol.Page{State: protocol.Abstaining, Head: heads[i]})
-			}))
-			t.Cleanup(feed.Close)
-			c.Signers = append(c.Signers, feed.URL)
-		}
-	})
-	r.index()
-	for given, want := range map[[5]uint64]uint64{
-		{2, 2, 100, 101, 102}: 100, {100, 100, 101, 1 << 40, 1 << 40}: 101, {0, 0, 2, 2, 100}: 100, {0, 0, 0, 100, 100}: 0,
-	} {
-		heads = given
-		for i := range heads {
-			r.pollFeed(t.Context(), protocol.Payouts, i)
-		}
-		status := fetch[Status](r, "/v1/status")
-		if got := status.Brindle.SignersHead; (got == nil) != (want == 0) || got != nil && got.Block != want || status.Ashgrove.SignersHead != nil {
-			t.Errorf("of %v, it gives %v", given, got)
-		}
-	}
-}

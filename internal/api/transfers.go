@@ -67,8 +67,7 @@ func (s *server) transfer(ctx context.Context, request *transferRequest) (OneTra
 	case err != nil:
 		return OneTransfer{}, err
 	case len(page.Transfers) == 0:
-		return OneTransfer{}, huma.Error404NotFound(fmt.Sprintf(
-			"No transfer has the ID %s. One that is not in a block has no ID: ask by its transaction.", id))
+		return OneTransfer{}, s.notFound(page.AsOf, "transfer "+id.String())
 	}
 	return OneTransfer{page.Transfers[0], page.AsOf}, nil
 }
@@ -94,7 +93,7 @@ func (s *server) list(ctx context.Context, request *listRequest) (TransferPage, 
 }
 
 func (r listRequest) filter() (index.Filter, error) {
-	switch r.Paging = (Paging{}); r {
+	switch r.Paging, r.Since = (Paging{}), (Since{}); r {
 	case listRequest{}:
 		return index.All(), nil
 	case listRequest{Address: r.Address}:
@@ -196,7 +195,7 @@ func (s *server) render(t *index.Transfer) *Transfer {
 	shown := &Transfer{
 		Stage: t.Stage, Reason: t.Reason, Explanation: t.Explain(s.contracts), Final: t.Final(), Direction: t.Direction,
 		Kind: t.Kind, Sender: t.Sender, Recipient: t.Recipient, Amount: t.Amount, Ref: t.Ref, Deadline: t.Deadline,
-		Signatures: t.Signatures, Skipped: t.Skipped, Void: t.Void,
+		Signatures: t.Signatures, Skipped: t.Skipped, Void: t.Void, PaidBy: t.PaidBy,
 		Source: Tx{t.Direction.Source().String(), t.Source.Hash, t.Source.Block, t.SentAt, t.Source.Confirmations},
 	}
 	if t.ID.Number != 0 {

@@ -3,6 +3,7 @@ package api
 import (
 	"time"
 
+	"github.com/danielgtaylor/huma/v2"
 	"github.com/ethereum/go-ethereum/common"
 
 	"trestle.example/trestle/internal/ethrpc"
@@ -13,12 +14,16 @@ import (
 
 // These types are the API's responses. Their tags become the OpenAPI documentation.
 
-// AsOf says which blocks a response is based on.
+// AsOf names the blocks of which an answer is true.
 type AsOf struct {
-	Behind   bool      `json:"behind" doc:"This replica lags, or cannot see a ledger. The answer was true at these blocks, and may be no longer."`
-	Ashgrove uint64    `json:"ashgrove" doc:"The newest block of the Vault's chain in the index."`
-	Brindle  uint64    `json:"brindle" doc:"The newest block of the Minter's chain in the index."`
-	Time     time.Time `json:"time" doc:"The earlier of those blocks' timestamps. The answer may lack what has happened since, even if behind is false."`
+	transfer.AsOf
+	Behind bool `json:"behind" doc:"One of these blocks is older than the replica's max_head_age, so much may have happened since."`
+}
+
+// NotFound is the problem that says that there is no such transfer up to some blocks.
+type NotFound struct {
+	huma.ErrorModel
+	AsOf AsOf `json:"as_of"`
 }
 
 // Tx is a transaction at one end of a transfer.
@@ -32,7 +37,7 @@ type Tx struct {
 
 // Transfer is all that is known of one transfer.
 type Transfer struct {
-	Stage       transfer.Stage  `json:"stage" enum:"pending,reorged,confirming,signing,ready,refunding,minted,released,refunded,owed,voided,failed,unknown" doc:"Only an event has unknown, after a wrong repair has struck a true debt to the creditor. Look the transfer up."`
+	Stage       transfer.Stage  `json:"stage" enum:"pending,reorged,confirming,signing,ready,held,refunding,minted,released,refunded,owed,voided,failed,unknown" doc:"held: the two ledgers disagree about its lane, so it waits for a repair. unknown: it became a debt, and repairs have left it open whether that debt was paid or struck."`
 	Reason      transfer.Reason `json:"reason,omitempty" enum:"block,depth,quorum,delivery,cap,pause,token,repair" doc:"What it waits for. Absent once it has ended."`
 	Explanation string          `json:"explanation" doc:"Where the money is and what comes next, in words for a customer."`
 	Final       bool            `json:"final" doc:"It has ended, so deep that no reorg is expected to undo that."`
@@ -52,6 +57,7 @@ type Transfer struct {
 	Destination *Tx                `json:"destination,omitempty" doc:"The delivery, whatever its result. For a debt that has since been paid, that payment."`
 	Skipped     transfer.SkipCause `json:"skipped,omitempty" enum:"refused,expired" doc:"Why the Minter did not mint it."`
 	Void        transfer.Void      `json:"void,omitzero" doc:"If it is voided, what became of its money before the repair."`
+	PaidBy      common.Hash        `json:"paid_by,omitzero" doc:"For a reorged or failed transfer whose reference is known, another transaction that paid the same sender's reference."`
 	Refund      *Transfer          `json:"refund,omitempty" doc:"The way back of a deposit that was skipped."`
 }
 
@@ -93,10 +99,10 @@ type Quote struct {
 	FinalityTag      string          `json:"finality_tag,omitempty" enum:"safe,finalized" doc:"The transfer waits until its block has this tag, and a deposit has two more hours before its deadline."`
 	Signatures       uint64          `json:"signatures"`
 	WaitSeconds      *float64        `json:"wait_s,omitempty" doc:"From sending to delivery. Absent if that cannot be foreseen, as when the direction is stalled."`
-	Paused           bool            `json:"paused" doc:"One end or both are paused."`
+	Paused           bool            `json:"paused" doc:"One end or both are paused, and the clients refuse to send."`
 	Room             protocol.Amount `json:"room" doc:"What the destination's caps would let this lane deliver now."`
 	Ahead            protocol.Amount `json:"ahead" doc:"What the lane already carries."`
-	Fits             bool            `json:"fits" doc:"Both that and the amount fit the room. If not, it may wait for the caps to refill."`
+	Fits             bool            `json:"fits" doc:"The caps have room for it behind the transfers in flight, so cap_wait_s is 0."`
 	CapWaitSeconds   int64           `json:"cap_wait_s" doc:"How long the caps would hold it back, behind the transfers that are in flight now."`
 	WouldExpire      bool            `json:"would_expire" doc:"A deposit with the default lifetime of an hour would be refunded and not minted, because the queue would outlast its deadline."`
 	Closed           bool            `json:"closed" doc:"The source takes no new transfers, because it is closed, retired or not open yet."`
@@ -110,10 +116,10 @@ type Quote struct {
 
 // Health says whether transfers are moving.
 type Health struct {
-	Health               string  `json:"health" enum:"ok,degraded,stalled,paused" doc:"stalled: a final transfer has waited over 60 s, and no cap explains it. degraded: something else is wrong, which reason names."`
-	Reason               string  `json:"reason,omitempty" enum:"pause,stale,closed,handover,repair,token,quorum,delivery,finality,cap,signers" doc:"The most serious thing that is wrong. Absent if health is ok. stale: this replica is behind. closed: the source takes no new transfers. handover: the destination is a successor that has not opened yet. quorum: too few signers are keeping up. delivery: a final transfer has waited over 30 s. finality: the source's finality tag is over an hour behind. signers: there is none to spare."`
+	Health               string  `json:"health" enum:"ok,degraded,stalled,paused" doc:"stalled: the blocks show that a final transfer has waited over 60 s, and no cap explains it. degraded: something else is wrong, which reason names."`
+	Reason               string  `json:"reason,omitempty" enum:"pause,stale,closed,handover,repair,token,quorum,delivery,finality,cap,signers" doc:"The most serious thing that is wrong. Absent if health is ok. stale: this replica is behind, or its blocks are too old to show whether a transfer is late. closed: the source takes no new transfers. handover: the destination is a successor that has not opened yet. quorum: too few signers are keeping up. delivery: a final transfer has waited over 30 s. finality: the source's finality tag is over an hour behind. signers: there is none to spare."`
 	Explanation          string  `json:"explanation" doc:"The reason, in words for a customer."`
-	OldestWaitingSeconds float64 `json:"oldest_waiting_s" doc:"How long the oldest undelivered transfer has been final, or 0 if there is none."`
+	OldestWaitingSeconds float64 `json:"oldest_waiting_s" doc:"How long ago the oldest transfer became final that is undelivered as of the indexed blocks, or 0 if there is none."`
 }
 
 // Status summarises the state of the bridge and of this replica.
@@ -125,7 +131,7 @@ type Status struct {
 	Behind   bool         `json:"behind"`
 	Ashgrove LedgerStatus `json:"ashgrove"`
 	Brindle  LedgerStatus `json:"brindle"`
-	Time     time.Time    `json:"time,omitzero" doc:"The present, by this replica's clock or by the signers' if that is later. Absent unless three signers have just given theirs."`
+	AsOf     *AsOf        `json:"as_of,omitempty" doc:"Absent while the replica is catching up."`
 }
 
 // LedgerStatus describes one ledger, and how far this replica has indexed it.
@@ -137,15 +143,9 @@ type LedgerStatus struct {
 	Head         uint64         `json:"head" doc:"The newest block that this replica has heard of."`
 	Indexed      uint64         `json:"indexed" doc:"The newest block in its index."`
 	IndexedTime  time.Time      `json:"indexed_time,omitzero" doc:"That block's timestamp."`
+	AgeSeconds   float64        `json:"age_s" doc:"How old that block is by this replica's clock. A ledger that has stopped and nodes that lag look alike."`
 	BlockSeconds float64        `json:"block_s" doc:"The recent mean gap between blocks."`
 	Behind       string         `json:"behind,omitempty" doc:"Why this replica is behind on this ledger. Absent if it is not."`
-	SignersHead  *SignersHead   `json:"signers_head,omitempty" doc:"How far the signers' nodes have got. Absent unless three have just said."`
-}
-
-// SignersHead shows a lag that a ledger's timestamps hide.
-type SignersHead struct {
-	Block      uint64  `json:"block" doc:"The third lowest of their heads. A node that has not reached it lags, however its blocks are stamped."`
-	AgeSeconds float64 `json:"age_s" doc:"They were asked at most so long ago."`
 }
 
 // Reserves compares the backing with what it must cover.
@@ -276,6 +276,7 @@ type Deployment struct {
 	Brindle    End               `json:"brindle"`
 	Decimals   int               `json:"decimals"`
 	LaneLimits []protocol.Amount `json:"lane_limits" nullable:"false" doc:"The largest transfer of each lane."`
+	AsOf       AsOf              `json:"as_of"`
 }
 
 // End describes the bridge's deployment on one ledger.

@@ -269,19 +269,25 @@ export interface components {
         AsOf: {
             /**
              * Format: int64
-             * @description The newest block of the Vault's chain in the index.
+             * @description The height of the block of the Vault's chain.
              */
             ashgrove: number;
-            /** @description This replica lags, or cannot see a ledger. The answer was true at these blocks, and may be no longer. */
+            ashgrove_hash: Hex;
+            /** Format: date-time */
+            ashgrove_time: string;
+            /** @description One of these blocks is older than the replica's max_head_age, so much may have happened since. */
             behind: boolean;
             /**
              * Format: int64
-             * @description The newest block of the Minter's chain in the index.
+             * @description The height of the block of the Minter's chain.
              */
             brindle: number;
+            brindle_hash: Hex;
+            /** Format: date-time */
+            brindle_time: string;
             /**
              * Format: date-time
-             * @description The earlier of those blocks' timestamps. The answer may lack what has happened since, even if behind is false.
+             * @description The earlier of the two blocks' timestamps.
              */
             time: string;
         };
@@ -308,6 +314,7 @@ export interface components {
             events: components["schemas"]["Event"][];
         };
         Deployment: {
+            as_of: components["schemas"]["AsOf"];
             ashgrove: components["schemas"]["End"];
             brindle: components["schemas"]["End"];
             /** Format: int64 */
@@ -423,17 +430,17 @@ export interface components {
             /** @description The reason, in words for a customer. */
             explanation: string;
             /**
-             * @description stalled: a final transfer has waited over 60 s, and no cap explains it. degraded: something else is wrong, which reason names.
+             * @description stalled: the blocks show that a final transfer has waited over 60 s, and no cap explains it. degraded: something else is wrong, which reason names.
              * @enum {string}
              */
             health: "ok" | "degraded" | "stalled" | "paused";
             /**
              * Format: double
-             * @description How long the oldest undelivered transfer has been final, or 0 if there is none.
+             * @description How long ago the oldest transfer became final that is undelivered as of the indexed blocks, or 0 if there is none.
              */
             oldest_waiting_s: number;
             /**
-             * @description The most serious thing that is wrong. Absent if health is ok. stale: this replica is behind. closed: the source takes no new transfers. handover: the destination is a successor that has not opened yet. quorum: too few signers are keeping up. delivery: a final transfer has waited over 30 s. finality: the source's finality tag is over an hour behind. signers: there is none to spare.
+             * @description The most serious thing that is wrong. Absent if health is ok. stale: this replica is behind, or its blocks are too old to show whether a transfer is late. closed: the source takes no new transfers. handover: the destination is a successor that has not opened yet. quorum: too few signers are keeping up. delivery: a final transfer has waited over 30 s. finality: the source's finality tag is over an hour behind. signers: there is none to spare.
              * @enum {string}
              */
             reason?: "pause" | "stale" | "closed" | "handover" | "repair" | "token" | "quorum" | "delivery" | "finality" | "cap" | "signers";
@@ -485,6 +492,11 @@ export interface components {
             scheduled: components["schemas"]["ScheduledChange"][];
         };
         LedgerStatus: {
+            /**
+             * Format: double
+             * @description How old that block is by this replica's clock. A ledger that has stopped and nodes that lag look alike.
+             */
+            age_s: number;
             /** @description Why this replica is behind on this ledger. Absent if it is not. */
             behind?: string;
             /**
@@ -518,10 +530,42 @@ export interface components {
              * @enum {string}
              */
             phase?: "waiting" | "open" | "closed" | "retired";
-            /** @description How far the signers' nodes have got. Absent unless three have just said. */
-            signers_head?: components["schemas"]["SignersHead"];
             /** @description The contract that replaces a closed or retired end. */
             successor?: Hex;
+        };
+        NotFound: {
+            as_of: components["schemas"]["AsOf"];
+            /**
+             * @description A human-readable explanation specific to this occurrence of the problem.
+             * @example Property foo is required but is missing.
+             */
+            detail?: string;
+            /** @description Optional list of individual error details */
+            errors?: components["schemas"]["ErrorDetail"][] | null;
+            /**
+             * Format: uri
+             * @description A URI reference that identifies the specific occurrence of the problem.
+             * @example https://example.com/error-log/abc123
+             */
+            instance?: string;
+            /**
+             * Format: int64
+             * @description HTTP status code
+             * @example 400
+             */
+            status?: number;
+            /**
+             * @description A short, human-readable summary of the problem type. This value should not change between occurrences of the error.
+             * @example Bad Request
+             */
+            title?: string;
+            /**
+             * Format: uri
+             * @description A URI reference to human-readable documentation for the error.
+             * @default about:blank
+             * @example https://example.com/errors/example
+             */
+            type: string;
         };
         OneTransfer: {
             as_of: components["schemas"]["AsOf"];
@@ -558,10 +602,10 @@ export interface components {
              * @enum {string}
              */
             finality_tag?: "safe" | "finalized";
-            /** @description Both that and the amount fit the room. If not, it may wait for the caps to refill. */
+            /** @description The caps have room for it behind the transfers in flight, so cap_wait_s is 0. */
             fits: boolean;
             /**
-             * @description stalled: a final transfer has waited over 60 s, and no cap explains it. degraded: something else is wrong, which reason names.
+             * @description stalled: the blocks show that a final transfer has waited over 60 s, and no cap explains it. degraded: something else is wrong, which reason names.
              * @enum {string}
              */
             health: "ok" | "degraded" | "stalled" | "paused";
@@ -571,13 +615,13 @@ export interface components {
             minimum: string;
             /**
              * Format: double
-             * @description How long the oldest undelivered transfer has been final, or 0 if there is none.
+             * @description How long ago the oldest transfer became final that is undelivered as of the indexed blocks, or 0 if there is none.
              */
             oldest_waiting_s: number;
-            /** @description One end or both are paused. */
+            /** @description One end or both are paused, and the clients refuse to send. */
             paused: boolean;
             /**
-             * @description The most serious thing that is wrong. Absent if health is ok. stale: this replica is behind. closed: the source takes no new transfers. handover: the destination is a successor that has not opened yet. quorum: too few signers are keeping up. delivery: a final transfer has waited over 30 s. finality: the source's finality tag is over an hour behind. signers: there is none to spare.
+             * @description The most serious thing that is wrong. Absent if health is ok. stale: this replica is behind, or its blocks are too old to show whether a transfer is late. closed: the source takes no new transfers. handover: the destination is a successor that has not opened yet. quorum: too few signers are keeping up. delivery: a final transfer has waited over 30 s. finality: the source's finality tag is over an hour behind. signers: there is none to spare.
              * @enum {string}
              */
             reason?: "pause" | "stale" | "closed" | "handover" | "repair" | "token" | "quorum" | "delivery" | "finality" | "cap" | "signers";
@@ -689,19 +733,9 @@ export interface components {
             /** Format: int32 */
             threshold: number;
         };
-        SignersHead: {
-            /**
-             * Format: double
-             * @description They were asked at most so long ago.
-             */
-            age_s: number;
-            /**
-             * Format: int64
-             * @description The third lowest of their heads. A node that has not reached it lags, however its blocks are stamped.
-             */
-            block: number;
-        };
         Status: {
+            /** @description Absent while the replica is catching up. */
+            as_of?: components["schemas"]["AsOf"];
             ashgrove: components["schemas"]["LedgerStatus"];
             behind: boolean;
             brindle: components["schemas"]["LedgerStatus"];
@@ -709,28 +743,23 @@ export interface components {
             /** @description The reason, in words for a customer. */
             explanation: string;
             /**
-             * @description stalled: a final transfer has waited over 60 s, and no cap explains it. degraded: something else is wrong, which reason names.
+             * @description stalled: the blocks show that a final transfer has waited over 60 s, and no cap explains it. degraded: something else is wrong, which reason names.
              * @enum {string}
              */
             health: "ok" | "degraded" | "stalled" | "paused";
             /**
              * Format: double
-             * @description How long the oldest undelivered transfer has been final, or 0 if there is none.
+             * @description How long ago the oldest transfer became final that is undelivered as of the indexed blocks, or 0 if there is none.
              */
             oldest_waiting_s: number;
             /** @description One end or both are paused. */
             paused: boolean;
             payouts: components["schemas"]["Health"];
             /**
-             * @description The most serious thing that is wrong. Absent if health is ok. stale: this replica is behind. closed: the source takes no new transfers. handover: the destination is a successor that has not opened yet. quorum: too few signers are keeping up. delivery: a final transfer has waited over 30 s. finality: the source's finality tag is over an hour behind. signers: there is none to spare.
+             * @description The most serious thing that is wrong. Absent if health is ok. stale: this replica is behind, or its blocks are too old to show whether a transfer is late. closed: the source takes no new transfers. handover: the destination is a successor that has not opened yet. quorum: too few signers are keeping up. delivery: a final transfer has waited over 30 s. finality: the source's finality tag is over an hour behind. signers: there is none to spare.
              * @enum {string}
              */
             reason?: "pause" | "stale" | "closed" | "handover" | "repair" | "token" | "quorum" | "delivery" | "finality" | "cap" | "signers";
-            /**
-             * Format: date-time
-             * @description The present, by this replica's clock or by the signers' if that is later. Absent unless three signers have just given theirs.
-             */
-            time?: string;
         };
         Transfer: {
             amount?: string;
@@ -759,6 +788,8 @@ export interface components {
             id?: string;
             /** @enum {string} */
             kind?: "deposit" | "burn" | "refund";
+            /** @description For a reorged or failed transfer whose reference is known, another transaction that paid the same sender's reference. */
+            paid_by?: Hex;
             /**
              * @description What it waits for. Absent once it has ended.
              * @enum {string}
@@ -778,10 +809,10 @@ export interface components {
             skipped?: "refused" | "expired";
             source: components["schemas"]["Tx"];
             /**
-             * @description Only an event has unknown, after a wrong repair has struck a true debt to the creditor. Look the transfer up.
+             * @description held: the two ledgers disagree about its lane, so it waits for a repair. unknown: it became a debt, and repairs have left it open whether that debt was paid or struck.
              * @enum {string}
              */
-            stage: "pending" | "reorged" | "confirming" | "signing" | "ready" | "refunding" | "minted" | "released" | "refunded" | "owed" | "voided" | "failed" | "unknown";
+            stage: "pending" | "reorged" | "confirming" | "signing" | "ready" | "held" | "refunding" | "minted" | "released" | "refunded" | "owed" | "voided" | "failed" | "unknown";
             /** @description If it is voided, what became of its money before the repair. */
             void?: components["schemas"]["Void"];
         };
@@ -828,7 +859,10 @@ export type $defs = Record<string, never>;
 export interface operations {
     getCaps: {
         parameters: {
-            query?: never;
+            query?: {
+                /** @description The least heights that as_of may have. Pass what sending returned, to see that payment. The replica waits up to 5 s for them, and then answers 503. */
+                min_block?: string;
+            };
             header?: never;
             path?: never;
             cookie?: never;
@@ -842,6 +876,15 @@ export interface operations {
                 };
                 content: {
                     "application/json": components["schemas"]["Caps"];
+                };
+            };
+            /** @description Unprocessable Entity */
+            422: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/problem+json": components["schemas"]["ErrorModel"];
                 };
             };
             /** @description Too Many Requests */
@@ -875,7 +918,10 @@ export interface operations {
     };
     getDeployment: {
         parameters: {
-            query?: never;
+            query?: {
+                /** @description The least heights that as_of may have. Pass what sending returned, to see that payment. The replica waits up to 5 s for them, and then answers 503. */
+                min_block?: string;
+            };
             header?: never;
             path?: never;
             cookie?: never;
@@ -889,6 +935,15 @@ export interface operations {
                 };
                 content: {
                     "application/json": components["schemas"]["Deployment"];
+                };
+            };
+            /** @description Unprocessable Entity */
+            422: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/problem+json": components["schemas"]["ErrorModel"];
                 };
             };
             /** @description Too Many Requests */
@@ -927,6 +982,8 @@ export interface operations {
                 address?: Hex;
                 /** @description The id of the last message received, from any replica. Without it the stream starts now. */
                 after?: string;
+                /** @description The least heights that as_of may have. Pass what sending returned, to see that payment. The replica waits up to 5 s for them, and then answers 503. */
+                min_block?: string;
             };
             header?: {
                 /** @description The same, as a browser sends it. It overrides after. */
@@ -995,7 +1052,10 @@ export interface operations {
     };
     getGovernance: {
         parameters: {
-            query?: never;
+            query?: {
+                /** @description The least heights that as_of may have. Pass what sending returned, to see that payment. The replica waits up to 5 s for them, and then answers 503. */
+                min_block?: string;
+            };
             header?: never;
             path?: never;
             cookie?: never;
@@ -1009,6 +1069,15 @@ export interface operations {
                 };
                 content: {
                     "application/json": components["schemas"]["Governance"];
+                };
+            };
+            /** @description Unprocessable Entity */
+            422: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/problem+json": components["schemas"]["ErrorModel"];
                 };
             };
             /** @description Too Many Requests */
@@ -1042,7 +1111,10 @@ export interface operations {
     };
     getLatency: {
         parameters: {
-            query?: never;
+            query?: {
+                /** @description The least heights that as_of may have. Pass what sending returned, to see that payment. The replica waits up to 5 s for them, and then answers 503. */
+                min_block?: string;
+            };
             header?: never;
             path?: never;
             cookie?: never;
@@ -1056,6 +1128,15 @@ export interface operations {
                 };
                 content: {
                     "application/json": components["schemas"]["Latency"];
+                };
+            };
+            /** @description Unprocessable Entity */
+            422: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/problem+json": components["schemas"]["ErrorModel"];
                 };
             };
             /** @description Too Many Requests */
@@ -1094,6 +1175,8 @@ export interface operations {
                 /** @description In dollars. */
                 amount: string;
                 recipient?: Hex;
+                /** @description The least heights that as_of may have. Pass what sending returned, to see that payment. The replica waits up to 5 s for them, and then answers 503. */
+                min_block?: string;
             };
             header?: never;
             path?: never;
@@ -1150,7 +1233,10 @@ export interface operations {
     };
     getReserves: {
         parameters: {
-            query?: never;
+            query?: {
+                /** @description The least heights that as_of may have. Pass what sending returned, to see that payment. The replica waits up to 5 s for them, and then answers 503. */
+                min_block?: string;
+            };
             header?: never;
             path?: never;
             cookie?: never;
@@ -1164,6 +1250,15 @@ export interface operations {
                 };
                 content: {
                     "application/json": components["schemas"]["Reserves"];
+                };
+            };
+            /** @description Unprocessable Entity */
+            422: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/problem+json": components["schemas"]["ErrorModel"];
                 };
             };
             /** @description Too Many Requests */
@@ -1197,7 +1292,10 @@ export interface operations {
     };
     getSigners: {
         parameters: {
-            query?: never;
+            query?: {
+                /** @description The least heights that as_of may have. Pass what sending returned, to see that payment. The replica waits up to 5 s for them, and then answers 503. */
+                min_block?: string;
+            };
             header?: never;
             path?: never;
             cookie?: never;
@@ -1211,6 +1309,15 @@ export interface operations {
                 };
                 content: {
                     "application/json": components["schemas"]["Signers"];
+                };
+            };
+            /** @description Unprocessable Entity */
+            422: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/problem+json": components["schemas"]["ErrorModel"];
                 };
             };
             /** @description Too Many Requests */
@@ -1244,7 +1351,10 @@ export interface operations {
     };
     getStatus: {
         parameters: {
-            query?: never;
+            query?: {
+                /** @description The least heights that as_of may have. Pass what sending returned, to see that payment. The replica waits up to 5 s for them, and then answers 503. */
+                min_block?: string;
+            };
             header?: never;
             path?: never;
             cookie?: never;
@@ -1258,6 +1368,15 @@ export interface operations {
                 };
                 content: {
                     "application/json": components["schemas"]["Status"];
+                };
+            };
+            /** @description Unprocessable Entity */
+            422: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/problem+json": components["schemas"]["ErrorModel"];
                 };
             };
             /** @description Too Many Requests */
@@ -1295,6 +1414,8 @@ export interface operations {
                 limit?: number;
                 /** @description The next of the page before. */
                 cursor?: string;
+                /** @description The least heights that as_of may have. Pass what sending returned, to see that payment. The replica waits up to 5 s for them, and then answers 503. */
+                min_block?: string;
             };
             header?: never;
             path: {
@@ -1314,13 +1435,13 @@ export interface operations {
                     "application/json": components["schemas"]["TransferPage"];
                 };
             };
-            /** @description Not Found */
+            /** @description There is none up to the blocks in as_of. */
             404: {
                 headers: {
                     [name: string]: unknown;
                 };
                 content: {
-                    "application/problem+json": components["schemas"]["ErrorModel"];
+                    "application/problem+json": components["schemas"]["NotFound"];
                 };
             };
             /** @description Gone */
@@ -1376,6 +1497,8 @@ export interface operations {
                 limit?: number;
                 /** @description The next of the page before. */
                 cursor?: string;
+                /** @description The least heights that as_of may have. Pass what sending returned, to see that payment. The replica waits up to 5 s for them, and then answers 503. */
+                min_block?: string;
             };
             header?: never;
             path: {
@@ -1395,13 +1518,13 @@ export interface operations {
                     "text/event-stream": components["schemas"]["TransferPage"];
                 };
             };
-            /** @description Not Found */
+            /** @description There is none up to the blocks in as_of. */
             404: {
                 headers: {
                     [name: string]: unknown;
                 };
                 content: {
-                    "application/problem+json": components["schemas"]["ErrorModel"];
+                    "application/problem+json": components["schemas"]["NotFound"];
                 };
             };
             /** @description Unprocessable Entity */
@@ -1449,11 +1572,13 @@ export interface operations {
                 address?: Hex;
                 sender?: Hex;
                 recipient?: Hex;
-                /** @description The sender's own label: 32 bytes in hex, or the text that the clients make those from. */
+                /** @description The sender's own label: 32 bytes in hex, or the text that the clients make those from. The exact text and its clean form are both searched for. */
                 ref?: string;
                 limit?: number;
                 /** @description The next of the page before. */
                 cursor?: string;
+                /** @description The least heights that as_of may have. Pass what sending returned, to see that payment. The replica waits up to 5 s for them, and then answers 503. */
+                min_block?: string;
             };
             header?: never;
             path?: never;
@@ -1519,7 +1644,10 @@ export interface operations {
     };
     getTransfer: {
         parameters: {
-            query?: never;
+            query?: {
+                /** @description The least heights that as_of may have. Pass what sending returned, to see that payment. The replica waits up to 5 s for them, and then answers 503. */
+                min_block?: string;
+            };
             header?: never;
             path: {
                 direction: "deposits" | "payouts";
@@ -1539,13 +1667,13 @@ export interface operations {
                     "application/json": components["schemas"]["OneTransfer"];
                 };
             };
-            /** @description Not Found */
+            /** @description There is none up to the blocks in as_of. */
             404: {
                 headers: {
                     [name: string]: unknown;
                 };
                 content: {
-                    "application/problem+json": components["schemas"]["ErrorModel"];
+                    "application/problem+json": components["schemas"]["NotFound"];
                 };
             };
             /** @description Unprocessable Entity */
