@@ -77,6 +77,13 @@ func (s *Service) Dial(side protocol.Side, onHead func(), urls ...string) *ethrp
 	return nodes
 }
 
+// DialQuorum connects to one ledger's nodes. While the service runs, it follows their heads and calls onHead for each new one.
+func (s *Service) DialQuorum(side protocol.Side, onHead func(), urls ...string) *ethrpc.Quorum {
+	nodes := ethrpc.DialQuorum(s.Deployment.End(side).ChainID, urls...)
+	s.Go(func(ctx context.Context) { nodes.Watch(ctx, onHead) })
+	return nodes
+}
+
 // Loop adds a task that runs the function Loop.
 func (s *Service) Loop(log *slog.Logger, wake service.Wake, interval time.Duration, step func(context.Context) error) {
 	s.Go(func(ctx context.Context) { service.Loop(ctx, log, wake, interval, step) })

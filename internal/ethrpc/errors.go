@@ -93,7 +93,7 @@ func kindOfRefusal(err error) string {
 	if err == nil {
 		return "none"
 	}
-	return fmt.Sprint(IsUnderpriced(err), IsUnaffordable(err), IsGasTooLow(err), IsGasTooHigh(err), IsOverFeeCap(err), StatedFeeCap(err))
+	return fmt.Sprint(IsNonceUsed(err), IsUnderpriced(err), IsUnaffordable(err), IsGasTooLow(err), IsGasTooHigh(err), IsOverFeeCap(err), StatedFeeCap(err))
 }
 
 // IsTooLarge reports that a reply was more than the node will send, or than this client will take.

@@ -265,7 +265,7 @@ func (n *Nodes) Rotate() {
 
 // Head implements Client.
 func (n *Nodes) Head(ctx context.Context) (Header, error) {
-	if nodes, best, watched := n.ranked(); watched {
+	if nodes, best, watched := n.ranked(); watched && !errors.Is(best.err, errNoHeadYet) {
 		n.mu.Lock()
 		defer n.mu.Unlock()
 		n.sources.Add(best.head.Hash, nodes[0])

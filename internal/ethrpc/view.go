@@ -16,12 +16,6 @@ import (
 	"github.com/ethereum/go-ethereum/core/types"
 )
 
-// The limits that a zero Freshness stands for.
-const (
-	DefaultMaxAge   = time.Minute
-	DefaultMaxAhead = 30 * time.Second
-)
-
 // idleAbove is the MaxAge above which a ledger is taken to make blocks only for transactions.
 const idleAbove = 5 * time.Minute
 
@@ -60,36 +54,6 @@ func (f Freshness) Check(head Header) error {
 		return cannotTell(Future, "block %d is stamped %s in the future: the node or this clock is wrong", head.Number, age.Abs().Round(time.Second))
 	}
 	return nil
-}
-
-// Reason says why nothing can be concluded from a ledger's nodes.
-type Reason string
-
-// The reasons.
-const (
-	TooFew Reason = "too_few" // No more than half of the nodes answered.
-	Stale  Reason = "stale"   // The newest block is too old.
-	Future Reason = "future"  // The newest block is stamped in the future.
-	Split  Reason = "split"   // The nodes are on different branches.
-	Moved  Reason = "moved"   // The view's block is no longer on the ledger. A new view may do.
-)
-
-// ErrCannotTell matches every *CannotTellError.
-var ErrCannotTell = errors.New("cannot tell")
-
-// CannotTellError means that the nodes were not shown to be current. It never matches ErrNotFound.
-type CannotTellError struct {
-	Reason Reason
-	Detail string
-}
-
-func (e *CannotTellError) Error() string { return "cannot tell: " + e.Detail }
-
-// Is makes errors.Is match ErrCannotTell.
-func (*CannotTellError) Is(target error) bool { return target == ErrCannotTell }
-
-func cannotTell(reason Reason, format string, args ...any) error {
-	return &CannotTellError{reason, fmt.Sprintf(format, args...)}
 }
 
 // Group is a Client of several nodes. Any other Client counts as one node.
@@ -368,12 +332,6 @@ func findOnAny[T any](ctx context.Context, members []Client, find func(context.C
 	}
 }
 
-type reply[T any] struct {
-	member int
-	answer T
-	err    error
-}
-
 // progress says what the replies so far are good for.
 type progress int
 
@@ -455,14 +413,4 @@ func (n *Nodes) Members() []Client {
 func (m member) isDown() bool {
 	latest, _ := m.group.standing(m.nodes[0])
 	return latest.isDown()
-}
-
-// pause waits, and reports false if ctx ended first.
-func pause(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(duration):
-		return true
-	}
 }

@@ -184,8 +184,13 @@ func (n *Node) Logs(_ context.Context, query ethereum.FilterQuery) (logs []types
 	return logs, nil
 }
 
+// sending guards every mempool, because a quorum sends through several nodes at once.
+var sending sync.Mutex
+
 // Send implements ethrpc.Client. The transaction reaches the chain at once, however far the node lags.
 func (n *Node) Send(_ context.Context, tx *types.Transaction) error {
+	sending.Lock()
+	defer sending.Unlock()
 	from, err := types.Sender(types.LatestSigner(n.Rules), tx)
 	switch world := n.Tip().State.Copy(); {
 	case err != nil:

@@ -106,7 +106,7 @@ func timeToPause(t *testing.T, after time.Duration, refuses bool) (took time.Dur
 				distant.head.Store(new(l.Tip().Header))
 				nodes, all = append(nodes, distant), append(all, distant)
 			}
-			ledgers[side] = monitor.Panel(nodes...)
+			ledgers[side] = ethrpc.NewQuorum(nodes...)
 		}
 		m, ahead := monitor.New(w.config, deployment, ledgers, pauseKey, monitor.Memory{}), time.Until(w.now)
 		go func() {

@@ -99,7 +99,7 @@ func (w *world) withALiar(lie func() int) {
 				return nil
 			}})
 		}
-		ledgers[side] = monitor.Panel(nodes...)
+		ledgers[side] = ethrpc.NewQuorum(nodes...)
 	}
 	w.monitor = monitor.New(w.config, deployment, ledgers, pauseKey, w.monitor.Memory())
 }
@@ -158,7 +158,7 @@ func TestANodeThatHangsHoldsUpAPanelForASecondAtMost(t *testing.T) {
 			{[]ethrpc.Client{hung, near, slowNode{answer: 2}}, false, time.Second},
 		} {
 			began := time.Now()
-			answer, err := monitor.Panel(c.nodes...).Call(t.Context(), ethereum.CallMsg{}, common.Hash{})
+			answer, err := ethrpc.NewQuorum(c.nodes...).Call(t.Context(), ethereum.CallMsg{}, common.Hash{})
 			if took := time.Since(began); took != c.took || (err == nil) != c.agreed || (c.agreed && answer[0] != 1) {
 				t.Errorf("after %s, %v gave %v and %v", took, c.nodes, answer, err)
 			}
@@ -197,7 +197,7 @@ func (n refusingNode) Send(ctx context.Context, _ *types.Transaction) error {
 func TestALiarThatTakesAPauseCannotStateAFeeCap(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		lie := bridgetest.Refusal("underpriced, and tx fee (1.00 ether) exceeds the configured cap (0.0000000001 ether)")
-		nodes := monitor.Panel(refusingNode{}, refusingNode{slowNode{after: time.Millisecond}, lie}, refusingNode{slowNode: slowNode{after: time.Second / 2}})
+		nodes := ethrpc.NewQuorum(refusingNode{}, refusingNode{slowNode{after: time.Millisecond}, lie}, refusingNode{slowNode: slowNode{after: time.Second / 2}})
 		submitter, bid := txmgr.NewSubmitter(nodes, 1, pauseKey), big.NewInt(1e13)
 		for range 2 {
 			offered, err := submitter.Submit(t.Context(), ethrpc.Header{BaseFee: big.NewInt(1e9)}, types.DynamicFeeTx{GasTipCap: bid, GasFeeCap: bid, Gas: 100_000})

@@ -39,11 +39,7 @@ func Run(ctx context.Context, config Config) error {
 	newHead, newFinding := service.NewWake(), service.NewWake()
 	var ledgers [2]ethrpc.Client
 	for side, urls := range [2][]string{config.Ashgrove.URLs, config.Brindle.URLs} {
-		var nodes []ethrpc.Client
-		for _, url := range urls {
-			nodes = append(nodes, svc.Dial(protocol.Side(side), newHead.Poke, url))
-		}
-		ledgers[side] = Panel(nodes...)
+		ledgers[side] = svc.DialQuorum(protocol.Side(side), newHead.Poke, urls...)
 	}
 	monitor := New(config, svc.Deployment, ledgers, svc.Key, memory)
 	notifier := &notifier{log: svc.Log, url: config.Webhook, wake: service.NewWake()}

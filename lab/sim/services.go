@@ -408,7 +408,7 @@ func (m *monitorHost) ledger(side protocol.Side) ethrpc.Client {
 	}
 	honest := *m.links[side].Provider
 	honest.Client = m.nodes[side]
-	return monitor.Panel(m.links[side], link{&honest, &m.host}, link{&honest, &m.host})
+	return ethrpc.NewSerialQuorum(m.links[side], link{&honest, &m.host}, link{&honest, &m.host})
 }
 
 func (m *monitorHost) crash() {

@@ -1,0 +1,173 @@
+package ethrpc
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+)
+
+// How long the other nodes may owe a reply, once those that have replied could settle a question without them.
+const (
+	// untilAllReply is for a question that they cannot settle yet.
+	untilAllReply time.Duration = -1
+	// briefly is for an answer that the others could improve only a little.
+	briefly = 100 * time.Millisecond
+	// patience is for one that they could overturn.
+	patience     = time.Second
+	longPatience = 4 * time.Second
+)
+
+type reply[T any] struct {
+	member int
+	answer T
+	err    error
+}
+
+// poll puts a request to every node at once, and returns the replies in the order of their arrival. After each, wait says how
+// long the others are still worth. That time runs from when a node fell silent, so one that hangs is waited for once, and not
+// once for each request.
+func poll[T any](ctx context.Context, q *Quorum, ask func(context.Context, *seat) (T, error), wait func([]reply[T]) time.Duration) []reply[T] {
+	return pollOrRecall(ctx, q, false, ask, wait)
+}
+
+// pollOrRecall is poll. If mayRecall is set, a reply may come from memory, and so does not show that a silent node is back.
+func pollOrRecall[T any](
+	ctx context.Context, q *Quorum, mayRecall bool, ask func(context.Context, *seat) (T, error), wait func([]reply[T]) time.Duration,
+) (replies []reply[T]) {
+	if len(q.seats) == 1 || q.isSerial {
+		for i, node := range q.seats {
+			answer, err := ask(ctx, node)
+			replies = append(replies, reply[T]{i, answer, err})
+		}
+		return replies
+	}
+	asking, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	var requests sync.WaitGroup
+	defer func() {
+		if len(q.dialled) == 0 {
+			cancel()
+			requests.Wait()
+			return
+		}
+		// SECURITY: the requests outlast the poll, or a liar could call off a transaction's copies by answering first.
+		// A late reply also shows that its node is alive, and keeps its connection open.
+		timer := time.AfterFunc(longPatience, cancel)
+		go func() {
+			requests.Wait()
+			timer.Stop()
+			cancel()
+		}()
+	}()
+
+	began, arrived, owing := time.Now(), make(chan reply[T], len(q.seats)), map[int]bool{}
+	for i, node := range q.seats {
+		owing[i] = true
+		node.owesSince.CompareAndSwap(nil, &began)
+		requests.Go(func() {
+			answer, err := ask(asking, node)
+			switch wasHeard := asking.Err() == nil && !isTimeout(err); {
+			case wasHeard && !mayRecall:
+				node.owesSince.Store(nil)
+			case wasHeard, time.Since(began) < patience:
+				node.owesSince.CompareAndSwap(&began, nil)
+			}
+			arrived <- reply[T]{i, answer, err}
+		})
+	}
+	var overdue <-chan time.Time
+	for len(owing) > 0 {
+		select {
+		case <-overdue:
+			return replies
+		case <-ctx.Done():
+			for i := range owing {
+				replies = append(replies, reply[T]{member: i, err: ctx.Err()})
+			}
+			return replies
+		case got := <-arrived:
+			delete(owing, got.member)
+			replies, overdue = append(replies, got), nil
+		}
+		limit := wait(replies)
+		if limit == 0 {
+			return replies
+		}
+		if limit != untilAllReply {
+			var left time.Duration
+			for i := range owing { // What took the others long is slow for all.
+				left = max(left, time.Until(q.seats[i].silentSince(began).Add(limit+2*time.Since(began))))
+			}
+			if left <= 0 && len(arrived) == 0 {
+				return replies
+			}
+			overdue = time.After(max(left, time.Millisecond))
+		}
+	}
+	return replies
+}
+
+// silentSince returns when a request began, or the earlier time since which the node has long given no reply at all.
+func (s *seat) silentSince(began time.Time) time.Time {
+	if since := s.owesSince.Load(); since != nil && began.Sub(*since) >= patience {
+		return *since
+	}
+	return began
+}
+
+// commonest returns the replies of the key that most of them have. An empty key is no vote.
+func commonest[T any](replies []reply[T], key func(reply[T]) string) (most []reply[T]) {
+	groups := map[string][]reply[T]{}
+	for _, got := range replies {
+		if choice := key(got); choice != "" {
+			if groups[choice] = append(groups[choice], got); len(groups[choice]) > len(most) {
+				most = groups[choice]
+			}
+		}
+	}
+	return most
+}
+
+func those[T any](replies []reply[T], has func(error) bool) []reply[T] {
+	return slices.DeleteFunc(slices.Clone(replies), func(got reply[T]) bool { return !has(got.err) })
+}
+
+func isNil(err error) bool { return err == nil }
+
+func isNotFound(err error) bool { return errors.Is(err, ErrNotFound) }
+
+// isVote reports whether a node has answered the question. A revert and ErrNotFound are answers.
+func isVote(err error) bool { return err == nil || isNotFound(err) || IsRevert(err) }
+
+// undecided returns the error for replies without a majority. It never passes for a revert or for ErrNotFound.
+func undecided[T any](q *Quorum, replies []reply[T]) error {
+	if len(q.seats) == 1 && errors.Is(replies[0].err, ErrCannotTell) {
+		return replies[0].err
+	}
+	votes := len(those(replies, isVote))
+	err := cannotTell(TooFew, "%d of %d nodes answered, and it takes more than half", votes, len(q.seats))
+	if q.isMost(votes) {
+		err = cannotTell(Split, "no more than half of the nodes give the same answer")
+	}
+	for _, got := range replies {
+		switch {
+		case errors.Is(got.err, ErrCannotTell):
+			return got.err
+		case !isVote(got.err):
+			err = fmt.Errorf("%w; %w", err, got.err)
+		}
+	}
+	return err
+}
+
+// pause waits, and reports false if ctx ended first.
+func pause(ctx context.Context, duration time.Duration) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(duration):
+		return true
+	}
+}

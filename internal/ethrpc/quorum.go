@@ -1,0 +1,124 @@
+package ethrpc
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/lru"
+)
+
+// keptHeads is how many of a node's last heads are remembered, so that nodes a few blocks apart are compared without a request.
+const keptHeads = 64
+
+// Quorum is the one Client of several nodes of a ledger. Its head is the newest block that more than half of the listed nodes
+// have, and each answer is that of more than half, given as soon as they agree. So a minority changes no answer and delays none,
+// whether it lies, lags or hangs. Where no answer has a majority, the error matches ErrCannotTell.
+//
+// The one node of a list of one is believed. Both of a list of two must agree, except for BestEffort.
+type Quorum struct {
+	*panel
+	isBestEffort bool
+	pinned       *Header // See At.
+}
+
+// panel is what a Quorum shares with those that are derived from it.
+type panel struct {
+	seats []*seat
+	// dialled is empty if the nodes are the caller's own clients.
+	dialled  []*Nodes
+	isSerial bool
+	// splitAt is when a read at a block last found too few nodes to serve it.
+	splitAt atomic.Pointer[time.Time]
+
+	mu      sync.Mutex
+	newHead chan struct{} // closed and replaced when a watched node has one
+}
+
+// seat is one listed node.
+type seat struct {
+	Client
+	// owesSince is when the node was sent the first request after its last reply, or nil.
+	owesSince atomic.Pointer[time.Time]
+	// height is that of the last head which the node named.
+	height atomic.Uint64
+	heads  *lru.Cache[common.Hash, Header]
+}
+
+// NewQuorum returns a quorum of clients, each of which is one node. It calls them from several goroutines, and leaves no call
+// running when it returns, so they can be ledgers in memory.
+func NewQuorum(nodes ...Client) *Quorum {
+	p := &panel{newHead: make(chan struct{})}
+	for _, node := range nodes {
+		p.seats = append(p.seats, &seat{Client: node, heads: lru.NewCache[common.Hash, Header](keptHeads)})
+	}
+	return &Quorum{panel: p}
+}
+
+// NewSerialQuorum is NewQuorum for a deterministic simulation. It asks the nodes in turn and starts no goroutine, so none may hang.
+func NewSerialQuorum(nodes ...Client) *Quorum {
+	q := NewQuorum(nodes...)
+	q.isSerial = true
+	return q
+}
+
+// DialQuorum returns a quorum of the nodes at those URLs. It connects on first use, and reconnects after any failure.
+func DialQuorum(chainID uint64, urls ...string) *Quorum {
+	dialled, clients := make([]*Nodes, len(urls)), make([]Client, len(urls))
+	for i, address := range urls {
+		dialled[i] = Dial(chainID, address)
+		clients[i] = dialled[i]
+	}
+	q := NewQuorum(clients...)
+	q.dialled = dialled
+	return q
+}
+
+// BestEffort returns the same nodes for a caller that must get on with however few are left, and whose acts the contracts
+// check: one that sends a payment, a pause or a batch. Most nodes still decide where they can. Where they are down, hang or lag,
+// the others' word is taken. Nothing that is read through it may be reported as a fact.
+func (q *Quorum) BestEffort() *Quorum { return &Quorum{q.panel, true, q.pinned} }
+
+// At returns the ledger as of a block, which is then its head. Headers by number or tag, ranges of logs and receipts come only
+// from nodes that hold that block, and stop at it. Each costs a second round trip, which reads by hash do not. Once a reorg has
+// replaced the block, they fail with the reason Moved.
+func (q *Quorum) At(block Header) *Quorum { return &Quorum{q.panel, q.isBestEffort, &block} }
+
+// Size returns how many nodes are listed.
+func (q *Quorum) Size() int { return len(q.seats) }
+
+// Close drops the connections.
+func (q *Quorum) Close() {
+	for _, node := range q.dialled {
+		node.Close()
+	}
+}
+
+// Watch follows every dialled node's head until ctx ends, and calls changed whenever one has a new head. Meanwhile Head
+// usually makes no request.
+func (q *Quorum) Watch(ctx context.Context, changed func()) {
+	var watchers sync.WaitGroup
+	for i, node := range q.dialled {
+		watchers.Go(func() {
+			node.Watch(ctx, func() {
+				_, _ = q.seats[i].head(ctx) // It is remembered.
+				q.mu.Lock()
+				close(q.newHead)
+				q.newHead = make(chan struct{})
+				q.mu.Unlock()
+				changed()
+			})
+		})
+	}
+	watchers.Wait()
+}
+
+// Parallel implements Client.
+func (q *Quorum) Parallel(ctx context.Context, tasks ...Task) error {
+	return q.seats[0].Parallel(ctx, tasks...)
+}
+
+// isMost reports whether so many are more than half of the listed nodes.
+func (q *Quorum) isMost(count int) bool { return 2*count > len(q.seats) }

@@ -1,0 +1,190 @@
+package ethrpc
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"time"
+)
+
+const (
+	// slackSeconds is how late a block may reach a node that is not said to lag.
+	slackSeconds = 3
+	// waryFor is how long the head waits for a slower node, after a read that too few could serve.
+	waryFor = 10 * time.Minute
+	// askEvery is how often WaitFor asks nodes that are not watched.
+	askEvery = 100 * time.Millisecond
+)
+
+// Head returns the newest block that more than half of the nodes have. Pass it to Behind before answering from it.
+func (q *Quorum) Head(ctx context.Context) (Header, error) {
+	if q.pinned != nil {
+		return *q.pinned, nil
+	}
+	named := pollOrRecall(ctx, q, true, func(ctx context.Context, node *seat) (Header, error) { return node.head(ctx) }, q.waitForBlocks)
+	head, err := q.newestShared(ctx, named)
+	heads := highestFirst(named)
+	if q.isBestEffort && len(heads) > 0 && (err != nil || len(heads) < 3 || q.isOverdue(head)) {
+		return heads[0].answer, nil
+	}
+	// SECURITY: a liar could vouch for each block that only one honest node has yet, and then refuse to be read there.
+	if err == nil && q.isWary() {
+		if slowest := heads[len(heads)-1].answer; slowest.Number < head.Number && slowest.Time+slackSeconds >= head.Time {
+			if older, found := q.sharedAt(ctx, heads, slowest.Number); found && older.Time+slackSeconds >= head.Time {
+				return older, nil
+			}
+		}
+	}
+	return head, err
+}
+
+// WaitFor returns the head once it has reached a height. If ctx ends first, the error matches ErrCannotTell.
+func (q *Quorum) WaitFor(ctx context.Context, height uint64) (head Header, failure error) {
+	for {
+		q.mu.Lock()
+		newHead := q.newHead
+		q.mu.Unlock()
+		switch latest, err := q.Head(ctx); {
+		case err == nil && latest.Number >= height:
+			return latest, nil
+		case err == nil:
+			head, failure = latest, catchingUp(latest.Number, height)
+		case failure == nil || ctx.Err() == nil:
+			failure = err
+		}
+		select {
+		case <-ctx.Done():
+			return head, failure
+		case <-newHead:
+		case <-time.After(askEvery):
+		}
+	}
+}
+
+// HeaderByTag returns the newest block that the tag has reached on more than half of the nodes.
+func (q *Quorum) HeaderByTag(ctx context.Context, tag string) (Header, error) {
+	ask := onBranchOf(q, func(ctx context.Context, node *seat) (Header, error) {
+		tagged, err := node.HeaderByTag(ctx, tag)
+		if err == nil && q.pinned != nil && tagged.Number > q.pinned.Number {
+			return *q.pinned, nil
+		}
+		return tagged, err
+	})
+	return onceJoined(ctx, q, isMoved, func() (Header, []reply[Header], error) {
+		named := poll(ctx, q, ask, q.waitForBlocks)
+		if denials := those(named, isNotFound); q.isMost(len(denials)) {
+			return Header{}, nil, denials[0].err
+		}
+		tagged, err := q.newestShared(ctx, named)
+		if tags := highestFirst(named); err != nil && q.isBestEffort && len(tags) > 0 {
+			return tags[len(tags)-1].answer, nil, nil
+		}
+		return tagged, named, err
+	})
+}
+
+func (s *seat) head(ctx context.Context) (Header, error) {
+	head, err := s.Head(ctx)
+	if err == nil {
+		s.heads.Add(head.Hash, head)
+		s.height.Store(head.Number)
+	}
+	return head, err
+}
+
+func (q *Quorum) isWary() bool {
+	split := q.splitAt.Load()
+	return split != nil && time.Since(*split) < waryFor
+}
+
+// isOverdue reports whether a block's successor should have arrived.
+func (q *Quorum) isOverdue(head Header) bool {
+	interval := uint64(maxBlockSeconds)
+	for _, node := range q.seats {
+		if parent, found := node.heads.Peek(head.Parent); found && parent.Time <= head.Time {
+			interval = min(head.Time-parent.Time, maxBlockSeconds)
+		}
+	}
+	return head.Time+interval+slackSeconds < uint64(time.Now().Unix())
+}
+
+// waitForBlocks says how long to wait for more nodes to name their newest block.
+func (q *Quorum) waitForBlocks(named []reply[Header]) time.Duration {
+	blocks, same := highestFirst(named), commonest(named, ballotOf(headerText))
+	switch {
+	case q.isMost(len(same)) && q.isWary():
+		return briefly
+	case q.isMost(len(same)) && (!q.isBestEffort || same[0].err != nil || !q.isOverdue(same[0].answer)):
+		return 0
+	case q.isMost(len(blocks)) && blocks[0].answer.Parent == blocks[len(blocks)-1].answer.Hash && !q.isBestEffort:
+		return briefly
+	case q.isBestEffort && len(blocks) > 0:
+		return patience
+	case q.isMost(len(named)):
+		return longPatience
+	}
+	return untilAllReply
+}
+
+func highestFirst(named []reply[Header]) []reply[Header] {
+	blocks := those(named, isNil)
+	slices.SortFunc(blocks, func(a, b reply[Header]) int {
+		return cmp.Or(cmp.Compare(b.answer.Number, a.answer.Number), cmp.Compare(a.member, b.member))
+	})
+	return blocks
+}
+
+// newestShared returns the highest of the named blocks that more than half of the nodes have, at or below the one they named.
+func (q *Quorum) newestShared(ctx context.Context, named []reply[Header]) (Header, error) {
+	blocks := highestFirst(named)
+	for i := len(q.seats) / 2; i < len(blocks); i++ {
+		if number := blocks[i].answer.Number; i == len(q.seats)/2 || number < blocks[i-1].answer.Number {
+			if shared, found := q.sharedAt(ctx, blocks, number); found {
+				return shared, nil
+			}
+		}
+	}
+	return Header{}, undecided(q, named)
+}
+
+// sharedAt returns the block of that number, if more than half of the nodes have it at or below the one they named.
+func (q *Quorum) sharedAt(ctx context.Context, blocks []reply[Header], number uint64) (_ Header, found bool) {
+	var recalled []reply[Header]
+	reached := map[*seat]Header{}
+	for _, named := range blocks {
+		node, block := q.seats[named.member], named.answer
+		for steps := 0; block.Number > number && steps < keptHeads; steps++ {
+			if parent, found := node.heads.Peek(block.Parent); found {
+				block = parent
+			}
+		}
+		if block.Number == number {
+			recalled = append(recalled, reply[Header]{member: named.member, answer: block})
+		}
+		if named.answer.Number >= number {
+			reached[node] = block
+		}
+	}
+	if same := commonest(recalled, ballotOf(headerText)); q.isMost(len(same)) {
+		return same[0].answer, true
+	}
+	ballot := ballotOf(headerText)
+	same := commonest(pollOrRecall(ctx, q, true, func(ctx context.Context, node *seat) (Header, error) {
+		switch block, has := reached[node]; {
+		case !has:
+			return Header{}, errOtherBranch
+		case block.Number == number:
+			return block, nil
+		}
+		return node.HeaderByNumber(ctx, number)
+	}, waitForVotes(q, ballot, patience)), ballot)
+	if !q.isMost(len(same)) || same[0].err != nil {
+		return Header{}, false
+	}
+	return same[0].answer, true
+}
+
+func headerText(h Header) string {
+	return fmt.Sprint(h.Number, h.Hash, h.Parent, h.Time, h.BaseFee, h.Gas, h.MaxGas)
+}

@@ -1,0 +1,264 @@
+package ethrpc
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/big"
+	"slices"
+	"time"
+
+	"github.com/ethereum/go-ethereum"
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/types"
+)
+
+// ballotOf returns the key under which a reply is counted, given that of an answer.
+func ballotOf[T any](key func(T) string) func(reply[T]) string {
+	choices := map[int]string{} // A long answer is digested once.
+	return func(got reply[T]) string {
+		switch {
+		case got.err == nil:
+			if _, known := choices[got.member]; !known {
+				choices[got.member] = "=" + key(got.answer)
+			}
+			return choices[got.member]
+		case isNotFound(got.err):
+			return "not found"
+		case IsRevert(got.err):
+			return "reverted: " + revertData(got.err)
+		}
+		return ""
+	}
+}
+
+func waitForVotes[T any](q *Quorum, ballot func(reply[T]) string, limit time.Duration) func([]reply[T]) time.Duration {
+	return func(replies []reply[T]) time.Duration {
+		leading := len(commonest(replies, ballot))
+		switch {
+		case q.isMost(leading):
+			return 0
+		case q.isBestEffort && len(those(replies, isVote)) > len(those(replies, isNotFound)):
+			return limit
+		case q.isBestEffort:
+			return untilAllReply
+		case !q.isMost(len(q.seats) - len(replies) + len(those(replies, isVote))):
+			return 0
+		case q.isMost(len(those(replies, isVote))):
+			return limit
+		case q.isMost(len(replies)) && len(those(replies, isVote)) > 0:
+			return longPatience
+		}
+		return untilAllReply
+	}
+}
+
+// question is a request whose answer more than half of the nodes must give.
+type question[T any] struct {
+	ask func(context.Context, *seat) (T, error)
+	key func(T) string
+	// lacks reports whether an error may only mean that the node has yet to receive a block.
+	lacks  func(error) bool
+	isLong bool
+}
+
+func decide[T any](ctx context.Context, q *Quorum, asked question[T]) (T, error) {
+	limit := patience
+	if asked.isLong {
+		limit = longPatience
+	}
+	return onceJoined(ctx, q, asked.lacks, func() (none T, _ []reply[T], _ error) {
+		ballot := ballotOf(asked.key)
+		replies := poll(ctx, q, asked.ask, waitForVotes(q, ballot, limit))
+		if len(q.seats) == 1 {
+			return replies[0].answer, nil, replies[0].err
+		}
+		same, reverts := commonest(replies, ballot), those(replies, IsRevert)
+		switch {
+		case q.isMost(len(same)) && !(q.isBestEffort && asked.lacks(same[0].err)):
+			return same[0].answer, replies, same[0].err
+		case q.isMost(len(reverts)): // Kinds of node give the reason in different ways.
+			return none, nil, commonest(reverts, ballot)[0].err
+		}
+		if q.isBestEffort {
+			served := those(replies, func(err error) bool { return isVote(err) && !asked.lacks(err) })
+			if same = commonest(served, ballot); len(same) > 0 {
+				return same[0].answer, nil, same[0].err
+			}
+			if denials := those(replies, isNotFound); len(denials) > 0 {
+				return none, nil, denials[0].err
+			}
+		}
+		return none, replies, undecided(q, replies)
+	})
+}
+
+// onceJoined repeats a poll that has failed while some node could answer, and another may be about to receive the block.
+func onceJoined[T any](ctx context.Context, q *Quorum, lacks func(error) bool, attempt func() (T, []reply[T], error)) (T, error) {
+	for began, delay := time.Now(), 10*time.Millisecond; ; delay = min(2*delay, askEvery) {
+		answer, replies, err := attempt()
+		served := those(replies, func(err error) bool { return isVote(err) && !lacks(err) })
+		if err == nil || isVote(err) && !lacks(err) || len(served) == 0 {
+			return answer, err
+		}
+		q.splitAt.Store(new(time.Now()))
+		if len(q.dialled) == 0 || len(those(replies, lacks)) == 0 || time.Since(began) >= slackSeconds*time.Second || !pause(ctx, delay) {
+			return answer, err
+		}
+	}
+}
+
+// lacksState is question.lacks for a read at a block's hash. Each kind of node has its own words for an unknown block.
+func lacksState(err error) bool { return isAnswer(err) && !IsRevert(err) }
+
+func isMoved(err error) bool {
+	cannot, ok := errors.AsType[*CannotTellError](err)
+	return ok && cannot.Reason == Moved
+}
+
+// onBranchOf has a node's answer count only if the node has reached the block of At before the read, and holds it afterwards.
+func onBranchOf[T any](q *Quorum, read func(context.Context, *seat) (T, error)) func(context.Context, *seat) (T, error) {
+	if q.pinned == nil {
+		return read
+	}
+	return func(ctx context.Context, node *seat) (none T, _ error) {
+		if _, isKnown := node.heads.Peek(q.pinned.Hash); !isKnown || node.height.Load() < q.pinned.Number {
+			if err := node.holds(ctx, *q.pinned); err != nil {
+				return none, err
+			}
+		}
+		answer, err := read(ctx, node)
+		if isVote(err) {
+			if err := node.holds(ctx, *q.pinned); err != nil {
+				return none, err
+			}
+		}
+		return answer, err
+	}
+}
+
+// holds returns nil if a block is on the node's branch.
+func (s *seat) holds(ctx context.Context, block Header) error {
+	found, err := s.HeaderByNumber(ctx, block.Number)
+	if isNotFound(err) || err == nil && found.Hash != block.Hash {
+		return cannotTell(Moved, "block %d is not on the nodes' branch any more", block.Number)
+	}
+	return err
+}
+
+func atHash[T any](ctx context.Context, q *Quorum, key func(T) string, read func(context.Context, *seat) (T, error)) (T, error) {
+	return decide(ctx, q, question[T]{ask: read, key: key, lacks: lacksState})
+}
+
+func byNumber[T any](ctx context.Context, q *Quorum, key func(T) string, read func(context.Context, *seat) (T, error)) (T, error) {
+	return decide(ctx, q, question[T]{ask: onBranchOf(q, read), key: key, lacks: isMoved})
+}
+
+func bytesText(data []byte) string { return string(data) }
+
+// HeaderByHash implements Client.
+func (q *Quorum) HeaderByHash(ctx context.Context, hash common.Hash) (Header, error) {
+	return atHash(ctx, q, headerText, func(ctx context.Context, node *seat) (Header, error) { return node.HeaderByHash(ctx, hash) })
+}
+
+// HeaderByNumber implements Client.
+func (q *Quorum) HeaderByNumber(ctx context.Context, number uint64) (Header, error) {
+	switch {
+	case q.pinned != nil && number > q.pinned.Number:
+		return Header{}, ErrNotFound
+	case q.pinned != nil && number == q.pinned.Number:
+		return *q.pinned, nil
+	}
+	return byNumber(ctx, q, headerText, func(ctx context.Context, node *seat) (Header, error) { return node.HeaderByNumber(ctx, number) })
+}
+
+// Call implements Client.
+func (q *Quorum) Call(ctx context.Context, call ethereum.CallMsg, at common.Hash) ([]byte, error) {
+	return atHash(ctx, q, bytesText, func(ctx context.Context, node *seat) ([]byte, error) { return node.Call(ctx, call, at) })
+}
+
+// Nonce implements Client.
+func (q *Quorum) Nonce(ctx context.Context, account common.Address, at common.Hash) (uint64, error) {
+	return atHash(ctx, q, textOf, func(ctx context.Context, node *seat) (uint64, error) { return node.Nonce(ctx, account, at) })
+}
+
+// Balance implements Client.
+func (q *Quorum) Balance(ctx context.Context, account common.Address, at common.Hash) (*big.Int, error) {
+	return atHash(ctx, q, textOf, func(ctx context.Context, node *seat) (*big.Int, error) { return node.Balance(ctx, account, at) })
+}
+
+// Code returns an account's code, which is empty unless it is a contract. The nodes must have a method of the same form.
+func (q *Quorum) Code(ctx context.Context, account common.Address, at common.Hash) ([]byte, error) {
+	return atHash(ctx, q, bytesText, func(ctx context.Context, node *seat) ([]byte, error) {
+		coder, ok := node.Client.(interface {
+			Code(context.Context, common.Address, common.Hash) ([]byte, error)
+		})
+		if !ok {
+			return nil, errors.ErrUnsupported
+		}
+		return coder.Code(ctx, account, at)
+	})
+}
+
+// Logs implements Client. From several nodes, the logs lack BlockTimestamp, which only some kinds of node give.
+func (q *Quorum) Logs(ctx context.Context, query ethereum.FilterQuery) ([]types.Log, error) {
+	read := func(ctx context.Context, node *seat) ([]types.Log, error) {
+		logs, err := node.Logs(ctx, query)
+		if q.pinned != nil && query.BlockHash == nil {
+			logs = slices.DeleteFunc(slices.Clone(logs), func(log types.Log) bool { return log.BlockNumber > q.pinned.Number })
+		}
+		return q.comparable(logs), err
+	}
+	if query.BlockHash != nil {
+		return decide(ctx, q, question[[]types.Log]{read, digestOf, lacksLogs, true})
+	}
+	return decide(ctx, q, question[[]types.Log]{onBranchOf(q, read), digestOf, isMoved, true})
+}
+
+func lacksLogs(err error) bool { return lacksState(err) && !IsTooLarge(err) }
+
+func (q *Quorum) comparable(logs []types.Log) []types.Log {
+	if len(q.seats) == 1 {
+		return logs
+	}
+	return Comparable(logs)
+}
+
+// Receipt implements Client. ErrNotFound says only that most nodes show none. Through At, they hold that block.
+func (q *Quorum) Receipt(ctx context.Context, tx common.Hash) (Receipt, error) {
+	return byNumber(ctx, q, textOf, func(ctx context.Context, node *seat) (Receipt, error) {
+		receipt, err := node.Receipt(ctx, tx)
+		if err != nil || q.pinned == nil {
+			return receipt, err
+		}
+		if receipt.Block > q.pinned.Number {
+			return Receipt{}, ErrNotFound
+		}
+		// A node may keep the receipt of a block that it has replaced.
+		if err = node.holds(ctx, Header{Number: receipt.Block, Hash: receipt.BlockHash}); isMoved(err) {
+			return Receipt{}, ErrNotFound
+		}
+		return receipt, err
+	})
+}
+
+// Ask makes any JSON-RPC call of dialled nodes, and returns the result that more than half give. A result of null is ErrNotFound.
+// T should hold only the fields that are needed, and tidy, unless it is nil, removes whatever else may differ between nodes.
+// Through At, only nodes that hold that block count, but the result may be from a later one.
+func Ask[T any](ctx context.Context, q *Quorum, tidy func(*T), method string, args ...any) (T, error) {
+	return byNumber(ctx, q, textOf, func(ctx context.Context, node *seat) (T, error) {
+		answer, err := requestOf[T](ctx, node, method, args...)
+		if err == nil && tidy != nil {
+			tidy(&answer)
+		}
+		return answer, err
+	})
+}
+
+func requestOf[T any](ctx context.Context, node *seat, method string, args ...any) (none T, _ error) {
+	dialled, ok := node.Client.(*Nodes)
+	if !ok {
+		return none, fmt.Errorf("%s: %w", method, errors.ErrUnsupported)
+	}
+	return Request[T](ctx, dialled, method, args...)
+}

@@ -1,0 +1,188 @@
+package ethrpc
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"math/big"
+	"slices"
+	"time"
+
+	"github.com/ethereum/go-ethereum"
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/ethereum/go-ethereum/core/types"
+)
+
+// middle returns the median of a number in which sound nodes differ, so one node of three cannot move it outside the others'.
+// A revert counts as the lowest. Of two it returns the lower, unless roundUp is set.
+func middle(ctx context.Context, q *Quorum, roundUp bool, read func(context.Context, *seat) (*big.Int, error)) (*big.Int, error) {
+	isNumber := func(err error) bool { return err == nil || IsRevert(err) }
+	return onceJoined(ctx, q, lacksState, func() (*big.Int, []reply[*big.Int], error) {
+		ballot := ballotOf((*big.Int).String)
+		replies := poll(ctx, q, read, func(replies []reply[*big.Int]) time.Duration {
+			switch numbers := those(replies, isNumber); {
+			case q.isMost(len(commonest(numbers, ballot))):
+				return 0
+			case q.isMost(len(numbers)), q.isBestEffort && len(numbers) > 0:
+				return patience
+			case q.isMost(len(replies)) && len(numbers) > 0:
+				return longPatience
+			}
+			return untilAllReply
+		})
+		numbers := those(replies, isNumber)
+		switch {
+		case len(q.seats) == 1:
+			return replies[0].answer, nil, replies[0].err
+		case len(numbers) == 0, !q.isMost(len(numbers)) && !q.isBestEffort:
+			return nil, replies, undecided(q, replies)
+		}
+		rank := func(got reply[*big.Int]) *big.Int {
+			if got.err != nil {
+				return big.NewInt(-1)
+			}
+			return got.answer
+		}
+		slices.SortFunc(numbers, func(a, b reply[*big.Int]) int { return rank(a).Cmp(rank(b)) })
+		median := numbers[(len(numbers)-1)/2]
+		if roundUp {
+			median = numbers[len(numbers)/2]
+		}
+		if median.err != nil {
+			median = commonest(those(numbers, IsRevert), ballot)[0]
+		}
+		return median.answer, nil, median.err
+	})
+}
+
+func middleCount(ctx context.Context, q *Quorum, roundUp bool, read func(context.Context, *seat) (uint64, error)) (uint64, error) {
+	number, err := middle(ctx, q, roundUp, func(ctx context.Context, node *seat) (*big.Int, error) {
+		number, err := read(ctx, node)
+		return new(big.Int).SetUint64(number), err
+	})
+	if err != nil {
+		return 0, err
+	}
+	return number.Uint64(), nil
+}
+
+// EstimateGas returns the median of the nodes' estimates, since kinds of node search for the limit in different ways.
+func (q *Quorum) EstimateGas(ctx context.Context, call ethereum.CallMsg, at common.Hash) (uint64, error) {
+	return middleCount(ctx, q, true, func(ctx context.Context, node *seat) (uint64, error) { return node.EstimateGas(ctx, call, at) })
+}
+
+// SuggestTip returns the median of the nodes' suggestions. Of two it is the lower, which can be bumped, where the higher is paid.
+func (q *Quorum) SuggestTip(ctx context.Context) (*big.Int, error) {
+	return middle(ctx, q, false, func(ctx context.Context, node *seat) (*big.Int, error) { return node.SuggestTip(ctx) })
+}
+
+// MedianTip implements Client.
+func (q *Quorum) MedianTip(ctx context.Context, block uint64) (*big.Int, error) {
+	return middle(ctx, q, false, func(ctx context.Context, node *seat) (*big.Int, error) { return node.MedianTip(ctx, block) })
+}
+
+// PendingNonce returns the median of the first nonces that neither a block nor a node's mempool has used. The nodes must be
+// dialled, or have a method of the same form.
+func (q *Quorum) PendingNonce(ctx context.Context, account common.Address) (uint64, error) {
+	return middleCount(ctx, q, true, func(ctx context.Context, node *seat) (uint64, error) {
+		if pool, ok := node.Client.(interface {
+			PendingNonce(context.Context, common.Address) (uint64, error)
+		}); ok {
+			return pool.PendingNonce(ctx, account)
+		}
+		nonce, err := requestOf[hexutil.Uint64](ctx, node, "eth_getTransactionCount", account, "pending")
+		return uint64(nonce), err
+	})
+}
+
+// Transaction returns a transaction from a block or a mempool. Mempools differ, and nobody can invent a transaction for a hash,
+// so one node is enough to show it. ErrNotFound says only that most do not. The nodes must be dialled, or have a method of the
+// same form.
+func (q *Quorum) Transaction(ctx context.Context, hash common.Hash) (*types.Transaction, error) {
+	replies := poll(ctx, q, func(ctx context.Context, node *seat) (*types.Transaction, error) {
+		if pool, ok := node.Client.(interface {
+			Transaction(context.Context, common.Hash) (*types.Transaction, error)
+		}); ok {
+			return pool.Transaction(ctx, hash)
+		}
+		text, err := requestOf[json.RawMessage](ctx, node, "eth_getTransactionByHash", hash)
+		if err != nil {
+			return nil, err
+		}
+		shown, chainID := new(types.Transaction), node.Client.(*Nodes).nodes[0].chainID
+		if shown.UnmarshalJSON(text) != nil || shown.Hash() != hash || shown.Protected() && shown.ChainId().Uint64() != chainID {
+			return nil, ErrNotFound // It is false, or of a type that only its own chain knows.
+		}
+		return shown, nil
+	}, func(replies []reply[*types.Transaction]) time.Duration {
+		switch denials := len(those(replies, isNotFound)); {
+		case replies[len(replies)-1].err == nil:
+			return 0
+		case q.isMost(denials):
+			return briefly
+		case q.isBestEffort && denials > 0:
+			return patience
+		}
+		return untilAllReply
+	})
+	if shown := those(replies, isNil); len(shown) > 0 {
+		return shown[0].answer, nil
+	}
+	if denials := len(those(replies, isNotFound)); q.isMost(denials) || q.isBestEffort && denials > 0 {
+		return nil, ErrNotFound
+	}
+	return nil, undecided(q, replies)
+}
+
+// refusedError is a refusal in none of the nodes' words, which teaches the sender no limit.
+type refusedError struct{}
+
+func (refusedError) Error() string  { return "no more than half of the nodes took the transaction" }
+func (refusedError) ErrorCode() int { return -32000 }
+
+// Send offers a transaction to every node. It returns what more than half of them say. Short of that, one node that takes it
+// is enough, unless another refuses and the quorum is not BestEffort. A node that has the transaction already has taken it.
+//
+// SECURITY: a liar can claim to have taken a bid that the others refuse, or state a fee cap that would make every bid worthless.
+func (q *Quorum) Send(ctx context.Context, tx *types.Transaction) error {
+	isRefused := func(err error) bool { return isRefusedByPool(err) || isPermanent(err) }
+	ballot := func(got reply[struct{}]) string {
+		if got.err != nil && !isRefused(got.err) {
+			return ""
+		}
+		return kindOfRefusal(got.err)
+	}
+	replies := poll(ctx, q, func(ctx context.Context, node *seat) (none struct{}, _ error) {
+		if err := node.Send(ctx, tx); !IsAlreadyKnown(err) {
+			return none, err
+		}
+		return none, nil
+	}, func(replies []reply[struct{}]) time.Duration {
+		switch leading := len(commonest(replies, ballot)); {
+		case q.isMost(leading):
+			return 0
+		case leading > 0:
+			return patience
+		}
+		return untilAllReply
+	})
+	same, taken, refusals := commonest(replies, ballot), those(replies, isNil), those(replies, isRefused)
+	switch {
+	case len(q.seats) == 1:
+		return replies[0].err
+	case q.isMost(len(same)):
+		return same[0].err
+	case len(taken) > 0 && (len(refusals) == 0 || q.isBestEffort && !q.isMost(len(refusals))):
+		return nil
+	case len(refusals) > 0 && q.isBestEffort && len(same) == len(refusals):
+		return refusals[0].err
+	case len(refusals) > 0:
+		return refusedError{}
+	}
+	var failures []error
+	for _, got := range replies {
+		failures = append(failures, got.err)
+	}
+	return errors.Join(failures...)
+}
