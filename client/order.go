@@ -26,7 +26,7 @@ type Order struct {
 	Direction protocol.Direction `json:"direction"`
 	To        common.Address     `json:"to"`
 	Amount    protocol.Amount    `json:"amount"`
-	// Reference is the sender's own name for the payment. It must be UTF-8. Only its hash is stored on the ledger.
+	// Reference is the sender's own name for the payment. Only its hash is stored on the ledger, so it must pass transfer.CheckReference.
 	// It is the idempotency key: one order is paid for each direction, sender and reference.
 	Reference string `json:"reference"`
 	// Lifetime is how long a deposit may go undelivered before it is refunded instead. Zero means an hour.
@@ -86,6 +86,11 @@ func totalOf(orders []Order) (total protocol.Amount) {
 // preflight refuses valid orders of one direction that would revert now, or that would end in a refund or a debt. It
 // reads the source at the block where they were found unpaid, so that an earlier attempt's success cannot cause a refusal.
 func (c *Client) preflight(ctx context.Context, source *endpoint, from common.Address, orders ...Order) error {
+	for _, order := range orders { // It is checked only now, because an unclean reference that has been paid stays paid.
+		if err := transfer.CheckReference(order.Reference); err != nil {
+			return refuse("%w", err)
+		}
+	}
 	var both views
 	direction := orders[0].Direction
 	destination, err := c.destination(direction).look(ctx)

@@ -13,7 +13,11 @@ import (
 	"trestle.example/trestle/internal/bridge"
 	"trestle.example/trestle/internal/ethrpc"
 	"trestle.example/trestle/protocol"
+	"trestle.example/trestle/transfer"
 )
+
+// refsPerCall keeps one read of marks to about 3 million gas.
+const refsPerCall = 1_000
 
 // paymentLookup finds out whether a sender's references have been paid, by any way of sending. Every way of sending
 // asks it first, and then names the history that it checked, so that the contract refuses the call if that is out of date.
@@ -21,6 +25,8 @@ type paymentLookup struct {
 	source bridge.Bridge
 	from   common.Address
 	orders []Order // of one direction, with distinct references
+	// spellings are the orders' references and their twins. A payment under any of them keeps its order from being paid.
+	spellings []spelling
 	// willWait means that the caller goes on to follow the payment, and so needs no proof yet that it stands.
 	willWait bool
 	news     *absence // since the call began
@@ -38,8 +44,25 @@ type payment struct {
 	endpoint common.Address
 }
 
+// spelling is a text under which an order may have been paid.
+type spelling struct {
+	order *Order
+	text  string
+	ref   common.Hash
+}
+
 func (c *Client) lookUp(from common.Address, orders ...Order) *paymentLookup {
-	return &paymentLookup{source: c.source(orders[0].Direction).Bridge, from: from, orders: orders}
+	return newLookup(c.source(orders[0].Direction).Bridge, from, orders)
+}
+
+func newLookup(source bridge.Bridge, from common.Address, orders []Order) *paymentLookup {
+	p := &paymentLookup{source: source, from: from, orders: orders}
+	for i, order := range orders {
+		for _, text := range append([]string{order.Reference}, transfer.ReferenceTwins(order.Reference)...) {
+			p.spellings = append(p.spellings, spelling{&orders[i], text, Order{Reference: text}.Ref()})
+		}
+	}
+	return p
 }
 
 // paidAt is anyPaid for the result of a look.
@@ -114,14 +137,18 @@ func (p *paymentLookup) readState(ctx context.Context, head ethrpc.Header) (hist
 		}
 	}
 	var refs [][32]byte
-	for _, order := range p.orders {
-		refs = append(refs, order.Ref())
+	for _, one := range p.spellings {
+		refs = append(refs, one.ref)
 	}
+	groups := slices.Collect(slices.Chunk(refs, refsPerCall))
 	err = node.Parallel(ctx, func(ctx context.Context) (err error) {
 		history, err = bridge.View(ctx, node, p.references, head.Hash, references.PackHistoryOf(p.from), references.UnpackHistoryOf)
 		return err
-	}, func(ctx context.Context) (err error) {
-		usedAt, err = bridge.View(ctx, node, p.references, head.Hash, references.PackUsedAt(p.from, refs), references.UnpackUsedAt)
+	}, func(ctx context.Context) error {
+		marks, err := ethrpc.Each(ctx, node, len(groups), func(ctx context.Context, i int) ([]uint64, error) {
+			return bridge.View(ctx, node, p.references, head.Hash, references.PackUsedAt(p.from, groups[i]), references.UnpackUsedAt)
+		})
+		usedAt = slices.Concat(marks...)
 		return err
 	})
 	if err == nil && len(usedAt) != len(refs) {
@@ -151,9 +178,9 @@ func (p *paymentLookup) findAuthorized(ctx context.Context, head ethrpc.Header, 
 			p.note(log.payments)
 		}
 	}
-	for i, order := range p.orders {
-		if _, found := p.payments[order.Ref()]; usedAt[i] != 0 && !found {
-			return fmt.Errorf("the reference %q was paid in block %d: %w", order.Reference, usedAt[i], errNoLog)
+	for i, one := range p.spellings {
+		if _, found := p.payments[one.ref]; usedAt[i] != 0 && !found {
+			return fmt.Errorf("the reference %q was paid in block %d: %w", one.text, usedAt[i], errNoLog)
 		}
 	}
 	return nil
@@ -193,10 +220,10 @@ func (p *paymentLookup) note(sent []payment) {
 		byRef[one.Ref] = one
 	}
 	asOrdered := 0
-	for _, order := range p.orders {
-		if paid, found := byRef[order.Ref()]; found {
+	for _, one := range p.spellings {
+		if paid, found := byRef[one.ref]; found {
 			p.payments[paid.Ref] = paid
-			if paid.Recipient == order.To && paid.Amount == order.Amount {
+			if one.text == one.order.Reference && paid.Recipient == one.order.To && paid.Amount == one.order.Amount {
 				asOrdered++
 			}
 		}
@@ -216,10 +243,13 @@ func (p *paymentLookup) result(ours []common.Hash) (Sent, error) {
 		return sent, nil
 	}
 	var paid []string
-	for _, order := range p.orders {
-		if earlier, found := p.payments[order.Ref()]; found {
-			paid = append(paid, fmt.Sprintf("the reference %q has already paid %s to %s, in transaction %s",
-				order.Reference, earlier.Amount, earlier.Recipient, earlier.Tx))
+	for _, one := range p.spellings {
+		if earlier, found := p.payments[one.ref]; found {
+			name := fmt.Sprintf("%q", one.order.Reference)
+			if one.text != one.order.Reference {
+				name += fmt.Sprintf(", spelled %+q,", one.text)
+			}
+			paid = append(paid, fmt.Sprintf("the reference %s has already paid %s to %s, in transaction %s", name, earlier.Amount, earlier.Recipient, earlier.Tx))
 		}
 	}
 	if len(ours) > 0 {

@@ -20,6 +20,7 @@ import (
 	"trestle.example/trestle/internal/evmtest"
 	"trestle.example/trestle/internal/must"
 	"trestle.example/trestle/protocol"
+	"trestle.example/trestle/transfer"
 )
 
 var sender, admin = common.Address{1}, common.Address{2}
@@ -61,7 +62,7 @@ func burns(references ...string) (orders []Order) {
 // lookUp returns the lookup, and what it cost.
 func (l *ledger) lookUp(orders []Order) (_ *paymentLookup, paid bool, _ bridgetest.Meter, _ error) {
 	*l.provider.Meter = bridgetest.Meter{}
-	lookup := &paymentLookup{source: l.bridge(), from: sender, orders: orders}
+	lookup := newLookup(l.bridge(), sender, orders)
 	paid, err := lookup.anyPaid(l.Context(), l.Tip().Header)
 	return lookup, paid, *l.provider.Meter, err
 }
@@ -69,7 +70,7 @@ func (l *ledger) lookUp(orders []Order) (_ *paymentLookup, paid bool, _ bridgete
 // send pays some references in a batch, or one by an authorization, without checking them. It returns the transaction.
 func (l *ledger) send(asBatch bool, references ...string) common.Hash {
 	l.Helper()
-	lookup := &paymentLookup{source: l.bridge(), from: sender}
+	lookup := newLookup(l.bridge(), sender, burns(references...))
 	lookup.history, _, _ = lookup.readState(l.Context(), l.Tip().Header)
 	var orders []bindings.IMinterBurn
 	for _, order := range burns(references...) {
@@ -96,6 +97,22 @@ func TestNoMissingLogMakesAPaidReferenceLookUnpaid(t *testing.T) {
 					t.Errorf("without log %d of block %d, %s looks unpaid: %v", hidden.Index, hidden.BlockNumber, reference, err)
 				}
 			}
+		}
+	}
+}
+
+func TestATwinThatWasPaidAloneOrInABatchIsFound(t *testing.T) {
+	l := newLedger(t, protocol.Payouts)
+	for i, twin := range []string{"\ufeffa1", "b1\r", "c1 ", "Jose\u0301", "\ufeffe\u03011 \r"} {
+		l.send(i%2 == 0, twin)
+		raw := burns(twin)
+		cleaned := slices.Clone(raw)
+		cleaned[0].Reference = transfer.CleanReference(twin)
+		if lookup, paid, _, err := l.lookUp(raw); !paid || err != nil || lookup.whole == nil {
+			t.Errorf("%+q is not found as it was paid: %v", twin, err)
+		}
+		if lookup, paid, _, err := l.lookUp(cleaned); !paid || err != nil || lookup.whole != nil {
+			t.Errorf("the clean form of %+q is not held back by it: %v", twin, err)
 		}
 	}
 }

@@ -1,0 +1,100 @@
+package transfer
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"unicode"
+
+	"golang.org/x/text/unicode/norm"
+)
+
+// The ledger knows a reference by the hash of its exact text. Two texts that look the same are thus two references, and
+// would both be paid. So only one spelling, the clean one, may be paid. testdata/references.json has examples.
+
+const (
+	byteOrderMark      = '\ufeff'
+	zeroWidthNonJoiner = '\u200c'
+	zeroWidthJoiner    = '\u200d'
+)
+
+// CheckReference returns an error that names the cause and the clean form, unless the reference is clean.
+func CheckReference(reference string) error {
+	if strings.ContainsRune(reference, unicode.ReplacementChar) { // No clean form is offered, since it would lack a letter.
+		return fmt.Errorf("the reference %+q has a replacement character (U+FFFD), so it was read in the wrong encoding; save its file as UTF-8", reference)
+	}
+	clean := CleanReference(reference)
+	if clean == reference {
+		return nil
+	}
+	advice := fmt.Sprintf("use %q", clean)
+	if clean == "" {
+		advice = "use one with visible characters"
+	}
+	return fmt.Errorf("the reference %+q %s, so the same payment could be made again under one that looks the same; %s", reference, flawOf(reference), advice)
+}
+
+// CleanReference drops invisible characters, turns other white space into spaces, trims the spaces at both ends, and
+// composes accents (Unicode's NFC). It keeps a joiner between visible characters, which emoji and some scripts need.
+func CleanReference(reference string) string {
+	var clean strings.Builder
+	runes := []rune(reference)
+	for i, r := range runes {
+		if unicode.IsSpace(r) {
+			clean.WriteByte(' ')
+		} else if isVisible(r) || isJoining(runes, i) {
+			clean.WriteRune(r)
+		}
+	}
+	return norm.NFC.String(strings.Trim(clean.String(), " "))
+}
+
+// ReferenceTwins returns the unclean spellings in which a file is likely to have held a reference: with decomposed accents,
+// a byte order mark before it, and a space or a carriage return after it. Earlier releases paid those as they were, so a
+// reference whose twin is paid must not be paid. An unclean reference has no twins.
+func ReferenceTwins(reference string) (twins []string) {
+	if CheckReference(reference) != nil {
+		return nil
+	}
+	for _, text := range slices.Compact([]string{reference, norm.NFD.String(reference)}) {
+		for _, before := range []string{"", string(byteOrderMark)} {
+			for _, after := range []string{"", "\r", " ", " \r"} {
+				twins = append(twins, before+text+after)
+			}
+		}
+	}
+	return twins[1:]
+}
+
+func flawOf(reference string) string {
+	runes := []rune(reference)
+	for i, r := range runes {
+		switch {
+		case r == ' ' && i == 0:
+			return "begins with a space"
+		case r == ' ' && i == len(runes)-1:
+			return "ends with a space"
+		case r == ' ' || isVisible(r) || isJoining(runes, i):
+		case r == '\r':
+			return "has a carriage return (U+000D)"
+		case r == byteOrderMark:
+			return "has a byte order mark (U+FEFF)"
+		case unicode.IsSpace(r):
+			return fmt.Sprintf("has white space other than a plain space (%U)", r)
+		case unicode.IsControl(r):
+			return fmt.Sprintf("has a control character (%U)", r)
+		default:
+			return fmt.Sprintf("has an invisible character (%U)", r)
+		}
+	}
+	return "is not in Unicode's composed form (NFC)"
+}
+
+func isVisible(r rune) bool {
+	return !unicode.In(r, unicode.White_Space, unicode.Cc, unicode.Cf) && r != unicode.ReplacementChar
+}
+
+func isJoining(runes []rune, i int) bool {
+	isJoiner := runes[i] == zeroWidthJoiner || runes[i] == zeroWidthNonJoiner
+	return isJoiner && i > 0 && i < len(runes)-1 && isVisible(runes[i-1]) && isVisible(runes[i+1])
+}
